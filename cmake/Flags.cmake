@@ -1,0 +1,15 @@
+set(LH_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined")
+
+add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -fstack-protector-strong)
+add_compile_definitions(_GLIBCXX_ASSERTIONS LH_VERSION="${PROJECT_VERSION}")
+add_link_options(-Wl,-z,relro,-z,now)
+set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1")
+
+if(LH_SANITIZE)
+  add_compile_options(-O1 -fsanitize=${LH_SANITIZE} -fno-sanitize-recover=all -fno-omit-frame-pointer)
+  add_link_options(-fsanitize=${LH_SANITIZE})
+  set(CMAKE_CXX_FLAGS_RELEASE "-g1")
+else()
+  add_compile_definitions(_FORTIFY_SOURCE=2)
+  add_link_options(-static-libstdc++ -static-libgcc)
+endif()

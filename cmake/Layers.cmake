@@ -1,0 +1,18 @@
+# Makes a library of src/<name>. Its headers are reached through a folder that holds nothing else,
+# so including a layer that is not in USES fails to compile.
+function(layer name)
+  cmake_parse_arguments(PARSE_ARGV 1 arg "" "" USES)
+  file(GLOB sources CONFIGURE_DEPENDS src/${name}/*.cpp)
+  set(headers ${PROJECT_BINARY_DIR}/layers/${name})
+  file(MAKE_DIRECTORY ${headers})
+  file(CREATE_LINK ${PROJECT_SOURCE_DIR}/src/${name} ${headers}/${name} SYMBOLIC)
+  if(sources)
+    add_library(${name} STATIC ${sources})
+    set(scope PUBLIC)
+  else()
+    add_library(${name} INTERFACE)
+    set(scope INTERFACE)
+  endif()
+  target_include_directories(${name} ${scope} ${headers})
+  target_link_libraries(${name} ${scope} ${arg_USES})
+endfunction()

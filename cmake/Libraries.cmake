@@ -1,0 +1,18 @@
+# Everything but the C library is linked statically or used as headers, so that the binary can be
+# copied to a bare machine.
+find_package(Threads REQUIRED)
+
+function(static_library target archive)
+  find_library(${target}_ARCHIVE ${archive} REQUIRED)
+  add_library(${target} STATIC IMPORTED)
+  set_target_properties(${target} PROPERTIES IMPORTED_LOCATION ${${target}_ARCHIVE})
+endfunction()
+
+static_library(sodium libsodium.a)
+static_library(libcrypto libcrypto.a)
+static_library(lmdb liblmdb.a)
+static_library(http_parser libhttp_parser.a)
+
+# Debian ships fmt and spdlog only as shared libraries, but both work as headers alone.
+add_library(text INTERFACE)
+target_compile_definitions(text INTERFACE FMT_HEADER_ONLY SPDLOG_FMT_EXTERNAL)

@@ -1,0 +1,91 @@
+#include "base/files.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <cstdio>
+#include <system_error>
+
+#include "base/error.h"
+
+namespace lh {
+namespace {
+
+[[noreturn]] void fail(std::string_view action, const Path& path, int code = errno) {
+  throw Error(fmt::format("cannot {} {}: {}", action, path.string(),
+                          std::generic_category().message(code)));
+}
+
+struct File {
+  explicit File(int opened) : fd(opened) {}
+  File(const File&) = delete;
+  File& operator=(const File&) = delete;
+  ~File() {
+    if (fd >= 0) close(fd);
+  }
+  const int fd;
+};
+
+void sync_parent(const Path& path) {
+  const File folder(open(absolute(path).parent_path().c_str(), O_RDONLY | O_CLOEXEC));
+  if (folder.fd < 0 || fsync(folder.fd) != 0) fail("sync the folder of", path);
+}
+
+bool write_all(int fd, ByteSpan content) {
+  while (!content.empty()) {
+    const ssize_t size = write(fd, content.data(), content.size());
+    if (size < 0) return false;
+    content = content.subspan(size);
+  }
+  return fsync(fd) == 0;
+}
+
+bool write_atomically(const Path& path, ByteSpan content, unsigned rename_flags) {
+  std::string draft = path.string() + ".XXXXXX";
+  const File file(mkostemp(draft.data(), O_CLOEXEC));
+  if (file.fd < 0) fail("write", path);
+  if (!write_all(file.fd, content) ||
+      renameat2(AT_FDCWD, draft.c_str(), AT_FDCWD, path.c_str(), rename_flags) != 0) {
+    const int code = errno;
+    unlink(draft.c_str());
+    if (code == EEXIST) return false;
+    fail("write", path, code);
+  }
+  sync_parent(path);
+  return true;
+}
+
+}  // namespace
+
+std::optional<Bytes> read_file(const Path& path) {
+  const File file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (file.fd < 0 && errno == ENOENT) return std::nullopt;
+  if (file.fd < 0) fail("read", path);
+  Bytes content;
+  for (ByteArray<16384> block{};;) {
+    const ssize_t size = read(file.fd, block.data(), block.size());
+    if (size < 0) fail("read", path);
+    if (size == 0) return content;
+    append(content, ByteSpan(block).first(size));
+  }
+}
+
+void make_private_folder(const Path& path) {
+  std::error_code code;
+  if (create_directories(path, code)) {
+    permissions(path, std::filesystem::perms::owner_all, code);
+    sync_parent(path);
+  }
+  if (code) fail("create", path, code.value());
+}
+
+void replace_file(const Path& path, ByteSpan content) { write_atomically(path, content, 0); }
+
+bool create_file(const Path& path, ByteSpan content) {
+  return write_atomically(path, content, RENAME_NOREPLACE);
+}
+
+}  // namespace lh

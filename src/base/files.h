@@ -1,0 +1,23 @@
+#pragma once
+
+#include <filesystem>
+
+#include "base/bytes.h"
+
+// Each of these throws Error, naming the path and the cause.
+namespace lh {
+
+using Path = std::filesystem::path;
+
+// Nothing if the file does not exist.
+std::optional<Bytes> read_file(const Path& path);
+
+// Makes a folder and its parents. If it is new, only its owner may enter it.
+void make_private_folder(const Path& path);
+
+// Both write for the owner alone, all or nothing, and return once the file is on disk.
+void replace_file(const Path& path, ByteSpan content);
+// Never overwrites: returns false if the file exists.
+[[nodiscard]] bool create_file(const Path& path, ByteSpan content);
+
+}  // namespace lh

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <type_traits>
+#include <unordered_map>
+#include <unordered_set>
+
+#include "base/bytes.h"
+
+namespace lh {
+
+// SipHash under a key drawn once for the process.
+std::size_t keyed_hash(ByteSpan bytes);
+
+struct KeyedHash {
+  template <class Key>
+  std::size_t operator()(const Key& key) const {
+    static_assert(std::has_unique_object_representations_v<Key>);
+    return keyed_hash({reinterpret_cast<const std::uint8_t*>(&key), sizeof(Key)});
+  }
+};
+
+// Safe for keys that a peer chooses. The order differs between runs, so a state machine that must
+// repeat under a seed does not iterate over one.
+template <class Key, class Value>
+using HashMap = std::unordered_map<Key, Value, KeyedHash>;
+template <class Key>
+using HashSet = std::unordered_set<Key, KeyedHash>;
+
+}  // namespace lh

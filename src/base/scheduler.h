@@ -1,0 +1,60 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "base/callback.h"
+#include "base/time.h"
+
+namespace lh {
+
+class Timer;
+
+// The clock and timers of one thread. State machines take one of these, so that the same code runs
+// on the real event loop (link/loop.h) and on a ManualScheduler. It must outlive its timers.
+class Scheduler {
+ public:
+  Scheduler() = default;
+  Scheduler(const Scheduler&) = delete;
+  Scheduler& operator=(const Scheduler&) = delete;
+  virtual ~Scheduler() = default;
+
+  virtual Time now() const = 0;
+  // The machine's clock, which may be wrong.
+  virtual WallTime wall() const = 0;
+  // Runs `task` after the events that are already waiting.
+  virtual void defer(Task task) = 0;
+
+ protected:
+  std::optional<Time> next_deadline() const;
+  // Fires the earliest timer if it is due by `time`.
+  bool fire_one(Time time);
+  virtual void timer_started(Time /*deadline*/) {}
+
+ private:
+  friend class Timer;
+  using Queue = std::multimap<Time, Timer*>;
+  Queue timers_;
+};
+
+// Runs a task once, unless it is restarted, stopped or destroyed first.
+class Timer {
+ public:
+  explicit Timer(Scheduler& scheduler) : scheduler_(scheduler) {}
+  Timer(const Timer&) = delete;
+  Timer& operator=(const Timer&) = delete;
+  ~Timer() { stop(); }
+
+  void start(Duration delay, Task task) { start_at(scheduler_.now() + delay, std::move(task)); }
+  void start_at(Time deadline, Task task);
+  void stop();
+  bool running() const { return entry_.has_value(); }
+
+ private:
+  friend class Scheduler;
+  Scheduler& scheduler_;
+  std::optional<Scheduler::Queue::iterator> entry_;
+  Task task_;
+};
+
+}  // namespace lh

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <functional>
+
+#include "crypto/signing.h"
+
+namespace lh {
+
+// Carries requests to directories. All that one courier carries can be linked by the relay before
+// them, so one serves a single lookup, or a single seat of one publication.
+class Courier {
+ public:
+  // Nothing if the directory could not be reached, or did not answer within about 10 s.
+  using Answered = std::function<void(std::optional<Bytes>)>;
+
+  virtual ~Courier() = default;
+  // A hedge may deliver the request twice, but `done` runs once, unless this is destroyed first.
+  virtual void ask(const NodeId& directory, Bytes request, Answered done) = 0;
+};
+
+}  // namespace lh

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <memory>
+#include <system_error>
+#include <variant>
+
+#include "base/endpoint.h"
+#include "base/files.h"
+#include "link/loop.h"
+
+namespace lh {
+
+// TCP, or a Unix socket.
+using SocketAddress = std::variant<Endpoint, Path>;
+
+struct Transfer {
+  enum Status { kDone, kWouldBlock, kEnded, kFailed };
+  Status status = kFailed;
+  // With kDone, at least 1.
+  std::size_t size = 0;
+};
+
+// A connected stream that never blocks. It holds no buffer, so an idle one costs next to nothing.
+class Socket {
+ public:
+  using Connected = std::function<void(std::error_code)>;
+
+  // Nothing else may be called before `done` reports success. `source` is the address to dial from.
+  static std::unique_ptr<Socket> connect(Loop& loop, const SocketAddress& address, Connected done,
+                                         const std::optional<Endpoint>& source = std::nullopt);
+  // Takes over a connected socket.
+  static std::unique_ptr<Socket> adopt(Loop& loop, int descriptor);
+  ~Socket();
+
+  Transfer read(MutableBytes into);
+  Transfer write(ByteSpan bytes);
+
+  // Each runs its task once. A second call before then replaces the task.
+  void when_readable(Task task);
+  void when_writable(Task task);
+  // After a reset, or when both directions are shut, even with data unread.
+  void when_broken(Task task);
+
+  // Ends this direction cleanly.
+  void shut_down_writing();
+  // While on, closing the socket resets it, and so does the death of the process.
+  void reset_on_close(bool on);
+  int descriptor() const;
+  // For a TCP socket. Never log or store it.
+  std::optional<Endpoint> remote() const;
+
+ private:
+  struct State;
+  explicit Socket(Loop& loop);
+  std::shared_ptr<State> state_;
+};
+
+// Accepts connections. When descriptors run out it pauses, and goes on when some are free.
+class Listener {
+ public:
+  using Accepted = std::function<void(std::unique_ptr<Socket>)>;
+
+  // Throws Error. A Unix socket replaces any file at its path, is open to its owner alone, and is
+  // removed afterwards.
+  Listener(Loop& loop, const SocketAddress& address, Accepted accepted);
+  ~Listener();
+
+  // For TCP: the address bound, with the port that was chosen for 0.
+  Endpoint endpoint() const;
+
+ private:
+  struct State;
+  std::shared_ptr<State> state_;
+};
+
+}  // namespace lh

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <variant>
+
+#include "crypto/signing.h"
+
+// What an origin and a relay say to each other.
+namespace lh::wire {
+
+inline constexpr std::string_view kHopPrologue = "lanternhouse hop 1";
+
+// The first message on a circuit's channel. The first message back is the handshake's reply.
+struct Create {
+  // The front of the handshake key in use, since a relay has two while it replaces one.
+  std::uint32_t key_hint = 0;
+  Bytes handshake;
+  LH_FIELDS(key_hint, handshake)
+};
+
+using Cookie = Tagged<struct CookieRole, 20>;
+
+// The roles that a hop can be asked to play.
+struct Forward {};
+struct Await {
+  Cookie cookie;
+  LH_FIELDS(cookie)
+};
+struct Join {
+  Cookie cookie;
+  // Passed to the waiting client as its next message.
+  Bytes greeting;
+  LH_FIELDS(cookie, greeting)
+};
+struct ToDirectory {
+  Bytes request;
+  LH_FIELDS(request)
+};
+struct ToIntroPoint {
+  Bytes request;
+  LH_FIELDS(request)
+};
+using HopRole = std::variant<Forward, Await, Join, ToDirectory, ToIntroPoint>;
+
+// The payload of a hop's handshake.
+struct HopRequest {
+  std::uint8_t position = 0;
+  HopRole role;
+  LH_FIELDS(position, role)
+};
+
+// The handshake's reply to Await and Join.
+struct RendezvousReply {
+  bool accepted = false;
+  LH_FIELDS(accepted)
+};
+
+// To a forwarding hop that is still the end of its circuit. An `errand` lasts for one handshake,
+// and several may be under way; otherwise the new hop becomes part of the circuit.
+struct Extend {
+  bool errand = false;
+  std::uint8_t tag = 0;
+  NodeId relay;
+  Create create;
+  LH_FIELDS(errand, tag, relay, create)
+};
+
+// The one answer to an Extend. The handshake's reply is missing if the relay was not reached.
+struct Extended {
+  std::uint8_t tag = 0;
+  std::optional<Bytes> reply;
+  LH_FIELDS(tag, reply)
+};
+
+inline constexpr std::size_t kMostErrands = 64;
+
+}  // namespace lh::wire

@@ -1,0 +1,13 @@
+find_package(GTest REQUIRED)
+find_library(RAPIDCHECK_ARCHIVE librapidcheck.a REQUIRED)
+
+# One program for each folder of tests/unit, named after the layer that it tests.
+file(GLOB folders CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}/unit unit/*)
+foreach(name ${folders})
+  file(GLOB sources CONFIGURE_DEPENDS unit/${name}/*.cpp)
+  add_executable(${name}_test ${sources})
+  target_include_directories(${name}_test PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
+  target_compile_definitions(${name}_test PRIVATE LH_VECTORS="${PROJECT_SOURCE_DIR}/../shared/vectors")
+  target_link_libraries(${name}_test PRIVATE ${name} GTest::gmock_main ${RAPIDCHECK_ARCHIVE})
+  add_test(NAME ${name} COMMAND ${name}_test)
+endforeach()
