@@ -1,0 +1,39 @@
+#pragma once
+
+#include "crypto/hash.h"
+
+// Memory-hard proof of work. The challenge must cover whatever the work pays for, and whoever
+// verifies must accept each solution only once.
+namespace lh::puzzle {
+
+// Effort 0 is free. Effort e takes 2^e tries on average; a try takes about 0.1 ms.
+using Effort = std::uint8_t;
+inline constexpr Effort kMaxEffort = 20;
+
+struct Solution {
+  Effort effort = 0;
+  ByteArray<16> nonce{};
+  LH_FIELDS(effort, nonce)
+  auto operator<=>(const Solution&) const = default;
+};
+
+// Whether `solution` shows the effort that it claims. Costs one try at most, and nothing at
+// effort 0. Any thread may call it.
+[[nodiscard]] bool verify(const Digest& challenge, const Solution& solution);
+
+// Searches from a random nonce, a slice at a time. To cancel, stop calling it. It holds no memory
+// between slices, and may move between threads.
+class Solver {
+ public:
+  // An effort above kMaxEffort is lowered to it.
+  Solver(const Digest& challenge, Effort effort);
+
+  // Makes up to `tries` more tries.
+  [[nodiscard]] std::optional<Solution> run(std::size_t tries);
+
+ private:
+  Digest challenge_;
+  Solution candidate_;
+};
+
+}  // namespace lh::puzzle
