@@ -1,0 +1,126 @@
+#pragma once
+
+#include <variant>
+
+#include "base/time.h"
+#include "crypto/puzzle.h"
+#include "crypto/signing.h"
+
+// What clients and hosts say to an introduction point. See docs/protocol/introduction.md.
+namespace lh::wire {
+
+// Names one registration at one relay. A descriptor lists it, and only its host knows the secret.
+using IntroToken = Tagged<struct IntroTokenRole, 16>;
+IntroToken intro_token(const NodeId& relay, const Secret& secret);
+
+// Drawn by the point and replaced often, so that work cannot be saved up.
+using PuzzleSeed = Tagged<struct PuzzleSeedRole, 16>;
+
+inline constexpr std::size_t kMostSealedIntroduction = 640;
+inline constexpr std::size_t kMostSealedRefusal = 128;
+// A point takes a host that owes it an answer for this long as gone.
+inline constexpr Duration kHostSilence = 3s;
+// No introduction waits longer than this at a point for its outcome.
+inline constexpr Duration kLongestIntroduction = 6s;
+
+struct Work {
+  PuzzleSeed seed;
+  puzzle::Solution solution;
+  LH_FIELDS(seed, solution)
+};
+
+struct Introduce {
+  IntroToken token;
+  // Nothing on a first try. Work that is stale, false or used before counts as none.
+  std::optional<Work> work;
+  // The first message of the end-to-end handshake.
+  Bytes sealed;
+  LH_FIELDS(token, work, sealed)
+};
+
+// What an introduction's work must solve.
+Digest intro_challenge(const IntroToken& token, const PuzzleSeed& seed, ByteSpan sealed);
+
+// From a host. Its reply is empty, and Register follows.
+struct Attend {};
+
+// The body of ToIntroPoint.
+using IntroRequest = std::variant<Introduce, Attend>;
+
+// To a client. The handshake's reply is IntroBusy, IntroGone or IntroWaiting. IntroWaiting is
+// followed by exactly one of IntroAccepted, IntroBusy and IntroGone, and IntroAccepted perhaps by
+// IntroRefused.
+struct IntroWaiting {};
+struct IntroAccepted {};
+struct IntroBusy {
+  // For the next try at this same point. The seed is good for 20 s at least.
+  PuzzleSeed seed;
+  puzzle::Effort effort = 0;
+  // The least pause before that try, with the time spent on the puzzle counted in.
+  std::chrono::milliseconds retry_after{};
+  LH_FIELDS(seed, effort, retry_after)
+};
+struct IntroGone {};
+struct IntroRefused {
+  // Sealed by the service, for this introduction alone.
+  Bytes sealed;
+  LH_FIELDS(sealed)
+};
+using IntroReply = std::variant<IntroWaiting, IntroAccepted, IntroBusy, IntroGone, IntroRefused>;
+
+// A host has up to 2^credit introductions unanswered from one point.
+using Credit = std::uint8_t;
+inline constexpr Credit kMostCredit = 11;
+
+// Takes the place of any earlier registration of the same token.
+struct Register {
+  Secret secret;
+  Credit credit = 0;
+  LH_FIELDS(secret, credit)
+};
+
+enum class Verdict : std::uint8_t { kAccepted, kBusy, kGone, kMaxValue = kGone };
+
+struct Answer {
+  // A point numbers what it forwards on a circuit from 0.
+  std::uint32_t number = 0;
+  Verdict verdict = Verdict::kGone;
+  LH_FIELDS(number, verdict)
+};
+
+// For an introduction that was accepted, and then could not be served.
+struct Refusal {
+  std::uint32_t number = 0;
+  Bytes sealed;
+  LH_FIELDS(number, sealed)
+};
+
+// Each answer gives its credit back.
+struct Answers {
+  Credit credit = 0;
+  // The host is not going to give more credit soon.
+  bool full = false;
+  std::vector<Answer> answers;
+  std::vector<Refusal> refusals;
+  LH_FIELDS(credit, full, answers, refusals)
+};
+using FromHost = std::variant<Register, Answers>;
+
+struct Registered {};
+
+struct Forwarded {
+  // Verified by the point.
+  puzzle::Effort effort = 0;
+  Bytes sealed;
+  LH_FIELDS(effort, sealed)
+};
+
+struct Introductions {
+  // How many more are waiting for a credit.
+  std::uint16_t waiting = 0;
+  std::vector<Forwarded> forwarded;
+  LH_FIELDS(waiting, forwarded)
+};
+using ToHost = std::variant<Registered, Introductions>;
+
+}  // namespace lh::wire
