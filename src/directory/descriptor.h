@@ -1,0 +1,74 @@
+#pragma once
+
+#include "base/random.h"
+#include "crypto/blinding.h"
+#include "crypto/dh.h"
+#include "crypto/hash.h"
+#include "wire/directory.h"
+#include "wire/intro.h"
+
+// A descriptor tells those who hold a service's address how to reach it. A directory can check the
+// signature and read the period and revision, and nothing else. See docs/protocol/directory.md.
+namespace lh {
+
+// A descriptor is small, and travels in one cell, if it is public with up to kSmallPoints points,
+// or private with up to 4 points and 6 clients. Any other is large, and takes nine cells.
+inline constexpr std::size_t kSmallDescriptor = 832;
+inline constexpr std::size_t kLargeDescriptor = 8000;
+inline constexpr std::size_t kSmallPoints = 7;
+inline constexpr std::size_t kMostPoints = 16;
+inline constexpr std::size_t kMostAuthorisedClients = 192;
+
+struct ListedPoint {
+  NodeId relay;
+  wire::IntroToken token;
+  DhPublic key;
+  LH_FIELDS(relay, token, key)
+  bool operator==(const ListedPoint&) const = default;
+};
+
+// Lets a standby host with the same key tell whose descriptor it sees. Visitors can read it, so
+// both parts are random and differ between the services of one host.
+struct HostMark {
+  std::uint64_t host = 0;
+  // New at each start of the host.
+  std::uint64_t start = 0;
+  LH_FIELDS(host, start)
+  bool operator==(const HostMark&) const = default;
+};
+
+struct DescriptorContents {
+  HostMark mark;
+  // At most kMostPoints.
+  std::vector<ListedPoint> points;
+  LH_FIELDS(mark, points)
+  bool operator==(const DescriptorContents&) const = default;
+};
+
+// Who may read a descriptor: anyone with the address, or only these (at most
+// kMostAuthorisedClients; with none, nobody).
+using Readers = std::optional<std::vector<DhPublic>>;
+
+// Each call gives other bytes.
+Bytes seal_descriptor(const ServiceKey& service, const Delegation& delegation, Revision revision,
+                      const DescriptorContents& contents, const Readers& readers, Random& random);
+
+// Checks the size and the version, but no signature.
+[[nodiscard]] std::optional<wire::Descriptor> parse_descriptor(ByteSpan bytes);
+// Whether the certificate's blinded key stands behind every byte. Costs two verifications.
+[[nodiscard]] bool is_signed(const wire::Descriptor& descriptor);
+// Both of those, and that it is for this key and period.
+[[nodiscard]] std::optional<wire::Descriptor> check_descriptor(ByteSpan bytes,
+                                                               const BlindedKey& key, Period period);
+Digest descriptor_digest(ByteSpan bytes);
+
+enum class Unreadable : std::uint8_t { kBadDescriptor, kKeyMissing, kKeyRejected };
+using Reading = std::variant<DescriptorContents, Unreadable>;
+
+// For a descriptor that has passed `check_descriptor`. `client` is needed for a private service.
+Reading read_descriptor(const wire::Descriptor& descriptor, const ServiceKey& service,
+                        const DhKey* client);
+// The same for a host of that service, which needs no client key to see who published it.
+std::optional<HostMark> read_mark(const wire::Descriptor& descriptor, const ServiceKey& service);
+
+}  // namespace lh
