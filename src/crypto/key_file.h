@@ -4,10 +4,10 @@
 #include "crypto/signing.h"
 #include "crypto/text.h"
 
-// A key file is one line of text: "lanternhouse-secret-key 1 KIND HEX CHECKSUM". KIND is one word,
-// such as "relay", so that a file put in the wrong place is refused. Reading ignores a byte-order
-// mark, white space and letter case. A file that is damaged, or of another kind or version, throws
-// UsageError; one that cannot be read or written throws Error.
+// A key file is one line of text: "lanternhouse-secret-key 1 KIND HEX CHECKSUM". KIND is lower-case
+// and one word, such as "relay", so that a file put in the wrong place is refused. Reading ignores
+// a byte-order mark, white space and letter case. A file that is damaged, or of another kind or
+// version, throws UsageError; one that cannot be read or written throws Error.
 namespace lh {
 
 // Nothing if the file does not exist.

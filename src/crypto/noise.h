@@ -21,12 +21,32 @@ struct Transport {
   Digest transcript;
 };
 
+// The specification's SymmetricState. In both patterns each key protects one field at most.
+class Symmetric {
+ public:
+  Symmetric(Pattern pattern, ByteSpan prologue, const DhPublic& responder);
+
+  void mix_hash(ByteSpan data);
+  // Fails if `theirs` has small order.
+  [[nodiscard]] bool mix_agreement(const DhKey& ours, const DhPublic& theirs);
+  void encrypt_and_hash(ByteSpan plain, Bytes& message);
+  [[nodiscard]] std::optional<Bytes> decrypt_and_hash(ByteSpan sealed);
+  // As the initiator sees it.
+  Transport split() const;
+  Secret secret(std::string_view label) const;
+
+ private:
+  Secret chain_;
+  Secret key_;
+  Digest hash_;
+};
+
 class Initiator {
  public:
   // IK if `own` is given, otherwise NK.
   Initiator(ByteSpan prologue, const DhPublic& responder, const DhKey* own = nullptr);
 
-  // Fails if the responder's key has small order.
+  // Call it once. Fails if the responder's key has small order.
   [[nodiscard]] std::optional<Bytes> write(ByteSpan payload,
                                            const DhKey& ephemeral = DhKey::generate());
 
@@ -38,7 +58,13 @@ class Initiator {
   [[nodiscard]] std::optional<Finished> read(ByteSpan reply) const;
 
   // A secret that both ends have after the first message, without forward secrecy.
-  Secret early_secret(std::string_view label) const;
+  Secret early_secret(std::string_view label) const { return state_.secret(label); }
+
+ private:
+  Symmetric state_;
+  DhPublic responder_;
+  std::optional<DhKey> own_;
+  std::optional<DhKey> ephemeral_;
 };
 
 class Responder {
@@ -46,11 +72,11 @@ class Responder {
   [[nodiscard]] static std::optional<Responder> read(Pattern pattern, ByteSpan prologue,
                                                      const DhKey& own, ByteSpan message);
 
-  const Bytes& payload() const;
-  const DhPublic& their_ephemeral() const;
+  const Bytes& payload() const { return payload_; }
+  const DhPublic& their_ephemeral() const { return their_ephemeral_; }
   // With IK only.
-  const std::optional<DhPublic>& their_static() const;
-  Secret early_secret(std::string_view label) const;
+  const std::optional<DhPublic>& their_static() const { return their_static_; }
+  Secret early_secret(std::string_view label) const { return state_.secret(label); }
 
   struct Finished {
     Bytes reply;
@@ -58,6 +84,14 @@ class Responder {
   };
   // Cannot fail: `read` has refused keys of small order.
   Finished write(ByteSpan payload, const DhKey& ephemeral = DhKey::generate()) const;
+
+ private:
+  explicit Responder(const Symmetric& state) : state_(state) {}
+
+  Symmetric state_;
+  Bytes payload_;
+  DhPublic their_ephemeral_;
+  std::optional<DhPublic> their_static_;
 };
 
 }  // namespace lh::noise

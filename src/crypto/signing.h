@@ -14,27 +14,42 @@ using NodeId = PublicKey<struct NodeRole>;
 using ServiceKey = PublicKey<struct ServiceRole>;
 
 namespace ed25519 {
-ByteArray<32> public_key(const Secret& seed);
-Signature sign(const Secret& seed, const ByteArray<32>& public_key, std::string_view label,
-               ByteSpan message);
-bool verify(const ByteArray<32>& public_key, std::string_view label, ByteSpan message,
-            const Signature& signature);
+
+// Holds both halves, since signing one message under two public keys would reveal the secret.
+class KeyPair {
+ public:
+  explicit KeyPair(const Secret& seed);
+
+  const Secret& seed() const { return seed_; }
+  const ByteArray<32>& public_key() const { return public_; }
+  Signature sign(std::string_view label, ByteSpan message) const;
+
+ private:
+  Secret seed_;
+  ByteArray<32> public_{};
+};
+
+[[nodiscard]] bool verify(const ByteArray<32>& public_key, std::string_view label, ByteSpan message,
+                          const Signature& signature);
+// Whether it is the canonical encoding of a point of prime order.
+[[nodiscard]] bool is_valid(const ByteArray<32>& public_key);
+
 }  // namespace ed25519
 
 // An Ed25519 key. Every signature covers a label that names its use.
 template <class Role>
 class SigningKey {
  public:
-  explicit SigningKey(const Secret& seed) : seed_(seed), public_{ed25519::public_key(seed)} {}
+  explicit SigningKey(const Secret& seed) : pair_(seed), public_{pair_.public_key()} {}
 
-  const Secret& seed() const { return seed_; }
+  const Secret& seed() const { return pair_.seed(); }
   const PublicKey<Role>& public_key() const { return public_; }
   Signature sign(std::string_view label, ByteSpan message) const {
-    return ed25519::sign(seed_, public_.bytes, label, message);
+    return pair_.sign(label, message);
   }
 
  private:
-  Secret seed_;
+  ed25519::KeyPair pair_;
   PublicKey<Role> public_;
 };
 

@@ -6,14 +6,15 @@
 // Tidying for keys and addresses that people have typed or pasted.
 namespace lh {
 
+inline constexpr std::string_view kWhiteSpace = " \t\r\n";
+
 // Without a byte-order mark or surrounding white space.
 inline std::string_view trimmed(std::string_view text) {
   constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
-  constexpr std::string_view kSpace = " \t\r\n";
   if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
-  const std::size_t first = text.find_first_not_of(kSpace);
+  const std::size_t first = text.find_first_not_of(kWhiteSpace);
   if (first == std::string_view::npos) return {};
-  return text.substr(first, text.find_last_not_of(kSpace) + 1 - first);
+  return text.substr(first, text.find_last_not_of(kWhiteSpace) + 1 - first);
 }
 
 // Changes ASCII letters only, whatever the locale.

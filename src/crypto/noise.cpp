@@ -1,0 +1,163 @@
+#include "crypto/noise.h"
+
+#include <sodium.h>
+
+#include <algorithm>
+#include <cstdlib>
+
+#include "crypto/wiped.h"
+
+namespace lh::noise {
+namespace {
+
+constexpr std::size_t kKeySize = sizeof(DhPublic::bytes);
+
+Secret hmac(const Secret& key, ByteSpan first, ByteSpan second = {}) {
+  Wiped<crypto_auth_hmacsha256_state> state;
+  crypto_auth_hmacsha256_init(&state, key.bytes.data(), key.bytes.size());
+  crypto_auth_hmacsha256_update(&state, first.data(), first.size());
+  crypto_auth_hmacsha256_update(&state, second.data(), second.size());
+  Secret mac;
+  crypto_auth_hmacsha256_final(&state, mac.bytes.data());
+  return mac;
+}
+
+std::pair<Secret, Secret> hkdf(const Secret& chain, ByteSpan input) {
+  const Secret key = hmac(chain, input);
+  const Secret first = hmac(key, ByteArray<1>{1});
+  return {first, hmac(key, first.bytes, ByteArray<1>{2})};
+}
+
+DhPublic key_at_front(ByteSpan bytes) {
+  DhPublic key;
+  std::ranges::copy(bytes.first(kKeySize), key.bytes.begin());
+  return key;
+}
+
+// The token "e", sent and received.
+Bytes write_ephemeral(Symmetric& state, const DhKey& ephemeral) {
+  state.mix_hash(ephemeral.public_key().bytes);
+  return copy_of(ephemeral.public_key().bytes);
+}
+DhPublic read_ephemeral(Symmetric& state, ByteSpan& message) {
+  const DhPublic key = key_at_front(message);
+  state.mix_hash(key.bytes);
+  message = message.subspan(kKeySize);
+  return key;
+}
+
+}  // namespace
+
+Symmetric::Symmetric(Pattern pattern, ByteSpan prologue, const DhPublic& responder) {
+  const std::string_view name =
+      pattern == Pattern::kNk ? "Noise_NK_25519_AESGCM_SHA256" : "Noise_IK_25519_AESGCM_SHA256";
+  std::ranges::copy(bytes_of(name), hash_.bytes.begin());
+  chain_.bytes = hash_.bytes;
+  mix_hash(prologue);
+  mix_hash(responder.bytes);
+}
+
+void Symmetric::mix_hash(ByteSpan data) {
+  crypto_hash_sha256_state state;
+  crypto_hash_sha256_init(&state);
+  crypto_hash_sha256_update(&state, hash_.bytes.data(), hash_.bytes.size());
+  crypto_hash_sha256_update(&state, data.data(), data.size());
+  crypto_hash_sha256_final(&state, hash_.bytes.data());
+}
+
+bool Symmetric::mix_agreement(const DhKey& ours, const DhPublic& theirs) {
+  const auto shared = ours.agree(theirs);
+  if (shared) std::tie(chain_, key_) = hkdf(chain_, shared->bytes);
+  return shared.has_value();
+}
+
+void Symmetric::encrypt_and_hash(ByteSpan plain, Bytes& message) {
+  message.resize(message.size() + plain.size() + kTagSize);
+  const MutableBytes sealed = MutableBytes(message).last(plain.size() + kTagSize);
+  Cipher(key_).seal(plain, sealed, hash_.bytes);
+  mix_hash(sealed);
+}
+
+std::optional<Bytes> Symmetric::decrypt_and_hash(ByteSpan sealed) {
+  if (sealed.size() < kTagSize) return std::nullopt;
+  Bytes plain(sealed.size() - kTagSize);
+  if (!Cipher(key_).open(sealed, plain, hash_.bytes)) return std::nullopt;
+  mix_hash(sealed);
+  return plain;
+}
+
+Transport Symmetric::split() const {
+  const auto [first, second] = hkdf(chain_, {});
+  return {{Cipher(first), Cipher(second)}, hash_};
+}
+
+Secret Symmetric::secret(std::string_view label) const {
+  return derive(chain_, label, {hash_.bytes});
+}
+
+Initiator::Initiator(ByteSpan prologue, const DhPublic& responder, const DhKey* own)
+    : state_(own != nullptr ? Pattern::kIk : Pattern::kNk, prologue, responder),
+      responder_(responder) {
+  if (own != nullptr) own_ = *own;
+}
+
+// -> e, es [, s, ss]
+std::optional<Bytes> Initiator::write(ByteSpan payload, const DhKey& ephemeral) {
+  if (ephemeral_) return std::nullopt;
+  Bytes message = write_ephemeral(state_, ephemeral);
+  if (!state_.mix_agreement(ephemeral, responder_)) return std::nullopt;
+  if (own_) {
+    state_.encrypt_and_hash(own_->public_key().bytes, message);
+    if (!state_.mix_agreement(*own_, responder_)) return std::nullopt;
+  }
+  state_.encrypt_and_hash(payload, message);
+  ephemeral_ = ephemeral;
+  return message;
+}
+
+std::optional<Responder> Responder::read(Pattern pattern, ByteSpan prologue, const DhKey& own,
+                                         ByteSpan message) {
+  if (message.size() < (pattern == Pattern::kNk ? kNkOverhead : kIkOverhead)) return std::nullopt;
+  Responder responder(Symmetric(pattern, prologue, own.public_key()));
+  Symmetric& state = responder.state_;
+  responder.their_ephemeral_ = read_ephemeral(state, message);
+  if (!state.mix_agreement(own, responder.their_ephemeral_)) return std::nullopt;
+  if (pattern == Pattern::kIk) {
+    const auto key = state.decrypt_and_hash(message.first(kKeySize + kTagSize));
+    if (!key || !state.mix_agreement(own, key_at_front(*key))) return std::nullopt;
+    responder.their_static_ = key_at_front(*key);
+    message = message.subspan(kKeySize + kTagSize);
+  }
+  auto payload = state.decrypt_and_hash(message);
+  if (!payload) return std::nullopt;
+  responder.payload_ = std::move(*payload);
+  return responder;
+}
+
+// <- e, ee [, se]
+Responder::Finished Responder::write(ByteSpan payload, const DhKey& ephemeral) const {
+  Symmetric state = state_;
+  Bytes reply = write_ephemeral(state, ephemeral);
+  // An agreement fails with every secret or with none, and both keys have passed one.
+  if (!state.mix_agreement(ephemeral, their_ephemeral_) ||
+      (their_static_ && !state.mix_agreement(ephemeral, *their_static_))) {
+    std::abort();
+  }
+  state.encrypt_and_hash(payload, reply);
+  Transport transport = state.split();
+  std::swap(transport.ciphers.send, transport.ciphers.receive);
+  return {std::move(reply), std::move(transport)};
+}
+
+std::optional<Initiator::Finished> Initiator::read(ByteSpan reply) const {
+  if (!ephemeral_ || reply.size() < kReplyOverhead) return std::nullopt;
+  Symmetric state = state_;
+  const DhPublic theirs = read_ephemeral(state, reply);
+  if (!state.mix_agreement(*ephemeral_, theirs)) return std::nullopt;
+  if (own_ && !state.mix_agreement(*own_, theirs)) return std::nullopt;
+  auto payload = state.decrypt_and_hash(reply);
+  if (!payload) return std::nullopt;
+  return Finished{std::move(*payload), state.split()};
+}
+
+}  // namespace lh::noise
