@@ -1,9 +1,6 @@
 #pragma once
 
-#include "base/random.h"
-#include "base/scheduler.h"
-#include "relay/hop.h"
-#include "wire/intro.h"
+#include "relay/intro_queue.h"
 
 namespace lh {
 
@@ -11,15 +8,36 @@ namespace lh {
 class IntroPoint {
  public:
   // Runs `work` off the network thread, then `done` on it: Workers::run, with one thread.
-  using Offload = std::function<void(Task work, Task done)>;
+  using Offload = IntroCommons::Offload;
+
+  // Many times a relay's share at the target size. Past it, a host's circuit is closed.
+  static constexpr std::size_t kMostRegistrations = 20000;
 
   IntroPoint(Scheduler& scheduler, Random& random, const NodeId& self, Offload offload);
-  ~IntroPoint();
 
   // Takes a circuit whose handshake carried wire::ToIntroPoint{request}, and replies to it.
   void handle(ByteSpan request, std::unique_ptr<Hop> hop);
 
-  std::size_t registrations() const;
+  std::size_t registrations() const { return queues_.size(); }
+
+ private:
+  // A host's circuit, between its handshake and its registration.
+  struct Arrival {
+    explicit Arrival(Scheduler& scheduler) : limit(scheduler) {}
+    std::unique_ptr<Hop> hop;
+    Timer limit;
+  };
+
+  void attend(std::unique_ptr<Hop> host);
+  void enrol(ByteSpan message, std::unique_ptr<Hop> host);
+  void drop(wire::IntroToken token);
+
+  NodeId self_;
+  IntroCommons commons_;
+  std::map<std::uint64_t, Arrival> arrivals_;
+  std::uint64_t next_arrival_ = 0;
+  HashMap<wire::IntroToken, std::unique_ptr<IntroQueue>> queues_;
+  Lifetime lifetime_;
 };
 
 }  // namespace lh

@@ -1,0 +1,62 @@
+#include "relay/intro_point.h"
+
+#include "wire/codec.h"
+
+namespace lh {
+namespace {
+
+constexpr Duration kRegisterWithin = 10s;
+constexpr std::size_t kMostArrivals = 4096;
+
+}  // namespace
+
+IntroPoint::IntroPoint(Scheduler& scheduler, Random& random, const NodeId& self, Offload offload)
+    : self_(self),
+      commons_{scheduler, random, [this, offload = std::move(offload)](Task work, Task done) {
+                 offload(std::move(work), lifetime_.guard(std::move(done)));
+               }} {}
+
+void IntroPoint::handle(ByteSpan request, std::unique_ptr<Hop> hop) {
+  auto decoded = wire::decode<wire::IntroRequest>(request);
+  if (!decoded) return;
+  auto* introduction = std::get_if<wire::Introduce>(&*decoded);
+  if (introduction == nullptr) return attend(std::move(hop));
+  if (introduction->sealed.size() > wire::kMostSealedIntroduction) return;
+
+  const auto queue = queues_.find(introduction->token);
+  if (queue == queues_.end()) return hop->send(wire::encode<wire::IntroReply>(wire::IntroGone{}));
+  queue->second->introduce(std::move(*introduction), std::move(hop));
+}
+
+void IntroPoint::attend(std::unique_ptr<Hop> host) {
+  if (arrivals_.size() >= kMostArrivals) arrivals_.erase(arrivals_.begin());
+  const std::uint64_t serial = next_arrival_++;
+  const Task forget = [this, serial] { arrivals_.erase(serial); };
+  host->on_closed = forget;
+  host->on_message = [this, serial](ByteSpan message) {
+    enrol(message, std::move(arrivals_.extract(serial).mapped().hop));
+  };
+  host->send({});
+  Arrival& arrival = arrivals_.try_emplace(serial, commons_.scheduler).first->second;
+  arrival.hop = std::move(host);
+  arrival.limit.start(kRegisterWithin, forget);
+}
+
+void IntroPoint::enrol(ByteSpan message, std::unique_ptr<Hop> host) {
+  const auto decoded = wire::decode<wire::FromHost>(message);
+  const auto* registration = decoded ? std::get_if<wire::Register>(&*decoded) : nullptr;
+  if (registration == nullptr || registration->credit > wire::kMostCredit) return;
+
+  const wire::IntroToken token = wire::intro_token(self_, registration->secret);
+  drop(token);
+  if (queues_.size() >= kMostRegistrations) return;
+  auto queue = std::make_unique<IntroQueue>(commons_, std::move(host), registration->credit);
+  queue->on_over = [this, token] { drop(token); };
+  queues_.emplace(token, std::move(queue));
+}
+
+void IntroPoint::drop(wire::IntroToken token) {
+  if (const auto queue = queues_.extract(token)) queue.mapped()->abandon();
+}
+
+}  // namespace lh

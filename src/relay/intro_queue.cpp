@@ -1,0 +1,224 @@
+#include "relay/intro_queue.h"
+
+#include "wire/codec.h"
+
+namespace lh {
+namespace {
+
+constexpr Duration kTick = 100ms;
+// Under load, introductions wait this long for company in a cell.
+constexpr Duration kBatchGap = 4ms;
+constexpr std::size_t kMostInMessage = kMostHopMessage / (wire::kMostSealedIntroduction + 8);
+// Longer than a host tries to reach a rendezvous point.
+constexpr Duration kRefusalWait = 10s;
+constexpr std::size_t kMostAccepted = 8192;
+
+// Past this many in the whole relay, only short queues may grow.
+constexpr std::size_t kMostWaitingInRelay = 16384;
+constexpr std::size_t kShortQueue = 16;
+// Past either of these, work counts as none. One service's flood leaves the rest for others.
+constexpr std::size_t kMostVerifyingInRelay = 1024;
+constexpr std::size_t kMostVerifying = 256;
+
+// How much of a full host's time may be queued. In a lasting flood, one who has not paid is better
+// off hearing so at once.
+constexpr double kQueuedSeconds = 2;
+constexpr double kUnpaidSecondsInFlood = 0.25;
+constexpr Duration kFloodMemory = 10s;
+
+void tell(const std::unique_ptr<Hop>& client, const wire::IntroReply& reply) {
+  if (client) client->send(wire::encode(reply));
+}
+
+// A client has nothing more to say after its introduction.
+void when_left(Hop& client, const Task& task) {
+  client.on_closed = task;
+  client.on_message = [task](ByteSpan) { task(); };
+}
+
+}  // namespace
+
+IntroQueue::IntroQueue(IntroCommons& commons, std::unique_ptr<Hop> host, wire::Credit credit)
+    : commons_(commons),
+      host_(std::move(host)),
+      credit_(credit),
+      price_(commons.scheduler, commons.random),
+      batch_(commons.scheduler),
+      tick_(commons.scheduler) {
+  host_->on_message = [this](ByteSpan message) { hear(message); };
+  host_->on_closed = [this] { on_over(); };
+  host_->send(wire::encode<wire::ToHost>(wire::Registered{}));
+}
+
+IntroQueue::~IntroQueue() { commons_.waiting -= waiting_.size(); }
+
+void IntroQueue::abandon() {
+  for (const auto& [serial, caller] : waiting_) tell(caller.hop, wire::IntroGone{});
+  for (const auto& [number, caller] : forwarded_) tell(caller.hop, wire::IntroGone{});
+}
+
+void IntroQueue::introduce(wire::Introduce introduction, std::unique_ptr<Hop> client) {
+  const std::uint64_t serial = next_serial_++;
+  when_left(*client, [this, serial] { take(serial); });
+  waiting_.emplace(serial, Caller{std::move(client), std::move(introduction.sealed), 0,
+                                  commons_.scheduler.now()});
+  ++commons_.waiting;
+  if (!tick_.running()) tick_.start(kTick, [this] { tick(); });
+
+  if (!introduction.work || !verify(serial, introduction.token, *introduction.work)) {
+    enqueue(serial, 0);
+  }
+  if (const auto stayed = waiting_.find(serial); stayed != waiting_.end()) {
+    tell(stayed->second.hop, wire::IntroWaiting{});
+  }
+}
+
+bool IntroQueue::verify(std::uint64_t serial, const wire::IntroToken& token,
+                        const wire::Work& work) {
+  if (work.solution.effort == 0 || !price_.knows(work.seed) || verifying_ >= kMostVerifying ||
+      commons_.verifying >= kMostVerifyingInRelay) {
+    return false;
+  }
+  ++verifying_;
+  ++commons_.verifying;
+  const Digest challenge = wire::intro_challenge(token, work.seed, waiting_[serial].sealed);
+  const auto valid = std::make_shared<bool>(false);
+  auto verified = lifetime_.guard([this, serial, work, challenge, valid] {
+    --verifying_;
+    if (!waiting_.contains(serial)) return;
+    enqueue(serial, *valid && price_.spend(work.seed, challenge) ? work.solution.effort : 0);
+  });
+  commons_.offload([valid, challenge, work] { *valid = puzzle::verify(challenge, work.solution); },
+                   [&commons = commons_, verified]() mutable {
+                     --commons.verifying;
+                     verified();
+                   });
+  return true;
+}
+
+void IntroQueue::enqueue(std::uint64_t serial, puzzle::Effort effort) {
+  waiting_[serial].effort = effort;
+  ranks_.insert(rank(effort, serial));
+  shed();
+  forward_soon();
+}
+
+IntroQueue::Caller IntroQueue::take(std::uint64_t serial) {
+  Caller caller = std::move(waiting_.extract(serial).mapped());
+  ranks_.erase(rank(caller.effort, serial));
+  --commons_.waiting;
+  return caller;
+}
+
+bool IntroQueue::lively() const { return commons_.scheduler.now() - heard_ < kLively; }
+
+void IntroQueue::turn_away(const Caller& caller) {
+  if (lively()) {
+    tell(caller.hop, price_.turn_away(caller.effort));
+  } else {
+    tell(caller.hop, wire::IntroGone{});
+  }
+}
+
+std::size_t IntroQueue::room(puzzle::Effort effort) const {
+  const std::size_t unused = window() - std::min(window(), forwarded_.size());
+  if (commons_.waiting > kMostWaitingInRelay) return kShortQueue;
+  if (!full_ || !lively()) return kMostWaiting;
+  const bool flood = effort == 0 && price_.turned_away_within(kFloodMemory);
+  const double served = accepted_rate_.per_second(commons_.scheduler.now()) *
+                        (flood ? kUnpaidSecondsInFlood : kQueuedSeconds);
+  const std::size_t least = flood ? 1 : window();
+  return std::min(unused + std::max(least, static_cast<std::size_t>(served)), kMostWaiting);
+}
+
+void IntroQueue::shed() {
+  while (!ranks_.empty()) {
+    const auto [negated_effort, serial] = *ranks_.rbegin();
+    if (ranks_.size() <= room(static_cast<puzzle::Effort>(-negated_effort))) break;
+    turn_away(take(serial));
+  }
+  // Whether a silent host is busy or gone will be known before long.
+  if (!lively() && !forwarded_.empty()) return;
+  const Time stale = commons_.scheduler.now() - kLongestWait;
+  while (!waiting_.empty() && waiting_.begin()->second.since <= stale) {
+    turn_away(take(waiting_.begin()->first));
+  }
+}
+
+void IntroQueue::forward_soon() {
+  if (batch_.running() || ranks_.empty() || forwarded_.size() >= window()) return;
+  batch_.start_at(std::max(commons_.scheduler.now(), forwarded_at_ + kBatchGap),
+                  [this] { forward(); });
+}
+
+void IntroQueue::forward() {
+  forwarded_at_ = commons_.scheduler.now();
+  std::size_t count = std::min(ranks_.size(), window() - std::min(window(), forwarded_.size()));
+  wire::Introductions batch{static_cast<std::uint16_t>(ranks_.size() - count), {}};
+  while (count-- > 0) {
+    Caller caller = take(ranks_.begin()->second);
+    const std::uint32_t number = next_number_++;
+    batch.forwarded.push_back({caller.effort, std::exchange(caller.sealed, {})});
+    caller.since = forwarded_at_;
+    when_left(*caller.hop, [this, number] { forwarded_[number].hop.reset(); });
+    forwarded_.emplace(number, std::move(caller));
+    if (count == 0 || batch.forwarded.size() == kMostInMessage) {
+      host_->send(wire::encode<wire::ToHost>(batch));
+      batch.forwarded.clear();
+    }
+  }
+}
+
+void IntroQueue::hear(ByteSpan message) {
+  const auto decoded = wire::decode<wire::FromHost>(message);
+  const auto* said = decoded ? std::get_if<wire::Answers>(&*decoded) : nullptr;
+  if (said == nullptr || said->credit > wire::kMostCredit) return on_over();
+  heard_ = commons_.scheduler.now();
+  credit_ = said->credit;
+  full_ = said->full;
+  for (const wire::Answer& answer : said->answers) {
+    if (!settle(answer)) return on_over();
+  }
+  for (const wire::Refusal& refusal : said->refusals) {
+    if (refusal.sealed.size() > wire::kMostSealedRefusal) return on_over();
+    if (const auto caller = accepted_.extract(refusal.number)) {
+      tell(caller.mapped().hop, wire::IntroRefused{refusal.sealed});
+    }
+  }
+  shed();
+  forward_soon();
+}
+
+bool IntroQueue::settle(const wire::Answer& answer) {
+  auto entry = forwarded_.extract(answer.number);
+  if (!entry) return false;
+  Caller& caller = entry.mapped();
+  if (answer.verdict == wire::Verdict::kBusy) turn_away(caller);
+  if (answer.verdict == wire::Verdict::kGone) tell(caller.hop, wire::IntroGone{});
+  if (answer.verdict != wire::Verdict::kAccepted) return true;
+
+  accepted_rate_.count(heard_);
+  if (!caller.hop) return true;
+  tell(caller.hop, wire::IntroAccepted{});
+  caller.since = heard_;
+  when_left(*caller.hop, [this, number = answer.number] { accepted_.erase(number); });
+  accepted_.insert(std::move(entry));
+  if (accepted_.size() > kMostAccepted) accepted_.erase(accepted_.begin());
+  return true;
+}
+
+void IntroQueue::tick() {
+  const Time now = commons_.scheduler.now();
+  if (!forwarded_.empty() && now - forwarded_.begin()->second.since >= wire::kHostSilence) {
+    return on_over();
+  }
+  shed();
+  while (!accepted_.empty() && now - accepted_.begin()->second.since >= kRefusalWait) {
+    accepted_.erase(accepted_.begin());
+  }
+  if (!waiting_.empty() || !forwarded_.empty() || !accepted_.empty()) {
+    tick_.start(kTick, [this] { tick(); });
+  }
+}
+
+}  // namespace lh

@@ -1,0 +1,100 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "base/rate.h"
+#include "relay/hop.h"
+#include "relay/intro_price.h"
+
+namespace lh {
+
+// What the queues of one relay have in common.
+struct IntroCommons {
+  using Offload = std::function<void(Task work, Task done)>;
+
+  Scheduler& scheduler;
+  Random& random;
+  Offload offload;
+  // Introductions that wait for a credit, and puzzles that are being verified.
+  std::size_t waiting = 0;
+  std::size_t verifying = 0;
+};
+
+// One registration at an introduction point: the host's circuit, and the clients that wait for it.
+//
+// Every client that stays gets exactly one outcome, within wire::kLongestIntroduction. Busy is said
+// only while the host has just been heard from, so a dead or frozen host is gone and not busy.
+// An idle one takes about 600 bytes, and each waiting client about as much again.
+class IntroQueue {
+ public:
+  static constexpr std::size_t kMostWaiting = 4096;
+  static constexpr Duration kLongestWait = 2500ms;
+  // How long the word of a host counts as proof that it is alive.
+  static constexpr Duration kLively = 1s;
+
+  // Tells the host that it is registered.
+  IntroQueue(IntroCommons& commons, std::unique_ptr<Hop> host, wire::Credit credit);
+  ~IntroQueue();
+
+  void introduce(wire::Introduce introduction, std::unique_ptr<Hop> client);
+  // Tells every client that the host is gone. The owner must then destroy this.
+  void abandon();
+
+  // The host's circuit has closed, or the host has broken the protocol or fallen silent.
+  Callback<> on_over;
+
+ private:
+  struct Caller {
+    // Null once the client has left.
+    std::unique_ptr<Hop> hop;
+    Bytes sealed;
+    puzzle::Effort effort = 0;
+    // When it reached its present stage.
+    Time since;
+  };
+  // The most work first, and then the earliest.
+  using Rank = std::pair<int, std::uint64_t>;
+  static Rank rank(puzzle::Effort effort, std::uint64_t serial) { return {-effort, serial}; }
+
+  [[nodiscard]] bool verify(std::uint64_t serial, const wire::IntroToken& token,
+                            const wire::Work& work);
+  void enqueue(std::uint64_t serial, puzzle::Effort effort);
+  Caller take(std::uint64_t serial);
+  void turn_away(const Caller& caller);
+  void shed();
+  std::size_t room(puzzle::Effort effort) const;
+  std::size_t window() const { return std::size_t{1} << credit_; }
+  bool lively() const;
+
+  void forward_soon();
+  void forward();
+  void hear(ByteSpan message);
+  [[nodiscard]] bool settle(const wire::Answer& answer);
+  void tick();
+
+  IntroCommons& commons_;
+  std::unique_ptr<Hop> host_;
+  wire::Credit credit_;
+  bool full_ = false;
+  Time heard_{};
+  Rate accepted_rate_{1s};
+  IntroPrice price_;
+
+  // By arrival. Those whose work is being verified are not yet in `ranks_`.
+  std::map<std::uint64_t, Caller> waiting_;
+  std::set<Rank> ranks_;
+  // By the number that the host knows. Accepted ones stay a while, in case of a refusal.
+  std::map<std::uint32_t, Caller> forwarded_;
+  std::map<std::uint32_t, Caller> accepted_;
+  std::uint64_t next_serial_ = 0;
+  std::uint32_t next_number_ = 0;
+  std::size_t verifying_ = 0;
+
+  Time forwarded_at_{};
+  Timer batch_;
+  Timer tick_;
+  Lifetime lifetime_;
+};
+
+}  // namespace lh
