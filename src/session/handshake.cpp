@@ -1,0 +1,121 @@
+#include "session/handshake.h"
+
+#include "base/random.h"
+#include "wire/codec.h"
+
+namespace lh {
+namespace {
+
+constexpr std::string_view kRefusalLabel = "session refusal";
+constexpr std::size_t kSaltSize = 16;
+
+Bytes prologue(const HandshakeContext& context) {
+  Bytes bytes = copy_of(bytes_of("lanternhouse session"));
+  bytes.push_back(wire::kSessionVersion);
+  append(bytes, context.service.bytes);
+  append(bytes, context.token);
+  return bytes;
+}
+
+Secret resume_proof(const wire::Ticket& ticket, const DhPublic& ephemeral,
+                    const DhPublic& intro_key) {
+  return derive(ticket.secret, "session resume",
+                {ticket.id.bytes, ephemeral.bytes, intro_key.bytes});
+}
+
+// A replayed hello may be refused twice, in other words, so the secret alone would repeat a nonce.
+Cipher refusal_cipher(const Secret& early_secret, ByteSpan salt) {
+  return Cipher(derive(early_secret, kRefusalLabel, {salt}));
+}
+
+}  // namespace
+
+ClientHandshake::ClientHandshake(noise::Initiator noise, Bytes message, const Request& request)
+    : noise_(std::move(noise)),
+      message_(std::move(message)),
+      port_(request.port),
+      resuming_(request.resume.has_value()) {}
+
+std::optional<ClientHandshake> ClientHandshake::start(const HandshakeContext& context,
+                                                      const DhPublic& intro_key,
+                                                      const Request& request, const DhKey* own) {
+  const DhKey ephemeral = DhKey::generate();
+  wire::Hello hello{request.rendezvous, request.cookie, request.port};
+  if (const auto& ticket = request.resume) {
+    hello.resume = {ticket->id, resume_proof(*ticket, ephemeral.public_key(), intro_key)};
+  }
+  const std::size_t overhead = 1 + (own != nullptr ? noise::kIkOverhead : noise::kNkOverhead);
+  noise::Initiator noise(prologue(context), intro_key, own);
+  auto message = noise.write(wire::encode_padded(hello, wire::kHelloSize - overhead), ephemeral);
+  if (!message) return std::nullopt;
+  message->insert(message->begin(), wire::kSessionVersion);
+  return ClientHandshake(std::move(noise), std::move(*message), request);
+}
+
+std::optional<Established> ClientHandshake::finish(ByteSpan greeting) const {
+  if (greeting.size() != wire::kGreetingSize) return std::nullopt;
+  auto finished = noise_.read(greeting);
+  if (!finished) return std::nullopt;
+  const auto payload = wire::decode_padded<wire::Greeting>(finished->payload);
+  wipe(finished->payload);
+  if (!payload || (payload->verdict == wire::Verdict::kResumed) != resuming_) return std::nullopt;
+  return Established{std::move(finished->transport), *payload, port_};
+}
+
+std::optional<wire::Refusal> ClientHandshake::read_refusal(ByteSpan sealed) const {
+  if (sealed.size() != wire::kRefusalSize) return std::nullopt;
+  ByteArray<wire::kRefusalSize - kSaltSize - kTagSize> plain{};
+  Cipher cipher = refusal_cipher(noise_.early_secret(kRefusalLabel), sealed.first(kSaltSize));
+  if (!cipher.open(sealed.subspan(kSaltSize), plain)) return std::nullopt;
+  return wire::decode_padded<wire::Refusal>(plain);
+}
+
+HostHandshake::HostHandshake(noise::Responder noise, wire::Hello hello, const DhPublic& intro_key)
+    : noise_(std::move(noise)), hello_(std::move(hello)), intro_key_(intro_key) {}
+
+std::optional<HostHandshake> HostHandshake::read(const HandshakeContext& context,
+                                                 const DhKey& intro_key, noise::Pattern pattern,
+                                                 ByteSpan message) {
+  if (message.size() != wire::kHelloSize || message[0] != wire::kSessionVersion) {
+    return std::nullopt;
+  }
+  auto noise = noise::Responder::read(pattern, prologue(context), intro_key, message.subspan(1));
+  if (!noise) return std::nullopt;
+  auto hello = wire::decode_padded<wire::Hello>(noise->payload());
+  if (!hello) return std::nullopt;
+  return HostHandshake(std::move(*noise), std::move(*hello), intro_key.public_key());
+}
+
+Digest HostHandshake::fingerprint() const {
+  return hash("session hello", {noise_.their_ephemeral().bytes, intro_key_.bytes});
+}
+
+bool HostHandshake::proves(const wire::Ticket& ticket) const {
+  return hello_.resume && hello_.resume->id == ticket.id &&
+         hello_.resume->proof == resume_proof(ticket, noise_.their_ephemeral(), intro_key_);
+}
+
+HostHandshake::Accepted HostHandshake::accept(bool port_open) const {
+  wire::Greeting greeting{wire::Verdict::kResumed};
+  if (!hello_.resume) {
+    greeting.verdict = port_open ? wire::Verdict::kPortOpen : wire::Verdict::kPortClosed;
+    random_bytes(greeting.ticket.id.bytes);
+    greeting.ticket.secret = Secret::generate();
+  }
+  Bytes payload = wire::encode_padded(greeting, wire::kGreetingSize - noise::kReplyOverhead);
+  auto finished = noise_.write(payload);
+  wipe(payload);
+  return {std::move(finished.reply), {std::move(finished.transport), greeting, hello_.port}};
+}
+
+Bytes HostHandshake::refuse(const wire::Refusal& refusal) const {
+  Bytes sealed(wire::kRefusalSize);
+  const MutableBytes salt = MutableBytes(sealed).first(kSaltSize);
+  random_bytes(salt);
+  refusal_cipher(noise_.early_secret(kRefusalLabel), salt)
+      .seal(wire::encode_padded(refusal, wire::kRefusalSize - kSaltSize - kTagSize),
+            MutableBytes(sealed).subspan(kSaltSize));
+  return sealed;
+}
+
+}  // namespace lh

@@ -1,0 +1,90 @@
+#pragma once
+
+#include "crypto/noise.h"
+#include "wire/session.h"
+
+// The end-to-end handshake: Noise NK, or IK for a private service, to the key that the descriptor
+// gives for an introduction point. These are plain values, which any thread may use.
+namespace lh {
+
+// What a handshake is bound to, so that it is good at one introduction point of one service.
+struct HandshakeContext {
+  ServiceKey service;
+  ByteArray<16> token{};
+};
+
+// What a finished handshake leaves at each end.
+struct Established {
+  noise::Transport transport;
+  wire::Greeting greeting;
+  std::uint16_t port = 0;
+};
+
+class ClientHandshake {
+ public:
+  struct Request {
+    NodeId rendezvous;
+    wire::Cookie cookie;
+    std::uint16_t port = 0;
+    // The ticket of the session to resume.
+    std::optional<wire::Ticket> resume;
+  };
+
+  // `own` is the client's key for a private service. Fails if `intro_key` has small order.
+  [[nodiscard]] static std::optional<ClientHandshake> start(const HandshakeContext& context,
+                                                            const DhPublic& intro_key,
+                                                            const Request& request,
+                                                            const DhKey* own = nullptr);
+
+  // For the introduction: kHelloSize bytes.
+  const Bytes& message() const { return message_; }
+  // Reads the message that the rendezvous point passed on. Its verdict is kResumed exactly when
+  // that was asked for. A failure changes nothing.
+  [[nodiscard]] std::optional<Established> finish(ByteSpan greeting) const;
+  // Nothing unless the service sealed it, for this handshake.
+  [[nodiscard]] std::optional<wire::Refusal> read_refusal(ByteSpan sealed) const;
+
+ private:
+  ClientHandshake(noise::Initiator noise, Bytes message, const Request& request);
+
+  noise::Initiator noise_;
+  Bytes message_;
+  std::uint16_t port_;
+  bool resuming_;
+};
+
+class HostHandshake {
+ public:
+  // One key agreement, or two for a private service (kIk).
+  [[nodiscard]] static std::optional<HostHandshake> read(const HandshakeContext& context,
+                                                         const DhKey& intro_key,
+                                                         noise::Pattern pattern, ByteSpan message);
+
+  const wire::Hello& hello() const { return hello_; }
+  // With kIk: the key to look for among the authorised ones.
+  const std::optional<DhPublic>& client_key() const { return noise_.their_static(); }
+  // The same for every accepted form of one message, so this is what a replay memory holds.
+  Digest fingerprint() const;
+  // Whether it asks to resume that session, and comes from its owner.
+  [[nodiscard]] bool proves(const wire::Ticket& ticket) const;
+
+  struct Accepted {
+    // For wire::Join: kGreetingSize bytes.
+    Bytes greeting;
+    Established established;
+  };
+  // A key pair and one or two agreements. If the hello asks to resume, `port_open` is not used,
+  // and HostTunnel::admits must have agreed.
+  Accepted accept(bool port_open) const;
+  // kRefusalSize bytes, and no key agreement.
+  Bytes refuse(const wire::Refusal& refusal) const;
+
+ private:
+  HostHandshake(noise::Responder noise, wire::Hello hello, const DhPublic& intro_key);
+
+  noise::Responder noise_;
+  wire::Hello hello_;
+  DhPublic intro_key_;
+};
+
+}  // namespace lh

@@ -1,0 +1,105 @@
+#pragma once
+
+#include "circuit/circuit.h"
+#include "link/socket.h"
+#include "session/budget.h"
+#include "session/handshake.h"
+#include "session/outcome.h"
+
+namespace lh {
+
+class Session;
+
+// One end of a session: it joins streams to sockets, over whichever circuit the session has now.
+// A socket sees a clean end only after the far side's own, and every byte before it; any other end
+// is a reset. Destroying a tunnel tells the far side, and resets every stream at once.
+//
+// Hand a circuit over inside the `on_reply` or `on_message` that reports its join: the tunnel calls
+// `carry_payloads` and takes over its callbacks.
+class Tunnel {
+ public:
+  Tunnel(const Tunnel&) = delete;
+  Tunnel& operator=(const Tunnel&) = delete;
+
+  // The last stream has ended and all is delivered. An idle session sends nothing.
+  Callback<> on_idle;
+  // It is over and holds no socket: destroy it. Nothing follows.
+  Callback<> on_ended;
+
+  // Joins a stream to its socket, or resets the socket if the stream is gone. `to_socket` is
+  // written ahead of the stream's bytes: a proxy's reply, or a PROXY header. `already_read` came
+  // from the socket, and is at most 64 KiB. On a host, this confirms the stream.
+  void attach(wire::StreamId stream, std::unique_ptr<Socket> socket, ByteSpan to_socket = {},
+              ByteSpan already_read = {});
+  // Gives up a stream: its application left while it waited, or a host has no room for it.
+  void reset(wire::StreamId stream);
+
+  // Goes on over a new circuit, after a handshake that resumed this session. A client moves at
+  // once, so it passes only the first of its attempts to finish. A host passes every one, and moves
+  // to the one that the client speaks on.
+  void resume(std::unique_ptr<Circuit> circuit, Established established);
+  // Takes no new streams, and ends when it is idle.
+  void drain();
+  // Ends now. Only a stream that is complete but for writing to its socket is left to finish.
+  void abort();
+
+  const wire::Ticket& ticket() const { return ticket_; }
+  std::size_t streams() const;
+  bool idle() const;
+
+ protected:
+  Tunnel(std::unique_ptr<Session> session, const wire::Ticket& ticket);
+  ~Tunnel();
+
+  std::unique_ptr<Session> session_;
+
+ private:
+  wire::Ticket ticket_;
+};
+
+// It ends by itself when its circuit breaks while it is idle, or a new one does not come in 45 s.
+// Its owner should destroy it after at most 10 idle minutes.
+class ClientTunnel final : public Tunnel {
+ public:
+  // `round_trip` is a first guess at the time to the service and back: 7 link round trips.
+  ClientTunnel(Scheduler& scheduler, SessionBudget& budget, std::unique_ptr<Circuit> circuit,
+               Established established, Duration round_trip);
+
+  // The circuit has broken or is silent. Introduce with `ticket()` until one attempt can be passed
+  // to `resume`, or until `on_recovered` or `on_ended`; on kUnknownSession, `abort`. This comes at
+  // most six times in ten minutes.
+  Callback<> on_needs_circuit;
+  // The old circuit has spoken after all, so drop those attempts.
+  Callback<> on_recovered;
+
+  // False once it is draining, over or full: start another session. A stream that is opened while
+  // it waits for a circuit leaves when that comes.
+  bool accepts_streams() const;
+  // If so, the application can be answered at once: `open` with no `done`, then `attach`.
+  bool known_open(std::uint16_t port) const;
+  // Only while it `accepts_streams`. `already_read` is at most 64 KiB, and leaves with the request.
+  // Call `attach` before, or inside, a `done` that reports kConfirmed. After `reset` it never runs.
+  wire::StreamId open(std::uint16_t port, ByteSpan already_read = {}, OpenDone done = {});
+};
+
+// One for each accepted hello that does not resume; find it again by `ticket().id`. It ends by
+// itself when the client never speaks (as after a lost race), leaves, or is not heard for too long.
+class HostTunnel final : public Tunnel {
+ public:
+  HostTunnel(Scheduler& scheduler, SessionBudget& budget, std::unique_ptr<Circuit> circuit,
+             Established established);
+
+  // The client asks for a stream, exactly once. Answer with `attach`, `refuse` or `reset`, now or
+  // later; the stream may have gone by then.
+  Callback<wire::StreamId, std::uint16_t> on_open;
+
+  // The port is closed, or its backend is down.
+  void refuse(wire::StreamId stream);
+  // A backend has come or gone. The client is told if it has used that port.
+  void set_port_open(std::uint16_t port, bool open);
+  // Whether that hello may resume this session; if not, refuse it with kUnknownSession. Each yes
+  // counts against a limit.
+  [[nodiscard]] bool admits(const HostHandshake& handshake);
+};
+
+}  // namespace lh

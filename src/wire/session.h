@@ -1,0 +1,146 @@
+#pragma once
+
+#include <chrono>
+#include <variant>
+
+#include "wire/cell.h"
+#include "wire/hop.h"
+
+// What a client and a service say to each other, end to end. See docs/protocol/session.md.
+namespace lh::wire {
+
+// The first byte of an introduction. A version that carries early data will have its own size.
+inline constexpr std::uint8_t kSessionVersion = 1;
+
+// The three handshake messages, as the relays see them. Each has one size whatever it holds.
+inline constexpr std::size_t kHelloSize = 256;
+inline constexpr std::size_t kGreetingSize = 112;
+inline constexpr std::size_t kRefusalSize = 48;
+
+using SessionId = Tagged<struct SessionRole, 16>;
+
+// Names a session, and lets its client prove that it owns it.
+struct Ticket {
+  SessionId id;
+  Secret secret;
+  LH_FIELDS(id, secret)
+};
+
+struct Resume {
+  SessionId id;
+  // Good for one handshake only.
+  Secret proof;
+  LH_FIELDS(id, proof)
+};
+
+// The payload of the client's handshake message.
+struct Hello {
+  NodeId rendezvous;
+  Cookie cookie;
+  std::uint16_t port = 0;
+  std::optional<Resume> resume;
+  LH_FIELDS(rendezvous, cookie, port, resume)
+};
+
+enum class Verdict : std::uint8_t { kPortOpen, kPortClosed, kResumed, kMaxValue = kResumed };
+
+// The payload of the service's reply. The ticket of a resumed session stays as it was.
+struct Greeting {
+  Verdict verdict = Verdict::kPortClosed;
+  Ticket ticket;
+  LH_FIELDS(verdict, ticket)
+};
+
+// The service's answer, over the introduction circuit, when it will not come to the rendezvous.
+struct Refusal {
+  enum class Reason : std::uint8_t {
+    kBusy,
+    kRendezvousFailed,
+    kKeyRejected,
+    kUnknownSession,
+    kMaxValue = kUnknownSession,
+  };
+  Reason reason = Reason::kBusy;
+  // With kBusy.
+  std::uint32_t effort = 0;
+  std::chrono::milliseconds retry_after{};
+  LH_FIELDS(reason, effort, retry_after)
+};
+
+// The front of every payload once it is opened. Frames follow it, if it is a record.
+struct SessionHeader {
+  enum class Kind : std::uint8_t { kRecord, kAck, kGoodbye, kMaxValue = kGoodbye };
+  Kind kind = Kind::kAck;
+  // How many times the client has moved to a new circuit.
+  std::uint32_t epoch = 0;
+  // How many records the sender has received, and the number of this one, both modulo 2^32.
+  std::uint32_t received = 0;
+  std::uint32_t number = 0;
+  LH_FIELDS(kind, epoch, received, number)
+};
+
+inline constexpr std::size_t kSessionHeaderSize = 13;
+inline constexpr std::size_t kRecordSize = kPayloadSize - kTagSize - kSessionHeaderSize;
+
+// Counted from 0 by the client, and never used twice in a session.
+enum class StreamId : std::uint32_t {};
+
+namespace frame {
+
+// The rest of the record is zero.
+struct Padding {};
+// Followed by `size` bytes.
+struct Data {
+  StreamId stream{};
+  std::uint16_t size = 0;
+  LH_FIELDS(stream, size)
+};
+struct Open {
+  StreamId stream{};
+  std::uint16_t port = 0;
+  // The client's application is waiting to hear the outcome.
+  bool awaited = false;
+  LH_FIELDS(stream, port, awaited)
+};
+struct Opened {
+  StreamId stream{};
+  LH_FIELDS(stream)
+};
+struct Refused {
+  StreamId stream{};
+  LH_FIELDS(stream)
+};
+// The other side may send this many more bytes.
+struct Credit {
+  StreamId stream{};
+  std::uint32_t bytes = 0;
+  LH_FIELDS(stream, bytes)
+};
+// The clean end of the sender's direction.
+struct Fin {
+  StreamId stream{};
+  LH_FIELDS(stream)
+};
+struct Reset {
+  StreamId stream{};
+  LH_FIELDS(stream)
+};
+struct PortState {
+  std::uint16_t port = 0;
+  bool open = false;
+  LH_FIELDS(port, open)
+};
+// Means nothing, but its record must be acknowledged.
+struct Ping {};
+// The host will open no more streams.
+struct Drain {};
+
+}  // namespace frame
+
+using Frame = std::variant<frame::Padding, frame::Data, frame::Open, frame::Opened, frame::Refused,
+                           frame::Credit, frame::Fin, frame::Reset, frame::PortState, frame::Ping,
+                           frame::Drain>;
+
+inline constexpr std::size_t kDataHeaderSize = 7;
+
+}  // namespace lh::wire
