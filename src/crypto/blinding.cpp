@@ -1,5 +1,7 @@
 #include "crypto/blinding.h"
 
+#include <algorithm>
+
 #include "crypto/hash.h"
 #include "crypto/scalar_key.h"
 
@@ -20,9 +22,10 @@ ed25519::Factor factor(const ServiceKey& service, Period period, std::chrono::se
       .bytes;
 }
 
-Bytes signed_part(const Certificate& certificate) {
-  Bytes part = copy_of(big_endian(certificate.period));
-  append(part, certificate.signer.bytes);
+ByteArray<40> signed_part(const Certificate& certificate) {
+  ByteArray<40> part{};
+  std::ranges::copy(certificate.signer.bytes,
+                    std::ranges::copy(big_endian(certificate.period), part.begin()).out);
   return part;
 }
 
