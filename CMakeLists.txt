@@ -29,10 +29,22 @@ layer(service USES directory session)
 layer(client USES directory session http_parser)
 layer(cli USES authority relay service client)
 
-if(EXISTS ${PROJECT_SOURCE_DIR}/src/main.cpp)
-  add_executable(lanternhouse src/main.cpp)
-  target_link_libraries(lanternhouse PRIVATE cli)
-endif()
+add_executable(lanternhouse src/main.cpp)
+target_link_libraries(lanternhouse PRIVATE cli)
+
+include(GNUInstallDirs)
+install(TARGETS lanternhouse)
+
+# Each folder of tools/ that holds C++ is one program, build/tools/<name>.
+file(GLOB folders CONFIGURE_DEPENDS RELATIVE ${PROJECT_SOURCE_DIR}/tools tools/*)
+foreach(name ${folders})
+  file(GLOB sources CONFIGURE_DEPENDS tools/${name}/*.cpp)
+  if(sources)
+    add_executable(${name}_tool ${sources})
+    target_link_libraries(${name}_tool PRIVATE cli)
+    set_target_properties(${name}_tool PROPERTIES OUTPUT_NAME ${name} RUNTIME_OUTPUT_DIRECTORY tools)
+  endif()
+endforeach()
 
 include(CTest)
 if(BUILD_TESTING)

@@ -1,0 +1,86 @@
+#include "cli/command.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <cstdio>
+#include <cstdlib>
+
+#include "base/error.h"
+
+namespace lh {
+namespace {
+
+// The XDG specification says to ignore a relative path. Empty if there is no home either.
+Path xdg_path(const char* variable, std::string_view under_home, std::string_view name) {
+  const char* chosen = secure_getenv(variable);
+  if (chosen != nullptr && Path(chosen).is_absolute()) return Path(chosen) / "lanternhouse" / name;
+  const char* home = secure_getenv("HOME");
+  return home != nullptr ? Path(home) / under_home / "lanternhouse" / name : Path();
+}
+
+std::string label(const Option& option) {
+  const bool operand = option.kind == Option::kOperand || option.kind == Option::kOperands;
+  return operand ? option.placeholder : "--" + option.name;
+}
+
+Setting checked_config(const Setting& flags, const std::vector<Option>& options) {
+  const Setting* file = flags.find("config");
+  if (file == nullptr) return {};
+  std::vector<std::string_view> keys;
+  for (const Option& option : options) {
+    if (option.name != "config") keys.emplace_back(option.name);
+  }
+  Setting config = read_config(file->text());
+  config.allow_only(keys);
+  return config;
+}
+
+}  // namespace
+
+Arguments::Arguments(std::vector<Option> options, Setting flags)
+    : options_(std::move(options)), flags_(std::move(flags)) {
+  const Setting config = checked_config(flags_, options_);
+  for (const Option& option : options_) {
+    std::vector<Setting> given = flags_.all(option.name);
+    if (given.empty()) given = config.all(option.name);
+    if (given.empty() && !option.fallback.empty()) {
+      given.push_back({.name = option.name, .value = option.fallback, .origin = label(option)});
+    }
+    if (given.empty() && option.required) fail(fmt::format("{} is required", label(option)));
+    members.insert(members.end(), given.begin(), given.end());
+  }
+}
+
+void print_line(std::string_view line) {
+  // A daemon goes on when nobody reads its output.
+  const std::string whole = fmt::format("{}\n", line);
+  static_cast<void>(std::fwrite(whole.data(), 1, whole.size(), stdout));
+  static_cast<void>(std::fflush(stdout));
+}
+
+Path default_state(std::string_view role) {
+  return xdg_path("XDG_STATE_HOME", ".local/state", role);
+}
+
+Option state_option(std::string_view role) {
+  return {.name = "state",
+          .placeholder = "DIR",
+          .help = fmt::format("The {}'s state folder", role),
+          .fallback = default_state(role),
+          .required = true};
+}
+
+Option network_option() {
+  return {.name = "network",
+          .placeholder = "FILE",
+          .help = "The file that names the network's authorities",
+          .fallback = xdg_path("XDG_CONFIG_HOME", ".config", "network.toml"),
+          .required = true};
+}
+
+Option json_option() {
+  return {.name = "json", .help = "Print one JSON object", .kind = Option::kSwitch};
+}
+
+}  // namespace lh

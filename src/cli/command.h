@@ -1,0 +1,69 @@
+#pragma once
+
+#include <functional>
+
+#include "cli/setting.h"
+
+namespace lh {
+
+// A flag, which is also a key of the configuration file.
+struct Option {
+  enum Kind {
+    kValue,      // --name VALUE
+    kList,       // the same, any number of times
+    kSwitch,     // --name
+    kOperand,    // VALUE, by position
+    kOperands,   // VALUE..., all that remain
+    kFileTable,  // [[name]], in a configuration file alone
+  };
+  // Without dashes. Settings are found by it.
+  std::string name;
+  // What help calls the value.
+  std::string placeholder;
+  std::string help;
+  Kind kind = kValue;
+  // Used when neither a flag nor the file gives a value.
+  std::string fallback;
+  bool required = false;
+};
+
+// What a command was given: its flags, over its --config file, over the fallbacks.
+class Arguments : public Setting {
+ public:
+  Arguments(std::vector<Option> options, Setting flags);
+  // The same flags over the file as it is now. Throws UsageError.
+  Arguments reread() const { return {options_, flags_}; }
+
+ private:
+  std::vector<Option> options_;
+  Setting flags_;
+};
+
+// Every command also takes --config, --log-level and --help. To add one, declare its maker in
+// cli/commands.h and list it in main.cpp.
+struct Command {
+  // One or two words: "status", "testnet up".
+  std::string name;
+  std::string summary;
+  // Whole command lines.
+  std::string example;
+  std::vector<Option> options;
+  // Returns the exit status, or throws UsageError (2), or Error (1).
+  std::function<int(const Arguments&)> run;
+};
+
+// Runs the command that `words` name, and returns the exit status.
+int run_command(const std::vector<Command>& commands, std::vector<std::string> words);
+
+// Writes a line to standard output at once.
+void print_line(std::string_view line);
+
+// Where the daemons of one role ("relay", "authority", "host" or "client") keep their state.
+Path default_state(std::string_view role);
+
+// --state and --network, with defaults in the XDG folders, and --json.
+Option state_option(std::string_view role);
+Option network_option();
+Option json_option();
+
+}  // namespace lh

@@ -1,0 +1,10 @@
+#pragma once
+
+#include "cli/command.h"
+
+namespace lh {
+
+Command status_command();
+Command publish_command();
+
+}  // namespace lh

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <map>
+
+#include "base/json.h"
+#include "link/socket.h"
+
+// The control socket. A request is one line of JSON, {"command": NAME, ...}, and gets one line in
+// answer. A connection's requests are taken one at a time, so each holds at most one request of
+// 64 KiB and one answer.
+namespace lh {
+
+class ControlConnection;
+
+// The way back to whoever asked. It may be copied and kept. Once the request is answered, or its
+// connection has ended, `send`, `fail` and `hold` do nothing.
+class Reply {
+ public:
+  Reply(std::weak_ptr<ControlConnection> connection, std::uint64_t request)
+      : connection_(std::move(connection)), request_(request) {}
+
+  // An answer with an "error" (and a "message") is a failure.
+  void send(const Json& answer) const;
+  void fail(std::string_view error, std::string_view message) const;
+
+  // Owns `work` until the answer is sent or the asker hangs up, so that hanging up cancels it.
+  void hold(std::shared_ptr<void> work) const;
+  // Runs `task` when the connection ends, even long after the answer.
+  void on_hangup(Task task) const;
+
+ private:
+  std::shared_ptr<ControlConnection> waiting() const;
+
+  std::weak_ptr<ControlConnection> connection_;
+  std::uint64_t request_;
+};
+
+class ControlServer {
+ public:
+  // `request` is an object. If the handler throws, the asker gets that as a failure.
+  using Handler = std::function<void(const Json& request, const Reply& reply)>;
+
+  ControlServer(Loop& loop, const Path& socket);
+
+  void handle(const std::string& command, Handler handler);
+  // Ends every connection and drops the handlers, before what they refer to is destroyed.
+  void close();
+
+ private:
+  friend class ControlConnection;
+  void accept(std::unique_ptr<Socket> socket);
+  void dispatch(std::string_view line, const Reply& reply) const;
+
+  Loop& loop_;
+  std::map<std::string, Handler> handlers_;
+  std::map<const ControlConnection*, std::shared_ptr<ControlConnection>> connections_;
+  std::optional<Listener> listener_;
+};
+
+}  // namespace lh

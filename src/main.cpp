@@ -1,0 +1,10 @@
+#include "cli/commands.h"
+
+int main(int argc, char** argv) {
+  // In the order that --help lists them.
+  const std::vector<lh::Command> commands{
+      lh::status_command(),
+      lh::publish_command(),
+  };
+  return lh::run_command(commands, {argv + 1, argv + argc});
+}
