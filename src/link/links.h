@@ -1,7 +1,10 @@
 #pragma once
 
-#include "link/channel.h"
-#include "link/socket.h"
+#include <deque>
+#include <map>
+
+#include "base/hash_map.h"
+#include "link/link.h"
 #include "wire/cell.h"
 
 namespace lh {
@@ -28,9 +31,10 @@ class Links {
   };
 
   Links(Loop& loop, Options options);
+  ~Links();
 
-  // Throws Error.
-  void listen(const Endpoint& endpoint);
+  // Needs an identity. Returns the address bound. Throws Error.
+  Endpoint listen(const Endpoint& endpoint);
   // Takes the channels that peers open for `topic`. Others are closed.
   void serve(Topic topic, std::function<void(std::unique_ptr<Channel>)> accept);
 
@@ -41,6 +45,69 @@ class Links {
   void probe(const Peer& peer, std::function<void(bool alive)> done);
   // The same on a new connection to the given address, which shows that others can dial it.
   void probe_address(const NodeId& id, const Endpoint& address, std::function<void(bool)> done);
+
+  // The round trip to a peer, if there is an open link to it.
+  std::optional<Duration> round_trip(const NodeId& id) const;
+  // How long ago anything came from a peer, if there is an open link to it.
+  std::optional<Duration> quiet_for(const NodeId& id) const;
+
+  std::size_t link_count() const { return links_.size(); }
+  std::size_t channel_count() const { return channel_count_; }
+  std::size_t held_bytes() const { return held_; }
+
+ private:
+  friend class Link;
+  using Acceptor = std::function<void(std::unique_ptr<Channel>)>;
+  static constexpr std::size_t kMostPerLink = 1 << 16;
+
+  Link* add_link(const std::optional<NodeId>& peer);
+  Link* link_to(const Peer& peer);
+  const Link* established_link(const NodeId& id) const;
+  void admit(std::unique_ptr<Socket> socket);
+  void remember(Link& link);
+  void forget(Link& link, Link::Cause cause);
+  void close_unused(Duration quiet, std::size_t most);
+  void tidy();
+  const Acceptor* acceptor(std::uint8_t topic) const;
+  std::size_t room_for_channels() const;
+
+  // links_send.cpp: bandwidth and memory, which all links share.
+  void line_up(Link& link);
+  void flush();
+  std::size_t write_round(std::size_t most, std::size_t each);
+  void add_cell(CellQueue& queue);
+  void recycle(CellQueue& queue, std::size_t cells);
+  bool memory_is_short() const { return held_ > options_.memory / 2; }
+  void keep_to_budget();
+  static MutableBytes read_buffer();
+  static MutableBytes write_buffer();
+
+  Loop& loop_;
+  const Options options_;
+  std::optional<LinkIdentity> identity_;
+  std::map<Topic, Acceptor> acceptors_;
+  std::size_t most_links_;
+
+  CellQueue spare_cells_;
+  std::size_t held_ = 0;
+  std::size_t channel_count_ = 0;
+
+  HashMap<Link*, std::shared_ptr<Link>> links_;
+  HashMap<NodeId, Link*> by_peer_;
+  // Peers whose last link ended in silence, and when.
+  HashMap<NodeId, Time> silent_;
+  // Links from each public network address, by its keyed hash.
+  HashMap<std::size_t, std::size_t> by_origin_;
+
+  std::deque<std::shared_ptr<Link>> line_;
+  bool flush_due_ = false;
+  Time turn_began_;
+  // Under a bandwidth limit: all that was sent is paid for by then.
+  Time paid_until_;
+  Timer pace_{loop_};
+  Timer tidy_{loop_};
+  std::list<Listener> listeners_;
+  Lifetime lifetime_;
 };
 
 }  // namespace lh

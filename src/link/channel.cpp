@@ -1,0 +1,38 @@
+#include "link/channel.h"
+
+#include "link/link.h"
+#include "wire/fragments.h"
+
+namespace lh {
+
+Channel::Channel(Link* link, std::uint32_t id, std::optional<Topic> opens)
+    : link_(link), id_(id), opens_(opens), peer_(link != nullptr ? link->peer() : std::nullopt) {}
+
+Channel::~Channel() {
+  if (link_ != nullptr) link_->hang_up(*this);
+}
+
+CellBody Channel::append() {
+  if (link_ != nullptr) {
+    link_->enqueue(*this);
+  } else if (queue_.empty()) {
+    queue_.emplace_back();  // Somewhere to write, which is never sent.
+  }
+  return std::span(queue_.back().bytes).last<kCellBodySize>();
+}
+
+void Channel::append_message(ByteSpan message) {
+  do {
+    wire::write_fragment(message, append());
+  } while (!message.empty());
+}
+
+void Channel::release(std::size_t cells, std::size_t backlog) {
+  if (link_ != nullptr) link_->release(*this, cells, backlog);
+}
+
+void Channel::fail() {
+  if (owner_ != nullptr) owner_->on_ended(*this);
+}
+
+}  // namespace lh

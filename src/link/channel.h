@@ -1,0 +1,83 @@
+#pragma once
+
+#include <list>
+
+#include "base/callback.h"
+#include "base/time.h"
+#include "crypto/signing.h"
+#include "link/window.h"
+#include "wire/cell.h"
+
+namespace lh {
+
+class Link;
+
+struct QueuedCell {
+  QueuedCell() {}  // NOLINT(*-member-init,*-use-equals-default): filled before use, so not zeroed.
+  Time since;
+  ByteArray<kCellSize> bytes;
+};
+using CellQueue = std::list<QueuedCell>;
+
+// Cells in order, both ways, between neighbours, against credit. Destroying it closes it, after the
+// last few cells that were queued.
+class Channel {
+ public:
+  class Owner {
+   public:
+    // The body may be changed in place. Credit for it returns only through `release`.
+    virtual void on_cell(Channel& channel, CellBody body) = 0;
+    // That many queued cells have left.
+    virtual void on_sent(Channel& /*channel*/, std::size_t /*cells*/) {}
+    virtual void on_ended(Channel& channel) = 0;
+
+   protected:
+    ~Owner() = default;
+  };
+
+  // Without a link, it is closed from the start, and says so when `fail` is called.
+  Channel(Link* link, std::uint32_t id, std::optional<Topic> opens);
+  Channel(const Channel&) = delete;
+  Channel& operator=(const Channel&) = delete;
+  ~Channel();
+
+  // Must be called before control returns to the loop.
+  void set_owner(Owner& owner) { owner_ = &owner; }
+
+  // Queues a cell, whose whole body the caller must fill at once.
+  CellBody append();
+  // Queues a message as plain fragments.
+  void append_message(ByteSpan message);
+  // Gives back credit for cells that were received; `backlog` is how many still wait further on.
+  void release(std::size_t cells, std::size_t backlog = 0);
+
+  std::size_t queued() const { return queue_.size(); }
+  std::size_t credit() const { return credit_; }
+  // The peer's proven identity. Nothing for a client or a host.
+  const std::optional<NodeId>& peer() const { return peer_; }
+
+  // Tells the owner that it has closed.
+  void fail();
+  const Lifetime& lifetime() const { return lifetime_; }
+
+ private:
+  friend class Link;
+  using Lane = std::list<Channel*>;
+
+  Link* link_;
+  Owner* owner_ = nullptr;
+  std::uint32_t id_;
+  // Set until the first cell, which opens the channel, has left.
+  std::optional<Topic> opens_;
+  std::optional<NodeId> peer_;
+  CellQueue queue_;
+  std::uint32_t credit_ = Window::kFirst;
+  Window window_;
+  // Each cell sent pushes this a little further ahead. Far ahead of now means bulk.
+  Time busy_until_;
+  Lane* lane_ = nullptr;
+  Lane::iterator place_;
+  Lifetime lifetime_;
+};
+
+}  // namespace lh

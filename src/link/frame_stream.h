@@ -1,0 +1,41 @@
+#pragma once
+
+#include "link/socket.h"
+#include "wire/cell.h"
+
+namespace lh {
+
+// Cells over a socket, in sealed frames: one byte that counts the cells, then the cells and a tag.
+// It works in buffers that all links share, and keeps only what is left over.
+class FrameStream {
+ public:
+  static constexpr std::size_t kCellsPerFrame = 16;
+  static constexpr std::size_t frame_size(std::size_t cells) {
+    return 1 + cells * kCellSize + kTagSize;
+  }
+
+  FrameStream(std::unique_ptr<Socket> socket, CipherPair ciphers);
+
+  Socket& socket() { return *socket_; }
+
+  // Reads once into `buffer`, and gives the cells of each whole frame to `handle`, which returns
+  // whether to go on. False if the connection has ended or is corrupt, or `handle` said so.
+  [[nodiscard]] bool read(MutableBytes buffer, const std::function<bool(MutableBytes)>& handle);
+
+  // Seals, in place, the `cells` that stand after the first byte of `frame`. Returns its size.
+  std::size_t seal(MutableBytes frame, std::size_t cells);
+  // Keeps what the socket does not take. Not while `blocked`. False on failure.
+  [[nodiscard]] bool write(ByteSpan frames);
+  [[nodiscard]] bool write_rest();
+  bool blocked() const { return !unsent_.empty(); }
+
+  std::size_t held() const { return partial_.size() + unsent_.size(); }
+
+ private:
+  std::unique_ptr<Socket> socket_;
+  CipherPair ciphers_;
+  Bytes partial_;
+  Bytes unsent_;
+};
+
+}  // namespace lh

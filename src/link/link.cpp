@@ -1,0 +1,172 @@
+// A link's life: dialling, watching for silence, and closing.
+#include "link/link.h"
+
+#include "link/links.h"
+#include "wire/link.h"
+
+namespace lh {
+namespace {
+
+constexpr Duration kDialLimit = 4s;
+constexpr Duration kAcceptLimit = 10s;
+constexpr std::uint32_t kLastId = 0xffff'fff0;
+
+}  // namespace
+
+Link::Link(Links& links, const std::optional<NodeId>& peer)
+    : links_(links),
+      peer_(peer),
+      dialled_(peer.has_value()),
+      silence_(links.loop_),
+      last_heard_(links.loop_.now()),
+      next_id_(dialled_ ? 1 : 2) {}
+
+Link::~Link() {
+  while (!channels_.empty()) detach(*channels_.begin()->second);
+}
+
+void Link::dial(std::vector<Endpoint> addresses) {
+  const Endpoint address = addresses.front();
+  addresses.erase(addresses.begin());
+  const auto failed = [this, addresses](Cause cause) {
+    addresses.empty() ? close(cause) : dial(addresses);
+  };
+  asked_at_ = links_.loop_.now();
+  silence_.start(kDialLimit, [failed] { failed(Cause::kSilent); });
+  handshake_ = std::make_unique<LinkHandshake>(
+      links_.loop_, links_.identity_ ? &*links_.identity_ : nullptr, *peer_, address,
+      links_.options_.source, [this, failed](std::optional<LinkHandshake::Result> result) {
+        if (!result) return failed(Cause::kEnded);
+        round_trip_ = (links_.loop_.now() - asked_at_) / 2;  // TCP's handshake, then ours.
+        links_.silent_.erase(*peer_);
+        start(std::move(*result));
+        // The peer learns from our first frame that the handshake was no replay.
+        if (links_.identity_ && !has_cells()) notify({0, wire::kPong});
+        heard();
+      });
+}
+
+void Link::accept(std::unique_ptr<Socket> socket) {
+  silence_.start(kAcceptLimit, [this] { close(); });
+  handshake_ = std::make_unique<LinkHandshake>(
+      *links_.identity_, std::move(socket), [this](std::optional<LinkHandshake::Result> result) {
+        if (!result) return close();
+        asked_at_ = links_.loop_.now();
+        claimed_ = result->claimed;
+        if (!claimed_) silence_.stop();
+        start(std::move(*result));
+      });
+}
+
+void Link::start(LinkHandshake::Result result) {
+  stream_ = std::make_unique<FrameStream>(std::move(result.socket), std::move(result.ciphers));
+  handshake_.reset();
+  await_cells();
+  if (has_cells()) links_.line_up(*this);
+}
+
+void Link::close(Cause cause) {
+  if (std::exchange(closed_, true)) return;
+  const auto self = shared_from_this();
+  silence_.stop();
+  handshake_.reset();
+  links_.recycle(last_words_, last_words_.size());
+  links_.held_ -= std::exchange(buffered_, 0);
+  links_.forget(*this, cause);
+  while (!channels_.empty()) {
+    Channel& channel = *channels_.begin()->second;
+    detach(channel);
+    channel.fail();
+  }
+  for (const auto& done : std::exchange(probes_, {})) done(false);
+}
+
+bool Link::can_open() const { return next_id_ < kLastId && channels_.size() < Links::kMostPerLink; }
+
+std::unique_ptr<Channel> Link::open(Topic topic) {
+  auto channel = std::make_unique<Channel>(this, next_id_, topic);
+  channels_.emplace(next_id_, channel.get());
+  ++links_.channel_count_;
+  next_id_ += 2;
+  await_answer();
+  return channel;
+}
+
+void Link::probe(std::function<void(bool)> done) {
+  probes_.push_back(std::move(done));
+  if (established() && !pinged_) ping();
+}
+
+void Link::await_answer() {
+  if (silence_.running()) return;
+  silence_.start(std::max<Duration>(300ms, 3 * round_trip_), [this] { ping(); });
+}
+
+void Link::ping() {
+  pinged_ = timing_ = true;
+  asked_at_ = links_.loop_.now();
+  notify({0, wire::kPing});
+  silence_.start(std::min<Duration>(2500ms + 4 * round_trip_, 15s), [this] {
+    const auto self = shared_from_this();
+    read();  // It may be this process that was stopped.
+    if (pinged_) close(Cause::kSilent);
+  });
+}
+
+void Link::heard() {
+  last_heard_ = links_.loop_.now();
+  silence_.stop();
+  pinged_ = false;
+  if (claimed_) {
+    peer_ = std::exchange(claimed_, std::nullopt);
+    round_trip_ = last_heard_ - asked_at_;
+    links_.remember(*this);
+  }
+  for (auto& done : std::exchange(probes_, {})) {
+    links_.loop_.defer(links_.lifetime_.guard([done = std::move(done)] { done(true); }));
+  }
+}
+
+void Link::list_holders(std::vector<Holder>& holders) {
+  const auto self = shared_from_this();
+  if (buffered_ > 0 || !last_words_.empty()) {
+    const Time since = last_words_.empty() ? buffered_since_ : last_words_.front().since;
+    holders.push_back({since, [self] { self->close(); }});
+  }
+  for (const auto& [id, channel] : channels_) {
+    if (channel->queue_.empty()) continue;
+    holders.push_back({channel->queue_.front().since, [self, id = id] { self->evict(id); }});
+  }
+}
+
+void Link::count_buffers() {
+  if (closed_) return;
+  const std::size_t held = stream_->held() + notices_.size() * sizeof(Notice);
+  if (buffered_ == 0) buffered_since_ = links_.loop_.now();
+  links_.held_ += held - std::exchange(buffered_, held);
+}
+
+void Link::evict(std::uint32_t id) {
+  Channel* channel = find(id);
+  if (channel == nullptr) return;
+  links_.recycle(channel->queue_, channel->queue_.size());
+  hang_up(*channel);
+  channel->fail();
+}
+
+void Link::detach(Channel& channel) {
+  leave_lane(channel);
+  links_.recycle(channel.queue_, channel.queue_.size());
+  channels_.erase(channel.id_);
+  --links_.channel_count_;
+  if (last_found_ == &channel) last_found_ = nullptr;
+  channel.link_ = nullptr;
+}
+
+Channel* Link::find(std::uint32_t id) {
+  if (last_found_ != nullptr && last_found_->id_ == id) return last_found_;
+  const auto found = channels_.find(id);
+  return found == channels_.end() ? nullptr : last_found_ = found->second;
+}
+
+}  // namespace lh

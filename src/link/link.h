@@ -1,0 +1,119 @@
+#pragma once
+
+#include "base/hash_map.h"
+#include "link/channel.h"
+#include "link/frame_stream.h"
+#include "link/link_handshake.h"
+
+namespace lh {
+
+class Links;
+
+// One connection to a neighbour and the channels on it. Only Links and Channel use this. An idle
+// link holds no buffer and sends nothing.
+class Link : public std::enable_shared_from_this<Link> {
+ public:
+  enum class Cause { kEnded, kSilent };
+
+  // `peer` is set on a link that this node dials.
+  Link(Links& links, const std::optional<NodeId>& peer);
+  ~Link();
+
+  void dial(std::vector<Endpoint> addresses);
+  void accept(std::unique_ptr<Socket> socket);
+  // Every channel's owner is told before this returns.
+  void close(Cause cause = Cause::kEnded);
+
+  const std::optional<NodeId>& peer() const { return peer_; }
+  bool established() const { return stream_ != nullptr; }
+  bool can_open() const;
+  std::unique_ptr<Channel> open(Topic topic);
+  void probe(std::function<void(bool)> done);
+  // The smoothed round trip of the handshake and of pings.
+  Duration round_trip() const { return round_trip_; }
+
+  // Sends up to `most` cells and returns how many. `has_cells` says whether to come again.
+  std::size_t write(std::size_t most, bool quiet_only);
+  bool has_cells() const;
+
+  // Something that holds memory, and how to be rid of it.
+  struct Holder {
+    Time since;
+    Task close;
+  };
+  void list_holders(std::vector<Holder>& holders);
+  bool unused() const { return channels_.empty() && probes_.empty(); }
+  Time last_heard() const { return last_heard_; }
+
+ private:
+  friend class Channel;
+  friend class Links;
+
+  // For a channel: `cells` of credit, or its end. For channel 0: a ping or its answer.
+  struct Notice {
+    std::uint32_t channel;
+    std::uint32_t cells;
+  };
+  using Sent = std::vector<std::pair<std::uint32_t, std::size_t>>;
+
+  void start(LinkHandshake::Result result);
+  void await_answer();
+  void ping();
+  void heard();
+
+  void await_cells();
+  void read();
+  bool receive(MutableBytes cell);
+  bool receive_open(std::uint32_t id, std::uint8_t topic, CellBody body);
+  bool receive_notices(ByteSpan body);
+  bool receive_notice(Notice notice);
+  Channel* find(std::uint32_t id);
+
+  void enqueue(Channel& channel);
+  void release(Channel& channel, std::size_t cells, std::size_t backlog);
+  void hang_up(Channel& channel);
+  void detach(Channel& channel);
+  void evict(std::uint32_t id);
+  void notify(Notice notice);
+  void join_lane(Channel& channel);
+  static void leave_lane(Channel& channel);
+  static void write_header(Channel& channel);
+  bool take_cell(MutableBytes into, bool quiet_only, Sent& sent);
+  void take_notices(MutableBytes into);
+  void after_write(bool worked);
+  void count_buffers();
+
+  Links& links_;
+  std::optional<NodeId> peer_;
+  const bool dialled_;
+  bool closed_ = false;
+  bool pinged_ = false;
+  bool timing_ = false;
+  // For Links: whether it is in line to write, and whom it counts against.
+  bool in_line_ = false;
+  std::optional<std::size_t> origin_;
+
+  std::unique_ptr<LinkHandshake> handshake_;
+  std::unique_ptr<FrameStream> stream_;
+  std::optional<NodeId> claimed_;
+  std::size_t buffered_ = 0;
+  Time buffered_since_;
+
+  Timer silence_;
+  Time last_heard_;
+  Time asked_at_;
+  Duration round_trip_{};
+  std::vector<std::function<void(bool)>> probes_;
+
+  HashMap<std::uint32_t, Channel*> channels_;
+  Channel* last_found_ = nullptr;
+  std::uint32_t next_id_;
+  Channel::Lane quiet_;
+  Channel::Lane bulk_;
+  std::uint8_t turn_ = 0;
+  // The last cells of closed channels, which leave before the notices that end them.
+  CellQueue last_words_;
+  std::vector<Notice> notices_;
+};
+
+}  // namespace lh

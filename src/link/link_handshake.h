@@ -1,0 +1,49 @@
+#pragma once
+
+#include <functional>
+
+#include "crypto/noise.h"
+#include "link/socket.h"
+
+namespace lh {
+
+// What a node needs to prove who it is on a link.
+struct LinkIdentity {
+  explicit LinkIdentity(const NodeKey& key) : id(key.public_key()), dh(link_key(key)) {}
+  NodeId id;
+  DhKey dh;
+};
+
+// Turns a new connection into an encrypted one. It has no time limit of its own.
+class LinkHandshake {
+ public:
+  struct Result {
+    std::unique_ptr<Socket> socket;
+    CipherPair ciphers;
+    // Whom an accepted connection claims to be. A replay could too, so its first frame is the proof.
+    std::optional<NodeId> claimed;
+  };
+  using Done = std::function<void(std::optional<Result>)>;
+
+  // Dials `peer`, anonymously if `own` is null.
+  LinkHandshake(Loop& loop, const LinkIdentity* own, const NodeId& peer, const Endpoint& address,
+                const std::optional<Endpoint>& source, Done done);
+  // Answers a connection.
+  LinkHandshake(const LinkIdentity& own, std::unique_ptr<Socket> socket, Done done);
+
+ private:
+  void greet(const NodeId& peer);
+  void read_greeting();
+  void answer(noise::Pattern pattern);
+  // Runs `then` once `size` bytes in all have arrived.
+  void receive(std::size_t size, const Task& then);
+  bool send(ByteSpan bytes);
+  void finish(std::optional<Result> result);
+
+  const LinkIdentity* own_;
+  Done done_;
+  std::unique_ptr<Socket> socket_;
+  Bytes received_;
+};
+
+}  // namespace lh

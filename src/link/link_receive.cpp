@@ -1,0 +1,102 @@
+// What a link does with the cells that arrive.
+#include "link/link.h"
+#include "link/links.h"
+#include "wire/link.h"
+
+namespace lh {
+
+void Link::await_cells() {
+  stream_->socket().when_readable([this] {
+    const auto self = shared_from_this();
+    read();
+    if (!closed_) await_cells();
+  });
+}
+
+void Link::read() {
+  if (closed_) return;
+  bool first = true;
+  const bool fine = stream_->read(links_.read_buffer(), [&](MutableBytes cells) {
+    if (std::exchange(first, false)) {
+      heard();
+      buffered_since_ = last_heard_;
+    }
+    for (; !cells.empty(); cells = cells.subspan(kCellSize)) {
+      if (!receive(cells.first(kCellSize)) || closed_) return false;
+    }
+    return true;
+  });
+  if (!fine) return close();
+  count_buffers();
+  links_.keep_to_budget();
+}
+
+bool Link::receive(MutableBytes cell) {
+  const auto id = load<std::uint32_t>(cell);
+  const CellBody body = cell.last<kCellBodySize>();
+  const std::uint8_t topic = cell[wire::kTopicAt];
+  if (load<std::uint16_t>(cell.subspan(wire::kTopicAt + 1)) != 0) return false;
+  switch (static_cast<wire::CellCommand>(cell[wire::kCommandAt])) {
+    case wire::CellCommand::kOpen:
+      return receive_open(id, topic, body);
+    case wire::CellCommand::kNotices:
+      return id == 0 && topic == 0 && receive_notices(body);
+    case wire::CellCommand::kData:
+      if (topic != 0) return false;
+      // A channel that is unknown was closed here while the cell was on its way.
+      if (Channel* channel = find(id)) {
+        if (channel->opens_ || !channel->window_.admit()) return false;
+        channel->owner_->on_cell(*channel, body);
+      }
+      return true;
+  }
+  return false;
+}
+
+bool Link::receive_open(std::uint32_t id, std::uint8_t topic, CellBody body) {
+  if (id == 0 || id % 2 == next_id_ % 2 || find(id) != nullptr) return false;
+  const auto* accept = links_.acceptor(topic);
+  if (accept == nullptr || channels_.size() >= links_.room_for_channels()) {
+    notify({id, wire::kChannelEnded});
+    return true;
+  }
+  auto made = std::make_unique<Channel>(this, id, std::nullopt);
+  channels_.emplace(id, made.get());
+  ++links_.channel_count_;
+  (*accept)(std::move(made));
+  Channel* channel = find(id);
+  if (channel != nullptr && channel->window_.admit()) channel->owner_->on_cell(*channel, body);
+  return true;
+}
+
+bool Link::receive_notices(ByteSpan body) {
+  for (; !body.empty() && !closed_; body = body.subspan(wire::kNoticeSize)) {
+    const Notice notice{load<std::uint32_t>(body), load<std::uint32_t>(body.subspan(4))};
+    if (notice.channel == 0 && notice.cells == 0) return all_zero(body);
+    if (!receive_notice(notice)) return false;
+  }
+  return true;
+}
+
+bool Link::receive_notice(Notice notice) {
+  if (notice.channel == 0) {
+    if (notice.cells == wire::kPing) notify({0, wire::kPong});
+    if (notice.cells == wire::kPong && std::exchange(timing_, false)) {
+      round_trip_ += (last_heard_ - asked_at_ - round_trip_) / 4;
+    }
+    return notice.cells <= wire::kPong;
+  }
+  Channel* channel = find(notice.channel);
+  if (channel == nullptr) return true;
+  if (notice.cells == wire::kChannelEnded) {
+    detach(*channel);
+    channel->fail();
+    return true;
+  }
+  if (notice.cells > Window::kMost - channel->credit_) return false;
+  channel->credit_ += notice.cells;
+  join_lane(*channel);
+  return true;
+}
+
+}  // namespace lh

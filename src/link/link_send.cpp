@@ -1,0 +1,153 @@
+// Which cell a link sends next: notices, then quiet channels, then bulk ones in turn.
+#include <algorithm>
+
+#include "link/link.h"
+#include "link/links.h"
+#include "wire/link.h"
+
+namespace lh {
+namespace {
+
+// A channel is quiet while it keeps to 100 cells a second, with bursts of 32.
+constexpr Duration kCellCost = 10ms;
+constexpr Duration kQuietBurst = 32 * kCellCost;
+// Bulk gets one cell in this many, so that a crowd of quiet channels cannot starve it.
+constexpr int kBulkShare = 8;
+constexpr std::size_t kMostLastWords = 2 * Window::kOverdraft;
+
+}  // namespace
+
+void Link::enqueue(Channel& channel) {
+  links_.add_cell(channel.queue_);
+  if (channel.lane_ == nullptr) join_lane(channel);
+}
+
+void Link::release(Channel& channel, std::size_t cells, std::size_t backlog) {
+  const std::uint32_t grant = channel.window_.release(cells, backlog, links_.memory_is_short());
+  if (grant > 0) notify({channel.id_, grant});
+}
+
+void Link::hang_up(Channel& channel) {
+  std::size_t words = established() ? channel.credit_ + Window::kOverdraft : 0;
+  for (words = std::min({words, channel.queued(), kMostLastWords}); words > 0; --words) {
+    write_header(channel);
+    last_words_.splice(last_words_.end(), channel.queue_, channel.queue_.begin());
+  }
+  if (!channel.opens_) notify({channel.id_, wire::kChannelEnded});
+  detach(channel);
+}
+
+void Link::notify(Notice notice) {
+  if (closed_) return;
+  notices_.push_back(notice);
+  links_.line_up(*this);
+}
+
+void Link::join_lane(Channel& channel) {
+  if (channel.lane_ != nullptr || channel.queue_.empty() || channel.credit_ == 0) return;
+  channel.lane_ = channel.busy_until_ > links_.loop_.now() + kQuietBurst ? &bulk_ : &quiet_;
+  channel.place_ = channel.lane_->insert(channel.lane_->end(), &channel);
+  links_.line_up(*this);
+}
+
+void Link::leave_lane(Channel& channel) {
+  if (channel.lane_ != nullptr) std::exchange(channel.lane_, nullptr)->erase(channel.place_);
+}
+
+void Link::write_header(Channel& channel) {
+  const MutableBytes cell = channel.queue_.front().bytes;
+  const auto opens = std::exchange(channel.opens_, std::nullopt);
+  store(cell, std::uint64_t{channel.id_} << 32);
+  cell[wire::kCommandAt] =
+      static_cast<std::uint8_t>(opens ? wire::CellCommand::kOpen : wire::CellCommand::kData);
+  if (opens) cell[wire::kTopicAt] = static_cast<std::uint8_t>(*opens);
+}
+
+bool Link::has_cells() const {
+  return established() && !closed_ && !stream_->blocked() &&
+         !(last_words_.empty() && notices_.empty() && quiet_.empty() && bulk_.empty());
+}
+
+void Link::take_notices(MutableBytes into) {
+  std::fill(into.begin(), into.end(), 0);
+  into[wire::kCommandAt] = static_cast<std::uint8_t>(wire::CellCommand::kNotices);
+  for (into = into.subspan(kCellHeaderSize); !into.empty() && !notices_.empty();
+       into = into.subspan(wire::kNoticeSize)) {
+    // Their order does not matter, since nothing follows a channel's end.
+    store(into, notices_.back().channel);
+    store(into.subspan(4), notices_.back().cells);
+    notices_.pop_back();
+  }
+  if (notices_.empty() && notices_.capacity() > 8) notices_.shrink_to_fit();
+}
+
+bool Link::take_cell(MutableBytes into, bool quiet_only, Sent& sent) {
+  if (!last_words_.empty()) {
+    std::ranges::copy(last_words_.front().bytes, into.begin());
+    links_.recycle(last_words_, 1);
+    return true;
+  }
+  if (!notices_.empty()) {
+    take_notices(into);
+    return true;
+  }
+  const bool bulk = !quiet_only && !bulk_.empty() && (quiet_.empty() || ++turn_ % kBulkShare == 0);
+  Channel::Lane& lane = bulk ? bulk_ : quiet_;
+  if (lane.empty()) return false;
+
+  Channel& channel = *lane.front();
+  write_header(channel);
+  std::ranges::copy(channel.queue_.front().bytes, into.begin());
+  links_.recycle(channel.queue_, 1);
+  --channel.credit_;
+  const Time now = links_.turn_began_;
+  channel.busy_until_ = std::clamp(channel.busy_until_, now, now + 4 * kQuietBurst) + kCellCost;
+  if (channel.queue_.empty() || channel.credit_ == 0) {
+    leave_lane(channel);
+  } else {
+    channel.lane_ = channel.busy_until_ > now + kQuietBurst ? &bulk_ : &quiet_;
+    channel.lane_->splice(channel.lane_->end(), lane, channel.place_);
+  }
+  if (sent.empty() || sent.back().first != channel.id_) sent.emplace_back(channel.id_, 0);
+  ++sent.back().second;
+  return true;
+}
+
+std::size_t Link::write(std::size_t most, bool quiet_only) {
+  if (!has_cells()) return 0;
+  const MutableBytes buffer = links_.write_buffer();
+  std::size_t used = 0;
+  std::size_t total = 0;
+  Sent sent;
+  for (;;) {
+    const MutableBytes frame = buffer.subspan(used);
+    std::size_t count = 0;
+    while (count < FrameStream::kCellsPerFrame && total + count < most &&
+           take_cell(frame.subspan(1 + count * kCellSize, kCellSize), quiet_only, sent)) {
+      ++count;
+    }
+    if (count == 0) break;
+    used += stream_->seal(frame, count);
+    total += count;
+  }
+  if (total == 0) return 0;
+  after_write(stream_->write(buffer.first(used)));
+  for (const auto& [id, cells] : sent) {
+    if (Channel* channel = find(id)) channel->owner_->on_sent(*channel, cells);
+  }
+  return total;
+}
+
+void Link::after_write(bool worked) {
+  if (!worked) return close();
+  count_buffers();
+  if (!stream_->blocked()) return;
+  stream_->socket().when_writable([this] {
+    if (closed_) return;
+    const auto self = shared_from_this();
+    after_write(stream_->write_rest());
+    links_.line_up(*this);
+  });
+}
+
+}  // namespace lh

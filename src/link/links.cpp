@@ -1,0 +1,166 @@
+// Which links a node has: dialling, admitting and retiring them.
+#include "link/links.h"
+
+#include <sys/resource.h>
+
+#include <algorithm>
+
+namespace lh {
+namespace {
+
+// For this long, circuits towards a peer that fell silent fail at once, while it is dialled again.
+constexpr Duration kSilenceRemembered = 60s;
+constexpr Duration kUnusedLife = 3min;
+constexpr std::size_t kMostFromOneAddress = 1024;
+// What a channel and its circuit cost besides their cells.
+constexpr std::size_t kChannelBytes = 1024;
+
+// Some descriptors are left for the store, the control socket and files.
+std::size_t most_links() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  return limit.rlim_cur - std::min<std::size_t>(32, limit.rlim_cur / 2);
+}
+
+}  // namespace
+
+Links::Links(Loop& loop, Options options)
+    : loop_(loop), options_(std::move(options)), most_links_(most_links()) {
+  if (options_.identity) identity_.emplace(*options_.identity);
+}
+
+Links::~Links() = default;
+
+Endpoint Links::listen(const Endpoint& endpoint) {
+  if (!tidy_.running()) tidy();
+  const auto accepted = [this](std::unique_ptr<Socket> socket) { admit(std::move(socket)); };
+  return listeners_.emplace_back(loop_, endpoint, accepted).endpoint();
+}
+
+void Links::serve(Topic topic, Acceptor accept) { acceptors_[topic] = std::move(accept); }
+
+std::unique_ptr<Channel> Links::open(const Peer& peer, Topic topic) {
+  Link* link = link_to(peer);
+  const auto silent = silent_.find(peer.id);
+  const bool hopeless = topic == Topic::kCircuit && silent != silent_.end() &&
+                        loop_.now() < silent->second + kSilenceRemembered;
+  if (link != nullptr && link->can_open() && !hopeless) return link->open(topic);
+  auto channel = std::make_unique<Channel>(nullptr, 0, topic);
+  loop_.defer(channel->lifetime().guard([failed = channel.get()] { failed->fail(); }));
+  return channel;
+}
+
+void Links::probe(const Peer& peer, std::function<void(bool)> done) {
+  if (Link* link = link_to(peer)) return link->probe(std::move(done));
+  loop_.defer(lifetime_.guard([done = std::move(done)] { done(false); }));
+}
+
+void Links::probe_address(const NodeId& id, const Endpoint& address,
+                          std::function<void(bool)> done) {
+  Link* link = add_link(id);
+  if (link == nullptr) return loop_.defer(lifetime_.guard([done] { done(false); }));
+  link->dial({address});
+  link->probe([weak = link->weak_from_this(), done = std::move(done)](bool alive) {
+    if (const auto used = weak.lock()) used->close();
+    done(alive);
+  });
+}
+
+const Link* Links::established_link(const NodeId& id) const {
+  const auto found = by_peer_.find(id);
+  return found != by_peer_.end() && found->second->established() ? found->second : nullptr;
+}
+
+std::optional<Duration> Links::round_trip(const NodeId& id) const {
+  const Link* link = established_link(id);
+  return link != nullptr ? std::optional(link->round_trip()) : std::nullopt;
+}
+
+std::optional<Duration> Links::quiet_for(const NodeId& id) const {
+  const Link* link = established_link(id);
+  return link != nullptr ? std::optional(loop_.now() - link->last_heard()) : std::nullopt;
+}
+
+Link* Links::add_link(const std::optional<NodeId>& peer) {
+  // Strangers cannot take the last tenth, which this node needs to dial.
+  const std::size_t most = peer ? most_links_ : most_links_ - most_links_ / 10;
+  if (links_.size() >= most) close_unused(1s, most / 50 + 1);
+  if (links_.size() >= most) return nullptr;
+  const auto link = std::make_shared<Link>(*this, peer);
+  links_.emplace(link.get(), link);
+  return link.get();
+}
+
+Link* Links::link_to(const Peer& peer) {
+  if (const auto found = by_peer_.find(peer.id); found != by_peer_.end()) return found->second;
+  Link* link = peer.addresses.empty() ? nullptr : add_link(peer.id);
+  if (link == nullptr) return nullptr;
+  by_peer_.emplace(peer.id, link);
+  link->dial(peer.addresses);
+  return link;
+}
+
+void Links::admit(std::unique_ptr<Socket> socket) {
+  std::optional<std::size_t> origin;
+  if (const auto remote = socket->remote(); remote && remote->is_public()) {
+    origin = keyed_hash(ByteSpan(remote->ip).first(remote->is_v4() ? 16 : 8));
+    const auto count = by_origin_.find(*origin);
+    if (count != by_origin_.end() && count->second >= kMostFromOneAddress) return;
+  }
+  Link* link = add_link(std::nullopt);
+  if (link == nullptr) return;
+  link->origin_ = origin;
+  if (origin) ++by_origin_[*origin];
+  link->accept(std::move(socket));
+}
+
+void Links::remember(Link& link) {
+  silent_.erase(*link.peer());
+  by_peer_.try_emplace(*link.peer(), &link);
+}
+
+void Links::forget(Link& link, Link::Cause cause) {
+  if (link.origin_ && --by_origin_[*link.origin_] == 0) by_origin_.erase(*link.origin_);
+  const auto listed = link.peer() ? by_peer_.find(*link.peer()) : by_peer_.end();
+  if (listed != by_peer_.end() && listed->second == &link) {
+    if (cause == Link::Cause::kSilent) silent_[listed->first] = loop_.now();
+    by_peer_.erase(listed);
+  }
+  links_.erase(&link);
+}
+
+// Under pressure this takes links to relays too, since they can be dialled again.
+void Links::close_unused(Duration quiet, std::size_t most) {
+  std::vector<std::shared_ptr<Link>> unused;
+  for (const auto& [key, link] : links_) {
+    if (unused.size() == most) break;
+    if (link->unused() && loop_.now() - link->last_heard() > quiet) unused.push_back(link);
+  }
+  for (const auto& link : unused) link->close();
+}
+
+void Links::tidy() {
+  const Time now = loop_.now();
+  std::erase_if(silent_, [&](const auto& entry) { return now > entry.second + kSilenceRemembered; });
+  std::vector<std::shared_ptr<Link>> strangers;
+  for (const auto& [key, link] : links_) {
+    if (!link->peer() && link->unused() && now - link->last_heard() > kUnusedLife) {
+      strangers.push_back(link);
+    }
+  }
+  for (const auto& link : strangers) link->close();
+  tidy_.start(1min, [this] { tidy(); });
+}
+
+const Links::Acceptor* Links::acceptor(std::uint8_t topic) const {
+  const auto found = acceptors_.find(static_cast<Topic>(topic));
+  return found == acceptors_.end() ? nullptr : &found->second;
+}
+
+// A link may hold as many channels as are still free, so no one link can take them all.
+std::size_t Links::room_for_channels() const {
+  const std::size_t most = options_.memory / kChannelBytes;
+  return std::min(kMostPerLink, most - std::min(most, channel_count_));
+}
+
+}  // namespace lh

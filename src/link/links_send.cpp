@@ -1,0 +1,119 @@
+// What all of a node's links share: bandwidth and memory.
+#include <algorithm>
+
+#include "base/log.h"
+#include "link/links.h"
+
+namespace lh {
+namespace {
+
+// System calls cost more than ciphers, so bulk moves in large batches.
+constexpr std::size_t kBatchCells = 256;
+constexpr std::size_t kBufferSize =
+    kBatchCells / FrameStream::kCellsPerFrame * FrameStream::frame_size(FrameStream::kCellsPerFrame);
+constexpr std::size_t kMostSpareCells = 512;
+// Under a bandwidth limit: how much may be saved up, and how often links are served.
+constexpr Duration kBurst = 50ms;
+constexpr Duration kTick = 4ms;
+constexpr std::size_t kLimitedCellsPerTurn = 8;
+
+}  // namespace
+
+// Scratch space, which holds nothing between calls. Pages that are never touched cost no memory.
+MutableBytes Links::read_buffer() {
+  thread_local const auto buffer = std::make_unique_for_overwrite<ByteArray<kBufferSize>>();
+  return *buffer;
+}
+
+MutableBytes Links::write_buffer() {
+  thread_local const auto buffer = std::make_unique_for_overwrite<ByteArray<kBufferSize>>();
+  return *buffer;
+}
+
+void Links::line_up(Link& link) {
+  if (link.in_line_ || !link.has_cells()) return;
+  link.in_line_ = true;
+  line_.push_back(link.shared_from_this());
+  if (pace_.running() || std::exchange(flush_due_, true)) return;
+  loop_.defer(lifetime_.guard([this] { flush(); }));
+}
+
+// One turn for each link that is in line. Returns the cells sent.
+std::size_t Links::write_round(std::size_t most, std::size_t each) {
+  std::size_t sent = 0;
+  for (std::size_t turns = line_.size(); turns > 0 && sent < most; --turns) {
+    const auto link = std::move(line_.front());
+    line_.pop_front();
+    sent += link->write(std::min(each, most - sent), false);
+    link->in_line_ = false;
+    line_up(*link);
+  }
+  return sent;
+}
+
+void Links::flush() {
+  flush_due_ = true;
+  turn_began_ = loop_.now();
+  Duration wait{};
+  if (options_.bandwidth == 0) {
+    write_round(SIZE_MAX, kBatchCells);
+  } else {
+    const Duration each = Duration(1s) * FrameStream::frame_size(1) / options_.bandwidth + 1ns;
+    paid_until_ = std::max(paid_until_, turn_began_ - std::max(kBurst, 4 * each));
+    const auto most = static_cast<std::size_t>(std::max(turn_began_ - paid_until_, 0ns) / each);
+    // Quiet channels on every link go first, but leave a share for bulk.
+    const std::size_t quiet_share = most - most / 8;
+    std::size_t sent = 0;
+    for (std::size_t i = 0; i < line_.size() && sent < quiet_share; ++i) {
+      sent += line_[i]->write(std::min(kLimitedCellsPerTurn, quiet_share - sent), true);
+    }
+    while (sent < most && !line_.empty()) {
+      const std::size_t fair = (most - sent) / line_.size();
+      sent += write_round(most - sent, std::clamp(fair, kLimitedCellsPerTurn, kBatchCells));
+    }
+    paid_until_ += each * static_cast<Duration::rep>(sent);
+    wait = std::max(kTick, paid_until_ + each - turn_began_);
+  }
+  keep_to_budget();
+  flush_due_ = !line_.empty() && wait == 0ns;
+  if (flush_due_) {
+    loop_.defer(lifetime_.guard([this] { flush(); }));
+  } else if (!line_.empty()) {
+    pace_.start(wait, [this] { flush(); });
+  }
+}
+
+void Links::add_cell(CellQueue& queue) {
+  if (spare_cells_.empty()) {
+    queue.emplace_back();
+  } else {
+    queue.splice(queue.end(), spare_cells_, spare_cells_.begin());
+  }
+  queue.back().since = flush_due_ ? turn_began_ : turn_began_ = loop_.now();
+  held_ += sizeof(QueuedCell);
+}
+
+void Links::recycle(CellQueue& queue, std::size_t cells) {
+  held_ -= cells * sizeof(QueuedCell);
+  for (; cells > 0; --cells) {
+    if (spare_cells_.size() < kMostSpareCells) {
+      spare_cells_.splice(spare_cells_.begin(), queue, queue.begin());
+    } else {
+      queue.pop_front();
+    }
+  }
+}
+
+void Links::keep_to_budget() {
+  if (held_ <= options_.memory) return;
+  std::vector<Link::Holder> holders;
+  for (const auto& [key, link] : links_) link->list_holders(holders);
+  std::ranges::sort(holders, {}, &Link::Holder::since);
+  std::size_t closed = 0;
+  for (; closed < holders.size() && held_ > options_.memory / 8 * 7; ++closed) {
+    holders[closed].close();
+  }
+  log::warning("queues passed the memory budget, so the {} oldest were closed", closed);
+}
+
+}  // namespace lh
