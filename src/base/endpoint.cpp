@@ -23,8 +23,8 @@ std::optional<Endpoint> Endpoint::parse(std::string_view text) {
 
   const std::string_view host = text.substr(0, colon);
   const bool v6 = host.starts_with('[') && host.ends_with(']');
-  const std::string ip = v6 ? std::string(host.substr(1, host.size() - 2))
-                            : "::ffff:" + std::string(host);
+  const std::string ip =
+      v6 ? std::string(host.substr(1, host.size() - 2)) : "::ffff:" + std::string(host);
   if (inet_pton(AF_INET6, ip.c_str(), endpoint.ip.data()) != 1) return std::nullopt;
   if (!v6 && (!endpoint.is_v4() || host.find('.') == std::string_view::npos)) return std::nullopt;
   return endpoint;

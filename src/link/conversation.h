@@ -26,6 +26,9 @@ class Conversation final : Channel::Owner {
   // The peer's proven identity. Nothing for a client or a host.
   const std::optional<NodeId>& peer() const { return peer_; }
 
+  // Ends the conversation and leaves the channel open, for a new owner.
+  std::unique_ptr<Channel> take_channel() { return std::move(channel_); }
+
   Callback<ByteSpan> on_message;
   // The backlog has become empty.
   Callback<> on_drained;

@@ -48,14 +48,14 @@ void Link::dial(std::vector<Endpoint> addresses) {
 
 void Link::accept(std::unique_ptr<Socket> socket) {
   silence_.start(kAcceptLimit, [this] { close(); });
-  handshake_ = std::make_unique<LinkHandshake>(
-      *links_.identity_, std::move(socket), [this](std::optional<LinkHandshake::Result> result) {
-        if (!result) return close();
-        asked_at_ = links_.loop_.now();
-        claimed_ = result->claimed;
-        if (!claimed_) silence_.stop();
-        start(std::move(*result));
-      });
+  handshake_ = std::make_unique<LinkHandshake>(*links_.identity_, std::move(socket),
+                                               [this](std::optional<LinkHandshake::Result> result) {
+                                                 if (!result) return close();
+                                                 asked_at_ = links_.loop_.now();
+                                                 claimed_ = result->claimed;
+                                                 if (!claimed_) silence_.stop();
+                                                 start(std::move(*result));
+                                               });
 }
 
 void Link::start(LinkHandshake::Result result) {

@@ -20,7 +20,8 @@ class LinkHandshake {
   struct Result {
     std::unique_ptr<Socket> socket;
     CipherPair ciphers;
-    // Whom an accepted connection claims to be. A replay could too, so its first frame is the proof.
+    // Whom an accepted connection claims to be. A replay could too, so its first frame is the
+    // proof.
     std::optional<NodeId> claimed;
   };
   using Done = std::function<void(std::optional<Result>)>;

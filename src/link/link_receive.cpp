@@ -87,7 +87,14 @@ bool Link::receive_notice(Notice notice) {
     return notice.cells <= wire::kPong;
   }
   Channel* channel = find(notice.channel);
-  if (channel == nullptr) return true;
+  if (channel == nullptr) {
+    // Both ends of an errand close at once, and ours need not wake the peer to say so.
+    if (notice.cells == wire::kChannelEnded && !notices_.empty() &&
+        notices_.back().channel == notice.channel) {
+      notices_.pop_back();
+    }
+    return true;
+  }
   if (notice.cells == wire::kChannelEnded) {
     detach(*channel);
     channel->fail();

@@ -141,7 +141,8 @@ void Links::close_unused(Duration quiet, std::size_t most) {
 
 void Links::tidy() {
   const Time now = loop_.now();
-  std::erase_if(silent_, [&](const auto& entry) { return now > entry.second + kSilenceRemembered; });
+  std::erase_if(silent_,
+                [&](const auto& entry) { return now > entry.second + kSilenceRemembered; });
   std::vector<std::shared_ptr<Link>> strangers;
   for (const auto& [key, link] : links_) {
     if (!link->peer() && link->unused() && now - link->last_heard() > kUnusedLife) {

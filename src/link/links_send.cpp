@@ -9,8 +9,8 @@ namespace {
 
 // System calls cost more than ciphers, so bulk moves in large batches.
 constexpr std::size_t kBatchCells = 256;
-constexpr std::size_t kBufferSize =
-    kBatchCells / FrameStream::kCellsPerFrame * FrameStream::frame_size(FrameStream::kCellsPerFrame);
+constexpr std::size_t kBufferSize = kBatchCells / FrameStream::kCellsPerFrame *
+                                    FrameStream::frame_size(FrameStream::kCellsPerFrame);
 constexpr std::size_t kMostSpareCells = 512;
 // Under a bandwidth limit: how much may be saved up, and how often links are served.
 constexpr Duration kBurst = 50ms;

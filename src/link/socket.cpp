@@ -201,7 +201,8 @@ struct Listener::State {
   void accept_some() {
     const auto alive = lifetime.watch();
     for (int count = 0; count < kAcceptsPerTurn; ++count) {
-      const int opened = accept4(socket->descriptor(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC);
+      const int opened =
+          accept4(socket->descriptor(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC);
       if (opened < 0 && errno == EAGAIN) break;
       if (opened < 0 && errno == ECONNABORTED) continue;
       if (opened < 0) return pause.start(100ms, [this] { accept_some(); });

@@ -4,8 +4,8 @@
 
 #include "base/bytes.h"
 
-// Messages cut into pieces of one size. A piece is two bytes of length, whose top bit says that more
-// follow; that many bytes; and zeros. Only the last piece of a message is short.
+// Messages cut into pieces of one size. A piece is two bytes of length, whose top bit says that
+// more follow; that many bytes; and zeros. Only the last piece of a message is short.
 namespace lh::wire {
 
 inline constexpr std::size_t kFragmentHeader = 2;

@@ -24,8 +24,9 @@ std::optional<Bytes> read_stored(const Path& path, std::string_view format) {
   if (!content) return std::nullopt;
   const std::string line = first_line(format);
   if (!text_of(*content).starts_with(line)) {
-    throw Error(fmt::format("{} is not in the format \"{}\": it is damaged, or from a newer release",
-                            path.string(), format));
+    throw Error(
+        fmt::format("{} is not in the format \"{}\": it is damaged, or from a newer release",
+                    path.string(), format));
   }
   Reader reader(ByteSpan(*content).subspan(line.size()));
   Digest checksum;
