@@ -1,0 +1,59 @@
+# Sourced by the other scripts: the Debian packages that each needs, and how to get them.
+
+build_packages=(
+  g++ cmake ninja-build libasio-dev libcli11-dev libfmt-dev libhttp-parser-dev liblmdb-dev
+  libsodium-dev libspdlog-dev libssl-dev libtomlplusplus-dev nlohmann-json3-dev
+)
+demo_packages=(curl python3)
+test_packages=(
+  libgmock-dev libgtest-dev librapidcheck-dev python3-pytest python3-pytest-xdist
+  curl faketime iproute2 util-linux
+)
+lint_packages=(clang-format clang-tidy flake8 git mypy)
+
+# Debian's Python modules are seen by Debian's interpreter alone.
+python=/usr/bin/python3
+[[ -x $python ]] || python=python3
+
+as_root() {
+  if ((EUID == 0)); then "$@"; else sudo "$@"; fi
+}
+
+# Installs those of the named packages that are missing. On another system it only names them.
+need() {
+  if ! command -v apt-get >/dev/null; then
+    echo "This is not Debian. If the next step fails, install the equivalents of: $*" >&2
+    return
+  fi
+  local package missing=()
+  for package; do
+    [[ $(dpkg-query -W -f '${db:Status-Status}\n' "$package" 2>/dev/null) =~ (^|$'\n')installed ]] ||
+      missing+=("$package")
+  done
+  ((${#missing[@]})) || return 0
+
+  echo "Installing ${missing[*]}" >&2
+  local apt=(env DEBIAN_FRONTEND=noninteractive apt-get -q -o DPkg::Lock::Timeout=300)
+  # One unreachable source need not stop the installation.
+  as_root "${apt[@]}" update >&2 || true
+  if ! as_root "${apt[@]}" install -y --no-install-recommends "${missing[@]}" >&2; then
+    echo "Could not install: ${missing[*]}" >&2
+    return 1
+  fi
+}
+
+# A compiler takes up to 1 GiB, so memory may allow fewer jobs than there are cores.
+job_count() {
+  local cores gibibytes
+  cores=$(nproc)
+  gibibytes=$(awk '/^MemAvailable/ { print int($2 / 1048576) + 1 }' /proc/meminfo)
+  echo $((cores < gibibytes ? cores : gibibytes))
+}
+
+# configure FOLDER [CMAKE OPTION...]
+configure() {
+  local folder=$1 first_time=()
+  shift
+  [[ -f $folder/CMakeCache.txt ]] || first_time=(-G Ninja -DBUILD_TESTING=OFF)
+  cmake -S . -B "$folder" "${first_time[@]}" --log-level=WARNING "$@" >&2
+}

@@ -1,0 +1,48 @@
+"""Fixtures. $LANTERNHOUSE names the binary under test; the default is build/lanternhouse.
+
+    def test_page(lab, network, client):
+        host = lab.host(network, {80: lab.site({"/": b"hello"})})
+        assert client.get(host.address) == b"hello"
+
+`network` and `client` are shared between tests. A test that harms either makes its own, with
+`lab.network()` or `lab.client(network)`.
+"""
+
+import os
+import signal
+
+import pytest
+
+pytest.register_assert_rewrite("harness")
+
+from harness import Lab  # noqa: E402
+
+
+@pytest.fixture(scope="session", autouse=True)
+def surroundings(tmp_path_factory):
+    """Keep the user's own folders out of reach, and clean up on SIGTERM as on Ctrl-C."""
+    for variable in ("XDG_STATE_HOME", "XDG_CONFIG_HOME"):
+        os.environ[variable] = str(tmp_path_factory.mktemp("xdg"))
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+
+
+@pytest.fixture
+def lab(tmp_path):
+    with Lab(tmp_path) as made:
+        yield made
+
+
+@pytest.fixture(scope="session")
+def shared_lab(tmp_path_factory):
+    with Lab(tmp_path_factory.mktemp("shared")) as made:
+        yield made
+
+
+@pytest.fixture(scope="session")
+def network(shared_lab):
+    return shared_lab.network(relays=24)
+
+
+@pytest.fixture(scope="session")
+def client(shared_lab, network):
+    return shared_lab.client(network)

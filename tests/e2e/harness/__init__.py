@@ -1,0 +1,28 @@
+"""Real networks, daemons and backends for tests. Start at `Lab`; conftest.py has the fixtures."""
+
+from .backends import Backend, Site, echo
+from .daemons import Client, Daemon, Host
+from .lab import Lab
+from .program import BINARY, PATIENCE, ask, eventually, run
+from .socks import SocksError, read_all, read_exactly
+from .testnet import Network, Node
+
+__all__ = [
+    "BINARY",
+    "PATIENCE",
+    "Backend",
+    "Client",
+    "Daemon",
+    "Host",
+    "Lab",
+    "Network",
+    "Node",
+    "Site",
+    "SocksError",
+    "ask",
+    "echo",
+    "eventually",
+    "read_all",
+    "read_exactly",
+    "run",
+]
