@@ -1,0 +1,45 @@
+#pragma once
+
+#include "base/json.h"
+#include "link/loop.h"
+#include "roster/network_file.h"
+#include "wire/agreement.h"
+
+namespace lh {
+
+// Makes STATE/keys/authority.key if there is none, and returns the id for the card. With a new key
+// it also records that the key has never voted, so use this to found a network: an authority that
+// has a key and no record must hear from all the others before it votes. Throws Error.
+NodeId init_authority(const Path& state);
+
+// The authority daemon: watches relays, agrees on the roster with the others, and serves it.
+class Authority {
+ public:
+  struct Options {
+    NetworkFile network;
+    Path state;
+    // Empty for the ports of its card, on all addresses.
+    std::vector<Endpoint> listen;
+    // The address to dial from.
+    std::optional<Endpoint> source;
+  };
+
+  // Throws UsageError if the state folder has no key, and Error if it cannot listen.
+  Authority(Loop& loop, Options options);
+  ~Authority();
+
+  const NodeId& id() const;
+  // Has "healthy", "trouble", "height", "relays_up" and "usable": whether the present period has a
+  // ring and both colours have a guard.
+  Json status() const;
+
+  // Votes for a motion until a quorum has carried it, over restarts too. Throws Error.
+  void support(const wire::Motion& motion);
+  void withdraw(const wire::Motion& motion);
+
+ private:
+  class Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace lh

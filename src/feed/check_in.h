@@ -1,0 +1,62 @@
+#pragma once
+
+#include "base/json.h"
+#include "feed/follower.h"
+#include "wire/feed.h"
+
+namespace lh {
+
+// A relay's standing conversation with every authority: who it is, that it lives, and the arcs of
+// which it is sure. It costs one cell each way, for each authority, every 2 s.
+class CheckIn {
+ public:
+  struct Options {
+    NodeKey key;
+    // What others should dial: one address, or one of each IP version.
+    std::vector<Endpoint> addresses;
+    DhPublic handshake_key;
+    Incarnation incarnation;
+    // Bytes a second; 0 to declare none.
+    std::uint64_t bandwidth = 0;
+    // A name that the operator's relays share, or empty. Only those who know it can use it.
+    std::string family;
+    // In every announced ring, the next period's too.
+    std::function<std::vector<SureArc>()> sure_arcs;
+  };
+
+  // `links` must have the same key as its identity.
+  CheckIn(Scheduler& scheduler, Links& links, RosterView& view, Follower& follower,
+          Options options);
+  ~CheckIn();
+
+  // Go on accepting the old key for a few minutes: clients learn of the new one lazily.
+  void set_handshake_key(const DhPublic& key);
+
+  // Whether the roster has this relay up, with its present incarnation and handshake key.
+  bool listed() const;
+  // If it is not listed, why not and what to do, such as which port to open.
+  std::optional<std::string> trouble() const;
+  // What each authority last said.
+  Json status() const;
+
+ private:
+  struct Contact;
+
+  void match_authorities();
+  void connect(Contact& contact);
+  void beat(Contact& contact);
+  void receive(Contact& contact, ByteSpan message);
+  void retry(Contact& contact);
+
+  Scheduler& scheduler_;
+  Links& links_;
+  RosterView& view_;
+  Follower& follower_;
+  Options options_;
+  Random random_;
+  wire::Enrol enrolment_;
+  std::vector<std::unique_ptr<Contact>> contacts_;
+  RosterView::Subscription subscription_;
+};
+
+}  // namespace lh

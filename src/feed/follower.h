@@ -1,0 +1,72 @@
+#pragma once
+
+#include "link/conversation.h"
+#include "link/links.h"
+#include "roster/view.h"
+
+namespace lh {
+
+// For a RelayInfo or an AuthorityCard.
+template <class Listed>
+Peer peer_of(const Listed& listed) {
+  return {listed.id, listed.addresses};
+}
+
+// Keeps a RosterView up to date from one source at a time. It moves on from a source that fails,
+// stays silent, sends what does not verify, or has only old entries.
+class Follower {
+ public:
+  struct Options {
+    // Rests between updates, for longer in a larger network: up to 20 s.
+    bool lazy = false;
+    // A client's or a host's guards, best first. An authority is asked only while this is empty, or
+    // after all of these have failed. Unset, for a relay: the authorities, and then other relays.
+    std::function<std::vector<Peer>()> sources;
+    // Never asked.
+    std::optional<NodeId> self;
+  };
+
+  Follower(Scheduler& scheduler, Links& links, RosterView& view, Random& random, Options options);
+
+  // There is reason to think that newer entries exist, or the sources have changed. Cheap to call
+  // often.
+  void refresh();
+  // Whether a source has answered since the start. Until then a stored roster may be very old.
+  bool answered() const { return answered_; }
+  // A source has answered, with or without news.
+  Callback<> on_answer;
+  // Why the roster is missing or may be out of date.
+  std::optional<std::string> trouble() const;
+
+ private:
+  std::vector<Peer> preferred() const;
+  void plan();
+  void connect();
+  void ask();
+  void receive(ByteSpan message);
+  void finish();
+  void move_on(bool failed);
+
+  Scheduler& scheduler_;
+  Links& links_;
+  RosterView& view_;
+  Random& random_;
+  Options options_;
+  // The sources still to try in this pass, last first.
+  std::vector<Peer> untried_;
+  NodeId source_;
+  std::unique_ptr<Conversation> talk_;
+  Bytes update_;
+  enum class State { kIdle, kResting, kAsking } state_ = State::kIdle;
+  bool source_answered_ = false;
+  bool pass_answered_ = true;
+  bool fallen_back_ = false;
+  bool answered_ = false;
+  bool refused_ = false;
+  bool hurried_ = false;
+  unsigned failures_ = 0;
+  Time asked_at_{};
+  Timer timer_;
+};
+
+}  // namespace lh

@@ -1,0 +1,45 @@
+#pragma once
+
+#include "base/scheduler.h"
+
+namespace lh {
+
+// Network time: the newest signed time plus the time elapsed since. It never goes back, and the
+// machine's wall clock never moves it.
+class NetworkClock {
+ public:
+  // What is worth keeping over a restart.
+  struct Memory {
+    WallTime reached{};
+    // Network time less the wall clock, when both were last known. Two's complement milliseconds.
+    std::int64_t offset = 0;
+    LH_FIELDS(reached, offset)
+  };
+
+  explicit NetworkClock(const Scheduler& scheduler) : scheduler_(scheduler) {}
+
+  void restore(const Memory& memory);
+  Memory memory() const { return {now(), offset_.count()}; }
+  // A newer entry has been verified.
+  void observe(WallTime signed_time);
+
+  // The epoch, until something has been observed or restored.
+  WallTime now() const;
+  // Whether entries have been seen to keep coming, so that `now` is known to be right.
+  bool confirmed() const;
+  // While unconfirmed: the times later than `now` that the wall clock suggests.
+  std::vector<WallTime> guesses() const;
+  // The wall clock less network time.
+  std::chrono::milliseconds error() const { return scheduler_.wall() - now(); }
+
+ private:
+  const Scheduler& scheduler_;
+  std::optional<Time> anchored_at_;
+  WallTime anchor_{};
+  WallTime floor_{};
+  std::chrono::milliseconds offset_{};
+  bool observed_ = false;
+  std::optional<Time> confirmed_at_;
+};
+
+}  // namespace lh

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "wire/roster.h"
+
+namespace lh {
+
+bool related(const Kin& a, const Kin& b);
+
+// One period's directories. Immutable; about 90 bytes a member.
+//
+// A ring only loses members. A removal changes exactly one seat of each arc on which the member
+// sat, and never displaces another holder. An Arc past `arcs()` has no seats, so a number from a
+// peer is safe to pass.
+class Ring {
+ public:
+  enum class Kind { kAnnounced, kDerived };
+
+  // `seats` is n. To make one in a test: Ring({.period = p, .members = members}, 5).
+  Ring(RingRecord record, std::size_t seats, Kind kind = Kind::kAnnounced);
+
+  Period period() const { return record_.period; }
+  // Derived for a period with no announcement. Nobody is ever sure of its arcs.
+  bool hint_only() const { return kind_ == Kind::kDerived; }
+  // Tells apart two rings of one period: a derived one, and the one announced later.
+  const Digest& seed() const { return record_.seed; }
+  const RingRecord& record() const { return record_; }
+  // Of the record.
+  const Digest& digest() const { return digest_; }
+
+  std::size_t arcs() const { return order_.size(); }
+  Arc arc_of(const BlindedKey& key) const;
+  // n of them, in an announced ring.
+  std::vector<NodeId> seats(Arc arc) const;
+  Generation generation(Arc arc) const;
+  bool sits_on(const NodeId& id, Arc arc) const;
+  std::vector<Arc> arcs_of(const NodeId& id) const;
+  // The incarnation that the ring names, if `id` has sat on the arc since generation 0.
+  std::optional<Incarnation> founding_incarnation(const NodeId& id, Arc arc) const;
+
+  // Whether it is a member that has not been removed.
+  bool has(const NodeId& id) const;
+  // The first `count` members from the arc onwards that hold none of its seats and pass `accept`.
+  std::vector<NodeId> following(Arc arc, std::size_t count,
+                                const std::function<bool(const NodeId&)>& accept) const;
+
+  // Whether every seat is taken.
+  bool full() const;
+  // The ring after one removal. A seat that no family can fill stays empty.
+  Ring without(const NodeId& id) const;
+  // The hint-only ring that stands in for a later period.
+  Ring derive(Period period) const;
+
+ private:
+  // An index into the record's members.
+  using Member = std::uint16_t;
+  struct Seat {
+    Member member;
+    bool founding;
+  };
+
+  std::optional<Member> find(const NodeId& id) const;
+  std::span<const Seat> seats_of(Arc arc) const;
+  const Seat* seat_of(const NodeId& id, Arc arc) const;
+  Member successor(Arc arc) const;
+  void remove(Member member);
+
+  RingRecord record_;
+  std::size_t width_;
+  Kind kind_;
+  Digest digest_;
+  // By rank.
+  std::vector<std::uint64_t> positions_;
+  std::vector<Member> order_;
+  // By member.
+  std::vector<bool> removed_;
+  // By arc, `width_` seats each.
+  std::vector<Seat> seats_;
+  std::vector<Generation> generations_;
+};
+
+using RingPtr = std::shared_ptr<const Ring>;
+
+Digest digest_of(const RingRecord& record);
+
+}  // namespace lh

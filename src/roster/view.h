@@ -1,0 +1,87 @@
+#pragma once
+
+#include "roster/chain.h"
+#include "roster/network_clock.h"
+
+namespace lh {
+
+// What one node knows of the network: the newest roster, and the time.
+class RosterView {
+ public:
+  // Drop it to unsubscribe. It may outlive the view.
+  using Subscription = std::shared_ptr<void>;
+
+  // Starts from STATE/roster if that is there and good. With an empty `state` nothing is stored.
+  // A load generator may give many views on one thread the same `chain`, to verify entries once.
+  RosterView(Scheduler& scheduler, const NetworkFile& network, const Path& state = {},
+             std::shared_ptr<Chain> chain = nullptr);
+  ~RosterView();
+
+  // Never null: before the first entry it has height 0, and no relays.
+  const RosterPtr& current() const { return roster_; }
+  const Roster* operator->() const { return roster_.get(); }
+  const Chain& chain() const { return *chain_; }
+  // `changed` runs soon after the roster, `periods` or `publishing_periods` changes.
+  [[nodiscard]] Subscription subscribe(Task changed);
+
+  // Network time.
+  WallTime now() const { return clock_.now(); }
+  // The periods in which to look for a descriptor. The first is network time's. Others follow when
+  // no recent entry has been seen and the wall clock names a later one. Each has a `ring`, so this
+  // is empty until the network has one.
+  std::vector<Period> periods() const;
+  // The periods for which a service must keep a descriptor, oldest first: those above, the one
+  // before until it expires, and the next once it is announced or overdue. Each has a `ring`.
+  std::vector<Period> publishing_periods() const;
+  // Whether a directory should hold descriptors for it: not expired, nor over a period ahead.
+  bool in_season(Period period) const;
+  // The announced ring, or else `derived_ring`.
+  RingPtr ring(Period period) const;
+  // The hint-only ring derived from the last one announced before `period`. Null if there is none
+  // within a week. After an outage it may still hold hints that a late ring does not have yet.
+  RingPtr derived_ring(Period period) const;
+
+  // Whether the newest entry is too old for the authorities to be at work, as far as can be told.
+  bool stale() const;
+  // A sentence that names the clock, if it is more than an hour from network time. The node works
+  // regardless while entries come; add this to errors and to status.
+  std::optional<std::string> clock_complaint() const;
+
+  // Verifies an update from anyone. After kAdopted, `current` is the new roster.
+  Adoption adopt(ByteSpan update);
+  // What takes a peer from that height to ours: entries, or a snapshot with its proof, of at most
+  // kLongestUpdate bytes. Empty if the peer is not behind.
+  Bytes update_from(Height height) const { return chain_->update_from(height); }
+
+  // Each returns once the roster is on disk, or false if the disk refuses. It is also stored every
+  // few minutes, and on destruction.
+  [[nodiscard]] bool store();
+  // Writes only if a ring has changed since the last store: enough to keep generations.
+  [[nodiscard]] bool store_rings();
+
+  // For simulations: takes a roster on trust. `update_from` does not know of it.
+  void assume(RosterPtr roster);
+
+ private:
+  void restore();
+  void notify();
+  void tick();
+  std::vector<WallTime> times() const;
+
+  Scheduler& scheduler_;
+  Path file_;
+  std::shared_ptr<Chain> chain_;
+  RosterPtr roster_;
+  NetworkClock clock_;
+  mutable std::deque<std::pair<Digest, RingPtr>> derived_;
+  std::vector<std::weak_ptr<Task>> subscribers_;
+  std::pair<std::vector<Period>, std::vector<Period>> announced_periods_;
+  Height stored_height_ = 0;
+  std::vector<Digest> stored_rings_;
+  std::optional<Time> stored_at_;
+  Timer notify_timer_;
+  Timer tick_timer_;
+  Lifetime lifetime_;
+};
+
+}  // namespace lh

@@ -1,0 +1,126 @@
+#pragma once
+
+#include "wire/chain.h"
+#include "wire/feed.h"
+
+// Between authorities (Topic::kAgreement). The link proves who sent each message; only what is
+// passed on to a third party is signed.
+namespace lh::wire {
+
+inline constexpr std::size_t kMostWishes = 512;
+
+// Motions are what an authority's operator votes for. This one adds, removes or replaces an
+// authority; with the same id on both sides it moves one to new addresses.
+struct ReplaceAuthority {
+  std::optional<NodeId> leaving;
+  std::optional<AuthorityCard> joining;
+  LH_FIELDS(leaving, joining)
+  auto operator<=>(const ReplaceAuthority&) const = default;
+};
+struct BarRelay {
+  NodeId id;
+  bool barred = true;
+  LH_FIELDS(id, barred)
+  auto operator<=>(const BarRelay&) const = default;
+};
+struct ApproveRelay {
+  NodeId id;
+  bool approved = true;
+  LH_FIELDS(id, approved)
+  auto operator<=>(const ApproveRelay&) const = default;
+};
+struct SetFamily {
+  NodeId id;
+  // Nothing goes back to what the relay declares.
+  std::optional<Family> family;
+  LH_FIELDS(id, family)
+  auto operator<=>(const SetFamily&) const = default;
+};
+using Motion = std::variant<ReplaceAuthority, BarRelay, ApproveRelay, SetFamily, SetAdmission>;
+
+struct AnnounceRing {
+  Period period{};
+  LH_FIELDS(period)
+  auto operator<=>(const AnnounceRing&) const = default;
+};
+
+// A change that one authority wants. A Description asks that the relay be listed so, and up.
+using Wish = std::variant<Motion, Description, MarkDown, RemoveMember, AnnounceRing>;
+
+// One authority's view, for one height. An entry is a function of a quorum of these.
+struct Report {
+  Height height = 0;
+  WallTime clock{};
+  // To its share of the seed, should a draw begin at this height.
+  Digest commitment;
+  // Its share for the draw that is open.
+  std::optional<Digest> share;
+  // In ascending order.
+  std::vector<Wish> wishes;
+  LH_FIELDS(height, clock, commitment, share, wishes)
+};
+
+struct SignedReport {
+  std::uint8_t authority = 0;
+  Report report;
+  Signature signature;
+  LH_FIELDS(authority, report, signature)
+};
+
+// A value is an encoded vector<SignedReport>, in order of authority. This one has a quorum of
+// prevotes behind it.
+struct Backed {
+  Bytes value;
+  Certificate prevotes;
+  LH_FIELDS(value, prevotes)
+};
+
+struct Proposal {
+  Height height = 0;
+  Round round = 0;
+  Bytes value;
+  // From an earlier round, when the value is proposed again.
+  std::optional<Certificate> prevotes;
+  LH_FIELDS(height, round, value, prevotes)
+};
+
+struct Vote {
+  Ballot ballot;
+  Signature signature;
+  LH_FIELDS(ballot, signature)
+};
+
+using Nonce = Tagged<struct NonceRole, 16>;
+
+// Where the sender stands.
+struct Progress {
+  // The height that it is deciding.
+  Height height = 0;
+  // Nothing until it has reason to decide that height.
+  std::optional<Round> round;
+  // The latest value that it knows to be backed, which is no earlier than its lock.
+  std::optional<Backed> backed;
+  LH_FIELDS(height, round, backed)
+};
+
+struct Status {
+  std::uint8_t version = kRosterVersion;
+  SoftwareVersion software{};
+  Progress progress;
+  // It lost its disk, and votes for nothing yet.
+  bool rejoining = false;
+  // Drawn at each start, and the last one heard from the receiver, which shows that this is fresh.
+  Nonce nonce;
+  Nonce echo;
+  LH_FIELDS(version, software, progress, rejoining, nonce, echo)
+};
+
+// An encoded Update, for an authority that is behind.
+struct CatchUp {
+  Bytes update;
+  LH_FIELDS(update)
+};
+
+using AgreementMessage = std::variant<Status, SignedReport, Proposal, Vote, CatchUp>;
+
+}  // namespace lh::wire

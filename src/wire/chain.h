@@ -1,0 +1,121 @@
+#pragma once
+
+#include "wire/roster.h"
+
+// Entries of the roster's chain, and the proofs that go with them.
+namespace lh::wire {
+
+struct MarkDown {
+  NodeId id;
+  LH_FIELDS(id)
+  auto operator<=>(const MarkDown&) const = default;
+};
+struct DropRelay {
+  NodeId id;
+  LH_FIELDS(id)
+};
+// Fixes the members: the directories that are up at this point of the entry.
+struct BeginDraw {
+  std::vector<Period> periods;
+  std::vector<Commitment> commitments;
+  LH_FIELDS(periods, commitments)
+};
+struct EndDraw {
+  Digest seed;
+  LH_FIELDS(seed)
+};
+struct RemoveMember {
+  Period period{};
+  NodeId id;
+  LH_FIELDS(period, id)
+  auto operator<=>(const RemoveMember&) const = default;
+};
+struct DropRing {
+  Period period{};
+  LH_FIELDS(period)
+};
+struct SetAuthorities {
+  std::vector<AuthorityCard> authorities;
+  LH_FIELDS(authorities)
+};
+struct SetAdmission {
+  bool approved_only = false;
+  LH_FIELDS(approved_only)
+  auto operator<=>(const SetAdmission&) const = default;
+};
+
+// A RelayInfo or a Ruling adds or replaces the one with its id.
+using Change = std::variant<RelayInfo, MarkDown, DropRelay, BeginDraw, EndDraw, RemoveMember,
+                            DropRing, SetAuthorities, Ruling, SetAdmission>;
+
+struct Header {
+  std::uint8_t version = kRosterVersion;
+  Height height = 0;
+  WallTime time{};
+  // Digests: of the header before, the changes, the whole result, and the result's authorities.
+  Digest parent;
+  Digest changes;
+  Digest result;
+  Digest authorities;
+  LH_FIELDS(version, height, time, parent, changes, result, authorities)
+};
+
+struct Entry {
+  Header header;
+  // An encoded vector<Change>, which is decoded only once it is known to be signed.
+  Bytes changes;
+  LH_FIELDS(header, changes)
+};
+
+using Round = std::uint32_t;
+enum class Phase : std::uint8_t { kPrevote, kPrecommit, kMaxValue = kPrecommit };
+
+// What an authority signs to vote.
+struct Ballot {
+  Height height = 0;
+  Round round = 0;
+  Phase phase = Phase::kPrevote;
+  // The digest of a header, or nothing for a vote against.
+  std::optional<Digest> entry;
+  LH_FIELDS(height, round, phase, entry)
+};
+
+struct Endorsement {
+  // An index into the authorities that decide that height.
+  std::uint8_t authority = 0;
+  Signature signature;
+  LH_FIELDS(authority, signature)
+};
+
+// Votes of one round and phase for one entry, from more than two thirds, in order of authority.
+struct Certificate {
+  Round round = 0;
+  std::vector<Endorsement> votes;
+  LH_FIELDS(round, votes)
+};
+
+// An entry that changed the authorities, signed by those before.
+struct Handover {
+  Header header;
+  Certificate certificate;
+  std::vector<AuthorityCard> authorities;
+  LH_FIELDS(header, certificate, authorities)
+};
+
+struct Snapshot {
+  RosterState state;
+  std::vector<RingRecord> rings;
+  LH_FIELDS(state, rings)
+};
+
+// Takes a node to the height of `head`.
+struct Update {
+  Header head;
+  Certificate certificate;
+  std::vector<Handover> handovers;
+  // Either the entries up to and including the head, or an encoded Snapshot.
+  std::variant<std::vector<Entry>, Bytes> body;
+  LH_FIELDS(head, certificate, handovers, body)
+};
+
+}  // namespace lh::wire

@@ -1,0 +1,88 @@
+#pragma once
+
+#include "wire/roster.h"
+
+// Following the roster (Topic::kRoster), and a relay's check-in (Topic::kCheckIn).
+namespace lh::wire {
+
+inline constexpr std::size_t kUpdatePartSize = 16'000;
+
+// One at a time: the next may follow the last part of the answer.
+struct AskForUpdate {
+  std::uint8_t version = kRosterVersion;
+  Height height = 0;
+  Digest head;
+  // Answer only once there is something newer.
+  bool wait = false;
+  LH_FIELDS(version, height, head, wait)
+};
+
+// The parts join to an encoded Update, or to nothing if there is nothing newer.
+struct UpdatePart {
+  Bytes bytes;
+  bool last = true;
+  LH_FIELDS(bytes, last)
+};
+
+// What a relay says of itself.
+struct Description {
+  NodeId id;
+  std::vector<Endpoint> addresses;
+  DhPublic handshake_key;
+  Incarnation incarnation;
+  SoftwareVersion version{};
+  // In kB/s; 0 if it declares none.
+  std::uint32_t bandwidth = 0;
+  Family family;
+  LH_FIELDS(id, addresses, handshake_key, incarnation, version, bandwidth, family)
+  auto operator<=>(const Description&) const = default;
+};
+
+using FamilyKey = PublicKey<struct FamilyKeyRole>;
+
+// Shows that a relay knows its family's name, so that a stranger cannot join the family.
+struct FamilyProof {
+  FamilyKey key;
+  Signature signature;
+  LH_FIELDS(key, signature)
+};
+
+// First, and again when the description changes.
+struct Enrol {
+  std::uint8_t version = kRosterVersion;
+  Description description;
+  Signature signature;
+  std::optional<FamilyProof> family;
+  LH_FIELDS(version, description, signature, family)
+};
+
+struct Beat {
+  Height height = 0;
+  std::vector<SureArc> sure;
+  LH_FIELDS(height, sure)
+};
+
+using CheckInMessage = std::variant<Enrol, Beat>;
+
+// What one authority makes of a relay.
+enum class Standing : std::uint8_t {
+  kProbing,
+  kReachable,
+  kUnreachable,
+  kSecondUnreachable,
+  kPrivateAddress,
+  kBarred,
+  kNotApproved,
+  kCrowded,
+  kOtherNetwork,
+  kMaxValue = kOtherNetwork,
+};
+
+// The answer to each Beat.
+struct Verdict {
+  Standing standing = Standing::kProbing;
+  Height height = 0;
+  LH_FIELDS(standing, height)
+};
+
+}  // namespace lh::wire

@@ -1,0 +1,165 @@
+#pragma once
+
+#include <variant>
+
+#include "base/endpoint.h"
+#include "base/time.h"
+#include "crypto/address.h"
+#include "crypto/blinding.h"
+#include "crypto/dh.h"
+#include "crypto/hash.h"
+
+// What the roster holds, and the signed chain that carries it. See docs/protocol/roster.md.
+namespace lh {
+
+inline constexpr std::uint8_t kRosterVersion = 1;
+inline constexpr std::size_t kMostRelays = 8192;
+inline constexpr std::size_t kMostAuthorities = 16;
+// The longest encoded wire::Update.
+inline constexpr std::size_t kLongestUpdate = std::size_t{6} << 20;
+
+// The number of an entry. The network file is height 0.
+using Height = std::uint64_t;
+// Drawn at each start of a relay.
+using Incarnation = Tagged<struct IncarnationRole, 8>;
+// An operator. All zeros for a relay that names none.
+using Family = Tagged<struct FamilyRole, 12>;
+// Major, minor and patch.
+using SoftwareVersion = ByteArray<3>;
+// The stretch of a ring that ends at the founding member with this rank.
+using Arc = std::uint16_t;
+// How often an arc's seats have changed.
+using Generation = std::uint16_t;
+
+// Fixed when a network is founded. roster/calendar.h derives the times from `period`.
+struct Parameters {
+  std::chrono::seconds period = 4h;
+  // An arc has 2k-1 seats.
+  std::uint8_t k = 3;
+  std::uint16_t first_ring_relays = 12;
+  // From a relay's listing until it may be an introduction or rendezvous point.
+  std::chrono::seconds settling = 5min;
+  // From a relay's listing until it may be a guard or a directory.
+  std::chrono::seconds probation = 24h;
+  // The cap on declared bandwidth, in kB/s.
+  std::uint32_t most_weight = 12'500;
+  // Exemptions for test networks.
+  bool private_addresses = false;
+  bool shared_subnets = false;
+  LH_FIELDS(period, k, first_ring_relays, settling, probation, most_weight, private_addresses,
+            shared_subnets)
+  bool operator==(const Parameters&) const = default;
+
+  std::size_t seats() const { return 2 * std::size_t{k} - 1; }
+};
+
+struct AuthorityCard {
+  NodeId id;
+  std::vector<Endpoint> addresses;
+  LH_FIELDS(id, addresses)
+  auto operator<=>(const AuthorityCard&) const = default;
+};
+
+// What makes two relays one family. A zero matches nothing.
+struct Kin {
+  Family family;
+  // The first 16 bits of an IPv4 address plus 65,536, and the first 32 of an IPv6 address.
+  std::uint32_t subnet4 = 0;
+  std::uint32_t subnet6 = 0;
+  LH_FIELDS(family, subnet4, subnet6)
+  bool operator==(const Kin&) const = default;
+};
+
+struct RelayInfo {
+  NodeId id;
+  // One or two, to be tried in order.
+  std::vector<Endpoint> addresses;
+  DhPublic handshake_key;
+  Incarnation incarnation;
+  SoftwareVersion version{};
+  std::uint32_t weight = 1;
+  Kin kin;
+  // Never changes while the relay is listed. One that is dropped and comes back may get the other.
+  Colour colour{};
+  // What the authorities allow it to be, besides a middle.
+  bool meeting_point = false;
+  bool guard = false;
+  bool directory = false;
+  WallTime listed{};
+  std::optional<WallTime> down_since;
+  LH_FIELDS(id, addresses, handshake_key, incarnation, version, weight, kin, colour, meeting_point,
+            guard, directory, listed, down_since)
+  bool operator==(const RelayInfo&) const = default;
+
+  bool up() const { return !down_since; }
+};
+
+// What the authorities have voted about one relay, listed or not.
+struct Ruling {
+  NodeId id;
+  bool barred = false;
+  bool approved = false;
+  // Replaces the family that the relay declares.
+  std::optional<Family> family;
+  LH_FIELDS(id, barred, approved, family)
+  bool operator==(const Ruling&) const = default;
+};
+
+// A relay as it was when a ring was announced.
+struct RingMember {
+  NodeId id;
+  Incarnation incarnation;
+  Kin kin;
+  LH_FIELDS(id, incarnation, kin)
+};
+
+struct RingRecord {
+  Period period{};
+  WallTime announced{};
+  Digest seed;
+  // In order of id.
+  std::vector<RingMember> members;
+  // Indexes into `members`, in the order of removal.
+  std::vector<std::uint16_t> removed;
+  LH_FIELDS(period, announced, seed, members, removed)
+};
+
+// An authority's promise of its share of a seed.
+struct Commitment {
+  NodeId authority;
+  Digest digest;
+  LH_FIELDS(authority, digest)
+};
+
+// Rings whose members are fixed, and whose seed is not yet known.
+struct Draw {
+  Height height = 0;
+  std::vector<Period> periods;
+  std::vector<Commitment> commitments;
+  std::vector<RingMember> members;
+  LH_FIELDS(height, periods, commitments, members)
+};
+
+// All of a roster but its rings.
+struct RosterState {
+  Height height = 0;
+  WallTime time{};
+  Parameters parameters;
+  // Those that sign the next entry. These three lists are in order of id.
+  std::vector<AuthorityCard> authorities;
+  std::vector<RelayInfo> relays;
+  std::vector<Ruling> rulings;
+  bool approved_only = false;
+  std::optional<Draw> draw;
+  LH_FIELDS(height, time, parameters, authorities, relays, rulings, approved_only, draw)
+};
+
+// An arc of which a directory is sure.
+struct SureArc {
+  Period period{};
+  Arc arc = 0;
+  LH_FIELDS(period, arc)
+  auto operator<=>(const SureArc&) const = default;
+};
+
+}  // namespace lh
