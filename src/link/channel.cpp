@@ -31,6 +31,14 @@ void Channel::release(std::size_t cells, std::size_t backlog) {
   if (link_ != nullptr) link_->release(*this, cells, backlog);
 }
 
+void Channel::abandon() {
+  if (link_ != nullptr) link_->abandon(*this);
+}
+
+void Channel::fail_soon(Scheduler& scheduler) {
+  scheduler.defer(lifetime_.guard([this] { fail(); }));
+}
+
 void Channel::fail() {
   if (owner_ != nullptr) owner_->on_ended(*this);
 }

@@ -2,8 +2,7 @@
 
 #include <list>
 
-#include "base/callback.h"
-#include "base/time.h"
+#include "base/scheduler.h"
 #include "crypto/signing.h"
 #include "link/window.h"
 #include "wire/cell.h"
@@ -35,7 +34,6 @@ class Channel {
     ~Owner() = default;
   };
 
-  // Without a link, it is closed from the start, and says so when `fail` is called.
   Channel(Link* link, std::uint32_t id, std::optional<Topic> opens);
   Channel(const Channel&) = delete;
   Channel& operator=(const Channel&) = delete;
@@ -56,12 +54,14 @@ class Channel {
   // The peer's proven identity. Nothing for a client or a host.
   const std::optional<NodeId>& peer() const { return peer_; }
 
-  // Tells the owner that it has closed.
-  void fail();
-  const Lifetime& lifetime() const { return lifetime_; }
+  // Closes it now, dropping what is queued. The owner gets `on_ended` later, as if the peer had.
+  void abandon();
 
  private:
   friend class Link;
+  friend class Links;
+  void fail();
+  void fail_soon(Scheduler& scheduler);
   using Lane = std::list<Channel*>;
 
   Link* link_;

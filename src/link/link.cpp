@@ -135,7 +135,9 @@ void Link::list_holders(std::vector<Holder>& holders) {
   }
   for (const auto& [id, channel] : channels_) {
     if (channel->queue_.empty()) continue;
-    holders.push_back({channel->queue_.front().since, [self, id = id] { self->evict(id); }});
+    holders.push_back({channel->queue_.front().since, [self, id = id] {
+                         if (Channel* found = self->find(id)) found->abandon();
+                       }});
   }
 }
 
@@ -146,12 +148,10 @@ void Link::count_buffers() {
   links_.held_ += held - std::exchange(buffered_, held);
 }
 
-void Link::evict(std::uint32_t id) {
-  Channel* channel = find(id);
-  if (channel == nullptr) return;
-  links_.recycle(channel->queue_, channel->queue_.size());
-  hang_up(*channel);
-  channel->fail();
+void Link::abandon(Channel& channel) {
+  links_.recycle(channel.queue_, channel.queue_.size());
+  hang_up(channel);
+  channel.fail_soon(links_.loop_);
 }
 
 void Link::detach(Channel& channel) {

@@ -73,7 +73,7 @@ class Link : public std::enable_shared_from_this<Link> {
   void release(Channel& channel, std::size_t cells, std::size_t backlog);
   void hang_up(Channel& channel);
   void detach(Channel& channel);
-  void evict(std::uint32_t id);
+  void abandon(Channel& channel);
   void notify(Notice notice);
   void join_lane(Channel& channel);
   static void leave_lane(Channel& channel);

@@ -46,7 +46,7 @@ std::unique_ptr<Channel> Links::open(const Peer& peer, Topic topic) {
                         loop_.now() < silent->second + kSilenceRemembered;
   if (link != nullptr && link->can_open() && !hopeless) return link->open(topic);
   auto channel = std::make_unique<Channel>(nullptr, 0, topic);
-  loop_.defer(channel->lifetime().guard([failed = channel.get()] { failed->fail(); }));
+  channel->fail_soon(loop_);
   return channel;
 }
 

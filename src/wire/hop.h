@@ -2,7 +2,7 @@
 
 #include <variant>
 
-#include "crypto/signing.h"
+#include "crypto/dh.h"
 
 // What an origin and a relay say to each other.
 namespace lh::wire {
@@ -16,6 +16,8 @@ struct Create {
   Bytes handshake;
   LH_FIELDS(key_hint, handshake)
 };
+
+inline std::uint32_t key_hint(const DhPublic& key) { return load<std::uint32_t>(key.bytes); }
 
 using Cookie = Tagged<struct CookieRole, 20>;
 
@@ -72,5 +74,6 @@ struct Extended {
 };
 
 inline constexpr std::size_t kMostErrands = 64;
+inline constexpr std::size_t kLongestGreeting = 512;
 
 }  // namespace lh::wire

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "relay/side.h"
+
+namespace lh {
+
+// Passes cells between two channels: along a circuit, or across a rendezvous point. Credit returns
+// to a sender only as its cells leave by the other side, which bounds the queue.
+class Bridge final : Channel::Owner {
+ public:
+  // `size` is how many bytes of each cell cross.
+  Bridge(Side first, Side second, std::size_t size);
+  Bridge(const Bridge&) = delete;
+  Bridge& operator=(const Bridge&) = delete;
+
+  // Either side has closed, or has sent a bad cell. The owner must destroy this.
+  Callback<> on_closed;
+
+ private:
+  void on_cell(Channel& channel, CellBody body) override;
+  void on_sent(Channel& channel, std::size_t cells) override;
+  void on_ended(Channel& channel) override;
+  std::size_t index_of(const Channel& channel) const;
+
+  std::array<Side, 2> sides_;
+  // Cells that this relay had queued itself, for which no credit is owed.
+  std::array<std::size_t, 2> own_cells_;
+  std::size_t size_;
+};
+
+}  // namespace lh

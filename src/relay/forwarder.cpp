@@ -1,0 +1,50 @@
+#include "relay/forwarder.h"
+
+#include "wire/codec.h"
+
+namespace lh {
+namespace {
+
+constexpr Duration kExtendLimit = 10s;
+
+}  // namespace
+
+Forwarder::Forwarder(Loop& loop, Links& links, const AddressBook& addresses,
+                     std::unique_ptr<LastHop> hop)
+    : loop_(loop), links_(links), addresses_(addresses), hop_(std::move(hop)) {
+  hop_->on_message = [this](ByteSpan message) { extend(message); };
+  hop_->on_closed = [this] { on_closed(); };
+  hop_->send({});
+}
+
+void Forwarder::extend(ByteSpan message) {
+  const auto request = wire::decode<wire::Extend>(message);
+  if (!request || for_good_ || ++asked_ > wire::kMostErrands || attempts_.contains(request->tag) ||
+      (!request->errand && !attempts_.empty())) {
+    return on_closed();
+  }
+  const std::uint8_t tag = request->tag;
+  const auto peer = addresses_(request->relay);
+  if (!peer) return hop_->send(wire::encode(wire::Extended{tag, std::nullopt}));
+
+  for_good_ = !request->errand;
+  Attempt& attempt =
+      attempts_.try_emplace(tag, loop_, links_.open(*peer, Topic::kCircuit)).first->second;
+  attempt.next.on_message = [this, tag](ByteSpan reply) { finish(tag, copy_of(reply)); };
+  attempt.next.on_closed = [this, tag] { finish(tag, std::nullopt); };
+  attempt.limit.start(kExtendLimit, [this, tag] { finish(tag, std::nullopt); });
+  attempt.next.send(wire::encode(request->create));
+}
+
+void Forwarder::finish(std::uint8_t tag, std::optional<Bytes> reply) {
+  const bool joins = std::exchange(for_good_, false) && reply.has_value();
+  auto channel = attempts_.extract(tag).mapped().next.take_channel();
+  hop_->send(wire::encode(wire::Extended{tag, std::move(reply)}));
+  if (!joins) return;
+  if (hop_->in_message()) return on_closed();
+  const std::size_t position = hop_->position() + 1;
+  on_extended(std::make_unique<Bridge>(
+      hop_->take_side(), Side{std::move(channel), std::nullopt, position}, layer_size(position)));
+}
+
+}  // namespace lh

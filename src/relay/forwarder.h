@@ -1,0 +1,46 @@
+#pragma once
+
+#include <map>
+
+#include "link/conversation.h"
+#include "link/links.h"
+#include "relay/bridge.h"
+#include "relay/last_hop.h"
+#include "wire/hop.h"
+
+namespace lh {
+
+// Where a relay may be dialled, by the roster alone.
+using AddressBook = std::function<std::optional<Peer>(const NodeId&)>;
+
+// A hop that waits to be told where its circuit goes next, and meanwhile runs errands.
+class Forwarder {
+ public:
+  Forwarder(Loop& loop, Links& links, const AddressBook& addresses, std::unique_ptr<LastHop> hop);
+
+  // After either, the owner must destroy this.
+  Callback<std::unique_ptr<Bridge>> on_extended;
+  Callback<> on_closed;
+
+ private:
+  struct Attempt {
+    Attempt(Loop& loop, std::unique_ptr<Channel> channel)
+        : next(std::move(channel), kMostHopMessage - 16), limit(loop) {}
+    Conversation next;
+    Timer limit;
+  };
+
+  void extend(ByteSpan message);
+  void finish(std::uint8_t tag, std::optional<Bytes> reply);
+
+  Loop& loop_;
+  Links& links_;
+  const AddressBook& addresses_;
+  std::unique_ptr<LastHop> hop_;
+  std::map<std::uint8_t, Attempt> attempts_;
+  std::size_t asked_ = 0;
+  // The one attempt under way is to become part of the circuit.
+  bool for_good_ = false;
+};
+
+}  // namespace lh

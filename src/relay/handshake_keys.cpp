@@ -1,0 +1,79 @@
+#include "relay/handshake_keys.h"
+
+#include "base/error.h"
+#include "base/log.h"
+#include "wire/hop.h"
+#include "wire/stored.h"
+
+namespace lh {
+namespace {
+
+constexpr Duration kLife = 24h;
+constexpr Duration kOverlap = 1h;
+constexpr std::size_t kSeenPerHalf = 1 << 15;
+
+struct StoredKeys {
+  static constexpr std::string_view kFormat = "handshake-keys 1";
+  WallTime made;
+  Secret current;
+  std::optional<Secret> previous;
+  LH_FIELDS(made, current, previous)
+};
+
+}  // namespace
+
+HandshakeKeys::HandshakeKeys(Scheduler& scheduler, Path file)
+    : scheduler_(scheduler), file_(std::move(file)) {
+  try {
+    if (const auto stored = wire::restore<StoredKeys>(file_)) {
+      made_ = stored->made;
+      current_.emplace(stored->current);
+      if (stored->previous) previous_.emplace(*stored->previous);
+    }
+  } catch (const Error& error) {
+    log::warning("making a new handshake key: {}", error.what());
+  }
+  age();
+}
+
+void HandshakeKeys::age() {
+  timer_.start(1min, [this] { age(); });
+  // A clock that is set back ages the key too.
+  const Duration age = std::chrono::abs(scheduler_.wall() - made_);
+  if (!current_ || age >= kLife) {
+    previous_ = std::exchange(current_, DhKey::generate());
+    made_ = scheduler_.wall();
+    save();
+    on_replaced();
+  } else if (previous_ && age >= kOverlap) {
+    previous_.reset();
+    save();
+  }
+}
+
+void HandshakeKeys::save() const {
+  try {
+    wire::save(file_, StoredKeys{made_, current_->secret(),
+                                 previous_ ? std::optional(previous_->secret()) : std::nullopt});
+  } catch (const Error& error) {
+    // Keys in memory serve as well, but an old one must not stay on disk.
+    std::error_code ignored;
+    remove(file_, ignored);
+    log::warning("{}", error.what());
+  }
+}
+
+const DhKey* HandshakeKeys::find(std::uint32_t hint) const {
+  for (const auto* key : {&current_, &previous_}) {
+    if (*key && wire::key_hint((*key)->public_key()) == hint) return &**key;
+  }
+  return nullptr;
+}
+
+bool HandshakeKeys::first_use(const DhPublic& ephemeral) {
+  const std::size_t print = keyed_hash(ephemeral.bytes);
+  if (seen_[0].size() == kSeenPerHalf) seen_[1] = std::exchange(seen_[0], {});
+  return !seen_[1].contains(print) && seen_[0].insert(print).second;
+}
+
+}  // namespace lh

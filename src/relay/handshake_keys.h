@@ -1,0 +1,36 @@
+#pragma once
+
+#include "base/files.h"
+#include "base/hash_map.h"
+#include "base/scheduler.h"
+#include "crypto/dh.h"
+
+namespace lh {
+
+// The keys under which origins send a hop's first message. A request that rides in that message is
+// only as secret as the key, so each is replaced after a day and erased an hour later.
+class HandshakeKeys {
+ public:
+  HandshakeKeys(Scheduler& scheduler, Path file);
+
+  const DhPublic& current() const { return current_->public_key(); }
+  const DhKey* find(std::uint32_t hint) const;
+  // False if this ephemeral key was seen lately. The memory for this is bounded, at about 2 MiB.
+  [[nodiscard]] bool first_use(const DhPublic& ephemeral);
+
+  Callback<> on_replaced;
+
+ private:
+  void age();
+  void save() const;
+
+  Scheduler& scheduler_;
+  const Path file_;
+  std::optional<DhKey> current_;
+  std::optional<DhKey> previous_;
+  WallTime made_;
+  Timer timer_{scheduler_};
+  std::array<HashSet<std::size_t>, 2> seen_;
+};
+
+}  // namespace lh

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "crypto/noise.h"
+#include "relay/hop.h"
+#include "relay/side.h"
+#include "wire/fragments.h"
+
+namespace lh {
+
+// A circuit that ends at this relay, from the first half of its handshake on.
+class LastHop final : public Hop, Channel::Owner {
+ public:
+  LastHop(std::unique_ptr<Channel> channel, std::size_t position, noise::Responder handshake);
+
+  void send(ByteSpan message) override;
+  std::size_t position() const { return side_.position; }
+  // Whether the origin has left a message unfinished.
+  bool in_message() const { return assembler_.in_message(); }
+  // For a Bridge, after the handshake's reply.
+  Side take_side() { return std::move(side_); }
+
+ private:
+  void on_cell(Channel& channel, CellBody body) override;
+  void on_ended(Channel& channel) override;
+
+  Side side_;
+  std::unique_ptr<noise::Responder> handshake_;
+  wire::Assembler assembler_;
+};
+
+}  // namespace lh

@@ -1,0 +1,22 @@
+#include "relay/side.h"
+
+#include <algorithm>
+
+#include "wire/onion.h"
+
+namespace lh {
+
+bool Side::read(CellBody body, std::size_t size) {
+  if (!ciphers) return wire::is_padded(body, size);
+  return wire::is_padded(body, layer_size(position)) &&
+         wire::peel(ciphers->receive, body, position) &&
+         wire::is_padded(body, size, layer_size(position + 1));
+}
+
+void Side::write(ByteSpan content) {
+  const CellBody body = channel->append();
+  std::fill(std::ranges::copy(content, body.begin()).out, body.end(), 0);
+  if (ciphers) wire::wrap(ciphers->send, body, position);
+}
+
+}  // namespace lh

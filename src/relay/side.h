@@ -1,0 +1,22 @@
+#pragma once
+
+#include <memory>
+
+#include "link/channel.h"
+
+namespace lh {
+
+// One of a circuit's channels at a relay. The side towards an origin has this relay's layer.
+struct Side {
+  std::unique_ptr<Channel> channel;
+  std::optional<CipherPair> ciphers;
+  // Of the hop at the far end of the link from the origin.
+  std::size_t position = 0;
+
+  // Leaves `size` bytes of content at the front of `body`. False if the layer does not verify, or
+  // if any other byte is set.
+  [[nodiscard]] bool read(CellBody body, std::size_t size);
+  void write(ByteSpan content);
+};
+
+}  // namespace lh

@@ -1,0 +1,90 @@
+#include "relay/switchboard.h"
+
+#include "wire/codec.h"
+
+namespace lh {
+namespace {
+
+// An origin that is no relay is next to its guard and to nobody else, and no role can be reached
+// on a path shorter than the protocol's.
+bool may_stand_at(std::size_t position, const wire::HopRole& role, bool after_relay) {
+  if (after_relay != (position > 0)) return false;
+  if (std::holds_alternative<wire::Forward>(role)) return position + 1 < kMostHops;
+  return position >= (std::holds_alternative<wire::Await>(role) ? 2 : 3) && position < kMostHops;
+}
+
+}  // namespace
+
+Switchboard::Switchboard(Loop& loop, Links& links, HandshakeKeys& keys, AddressBook addresses,
+                         Roles roles)
+    : loop_(loop),
+      links_(links),
+      keys_(keys),
+      addresses_(std::move(addresses)),
+      roles_(std::move(roles)) {
+  links.serve(Topic::kCircuit,
+              [this](std::unique_ptr<Channel> channel) { arrive(std::move(channel)); });
+}
+
+void Switchboard::arrive(std::unique_ptr<Channel> channel) {
+  Conversation& talk =
+      arriving_.add(std::make_unique<Conversation>(std::move(channel), kMostHopMessage));
+  talk.on_closed = [this, &talk] { arriving_.remove(talk); };
+  talk.on_message = [this, &talk](ByteSpan message) {
+    answer(message, arriving_.remove(talk)->take_channel());
+  };
+}
+
+void Switchboard::answer(ByteSpan message, std::unique_ptr<Channel> channel) {
+  const auto create = wire::decode<wire::Create>(message);
+  const DhKey* key = create ? keys_.find(create->key_hint) : nullptr;
+  if (key == nullptr) return;
+  auto handshake = noise::Responder::read(noise::Pattern::kNk, bytes_of(wire::kHopPrologue), *key,
+                                          create->handshake);
+  if (!handshake) return;
+  const auto request = wire::decode<wire::HopRequest>(handshake->payload());
+  if (!request || !may_stand_at(request->position, request->role, channel->peer().has_value())) {
+    return;
+  }
+  if (!std::holds_alternative<wire::Forward>(request->role) &&
+      !keys_.first_use(handshake->their_ephemeral())) {
+    return;
+  }
+  auto hop = std::make_unique<LastHop>(std::move(channel), request->position, std::move(*handshake));
+  std::visit(
+      Overloaded{
+          [&](const wire::Forward&) { forward(std::move(hop)); },
+          [&](const wire::Await& role) { rendezvous_.await(role, std::move(hop)); },
+          [&](const wire::Join& role) { keep(rendezvous_.join(role, std::move(hop))); },
+          [&](const wire::ToDirectory& role) { consult_directory(role.request, std::move(hop)); },
+          [&](const wire::ToIntroPoint& role) { roles_.intro_point(role.request, std::move(hop)); },
+      },
+      request->role);
+}
+
+void Switchboard::forward(std::unique_ptr<LastHop> hop) {
+  Forwarder& forwarder =
+      forwarders_.add(std::make_unique<Forwarder>(loop_, links_, addresses_, std::move(hop)));
+  forwarder.on_closed = [this, &forwarder] { forwarders_.remove(forwarder); };
+  forwarder.on_extended = [this, &forwarder](std::unique_ptr<Bridge> bridge) {
+    keep(std::move(bridge));
+    forwarders_.remove(forwarder);
+  };
+}
+
+void Switchboard::consult_directory(ByteSpan request, std::unique_ptr<LastHop> hop) {
+  const std::uint64_t errand = next_errand_++;
+  hop->on_closed = [this, errand] { errands_.erase(errand); };
+  errands_.emplace(errand, std::move(hop));
+  roles_.directory(request, lifetime_.guard([this, errand](const Bytes& reply) {
+    if (const auto waiting = errands_.extract(errand)) waiting.mapped()->send(reply);
+  }));
+}
+
+void Switchboard::keep(std::unique_ptr<Bridge> bridge) {
+  if (!bridge) return;
+  Bridge& kept = bridges_.add(std::move(bridge));
+  kept.on_closed = [this, &kept] { bridges_.remove(kept); };
+}
+
+}  // namespace lh
