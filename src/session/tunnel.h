@@ -1,10 +1,10 @@
 #pragma once
 
 #include "circuit/circuit.h"
-#include "link/socket.h"
 #include "session/budget.h"
 #include "session/handshake.h"
 #include "session/outcome.h"
+#include "session/pipe.h"
 
 namespace lh {
 
@@ -30,6 +30,8 @@ class Tunnel {
   // written ahead of the stream's bytes: a proxy's reply, or a PROXY header. `already_read` came
   // from the socket, and is at most 64 KiB. On a host, this confirms the stream.
   void attach(wire::StreamId stream, std::unique_ptr<Socket> socket, ByteSpan to_socket = {},
+              ByteSpan already_read = {});
+  void attach(wire::StreamId stream, std::unique_ptr<Pipe> pipe, ByteSpan to_socket = {},
               ByteSpan already_read = {});
   // Gives up a stream: its application left while it waited, or a host has no room for it.
   void reset(wire::StreamId stream);

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "link/socket.h"
+
+namespace lh {
+
+// An application's end of a stream: a socket, a filter in front of one, or a test's model.
+// Destroying it resets it, unless `finish` came first.
+class Pipe {
+ public:
+  Pipe() = default;
+  Pipe(const Pipe&) = delete;
+  Pipe& operator=(const Pipe&) = delete;
+  virtual ~Pipe() = default;
+
+  // As on a Socket.
+  virtual Transfer read(MutableBytes into) = 0;
+  virtual Transfer write(ByteSpan bytes) = 0;
+  virtual void when_readable(Task task) = 0;
+  virtual void when_writable(Task task) = 0;
+  virtual void shut_down_writing() = 0;
+
+  // Once the application has reset it, even with data unread. Never after a clean close.
+  virtual void when_reset(Task task) = 0;
+  // Both directions have ended cleanly.
+  virtual void finish() = 0;
+};
+
+// Arms the reset at once, so that it comes even if this process is killed.
+std::unique_ptr<Pipe> pipe_of(std::unique_ptr<Socket> socket);
+
+}  // namespace lh
