@@ -9,6 +9,7 @@
 namespace lh {
 
 class Session;
+enum class Side;
 
 // One end of a session: it joins streams to sockets, over whichever circuit the session has now.
 // A socket sees a clean end only after the far side's own, and every byte before it; any other end
@@ -50,7 +51,8 @@ class Tunnel {
   bool idle() const;
 
  protected:
-  Tunnel(std::unique_ptr<Session> session, const wire::Ticket& ticket);
+  Tunnel(Side side, Scheduler& scheduler, SessionBudget& budget, std::unique_ptr<Circuit> circuit,
+         Established established, Duration round_trip);
   ~Tunnel();
 
   std::unique_ptr<Session> session_;

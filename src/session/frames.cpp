@@ -1,0 +1,94 @@
+// What a Session does with each frame from the far side.
+
+#include <limits>
+
+#include "session/session.h"
+#include "wire/codec.h"
+
+namespace lh {
+
+namespace frame = wire::frame;
+
+bool Session::take_record(ByteSpan frames) {
+  while (!frames.empty()) {
+    wire::Reader reader(frames);
+    wire::Frame next;
+    if (!reader.get(next)) return false;
+    frames = reader.rest();
+    if (!take(next, frames)) return false;
+  }
+  return true;
+}
+
+// A frame for a stream that has gone crossed with this side's reset, and means nothing.
+template <class Use>
+bool Session::with_stream(wire::StreamId id, Use use) {
+  if (id >= wire::StreamId{opened_}) return false;
+  Stream* stream = find(id);
+  if (stream == nullptr) return true;
+  const bool unconfirmed = side_ == Side::kClient && requests_.contains(id);
+  return !unconfirmed && use(*stream);
+}
+
+bool Session::take(const wire::Frame& next, ByteSpan& rest) {
+  const bool client = side_ == Side::kClient;
+  const Overloaded handlers{
+      [&](frame::Padding) { return all_zero(std::exchange(rest, {})); },
+      [&](frame::Data data) {
+        if (data.size == 0 || data.size > rest.size()) return false;
+        const ByteSpan bytes = std::exchange(rest, rest.subspan(data.size)).first(data.size);
+        watchdog_.saw_data();
+        return with_stream(data.stream, [&](Stream& stream) { return stream.take_data(bytes); });
+      },
+      [&](frame::Credit credit) {
+        return with_stream(credit.stream,
+                           [&](Stream& stream) { return stream.take_credit(credit.bytes); });
+      },
+      [&](frame::Fin fin) {
+        return with_stream(fin.stream, [](Stream& stream) { return stream.take_fin(); });
+      },
+      [&](frame::Reset reset) { return take_reset(reset.stream); },
+      [&](frame::Open open) { return !client && take_open(open); },
+      [&](frame::Ping) { return !client; },
+      [&](frame::Opened yes) { return client && take_answer(yes.stream, OpenOutcome::kConfirmed); },
+      [&](frame::Refused no) { return client && take_answer(no.stream, OpenOutcome::kRefused); },
+      [&](frame::PortState state) {
+        note_port(state.port, state.open);
+        return client;
+      },
+      [&](frame::Drain) { return client && !std::exchange(told_to_drain_, true); },
+  };
+  return std::visit(handlers, next);
+}
+
+bool Session::take_open(const frame::Open& open) {
+  const wire::StreamId id{opened_};
+  if (open.stream != id || opened_ == std::numeric_limits<std::uint32_t>::max()) return false;
+  if (draining_ || streams_.size() >= kMostStreams || requests_.size() >= kMostStreams) {
+    ++opened_;
+    line_.send(frame::Reset{id});
+    return true;
+  }
+  add_stream({open.port, open.awaited});
+  later([this, id, port = open.port] {
+    if (find(id) == nullptr) return reset(id);
+    on_open(id, port);
+  });
+  return true;
+}
+
+bool Session::take_answer(wire::StreamId id, OpenOutcome outcome) {
+  Stream* stream = find(id);
+  if (stream == nullptr) return id < wire::StreamId{opened_};
+  if (!requests_.contains(id)) return false;
+  answer(id, outcome);
+  if (outcome == OpenOutcome::kRefused) stream->take_reset();
+  return true;
+}
+
+bool Session::take_reset(wire::StreamId id) {
+  if (Stream* stream = find(id)) stream->take_reset();
+  return id < wire::StreamId{opened_};
+}
+
+}  // namespace lh

@@ -1,0 +1,81 @@
+#include "session/inbox.h"
+
+#include <algorithm>
+
+namespace lh {
+namespace {
+
+constexpr std::size_t kSmallChunk = 4 << 10;
+constexpr std::size_t kChunk = 64 << 10;
+constexpr std::size_t kLeastGrant = 128 << 10;
+// Below this the delays of scheduling matter more than those of the path.
+constexpr Duration kShortestRound = 5ms;
+
+}  // namespace
+
+Inbox::Inbox(SessionBudget& budget, Task evicted)
+    : share_(budget, [this, evicted = std::move(evicted)] {
+        clear();
+        evicted();
+      }) {}
+
+bool Inbox::add(ByteSpan data) {
+  if (data.size() > credit_) return false;
+  credit_ -= data.size();
+  if (chunks_.empty() || chunks_.back().capacity() - chunks_.back().size() < data.size()) {
+    // Chunks grow with what is held, so that unused room is never much more than that.
+    chunks_.emplace_back().reserve(std::clamp(4 * share_.held(), kSmallChunk, kChunk));
+  }
+  append(chunks_.back(), data);
+  share_.hold(data.size());
+  return true;
+}
+
+void Inbox::add_in_front(ByteSpan data) {
+  if (data.empty()) return;
+  chunks_.push_front(copy_of(data));
+  local_ += data.size();
+  share_.hold(data.size());
+}
+
+void Inbox::consume(std::size_t size) {
+  taken_ += size;
+  if (taken_ == chunks_.front().size()) {
+    chunks_.pop_front();
+    taken_ = 0;
+  }
+  share_.release(size);
+  const std::size_t local = std::min(size, local_);
+  local_ -= local;
+  read_since_grant_ += size - local;
+}
+
+void Inbox::clear() {
+  chunks_.clear();
+  taken_ = local_ = 0;
+  share_.release(share_.held());
+}
+
+std::uint32_t Inbox::grant(Time now, Duration round_trip) {
+  if (read_since_grant_ < kLeastGrant) return 0;
+  const Duration round = std::max(round_trip, kShortestRound);
+  if (now - round_began_ >= round) {
+    read_last_round_ = now - round_began_ < 2 * round ? read_this_round_ : 0;
+    read_this_round_ = 0;
+    round_began_ = now;
+  }
+  read_this_round_ += std::exchange(read_since_grant_, 0);
+
+  const std::size_t promised = credit_ + share_.held() - local_;
+  share_.resize(4 * std::max(read_this_round_, read_last_round_), promised);
+  const std::size_t more = share_.window() - promised;
+  credit_ += more;
+  return static_cast<std::uint32_t>(more);
+}
+
+void Inbox::stop_granting() {
+  credit_ = 0;
+  share_.resize(0, share_.held());
+}
+
+}  // namespace lh

@@ -1,0 +1,46 @@
+#pragma once
+
+#include "base/bytes.h"
+#include "base/time.h"
+#include "session/budget.h"
+
+namespace lh {
+
+// What a stream has received and its application has not read, and the window that bounds it. The
+// window is four times what the application read in the last round trip, so only a reader that
+// keeps up earns a large one. It holds memory only while it holds data.
+class Inbox {
+ public:
+  // `evicted` runs inside a call on any user of the budget, after the data has been dropped.
+  Inbox(SessionBudget& budget, Task evicted);
+
+  // False if it overruns the window.
+  [[nodiscard]] bool add(ByteSpan data);
+  // Local bytes, which go first and earn no credit.
+  void add_in_front(ByteSpan data);
+
+  bool empty() const { return chunks_.empty(); }
+  ByteSpan front() const { return ByteSpan(chunks_.front()).subspan(taken_); }
+  void consume(std::size_t size);
+  void clear();
+
+  // The credit to give now, if it is enough to be worth a frame.
+  std::uint32_t grant(Time now, Duration round_trip);
+  // No more will come.
+  void stop_granting();
+
+ private:
+  std::list<Bytes> chunks_;
+  // Of the front chunk.
+  std::size_t taken_ = 0;
+  std::size_t local_ = 0;
+  // What the far side may still send.
+  std::size_t credit_ = kBaseWindow;
+  std::size_t read_since_grant_ = 0;
+  std::size_t read_this_round_ = 0;
+  std::size_t read_last_round_ = 0;
+  Time round_began_;
+  SessionBudget::Share share_;
+};
+
+}  // namespace lh

@@ -1,0 +1,197 @@
+#include "session/line.h"
+
+#include "wire/codec.h"
+
+namespace lh {
+namespace {
+
+using Kind = wire::SessionHeader::Kind;
+
+constexpr std::uint32_t kRecordsForEachAck = 128;
+constexpr std::size_t kMostOffered = 4;
+
+// For counts that wrap.
+bool before(std::uint32_t first, std::uint32_t second) {
+  return static_cast<std::int32_t>(first - second) < 0;
+}
+
+}  // namespace
+
+Line::Line(Scheduler& scheduler, SessionBudget& budget, Owner& owner, Duration round_trip)
+    : scheduler_(scheduler),
+      owner_(owner),
+      outbox_(budget, [&owner] { owner.wake(); }),
+      delay_(scheduler),
+      round_trip_(round_trip) {}
+
+std::unique_ptr<Line::Leg> Line::make_leg(std::unique_ptr<Carrier> carrier, CipherPair ciphers) {
+  auto owned = std::make_unique<Leg>(Leg{std::move(carrier), std::move(ciphers)});
+  Leg* leg = owned.get();
+  leg->carrier->on_payload = [this, leg](MutableBytes payload) { receive(*leg, payload); };
+  leg->carrier->on_writable = [this] { owner_.wake(); };
+  leg->carrier->on_closed = [this, leg] { drop(*leg); };
+  return owned;
+}
+
+void Line::start(std::unique_ptr<Carrier> carrier, CipherPair ciphers) {
+  current_ = make_leg(std::move(carrier), std::move(ciphers));
+}
+
+void Line::move_to(std::unique_ptr<Carrier> carrier, CipherPair ciphers) {
+  if (over()) return;
+  ++epoch_;
+  use(make_leg(std::move(carrier), std::move(ciphers)));
+  // The host moves on the first payload, and its answer proves the circuit.
+  send(wire::frame::Ping{});
+}
+
+void Line::offer(std::unique_ptr<Carrier> carrier, CipherPair ciphers) {
+  if (over()) return;
+  if (offered_.size() == kMostOffered) offered_.erase(offered_.begin());
+  offered_.push_back(make_leg(std::move(carrier), std::move(ciphers)));
+}
+
+void Line::use(std::unique_ptr<Leg> leg) {
+  current_ = std::move(leg);
+  outbox_.rewind();
+  timed_.reset();
+  round_trip_.forget();
+  due_ = true;
+}
+
+void Line::drop(const Leg& leg) {
+  owner_.wake();
+  if (&leg == current_.get()) current_.reset();
+  std::erase_if(offered_, [gone = &leg](const auto& other) { return other.get() == gone; });
+}
+
+// The first payload on a circuit that the client has since left may arrive late, hence the epoch.
+bool Line::follow(const Leg& leg, std::uint32_t epoch) {
+  if (epoch <= epoch_) return false;
+  epoch_ = epoch;
+  const auto place = std::ranges::find(offered_, &leg, &std::unique_ptr<Leg>::get);
+  use(std::move(*place));
+  offered_.erase(place);
+  return true;
+}
+
+void Line::receive(Leg& leg, MutableBytes payload) {
+  if (over()) return;
+  if (payload.size() != kPayloadSize) return drop(leg);
+  const MutableBytes plain = payload.first(kPayloadSize - kTagSize);
+  if (!leg.ciphers.receive.open(payload, plain)) return drop(leg);
+
+  wire::Reader reader(plain);
+  wire::SessionHeader header;
+  const bool parsed = reader.get(header);
+  if (&leg != current_.get() && !(parsed && follow(leg, header.epoch))) return drop(leg);
+  heard_ = true;
+  if (!parsed || !accept(header, reader.rest())) over_ = true;
+  owner_.wake();
+}
+
+bool Line::accept(const wire::SessionHeader& header, ByteSpan frames) {
+  if (header.kind == Kind::kGoodbye) {
+    // Nothing reads `frames` after this, and no goodbye goes back.
+    current_.reset();
+    return false;
+  }
+  if (header.epoch != epoch_ || !outbox_.acknowledge(header.received)) return false;
+  if (timed_ && before(timed_->number, header.received)) {
+    round_trip_.add(scheduler_.now() - timed_->sent);
+    timed_.reset();
+  }
+  if (header.kind == Kind::kAck) return header.number == 0 && all_zero(frames);
+
+  if (++unanswered_ == 1) send_within(kAckDelay);
+  if (unanswered_ >= kRecordsForEachAck) due_ = true;
+  // A client that has moved does not yet know how far the host got.
+  if (before(header.number, received_)) return epoch_ > 0;
+  if (header.number != received_) return false;
+  ++received_;
+  return owner_.take_record(frames);
+}
+
+void Line::send(const wire::Frame& frame, Duration delay) {
+  outbox_.add(frame);
+  send_within(delay);
+  owner_.wake();
+}
+
+void Line::send_data(wire::StreamId stream, ByteSpan data) {
+  if (data.empty()) return;
+  outbox_.add_data(stream, data);
+  due_ = true;
+}
+
+void Line::send_within(Duration delay) {
+  if (delay == Duration::zero()) due_ = true;
+  if (due_) return;
+  const Time deadline = scheduler_.now() + delay;
+  if (delay_.running() && due_at_ <= deadline) return;
+  due_at_ = deadline;
+  delay_.start_at(deadline, [this] {
+    due_ = true;
+    owner_.wake();
+  });
+}
+
+bool Line::wants_data() {
+  return current_ && !over() && outbox_.has_room() && outbox_.next(false) == nullptr &&
+         current_->carrier->writable();
+}
+
+void Line::transmit(bool more) {
+  if (!current_ || over()) return;
+  const bool everything = due_ && !more;
+  while (Outbox::Record* record = outbox_.next(everything)) {
+    if (!current_->carrier->writable()) return;
+    if (!timed_) timed_ = Timed{outbox_.next_number(), scheduler_.now()};
+    emit(Kind::kRecord, *record);
+    outbox_.mark_sent();
+  }
+  if (!everything) return;
+  if (unanswered_ > 0) {
+    if (!current_->carrier->writable()) return;
+    Outbox::Record nothing;
+    emit(Kind::kAck, nothing);
+  }
+  due_ = false;
+  delay_.stop();
+}
+
+void Line::emit(Kind kind, Outbox::Record& record) {
+  const MutableBytes plain(record.bytes);
+  // Written in place, since this runs for every cell.
+  plain[0] = static_cast<std::uint8_t>(kind);
+  store(plain.subspan(1), epoch_);
+  store(plain.subspan(5), received_);
+  store(plain.subspan(9), kind == Kind::kRecord ? outbox_.next_number() : 0);
+  std::ranges::fill(plain.subspan(wire::kSessionHeaderSize + record.size), 0);
+  current_->ciphers.send.seal(plain, current_->carrier->next_payload());
+  current_->carrier->send_payload();
+  unanswered_ = 0;
+}
+
+void Line::close() {
+  if (current_) {
+    Outbox::Record nothing;
+    emit(Kind::kGoodbye, nothing);
+  }
+  current_.reset();
+  offered_.clear();
+  outbox_.discard();
+  delay_.stop();
+}
+
+void Line::suspect() {
+  if (current_) current_->carrier->suspect();
+}
+
+void Line::rest() {
+  if (!current_) return;
+  current_->ciphers.send.rest();
+  current_->ciphers.receive.rest();
+}
+
+}  // namespace lh

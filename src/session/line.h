@@ -1,0 +1,99 @@
+#pragma once
+
+#include "base/scheduler.h"
+#include "crypto/cipher.h"
+#include "session/carrier.h"
+#include "session/outbox.h"
+#include "session/round_trip.h"
+
+namespace lh {
+
+// How long an acknowledgement, or a frame that nobody waits for, may wait for company.
+inline constexpr Duration kAckDelay = 25ms;
+
+// Delivers records in order and exactly once, over one circuit after another. Each circuit has its
+// own keys with counted nonces, so a payload that is changed, lost, repeated or moved ends that
+// circuit, and the next one goes on from the last record received.
+class Line {
+ public:
+  // These run inside a carrier's callback, and must not destroy the line or call `close`.
+  class Owner {
+   public:
+    // The frames of the next record. False if they break the protocol.
+    virtual bool take_record(ByteSpan frames) = 0;
+    // Something may have changed: look at the line, and `transmit`, soon.
+    virtual void wake() = 0;
+
+   protected:
+    ~Owner() = default;
+  };
+
+  Line(Scheduler& scheduler, SessionBudget& budget, Owner& owner, Duration round_trip);
+
+  void start(std::unique_ptr<Carrier> carrier, CipherPair ciphers);
+  // The client leaves its circuit for this one.
+  void move_to(std::unique_ptr<Carrier> carrier, CipherPair ciphers);
+  // The host keeps a few of these, and follows the client to the one that it speaks on.
+  void offer(std::unique_ptr<Carrier> carrier, CipherPair ciphers);
+
+  // Both only queue. A frame with a `delay` waits that long for others to share its cell.
+  void send(const wire::Frame& frame, Duration delay = {});
+  void send_data(wire::StreamId stream, ByteSpan data);
+  // Sends what the circuit will take. With `more` to come, a record that has room stays.
+  void transmit(bool more = false);
+  // Whether more data would leave at once.
+  bool wants_data();
+
+  // Says goodbye and frees everything.
+  void close();
+  void suspect();
+  // Frees what only a busy line needs.
+  void rest();
+
+  bool connected() const { return current_ != nullptr; }
+  // Closed, or the far side has left or broken the protocol.
+  bool over() const { return over_ || outbox_.failed(); }
+  bool owed_an_answer() const { return !outbox_.empty(); }
+  // Whether an authentic payload has come since the last call.
+  bool take_heard() { return std::exchange(heard_, false); }
+  const RoundTrip& round_trip() const { return round_trip_; }
+
+ private:
+  struct Leg {
+    std::unique_ptr<Carrier> carrier;
+    CipherPair ciphers;
+  };
+  struct Timed {
+    std::uint32_t number;
+    Time sent;
+  };
+
+  std::unique_ptr<Leg> make_leg(std::unique_ptr<Carrier> carrier, CipherPair ciphers);
+  void use(std::unique_ptr<Leg> leg);
+  void drop(const Leg& leg);
+  bool follow(const Leg& leg, std::uint32_t epoch);
+  void receive(Leg& leg, MutableBytes payload);
+  bool accept(const wire::SessionHeader& header, ByteSpan frames);
+  void send_within(Duration delay);
+  void emit(wire::SessionHeader::Kind kind, Outbox::Record& record);
+
+  Scheduler& scheduler_;
+  Owner& owner_;
+  Outbox outbox_;
+  std::unique_ptr<Leg> current_;
+  // Oldest first.
+  std::vector<std::unique_ptr<Leg>> offered_;
+  std::uint32_t epoch_ = 0;
+  std::uint32_t received_ = 0;
+  std::uint32_t unanswered_ = 0;
+  // Everything that is queued, and the acknowledgement, should leave now.
+  bool due_ = false;
+  bool heard_ = false;
+  bool over_ = false;
+  Time due_at_;
+  Timer delay_;
+  std::optional<Timed> timed_;
+  RoundTrip round_trip_;
+};
+
+}  // namespace lh

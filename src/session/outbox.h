@@ -1,0 +1,57 @@
+#pragma once
+
+#include "session/budget.h"
+#include "wire/session.h"
+
+namespace lh {
+
+// The records that the far side has not acknowledged, kept to be sent again on the next circuit.
+// Frames are added to the last record until it is full or has been sent; after that it never
+// changes, so a number always means the same bytes. It costs 1 KiB a record, and nothing if empty.
+class Outbox {
+ public:
+  struct Record {
+    // NOLINTNEXTLINE(*-member-init): only the first `size` bytes are read.
+    Record() noexcept {}
+    std::size_t size = 0;
+    // The header's place comes first, so that the whole is sealed in one pass.
+    ByteArray<wire::kSessionHeaderSize + wire::kRecordSize> bytes;
+  };
+
+  // `evicted` runs inside a call on any user of the budget. The outbox is then `failed`.
+  Outbox(SessionBudget& budget, Task evicted);
+
+  void add(const wire::Frame& frame);
+  void add_data(wire::StreamId stream, ByteSpan data);
+
+  // The next record to send on this circuit. One that can still grow comes only if `partial`.
+  Record* next(bool partial);
+  std::uint32_t next_number() const { return next_number_; }
+  void mark_sent();
+  // A new circuit starts from the oldest.
+  void rewind();
+  // Refuses a count that goes back, or covers a record that has never been sent.
+  [[nodiscard]] bool acknowledge(std::uint32_t count);
+
+  bool empty() const { return records_.empty(); }
+  bool has_room() const { return share_.held() < share_.window(); }
+  // Records were lost to the budget, or the far side makes it grow and acknowledges nothing.
+  bool failed() const { return failed_; }
+  void discard();
+
+ private:
+  MutableBytes room(std::size_t least);
+  void charge();
+
+  std::list<Record> records_;
+  std::list<Record>::iterator next_ = records_.end();
+  // These count modulo 2^32: the front record, `next_`, and the first that was never sent.
+  std::uint32_t first_number_ = 0;
+  std::uint32_t next_number_ = 0;
+  std::uint32_t fresh_number_ = 0;
+  std::size_t past_window_ = 0;
+  bool failed_ = false;
+  SessionBudget::Share share_;
+};
+
+}  // namespace lh

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <algorithm>
+#include <utility>
+
+#include "base/time.h"
+
+namespace lh {
+
+// The time to the far side and back, smoothed as TCP does it.
+class RoundTrip {
+ public:
+  explicit RoundTrip(Duration guess) : mean_(guess), least_(guess) {}
+
+  void add(Duration sample) {
+    if (!std::exchange(measured_, true)) mean_ = least_ = sample;
+    spread_ += (std::chrono::abs(sample - mean_) - spread_) / 4;
+    mean_ += (sample - mean_) / 8;
+    least_ = std::min(least_, sample);
+  }
+  // The path has changed, so what is known becomes a guess.
+  void forget() { measured_ = false; }
+
+  // Without the time spent in queues.
+  Duration least() const { return least_; }
+  // An answer that takes longer than this is late.
+  Duration longest() const { return mean_ + std::max(mean_, 4 * spread_); }
+
+ private:
+  Duration mean_;
+  Duration least_;
+  Duration spread_{};
+  bool measured_ = false;
+};
+
+}  // namespace lh

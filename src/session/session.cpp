@@ -1,0 +1,254 @@
+#include "session/session.h"
+
+#include <limits>
+
+namespace lh {
+namespace {
+
+// Reads are small on a slow circuit, where a large one would hold up the other streams.
+constexpr std::size_t kLeastRead = 4 << 10;
+constexpr std::size_t kMostRead = 64 << 10;
+constexpr Duration kQuickRead = 10ms;
+constexpr int kReadsInATurn = 16;
+
+// An application that has just been answered writes within this, and its bytes share the cell.
+constexpr Duration kOpenDelay = 1ms;
+constexpr std::size_t kMostPorts = 64;
+// Each time, the client may hedge.
+constexpr std::size_t kMostOffers = 4 * kMostResumes;
+
+}  // namespace
+
+Session::Session(Side side, Scheduler& scheduler, SessionBudget& budget,
+                 std::unique_ptr<Carrier> carrier, CipherPair ciphers, Duration round_trip)
+    : side_(side),
+      scheduler_(scheduler),
+      budget_(budget),
+      line_(scheduler, budget, *this, round_trip),
+      watchdog_(side, scheduler.now()),
+      timer_(scheduler),
+      offers_(kMostOffers) {
+  line_.start(std::move(carrier), std::move(ciphers));
+  watch();
+}
+
+Session::~Session() { line_.close(); }
+
+void Session::later(Task task) {
+  scheduler_.defer(lifetime_.guard([this, task = std::move(task)] {
+    if (!end_reported_) task();
+  }));
+}
+
+Stream* Session::find(wire::StreamId id) {
+  const auto found = streams_.find(id);
+  return found == streams_.end() || found->second.over() ? nullptr : &found->second;
+}
+
+Stream& Session::add_stream(Request request) {
+  const wire::StreamId id{opened_++};
+  busy_ = true;
+  requests_.emplace(id, std::move(request));
+  Stream::Owner& owner = *this;
+  return streams_.try_emplace(id, id, owner, line_, budget_).first->second;
+}
+
+bool Session::accepts_streams() const {
+  return !line_.over() && !draining_ && !told_to_drain_ && streams_.size() < kMostStreams / 2 &&
+         opened_ < std::numeric_limits<std::uint32_t>::max() && (line_.connected() || !idle());
+}
+
+bool Session::known_open(std::uint16_t port) const {
+  const auto found = ports_.find(port);
+  return found != ports_.end() && found->second;
+}
+
+void Session::note_port(std::uint16_t port, bool open) {
+  if (ports_.size() < kMostPorts || ports_.contains(port)) ports_[port] = open;
+}
+
+wire::StreamId Session::open(std::uint16_t port, ByteSpan already_read, OpenDone done) {
+  const wire::StreamId id{opened_};
+  const bool awaited = done != nullptr;
+  Stream& stream = add_stream({port, awaited, std::move(done)});
+  line_.send(wire::frame::Open{id, port, awaited}, awaited ? 0ms : kOpenDelay);
+  stream.send_early(already_read);
+  return id;
+}
+
+void Session::answer(wire::StreamId id, OpenOutcome outcome) {
+  auto request = requests_.extract(id);
+  if (!request) return;
+  if (outcome != OpenOutcome::kFailed) {
+    note_port(request.mapped().port, outcome == OpenOutcome::kConfirmed);
+  }
+  if (!request.mapped().done) return;
+  answered_.insert(id);
+  later([this, id, outcome, done = std::move(request.mapped().done)] {
+    if (answered_.erase(id) == 1) done(outcome);
+  });
+}
+
+void Session::attach(wire::StreamId id, std::unique_ptr<Pipe> pipe, ByteSpan to_pipe,
+                     ByteSpan already_read) {
+  Stream* stream = find(id);
+  if (const auto request = requests_.find(id); side_ == Side::kHost && request != requests_.end()) {
+    if (stream != nullptr) {
+      line_.send(wire::frame::Opened{id}, request->second.awaited ? 0ms : kAckDelay);
+    }
+    answer(id, stream != nullptr ? OpenOutcome::kConfirmed : OpenOutcome::kFailed);
+  }
+  if (stream == nullptr || stream->attached()) return;
+  stream->send_early(already_read);
+  stream->attach(std::move(pipe), to_pipe);
+}
+
+void Session::refuse(wire::StreamId id) {
+  Stream* stream = find(id);
+  if (stream == nullptr || !requests_.contains(id)) return reset(id);
+  line_.send(wire::frame::Refused{id});
+  answer(id, OpenOutcome::kRefused);
+  stream->take_reset();
+}
+
+void Session::reset(wire::StreamId id) {
+  requests_.erase(id);
+  answered_.erase(id);
+  if (Stream* stream = find(id)) stream->reset();
+}
+
+void Session::set_port_open(std::uint16_t port, bool open) {
+  const auto told = ports_.find(port);
+  if (told == ports_.end() || std::exchange(told->second, open) == open) return;
+  line_.send(wire::frame::PortState{port, open});
+}
+
+bool Session::may_resume() { return !line_.over() && offers_.take(scheduler_.now()); }
+
+void Session::resume(std::unique_ptr<Carrier> carrier, CipherPair ciphers) {
+  if (side_ == Side::kHost) return line_.offer(std::move(carrier), std::move(ciphers));
+  if (line_.take_heard()) watchdog_.heard(scheduler_.now());
+  watchdog_.moved(scheduler_.now());
+  line_.move_to(std::move(carrier), std::move(ciphers));
+}
+
+void Session::drain() {
+  if (std::exchange(draining_, true)) return;
+  if (side_ == Side::kHost && !idle()) line_.send(wire::frame::Drain{});
+  wake();
+}
+
+void Session::abort() {
+  end();
+  wake();
+}
+
+void Session::end() {
+  ended_ = true;
+  line_.close();
+  timer_.stop();
+  while (!requests_.empty()) answer(requests_.begin()->first, OpenOutcome::kFailed);
+  for (auto& [id, stream] : streams_) {
+    if (!stream.over() && !stream.complete()) stream.take_reset();
+  }
+}
+
+void Session::wake() {
+  if (std::exchange(awake_, true)) return;
+  scheduler_.defer(lifetime_.guard([this] { turn(); }));
+}
+
+void Session::wants_to_deliver(wire::StreamId id) {
+  to_deliver_.push_back(id);
+  wake();
+}
+
+void Session::wants_to_collect(wire::StreamId id) {
+  to_collect_.push_back(id);
+  wake();
+}
+
+void Session::turn() {
+  deliver();
+  collect();
+  if (!line_.over()) watch();
+  line_.transmit();
+  if (!ended_ && (line_.over() || (draining_ && idle()))) end();
+  report();
+  awake_ = false;
+  if (!to_deliver_.empty() || (!to_collect_.empty() && line_.wants_data())) wake();
+}
+
+void Session::deliver() {
+  const Time now = scheduler_.now();
+  for (const wire::StreamId id : std::exchange(to_deliver_, {})) {
+    const auto found = streams_.find(id);
+    if (found == streams_.end()) continue;
+    found->second.deliver(now);
+    if (!found->second.over()) continue;
+    streams_.erase(found);
+    to_collect_.remove(id);
+    if (side_ == Side::kClient) answer(id, OpenOutcome::kFailed);
+  }
+}
+
+void Session::collect() {
+  line_.transmit(true);
+  ByteArray<kMostRead> scratch;  // NOLINT(*-member-init): filled before it is read.
+  for (int i = 0; i < kReadsInATurn && !to_collect_.empty() && line_.wants_data(); ++i) {
+    const Time now = scheduler_.now();
+    const bool quick = now - std::exchange(last_read_, now) < kQuickRead;
+    read_size_ = std::clamp(quick ? 2 * read_size_ : read_size_ / 4, kLeastRead, kMostRead);
+
+    const wire::StreamId id = to_collect_.front();
+    to_collect_.pop_front();
+    Stream* stream = find(id);
+    if (stream == nullptr) continue;
+    stream->collect(MutableBytes(scratch).first(read_size_));
+    if (stream->over()) wants_to_deliver(id);
+    watchdog_.saw_data();
+    line_.transmit(true);
+  }
+}
+
+void Session::watch() {
+  using Action = Watchdog::Action;
+  const Time now = scheduler_.now();
+  if (line_.take_heard()) watchdog_.heard(now);
+  for (;;) {
+    const Action action =
+        watchdog_.poll(now, {line_.connected(), !streams_.empty(), line_.owed_an_answer(),
+                             line_.round_trip().longest()});
+    if (action == Action::kWait) break;
+    if (action == Action::kGiveUp || line_.over()) return end();
+    if (action == Action::kPing) line_.send(wire::frame::Ping{});
+    if (action == Action::kStopAsking) later([this] { on_recovered(); });
+    if (action == Action::kAskForCircuit) {
+      line_.suspect();
+      later([this] { on_needs_circuit(); });
+    }
+  }
+  // A deadline that has moved back costs one empty turn, not a new timer for every cell.
+  const Time deadline = watchdog_.deadline();
+  if (deadline == Time::max() || (timer_.running() && timer_at_ <= deadline)) return;
+  timer_at_ = deadline;
+  timer_.start_at(deadline, [this] { wake(); });
+}
+
+void Session::report() {
+  if (ended_) {
+    if (!streams_.empty()) return;
+    later([this] {
+      end_reported_ = true;
+      on_ended();
+    });
+  } else if (idle()) {
+    line_.rest();
+    if (!std::exchange(busy_, false)) return;
+    later([this] {
+      if (idle() && !ended_) on_idle();
+    });
+  }
+}
+
+}  // namespace lh

@@ -1,0 +1,118 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "session/outcome.h"
+#include "session/stream.h"
+#include "session/watchdog.h"
+
+namespace lh {
+
+// A host resets streams past this many. A client stops at half, since the two counts differ for a
+// moment whenever a stream ends.
+inline constexpr std::size_t kMostStreams = 512;
+
+// One end of a session, with no socket, circuit or clock of its own. See tunnel.h for what each
+// call means. Events only change state; the work is done once for each turn of the loop, so that
+// frames share cells and cells share writes, and the callbacks run after that.
+class Session final : private Line::Owner, private Stream::Owner {
+ public:
+  Session(Side side, Scheduler& scheduler, SessionBudget& budget, std::unique_ptr<Carrier> carrier,
+          CipherPair ciphers, Duration round_trip);
+  ~Session();
+
+  Callback<> on_idle;
+  Callback<> on_ended;
+  Callback<> on_needs_circuit;
+  Callback<> on_recovered;
+  Callback<wire::StreamId, std::uint16_t> on_open;
+
+  void attach(wire::StreamId id, std::unique_ptr<Pipe> pipe, ByteSpan to_pipe = {},
+              ByteSpan already_read = {});
+  void reset(wire::StreamId id);
+  void resume(std::unique_ptr<Carrier> carrier, CipherPair ciphers);
+  void drain();
+  void abort();
+  std::size_t streams() const { return streams_.size(); }
+  bool idle() const { return streams_.empty() && !line_.owed_an_answer(); }
+
+  // For a client.
+  wire::StreamId open(std::uint16_t port, ByteSpan already_read = {}, OpenDone done = {});
+  bool accepts_streams() const;
+  bool known_open(std::uint16_t port) const;
+
+  // For a host.
+  void refuse(wire::StreamId id);
+  void set_port_open(std::uint16_t port, bool open);
+  [[nodiscard]] bool may_resume();
+
+  // Records what the client has been told of a port.
+  void note_port(std::uint16_t port, bool open);
+
+ private:
+  // A stream that the host has not answered. On a host it outlasts a reset until its owner answers,
+  // so that opening and resetting cannot start dials without limit.
+  struct Request {
+    std::uint16_t port = 0;
+    bool awaited = false;
+    OpenDone done;
+  };
+
+  void wake() override;
+  void wants_to_deliver(wire::StreamId id) override;
+  void wants_to_collect(wire::StreamId id) override;
+
+  // The far side's frames (frames.cpp). False if one breaks the protocol.
+  bool take_record(ByteSpan frames) override;
+  bool take(const wire::Frame& frame, ByteSpan& rest);
+  bool take_open(const wire::frame::Open& open);
+  bool take_answer(wire::StreamId id, OpenOutcome outcome);
+  bool take_reset(wire::StreamId id);
+  template <class Use>
+  bool with_stream(wire::StreamId id, Use use);
+
+  void turn();
+  void deliver();
+  void collect();
+  void watch();
+  void report();
+  void end();
+
+  Stream& add_stream(Request request);
+  // Null if it is gone or over.
+  Stream* find(wire::StreamId id);
+  void answer(wire::StreamId id, OpenOutcome outcome);
+  void later(Task task);
+
+  Side side_;
+  Scheduler& scheduler_;
+  SessionBudget& budget_;
+  Line line_;
+  Watchdog watchdog_;
+  Timer timer_;
+  Time timer_at_;
+  ResumeLimit offers_;
+
+  std::map<wire::StreamId, Stream> streams_;
+  std::map<wire::StreamId, Request> requests_;
+  // Requests whose `done` is about to run, unless they are reset first.
+  std::set<wire::StreamId> answered_;
+  std::map<std::uint16_t, bool> ports_;
+  std::uint32_t opened_ = 0;
+  std::vector<wire::StreamId> to_deliver_;
+  // Served in turn, so that a quiet stream waits for one read of each busy one.
+  std::list<wire::StreamId> to_collect_;
+  std::size_t read_size_ = 0;
+  Time last_read_;
+
+  bool awake_ = false;
+  bool busy_ = false;
+  bool draining_ = false;
+  bool told_to_drain_ = false;
+  bool ended_ = false;
+  bool end_reported_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace lh

@@ -1,0 +1,74 @@
+#pragma once
+
+#include "session/inbox.h"
+#include "session/line.h"
+#include "session/pipe.h"
+
+namespace lh {
+
+// Moves one stream's bytes between a pipe and the line. It has no send buffer: it reads only what
+// the far side has room for, and only when the line can send it.
+class Stream {
+ public:
+  class Owner {
+   public:
+    // Call `deliver`, or `collect`, soon. Neither comes again until then.
+    virtual void wants_to_deliver(wire::StreamId stream) = 0;
+    virtual void wants_to_collect(wire::StreamId stream) = 0;
+
+   protected:
+    ~Owner() = default;
+  };
+
+  Stream(wire::StreamId id, Owner& owner, Line& line, SessionBudget& budget);
+
+  void attach(std::unique_ptr<Pipe> pipe, ByteSpan to_pipe);
+  bool attached() const { return pipe_ != nullptr; }
+  // Bytes that were read before it was attached.
+  void send_early(ByteSpan data);
+
+  // From the far side. False if that breaks the protocol.
+  [[nodiscard]] bool take_data(ByteSpan data);
+  [[nodiscard]] bool take_fin();
+  [[nodiscard]] bool take_credit(std::uint32_t bytes);
+  // Hands over what the pipe will take at once, and ends without a word to the far side.
+  void take_reset();
+
+  // Writes to the pipe, and gives credit for that.
+  void deliver(Time now);
+  // Reads once from the pipe into the line, through `scratch`.
+  void collect(MutableBytes scratch);
+  void reset();
+
+  // Both directions have passed their clean end, so it no longer needs the line.
+  bool complete() const { return sent_fin_ && got_fin_; }
+  // Destroy it. That resets the pipe, unless it ended cleanly.
+  bool over() const { return over_; }
+
+ private:
+  void want_delivery();
+  void want_collection();
+  void write_out();
+  void pipe_failed();
+  void finish_if_done();
+
+  wire::StreamId id_;
+  Owner& owner_;
+  Line& line_;
+  std::unique_ptr<Pipe> pipe_;
+  Inbox inbox_;
+  std::size_t credit_ = kBaseWindow;
+  bool sent_fin_ = false;
+  bool got_fin_ = false;
+  bool shut_down_ = false;
+  // The application has reset it. What it wrote before is still passed on, but never as a clean
+  // end: once a write has taken the error, a read reports a plain end of file.
+  bool failed_ = false;
+  bool evicted_ = false;
+  bool over_ = false;
+  bool pipe_full_ = false;
+  bool delivery_wanted_ = false;
+  bool collection_wanted_ = false;
+};
+
+}  // namespace lh

@@ -1,0 +1,97 @@
+#include "session/tunnel.h"
+
+#include "session/session.h"
+
+namespace lh {
+namespace {
+
+// A host needs the round trip only to size windows, and soon measures it.
+constexpr Duration kHostsFirstGuess = 350ms;
+
+class CircuitCarrier final : public Carrier {
+ public:
+  explicit CircuitCarrier(std::unique_ptr<Circuit> circuit) : circuit_(std::move(circuit)) {
+    circuit_->on_payload = [this](MutableBytes payload) { on_payload(payload); };
+    circuit_->on_writable = [this] { on_writable(); };
+    circuit_->on_closed = [this] { on_closed(); };
+    circuit_->carry_payloads();
+  }
+
+  MutableBytes next_payload() override { return circuit_->next_payload(); }
+  void send_payload() override { circuit_->send_payload(); }
+  bool writable() const override { return circuit_->writable(); }
+  void suspect() override { circuit_->suspect(); }
+
+ private:
+  std::unique_ptr<Circuit> circuit_;
+};
+
+}  // namespace
+
+Tunnel::Tunnel(Side side, Scheduler& scheduler, SessionBudget& budget,
+               std::unique_ptr<Circuit> circuit, Established established, Duration round_trip)
+    : session_(std::make_unique<Session>(side, scheduler, budget,
+                                         std::make_unique<CircuitCarrier>(std::move(circuit)),
+                                         std::move(established.transport.ciphers), round_trip)),
+      ticket_(established.greeting.ticket) {
+  session_->note_port(established.port, established.greeting.verdict == wire::Verdict::kPortOpen);
+  session_->on_idle = [this] { on_idle(); };
+  session_->on_ended = [this] { on_ended(); };
+}
+
+Tunnel::~Tunnel() = default;
+
+void Tunnel::attach(wire::StreamId stream, std::unique_ptr<Socket> socket, ByteSpan to_socket,
+                    ByteSpan already_read) {
+  attach(stream, pipe_of(std::move(socket)), to_socket, already_read);
+}
+
+void Tunnel::attach(wire::StreamId stream, std::unique_ptr<Pipe> pipe, ByteSpan to_socket,
+                    ByteSpan already_read) {
+  session_->attach(stream, std::move(pipe), to_socket, already_read);
+}
+
+void Tunnel::resume(std::unique_ptr<Circuit> circuit, Established established) {
+  session_->resume(std::make_unique<CircuitCarrier>(std::move(circuit)),
+                   std::move(established.transport.ciphers));
+}
+
+void Tunnel::reset(wire::StreamId stream) { session_->reset(stream); }
+void Tunnel::drain() { session_->drain(); }
+void Tunnel::abort() { session_->abort(); }
+std::size_t Tunnel::streams() const { return session_->streams(); }
+bool Tunnel::idle() const { return session_->idle(); }
+
+ClientTunnel::ClientTunnel(Scheduler& scheduler, SessionBudget& budget,
+                           std::unique_ptr<Circuit> circuit, Established established,
+                           Duration round_trip)
+    : Tunnel(Side::kClient, scheduler, budget, std::move(circuit), std::move(established),
+             round_trip) {
+  session_->on_needs_circuit = [this] { on_needs_circuit(); };
+  session_->on_recovered = [this] { on_recovered(); };
+}
+
+bool ClientTunnel::accepts_streams() const { return session_->accepts_streams(); }
+bool ClientTunnel::known_open(std::uint16_t port) const { return session_->known_open(port); }
+
+wire::StreamId ClientTunnel::open(std::uint16_t port, ByteSpan already_read, OpenDone done) {
+  return session_->open(port, already_read, std::move(done));
+}
+
+HostTunnel::HostTunnel(Scheduler& scheduler, SessionBudget& budget,
+                       std::unique_ptr<Circuit> circuit, Established established)
+    : Tunnel(Side::kHost, scheduler, budget, std::move(circuit), std::move(established),
+             kHostsFirstGuess) {
+  session_->on_open = [this](wire::StreamId stream, std::uint16_t port) { on_open(stream, port); };
+}
+
+void HostTunnel::refuse(wire::StreamId stream) { session_->refuse(stream); }
+void HostTunnel::set_port_open(std::uint16_t port, bool open) {
+  session_->set_port_open(port, open);
+}
+
+bool HostTunnel::admits(const HostHandshake& handshake) {
+  return handshake.proves(ticket()) && session_->may_resume();
+}
+
+}  // namespace lh

@@ -1,0 +1,94 @@
+#include "session/watchdog.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace lh {
+namespace {
+
+// On top of the round trip: the delayed acknowledgement, and a loop that is a little behind.
+constexpr Duration kSlack = 100ms;
+constexpr Duration kLeastPatience = 750ms;
+constexpr Duration kMostPatience = 15s;
+constexpr Duration kFirstPing = 2s;
+constexpr Duration kSlowestPing = 10s;
+// With streams open, both ends give up after this much silence.
+constexpr Duration kLongestSilence = 58s;
+
+constexpr Duration kHostWaitsForFirst = 15s;
+constexpr Duration kHostWaitsForResume = kResumeWithin + 5s;
+constexpr Duration kHostWaitsIdle = 15min;
+
+constexpr int kMostDoublings = 3;
+
+}  // namespace
+
+bool ResumeLimit::take(Time now) {
+  if (now < next_allowed()) return false;
+  if (times_.size() == most_) times_.erase(times_.begin());
+  times_.push_back(now);
+  return true;
+}
+
+void Watchdog::heard(Time now) {
+  quiet_since_ = sign_of_life_ = now;
+  ever_heard_ = true;
+  lost_since_.reset();
+  if (std::exchange(asking_, false)) {
+    recovered_ = true;
+    false_alarms_ = std::min(false_alarms_ + 1, kMostDoublings);
+  }
+}
+
+void Watchdog::moved(Time now) {
+  quiet_since_ = now;
+  asking_ = recovered_ = false;
+}
+
+bool Watchdog::reached(Time now, Time time) {
+  if (now < time) deadline_ = std::min(deadline_, time);
+  return now >= time;
+}
+
+Watchdog::Action Watchdog::poll(Time now, const Facts& facts) {
+  deadline_ = Time::max();
+  if (!std::exchange(was_owed_, facts.owed) && facts.owed) quiet_since_ = now;
+  const bool busy = facts.has_streams || facts.owed;
+  if (!std::exchange(was_busy_, busy) && busy) sign_of_life_ = now;
+  if (busy && reached(now, sign_of_life_ + kLongestSilence)) return Action::kGiveUp;
+
+  if (side_ == Side::kClient) return poll_client(now, facts);
+  return reached(now, host_limit(now, facts)) ? Action::kGiveUp : Action::kWait;
+}
+
+// An idle session waits to be resumed too: its client may have sent a request that was lost.
+Time Watchdog::host_limit(Time now, const Facts& facts) {
+  if (!ever_heard_) return began_ + kHostWaitsForFirst;
+  if (facts.connected) return sign_of_life_ + kHostWaitsIdle;
+  if (!lost_since_) lost_since_ = now;
+  return *lost_since_ + kHostWaitsForResume;
+}
+
+Watchdog::Action Watchdog::poll_client(Time now, const Facts& facts) {
+  if (std::exchange(recovered_, false)) return Action::kStopAsking;
+  if (!facts.has_streams && !facts.owed) return facts.connected ? Action::kWait : Action::kGiveUp;
+
+  const Duration usual = std::max(facts.longest_round_trip + kSlack, kLeastPatience);
+  const Duration patience = std::min(usual * (1 << false_alarms_), kMostPatience);
+  const bool lost = !facts.connected || (facts.owed && reached(now, quiet_since_ + patience));
+  if (lost && !lost_since_) lost_since_ = now;
+  if (lost_since_ && reached(now, *lost_since_ + kResumeWithin)) return Action::kGiveUp;
+
+  if (lost && !asking_ && reached(now, asks_.next_allowed())) {
+    asking_ = asks_.take(now);
+    return Action::kAskForCircuit;
+  }
+  const Duration gap = std::min(kFirstPing * (1 << pings_), kSlowestPing);
+  if (!lost && !facts.owed && reached(now, quiet_since_ + gap)) {
+    pings_ = std::min(pings_ + 1, kMostDoublings);
+    return Action::kPing;
+  }
+  return Action::kWait;
+}
+
+}  // namespace lh
