@@ -173,7 +173,7 @@ void Session::turn() {
   collect();
   if (!line_.over()) watch();
   line_.transmit();
-  if (!ended_ && (line_.over() || (draining_ && idle()))) end();
+  if (line_.over() || (draining_ && idle())) end();
   report();
   awake_ = false;
   if (!to_deliver_.empty() || (!to_collect_.empty() && line_.wants_data())) wake();
