@@ -1,31 +1,19 @@
 #include "crypto/noise.h"
 
-#include <sodium.h>
-
 #include <algorithm>
 #include <cstdlib>
 
-#include "crypto/wiped.h"
+#include "crypto/sha256.h"
 
 namespace lh::noise {
 namespace {
 
 constexpr std::size_t kKeySize = sizeof(DhPublic::bytes);
 
-Secret hmac(const Secret& key, ByteSpan first, ByteSpan second = {}) {
-  Wiped<crypto_auth_hmacsha256_state> state;
-  crypto_auth_hmacsha256_init(&state, key.bytes.data(), key.bytes.size());
-  crypto_auth_hmacsha256_update(&state, first.data(), first.size());
-  crypto_auth_hmacsha256_update(&state, second.data(), second.size());
-  Secret mac;
-  crypto_auth_hmacsha256_final(&state, mac.bytes.data());
-  return mac;
-}
-
 std::pair<Secret, Secret> hkdf(const Secret& chain, ByteSpan input) {
-  const Secret key = hmac(chain, input);
-  const Secret first = hmac(key, ByteArray<1>{1});
-  return {first, hmac(key, first.bytes, ByteArray<1>{2})};
+  Hmac keyed(Hmac(chain).add(input).finish());
+  const Secret first = Hmac(keyed).add(ByteArray<1>{1}).finish();
+  return {first, keyed.add(first.bytes).add(ByteArray<1>{2}).finish()};
 }
 
 DhPublic key_at_front(ByteSpan bytes) {
@@ -57,13 +45,7 @@ Symmetric::Symmetric(Pattern pattern, ByteSpan prologue, const DhPublic& respond
   mix_hash(responder.bytes);
 }
 
-void Symmetric::mix_hash(ByteSpan data) {
-  crypto_hash_sha256_state state;
-  crypto_hash_sha256_init(&state);
-  crypto_hash_sha256_update(&state, hash_.bytes.data(), hash_.bytes.size());
-  crypto_hash_sha256_update(&state, data.data(), data.size());
-  crypto_hash_sha256_final(&state, hash_.bytes.data());
-}
+void Symmetric::mix_hash(ByteSpan data) { Sha256().add(hash_.bytes).add(data).finish(hash_.bytes); }
 
 bool Symmetric::mix_agreement(const DhKey& ours, const DhPublic& theirs) {
   const auto shared = ours.agree(theirs);
