@@ -10,22 +10,39 @@
 namespace lh::puzzle {
 namespace {
 
-constexpr std::size_t kMemory = std::size_t{256} * 1024;
+constexpr std::size_t kMemory = std::size_t{128} * 1024;
+// The front of a nonce is its stamp, whose hash needs this many more zero bits than the effort.
+constexpr std::size_t kStampSize = 8;
+constexpr int kStampBits = 7;
+constexpr int kStampsPerTry = 1024;
+
+int zero_bits(ByteSpan bytes) { return std::countl_zero(load<std::uint32_t>(bytes)); }
+
+Digest stamp_hash(const Digest& challenge, const Solution& solution) {
+  return hash("puzzle", {challenge.bytes, ByteArray<1>{solution.effort},
+                         ByteSpan(solution.nonce).first(kStampSize)});
+}
 
 bool meets_effort(const Digest& challenge, const Solution& solution) {
-  const Digest password = hash("puzzle", {challenge.bytes, ByteArray<1>{solution.effort}});
+  const Digest password = stamp_hash(challenge, solution);
   ByteArray<16> result{};
   return crypto_pwhash(result.data(), result.size(), text_of(password.bytes).data(),
                        password.bytes.size(), solution.nonce.data(), 1, kMemory,
                        crypto_pwhash_ALG_ARGON2ID13) == 0 &&
-         std::countl_zero(load<std::uint32_t>(result)) >= solution.effort;
+         zero_bits(result) >= solution.effort;
 }
 
 }  // namespace
 
+bool plausible(const Digest& challenge, const Solution& solution) {
+  return solution.effort == 0 ||
+         (solution.effort <= kMaxEffort &&
+          zero_bits(stamp_hash(challenge, solution).bytes) >= solution.effort + kStampBits);
+}
+
 bool verify(const Digest& challenge, const Solution& solution) {
   return solution.effort == 0 ||
-         (solution.effort <= kMaxEffort && meets_effort(challenge, solution));
+         (plausible(challenge, solution) && meets_effort(challenge, solution));
 }
 
 Solver::Solver(const Digest& challenge, Effort effort)
@@ -35,10 +52,19 @@ Solver::Solver(const Digest& challenge, Effort effort)
 
 std::optional<Solution> Solver::run(std::size_t tries) {
   for (; tries > 0; --tries) {
-    sodium_increment(candidate_.nonce.data(), candidate_.nonce.size());
+    if (!find_stamp()) continue;
+    sodium_increment(&candidate_.nonce[kStampSize], candidate_.nonce.size() - kStampSize);
     if (verify(challenge_, candidate_)) return candidate_;
   }
   return std::nullopt;
+}
+
+bool Solver::find_stamp() {
+  for (int i = 0; i < kStampsPerTry; ++i) {
+    if (plausible(challenge_, candidate_)) return true;
+    sodium_increment(candidate_.nonce.data(), kStampSize);
+  }
+  return false;
 }
 
 }  // namespace lh::puzzle

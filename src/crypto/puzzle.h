@@ -17,6 +17,11 @@ struct Solution {
   auto operator<=>(const Solution&) const = default;
 };
 
+// The cheap half of verify(), at the cost of one short hash. Passing it takes about a tenth of the
+// work claimed, once for each challenge. So a verifier under a flood calls this first, and gives
+// each challenge that passes only one turn at verify().
+[[nodiscard]] bool plausible(const Digest& challenge, const Solution& solution);
+
 // Whether `solution` shows the effort that it claims. Costs one try at most, and nothing at
 // effort 0. Any thread may call it.
 [[nodiscard]] bool verify(const Digest& challenge, const Solution& solution);
@@ -28,10 +33,12 @@ class Solver {
   // An effort above kMaxEffort is lowered to it.
   Solver(const Digest& challenge, Effort effort);
 
-  // Makes up to `tries` more tries.
+  // Works for as long as `tries` tries take.
   [[nodiscard]] std::optional<Solution> run(std::size_t tries);
 
  private:
+  bool find_stamp();
+
   Digest challenge_;
   Solution candidate_;
 };
