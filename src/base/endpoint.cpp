@@ -15,7 +15,8 @@ constexpr ByteArray<12> kV4Prefix{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff};
 
 std::optional<Endpoint> Endpoint::parse(std::string_view text) {
   const std::size_t colon = text.rfind(':');
-  if (colon == std::string_view::npos) return std::nullopt;
+  // inet_pton would stop at a NUL and ignore what follows.
+  if (colon == std::string_view::npos || text.find('\0') < colon) return std::nullopt;
   Endpoint endpoint;
   const char* end = text.data() + text.size();
   const auto [stop, error] = std::from_chars(text.data() + colon + 1, end, endpoint.port);

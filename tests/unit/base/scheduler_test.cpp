@@ -1,0 +1,79 @@
+#include "base/scheduler.h"
+
+#include <gtest/gtest.h>
+#include <rapidcheck/gtest.h>
+
+#include "support/manual_scheduler.h"
+
+namespace lh {
+namespace {
+
+RC_GTEST_PROP(Timer, FiresExactlyWhenAPlainListOfDeadlinesSays, ()) {
+  ManualScheduler scheduler;
+  std::array<std::optional<Timer>, 4> timers;
+  std::array<std::optional<Time>, 4> due;
+  const auto pick = [](int bound) { return *rc::gen::resize(100, rc::gen::inRange(0, bound)); };
+  for (int step = 0; step < 100; ++step) {
+    const int at = pick(4);
+    if (!timers[at]) timers[at].emplace(scheduler);
+    due[at].reset();
+    if (const int action = pick(4); action == 0) {
+      timers[at]->stop();
+    } else if (action == 1) {
+      timers[at].reset();
+    } else {
+      due[at] = scheduler.now() + 1s * pick(10);
+      timers[at]->start_at(*due[at], [&, at] {
+        RC_ASSERT(std::exchange(due[at], {}) == std::optional(scheduler.now()));
+      });
+    }
+    scheduler.advance(1s * pick(3));
+    for (std::size_t i = 0; i < due.size(); ++i) {
+      RC_ASSERT(due[i].value_or(Time::max()) > scheduler.now());
+      RC_ASSERT((timers[i] && timers[i]->running()) == due[i].has_value());
+    }
+  }
+}
+
+TEST(Timer, ATaskMayRestartOrDestroyItsTimerAndCancelAnother) {
+  ManualScheduler scheduler;
+  auto first = std::make_unique<Timer>(scheduler);
+  Timer second(scheduler);
+  std::string story;
+  first->start(1s, [&] {
+    second.stop();
+    first->start(1s, [&] {
+      first.reset();
+      story += "destroyed";
+    });
+    story += "restarted ";
+  });
+  second.start(1s, [&] { story += "cancelled "; });
+  scheduler.advance(1min);
+  EXPECT_EQ(story, "restarted destroyed");
+}
+
+TEST(Callback, MayDestroyItselfWhileItRuns) {
+  auto callback = std::make_unique<Callback<int>>();
+  (*callback)(1);
+  std::string seen;
+  *callback = [&, captured = std::string(100, 'x')](int length) {
+    callback.reset();
+    seen = captured.substr(0, length);
+  };
+  (*callback)(2);
+  EXPECT_EQ(seen, "xx");
+}
+
+TEST(Lifetime, AGuardedHandlerStopsWithItsOwner) {
+  auto owner = std::make_unique<Lifetime>();
+  int total = 0;
+  auto add = owner->guard([&total](int amount) { total += amount; });
+  add(1);
+  owner.reset();
+  add(10);
+  EXPECT_EQ(total, 1);
+}
+
+}  // namespace
+}  // namespace lh
