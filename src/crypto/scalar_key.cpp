@@ -63,8 +63,9 @@ std::pair<Secret, Secret> expand(const Secret& seed) {
 
 std::optional<ByteArray<32>> multiply(const ByteArray<32>& public_key, const Factor& factor) {
   ByteArray<32> point{};
-  // This call clamps the factor and checks the point.
-  if (crypto_scalarmult_ed25519(point.data(), factor.data(), public_key.data()) != 0) {
+  // This call checks the point.
+  if (crypto_scalarmult_ed25519_noclamp(point.data(), clamped(factor).bytes.data(),
+                                        public_key.data()) != 0) {
     return std::nullopt;
   }
   return point;
