@@ -15,7 +15,7 @@ include(cmake/Layers.cmake)
 
 # Each layer can include only what it lists here, and what those list.
 layer(base USES sodium text)
-layer(crypto USES base libcrypto)
+layer(crypto USES base libcrypto ipsec_mb)
 layer(wire USES crypto)
 layer(roster USES wire)
 layer(link USES roster Threads::Threads)
@@ -50,4 +50,9 @@ option(BUILD_TESTING "Build the unit tests, which need GoogleTest and RapidCheck
 if(BUILD_TESTING)
   enable_testing()
   add_subdirectory(tests)
+endif()
+
+option(LH_MICRO_BENCH "Build bench/micro, which needs Google Benchmark" OFF)
+if(LH_MICRO_BENCH)
+  add_subdirectory(bench/micro)
 endif()

@@ -13,6 +13,14 @@ static_library(libcrypto libcrypto.a)
 static_library(lmdb liblmdb.a)
 static_library(http_parser libhttp_parser.a)
 
+# Intel's AES-GCM exists only for x86-64. Its header aligns key schedules only if LINUX is defined.
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
+  static_library(ipsec_mb libIPSec_MB.a)
+  set_source_files_properties(src/crypto/gcm_x86.cpp PROPERTIES COMPILE_DEFINITIONS LINUX)
+else()
+  add_library(ipsec_mb INTERFACE)
+endif()
+
 # Debian ships fmt and spdlog only as shared libraries, but both work as headers alone.
 add_library(text INTERFACE)
 target_compile_definitions(text INTERFACE FMT_HEADER_ONLY SPDLOG_FMT_EXTERNAL)

@@ -4,6 +4,7 @@ build_packages=(
   g++ cmake ninja-build libasio-dev libcli11-dev libfmt-dev libhttp-parser-dev liblmdb-dev
   libsodium-dev libspdlog-dev libssl-dev libtomlplusplus-dev nlohmann-json3-dev
 )
+[[ $(uname -m) != x86_64 ]] || build_packages+=(libipsec-mb-dev)
 demo_packages=(curl python3)
 test_packages=(
   libgmock-dev libgtest-dev librapidcheck-dev python3-pytest python3-pytest-xdist

@@ -6,6 +6,10 @@
 
 namespace lh {
 
+namespace gcm {
+class Key;
+}
+
 inline constexpr std::size_t kTagSize = 16;
 
 // One direction of an AEAD channel: AES-256-GCM with Noise's counter nonces. Most of these see only
@@ -20,16 +24,20 @@ class Cipher {
 
   // `out` is kTagSize longer than `plain`.
   void seal(ByteSpan plain, MutableBytes out, ByteSpan associated = {});
-  // `out` is kTagSize shorter than `sealed`. A failure does not use up the nonce.
+  // `out` is kTagSize shorter than `sealed`. A failure zeroes it, and does not use up the nonce.
   [[nodiscard]] bool open(ByteSpan sealed, MutableBytes out, ByteSpan associated = {});
   // Gives back the memory of the expanded key.
   void rest();
 
  private:
-  struct Expanded;
+  gcm::Key& expand();
+  void count_use();
+
   Secret key_;
   std::uint64_t nonce_ = 0;
-  std::unique_ptr<Expanded> expanded_;
+  std::unique_ptr<gcm::Key> expanded_;
+  // Since the last rest, up to the number at which the expanded key is kept.
+  std::uint8_t uses_ = 0;
 };
 
 struct CipherPair {
