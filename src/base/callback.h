@@ -37,6 +37,9 @@ class Lifetime {
   // Take one before a callback, and test `expired()` after it.
   std::weak_ptr<void> watch() const { return token_; }
 
+  // Expires all that was watched or guarded so far.
+  void renew() { token_ = std::make_shared<char>(); }
+
   // Wraps `handler` to do nothing once the owner is gone.
   template <class Handler>
   auto guard(Handler handler) const {

@@ -1,16 +1,46 @@
 #pragma once
 
-#include "base/callback.h"
-#include "wire/cell.h"
-#include "wire/hop.h"
+#include <list>
+
+#include "circuit/hop_handshake.h"
+#include "circuit/survey.h"
+#include "link/links.h"
+#include "link/workers.h"
+#include "wire/fragments.h"
 
 namespace lh {
+
+// What all of one origin's circuits share. It must outlive them.
+struct CircuitContext {
+  Loop& loop;
+  Links& links;
+  Workers& workers;
+  Pace pace;
+  Survey survey;
+  HedgeBudget hedges;
+  // Something that was sent through this guard is overdue.
+  Callback<const NodeId&> on_guard_suspected;
+};
 
 // The origin's end of a circuit. Only its last hop can speak on it. Destroying it closes it, after
 // the last few cells that were sent. When its owner gets a message that is not legal at that point,
 // the owner must destroy it.
-class Circuit {
+class Circuit final : Channel::Owner {
  public:
+  // It has no hop until `extend` adds the guard.
+  Circuit(CircuitContext& context, const Peer& guard);
+  // One that has no path, and just closes.
+  static std::unique_ptr<Circuit> failed(CircuitContext& context);
+  Circuit(const Circuit&) = delete;
+  Circuit& operator=(const Circuit&) = delete;
+
+  // Adds a hop, after those that are still being added.
+  void extend(const NodeId& relay, const DhPublic& key, wire::HopRole role);
+  // Every hop's handshake has finished.
+  bool built() const { return steps_.empty() && !layers_.empty(); }
+  // Planned hops included.
+  const std::vector<NodeId>& path() const { return path_; }
+
   // The last hop's handshake has finished, with this reply to the request that rode in it.
   Callback<ByteSpan> on_reply;
   // Each later message from the last hop.
@@ -23,7 +53,7 @@ class Circuit {
 
   // From now on every cell is one payload of kPayloadSize bytes, to or from the far side of a
   // rendezvous point. Call it inside the `on_reply` or `on_message` that reports the join.
-  void carry_payloads();
+  void carry_payloads() { carries_payloads_ = true; }
   // The payload may be changed in place.
   Callback<MutableBytes> on_payload;
   // The place for the next payload. Fill all of it, then call `send_payload`.
@@ -35,7 +65,50 @@ class Circuit {
 
   // The owner has waited too long for something: check the guard, and prefer other relays next.
   void suspect();
-  const NodeId& last_hop() const;
+  // The last hop has answered, which clears any doubt about the path.
+  void vouch();
+  // How long the handshakes that are left should take at most, with `more_hops` after them.
+  Duration patience(std::size_t more_hops = 0) const;
+  Time started_at() const { return started_at_; }
+  NodeId last_hop() const { return path_.empty() ? NodeId{} : path_.back(); }
+  // Closes it, with `on_closed` to follow.
+  void abandon();
+
+ private:
+  struct Step {
+    bool forwards = false;
+    std::optional<HopHandshake> handshake;
+  };
+
+  void on_cell(Channel& channel, CellBody body) override;
+  void on_sent(Channel& channel, std::size_t cells) override;
+  void on_ended(Channel& channel) override;
+  void receive(CellBody body);
+  void start_step();
+  void finish_step(Bytes reply);
+  void add_layer(std::optional<noise::Initiator::Finished> finished);
+  void catch_up();
+  void close();
+
+  CircuitContext& context_;
+  std::unique_ptr<Channel> channel_;
+  std::vector<NodeId> path_;
+  std::vector<CipherPair> layers_;
+  std::list<Step> steps_;
+  const Time started_at_;
+  // When the last request left.
+  Time asked_at_;
+  bool link_was_open_ = true;
+  bool awaiting_reply_ = false;
+  // While a reply is being worked out, what follows it waits here, within the channel's credit.
+  bool finishing_ = false;
+  std::list<ByteArray<kCellBodySize>> held_;
+  bool ended_ = false;
+  bool carries_payloads_ = false;
+  mutable bool owes_writable_ = false;
+  std::optional<CellBody> draft_;
+  wire::Assembler assembler_;
+  Lifetime lifetime_;
 };
 
 }  // namespace lh

@@ -15,6 +15,21 @@ class Dial {
   Callback<std::unique_ptr<Circuit>, ByteSpan> on_reply;
   // No attempt is left, or 8 s have passed.
   Callback<> on_failed;
+
+ private:
+  void attempt();
+  void wait(Duration patience);
+  void fail_if_over();
+
+  Origin& origin_;
+  const Colour colour_;
+  const NodeId last_;
+  const wire::HopRole request_;
+  int attempts_left_;
+  const Time deadline_;
+  std::list<std::unique_ptr<Circuit>> circuits_;
+  Timer timer_;
+  Lifetime lifetime_;
 };
 
 }  // namespace lh

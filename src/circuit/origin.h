@@ -1,8 +1,10 @@
 #pragma once
 
-#include "circuit/circuit.h"
+#include "base/json.h"
 #include "circuit/courier.h"
-#include "link/workers.h"
+#include "circuit/guard_watch.h"
+#include "circuit/stem_pool.h"
+#include "feed/follower.h"
 
 namespace lh {
 
@@ -13,28 +15,34 @@ class Origin {
   struct Options {
     Kind kind = Kind::kClient;
     NetworkFile network;
+    // If empty, nothing is stored.
     Path state;
     std::optional<Endpoint> source;
     // Hosts at high risk: pin the third hop too, and add one more after it.
     bool pin_third_hop = false;
     // Threads for handshakes, besides the loop's.
     std::size_t threads = 0;
+    // See RosterView.
+    std::shared_ptr<Chain> chain;
   };
 
   Origin(Loop& loop, Options options);
 
-  Loop& loop();
-  Random& random();
-  Workers& workers();
-  RosterView& roster();
+  Loop& loop() { return loop_; }
+  Random& random() { return random_; }
+  Workers& workers() { return workers_; }
+  RosterView& roster() { return roster_; }
   // Fetches newer roster entries now, because a directory has shown that there are some.
-  void refresh_roster();
+  void refresh_roster() { follower_->refresh(); }
 
   // Whether it has a roster and a stem of each colour that it needs; if not, why not.
   std::optional<std::string> trouble() const;
   // Trouble has ended: at the start, after an outage, or after waking from sleep.
   Callback<> on_ready;
   Json status() const;
+
+  // A circuit that lacks only its last hop, and may still be under construction.
+  std::unique_ptr<Circuit> stem(Colour colour, const NodeId& unwanted_end = {});
 
   // Extends a stem of that colour to `last`, with the request in its handshake. It returns at once;
   // every failure comes as `on_closed`. There is one attempt and no time limit: see Dial.
@@ -54,12 +62,47 @@ class Origin {
 
   // How long this node should wait, before hedging, for a step that takes `round_trips` link round
   // trips. It is learned from the node's own circuits.
-  Duration patience(double round_trips) const;
+  Duration patience(double round_trips) const { return context_.pace.patience(round_trips); }
   // Whether a hedge may start now. Hedges are capped, and back off under overload.
-  [[nodiscard]] bool may_hedge();
+  [[nodiscard]] bool may_hedge() { return context_.hedges.spend(loop_.now()); }
 
   // Stems that are ready now.
-  std::size_t ready_stems(Colour colour) const;
+  std::size_t ready_stems(Colour colour) const { return pool_of(stems_, colour).ready(); }
+
+ private:
+  template <class Pools>
+  static auto pool_of(Pools& pools, Colour colour) -> decltype(pools.front()) {
+    return colour == Colour::kAmber ? pools.front() : pools.back();
+  }
+  void add_pool(std::list<StemPool>& pools, Colour colour, std::size_t least, bool to_rendezvous);
+  Stem build(Colour colour, bool to_rendezvous);
+  bool is_sound(Colour colour, bool to_rendezvous, const Circuit& circuit) const;
+  std::vector<Peer> guard_peers() const;
+  Path pins_file() const { return options_.state / "guards"; }
+  void review();
+  void save_pins();
+  void tick();
+  void check_ready();
+
+  Loop& loop_;
+  const Options options_;
+  Random random_;
+  Links links_;
+  Workers workers_;
+  RosterView roster_;
+  Pins pins_;
+  bool pins_unsaved_ = false;
+  GuardWatch guards_;
+  CircuitContext context_;
+  std::list<StemPool> stems_;
+  std::list<StemPool> rendezvous_;
+  std::optional<Follower> follower_;
+  RosterView::Subscription subscription_;
+  bool ready_ = false;
+  Time last_taken_ = Time::min();
+  std::optional<Time> last_tick_;
+  Timer tick_{loop_};
+  Lifetime lifetime_;
 };
 
 }  // namespace lh

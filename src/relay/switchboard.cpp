@@ -50,7 +50,8 @@ void Switchboard::answer(ByteSpan message, std::unique_ptr<Channel> channel) {
       !keys_.first_use(handshake->their_ephemeral())) {
     return;
   }
-  auto hop = std::make_unique<LastHop>(std::move(channel), request->position, std::move(*handshake));
+  auto hop =
+      std::make_unique<LastHop>(std::move(channel), request->position, std::move(*handshake));
   std::visit(
       Overloaded{
           [&](const wire::Forward&) { forward(std::move(hop)); },

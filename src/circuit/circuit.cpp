@@ -1,0 +1,188 @@
+#include "circuit/circuit.h"
+
+#include "wire/codec.h"
+#include "wire/onion.h"
+
+namespace lh {
+namespace {
+
+// Enough to fill the link's next batch, and little enough that a quiet stream is soon heard.
+constexpr std::size_t kMostQueued = 256;
+// Beyond the credit in hand, so that new credit finds something waiting.
+constexpr std::size_t kQueuedAhead = 16;
+
+}  // namespace
+
+Circuit::Circuit(CircuitContext& context, const Peer& guard)
+    : context_(context),
+      channel_(context.links.open(guard, Topic::kCircuit)),
+      started_at_(context.loop.now()),
+      asked_at_(started_at_) {
+  channel_->set_owner(*this);
+}
+
+std::unique_ptr<Circuit> Circuit::failed(CircuitContext& context) {
+  return std::make_unique<Circuit>(context, Peer{});
+}
+
+void Circuit::extend(const NodeId& relay, const DhPublic& key, wire::HopRole role) {
+  wire::HopRequest request{static_cast<std::uint8_t>(path_.size()), std::move(role)};
+  path_.push_back(relay);
+  Step& step = steps_.emplace_back(Step{std::holds_alternative<wire::Forward>(request.role)});
+  context_.workers.compute(
+      [key, request = std::move(request)] { return HopHandshake::begin(key, request); },
+      lifetime_.guard([this, &step](std::optional<HopHandshake> handshake) {
+        if (!handshake) return abandon();
+        step.handshake = std::move(handshake);
+        start_step();
+      }));
+}
+
+void Circuit::start_step() {
+  if (awaiting_reply_ || finishing_ || steps_.empty() || !steps_.front().handshake) return;
+  awaiting_reply_ = true;
+  wire::Create create = std::move(steps_.front().handshake->create);
+  if (!layers_.empty()) {
+    return send(wire::encode(wire::Extend{false, 0, path_[layers_.size()], std::move(create)}));
+  }
+  link_was_open_ = context_.links.round_trip(path_[0]).has_value();
+  asked_at_ = context_.loop.now();
+  channel_->append_message(wire::encode(create));
+}
+
+void Circuit::finish_step(Bytes reply) {
+  awaiting_reply_ = false;
+  finishing_ = true;
+  // The time to open a link is no part of a round trip.
+  if (std::exchange(link_was_open_, true)) {
+    context_.pace.record(layers_.size(), context_.loop.now() - asked_at_);
+  }
+  context_.workers.compute(
+      [initiator = std::move(steps_.front().handshake->initiator), reply = std::move(reply)] {
+        return initiator.read(reply);
+      },
+      lifetime_.guard([this](auto finished) { add_layer(std::move(finished)); }));
+}
+
+void Circuit::add_layer(std::optional<noise::Initiator::Finished> finished) {
+  if (!finished || (steps_.front().forwards && !finished->payload.empty())) return close();
+  finishing_ = false;
+  layers_.push_back(std::move(finished->transport.ciphers));
+  steps_.pop_front();
+  vouch();
+  const auto alive = lifetime_.watch();
+  built() ? on_reply(finished->payload) : start_step();
+  if (!alive.expired()) catch_up();
+}
+
+void Circuit::catch_up() {
+  const auto alive = lifetime_.watch();
+  while (!held_.empty() && !finishing_) {
+    ByteArray<kCellBodySize> body = held_.front();
+    held_.pop_front();
+    receive(body);
+    if (alive.expired()) return;
+  }
+  if (ended_ && !finishing_) close();
+}
+
+void Circuit::on_cell(Channel& /*channel*/, CellBody body) {
+  if (!finishing_) return receive(body);
+  std::ranges::copy(body, held_.emplace_back().begin());
+}
+
+void Circuit::receive(CellBody body) {
+  channel_->release(1);
+  for (std::size_t hop = 0; hop < layers_.size(); ++hop) {
+    if (!wire::peel(layers_[hop].receive, body, hop)) return close();
+  }
+  const std::size_t size = layers_.empty() ? kCellBodySize : kPayloadSize;
+  if (!wire::is_padded(body, size, layer_size(layers_.size()))) return close();
+  if (carries_payloads_) return on_payload(body.first(size));
+
+  const auto result = assembler_.add(body.first(size), kMostHopMessage);
+  if (result == wire::Assembler::Result::kInvalid) return close();
+  if (result == wire::Assembler::Result::kPartial) return;
+  Bytes message = assembler_.take();
+  if (built()) return on_message(message);
+  if (!awaiting_reply_) return close();
+  if (layers_.empty()) return finish_step(std::move(message));
+
+  auto answer = wire::decode<wire::Extended>(message);
+  if (answer && answer->tag == 0 && answer->reply) return finish_step(std::move(*answer->reply));
+  context_.survey.doubt(path_[layers_.size()], asked_at_, context_.loop.now());
+  close();
+}
+
+void Circuit::send(ByteSpan message) {
+  asked_at_ = context_.loop.now();
+  do {
+    wire::write_fragment(message, next_payload());
+    send_payload();
+  } while (!message.empty());
+}
+
+MutableBytes Circuit::next_payload() {
+  if (!draft_) draft_ = channel_->append();
+  return draft_->first(kPayloadSize);
+}
+
+void Circuit::send_payload() {
+  const CellBody body = *std::exchange(draft_, std::nullopt);
+  std::fill(body.begin() + kPayloadSize, body.end(), 0);
+  for (std::size_t hop = layers_.size(); hop-- > 0;) wire::wrap(layers_[hop].send, body, hop);
+}
+
+bool Circuit::writable() const {
+  owes_writable_ = channel_->queued() >= std::min(kMostQueued, channel_->credit() + kQueuedAhead);
+  return !owes_writable_;
+}
+
+void Circuit::on_sent(Channel& /*channel*/, std::size_t /*cells*/) {
+  if (owes_writable_ && writable()) on_writable();
+}
+
+void Circuit::suspect() {
+  if (path_.empty()) return;
+  const Time now = context_.loop.now();
+  const Time since = carries_payloads_ ? now - context_.pace.patience(1) : asked_at_;
+  const std::size_t reached = std::min(layers_.size() + 1, path_.size());
+  for (std::size_t hop = 1; hop < reached; ++hop) context_.survey.doubt(path_[hop], since, now);
+  context_.on_guard_suspected(path_[0]);
+}
+
+void Circuit::vouch() {
+  const Time now = context_.loop.now();
+  for (std::size_t hop = 1; hop < layers_.size(); ++hop) context_.survey.heard(path_[hop], now);
+}
+
+Duration Circuit::patience(std::size_t more_hops) const {
+  Duration total{};
+  std::size_t round_trips = path_.empty() || context_.links.round_trip(path_[0]) ? 0 : 2;
+  for (std::size_t hop = layers_.size(); hop < path_.size() + more_hops; ++hop) {
+    total += context_.pace.usual(static_cast<double>(hop + 1));
+    round_trips += hop + 1;
+  }
+  const auto count = static_cast<double>(round_trips);
+  return std::max(total + context_.pace.patience(count) - context_.pace.usual(count),
+                  context_.pace.patience(count));
+}
+
+void Circuit::abandon() { channel_->abandon(); }
+
+void Circuit::on_ended(Channel& /*channel*/) {
+  ended_ = true;
+  if (!path_.empty() && !context_.links.round_trip(path_[0])) context_.on_guard_suspected(path_[0]);
+  if (!finishing_) close();
+}
+
+void Circuit::close() {
+  // Nothing may reach the owner after this, even if it keeps the circuit for a while.
+  channel_->abandon();
+  channel_ = std::make_unique<Channel>(nullptr, 0, std::nullopt);
+  lifetime_.renew();
+  held_.clear();
+  on_closed();
+}
+
+}  // namespace lh

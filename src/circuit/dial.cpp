@@ -1,0 +1,53 @@
+#include "circuit/dial.h"
+
+namespace lh {
+
+Dial::Dial(Origin& origin, Colour colour, const NodeId& last, wire::HopRole request, int attempts)
+    : origin_(origin),
+      colour_(colour),
+      last_(last),
+      request_(std::move(request)),
+      attempts_left_(attempts),
+      deadline_(origin.loop().now() + 8s),
+      timer_(origin.loop()) {
+  attempt();
+}
+
+void Dial::attempt() {
+  --attempts_left_;
+  const auto place = circuits_.insert(circuits_.end(), origin_.connect(colour_, last_, request_));
+  Circuit& circuit = **place;
+  circuit.on_closed = [this, place] {
+    circuits_.erase(place);
+    attempts_left_ > 0 ? attempt() : fail_if_over();
+  };
+  circuit.on_reply = [this, place](ByteSpan reply) {
+    auto answered = std::move(*place);
+    circuits_.erase(place);
+    answered->on_closed = nullptr;
+    answered->on_reply = nullptr;
+    attempts_left_ = 0;
+    const auto alive = lifetime_.watch();
+    on_reply(std::move(answered), reply);
+    if (!alive.expired()) fail_if_over();
+  };
+  wait(circuit.patience());
+}
+
+void Dial::wait(Duration patience) {
+  timer_.start_at(std::min(origin_.loop().now() + patience, deadline_), [this] {
+    if (origin_.loop().now() >= deadline_) circuits_.clear();
+    if (circuits_.empty()) return on_failed();
+    circuits_.back()->suspect();
+    if (attempts_left_ == 0) return wait(8s);
+    origin_.may_hedge() ? attempt() : wait(origin_.patience(4));
+  });
+}
+
+void Dial::fail_if_over() {
+  if (!circuits_.empty()) return;
+  timer_.stop();
+  on_failed();
+}
+
+}  // namespace lh

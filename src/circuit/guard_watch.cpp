@@ -1,0 +1,70 @@
+#include "circuit/guard_watch.h"
+
+#include "base/log.h"
+#include "feed/follower.h"
+
+namespace lh {
+
+GuardWatch::GuardWatch(Scheduler& scheduler, Links& links, const RosterView& roster,
+                       const Pins& pins)
+    : scheduler_(scheduler), links_(links), roster_(roster), pins_(pins) {}
+
+bool GuardWatch::failed(const NodeId& guard) const {
+  const auto found = health_.find(guard);
+  return found != health_.end() && found->second.failed;
+}
+
+const RelayInfo* GuardWatch::current(Colour colour) const {
+  const RelayInfo* best = nullptr;
+  // Our roster may be old, so a guard that is marked down beats one that we know to be silent.
+  const auto flaws = [this](const RelayInfo& relay) {
+    return (failed(relay.id) ? 2 : 0) + (relay.up() ? 0 : 1);
+  };
+  for (const auto& pin : pins_.guards_of(colour).pins) {
+    const RelayInfo* relay = roster_->find(pin.id);
+    if (relay == nullptr || relay->colour != colour) continue;
+    if (flaws(*relay) == 0) return relay;
+    if (best == nullptr || flaws(*relay) < flaws(*best)) best = relay;
+  }
+  return best;
+}
+
+bool GuardWatch::none_answers(Colour colour) const {
+  const RelayInfo* guard = current(colour);
+  return guard == nullptr || failed(guard->id);
+}
+
+void GuardWatch::check(const NodeId& guard) {
+  const auto quiet = links_.quiet_for(guard);
+  if (!health_.contains(guard) && !(quiet && quiet < links_.round_trip(guard))) probe(guard);
+}
+
+void GuardWatch::probe(const NodeId& guard) {
+  const RelayInfo* relay = roster_->find(guard);
+  if (relay == nullptr || !pins_.guards_of(relay->colour).contains(guard)) {
+    health_.erase(guard);
+    return;
+  }
+  Health& health = health_.try_emplace(guard, scheduler_).first->second;
+  // A standby takes over well before the link itself is given up.
+  const auto round_trip = links_.round_trip(guard);
+  health.timer.start(round_trip ? 500ms + 4 * *round_trip : 2s,
+                     [this, &health] { set_failed(health, true); });
+  links_.probe(peer_of(*relay), lifetime_.guard([this, guard, &health](bool alive) {
+    set_failed(health, !alive);
+    if (alive) {
+      health_.erase(guard);
+      return;
+    }
+    health.pause = std::clamp<Duration>(2 * health.pause, 250ms, 10s);
+    health.timer.start(health.pause, [this, guard] { probe(guard); });
+  }));
+}
+
+void GuardWatch::set_failed(Health& health, bool failed) {
+  if (std::exchange(health.failed, failed) == failed) return;
+  log::info("a guard {}", failed ? "does not answer" : "answers again");
+  on_changed();
+}
+
+}  // namespace lh

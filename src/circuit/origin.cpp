@@ -1,0 +1,204 @@
+#include "circuit/origin.h"
+
+#include <fmt/core.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/error.h"
+#include "base/log.h"
+#include "circuit/path.h"
+#include "circuit/stem_courier.h"
+#include "wire/stored.h"
+
+namespace lh {
+namespace {
+
+constexpr std::array kColours{Colour::kAmber, Colour::kBlue};
+// A host must notice a silent guard by itself, since its visitors cannot tell it.
+constexpr Duration kBusyHeartbeat = 500ms;
+constexpr Duration kHeartbeat = 5s;
+constexpr Duration kBusyFor = 30s;
+// A tick that comes this late means that the machine slept.
+constexpr Duration kSleep = 30s;
+
+}  // namespace
+
+Origin::Origin(Loop& loop, Options options)
+    : loop_(loop),
+      options_(std::move(options)),
+      links_(loop, {.source = options_.source, .memory = std::size_t{1} << 30}),
+      workers_(loop, options_.threads),
+      roster_(loop, options_.network, options_.state, options_.chain),
+      guards_(loop, links_, roster_, pins_),
+      context_{loop, links_, workers_} {
+  if (!options_.state.empty()) pins_ = wire::restore<Pins>(pins_file()).value_or(Pins{});
+  const bool host = options_.kind == Kind::kHost;
+  for (const Colour colour : kColours) {
+    add_pool(stems_, colour, host ? 6 : 3, false);
+    if (!host) add_pool(rendezvous_, colour, 2, true);
+  }
+  context_.on_guard_suspected = [this](const NodeId& guard) { guards_.check(guard); };
+  guards_.on_changed = [this] { loop_.defer(lifetime_.guard([this] { review(); })); };
+  follower_.emplace(loop, links_, roster_, random_,
+                    Follower::Options{.lazy = !host, .sources = [this] { return guard_peers(); }});
+  follower_->on_answer = [this] { check_ready(); };
+  subscription_ = roster_.subscribe([this] { review(); });
+  loop_.defer(lifetime_.guard([this] { review(); }));
+  tick();
+}
+
+void Origin::add_pool(std::list<StemPool>& pools, Colour colour, std::size_t least,
+                      bool to_rendezvous) {
+  StemPool::Source source{
+      .build = [this, colour, to_rendezvous] { return build(colour, to_rendezvous); },
+      .is_sound =
+          [=, this](const Circuit& circuit) { return is_sound(colour, to_rendezvous, circuit); }};
+  pools.emplace_back(context_, random_, least, std::move(source)).on_works_changed = [this] {
+    loop_.defer(lifetime_.guard([this] { check_ready(); }));
+  };
+}
+
+Stem Origin::build(Colour colour, bool to_rendezvous) {
+  const RelayInfo* guard = guards_.current(colour);
+  if (guard == nullptr || pins_unsaved_) return {};
+  const PathPicker picker{*roster_.current(), pins_, random_, [this](const RelayInfo& relay) {
+                            return context_.survey.doubted(relay.id, loop_.now());
+                          }};
+  const RelayPath path =
+      to_rendezvous ? picker.to_rendezvous(*guard) : picker.stem(*guard, options_.pin_third_hop);
+  if (path.empty()) return {};
+  Stem stem{std::make_unique<Circuit>(context_, peer_of(*guard)), random_.draw<wire::Cookie>()};
+  for (const RelayInfo* hop : path) {
+    stem.circuit->extend(hop->id, hop->handshake_key,
+                         to_rendezvous && hop == path.back()
+                             ? wire::HopRole(wire::Await{stem.cookie})
+                             : wire::Forward{});
+  }
+  return stem;
+}
+
+bool Origin::is_sound(Colour colour, bool to_rendezvous, const Circuit& circuit) const {
+  const auto& path = circuit.path();
+  const RelayInfo* guard = guards_.current(colour);
+  return guard != nullptr && guard->id == path[0] && pins_.vanguards.contains(path[1]) &&
+         !(to_rendezvous && pins_.vanguards.contains(path.back())) &&
+         std::all_of(path.begin() + 1, path.end(), [&](const NodeId& relay) {
+           return roster_->up(relay) && !context_.survey.doubted_since(relay, circuit.started_at());
+         });
+}
+
+std::vector<Peer> Origin::guard_peers() const {
+  std::vector<Peer> peers;
+  for (const Colour colour : kColours) {
+    if (const RelayInfo* guard = guards_.current(colour)) peers.push_back(peer_of(*guard));
+  }
+  return peers;
+}
+
+void Origin::review() {
+  if (!roster_.periods().empty()) {
+    pins_unsaved_ |=
+        pins_.update(*roster_.current(), roster_.now(), random_, options_.pin_third_hop);
+  }
+  if (pins_unsaved_) save_pins();
+  for (auto* pools : {&stems_, &rendezvous_}) {
+    for (StemPool& pool : *pools) pool.review();
+  }
+  check_ready();
+}
+
+// A guard that was used but not stored would be drawn afresh at the next start. So new pins wait
+// for the disk, unless there are older ones to go on with.
+void Origin::save_pins() {
+  try {
+    if (!options_.state.empty()) wire::save(pins_file(), pins_);
+    pins_unsaved_ = false;
+  } catch (const Error& error) {
+    log::warning("{}", error.what());
+    if (auto stored = wire::restore<Pins>(pins_file())) {
+      pins_ = std::move(*stored);
+      pins_unsaved_ = false;
+    }
+  }
+}
+
+void Origin::tick() {
+  const Time now = loop_.now();
+  const bool host = options_.kind == Kind::kHost;
+  const Duration pause = host && now < last_taken_ + kBusyFor ? kBusyHeartbeat : kHeartbeat;
+  const bool slept = last_tick_ && now > *last_tick_ + kSleep;
+  last_tick_ = now;
+  tick_.start(random_.between(pause * 3 / 4, pause * 5 / 4), [this] { tick(); });
+  context_.survey.forget_old(now);
+  if (slept) {
+    for (auto* pools : {&stems_, &rendezvous_}) {
+      for (StemPool& pool : *pools) pool.review(true);
+    }
+    refresh_roster();
+  }
+  if (!host && !slept) return;
+  for (const Peer& guard : guard_peers()) {
+    if (links_.quiet_for(guard.id).value_or(pause) > pause / 2) guards_.check(guard.id);
+  }
+}
+
+void Origin::check_ready() {
+  const bool ready = !trouble();
+  if (!std::exchange(ready_, ready) && ready) on_ready();
+}
+
+std::optional<std::string> Origin::trouble() const {
+  if (roster_.periods().empty() || !follower_->answered()) {
+    return follower_->trouble().value_or("the network has too few relays to have begun");
+  }
+  if (pins_unsaved_) return fmt::format("cannot write {}", pins_file().string());
+  for (const Colour colour : kColours) {
+    if (guards_.none_answers(colour)) {
+      return fmt::format("no {} guard answers; check this machine's connection", name_of(colour));
+    }
+    if (!pool_of(stems_, colour).works()) return "no circuit could be built yet";
+  }
+  return std::nullopt;
+}
+
+Json Origin::status() const {
+  Json status{{"roster_height", roster_->height()},
+              {"relays", roster_->count(Purpose::kMiddle)},
+              {"link_round_trip_s", in_seconds(context_.pace.usual(4)) / 4},
+              {"circuits", links_.channel_count()},
+              {"hedges", context_.hedges.spent()}};
+  for (const Colour colour : kColours) {
+    status["ready_stems"][std::string(name_of(colour))] = ready_stems(colour);
+  }
+  if (const auto complaint = roster_.clock_complaint()) status["clock"] = *complaint;
+  return status;
+}
+
+std::unique_ptr<Circuit> Origin::stem(Colour colour, const NodeId& unwanted_end) {
+  last_taken_ = loop_.now();
+  Stem taken = pool_of(stems_, colour).take(unwanted_end);
+  return taken.circuit ? std::move(taken.circuit) : Circuit::failed(context_);
+}
+
+std::unique_ptr<Circuit> Origin::connect(Colour colour, const NodeId& last, wire::HopRole request) {
+  const RelayInfo* relay = roster_->find(last);
+  if (relay == nullptr) {
+    refresh_roster();
+    return Circuit::failed(context_);
+  }
+  auto circuit = stem(colour, last);
+  if (!circuit->path().empty()) circuit->extend(last, relay->handshake_key, std::move(request));
+  return circuit;
+}
+
+Origin::Rendezvous Origin::rendezvous(Colour colour) {
+  Stem taken = pool_of(rendezvous_, colour).take();
+  const NodeId relay = taken.circuit ? taken.circuit->last_hop() : NodeId{};
+  return {std::move(taken.circuit), relay, taken.cookie};
+}
+
+std::unique_ptr<Courier> Origin::courier(Colour colour) {
+  return std::make_unique<StemCourier>(*this, colour);
+}
+
+}  // namespace lh

@@ -1,0 +1,68 @@
+#include "circuit/pace.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace lh {
+namespace {
+
+constexpr int kSamplesRemembered = 24;
+// Covers a busy processor, where links are so quick that round trips say nothing.
+constexpr Duration kSlack = 80ms;
+constexpr Duration kMostPatience = 5s;
+constexpr double kHedgesPerSecond = 8;
+constexpr double kRateSeconds = 0.5;
+constexpr double kPeakSeconds = 20;
+
+}  // namespace
+
+void Pace::Estimate::add(Duration sample) {
+  samples = std::min(samples + 1, kSamplesRemembered);
+  if (samples == 1) {
+    mean = sample;
+    deviation = sample / 4;
+    return;
+  }
+  // One stall says little about what is normal.
+  sample = std::min(sample, 4 * mean + 50ms);
+  deviation += (std::chrono::abs(sample - mean) - deviation) / samples;
+  mean += (sample - mean) / samples;
+}
+
+void Pace::record(std::size_t position, Duration taken) {
+  if (position == 0) return own_.add(taken);
+  others_.add(std::max(taken - own_.mean, 0ns) / static_cast<int>(position));
+}
+
+Duration Pace::usual(double round_trips) const {
+  return own_.mean + scaled(others_.mean, std::max(round_trips - 1, 0.0));
+}
+
+Duration Pace::patience(double round_trips) const {
+  const Duration spread =
+      own_.deviation + scaled(others_.deviation, std::sqrt(std::max(round_trips - 1, 0.0)));
+  return std::min(scaled(usual(round_trips), 1.15) + 4 * spread + kSlack, kMostPatience);
+}
+
+void HedgeBudget::add(double hedges) { saved_ = std::min(saved_ + hedges, kMost); }
+
+bool HedgeBudget::spend(Time now) {
+  add(kHedgesPerSecond * in_seconds(now - std::exchange(counted_, now)));
+  if (saved_ < 1) return false;
+  --saved_;
+  ++spent_;
+  return true;
+}
+
+void Demand::record(Time now) {
+  rate_ = rate_ * std::exp(-in_seconds(now - last_) / kRateSeconds) + 1 / kRateSeconds;
+  peak_ = std::max(peak_rate(now), rate_);
+  last_ = now;
+}
+
+double Demand::peak_rate(Time now) const {
+  return peak_ * std::exp(-in_seconds(now - last_) / kPeakSeconds);
+}
+
+}  // namespace lh

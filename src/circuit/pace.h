@@ -1,0 +1,57 @@
+#pragma once
+
+#include "base/time.h"
+
+namespace lh {
+
+// What this node has measured as normal. Its own link is kept apart from the others, since a slow
+// phone makes one round trip of a step long and not all of them.
+class Pace {
+ public:
+  // A handshake with the hop at `position` took that long.
+  void record(std::size_t position, Duration taken);
+
+  // The usual time for a step of that many link round trips, and a time that it seldom exceeds.
+  Duration usual(double round_trips) const;
+  Duration patience(double round_trips) const;
+
+ private:
+  struct Estimate {
+    void add(Duration sample);
+    Duration mean = 150ms;
+    Duration deviation = 50ms;
+    int samples = 0;
+  };
+  Estimate own_;
+  Estimate others_;
+};
+
+// Limits hedges to a share of the work that is asked for, so that they cannot feed an overload.
+class HedgeBudget {
+ public:
+  void earn() { add(0.25); }
+  [[nodiscard]] bool spend(Time now);
+  std::uint64_t spent() const { return spent_; }
+
+ private:
+  static constexpr double kMost = 48;
+  void add(double hedges);
+  double saved_ = kMost;
+  Time counted_;
+  std::uint64_t spent_ = 0;
+};
+
+// How many ready circuits recent demand calls for.
+class Demand {
+ public:
+  void record(Time now);
+  // The highest recent rate, a second.
+  double peak_rate(Time now) const;
+
+ private:
+  double rate_ = 0;
+  double peak_ = 0;
+  Time last_;
+};
+
+}  // namespace lh

@@ -1,0 +1,124 @@
+#include "circuit/stem_courier.h"
+
+#include "wire/codec.h"
+
+namespace lh {
+namespace {
+
+constexpr Duration kAnswerLimit = 10s;
+constexpr int kMostRoutes = 6;
+constexpr int kMostMisses = 3;
+
+}  // namespace
+
+StemCourier::StemCourier(Origin& origin, Colour colour)
+    : origin_(origin), colour_(colour), hedge_(origin.loop()) {}
+
+void StemCourier::ask(const NodeId& directory, Bytes request, Answered done) {
+  if (questions_.empty()) routes_tried_ = 0;
+  const std::uint64_t id = next_question_++;
+  Question& question = questions_.try_emplace(id, origin_.loop()).first->second;
+  question.directory = directory;
+  question.request = std::move(request);
+  question.done = std::move(done);
+  question.limit.start(kAnswerLimit, [this, id] { finish(id, std::nullopt); });
+
+  if (routes_.empty() || routes_.front().tags_used == wire::kMostErrands ||
+      routes_.front().misses >= kMostMisses) {
+    return add_route();
+  }
+  Route& route = routes_.front();
+  if (route.stem->built()) send(route, id);
+  if (!hedge_.running()) hedge_.start(route.stem->patience(1), [this] { hedge(); });
+}
+
+void StemCourier::add_route() {
+  ++routes_tried_;
+  if (std::ssize(routes_) == kMostRoutes) routes_.pop_back();
+  const auto route = routes_.emplace(routes_.begin());
+  route->stem = origin_.stem(colour_);
+  const auto send_all = [this, route](ByteSpan /*reply*/) {
+    for (const auto& [id, question] : questions_) send(*route, id);
+  };
+  route->stem->on_reply = send_all;
+  route->stem->on_message = [this, route](ByteSpan message) { receive(route, message); };
+  route->stem->on_closed = [this, route] { lose(route); };
+  hedge_.start(route->stem->patience(1), [this] { hedge(); });
+  if (route->stem->built()) send_all({});
+}
+
+void StemCourier::send(Route& route, std::uint64_t question) {
+  if (route.tags_used == wire::kMostErrands) return;
+  Question& asked = questions_.at(question);
+  const RelayInfo* directory = origin_.roster()->find(asked.directory);
+  if (directory == nullptr) {
+    return asked.limit.start(0s, [this, question] { finish(question, std::nullopt); });
+  }
+  const auto tag = static_cast<std::uint8_t>(route.tags_used++);
+  route.errands.emplace(tag, Errand{question});
+  origin_.workers().compute(
+      [key = directory->handshake_key,
+       request = wire::HopRequest{static_cast<std::uint8_t>(route.stem->path().size()),
+                                  wire::ToDirectory{asked.request}}] {
+        return HopHandshake::begin(key, request);
+      },
+      route.lifetime.guard([this, &route, tag, question,
+                            relay = asked.directory](std::optional<HopHandshake> handshake) {
+        if (!handshake) return finish(question, std::nullopt);
+        route.errands.at(tag).initiator = std::move(handshake->initiator);
+        route.stem->send(
+            wire::encode(wire::Extend{true, tag, relay, std::move(handshake->create)}));
+      }));
+}
+
+void StemCourier::receive(Routes::iterator route, ByteSpan message) {
+  auto answer = wire::decode<wire::Extended>(message);
+  const auto found = answer ? route->errands.find(answer->tag) : route->errands.end();
+  if (found == route->errands.end() || !found->second.initiator) return lose(route);
+  Errand errand = std::move(route->errands.extract(found).mapped());
+
+  // This stem works, so whatever is still unanswered is the directory's doing.
+  route->stem->vouch();
+  routes_.splice(routes_.begin(), routes_, route);
+  routes_tried_ = 0;
+  hedge_.stop();
+  route->misses = answer->reply ? 0 : route->misses + 1;
+  if (!answer->reply) {
+    origin_.refresh_roster();  // It may be down, or have a new key.
+    return finish(errand.question, std::nullopt);
+  }
+  if (!questions_.contains(errand.question)) return;
+  origin_.workers().compute(
+      [initiator = std::move(*errand.initiator), reply = std::move(*answer->reply)] {
+        auto finished = initiator.read(reply);
+        return finished ? std::optional(std::move(finished->payload)) : std::nullopt;
+      },
+      lifetime_.guard([this, question = errand.question](std::optional<Bytes> payload) {
+        finish(question, std::move(payload));
+      }));
+}
+
+void StemCourier::lose(Routes::iterator route) {
+  const bool was_in_use = route == routes_.begin();
+  routes_.erase(route);
+  if (questions_.empty() || !was_in_use) return;
+  if (routes_tried_ < kMostRoutes) return add_route();
+  if (!routes_.empty()) return;
+  for (auto& [id, question] : questions_) {
+    question.limit.start(0s, [this, id = id] { finish(id, std::nullopt); });
+  }
+}
+
+void StemCourier::hedge() {
+  if (questions_.empty() || routes_.empty() || routes_tried_ >= kMostRoutes) return;
+  routes_.front().stem->suspect();
+  if (origin_.may_hedge()) return add_route();
+  hedge_.start(origin_.patience(4), [this] { hedge(); });
+}
+
+void StemCourier::finish(std::uint64_t question, std::optional<Bytes> answer) {
+  const auto asked = questions_.extract(question);
+  if (!asked.empty()) asked.mapped().done(std::move(answer));
+}
+
+}  // namespace lh

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <map>
+
+#include "circuit/origin.h"
+
+namespace lh {
+
+// Sends each request as an errand of one stem's last relay. When that stem is silent or breaks, all
+// that is unanswered goes again by another.
+class StemCourier final : public Courier {
+ public:
+  StemCourier(Origin& origin, Colour colour);
+
+  void ask(const NodeId& directory, Bytes request, Answered done) override;
+
+ private:
+  struct Question {
+    explicit Question(Scheduler& scheduler) : limit(scheduler) {}
+    NodeId directory;
+    Bytes request;
+    Answered done;
+    Timer limit;
+  };
+  struct Errand {
+    std::uint64_t question;
+    // Set once it has left.
+    std::optional<noise::Initiator> initiator;
+  };
+  struct Route {
+    std::unique_ptr<Circuit> stem;
+    std::map<std::uint8_t, Errand> errands;
+    std::size_t tags_used = 0;
+    // Directories that its last relay has said it cannot reach, since it last reached one.
+    int misses = 0;
+    Lifetime lifetime;
+  };
+  using Routes = std::list<Route>;
+
+  void add_route();
+  void send(Route& route, std::uint64_t question);
+  void receive(Routes::iterator route, ByteSpan message);
+  void lose(Routes::iterator route);
+  void hedge();
+  void finish(std::uint64_t question, std::optional<Bytes> answer);
+
+  Origin& origin_;
+  const Colour colour_;
+  std::map<std::uint64_t, Question> questions_;
+  std::uint64_t next_question_ = 0;
+  // The front one takes new questions.
+  Routes routes_;
+  // Since the last answer.
+  int routes_tried_ = 0;
+  Timer hedge_;
+  Lifetime lifetime_;
+};
+
+}  // namespace lh

@@ -1,0 +1,131 @@
+#include "circuit/stem_pool.h"
+
+#include <algorithm>
+
+namespace lh {
+namespace {
+
+constexpr std::size_t kMostStems = 8192;
+constexpr double kStemRoundTrips = 6;
+// So that a crowd's stems do not hold up the circuits that are in use.
+constexpr int kStartsPerTurn = 16;
+constexpr Duration kBuildLimit = 10s;
+constexpr int kFailuresTolerated = 8;
+
+}  // namespace
+
+StemPool::StemPool(CircuitContext& context, Random& random, std::size_t least, Source source)
+    : context_(context),
+      random_(random),
+      least_(least),
+      source_(std::move(source)),
+      pause_(context.loop) {}
+
+Stem StemPool::take(const NodeId& unwanted_end) {
+  demand_.record(context_.loop.now());
+  context_.hedges.earn();
+  refill();
+  // Finished ones go to the front of `ready_`, and new ones to the back of `building_`.
+  for (List* list : {&ready_, &building_}) {
+    for (auto entry = list->begin(); entry != list->end();) {
+      const Circuit& circuit = *entry->stem.circuit;
+      if (!source_.is_sound(circuit)) {
+        entry = list->erase(entry);
+      } else if (circuit.last_hop() == unwanted_end) {
+        ++entry;
+      } else {
+        return hand_over(entry);
+      }
+    }
+  }
+  return source_.build();
+}
+
+Stem StemPool::hand_over(List::iterator entry) {
+  Stem stem = std::move(entry->stem);
+  entry->list->erase(entry);
+  stem.circuit->on_reply = nullptr;
+  stem.circuit->on_message = nullptr;
+  stem.circuit->on_closed = nullptr;
+  return stem;
+}
+
+void StemPool::review(bool drop_all) {
+  for (List* list : {&ready_, &building_, &late_}) {
+    list->remove_if(
+        [&](const Entry& entry) { return drop_all || !source_.is_sound(*entry.stem.circuit); });
+  }
+  if (drop_all) set_works(false);
+  pause_.stop();
+  refill();
+}
+
+void StemPool::refill() {
+  if (pause_.running() || std::exchange(refill_due_, true)) return;
+  // Deferred, so that the request which took a stem leaves first.
+  context_.loop.defer(lifetime_.guard([this] {
+    refill_due_ = false;
+    // Enough for the peak rate while replacements are built, and half as many again.
+    const double seconds = std::clamp(in_seconds(context_.pace.usual(kStemRoundTrips)), 0.05, 1.0);
+    const auto wanted = static_cast<std::size_t>(
+        1.5 * seconds * demand_.peak_rate(context_.loop.now()) + static_cast<double>(least_));
+    for (int starts = 0; ready_.size() + building_.size() < std::min(wanted, kMostStems);
+         ++starts) {
+      if (starts == kStartsPerTurn) return pause_.start(1ms, [this] { refill(); });
+      if (!start_one()) return set_works(false);
+    }
+  }));
+}
+
+bool StemPool::start_one() {
+  Stem stem = source_.build();
+  if (!stem.circuit) return false;
+  const auto entry = building_.emplace(building_.end(), context_.loop, std::move(stem));
+  entry->list = &building_;
+  Circuit& circuit = *entry->stem.circuit;
+  circuit.on_reply = [this, entry](ByteSpan /*reply*/) { finished(entry); };
+  circuit.on_message = [this, entry](ByteSpan /*illegal*/) { failed(entry); };
+  circuit.on_closed = [this, entry] { failed(entry); };
+  entry->timer.start(circuit.patience(), [this, entry] { overdue(entry); });
+  return true;
+}
+
+void StemPool::move(List::iterator entry, List& to) {
+  to.splice(to.begin(), *std::exchange(entry->list, &to), entry);
+}
+
+void StemPool::finished(List::iterator entry) {
+  move(entry, ready_);
+  // At a random age, so that an idle node shows no rhythm.
+  entry->timer.start(random_.between(5min, 15min), [this, entry] {
+    ready_.erase(entry);
+    refill();
+  });
+  failures_ = 0;
+  set_works(true);
+}
+
+void StemPool::overdue(List::iterator entry) {
+  entry->stem.circuit->suspect();
+  entry->timer.start(kBuildLimit, [this, entry] { failed(entry); });
+  if (!context_.hedges.spend(context_.loop.now())) return;
+  move(entry, late_);
+  refill();
+}
+
+void StemPool::failed(List::iterator entry) {
+  const bool was_ready = entry->list == &ready_;
+  entry->list->erase(entry);
+  if (was_ready || ++failures_ < kFailuresTolerated) return refill();
+  if (!pause_.running()) {
+    const int doublings = std::min((failures_ - kFailuresTolerated) / 4, 5);
+    pause_.start(100ms * (1 << doublings), [this] { refill(); });
+  }
+  if (ready_.empty()) set_works(false);
+}
+
+void StemPool::set_works(bool works) {
+  if (std::exchange(works_, works) != works) on_works_changed();
+}
+
+}  // namespace lh

@@ -1,0 +1,70 @@
+#pragma once
+
+#include "circuit/circuit.h"
+
+namespace lh {
+
+struct Stem {
+  std::unique_ptr<Circuit> circuit;
+  // For a circuit that waits at a rendezvous point.
+  wire::Cookie cookie;
+};
+
+// Unused circuits of one kind and colour, as many as recent demand calls for.
+class StemPool {
+ public:
+  struct Source {
+    // Starts a circuit, or gives none if no path can be picked.
+    std::function<Stem()> build;
+    // Whether nothing that has been learned since speaks against the path.
+    std::function<bool(const Circuit&)> is_sound;
+  };
+
+  StemPool(CircuitContext& context, Random& random, std::size_t least, Source source);
+
+  // The newest that is ready, since it is the likeliest to work; else one under construction. It
+  // does not end at `unwanted_end`, unless it had to be started now.
+  Stem take(const NodeId& unwanted_end = {});
+  // Drops the circuits that are no longer sound, or all of them, and builds others.
+  void review(bool drop_all = false);
+
+  std::size_t ready() const { return ready_.size(); }
+  // Whether its circuits have lately been getting built.
+  bool works() const { return works_; }
+  Callback<> on_works_changed;
+
+ private:
+  struct Entry {
+    Entry(Scheduler& scheduler, Stem made) : stem(std::move(made)), timer(scheduler) {}
+    Stem stem;
+    Timer timer;
+    std::list<Entry>* list = nullptr;
+  };
+  using List = std::list<Entry>;
+
+  void refill();
+  bool start_one();
+  void move(List::iterator entry, List& to);
+  void finished(List::iterator entry);
+  void overdue(List::iterator entry);
+  void failed(List::iterator entry);
+  void set_works(bool works);
+  static Stem hand_over(List::iterator entry);
+
+  CircuitContext& context_;
+  Random& random_;
+  const std::size_t least_;
+  const Source source_;
+  Demand demand_;
+  List ready_;
+  List building_;
+  // Overdue, so no longer counted on, but still welcome.
+  List late_;
+  int failures_ = 0;
+  bool works_ = false;
+  Timer pause_;
+  bool refill_due_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace lh

@@ -1,0 +1,73 @@
+#include "relay/relay.h"
+
+#include <nlohmann/json.hpp>
+
+namespace lh {
+
+Relay::Relay(Loop& loop, const Options& options)
+    : id_(options.key.public_key()),
+      incarnation_(random_.draw<Incarnation>()),
+      links_(loop,
+             {.identity = options.key, .bandwidth = options.bandwidth, .memory = options.memory}),
+      roster_(loop, options.network, options.state),
+      follower_(loop, links_, roster_, random_, {.self = id_}),
+      feed_(loop, links_, roster_),
+      directory_(loop, links_, roster_, {id_, incarnation_, options.state, options.storage}),
+      puzzles_(loop, 1),
+      intro_point_(
+          loop, random_, id_,
+          [this](Task work, Task done) { puzzles_.run(std::move(work), std::move(done)); }),
+      keys_(loop, options.state / "handshake-keys"),
+      switchboard_(loop, links_, keys_, [this](const NodeId& id) { return address_of(id); },
+                   {.directory = std::bind_front(&DirectoryServer::handle, &directory_),
+                    .intro_point = std::bind_front(&IntroPoint::handle, &intro_point_)}),
+      check_in_(loop, links_, roster_, follower_,
+                {.key = options.key,
+                 .addresses = options.advertise,
+                 .handshake_key = keys_.current(),
+                 .incarnation = incarnation_,
+                 .bandwidth = options.bandwidth,
+                 .family = options.family,
+                 .sure_arcs = [this] { return directory_.sure_arcs(); }}),
+      seen_(roster_.current()),
+      subscription_(roster_.subscribe([this] { probe_newly_down(); })) {
+  keys_.on_replaced = [this] { check_in_.set_handshake_key(keys_.current()); };
+  for (const Endpoint& endpoint : options.listen) links_.listen(endpoint);
+}
+
+std::optional<Peer> Relay::address_of(const NodeId& id) const {
+  const RelayInfo* relay = roster_->find(id);
+  return relay != nullptr ? std::optional(peer_of(*relay)) : std::nullopt;
+}
+
+// A probe that fails closes the link, and with it the circuits that wait on a frozen relay.
+void Relay::probe_newly_down() {
+  const RosterPtr before = std::exchange(seen_, roster_.current());
+  for (const RelayInfo& relay : seen_->relays()) {
+    if (!relay.up() && before->up(relay.id) && links_.round_trip(relay.id)) {
+      links_.probe(peer_of(relay), [](bool /*alive*/) {});
+    }
+  }
+}
+
+Json Relay::status() const {
+  auto trouble = check_in_.trouble();
+  if (!trouble) trouble = follower_.trouble();
+  if (!trouble) trouble = directory_.trouble();
+  Json status{{"role", "relay"},
+              {"healthy", !trouble},
+              {"id", to_hex(id_.bytes)},
+              {"roster_height", roster_->height()},
+              {"listed", check_in_.listed()},
+              {"authorities", check_in_.status()},
+              {"links", links_.link_count()},
+              {"circuits", switchboard_.circuits()},
+              {"queued_bytes", links_.held_bytes()},
+              {"introduction_points", intro_point_.registrations()},
+              {"directory", directory_.status()}};
+  if (trouble) status["trouble"] = *trouble;
+  if (const auto complaint = roster_.clock_complaint()) status["clock"] = *complaint;
+  return status;
+}
+
+}  // namespace lh

@@ -1,0 +1,56 @@
+#pragma once
+
+#include "directory/server.h"
+#include "feed/check_in.h"
+#include "feed/server.h"
+#include "link/workers.h"
+#include "relay/intro_point.h"
+#include "relay/switchboard.h"
+
+namespace lh {
+
+// The relay daemon: all its roles, put together. It never logs or stores the network address of
+// anything but a relay or an authority.
+class Relay {
+ public:
+  struct Options {
+    NetworkFile network;
+    NodeKey key;
+    Path state;
+    std::vector<Endpoint> listen;
+    std::vector<Endpoint> advertise;
+    // Bytes a second; 0 for no limit.
+    std::uint64_t bandwidth = 0;
+    std::string family;
+    // Bytes of queued cells.
+    std::size_t memory = std::size_t{256} << 20;
+    // Bytes of descriptors.
+    std::uint64_t storage = DirectoryServer::kDefaultStorage;
+  };
+
+  Relay(Loop& loop, const Options& options);
+
+  Json status() const;
+
+ private:
+  std::optional<Peer> address_of(const NodeId& id) const;
+  void probe_newly_down();
+
+  const NodeId id_;
+  Random random_;
+  const Incarnation incarnation_;
+  Links links_;
+  RosterView roster_;
+  Follower follower_;
+  FeedServer feed_;
+  DirectoryServer directory_;
+  Workers puzzles_;
+  IntroPoint intro_point_;
+  HandshakeKeys keys_;
+  Switchboard switchboard_;
+  CheckIn check_in_;
+  RosterPtr seen_;
+  RosterView::Subscription subscription_;
+};
+
+}  // namespace lh
