@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/random.h"
 #include "circuit/circuit.h"
 
 namespace lh {
