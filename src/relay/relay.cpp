@@ -2,13 +2,19 @@
 
 #include <nlohmann/json.hpp>
 
+#include "crypto/key_file.h"
+
 namespace lh {
 
+NodeKey relay_key(const Path& state) {
+  return NodeKey(load_or_create_key(state / "keys" / "node.key", "relay"));
+}
+
 Relay::Relay(Loop& loop, const Options& options)
-    : id_(options.key.public_key()),
+    : key_(relay_key(options.state)),
+      id_(key_.public_key()),
       incarnation_(random_.draw<Incarnation>()),
-      links_(loop,
-             {.identity = options.key, .bandwidth = options.bandwidth, .memory = options.memory}),
+      links_(loop, {.identity = key_, .bandwidth = options.bandwidth, .memory = options.memory}),
       roster_(loop, options.network, options.state),
       follower_(loop, links_, roster_, random_, {.self = id_}),
       feed_(loop, links_, roster_),
@@ -22,7 +28,7 @@ Relay::Relay(Loop& loop, const Options& options)
                    {.directory = std::bind_front(&DirectoryServer::handle, &directory_),
                     .intro_point = std::bind_front(&IntroPoint::handle, &intro_point_)}),
       check_in_(loop, links_, roster_, follower_,
-                {.key = options.key,
+                {.key = key_,
                  .addresses = options.advertise,
                  .handshake_key = keys_.current(),
                  .incarnation = incarnation_,

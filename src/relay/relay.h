@@ -9,13 +9,16 @@
 
 namespace lh {
 
+// Loads the identity key in a relay's state folder, or makes one.
+NodeKey relay_key(const Path& state);
+inline NodeId init_relay(const Path& state) { return relay_key(state).public_key(); }
+
 // The relay daemon: all its roles, put together. It never logs or stores the network address of
 // anything but a relay or an authority.
 class Relay {
  public:
   struct Options {
     NetworkFile network;
-    NodeKey key;
     Path state;
     std::vector<Endpoint> listen;
     std::vector<Endpoint> advertise;
@@ -36,6 +39,7 @@ class Relay {
   std::optional<Peer> address_of(const NodeId& id) const;
   void probe_newly_down();
 
+  const NodeKey key_;
   const NodeId id_;
   Random random_;
   const Incarnation incarnation_;
