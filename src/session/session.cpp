@@ -163,8 +163,8 @@ void Session::wants_to_deliver(wire::StreamId id) {
   wake();
 }
 
-void Session::wants_to_collect(wire::StreamId id) {
-  to_collect_.push_back(id);
+void Session::wants_to_collect(wire::StreamId id, bool was_quiet) {
+  to_collect_.insert(was_quiet ? to_collect_.begin() : to_collect_.end(), id);
   wake();
 }
 
@@ -198,7 +198,7 @@ void Session::collect() {
   for (int i = 0; i < kReadsInATurn && !to_collect_.empty() && line_.wants_data(); ++i) {
     const Time now = scheduler_.now();
     const bool quick = now - std::exchange(last_read_, now) < kQuickRead;
-    read_size_ = std::clamp(quick ? 2 * read_size_ : read_size_ / 4, kLeastRead, kMostRead);
+    read_size_ = std::clamp(quick ? read_size_ + kLeastRead : read_size_ / 4, kLeastRead, kMostRead);
 
     const wire::StreamId id = to_collect_.front();
     to_collect_.pop_front();

@@ -61,7 +61,7 @@ class Session final : private Line::Owner, private Stream::Owner {
 
   void wake() override;
   void wants_to_deliver(wire::StreamId id) override;
-  void wants_to_collect(wire::StreamId id) override;
+  void wants_to_collect(wire::StreamId id, bool was_quiet) override;
 
   // The far side's frames (frames.cpp). False if one breaks the protocol.
   bool take_record(ByteSpan frames) override;
@@ -101,7 +101,7 @@ class Session final : private Line::Owner, private Stream::Owner {
   std::map<std::uint16_t, bool> ports_;
   std::uint32_t opened_ = 0;
   std::vector<wire::StreamId> to_deliver_;
-  // Served in turn, so that a quiet stream waits for one read of each busy one.
+  // Busy streams take turns. One that was quiet goes to the front, for one read.
   std::list<wire::StreamId> to_collect_;
   std::size_t read_size_ = 0;
   Time last_read_;

@@ -12,9 +12,9 @@ void Stream::want_delivery() {
   if (!std::exchange(delivery_wanted_, true)) owner_.wants_to_deliver(id_);
 }
 
-void Stream::want_collection() {
+void Stream::want_collection(bool was_quiet) {
   if (!pipe_ || sent_fin_) return;
-  if (!std::exchange(collection_wanted_, true)) owner_.wants_to_collect(id_);
+  if (!std::exchange(collection_wanted_, true)) owner_.wants_to_collect(id_, was_quiet);
 }
 
 void Stream::attach(std::unique_ptr<Pipe> pipe, ByteSpan to_pipe) {
@@ -22,7 +22,7 @@ void Stream::attach(std::unique_ptr<Pipe> pipe, ByteSpan to_pipe) {
   pipe_->when_reset([this] { pipe_failed(); });
   inbox_.add_in_front(to_pipe);
   want_delivery();
-  want_collection();
+  want_collection(true);
 }
 
 void Stream::send_early(ByteSpan data) {
@@ -116,7 +116,7 @@ void Stream::collect(MutableBytes scratch) {
   } else if (failed_ || read.status == Transfer::kFailed) {
     reset();
   } else if (read.status == Transfer::kWouldBlock) {
-    pipe_->when_readable([this] { want_collection(); });
+    pipe_->when_readable([this] { want_collection(true); });
   } else {
     sent_fin_ = true;
     line_.send(wire::frame::Fin{id_});

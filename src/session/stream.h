@@ -14,7 +14,7 @@ class Stream {
    public:
     // Call `deliver`, or `collect`, soon. Neither comes again until then.
     virtual void wants_to_deliver(wire::StreamId stream) = 0;
-    virtual void wants_to_collect(wire::StreamId stream) = 0;
+    virtual void wants_to_collect(wire::StreamId stream, bool was_quiet) = 0;
 
    protected:
     ~Owner() = default;
@@ -47,7 +47,7 @@ class Stream {
 
  private:
   void want_delivery();
-  void want_collection();
+  void want_collection(bool was_quiet = false);
   void write_out();
   void pipe_failed();
   void finish_if_done();

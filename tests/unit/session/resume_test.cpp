@@ -1,0 +1,176 @@
+// Circuits that break or fall silent.
+
+#include <gmock/gmock.h>
+
+#include "world.h"
+
+namespace lh::sim {
+namespace {
+
+using testing::IsEmpty;
+
+constexpr PathShape kModest{.cell_time = 500us, .cells = 1024};
+
+TEST(Resume, BothDirectionsGoOnFromTheLastByte) {
+  World world(kModest);
+  world.hedges = 3;
+  Talk& talk = world.open();
+  for (App* app : {&talk.visitor, &talk.backend}) app->write(10 * kMiB), app->close_writing();
+  for (int i = 0; i < 3; ++i) {
+    world.clock.advance(1900ms);
+    world.circuit->cut();
+  }
+  world.clock.advance(20s);
+  EXPECT_EQ(world.resumes, 3);
+  EXPECT_TRUE(talk.visitor.finished && talk.backend.finished);
+  EXPECT_THAT(world.faults, IsEmpty());
+}
+
+TEST(Resume, LostOpenIsNoticedInTwoRoundTripsAndDialsOnce) {
+  for (const int frozen_from : {0, 1}) {
+    World world;
+    world.open().visitor.crash();
+    world.clock.advance(1min);
+    world.circuit->freeze(frozen_from);
+    Talk& talk = world.open();
+    talk.visitor.write(80);
+    talk.backend.write(500);
+    EXPECT_LT(world.run_until([&] { return !world.asks.empty(); }), 900ms);
+    world.clock.advance(2s);
+    EXPECT_EQ(talk.visitor.received, 500U);
+    EXPECT_EQ(talk.backend.received, 80U);
+    EXPECT_THAT(world.faults, IsEmpty());
+  }
+}
+
+TEST(Resume, CutDownloadIsNoticedThoughNothingIsOwed) {
+  World world(kModest);
+  Talk& talk = world.open();
+  talk.backend.write(100);
+  world.clock.advance(1min);
+  talk.backend.write(100);
+  world.clock.advance(500ms);
+  world.circuit->freeze();
+  talk.backend.write(100);
+  EXPECT_LT(world.run_until([&] { return talk.visitor.received == 300; }), 4500ms);
+}
+
+TEST(Resume, OldCircuitServesUntilANewOneWins) {
+  World world;
+  world.reachable = false;
+  Talk& talk = world.open();
+  world.clock.advance(1s);
+  for (const Duration pause : {1200ms, 1200ms, 1200ms}) {
+    world.circuit->freeze();
+    talk.visitor.write(10);
+    world.clock.advance(pause);
+    world.circuit->thaw();
+    world.clock.advance(1s);
+  }
+  EXPECT_EQ(talk.backend.received, 30U);
+  // It learns from a false alarm.
+  EXPECT_EQ(world.asks.size(), 1U);
+  EXPECT_EQ(world.recoveries, 1);
+}
+
+TEST(Resume, SlowPhoneWithDeepQueuesRaisesNoAlarm) {
+  World world({.one_way = 1200ms, .cell_time = 30ms, .cells = 600});
+  Talk& talk = world.open();
+  for (App* app : {&talk.visitor, &talk.backend}) {
+    app->write(kMiB);
+    world.clock.advance(2min);
+    EXPECT_EQ(app->peer->received, kMiB);
+  }
+  EXPECT_THAT(world.asks, IsEmpty());
+}
+
+TEST(Resume, QuietStreamStaysOpenForLittleTraffic) {
+  World world;
+  Talk& talk = world.open();
+  world.clock.advance(24h);
+  EXPECT_LE(world.circuit->sent_by(0), 24U * 360);
+  talk.backend.write(5);
+  world.clock.advance(1s);
+  EXPECT_EQ(talk.visitor.received, 5U);
+}
+
+TEST(Resume, WithNoNewCircuitBothEndsResetWithinAMinute) {
+  for (const bool told : {false, true}) {
+    for (Duration quiet = 1s; quiet < 40s; quiet += 1700ms) {
+      World world;
+      world.reachable = false;
+      Talk& talk = world.open();
+      world.clock.advance(quiet);
+      told ? world.circuit->cut() : world.circuit->freeze();
+      world.clock.advance(44s);
+      EXPECT_FALSE(talk.visitor.saw_reset || talk.backend.saw_reset);
+      world.clock.advance(16s);
+      EXPECT_TRUE(talk.visitor.saw_reset && talk.backend.saw_reset);
+      EXPECT_FALSE(world.client || world.host);
+    }
+  }
+}
+
+TEST(Resume, PeerCannotForceMoreThanSixCircuitsInTenMinutes) {
+  World world;
+  Talk& talk = world.open();
+  for (int i = 0; i < 12; ++i) {
+    world.clock.advance(101s);
+    world.circuit->cut();
+  }
+  EXPECT_FALSE(talk.visitor.saw_reset);
+  for (int i = 0; i < 20; ++i) {
+    world.clock.advance(5s);
+    world.circuit->cut();
+  }
+  world.clock.advance(10min);
+  ASSERT_GE(world.asks.size(), 12U);
+  for (std::size_t i = kMostResumes; i < world.asks.size(); ++i) {
+    EXPECT_GE(world.asks[i] - world.asks[i - kMostResumes], kResumeSpan);
+  }
+
+  World burst;
+  Talk& cut = burst.open();
+  for (int i = 0; i < 30; ++i) burst.clock.advance(5s), burst.circuit->cut();
+  EXPECT_EQ(burst.asks.size(), kMostResumes);
+  EXPECT_TRUE(cut.visitor.saw_reset && cut.backend.saw_reset);
+}
+
+TEST(Resume, IdleSessionEndsWithItsCircuit) {
+  World world;
+  world.open().visitor.crash();
+  world.clock.advance(1min);
+  world.circuit->cut();
+  world.clock.advance(1ms);
+  EXPECT_FALSE(world.client);
+  world.clock.advance(1min);
+  EXPECT_FALSE(world.host);
+  EXPECT_THAT(world.asks, IsEmpty());
+}
+
+TEST(Resume, HostForgetsAClientThatNeverSpeaks) {
+  World world;
+  world.clock.advance(16s);
+  EXPECT_FALSE(world.host || world.client);
+}
+
+TEST(Resume, LateFirstCellOfAnAbandonedCircuitDoesNotWin) {
+  World world;
+  Talk& talk = world.open();
+  world.clock.advance(1s);
+  world.circuit->cut();
+  world.run_until([&] { return world.resumes == 1; });
+  const auto slow = world.circuit;
+  slow->freeze();
+  world.run_until([&] { return world.resumes == 2; });
+  world.clock.advance(1s);
+  slow->thaw();
+  world.clock.advance(1s);
+  talk.backend.write(7);
+  world.clock.advance(200ms);
+  EXPECT_EQ(talk.visitor.received, 7U);
+  EXPECT_EQ(world.resumes, 2);
+}
+
+}  // namespace
+}  // namespace lh::sim

@@ -1,0 +1,211 @@
+// Streams on a circuit that does not fail. Times are simulated, so they are exact.
+
+#include <gmock/gmock.h>
+
+#include "world.h"
+
+namespace lh::sim {
+namespace {
+
+using testing::IsEmpty;
+
+// A request, a response that ends with the connection, and the visitor's close.
+void visit(World& world, Talk& talk, std::size_t response) {
+  talk.visitor.write(80);
+  world.run_until([&] { return talk.backend.received == 80; }, 10s, 1ms);
+  talk.backend.write(response);
+  talk.backend.close_writing();
+  world.run_until([&] { return talk.visitor.saw_end; }, 10s, 1ms);
+  talk.visitor.close_writing();
+}
+
+TEST(Streams, SmallVisitTakesOneRoundTripAndFourCells) {
+  World world;
+  const Time start = world.clock.now();
+  Talk& talk = world.open();
+  world.clock.advance(300us);
+  visit(world, talk, 700);
+  EXPECT_LT(world.clock.now() - start, 355ms);
+  world.clock.advance(9min);
+  EXPECT_TRUE(talk.visitor.finished && talk.backend.finished);
+  EXPECT_EQ(world.circuit->sent_by(0), 2U);
+  EXPECT_EQ(world.circuit->sent_by(1), 2U);
+  EXPECT_EQ(world.idle_reports, 1);
+  EXPECT_EQ(world.client_budget.held() + world.host_budget.held(), 0U);
+  EXPECT_THAT(world.faults, IsEmpty());
+}
+
+TEST(Streams, ServerSpeaksFirst) {
+  for (const bool wait : {false, true}) {
+    World world;
+    Talk& talk = world.open(wait);
+    talk.backend.write(20);
+    EXPECT_LT(world.run_until([&] { return talk.visitor.received == 20; }), 360ms);
+  }
+}
+
+TEST(Streams, HalfCloseLeavesTheOtherDirectionOpen) {
+  World world;
+  Talk& talk = world.open();
+  talk.visitor.close_writing();
+  world.clock.advance(30min);
+  EXPECT_TRUE(talk.backend.saw_end);
+  talk.backend.write(3 * kMiB);
+  talk.backend.close_writing();
+  world.clock.advance(5s);
+  EXPECT_TRUE(talk.visitor.finished && talk.backend.finished);
+  EXPECT_THAT(world.faults, IsEmpty());
+}
+
+TEST(Streams, CrashIsNeverACleanEnd) {
+  World world;
+  Talk& talk = world.open();
+  talk.visitor.write(kEndless);
+  world.clock.advance(300ms);
+  talk.backend.write(1000);
+  talk.backend.crash();
+  world.clock.advance(2s);
+  EXPECT_EQ(talk.visitor.received, 1000U);
+  EXPECT_TRUE(talk.visitor.saw_reset);
+  EXPECT_FALSE(talk.visitor.saw_end);
+}
+
+TEST(Streams, ClientIsKeptToldOfItsPorts) {
+  World world;
+  Talk& first = world.open(true);
+  EXPECT_FALSE(world.client->known_open(0));
+  world.clock.advance(1s);
+  EXPECT_EQ(first.outcome, OpenOutcome::kConfirmed);
+  for (const bool open : {true, false, true}) {
+    world.host->set_port_open(0, open);
+    world.host->set_port_open(22, open);
+    world.clock.advance(1s);
+    EXPECT_EQ(world.client->known_open(0), open);
+    EXPECT_FALSE(world.client->known_open(22));
+  }
+  world.backend_up = false;
+  Talk& waited = world.open(true);
+  Talk& hasty = world.open();
+  world.clock.advance(1s);
+  EXPECT_EQ(waited.outcome, OpenOutcome::kRefused);
+  EXPECT_TRUE(hasty.visitor.saw_reset);
+}
+
+TEST(Streams, OpenThatWasGivenUpIsNotReported) {
+  World world;
+  Talk& talk = world.open(true);
+  world.clock.advance(300ms);
+  world.client->reset(wire::StreamId{0});
+  world.clock.advance(1s);
+  EXPECT_FALSE(talk.outcome);
+  EXPECT_TRUE(talk.backend.saw_reset);
+}
+
+TEST(Streams, DrainLetsStreamsFinishEvenForASlowReader) {
+  World world;
+  Talk& talk = world.open();
+  talk.visitor.read_only(0);
+  talk.visitor.close_writing();
+  world.clock.advance(1s);
+  world.host->drain();
+  Talk& late = world.open(true);
+  world.clock.advance(1s);
+  EXPECT_EQ(late.outcome, OpenOutcome::kFailed);
+  EXPECT_FALSE(world.client->accepts_streams());
+
+  talk.backend.write(kMiB);
+  talk.backend.close_writing();
+  world.clock.advance(5min);
+  EXPECT_FALSE(world.host);
+  talk.visitor.read_only(kEndless);
+  world.clock.advance(1s);
+  EXPECT_TRUE(talk.visitor.finished);
+  EXPECT_FALSE(world.client);
+  EXPECT_THAT(world.faults, IsEmpty());
+}
+
+TEST(Streams, AbortResetsBothEndsAtOnce) {
+  World world;
+  Talk& talk = world.open();
+  world.clock.advance(1s);
+  world.host->abort();
+  world.clock.advance(180ms);
+  EXPECT_TRUE(talk.visitor.saw_reset && talk.backend.saw_reset);
+  EXPECT_FALSE(world.client || world.host);
+}
+
+TEST(Windows, AMebibyteEachWayInTheFirstRoundTrip) {
+  World world;
+  Talk& talk = world.open();
+  talk.visitor.write(kMiB);
+  talk.backend.write(kMiB);
+  world.clock.advance(360ms);
+  EXPECT_EQ(talk.backend.received, kMiB);
+  EXPECT_EQ(talk.visitor.received, kMiB);
+}
+
+TEST(Windows, GrowToFillALongPath) {
+  for (const bool upload : {false, true}) {
+    World world;
+    Talk& talk = world.open();
+    App& writer = upload ? talk.visitor : talk.backend;
+    writer.write(50'000'000);
+    const Duration took = world.run_until([&] { return writer.peer->received == writer.written; });
+    EXPECT_GT(50 / in_seconds(took), 20);
+    EXPECT_THAT(world.asks, IsEmpty());
+    EXPECT_THAT(world.faults, IsEmpty());
+  }
+}
+
+TEST(Windows, StalledReadersLevelOffAndSlowNobodyElse) {
+  World world;
+  for (int i = 0; i < 100; ++i) {
+    Talk& stalled = world.open();
+    stalled.visitor.read_only(100'000);
+    stalled.backend.write(kEndless);
+  }
+  world.clock.advance(20s);
+  const std::size_t level = world.client_budget.held();
+  EXPECT_LE(level, 100 * kBaseWindow);
+  EXPECT_EQ(world.host_budget.held(), 0U);
+  world.clock.advance(5min);
+  EXPECT_EQ(world.client_budget.held(), level);
+
+  Talk& talk = world.open();
+  talk.backend.write(kMiB);
+  EXPECT_LT(world.run_until([&] { return talk.visitor.received == kMiB; }), 365ms);
+  EXPECT_EQ(world.client->streams(), 101U);
+}
+
+TEST(Windows, PastTheBudgetTheLongestStuckGoFirst) {
+  World world({}, 1, 8 * kMiB);
+  for (int i = 0; i < 12; ++i) {
+    Talk& talk = world.open();
+    talk.visitor.read_only(0);
+    talk.backend.write(kEndless);
+    world.talks[0].visitor.read_only(1000);
+    world.clock.advance(1s);
+    EXPECT_LE(world.client_budget.held(), 8 * kMiB);
+  }
+  EXPECT_FALSE(world.talks[0].visitor.saw_reset);
+  EXPECT_TRUE(world.talks[1].visitor.saw_reset && world.talks[1].backend.saw_reset);
+  EXPECT_FALSE(world.talks[11].visitor.saw_reset);
+  EXPECT_THAT(world.faults, IsEmpty());
+}
+
+TEST(Windows, ChatPassesBulkOnASlowCircuit) {
+  // 1 Mbit/s, on which a full window would take 9 s. The circuit itself holds 256 ms.
+  World world({.one_way = 175ms, .cell_time = 8ms, .cells = 32});
+  world.open().visitor.write(kEndless);
+  Talk& chat = world.open();
+  for (int i = 0; i < 50; ++i) {
+    world.clock.advance(333ms);
+    chat.visitor.write(50);
+    EXPECT_LT(world.run_until([&] { return chat.backend.received == chat.visitor.written; }),
+              450ms);
+  }
+  EXPECT_THAT(world.asks, IsEmpty());
+}
+
+}  // namespace
+}  // namespace lh::sim
