@@ -8,7 +8,7 @@ namespace {
 using Kind = wire::SessionHeader::Kind;
 
 constexpr std::uint32_t kRecordsForEachAck = 128;
-constexpr std::size_t kMostOffered = 4;
+constexpr std::size_t kMostOffered = 8;
 
 // For counts that wrap.
 bool before(std::uint32_t first, std::uint32_t second) {

@@ -14,8 +14,8 @@ constexpr int kReadsInATurn = 16;
 // An application that has just been answered writes within this, and its bytes share the cell.
 constexpr Duration kOpenDelay = 1ms;
 constexpr std::size_t kMostPorts = 64;
-// Each time, the client may hedge.
-constexpr std::size_t kMostOffers = 4 * kMostResumes;
+// For each resume, the client may hedge and retry.
+constexpr std::size_t kMostOffers = 32 * kMostResumes;
 
 }  // namespace
 

@@ -164,8 +164,8 @@ TEST(Hostile, AnswersThatAreNeverAcknowledgedDoNotPileUp) {
 TEST(Hostile, ResumesAreLimitedAtTheHostToo) {
   Victim victim(Side::kHost);
   int admitted = 0;
-  for (int i = 0; i < 100; ++i) admitted += victim.session->may_resume() ? 1 : 0;
-  EXPECT_EQ(admitted, 24);
+  for (int i = 0; i < 1000; ++i) admitted += victim.session->may_resume() ? 1 : 0;
+  EXPECT_EQ(admitted, 192);
 }
 
 TEST(Hostile, RandomRecordsEndNothingButTheSession) {

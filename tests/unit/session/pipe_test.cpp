@@ -1,0 +1,94 @@
+// What an application sees on a real socket.
+
+#include "session/pipe.h"
+
+#include <gtest/gtest.h>
+#include <poll.h>
+#include <sys/socket.h>
+
+namespace lh {
+namespace {
+
+struct SocketPipe : testing::Test {
+  void connect_tcp() {
+    const Listener listener(loop, Endpoint::parse("127.0.0.1:0").value(), [this](auto socket) {
+      pipe = pipe_of(std::move(socket));
+      loop.stop();
+    });
+    app = Socket::connect(loop, listener.endpoint(), [](std::error_code) {});
+    loop.run();
+  }
+  void connect_unix() {
+    std::array<int, 2> ends{};
+    ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data()), 0);
+    pipe = pipe_of(Socket::adopt(loop, ends[0]));
+    app = Socket::adopt(loop, ends[1]);
+  }
+
+  int app_events() const {
+    pollfd state{app->descriptor(), POLLIN, 0};
+    poll(&state, 1, 60'000);
+    return state.revents;
+  }
+  Transfer::Status app_reads() {
+    app_events();
+    return app->read(buffer).status;
+  }
+  bool reset_reported_within(Duration span) {
+    bool reported = false;
+    pipe->when_reset([&] { reported = true, loop.stop(); });
+    Timer timer(loop);
+    timer.start(span, [this] { loop.stop(); });
+    loop.run();
+    return reported;
+  }
+
+  Loop loop;
+  std::unique_ptr<Pipe> pipe;
+  std::unique_ptr<Socket> app;
+  ByteArray<16> buffer{};
+};
+
+TEST_F(SocketPipe, ResetsUnlessFinished) {
+  connect_tcp();
+  pipe.reset();
+  EXPECT_EQ(app_reads(), Transfer::kFailed);
+
+  connect_tcp();
+  pipe->finish();
+  pipe.reset();
+  EXPECT_EQ(app_reads(), Transfer::kEnded);
+}
+
+TEST_F(SocketPipe, NoticingAResetLeavesTheErrorForTheRead) {
+  connect_tcp();
+  app->write(bytes_of("last words"));
+  app->reset_on_close(true);
+  app.reset();
+  EXPECT_TRUE(reset_reported_within(60s));
+  EXPECT_EQ(pipe->read(buffer).size, 10U);
+  EXPECT_EQ(pipe->read(buffer).status, Transfer::kFailed);
+}
+
+TEST_F(SocketPipe, UnixCloseWithDataUnreadIsNoReset) {
+  connect_unix();
+  app->write(bytes_of("page"));
+  app.reset();
+  EXPECT_FALSE(reset_reported_within(50ms));
+  EXPECT_EQ(pipe->read(buffer).size, 4U);
+  EXPECT_EQ(pipe->read(buffer).status, Transfer::kEnded);
+}
+
+TEST_F(SocketPipe, UnixBackendTellsAHalfCloseFromAnAbort) {
+  connect_unix();
+  pipe->shut_down_writing();
+  EXPECT_EQ(app_events() & POLLHUP, 0);
+
+  connect_unix();
+  pipe.reset();
+  EXPECT_NE(app_events() & POLLHUP, 0);
+  EXPECT_EQ(app->write(bytes_of("x")).status, Transfer::kFailed);
+}
+
+}  // namespace
+}  // namespace lh
