@@ -58,7 +58,7 @@ std::optional<Established> ClientHandshake::finish(ByteSpan greeting) const {
   if (!finished) return std::nullopt;
   const auto payload = wire::decode_padded<wire::Greeting>(finished->payload);
   wipe(finished->payload);
-  if (!payload || (payload->verdict == wire::Verdict::kResumed) != resuming_) return std::nullopt;
+  if (!payload || (payload->verdict == wire::Greeted::kResumed) != resuming_) return std::nullopt;
   return Established{std::move(finished->transport), *payload, port_};
 }
 
@@ -96,9 +96,9 @@ bool HostHandshake::proves(const wire::Ticket& ticket) const {
 }
 
 HostHandshake::Accepted HostHandshake::accept(bool port_open) const {
-  wire::Greeting greeting{wire::Verdict::kResumed};
+  wire::Greeting greeting{wire::Greeted::kResumed};
   if (!hello_.resume) {
-    greeting.verdict = port_open ? wire::Verdict::kPortOpen : wire::Verdict::kPortClosed;
+    greeting.verdict = port_open ? wire::Greeted::kPortOpen : wire::Greeted::kPortClosed;
     random_bytes(greeting.ticket.id.bytes);
     greeting.ticket.secret = Secret::generate();
   }

@@ -198,7 +198,8 @@ void Session::collect() {
   for (int i = 0; i < kReadsInATurn && !to_collect_.empty() && line_.wants_data(); ++i) {
     const Time now = scheduler_.now();
     const bool quick = now - std::exchange(last_read_, now) < kQuickRead;
-    read_size_ = std::clamp(quick ? read_size_ + kLeastRead : read_size_ / 4, kLeastRead, kMostRead);
+    read_size_ =
+        std::clamp(quick ? read_size_ + kLeastRead : read_size_ / 4, kLeastRead, kMostRead);
 
     const wire::StreamId id = to_collect_.front();
     to_collect_.pop_front();

@@ -34,7 +34,7 @@ Tunnel::Tunnel(Side side, Scheduler& scheduler, SessionBudget& budget,
                                          std::make_unique<CircuitCarrier>(std::move(circuit)),
                                          std::move(established.transport.ciphers), round_trip)),
       ticket_(established.greeting.ticket) {
-  session_->note_port(established.port, established.greeting.verdict == wire::Verdict::kPortOpen);
+  session_->note_port(established.port, established.greeting.verdict == wire::Greeted::kPortOpen);
   session_->on_idle = [this] { on_idle(); };
   session_->on_ended = [this] { on_ended(); };
 }

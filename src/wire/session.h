@@ -42,11 +42,11 @@ struct Hello {
   LH_FIELDS(rendezvous, cookie, port, resume)
 };
 
-enum class Verdict : std::uint8_t { kPortOpen, kPortClosed, kResumed, kMaxValue = kResumed };
+enum class Greeted : std::uint8_t { kPortOpen, kPortClosed, kResumed, kMaxValue = kResumed };
 
 // The payload of the service's reply. The ticket of a resumed session stays as it was.
 struct Greeting {
-  Verdict verdict = Verdict::kPortClosed;
+  Greeted verdict = Greeted::kPortClosed;
   Ticket ticket;
   LH_FIELDS(verdict, ticket)
 };

@@ -34,12 +34,12 @@ TEST_F(Handshake, BothEndsAgree) {
 
   const auto accepted = host.accept(true);
   const auto done = client.finish(accepted.greeting).value();
-  EXPECT_EQ(done.greeting.verdict, wire::Verdict::kPortOpen);
+  EXPECT_EQ(done.greeting.verdict, wire::Greeted::kPortOpen);
   EXPECT_EQ(done.greeting.ticket.id, accepted.established.greeting.ticket.id);
   EXPECT_TRUE(done.greeting.ticket.secret == accepted.established.greeting.ticket.secret);
   EXPECT_EQ(done.transport.transcript, accepted.established.transport.transcript);
   EXPECT_EQ(client.finish(host.accept(false).greeting).value().greeting.verdict,
-            wire::Verdict::kPortClosed);
+            wire::Greeted::kPortClosed);
 }
 
 TEST_F(Handshake, SizesTellNothing) {
