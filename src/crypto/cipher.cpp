@@ -8,8 +8,9 @@
 namespace lh {
 namespace {
 
-// Expanding a key costs about as much as sealing a cell, so a quiet channel does it each time.
-constexpr std::uint8_t kBusyAfter = 16;
+// Expanding a key costs about as much as sealing two cells, so a channel does it afresh for each of
+// its first messages, which for most channels are all there are.
+constexpr std::uint64_t kBusyAfter = 16;
 
 gcm::Nonce nonce_of(std::uint64_t counter) {
   gcm::Nonce nonce{};
@@ -29,7 +30,7 @@ void Cipher::seal(ByteSpan plain, MutableBytes out, ByteSpan associated) {
   const gcm::Tag tag =
       expand().seal(nonce_of(nonce_++), associated, plain, out.first(plain.size()));
   std::ranges::copy(tag, out.last(kTagSize).begin());
-  count_use();
+  if (nonce_ < kBusyAfter) rest();
 }
 
 bool Cipher::open(ByteSpan sealed, MutableBytes out, ByteSpan associated) {
@@ -38,7 +39,7 @@ bool Cipher::open(ByteSpan sealed, MutableBytes out, ByteSpan associated) {
   std::ranges::copy(sealed.last(kTagSize), tag.begin());
   const bool genuine =
       expand().open(nonce_of(nonce_), associated, sealed.first(out.size()), out, tag);
-  count_use();
+  if (nonce_ < kBusyAfter) rest();
   if (genuine) {
     ++nonce_;
   } else if (!out.empty()) {
@@ -47,21 +48,12 @@ bool Cipher::open(ByteSpan sealed, MutableBytes out, ByteSpan associated) {
   return genuine;
 }
 
-void Cipher::rest() {
-  expanded_.reset();
-  uses_ = 0;
-}
+void Cipher::rest() { expanded_.reset(); }
 
 gcm::Key& Cipher::expand() {
   if (!expanded_) expanded_ = gcm::expand_x86(key_);
   if (!expanded_) expanded_ = gcm::expand_portable(key_);
   return *expanded_;
-}
-
-void Cipher::count_use() {
-  if (uses_ == kBusyAfter) return;
-  ++uses_;
-  expanded_.reset();
 }
 
 }  // namespace lh

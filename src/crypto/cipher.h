@@ -26,18 +26,15 @@ class Cipher {
   void seal(ByteSpan plain, MutableBytes out, ByteSpan associated = {});
   // `out` is kTagSize shorter than `sealed`. A failure zeroes it, and does not use up the nonce.
   [[nodiscard]] bool open(ByteSpan sealed, MutableBytes out, ByteSpan associated = {});
-  // Gives back the memory of the expanded key.
+  // Gives back the expanded key's 1 KiB.
   void rest();
 
  private:
   gcm::Key& expand();
-  void count_use();
 
   Secret key_;
   std::uint64_t nonce_ = 0;
   std::unique_ptr<gcm::Key> expanded_;
-  // Since the last rest, up to the number at which the expanded key is kept.
-  std::uint8_t uses_ = 0;
 };
 
 struct CipherPair {
