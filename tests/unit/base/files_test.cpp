@@ -48,7 +48,7 @@ TEST_F(FilesTest, AWriteThatRunsOutOfRoomKeepsTheOldContent) {
   setrlimit(RLIMIT_FSIZE, &tight);
   EXPECT_THROW(replace_file(path_, Bytes(2000)), Error);
   setrlimit(RLIMIT_FSIZE, &before);
-  std::signal(SIGXFSZ, handler);
+  EXPECT_NE(std::signal(SIGXFSZ, handler), SIG_ERR);
   EXPECT_EQ(read_file(path_), Bytes{1});
   EXPECT_EQ(file_count(), 1);
 }
