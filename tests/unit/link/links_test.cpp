@@ -1,0 +1,219 @@
+#include <gtest/gtest.h>
+
+#include "base/random.h"
+#include "link/conversation.h"
+#include "support/loopback.h"
+
+namespace lh {
+namespace {
+
+constexpr std::size_t kLongest = 8 << 20;
+
+Bytes noise_of(std::size_t size) {
+  Bytes bytes(size);
+  random_bytes(bytes);
+  return bytes;
+}
+
+// Echoes every message.
+struct Echo : ListeningNode {
+  explicit Echo(Loop& loop, Links::Options options = {}) : ListeningNode(loop, std::move(options)) {
+    links.serve(Topic::kRoster, [this](std::unique_ptr<Channel> channel) {
+      const auto talk = talks.emplace(talks.end(), std::move(channel), kLongest);
+      talk->on_message = [talk](ByteSpan message) { talk->send(message); };
+      talk->on_closed = [this, talk] { talks.erase(talk); };
+    });
+  }
+  std::list<Conversation> talks;
+};
+
+struct Caller {
+  Caller(Links& links, const Peer& peer, Topic topic = Topic::kRoster)
+      : talk(links.open(peer, topic), kLongest) {
+    talk.on_message = [this](ByteSpan message) { received.push_back(copy_of(message)); };
+    talk.on_closed = [this] { closed = true; };
+  }
+  void send(ByteSpan message) { talk.send(message); }
+  Conversation talk;
+  std::vector<Bytes> received;
+  bool closed = false;
+};
+
+// Takes cells and never gives credit for them.
+struct Hoarder final : Channel::Owner {
+  explicit Hoarder(std::unique_ptr<Channel> opened) : channel(std::move(opened)) {
+    channel->set_owner(*this);
+  }
+  void on_cell(Channel& /*channel*/, CellBody /*body*/) override { ++cells; }
+  void on_ended(Channel& /*channel*/) override { ended = true; }
+  std::unique_ptr<Channel> channel;
+  std::size_t cells = 0;
+  bool ended = false;
+};
+
+class LinksTest : public testing::Test {
+ protected:
+  Loop loop_;
+  Links client_{loop_, {}};
+};
+
+TEST_F(LinksTest, CarriesMessagesOfEverySizeInOrder) {
+  Echo echo(loop_);
+  Caller caller(client_, echo.peer);
+  std::vector<Bytes> sent;
+  for (const std::size_t size : {0, 1, 1013, 1014, 1015, 2028, 70'000, 5'000'000}) {
+    caller.send(sent.emplace_back(noise_of(size)));
+  }
+  ASSERT_TRUE(run_until(loop_, [&] { return caller.received.size() == sent.size(); }));
+  EXPECT_TRUE(caller.received == sent);
+  EXPECT_EQ(echo.talks.front().peer(), std::nullopt);
+  EXPECT_TRUE(run_until(loop_, [&] { return echo.links.held_bytes() + client_.held_bytes() == 0; }));
+}
+
+TEST_F(LinksTest, NamesARelayAndUsesItsLinkBothWays) {
+  Echo first(loop_);
+  Echo second(loop_);
+  Caller there(first.links, second.peer);
+  there.send(noise_of(1));
+  ASSERT_TRUE(run_until(loop_, [&] { return !there.received.empty(); }));
+  EXPECT_EQ(second.talks.front().peer(), first.peer.id);
+
+  Caller back(second.links, first.peer);
+  back.send(noise_of(1));
+  ASSERT_TRUE(run_until(loop_, [&] { return !back.received.empty(); }));
+  EXPECT_EQ(first.links.link_count(), 1U);
+}
+
+TEST_F(LinksTest, RefusesAnImpostorAtTheRightAddress) {
+  Echo impostor(loop_);
+  Caller caller(client_, {NodeKey(Secret::generate()).public_key(), impostor.peer.addresses});
+  caller.send(noise_of(1));
+  ASSERT_TRUE(run_until(loop_, [&] { return caller.closed; }));
+  EXPECT_TRUE(impostor.talks.empty());
+}
+
+TEST_F(LinksTest, TriesTheSecondAddress) {
+  Echo echo(loop_);
+  const Endpoint unused = ListeningNode(loop_).peer.addresses[0];
+  Caller caller(client_, {echo.peer.id, {unused, echo.peer.addresses[0]}});
+  caller.send(noise_of(1));
+  EXPECT_TRUE(run_until(loop_, [&] { return !caller.received.empty(); }));
+}
+
+TEST_F(LinksTest, ClosesAChannelForATopicThatIsNotServed) {
+  Echo echo(loop_);
+  Caller caller(client_, echo.peer, Topic::kAgreement);
+  caller.send(noise_of(1));
+  EXPECT_TRUE(run_until(loop_, [&] { return caller.closed; }));
+  EXPECT_EQ(client_.link_count(), 1U);
+}
+
+TEST_F(LinksTest, DeliversLastWordsBeforeTheEnd) {
+  const Bytes words = noise_of(30'000);
+  ListeningNode node(loop_);
+  std::optional<Conversation> talk;
+  node.links.serve(Topic::kRoster, [&](std::unique_ptr<Channel> channel) {
+    talk.emplace(std::move(channel), kLongest).on_message = [&](ByteSpan /*message*/) {
+      talk->send(words);
+      talk.reset();
+    };
+  });
+  Caller caller(client_, node.peer);
+  caller.send({});
+  ASSERT_TRUE(run_until(loop_, [&] { return caller.closed; }));
+  EXPECT_TRUE(caller.received == std::vector<Bytes>{words});
+}
+
+TEST_F(LinksTest, GarbageClosesOnlyItsOwnLink) {
+  Echo echo(loop_);
+  for (const std::uint8_t mode : {0, 1, 2}) {
+    bool ended = false;
+    std::unique_ptr<Socket> socket;
+    socket = Socket::connect(loop_, echo.peer.addresses[0], [&](std::error_code /*error*/) {
+      Bytes garbage = noise_of(3000);
+      garbage[0] = 1;
+      garbage[1] = mode;
+      socket->write(garbage);
+      socket->when_readable([&] {
+ ByteArray<1> byte{};
+ ended = socket->read(byte).size == 0; });
+    });
+    EXPECT_TRUE(run_until(loop_, [&] { return ended; }));
+  }
+  Caller caller(client_, echo.peer);
+  caller.send(noise_of(1));
+  EXPECT_TRUE(run_until(loop_, [&] { return !caller.received.empty(); }));
+}
+
+TEST_F(LinksTest, TheOldestQueueGoesWhenMemoryIsFull) {
+  constexpr std::size_t kBudget = 1 << 20;
+  Echo echo(loop_, {.memory = kBudget});
+  Hoarder hoarder(client_.open(echo.peer, Topic::kRoster));
+  for (int i = 0; i < 4000; ++i) hoarder.channel->append_message(noise_of(1000));
+  Caller honest(client_, echo.peer);
+  honest.send(noise_of(1));
+
+  std::size_t most = 0;
+  ASSERT_TRUE(run_until(loop_, [&] {
+    most = std::max(most, echo.links.held_bytes());
+    return hoarder.ended;
+  }));
+  EXPECT_LE(most, kBudget);
+  EXPECT_EQ(hoarder.cells, Window::kFirst);
+  honest.send(noise_of(1));
+  EXPECT_TRUE(run_until(loop_, [&] { return honest.received.size() == 2; }));
+}
+
+TEST_F(LinksTest, BandwidthIsALimitAndQuietChannelsPassBulkOnes) {
+  constexpr std::size_t kRate = 400'000;
+  Echo echo(loop_, {.bandwidth = kRate});
+  Links other(loop_, {});
+  Caller bulk(client_, echo.peer);
+  Caller other_bulk(other, echo.peer);
+  const Time start = loop_.now();
+  for (int i = 0; i < 300; ++i) bulk.send(noise_of(1000)), other_bulk.send(noise_of(1000));
+  ASSERT_TRUE(run_until(loop_, [&] { return bulk.received.size() > 100; }));
+
+  Caller chat(client_, echo.peer);
+  chat.send(noise_of(10));
+  ASSERT_TRUE(run_until(loop_, [&] { return !chat.received.empty(); }));
+  EXPECT_LT(bulk.received.size(), 200U);
+  EXPECT_GT(other_bulk.received.size(), 50U);
+
+  ASSERT_TRUE(run_until(loop_, [&] { return bulk.received.size() + other_bulk.received.size() == 600; }));
+  EXPECT_GE(in_seconds(loop_.now() - start), 600.0 * kCellSize / kRate - 0.1);
+}
+
+TEST_F(LinksTest, AFrozenPeerLosesItsLinkAndCircuitsThenFailAtOnce) {
+  Loop own_loop;
+  Echo frozen(own_loop);
+  Caller caller(client_, frozen.peer);
+  caller.send(noise_of(1));
+  ASSERT_TRUE(run_until(loop_, [&] {
+    run_for(own_loop, 1ms);
+    return !caller.received.empty();
+  }));
+
+  std::optional<bool> alive;
+  client_.probe(frozen.peer, [&](bool answered) { alive = answered; });
+  ASSERT_TRUE(run_until(loop_, [&] { return alive.has_value(); }));
+  EXPECT_EQ(alive, false);
+  EXPECT_TRUE(caller.closed);
+
+  Caller circuit(client_, frozen.peer, Topic::kCircuit);
+  loop_.defer([&] { loop_.stop(); });
+  loop_.run();
+  EXPECT_TRUE(circuit.closed);
+}
+
+TEST_F(LinksTest, ProbingAnAddressLeavesNoLinkBehind) {
+  Echo echo(loop_);
+  std::optional<bool> alive;
+  client_.probe_address(echo.peer.id, echo.peer.addresses[0], [&](bool ok) { alive = ok; });
+  ASSERT_TRUE(run_until(loop_, [&] { return alive.has_value(); }));
+  EXPECT_EQ(alive, true);
+  EXPECT_EQ(client_.link_count(), 0U);
+}
+
+}  // namespace
+}  // namespace lh

@@ -1,0 +1,176 @@
+#include "relay/switchboard.h"
+
+#include <gtest/gtest.h>
+
+#include "base/random.h"
+#include "circuit/circuit.h"
+#include "support/loopback.h"
+#include "support/temp_folder.h"
+#include "wire/codec.h"
+
+namespace lh {
+namespace {
+
+struct Watched {
+  explicit Watched(std::unique_ptr<Circuit> made) : circuit(std::move(made)) {
+    circuit->on_reply = [this](ByteSpan bytes) { reply = copy_of(bytes); };
+    circuit->on_message = [this](ByteSpan bytes) { messages.push_back(copy_of(bytes)); };
+    circuit->on_payload = [this](MutableBytes bytes) { append(payloads, bytes); };
+    circuit->on_closed = [this] { closed = true; };
+  }
+  std::unique_ptr<Circuit> circuit;
+  std::optional<Bytes> reply;
+  std::vector<Bytes> messages;
+  Bytes payloads;
+  bool closed = false;
+};
+
+class SwitchboardTest : public testing::Test {
+ protected:
+  struct Node : ListeningNode {
+    Node(SwitchboardTest& test, const Path& key_file)
+        : ListeningNode(test.loop_),
+          keys(test.loop_, key_file),
+          board(test.loop_, links, keys, std::bind_front(&SwitchboardTest::find, &test),
+                {.directory =
+                     [&test](ByteSpan request, const std::function<void(Bytes)>& reply) {
+                       ++test.directory_requests_;
+                       test.loop_.defer([reply, echo = copy_of(request)] { reply(echo); });
+                     },
+                 .intro_point = [](ByteSpan /*request*/, std::unique_ptr<Hop> /*hop*/) {}}) {}
+    HandshakeKeys keys;
+    Switchboard board;
+  };
+
+  SwitchboardTest() {
+    for (int i = 0; i < 8; ++i) {
+      nodes_.push_back(std::make_unique<Node>(*this, folder_ / std::to_string(i)));
+    }
+  }
+
+  std::optional<Peer> find(const NodeId& id) const {
+    for (const auto& node : nodes_) {
+      if (node && node->peer.id == id) return node->peer;
+    }
+    return std::nullopt;
+  }
+
+  std::unique_ptr<Circuit> build(const std::vector<int>& path, const wire::HopRole& role) {
+    auto circuit = std::make_unique<Circuit>(context_, nodes_[path[0]]->peer);
+    for (const int& hop : path) {
+      circuit->extend(nodes_[hop]->peer.id, nodes_[hop]->keys.current(),
+                      &hop == &path.back() ? role : wire::Forward{});
+    }
+    return circuit;
+  }
+
+  bool answers(const Watched& watched) {
+    EXPECT_TRUE(run_until(loop_, [&] { return watched.reply || watched.closed; }));
+    return watched.reply.has_value();
+  }
+
+  std::size_t circuits() const {
+    std::size_t count = 0;
+    for (const auto& node : nodes_) count += node ? node->board.circuits() : 0;
+    return count;
+  }
+
+  TempFolder folder_;
+  Loop loop_;
+  std::vector<std::unique_ptr<Node>> nodes_;
+  int directory_requests_ = 0;
+  Links links_{loop_, {}};
+  Workers workers_{loop_, 2};
+  CircuitContext context_{loop_, links_, workers_};
+};
+
+TEST_F(SwitchboardTest, JoinedCircuitsCarryPayloadsBothWaysAndLeaveNothing) {
+  const wire::Cookie cookie{{1}};
+  const Bytes greeting{7, 8, 9};
+  Watched client(build({0, 1, 2}, wire::Await{cookie}));
+  ASSERT_TRUE(answers(client));
+  Watched service(build({3, 4, 5, 6, 2}, wire::Join{cookie, greeting}));
+  ASSERT_TRUE(answers(service));
+  ASSERT_TRUE(run_until(loop_, [&] { return !client.messages.empty(); }));
+  EXPECT_EQ(client.messages[0], greeting);
+
+  Bytes sent(3000 * kPayloadSize);
+  random_bytes(sent);
+  for (Circuit* circuit : {client.circuit.get(), service.circuit.get()}) {
+    circuit->carry_payloads();
+    for (std::size_t at = 0; at < sent.size(); at += kPayloadSize) {
+      std::copy_n(&sent[at], kPayloadSize, circuit->next_payload().begin());
+      circuit->send_payload();
+    }
+    EXPECT_FALSE(circuit->writable());
+  }
+  ASSERT_TRUE(run_until(
+      loop_, [&] { return client.payloads.size() + service.payloads.size() == 2 * sent.size(); }));
+  EXPECT_TRUE(client.payloads == sent && service.payloads == sent);
+
+  client.circuit.reset();
+  EXPECT_TRUE(run_until(loop_, [&] { return service.closed && circuits() == 0; }));
+}
+
+TEST_F(SwitchboardTest, ACookieJoinsOnce) {
+  const wire::Cookie cookie{{1}};
+  Watched client(build({0, 1, 2}, wire::Await{cookie}));
+  ASSERT_TRUE(answers(client));
+  for (const bool first : {true, false}) {
+    Watched service(build({3, 4, 5, 2}, wire::Join{cookie, {}}));
+    ASSERT_TRUE(answers(service));
+    EXPECT_EQ(service.reply, wire::encode(wire::RendezvousReply{first}));
+  }
+}
+
+TEST_F(SwitchboardTest, RefusesPathsThatAreTooShortOrTooLong) {
+  EXPECT_FALSE(answers(Watched(build({0}, wire::ToDirectory{}))));
+  EXPECT_FALSE(answers(Watched(build({0, 1, 2}, wire::ToDirectory{}))));
+  EXPECT_FALSE(answers(Watched(build({0, 1}, wire::Await{}))));
+  EXPECT_FALSE(answers(Watched(build({0, 1, 2, 3, 4}, wire::Forward{}))));
+  EXPECT_TRUE(answers(Watched(build({0, 1, 2, 3}, wire::ToDirectory{}))));
+}
+
+TEST_F(SwitchboardTest, ARelayMayAppearTwiceWhenTheOtherSideNamesIt) {
+  for (const int last : {0, 1, 2}) {
+    EXPECT_TRUE(answers(Watched(build({0, 1, 2, last}, wire::ToDirectory{}))));
+  }
+}
+
+TEST_F(SwitchboardTest, AnErrandCarriesALongRequestAndItsReplayIsRefused) {
+  Watched stem(build({0, 1, 2}, wire::Forward{}));
+  ASSERT_TRUE(answers(stem));
+  const Bytes request(kMostRiding, 5);
+  const auto handshake =
+      HopHandshake::begin(nodes_[3]->keys.current(), {3, wire::ToDirectory{request}});
+  ASSERT_TRUE(handshake);
+  for (const std::uint8_t tag : {0, 1}) {
+    stem.circuit->send(wire::encode(wire::Extend{true, tag, nodes_[3]->peer.id, handshake->create}));
+    ASSERT_TRUE(run_until(loop_, [&] { return stem.messages.size() > tag; }));
+  }
+  const auto first = wire::decode<wire::Extended>(stem.messages[0]);
+  ASSERT_TRUE(first && first->reply);
+  const auto finished = handshake->initiator.read(*first->reply);
+  EXPECT_TRUE(finished && finished->payload == request);
+  EXPECT_EQ(stem.messages[1], wire::encode(wire::Extended{1, std::nullopt}));
+  EXPECT_EQ(directory_requests_, 1);
+}
+
+TEST_F(SwitchboardTest, AnIllegalMessageClosesTheCircuit) {
+  for (const wire::HopRole& role : {wire::HopRole(wire::Forward{}), wire::HopRole(wire::Await{})}) {
+    Watched watched(build({0, 1, 2}, role));
+    ASSERT_TRUE(answers(watched));
+    watched.circuit->send(Bytes{9});
+    EXPECT_TRUE(run_until(loop_, [&] { return watched.closed && circuits() == 0; }));
+  }
+}
+
+TEST_F(SwitchboardTest, ADeadRelayClosesTheCircuitOnBothSidesOfIt) {
+  Watched watched(build({0, 1, 2}, wire::Forward{}));
+  ASSERT_TRUE(answers(watched));
+  nodes_[1].reset();
+  EXPECT_TRUE(run_until(loop_, [&] { return watched.closed && circuits() == 0; }));
+}
+
+}  // namespace
+}  // namespace lh
