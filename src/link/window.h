@@ -27,7 +27,7 @@ class Window {
   // `cells` have been passed on and `backlog` still wait. Returns the credit to grant, often 0.
   std::uint32_t release(std::size_t cells, std::size_t backlog, bool memory_is_short) {
     released_ += static_cast<std::uint32_t>(cells);
-    if (released_ < std::max(kLeast / 2, size_ / 8)) return 0;
+    if (released_ < std::max(kLeast / 2, size_ / 32)) return 0;
     std::uint32_t size = size_;
     if (memory_is_short || backlog > size_ / 2) {
       size = std::max(kLeast, size_ - std::min(size_, released_ / 2));
