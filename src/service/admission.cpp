@@ -1,0 +1,90 @@
+#include "service/admission.h"
+
+namespace lh {
+namespace {
+
+constexpr Duration kTick = 25ms;
+// Then other events get their turn, so that a burst does not hold up open streams.
+constexpr std::size_t kMostStartsAtOnce = 32;
+
+}  // namespace
+
+Admission::Slot::Slot(Admission& admission)
+    : admission_(admission), serial_(admission.next_serial_++), began_(admission.scheduler_.now()) {
+  admission_.running_.emplace_hint(admission_.running_.end(), serial_, began_);
+}
+
+Admission::Slot::~Slot() {
+  admission_.running_.erase(serial_);
+  admission_.start_soon();
+}
+
+void Admission::Slot::joined(bool had_stem) {
+  admission_.capacity_.joined(admission_.scheduler_.now() - began_, had_stem);
+}
+
+Admission::Lane::~Lane() {
+  if (!entries_.empty()) admission_.rota_.erase(place_);
+}
+
+void Admission::Lane::push(puzzle::Effort effort, Turn turn) {
+  if (entries_.empty()) place_ = admission_.rota_.insert(admission_.rota_.end(), this);
+  entries_.emplace(effort, Entry{admission_.scheduler_.now(), std::move(turn)});
+  admission_.start_soon();
+}
+
+Admission::Lane::Entries::const_iterator Admission::Lane::earliest() const {
+  auto found = entries_.begin();
+  for (auto first = found; first != entries_.end(); first = entries_.upper_bound(first->first)) {
+    if (first->second.since < found->second.since) found = first;
+  }
+  return found;
+}
+
+Duration Admission::Lane::delay() const {
+  return entries_.empty() ? 0s : admission_.scheduler_.now() - earliest()->second.since;
+}
+
+bool Admission::Lane::saturated() const {
+  return admission_.capacity_.saturated(admission_.scheduler_.now());
+}
+
+void Admission::Lane::run(Entries::const_iterator entry, std::unique_ptr<Slot> slot) {
+  const auto taken = entries_.extract(entry);
+  if (entries_.empty()) admission_.rota_.erase(place_);
+  taken.mapped().turn(std::move(slot));
+}
+
+void Admission::start_soon() {
+  if (rota_.empty()) return;
+  if (!start_.running()) start_.start(0s, [this] { start(); });
+  if (!tick_.running()) tick_.start(kTick, [this] { tick(); });
+}
+
+void Admission::start() {
+  for (std::size_t started = 0; !rota_.empty() && running() < limit(); ++started) {
+    if (started == kMostStartsAtOnce) return start_soon();
+    Lane& lane = *rota_.front();
+    rota_.splice(rota_.end(), rota_, rota_.begin());
+    lane.run(lane.entries_.begin(), std::make_unique<Slot>(*this));
+  }
+  capacity_.used(running(), !rota_.empty());
+}
+
+void Admission::tick() {
+  const Time now = scheduler_.now();
+  capacity_.used(running(), false);
+  while (!running_.empty() && now - running_.begin()->second >= capacity_.longest_hold()) {
+    running_.erase(running_.begin());
+    capacity_.overdue();
+  }
+  capacity_.review(now);
+  for (auto next = rota_.begin(); next != rota_.end();) {
+    Lane& lane = **next++;
+    while (lane.delay() >= kLongestWait) lane.run(lane.earliest(), nullptr);
+  }
+  start_soon();
+  if (!running_.empty()) tick_.start(kTick, [this] { tick(); });
+}
+
+}  // namespace lh

@@ -1,0 +1,108 @@
+#include "service/backend.h"
+
+#include "service/listening.h"
+
+namespace lh {
+namespace {
+
+// Visits that come together share one look.
+constexpr Duration kLookGap = 10ms;
+constexpr Duration kProbeGap = 2s;
+constexpr Duration kSlowDial = 500ms;
+constexpr Duration kLongestDial = 7s;
+constexpr Duration kBacklogPause = 25ms;
+
+// As opposed to the host having run out of something, or the backend being slow.
+bool means_down(std::error_code error) {
+  switch (error.value()) {
+    case ECONNREFUSED:
+    case ENOENT:
+    case ENOTDIR:
+    case EACCES:
+    case EPROTOTYPE:
+    case EHOSTUNREACH:
+    case ENETUNREACH:
+      return true;
+    default:
+      return false;
+  }
+}
+
+}  // namespace
+
+Backend::Backend(Loop& loop, SocketAddress address)
+    : loop_(loop), address_(std::move(address)), next_probe_(loop) {
+  probe();
+}
+
+bool Backend::is_up() {
+  if (loop_.now() - looked_ >= kLookGap) look();
+  return up_;
+}
+
+void Backend::look() {
+  looked_ = loop_.now();
+  const bool seen = seen_listening(address_);
+  if (seen) {
+    unseen_ = false;
+    set_up(true);
+  } else if (up_ && !unseen_) {
+    set_up(false);
+  }
+}
+
+void Backend::probe() {
+  look();
+  if (up_ && !unseen_) return;
+  // A probe that hangs is given up by the next.
+  next_probe_.start(kProbeGap, [this] { probe(); });
+  probe_ = Socket::connect(loop_, address_, [this](std::error_code error) {
+    probe_.reset();
+    learn(error);
+  });
+}
+
+void Backend::learn(std::error_code outcome) {
+  if (means_down(outcome)) return set_up(false);
+  if (outcome) return;
+  unseen_ = unseen_ || !up_;
+  set_up(true);
+}
+
+void Backend::set_up(bool up) {
+  up_ = up;
+  if (up) {
+    next_probe_.stop();
+  } else if (!next_probe_.running()) {
+    next_probe_.start(kProbeGap, [this] { probe(); });
+  }
+}
+
+BackendDial::BackendDial(std::shared_ptr<Backend> backend)
+    : backend_(std::move(backend)), retry_(backend_->loop_), limit_(backend_->loop_) {
+  limit_.start(kSlowDial, [this] {
+    slow_ = true;
+    ++backend_->slow_dials_;
+    limit_.start(kLongestDial - kSlowDial, [this] { on_done(nullptr); });
+  });
+  connect();
+}
+
+BackendDial::~BackendDial() { backend_->slow_dials_ -= slow_ ? 1 : 0; }
+
+void BackendDial::connect() {
+  socket_ = Socket::connect(backend_->loop_, backend_->address_,
+                            [this](std::error_code error) { connected(error); });
+}
+
+void BackendDial::connected(std::error_code error) {
+  // A Unix socket's backlog is full. For TCP the kernel does the retrying.
+  if (error.value() == EAGAIN) {
+    socket_.reset();
+    return retry_.start(kBacklogPause, [this] { connect(); });
+  }
+  backend_->learn(error);
+  on_done(error ? nullptr : std::move(socket_));
+}
+
+}  // namespace lh

@@ -1,0 +1,10 @@
+#include "service/config.h"
+
+namespace lh {
+
+bool is_service_name(std::string_view name) {
+  return !name.empty() && name.size() <= 64 &&
+         name.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789-_") == std::string_view::npos;
+}
+
+}  // namespace lh

@@ -1,0 +1,112 @@
+#include "service/desk.h"
+
+#include "wire/cell.h"
+#include "wire/codec.h"
+
+namespace lh {
+namespace {
+
+// No visit waits for an answer, so under load many share a cell.
+constexpr Duration kBatchGap = 20ms;
+constexpr std::size_t kMostAnswers = 512;
+constexpr std::size_t kMostRefusals = 32;
+static_assert(kMostAnswers * 5 + kMostRefusals * (wire::kMostSealedRefusal + 6) + 16 <=
+              kMostHopMessage);
+
+// The gap between the two is wider than what one doubling adds, so that the credit can settle.
+constexpr Duration kShortDelay = 50ms;
+constexpr Duration kLongDelay = 400ms;
+// About a round trip to the point, so that each change is felt before the next.
+constexpr Duration kChangeGap = 200ms;
+constexpr Duration kPressedFor = 2s;
+
+}  // namespace
+
+void Introduction::answer(wire::Verdict verdict) const {
+  if (const auto open = desk.lock()) open->answer(number, verdict);
+}
+
+void Introduction::refuse(Bytes sealed_refusal) const {
+  if (const auto open = desk.lock()) {
+    open->outbox_.refusals.push_back({number, std::move(sealed_refusal)});
+    open->send_soon();
+  }
+}
+
+Desk::Desk(Scheduler& scheduler, Admission& admission, Receiver& receiver, PointCircuit& circuit,
+           std::shared_ptr<PointKey> key)
+    : scheduler_(scheduler),
+      receiver_(receiver),
+      circuit_(circuit),
+      key_(std::move(key)),
+      lane_(admission),
+      send_(scheduler) {}
+
+bool Desk::take(wire::Introductions batch) {
+  unanswered_ += batch.forwarded.size();
+  // The point may not yet have heard of a lower credit.
+  if (batch.forwarded.empty() || unanswered_ > std::size_t{1} << highest_credit_) return false;
+  waiting_at_point_ = batch.waiting;
+  for (wire::Forwarded& forwarded : batch.forwarded) {
+    if (forwarded.sealed.size() > wire::kMostSealedIntroduction) return false;
+    lane_.push(std::min(forwarded.effort, puzzle::kMaxEffort),
+               [this, number = next_number_++, sealed = std::move(forwarded.sealed)](
+                   std::unique_ptr<Admission::Slot> slot) mutable {
+                 if (!slot) return answer(number, wire::Verdict::kBusy);
+                 receiver_.receive(
+                     {key_, std::move(sealed), std::move(slot), weak_from_this(), number});
+               });
+  }
+  return true;
+}
+
+bool Desk::pressed() const {
+  const Time recently = scheduler_.now() - kPressedFor;
+  return shed_ > recently || (queued_ > recently && lane_.saturated());
+}
+
+void Desk::answer(std::uint32_t number, wire::Verdict verdict) {
+  --unanswered_;
+  if (verdict == wire::Verdict::kBusy) shed_ = scheduler_.now();
+  outbox_.answers.push_back({number, verdict});
+  send_soon();
+}
+
+void Desk::send_soon() {
+  if (outbox_.answers.size() >= kMostAnswers || outbox_.refusals.size() >= kMostRefusals) {
+    return send();
+  }
+  if (send_.running()) return;
+  send_.start_at(std::max(scheduler_.now(), sent_ + kBatchGap), [this] { send(); });
+}
+
+void Desk::send() {
+  send_.stop();
+  sent_ = scheduler_.now();
+  review_credit();
+  outbox_.credit = credit_;
+  outbox_.full = pressed();
+  circuit_.send(wire::encode<wire::FromHost>(std::exchange(outbox_, {})));
+}
+
+void Desk::review_credit() {
+  const Time now = scheduler_.now();
+  const Duration delay = lane_.delay();
+  if (delay > kShortDelay || waiting_at_point_ > 0) queued_ = now;
+  if (now - credit_changed_ < kChangeGap) return;
+
+  const std::size_t window = std::size_t{1} << credit_;
+  int step = 0;
+  if (now - shed_ < kChangeGap || (delay > kLongDelay && lane_.saturated())) {
+    // Not again until the last cut has taken effect.
+    step = unanswered_ <= window ? -1 : 0;
+  } else if (delay < kShortDelay && (waiting_at_point_ > 0 || credit_ < kCalmCredit)) {
+    step = waiting_at_point_ >= 2 * window && !pressed() ? 2 : 1;
+  }
+  if (step == 0) return;
+  credit_ = static_cast<wire::Credit>(std::clamp<int>(credit_ + step, 0, wire::kMostCredit));
+  highest_credit_ = std::max(highest_credit_, credit_);
+  credit_changed_ = now;
+}
+
+}  // namespace lh

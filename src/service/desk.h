@@ -1,0 +1,86 @@
+#pragma once
+
+#include "crypto/dh.h"
+#include "service/admission.h"
+#include "service/point_network.h"
+#include "service/replay_memory.h"
+#include "wire/intro.h"
+
+namespace lh {
+
+// What a descriptor lists for one point, and all that has been accepted under it. It is never
+// stored, so a key cannot outlive its replay memory.
+struct PointKey {
+  wire::IntroToken token;
+  DhKey key;
+  ReplayMemory replays;
+};
+
+class Desk;
+
+// An introduction whose turn has come. Its holder answers it exactly once.
+struct Introduction {
+  std::shared_ptr<PointKey> point;
+  Bytes sealed;
+  std::unique_ptr<Admission::Slot> slot;
+  std::weak_ptr<Desk> desk;
+  std::uint32_t number = 0;
+
+  // Both do nothing once the circuit has closed: the point has then told the client so.
+  void answer(wire::Verdict verdict) const;
+  // After kAccepted.
+  void refuse(Bytes sealed_refusal) const;
+};
+
+// Whoever serves a service's introductions.
+class Receiver {
+ public:
+  virtual ~Receiver() = default;
+  // Answering kBusy says that the service has no room of its own, and lowers the credit.
+  virtual void receive(Introduction introduction) = 0;
+};
+
+// The host's end of one registration: it takes introductions, batches their answers, and sets the
+// point's credit so that a short queue stands at the host and the rest wait at the point.
+class Desk : public std::enable_shared_from_this<Desk> {
+ public:
+  static constexpr wire::Credit kCalmCredit = 5;
+
+  // The circuit must outlive it.
+  Desk(Scheduler& scheduler, Admission& admission, Receiver& receiver, PointCircuit& circuit,
+       std::shared_ptr<PointKey> key);
+
+  // False if the point has broken the protocol.
+  [[nodiscard]] bool take(wire::Introductions batch);
+  // Whether the point has lately had more than the host could take.
+  bool pressed() const;
+
+ private:
+  friend struct Introduction;
+  void answer(std::uint32_t number, wire::Verdict verdict);
+  void send_soon();
+  void send();
+  void review_credit();
+
+  Scheduler& scheduler_;
+  Receiver& receiver_;
+  PointCircuit& circuit_;
+  std::shared_ptr<PointKey> key_;
+  Admission::Lane lane_;
+
+  wire::Credit credit_ = kCalmCredit;
+  wire::Credit highest_credit_ = kCalmCredit;
+  std::size_t unanswered_ = 0;
+  std::size_t waiting_at_point_ = 0;
+  std::uint32_t next_number_ = 0;
+  Time credit_changed_{};
+  // When some were last waiting, here or at the point, and when one was last turned away here.
+  Time queued_{};
+  Time shed_{};
+
+  wire::Answers outbox_;
+  Time sent_{};
+  Timer send_;
+};
+
+}  // namespace lh

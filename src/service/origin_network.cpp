@@ -1,0 +1,55 @@
+#include "service/origin_network.h"
+
+#include "circuit/dial.h"
+#include "wire/codec.h"
+#include "wire/intro.h"
+
+namespace lh {
+namespace {
+
+constexpr int kAttempts = 3;
+
+class DialledCircuit final : public PointCircuit {
+ public:
+  DialledCircuit(Origin& origin, Colour colour, const NodeId& relay)
+      : dial_(std::make_unique<Dial>(
+            origin, colour, relay,
+            wire::ToIntroPoint{wire::encode<wire::IntroRequest>(wire::Attend{})}, kAttempts)) {
+    dial_->on_failed = [this] { on_closed(); };
+    dial_->on_reply = [this](std::unique_ptr<Circuit> circuit, ByteSpan reply) {
+      if (!reply.empty()) return;
+      circuit_ = std::move(circuit);
+      circuit_->on_message = [this](ByteSpan message) { on_message(message); };
+      circuit_->on_closed = [this] { on_closed(); };
+      dial_.reset();
+      on_open();
+    };
+  }
+
+  void send(ByteSpan message) override { circuit_->send(message); }
+
+ private:
+  std::unique_ptr<Dial> dial_;
+  std::unique_ptr<Circuit> circuit_;
+};
+
+}  // namespace
+
+std::optional<NodeId> OriginNetwork::pick(const std::vector<NodeId>& taken) {
+  const RosterPtr roster = origin_.roster().current();
+  // One operator's outage should not take two points.
+  const RelayInfo* picked =
+      roster->pick(origin_.random(), Purpose::kMeeting, [&](const RelayInfo& relay) {
+        return std::ranges::none_of(taken, [&](const NodeId& id) {
+          const RelayInfo* held = roster->find(id);
+          return held != nullptr && same_family(*held, relay);
+        });
+      });
+  return picked != nullptr ? std::optional(picked->id) : std::nullopt;
+}
+
+std::unique_ptr<PointCircuit> OriginNetwork::dial(const NodeId& relay) {
+  return std::make_unique<DialledCircuit>(origin_, colour_, relay);
+}
+
+}  // namespace lh

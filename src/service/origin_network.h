@@ -1,0 +1,23 @@
+#pragma once
+
+#include "circuit/origin.h"
+#include "service/point_network.h"
+
+namespace lh {
+
+// Reaches introduction points through a host's guards of one colour.
+class OriginNetwork final : public PointNetwork {
+ public:
+  OriginNetwork(Origin& origin, Colour colour) : origin_(origin), colour_(colour) {}
+
+  bool online() const override { return !origin_.trouble(); }
+  std::optional<NodeId> pick(const std::vector<NodeId>& taken) override;
+  bool is_up(const NodeId& relay) const override { return origin_.roster()->up(relay); }
+  std::unique_ptr<PointCircuit> dial(const NodeId& relay) override;
+
+ private:
+  Origin& origin_;
+  Colour colour_;
+};
+
+}  // namespace lh

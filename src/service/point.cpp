@@ -1,0 +1,79 @@
+#include "service/point.h"
+
+#include "wire/codec.h"
+
+namespace lh {
+namespace {
+
+constexpr Duration kRegisterWithin = 5s;
+// A registration that lasts this long clears the relay's record.
+constexpr Duration kSteady = 30s;
+constexpr Duration kLongestPause = 30s;
+constexpr Duration kOfflinePause = 2s;
+
+}  // namespace
+
+Point::Point(const PointContext& context, const NodeId& relay)
+    : context_(context),
+      relay_(relay),
+      secret_(Secret::generate()),
+      key_(std::make_shared<PointKey>(PointKey{wire::intro_token(relay, secret_), DhKey::generate(),
+                                               ReplayMemory(context.replay_limit)})),
+      timer_(context.scheduler) {
+  dial_soon();
+}
+
+void Point::wake() {
+  if (!circuit_) dial_soon();
+}
+
+void Point::dial_soon() {
+  timer_.start_at(context_.pace.reserve(context_.scheduler.now()), [this] { dial(); });
+}
+
+void Point::dial() {
+  if (!context_.network.online()) return timer_.start(kOfflinePause, [this] { dial_soon(); });
+  circuit_ = context_.network.dial(relay_);
+  circuit_->on_open = [this] {
+    circuit_->send(wire::encode<wire::FromHost>(wire::Register{secret_, Desk::kCalmCredit}));
+    timer_.start(kRegisterWithin, [this] { lose(); });
+  };
+  circuit_->on_message = [this](ByteSpan message) { hear(message); };
+  circuit_->on_closed = [this] { lose(); };
+}
+
+void Point::hear(ByteSpan message) {
+  auto decoded = wire::decode<wire::ToHost>(message);
+  auto* batch = decoded ? std::get_if<wire::Introductions>(&*decoded) : nullptr;
+  if (!decoded || (batch != nullptr) != registered()) return lose();
+  if (batch != nullptr) {
+    const std::size_t count = batch->forwarded.size();
+    return desk_->take(std::move(*batch)) ? on_introductions(count) : lose();
+  }
+  timer_.stop();
+  desk_ = std::make_shared<Desk>(context_.scheduler, context_.admission, context_.receiver,
+                                 *circuit_, key_);
+  ever_registered_ = true;
+  registered_at_ = context_.scheduler.now();
+  on_change();
+}
+
+void Point::lose() {
+  if (registered() && context_.scheduler.now() - registered_at_ >= kSteady) strikes_ = 0;
+  if (context_.network.online()) {
+    // One that has never worked is not worth a second try while there are others.
+    strikes_ += registered() ? 1 : (ever_registered_ ? 2 : kFailing);
+  }
+  desk_.reset();
+  circuit_.reset();
+
+  if (strikes_ < kFailing) {
+    dial_soon();
+  } else {
+    const Duration pause = std::min<Duration>(250ms * (1 << std::min(strikes_ / 2, 8)), kLongestPause);
+    timer_.start(context_.random.between(pause / 2, pause), [this] { dial_soon(); });
+  }
+  on_change();
+}
+
+}  // namespace lh

@@ -1,0 +1,36 @@
+#pragma once
+
+#include "base/callback.h"
+#include "crypto/signing.h"
+
+namespace lh {
+
+// A host's circuit to an introduction point. Destroying it closes it.
+class PointCircuit {
+ public:
+  virtual ~PointCircuit() = default;
+  // After `on_open`.
+  virtual void send(ByteSpan message) = 0;
+
+  // The point has answered wire::Attend.
+  Callback<> on_open;
+  Callback<ByteSpan> on_message;
+  // It could not be built, or has broken.
+  Callback<> on_closed;
+};
+
+// The network, as the keeper of a service's introduction points sees it.
+class PointNetwork {
+ public:
+  virtual ~PointNetwork() = default;
+
+  // Whether the host itself can build circuits. While it cannot, no point is to blame.
+  virtual bool online() const = 0;
+  // A relay that every node knows, picked by weight with no regard to guards, and none of `taken`.
+  virtual std::optional<NodeId> pick(const std::vector<NodeId>& taken) = 0;
+  // Whether the roster has it, and does not mark it down.
+  virtual bool is_up(const NodeId& relay) const = 0;
+  virtual std::unique_ptr<PointCircuit> dial(const NodeId& relay) = 0;
+};
+
+}  // namespace lh

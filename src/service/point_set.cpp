@@ -1,0 +1,152 @@
+#include "service/point_set.h"
+
+#include <algorithm>
+
+namespace lh {
+namespace {
+
+// A point sees how busy its service is, so none is kept for ever.
+constexpr Duration kShortestTerm = 18h;
+constexpr Duration kLongestTerm = 24h;
+// For clients that have the old descriptor.
+constexpr Duration kRetiredFor = 10min;
+
+// How long a descriptor waits for points that are on their way, to save a revision.
+constexpr Duration kGather = 1s;
+constexpr Duration kCalmReview = 1min;
+constexpr Duration kShortReview = 2s;
+constexpr std::size_t kMostShunned = 8;
+
+// A point is added for each kLoadedFor of load, and they are given up after kCalmFor without.
+constexpr double kLoadedRate = 300;
+constexpr Duration kLoadedFor = 5s;
+constexpr Duration kCalmFor = 30min;
+
+}  // namespace
+
+PointSet::PointSet(const PointContext& context, std::size_t most)
+    : context_(context), most_(most), review_(context.scheduler), gather_(context.scheduler) {
+  review_soon();
+}
+
+void PointSet::review_soon() {
+  review_.start(0s, [this] { review(); });
+}
+
+void PointSet::wake() {
+  for (Entry& entry : points_) entry.point.wake();
+  review_soon();
+}
+
+void PointSet::set_most(std::size_t most) {
+  most_ = most;
+  review_soon();
+}
+
+std::size_t PointSet::working(const std::vector<ListedPoint>& listed) const {
+  const auto works = [&](const Entry& entry) {
+    return entry.point.registered() && std::ranges::count(listed, entry.point.listing()) > 0;
+  };
+  return std::ranges::count_if(points_, works) + std::ranges::count_if(retired_, works);
+}
+
+void PointSet::review() {
+  const Time now = context_.scheduler.now();
+  retired_.remove_if([&](const Entry& entry) { return now >= entry.ends || entry.point.failing(); });
+  wanted_ = now - load_seen_ >= kCalmFor ? kUsualPoints : std::min(wanted_, most_);
+  if (context_.network.online()) {
+    replace_failed();
+    retire_worn();
+    fill();
+  }
+  const bool whole = points_.size() >= wanted_;
+  review_.start(whole ? kCalmReview : kShortReview, [this] { review(); });
+  announce(false);
+}
+
+void PointSet::replace_failed() {
+  const Time now = context_.scheduler.now();
+  points_.remove_if([&](const Entry& entry) {
+    if (!context_.network.is_up(entry.point.relay())) return true;
+    if (!entry.point.failing()) return false;
+    const Time whole = std::max(allowance_whole_, now) + kReplacementGap;
+    if (whole - now > kMostReplacements * kReplacementGap) return false;
+    allowance_whole_ = whole;
+    if (shunned_.size() == kMostShunned) shunned_.erase(shunned_.begin());
+    shunned_.push_back(entry.point.relay());
+    return true;
+  });
+}
+
+void PointSet::retire_worn() {
+  for (auto next = points_.begin(); next != points_.end();) {
+    const auto entry = next++;
+    if (points_.size() > wanted_ || context_.scheduler.now() >= entry->ends) {
+      retire(entry);
+    } else if (entry->point.worn()) {
+      // At the same relay, or a flood would be a way to force new ones.
+      add(entry->point.relay(), entry->ends);
+      retire(entry);
+    }
+  }
+}
+
+void PointSet::retire(Entries::iterator entry) {
+  entry->ends = context_.scheduler.now() + kRetiredFor;
+  retired_.splice(retired_.end(), points_, entry);
+  if (retired_.size() > most_) retired_.pop_front();
+}
+
+void PointSet::fill() {
+  while (points_.size() < wanted_) {
+    std::vector<NodeId> taken;
+    for (const Entry& entry : points_) taken.push_back(entry.point.relay());
+    std::vector<NodeId> avoided = taken;
+    avoided.insert(avoided.end(), shunned_.begin(), shunned_.end());
+
+    auto relay = context_.network.pick(avoided);
+    if (!relay) relay = context_.network.pick(taken);
+    if (!relay) return;
+    add(*relay, context_.scheduler.now() + context_.random.between(kShortestTerm, kLongestTerm));
+  }
+}
+
+void PointSet::add(const NodeId& relay, Time ends) {
+  Point& point = points_.emplace_back(context_, relay, ends).point;
+  point.on_change = [this] { review_soon(); };
+  point.on_introductions = [this, &point](std::size_t count) { weigh_load(count, point); };
+}
+
+void PointSet::announce(bool waited) {
+  std::vector<ListedPoint> ready;
+  for (const Entry& entry : points_) {
+    if (entry.point.ever_registered()) ready.push_back(entry.point.listing());
+  }
+  if (ready.empty() || ready == listed_) {
+    gather_.stop();
+  } else if (waited || ready.size() == points_.size()) {
+    gather_.stop();
+    listed_ = std::move(ready);
+  } else if (!gather_.running()) {
+    gather_.start(kGather, [this] { announce(true); });
+  }
+  on_change();
+}
+
+void PointSet::weigh_load(std::size_t introductions, const Point& point) {
+  const Time now = context_.scheduler.now();
+  for (std::size_t i = 0; i < introductions; ++i) arrivals_.count(now);
+  const auto worn = [](const Entry& entry) { return entry.point.worn(); };
+  if (std::ranges::any_of(points_, worn)) review_soon();
+
+  const double rate_for_each = arrivals_.per_second(now) / static_cast<double>(wanted_);
+  if (rate_for_each < kLoadedRate && !point.pressed()) return;
+  if (now - load_seen_ > kLoadedFor) load_began_ = now;
+  load_seen_ = now;
+  if (now - load_began_ < kLoadedFor || wanted_ >= most_) return;
+  load_began_ = now;
+  ++wanted_;
+  review_soon();
+}
+
+}  // namespace lh

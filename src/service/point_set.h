@@ -1,0 +1,76 @@
+#pragma once
+
+#include <list>
+
+#include "base/rate.h"
+#include "service/point.h"
+
+namespace lh {
+
+// Keeps one service's introduction points: three, and more under load. It replaces those that die,
+// and retires a key before its replay memory fills, keeping the old one open while the new spreads.
+//
+// A relay that the roster marks down is replaced for free. Any other failure spends from a small
+// allowance, or whoever can break circuits could walk the service onto relays of their choosing.
+class PointSet {
+ public:
+  static constexpr std::size_t kUsualPoints = 3;
+  static constexpr int kMostReplacements = 12;
+  static constexpr Duration kReplacementGap = 5min;
+
+  // It never lists more than `most`.
+  PointSet(const PointContext& context, std::size_t most);
+
+  // The roster has changed.
+  void review_soon();
+  // The host's network is back.
+  void wake();
+  void set_most(std::size_t most);
+
+  // What the descriptor should say. Empty until the first point is registered.
+  const std::vector<ListedPoint>& listed() const { return listed_; }
+  // How many points of a descriptor would take an introduction now.
+  std::size_t working(const std::vector<ListedPoint>& listed) const;
+
+  // Either of those may have changed.
+  Callback<> on_change;
+
+ private:
+  struct Entry {
+    Entry(const PointContext& context, const NodeId& relay, Time end)
+        : point(context, relay), ends(end) {}
+    Point point;
+    // When it is due to be retired or, once it is, to be closed.
+    Time ends;
+  };
+  using Entries = std::list<Entry>;
+
+  void review();
+  void replace_failed();
+  void retire_worn();
+  void retire(Entries::iterator entry);
+  void fill();
+  void add(const NodeId& relay, Time ends);
+  void announce(bool waited);
+  void weigh_load(std::size_t introductions, const Point& point);
+
+  PointContext context_;
+  std::size_t most_;
+  std::size_t wanted_ = kUsualPoints;
+  Entries points_;
+  Entries retired_;
+  std::vector<ListedPoint> listed_;
+  // The last few that failed, which are picked again only if there is nothing else.
+  std::vector<NodeId> shunned_;
+  // When the allowance of replacements will be whole again.
+  Time allowance_whole_{};
+
+  Rate arrivals_{2s};
+  Time load_began_{};
+  Time load_seen_{};
+
+  Timer review_;
+  Timer gather_;
+};
+
+}  // namespace lh

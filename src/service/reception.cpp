@@ -1,0 +1,120 @@
+#include "service/reception.h"
+
+#include "wire/codec.h"
+
+namespace lh {
+namespace {
+
+using Reason = wire::Refusal::Reason;
+
+// Each is a new circuit that a visitor can force, so they are few.
+constexpr int kJoinAttempts = 3;
+// Longer than a client goes on hedging one visit.
+constexpr Duration kRememberPlace = 8s;
+
+}  // namespace
+
+void Reception::receive(Introduction introduction) {
+  const auto pattern = sessions_.is_private() ? noise::Pattern::kIk : noise::Pattern::kNk;
+  auto read = [context = HandshakeContext{service_, introduction.point->token.bytes},
+               point = introduction.point, pattern, sealed = std::move(introduction.sealed)] {
+    auto handshake = HostHandshake::read(context, point->key, pattern, sealed);
+    return handshake ? std::make_shared<const HostHandshake>(std::move(*handshake)) : nullptr;
+  };
+  Visit& visit = visits_.add(std::make_unique<Visit>(Visit{std::move(introduction)}));
+  origin_.workers().compute(
+      std::move(read), lifetime_.guard([this, &visit](std::shared_ptr<const HostHandshake> hello) {
+        visit.handshake = std::move(hello);
+        consider(visit);
+      }));
+}
+
+void Reception::consider(Visit& visit) {
+  bool repeated = false;
+  const wire::Verdict verdict = judge(visit, repeated);
+  visit.introduction.answer(verdict);
+  if (verdict != wire::Verdict::kAccepted || repeated || places_.contains(visit.place())) {
+    visits_.remove(visit);
+    return;
+  }
+  if (const auto reason = objection(*visit.handshake)) return refuse(visit, *reason);
+
+  places_.insert(visit.place());
+  const bool open = sessions_.port_open(visit.handshake->hello().port);
+  origin_.workers().compute([handshake = visit.handshake, open] { return handshake->accept(open); },
+                            lifetime_.guard([this, &visit](HostHandshake::Accepted accepted) {
+                              join(visit, std::move(accepted));
+                            }));
+}
+
+wire::Verdict Reception::judge(const Visit& visit, bool& repeated) {
+  if (!visit.handshake) return wire::Verdict::kGone;
+  // A session that resumes has its room already.
+  if (const wire::Hello& hello = visit.handshake->hello(); !hello.resume) {
+    if (sessions_.draining()) return wire::Verdict::kGone;
+    if (!sessions_.has_room(hello.port)) return wire::Verdict::kBusy;
+  }
+  const auto finding = visit.introduction.point->replays.remember(visit.handshake->fingerprint());
+  repeated = finding == ReplayMemory::Finding::kSeen;
+  return finding == ReplayMemory::Finding::kFull ? wire::Verdict::kGone : wire::Verdict::kAccepted;
+}
+
+std::optional<Reason> Reception::objection(const HostHandshake& handshake) {
+  if (!sessions_.allows(handshake.client_key())) return Reason::kKeyRejected;
+  if (const auto& resume = handshake.hello().resume) {
+    HostTunnel* tunnel = sessions_.find(resume->id);
+    if (tunnel == nullptr || !tunnel->admits(handshake)) return Reason::kUnknownSession;
+  }
+  return std::nullopt;
+}
+
+void Reception::join(Visit& visit, HostHandshake::Accepted accepted) {
+  const Place place = visit.place();
+  visit.established = std::move(accepted.established);
+  visit.had_stem = origin_.ready_stems(colour_) > 0;
+  visit.dial = std::make_unique<Dial>(origin_, colour_, place.relay,
+                                      wire::Join{place.cookie, std::move(accepted.greeting)},
+                                      kJoinAttempts);
+  visit.dial->on_reply = [this, &visit](std::unique_ptr<Circuit> circuit, ByteSpan reply) {
+    arrive(visit, std::move(circuit), reply);
+  };
+  visit.dial->on_failed = [this, &visit] {
+    places_.erase(visit.place());
+    refuse(visit, Reason::kRendezvousFailed);
+  };
+}
+
+void Reception::arrive(Visit& visit, std::unique_ptr<Circuit> circuit, ByteSpan reply) {
+  if (const auto slot = std::move(visit.introduction.slot)) slot->joined(visit.had_stem);
+  const auto answer = wire::decode<wire::RendezvousReply>(reply);
+  // Another of our attempts may have been the one that got there first.
+  if (!answer || !answer->accepted) return;
+
+  ++counts_.joined;
+  joined_.emplace_back(origin_.loop().now() + kRememberPlace, visit.place());
+  if (!forget_.running()) forget_places();
+  const auto finished = visits_.remove(visit);
+  if (const auto& resume = finished->handshake->hello().resume) {
+    HostTunnel* tunnel = sessions_.find(resume->id);
+    if (tunnel != nullptr) tunnel->resume(std::move(circuit), std::move(*finished->established));
+  } else {
+    sessions_.add(std::move(circuit), std::move(*finished->established),
+                  finished->handshake->client_key());
+  }
+}
+
+void Reception::refuse(Visit& visit, Reason reason) {
+  ++counts_.refused;
+  visit.introduction.refuse(visit.handshake->refuse({.reason = reason}));
+  visits_.remove(visit);
+}
+
+void Reception::forget_places() {
+  while (!joined_.empty() && joined_.front().first <= origin_.loop().now()) {
+    places_.erase(joined_.front().second);
+    joined_.pop_front();
+  }
+  if (!joined_.empty()) forget_.start(1s, [this] { forget_places(); });
+}
+
+}  // namespace lh

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <list>
+
+
+#include "circuit/dial.h"
+#include "service/desk.h"
+#include "service/sessions.h"
+
+namespace lh {
+
+// Takes one service's introductions from their turn to their session: it reads the hello, answers
+// the point, and joins the rendezvous, or else sends a sealed refusal. Key agreements run on the
+// origin's workers. Each distinct rendezvous is joined once, however many hellos name it.
+class Reception final : public Receiver {
+ public:
+  Reception(Origin& origin, const ServiceKey& service, Sessions& sessions)
+      : origin_(origin),
+        service_(service),
+        colour_(colour_of(service)),
+        sessions_(sessions),
+        forget_(origin.loop()) {}
+
+  void receive(Introduction introduction) override;
+
+  struct Counts {
+    std::uint64_t joined = 0;
+    std::uint64_t refused = 0;
+  };
+  const Counts& counts() const { return counts_; }
+
+ private:
+  struct Place {
+    NodeId relay;
+    wire::Cookie cookie;
+    bool operator==(const Place&) const = default;
+  };
+  struct Visit {
+    Introduction introduction;
+    std::shared_ptr<const HostHandshake> handshake;
+    std::optional<Established> established;
+    std::unique_ptr<Dial> dial;
+    bool had_stem = false;
+
+    Place place() const { return {handshake->hello().rendezvous, handshake->hello().cookie}; }
+  };
+
+  void consider(Visit& visit);
+  wire::Verdict judge(const Visit& visit, bool& repeated);
+  std::optional<wire::Refusal::Reason> objection(const HostHandshake& handshake);
+  void join(Visit& visit, HostHandshake::Accepted accepted);
+  void arrive(Visit& visit, std::unique_ptr<Circuit> circuit, ByteSpan reply);
+  void refuse(Visit& visit, wire::Refusal::Reason reason);
+  void forget_places();
+
+  Origin& origin_;
+  ServiceKey service_;
+  Colour colour_;
+  Sessions& sessions_;
+  Owned<Visit> visits_;
+  // Those that are being joined, and those joined lately with when each may be forgotten.
+  HashSet<Place> places_;
+  std::list<std::pair<Time, Place>> joined_;
+  Timer forget_;
+  Counts counts_;
+  Lifetime lifetime_;
+};
+
+}  // namespace lh

@@ -1,0 +1,152 @@
+#include "service/sessions.h"
+
+#include "service/proxy_header.h"
+
+namespace lh {
+namespace {
+
+constexpr std::size_t kMostIdle = 4096;
+// Past the first, a service that gains a session gives up idle ones. Past the second, only services
+// with few may gain any.
+constexpr std::size_t kCrowdedHost = 32768;
+constexpr std::size_t kFullHost = 65536;
+constexpr std::size_t kFewSessions = 16;
+// Time for a new session's client to speak.
+constexpr Duration kLeastIdle = 4s;
+constexpr Duration kWatchGap = 500ms;
+
+}  // namespace
+
+void Sessions::set_ports(const Ports& ports) {
+  std::erase_if(offers_, [&](const auto& offer) {
+    const bool withdrawn = !ports.contains(offer.first);
+    if (withdrawn) tell(offer.first, false);
+    return withdrawn;
+  });
+  for (const auto& [number, port] : ports) {
+    Offer& offer = offers_.try_emplace(number, Offer{.open = false}).first->second;
+    offer.proxy_header = port.proxy_header;
+    if (!offer.backend || offer.backend->address() != port.backend) {
+      offer.backend = std::make_shared<Backend>(loop_, port.backend);
+    }
+  }
+}
+
+void Sessions::set_clients(const Readers& clients) {
+  clients_ = clients;
+  for (auto next = sessions_.begin(); next != sessions_.end();) {
+    const auto& [id, session] = *next++;
+    if (!allows(session.client)) remove(id);
+  }
+}
+
+bool Sessions::allows(const std::optional<DhPublic>& client) const {
+  return !clients_ || (client && std::ranges::count(*clients_, *client) > 0);
+}
+
+bool Sessions::port_open(std::uint16_t port) {
+  const auto offer = offers_.find(port);
+  if (offer == offers_.end()) return false;
+  const bool up = offer->second.backend->is_up();
+  if (std::exchange(offer->second.open, up) != up) tell(port, up);
+  return up;
+}
+
+std::vector<std::uint16_t> Sessions::ports_down() {
+  std::vector<std::uint16_t> down;
+  for (const auto& [port, offer] : offers_) {
+    if (!port_open(port)) down.push_back(port);
+  }
+  return down;
+}
+
+void Sessions::tell(std::uint16_t port, bool open) {
+  for (auto& [id, session] : sessions_) session.tunnel->set_port_open(port, open);
+}
+
+// A client that has seen a port open confirms new streams by itself, so it must hear of a change.
+void Sessions::watch() {
+  if (sessions_.empty()) return;
+  ports_down();
+  watch_.start(kWatchGap, [this] { watch(); });
+}
+
+bool Sessions::has_room(std::uint16_t port) const {
+  const auto offer = offers_.find(port);
+  if (offer != offers_.end() && offer->second.backend->backed_up()) return false;
+  const bool can_swap = !idle_.empty() && loop_.now() - idle_.front().first >= kLeastIdle;
+  return commons_.count < kFullHost || sessions_.size() < kFewSessions || can_swap;
+}
+
+void Sessions::add(std::unique_ptr<Circuit> circuit, Established established,
+                   const std::optional<DhPublic>& client) {
+  const wire::SessionId id = established.greeting.ticket.id;
+  if (draining_ || !allows(client) || sessions_.contains(id)) return;
+  make_room();
+  const std::uint16_t port = established.port;
+  const bool said_open = established.greeting.verdict == wire::Verdict::kPortOpen;
+  const bool is_open = port_open(port);
+
+  Entry& session = sessions_[id];
+  ++commons_.count;
+  session.client = client;
+  random_.fill(session.alias);
+  session.tunnel = std::make_unique<HostTunnel>(loop_, commons_.budget, std::move(circuit),
+                                                std::move(established));
+  session.tunnel->on_open = [this, &session](wire::StreamId stream, std::uint16_t wanted) {
+    open(session, stream, wanted);
+  };
+  session.tunnel->on_idle = [this, &session] { set_idle(session, true); };
+  session.tunnel->on_ended = [this, &session] { remove(session.tunnel->ticket().id); };
+  if (is_open != said_open) session.tunnel->set_port_open(port, is_open);
+  set_idle(session, true);
+  if (!watch_.running()) watch_.start(kWatchGap, [this] { watch(); });
+}
+
+HostTunnel* Sessions::find(const wire::SessionId& id) {
+  const auto session = sessions_.find(id);
+  return session == sessions_.end() ? nullptr : session->second.tunnel.get();
+}
+
+void Sessions::open(Entry& session, wire::StreamId stream, std::uint16_t port) {
+  const auto offer = offers_.find(port);
+  if (offer == offers_.end()) return session.tunnel->refuse(stream);
+  set_idle(session, false);
+
+  std::string header = offer->second.proxy_header ? proxy_header(session.alias, port) : "";
+  BackendDial& dial = session.dials.add(std::make_unique<BackendDial>(offer->second.backend));
+  dial.on_done = [&session, &dial, stream,
+                  header = std::move(header)](std::unique_ptr<Socket> socket) {
+    session.dials.remove(dial);
+    if (!socket) return session.tunnel->refuse(stream);
+    session.tunnel->attach(stream, std::move(socket), bytes_of(header));
+  };
+}
+
+void Sessions::set_idle(Entry& session, bool idle) {
+  if (session.idle) idle_.erase(*session.idle);
+  session.idle.reset();
+  if (idle) session.idle = idle_.emplace(idle_.end(), loop_.now(), session.tunnel->ticket().id);
+}
+
+void Sessions::remove(wire::SessionId id) {
+  const auto session = sessions_.extract(id);
+  set_idle(session.mapped(), false);
+  --commons_.count;
+}
+
+void Sessions::make_room() {
+  // Two for each that is added, so that the number falls back after a burst.
+  for (int closed = 0; closed < 2 && !idle_.empty(); ++closed) {
+    if (idle_.size() < kMostIdle && commons_.count < kCrowdedHost) return;
+    if (loop_.now() - idle_.front().first < kLeastIdle) return;
+    remove(idle_.front().second);
+  }
+}
+
+void Sessions::drain() {
+  draining_ = true;
+  for (auto& [id, session] : sessions_) session.tunnel->drain();
+}
+
+}  // namespace lh
