@@ -11,3 +11,6 @@ foreach(name ${folders})
   target_link_libraries(${name}_test PRIVATE ${name} GTest::gmock_main ${RAPIDCHECK_ARCHIVE})
   add_test(NAME ${name} COMMAND ${name}_test)
 endforeach()
+
+# Admission is tested against the real introduction point.
+target_link_libraries(service_test PRIVATE relay)

@@ -4,6 +4,7 @@
 
 namespace lh {
 
+Command serve_command();
 Command status_command();
 Command publish_command();
 

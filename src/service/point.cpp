@@ -28,11 +28,11 @@ void Point::wake() {
 }
 
 void Point::dial_soon() {
+  if (!context_.network.online()) return timer_.start(kOfflinePause, [this] { dial_soon(); });
   timer_.start_at(context_.pace.reserve(context_.scheduler.now()), [this] { dial(); });
 }
 
 void Point::dial() {
-  if (!context_.network.online()) return timer_.start(kOfflinePause, [this] { dial_soon(); });
   circuit_ = context_.network.dial(relay_);
   circuit_->on_open = [this] {
     circuit_->send(wire::encode<wire::FromHost>(wire::Register{secret_, Desk::kCalmCredit}));

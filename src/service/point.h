@@ -43,6 +43,7 @@ class Point {
   bool failing() const { return !registered() && strikes_ >= kFailing; }
   // Its key should be replaced, because its replay memory is filling.
   bool worn() const { return key_->replays.nearly_full(); }
+  bool spent() const { return key_->replays.full(); }
   bool pressed() const { return desk_ && desk_->pressed(); }
 
   // The host's network is back: try again without waiting.

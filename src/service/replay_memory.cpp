@@ -10,7 +10,7 @@ ReplayMemory::Finding ReplayMemory::remember(const Digest& fingerprint) {
   // Keyed, so that nobody can aim at a place or at another's mark.
   const std::uint64_t mark = std::max<std::uint64_t>(keyed_hash(fingerprint.bytes), 1);
   if (!marks_.empty() && place_of(mark) == mark) return Finding::kSeen;
-  if (size_ >= limit_) return Finding::kFull;
+  if (full()) return Finding::kFull;
 
   if (4 * size_ >= 3 * marks_.size()) {
     const std::size_t places = std::max<std::size_t>(2 * marks_.size(), 8);

@@ -16,6 +16,7 @@ class ReplayMemory {
   [[nodiscard]] Finding remember(const Digest& fingerprint);
   // The last third is for the time that it takes to publish another key.
   bool nearly_full() const { return 3 * size_ >= 2 * limit_; }
+  bool full() const { return size_ >= limit_; }
 
  private:
   std::uint64_t& place_of(std::uint64_t mark);

@@ -1,0 +1,138 @@
+#include <gtest/gtest.h>
+
+#include "world.h"
+
+namespace lh::sim {
+namespace {
+
+class PointSetTest : public testing::Test {
+ protected:
+  std::size_t working() const { return service_.points.working(service_.points.listed()); }
+  NodeId first_relay() const { return service_.points.listed().at(0).relay; }
+  void cut_all() {
+    for (const ListedPoint& point : service_.points.listed()) world_.cut(point.relay);
+  }
+
+  Tally tally_;
+  World world_{7, 200};
+  FakeService& service_ = world_.add_service();
+};
+
+TEST_F(PointSetTest, ListsThreePointsInOneRevision) {
+  world_.clock.advance(500ms);
+  EXPECT_EQ(working(), 3U);
+  world_.clock.advance(1h);
+  EXPECT_EQ(service_.revisions, 1U);
+  EXPECT_EQ(world_.dials, 3U);
+}
+
+TEST_F(PointSetTest, ABrokenCircuitNeedsNoNewDescriptor) {
+  world_.clock.advance(1s);
+  cut_all();
+  EXPECT_EQ(working(), 0U);
+  world_.clock.advance(500ms);
+  EXPECT_EQ(working(), 3U);
+  EXPECT_EQ(service_.revisions, 1U);
+}
+
+TEST_F(PointSetTest, ADeadPointIsReplacedWithinASecond) {
+  world_.clock.advance(1min);
+  const NodeId victim = first_relay();
+  world_.dead.insert(victim);
+  world_.cut(victim);
+  world_.clock.advance(1s);
+  EXPECT_EQ(working(), 3U);
+  EXPECT_EQ(service_.revisions, 2U);
+}
+
+TEST_F(PointSetTest, ASilentPointIsReplacedWhenItIsMarkedDownHoweverOften) {
+  for (int round = 0; round < 3 * PointSet::kMostReplacements; ++round) {
+    world_.clock.advance(1s);
+    const NodeId victim = first_relay();
+    world_.marked_down.insert(victim);
+    service_.points.review_soon();
+    world_.clock.advance(1s);
+    ASSERT_NE(first_relay(), victim);
+    ASSERT_EQ(working(), 3U);
+  }
+}
+
+TEST_F(PointSetTest, BreakingEveryCircuitForcesFewRelaysAndFewCircuits) {
+  for (int second = 0; second < 3600; ++second) {
+    world_.clock.advance(1s);
+    for (const NodeId& relay : world_.dialled) world_.cut(relay);
+  }
+  EXPECT_LE(world_.dialled.size(), 3U + PointSet::kMostReplacements + 1h / PointSet::kReplacementGap);
+  EXPECT_LE(world_.dials, 800U);
+  world_.clock.advance(31s);
+  EXPECT_EQ(working(), 3U);
+}
+
+TEST_F(PointSetTest, StartsBeforeTheNetworkExists) {
+  world_.host_online = false;
+  world_.clock.advance(1h);
+  EXPECT_EQ(world_.dials, 0U);
+  world_.host_online = true;
+  service_.points.wake();
+  world_.clock.advance(500ms);
+  EXPECT_EQ(working(), 3U);
+}
+
+TEST_F(PointSetTest, KeepsItsPointsThroughItsOwnOutage) {
+  world_.clock.advance(1s);
+  world_.host_online = false;
+  cut_all();
+  world_.clock.advance(2h);
+  world_.host_online = true;
+  service_.points.wake();
+  world_.clock.advance(500ms);
+  EXPECT_EQ(working(), 3U);
+  EXPECT_EQ(service_.revisions, 1U);
+}
+
+TEST_F(PointSetTest, KeysAreRetiredAtTheSameRelaysWithNoGap) {
+  FakeService& forgetful = world_.add_service(600);
+  world_.clock.advance(1s);
+  const std::vector<ListedPoint> first = forgetful.points.listed();
+  world_.offer(forgetful, tally_, {}, 150, 40s);
+  world_.clock.advance(45s);
+  EXPECT_EQ(tally_.accepted, tally_.sent);
+  EXPECT_GT(forgetful.revisions, 4U);
+  for (const ListedPoint& point : forgetful.points.listed()) {
+    EXPECT_EQ(std::ranges::count(first, point.relay, &ListedPoint::relay), 1);
+  }
+  world_.clock.advance(12min);
+  EXPECT_EQ(forgetful.points.working(first), 0U);
+}
+
+TEST_F(PointSetTest, PointsAreChangedDaily) {
+  world_.clock.advance(1s);
+  const std::vector<ListedPoint> first = service_.points.listed();
+  world_.clock.advance(25h);
+  EXPECT_EQ(service_.points.working(first), 0U);
+  EXPECT_EQ(working(), 3U);
+}
+
+TEST_F(PointSetTest, AddsPointsUnderLoadAndGivesThemUpLater) {
+  world_.clock.advance(1s);
+  world_.join_cost = 20ms;
+  world_.offer(service_, tally_, {}, 200, 40s);
+  world_.clock.advance(40s);
+  EXPECT_EQ(working(), kSmallPoints);
+  world_.clock.advance(1h);
+  EXPECT_EQ(service_.points.listed().size(), 3U);
+}
+
+TEST(ReplayMemory, ForgetsNothingAndRefusesWhenFull) {
+  ReplayMemory memory(3000);
+  const auto digest = [](int number) { return hash("test", {bytes_of(std::to_string(number))}); };
+  for (int i = 0; i < 3000; ++i) {
+    ASSERT_EQ(memory.nearly_full(), i >= 2000);
+    ASSERT_EQ(memory.remember(digest(i)), ReplayMemory::Finding::kNew);
+  }
+  for (int i = 0; i < 3000; ++i) ASSERT_EQ(memory.remember(digest(i)), ReplayMemory::Finding::kSeen);
+  EXPECT_EQ(memory.remember(digest(3000)), ReplayMemory::Finding::kFull);
+}
+
+}  // namespace
+}  // namespace lh::sim
