@@ -1,0 +1,225 @@
+#include "relay/intro_point.h"
+
+#include <gtest/gtest.h>
+
+#include <list>
+
+#include "support/manual_scheduler.h"
+#include "wire/codec.h"
+
+namespace lh {
+namespace {
+
+// The far end of a circuit.
+struct End {
+  Hop* hop = nullptr;
+  std::vector<Bytes> heard;
+
+  // One letter for each reply to a client: Waiting, Accepted, Busy, Gone, Refused.
+  std::string replies() const {
+    std::string letters;
+    for (const Bytes& reply : heard) {
+      letters += "WABGR"[wire::decode<wire::IntroReply>(reply).value().index()];
+    }
+    return letters;
+  }
+  wire::IntroBusy busy() const {
+    return std::get<wire::IntroBusy>(wire::decode<wire::IntroReply>(heard.back()).value());
+  }
+  void say(const wire::FromHost& message) const { hop->on_message(wire::encode(message)); }
+};
+
+class RecordingHop final : public Hop {
+ public:
+  explicit RecordingHop(End& end) : end_(end) { end.hop = this; }
+  ~RecordingHop() override { end_.hop = nullptr; }
+  void send(ByteSpan message) override { end_.heard.push_back(copy_of(message)); }
+
+ private:
+  End& end_;
+};
+
+class IntroPointTest : public testing::Test {
+ protected:
+  End& connect(const wire::IntroRequest& request) {
+    End& end = ends_.emplace_back();
+    point_.handle(wire::encode(request), std::make_unique<RecordingHop>(end));
+    clock_.advance(5ms);
+    return end;
+  }
+  End& enrol(wire::Credit credit = 0) {
+    End& host = connect(wire::Attend{});
+    host.say(wire::Register{secret_, credit});
+    return host;
+  }
+  End& introduce(std::uint8_t name, std::optional<wire::Work> work = std::nullopt) {
+    return connect(wire::Introduce{token_, work, {name}});
+  }
+  wire::Work solve(std::uint8_t name, const wire::PuzzleSeed& seed, puzzle::Effort effort) const {
+    puzzle::Solver solver(intro_challenge(token_, seed, Bytes{name}), effort);
+    return {seed, solver.run(1 << 20).value()};
+  }
+  // What the host has been sent, as (name, effort).
+  static std::vector<std::pair<int, int>> forwarded(const End& host) {
+    std::vector<std::pair<int, int>> all;
+    for (const Bytes& message : std::span(host.heard).subspan(2)) {
+      const auto batch = std::get<wire::Introductions>(wire::decode<wire::ToHost>(message).value());
+      for (const auto& one : batch.forwarded) all.emplace_back(one.sealed.at(0), one.effort);
+    }
+    return all;
+  }
+  void answer(const End& host, wire::Verdict verdict) {
+    host.say(wire::Answers{.answers = {{answered_++, verdict}}});
+    clock_.advance(5ms);
+  }
+  wire::IntroBusy get_busy(const End& host) {
+    const End& client = introduce(0);
+    answer(host, wire::Verdict::kBusy);
+    return client.busy();
+  }
+
+  ManualScheduler clock_;
+  Random random_{1};
+  std::list<End> ends_;
+  NodeId id_ = random_.draw<NodeId>();
+  Secret secret_ = Secret::generate();
+  wire::IntroToken token_ = wire::intro_token(id_, secret_);
+  std::uint32_t answered_ = 0;
+  std::size_t verifications_ = 0;
+  IntroPoint point_{clock_, random_, id_, [this](const Task& work, Task done) {
+                      ++verifications_;
+                      work();
+                      clock_.defer(std::move(done));
+                    }};
+};
+
+TEST_F(IntroPointTest, AnUnknownTokenIsGoneAtOnce) {
+  const End& client = introduce(1);
+  EXPECT_EQ(client.replies(), "G");
+  EXPECT_EQ(client.hop, nullptr);
+}
+
+TEST_F(IntroPointTest, OnlyTheSecretRegistersAToken) {
+  connect(wire::Attend{}).say(wire::Register{Secret::generate(), 0});
+  EXPECT_EQ(introduce(1).replies(), "G");
+  EXPECT_NE(wire::intro_token(random_.draw<NodeId>(), secret_), token_);
+}
+
+TEST_F(IntroPointTest, PassesOnTheVerdictAndThenOneRefusal) {
+  const End& host = enrol();
+  const End& client = introduce(1);
+  answer(host, wire::Verdict::kAccepted);
+  EXPECT_EQ(client.replies(), "WA");
+  host.say(wire::Answers{.refusals = {{0, {9}}, {0, {9}}}});
+  EXPECT_EQ(client.replies(), "WAR");
+  EXPECT_EQ(client.hop, nullptr);
+}
+
+TEST_F(IntroPointTest, ForwardsOnlyAgainstCreditAndSkipsThoseWhoLeft) {
+  const End& host = enrol();
+  introduce(1);
+  introduce(2).hop->on_closed();
+  introduce(3);
+  EXPECT_EQ(forwarded(host).size(), 1U);
+  answer(host, wire::Verdict::kAccepted);
+  EXPECT_EQ(forwarded(host), (std::vector<std::pair<int, int>>{{1, 0}, {3, 0}}));
+}
+
+TEST_F(IntroPointTest, MoreWorkGoesFirstAndFalseWorkCountsAsNone) {
+  const End& host = enrol();
+  const wire::PuzzleSeed seed = get_busy(host).seed;
+  introduce(1);
+  introduce(2);
+  const wire::Work work = solve(3, seed, 6);
+  introduce(4, solve(4, seed, 2));
+  introduce(3, work);
+  introduce(3, work);  // Spent.
+  wire::Work inflated = solve(5, seed, 1);
+  inflated.solution.effort = puzzle::kMaxEffort;
+  introduce(5, inflated);
+  introduce(6, solve(6, random_.draw<wire::PuzzleSeed>(), 6));
+  for (int i = 0; i < 6; ++i) answer(host, wire::Verdict::kAccepted);
+  EXPECT_EQ(forwarded(host), (std::vector<std::pair<int, int>>{
+                                 {0, 0}, {1, 0}, {3, 6}, {4, 2}, {2, 0}, {3, 0}, {5, 0}, {6, 0}}));
+  EXPECT_EQ(verifications_, 2U);
+}
+
+TEST_F(IntroPointTest, WorkCannotBeSavedUp) {
+  const End& host = enrol(3);
+  const wire::PuzzleSeed seed = get_busy(host).seed;
+  clock_.advance(2 * IntroPrice::kSeedLife - 1s);
+  introduce(1, solve(1, seed, 3));
+  EXPECT_EQ(forwarded(host).back().second, 3);
+  answer(host, wire::Verdict::kAccepted);
+  clock_.advance(2s);
+  introduce(2, solve(2, seed, 3));
+  EXPECT_EQ(forwarded(host).back(), std::pair(2, 0));
+}
+
+TEST_F(IntroPointTest, ASilentHostIsGoneForEveryone) {
+  const End& host = enrol();
+  const End& first = introduce(1);
+  const End& second = introduce(2);
+  clock_.advance(wire::kHostSilence - 200ms);
+  EXPECT_EQ(second.replies(), "W");
+  clock_.advance(400ms);
+  EXPECT_EQ(first.replies(), "WG");
+  EXPECT_EQ(second.replies(), "WG");
+  EXPECT_EQ(host.hop, nullptr);
+  EXPECT_EQ(point_.registrations(), 0U);
+}
+
+TEST_F(IntroPointTest, ANewCircuitTakesOverARegistration) {
+  const End& old_host = enrol();
+  const End& stranded = introduce(1);
+  const End& host = enrol();
+  EXPECT_EQ(old_host.hop, nullptr);
+  EXPECT_EQ(stranded.replies(), "WG");
+  introduce(2);
+  EXPECT_EQ(forwarded(host).size(), 1U);
+}
+
+TEST_F(IntroPointTest, AnIllegalMessageClosesOnlyThatCircuit) {
+  const std::vector<wire::FromHost> illegal{
+      wire::Register{}, wire::Answers{.credit = wire::kMostCredit + 1},
+      wire::Answers{.answers = {{7, wire::Verdict::kAccepted}}},
+      wire::Answers{.refusals = {{0, Bytes(wire::kMostSealedRefusal + 1)}}}};
+  for (const wire::FromHost& message : illegal) {
+    const End& host = enrol();
+    const End& client = introduce(1);
+    host.say(message);
+    EXPECT_EQ(host.hop, nullptr);
+    EXPECT_EQ(client.replies(), "WG");
+  }
+  const End& host = enrol();
+  const End& talker = introduce(1);
+  talker.hop->on_message(Bytes{1});
+  EXPECT_EQ(talker.hop, nullptr);
+  EXPECT_EQ(connect(wire::Introduce{token_, {}, Bytes(wire::kMostSealedIntroduction + 1)}).hop, nullptr);
+  const End& dawdler = connect(wire::Attend{});
+  answer(host, wire::Verdict::kAccepted);
+  clock_.advance(11s);
+  EXPECT_EQ(dawdler.hop, nullptr);
+  EXPECT_NE(host.hop, nullptr);
+}
+
+TEST(IntroPrice, RisesWhileItsPayersAreTurnedAwayAndThenFalls) {
+  ManualScheduler clock;
+  Random random(1);
+  IntroPrice price(clock, random);
+  const auto run = [&](Duration span, puzzle::Effort paid) {
+    for (; span > 0s; span -= 50ms) {
+      price.turn_away(paid);
+      clock.advance(50ms);
+    }
+    return price.turn_away(0).effort;
+  };
+  EXPECT_EQ(run(10s, 0), IntroPrice::kLeastEffort);
+  EXPECT_EQ(run(50ms, puzzle::kMaxEffort), IntroPrice::kLeastEffort + 1);
+  EXPECT_EQ(run(3s, 11), 12);
+  EXPECT_EQ(run(20s, 11), 12);
+  EXPECT_EQ(run(8s, 0), IntroPrice::kLeastEffort);
+}
+
+}  // namespace
+}  // namespace lh
