@@ -75,9 +75,8 @@ int serve(const Arguments& arguments) {
   host.on_reachable = [](const std::string& name, const ServiceKey& key) {
     print_line(name + " " + format_address(key));
   };
-  daemon.control().handle("publish", [&](const Json& request, const Reply& reply) {
-    publish(host, request, reply);
-  });
+  daemon.control().handle(
+      "publish", [&](const Json& request, const Reply& reply) { publish(host, request, reply); });
   daemon.on_reload = [&] {
     const std::vector<ServiceConfig> configs = read_services(arguments.reread());
     host.configure(configs);
@@ -91,22 +90,23 @@ int serve(const Arguments& arguments) {
 }  // namespace
 
 Command serve_command() {
-  return {
-      .name = "serve",
-      .summary = "Host services, and print each one's name and address once it can be visited.",
-      .example = "lanternhouse serve --network network.toml --port 80=127.0.0.1:8080",
-      .options = {network_option(),
-                  state_option("host"),
-                  {"port", "PORT=BACKEND",
-                   "A port of the service named 'default'. A backend is HOST:PORT or unix:PATH",
-                   Option::kList},
-                  {"service", "", "A service: its name, ports and address", Option::kFileTable},
-                  {"empty", "", "Start even with no service", Option::kSwitch},
-                  {"drain", "TIME", "How long streams may go on after SIGTERM", Option::kValue, "5s"},
-                  {"threads", "N", "Threads to use (default: one for each core, up to 6)"},
-                  {"pin-third-hop", "",
-                   "Make circuits a hop longer, and the guard harder to discover", Option::kSwitch}},
-      .run = serve};
+  return {.name = "serve",
+          .summary = "Host services, and print each one's name and address once it can be visited.",
+          .example = "lanternhouse serve --network network.toml --port 80=127.0.0.1:8080",
+          .options = {network_option(),
+                      state_option("host"),
+                      {"port", "PORT=BACKEND",
+                       "A port of the service named 'default'. A backend is HOST:PORT or unix:PATH",
+                       Option::kList},
+                      {"service", "", "A service: its name, ports and address", Option::kFileTable},
+                      {"empty", "", "Start even with no service", Option::kSwitch},
+                      {"drain", "TIME", "How long streams may go on after SIGTERM", Option::kValue,
+                       "5s"},
+                      {"threads", "N", "Threads to use (default: one for each core, up to 6)"},
+                      {"pin-third-hop", "",
+                       "Make circuits a hop longer, and the guard harder to discover",
+                       Option::kSwitch}},
+          .run = serve};
 }
 
 }  // namespace lh

@@ -47,7 +47,8 @@ ServiceKey read_address(const Setting& setting) {
 
 Readers read_clients(const Setting& table) {
   const std::vector<Setting> listed = table.all("clients");
-  // A setting of its own, so that removing the last client closes the service instead of opening it.
+  // A setting of its own, so that removing the last client closes the service instead of opening
+  // it.
   if (!table.flag("private")) {
     if (!listed.empty()) listed.front().fail("a list of clients needs private = true");
     return std::nullopt;
@@ -88,7 +89,8 @@ std::vector<ServiceConfig> read_services(const Setting& arguments) {
       port.fail("expected PORT=BACKEND, such as 80=127.0.0.1:8080");
     }
     if (configs.empty()) configs.push_back({.name = "default"});
-    add_port(configs[0].ports, port.part(text.substr(0, equals)), port.part(text.substr(equals + 1)));
+    add_port(configs[0].ports, port.part(text.substr(0, equals)),
+             port.part(text.substr(equals + 1)));
   }
   std::set<std::string> names;
   if (!configs.empty()) names.insert(configs[0].name);

@@ -41,11 +41,6 @@ bool IntroPrice::turned_away_within(Duration span) const {
   return turned_away_ && scheduler_.now() - *turned_away_ < span;
 }
 
-bool IntroPrice::knows(const wire::PuzzleSeed& seed) const {
-  return std::ranges::any_of(seasons_,
-                             [&](const auto& season) { return season && season->seed == seed; });
-}
-
 bool IntroPrice::spend(const wire::PuzzleSeed& seed, const Digest& challenge) {
   for (const auto& season : seasons_) {
     if (!season || season->seed != seed || season->spent.size() >= kMostSpent) continue;

@@ -25,8 +25,7 @@ class IntroPrice {
   wire::IntroBusy turn_away(puzzle::Effort paid);
   bool turned_away_within(Duration span) const;
 
-  bool knows(const wire::PuzzleSeed& seed) const;
-  // For verified work. False if the seed has expired, or the challenge was paid for before.
+  // False if the seed has expired, or the challenge was paid for before.
   [[nodiscard]] bool spend(const wire::PuzzleSeed& seed, const Digest& challenge);
 
  private:

@@ -75,18 +75,21 @@ void IntroQueue::introduce(wire::Introduce introduction, std::unique_ptr<Hop> cl
 
 bool IntroQueue::verify(std::uint64_t serial, const wire::IntroToken& token,
                         const wire::Work& work) {
-  if (work.solution.effort == 0 || !price_.knows(work.seed) || verifying_ >= kMostVerifying ||
+  if (work.solution.effort == 0 || verifying_ >= kMostVerifying ||
       commons_.verifying >= kMostVerifyingInRelay) {
+    return false;
+  }
+  const Digest challenge = wire::intro_challenge(token, work.seed, waiting_[serial].sealed);
+  // Spent first, so that one plausible solution buys one costly check.
+  if (!puzzle::plausible(challenge, work.solution) || !price_.spend(work.seed, challenge)) {
     return false;
   }
   ++verifying_;
   ++commons_.verifying;
-  const Digest challenge = wire::intro_challenge(token, work.seed, waiting_[serial].sealed);
   const auto valid = std::make_shared<bool>(false);
-  auto verified = lifetime_.guard([this, serial, work, challenge, valid] {
+  auto verified = lifetime_.guard([this, serial, effort = work.solution.effort, valid] {
     --verifying_;
-    if (!waiting_.contains(serial)) return;
-    enqueue(serial, *valid && price_.spend(work.seed, challenge) ? work.solution.effort : 0);
+    if (waiting_.contains(serial)) enqueue(serial, *valid ? effort : 0);
   });
   commons_.offload([valid, challenge, work] { *valid = puzzle::verify(challenge, work.solution); },
                    [&commons = commons_, verified]() mutable {
@@ -179,7 +182,7 @@ void IntroQueue::hear(ByteSpan message) {
   for (const wire::Answer& answer : said->answers) {
     if (!settle(answer)) return on_over();
   }
-  for (const wire::Refusal& refusal : said->refusals) {
+  for (const wire::LateRefusal& refusal : said->refusals) {
     if (refusal.sealed.size() > wire::kMostSealedRefusal) return on_over();
     if (const auto caller = accepted_.extract(refusal.number)) {
       tell(caller.mapped().hop, wire::IntroRefused{refusal.sealed});

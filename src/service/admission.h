@@ -10,8 +10,8 @@
 namespace lh {
 
 // Decides when a host starts on each introduction. Every introduction point has a lane, ordered by
-// work, and lanes take turns: so a flood on one service, or a point that lies about work, delays the
-// others by one turn. Credits bound what a lane holds. It must outlive its lanes and slots.
+// work, and lanes take turns: so a flood on one service, or a point that lies about work, delays
+// the others by one turn. Credits bound what a lane holds. It must outlive its lanes and slots.
 class Admission {
  public:
   // One that has waited this long is turned away, well before its point would give the host up.

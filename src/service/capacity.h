@@ -8,9 +8,10 @@
 namespace lh {
 
 // How many visits a host may be setting up at once, learned from how long they take. Whatever runs
-// out first (CPU, the guard's bandwidth, stems) makes a queue that every join passes through, so the
-// limit rises until even the quickest join of a round is slow. A visitor can delay its own join, but
-// not the quickest. Keeping that queue short is what leaves room for streams and publishing.
+// out first (CPU, the guard's bandwidth, stems) makes a queue that every join passes through, so
+// the limit rises until even the quickest join of a round is slow. A visitor can delay its own
+// join, but not the quickest. Keeping that queue short is what leaves room for streams and
+// publishing.
 class Capacity {
  public:
   static constexpr std::size_t kLeast = 16;

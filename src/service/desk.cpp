@@ -49,13 +49,13 @@ bool Desk::take(wire::Introductions batch) {
   waiting_at_point_ = batch.waiting;
   for (wire::Forwarded& forwarded : batch.forwarded) {
     if (forwarded.sealed.size() > wire::kMostSealedIntroduction) return false;
-    lane_.push(std::min(forwarded.effort, puzzle::kMaxEffort),
-               [this, number = next_number_++, sealed = std::move(forwarded.sealed)](
-                   std::unique_ptr<Admission::Slot> slot) mutable {
-                 if (!slot) return answer(number, wire::Verdict::kBusy);
-                 receiver_.receive(
-                     {key_, std::move(sealed), std::move(slot), weak_from_this(), number});
-               });
+    lane_.push(
+        std::min(forwarded.effort, puzzle::kMaxEffort),
+        [this, number = next_number_++,
+         sealed = std::move(forwarded.sealed)](std::unique_ptr<Admission::Slot> slot) mutable {
+          if (!slot) return answer(number, wire::Verdict::kBusy);
+          receiver_.receive({key_, std::move(sealed), std::move(slot), weak_from_this(), number});
+        });
   }
   return true;
 }

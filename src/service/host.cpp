@@ -79,7 +79,8 @@ std::vector<Identity> Host::identify(const std::vector<ServiceConfig>& configs,
 void Host::configure(const std::vector<ServiceConfig>& configs) {
   const std::vector<Identity> identities = identify(configs, true);
   std::set<std::pair<std::string, ServiceKey>> kept;
-  for (std::size_t i = 0; i < configs.size(); ++i) kept.emplace(configs[i].name, identities[i].key());
+  for (std::size_t i = 0; i < configs.size(); ++i)
+    kept.emplace(configs[i].name, identities[i].key());
   std::erase_if(services_, [&](const auto& named) {
     return named.second.configured && !kept.contains({named.first, named.second.service->key()});
   });

@@ -70,7 +70,8 @@ void Point::lose() {
   if (strikes_ < kFailing) {
     dial_soon();
   } else {
-    const Duration pause = std::min<Duration>(250ms * (1 << std::min(strikes_ / 2, 8)), kLongestPause);
+    const Duration pause =
+        std::min<Duration>(250ms * (1 << std::min(strikes_ / 2, 8)), kLongestPause);
     timer_.start(context_.random.between(pause / 2, pause), [this] { dial_soon(); });
   }
   on_change();

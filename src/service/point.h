@@ -8,7 +8,7 @@ namespace lh {
 
 // Spaces out a host's dials, so that thousands of services that start together, or lose a guard
 // together, ask for circuits at a steady pace.
-class Pace {
+class DialPace {
  public:
   // A time, `earliest` or later, that no other caller has been given.
   Time reserve(Time earliest) { return last_ = std::max(earliest, last_ + kGap); }
@@ -23,7 +23,7 @@ struct PointContext {
   Scheduler& scheduler;
   Random& random;
   Admission& admission;
-  Pace& pace;
+  DialPace& pace;
   PointNetwork& network;
   Receiver& receiver;
   std::size_t replay_limit = ReplayMemory::kDefaultLimit;

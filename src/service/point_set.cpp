@@ -52,7 +52,9 @@ std::size_t PointSet::working(const std::vector<ListedPoint>& listed) const {
 
 void PointSet::review() {
   const Time now = context_.scheduler.now();
-  retired_.remove_if([&](const Entry& entry) { return now >= entry.ends || entry.point.failing() || entry.point.spent(); });
+  retired_.remove_if([&](const Entry& entry) {
+    return now >= entry.ends || entry.point.failing() || entry.point.spent();
+  });
   wanted_ = now - load_seen_ >= kCalmFor ? kUsualPoints : std::min(wanted_, most_);
   if (context_.network.online()) {
     replace_failed();

@@ -72,9 +72,9 @@ void Reception::join(Visit& visit, HostHandshake::Accepted accepted) {
   const Place place = visit.place();
   visit.established = std::move(accepted.established);
   visit.had_stem = origin_.ready_stems(colour_) > 0;
-  visit.dial = std::make_unique<Dial>(origin_, colour_, place.relay,
-                                      wire::Join{place.cookie, std::move(accepted.greeting)},
-                                      kJoinAttempts);
+  visit.dial =
+      std::make_unique<Dial>(origin_, colour_, place.relay,
+                             wire::Join{place.cookie, std::move(accepted.greeting)}, kJoinAttempts);
   visit.dial->on_reply = [this, &visit](std::unique_ptr<Circuit> circuit, ByteSpan reply) {
     arrive(visit, std::move(circuit), reply);
   };

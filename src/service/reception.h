@@ -2,7 +2,6 @@
 
 #include <list>
 
-
 #include "circuit/dial.h"
 #include "service/desk.h"
 #include "service/sessions.h"

@@ -13,14 +13,13 @@ std::size_t most_points(const ServiceConfig& config) {
 }
 
 Publisher::Options publishing(Origin& origin, const Identity& identity) {
-  return {.service = identity.key(),
-          .delegation =
-              [&origin, &identity](Period period) {
-                return identity.delegation(period, origin.roster()->parameters().period);
-              },
-          .courier = [&origin, colour = colour_of(identity.key())] {
-            return origin.courier(colour);
-          }};
+  return {
+      .service = identity.key(),
+      .delegation =
+          [&origin, &identity](Period period) {
+            return identity.delegation(period, origin.roster()->parameters().period);
+          },
+      .courier = [&origin, colour = colour_of(identity.key())] { return origin.courier(colour); }};
 }
 
 }  // namespace
@@ -32,9 +31,9 @@ Service::Service(HostCommons& commons, const Identity& identity, const ServiceCo
       sessions_(origin_.loop(), origin_.random(), commons.sessions),
       reception_(origin_, identity.key(), sessions_),
       network_(origin_, colour_of(identity.key())),
-      points_({origin_.loop(), origin_.random(), commons.admission, commons.pace, network_,
-               reception_},
-              most_points(config)),
+      points_(
+          {origin_.loop(), origin_.random(), commons.admission, commons.pace, network_, reception_},
+          most_points(config)),
       publisher_(commons.publishers, publishing(origin_, identity_)) {
   points_.on_change = [this] {
     update_descriptor();

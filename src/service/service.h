@@ -14,7 +14,7 @@ struct HostCommons {
   Origin& origin;
   PublisherPool& publishers;
   Admission& admission;
-  Pace pace;
+  DialPace pace;
   SessionCommons sessions;
 };
 

@@ -84,7 +84,7 @@ void Sessions::add(std::unique_ptr<Circuit> circuit, Established established,
   if (draining_ || !allows(client) || sessions_.contains(id)) return;
   make_room();
   const std::uint16_t port = established.port;
-  const bool said_open = established.greeting.verdict == wire::Verdict::kPortOpen;
+  const bool said_open = established.greeting.verdict == wire::Greeted::kPortOpen;
   const bool is_open = port_open(port);
 
   Entry& session = sessions_[id];

@@ -89,7 +89,7 @@ struct Answer {
 };
 
 // For an introduction that was accepted, and then could not be served.
-struct Refusal {
+struct LateRefusal {
   std::uint32_t number = 0;
   Bytes sealed;
   LH_FIELDS(number, sealed)
@@ -101,7 +101,7 @@ struct Answers {
   // The host is not going to give more credit soon.
   bool full = false;
   std::vector<Answer> answers;
-  std::vector<Refusal> refusals;
+  std::vector<LateRefusal> refusals;
   LH_FIELDS(credit, full, answers, refusals)
 };
 using FromHost = std::variant<Register, Answers>;

@@ -195,7 +195,8 @@ TEST_F(IntroPointTest, AnIllegalMessageClosesOnlyThatCircuit) {
   const End& talker = introduce(1);
   talker.hop->on_message(Bytes{1});
   EXPECT_EQ(talker.hop, nullptr);
-  EXPECT_EQ(connect(wire::Introduce{token_, {}, Bytes(wire::kMostSealedIntroduction + 1)}).hop, nullptr);
+  EXPECT_EQ(connect(wire::Introduce{token_, {}, Bytes(wire::kMostSealedIntroduction + 1)}).hop,
+            nullptr);
   const End& dawdler = connect(wire::Attend{});
   answer(host, wire::Verdict::kAccepted);
   clock_.advance(11s);

@@ -62,7 +62,8 @@ TEST_F(PointSetTest, BreakingEveryCircuitForcesFewRelaysAndFewCircuits) {
     world_.clock.advance(1s);
     for (const NodeId& relay : world_.dialled) world_.cut(relay);
   }
-  EXPECT_LE(world_.dialled.size(), 3U + PointSet::kMostReplacements + 1h / PointSet::kReplacementGap);
+  EXPECT_LE(world_.dialled.size(),
+            3U + PointSet::kMostReplacements + 1h / PointSet::kReplacementGap);
   EXPECT_LE(world_.dials, 800U);
   world_.clock.advance(31s);
   EXPECT_EQ(working(), 3U);
@@ -130,7 +131,8 @@ TEST(ReplayMemory, ForgetsNothingAndRefusesWhenFull) {
     ASSERT_EQ(memory.nearly_full(), i >= 2000);
     ASSERT_EQ(memory.remember(digest(i)), ReplayMemory::Finding::kNew);
   }
-  for (int i = 0; i < 3000; ++i) ASSERT_EQ(memory.remember(digest(i)), ReplayMemory::Finding::kSeen);
+  for (int i = 0; i < 3000; ++i)
+    ASSERT_EQ(memory.remember(digest(i)), ReplayMemory::Finding::kSeen);
   EXPECT_EQ(memory.remember(digest(3000)), ReplayMemory::Finding::kFull);
 }
 

@@ -223,7 +223,8 @@ void World::hear(const std::shared_ptr<Visitor>& visitor, const wire::IntroReply
   ++(busy != nullptr ? tally.busy : tally.gone);
   if (!visitor->habit.persistent || clock.now() - visitor->began > 8s) return;
   const auto again = busy != nullptr ? std::optional(*busy) : std::nullopt;
-  after(1ms + (again ? again->retry_after : 0ms), [this, visitor, again] { introduce(visitor, again); });
+  after(1ms + (again ? again->retry_after : 0ms),
+        [this, visitor, again] { introduce(visitor, again); });
 }
 
 }  // namespace lh::sim

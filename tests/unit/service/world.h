@@ -87,7 +87,7 @@ class World final : public PointNetwork {
   ManualScheduler clock;
   Random random;
   Admission admission{clock};
-  Pace pace;
+  DialPace pace;
 
   // What a join costs of the host's scarcest resource, which serves one at a time.
   Duration join_cost = 500us;
@@ -103,7 +103,8 @@ class World final : public PointNetwork {
  private:
   struct Visitor;
   std::unique_ptr<PointCircuit> connect(const NodeId& relay, Bytes request, bool from_host);
-  void introduce(const std::shared_ptr<Visitor>& visitor, const std::optional<wire::IntroBusy>& busy);
+  void introduce(const std::shared_ptr<Visitor>& visitor,
+                 const std::optional<wire::IntroBusy>& busy);
   void hear(const std::shared_ptr<Visitor>& visitor, const wire::IntroReply& reply);
 
   bool ending_ = false;
