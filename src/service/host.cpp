@@ -33,7 +33,7 @@ Host::Host(Loop& loop, const Options& options)
       rings_(origin_.roster(), [this] { origin_.refresh_roster(); }),
       publishers_(loop, origin_.random(), rings_),
       admission_(loop),
-      commons_{origin_, publishers_, admission_},
+      commons_{origin_, publishers_, admission_, DialPace(), SessionCommons()},
       drain_(loop) {
   origin_.on_ready = [this] {
     for (auto& [name, entry] : services_) entry.service->wake();
