@@ -3,7 +3,7 @@
 #include "base/bytes.h"
 #include "base/callback.h"
 
-namespace lh {
+namespace lh::session {
 
 // What a session needs of a joined circuit. Each member is as on Circuit.
 class Carrier {
@@ -23,4 +23,4 @@ class Carrier {
   Callback<> on_closed;
 };
 
-}  // namespace lh
+}  // namespace lh::session

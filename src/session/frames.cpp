@@ -5,7 +5,7 @@
 #include "session/session.h"
 #include "wire/codec.h"
 
-namespace lh {
+namespace lh::session {
 
 namespace frame = wire::frame;
 
@@ -91,4 +91,4 @@ bool Session::take_reset(wire::StreamId id) {
   return id < wire::StreamId{opened_};
 }
 
-}  // namespace lh
+}  // namespace lh::session

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace lh {
+namespace lh::session {
 namespace {
 
 constexpr std::size_t kSmallChunk = 4 << 10;
@@ -78,4 +78,4 @@ void Inbox::stop_granting() {
   share_.resize(0, share_.held());
 }
 
-}  // namespace lh
+}  // namespace lh::session

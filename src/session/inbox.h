@@ -4,7 +4,7 @@
 #include "base/time.h"
 #include "session/budget.h"
 
-namespace lh {
+namespace lh::session {
 
 // What a stream has received and its application has not read, and the window that bounds it. The
 // window is four times what the application read in the last round trip, so only a reader that
@@ -43,4 +43,4 @@ class Inbox {
   SessionBudget::Share share_;
 };
 
-}  // namespace lh
+}  // namespace lh::session

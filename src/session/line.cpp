@@ -2,7 +2,7 @@
 
 #include "wire/codec.h"
 
-namespace lh {
+namespace lh::session {
 namespace {
 
 using Kind = wire::SessionHeader::Kind;
@@ -194,4 +194,4 @@ void Line::rest() {
   current_->ciphers.receive.rest();
 }
 
-}  // namespace lh
+}  // namespace lh::session

@@ -6,7 +6,7 @@
 #include "session/outbox.h"
 #include "session/round_trip.h"
 
-namespace lh {
+namespace lh::session {
 
 // How long an acknowledgement, or a frame that nobody waits for, may wait for company.
 inline constexpr Duration kAckDelay = 25ms;
@@ -96,4 +96,4 @@ class Line {
   RoundTrip round_trip_;
 };
 
-}  // namespace lh
+}  // namespace lh::session

@@ -2,7 +2,7 @@
 
 #include "wire/codec.h"
 
-namespace lh {
+namespace lh::session {
 namespace {
 
 // Data waits for room, but answers cannot. This many records past the window means abuse.
@@ -97,4 +97,4 @@ bool Outbox::acknowledge(std::uint32_t count) {
   return true;
 }
 
-}  // namespace lh
+}  // namespace lh::session

@@ -3,7 +3,7 @@
 #include "session/budget.h"
 #include "wire/session.h"
 
-namespace lh {
+namespace lh::session {
 
 // The records that the far side has not acknowledged, kept to be sent again on the next circuit.
 // Frames are added to the last record until it is full or has been sent; after that it never
@@ -11,7 +11,7 @@ namespace lh {
 class Outbox {
  public:
   struct Record {
-    // NOLINTNEXTLINE(*-member-init): only the first `size` bytes are read.
+    // NOLINTNEXTLINE(*-member-init,*-equals-default): only the first `size` bytes are read.
     Record() noexcept {}
     std::size_t size = 0;
     // The header's place comes first, so that the whole is sealed in one pass.
@@ -54,4 +54,4 @@ class Outbox {
   SessionBudget::Share share_;
 };
 
-}  // namespace lh
+}  // namespace lh::session

@@ -5,7 +5,7 @@
 
 #include "base/time.h"
 
-namespace lh {
+namespace lh::session {
 
 // The time to the far side and back, smoothed as TCP does it.
 class RoundTrip {
@@ -33,4 +33,4 @@ class RoundTrip {
   bool measured_ = false;
 };
 
-}  // namespace lh
+}  // namespace lh::session

@@ -2,7 +2,7 @@
 
 #include <limits>
 
-namespace lh {
+namespace lh::session {
 namespace {
 
 // Reads are small on a slow circuit, where a large one would hold up the other streams.
@@ -252,4 +252,4 @@ void Session::report() {
   }
 }
 
-}  // namespace lh
+}  // namespace lh::session

@@ -7,7 +7,7 @@
 #include "session/stream.h"
 #include "session/watchdog.h"
 
-namespace lh {
+namespace lh::session {
 
 // A host resets streams past this many. A client stops at half, since the two counts differ for a
 // moment whenever a stream ends.
@@ -65,7 +65,7 @@ class Session final : private Line::Owner, private Stream::Owner {
 
   // The far side's frames (frames.cpp). False if one breaks the protocol.
   bool take_record(ByteSpan frames) override;
-  bool take(const wire::Frame& frame, ByteSpan& rest);
+  bool take(const wire::Frame& next, ByteSpan& rest);
   bool take_open(const wire::frame::Open& open);
   bool take_answer(wire::StreamId id, OpenOutcome outcome);
   bool take_reset(wire::StreamId id);
@@ -115,4 +115,4 @@ class Session final : private Line::Owner, private Stream::Owner {
   Lifetime lifetime_;
 };
 
-}  // namespace lh
+}  // namespace lh::session

@@ -1,6 +1,6 @@
 #include "session/stream.h"
 
-namespace lh {
+namespace lh::session {
 
 Stream::Stream(wire::StreamId id, Owner& owner, Line& line, SessionBudget& budget)
     : id_(id), owner_(owner), line_(line), inbox_(budget, [this] {
@@ -130,4 +130,4 @@ void Stream::finish_if_done() {
   over_ = true;
 }
 
-}  // namespace lh
+}  // namespace lh::session

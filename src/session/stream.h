@@ -4,7 +4,7 @@
 #include "session/line.h"
 #include "session/pipe.h"
 
-namespace lh {
+namespace lh::session {
 
 // Moves one stream's bytes between a pipe and the line. It has no send buffer: it reads only what
 // the far side has room for, and only when the line can send it.
@@ -71,4 +71,4 @@ class Stream {
   bool collection_wanted_ = false;
 };
 
-}  // namespace lh
+}  // namespace lh::session

@@ -3,12 +3,16 @@
 #include "session/session.h"
 
 namespace lh {
+
+using session::Session;
+using session::Side;
+
 namespace {
 
 // A host needs the round trip only to size windows, and soon measures it.
 constexpr Duration kHostsFirstGuess = 350ms;
 
-class CircuitCarrier final : public Carrier {
+class CircuitCarrier final : public session::Carrier {
  public:
   explicit CircuitCarrier(std::unique_ptr<Circuit> circuit) : circuit_(std::move(circuit)) {
     circuit_->on_payload = [this](MutableBytes payload) { on_payload(payload); };

@@ -8,8 +8,10 @@
 
 namespace lh {
 
+namespace session {
 class Session;
 enum class Side;
+}  // namespace session
 
 // One end of a session: it joins streams to sockets, over whichever circuit the session has now.
 // A socket sees a clean end only after the far side's own, and every byte before it; any other end
@@ -51,11 +53,11 @@ class Tunnel {
   bool idle() const;
 
  protected:
-  Tunnel(Side side, Scheduler& scheduler, SessionBudget& budget, std::unique_ptr<Circuit> circuit,
-         Established established, Duration round_trip);
+  Tunnel(session::Side side, Scheduler& scheduler, SessionBudget& budget,
+         std::unique_ptr<Circuit> circuit, Established established, Duration round_trip);
   ~Tunnel();
 
-  std::unique_ptr<Session> session_;
+  std::unique_ptr<session::Session> session_;
 
  private:
   wire::Ticket ticket_;

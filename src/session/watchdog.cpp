@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-namespace lh {
+namespace lh::session {
 namespace {
 
 // On top of the round trip: the delayed acknowledgement, and a loop that is a little behind.
@@ -91,4 +91,4 @@ Watchdog::Action Watchdog::poll_client(Time now, const Facts& facts) {
   return Action::kWait;
 }
 
-}  // namespace lh
+}  // namespace lh::session

@@ -5,7 +5,7 @@
 
 #include "base/time.h"
 
-namespace lh {
+namespace lh::session {
 
 enum class Side { kClient, kHost };
 
@@ -76,4 +76,4 @@ class Watchdog {
   bool recovered_ = false;
 };
 
-}  // namespace lh
+}  // namespace lh::session

@@ -8,6 +8,8 @@
 
 namespace lh::sim {
 
+using session::Carrier;
+
 struct PathShape {
   Duration one_way = 175ms;
   // 2 µs is about 450 MB/s.

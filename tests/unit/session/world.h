@@ -7,6 +7,8 @@
 
 namespace lh::sim {
 
+using namespace session;  // NOLINT(google-build-using-namespace)
+
 inline constexpr std::size_t kMiB = 1 << 20;
 
 inline std::array<CipherPair, 2> fresh_keys(Random& random) {
