@@ -5,6 +5,9 @@
 namespace lh {
 
 Command serve_command();
+Command client_command();
+Command fetch_command();
+Command check_command();
 Command status_command();
 Command publish_command();
 

@@ -1,0 +1,59 @@
+#include "client/client.h"
+
+#include <nlohmann/json.hpp>
+
+#include "base/log.h"
+#include "cli/commands.h"
+#include "cli/daemon.h"
+#include "cli/visiting.h"
+
+namespace lh {
+namespace {
+
+constexpr std::string_view kOff = "off";
+
+std::optional<Endpoint> listening_at(const Setting& setting) {
+  if (setting.word() == kOff) return std::nullopt;
+  const Endpoint endpoint = setting.endpoint();
+  if (!endpoint.is_loopback()) {
+    log::warning("the {} proxy is open to other machines, and its traffic with them is not hidden",
+                 setting.name);
+  }
+  return endpoint;
+}
+
+int run_client(const Arguments& arguments) {
+  Client::Options options{.origin = {.network = NetworkFile::load(arguments["network"].path())},
+                          .socks = listening_at(arguments["socks"]),
+                          .http = listening_at(arguments["http"])};
+  Daemon daemon(arguments, "client");
+  options.origin.state = daemon.state();
+  Client client(daemon.loop(), options);
+  client.on_ready = [] { print_line("ready"); };
+  answer_fetches(daemon.control(), client);
+  answer_checks(daemon.control(), client);
+  return daemon.run([&] { return client.status(); });
+}
+
+}  // namespace
+
+Command client_command() {
+  return {.name = "client",
+          .summary = "Let applications reach .lantern addresses, through SOCKS5 or an HTTP proxy.",
+          .example =
+              "lanternhouse client --network network.toml --state ./client\n"
+              "curl --socks5-hostname 127.0.0.1:9450 http://ADDRESS/",
+          .options = {network_option(),
+                      state_option("client"),
+                      {.name = "socks",
+                       .placeholder = "HOST:PORT",
+                       .help = "Where to offer SOCKS5, or 'off'",
+                       .fallback = "127.0.0.1:9450"},
+                      {.name = "http",
+                       .placeholder = "HOST:PORT",
+                       .help = "Where to offer the HTTP proxy, or 'off'",
+                       .fallback = "127.0.0.1:9451"}},
+          .run = run_client};
+}
+
+}  // namespace lh

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "cli/control.h"
+#include "cli/setting.h"
+#include "client/client.h"
+
+// A running client's side of the `fetch` and `check` commands.
+namespace lh {
+
+void answer_fetches(ControlServer& control, Client& client);
+void answer_checks(ControlServer& control, Client& client);
+
+// {"error", "message", "advice"}, with "retry_after" in seconds when busy.
+Json failure_json(const Failure& failure);
+
+// The service that a request's "address" names. If there is none, the request has been answered.
+std::optional<ServiceKey> requested_service(const Json& request, const Reply& reply);
+
+// The host and port in what a person typed or pasted: ADDRESS, ADDRESS:PORT or a URL. Throws
+// UsageError for a bad port; the address is left for the daemon to check.
+Json address_request(std::string_view command, const Setting& typed);
+
+}  // namespace lh

@@ -1,0 +1,52 @@
+#pragma once
+
+#include "circuit/circuit.h"
+#include "session/handshake.h"
+#include "wire/intro.h"
+
+namespace lh {
+
+// A circuit that the service has joined, with the handshake that proved it.
+struct Meeting {
+  std::unique_ptr<Circuit> circuit;
+  Established established;
+};
+
+// One try at meeting a service: one introduction point, and one rendezvous. Destroying it gives up
+// both circuits, and stops any puzzle.
+class Attempt {
+ public:
+  enum class Setback : std::uint8_t {
+    // The circuit to the point failed, or the point broke the protocol.
+    kUnreachable,
+    // The point has no living service behind it.
+    kGone,
+    // The rendezvous circuit failed, or brought a greeting that was not the service's.
+    kRendezvous,
+  };
+
+  virtual ~Attempt() = default;
+
+  // The point has the introduction.
+  Callback<> on_waiting;
+  // The service has taken it.
+  Callback<> on_accepted;
+  // Nothing more is sent unless `retry` is called.
+  Callback<const wire::IntroBusy&> on_busy;
+  // After `retry`: the puzzle is solved, the pause is over, and the introduction has left again.
+  Callback<> on_resent;
+
+  // Nothing follows any of these three. A meeting must go to its Tunnel inside the callback.
+  Callback<Meeting&> on_met;
+  Callback<const wire::Refusal&> on_refused;
+  Callback<Setback> on_failed;
+
+  // Does the work that the point asked for, and introduces again with the same rendezvous.
+  virtual void retry(const wire::IntroBusy& busy) = 0;
+  // How much later than usual the introduction will leave, because its stem is still being built.
+  virtual Duration handicap() const = 0;
+  // It is overdue: tells the origin which circuit has been waited for.
+  virtual void suspect() = 0;
+};
+
+}  // namespace lh

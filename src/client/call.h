@@ -1,0 +1,39 @@
+#pragma once
+
+#include "client/dialect.h"
+#include "wire/session.h"
+
+namespace lh {
+
+class Contact;
+class Switchboard;
+
+// One application's request for a stream, until it is attached. Destroying it before then gives it
+// up, and stops the visit if nobody else waits for it. Exactly one callback comes within 35 s.
+class Call {
+ public:
+  ~Call();
+
+  // Call `attach` inside this, or destroy the call.
+  Callback<> on_open;
+  Callback<const Failure&> on_failed;
+
+  // Joins the stream to the application, as Tunnel::attach does. The call is then of no further
+  // use.
+  void attach(std::unique_ptr<Pipe> pipe, ByteSpan to_socket = {}, ByteSpan already_read = {});
+
+ private:
+  friend class Contact;
+  friend class Switchboard;
+  Call(Scheduler& scheduler, const Destination& destination);
+  void fail(const Failure& failure);
+
+  Destination destination_;
+  Contact* contact_ = nullptr;
+  std::optional<wire::StreamId> stream_;
+  // Sessions that have been tried.
+  int contacts_ = 0;
+  Timer deadline_;
+};
+
+}  // namespace lh

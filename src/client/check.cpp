@@ -1,0 +1,55 @@
+#include "client/check.h"
+
+namespace lh {
+namespace {
+
+constexpr Duration kLongestConnect = 15s;
+
+}  // namespace
+
+Check::Check(Visits& visits, const ServiceKey& service, std::optional<std::uint16_t> port)
+    : visits_(visits), started_(visits.origin().loop().now()), deadline_(visits.origin().loop()) {
+  visit_ = visits.start({{visits.origin().random().draw<Digest>(), service}, port.value_or(0)});
+  visit_->on_failed = [this](const Failure& failure) { finish(failure); };
+  visit_->on_met = [this, port](Meeting& meeting) {
+    if (port) return connect(meeting, *port);
+    finish(std::nullopt);
+  };
+}
+
+void Check::connect(Meeting& meeting, std::uint16_t port) {
+  tunnel_ = visits_.open_session(meeting);
+  deadline_.start(kLongestConnect, [this] { finish(Failure{Fault::kTimeout, visits_.trouble()}); });
+  tunnel_->open(port, {}, [this](OpenOutcome outcome) {
+    if (outcome == OpenOutcome::kRefused) return finish(Failure{Fault::kRefused});
+    if (outcome == OpenOutcome::kFailed) return finish(Failure{Fault::kRendezvousFailed});
+    connected_ = visits_.origin().loop().now() - started_;
+    finish(std::nullopt);
+  });
+}
+
+void Check::finish(const std::optional<Failure>& failure) {
+  deadline_.stop();
+  tunnel_.reset();
+  const Visit::Progress& progress = visit_->progress();
+  Report report{.attempts = progress.attempts, .failure = failure};
+  const std::array<std::pair<std::string_view, std::optional<Duration>>, 4> ends{
+      {{"lookup", progress.found},
+       {"introduce", progress.introduced},
+       {"rendezvous", progress.met},
+       {"connect", connected_}}};
+  // A point may well have had the introduction before it failed in one of these ways.
+  const bool turned_away =
+      failure && (failure->fault == Fault::kBusy || failure->fault == Fault::kOffline);
+  Duration begun{};
+  for (const auto& [name, end] : ends) {
+    if (!end || (turned_away && name == "introduce")) {
+      if (failure) report.failed_step = name;
+      break;
+    }
+    report.steps.push_back({name, *end - std::exchange(begun, *end)});
+  }
+  on_done(report);
+}
+
+}  // namespace lh

@@ -1,0 +1,59 @@
+#include "client/client.h"
+
+#include <nlohmann/json.hpp>
+
+#include "client/http_proxy.h"
+#include "client/socks.h"
+
+namespace lh {
+namespace {
+
+// About 500 bytes each, and only for an operator who fetches that many services in one period.
+constexpr std::size_t kMostFloors = 1 << 16;
+
+}  // namespace
+
+Client::Client(Loop& loop, const Options& options)
+    : solvers_(options.solvers ? options.solvers : std::make_shared<Workers>(loop, 1)),
+      budget_(options.budget ? options.budget : std::make_shared<SessionBudget>()),
+      origin_(loop, options.origin),
+      visits_(origin_, *solvers_, *budget_, options.origin.state),
+      floors_(kMostFloors),
+      switchboard_(visits_) {
+  listen<Socks>(socks_, options.socks);
+  listen<HttpProxy>(http_, options.http);
+  origin_.on_ready = [this] {
+    origin_.on_ready = nullptr;
+    visits_.mark_ready();
+    on_ready();
+  };
+}
+
+template <class SomeDialect>
+void Client::listen(std::optional<Proxy>& proxy, const std::optional<Endpoint>& endpoint) {
+  if (!endpoint) return;
+  proxy.emplace(
+      origin_.loop(), *endpoint, [] { return std::make_unique<SomeDialect>(); },
+      [this](const Destination& destination) { return connect(destination); });
+}
+
+std::unique_ptr<Fetch> Client::fetch(const ServiceKey& service) {
+  return std::make_unique<Fetch>(visits_, floors_, service);
+}
+
+std::unique_ptr<Check> Client::check(const ServiceKey& service, std::optional<std::uint16_t> port) {
+  return std::make_unique<Check>(visits_, service, port);
+}
+
+Json Client::status() const {
+  const auto trouble = origin_.trouble();
+  Json status{{"healthy", !trouble}, {"trouble", trouble.value_or("")}};
+  if (socks_) status["socks"] = socks_->endpoint().to_string();
+  if (http_) status["http"] = http_->endpoint().to_string();
+  status.update(switchboard_.status());
+  status.update(visits_.status());
+  status.update(origin_.status());
+  return status;
+}
+
+}  // namespace lh

@@ -1,0 +1,52 @@
+#pragma once
+
+#include "client/check.h"
+#include "client/fetch.h"
+#include "client/proxy.h"
+#include "client/switchboard.h"
+
+namespace lh {
+
+// A visitor's node. It works without listeners too, and shares nothing with other clients in its
+// process but what the options give. It must outlive the calls, fetches and checks that it starts;
+// those that come before it is ready wait for that, within their own time limits.
+class Client {
+ public:
+  struct Options {
+    Origin::Options origin;
+    std::optional<Endpoint> socks;
+    std::optional<Endpoint> http;
+    // Threads for puzzles, and memory for streams. A process with many clients gives them the same
+    // ones; otherwise the client makes its own.
+    std::shared_ptr<Workers> solvers;
+    std::shared_ptr<SessionBudget> budget;
+  };
+
+  // Throws Error if it cannot listen.
+  Client(Loop& loop, const Options& options);
+
+  // Once, when it can first take a visit.
+  Callback<> on_ready;
+
+  std::unique_ptr<Call> connect(const Destination& destination) {
+    return switchboard_.connect(destination);
+  }
+  std::unique_ptr<Fetch> fetch(const ServiceKey& service);
+  std::unique_ptr<Check> check(const ServiceKey& service, std::optional<std::uint16_t> port);
+  Json status() const;
+
+ private:
+  template <class SomeDialect>
+  void listen(std::optional<Proxy>& proxy, const std::optional<Endpoint>& endpoint);
+
+  std::shared_ptr<Workers> solvers_;
+  std::shared_ptr<SessionBudget> budget_;
+  Origin origin_;
+  Visits visits_;
+  FetchFloors floors_;
+  Switchboard switchboard_;
+  std::optional<Proxy> socks_;
+  std::optional<Proxy> http_;
+};
+
+}  // namespace lh

@@ -1,0 +1,159 @@
+#include "client/contact.h"
+
+#include <algorithm>
+
+namespace lh {
+namespace {
+
+// Between visits that fail to resume. The session itself decides when to give up.
+constexpr Duration kResumePause = 1s;
+
+}  // namespace
+
+Contact::Contact(Visits& visits, const Visitor& visitor)
+    : visits_(visits), visitor_(visitor), retry_(visits.origin().loop()) {}
+
+Contact::~Contact() {
+  for (Call* call : calls_) call->contact_ = nullptr;
+}
+
+void Contact::add(Call& call) {
+  call.contact_ = this;
+  calls_.push_back(&call);
+  ++calls_taken_;
+  if (tunnel_) return settle_soon();
+  if (visit_) return;
+  visit_ = visits_.start(call.destination_);
+  visit_->on_met = [this](Meeting& meeting) { met(meeting); };
+  visit_->on_failed = [this](const Failure& failure) {
+    over_ = true;
+    settle_soon();
+    fail_calls(failure);
+  };
+}
+
+void Contact::remove(Call& call) {
+  if (const auto stream = std::exchange(call.stream_, std::nullopt)) tunnel_->reset(*stream);
+  call.contact_ = nullptr;
+  calls_.remove(&call);
+  if (calls_.empty()) settle_soon();
+}
+
+void Contact::attach(Call& call, std::unique_ptr<Pipe> pipe, ByteSpan to_socket,
+                     ByteSpan already_read) {
+  if (const auto stream = std::exchange(call.stream_, std::nullopt)) {
+    tunnel_->attach(*stream, std::move(pipe), to_socket, already_read);
+  } else {
+    tunnel_->attach(tunnel_->open(call.destination_.port, already_read), std::move(pipe),
+                    to_socket);
+  }
+  remove(call);
+}
+
+void Contact::met(Meeting& meeting) {
+  const bool closed = meeting.established.greeting.verdict == wire::Greeted::kPortClosed;
+  const std::uint16_t port = meeting.established.port;
+  tunnel_ = visits_.open_session(meeting);
+  tunnel_->on_idle = [this] { settle_soon(); };
+  tunnel_->on_needs_circuit = [this] { resume(); };
+  tunnel_->on_recovered = [this] { stop_resuming(); };
+  tunnel_->on_ended = [this] {
+    over_ = true;
+    settle_soon();
+  };
+  visit_.reset();
+  settle_soon();
+  if (!closed) return;
+  const auto for_port = [&](const Call* call) { return call->destination_.port == port; };
+  for (auto call = calls_.end(); (call = std::ranges::find_if(calls_, for_port)) != calls_.end();) {
+    (*call)->fail({Fault::kRefused});
+  }
+}
+
+void Contact::resume() {
+  resuming_ = true;
+  retry_.stop();
+  visit_ = visits_.start({visitor_}, tunnel_->ticket());
+  visit_->on_met = [this](Meeting& meeting) {
+    stop_resuming();
+    tunnel_->resume(std::move(meeting.circuit), std::move(meeting.established));
+  };
+  visit_->on_failed = [this](const Failure& failure) { resume_failed(failure); };
+}
+
+void Contact::resume_failed(const Failure& failure) {
+  visit_.reset();
+  // The host has restarted, or has shut this client out: a new visit will tell which.
+  if (failure.fault == Fault::kRefused || failure.fault == Fault::kKeyRejected) {
+    return tunnel_->abort();
+  }
+  retry_.start(kResumePause, [this] { resume(); });
+  fail_calls(failure);
+}
+
+void Contact::stop_resuming() {
+  resuming_ = false;
+  retry_.stop();
+  visit_.reset();
+}
+
+void Contact::settle_soon() {
+  if (std::exchange(settling_, true)) return;
+  visits_.origin().loop().defer(lifetime_.guard([this] { settle(); }));
+}
+
+// Calls come and go inside callbacks, so all that follows from that is done here, afterwards.
+void Contact::settle() {
+  settling_ = false;
+  if (over_) {
+    while (!calls_.empty()) strand(*calls_.front());
+    return on_over();
+  }
+  if (!tunnel_) {
+    if (calls_.empty()) on_over();
+    return;
+  }
+  const auto unserved = [](const Call* call) { return !call->stream_; };
+  for (auto call = calls_.end(); (call = std::ranges::find_if(calls_, unserved)) != calls_.end();) {
+    serve(**call);
+  }
+  if (calls_.empty() && tunnel_->idle()) on_idle();
+}
+
+void Contact::serve(Call& call) {
+  if (!tunnel_->accepts_streams()) return strand(call);
+  const std::uint16_t port = call.destination_.port;
+  // Without a circuit the service may be dead, and the application is owed an error code for that.
+  if (tunnel_->known_open(port) && !resuming_) return confirm(call);
+  call.stream_ =
+      tunnel_->open(port, {}, [this, &call](OpenOutcome outcome) { opened(call, outcome); });
+}
+
+void Contact::opened(Call& call, OpenOutcome outcome) {
+  if (outcome == OpenOutcome::kConfirmed) return confirm(call);
+  call.stream_.reset();
+  if (outcome == OpenOutcome::kRefused) return call.fail({Fault::kRefused});
+  tunnel_->drain();
+  strand(call);
+}
+
+void Contact::confirm(Call& call) {
+  Call* const waiting = &call;
+  call.deadline_.stop();
+  call.on_open();
+  if (std::ranges::count(calls_, waiting) > 0) remove(*waiting);
+}
+
+void Contact::strand(Call& call) {
+  remove(call);
+  on_stranded(call);
+}
+
+void Contact::fail_calls(const Failure& failure) {
+  // Those that a callback adds have not had their turn.
+  for (std::size_t left = calls_.size(); left > 0 && !calls_.empty(); --left) {
+    calls_.front()->fail(failure);
+  }
+}
+
+}  // namespace lh

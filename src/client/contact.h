@@ -1,0 +1,63 @@
+#pragma once
+
+#include "client/call.h"
+#include "client/visits.h"
+
+namespace lh {
+
+// One session with one service, from the visit that starts it to its end, with the calls that wait
+// on it. It meets the service again whenever the session needs a circuit.
+//
+// None of an application's bytes leave before its call is attached, so a call that is still waiting
+// can move to another session without any risk of delivering them twice.
+class Contact {
+ public:
+  Contact(Visits& visits, const Visitor& visitor);
+  ~Contact();
+
+  // It has no call and no stream, and can be kept for later or destroyed.
+  Callback<> on_idle;
+  // Destroy it.
+  Callback<> on_over;
+  // This session cannot serve that call, which has been removed from it.
+  Callback<Call&> on_stranded;
+
+  const Visitor& visitor() const { return visitor_; }
+  bool takes_calls() const { return !over_ && (!tunnel_ || tunnel_->accepts_streams()); }
+  // Whether more than one call has come.
+  bool reused() const { return calls_taken_ > 1; }
+  bool visiting() const { return visit_ != nullptr; }
+  std::size_t streams() const { return tunnel_ ? tunnel_->streams() : 0; }
+
+  void add(Call& call);
+  // Also resets the call's stream, if it has one.
+  void remove(Call& call);
+  void attach(Call& call, std::unique_ptr<Pipe> pipe, ByteSpan to_socket, ByteSpan already_read);
+
+ private:
+  void met(Meeting& meeting);
+  void resume();
+  void resume_failed(const Failure& failure);
+  void stop_resuming();
+  void settle_soon();
+  void settle();
+  void serve(Call& call);
+  void opened(Call& call, OpenOutcome outcome);
+  void confirm(Call& call);
+  void strand(Call& call);
+  void fail_calls(const Failure& failure);
+
+  Visits& visits_;
+  Visitor visitor_;
+  std::unique_ptr<Visit> visit_;
+  std::unique_ptr<ClientTunnel> tunnel_;
+  std::list<Call*> calls_;
+  std::size_t calls_taken_ = 0;
+  bool resuming_ = false;
+  bool over_ = false;
+  bool settling_ = false;
+  Timer retry_;
+  Lifetime lifetime_;
+};
+
+}  // namespace lh

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <variant>
+
+#include "client/failure.h"
+#include "crypto/hash.h"
+#include "crypto/signing.h"
+#include "session/pipe.h"
+
+namespace lh {
+
+// Whose visit it is, and to which service. Two of these never share a circuit, a session or a
+// cached descriptor.
+struct Visitor {
+  // A digest of the application's credentials; all zero without any.
+  Digest identity;
+  ServiceKey service;
+  bool operator==(const Visitor&) const = default;
+};
+
+struct Destination {
+  Visitor visitor;
+  std::uint16_t port = 0;
+};
+
+// Checks a name that an application gave. Nothing is ever resolved.
+std::variant<Destination, Failure> destination_of(const Digest& identity, std::string_view name,
+                                                  std::uint16_t port);
+
+// One application's proxy handshake, without its socket.
+class Dialect {
+ public:
+  // The most that is read from an application, and not used, before it has a stream.
+  static constexpr std::size_t kMostHeld = std::size_t{32} << 10;
+
+  struct Step {
+    // To send to the application.
+    Bytes reply;
+    // Set when the handshake is complete.
+    std::optional<Destination> destination;
+    // The reply is a refusal, after which the connection ends.
+    bool refused = false;
+  };
+
+  virtual ~Dialect() = default;
+  // Takes what it can from the front of `input`. What is left at the end is for the service.
+  virtual Step read(Bytes& input) = 0;
+  virtual Bytes acceptance() const = 0;
+  virtual Bytes refusal(const Failure& failure) const = 0;
+  // How every acceptance and refusal begins. Sending it early tells an application that has hung
+  // up, whose system answers with a reset, from one that has only finished writing.
+  virtual std::size_t common_prefix() const = 0;
+  // What the stream is to be joined to. It may take over `input`. This is the last call.
+  virtual std::unique_ptr<Pipe> filter(std::unique_ptr<Pipe> application, Bytes& /*input*/) {
+    return application;
+  }
+};
+
+}  // namespace lh

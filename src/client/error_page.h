@@ -1,0 +1,14 @@
+#pragma once
+
+#include "client/failure.h"
+
+namespace lh {
+
+// The HTTP proxy's whole response for a failed request. `host` is the name that was asked for, and
+// is shown as text. The page loads nothing, and runs no script.
+std::string error_response(const Failure& failure, std::string_view method, std::string_view host);
+
+// The same for something that is not a request to a proxy.
+std::string bad_request_response();
+
+}  // namespace lh

@@ -1,0 +1,56 @@
+#include "client/failure.h"
+
+namespace lh {
+namespace {
+
+// In the order of Fault.
+constexpr std::array<FaultInfo, static_cast<std::size_t>(Fault::kMaxValue) + 1> kFaults{{
+    {"not_found", 0xf0, 404, "Nobody is running this site",
+     "No service has announced itself at this address.",
+     "Check the address with whoever gave it to you. If it is right, the service is switched off: "
+     "try again later."},
+    {"bad_descriptor", 0xf1, 502, "The site's directions are not valid",
+     "The directories answered only with descriptors that failed their checks, so none was used.",
+     "Try again later. If it goes on, tell the people who run the service."},
+    {"offline", 0xf2, 502, "The site is offline",
+     "The service was running recently, but is not answering now.", "Try again in a few minutes."},
+    {"rendezvous_failed", 0xf3, 502, "The connection could not be completed",
+     "The service was reached, but the meeting with it failed.", "Try again."},
+    {"key_missing", 0xf4, 403, "This site is private",
+     "The service is private, and this client has no key for it.",
+     "Ask the people who run the service to authorise a key of yours."},
+    {"key_rejected", 0xf5, 403, "This site did not accept your key",
+     "The service is private, and does not accept this client's key.",
+     "The key may have been revoked. Ask the people who run the service to authorise it."},
+    {"bad_address", 0xf6, 400, "This address is mistyped", "This is not a valid .lantern address.",
+     "Copy the address again. It has 56 letters and digits before .lantern."},
+    {"timeout", 0xf7, 504, "No answer came in time", "The visit got no answer in time.",
+     "Check your internet connection, and try again."},
+    {"busy", 0xf8, 503, "The site is busy",
+     "The service has more visitors than it can take at the moment.",
+     "Wait a little, and try again."},
+    {"no_quorum", 0x03, 504, "The site could not be looked up",
+     "Too few of the directories for this address answered.",
+     "Check your internet connection, and try again in a minute."},
+    {"refused", 0x05, 502, "The site refused the connection",
+     "The service is running, but this port is closed or the program behind it is down.",
+     "Check the port, and whether the link should begin with http or https."},
+    {"not_lantern", 0x02, 403, "Only .lantern sites can be opened here",
+     "This is not a .lantern address, so it was neither looked up nor contacted.",
+     "Use another browser for ordinary sites. A SOCKS program must pass on the name unresolved "
+     "(socks5h)."},
+    {"client_full", 0x01, 503, "Too many connections at once",
+     "This client already has as many visits under way as it allows.",
+     "Close some connections, and try again."},
+}};
+
+}  // namespace
+
+const FaultInfo& describe(Fault fault) { return kFaults[static_cast<std::size_t>(fault)]; }
+
+std::string Failure::message() const {
+  const std::string meaning(describe(fault).meaning);
+  return detail.empty() ? meaning : meaning + " " + detail;
+}
+
+}  // namespace lh

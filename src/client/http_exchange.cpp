@@ -1,0 +1,92 @@
+#include "client/http_exchange.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace lh {
+namespace {
+
+using Stage = HttpMessage::Stage;
+
+constexpr std::size_t kMostAtOnce = std::size_t{64} << 10;
+
+// Such as "100 Continue": the real response is still to come.
+bool interim(const HttpMessage& response) {
+  return response.status() / 100 == 1 && response.status() != HTTP_STATUS_SWITCHING_PROTOCOLS;
+}
+
+void drop_front(Bytes& bytes, std::size_t count) {
+  bytes.erase(bytes.begin(), bytes.begin() + count);
+}
+
+}  // namespace
+
+HttpExchange::HttpExchange(std::unique_ptr<Pipe> application, HttpMessage request,
+                           std::string_view head, ByteSpan rest)
+    : application_(std::move(application)),
+      request_(std::move(request)),
+      response_kind_(request_.method() == "HEAD" ? HttpMessage::Kind::kResponseToHead
+                                                 : HttpMessage::Kind::kResponse),
+      response_(response_kind_),
+      to_service_(copy_of(bytes_of(head))) {
+  append(to_service_, rest.first(request_.take(rest)));
+}
+
+Transfer HttpExchange::read(MutableBytes into) {
+  if (request_.stage() == Stage::kMalformed) return {Transfer::kFailed};
+  if (!to_service_.empty()) {
+    const std::size_t size = std::min(into.size(), to_service_.size());
+    std::copy_n(to_service_.begin(), size, into.begin());
+    drop_front(to_service_, size);
+    return {Transfer::kDone, size};
+  }
+  const Transfer got = application_->read(into);
+  if (got.status != Transfer::kDone) return got;
+  const std::size_t size = request_.take(into.first(got.size));
+  if (request_.stage() == Stage::kMalformed) return {Transfer::kFailed};
+  return {size == 0 ? Transfer::kWouldBlock : Transfer::kDone, size};
+}
+
+Transfer HttpExchange::write(ByteSpan bytes) {
+  if (taken_ == 0) {
+    taken_ = std::min(bytes.size(), kMostAtOnce);
+    translate(bytes.first(taken_));
+  }
+  if (response_.stage() == Stage::kMalformed) return {Transfer::kFailed};
+  while (!to_application_.empty()) {
+    const Transfer put = application_->write(to_application_);
+    if (put.status != Transfer::kDone) return put;
+    drop_front(to_application_, put.size);
+  }
+  if (response_.stage() == Stage::kComplete) shut_down_writing();
+  const std::size_t size = std::min(taken_, bytes.size());
+  taken_ -= size;
+  return {Transfer::kDone, size};
+}
+
+void HttpExchange::translate(ByteSpan rest) {
+  while (!rest.empty() && response_.stage() <= Stage::kBody) {
+    const bool in_head = response_.stage() == Stage::kHead;
+    const std::size_t used = response_.take(rest);
+    if (!in_head) {
+      append(to_application_, rest.first(used));
+    } else if (response_.stage() != Stage::kHead) {
+      append(to_application_,
+             bytes_of(fmt::format("{} {} {}\r\n{}", response_.version(), response_.status(),
+                                  response_.text(),
+                                  response_.forwarded_headers(!interim(response_)))));
+    }
+    rest = rest.subspan(used);
+    if (response_.stage() == Stage::kComplete && interim(response_)) {
+      response_ = HttpMessage(response_kind_);
+    }
+  }
+}
+
+void HttpExchange::shut_down_writing() {
+  if (!std::exchange(shut_, true)) application_->shut_down_writing();
+}
+
+}  // namespace lh

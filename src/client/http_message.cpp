@@ -1,0 +1,112 @@
+#include "client/http_message.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "crypto/text.h"
+
+namespace lh {
+namespace {
+
+bool stays_here(const std::string& name) {
+  constexpr std::array<std::string_view, 5> kNames{"connection", "host", "keep-alive", "te",
+                                                   "upgrade"};
+  const std::string lower = lower_case(name);
+  return lower.starts_with("proxy-") || std::ranges::count(kNames, lower) > 0;
+}
+
+}  // namespace
+
+struct HttpMessage::Events {
+  static HttpMessage& of(http_parser* parser) { return *static_cast<HttpMessage*>(parser->data); }
+
+  static int text(http_parser* parser, const char* at, std::size_t size) {
+    of(parser).text_.append(at, size);
+    return 0;
+  }
+  static int name(http_parser* parser, const char* at, std::size_t size) {
+    if (of(parser).stage_ != Stage::kHead) return 0;  // A trailer passes with the body.
+    auto& headers = of(parser).headers_;
+    if (headers.empty() || headers.back().has_value) headers.emplace_back();
+    headers.back().name.append(at, size);
+    // Programs disagree on what "Content-Length :" means.
+    return std::string_view(at, size).find(' ') == std::string_view::npos ? 0 : 1;
+  }
+  static int value(http_parser* parser, const char* at, std::size_t size) {
+    auto& headers = of(parser).headers_;
+    if (of(parser).stage_ != Stage::kHead || headers.empty()) return 0;
+    headers.back().value.append(at, size);
+    headers.back().has_value = true;
+    return 0;
+  }
+  static int head_done(http_parser* parser) {
+    HttpMessage& message = of(parser);
+    message.stage_ = Stage::kBody;
+    http_parser_pause(parser, 1);
+    const unsigned status = parser->status_code;
+    const bool bodiless = message.kind_ == Kind::kResponseToHead || status == 204 || status == 304;
+    return bodiless ? 1 : 0;
+  }
+  static int all_done(http_parser* parser) {
+    of(parser).stage_ = Stage::kComplete;
+    http_parser_pause(parser, 1);
+    return 0;
+  }
+
+  static constexpr http_parser_settings kSettings{.on_url = text,
+                                                  .on_status = text,
+                                                  .on_header_field = name,
+                                                  .on_header_value = value,
+                                                  .on_headers_complete = head_done,
+                                                  .on_message_complete = all_done};
+};
+
+HttpMessage::HttpMessage(Kind kind) : kind_(kind) {
+  http_parser_init(&parser_, kind == Kind::kRequest ? HTTP_REQUEST : HTTP_RESPONSE);
+}
+
+std::size_t HttpMessage::execute(ByteSpan bytes) {
+  parser_.data = this;
+  const std::size_t used =
+      http_parser_execute(&parser_, &Events::kSettings, text_of(bytes).data(), bytes.size());
+  if (parser_.http_errno == HPE_PAUSED) http_parser_pause(&parser_, 0);
+  if (parser_.http_errno != HPE_OK) stage_ = Stage::kMalformed;
+  return used;
+}
+
+std::size_t HttpMessage::take(ByteSpan bytes) {
+  if (bytes.empty() || stage_ > Stage::kBody) return 0;
+  if (stage_ == Stage::kBody) return execute(bytes);
+  std::size_t used = execute(bytes);
+  // The parser pauses just before the head's last line feed.
+  if (stage_ == Stage::kBody && used < bytes.size()) used += execute(bytes.subspan(used, 1));
+  head_size_ += used;
+  if (head_size_ > kLongestHead) stage_ = Stage::kMalformed;
+  return used;
+}
+
+std::string_view HttpMessage::method() const {
+  return http_method_str(static_cast<http_method>(parser_.method));
+}
+
+std::string HttpMessage::version() const {
+  return fmt::format("HTTP/{}.{}", parser_.http_major, parser_.http_minor);
+}
+
+std::optional<std::string> HttpMessage::header(std::string_view name) const {
+  for (const Header& header : headers_) {
+    if (lower_case(header.name) == name) return header.value;
+  }
+  return std::nullopt;
+}
+
+std::string HttpMessage::forwarded_headers(bool last) const {
+  std::string lines;
+  for (const Header& header : headers_) {
+    if (!stays_here(header.name)) lines += header.name + ": " + header.value + "\r\n";
+  }
+  return lines + (last ? "Connection: close\r\n\r\n" : "\r\n");
+}
+
+}  // namespace lh

@@ -1,0 +1,75 @@
+#include "client/http_proxy.h"
+
+#include <fmt/core.h>
+
+#include "client/error_page.h"
+#include "client/http_exchange.h"
+#include "crypto/text.h"
+
+namespace lh {
+namespace {
+
+constexpr std::uint16_t kHttpPort = 80;
+constexpr std::string_view kVersion = "HTTP/1.1 ";
+
+}  // namespace
+
+Dialect::Step HttpProxy::read(Bytes& input) {
+  input.erase(input.begin(), input.begin() + request_.take(input));
+  if (request_.stage() == HttpMessage::Stage::kHead) return {};
+  const bool malformed = request_.stage() == HttpMessage::Stage::kMalformed;
+  const auto port = malformed ? std::nullopt : read_target();
+  if (!port) return {.reply = copy_of(bytes_of(bad_request_response())), .refused = true};
+
+  const auto credentials = request_.header("proxy-authorization");
+  const Digest identity = credentials ? hash("http identity", {bytes_of(*credentials)}) : Digest{};
+  const auto destination = destination_of(identity, host_, *port);
+  if (const auto* failure = std::get_if<Failure>(&destination)) {
+    return {.reply = refusal(*failure), .refused = true};
+  }
+  return {.destination = std::get<Destination>(destination)};
+}
+
+std::optional<std::uint16_t> HttpProxy::read_target() {
+  const std::string& target = request_.text();
+  http_parser_url url{};
+  if (http_parser_parse_url(target.data(), target.size(), tunnelling() ? 1 : 0, &url) != 0) {
+    return std::nullopt;
+  }
+  const auto has = [&](http_parser_url_fields part) { return (url.field_set & (1 << part)) != 0; };
+  const auto field = [&](http_parser_url_fields part) {
+    return has(part) ? target.substr(url.field_data[part].off, url.field_data[part].len) : "";
+  };
+  host_ = field(UF_HOST);
+  if (tunnelling()) return url.port;
+  if (lower_case(field(UF_SCHEMA)) != "http") return std::nullopt;
+
+  // The URL names the service, whatever the application's own Host header says.
+  opening_ =
+      fmt::format("{} {}{} {}\r\nHost: {}{}\r\n", request_.method(),
+                  has(UF_PATH) ? field(UF_PATH) : "/", has(UF_QUERY) ? "?" + field(UF_QUERY) : "",
+                  request_.version(), host_, has(UF_PORT) ? ":" + field(UF_PORT) : "");
+  return has(UF_PORT) ? url.port : kHttpPort;
+}
+
+Bytes HttpProxy::acceptance() const {
+  if (!tunnelling()) return {};
+  return copy_of(bytes_of(fmt::format("{}200 Connection established\r\n\r\n", kVersion)));
+}
+
+Bytes HttpProxy::refusal(const Failure& failure) const {
+  return copy_of(bytes_of(error_response(failure, request_.method(), host_)));
+}
+
+// A plain request's response is the service's to begin, so one that stops writing has hung up.
+std::size_t HttpProxy::common_prefix() const { return tunnelling() ? kVersion.size() : 0; }
+
+std::unique_ptr<Pipe> HttpProxy::filter(std::unique_ptr<Pipe> application, Bytes& input) {
+  if (tunnelling()) return application;
+  const std::string head = opening_ + request_.forwarded_headers(true);
+  const Bytes rest = std::move(input);
+  input.clear();
+  return std::make_unique<HttpExchange>(std::move(application), std::move(request_), head, rest);
+}
+
+}  // namespace lh

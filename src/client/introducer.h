@@ -1,0 +1,54 @@
+#pragma once
+
+#include "circuit/origin.h"
+#include "client/attempt.h"
+#include "directory/descriptor.h"
+
+namespace lh {
+
+// An Attempt on real circuits. It starts at once, and has no time limit of its own.
+class Introducer final : public Attempt {
+ public:
+  struct Request {
+    ServiceKey service;
+    ListedPoint point;
+    std::uint16_t port = 0;
+    std::optional<wire::Ticket> resume;
+    // For a private service.
+    std::optional<DhKey> client_key;
+  };
+
+  // Puzzles are solved on `solvers`.
+  Introducer(Origin& origin, Workers& solvers, Request request);
+
+  void retry(const wire::IntroBusy& busy) override;
+  Duration handicap() const override;
+  void suspect() override;
+
+ private:
+  // The only replies that are legal in each stage are those that `hear` lets through.
+  enum class Stage : std::uint8_t { kSent, kWaiting, kAccepted, kQuiet };
+
+  bool seal();
+  void solve(const puzzle::Solver& solver, const wire::PuzzleSeed& seed, Time not_before);
+  void send(const std::optional<wire::Work>& work);
+  void hear(ByteSpan message);
+  void hear_refusal(ByteSpan sealed);
+  void lose_point();
+  void meet(ByteSpan greeting);
+  void close();
+  void fail(Setback setback);
+
+  Origin& origin_;
+  Workers& solvers_;
+  Request request_;
+  Colour colour_;
+  Origin::Rendezvous rendezvous_;
+  std::optional<ClientHandshake> handshake_;
+  std::unique_ptr<Circuit> to_point_;
+  Stage stage_ = Stage::kQuiet;
+  Timer pause_;
+  Lifetime lifetime_;
+};
+
+}  // namespace lh

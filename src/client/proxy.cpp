@@ -1,0 +1,140 @@
+#include "client/proxy.h"
+
+#include <algorithm>
+
+namespace lh {
+namespace {
+
+// How long an application that is still sending gets to read its refusal.
+constexpr Duration kLinger = 5s;
+
+}  // namespace
+
+class Proxy::Caller {
+ public:
+  Caller(Proxy& proxy, std::unique_ptr<Socket> socket)
+      : proxy_(proxy),
+        socket_(pipe_of(std::move(socket))),
+        dialect_(proxy.make_dialect_()),
+        deadline_(proxy.loop_) {}
+
+  void start(std::list<Caller>::iterator place) {
+    place_ = place;
+    deadline_.start(kHandshakeTime, [this] { leave(); });
+    read();
+  }
+
+  bool waiting() const { return call_ != nullptr; }
+
+ private:
+  void leave() { proxy_.callers_.erase(place_); }
+
+  // A reply is small and the socket's buffer is empty, so anything less than all of it is a
+  // failure.
+  bool send(ByteSpan bytes) { return bytes.empty() || socket_->write(bytes).size == bytes.size(); }
+
+  void read() {
+    std::array<std::uint8_t, 4096> block;
+    while (input_.size() < Dialect::kMostHeld) {
+      const Transfer got = socket_->read(block);
+      if (got.status == Transfer::kWouldBlock) {
+        return socket_->when_readable(lifetime_.guard([this] { read(); }));
+      }
+      if (got.status == Transfer::kEnded && waiting()) return probe();
+      if (got.status != Transfer::kDone) return leave();
+      append(input_, ByteSpan(block).first(got.size));
+      if (!waiting() && !negotiate()) return;
+    }
+    if (!waiting()) return leave();
+    // The rest of an early request stays in the socket until there is a stream for it.
+    socket_->when_reset(lifetime_.guard([this] { leave(); }));
+  }
+
+  // False if there is no more to read.
+  bool negotiate() {
+    const Dialect::Step step = dialect_->read(input_);
+    if (step.refused) {
+      refuse(step.reply);
+      return false;
+    }
+    if (!send(step.reply)) {
+      leave();
+      return false;
+    }
+    if (step.destination) dial(*step.destination);
+    return true;
+  }
+
+  void dial(const Destination& destination) {
+    deadline_.stop();
+    call_ = proxy_.connect_(destination);
+    call_->on_open = [this] {
+      const Bytes reply = dialect_->acceptance();
+      auto pipe = dialect_->filter(std::move(socket_), input_);
+      call_->attach(std::move(pipe), ByteSpan(reply).subspan(sent_early_), input_);
+      leave();
+    };
+    call_->on_failed = [this](const Failure& failure) {
+      const Bytes reply = dialect_->refusal(failure);
+      refuse(ByteSpan(reply).subspan(sent_early_));
+    };
+  }
+
+  // The application has finished writing. If it has hung up too, writing to it brings a reset.
+  void probe() {
+    sent_early_ = dialect_->common_prefix();
+    if (sent_early_ == 0 || !send(ByteSpan(dialect_->acceptance()).first(sent_early_))) {
+      return leave();
+    }
+    socket_->when_reset(lifetime_.guard([this] { leave(); }));
+  }
+
+  // Closing a socket that is armed, or has bytes unread, resets it, and a reset can overtake the
+  // reply. So disarm it, and read until the application has closed its side.
+  void refuse(ByteSpan reply) {
+    call_.reset();
+    if (!send(reply)) return leave();
+    socket_->finish();
+    socket_->shut_down_writing();
+    deadline_.start(kLinger, [this] { leave(); });
+    discard();
+  }
+
+  void discard() {
+    std::array<std::uint8_t, 65536> block;
+    const Transfer got = socket_->read(block);
+    if (got.status == Transfer::kEnded || got.status == Transfer::kFailed) return leave();
+    socket_->when_readable([this] { discard(); });
+  }
+
+  Proxy& proxy_;
+  std::list<Caller>::iterator place_;
+  std::unique_ptr<Pipe> socket_;
+  std::unique_ptr<Dialect> dialect_;
+  Bytes input_;
+  std::size_t sent_early_ = 0;
+  std::unique_ptr<Call> call_;
+  Timer deadline_;
+  Lifetime lifetime_;
+};
+
+Proxy::Proxy(Loop& loop, const Endpoint& endpoint, MakeDialect make_dialect, Connect connect)
+    : loop_(loop),
+      make_dialect_(std::move(make_dialect)),
+      connect_(std::move(connect)),
+      listener_(loop, endpoint, [this](auto socket) { accept(std::move(socket)); }) {}
+
+Proxy::~Proxy() = default;
+
+void Proxy::accept(std::unique_ptr<Socket> socket) {
+  if (callers_.size() >= kMostCallers) {
+    // Connections that say nothing must not lock out those that would.
+    const auto oldest = std::ranges::find(callers_, false, &Caller::waiting);
+    if (oldest == callers_.end()) return socket->reset_on_close(true);
+    callers_.erase(oldest);
+  }
+  const auto caller = callers_.emplace(callers_.end(), *this, std::move(socket));
+  caller->start(caller);
+}
+
+}  // namespace lh

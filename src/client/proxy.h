@@ -1,0 +1,36 @@
+#pragma once
+
+#include <list>
+
+#include "client/call.h"
+
+namespace lh {
+
+// Listens for applications, and takes each through a proxy handshake to its stream or its error.
+// Until then a connection holds at most Dialect::kMostHeld bytes.
+class Proxy {
+ public:
+  static constexpr std::size_t kMostCallers = 8192;
+  static constexpr Duration kHandshakeTime = 30s;
+
+  using MakeDialect = std::function<std::unique_ptr<Dialect>()>;
+  using Connect = std::function<std::unique_ptr<Call>(const Destination&)>;
+
+  // Throws Error if it cannot listen.
+  Proxy(Loop& loop, const Endpoint& endpoint, MakeDialect make_dialect, Connect connect);
+  ~Proxy();
+
+  Endpoint endpoint() const { return listener_.endpoint(); }
+
+ private:
+  class Caller;
+  void accept(std::unique_ptr<Socket> socket);
+
+  Loop& loop_;
+  MakeDialect make_dialect_;
+  Connect connect_;
+  std::list<Caller> callers_;
+  Listener listener_;
+};
+
+}  // namespace lh

@@ -1,0 +1,29 @@
+#pragma once
+
+#include "client/dialect.h"
+#include "wire/codec.h"
+
+namespace lh {
+
+// The server's side of SOCKS5 (RFC 1928), for CONNECT to a name. Any username and password
+// (RFC 1929) are accepted: they only say which visits to keep apart.
+class Socks final : public Dialect {
+ public:
+  Step read(Bytes& input) override;
+  Bytes acceptance() const override;
+  Bytes refusal(const Failure& failure) const override;
+  std::size_t common_prefix() const override { return 1; }
+
+ private:
+  enum class Stage : std::uint8_t { kMethods, kLogin, kRequest };
+
+  // Each returns false if its message has not all arrived.
+  bool read_methods(wire::Reader& in, Step& step);
+  bool read_login(wire::Reader& in, Step& step);
+  bool read_request(wire::Reader& in, Step& step);
+
+  Stage stage_ = Stage::kMethods;
+  Digest identity_;
+};
+
+}  // namespace lh

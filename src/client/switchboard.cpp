@@ -1,0 +1,86 @@
+#include "client/switchboard.h"
+
+#include <nlohmann/json.hpp>
+
+namespace lh {
+namespace {
+
+// A little longer than a visit, whose own verdict says more.
+constexpr Duration kLongestCall = Visit::kLongest + 5s;
+// A service that keeps ending its sessions must not be able to force visits without end.
+constexpr int kMostContactsForCall = 3;
+
+}  // namespace
+
+std::unique_ptr<Call> Switchboard::connect(const Destination& destination) {
+  std::unique_ptr<Call> call(new Call(visits_.origin().loop(), destination));
+  call->deadline_.start(kLongestCall, [this, &call = *call] {
+    call.fail({Fault::kTimeout, visits_.trouble()});
+  });
+  place(*call);
+  return call;
+}
+
+void Switchboard::place(Call& call) {
+  const auto refuse = [&call](Fault fault) {
+    call.deadline_.start(0s, [&call, fault] { call.fail({fault}); });
+  };
+  if (++call.contacts_ > kMostContactsForCall) return refuse(Fault::kRendezvousFailed);
+  const Visitor& visitor = call.destination_.visitor;
+  const auto known = current_.find(visitor);
+  const bool usable = known != current_.end() && known->second->contact.takes_calls();
+  if (!usable && active_.size() >= kMostContacts) return refuse(Fault::kClientFull);
+  const auto entry = usable ? known->second : open_contact(visitor);
+  entry->expiry.stop();
+  move(entry, active_);
+  entry->contact.add(call);
+}
+
+Switchboard::Entries::iterator Switchboard::open_contact(const Visitor& visitor) {
+  const auto entry = active_.emplace(active_.end(), visits_, visitor);
+  entry->home = &active_;
+  entry->contact.on_idle = [this, entry] { rest(entry); };
+  entry->contact.on_over = [this, entry] { close(entry); };
+  entry->contact.on_stranded = [this](Call& call) { place(call); };
+  current_.insert_or_assign(visitor, entry);
+  return entry;
+}
+
+void Switchboard::move(Entries::iterator entry, Entries& to) {
+  to.splice(to.end(), *std::exchange(entry->home, &to), entry);
+}
+
+void Switchboard::rest(Entries::iterator entry) {
+  const Contact& contact = entry->contact;
+  const auto known = current_.find(contact.visitor());
+  if (known == current_.end() || known->second != entry || !contact.takes_calls())
+    return close(entry);
+  const bool once = !contact.reused() && contact.visitor().identity != Digest{};
+  Entries& queue = once ? idle_used_once_ : idle_;
+  move(entry, queue);
+  // Spread out, so that the moment a session closes does not tell when it was last used.
+  entry->expiry.start(visits_.origin().random().between(kIdleLife, kIdleLife + 1min),
+                      [this, entry] { close(entry); });
+  if (queue.size() > (once ? kMostIdleUsedOnce : kMostIdle)) close(queue.begin());
+}
+
+void Switchboard::close(Entries::iterator entry) {
+  const auto known = current_.find(entry->contact.visitor());
+  if (known != current_.end() && known->second == entry) current_.erase(known);
+  entry->home->erase(entry);
+}
+
+Json Switchboard::status() const {
+  std::size_t visits = 0;
+  std::size_t streams = 0;
+  for (const Entry& entry : active_) {
+    visits += entry.contact.visiting() ? 1 : 0;
+    streams += entry.contact.streams();
+  }
+  return {{"visits_under_way", visits},
+          {"active_sessions", active_.size()},
+          {"idle_sessions", idle_.size() + idle_used_once_.size()},
+          {"streams", streams}};
+}
+
+}  // namespace lh

@@ -1,0 +1,279 @@
+#include "client/visit.h"
+
+#include <algorithm>
+
+namespace lh {
+namespace {
+
+using Outcome = LookupResult::Outcome;
+
+// In link round trips from sending: the point's first reply, and the service's greeting.
+constexpr double kToPoint = 4;
+constexpr double kToGreeting = 8;
+
+// One slow step is usually just slow, so the first hedge is single. Two in a row mean that relays
+// have failed, when most whole attempts cross one of them.
+constexpr std::array kHedgesInRound{1, 3, 4, 4, 4, 2, 1};
+// Queueing and puzzles take a time that says nothing about the path.
+constexpr Duration kPatienceWhenBusy = 2s;
+constexpr Duration kLeastWaitForPoint = 2s;
+constexpr Duration kLeastBusyPause = 250ms;
+constexpr Duration kLookupGap = 125ms;
+constexpr Duration kLongestLookupGap = 2s;
+constexpr Duration kReadyPoll = 50ms;
+
+Fault fault_of(Unreadable why) {
+  if (why == Unreadable::kKeyMissing) return Fault::kKeyMissing;
+  return why == Unreadable::kKeyRejected ? Fault::kKeyRejected : Fault::kBadDescriptor;
+}
+
+}  // namespace
+
+Fault fault_of(Outcome outcome) {
+  if (outcome == Outcome::kNoQuorum) return Fault::kNoQuorum;
+  return outcome == Outcome::kNotFound ? Fault::kNotFound : Fault::kBadDescriptor;
+}
+
+Visit::Visit(Scheduler& scheduler, Random& random, std::unique_ptr<VisitPort> port)
+    : scheduler_(scheduler),
+      random_(random),
+      port_(std::move(port)),
+      started_(scheduler.now()),
+      lookup_timer_(scheduler),
+      attempt_timer_(scheduler),
+      review_timer_(scheduler) {
+  review_timer_.start(kBusyAfter, [this] { review(); });
+  scheduler_.defer(lifetime_.guard([this] { begin(); }));
+}
+
+void Visit::begin() {
+  if (!port_) return;
+  if (!port_->ready()) return lookup_timer_.start(kReadyPoll, [this] { begin(); });
+  const auto cached = port_->cached();
+  const auto* contents = cached ? std::get_if<DescriptorContents>(&cached->reading) : nullptr;
+  if (contents == nullptr || contents->points.empty()) return look_up();
+  adopt(*cached);
+}
+
+void Visit::look_up() {
+  looking_ = true;
+  ++lookups_;
+  port_->look_up([this](const Fetched& hint) { adopt(hint); },
+                 [this](Outcome outcome) { looked_up(outcome); });
+}
+
+void Visit::look_again() {
+  if (looking_ || lookup_timer_.running()) return;
+  // A cached descriptor is doubted at the first setback, and a fresh one at the second.
+  if (lookups_ > 0 && setbacks_ < 2 && !points_.all_down()) return;
+  lookup_timer_.start_at(next_lookup_, [this] { look_up(); });
+}
+
+void Visit::adopt(const Fetched& descriptor) {
+  if (descriptor_ && !descriptor.newer_than(*descriptor_)) return;
+  descriptor_ = descriptor;
+  const auto* contents = std::get_if<DescriptorContents>(&descriptor.reading);
+  if (contents != nullptr && !progress_.found) progress_.found = elapsed();
+  const bool any_new =
+      points_.replace(contents != nullptr ? contents->points : std::vector<ListedPoint>{}, random_);
+  std::erase_if(tries_, [&](const Try& entry) { return !points_.lists(entry.point); });
+  if (tries_.empty() || (any_new && setbacks_ > 0)) launch();
+  plan();
+}
+
+void Visit::looked_up(Outcome outcome) {
+  looking_ = false;
+  last_lookup_ = outcome;
+  next_lookup_ =
+      scheduler_.now() + std::min(kLookupGap * (1 << std::min(lookups_, 8)), kLongestLookupGap);
+  const bool readable =
+      descriptor_ && std::holds_alternative<DescriptorContents>(descriptor_->reading);
+  if (!readable && outcome != Outcome::kNoQuorum) return fail(verdict());
+  look_again();
+  review();
+}
+
+// A busy service gets one attempt at a time at each point.
+bool Visit::can_launch() const {
+  return progress_.attempts < kMostAttempts && points_.best(scheduler_.now(), busy_.has_value());
+}
+
+void Visit::launch() {
+  if (!can_launch()) return;
+  ++progress_.attempts;
+  Try& entry = tries_.emplace_back(scheduler_, *points_.best(scheduler_.now(), busy_.has_value()));
+  points_.take(entry.point);
+  entry.attempt = port_->introduce(entry.point);
+  watch(entry);
+  await_point(entry);
+}
+
+void Visit::watch(Try& entry) {
+  Attempt& attempt = *entry.attempt;
+  attempt.on_waiting = [this, &entry] { await_greeting(entry); };
+  attempt.on_accepted = [this, &entry] {
+    entry.accepted = true;
+    points_.mark_alive(entry.point);
+  };
+  attempt.on_busy = [this, &entry](const wire::IntroBusy& busy) { pay(entry, busy); };
+  attempt.on_resent = [this, &entry] { await_point(entry); };
+  attempt.on_refused = [this, &entry](const wire::Refusal& refusal) { refused(entry, refusal); };
+  attempt.on_failed = [this, &entry](Attempt::Setback setback) { lose(entry, setback); };
+  attempt.on_met = [this](Meeting& meeting) {
+    progress_.met = elapsed();
+    if (!progress_.introduced) progress_.introduced = progress_.met;
+    stop();
+    on_met(meeting);
+  };
+}
+
+// The expiry keeps a visit moving when no hedge is allowed.
+void Visit::await_point(Try& entry) {
+  const Duration patience = port_->patience(kToPoint);
+  entry.sent = scheduler_.now() + entry.attempt->handicap();
+  if (!entry.paying) entry.due = entry.sent + patience;
+  entry.reached_point = false;
+  entry.expiry.start_at(entry.sent + std::max(4 * patience, kLeastWaitForPoint),
+                        [this, &entry] { lose(entry, Attempt::Setback::kUnreachable); });
+}
+
+void Visit::await_greeting(Try& entry) {
+  if (!progress_.introduced) progress_.introduced = elapsed();
+  const Duration patience = port_->patience(kToGreeting);
+  entry.sent = std::min(entry.sent, scheduler_.now());
+  if (!entry.paying) entry.due = entry.sent + (busy_ ? patience + kPatienceWhenBusy : patience);
+  entry.reached_point = true;
+  entry.suspected = false;
+  entry.expiry.start(wire::kLongestIntroduction + patience, [this, &entry] {
+    lose(entry, entry.accepted ? Attempt::Setback::kRendezvous : Attempt::Setback::kUnreachable);
+  });
+  plan();
+}
+
+void Visit::pay(Try& entry, const wire::IntroBusy& busy) {
+  points_.mark_alive(entry.point);
+  // One point may be lying, so the others get their turn however often it asks for more work.
+  if (!std::exchange(entry.paying, true)) entry.due = scheduler_.now() + kPatienceWhenBusy;
+  entry.expiry.stop();
+  entry.attempt->retry(busy);
+  note_busy(busy.retry_after);
+  plan();
+  review();
+}
+
+void Visit::refused(Try& entry, const wire::Refusal& refusal) {
+  using Reason = wire::Refusal::Reason;
+  if (refusal.reason == Reason::kKeyRejected) return fail(Fault::kKeyRejected);
+  if (refusal.reason == Reason::kUnknownSession) return fail(Fault::kRefused);
+  if (refusal.reason == Reason::kRendezvousFailed) {
+    rendezvous_failed_ = true;
+  } else {
+    note_busy(refusal.retry_after);
+    points_.rest_all(scheduler_.now() + std::max<Duration>(refusal.retry_after, kLeastBusyPause));
+  }
+  replace(entry, Points::News::kAlive);
+}
+
+void Visit::lose(Try& entry, Attempt::Setback setback) {
+  if (setback == Attempt::Setback::kRendezvous) {
+    rendezvous_failed_ = rendezvous_failed_ || entry.reached_point;
+    return replace(entry, Points::News::kNone);
+  }
+  const bool gone = setback == Attempt::Setback::kGone;
+  if (gone) busy_.reset();
+  replace(entry, gone ? Points::News::kGone : Points::News::kUnreachable);
+}
+
+void Visit::replace(Try& entry, Points::News news) {
+  points_.give_back(entry.point, news, scheduler_.now());
+  std::erase_if(tries_, [&](const Try& other) { return &other == &entry; });
+  ++setbacks_;
+  launch();
+  // A service that has just answered has no need of a newer descriptor.
+  if (news != Points::News::kAlive) look_again();
+  plan();
+  review();
+}
+
+// Sets the timer for the next attempt: when a point wakes, or when all under way are overdue.
+void Visit::plan() {
+  attempt_timer_.stop();
+  if (progress_.attempts >= kMostAttempts) return;
+  if (!tries_.empty()) {
+    const Time due = std::ranges::max_element(tries_, {}, &Try::due)->due;
+    return attempt_timer_.start_at(due, [this] { hedge(); });
+  }
+  if (const auto wake = points_.next_wake()) {
+    attempt_timer_.start_at(*wake, [this] {
+      launch();
+      plan();
+    });
+  }
+}
+
+void Visit::hedge() {
+  for (Try& entry : tries_) {
+    if (!std::exchange(entry.suspected, true) && !busy_) entry.attempt->suspect();
+  }
+  const auto round = std::min<std::size_t>(rounds_, kHedgesInRound.size() - 1);
+  const int wanted = busy_ ? 1 : kHedgesInRound[round];
+  int started = 0;
+  for (; started < wanted && can_launch() && port_->may_hedge(); ++started) launch();
+  if (started == 0) {
+    return attempt_timer_.start(busy_ ? kPatienceWhenBusy : port_->patience(kToPoint),
+                                [this] { hedge(); });
+  }
+  progress_.hedges += started;
+  ++rounds_;
+  if (!busy_) {
+    ++setbacks_;
+    look_again();
+  }
+  plan();
+}
+
+void Visit::note_busy(Duration retry_after) { busy_ = std::min<Duration>(retry_after, 1min); }
+
+// Gives up if the time has come. It may destroy this, so it comes last wherever it is called.
+void Visit::review() {
+  const bool spent = progress_.attempts >= kMostAttempts && tries_.empty();
+  const int lookups_done = lookups_ - (looking_ ? 1 : 0);
+  const bool hopeless = progress_.found ? points_.deserted() : lookups_done >= 2;
+  if (spent || elapsed() >= kLongest || (busy_ && elapsed() >= kBusyAfter) ||
+      (hopeless && elapsed() >= kOfflineAfter)) {
+    return fail(verdict());
+  }
+  if (review_timer_.running()) return;
+  review_timer_.start_at(started_ + (elapsed() < kOfflineAfter ? kOfflineAfter : kLongest),
+                         [this] { review(); });
+}
+
+Fault Visit::verdict() const {
+  if (busy_) return Fault::kBusy;
+  if (!descriptor_) return last_lookup_ ? fault_of(*last_lookup_) : Fault::kTimeout;
+  if (const auto* why = std::get_if<Unreadable>(&descriptor_->reading)) return fault_of(*why);
+  // Without a point's word or a quorum's, the fault could as well be in this client's own links.
+  const bool quorum = last_lookup_ && last_lookup_ != Outcome::kNoQuorum;
+  if (points_.deserted() || (points_.all_down() && quorum)) return Fault::kOffline;
+  return rendezvous_failed_ ? Fault::kRendezvousFailed : Fault::kTimeout;
+}
+
+void Visit::stop() {
+  lookup_timer_.stop();
+  attempt_timer_.stop();
+  review_timer_.stop();
+  tries_.clear();
+  port_.reset();
+}
+
+void Visit::fail(Fault fault) {
+  Failure failure{fault, port_->trouble()};
+  if (fault == Fault::kBusy) {
+    // Spread out, so that those who were turned away together do not return together.
+    failure.retry_after = std::chrono::ceil<std::chrono::seconds>(*busy_ + random_.between(1s, 5s));
+  }
+  stop();
+  on_failed(failure);
+}
+
+}  // namespace lh

@@ -1,0 +1,132 @@
+#pragma once
+
+#include <list>
+
+#include "client/attempt.h"
+#include "client/failure.h"
+#include "client/points.h"
+#include "directory/lookup.h"
+
+namespace lh {
+
+// For a lookup that found nothing.
+Fault fault_of(LookupResult::Outcome outcome);
+
+// What a visit to one service, by one identity, needs from the network. Tests supply a mock.
+class VisitPort {
+ public:
+  virtual ~VisitPort() = default;
+
+  // False until the client has joined the network.
+  virtual bool ready() = 0;
+  // What is wrong at this end, such as the clock, in whole sentences. Usually nothing.
+  virtual std::string trouble() = 0;
+  virtual Duration patience(double round_trips) = 0;
+  virtual bool may_hedge() = 0;
+
+  // The newest descriptor that this identity has seen, unless it has expired.
+  virtual std::optional<Fetched> cached() = 0;
+  // Takes the place of any lookup that is under way. The callbacks are those of Lookup.
+  virtual void look_up(std::function<void(const Fetched&)> on_hint,
+                       std::function<void(LookupResult::Outcome)> on_done) = 0;
+  virtual std::unique_ptr<Attempt> introduce(const ListedPoint& point) = 0;
+};
+
+// From an address to a meeting with its service: see docs/protocol/visit.md. It starts by itself,
+// ends in exactly one callback within kLongest, and is cancelled by destroying it.
+//
+// It reports busy only if a point or the service said so, and no point has since said "gone".
+// Whatever the service and its points do, it makes at most kMostAttempts rendezvous.
+class Visit {
+ public:
+  static constexpr Duration kLongest = 30s;
+  static constexpr Duration kBusyAfter = 7500ms;
+  // A host that has lost its guard looks dead until it has moved to another, so wait for that.
+  static constexpr Duration kOfflineAfter = 10s;
+  static constexpr int kMostAttempts = 32;
+
+  // When each step first finished, counted from the start.
+  struct Progress {
+    std::optional<Duration> found;
+    std::optional<Duration> introduced;
+    std::optional<Duration> met;
+    int attempts = 0;
+    int hedges = 0;
+  };
+
+  Visit(Scheduler& scheduler, Random& random, std::unique_ptr<VisitPort> port);
+
+  Callback<Meeting&> on_met;
+  // kRefused means that the service does not know the session that was to be resumed.
+  Callback<const Failure&> on_failed;
+
+  const Progress& progress() const { return progress_; }
+
+ private:
+  struct Try {
+    Try(Scheduler& scheduler, const ListedPoint& listed) : point(listed), expiry(scheduler) {}
+    ListedPoint point;
+    std::unique_ptr<Attempt> attempt;
+    Time sent{};
+    // When it would have finished its present step in normal times.
+    Time due{};
+    bool reached_point = false;
+    bool accepted = false;
+    bool paying = false;
+    bool suspected = false;
+    Timer expiry;
+  };
+
+  void begin();
+  void look_up();
+  void look_again();
+  void adopt(const Fetched& descriptor);
+  void looked_up(LookupResult::Outcome outcome);
+
+  bool can_launch() const;
+  void launch();
+  void watch(Try& entry);
+  void await_point(Try& entry);
+  void await_greeting(Try& entry);
+  void pay(Try& entry, const wire::IntroBusy& busy);
+  void refused(Try& entry, const wire::Refusal& refusal);
+  void lose(Try& entry, Attempt::Setback setback);
+  void replace(Try& entry, Points::News news);
+  void plan();
+  void hedge();
+
+  void note_busy(Duration retry_after);
+  void review();
+  Fault verdict() const;
+  void stop();
+  void fail(Fault fault);
+  Duration elapsed() const { return scheduler_.now() - started_; }
+
+  Scheduler& scheduler_;
+  Random& random_;
+  std::unique_ptr<VisitPort> port_;
+  Time started_;
+  Progress progress_;
+
+  std::optional<Fetched> descriptor_;
+  int lookups_ = 0;
+  bool looking_ = false;
+  Time next_lookup_{};
+  std::optional<LookupResult::Outcome> last_lookup_;
+
+  Points points_;
+  std::list<Try> tries_;
+  // Failed attempts and rounds of hedges.
+  int setbacks_ = 0;
+  int rounds_ = 0;
+  bool rendezvous_failed_ = false;
+  // How long the service's side last asked for.
+  std::optional<Duration> busy_;
+
+  Timer lookup_timer_;
+  Timer attempt_timer_;
+  Timer review_timer_;
+  Lifetime lifetime_;
+};
+
+}  // namespace lh

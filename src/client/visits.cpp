@@ -1,0 +1,122 @@
+#include "client/visits.h"
+
+#include <fmt/core.h>
+
+#include <nlohmann/json.hpp>
+
+#include "client/client_key.h"
+#include "client/introducer.h"
+#include "crypto/address.h"
+#include "roster/view.h"
+
+namespace lh {
+namespace {
+
+// In link round trips.
+constexpr double kToDirectory = 4;
+constexpr double kToService = 7;
+
+}  // namespace
+
+class Visits::Port final : public VisitPort {
+ public:
+  Port(Visits& visits, const Destination& destination, const std::optional<wire::Ticket>& resume)
+      : visits_(visits),
+        visitor_(destination.visitor),
+        request_{.service = visitor_.service,
+                 .port = destination.port,
+                 .resume = resume,
+                 .client_key = load_client_key(visits.state_, visitor_.service)} {}
+
+  bool ready() override { return visits_.ready(); }
+  std::string trouble() override { return visits_.trouble(); }
+  Duration patience(double round_trips) override { return visits_.origin_.patience(round_trips); }
+  bool may_hedge() override { return visits_.origin_.may_hedge(); }
+
+  std::optional<Fetched> cached() override {
+    return visits_.unexpired(visits_.descriptors_.find(visitor_));
+  }
+
+  void look_up(std::function<void(const Fetched&)> on_hint,
+               std::function<void(LookupResult::Outcome)> on_done) override {
+    lookup_ = visits_.look_up(
+        {.service = visitor_.service, .client_key = request_.client_key, .floor = cached()});
+    lookup_->on_hint = [this, on_hint = std::move(on_hint)](const Fetched& hint) {
+      remember(hint);
+      on_hint(hint);
+    };
+    lookup_->on_done = [on_done = std::move(on_done)](const LookupResult& result) {
+      on_done(result.outcome);
+    };
+  }
+
+  std::unique_ptr<Attempt> introduce(const ListedPoint& point) override {
+    ++visits_.attempts_;
+    request_.point = point;
+    return std::make_unique<Introducer>(visits_.origin_, visits_.solvers_, request_);
+  }
+
+ private:
+  // One that could not be read is not kept, since a key for it may be added at any time.
+  void remember(const Fetched& hint) {
+    if (!std::holds_alternative<DescriptorContents>(hint.reading)) {
+      return visits_.descriptors_.erase(visitor_);
+    }
+    const auto known = cached();
+    if (!known || hint.newer_than(*known)) visits_.descriptors_.put(visitor_, hint);
+  }
+
+  Visits& visits_;
+  Visitor visitor_;
+  Introducer::Request request_;
+  std::unique_ptr<Lookup> lookup_;
+};
+
+Visits::Visits(Origin& origin, Workers& solvers, SessionBudget& budget, Path state)
+    : origin_(origin),
+      solvers_(solvers),
+      budget_(budget),
+      state_(std::move(state)),
+      rings_(origin.roster(), [&origin] { origin.refresh_roster(); }) {}
+
+std::unique_ptr<Visit> Visits::start(const Destination& destination,
+                                     const std::optional<wire::Ticket>& resume) {
+  ++visits_;
+  return std::make_unique<Visit>(origin_.loop(), origin_.random(),
+                                 std::make_unique<Port>(*this, destination, resume));
+}
+
+std::unique_ptr<ClientTunnel> Visits::open_session(Meeting& meeting) {
+  return std::make_unique<ClientTunnel>(origin_.loop(), budget_, std::move(meeting.circuit),
+                                        std::move(meeting.established),
+                                        origin_.patience(kToService));
+}
+
+std::unique_ptr<Lookup> Visits::look_up(Lookup::Request request) {
+  ++lookups_;
+  request.patience = origin_.patience(kToDirectory);
+  auto courier = origin_.courier(other(colour_of(request.service)));
+  return std::make_unique<Lookup>(origin_.loop(), origin_.random(), rings_, std::move(courier),
+                                  std::move(request));
+}
+
+std::string Visits::trouble() {
+  std::string text;
+  if (const auto why = origin_.trouble()) text = fmt::format("This client is unwell: {}.", *why);
+  if (const auto clock = origin_.roster().clock_complaint()) {
+    text += (text.empty() ? "" : " ") + *clock;
+  }
+  return text;
+}
+
+std::optional<Fetched> Visits::unexpired(const Fetched* descriptor) {
+  if (descriptor == nullptr || descriptor->expires <= origin_.roster().now()) return std::nullopt;
+  return *descriptor;
+}
+
+Json Visits::status() const {
+  return {{"cached_descriptors", descriptors_.size()},
+          {"since_start", {{"visits", visits_}, {"lookups", lookups_}, {"attempts", attempts_}}}};
+}
+
+}  // namespace lh

@@ -1,0 +1,53 @@
+#pragma once
+
+#include "circuit/origin.h"
+#include "client/dialect.h"
+#include "client/lru.h"
+#include "client/visit.h"
+#include "session/tunnel.h"
+
+namespace lh {
+
+// Starts visits and lookups on the real network, and holds what they leave behind: at most
+// kMostDescriptors descriptors of about 500 bytes, each for the one identity that looked it up.
+// It must outlive all that it starts.
+class Visits {
+ public:
+  static constexpr std::size_t kMostDescriptors = 1024;
+
+  // `state` holds the keys for private services.
+  Visits(Origin& origin, Workers& solvers, SessionBudget& budget, Path state);
+
+  // With `resume`, the meeting is for that session.
+  std::unique_ptr<Visit> start(const Destination& destination,
+                               const std::optional<wire::Ticket>& resume = std::nullopt);
+  std::unique_ptr<ClientTunnel> open_session(Meeting& meeting);
+  // On a stem of its own. The patience is filled in here.
+  std::unique_ptr<Lookup> look_up(Lookup::Request request);
+
+  Origin& origin() { return origin_; }
+  // Whether the client has joined the network. It stays true through later trouble.
+  bool ready() const { return ready_; }
+  void mark_ready() { ready_ = true; }
+  // What is wrong at this end, in whole sentences. Usually nothing.
+  std::string trouble();
+  // Nothing if it is null, or its time is over by network time.
+  std::optional<Fetched> unexpired(const Fetched* descriptor);
+  Json status() const;
+
+ private:
+  class Port;
+
+  Origin& origin_;
+  Workers& solvers_;
+  SessionBudget& budget_;
+  Path state_;
+  RosterRings rings_;
+  Lru<Visitor, Fetched> descriptors_{kMostDescriptors};
+  bool ready_ = false;
+  std::uint64_t visits_ = 0;
+  std::uint64_t attempts_ = 0;
+  std::uint64_t lookups_ = 0;
+};
+
+}  // namespace lh
