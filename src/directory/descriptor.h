@@ -59,7 +59,8 @@ Bytes seal_descriptor(const ServiceKey& service, const Delegation& delegation, R
 [[nodiscard]] bool is_signed(const wire::Descriptor& descriptor);
 // Both of those, and that it is for this key and period.
 [[nodiscard]] std::optional<wire::Descriptor> check_descriptor(ByteSpan bytes,
-                                                               const BlindedKey& key, Period period);
+                                                               const BlindedKey& key,
+                                                               Period period);
 Digest descriptor_digest(ByteSpan bytes);
 
 enum class Unreadable : std::uint8_t { kBadDescriptor, kKeyMissing, kKeyRejected };

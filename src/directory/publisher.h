@@ -1,30 +1,14 @@
 #pragma once
 
-#include "base/scheduler.h"
-#include "circuit/courier.h"
-#include "directory/descriptor.h"
-#include "directory/rings.h"
+#include <map>
+
+#include "directory/edition.h"
+#include "directory/publisher_pool.h"
 
 namespace lh {
 
-// What a host's publishers share. It follows the roster for them, and paces them so that thousands
-// of services do not all ask for circuits at once. It must outlive them.
-class PublisherPool {
- public:
-  // At most `most_at_once` descriptors are on their first way out, each with a circuit a seat.
-  PublisherPool(Scheduler& scheduler, Random& random, Rings& rings, std::size_t most_at_once = 32);
-};
-
-struct Acknowledgement {
-  Period period{};
-  Revision revision = 0;
-  Digest digest;
-  // At least k.
-  std::vector<NodeId> acknowledged_by;
-};
-
 // Keeps one service's descriptors published, for every period that is due. It stores nothing: after
-// a restart it learns the last revision from the directories. Idle, it takes about 2 KiB a period.
+// a restart it learns the last revision from the directories. Idle, it takes about 3 KiB a period.
 class Publisher {
  public:
   struct Options {
@@ -34,8 +18,8 @@ class Publisher {
     // A new one at each call: Origin::courier(colour_of(service)).
     std::function<std::unique_ptr<Courier>()> courier;
     // A directory shows a descriptor, at our revision or above, that has another mark. Return false
-    // to leave it in place: the publisher then stands by, as after `stop`. Unset, it always outbids.
-    // It must not destroy or call the publisher.
+    // to leave it in place: the publisher then stands by, as after `stop`. Unset, it always
+    // outbids. It must not destroy or call the publisher.
     std::function<bool(const HostMark& theirs)> outbid;
   };
 
@@ -49,10 +33,10 @@ class Publisher {
     bool findable = false;
     // Why the latest contents are not acknowledged. Empty when they are.
     std::string trouble;
+    bool operator==(const Status&) const = default;
   };
 
   Publisher(PublisherPool& pool, Options options);
-  ~Publisher();
 
   // Starts publishing, or publishes a new revision. The same contents again change nothing.
   void set_contents(DescriptorContents contents, Readers readers = std::nullopt);
@@ -64,8 +48,52 @@ class Publisher {
   void retry();
 
   Status status() const;
-  // The status may have changed.
+  // The status has changed.
   Callback<> on_status;
+
+ private:
+  // One period's descriptor.
+  struct Volume {
+    explicit Volume(Scheduler& scheduler) : wait(scheduler) {}
+    // The highest that was sealed here or shown by a directory.
+    Revision revision = 0;
+    // Of the rivals outbid since an edition was last acknowledged.
+    unsigned bids = 0;
+    bool has_key = true;
+    bool queued = false;
+    // It waits for its moment, a key or the next bid; then for its turn; then it has an edition.
+    Timer wait;
+    std::unique_ptr<PublisherPool::Turn> turn;
+    std::unique_ptr<Edition> edition;
+    std::optional<Acknowledgement> acknowledged;
+  };
+  struct Waiter {
+    Time deadline;
+    std::function<void(std::optional<Acknowledgement>)> done;
+  };
+
+  void review();
+  void revise();
+  void queue(Period period, Volume& volume);
+  void begin(Period period, Volume& volume);
+  void outbid(Period period, Volume& volume, const wire::Descriptor& rival);
+  void take_progress(Volume& volume);
+  void report_soon();
+  void report();
+  std::optional<Period> current_period() const;
+
+  PublisherPool& pool_;
+  const Options options_;
+  const EditionContext context_;
+  // Nothing while it is stopped.
+  std::optional<DescriptorContents> contents_;
+  Readers readers_;
+  std::map<Period, Volume> volumes_;
+  std::vector<Waiter> waiters_;
+  std::optional<Status> reported_;
+  RosterView::Subscription subscription_;
+  Timer report_;
+  Lifetime lifetime_;
 };
 
 }  // namespace lh

@@ -16,7 +16,7 @@ class DirectoryServer {
   struct Options {
     NodeId id;
     // Drawn at each start, and given to the authorities in each check-in.
-    std::uint64_t incarnation = 0;
+    Incarnation incarnation;
     // The relay's state folder.
     Path state;
     // Bytes of descriptors, past which it refuses new services.
@@ -24,7 +24,7 @@ class DirectoryServer {
   };
 
   // Serves Topic::kCatchUp. A damaged store or a full disk shows in `trouble`, and does not throw.
-  DirectoryServer(Loop& loop, Links& links, RosterView& roster, Options options);
+  DirectoryServer(Loop& loop, Links& links, RosterView& roster, const Options& options);
   ~DirectoryServer();
 
   // The body of a ToDirectory. `reply` runs once with at most kMostRiding bytes, never inside this
@@ -32,7 +32,7 @@ class DirectoryServer {
   void handle(ByteSpan request, std::function<void(Bytes)> reply);
 
   // For the check-in: the arcs of which this relay is a sure seat.
-  std::vector<ArcId> sure_arcs() const;
+  std::vector<SureArc> sure_arcs() const;
   // `sure_arcs` has changed.
   Callback<> on_sure_changed;
 

@@ -2,8 +2,7 @@
 
 #include <variant>
 
-#include "crypto/blinding.h"
-#include "crypto/hash.h"
+#include "wire/roster.h"
 
 // What services, clients and other seats say to a directory. See docs/protocol/directory.md.
 namespace lh {
@@ -17,12 +16,116 @@ inline constexpr std::uint8_t kDescriptorVersion = 1;
 
 struct Descriptor {
   std::uint8_t version = kDescriptorVersion;
-  Certificate certificate;
+  lh::Certificate certificate;
   Revision revision = 0;
   Bytes sealed;
   // By the certified key, over all that comes before.
   Signature signature;
   LH_FIELDS(version, certificate, revision, sealed, signature)
+};
+
+struct RingName {
+  Period period{};
+  // The hint-only ring that stands in while none is announced.
+  bool derived = false;
+  LH_FIELDS(period, derived)
+  auto operator<=>(const RingName&) const = default;
+};
+
+struct ArcName {
+  RingName ring;
+  Arc index = 0;
+  LH_FIELDS(ring, index)
+  auto operator<=>(const ArcName&) const = default;
+};
+
+// Where a directory stands with the arc in question, as it answers.
+struct Standing {
+  // Whether it has the period's announced ring.
+  bool announced = false;
+  Generation generation = 0;
+  bool sure = false;
+  LH_FIELDS(announced, generation, sure)
+};
+
+// Answered with Shown.
+struct GetDescriptor {
+  RingName ring;
+  BlindedKey key;
+  LH_FIELDS(ring, key)
+};
+// The first round of publishing. Answered with Holding, or with Shown if it lost to another.
+struct PutDescriptor {
+  bool derived = false;
+  Bytes descriptor;
+  LH_FIELDS(derived, descriptor)
+};
+// The second round. Answered with Holding.
+struct ConfirmDescriptor {
+  RingName ring;
+  BlindedKey key;
+  LH_FIELDS(ring, key)
+};
+// The body of ToDirectory.
+using DirectoryRequest = std::variant<GetDescriptor, PutDescriptor, ConfirmDescriptor>;
+
+struct Shown {
+  Standing standing;
+  // Empty if it has none.
+  Bytes descriptor;
+  LH_FIELDS(standing, descriptor)
+};
+struct Holding {
+  Standing standing;
+  Incarnation incarnation;
+  // Of the descriptor that is on its disk; zeros if there is none.
+  Digest digest;
+  LH_FIELDS(standing, incarnation, digest)
+};
+enum class Declined : std::uint8_t {
+  kInvalid,
+  // By its roster it is neither a seat nor a spare holder, or the period is not in use.
+  kNotResponsible,
+  kFull,
+  kDiskFailed,
+  kBusy,
+  kMaxValue = kBusy,
+};
+using DirectoryReply = std::variant<Shown, Holding, Declined>;
+
+// Between seats, one request and one reply on each channel of Topic::kCatchUp.
+inline constexpr std::size_t kMostListed = 256;
+inline constexpr std::size_t kCatchUpPageSize = std::size_t{32} * 1024;
+inline constexpr std::size_t kMostCatchUpMessage = 2 * kCatchUpPageSize;
+
+struct Listed {
+  BlindedKey key;
+  Revision revision = 0;
+  LH_FIELDS(key, revision)
+};
+struct PageWanted {
+  BlindedKey first;
+  // What the asker holds from `first` on, in order. With kMostListed, the page ends where they do.
+  std::vector<Listed> held;
+  LH_FIELDS(first, held)
+};
+struct CatchUpRequest {
+  ArcName arc;
+  Generation generation = 0;
+  // Nothing in the second round.
+  std::optional<PageWanted> page;
+  LH_FIELDS(arc, generation, page)
+};
+// A seat that cannot answer at the asker's generation closes the channel instead.
+struct CatchUpReply {
+  Standing standing;
+  Incarnation incarnation;
+  bool once_sure = false;
+  // Those that the asker lacks, or holds at a lower revision.
+  std::vector<Bytes> descriptors;
+  // Where the next page starts, if there is one.
+  std::optional<BlindedKey> next;
+  LH_FIELDS(standing, incarnation, once_sure, descriptors, next)
 };
 
 }  // namespace wire

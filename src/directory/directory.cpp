@@ -1,0 +1,190 @@
+#include "directory/directory.h"
+
+#include "directory/descriptor.h"
+#include "wire/codec.h"
+
+namespace lh {
+namespace {
+
+// Expiry comes with time alone, even when the roster stands still.
+constexpr Duration kReviewInterval = 5s;
+
+}  // namespace
+
+Directory::Directory(Scheduler& scheduler, Random& random, RosterRings& rings, Store& store,
+                     Courier& peers, const Options& options)
+    : incarnation_(options.incarnation),
+      shelf_(scheduler, store, options.storage_limit, options.incarnation),
+      context_{scheduler, random, rings, peers, shelf_, options.id},
+      subscription_(rings.view().subscribe([this] { review(); })),
+      review_(scheduler),
+      report_(scheduler) {
+  review();
+}
+
+void Directory::review() {
+  review_.start(kReviewInterval, [this] { review(); });
+  const RosterRings& rings = context_.rings;
+  const Calendar calendar = rings.calendar();
+  shelf_.tidy(rings.view()->height() == 0
+                  ? Period{}
+                  : calendar.period_at(rings.view().now() - calendar.allowance()));
+
+  const auto arcs = rings.arcs_of(context_.id);
+  std::erase_if(arcs_, [&](const auto& seat) { return std::ranges::count(arcs, seat.first) == 0; });
+  for (const wire::ArcName& arc : arcs) review_seat(arc, arcs_[arc]);
+  report_changes();
+}
+
+void Directory::review_seat(const wire::ArcName& arc, Seat& seat) {
+  if (seat.sure) return;
+  const auto mark = shelf_.mark(arc);
+  if (const auto founding = context_.rings.founder(arc, context_.id)) {
+    // Nothing of this ring can have been stored before the incarnation that it names.
+    if (shelf_.records(*founding)) shelf_.set_mark({arc, mark.generation, true});
+    seat.sure = *founding == incarnation_;
+  }
+  const auto seating = context_.rings.seating(arc);
+  if (seat.sure || !seating || seating->generation < mark.generation) return seat.catch_up.reset();
+  if (seat.catch_up && seat.catch_up->generation() == seating->generation) return;
+  seat.catch_up = std::make_unique<CatchUp>(context_, *seating);
+  seat.catch_up->on_sure = [this, &seat] {
+    seat.sure = true;
+    seat.catch_up.reset();
+    report_changes();
+  };
+}
+
+void Directory::report_changes() {
+  report_.start(0s, [this] {
+    auto arcs = sure_arcs();
+    if (arcs == reported_) return;
+    reported_ = std::move(arcs);
+    on_sure_changed();
+  });
+}
+
+std::vector<wire::ArcName> Directory::sure_arcs() const {
+  std::vector<wire::ArcName> arcs;
+  for (const auto& [arc, seat] : arcs_) {
+    if (seat.sure && shelf_.readable()) arcs.push_back(arc);
+  }
+  return arcs;
+}
+
+wire::Standing Directory::standing(const Seating& seating) const {
+  const auto seat = arcs_.find(seating.arc);
+  const bool sure = seat != arcs_.end() && seat->second.sure && seating.has(context_.id) &&
+                    seating.generation >= shelf_.mark(seating.arc).generation && shelf_.readable();
+  return {!context_.rings.ring_for(seating.arc.ring.period).derived, seating.generation, sure};
+}
+
+std::optional<Seating> Directory::place(const wire::RingName& ring, const BlindedKey& key) const {
+  auto seating = context_.rings.locate(ring, key);
+  if (seating && !seating->has(context_.id) &&
+      !context_.rings.may_be_spare(seating->arc, context_.id)) {
+    return std::nullopt;
+  }
+  return seating;
+}
+
+void Directory::handle(ByteSpan request, std::function<void(Bytes)> reply) {
+  const Reply send = [this, reply = std::move(reply)](const wire::DirectoryReply& answer) {
+    context_.scheduler.defer(
+        lifetime_.guard([reply, bytes = wire::encode(answer)] { reply(bytes); }));
+  };
+  auto decoded = wire::decode<wire::DirectoryRequest>(request);
+  if (!decoded) return send(wire::Declined::kInvalid);
+  std::visit(Overloaded{
+                 [&](wire::GetDescriptor& get) { send(show(get.ring, get.key)); },
+                 [&](wire::PutDescriptor& offer) { put(std::move(offer), send); },
+                 [&](wire::ConfirmDescriptor& ask) { send(holding(ask.ring, ask.key)); },
+             },
+             *decoded);
+}
+
+wire::DirectoryReply Directory::show(const wire::RingName& ring, const BlindedKey& key) {
+  const auto seating = place(ring, key);
+  if (!seating) return wire::Declined::kNotResponsible;
+  // Read first: a failed read makes the seat unsure.
+  Bytes descriptor = shelf_.find(seating->arc, key);
+  return wire::Shown{standing(*seating), std::move(descriptor)};
+}
+
+wire::DirectoryReply Directory::holding(const wire::RingName& ring, const BlindedKey& key) {
+  auto reply = show(ring, key);
+  const auto* shown = std::get_if<wire::Shown>(&reply);
+  if (shown == nullptr) return reply;
+  return wire::Holding{shown->standing, incarnation_,
+                       shown->descriptor.empty() ? Digest{} : descriptor_digest(shown->descriptor)};
+}
+
+void Directory::put(wire::PutDescriptor offer, const Reply& reply) {
+  Bytes& bytes = offer.descriptor;
+  const auto descriptor = parse_descriptor(bytes);
+  if (!descriptor) return reply(wire::Declined::kInvalid);
+  const wire::RingName ring{descriptor->certificate.period, offer.derived};
+  const BlindedKey key = descriptor->certificate.blinded;
+  const auto seating = place(ring, key);
+  if (!seating) return reply(wire::Declined::kNotResponsible);
+  if (shelf_.find(seating->arc, key) != bytes && !is_signed(*descriptor)) {
+    return reply(wire::Declined::kInvalid);
+  }
+  const Digest digest = descriptor_digest(bytes);
+  shelf_.write({{seating->arc, key, descriptor->revision, std::move(bytes)}},
+               Shelf::Source::kService, [=, this](std::optional<wire::Declined> declined) {
+                 if (declined) return reply(*declined);
+                 const auto answer = holding(ring, key);
+                 const auto* held = std::get_if<wire::Holding>(&answer);
+                 reply(held != nullptr && held->digest == digest ? answer : show(ring, key));
+               });
+}
+
+void Directory::handle_peer(const NodeId& peer, ByteSpan request, Courier::Answered reply) {
+  auto asked = wire::decode<wire::CatchUpRequest>(request);
+  const auto seating =
+      asked && !asked->arc.ring.derived ? context_.rings.seating(asked->arc) : std::nullopt;
+  auto mark = seating ? shelf_.mark(seating->arc) : Shelf::ArcMark{};
+  // A generation is believed only from the signed roster, which reaches both relays in moments.
+  if (!seating || !seating->has(peer) || !seating->has(context_.id) ||
+      seating->generation != asked->generation || seating->generation < mark.generation) {
+    return context_.scheduler.defer(lifetime_.guard([reply] { reply(std::nullopt); }));
+  }
+  // From here on this seat helps no older generation to a quorum, not even after a restart. So
+  // whatever such a quorum acknowledges is in the pages, or was never counted here.
+  mark.generation = seating->generation;
+  shelf_.set_mark(mark);
+  shelf_.write({}, Shelf::Source::kSeat,
+               [this, asked = std::move(*asked), reply = std::move(reply)](auto declined) {
+                 const auto now = context_.rings.seating(asked.arc);
+                 if (declined || !now) return reply(std::nullopt);
+                 const auto answer = page(*now, asked.page);
+                 reply(shelf_.readable() ? std::optional(wire::encode(answer)) : std::nullopt);
+               });
+}
+
+wire::CatchUpReply Directory::page(const Seating& seating,
+                                   const std::optional<wire::PageWanted>& wanted) {
+  wire::CatchUpReply reply{standing(seating), incarnation_, shelf_.mark(seating.arc).once_sure};
+  if (!wanted) return reply;
+  const auto& held = wanted->held;
+  auto listed = held.begin();
+  std::size_t size = 0;
+  shelf_.scan(seating.arc, wanted->first,
+              [&](const BlindedKey& key, Revision revision, ByteSpan descriptor) {
+                while (listed != held.end() && listed->key < key) ++listed;
+                if (size >= wire::kCatchUpPageSize ||
+                    (listed == held.end() && held.size() >= wire::kMostListed)) {
+                  reply.next = key;
+                  return false;
+                }
+                if (listed == held.end() || listed->key != key || listed->revision < revision) {
+                  reply.descriptors.push_back(copy_of(descriptor));
+                  size += descriptor.size();
+                }
+                return true;
+              });
+  return reply;
+}
+
+}  // namespace lh

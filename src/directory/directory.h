@@ -1,0 +1,65 @@
+#pragma once
+
+#include <map>
+
+#include "directory/catch_up.h"
+
+namespace lh {
+
+// One relay's part in the directory, with no sockets, disk or clock of its own. It stores and
+// serves descriptors for its arcs, and says with each answer whether it is sure: that it lacks
+// nothing that it, or the seat that it replaced, ever helped to acknowledge.
+class Directory {
+ public:
+  struct Options {
+    NodeId id;
+    Incarnation incarnation;
+    std::uint64_t storage_limit = 0;
+  };
+
+  // `peers` carries CatchUpRequests straight to other seats.
+  Directory(Scheduler& scheduler, Random& random, RosterRings& rings, Store& store, Courier& peers,
+            const Options& options);
+
+  // From a service or a client. `reply` runs once, unless this is destroyed first.
+  void handle(ByteSpan request, std::function<void(Bytes)> reply);
+  // From a relay that has proved who it is. `reply` gets nothing if there is no answer to give.
+  void handle_peer(const NodeId& peer, ByteSpan request, Courier::Answered reply);
+
+  std::vector<wire::ArcName> sure_arcs() const;
+  std::size_t arc_count() const { return arcs_.size(); }
+  Callback<> on_sure_changed;
+
+  const Shelf& shelf() const { return shelf_; }
+
+ private:
+  struct Seat {
+    bool sure = false;
+    std::unique_ptr<CatchUp> catch_up;
+  };
+  using Reply = std::function<void(const wire::DirectoryReply&)>;
+
+  void review();
+  void review_seat(const wire::ArcName& arc, Seat& seat);
+  void report_changes();
+  wire::Standing standing(const Seating& seating) const;
+  // Nothing unless this relay is a seat or a spare holder for that key.
+  std::optional<Seating> place(const wire::RingName& ring, const BlindedKey& key) const;
+
+  wire::DirectoryReply show(const wire::RingName& ring, const BlindedKey& key);
+  wire::DirectoryReply holding(const wire::RingName& ring, const BlindedKey& key);
+  void put(wire::PutDescriptor offer, const Reply& reply);
+  wire::CatchUpReply page(const Seating& seating, const std::optional<wire::PageWanted>& wanted);
+
+  const Incarnation incarnation_;
+  Shelf shelf_;
+  const SeatContext context_;
+  std::map<wire::ArcName, Seat> arcs_;
+  std::vector<wire::ArcName> reported_;
+  RosterView::Subscription subscription_;
+  Timer review_;
+  Timer report_;
+  Lifetime lifetime_;
+};
+
+}  // namespace lh

@@ -1,0 +1,36 @@
+#pragma once
+
+#include "base/files.h"
+#include "directory/store.h"
+#include "link/workers.h"
+
+namespace lh {
+
+// A Store in one LMDB file, with a thread for commits. Each value carries a checksum. A file that
+// is damaged at the start is replaced by an empty one; a file that cannot be opened is tried again
+// at each commit.
+class LmdbStore final : public Store {
+ public:
+  // The file never grows past `most_bytes`.
+  LmdbStore(Loop& loop, Path file, std::size_t most_bytes);
+  ~LmdbStore() override;
+
+  void scan(ByteSpan first, const Visitor& visit) override;
+  bool readable() const override { return database_ && !damaged_; }
+  void commit(std::vector<Change> changes, Committed done) override;
+
+ private:
+  class Database;
+  std::optional<std::string> open();
+
+  Loop& loop_;
+  const Path file_;
+  const std::size_t most_bytes_;
+  bool damaged_ = false;
+  std::unique_ptr<Database> database_;
+  // After the database, so that a commit under way ends before that closes.
+  Workers disk_;
+  Lifetime lifetime_;
+};
+
+}  // namespace lh

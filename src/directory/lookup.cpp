@@ -1,0 +1,124 @@
+#include "directory/lookup.h"
+
+namespace lh {
+namespace {
+
+constexpr Duration kLongestLookup = 12s;
+constexpr Duration kRosterPoll = 100ms;
+
+using Outcome = LookupResult::Outcome;
+
+}  // namespace
+
+Lookup::Lookup(Scheduler& scheduler, Random& random, RosterRings& rings,
+               std::unique_ptr<Courier> courier, Request request)
+    : context_{scheduler,         random, rings, std::move(courier), std::move(request),
+               [this] { step(); }},
+      deadline_(scheduler.now() + kLongestLookup),
+      timer_(scheduler) {
+  timer_.start(0s, [this] { step(); });
+}
+
+void Lookup::add(const wire::RingName& ring, bool extra) {
+  const auto place =
+      std::ranges::find_if(parts_, [&](const Part& part) { return part.search->ring() <= ring; });
+  RosterRings& rings = context_.rings;
+  if ((place != parts_.end() && place->search->ring() == ring) ||
+      !rings.view().in_season(ring.period)) {
+    return;
+  }
+  const auto key = blind(context_.request.service, ring.period, rings.view()->parameters().period);
+  auto seating = key ? rings.locate(ring, *key) : std::nullopt;
+  if (!seating) return;
+  parts_.insert(place, {std::make_unique<Search>(context_, std::move(*seating), *key), extra});
+}
+
+void Lookup::follow_roster() {
+  const RosterRings& rings = context_.rings;
+  const RosterView& view = rings.view();
+  const bool starting = parts_.empty();
+  // A ring may be announced while its stand-in is being searched.
+  for (std::size_t i = 0; i < parts_.size(); ++i) {
+    const wire::RingName ring = parts_[i].search->ring();
+    if (!ring.derived || parts_[i].extra || rings.ring_for(ring.period).derived) continue;
+    parts_[i].extra = true;
+    add({ring.period}, false);
+  }
+  const bool fetching = context_.request.purpose == Purpose::kFetch;
+  if (!starting && (fetching || !parts_.front().search->desperate())) return;
+  const auto periods = view.periods();
+  if (periods.empty()) return;
+  // A live service keeps both periods current, so a visit needs the older only as a last resort.
+  if (fetching || !starting) add(rings.ring_for(previous(periods.front())), !fetching);
+  if (!starting) return;
+  for (const Period period : periods) {
+    add(rings.ring_for(period), false);
+    // Services may not yet have moved to a ring that came late.
+    const RingPtr ring = view->ring(period);
+    const Calendar calendar = rings.calendar();
+    if (ring && ring->record().announced > calendar.publishing_deadline(period) &&
+        view.now() < ring->record().announced + calendar.allowance()) {
+      add({period, true}, true);
+    }
+  }
+}
+
+void Lookup::step() {
+  if (done_) return;
+  const Time now = context_.scheduler.now();
+  Time wake = deadline_;
+  // Twice, since a step may call for another search.
+  for (std::size_t stepped = 0, pass = 0; pass < 2; ++pass, stepped = parts_.size()) {
+    follow_roster();
+    if (parts_.size() == stepped) break;
+    for (const Part& part : parts_) {
+      if (now >= deadline_) part.search->give_up();
+      wake = std::min(wake, part.search->step());
+    }
+  }
+  timer_.start_at(parts_.empty() ? now + kRosterPoll : wake, [this] { step(); });
+
+  const auto outcome = parts_.empty() && now >= deadline_ ? LookupResult{} : result();
+  const Fetched* newest = hinted_ ? &*hinted_ : nullptr;
+  const Fetched* const last = newest;
+  for (const Part& part : parts_) {
+    const Fetched* hint = part.search->hint();
+    if (hint != nullptr && (newest == nullptr || hint->newer_than(*newest))) newest = hint;
+  }
+  if (outcome) {
+    done_ = true;
+    timer_.stop();
+  }
+  const auto alive = lifetime_.watch();
+  if (newest != last) {
+    const Fetched hint = hinted_.emplace(Fetched(*newest));
+    on_hint(hint);
+  }
+  if (outcome && !alive.expired()) on_done(*outcome);
+}
+
+// The newest period decides, unless its seats are sure that it has nothing. Nobody is ever sure on
+// a derived ring, so there an older period may still succeed, but none can say "not found".
+std::optional<LookupResult> Lookup::result() const {
+  std::optional<LookupResult> failure;
+  for (const auto& [search, extra] : parts_) {
+    if (extra) continue;
+    const auto& result = search->result();
+    if (!result) return std::nullopt;
+    if (result->outcome == Outcome::kFound) return result;
+    if (!failure ||
+        (failure->outcome == Outcome::kNotFound && result->outcome != failure->outcome)) {
+      failure = result;
+    }
+    if (result->outcome != Outcome::kNotFound && !search->ring().derived) break;
+  }
+  const bool hinted =
+      std::ranges::any_of(parts_, [](const Part& part) { return part.search->hint() != nullptr; });
+  const bool ended = std::ranges::all_of(
+      parts_, [](const Part& part) { return part.search->result().has_value(); });
+  if (!hinted && !ended) return std::nullopt;
+  if (failure && hinted) failure->outcome = Outcome::kNoQuorum;
+  return failure;
+}
+
+}  // namespace lh

@@ -1,0 +1,195 @@
+#include "directory/publisher.h"
+
+#include <utility>
+
+#include "directory/backoff.h"
+
+namespace lh {
+namespace {
+
+constexpr Duration kLongestPublish = 20s;
+constexpr Duration kKeyRetry = 5s;
+// Two hosts that keep outbidding each other slow down to this.
+constexpr Duration kLongestBidPause = 60s;
+constexpr unsigned kPromptBids = 3;
+
+}  // namespace
+
+Publisher::Publisher(PublisherPool& pool, Options options)
+    : pool_(pool),
+      options_(std::move(options)),
+      context_{pool.scheduler(), pool.random(), pool.rings(), options_.courier},
+      subscription_(pool.rings().view().subscribe([this] { review(); })),
+      report_(pool.scheduler()) {}
+
+void Publisher::set_contents(DescriptorContents contents, Readers readers) {
+  if (contents_ == contents && readers_ == readers) return;
+  contents_ = std::move(contents);
+  readers_ = std::move(readers);
+  revise();
+}
+
+void Publisher::stop() {
+  contents_.reset();
+  for (auto& [period, volume] : volumes_) {
+    volume.wait.stop();
+    volume.turn.reset();
+    volume.edition.reset();
+  }
+  report_soon();
+}
+
+void Publisher::publish_now(std::function<void(std::optional<Acknowledgement>)> done) {
+  waiters_.push_back({context_.scheduler.now() + kLongestPublish, std::move(done)});
+  for (auto& [period, volume] : volumes_) {
+    if (period == current_period()) volume.wait.stop();
+  }
+  revise();
+}
+
+void Publisher::retry() {
+  for (auto& [period, volume] : volumes_) {
+    if (volume.edition) volume.edition->retry();
+  }
+  review();
+}
+
+void Publisher::revise() {
+  for (auto& [period, volume] : volumes_) {
+    if (contents_ && !volume.wait.running()) queue(period, volume);
+  }
+  review();
+}
+
+std::optional<Period> Publisher::current_period() const {
+  const auto periods = context_.rings.view().periods();
+  return periods.empty() ? std::nullopt : std::optional(periods.front());
+}
+
+void Publisher::review() {
+  const RosterView& view = context_.rings.view();
+  const auto due = view.publishing_periods();
+  std::erase_if(volumes_, [&](const auto& held) { return !view.in_season(held.first); });
+  for (auto& [period, volume] : volumes_) {
+    if (volume.edition) volume.edition->review();
+  }
+  report_soon();
+  if (!contents_) return;
+  const auto in_use = view.periods();
+  for (const Period period : due) {
+    const auto [at, added] = volumes_.try_emplace(period, context_.scheduler);
+    if (!added) continue;
+    const Duration window = context_.rings.calendar().publishing_deadline(period) - view.now();
+    if (window <= 0s || std::ranges::count(in_use, period) > 0) {
+      queue(period, at->second);
+    } else {
+      at->second.wait.start(context_.random.between(0s, window),
+                            [this, at = at] { queue(at->first, at->second); });
+    }
+  }
+}
+
+void Publisher::queue(Period period, Volume& volume) {
+  volume.edition.reset();
+  const bool urgent = !waiters_.empty();
+  if (volume.turn && !urgent && volume.queued) return;
+  volume.queued = true;
+  volume.turn = std::make_unique<PublisherPool::Turn>(
+      pool_, urgent, [this, period, &volume] { begin(period, volume); });
+}
+
+void Publisher::begin(Period period, Volume& volume) {
+  volume.queued = false;
+  const auto delegation = options_.delegation(period);
+  volume.has_key = delegation.has_value();
+  report_soon();
+  if (!delegation) {
+    volume.turn.reset();
+    return volume.wait.start(kKeyRetry, [this, period, &volume] { queue(period, volume); });
+  }
+  volume.edition = std::make_unique<Edition>(
+      context_, seal_descriptor(options_.service, *delegation, ++volume.revision, *contents_,
+                                readers_, context_.random));
+  volume.edition->on_progress = [this, &volume] { take_progress(volume); };
+  volume.edition->on_outbid = [this, period, &volume](const wire::Descriptor& rival) {
+    outbid(period, volume, rival);
+  };
+}
+
+void Publisher::outbid(Period period, Volume& volume, const wire::Descriptor& rival) {
+  // Only a stolen signing key could have used up the numbers, and nothing can beat it.
+  if (rival.revision > std::numeric_limits<Revision>::max() / 2) return;
+  volume.revision = rival.revision;
+  const auto mark = read_mark(rival, options_.service);
+  if (mark && *mark != contents_->mark && options_.outbid && !options_.outbid(*mark)) return stop();
+  if (++volume.bids <= kPromptBids) return begin(period, volume);
+  volume.turn.reset();
+  volume.edition.reset();
+  volume.wait.start(pause_after(volume.bids - kPromptBids, kLongestBidPause, context_.random),
+                    [this, period, &volume] { queue(period, volume); });
+  report_soon();
+}
+
+void Publisher::take_progress(Volume& volume) {
+  const Edition& edition = *volume.edition;
+  if (edition.settled()) volume.turn.reset();
+  if (edition.acknowledgement()) {
+    volume.acknowledged = edition.acknowledgement();
+    volume.bids = 0;
+  }
+  report_soon();
+}
+
+void Publisher::report_soon() {
+  report_.start(0s, [this] { report(); });
+}
+
+void Publisher::report() {
+  const auto period = current_period();
+  const auto volume = period ? volumes_.find(*period) : volumes_.end();
+  // Asking for a revision ends the edition before it, so any that is acknowledged is newer.
+  const auto acknowledgement = volume != volumes_.end() && volume->second.edition
+                                   ? volume->second.edition->acknowledgement()
+                                   : std::nullopt;
+  const auto undecided = std::ranges::find_if(waiters_, [&](const Waiter& waiter) {
+    return contents_ && !acknowledgement && waiter.deadline > context_.scheduler.now();
+  });
+  const std::vector<Waiter> ended(waiters_.begin(), undecided);
+  waiters_.erase(waiters_.begin(), undecided);
+  if (!waiters_.empty()) report_.start_at(waiters_.front().deadline, [this] { report(); });
+
+  const auto alive = lifetime_.watch();
+  if (const Status now = status(); std::exchange(reported_, now) != now) on_status();
+  for (const Waiter& waiter : ended) {
+    if (!alive.expired()) waiter.done(acknowledgement);
+  }
+}
+
+Publisher::Status Publisher::status() const {
+  Status status{current_period()};
+  const auto found = status.period ? volumes_.find(*status.period) : volumes_.end();
+  if (!contents_ || found == volumes_.end()) {
+    status.trouble = contents_ ? "the network has no directories yet" : "it is not publishing";
+    return status;
+  }
+  const Volume& volume = found->second;
+  if (volume.acknowledged) {
+    status.revision = volume.acknowledged->revision;
+    status.acknowledged_by = volume.acknowledged->acknowledged_by;
+  }
+  if (!volume.edition) {
+    status.trouble = !volume.has_key             ? "there is no signing key for this period"
+                     : volume.bids > kPromptBids ? "another host is publishing with the same key"
+                                                 : "publishing is under way";
+    return status;
+  }
+  if (volume.edition->acknowledgement()) status.acknowledged_by = volume.edition->holders();
+  status.trouble = volume.edition->trouble();
+  // A visitor's time may be a little behind, so the period before must have had its chance.
+  const auto before = volumes_.find(previous(*status.period));
+  status.findable = volume.edition->settled() && volume.edition->findable() &&
+                    (before == volumes_.end() || !before->second.turn);
+  return status;
+}
+
+}  // namespace lh

@@ -1,0 +1,62 @@
+#include "directory/rings.h"
+
+namespace lh {
+
+RingPtr RosterRings::find(const wire::RingName& name) const {
+  if (!view_.in_season(name.period)) return nullptr;
+  return name.derived ? view_.derived_ring(name.period) : view_->ring(name.period);
+}
+
+std::optional<Seating> RosterRings::locate(const wire::RingName& ring,
+                                           const BlindedKey& key) const {
+  const RingPtr found = find(ring);
+  return found ? seating({ring, found->arc_of(key)}) : std::nullopt;
+}
+
+std::optional<Seating> RosterRings::seating(const wire::ArcName& arc) const {
+  const RingPtr ring = find(arc.ring);
+  if (!ring || arc.index >= ring->arcs()) return std::nullopt;
+  return Seating{arc, ring->generation(arc.index), ring->seats(arc.index)};
+}
+
+std::vector<wire::ArcName> RosterRings::arcs_of(const NodeId& relay) const {
+  std::vector<wire::ArcName> arcs;
+  for (const RingPtr& ring : view_->rings()) {
+    // A ring that is early by this node's time counts too: its founders must not miss it.
+    if (calendar().expiry(ring->period()) <= view_.now()) continue;
+    for (const Arc arc : ring->arcs_of(relay)) arcs.push_back({{ring->period()}, arc});
+  }
+  return arcs;
+}
+
+std::optional<Incarnation> RosterRings::founder(const wire::ArcName& arc,
+                                                const NodeId& relay) const {
+  const RingPtr ring = view_->ring(arc.ring.period);
+  return ring ? ring->founding_incarnation(relay, arc.index) : std::nullopt;
+}
+
+std::vector<NodeId> RosterRings::spares(const wire::ArcName& arc) const {
+  const RingPtr ring = find(arc.ring);
+  return ring ? view_->spares(*ring, arc.index) : std::vector<NodeId>{};
+}
+
+bool RosterRings::may_be_spare(const wire::ArcName& arc, const NodeId& relay) const {
+  const RingPtr ring = find(arc.ring);
+  const auto live = [&](const NodeId& id) { return id == relay || !is_down(id); };
+  return ring && std::ranges::count(
+                     ring->following(arc.index, 3 * view_->parameters().seats(), live), relay) > 0;
+}
+
+bool RosterRings::is_long_down(const NodeId& relay) const {
+  const RelayInfo* listed = view_->find(relay);
+  // By signed time: with the authorities away, a relay that came back would still be marked down.
+  return listed == nullptr ||
+         (listed->down_since && view_->time() - *listed->down_since >= calendar().long_absence());
+}
+
+bool RosterRings::is_behind(const Seating& ours, const wire::Standing& theirs) const {
+  if (ours.arc.ring.derived) return theirs.announced && ring_for(ours.arc.ring.period).derived;
+  return theirs.generation > ours.generation;
+}
+
+}  // namespace lh

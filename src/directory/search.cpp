@@ -1,0 +1,178 @@
+#include "directory/search.h"
+
+#include <utility>
+
+#include "directory/backoff.h"
+#include "wire/codec.h"
+
+namespace lh {
+namespace {
+
+constexpr unsigned kMostTries = 4;
+// How often to look whether a refresh has brought the newer roster, and for how long.
+constexpr Duration kRosterPoll = 50ms;
+constexpr Duration kRosterWait = 8s;
+
+}  // namespace
+
+Search::Search(SearchContext& context, Seating seating, const BlindedKey& key)
+    : context_(context),
+      seating_(std::move(seating)),
+      key_(key),
+      started_(context.scheduler.now()),
+      first_seat_(context.random.below(2 * context.rings.k() - 1)) {}
+
+Search::Asked& Search::entry(const NodeId& id) {
+  const auto found = std::ranges::find(asked_, id, &Asked::id);
+  return found != asked_.end() ? *found : asked_.emplace_back(Asked{id});
+}
+
+Search::Tally Search::tally() {
+  Tally tally;
+  for (const NodeId& seat : seating_.seats) {
+    const Asked& asked = entry(seat);
+    const bool counts = asked.standing && seating_.counts(*asked.standing);
+    if (counts) ++tally.votes;
+    if (asked.waiting) ++tally.waiting;
+    if (!counts && asked.tries > (asked.waiting ? 1 : 0)) ++tally.setbacks;
+    tally.roster_behind |= asked.standing && context_.rings.is_behind(seating_, *asked.standing);
+  }
+  return tally;
+}
+
+Time Search::step() {
+  if (result_) return Time::max();
+  RosterRings& rings = context_.rings;
+  if (auto current = rings.seating(seating_.arc)) seating_ = std::move(*current);
+  const Tally before = tally();
+  if (before.votes >= rings.k()) {
+    end(hint() != nullptr || floor() != nullptr ? LookupResult::Outcome::kFound
+                                                : LookupResult::Outcome::kNotFound);
+    return Time::max();
+  }
+
+  const Time now = context_.scheduler.now();
+  const Time slow = started_ + context_.request.patience;
+  const Time very_slow = slow + context_.request.patience;
+  const auto live = std::ranges::count_if(seating_.seats,
+                                          [&](const NodeId& seat) { return !rings.is_down(seat); });
+  const bool weak = std::cmp_less(live, rings.k());
+  Time wake = ask_seats(before, context_.request.purpose == LookupRequest::Purpose::kFetch ||
+                                    before.setbacks > 0 || weak || now >= slow);
+  if (hint() == nullptr && !desperate_ &&
+      (weak || before.setbacks >= rings.k() || now >= very_slow)) {
+    desperate_ = true;
+    for (const NodeId& spare : rings.spares(seating_.arc)) ask(entry(spare));
+  }
+  // Seats that cannot be reached may be so because they were replaced long ago.
+  if ((before.roster_behind || desperate_) && !std::exchange(refreshed_, true)) rings.refresh();
+  if (before.roster_behind && now < started_ + kRosterWait)
+    wake = std::min(wake, now + kRosterPoll);
+
+  if (wake == Time::max() && std::ranges::none_of(asked_, &Asked::waiting)) {
+    give_up();
+    return Time::max();
+  }
+  return now >= very_slow ? wake : std::min(wake, now < slow ? slow : very_slow);
+}
+
+Time Search::ask_seats(Tally tally, bool all) {
+  const Time now = context_.scheduler.now();
+  Time wake = Time::max();
+  for (std::size_t i = 0; i < seating_.seats.size(); ++i) {
+    Asked& asked = entry(seating_.seats[(first_seat_ + i) % seating_.seats.size()]);
+    if (asked.waiting || asked.tries >= kMostTries) continue;
+    // Asking again helps with a seat that is catching up or lags behind the roster.
+    if (asked.standing && (ring().derived || seating_.counts(*asked.standing) ||
+                           context_.rings.is_behind(seating_, *asked.standing))) {
+      continue;
+    }
+    if (!all &&
+        (tally.votes + tally.waiting >= context_.rings.k() || context_.rings.is_down(asked.id))) {
+      continue;
+    }
+    if (asked.tries > 0 && asked.again_at > now) {
+      wake = std::min(wake, asked.again_at);
+      continue;
+    }
+    ask(asked);
+    ++tally.waiting;
+  }
+  return wake;
+}
+
+void Search::ask(Asked& asked) {
+  if (std::exchange(asked.waiting, true)) return;
+  ++asked.tries;
+  context_.courier->ask(asked.id,
+                        wire::encode<wire::DirectoryRequest>(wire::GetDescriptor{ring(), key_}),
+                        [this, id = asked.id](const std::optional<Bytes>& bytes) {
+                          take(id, bytes);
+                          const Task on_answer = context_.on_answer;
+                          on_answer();
+                        });
+}
+
+void Search::take(const NodeId& id, const std::optional<Bytes>& bytes) {
+  Asked& asked = entry(id);
+  asked.waiting = false;
+  asked.again_at = context_.scheduler.now() + pause_after(asked.tries, 1s, context_.random);
+  const auto reply = bytes ? wire::decode<wire::DirectoryReply>(*bytes) : std::nullopt;
+  const auto* shown = reply ? std::get_if<wire::Shown>(&*reply) : nullptr;
+  if (result_ || shown == nullptr) return;
+  if (shown->descriptor.empty() || consider(shown->descriptor)) {
+    asked.standing = shown->standing;
+  } else {
+    saw_invalid_ = true;
+    asked.tries = kMostTries;
+  }
+}
+
+bool Search::consider(ByteSpan bytes) {
+  const Digest digest = descriptor_digest(bytes);
+  for (Candidate& candidate : best_) {
+    if (candidate.fetched.digest != digest) continue;
+    ++candidate.copies;
+    return true;
+  }
+  const bool known = floor() != nullptr && floor()->digest == digest;
+  const auto descriptor =
+      known ? parse_descriptor(bytes) : check_descriptor(bytes, key_, ring().period);
+  if (!descriptor) return false;
+  if (floor() != nullptr && descriptor->revision < floor()->revision) return true;
+  if (!best_.empty()) {
+    if (descriptor->revision < best_.front().fetched.revision) return true;
+    if (descriptor->revision > best_.front().fetched.revision) best_.clear();
+  }
+  const LookupRequest& request = context_.request;
+  best_.push_back({{ring().period, descriptor->revision, digest,
+                    context_.rings.calendar().expiry(ring().period),
+                    read_descriptor(*descriptor, request.service,
+                                    request.client_key ? &*request.client_key : nullptr)}});
+  return true;
+}
+
+const Fetched* Search::floor() const {
+  const auto& floor = context_.request.floor;
+  return floor && floor->period == ring().period ? &*floor : nullptr;
+}
+
+const Fetched* Search::hint() const {
+  return best_.empty() ? nullptr
+                       : &std::ranges::max_element(best_, {}, &Candidate::copies)->fetched;
+}
+
+void Search::give_up() {
+  if (result_) return;
+  end(saw_invalid_ && best_.empty() && floor() == nullptr ? LookupResult::Outcome::kBadDescriptor
+                                                          : LookupResult::Outcome::kNoQuorum);
+}
+
+void Search::end(LookupResult::Outcome outcome) {
+  result_ = LookupResult{outcome, {}, context_.rings.k(), seating_.seats};
+  if (outcome != LookupResult::Outcome::kFound) return;
+  if (best_.empty()) best_.push_back({*floor()});
+  result_->found = *hint();
+}
+
+}  // namespace lh

@@ -1,0 +1,124 @@
+#pragma once
+
+#include "base/scheduler.h"
+#include "circuit/courier.h"
+#include "directory/descriptor.h"
+#include "directory/rings.h"
+
+namespace lh {
+
+// A descriptor that the service has signed.
+struct Fetched {
+  Period period{};
+  Revision revision = 0;
+  Digest digest;
+  // In network time.
+  WallTime expires;
+  // A private service's descriptor is fetched like any other, and then may not be readable.
+  Reading reading;
+
+  bool newer_than(const Fetched& other) const {
+    return std::tie(period, revision) > std::tie(other.period, other.revision);
+  }
+};
+
+struct LookupResult {
+  enum class Outcome : std::uint8_t { kFound, kNotFound, kBadDescriptor, kNoQuorum };
+  Outcome outcome = Outcome::kNoQuorum;
+  // With kFound: no lower than any revision acknowledged before the lookup began.
+  Fetched found;
+  std::size_t k = 0;
+  // All n seats.
+  std::vector<NodeId> seats;
+};
+
+struct LookupRequest {
+  enum class Purpose : std::uint8_t {
+    // Asks k seats, and the others only when one fails, is not sure or is slow.
+    kVisit,
+    // Asks every seat, and also looks for the last period's descriptor until that expires.
+    kFetch,
+  };
+  ServiceKey service;
+  Purpose purpose = Purpose::kVisit;
+  std::optional<DhKey> client_key;
+  // The newest that this client has seen. Nothing lower in its period is given as a hint, and a
+  // quorum that shows less returns this in its place.
+  std::optional<Fetched> floor;
+  // How long an answer may take before more directories are asked: Origin::patience(4).
+  Duration patience = 1s;
+};
+
+// What the searches of one lookup share.
+struct SearchContext {
+  Scheduler& scheduler;
+  Random& random;
+  RosterRings& rings;
+  std::unique_ptr<Courier> courier;
+  LookupRequest request;
+  // A search has had an answer, and should be stepped.
+  Task on_answer;
+};
+
+// The part of a lookup that goes to one ring. It counts a seat only if it was sure, at this
+// client's generation: any k of those include one that holds what was last acknowledged.
+class Search {
+ public:
+  Search(SearchContext& context, Seating seating, const BlindedKey& key);
+
+  // Asks whoever should be asked by now, or ends. Returns when it next needs a step, answers apart.
+  Time step();
+  // Ends it as it stands.
+  void give_up();
+
+  const wire::RingName& ring() const { return seating_.arc.ring; }
+  const std::optional<LookupResult>& result() const { return result_; }
+  // Null until something no lower than the floor is found.
+  const Fetched* hint() const;
+  // The seats have failed, or are very slow, to give even a hint.
+  bool desperate() const { return desperate_; }
+
+ private:
+  struct Asked {
+    NodeId id;
+    bool waiting = false;
+    unsigned tries = 0;
+    Time again_at;
+    // Of its last valid answer.
+    std::optional<wire::Standing> standing;
+  };
+  struct Candidate {
+    Fetched fetched;
+    unsigned copies = 0;
+  };
+  struct Tally {
+    std::size_t votes = 0;
+    std::size_t waiting = 0;
+    std::size_t setbacks = 0;
+    bool roster_behind = false;
+  };
+
+  Asked& entry(const NodeId& id);
+  Tally tally();
+  Time ask_seats(Tally tally, bool all);
+  void ask(Asked& asked);
+  void take(const NodeId& id, const std::optional<Bytes>& bytes);
+  [[nodiscard]] bool consider(ByteSpan bytes);
+  const Fetched* floor() const;
+  void end(LookupResult::Outcome outcome);
+
+  SearchContext& context_;
+  Seating seating_;
+  const BlindedKey key_;
+  const Time started_;
+  const std::size_t first_seat_;
+  std::vector<Asked> asked_;
+  // All of the highest revision so far. There are two only when the service lost its state.
+  std::vector<Candidate> best_;
+  bool saw_invalid_ = false;
+  bool refreshed_ = false;
+  bool desperate_ = false;
+  std::optional<LookupResult> result_;
+};
+
+}  // namespace lh

@@ -1,0 +1,79 @@
+#include "directory/server.h"
+
+#include <nlohmann/json.hpp>
+
+#include "directory/descriptor.h"
+#include "directory/directory.h"
+#include "directory/lmdb_store.h"
+#include "directory/seat_links.h"
+
+namespace lh {
+namespace {
+
+// LMDB's pages are about half full at worst, and catching up may take a store past its limit.
+std::size_t file_limit(std::uint64_t storage_limit) {
+  constexpr std::uint64_t kMebibyte = std::uint64_t{1} << 20;
+  return (std::min(storage_limit, kMebibyte << 20) / kMebibyte * 4 + 1024) * kMebibyte;
+}
+
+}  // namespace
+
+struct DirectoryServer::State {
+  State(Loop& loop, Links& links, RosterView& roster, const Options& options)
+      // A relay is sent every entry at once, so it never has to ask.
+      : rings(roster, [] {}),
+        store(loop, options.state / "descriptors.lmdb", file_limit(options.storage_limit)),
+        peers(loop, links, roster),
+        directory(loop, random, rings, store, peers,
+                  {options.id, options.incarnation, options.storage_limit}) {}
+
+  Random random;
+  RosterRings rings;
+  LmdbStore store;
+  SeatLinks peers;
+  Directory directory;
+};
+
+DirectoryServer::DirectoryServer(Loop& loop, Links& links, RosterView& roster,
+                                 const Options& options)
+    : state_(std::make_unique<State>(loop, links, roster, options)) {
+  state_->peers.on_request = [this](const NodeId& peer, ByteSpan request, Courier::Answered reply) {
+    state_->directory.handle_peer(peer, request, std::move(reply));
+  };
+  state_->directory.on_sure_changed = [this] { on_sure_changed(); };
+}
+
+DirectoryServer::~DirectoryServer() = default;
+
+void DirectoryServer::handle(ByteSpan request, std::function<void(Bytes)> reply) {
+  state_->directory.handle(request, std::move(reply));
+}
+
+std::vector<SureArc> DirectoryServer::sure_arcs() const {
+  std::vector<SureArc> arcs;
+  for (const wire::ArcName& arc : state_->directory.sure_arcs()) {
+    arcs.push_back({arc.ring.period, arc.index});
+  }
+  return arcs;
+}
+
+std::optional<std::string> DirectoryServer::trouble() const {
+  const Shelf& shelf = state_->directory.shelf();
+  if (shelf.failure()) return "cannot write the descriptor store: " + *shelf.failure();
+  if (!shelf.readable()) return "cannot read the descriptor store; restart the relay to replace it";
+  if (shelf.used() + kSmallDescriptor > shelf.limit()) {
+    return "the descriptor store has reached its limit, and refuses new services";
+  }
+  return std::nullopt;
+}
+
+Json DirectoryServer::status() const {
+  const Directory& directory = state_->directory;
+  return {{"arcs", directory.arc_count()},
+          {"sure_arcs", directory.sure_arcs().size()},
+          {"descriptors", directory.shelf().count()},
+          {"bytes", directory.shelf().used()},
+          {"limit", directory.shelf().limit()}};
+}
+
+}  // namespace lh

@@ -1,0 +1,179 @@
+#include "directory/shelf.h"
+
+#include <utility>
+
+#include "wire/codec.h"
+
+namespace lh {
+namespace {
+
+constexpr std::size_t kIncarnationsKept = 16;
+constexpr std::size_t kMostErasedAtOnce = 4096;
+
+// The marks come first, and then the descriptors, oldest period first.
+constexpr ByteArray<1> kMarksKey{0};
+constexpr ByteArray<1> kDescriptorKeys{1};
+
+struct RecordKey {
+  std::uint8_t kind = kDescriptorKeys[0];
+  wire::ArcName arc;
+  BlindedKey key;
+  LH_FIELDS(kind, arc, key)
+};
+
+Bytes record_key(const wire::ArcName& arc, const BlindedKey& key) {
+  return wire::encode(RecordKey{.arc = arc, .key = key});
+}
+
+// Reads no further than it must: the descriptor was checked before it was stored.
+Revision revision_of(ByteSpan descriptor) {
+  wire::Reader reader(descriptor);
+  wire::Descriptor front;
+  return reader.get(front.version) && reader.get(front.certificate) && reader.get(front.revision)
+             ? front.revision
+             : 0;
+}
+
+}  // namespace
+
+Shelf::Shelf(Scheduler& scheduler, Store& store, std::uint64_t limit, Incarnation incarnation)
+    : scheduler_(scheduler), store_(store), limit_(limit), flush_(scheduler) {
+  if (const auto saved = store_.get(kMarksKey)) {
+    marks_ = wire::decode<Marks>(*saved).value_or(Marks{});
+  }
+  auto& incarnations = marks_.incarnations;
+  incarnations.insert(incarnations.begin(), incarnation);
+  incarnations.resize(std::min(incarnations.size(), kIncarnationsKept));
+  recount();
+  flush_soon();
+}
+
+void Shelf::recount() {
+  used_ = count_ = 0;
+  store_.scan(kDescriptorKeys, [this](ByteSpan, ByteSpan descriptor) {
+    used_ += descriptor.size();
+    ++count_;
+    return true;
+  });
+}
+
+Bytes Shelf::find(const wire::ArcName& arc, const BlindedKey& key) {
+  return store_.get(record_key(arc, key)).value_or(Bytes{});
+}
+
+Revision Shelf::revision(const wire::ArcName& arc, const BlindedKey& key) {
+  return revision_of(find(arc, key));
+}
+
+void Shelf::scan(const wire::ArcName& arc, const BlindedKey& first, const Visitor& visit) {
+  store_.scan(record_key(arc, first), [&](ByteSpan key, ByteSpan descriptor) {
+    const auto record = wire::decode<RecordKey>(key);
+    return record && record->arc == arc && visit(record->key, revision_of(descriptor), descriptor);
+  });
+}
+
+void Shelf::write(std::vector<Item> items, Source source, Written done) {
+  if (waiting_.size() >= kMostWaiting) {
+    return scheduler_.defer(lifetime_.guard([done] { done(wire::Declined::kBusy); }));
+  }
+  waiting_.push_back({std::move(items), source, std::move(done)});
+  flush_soon();
+}
+
+Shelf::ArcMark Shelf::mark(const wire::ArcName& arc) const {
+  const auto found = std::ranges::find(marks_.arcs, arc, &ArcMark::arc);
+  return found == marks_.arcs.end() ? ArcMark{arc} : *found;
+}
+
+void Shelf::set_mark(const ArcMark& mark) {
+  if (mark == this->mark(mark.arc)) return;
+  std::erase_if(marks_.arcs, [&](const ArcMark& old) { return old.arc == mark.arc; });
+  marks_.arcs.push_back(mark);
+  marks_unsaved_ = true;
+  flush_soon();
+}
+
+bool Shelf::records(Incarnation incarnation) const {
+  return std::ranges::find(marks_.incarnations, incarnation) != marks_.incarnations.end();
+}
+
+void Shelf::tidy(Period oldest) {
+  if (oldest > oldest_) {
+    oldest_ = oldest;
+    may_have_expired_ = true;
+    std::erase_if(marks_.arcs, [&](const ArcMark& mark) { return mark.arc.ring.period < oldest; });
+  }
+  if (may_have_expired_ || marks_unsaved_) flush_soon();
+}
+
+void Shelf::flush_soon() {
+  if (!committing_ && !flush_.running()) flush_.start(0s, [this] { flush(); });
+}
+
+void Shelf::flush() {
+  Batch& batch = committing_.emplace(Batch{{}, std::exchange(waiting_, {}), used_, count_});
+  if (may_have_expired_) add_expired(batch);
+  for (Write& write : batch.writes) {
+    for (Item& item : write.items) add_item(batch, write, item);
+    write.items.clear();
+  }
+  if (std::exchange(marks_unsaved_, false)) {
+    batch.changes[copy_of(kMarksKey)] = wire::encode(marks_);
+  }
+  if (batch.changes.empty() && store_.readable()) return finish(std::nullopt);
+  std::vector<Store::Change> changes;
+  for (auto& [key, value] : batch.changes) changes.push_back({key, std::move(value)});
+  store_.commit(std::move(changes), lifetime_.guard([this](auto failure) { finish(failure); }));
+}
+
+void Shelf::add_expired(Batch& batch) {
+  store_.scan(kDescriptorKeys, [&](ByteSpan key, ByteSpan descriptor) {
+    const auto record = wire::decode<RecordKey>(key);
+    if (record && record->arc.ring.period >= oldest_) return false;
+    batch.changes[copy_of(key)] = std::nullopt;
+    batch.used -= std::min<std::uint64_t>(batch.used, descriptor.size());
+    batch.count -= std::min<std::size_t>(batch.count, 1);
+    return batch.changes.size() < kMostErasedAtOnce;
+  });
+  may_have_expired_ = batch.changes.size() == kMostErasedAtOnce;
+}
+
+void Shelf::add_item(Batch& batch, Write& write, Item& item) {
+  Bytes key = record_key(item.arc, item.key);
+  const auto pending = batch.changes.find(key);
+  const auto held = pending == batch.changes.end() ? store_.get(key) : pending->second;
+  if (held && revision_of(*held) >= item.revision) return;
+  const std::uint64_t used = batch.used + item.descriptor.size() -
+                             std::min<std::uint64_t>(batch.used, held ? held->size() : 0);
+  if (write.source == Source::kService && used > limit_ && used > batch.used) {
+    write.declined = wire::Declined::kFull;
+    return;
+  }
+  batch.used = used;
+  batch.count += held ? 0 : 1;
+  batch.changes[std::move(key)] = std::move(item.descriptor);
+}
+
+void Shelf::finish(const std::optional<std::string>& failure) {
+  const Batch batch = std::move(*committing_);
+  committing_.reset();
+  if (failure) {
+    // With the marks to save again, nothing is acknowledged until a sync has succeeded.
+    marks_unsaved_ = may_have_expired_ = true;
+  } else if (failure_) {
+    recount();
+  } else {
+    used_ = batch.used;
+    count_ = batch.count;
+  }
+  failure_ = failure;
+  // After a failure only a new write or `tidy` tries again, so that a full disk is not spun on.
+  if (!waiting_.empty() || (!failure && (marks_unsaved_ || may_have_expired_))) flush_soon();
+  const auto alive = lifetime_.watch();
+  for (const Write& write : batch.writes) {
+    write.done(failure ? wire::Declined::kDiskFailed : write.declined);
+    if (alive.expired()) return;
+  }
+}
+
+}  // namespace lh

@@ -1,0 +1,110 @@
+#pragma once
+
+#include <map>
+
+#include "base/scheduler.h"
+#include "directory/store.h"
+#include "wire/directory.h"
+
+namespace lh {
+
+// What one directory keeps on its disk: the highest revision under each key, and what it must
+// remember of its arcs. Writes that arrive during one commit share the next, and reads show only
+// what is committed. In memory there are just the marks, and at most kMostWaiting writes.
+class Shelf {
+ public:
+  static constexpr std::size_t kMostWaiting = 1024;
+
+  struct ArcMark {
+    wire::ArcName arc;
+    // The highest that this seat has answered another at. It never again counts for a lower one.
+    Generation generation = 0;
+    bool once_sure = false;
+    LH_FIELDS(arc, generation, once_sure)
+    bool operator==(const ArcMark&) const = default;
+  };
+
+  // A descriptor that has been checked.
+  struct Item {
+    wire::ArcName arc;
+    BlindedKey key;
+    Revision revision = 0;
+    Bytes descriptor;
+  };
+  enum class Source : std::uint8_t { kService, kSeat };
+  // Gets nothing once the marks, and each item or one no lower, are on the disk.
+  using Written = std::function<void(std::optional<wire::Declined>)>;
+  using Visitor = std::function<bool(const BlindedKey&, Revision, ByteSpan descriptor)>;
+
+  Shelf(Scheduler& scheduler, Store& store, std::uint64_t limit, Incarnation incarnation);
+
+  // Empty if there is none.
+  Bytes find(const wire::ArcName& arc, const BlindedKey& key);
+  // 0 if there is none.
+  Revision revision(const wire::ArcName& arc, const BlindedKey& key);
+  // In the order of their keys, while `visit` returns true.
+  void scan(const wire::ArcName& arc, const BlindedKey& first, const Visitor& visit);
+  bool readable() const { return store_.readable(); }
+
+  // Only a service is refused for space.
+  void write(std::vector<Item> items, Source source, Written done);
+
+  ArcMark mark(const wire::ArcName& arc) const;
+  // It reaches the disk with the next write.
+  void set_mark(const ArcMark& mark);
+  // Whether this disk served in that incarnation, one of the last few.
+  bool records(Incarnation incarnation) const;
+
+  // Erases the periods before `oldest`, and tries again to save marks that could not be saved.
+  void tidy(Period oldest);
+
+  std::uint64_t used() const { return used_; }
+  std::uint64_t limit() const { return limit_; }
+  std::size_t count() const { return count_; }
+  // Why the last commit failed, if it did.
+  const std::optional<std::string>& failure() const { return failure_; }
+
+ private:
+  struct Marks {
+    std::vector<Incarnation> incarnations;
+    std::vector<ArcMark> arcs;
+    LH_FIELDS(incarnations, arcs)
+  };
+  struct Write {
+    std::vector<Item> items;
+    Source source = Source::kService;
+    Written done;
+    std::optional<wire::Declined> declined;
+  };
+  // One commit, and the totals after it.
+  struct Batch {
+    std::map<Bytes, std::optional<Bytes>> changes;
+    std::vector<Write> writes;
+    std::uint64_t used = 0;
+    std::size_t count = 0;
+  };
+
+  void recount();
+  void flush_soon();
+  void flush();
+  void add_expired(Batch& batch);
+  void add_item(Batch& batch, Write& write, Item& item);
+  void finish(const std::optional<std::string>& failure);
+
+  Scheduler& scheduler_;
+  Store& store_;
+  const std::uint64_t limit_;
+  std::uint64_t used_ = 0;
+  std::size_t count_ = 0;
+  Marks marks_;
+  bool marks_unsaved_ = true;
+  Period oldest_{};
+  bool may_have_expired_ = false;
+  std::optional<std::string> failure_;
+  std::vector<Write> waiting_;
+  std::optional<Batch> committing_;
+  Timer flush_;
+  Lifetime lifetime_;
+};
+
+}  // namespace lh
