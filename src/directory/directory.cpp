@@ -72,7 +72,7 @@ std::vector<wire::ArcName> Directory::sure_arcs() const {
   return arcs;
 }
 
-wire::Standing Directory::standing(const Seating& seating) const {
+wire::SeatStanding Directory::standing(const Seating& seating) const {
   const auto seat = arcs_.find(seating.arc);
   const bool sure = seat != arcs_.end() && seat->second.sure && seating.has(context_.id) &&
                     seating.generation >= shelf_.mark(seating.arc).generation && shelf_.readable();

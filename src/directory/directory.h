@@ -42,7 +42,7 @@ class Directory {
   void review();
   void review_seat(const wire::ArcName& arc, Seat& seat);
   void report_changes();
-  wire::Standing standing(const Seating& seating) const;
+  wire::SeatStanding standing(const Seating& seating) const;
   // Nothing unless this relay is a seat or a spare holder for that key.
   std::optional<Seating> place(const wire::RingName& ring, const BlindedKey& key) const;
 

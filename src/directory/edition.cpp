@@ -86,7 +86,7 @@ void Edition::follow_roster() {
   const RosterRings& rings = context_.rings;
   auto current = rings.locate(rings.ring_for(seating_.arc.ring.period), key_);
   if (!current || (current->arc == seating_.arc && current->generation == seating_.generation &&
-                   !seating_.seats.empty())) {
+                   current->seats == seating_.seats)) {
     return;
   }
   if (acknowledgement_ && current->arc == seating_.arc) {

@@ -54,7 +54,7 @@ bool RosterRings::is_long_down(const NodeId& relay) const {
          (listed->down_since && view_->time() - *listed->down_since >= calendar().long_absence());
 }
 
-bool RosterRings::is_behind(const Seating& ours, const wire::Standing& theirs) const {
+bool RosterRings::is_behind(const Seating& ours, const wire::SeatStanding& theirs) const {
   if (ours.arc.ring.derived) return theirs.announced && ring_for(ours.arc.ring.period).derived;
   return theirs.generation > ours.generation;
 }

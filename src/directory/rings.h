@@ -13,7 +13,7 @@ struct Seating {
 
   bool has(const NodeId& relay) const { return std::ranges::find(seats, relay) != seats.end(); }
   // Whether a directory that answered so counts towards a quorum of these seats.
-  bool counts(const wire::Standing& theirs) const {
+  bool counts(const wire::SeatStanding& theirs) const {
     return theirs.sure && !arc.ring.derived && theirs.generation == generation;
   }
 };
@@ -48,7 +48,7 @@ class RosterRings {
   bool is_long_down(const NodeId& relay) const;
 
   // Whether a directory that answered so has a newer roster.
-  bool is_behind(const Seating& ours, const wire::Standing& theirs) const;
+  bool is_behind(const Seating& ours, const wire::SeatStanding& theirs) const;
   void refresh() const { refresh_(); }
 
  private:

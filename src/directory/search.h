@@ -85,7 +85,7 @@ class Search {
     unsigned tries = 0;
     Time again_at;
     // Of its last valid answer.
-    std::optional<wire::Standing> standing;
+    std::optional<wire::SeatStanding> standing;
   };
   struct Candidate {
     Fetched fetched;

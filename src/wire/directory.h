@@ -40,7 +40,7 @@ struct ArcName {
 };
 
 // Where a directory stands with the arc in question, as it answers.
-struct Standing {
+struct SeatStanding {
   // Whether it has the period's announced ring.
   bool announced = false;
   Generation generation = 0;
@@ -70,13 +70,13 @@ struct ConfirmDescriptor {
 using DirectoryRequest = std::variant<GetDescriptor, PutDescriptor, ConfirmDescriptor>;
 
 struct Shown {
-  Standing standing;
+  SeatStanding standing;
   // Empty if it has none.
   Bytes descriptor;
   LH_FIELDS(standing, descriptor)
 };
 struct Holding {
-  Standing standing;
+  SeatStanding standing;
   Incarnation incarnation;
   // Of the descriptor that is on its disk; zeros if there is none.
   Digest digest;
@@ -118,7 +118,7 @@ struct CatchUpRequest {
 };
 // A seat that cannot answer at the asker's generation closes the channel instead.
 struct CatchUpReply {
-  Standing standing;
+  SeatStanding standing;
   Incarnation incarnation;
   bool once_sure = false;
   // Those that the asker lacks, or holds at a lower revision.
