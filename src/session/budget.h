@@ -12,8 +12,8 @@ inline constexpr std::size_t kBaseWindow = (1024 + 64) << 10;
 inline constexpr std::size_t kMostWindow = 24 << 20;
 
 // The memory for buffered stream data, shared by the sessions of one thread, which it must outlive.
-// A quarter of it is lent to windows that grow past kBaseWindow. Base windows are not set aside,
-// since nearly all stay empty: if too many fill, the buffers that have been stuck longest go.
+// Windows are not set aside, since nearly all stay empty. They grow only while half the budget is
+// free, and if too many fill even so, the buffers with the oldest data go.
 class SessionBudget {
  public:
   explicit SessionBudget(std::size_t limit = std::size_t{512} << 20) : limit_(limit) {}
@@ -21,7 +21,8 @@ class SessionBudget {
   SessionBudget& operator=(const SessionBudget&) = delete;
 
   std::size_t held() const { return held_; }
-  std::size_t lent() const { return lent_; }
+  // As near to `wanted` as one buffer may have now, and at least kBaseWindow.
+  std::size_t window(std::size_t wanted) const;
 
   // One buffer's part.
   class Share {
@@ -30,30 +31,28 @@ class SessionBudget {
     Share(SessionBudget& budget, Task evict) : budget_(budget), evict_(std::move(evict)) {}
     Share(const Share&) = delete;
     Share& operator=(const Share&) = delete;
-    ~Share();
+    ~Share() { release(held_); }
 
     // Call it after adding to the buffer, which may be the one evicted.
     void hold(std::size_t bytes);
     void release(std::size_t bytes);
     std::size_t held() const { return held_; }
-
-    // Moves the window as near to `wanted` as is fair, but not below `promised`.
-    void resize(std::size_t wanted, std::size_t promised = 0);
-    std::size_t window() const { return kBaseWindow + borrowed_; }
+    SessionBudget& budget() const { return budget_; }
 
    private:
     SessionBudget& budget_;
     Task evict_;
     std::size_t held_ = 0;
-    std::size_t borrowed_ = 0;
+    // What is left of the bytes that it held when it last went to the back of the list.
+    std::size_t old_ = 0;
     std::list<Share*>::iterator place_;
   };
 
  private:
   std::size_t limit_;
   std::size_t held_ = 0;
-  std::size_t lent_ = 0;
-  // Those that hold anything. The front has gone longest without releasing.
+  // Those that hold anything. The front has gone longest without turning over, which a trickle
+  // of reads or acknowledgements does not hide.
   std::list<Share*> holders_;
 };
 

@@ -67,15 +67,11 @@ std::uint32_t Inbox::grant(Time now, Duration round_trip) {
   read_this_round_ += std::exchange(read_since_grant_, 0);
 
   const std::size_t promised = credit_ + share_.held() - local_;
-  share_.resize(4 * std::max(read_this_round_, read_last_round_), promised);
-  const std::size_t more = share_.window() - promised;
+  const std::size_t window =
+      share_.budget().window(4 * std::max(read_this_round_, read_last_round_));
+  const std::size_t more = window - std::min(window, promised);
   credit_ += more;
   return static_cast<std::uint32_t>(more);
-}
-
-void Inbox::stop_granting() {
-  credit_ = 0;
-  share_.resize(0, share_.held());
 }
 
 }  // namespace lh::session

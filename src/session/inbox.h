@@ -26,8 +26,6 @@ class Inbox {
 
   // The credit to give now, if it is enough to be worth a frame.
   std::uint32_t grant(Time now, Duration round_trip);
-  // No more will come.
-  void stop_granting();
 
  private:
   std::list<Bytes> chunks_;

@@ -21,7 +21,6 @@ void Outbox::discard() {
   records_.clear();
   next_ = records_.end();
   share_.release(share_.held());
-  share_.resize(0);
 }
 
 MutableBytes Outbox::room(std::size_t least) {
@@ -93,7 +92,7 @@ bool Outbox::acknowledge(std::uint32_t count) {
   if (overtaken) rewind();
   share_.release(freed * wire::kRecordSize);
   // The window follows what is in flight, which only the circuit's own credit lets grow.
-  share_.resize(4 * share_.held());
+  window_ = share_.budget().window(4 * share_.held());
   return true;
 }
 

@@ -34,7 +34,7 @@ class Outbox {
   [[nodiscard]] bool acknowledge(std::uint32_t count);
 
   bool empty() const { return records_.empty(); }
-  bool has_room() const { return share_.held() < share_.window(); }
+  bool has_room() const { return share_.held() < window_; }
   // Records were lost to the budget, or the far side makes it grow and acknowledges nothing.
   bool failed() const { return failed_; }
   void discard();
@@ -49,6 +49,7 @@ class Outbox {
   std::uint32_t first_number_ = 0;
   std::uint32_t next_number_ = 0;
   std::uint32_t fresh_number_ = 0;
+  std::size_t window_ = kBaseWindow;
   std::size_t past_window_ = 0;
   bool failed_ = false;
   SessionBudget::Share share_;

@@ -39,7 +39,6 @@ bool Stream::take_data(ByteSpan data) {
 }
 
 bool Stream::take_fin() {
-  inbox_.stop_granting();
   want_delivery();
   return !std::exchange(got_fin_, true);
 }

@@ -22,7 +22,7 @@ class Trial {
   Trial(std::uint64_t seed, Weather weather)
       : dice_(~seed),
         weather_(weather),
-        limit_(weather.harsh && one_in(3) ? 3 * kMiB : 512 * kMiB),
+        limit_(weather.harsh && one_in(2) ? 100'000 + dice_.below(2 * kMiB) : 512 * kMiB),
         world({dice_.between(1ms, 400ms), dice_.between(5us, 400us), 8 + dice_.below(3000)}, seed,
               limit_) {
     world.hedges = 1 + static_cast<int>(dice_.below(3));
@@ -119,7 +119,7 @@ class Trial {
       }
     }
     for (const SessionBudget* budget : {&world.client_budget, &world.host_budget}) {
-      if (budget->held() + budget->lent() != 0) world.faults.emplace_back("memory kept");
+      if (budget->held() != 0) world.faults.emplace_back("memory kept");
     }
   }
 

@@ -177,17 +177,30 @@ TEST(Windows, StalledReadersLevelOffAndSlowNobodyElse) {
   EXPECT_EQ(world.client->streams(), 101U);
 }
 
-TEST(Windows, PastTheBudgetTheLongestStuckGoFirst) {
+TEST(Windows, IdleStreamsThatWereFastSlowNobody) {
+  World world({}, 1, 128 * kMiB);
+  std::vector<Duration> times;
+  for (int i = 0; i < 8; ++i) {
+    Talk& talk = world.open();
+    talk.backend.write(20 * kMiB);
+    times.push_back(world.run_until([&] { return talk.visitor.received == 20 * kMiB; }));
+  }
+  EXPECT_LT(times.back(), times.front() + 100ms);
+}
+
+TEST(Windows, PastTheBudgetTheOldestDataGoesFirst) {
   World world({}, 1, 8 * kMiB);
   for (int i = 0; i < 12; ++i) {
     Talk& talk = world.open();
     talk.visitor.read_only(0);
     talk.backend.write(kEndless);
-    world.talks[0].visitor.read_only(1000);
+    world.talks[0].visitor.read_only(kMiB);
+    if (i > 0) world.talks[1].visitor.read_only(100);
     world.clock.advance(1s);
     EXPECT_LE(world.client_budget.held(), 8 * kMiB);
   }
   EXPECT_FALSE(world.talks[0].visitor.saw_reset);
+  // A trickle does not protect it.
   EXPECT_TRUE(world.talks[1].visitor.saw_reset && world.talks[1].backend.saw_reset);
   EXPECT_FALSE(world.talks[11].visitor.saw_reset);
   EXPECT_THAT(world.faults, IsEmpty());
