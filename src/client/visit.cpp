@@ -16,6 +16,8 @@ constexpr double kToGreeting = 8;
 constexpr std::array kHedgesInRound{1, 3, 4, 4, 4, 2, 1};
 // Queueing and puzzles take a time that says nothing about the path.
 constexpr Duration kPatienceWhenBusy = 2s;
+// Each retry is a new circuit, which a point could otherwise force as fast as it can answer.
+constexpr int kMostPayments = 16;
 constexpr Duration kLeastWaitForPoint = 2s;
 constexpr Duration kLeastBusyPause = 250ms;
 constexpr Duration kLookupGap = 125ms;
@@ -131,7 +133,7 @@ void Visit::watch(Try& entry) {
 void Visit::await_point(Try& entry) {
   const Duration patience = port_->patience(kToPoint);
   entry.sent = scheduler_.now() + entry.attempt->handicap();
-  if (!entry.paying) entry.due = entry.sent + patience;
+  if (entry.payments == 0) entry.due = entry.sent + patience;
   entry.reached_point = false;
   entry.expiry.start_at(entry.sent + std::max(4 * patience, kLeastWaitForPoint),
                         [this, &entry] { lose(entry, Attempt::Setback::kUnreachable); });
@@ -141,7 +143,7 @@ void Visit::await_greeting(Try& entry) {
   if (!progress_.introduced) progress_.introduced = elapsed();
   const Duration patience = port_->patience(kToGreeting);
   entry.sent = std::min(entry.sent, scheduler_.now());
-  if (!entry.paying) entry.due = entry.sent + (busy_ ? patience + kPatienceWhenBusy : patience);
+  if (entry.payments == 0) entry.due = entry.sent + (busy_ ? patience + kPatienceWhenBusy : patience);
   entry.reached_point = true;
   entry.suspected = false;
   entry.expiry.start(wire::kLongestIntroduction + patience, [this, &entry] {
@@ -153,9 +155,9 @@ void Visit::await_greeting(Try& entry) {
 void Visit::pay(Try& entry, const wire::IntroBusy& busy) {
   points_.mark_alive(entry.point);
   // One point may be lying, so the others get their turn however often it asks for more work.
-  if (!std::exchange(entry.paying, true)) entry.due = scheduler_.now() + kPatienceWhenBusy;
+  if (entry.payments++ == 0) entry.due = scheduler_.now() + kPatienceWhenBusy;
   entry.expiry.stop();
-  entry.attempt->retry(busy);
+  if (entry.payments <= kMostPayments) entry.attempt->retry(busy);
   note_busy(busy.retry_after);
   plan();
   review();

@@ -72,7 +72,7 @@ class Visit {
     Time due{};
     bool reached_point = false;
     bool accepted = false;
-    bool paying = false;
+    int payments = 0;
     bool suspected = false;
     Timer expiry;
   };

@@ -1,0 +1,59 @@
+# Hedging a visit
+
+## The problem
+
+One attempt at a visit crosses about 13 relays: the client's stem and the introduction point, the
+host's circuit to that point, the host's stem, and the rendezvous circuit. With a tenth of the relays
+frozen, 0.9^13 or about a quarter of attempts work, and nothing reports the rest. Tor fails 6 to 11%
+of new visits in that case. The aim was no failure and a p99 under 5 s, with no cost in calm.
+
+## How many hedges in a round
+
+The real state machine ran against the mock network of its unit tests: 50 ms links, patience of 1.75
+times the usual time, no hedge budget, and each attempt working independently. Of those that do not,
+a third are silent before the point and the rest after it. There were 20,000 seeds for each row.
+
+| Hedges in successive rounds | 25% work: p50, p99 (s) | Attempts | 90% work: p99 (s) | Attempts |
+|---|---|---|---|---|
+| 1 each | 1.62, 8.43 | 4.12 | 1.27 | 1.11 |
+| 1, then 2 each | 1.62, 6.08 | 4.40 | 1.27 | 1.12 |
+| 2 each | 1.27, 5.97 | 4.50 | 1.27 | 1.21 |
+| 3 each | 1.27, 4.67 | 4.93 | 1.27 | 1.31 |
+| **1, 3, 4, 4, 4, 2, then 1** | 1.62, 4.33 | 4.88 | 1.27 | 1.13 |
+
+Every row failed one visit of the 20,000 at 25%, by spending all 32 attempts. A single first hedge
+keeps the common case, one slow link, as cheap as never fanning out. The tail falls off again so that
+a service which accepts and never comes cannot draw circuits quickly. The model is kind in one way
+(real attempts share a guard, and fail together) and harsh in another (a real node learns which
+relays to avoid).
+
+## Two deadlines for an attempt
+
+The point answers "waiting" after 4 round trips, and the greeting comes after 7.5. Timing only the
+greeting would lose half a second on every frozen stem or point, and would not say which circuit to
+suspect. So there is a deadline for each.
+
+A hedge does not cancel what it overtakes, since on uneven links the first attempt is often just
+slow. Each attempt also has a hard limit, outside the hedge budget, so that a client whose budget is
+spent still moves on.
+
+## When "gone" means offline
+
+All of a host's introduction circuits share a guard, so when that guard dies every point truthfully
+says "gone" of a healthy service. Reporting offline at once would fail those visits. The client keeps
+looking up and retrying for 10 s. The price is that a service that really is dead takes 10 s to be
+called so, until its descriptor expires; after that it is "not found" in four round trips.
+
+## Busy
+
+A retry keeps its rendezvous circuit, which the service never saw, and so saves three handshakes just
+when the network is loaded. It needs a new end-to-end handshake, because the host may already
+remember the old one as a replay.
+
+Two wrong guesses, both caught by unit tests:
+
+- Each "busy" at first moved the attempt's deadline on. One lying point could then hold a visit for
+  ever by asking for a little more work each time, while two good points went untried. The deadline
+  is now set by the first "busy" alone.
+- A revoked client with a cached descriptor waited the full 10 s, as for an offline service, though a
+  quorum had already shown it a newer descriptor that it could not read. That now ends the visit.
