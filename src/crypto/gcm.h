@@ -23,8 +23,11 @@ class Key {
                                   MutableBytes out, Tag tag) = 0;
 };
 
+// Which vector instructions may be used. Tests narrow it, to run what older processors run.
+enum class Width { kSse, kAvx2, kAvx512 };
+
 // Intel's library. Null unless this is an x86-64 processor with AES instructions.
-std::unique_ptr<Key> expand_x86(const Secret& key);
+std::unique_ptr<Key> expand_x86(const Secret& key, Width widest = Width::kAvx512);
 // OpenSSL, which runs anywhere.
 std::unique_ptr<Key> expand_portable(const Secret& key);
 

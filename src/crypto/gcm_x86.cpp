@@ -7,6 +7,14 @@
 
 #include "crypto/wiped.h"
 
+// The library exports these, but its header offers them only through a manager whose self-test
+// leaves 3.5 MiB of every algorithm's code resident.
+extern "C" {
+decltype(aes_gcm_pre_256_sse) aes_gcm_pre_256_vaes_avx512;
+decltype(aes_gcm_enc_256_sse) aes_gcm_enc_256_vaes_avx512;
+decltype(aes_gcm_dec_256_sse) aes_gcm_dec_256_vaes_avx512;
+}
+
 namespace lh::gcm {
 namespace {
 
@@ -16,12 +24,25 @@ struct Functions {
   aes_gcm_enc_dec_t decrypt;
 };
 
-std::optional<Functions> best_functions() {
-  const std::unique_ptr<IMB_MGR, void (*)(IMB_MGR*)> manager(alloc_mb_mgr(0), free_mb_mgr);
-  IMB_ARCH found = IMB_ARCH_NONE;
-  if (manager) init_mb_mgr_auto(manager.get(), &found);
-  if (found < IMB_ARCH_SSE) return std::nullopt;
-  return Functions{manager->gcm256_pre, manager->gcm256_enc, manager->gcm256_dec};
+constexpr Functions kSse{aes_gcm_pre_256_sse, aes_gcm_enc_256_sse, aes_gcm_dec_256_sse};
+constexpr Functions kAvx2{aes_gcm_pre_256_avx_gen4, aes_gcm_enc_256_avx_gen4,
+                          aes_gcm_dec_256_avx_gen4};
+constexpr Functions kAvx512{aes_gcm_pre_256_vaes_avx512, aes_gcm_enc_256_vaes_avx512,
+                            aes_gcm_dec_256_vaes_avx512};
+
+const Functions* best_functions(Width widest) {
+  // Asked once, because CPUID is slow in a virtual machine.
+  static const std::uint64_t kFeatures = imb_get_feature_flags();
+  const auto has = [](std::uint64_t needed) { return (kFeatures & needed) == needed; };
+  // The compiler's test adds that the kernel saves the wider registers.
+  if (widest >= Width::kAvx512 && __builtin_cpu_supports("avx512f") &&
+      has(IMB_CPUFLAGS_AVX512 | IMB_FEATURE_VAES | IMB_FEATURE_VPCLMULQDQ)) {
+    return &kAvx512;
+  }
+  if (widest >= Width::kAvx2 && __builtin_cpu_supports("avx2") && has(IMB_CPUFLAGS_AVX2)) {
+    return &kAvx2;
+  }
+  return has(IMB_CPUFLAGS_SSE) ? &kSse : nullptr;
 }
 
 class X86Key final : public Key {
@@ -50,21 +71,23 @@ class X86Key final : public Key {
     return tag;
   }
 
-  Functions functions_;
+  const Functions& functions_;
   Wiped<gcm_key_data> key_;
 };
 
 }  // namespace
 
-std::unique_ptr<Key> expand_x86(const Secret& key) {
-  static const auto kFunctions = best_functions();
-  return kFunctions ? std::make_unique<X86Key>(*kFunctions, key) : nullptr;
+std::unique_ptr<Key> expand_x86(const Secret& key, Width widest) {
+  const Functions* functions = best_functions(widest);
+  return functions != nullptr ? std::make_unique<X86Key>(*functions, key) : nullptr;
 }
 
 }  // namespace lh::gcm
 
 #else
 
-std::unique_ptr<lh::gcm::Key> lh::gcm::expand_x86(const Secret& /*key*/) { return nullptr; }
+std::unique_ptr<lh::gcm::Key> lh::gcm::expand_x86(const Secret& /*key*/, Width /*widest*/) {
+  return nullptr;
+}
 
 #endif

@@ -17,7 +17,7 @@ struct Solution {
   auto operator<=>(const Solution&) const = default;
 };
 
-// The cheap half of verify(), at the cost of one short hash. Passing it takes about a tenth of the
+// The cheap half of verify(), at the cost of one short hash. Passing it takes about a sixth of the
 // work claimed, once for each challenge. So a verifier under a flood calls this first, and gives
 // each challenge that passes only one turn at verify().
 [[nodiscard]] bool plausible(const Digest& challenge, const Solution& solution);

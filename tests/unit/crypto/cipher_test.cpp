@@ -10,11 +10,15 @@
 namespace lh {
 namespace {
 
+using GcmTest = testing::TestWithParam<gcm::Width>;
+INSTANTIATE_TEST_SUITE_P(Widths, GcmTest,
+                         testing::Values(gcm::Width::kSse, gcm::Width::kAvx2, gcm::Width::kAvx512));
+
 // Every size that takes its own branch in the wide code, and the largest frames.
-TEST(Gcm, BothLibrariesGiveTheSameBytes) {
+TEST_P(GcmTest, BothLibrariesGiveTheSameBytes) {
   Random random(1);
   const auto key = random.draw<Secret>();
-  const auto fast = gcm::expand_x86(key);
+  const auto fast = gcm::expand_x86(key, GetParam());
   if (!fast) GTEST_SKIP() << "this processor uses only the portable library";
   const auto portable = gcm::expand_portable(key);
   for (std::size_t size = 0; size < 70'000; size += size < 2100 ? 1 : 997) {
@@ -29,6 +33,8 @@ TEST(Gcm, BothLibrariesGiveTheSameBytes) {
     const gcm::Tag tag = fast->seal(nonce, associated, ours, ours);
     ASSERT_EQ(tag, portable->seal(nonce, associated, plain, theirs)) << size;
     ASSERT_EQ(ours, theirs) << size;
+    Bytes scrap(size);
+    ASSERT_FALSE(fast->open(nonce, associated, ours, scrap, {})) << size;
     ASSERT_TRUE(fast->open(nonce, associated, ours, ours, tag)) << size;
     ASSERT_TRUE(portable->open(nonce, associated, theirs, theirs, tag)) << size;
     ASSERT_TRUE(ours == plain && theirs == plain) << size;
