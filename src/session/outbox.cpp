@@ -58,7 +58,8 @@ void Outbox::add_data(wire::StreamId stream, ByteSpan data) {
       frame.size = static_cast<std::uint16_t>(size);
       header = wire::encode<wire::Frame>(frame);
     }
-    std::ranges::copy(data.first(size), std::ranges::copy(header, into.begin()).out);
+    // Not ranges::copy, which GCC 12 does a byte at a time.
+    std::copy_n(data.data(), size, std::copy_n(header.data(), header.size(), into.data()));
     records_.back().size += header.size() + size;
     data = data.subspan(size);
   }
