@@ -8,6 +8,7 @@ namespace {
 
 // Expiry comes with time alone, even when the roster stands still.
 constexpr Duration kReviewInterval = 5s;
+constexpr Duration kUsualCatchUp = 10s;
 
 }  // namespace
 
@@ -16,9 +17,9 @@ Directory::Directory(Scheduler& scheduler, Random& random, RosterRings& rings, S
     : incarnation_(options.incarnation),
       shelf_(scheduler, store, options.storage_limit, options.incarnation),
       context_{scheduler, random, rings, peers, shelf_, options.id},
+      started_(scheduler.now()),
       subscription_(rings.view().subscribe([this] { review(); })),
-      review_(scheduler),
-      report_(scheduler) {
+      review_(scheduler) {
   review();
 }
 
@@ -32,8 +33,9 @@ void Directory::review() {
 
   const auto arcs = rings.arcs_of(context_.id);
   std::erase_if(arcs_, [&](const auto& seat) { return std::ranges::count(arcs, seat.first) == 0; });
-  for (const wire::ArcName& arc : arcs) review_seat(arc, arcs_[arc]);
-  report_changes();
+  for (const wire::ArcName& arc : arcs) {
+    review_seat(arc, arcs_.try_emplace(arc, Seat{context_.scheduler.now()}).first->second);
+  }
 }
 
 void Directory::review_seat(const wire::ArcName& arc, Seat& seat) {
@@ -51,16 +53,15 @@ void Directory::review_seat(const wire::ArcName& arc, Seat& seat) {
   seat.catch_up->on_sure = [this, &seat] {
     seat.sure = true;
     seat.catch_up.reset();
-    report_changes();
   };
 }
 
-void Directory::report_changes() {
-  report_.start(0s, [this] {
-    auto arcs = sure_arcs();
-    if (arcs == reported_) return;
-    reported_ = std::move(arcs);
-    on_sure_changed();
+bool Directory::lagging() const {
+  const Time now = context_.scheduler.now();
+  return std::ranges::any_of(arcs_, [&](const auto& arc) {
+    const Seat& seat = arc.second;
+    return !seat.sure &&
+           (seat.since < started_ + kUsualCatchUp || now > seat.since + kUsualCatchUp);
   });
 }
 

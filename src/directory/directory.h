@@ -28,12 +28,14 @@ class Directory {
 
   std::vector<wire::ArcName> sure_arcs() const;
   std::size_t arc_count() const { return arcs_.size(); }
-  Callback<> on_sure_changed;
+  // Whether it is still catching up after its start, or has long been unsure of a new seat.
+  bool lagging() const;
 
   const Shelf& shelf() const { return shelf_; }
 
  private:
   struct Seat {
+    Time since;
     bool sure = false;
     std::unique_ptr<CatchUp> catch_up;
   };
@@ -41,7 +43,7 @@ class Directory {
 
   void review();
   void review_seat(const wire::ArcName& arc, Seat& seat);
-  void report_changes();
+
   wire::SeatStanding standing(const Seating& seating) const;
   // Nothing unless this relay is a seat or a spare holder for that key.
   std::optional<Seating> place(const wire::RingName& ring, const BlindedKey& key) const;
@@ -55,10 +57,10 @@ class Directory {
   Shelf shelf_;
   const SeatContext context_;
   std::map<wire::ArcName, Seat> arcs_;
-  std::vector<wire::ArcName> reported_;
+  const Time started_;
   RosterView::Subscription subscription_;
   Timer review_;
-  Timer report_;
+
   Lifetime lifetime_;
 };
 

@@ -145,10 +145,14 @@ bool Search::consider(ByteSpan bytes) {
     if (descriptor->revision > best_.front().fetched.revision) best_.clear();
   }
   const LookupRequest& request = context_.request;
-  best_.push_back({{ring().period, descriptor->revision, digest,
-                    context_.rings.calendar().expiry(ring().period),
-                    read_descriptor(*descriptor, request.service,
-                                    request.client_key ? &*request.client_key : nullptr)}});
+  Fetched fetched{ring().period, descriptor->revision, digest,
+                  context_.rings.calendar().expiry(ring().period),
+                  read_descriptor(*descriptor, request.service, nullptr)};
+  fetched.is_private = fetched.reading == Reading(Unreadable::kKeyMissing);
+  if (fetched.is_private && request.client_key) {
+    fetched.reading = read_descriptor(*descriptor, request.service, &*request.client_key);
+  }
+  best_.push_back({std::move(fetched)});
   return true;
 }
 

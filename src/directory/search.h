@@ -16,6 +16,7 @@ struct Fetched {
   WallTime expires;
   // A private service's descriptor is fetched like any other, and then may not be readable.
   Reading reading;
+  bool is_private = false;
 
   bool newer_than(const Fetched& other) const {
     return std::tie(period, revision) > std::tie(other.period, other.revision);

@@ -40,7 +40,6 @@ DirectoryServer::DirectoryServer(Loop& loop, Links& links, RosterView& roster,
   state_->peers.on_request = [this](const NodeId& peer, ByteSpan request, Courier::Answered reply) {
     state_->directory.handle_peer(peer, request, std::move(reply));
   };
-  state_->directory.on_sure_changed = [this] { on_sure_changed(); };
 }
 
 DirectoryServer::~DirectoryServer() = default;
@@ -64,6 +63,7 @@ std::optional<std::string> DirectoryServer::trouble() const {
   if (shelf.used() + kSmallDescriptor > shelf.limit()) {
     return "the descriptor store has reached its limit, and refuses new services";
   }
+  if (state_->directory.lagging()) return "it is catching up with the other directories";
   return std::nullopt;
 }
 

@@ -33,10 +33,8 @@ class DirectoryServer {
 
   // For the check-in: the arcs of which this relay is a sure seat.
   std::vector<SureArc> sure_arcs() const;
-  // `sure_arcs` has changed.
-  Callback<> on_sure_changed;
 
-  // Why it cannot store descriptors now.
+  // Why it cannot store descriptors now, or is not yet sure of its arcs.
   std::optional<std::string> trouble() const;
   Json status() const;
 
