@@ -34,7 +34,7 @@ class CheckIn {
 
   // Whether the roster has this relay up, with its present incarnation and handshake key.
   bool listed() const;
-  // If it is not listed, why not and what to do, such as which port to open.
+  // Why it is not listed in full, and what to do, such as which port to open.
   std::optional<std::string> trouble() const;
   // What each authority last said.
   Json status() const;
@@ -54,6 +54,7 @@ class CheckIn {
   Follower& follower_;
   Options options_;
   Random random_;
+  Time started_ = scheduler_.now();
   wire::Enrol enrolment_;
   std::vector<std::unique_ptr<Contact>> contacts_;
   RosterView::Subscription subscription_;

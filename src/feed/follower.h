@@ -12,6 +12,9 @@ Peer peer_of(const Listed& listed) {
   return {listed.id, listed.addresses};
 }
 
+// The pause before trying a peer again: from 0.1 s up to 2 s.
+Duration retry_delay(unsigned failures, Random& random);
+
 // Keeps a RosterView up to date from one source at a time. It moves on from a source that fails,
 // stays silent, sends what does not verify, or has only old entries.
 class Follower {
@@ -40,12 +43,15 @@ class Follower {
 
  private:
   std::vector<Peer> preferred() const;
+  bool should_switch() const;
   void plan();
   void connect();
   void ask();
   void receive(ByteSpan message);
   void finish();
-  void move_on(bool failed);
+  void start_over();
+  void fail();
+  void move_on(Duration pause);
 
   Scheduler& scheduler_;
   Links& links_;
@@ -64,6 +70,7 @@ class Follower {
   bool answered_ = false;
   bool refused_ = false;
   bool hurried_ = false;
+  bool second_opinion_ = false;
   unsigned failures_ = 0;
   Time asked_at_{};
   Timer timer_;

@@ -9,7 +9,8 @@
 namespace lh {
 
 // Serves Topic::kRoster, on relays and authorities. Followers share the bytes of an update and are
-// sent one part at a time, so one that does not read holds 16 KB; at most four snapshots are held.
+// sent one part at a time, so one that does not read holds 16 KB; at most eight large updates are
+// held.
 class FeedServer {
  public:
   FeedServer(Scheduler& scheduler, Links& links, RosterView& view);
@@ -28,6 +29,7 @@ class FeedServer {
   void send_part(Place reader);
   Shared update_for(Height height, const Digest& head);
   void roster_changed();
+  void limit_large_updates(const Shared& newest);
 
   Scheduler& scheduler_;
   RosterView& view_;

@@ -17,6 +17,9 @@ std::string describe_quorum(std::size_t authorities);
 // waits for `relays`.
 Parameters test_parameters(std::size_t relays, std::chrono::seconds period = 4h);
 
+// Whether a relay or an authority may have this address.
+bool dialable(const Endpoint& address, const Parameters& parameters);
+
 // An [[authority]] table, as `authority init` prints it.
 std::string format_card(const AuthorityCard& card);
 // Throws UsageError.

@@ -48,8 +48,9 @@ class Ring {
 
   // Whether every seat is taken.
   bool full() const;
-  // The ring after one removal. A seat that no family can fill stays empty.
-  Ring without(const NodeId& id) const;
+  // The ring after these removals, in order. A seat that no family can fill stays empty.
+  Ring without(std::span<const NodeId> ids) const;
+  Ring without(const NodeId& id) const { return without(std::span(&id, 1)); }
   // The hint-only ring that stands in for a later period.
   Ring derive(Period period) const;
 

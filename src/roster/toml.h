@@ -20,7 +20,7 @@ class TomlTable {
   // `name` stands for the file in errors.
   static TomlTable parse(std::string_view text, const std::string& name);
 
-  // Refuses any other key, and suggests the nearest of these.
+  // Refuses any other key, and lists these.
   void allow(const std::vector<std::string_view>& known) const;
   std::vector<std::string> keys() const;
 
@@ -32,11 +32,14 @@ class TomlTable {
   std::optional<std::chrono::seconds> duration(std::string_view key) const;
   // A string, number or boolean, or an array of them, each as it would be typed in a flag.
   std::vector<std::string> texts(std::string_view key) const;
-  std::optional<TomlTable> table(std::string_view key) const;
-  // An array of tables: each [[key]].
+  // Whether it is a table, or an array of them.
+  bool holds_tables(std::string_view key) const;
+  // Each [[key]], or a lone [key].
   std::vector<TomlTable> tables(std::string_view key) const;
 
-  // Throws "FILE:LINE: 'KEY' WHY". A missing key gets the table's line.
+  // "FILE:LINE". A missing key gets the table's line.
+  std::string where(std::string_view key) const;
+  // Throws "FILE:LINE: 'KEY' WHY".
   [[noreturn]] void fail(std::string_view key, std::string_view why) const;
 
  private:

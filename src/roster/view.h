@@ -26,6 +26,8 @@ class RosterView {
 
   // Network time.
   WallTime now() const { return clock_.now(); }
+  // Whether recent entries show that `now` is right.
+  bool time_confirmed() const { return clock_.confirmed(); }
   // The periods in which to look for a descriptor. The first is network time's. Others follow when
   // no recent entry has been seen and the wall clock names a later one. Each has a `ring`, so this
   // is empty until the network has one.
@@ -64,9 +66,11 @@ class RosterView {
 
  private:
   void restore();
-  void notify();
+  bool write();
   void tick();
   std::vector<WallTime> times() const;
+  bool has_ring(Period period) const;
+  const Ring* base_for(Period period) const;
 
   Scheduler& scheduler_;
   Path file_;
@@ -75,11 +79,12 @@ class RosterView {
   NetworkClock clock_;
   mutable std::deque<std::pair<Digest, RingPtr>> derived_;
   std::vector<std::weak_ptr<Task>> subscribers_;
-  std::pair<std::vector<Period>, std::vector<Period>> announced_periods_;
+  std::pair<std::vector<Period>, std::vector<Period>> periods_in_use_;
+  bool changed_ = false;
   Height stored_height_ = 0;
   std::vector<Digest> stored_rings_;
-  std::optional<Time> stored_at_;
-  Timer notify_timer_;
+  Time next_store_{};
+  bool disk_failed_ = false;
   Timer tick_timer_;
   Lifetime lifetime_;
 };

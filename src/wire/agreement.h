@@ -38,6 +38,12 @@ struct SetFamily {
 };
 using Motion = std::variant<ReplaceAuthority, BarRelay, ApproveRelay, SetFamily, SetAdmission>;
 
+struct RemoveMember {
+  Period period{};
+  NodeId id;
+  LH_FIELDS(period, id)
+  auto operator<=>(const RemoveMember&) const = default;
+};
 struct AnnounceRing {
   Period period{};
   LH_FIELDS(period)

@@ -24,11 +24,10 @@ struct EndDraw {
   Digest seed;
   LH_FIELDS(seed)
 };
-struct RemoveMember {
+struct RemoveMembers {
   Period period{};
-  NodeId id;
-  LH_FIELDS(period, id)
-  auto operator<=>(const RemoveMember&) const = default;
+  std::vector<NodeId> ids;
+  LH_FIELDS(period, ids)
 };
 struct DropRing {
   Period period{};
@@ -45,7 +44,7 @@ struct SetAdmission {
 };
 
 // A RelayInfo or a Ruling adds or replaces the one with its id.
-using Change = std::variant<RelayInfo, MarkDown, DropRelay, BeginDraw, EndDraw, RemoveMember,
+using Change = std::variant<RelayInfo, MarkDown, DropRelay, BeginDraw, EndDraw, RemoveMembers,
                             DropRing, SetAuthorities, Ruling, SetAdmission>;
 
 struct Header {

@@ -1,0 +1,188 @@
+#include "feed/check_in.h"
+
+#include <fmt/core.h>
+
+#include <nlohmann/json.hpp>
+#include <utility>
+
+#include "feed/enrolment.h"
+#include "wire/codec.h"
+
+namespace lh {
+namespace {
+
+using wire::Standing;
+
+constexpr Duration kLongestSilence = 7s;
+constexpr std::size_t kLongestVerdict = 64;
+
+std::string_view name_of(Standing standing) {
+  constexpr std::array kNames{"probing",         "reachable", "unreachable",  "second_unreachable",
+                              "private_address", "barred",    "not_approved", "crowded",
+                              "other_network"};
+  static_assert(kNames.size() == static_cast<std::size_t>(Standing::kMaxValue) + 1);
+  return kNames[static_cast<std::size_t>(standing)];
+}
+
+std::string cannot_reach(const Endpoint& address) {
+  return fmt::format(
+      "the authorities cannot reach {}: open TCP port {} to this relay, or correct --advertise",
+      address.to_string(), address.port);
+}
+
+std::optional<std::string> complaint(Standing standing, const std::vector<Endpoint>& addresses) {
+  switch (standing) {
+    case Standing::kUnreachable:
+      return cannot_reach(addresses.front());
+    case Standing::kSecondUnreachable:
+      return cannot_reach(addresses.back());
+    case Standing::kPrivateAddress:
+      return "this network takes only public addresses; give one with --advertise";
+    case Standing::kBarred:
+      return "the authorities have barred this relay";
+    case Standing::kNotApproved:
+      return "this network takes only approved relays; send its id to the authorities";
+    case Standing::kCrowded:
+      return "the roster has no room for another relay at this address";
+    case Standing::kOtherNetwork:
+      return "the authorities serve another network or version; check network.toml";
+    case Standing::kProbing:
+    case Standing::kReachable:
+      break;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+struct CheckIn::Contact {
+  Contact(Scheduler& scheduler, AuthorityCard authority)
+      : card(std::move(authority)), timer(scheduler) {}
+
+  AuthorityCard card;
+  std::unique_ptr<Conversation> talk;
+  std::optional<Standing> standing;
+  Time heard{};
+  // The height that it named one beat ago.
+  Height height = 0;
+  unsigned failures = 0;
+  Timer timer;
+};
+
+CheckIn::CheckIn(Scheduler& scheduler, Links& links, RosterView& view, Follower& follower,
+                 Options options)
+    : scheduler_(scheduler),
+      links_(links),
+      view_(view),
+      follower_(follower),
+      options_(std::move(options)),
+      subscription_(view.subscribe([this] { match_authorities(); })) {
+  set_handshake_key(options_.handshake_key);
+  match_authorities();
+}
+
+CheckIn::~CheckIn() = default;
+
+void CheckIn::set_handshake_key(const DhPublic& key) {
+  const auto kilobytes = std::min<std::uint64_t>((options_.bandwidth + 999) / 1000, UINT32_MAX);
+  enrolment_ = enrol(options_.key, view_.chain().network(),
+                     {.id = options_.key.public_key(),
+                      .addresses = options_.addresses,
+                      .handshake_key = key,
+                      .incarnation = options_.incarnation,
+                      .version = software_version(),
+                      .bandwidth = static_cast<std::uint32_t>(kilobytes)},
+                     options_.family);
+  for (const auto& contact : contacts_) {
+    if (contact->talk) contact->talk->send(wire::encode<wire::CheckInMessage>(enrolment_));
+  }
+}
+
+void CheckIn::match_authorities() {
+  const auto& cards = view_->authorities();
+  std::erase_if(contacts_, [&](const auto& contact) {
+    return std::ranges::find(cards, contact->card) == cards.end();
+  });
+  for (const AuthorityCard& card : cards) {
+    const auto is_card = [&](const auto& contact) { return contact->card == card; };
+    if (std::ranges::any_of(contacts_, is_card)) continue;
+    Contact& contact = *contacts_.emplace_back(std::make_unique<Contact>(scheduler_, card));
+    contact.timer.start(0s, [this, &contact] { connect(contact); });
+  }
+}
+
+void CheckIn::connect(Contact& contact) {
+  contact.talk = std::make_unique<Conversation>(links_.open(peer_of(contact.card), Topic::kCheckIn),
+                                                kLongestVerdict);
+  contact.talk->on_message = [this, &contact](ByteSpan message) { receive(contact, message); };
+  contact.talk->on_closed = [this, &contact] { retry(contact); };
+  contact.talk->send(wire::encode<wire::CheckInMessage>(enrolment_));
+  contact.heard = scheduler_.now();
+  beat(contact);
+}
+
+void CheckIn::beat(Contact& contact) {
+  if (scheduler_.now() - contact.heard > kLongestSilence) {
+    // A probe that fails takes the link with it, so that the next try dials afresh.
+    links_.probe(peer_of(contact.card), [](bool) {});
+    return retry(contact);
+  }
+  wire::Beat beat{view_->height(),
+                  options_.sure_arcs ? options_.sure_arcs() : std::vector<SureArc>()};
+  beat.sure.resize(std::min(beat.sure.size(), kMostSureArcs));
+  contact.talk->send(wire::encode<wire::CheckInMessage>(beat));
+  // On a shared grid, so that one wake-up serves every authority.
+  const Time next = scheduler_.now() + kBeatEvery - (scheduler_.now() - started_) % kBeatEvery;
+  contact.timer.start_at(next, [this, &contact] { this->beat(contact); });
+}
+
+void CheckIn::receive(Contact& contact, ByteSpan message) {
+  const auto verdict = wire::decode<wire::Verdict>(message);
+  if (!verdict) return retry(contact);
+  contact.standing = verdict->standing;
+  contact.heard = scheduler_.now();
+  contact.failures = 0;
+  if (std::exchange(contact.height, verdict->height) > view_->height()) follower_.refresh();
+}
+
+void CheckIn::retry(Contact& contact) {
+  contact.talk.reset();
+  contact.standing.reset();
+  contact.timer.start(retry_delay(contact.failures++, random_),
+                      [this, &contact] { connect(contact); });
+}
+
+bool CheckIn::listed() const {
+  const wire::Description& own = enrolment_.description;
+  const RelayInfo* relay = view_->find(own.id);
+  return relay != nullptr && relay->up() && relay->incarnation == own.incarnation &&
+         relay->handshake_key == own.handshake_key;
+}
+
+std::optional<std::string> CheckIn::trouble() const {
+  const std::size_t faults = faults_of(contacts_.size());
+  std::size_t answers = 0;
+  for (const auto& contact : contacts_) {
+    if (!contact->standing) continue;
+    ++answers;
+    const auto agrees = [&](const auto& other) { return other->standing == contact->standing; };
+    if (std::cmp_less_equal(std::ranges::count_if(contacts_, agrees), faults)) continue;
+    if (auto why = complaint(*contact->standing, options_.addresses)) return why;
+  }
+  if (listed()) return std::nullopt;
+  if (answers >= quorum_of(contacts_.size()))
+    return "waiting for the authorities to list this relay";
+  return fmt::format("only {} of {} authorities answer; check the connection and network.toml",
+                     answers, contacts_.size());
+}
+
+Json CheckIn::status() const {
+  Json all = Json::array();
+  for (const auto& contact : contacts_) {
+    all.push_back({{"id", to_hex(contact->card.id.bytes)},
+                   {"says", contact->standing ? name_of(*contact->standing) : "nothing"}});
+  }
+  return all;
+}
+
+}  // namespace lh

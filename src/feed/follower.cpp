@@ -1,0 +1,181 @@
+#include "feed/follower.h"
+
+#include <utility>
+
+#include "base/log.h"
+#include "wire/codec.h"
+#include "wire/feed.h"
+
+namespace lh {
+namespace {
+
+// For an answer that is owed at once, and for each further part.
+constexpr Duration kPatience = 4s;
+// Entries come at least every 10 s.
+constexpr Duration kLongestSilence = 14s;
+// For a whole answer, so that a source cannot hold us with a trickle.
+constexpr Duration kLongestAnswer = 3min;
+// After `refresh`, for the source that we are already waiting on.
+constexpr Duration kHurriedPatience = 2s;
+// Between sources that have only old entries, as all do while the authorities are down.
+constexpr Duration kStaleRest = 5s;
+constexpr Duration kRestForEachRelay = 7ms;
+constexpr Duration kLongestRest = 20s;
+constexpr int kFallbackRelays = 3;
+
+std::vector<Peer> shuffled_authorities(const Roster& roster, Random& random) {
+  std::vector<Peer> peers;
+  for (const AuthorityCard& card : roster.authorities()) peers.push_back(peer_of(card));
+  std::ranges::shuffle(peers, random);
+  return peers;
+}
+
+}  // namespace
+
+Duration retry_delay(unsigned failures, Random& random) {
+  const Duration most = std::min<Duration>(100ms * (1U << std::min(failures, 5U)), 2s);
+  return random.between(most / 2, most);
+}
+
+Follower::Follower(Scheduler& scheduler, Links& links, RosterView& view, Random& random,
+                   Options options)
+    : scheduler_(scheduler),
+      links_(links),
+      view_(view),
+      random_(random),
+      options_(std::move(options)),
+      timer_(scheduler) {
+  timer_.start(0s, [this] { connect(); });
+}
+
+std::vector<Peer> Follower::preferred() const {
+  return options_.sources ? options_.sources() : std::vector<Peer>();
+}
+
+bool Follower::should_switch() const {
+  const std::vector<Peer> wanted = preferred();
+  return !wanted.empty() && std::ranges::find(wanted, source_, &Peer::id) == wanted.end();
+}
+
+// A pass goes through the preferred sources. The others come in only after a pass with no answer.
+void Follower::plan() {
+  untried_ = preferred();
+  fallen_back_ = !pass_answered_ && !fallen_back_;
+  pass_answered_ = false;
+  if (untried_.empty() || fallen_back_) untried_ = shuffled_authorities(*view_.current(), random_);
+  for (int i = 0; !options_.sources && (fallen_back_ || view_.stale()) && i < kFallbackRelays;
+       ++i) {
+    if (const RelayInfo* relay = view_->pick(random_, Purpose::kMiddle)) {
+      untried_.push_back(peer_of(*relay));
+    }
+  }
+  std::erase_if(untried_, [this](const Peer& peer) { return peer.id == options_.self; });
+  std::ranges::reverse(untried_);
+}
+
+void Follower::connect() {
+  if (untried_.empty()) plan();
+  if (untried_.empty()) return move_on(kStaleRest);
+  const Peer peer = std::move(untried_.back());
+  untried_.pop_back();
+  source_ = peer.id;
+  source_answered_ = false;
+  talk_ =
+      std::make_unique<Conversation>(links_.open(peer, Topic::kRoster), wire::kUpdatePartSize + 16);
+  talk_->on_message = [this](ByteSpan message) { receive(message); };
+  talk_->on_closed = [this] { fail(); };
+  ask();
+}
+
+void Follower::ask() {
+  if (source_answered_ && should_switch()) return start_over();
+  const Chain& chain = view_.chain();
+  talk_->send(wire::encode(wire::AskForUpdate{
+      .height = chain.roster()->height(), .head = chain.head(), .wait = source_answered_}));
+  state_ = State::kAsking;
+  asked_at_ = scheduler_.now();
+  hurried_ = !source_answered_;
+  timer_.start(source_answered_ ? kLongestSilence : kPatience, [this] { fail(); });
+}
+
+void Follower::receive(ByteSpan message) {
+  const auto part = wire::decode<wire::UpdatePart>(message);
+  if (!part || state_ != State::kAsking || update_.size() + part->bytes.size() > kLongestUpdate ||
+      scheduler_.now() - asked_at_ > kLongestAnswer) {
+    return fail();
+  }
+  append(update_, part->bytes);
+  if (part->last) return finish();
+  if (part->bytes.size() != wire::kUpdatePartSize) return fail();
+  hurried_ = true;
+  timer_.start(kLongestSilence, [this] { fail(); });
+}
+
+void Follower::finish() {
+  const Adoption result = view_.adopt(std::exchange(update_, {}));
+  if (result == Adoption::kInvalid) {
+    if (!std::exchange(refused_, true)) log::warning("a roster did not verify; asking elsewhere");
+    return fail();
+  }
+  const bool was_waiting = std::exchange(source_answered_, true);
+  answered_ = pass_answered_ = true;
+  refused_ = false;
+  failures_ = 0;
+  // If the wall clock says that this source is old, one other gets the chance to show it.
+  const bool doubtful = view_->height() > 0 && scheduler_.wall() - view_.now() > 1min;
+  if (doubtful && !std::exchange(second_opinion_, true) && !untried_.empty()) {
+    move_on(0s);
+    return on_answer();
+  }
+  // A source that had to wait for news and has only old news is behind, or is holding back.
+  if (was_waiting && view_.stale()) {
+    move_on(result == Adoption::kAdopted ? Duration() : kStaleRest);
+  } else {
+    const auto relays = static_cast<int>(view_->relays().size());
+    const bool lazy = options_.lazy && !view_->rings().empty() && view_.time_confirmed();
+    const Duration rest = lazy ? std::min(kRestForEachRelay * relays, kLongestRest) : 2ms;
+    state_ = State::kResting;
+    timer_.start(random_.between(rest / 2, rest), [this] { ask(); });
+  }
+  on_answer();
+}
+
+void Follower::refresh() {
+  if (state_ == State::kResting) {
+    timer_.start_at(std::max(scheduler_.now(), asked_at_ + 100ms), [this] { ask(); });
+  } else if (state_ == State::kAsking && !hurried_) {
+    hurried_ = true;
+    if (should_switch()) return timer_.start(0s, [this] { start_over(); });
+    const Time deadline =
+        std::min(scheduler_.now() + kHurriedPatience, asked_at_ + kLongestSilence);
+    timer_.start_at(deadline, [this] { fail(); });
+  }
+}
+
+void Follower::start_over() {
+  untried_.clear();
+  move_on(0s);
+}
+
+void Follower::fail() { move_on(untried_.empty() ? retry_delay(failures_++, random_) : 0s); }
+
+void Follower::move_on(Duration pause) {
+  talk_.reset();
+  update_ = Bytes();
+  state_ = State::kIdle;
+  timer_.start(pause, [this] { connect(); });
+}
+
+std::optional<std::string> Follower::trouble() const {
+  if (refused_) return "the roster on offer is not signed for this network; check network.toml";
+  if (view_->height() == 0) {
+    return answered_ ? "the authorities have not signed a roster yet"
+                     : "no authority has answered; check the connection and network.toml";
+  }
+  if (!view_.stale()) return std::nullopt;
+  return fmt::format("the newest roster is {:.0f} s old: {}",
+                     in_seconds(view_.now() - view_->time()),
+                     failures_ > 1 ? "no source can be reached" : "the authorities may be down");
+}
+
+}  // namespace lh

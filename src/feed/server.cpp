@@ -1,0 +1,120 @@
+#include "feed/server.h"
+
+#include <utility>
+
+#include "wire/codec.h"
+#include "wire/feed.h"
+
+namespace lh {
+namespace {
+
+constexpr std::size_t kMostReaders = 1 << 15;
+constexpr std::size_t kMostLarge = 8;
+constexpr std::size_t kMostCached = 16;
+constexpr std::size_t kLongestAsk = 64;
+// Lazy followers ask every 20 s, and are answered within 10 s more.
+constexpr Duration kLongestIdle = 3min;
+
+}  // namespace
+
+struct FeedServer::Reader {
+  Reader(Scheduler& scheduler, std::unique_ptr<Channel> channel)
+      : talk(std::move(channel), kLongestAsk), idle(scheduler) {}
+
+  Conversation talk;
+  Timer idle;
+  // Until it is answered.
+  std::optional<wire::AskForUpdate> ask;
+  // Until its last part is sent.
+  Shared update;
+  std::size_t sent = 0;
+};
+
+FeedServer::FeedServer(Scheduler& scheduler, Links& links, RosterView& view)
+    : scheduler_(scheduler),
+      view_(view),
+      subscription_(view.subscribe([this] { roster_changed(); })) {
+  links.serve(Topic::kRoster, lifetime_.guard([this](std::unique_ptr<Channel> channel) {
+    accept(std::move(channel));
+  }));
+}
+
+FeedServer::~FeedServer() = default;
+
+void FeedServer::accept(std::unique_ptr<Channel> channel) {
+  if (readers_.size() >= kMostReaders) return;
+  const auto reader = readers_.emplace(readers_.end(), scheduler_, std::move(channel));
+  reader->talk.on_message = [this, reader](ByteSpan message) { receive(reader, message); };
+  reader->talk.on_drained = [this, reader] { send_part(reader); };
+  reader->talk.on_closed = [this, reader] { readers_.erase(reader); };
+  reader->idle.start(kLongestIdle, [this, reader] { readers_.erase(reader); });
+}
+
+void FeedServer::receive(Place reader, ByteSpan message) {
+  const bool in_turn = !reader->ask && !reader->update && reader->talk.backlog() == 0;
+  reader->ask = wire::decode<wire::AskForUpdate>(message);
+  if (!in_turn || !reader->ask || reader->ask->version != kRosterVersion) {
+    readers_.erase(reader);
+    return;
+  }
+  reader->idle.start(kLongestIdle, [this, reader] { readers_.erase(reader); });
+  answer(reader);
+}
+
+void FeedServer::answer(Place reader) {
+  if (!reader->ask) return;
+  const wire::AskForUpdate ask = *reader->ask;
+  if (ask.wait && ask.height >= view_.chain().roster()->height()) return;
+  reader->ask.reset();
+  reader->update = update_for(ask.height, ask.head);
+  reader->sent = 0;
+  send_part(reader);
+}
+
+void FeedServer::send_part(Place reader) {
+  if (!reader->update) return;
+  const ByteSpan rest = ByteSpan(*reader->update).subspan(reader->sent);
+  const std::size_t size = std::min(rest.size(), wire::kUpdatePartSize);
+  reader->talk.send(wire::encode(wire::UpdatePart{copy_of(rest.first(size)), size == rest.size()}));
+  reader->sent += size;
+  if (size == rest.size()) reader->update.reset();
+}
+
+FeedServer::Shared FeedServer::update_for(Height height, const Digest& head) {
+  const Chain& chain = view_.chain();
+  const Height newest = chain.roster()->height();
+  if (height >= newest) return std::make_shared<Bytes>();
+  if (std::exchange(cached_height_, newest) != newest) cache_.clear();
+  const Height from = chain.remembers(height, head) ? height : 0;
+  if (const auto found = cache_.find(from); found != cache_.end()) return found->second;
+
+  Shared update = std::make_shared<Bytes>(chain.update_from(from));
+  if (update->size() > wire::kUpdatePartSize && from != 0) {
+    // Readers could name a different height each, and hold a copy each.
+    std::erase_if(large_, [](const auto& held) { return held.expired(); });
+    if (large_.size() >= kMostLarge / 2) return update_for(0, head);
+  }
+  if (update->size() > wire::kUpdatePartSize) limit_large_updates(update);
+  if (from == 0 || cache_.size() < kMostCached) cache_[from] = update;
+  return update;
+}
+
+// Those who are still reading the oldest one lose their turn.
+void FeedServer::limit_large_updates(const Shared& newest) {
+  std::erase_if(large_, [](const auto& held) { return held.expired(); });
+  large_.push_back(newest);
+  if (large_.size() <= kMostLarge) return;
+  const Shared oldest = large_.front().lock();
+  large_.pop_front();
+  for (auto reader = readers_.begin(); reader != readers_.end(); ++reader) {
+    if (reader->update != oldest) continue;
+    reader->update.reset();
+    reader->idle.start(0s, [this, reader] { readers_.erase(reader); });
+  }
+}
+
+void FeedServer::roster_changed() {
+  for (auto reader = readers_.begin(); reader != readers_.end(); ++reader) answer(reader);
+}
+
+}  // namespace lh

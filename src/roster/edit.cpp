@@ -1,0 +1,100 @@
+#include "roster/edit.h"
+
+#include "base/callback.h"
+#include "wire/codec.h"
+
+namespace lh {
+namespace {
+
+template <class Record>
+void put(std::vector<Record>& list, const Record& record) {
+  const auto at = std::ranges::lower_bound(list, record.id, {}, &Record::id);
+  if (at != list.end() && at->id == record.id) {
+    *at = record;
+  } else {
+    list.insert(at, record);
+  }
+}
+
+template <class Record>
+void drop(std::vector<Record>& list, const NodeId& id) {
+  std::erase_if(list, [&](const Record& record) { return record.id == id; });
+}
+
+void end_draw(RosterEdit& edit, const Digest& seed) {
+  if (!edit.state.draw) return;
+  for (const Period period : edit.state.draw->periods) {
+    RingRecord record{.period = period,
+                      .announced = edit.state.time,
+                      .seed = hash("ring seed", {seed.bytes, wire::encode(period)}),
+                      .members = edit.state.draw->members};
+    edit.rings.push_back(std::make_shared<Ring>(std::move(record), edit.state.parameters.seats()));
+  }
+  std::ranges::sort(edit.rings, {}, &Ring::period);
+  edit.state.draw.reset();
+}
+
+}  // namespace
+
+Digest digest_of(const RosterState& state, std::span<const Digest> rings) {
+  Bytes joined;
+  for (const Digest& ring : rings) append(joined, ring.bytes);
+  return hash("roster", {wire::encode(state), joined});
+}
+
+Digest digest_of(const std::vector<AuthorityCard>& authorities) {
+  return hash("authorities", {wire::encode(authorities)});
+}
+
+void RosterEdit::begin_entry(WallTime time) {
+  ++state.height;
+  state.time = time;
+}
+
+void RosterEdit::apply(const wire::Change& change) {
+  const Overloaded handlers{
+      [&](const RelayInfo& relay) { put(state.relays, relay); },
+      [&](const wire::MarkDown& mark) {
+        RelayInfo* relay = find_by_id(state.relays, mark.id);
+        if (relay != nullptr && relay->up()) relay->down_since = state.time;
+      },
+      [&](const wire::DropRelay& relay) { drop(state.relays, relay.id); },
+      [&](const wire::BeginDraw& draw) {
+        state.draw = Draw{state.height, draw.periods, draw.commitments, directories()};
+      },
+      [&](const wire::EndDraw& draw) { end_draw(*this, draw.seed); },
+      [&](const wire::RemoveMembers& members) {
+        const auto ring = std::ranges::find(rings, members.period, &Ring::period);
+        if (ring != rings.end()) *ring = std::make_shared<Ring>((*ring)->without(members.ids));
+      },
+      [&](const wire::DropRing& old) {
+        std::erase_if(rings, [&](const RingPtr& ring) { return ring->period() == old.period; });
+      },
+      [&](const wire::SetAuthorities& set) { state.authorities = set.authorities; },
+      [&](const Ruling& ruling) {
+        if (ruling == Ruling{ruling.id}) return drop(state.rulings, ruling.id);
+        put(state.rulings, ruling);
+      },
+      [&](const wire::SetAdmission& set) { state.approved_only = set.approved_only; },
+  };
+  std::visit(handlers, change);
+}
+
+std::vector<RingMember> RosterEdit::directories() const {
+  std::vector<RingMember> members;
+  for (const RelayInfo& relay : state.relays) {
+    if (usable(relay, Purpose::kDirectory)) {
+      members.push_back({relay.id, relay.incarnation, relay.kin});
+    }
+  }
+  return members;
+}
+
+Digest RosterEdit::digest() const {
+  std::vector<Digest> digests;
+  digests.reserve(rings.size());
+  for (const RingPtr& ring : rings) digests.push_back(ring->digest());
+  return digest_of(state, digests);
+}
+
+}  // namespace lh

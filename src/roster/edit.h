@@ -1,0 +1,27 @@
+#pragma once
+
+#include "roster/roster.h"
+#include "wire/chain.h"
+
+namespace lh {
+
+// What an entry's header names as its result.
+Digest digest_of(const RosterState& state, std::span<const Digest> rings);
+Digest digest_of(const std::vector<AuthorityCard>& authorities);
+
+// A roster on its way to a later height. Applying a change involves no judgement, and one that does
+// not fit, such as a mark for a relay that is not listed, does nothing.
+struct RosterEdit {
+  explicit RosterEdit(const Roster& from) : state(from.state()), rings(from.rings()) {}
+
+  void begin_entry(WallTime time);
+  void apply(const wire::Change& change);
+  // The members of a draw that began now.
+  std::vector<RingMember> directories() const;
+  Digest digest() const;
+
+  RosterState state;
+  std::vector<RingPtr> rings;
+};
+
+}  // namespace lh

@@ -1,0 +1,60 @@
+#include "roster/network_clock.h"
+
+#include <algorithm>
+
+namespace lh {
+namespace {
+
+using Milliseconds = std::chrono::milliseconds;
+
+// Longer than the gap between entries and a lazy follower's rest together.
+constexpr Duration kRecent = 45s;
+// Our clock may run fast by this part, so an entry may hold it back by as much.
+constexpr int kDrift = 1000;
+
+}  // namespace
+
+void NetworkClock::restore(const Memory& memory) {
+  anchor_ = floor_ = memory.reached;
+  anchored_at_ = scheduler_.now();
+  offset_ = Milliseconds(memory.offset);
+}
+
+void NetworkClock::observe(WallTime signed_time) {
+  const Time local = scheduler_.now();
+  const auto elapsed = std::chrono::floor<Milliseconds>(local - anchored_at_.value_or(local));
+  floor_ = now();
+  // One entry could be of any age. A second that comes about when it should shows that both are
+  // new, and so does a wall clock that agrees.
+  const auto near = [&](WallTime time) { return std::chrono::abs(time - signed_time) < kRecent; };
+  const bool confirms = (observed_ && near(floor_)) || near(scheduler_.wall());
+  // An entry that was long on its way must not stop the clock.
+  anchor_ = std::max(signed_time, anchor_ + elapsed - elapsed / kDrift);
+  anchored_at_ = local;
+  observed_ = true;
+  if (!confirms) return;
+  confirmed_at_ = local;
+  offset_ = now() - scheduler_.wall();
+}
+
+WallTime NetworkClock::now() const {
+  if (!anchored_at_) return {};
+  const auto elapsed = std::chrono::floor<Milliseconds>(scheduler_.now() - *anchored_at_);
+  return std::max(floor_, anchor_ + elapsed);
+}
+
+bool NetworkClock::confirmed() const {
+  return confirmed_at_ && scheduler_.now() - *confirmed_at_ < kRecent;
+}
+
+std::vector<WallTime> NetworkClock::guesses() const {
+  std::vector<WallTime> times;
+  if (confirmed()) return times;
+  // The wall clock may be as wrong as it was before a restart, or may have been set right since.
+  for (const WallTime guess : {scheduler_.wall() + offset_, scheduler_.wall()}) {
+    if (guess > now()) times.push_back(guess);
+  }
+  return times;
+}
+
+}  // namespace lh

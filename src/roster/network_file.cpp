@@ -1,0 +1,170 @@
+#include "roster/network_file.h"
+
+#include <fmt/core.h>
+
+#include "base/error.h"
+#include "crypto/key_file.h"
+#include "roster/toml.h"
+#include "wire/codec.h"
+
+namespace lh {
+namespace {
+
+void require(bool condition, const std::string& why) {
+  if (!condition) throw UsageError(why);
+}
+
+AuthorityCard read_card(const TomlTable& table) {
+  table.allow({"id", "addresses"});
+  const auto id = parse_key<NodeId>(table.text("id").value_or(""));
+  if (!id || !link_key(*id)) table.fail("id", "must be an authority's key: 64 hexadecimal digits");
+  AuthorityCard card{*id};
+  for (const std::string& text : table.texts("addresses")) {
+    const auto address = Endpoint::parse(trimmed(text));
+    if (!address) table.fail("addresses", "must each be IP:PORT, such as \"192.0.2.1:9400\"");
+    card.addresses.push_back(*address);
+  }
+  if (card.addresses.empty()) table.fail("addresses", "is missing");
+  return card;
+}
+
+Parameters read_parameters(const TomlTable& file) {
+  Parameters read;
+  const auto number = [&]<class Int>(std::string_view key, Int& value) {
+    value = static_cast<Int>(file.integer(key, 1, std::numeric_limits<Int>::max()).value_or(value));
+  };
+  number("k", read.k);
+  number("first_ring_relays", read.first_ring_relays);
+  number("most_weight", read.most_weight);
+  read.period = file.duration("period").value_or(read.period);
+  read.settling = file.duration("settling").value_or(read.settling);
+  read.probation = file.duration("probation").value_or(read.probation);
+  read.private_addresses = file.flag("private_addresses").value_or(false);
+  read.shared_subnets = file.flag("shared_subnets").value_or(false);
+  return read;
+}
+
+NetworkFile read_network(const TomlTable& file, const std::string& name) {
+  if (file.integer("version", 1, INT32_MAX) != kRosterVersion) {
+    file.fail("version", "must be 1: this is not a network file, or is from a newer release");
+  }
+  file.allow({"version", "period", "k", "first_ring_relays", "settling", "probation", "most_weight",
+              "private_addresses", "shared_subnets", "authority"});
+  std::vector<AuthorityCard> cards;
+  for (const TomlTable& table : file.tables("authority")) cards.push_back(read_card(table));
+  const Parameters parameters = read_parameters(file);
+  try {
+    return NetworkFile::create(std::move(cards), parameters);
+  } catch (const UsageError& error) {
+    throw UsageError(fmt::format("{}: {}", name, error.what()));
+  }
+}
+
+void check(const Parameters& parameters) {
+  require(parameters.period >= 10s && parameters.period <= 24h,
+          "the period must be from 10 seconds to 24 hours");
+  require(parameters.k >= 1 && parameters.k <= 5, "k must be from 1 to 5");
+  require(parameters.first_ring_relays >= parameters.seats() &&
+              parameters.first_ring_relays <= kMostRelays,
+          fmt::format("a network needs from {} to {} relays", parameters.seats(), kMostRelays));
+  require(std::max(parameters.settling, parameters.probation) <= std::chrono::days(365),
+          "settling and probation must be at most a year");
+  require(parameters.most_weight > 0, "most_weight must not be 0");
+}
+
+}  // namespace
+
+std::string describe_quorum(std::size_t authorities) {
+  return fmt::format("needs {} of {}, survives {}", quorum_of(authorities), authorities,
+                     faults_of(authorities));
+}
+
+Parameters test_parameters(std::size_t relays, std::chrono::seconds period) {
+  // Longer than any follower rests in a network of this size.
+  const auto settling = std::min<std::chrono::seconds>(2s + relays * 1s / 100, 30s);
+  return {.period = period,
+          .first_ring_relays = static_cast<std::uint16_t>(std::min<std::size_t>(relays, 0xffff)),
+          .settling = settling,
+          .probation = settling,
+          .private_addresses = true,
+          .shared_subnets = true};
+}
+
+std::string format_card(const AuthorityCard& card) {
+  std::string addresses;
+  for (const Endpoint& address : card.addresses) {
+    addresses += fmt::format("{}\"{}\"", addresses.empty() ? "" : ", ", address.to_string());
+  }
+  return fmt::format("[[authority]]\nid = \"{}\"\naddresses = [{}]\n", to_text(card.id), addresses);
+}
+
+AuthorityCard load_card(const Path& path) {
+  const TomlTable file = TomlTable::load(path);
+  file.allow({"authority"});
+  const auto tables = file.tables("authority");
+  if (tables.size() != 1)
+    file.fail("authority", "must be given once, as `authority init` prints it");
+  return read_card(tables.front());
+}
+
+NetworkFile NetworkFile::create(std::vector<AuthorityCard> cards, const Parameters& parameters) {
+  check(parameters);
+  require(!cards.empty() && cards.size() <= kMostAuthorities,
+          fmt::format("a network needs from 1 to {} authorities", kMostAuthorities));
+  std::ranges::sort(cards);
+  require(std::ranges::adjacent_find(cards, {}, &AuthorityCard::id) == cards.end(),
+          "one authority is given twice");
+  std::vector<Endpoint> seen;
+  for (const AuthorityCard& card : cards) {
+    require(card.addresses.size() == 1 || card.addresses.size() == 2,
+            "an authority has one address or two");
+    for (const Endpoint& address : card.addresses) {
+      const std::string text = address.to_string();
+      require(std::ranges::find(seen, address) == seen.end(), text + " is given twice");
+      require(dialable(address, parameters),
+              text + " is not a public address and port; private ones are for test networks");
+      seen.push_back(address);
+    }
+  }
+  return {std::move(cards), parameters};
+}
+
+bool dialable(const Endpoint& address, const Parameters& parameters) {
+  const bool unspecified = all_zero(ByteSpan(address.ip).last(address.is_v4() ? 4 : 16));
+  return address.port != 0 && !unspecified && (parameters.private_addresses || address.is_public());
+}
+
+NetworkFile NetworkFile::load(const Path& path) {
+  return read_network(TomlTable::load(path), path.string());
+}
+
+NetworkFile NetworkFile::parse(std::string_view text, const std::string& name) {
+  return read_network(TomlTable::parse(text, name), name);
+}
+
+std::string NetworkFile::to_toml() const {
+  const Parameters& all = parameters;
+  std::string text = fmt::format(
+      "# A Lanternhouse network. Changing any value makes it another network.\n"
+      "# Fingerprint: {}\n"
+      "version = {}\nperiod = \"{}\"\nk = {}\nfirst_ring_relays = {}\nsettling = \"{}\"\n"
+      "probation = \"{}\"\nmost_weight = {}\nprivate_addresses = {}\nshared_subnets = {}\n",
+      fingerprint(), kRosterVersion, format_duration(all.period), all.k, all.first_ring_relays,
+      format_duration(all.settling), format_duration(all.probation), all.most_weight,
+      all.private_addresses, all.shared_subnets);
+  for (const AuthorityCard& card : authorities) text += "\n" + format_card(card);
+  return text;
+}
+
+Digest NetworkFile::id() const {
+  return hash("network", {wire::encode(kRosterVersion), wire::encode(*this)});
+}
+
+std::string NetworkFile::fingerprint() const {
+  const std::string digits = to_hex(id().bytes);
+  std::string groups = digits.substr(0, 8);
+  for (std::size_t at = 8; at < digits.size(); at += 8) groups += " " + digits.substr(at, 8);
+  return groups;
+}
+
+}  // namespace lh

@@ -1,0 +1,164 @@
+#include "roster/ring.h"
+
+#include <utility>
+
+#include "roster/roster.h"
+#include "wire/codec.h"
+
+namespace lh {
+namespace {
+
+constexpr std::uint16_t kNobody = 0xffff;
+
+std::uint64_t position(std::string_view label, const Digest& seed, ByteSpan key) {
+  return load<std::uint64_t>(hash(label, {seed.bytes, key}).bytes);
+}
+
+}  // namespace
+
+bool related(const Kin& a, const Kin& b) {
+  return (a.subnet4 != 0 && a.subnet4 == b.subnet4) || (a.subnet6 != 0 && a.subnet6 == b.subnet6) ||
+         (a.family == b.family && a.family != Family{});
+}
+
+Digest digest_of(const RingRecord& record) { return hash("ring", {wire::encode(record)}); }
+
+Ring::Ring(RingRecord record, std::size_t seats, Kind kind)
+    : record_(std::move(record)), width_(seats), kind_(kind) {
+  std::ranges::sort(record_.members, {}, &RingMember::id);
+  const std::size_t size = record_.members.size();
+  std::vector<std::pair<std::uint64_t, Member>> placed;
+  placed.reserve(size);
+  for (std::size_t i = 0; i < size; ++i) {
+    placed.emplace_back(position("ring member", seed(), record_.members[i].id.bytes), i);
+  }
+  std::ranges::sort(placed);
+  for (const auto& [where, member] : placed) {
+    positions_.push_back(where);
+    order_.push_back(member);
+  }
+  removed_.resize(size);
+  generations_.resize(size);
+  seats_.resize(size * width_, {kNobody, false});
+  for (std::size_t i = 0; i < seats_.size(); ++i) {
+    seats_[i] = {successor(static_cast<Arc>(i / width_)), true};
+  }
+  for (const Member member : std::exchange(record_.removed, {})) remove(member);
+  digest_ = digest_of(record_);
+}
+
+Arc Ring::arc_of(const BlindedKey& key) const {
+  const auto at = std::ranges::lower_bound(positions_, position("ring key", seed(), key.bytes));
+  return at == positions_.end() ? Arc{0} : static_cast<Arc>(at - positions_.begin());
+}
+
+std::vector<NodeId> Ring::seats(Arc arc) const {
+  std::vector<NodeId> ids;
+  for (const Seat& seat : seats_of(arc)) {
+    if (seat.member != kNobody) ids.push_back(record_.members[seat.member].id);
+  }
+  return ids;
+}
+
+Generation Ring::generation(Arc arc) const { return arc < arcs() ? generations_[arc] : 0; }
+
+bool Ring::sits_on(const NodeId& id, Arc arc) const { return seat_of(id, arc) != nullptr; }
+
+std::vector<Arc> Ring::arcs_of(const NodeId& id) const {
+  std::vector<Arc> found;
+  const auto member = find(id);
+  for (std::size_t i = 0; member && i < seats_.size(); ++i) {
+    if (seats_[i].member == *member) found.push_back(static_cast<Arc>(i / width_));
+  }
+  return found;
+}
+
+std::optional<Incarnation> Ring::founding_incarnation(const NodeId& id, Arc arc) const {
+  const Seat* seat = seat_of(id, arc);
+  if (seat == nullptr || !seat->founding || hint_only()) return std::nullopt;
+  return record_.members[seat->member].incarnation;
+}
+
+bool Ring::has(const NodeId& id) const {
+  const auto member = find(id);
+  return member && !removed_[*member];
+}
+
+std::vector<NodeId> Ring::following(Arc arc, std::size_t count,
+                                    const std::function<bool(const NodeId&)>& accept) const {
+  std::vector<NodeId> ids;
+  for (std::size_t step = 0; arc < arcs() && step < arcs() && ids.size() < count; ++step) {
+    const Member member = order_[(arc + step) % arcs()];
+    const NodeId& id = record_.members[member].id;
+    if (!removed_[member] && !sits_on(id, arc) && accept(id)) ids.push_back(id);
+  }
+  return ids;
+}
+
+bool Ring::full() const {
+  return !seats_.empty() && std::ranges::find(seats_, kNobody, &Seat::member) == seats_.end();
+}
+
+Ring Ring::without(std::span<const NodeId> ids) const {
+  Ring smaller = *this;
+  for (const NodeId& id : ids) {
+    if (const auto member = find(id)) smaller.remove(*member);
+  }
+  smaller.digest_ = digest_of(smaller.record_);
+  return smaller;
+}
+
+// Removed members are kept, so that nodes which stopped at different heights derive the same ring.
+Ring Ring::derive(Period period) const {
+  return {{.period = period,
+           .announced = record_.announced,
+           .seed = hash("derived ring", {seed().bytes, wire::encode(period)}),
+           .members = record_.members},
+          width_,
+          Kind::kDerived};
+}
+
+std::optional<Ring::Member> Ring::find(const NodeId& id) const {
+  const RingMember* found = find_by_id(record_.members, id);
+  return found != nullptr ? std::optional<Member>(found - record_.members.data()) : std::nullopt;
+}
+
+std::span<const Ring::Seat> Ring::seats_of(Arc arc) const {
+  return arc < arcs() ? std::span(seats_).subspan(arc * width_, width_) : std::span<const Seat>();
+}
+
+const Ring::Seat* Ring::seat_of(const NodeId& id, Arc arc) const {
+  for (const Seat& seat : seats_of(arc)) {
+    if (seat.member != kNobody && record_.members[seat.member].id == id) return &seat;
+  }
+  return nullptr;
+}
+
+// The first member from the arc onwards that could join its present holders.
+Ring::Member Ring::successor(Arc arc) const {
+  for (std::size_t step = 0; step < arcs(); ++step) {
+    const Member member = order_[(arc + step) % arcs()];
+    const auto clashes = [&](const Seat& seat) {
+      return seat.member == member ||
+             (seat.member != kNobody &&
+              related(record_.members[seat.member].kin, record_.members[member].kin));
+    };
+    if (!removed_[member] && std::ranges::none_of(seats_of(arc), clashes)) return member;
+  }
+  return kNobody;
+}
+
+void Ring::remove(Member member) {
+  if (member >= removed_.size() || removed_[member]) return;
+  removed_[member] = true;
+  record_.removed.push_back(member);
+  for (std::size_t i = 0; i < seats_.size(); ++i) {
+    if (seats_[i].member != member) continue;
+    const auto arc = static_cast<Arc>(i / width_);
+    seats_[i].member = kNobody;
+    seats_[i] = {successor(arc), false};
+    ++generations_[arc];
+  }
+}
+
+}  // namespace lh

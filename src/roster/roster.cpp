@@ -1,0 +1,82 @@
+#include "roster/roster.h"
+
+namespace lh {
+namespace {
+
+// Draws that `accept` may refuse before `pick` looks at every relay.
+constexpr int kQuickTries = 16;
+
+}  // namespace
+
+bool usable(const RelayInfo& relay, Purpose purpose) {
+  switch (purpose) {
+    case Purpose::kMiddle:
+      return relay.up();
+    case Purpose::kGuard:
+      return relay.up() && relay.guard;
+    case Purpose::kMeeting:
+      return relay.up() && relay.meeting_point;
+    case Purpose::kDirectory:
+      return relay.up() && relay.directory;
+  }
+  return false;
+}
+
+bool same_family(const RelayInfo& a, const RelayInfo& b) {
+  return a.id == b.id || related(a.kin, b.kin);
+}
+
+Roster::Roster(RosterState state, std::vector<RingPtr> rings)
+    : state_(std::move(state)), rings_(std::move(rings)) {
+  if (!std::ranges::is_sorted(state_.relays, {}, &RelayInfo::id)) {
+    std::ranges::sort(state_.relays, {}, &RelayInfo::id);
+  }
+  std::ranges::sort(rings_, {}, &Ring::period);
+  for (std::size_t purpose = 0; purpose < tables_.size(); ++purpose) {
+    std::uint64_t sum = 0;
+    for (std::size_t i = 0; i < relays().size(); ++i) {
+      if (!usable(relays()[i], static_cast<Purpose>(purpose)) || relays()[i].weight == 0) continue;
+      tables_[purpose].relays.push_back(static_cast<std::uint16_t>(i));
+      tables_[purpose].sums.push_back(sum += relays()[i].weight);
+    }
+  }
+}
+
+const RelayInfo* Roster::find(const NodeId& id) const { return find_by_id(state_.relays, id); }
+
+bool Roster::up(const NodeId& id) const {
+  const RelayInfo* relay = find(id);
+  return relay != nullptr && relay->up();
+}
+
+std::size_t Roster::count(Purpose purpose) const {
+  return tables_[static_cast<std::size_t>(purpose)].relays.size();
+}
+
+const RelayInfo* Roster::pick(Random& random, Purpose purpose, const Filter& accept) const {
+  const Table& table = tables_[static_cast<std::size_t>(purpose)];
+  if (table.relays.empty()) return nullptr;
+  for (int tries = 0; tries < kQuickTries; ++tries) {
+    const auto at = std::ranges::upper_bound(table.sums, random.below(table.sums.back()));
+    const RelayInfo& relay = relays()[table.relays[at - table.sums.begin()]];
+    if (!accept || accept(relay)) return &relay;
+  }
+  const RelayInfo* chosen = nullptr;
+  std::uint64_t sum = 0;
+  for (const std::uint16_t index : table.relays) {
+    const RelayInfo& relay = relays()[index];
+    if (accept(relay) && random.below(sum += relay.weight) < relay.weight) chosen = &relay;
+  }
+  return chosen;
+}
+
+RingPtr Roster::ring(Period period) const {
+  const auto found = std::ranges::find(rings_, period, &Ring::period);
+  return found != rings_.end() ? *found : nullptr;
+}
+
+std::vector<NodeId> Roster::spares(const Ring& ring, Arc arc) const {
+  return ring.following(arc, parameters().seats(), [this](const NodeId& id) { return up(id); });
+}
+
+}  // namespace lh

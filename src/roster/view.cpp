@@ -1,0 +1,212 @@
+#include "roster/view.h"
+
+#include <utility>
+
+#include "base/error.h"
+#include "base/log.h"
+#include "wire/stored.h"
+
+namespace lh {
+namespace {
+
+constexpr Duration kStoreEvery = 5min;
+constexpr Duration kStaleAfter = 45s;
+constexpr auto kDerivedFor = std::chrono::weeks(1);
+constexpr std::size_t kMostDerived = 8;
+
+struct StoredRoster {
+  static constexpr std::string_view kFormat = "roster 1";
+  NetworkClock::Memory clock;
+  Bytes update;
+  LH_FIELDS(clock, update)
+};
+
+std::vector<Digest> ring_digests(const Roster& roster) {
+  std::vector<Digest> digests;
+  for (const RingPtr& ring : roster.rings()) digests.push_back(ring->digest());
+  return digests;
+}
+
+}  // namespace
+
+RosterView::RosterView(Scheduler& scheduler, const NetworkFile& network, const Path& state,
+                       std::shared_ptr<Chain> chain)
+    : scheduler_(scheduler),
+      file_(state.empty() ? Path() : state / "roster"),
+      chain_(chain ? std::move(chain) : std::make_shared<Chain>(network)),
+      roster_(chain_->roster()),
+      clock_(scheduler),
+      tick_timer_(scheduler) {
+  if (!file_.empty()) restore();
+  if (roster_->height() > 0) {
+    if (clock_.now() < roster_->time()) clock_.restore({roster_->time()});
+    next_store_ = scheduler_.now() + kStoreEvery;
+    tick();
+  }
+}
+
+RosterView::~RosterView() { static_cast<void>(write()); }
+
+// A roster can be fetched again, so a bad file is no reason to refuse to start.
+void RosterView::restore() {
+  try {
+    const auto stored = wire::restore<StoredRoster>(file_);
+    if (!stored) return;
+    if (chain_->adopt(stored->update) == Adoption::kInvalid) {
+      log::warning("{} belongs to another network, and will be replaced", file_.string());
+      return;
+    }
+    roster_ = chain_->roster();
+    clock_.restore(stored->clock);
+    stored_height_ = roster_->height();
+    stored_rings_ = ring_digests(*roster_);
+  } catch (const Error& error) {
+    log::warning("ignoring the stored roster: {}", error.what());
+  }
+}
+
+RosterView::Subscription RosterView::subscribe(Task changed) {
+  auto task = std::make_shared<Task>(std::move(changed));
+  std::erase_if(subscribers_, [](const auto& subscriber) { return subscriber.expired(); });
+  subscribers_.push_back(task);
+  return task;
+}
+
+std::vector<WallTime> RosterView::times() const {
+  std::vector<WallTime> all = clock_.guesses();
+  all.insert(all.begin(), now());
+  return all;
+}
+
+std::vector<Period> RosterView::periods() const {
+  std::vector<Period> found;
+  for (const WallTime time : times()) {
+    const Period period = roster_->calendar().period_at(time);
+    if (has_ring(period) && std::ranges::find(found, period) == found.end())
+      found.push_back(period);
+  }
+  return found;
+}
+
+std::vector<Period> RosterView::publishing_periods() const {
+  const Calendar calendar = roster_->calendar();
+  std::vector<Period> found;
+  for (const WallTime time : times()) {
+    const Period period = calendar.period_at(time);
+    if (time < calendar.expiry(previous(period))) found.push_back(previous(period));
+    found.push_back(period);
+    if (roster_->ring(next(period)) || time >= calendar.overdue(next(period))) {
+      found.push_back(next(period));
+    }
+  }
+  std::erase_if(found, [this](Period period) { return !has_ring(period); });
+  std::ranges::sort(found);
+  found.erase(std::ranges::unique(found).begin(), found.end());
+  return found;
+}
+
+bool RosterView::in_season(Period period) const {
+  const Calendar calendar = roster_->calendar();
+  return std::ranges::any_of(times(), [&](WallTime time) {
+    return time < calendar.expiry(period) && period <= next(calendar.period_at(time));
+  });
+}
+
+RingPtr RosterView::ring(Period period) const {
+  RingPtr announced = roster_->ring(period);
+  return announced ? announced : derived_ring(period);
+}
+
+bool RosterView::has_ring(Period period) const {
+  return roster_->ring(period) || base_for(period) != nullptr;
+}
+
+const Ring* RosterView::base_for(Period period) const {
+  const Ring* base = nullptr;
+  for (const RingPtr& ring : roster_->rings()) {
+    if (ring->period() < period) base = ring.get();
+  }
+  const Calendar calendar = roster_->calendar();
+  const bool near =
+      base != nullptr && calendar.start(period) - calendar.end(base->period()) < kDerivedFor;
+  return near ? base : nullptr;
+}
+
+RingPtr RosterView::derived_ring(Period period) const {
+  const Ring* base = base_for(period);
+  if (base == nullptr) return nullptr;
+  for (const auto& [seed, ring] : derived_) {
+    if (seed == base->seed() && ring->period() == period) return ring;
+  }
+  if (derived_.size() == kMostDerived) derived_.pop_front();
+  return derived_.emplace_back(base->seed(), std::make_shared<Ring>(base->derive(period))).second;
+}
+
+bool RosterView::stale() const { return now() - roster_->time() > kStaleAfter; }
+
+std::optional<std::string> RosterView::clock_complaint() const {
+  const auto error = clock_.error();
+  if (roster_->height() == 0 || std::chrono::abs(error) < 1h) return std::nullopt;
+  const auto hours = std::chrono::round<std::chrono::hours>(std::chrono::abs(error)).count();
+  const bool days = hours >= 48;
+  const bool doubtful = error > 0s && !clock_.confirmed();
+  return fmt::format(
+      "this machine's clock is {} {}{} {} the network's time; {}", days ? (hours + 12) / 24 : hours,
+      days ? "day" : "hour", hours > 1 ? "s" : "", error > 0s ? "ahead of" : "behind",
+      doubtful ? "either it is wrong or no new roster has come for that long" : "set it right");
+}
+
+Adoption RosterView::adopt(ByteSpan update) {
+  if (chain_->adopt(update) == Adoption::kInvalid) return Adoption::kInvalid;
+  if (chain_->roster()->height() <= roster_->height()) return Adoption::kNothingNew;
+  assume(chain_->roster());
+  return Adoption::kAdopted;
+}
+
+void RosterView::assume(RosterPtr roster) {
+  roster_ = std::move(roster);
+  clock_.observe(roster_->time());
+  changed_ = true;
+  tick_timer_.start(0s, [this] { tick(); });
+}
+
+bool RosterView::store() { return roster_->height() == stored_height_ || write(); }
+
+bool RosterView::store_rings() { return ring_digests(*roster_) == stored_rings_ || write(); }
+
+bool RosterView::write() {
+  if (file_.empty() || chain_->roster()->height() == 0) return true;
+  try {
+    wire::save(file_, StoredRoster{clock_.memory(), chain_->update_from(0)});
+  } catch (const Error& error) {
+    if (!std::exchange(disk_failed_, true)) log::warning("{}", error.what());
+    return false;
+  }
+  disk_failed_ = false;
+  stored_height_ = roster_->height();
+  stored_rings_ = ring_digests(*roster_);
+  return true;
+}
+
+void RosterView::tick() {
+  // Every time in the calendar that moves a period in or out is a multiple of this.
+  const auto step = std::min(roster_->calendar().length() / 8, roster_->calendar().allowance());
+  const auto wait = std::min<Duration>(step - now().time_since_epoch() % step, 30s);
+  tick_timer_.start(wait, [this] { tick(); });
+
+  // A first ring is worth keeping at once: with it a node can start while the authorities are down.
+  const bool first = stored_rings_.empty() && !roster_->rings().empty();
+  if (first || scheduler_.now() >= next_store_) {
+    next_store_ = scheduler_.now() + kStoreEvery;
+    static_cast<void>(write());
+  }
+  auto in_use = std::pair(periods(), publishing_periods());
+  if (!std::exchange(changed_, false) && in_use == periods_in_use_) return;
+  periods_in_use_ = std::move(in_use);
+  const auto alive = lifetime_.watch();
+  for (const auto& subscriber : std::vector(subscribers_)) {
+    if (const auto task = subscriber.lock(); task && !alive.expired()) (*task)();
+  }
+}
+
+}  // namespace lh
