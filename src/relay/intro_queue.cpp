@@ -24,7 +24,8 @@ constexpr std::size_t kMostVerifying = 256;
 // off hearing so at once.
 constexpr double kQueuedSeconds = 2;
 constexpr double kUnpaidSecondsInFlood = 0.25;
-constexpr Duration kFloodMemory = 10s;
+constexpr Duration kUnpaidWaitInFlood = 500ms;
+constexpr Duration kFloodMemory = 5s;
 
 void tell(const std::unique_ptr<Hop>& client, const wire::IntroReply& reply) {
   if (client) client->send(wire::encode(reply));
@@ -145,6 +146,12 @@ void IntroQueue::shed() {
   const Time stale = commons_.scheduler.now() - kLongestWait;
   while (!waiting_.empty() && waiting_.begin()->second.since <= stale) {
     turn_away(take(waiting_.begin()->first));
+  }
+  if (!full_ || !lively() || !price_.turned_away_within(kFloodMemory)) return;
+  for (auto unpaid = ranks_.lower_bound(rank(0, 0)); unpaid != ranks_.end();) {
+    const std::uint64_t serial = unpaid++->second;
+    if (commons_.scheduler.now() - waiting_[serial].since < kUnpaidWaitInFlood) break;
+    turn_away(take(serial));
   }
 }
 

@@ -4,6 +4,7 @@ namespace lh {
 namespace {
 
 constexpr Duration kTick = 25ms;
+constexpr Duration kFloodMemory = 5s;
 // Then other events get their turn, so that a burst does not hold up open streams.
 constexpr std::size_t kMostStartsAtOnce = 32;
 
@@ -49,6 +50,20 @@ bool Admission::Lane::saturated() const {
   return admission_.capacity_.saturated(admission_.scheduler_.now());
 }
 
+void Admission::Lane::shed() {
+  const Time now = admission_.scheduler_.now();
+  while (!entries_.empty()) {
+    auto stale = earliest();
+    if (now - stale->second.since < kLongestWait) {
+      stale = entries_.lower_bound(0);
+      if (stale == entries_.end() || now >= flood_until_) return;
+      if (now - stale->second.since < kUnpaidWaitInFlood) return;
+    }
+    flood_until_ = now + kFloodMemory;
+    run(stale, nullptr);
+  }
+}
+
 void Admission::Lane::run(Entries::const_iterator entry, std::unique_ptr<Slot> slot) {
   const auto taken = entries_.extract(entry);
   if (entries_.empty()) admission_.rota_.erase(place_);
@@ -79,10 +94,7 @@ void Admission::tick() {
     capacity_.overdue();
   }
   capacity_.review(now);
-  for (auto next = rota_.begin(); next != rota_.end();) {
-    Lane& lane = **next++;
-    while (lane.delay() >= kLongestWait) lane.run(lane.earliest(), nullptr);
-  }
+  for (auto next = rota_.begin(); next != rota_.end();) (*next++)->shed();
   start_soon();
   if (!running_.empty()) tick_.start(kTick, [this] { tick(); });
 }

@@ -16,6 +16,8 @@ class Admission {
  public:
   // One that has waited this long is turned away, well before its point would give the host up.
   static constexpr Duration kLongestWait = 1500ms;
+  // Once a lane has had to turn some away, one that has not paid is better off hearing so early.
+  static constexpr Duration kUnpaidWaitInFlood = 500ms;
 
   // A share of the host's capacity, held from the start of an introduction until its join ends.
   class Slot {
@@ -59,10 +61,12 @@ class Admission {
     };
     using Entries = std::multimap<puzzle::Effort, Entry, std::greater<>>;
     Entries::const_iterator earliest() const;
+    void shed();
     void run(Entries::const_iterator entry, std::unique_ptr<Slot> slot);
 
     Admission& admission_;
     Entries entries_;
+    Time flood_until_{};
     // In the rota exactly while it has entries.
     std::list<Lane*>::iterator place_;
   };

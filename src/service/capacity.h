@@ -14,7 +14,7 @@ namespace lh {
 // publishing.
 class Capacity {
  public:
-  static constexpr std::size_t kLeast = 16;
+  static constexpr std::size_t kLeast = 8;
   static constexpr std::size_t kMost = 8192;
 
   std::size_t limit() const { return static_cast<std::size_t>(limit_); }
@@ -37,18 +37,21 @@ class Capacity {
     std::optional<Duration> quickest;
     std::optional<Duration> trip;
     std::optional<Duration> trip_with_stem;
+    // The times of all its joins together.
+    Duration total{};
     std::size_t most_running = 0;
     bool held_back = false;
     bool overdue = false;
   };
-  void adjust(Time now);
+  void adjust(Time now, Duration length);
 
   double limit_ = 128;
   // One link's round trip when the host adds no delay of its own.
   std::optional<Duration> usual_;
   std::optional<Time> slowed_;
   Round round_;
-  Time round_began_{};
+  // When its first join ended.
+  std::optional<Time> round_began_;
 };
 
 }  // namespace lh

@@ -1,0 +1,110 @@
+#include "service/backend.h"
+
+#include <gtest/gtest.h>
+#include <sys/socket.h>
+#include <sys/un.h>
+#include <unistd.h>
+
+#include <list>
+
+#include "service/proxy_header.h"
+#include "support/temp_folder.h"
+
+namespace lh {
+namespace {
+
+class BackendTest : public testing::Test {
+ protected:
+  void run_for(Duration span) {
+    Timer end(loop_);
+    end.start(span, [this] { loop_.stop(); });
+    loop_.run();
+  }
+  void listen(const SocketAddress& address) {
+    listener_.emplace(loop_, address, [this](std::unique_ptr<Socket>) { ++connections_; });
+  }
+  bool dial(const std::shared_ptr<Backend>& backend) {
+    BackendDial dial(backend);
+    bool connected = false;
+    dial.on_done = [&](std::unique_ptr<Socket> socket) {
+      connected = socket != nullptr;
+      loop_.stop();
+    };
+    loop_.run();
+    return connected;
+  }
+  // The listener is open at first.
+  void expect_watched_in_silence(const SocketAddress& address) {
+    const auto backend = std::make_shared<Backend>(loop_, address);
+    EXPECT_TRUE(backend->is_up());
+    run_for(20ms);
+    listener_.reset();
+    run_for(20ms);
+    EXPECT_FALSE(backend->is_up());
+    EXPECT_FALSE(dial(backend));
+
+    listen(address);
+    run_for(20ms);
+    EXPECT_TRUE(backend->is_up());
+    EXPECT_EQ(connections_, 0);
+    EXPECT_TRUE(dial(backend));
+    while (connections_ == 0) run_for(1ms);
+    EXPECT_EQ(connections_, 1);
+  }
+
+  TempFolder folder_;
+  Loop loop_;
+  std::optional<Listener> listener_;
+  int connections_ = 0;
+};
+
+TEST_F(BackendTest, ALoopbackServerIsWatchedWithoutConnecting) {
+  listen(Endpoint::parse("127.0.0.1:0").value());
+  expect_watched_in_silence(listener_->endpoint());
+}
+
+TEST_F(BackendTest, AUnixServerIsWatchedWithoutConnecting) {
+  const Path deep = folder_.path() / std::string(120, 'x');
+  make_private_folder(deep);
+  listen(deep / "web.sock");
+  expect_watched_in_silence(deep / "web.sock");
+}
+
+TEST_F(BackendTest, OneThatIsDownAtTheStartIsFoundOut) {
+  const auto backend = std::make_shared<Backend>(loop_, folder_.path() / "missing.sock");
+  run_for(20ms);
+  EXPECT_FALSE(backend->is_up());
+}
+
+TEST_F(BackendTest, OneThatStopsAcceptingIsBackedUpAndItsDeadSocketIsDown) {
+  const Path path = folder_.path() / "stuck.sock";
+  sockaddr_un raw{.sun_family = AF_UNIX};
+  path.string().copy(raw.sun_path, sizeof raw.sun_path - 1);
+  const int server = socket(AF_UNIX, SOCK_STREAM, 0);
+  ASSERT_EQ(bind(server, reinterpret_cast<const sockaddr*>(&raw), sizeof raw), 0);
+  ASSERT_EQ(::listen(server, 1), 0);
+
+  const auto backend = std::make_shared<Backend>(loop_, path);
+  std::list<BackendDial> dials;
+  while (dials.size() < 10) {
+    const auto dial = dials.emplace(dials.end(), backend);
+    dial->on_done = [&dials, dial](std::unique_ptr<Socket>) { dials.erase(dial); };
+  }
+  EXPECT_FALSE(backend->backed_up());
+  run_for(600ms);
+  EXPECT_TRUE(backend->backed_up());
+  EXPECT_TRUE(backend->is_up());
+
+  close(server);
+  while (!dials.empty()) run_for(10ms);
+  EXPECT_FALSE(backend->backed_up());
+  EXPECT_FALSE(backend->is_up());
+}
+
+TEST(ProxyHeader, NamesTheSessionInAPrivateRange) {
+  EXPECT_EQ(proxy_header({0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15}, 80),
+            "PROXY TCP6 fd01:0203:0405:0607:0809:0a0b:0c0d:0e0f ::1 65535 80\r\n");
+}
+
+}  // namespace
+}  // namespace lh
