@@ -1,0 +1,78 @@
+# Admission: how a host learns what it can take
+
+## The problem
+
+Every introduction costs a service a circuit. Tor's service takes all that come, queues them, and
+drops the overflow unanswered: on the yardstick it tops out at 24,000 visits a minute, and offered
+60,000 it leaves 79% to time out. We promise an explicit busy, and want the refusal made at the
+introduction point, before the flood crosses the service's guard. So the point needs to know what the
+host can take, and no operator can know that number: it is CPU on one machine, bandwidth on another,
+and a slow backend on a third.
+
+## Credits are a window, not a rate
+
+A credit is the number of introductions that a point may have unanswered. Each answer returns one.
+The host holds an answer back until the introduction's turn comes, so the flow clocks itself to the
+host, an idle service needs no refill messages, and a frozen host shows as an answer owed. A power of
+two is coarse, but it only sets how much of the queue stands at the host, not the throughput.
+
+## One signal for capacity
+
+Considered, and not built:
+
+- **Loop lag.** It sees CPU and nothing else, and a host throttled by being paused 80 ms in every
+  100 always lags, however little it is asked to do.
+- **Mean join time.** The visitor names the rendezvous point, so a flooder could stall its own joins
+  and talk the host down to nothing.
+
+Built: the *quickest* join of each short round, against the usual. Any queue of the host's own
+delays every join, and a visitor can delay only its own. The backend is the exception, since it is
+dialled after the join; it has its own test (connections left pending), and answers busy.
+
+## What went wrong on the way
+
+Figures are from `tests/unit/service/admission_test.cpp`: real points, desks and admission, a
+simulated machine, 50 ms links, two seeds. "Queue" is the delay at the machine, which open streams
+would feel, in seconds 10 to 20 of a flood of five times capacity. "p95" is from an honest client's
+first try to hearing accepted, which is 0.4 s when calm. Solving time is not simulated.
+
+| Controller | Queue at 400/s | Queue at 40/s | p95 | p95, flood stalls its joins |
+|---|---|---|---|---|
+| Double while quick, times 0.8 when slow | up to 3.17 s | 4.5, 5.1 s | 2.3 s | 0.42 s |
+| Growth and cuts tied to throughput | 0.24 s | 0.13, 0.10 s | 2.1 s | 2.9, 3.8 s |
+| And the unpaid are shed after 0.5 s in a flood; growth is free while joins stall | 0.24, 0.19 s | 0.13, 0.11 s | 1.7 s | 0.98 s |
+
+The first guess was that a window cannot run away, because it clocks itself. It ran from 128 to 1,024
+where about 120 was right, and took 17 s to come back. The quickest join of a round is the one that began
+before the queue did, so the signal is two doublings late. And a slot is released after a second so
+that stalled joins cannot hold the host, which under a long queue turned the window into a rate above
+capacity. Little's law gives the right limit in one step: throughput times the tolerable delay.
+
+The second guess was that a queue ordered by work is enough for honest clients. But their first try
+has no work, so they stood in the flood's queue for seconds only to be told to pay. In a flood the
+kind answer is a quick one.
+
+Throughput stayed at 99% of the simulated capacity. A sudden crowd at 85% of capacity, and 2,000
+visitors in one instant, were served with no busy reply (p99 0.78 s; longest 1.6 s).
+
+## The point sets the price
+
+The first plan had the host send an effort with its credit. But only the point sees who is turned
+away and what they paid, and it can react a round trip sooner. The seed comes in the busy reply and
+not in the descriptor, so work cannot be saved up for a pulse, a change of effort needs no
+publishing, and the memory of spent work lasts 40 s. The price is one extra round trip to the point
+for each visit during a flood.
+
+## Busy needs proof of life
+
+A queue in front of a frozen host fills just as one in front of a busy host does. So a point says
+busy only within a second of hearing from the host, and otherwise holds its answer until the host
+speaks or its 3 s are up. In the first second after a freeze in mid-flood, it still says busy: nothing
+can know sooner.
+
+## Known weaknesses
+
+- A lane belongs to a point, not to a service, so that a point that lies about work gains nothing
+  over the others. A service with seven points thus gets more turns than a busy neighbour with three.
+- The limit is shared by a host's services, so someone who floods one and times another can tell
+  that they share a machine. Rounding the credits does not hide that.

@@ -1,0 +1,49 @@
+# Keeping introduction points
+
+## The problem
+
+With 5% of relays leaving each hour, a circuit of four relays breaks four times as often as the point
+at its end dies. If each break meant a new point, it would also mean a new descriptor at five
+directories, and stale copies in clients.
+
+## A token is the hash of a secret
+
+The descriptor lists `hash(relay, secret)`, and the host registers by showing the secret. It can
+therefore come back to the same point on a new circuit and publish nothing. Tor signs the circuit's
+handshake with a key for each point; that costs a signature, a verification, and 32 bytes in the
+descriptor against our 16. All that the signature adds is that the point itself cannot reuse the
+credential, and the relay's id in the hash already makes it useless anywhere else.
+
+## How many new points can be forced
+
+Whoever can break a service's circuits could walk it through relays until it picks theirs, and each
+new circuit is another draw of the middle hop. So failures that the host sees for itself spend from
+an allowance, and repeated breaks back off. A down mark is free, since the authorities make it and an
+attacker cannot cheaply; without that exception a bad hour of real churn would use up the allowance.
+Nothing is charged while the host itself has no circuits. A test that breaks every circuit each second
+for an hour holds a service to at most 27 relays and 800 circuits.
+
+## Replay memory
+
+A hello must be remembered for as long as its key is accepted, since it carries no time (which would
+show the client's clock). A Bloom filter would be smaller, but its false positives are silent drops.
+An open table of 64-bit keyed hashes is exact for all practical purposes, and 4 MiB holds 393,216.
+At two thirds the host registers a new key at the *same* relay, because a flood must not be a way to
+force new relays, and serves the old one until it is full. Keys are never stored, so losing the
+memory loses the key.
+
+## Watching a backend
+
+The greeting tells the client whether the port is open, before the backend is dialled, so the host
+must know without asking each time.
+
+| Way | Why not |
+|---|---|
+| Connect every few seconds | Fills sshd's log, uses up one-shot servers, and costs a timer for each of thousands of idle services |
+| Learn only from visitors' connections | The first visitor after a crash gets a reset and not "refused" |
+| Try to bind the backend's port | Needs privilege below 1024, and can make the backend's own bind fail |
+
+The host asks the kernel: `sock_diag` for a loopback port, and for a Unix socket a datagram connect,
+which a live stream socket refuses with its own error. The backend notices neither. A backend that
+the kernel cannot show (another machine, or address translation) gets one empty connection when it
+is first found up, and is otherwise judged by visitors' connections.
