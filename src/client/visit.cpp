@@ -105,7 +105,7 @@ void Visit::launch() {
   ++progress_.attempts;
   Try& entry = tries_.emplace_back(scheduler_, *points_.best(scheduler_.now(), busy_.has_value()));
   points_.take(entry.point);
-  entry.attempt = port_->introduce(entry.point);
+  entry.attempt = port_->introduce(entry.point, descriptor_->is_private);
   watch(entry);
   await_point(entry);
 }
@@ -143,7 +143,8 @@ void Visit::await_greeting(Try& entry) {
   if (!progress_.introduced) progress_.introduced = elapsed();
   const Duration patience = port_->patience(kToGreeting);
   entry.sent = std::min(entry.sent, scheduler_.now());
-  if (entry.payments == 0) entry.due = entry.sent + (busy_ ? patience + kPatienceWhenBusy : patience);
+  if (entry.payments == 0)
+    entry.due = entry.sent + (busy_ ? patience + kPatienceWhenBusy : patience);
   entry.reached_point = true;
   entry.suspected = false;
   entry.expiry.start(wire::kLongestIntroduction + patience, [this, &entry] {

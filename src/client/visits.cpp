@@ -50,10 +50,13 @@ class Visits::Port final : public VisitPort {
     };
   }
 
-  std::unique_ptr<Attempt> introduce(const ListedPoint& point) override {
+  std::unique_ptr<Attempt> introduce(const ListedPoint& point, bool is_private) override {
     ++visits_.attempts_;
-    request_.point = point;
-    return std::make_unique<Introducer>(visits_.origin_, visits_.solvers_, request_);
+    Introducer::Request request = request_;
+    request.point = point;
+    // The service may have been opened to all since the key was made.
+    if (!is_private) request.client_key.reset();
+    return std::make_unique<Introducer>(visits_.origin_, visits_.solvers_, std::move(request));
   }
 
  private:

@@ -1,0 +1,206 @@
+#include <gmock/gmock.h>
+#include <rapidcheck.h>
+
+#include "client/http_proxy.h"
+#include "support.h"
+
+namespace lh {
+namespace {
+
+using testing::EndsWith;
+using testing::HasSubstr;
+using testing::Not;
+using testing::StartsWith;
+
+// An application that moves at most `piece` bytes at a time, and blocks every other write.
+struct Application final : Pipe {
+  Transfer read(MutableBytes into) override {
+    const std::size_t size = std::min({into.size(), unread.size(), piece});
+    std::copy_n(unread.begin(), size, into.begin());
+    unread.erase(0, size);
+    return {size == 0 ? Transfer::kEnded : Transfer::kDone, size};
+  }
+  Transfer write(ByteSpan bytes) override {
+    EXPECT_FALSE(shut);
+    blocked = !blocked;
+    if (blocked) return {Transfer::kWouldBlock};
+    received += text_of(bytes).substr(0, piece);
+    return {Transfer::kDone, std::min(bytes.size(), piece)};
+  }
+  void when_readable(Task /*task*/) override {}
+  void when_writable(Task /*task*/) override {}
+  void shut_down_writing() override { shut = true; }
+  void when_reset(Task /*task*/) override {}
+  void finish() override {}
+
+  std::size_t piece = 1;
+  std::string unread;
+  std::string received;
+  bool blocked = false;
+  bool shut = false;
+};
+
+struct Exchanged {
+  std::string to_service;
+  std::string to_application;
+  bool shut = false;
+  bool failed = false;
+};
+
+Exchanged exchange_in(std::size_t piece, const std::string& request, std::string_view response) {
+  HttpProxy proxy;
+  const std::size_t early = std::min(request.size(), request.find("\r\n\r\n") + 4 + piece);
+  Heard heard = feed(proxy, request.substr(0, early), piece);
+  EXPECT_TRUE(heard.destination);
+  auto owned = std::make_unique<Application>();
+  Application& application = *owned;
+  application.piece = piece;
+  application.unread = request.substr(early);
+  const auto pipe = proxy.filter(std::move(owned), heard.left);
+  EXPECT_TRUE(heard.left.empty());
+
+  Exchanged result;
+  Transfer moved{Transfer::kDone};
+  for (ByteArray<100> block{}; moved.status < Transfer::kEnded;) {
+    moved = pipe->read(block);
+    result.to_service += text_of(block).substr(0, moved.size);
+  }
+  while (!response.empty() && moved.status != Transfer::kFailed) {
+    moved = pipe->write(bytes_of(response.substr(0, piece)));
+    response.remove_prefix(moved.size);
+  }
+  return {result.to_service, application.received, application.shut,
+          moved.status == Transfer::kFailed};
+}
+
+// The outcome must not depend on how the bytes are split.
+Exchanged exchange(const std::string& request, std::string_view response = "") {
+  Exchanged whole = exchange_in(4096, request, response);
+  for (const std::size_t piece : {1, 2, 5}) {
+    const Exchanged split = exchange_in(piece, request, response);
+    EXPECT_EQ(split.failed, whole.failed);
+    if (whole.failed) continue;
+    EXPECT_EQ(split.to_service, whole.to_service);
+    EXPECT_EQ(split.to_application, whole.to_application);
+    EXPECT_EQ(split.shut, whole.shut);
+  }
+  return whole;
+}
+
+std::string head(const std::string& method, const std::string& headers = "", int service = 1) {
+  return method + " http://" + some_address(service) + "/ HTTP/1.1\r\n" + headers + "\r\n";
+}
+
+Heard hear(const std::string& text) {
+  HttpProxy proxy;
+  return feed(proxy, text);
+}
+
+TEST(HttpProxy, RewritesTheHeadAndAddsNothingOfItsOwn) {
+  const std::string host = some_address() + ":8080";
+  EXPECT_EQ(exchange("GET http://me:secret@" + host + "/a?b=c#d HTTP/1.1\r\nHost: other\r\n" +
+                     "Proxy-Authorization: Basic eDp5\r\nproxy-connection: keep-alive\r\n"
+                     "Connection: keep-alive\r\nEmpty:\r\nAccept: */*\r\n\r\n")
+                .to_service,
+            "GET /a?b=c HTTP/1.1\r\nHost: " + host +
+                "\r\nEmpty: \r\nAccept: */*\r\nConnection: close\r\n\r\n");
+}
+
+TEST(HttpProxy, ASecondRequestNeverReachesTheFirstService) {
+  const std::string second = head("GET", "Cookie: private\r\n", 2);
+  const std::string chunks = "3\r\nabc\r\n0\r\nTrailer: x\r\n\r\n";
+  EXPECT_THAT(exchange(head("GET") + second).to_service, EndsWith("close\r\n\r\n"));
+  EXPECT_THAT(exchange(head("GET") + second).to_service, Not(HasSubstr("private")));
+  EXPECT_THAT(exchange(head("POST", "Content-Length: 4\r\n") + "body" + second).to_service,
+              EndsWith("\r\n\r\nbody"));
+  EXPECT_THAT(exchange(head("POST", "Transfer-Encoding: chunked\r\n") + chunks + second).to_service,
+              EndsWith("\r\n\r\n" + chunks));
+}
+
+TEST(HttpProxy, AServiceGetsOneResponseAndCannotKeepTheConnection) {
+  const std::string forged = "HTTP/1.1 200 OK\r\nContent-Length: 6\r\n\r\nforged";
+  const std::string kept = "HTTP/1.1 200 OK\r\nConnection: keep-alive\r\nContent-Length: 2\r\n\r\n";
+  const std::string closed = "HTTP/1.1 200 OK\r\nContent-Length: 2\r\nConnection: close\r\n\r\n";
+  const Exchanged got = exchange(head("GET"), kept + "hi" + forged);
+  EXPECT_EQ(got.to_application, closed + "hi");
+  EXPECT_TRUE(got.shut);
+  EXPECT_EQ(exchange(head("HEAD"), kept + forged).to_application, closed);
+  EXPECT_THAT(exchange(head("GET"), "HTTP/1.1 304 Same\r\nContent-Length: 99\r\n\r\n" + forged)
+                  .to_application,
+              Not(HasSubstr("forged")));
+}
+
+TEST(HttpProxy, PassesInterimResponsesAndBodiesWithoutALength) {
+  const Exchanged got =
+      exchange(head("GET"), "HTTP/1.1 100 Continue\r\n\r\nHTTP/1.0 200 OK\r\n\r\nso far");
+  EXPECT_EQ(got.to_application,
+            "HTTP/1.1 100 Continue\r\n\r\nHTTP/1.0 200 OK\r\nConnection: close\r\n\r\nso far");
+  EXPECT_FALSE(got.shut);
+}
+
+TEST(HttpProxy, BrokenFramingFailsTheStream) {
+  EXPECT_TRUE(exchange(head("GET"), "SSH-2.0-server\r\n").failed);
+  EXPECT_TRUE(exchange(head("GET"), "HTTP/1.1 200 OK\r\nContent-Length : 1\r\n\r\nx").failed);
+  EXPECT_TRUE(exchange(head("POST", "Transfer-Encoding: chunked\r\n") + "nonsense\r\n").failed);
+}
+
+TEST(HttpProxy, ConnectKeepsEarlyBytesAndIsolatesByAuthorization) {
+  const auto connect = [](const std::string& headers) {
+    return hear("CONNECT " + some_address() + ":22 HTTP/1.1\r\n" + headers + "\r\nearly");
+  };
+  const Heard plain = connect("");
+  ASSERT_TRUE(plain.destination);
+  EXPECT_EQ(plain.destination->port, 22);
+  EXPECT_EQ(text_of(plain.left), "early");
+  const Visitor first = connect("Proxy-Authorization: Basic a\r\n").destination.value().visitor;
+  EXPECT_NE(first, plain.destination->visitor);
+  EXPECT_NE(first, connect("Proxy-Authorization: Basic b\r\n").destination.value().visitor);
+  EXPECT_EQ(first, connect("proxy-authorization: Basic a\r\n").destination.value().visitor);
+}
+
+TEST(HttpProxy, RefusesWhatIsNotForAService) {
+  EXPECT_THAT(hear("GET http://example.test/ HTTP/1.1\r\n\r\n").reply, StartsWith("HTTP/1.1 403"));
+  EXPECT_THAT(hear("CONNECT 127.0.0.1:80 HTTP/1.1\r\n\r\n").reply, StartsWith("HTTP/1.1 403"));
+  for (const std::string& bad :
+       {std::string("GET http://short.lantern/ HTTP/1.1\r\n\r\n"),
+        "GET / HTTP/1.1\r\nHost: " + some_address() + "\r\n\r\n",
+        "GET https://" + some_address() + "/ HTTP/1.1\r\n\r\n",
+        "CONNECT " + some_address() + " HTTP/1.1\r\n\r\n",
+        head("POST", "Content-Length: 1\r\nContent-Length: 2\r\n"),
+        head("GET", "Long: " + std::string(HttpMessage::kLongestHead, 'x') + "\r\n")}) {
+    EXPECT_THAT(hear(bad).reply, StartsWith("HTTP/1.1 400")) << bad.substr(0, 99);
+  }
+}
+
+TEST(HttpProxy, SurvivesAnyChangeToAResponse) {
+  EXPECT_TRUE(rc::check([](std::uint8_t at, const std::string& noise) {
+    std::string response =
+        "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n1\r\na\r\n0\r\n\r\n";
+    response.insert(at % response.size(), noise);
+    const std::string seen = exchange_in(3, head("GET"), response).to_application;
+    RC_ASSERT(seen.empty() || seen.starts_with("HTTP/"));
+  }));
+}
+
+std::string refusal(const std::string& method, const Failure& failure) {
+  HttpProxy proxy;
+  feed(proxy, head(method));
+  return std::string(text_of(proxy.refusal(failure)));
+}
+
+TEST(ErrorPage, ShowsTextAsText) {
+  const std::string page = refusal("GET", {Fault::kTimeout, "<script>\"&"});
+  EXPECT_THAT(page, HasSubstr("&#60;script&#62;&#34;&#38;"));
+  EXPECT_THAT(page, Not(HasSubstr("<script")));
+}
+
+TEST(ErrorPage, BusyRetriesByItselfButNeverRepeatsAForm) {
+  const Failure busy{.fault = Fault::kBusy, .retry_after = 3s};
+  EXPECT_THAT(refusal("GET", busy), HasSubstr("\r\nRetry-After: 3\r\n"));
+  EXPECT_THAT(refusal("GET", busy), HasSubstr("http-equiv=\"refresh\" content=\"3\""));
+  EXPECT_THAT(refusal("POST", busy), Not(HasSubstr("refresh")));
+  EXPECT_THAT(refusal("HEAD", busy), EndsWith("\r\n\r\n"));
+}
+
+}  // namespace
+}  // namespace lh

@@ -1,0 +1,161 @@
+#pragma once
+
+#include <set>
+
+#include "client/visit.h"
+#include "support/manual_scheduler.h"
+
+namespace lh {
+
+// The network as one Visit sees it, with links of kLink round trip.
+class MockNetwork {
+ public:
+  static constexpr Duration kLink = 50ms;
+
+  // What becomes of an attempt.
+  enum class Fate : std::uint8_t {
+    kMeets,
+    kSilent,
+    // The point answers, and nothing more is heard.
+    kStalls,
+    kBreaks,
+    kGone,
+    kBusy,
+    kRefused,
+  };
+
+  // With points numbered `first`, `first` + 1 and `first` + 2.
+  static Fetched descriptor(Revision revision, std::uint8_t first = 1) {
+    DescriptorContents contents;
+    for (std::uint8_t i = 0; i < 3; ++i) contents.points.emplace_back().token.bytes[0] = first + i;
+    return {.revision = revision, .reading = contents};
+  }
+
+  explicit MockNetwork(std::uint64_t seed = 1) : random(seed) {}
+
+  // Runs a visit to its end, or for `span`.
+  void run(Duration span = 1min) {
+    const Time began = scheduler.now();
+    visit = std::make_unique<Visit>(scheduler, random, std::make_unique<Port>(*this));
+    const auto end = [this, began] {
+      ++endings;
+      took = scheduler.now() - began;
+    };
+    visit->on_met = [end](Meeting& /*meeting*/) { end(); };
+    visit->on_failed = [this, end](const Failure& why) {
+      failure = why;
+      end();
+    };
+    scheduler.advance(span);
+  }
+  void after(Duration delay, Task task) {
+    timers_.emplace_back(scheduler).start(delay, std::move(task));
+  }
+  bool met() const { return endings == 1 && !failure; }
+  std::optional<Fault> fault() const {
+    return endings == 1 && failure ? std::optional(failure->fault) : std::nullopt;
+  }
+
+  ManualScheduler scheduler;
+  Random random;
+
+  // Given the point's number, and how many puzzles this attempt has solved.
+  std::function<Fate(int point, int paid)> fate = [](int, int) { return Fate::kMeets; };
+  wire::Refusal refusal;
+  std::optional<Fetched> cached;
+  std::optional<Fetched> published = descriptor(1);
+  // When nothing is published.
+  LookupResult::Outcome absence = LookupResult::Outcome::kNotFound;
+  bool ready = true;
+  bool hedging = true;
+  std::string trouble;
+
+  int lookups = 0;
+  int suspicions = 0;
+  int alive = 0;
+  std::vector<int> points_tried;
+  int endings = 0;
+  Duration took{};
+  std::optional<Failure> failure;
+
+ private:
+  class MockAttempt final : public Attempt {
+   public:
+    MockAttempt(MockNetwork& network, int point)
+        : network_(network), point_(point), timer_(network.scheduler) {
+      ++network_.alive;
+      send();
+    }
+    ~MockAttempt() override { --network_.alive; }
+
+    void retry(const wire::IntroBusy& /*busy*/) override {
+      timer_.start(100ms, [this] {
+        ++paid_;
+        send();
+        on_resent();
+      });
+    }
+    Duration handicap() const override { return 0s; }
+    void suspect() override { ++network_.suspicions; }
+
+   private:
+    void send() {
+      timer_.start(4 * kLink, [this, fate = network_.fate(point_, paid_)] {
+        if (fate == Fate::kSilent) return;
+        if (fate == Fate::kBreaks) return on_failed(Setback::kUnreachable);
+        if (fate == Fate::kGone) return on_failed(Setback::kGone);
+        if (fate == Fate::kBusy) return on_busy({.retry_after = 250ms});
+        if (fate != Fate::kStalls) timer_.start(7 * kLink / 2, [this, fate] { finish(fate); });
+        on_waiting();
+      });
+    }
+    void finish(Fate fate) {
+      if (fate == Fate::kRefused) return on_refused(network_.refusal);
+      Meeting meeting{nullptr, {.transport = {{Cipher(Secret()), Cipher(Secret())}}}};
+      on_met(meeting);
+    }
+
+    MockNetwork& network_;
+    int point_;
+    int paid_ = 0;
+    Timer timer_;
+  };
+
+  class Port final : public VisitPort {
+   public:
+    explicit Port(MockNetwork& network)
+        : network_(network), hint_(network.scheduler), done_(network.scheduler) {}
+
+    bool ready() override { return network_.ready; }
+    std::string trouble() override { return network_.trouble; }
+    Duration patience(double round_trips) override { return scaled(kLink, 1.75 * round_trips); }
+    bool may_hedge() override { return network_.hedging; }
+    std::optional<Fetched> cached() override { return network_.cached; }
+
+    void look_up(std::function<void(const Fetched&)> on_hint,
+                 std::function<void(LookupResult::Outcome)> on_done) override {
+      ++network_.lookups;
+      const auto found = network_.published;
+      if (found) hint_.start(4 * kLink, [on_hint, found] { on_hint(*found); });
+      const auto outcome = found ? LookupResult::Outcome::kFound : network_.absence;
+      done_.start(4 * kLink, [on_done, outcome] { on_done(outcome); });
+    }
+    std::unique_ptr<Attempt> introduce(const ListedPoint& point, bool /*is_private*/) override {
+      network_.points_tried.push_back(point.token.bytes[0]);
+      return std::make_unique<MockAttempt>(network_, point.token.bytes[0]);
+    }
+
+   private:
+    MockNetwork& network_;
+    Timer hint_;
+    Timer done_;
+  };
+
+  std::list<Timer> timers_;
+
+ public:
+  // Last, so that it goes before all that it uses.
+  std::unique_ptr<Visit> visit;
+};
+
+}  // namespace lh

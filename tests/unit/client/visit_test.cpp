@@ -1,0 +1,270 @@
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "mock_network.h"
+
+namespace lh {
+namespace {
+
+using Fate = MockNetwork::Fate;
+using Outcome = LookupResult::Outcome;
+using Reason = wire::Refusal::Reason;
+
+constexpr Duration kLookup = 4 * MockNetwork::kLink;
+constexpr Duration kToPoint = 4 * MockNetwork::kLink;
+constexpr Duration kAttempt = 15 * MockNetwork::kLink / 2;
+
+class VisitTest : public testing::Test, protected MockNetwork {
+ protected:
+  void always(Fate only) {
+    fate = [only](int, int) { return only; };
+  }
+  void first(Fate once) {
+    fate = [this, once](int, int) { return points_tried.size() == 1 ? once : Fate::kMeets; };
+  }
+};
+
+TEST_F(VisitTest, InCalmItMakesOneLookupAndOneAttempt) {
+  run();
+  EXPECT_TRUE(met());
+  EXPECT_EQ(took, kLookup + kAttempt);
+  EXPECT_EQ(std::tuple(lookups, points_tried.size(), suspicions, alive), std::tuple(1, 1, 0, 0));
+}
+
+TEST_F(VisitTest, ACachedDescriptorSavesTheLookup) {
+  cached = published;
+  run();
+  EXPECT_EQ(took, kAttempt);
+  EXPECT_EQ(lookups, 0);
+}
+
+TEST_F(VisitTest, AFailureStartsTheNextAttemptAtOnceAtAnotherPoint) {
+  hedging = false;
+  first(Fate::kBreaks);
+  run();
+  EXPECT_EQ(took, kLookup + kToPoint + kAttempt);
+  ASSERT_EQ(points_tried.size(), 2);
+  EXPECT_NE(points_tried[0], points_tried[1]);
+}
+
+TEST_F(VisitTest, ASilentPointIsHedgedAndSuspected) {
+  first(Fate::kSilent);
+  run();
+  EXPECT_EQ(took, kLookup + scaled(kToPoint, 1.75) + kAttempt);
+  EXPECT_EQ(std::tuple(points_tried.size(), suspicions, alive), std::tuple(2, 1, 0));
+}
+
+TEST_F(VisitTest, AMissingGreetingIsHedged) {
+  first(Fate::kStalls);
+  run();
+  EXPECT_TRUE(met());
+  EXPECT_LT(took, 1500ms);
+}
+
+TEST_F(VisitTest, ItMovesOnEvenWhenNoHedgeIsAllowed) {
+  hedging = false;
+  first(Fate::kSilent);
+  run();
+  EXPECT_TRUE(met());
+  EXPECT_EQ(visit->progress().hedges, 0);
+}
+
+TEST_F(VisitTest, AStaleCachedDescriptorIsGotPast) {
+  for (const Fate stale : {Fate::kGone, Fate::kSilent, Fate::kBreaks}) {
+    MockNetwork network;
+    network.cached = descriptor(1);
+    network.published = descriptor(2, 10);
+    network.fate = [stale](int point, int) { return point < 10 ? stale : Fate::kMeets; };
+    network.run();
+    EXPECT_TRUE(network.met());
+    EXPECT_LT(network.took, 1s);
+  }
+}
+
+TEST_F(VisitTest, ALowerRevisionIsNeverUsed) {
+  cached = descriptor(5);
+  published = descriptor(4, 10);
+  fate = [](int point, int) { return point < 10 ? Fate::kGone : Fate::kMeets; };
+  run();
+  EXPECT_GT(lookups, 0);
+  EXPECT_EQ(fault(), Fault::kOffline);
+}
+
+TEST_F(VisitTest, ItWaitsForAServiceThatIsMovingToNewPoints) {
+  fate = [](int point, int) { return point < 10 ? Fate::kGone : Fate::kMeets; };
+  after(6s, [this] { published = descriptor(2, 10); });
+  run();
+  EXPECT_TRUE(met());
+  EXPECT_LT(took, 9s);
+}
+
+TEST_F(VisitTest, ADeadServiceIsOffline) {
+  always(Fate::kGone);
+  run();
+  EXPECT_EQ(fault(), Fault::kOffline);
+  EXPECT_EQ(took, Visit::kOfflineAfter);
+}
+
+TEST_F(VisitTest, NoDescriptorIsToldAfterOneLookup) {
+  published.reset();
+  run();
+  EXPECT_EQ(fault(), Fault::kNotFound);
+  EXPECT_EQ(took, kLookup);
+}
+
+TEST_F(VisitTest, AMissedQuorumIsTriedAgain) {
+  published.reset();
+  absence = Outcome::kNoQuorum;
+  after(2s, [this] { published = descriptor(1); });
+  run();
+  EXPECT_TRUE(met());
+}
+
+TEST(Visit, ReportsWhyThereIsNoUsableDescriptor) {
+  for (const auto& [outcome, fault] : {std::pair(Outcome::kNoQuorum, Fault::kNoQuorum),
+                                       std::pair(Outcome::kBadDescriptor, Fault::kBadDescriptor)}) {
+    MockNetwork network;
+    network.published.reset();
+    network.absence = outcome;
+    network.run();
+    EXPECT_EQ(network.fault(), fault);
+  }
+  for (const auto& [why, fault] : {std::pair(Unreadable::kKeyMissing, Fault::kKeyMissing),
+                                   std::pair(Unreadable::kKeyRejected, Fault::kKeyRejected),
+                                   std::pair(Unreadable::kBadDescriptor, Fault::kBadDescriptor)}) {
+    MockNetwork network;
+    network.published = Fetched{.revision = 1, .reading = why};
+    network.run();
+    EXPECT_EQ(network.fault(), fault);
+    EXPECT_EQ(network.took, kLookup);
+  }
+}
+
+TEST_F(VisitTest, ARevokedKeyIsToldSoonEvenWithADescriptorCached) {
+  cached = descriptor(1);
+  published = Fetched{.revision = 2, .reading = Unreadable::kKeyRejected};
+  always(Fate::kGone);
+  run();
+  EXPECT_EQ(fault(), Fault::kKeyRejected);
+  EXPECT_LT(took, 1s);
+}
+
+TEST(Visit, PassesOnTheServicesOwnRefusal) {
+  for (const auto& [reason, fault] :
+       {std::pair(Reason::kBusy, Fault::kBusy),
+        std::pair(Reason::kKeyRejected, Fault::kKeyRejected),
+        std::pair(Reason::kRendezvousFailed, Fault::kRendezvousFailed),
+        std::pair(Reason::kUnknownSession, Fault::kRefused)}) {
+    MockNetwork network;
+    network.fate = [](int, int) { return Fate::kRefused; };
+    network.refusal.reason = reason;
+    network.run();
+    EXPECT_EQ(network.fault(), fault);
+  }
+}
+
+TEST_F(VisitTest, WorkGetsPastABusyPointWithOneRendezvous) {
+  fate = [](int, int paid) { return paid < 2 ? Fate::kBusy : Fate::kMeets; };
+  run();
+  EXPECT_TRUE(met());
+  EXPECT_EQ(points_tried.size(), 1);
+}
+
+TEST_F(VisitTest, BusyIsToldWithinEightSeconds) {
+  always(Fate::kBusy);
+  run();
+  ASSERT_EQ(fault(), Fault::kBusy);
+  EXPECT_LT(took, 8s);
+  EXPECT_GE(failure->retry_after, 1s);
+  EXPECT_LE(points_tried.size(), 3);
+}
+
+TEST_F(VisitTest, OnePointThatAlwaysSaysBusyCannotBlockAVisit) {
+  fate = [this](int point, int) { return point == points_tried[0] ? Fate::kBusy : Fate::kMeets; };
+  run();
+  EXPECT_TRUE(met());
+}
+
+TEST_F(VisitTest, AServiceThatDiesWhileBusyIsOffline) {
+  always(Fate::kBusy);
+  after(2s, [this] { always(Fate::kGone); });
+  run();
+  EXPECT_EQ(fault(), Fault::kOffline);
+}
+
+TEST_F(VisitTest, SilenceIsNeverBusyAndForcesFewCircuits) {
+  always(Fate::kStalls);
+  trouble = "The clock is wrong.";
+  run();
+  ASSERT_TRUE(fault() == Fault::kTimeout || fault() == Fault::kOffline);
+  EXPECT_EQ(failure->detail, trouble);
+  EXPECT_LE(points_tried.size(), Visit::kMostAttempts);
+}
+
+TEST_F(VisitTest, AnEarlyRequestWaitsForTheClient) {
+  ready = false;
+  after(3s, [this] { ready = true; });
+  run();
+  EXPECT_TRUE(met());
+  EXPECT_GT(took, 3s);
+}
+
+TEST_F(VisitTest, ButNotForEver) {
+  ready = false;
+  run();
+  EXPECT_EQ(fault(), Fault::kTimeout);
+  EXPECT_EQ(took, Visit::kLongest);
+}
+
+TEST_F(VisitTest, HangingUpEndsEveryAttempt) {
+  always(Fate::kBusy);
+  run(3s);
+  EXPECT_GT(alive, 0);
+  visit.reset();
+  scheduler.advance(1min);
+  EXPECT_EQ(std::tuple(alive, endings), std::tuple(0, 0));
+}
+
+TEST(Visit, StaysQuickWhenOnlyAQuarterOfAttemptsWork) {
+  std::vector<Duration> times;
+  for (std::uint64_t seed = 0; seed < 2000; ++seed) {
+    MockNetwork network(seed);
+    network.fate = [&](int, int) {
+      return std::array{Fate::kMeets, Fate::kSilent, Fate::kStalls,
+                        Fate::kStalls}[network.random.below(4)];
+    };
+    network.run();
+    times.push_back(network.met() ? network.took : Duration::max());
+  }
+  std::ranges::sort(times);
+  EXPECT_LT(times[times.size() * 99 / 100], 4500ms);
+}
+
+TEST(Visit, EndsExactlyOnceAndWithinItsLimitsWhateverHappens) {
+  for (std::uint64_t seed = 0; seed < 5000; ++seed) {
+    MockNetwork network(seed);
+    Random& random = network.random;
+    const auto some_fate = [&] { return static_cast<Fate>(1 + random.below(6)); };
+    const std::array fates{some_fate(), some_fate(), some_fate()};
+    network.fate = [&](int, int) { return fates[random.below(3)]; };
+    network.refusal.reason = Reason::kRendezvousFailed;
+    network.hedging = random.below(4) != 0;
+    for (Revision revision = 2; revision < 6; ++revision) {
+      network.after(random.between(0s, 20s), [&, revision] {
+        network.published = MockNetwork::descriptor(revision, 1 + random.below(6));
+      });
+    }
+    network.run();
+    ASSERT_TRUE(network.fault()) << seed;
+    ASSERT_LE(network.took, Visit::kLongest) << seed;
+    ASSERT_LE(network.points_tried.size(), Visit::kMostAttempts) << seed;
+    ASSERT_EQ(network.alive, 0) << seed;
+    if (std::ranges::count(fates, Fate::kBusy) == 0) {
+      ASSERT_NE(network.fault(), Fault::kBusy) << seed;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace lh
