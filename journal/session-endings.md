@@ -1,0 +1,44 @@
+# Telling silence, a clean end and a reset apart
+
+## Silence
+
+A crashed relay closes its links, and the news travels. A frozen one says nothing, and Tor then fails 40 to 52%
+of visits on open circuits. Only the client can repair a session, so only the client watches closely.
+
+- Every record is acknowledged within 25 ms of arriving, even if the backend takes a minute. So the client can
+  time the path without knowing anything of the application.
+- The test is "nothing at all was heard", not "this record is late". Behind a deep queue of bulk data a record
+  is very late, but other cells keep coming. A simulated phone with a 2.4 s round trip and 18 s of queue raises no alarm.
+- A false alarm costs one introduction and no more, because the old circuit stays in use until a new one is
+  ready. So the timer can be as short as two round trips. Each false alarm doubles it, since alarms from a
+  loaded host would otherwise add to its load.
+- During a download the client is owed nothing, so it pings: 2 s after the last data, backing off to 10 s. The
+  ping is an ordinary record, and needs no mechanism of its own. 10 s, the patience and 45 s to resume fit in the
+  minute within which both ends must be reset. The price is two cells each 10 s for a quiet open stream.
+- The limit of six in ten minutes counts requests for a circuit, not resumes that worked. A hostile service
+  wants the circuits built, to find the client's guard, and need never finish one.
+- A host keeps even an idle session for 50 s after its circuit closes. The client may have sent a request into
+  the dead half of the path. If the host had forgotten the session, the client could not know whether the request
+  had been served, and could only reset.
+
+## Clean ends
+
+`SO_LINGER` 0 is armed as soon as a socket is ours, so the kernel sends the reset even after SIGKILL. Reading the
+application's ending has two traps.
+
+- Linux reports a reset once. If a write or `SO_ERROR` takes the error, the next read returns a plain end of
+  file, which we would pass on as an authentic Fin. So after a failed write an end of file counts as a reset, and
+  the error is looked at with `poll`, which leaves it in place.
+- A Unix backend that writes its page and closes raises `POLLHUP` while the page is still unread. That is not a failure.
+
+## Unix backends cannot be reset
+
+`SO_LINGER` means nothing on a Unix socket. The peer gets `ECONNRESET` only if we close with its data unread.
+
+- Always leaving the backend's last byte unread, and peeking at it, would give a true reset even when the daemon is
+  killed. It does nothing for a backend that has not yet spoken, which is just the upload that matters, and the
+  socket would always poll as readable. Not built.
+- Never closing would leak the backend's connection, and cannot outlast our own death.
+
+So a clean end is a half-close, and any other is a full close: the backend sees `POLLHUP`, and its writes fail.
+That is weaker than the promise for TCP, and the protocol page says so. HTTP, SSH and TLS notice a cut themselves.

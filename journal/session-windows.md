@@ -1,0 +1,62 @@
+# Stream windows and the memory behind them
+
+## The problem
+
+Tor moves 1.05 MB/s on one stream with 50 ms links. We want 20 MB/s over a 350 ms round trip, which is 7 MB in
+flight, and a whole MiB in the first round trip. Yet 100 stalled readers must not grow a process without end
+or slow anyone else, and a hostile peer must not be able to make us hold much.
+
+Circuits push back by credit on each hop, so windows here protect only the two ends. There is no congestion control.
+
+## Two counts, not one
+
+An acknowledgement says that a record has arrived, and frees the sender's copy. Credit says that the
+application has read, and lets the sender go on. With one count for both, a stalled reader would pin its data
+at both ends, and fill the session's log so that its other streams stop. With two, it costs the receiver one
+window and the sender nothing.
+
+Tor needs acknowledgements that prove receipt, because a false one makes the sender pour data into relays. Ours
+carry no proof. Relays are bounded by their own credit, a sender reads only while its circuit takes cells, and a
+count past what was sent ends the session. A false acknowledgement only discards the liar's own chance to resume.
+
+## Sizing
+
+A window starts at 1,088 KiB and becomes four times what was read in the last round trip, up to 24 MiB. In the
+simulation, with a 350 ms round trip and a circuit that is not the limit, from the Open to the last byte:
+
+| Download | 1 MiB | 5 MiB | 50 MiB | 500 MB |
+|---|---|---|---|---|
+| Seconds | 0.35 | 0.71 | 1.76 | 8.07 |
+
+The kernel will take megabytes on behalf of a reader that has stopped, which would earn it a large window, so
+application sockets get `TCP_NOTSENT_LOWAT`.
+
+## The budget: two wrong versions
+
+Setting aside every base window would let 500 silent chat streams use up 512 MiB, so only data actually held is
+counted, and eviction is the backstop.
+
+1. The first version did reserve growth beyond the base, from a pool. But credit cannot be taken back. A
+   kept-alive connection that had once been fast held its part for ever, and by arithmetic about 16 of them
+   would have held everyone else to 3 MB/s. Now nothing is reserved, and growth depends on what is really held.
+2. The first version evicted the buffer that had gone longest without any progress. A peer that acknowledges one
+   record every few milliseconds then looks fresher than an honest stream, which waits a round trip. Now a
+   buffer goes to the back of the list only when all that it held has gone.
+
+Both were found by reasoning about the code, and each now has a test. What remains: past about 470 stalled streams
+in one process, the oldest are reset. A peer that fills the budget also evicts honest buffers that are older than
+its own, such as an upload to a backend that has stopped.
+
+## Chat behind bulk
+
+Reads should be 64 KiB for speed, but on a 1 Mbit/s link one such read is half a second that a chat line must wait.
+The first rule doubled the read size while reads came quickly. A circuit's empty queue looks like a fast link,
+so it overshot, and a line took 795 ms on a path that itself holds 256 ms. Now the size grows by 4 KiB a step,
+and a stream that was quiet goes to the front. Each of 50 lines takes under 450 ms.
+
+## CPU
+
+Two sessions joined by a simulated circuit took 1.4 to 1.8 s of CPU for a GB, both ends and the simulation
+included. The top of the profile was not the cipher but one `std::ranges::copy`, which GCC 12 compiles to a
+loop over bytes when the source is const. With `std::copy_n` three runs gave 0.75, 0.84 and 1.28 s, on a busy
+machine. Acknowledgements and credit add 0.5% to the cells of a download.
