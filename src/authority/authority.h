@@ -3,6 +3,7 @@
 #include "base/json.h"
 #include "link/loop.h"
 #include "roster/network_file.h"
+#include "roster/roster.h"
 #include "wire/agreement.h"
 
 namespace lh {
@@ -11,6 +12,10 @@ namespace lh {
 // it also records that the key has never voted, so use this to found a network: an authority that
 // has a key and no record must hear from all the others before it votes. Throws Error.
 NodeId init_authority(const Path& state);
+// The operator's word that the key has no vote outstanding. It is the way out when one authority
+// has lost its disk while another is gone for good; if the word is false, this authority is a
+// faulty one.
+void vouch_never_voted(const Path& state);
 
 // The authority daemon: watches relays, agrees on the roster with the others, and serves it.
 class Authority {
@@ -25,13 +30,15 @@ class Authority {
   };
 
   // Throws UsageError if the state folder has no key, and Error if it cannot listen.
-  Authority(Loop& loop, Options options);
+  Authority(Loop& loop, const Options& options);
   ~Authority();
 
   const NodeId& id() const;
   // Has "healthy", "trouble", "height", "relays_up" and "usable": whether the present period has a
   // ring and both colours have a guard.
   Json status() const;
+  // Good until the loop next runs.
+  const Roster& roster() const;
 
   // Votes for a motion until a quorum has carried it, over restarts too. Throws Error.
   void support(const wire::Motion& motion);

@@ -137,7 +137,7 @@ void CheckIn::beat(Contact& contact) {
 }
 
 void CheckIn::receive(Contact& contact, ByteSpan message) {
-  const auto verdict = wire::decode<wire::Verdict>(message);
+  const auto verdict = wire::decode<wire::CheckInVerdict>(message);
   if (!verdict) return retry(contact);
   contact.standing = verdict->standing;
   contact.heard = scheduler_.now();

@@ -141,7 +141,9 @@ void Follower::finish() {
 }
 
 void Follower::refresh() {
-  if (state_ == State::kResting) {
+  if (state_ == State::kIdle && scheduler_.now() > asked_at_ + 1s) {
+    timer_.start(0s, [this] { connect(); });
+  } else if (state_ == State::kResting) {
     timer_.start_at(std::max(scheduler_.now(), asked_at_ + 100ms), [this] { ask(); });
   } else if (state_ == State::kAsking && !hurried_) {
     hurried_ = true;

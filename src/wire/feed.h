@@ -79,7 +79,7 @@ enum class Standing : std::uint8_t {
 };
 
 // The answer to each Beat.
-struct Verdict {
+struct CheckInVerdict {
   Standing standing = Standing::kProbing;
   Height height = 0;
   LH_FIELDS(standing, height)

@@ -1,0 +1,282 @@
+#include "authority/authority.h"
+
+#include <nlohmann/json.hpp>
+
+#include "authority/council.h"
+#include "authority/decide.h"
+#include "authority/mesh.h"
+#include "authority/reception.h"
+#include "base/error.h"
+#include "base/log.h"
+#include "crypto/key_file.h"
+#include "feed/enrolment.h"
+#include "feed/follower.h"
+#include "feed/server.h"
+#include "wire/stored.h"
+
+namespace lh {
+namespace {
+
+constexpr std::string_view kKeyKind = "authority";
+constexpr std::size_t kMostMotions = 4096;
+constexpr Duration kOutOfTouch = 8s;
+constexpr Duration kStalled = 15s;
+
+Path key_path(const Path& state) { return state / "keys" / "authority.key"; }
+
+NodeKey require_key(const Path& state) {
+  const auto seed = load_key(key_path(state), kKeyKind);
+  if (!seed) {
+    throw UsageError(fmt::format("{} does not exist; restore it, or run `authority init`",
+                                 key_path(state).string()));
+  }
+  return NodeKey(*seed);
+}
+
+struct StoredVotes {
+  static constexpr std::string_view kFormat = "votes 1";
+  // Zeros for a key that has never voted anywhere.
+  Digest network;
+  VoteRecord record;
+  LH_FIELDS(network, record)
+};
+
+struct StoredMotions {
+  static constexpr std::string_view kFormat = "motions 1";
+  std::vector<wire::Motion> motions;
+  LH_FIELDS(motions)
+};
+
+// A record that cannot be trusted is the same as none: the authority rejoins with care.
+std::optional<VoteRecord> restore_votes(const Path& path, const Digest& network) {
+  try {
+    const auto stored = wire::restore<StoredVotes>(path);
+    if (stored && (stored->network == network || stored->network == Digest{}))
+      return stored->record;
+  } catch (const Error& error) {
+    log::warning("ignoring the record of votes: {}", error.what());
+  }
+  return std::nullopt;
+}
+
+bool has_guard(const Roster& roster, Colour colour) {
+  return std::ranges::any_of(roster.relays(), [&](const RelayInfo& relay) {
+    return usable(relay, Purpose::kGuard) && relay.colour == colour;
+  });
+}
+
+}  // namespace
+
+NodeId init_authority(const Path& state) {
+  make_private_folder(state);
+  if (create_key(key_path(state), kKeyKind, Secret::generate())) vouch_never_voted(state);
+  return require_key(state).public_key();
+}
+
+void vouch_never_voted(const Path& state) { wire::save(state / "votes", StoredVotes{}); }
+
+class Authority::Parts final : Council::World {
+ public:
+  Parts(Loop& loop, const Options& options);
+
+  const NodeId& id() const { return key_.public_key(); }
+  const Roster& roster() const { return *view_.current(); }
+  Json status() const;
+  void vote(const wire::Motion& motion, bool in_favour);
+
+ private:
+  void send(const NodeId& to, ByteSpan message) override { mesh_.send(to, message); }
+  bool connected(const NodeId& peer) override { return mesh_.connected(peer); }
+  bool store(const VoteRecord& record) override;
+  std::vector<wire::Wish> wishes() override { return census_.wishes(motions_.motions); }
+
+  void listen(const Options& options);
+  std::vector<Peer> sources();
+  void roster_changed();
+  bool in_touch(const Council::Colleague& colleague) const;
+  std::optional<std::string> trouble() const;
+
+  Loop& loop_;
+  const Path state_;
+  const NodeKey key_;
+  Random random_;
+  StoredMotions motions_;
+  std::optional<std::string> disk_trouble_;
+  RosterView view_;
+  Height logged_height_;
+  Time advanced_at_;
+  Links links_;
+  FeedServer feed_;
+  Census census_;
+  Reception reception_;
+  Mesh mesh_;
+  Council council_;
+  Follower follower_;
+  RosterView::Subscription subscription_;
+};
+
+Authority::Parts::Parts(Loop& loop, const Options& options)
+    : loop_(loop),
+      state_(options.state),
+      key_(require_key(state_)),
+      motions_(wire::restore<StoredMotions>(state_ / "motions").value_or(StoredMotions{})),
+      view_(loop, options.network, state_),
+      logged_height_(view_->height()),
+      advanced_at_(loop.now()),
+      links_(loop, {.identity = key_, .source = options.source}),
+      feed_(loop, links_, view_),
+      census_(loop, view_, std::bind_front(&Links::probe_address, &links_)),
+      reception_(loop, links_, view_, census_),
+      mesh_(loop, links_, view_, id()),
+      council_(loop, random_, *this, view_, key_,
+               restore_votes(state_ / "votes", view_.chain().network())),
+      follower_(loop, links_, view_, random_,
+                {.sources = [this] { return sources(); }, .self = id()}),
+      subscription_(view_.subscribe([this] { roster_changed(); })) {
+  census_.on_change = [this] { council_.reconsider(); };
+  reception_.on_ahead = [this] { follower_.refresh(); };
+  mesh_.on_message = [this](const NodeId& from, ByteSpan message) {
+    council_.receive(from, message);
+  };
+  mesh_.on_opened = [this](const NodeId& peer) { council_.repeat_to(peer); };
+  listen(options);
+}
+
+void Authority::Parts::listen(const Options& options) {
+  std::vector<Endpoint> endpoints = options.listen;
+  const AuthorityCard* card = find_by_id(view_->authorities(), id());
+  if (endpoints.empty() && card == nullptr) {
+    throw UsageError("the network does not name this authority's key yet, so give --listen");
+  }
+  for (Endpoint address : endpoints.empty() ? card->addresses : std::vector<Endpoint>()) {
+    if (!address.is_loopback())
+      std::fill(address.ip.end() - (address.is_v4() ? 4 : 16), address.ip.end(), 0);
+    endpoints.push_back(address);
+  }
+  for (const Endpoint& endpoint : endpoints) {
+    log::info("listening on {}", links_.listen(endpoint).to_string());
+  }
+}
+
+// Relays keep the roster too, so it survives the loss of every authority's disk. With none ahead,
+// the follower asks the other authorities.
+std::vector<Peer> Authority::Parts::sources() {
+  std::vector<Peer> peers = reception_.ahead();
+  std::ranges::shuffle(peers, random_);
+  return peers;
+}
+
+bool Authority::Parts::store(const VoteRecord& record) {
+  try {
+    if (!view_.store()) throw Error("the roster cannot be stored");
+    wire::save(state_ / "votes", StoredVotes{view_.chain().network(), record});
+    disk_trouble_.reset();
+  } catch (const Error& error) {
+    if (!disk_trouble_) log::error("not voting: {}", error.what());
+    disk_trouble_ = error.what();
+  }
+  return !disk_trouble_;
+}
+
+void Authority::Parts::roster_changed() {
+  if (std::exchange(logged_height_, view_->height()) == view_->height()) return;
+  advanced_at_ = loop_.now();
+  log::debug("entry {}: {} relays up, {} rings", view_->height(), view_->count(Purpose::kMiddle),
+             view_->rings().size());
+  const auto carried = [this](const auto& motion) { return !applicable(view_->state(), motion); };
+  if (std::erase_if(motions_.motions, carried) == 0) return;
+  try {
+    wire::save(state_ / "motions", motions_);
+  } catch (const Error& error) {
+    log::warning("{}", error.what());
+  }
+}
+
+void Authority::Parts::vote(const wire::Motion& motion, bool in_favour) {
+  StoredMotions changed = motions_;
+  std::erase(changed.motions, motion);
+  if (in_favour) {
+    if (!applicable(view_->state(), motion)) throw Error("that motion would change nothing");
+    if (changed.motions.size() >= kMostMotions) throw Error("too many motions are waiting");
+    const auto* swap = std::get_if<wire::ReplaceAuthority>(&motion);
+    if (swap != nullptr && swap->joining)
+      NetworkFile::create({*swap->joining}, view_->parameters());
+    changed.motions.push_back(motion);
+  }
+  wire::save(state_ / "motions", changed);
+  motions_ = std::move(changed);
+  council_.reconsider();
+}
+
+bool Authority::Parts::in_touch(const Council::Colleague& colleague) const {
+  return colleague.heard > loop_.now() - kOutOfTouch;
+}
+
+std::optional<std::string> Authority::Parts::trouble() const {
+  if (!council_.member()) return "the roster does not name this authority";
+  if (disk_trouble_) return "not voting: " + *disk_trouble_;
+  const std::size_t all = view_->authorities().size();
+  std::size_t heard = 1;
+  for (const auto& [peer, colleague] : council_.colleagues()) heard += in_touch(colleague) ? 1 : 0;
+  if (heard < quorum_of(all)) {
+    return fmt::format("in touch with only {} of {} authorities, and {} are needed", heard, all,
+                       quorum_of(all));
+  }
+  if (council_.rejoining()) {
+    return "its record of votes is lost, so it votes only once every other authority has answered";
+  }
+  if (!council_.voting()) return "catching up before it votes";
+  if (view_->height() == 0 || loop_.now() > advanced_at_ + kStalled) {
+    return "the authorities have agreed on no entry lately";
+  }
+  if (census_.doubts_itself()) {
+    return "it misses over a third of the relays, and suspects its own connection";
+  }
+  return std::nullopt;
+}
+
+Json Authority::Parts::status() const {
+  const auto why = trouble();
+  const Roster& roster = *view_.current();
+  const bool usable = roster.ring(roster.calendar().period_at(view_.now())) &&
+                      has_guard(roster, Colour::kAmber) && has_guard(roster, Colour::kBlue);
+  Json others = Json::array();
+  for (const auto& [peer, colleague] : council_.colleagues()) {
+    others.push_back({{"id", to_text(peer)},
+                      {"in_touch", in_touch(colleague)},
+                      {"voting", in_touch(colleague) && !colleague.rejoining},
+                      {"height", colleague.height - std::min<Height>(colleague.height, 1)},
+                      {"version", format_version(colleague.software)}});
+  }
+  Json rings = Json::array();
+  for (const RingPtr& ring : roster.rings()) {
+    rings.push_back({{"period", static_cast<std::uint64_t>(ring->period())},
+                     {"members", ring->record().members.size()},
+                     {"removed", ring->record().removed.size()}});
+  }
+  const auto clock = view_.clock_complaint();
+  return {{"healthy", !why},
+          {"trouble", why ? Json(*why) : Json()},
+          {"id", to_text(id())},
+          {"height", roster.height()},
+          {"head", to_hex(view_.chain().head().bytes)},
+          {"usable", usable},
+          {"relays", roster.relays().size()},
+          {"relays_up", roster.count(Purpose::kMiddle)},
+          {"rings", rings},
+          {"authorities", others},
+          {"motions", motions_.motions.size()},
+          {"clock", clock ? Json(*clock) : Json()}};
+}
+
+Authority::Authority(Loop& loop, const Options& options)
+    : parts_(std::make_unique<Parts>(loop, options)) {}
+Authority::~Authority() = default;
+
+const NodeId& Authority::id() const { return parts_->id(); }
+Json Authority::status() const { return parts_->status(); }
+const Roster& Authority::roster() const { return parts_->roster(); }
+void Authority::support(const wire::Motion& motion) { parts_->vote(motion, true); }
+void Authority::withdraw(const wire::Motion& motion) { parts_->vote(motion, false); }
+
+}  // namespace lh

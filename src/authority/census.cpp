@@ -1,0 +1,243 @@
+#include "authority/census.h"
+
+#include "authority/decide.h"
+#include "authority/listing.h"
+#include "feed/enrolment.h"
+#include "wire/codec.h"
+
+namespace lh {
+namespace {
+
+using wire::Standing;
+
+// Three beats missed, or a closed connection and time enough to make another.
+constexpr Duration kDeadAfterBeat = 3 * kBeatEvery + 500ms;
+constexpr Duration kDeadAfterHangUp = 1500ms;
+// Sooner, so that a wide loss is seen to be wide before any of it is marked.
+constexpr Duration kMissedAfterBeat = 2 * kBeatEvery;
+constexpr std::size_t kMostProbes = 512;
+constexpr Duration kProbeEvery = 3min;
+
+// Every authority keeps the same ones, and others at the next height, so none is left out for long.
+void keep_some(std::vector<wire::Wish>& wishes, std::size_t most, const Digest& head) {
+  if (wishes.size() <= most) return;
+  std::map<Digest, wire::Wish> shuffled;
+  for (wire::Wish& wish : wishes) {
+    const Digest place = hash("wish order", {head.bytes, wire::encode(wish)});
+    shuffled.emplace(place, std::move(wish));
+  }
+  wishes.clear();
+  for (auto& [place, wish] : shuffled) {
+    if (wishes.size() < most) wishes.push_back(std::move(wish));
+  }
+}
+
+}  // namespace
+
+Census::Census(Scheduler& scheduler, RosterView& view, Probe probe)
+    : scheduler_(scheduler), view_(view), probe_(std::move(probe)), started_(scheduler.now()) {}
+
+void Census::enrol(const wire::Description& description) {
+  Watched& relay = relays_[description.id];
+  if (relay.description.addresses != description.addresses ||
+      relay.description.incarnation != description.incarnation || relay.addresses.empty()) {
+    relay.addresses.assign(std::min<std::size_t>(description.addresses.size(), 2), Address());
+    relay.sure.clear();
+  }
+  relay.description = description;
+  relay.heard = scheduler_.now();
+  relay.hung_up.reset();
+  start_probes(relay);
+  on_change();
+}
+
+void Census::beat(const NodeId& id, std::vector<SureArc> sure) {
+  const auto found = relays_.find(id);
+  if (found == relays_.end()) return;
+  std::ranges::sort(sure);
+  found->second.sure = std::move(sure);
+  found->second.heard = scheduler_.now();
+}
+
+void Census::hang_up(const NodeId& id) {
+  const auto found = relays_.find(id);
+  if (found == relays_.end()) return;
+  found->second.hung_up = scheduler_.now();
+  if (!view_->up(id)) relays_.erase(found);
+}
+
+Standing Census::standing(const NodeId& id) const {
+  const Watched* relay = find(id);
+  if (relay == nullptr) return Standing::kProbing;
+  if (const auto why = refusal(view_->state(), relay->description)) return *why;
+  const auto first = relay->addresses.front().reachable;
+  if (first != true) return first ? Standing::kUnreachable : Standing::kProbing;
+  return relay->addresses.back().reachable == false ? Standing::kSecondUnreachable
+                                                    : Standing::kReachable;
+}
+
+void Census::start_probes(Watched& relay) {
+  for (std::size_t index = 0; index < relay.addresses.size(); ++index) {
+    std::optional<Time>& at = relay.addresses[index].probe_at;
+    if (!at || *at > scheduler_.now() || probes_ >= kMostProbes || relay.hung_up) continue;
+    // An authority dials no address that it would not list.
+    if (refusal(view_->state(), relay.description)) {
+      at = scheduler_.now() + kBeatEvery;
+      continue;
+    }
+    at.reset();
+    ++probes_;
+    probe_(relay.description.id, relay.description.addresses[index],
+           lifetime_.guard([this, description = relay.description, index](bool reachable) {
+             --probes_;
+             probed(description, index, reachable);
+           }));
+  }
+}
+
+void Census::probed(const wire::Description& description, std::size_t index, bool reachable) {
+  const auto found = relays_.find(description.id);
+  if (found == relays_.end() || found->second.description.addresses != description.addresses ||
+      found->second.description.incarnation != description.incarnation) {
+    return;
+  }
+  Address& address = found->second.addresses[index];
+  address.failures = reachable ? 0 : address.failures + 1;
+  // One lost dial is not enough to call an address bad.
+  if (address.failures != 1) address.reachable = reachable;
+  const Duration wait = reachable ? kProbeEvery : 250ms * (1U << std::min(address.failures, 7U));
+  address.probe_at = scheduler_.now() + random_.between(wait / 2, wait);
+  on_change();
+}
+
+const Census::Watched* Census::find(const NodeId& id) const {
+  const auto found = relays_.find(id);
+  return found != relays_.end() ? &found->second : nullptr;
+}
+
+bool Census::silent(const NodeId& id, Duration after_beat, Duration after_hang_up) const {
+  const Watched* relay = find(id);
+  const Time now = scheduler_.now();
+  if (relay == nullptr) return now >= started_ + after_beat;
+  return now >= relay->heard + after_beat ||
+         (relay->hung_up && now >= *relay->hung_up + after_hang_up) ||
+         (!relay->addresses.empty() && relay->addresses.front().reachable == false);
+}
+
+bool Census::dead(const NodeId& id) const {
+  if (silent(id, kDeadAfterBeat, kDeadAfterHangUp)) return true;
+  // It has come back in a form that cannot be listed, so its line is of no use.
+  const Watched* relay = find(id);
+  return relay != nullptr && refusal(view_->state(), relay->description);
+}
+
+void Census::count_missing() {
+  const auto missed = [this](const RelayInfo& relay) {
+    return relay.up() && silent(relay.id, kMissedAfterBeat, 0s);
+  };
+  const auto count = static_cast<std::size_t>(std::ranges::count_if(view_->relays(), missed));
+  if (3 * count <= view_->count(Purpose::kMiddle)) {
+    missing_since_.reset();
+  } else if (!missing_since_) {
+    missing_since_ = scheduler_.now();
+  }
+}
+
+// If a quorum of authorities, in touch with each other, miss the same relays for this long, then
+// those relays are gone.
+bool Census::doubts_itself() const {
+  const auto longest = std::min<Duration>(10min, view_->parameters().period);
+  return missing_since_ && scheduler_.now() < *missing_since_ + longest;
+}
+
+std::vector<wire::Wish> Census::wishes(std::span<const wire::Motion> motions) {
+  std::erase_if(relays_, [this](const auto& entry) {
+    return entry.second.hung_up && !view_->up(entry.first);
+  });
+  count_missing();
+  std::vector<wire::Wish> wishes;
+  for (auto& [id, relay] : relays_) {
+    start_probes(relay);
+    wish_listing(relay, wishes);
+  }
+  for (const RelayInfo& relay : view_->relays()) {
+    if (doubts_itself()) break;
+    if (!relay.up()) {
+      wish_removals(relay, wishes);
+    } else if (dead(relay.id)) {
+      wishes.emplace_back(wire::MarkDown{relay.id});
+    }
+  }
+  std::vector<wire::Wish> first(motions.begin(), motions.end());
+  keep_some(first, wire::kMostWishes / 2, view_.chain().head());
+  wish_rings(first);
+  keep_some(wishes, wire::kMostWishes - first.size(), view_.chain().head());
+  wishes.insert(wishes.end(), first.begin(), first.end());
+  std::ranges::sort(wishes);
+  wishes.erase(std::ranges::unique(wishes).begin(), wishes.end());
+  return wishes;
+}
+
+// With two addresses it wishes for both forms, so that the first address is listed even when too
+// few authorities can reach the second. The longer form sorts later, and wins.
+void Census::wish_listing(const Watched& relay, std::vector<wire::Wish>& wishes) const {
+  const RosterState& state = view_->state();
+  const wire::Description& whole = relay.description;
+  if (relay.addresses.empty() || relay.addresses.front().reachable != true) return;
+  const std::optional<bool> second = relay.addresses.back().reachable;
+  if (second != false && listed_as(state, whole)) return;
+  if (silent(whole.id, kMissedAfterBeat, 0s) || refusal(state, whole)) return;
+  if (second == true) wishes.emplace_back(whole);
+  wire::Description shorter = whole;
+  shorter.addresses.resize(1);
+  if (whole.addresses.size() > 1 && !listed_as(state, shorter)) wishes.emplace_back(shorter);
+}
+
+void Census::wish_removals(const RelayInfo& relay, std::vector<wire::Wish>& wishes) const {
+  const Calendar calendar = view_->calendar();
+  if (!relay.down_since || view_.now() < *relay.down_since + calendar.removal_delay()) return;
+  for (const RingPtr& ring : view_->rings()) {
+    if (!ring->has(relay.id) || view_.now() >= calendar.expiry(ring->period())) continue;
+    const auto safe = [&](Arc arc) { return has_other_quorum(*ring, arc); };
+    if (dead(relay.id) && std::ranges::all_of(ring->arcs_of(relay.id), safe)) {
+      wishes.emplace_back(wire::RemoveMember{ring->period(), relay.id});
+    }
+  }
+}
+
+// The member in question is marked down, so it is not counted.
+bool Census::has_other_quorum(const Ring& ring, Arc arc) const {
+  const auto sure = [&](const NodeId& id) {
+    const Watched* seat = find(id);
+    return seat != nullptr && view_->up(id) && !silent(id, kMissedAfterBeat, 0s) &&
+           std::ranges::binary_search(seat->sure, SureArc{ring.period(), arc});
+  };
+  return std::ranges::count_if(ring.seats(arc), sure) >= view_->parameters().k;
+}
+
+void Census::wish_rings(std::vector<wire::Wish>& wishes) const {
+  const Roster& roster = *view_.current();
+  const std::size_t needed = roster.rings().empty() && !roster.state().draw
+                                 ? roster.parameters().first_ring_relays
+                                 : roster.parameters().seats();
+  if (!may_draw(roster.state()) || roster.count(Purpose::kDirectory) < needed) return;
+  // After an outage, let the roster catch up with the relays before it names their incarnations.
+  const auto current = [this](const RelayInfo& listed) {
+    const Watched* relay = find(listed.id);
+    return !listed.up() ||
+           (relay != nullptr && relay->description.incarnation == listed.incarnation);
+  };
+  if (scheduler_.now() < started_ + kDeadAfterBeat + kBeatEvery &&
+      !std::ranges::all_of(roster.relays(), current)) {
+    return;
+  }
+  const Calendar calendar = roster.calendar();
+  const Period now = calendar.period_at(view_.now());
+  for (const Period period : {now, next(now)}) {
+    if (!roster.ring(period) && view_.now() >= calendar.announcement(period)) {
+      wishes.emplace_back(wire::AnnounceRing{period});
+    }
+  }
+}
+
+}  // namespace lh

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <map>
+
+#include "base/scheduler.h"
+#include "roster/view.h"
+#include "wire/agreement.h"
+
+namespace lh {
+
+// What one authority has seen of the relays, and the changes to the roster that it therefore wants.
+// About 300 bytes for each relay that is listed or checking in.
+class Census {
+ public:
+  // Dials a relay at one address. `done` comes later, exactly once.
+  using Probe = std::function<void(const NodeId&, const Endpoint&, std::function<void(bool)> done)>;
+
+  Census(Scheduler& scheduler, RosterView& view, Probe probe);
+
+  // The description has been verified.
+  void enrol(const wire::Description& description);
+  void beat(const NodeId& id, std::vector<SureArc> sure);
+  // Its conversation has ended.
+  void hang_up(const NodeId& id);
+  wire::Standing standing(const NodeId& id) const;
+
+  // With `motions`: in ascending order, and at most wire::kMostWishes. It also starts the probes
+  // that are due, so it must be called every second or so.
+  std::vector<wire::Wish> wishes(std::span<const wire::Motion> motions);
+  // Whether it misses over a third of the relays, and so marks none down.
+  bool doubts_itself() const;
+  // The wishes may have changed.
+  Callback<> on_change;
+
+ private:
+  struct Address {
+    // Nothing until a probe has ended.
+    std::optional<bool> reachable;
+    unsigned failures = 0;
+    // Nothing while one is under way.
+    std::optional<Time> probe_at = Time();
+  };
+  struct Watched {
+    wire::Description description;
+    std::vector<Address> addresses;
+    // In ascending order.
+    std::vector<SureArc> sure;
+    Time heard{};
+    std::optional<Time> hung_up;
+  };
+
+  void start_probes(Watched& relay);
+  void probed(const wire::Description& description, std::size_t index, bool reachable);
+  const Watched* find(const NodeId& id) const;
+  bool silent(const NodeId& id, Duration after_beat, Duration after_hang_up) const;
+  bool dead(const NodeId& id) const;
+  void count_missing();
+  void wish_listing(const Watched& relay, std::vector<wire::Wish>& wishes) const;
+  void wish_removals(const RelayInfo& relay, std::vector<wire::Wish>& wishes) const;
+  bool has_other_quorum(const Ring& ring, Arc arc) const;
+  void wish_rings(std::vector<wire::Wish>& wishes) const;
+
+  Scheduler& scheduler_;
+  RosterView& view_;
+  Probe probe_;
+  Random random_;
+  const Time started_;
+  std::map<NodeId, Watched> relays_;
+  std::size_t probes_ = 0;
+  std::optional<Time> missing_since_;
+  Lifetime lifetime_;
+};
+
+}  // namespace lh

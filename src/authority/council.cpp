@@ -1,0 +1,250 @@
+#include "authority/council.h"
+
+#include <utility>
+
+#include "feed/enrolment.h"
+#include "wire/codec.h"
+
+namespace lh {
+namespace {
+
+constexpr Duration kTick = 500ms;
+// Leaves room, within 10 s, for a proposer that does not answer.
+constexpr Duration kEntryEvery = 8s;
+constexpr Duration kEntryEveryForRejoin = 500ms;
+// Every node does work for every entry, so a larger network gathers changes for longer.
+constexpr Duration kLeastGap = 50ms;
+constexpr Duration kGapForEachRelay = 250us;
+constexpr Duration kGather = 20ms;
+// A report's clock may be this old.
+constexpr Duration kReportLife = 1s;
+constexpr Duration kRepeatBusy = 1s;
+constexpr Duration kRepeatIdle = 3s;
+// After a restart: time for relays to check in, and show a newer roster than the disk has.
+constexpr Duration kSilence = 3s;
+
+}  // namespace
+
+Council::Council(Scheduler& scheduler, Random& random, World& world, RosterView& view, NodeKey key,
+                 std::optional<VoteRecord> record)
+    : scheduler_(scheduler),
+      world_(world),
+      view_(view),
+      key_(std::move(key)),
+      nonce_(random.draw<wire::Nonce>()),
+      record_(std::move(record)),
+      silent_until_(scheduler.now() + (record_ && record_->height == 0 ? 0s : kSilence)),
+      tick_timer_(scheduler),
+      think_timer_(scheduler),
+      subscription_(view.subscribe([this] { follow_chain(); })) {
+  tick_timer_.start(0s, [this] { tick(); });
+}
+
+bool Council::voting() const {
+  return self_ && record_ && record_->height <= height_ && scheduler_.now() >= silent_until_;
+}
+
+std::optional<std::size_t> Council::index_of(const NodeId& id) const {
+  const AuthorityCard* card = find_by_id(view_->authorities(), id);
+  return card != nullptr ? std::optional(card - view_->authorities().data()) : std::nullopt;
+}
+
+void Council::follow_chain() {
+  if (height_ == view_->height() + 1) return;
+  if (height_ != 0) reached_at_ = scheduler_.now();
+  height_ = view_->height() + 1;
+  self_ = index_of(key_.public_key());
+  agreement_.reset();
+  reports_.emplace(view_.chain());
+  std::erase_if(colleagues_, [this](const auto& entry) { return !index_of(entry.first); });
+  if (!self_) return;
+  for (const AuthorityCard& card : view_->authorities()) {
+    if (card.id != key_.public_key()) colleagues_.try_emplace(card.id);
+  }
+  agreement_.emplace(
+      scheduler_, static_cast<Agreement::Host&>(*this), key_,
+      Agreement::Seat{view_.chain().network(), height_, view_->authorities(), *self_}, record_);
+  try_rejoin();
+  for (const auto& [peer, colleague] : colleagues_) send_status(peer);
+  think_timer_.start(kLeastGap + kGapForEachRelay * static_cast<int>(view_->relays().size()),
+                     [this] { think(); });
+}
+
+void Council::receive(const NodeId& from, ByteSpan message) {
+  follow_chain();
+  const auto index = index_of(from);
+  if (!agreement_ || !index || index == self_) return;
+  const auto decoded = wire::decode<wire::AgreementMessage>(message);
+  if (!decoded) return;
+  const Overloaded handlers{
+      [&](const wire::Status& status) { handle(from, *index, status); },
+      [&](const wire::SignedReport& report) {
+        if (report.authority != *index || !reports_->add(report)) return;
+        reports_changed_ = true;
+        reconsider();
+      },
+      [&](const wire::Proposal& proposal) {
+        if (proposal.height == height_) agreement_->receive(*index, proposal);
+      },
+      [&](const wire::Vote& vote) {
+        if (vote.ballot.height == height_) agreement_->receive(*index, vote);
+      },
+      [&](const wire::CatchUp& catch_up) {
+        view_.adopt(catch_up.update);
+        follow_chain();
+      },
+  };
+  std::visit(handlers, *decoded);
+}
+
+void Council::handle(const NodeId& from, std::size_t index, const wire::Status& status) {
+  const wire::Progress& progress = status.progress;
+  if (status.version != kRosterVersion) return;
+  if (progress.height == height_ && !agreement_->receive(index, progress)) return;
+  // What it says of a later height cannot be checked yet, and will be said again.
+  if (!record_ && status.echo == nonce_ && progress.height <= height_) {
+    rejoin_.hear(from, progress);
+    try_rejoin();
+  }
+  Colleague& colleague = colleagues_[from];
+  const Colleague before =
+      std::exchange(colleague, {scheduler_.now(), progress.height, progress.round, status.software,
+                                status.rejoining, status.nonce, colleague.helped});
+  // It dropped whatever came before it got here.
+  const bool arrived = progress.height == height_ &&
+                       (before.height != height_ || progress.round > before.round.value_or(0) + 1);
+  if (before.nonce != status.nonce || arrived) repeat_to(from);
+  if (progress.height < height_) help(from);
+}
+
+// One that is a moment behind will get there by itself.
+void Council::help(const NodeId& peer) {
+  Colleague& colleague = colleagues_[peer];
+  const Time now = scheduler_.now();
+  const bool moment = colleague.height + 1 == height_ && reached_at_ > now - kTick / 2;
+  if (moment || now < colleague.helped + kTick || colleague.height == 0) return;
+  colleague.helped = now;
+  const wire::CatchUp catch_up{view_.update_from(colleague.height - 1)};
+  world_.send(peer, wire::encode<wire::AgreementMessage>(catch_up));
+}
+
+void Council::try_rejoin() {
+  if (record_ || !agreement_ || scheduler_.now() < silent_until_) return;
+  std::vector<NodeId> others;
+  for (const auto& [peer, colleague] : colleagues_) others.push_back(peer);
+  const Rejoin::Verdict verdict = rejoin_.verdict(others, agreement_->progress());
+  if (verdict == Rejoin::Verdict::kWait) return;
+  if (verdict == Rejoin::Verdict::kFreeIfLocked) agreement_->assume_lock();
+  // Nothing is stored until it votes, so another restart before then starts this over.
+  record_ = VoteRecord{};
+}
+
+void Council::send_status(const NodeId& peer) {
+  const wire::Status status{.software = software_version(),
+                            .progress = agreement_->progress(),
+                            .rejoining = rejoining(),
+                            .nonce = nonce_,
+                            .echo = colleagues_[peer].nonce};
+  world_.send(peer, wire::encode<wire::AgreementMessage>(status));
+}
+
+void Council::repeat_to(const NodeId& peer) {
+  if (!agreement_ || !colleagues_.contains(peer)) return;
+  send_status(peer);
+  if (const wire::SignedReport* own = reports_->from(*self_)) {
+    world_.send(peer, wire::encode<wire::AgreementMessage>(*own));
+  }
+  for (const auto& message : agreement_->messages()) world_.send(peer, wire::encode(message));
+}
+
+void Council::tick() {
+  tick_timer_.start(kTick, [this] { tick(); });
+  follow_chain();
+  if (!agreement_) return;
+  try_rejoin();
+  const auto ahead = [this](const auto& entry) { return entry.second.height > height_; };
+  const bool busy = agreement_->begun() || rejoining() || std::ranges::any_of(colleagues_, ahead);
+  const Time quiet_since = std::max(repeated_at_, busy ? reached_at_.value_or(Time()) : Time());
+  if (scheduler_.now() >= quiet_since + (busy ? kRepeatBusy : kRepeatIdle)) {
+    repeated_at_ = scheduler_.now();
+    for (const auto& [peer, colleague] : colleagues_) repeat_to(peer);
+  }
+  if (!think_timer_.running()) think();
+}
+
+void Council::reconsider() {
+  if (!think_timer_.running()) think_timer_.start(kGather, [this] { think(); });
+}
+
+void Council::think() {
+  follow_chain();
+  if (!agreement_ || scheduler_.now() < silent_until_) return;
+  const bool due = entry_due();
+  report(due || agreement_->begun());
+  if (agreement_->begun() || (due && reports_->have_quorum()) ||
+      (std::exchange(reports_changed_, false) && reports_->call_for_change())) {
+    agreement_->begin();
+  }
+}
+
+bool Council::entry_due() const {
+  const Time now = scheduler_.now();
+  // It can vote again after two entries.
+  const bool awaited = rejoining() || std::ranges::any_of(colleagues_, [&](const auto& entry) {
+                         return entry.second.rejoining && entry.second.heard > now - kRepeatIdle;
+                       });
+  return !reached_at_ || now >= *reached_at_ + (awaited ? kEntryEveryForRejoin : kEntryEvery);
+}
+
+void Council::report(bool needed) {
+  std::vector<wire::Wish> wishes = world_.wishes();
+  const wire::SignedReport* sent = reports_->from(*self_);
+  const bool wanted = needed || !wishes.empty() || view_->state().draw;
+  const bool outdated = sent == nullptr || scheduler_.now() >= reported_at_ + kReportLife;
+  if (!(wanted && outdated) && (sent == nullptr || sent->report.wishes == wishes)) return;
+  // Network time never goes back, even if every wall clock does.
+  const WallTime clock = std::max(scheduler_.wall(), view_.now());
+  const auto own = write_report(view_.chain(), key_, *self_, clock, std::move(wishes));
+  reports_->add_own(own);
+  reported_at_ = scheduler_.now();
+  reports_changed_ = true;
+  broadcast(own);
+}
+
+void Council::broadcast(const wire::AgreementMessage& message) {
+  const Bytes encoded = wire::encode(message);
+  for (const auto& [peer, colleague] : colleagues_) world_.send(peer, encoded);
+}
+
+void Council::entered_round() {
+  for (const auto& [peer, colleague] : colleagues_) send_status(peer);
+  reconsider();
+}
+
+// The view may have taken an update from elsewhere a moment ago, and then this height is over.
+std::optional<Bytes> Council::make_value() {
+  return view_->height() < height_ ? reports_->value() : std::nullopt;
+}
+
+std::optional<Digest> Council::judge(ByteSpan value) {
+  const wire::Entry* entry = view_->height() < height_ ? reports_->entry_of(value) : nullptr;
+  return entry != nullptr ? std::optional(digest_of(entry->header)) : std::nullopt;
+}
+
+bool Council::store(const VoteRecord& record) {
+  if (!voting() || !world_.store(record)) return false;
+  record_ = record;
+  return true;
+}
+
+bool Council::in_touch(std::size_t authority) {
+  return authority == self_ || view_->height() >= height_ ||
+         world_.connected(view_->authorities()[authority].id);
+}
+
+void Council::decided(ByteSpan value, const wire::Certificate& certificate) {
+  if (!judge(value)) return;
+  view_.adopt(view_.chain().seal(*reports_->entry_of(value), certificate));
+}
+
+}  // namespace lh

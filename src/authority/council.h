@@ -1,0 +1,101 @@
+#pragma once
+
+#include "authority/agreement.h"
+#include "authority/rejoin.h"
+#include "authority/reports.h"
+#include "roster/view.h"
+
+namespace lh {
+
+// One authority's part in extending the roster, height after height: it reports what it wants,
+// begins agreement when the reports call for a change or an entry is due, and helps those behind.
+// Messages may be lost, late or repeated.
+class Council final : Agreement::Host {
+ public:
+  // None of these may call the Council.
+  class World {
+   public:
+    virtual ~World() = default;
+    // An encoded wire::AgreementMessage.
+    virtual void send(const NodeId& to, ByteSpan message) = 0;
+    // False if messages cannot be coming from there.
+    virtual bool connected(const NodeId& peer) = 0;
+    // True once the record and the view's roster are both on disk.
+    virtual bool store(const VoteRecord& record) = 0;
+    // In ascending order, at most wire::kMostWishes.
+    virtual std::vector<wire::Wish> wishes() = 0;
+  };
+
+  struct Colleague {
+    // What it last said.
+    std::optional<Time> heard;
+    Height height = 0;
+    std::optional<wire::Round> round;
+    SoftwareVersion software{};
+    bool rejoining = false;
+    wire::Nonce nonce;
+    Time helped{};
+  };
+
+  // `record` is nothing if the disk has none.
+  Council(Scheduler& scheduler, Random& random, World& world, RosterView& view, NodeKey key,
+          std::optional<VoteRecord> record);
+
+  void receive(const NodeId& from, ByteSpan message);
+  // The wishes may have changed. They are also read twice a second.
+  void reconsider();
+  // Messages to that authority may have been lost.
+  void repeat_to(const NodeId& peer);
+
+  bool member() const { return self_.has_value(); }
+  // Whether it may vote for an entry.
+  bool voting() const;
+  bool rejoining() const { return !record_; }
+  const std::map<NodeId, Colleague>& colleagues() const { return colleagues_; }
+
+ private:
+  void broadcast(const wire::AgreementMessage& message) override;
+  void entered_round() override;
+  std::optional<Bytes> make_value() override;
+  std::optional<Digest> judge(ByteSpan value) override;
+  bool store(const VoteRecord& record) override;
+  bool in_touch(std::size_t authority) override;
+  void decided(ByteSpan value, const wire::Certificate& certificate) override;
+
+  std::optional<std::size_t> index_of(const NodeId& id) const;
+  void follow_chain();
+  void handle(const NodeId& from, std::size_t index, const wire::Status& status);
+  void help(const NodeId& peer);
+  void try_rejoin();
+  void send_status(const NodeId& peer);
+  void tick();
+  void think();
+  bool entry_due() const;
+  void report(bool needed);
+
+  Scheduler& scheduler_;
+  World& world_;
+  RosterView& view_;
+  const NodeKey key_;
+  const wire::Nonce nonce_;
+  std::optional<VoteRecord> record_;
+  Rejoin rejoin_;
+  Time silent_until_;
+  std::map<NodeId, Colleague> colleagues_;
+
+  // For the height being decided.
+  Height height_ = 0;
+  std::optional<std::size_t> self_;
+  std::optional<Reports> reports_;
+  std::optional<Agreement> agreement_;
+  std::optional<Time> reached_at_;
+  Time reported_at_{};
+  Time repeated_at_{};
+  bool reports_changed_ = false;
+
+  Timer tick_timer_;
+  Timer think_timer_;
+  RosterView::Subscription subscription_;
+};
+
+}  // namespace lh

@@ -1,0 +1,233 @@
+#include "authority/decide.h"
+
+#include <map>
+
+#include "authority/listing.h"
+#include "base/callback.h"
+#include "roster/edit.h"
+#include "roster/network_file.h"
+#include "wire/codec.h"
+
+namespace lh {
+namespace {
+
+using Reports = std::span<const wire::SignedReport>;
+
+constexpr Height kLongestDraw = 8;
+
+WallTime median_clock(Reports reports) {
+  std::vector<WallTime> clocks;
+  for (const auto& signed_report : reports) clocks.push_back(signed_report.report.clock);
+  std::ranges::sort(clocks);
+  return clocks[(clocks.size() - 1) / 2];
+}
+
+// In ascending order. No report holds a wish twice.
+std::vector<wire::Wish> granted(Reports reports, std::size_t quorum) {
+  std::map<wire::Wish, std::size_t> tally;
+  for (const auto& signed_report : reports) {
+    for (const wire::Wish& wish : signed_report.report.wishes) ++tally[wish];
+  }
+  std::vector<wire::Wish> wishes;
+  for (const auto& [wish, count] : tally) {
+    if (count >= quorum) wishes.push_back(wish);
+  }
+  return wishes;
+}
+
+std::optional<wire::Change> replaced(const RosterState& state, const wire::ReplaceAuthority& swap) {
+  auto cards = state.authorities;
+  const auto leaves = [&](const AuthorityCard& card) { return card.id == swap.leaving; };
+  if (swap.leaving && std::erase_if(cards, leaves) == 0) return std::nullopt;
+  if (swap.joining) {
+    if (find_by_id(cards, swap.joining->id) != nullptr) return std::nullopt;
+    cards.insert(std::ranges::upper_bound(cards, *swap.joining), *swap.joining);
+  }
+  if (cards.empty() || cards.size() > kMostAuthorities || cards == state.authorities) {
+    return std::nullopt;
+  }
+  return wire::SetAuthorities{std::move(cards)};
+}
+
+std::optional<wire::Change> effect(const RosterState& state, const wire::Motion& motion) {
+  using Effect = std::optional<wire::Change>;
+  const auto rule = [&](const NodeId& id, auto field, const auto& value) -> Effect {
+    const Ruling* found = find_by_id(state.rulings, id);
+    Ruling ruling = found != nullptr ? *found : Ruling{id};
+    if (ruling.*field == value || (found == nullptr && state.rulings.size() >= kMostRelays)) {
+      return std::nullopt;
+    }
+    ruling.*field = value;
+    return ruling;
+  };
+  const Overloaded handlers{
+      [&](const wire::ReplaceAuthority& swap) { return replaced(state, swap); },
+      [&](const wire::BarRelay& bar) { return rule(bar.id, &Ruling::barred, bar.barred); },
+      [&](const wire::ApproveRelay& it) { return rule(it.id, &Ruling::approved, it.approved); },
+      [&](const wire::SetFamily& set) { return rule(set.id, &Ruling::family, set.family); },
+      [&](const wire::SetAdmission& set) {
+        return set.approved_only != state.approved_only ? Effect(set) : std::nullopt;
+      },
+  };
+  return std::visit(handlers, motion);
+}
+
+// Builds one entry. Each step sees the changes before it.
+class Drafter {
+ public:
+  Drafter(const Roster& roster, Reports reports)
+      : roster_(roster), reports_(reports), calendar_(roster.calendar()), edit_(roster) {
+    edit_.begin_entry(std::max(roster.time() + 1ms, median_clock(reports)));
+  }
+
+  Decision run() && {
+    end_draw();
+    for (const wire::Wish& wish : granted(reports_, quorum_of(roster_.authorities().size()))) {
+      std::visit([this](const auto& held) { grant(held); }, wish);
+    }
+    drop_rings();
+    remove_members();
+    review_relays();
+    begin_draw();
+    return {state().time, std::move(changes_)};
+  }
+
+ private:
+  const RosterState& state() const { return edit_.state; }
+  bool founding() const { return edit_.rings.empty() && !state().draw; }
+  RingPtr ring(Period period) const {
+    const auto found = std::ranges::find(edit_.rings, period, &Ring::period);
+    return found != edit_.rings.end() ? *found : nullptr;
+  }
+  void make(wire::Change change) {
+    edit_.apply(change);
+    changes_.push_back(std::move(change));
+  }
+
+  void grant(const wire::Motion& motion) {
+    if (auto change = effect(state(), motion)) make(std::move(*change));
+  }
+  void grant(const wire::Description& relay) {
+    if (refusal(state(), relay) || listed_as(state(), relay)) return;
+    make(promoted(state(), listing(state(), relay), founding()));
+  }
+  void grant(const wire::MarkDown& mark) {
+    if (roster_.up(mark.id)) make(mark);
+  }
+  void grant(const wire::RemoveMember& member) {
+    const RelayInfo* relay = find_by_id(state().relays, member.id);
+    const RingPtr from = ring(member.period);
+    if (from && from->has(member.id) && relay != nullptr && relay->down_since &&
+        state().time - *relay->down_since >= calendar_.removal_delay()) {
+      removals_[member.period].push_back(member.id);
+    }
+  }
+  void grant(const wire::AnnounceRing& wish) {
+    const bool due = state().time >= calendar_.announcement(wish.period) &&
+                     state().time < calendar_.end(wish.period);
+    if (due && !ring(wish.period)) periods_.push_back(wish.period);
+  }
+
+  // Only as many as leave a family for every seat.
+  void remove_members() {
+    for (auto& [period, ids] : removals_) {
+      const RingPtr from = ring(period);
+      if (!from) continue;
+      if (!from->without(ids).full()) {
+        const auto spare = [&](const NodeId& id) { return from->without(id).full(); };
+        const auto first = std::ranges::find_if(ids, spare);
+        if (first == ids.end()) continue;
+        ids = {*first};
+      }
+      make(wire::RemoveMembers{period, ids});
+    }
+  }
+
+  void review_relays() {
+    const auto forgotten_after = std::max<Calendar::Span>(2 * calendar_.length(), 10min);
+    std::vector<wire::Change> due;
+    for (const RelayInfo& relay : state().relays) {
+      const auto holds = [&](const RingPtr& ring) { return ring->has(relay.id); };
+      if (relay.down_since) {
+        if (state().time - *relay.down_since >= forgotten_after && !state().draw &&
+            std::ranges::none_of(edit_.rings, holds)) {
+          due.emplace_back(wire::DropRelay{relay.id});
+        }
+      } else if (ruled_out(state(), relay.id)) {
+        make(wire::MarkDown{relay.id});
+      } else if (!relay.guard || !relay.meeting_point) {
+        // Made at once, in place, so that two relatives of different colours are not both guards.
+        if (RelayInfo better = promoted(state(), relay, false); better != relay) make(better);
+      }
+    }
+    for (wire::Change& change : due) make(std::move(change));
+  }
+
+  // The last ring is kept for deriving others from, and so is the one before a late ring.
+  void drop_rings() {
+    const std::vector<RingPtr> rings = edit_.rings;
+    for (std::size_t i = 0; i + 1 < rings.size(); ++i) {
+      const RingRecord& after = rings[i + 1]->record();
+      const bool late = after.announced >= calendar_.overdue(after.period);
+      if (state().time >= calendar_.expiry(late ? after.period : rings[i]->period())) {
+        make(wire::DropRing{rings[i]->period()});
+      }
+    }
+  }
+
+  void begin_draw() {
+    if (periods_.empty() || !may_draw(state())) return;
+    std::vector<RingMember> members = edit_.directories();
+    const Parameters& parameters = state().parameters;
+    if (founding() && members.size() < parameters.first_ring_relays) return;
+    if (!Ring({.members = std::move(members)}, parameters.seats()).full()) return;
+    wire::BeginDraw draw{periods_};
+    for (const auto& [index, report, signature] : reports_) {
+      draw.commitments.push_back({roster_.authorities()[index].id, report.commitment});
+    }
+    make(std::move(draw));
+  }
+
+  // One share at least is an honest authority's, which was secret when the members were fixed.
+  void end_draw() {
+    if (!state().draw) return;
+    std::vector<Digest> shares;
+    for (const auto& [index, report, signature] : reports_) {
+      const NodeId& id = roster_.authorities()[index].id;
+      const auto promised =
+          std::ranges::find(state().draw->commitments, id, &Commitment::authority);
+      if (report.share && promised != state().draw->commitments.end() &&
+          promised->digest == commitment_to(id, *report.share)) {
+        shares.push_back(*report.share);
+      }
+    }
+    if (shares.size() <= faults_of(roster_.authorities().size())) return;
+    make(wire::EndDraw{hash("drawn seed", {wire::encode(shares)})});
+  }
+
+  const Roster& roster_;
+  Reports reports_;
+  Calendar calendar_;
+  RosterEdit edit_;
+  std::vector<wire::Change> changes_;
+  std::map<Period, std::vector<NodeId>> removals_;
+  std::vector<Period> periods_;
+};
+
+}  // namespace
+
+Decision decide(const Roster& roster, Reports reports) { return Drafter(roster, reports).run(); }
+
+bool applicable(const RosterState& state, const wire::Motion& motion) {
+  return effect(state, motion).has_value();
+}
+
+bool may_draw(const RosterState& state) {
+  return !state.draw || state.height >= state.draw->height + kLongestDraw;
+}
+
+Digest commitment_to(const NodeId& authority, const Digest& share) {
+  return hash("seed commitment", {authority.bytes, share.bytes});
+}
+
+}  // namespace lh

@@ -1,0 +1,26 @@
+#pragma once
+
+#include "roster/roster.h"
+#include "wire/agreement.h"
+
+namespace lh {
+
+struct Decision {
+  WallTime time{};
+  std::vector<wire::Change> changes;
+};
+
+// The entry that follows from a quorum of reports, whose signatures have been checked. It depends
+// on nothing else, so authorities that see the network differently still agree on what is valid.
+//
+// The time is the median of the clocks, and a wish is granted only if a quorum holds it. So one
+// authority can neither move the time nor change a line, and an even split changes nothing.
+Decision decide(const Roster& roster, std::span<const wire::SignedReport> reports);
+
+// Whether a motion would change anything.
+bool applicable(const RosterState& state, const wire::Motion& motion);
+// Whether a draw may begin: none is open, or the open one has failed to find its seed.
+bool may_draw(const RosterState& state);
+Digest commitment_to(const NodeId& authority, const Digest& share);
+
+}  // namespace lh

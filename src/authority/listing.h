@@ -1,0 +1,21 @@
+#pragma once
+
+#include "roster/roster.h"
+#include "wire/feed.h"
+
+// The rules for a relay's line in the roster.
+namespace lh {
+
+// Why a vote of the authorities keeps it out, if one does.
+std::optional<wire::Standing> ruled_out(const RosterState& state, const NodeId& id);
+// Why it may not be listed as it describes itself, if it may not.
+std::optional<wire::Standing> refusal(const RosterState& state, const wire::Description& relay);
+
+// Whether it is up in the roster just as it describes itself.
+bool listed_as(const RosterState& state, const wire::Description& relay);
+// Its new line. A relay that is listed keeps its colour and its age.
+RelayInfo listing(const RosterState& state, const wire::Description& relay);
+// With the roles that it has earned by now.
+RelayInfo promoted(const RosterState& state, RelayInfo relay, bool founder);
+
+}  // namespace lh

@@ -1,0 +1,75 @@
+#include "authority/reception.h"
+
+#include "feed/enrolment.h"
+#include "wire/codec.h"
+
+namespace lh {
+namespace {
+
+constexpr std::size_t kMostVisitors = 2 * kMostRelays;
+constexpr std::size_t kLongestMessage = 16 + 10 * kMostSureArcs;
+constexpr Duration kLongestIdle = 30s;
+
+}  // namespace
+
+Reception::Reception(Scheduler& scheduler, Links& links, RosterView& view, Census& census)
+    : scheduler_(scheduler), view_(view), census_(census) {
+  links.serve(Topic::kCheckIn, [this](auto channel) { accept(std::move(channel)); });
+}
+
+void Reception::accept(std::unique_ptr<Channel> channel) {
+  const auto id = channel->peer();
+  // Keys are free, so strangers must not be able to keep a listed relay out.
+  if (!id || (visitors_.size() >= kMostVisitors && view_->find(*id) == nullptr)) return;
+  Visitor& visitor =
+      visitors_[*id] = {std::make_unique<Conversation>(std::move(channel), kLongestMessage),
+                        std::make_unique<Timer>(scheduler_)};
+  visitor.talk->on_message = [this, id = *id](ByteSpan message) {
+    if (!receive(id, message)) dismiss(id);
+  };
+  visitor.talk->on_closed = [this, id = *id] { dismiss(id); };
+  visitor.idle->start(kLongestIdle, [this, id = *id] { dismiss(id); });
+}
+
+bool Reception::receive(const NodeId& id, ByteSpan message) {
+  Visitor& visitor = visitors_[id];
+  auto decoded = wire::decode<wire::CheckInMessage>(message);
+  if (!decoded || visitor.talk->backlog() > 16 * kCellSize) return false;
+  if (const auto* enrolment = std::get_if<wire::Enrol>(&*decoded)) {
+    const wire::Description& description = enrolment->description;
+    if (description.id != id || description.addresses.size() > 4) return false;
+    visitor.enrolled = verify(*enrolment, view_.chain().network());
+    visitor.addresses = description.addresses;
+    if (*visitor.enrolled) census_.enrol(description);
+    return true;
+  }
+  if (!visitor.enrolled) return false;
+  visitor.idle->start(kLongestIdle, [this, id] { dismiss(id); });
+  wire::CheckInVerdict verdict{wire::Standing::kOtherNetwork};
+  if (*visitor.enrolled) {
+    auto& beat = std::get<wire::Beat>(*decoded);
+    census_.beat(id, std::move(beat.sure));
+    visitor.height = beat.height;
+    verdict = {census_.standing(id), view_->height()};
+  }
+  visitor.talk->send(wire::encode(verdict));
+  if (visitor.height > view_->height()) on_ahead();
+  return true;
+}
+
+void Reception::dismiss(const NodeId& id) {
+  census_.hang_up(id);
+  visitors_.erase(id);
+}
+
+std::vector<Peer> Reception::ahead() const {
+  std::vector<Peer> peers;
+  for (const auto& [id, visitor] : visitors_) {
+    if (visitor.height <= view_->height()) continue;
+    const wire::Standing standing = census_.standing(id);
+    if (standing != wire::Standing::kPrivateAddress) peers.push_back({id, visitor.addresses});
+  }
+  return peers;
+}
+
+}  // namespace lh

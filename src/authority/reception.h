@@ -1,0 +1,39 @@
+#pragma once
+
+#include "authority/census.h"
+#include "link/conversation.h"
+#include "link/links.h"
+
+namespace lh {
+
+// Serves Topic::kCheckIn: one conversation for each relay, which feeds the census.
+class Reception {
+ public:
+  Reception(Scheduler& scheduler, Links& links, RosterView& view, Census& census);
+
+  // Relays that claim a newer roster than ours.
+  std::vector<Peer> ahead() const;
+  // One has just made that claim.
+  Callback<> on_ahead;
+
+ private:
+  struct Visitor {
+    std::unique_ptr<Conversation> talk;
+    std::unique_ptr<Timer> idle;
+    // Nothing before the first Enrol; false if it did not verify.
+    std::optional<bool> enrolled;
+    Height height = 0;
+    std::vector<Endpoint> addresses;
+  };
+
+  void accept(std::unique_ptr<Channel> channel);
+  bool receive(const NodeId& id, ByteSpan message);
+  void dismiss(const NodeId& id);
+
+  Scheduler& scheduler_;
+  RosterView& view_;
+  Census& census_;
+  HashMap<NodeId, Visitor> visitors_;
+};
+
+}  // namespace lh

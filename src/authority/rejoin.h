@@ -1,0 +1,42 @@
+#pragma once
+
+#include <map>
+
+#include "wire/agreement.h"
+
+namespace lh {
+
+// Says when an authority that lost its disk may vote for entries again, without any chance of
+// contradicting a vote that it has forgotten, even if another authority lies. Until then it votes
+// only against, which lets rounds end and can never help a fork.
+class Rejoin {
+ public:
+  enum class Verdict {
+    kWait,
+    // No honest authority had reached this height, so it cannot have precommitted here.
+    kFree,
+    // It may have precommitted here, but only in rounds that everyone has left and told it about.
+    // It must take the latest backed value as its lock.
+    kFreeIfLocked,
+  };
+
+  // Only what was sent after this authority started, and whose backed value has been checked.
+  void hear(const NodeId& from, const wire::Progress& progress);
+  // `others` are the other authorities of the height in `own`.
+  Verdict verdict(std::span<const NodeId> others, const wire::Progress& own) const;
+
+ private:
+  struct Position {
+    Height height = 0;
+    std::uint64_t round = 0;
+    auto operator<=>(const Position&) const = default;
+  };
+  struct Witness {
+    Position first;
+    Position latest;
+  };
+
+  std::map<NodeId, Witness> witnesses_;
+};
+
+}  // namespace lh
