@@ -83,7 +83,7 @@ void Link::take_notices(MutableBytes into) {
 
 bool Link::take_cell(MutableBytes into, bool quiet_only, Sent& sent) {
   if (!last_words_.empty()) {
-    std::ranges::copy(last_words_.front().bytes, into.begin());
+    std::copy_n(last_words_.front().bytes.data(), kCellSize, into.data());
     links_.recycle(last_words_, 1);
     return true;
   }
@@ -97,7 +97,7 @@ bool Link::take_cell(MutableBytes into, bool quiet_only, Sent& sent) {
 
   Channel& channel = *lane.front();
   write_header(channel);
-  std::ranges::copy(channel.queue_.front().bytes, into.begin());
+  std::copy_n(channel.queue_.front().bytes.data(), kCellSize, into.data());
   links_.recycle(channel.queue_, 1);
   --channel.credit_;
   const Time now = links_.turn_began_;
@@ -119,7 +119,7 @@ std::size_t Link::write(std::size_t most, bool quiet_only) {
   std::size_t used = 0;
   std::size_t total = 0;
   Sent sent;
-  for (;;) {
+  while (total % FrameStream::kCellsPerFrame == 0) {  // Only the last frame is short.
     const MutableBytes frame = buffer.subspan(used);
     std::size_t count = 0;
     while (count < FrameStream::kCellsPerFrame && total + count < most &&

@@ -15,7 +15,8 @@ bool Side::read(CellBody body, std::size_t size) {
 
 void Side::write(ByteSpan content) {
   const CellBody body = channel->append();
-  std::fill(std::ranges::copy(content, body.begin()).out, body.end(), 0);
+  std::fill(std::copy_n(content.data(), content.size(), body.data()), body.data() + body.size(),
+            std::uint8_t{0});
   if (ciphers) wire::wrap(ciphers->send, body, position);
 }
 

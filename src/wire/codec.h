@@ -133,7 +133,7 @@ class Reader {
   [[nodiscard]] bool get(std::array<T, N>& values) {
     if constexpr (std::is_same_v<T, std::uint8_t>) {
       const auto bytes = take(N);
-      if (bytes) std::copy_n(bytes->begin(), N, values.begin());
+      if (bytes) std::copy_n(bytes->data(), N, values.data());
       return bytes.has_value();
     } else {
       return std::all_of(values.begin(), values.end(), [this](T& value) { return get(value); });

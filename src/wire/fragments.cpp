@@ -6,7 +6,8 @@ void write_fragment(ByteSpan& rest, MutableBytes piece) {
   const MutableBytes room = piece.subspan(kFragmentHeader);
   const std::size_t size = std::min(rest.size(), room.size());
   store(piece, static_cast<std::uint16_t>(size < rest.size() ? size | kMoreFragments : size));
-  std::fill(std::copy_n(rest.begin(), size, room.begin()), room.end(), 0);
+  std::fill(std::copy_n(rest.data(), size, room.data()), room.data() + room.size(),
+            std::uint8_t{0});
   rest = rest.subspan(size);
 }
 

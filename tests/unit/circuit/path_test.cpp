@@ -24,7 +24,9 @@ class PathTest : public testing::Test {
   }
 
   bool update(WallTime now) { return pins_.update(Roster(state_), now, random_, true); }
-  RelayInfo& relay(const NodeId& id) { return *std::ranges::find(state_.relays, id, &RelayInfo::id); }
+  RelayInfo& relay(const NodeId& id) {
+    return *std::ranges::find(state_.relays, id, &RelayInfo::id);
+  }
   const auto& amber() const { return pins_.guards_of(Colour::kAmber).pins; }
 
   Random random_{1};

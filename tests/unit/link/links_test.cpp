@@ -67,7 +67,15 @@ TEST_F(LinksTest, CarriesMessagesOfEverySizeInOrder) {
   ASSERT_TRUE(run_until(loop_, [&] { return caller.received.size() == sent.size(); }));
   EXPECT_TRUE(caller.received == sent);
   EXPECT_EQ(echo.talks.front().peer(), std::nullopt);
-  EXPECT_TRUE(run_until(loop_, [&] { return echo.links.held_bytes() + client_.held_bytes() == 0; }));
+  EXPECT_TRUE(
+      run_until(loop_, [&] { return echo.links.held_bytes() + client_.held_bytes() == 0; }));
+}
+
+TEST_F(LinksTest, SendsABatchThatAlmostFillsItsBuffer) {
+  Echo echo(loop_);
+  std::list<Caller> callers;
+  for (int i = 0; i < 255; ++i) callers.emplace_back(client_, echo.peer).send({});
+  EXPECT_TRUE(run_until(loop_, [&] { return !callers.back().received.empty(); }));
 }
 
 TEST_F(LinksTest, NamesARelayAndUsesItsLinkBothWays) {
@@ -135,8 +143,9 @@ TEST_F(LinksTest, GarbageClosesOnlyItsOwnLink) {
       garbage[1] = mode;
       socket->write(garbage);
       socket->when_readable([&] {
- ByteArray<1> byte{};
- ended = socket->read(byte).size == 0; });
+        ByteArray<1> byte{};
+        ended = socket->read(byte).size == 0;
+      });
     });
     EXPECT_TRUE(run_until(loop_, [&] { return ended; }));
   }
@@ -180,7 +189,8 @@ TEST_F(LinksTest, BandwidthIsALimitAndQuietChannelsPassBulkOnes) {
   EXPECT_LT(bulk.received.size(), 200U);
   EXPECT_GT(other_bulk.received.size(), 50U);
 
-  ASSERT_TRUE(run_until(loop_, [&] { return bulk.received.size() + other_bulk.received.size() == 600; }));
+  ASSERT_TRUE(
+      run_until(loop_, [&] { return bulk.received.size() + other_bulk.received.size() == 600; }));
   EXPECT_GE(in_seconds(loop_.now() - start), 600.0 * kCellSize / kRate - 0.1);
 }
 

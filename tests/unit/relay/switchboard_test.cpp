@@ -145,7 +145,8 @@ TEST_F(SwitchboardTest, AnErrandCarriesALongRequestAndItsReplayIsRefused) {
       HopHandshake::begin(nodes_[3]->keys.current(), {3, wire::ToDirectory{request}});
   ASSERT_TRUE(handshake);
   for (const std::uint8_t tag : {0, 1}) {
-    stem.circuit->send(wire::encode(wire::Extend{true, tag, nodes_[3]->peer.id, handshake->create}));
+    stem.circuit->send(
+        wire::encode(wire::Extend{true, tag, nodes_[3]->peer.id, handshake->create}));
     ASSERT_TRUE(run_until(loop_, [&] { return stem.messages.size() > tag; }));
   }
   const auto first = wire::decode<wire::Extended>(stem.messages[0]);
