@@ -1,0 +1,177 @@
+"""`serve`: its configuration, its backends, and services that repair themselves."""
+
+import shutil
+import signal
+import socket
+
+import pytest
+from harness import SocksError, echo, eventually, read_exactly, run
+
+
+def service(host, name="default"):
+    return next(each for each in host.status()["services"] if each["name"] == name)
+
+
+def echoes(stream):
+    stream.sendall(b"ping")
+    return read_exactly(stream, 4) == b"ping"
+
+
+def reply_to(client, address, port=80, user=None):
+    try:
+        client.connect(address, port, user).close()
+    except SocksError as error:
+        return error.code
+    return 0
+
+
+@pytest.mark.parametrize(
+    "config, complaint",
+    [
+        ('name = "a"\nprots = { 80 = "127.0.0.1:1" }', "host.toml:3"),
+        ('name = "../a"\nports = { 80 = "127.0.0.1:1" }', "a name is"),
+        ('name = "a"\nports = { 0 = "127.0.0.1:1" }', "65535"),
+        ('name = "a"\nports = { 80 = "/run/a.sock" }', "unix:PATH"),
+        ('name = "a"\nports = { 80 = "unix:a" }\naddress = "a.lantern"', "host.toml:4"),
+        ('name = "a"\nports = { 80 = "unix:a" }\nclients = ["00"]', "private = true"),
+    ],
+)
+def test_a_mistake_gets_one_line_and_leaves_nothing(tmp_path, network, config, complaint):
+    (tmp_path / "host.toml").write_text(f"[[service]]\n{config}\n")
+    flags = ["--network", network.file, "--config", tmp_path / "host.toml"]
+    result = run("serve", *flags, "--state", tmp_path / "state", status=2)
+    assert complaint in result.stderr and result.stderr.count("\n") == 1
+    assert not (tmp_path / "state").exists()
+
+
+def test_a_named_address_needs_its_own_key(lab, network, tmp_path):
+    address = lab.host(network, {80: "unix:a"}).address
+    config = tmp_path / "host.toml"
+    config.write_text(f'[[service]]\nname="a"\nports={{80="unix:a"}}\naddress="{address}"\n')
+    flags = ["--network", network.file, "--config", config, "--state", tmp_path / "state"]
+    assert "missing" in run("serve", *flags, status=2).stderr
+    assert not (tmp_path / "state/keys/a.key").exists()
+
+
+def test_status_and_publish(lab, network):
+    host = lab.host(network, {80: lab.backend(echo)})
+    address = host.address
+    before = eventually(lambda: (now := service(host))["revision"] and now)
+    assert before["reachable"] and before["address"] == address
+    published = host.ask("publish")
+    assert published["revision"] > before["revision"] and len(published["acknowledged_by"]) >= 3
+    assert host.ask("publish", "other")["error"] == "usage"
+
+
+@pytest.mark.parametrize("unix", [False, True])
+def test_a_backend_sees_only_visitors_and_a_down_one_is_refused(lab, network, client, unix):
+    backend = lab.backend(echo, unix)
+    host = lab.host(network, {80: backend})
+    with client.connect(host.address) as stream:
+        assert echoes(stream)
+    assert reply_to(client, host.address, 81) == 0x05
+
+    backend.stop()
+    assert reply_to(client, host.address, user="new") == 0x05
+    assert service(host)["ports_down"] == [80]
+    backend.start()
+    eventually(lambda: host.status()["healthy"])
+    with client.connect(host.address, user="newer") as stream:
+        assert echoes(stream)
+    assert len(backend.connections) == 2
+
+
+def test_the_proxy_line_names_each_session(lab, network, client):
+    backend = lab.backend(echo)
+    host = lab.host_many(network, {"a": {80: backend}})
+    address = host.address_of("a")
+    ports = f'ports.80 = {{ backend = "{backend.target}", proxy-header = true }}'
+    (host.state.parent / "host.toml").write_text(f'[[service]]\nname = "a"\n{ports}\n')
+    host.signal(signal.SIGHUP)
+    eventually(lambda: "reloaded" in host.log.read_text())
+
+    def line(user):
+        with client.connect(address, user=user) as stream:
+            return stream.makefile("rb").readline()
+
+    assert line("one").startswith(b"PROXY TCP6 fd")
+    assert line("one") == line("one") != line("two")
+
+
+def test_reloading_leaves_other_streams_alone(lab, network, client):
+    backend = lab.backend(echo)
+    host = lab.host_many(network, {"kept": {80: backend}, "old": {80: backend}})
+    kept, old = (client.connect(host.address_of(name)) for name in ("kept", "old"))
+    assert echoes(kept) and echoes(old)
+    config = host.state.parent / "host.toml"
+    text = config.read_text()
+
+    config.write_text(text + "nonsense")
+    host.signal(signal.SIGHUP)
+    eventually(lambda: "nothing was reloaded" in host.log.read_text())
+    assert echoes(kept) and echoes(old)
+
+    config.write_text(text.replace('"old"', '"new"'))
+    host.signal(signal.SIGHUP)
+    assert echoes(client.connect(host.address_of("new"))) and echoes(kept)
+    with pytest.raises(ConnectionResetError):
+        old.recv(1)
+
+
+def test_sigterm_lets_a_stream_finish(lab, network, client):
+    host = lab.host(network, {80: lab.backend(echo)}, "--drain", "10m")
+    stream = client.connect(host.address)
+    assert echoes(stream)
+    host.signal(signal.SIGTERM)
+    eventually(lambda: not service(host)["reachable"])
+    assert echoes(stream)
+    stream.shutdown(socket.SHUT_WR)
+    assert stream.recv(1) == b""
+    assert host.wait() == 0
+
+
+def test_a_key_moved_to_an_empty_folder_outbids_its_old_descriptor(lab, network, client):
+    host = lab.host(network, {80: lab.backend(echo)})
+    address = host.address
+    for _ in range(3):
+        revision = host.ask("publish")["revision"]
+    assert echoes(client.connect(address))
+    host.stop()
+    for entry in host.state.iterdir():
+        if entry.name != "keys":
+            shutil.rmtree(entry) if entry.is_dir() else entry.unlink()
+    host.start()
+    assert host.address == address
+    assert echoes(client.connect(address, user="again"))
+    assert client.ask("fetch", address)["revision"] > revision
+
+
+def test_a_frozen_host_is_offline_and_comes_back(lab, network, client):
+    host = lab.host(network, {80: lab.backend(echo)})
+    address = host.address
+    host.pause()
+    assert reply_to(client, address) == 0xF2
+    host.resume()
+    eventually(lambda: reply_to(client, address) == 0)
+
+
+def test_dead_introduction_points_are_replaced(lab):
+    network = lab.network(relays=24)
+    host, client = lab.host(network, {80: lab.backend(echo)}), lab.client(network)
+    assert echoes(client.connect(host.address))
+    dead = set(service(host)["introduction_points"])
+    network.kill(*map(network.node, dead))
+    eventually(lambda: len(set(service(host)["introduction_points"]) - dead) == 3)
+    eventually(lambda: service(host)["reachable"])
+    assert echoes(client.connect(host.address, user="again"))
+
+
+def test_a_host_may_start_before_the_network(lab):
+    network = lab.network()
+    nodes = network.nodes()
+    network.down()
+    host = lab.host(network, {80: lab.backend(echo)})
+    status = eventually(lambda: "services" in (now := host.status()) and now)
+    assert not status["healthy"] and not status["services"][0]["reachable"] and not host.lines()
+    network.start(*nodes)
+    assert echoes(lab.client(network).connect(host.address))
