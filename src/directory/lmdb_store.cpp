@@ -49,7 +49,9 @@ class LmdbStore::Database {
     if (const int code = mdb_env_create(&env_)) return code;
     if (const int code = mdb_env_set_mapsize(env_, most_bytes)) return code;
     if (const int code = mdb_env_open(env_, file.c_str(), flags, 0600)) return code;
-    return renew();
+    if (const int code = renew()) return code;
+    MDB_dbi records = kRecords;
+    return mdb_dbi_open(snapshot_, nullptr, 0, &records);
   }
 
   int renew() {

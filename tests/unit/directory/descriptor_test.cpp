@@ -1,0 +1,97 @@
+#include "directory/descriptor.h"
+
+#include <gtest/gtest.h>
+
+#include "wire/cell.h"
+#include "wire/codec.h"
+
+namespace lh {
+namespace {
+
+class DescriptorTest : public testing::Test {
+ protected:
+  DescriptorContents contents(std::size_t points) {
+    DescriptorContents made{{random(), random()}};
+    while (made.points.size() < points) {
+      made.points.push_back(
+          {random.draw<NodeId>(), random.draw<wire::IntroToken>(), random.draw<DhPublic>()});
+    }
+    return made;
+  }
+  Bytes seal(const DescriptorContents& what, const Readers& readers = std::nullopt) {
+    return seal_descriptor(identity.public_key(), delegation, 7, what, readers, random);
+  }
+  std::optional<wire::Descriptor> check(const Bytes& bytes) {
+    return check_descriptor(bytes, delegation.certificate.blinded, period);
+  }
+  Reading read(const Bytes& bytes, const DhKey* client = nullptr) {
+    return read_descriptor(check(bytes).value(), identity.public_key(), client);
+  }
+
+  Random random{1};
+  const Period period{9};
+  const IdentityKey identity{random.draw<Secret>()};
+  const Delegation delegation = delegate(identity, period, 4h);
+};
+
+TEST_F(DescriptorTest, ComesInTwoSizes) {
+  for (std::size_t points = 0; points <= kMostPoints; ++points) {
+    const auto what = contents(points);
+    const Bytes bytes = seal(what);
+    EXPECT_EQ(bytes.size(), points <= kSmallPoints ? kSmallDescriptor : kLargeDescriptor);
+    EXPECT_EQ(read(bytes), Reading(what));
+  }
+}
+
+TEST_F(DescriptorTest, FitsItsMessages) {
+  const auto put = [](std::size_t size) {
+    return wire::encode<wire::DirectoryRequest>(wire::PutDescriptor{false, Bytes(size)}).size();
+  };
+  const auto shown = [](std::size_t size) {
+    return wire::encode<wire::DirectoryReply>(wire::Shown{{}, Bytes(size)}).size();
+  };
+  EXPECT_LE(put(kSmallDescriptor), kOneCellRequest);
+  EXPECT_LE(shown(kSmallDescriptor), kOneCellReply);
+  EXPECT_LE(std::max(put(kLargeDescriptor), shown(kLargeDescriptor)), kMostRiding);
+}
+
+TEST_F(DescriptorTest, IsRefusedWithAnyByteChanged) {
+  Bytes bytes = seal(contents(3));
+  for (std::uint8_t& byte : bytes) {
+    byte ^= 1;
+    EXPECT_FALSE(check(bytes));
+    byte ^= 1;
+  }
+  EXPECT_TRUE(check(bytes));
+}
+
+TEST_F(DescriptorTest, CannotBeReadWithoutTheAddress) {
+  const auto descriptor = check(seal(contents(3))).value();
+  const ServiceKey other = IdentityKey(random.draw<Secret>()).public_key();
+  EXPECT_EQ(read_descriptor(descriptor, other, nullptr), Reading(Unreadable::kBadDescriptor));
+  EXPECT_FALSE(read_mark(descriptor, other));
+}
+
+TEST_F(DescriptorTest, OfAPrivateServiceOpensForItsClientsAlone) {
+  const DhKey stranger = DhKey::generate();
+  for (const auto& [count, points, size] :
+       {std::tuple(0UL, 3UL, kSmallDescriptor), std::tuple(6UL, 4UL, kSmallDescriptor),
+        std::tuple(7UL, 1UL, kLargeDescriptor), std::tuple(1UL, 5UL, kLargeDescriptor),
+        std::tuple(kMostAuthorisedClients, kMostPoints, kLargeDescriptor)}) {
+    std::vector<DhKey> clients;
+    std::vector<DhPublic> readers;
+    while (readers.size() < count) {
+      readers.push_back(clients.emplace_back(DhKey::generate()).public_key());
+    }
+    const auto what = contents(points);
+    const Bytes bytes = seal(what, readers);
+    EXPECT_EQ(bytes.size(), size);
+    for (const DhKey& client : clients) EXPECT_EQ(read(bytes, &client), Reading(what));
+    EXPECT_EQ(read(bytes), Reading(Unreadable::kKeyMissing));
+    EXPECT_EQ(read(bytes, &stranger), Reading(Unreadable::kKeyRejected));
+    EXPECT_EQ(read_mark(check(bytes).value(), identity.public_key()), what.mark);
+  }
+}
+
+}  // namespace
+}  // namespace lh

@@ -1,0 +1,171 @@
+#include "scene.h"
+
+namespace lh {
+namespace {
+
+using Kind = World::Kind;
+using Outcome = LookupResult::Outcome;
+
+TEST(Lookup, AVisitAsksThreeSeatsOnce) {
+  Scene scene;
+  EXPECT_EQ(scene.outcome(scene.visit()), Outcome::kNotFound);
+  scene.published();
+  const auto& seen = scene.visit();
+  EXPECT_EQ(scene.outcome(seen), Outcome::kFound);
+  EXPECT_EQ(seen.took, 20ms);
+  EXPECT_EQ(seen.hints.size(), 1U);
+  EXPECT_EQ(scene.sent[Kind::kGet], 6U);
+  EXPECT_EQ(seen.result->seats.size(), 5U);
+  EXPECT_EQ(seen.result->found.expires, scene.calendar().end(scene.period()) + 30min);
+}
+
+TEST(Lookup, SkipsSeatsThatAreMarkedDown) {
+  Scene scene;
+  scene.published();
+  scene.kill(scene.seats()[0]);
+  scene.kill(scene.seats()[3]);
+  for (int i = 0; i < 10; ++i) EXPECT_EQ(scene.outcome(scene.visit()), Outcome::kFound);
+  EXPECT_EQ(scene.sent[Kind::kGet], 30U);
+}
+
+TEST(Lookup, GoesRoundSilentSeats) {
+  Scene scene;
+  scene.published();
+  const auto seats = scene.seats();
+  scene.fate = [&](const World::Message& message) {
+    return World::Fate{.held = message.to == seats[0] || message.to == seats[2]};
+  };
+  for (int i = 0; i < 10; ++i) {
+    const auto& seen = scene.visit();
+    EXPECT_EQ(scene.outcome(seen), Outcome::kFound);
+    EXPECT_LE(seen.took, 1020ms);
+  }
+}
+
+TEST(Lookup, WithoutAQuorumGivesAHintAndAnError) {
+  Scene scene;
+  scene.published();
+  scene.kill_service();
+  for (std::size_t i = 0; i < 4; ++i) scene.crash(scene.seats()[i]);
+  const auto& seen = scene.visit();
+  scene.run(40ms);
+  EXPECT_EQ(seen.hints.size(), 1U);
+  EXPECT_EQ(scene.outcome(seen), Outcome::kNoQuorum);
+}
+
+TEST(Lookup, RefusesForgeriesAndTakesTheHonestAnswer) {
+  Scene scene;
+  scene.published();
+  const Period period = scene.period();
+  const auto seal = [&](const Delegation& delegation) {
+    return seal_descriptor(scene.identity.public_key(), delegation, 99, {}, {}, scene.random);
+  };
+  Bytes changed = seal(scene.delegation(period));
+  changed[400] ^= 1;
+  // Certified by the identity key itself, in its own name and in the blinded key's.
+  Delegation unblinded = scene.delegation(period);
+  unblinded.signing_seed = scene.identity.seed();
+  Delegation self_certified = unblinded;
+  self_certified.certificate.signer.bytes = scene.identity.public_key().bytes;
+  Delegation renamed = self_certified;
+  renamed.certificate.blinded.bytes = scene.identity.public_key().bytes;
+
+  for (const Bytes& forged : {changed, seal(delegate(IdentityKey(Secret::generate()), period, 4h)),
+                              seal(scene.delegation(previous(period))), seal(unblinded),
+                              seal(self_certified), seal(renamed), Bytes(3)}) {
+    for (const std::size_t honest : {0, 1, 3}) {
+      scene.tamper = [&](World::Node relay, wire::DirectoryReply& reply) {
+        const auto seats = scene.seats();
+        if (std::count(seats.begin(), seats.begin() + honest, relay) > 0) return;
+        reply = wire::Shown{{true, 0, true}, forged};
+      };
+      const auto& seen = scene.visit();
+      EXPECT_EQ(scene.outcome(seen), honest == 0   ? Outcome::kBadDescriptor
+                                     : honest == 1 ? Outcome::kNoQuorum
+                                                   : Outcome::kFound);
+      ASSERT_EQ(seen.hints.size(), honest == 0 ? 0U : 1U);
+      for (const Fetched& hint : seen.hints) EXPECT_EQ(hint.revision, 1U);
+    }
+  }
+}
+
+TEST(Lookup, NeverGoesBelowWhatItHasSeen) {
+  Scene scene;
+  scene.published();
+  const auto seats = scene.seats();
+  std::vector<World::Node> reachable{seats[0]};
+  scene.fate = [&](const World::Message& message) {
+    return World::Fate{.held = std::ranges::count(reachable, message.to) == 0};
+  };
+  scene.published();
+  scene.kill_service();
+  reachable = {seats[0], seats[1], seats[2]};
+  const auto& seen = scene.fetch();
+  ASSERT_EQ(scene.outcome(seen), Outcome::kFound);
+  ASSERT_EQ(seen.result->found.revision, 2U);
+
+  reachable = {seats[2], seats[3], seats[4]};
+  const auto& again = scene.look_up(
+      {scene.identity.public_key(), Lookup::Purpose::kFetch, std::nullopt, seen.result->found});
+  ASSERT_EQ(scene.outcome(again), Outcome::kFound);
+  EXPECT_EQ(again.result->found.digest, seen.result->found.digest);
+  for (const Fetched& hint : again.hints) EXPECT_EQ(hint.revision, 2U);
+}
+
+TEST(Lookup, UpdatesARosterWhoseSeatsAreAllGone) {
+  Scene scene({.relays = 14});
+  scene.published();
+  scene.kill_service();
+  for (const auto seat : scene.seats()) {
+    scene.crash(seat);
+    scene.remove(seat);
+    for (World::Node relay = 0; relay < 14; ++relay) scene.teach(relay, scene.newest());
+    scene.run(2s);
+  }
+  EXPECT_EQ(scene.outcome(scene.fetch()), Outcome::kFound);
+}
+
+TEST(Lookup, FetchesADeadServiceUntilItsDescriptorExpires) {
+  Scene scene({.period = 60s, .into_period = 1s});
+  scene.published();
+  scene.kill_service();
+  const Period period = scene.period();
+  scene.run_signed(26s);
+  scene.announce(next(period));
+  scene.run_signed(40s);
+  const auto& seen = scene.fetch();
+  ASSERT_EQ(scene.outcome(seen), Outcome::kFound);
+  EXPECT_EQ(seen.result->found.period, period);
+  scene.run_signed(15s);
+  EXPECT_EQ(scene.outcome(scene.fetch()), Outcome::kNotFound);
+  EXPECT_EQ(scene.stored(), 0U);
+}
+
+TEST(Lookup, FindsHintsAcrossRolloversWithTheAuthoritiesDown) {
+  Scene scene({.period = 60s, .into_period = 1s});
+  scene.published();
+  for (int i = 0; i < 40; ++i) {
+    scene.run(7s);
+    const auto& seen = scene.visit();
+    scene.outcome(seen);
+    ASSERT_FALSE(seen.hints.empty()) << i;
+    EXPECT_TRUE(scene.publisher->status().findable) << i;
+  }
+  EXPECT_EQ(scene.outcome(scene.fetch()), Outcome::kNoQuorum);
+
+  // They come back, and the client hears of the late ring before the service does.
+  scene.announce(scene.period());
+  for (World::Node node = 0; node <= scene.client; ++node) {
+    if (node != scene.service) scene.teach(node, scene.newest());
+  }
+  scene.run(0s);
+  const auto& seen = scene.visit();
+  EXPECT_NE(scene.outcome(seen), Outcome::kNotFound);
+  EXPECT_FALSE(seen.hints.empty());
+  scene.teach_all();
+  scene.run(1s);
+  EXPECT_EQ(scene.outcome(scene.fetch()), Outcome::kFound);
+}
+
+}  // namespace
+}  // namespace lh

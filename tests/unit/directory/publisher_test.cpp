@@ -1,0 +1,148 @@
+#include <gmock/gmock.h>
+
+#include "scene.h"
+
+namespace lh {
+namespace {
+
+using Kind = World::Kind;
+using testing::HasSubstr;
+
+std::optional<Acknowledgement> publish_now(Scene& scene) {
+  std::optional<std::optional<Acknowledgement>> result;
+  scene.publisher->publish_now([&](const auto& acknowledgement) { result = acknowledgement; });
+  while (!result) scene.run(10ms);
+  return *result;
+}
+
+TEST(Publisher, TakesTwoRoundsAtEachSeat) {
+  Scene scene;
+  const auto status = scene.published();
+  EXPECT_EQ(status.revision, 1U);
+  EXPECT_EQ(status.acknowledged_by.size(), 5U);
+  EXPECT_TRUE(status.findable);
+  EXPECT_EQ(status.trouble, "");
+  EXPECT_EQ(scene.sent[Kind::kPut], 5U);
+  EXPECT_EQ(scene.sent[Kind::kConfirm], 5U);
+
+  const auto acknowledgement = publish_now(scene).value();
+  EXPECT_EQ(acknowledgement.revision, 2U);
+  const auto& seen = scene.fetch();
+  scene.outcome(seen);
+  EXPECT_EQ(seen.result->found.digest, acknowledgement.digest);
+}
+
+TEST(Publisher, GoesOnUntilEverySeatHasIt) {
+  Scene scene;
+  scene.disk(scene.seats()[0]).failing = true;
+  EXPECT_EQ(scene.published().acknowledged_by.size(), 4U);
+  scene.disk(scene.seats()[0]).failing = false;
+  scene.run(10s);
+  EXPECT_EQ(scene.publisher->status().acknowledged_by.size(), 5U);
+}
+
+TEST(Publisher, SaysWhyItIsNotAcknowledged) {
+  Scene scene;
+  scene.published();
+  for (std::size_t i = 0; i < 3; ++i) scene.disk(scene.seats()[i]).failing = true;
+  EXPECT_FALSE(publish_now(scene));
+  const auto status = scene.publisher->status();
+  EXPECT_EQ(status.revision, 1U);
+  EXPECT_FALSE(status.findable);
+  EXPECT_THAT(status.trouble, HasSubstr("cannot write to its disk"));
+}
+
+TEST(Publisher, OutbidsItsFormerSelfUnlessToldNotTo) {
+  Scene scene;
+  for (int i = 0; i < 3; ++i) scene.published();
+  scene.kill_service();
+  EXPECT_EQ(scene.published().revision, 4U);
+  scene.kill_service();
+  scene.outbid = [](const HostMark&) { return false; };
+  EXPECT_FALSE(scene.published().findable);
+  EXPECT_EQ(scene.acknowledged(scene.period()), 4U);
+}
+
+TEST(Publisher, SendsANewSeatTheDescriptor) {
+  Scene scene;
+  scene.published();
+  scene.remove(scene.seats()[0]);
+  scene.teach_all();
+  scene.run(3s);
+  EXPECT_EQ(scene.sent[Kind::kPut], 6U);
+  EXPECT_EQ(scene.stored(), 6U);
+  EXPECT_EQ(scene.publisher->status().trouble, "");
+}
+
+TEST(Publisher, LeavesHintsWithSparesWhenEverySeatDies) {
+  for (const bool marked : {true, false}) {
+    Scene scene({.period = 240s, .into_period = 1s});
+    scene.published();
+    for (const auto seat : scene.seats()) marked ? scene.kill(seat) : scene.crash(seat);
+    scene.run_signed(marked ? 1s : 35s);
+    const auto& seen = scene.visit();
+    EXPECT_EQ(scene.outcome(seen), LookupResult::Outcome::kNoQuorum);
+    EXPECT_EQ(seen.hints.size(), 1U);
+    EXPECT_TRUE(scene.publisher->status().findable);
+    EXPECT_THAT(scene.publisher->status().trouble, HasSubstr("0 of the 3"));
+  }
+}
+
+TEST(Publisher, NoticesThatEveryDiskWasLost) {
+  Scene scene({.period = 240s, .into_period = 1s});
+  scene.published();
+  for (const auto seat : scene.seats()) scene.crash(seat);
+  for (const auto seat : scene.seats()) {
+    scene.disk(seat) = {};
+    scene.restart(seat, 0);
+  }
+  scene.run_signed(35s);
+  const auto& seen = scene.visit();
+  scene.outcome(seen);
+  EXPECT_EQ(seen.hints.size(), 1U);
+}
+
+TEST(Publisher, PicksItsOwnMomentBeforeRollover) {
+  std::array<int, 3> by_third{};
+  for (std::uint64_t seed = 0; seed < 60; ++seed) {
+    Scene scene({.seed = seed, .period = 60s, .into_period = 27s});
+    scene.published();
+    const Period coming = next(scene.period());
+    scene.announce(coming);
+    scene.teach_all();
+    const Time start = scene.scheduler.now();
+    while (scene.sent[Kind::kPut] == 5) scene.run(10ms);
+    ASSERT_LT(scene.scheduler.wall(), scene.calendar().publishing_deadline(coming) + 20ms);
+    ++by_third.at((scene.scheduler.now() - start) / 5s);
+    scene.run_signed(scene.calendar().start(coming) - scene.scheduler.wall());
+    EXPECT_EQ(scene.publisher->status().period, coming);
+    EXPECT_EQ(scene.publisher->status().trouble, "");
+    // While they overlap, a change goes to both.
+    scene.published();
+    EXPECT_EQ(scene.sent[Kind::kPut], 20U);
+  }
+  EXPECT_THAT(by_third, testing::Each(testing::Gt(10)));
+}
+
+TEST(PublisherPool, LetsOnlySoManyOutAtOnce) {
+  Scene scene;
+  PublisherPool pool(scene.scheduler, scene.random, scene.rings(scene.service), 2);
+  std::list<Publisher> publishers;
+  for (int i = 0; i < 7; ++i) {
+    const IdentityKey key(scene.random.draw<Secret>());
+    publishers
+        .emplace_back(pool, Publisher::Options{key.public_key(),
+                                               [key](Period at) { return delegate(key, at, 4h); },
+                                               [&] { return scene.courier(scene.service); }})
+        .set_contents({});
+  }
+  scene.run(1ms);
+  EXPECT_EQ(scene.sent[Kind::kPut], 10U);
+  publishers.pop_front();
+  publishers.pop_back();
+  scene.run(2s);
+  for (const Publisher& publisher : publishers) EXPECT_EQ(publisher.status().revision, 1U);
+}
+
+}  // namespace
+}  // namespace lh

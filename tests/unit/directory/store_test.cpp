@@ -1,0 +1,174 @@
+// With the real LMDB, threads and links.
+#include <gtest/gtest.h>
+#include <sys/resource.h>
+
+#include <csignal>
+#include <fstream>
+#include <nlohmann/json.hpp>
+
+#include "directory/descriptor.h"
+#include "directory/lmdb_store.h"
+#include "directory/server.h"
+#include "support/loopback.h"
+#include "support/temp_folder.h"
+#include "wire/codec.h"
+
+namespace lh {
+namespace {
+
+class LmdbStoreTest : public testing::Test {
+ protected:
+  void open() {
+    store.reset();
+    store.emplace(loop, file, 1 << 26);
+  }
+  // Returns whether the records were committed.
+  bool write(std::uint32_t first, std::uint32_t count) {
+    std::vector<Store::Change> changes;
+    for (auto i = first; i < first + count; ++i) changes.push_back({wire::encode(i), value(i)});
+    std::optional<bool> committed;
+    store->commit(changes, [&](const auto& failure) { committed = !failure; });
+    EXPECT_TRUE(run_until(loop, [&] { return committed.has_value(); }));
+    return committed.value_or(false);
+  }
+  std::size_t count() {
+    std::uint32_t seen = 0;
+    store->scan({},
+                [&](ByteSpan, ByteSpan held) { return copy_of(held) == value(seen) && ++seen; });
+    return seen;
+  }
+  static Bytes value(std::uint32_t i) { return Bytes(800, static_cast<std::uint8_t>(i)); }
+
+  Loop loop;
+  const TempFolder folder;
+  const Path file = folder / "store";
+  std::optional<LmdbStore> store;
+};
+
+// Makes writes past a size fail, as on a full disk.
+class FileSizeLimit {
+ public:
+  explicit FileSizeLimit(rlim_t size) : handler_(std::signal(SIGXFSZ, SIG_IGN)) {
+    getrlimit(RLIMIT_FSIZE, &usual_);
+    const rlimit limit{size, usual_.rlim_max};
+    setrlimit(RLIMIT_FSIZE, &limit);
+  }
+  FileSizeLimit(const FileSizeLimit&) = delete;
+  FileSizeLimit& operator=(const FileSizeLimit&) = delete;
+  ~FileSizeLimit() {
+    setrlimit(RLIMIT_FSIZE, &usual_);
+    static_cast<void>(std::signal(SIGXFSZ, handler_));
+  }
+
+ private:
+  rlimit usual_{};
+  void (*handler_)(int);
+};
+
+TEST_F(LmdbStoreTest, KeepsWhatWasCommitted) {
+  open();
+  for (std::uint32_t i = 0; i < 10; ++i) ASSERT_TRUE(write(i * 30, 30));
+  open();
+  EXPECT_EQ(count(), 300U);
+  EXPECT_EQ(store->get(wire::encode(7U)), value(7));
+  EXPECT_FALSE(store->get(wire::encode(300U)));
+}
+
+TEST_F(LmdbStoreTest, OnAFullDiskFailsAndThenRecovers) {
+  open();
+  ASSERT_TRUE(write(0, 10));
+  {
+    const FileSizeLimit full(file_size(file));
+    EXPECT_FALSE(write(10, 100));
+    EXPECT_EQ(count(), 10U);
+    EXPECT_TRUE(store->readable());
+  }
+  EXPECT_TRUE(write(10, 100));
+  EXPECT_EQ(count(), 110U);
+}
+
+TEST_F(LmdbStoreTest, StartsOnAFullDisk) {
+  for (const rlim_t room : {0, 100, 5000}) {
+    store.reset();
+    remove(file);
+    {
+      const FileSizeLimit full(room);
+      open();
+      EXPECT_FALSE(write(0, 1));
+    }
+    EXPECT_TRUE(write(0, 1) || write(0, 1) || write(0, 1)) << room;
+    EXPECT_EQ(count(), 1U);
+  }
+}
+
+TEST_F(LmdbStoreTest, AfterDamageHoldsAllOrNothing) {
+  open();
+  ASSERT_TRUE(write(0, 40));
+  store.reset();
+  const Bytes whole = read_file(file).value();
+  Random random(1);
+  std::size_t emptied = 0;
+  for (int i = 0; i < 60; ++i) {
+    Bytes damaged = whole;
+    // The two pages in front are left alone: damage there can look like an earlier commit.
+    const std::size_t at = 8192 + random.below((whole.size() - 8192) / 4096) * 4096;
+    if (i % 3 == 0) damaged.resize(i % 2 == 0 ? at : 1 + random.below(8192));
+    if (i % 3 == 1) random.fill(MutableBytes(damaged).subspan(at + random.below(32), 8));
+    if (i % 3 == 2) damaged[at + random.below(4096)] ^= 1;
+    store.reset();
+    std::ofstream(file, std::ios::binary) << text_of(damaged);
+    open();
+    const std::size_t held = count();
+    EXPECT_TRUE(held == 0 || held == 40) << i;
+    emptied += held == 0 ? 1 : 0;
+    EXPECT_TRUE(write(0, 41)) << i;
+  }
+  EXPECT_GT(emptied, 30U);
+}
+
+TEST(DirectoryServer, CatchesUpOverRealLinksAfterLosingItsDisk) {
+  Loop loop;
+  Random random;
+  NetworkFile network;
+  network.parameters.k = 2;
+  RosterState state{.height = 1, .time = WallTime(500'001h), .parameters = network.parameters};
+  RingRecord record{Calendar(network.parameters).period_at(state.time), state.time};
+  std::deque<ListeningNode> nodes;
+  for (int i = 0; i < 3; ++i) {
+    const Peer& peer = nodes.emplace_back(loop).peer;
+    state.relays.push_back({peer.id, peer.addresses});
+    record.members.push_back({peer.id});
+  }
+  std::ranges::sort(record.members, {}, &RingMember::id);
+  RosterView view(loop, network);
+  view.assume(
+      std::make_shared<Roster>(state, std::vector{std::make_shared<const Ring>(record, 3)}));
+
+  const std::array<TempFolder, 4> folders;
+  std::array<std::optional<DirectoryServer>, 3> servers;
+  for (std::size_t i = 0; i < 3; ++i) {
+    servers[i].emplace(loop, nodes[i].links, view,
+                       DirectoryServer::Options{nodes[i].peer.id, {}, folders[i].path()});
+  }
+  std::size_t held = 0;
+  for (int i = 0; i < 300; ++i) {
+    const auto delegation = delegate(IdentityKey(Secret::generate()), record.period, 4h);
+    const Bytes put = wire::encode<wire::DirectoryRequest>(
+        wire::PutDescriptor{false, seal_descriptor({}, delegation, 1, {}, std::nullopt, random)});
+    servers[1 + i % 2]->handle(put, [&](const Bytes& reply) {
+      held += std::holds_alternative<wire::Holding>(*wire::decode<wire::DirectoryReply>(reply));
+    });
+  }
+  ASSERT_TRUE(run_until(loop, [&] { return held == 300; }));
+
+  servers[0].emplace(
+      loop, nodes[0].links, view,
+      DirectoryServer::Options{nodes[0].peer.id, random.draw<Incarnation>(), folders[3].path()});
+  EXPECT_TRUE(servers[0]->sure_arcs().empty());
+  ASSERT_TRUE(run_until(loop, [&] { return !servers[0]->trouble(); }));
+  EXPECT_EQ(servers[0]->sure_arcs().size(), 3U);
+  EXPECT_EQ(servers[0]->status()["descriptors"], 300);
+}
+
+}  // namespace
+}  // namespace lh
