@@ -83,7 +83,7 @@ int serve(const Arguments& arguments) {
     warn_of_loopback(configs);
     log::info("reloaded: {} services", configs.size());
   };
-  daemon.drain = [&](Task stop) { host.drain(longest_drain, std::move(stop)); };
+  daemon.drain = [&](const Task& stop) { host.drain(longest_drain, stop); };
   return daemon.run([&] { return host.status(); });
 }
 

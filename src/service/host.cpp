@@ -119,9 +119,9 @@ std::vector<std::string> Host::names() const {
   return names;
 }
 
-void Host::drain(Duration longest, Task done) {
+void Host::drain(Duration longest, const Task& done) {
   for (auto& [name, entry] : services_) entry.service->drain();
-  await_drained(origin_.loop().now() + longest, std::move(done));
+  await_drained(origin_.loop().now() + longest, done);
 }
 
 void Host::await_drained(Time deadline, const Task& done) {

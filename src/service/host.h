@@ -34,7 +34,7 @@ class Host {
   std::vector<std::string> names() const;
 
   // Takes no new sessions, and calls `done` when all streams have ended, or after `longest`.
-  void drain(Duration longest, Task done);
+  void drain(Duration longest, const Task& done);
   Json status() const;
 
   // A visit to that service would now work, for the first time.
