@@ -3,6 +3,7 @@
 int main(int argc, char** argv) {
   // In the order that --help lists them.
   const std::vector<lh::Command> commands{
+      lh::serve_command(),
       lh::client_command(),
       lh::status_command(),
       lh::publish_command(),
