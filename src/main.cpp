@@ -2,13 +2,22 @@
 
 int main(int argc, char** argv) {
   // In the order that --help lists them.
+  // clang-format off
   const std::vector<lh::Command> commands{
       lh::serve_command(),
       lh::client_command(),
       lh::status_command(),
       lh::publish_command(),
-      lh::fetch_command(),
-      lh::check_command(),
+      lh::relay_command(),
+      lh::authority_command(),
+      lh::authority_init_command(),
+      lh::network_create_command(),
+      lh::testnet_up_command(),
+      lh::testnet_status_command(),
+      lh::testnet_start_command(),
+      lh::testnet_add_command(),
+      lh::testnet_down_command(),
   };
+  // clang-format on
   return lh::run_command(commands, {argv + 1, argv + argc});
 }

@@ -32,7 +32,7 @@ void describe(const Json& value, std::string first_indent, std::string& out) {
   const std::string indent(first_indent.size(), ' ');
   for (const auto& item : value.items()) {
     const Json& inner = item.value();
-    if (inner == "") continue;
+    if (inner.is_string() && inner.get_ref<const std::string&>().empty()) continue;
     std::string name = printable(item.key());
     std::replace(name.begin(), name.end(), '_', ' ');
     if (value.is_array()) {

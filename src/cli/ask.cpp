@@ -1,55 +1,78 @@
 #include "cli/ask.h"
 
-#include <fcntl.h>
 #include <fmt/core.h>
-#include <sys/socket.h>
-#include <sys/un.h>
 
 #include <nlohmann/json.hpp>
 
 #include "cli/answer.h"
 #include "cli/state_folder.h"
+#include "link/socket.h"
 
 namespace lh {
 namespace {
 
-Json unanswered(const Path& state, int code) {
-  if (code == EAGAIN) {
-    return failure("timeout", fmt::format("the daemon in {} does not answer", state.string()));
+class Question {
+ public:
+  Question(Path state, const Json& request)
+      : state_(std::move(state)), unsent_(json_line(request) + "\n") {}
+
+  Json await(Duration patience) {
+    Timer deadline(loop_);
+    deadline.start(patience, [this] { fail("timeout", "the daemon in {} does not answer"); });
+    socket_ = Socket::connect(loop_, control_socket(state_), [this](auto error) { begin(error); });
+    loop_.run();
+    return answer_;
   }
-  if (code == ENOENT || code == ECONNREFUSED) {
-    return failure("not_running", fmt::format("no daemon is running in {}", state.string()));
+
+ private:
+  void begin(std::error_code error) {
+    if (!error) return write();
+    if (error.value() == ENOENT || error.value() == ECONNREFUSED) {
+      return fail("not_running", "no daemon is running in {}");
+    }
+    fail("failed", "cannot ask the daemon in {}: " + error.message());
   }
-  return failure("failed",
-                 fmt::format("cannot ask the daemon in {}: {}", state.string(), errno_text(code)));
-}
+
+  void write() {
+    const Transfer sent = socket_->write(bytes_of(unsent_));
+    unsent_.erase(0, sent.size);
+    // A daemon that refuses a request before its end has still answered.
+    if (unsent_.empty() || sent.status == Transfer::kFailed) return read();
+    socket_->when_writable([this] { write(); });
+  }
+
+  void read() {
+    ByteArray<16384> block{};
+    Transfer got;
+    while ((got = socket_->read(block)).status == Transfer::kDone) {
+      received_ += text_of(ByteSpan(block).first(got.size));
+    }
+    if (received_.ends_with('\n')) return finish(Json::parse(received_));
+    if (got.status == Transfer::kWouldBlock) return socket_->when_readable([this] { read(); });
+    fail("failed", "the daemon in {} stopped before it answered");
+  }
+
+  void fail(std::string_view error, const std::string& format) {
+    finish(failure(error, fmt::format(fmt::runtime(format), state_.string())));
+  }
+
+  void finish(Json answer) {
+    answer_ = std::move(answer);
+    loop_.stop();
+  }
+
+  Loop loop_;
+  Path state_;
+  std::unique_ptr<Socket> socket_;
+  std::string unsent_;
+  std::string received_;
+  Json answer_;
+};
 
 }  // namespace
 
 Json ask(const Path& state, const Json& request, Duration patience) {
-  const OwnedFd folder(open(state.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
-  if (!folder.valid()) return unanswered(state, errno);
-  const OwnedFd peer(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
-  const timeval limit{.tv_sec = patience / 1s, .tv_usec = patience % 1s / 1us};
-  setsockopt(peer.get(), SOL_SOCKET, SO_SNDTIMEO, &limit, sizeof limit);
-  setsockopt(peer.get(), SOL_SOCKET, SO_RCVTIMEO, &limit, sizeof limit);
-
-  sockaddr_un address{.sun_family = AF_UNIX};
-  control_socket(folder).string().copy(address.sun_path, sizeof address.sun_path - 1);
-  const std::string line = json_line(request) + "\n";
-  if (connect(peer.get(), reinterpret_cast<sockaddr*>(&address), sizeof address) != 0 ||
-      send(peer.get(), line.data(), line.size(), MSG_NOSIGNAL) < 0) {
-    return unanswered(state, errno);
-  }
-
-  std::string answer;
-  for (std::array<char, 16384> block{}; !answer.ends_with('\n');) {
-    const ssize_t size = recv(peer.get(), block.data(), block.size(), 0);
-    if (size < 0 && errno == EINTR) continue;
-    if (size <= 0) return unanswered(state, size == 0 ? ECONNRESET : errno);
-    answer.append(block.data(), size);
-  }
-  return Json::parse(answer);
+  return Question(state, request).await(patience);
 }
 
 int print_answer(const Arguments& arguments, const Json& answer,

@@ -79,6 +79,10 @@ Option network_option() {
           .required = true};
 }
 
+Option period_option() {
+  return {"period", "TIME", "How often services move to new directories", Option::kValue, "4h"};
+}
+
 Option json_option() {
   return {.name = "json", .help = "Print one JSON object", .kind = Option::kSwitch};
 }

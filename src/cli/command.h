@@ -65,5 +65,7 @@ Path default_state(std::string_view role);
 Option state_option(std::string_view role);
 Option network_option();
 Option json_option();
+// For the commands that found a network.
+Option period_option();
 
 }  // namespace lh

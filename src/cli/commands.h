@@ -11,4 +11,14 @@ Command check_command();
 Command status_command();
 Command publish_command();
 
+Command relay_command();
+Command authority_command();
+Command authority_init_command();
+Command network_create_command();
+Command testnet_up_command();
+Command testnet_status_command();
+Command testnet_start_command();
+Command testnet_add_command();
+Command testnet_down_command();
+
 }  // namespace lh

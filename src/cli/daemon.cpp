@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/log.h"
+#include "cli/process.h"
 
 namespace lh {
 namespace {
@@ -23,7 +24,7 @@ void raise_open_file_limit() {
 Daemon::Daemon(const Arguments& arguments, std::string role)
     : role_(std::move(role)),
       state_(arguments["state"].path()),
-      control_(loop_, control_socket(state_.descriptor())) {
+      control_(loop_, control_socket(state_.path())) {
   raise_open_file_limit();
   loop_.on_signal(SIGTERM, [this] { stop(); });
   loop_.on_signal(SIGINT, [this] { stop(); });
@@ -44,6 +45,9 @@ int Daemon::run(const std::function<Json()>& status) {
     throw;
   }
   control_.close();
+  // Destroying the loop restores the default handlers, which a repeated signal would then meet.
+  const sigset_t ending = ending_signals();
+  pthread_sigmask(SIG_BLOCK, &ending, nullptr);
   log::info("stopped");
   return 0;
 }

@@ -11,23 +11,13 @@
 #include <memory>
 
 #include "base/error.h"
+#include "crypto/text.h"
+#include "roster/toml.h"
 
 namespace lh {
 namespace {
 
 using Units = std::map<std::string_view, double>;
-
-std::string_view trimmed(std::string_view text) {
-  constexpr std::string_view kBlank = " \t\r\n";
-  text.remove_prefix(std::min(text.size(), text.find_first_not_of(kBlank)));
-  return text.substr(0, text.find_last_not_of(kBlank) + 1);
-}
-
-std::string lowered(std::string_view text) {
-  std::string result(text);
-  for (char& letter : result) letter = static_cast<char>(std::tolower(letter & 0xff));
-  return result;
-}
 
 // A number times its unit, if it is not negative and fits in 63 bits.
 std::optional<std::int64_t> quantity(std::string_view text, const Units& units) {
@@ -54,7 +44,7 @@ Endpoint resolve(const Setting& setting, const std::string& host, std::uint16_t 
   }
   const std::unique_ptr<addrinfo, void (*)(addrinfo*)> owner(found, freeaddrinfo);
   const addrinfo* best = found;
-  for (const addrinfo* each = found; each != nullptr; each = each->ai_next) {
+  for (const addrinfo* each = found->ai_next; each != nullptr; each = each->ai_next) {
     if (best->ai_family != AF_INET && each->ai_family == AF_INET) best = each;
   }
   std::array<char, NI_MAXHOST> ip{};
@@ -118,7 +108,7 @@ const std::string& Setting::text() const {
   return *value;
 }
 
-std::string Setting::word() const { return lowered(trimmed(text())); }
+std::string Setting::word() const { return lower_case(trimmed(text())); }
 
 std::uint64_t Setting::number(std::uint64_t least, std::uint64_t most) const {
   const std::string_view digits = trimmed(text());
@@ -130,16 +120,10 @@ std::uint64_t Setting::number(std::uint64_t least, std::uint64_t most) const {
   return result;
 }
 
-Duration Setting::duration() const {
-  const auto count = quantity(word(), {{"", 1e9},
-                                       {"ms", 1e6},
-                                       {"s", 1e9},
-                                       {"m", 60e9},
-                                       {"min", 60e9},
-                                       {"h", 3600e9},
-                                       {"d", 86400e9}});
+std::chrono::seconds Setting::duration() const {
+  const auto count = parse_duration(word());
   if (!count) fail(fmt::format("'{}' is not a length of time, such as 90s, 10m or 4h", text()));
-  return Duration(*count);
+  return *count;
 }
 
 std::uint64_t Setting::size() const {

@@ -35,7 +35,7 @@ struct Setting {
   std::string word() const;
   std::uint64_t number(std::uint64_t least, std::uint64_t most) const;
   // "90s", "10m", "4h" or "7d".
-  Duration duration() const;
+  std::chrono::seconds duration() const;
   // In bytes: "4096", "10MB" or "1.5 GiB".
   std::uint64_t size() const;
   // In bytes a second: "10MB", "10MB/s" or "80Mbit".

@@ -3,39 +3,40 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/file.h>
+#include <unistd.h>
 
 #include <thread>
 
 #include "base/error.h"
-#include "base/time.h"
 
 namespace lh {
 namespace {
 
 constexpr std::string_view kVersion = "lanternhouse state 1\n";
-
-int open_folder(const Path& path) {
-  make_private_folder(path);
-  const int fd = open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
-  if (fd < 0) throw Error(fmt::format("cannot open {}: {}", path.string(), errno_text()));
-  return fd;
-}
-
-// Waits a second, since a process that was just killed holds its lock for a moment longer.
-void lock(const OwnedFd& folder, const Path& path) {
-  for (int tries = 0; flock(folder.get(), LOCK_EX | LOCK_NB) != 0; ++tries) {
-    if (errno != EWOULDBLOCK) {
-      throw Error(fmt::format("cannot lock {}: {}", path.string(), errno_text()));
-    }
-    if (tries == 20) throw Error(fmt::format("{} is in use by another daemon", path.string()));
-    std::this_thread::sleep_for(50ms);
-  }
-}
+// A process that was just killed holds its lock for a moment longer.
+constexpr Duration kDyingTime = 1s;
 
 }  // namespace
 
-StateFolder::StateFolder(Path path) : path_(std::move(path)), folder_(open_folder(path_)) {
-  lock(folder_, path_);
+FolderLock::FolderLock(const Path& folder, Duration patience) {
+  constexpr Duration kPause = 20ms;
+  make_private_folder(folder);
+  descriptor_ = open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  while (descriptor_ < 0 || flock(descriptor_, LOCK_EX | LOCK_NB) != 0) {
+    const int code = errno;
+    if (code != EWOULDBLOCK || (patience -= kPause) < 0s) {
+      close(descriptor_);
+      throw Error(fmt::format("cannot use {}: {}", folder.string(),
+                              code == EWOULDBLOCK ? "it is in use by another process"
+                                                  : std::generic_category().message(code)));
+    }
+    std::this_thread::sleep_for(kPause);
+  }
+}
+
+FolderLock::~FolderLock() { close(descriptor_); }
+
+StateFolder::StateFolder(Path path) : path_(std::move(path)), lock_(path_, kDyingTime) {
   const Path file = path_ / "version";
   const std::optional<Bytes> version = read_file(file);
   if (!version) {
@@ -44,10 +45,6 @@ StateFolder::StateFolder(Path path) : path_(std::move(path)), folder_(open_folde
     throw Error(
         fmt::format("{} is damaged, or from a later version of Lanternhouse", file.string()));
   }
-}
-
-Path control_socket(const OwnedFd& folder) {
-  return fmt::format("/proc/self/fd/{}/control.sock", folder.get());
 }
 
 }  // namespace lh

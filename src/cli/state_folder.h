@@ -1,26 +1,36 @@
 #pragma once
 
 #include "base/files.h"
-#include "cli/owned_fd.h"
+#include "base/time.h"
 
 namespace lh {
 
-// Sole use of a daemon's state folder, until this is destroyed or the process ends.
+// Sole use of a folder, until this is destroyed or the process ends.
+class FolderLock {
+ public:
+  // Makes the folder if need be. Throws Error if another process holds it for all of `patience`.
+  FolderLock(const Path& folder, Duration patience);
+  FolderLock(const FolderLock&) = delete;
+  FolderLock& operator=(const FolderLock&) = delete;
+  ~FolderLock();
+
+ private:
+  int descriptor_ = -1;
+};
+
+// A daemon's state folder, locked.
 class StateFolder {
  public:
-  // Makes it if need be. Throws Error if it is in use, or was laid out by a later version.
+  // Throws Error if it is in use, or was laid out by a later version.
   explicit StateFolder(Path path);
 
   const Path& path() const { return path_; }
-  const OwnedFd& descriptor() const { return folder_; }
 
  private:
   Path path_;
-  OwnedFd folder_;
+  FolderLock lock_;
 };
 
-// The control socket in an open folder. The name is short enough for a socket however deep the
-// folder lies, and is good while the folder stays open.
-Path control_socket(const OwnedFd& folder);
+inline Path control_socket(const Path& state) { return state / "control.sock"; }
 
 }  // namespace lh

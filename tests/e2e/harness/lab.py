@@ -60,8 +60,8 @@ class Lab(ExitStack):
         """An HTTP server. Uploads appear in `pages`."""
         return self.backend(Site(pages), unix)
 
-    def daemon(self, command: str, *flags: object, **more: Any) -> Daemon:
-        return self._own(Daemon(self.folder(command), [command, *flags], **more))
+    def daemon(self, command: str, *flags: object, folder: Path | None = None, **more: Any) -> Daemon:
+        return self._own(Daemon(folder or self.folder(command), [command, *flags], **more))
 
     def host(self, network: Network, ports: Ports, *flags: object, **more: Any) -> Host:
         """One service. Reading `address` waits until it is reachable."""

@@ -1,0 +1,203 @@
+// The commands that found a network and run its nodes.
+#include <fmt/core.h>
+
+#include <nlohmann/json.hpp>
+
+#include "authority/authority.h"
+#include "cli/commands.h"
+#include "cli/daemon.h"
+#include "crypto/key_file.h"
+#include "relay/relay.h"
+
+namespace lh {
+namespace {
+
+constexpr std::uint64_t kLeastBandwidth = 10'000;
+constexpr std::uint64_t kLeastMemory = std::uint64_t{8} << 20;
+
+bool is_wildcard(const Endpoint& endpoint) {
+  return all_zero(ByteSpan(endpoint.ip).last(endpoint.is_v4() ? 4 : 16));
+}
+
+std::vector<Endpoint> endpoints(const std::vector<Setting>& settings) {
+  std::vector<Endpoint> result;
+  for (const Setting& setting : settings) {
+    result.push_back(setting.endpoint());
+    if (result.back().port == 0) setting.fail("the port must not be 0");
+  }
+  return result;
+}
+
+// What others are told to dial: one address, or one of each IP version.
+std::vector<Endpoint> advertised(const std::vector<Setting>& settings) {
+  std::vector<Endpoint> result = endpoints(settings);
+  for (std::size_t i = 0; i < result.size(); ++i) {
+    if (is_wildcard(result[i])) {
+      settings[i].fail(
+          fmt::format("others cannot dial {}; give this machine's address in --advertise",
+                      result[i].to_string()));
+    }
+    if (i > 1 || (i == 1 && result[0].is_v4() == result[1].is_v4())) {
+      settings[i].fail("at most one IPv4 and one IPv6 address can be advertised");
+    }
+  }
+  return result;
+}
+
+std::vector<Endpoint> listening(const Arguments& arguments) {
+  std::vector<Endpoint> result = endpoints(arguments.all("listen"));
+  if (!result.empty()) return result;
+  for (const Endpoint& dialled : advertised(arguments.all("advertise"))) {
+    result.push_back(*Endpoint::parse(dialled.is_v4() ? "0.0.0.0:0" : "[::]:0"));
+    result.back().port = dialled.port;
+  }
+  return result;
+}
+
+Relay::Options relay_options(const Arguments& arguments) {
+  std::vector<Setting> addresses = arguments.all("advertise");
+  if (addresses.empty()) addresses = arguments.all("listen");
+  if (addresses.empty()) arguments.fail("--advertise or --listen is required");
+
+  Relay::Options options;
+  options.advertise = advertised(addresses);
+  options.listen = listening(arguments);
+  if (const Setting* bandwidth = arguments.find("bandwidth")) {
+    options.bandwidth = bandwidth->rate();
+    if (options.bandwidth < kLeastBandwidth) bandwidth->fail("must be at least 10kB/s");
+  }
+  if (const Setting* family = arguments.find("family")) options.family = family->word();
+  if (const Setting* memory = arguments.find("memory")) {
+    options.memory = memory->size();
+    if (options.memory < kLeastMemory) memory->fail("must be at least 8MiB");
+  }
+  if (const Setting* storage = arguments.find("storage")) options.storage = storage->size();
+  options.state = arguments["state"].path();
+  options.network = NetworkFile::load(arguments["network"].path());
+  for (std::size_t i = 0; i < addresses.size(); ++i) {
+    if (!options.network.parameters.private_addresses && !options.advertise[i].is_public()) {
+      addresses[i].fail("this network takes only public addresses; give one in --advertise");
+    }
+  }
+  return options;
+}
+
+int run_relay(const Arguments& arguments) {
+  const Relay::Options options = relay_options(arguments);
+  Daemon daemon(arguments, "relay");
+  Relay relay(daemon.loop(), options);
+  return daemon.run([&] { return relay.status(); });
+}
+
+int run_authority(const Arguments& arguments) {
+  Authority::Options options;
+  options.listen = listening(arguments);
+  options.state = arguments["state"].path();
+  options.network = NetworkFile::load(arguments["network"].path());
+  Daemon daemon(arguments, "authority");
+  Authority authority(daemon.loop(), std::move(options));
+  return daemon.run([&] { return authority.status(); });
+}
+
+void print_file(std::string_view text) { print_line(trimmed(text)); }
+
+int make_card(const Arguments& arguments) {
+  AuthorityCard card{.addresses = advertised(arguments.all("advertise"))};
+  const StateFolder state(arguments["state"].path());
+  card.id = init_authority(state.path());
+  print_file(format_card(card));
+  return 0;
+}
+
+int create_network(const Arguments& arguments) {
+  std::vector<AuthorityCard> cards;
+  bool any_public = false;
+  for (const Setting& file : arguments.all("cards")) {
+    cards.push_back(load_card(file.path()));
+    for (const Endpoint& address : cards.back().addresses) any_public |= address.is_public();
+  }
+  Parameters parameters;
+  parameters.period = arguments["period"].duration();
+  parameters.first_ring_relays = arguments["relays"].number(1, kMostRelays);
+  if (!any_public) parameters = test_parameters(parameters.first_ring_relays, parameters.period);
+
+  const NetworkFile network = NetworkFile::create(std::move(cards), parameters);
+  print_file(network.to_toml());
+  fmt::print(stderr, "fingerprint {}\n{}\n", network.fingerprint(),
+             describe_quorum(network.authorities.size()));
+  if (!any_public) {
+    fmt::print(stderr,
+               "No authority has a public address, so this is a test network: relays may "
+               "share a subnet, and probation is short.\n");
+  }
+  return 0;
+}
+
+}  // namespace
+
+Command relay_command() {
+  return {.name = "relay",
+          .summary = "Run a relay, which forwards traffic and holds descriptors.",
+          .example =
+              "lanternhouse relay --network network.toml --advertise relay.example.org:9400 "
+              "--bandwidth 10MB/s",
+          .options = {network_option(),
+                      state_option("relay"),
+                      {"advertise", "HOST:PORT",
+                       "What others dial; once for each IP version (default: as --listen)",
+                       Option::kList},
+                      {"listen", "HOST:PORT",
+                       "Where to listen (default: the advertised port, on every address)",
+                       Option::kList},
+                      {"bandwidth", "RATE", "The most to send, such as 10MB/s or 80Mbit/s"},
+                      {"family", "NAME", "A secret name shared by all the relays of one operator"},
+                      {"memory", "SIZE", "The most to hold in queues (default: 256MiB)"},
+                      {"storage", "SIZE", "The most descriptors to keep on disk, such as 1GiB"}},
+          .run = run_relay};
+}
+
+Command authority_command() {
+  return {.name = "authority",
+          .summary =
+              "Run an authority, one of the few that agree on the roster of relays.\n"
+              "Make its key first, with 'lanternhouse authority init'.",
+          .example = "lanternhouse authority --network network.toml --state ./authority",
+          .options = {network_option(),
+                      state_option("authority"),
+                      {"listen", "HOST:PORT",
+                       "Where to listen (default: the advertised port, on every address)",
+                       Option::kList},
+                      {"advertise", "HOST:PORT",
+                       "Sets only the default for --listen: others dial what its card says",
+                       Option::kList}},
+          .run = run_authority};
+}
+
+Command authority_init_command() {
+  return {.name = "authority init",
+          .summary = "Make an authority's key, unless it has one, and print its card.",
+          .example =
+              "lanternhouse authority init --state ./authority --advertise "
+              "auth.example.org:9400 > ours.card",
+          .options = {state_option("authority"),
+                      {"advertise", "HOST:PORT", "What others dial; once for each IP version",
+                       Option::kList, "", true}},
+          .run = make_card};
+}
+
+Command network_create_command() {
+  const Parameters usual;
+  return {
+      .name = "network create",
+      .summary =
+          "Print a new network's file, made from its authorities' cards.\n"
+          "Its fingerprint goes to standard error, for the founders to compare.",
+      .example = "lanternhouse network create a.card b.card c.card d.card > network.toml",
+      .options = {{"cards", "CARD", "What 'authority init' printed", Option::kOperands, "", true},
+                  period_option(),
+                  {"relays", "N", "How many relays the network waits for before it opens",
+                   Option::kValue, std::to_string(usual.first_ring_relays)}},
+      .run = create_network};
+}
+
+}  // namespace lh
