@@ -8,6 +8,8 @@ int main(int argc, char** argv) {
       lh::client_command(),
       lh::status_command(),
       lh::publish_command(),
+      lh::fetch_command(),
+      lh::check_command(),
       lh::relay_command(),
       lh::authority_command(),
       lh::authority_init_command(),
