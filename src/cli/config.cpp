@@ -1,52 +1,36 @@
-#include <fmt/format.h>
-#include <toml++/toml.h>
+#include <fmt/core.h>
 
-#include <algorithm>
-
-#include "base/error.h"
 #include "cli/setting.h"
+#include "roster/toml.h"
 
 namespace lh {
 namespace {
 
-std::string spelling(const toml::node& node) {
-  if (const auto* text = node.as_string()) return text->get();
-  if (const auto* integer = node.as_integer()) return std::to_string(integer->get());
-  if (const auto* real = node.as_floating_point()) return fmt::to_string(real->get());
-  if (const auto* truth = node.as_boolean()) return truth->get() ? "true" : "false";
-  return "(a date)";
-}
-
 // The depth is bounded, since the parser limits nesting.
-// NOLINTNEXTLINE(misc-no-recursion)
-void add_member(Setting& table, const Path& file, std::string_view name, const toml::node& node) {
-  if (const auto* list = node.as_array()) {
-    for (const toml::node& element : *list) add_member(table, file, name, element);
-    return;
+void fill(Setting& setting, const TomlTable& table) {
+  for (const std::string& key : table.keys()) {
+    const Setting blank{.name = key,
+                        .origin = fmt::format("{}: {}", table.where(key), key),
+                        .folder = setting.folder};
+    if (!table.holds_tables(key)) {
+      for (const std::string& text : table.texts(key)) setting.members.push_back(blank.part(text));
+      continue;
+    }
+    for (const TomlTable& inner : table.tables(key)) {
+      Setting& member = setting.members.emplace_back(blank);
+      // The empty key is absent, which gives the line of this one table among those of its name.
+      member.origin = fmt::format("{}: {}", inner.where(""), key);
+      fill(member, inner);
+    }
   }
-  Setting member{.name = std::string(name),
-                 .origin = fmt::format("{}:{}: {}", file.string(), node.source().begin.line, name),
-                 .folder = table.folder};
-  if (const auto* inner = node.as_table()) {
-    for (const auto& [key, value] : *inner) add_member(member, file, key.str(), value);
-  } else {
-    member.value = spelling(node);
-  }
-  table.members.push_back(std::move(member));
 }
 
 }  // namespace
 
 Setting read_config(const Path& file) {
+  const TomlTable table = TomlTable::load(file);
   Setting root{.origin = file.string(), .folder = absolute(file).parent_path()};
-  try {
-    for (const auto& [key, value] : toml::parse_file(file.string())) {
-      add_member(root, file, key.str(), value);
-    }
-  } catch (const toml::parse_error& error) {
-    throw UsageError(
-        fmt::format("{}:{}: {}", file.string(), error.source().begin.line, error.description()));
-  }
+  fill(root, table);
   return root;
 }
 
