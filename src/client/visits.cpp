@@ -60,13 +60,10 @@ class Visits::Port final : public VisitPort {
   }
 
  private:
-  // One that could not be read is not kept, since a key for it may be added at any time.
+  // The same revision replaces itself, since a key that reads it may have been added.
   void remember(const Fetched& hint) {
-    if (!std::holds_alternative<DescriptorContents>(hint.reading)) {
-      return visits_.descriptors_.erase(visitor_);
-    }
     const auto known = cached();
-    if (!known || hint.newer_than(*known)) visits_.descriptors_.put(visitor_, hint);
+    if (!known || !known->newer_than(hint)) visits_.descriptors_.put(visitor_, hint);
   }
 
   Visits& visits_;
