@@ -108,7 +108,7 @@ class Authority::Parts final : Council::World {
   Links links_;
   FeedServer feed_;
   Census census_;
-  Reception reception_;
+  CheckInDesk reception_;
   Mesh mesh_;
   Council council_;
   Follower follower_;

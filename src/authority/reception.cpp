@@ -12,12 +12,12 @@ constexpr Duration kLongestIdle = 30s;
 
 }  // namespace
 
-Reception::Reception(Scheduler& scheduler, Links& links, RosterView& view, Census& census)
+CheckInDesk::CheckInDesk(Scheduler& scheduler, Links& links, RosterView& view, Census& census)
     : scheduler_(scheduler), view_(view), census_(census) {
   links.serve(Topic::kCheckIn, [this](auto channel) { accept(std::move(channel)); });
 }
 
-void Reception::accept(std::unique_ptr<Channel> channel) {
+void CheckInDesk::accept(std::unique_ptr<Channel> channel) {
   const auto id = channel->peer();
   // Keys are free, so strangers must not be able to keep a listed relay out.
   if (!id || (visitors_.size() >= kMostVisitors && view_->find(*id) == nullptr)) return;
@@ -31,7 +31,7 @@ void Reception::accept(std::unique_ptr<Channel> channel) {
   visitor.idle->start(kLongestIdle, [this, id = *id] { dismiss(id); });
 }
 
-bool Reception::receive(const NodeId& id, ByteSpan message) {
+bool CheckInDesk::receive(const NodeId& id, ByteSpan message) {
   Visitor& visitor = visitors_[id];
   auto decoded = wire::decode<wire::CheckInMessage>(message);
   if (!decoded || visitor.talk->backlog() > 16 * kCellSize) return false;
@@ -57,12 +57,12 @@ bool Reception::receive(const NodeId& id, ByteSpan message) {
   return true;
 }
 
-void Reception::dismiss(const NodeId& id) {
+void CheckInDesk::dismiss(const NodeId& id) {
   census_.hang_up(id);
   visitors_.erase(id);
 }
 
-std::vector<Peer> Reception::ahead() const {
+std::vector<Peer> CheckInDesk::ahead() const {
   std::vector<Peer> peers;
   for (const auto& [id, visitor] : visitors_) {
     if (visitor.height <= view_->height()) continue;

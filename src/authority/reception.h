@@ -7,9 +7,9 @@
 namespace lh {
 
 // Serves Topic::kCheckIn: one conversation for each relay, which feeds the census.
-class Reception {
+class CheckInDesk {
  public:
-  Reception(Scheduler& scheduler, Links& links, RosterView& view, Census& census);
+  CheckInDesk(Scheduler& scheduler, Links& links, RosterView& view, Census& census);
 
   // Relays that claim a newer roster than ours.
   std::vector<Peer> ahead() const;

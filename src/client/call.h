@@ -6,7 +6,7 @@
 namespace lh {
 
 class Contact;
-class Switchboard;
+class Calls;
 
 // One application's request for a stream, until it is attached. Destroying it before then gives it
 // up, and stops the visit if nobody else waits for it. Exactly one callback comes within 35 s.
@@ -24,7 +24,7 @@ class Call {
 
  private:
   friend class Contact;
-  friend class Switchboard;
+  friend class Calls;
   Call(Scheduler& scheduler, const Destination& destination);
   void fail(const Failure& failure);
 

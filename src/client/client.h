@@ -1,9 +1,9 @@
 #pragma once
 
+#include "client/calls.h"
 #include "client/check.h"
 #include "client/fetch.h"
 #include "client/proxy.h"
-#include "client/switchboard.h"
 
 namespace lh {
 
@@ -44,7 +44,7 @@ class Client {
   Origin origin_;
   Visits visits_;
   FetchFloors floors_;
-  Switchboard switchboard_;
+  Calls switchboard_;
   std::optional<Proxy> socks_;
   std::optional<Proxy> http_;
 };

@@ -1,4 +1,4 @@
-#include "client/switchboard.h"
+#include "client/calls.h"
 
 #include <nlohmann/json.hpp>
 
@@ -12,7 +12,7 @@ constexpr int kMostContactsForCall = 3;
 
 }  // namespace
 
-std::unique_ptr<Call> Switchboard::connect(const Destination& destination) {
+std::unique_ptr<Call> Calls::connect(const Destination& destination) {
   std::unique_ptr<Call> call(new Call(visits_.origin().loop(), destination));
   call->deadline_.start(kLongestCall, [this, &call = *call] {
     call.fail({Fault::kTimeout, visits_.trouble()});
@@ -21,7 +21,7 @@ std::unique_ptr<Call> Switchboard::connect(const Destination& destination) {
   return call;
 }
 
-void Switchboard::place(Call& call) {
+void Calls::place(Call& call) {
   const auto refuse = [&call](Fault fault) {
     call.deadline_.start(0s, [&call, fault] { call.fail({fault}); });
   };
@@ -36,7 +36,7 @@ void Switchboard::place(Call& call) {
   entry->contact.add(call);
 }
 
-Switchboard::Entries::iterator Switchboard::open_contact(const Visitor& visitor) {
+Calls::Entries::iterator Calls::open_contact(const Visitor& visitor) {
   const auto entry = active_.emplace(active_.end(), visits_, visitor);
   entry->home = &active_;
   entry->contact.on_idle = [this, entry] { rest(entry); };
@@ -46,11 +46,11 @@ Switchboard::Entries::iterator Switchboard::open_contact(const Visitor& visitor)
   return entry;
 }
 
-void Switchboard::move(Entries::iterator entry, Entries& to) {
+void Calls::move(Entries::iterator entry, Entries& to) {
   to.splice(to.end(), *std::exchange(entry->home, &to), entry);
 }
 
-void Switchboard::rest(Entries::iterator entry) {
+void Calls::rest(Entries::iterator entry) {
   const Contact& contact = entry->contact;
   const auto known = current_.find(contact.visitor());
   if (known == current_.end() || known->second != entry || !contact.takes_calls())
@@ -64,13 +64,13 @@ void Switchboard::rest(Entries::iterator entry) {
   if (queue.size() > (once ? kMostIdleUsedOnce : kMostIdle)) close(queue.begin());
 }
 
-void Switchboard::close(Entries::iterator entry) {
+void Calls::close(Entries::iterator entry) {
   const auto known = current_.find(entry->contact.visitor());
   if (known != current_.end() && known->second == entry) current_.erase(known);
   entry->home->erase(entry);
 }
 
-Json Switchboard::status() const {
+Json Calls::status() const {
   std::size_t visits = 0;
   std::size_t streams = 0;
   for (const Entry& entry : active_) {

@@ -10,14 +10,14 @@ namespace lh {
 //
 // Programs that make new credentials for every connection would push out the sessions worth
 // keeping, so sessions that were used once under credentials wait in a queue of their own.
-class Switchboard {
+class Calls {
  public:
   static constexpr std::size_t kMostContacts = 8192;
   static constexpr std::size_t kMostIdle = 64;
   static constexpr std::size_t kMostIdleUsedOnce = 32;
   static constexpr Duration kIdleLife = 5min;
 
-  explicit Switchboard(Visits& visits) : visits_(visits) {}
+  explicit Calls(Visits& visits) : visits_(visits) {}
 
   std::unique_ptr<Call> connect(const Destination& destination);
   // Counts of visits, sessions and streams.
