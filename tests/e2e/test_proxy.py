@@ -1,0 +1,221 @@
+"""The client as applications meet it: SOCKS5, the HTTP proxy, `fetch` and `check`."""
+
+import os
+import socket
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from harness.backends import echo
+from harness.program import PATIENCE, eventually, run
+from harness.socks import SocksError, read_all, read_exactly
+
+BIG = os.urandom(3 << 20)
+PAGES = {"/": b"hello", "/big": BIG}
+HELLO, ECHO, STUBBORN, CLOSED = 80, 7, 81, 9
+KEPT_ALIVE = b"HTTP/1.1 200 OK\r\nConnection: keep-alive\r\nContent-Length: 4\r\n\r\nmine"
+overheard = []
+
+
+def stubborn(stream):
+    """Keeps its connection whatever it is asked, notes what it hears, and answers twice."""
+    while data := stream.recv(1 << 16):
+        overheard.append(data)
+        stream.sendall(2 * KEPT_ALIVE)
+
+
+@pytest.fixture(scope="module")
+def address(shared_lab, network):
+    ports = {
+        HELLO: shared_lab.site(PAGES),
+        ECHO: shared_lab.backend(echo),
+        STUBBORN: shared_lab.backend(stubborn),
+    }
+    return shared_lab.host(network, ports).address
+
+
+@pytest.fixture(scope="module")
+def unused_address(shared_lab):
+    """A service that is published only on another network."""
+    return shared_lab.host(shared_lab.network(authorities=1), {80: "unix:/nonexistent"}).address
+
+
+def dial(port):
+    return socket.create_connection(("127.0.0.1", port), PATIENCE)
+
+
+def socks_opening(name, port):
+    return b"\5\1\0\5\1\0\3" + bytes([len(name)]) + name.encode() + port.to_bytes(2, "big")
+
+
+def mistyped(address):
+    return ("a" if address[0] != "a" else "b") + address[1:]
+
+
+def counts(client):
+    return client.status()["since_start"]
+
+
+def assert_fails(client, name, port, code, status, error):
+    """The same failure through SOCKS, a plain request, CONNECT and `check`."""
+
+    def through_socks():
+        with pytest.raises(SocksError) as caught:
+            client.connect(name, port)
+        assert caught.value.code == code
+
+    def through_http(method, target):
+        with dial(client.http_port) as stream:
+            stream.sendall(f"{method} {target} HTTP/1.1\r\n\r\n".encode())
+            response = read_all(stream).decode()
+        assert response.startswith(f"HTTP/1.1 {status} ")
+        assert f"Lanternhouse-Error: {error}\r\n" in response
+
+    def through_check():
+        answer = client.ask("check", f"{name}:{port}")
+        assert answer["error"] == error and answer["message"] and answer["advice"]
+
+    with ThreadPoolExecutor() as pool:
+        ways = [
+            pool.submit(through_socks),
+            pool.submit(through_http, "GET", f"http://{name}:{port}/"),
+            pool.submit(through_http, "CONNECT", f"{name}:{port}"),
+            pool.submit(through_check),
+        ]
+    for way in ways:
+        way.result()
+
+
+@pytest.mark.parametrize("way", ["socks", "plain", "connect"])
+def test_curl_downloads_and_uploads(client, address, way, tmp_path):
+    options = ["--fail", "--proxytunnel"] if way == "connect" else ["--fail"]
+    http = way != "socks"
+    assert client.curl(f"http://www.{address.upper()}/big", *options, http=http).stdout == BIG
+    (tmp_path / "file").write_bytes(BIG)
+    put = client.curl(f"http://{address}/{way}", *options, "-T", tmp_path / "file", http=http)
+    assert put.returncode == 0 and PAGES[f"/{way}"] == BIG
+
+
+@pytest.mark.parametrize("size", [0, 5, 100_000])
+def test_bytes_and_a_half_close_sent_before_the_reply_are_kept(client, address, size):
+    with dial(client.socks_port) as stream:
+        stream.sendall(socks_opening(address, ECHO) + BIG[:size])
+        stream.shutdown(socket.SHUT_WR)
+        assert read_all(stream) == b"\5\0\5\0\0\1" + bytes(6) + BIG[:size]
+
+
+def test_an_error_arrives_behind_bytes_that_were_never_read(client, address):
+    with dial(client.socks_port) as stream:
+        stream.sendall(socks_opening(address, CLOSED) + BIG)
+        assert read_all(stream) == b"\5\0\5\5\0\1" + bytes(6)
+
+
+def test_a_kept_connection_carries_one_request_and_one_response(client, address):
+    first = f"GET http://{address}:{STUBBORN}/ HTTP/1.1\r\nProxy-Authorization: Basic eDp5\r\n\r\n"
+    second = f"GET http://{address}/ HTTP/1.1\r\nCookie: private\r\n\r\n"
+    with dial(client.http_port) as stream:
+        stream.sendall((first + second).encode())
+        response = read_all(stream)
+    assert response == b"HTTP/1.1 200 OK\r\nContent-Length: 4\r\nConnection: close\r\n\r\nmine"
+    assert b"".join(overheard).decode() == (
+        f"GET / HTTP/1.1\r\nHost: {address}:{STUBBORN}\r\nConnection: close\r\n\r\n"
+    )
+
+
+def test_other_names_are_refused_and_never_dialled(lab, client):
+    backend = lab.site(PAGES)
+    for host in ("127.0.0.1", "localhost"):
+        url = f"http://{host}:{backend.target.split(':')[1]}/"
+        assert client.curl(url).returncode != 0
+        assert b"not_lantern" in client.curl(url, http=True).stdout
+        assert b"403" in client.curl(url, "--proxytunnel", http=True).stderr
+    assert not backend.connections
+
+
+def test_credentials_share_nothing_and_one_identity_shares_a_visit(lab, network, address):
+    client = lab.client(network)
+
+    def chat(user):
+        with client.connect(address, ECHO, user) as stream:
+            stream.sendall(b"hi")
+            assert read_exactly(stream, 2) == b"hi"
+
+    with ThreadPoolExecutor(12) as pool:
+        list(pool.map(chat, 4 * [None, "ann", "bob"]))
+    client.curl(f"http://{address}/", "--proxy-user", "cy:x", http=True)
+    client.curl(f"http://{address}/", http=True)
+    assert counts(client)["visits"] == client.status()["cached_descriptors"] == 4
+    assert counts(client)["lookups"] >= 4
+
+
+def test_throwaway_credentials_do_not_push_out_a_used_session(lab, network, address):
+    client = lab.client(network)
+    assert client.get(address) == b"hello"
+    for number in range(70):
+        with client.connect(address, ECHO, f"user{number}") as stream:
+            stream.shutdown(socket.SHUT_WR)
+            assert read_all(stream) == b""
+    eventually(lambda: client.status()["active_sessions"] == 0)
+    assert client.status()["idle_sessions"] == 33
+    assert client.get(address) == b"hello"
+    assert counts(client)["visits"] == 71
+
+
+def test_errors_that_need_no_fault(client, address, unused_address):
+    assert_fails(client, mistyped(address), HELLO, 0xF6, 400, "bad_address")
+    assert_fails(client, unused_address, HELLO, 0xF0, 404, "not_found")
+    assert_fails(client, address, CLOSED, 0x05, 502, "refused")
+    assert client.ask("fetch", unused_address)["error"] == "not_found"
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_a_lost_host_is_offline_and_is_found_again(lab, network, fault):
+    client = lab.client(network)
+    host = lab.host(network, {80: lab.site(PAGES)})
+    name = host.address
+    assert client.ask("fetch", name)["revision"] >= 1
+    getattr(host, fault)()
+    assert_fails(client, name, 80, 0xF2, 502, "offline")
+    if fault == "pause":
+        host.kill()
+    host.start()
+    assert host.address == name
+    assert client.get(name) == b"hello"
+
+
+def test_hanging_up_ends_the_visit(lab, network):
+    client = lab.client(network)
+    host = lab.host(network, {80: lab.site(PAGES)})
+    name = host.address
+    host.kill()
+    with dial(client.socks_port) as stream:
+        stream.sendall(socks_opening(name, 80))
+        assert read_exactly(stream, 2) == b"\5\0"
+        eventually(lambda: client.status()["visits_under_way"] == 1)
+    # Left alone, the visit would go on for 10 s.
+    eventually(lambda: client.status()["active_sessions"] == 0, seconds=5)
+
+
+def test_a_request_may_come_before_the_client_is_ready(lab, network, address):
+    client = lab.client(network, wait=False)
+    assert eventually(lambda: client.curl(f"http://{address}/").stdout) == b"hello"
+    assert client.lines() == ["ready"]
+
+
+def test_fetch_follows_a_new_revision(lab, network, client):
+    host = lab.host(network, {80: lab.site(PAGES)})
+    before = client.ask("fetch", host.address)
+    published = host.ask("publish")
+    after = client.ask("fetch", f" http://{host.address}/page ")
+    assert after["revision"] == published["revision"] > before["revision"]
+    assert (after["period"], after["digest"]) == (published["period"], published["digest"])
+    assert len(set(after["directories"])) == 2 * after["k"] - 1
+    assert set(published["acknowledged_by"]) <= set(after["directories"])
+
+
+def test_check_times_each_step_or_names_the_one_that_failed(client, address):
+    steps = [step["step"] for step in client.ask("check", f"{address}:80")["steps"]]
+    assert steps == ["lookup", "introduce", "rendezvous", "connect"]
+    assert "reachable" in run("check", "--state", client.state, address).stdout
+    failed = run("check", "--state", client.state, f"{address}:{CLOSED}", status=1)
+    assert "connect" in failed.stdout and "Check the port" in failed.stderr
+    assert "65535" in run("check", "--state", client.state, f"{address}:x", status=2).stderr
