@@ -66,7 +66,9 @@ void Points::give_back(const ListedPoint& point, News news, Time now) {
   if (known == nullptr) return;
   --known->under_way;
   if (news != News::kNone) known->news = news;
-  known->rests_until = std::max(known->rests_until, now + rest_after(news, ++known->failures));
+  // Tries that fail together count as one.
+  if (known->rests_until <= now || known->failures == 0) ++known->failures;
+  known->rests_until = std::max(known->rests_until, now + rest_after(news, known->failures));
 }
 
 void Points::mark_alive(const ListedPoint& point) {

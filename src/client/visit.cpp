@@ -14,6 +14,10 @@ constexpr double kToGreeting = 8;
 // One slow step is usually just slow, so the first hedge is single. Two in a row mean that relays
 // have failed, when most whole attempts cross one of them.
 constexpr std::array kHedgesInRound{1, 3, 4, 4, 4, 2, 1};
+// Beyond these, hedges go by the clock. On quick links they would otherwise spend every attempt
+// before a host that has lost its guard has had time to notice.
+constexpr int kQuickHedges = 14;
+constexpr Duration kSlowHedgeGap = 1s;
 // Queueing and puzzles take a time that says nothing about the path.
 constexpr Duration kPatienceWhenBusy = 2s;
 // Each retry is a new circuit, which a point could otherwise force as fast as it can answer.
@@ -214,6 +218,11 @@ void Visit::plan() {
   }
 }
 
+bool Visit::may_hedge() {
+  return progress_.hedges < kQuickHedges + elapsed() / kSlowHedgeGap && can_launch() &&
+         port_->may_hedge();
+}
+
 void Visit::hedge() {
   for (Try& entry : tries_) {
     if (!std::exchange(entry.suspected, true) && !busy_) entry.attempt->suspect();
@@ -221,12 +230,11 @@ void Visit::hedge() {
   const auto round = std::min<std::size_t>(rounds_, kHedgesInRound.size() - 1);
   const int wanted = busy_ ? 1 : kHedgesInRound[round];
   int started = 0;
-  for (; started < wanted && can_launch() && port_->may_hedge(); ++started) launch();
+  for (; started < wanted && may_hedge(); ++started, ++progress_.hedges) launch();
   if (started == 0) {
     return attempt_timer_.start(busy_ ? kPatienceWhenBusy : port_->patience(kToPoint),
                                 [this] { hedge(); });
   }
-  progress_.hedges += started;
   ++rounds_;
   if (!busy_) {
     ++setbacks_;

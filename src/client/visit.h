@@ -43,7 +43,7 @@ class Visit {
   static constexpr Duration kBusyAfter = 7500ms;
   // A host that has lost its guard looks dead until it has moved to another, so wait for that.
   static constexpr Duration kOfflineAfter = 10s;
-  static constexpr int kMostAttempts = 32;
+  static constexpr int kMostAttempts = 48;
 
   // When each step first finished, counted from the start.
   struct Progress {
@@ -93,6 +93,7 @@ class Visit {
   void lose(Try& entry, Attempt::Setback setback);
   void replace(Try& entry, Points::News news);
   void plan();
+  bool may_hedge();
   void hedge();
 
   void note_busy(Duration retry_after);

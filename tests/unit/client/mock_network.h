@@ -68,6 +68,8 @@ class MockNetwork {
   LookupResult::Outcome absence = LookupResult::Outcome::kNotFound;
   bool ready = true;
   bool hedging = true;
+  // Patience, as a multiple of the usual time.
+  double slack = 1.75;
   std::string trouble;
 
   int lookups = 0;
@@ -128,7 +130,9 @@ class MockNetwork {
 
     bool ready() override { return network_.ready; }
     std::string trouble() override { return network_.trouble; }
-    Duration patience(double round_trips) override { return scaled(kLink, 1.75 * round_trips); }
+    Duration patience(double round_trips) override {
+      return scaled(kLink, network_.slack * round_trips);
+    }
     bool may_hedge() override { return network_.hedging; }
     std::optional<Fetched> cached() override { return network_.cached; }
 

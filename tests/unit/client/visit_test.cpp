@@ -99,6 +99,15 @@ TEST_F(VisitTest, ItWaitsForAServiceThatIsMovingToNewPoints) {
   EXPECT_LT(took, 9s);
 }
 
+TEST_F(VisitTest, QuickHedgesLeaveAttemptsForAServiceThatComesBack) {
+  slack = 0.1;
+  always(Fate::kStalls);
+  after(5s, [this] { always(Fate::kMeets); });
+  run();
+  EXPECT_TRUE(met());
+  EXPECT_LT(took, 7s);
+}
+
 TEST_F(VisitTest, ADeadServiceIsOffline) {
   always(Fate::kGone);
   run();
