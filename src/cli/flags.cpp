@@ -22,7 +22,11 @@ CLI::Option* declare(CLI::App& app, const Option& option) {
   if (option.kind == Option::kSwitch) return app.add_flag(flag)->description(help);
   if (option.kind == Option::kOperand) return app.add_option(option.placeholder)->description(help);
   if (option.kind == Option::kOperands) {
-    return app.add_option(option.placeholder)->description(help)->expected(-1)->allow_extra_args();
+    return app.add_option(option.placeholder)
+        ->description(help)
+        ->expected(-1)
+        ->allow_extra_args()
+        ->take_all();
   }
   // A repeat is refused by Setting::find, in the same words as for a file.
   return app.add_option(flag)->description(help)->type_name(option.placeholder)->take_all();
