@@ -30,6 +30,7 @@ Schedule::Schedule(std::uint64_t seed, Rule off) : world_(options_for(seed, off)
   loss_odds_ = 8 << world_.random.below(5);
   fault_odds_ = 3 << world_.random.below(3);
   ruinous_ = odds(4);
+  uninformed_ = odds(2) ? world_.random() : 0;
   lag_odds_ = 2 << world_.random.below(3);
   world_.fate = [this](const World::Message& message) { return fate(message); };
 }
@@ -47,6 +48,7 @@ void Schedule::run() {
     }
     act();
     world_.run(world_.random.between(0s, odds(8) ? 2500ms : 300ms));
+    for (const auto& arc : damages_.arcs) world_.check_every_quorum(arc.first);
   }
   if (world_.broken.empty()) calm();
 }
@@ -58,6 +60,7 @@ World::Fate Schedule::fate(const World::Message& message) {
     (odds(3) ? fate.back : fate.there) = random.between(0s, 12s);
   }
   fate.request_lost = ((side_ >> message.from ^ side_ >> message.to) & 1) != 0 || odds(loss_odds_);
+  fate.request_lost |= message.kind == World::Kind::kPut && deaf_.contains(message.to);
   fate.reply_lost = odds(loss_odds_);
   if (odds(16)) fate.again_after = random.between(0s, 15s);
   return fate;
@@ -76,6 +79,7 @@ void Schedule::spread_roster() {
 }
 
 void Schedule::spread_to(Node node) {
+  if ((uninformed_ >> node & 1) != 0 && !odds(4)) return;
   world_.after(world_.random.between(0s, odds(lag_odds_) ? 20s : 200ms),
                [this, node, roster = world_.newest()] { world_.teach(node, roster); });
 }
@@ -139,6 +143,10 @@ void Schedule::shake_network() {
   side_ = odds(4) ? random() & random() : 0;
   for (std::uint64_t& slow : slow_) slow = random() & random() & (odds(2) ? random() : ~0ULL);
   world_.refreshes = odds(2);
+  // A revision that only k seats hold is the one most easily lost.
+  if (!odds(3)) return;
+  deaf_.clear();
+  for (std::size_t i = odds(4) ? 0 : world_.options.k - 1; i > 0; --i) deaf_.insert(pick_seat());
 }
 
 void Schedule::break_relay() {
@@ -161,6 +169,11 @@ void Schedule::break_relay() {
     case 5:
     case 6:
       return snapshots_[relay].push_back({world_.disk(relay).records});
+    case 7:
+      // A wide outage.
+      if (!odds(ruinous_ ? 1 : 3)) return;
+      for (const Node seat : world_.seats()) restart(seat);
+      return;
     default:
       return restart(relay);
   }

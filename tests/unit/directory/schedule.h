@@ -54,7 +54,10 @@ class Schedule {
   std::map<Node, std::vector<Disk>> snapshots_;
   // Bits by node.
   std::uint64_t side_ = 0;
+  std::uint64_t uninformed_ = 0;
   std::array<std::uint64_t, 4> slow_{};
+  // Those that no PutDescriptor reaches.
+  std::set<Node> deaf_;
   std::uint64_t loss_odds_ = 0;
   std::uint64_t fault_odds_ = 0;
   std::uint64_t lag_odds_ = 0;

@@ -121,6 +121,8 @@ class World {
 
   // The first promise that was broken.
   std::string broken;
+  // Asks every relay at this instant, and checks every fetch that their answers could make up.
+  void check_every_quorum(Period period);
   void check(bool kept, const std::string& otherwise);
   std::size_t acknowledgements = 0;
   std::size_t fetches = 0;

@@ -57,6 +57,32 @@ void World::send(Parcel parcel) {
   });
 }
 
+void World::check_every_quorum(Period period) {
+  const Revision owed = acknowledged(period);
+  if (owed == 0) return;
+  const wire::ArcName name = arc(period);
+  const Bytes get =
+      wire::encode<wire::DirectoryRequest>(wire::GetDescriptor{name.ring, blinded(period)});
+  std::map<Generation, std::size_t> stale;
+  for (Node relay = 0; relay < options.relays; ++relay) {
+    deliver({{client, relay, Kind::kGet}, get}, [&, relay](const std::optional<Bytes>& bytes) {
+      const auto reply = bytes ? wire::decode<wire::DirectoryReply>(*bytes) : std::nullopt;
+      const auto* shown = reply ? std::get_if<wire::Shown>(&*reply) : nullptr;
+      if (shown == nullptr || !shown->standing.sure ||
+          parse_descriptor(shown->descriptor).value_or(wire::Descriptor{}).revision >= owed) {
+        return;
+      }
+      const Generation generation = shown->standing.generation;
+      const bool seated = std::ranges::any_of(rosters_, [&](const RosterPtr& roster) {
+        const RingPtr ring = roster->ring(period);
+        return ring->generation(name.index) == generation && ring->sits_on(id(relay), name.index);
+      });
+      check(!seated || ++stale[generation] < options.k, "k sure seats lack what was acknowledged");
+    });
+  }
+  run(0s);
+}
+
 void World::deliver(const Parcel& parcel, Courier::Answered reply) {
   const auto [from, to, kind] = parcel.message;
   if (kind == Kind::kCatchUp) return deliver_to_peer(parcel, std::move(reply));
