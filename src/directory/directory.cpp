@@ -1,6 +1,7 @@
 #include "directory/directory.h"
 
 #include "directory/descriptor.h"
+#include "directory/toll.h"
 #include "wire/codec.h"
 
 namespace lh {
@@ -120,6 +121,20 @@ wire::DirectoryReply Directory::holding(const wire::RingName& ring, const Blinde
                        shown->descriptor.empty() ? Digest{} : descriptor_digest(shown->descriptor)};
 }
 
+std::optional<wire::DirectoryReply> Directory::refuse_space(const wire::PutDescriptor& offer,
+                                                            std::size_t held,
+                                                            const Digest& challenge) const {
+  const std::size_t size = offer.descriptor.size();
+  if (size <= held) return std::nullopt;
+  if (shelf_.used() + (size - held) > shelf_.limit()) return wire::Declined::kFull;
+  const puzzle::Effort effort = toll_for(size, shelf_.used(), shelf_.limit());
+  if (effort == 0 ||
+      (offer.work && offer.work->effort >= effort && puzzle::verify(challenge, *offer.work))) {
+    return std::nullopt;
+  }
+  return wire::Toll{effort};
+}
+
 void Directory::put(wire::PutDescriptor offer, const Reply& reply) {
   Bytes& bytes = offer.descriptor;
   const auto descriptor = parse_descriptor(bytes);
@@ -128,16 +143,17 @@ void Directory::put(wire::PutDescriptor offer, const Reply& reply) {
   const BlindedKey key = descriptor->certificate.blinded;
   const auto seating = place(ring, key);
   if (!seating) return reply(wire::Declined::kNotResponsible);
-  if (shelf_.find(seating->arc, key) != bytes && !is_signed(*descriptor)) {
-    return reply(wire::Declined::kInvalid);
-  }
+  const Bytes held = shelf_.find(seating->arc, key);
+  const Digest challenge = toll_challenge(context_.rings.seed(ring), key);
+  if (const auto refusal = refuse_space(offer, held.size(), challenge)) return reply(*refusal);
+  if (held != bytes && !is_signed(*descriptor)) return reply(wire::Declined::kInvalid);
   const Digest digest = descriptor_digest(bytes);
   shelf_.write({{seating->arc, key, descriptor->revision, std::move(bytes)}},
                Shelf::Source::kService, [=, this](std::optional<wire::Declined> declined) {
                  if (declined) return reply(*declined);
                  const auto answer = holding(ring, key);
-                 const auto* held = std::get_if<wire::Holding>(&answer);
-                 reply(held != nullptr && held->digest == digest ? answer : show(ring, key));
+                 const auto* kept = std::get_if<wire::Holding>(&answer);
+                 reply(kept != nullptr && kept->digest == digest ? answer : show(ring, key));
                });
 }
 

@@ -50,6 +50,9 @@ class Directory {
 
   wire::DirectoryReply show(const wire::RingName& ring, const BlindedKey& key);
   wire::DirectoryReply holding(const wire::RingName& ring, const BlindedKey& key);
+  // Nothing if the offer may have the space that it needs.
+  std::optional<wire::DirectoryReply> refuse_space(const wire::PutDescriptor& offer,
+                                                   std::size_t held, const Digest& challenge) const;
   void put(wire::PutDescriptor offer, const Reply& reply);
   wire::CatchUpReply page(const Seating& seating, const std::optional<wire::PageWanted>& wanted);
 

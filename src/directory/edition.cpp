@@ -16,6 +16,9 @@ constexpr Duration kLongestFirstTry = 5s;
 // Between tries at one seat, while the descriptor is not acknowledged and after it is.
 constexpr Duration kLongestPause = 8s;
 constexpr Duration kLongestLatePause = 60s;
+// About a tenth of a second of work.
+constexpr puzzle::Effort kSmallToll = 10;
+constexpr unsigned kTriesWhileUnsure = 4;
 
 std::string_view describe(wire::Declined declined) {
   switch (declined) {
@@ -62,6 +65,7 @@ void Edition::step() {
   follow_roster();
   const Time now = context_.scheduler.now();
   if (now >= audit_at_) audit();
+  pay_tolls();
   Time wake = acknowledge();
   wake = std::min({wake, offer_to_seats(), offer_to_spares()});
 
@@ -99,6 +103,7 @@ void Edition::follow_roster() {
     }
   } else {
     holders_.clear();
+    payer_.reset();
     grace_ends_.reset();
     second_round_ = false;
   }
@@ -137,8 +142,9 @@ Time Edition::offer_to_seats() {
         (acknowledgement_ || !settled_)) {
       continue;
     }
-    // An unsure seat is asked again only while its word is needed.
-    const bool needed = !seating_.arc.ring.derived && (!acknowledgement_ || votes() < rings.k());
+    // An unsure seat is asked a few more times, and then only while its word is needed.
+    const bool needed = !seating_.arc.ring.derived &&
+                        (!acknowledgement_ || votes() < rings.k() || one.tries < kTriesWhileUnsure);
     if (!one.holding || (needed && !counts(one))) wake = std::min(wake, offer(one));
   }
   return wake;
@@ -162,7 +168,8 @@ Time Edition::offer_to_spares() {
 Time Edition::offer(Holder& holder) {
   if (holder.waiting) return Time::max();
   if (holder.again_at > context_.scheduler.now()) return holder.again_at;
-  ask(holder, wire::PutDescriptor{seating_.arc.ring.derived, descriptor_});
+  ask(holder, wire::PutDescriptor{seating_.arc.ring.derived, descriptor_,
+                                  payer_ ? payer_->solution() : std::nullopt});
   return Time::max();
 }
 
@@ -226,6 +233,26 @@ void Edition::audit() {
   if (!idle.empty()) ask(*idle[context_.random.below(idle.size())], confirmation());
 }
 
+// A large toll is paid only when two directories ask it, so one alone cannot wear a host out.
+void Edition::pay_tolls() {
+  puzzle::Effort effort = 0;
+  for (const Holder& one : holders_) {
+    const auto asking = std::ranges::count_if(
+        holders_, [&](const Holder& other) { return other.toll >= one.toll; });
+    if (one.toll <= (asking > 1 ? kHighestToll : kSmallToll)) effort = std::max(effort, one.toll);
+  }
+  if (effort <= (payer_ ? payer_->effort() : 0)) return;
+  payer_ = std::make_unique<TollPayer>(context_.scheduler, context_.next_slice,
+                                       toll_challenge(context_.rings.seed(seating_.arc.ring), key_),
+                                       effort);
+  payer_->on_solved = [this] {
+    for (Holder& one : holders_) {
+      if (one.toll > 0) one.again_at = {};
+    }
+    review();
+  };
+}
+
 void Edition::ask(Holder& holder, const wire::DirectoryRequest& request) {
   if (!holder.courier) holder.courier = context_.courier();
   holder.waiting = true;
@@ -240,6 +267,8 @@ void Edition::take(Holder& holder, const std::optional<Bytes>& bytes) {
   const auto before = std::exchange(holder.holding, std::nullopt);
   if (holding != nullptr && holding->digest == digest_) holder.holding = *holding;
   holder.declined = declined != nullptr ? std::optional(*declined) : std::nullopt;
+  const auto* toll = reply ? std::get_if<wire::Toll>(&*reply) : nullptr;
+  holder.toll = toll != nullptr ? toll->effort : 0;
   holder.waiting = false;
 
   const bool same = before && holder.holding && before->incarnation == holder.holding->incarnation;
@@ -282,7 +311,7 @@ bool Edition::findable() const {
   // k seats that answer without it, or with an older one, would end a visit's search.
   const auto without = std::ranges::count_if(holders_, [&](const Holder& one) {
     return seating_.has(one.id) && !one.holding && !rings.is_down(one.id) &&
-           (one.tries == 0 || one.declined);
+           (one.tries == 0 || one.declined || one.toll > 0);
   });
   return std::cmp_less(without, rings.k()) && std::ranges::any_of(holders_, holds);
 }
@@ -299,6 +328,7 @@ std::string Edition::trouble() const {
   const auto refusing = std::ranges::find_if(
       holders_, [this](const Holder& one) { return one.declined && seating_.has(one.id); });
   if (refusing != holders_.end()) why += fmt::format("; one {}", describe(*refusing->declined));
+  if (payer_ && !payer_->solution()) why += "; some are filling up, and ask for work";
   return why;
 }
 

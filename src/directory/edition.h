@@ -6,6 +6,7 @@
 #include "circuit/courier.h"
 #include "directory/descriptor.h"
 #include "directory/rings.h"
+#include "directory/toll.h"
 
 namespace lh {
 
@@ -22,6 +23,7 @@ struct EditionContext {
   Scheduler& scheduler;
   Random& random;
   RosterRings& rings;
+  Time& next_slice;
   std::function<std::unique_ptr<Courier>()> courier;
 };
 
@@ -51,6 +53,8 @@ class Edition {
   bool findable() const;
   // Whether its first try is over, one way or another.
   bool settled() const { return settled_; }
+  // Whether it is still waiting for its first k answers.
+  bool setting_out() const { return !settled_ && !grace_ends_ && !second_round_; }
   // Empty while k sure seats are known to hold it, and it is acknowledged.
   std::string trouble() const;
 
@@ -66,6 +70,7 @@ class Edition {
     // Its last answer, if that was that it holds the descriptor.
     std::optional<wire::Holding> holding;
     std::optional<wire::Declined> declined;
+    puzzle::Effort toll = 0;
     enum class Second : std::uint8_t { kNone, kAsked, kConfirmed } second = Second::kNone;
   };
 
@@ -76,6 +81,7 @@ class Edition {
   Time offer(Holder& holder);
   Time acknowledge();
   void audit();
+  void pay_tolls();
 
   void ask(Holder& holder, const wire::DirectoryRequest& request);
   void take(Holder& holder, const std::optional<Bytes>& bytes);
@@ -93,6 +99,7 @@ class Edition {
   Seating seating_;
   // Seats and spare holders.
   std::list<Holder> holders_;
+  std::unique_ptr<TollPayer> payer_;
   // When waiting for the seats beyond k ends, in the round that is under way.
   std::optional<Time> grace_ends_;
   bool second_round_ = false;

@@ -18,7 +18,7 @@ constexpr unsigned kPromptBids = 3;
 Publisher::Publisher(PublisherPool& pool, Options options)
     : pool_(pool),
       options_(std::move(options)),
-      context_{pool.scheduler(), pool.random(), pool.rings(), options_.courier},
+      context_{pool.scheduler(), pool.random(), pool.rings(), pool.next_slice(), options_.courier},
       subscription_(pool.rings().view().subscribe([this] { review(); })),
       report_(pool.scheduler()) {}
 
@@ -132,7 +132,7 @@ void Publisher::outbid(Period period, Volume& volume, const wire::Descriptor& ri
 
 void Publisher::take_progress(Volume& volume) {
   const Edition& edition = *volume.edition;
-  if (edition.settled()) volume.turn.reset();
+  if (!edition.setting_out()) volume.turn.reset();
   if (edition.acknowledgement()) {
     volume.acknowledged = edition.acknowledgement();
     volume.bids = 0;

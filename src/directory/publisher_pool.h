@@ -39,6 +39,8 @@ class PublisherPool {
   Scheduler& scheduler() const { return scheduler_; }
   Random& random() const { return random_; }
   RosterRings& rings() const { return rings_; }
+  // For TollPayer.
+  Time& next_slice() { return next_slice_; }
 
  private:
   void admit_soon();
@@ -49,6 +51,7 @@ class PublisherPool {
   const std::size_t most_at_once_;
   std::size_t under_way_ = 0;
   std::list<Turn*> waiting_;
+  Time next_slice_;
   Timer admit_;
 };
 

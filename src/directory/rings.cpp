@@ -19,6 +19,11 @@ std::optional<Seating> RosterRings::seating(const wire::ArcName& arc) const {
   return Seating{arc, ring->generation(arc.index), ring->seats(arc.index)};
 }
 
+Digest RosterRings::seed(const wire::RingName& name) const {
+  const RingPtr ring = find(name);
+  return ring ? ring->seed() : Digest{};
+}
+
 std::vector<wire::ArcName> RosterRings::arcs_of(const NodeId& relay) const {
   std::vector<wire::ArcName> arcs;
   for (const RingPtr& ring : view_->rings()) {

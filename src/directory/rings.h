@@ -33,6 +33,8 @@ class RosterRings {
   // Both give nothing if this node has no such ring, or it is out of season.
   std::optional<Seating> locate(const wire::RingName& ring, const BlindedKey& key) const;
   std::optional<Seating> seating(const wire::ArcName& arc) const;
+  // Zeros if there is no such ring.
+  Digest seed(const wire::RingName& name) const;
   // In announced rings.
   std::vector<wire::ArcName> arcs_of(const NodeId& relay) const;
   // The incarnation that the ring names, if the relay has had its seat since generation 0.

@@ -59,8 +59,8 @@ Time Search::step() {
   const bool weak = std::cmp_less(live, rings.k());
   Time wake = ask_seats(before, context_.request.purpose == LookupRequest::Purpose::kFetch ||
                                     before.setbacks > 0 || weak || now >= slow);
-  if (hint() == nullptr && !desperate_ &&
-      (weak || before.setbacks >= rings.k() || now >= very_slow)) {
+  if (!desperate_ &&
+      (weak || before.setbacks >= rings.k() || (now >= very_slow && hint() == nullptr))) {
     desperate_ = true;
     for (const NodeId& spare : rings.spares(seating_.arc)) ask(entry(spare));
   }

@@ -76,7 +76,7 @@ class Search {
   const std::optional<LookupResult>& result() const { return result_; }
   // Null until something no lower than the floor is found.
   const Fetched* hint() const;
-  // The seats have failed, or are very slow, to give even a hint.
+  // The seats have no quorum, or are very slow to give even a hint.
   bool desperate() const { return desperate_; }
 
  private:

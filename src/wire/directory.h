@@ -2,6 +2,7 @@
 
 #include <variant>
 
+#include "crypto/puzzle.h"
 #include "wire/roster.h"
 
 // What services, clients and other seats say to a directory. See docs/protocol/directory.md.
@@ -54,11 +55,13 @@ struct GetDescriptor {
   BlindedKey key;
   LH_FIELDS(ring, key)
 };
-// The first round of publishing. Answered with Holding, or with Shown if it lost to another.
+// The first round of publishing. Answered with Holding or Toll, or with Shown if it lost to
+// another.
 struct PutDescriptor {
   bool derived = false;
   Bytes descriptor;
-  LH_FIELDS(derived, descriptor)
+  std::optional<puzzle::Solution> work;
+  LH_FIELDS(derived, descriptor, work)
 };
 // The second round. Answered with Holding.
 struct ConfirmDescriptor {
@@ -91,7 +94,12 @@ enum class Declined : std::uint8_t {
   kBusy,
   kMaxValue = kBusy,
 };
-using DirectoryReply = std::variant<Shown, Holding, Declined>;
+// It will take the descriptor with this much work.
+struct Toll {
+  puzzle::Effort effort = 0;
+  LH_FIELDS(effort)
+};
+using DirectoryReply = std::variant<Shown, Holding, Declined, Toll>;
 
 // Between seats, one request and one reply on each channel of Topic::kCatchUp.
 inline constexpr std::size_t kMostListed = 256;

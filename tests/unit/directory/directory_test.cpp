@@ -14,9 +14,10 @@ wire::DirectoryReply ask(Scene& scene, World::Node relay, const Bytes& request) 
   return wire::decode<wire::DirectoryReply>(reply.value()).value();
 }
 
-Bytes put(Scene& scene, const Delegation& delegation, Revision revision) {
+Bytes put(Scene& scene, const Delegation& delegation, Revision revision,
+          std::optional<puzzle::Solution> work = {}) {
   return wire::encode<wire::DirectoryRequest>(wire::PutDescriptor{
-      false, seal_descriptor({}, delegation, revision, {}, std::nullopt, scene.random)});
+      false, seal_descriptor({}, delegation, revision, {}, std::nullopt, scene.random), work});
 }
 
 // Another service on the same arc as the scene's.
@@ -27,6 +28,13 @@ Delegation neighbour(Scene& scene) {
     const Arc arc = scene.roster().ring(period)->arc_of(delegation.certificate.blinded);
     if (arc == scene.arc(period).index) return delegation;
   }
+}
+
+puzzle::Solution work_for(Scene& scene, const Delegation& service, puzzle::Effort effort) {
+  const Digest& seed = scene.roster().ring(scene.period())->seed();
+  return puzzle::Solver(toll_challenge(seed, service.certificate.blinded), effort)
+      .run(1 << 20)
+      .value();
 }
 
 auto is(wire::Declined why) { return testing::VariantWith<wire::Declined>(why); }
@@ -68,7 +76,8 @@ TEST(Directory, WhenFullDeclinesNewServicesButNotOldOnesOrCatchingUp) {
   const auto seats = scene.seats();
   const Delegation first = neighbour(scene);
   EXPECT_THAT(ask(scene, seats[0], put(scene, first, 1)), is_held());
-  EXPECT_THAT(ask(scene, seats[0], put(scene, neighbour(scene), 1)), is_held());
+  const Delegation second = neighbour(scene);
+  EXPECT_THAT(ask(scene, seats[0], put(scene, second, 1, work_for(scene, second, 9))), is_held());
   EXPECT_THAT(ask(scene, seats[0], put(scene, neighbour(scene), 1)), is(wire::Declined::kFull));
   EXPECT_THAT(ask(scene, seats[0], put(scene, first, 2)), is_held());
 
@@ -79,6 +88,27 @@ TEST(Directory, WhenFullDeclinesNewServicesButNotOldOnesOrCatchingUp) {
   scene.run(1s);
   EXPECT_FALSE(scene.directory(seats[0])->lagging());
   EXPECT_EQ(scene.directory(seats[0])->shelf().count(), 3U);
+}
+
+TEST(Directory, ChargesWorkForSpaceAsItFills) {
+  Scene scene({.storage_limit = 7 * kSmallDescriptor});
+  const Delegation first = neighbour(scene);
+  const Delegation second = neighbour(scene);
+  for (const auto seat : scene.seats()) {
+    for (const Delegation& service : {first, second}) {
+      EXPECT_THAT(ask(scene, seat, put(scene, service, 1)), is_held());
+    }
+  }
+  const Delegation third = neighbour(scene);
+  for (const auto& work :
+       {puzzle::Solution{}, work_for(scene, third, 7), work_for(scene, first, 8)}) {
+    const auto reply = ask(scene, scene.seats()[0], put(scene, third, 1, work));
+    EXPECT_THAT(reply, testing::VariantWith<wire::Toll>(testing::Field(&wire::Toll::effort, 8)));
+  }
+  EXPECT_THAT(ask(scene, scene.seats()[0], put(scene, first, 2)), is_held());
+  scene.publish();
+  scene.run(30s);
+  EXPECT_EQ(scene.publisher->status().acknowledged_by.size(), 5U);
 }
 
 TEST(Directory, CatchesUpInPagesAndCopiesOnlyWhatIsNew) {

@@ -69,7 +69,9 @@ TEST(Publisher, SendsANewSeatTheDescriptor) {
   scene.remove(scene.seats()[0]);
   scene.teach_all();
   scene.run(3s);
-  EXPECT_EQ(scene.sent[Kind::kPut], 6U);
+  // Twice, since it is still catching up the first time.
+  EXPECT_EQ(scene.sent[Kind::kPut], 5U + 2);
+  EXPECT_EQ(scene.publisher->status().acknowledged_by.size(), 5U);
   EXPECT_EQ(scene.stored(), 6U);
   EXPECT_EQ(scene.publisher->status().trouble, "");
 }

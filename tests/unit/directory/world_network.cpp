@@ -119,7 +119,8 @@ Bytes World::forge_reply(const Parcel& parcel, const Bytes& bytes) {
                             : std::nullopt;
     if (theirs) standing.generation = theirs->generation;
   };
-  std::visit(Overloaded{[](wire::Declined) {}, [&](auto& answer) { forge(answer.standing); }},
+  std::visit(Overloaded{[](wire::Declined) {}, [](wire::Toll) {},
+                        [&](auto& answer) { forge(answer.standing); }},
              reply);
   if (tamper && from == client) tamper(to, reply);
   if (kind == Kind::kPut) first_round_[{from, to, period}] = wire::encode(reply);
