@@ -96,7 +96,7 @@ class Agreement {
   Round round() const { return own_.round; }
   std::size_t proposer(Round round) const;
   bool voted(Phase phase) const { return own_.votes[static_cast<std::size_t>(phase)].has_value(); }
-  Log* log_for(Round round);
+  Log* log_for(Round other);
   void note_round(std::size_t from, Round round);
   bool learn(const wire::Backed& backed);
   std::optional<wire::Certificate> quorum_for(Round round, Phase phase,
@@ -106,7 +106,7 @@ class Agreement {
   void advance();
   void gather();
   std::optional<Round> round_to_join() const;
-  void enter(Round round);
+  void enter(Round number);
   void propose();
   bool vote_if_ready();
   void cast(Phase phase, const std::optional<Digest>& entry);

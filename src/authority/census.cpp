@@ -174,7 +174,7 @@ std::vector<wire::Wish> Census::wishes(std::span<const wire::Motion> motions) {
   keep_some(wishes, wire::kMostWishes - first.size(), view_.chain().head());
   wishes.insert(wishes.end(), first.begin(), first.end());
   std::ranges::sort(wishes);
-  wishes.erase(std::ranges::unique(wishes).begin(), wishes.end());
+  wishes.erase(std::unique(wishes.begin(), wishes.end()), wishes.end());
   return wishes;
 }
 

@@ -15,6 +15,7 @@ struct KeyedHash {
   template <class Key>
   std::size_t operator()(const Key& key) const {
     static_assert(std::has_unique_object_representations_v<Key>);
+    // NOLINTNEXTLINE(bugprone-sizeof-expression): a key may be a pointer.
     return keyed_hash({reinterpret_cast<const std::uint8_t*>(&key), sizeof(Key)});
   }
 };

@@ -18,8 +18,9 @@ bool PathPicker::add_pinned(RelayPath& path, const PinnedRelays& from) const {
     if (relay != nullptr && relay->up() && is_unrelated(path, *relay)) choices.push_back(relay);
   }
   if (choices.empty()) return false;
-  const auto rest = std::ranges::partition(choices, [&](auto* relay) { return !doubted(*relay); });
-  const std::size_t trusted = choices.size() - rest.size();
+  const auto rest =
+      std::partition(choices.begin(), choices.end(), [&](auto* relay) { return !doubted(*relay); });
+  const std::size_t trusted = rest - choices.begin();
   path.push_back(choices[random.below(trusted > 0 ? trusted : choices.size())]);
   return true;
 }

@@ -95,7 +95,7 @@ int run_authority(const Arguments& arguments) {
   options.state = arguments["state"].path();
   options.network = NetworkFile::load(arguments["network"].path());
   Daemon daemon(arguments, "authority");
-  Authority authority(daemon.loop(), std::move(options));
+  Authority authority(daemon.loop(), options);
   return daemon.run([&] { return authority.status(); });
 }
 

@@ -31,7 +31,7 @@ class Chain {
   const Digest& head() const { return head_digest_; }
 
   // Takes an encoded wire::Update from anyone. A failure changes nothing.
-  Adoption adopt(ByteSpan update);
+  Adoption adopt(ByteSpan bytes);
   // Empty if a peer at that height needs nothing. A peer whose `head` is given, and is not in this
   // chain, gets a snapshot.
   Bytes update_from(Height height, const std::optional<Digest>& head = std::nullopt) const;

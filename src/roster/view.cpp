@@ -101,7 +101,7 @@ std::vector<Period> RosterView::publishing_periods() const {
   }
   std::erase_if(found, [this](Period period) { return !has_ring(period); });
   std::ranges::sort(found);
-  found.erase(std::ranges::unique(found).begin(), found.end());
+  found.erase(std::unique(found.begin(), found.end()), found.end());
   return found;
 }
 

@@ -42,7 +42,8 @@ def test_nodes_come_back_as_themselves_and_more_can_join(lab):
         eventually(lambda: healthy(node), f"{node.name} to be healthy")
         assert node.status()["id"] == node.id
     eventually(lambda: authority.status()["relays_up"] == 18, "every relay to be listed")
-    assert "no node 'relay99'" in run("testnet", "start", network.folder, "relay99", status=2).stderr
+    unknown = run("testnet", "start", network.folder, "relay99", status=2)
+    assert "no node 'relay99'" in unknown.stderr
 
 
 def test_down_stops_paused_nodes_and_up_restarts_them(lab):

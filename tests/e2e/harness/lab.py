@@ -60,7 +60,9 @@ class Lab(ExitStack):
         """An HTTP server. Uploads appear in `pages`."""
         return self.backend(Site(pages), unix)
 
-    def daemon(self, command: str, *flags: object, folder: Path | None = None, **more: Any) -> Daemon:
+    def daemon(
+        self, command: str, *flags: object, folder: Path | None = None, **more: Any
+    ) -> Daemon:
         return self._own(Daemon(folder or self.folder(command), [command, *flags], **more))
 
     def host(self, network: Network, ports: Ports, *flags: object, **more: Any) -> Host:

@@ -19,7 +19,7 @@ TEST(HandshakeKeys, SurviveARestartAreReplacedDailyAndThenErased) {
   const Secret secret = keys.find(wire::key_hint(first))->secret();
   const auto on_disk = [&] {
     const Bytes content = read_file(file).value_or(Bytes());
-    return !std::ranges::search(content, secret.bytes).empty();
+    return text_of(content).find(text_of(secret.bytes)) != std::string_view::npos;
   };
 
   scheduler.advance(24h + 2min);
