@@ -8,6 +8,7 @@ import select
 import shutil
 import signal
 import socket
+import statistics
 import subprocess
 import sys
 import time
@@ -166,7 +167,9 @@ def harming_the_path(network, pieces, marks, harm):
         if number + 30 in marks:
             before = {node: cpu_time(node) for node in alive}
         if number in marks:
-            busiest = max(alive, key=lambda node: cpu_time(node) - before[node])
+            work = {node: cpu_time(node) - before[node] for node in alive}
+            busiest = max(alive, key=work.get)
+            assert work[busiest] > 3 * statistics.median(work.values()), "not clearly on the path"
             alive.remove(busiest)
             # First, so that data is still in flight.
             os.kill(busiest.pid, signal.SIGSTOP)
