@@ -4,9 +4,11 @@ import os
 import shutil
 import socket
 import subprocess
+from functools import partial
+from selectors import EVENT_READ, PollSelector
 from types import SimpleNamespace
 
-from harness import BINARY, PATIENCE, Network, eventually, run
+from harness import BINARY, PATIENCE, Backend, Network, eventually, run
 
 
 def healthy(node):
@@ -85,6 +87,32 @@ def test_an_interrupted_up_stops_its_nodes(lab):
         with socket.socket() as probe:
             assert probe.connect_ex(("127.0.0.1", node.port)) != 0
     assert os.listdir(network.folder) == ["logs"]
+
+
+def test_a_proxy_can_stand_in_front_of_every_node(lab):
+    count = 13
+    base = lab.port(2 * count)
+
+    def forward(port, front):
+        with socket.create_connection(("127.0.0.1", port)) as back, PollSelector() as selector:
+            other = {front: back, back: front}
+            for stream in other:
+                selector.register(stream, EVENT_READ)
+            while data := (source := selector.select()[0][0].fileobj).recv(1 << 16):
+                other[source].sendall(data)
+
+    proxies = [Backend(partial(forward, port), port + count) for port in range(base, base + count)]
+    for proxy in proxies:
+        lab.callback(proxy.stop)
+    network = Network(lab.folder("network"))
+    ports = ["--base-port", base, "--advertise-offset", count]
+    run("testnet", "up", network.folder, "--relays", 12, "--authorities", 1, *ports)
+    lab.callback(network.close)
+
+    host = lab.host(network, {80: lab.site({"/": b"proxied"})})
+    assert lab.client(network).get(host.address) == b"proxied"
+    assert [node.port for node in network.nodes()] == list(range(base, base + count))
+    assert all(proxy.connections for proxy in proxies)
 
 
 def test_founding_a_network_by_hand(lab):
