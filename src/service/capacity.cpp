@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/log.h"
+
 namespace lh {
 namespace {
 
@@ -64,14 +66,16 @@ void Capacity::adjust(Time now, Duration length) {
   // A delay that remains with little under way is the network's, and not the host's own.
   const bool innocent = !loaded || limit() <= kLeast;
   if (round_.trip_with_stem && (innocent || *round_.trip_with_stem < usual)) {
-    usual_ = usual + (std::min(*round_.trip_with_stem, 2 * tolerable) - usual) / 8;
+    const int patience = limit() <= kLeast ? 2 : 8;
+    usual_ = usual + (std::min(*round_.trip_with_stem, 2 * tolerable) - usual) / patience;
   }
 
   // By Little's law, how many were under way among those that got through.
   const double carried = in_seconds(round_.total) / in_seconds(length);
   if (slow && loaded) {
     const double share = round_.trip ? in_seconds(tolerable) / in_seconds(*round_.trip) : 0;
-    limit_ = std::min(limit_, round_.trip ? 0.9 * share * carried : limit_ / 2);
+    // To no less than a third, since one stall of the whole network looks the same.
+    limit_ = std::clamp(0.9 * share * carried, limit_ / 3, limit_);
     slowed_ = now;
   } else if (!slow && round_.held_back) {
     const bool clear = *round_.trip < scaled(usual, 1.1) + 4ms;
@@ -80,6 +84,11 @@ void Capacity::adjust(Time now, Duration length) {
     limit_ = round_.overdue ? growth * limit_ : std::clamp(2 * carried, limit_, growth * limit_);
   }
   limit_ = std::clamp<double>(limit_, kLeast, kMost);
+  if (loaded) {
+    log::debug("capacity: usual {:.0f} ms, quickest {:.0f} ms, carried {:.0f}, limit {}",
+               in_seconds(usual) * 1e3, in_seconds(round_.trip.value_or(0s)) * 1e3, carried,
+               limit());
+  }
 }
 
 }  // namespace lh
