@@ -62,6 +62,7 @@ class Simulation {
         network_(random_, random_.below(16) == 0 ? 7 : 4, test_parameters(5)),
         loss_(size() * size() * kKinds) {
     assign_flaws();
+    if (one_in(2)) shunned_ = random_.below(size());
     for (Node& node : nodes_) start(node);
   }
 
@@ -89,7 +90,7 @@ class Simulation {
     }
     if (from.flaw == Flaw::kLies) {
       // Its votes are made to order, in `flatter`.
-      if (vote == nullptr || one_in(4)) post(from.index, target, one_in(5) ? twist(message) : message);
+      if (vote == nullptr || !vote->ballot.entry || one_in(4)) post(from.index, target, one_in(5) ? twist(message) : message);
       return;
     }
     if (vote != nullptr && cast_.emplace(from.index, wire::encode(vote->ballot)).second) {
@@ -98,7 +99,7 @@ class Simulation {
     }
     post(from.index, target, message);
     // A disk is most likely to matter just after a vote has left.
-    if (!calm_ && vote != nullptr && vote->ballot.entry && restless(from) && one_in(8)) {
+    if (!calm_ && vote != nullptr && vote->ballot.entry && restless(from) && one_in(20)) {
       later(0s, [this, &from] { disturb(from); });
     }
   }
@@ -192,9 +193,7 @@ class Simulation {
     const bool one_way = one_in(2);
     slowest_ = one_in(4) ? 1500ms : 60ms;
     std::array<std::uint64_t, kKinds> harshness{};
-    for (auto& level : harshness) level = random_.below(3) * 20;
-    // Lost precommits make more rounds, which is where locks matter.
-    harshness.back() = random_.below(4) * 25;
+    for (auto& level : harshness) level = random_.below(3) * (shunned_ ? 5 : 20);
     for (std::size_t i = 0; i < loss_.size(); ++i) {
       const auto from = (side >> (i / kKinds / size())) & 1;
       const auto to = (side >> (i / kKinds % size())) & 1;
@@ -215,7 +214,8 @@ class Simulation {
     const auto* vote = std::get_if<wire::Vote>(&message);
     const bool precommit = vote != nullptr && vote->ballot.phase == wire::Phase::kPrecommit;
     const std::size_t kind = precommit ? kKinds - 1 : message.index();
-    Bytes bytes = wire::encode(message);
+    if (precommit && vote->ballot.entry && (from == shunned_ || to == shunned_)) return;
+    Bytes bytes = wire::encode(liars_.contains(to) && !repented_ ? unheeded(message) : message);
     const bool lying = liars_.contains(from) && !repented_;
     if (lying && one_in(20)) bytes[random_.below(bytes.size())] ^= random_();
     for (Node& node : nodes_) {
@@ -234,9 +234,17 @@ class Simulation {
     for (const std::size_t liar : liars_) {
       const Signature signature = sign_ballot(network_.keys[liar], network_.chain.network(), ballot);
       // Withholding a precommit leaves a height undecided, though a certificate could be made.
-      const bool deciding = ballot.phase == wire::Phase::kPrecommit && ballot.entry;
-      if (!deciding || one_in(3)) post(liar, target, wire::Vote{ballot, signature});
+      const bool withheld = ballot.phase == wire::Phase::kPrecommit && (shunned_ || !one_in(3));
+      const wire::Vote against{{ballot.height, ballot.round, ballot.phase}};
+      post(liar, target, withheld ? against : wire::Vote{ballot, signature});
     }
+  }
+
+  // Liars take no notice of what is backed, and go on proposing new values.
+  static AgreementMessage unheeded(AgreementMessage message) {
+    if (auto* status = std::get_if<wire::Status>(&message)) status->progress.backed.reset();
+    if (auto* vote = std::get_if<wire::Vote>(&message)) vote->ballot.entry.reset();
+    return message;
   }
 
   AgreementMessage twist(AgreementMessage message) {
@@ -272,6 +280,7 @@ class Simulation {
   // Liars go on lying, unless a wiped disk already makes one fault too many.
   void recover() {
     calm_ = true;
+    shunned_.reset();
     slowest_ = 60ms;
     std::ranges::fill(loss_, 0);
     repented_ = std::ranges::any_of(nodes_, &Node::wiped);
@@ -296,6 +305,8 @@ class Simulation {
   std::set<std::size_t> liars_;
   std::vector<std::uint64_t> loss_;
   Duration slowest_ = 60ms;
+  // Precommits for an entry neither reach nor leave this one, so that heights take many rounds.
+  std::optional<std::size_t> shunned_;
   bool calm_ = false;
   bool repented_ = false;
   std::list<Timer> timers_;

@@ -38,9 +38,9 @@ class PlantedBug : public testing::TestWithParam<Planted> {};
 
 TEST_P(PlantedBug, IsCaughtAsAFork) {
   std::uint64_t seed = 0;
-  while (seed < 2000 && !simulate(seed, GetParam()).failure.starts_with("two entries")) ++seed;
+  while (seed < 300 && !simulate(seed, GetParam()).failure.starts_with("two entries")) ++seed;
   std::cout << "caught by seed " << seed << "\n";
-  EXPECT_LT(seed, 2000);
+  EXPECT_LT(seed, 300);
 }
 
 INSTANTIATE_TEST_SUITE_P(Simulation, PlantedBug,
