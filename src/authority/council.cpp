@@ -107,13 +107,24 @@ void Council::handle(const NodeId& from, std::size_t index, const wire::Status& 
     try_rejoin();
   }
   Colleague& colleague = colleagues_[from];
-  const Colleague before =
-      std::exchange(colleague, {scheduler_.now(), progress.height, progress.round, status.software,
-                                status.rejoining, status.nonce, colleague.helped});
-  // It dropped whatever came before it got here.
-  const bool arrived = progress.height == height_ &&
-                       (before.height != height_ || progress.round > before.round.value_or(0) + 1);
-  if (before.nonce != status.nonce || arrived) repeat_to(from);
+  // It dropped whatever came before it started, or before it got here.
+  const bool missed =
+      colleague.nonce != status.nonce ||
+      (progress.height == height_ &&
+       (colleague.height != height_ || progress.round > colleague.round.value_or(0) + 1));
+  colleague.heard = scheduler_.now();
+  colleague.height = progress.height;
+  colleague.round = progress.round;
+  colleague.software = status.software;
+  colleague.rejoining = status.rejoining;
+  colleague.nonce = status.nonce;
+  // Paced, or two processes with one key would prompt us, and we them, without end.
+  if (missed &&
+      (colleague.prompted_height != height_ || scheduler_.now() > colleague.prompted + kTick)) {
+    colleague.prompted = scheduler_.now();
+    colleague.prompted_height = height_;
+    repeat_to(from);
+  }
   if (progress.height < height_) help(from);
 }
 
@@ -140,11 +151,15 @@ void Council::try_rejoin() {
 }
 
 void Council::send_status(const NodeId& peer) {
+  const wire::Progress progress = agreement_->progress();
+  // A colleague that is rejoining may rely on our round only if a restart could not undo it.
+  const bool binding = !record_ || progress.round.value_or(0) == 0 ||
+                       (record_->height == height_ && record_->round == progress.round);
   const wire::Status status{.software = software_version(),
-                            .progress = agreement_->progress(),
+                            .progress = progress,
                             .rejoining = rejoining(),
                             .nonce = nonce_,
-                            .echo = colleagues_[peer].nonce};
+                            .echo = binding ? colleagues_[peer].nonce : wire::Nonce{}};
   world_.send(peer, wire::encode<wire::AgreementMessage>(status));
 }
 

@@ -34,7 +34,10 @@ class Council final : Agreement::Host {
     SoftwareVersion software{};
     bool rejoining = false;
     wire::Nonce nonce;
+    // When we last sent it entries, and when and at what height we last repeated on its prompting.
     Time helped{};
+    Time prompted{};
+    Height prompted_height = 0;
   };
 
   // `record` is nothing if the disk has none.

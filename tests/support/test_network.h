@@ -40,7 +40,8 @@ struct TestNetwork {
   static std::vector<AuthorityCard> cards_of(const std::vector<NodeKey>& keys) {
     std::vector<AuthorityCard> cards;
     cards.reserve(keys.size());
-    for (const NodeKey& key : keys) cards.push_back({key.public_key(), {loopback(1 + cards.size())}});
+    for (const NodeKey& key : keys)
+      cards.push_back({key.public_key(), {loopback(1 + cards.size())}});
     return cards;
   }
 

@@ -75,7 +75,7 @@ class Simulation {
         if (one_in(12)) disturb(*std::next(nodes_.begin(), random_.below(nodes_.size())));
       }
     }
-    if (outcome_.failure.empty()) recover();
+    if (outcome_.failure.empty() && planted_ == Planted::kNothing) recover();
     outcome_.heights = heads_.size();
     return outcome_;
   }
@@ -90,7 +90,8 @@ class Simulation {
     }
     if (from.flaw == Flaw::kLies) {
       // Its votes are made to order, in `flatter`.
-      if (vote == nullptr || !vote->ballot.entry || one_in(4)) post(from.index, target, one_in(5) ? twist(message) : message);
+      if (vote == nullptr || !vote->ballot.entry || one_in(4))
+        post(from.index, target, one_in(5) ? twist(message) : message);
       return;
     }
     if (vote != nullptr && cast_.emplace(from.index, wire::encode(vote->ballot)).second) {
@@ -222,9 +223,10 @@ class Simulation {
       const auto loss = lying ? 30 : loss_[(from * size() + to) * kKinds + kind];
       if (node.index != to || random_.below(100) < loss) continue;
       do {
-        later(random_.between(1ms, one_in(30) ? 4 * slowest_ : slowest_), [this, &node, from, bytes] {
-          if (node.council) node.council->receive(network_.keys[from].public_key(), bytes);
-        });
+        later(random_.between(1ms, one_in(30) ? 4 * slowest_ : slowest_),
+              [this, &node, from, bytes] {
+                if (node.council) node.council->receive(network_.keys[from].public_key(), bytes);
+              });
       } while (one_in(20));
     }
   }
@@ -232,7 +234,8 @@ class Simulation {
   // Liars tell each authority that they vote as it does.
   void flatter(std::size_t target, const wire::Ballot& ballot) {
     for (const std::size_t liar : liars_) {
-      const Signature signature = sign_ballot(network_.keys[liar], network_.chain.network(), ballot);
+      const Signature signature =
+          sign_ballot(network_.keys[liar], network_.chain.network(), ballot);
       // Withholding a precommit leaves a height undecided, though a certificate could be made.
       const bool withheld = ballot.phase == wire::Phase::kPrecommit && (shunned_ || !one_in(3));
       const wire::Vote against{{ballot.height, ballot.round, ballot.phase}};

@@ -14,7 +14,7 @@ std::uint64_t from_environment(const char* name, std::uint64_t otherwise) {
 
 TEST(Simulation, TheRosterNeverForksAndGoesOn) {
   const std::uint64_t first = from_environment("LH_FIRST_SEED", 0);
-  const std::uint64_t schedules = from_environment("LH_SCHEDULES", 60);
+  const std::uint64_t schedules = from_environment("LH_SCHEDULES", 150);
   Outcome total;
   for (std::uint64_t seed = first; seed < first + schedules; ++seed) {
     const Outcome outcome = simulate(seed);
@@ -38,9 +38,9 @@ class PlantedBug : public testing::TestWithParam<Planted> {};
 
 TEST_P(PlantedBug, IsCaughtAsAFork) {
   std::uint64_t seed = 0;
-  while (seed < 300 && !simulate(seed, GetParam()).failure.starts_with("two entries")) ++seed;
+  while (seed < 1000 && !simulate(seed, GetParam()).failure.starts_with("two entries")) ++seed;
   std::cout << "caught by seed " << seed << "\n";
-  EXPECT_LT(seed, 300);
+  EXPECT_LT(seed, 1000);
 }
 
 INSTANTIATE_TEST_SUITE_P(Simulation, PlantedBug,

@@ -1,0 +1,299 @@
+// The census and the drafting of entries together, against relays that a test controls.
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "authority/census.h"
+#include "authority/decide.h"
+#include "authority/reports.h"
+#include "support/manual_scheduler.h"
+#include "support/test_network.h"
+#include "wire/codec.h"
+
+namespace lh {
+namespace {
+
+using wire::Standing;
+
+class Rules : public testing::Test {
+ protected:
+  explicit Rules(const Parameters& parameters = test_parameters(12, 10min))
+      : network_(random_, 4, parameters) {}
+
+  wire::Description& join(const Endpoint& address = loopback(9), const Family& family = {}) {
+    const auto id = random_.draw<NodeId>();
+    relays_[id] = {id, {address}, {}, random_.draw<Incarnation>(), {}, 0, family};
+    census_.enrol(relays_[id]);
+    return relays_[id];
+  }
+  void found(std::size_t relays = 12) {
+    while (relays_.size() < relays) join();
+    run(5s);
+  }
+
+  std::vector<wire::SignedReport> reports(const std::vector<wire::Wish>& wishes) {
+    std::vector<wire::SignedReport> all;
+    for (std::size_t i = 0; i < 3; ++i) {
+      all.push_back(write_report(network_.chain, network_.keys[i], i, clock_.wall(), wishes));
+    }
+    return all;
+  }
+  // Each second the living relays beat, and three authorities report what the census wants.
+  void run(Duration span) {
+    for (Duration passed{}; passed < span; passed += 1s) {
+      clock_.advance(1s);
+      for (const auto& [id, description] : relays_) {
+        if (!silent_.contains(id)) census_.beat(id, sure_arcs(id));
+      }
+      const Decision decision = decide(roster(), reports(census_.wishes(motions_)));
+      ASSERT_EQ(view_.adopt(network_.extend(decision.time, decision.changes)), Adoption::kAdopted);
+    }
+  }
+  std::vector<SureArc> sure_arcs(const NodeId& id) const {
+    std::vector<SureArc> sure;
+    for (const RingPtr& ring : unsure_.contains(id) ? std::vector<RingPtr>() : roster().rings()) {
+      for (const Arc arc : ring->arcs_of(id)) sure.push_back({ring->period(), arc});
+    }
+    return sure;
+  }
+  const Roster& roster() const { return *view_.current(); }
+  RingPtr ring() const { return roster().ring(roster().calendar().period_at(view_.now())); }
+  NodeId some_relay(std::size_t index = 0) const { return roster().relays().at(index).id; }
+
+  ManualScheduler clock_;
+  Random random_{1};
+  TestNetwork network_;
+  RosterView view_{clock_, network_.file};
+  std::set<Endpoint> blocked_;
+  std::size_t dials_ = 0;
+  Census census_{clock_, view_, [this](const NodeId&, const Endpoint& address, auto done) {
+                   ++dials_;
+                   clock_.defer([done, open = !blocked_.contains(address)] { done(open); });
+                 }};
+  std::map<NodeId, wire::Description> relays_;
+  std::set<NodeId> silent_;
+  std::set<NodeId> unsure_;
+  std::vector<wire::Motion> motions_;
+};
+
+class PublicRules : public Rules {
+ protected:
+  PublicRules()
+      : Rules({.period = 10min, .first_ring_relays = 6, .settling = 20s, .probation = 1min}) {}
+  static Endpoint at(int subnet, int host = 1) {
+    return Endpoint::parse("11." + std::to_string(subnet) + ".0." + std::to_string(host) + ":9")
+        .value_or(Endpoint());
+  }
+  void found_apart() {
+    for (int subnet = 0; subnet < 6; ++subnet) join(at(subnet));
+    run(5s);
+  }
+};
+
+TEST_F(Rules, TheFirstRingWaitsForItsRelaysAndColoursAreEven) {
+  found(11);
+  EXPECT_TRUE(roster().rings().empty());
+  found(12);
+  ASSERT_TRUE(ring());
+  EXPECT_EQ(ring()->arcs(), 12);
+  EXPECT_EQ(roster().count(Purpose::kGuard), 12);
+  EXPECT_EQ(std::ranges::count(roster().relays(), Colour::kAmber, &RelayInfo::colour), 6);
+}
+
+TEST_F(Rules, RingsComeHalfAPeriodAheadAndGoWhenTheyExpire) {
+  found();
+  const Calendar calendar = roster().calendar();
+  const Period first = ring()->period();
+  const NodeId newcomer = join().id;
+  run(calendar.announcement(next(first)) - view_.now() - 1s);
+  EXPECT_FALSE(roster().ring(next(first)));
+  EXPECT_FALSE(ring()->has(newcomer));
+  run(4s);
+  ASSERT_TRUE(roster().ring(next(first)));
+  EXPECT_TRUE(roster().ring(next(first))->has(newcomer));
+  run(calendar.expiry(first) - view_.now() - 1s);
+  EXPECT_TRUE(roster().ring(first));
+  run(2s);
+  EXPECT_FALSE(roster().ring(first));
+}
+
+TEST_F(Rules, TheSeedComesAfterTheMembersFromMoreThanOneAuthority) {
+  for (int i = 0; i < 12; ++i) join();
+  while (!roster().state().draw) run(1s);
+  EXPECT_TRUE(roster().rings().empty());
+  const auto seed = [&](const auto& all) -> std::optional<Digest> {
+    const auto changes = decide(roster(), all).changes;
+    return changes.empty() ? std::nullopt : std::optional(std::get<wire::EndDraw>(changes[0]).seed);
+  };
+  auto all = reports({});
+  const auto honest = seed(all);
+  all[0].report.share = random_.draw<Digest>();
+  const auto invented = seed(all);
+  all[0].report.share.reset();
+  EXPECT_TRUE(honest && invented);
+  EXPECT_EQ(invented, seed(all)) << "a share that was not promised must count for nothing";
+  all[1].report.share.reset();
+  EXPECT_FALSE(seed(all));
+}
+
+TEST_F(Rules, OneAuthorityMovesNeitherTheTimeNorALine) {
+  found();
+  clock_.advance(1s);
+  for (const auto error : {-72h, 72h}) {
+    auto all = reports({});
+    all[1].report.clock += error;
+    all[0].report.wishes = all[1].report.wishes = {wire::MarkDown{some_relay()}};
+    const Decision decision = decide(roster(), all);
+    EXPECT_EQ(decision.time, clock_.wall());
+    EXPECT_TRUE(decision.changes.empty());
+  }
+}
+
+TEST_F(Rules, AValueNeedsAQuorumOfDistinctSignedReports) {
+  Reports judge(network_.chain);
+  auto all = reports({});
+  EXPECT_NE(judge.entry_of(wire::encode(all)), nullptr);
+  EXPECT_EQ(judge.entry_of(wire::encode(std::vector{all[0], all[1]})), nullptr);
+  EXPECT_EQ(judge.entry_of(wire::encode(std::vector{all[0], all[1], all[1]})), nullptr);
+  all[2].report.clock += 1ms;
+  EXPECT_EQ(judge.entry_of(wire::encode(all)), nullptr);
+  const wire::Wish wish = wire::MarkDown{};
+  EXPECT_EQ(judge.entry_of(wire::encode(reports({wish, wish}))), nullptr);
+}
+
+TEST_F(Rules, ASilentRelayIsMarkedDownAndARestartedOneIsListedAnew) {
+  found();
+  const RelayInfo before = roster().relays()[0];
+  silent_ = {before.id};
+  run(6s);
+  EXPECT_TRUE(roster().up(before.id));
+  run(1s);
+  EXPECT_FALSE(roster().up(before.id));
+  silent_.clear();
+  relays_[before.id].incarnation = random_.draw<Incarnation>();
+  census_.enrol(relays_[before.id]);
+  run(1s);
+  RelayInfo expected = before;
+  expected.incarnation = relays_[before.id].incarnation;
+  EXPECT_EQ(*roster().find(before.id), expected);
+}
+
+TEST_F(Rules, MissingOverAThirdMarksNoneForAWhile) {
+  found();
+  for (std::size_t i = 0; i < 5; ++i) silent_.insert(some_relay(i));
+  run(9min);
+  EXPECT_TRUE(census_.doubts_itself());
+  EXPECT_EQ(roster().count(Purpose::kMiddle), 12);
+  run(2min);
+  EXPECT_EQ(roster().count(Purpose::kMiddle), 7);
+}
+
+TEST_F(Rules, AMemberIsRemovedAfterAMinuteOnlyIfKOthersAreSure) {
+  found();
+  const auto seats = ring()->seats(0);
+  silent_ = {seats[0]};
+  run(60s);
+  EXPECT_TRUE(ring()->has(seats[0]));
+  unsure_ = {seats[1], seats[2]};
+  run(30s);
+  EXPECT_TRUE(ring()->has(seats[0]));
+  unsure_ = {seats[1]};
+  run(1s);
+  EXPECT_FALSE(ring()->has(seats[0]));
+  EXPECT_EQ(ring()->generation(0), 1);
+}
+
+TEST_F(PublicRules, NoRemovalLeavesFewerThanNFamilies) {
+  found_apart();
+  silent_ = {some_relay(0), some_relay(1)};
+  run(2min);
+  EXPECT_EQ(ring()->record().removed.size(), 1);
+  EXPECT_TRUE(ring()->full());
+}
+
+TEST_F(PublicRules, ANewcomerEarnsItsRolesWithTime) {
+  found_apart();
+  const NodeId id = join(at(9)).id;
+  const auto roles = [&] {
+    const RelayInfo& relay = *roster().find(id);
+    return std::tuple(relay.meeting_point, relay.guard, relay.directory);
+  };
+  run(15s);
+  EXPECT_EQ(roles(), std::tuple(false, false, false));
+  run(15s);
+  EXPECT_EQ(roles(), std::tuple(true, false, false));
+  run(35s);
+  EXPECT_EQ(roles(), std::tuple(true, true, true));
+}
+
+TEST_F(PublicRules, GuardsOfOneFamilyHaveOneColour) {
+  for (int i = 0; i < 40; ++i) {
+    join(at(random_.below(15), i), Family{{static_cast<std::uint8_t>(random_.below(15))}});
+  }
+  run(2min);
+  EXPECT_LT(roster().count(Purpose::kGuard), 40) << "no relay linked two colours";
+  for (const RelayInfo& a : roster().relays()) {
+    for (const RelayInfo& b : roster().relays()) {
+      EXPECT_FALSE(a.guard && b.guard && same_family(a, b) && a.colour != b.colour);
+    }
+  }
+}
+
+TEST_F(PublicRules, PrivateUnreachableAndCrowdedAddressesAreNotListed) {
+  const NodeId hidden = join(loopback(22)).id;
+  run(3s);
+  EXPECT_EQ(census_.standing(hidden), Standing::kPrivateAddress);
+  EXPECT_EQ(dials_, 0);
+  blocked_ = {at(1)};
+  const NodeId walled = join(at(1)).id;
+  for (int i = 0; i < 10; ++i) join(at(2));
+  run(3s);
+  EXPECT_EQ(census_.standing(walled), Standing::kUnreachable);
+  EXPECT_EQ(roster().relays().size(), 8);
+}
+
+TEST_F(PublicRules, ASecondAddressIsListedOnlyOnceItAnswers) {
+  wire::Description& relay = join(at(1));
+  relay.addresses.push_back(Endpoint::parse("[2001:db8::1]:9").value_or(Endpoint()));
+  blocked_ = {relay.addresses[1]};
+  census_.enrol(relay);
+  run(3s);
+  EXPECT_EQ(roster().find(relay.id)->addresses.size(), 1);
+  EXPECT_EQ(census_.standing(relay.id), Standing::kSecondUnreachable);
+  blocked_.clear();
+  run(10s);
+  EXPECT_EQ(roster().find(relay.id)->addresses, relay.addresses);
+}
+
+TEST_F(Rules, MotionsBarApproveAndSetFamilies) {
+  found();
+  const Family family{{7}};
+  motions_ = {wire::BarRelay{some_relay(0)}, wire::SetFamily{some_relay(1), family}};
+  run(3s);
+  EXPECT_FALSE(roster().up(some_relay(0)));
+  EXPECT_EQ(census_.standing(some_relay(0)), Standing::kBarred);
+  EXPECT_EQ(roster().find(some_relay(1))->kin.family, family);
+  motions_ = {wire::BarRelay{some_relay(0), false}, wire::ApproveRelay{some_relay(0)},
+              wire::SetAdmission{true}};
+  run(3s);
+  EXPECT_TRUE(roster().up(some_relay(0)));
+  EXPECT_EQ(roster().count(Purpose::kMiddle), 1);
+  EXPECT_FALSE(applicable(roster().state(), motions_[1]));
+}
+
+TEST_F(Rules, AnAuthorityIsReplacedByMotion) {
+  const NodeId leaving = network_.keys[3].public_key();
+  const AuthorityCard joining{random_.draw<NodeId>(), {loopback(7)}};
+  motions_ = {wire::ReplaceAuthority{leaving, joining}};
+  run(1s);
+  EXPECT_EQ(find_by_id(roster().authorities(), leaving), nullptr);
+  EXPECT_NE(find_by_id(roster().authorities(), joining.id), nullptr);
+}
+
+TEST_F(Rules, MoreRelaysThanOneEntryHoldsAreAllListed) {
+  found(wire::kMostWishes + 200);
+  EXPECT_EQ(roster().count(Purpose::kMiddle), wire::kMostWishes + 200);
+}
+
+}  // namespace
+}  // namespace lh
