@@ -21,6 +21,11 @@ of visits on open circuits. Only the client can repair a session, so only the cl
   the dead half of the path. If the host had forgotten the session, the client could not know whether the request
   had been served, and could only reset.
 
+On real processes with no delay and a very busy machine, one relay on a download's path was frozen, twelve times.
+The download paused for 0.8 to 6.8 s, with a median of 2.8 s. Those two smaller figures match the timers: 0.75 s
+if the client was owed an answer, and 2 s more if it had to ping first. The rest was not traced; the new visit
+may have met the same frozen relay.
+
 ## Clean ends
 
 `SO_LINGER` 0 is armed as soon as a socket is ours, so the kernel sends the reset even after SIGKILL. Reading the

@@ -60,3 +60,18 @@ Two sessions joined by a simulated circuit took 1.4 to 1.8 s of CPU for a GB, bo
 included. The top of the profile was not the cipher but one `std::ranges::copy`, which GCC 12 compiles to a
 loop over bytes when the source is const. With `std::copy_n` three runs gave 0.75, 0.84 and 1.28 s, on a busy
 machine. Acknowledgements and credit add 0.5% to the cells of a download.
+
+In the real daemons `malloc` was 9% of a sending host's profile, so acknowledged records were kept for reuse.
+Over twelve transfers of 1.5 GB for each build, the sender used 1.7 to 2.0 s of CPU for a GB without
+that and 1.7 to 2.1 s with it, so it was taken out again. Most of those samples sat on one locked instruction,
+which probably only waited for the copy before it.
+
+## On real processes
+
+The first measurements, on 32 cores with a load average of 70 to 110, so the rates are floors:
+
+- With no delay, one stream moved 170 to 510 MB/s. The receiving daemon used 1.2 to 1.8 s of CPU for a GB.
+- In the yardstick's `bulk-wan`, 50 MiB came at 27.8 to 29.8 MB/s. The last byte of 1 MiB came 0.21 s after the
+  first, which is less than a round trip.
+- With 100 stalled readers the client stayed at 114 MB resident and the host at 22 MB. The client fell to 15 MB
+  when they closed.
