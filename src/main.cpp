@@ -5,7 +5,7 @@ int main(int argc, char** argv) {
   // clang-format off
   const std::vector<lh::Command> commands{
       lh::serve_command(),
-      lh::client_command(),
+      lh::client_command(), lh::client_key_command(),
       lh::status_command(),
       lh::publish_command(),
       lh::fetch_command(),

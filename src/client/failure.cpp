@@ -18,7 +18,8 @@ constexpr std::array<FaultInfo, static_cast<std::size_t>(Fault::kMaxValue) + 1> 
      "The service was reached, but the meeting with it failed.", "Try again."},
     {"key_missing", 0xf4, 403, "This site is private",
      "The service is private, and this client has no key for it.",
-     "Ask the people who run the service to authorise a key of yours."},
+     "Make a key with 'lanternhouse client key ADDRESS', and ask the people who run the service "
+     "to authorise it."},
     {"key_rejected", 0xf5, 403, "This site did not accept your key",
      "The service is private, and does not accept this client's key.",
      "The key may have been revoked. Ask the people who run the service to authorise it."},

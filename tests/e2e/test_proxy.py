@@ -182,6 +182,47 @@ def test_a_lost_host_is_offline_and_is_found_again(lab, network, fault):
     assert client.get(name) == b"hello"
 
 
+def test_a_private_service_needs_the_right_key(lab, network):
+    client = lab.client(network)
+    host = lab.host_many(network, {"tips": {80: lab.site(PAGES)}})
+    name = host.address_of("tips")
+    config = host.state.parent / "host.toml"
+    public = config.read_text()
+
+    def restart_with(text):
+        host.kill()
+        config.write_text(text)
+        host.start()
+        assert host.address_of("tips") == name
+
+    restart_with(public + "private = true\n")
+    assert_fails(client, name, 80, 0xF4, 403, "key_missing")
+    key = run("client", "key", "--state", client.state, name.upper()).stdout.strip()
+    assert run("client", "key", "--state", client.state, name).stdout.strip() == key
+    assert_fails(client, name, 80, 0xF5, 403, "key_rejected")
+    restart_with(public + f'private = true\nclients = ["{key}"]\n')
+    assert client.get(name) == b"hello"
+    restart_with(public)
+    assert client.get(name) == b"hello"
+
+
+def test_errors_of_a_broken_network(lab):
+    network = lab.network(relays=24)
+    host = lab.host(network, {80: lab.site(PAGES)})
+    client = lab.client(network)
+    name = host.address
+    seats = client.ask("fetch", name)["directories"]
+    host.kill()
+    network.kill(*map(network.node, seats))
+    assert_fails(client, name, 80, 0x03, 504, "no_quorum")
+    assert client.ask("fetch", name)["error"] == "no_quorum"
+
+    network.down()
+    stranded = lab.client(network, wait=False)
+    assert eventually(lambda: stranded.status().get("trouble"))
+    assert_fails(stranded, name, 80, 0xF7, 504, "timeout")
+
+
 def test_hanging_up_ends_the_visit(lab, network):
     client = lab.client(network)
     host = lab.host(network, {80: lab.site(PAGES)})
