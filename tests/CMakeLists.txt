@@ -14,3 +14,5 @@ endforeach()
 
 # Admission is tested against the real introduction point.
 target_link_libraries(service_test PRIVATE relay)
+
+add_subdirectory(relays)

@@ -23,7 +23,8 @@ std::optional<Endpoint> listening_at(const Setting& setting) {
 }
 
 int run_client(const Arguments& arguments) {
-  Client::Options options{.origin = {.network = NetworkFile::load(arguments["network"].path())},
+  Client::Options options{.origin = {.network = NetworkFile::load(arguments["network"].path()),
+                                     .source = read_source(arguments)},
                           .socks = listening_at(arguments["socks"]),
                           .http = listening_at(arguments["http"])};
   Daemon daemon(arguments, "client");
@@ -52,7 +53,8 @@ Command client_command() {
                       {.name = "http",
                        .placeholder = "HOST:PORT",
                        .help = "Where to offer the HTTP proxy, or 'off'",
-                       .fallback = "127.0.0.1:9451"}},
+                       .fallback = "127.0.0.1:9451"},
+                      source_option()},
           .run = run_client};
 }
 

@@ -7,6 +7,7 @@
 #include <cstdlib>
 
 #include "base/error.h"
+#include "link/socket.h"
 
 namespace lh {
 namespace {
@@ -77,6 +78,21 @@ Option network_option() {
           .help = "The file that names the network's authorities",
           .fallback = xdg_path("XDG_CONFIG_HOME", ".config", "network.toml"),
           .required = true};
+}
+
+Option source_option() {
+  return {"source", "IP", "Which of this machine's addresses to reach the network from"};
+}
+
+std::optional<Endpoint> read_source(const Arguments& arguments) {
+  const Setting* given = arguments.find("source");
+  if (given == nullptr) return std::nullopt;
+  const std::string ip = given->word();
+  const bool bare_v6 = ip.find(':') != std::string::npos && !ip.starts_with('[');
+  const auto source = Endpoint::parse(bare_v6 ? "[" + ip + "]:0" : ip + ":0");
+  if (!source) given->fail("give an IP address with no port, such as 192.0.2.1");
+  if (!can_dial_from(*source)) given->fail("this machine does not have that address");
+  return source;
 }
 
 Option period_option() {

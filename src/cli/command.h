@@ -68,4 +68,8 @@ Option json_option();
 // For the commands that found a network.
 Option period_option();
 
+// --source, for clients and hosts, and the address that it gives.
+Option source_option();
+std::optional<Endpoint> read_source(const Arguments& arguments);
+
 }  // namespace lh

@@ -59,7 +59,8 @@ void publish(Host& host, const Json& request, const Reply& reply) {
 }
 
 int serve(const Arguments& arguments) {
-  Host::Options options{.pin_third_hop = arguments.flag("pin-third-hop"),
+  Host::Options options{.source = read_source(arguments),
+                        .pin_third_hop = arguments.flag("pin-third-hop"),
                         .threads = read_threads(arguments) - 1,
                         .services = read_services(arguments)};
   if (options.services.empty() && !arguments.flag("empty")) {
@@ -103,6 +104,7 @@ Command serve_command() {
                       {"drain", "TIME", "How long streams may go on after SIGTERM", Option::kValue,
                        "5s"},
                       {"threads", "N", "Threads to use (default: one for each core, up to 6)"},
+                      source_option(),
                       {"pin-third-hop", "",
                        "Make circuits a hop longer, and the guard harder to discover",
                        Option::kSwitch}},

@@ -193,6 +193,14 @@ int Socket::descriptor() const { return state_->descriptor.native_handle(); }
 
 std::optional<Endpoint> Socket::remote() const { return ask_endpoint(getpeername, descriptor()); }
 
+bool can_dial_from(const Endpoint& source) {
+  const RawAddress raw(source);
+  const int opened = socket(raw.family(), kSocketType, 0);
+  const bool bound = raw.apply(bind, opened);
+  close(opened);
+  return bound;
+}
+
 struct Listener::State {
   void wait() {
     socket->when_readable([this] { accept_some(); });

@@ -55,6 +55,9 @@ class Socket {
   std::shared_ptr<State> state_;
 };
 
+// Whether that is one of this machine's addresses.
+bool can_dial_from(const Endpoint& source);
+
 // Accepts connections. When descriptors run out it pauses, and goes on when some are free.
 class Listener {
  public:

@@ -40,12 +40,14 @@ class Lab(ExitStack):
         """The first of `count` free ports in a row."""
         return reserve_ports(count, self)
 
-    def network(self, *flags: object, relays: int = 16, authorities: int = 4) -> Network:
+    def network(
+        self, *flags: object, relays: int = 16, authorities: int = 4, **options: Any
+    ) -> Network:
         """A usable network of this test's own, such as `lab.network("--period", "60s")`."""
         network = Network(self.folder("network"))
         base = self.port(relays + authorities + _ROOM_FOR_ADDED_RELAYS)
         size = ["--relays", relays, "--authorities", authorities, "--base-port", base]
-        run("testnet", "up", network.folder, *size, *flags)
+        run("testnet", "up", network.folder, *size, *flags, **options)
         self.callback(network.close)
         return network
 

@@ -1,0 +1,165 @@
+"""Real clients and hosts against relays that lie about descriptors and tamper with cells."""
+
+import hashlib
+import itertools
+import os
+import socket
+from types import SimpleNamespace
+
+import pytest
+from harness import Lab, SocksError, eventually, read_all
+from harness.rogues import Rogues
+
+PERIOD = 4 * 3600
+CONTENT = os.urandom(200_000)
+DOWNLOAD, UPLOAD = 80, 81
+users = (f"user{number}" for number in itertools.count())
+
+
+@pytest.fixture(scope="module")
+def world(tmp_path_factory):
+    with Lab(tmp_path_factory.mktemp("hostile")) as lab:
+        rogues = Rogues(lab, "--period", f"{PERIOD}s")
+        uploads = []
+
+        def take(stream):
+            uploads.append(read_all(stream))
+            stream.sendall(hashlib.sha256(uploads[-1]).digest())
+
+        give = lab.backend(lambda stream: stream.sendall(CONTENT))
+        host = lab.host(rogues.network, {DOWNLOAD: give, UPLOAD: lab.backend(take)})
+        assert host.address
+        client = lab.client(rogues.network)
+        yield SimpleNamespace(lab=lab, rogues=rogues, host=host, client=client, uploads=uploads)
+
+
+@pytest.fixture(autouse=True)
+def no_orders_left(world):
+    world.rogues.events()
+    yield
+    for name in ("lie", "tamper", "careless"):
+        world.rogues.withdraw(name)
+
+
+def transfer(world, port):
+    """A fresh visit. Whether all came through; if not it was reset, and no byte was wrong."""
+    expected = CONTENT if port == DOWNLOAD else hashlib.sha256(CONTENT).digest()
+    received = b""
+    try:
+        with world.client.connect(world.host.address, port, next(users)) as stream:
+            if port == UPLOAD:
+                stream.sendall(CONTENT)
+                stream.shutdown(socket.SHUT_WR)
+            while more := stream.recv(1 << 16):
+                received += more
+    except (ConnectionResetError, BrokenPipeError):
+        assert expected.startswith(received)
+        return False
+    finally:
+        assert all(upload == CONTENT for upload in world.uploads)
+        world.uploads.clear()
+    assert received == expected
+    return True
+
+
+def lie(world, kind, honest=(), byte=0):
+    key = world.host.state / "keys" / "default.key"
+    pids = [world.rogues.network.node(relay).pid for relay in honest]
+    world.rogues.order(
+        "lie",
+        {"lie": kind, "byte": byte, "honest": pids, "key": str(key), "period_seconds": PERIOD},
+    )
+
+
+# The version, blinded key, period, signer, certificate, revision, length, body and signature.
+CHANGED = [("changed-byte", at) for at in (0, 5, 40, 50, 100, 144, 145, 400, 831)]
+FORGED = ["other-service", "other-period", "unblinded-key", "unblinded-signature"]
+
+
+@pytest.mark.parametrize("kind, byte", CHANGED + [(kind, 0) for kind in FORGED])
+def test_a_forged_descriptor_is_refused_and_an_honest_one_wins(world, kind, byte):
+    address = world.host.address
+    seats = world.client.ask("fetch", address)["directories"]
+
+    lie(world, kind, byte=byte)
+    with pytest.raises(SocksError) as refusal:
+        world.client.connect(address, DOWNLOAD, next(users))
+    assert refusal.value.code == 0xF1
+    assert any(event.get("lied") == kind for event in world.rogues.events())
+
+    lie(world, kind, seats[:1], byte)
+    assert transfer(world, DOWNLOAD)
+
+    lie(world, kind, seats[:3], byte)
+    assert world.client.ask("fetch", address)["revision"] < 1000
+
+
+@pytest.mark.parametrize("kind", ["changed-byte", *FORGED])
+def test_a_fetch_among_liars_says_bad_descriptor(world, kind):
+    client = world.lab.client(world.rogues.network)
+    lie(world, kind, byte=400)
+    assert client.ask("fetch", world.host.address)["error"] == "bad_descriptor"
+    client.stop()
+
+
+def test_a_forgery_with_no_flaw_is_accepted(world):
+    """So the others are refused for the one flaw that each has."""
+    client = world.lab.client(world.rogues.network)
+    lie(world, "none")
+    assert client.ask("fetch", world.host.address)["revision"] > 1000
+    with client.connect(world.host.address, DOWNLOAD) as stream:
+        assert read_all(stream) == CONTENT
+    client.stop()
+
+
+DEEDS = "flip mark mark-sealed shrink grow drop repeat replay reorder inject".split()
+OUT, IN = True, False
+# Each link on which a relay sends the data. The rendezvous point sends on the first that goes in.
+SENDERS = {
+    DOWNLOAD: [(1, OUT), (2, OUT), (3, OUT), (2, IN), (1, IN), (0, IN)],
+    UPLOAD: [(1, OUT), (2, OUT), (3, IN), (2, IN), (1, IN), (0, IN)],
+}
+
+
+def sightings(world):
+    return [(e["link"], e["outward"]) for e in world.rogues.events() if "saw" in e]
+
+
+def tamper(world, deed, link, outward, cell):
+    world.rogues.order("tamper", {"deed": deed, "link": link, "outward": outward, "cell": cell})
+
+
+@pytest.mark.parametrize("deed", DEEDS)
+@pytest.mark.parametrize("port", SENDERS, ids=["download", "upload"])
+def test_tampering_with_data_changes_no_byte_and_no_mark_passes(world, port, deed):
+    whole = 0
+    for link, outward in SENDERS[port]:
+        tamper(world, deed, link, outward, cell=40)
+        whole += transfer(world, port)
+        assert not world.rogues.pending("tamper")
+        # The next relay sees what was done. Going out it must refuse the cell, and nobody else may
+        # notice. Coming in, it seals the cell, and only the origin can tell.
+        assert sightings(world) in ([[(link, OUT)]] if outward else [[], [(link, IN)]])
+    assert whole, "no session moved to a new circuit"
+
+
+@pytest.mark.parametrize("deed", DEEDS)
+def test_tampering_with_handshakes_and_introductions(world, deed):
+    def visit_meets_it():
+        try:
+            transfer(world, DOWNLOAD)
+        except SocksError:
+            pass
+        return not world.rogues.pending("tamper")
+
+    for link, outward in [(1, OUT), (2, OUT), (3, OUT), (3, IN), (2, IN), (1, IN), (0, IN)]:
+        tamper(world, deed, link, outward, cell=0)
+        eventually(visit_meets_it)
+    assert transfer(world, DOWNLOAD)
+
+
+def test_a_mark_is_noticed_when_relays_do_not_check_their_padding(world):
+    world.rogues.order("careless")
+    tamper(world, "grow", 1, OUT, cell=40)
+    transfer(world, DOWNLOAD)
+    assert {(2, OUT), (3, OUT)} <= set(sightings(world))

@@ -1,0 +1,18 @@
+# build/tests/rogue is the whole program, with the linker diverting a few calls to this folder. So
+# the shipped binary has no hook, and a rogue that has no orders runs exactly the shipped code.
+set(diverted
+  SIDE_READ=_ZN2lh4Side4readESt4spanIhLm1016EEm
+  SIDE_WRITE=_ZN2lh4Side5writeESt4spanIKhLm18446744073709551615EE
+  LAST_HOP=_ZN2lh7LastHopC1ESt10unique_ptrINS_7ChannelESt14default_deleteIS2_EEmNS_5noise9ResponderE
+  DIRECTORY=_ZN2lh15DirectoryServer6handleESt4spanIKhLm18446744073709551615EESt8functionIFvSt6vectorIhSaIhEEEE
+  COLOUR_OF=_ZN2lh9colour_ofERKNS_6TaggedINS_11ServiceRoleELm32EEE)
+
+add_executable(rogue ${PROJECT_SOURCE_DIR}/src/main.cpp cells.cpp lies.cpp orders.cpp spy.cpp)
+target_link_libraries(rogue PRIVATE cli)
+target_compile_options(rogue PRIVATE -fno-access-control)
+set_target_properties(rogue PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+foreach(pair ${diverted})
+  string(REGEX MATCH "(.*)=(.*)" _ ${pair})
+  target_compile_definitions(rogue PRIVATE LH_${CMAKE_MATCH_1}="${CMAKE_MATCH_2}")
+  target_link_options(rogue PRIVATE -Wl,--wrap=${CMAKE_MATCH_2})
+endforeach()
