@@ -8,7 +8,7 @@ build_packages=(
 demo_packages=(curl python3)
 test_packages=(
   libgmock-dev libgtest-dev librapidcheck-dev python3-pytest python3-pytest-xdist
-  curl faketime iproute2 util-linux
+  curl faketime iproute2 strace util-linux
 )
 lint_packages=(clang-format clang-tidy flake8 git mypy)
 

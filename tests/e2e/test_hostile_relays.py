@@ -137,8 +137,8 @@ def test_tampering_with_data_changes_no_byte_and_no_mark_passes(world, port, dee
         tamper(world, deed, link, outward, cell=40)
         whole += transfer(world, port)
         assert not world.rogues.pending("tamper")
-        # The next relay sees what was done. Going out it must refuse the cell, and nobody else may
-        # notice. Coming in, it seals the cell, and only the origin can tell.
+        # Only the next relay may see what was done. It must refuse a cell that goes out; one that
+        # comes in it seals, and then only the origin can tell.
         assert sightings(world) in ([[(link, OUT)]] if outward else [[], [(link, IN)]])
     assert whole, "no session moved to a new circuit"
 

@@ -1,6 +1,7 @@
 // The order "tamper" names one cell: its link, counted from the origin; whether it goes outward;
-// and its number on the channel. The first relay to send such a cell does the order's "deed".
-// Every relay records each mark and each bad cell that reaches it.
+// and how many went before it on its channel since the order was given, where 0 means the channel's
+// very first. The first relay to send such a cell does the order's "deed". Every relay records each
+// mark and each bad cell that reaches it.
 #include <algorithm>
 
 #include "base/hash_map.h"
@@ -17,11 +18,11 @@ void write(Side* side, ByteSpan content) asm("__wrap_" LH_SIDE_WRITE);
 namespace {
 
 constexpr std::string_view kMark = "ROGUE-RELAY-MARK";
-// Orders are not looked for after this many cells of a channel.
-constexpr std::size_t kLastTarget = 64;
 
 struct Stream {
   std::weak_ptr<void> channel;
+  bool begun = false;
+  Json order;
   std::size_t cells = 0;
   // To be sent after the next one.
   Bytes held;
@@ -69,10 +70,11 @@ void tamper(const std::string& deed, Side& side, Bytes content) {
 
 void write(Side* side, ByteSpan content) {
   Stream& stream = stream_of(*side);
-  const std::size_t number = stream.cells++;
-  const Json wanted = number < kLastTarget ? order("tamper") : Json();
-  if (!wanted.is_null() && wanted["link"] == side->position &&
-      wanted["outward"] == !side->ciphers && wanted["cell"] == number && claim("tamper")) {
+  const Json wanted = order("tamper");
+  if (std::exchange(stream.order, wanted) != wanted) stream.cells = stream.begun ? 1 : 0;
+  stream.begun = true;
+  if (!wanted.is_null() && wanted["cell"] == stream.cells++ && wanted["link"] == side->position &&
+      wanted["outward"] == !side->ciphers && claim("tamper")) {
     return tamper(wanted["deed"], *side, copy_of(content));
   }
   real_write(side, content);
