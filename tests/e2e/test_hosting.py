@@ -1,5 +1,7 @@
 """`serve`: its configuration, its backends, and services that repair themselves."""
 
+import hmac
+import json
 import shutil
 import signal
 import socket
@@ -116,6 +118,57 @@ def test_reloading_leaves_other_streams_alone(lab, network, client):
     assert echoes(client.connect(host.address_of("new"))) and echoes(kept)
     with pytest.raises(ConnectionResetError):
         old.recv(1)
+
+
+# (secret, public), from RFC 7748.
+ALICE = (
+    "77076d0a7318a57d3c16c17251b26645df4c2f87ebc0992ab177fba51db92c2a",
+    "8520f0098930a754748b7ddcb43ef75a0dbf3a0d26381af4eba4a98eaa9b4e6a",
+)
+BOB = (
+    "5dab087e624a8a4b79e17f8b83800ee66f3bb1292618b6fd1c2f8b27ff88e0eb",
+    "de9edb7d7b7dc1b4d35b61c2ece435373f8343c85b78674dadfc7e146f882b4f",
+)
+
+
+def give_key(client, address, secret):
+    parts = (len(part).to_bytes(8, "big") + part for part in (b"key file checksum", b"client"))
+    checksum = hmac.digest(bytes.fromhex(secret), b"lanternhouse" + b"".join(parts), "sha256")
+    (client.state / "keys").mkdir(exist_ok=True)
+    line = f"lanternhouse-secret-key 1 client {secret} {checksum[:4].hex()}\n"
+    (client.state / "keys" / f"{address}.key").write_text(line)
+
+
+def test_revoking_a_client_ends_its_streams_alone(lab, network, client):
+    host = lab.host_many(network, {"a": {80: lab.backend(echo)}})
+    address = host.address_of("a")
+    config = host.state.parent / "host.toml"
+    public = config.read_text()
+
+    def allow(*pairs):
+        reloads = host.log.read_text().count("reloaded")
+        config.write_text(f"{public}private = true\nclients = {json.dumps([p[1] for p in pairs])}")
+        host.signal(signal.SIGHUP)
+        eventually(lambda: host.log.read_text().count("reloaded") > reloads)
+        host.ask("publish")
+
+    allow(ALICE, BOB)
+    assert reply_to(client, address) == 0xF4
+    alice, bob = lab.client(network), lab.client(network)
+    give_key(alice, address, ALICE[0])
+    give_key(bob, address, BOB[0])
+    kept, revoked = alice.connect(address), bob.connect(address)
+    assert echoes(kept) and echoes(revoked)
+
+    allow(ALICE)
+    with pytest.raises(ConnectionResetError):
+        revoked.recv(1)
+    assert echoes(kept) and reply_to(bob, address) == 0xF5
+
+    allow()
+    with pytest.raises(ConnectionResetError):
+        kept.recv(1)
+    assert reply_to(alice, address) == 0xF5 and reply_to(client, address, user="new") == 0xF4
 
 
 def test_sigterm_lets_a_stream_finish(lab, network, client):
