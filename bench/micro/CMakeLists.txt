@@ -12,3 +12,7 @@ if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
                         libcrypto ipsec_mb hogweed nettle)
   target_compile_definitions(libraries_bench PRIVATE LINUX)
 endif()
+
+add_executable(roster_bench roster_bench.cpp)
+target_include_directories(roster_bench PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(roster_bench PRIVATE roster benchmark::benchmark_main)

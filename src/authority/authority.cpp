@@ -251,6 +251,7 @@ Json Authority::Parts::status() const {
   Json rings = Json::array();
   for (const RingPtr& ring : roster.rings()) {
     rings.push_back({{"period", static_cast<std::uint64_t>(ring->period())},
+                     {"seed", to_hex(ring->seed().bytes)},
                      {"members", ring->record().members.size()},
                      {"removed", ring->record().removed.size()}});
   }

@@ -1,0 +1,121 @@
+#include <gtest/gtest.h>
+
+#include "feed/enrolment.h"
+#include "feed/follower.h"
+#include "feed/server.h"
+#include "support/loopback.h"
+#include "support/test_network.h"
+#include "wire/codec.h"
+
+namespace lh {
+namespace {
+
+class Feed : public testing::Test {
+ protected:
+  Feed() {
+    network_.keys = {authority_.key};
+    network_.file.authorities = {{authority_.peer.id, authority_.peer.addresses}};
+    network_.chain = Chain(network_.file);
+  }
+
+  struct Source {
+    Source(Loop& loop, ListeningNode& node, const NetworkFile& file)
+        : view(loop, file), server(loop, node.links, view) {}
+    RosterView view;
+    FeedServer server;
+  };
+
+  void grow(Source& source, std::size_t relays = 1) {
+    std::vector<wire::Change> changes;
+    while (changes.size() < relays) changes.emplace_back(draw_relay(random_));
+    network_.extend(loop_.wall(), changes);
+    source.view.adopt(network_.chain.update_from(source.view->height()));
+  }
+  void follow() {
+    view_.emplace(loop_, network_.file);
+    follower_.emplace(loop_, links_, *view_, random_,
+                      Follower::Options{.sources = [this] { return guards_; }});
+  }
+  bool catches_up() {
+    return run_until(loop_, [&] { return view_->chain().head() == network_.chain.head(); });
+  }
+
+  Loop loop_;
+  Random random_{1};
+  ListeningNode authority_{loop_};
+  ListeningNode guard_{loop_};
+  ListeningNode other_{loop_};
+  TestNetwork network_{random_, 1, test_parameters(5)};
+  Links links_{loop_, {}};
+  std::vector<Peer> guards_;
+  std::optional<RosterView> view_;
+  std::optional<Follower> follower_;
+};
+
+TEST_F(Feed, BootstrapsFromAnAuthorityAndThenLeavesItForAGuard) {
+  Source authority(loop_, authority_, network_.file);
+  Source guard(loop_, guard_, network_.file);
+  grow(authority, 3000);
+  follow();
+  ASSERT_TRUE(catches_up());
+  guards_ = {guard_.peer};
+  follower_->refresh();
+  grow(guard);
+  EXPECT_TRUE(catches_up());
+  grow(guard);
+  EXPECT_TRUE(catches_up());
+  EXPECT_TRUE(run_until(loop_, [&] { return authority.server.followers() == 0; }));
+}
+
+TEST_F(Feed, MovesOnFromAGuardThatHoldsBack) {
+  const Source stuck(loop_, guard_, network_.file);
+  Source good(loop_, other_, network_.file);
+  guards_ = {guard_.peer, other_.peer};
+  grow(good);
+  follow();
+  ASSERT_TRUE(run_until(loop_, [&] { return follower_->answered(); }));
+  EXPECT_EQ((*view_)->height(), 0);
+  run_for(loop_, 200ms);
+  follower_->refresh();
+  EXPECT_TRUE(catches_up());
+}
+
+TEST_F(Feed, FallsBackOnAnAuthorityWhenGuardsForgeOrRefuse) {
+  Source authority(loop_, authority_, network_.file);
+  grow(authority);
+  TestNetwork forged(random_, 1, test_parameters(5));
+  Source forger(loop_, guard_, forged.file);
+  for (int i = 0; i < 3; ++i) forger.view.adopt(forged.extend(loop_.wall()));
+  guards_ = {guard_.peer, other_.peer};
+  follow();
+  EXPECT_TRUE(catches_up());
+}
+
+TEST_F(Feed, AnAskOutOfTurnEndsTheConversation) {
+  Source guard(loop_, guard_, network_.file);
+  Conversation talk(links_.open(guard_.peer, Topic::kRoster), 1 << 20);
+  bool closed = false;
+  talk.on_closed = [&] { closed = true; };
+  for (int i = 0; i < 2; ++i) talk.send(wire::encode(wire::AskForUpdate{.wait = true}));
+  EXPECT_TRUE(run_until(loop_, [&] { return closed; }));
+}
+
+TEST(Enrolment, AFamilyCannotBeJoinedWithoutItsName) {
+  const NodeKey key(Secret::generate());
+  const Digest network{{1}};
+  const wire::Enrol member = enrol(key, network, {key.public_key()}, " Our Relays ");
+  EXPECT_EQ(member.description.family, family_named("our relays"));
+  EXPECT_TRUE(verify(member, network));
+  EXPECT_FALSE(verify(member, Digest{{2}}));
+
+  // The stranger signs its own description properly, and borrows the proof or gives none.
+  const NodeKey other(Secret::generate());
+  wire::Enrol stranger = enrol(other, network, {other.public_key()}, "our relays");
+  stranger.family = member.family;
+  EXPECT_FALSE(verify(stranger, network));
+  stranger.family.reset();
+  EXPECT_FALSE(verify(stranger, network));
+}
+
+}  // namespace
+}  // namespace lh

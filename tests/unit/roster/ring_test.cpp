@@ -1,0 +1,134 @@
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "roster/roster.h"
+#include "support/test_network.h"
+
+namespace lh {
+namespace {
+
+constexpr std::size_t kSeats = 5;
+
+// With `families` of each kind to draw from; 0 for none.
+Ring draw_ring(Random& random, std::size_t size, std::uint64_t families = 0) {
+  RingRecord record{.period = Period{9}, .seed = random.draw<Digest>()};
+  while (record.members.size() < size) {
+    Kin kin;
+    if (families > 0) {
+      kin = {{{static_cast<std::uint8_t>(random.below(families))}},
+             static_cast<std::uint32_t>(random.below(families))};
+    }
+    record.members.push_back({random.draw<NodeId>(), random.draw<Incarnation>(), kin});
+  }
+  return {record, kSeats};
+}
+
+std::set<NodeId> seat_set(const Ring& ring, Arc arc) {
+  const auto seats = ring.seats(arc);
+  return {seats.begin(), seats.end()};
+}
+
+void expect_no_relatives(const Ring& ring, Arc arc) {
+  const auto kin = [&](const NodeId& id) { return find_by_id(ring.record().members, id)->kin; };
+  for (const NodeId& a : ring.seats(arc)) {
+    for (const NodeId& b : ring.seats(arc)) EXPECT_TRUE(a == b || !related(kin(a), kin(b)));
+  }
+}
+
+TEST(Ring, SeatsAreTheNextMembers) {
+  Random random(1);
+  const Ring ring = draw_ring(random, 20);
+  for (Arc arc = 0; arc < 20; ++arc) {
+    ASSERT_EQ(seat_set(ring, arc).size(), kSeats);
+    for (std::size_t i = 0; i < kSeats; ++i) {
+      EXPECT_EQ(ring.seats(arc)[i], ring.seats((arc + i) % 20)[0]);
+    }
+    EXPECT_EQ(ring.arcs_of(ring.seats(arc)[0]).size(), kSeats);
+  }
+  EXPECT_TRUE(ring.seats(20).empty());
+  EXPECT_FALSE(ring.sits_on(ring.seats(0)[0], 0xffff));
+}
+
+TEST(Ring, ARemovalChangesOneSeatOfItsOwnArcsAndNothingElse) {
+  for (std::uint64_t seed = 0; seed < 40; ++seed) {
+    Random random(seed);
+    Ring ring = draw_ring(random, 30, seed % 2 * 25);
+    const Ring founded = ring;
+    for (int step = 0; step < 12; ++step) {
+      const NodeId gone = ring.record().members[random.below(30)].id;
+      const Ring after = ring.without(gone);
+      if (!after.full()) break;
+      for (Arc arc = 0; arc < 30; ++arc) {
+        auto kept = seat_set(ring, arc);
+        const bool sat = kept.erase(gone) == 1;
+        EXPECT_EQ(after.generation(arc), ring.generation(arc) + (sat ? 1 : 0));
+        EXPECT_TRUE(std::ranges::includes(seat_set(after, arc), kept));
+        EXPECT_EQ(seat_set(after, arc).size(), kSeats);
+        EXPECT_FALSE(after.sits_on(gone, arc));
+        expect_no_relatives(after, arc);
+        for (const NodeId& id : after.seats(arc)) {
+          EXPECT_EQ(after.founding_incarnation(id, arc).has_value(), founded.sits_on(id, arc));
+        }
+      }
+      ring = after;
+    }
+    // A newcomer gets only the record.
+    const Ring rebuilt(ring.record(), kSeats);
+    EXPECT_EQ(rebuilt.digest(), ring.digest());
+    for (Arc arc = 0; arc < 30; ++arc) {
+      EXPECT_EQ(rebuilt.seats(arc), ring.seats(arc));
+      EXPECT_EQ(rebuilt.generation(arc), ring.generation(arc));
+    }
+  }
+}
+
+TEST(Ring, ADerivedRingIgnoresRemovalsAndMovesKeys) {
+  Random random(2);
+  const Ring ring = draw_ring(random, 50);
+  const Ring derived = ring.derive(Period{12});
+  EXPECT_EQ(derived.digest(), ring.without(ring.seats(0)[0]).derive(Period{12}).digest());
+  EXPECT_TRUE(derived.hint_only());
+  EXPECT_FALSE(derived.founding_incarnation(derived.seats(0)[0], 0));
+  const Ring later = ring.derive(Period{13});
+  int unmoved = 0;
+  for (int i = 0; i < 200; ++i) {
+    const auto key = random.draw<BlindedKey>();
+    unmoved += derived.seats(derived.arc_of(key))[0] == later.seats(later.arc_of(key))[0] ? 1 : 0;
+  }
+  EXPECT_LT(unmoved, 20);
+}
+
+TEST(Roster, SparesAreTheNextLiveMembers) {
+  Random random(3);
+  const Ring ring = draw_ring(random, 20);
+  const auto at = [&](Arc rank) { return ring.seats(rank)[0]; };
+  RosterState state;
+  for (const RingMember& member : ring.record().members) {
+    state.relays.push_back({.id = member.id});
+    if (member.id == at(6)) state.relays.back().down_since = WallTime();
+  }
+  EXPECT_EQ(Roster(state).spares(ring, 0), (std::vector{at(5), at(7), at(8), at(9), at(10)}));
+}
+
+TEST(Roster, PicksByWeightAmongThoseAllowed) {
+  Random random(4);
+  RosterState state;
+  for (int i = 0; i < 300; ++i) state.relays.push_back(draw_relay(random));
+  state.relays[0].weight = 3;
+  state.relays[2].guard = false;
+  state.relays[3].down_since = WallTime();
+  const Roster roster(state);
+  // So few pass that most picks fall back on the full search.
+  const auto first_four = [&](const RelayInfo& relay) {
+    return std::ranges::count(std::span(state.relays).first(4), relay.id, &RelayInfo::id) == 1;
+  };
+  std::map<NodeId, int> picks;
+  for (int i = 0; i < 2000; ++i) ++picks[roster.pick(random, Purpose::kGuard, first_four)->id];
+  EXPECT_EQ(picks.size(), 2);
+  EXPECT_NEAR(picks[state.relays[0].id], 1500, 80);
+  EXPECT_EQ(roster.pick(random, Purpose::kMiddle, [](const auto&) { return false; }), nullptr);
+}
+
+}  // namespace
+}  // namespace lh

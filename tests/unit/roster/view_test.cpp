@@ -1,0 +1,157 @@
+#include "roster/view.h"
+
+#include <gmock/gmock.h>
+
+#include "support/manual_scheduler.h"
+#include "support/temp_folder.h"
+#include "support/test_network.h"
+
+namespace lh {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+// The network's time starts at the beginning of period `kFirst`, and a period lasts a minute.
+constexpr Period kFirst{30'000'000};
+constexpr Period after(std::uint64_t periods) { return Period{30'000'000 + periods}; }
+
+class View : public testing::Test {
+ protected:
+  View() {
+    std::vector<wire::Change> changes;
+    while (changes.size() < 8) changes.emplace_back(draw_relay(random_));
+    changes.insert(changes.end(), {wire::BeginDraw{{kFirst}}, wire::EndDraw{}});
+    network_.extend(true_time(), changes);
+  }
+
+  WallTime true_time() const { return clock_.wall() - error_; }
+  void set_clock_error(std::chrono::milliseconds error) {
+    clock_.wall_at_start += error - std::exchange(error_, error);
+  }
+  void start() {
+    view_.reset();
+    view_.emplace(clock_, network_.file, state_.path());
+  }
+  void fetch() { view_->adopt(network_.chain.update_from((*view_)->height())); }
+  void entry_after(Duration pause, const std::vector<wire::Change>& changes = {}) {
+    clock_.advance(pause);
+    network_.extend(true_time(), changes);
+    fetch();
+  }
+
+  ManualScheduler clock_;
+  std::chrono::milliseconds error_{};
+  Random random_{1};
+  TestNetwork network_{random_, 1, test_parameters(5, 60s)};
+  TempFolder state_;
+  std::optional<RosterView> view_;
+};
+
+TEST_F(View, AWrongClockNeverPicksThePeriodWhileEntriesCome) {
+  set_clock_error(72h);
+  start();
+  fetch();
+  EXPECT_EQ(view_->periods().front(), kFirst);
+  for (const auto error : {72h, -72h}) {
+    set_clock_error(error);
+    entry_after(8s);
+    EXPECT_EQ(view_->now(), true_time());
+    EXPECT_THAT(view_->periods(), ElementsAre(kFirst));
+    EXPECT_THAT(view_->clock_complaint().value_or(""), HasSubstr("clock is 3 days"));
+  }
+  set_clock_error(30min);
+  EXPECT_FALSE(view_->clock_complaint());
+}
+
+TEST_F(View, TimeGoesOnWithoutEntriesAndALateEntryDoesNotHoldIt) {
+  start();
+  fetch();
+  network_.extend(true_time() + 8s);
+  clock_.advance(1h);
+  EXPECT_THAT(view_->periods(), ElementsAre(after(60)));
+  EXPECT_TRUE(view_->stale());
+  EXPECT_TRUE(view_->ring(after(60))->hint_only());
+  fetch();
+  EXPECT_EQ(view_->now(), true_time());
+  clock_.advance(1min);
+  EXPECT_LT(true_time() - view_->now(), 4s);
+}
+
+TEST_F(View, AFastLocalClockDoesNotRunAway) {
+  start();
+  fetch();
+  WallTime signed_time = true_time();
+  WallTime last = view_->now();
+  for (int i = 0; i < 500; ++i) {
+    clock_.advance(8004ms);
+    view_->adopt(network_.extend(signed_time += 8s));
+    ASSERT_GT(view_->now(), std::exchange(last, view_->now() - 1ms));
+  }
+  EXPECT_LT(view_->now() - signed_time, 20ms);
+}
+
+TEST_F(View, ARestartWithTheAuthoritiesDownUsesBothPeriods) {
+  set_clock_error(-30min);
+  start();
+  fetch();
+  entry_after(8s);
+  view_.reset();
+  clock_.advance(10min);
+  start();
+  EXPECT_THAT(view_->periods(), ElementsAre(kFirst, after(10)));
+  EXPECT_TRUE(view_->in_season(after(10)));
+  entry_after(1s);
+  entry_after(8s);
+  EXPECT_THAT(view_->periods(), ElementsAre(after(10)));
+}
+
+TEST_F(View, AClockSetFarAheadDuringARestartLeavesNoTrace) {
+  start();
+  fetch();
+  view_.reset();
+  set_clock_error(24h * 400);
+  start();
+  entry_after(1s);
+  EXPECT_EQ(view_->now(), true_time());
+}
+
+TEST_F(View, ServicesOverlapPeriodsAndFallBackOnDerivedRings) {
+  start();
+  fetch();
+  int calls = 0;
+  auto subscription = view_->subscribe([&] { ++calls; });
+  entry_after(30s, {wire::BeginDraw{{after(1)}}, wire::EndDraw{}});
+  EXPECT_THAT(view_->publishing_periods(), ElementsAre(kFirst, after(1)));
+  clock_.advance(44s);
+  EXPECT_TRUE(view_->in_season(kFirst));
+  calls = 0;
+  clock_.advance(1s);
+  EXPECT_EQ(calls, 1);
+  EXPECT_FALSE(view_->in_season(kFirst));
+  EXPECT_THAT(view_->publishing_periods(), ElementsAre(after(1)));
+  subscription.reset();
+  clock_.advance(23s);
+  EXPECT_EQ(calls, 1);
+  EXPECT_THAT(view_->publishing_periods(), ElementsAre(after(1), after(2)));
+  EXPECT_TRUE(view_->ring(after(7 * 24 * 60)));
+  EXPECT_FALSE(view_->ring(after(7 * 24 * 60 + 2)));
+  EXPECT_FALSE(view_->ring(Period{UINT64_MAX}));
+}
+
+TEST_F(View, RingsAreStoredOnDemandAndADamagedFileIsIgnored) {
+  start();
+  fetch();
+  entry_after(1s, {wire::RemoveMembers{kFirst, {(*view_)->relays()[0].id}}});
+  ASSERT_TRUE(view_->store_rings());
+  EXPECT_EQ(RosterView(clock_, network_.file, state_.path())->height(), 2);
+  replace_file(state_ / "roster", bytes_of("lanternhouse roster 1\nrubbish"));
+  EXPECT_EQ(RosterView(clock_, network_.file, state_.path())->height(), 0);
+
+  RosterView homeless(clock_, network_.file, state_ / "roster");
+  homeless.adopt(network_.chain.update_from(0));
+  EXPECT_FALSE(homeless.store_rings());
+}
+
+}  // namespace
+}  // namespace lh
