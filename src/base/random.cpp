@@ -8,7 +8,9 @@
 
 namespace lh {
 
-void random_bytes(MutableBytes out) { randombytes_buf(out.data(), out.size()); }
+void random_bytes(MutableBytes out) {
+  if (!out.empty()) randombytes_buf(out.data(), out.size());
+}
 
 Random::Random() { random_bytes(MutableBytes(block_).first(randombytes_SEEDBYTES)); }
 
