@@ -55,6 +55,27 @@ kind answer is a quick one.
 Throughput stayed at 99% of the simulated capacity. A sudden crowd at 85% of capacity, and 2,000
 visitors in one instant, were served with no busy reply (p99 0.78 s; longest 1.6 s).
 
+## On real processes, on a starved machine
+
+The first runs were the yardstick's `popular`, shortened (48 clients, 8 s steps, one host thread), on
+a machine so loaded that the whole test network got 3 to 8 cores. It needs about 11 ms of CPU a visit.
+
+| Offered a minute | Served within 10 s | Host |
+|---|---|---|
+| 12,000 | 100%, p99 1.04 s | 1.44 ms of CPU a visit |
+| 24,000 (three runs) | 100% with p99 1.45 s; 20%; 85% | 1.06 ms a visit in the first |
+| 30,000 (two runs) | 3%, 29% | |
+| 50,000 | 7% | 0.10 of a core |
+| 100,000 (five runs) | 0.2% to 2.5% | under 0.13 of a core |
+
+So these say nothing yet of the host's own capacity, but they show a fault. When the *relays* are
+short of CPU, every join is slow, the host takes the delay for its own, and it cuts its limit to the
+floor while it sits idle. The clients that it turns away then retry and solve puzzles, which keeps the
+relays slow. Three things were changed: a cut goes to no less than a third (one round had gone from
+128 to 8), the floor adopts a slow network as usual sooner, and solvers run at the lowest priority.
+They did not end the collapse. The next thing to try is to cut only when the round trip to the host's
+own guard has grown too, since that holds the host's queues and nobody else's.
+
 ## The point sets the price
 
 The first plan had the host send an effort with its credit. But only the point sees who is turned
@@ -72,6 +93,7 @@ can know sooner.
 
 ## Known weaknesses
 
+- Delay in the rest of the network is taken for the host's own, as above.
 - A lane belongs to a point, not to a service, so that a point that lies about work gains nothing
   over the others. A service with seven points thus gets more turns than a busy neighbour with three.
 - The limit is shared by a host's services, so someone who floods one and times another can tell

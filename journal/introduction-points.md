@@ -23,6 +23,12 @@ attacker cannot cheaply; without that exception a bad hour of real churn would u
 Nothing is charged while the host itself has no circuits. A test that breaks every circuit each second
 for an hour holds a service to at most 27 relays and 800 circuits.
 
+## Starting many services
+
+Dials are 3 ms apart across the host, whether services are starting or have lost a guard together. On
+24 relays with no link delay, one host thread made 2,000 services reachable in 33 s with 17 s of CPU.
+It held 39.6 MB against 7.9 MB with one service, or 16 KB each (one run, on a loaded machine).
+
 ## Replay memory
 
 A hello must be remembered for as long as its key is accepted, since it carries no time (which would
