@@ -21,7 +21,7 @@ a third are silent before the point and the rest after it. There were 20,000 see
 | 3 each | 1.27, 4.67 | 4.93 | 1.27 | 1.31 |
 | **1, 3, 4, 4, 4, 2, then 1** | 1.62, 4.33 | 4.88 | 1.27 | 1.13 |
 
-Every row failed one visit of the 20,000 at 25%, by spending all 32 attempts. A single first hedge
+No visit failed. A single first hedge
 keeps the common case, one slow link, as cheap as never fanning out. The tail falls off again so that
 a service which accepts and never comes cannot draw circuits quickly. The model is kind in one way
 (real attempts share a guard, and fail together) and harsh in another (a real node learns which
@@ -37,12 +37,20 @@ A hedge does not cancel what it overtakes, since on uneven links the first attem
 slow. Each attempt also has a hard limit, outside the hedge budget, so that a client whose budget is
 spent still moves on.
 
+The first version had only a cap of 32 attempts. On loopback, where patience is under 0.1 s, a frozen
+host drew them all and was called offline after 3 s, before it could have recovered from a frozen
+guard. Hedges past the fourteenth now come one a second, and the cap is 48.
+
 ## When "gone" means offline
 
 All of a host's introduction circuits share a guard, so when that guard dies every point truthfully
 says "gone" of a healthy service. Reporting offline at once would fail those visits. The client keeps
 looking up and retrying for 10 s. The price is that a service that really is dead takes 10 s to be
 called so, until its descriptor expires; after that it is "not found" in four round trips.
+
+At first it was enough that every point had failed and one had said "gone". That called a healthy
+service offline in a freeze on a heavily loaded machine, where the client's own guard was among the
+frozen. Now all points must say so and a fresh quorum must agree; the weaker evidence needs 20 s.
 
 ## Busy
 
@@ -57,3 +65,35 @@ Two wrong guesses, both caught by unit tests:
   is now set by the first "busy" alone.
 - A revoked client with a cached descriptor waited the full 10 s, as for an offline service, though a
   quorum had already shown it a newer descriptor that it could not read. That now ends the visit.
+
+## On real processes
+
+The yardstick, with 40 relays and 50 ms links, on 32 cores shared with builds and other networks.
+These are all the runs made before the stricter rule for offline and the longer wait below.
+
+| Scenario | Load average | Seed | p99 (s): new visits, open sessions | Failed of 718 or 719 |
+|---|---|---|---|---|
+| `crash` | about 70 | 1 | 1.02, 1.27 | 0 |
+| `crash` | about 70 | 2 | 1.30, 1.01 | 0 |
+| `crash` | about 100 | 3 | 3.06, 2.35 | 0 |
+| `freeze` | about 70 | 1 | 2.78, 2.96 | 0 |
+| `freeze` | about 70 | 2 | 3.65, 3.07 | 0 |
+| `freeze` | about 70 | 3 | 2.99, 2.99 | 1 |
+| `freeze` | about 100 | 3 | 5.77, 6.04 | 1 |
+| `freeze` | about 100 | 3 | 6.53, 6.22 | 0, and 2 that began just before the freeze |
+| `freeze` | about 100 | 3 | 5.70, 4.01 | 0 |
+
+The four runs at the higher load ran together and missed the aims; load is the likely cause, but that
+was not shown. Every download finished. Three failures were traced:
+
+- The false "offline" above.
+- A host forgot an idle session 50 s after its half of the circuit broke, while the client's half
+  still looked whole. The client confirmed a connection, failed to resume, and had to reset it. Hosts
+  now keep an idle session for longer than clients do, circuit or not. Why no relay had torn down
+  the client's half in 55 s is not known.
+- A client had a greeting for a session that its host never recorded, apparently because the reply
+  to the host's join was lost in a relay that had just frozen. Resuming was refused.
+
+In `cold`, the 720 measured first visits and returns drew no hedge from any client on even links, and
+2 on uneven ones. The warm-up before them, at a higher rate and with links still opening, drew 494
+and 174.

@@ -20,6 +20,7 @@ of visits on open circuits. Only the client can repair a session, so only the cl
 - A host keeps even an idle session for 50 s after its circuit closes. The client may have sent a request into
   the dead half of the path. If the host had forgotten the session, the client could not know whether the request
   had been served, and could only reset.
+  That proved too short, and it is now the 15 minutes of any idle session: see [hedging](hedging.md).
 
 On real processes with no delay and a very busy machine, one relay on a download's path was frozen, twelve times.
 The download paused for 0.8 to 6.8 s, with a median of 2.8 s. Those two smaller figures match the timers: 0.75 s

@@ -88,6 +88,10 @@ bool Points::all_down() const {
   return std::ranges::all_of(points_, [](const Point& point) { return point.news > News::kAlive; });
 }
 
+bool Points::all_gone() const {
+  return std::ranges::all_of(points_, [](const Point& point) { return point.news == News::kGone; });
+}
+
 bool Points::deserted() const {
   return all_down() &&
          (points_.empty() || std::ranges::count(points_, News::kGone, &Point::news) > 0);

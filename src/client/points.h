@@ -29,6 +29,7 @@ class Points {
   bool all_down() const;
   // Whether, besides, a point has itself said that the service is gone, or none is listed.
   bool deserted() const;
+  bool all_gone() const;
 
  private:
   struct Point {

@@ -245,18 +245,24 @@ void Visit::hedge() {
 
 void Visit::note_busy(Duration retry_after) { busy_ = std::min<Duration>(retry_after, 1min); }
 
+bool Visit::hopeless() const {
+  if (elapsed() < kOfflineAfter) return false;
+  if (!progress_.found) return lookups_ - (looking_ ? 1 : 0) >= 2;
+  // A point may be out of reach through this client's own paths, and a stuck lookup may be hiding a
+  // newer descriptor. Either doubt earns the service as long again.
+  const bool current = last_lookup_ && last_lookup_ != Outcome::kNoQuorum &&
+                       scheduler_.now() < next_lookup_ + kLongestLookupGap;
+  return (current && points_.all_gone()) || (points_.deserted() && elapsed() >= 2 * kOfflineAfter);
+}
+
 // Gives up if the time has come. It may destroy this, so it comes last wherever it is called.
 void Visit::review() {
   const bool spent = progress_.attempts >= kMostAttempts && tries_.empty();
-  const int lookups_done = lookups_ - (looking_ ? 1 : 0);
-  const bool hopeless = progress_.found ? points_.deserted() : lookups_done >= 2;
-  if (spent || elapsed() >= kLongest || (busy_ && elapsed() >= kBusyAfter) ||
-      (hopeless && elapsed() >= kOfflineAfter)) {
+  if (spent || hopeless() || elapsed() >= kLongest || (busy_ && elapsed() >= kBusyAfter)) {
     return fail(verdict());
   }
   if (review_timer_.running()) return;
-  review_timer_.start_at(started_ + (elapsed() < kOfflineAfter ? kOfflineAfter : kLongest),
-                         [this] { review(); });
+  review_timer_.start(kOfflineAfter - elapsed() % kOfflineAfter, [this] { review(); });
 }
 
 Fault Visit::verdict() const {

@@ -97,6 +97,7 @@ class Visit {
   void hedge();
 
   void note_busy(Duration retry_after);
+  bool hopeless() const;
   void review();
   Fault verdict() const;
   void stop();

@@ -61,10 +61,11 @@ Watchdog::Action Watchdog::poll(Time now, const Facts& facts) {
   return reached(now, host_limit(now, facts)) ? Action::kGiveUp : Action::kWait;
 }
 
-// An idle session waits to be resumed too: its client may have sent a request that was lost.
+// An idle session outlasts its circuit: its client may not know of the break until it next sends a
+// request, which it has by then confirmed to the application.
 Time Watchdog::host_limit(Time now, const Facts& facts) {
   if (!ever_heard_) return began_ + kHostWaitsForFirst;
-  if (facts.connected) return sign_of_life_ + kHostWaitsIdle;
+  if (facts.connected || (!facts.has_streams && !facts.owed)) return sign_of_life_ + kHostWaitsIdle;
   if (!lost_since_) lost_since_ = now;
   return *lost_since_ + kHostWaitsForResume;
 }

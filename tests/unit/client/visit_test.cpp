@@ -115,6 +115,13 @@ TEST_F(VisitTest, ADeadServiceIsOffline) {
   EXPECT_EQ(took, Visit::kOfflineAfter);
 }
 
+TEST_F(VisitTest, PointsThatCannotBeReachedAreWeakEvidence) {
+  fate = [](int point, int) { return point == 1 ? Fate::kGone : Fate::kBreaks; };
+  after(12s, [this] { always(Fate::kMeets); });
+  run();
+  EXPECT_TRUE(met());
+}
+
 TEST_F(VisitTest, NoDescriptorIsToldAfterOneLookup) {
   published.reset();
   run();

@@ -136,14 +136,16 @@ TEST(Resume, PeerCannotForceMoreThanSixCircuitsInTenMinutes) {
   EXPECT_TRUE(cut.visitor.saw_reset && cut.backend.saw_reset);
 }
 
-TEST(Resume, IdleSessionEndsWithItsCircuit) {
+TEST(Resume, IdleSessionEndsWithItsCircuitOnlyAtTheClient) {
   World world;
   world.open().visitor.crash();
   world.clock.advance(1min);
   world.circuit->cut();
   world.clock.advance(1ms);
   EXPECT_FALSE(world.client);
-  world.clock.advance(1min);
+  world.clock.advance(10min);
+  EXPECT_TRUE(world.host);
+  world.clock.advance(5min);
   EXPECT_FALSE(world.host);
   EXPECT_THAT(world.asks, IsEmpty());
 }
