@@ -21,6 +21,9 @@ What is left: a new client with a wrong clock, while every authority is down, ca
 only authorities are in its network file. A restarted one whose clock *changed* for the worse while the
 authorities are down may look in the wrong period.
 
+One run on real processes, with 20 s periods and all four authorities killed for 55 s: 103 of 103 visits
+worked on derived rings, and 28 of 28 in the 15 s after the authorities came back.
+
 ## The cost of following
 
 At 3,000 relays and two rings (`bench/micro/roster_bench`, one loaded core):

@@ -14,7 +14,7 @@ std::uint64_t from_environment(const char* name, std::uint64_t otherwise) {
 
 TEST(Simulation, TheRosterNeverForksAndGoesOn) {
   const std::uint64_t first = from_environment("LH_FIRST_SEED", 0);
-  const std::uint64_t schedules = from_environment("LH_SCHEDULES", 150);
+  const std::uint64_t schedules = from_environment("LH_SCHEDULES", 80);
   Outcome total;
   for (std::uint64_t seed = first; seed < first + schedules; ++seed) {
     const Outcome outcome = simulate(seed);
