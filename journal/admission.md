@@ -57,7 +57,7 @@ visitors in one instant, were served with no busy reply (p99 0.78 s; longest 1.6
 
 ## On real processes, on a starved machine
 
-The first runs were the yardstick's `popular`, shortened (48 clients, 8 s steps, one host thread), on
+The first runs were the yardstick's `popular`, shortened (48 clients and 8 s steps, or in one run 192 and 15 s; one host thread), on
 a machine so loaded that the whole test network got 3 to 8 cores. It needs about 11 ms of CPU a visit.
 
 | Offered a minute | Served within 10 s | Host |
