@@ -83,8 +83,11 @@ These are all the runs made before the stricter rule for offline and the longer 
 | `freeze` | about 100 | 3 | 6.53, 6.22 | 0, and 2 that began just before the freeze |
 | `freeze` | about 100 | 3 | 5.70, 4.01 | 0 |
 
-The four runs at the higher load ran together and missed the aims; load is the likely cause, but that
-was not shown. Every download finished. Three failures were traced:
+The four runs at the higher load ran together and missed the aims. They were slow before the fault
+too (p50 1.02 to 1.04 s against 0.95 s), so a lack of CPU is the likely cause, but that was not shown.
+One `freeze` run after the two changes, with seed 3 and a load average over 100, gave 2.39 and 2.31 s
+with no failure; one run cannot show that rare failures are gone. Every download finished in every
+run. Three failures were traced:
 
 - The false "offline" above.
 - A host forgot an idle session 50 s after its half of the circuit broke, while the client's half
