@@ -56,3 +56,8 @@ option(LH_MICRO_BENCH "Build bench/micro, which needs Google Benchmark" OFF)
 if(LH_MICRO_BENCH)
   add_subdirectory(bench/micro)
 endif()
+
+option(LH_FUZZ "Build tests/fuzz, which needs Clang and libFuzzer" OFF)
+if(LH_FUZZ)
+  add_subdirectory(tests/fuzz)
+endif()

@@ -10,6 +10,7 @@ test_packages=(
   libgmock-dev libgtest-dev librapidcheck-dev python3-pytest python3-pytest-xdist
   curl faketime iproute2 strace util-linux
 )
+fuzz_packages=(clang-16 libclang-rt-16-dev)
 lint_packages=(clang-format clang-tidy flake8 git mypy)
 
 # Debian's Python modules are seen by Debian's interpreter alone.

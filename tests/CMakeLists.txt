@@ -16,3 +16,10 @@ endforeach()
 target_link_libraries(service_test PRIVATE relay)
 
 add_subdirectory(relays)
+
+# Never built: it tells clang-tidy how the fuzzers compile.
+file(GLOB sources CONFIGURE_DEPENDS fuzz/*.cpp)
+add_library(fuzz_sources OBJECT EXCLUDE_FROM_ALL ${sources})
+target_include_directories(fuzz_sources PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
+target_compile_options(fuzz_sources PRIVATE -fno-access-control)
+target_link_libraries(fuzz_sources PRIVATE cli)

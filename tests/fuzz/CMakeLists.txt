@@ -1,0 +1,26 @@
+# build-fuzz/fuzz holds every target. It lists the sources that it reaches, and does not link the
+# layers, because compiling all of them with coverage would take twice as long.
+set(src ${PROJECT_SOURCE_DIR}/src)
+file(GLOB sources CONFIGURE_DEPENDS *.cpp
+  ${src}/base/*.cpp ${src}/crypto/*.cpp ${src}/wire/*.cpp ${src}/roster/*.cpp ${src}/link/*.cpp
+  ${src}/relay/*.cpp ${src}/session/*.cpp)
+list(REMOVE_ITEM sources ${src}/relay/relay.cpp ${src}/session/tunnel.cpp)
+foreach(name
+    authority/agreement authority/council authority/decide authority/listing authority/rejoin
+    authority/reports circuit/hop_handshake cli/answer cli/config cli/control
+    cli/setting client/dialect client/error_page client/failure client/http_exchange
+    client/http_message client/http_proxy client/socks directory/catch_up directory/descriptor
+    directory/directory directory/rings directory/shelf)
+  list(APPEND sources ${src}/${name}.cpp)
+endforeach()
+
+add_executable(fuzz ${sources})
+target_include_directories(fuzz PRIVATE ${src} ${PROJECT_SOURCE_DIR}/tests)
+target_compile_options(fuzz PRIVATE -fsanitize=fuzzer-no-link -fno-access-control -ffunction-sections)
+target_link_options(fuzz PRIVATE -fsanitize=fuzzer -Wl,--gc-sections)
+target_link_libraries(fuzz PRIVATE sodium text libcrypto ipsec_mb http_parser Threads::Threads)
+target_precompile_headers(fuzz PRIVATE
+  <algorithm> <chrono> <deque> <filesystem> <functional> <list> <map> <memory> <optional> <span>
+  <unordered_map> <unordered_set> <variant> <vector>)
+set_target_properties(fuzz PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+set_source_files_properties(${src}/crypto/gcm_x86.cpp PROPERTIES COMPILE_DEFINITIONS LINUX)

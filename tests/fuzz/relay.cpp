@@ -1,0 +1,225 @@
+// A relay's cell handling, from behind the encryption. Two neighbours, a stranger and a relay, have
+// links to it and make valid handshakes; the fuzzer picks all that they then say and do.
+#include <deque>
+
+#include "circuit/hop_handshake.h"
+#include "fuzz.h"
+#include "relay/intro_point.h"
+#include "relay/switchboard.h"
+#include "wire/link.h"
+
+namespace lh::fuzz {
+namespace {
+
+enum Step : std::uint8_t {
+  kCreate,   // A new circuit, with this HopRequest.
+  kSay,      // A message under the hop's layer.
+  kPlain,    // A message with no layer, which is how a next hop answers.
+  kContent,  // Cells under the layer, whatever they hold.
+  kOpen,     // A channel that begins with this message.
+  kCell,     // One cell on the link, header and all.
+  kStall,    // Stop giving credit.
+  kClose,    // A channel.
+  kHangUp,   // A link.
+  kTimer,    // The next one fires early.
+  kGreet,    // A new connection, that sends these bytes.
+  kSteps,
+};
+// Added to a step: the next is taken before the relay has seen this one.
+constexpr std::uint8_t kHurry = 0x80;
+
+struct End final : Channel::Owner {
+  explicit End(std::unique_ptr<Channel> channel) : side{std::move(channel)} {
+    side.channel->set_owner(*this);
+  }
+  void on_cell(Channel& channel, CellBody body) override {
+    if (!stalled) channel.release(1);
+    if (!handshake || assembler.add(body, kMostHopMessage) != wire::Assembler::Result::kWhole)
+      return;
+    auto finished = std::exchange(handshake, std::nullopt)->initiator.read(assembler.take());
+    if (finished) side.ciphers = std::move(finished->transport.ciphers);
+  }
+  void on_ended(Channel& /*channel*/) override {}
+
+  Side side;
+  std::optional<HopHandshake> handshake;
+  wire::Assembler assembler;
+  bool stalled = false;
+};
+
+class Scene {
+ public:
+  Scene(Loop& loop, HandshakeKeys& keys, std::size_t memory)
+      : loop_(loop), keys_(keys), relay_(loop, {.memory = memory}) {
+    static const LinkIdentity identity{NodeKey(fixed_secret(1))};
+    relay_.identity_ = identity;
+    neighbours_[1].serve(Topic::kCircuit, [this](auto channel) { add(std::move(channel)); });
+  }
+
+  void run(Input& input) {
+    for (int steps = 0; steps < 100 && !input.empty(); ++steps) {
+      const std::uint8_t code = input.byte();
+      const std::uint8_t which = input.byte();
+      step(static_cast<Step>(code % kHurry % kSteps), which, input);
+      if (code < kHurry) settle(loop_);
+    }
+    hang_up(0);
+    hang_up(1);
+    for (int turn = 0; turn < 100 && relay_.link_count() > 0; ++turn) settle(loop_);
+    settle(loop_);
+    require(relay_.link_count() + relay_.channel_count() + board_.circuits() == 0, "all is closed");
+    require(relay_.held_bytes() == 0, "the whole memory budget is free again");
+  }
+
+ private:
+  void step(Step step, std::uint8_t which, Input& input) {
+    if (step == kCreate) return create(which % 2, input.piece());
+    if (step == kOpen) return open(which % 2).side.channel->append_message(input.piece());
+    if (step == kCell) return send_cell(link(which % 2), input.piece());
+    if (step == kHangUp) return hang_up(which % 2);
+    if (step == kTimer) return fire_timer();
+    if (step == kGreet) return greet(input.piece());
+    if (ends_.empty()) return;
+    const auto chosen = ends_.begin() + static_cast<std::ptrdiff_t>(which % ends_.size());
+    Side& side = (*chosen)->side;
+    if (step == kSay) say(side, input.piece());
+    if (step == kPlain) side.channel->append_message(input.piece());
+    if (step == kContent) repeat(side, input);
+    if (step == kStall) (*chosen)->stalled = true;
+    if (step == kClose) ends_.erase(chosen);
+  }
+
+  // Made with fixed keys and no handshake, for speed.
+  Link& link(std::size_t neighbour) {
+    Links& links = neighbours_.at(neighbour);
+    if (links.link_count() > 0) return *links.links_.begin()->first;
+    const auto ciphers = [] {
+      return CipherPair{Cipher(fixed_secret(2)), Cipher(fixed_secret(2))};
+    };
+    const auto [ours, theirs] = socket_pair();
+    Link& accepted = *relay_.add_link(std::nullopt);
+    if (neighbour == 1) accepted.claimed_ = NodeId{};
+    accepted.start({Socket::adopt(loop_, theirs), ciphers()});
+    Link& dialled = *links.add_link(NodeId{});
+    dialled.start({Socket::adopt(loop_, ours), ciphers()});
+    return dialled;
+  }
+
+  End& add(std::unique_ptr<Channel> channel) {
+    return *ends_.emplace_back(std::make_unique<End>(std::move(channel)));
+  }
+  End& open(std::size_t neighbour) { return add(link(neighbour).open(Topic::kCircuit)); }
+
+  void create(std::size_t neighbour, ByteSpan bytes) {
+    const auto request = wire::decode_padded<wire::HopRequest>(bytes);
+    if (!request) return;
+    End& end = open(neighbour);
+    end.side.position = std::min<std::size_t>(request->position, kMostHops - 1);
+    end.handshake = HopHandshake::begin(keys_.current(), *request);
+    end.side.channel->append_message(wire::encode(end.handshake.value().create));
+  }
+
+  static void say(Side& side, ByteSpan message) {
+    do {
+      ByteArray<kPayloadSize> piece{};
+      wire::write_fragment(message, piece);
+      side.write(piece);
+    } while (!message.empty());
+  }
+
+  static void repeat(Side& side, Input& input) {
+    const ByteSpan content = input.piece();
+    for (int count = input.byte(); count >= 0; --count) {
+      side.write(content.first(std::min(content.size(), kCellBodySize)));
+    }
+  }
+
+  static void send_cell(Link& link, ByteSpan bytes) {
+    link.links_.add_cell(link.last_words_);
+    auto& cell = link.last_words_.back().bytes;
+    cell.fill(0);
+    std::copy_n(bytes.begin(), std::min(bytes.size(), cell.size()), cell.begin());
+    link.links_.line_up(link);
+  }
+
+  void hang_up(std::size_t neighbour) {
+    if (neighbours_.at(neighbour).link_count() > 0) link(neighbour).close();
+  }
+
+  void fire_timer() { loop_.fire_one(loop_.now() + 30s); }
+
+  void greet(ByteSpan bytes) {
+    const auto [ours, theirs] = socket_pair();
+    relay_.admit(Socket::adopt(loop_, theirs));
+    Socket::adopt(loop_, ours)->write(bytes);
+  }
+
+  Loop& loop_;
+  HandshakeKeys& keys_;
+  Random random_{1};
+  std::array<Links, 2> neighbours_{Links(loop_, {}), Links(loop_, {})};
+  std::deque<std::unique_ptr<End>> ends_;
+  Links relay_;
+  IntroPoint intro_point_{loop_, random_, {}, [this](const Task& work, Task done) {
+                            work();
+                            loop_.defer(std::move(done));
+                          }};
+  // Every relay is listed with no address, so the only one in reach is the neighbour.
+  Switchboard board_{
+      loop_,
+      relay_,
+      keys_,
+      [](const NodeId& id) { return id.bytes[0] < 2 ? std::optional(Peer{id}) : std::nullopt; },
+      {.directory =
+           [this](ByteSpan request, const std::function<void(Bytes)>& reply) {
+             loop_.defer([reply, echo = copy_of(request)] { reply(echo); });
+           },
+       .intro_point = std::bind_front(&IntroPoint::handle, &intro_point_)}};
+};
+
+void cells(Input input) {
+  static Loop loop;
+  static HandshakeKeys keys(loop, scratch() / "handshake-keys");
+  Scene(loop, keys, std::size_t{32} << 10 << input.byte() % 8).run(input);
+  settle(loop);
+}
+
+std::vector<Script> seeds() {
+  const auto create = [](Script script, std::uint8_t position, wire::HopRole role) {
+    return script.bytes({kCreate, position > 0}).message(wire::HopRequest{position, role});
+  };
+  const auto intro = [](const wire::IntroRequest& request) {
+    return wire::ToIntroPoint{wire::encode(request)};
+  };
+  const Script start = Script().bytes({7});
+  const Bytes some{0, 1, 2};
+  std::vector<Script> all;
+  for (const std::uint8_t position : {0, 2}) {
+    for (const bool errand : {false, true}) {
+      Script& seed = all.emplace_back(create(start, position, wire::Forward{}));
+      seed.bytes({kCell, 1}).piece(Bytes{0, 0, 0, 0, 3, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, wire::kPing});
+      seed.bytes({kSay, 0}).message(wire::Extend{errand}).bytes({kPlain, 1}).piece(some);
+      seed.bytes({kContent, 0}).piece(some).bytes({99, kContent, 1}).piece(some).bytes({99});
+    }
+  }
+  all.push_back(create(create(start, 2, wire::Await{}), 3, wire::Join{{}, some}));
+  all.back().bytes({kContent, 0}).piece(some).bytes({9, kClose, 1});
+  all.push_back(create(start, 3, wire::ToDirectory{some}).bytes({kGreet, 0}).piece(Bytes(200, 1)));
+
+  Script host = create(start, 3, intro(wire::Attend{}));
+  host.bytes({kSay, 0}).message<wire::FromHost>(wire::Register{});
+  const wire::IntroToken token = wire::intro_token({}, {});
+  for (const auto& work : {std::optional<wire::Work>(), std::optional(wire::Work{})}) {
+    host = create(host, 3, intro(wire::Introduce{token, work, some})).bytes({kTimer, 0});
+  }
+  host.bytes({kSay, 0}).message<wire::FromHost>(
+      wire::Answers{1, false, {{0, wire::Verdict::kAccepted}}, {{0, some}}});
+  all.push_back(host);
+  return all;
+}
+
+}  // namespace
+
+std::vector<Part> relay_parts() { return {{cells, seeds}}; }
+
+}  // namespace lh::fuzz

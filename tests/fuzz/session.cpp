@@ -1,0 +1,136 @@
+// A peer that holds a session's keys: its handshake messages, and then its records.
+#include "fuzz.h"
+#include "session/handshake.h"
+#include "unit/session/world.h"
+
+namespace lh::fuzz {
+namespace {
+
+namespace frame = wire::frame;
+using Kind = wire::SessionHeader::Kind;
+
+enum Step : std::uint8_t { kRecord, kPayload, kWait, kOpen, kApplication, kResume, kSteps };
+
+// A real session with applications behind it. They complain of the bytes, which is not heeded.
+class Victim {
+ public:
+  explicit Victim(session::Side side) : side_(side) {
+    CipherPair keys = connect();
+    session_ = std::make_unique<session::Session>(side, clock_, budget_, circuit_->end(1),
+                                                  std::move(keys), 350ms);
+    session_->on_ended = [this] { session_.reset(); };
+    session_->on_open = [this](wire::StreamId id, std::uint16_t port) {
+      clock_.defer([this, id, port] {
+        if (session_) port % 2 == 0 ? attach(id) : session_->refuse(id);
+      });
+    };
+  }
+
+  void run(Input& input) {
+    for (int steps = 0; steps < 200 && session_ && !input.empty(); ++steps) {
+      step(static_cast<Step>(input.byte() % kSteps), input);
+      clock_.advance(2ms);
+    }
+  }
+
+ private:
+  void step(Step step, Input& input) {
+    if (step == kRecord)
+      send(wire::encode(wire::SessionHeader{Kind::kRecord, 0, 0, sent_++}), input);
+    if (step == kPayload) send({}, input);
+    if (step == kWait) clock_.advance(input.byte() * 50ms);
+    if (step == kOpen && side_ == session::Side::kClient && session_->accepts_streams()) {
+      attach(session_->open(80));
+    }
+    if (step == kApplication && !apps_.empty()) {
+      sim::App& app = apps_[input.byte() % apps_.size()];
+      const std::size_t what = input.byte();
+      if (what == 0) return app.close_writing();
+      if (what == 1) return app.crash();
+      what % 2 == 0 ? app.write(what * 100) : app.read_only((what - 3) * 100);
+    }
+    if (step == kResume && (side_ == session::Side::kClient || session_->may_resume())) {
+      CipherPair keys = connect();
+      session_->resume(circuit_->end(1), std::move(keys));
+    }
+  }
+
+  CipherPair connect() {
+    circuit_ = std::make_shared<sim::FakeCircuit>(clock_, sim::PathShape{1ms});
+    end_ = circuit_->end(0);
+    auto keys = sim::fresh_keys(random_);
+    cipher_.emplace(std::move(keys[0].send));
+    return std::move(keys[1]);
+  }
+
+  void send(Bytes plain, Input& input) {
+    append(plain, input.piece());
+    plain.resize(kPayloadSize - kTagSize);
+    cipher_->seal(plain, end_->next_payload());
+    end_->send_payload();
+  }
+
+  void attach(wire::StreamId id) {
+    sim::App& app = apps_.emplace_back(clock_, noise_, 0, faults_);
+    app.peer = &app;
+    session_->attach(id, app.connect());
+  }
+
+  session::Side side_;
+  ManualScheduler clock_;
+  Random random_{1};
+  Bytes noise_ = Bytes(4096);
+  std::vector<std::string> faults_;
+  std::deque<sim::App> apps_;
+  std::shared_ptr<sim::FakeCircuit> circuit_;
+  std::unique_ptr<session::Carrier> end_;
+  std::optional<Cipher> cipher_;
+  std::uint32_t sent_ = 0;
+  SessionBudget budget_{1 << 20};
+  std::unique_ptr<session::Session> session_;
+};
+
+void records(Input input) {
+  Victim(input.byte() % 2 == 0 ? session::Side::kClient : session::Side::kHost).run(input);
+}
+
+std::vector<Script> record_seeds() {
+  std::vector<Script> seeds;
+  for (const wire::Frame& last : std::vector<wire::Frame>{
+           frame::Data{{}, 9}, frame::Credit{{}, 9999}, frame::Fin{}, frame::Reset{}, frame::Ping{},
+           frame::PortState{}, frame::Drain{}, frame::Refused{}}) {
+    seeds.push_back(Script().bytes({0, kOpen, kRecord}).message<wire::Frame>(frame::Opened{}));
+    seeds.push_back(Script().bytes({1, kRecord}).message<wire::Frame>(frame::Open{{}, 80}));
+    for (Script& seed : std::span(seeds).last(2)) {
+      seed.bytes({kApplication, 0, 40, kRecord}).message(last);
+      seed.bytes({kPayload}).message(wire::SessionHeader{Kind::kAck, 0, 1});
+      seed.bytes({kWait, 9, kResume, kPayload}).message(wire::SessionHeader{Kind::kAck, 1, 1});
+    }
+  }
+  return seeds;
+}
+
+// Their payloads are fuzzed as messages; this is what a relay could do to them.
+void handshakes(Input input) {
+  static const DhKey key(fixed_secret(1));
+  static const auto client = ClientHandshake::start({}, key.public_key(), {}).value();
+  const auto pattern = input.byte() % 2 == 0 ? noise::Pattern::kNk : noise::Pattern::kIk;
+  const ByteSpan bytes = input.rest();
+  require(!HostHandshake::read({}, key, pattern, bytes) && !client.finish(bytes) &&
+              !client.read_refusal(bytes),
+          "a made-up handshake message is refused");
+}
+
+std::vector<Script> handshake_seeds() {
+  return {Script().bytes({0}).raw(Bytes(wire::kHelloSize, wire::kSessionVersion)),
+          Script().bytes({0}).raw(Bytes(wire::kGreetingSize, 1)),
+          Script().bytes({0}).raw(Bytes(wire::kRefusalSize, 1))};
+}
+
+}  // namespace
+
+std::vector<Part> session_parts() {
+  return {{records, record_seeds}, {handshakes, handshake_seeds}};
+}
+
+}  // namespace lh::fuzz
