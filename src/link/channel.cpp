@@ -31,6 +31,10 @@ void Channel::release(std::size_t cells, std::size_t backlog) {
   if (link_ != nullptr) link_->release(*this, cells, backlog);
 }
 
+void Channel::keep(std::size_t bytes) {
+  if (link_ != nullptr) link_->keep(*this, bytes);
+}
+
 void Channel::abandon() {
   if (link_ != nullptr) link_->abandon(*this);
 }

@@ -48,6 +48,8 @@ class Channel {
   void append_message(ByteSpan message);
   // Gives back credit for cells that were received; `backlog` is how many still wait further on.
   void release(std::size_t cells, std::size_t backlog = 0);
+  // The owner keeps this many bytes of an unfinished message, which count against the budget.
+  void keep(std::size_t bytes);
 
   std::size_t queued() const { return queue_.size(); }
   std::size_t credit() const { return credit_; }
@@ -75,6 +77,8 @@ class Channel {
   Window window_;
   // Each cell sent pushes this a little further ahead. Far ahead of now means bulk.
   Time busy_until_;
+  std::size_t kept_ = 0;
+  Time kept_since_;
   Lane* lane_ = nullptr;
   Lane::iterator place_;
   Lifetime lifetime_;

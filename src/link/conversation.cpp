@@ -17,6 +17,7 @@ void Conversation::on_cell(Channel& channel, CellBody body) {
   channel.release(1);
   const auto result = assembler_.add(body, longest_);
   if (result == wire::Assembler::Result::kInvalid) return on_ended(channel);
+  channel.keep(result == wire::Assembler::Result::kPartial ? assembler_.held() : 0);
   if (result == wire::Assembler::Result::kWhole) on_message(assembler_.take());
 }
 

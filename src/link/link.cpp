@@ -134,8 +134,11 @@ void Link::list_holders(std::vector<Holder>& holders) {
     holders.push_back({since, [self] { self->close(); }});
   }
   for (const auto& [id, channel] : channels_) {
-    if (channel->queue_.empty()) continue;
-    holders.push_back({channel->queue_.front().since, [self, id = id] {
+    const Time since =
+        std::min(channel->queue_.empty() ? Time::max() : channel->queue_.front().since,
+                 channel->kept_ == 0 ? Time::max() : channel->kept_since_);
+    if (since == Time::max()) continue;
+    holders.push_back({since, [self, id = id] {
                          if (Channel* found = self->find(id)) found->abandon();
                        }});
   }
@@ -148,6 +151,11 @@ void Link::count_buffers() {
   links_.held_ += held - std::exchange(buffered_, held);
 }
 
+void Link::keep(Channel& channel, std::size_t bytes) {
+  if (channel.kept_ == 0) channel.kept_since_ = last_heard_;
+  links_.held_ += bytes - std::exchange(channel.kept_, bytes);
+}
+
 void Link::abandon(Channel& channel) {
   links_.recycle(channel.queue_, channel.queue_.size());
   hang_up(channel);
@@ -157,6 +165,7 @@ void Link::abandon(Channel& channel) {
 void Link::detach(Channel& channel) {
   leave_lane(channel);
   links_.recycle(channel.queue_, channel.queue_.size());
+  keep(channel, 0);
   channels_.erase(channel.id_);
   --links_.channel_count_;
   if (last_found_ == &channel) last_found_ = nullptr;

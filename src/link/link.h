@@ -71,6 +71,7 @@ class Link : public std::enable_shared_from_this<Link> {
 
   void enqueue(Channel& channel);
   void release(Channel& channel, std::size_t cells, std::size_t backlog);
+  void keep(Channel& channel, std::size_t bytes);
   void hang_up(Channel& channel);
   void detach(Channel& channel);
   void abandon(Channel& channel);

@@ -4,6 +4,12 @@
 #include "wire/link.h"
 
 namespace lh {
+namespace {
+
+// Enough to grant credit to every channel and end it. More means a peer that asks and never reads.
+constexpr std::size_t kMostNotices = 2 * Links::kMostPerLink;
+
+}  // namespace
 
 void Link::await_cells() {
   stream_->socket().when_readable([this] {
@@ -19,14 +25,15 @@ void Link::read() {
   const bool fine = stream_->read(links_.read_buffer(), [&](MutableBytes cells) {
     if (std::exchange(first, false)) {
       heard();
-      buffered_since_ = last_heard_;
+      // Talking does not make what a peer leaves unread any younger.
+      if (!stream_->blocked()) buffered_since_ = last_heard_;
     }
     for (; !cells.empty(); cells = cells.subspan(kCellSize)) {
       if (!receive(cells.first(kCellSize)) || closed_) return false;
     }
     return true;
   });
-  if (!fine) return close();
+  if (!fine || notices_.size() > kMostNotices) return close();
   count_buffers();
   links_.keep_to_budget();
 }
@@ -56,7 +63,7 @@ bool Link::receive(MutableBytes cell) {
 bool Link::receive_open(std::uint32_t id, std::uint8_t topic, CellBody body) {
   if (id == 0 || id % 2 == next_id_ % 2 || find(id) != nullptr) return false;
   const auto* accept = links_.acceptor(topic);
-  if (accept == nullptr || channels_.size() >= links_.room_for_channels()) {
+  if (accept == nullptr || !links_.make_room_on(*this)) {
     notify({id, wire::kChannelEnded});
     return true;
   }

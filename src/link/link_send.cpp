@@ -28,7 +28,7 @@ void Link::release(Channel& channel, std::size_t cells, std::size_t backlog) {
 }
 
 void Link::hang_up(Channel& channel) {
-  std::size_t words = established() ? channel.credit_ + Window::kOverdraft : 0;
+  std::size_t words = established() && !closed_ ? channel.credit_ + Window::kOverdraft : 0;
   for (words = std::min({words, channel.queued(), kMostLastWords}); words > 0; --words) {
     write_header(channel);
     last_words_.splice(last_words_.end(), channel.queue_, channel.queue_.begin());

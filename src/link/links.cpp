@@ -14,6 +14,8 @@ constexpr Duration kUnusedLife = 3min;
 constexpr std::size_t kMostFromOneAddress = 1024;
 // What a channel and its circuit cost besides their cells.
 constexpr std::size_t kChannelBytes = 1024;
+// Counting visits every link, which a peer must not be able to ask for with each cell.
+constexpr Duration kRecount = 100ms;
 
 // Some descriptors are left for the store, the control socket and files.
 std::size_t most_links() {
@@ -158,10 +160,26 @@ const Links::Acceptor* Links::acceptor(std::uint8_t topic) const {
   return found == acceptors_.end() ? nullptr : &found->second;
 }
 
-// A link may hold as many channels as are still free, so no one link can take them all.
-std::size_t Links::room_for_channels() const {
+// A link may hold as many channels as are still free, so no one link can take them all. Several
+// could, so the fullest gives way to any that holds under half as many.
+bool Links::make_room_on(const Link& link) {
   const std::size_t most = options_.memory / kChannelBytes;
-  return std::min(kMostPerLink, most - std::min(most, channel_count_));
+  const std::size_t free = most - std::min(most, channel_count_);
+  const std::size_t held = link.channels_.size();
+  if (held < std::min(kMostPerLink, free)) return true;
+  Link* fullest = fullest_link();
+  if (fullest == nullptr || fullest->channels_.size() <= 2 * held + 1) return false;
+  if (free == 0) fullest->channels_.begin()->second->abandon();
+  return true;
+}
+
+Link* Links::fullest_link() {
+  if (loop_.now() > counted_at_ + kRecount) {
+    counted_at_ = loop_.now();
+    const auto size = [](const auto& entry) { return entry.second->channels_.size(); };
+    fullest_ = std::ranges::max_element(links_, {}, size)->second;
+  }
+  return fullest_.lock().get();
 }
 
 }  // namespace lh

@@ -30,6 +30,9 @@ class Links {
     std::size_t memory = std::size_t{64} << 20;
   };
 
+  // Channels.
+  static constexpr std::size_t kMostPerLink = 1 << 16;
+
   Links(Loop& loop, Options options);
   ~Links();
 
@@ -58,7 +61,6 @@ class Links {
  private:
   friend class Link;
   using Acceptor = std::function<void(std::unique_ptr<Channel>)>;
-  static constexpr std::size_t kMostPerLink = 1 << 16;
 
   Link* add_link(const std::optional<NodeId>& peer);
   Link* link_to(const Peer& peer);
@@ -69,7 +71,8 @@ class Links {
   void close_unused(Duration quiet, std::size_t most);
   void tidy();
   const Acceptor* acceptor(std::uint8_t topic) const;
-  std::size_t room_for_channels() const;
+  bool make_room_on(const Link& link);
+  Link* fullest_link();
 
   // links_send.cpp: bandwidth and memory, which all links share.
   void line_up(Link& link);
@@ -91,6 +94,9 @@ class Links {
   CellQueue spare_cells_;
   std::size_t held_ = 0;
   std::size_t channel_count_ = 0;
+  // The link that had the most channels when they were last counted.
+  std::weak_ptr<Link> fullest_;
+  Time counted_at_;
 
   HashMap<Link*, std::shared_ptr<Link>> links_;
   HashMap<NodeId, Link*> by_peer_;

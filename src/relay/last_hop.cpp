@@ -27,6 +27,7 @@ void LastHop::on_cell(Channel& channel, CellBody body) {
   channel.release(1);
   const auto result = assembler_.add(body.first(kPayloadSize), kMostHopMessage);
   if (result == wire::Assembler::Result::kInvalid) return channel.abandon();
+  channel.keep(result == wire::Assembler::Result::kPartial ? assembler_.held() : 0);
   if (result == wire::Assembler::Result::kWhole) on_message(assembler_.take());
 }
 

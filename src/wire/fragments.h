@@ -21,6 +21,8 @@ class Assembler {
   [[nodiscard]] Result add(ByteSpan piece, std::size_t longest);
   // After kWhole.
   Bytes take() { return std::move(message_); }
+  // The memory that an unfinished message takes.
+  std::size_t held() const { return message_.capacity(); }
   bool in_message() const { return !message_.empty(); }
 
  private:

@@ -10,14 +10,15 @@ foreach(name
     authority/reports circuit/hop_handshake cli/answer cli/config cli/control
     cli/setting client/dialect client/error_page client/failure client/http_exchange
     client/http_message client/http_proxy client/socks directory/catch_up directory/descriptor
-    directory/directory directory/rings directory/shelf)
+    directory/directory directory/rings directory/shelf
+    directory/toll feed/enrolment cli/command)
   list(APPEND sources ${src}/${name}.cpp)
 endforeach()
 
 add_executable(fuzz ${sources})
 target_include_directories(fuzz PRIVATE ${src} ${PROJECT_SOURCE_DIR}/tests)
-target_compile_options(fuzz PRIVATE -fsanitize=fuzzer-no-link -fno-access-control -ffunction-sections)
-target_link_options(fuzz PRIVATE -fsanitize=fuzzer -Wl,--gc-sections)
+target_compile_options(fuzz PRIVATE -fsanitize=fuzzer-no-link -fno-access-control)
+target_link_options(fuzz PRIVATE -fsanitize=fuzzer)
 target_link_libraries(fuzz PRIVATE sodium text libcrypto ipsec_mb http_parser Threads::Threads)
 target_precompile_headers(fuzz PRIVATE
   <algorithm> <chrono> <deque> <filesystem> <functional> <list> <map> <memory> <optional> <span>
