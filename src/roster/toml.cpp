@@ -1,5 +1,8 @@
 #include "roster/toml.h"
 
+// toml++ asserts on some bad input, such as "[=]", just before it would report it.
+#define TOML_ASSERT(condition) static_cast<void>(0)
+
 #include <fmt/format.h>
 #include <toml++/toml.h>
 
