@@ -33,24 +33,10 @@ void Lookup::add(const wire::RingName& ring, bool extra) {
   parts_.insert(place, {std::make_unique<Search>(context_, std::move(*seating), *key), extra});
 }
 
-void Lookup::follow_roster() {
+void Lookup::begin() {
   const RosterRings& rings = context_.rings;
   const RosterView& view = rings.view();
-  const bool starting = parts_.empty();
-  // A ring may be announced while its stand-in is being searched.
-  for (std::size_t i = 0; i < parts_.size(); ++i) {
-    const wire::RingName ring = parts_[i].search->ring();
-    if (!ring.derived || parts_[i].extra || rings.ring_for(ring.period).derived) continue;
-    parts_[i].extra = true;
-    add({ring.period}, false);
-  }
-  const bool fetching = context_.request.purpose == Purpose::kFetch;
-  if (!starting && (fetching || !parts_.front().search->desperate())) return;
   const auto periods = view.periods();
-  if (periods.empty()) return;
-  // A live service keeps both periods current, so a visit needs the older only as a last resort.
-  if (fetching || !starting) add(rings.ring_for(previous(periods.front())), !fetching);
-  if (!starting) return;
   for (const Period period : periods) {
     add(rings.ring_for(period), false);
     // Services may not yet have moved to a ring that came late.
@@ -61,6 +47,26 @@ void Lookup::follow_roster() {
       add({period, true}, true);
     }
   }
+  if (!periods.empty() && context_.request.purpose == Purpose::kFetch) {
+    add(rings.ring_for(previous(periods.front())), false);
+  }
+}
+
+void Lookup::widen() {
+  const RosterRings& rings = context_.rings;
+  // A ring may be announced while its stand-in is being searched.
+  std::vector<Period> announced;
+  for (Part& part : parts_) {
+    const wire::RingName ring = part.search->ring();
+    if (!ring.derived || part.extra || rings.ring_for(ring.period).derived) continue;
+    part.extra = true;
+    announced.push_back(ring.period);
+  }
+  for (const Period period : announced) add({period}, false);
+  // A live service keeps both periods current, so a visit needs the older only as a last resort.
+  if (parts_.front().search->desperate()) {
+    add(rings.ring_for(previous(rings.calendar().period_at(rings.view().now()))), true);
+  }
 }
 
 void Lookup::step() {
@@ -69,7 +75,7 @@ void Lookup::step() {
   Time wake = deadline_;
   // Twice, since a step may call for another search.
   for (std::size_t stepped = 0, pass = 0; pass < 2; ++pass, stepped = parts_.size()) {
-    follow_roster();
+    parts_.empty() ? begin() : widen();
     if (parts_.size() == stepped) break;
     for (const Part& part : parts_) {
       if (now >= deadline_) part.search->give_up();
@@ -78,7 +84,8 @@ void Lookup::step() {
   }
   timer_.start_at(parts_.empty() ? now + kRosterPoll : wake, [this] { step(); });
 
-  const auto outcome = parts_.empty() && now >= deadline_ ? LookupResult{} : result();
+  auto outcome = result();
+  if (!outcome && now >= deadline_) outcome.emplace();
   const Fetched* newest = hinted_ ? &*hinted_ : nullptr;
   const Fetched* const last = newest;
   for (const Part& part : parts_) {

@@ -27,7 +27,8 @@ class Lookup {
   };
 
   void add(const wire::RingName& ring, bool extra);
-  void follow_roster();
+  void begin();
+  void widen();
   void step();
   std::optional<LookupResult> result() const;
 

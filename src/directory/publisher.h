@@ -8,7 +8,8 @@
 namespace lh {
 
 // Keeps one service's descriptors published, for every period that is due. It stores nothing: after
-// a restart it learns the last revision from the directories. Idle, it takes about 3 KiB a period.
+// a restart it learns the last revision from the directories. Idle, it takes about 5 KiB for one
+// period.
 class Publisher {
  public:
   struct Options {
