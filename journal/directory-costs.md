@@ -20,7 +20,7 @@ one takes the rest. A directory learns only "many clients or many points". Each 
 Asking all five seats would hide one slow seat, for two more handshakes on every lookup (170 µs each),
 and most lookups are for addresses that nobody runs. A visit goes on the first hint anyway, so three
 already give it the best of three. The others are asked at the first setback. Equal replies are verified
-once. A visit's lookup takes 287 µs, the three directories' part included; about 200 of that is one
+once. A visit's lookup takes 287 µs, the three directories' part included; by the primitives' costs, 190 of that is one
 blinding and two verifications.
 
 A visit does not look in the previous period unless the current one has no quorum. Doing so would
@@ -60,6 +60,6 @@ once k seats have it.
 A refusal alone lets anyone fill an arc's seats with junk before the honest services publish. By
 arithmetic, not measurement: 256 MiB is 34,000 large descriptors, and finding keys that fall on one arc of
 3,000 takes about 60 ms each, so half a core-hour would do. With tolls the last three quarters cost 2^11 to
-2^16 tries each, about 19 core-hours, inside the two hours between a ring's announcement and its start, for
+2^16 tries each, about 18 core-hours, inside the two hours between a ring's announcement and its start, for
 every period. That stops an idle vandal and not a funded one. Honest relays at the target hold about 1 MB
 and never charge.
