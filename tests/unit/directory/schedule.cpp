@@ -140,8 +140,16 @@ void Schedule::act() {
 
 void Schedule::shake_network() {
   Random& random = world_.random;
-  side_ = odds(4) ? random() & random() : 0;
-  for (std::uint64_t& slow : slow_) slow = random() & random() & (odds(2) ? random() : ~0ULL);
+  const auto some_nodes = [&](int halvings) {
+    std::uint64_t nodes = ~0ULL;
+    while (halvings-- > 0) nodes &= random();
+    return nodes;
+  };
+  side_ = odds(4) ? some_nodes(2) : 0;
+  for (std::uint64_t& slow : slow_) {
+    slow = some_nodes(2);
+    slow &= some_nodes(odds(2) ? 1 : 0);
+  }
   world_.refreshes = odds(2);
   // A revision that only k seats hold is the one most easily lost.
   if (!odds(3)) return;

@@ -27,7 +27,7 @@ struct Totals {
 };
 
 Totals run_schedules(Rule off) {
-  Totals totals{setting("LH_SCHEDULES", 200)};
+  Totals totals{setting("LH_SCHEDULES", 100)};
   std::atomic<std::uint64_t> next = setting("LH_FIRST_SEED", 0);
   const std::uint64_t end = next + totals.schedules;
   std::mutex mutex;

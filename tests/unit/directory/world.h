@@ -162,8 +162,8 @@ class World {
   void check_result(const LookupResult& result, Period asked, std::map<Period, Revision> owed);
 
   void send(Parcel parcel);
-  void deliver(const Parcel& parcel, Courier::Answered reply);
-  void deliver_to_peer(const Parcel& parcel, Courier::Answered reply);
+  void deliver(const Parcel& parcel, const Courier::Answered& reply);
+  void deliver_to_peer(const Parcel& parcel, const Courier::Answered& reply);
   Bytes forge_reply(const Parcel& parcel, const Bytes& bytes);
   bool once_sure(Node relay, const wire::ArcName& arc) const;
 

@@ -83,9 +83,9 @@ void World::check_every_quorum(Period period) {
   run(0s);
 }
 
-void World::deliver(const Parcel& parcel, Courier::Answered reply) {
+void World::deliver(const Parcel& parcel, const Courier::Answered& reply) {
   const auto [from, to, kind] = parcel.message;
-  if (kind == Kind::kCatchUp) return deliver_to_peer(parcel, std::move(reply));
+  if (kind == Kind::kCatchUp) return deliver_to_peer(parcel, reply);
   if (kind == Kind::kConfirm && options.off == Rule::kPublishTwoRounds) {
     const auto asked = wire::decode<wire::DirectoryRequest>(parcel.request);
     return reply(first_round_[{from, to, std::get<wire::ConfirmDescriptor>(*asked).ring.period}]);
@@ -127,7 +127,7 @@ Bytes World::forge_reply(const Parcel& parcel, const Bytes& bytes) {
   return wire::encode(reply);
 }
 
-void World::deliver_to_peer(const Parcel& parcel, Courier::Answered reply) {
+void World::deliver_to_peer(const Parcel& parcel, const Courier::Answered& reply) {
   const Node to = parcel.message.to;
   const auto asked = *wire::decode<wire::CatchUpRequest>(parcel.request);
   const std::tuple pair(parcel.message.from, to, asked.arc.ring.period);
