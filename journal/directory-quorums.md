@@ -66,7 +66,20 @@ the opposite fault: it wrecked 85% of arcs beyond recovery, and averaged 1.6 ack
 Each of the six rules also has a scripted schedule, which must pass with the rule and fail without.
 Only those scripts cover the two two-round races.
 
-RESULTS
+## Results
+
+| Seeds | Broken promises | Acknowledgements | Lookups that reached a quorum | Ended with recovery checked |
+|---|---|---|---|---|
+| 0 to 99,999, at 27e49fa | 0 | 340,485 | 1,920,878 | 86,263 |
+| 100,000 to 109,999, after `Lookup` was reorganised | 0 | 33,788 | 188,597 | 8,599 |
+
+Half have k = 2 and half k = 3. Where the storm left k good disks, every seat must become sure, a live
+service must be acknowledged, and a fetch must succeed, again with k−1 seats and the service dead. A
+schedule takes 25 to 50 ms, by the machine's load, and three quarters of that is Ed25519.
+
+On 24 relay processes with 60 s periods, 63 rounds over two rollovers went: publish, SIGKILL two of the
+seats that acknowledged, fetch, and restart them with an intact, deleted or truncated store. No fetch
+failed or gave an old revision.
 
 The schedules remove seats more freely than authorities do, so they do not test the pacing of
 removals. They use one service. Derived rings, spare holders, paging and tolls have scripted tests.
