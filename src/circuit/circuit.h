@@ -10,6 +10,8 @@
 
 namespace lh {
 
+class Circuit;
+
 // What all of one origin's circuits share. It must outlive them.
 struct CircuitContext {
   Loop& loop;
@@ -18,6 +20,8 @@ struct CircuitContext {
   Pace pace;
   Survey survey;
   HedgeBudget hedges;
+  // See Circuit::follow_guard.
+  HashSet<Circuit*> followers;
   // Something that was sent through this guard is overdue.
   Callback<const NodeId&> on_guard_suspected;
 };
@@ -33,6 +37,7 @@ class Circuit final : Channel::Owner {
   static std::unique_ptr<Circuit> failed(CircuitContext& context);
   Circuit(const Circuit&) = delete;
   Circuit& operator=(const Circuit&) = delete;
+  ~Circuit() { context_.followers.erase(this); }
 
   // Adds a hop, after those that are still being added.
   void extend(const NodeId& relay, const DhPublic& key, wire::HopRole role);
@@ -71,6 +76,9 @@ class Circuit final : Channel::Owner {
   Duration patience(std::size_t more_hops = 0) const;
   Time started_at() const { return started_at_; }
   NodeId last_hop() const { return path_.empty() ? NodeId{} : path_.back(); }
+  // For one that waits in silence and is cheap to replace: it closes as soon as a standby takes
+  // over from its guard, and not only when the link is given up.
+  void follow_guard() { context_.followers.insert(this); }
   // Closes it, with `on_closed` to follow.
   void abandon();
 

@@ -34,6 +34,11 @@ bool GuardWatch::none_answers(Colour colour) const {
   return guard == nullptr || failed(guard->id);
 }
 
+bool GuardWatch::stood_in_for(const NodeId& guard) const {
+  const RelayInfo* relay = failed(guard) ? roster_->find(guard) : nullptr;
+  return relay != nullptr && !none_answers(relay->colour);
+}
+
 void GuardWatch::check(const NodeId& guard) {
   const auto quiet = links_.quiet_for(guard);
   if (!health_.contains(guard) && !(quiet && quiet < links_.round_trip(guard))) probe(guard);

@@ -17,6 +17,8 @@ class GuardWatch {
   // While none answers, the first. Null if the roster lists none of them.
   const RelayInfo* current(Colour colour) const;
   bool none_answers(Colour colour) const;
+  // It has failed, and another of its colour has not.
+  bool stood_in_for(const NodeId& guard) const;
   // Pings it, unless it has just been heard.
   void check(const NodeId& guard);
 

@@ -104,6 +104,9 @@ void Origin::review() {
   for (auto* pools : {&stems_, &rendezvous_}) {
     for (StemPool& pool : *pools) pool.review();
   }
+  for (Circuit* circuit : context_.followers) {
+    if (guards_.stood_in_for(circuit->path()[0])) circuit->abandon();
+  }
   check_ready();
 }
 

@@ -123,12 +123,18 @@ void Links::remember(Link& link) {
 
 void Links::forget(Link& link, Link::Cause cause) {
   if (link.origin_ && --by_origin_[*link.origin_] == 0) by_origin_.erase(*link.origin_);
-  const auto listed = link.peer() ? by_peer_.find(*link.peer()) : by_peer_.end();
-  if (listed != by_peer_.end() && listed->second == &link) {
-    if (cause == Link::Cause::kSilent) silent_[listed->first] = loop_.now();
-    by_peer_.erase(listed);
-  }
   links_.erase(&link);
+  const auto listed = link.peer() ? by_peer_.find(*link.peer()) : by_peer_.end();
+  if (listed == by_peer_.end() || listed->second != &link) return;
+  if (cause == Link::Cause::kSilent) silent_[listed->first] = loop_.now();
+  by_peer_.erase(listed);
+
+  // Two relays that dialled each other at once have a second link, which may be just as dead.
+  for (const auto& [twin, owner] : links_) {
+    if (twin->peer() != link.peer() || !twin->established()) continue;
+    by_peer_.try_emplace(*link.peer(), twin);
+    twin->probe([](bool /*alive*/) {});
+  }
 }
 
 // Under pressure this takes links to relays too, since they can be dialled again.

@@ -216,6 +216,24 @@ TEST_F(LinksTest, AFrozenPeerLosesItsLinkAndCircuitsThenFailAtOnce) {
   EXPECT_TRUE(circuit.closed);
 }
 
+TEST_F(LinksTest, BothLinksGoWhenRelaysDialledEachOtherAndOneFreezes) {
+  Loop own_loop;
+  Echo frozen(own_loop);
+  Echo live(loop_);
+  Caller there(live.links, frozen.peer);
+  Caller back(frozen.links, live.peer);
+  there.send({});
+  back.send({});
+  ASSERT_TRUE(run_until(loop_, [&] {
+    run_for(own_loop, 1ms);
+    return !there.received.empty() && !back.received.empty();
+  }));
+  ASSERT_EQ(live.links.link_count(), 2U);
+
+  live.links.probe(frozen.peer, [](bool /*alive*/) {});
+  EXPECT_TRUE(run_until(loop_, [&] { return live.links.link_count() == 0; }));
+}
+
 TEST_F(LinksTest, ProbingAnAddressLeavesNoLinkBehind) {
   Echo echo(loop_);
   std::optional<bool> alive;
