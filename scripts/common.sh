@@ -11,7 +11,7 @@ test_packages=(
   curl faketime iproute2 strace util-linux
 )
 fuzz_packages=(clang-16 libclang-rt-16-dev)
-lint_packages=(clang-format clang-tidy flake8 git mypy)
+lint_packages=(libbenchmark-dev nettle-dev clang-format clang-tidy flake8 git mypy)
 
 # Debian's Python modules are seen by Debian's interpreter alone.
 python=/usr/bin/python3

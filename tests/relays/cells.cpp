@@ -19,6 +19,7 @@ namespace {
 
 constexpr std::string_view kMark = "ROGUE-RELAY-MARK";
 
+// NOLINTNEXTLINE(bugprone-exception-escape): a null Json is made without throwing.
 struct Stream {
   std::weak_ptr<void> channel;
   bool begun = false;
