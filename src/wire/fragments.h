@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <utility>
 
 #include "base/bytes.h"
 
@@ -20,7 +21,7 @@ class Assembler {
 
   [[nodiscard]] Result add(ByteSpan piece, std::size_t longest);
   // After kWhole.
-  Bytes take() { return std::move(message_); }
+  Bytes take() { return std::exchange(message_, {}); }
   // The memory that an unfinished message takes.
   std::size_t held() const { return message_.capacity(); }
   bool in_message() const { return !message_.empty(); }

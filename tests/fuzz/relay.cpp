@@ -186,7 +186,8 @@ void cells(Input input) {
 
 std::vector<Script> seeds() {
   const auto create = [](Script script, std::uint8_t position, wire::HopRole role) {
-    return script.bytes({kCreate, position > 0}).message(wire::HopRequest{position, role});
+    return script.bytes({kCreate, position > 0})
+        .message(wire::HopRequest{position, std::move(role)});
   };
   const auto intro = [](const wire::IntroRequest& request) {
     return wire::ToIntroPoint{wire::encode(request)};
