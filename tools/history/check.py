@@ -12,6 +12,8 @@ from visits import PAGE_BYTES, digest, page
 
 EXPIRY_DOUBT = 1.0
 """Seconds by which network time may be ahead of the recorder's clock."""
+TIME_LAG = 10.0
+"""And behind it: a node that has just started has the time of the newest roster entry."""
 
 
 @dataclass(frozen=True)
@@ -138,7 +140,7 @@ class Check:
         self.counts["owed_with_seats_missing"] += promised and well < 2 * self._k - 1
         if error == "not_found":
             yield Violation("not_found", fetch, owed)
-        elif promised and (error or version(fetch)[0] < period):
+        elif promised and (error or version(fetch)[0] < min(period, self._lagging_period(fetch))):
             yield Violation("failed_fetch", fetch, {"seats_well": well, "acknowledged": owed})
 
     def _judge_result(self, fetch: Event) -> Iterator[Violation]:
@@ -172,6 +174,9 @@ class Check:
             if fetch["end"] < expiry and (ack := self._acknowledged(fetch, period)):
                 return ack
         return None
+
+    def _lagging_period(self, fetch: Event) -> int:
+        return int((fetch["start"] - TIME_LAG) // self._period)
 
     @staticmethod
     def _memory(fetch: Event) -> object:

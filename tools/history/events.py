@@ -24,12 +24,12 @@ class History:
 
     @contextmanager
     def during(self, kind: str, **fields: Any) -> Iterator[Event]:
-        """Record the block, even if it is cancelled. It may add fields."""
+        """Record the block, even if it is cancelled. It may add fields, and they get the times."""
         start = time.time()
         try:
             yield fields
         finally:
-            self.add(kind, start, **fields)
+            fields.update(self.add(kind, start, **fields))
 
 
 def read(paths: Iterable[Path]) -> list[Event]:
