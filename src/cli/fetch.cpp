@@ -16,7 +16,8 @@ Json result_json(const LookupResult& result) {
           {"digest", to_hex(result.found.digest.bytes)},
           {"expires", result.found.expires.time_since_epoch() / 1s},
           {"k", result.k},
-          {"directories", directories}};
+          {"directories", directories},
+          {"later_unknown", result.later_unknown}};
 }
 
 }  // namespace

@@ -104,20 +104,23 @@ void Lookup::step() {
   if (outcome && !alive.expired()) on_done(*outcome);
 }
 
-// The newest period decides, unless its seats are sure that it has nothing. Nobody is ever sure on
-// a derived ring, so there an older period may still succeed, but none can say "not found".
+// The newest period with a quorum and a descriptor decides: what was acknowledged in one period is
+// owed whatever becomes of the next period's seats. "Not found" needs a quorum in every period.
 std::optional<LookupResult> Lookup::result() const {
   std::optional<LookupResult> failure;
   for (const auto& [search, extra] : parts_) {
     if (extra) continue;
     const auto& result = search->result();
     if (!result) return std::nullopt;
-    if (result->outcome == Outcome::kFound) return result;
+    if (result->outcome == Outcome::kFound) {
+      LookupResult found = *result;
+      found.later_unknown = failure && failure->outcome != Outcome::kNotFound;
+      return found;
+    }
     if (!failure ||
         (failure->outcome == Outcome::kNotFound && result->outcome != failure->outcome)) {
       failure = result;
     }
-    if (result->outcome != Outcome::kNotFound && !search->ring().derived) break;
   }
   const bool hinted =
       std::ranges::any_of(parts_, [](const Part& part) { return part.search->hint() != nullptr; });

@@ -31,6 +31,8 @@ struct LookupResult {
   std::size_t k = 0;
   // All n seats.
   std::vector<NodeId> seats;
+  // With kFound: it is the last period's, and the present period has no quorum.
+  bool later_unknown = false;
 };
 
 struct LookupRequest {

@@ -141,6 +141,24 @@ TEST(Lookup, FetchesADeadServiceUntilItsDescriptorExpires) {
   EXPECT_EQ(scene.stored(), 0U);
 }
 
+TEST(Lookup, FetchesADeadServiceWhileTheNextPeriodHasNoQuorum) {
+  Scene scene({.relays = 40, .period = 60s, .into_period = 1s});
+  scene.published();
+  scene.kill_service();
+  const Period period = scene.period();
+  scene.run_signed(26s);
+  scene.announce(next(period));
+  scene.run_signed(31s);
+  const auto holders = scene.seats(period);
+  for (const World::Node seat : scene.seats()) {
+    if (std::ranges::count(holders, seat) == 0) scene.crash(seat);
+  }
+  const auto& seen = scene.fetch();
+  ASSERT_EQ(scene.outcome(seen), Outcome::kFound);
+  EXPECT_EQ(seen.result->found.period, period);
+  EXPECT_TRUE(seen.result->later_unknown);
+}
+
 TEST(Lookup, FindsHintsAcrossRolloversWithTheAuthoritiesDown) {
   Scene scene({.period = 60s, .into_period = 1s});
   scene.published();

@@ -210,7 +210,8 @@ void World::check_result(const LookupResult& result, Period asked,
   ++fetches;
   const Fetched& found = result.found;
   const bool current = result.outcome == Outcome::kFound && found.period >= asked;
-  check(current || owed[asked] == 0, "a fetch missed an acknowledged descriptor");
+  check(current || result.later_unknown || owed[asked] == 0,
+        "a fetch missed an acknowledged descriptor");
   check(result.outcome != Outcome::kFound || found.revision >= owed[found.period],
         fmt::format("a fetch gave revision {} after {} was acknowledged", found.revision,
                     owed[found.period]));
