@@ -56,7 +56,7 @@ class Faults:
             await self._hold()
 
     async def split(self) -> None:
-        """A client is left with some seats and authorities, while hosts publish beyond its reach."""
+        """A client is left with some seats and authorities, while hosts publish elsewhere."""
         seats = self._seats(self._random.randint(self._k - 1, self._k))
         others = self._random.sample(self._relays, len(self._relays) // 5)
         authorities = self._random.sample(self._authorities, self._random.randint(1, 2))

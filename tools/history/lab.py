@@ -263,7 +263,7 @@ def _nft(commands: str) -> None:
 
 def _wrong_clock(seconds: int) -> dict[str, str]:
     """faketime's own settings, without its wrapper process, which would take our signals."""
-    preload = subprocess.check_output(["faketime", "-m", "now", "printenv", "LD_PRELOAD"], text=True)
+    preload = subprocess.check_output("faketime -m now printenv LD_PRELOAD".split(), text=True)
     return {
         "LD_PRELOAD": preload.strip(),
         "FAKETIME": f"{seconds:+d}",

@@ -14,6 +14,7 @@ from events import History
 
 POLL_SECONDS = 0.4
 STALL_SECONDS = 2.0
+ACKNOWLEDGEMENT = ("period", "revision", "acknowledged_by")
 
 
 async def at_rate(rate: float, act: Callable[[], Coroutine[None, None, object]]) -> None:
@@ -72,7 +73,7 @@ class Recorder:
                 start = time.time()
                 for service in (await ask(host, "status")).get("services", []):
                     address = service["address"]
-                    latest = {key: service[key] for key in ("period", "revision", "acknowledged_by")}
+                    latest = {key: service[key] for key in ACKNOWLEDGEMENT}
                     if len(latest["acknowledged_by"]) >= self.k and shown.get(address) != latest:
                         shown[address] = latest
                         self._note("status", start, address, latest)
