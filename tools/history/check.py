@@ -7,7 +7,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any
 
-from events import Event, of_kind
+from events import Event, end_of, of_kind, start_of
 from visits import PAGE_BYTES, digest, page
 
 EXPIRY_DOUBT = 1.0
@@ -36,13 +36,13 @@ class Highest:
 
     def __init__(self, keyed: Iterable[tuple[object, Event]]) -> None:
         self._rising: dict[object, list[Event]] = defaultdict(list)
-        for key, event in sorted(keyed, key=lambda pair: pair[1]["end"]):
+        for key, event in sorted(keyed, key=lambda pair: end_of(pair[1])):
             if not self._rising[key] or version(event) > version(self._rising[key][-1]):
                 self._rising[key].append(event)
 
     def before(self, key: object, time: float) -> Event | None:
         rising = self._rising[key]
-        index = bisect.bisect_left(rising, time, key=lambda event: event["end"])
+        index = bisect.bisect_left(rising, time, key=end_of)
         return rising[index - 1] if index else None
 
 
@@ -70,7 +70,7 @@ class Seats:
         """The fewest seats that were well throughout, by the lists seen just before and after."""
         seen = self._seen[fetch["address"], period]
         full = [event for event in seen if event["kind"] == "fetch"] or seen
-        index = bisect.bisect(full, fetch["start"], key=lambda event: event["start"])
+        index = bisect.bisect(full, fetch["start"], key=start_of)
         answers = [event["answer"] for event in full[max(0, index - 1) : index + 1]]
         cut = self.cut_off(fetch)
         return min(

@@ -117,7 +117,7 @@ class Crowd:
     async def _visit(self, site: tuple[str, int, int]) -> Event:
         client, error = self._random.choice(self._clients)
         labels = {"client": client.name, "client_clock": error, "host_clock": site[2]}
-        return await visit(self._lab.history, client.port, *site[:2], **labels)
+        return await visit(self._lab.history, client.port, site[0], site[1], **labels)
 
 
 def percentile(values: Sequence[float], percent: float) -> float:

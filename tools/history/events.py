@@ -35,7 +35,15 @@ class History:
 def read(paths: Iterable[Path]) -> list[Event]:
     """A last line that was cut short, as by a power failure, is left out."""
     lines = [line for path in paths for line in path.read_text().split("\n")[:-1]]
-    return sorted(map(json.loads, lines), key=lambda event: event["start"])
+    return sorted(map(json.loads, lines), key=start_of)
+
+
+def start_of(event: Event) -> float:
+    return float(event["start"])
+
+
+def end_of(event: Event) -> float:
+    return float(event["end"])
 
 
 def of_kind(events: Iterable[Event], *kinds: str) -> list[Event]:

@@ -52,7 +52,7 @@ async def storm(
     ]
     faults = Faults(lab, recorder, seed, stretch)
     async with asyncio.TaskGroup() as group:
-        tasks = list(map(group.create_task, load))
+        tasks = [group.create_task(each) for each in load]
         began = time.monotonic()
         while not recorder.seats:
             await asyncio.sleep(0.1)

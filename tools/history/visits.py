@@ -30,7 +30,7 @@ async def serve_site(port: int) -> asyncio.Server:
     return await asyncio.start_server(answer, "127.0.0.1", port)
 
 
-async def visit(history: History, socks: int, address: str, tag: int, **labels: object) -> Event:
+async def visit(history: History, socks: int, address: str, tag: int, /, **labels: object) -> Event:
     """A cold visit: new SOCKS credentials share no session or descriptor with any other."""
     request = secrets.token_hex(8)
     received = bytearray()
