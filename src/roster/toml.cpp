@@ -18,6 +18,21 @@ namespace {
 constexpr std::array<std::pair<std::string_view, std::uint32_t>, 5> kUnits{
     {{"d", 86400}, {"h", 3600}, {"m", 60}, {"s", 1}, {"", 1}}};
 constexpr std::size_t kLongestFile = std::size_t{64} << 20;
+constexpr std::size_t kMostDots = 1000;
+
+// toml++ limits nested values but not dotted keys, each part of which takes a stack frame.
+void limit_dots(std::string_view text, const std::string& name) {
+  std::size_t line = 1;
+  std::size_t dots = 0;
+  for (const char next : text) {
+    if (next == '\n') {
+      ++line;
+      dots = 0;
+    } else if (next == '.' && ++dots > kMostDots) {
+      throw UsageError(fmt::format("{}:{}: a line may hold {} dots", name, line, kMostDots));
+    }
+  }
+}
 
 std::optional<std::string> spelling(const toml::node& node) {
   if (const auto* text = node.as_string()) return text->get();
@@ -77,6 +92,7 @@ TomlTable TomlTable::load(const Path& path) {
 }
 
 TomlTable TomlTable::parse(std::string_view text, const std::string& name) {
+  limit_dots(text, name);
   try {
     const auto root = std::make_shared<const toml::table>(toml::parse(text));
     return TomlTable(std::make_shared<Node>(Node{root, root.get(), name}));

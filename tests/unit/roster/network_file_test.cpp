@@ -45,6 +45,13 @@ TEST_F(File, NamesWhatIsWrong) {
   EXPECT_THAT(complaint("relays = 24", "relays = 4"), HasSubstr("needs from 5 to"));
 }
 
+TEST_F(File, RefusesWhatWouldCrashTheTomlLibrary) {
+  EXPECT_THAT(complaint("period", "[=]"), HasSubstr("net.toml:4: "));
+  std::string deep;
+  while (deep.size() < 400'000) deep += "a.";
+  EXPECT_THAT(complaint("period", (deep + "a").c_str()), HasSubstr("net.toml:4: a line may hold"));
+}
+
 TEST(Quorum, IsMoreThanTwoThirds) {
   EXPECT_EQ(describe_quorum(1), "needs 1 of 1, survives 0");
   EXPECT_EQ(describe_quorum(3), "needs 3 of 3, survives 0");
