@@ -43,9 +43,9 @@ void Switchboard::answer(ByteSpan message, std::unique_ptr<Channel> channel) {
                                           create->handshake);
   if (!handshake) return;
   const auto request = wire::decode<wire::HopRequest>(handshake->payload());
-  if (!request || !may_stand_at(request->position, request->role, channel->peer().has_value())) {
-    return;
-  }
+  // Anyone can make an identity, so only a listed one shows that a relay came before.
+  const bool after_relay = channel->peer() && addresses_(*channel->peer());
+  if (!request || !may_stand_at(request->position, request->role, after_relay)) return;
   if (!std::holds_alternative<wire::Forward>(request->role) &&
       !keys_.first_use(handshake->their_ephemeral())) {
     return;

@@ -201,6 +201,9 @@ std::vector<Script> seeds() {
       seed.bytes({kCell, 1}).piece(Bytes{0, 0, 0, 0, 3, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, wire::kPing});
       seed.bytes({kSay, 0}).message(wire::Extend{errand}).bytes({kPlain, 1}).piece(some);
       seed.bytes({kContent, 0}).piece(some).bytes({99, kContent, 1}).piece(some).bytes({99});
+      // Coverage gives the fuzzer no reason to build up queues.
+      seed.bytes({kStall, 0, kStall, 1, kContent, 0}).piece(some).bytes({255, kContent, 1});
+      seed.piece(some).bytes({255});
     }
   }
   all.push_back(create(create(start, 2, wire::Await{}), 3, wire::Join{{}, some}));

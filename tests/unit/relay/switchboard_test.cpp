@@ -131,6 +131,19 @@ TEST_F(SwitchboardTest, RefusesPathsThatAreTooShortOrTooLong) {
   EXPECT_TRUE(answers(Watched(build({0, 1, 2, 3}, wire::ToDirectory{}))));
 }
 
+TEST_F(SwitchboardTest, AnUnlistedIdentityCannotSkipHops) {
+  ListeningNode stranger(loop_);
+  for (Links* links : {&stranger.links, &nodes_[1]->links}) {
+    Conversation talk(links->open(nodes_[0]->peer, Topic::kCircuit), kMostHopMessage);
+    bool closed = false;
+    talk.on_closed = [&] { closed = true; };
+    talk.send(wire::encode(
+        HopHandshake::begin(nodes_[0]->keys.current(), {3, wire::ToDirectory{}}).value().create));
+    ASSERT_TRUE(run_until(loop_, [&] { return closed; }));
+    EXPECT_EQ(directory_requests_, links == &stranger.links ? 0 : 1);
+  }
+}
+
 TEST_F(SwitchboardTest, ARelayMayAppearTwiceWhenTheOtherSideNamesIt) {
   for (const int last : {0, 1, 2}) {
     EXPECT_TRUE(answers(Watched(build({0, 1, 2, last}, wire::ToDirectory{}))));

@@ -47,6 +47,7 @@ TEST_F(File, NamesWhatIsWrong) {
 
 TEST_F(File, RefusesWhatWouldCrashTheTomlLibrary) {
   EXPECT_THAT(complaint("period", "[=]"), HasSubstr("net.toml:4: "));
+  EXPECT_THAT(complaint("period", "p\u00cbriod"), HasSubstr("net.toml:4: "));
   std::string deep;
   while (deep.size() < 400'000) deep += "a.";
   EXPECT_THAT(complaint("period", (deep + "a").c_str()), HasSubstr("net.toml:4: a line may hold"));
