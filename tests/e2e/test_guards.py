@@ -1,0 +1,42 @@
+"""A node keeps its guards: across restarts, and after one has been away."""
+
+import subprocess
+
+from harness import eventually
+
+SOURCE = "127.203.0.9"
+
+
+def neighbours(network):
+    """The relays that have a link from SOURCE."""
+    command = ["ss", "-Htn", "state", "established", "src", SOURCE]
+    lines = subprocess.check_output(command, text=True).splitlines()
+    ports = {int(line.split()[-1].rpartition(":")[2]) for line in lines}
+    return {relay.name for relay in network.relays() if relay.port in ports}
+
+
+def test_guards_outlive_a_restart_and_their_own_absence(lab):
+    network = lab.network(relays=24)
+    host = lab.host(network, {80: lab.site({"/": b"hello"})})
+    client = lab.client(network, "--source", SOURCE)
+    guards = neighbours(network)
+    assert len(guards) == 2
+
+    client.kill()
+    client.start()
+    client.wait_until_ready()
+    assert neighbours(network) == guards
+
+    away = [network.node(name) for name in guards]
+    network.kill(*away)
+    assert client.get(host.address) == b"hello"
+    assert neighbours(network) and not neighbours(network) & guards
+
+    network.start(*away)
+    eventually(lambda: guards <= neighbours(network), "the client to go back to its guards")
+
+
+def test_a_host_with_a_pinned_third_hop_can_be_visited(lab, network, client):
+    page = bytes(range(256)) * 4096
+    host = lab.host(network, {80: lab.site({"/": page})}, "--pin-third-hop")
+    assert client.get(host.address) == page
