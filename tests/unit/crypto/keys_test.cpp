@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "base/random.h"
 #include "crypto/dh.h"
 #include "crypto/hash.h"
 #include "crypto/sha256.h"
@@ -54,6 +55,44 @@ TEST(Signing, BindsTheKeyTheLabelAndTheMessage) {
 
 TEST(Signing, RefusesTheSignatureThatTheNeutralKeyGivesEveryMessage) {
   EXPECT_FALSE(verify(NodeId{{1}}, "vote", bytes_of("yes"), Signature{{1}}));
+}
+
+// Any 32 bytes may come from a peer: points on the twist, and with the top bit set, too.
+void expect_as_libsodium(const DhKey& key, const DhPublic& theirs) {
+  ByteArray<32> expected{};
+  const bool valid =
+      crypto_scalarmult(expected.data(), key.secret().bytes.data(), theirs.bytes.data()) == 0;
+  const auto shared = key.agree(theirs);
+  ASSERT_EQ(shared.has_value(), valid) << to_hex(theirs.bytes);
+  EXPECT_EQ(shared.value_or(Secret()).bytes, expected) << to_hex(theirs.bytes);
+}
+
+TEST(DhKey, AgreesWithLibsodiumOnAnyBytes) {
+  Random random(1);
+  for (int turn = 0; turn < 1000; ++turn) {
+    const DhKey key(random.draw<Secret>());
+    DhPublic expected;
+    crypto_scalarmult_base(expected.bytes.data(), key.secret().bytes.data());
+    ASSERT_EQ(key.public_key(), expected);
+    expect_as_libsodium(key, random.draw<DhPublic>());
+  }
+}
+
+TEST(DhKey, RefusesEveryFormOfEveryPointOfSmallOrder) {
+  const DhKey key = DhKey::generate();
+  for (const char* hex : {"0000000000000000000000000000000000000000000000000000000000000000",
+                          "0100000000000000000000000000000000000000000000000000000000000000",
+                          "e0eb7a7c3b41b8ae1656e3faf19fc46ada098deb9c32b1fd866205165f49b800",
+                          "5f9c95bca3508c24b1d0b1559c83ef5b04445cc4581c8e86d8224eddd09f1157",
+                          "ecffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+                          "edffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+                          "eeffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f"}) {
+    DhPublic weak;
+    ASSERT_TRUE(from_hex(hex, weak.bytes));
+    EXPECT_FALSE(key.agree(weak)) << hex;
+    weak.bytes.back() |= 0x80;
+    EXPECT_FALSE(key.agree(weak)) << hex;
+  }
 }
 
 TEST(LinkKey, IsTheSameFromTheSecretAndFromTheId) {
