@@ -1,0 +1,162 @@
+#include "flood.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "base/log.h"
+
+namespace lh::flood {
+namespace {
+
+constexpr Duration kReadyWithin = 30s;
+constexpr Duration kTick = 4ms;
+constexpr Duration kLookupGap = 2s;
+// Past the ledger's limit, so that a late reply shows as late.
+constexpr Duration kGiveUpAfter = Ledger::kLongestWait + 2s;
+// For a point that has failed, so that the flood goes to those that work.
+constexpr Duration kRest = 2s;
+// A machine that cannot keep up falls behind, and still reads its replies.
+constexpr int kMostInTick = 256;
+
+template <class Nodes>
+bool any_public(const Nodes& nodes) {
+  return std::ranges::any_of(nodes, [](const auto& node) {
+    return std::ranges::any_of(node.addresses, &Endpoint::is_public);
+  });
+}
+
+}  // namespace
+
+bool is_test_network(const NetworkFile& network) {
+  return network.parameters.private_addresses && !any_public(network.authorities);
+}
+
+Flood::Flood(Loop& loop, Options options)
+    : loop_(loop),
+      options_(std::move(options)),
+      ready_by_(loop.now() + kReadyWithin),
+      solvers_(loop, options_.solvers) {
+  while (origins_.size() < options_.clients) {
+    origins_.emplace_back(loop, Origin::Options{.network = options_.network});
+  }
+  visits_.emplace(origins_.front(), solvers_, budget_, Path());
+  await_ready();
+}
+
+void Flood::await_ready() {
+  std::optional<std::string> trouble;
+  for (const Origin& origin : origins_) trouble = trouble ? trouble : origin.trouble();
+  if (!trouble && !lookup_) look_up();
+  if (!trouble && !targets_.empty()) {
+    log::info("flooding");
+    began_ = loop_.now();
+    return tick();
+  }
+  if (loop_.now() > ready_by_) throw Error(trouble.value_or("no public service has that address"));
+  tick_.start(20ms, [this] { await_ready(); });
+}
+
+void Flood::look_up() {
+  if (any_public(origins_.front().roster()->relays())) {
+    throw Error("a relay has a public address, so this is not a test network");
+  }
+  lookup_ = visits_->look_up({.service = options_.service, .floor = descriptor_});
+  lookup_->on_hint = [this](const Fetched& hint) { aim(hint); };
+  lookup_->on_done = [this](const LookupResult& /*result*/) {
+    look_.start(kLookupGap, [this] { look_up(); });
+  };
+}
+
+void Flood::aim(const Fetched& descriptor) {
+  const auto* contents = std::get_if<DescriptorContents>(&descriptor.reading);
+  if (contents == nullptr || contents->points.empty()) return;
+  descriptor_ = descriptor;
+  const auto known = std::exchange(targets_, {});
+  for (const ListedPoint& point : contents->points) {
+    const auto same = std::ranges::find(known, point, &Target::point);
+    targets_.push_back(same != known.end() ? *same : std::make_shared<Target>(Target{point}));
+  }
+}
+
+void Flood::tick() {
+  const Duration elapsed = loop_.now() - began();
+  if (elapsed >= options_.duration && ledger_.outstanding() == 0) return loop_.stop();
+  tick_.start(kTick, [this] { tick(); });
+  if (elapsed >= options_.duration) return;
+
+  const Duration cycle = options_.pulse + options_.rest;
+  const Duration on = elapsed / cycle * options_.pulse + std::min(elapsed % cycle, options_.pulse);
+  const auto due = static_cast<std::uint64_t>(options_.rate * in_seconds(on));
+  for (int count = 0; fired_ < due && count < kMostInTick; ++fired_, ++count) fire();
+}
+
+void Flood::fire() {
+  std::shared_ptr<Target> target;
+  for (std::size_t tried = 0; tried < targets_.size(); ++tried) {
+    target = targets_[turn_++ % targets_.size()];
+    if (target->resting_until <= loop_.now()) break;
+  }
+  if (target->spares.empty()) return launch(target);
+
+  Shot& shot = *target->spares.back();
+  target->spares.pop_back();
+  // Two for each thread, so that none waits for the next tick.
+  shot.effort = solving_ < 2 * options_.solvers ? target->price.effort : 0;
+  if (shot.effort > 0) ++solving_;
+  shot.preparing = true;
+  shot.introducer->retry({.seed = target->price.seed, .effort = shot.effort});
+}
+
+void Flood::launch(const std::shared_ptr<Target>& target) {
+  auto origin = origins_.begin();
+  std::advance(origin, origin->random().below(origins_.size()));
+  Shot& shot = shots_.add(std::make_unique<Shot>(loop_, target));
+  shot.introducer = std::make_unique<Introducer>(
+      *origin, solvers_,
+      Introducer::Request{
+          .service = options_.service, .point = target->point, .port = options_.port});
+  Introducer& introducer = *shot.introducer;
+  introducer.on_resent = [this, &shot] { leave(shot); };
+  introducer.on_met = [this, &shot](Meeting& /*meeting*/) { finish(shot, Outcome::kServed); };
+  introducer.on_refused = [this, &shot](const wire::Refusal&) { finish(shot, Outcome::kRefused); };
+  introducer.on_failed = [this, &shot](Attempt::Setback setback) {
+    if (setback != Attempt::Setback::kRendezvous) shot.target->resting_until = loop_.now() + kRest;
+    finish(shot, setback == Attempt::Setback::kGone ? Outcome::kGone : Outcome::kLost);
+  };
+  introducer.on_busy = [this, &shot](const wire::IntroBusy& busy) {
+    settle(shot, Outcome::kBusy);
+    shot.target->price = busy;
+    shot.target->spares.push_back(&shot);
+  };
+  leave(shot);
+}
+
+void Flood::leave(Shot& shot) {
+  stop_preparing(shot);
+  shot.sent = loop_.now();
+  shot.limit.start(kGiveUpAfter, [this, &shot] { finish(shot, Outcome::kSilent); });
+  ledger_.open(shot.effort);
+}
+
+void Flood::stop_preparing(Shot& shot) {
+  if (std::exchange(shot.preparing, false) && shot.effort > 0) --solving_;
+}
+
+void Flood::settle(Shot& shot, Outcome outcome) {
+  shot.limit.stop();
+  ledger_.close(outcome, shot.effort > 0, loop_.now() - *std::exchange(shot.sent, std::nullopt));
+}
+
+void Flood::finish(Shot& shot, Outcome outcome) {
+  if (shot.sent) {
+    settle(shot, outcome);
+  } else {
+    // A greeting for one that was told busy is a second reply, and unbalances the ledger.
+    if (outcome == Outcome::kServed) ledger_.count_surplus();
+    stop_preparing(shot);
+    std::erase(shot.target->spares, &shot);
+  }
+  shots_.remove(shot);
+}
+
+}  // namespace lh::flood

@@ -1,0 +1,95 @@
+#pragma once
+
+#include <list>
+
+#include "base/owned.h"
+#include "client/introducer.h"
+#include "client/visits.h"
+#include "ledger.h"
+
+namespace lh::flood {
+
+// Whether its first roster entry makes it a test network, and no authority has a public address.
+bool is_test_network(const NetworkFile& network);
+
+// Sends introductions to one service by the clock, whatever the replies. Each costs the service
+// what a visitor's does: it names a rendezvous that is really waiting. The flood then hangs up
+// without opening a stream. After busy, the rendezvous is kept for a later introduction.
+class Flood {
+ public:
+  struct Options {
+    NetworkFile network;
+    ServiceKey service;
+    std::uint16_t port = 0;
+    // A second, while it is on.
+    double rate = 0;
+    Duration duration{};
+    // It is on for `pulse` and then off for `rest`, in turn.
+    Duration pulse{};
+    Duration rest{};
+    // Each has its own guards, so that those are not the limit.
+    std::size_t clients = 1;
+    // Threads that solve puzzles. Whatever they cannot pay for goes unpaid.
+    std::size_t solvers = 0;
+  };
+
+  // It stops the loop once every introduction has had its outcome. `Loop::run` throws Error if the
+  // service cannot be found, or a relay has a public address.
+  Flood(Loop& loop, Options options);
+
+  const Ledger& ledger() const { return ledger_; }
+  Time began() const { return began_.value_or(Time{}); }
+
+ private:
+  struct Shot;
+  struct Target {
+    ListedPoint point;
+    // The last that the point asked for.
+    wire::IntroBusy price;
+    std::vector<Shot*> spares;
+    Time resting_until{};
+  };
+  struct Shot {
+    Shot(Scheduler& scheduler, std::shared_ptr<Target> aim)
+        : target(std::move(aim)), limit(scheduler) {}
+    std::shared_ptr<Target> target;
+    std::unique_ptr<Introducer> introducer;
+    puzzle::Effort effort = 0;
+    // Set while it is owed an outcome.
+    std::optional<Time> sent;
+    bool preparing = false;
+    Timer limit;
+  };
+
+  void await_ready();
+  void look_up();
+  void aim(const Fetched& descriptor);
+  void tick();
+  void fire();
+  void launch(const std::shared_ptr<Target>& target);
+  void leave(Shot& shot);
+  void stop_preparing(Shot& shot);
+  void settle(Shot& shot, Outcome outcome);
+  void finish(Shot& shot, Outcome outcome);
+
+  Loop& loop_;
+  const Options options_;
+  const Time ready_by_;
+  Workers solvers_;
+  SessionBudget budget_;
+  std::list<Origin> origins_;
+  std::optional<Visits> visits_;
+  std::unique_ptr<Lookup> lookup_;
+  std::optional<Fetched> descriptor_;
+  std::vector<std::shared_ptr<Target>> targets_;
+  Owned<Shot> shots_;
+  Ledger ledger_;
+  std::optional<Time> began_;
+  std::uint64_t fired_ = 0;
+  std::size_t turn_ = 0;
+  std::size_t solving_ = 0;
+  Timer tick_{loop_};
+  Timer look_{loop_};
+};
+
+}  // namespace lh::flood
