@@ -24,8 +24,3 @@ endif()
 # Debian ships fmt and spdlog only as shared libraries, but both work as headers alone.
 add_library(text INTERFACE)
 target_compile_definitions(text INTERFACE FMT_HEADER_ONLY SPDLOG_FMT_EXTERNAL)
-
-# Asio arms a timerfd that is already due with an absolute time of 1 ns. faketime makes that negative
-# for a clock that is ahead, and no timer ever fires again. epoll's own time-out does as well.
-file(GLOB asio_users CONFIGURE_DEPENDS src/link/*.cpp)
-set_source_files_properties(${asio_users} PROPERTIES COMPILE_DEFINITIONS ASIO_DISABLE_TIMERFD)

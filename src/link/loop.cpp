@@ -1,10 +1,12 @@
 #include "link/loop.h"
 
+#include <sys/timerfd.h>
+
 #include <asio/executor_work_guard.hpp>
 #include <asio/io_context.hpp>
+#include <asio/posix/stream_descriptor.hpp>
 #include <asio/post.hpp>
 #include <asio/signal_set.hpp>
-#include <asio/steady_timer.hpp>
 #include <ctime>
 #include <list>
 
@@ -23,13 +25,16 @@ void await_signal(asio::signal_set& signals, Task task) {
 
 struct Loop::State {
   asio::io_context io{1};
-  asio::steady_timer alarm{io};
+  // Not Asio's timer, which stops during suspend, and when already due is armed with an absolute
+  // time that faketime shifts, so that it never fires.
+  asio::posix::stream_descriptor alarm{io, timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC)};
+  std::uint64_t rings = 0;
   // Most timers are stopped early, so the alarm is moved only to an earlier time.
   Time alarm_at = Time::max();
   std::list<asio::signal_set> signals;
 };
 
-Loop::Loop() : state_(std::make_unique<State>()) {}
+Loop::Loop() : state_(std::make_unique<State>()) { await_alarm(); }
 Loop::~Loop() = default;
 
 Time Loop::now() const {
@@ -61,10 +66,17 @@ asio::io_context& Loop::context() { return state_->io; }
 void Loop::timer_started(Time deadline) {
   if (deadline >= state_->alarm_at) return;
   state_->alarm_at = deadline;
-  // The alarm's own clock stops during suspend, so it never sleeps for long.
-  state_->alarm.expires_after(std::min<Duration>(deadline - now(), 5s));
-  state_->alarm.async_wait([this](std::error_code error) {
+  // Zero would stop it.
+  const Duration wait = std::max<Duration>(deadline - now(), 1ns);
+  const itimerspec setting{.it_value = {wait / 1s, (wait % 1s) / 1ns}};
+  timerfd_settime(state_->alarm.native_handle(), 0, &setting, nullptr);
+}
+
+void Loop::await_alarm() {
+  const auto rings = asio::buffer(&state_->rings, sizeof state_->rings);
+  state_->alarm.async_read_some(rings, [this](std::error_code error, std::size_t /*size*/) {
     if (error) return;
+    await_alarm();
     state_->alarm_at = Time::min();
     for (const Time time = now(); fire_one(time);) {
     }

@@ -31,6 +31,7 @@ class Loop final : public Scheduler {
 
  private:
   void timer_started(Time deadline) override;
+  void await_alarm();
 
   struct State;
   std::unique_ptr<State> state_;
