@@ -127,7 +127,8 @@ class Faults:
     def _seats(self, count: int, dead: bool = False) -> list[Node]:
         """Of one arc that is in use."""
         recorder = self._recorder
-        addresses = [each for each in recorder.recent_addresses() if each in recorder.seats]
+        known = list(recorder.seats)
+        addresses = [each for each in recorder.recent_addresses() if each in known] or known
         # Short-lived services are the last to have become known.
         address = addresses[-1] if dead else random.choice(addresses)
         seats = [relay for relay in self._relays if relay.id in recorder.seats[address]]
