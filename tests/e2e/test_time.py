@@ -1,0 +1,79 @@
+"""Rollovers and wrong wall clocks. Monotonic clocks are left alone, as a wrong date leaves them."""
+
+import os
+import subprocess
+import time
+
+import pytest
+from harness import eventually
+
+PAGE = {"/": b"hello"}
+PERIOD = 60
+DAY = 86400
+
+
+def wrong_by(seconds):
+    """faketime's settings without its wrapper process, which would take the test's signals."""
+    library = subprocess.check_output("faketime -m now printenv LD_PRELOAD".split(), text=True)
+    return {
+        "LD_PRELOAD": library.strip(),
+        "FAKETIME": f"{seconds:+d}",
+        "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+        "ASAN_OPTIONS": os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0",
+    }
+
+
+def visit_until(end, clients, addresses):
+    """Every visit must succeed, and each looks the descriptor up anew."""
+    while time.time() < end:
+        for client in clients:
+            for address in addresses:
+                assert client.get(address, "/", "--proxy-user", f"{time.time()}:x") == b"hello"
+        time.sleep(0.5)
+
+
+def rollover(count):
+    return (time.time() // PERIOD + count) * PERIOD
+
+
+def test_clocks_wrong_by_half_an_hour_cost_nothing_across_a_rollover(lab):
+    network = lab.network("--period", f"{PERIOD}s")
+    site = lab.site(PAGE)
+    hosts = [lab.host(network, {80: site}, env=wrong_by(error)) for error in (1800, -1800)]
+    clients = [lab.client(network, env=wrong_by(error)) for error in (1800, -1800)]
+    addresses = [host.address for host in hosts]
+    visit_until(rollover(1) + PERIOD / 4 + 5, clients, addresses)
+    for client in clients:
+        before = time.time()
+        period = client.ask("fetch", addresses[0])["period"]
+        assert (before - 10) // PERIOD <= period <= time.time() // PERIOD
+
+
+@pytest.mark.parametrize("error", [3 * DAY, -3 * DAY, 400 * DAY, -400 * DAY])
+def test_a_clock_wrong_by_days_works_and_status_names_it(lab, network, error):
+    host = lab.host(network, {80: lab.site(PAGE)}, env=wrong_by(error))
+    client = lab.client(network, env=wrong_by(error))
+    assert client.get(host.address) == b"hello"
+    for daemon in (host, client):
+        assert "clock" in str(daemon.status())
+        daemon.stop()
+        daemon.start()
+    client.wait_until_ready()
+    assert client.get(host.address) == b"hello"
+
+
+def test_visits_go_on_across_rollovers_with_every_authority_dead(lab):
+    network = lab.network("--period", f"{PERIOD}s")
+    site = lab.site(PAGE)
+    hosts = [lab.host(network, {80: site}, env=wrong_by(error)) for error in (0, -1800)]
+    clients = [lab.client(network, env=wrong_by(error)) for error in (0, 1800, -1800)]
+    addresses = [host.address for host in hosts]
+    authorities = network.authorities()
+    network.kill(*authorities)
+    # The first rollover's ring may have been announced already. The second's cannot have been.
+    visit_until(rollover(2) + PERIOD / 4 + 5, clients, addresses)
+    assert clients[0].ask("fetch", addresses[0])["error"] == "no_quorum"
+
+    network.start(*authorities)
+    visit_until(time.time() + 10, clients, addresses)
+    eventually(lambda: "revision" in clients[0].ask("fetch", addresses[0]))
