@@ -1,0 +1,146 @@
+"""The cases. Honest visits come through real clients, each on a fresh rendezvous."""
+
+import json
+import math
+import time
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import Any
+
+from harness.visits import Visit, outcomes, percentile
+from stage import PERIOD_SECONDS, Cores, Stage, Watch
+
+Result = dict[str, Any]
+CALM_SECONDS = 3
+RECOVERY_SECONDS = 10
+HONEST_RATE = 50
+STREAMS = 20
+STREAM_PACE = 10_000
+MOST_RATE_PER_FLOODER = 2000
+
+
+@dataclass(frozen=True)
+class Case:
+    """`crowd` is honest visits a second, and `flood` is the tool's introductions a second."""
+
+    about: str
+    crowd: int = 0
+    flood: int = 0
+    cores: int = 1
+    share: float = 1
+    solvers: int = 0
+    pulse_ms: int = 1000
+    rest_ms: int = 0
+    rollover: bool = False
+    lose_point: bool = False
+    seconds: int = 20
+
+
+CASES = {
+    "one-core": Case("100,000 visits a minute", crowd=1667),
+    "four-cores": Case("240,000 visits a minute", crowd=4000, cores=4),
+    "rollover": Case(
+        "50,000 introductions a minute, across a rollover and the loss of a point",
+        flood=834,
+        rollover=True,
+        lose_point=True,
+        seconds=30,
+    ),
+    "fivefold": Case("five times capacity, with no work", flood=10000),
+    "pulses": Case("the same for 1 s in every 4", flood=10000, rest_ms=3000),
+    "fifth": Case("five times the capacity of a fifth of a core", flood=2500, share=0.2),
+    "work": Case("a flood that does the work", flood=4000, solvers=4),
+}
+
+
+def run(stage: Stage, case: Case) -> Result:
+    rig = stage.rig
+    relays = stage.relays_by_id() if case.lose_point else {}
+    if case.rollover:
+        # The period ends a third of the way through the load.
+        time.sleep(-(time.time() + CALM_SECONDS + case.seconds / 3) % PERIOD_SECONDS)
+    with stage.throttled(case.share):
+        whole = CALM_SECONDS + case.seconds + RECOVERY_SECONDS + CALM_SECONDS + 2
+        honest, neighbour = (
+            rig.load(stage.clients, [service], rate=rate, count=rate * whole, timeout=15, fresh=1)
+            for service, rate in ((stage.service, HONEST_RATE), (stage.neighbour, 10))
+        )
+        slowly = {"pace": STREAM_PACE, "download": STREAM_PACE * (CALM_SECONDS + case.seconds + 1)}
+        streams = rig.load(
+            stage.clients, [stage.service], rate=20, count=STREAMS, timeout=whole, fresh=1, **slowly
+        )
+        watch = Watch(stage)
+        time.sleep(CALM_SECONDS)
+        began, result = _load(stage, case, relays)
+        ended = began + case.seconds
+        visits = honest.wait()
+        return result | {
+            "before": _waits(visits, -math.inf, began - 1.5),
+            "honest": _waits(visits, began, ended),
+            "after_10_s": _waits(visits, ended + RECOVERY_SECONDS, math.inf),
+            "neighbour": _waits(neighbour.wait(), began, ended),
+            "streams": outcomes(streams.wait()),
+            **watch.report(),
+        }
+
+
+def _load(stage: Stage, case: Case, relays: dict[str, int]) -> tuple[float, Result]:
+    """Offer the case's load. Return when it began, and what came of it."""
+    began = time.monotonic()
+    period = stage.service_status()["period"]
+    flooders = _start_flooders(stage, case)
+    options = {"rate": case.crowd, "count": case.crowd * case.seconds, "timeout": 10, "fresh": 1}
+    crowd = stage.rig.load(stage.clients, [stage.service], **options) if case.crowd else None
+
+    time.sleep(case.seconds / 4)
+    cores = Cores(stage)
+    time.sleep(case.seconds / 4)
+    asked = time.monotonic()
+    published = stage.ask("publish", f"s{stage.service.backend}")
+    result: Result = {"publish_s": published.get("error") or time.monotonic() - asked}
+    time.sleep(max(0, began + case.seconds * 2 / 3 - time.monotonic()))
+    result["cores"] = cores.report()
+    status = stage.service_status()
+    result["points"] = len(status["introduction_points"])
+    if case.rollover:
+        result["rolled_over"] = status["period"] != period
+    if case.lose_point:
+        stage.rig.network.kill_relay(relays[status["introduction_points"][0]])
+
+    if crowd:
+        return began, {"crowd": _waits(crowd.wait(), -math.inf, math.inf), **result}
+    ledgers = [json.loads(flooder.communicate()[0]) for flooder in flooders]
+    return min(ledger["began_s"] for ledger in ledgers), {"flood": _total(ledgers), **result}
+
+
+def _start_flooders(stage: Stage, case: Case) -> list[Any]:
+    count = math.ceil(case.flood / MOST_RATE_PER_FLOODER)
+    return [
+        stage.start_flood(
+            f"--rate={case.flood // count}",
+            f"--duration={case.seconds}s",
+            f"--pulse-ms={case.pulse_ms}",
+            f"--rest-ms={case.rest_ms}",
+            f"--solvers={len(range(index, case.solvers, count))}",
+            "--clients=16",
+        )
+        for index in range(count)
+    ]
+
+
+def _total(ledgers: Sequence[Result]) -> Result:
+    counted = "sent served busy gone refused lost silent surplus paid paid_and_served".split()
+    counts = {key: sum(ledger[key] for ledger in ledgers) for key in counted}
+    return {
+        "balanced": all(ledger["balanced"] for ledger in ledgers),
+        **{key: count for key, count in counts.items() if count},
+        "effort": max(ledger["highest_effort"] for ledger in ledgers),
+        "longest_s": max(ledger["wait_s"]["max"] for ledger in ledgers),
+    }
+
+
+def _waits(visits: Sequence[Visit], start: float, end: float) -> Result:
+    """Outcomes, and p50, p95 and p99 to the first byte, of the visits that began in that time."""
+    chosen = [visit for visit in visits if start <= visit.start < end]
+    times = [visit.time_to("first_byte") for visit in chosen]
+    return {**outcomes(chosen), "s": [percentile(times, p) for p in (50, 95, 99) if times]}

@@ -1,0 +1,165 @@
+"""A yardstick network with one host on cores of its own, and the instruments around that host."""
+
+import json
+import multiprocessing
+import os
+import signal
+import subprocess
+import threading
+import time
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+from harness.lanternhouse import PROGRAM, Lanternhouse
+from harness.rig import CpuMeter, Rig, Setup, running
+from harness.system import memory_mib
+
+HOST_ADDRESS = "127.0.0.2"
+"""The host dials from here, which tells its links from all others."""
+PERIOD_SECONDS = 60
+RELAYS = 40
+CLIENTS = 64
+THROTTLE_CYCLE_SECONDS = 0.1
+
+
+class Stage:
+    """The host carries `service`, which gets the load, and `neighbour`."""
+
+    def __init__(self, rig: Rig, host_cores: Sequence[int]) -> None:
+        self.rig = rig
+        others = os.sched_getaffinity(0)
+        ((self.service, self.neighbour),) = rig.add_hosts(1, 2)
+        (self.pid,) = rig.network.pids("host")
+        for thread in Path(f"/proc/{self.pid}/task").iterdir():
+            os.sched_setaffinity(int(thread.name), host_cores)
+        assert not others & set(host_cores)
+        (self._state,) = rig.network.folder.glob("host*/state")
+        self.clients = rig.add_clients(CLIENTS)
+        services = [self.service, self.neighbour]
+        if rig.sweep(self.clients, services, rate=10, seconds=60):
+            raise TimeoutError("the services did not become reachable")
+        # Relays link up with each other, and every node learns what is normal.
+        rig.visit(self.clients, services, rate=200, count=1000, timeout=15, fresh=1)
+        rig.say("warmed up")
+
+    def ask(self, command: str, *words: str, state: Path | None = None) -> Any:
+        line = [str(PROGRAM), command, "--json", "--state", str(state or self._state), *words]
+        return json.loads(subprocess.run(line, capture_output=True).stdout)
+
+    def service_status(self) -> Any:
+        services = self.ask("status")["services"]
+        return next(each for each in services if each["address"] == self.service.name)
+
+    def pins(self) -> bytes:
+        return (self._state / "guards").read_bytes()
+
+    def relays_by_id(self) -> dict[str, int]:
+        states = self.rig.network.folder.glob("relay*/state")
+        ordered = sorted(states, key=lambda state: int(state.parent.name.removeprefix("relay")))
+        return {self.ask("status", state=state)["id"]: n for n, state in enumerate(ordered)}
+
+    def start_flood(self, *flags: object) -> subprocess.Popen[bytes]:
+        network = self.rig.network.folder / "network.toml"
+        command = [PROGRAM.parent / "tools" / "flood", "--network", network, self.service.name]
+        words = [*map(str, [*command, *flags]), "--log-level=warning"]
+        return subprocess.Popen(words, stdout=subprocess.PIPE)
+
+    @contextmanager
+    def throttled(self, share: float) -> Iterator[None]:
+        """Stops the host for all but `share` of each cycle, as a CPU quota does once it is spent."""
+        pauser = multiprocessing.Process(target=_pause_in_turns, args=(self.pid, share))
+        if share < 1:
+            pauser.start()
+        try:
+            yield
+        finally:
+            if share < 1:
+                pauser.kill()
+                pauser.join()
+                os.kill(self.pid, signal.SIGCONT)
+
+
+def _pause_in_turns(pid: int, share: float) -> None:
+    while True:
+        for number, part in ((signal.SIGSTOP, 1 - share), (signal.SIGCONT, share)):
+            os.kill(pid, number)
+            time.sleep(part * THROTTLE_CYCLE_SECONDS)
+
+
+@contextmanager
+def staged(host_cores: int, keep: Path | None, settings: Sequence[str]) -> Iterator[Stage]:
+    allowed = sorted(os.sched_getaffinity(0))
+    own = [f"host:--threads={host_cores} --source={HOST_ADDRESS}"]
+    setup = Setup(
+        adapter=Lanternhouse,
+        settings=[*own, f"network:--period={PERIOD_SECONDS}s", *settings],
+        relays=RELAYS,
+        services=0,
+        links=None,
+        optimistic=False,
+        seed=1,
+        keep=keep,
+        proxy_threads=max(2, len(allowed) // 3),
+    )
+    os.sched_setaffinity(0, allowed[host_cores:])
+    try:
+        with running(setup, "uniform") as rig:
+            yield Stage(rig, allowed[:host_cores])
+    finally:
+        os.sched_setaffinity(0, allowed)
+
+
+class Watch(threading.Thread):
+    """Samples the host's memory and links each second, until `report`."""
+
+    def __init__(self, stage: Stage) -> None:
+        super().__init__(daemon=True)
+        self._stage = stage
+        self._pins = stage.pins()
+        self._first_peers = _host_peers()
+        self._peers = set(self._first_peers)
+        self._memory: list[float] = []
+        self._done = threading.Event()
+        self.start()
+
+    def run(self) -> None:
+        while not self._done.wait(1 if self._memory else 0):
+            self._memory.append(memory_mib(self._stage.pid)["rss"])
+            self._peers |= _host_peers()
+
+    def report(self) -> dict[str, Any]:
+        self._done.set()
+        self.join()
+        step = max(5, len(self._memory) // 10)
+        return {
+            f"host_mib_each_{step}_s": [round(mib) for mib in self._memory[::step]],
+            "same_guards": self._stage.pins() == self._pins,
+            "host_links": [len(self._first_peers), len(self._peers)],
+        }
+
+
+def _host_peers() -> set[str]:
+    command = ["ss", "-Htn", "state", "established", "src", HOST_ADDRESS]
+    return {line.split()[-1] for line in subprocess.check_output(command, text=True).splitlines()}
+
+
+class Cores:
+    """CPU use since it was made: the host's, the busiest relay's, and the whole machine's."""
+
+    def __init__(self, stage: Stage) -> None:
+        self._meter = CpuMeter(stage.rig.network)
+        self._idle = _idle_seconds()
+
+    def report(self) -> dict[str, float]:
+        seconds = self._meter.elapsed()
+        return {
+            "host": sum(self._meter.each("host")) / seconds,
+            "busiest_relay": max(self._meter.each("relay")) / seconds,
+            "machine_idle": (_idle_seconds() - self._idle) / seconds,
+        }
+
+
+def _idle_seconds() -> float:
+    return int(Path("/proc/stat").read_text().split()[4]) / os.sysconf("SC_CLK_TCK")
