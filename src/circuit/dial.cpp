@@ -15,6 +15,7 @@ Dial::Dial(Origin& origin, Colour colour, const NodeId& last, wire::HopRole requ
 
 void Dial::attempt() {
   --attempts_left_;
+  ++unanswered_;
   const auto place = circuits_.insert(circuits_.end(), origin_.connect(colour_, last_, request_));
   Circuit& circuit = **place;
   circuit.on_closed = [this, place] {
@@ -27,6 +28,7 @@ void Dial::attempt() {
     answered->on_closed = nullptr;
     answered->on_reply = nullptr;
     attempts_left_ = 0;
+    --unanswered_;
     const auto alive = lifetime_.watch();
     on_reply(std::move(answered), reply);
     if (!alive.expired()) fail_if_over();

@@ -16,6 +16,9 @@ class Dial {
   // No attempt is left, or 8 s have passed.
   Callback<> on_failed;
 
+  // Whether the request may have arrived by an attempt that brought no reply.
+  bool in_doubt() const { return unanswered_ > 0; }
+
  private:
   void attempt();
   void wait(Duration patience);
@@ -26,6 +29,7 @@ class Dial {
   const NodeId last_;
   const wire::HopRole request_;
   int attempts_left_;
+  int unanswered_ = 0;
   const Time deadline_;
   std::list<std::unique_ptr<Circuit>> circuits_;
   Timer timer_;

@@ -71,6 +71,10 @@ std::optional<Reason> Reception::objection(const HostHandshake& handshake) {
 void Reception::join(Visit& visit, HostHandshake::Accepted accepted) {
   const Place place = visit.place();
   visit.established = std::move(accepted.established);
+  if (!visit.handshake->hello().resume) {
+    sessions_.expect(
+        {visit.established->greeting, visit.established->port, visit.handshake->client_key()});
+  }
   visit.had_stem = origin_.ready_stems(colour_) > 0;
   visit.dial =
       std::make_unique<Dial>(origin_, colour_, place.relay,
@@ -80,6 +84,7 @@ void Reception::join(Visit& visit, HostHandshake::Accepted accepted) {
   };
   visit.dial->on_failed = [this, &visit] {
     places_.erase(visit.place());
+    if (!visit.dial->in_doubt()) sessions_.withdraw(visit.established->greeting.ticket.id);
     refuse(visit, Reason::kRendezvousFailed);
   };
 }
@@ -97,9 +102,8 @@ void Reception::arrive(Visit& visit, std::unique_ptr<Circuit> circuit, ByteSpan 
   if (const auto& resume = finished->handshake->hello().resume) {
     HostTunnel* tunnel = sessions_.find(resume->id);
     if (tunnel != nullptr) tunnel->resume(std::move(circuit), std::move(*finished->established));
-  } else {
-    sessions_.add(std::move(circuit), std::move(*finished->established),
-                  finished->handshake->client_key());
+  } else if (HostTunnel* tunnel = sessions_.find(finished->established->greeting.ticket.id)) {
+    tunnel->start(std::move(circuit), std::move(*finished->established));
   }
 }
 

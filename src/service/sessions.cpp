@@ -78,21 +78,18 @@ bool Sessions::has_room(std::uint16_t port) const {
   return commons_.count < kFullHost || sessions_.size() < kFewSessions || can_swap;
 }
 
-void Sessions::add(std::unique_ptr<Circuit> circuit, Established established,
-                   const std::optional<DhPublic>& client) {
-  const wire::SessionId id = established.greeting.ticket.id;
-  if (draining_ || !allows(client) || sessions_.contains(id)) return;
+HostTunnel* Sessions::begin(const Promise& promise) {
+  const auto& [greeting, port, client] = promise;
+  if (draining_ || !allows(client)) return nullptr;
   make_room();
-  const std::uint16_t port = established.port;
-  const bool said_open = established.greeting.verdict == wire::Greeted::kPortOpen;
+  const bool said_open = greeting.verdict == wire::Greeted::kPortOpen;
   const bool is_open = port_open(port);
 
-  Entry& session = sessions_[id];
+  Entry& session = sessions_[greeting.ticket.id];
   ++commons_.count;
   session.client = client;
   random_.fill(session.alias);
-  session.tunnel = std::make_unique<HostTunnel>(loop_, commons_.budget, std::move(circuit),
-                                                std::move(established));
+  session.tunnel = std::make_unique<HostTunnel>(loop_, commons_.budget, greeting, port);
   session.tunnel->on_open = [this, &session](wire::StreamId stream, std::uint16_t wanted) {
     open(session, stream, wanted);
   };
@@ -101,9 +98,11 @@ void Sessions::add(std::unique_ptr<Circuit> circuit, Established established,
   if (is_open != said_open) session.tunnel->set_port_open(port, is_open);
   set_idle(session, true);
   if (!watch_.running()) watch_.start(kWatchGap, [this] { watch(); });
+  return session.tunnel.get();
 }
 
 HostTunnel* Sessions::find(const wire::SessionId& id) {
+  if (const auto promise = promises_.take(id)) return begin(*promise);
   const auto session = sessions_.find(id);
   return session == sessions_.end() ? nullptr : session->second.tunnel.get();
 }

@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "base/expiring.h"
 #include "base/owned.h"
 #include "service/backend.h"
 #include "service/config.h"
@@ -15,6 +16,13 @@ struct SessionCommons {
   std::size_t count = 0;
 };
 
+// A session whose greeting has left, and which the client may therefore take to exist.
+struct Promise {
+  wire::Greeting greeting;
+  std::uint16_t port = 0;
+  std::optional<DhPublic> client;
+};
+
 // One service's sessions, and the backends that their streams are joined to. A backend is dialled
 // only when a client asks for a stream under the session's keys.
 //
@@ -22,7 +30,11 @@ struct SessionCommons {
 class Sessions {
  public:
   Sessions(Loop& loop, Random& random, SessionCommons& commons)
-      : loop_(loop), random_(random), commons_(commons), watch_(loop) {}
+      : loop_(loop),
+        random_(random),
+        commons_(commons),
+        promises_(loop, kMostPromises),
+        watch_(loop) {}
   ~Sessions() { commons_.count -= sessions_.size(); }
 
   // Open streams stay as they are.
@@ -39,8 +51,13 @@ class Sessions {
   // Whether a new session for that port could be served.
   bool has_room(std::uint16_t port) const;
 
-  void add(std::unique_ptr<Circuit> circuit, Established established,
-           const std::optional<DhPublic>& client);
+  // A greeting is about to leave, and may reach its client even if the host never hears so.
+  void expect(const Promise& promise) {
+    promises_.put(promise.greeting.ticket.id, promise, kPromiseLife);
+  }
+  // It is known not to have.
+  void withdraw(const wire::SessionId& id) { promises_.take(id); }
+  // Begins the session if it was only expected, which happens at most once for each `expect`.
   HostTunnel* find(const wire::SessionId& id);
   std::size_t size() const { return sessions_.size(); }
 
@@ -49,6 +66,10 @@ class Sessions {
   bool draining() const { return draining_; }
 
  private:
+  // Longer than a client tries to resume.
+  static constexpr Duration kPromiseLife = 60s;
+  static constexpr std::size_t kMostPromises = 65536;
+
   struct Offer {
     std::shared_ptr<Backend> backend;
     bool proxy_header = false;
@@ -65,6 +86,7 @@ class Sessions {
     Owned<BackendDial> dials;
   };
 
+  HostTunnel* begin(const Promise& promise);
   void open(Entry& session, wire::StreamId stream, std::uint16_t port);
   void set_idle(Entry& session, bool idle);
   void remove(wire::SessionId id);
@@ -77,6 +99,7 @@ class Sessions {
   SessionCommons& commons_;
   std::map<std::uint16_t, Offer> offers_;
   Readers clients_;
+  Expiring<wire::SessionId, Promise> promises_;
   HashMap<wire::SessionId, Entry> sessions_;
   IdleList idle_;
   bool draining_ = false;

@@ -34,7 +34,7 @@ std::unique_ptr<Line::Leg> Line::make_leg(std::unique_ptr<Carrier> carrier, Ciph
 }
 
 void Line::start(std::unique_ptr<Carrier> carrier, CipherPair ciphers) {
-  current_ = make_leg(std::move(carrier), std::move(ciphers));
+  if (!over() && epoch_ == 0) current_ = make_leg(std::move(carrier), std::move(ciphers));
 }
 
 void Line::move_to(std::unique_ptr<Carrier> carrier, CipherPair ciphers) {

@@ -30,6 +30,7 @@ class Line {
 
   Line(Scheduler& scheduler, SessionBudget& budget, Owner& owner, Duration round_trip);
 
+  // The circuit of the first handshake. A host drops it if the client has already moved on.
   void start(std::unique_ptr<Carrier> carrier, CipherPair ciphers);
   // The client leaves its circuit for this one.
   void move_to(std::unique_ptr<Carrier> carrier, CipherPair ciphers);

@@ -19,17 +19,29 @@ constexpr std::size_t kMostOffers = 32 * kMostResumes;
 
 }  // namespace
 
-Session::Session(Side side, Scheduler& scheduler, SessionBudget& budget,
-                 std::unique_ptr<Carrier> carrier, CipherPair ciphers, Duration round_trip)
+Session::Session(Side side, Scheduler& scheduler, SessionBudget& budget, Duration round_trip)
     : side_(side),
       scheduler_(scheduler),
       budget_(budget),
       line_(scheduler, budget, *this, round_trip),
       watchdog_(side, scheduler.now()),
       timer_(scheduler),
-      offers_(kMostOffers) {
-  line_.start(std::move(carrier), std::move(ciphers));
+      offers_(kMostOffers) {}
+
+Session::Session(Side side, Scheduler& scheduler, SessionBudget& budget,
+                 std::unique_ptr<Carrier> carrier, CipherPair ciphers, Duration round_trip)
+    : Session(side, scheduler, budget, round_trip) {
+  start(std::move(carrier), std::move(ciphers));
   watch();
+}
+
+Session::Session(Scheduler& scheduler, SessionBudget& budget, Duration round_trip)
+    : Session(Side::kHost, scheduler, budget, round_trip) {
+  watch();
+}
+
+void Session::start(std::unique_ptr<Carrier> carrier, CipherPair ciphers) {
+  if (!ended_) line_.start(std::move(carrier), std::move(ciphers));
 }
 
 Session::~Session() { line_.close(); }

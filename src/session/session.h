@@ -20,6 +20,8 @@ class Session final : private Line::Owner, private Stream::Owner {
  public:
   Session(Side side, Scheduler& scheduler, SessionBudget& budget, std::unique_ptr<Carrier> carrier,
           CipherPair ciphers, Duration round_trip);
+  // A host's, which has no circuit until `start` or `resume`.
+  Session(Scheduler& scheduler, SessionBudget& budget, Duration round_trip);
   ~Session();
 
   Callback<> on_idle;
@@ -43,6 +45,7 @@ class Session final : private Line::Owner, private Stream::Owner {
   bool known_open(std::uint16_t port) const;
 
   // For a host.
+  void start(std::unique_ptr<Carrier> carrier, CipherPair ciphers);
   void refuse(wire::StreamId id);
   void set_port_open(std::uint16_t port, bool open);
   [[nodiscard]] bool may_resume();
@@ -58,6 +61,8 @@ class Session final : private Line::Owner, private Stream::Owner {
     bool awaited = false;
     OpenDone done;
   };
+
+  Session(Side side, Scheduler& scheduler, SessionBudget& budget, Duration round_trip);
 
   void wake() override;
   void wants_to_deliver(wire::StreamId id) override;

@@ -32,13 +32,9 @@ class CircuitCarrier final : public session::Carrier {
 
 }  // namespace
 
-Tunnel::Tunnel(Side side, Scheduler& scheduler, SessionBudget& budget,
-               std::unique_ptr<Circuit> circuit, Established established, Duration round_trip)
-    : session_(std::make_unique<Session>(side, scheduler, budget,
-                                         std::make_unique<CircuitCarrier>(std::move(circuit)),
-                                         std::move(established.transport.ciphers), round_trip)),
-      ticket_(established.greeting.ticket) {
-  session_->note_port(established.port, established.greeting.verdict == wire::Greeted::kPortOpen);
+Tunnel::Tunnel(std::unique_ptr<Session> session, const wire::Greeting& greeting, std::uint16_t port)
+    : session_(std::move(session)), ticket_(greeting.ticket) {
+  session_->note_port(port, greeting.verdict == wire::Greeted::kPortOpen);
   session_->on_idle = [this] { on_idle(); };
   session_->on_ended = [this] { on_ended(); };
 }
@@ -69,8 +65,10 @@ bool Tunnel::idle() const { return session_->idle(); }
 ClientTunnel::ClientTunnel(Scheduler& scheduler, SessionBudget& budget,
                            std::unique_ptr<Circuit> circuit, Established established,
                            Duration round_trip)
-    : Tunnel(Side::kClient, scheduler, budget, std::move(circuit), std::move(established),
-             round_trip) {
+    : Tunnel(std::make_unique<Session>(Side::kClient, scheduler, budget,
+                                       std::make_unique<CircuitCarrier>(std::move(circuit)),
+                                       std::move(established.transport.ciphers), round_trip),
+             established.greeting, established.port) {
   session_->on_needs_circuit = [this] { on_needs_circuit(); };
   session_->on_recovered = [this] { on_recovered(); };
 }
@@ -82,11 +80,15 @@ wire::StreamId ClientTunnel::open(std::uint16_t port, ByteSpan already_read, Ope
   return session_->open(port, already_read, std::move(done));
 }
 
-HostTunnel::HostTunnel(Scheduler& scheduler, SessionBudget& budget,
-                       std::unique_ptr<Circuit> circuit, Established established)
-    : Tunnel(Side::kHost, scheduler, budget, std::move(circuit), std::move(established),
-             kHostsFirstGuess) {
+HostTunnel::HostTunnel(Scheduler& scheduler, SessionBudget& budget, const wire::Greeting& greeting,
+                       std::uint16_t port)
+    : Tunnel(std::make_unique<Session>(scheduler, budget, kHostsFirstGuess), greeting, port) {
   session_->on_open = [this](wire::StreamId stream, std::uint16_t port) { on_open(stream, port); };
+}
+
+void HostTunnel::start(std::unique_ptr<Circuit> circuit, Established established) {
+  session_->start(std::make_unique<CircuitCarrier>(std::move(circuit)),
+                  std::move(established.transport.ciphers));
 }
 
 void HostTunnel::refuse(wire::StreamId stream) { session_->refuse(stream); }

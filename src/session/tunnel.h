@@ -10,7 +10,6 @@ namespace lh {
 
 namespace session {
 class Session;
-enum class Side;
 }  // namespace session
 
 // One end of a session: it joins streams to sockets, over whichever circuit the session has now.
@@ -53,8 +52,8 @@ class Tunnel {
   bool idle() const;
 
  protected:
-  Tunnel(session::Side side, Scheduler& scheduler, SessionBudget& budget,
-         std::unique_ptr<Circuit> circuit, Established established, Duration round_trip);
+  Tunnel(std::unique_ptr<session::Session> session, const wire::Greeting& greeting,
+         std::uint16_t port);
   ~Tunnel();
 
   std::unique_ptr<session::Session> session_;
@@ -92,8 +91,12 @@ class ClientTunnel final : public Tunnel {
 // itself when the client never speaks (as after a lost race), leaves, or is not heard for too long.
 class HostTunnel final : public Tunnel {
  public:
-  HostTunnel(Scheduler& scheduler, SessionBudget& budget, std::unique_ptr<Circuit> circuit,
-             Established established);
+  // It has no circuit until `start` or `resume`, which may come in either order.
+  HostTunnel(Scheduler& scheduler, SessionBudget& budget, const wire::Greeting& greeting,
+             std::uint16_t port);
+
+  // The circuit that carried the greeting. At most once.
+  void start(std::unique_ptr<Circuit> circuit, Established established);
 
   // The client asks for a stream, exactly once. Answer with `attach`, `refuse` or `reset`, now or
   // later; the stream may have gone by then.

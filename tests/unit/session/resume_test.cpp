@@ -43,6 +43,23 @@ TEST(Resume, LostOpenIsNoticedInTwoRoundTripsAndDialsOnce) {
   }
 }
 
+TEST(Resume, HostThatNeverGotItsFirstCircuitTakesTheSecond) {
+  for (const bool first_comes_late : {false, true}) {
+    World world;
+    const auto first = world.circuit;
+    first->freeze();
+    world.begin_host();
+    Talk& talk = world.open();
+    for (App* app : {&talk.visitor, &talk.backend}) app->write(80), app->close_writing();
+    world.run_until([&] { return talk.backend.received > 0; });
+    if (first_comes_late) world.host->start(first->end(1), std::move(fresh_keys(world.random)[1]));
+    world.clock.advance(5s);
+    EXPECT_EQ(world.resumes, 1);
+    EXPECT_TRUE(talk.visitor.finished && talk.backend.finished);
+    EXPECT_THAT(world.faults, IsEmpty());
+  }
+}
+
 TEST(Resume, CutDownloadIsNoticedThoughNothingIsOwed) {
   World world(kModest);
   Talk& talk = world.open();

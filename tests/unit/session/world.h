@@ -35,13 +35,18 @@ class World {
     auto keys = fresh_keys(random);
     client = std::make_unique<Session>(Side::kClient, clock, client_budget, circuit->end(0),
                                        std::move(keys[0]), 2 * shape.one_way);
-    host = std::make_unique<Session>(Side::kHost, clock, host_budget, circuit->end(1),
-                                     std::move(keys[1]), 350ms);
+    begin_host();
+    host->start(circuit->end(1), std::move(keys[1]));
     client->on_ended = [this] { client.reset(); };
-    host->on_ended = [this] { host.reset(); };
     client->on_idle = [this] { ++idle_reports; };
     client->on_needs_circuit = [this] { asks.push_back(clock.now()), seek_circuit(); };
     client->on_recovered = [this] { ++recoveries, ++round_; };
+  }
+
+  // In place of any other, and without a circuit.
+  void begin_host() {
+    host = std::make_unique<Session>(clock, host_budget, 350ms);
+    host->on_ended = [this] { host.reset(); };
     host->on_open = [this](wire::StreamId id, std::uint16_t port) {
       after(dial_time, [this, id, port] { answer(id, talks.at(port)); });
     };
