@@ -6,6 +6,7 @@ int main(int argc, char** argv) {
   const std::vector<lh::Command> commands{
       lh::serve_command(),
       lh::client_command(), lh::client_key_command(),
+      lh::connect_command(),
       lh::status_command(),
       lh::publish_command(),
       lh::fetch_command(),

@@ -6,73 +6,55 @@
 
 #include "cli/answer.h"
 #include "cli/state_folder.h"
-#include "link/socket.h"
 
 namespace lh {
-namespace {
 
-class Question {
- public:
-  Question(Path state, const Json& request)
-      : state_(std::move(state)), unsent_(json_line(request) + "\n") {}
+Question::Question(Loop& loop, Path state, const Json& request)
+    : loop_(loop), state_(std::move(state)), unsent_(json_line(request) + "\n") {}
 
-  Json await(Duration patience) {
-    Timer deadline(loop_);
-    deadline.start(patience, [this] { fail("timeout", "the daemon in {} does not answer"); });
-    socket_ = Socket::connect(loop_, control_socket(state_), [this](auto error) { begin(error); });
-    loop_.run();
-    return answer_;
+Json Question::await(Duration patience) {
+  Timer deadline(loop_);
+  deadline.start(patience, [this] { fail("timeout", "the daemon in {} does not answer"); });
+  socket_ = Socket::connect(loop_, control_socket(state_), [this](auto error) { begin(error); });
+  loop_.run();
+  return Json::parse(received_);
+}
+
+void Question::begin(std::error_code error) {
+  if (!error) return write();
+  if (error.value() == ENOENT || error.value() == ECONNREFUSED) {
+    return fail("not_running", "no daemon is running in {}");
   }
+  fail("failed", "cannot ask the daemon in {}: " + error.message());
+}
 
- private:
-  void begin(std::error_code error) {
-    if (!error) return write();
-    if (error.value() == ENOENT || error.value() == ECONNREFUSED) {
-      return fail("not_running", "no daemon is running in {}");
-    }
-    fail("failed", "cannot ask the daemon in {}: " + error.message());
+void Question::write() {
+  const Transfer sent = socket_->write(bytes_of(unsent_));
+  unsent_.erase(0, sent.size);
+  // A daemon that refuses a request before its end has still answered.
+  if (unsent_.empty() || sent.status == Transfer::kFailed) return read();
+  socket_->when_writable([this] { write(); });
+}
+
+void Question::read() {
+  ByteArray<16384> block{};
+  Transfer got;
+  while ((got = socket_->read(block)).status == Transfer::kDone) {
+    received_ += text_of(ByteSpan(block).first(got.size));
   }
+  if (received_.ends_with('\n')) return loop_.stop();
+  if (got.status == Transfer::kWouldBlock) return socket_->when_readable([this] { read(); });
+  fail("failed", "the daemon in {} stopped before it answered");
+}
 
-  void write() {
-    const Transfer sent = socket_->write(bytes_of(unsent_));
-    unsent_.erase(0, sent.size);
-    // A daemon that refuses a request before its end has still answered.
-    if (unsent_.empty() || sent.status == Transfer::kFailed) return read();
-    socket_->when_writable([this] { write(); });
-  }
-
-  void read() {
-    ByteArray<16384> block{};
-    Transfer got;
-    while ((got = socket_->read(block)).status == Transfer::kDone) {
-      received_ += text_of(ByteSpan(block).first(got.size));
-    }
-    if (received_.ends_with('\n')) return finish(Json::parse(received_));
-    if (got.status == Transfer::kWouldBlock) return socket_->when_readable([this] { read(); });
-    fail("failed", "the daemon in {} stopped before it answered");
-  }
-
-  void fail(std::string_view error, const std::string& format) {
-    finish(failure(error, fmt::format(fmt::runtime(format), state_.string())));
-  }
-
-  void finish(Json answer) {
-    answer_ = std::move(answer);
-    loop_.stop();
-  }
-
-  Loop loop_;
-  Path state_;
-  std::unique_ptr<Socket> socket_;
-  std::string unsent_;
-  std::string received_;
-  Json answer_;
-};
-
-}  // namespace
+void Question::fail(std::string_view error, const std::string& format) {
+  received_ = json_line(failure(error, fmt::format(fmt::runtime(format), state_.string())));
+  loop_.stop();
+}
 
 Json ask(const Path& state, const Json& request, Duration patience) {
-  return Question(state, request).await(patience);
+  Loop loop;
+  return Question(loop, state, request).await(patience);
 }
 
 int print_answer(const Arguments& arguments, const Json& answer,

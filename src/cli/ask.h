@@ -2,12 +2,36 @@
 
 #include "base/json.h"
 #include "cli/command.h"
+#include "link/socket.h"
 
 // The asking side of the control socket. These block.
 namespace lh {
 
-// The answer of the daemon in `state`. It is a failure named "not_running" if there is none, and
-// "timeout" if it stays silent.
+// One request to the daemon in `state`. The connection stays open for as long as this exists.
+class Question {
+ public:
+  Question(Loop& loop, Path state, const Json& request);
+
+  // Runs the loop, which nothing else may stop, until the answer. That is a failure named
+  // "not_running" if there is no daemon, and "timeout" if it stays silent.
+  Json await(Duration patience = 60s);
+  // After an answer that was no failure: runs `task` when the daemon goes.
+  void when_hung_up(Task task) { socket_->when_broken(std::move(task)); }
+
+ private:
+  void begin(std::error_code error);
+  void write();
+  void read();
+  void fail(std::string_view error, const std::string& format);
+
+  Loop& loop_;
+  Path state_;
+  std::unique_ptr<Socket> socket_;
+  std::string unsent_;
+  std::string received_;
+};
+
+// Asks, and hangs up.
 Json ask(const Path& state, const Json& request, Duration patience = 60s);
 
 // Prints an answer as --json asks, and returns the exit status. Without --json, `describe` gives

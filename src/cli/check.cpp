@@ -54,15 +54,7 @@ void answer_checks(ControlServer& control, Client& client) {
   control.handle("check", [&client](const Json& request, const Reply& reply) {
     const auto service = requested_service(request, reply);
     if (!service) return;
-    std::optional<std::uint16_t> port;
-    if (request.contains("port")) {
-      const Json& given = request["port"];
-      if (!given.is_number_unsigned() || given < 1 || given > 65535) {
-        return reply.fail("usage", "the port must be a number from 1 to 65535");
-      }
-      port = given.get<std::uint16_t>();
-    }
-    auto check = client.check(*service, port);
+    auto check = client.check(*service, requested_port(request));
     check->on_done = [reply](const Check::Report& report) { reply.send(report_json(report)); };
     reply.hold(std::move(check));
   });

@@ -2,7 +2,6 @@
 
 #include <nlohmann/json.hpp>
 
-#include "base/log.h"
 #include "cli/commands.h"
 #include "cli/daemon.h"
 #include "cli/visiting.h"
@@ -14,12 +13,7 @@ constexpr std::string_view kOff = "off";
 
 std::optional<Endpoint> listening_at(const Setting& setting) {
   if (setting.word() == kOff) return std::nullopt;
-  const Endpoint endpoint = setting.endpoint();
-  if (!endpoint.is_loopback()) {
-    log::warning("the {} proxy is open to other machines, and its traffic with them is not hidden",
-                 setting.name);
-  }
-  return endpoint;
+  return application_endpoint(setting);
 }
 
 int run_client(const Arguments& arguments) {
@@ -33,6 +27,7 @@ int run_client(const Arguments& arguments) {
   client.on_ready = [] { print_line("ready"); };
   answer_fetches(daemon.control(), client);
   answer_checks(daemon.control(), client);
+  answer_doors(daemon.control(), daemon.loop(), client);
   return daemon.run([&] { return client.status(); });
 }
 

@@ -7,6 +7,7 @@ namespace lh {
 Command serve_command();
 Command client_command();
 Command client_key_command();
+Command connect_command();
 Command fetch_command();
 Command check_command();
 Command status_command();

@@ -2,6 +2,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/error.h"
+#include "base/log.h"
 #include "cli/answer.h"
 
 namespace lh {
@@ -38,6 +40,24 @@ Json address_request(std::string_view command, const Setting& typed) {
   }
   request["address"] = text.substr(0, colon);
   return request;
+}
+
+Endpoint application_endpoint(const Setting& setting) {
+  const Endpoint endpoint = setting.endpoint();
+  if (!endpoint.is_loopback()) {
+    log::warning("the {} port is open to other machines, and its traffic with them is not hidden",
+                 setting.name);
+  }
+  return endpoint;
+}
+
+std::optional<std::uint16_t> requested_port(const Json& request) {
+  if (!request.contains("port")) return std::nullopt;
+  const Json& given = request["port"];
+  if (!given.is_number_unsigned() || given < 1 || given > 65535) {
+    throw UsageError("the port must be a number from 1 to 65535");
+  }
+  return given.get<std::uint16_t>();
 }
 
 }  // namespace lh

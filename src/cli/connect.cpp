@@ -1,0 +1,137 @@
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <poll.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <climits>
+#include <csignal>
+#include <nlohmann/json.hpp>
+
+#include "base/error.h"
+#include "base/log.h"
+#include "cli/commands.h"
+#include "cli/door.h"
+#include "cli/visiting.h"
+
+namespace lh {
+namespace {
+
+// Standard input and output are shared with other processes, so they must stay blocking: each is
+// used only when it is ready. They cannot carry a reset, which the exit status stands in for.
+class StandardPipe final : public Pipe {
+ public:
+  explicit StandardPipe(Loop& loop)
+      : in_(Socket::adopt(loop, fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, 0))),
+        out_(Socket::adopt(loop, fcntl(STDOUT_FILENO, F_DUPFD_CLOEXEC, 0))),
+        in_soon_(loop),
+        out_soon_(loop) {}
+
+  Transfer read(MutableBytes into) override {
+    if (!ready(STDIN_FILENO, POLLIN)) return {Transfer::kWouldBlock};
+    const ssize_t size = ::read(STDIN_FILENO, into.data(), into.size());
+    if (size > 0) return {Transfer::kDone, static_cast<std::size_t>(size)};
+    return {size == 0 ? Transfer::kEnded : Transfer::kFailed};
+  }
+
+  Transfer write(ByteSpan bytes) override {
+    std::size_t done = 0;
+    while (done < bytes.size() && ready(STDOUT_FILENO, POLLOUT)) {
+      const std::size_t most = std::min<std::size_t>(bytes.size() - done, PIPE_BUF);
+      const ssize_t size = ::write(STDOUT_FILENO, &bytes[done], most);
+      if (size <= 0) return {Transfer::kFailed};
+      done += static_cast<std::size_t>(size);
+    }
+    return {done > 0 ? Transfer::kDone : Transfer::kWouldBlock, done};
+  }
+
+  // A file is always ready, and the loop cannot wait on one.
+  void when_readable(Task task) override {
+    if (ready(STDIN_FILENO, POLLIN)) return in_soon_.start(0s, std::move(task));
+    in_->when_readable(std::move(task));
+  }
+  void when_writable(Task task) override {
+    if (ready(STDOUT_FILENO, POLLOUT)) return out_soon_.start(0s, std::move(task));
+    out_->when_writable(std::move(task));
+  }
+
+  void shut_down_writing() override {
+    out_->shut_down_writing();
+    out_.reset();
+    close(STDOUT_FILENO);
+  }
+  void when_reset(Task /*task*/) override {}
+  void finish() override {}
+
+ private:
+  static bool ready(int descriptor, std::int16_t event) {
+    pollfd state{descriptor, event, 0};
+    return poll(&state, 1, 0) == 1;
+  }
+
+  std::unique_ptr<Socket> in_;
+  std::unique_ptr<Socket> out_;
+  Timer in_soon_;
+  Timer out_soon_;
+};
+
+// A signal kills it, which resets the stream.
+void carry_standard_streams(Loop& loop, Door& door) {
+  door.on_ended = [&](const std::optional<std::string>& why) {
+    if (why) throw Error(*why);
+    loop.stop();
+  };
+  door.admit(std::make_unique<StandardPipe>(loop));
+  loop.run();
+}
+
+void forward_port(Loop& loop, Door& door, const Endpoint& endpoint) {
+  const Listener listener(loop, endpoint,
+                          [&](auto socket) { door.admit(pipe_of(std::move(socket))); });
+  door.on_ended = [](const std::optional<std::string>& why) {
+    if (why) log::warning("{}", *why);
+  };
+  door.on_closed = [] { throw Error("the client has stopped"); };
+  for (const int number : {SIGTERM, SIGINT}) loop.on_signal(number, [&] { loop.stop(); });
+  print_line("listening on " + listener.endpoint().to_string());
+  loop.run();
+}
+
+int run_connect(const Arguments& arguments) {
+  const Json request = address_request("door", arguments["address"]);
+  if (!request.contains("port")) arguments["address"].fail("add a port, such as :22");
+  std::optional<Endpoint> listen;
+  if (const Setting* given = arguments.find("listen")) listen = application_endpoint(*given);
+
+  Loop loop;
+  const Path state = arguments["state"].path();
+  const auto door = Door::open(loop, state, request);
+  if (!door) {
+    throw Error(fmt::format("no client is running in {}; start one with 'lanternhouse client'",
+                            state.string()));
+  }
+  listen ? forward_port(loop, *door, *listen) : carry_standard_streams(loop, *door);
+  return 0;
+}
+
+}  // namespace
+
+Command connect_command() {
+  return {.name = "connect",
+          .summary =
+              "Join standard input and output, or a local port, to a service.\n"
+              "It goes through a running client, and exits 0 only if the stream ended cleanly.",
+          .example =
+              "ssh -o 'ProxyCommand lanternhouse connect %h:%p' editor@ADDRESS\n"
+              "lanternhouse connect ADDRESS:5432 --listen 127.0.0.1:15432",
+          .options = {{.name = "address",
+                       .placeholder = "ADDRESS:PORT",
+                       .help = "The service, and its port",
+                       .kind = Option::kOperand,
+                       .required = true},
+                      {"listen", "HOST:PORT", "Forward each connection to this local port"},
+                      state_option("client")},
+          .run = run_connect};
+}
+
+}  // namespace lh
