@@ -28,7 +28,7 @@ Origin::Origin(Loop& loop, Options options)
       options_(std::move(options)),
       links_(loop, {.source = options_.source, .memory = std::size_t{1} << 30}),
       workers_(loop, options_.threads),
-      roster_(loop, options_.network, options_.state, options_.chain),
+      roster_(loop, options_.network, options_.state, options_.chain, options_.clock_skew),
       guards_(loop, links_, roster_, pins_),
       context_{loop, links_, workers_} {
   if (!options_.state.empty()) pins_ = wire::restore<Pins>(pins_file()).value_or(Pins{});

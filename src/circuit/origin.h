@@ -24,6 +24,7 @@ class Origin {
     std::size_t threads = 0;
     // See RosterView.
     std::shared_ptr<Chain> chain;
+    std::chrono::seconds clock_skew{};
   };
 
   Origin(Loop& loop, Options options);

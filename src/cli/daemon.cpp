@@ -10,7 +10,6 @@
 #include "cli/process.h"
 
 namespace lh {
-namespace {
 
 void raise_open_file_limit() {
   rlimit limit{};
@@ -18,8 +17,6 @@ void raise_open_file_limit() {
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
 }
-
-}  // namespace
 
 Daemon::Daemon(const Arguments& arguments, std::string role)
     : role_(std::move(role)),

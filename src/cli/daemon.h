@@ -6,6 +6,8 @@
 
 namespace lh {
 
+void raise_open_file_limit();
+
 // What every long-running command shares: the state folder, the loop, signals and the control
 // socket. Check the settings first, so that a mistake leaves nothing behind.
 //   Daemon daemon(arguments, "relay");

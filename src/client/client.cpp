@@ -14,14 +14,13 @@ namespace {
 // About 500 bytes each, and only for an operator who fetches that many services in one period.
 constexpr std::size_t kMostFloors = 1 << 16;
 
-// At the lowest priority, so that a puzzle never holds up open streams or the rest of the machine.
+}  // namespace
+
 std::shared_ptr<Workers> make_solver(Loop& loop) {
   auto solver = std::make_shared<Workers>(loop, 1);
   solver->run([] { setpriority(PRIO_PROCESS, gettid(), PRIO_MAX - 1); }, [] {});
   return solver;
 }
-
-}  // namespace
 
 Client::Client(Loop& loop, const Options& options)
     : solvers_(options.solvers ? options.solvers : make_solver(loop)),

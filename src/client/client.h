@@ -7,6 +7,9 @@
 
 namespace lh {
 
+// At the lowest priority, so that a puzzle never holds up open streams or the rest of the machine.
+std::shared_ptr<Workers> make_solver(Loop& loop);
+
 // A visitor's node. It works without listeners too, and shares nothing with other clients in its
 // process but what the options give. It must outlive the calls, fetches and checks that it starts;
 // those that come before it is ready wait for that, within their own time limits.

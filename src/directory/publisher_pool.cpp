@@ -28,6 +28,7 @@ void PublisherPool::admit_soon() {
     waiting_.pop_front();
     turn.place_.reset();
     ++under_way_;
+    ++begun_;
     admit_soon();
     std::exchange(turn.begin_, nullptr)();
   });

@@ -39,6 +39,8 @@ class PublisherPool {
   Scheduler& scheduler() const { return scheduler_; }
   Random& random() const { return random_; }
   RosterRings& rings() const { return rings_; }
+  // How many descriptors have set out.
+  std::uint64_t begun() const { return begun_; }
   // For TollPayer.
   Time& next_slice() { return next_slice_; }
 
@@ -50,6 +52,7 @@ class PublisherPool {
   RosterRings& rings_;
   const std::size_t most_at_once_;
   std::size_t under_way_ = 0;
+  std::uint64_t begun_ = 0;
   std::list<Turn*> waiting_;
   Time next_slice_;
   Timer admit_;

@@ -90,8 +90,12 @@ void Follower::connect() {
 void Follower::ask() {
   if (source_answered_ && should_switch()) return start_over();
   const Chain& chain = view_.chain();
-  talk_->send(wire::encode(wire::AskForUpdate{
-      .height = chain.roster()->height(), .head = chain.head(), .wait = source_answered_}));
+  // A chain that a load generator shares may be ahead of this view, which still fetches its own.
+  const auto own = chain.head_at(view_->height());
+  talk_->send(
+      wire::encode(wire::AskForUpdate{.height = own ? view_->height() : chain.roster()->height(),
+                                      .head = own.value_or(chain.head()),
+                                      .wait = source_answered_}));
   state_ = State::kAsking;
   asked_at_ = scheduler_.now();
   hurried_ = !source_answered_;
@@ -122,7 +126,7 @@ void Follower::finish() {
   refused_ = false;
   failures_ = 0;
   // If the wall clock says that this source is old, one other gets the chance to show it.
-  const bool doubtful = view_->height() > 0 && scheduler_.wall() - view_.now() > 1min;
+  const bool doubtful = view_->height() > 0 && view_.clock_error() > 1min;
   if (doubtful && !std::exchange(second_opinion_, true) && !untried_.empty()) {
     move_on(0s);
     return on_answer();

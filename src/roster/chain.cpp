@@ -157,10 +157,15 @@ void Chain::remember(std::span<const wire::Entry> entries) {
   }
 }
 
+std::optional<Digest> Chain::head_at(Height height) const {
+  if (height == head_.height) return head_digest_;
+  if (height > head_.height || head_.height - height > history_.size()) return std::nullopt;
+  return history_[history_.size() - (head_.height - height)].header.parent;
+}
+
 bool Chain::remembers(Height height, const std::optional<Digest>& head) const {
-  if (height == 0 || height >= head_.height || head_.height - height > history_.size())
-    return false;
-  return !head || history_[history_.size() - (head_.height - height)].header.parent == *head;
+  const auto known = head_at(height);
+  return height > 0 && height < head_.height && known && (!head || known == head);
 }
 
 Bytes Chain::update_from(Height height, const std::optional<Digest>& head) const {

@@ -29,6 +29,8 @@ class Chain {
   const RosterPtr& roster() const { return roster_; }
   // The digest of the newest header; at height 0, the network's id.
   const Digest& head() const { return head_digest_; }
+  // What `head` was at that height, unless that has been forgotten.
+  std::optional<Digest> head_at(Height height) const;
 
   // Takes an encoded wire::Update from anyone. A failure changes nothing.
   Adoption adopt(ByteSpan bytes);

@@ -27,14 +27,14 @@ void NetworkClock::observe(WallTime signed_time) {
   // One entry could be of any age. A second that comes about when it should shows that both are
   // new, and so does a wall clock that agrees.
   const auto near = [&](WallTime time) { return std::chrono::abs(time - signed_time) < kRecent; };
-  const bool confirms = (observed_ && near(floor_)) || near(scheduler_.wall());
+  const bool confirms = (observed_ && near(floor_)) || near(wall());
   // An entry that was long on its way must not stop the clock.
   anchor_ = std::max(signed_time, anchor_ + elapsed - elapsed / kDrift);
   anchored_at_ = local;
   observed_ = true;
   if (!confirms) return;
   confirmed_at_ = local;
-  offset_ = now() - scheduler_.wall();
+  offset_ = now() - wall();
 }
 
 WallTime NetworkClock::now() const {
@@ -51,7 +51,7 @@ std::vector<WallTime> NetworkClock::guesses() const {
   std::vector<WallTime> times;
   if (confirmed()) return times;
   // The wall clock may be as wrong as it was before a restart, or may have been set right since.
-  for (const WallTime guess : {scheduler_.wall() + offset_, scheduler_.wall()}) {
+  for (const WallTime guess : {wall() + offset_, wall()}) {
     if (guess > now()) times.push_back(guess);
   }
   return times;

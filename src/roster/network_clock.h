@@ -17,7 +17,9 @@ class NetworkClock {
     LH_FIELDS(reached, offset)
   };
 
-  explicit NetworkClock(const Scheduler& scheduler) : scheduler_(scheduler) {}
+  // `skew` is added to the wall clock, for tests that hold many nodes in one process.
+  explicit NetworkClock(const Scheduler& scheduler, std::chrono::seconds skew = {})
+      : scheduler_(scheduler), skew_(skew) {}
 
   void restore(const Memory& memory);
   Memory memory() const { return {now(), offset_.count()}; }
@@ -31,10 +33,13 @@ class NetworkClock {
   // While unconfirmed: the times later than `now` that the wall clock suggests.
   std::vector<WallTime> guesses() const;
   // The wall clock less network time.
-  std::chrono::milliseconds error() const { return scheduler_.wall() - now(); }
+  std::chrono::milliseconds error() const { return wall() - now(); }
 
  private:
+  WallTime wall() const { return scheduler_.wall() + skew_; }
+
   const Scheduler& scheduler_;
+  std::chrono::seconds skew_;
   std::optional<Time> anchored_at_;
   WallTime anchor_{};
   WallTime floor_{};

@@ -30,12 +30,12 @@ std::vector<Digest> ring_digests(const Roster& roster) {
 }  // namespace
 
 RosterView::RosterView(Scheduler& scheduler, const NetworkFile& network, const Path& state,
-                       std::shared_ptr<Chain> chain)
+                       std::shared_ptr<Chain> chain, std::chrono::seconds skew)
     : scheduler_(scheduler),
       file_(state.empty() ? Path() : state / "roster"),
       chain_(chain ? std::move(chain) : std::make_shared<Chain>(network)),
       roster_(chain_->roster()),
-      clock_(scheduler),
+      clock_(scheduler, skew),
       tick_timer_(scheduler) {
   if (!file_.empty()) restore();
   if (roster_->height() > 0) {

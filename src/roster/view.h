@@ -12,9 +12,10 @@ class RosterView {
   using Subscription = std::shared_ptr<void>;
 
   // Starts from STATE/roster if that is there and good. With an empty `state` nothing is stored.
-  // A load generator may give many views on one thread the same `chain`, to verify entries once.
+  // A load generator may give many views on one thread the same `chain`, to verify entries once,
+  // and each a wall clock that is wrong by its own `skew`.
   RosterView(Scheduler& scheduler, const NetworkFile& network, const Path& state = {},
-             std::shared_ptr<Chain> chain = nullptr);
+             std::shared_ptr<Chain> chain = nullptr, std::chrono::seconds skew = {});
   ~RosterView();
 
   // Never null: before the first entry it has height 0, and no relays.
@@ -26,6 +27,8 @@ class RosterView {
 
   // Network time.
   WallTime now() const { return clock_.now(); }
+  // The wall clock less network time.
+  Duration clock_error() const { return clock_.error(); }
   // Whether recent entries show that `now` is right.
   bool time_confirmed() const { return clock_.confirmed(); }
   // The periods in which to look for a descriptor. The first is network time's. Others follow when

@@ -36,6 +36,8 @@ class Host {
   // Takes no new sessions, and calls `done` when all streams have ended, or after `longest`.
   void drain(Duration longest, const Task& done);
   Json status() const;
+  // Of all services, since the start.
+  std::uint64_t descriptors_published() const { return publishers_.begun(); }
 
   // A visit to that service would now work, for the first time.
   Callback<const std::string&, const ServiceKey&> on_reachable;

@@ -1,0 +1,127 @@
+#include "plan.h"
+
+#include <charconv>
+#include <cmath>
+#include <csignal>
+
+#include "authority/authority.h"
+#include "base/error.h"
+#include "crypto/key_file.h"
+#include "wire/codec.h"
+
+namespace lh::crowd {
+namespace {
+
+constexpr std::uint32_t kMostServices = 10'000'000;
+
+int found(const Arguments& arguments) {
+  const Keys keys(arguments);
+  std::vector<AuthorityCard> cards;
+  for (const Setting& setting : arguments.all("authorities")) {
+    const Endpoint address = setting.endpoint();
+    if (address.is_public())
+      setting.fail("these keys are no secret, so the address must be private");
+    cards.push_back({NodeKey(keys.authority(cards.size())).public_key(), {address}});
+  }
+  for (const Setting& own : arguments.all("own")) {
+    const Path state = arguments["folder"].path() / ("authority-" + own.word());
+    const Secret key = keys.authority(own.number(0, cards.size() - 1));
+    if (create_key(state / "keys" / "authority.key", "authority", key)) vouch_never_voted(state);
+  }
+  const Parameters parameters =
+      test_parameters(arguments["relays"].number(1, kMostRelays), arguments["period"].duration());
+  print_line(trimmed(NetworkFile::create(cards, parameters).to_toml()));
+  return 0;
+}
+
+}  // namespace
+
+Keys::Keys(const Arguments& arguments)
+    : root_(derive({}, "crowd", {bytes_of(arguments["run"].text())})) {}
+
+Option Keys::option() {
+  return {"run", "NAME", "What all keys are made from", Option::kValue, "crowd"};
+}
+
+Secret Keys::secret(std::string_view label, std::uint32_t number) const {
+  return derive(root_, label, {wire::encode(number)});
+}
+
+ServiceKey Keys::address(std::uint32_t number) const {
+  return IdentityKey(service(number)).public_key();
+}
+
+Population Population::read(const Arguments& arguments) {
+  const auto services = static_cast<std::uint32_t>(arguments["services"].number(1, kMostServices));
+  return {services, static_cast<std::uint32_t>(arguments["hosts"].number(1, services))};
+}
+
+std::vector<Option> Population::options() {
+  return {network_option(),
+          Keys::option(),
+          {"services", "N", "Services in the whole network", Option::kValue, "", true},
+          {"hosts", "N", "Hosts that they are dealt out to", Option::kValue, "1"}};
+}
+
+std::vector<std::uint32_t> Population::services_of(std::uint32_t host) const {
+  if (host == hosts) return {flooded()};
+  std::vector<std::uint32_t> own;
+  for (std::uint32_t service = host; service < services; service += hosts) own.push_back(service);
+  return own;
+}
+
+NetworkFile load_test_network(const Arguments& arguments) {
+  NetworkFile network = NetworkFile::load(arguments["network"].path());
+  const auto is_public = [](const AuthorityCard& card) {
+    return std::ranges::any_of(card.addresses, &Endpoint::is_public);
+  };
+  if (!network.parameters.private_addresses ||
+      std::ranges::any_of(network.authorities, is_public)) {
+    arguments["network"].fail("this is not a test network");
+  }
+  return network;
+}
+
+double read_real(const Setting& setting) {
+  const std::string_view text = trimmed(setting.text());
+  double value = 0;
+  const auto [rest, error] = std::from_chars(text.begin(), text.end(), value);
+  if (error != std::errc() || rest != text.end() || !std::isfinite(value) || value < 0) {
+    setting.fail("must be a number, and not negative");
+  }
+  return value;
+}
+
+void run_until_stopped(Loop& loop) {
+  for (const int signal : {SIGTERM, SIGINT}) loop.on_signal(signal, [&loop] { loop.stop(); });
+  loop.run();
+}
+
+Command found_command() {
+  return {.name = "found",
+          .summary = "Print the network file, which is the same on every machine.",
+          .example = "crowd found 10.0.0.1:9400 --relays 24 --own 0 --folder . > network.toml",
+          .options = {{"authorities", "HOST:PORT", "In one order everywhere", Option::kOperands, "",
+                       true},
+                      Keys::option(),
+                      period_option(),
+                      {"relays", "N", "How many the network waits for", Option::kValue, "", true},
+                      {"own", "N", "Write this authority's key to DIR/authority-N", Option::kList},
+                      {"folder", "DIR", "See --own", Option::kValue, "."}},
+          .run = found};
+}
+
+Command address_command() {
+  return {
+      .name = "address",
+      .summary = "Print a service's address.",
+      .example = "crowd address 0",
+      .options = {{"number", "N", "Its rank, from 0", Option::kOperand, "", true}, Keys::option()},
+      .run = [](const Arguments& arguments) {
+        const auto number = arguments["number"].number(0, kMostServices);
+        print_line(format_address(Keys(arguments).address(number)));
+        return 0;
+      }};
+}
+
+}  // namespace lh::crowd
