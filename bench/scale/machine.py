@@ -71,9 +71,13 @@ class Machine:
         own = [i for i, home in enumerate(homes) if home == self._number]
         # One machine that is late must not keep the network from opening.
         founders = math.ceil(0.98 * plan.relays)
-        options = flags(run=plan.begin, relays=founders, period=f"{plan.period}s", folder=self._folder)
+        options = flags(
+            run=plan.begin, relays=founders, period=f"{plan.period}s", folder=self._folder
+        )
         owned = [f"--own={i}" for i in own]
-        self._network.write_bytes(await output_of(self._crowd, "found", *addresses, *options, *owned))
+        self._network.write_bytes(
+            await output_of(self._crowd, "found", *addresses, *options, *owned)
+        )
         for i in own:
             self._daemon(f"authority-{i}", "authority", *flags(listen=addresses[i]))
 
@@ -88,7 +92,13 @@ class Machine:
 
     def _start_crowds(self, ramp: str) -> None:
         plan = self._plan
-        common = flags(network=self._network, run=plan.begin, services=plan.services, hosts=plan.hosts, ramp=ramp)
+        common = flags(
+            network=self._network,
+            run=plan.begin,
+            services=plan.services,
+            hosts=plan.hosts,
+            ramp=ramp,
+        )
         for host in plan.hosts_on(self._number):
             name = f"host-{host}" if host < plan.hosts else "flooded"
             own = flags(number=host, state=self._folder / name)
@@ -126,9 +136,13 @@ class Machine:
             await asyncio.sleep(6 * SLICE)
 
     def _record_history(self, name: str, *words: object) -> None:
-        options = flags(period=self._plan.period, seconds=self._plan.end - time.time(), rate=1, pause=10)
+        options = flags(
+            period=self._plan.period, seconds=self._plan.end - time.time(), rate=1, pause=10
+        )
         file = self._folder / f"{name}.history"
-        self._processes.start(f"recorder-{name}", sys.executable, HISTORY, "record", file, *options, *words)
+        self._processes.start(
+            f"recorder-{name}", sys.executable, HISTORY, "record", file, *options, *words
+        )
 
     async def _witness(self) -> None:
         """Ordinary processes, as a check on the crowd. Their circuits cross the whole network."""
@@ -140,14 +154,18 @@ class Machine:
         self._processes.start("site", sys.executable, *server)
         service = '[[service]]\nname = "s{}"\nports = {{ 80 = "127.0.0.1:{}" }}\n'
         config = self._folder / "serve.toml"
-        config.write_text("".join(service.format(i, plan.port + SITE) for i in range(WITNESS_SERVICES)))
+        config.write_text(
+            "".join(service.format(i, plan.port + SITE) for i in range(WITNESS_SERVICES))
+        )
         host = self._daemon("serve", "serve", *flags(config=config))
         socks = f"127.0.0.1:{plan.port + SOCKS}"
         client = self._daemon(f"client-{self._number}", "client", *flags(socks=socks, http="off"))
         idle = self._daemon("idle", "client", *flags(socks="off", http="off"))
 
         await sleep_until(plan.begin)
-        self._record_history("witness", "--host", self._folder / host.name, "--client", self._folder / client.name)
+        self._record_history(
+            "witness", "--host", self._folder / host.name, "--client", self._folder / client.name
+        )
         await self._start_flood()
         address = json.loads(await self._ask_status(host))["services"][0]["address"]
         moved, since = await bytes_moved(idle), time.time()
@@ -155,7 +173,9 @@ class Machine:
             for due in range(math.ceil(time.time()), plan.end, 2):
                 await sleep_until(due + random.random())
                 group.create_task(self._curl(socks, address, page))
-        self._note(idle_bytes_a_second=round((await bytes_moved(idle) - moved) / (time.time() - since)))
+        self._note(
+            idle_bytes_a_second=round((await bytes_moved(idle) - moved) / (time.time() - since))
+        )
 
     async def _start_flood(self) -> None:
         plan = self._plan
@@ -170,7 +190,16 @@ class Machine:
         """With new credentials each time, so that every visit is cold."""
         when = int(time.time() // SLICE * SLICE)
         proxy = f"socks5h://{random.getrandbits(64)}:x@{socks}"
-        words = ["-s", "-m", 35, "-x", proxy, "-w", " %{time_starttransfer}", f"http://{address}/page"]
+        words = [
+            "-s",
+            "-m",
+            35,
+            "-x",
+            proxy,
+            "-w",
+            " %{time_starttransfer}",
+            f"http://{address}/page",
+        ]
         body, _, wait = (await output_of("curl", *words)).rpartition(b" ")
         failure = "failed" if page.startswith(body) else "wrong_bytes"
         outcome = str(math.ceil(100 * float(wait))) if body == page else failure

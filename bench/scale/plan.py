@@ -34,6 +34,10 @@ class Plan:
     def end(self) -> int:
         return self.begin + self.duration
 
+    @property
+    def rollovers(self) -> range:
+        return range(math.ceil(self.begin / self.period) * self.period, self.end, self.period)
+
     def authority_machine(self, number: int) -> int:
         return number % len(self.machines)
 
@@ -50,12 +54,12 @@ class Plan:
     @property
     def cut(self) -> range:
         """The machines whose traffic is counted apart, so that they can be cut off."""
-        return self.workers[len(self.workers) - round(CUT_PART * len(self.machines)):]
+        return self.workers[len(self.workers) - round(CUT_PART * len(self.machines)) :]
 
     @property
     def witnesses(self) -> range:
         """Those that also run an ordinary host and ordinary clients, and send the flood."""
-        return self.workers[:len(self.workers) - len(self.cut)][::-WITNESS_EVERY]
+        return self.workers[: len(self.workers) - len(self.cut)][::-WITNESS_EVERY]
 
     @property
     def hosts(self) -> int:
@@ -69,7 +73,9 @@ class Plan:
             self.cut,
         ):
             if machine in group:
-                own += [first + group.index(machine) + len(group) * i for i in range(self.hosts_each)]
+                own += [
+                    first + group.index(machine) + len(group) * i for i in range(self.hosts_each)
+                ]
         return own
 
     def share(self, total: int, machine: int) -> int:

@@ -44,7 +44,12 @@ def complaints(folder: Path) -> list[tuple[str, int]]:
 def pack(folder: Path, file: Path) -> None:
     roles = "machine", "crowd", "host", "flooded", "flood"
     outputs = {
-        role: [line for path in folder.glob("*.out") if path.stem.split("-")[0] == role for line in read_lines(path)]
+        role: [
+            line
+            for path in folder.glob("*.out")
+            if path.stem.split("-")[0] == role
+            for line in read_lines(path)
+        ]
         for role in roles
     }
     history = [event for path in folder.glob("*.history") for event in read_lines(path)]
