@@ -182,8 +182,8 @@ class Machine:
         if not plan.flood:
             return
         address = await output_of(self._crowd, "address", plan.services, *flags(run=plan.begin))
-        rate = plan.flood / 60 / len(plan.witnesses)
-        options = flags(network=self._network, rate=rate, duration=f"{plan.duration}s")
+        rate = math.ceil(plan.flood / 60 / len(plan.witnesses))
+        options = flags(network=self._network, rate=rate, clients=1, duration=f"{plan.duration}s")
         self._processes.start("flood", self._flood, address.decode().strip(), *options)
 
     async def _curl(self, socks: str, address: str, page: bytes) -> None:

@@ -11,6 +11,9 @@ constexpr double kStemRoundTrips = 6;
 constexpr int kStartsPerTurn = 16;
 constexpr Duration kBuildLimit = 10s;
 constexpr int kFailuresTolerated = 8;
+// A second: what is left of one use after about half a minute.
+constexpr double kIdleRate = 0.5;
+constexpr Duration kLongestLeisure = 30s;
 
 }  // namespace
 
@@ -19,7 +22,8 @@ StemPool::StemPool(CircuitContext& context, Random& random, std::size_t least, S
       random_(random),
       least_(least),
       source_(std::move(source)),
-      pause_(context.loop) {}
+      pause_(context.loop),
+      leisure_(context.loop) {}
 
 Stem StemPool::take(const NodeId& unwanted_end) {
   demand_.record(context_.loop.now());
@@ -57,7 +61,19 @@ void StemPool::review(bool drop_all) {
   }
   if (drop_all) set_works(false);
   pause_.stop();
-  refill();
+  replace();
+}
+
+bool StemPool::idle() const {
+  return !ready_.empty() && demand_.peak_rate(context_.loop.now()) < kIdleRate;
+}
+
+// When relays fail, every idle client loses stems at the same moment. They must not all build at
+// once, on a network that is busy repairing the circuits in use.
+void StemPool::replace() {
+  if (!idle()) return refill();
+  if (leisure_.running()) return;
+  leisure_.start(random_.between(0s, kLongestLeisure), [this] { refill(); });
 }
 
 void StemPool::refill() {
@@ -106,8 +122,9 @@ void StemPool::finished(List::iterator entry) {
 }
 
 void StemPool::overdue(List::iterator entry) {
-  entry->stem.circuit->suspect();
   entry->timer.start(kBuildLimit, [this, entry] { failed(entry); });
+  if (idle()) return;
+  entry->stem.circuit->suspect();
   if (!context_.hedges.spend(context_.loop.now())) return;
   move(entry, late_);
   refill();
@@ -116,7 +133,7 @@ void StemPool::overdue(List::iterator entry) {
 void StemPool::failed(List::iterator entry) {
   const bool was_ready = entry->list == &ready_;
   entry->list->erase(entry);
-  if (was_ready || ++failures_ < kFailuresTolerated) return refill();
+  if (was_ready || ++failures_ < kFailuresTolerated) return replace();
   if (!pause_.running()) {
     const int doublings = std::min((failures_ - kFailuresTolerated) / 4, 5);
     pause_.start(100ms * (1 << doublings), [this] { refill(); });

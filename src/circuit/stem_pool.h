@@ -43,6 +43,8 @@ class StemPool {
   };
   using List = std::list<Entry>;
 
+  bool idle() const;
+  void replace();
   void refill();
   bool start_one();
   void move(List::iterator entry, List& to);
@@ -64,6 +66,7 @@ class StemPool {
   int failures_ = 0;
   bool works_ = false;
   Timer pause_;
+  Timer leisure_;
   bool refill_due_ = false;
   Lifetime lifetime_;
 };
