@@ -4,6 +4,7 @@ import hashlib
 import itertools
 import os
 import socket
+from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
 import pytest
@@ -125,8 +126,9 @@ def sightings(world):
     return [(e["link"], e["outward"]) for e in world.rogues.events() if "saw" in e]
 
 
-def tamper(world, deed, link, outward, cell):
-    world.rogues.order("tamper", {"deed": deed, "link": link, "outward": outward, "cell": cell})
+def tamper(world, deed, link, outward, cell, always=False):
+    where = {"link": link, "outward": outward, "cell": cell}
+    world.rogues.order("tamper", {"deed": deed, "always": always, **where})
 
 
 @pytest.mark.parametrize("deed", DEEDS)
@@ -163,3 +165,9 @@ def test_a_mark_is_noticed_when_relays_do_not_check_their_padding(world):
     tamper(world, "grow", 1, OUT, cell=40)
     transfer(world, DOWNLOAD)
     assert {(2, OUT), (3, OUT)} <= set(sightings(world))
+
+
+def test_tampering_on_every_new_circuit_ends_in_a_reset(world):
+    tamper(world, "drop", 2, OUT, cell=12, always=True)
+    with ThreadPoolExecutor() as pool:
+        assert list(pool.map(lambda port: transfer(world, port), SENDERS)) == [False, False]

@@ -1,7 +1,7 @@
 // The order "tamper" names one cell: its link, counted from the origin; whether it goes outward;
 // and how many went before it on its channel since the order was given, where 0 means the channel's
-// very first. The first relay to send such a cell does the order's "deed". Every relay records each
-// mark and each bad cell that reaches it.
+// very first. The first relay to send such a cell does the order's "deed", or with "always" they
+// all do. Every relay records each mark and each bad cell that reaches it.
 #include <algorithm>
 
 #include "base/hash_map.h"
@@ -75,7 +75,7 @@ void write(Side* side, ByteSpan content) {
   if (std::exchange(stream.order, wanted) != wanted) stream.cells = stream.begun ? 1 : 0;
   stream.begun = true;
   if (!wanted.is_null() && wanted["cell"] == stream.cells++ && wanted["link"] == side->position &&
-      wanted["outward"] == !side->ciphers && claim("tamper")) {
+      wanted["outward"] == !side->ciphers && (wanted["always"] || claim("tamper"))) {
     return tamper(wanted["deed"], *side, copy_of(content));
   }
   real_write(side, content);
