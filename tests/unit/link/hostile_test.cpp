@@ -65,8 +65,8 @@ TEST_F(HostilePeerTest, UnfinishedMessagesCountAgainstTheBudget) {
     }
   }
   const auto survivors = [&] { return std::ranges::count(idlers_, false, &Idle::ended); };
-  EXPECT_TRUE(run_until(
-      loop_, [&] { return survivors() * 8000 <= static_cast<std::ptrdiff_t>(kBudget); }, 10s));
+  EXPECT_TRUE(
+      run_until(loop_, [&] { return survivors() * 8000 <= static_cast<std::ptrdiff_t>(kBudget); }));
   peer_.reset();
   EXPECT_TRUE(run_until(loop_, [&] { return node_.links.held_bytes() == 0; }));
 }
