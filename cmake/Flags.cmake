@@ -12,4 +12,6 @@ if(LH_SANITIZE)
 else()
   add_compile_definitions(_FORTIFY_SOURCE=2)
   add_link_options(-static-libstdc++ -static-libgcc)
+  # Unused code would count against an idle client's memory.
+  add_link_options(-Wl,--gc-sections)
 endif()

@@ -1,5 +1,7 @@
 #include "client/client.h"
 
+#include <malloc.h>
+
 #include <nlohmann/json.hpp>
 
 #include "cli/commands.h"
@@ -16,6 +18,12 @@ std::optional<Endpoint> listening_at(const Setting& setting) {
   return application_endpoint(setting);
 }
 
+// Fetching and storing a large roster takes megabytes for a moment, which the allocator would keep.
+void keep_trimming(Timer& timer) {
+  malloc_trim(0);
+  timer.start(10s, [&timer] { keep_trimming(timer); });
+}
+
 int run_client(const Arguments& arguments) {
   Client::Options options{.origin = {.network = NetworkFile::load(arguments["network"].path()),
                                      .source = read_source(arguments)},
@@ -28,6 +36,8 @@ int run_client(const Arguments& arguments) {
   answer_fetches(daemon.control(), client);
   answer_checks(daemon.control(), client);
   answer_doors(daemon.control(), daemon.loop(), client);
+  Timer trim(daemon.loop());
+  keep_trimming(trim);
   return daemon.run([&] { return client.status(); });
 }
 
