@@ -1,4 +1,4 @@
-"""Services mend themselves, and clients get past what they remember."""
+"""Services mend themselves, and clients get past what they remember. See also test_hosting.py."""
 
 import shutil
 import time
@@ -30,13 +30,12 @@ def test_one_visit_gets_past_a_stale_cached_descriptor(lab, network):
     assert client.get(address) == b"hello"
 
 
-@pytest.mark.parametrize("harm", ["kill", "pause"])
-def test_a_running_host_replaces_its_introduction_points(lab, harm):
+def test_frozen_introduction_points_are_replaced(lab):
     network = lab.network(relays=24)
     host = lab.host(network, {80: lab.site(PAGE)})
     address = host.address
     lost = set(service(host)["introduction_points"])
-    getattr(network, harm)(*map(network.node, lost))
+    network.pause(*map(network.node, lost))
 
     def mended():
         now = service(host)
@@ -46,7 +45,7 @@ def test_a_running_host_replaces_its_introduction_points(lab, harm):
     assert lab.client(network).get(address) == b"hello"
 
 
-def test_a_host_may_start_before_the_network(lab):
+def test_a_host_keeps_trying_while_there_is_no_network(lab):
     network = lab.network()
     nodes = network.nodes()
     network.down()
@@ -88,14 +87,12 @@ def test_status_follows_an_outage_of_the_network(lab):
     assert lab.client(network).get(address) == b"hello"
 
 
-@pytest.mark.parametrize("folder", ["empty", "old"])
-def test_a_moved_key_outbids_what_it_published_before(lab, network, client, tmp_path, folder):
+def test_a_host_with_an_old_state_folder_outbids_its_later_self(lab, network, client, tmp_path):
     host = lab.host(network, {80: lab.site(PAGE)})
     address = host.address
     host.kill()
     (host.state / "control.sock").unlink()
-    kept = "keys" if folder == "empty" else "."
-    shutil.copytree(host.state / kept, tmp_path / "copy" / kept)
+    shutil.copytree(host.state, tmp_path / "copy")
     host.start()
     assert host.address == address
     last = [host.ask("publish") for _ in range(5)][-1]

@@ -87,7 +87,7 @@ class Faults:
         others = [self._random.choice(self._lab.named(r)) for r in ("authority", "host", "client")]
         with ExitStack() as disks:
             for node in [*seats, *others]:
-                disks.enter_context(node.disk_full())
+                disks.enter_context(node.disk.full())
             await self._hold()
             kill(seats[:1])
             start(seats[:1])

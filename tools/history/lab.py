@@ -1,11 +1,9 @@
 """A network of real processes that can be harmed. It needs root, and namespaces of its own.
 
-Each node has a small tmpfs for its state, which can be filled, and a group of its own, by which the
-firewall knows who dialled a connection.
+Each node has a disk of its own, and a group by which the firewall knows who dialled a connection.
 """
 
 import asyncio
-import errno
 import itertools
 import json
 import os
@@ -18,6 +16,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from control import Answer, ask
+from disks import Disk
 from events import History
 from visits import serve_site
 
@@ -59,9 +58,7 @@ class Node:
         self.runs = 0
         self._lab = lab
         self._process: subprocess.Popen[bytes] | None = None
-        self.state.mkdir(mode=0o700, parents=True)
-        mount = ["mount", "-t", "tmpfs", "-o", "size=16m,mode=700", "state", str(self.state)]
-        subprocess.run(mount, check=True)
+        self.disk = Disk(self.state, self.state.with_suffix(".ext4") if lab.ext4 else None)
 
     def start(self) -> None:
         common = ["--network", str(self._lab.file), "--state", str(self.state)]
@@ -89,7 +86,7 @@ class Node:
 
     def discard(self) -> None:
         self.kill()
-        subprocess.run(["umount", "--lazy", self.state], check=True)
+        self.disk.remove()
         self._lab.nodes.remove(self)
 
     def snapshot(self) -> dict[Path, bytes]:
@@ -108,21 +105,6 @@ class Node:
         for path, content in files.items():
             path.touch(0o600)
             path.write_bytes(content)
-
-    @contextmanager
-    def disk_full(self) -> Iterator[None]:
-        ballast = self.state / "ballast"
-        with ballast.open("wb", buffering=0) as file:
-            try:
-                while True:
-                    file.write(bytes(1 << 20))
-            except OSError as error:
-                if error.errno != errno.ENOSPC:
-                    raise
-        try:
-            yield
-        finally:
-            ballast.unlink()
 
     async def until(self, ready: Callable[[Answer], object], seconds: float) -> Answer | None:
         """Its first status that passes the test, if one comes in time."""
@@ -149,8 +131,9 @@ class Node:
 
 
 class Lab:
-    def __init__(self, folder: Path, program: Path, round_trip_ms: int = 0) -> None:
+    def __init__(self, folder: Path, program: Path, round_trip_ms: int, ext4: bool) -> None:
         self.folder = folder
+        self.ext4 = ext4
         self.file = folder / "network.toml"
         (folder / "logs").mkdir()
         # A copy, so that a build during the run changes nothing.
