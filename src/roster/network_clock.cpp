@@ -9,6 +9,8 @@ using Milliseconds = std::chrono::milliseconds;
 
 // Longer than the gap between entries and a lazy follower's rest together.
 constexpr Duration kRecent = 45s;
+// The gap between entries. One that the wall clock calls older may have been overtaken.
+constexpr Duration kNewest = 10s;
 // Our clock may run fast by this part, so an entry may hold it back by as much.
 constexpr int kDrift = 1000;
 
@@ -27,7 +29,8 @@ void NetworkClock::observe(WallTime signed_time) {
   // One entry could be of any age. A second that comes about when it should shows that both are
   // new, and so does a wall clock that agrees.
   const auto near = [&](WallTime time) { return std::chrono::abs(time - signed_time) < kRecent; };
-  const bool confirms = (observed_ && near(floor_)) || near(wall());
+  const bool confirms =
+      (observed_ && near(floor_)) || (near(wall()) && wall() - signed_time < kNewest);
   // An entry that was long on its way must not stop the clock.
   anchor_ = std::max(signed_time, anchor_ + elapsed - elapsed / kDrift);
   anchored_at_ = local;

@@ -106,6 +106,15 @@ TEST_F(View, ARestartWithTheAuthoritiesDownUsesBothPeriods) {
   EXPECT_THAT(view_->periods(), ElementsAre(after(10)));
 }
 
+TEST_F(View, AFirstEntryFromALaggingSourceDoesNotHideTheRollover) {
+  clock_.advance(40s);
+  network_.extend(true_time());
+  clock_.advance(40s);
+  start();
+  fetch();
+  EXPECT_THAT(view_->periods(), ElementsAre(kFirst, after(1)));
+}
+
 TEST_F(View, AClockSetFarAheadDuringARestartLeavesNoTrace) {
   start();
   fetch();
