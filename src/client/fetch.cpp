@@ -32,6 +32,11 @@ void Fetch::look_up() {
 
 void Fetch::finish(LookupResult result) {
   lookup_.reset();
+  const auto known = floor();
+  // What we have seen of the later period may be out of date, and no quorum can say.
+  if (result.later_unknown && known && known->period > result.found.period) {
+    result.outcome = LookupResult::Outcome::kNoQuorum;
+  }
   if (result.outcome == LookupResult::Outcome::kNoQuorum && lookups_ < kMostLookups) {
     return timer_.start(kPause, [this] { look_up(); });
   }
@@ -39,7 +44,7 @@ void Fetch::finish(LookupResult result) {
     return on_failed({fault_of(result.outcome), visits_.trouble()});
   }
   // Another fetch may have returned while this one was under way.
-  if (const auto known = floor(); known && known->newer_than(result.found)) result.found = *known;
+  if (known && known->newer_than(result.found)) result.found = *known;
   floors_.put(service_, result.found);
   on_found(result);
 }

@@ -49,6 +49,27 @@ def test_clocks_wrong_by_half_an_hour_cost_nothing_across_a_rollover(lab):
         assert (before - 10) // PERIOD <= period <= time.time() // PERIOD
 
 
+def test_the_last_periods_quorum_does_not_vouch_for_a_remembered_revision(lab):
+    network = lab.network("--period", f"{PERIOD}s", relays=24)
+    host = lab.host(network, {80: lab.site(PAGE)})
+    client, address = lab.client(network), host.address
+
+    def fetch_from(period):
+        found = client.ask("fetch", address)
+        return found.get("period", 0) >= period and found
+
+    earlier = eventually(lambda: fetch_from(1))
+    seen = eventually(lambda: fetch_from(earlier["period"] + 1))
+    newest = eventually(
+        lambda: (now := host.ask("publish")).get("period", 0) >= seen["period"] and now
+    )
+    host.kill()
+    seats = sorted(seen["directories"], key=earlier["directories"].count)
+    network.kill(*map(network.node, seats[:3]))
+    fetched = client.ask("fetch", address)
+    assert "error" in fetched or fetched["revision"] >= newest["revision"]
+
+
 @pytest.mark.parametrize("error", [3 * DAY, -3 * DAY, 400 * DAY, -400 * DAY])
 def test_a_clock_wrong_by_days_works_and_status_names_it(lab, network, error):
     host = lab.host(network, {80: lab.site(PAGE)}, env=wrong_by(error))
