@@ -69,6 +69,11 @@ PLANTED = {
     "a failure with k-1 seats out": ([cut("a", "b"), fetch(20, error="timeout")], "failed_fetch"),
     "a failure with k seats out": ([cut("a", "b", "c"), fetch(20, error="no_quorum")], None),
     "a failure of a client that is cut off": ([cut("client"), fetch(20, error="timeout")], None),
+    "a failure for the next period's sake": ([fetch(65, error="no_quorum")], "failed_fetch"),
+    "a failure after the next period's was returned": (
+        [fetch(62, 1, period=1, directories=list("vwxyz")), fetch(65, error="no_quorum")],
+        None,
+    ),
     "a changed byte": ([visit(request="other")], "wrong_bytes"),
     "another service's page": ([visit(tag=8)], "wrong_bytes"),
     "a clean end too early": ([visit(length=0, digest="e3b0c44298fc1c14")], "wrong_bytes"),

@@ -98,7 +98,7 @@ class Check:
         acks = succeeded(of_kind(events, "publish", "status"))
         fetches = of_kind(events, "fetch")
         self._acks = Highest(((e["address"], version(e)[0]), e) for e in acks)
-        self._returned = Highest((self._memory(e), e) for e in succeeded(fetches))
+        self._returned = Highest((self._memory(e, version(e)[0]), e) for e in succeeded(fetches))
         self._digests = {(e["address"], version(e)): e for e in of_kind(acks, "publish")}
         self._deaths = {a: e["end"] for e in of_kind(events, "death") for a in e["addresses"]}
         self.violations = [
@@ -130,6 +130,9 @@ class Check:
         if not owed or error == "not_running":
             return
         period = version(owed)[0]
+        # A running client never goes back, so once it has returned the next period's it owes that.
+        if self._returned.before(self._memory(fetch, period + 1), fetch["end"]):
+            period += 1
         self.counts["of_acknowledged"] += 1
         self.counts["of_acknowledged_by_fresh_clients"] += fetch["fresh"]
         dead = self._deaths.get(fetch["address"], math.inf) < fetch["start"]
@@ -147,8 +150,8 @@ class Check:
         floor = self._acknowledged(fetch, version(fetch)[0])
         if floor and version(fetch) < version(floor):
             yield Violation("old_revision", fetch, floor)
-        own = self._returned.before(self._memory(fetch), fetch["start"]) if fetch["run"] else None
-        if own and version(fetch) < version(own):
+        own = self._returned.before(self._memory(fetch, version(fetch)[0]), fetch["start"])
+        if own and fetch["run"] and version(fetch) < version(own):
             yield Violation("client_went_back", fetch, own)
         twin = self._digests.get((fetch["address"], version(fetch)))
         if twin and twin["end"] < fetch["start"] - self._skew:
@@ -179,5 +182,5 @@ class Check:
         return int((fetch["start"] - TIME_LAG) // self._period)
 
     @staticmethod
-    def _memory(fetch: Event) -> object:
-        return fetch["client"], fetch["run"], fetch["address"], version(fetch)[0]
+    def _memory(fetch: Event, period: int) -> object:
+        return fetch["client"], fetch["run"], fetch["address"], period

@@ -22,6 +22,7 @@ CLOCK_ERRORS = (1800, -1800, 420, -420, 45, -45)
 CLIENTS = 18
 REPLACED_AN_HOUR = 0.6
 SLICE_SECONDS = 10
+STANDS_OUT = 1.5
 LEAST_SUCCESS = 0.999
 LOST_SHARE = 0.3
 RECOVERY_SECONDS = 30
@@ -68,9 +69,9 @@ class Crowd:
         await asyncio.sleep(began + seconds + RECOVERY_SECONDS - time.time())
         load.cancel()
         await asyncio.wait([load])
-        recorded = of_kind(read([self._lab.folder / "history.jsonl"]), "visit")
-        visits = [each for each in recorded if began <= each["start"] < began + seconds]
-        return {"relays_replaced": replaced, **judge_churn(visits, self._period)}
+        recorded = read([self._lab.folder / "history.jsonl"])
+        measured = [each for each in recorded if began <= each["start"] < began + seconds]
+        return {"relays_replaced": replaced, **judge_churn(measured, self._period)}
 
     async def dead_address(self) -> dict[str, Any]:
         visits = []
@@ -124,8 +125,10 @@ def percentile(values: Sequence[float], percent: float) -> float:
     return round(sorted(values)[math.ceil(len(values) * percent / 100) - 1], 3)
 
 
-def judge_churn(visits: Sequence[Event], period: int) -> dict[str, Any]:
-    """A rollover would show in the same slice of most periods, and a relay's death in any."""
+def judge_churn(events: Sequence[Event], period: int) -> dict[str, Any]:
+    """No slice may stand out, unless a relay died in it or within a visit's time of it."""
+    visits = of_kind(events, "visit")
+    deaths = {_slice(e["start"] + shift) for e in of_kind(events, "fault") for shift in (-2, 2)}
     groups = {
         "all": visits,
         "wrong_client_clock": [each for each in visits if each["client_clock"]],
@@ -134,20 +137,27 @@ def judge_churn(visits: Sequence[Event], period: int) -> dict[str, Any]:
     outcomes = {name: Counter(each["outcome"] for each in group) for name, group in groups.items()}
     slices: dict[int, list[float]] = defaultdict(list)
     for each in visits:
-        slices[int(each["start"] // SLICE_SECONDS) * SLICE_SECONDS].append(_wait(each))
-    by_phase: dict[int, list[float]] = defaultdict(list)
-    for start, waits in sorted(slices.items()):
-        by_phase[start % period].append(percentile(waits, 99))
-    typical = [percentile(p99s, 50) for p99s in by_phase.values()]
+        slices[_slice(each["start"])].append(_wait(each))
+    p99s = {start: percentile(waits, 99) for start, waits in sorted(slices.items())}
+    limit = STANDS_OUT * percentile(list(p99s.values()), 50)
+    standing_out = sum(p99 > limit for start, p99 in p99s.items() if start not in deaths)
+    by_phase: dict[int, list[str]] = defaultdict(list)
+    for start, p99 in p99s.items():
+        by_phase[start % period].append(f"{p99:.2f}{'*' * (start in deaths)}")
     return {
         "met": all(each["ended"] >= LEAST_SUCCESS * each.total() for each in outcomes.values())
-        and max(typical) < 1.25 * min(typical),
+        and not standing_out,
+        "slices_that_stand_out": standing_out,
         "outcomes": outcomes,
         "first_byte_s": {name: _percentiles(list(map(_wait, g))) for name, g in groups.items()},
         "p99_of_each_slice_by_second_of_period": {
-            phase: " ".join(map("{:.2f}".format, by_phase[phase])) for phase in sorted(by_phase)
+            phase: " ".join(by_phase[phase]) for phase in sorted(by_phase)
         },
     }
+
+
+def _slice(moment: float) -> int:
+    return int(moment // SLICE_SECONDS) * SLICE_SECONDS
 
 
 def _wait(visit: Event) -> float:

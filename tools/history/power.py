@@ -5,7 +5,8 @@ import asyncio
 import random
 import signal
 
-from lab import START_PATIENCE, Lab, kill, start
+from faults import RECOVERY_SECONDS
+from lab import Lab, kill, start
 from record import Recorder
 
 SERVICES = 8
@@ -44,9 +45,9 @@ async def _round(lab: Lab, recorder: Recorder, seconds: float) -> None:
     start(network)
 
     with lab.history.during("recovery", waiting=[]) as recovery:
-        for node in network:
-            if not await node.until(lambda status: status["healthy"], START_PATIENCE):
-                recovery["waiting"].append(node.name)
+        waits = [node.until(lambda status: status["healthy"], RECOVERY_SECONDS) for node in network]
+        well = await asyncio.gather(*waits)
+        recovery["waiting"] = [node.name for node, status in zip(network, well) if not status]
     client = lab.add_client("client")
     await client.started()
     await asyncio.sleep(1)
