@@ -1,7 +1,7 @@
 # Sourced by the other scripts: the Debian packages that each needs, and how to get them.
 
 build_packages=(
-  g++ cmake ninja-build libasio-dev libcli11-dev libfmt-dev libhttp-parser-dev liblmdb-dev
+  g++ cmake ninja-build libcli11-dev libfmt-dev libhttp-parser-dev liblmdb-dev
   libsodium-dev libspdlog-dev libssl-dev libtomlplusplus-dev nlohmann-json3-dev
 )
 [[ $(uname -m) != x86_64 ]] || build_packages+=(libipsec-mb-dev)

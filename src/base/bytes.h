@@ -1,8 +1,11 @@
 #pragma once
 
+#include <endian.h>
+
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <cstring>
 #include <optional>
 #include <span>
 #include <string>
@@ -43,15 +46,14 @@ inline void append(Bytes& to, ByteSpan more) { to.insert(to.end(), more.begin(),
 // Big-endian, into or from the front of a span that is long enough.
 template <class Int>
 void store(MutableBytes to, Int value) {
-  for (std::size_t i = 0; i < sizeof(Int); ++i) {
-    to[i] = static_cast<std::uint8_t>(value >> (8 * (sizeof(Int) - 1 - i)));
-  }
+  const std::uint64_t big = htobe64(static_cast<std::uint64_t>(value) << (64 - 8 * sizeof(Int)));
+  std::memcpy(to.first(sizeof(Int)).data(), &big, sizeof(Int));
 }
 template <class Int>
 Int load(ByteSpan from) {
-  std::uint64_t value = 0;
-  for (std::size_t i = 0; i < sizeof(Int); ++i) value = value << 8 | from[i];
-  return static_cast<Int>(value);
+  std::uint64_t big = 0;
+  std::memcpy(&big, from.first(sizeof(Int)).data(), sizeof(Int));
+  return static_cast<Int>(be64toh(big) >> (64 - 8 * sizeof(Int)));
 }
 
 bool all_zero(ByteSpan bytes);

@@ -19,7 +19,6 @@ void Timer::start_at(Time deadline, Task task) {
   stop();
   task_ = std::move(task);
   entry_ = scheduler_.timers_.emplace(deadline, this);
-  scheduler_.timer_started(deadline);
 }
 
 void Timer::stop() {

@@ -29,7 +29,6 @@ class Scheduler {
   std::optional<Time> next_deadline() const;
   // Fires the earliest timer if it is due by `time`.
   bool fire_one(Time time);
-  virtual void timer_started(Time /*deadline*/) {}
 
  private:
   friend class Timer;

@@ -27,7 +27,7 @@ Origin::Origin(Loop& loop, Options options)
     : loop_(loop),
       options_(std::move(options)),
       links_(loop, {.source = options_.source, .memory = std::size_t{1} << 30}),
-      workers_(loop, options_.threads),
+      workers_(loop, options_.threads, Workers::Use::kWhenBusy),
       roster_(loop, options_.network, options_.state, options_.chain, options_.clock_skew),
       guards_(loop, links_, roster_, pins_),
       context_{loop, links_, workers_} {

@@ -42,9 +42,6 @@ int Daemon::run(const std::function<Json()>& status) {
     throw;
   }
   control_.close();
-  // Destroying the loop restores the default handlers, which a repeated signal would then meet.
-  const sigset_t ending = ending_signals();
-  pthread_sigmask(SIG_BLOCK, &ending, nullptr);
   log::info("stopped");
   return 0;
 }

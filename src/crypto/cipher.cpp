@@ -1,7 +1,7 @@
 #include "crypto/cipher.h"
 
-#include <algorithm>
 #include <cstdlib>
+#include <cstring>
 
 #include "crypto/gcm.h"
 
@@ -29,14 +29,14 @@ void Cipher::seal(ByteSpan plain, MutableBytes out, ByteSpan associated) {
   if (out.size() != plain.size() + kTagSize) std::abort();
   const gcm::Tag tag =
       expand().seal(nonce_of(nonce_++), associated, plain, out.first(plain.size()));
-  std::ranges::copy(tag, out.last(kTagSize).begin());
+  std::memcpy(out.last(kTagSize).data(), tag.data(), kTagSize);
   if (nonce_ < kBusyAfter) rest();
 }
 
 bool Cipher::open(ByteSpan sealed, MutableBytes out, ByteSpan associated) {
   if (sealed.size() != out.size() + kTagSize) return false;
   gcm::Tag tag{};
-  std::ranges::copy(sealed.last(kTagSize), tag.begin());
+  std::memcpy(tag.data(), sealed.last(kTagSize).data(), kTagSize);
   const bool genuine =
       expand().open(nonce_of(nonce_), associated, sealed.first(out.size()), out, tag);
   if (nonce_ < kBusyAfter) rest();

@@ -1,41 +1,78 @@
 #include "link/loop.h"
 
-#include <sys/timerfd.h>
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+#include <sys/signalfd.h>
+#include <unistd.h>
 
-#include <asio/executor_work_guard.hpp>
-#include <asio/io_context.hpp>
-#include <asio/posix/stream_descriptor.hpp>
-#include <asio/post.hpp>
-#include <asio/signal_set.hpp>
+#include <algorithm>
+#include <atomic>
+#include <csignal>
 #include <ctime>
+#include <deque>
 #include <list>
+#include <mutex>
+#include <span>
+
+#include "base/error.h"
 
 namespace lh {
 namespace {
 
-void await_signal(asio::signal_set& signals, Task task) {
-  signals.async_wait([&signals, task = std::move(task)](std::error_code error, int /*number*/) {
-    if (error) return;
-    await_signal(signals, task);
-    task();
+// By Watch::Kind.
+constexpr std::array<std::uint32_t, 3> kEvents{EPOLLIN, EPOLLOUT, EPOLLERR};
+// The clock of epoll's time-out stops during suspend.
+constexpr Duration kLongestSleep = 5s;
+// A cell's work takes a few deferred tasks in a row, and looking at the sockets between them would
+// double the system calls. A longer chain has to take turns with the sockets.
+constexpr int kDeferredRounds = 3;
+
+int opened(int descriptor) {
+  if (descriptor < 0) {
+    throw Error("cannot start the event loop: " + std::generic_category().message(errno));
+  }
+  return descriptor;
+}
+
+// For a descriptor that gives a record for each event.
+void on_each_record(Watch& watch, Task task) {
+  watch.when(Watch::kReadable, [&watch, task = std::move(task)] {
+    on_each_record(watch, task);
+    signalfd_siginfo record{};
+    if (read(watch.descriptor(), &record, sizeof record) > 0) task();
   });
 }
 
 }  // namespace
 
 struct Loop::State {
-  asio::io_context io{1};
-  // Not Asio's timer, which stops during suspend, and when already due is armed with an absolute
-  // time that faketime shifts, so that it never fires.
-  asio::posix::stream_descriptor alarm{io, timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC)};
-  std::uint64_t rings = 0;
-  // Most timers are stopped early, so the alarm is moved only to an earlier time.
-  Time alarm_at = Time::max();
-  std::list<asio::signal_set> signals;
+  int epoll = opened(epoll_create1(EPOLL_CLOEXEC));
+  std::array<epoll_event, 128> events{};
+  // The events of this turn that are still to be handled.
+  std::span<epoll_event> pending;
+  // The first is the bell that other threads ring, and the rest are signals.
+  std::list<Watch> records;
+  int bell = -1;
+  std::atomic<bool> stopped = false;
+  std::deque<Task> round;
+
+  std::mutex mutex;
+  std::deque<Task> deferred;
+  bool sleeping = false;
 };
 
-Loop::Loop() : state_(std::make_unique<State>()) { await_alarm(); }
-Loop::~Loop() = default;
+Loop::Loop() : state_(std::make_unique<State>()) {
+  state_->bell = opened(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
+  on_each_record(state_->records.emplace_back(*this, state_->bell), [] {});
+}
+
+Loop::~Loop() {
+  // What a task holds may use the loop as it is destroyed.
+  state_->round.clear();
+  while (!state_->deferred.empty()) std::exchange(state_->deferred, {});
+  state_->records.clear();
+  close(state_->epoll);
+}
 
 Time Loop::now() const {
   timespec time{};
@@ -47,42 +84,129 @@ WallTime Loop::wall() const {
   return std::chrono::floor<std::chrono::milliseconds>(std::chrono::system_clock::now());
 }
 
-void Loop::defer(Task task) { asio::post(state_->io, std::move(task)); }
+void Loop::defer(Task task) {
+  std::unique_lock lock(state_->mutex);
+  state_->deferred.push_back(std::move(task));
+  if (!std::exchange(state_->sleeping, false)) return;
+  lock.unlock();
+  eventfd_write(state_->bell, 1);
+}
 
 void Loop::run() {
-  const auto keep_running = asio::make_work_guard(state_->io);
-  state_->io.restart();
-  state_->io.run();
+  state_->stopped = false;
+  while (!state_->stopped) turn(true);
 }
 
-void Loop::stop() { state_->io.stop(); }
+void Loop::run_ready() {
+  state_->stopped = false;
+  while (turn(false) && !state_->stopped) {
+  }
+}
+
+void Loop::stop() {
+  state_->stopped = true;
+  defer([] {});
+}
 
 void Loop::on_signal(int number, Task task) {
-  await_signal(state_->signals.emplace_back(state_->io, number), std::move(task));
+  sigset_t set;
+  sigemptyset(&set);
+  sigaddset(&set, number);
+  pthread_sigmask(SIG_BLOCK, &set, nullptr);
+  const int descriptor = opened(signalfd(-1, &set, SFD_CLOEXEC | SFD_NONBLOCK));
+  on_each_record(state_->records.emplace_back(*this, descriptor), std::move(task));
 }
 
-asio::io_context& Loop::context() { return state_->io; }
-
-void Loop::timer_started(Time deadline) {
-  if (deadline >= state_->alarm_at) return;
-  state_->alarm_at = deadline;
-  // Zero would stop it.
-  const Duration wait = std::max<Duration>(deadline - now(), 1ns);
-  const itimerspec setting{.it_value = {wait / 1s, (wait % 1s) / 1ns}};
-  timerfd_settime(state_->alarm.native_handle(), 0, &setting, nullptr);
+int Loop::sleep_milliseconds() {
+  const auto deadline = next_deadline();
+  const Duration wait =
+      deadline ? std::clamp(*deadline - now(), 0ns, kLongestSleep) : kLongestSleep;
+  const std::lock_guard lock(state_->mutex);
+  state_->sleeping = state_->deferred.empty() && state_->round.empty();
+  if (!state_->sleeping) return 0;
+  return static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(wait).count());
 }
 
-void Loop::await_alarm() {
-  const auto rings = asio::buffer(&state_->rings, sizeof state_->rings);
-  state_->alarm.async_read_some(rings, [this](std::error_code error, std::size_t /*size*/) {
-    if (error) return;
-    await_alarm();
-    state_->alarm_at = Time::min();
-    for (const Time time = now(); fire_one(time);) {
+bool Loop::turn(bool may_sleep) {
+  State& state = *state_;
+  const int count = epoll_wait(state.epoll, state.events.data(), state.events.size(),
+                               may_sleep ? sleep_milliseconds() : 0);
+  std::unique_lock lock(state.mutex);
+  state.sleeping = false;
+  bool busy = count > 0 || !state.deferred.empty();
+  lock.unlock();
+
+  // Events that are left after a stop are reported again.
+  state.pending = std::span(state.events).first(std::max(count, 0));
+  while (!state.pending.empty() && !state.stopped) {
+    const epoll_event event = state.pending.front();
+    state.pending = state.pending.subspan(1);
+    if (event.data.ptr != nullptr) static_cast<Watch*>(event.data.ptr)->ready(event.events);
+  }
+  for (const Time time = now(); !state.stopped && fire_one(time);) busy = true;
+  run_deferred();
+  return busy;
+}
+
+void Loop::run_deferred() {
+  std::deque<Task>& round = state_->round;
+  for (int count = 0; count < kDeferredRounds; ++count) {
+    if (round.empty()) {
+      const std::lock_guard lock(state_->mutex);
+      if (state_->deferred.empty()) return;
+      round.swap(state_->deferred);
     }
-    state_->alarm_at = Time::max();
-    if (const auto next = next_deadline()) timer_started(*next);
-  });
+    while (!round.empty() && !state_->stopped) {
+      const Task task = std::move(round.front());
+      round.pop_front();
+      task();
+    }
+  }
+}
+
+Watch::~Watch() {
+  for (epoll_event& event : loop_.state_->pending) {
+    if (event.data.ptr == this) event.data.ptr = nullptr;
+  }
+  subscribe(0);  // Closing is not enough if the descriptor has a copy.
+  if (descriptor_ >= 0) close(descriptor_);
+}
+
+void Watch::when(Kind kind, Task task) {
+  tasks_.at(kind) = std::move(task);
+  subscribe(subscribed_ | kEvents.at(kind));
+}
+
+std::uint32_t Watch::wanted() const {
+  std::uint32_t events = 0;
+  for (std::size_t kind = 0; kind < tasks_.size(); ++kind) {
+    if (tasks_[kind]) events |= kEvents[kind];
+  }
+  return events;
+}
+
+void Watch::ready(std::uint32_t events) {
+  if ((events & (EPOLLERR | EPOLLHUP)) != 0) events = EPOLLIN | EPOLLOUT | EPOLLERR;
+  const std::uint32_t awaited = events & wanted();
+  const auto alive = lifetime_.watch();
+  for (std::size_t kind = 0; kind < tasks_.size(); ++kind) {
+    if ((awaited & kEvents[kind]) == 0) continue;
+    if (const Task task = std::exchange(tasks_[kind], nullptr)) task();
+    if (alive.expired()) return;
+  }
+  // A reader nearly always comes back before the next turn, so it is dropped only if it has not.
+  subscribe(wanted() | (subscribed_ & EPOLLIN & (awaited | ~events)));
+}
+
+void Watch::subscribe(std::uint32_t events) {
+  if (events == subscribed_) return;
+  const int change = subscribed_ == 0 ? EPOLL_CTL_ADD : events == 0 ? EPOLL_CTL_DEL : EPOLL_CTL_MOD;
+  epoll_event event{.events = events, .data = {.ptr = this}};
+  if (epoll_ctl(loop_.state_->epoll, change, descriptor_, &event) == 0 || events == 0) {
+    subscribed_ = events;
+  } else {
+    loop_.defer(lifetime_.guard([this] { ready(EPOLLERR); }));
+  }
 }
 
 }  // namespace lh

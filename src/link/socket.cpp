@@ -2,21 +2,19 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/un.h>
+#include <unistd.h>
 
-#include <asio/io_context.hpp>
-#include <asio/posix/stream_descriptor.hpp>
 #include <cstring>
 
 #include "base/error.h"
 
 namespace lh {
 namespace {
-
-using Descriptor = asio::posix::stream_descriptor;
 
 constexpr int kSocketType = SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC;
 constexpr int kAcceptsPerTurn = 64;
@@ -101,74 +99,39 @@ Transfer outcome(ssize_t size) {
   return {errno == EAGAIN ? Transfer::kWouldBlock : Transfer::kFailed};
 }
 
-}  // namespace
-
-struct Socket::State : std::enable_shared_from_this<State> {
-  explicit State(Loop& loop) : descriptor(loop.context()) {}
-
-  void wait(Descriptor::wait_type type, Task task) {
-    if (std::exchange(tasks.at(type), std::move(task))) return;
-    descriptor.async_wait(type, [self = shared_from_this(), type](std::error_code /*error*/) {
-      if (const Task ready = std::exchange(self->tasks.at(type), nullptr)) ready();
-    });
-  }
-
-  std::error_code take(int opened) {
-    std::error_code error;
-    descriptor.assign(opened, error);
-    if (error) close(opened);
-    return error;
-  }
-
-  // Starts to connect. The outcome is empty while the kernel is still at it.
-  std::optional<std::error_code> dial(const SocketAddress& address,
-                                      const std::optional<Endpoint>& source) {
-    const RawAddress raw(address);
-    const int opened = socket(raw.family(), kSocketType, 0);
-    if (opened < 0) return last_error();
-    if (const auto error = take(opened)) return error;
-    if (raw.family() != AF_UNIX) set_option(opened, IPPROTO_TCP, TCP_NODELAY, 1);
-    if (source && !RawAddress(*source).apply(bind, opened)) return last_error();
-    if (raw.apply(::connect, opened)) return std::error_code();
-    return errno == EINPROGRESS ? std::nullopt : std::optional(last_error());
-  }
-
-  Descriptor descriptor;
-  std::array<Task, 3> tasks;
-};
-
-Socket::Socket(Loop& loop) : state_(std::make_shared<State>(loop)) {}
-
-Socket::~Socket() {
-  std::error_code ignored;
-  state_->descriptor.close(ignored);
-  state_->tasks = {};
+// Starts to connect. The outcome is empty while the kernel is still at it.
+std::optional<std::error_code> dial(int opened, const RawAddress& raw,
+                                    const std::optional<Endpoint>& source) {
+  if (opened < 0) return last_error();
+  if (raw.family() != AF_UNIX) set_option(opened, IPPROTO_TCP, TCP_NODELAY, 1);
+  if (source && !RawAddress(*source).apply(bind, opened)) return last_error();
+  if (raw.apply(::connect, opened)) return std::error_code();
+  return errno == EINPROGRESS ? std::nullopt : std::optional(last_error());
 }
+
+}  // namespace
 
 std::unique_ptr<Socket> Socket::connect(Loop& loop, const SocketAddress& address, Connected done,
                                         const std::optional<Endpoint>& source) {
-  std::unique_ptr<Socket> made(new Socket(loop));
-  State& state = *made->state_;
-  if (const auto error = state.dial(address, source)) {
-    state.tasks[Descriptor::wait_write] = [done = std::move(done), error] { done(*error); };
-    loop.defer([self = made->state_] {
-      if (const Task task = std::exchange(self->tasks[Descriptor::wait_write], nullptr)) task();
-    });
+  const RawAddress raw(address);
+  const int opened = socket(raw.family(), kSocketType, 0);
+  const auto error = dial(opened, raw, source);
+  auto made = adopt(loop, opened);
+  if (error) {
+    loop.defer(made->watch_.lifetime().guard([done = std::move(done), error] { done(*error); }));
     return made;
   }
-  made->when_writable([descriptor = made->descriptor(), done = std::move(done)] {
+  made->when_writable([opened, done = std::move(done)] {
     int code = 0;
     socklen_t size = sizeof code;
-    if (getsockopt(descriptor, SOL_SOCKET, SO_ERROR, &code, &size) != 0) code = errno;
+    if (getsockopt(opened, SOL_SOCKET, SO_ERROR, &code, &size) != 0) code = errno;
     done({code, std::generic_category()});
   });
   return made;
 }
 
 std::unique_ptr<Socket> Socket::adopt(Loop& loop, int descriptor) {
-  std::unique_ptr<Socket> made(new Socket(loop));
-  made->state_->take(descriptor);  // After a failure, every transfer fails.
-  return made;
+  return std::unique_ptr<Socket>(new Socket(loop, descriptor));
 }
 
 Transfer Socket::read(MutableBytes into) {
@@ -179,17 +142,15 @@ Transfer Socket::write(ByteSpan bytes) {
   return outcome(send(descriptor(), bytes.data(), bytes.size(), MSG_DONTWAIT | MSG_NOSIGNAL));
 }
 
-void Socket::when_readable(Task task) { state_->wait(Descriptor::wait_read, std::move(task)); }
-void Socket::when_writable(Task task) { state_->wait(Descriptor::wait_write, std::move(task)); }
-void Socket::when_broken(Task task) { state_->wait(Descriptor::wait_error, std::move(task)); }
+void Socket::when_readable(Task task) { watch_.when(Watch::kReadable, std::move(task)); }
+void Socket::when_writable(Task task) { watch_.when(Watch::kWritable, std::move(task)); }
+void Socket::when_broken(Task task) { watch_.when(Watch::kBroken, std::move(task)); }
 
 void Socket::shut_down_writing() { shutdown(descriptor(), SHUT_WR); }
 
 void Socket::reset_on_close(bool on) {
   set_option(descriptor(), SOL_SOCKET, SO_LINGER, linger{.l_onoff = on ? 1 : 0, .l_linger = 0});
 }
-
-int Socket::descriptor() const { return state_->descriptor.native_handle(); }
 
 std::optional<Endpoint> Socket::remote() const { return ask_endpoint(getpeername, descriptor()); }
 

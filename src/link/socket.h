@@ -30,7 +30,6 @@ class Socket {
                                          const std::optional<Endpoint>& source = std::nullopt);
   // Takes over a connected socket.
   static std::unique_ptr<Socket> adopt(Loop& loop, int descriptor);
-  ~Socket();
 
   Transfer read(MutableBytes into);
   Transfer write(ByteSpan bytes);
@@ -45,14 +44,13 @@ class Socket {
   void shut_down_writing();
   // While on, closing the socket resets it, and so does the death of the process.
   void reset_on_close(bool on);
-  int descriptor() const;
+  int descriptor() const { return watch_.descriptor(); }
   // For a TCP socket. Never log or store it.
   std::optional<Endpoint> remote() const;
 
  private:
-  struct State;
-  explicit Socket(Loop& loop);
-  std::shared_ptr<State> state_;
+  Socket(Loop& loop, int descriptor) : watch_(loop, descriptor) {}
+  Watch watch_;
 };
 
 // Whether that is one of this machine's addresses.

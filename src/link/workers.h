@@ -10,7 +10,11 @@ namespace lh {
 // order; with none, the work is done on the loop. Destruction waits for the work that has begun.
 class Workers {
  public:
-  Workers(Loop& loop, std::size_t threads);
+  // kWhenBusy is for short work in any order, which the loop does itself while it has time to
+  // spare.
+  enum class Use { kAlways, kWhenBusy };
+
+  Workers(Loop& loop, std::size_t threads, Use use = Use::kAlways);
   ~Workers();
 
   // Runs `work` on a thread and then `done` on the loop. `work` must own all that it touches.

@@ -2,7 +2,6 @@
 #include <fmt/core.h>
 #include <sys/socket.h>
 
-#include <asio/io_context.hpp>
 #include <fstream>
 
 #include "base/log.h"
@@ -52,10 +51,7 @@ const TempFolder& scratch() {
   return folder;
 }
 
-void settle(Loop& loop) {
-  loop.context().restart();
-  loop.context().poll();
-}
+void settle(Loop& loop) { loop.run_ready(); }
 
 std::array<int, 2> socket_pair() {
   std::array<int, 2> ends{};

@@ -92,8 +92,8 @@ class Daemon:
         assert_no_crash(self.log.read_text(errors="replace"), self.log)
 
     def _handles_signals(self) -> bool:
-        caught = Path(f"/proc/{self.pid}/status").read_text().split("SigCgt:")[1].split()[0]
-        return bool(int(caught, 16) >> (signal.SIGTERM - 1) & 1)
+        held = Path(f"/proc/{self.pid}/status").read_text().split("SigBlk:")[1].split()[0]
+        return bool(int(held, 16) >> (signal.SIGTERM - 1) & 1)
 
 
 class Host(Daemon):

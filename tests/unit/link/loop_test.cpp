@@ -1,0 +1,130 @@
+#include <gtest/gtest.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+#include <thread>
+
+#include "link/socket.h"
+#include "link/workers.h"
+
+namespace lh {
+namespace {
+
+struct Pair {
+  explicit Pair(Loop& loop) {
+    std::array<int, 2> ends{};
+    EXPECT_EQ(socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data()), 0);
+    near = Socket::adopt(loop, ends[0]);
+    far = Socket::adopt(loop, ends[1]);
+  }
+  std::unique_ptr<Socket> near;
+  std::unique_ptr<Socket> far;
+};
+
+// `run_ready` would never return if the loop kept reporting what nobody waits for.
+TEST(Loop, RestsWhileDataIsUnreadAndReportsItWhenAskedAgain) {
+  Loop loop;
+  const Pair pair(loop);
+  int calls = 0;
+  pair.far->write(bytes_of("x"));
+  for (const int expected : {1, 2}) {
+    pair.near->when_readable([&] { ++calls; });
+    loop.run_ready();
+    EXPECT_EQ(calls, expected);
+  }
+}
+
+TEST(Loop, ReportsABrokenSocketOnceAndUnreadDataAsNoBreak) {
+  Loop loop;
+  Pair pair(loop);
+  int calls = 0;
+  pair.near->when_broken([&] { ++calls; });
+  pair.far->write(bytes_of("x"));
+  loop.run_ready();
+  EXPECT_EQ(calls, 0);
+  pair.far.reset();
+  loop.run_ready();
+  EXPECT_EQ(calls, 1);
+}
+
+TEST(Loop, DropsTheEventOfASocketDestroyedEarlierInTheTurn) {
+  Loop loop;
+  Pair pair(loop);
+  int calls = 0;
+  const auto destroy_both = [&] {
+    ++calls;
+    pair.near.reset();
+    pair.far.reset();
+  };
+  pair.near->when_writable(destroy_both);
+  pair.far->when_writable(destroy_both);
+  loop.run_ready();
+  EXPECT_EQ(calls, 1);
+}
+
+TEST(Loop, TakesADescriptorThatCannotBeWatchedAsReady) {
+  Loop loop;
+  const auto socket = Socket::adopt(loop, -1);
+  std::optional<Transfer::Status> status;
+  socket->when_readable([&] { status = socket->write(bytes_of("x")).status; });
+  loop.run_ready();
+  EXPECT_EQ(status, Transfer::kFailed);
+}
+
+TEST(Loop, ServesSocketsAndTimersBesideAnEndlessChainOfTasks) {
+  Loop loop;
+  const Pair pair(loop);
+  const Task again = [&] { loop.defer(again); };
+  again();
+  Timer timer(loop);
+  const Time began = loop.now();
+  timer.start(2ms, [&] { pair.far->write(bytes_of("x")); });
+  pair.near->when_readable([&] { loop.stop(); });
+  loop.run();
+  EXPECT_GE(loop.now() - began, 2ms);
+}
+
+TEST(Loop, GetsASignalThatWorkersWereStartedBefore) {
+  Loop loop;
+  const Workers workers(loop, 2);
+  int calls = 0;
+  loop.on_signal(SIGUSR1, [&] { ++calls; });
+  for (const int expected : {1, 2}) {
+    kill(getpid(), SIGUSR1);
+    loop.run_ready();
+    EXPECT_EQ(calls, expected);
+  }
+}
+
+// Whether each of several slow jobs ran on the loop's thread.
+std::vector<bool> ran_on_loop(Workers::Use use) {
+  constexpr std::size_t kJobs = 6;
+  Loop loop;
+  Workers workers(loop, 1, use);
+  std::vector<bool> answers;
+  for (std::size_t job = 0; job < kJobs; ++job) {
+    workers.compute(
+        [own = std::this_thread::get_id()] {
+          std::this_thread::sleep_for(20ms);
+          return std::this_thread::get_id() == own;
+        },
+        [&](bool own) {
+          answers.push_back(own);
+          if (answers.size() == kJobs) loop.stop();
+        });
+  }
+  loop.run();
+  return answers;
+}
+
+TEST(Workers, LeaveWorkToTheLoopOnlyIfAskedAndUntilItIsBusy) {
+  EXPECT_EQ(std::ranges::count(ran_on_loop(Workers::Use::kAlways), true), 0);
+  const std::vector<bool> mixed = ran_on_loop(Workers::Use::kWhenBusy);
+  EXPECT_TRUE(mixed.front());
+  EXPECT_FALSE(mixed.back());
+}
+
+}  // namespace
+}  // namespace lh
