@@ -18,6 +18,11 @@ class Call {
   Callback<> on_open;
   Callback<const Failure&> on_failed;
 
+  // What the application has given so far, if that may leave before the service has answered.
+  std::function<Bytes()> early_bytes;
+  // Inside `on_open`: how many of those the stream already holds.
+  std::size_t sent_early() const { return sent_early_; }
+
   // Joins the stream to the application, as Tunnel::attach does. The call is then of no further
   // use.
   void attach(std::unique_ptr<Pipe> pipe, ByteSpan to_socket = {}, ByteSpan already_read = {});
@@ -31,6 +36,7 @@ class Call {
   Destination destination_;
   Contact* contact_ = nullptr;
   std::optional<wire::StreamId> stream_;
+  std::size_t sent_early_ = 0;
   // Sessions that have been tried.
   int contacts_ = 0;
   Timer deadline_;

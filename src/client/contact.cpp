@@ -23,18 +23,24 @@ void Contact::add(Call& call) {
   ++calls_taken_;
   if (tunnel_) return settle_soon();
   if (visit_) return;
-  visit_ = visits_.start(call.destination_);
+  first_ = &call;
+  early_ = std::make_shared<EarlyData>(visits_.origin().loop(), [this] {
+    return first_ != nullptr && first_->early_bytes ? first_->early_bytes() : Bytes();
+  });
+  visit_ = visits_.start(call.destination_, std::nullopt, early_);
   visit_->on_met = [this](Meeting& meeting) { met(meeting); };
   visit_->on_failed = [this](const Failure& failure) {
     over_ = true;
     settle_soon();
-    fail_calls(failure);
+    // Here that means that the host cannot tell whether the early data was delivered.
+    fail_calls(failure.fault == Fault::kRefused ? Failure{Fault::kRendezvousFailed} : failure);
   };
 }
 
 void Contact::remove(Call& call) {
   if (const auto stream = std::exchange(call.stream_, std::nullopt)) tunnel_->reset(*stream);
   call.contact_ = nullptr;
+  if (first_ == &call) first_ = nullptr;
   calls_.remove(&call);
   if (calls_.empty()) settle_soon();
 }
@@ -63,11 +69,22 @@ void Contact::met(Meeting& meeting) {
   };
   visit_.reset();
   settle_soon();
-  if (!closed) return;
+  const auto early = std::move(early_);
+  if (!closed) return open_early(port, early->sent());
   const auto for_port = [&](const Call* call) { return call->destination_.port == port; };
   for (auto call = calls_.end(); (call = std::ranges::find_if(calls_, for_port)) != calls_.end();) {
     (*call)->fail({Fault::kRefused});
   }
+}
+
+void Contact::open_early(std::uint16_t port, ByteSpan sent) {
+  if (sent.empty()) return;
+  visits_.count_early_request();
+  const wire::StreamId stream = tunnel_->open_early(port, sent);
+  if (first_ == nullptr) return tunnel_->reset(stream);
+  first_->stream_ = stream;
+  first_->sent_early_ = sent.size();
+  confirm(*first_);
 }
 
 void Contact::resume() {

@@ -8,8 +8,8 @@ namespace lh {
 // One session with one service, from the visit that starts it to its end, with the calls that wait
 // on it. It meets the service again whenever the session needs a circuit.
 //
-// None of an application's bytes leave before its call is attached, so a call that is still waiting
-// can move to another session without any risk of delivering them twice.
+// A call that is still waiting can move to another session, since none of its bytes have left. The
+// one that starts the visit may send early data, and so gets its answer from that visit alone.
 class Contact {
  public:
   Contact(Visits& visits, const Visitor& visitor);
@@ -36,6 +36,7 @@ class Contact {
 
  private:
   void met(Meeting& meeting);
+  void open_early(std::uint16_t port, ByteSpan sent);
   void resume();
   void resume_failed(const Failure& failure);
   void stop_resuming();
@@ -52,6 +53,9 @@ class Contact {
   std::unique_ptr<Visit> visit_;
   std::unique_ptr<ClientTunnel> tunnel_;
   std::list<Call*> calls_;
+  // Until the visit ends.
+  Call* first_ = nullptr;
+  std::shared_ptr<EarlyData> early_;
   std::size_t calls_taken_ = 0;
   bool resuming_ = false;
   bool over_ = false;

@@ -50,8 +50,13 @@ class Dialect {
   // How every acceptance and refusal begins. Sending it early tells an application that has hung
   // up, whose system answers with a reset, from one that has only finished writing.
   virtual std::size_t common_prefix() const = 0;
-  // What the stream is to be joined to. It may take over `input`. This is the last call.
-  virtual std::unique_ptr<Pipe> filter(std::unique_ptr<Pipe> application, Bytes& /*input*/) {
+  // What may leave for the service before it has answered.
+  virtual Bytes early_bytes(const Bytes& input) const { return input; }
+  // What the stream is to be joined to, when `sent` of those have left. It may take over `input`.
+  // This is the last call.
+  virtual std::unique_ptr<Pipe> filter(std::unique_ptr<Pipe> application, Bytes& input,
+                                       std::size_t sent) {
+    input.erase(input.begin(), input.begin() + sent);
     return application;
   }
 };

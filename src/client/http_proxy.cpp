@@ -64,12 +64,22 @@ Bytes HttpProxy::refusal(const Failure& failure) const {
 // A plain request's response is the service's to begin, so one that stops writing has hung up.
 std::size_t HttpProxy::common_prefix() const { return tunnelling() ? kVersion.size() : 0; }
 
-std::unique_ptr<Pipe> HttpProxy::filter(std::unique_ptr<Pipe> application, Bytes& input) {
-  if (tunnelling()) return application;
-  const std::string head = opening_ + request_.forwarded_headers(true);
+// An error page invites another try, and after early data it no longer shows that nothing arrived.
+// So only a request that is safe to repeat goes early.
+Bytes HttpProxy::early_bytes(const Bytes& input) const {
+  if (tunnelling()) return input;
+  const bool safe = request_.method() == "GET" || request_.method() == "HEAD";
+  return safe && request_.stage() == HttpMessage::Stage::kComplete ? copy_of(bytes_of(head()))
+                                                                   : Bytes();
+}
+
+std::unique_ptr<Pipe> HttpProxy::filter(std::unique_ptr<Pipe> application, Bytes& input,
+                                        std::size_t sent) {
+  if (tunnelling()) return Dialect::filter(std::move(application), input, sent);
+  const std::string unsent = head().substr(sent);
   const Bytes rest = std::move(input);
   input.clear();
-  return std::make_unique<HttpExchange>(std::move(application), std::move(request_), head, rest);
+  return std::make_unique<HttpExchange>(std::move(application), std::move(request_), unsent, rest);
 }
 
 }  // namespace lh

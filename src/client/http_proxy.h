@@ -14,10 +14,13 @@ class HttpProxy final : public Dialect {
   Bytes acceptance() const override;
   Bytes refusal(const Failure& failure) const override;
   std::size_t common_prefix() const override;
-  std::unique_ptr<Pipe> filter(std::unique_ptr<Pipe> application, Bytes& input) override;
+  Bytes early_bytes(const Bytes& input) const override;
+  std::unique_ptr<Pipe> filter(std::unique_ptr<Pipe> application, Bytes& input,
+                               std::size_t sent) override;
 
  private:
   bool tunnelling() const { return request_.method() == "CONNECT"; }
+  std::string head() const { return opening_ + request_.forwarded_headers(true); }
   // Fills in what follows, and returns the port. Nothing if the target is not one for a proxy.
   std::optional<std::uint16_t> read_target();
 

@@ -29,10 +29,11 @@ Introducer::Introducer(Origin& origin, Workers& solvers, Request request)
 
 // Every try has a new handshake: the service would take the same one again for a replay.
 bool Introducer::seal() {
-  handshake_ = ClientHandshake::start(
-      {request_.service, request_.point.token.bytes}, request_.point.key,
-      {rendezvous_.relay, rendezvous_.cookie, request_.port, request_.resume},
-      request_.client_key ? &*request_.client_key : nullptr);
+  handshake_ =
+      ClientHandshake::start({request_.service, request_.point.token.bytes}, request_.point.key,
+                             {rendezvous_.relay, rendezvous_.cookie, request_.port, request_.resume,
+                              request_.early ? request_.early->claim() : std::nullopt},
+                             request_.client_key ? &*request_.client_key : nullptr);
   if (!handshake_) pause_.start(0s, [this] { fail(Setback::kGone); });
   return handshake_.has_value();
 }
@@ -74,9 +75,10 @@ void Introducer::hear(ByteSpan message) {
   const auto reply = wire::decode<wire::IntroReply>(message);
   if (!reply) return lose_point();
   const bool undecided = stage_ == Stage::kSent || stage_ == Stage::kWaiting;
-  std::visit(Overloaded{[&](wire::IntroWaiting) {
+  std::visit(Overloaded{[&](const wire::IntroWaiting& waiting) {
                           if (stage_ != Stage::kSent) return lose_point();
                           stage_ = Stage::kWaiting;
+                          if (waiting.early_key) send_early(*waiting.early_key);
                           on_waiting();
                         },
                         [&](wire::IntroAccepted) {
@@ -95,6 +97,12 @@ void Introducer::hear(ByteSpan message) {
              *reply);
 }
 
+void Introducer::send_early(const wire::EarlyKey& key) {
+  if (!request_.early || !rendezvous_.circuit->built()) return;
+  if (const auto message = request_.early->seal(*handshake_, key))
+    rendezvous_.circuit->send(*message);
+}
+
 void Introducer::hear_refusal(ByteSpan sealed) {
   const auto refusal = stage_ == Stage::kAccepted ? handshake_->read_refusal(sealed) : std::nullopt;
   if (!refusal) return fail(Setback::kUnreachable);
@@ -110,7 +118,8 @@ void Introducer::lose_point() {
 
 void Introducer::meet(ByteSpan greeting) {
   auto established = handshake_ ? handshake_->finish(greeting) : std::nullopt;
-  if (!established) return fail(Setback::kRendezvous);
+  if (!established || (request_.early && request_.early->stale()))
+    return fail(Setback::kRendezvous);
   rendezvous_.circuit->vouch();
   Meeting meeting{std::move(rendezvous_.circuit), std::move(*established)};
   close();

@@ -3,6 +3,7 @@
 #include "circuit/origin.h"
 #include "client/attempt.h"
 #include "directory/descriptor.h"
+#include "session/early.h"
 
 namespace lh {
 
@@ -16,6 +17,8 @@ class Introducer final : public Attempt {
     std::optional<wire::Ticket> resume;
     // For a private service.
     std::optional<DhKey> client_key;
+    // One for all the attempts of a visit, or null.
+    std::shared_ptr<EarlyData> early;
   };
 
   // Puzzles are solved on `solvers`.
@@ -33,6 +36,7 @@ class Introducer final : public Attempt {
   void solve(const puzzle::Solver& solver, const wire::PuzzleSeed& seed, Time not_before);
   void send(const std::optional<wire::Work>& work);
   void hear(ByteSpan message);
+  void send_early(const wire::EarlyKey& key);
   void hear_refusal(ByteSpan sealed);
   void lose_point();
   void meet(ByteSpan greeting);

@@ -68,22 +68,23 @@ class Proxy::Caller {
   void dial(const Destination& destination) {
     deadline_.stop();
     call_ = proxy_.connect_(destination);
+    call_->early_bytes = [this] { return dialect_->early_bytes(input_); };
     call_->on_open = [this] {
       const Bytes reply = dialect_->acceptance();
-      auto pipe = dialect_->filter(std::move(socket_), input_);
-      call_->attach(std::move(pipe), ByteSpan(reply).subspan(sent_early_), input_);
+      auto pipe = dialect_->filter(std::move(socket_), input_, call_->sent_early());
+      call_->attach(std::move(pipe), ByteSpan(reply).subspan(reply_sent_), input_);
       leave();
     };
     call_->on_failed = [this](const Failure& failure) {
       const Bytes reply = dialect_->refusal(failure);
-      refuse(ByteSpan(reply).subspan(sent_early_));
+      refuse(ByteSpan(reply).subspan(reply_sent_));
     };
   }
 
   // The application has finished writing. If it has hung up too, writing to it brings a reset.
   void probe() {
-    sent_early_ = dialect_->common_prefix();
-    if (sent_early_ == 0 || !send(ByteSpan(dialect_->acceptance()).first(sent_early_))) {
+    reply_sent_ = dialect_->common_prefix();
+    if (reply_sent_ == 0 || !send(ByteSpan(dialect_->acceptance()).first(reply_sent_))) {
       return leave();
     }
     socket_->when_reset(lifetime_.guard([this] { leave(); }));
@@ -112,7 +113,7 @@ class Proxy::Caller {
   std::unique_ptr<Pipe> socket_;
   std::unique_ptr<Dialect> dialect_;
   Bytes input_;
-  std::size_t sent_early_ = 0;
+  std::size_t reply_sent_ = 0;
   std::unique_ptr<Call> call_;
   Timer deadline_;
   Lifetime lifetime_;

@@ -20,13 +20,15 @@ constexpr double kToService = 7;
 
 class Visits::Port final : public VisitPort {
  public:
-  Port(Visits& visits, const Destination& destination, const std::optional<wire::Ticket>& resume)
+  Port(Visits& visits, const Destination& destination, const std::optional<wire::Ticket>& resume,
+       std::shared_ptr<EarlyData> early)
       : visits_(visits),
         visitor_(destination.visitor),
         request_{.service = visitor_.service,
                  .port = destination.port,
                  .resume = resume,
-                 .client_key = load_client_key(visits.state_, visitor_.service)} {}
+                 .client_key = load_client_key(visits.state_, visitor_.service),
+                 .early = std::move(early)} {}
 
   bool ready() override { return visits_.ready(); }
   std::string trouble() override { return visits_.trouble(); }
@@ -80,10 +82,12 @@ Visits::Visits(Origin& origin, Workers& solvers, SessionBudget& budget, Path sta
       rings_(origin.roster(), [&origin] { origin.refresh_roster(); }) {}
 
 std::unique_ptr<Visit> Visits::start(const Destination& destination,
-                                     const std::optional<wire::Ticket>& resume) {
+                                     const std::optional<wire::Ticket>& resume,
+                                     std::shared_ptr<EarlyData> early) {
   ++visits_;
-  return std::make_unique<Visit>(origin_.loop(), origin_.random(),
-                                 std::make_unique<Port>(*this, destination, resume));
+  return std::make_unique<Visit>(
+      origin_.loop(), origin_.random(),
+      std::make_unique<Port>(*this, destination, resume, std::move(early)));
 }
 
 std::unique_ptr<ClientTunnel> Visits::open_session(Meeting& meeting) {
@@ -116,7 +120,11 @@ std::optional<Fetched> Visits::unexpired(const Fetched* descriptor) {
 
 Json Visits::status() const {
   return {{"cached_descriptors", descriptors_.size()},
-          {"since_start", {{"visits", visits_}, {"lookups", lookups_}, {"attempts", attempts_}}}};
+          {"since_start",
+           {{"visits", visits_},
+            {"lookups", lookups_},
+            {"attempts", attempts_},
+            {"early_requests", early_requests_}}}};
 }
 
 }  // namespace lh

@@ -20,10 +20,13 @@ class Visits {
 
   // With `resume`, the meeting is for that session.
   std::unique_ptr<Visit> start(const Destination& destination,
-                               const std::optional<wire::Ticket>& resume = std::nullopt);
+                               const std::optional<wire::Ticket>& resume = std::nullopt,
+                               std::shared_ptr<EarlyData> early = nullptr);
   std::unique_ptr<ClientTunnel> open_session(Meeting& meeting);
   // On a stem of its own. The patience is filled in here.
   std::unique_ptr<Lookup> look_up(Lookup::Request request);
+
+  void count_early_request() { ++early_requests_; }
 
   Origin& origin() { return origin_; }
   // Whether the client has joined the network. It stays true through later trouble.
@@ -47,6 +50,7 @@ class Visits {
   bool ready_ = false;
   std::uint64_t visits_ = 0;
   std::uint64_t attempts_ = 0;
+  std::uint64_t early_requests_ = 0;
   std::uint64_t lookups_ = 0;
 };
 

@@ -70,7 +70,8 @@ void IntroQueue::introduce(wire::Introduce introduction, std::unique_ptr<Hop> cl
     enqueue(serial, 0);
   }
   if (const auto stayed = waiting_.find(serial); stayed != waiting_.end()) {
-    tell(stayed->second.hop, wire::IntroWaiting{});
+    if (commons_.scheduler.now() >= early_key_ends_) early_key_.reset();
+    tell(stayed->second.hop, wire::IntroWaiting{early_key_});
   }
 }
 
@@ -181,6 +182,11 @@ void IntroQueue::forward() {
 
 void IntroQueue::hear(ByteSpan message) {
   const auto decoded = wire::decode<wire::FromHost>(message);
+  if (const auto* offer = decoded ? std::get_if<wire::EarlyOffer>(&*decoded) : nullptr) {
+    early_key_ = offer->key;
+    early_key_ends_ = commons_.scheduler.now() + wire::kEarlyKeyLife;
+    return;
+  }
   const auto* said = decoded ? std::get_if<wire::Answers>(&*decoded) : nullptr;
   if (said == nullptr || said->credit > wire::kMostCredit) return on_over();
   heard_ = commons_.scheduler.now();

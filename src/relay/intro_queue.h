@@ -25,7 +25,7 @@ struct IntroCommons {
 //
 // Every client that stays gets exactly one outcome, within wire::kLongestIntroduction. Busy is said
 // only while the host has just been heard from, so a dead or frozen host is gone and not busy.
-// An idle one takes about 600 bytes, and each waiting client about as much again.
+// An idle one takes about 750 bytes, and each waiting client about 600.
 class IntroQueue {
  public:
   static constexpr std::size_t kMostWaiting = 4096;
@@ -78,6 +78,8 @@ class IntroQueue {
   wire::Credit credit_;
   bool full_ = false;
   Time heard_{};
+  std::optional<wire::EarlyKey> early_key_;
+  Time early_key_ends_{};
   Rate accepted_rate_{1s};
   IntroPrice price_;
 

@@ -37,7 +37,7 @@ class Switchboard {
   Owned<Conversation> arriving_;
   Owned<Forwarder> forwarders_;
   Owned<Bridge> bridges_;
-  RendezvousPoint rendezvous_;
+  RendezvousPoint rendezvous_{loop_};
   HashMap<std::uint64_t, std::unique_ptr<LastHop>> errands_;
   std::uint64_t next_errand_ = 0;
   Lifetime lifetime_;

@@ -4,6 +4,7 @@
 #include "service/admission.h"
 #include "service/point_network.h"
 #include "service/replay_memory.h"
+#include "session/early.h"
 #include "wire/intro.h"
 
 namespace lh {
@@ -14,6 +15,8 @@ struct PointKey {
   wire::IntroToken token;
   DhKey key;
   ReplayMemory replays;
+  // The point owns them, since this may be destroyed on another thread.
+  std::weak_ptr<const EarlyKeys> early_keys;
 };
 
 class Desk;
@@ -38,6 +41,8 @@ class Receiver {
   virtual ~Receiver() = default;
   // Answering kBusy says that the service has no room of its own, and lowers the credit.
   virtual void receive(Introduction introduction) = 0;
+  // For a new early key. Nothing if no early data is wanted.
+  virtual std::optional<wire::EarlyStamp> early_stamp() const = 0;
 };
 
 // The host's end of one registration: it takes introductions, batches their answers, and sets the

@@ -17,14 +17,24 @@ Point::Point(const PointContext& context, const NodeId& relay)
     : context_(context),
       relay_(relay),
       secret_(Secret::generate()),
-      key_(std::make_shared<PointKey>(PointKey{wire::intro_token(relay, secret_), DhKey::generate(),
-                                               ReplayMemory(context.replay_limit)})),
+      early_keys_(std::make_shared<EarlyKeys>(context.scheduler, context.random)),
+      key_(std::make_shared<PointKey>(PointKey{wire::intro_token(relay, secret_),
+                                               early_keys_->intro_key(),
+                                               ReplayMemory(context.replay_limit), early_keys_})),
       timer_(context.scheduler) {
+  early_keys_->on_replaced = [this] { offer_early_key(); };
   dial_soon();
 }
 
 void Point::wake() {
   if (!circuit_) dial_soon();
+}
+
+void Point::offer_early_key() {
+  if (!registered()) return;
+  wire::EarlyOffer offer;
+  if (const auto stamp = context_.receiver.early_stamp()) offer.key = early_keys_->offer(*stamp);
+  circuit_->send(wire::encode<wire::FromHost>(offer));
 }
 
 void Point::dial_soon() {
@@ -53,6 +63,7 @@ void Point::hear(ByteSpan message) {
   timer_.stop();
   desk_ = std::make_shared<Desk>(context_.scheduler, context_.admission, context_.receiver,
                                  *circuit_, key_);
+  offer_early_key();
   ever_registered_ = true;
   registered_at_ = context_.scheduler.now();
   on_change();

@@ -48,6 +48,8 @@ class Point {
 
   // The host's network is back: try again without waiting.
   void wake();
+  // Gives the point the present early key, or takes it back if the receiver wants no early data.
+  void offer_early_key();
 
   // Any of the above may have changed.
   Callback<> on_change;
@@ -66,6 +68,7 @@ class Point {
   const PointContext& context_;
   NodeId relay_;
   Secret secret_;
+  std::shared_ptr<EarlyKeys> early_keys_;
   std::shared_ptr<PointKey> key_;
   std::unique_ptr<PointCircuit> circuit_;
   std::shared_ptr<Desk> desk_;

@@ -38,6 +38,12 @@ void PointSet::wake() {
   review_soon();
 }
 
+void PointSet::offer_early_keys() {
+  for (Entries* entries : {&points_, &retired_}) {
+    for (Entry& entry : *entries) entry.point.offer_early_key();
+  }
+}
+
 void PointSet::set_most(std::size_t most) {
   most_ = most;
   review_soon();

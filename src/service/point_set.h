@@ -25,6 +25,7 @@ class PointSet {
   void review_soon();
   // The host's network is back.
   void wake();
+  void offer_early_keys();
   void set_most(std::size_t most);
 
   // What the descriptor should say. Empty until the first point is registered.

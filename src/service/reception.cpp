@@ -39,12 +39,14 @@ void Reception::consider(Visit& visit) {
   }
   if (const auto reason = objection(*visit.handshake)) return refuse(visit, *reason);
 
+  const auto greeting = promise(visit);
+  if (!greeting) return refuse(visit, Reason::kUnknownSession);
+
   places_.insert(visit.place());
-  const bool open = sessions_.port_open(visit.handshake->hello().port);
-  origin_.workers().compute([handshake = visit.handshake, open] { return handshake->accept(open); },
-                            lifetime_.guard([this, &visit](HostHandshake::Accepted accepted) {
-                              join(visit, std::move(accepted));
-                            }));
+  origin_.workers().compute(
+      [handshake = visit.handshake, greeting] { return handshake->accept(*greeting); },
+      lifetime_.guard(
+          [this, &visit](HostHandshake::Accepted accepted) { join(visit, std::move(accepted)); }));
 }
 
 wire::Verdict Reception::judge(const Visit& visit, bool& repeated) {
@@ -68,13 +70,26 @@ std::optional<Reason> Reception::objection(const HostHandshake& handshake) {
   return std::nullopt;
 }
 
+// Nothing if early data may have gone to a session that this one could not continue.
+std::optional<wire::Greeting> Reception::promise(Visit& visit) {
+  const wire::Hello& hello = visit.handshake->hello();
+  const wire::Greeting fresh = visit.handshake->fresh_greeting(sessions_.port_open(hello.port));
+  if (hello.resume) return fresh;
+  const auto entry = hello.claim ? claims_.enter(*hello.claim, fresh) : Claims::Entry{fresh};
+  if (!entry || !(entry->is_new || sessions_.knows(entry->greeting.ticket.id))) return std::nullopt;
+  if (entry->is_new) sessions_.expect({fresh, hello.port, visit.handshake->client_key()});
+  visit.takes_early = entry->takes_early;
+  return entry->greeting;
+}
+
+// A visitor that sent early data to a host which is stopping could not go on with the next one.
+std::optional<wire::EarlyStamp> Reception::early_stamp() const {
+  return sessions_.draining() ? std::nullopt : std::optional(claims_.make_stamp());
+}
+
 void Reception::join(Visit& visit, HostHandshake::Accepted accepted) {
   const Place place = visit.place();
   visit.established = std::move(accepted.established);
-  if (!visit.handshake->hello().resume) {
-    sessions_.expect(
-        {visit.established->greeting, visit.established->port, visit.handshake->client_key()});
-  }
   visit.had_stem = origin_.ready_stems(colour_) > 0;
   visit.dial =
       std::make_unique<Dial>(origin_, colour_, place.relay,
@@ -84,7 +99,9 @@ void Reception::join(Visit& visit, HostHandshake::Accepted accepted) {
   };
   visit.dial->on_failed = [this, &visit] {
     places_.erase(visit.place());
-    if (!visit.dial->in_doubt()) sessions_.withdraw(visit.established->greeting.ticket.id);
+    if (!visit.dial->in_doubt() && !visit.handshake->hello().claim) {
+      sessions_.withdraw(visit.established->greeting.ticket.id);
+    }
     refuse(visit, Reason::kRendezvousFailed);
   };
 }
@@ -103,7 +120,9 @@ void Reception::arrive(Visit& visit, std::unique_ptr<Circuit> circuit, ByteSpan 
     HostTunnel* tunnel = sessions_.find(resume->id);
     if (tunnel != nullptr) tunnel->resume(std::move(circuit), std::move(*finished->established));
   } else if (HostTunnel* tunnel = sessions_.find(finished->established->greeting.ticket.id)) {
-    tunnel->start(std::move(circuit), std::move(*finished->established));
+    const auto keys =
+        finished->takes_early ? finished->introduction.point->early_keys.lock() : nullptr;
+    tunnel->start(std::move(circuit), std::move(*finished->established), finished->handshake, keys);
   }
 }
 

@@ -18,9 +18,11 @@ class Reception final : public Receiver {
         service_(service),
         colour_(colour_of(service)),
         sessions_(sessions),
+        claims_(origin.loop()),
         forget_(origin.loop()) {}
 
   void receive(Introduction introduction) override;
+  std::optional<wire::EarlyStamp> early_stamp() const override;
 
   struct Counts {
     std::uint64_t joined = 0;
@@ -39,6 +41,7 @@ class Reception final : public Receiver {
     std::shared_ptr<const HostHandshake> handshake;
     std::optional<Established> established;
     std::unique_ptr<Dial> dial;
+    bool takes_early = false;
     bool had_stem = false;
 
     Place place() const { return {handshake->hello().rendezvous, handshake->hello().cookie}; }
@@ -47,6 +50,7 @@ class Reception final : public Receiver {
   void consider(Visit& visit);
   wire::Verdict judge(const Visit& visit, bool& repeated);
   std::optional<wire::Refusal::Reason> objection(const HostHandshake& handshake);
+  std::optional<wire::Greeting> promise(Visit& visit);
   void join(Visit& visit, HostHandshake::Accepted accepted);
   void arrive(Visit& visit, std::unique_ptr<Circuit> circuit, ByteSpan reply);
   void refuse(Visit& visit, wire::Refusal::Reason reason);
@@ -56,6 +60,7 @@ class Reception final : public Receiver {
   ServiceKey service_;
   Colour colour_;
   Sessions& sessions_;
+  Claims claims_;
   Owned<Visit> visits_;
   // Those that are being joined, and those joined lately with when each may be forgotten.
   HashSet<Place> places_;

@@ -62,6 +62,7 @@ void Service::publish(std::function<void(std::optional<Acknowledgement>)> done) 
 
 void Service::drain() {
   sessions_.drain();
+  points_.offer_early_keys();
   publisher_.stop();
 }
 

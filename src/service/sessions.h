@@ -57,6 +57,9 @@ class Sessions {
   }
   // It is known not to have.
   void withdraw(const wire::SessionId& id) { promises_.take(id); }
+  bool knows(const wire::SessionId& id) const {
+    return promises_.find(id) != nullptr || sessions_.contains(id);
+  }
   // Begins the session if it was only expected, which happens at most once for each `expect`.
   HostTunnel* find(const wire::SessionId& id);
   std::size_t size() const { return sessions_.size(); }

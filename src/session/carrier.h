@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "base/bytes.h"
 #include "base/callback.h"
 
@@ -18,6 +20,8 @@ class Carrier {
   virtual bool writable() const = 0;
   virtual void suspect() = 0;
 
+  // If set, it sees the first payload, and returns true if that was early data and no more.
+  std::function<bool(ByteSpan)> sift;
   Callback<MutableBytes> on_payload;
   Callback<> on_writable;
   Callback<> on_closed;

@@ -20,6 +20,15 @@ bool Session::take_record(ByteSpan frames) {
   return true;
 }
 
+// What `open_early` puts in record 0.
+void Session::take_early(std::uint16_t port, ByteSpan data) {
+  if (!line_.take_early()) return;
+  const wire::StreamId first{};
+  // Neither can fail, since nothing came before.
+  take_open({first, port});
+  take(frame::Data{first, static_cast<std::uint16_t>(data.size())}, data);
+}
+
 // A frame for a stream that has gone crossed with this side's reset, and means nothing.
 template <class Use>
 bool Session::with_stream(wire::StreamId id, Use use) {

@@ -7,6 +7,7 @@ namespace lh {
 namespace {
 
 constexpr std::string_view kRefusalLabel = "session refusal";
+constexpr std::string_view kEarlyLabel = "session early data";
 constexpr std::size_t kSaltSize = 16;
 
 Bytes prologue(const HandshakeContext& context) {
@@ -28,19 +29,32 @@ Cipher refusal_cipher(const Secret& early_secret, ByteSpan salt) {
   return Cipher(derive(early_secret, kRefusalLabel, {salt}));
 }
 
+std::optional<Secret> early_data_secret(const Secret& early_secret,
+                                        const std::optional<Secret>& agreed,
+                                        const DhPublic& early_key) {
+  if (!agreed) return std::nullopt;
+  return derive(early_secret, kEarlyLabel, {agreed->bytes, early_key.bytes});
+}
+
+bool follows(const std::optional<wire::Claim>& claim) { return claim && claim->follows; }
+
 }  // namespace
 
-ClientHandshake::ClientHandshake(noise::Initiator noise, Bytes message, const Request& request)
+ClientHandshake::ClientHandshake(noise::Initiator noise, const DhKey& ephemeral,
+                                 const DhPublic& intro_key, Bytes message, const Request& request)
     : noise_(std::move(noise)),
+      ephemeral_(ephemeral),
+      intro_key_(intro_key),
       message_(std::move(message)),
       port_(request.port),
-      resuming_(request.resume.has_value()) {}
+      resuming_(request.resume.has_value()),
+      follows_(follows(request.claim)) {}
 
 std::optional<ClientHandshake> ClientHandshake::start(const HandshakeContext& context,
                                                       const DhPublic& intro_key,
                                                       const Request& request, const DhKey* own) {
   const DhKey ephemeral = DhKey::generate();
-  wire::Hello hello{request.rendezvous, request.cookie, request.port};
+  wire::Hello hello{request.rendezvous, request.cookie, request.port, {}, request.claim};
   if (const auto& ticket = request.resume) {
     hello.resume = {ticket->id, resume_proof(*ticket, ephemeral.public_key(), intro_key)};
   }
@@ -49,7 +63,7 @@ std::optional<ClientHandshake> ClientHandshake::start(const HandshakeContext& co
   auto message = noise.write(wire::encode_padded(hello, wire::kHelloSize - overhead), ephemeral);
   if (!message) return std::nullopt;
   message->insert(message->begin(), wire::kSessionVersion);
-  return ClientHandshake(std::move(noise), std::move(*message), request);
+  return ClientHandshake(std::move(noise), ephemeral, intro_key, std::move(*message), request);
 }
 
 std::optional<Established> ClientHandshake::finish(ByteSpan greeting) const {
@@ -59,7 +73,12 @@ std::optional<Established> ClientHandshake::finish(ByteSpan greeting) const {
   const auto payload = wire::decode_padded<wire::Greeting>(finished->payload);
   wipe(finished->payload);
   if (!payload || (payload->verdict == wire::Greeted::kResumed) != resuming_) return std::nullopt;
-  return Established{std::move(finished->transport), *payload, port_};
+  return Established{std::move(finished->transport), *payload, port_, follows_};
+}
+
+std::optional<Secret> ClientHandshake::early_data_key(const DhPublic& early_key) const {
+  return early_data_secret(noise_.early_secret(kEarlyLabel), ephemeral_.agree(early_key),
+                           early_key);
 }
 
 std::optional<wire::Refusal> ClientHandshake::read_refusal(ByteSpan sealed) const {
@@ -82,7 +101,7 @@ std::optional<HostHandshake> HostHandshake::read(const HandshakeContext& context
   auto noise = noise::Responder::read(pattern, prologue(context), intro_key, message.subspan(1));
   if (!noise) return std::nullopt;
   auto hello = wire::decode_padded<wire::Hello>(noise->payload());
-  if (!hello) return std::nullopt;
+  if (!hello || (hello->resume && hello->claim)) return std::nullopt;
   return HostHandshake(std::move(*noise), std::move(*hello), intro_key.public_key());
 }
 
@@ -95,17 +114,27 @@ bool HostHandshake::proves(const wire::Ticket& ticket) const {
          hello_.resume->proof == resume_proof(ticket, noise_.their_ephemeral(), intro_key_);
 }
 
-HostHandshake::Accepted HostHandshake::accept(bool port_open) const {
+std::optional<Secret> HostHandshake::early_data_key(const DhKey& early_key) const {
+  return early_data_secret(noise_.early_secret(kEarlyLabel),
+                           early_key.agree(noise_.their_ephemeral()), early_key.public_key());
+}
+
+wire::Greeting HostHandshake::fresh_greeting(bool port_open) const {
   wire::Greeting greeting{wire::Greeted::kResumed};
   if (!hello_.resume) {
     greeting.verdict = port_open ? wire::Greeted::kPortOpen : wire::Greeted::kPortClosed;
     random_bytes(greeting.ticket.id.bytes);
     greeting.ticket.secret = Secret::generate();
   }
+  return greeting;
+}
+
+HostHandshake::Accepted HostHandshake::accept(const wire::Greeting& greeting) const {
   Bytes payload = wire::encode_padded(greeting, wire::kGreetingSize - noise::kReplyOverhead);
   auto finished = noise_.write(payload);
   wipe(payload);
-  return {std::move(finished.reply), {std::move(finished.transport), greeting, hello_.port}};
+  return {std::move(finished.reply),
+          {std::move(finished.transport), greeting, hello_.port, follows(hello_.claim)}};
 }
 
 Bytes HostHandshake::refuse(const wire::Refusal& refusal) const {

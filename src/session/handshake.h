@@ -18,6 +18,8 @@ struct Established {
   noise::Transport transport;
   wire::Greeting greeting;
   std::uint16_t port = 0;
+  // The hello followed early data, so its circuit counts as a move and not as the session's first.
+  bool follows = false;
 };
 
 class ClientHandshake {
@@ -28,6 +30,7 @@ class ClientHandshake {
     std::uint16_t port = 0;
     // The ticket of the session to resume.
     std::optional<wire::Ticket> resume;
+    std::optional<wire::Claim> claim;
   };
 
   // `own` is the client's key for a private service. Fails if `intro_key` has small order.
@@ -44,13 +47,21 @@ class ClientHandshake {
   // Nothing unless the service sealed it, for this handshake.
   [[nodiscard]] std::optional<wire::Refusal> read_refusal(ByteSpan sealed) const;
 
+  const DhPublic& intro_key() const { return intro_key_; }
+  // Nobody can work it out again without the secret of `early_key`, once this is gone.
+  [[nodiscard]] std::optional<Secret> early_data_key(const DhPublic& early_key) const;
+
  private:
-  ClientHandshake(noise::Initiator noise, Bytes message, const Request& request);
+  ClientHandshake(noise::Initiator noise, const DhKey& ephemeral, const DhPublic& intro_key,
+                  Bytes message, const Request& request);
 
   noise::Initiator noise_;
+  DhKey ephemeral_;
+  DhPublic intro_key_;
   Bytes message_;
   std::uint16_t port_;
   bool resuming_;
+  bool follows_;
 };
 
 class HostHandshake {
@@ -68,14 +79,19 @@ class HostHandshake {
   // Whether it asks to resume that session, and comes from its owner.
   [[nodiscard]] bool proves(const wire::Ticket& ticket) const;
 
+  // One key agreement.
+  [[nodiscard]] std::optional<Secret> early_data_key(const DhKey& early_key) const;
+
+  // For a new session, unless the hello asks to resume; HostTunnel::admits must then have agreed.
+  wire::Greeting fresh_greeting(bool port_open) const;
+
   struct Accepted {
     // For wire::Join: kGreetingSize bytes.
     Bytes greeting;
     Established established;
   };
-  // A key pair and one or two agreements. If the hello asks to resume, `port_open` is not used,
-  // and HostTunnel::admits must have agreed.
-  Accepted accept(bool port_open) const;
+  // A key pair and one or two agreements.
+  Accepted accept(const wire::Greeting& greeting) const;
   // kRefusalSize bytes, and no key agreement.
   Bytes refuse(const wire::Refusal& refusal) const;
 

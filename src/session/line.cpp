@@ -51,6 +51,19 @@ void Line::offer(std::unique_ptr<Carrier> carrier, CipherPair ciphers) {
   offered_.push_back(make_leg(std::move(carrier), std::move(ciphers)));
 }
 
+void Line::count_as_sent() {
+  if (outbox_.next(true) != nullptr) outbox_.mark_sent();
+  outbox_.rewind();
+}
+
+bool Line::take_early() {
+  if (over() || received_ != 0 || epoch_ != 0) return false;
+  received_ = 1;
+  heard_ = owed_repeat_ = true;
+  owner_.wake();
+  return true;
+}
+
 void Line::use(std::unique_ptr<Leg> leg) {
   current_ = std::move(leg);
   outbox_.rewind();
@@ -77,6 +90,7 @@ bool Line::follow(const Leg& leg, std::uint32_t epoch) {
 
 void Line::receive(Leg& leg, MutableBytes payload) {
   if (over()) return;
+  if (leg.carrier->sift && std::exchange(leg.carrier->sift, nullptr)(payload)) return;
   if (payload.size() != kPayloadSize) return drop(leg);
   const MutableBytes plain = payload.first(kPayloadSize - kTagSize);
   if (!leg.ciphers.receive.open(payload, plain)) return drop(leg);
@@ -106,7 +120,8 @@ bool Line::accept(const wire::SessionHeader& header, ByteSpan frames) {
   if (++unanswered_ == 1) send_within(kAckDelay);
   if (unanswered_ >= kRecordsForEachAck) due_ = true;
   // A client that has moved does not yet know how far the host got.
-  if (before(header.number, received_)) return epoch_ > 0;
+  const bool repeat_owed = std::exchange(owed_repeat_, false) && header.number == 0;
+  if (before(header.number, received_)) return epoch_ > 0 || repeat_owed;
   if (header.number != received_) return false;
   ++received_;
   return owner_.take_record(frames);

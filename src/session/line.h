@@ -37,6 +37,13 @@ class Line {
   // The host keeps a few of these, and follows the client to the one that it speaks on.
   void offer(std::unique_ptr<Carrier> carrier, CipherPair ciphers);
 
+  // For a client, before its first turn. The host may already have all that is queued, as record 0.
+  void count_as_sent();
+  // For the same: the host takes the first circuit for one that the client has moved to.
+  void count_as_moved() { epoch_ = 1; }
+  // For a host: record 0 has come another way. False if it has been here before.
+  [[nodiscard]] bool take_early();
+
   // Both only queue. A frame with a `delay` waits that long for others to share its cell.
   void send(const wire::Frame& frame, Duration delay = {});
   void send_data(wire::StreamId stream, ByteSpan data);
@@ -90,6 +97,8 @@ class Line {
   // Everything that is queued, and the acknowledgement, should leave now.
   bool due_ = false;
   bool heard_ = false;
+  // Record 0 came early, and will come once more.
+  bool owed_repeat_ = false;
   bool over_ = false;
   Time due_at_;
   Timer delay_;

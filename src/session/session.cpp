@@ -44,6 +44,25 @@ void Session::start(std::unique_ptr<Carrier> carrier, CipherPair ciphers) {
   if (!ended_) line_.start(std::move(carrier), std::move(ciphers));
 }
 
+void Session::greeted(std::unique_ptr<Carrier> carrier, Established established,
+                      std::shared_ptr<const HostHandshake> handshake,
+                      std::weak_ptr<const EarlyKeys> keys) {
+  if (handshake->hello().claim) {
+    carrier->sift = [this, handshake = std::move(handshake),
+                     keys = std::move(keys)](ByteSpan payload) {
+      const wire::Hello& hello = handshake->hello();
+      if (!EarlyKeys::marks(payload, hello.claim->id)) return false;
+      const auto held = keys.lock();
+      if (const auto data = held ? held->open(payload, *handshake) : std::nullopt)
+        take_early(hello.port, *data);
+      return true;
+    };
+  }
+  CipherPair& ciphers = established.transport.ciphers;
+  if (established.follows) return resume(std::move(carrier), std::move(ciphers));
+  start(std::move(carrier), std::move(ciphers));
+}
+
 Session::~Session() { line_.close(); }
 
 void Session::later(Task task) {
@@ -85,6 +104,12 @@ wire::StreamId Session::open(std::uint16_t port, ByteSpan already_read, OpenDone
   Stream& stream = add_stream({port, awaited, std::move(done)});
   line_.send(wire::frame::Open{id, port, awaited}, awaited ? 0ms : kOpenDelay);
   stream.send_early(already_read);
+  return id;
+}
+
+wire::StreamId Session::open_early(std::uint16_t port, ByteSpan sent) {
+  const wire::StreamId id = open(port, sent);
+  line_.count_as_sent();
   return id;
 }
 

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "session/early.h"
 #include "session/outcome.h"
 #include "session/stream.h"
 #include "session/watchdog.h"
@@ -41,11 +42,15 @@ class Session final : private Line::Owner, private Stream::Owner {
 
   // For a client.
   wire::StreamId open(std::uint16_t port, ByteSpan already_read = {}, OpenDone done = {});
+  wire::StreamId open_early(std::uint16_t port, ByteSpan sent);
+  void count_as_moved() { line_.count_as_moved(); }
   bool accepts_streams() const;
   bool known_open(std::uint16_t port) const;
 
   // For a host.
   void start(std::unique_ptr<Carrier> carrier, CipherPair ciphers);
+  void greeted(std::unique_ptr<Carrier> carrier, Established established,
+               std::shared_ptr<const HostHandshake> handshake, std::weak_ptr<const EarlyKeys> keys);
   void refuse(wire::StreamId id);
   void set_port_open(std::uint16_t port, bool open);
   [[nodiscard]] bool may_resume();
@@ -70,6 +75,7 @@ class Session final : private Line::Owner, private Stream::Owner {
 
   // The far side's frames (frames.cpp). False if one breaks the protocol.
   bool take_record(ByteSpan frames) override;
+  void take_early(std::uint16_t port, ByteSpan data);
   bool take(const wire::Frame& next, ByteSpan& rest);
   bool take_open(const wire::frame::Open& open);
   bool take_answer(wire::StreamId id, OpenOutcome outcome);

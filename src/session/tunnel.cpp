@@ -69,6 +69,7 @@ ClientTunnel::ClientTunnel(Scheduler& scheduler, SessionBudget& budget,
                                        std::make_unique<CircuitCarrier>(std::move(circuit)),
                                        std::move(established.transport.ciphers), round_trip),
              established.greeting, established.port) {
+  if (established.follows) session_->count_as_moved();
   session_->on_needs_circuit = [this] { on_needs_circuit(); };
   session_->on_recovered = [this] { on_recovered(); };
 }
@@ -80,15 +81,21 @@ wire::StreamId ClientTunnel::open(std::uint16_t port, ByteSpan already_read, Ope
   return session_->open(port, already_read, std::move(done));
 }
 
+wire::StreamId ClientTunnel::open_early(std::uint16_t port, ByteSpan sent) {
+  return session_->open_early(port, sent);
+}
+
 HostTunnel::HostTunnel(Scheduler& scheduler, SessionBudget& budget, const wire::Greeting& greeting,
                        std::uint16_t port)
     : Tunnel(std::make_unique<Session>(scheduler, budget, kHostsFirstGuess), greeting, port) {
   session_->on_open = [this](wire::StreamId stream, std::uint16_t port) { on_open(stream, port); };
 }
 
-void HostTunnel::start(std::unique_ptr<Circuit> circuit, Established established) {
-  session_->start(std::make_unique<CircuitCarrier>(std::move(circuit)),
-                  std::move(established.transport.ciphers));
+void HostTunnel::start(std::unique_ptr<Circuit> circuit, Established established,
+                       std::shared_ptr<const HostHandshake> handshake,
+                       std::weak_ptr<const EarlyKeys> keys) {
+  session_->greeted(std::make_unique<CircuitCarrier>(std::move(circuit)), std::move(established),
+                    std::move(handshake), std::move(keys));
 }
 
 void HostTunnel::refuse(wire::StreamId stream) { session_->refuse(stream); }

@@ -2,7 +2,7 @@
 
 #include "circuit/circuit.h"
 #include "session/budget.h"
-#include "session/handshake.h"
+#include "session/early.h"
 #include "session/outcome.h"
 #include "session/pipe.h"
 
@@ -85,6 +85,8 @@ class ClientTunnel final : public Tunnel {
   // Only while it `accepts_streams`. `already_read` is at most 64 KiB, and leaves with the request.
   // Call `attach` before, or inside, a `done` that reports kConfirmed. After `reset` it never runs.
   wire::StreamId open(std::uint16_t port, ByteSpan already_read = {}, OpenDone done = {});
+  // The stream that early data asked for. Call it before anything else, and then `attach`.
+  wire::StreamId open_early(std::uint16_t port, ByteSpan sent);
 };
 
 // One for each accepted hello that does not resume; find it again by `ticket().id`. It ends by
@@ -95,8 +97,9 @@ class HostTunnel final : public Tunnel {
   HostTunnel(Scheduler& scheduler, SessionBudget& budget, const wire::Greeting& greeting,
              std::uint16_t port);
 
-  // The circuit that carried the greeting. At most once.
-  void start(std::unique_ptr<Circuit> circuit, Established established);
+  // A circuit that carried this session's greeting. Early data on it is taken if `keys` open it.
+  void start(std::unique_ptr<Circuit> circuit, Established established,
+             std::shared_ptr<const HostHandshake> handshake, std::weak_ptr<const EarlyKeys> keys);
 
   // The client asks for a stream, exactly once. Answer with `attach`, `refuse` or `reset`, now or
   // later; the stream may have gone by then.

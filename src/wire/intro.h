@@ -4,7 +4,7 @@
 
 #include "base/time.h"
 #include "crypto/puzzle.h"
-#include "crypto/signing.h"
+#include "wire/early.h"
 
 // What clients and hosts say to an introduction point. See docs/protocol/introduction.md.
 namespace lh::wire {
@@ -50,7 +50,10 @@ using IntroRequest = std::variant<Introduce, Attend>;
 // To a client. The handshake's reply is IntroBusy, IntroGone or IntroWaiting. IntroWaiting is
 // followed by exactly one of IntroAccepted, IntroBusy and IntroGone, and IntroAccepted perhaps by
 // IntroRefused.
-struct IntroWaiting {};
+struct IntroWaiting {
+  std::optional<EarlyKey> early_key;
+  LH_FIELDS(early_key)
+};
 struct IntroAccepted {};
 struct IntroBusy {
   // For the next try at this same point. The seed is good for 20 s at least.
@@ -104,7 +107,13 @@ struct Answers {
   std::vector<LateRefusal> refusals;
   LH_FIELDS(credit, full, answers, refusals)
 };
-using FromHost = std::variant<Register, Answers>;
+
+// What the point is to give visitors from now on, for at most kEarlyKeyLife.
+struct EarlyOffer {
+  std::optional<EarlyKey> key;
+  LH_FIELDS(key)
+};
+using FromHost = std::variant<Register, Answers, EarlyOffer>;
 
 struct Registered {};
 

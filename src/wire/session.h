@@ -4,12 +4,13 @@
 #include <variant>
 
 #include "wire/cell.h"
+#include "wire/early.h"
 #include "wire/hop.h"
 
 // What a client and a service say to each other, end to end. See docs/protocol/session.md.
 namespace lh::wire {
 
-// The first byte of an introduction. A version that carries early data will have its own size.
+// The first byte of an introduction.
 inline constexpr std::uint8_t kSessionVersion = 1;
 
 // The three handshake messages, as the relays see them. Each has one size whatever it holds.
@@ -39,7 +40,9 @@ struct Hello {
   Cookie cookie;
   std::uint16_t port = 0;
   std::optional<Resume> resume;
-  LH_FIELDS(rendezvous, cookie, port, resume)
+  // Never together with `resume`.
+  std::optional<Claim> claim;
+  LH_FIELDS(rendezvous, cookie, port, resume, claim)
 };
 
 enum class Greeted : std::uint8_t { kPortOpen, kPortClosed, kResumed, kMaxValue = kResumed };

@@ -51,7 +51,7 @@ void dialect(Input input) {
 
   (void)speaker.acceptance();
   (void)speaker.refusal({Fault::kBusy, std::string(request)});
-  const auto pipe = speaker.filter(std::move(application), heard.left);
+  const auto pipe = speaker.filter(std::move(application), heard.left, 0);
   for (ByteArray<100> block{}; pipe->read(block).status == Transfer::kDone;) {
   }
   for (ByteSpan response = input.rest(); !response.empty();) {

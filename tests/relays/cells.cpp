@@ -1,7 +1,8 @@
 // The order "tamper" names one cell: its link, counted from the origin; whether it goes outward;
 // and how many went before it on its channel since the order was given, where 0 means the channel's
-// very first. The first relay to send such a cell does the order's "deed", or with "always" they
-// all do. Every relay records each mark and each bad cell that reaches it.
+// very first; and perhaps the "length" of the message in it. The first relay to send such a cell
+// does the order's "deed", or with "always" they all do. Every relay records each mark and each bad
+// cell that reaches it.
 #include <algorithm>
 
 #include "base/hash_map.h"
@@ -74,8 +75,10 @@ void write(Side* side, ByteSpan content) {
   const Json wanted = order("tamper");
   if (std::exchange(stream.order, wanted) != wanted) stream.cells = stream.begun ? 1 : 0;
   stream.begun = true;
+  const int length = load<std::uint16_t>(content);
   if (!wanted.is_null() && wanted["cell"] == stream.cells++ && wanted["link"] == side->position &&
-      wanted["outward"] == !side->ciphers && (wanted["always"] || claim("tamper"))) {
+      wanted["outward"] == !side->ciphers && wanted.value("length", length) == length &&
+      (wanted.value("always", false) || claim("tamper"))) {
     return tamper(wanted["deed"], *side, copy_of(content));
   }
   real_write(side, content);

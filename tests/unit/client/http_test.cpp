@@ -56,7 +56,7 @@ Exchanged exchange_in(std::size_t piece, const std::string& request, std::string
   Application& application = *owned;
   application.piece = piece;
   application.unread = request.substr(early);
-  const auto pipe = proxy.filter(std::move(owned), heard.left);
+  const auto pipe = proxy.filter(std::move(owned), heard.left, 0);
   EXPECT_TRUE(heard.left.empty());
 
   Exchanged result;

@@ -29,6 +29,7 @@ class FakeService final : public Receiver {
  public:
   FakeService(World& world, std::size_t replay_limit = ReplayMemory::kDefaultLimit);
   void receive(Introduction introduction) override;
+  std::optional<wire::EarlyStamp> early_stamp() const override { return wire::EarlyStamp{}; }
 
   World& world;
   PointSet points;

@@ -32,14 +32,15 @@ TEST_F(Handshake, BothEndsAgree) {
   EXPECT_EQ(host.hello().port, 443);
   EXPECT_FALSE(host.client_key());
 
-  const auto accepted = host.accept(true);
+  const auto accepted = host.accept(host.fresh_greeting(true));
   const auto done = client.finish(accepted.greeting).value();
   EXPECT_EQ(done.greeting.verdict, wire::Greeted::kPortOpen);
   EXPECT_EQ(done.greeting.ticket.id, accepted.established.greeting.ticket.id);
   EXPECT_TRUE(done.greeting.ticket.secret == accepted.established.greeting.ticket.secret);
   EXPECT_EQ(done.transport.transcript, accepted.established.transport.transcript);
-  EXPECT_EQ(client.finish(host.accept(false).greeting).value().greeting.verdict,
-            wire::Greeted::kPortClosed);
+  EXPECT_EQ(
+      client.finish(host.accept(host.fresh_greeting(false)).greeting).value().greeting.verdict,
+      wire::Greeted::kPortClosed);
 }
 
 TEST_F(Handshake, SizesTellNothing) {
@@ -50,9 +51,9 @@ TEST_F(Handshake, SizesTellNothing) {
       const auto client = start(pattern == Pattern::kIk ? &own : nullptr);
       EXPECT_EQ(client.message().size(), wire::kHelloSize);
       const auto host = read(client.message(), pattern).value();
-      EXPECT_EQ(host.accept(true).greeting.size(), wire::kGreetingSize);
+      EXPECT_EQ(host.accept(host.fresh_greeting(true)).greeting.size(), wire::kGreetingSize);
       EXPECT_EQ(host.refuse({}).size(), wire::kRefusalSize);
-      EXPECT_TRUE(client.finish(host.accept(true).greeting));
+      EXPECT_TRUE(client.finish(host.accept(host.fresh_greeting(true)).greeting));
     }
   }
 }
@@ -85,7 +86,8 @@ TEST_F(Handshake, EveryChangedByteIsRefused) {
     EXPECT_TRUE(accepts(good));
   };
   expect_refused(client.message(), [&](ByteSpan bytes) { return read(bytes); });
-  expect_refused(host.accept(true).greeting, [&](ByteSpan bytes) { return client.finish(bytes); });
+  expect_refused(host.accept(host.fresh_greeting(true)).greeting,
+                 [&](ByteSpan bytes) { return client.finish(bytes); });
   expect_refused(host.refuse({}), [&](ByteSpan bytes) { return client.read_refusal(bytes); });
 }
 

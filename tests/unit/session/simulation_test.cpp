@@ -132,8 +132,7 @@ class Trial {
 };
 
 void run_seeds(Weather weather) {
-  const char* asked = std::getenv("LH_SEEDS");  // NOLINT(concurrency-mt-unsafe)
-  const std::uint64_t seeds = asked != nullptr ? std::stoull(asked) : 60;
+  const std::uint64_t seeds = seeds_or(60);
   std::uint64_t resumes = 0;
   std::uint64_t finished = 0;
   std::uint64_t reset = 0;

@@ -17,6 +17,11 @@ inline std::array<CipherPair, 2> fresh_keys(Random& random) {
   return {CipherPair{Cipher(up), Cipher(down)}, CipherPair{Cipher(down), Cipher(up)}};
 }
 
+inline std::uint64_t seeds_or(std::uint64_t usual) {
+  const char* asked = std::getenv("LH_SEEDS");  // NOLINT(concurrency-mt-unsafe)
+  return asked != nullptr ? std::stoull(asked) : usual;
+}
+
 // The two applications of one stream.
 struct Talk {
   App visitor;

@@ -1,0 +1,104 @@
+#pragma once
+
+#include "base/expiring.h"
+#include "base/random.h"
+#include "session/handshake.h"
+
+// Early data: an application's first bytes wait at the rendezvous point for the host.
+//
+// They are secret once the host has erased the key that they were sealed to, which it does by its
+// own clock, whatever any relay says. They arrive at most once, because they are record 0 of a
+// session, every attempt that the client can still accept leads to that session, and no session is
+// begun twice.
+namespace lh {
+
+// The client's side, for one visit.
+class EarlyData {
+ public:
+  // `peek` gives what the application has sent so far.
+  EarlyData(Scheduler& scheduler, std::function<Bytes()> peek)
+      : scheduler_(scheduler), peek_(std::move(peek)) {}
+
+  // Call it once for each hello of the visit, and put the result in.
+  std::optional<wire::Claim> claim();
+  // The message for the rendezvous point, which must then be sent. Nothing unless this is the only
+  // hello so far, it has a claim, and the key is the service's.
+  std::optional<Bytes> seal(const ClientHandshake& handshake, const wire::EarlyKey& key);
+  // What has been sealed, if anything.
+  ByteSpan sent() const { return stamp_ ? ByteSpan(bytes_) : ByteSpan(); }
+  // The host may have forgotten the claim, so no greeting can be trusted to name its session.
+  bool stale() const;
+
+ private:
+  Scheduler& scheduler_;
+  std::function<Bytes()> peek_;
+  Bytes bytes_;
+  wire::ClaimId id_;
+  Time claimed_;
+  int hellos_ = 0;
+  std::optional<wire::EarlyStamp> stamp_;
+};
+
+// One service's memory of which claim leads to which session. An entry costs about 200 bytes.
+class Claims {
+ public:
+  explicit Claims(Scheduler& scheduler, std::size_t most = 65536)
+      : scheduler_(scheduler), greetings_(scheduler, most) {}
+
+  wire::EarlyStamp make_stamp() const;
+
+  struct Entry {
+    wire::Greeting greeting;
+    // If not, the session must not be begun again.
+    bool is_new = true;
+    // Whether early data may be taken from this hello's circuit.
+    bool takes_early = false;
+  };
+  // `fresh` is the greeting for a new session. Nothing if the early data went to another run of the
+  // service, which may have delivered it.
+  std::optional<Entry> enter(const wire::Claim& claim, const wire::Greeting& fresh);
+
+ private:
+  wire::EarlyStamp stamp_from(ByteSpan salt) const;
+
+  Scheduler& scheduler_;
+  Secret secret_ = Secret::generate();
+  Expiring<wire::ClaimId, wire::Greeting> greetings_;
+  // A later hello could not be recorded, so until then a first one may belong with it.
+  Time deaf_until_ = Time::min();
+};
+
+// One introduction point's early keys: the present one, and for a moment the one before. They are
+// replaced by the clock alone, so that a visitor learns nothing of other visits from them.
+class EarlyKeys {
+ public:
+  EarlyKeys(Scheduler& scheduler, Random& random);
+
+  // The key that the descriptor is to list for the point.
+  DhKey intro_key() const { return link_key(signer_); }
+  wire::EarlyKey offer(const wire::EarlyStamp& stamp) const;
+  Callback<> on_replaced;
+
+  // Whether a circuit's first payload is the early message of the visit with that claim.
+  static bool marks(ByteSpan payload, const wire::ClaimId& claim);
+  // For such a payload. Nothing unless it was sealed in that handshake, to a key that is still
+  // here.
+  std::optional<Bytes> open(ByteSpan payload, const HostHandshake& handshake) const;
+
+ private:
+  struct Key {
+    DhKey secret;
+    Time ends;
+  };
+  void replace();
+
+  Scheduler& scheduler_;
+  Random& random_;
+  NodeKey signer_{Secret::generate()};
+  std::optional<Key> present_;
+  std::optional<Key> former_;
+  Timer replace_;
+  Timer erase_;
+};
+
+}  // namespace lh
