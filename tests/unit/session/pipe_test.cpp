@@ -79,6 +79,33 @@ TEST_F(SocketPipe, UnixCloseWithDataUnreadIsNoReset) {
   EXPECT_EQ(pipe->read(buffer).status, Transfer::kEnded);
 }
 
+TEST_F(SocketPipe, ANewSocketDoesNotInheritTheHangupOfAClosedOne) {
+  const auto hung_up = [this] {
+    connect_unix();
+    pipe.reset();
+    return std::move(app);
+  };
+  // Both are reported at once, and the first one's task puts a healthy socket in the other's place.
+  const auto first = hung_up();
+  auto second = hung_up();
+  bool broken = false;
+  first->when_readable([&] {
+    std::array<int, 2> ends{};
+    ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data()), 0);
+    second.reset();
+    second = Socket::adopt(loop, ends[0]);
+    app = Socket::adopt(loop, ends[1]);
+    second->when_broken([&] { broken = true, loop.stop(); });
+  });
+  Timer timer(loop);
+  timer.start(50ms, [this] { loop.stop(); });
+  loop.run();
+  ASSERT_FALSE(broken);
+  app.reset();
+  loop.run();
+  EXPECT_TRUE(broken);
+}
+
 TEST_F(SocketPipe, UnixBackendTellsAHalfCloseFromAnAbort) {
   connect_unix();
   pipe->shut_down_writing();
