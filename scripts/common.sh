@@ -7,6 +7,7 @@ build_packages=(
 [[ $(uname -m) != x86_64 ]] || build_packages+=(libipsec-mb-dev)
 demo_packages=(curl python3)
 test_packages=(
+  libnss-wrapper libpcre2-8-0 libwrap0 openssh-client python3-prometheus-client
   libgmock-dev libgtest-dev librapidcheck-dev python3-pytest python3-pytest-xdist
   curl faketime iproute2 strace util-linux
 )
@@ -42,6 +43,19 @@ need() {
     echo "Could not install: ${missing[*]}" >&2
     return 1
   fi
+}
+
+# Installing these would start them, and again at each boot. The tests need only their programs.
+unpack_servers() {
+  [[ ! -d build/servers ]] && command -v apt-get >/dev/null || return 0
+  local folder package
+  folder=$(mktemp -d)
+  as_root apt-get -q update >&2 || true
+  (cd "$folder" && apt-get -q download nginx openssh-server >&2)
+  for package in "$folder"/*.deb; do dpkg -x "$package" "$folder/servers"; done
+  mkdir -p build
+  mv "$folder/servers" build/
+  rm -r "$folder"
 }
 
 # A compiler takes up to 1 GiB, so memory may allow fewer jobs than there are cores.

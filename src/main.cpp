@@ -5,6 +5,9 @@ int main(int argc, char** argv) {
   // clang-format off
   const std::vector<lh::Command> commands{
       lh::serve_command(),
+      lh::service_add_command(), lh::service_remove_command(), lh::service_list_command(),
+      lh::service_allow_command(), lh::service_revoke_command(),
+      lh::service_key_command(), lh::service_sign_command(),
       lh::client_command(), lh::client_key_command(),
       lh::connect_command(),
       lh::status_command(),

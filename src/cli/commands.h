@@ -5,6 +5,13 @@
 namespace lh {
 
 Command serve_command();
+Command service_add_command();
+Command service_remove_command();
+Command service_list_command();
+Command service_allow_command();
+Command service_revoke_command();
+Command service_key_command();
+Command service_sign_command();
 Command client_command();
 Command client_key_command();
 Command connect_command();

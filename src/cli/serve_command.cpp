@@ -1,15 +1,12 @@
-#include <fmt/core.h>
-
 #include <nlohmann/json.hpp>
 #include <thread>
 
-#include "base/error.h"
 #include "base/log.h"
 #include "cli/commands.h"
 #include "cli/daemon.h"
 #include "cli/serve_config.h"
-#include "crypto/text.h"
-#include "service/host.h"
+#include "cli/serve_control.h"
+#include "cli/serve_metrics.h"
 
 namespace lh {
 namespace {
@@ -23,39 +20,24 @@ std::size_t read_threads(const Arguments& arguments) {
   return std::clamp(std::thread::hardware_concurrency(), 1U, kMostUsefulThreads);
 }
 
+// One line, however many services there are.
 void warn_of_loopback(const std::vector<ServiceConfig>& configs) {
   for (const ServiceConfig& config : configs) {
-    for (const auto& [number, port] : config.ports) {
-      const auto* endpoint = std::get_if<Endpoint>(&port.backend);
-      if (endpoint == nullptr || !endpoint->is_loopback() || port.proxy_header) continue;
-      log::warning(
-          "visitors to port {} of '{}' will look local to its backend, which may show them its "
-          "admin pages; a Unix socket (unix:PATH) avoids that",
-          number, config.name);
-      return;
-    }
+    if (const auto warning = loopback_warning(config)) return log::warning("{}", *warning);
   }
 }
 
-void publish(Host& host, const Json& request, const Reply& reply) {
-  const std::vector<std::string> names = host.names();
-  if (!request.contains("name") && names.size() != 1) {
-    return reply.fail("usage", fmt::format("name one of this host's {} services", names.size()));
+std::optional<Endpoint> read_metrics_address(const Arguments& arguments) {
+  const Setting* given = arguments.find("metrics");
+  if (given == nullptr) return std::nullopt;
+  const Endpoint address = given->endpoint();
+  const bool everywhere =
+      std::ranges::all_of(ByteSpan(address.ip).last(address.is_v4() ? 4 : 16), std::logical_not());
+  // Whoever could read them could match a visit of their own to this machine.
+  if (address.is_public() || everywhere) {
+    given->fail("must be a loopback or private address, since metrics can give a host away");
   }
-  const std::string name = request.contains("name")
-                               ? lower_case(trimmed(request["name"].get<std::string>()))
-                               : names.front();
-  Service* service = host.find(name);
-  if (service == nullptr) return reply.fail("usage", "this host has no service of that name");
-  service->publish([reply](const std::optional<Acknowledgement>& done) {
-    if (!done) return reply.fail("no_quorum", "too few directories acknowledged the descriptor");
-    Json directories = Json::array();
-    for (const NodeId& id : done->acknowledged_by) directories.push_back(to_hex(id.bytes));
-    reply.send({{"period", done->period},
-                {"revision", done->revision},
-                {"digest", to_hex(done->digest.bytes)},
-                {"acknowledged_by", directories}});
-  });
+  return address;
 }
 
 int serve(const Arguments& arguments) {
@@ -63,21 +45,26 @@ int serve(const Arguments& arguments) {
                         .pin_third_hop = arguments.flag("pin-third-hop"),
                         .threads = read_threads(arguments) - 1,
                         .services = read_services(arguments)};
-  if (options.services.empty() && !arguments.flag("empty")) {
-    throw UsageError("nothing to serve: give --port 80=127.0.0.1:8080, or --config FILE");
-  }
   options.network = NetworkFile::load(arguments["network"].path());
   const Duration longest_drain = arguments["drain"].duration();
+  const auto metrics_address = read_metrics_address(arguments);
 
   Daemon daemon(arguments, "host");
   options.state = daemon.state();
   Host host(daemon.loop(), options);
   warn_of_loopback(std::exchange(options.services, {}));
-  host.on_reachable = [](const std::string& name, const ServiceKey& key) {
-    print_line(name + " " + format_address(key));
+  HostControl control(daemon.loop(), host, daemon.control(), daemon.state());
+  // Standard output often ends on a disk, so an added service's address goes only to its maker.
+  host.on_reachable = [&](const std::string& name, const ServiceKey& key) {
+    if (!control.reached(name)) print_line(name + " " + format_address(key));
   };
-  daemon.control().handle(
-      "publish", [&](const Json& request, const Reply& reply) { publish(host, request, reply); });
+  std::optional<MetricsServer> metrics;
+  if (metrics_address) {
+    metrics.emplace(daemon.loop(), *metrics_address, [&] {
+      return host_metrics(host.status(),
+                          [&](const std::string& name) { return !control.is_ephemeral(name); });
+    });
+  }
   daemon.on_reload = [&] {
     const std::vector<ServiceConfig> configs = read_services(arguments.reread());
     host.configure(configs);
@@ -99,8 +86,13 @@ Command serve_command() {
                       {"port", "PORT=BACKEND",
                        "A port of the service named 'default'. A backend is HOST:PORT or unix:PATH",
                        Option::kList},
+                      {"private", "", "Admit only allowed clients to the service named 'default'",
+                       Option::kSwitch},
                       {"service", "", "A service: its name, ports and address", Option::kFileTable},
                       {"empty", "", "Start even with no service", Option::kSwitch},
+                      {"standby", "", "Serve only while no other host with the same keys does",
+                       Option::kSwitch},
+                      {"metrics", "HOST:PORT", "Offer Prometheus metrics at /metrics there"},
                       {"drain", "TIME", "How long streams may go on after SIGTERM", Option::kValue,
                        "5s"},
                       {"threads", "N", "Threads to use (default: one for each core, up to 6)"},

@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "base/error.h"
 #include "crypto/address.h"
 #include "crypto/key_file.h"
 
@@ -55,9 +56,7 @@ Readers read_clients(const Setting& table) {
   }
   std::set<DhPublic> keys;
   for (const Setting& client : listed) {
-    const auto key = parse_key<DhPublic>(client.text());
-    if (!key) client.fail("a client's public key is 64 hexadecimal digits");
-    keys.insert(*key);
+    keys.insert(read_client_key(client));
     if (keys.size() > kMostAuthorisedClients) {
       client.fail(fmt::format("a service can have {} clients at most", kMostAuthorisedClients));
     }
@@ -67,12 +66,20 @@ Readers read_clients(const Setting& table) {
 
 }  // namespace
 
+std::string read_name(const Setting& setting) {
+  if (!is_service_name(setting.word()))
+    setting.fail("a name is 1 to 64 letters, digits, '-' and '_'");
+  return setting.word();
+}
+
+DhPublic read_client_key(const Setting& setting) {
+  const auto key = parse_key<DhPublic>(setting.text());
+  if (!key) setting.fail("a client's public key is 64 hexadecimal digits");
+  return *key;
+}
+
 ServiceConfig read_service(const Setting& table) {
-  table.allow_only({"name", "ports", "address", "private", "clients"});
-  ServiceConfig config{.name = table["name"].word(), .clients = read_clients(table)};
-  if (!is_service_name(config.name)) {
-    table["name"].fail("a name is 1 to 64 letters, digits, '-' and '_'");
-  }
+  ServiceConfig config{.name = read_name(table["name"]), .clients = read_clients(table)};
   const Setting& ports = table["ports"];
   if (ports.members.empty()) ports.fail(R"(expected a table such as { 80 = "127.0.0.1:8080" })");
   for (const Setting& port : ports.members) add_port(config.ports, port.part(port.name), port);
@@ -80,25 +87,51 @@ ServiceConfig read_service(const Setting& table) {
   return config;
 }
 
-std::vector<ServiceConfig> read_services(const Setting& arguments) {
-  std::vector<ServiceConfig> configs;
+Ports read_port_flags(const Setting& arguments) {
+  Ports ports;
   for (const Setting& port : arguments.all("port")) {
     const std::string_view text = port.text();
     const std::size_t equals = text.find('=');
     if (equals == std::string_view::npos) {
       port.fail("expected PORT=BACKEND, such as 80=127.0.0.1:8080");
     }
-    if (configs.empty()) configs.push_back({.name = "default"});
-    add_port(configs[0].ports, port.part(text.substr(0, equals)),
-             port.part(text.substr(equals + 1)));
+    add_port(ports, port.part(text.substr(0, equals)), port.part(text.substr(equals + 1)));
+  }
+  return ports;
+}
+
+std::vector<ServiceConfig> read_services(const Setting& arguments) {
+  std::vector<ServiceConfig> configs;
+  if (const Ports ports = read_port_flags(arguments); !ports.empty()) {
+    configs.push_back({.name = "default", .ports = ports, .clients = read_clients(arguments)});
+  } else if (arguments.flag("private")) {
+    arguments["private"].fail("goes with --port, or inside a [[service]]");
   }
   std::set<std::string> names;
   if (!configs.empty()) names.insert(configs[0].name);
   for (const Setting& table : arguments.all("service")) {
+    table.allow_only({"name", "ports", "address", "private", "clients"});
     const ServiceConfig& config = configs.emplace_back(read_service(table));
     if (!names.insert(config.name).second) table["name"].fail("another service has this name");
   }
+  // Also on a reload, when the file may have been cut short.
+  if (configs.empty() && !arguments.flag("empty")) {
+    throw UsageError("nothing to serve: give --port 80=127.0.0.1:8080, --config FILE or --empty");
+  }
+  for (ServiceConfig& config : configs) config.standby = arguments.flag("standby");
   return configs;
+}
+
+std::optional<std::string> loopback_warning(const ServiceConfig& config) {
+  for (const auto& [number, port] : config.ports) {
+    const auto* endpoint = std::get_if<Endpoint>(&port.backend);
+    if (endpoint == nullptr || !endpoint->is_loopback() || port.proxy_header) continue;
+    return fmt::format(
+        "visitors to port {} of '{}' will look local to its backend, which may show them its "
+        "admin pages; a Unix socket (unix:PATH) avoids that",
+        number, config.name);
+  }
+  return std::nullopt;
 }
 
 }  // namespace lh

@@ -9,7 +9,15 @@ namespace lh {
 // UsageError.
 std::vector<ServiceConfig> read_services(const Setting& arguments);
 
-// One table with a service's name, ports and the rest.
+// One table with a service's name, ports and the rest. Other members are the caller's to check.
 ServiceConfig read_service(const Setting& table);
+// Each --port PORT=BACKEND.
+Ports read_port_flags(const Setting& arguments);
+// Of a service or a client.
+std::string read_name(const Setting& setting);
+DhPublic read_client_key(const Setting& setting);
+
+// If a backend would take visitors for local users.
+std::optional<std::string> loopback_warning(const ServiceConfig& config);
 
 }  // namespace lh

@@ -51,6 +51,13 @@ Cipher points_cipher(const Secret& body, const Pass& pass) {
   return Cipher(derive(body, "descriptor points", {pass}));
 }
 
+Pass pass_of(const DhKey& host, const DhPublic& ephemeral) {
+  const Secret derived = derive(host.secret(), "descriptor pass", {ephemeral.bytes});
+  Pass pass;
+  std::copy_n(derived.bytes.begin(), pass.size(), pass.begin());
+  return pass;
+}
+
 Bytes signed_part(const wire::Descriptor& descriptor) {
   Bytes bytes = wire::encode(descriptor);
   bytes.resize(bytes.size() - sizeof(Signature));
@@ -58,10 +65,9 @@ Bytes signed_part(const wire::Descriptor& descriptor) {
 }
 
 Locked lock(const Points& points, const std::vector<DhPublic>& clients, const Shape& shape,
-            const Secret& body, Random& random) {
+            const Secret& body, const DhKey& host, Random& random) {
   const DhKey ephemeral(random.draw<Secret>());
-  Pass pass;
-  random.fill(pass);
+  Pass pass = pass_of(host, ephemeral.public_key());
   Locked locked{ephemeral.public_key(), std::vector<ClientEntry>(shape.clients)};
   for (std::size_t i = 0; i < shape.clients; ++i) {
     const auto agreed = i < clients.size() ? ephemeral.agree(clients[i]) : std::nullopt;
@@ -87,13 +93,14 @@ std::variant<Points, Unreadable> unlock(const Locked& locked, const Secret& body
   if (!agreed || locked.points.size() < kTagSize) return Unreadable::kBadDescriptor;
   Cipher cipher = entry_cipher(body, *agreed, locked.ephemeral);
   Pass pass{};
-  if (std::none_of(locked.entries.begin(), locked.entries.end(),
-                   [&](const ClientEntry& entry) { return cipher.open(entry, pass); })) {
-    return Unreadable::kKeyRejected;
-  }
+  const bool listed =
+      std::any_of(locked.entries.begin(), locked.entries.end(),
+                  [&](const ClientEntry& entry) { return cipher.open(entry, pass); });
+  if (!listed) pass = pass_of(*client, locked.ephemeral);
   Bytes plain(locked.points.size() - kTagSize);
   const bool opened = points_cipher(body, pass).open(locked.points, plain);
   wipe(pass);
+  if (!opened && !listed) return Unreadable::kKeyRejected;
   auto points = opened ? wire::decode_padded<Points>(plain) : std::nullopt;
   if (!points) return Unreadable::kBadDescriptor;
   return std::move(*points);
@@ -118,7 +125,7 @@ Bytes seal_descriptor(const ServiceKey& service, const Delegation& delegation, R
   wire::Descriptor descriptor{.certificate = delegation.certificate, .revision = revision};
   const Secret key = body_key(service, descriptor);
   Body body{contents.mark, points};
-  if (readers) body.points = lock(points, *readers, shape, key, random);
+  if (readers) body.points = lock(points, *readers, shape, key, host_reader(delegation), random);
   descriptor.sealed =
       box::seal(key, wire::encode_padded(body, shape.size - kFrameSize - box::kOverhead));
   descriptor.signature = delegation.signing_key().sign(kSignatureLabel, signed_part(descriptor));
@@ -166,9 +173,8 @@ Reading read_descriptor(const wire::Descriptor& descriptor, const ServiceKey& se
   return DescriptorContents{body->mark, std::move(points)};
 }
 
-std::optional<HostMark> read_mark(const wire::Descriptor& descriptor, const ServiceKey& service) {
-  const auto body = open_body(descriptor, body_key(service, descriptor));
-  return body ? std::optional(body->mark) : std::nullopt;
+DhKey host_reader(const Delegation& delegation) {
+  return DhKey(derive(delegation.signing_seed, "descriptor host reader", {}));
 }
 
 }  // namespace lh

@@ -27,9 +27,10 @@ struct ListedPoint {
   bool operator==(const ListedPoint&) const = default;
 };
 
-// Lets a standby host with the same key tell whose descriptor it sees. Visitors can read it, so
-// both parts are random and differ between the services of one host.
+// Lets hosts with the same key tell whose descriptor they see. Visitors can read it, so it is
+// random and differs between the services of one host.
 struct HostMark {
+  // Of two live hosts, the higher serves. The top bit is clear for a standby.
   std::uint64_t host = 0;
   // New at each start of the host.
   std::uint64_t start = 0;
@@ -69,7 +70,7 @@ using Reading = std::variant<DescriptorContents, Unreadable>;
 // For a descriptor that has passed `check_descriptor`. `client` is needed for a private service.
 Reading read_descriptor(const wire::Descriptor& descriptor, const ServiceKey& service,
                         const DhKey* client);
-// The same for a host of that service, which needs no client key to see who published it.
-std::optional<HostMark> read_mark(const wire::Descriptor& descriptor, const ServiceKey& service);
+// Serves as a client's key for that period's descriptors, so that a standby host can read them.
+DhKey host_reader(const Delegation& delegation);
 
 }  // namespace lh

@@ -223,13 +223,22 @@ Time Edition::acknowledge() {
   return Time::max();
 }
 
-// Nothing tells a service when its directories lose their disks, or another host takes its place.
-void Edition::audit() {
-  audit_at_ = Time::max();
+std::vector<Edition::Holder*> Edition::idle_holders() {
   std::vector<Holder*> idle;
   for (Holder& one : holders_) {
     if (one.holding && !one.waiting && !context_.rings.is_down(one.id)) idle.push_back(&one);
   }
+  return idle;
+}
+
+void Edition::audit_all() {
+  for (Holder* one : idle_holders()) ask(*one, confirmation());
+}
+
+// Nothing tells a service when its directories lose their disks, or another host takes its place.
+void Edition::audit() {
+  audit_at_ = Time::max();
+  const std::vector<Holder*> idle = idle_holders();
   if (!idle.empty()) ask(*idle[context_.random.below(idle.size())], confirmation());
 }
 

@@ -40,6 +40,8 @@ class Edition {
   void review();
   // Asks again now wherever it was going to later, and checks on one holder.
   void retry();
+  // Checks on every holder, since a rival's descriptor may have reached only some.
+  void audit_all();
 
   // A directory holds this valid descriptor, and so will not take ours. It is no lower.
   Callback<const wire::Descriptor&> on_outbid;
@@ -80,6 +82,7 @@ class Edition {
   Time offer_to_spares();
   Time offer(Holder& holder);
   Time acknowledge();
+  std::vector<Holder*> idle_holders();
   void audit();
   void pay_tolls();
 

@@ -54,6 +54,12 @@ void Publisher::retry() {
   review();
 }
 
+void Publisher::audit() {
+  for (auto& [period, volume] : volumes_) {
+    if (volume.edition) volume.edition->audit_all();
+  }
+}
+
 void Publisher::revise() {
   for (auto& [period, volume] : volumes_) {
     if (contents_ && !volume.wait.running()) queue(period, volume);
@@ -120,8 +126,7 @@ void Publisher::outbid(Period period, Volume& volume, const wire::Descriptor& ri
   // Only a stolen signing key could have used up the numbers, and nothing can beat it.
   if (rival.revision > std::numeric_limits<Revision>::max() / 2) return;
   volume.revision = rival.revision;
-  const auto mark = read_mark(rival, options_.service);
-  if (mark && *mark != contents_->mark && options_.outbid && !options_.outbid(*mark)) return stop();
+  on_rival(rival);
   if (++volume.bids <= kPromptBids) return begin(period, volume);
   volume.turn.reset();
   volume.edition.reset();

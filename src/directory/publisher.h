@@ -18,10 +18,6 @@ class Publisher {
     std::function<std::optional<Delegation>(Period)> delegation;
     // A new one at each call: Origin::courier(colour_of(service)).
     std::function<std::unique_ptr<Courier>()> courier;
-    // A directory shows a descriptor, at our revision or above, that has another mark. Return false
-    // to leave it in place: the publisher then stands by, as after `stop`. Unset, it always
-    // outbids. It must not destroy or call the publisher.
-    std::function<bool(const HostMark& theirs)> outbid;
   };
 
   // Of the current period.
@@ -47,10 +43,15 @@ class Publisher {
   void publish_now(std::function<void(std::optional<Acknowledgement>)> done);
   // The network is back (Origin::on_ready): try again without waiting.
   void retry();
+  // Another host may have published: ask every directory what it holds.
+  void audit();
 
   Status status() const;
   // The status has changed.
   Callback<> on_status;
+  // A directory holds this valid descriptor, which is about to be outbid. The handler must not
+  // destroy or call the publisher.
+  Callback<const wire::Descriptor&> on_rival;
 
  private:
   // One period's descriptor.

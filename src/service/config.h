@@ -24,6 +24,8 @@ struct ServiceConfig {
   Readers clients;
   // If set, this is the key, and nothing of the service is read from the disk or written to it.
   std::optional<Secret> key;
+  // Serve only while no other host with this key does.
+  bool standby = false;
 };
 
 // 1 to 64 small letters, digits, '-' and '_': a name is also part of a file's name.

@@ -6,11 +6,13 @@
 #include <set>
 
 #include "base/error.h"
+#include "base/log.h"
 
 namespace lh {
 namespace {
 
 constexpr Duration kDrainPoll = 20ms;
+constexpr Duration kReminderGap = 12h;
 
 Digest digest_of_usable(const Roster& roster) {
   Bytes ids;
@@ -20,10 +22,20 @@ Digest digest_of_usable(const Roster& roster) {
   return hash("usable relays", {ids});
 }
 
+std::optional<std::string> complaint_in(const Json& service) {
+  if (service.contains("trouble")) return service["trouble"].get<std::string>();
+  if (!service["ports_down"].empty()) {
+    return fmt::format("the backend of port {} is down", service["ports_down"][0].get<int>());
+  }
+  if (service.contains("warning")) return service["warning"].get<std::string>();
+  return std::nullopt;
+}
+
 }  // namespace
 
 Host::Host(Loop& loop, const Options& options)
     : state_(options.state),
+      period_length_(options.network.parameters.period),
       origin_(loop, {.kind = Origin::Kind::kHost,
                      .network = options.network,
                      .state = options.state,
@@ -34,7 +46,8 @@ Host::Host(Loop& loop, const Options& options)
       publishers_(loop, origin_.random(), rings_),
       admission_(loop),
       commons_{origin_, publishers_, admission_, DialPace(), SessionCommons()},
-      drain_(loop) {
+      drain_(loop),
+      reminder_(loop) {
   origin_.on_ready = [this] {
     for (auto& [name, entry] : services_) entry.service->wake();
   };
@@ -47,8 +60,9 @@ Host::Host(Loop& loop, const Options& options)
   configure(options.services);
 }
 
-std::vector<Identity> Host::identify(const std::vector<ServiceConfig>& configs,
+std::vector<Host::Stored> Host::load(const std::vector<ServiceConfig>& configs,
                                      bool replacing) const {
+  if (draining_) throw Error("the host is stopping");
   std::set<std::string> names;
   std::map<ServiceKey, std::string> owners;
   for (const auto& [name, entry] : services_) {
@@ -57,53 +71,131 @@ std::vector<Identity> Host::identify(const std::vector<ServiceConfig>& configs,
     owners.emplace(entry.service->key(), name);
   }
   std::vector<std::optional<Identity>> found;
+  std::vector<GuestList> guests;
   for (const ServiceConfig& config : configs) {
     if (!is_service_name(config.name)) throw UsageError("that is not a name for a service");
     if (!names.insert(config.name).second) {
       throw UsageError(fmt::format("there is already a service named '{}'", config.name));
     }
-    const auto& identity = found.emplace_back(Identity::find(state_, config));
+    guests.push_back(guests_of(config));
+    const auto& identity = found.emplace_back(Identity::find(state_, config, period_length_));
     if (identity && !owners.emplace(identity->key(), config.name).second) {
       throw UsageError(fmt::format("services '{}' and '{}' have the same key",
                                    owners[identity->key()], config.name));
     }
   }
   // Only now, so that a mistake leaves no keys behind.
-  std::vector<Identity> identities;
+  std::vector<Stored> stored;
   for (std::size_t i = 0; i < configs.size(); ++i) {
-    identities.push_back(found[i] ? *found[i] : Identity::create(state_, configs[i]));
+    stored.push_back({found[i] ? *found[i] : Identity::create(state_, configs[i]), guests[i]});
   }
-  return identities;
+  return stored;
+}
+
+GuestList Host::guests_of(const ServiceConfig& config) const {
+  if (config.key) return {};
+  const Path file = service_file(state_, config.name, ".clients");
+  const auto guests = load_guests(file);
+  if (!guests) return {};
+  // One lost line must not open a service to everyone.
+  if (!config.clients) {
+    throw UsageError(
+        fmt::format("service '{}' has a list of clients; set private = true, or "
+                    "delete {} to open it to all",
+                    config.name, file.string()));
+  }
+  all_clients(config, *guests);
+  return *guests;
 }
 
 void Host::configure(const std::vector<ServiceConfig>& configs) {
-  const std::vector<Identity> identities = identify(configs, true);
+  std::vector<Stored> stored = load(configs, true);
   std::set<std::pair<std::string, ServiceKey>> kept;
-  for (std::size_t i = 0; i < configs.size(); ++i)
-    kept.emplace(configs[i].name, identities[i].key());
+  for (std::size_t i = 0; i < configs.size(); ++i) {
+    kept.emplace(configs[i].name, stored[i].identity.key());
+  }
   std::erase_if(services_, [&](const auto& named) {
     return named.second.configured && !kept.contains({named.first, named.second.service->key()});
   });
-  for (std::size_t i = 0; i < configs.size(); ++i) {
-    if (Service* service = find(configs[i].name)) {
-      service->configure(configs[i]);
-    } else {
-      start(configs[i], identities[i], true);
-    }
-  }
+  for (std::size_t i = 0; i < configs.size(); ++i) install(configs[i], std::move(stored[i]), true);
+  remind();
 }
 
 Service& Host::add(const ServiceConfig& config) {
-  return start(config, identify({config}, false).front(), false);
+  return install(config, std::move(load({config}, false).front()), false);
 }
 
-Service& Host::start(const ServiceConfig& config, const Identity& identity, bool configured) {
+Service& Host::install(const ServiceConfig& config, Stored stored, bool configured) {
   Entry& entry = services_[config.name];
-  entry = {std::make_unique<Service>(commons_, identity, config), configured};
-  entry.service->on_reachable = [this, name = config.name, key = identity.key()] {
+  entry.config = config;
+  entry.guests = std::move(stored.guests);
+  entry.configured = configured;
+  apply(entry, stored.identity);
+  return *entry.service;
+}
+
+void Host::apply(Entry& entry, const Identity& identity) {
+  ServiceConfig whole = entry.config;
+  whole.clients = all_clients(entry.config, entry.guests);
+  if (entry.service) return entry.service->configure(identity, whole);
+  entry.service = std::make_unique<Service>(commons_, identity, whole);
+  entry.service->on_reachable = [this, name = whole.name, key = identity.key()] {
     on_reachable(name, key);
   };
-  return *entry.service;
+}
+
+void Host::allow(const std::string& name, const std::string& client, const DhPublic& key) {
+  Entry& host = entry(name);
+  if (!host.config.clients) {
+    throw UsageError(fmt::format("service '{}' is open to all; set private = true first", name));
+  }
+  // Either slip would leave a key that revoking this name does not shut out.
+  for (const auto& [other, held] : host.guests) {
+    if ((other == client) != (held == key)) {
+      throw UsageError(fmt::format("client '{}' has {}; revoke it first", other,
+                                   held == key ? "that key" : "another key"));
+    }
+  }
+  GuestList guests = host.guests;
+  guests[client] = key;
+  all_clients(host.config, guests);
+  store(host.config, guests);
+  host.guests = std::move(guests);
+  apply(host, host.service->identity());
+}
+
+void Host::revoke(const std::string& name, const std::string& client) {
+  Entry& host = entry(name);
+  const auto guest = host.guests.extract(client);
+  if (!guest) throw UsageError(fmt::format("service '{}' has no client '{}'", name, client));
+  apply(host, host.service->identity());
+  try {
+    store(host.config, host.guests);
+  } catch (const Error& error) {
+    throw Error(fmt::format("revoked only until the next start or reload: {}", error.what()));
+  }
+  if (host.config.clients && std::ranges::count(*host.config.clients, guest.mapped()) > 0) {
+    throw Error("the service's own 'clients' setting still lists that key; remove it there too");
+  }
+}
+
+void Host::store(const ServiceConfig& config, const GuestList& guests) const {
+  if (!config.key) save_guests(service_file(state_, config.name, ".clients"), guests);
+}
+
+void Host::remind() {
+  for (const auto& [name, entry] : services_) {
+    if (const auto warning = entry.service->warning()) {
+      log::warning("service '{}': {}", name, *warning);
+    }
+  }
+  reminder_.start(kReminderGap, [this] { remind(); });
+}
+
+Host::Entry& Host::entry(const std::string& name) {
+  const auto found = services_.find(name);
+  if (found == services_.end()) throw UsageError("this host has no service of that name");
+  return found->second;
 }
 
 bool Host::remove(const std::string& name) { return services_.erase(name) > 0; }
@@ -120,6 +212,7 @@ std::vector<std::string> Host::names() const {
 }
 
 void Host::drain(Duration longest, const Task& done) {
+  draining_ = true;
   for (auto& [name, entry] : services_) entry.service->drain();
   await_drained(origin_.loop().now() + longest, done);
 }
@@ -137,11 +230,10 @@ Json Host::status() const {
   for (const auto& [name, entry] : services_) {
     Json status{{"name", name}};
     status.update(entry.service->status());
-    if (!trouble && status.contains("trouble")) {
-      trouble = fmt::format("service '{}': {}", name, status["trouble"].get<std::string>());
-    } else if (!trouble && !status["ports_down"].empty()) {
-      trouble = fmt::format("service '{}': the backend of port {} is down", name,
-                            status["ports_down"][0].get<int>());
+    status["private"] = entry.config.clients.has_value();
+    for (const auto& [client, key] : entry.guests) status["clients"].push_back(client);
+    if (const auto complaint = trouble ? std::nullopt : complaint_in(status)) {
+      trouble = fmt::format("service '{}': {}", name, *complaint);
     }
     services.push_back(std::move(status));
   }

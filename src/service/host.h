@@ -1,5 +1,6 @@
 #pragma once
 
+#include "service/guest_list.h"
 #include "service/service.h"
 
 namespace lh {
@@ -29,8 +30,15 @@ class Host {
   // Resets its streams. False if there is none of that name.
   bool remove(const std::string& name);
 
+  // Both change the clients of a private service, and store the list unless the service was given
+  // its key. They throw UsageError or Error. A revoked client is shut out even if the disk fails.
+  void allow(const std::string& name, const std::string& client, const DhPublic& key);
+  void revoke(const std::string& name, const std::string& client);
+
   // Null if there is none of that name.
   Service* find(const std::string& name);
+  // The same, but it throws UsageError.
+  Service& require(const std::string& name) { return *entry(name).service; }
   std::vector<std::string> names() const;
 
   // Takes no new sessions, and calls `done` when all streams have ended, or after `longest`.
@@ -44,15 +52,27 @@ class Host {
 
  private:
   struct Entry {
-    std::unique_ptr<Service> service;
+    ServiceConfig config;
+    GuestList guests;
     bool configured = false;
+    std::unique_ptr<Service> service;
+  };
+  struct Stored {
+    Identity identity;
+    GuestList guests;
   };
 
-  std::vector<Identity> identify(const std::vector<ServiceConfig>& configs, bool replacing) const;
-  Service& start(const ServiceConfig& config, const Identity& identity, bool configured);
+  std::vector<Stored> load(const std::vector<ServiceConfig>& configs, bool replacing) const;
+  GuestList guests_of(const ServiceConfig& config) const;
+  Service& install(const ServiceConfig& config, Stored stored, bool configured);
+  void apply(Entry& entry, const Identity& identity);
+  Entry& entry(const std::string& name);
+  void store(const ServiceConfig& config, const GuestList& guests) const;
+  void remind();
   void await_drained(Time deadline, const Task& done);
 
   Path state_;
+  std::chrono::seconds period_length_;
   Origin origin_;
   RosterRings rings_;
   PublisherPool publishers_;
@@ -62,7 +82,9 @@ class Host {
   // The relays that could be introduction points, as of the last roster.
   Digest relays_up_;
   RosterView::Subscription subscription_;
+  bool draining_ = false;
   Timer drain_;
+  Timer reminder_;
 };
 
 }  // namespace lh

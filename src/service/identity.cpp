@@ -6,34 +6,49 @@
 #include "crypto/key_file.h"
 
 namespace lh {
-namespace {
 
-constexpr std::string_view kKeyKind = "service";
-
-Path key_file(const Path& state, const ServiceConfig& config) {
-  return state / "keys" / (config.name + ".key");
+Path service_file(const Path& state, const std::string& name, std::string_view ending) {
+  return state / "keys" / (name + std::string(ending));
 }
 
-}  // namespace
-
-std::optional<Identity> Identity::find(const Path& state, const ServiceConfig& config) {
-  const Path file = key_file(state, config);
-  const auto seed = config.key ? config.key : load_key(file, kKeyKind);
-  if (!seed && config.address) {
-    throw UsageError(fmt::format("service '{}' names an address, but its key {} is missing",
-                                 config.name, file.string()));
+std::optional<Identity> Identity::load(const Path& state, const std::string& name,
+                                       std::chrono::seconds period_length) {
+  const Path key_file = service_file(state, name);
+  const Path signing_file = service_file(state, name, ".signing");
+  const auto seed = load_key(key_file, kServiceKeyKind);
+  auto signing = SigningKeys::load(signing_file);
+  if (!signing) return seed ? std::optional(Identity(*seed)) : std::nullopt;
+  // Otherwise the operator could believe that the key was offline when it was not.
+  if (seed) {
+    throw UsageError(fmt::format("{} is there to keep {} off this machine; move one of them away",
+                                 signing_file.string(), key_file.filename().string()));
   }
-  if (!seed) return std::nullopt;
-  const Identity identity(*seed);
-  if (config.address && *config.address != identity.key()) {
+  if (signing->period_length != period_length) {
+    throw UsageError(fmt::format("{} was made for another network", signing_file.string()));
+  }
+  return Identity(std::move(*signing));
+}
+
+std::optional<Identity> Identity::find(const Path& state, const ServiceConfig& config,
+                                       std::chrono::seconds period_length) {
+  auto identity = config.key ? Identity(*config.key) : load(state, config.name, period_length);
+  const auto file = [&] {
+    const bool offline = identity && identity->signing_;
+    return service_file(state, config.name, offline ? ".signing" : ".key").string();
+  };
+  if (!identity && (config.address || config.standby)) {
+    throw UsageError(fmt::format("service '{}' {}, but its key {} is missing", config.name,
+                                 config.address ? "names an address" : "is a standby", file()));
+  }
+  if (identity && config.address && *config.address != identity->key()) {
     throw UsageError(fmt::format("service '{}' names an address, but {} is the key of another",
-                                 config.name, config.key ? "the key given" : file.string()));
+                                 config.name, config.key ? "the key given" : file()));
   }
   return identity;
 }
 
 Identity Identity::create(const Path& state, const ServiceConfig& config) {
-  return Identity(load_or_create_key(key_file(state, config), kKeyKind));
+  return Identity(load_or_create_key(service_file(state, config.name), kServiceKeyKind));
 }
 
 }  // namespace lh

@@ -1,27 +1,44 @@
 #pragma once
 
+#include <memory>
+
 #include "service/config.h"
+#include "service/signing_keys.h"
 
 namespace lh {
 
-// What lets a host speak for one address.
+inline constexpr std::string_view kServiceKeyKind = "service";
+
+// STATE/keys/NAME.key, or with another ending: ".signing" or ".clients".
+Path service_file(const Path& state, const std::string& name, std::string_view ending = ".key");
+
+// What lets a host speak for one address: its identity key, or signing keys for a limited time.
 class Identity {
  public:
-  // From the configuration, or from STATE/keys/NAME.key. Nothing if the key has yet to be made.
-  // Throws UsageError if it does not match the address that the configuration expects.
-  static std::optional<Identity> find(const Path& state, const ServiceConfig& config);
+  // From the configuration, or else from the state folder. Nothing if the key has yet to be made.
+  // Throws UsageError if the keys do not fit the configuration or the network.
+  static std::optional<Identity> find(const Path& state, const ServiceConfig& config,
+                                      std::chrono::seconds period_length);
   static Identity create(const Path& state, const ServiceConfig& config);
 
-  const ServiceKey& key() const { return key_.public_key(); }
+  const ServiceKey& key() const { return key_ ? key_->public_key() : signing_->service; }
   // Nothing if the host cannot sign for that period.
   std::optional<Delegation> delegation(Period period, std::chrono::seconds period_length) const {
-    return delegate(key_, period, period_length);
+    return key_ ? delegate(*key_, period, period_length) : signing_->find(period);
   }
+  // Null if the host has the identity key.
+  const SigningKeys* signing_keys() const { return signing_.get(); }
 
  private:
   explicit Identity(const Secret& seed) : key_(seed) {}
+  explicit Identity(SigningKeys keys)
+      : signing_(std::make_shared<const SigningKeys>(std::move(keys))) {}
+  static std::optional<Identity> load(const Path& state, const std::string& name,
+                                      std::chrono::seconds period_length);
 
-  IdentityKey key_;
+  // Exactly one is set.
+  std::optional<IdentityKey> key_;
+  std::shared_ptr<const SigningKeys> signing_;
 };
 
 }  // namespace lh

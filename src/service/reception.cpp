@@ -37,6 +37,8 @@ void Reception::consider(Visit& visit) {
     visits_.remove(visit);
     return;
   }
+  const auto& resume = visit.handshake->hello().resume;
+  if (resume && resume->id == wire::kContest) on_contested();
   if (const auto reason = objection(*visit.handshake)) return refuse(visit, *reason);
 
   const auto greeting = promise(visit);
@@ -51,11 +53,13 @@ void Reception::consider(Visit& visit) {
 
 wire::Verdict Reception::judge(const Visit& visit, bool& repeated) {
   if (!visit.handshake) return wire::Verdict::kGone;
-  // A session that resumes has its room already.
-  if (const wire::Hello& hello = visit.handshake->hello(); !hello.resume) {
-    if (sessions_.draining()) return wire::Verdict::kGone;
-    if (!sessions_.has_room(hello.port)) return wire::Verdict::kBusy;
+  const wire::Hello& hello = visit.handshake->hello();
+  // Even a refusal would keep a standby from taking over.
+  if (sessions_.draining() && (!hello.resume || sessions_.find(hello.resume->id) == nullptr)) {
+    return wire::Verdict::kGone;
   }
+  // A session that resumes has its room already.
+  if (!hello.resume && !sessions_.has_room(hello.port)) return wire::Verdict::kBusy;
   const auto finding = visit.introduction.point->replays.remember(visit.handshake->fingerprint());
   repeated = finding == ReplayMemory::Finding::kSeen;
   return finding == ReplayMemory::Finding::kFull ? wire::Verdict::kGone : wire::Verdict::kAccepted;

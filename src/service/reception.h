@@ -24,6 +24,9 @@ class Reception final : public Receiver {
   void receive(Introduction introduction) override;
   std::optional<wire::EarlyStamp> early_stamp() const override;
 
+  // Someone says that another host has this key. Anyone who can introduce can say so.
+  Callback<> on_contested;
+
   struct Counts {
     std::uint64_t joined = 0;
     std::uint64_t refused = 0;

@@ -2,14 +2,18 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/log.h"
+
 namespace lh {
 namespace {
 
 // As many as still fit the smallest descriptor.
 constexpr std::size_t kMostPrivatePoints = 4;
+// Lets a rival's last bid land, and limits what a visitor can cause by posing as one.
+constexpr Duration kAuditDelay = 2s;
 
-std::size_t most_points(const ServiceConfig& config) {
-  return config.clients ? kMostPrivatePoints : kSmallPoints;
+std::size_t most_points(const Readers& readers) {
+  return readers ? kMostPrivatePoints : kSmallPoints;
 }
 
 Publisher::Options publishing(Origin& origin, const Identity& identity) {
@@ -25,34 +29,71 @@ Publisher::Options publishing(Origin& origin, const Identity& identity) {
 }  // namespace
 
 Service::Service(HostCommons& commons, const Identity& identity, const ServiceConfig& config)
-    : origin_(commons.origin),
+    : commons_(commons),
+      origin_(commons.origin),
       identity_(identity),
-      mark_{origin_.random()(), origin_.random()()},
+      rivals_(origin_, commons.publishers.rings(), identity_),
+      succession_(origin_.loop(), origin_.random(), rivals_, config.standby),
       sessions_(origin_.loop(), origin_.random(), commons.sessions),
       reception_(origin_, identity.key(), sessions_),
       network_(origin_, colour_of(identity.key())),
-      points_(
-          {origin_.loop(), origin_.random(), commons.admission, commons.pace, network_, reception_},
-          most_points(config)),
-      publisher_(commons.publishers, publishing(origin_, identity_)) {
-  points_.on_change = [this] {
-    update_descriptor();
-    check_reachable();
+      publisher_(commons.publishers, publishing(origin_, identity_)),
+      audit_(origin_.loop()) {
+  succession_.on_role = [this] {
+    if (serving()) log::warning("taking over a service: no other host with its key answers");
+    if (succession_.role() == Succession::Role::kYielding) {
+      log::warning("giving up a service to another host that has the same key");
+    }
+    follow_role();
+  };
+  reception_.on_contested = [this] { audit_soon(); };
+  publisher_.on_rival = [this](const wire::Descriptor& descriptor) {
+    if (const auto rival = rivals_.read(descriptor)) succession_.meet(*rival);
   };
   publisher_.on_status = [this] { check_reachable(); };
-  configure(config);
+  configure(identity, config);
 }
 
-void Service::configure(const ServiceConfig& config) {
+void Service::configure(const Identity& identity, const ServiceConfig& config) {
+  identity_ = identity;
   readers_ = config.clients;
   sessions_.set_ports(config.ports);
   sessions_.set_clients(config.clients);
-  points_.set_most(most_points(config));
+  succession_.set_standby(config.standby);
+  follow_role();
+}
+
+void Service::follow_role() {
+  if (!serving()) {
+    publisher_.stop();
+    found_.clear();
+    // Visitors who hold our old descriptor must look again. Open streams go on.
+    if (succession_.role() == Succession::Role::kStandingBy) points_.reset();
+    return;
+  }
+  if (sessions_.draining()) return;
+  if (!points_) {
+    points_.emplace(PointContext{origin_.loop(), origin_.random(), commons_.admission,
+                                 commons_.pace, network_, reception_},
+                    most_points(readers_));
+    points_->on_change = [this] {
+      // A standby may have taken over meanwhile.
+      const bool cut_off = !found_.empty() && points_->working(points_->listed()) == 0;
+      if (std::exchange(cut_off_, cut_off) && !cut_off) audit_soon();
+      update_descriptor();
+      check_reachable();
+    };
+  }
+  points_->set_most(most_points(readers_));
   update_descriptor();
 }
 
+void Service::audit_soon() {
+  if (!audit_.running()) audit_.start(kAuditDelay, [this] { publisher_.audit(); });
+}
+
 void Service::wake() {
-  points_.wake();
+  if (points_) points_->wake();
   publisher_.retry();
 }
 
@@ -67,12 +108,13 @@ void Service::drain() {
 }
 
 void Service::update_descriptor() {
-  if (points_.listed().empty() || sessions_.draining()) return;
-  publisher_.set_contents({mark_, points_.listed()}, readers_);
+  if (!serving() || points_->listed().empty() || sessions_.draining()) return;
+  publisher_.set_contents({succession_.mark(), points_->listed()}, readers_);
 }
 
 void Service::check_reachable() {
-  if (publisher_.status().findable) found_ = points_.listed();
+  if (!serving() || sessions_.draining()) return;
+  if (publisher_.status().findable) found_ = points_->listed();
   if (announced_ || trouble()) return;
   announced_ = true;
   on_reachable();
@@ -80,16 +122,27 @@ void Service::check_reachable() {
 
 std::optional<std::string> Service::trouble() const {
   if (sessions_.draining()) return "it is stopping";
-  if (points_.working(points_.listed()) == 0) {
+  if (!serving()) {
+    if (succession_.hears_rival()) return "another host with the same key is serving it";
+    return origin_.trouble().value_or("it stands by, and is looking for the host that serves it");
+  }
+  if (points_->working(points_->listed()) == 0) {
     return origin_.trouble().value_or("it has no working introduction point");
   }
   // While a new revision is on its way, the last one serves if it names a point that still works.
   const Publisher::Status published = publisher_.status();
-  if (published.findable || (published.revision > 0 && points_.working(found_) > 0)) {
+  if (published.findable || (published.revision > 0 && points_->working(found_) > 0)) {
     return std::nullopt;
   }
   return "its descriptor is not published" +
          (published.trouble.empty() ? "" : ": " + published.trouble);
+}
+
+std::optional<std::string> Service::warning() const {
+  const SigningKeys* keys = identity_.signing_keys();
+  if (keys == nullptr) return std::nullopt;
+  const RosterView& roster = origin_.roster();
+  return keys->warning(roster.time_confirmed() ? roster.now() : origin_.loop().wall());
 }
 
 Json Service::status() {
@@ -97,6 +150,7 @@ Json Service::status() {
   const auto why = trouble();
   Json status{{"address", format_address(key())},
               {"reachable", !why},
+              {"standing_by", !serving()},
               {"period", published.period ? Json(*published.period) : Json()},
               {"revision", published.revision},
               {"acknowledged_by", Json::array()},
@@ -108,11 +162,18 @@ Json Service::status() {
   for (const NodeId& id : published.acknowledged_by) {
     status["acknowledged_by"].push_back(to_hex(id.bytes));
   }
-  for (const ListedPoint& point : points_.listed()) {
-    if (points_.working({point}) == 0) continue;
+  for (const ListedPoint& point : points_ ? points_->listed() : std::vector<ListedPoint>()) {
+    if (points_->working({point}) == 0) continue;
     status["introduction_points"].push_back(to_hex(point.relay.bytes));
   }
-  if (why || !published.trouble.empty()) status["trouble"] = why.value_or(published.trouble);
+  if (const SigningKeys* keys = identity_.signing_keys()) {
+    status["signing_keys_expire"] = keys->end().time_since_epoch() / 1s;
+  }
+  if (const auto notice = warning()) status["warning"] = *notice;
+  const bool waiting_its_turn = succession_.is_standby() && !serving() && succession_.hears_rival();
+  if (!waiting_its_turn && (why || !published.trouble.empty())) {
+    status["trouble"] = why.value_or(published.trouble);
+  }
   return status;
 }
 

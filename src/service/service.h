@@ -4,6 +4,7 @@
 #include "directory/publisher.h"
 #include "service/identity.h"
 #include "service/origin_network.h"
+#include "service/origin_rivals.h"
 #include "service/point_set.h"
 #include "service/reception.h"
 
@@ -24,9 +25,14 @@ class Service {
   Service(HostCommons& commons, const Identity& identity, const ServiceConfig& config);
 
   const ServiceKey& key() const { return identity_.key(); }
+  const Identity& identity() const { return identity_; }
   // For the same key. Only the streams of clients that are no longer allowed are touched.
-  void configure(const ServiceConfig& config);
-  void roster_changed() { points_.review_soon(); }
+  void configure(const Identity& identity, const ServiceConfig& config);
+  void roster_changed() {
+    if (points_) points_->review_soon();
+  }
+  // Otherwise it leaves the address to another host with the same key.
+  bool serving() const { return succession_.role() == Succession::Role::kServing; }
   // The host's network is back.
   void wake();
   // `done` gets nothing if the new revision is not acknowledged in time.
@@ -37,6 +43,8 @@ class Service {
 
   // Why a visit would not reach it now. Nothing if one would.
   std::optional<std::string> trouble() const;
+  // Whether its signing keys are running out.
+  std::optional<std::string> warning() const;
   // Not const: it looks at the backends.
   Json status();
 
@@ -44,21 +52,28 @@ class Service {
   Callback<> on_reachable;
 
  private:
+  void follow_role();
+  void audit_soon();
   void update_descriptor();
   void check_reachable();
 
+  HostCommons& commons_;
   Origin& origin_;
   Identity identity_;
   Readers readers_;
-  HostMark mark_;
+  OriginRivals rivals_;
+  Succession succession_;
   Sessions sessions_;
   Reception reception_;
   OriginNetwork network_;
-  PointSet points_;
+  // Nothing while it stands by.
+  std::optional<PointSet> points_;
   Publisher publisher_;
   // The points of the last descriptor that visitors could find.
   std::vector<ListedPoint> found_;
   bool announced_ = false;
+  bool cut_off_ = false;
+  Timer audit_;
 };
 
 }  // namespace lh

@@ -5,7 +5,6 @@ import os
 import pwd
 import queue
 import select
-import shutil
 import signal
 import socket
 import statistics
@@ -17,6 +16,7 @@ from pathlib import Path
 
 import pytest
 from harness import PATIENCE, echo, eventually, read_all, read_exactly
+from harness.servers import sshd_command
 
 MB = 1_000_000
 BLOCK = os.urandom(MB - 8)
@@ -99,19 +99,15 @@ socket.send_fds(socket.socket(fileno=1), [b"0"], [stream.fileno()])
 
 
 def test_ssh(lab, network, client):
-    sshd = shutil.which("sshd", path="/usr/sbin")
-    if not sshd:
-        pytest.skip("needs openssh-server")
-    if os.geteuid() == 0:
-        Path("/run/sshd").mkdir(exist_ok=True)  # Its service makes this, where that runs.
     folder = lab.folder("ssh")
+    sshd = sshd_command(folder)
     key = folder / "key"
     subprocess.run(["ssh-keygen", "-q", "-t", "ed25519", "-N", "", "-f", key], check=True)
     (folder / "proxy.py").write_text(PASS_SOCKET)
 
     def serve(stream):
         options = [f"-oAuthorizedKeysFile={key}.pub", "-oStrictModes=no"]
-        command = [sshd, "-i", "-f", os.devnull, "-h", key, *options]
+        command = [*sshd, "-i", "-f", os.devnull, "-h", key, *options]
         subprocess.run(command, stdin=stream, stdout=stream)
 
     host = lab.host(network, {22: lab.backend(serve)})

@@ -69,7 +69,6 @@ TEST_F(DescriptorTest, CannotBeReadWithoutTheAddress) {
   const auto descriptor = check(seal(contents(3))).value();
   const ServiceKey other = IdentityKey(random.draw<Secret>()).public_key();
   EXPECT_EQ(read_descriptor(descriptor, other, nullptr), Reading(Unreadable::kBadDescriptor));
-  EXPECT_FALSE(read_mark(descriptor, other));
 }
 
 TEST_F(DescriptorTest, OfAPrivateServiceOpensForItsClientsAlone) {
@@ -89,7 +88,10 @@ TEST_F(DescriptorTest, OfAPrivateServiceOpensForItsClientsAlone) {
     for (const DhKey& client : clients) EXPECT_EQ(read(bytes, &client), Reading(what));
     EXPECT_EQ(read(bytes), Reading(Unreadable::kKeyMissing));
     EXPECT_EQ(read(bytes, &stranger), Reading(Unreadable::kKeyRejected));
-    EXPECT_EQ(read_mark(check(bytes).value(), identity.public_key()), what.mark);
+    const DhKey host = host_reader(delegation);
+    const DhKey former_host = host_reader(delegate(identity, Period{8}, 4h));
+    EXPECT_EQ(read(bytes, &host), Reading(what));
+    EXPECT_EQ(read(bytes, &former_host), Reading(Unreadable::kKeyRejected));
   }
 }
 

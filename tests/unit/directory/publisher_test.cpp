@@ -52,15 +52,21 @@ TEST(Publisher, SaysWhyItIsNotAcknowledged) {
   EXPECT_THAT(status.trouble, HasSubstr("cannot write to its disk"));
 }
 
-TEST(Publisher, OutbidsItsFormerSelfUnlessToldNotTo) {
+TEST(Publisher, OutbidsItsFormerSelfAndSaysSo) {
   Scene scene;
   for (int i = 0; i < 3; ++i) scene.published();
   scene.kill_service();
   EXPECT_EQ(scene.published().revision, 4U);
-  scene.kill_service();
-  scene.outbid = [](const HostMark&) { return false; };
-  EXPECT_FALSE(scene.published().findable);
-  EXPECT_EQ(scene.acknowledged(scene.period()), 4U);
+  EXPECT_EQ(scene.rivals, std::vector<Revision>{3});
+}
+
+TEST(Publisher, AnAuditAsksEverySeat) {
+  Scene scene;
+  scene.published();
+  const auto before = scene.sent[Kind::kConfirm];
+  scene.publisher->audit();
+  scene.run(1s);
+  EXPECT_EQ(scene.sent[Kind::kConfirm], before + 5);
 }
 
 TEST(Publisher, SendsANewSeatTheDescriptor) {

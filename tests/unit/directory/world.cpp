@@ -159,7 +159,10 @@ void World::publish() {
     publisher = std::make_unique<Publisher>(
         *pool_, Publisher::Options{identity.public_key(),
                                    [this](Period period) { return delegation(period); },
-                                   [this] { return courier(service); }, outbid});
+                                   [this] { return courier(service); }});
+    publisher->on_rival = [this](const wire::Descriptor& rival) {
+      rivals.push_back(rival.revision);
+    };
     publisher->on_status = [this] { take_status(); };
     last_status_ = {};
     contents_.mark.start = random();

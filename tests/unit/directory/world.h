@@ -133,7 +133,7 @@ class World {
   const Node service;
   const Node client;
   const IdentityKey identity;
-  std::function<bool(const HostMark&)> outbid;
+  std::vector<Revision> rivals;
 
  private:
   class SimulatedCourier;

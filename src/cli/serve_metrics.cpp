@@ -1,0 +1,130 @@
+#include "cli/serve_metrics.h"
+
+#include <fmt/core.h>
+
+#include <nlohmann/json.hpp>
+
+#include "client/http_message.h"
+
+namespace lh {
+namespace {
+
+constexpr std::size_t kMostScrapes = 16;
+constexpr Duration kLongestScrape = 10s;
+
+struct Metric {
+  // Of the status. A list gives its length, and a truth 0 or 1.
+  const char* field;
+  std::string_view name;
+  std::string_view help;
+};
+
+constexpr auto kOfHost = std::to_array<Metric>({
+    {"healthy", "healthy", "1 if status reports no trouble or warning"},
+    {"services", "services", "Services of every kind"},
+    {"joining", "joins_under_way", "Visitors that are being met now"},
+    {"most_joining", "joins_allowed", "How many may be met at once"},
+});
+
+constexpr auto kOfService = std::to_array<Metric>({
+    {"reachable", "service_reachable", "1 if a visit would reach this host"},
+    {"standing_by", "service_standing_by", "1 if it leaves the service to another host"},
+    {"acknowledged_by", "service_directories", "Directories that hold the descriptor"},
+    {"introduction_points", "service_introduction_points", "Points that work"},
+    {"ports_down", "service_backends_down", "Ports whose backend is down"},
+    {"sessions", "service_sessions", "Open sessions"},
+    {"joined", "service_joined_total", "Visitors met at a rendezvous"},
+    {"refused", "service_refused_total", "Introductions answered with a refusal"},
+    {"signing_keys_expire", "service_signing_keys_expiry_timestamp_seconds", "When they run out"},
+});
+
+std::string heading(const Metric& metric) {
+  return fmt::format("# HELP lanternhouse_{0} {1}.\n# TYPE lanternhouse_{0} {2}\n", metric.name,
+                     metric.help, metric.name.ends_with("_total") ? "counter" : "gauge");
+}
+
+std::string sample(const Metric& metric, const Json& status, std::string_view labels) {
+  const auto value = status.find(metric.field);
+  if (value == status.end()) return {};
+  const std::uint64_t number = value->is_array()     ? value->size()
+                               : value->is_boolean() ? std::uint64_t{value->get<bool>()}
+                                                     : value->get<std::uint64_t>();
+  return fmt::format("lanternhouse_{}{} {}\n", metric.name, labels, number);
+}
+
+std::string response(std::string_view status, std::string_view body) {
+  return fmt::format(
+      "HTTP/1.1 {}\r\nContent-Type: text/plain; version=0.0.4\r\nContent-Length: {}\r\n"
+      "Connection: close\r\n\r\n{}",
+      status, body.size(), body);
+}
+
+}  // namespace
+
+std::string host_metrics(const Json& status, const std::function<bool(const std::string&)>& named) {
+  std::string page;
+  for (const Metric& metric : kOfHost) page += heading(metric) + sample(metric, status, "");
+  for (const Metric& metric : kOfService) {
+    page += heading(metric);
+    for (const Json& service : status["services"]) {
+      // No name holds a character that needs escaping.
+      const auto name = service["name"].get<std::string>();
+      if (named(name)) page += sample(metric, service, fmt::format("{{service=\"{}\"}}", name));
+    }
+  }
+  return page;
+}
+
+class MetricsServer::Scrape {
+ public:
+  Scrape(Loop& loop, MetricsServer& server, std::unique_ptr<Socket> socket)
+      : server_(server), socket_(std::move(socket)), limit_(loop) {
+    limit_.start(kLongestScrape, [this] { end(); });
+    socket_->when_readable([this] { read(); });
+  }
+
+ private:
+  void read() {
+    ByteArray<4096> block{};
+    const Transfer got = socket_->read(block);
+    if (got.status != Transfer::kDone && got.status != Transfer::kWouldBlock) return end();
+    request_.take(ByteSpan(block).first(got.size));
+    if (request_.stage() == HttpMessage::Stage::kHead) {
+      return socket_->when_readable([this] { read(); });
+    }
+    const std::string& target = request_.text();
+    const bool wanted = request_.stage() != HttpMessage::Stage::kMalformed &&
+                        request_.method() == "GET" &&
+                        target.substr(0, target.find('?')) == "/metrics";
+    unsent_ = wanted ? response("200 OK", server_.page_())
+                     : response("404 Not Found", "There is only GET /metrics.\n");
+    write();
+  }
+
+  void write() {
+    const Transfer sent = socket_->write(bytes_of(unsent_));
+    unsent_.erase(0, sent.size);
+    if (unsent_.empty() || sent.status == Transfer::kFailed) return end();
+    socket_->when_writable([this] { write(); });
+  }
+
+  void end() { server_.scrapes_.remove(*this); }
+
+  MetricsServer& server_;
+  std::unique_ptr<Socket> socket_;
+  HttpMessage request_{HttpMessage::Kind::kRequest};
+  std::string unsent_;
+  Timer limit_;
+};
+
+MetricsServer::MetricsServer(Loop& loop, const SocketAddress& address,
+                             std::function<std::string()> page)
+    : page_(std::move(page)),
+      listener_(loop, address, [this, &loop](std::unique_ptr<Socket> socket) {
+        if (scrapes_.size() >= kMostScrapes) return;
+        scrapes_.add(std::make_unique<Scrape>(loop, *this, std::move(socket)));
+      }) {}
+
+MetricsServer::~MetricsServer() = default;
+
+}  // namespace lh

@@ -1,0 +1,184 @@
+// `service ...`: the commands that change a running host, and those that make its keys.
+#include <fmt/core.h>
+
+#include <csignal>
+#include <nlohmann/json.hpp>
+
+#include "base/error.h"
+#include "base/log.h"
+#include "cli/ask.h"
+#include "cli/commands.h"
+#include "cli/serve_config.h"
+#include "crypto/address.h"
+#include "crypto/key_file.h"
+#include "roster/network_file.h"
+#include "service/identity.h"
+
+namespace lh {
+namespace {
+
+Option operand(std::string name, std::string placeholder, std::string help) {
+  return {std::move(name), std::move(placeholder), std::move(help), Option::kOperand, "", true};
+}
+
+Option name_operand() { return operand("name", "NAME", "The service"); }
+Option client_operand() { return operand("client", "CLIENT", "Your name for the client"); }
+
+Secret require_key(const Path& file) {
+  const auto seed = load_key(file, kServiceKeyKind);
+  if (!seed) throw UsageError(fmt::format("there is no key at {}", file.string()));
+  return *seed;
+}
+
+// A command whose operands are the fields of its request.
+Command request_command(const std::string& verb, std::string summary, const std::string& example,
+                        const std::vector<Option>& operands,
+                        const std::function<std::string(const Json&)>& describe = {}) {
+  std::vector<Option> options = operands;
+  options.insert(options.end(), {state_option("host"), json_option()});
+  return {.name = "service " + verb,
+          .summary = std::move(summary),
+          .example = fmt::format("lanternhouse service {} --state ./host{}", verb, example),
+          .options = options,
+          .run = [=](const Arguments& arguments) {
+            Json request{{"command", verb}};
+            for (const Option& field : operands) request[field.name] = arguments[field.name].text();
+            return print_answer(arguments, ask(arguments["state"].path(), request), describe);
+          }};
+}
+
+Json add_request(const Arguments& arguments) {
+  Json request{{"command", "add"},
+               {"name", read_name(arguments["name"])},
+               {"private", arguments.flag("private")},
+               {"ephemeral", arguments.flag("ephemeral")}};
+  for (const auto& [number, port] : read_port_flags(arguments)) {
+    const Path* path = std::get_if<Path>(&port.backend);
+    request["ports"][std::to_string(number)] =
+        path != nullptr ? "unix:" + path->string() : std::get<Endpoint>(port.backend).to_string();
+  }
+  if (const Setting* key = arguments.find("key"))
+    request["key"] = to_hex(require_key(key->path()).bytes);
+  return request;
+}
+
+int add(const Arguments& arguments) {
+  Loop loop;
+  Question question(loop, arguments["state"].path(), add_request(arguments));
+  const Json answer = question.await();
+  if (answer.contains("warning")) log::warning("{}", answer["warning"].get<std::string>());
+  const bool stays = !answer.contains("error") && arguments.flag("ephemeral");
+  if (stays) {
+    for (const int signal : {SIGINT, SIGTERM}) loop.on_signal(signal, [&] { loop.stop(); });
+  }
+  const int status = print_answer(arguments, answer, [](const Json& added) {
+    return added["name"].get<std::string>() + " " + added["address"].get<std::string>();
+  });
+  if (!stays) return status;
+  bool host_stopped = false;
+  question.when_hung_up([&] {
+    host_stopped = true;
+    loop.stop();
+  });
+  loop.run();
+  if (host_stopped) throw Error("the host has stopped");
+  return 0;
+}
+
+std::string describe_services(const Json& answer) {
+  std::string rows;
+  for (const Json& service : answer["services"]) {
+    rows +=
+        fmt::format("{}{} {} {} {}", rows.empty() ? "" : "\n", service["name"].get<std::string>(),
+                    service["address"].get<std::string>(), service["kind"].get<std::string>(),
+                    service["reachable"].get<bool>() ? "reachable" : "unreachable");
+  }
+  return rows.empty() ? "no services" : rows;
+}
+
+int make_key(const Arguments& arguments) {
+  const Path state = arguments["state"].path();
+  const std::string name = read_name(arguments["name"]);
+  // A new key beside these would be a new address.
+  if (const auto signing = SigningKeys::load(service_file(state, name, ".signing"))) {
+    print_line(format_address(signing->service));
+    return 0;
+  }
+  make_private_folder(state);
+  print_line(format_address(Identity::create(state, {.name = name}).key()));
+  return 0;
+}
+
+int sign(const Arguments& arguments) {
+  const std::string name = read_name(arguments["name"]);
+  const IdentityKey identity(require_key(service_file(arguments["state"].path(), name)));
+  const auto network = NetworkFile::load(arguments["network"].path());
+  const auto now = std::chrono::floor<WallTime::duration>(std::chrono::system_clock::now());
+  const auto keys =
+      SigningKeys::make(identity, network.parameters.period, now, arguments["for"].duration());
+  keys.save(arguments["out"].path());
+  print_line(fmt::format("{} can be served from {} until {}", name, format_utc(keys.start()),
+                         format_utc(keys.end())));
+  return 0;
+}
+
+}  // namespace
+
+Command service_add_command() {
+  return {.name = "service add",
+          .summary = "Add a service to a running host, and print its address once it is reachable.",
+          .example = "lanternhouse service add --state ./host wiki --port 80=unix:/run/wiki.sock",
+          .options = {name_operand(),
+                      {"port", "PORT=BACKEND", "A backend is HOST:PORT or unix:PATH", Option::kList,
+                       "", true},
+                      {"key", "FILE", "Use this key, which the host does not store"},
+                      {"private", "", "Admit only the clients that are allowed", Option::kSwitch},
+                      {"ephemeral", "", "Store nothing, and serve only while this command runs",
+                       Option::kSwitch},
+                      state_option("host"),
+                      json_option()},
+          .run = add};
+}
+
+Command service_remove_command() {
+  return request_command("remove", "End a service that was added, and reset its streams.", " wiki",
+                         {name_operand()});
+}
+
+Command service_list_command() {
+  return request_command("list", "List a running host's services.", "", {}, describe_services);
+}
+
+Command service_allow_command() {
+  return request_command(
+      "allow", "Let a client visit a private service.", " ssh alice KEY",
+      {name_operand(), client_operand(), operand("key", "KEY", "What 'client key' printed")});
+}
+
+Command service_revoke_command() {
+  return request_command("revoke", "Shut a client out, and end its streams at once.", " ssh alice",
+                         {name_operand(), client_operand()});
+}
+
+Command service_key_command() {
+  return {.name = "service key",
+          .summary = "Make a service's identity key if need be, and print its address.",
+          .example = "lanternhouse service key --state /media/vault tips",
+          .options = {name_operand(), state_option("host")},
+          .run = make_key};
+}
+
+Command service_sign_command() {
+  return {.name = "service sign",
+          .summary = "Make signing keys for a host, so that the identity key can stay offline.",
+          .example = "lanternhouse service sign --state /media/vault tips --out tips.signing",
+          .options = {name_operand(),
+                      {"for", "TIME", "How long they last", Option::kValue, "180d"},
+                      {"out", "FILE", "A new file, to copy to the host as STATE/keys/NAME.signing",
+                       Option::kValue, "", true},
+                      state_option("host"),
+                      network_option()},
+          .run = sign};
+}
+
+}  // namespace lh

@@ -1,0 +1,19 @@
+#pragma once
+
+#include "service/config.h"
+
+namespace lh {
+
+// The clients of a private service that were allowed by name. On disk it is a TOML file with a
+// line `NAME = "PUBLIC KEY"` for each.
+using GuestList = std::map<std::string, DhPublic>;
+
+// Nothing if the file is missing. Throws UsageError, with the line.
+std::optional<GuestList> load_guests(const Path& file);
+// Throws Error.
+void save_guests(const Path& file, const GuestList& guests);
+
+// Those that the configuration lists, and the guests. Throws UsageError if there are too many.
+Readers all_clients(const ServiceConfig& config, const GuestList& guests);
+
+}  // namespace lh

@@ -1,0 +1,111 @@
+#include "service/origin_rivals.h"
+
+#include "circuit/dial.h"
+#include "session/handshake.h"
+#include "wire/codec.h"
+
+namespace lh {
+namespace {
+
+constexpr int kAttempts = 2;
+constexpr double kToDirectory = 4;
+
+class DialledKnock final : public Knock {
+ public:
+  DialledKnock(Origin& origin, const ServiceKey& service, const ListedPoint& point,
+               std::optional<ClientHandshake> handshake)
+      : handshake_(std::move(handshake)), limit_(origin.loop()) {
+    if (!handshake_) {
+      give_up_after(0s);
+      return;
+    }
+    const wire::Introduce introduce{point.token, std::nullopt, handshake_->message()};
+    dial_ = std::make_unique<Dial>(origin, colour_of(service), point.relay,
+                                   wire::ToIntroPoint{wire::encode<wire::IntroRequest>(introduce)},
+                                   kAttempts);
+    dial_->on_failed = [this] { on_answer(Answer::kNone); };
+    dial_->on_reply = [this](std::unique_ptr<Circuit> circuit, ByteSpan reply) {
+      circuit_ = std::move(circuit);
+      circuit_->on_message = [this](ByteSpan message) { hear(message); };
+      circuit_->on_closed = [this] { on_answer(Answer::kNone); };
+      dial_.reset();
+      give_up_after(wire::kLongestIntroduction);
+      hear(reply);
+    };
+  }
+
+ private:
+  void give_up_after(Duration span) {
+    limit_.start(span, [this] { on_answer(Answer::kNone); });
+  }
+
+  void hear(ByteSpan message) {
+    const auto reply = wire::decode<wire::IntroReply>(message).value_or(wire::IntroGone{});
+    // A point says waiting, then accepted, once each.
+    if (reply.index() == progress_ && progress_ < 2) {
+      ++progress_;
+      return;
+    }
+    const auto* refused = std::get_if<wire::IntroRefused>(&reply);
+    if (refused != nullptr && handshake_->read_refusal(refused->sealed)) {
+      return on_answer(Answer::kAlive);
+    }
+    on_answer(std::holds_alternative<wire::IntroBusy>(reply) ? Answer::kBusy : Answer::kNone);
+  }
+
+  std::optional<ClientHandshake> handshake_;
+  std::unique_ptr<Dial> dial_;
+  std::unique_ptr<Circuit> circuit_;
+  std::size_t progress_ = 0;
+  Timer limit_;
+};
+
+std::optional<Rival> rival_in(const Reading& reading, bool is_private) {
+  const auto* contents = std::get_if<DescriptorContents>(&reading);
+  return contents != nullptr ? std::optional(Rival{*contents, is_private}) : std::nullopt;
+}
+
+}  // namespace
+
+std::optional<DhKey> OriginRivals::reader(Period period) const {
+  const auto delegation = identity_.delegation(period, origin_.roster()->parameters().period);
+  return delegation ? std::optional(host_reader(*delegation)) : std::nullopt;
+}
+
+std::optional<Rival> OriginRivals::read(const wire::Descriptor& descriptor) const {
+  if (auto rival = rival_in(read_descriptor(descriptor, identity_.key(), nullptr), false)) {
+    return rival;
+  }
+  const auto key = reader(descriptor.certificate.period);
+  return key ? rival_in(read_descriptor(descriptor, identity_.key(), &*key), true) : std::nullopt;
+}
+
+void OriginRivals::look_up(std::function<void(std::optional<Rival>)> done) {
+  const std::vector<Period> periods = origin_.roster().periods();
+  if (lookup_ || periods.empty()) return;
+  lookup_ = std::make_unique<Lookup>(origin_.loop(), origin_.random(), rings_,
+                                     origin_.courier(colour_of(identity_.key())),
+                                     Lookup::Request{.service = identity_.key(),
+                                                     .client_key = reader(periods.front()),
+                                                     .patience = origin_.patience(kToDirectory)});
+  lookup_->on_hint = [done](const Fetched& hint) {
+    if (auto rival = rival_in(hint.reading, hint.is_private)) done(std::move(rival));
+  };
+  lookup_->on_done = [this, done = std::move(done)](const LookupResult& result) {
+    const bool absent = result.outcome == LookupResult::Outcome::kNotFound;
+    lookup_.reset();
+    if (absent) done(std::nullopt);
+  };
+}
+
+std::unique_ptr<Knock> OriginRivals::knock(const ListedPoint& point, bool is_private,
+                                           bool contest) {
+  const wire::Ticket ticket{contest ? wire::kContest : origin_.random().draw<wire::SessionId>()};
+  const auto stranger = is_private ? std::optional(DhKey::generate()) : std::nullopt;
+  return std::make_unique<DialledKnock>(
+      origin_, identity_.key(), point,
+      ClientHandshake::start({identity_.key(), point.token.bytes}, point.key, {.resume = ticket},
+                             stranger ? &*stranger : nullptr));
+}
+
+}  // namespace lh

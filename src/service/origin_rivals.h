@@ -1,0 +1,35 @@
+#pragma once
+
+#include "circuit/origin.h"
+#include "directory/lookup.h"
+#include "service/identity.h"
+#include "service/succession.h"
+
+namespace lh {
+
+// Finds and questions the other hosts of one service, over real circuits.
+//
+// A knock asks to resume a session that does not exist. The rival's sealed refusal proves that it
+// is alive, and costs it no circuit.
+class OriginRivals final : public RivalPort {
+ public:
+  OriginRivals(Origin& origin, RosterRings& rings, const Identity& identity)
+      : origin_(origin), rings_(rings), identity_(identity) {}
+
+  bool online() const override { return !origin_.trouble(); }
+  void look_up(std::function<void(std::optional<Rival>)> done) override;
+  std::unique_ptr<Knock> knock(const ListedPoint& point, bool is_private, bool contest) override;
+
+  // For a descriptor whose signature has been checked.
+  std::optional<Rival> read(const wire::Descriptor& descriptor) const;
+
+ private:
+  std::optional<DhKey> reader(Period period) const;
+
+  Origin& origin_;
+  RosterRings& rings_;
+  const Identity& identity_;
+  std::unique_ptr<Lookup> lookup_;
+};
+
+}  // namespace lh

@@ -1,0 +1,96 @@
+#include "service/signing_keys.h"
+
+#include <fmt/chrono.h>
+
+#include <utility>
+
+#include "base/error.h"
+#include "roster/calendar.h"
+#include "roster/toml.h"
+#include "wire/stored.h"
+
+namespace lh {
+namespace {
+
+constexpr Calendar::Span kLongestNotice = 30 * 24h;
+
+Calendar calendar_of(std::chrono::seconds period_length) {
+  Parameters parameters;
+  parameters.period = period_length;
+  return Calendar(parameters);
+}
+
+}  // namespace
+
+SigningKeys SigningKeys::make(const IdentityKey& identity, std::chrono::seconds period_length,
+                              WallTime now, std::chrono::seconds span) {
+  if (std::cmp_greater(span / period_length, kMostPeriods)) {
+    throw UsageError(fmt::format("on this network, signing keys can last {} at most",
+                                 format_duration(period_length * kMostPeriods)));
+  }
+  const Calendar calendar = calendar_of(period_length);
+  SigningKeys keys{identity.public_key(), period_length};
+  for (Period period = calendar.period_at(now - period_length);
+       period <= calendar.period_at(now + span); period = next(period)) {
+    keys.delegations.push_back(delegate(identity, period, period_length));
+  }
+  return keys;
+}
+
+std::optional<SigningKeys> SigningKeys::load(const Path& file) {
+  try {
+    auto keys = wire::restore<SigningKeys>(file);
+    if (keys && (keys->delegations.empty() || keys->period_length < 1s ||
+                 !keys->delegations.front().belongs_to(keys->service, keys->period_length))) {
+      wire::throw_damaged(file);
+    }
+    return keys;
+  } catch (const Error& error) {
+    throw UsageError(error.what());
+  }
+}
+
+void SigningKeys::save(const Path& file) const {
+  Bytes body = wire::encode(*this);
+  Bytes whole = wire::frame_stored(kFormat, body);
+  const bool created = create_file(file, whole);
+  wipe(body);
+  wipe(whole);
+  if (!created) {
+    throw UsageError(fmt::format("{} exists, and keys are never overwritten", file.string()));
+  }
+}
+
+std::optional<Delegation> SigningKeys::find(Period period) const {
+  const std::uint64_t index = static_cast<std::uint64_t>(period) -
+                              static_cast<std::uint64_t>(delegations.front().certificate.period);
+  if (index >= delegations.size() || delegations[index].certificate.period != period) {
+    return std::nullopt;
+  }
+  return delegations[index];
+}
+
+WallTime SigningKeys::start() const {
+  return calendar_of(period_length).start(delegations.front().certificate.period);
+}
+
+WallTime SigningKeys::end() const {
+  return calendar_of(period_length).end(delegations.back().certificate.period);
+}
+
+std::optional<std::string> SigningKeys::warning(WallTime now) const {
+  if (now < start()) {
+    return fmt::format("its signing keys start only at {}; check the clock where they were made",
+                       format_utc(start()));
+  }
+  if (end() - now > std::min(kLongestNotice, (end() - start()) / 2)) return std::nullopt;
+  return fmt::format("its signing keys {} out at {}; make more with 'lanternhouse service sign'",
+                     now < end() ? "run" : "ran", format_utc(end()));
+}
+
+std::string format_utc(WallTime time) {
+  return fmt::format("{:%Y-%m-%d %H:%M} UTC",
+                     fmt::gmtime(std::chrono::system_clock::to_time_t(time)));
+}
+
+}  // namespace lh

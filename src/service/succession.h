@@ -1,0 +1,103 @@
+#pragma once
+
+#include <set>
+
+#include "base/owned.h"
+#include "base/scheduler.h"
+#include "directory/descriptor.h"
+
+namespace lh {
+
+// A host with this service's key, as a descriptor shows it.
+struct Rival {
+  DescriptorContents contents;
+  bool is_private = false;
+};
+
+// One question to a rival, through one of its introduction points. Destroying it ends it.
+class Knock {
+ public:
+  enum class Answer : std::uint8_t {
+    // Sealed by the rival, for this knock alone.
+    kAlive,
+    // The point's word only.
+    kBusy,
+    kNone,
+  };
+  virtual ~Knock() = default;
+  Callback<Answer> on_answer;
+};
+
+// The network, as a Succession sees it.
+class RivalPort {
+ public:
+  virtual ~RivalPort() = default;
+  // While the host itself is cut off, a rival's silence means nothing.
+  virtual bool online() const = 0;
+  // Does nothing while the last is under way. `done` gets nothing if a quorum has no descriptor,
+  // and is not called if the directories cannot say.
+  virtual void look_up(std::function<void(std::optional<Rival>)> done) = 0;
+  // A knock that contests also has the rival check whose descriptor the directories hold.
+  virtual std::unique_ptr<Knock> knock(const ListedPoint& point, bool is_private, bool contest) = 0;
+};
+
+// Decides whether this host is the one that serves an address, among all that have its key.
+//
+// It gives way only to a host of higher rank that has just proved to be alive, so no old descriptor
+// and no relay can take a lone host off the air. Ranks are a total order, so of two live hosts
+// exactly one gives way. It takes over when the one that it watches has been silent for 15 s or so.
+class Succession {
+ public:
+  enum class Role : std::uint8_t {
+    kServing,
+    // It publishes no more, but keeps its points while the directories may still list them.
+    kYielding,
+    kStandingBy,
+  };
+
+  // A standby starts by watching, and ranks below every host that is not one.
+  Succession(Scheduler& scheduler, Random& random, RivalPort& port, bool standby);
+
+  Role role() const { return role_; }
+  bool is_standby() const { return standby_; }
+  // For this host's descriptors. Its `host` is the rank.
+  HostMark mark() const;
+  // Whether the host that it watches answered lately.
+  bool hears_rival() const { return heard_ && !in_doubt(); }
+
+  // A standby that is promoted serves at once. Does not call `on_role`.
+  void set_standby(bool standby);
+  // A directory held that host's descriptor, which the publisher is outbidding.
+  void meet(const Rival& rival);
+
+  Callback<> on_role;
+
+ private:
+  bool in_doubt() const { return silent_rounds_ > 1; }
+  void begin(Role role);
+  void round();
+  void found(std::optional<Rival> rival);
+  void knock(const ListedPoint& point, bool contest);
+  void hear(const NodeId& point, Knock::Answer answer);
+  void aim_at(std::optional<Rival> rival);
+
+  Scheduler& scheduler_;
+  Random& random_;
+  RivalPort& port_;
+  const HostMark drawn_;
+  bool standby_;
+  Role role_ = Role::kServing;
+
+  std::optional<Rival> rival_;
+  // All are for `rival_`. Each ends within 15 s, so there are a few for each point at most.
+  Owned<Knock> knocks_;
+  std::set<NodeId> busy_;
+  int silent_rounds_ = 0;
+  bool heard_ = false;
+  // The directories may hold this host's descriptor, and the rival not know it.
+  bool listed_ = false;
+  Time next_lookup_{};
+  Timer timer_;
+};
+
+}  // namespace lh

@@ -1,0 +1,180 @@
+"""docs/guides/newsroom.md from top to bottom, with nginx, sshd, ssh and curl."""
+
+import filecmp
+import json
+import os
+import pwd
+import shlex
+import shutil
+import signal
+import subprocess
+import tempfile
+from pathlib import Path
+
+import pytest
+from harness import Host, SocksError, ask, eventually, read_exactly
+from harness.guides import Guide
+from harness.servers import running, server_program, sshd_command
+from prometheus_client.parser import text_string_to_metric_families
+
+ME = pwd.getpwuid(os.geteuid()).pw_name
+WEB_USER = "www-data" if ME == "root" else ME
+
+# What Debian's own nginx.conf does, inside the test's folder.
+NGINX = """daemon off; user {user}; pid {root}/nginx.pid; events {{}}
+http {{ {temporary} access_log {root}/access.log; include {site}; }}"""
+
+
+class Newsroom:
+    """Each step is a section of the guide."""
+
+    def __init__(self, lab, network):
+        self.lab, self.network = lab, network
+        # Short enough for a socket's path, and open to nginx's workers.
+        self.root = root = Path(lab.enter_context(tempfile.TemporaryDirectory()))
+        root.chmod(0o755)
+        self.alice = lab.client(network)
+        self.state = root / "host/state"
+        words = {path: f"{root}{path}" for path in ("/etc/", "/run/", "/srv/", "/media/")}
+        words |= {"/var/lib/lanternhouse/host": self.state, "www-data": WEB_USER}
+        words |= {f"127.0.0.1:{port}": f"127.0.0.1:{lab.port()}" for port in (22, 9452)}
+        words["127.0.0.1:9450"] = f"127.0.0.1:{self.alice.socks_port}"
+        self.guide = Guide("newsroom.md", root, words)
+        for folder in "run host home/lanternhouse etc/lanternhouse media/stick".split():
+            (root / folder).mkdir(parents=True)
+        shutil.copy(network.file, root / "etc/lanternhouse")
+        (root / "home/lanternhouse/client").symlink_to(self.alice.state)
+        self.guide.env["XDG_STATE_HOME"] = str(root / "home")
+        self.inbox = root / "srv/tips/inbox"
+
+    def serve(self, section, folder):
+        host = Host(folder, shlex.split(self.guide.take(section))[1:])
+        self.lab.callback(host.close)
+        return host
+
+    def website(self):
+        site = self.guide.write("The website")
+        self.guide.run("The website")
+        kinds = "client_body proxy fastcgi uwsgi scgi".split()
+        temporary = "".join(f"{kind}_temp_path {self.root}/{kind};" for kind in kinds)
+        config = self.root / "nginx.conf"
+        text = NGINX.format(user=WEB_USER, root=self.root, temporary=temporary, site=site)
+        config.write_text(text)
+        self.lab.enter_context(running(server_program("nginx"), "-e", "stderr", "-c", config))
+        eventually((self.root / "run/tips.sock").exists)
+
+    def the_host(self):
+        self.config = self.guide.write("The host")
+        self.host = self.serve("The host", self.root / "host")
+        self.tips, self.ssh = map(self.host.address_of, ("tips", "ssh"))
+        self.guide.words |= {"TIPS.lantern": self.tips, "SSH.lantern": self.ssh}
+        assert "port 22 of 'ssh' will look local" in self.host.log.read_text()
+        assert b"curl -T" in self.alice.get(self.tips)
+
+        with open(self.root / "leak.zip", "wb") as leak:
+            for _ in range(500):
+                leak.write(os.urandom(1_000_000))
+        self.guide.run("The host")
+        (received,) = self.inbox.iterdir()
+        assert filecmp.cmp(received, leak.name, shallow=False)
+        for path in ("/upload", f"/upload/{received.name}", f"/inbox/{received.name}"):
+            assert self.alice.curl(f"http://{self.tips}{path}", "--fail").returncode == 22
+        received.unlink()
+        os.unlink(leak.name)
+
+    def one_visitor_is_limited(self):
+        def begin_upload(user):
+            stream = self.alice.connect(self.tips, user=user)
+            head = b"PUT /upload HTTP/1.1\r\nHost: a\r\nContent-Length: 9\r\nExpect: 100-continue"
+            stream.sendall(head + b"\r\n\r\n")
+            return stream, int(read_exactly(stream, 12)[9:])
+
+        uploads = [begin_upload(user) for user in ["greedy"] * 9 + ["another"]]
+        assert [status for _, status in uploads] == [100] * 8 + [503, 100]
+        for stream, _ in uploads:
+            stream.close()
+        eventually(lambda: not any((self.root / "srv/tips/partial").iterdir()))
+        assert not any(self.inbox.iterdir()) and not (self.root / "access.log").read_text()
+
+    def private_ssh(self):
+        key = self.root / "ssh-key"
+        subprocess.run(["ssh-keygen", "-q", "-t", "ed25519", "-N", "", "-f", key], check=True)
+        flags = ["-D", "-e", "-f", self.guide.write("Private SSH"), "-h", key, "-oPidFile=none"]
+        flags += [f"-oAuthorizedKeysFile={key}.pub", "-oStrictModes=no"]
+        self.lab.enter_context(running(*sshd_command(self.root), *flags))
+        eventually(lambda: self.host.status()["healthy"])
+        (self.root / "known").write_text(f"{self.ssh} {key.with_suffix('.pub').read_text()}")
+        self.guide.words["ssh -o"] = f"ssh -F none -i {key} -oUserKnownHostsFile=known -o"
+
+        assert self.refusal() == 0xF4
+        self.guide.words["ALICES-KEY"] = self.guide.run("Private SSH").strip()
+        assert self.refusal() == 0xF5
+        self.guide.run("Private SSH")
+        assert "42\n" in self.guide.run("Private SSH", input="echo $((6 * 7))\n")
+
+        with self.alice.connect(self.ssh, 22) as stream:
+            assert stream.recv(1000).startswith(b"SSH-2.0")
+            self.guide.run("Private SSH")
+            with pytest.raises(ConnectionResetError):
+                stream.recv(1)
+        assert self.refusal() == 0xF5
+
+    def refusal(self):
+        with pytest.raises(SocksError) as refused:
+            self.alice.connect(self.ssh, 22)
+        return refused.value.code
+
+    def offline_key(self):
+        section = "Keeping the identity key offline"
+        vault = self.root / "media/vault"
+        (vault / "keys").mkdir(parents=True)
+        shutil.move(self.state / "keys/tips.key", vault / "keys")
+        shutil.copy(self.network.file, vault)
+        assert "tips can be served from" in self.guide.run(section)
+        self.guide.run(section)
+        self.host.signal(signal.SIGHUP)
+        eventually(lambda: "signing_keys_expire" in json.dumps(self.host.status()))
+        assert "revision" in self.host.ask("publish", "tips")
+        assert self.alice.get(self.tips, "/", "--proxy-user", "after:signing")
+
+    def running_it(self):
+        eventually(lambda: self.host.status()["healthy"])
+        output = self.guide.run("Running it")
+        assert "healthy: yes" in output
+        page = "".join(f"{line}\n" for line in output.split("\n") if "lanternhouse_" in line)
+        values = {
+            (sample.name.removeprefix("lanternhouse_"), sample.labels.get("service")): sample.value
+            for family in text_string_to_metric_families(page)
+            for sample in family.samples
+        }
+        assert values["healthy", None] == 1 and values["service_joined_total", "tips"] >= 4
+        assert values["service_signing_keys_expiry_timestamp_seconds", "tips"] > 1e9
+        relays = [node.id for node in self.network.relays()]
+        assert not any(word in page for word in (self.tips[:16], self.ssh[:16], "127.", *relays))
+
+    def standby_from_a_backup(self):
+        folder = self.lab.folder("standby")
+        shutil.copytree(self.state / "keys", folder / "state/keys")
+        files = {file.name: file.stat().st_mode & 0o777 for file in folder.glob("state/keys/*")}
+        assert files == dict.fromkeys(["tips.signing", "ssh.key", "ssh.clients"], 0o600)
+        # Here the two share a machine, and so cannot share a port.
+        self.config.write_text(self.config.read_text().replace("metrics =", "#"))
+        standby = self.serve("A standby host", folder)
+        eventually(lambda: ask("status", standby.state).get("healthy"))
+        assert not standby.lines()
+        self.host.kill()
+        assert list(map(standby.address_of, ("tips", "ssh"))) == [self.tips, self.ssh]
+        assert self.alice.get(self.tips, "/", "--proxy-user", "after:takeover")
+        assert self.refusal() == 0xF5
+
+
+def test_the_newsroom_guide(lab, network):
+    newsroom = Newsroom(lab, network)
+    newsroom.website()
+    newsroom.the_host()
+    newsroom.one_visitor_is_limited()
+    newsroom.private_ssh()
+    newsroom.offline_key()
+    newsroom.running_it()
+    newsroom.standby_from_a_backup()
+    assert not newsroom.guide.untaken()

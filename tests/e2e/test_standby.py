@@ -1,0 +1,157 @@
+"""Several hosts with one key, signing keys in place of the key, and the list of clients."""
+
+import shutil
+import signal
+
+import pytest
+from harness import Host, SocksError, echo, eventually, read_exactly, run
+
+FAKETIME = {
+    "LD_PRELOAD": "/usr/$LIB/faketime/libfaketime.so.1",
+    "ASAN_OPTIONS": "verify_asan_link_order=0",
+}
+
+
+def saying(lab, word):
+    return lab.backend(lambda stream: (stream.sendall(word), echo(stream)), unix=True)
+
+
+def host_with(lab, network, keys, word, *flags, **more):
+    """A host that starts with a copy of those key files, and whose backend says one letter."""
+    folder = lab.folder("host")
+    shutil.copytree(keys, folder / "state/keys")
+    port = f"--port=80={saying(lab, word).target}"
+    host = Host(folder, ["serve", "--network", network.file, port, *flags], **more)
+    lab.callback(host.close)
+    return host
+
+
+def service(host):
+    return eventually(lambda: host.status().get("services"))[0]
+
+
+def answerer(client, address, user):
+    try:
+        with client.connect(address, user=user) as stream:
+            return stream.recv(1)
+    except (SocksError, ConnectionResetError):
+        return None
+
+
+@pytest.fixture
+def vault(tmp_path):
+    return tmp_path / "vault"
+
+
+@pytest.fixture
+def address(vault):
+    return run("service", "key", "default", "--state", vault).stdout.strip()
+
+
+def sign(vault, network, folder, span, **options):
+    flags = ["--network", network.file, "--for", span, "--out", folder / "default.signing"]
+    return run("service", "sign", "default", "--state", vault, *flags, **options)
+
+
+def test_a_standby_replaces_a_frozen_private_host_and_gives_way_again(
+    lab, network, client, vault, address
+):
+    keys = lab.folder("keys")
+    sign(vault, network, keys, "90d")
+    public = run("client", "key", address, "--state", client.state).stdout.strip()
+    # As an editor on Windows would save it.
+    (keys / "default.clients").write_bytes(f'\ufeffAlice = "{public.upper()}"\r\n'.encode())
+    first = host_with(lab, network, keys, b"1", "--private")
+    assert first.address == address
+    standby = host_with(lab, network, keys, b"2", "--private", "--standby")
+    eventually(lambda: standby.status().get("healthy"))
+    assert service(standby)["standing_by"] and not service(standby)["reachable"]
+    assert "stands by" in standby.ask("publish")["message"]
+    assert answerer(client, address, "before") == b"1"
+
+    first.pause()
+    assert standby.address == address
+    stream = client.connect(address, user="during")
+    assert stream.recv(1) == b"2"
+
+    first.resume()
+    eventually(lambda: not service(standby)["introduction_points"], "the standby to give way")
+    eventually(lambda: first.status()["healthy"] and standby.status()["healthy"])
+    assert answerer(client, address, "after") == b"1"
+    stream.sendall(b"still here")
+    assert read_exactly(stream, 10) == b"still here"
+
+
+def test_two_live_hosts_settle_on_one(lab, network, client, vault, address):
+    hosts = {word: host_with(lab, network, vault / "keys", word) for word in (b"1", b"2")}
+
+    def loser():
+        seen = {word: service(host) for word, host in hosts.items()}
+        gone = [word for word in seen if seen[word]["standing_by"]]
+        return gone and not seen[gone[0]]["introduction_points"] and gone[0]
+
+    outbid = hosts.pop(eventually(loser))
+    ((word, winner),) = hosts.items()
+    eventually(lambda: "another host" in outbid.status().get("trouble", ""))
+    assert not service(outbid)["reachable"] and not service(outbid)["acknowledged_by"]
+    eventually(lambda: winner.status()["healthy"])
+    revision = client.ask("fetch", address)["revision"]
+    # Each knock is refused, and so counted: this is longer than a takeover takes.
+    knocks = service(winner)["refused"]
+    eventually(lambda: service(winner)["refused"] >= knocks + 7)
+    assert client.ask("fetch", address)["revision"] == revision
+    assert answerer(client, address, "settled") == word
+
+
+def test_a_standby_does_not_wait_for_a_draining_host(lab, network, client, vault, address):
+    first = host_with(lab, network, vault / "keys", b"1", "--drain", "10m")
+    stream = lab.enter_context(client.connect(first.address))
+    assert stream.recv(1) == b"1"
+    standby = host_with(lab, network, vault / "keys", b"2", "--standby")
+    eventually(lambda: standby.status().get("healthy"))
+    first.signal(signal.SIGTERM)
+    assert answerer(client, standby.address, "new") == b"2"
+    stream.sendall(b"still here")
+    assert read_exactly(stream, 10) == b"still here"
+
+
+def test_signing_keys_warn_run_out_and_are_renewed(lab, network, client, vault, address):
+    def made_ago(days):
+        folder = lab.folder("keys")
+        sign(vault, network, folder, "90d", env={**FAKETIME, "FAKETIME": f"-{days}d"})
+        return folder
+
+    def install(folder):
+        shutil.copy(folder / "default.signing", host.state / "keys")
+        host.signal(signal.SIGHUP)
+
+    host = host_with(lab, network, made_ago(100), b"1")
+    eventually(lambda: "no signing key" in service(host).get("trouble", ""))
+    assert "ran out" in host.log.read_text() and not host.lines()
+
+    install(made_ago(65))
+    assert answerer(client, host.address, "old") == b"1"
+    eventually(lambda: "signing keys run out" in host.status().get("trouble", ""))
+    assert "run out" in host.log.read_text()
+
+    install(fresh := made_ago(0))
+    eventually(lambda: host.status()["healthy"])
+    assert "never overwritten" in sign(vault, network, fresh, "9d", status=2).stderr
+    assert run("service", "key", "default", "--state", host.state).stdout.strip() == address
+    assert [file.name for file in host.state.glob("keys/*")] == ["default.signing"]
+
+
+def test_keys_that_do_not_fit_stop_the_host(network, vault, address, tmp_path):
+    def complaint(*flags, state=vault):
+        words = ["serve", "--network", network.file, "--port", "80=unix:a", "--state", state]
+        return run(*words, *flags, status=2).stderr
+
+    assert "is a standby, but its key" in complaint("--standby", state=tmp_path / "empty")
+    assert "loopback or private" in complaint("--metrics", "0.0.0.0:9452")
+    (vault / "keys/default.clients").write_text("")
+    assert "set private = true" in complaint()
+    (vault / "keys/default.clients").write_text('\nalice = "12"')
+    assert "default.clients:2" in complaint("--private")
+    (vault / "keys/default.clients").unlink()
+    sign(vault, network, vault / "keys", "9d")
+    assert "off this machine" in complaint()

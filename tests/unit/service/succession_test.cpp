@@ -1,0 +1,134 @@
+#include "service/succession.h"
+
+#include <gtest/gtest.h>
+
+#include "support/manual_scheduler.h"
+
+namespace lh {
+namespace {
+
+using Role = Succession::Role;
+using Answer = Knock::Answer;
+
+// One host's surroundings: a directory with one descriptor, and the three points that it lists.
+struct Successions : testing::Test, RivalPort {
+  struct DelayedKnock final : Knock {
+    DelayedKnock(Scheduler& scheduler, Answer answer) : timer(scheduler) {
+      timer.start(500ms, [this, answer] { on_answer(answer); });
+    }
+    Timer timer;
+  };
+
+  bool online() const override { return connected; }
+  void look_up(std::function<void(std::optional<Rival>)> done) override {
+    lookup.start(300ms, [this, done] { done(listed); });
+  }
+  std::unique_ptr<Knock> knock(const ListedPoint& point, bool /*is_private*/,
+                               bool contest) override {
+    ++(contest ? contests : plain_knocks);
+    return std::make_unique<DelayedKnock>(scheduler, answers.at(point.relay.bytes[0]));
+  }
+
+  static Rival rival(HostMark mark) {
+    Rival made{{mark}};
+    for (std::uint8_t i = 0; i < 3; ++i) made.contents.points.emplace_back().relay.bytes[0] = i;
+    return made;
+  }
+  Role role_after(const Succession& host, Duration span) {
+    scheduler.advance(span);
+    return host.role();
+  }
+
+  static constexpr HostMark kHighest{~std::uint64_t{0}, 1};
+  static constexpr HostMark kLowest{0, 1};
+  ManualScheduler scheduler;
+  Random random{1};
+  Timer lookup{scheduler};
+  bool connected = true;
+  std::optional<Rival> listed = rival(kHighest);
+  std::vector<Answer> answers{3, Answer::kAlive};
+  int contests = 0;
+  int plain_knocks = 0;
+};
+
+TEST_F(Successions, AStandbyWaitsAndThenTakesOverInTime) {
+  for (int trial = 0; trial < 50; ++trial) {
+    answers.assign(3, Answer::kAlive);
+    const Succession host(scheduler, random, *this, true);
+    EXPECT_EQ(role_after(host, random.between(1min, 2min)), Role::kStandingBy);
+    EXPECT_TRUE(host.hears_rival());
+    answers.assign(3, Answer::kNone);
+    EXPECT_EQ(role_after(host, 8s), Role::kStandingBy);
+    EXPECT_FALSE(host.hears_rival());
+    EXPECT_EQ(role_after(host, 10s), Role::kServing);
+  }
+  EXPECT_EQ(contests, 0);
+}
+
+TEST_F(Successions, OneWorkingPointIsEnoughAndCalmWatchingIsCheap) {
+  const Succession host(scheduler, random, *this, true);
+  scheduler.advance(5min);
+  EXPECT_LT(plain_knocks, 110);
+  answers = {Answer::kNone, Answer::kNone, Answer::kAlive};
+  EXPECT_EQ(role_after(host, 1h), Role::kStandingBy);
+}
+
+TEST_F(Successions, BusyCountsOnlyFromMostPoints) {
+  answers = {Answer::kBusy, Answer::kBusy, Answer::kNone};
+  const Succession host(scheduler, random, *this, true);
+  EXPECT_EQ(role_after(host, 1h), Role::kStandingBy);
+  answers[0] = Answer::kNone;
+  EXPECT_EQ(role_after(host, 18s), Role::kServing);
+}
+
+TEST_F(Successions, ItsOwnOutageIsNotTheRivals) {
+  const Succession host(scheduler, random, *this, true);
+  connected = false;
+  answers.assign(3, Answer::kNone);
+  EXPECT_EQ(role_after(host, 1h), Role::kStandingBy);
+  connected = true;
+  answers.assign(3, Answer::kAlive);
+  EXPECT_EQ(role_after(host, 1min), Role::kStandingBy);
+}
+
+TEST_F(Successions, ALiveHostThatPublishesNothingIsReplaced) {
+  const Succession host(scheduler, random, *this, true);
+  EXPECT_EQ(role_after(host, 1min), Role::kStandingBy);
+  listed.reset();
+  EXPECT_EQ(role_after(host, 45s), Role::kServing);
+}
+
+TEST_F(Successions, AHostGivesWayOnlyToProofOfAHigherOne) {
+  Succession host(scheduler, random, *this, false);
+  host.meet(rival(kLowest));
+  EXPECT_EQ(role_after(host, 1min), Role::kServing);
+  answers = {Answer::kBusy, Answer::kBusy, Answer::kNone};
+  host.meet(rival(kHighest));
+  EXPECT_EQ(role_after(host, 1min), Role::kServing);
+  EXPECT_EQ(contests, 6);
+  answers[2] = Answer::kAlive;
+  host.meet(rival(kHighest));
+  EXPECT_EQ(role_after(host, 1min), Role::kStandingBy);
+}
+
+TEST_F(Successions, ItKeepsItsPointsAndKnocksWhileItsOwnDescriptorIsListed) {
+  Succession host(scheduler, random, *this, false);
+  listed = rival(host.mark());
+  host.meet(rival(kHighest));
+  EXPECT_EQ(role_after(host, 1min), Role::kYielding);
+  EXPECT_GT(contests, 30);
+  listed = rival(kHighest);
+  EXPECT_EQ(role_after(host, 8s), Role::kStandingBy);
+}
+
+TEST_F(Successions, AStandbyRanksBelowAnyOtherHostUntilItIsPromoted) {
+  for (int trial = 0; trial < 20; ++trial) {
+    Succession standby(scheduler, random, *this, true);
+    EXPECT_LT(standby.mark().host, Succession(scheduler, random, *this, false).mark().host);
+    standby.set_standby(false);
+    EXPECT_EQ(standby.role(), Role::kServing);
+  }
+}
+
+}  // namespace
+}  // namespace lh
