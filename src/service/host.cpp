@@ -79,6 +79,10 @@ std::vector<Host::Stored> Host::load(const std::vector<ServiceConfig>& configs,
     }
     guests.push_back(guests_of(config));
     const auto& identity = found.emplace_back(Identity::find(state_, config, period_length_));
+    if (!identity && services_.contains(config.name)) {
+      throw UsageError(fmt::format("the key of service '{}' has gone from {}", config.name,
+                                   (state_ / "keys").string()));
+    }
     if (identity && !owners.emplace(identity->key(), config.name).second) {
       throw UsageError(fmt::format("services '{}' and '{}' have the same key",
                                    owners[identity->key()], config.name));

@@ -9,6 +9,7 @@ namespace {
 
 constexpr int kAttempts = 2;
 constexpr double kToDirectory = 4;
+constexpr std::size_t kMostContestIds = 8;
 
 class DialledKnock final : public Knock {
  public:
@@ -72,6 +73,24 @@ std::optional<DhKey> OriginRivals::reader(Period period) const {
   return delegation ? std::optional(host_reader(*delegation)) : std::nullopt;
 }
 
+// Secret, so that a visitor cannot make a host build circuits to its directories.
+std::optional<wire::SessionId> OriginRivals::contest_id(Period period) {
+  if (const auto known = contest_ids_.find(period); known != contest_ids_.end())
+    return known->second;
+  const auto key = reader(period);
+  if (!key) return std::nullopt;
+  if (contest_ids_.size() == kMostContestIds) contest_ids_.erase(contest_ids_.begin());
+  wire::SessionId& id = contest_ids_[period];
+  std::copy_n(derive(key->secret(), "contest", {}).bytes.begin(), id.bytes.size(),
+              id.bytes.begin());
+  return id;
+}
+
+bool OriginRivals::is_contest(const wire::SessionId& id) {
+  return std::ranges::any_of(origin_.roster().publishing_periods(),
+                             [&](Period period) { return contest_id(period) == id; });
+}
+
 std::optional<Rival> OriginRivals::read(const wire::Descriptor& descriptor) const {
   if (auto rival = rival_in(read_descriptor(descriptor, identity_.key(), nullptr), false)) {
     return rival;
@@ -100,7 +119,9 @@ void OriginRivals::look_up(std::function<void(std::optional<Rival>)> done) {
 
 std::unique_ptr<Knock> OriginRivals::knock(const ListedPoint& point, bool is_private,
                                            bool contest) {
-  const wire::Ticket ticket{contest ? wire::kContest : origin_.random().draw<wire::SessionId>()};
+  const std::vector<Period> periods = origin_.roster().periods();
+  const auto id = contest && !periods.empty() ? contest_id(periods.front()) : std::nullopt;
+  const wire::Ticket ticket{id.value_or(origin_.random().draw<wire::SessionId>())};
   const auto stranger = is_private ? std::optional(DhKey::generate()) : std::nullopt;
   return std::make_unique<DialledKnock>(
       origin_, identity_.key(), point,

@@ -4,6 +4,7 @@
 #include "directory/lookup.h"
 #include "service/identity.h"
 #include "service/succession.h"
+#include "wire/session.h"
 
 namespace lh {
 
@@ -22,14 +23,19 @@ class OriginRivals final : public RivalPort {
 
   // For a descriptor whose signature has been checked.
   std::optional<Rival> read(const wire::Descriptor& descriptor) const;
+  // Whether a hello that asks to resume this session is another host's contest.
+  bool is_contest(const wire::SessionId& id);
 
  private:
+  std::optional<wire::SessionId> contest_id(Period period);
   std::optional<DhKey> reader(Period period) const;
 
   Origin& origin_;
   RosterRings& rings_;
   const Identity& identity_;
   std::unique_ptr<Lookup> lookup_;
+  // For the few periods around the present, so that no hello costs a blinding.
+  std::map<Period, wire::SessionId> contest_ids_;
 };
 
 }  // namespace lh

@@ -38,7 +38,7 @@ void Reception::consider(Visit& visit) {
     return;
   }
   const auto& resume = visit.handshake->hello().resume;
-  if (resume && resume->id == wire::kContest) on_contested();
+  if (resume && sessions_.find(resume->id) == nullptr) on_unknown_session(resume->id);
   if (const auto reason = objection(*visit.handshake)) return refuse(visit, *reason);
 
   const auto greeting = promise(visit);

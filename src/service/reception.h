@@ -24,8 +24,8 @@ class Reception final : public Receiver {
   void receive(Introduction introduction) override;
   std::optional<wire::EarlyStamp> early_stamp() const override;
 
-  // Someone says that another host has this key. Anyone who can introduce can say so.
-  Callback<> on_contested;
+  // Someone asks to resume a session that is not here. The handler must not destroy this.
+  Callback<const wire::SessionId&> on_unknown_session;
 
   struct Counts {
     std::uint64_t joined = 0;

@@ -9,7 +9,7 @@ namespace {
 
 // As many as still fit the smallest descriptor.
 constexpr std::size_t kMostPrivatePoints = 4;
-// Lets a rival's last bid land, and limits what a visitor can cause by posing as one.
+// Lets a rival's last bid land.
 constexpr Duration kAuditDelay = 2s;
 
 std::size_t most_points(const Readers& readers) {
@@ -46,7 +46,9 @@ Service::Service(HostCommons& commons, const Identity& identity, const ServiceCo
     }
     follow_role();
   };
-  reception_.on_contested = [this] { audit_soon(); };
+  reception_.on_unknown_session = [this](const wire::SessionId& id) {
+    if (rivals_.is_contest(id)) audit_soon();
+  };
   publisher_.on_rival = [this](const wire::Descriptor& descriptor) {
     if (const auto rival = rivals_.read(descriptor)) succession_.meet(*rival);
   };
@@ -103,7 +105,7 @@ void Service::publish(std::function<void(std::optional<Acknowledgement>)> done) 
 
 void Service::drain() {
   sessions_.drain();
-  points_.offer_early_keys();
+  if (points_) points_->offer_early_keys();
   publisher_.stop();
 }
 

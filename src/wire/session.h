@@ -20,9 +20,6 @@ inline constexpr std::size_t kRefusalSize = 48;
 
 using SessionId = Tagged<struct SessionRole, 16>;
 
-// No session has this id. A host asks to resume it, to tell another with its key that they compete.
-inline constexpr SessionId kContest{};
-
 // Names a session, and lets its client prove that it owns it.
 struct Ticket {
   SessionId id;

@@ -130,6 +130,8 @@ class Newsroom:
         (vault / "keys").mkdir(parents=True)
         shutil.move(self.state / "keys/tips.key", vault / "keys")
         shutil.copy(self.network.file, vault)
+        self.host.signal(signal.SIGHUP)
+        eventually(lambda: "the key of service 'tips' has gone" in self.host.log.read_text())
         assert "tips can be served from" in self.guide.run(section)
         self.guide.run(section)
         self.host.signal(signal.SIGHUP)
