@@ -53,10 +53,11 @@ void Circuit::start_step() {
 void Circuit::finish_step(Bytes reply) {
   awaiting_reply_ = false;
   finishing_ = true;
+  const Duration taken = context_.loop.now() - asked_at_;
   // The time to open a link is no part of a round trip.
-  if (std::exchange(link_was_open_, true)) {
-    context_.pace.record(layers_.size(), context_.loop.now() - asked_at_);
-  }
+  if (link_was_open_ || !layers_.empty()) context_.pace.record(layers_.size(), taken);
+  if (layers_.size() == 1)
+    context_.on_vanguard_timed(std::max(taken - context_.pace.usual(1), 0ns));
   context_.workers.compute(
       [initiator = std::move(steps_.front().handshake->initiator), reply = std::move(reply)] {
         return initiator.read(reply);
@@ -67,6 +68,9 @@ void Circuit::finish_step(Bytes reply) {
 void Circuit::add_layer(std::optional<noise::Initiator::Finished> finished) {
   if (!finished || (steps_.front().forwards && !finished->payload.empty())) return close();
   finishing_ = false;
+  if (layers_.empty() && link_was_open_) {
+    context_.on_guard_timed(path_[0], context_.loop.now() - started_at_);
+  }
   layers_.push_back(std::move(finished->transport.ciphers));
   steps_.pop_front();
   vouch();

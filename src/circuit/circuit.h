@@ -24,6 +24,10 @@ struct CircuitContext {
   HashSet<Circuit*> followers;
   // Something that was sent through this guard is overdue.
   Callback<const NodeId&> on_guard_suspected;
+  // A circuit has its first hop, that long after it was started on an open link.
+  Callback<const NodeId&, Duration> on_guard_timed;
+  // A second hop has answered, that much later than first hops do.
+  Callback<Duration> on_vanguard_timed;
 };
 
 // The origin's end of a circuit. Only its last hop can speak on it. Destroying it closes it, after

@@ -38,6 +38,10 @@ Origin::Origin(Loop& loop, Options options)
     if (!host) add_pool(rendezvous_, colour, 2, true);
   }
   context_.on_guard_suspected = [this](const NodeId& guard) { guards_.check(guard); };
+  context_.on_guard_timed = [this](const NodeId& id, Duration elapsed) {
+    if (const RelayInfo* guard = roster_->find(id)) on_guard_timed(guard->colour, elapsed);
+  };
+  context_.on_vanguard_timed = [this](Duration further) { on_vanguard_timed(further); };
   guards_.on_changed = [this] { loop_.defer(lifetime_.guard([this] { review(); })); };
   follower_.emplace(loop, links_, roster_, random_,
                     Follower::Options{.lazy = !host, .sources = [this] { return guard_peers(); }});

@@ -40,6 +40,10 @@ class Origin {
   std::optional<std::string> trouble() const;
   // Trouble has ended: at the start, after an outage, or after waking from sleep.
   Callback<> on_ready;
+  // A circuit has its first hop. The time covers every queue in this node and at its guard.
+  Callback<Colour, Duration> on_guard_timed;
+  // A second hop has answered, that much later than first hops do.
+  Callback<Duration> on_vanguard_timed;
   Json status() const;
 
   // A circuit that lacks only its last hop, and may still be under construction.

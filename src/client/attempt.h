@@ -27,8 +27,8 @@ class Attempt {
 
   virtual ~Attempt() = default;
 
-  // The point has the introduction.
-  Callback<> on_waiting;
+  // The point has the introduction. True if it says that the service has a queue.
+  Callback<bool> on_waiting;
   // The service has taken it.
   Callback<> on_accepted;
   // Nothing more is sent unless `retry` is called.

@@ -79,7 +79,7 @@ void Introducer::hear(ByteSpan message) {
                           if (stage_ != Stage::kSent) return lose_point();
                           stage_ = Stage::kWaiting;
                           if (waiting.early_key) send_early(*waiting.early_key);
-                          on_waiting();
+                          on_waiting(waiting.crowded);
                         },
                         [&](wire::IntroAccepted) {
                           if (stage_ != Stage::kWaiting) return lose_point();

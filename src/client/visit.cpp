@@ -116,7 +116,7 @@ void Visit::launch() {
 
 void Visit::watch(Try& entry) {
   Attempt& attempt = *entry.attempt;
-  attempt.on_waiting = [this, &entry] { await_greeting(entry); };
+  attempt.on_waiting = [this, &entry](bool crowded) { await_greeting(entry, crowded); };
   attempt.on_accepted = [this, &entry] {
     entry.accepted = true;
     points_.mark_alive(entry.point);
@@ -143,12 +143,12 @@ void Visit::await_point(Try& entry) {
                         [this, &entry] { lose(entry, Attempt::Setback::kUnreachable); });
 }
 
-void Visit::await_greeting(Try& entry) {
+void Visit::await_greeting(Try& entry, bool crowded) {
   if (!progress_.introduced) progress_.introduced = elapsed();
   const Duration patience = port_->patience(kToGreeting);
   entry.sent = std::min(entry.sent, scheduler_.now());
   if (entry.payments == 0)
-    entry.due = entry.sent + (busy_ ? patience + kPatienceWhenBusy : patience);
+    entry.due = entry.sent + (busy_ || crowded ? patience + kPatienceWhenBusy : patience);
   entry.reached_point = true;
   entry.suspected = false;
   entry.expiry.start(wire::kLongestIntroduction + patience, [this, &entry] {

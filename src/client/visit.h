@@ -87,7 +87,7 @@ class Visit {
   void launch();
   void watch(Try& entry);
   void await_point(Try& entry);
-  void await_greeting(Try& entry);
+  void await_greeting(Try& entry, bool crowded);
   void pay(Try& entry, const wire::IntroBusy& busy);
   void refused(Try& entry, const wire::Refusal& refusal);
   void lose(Try& entry, Attempt::Setback setback);

@@ -71,7 +71,7 @@ void IntroQueue::introduce(wire::Introduce introduction, std::unique_ptr<Hop> cl
   }
   if (const auto stayed = waiting_.find(serial); stayed != waiting_.end()) {
     if (commons_.scheduler.now() >= early_key_ends_) early_key_.reset();
-    tell(stayed->second.hop, wire::IntroWaiting{early_key_});
+    tell(stayed->second.hop, wire::IntroWaiting{early_key_, crowded()});
   }
 }
 
@@ -117,6 +117,14 @@ IntroQueue::Caller IntroQueue::take(std::uint64_t serial) {
 
 bool IntroQueue::lively() const { return commons_.scheduler.now() - heard_ < kLively; }
 
+// Not once the host's circuit looks frozen, when a hedge is just what is needed.
+bool IntroQueue::crowded() const {
+  const Time now = commons_.scheduler.now();
+  const bool just_asked = !forwarded_.empty() && now - forwarded_.begin()->second.since < kLively;
+  if (lively() && load_ != wire::Load::kCalm) return true;
+  return (lively() || just_asked) && forwarded_.size() + ranks_.size() > window();
+}
+
 void IntroQueue::turn_away(const Caller& caller) {
   if (lively()) {
     tell(caller.hop, price_.turn_away(caller.effort));
@@ -128,7 +136,7 @@ void IntroQueue::turn_away(const Caller& caller) {
 std::size_t IntroQueue::room(puzzle::Effort effort) const {
   const std::size_t unused = window() - std::min(window(), forwarded_.size());
   if (commons_.waiting > kMostWaitingInRelay) return kShortQueue;
-  if (!full_ || !lively()) return kMostWaiting;
+  if (!full()) return kMostWaiting;
   const bool flood = effort == 0 && price_.turned_away_within(kFloodMemory);
   const double served = accepted_rate_.per_second(commons_.scheduler.now()) *
                         (flood ? kUnpaidSecondsInFlood : kQueuedSeconds);
@@ -148,7 +156,7 @@ void IntroQueue::shed() {
   while (!waiting_.empty() && waiting_.begin()->second.since <= stale) {
     turn_away(take(waiting_.begin()->first));
   }
-  if (!full_ || !lively() || !price_.turned_away_within(kFloodMemory)) return;
+  if (!full() || !price_.turned_away_within(kFloodMemory)) return;
   for (auto unpaid = ranks_.lower_bound(rank(0, 0)); unpaid != ranks_.end();) {
     const std::uint64_t serial = unpaid++->second;
     if (commons_.scheduler.now() - waiting_[serial].since < kUnpaidWaitInFlood) break;
@@ -191,7 +199,7 @@ void IntroQueue::hear(ByteSpan message) {
   if (said == nullptr || said->credit > wire::kMostCredit) return on_over();
   heard_ = commons_.scheduler.now();
   credit_ = said->credit;
-  full_ = said->full;
+  load_ = said->load;
   for (const wire::Answer& answer : said->answers) {
     if (!settle(answer)) return on_over();
   }

@@ -66,6 +66,8 @@ class IntroQueue {
   std::size_t room(puzzle::Effort effort) const;
   std::size_t window() const { return std::size_t{1} << credit_; }
   bool lively() const;
+  bool full() const { return load_ == wire::Load::kFull && lively(); }
+  bool crowded() const;
 
   void forward_soon();
   void forward();
@@ -76,7 +78,7 @@ class IntroQueue {
   IntroCommons& commons_;
   std::unique_ptr<Hop> host_;
   wire::Credit credit_;
-  bool full_ = false;
+  wire::Load load_ = wire::Load::kCalm;
   Time heard_{};
   std::optional<wire::EarlyKey> early_key_;
   Time early_key_ends_{};

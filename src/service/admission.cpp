@@ -11,17 +11,13 @@ constexpr std::size_t kMostStartsAtOnce = 32;
 }  // namespace
 
 Admission::Slot::Slot(Admission& admission)
-    : admission_(admission), serial_(admission.next_serial_++), began_(admission.scheduler_.now()) {
-  admission_.running_.emplace_hint(admission_.running_.end(), serial_, began_);
+    : admission_(admission), serial_(admission.next_serial_++) {
+  admission_.running_.emplace_hint(admission_.running_.end(), serial_, admission_.scheduler_.now());
 }
 
 Admission::Slot::~Slot() {
   admission_.running_.erase(serial_);
   admission_.start_soon();
-}
-
-void Admission::Slot::joined(bool had_stem) {
-  admission_.capacity_.joined(admission_.scheduler_.now() - began_, had_stem);
 }
 
 Admission::Lane::~Lane() {
@@ -56,7 +52,7 @@ void Admission::Lane::shed() {
     auto stale = earliest();
     if (now - stale->second.since < kLongestWait) {
       stale = entries_.lower_bound(0);
-      if (stale == entries_.end() || now >= flood_until_) return;
+      if (stale == entries_.end() || (now >= flood_until_ && !saturated())) return;
       if (now - stale->second.since < kUnpaidWaitInFlood) return;
     }
     flood_until_ = now + kFloodMemory;
@@ -83,15 +79,14 @@ void Admission::start() {
     rota_.splice(rota_.end(), rota_, rota_.begin());
     lane.run(lane.entries_.begin(), std::make_unique<Slot>(*this));
   }
-  capacity_.used(running(), !rota_.empty());
+  capacity_.used(scheduler_.now(), running(), !rota_.empty());
 }
 
 void Admission::tick() {
   const Time now = scheduler_.now();
-  capacity_.used(running(), false);
+  capacity_.used(now, running(), false);
   while (!running_.empty() && now - running_.begin()->second >= capacity_.longest_hold()) {
     running_.erase(running_.begin());
-    capacity_.overdue();
   }
   capacity_.review(now);
   for (auto next = rota_.begin(); next != rota_.end();) (*next++)->shed();

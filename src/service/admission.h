@@ -16,7 +16,7 @@ class Admission {
  public:
   // One that has waited this long is turned away, well before its point would give the host up.
   static constexpr Duration kLongestWait = 1500ms;
-  // Once a lane has had to turn some away, one that has not paid is better off hearing so early.
+  // Once the host is known to be full, one that has not paid is better off hearing so early.
   static constexpr Duration kUnpaidWaitInFlood = 500ms;
 
   // A share of the host's capacity, held from the start of an introduction until its join ends.
@@ -27,13 +27,9 @@ class Admission {
     Slot& operator=(const Slot&) = delete;
     ~Slot();
 
-    // The rendezvous point has answered.
-    void joined(bool had_stem);
-
    private:
     Admission& admission_;
     std::uint64_t serial_;
-    Time began_;
   };
 
   // Runs exactly once, unless its lane is destroyed first, and gets null if the host is too busy.
@@ -73,6 +69,12 @@ class Admission {
 
   explicit Admission(Scheduler& scheduler)
       : scheduler_(scheduler), start_(scheduler), tick_(scheduler) {}
+
+  // See Capacity.
+  void reached_vanguard(Duration further) { capacity_.reached_vanguard(scheduler_.now(), further); }
+  void reached_guard(Colour colour, Duration elapsed) {
+    capacity_.reached_guard(colour, scheduler_.now(), elapsed);
+  }
 
   std::size_t limit() const { return capacity_.limit(); }
   std::size_t running() const { return running_.size(); }

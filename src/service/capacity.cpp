@@ -1,94 +1,133 @@
 #include "service/capacity.h"
 
 #include <algorithm>
+#include <cmath>
+#include <utility>
 
 #include "base/log.h"
 
 namespace lh {
 namespace {
 
-// Link round trips in a join: the last hop alone, or all four hops one after another.
-constexpr int kTripsWithStem = 4;
-constexpr int kTripsWithoutStem = 10;
-
 constexpr Duration kShortestRound = 100ms;
 constexpr Duration kLongestRound = 500ms;
 constexpr Duration kSaturatedFor = 3s;
-// Until a join with a stem has been timed.
-constexpr Duration kGuessedTrip = 100ms;
-
-void lower(std::optional<Duration>& least, Duration value) {
-  least = std::min(least.value_or(value), value);
-}
+// An excuse fades, so that a mistaken one does no lasting harm.
+constexpr Duration kExcuseMemory = 60s;
 
 }  // namespace
+
+void Capacity::Gauge::record(Duration elapsed) {
+  quickest = std::min(quickest, elapsed);
+  usual = std::min(usual.value_or(elapsed), elapsed);
+  ++samples;
+}
+
+Duration Capacity::Gauge::allowance() const { return (*usual + excused) / 4 + slack; }
+
+double Capacity::Gauge::strain() const {
+  if (!timed()) return 0;
+  return in_seconds(quickest - *usual - excused) / in_seconds(allowance());
+}
+
+void Capacity::Gauge::end_round(Duration length, bool loaded) {
+  excused = scaled(excused, std::exp(-in_seconds(length) / in_seconds(kExcuseMemory)));
+  if (timed()) excused = std::min(excused, quickest - *usual);
+  if (samples > 0 && !loaded) *usual += std::min(quickest - *usual, allowance()) / 8;
+  quickest = Duration::max();
+  samples = 0;
+}
 
 bool Capacity::saturated(Time now) const {
   return limit() >= kMost || (slowed_ && now - *slowed_ < kSaturatedFor);
 }
 
-Duration Capacity::longest_hold() const {
-  return std::max<Duration>(1s, 2 * kTripsWithoutStem * usual_.value_or(kGuessedTrip));
+// One that finds no stem crosses the guard four times.
+Duration Capacity::longest_hold() const { return std::max<Duration>(1s, 4 * join_); }
+
+void Capacity::record(Gauge& gauge, Time now, Duration elapsed) {
+  if (now - elapsed >= drained_) gauge.record(elapsed);
 }
 
-void Capacity::joined(Duration elapsed, bool had_stem) {
-  round_.total += elapsed;
-  lower(round_.quickest, elapsed);
-  lower(round_.trip, elapsed / (had_stem ? kTripsWithStem : kTripsWithoutStem));
-  if (had_stem) lower(round_.trip_with_stem, elapsed / kTripsWithStem);
+void Capacity::reached_guard(Colour colour, Time now, Duration elapsed) {
+  record(gauges_[colour == Colour::kAmber ? 0 : 1], now, elapsed);
 }
 
-void Capacity::used(std::size_t running, bool held_back) {
-  round_.most_running = std::max(round_.most_running, running);
-  round_.held_back = round_.held_back || held_back;
+void Capacity::reached_vanguard(Time now, Duration further) {
+  record(gauges_.back(), now, further);
+}
+
+void Capacity::used(Time now, std::size_t running, bool held_back) {
+  if (running > limit()) {
+    drained_ = now;
+    round_.reset();
+    return;
+  }
+  if (!round_) round_ = Round{now};
+  round_->most_running = std::max(round_->most_running, running);
+  round_->held_back = round_->held_back || held_back;
 }
 
 void Capacity::review(Time now) {
-  if (!round_.quickest && !round_.overdue) return;
-  if (!round_began_) round_began_ = now;
+  if (!round_) return;
   // About as long as a join, so that it shows the effect of the last change.
-  const Duration length = now - *round_began_;
-  if (length < std::clamp(round_.quickest.value_or(kLongestRound), kShortestRound, kLongestRound)) {
-    return;
-  }
-  adjust(now, length);
-  round_ = {};
-  round_began_.reset();
-}
+  const Duration length = now - round_->began;
+  if (length < std::clamp(join_, kShortestRound, kLongestRound)) return;
+  if (round_->held_back && std::ranges::none_of(gauges_, &Gauge::timed)) return;
+  // The step that is the trouble may take longer than a round.
+  if (retreat_ && !retreat_->gauge->timed() && length < 2 * longest_hold()) return;
 
-void Capacity::adjust(Time now, Duration length) {
-  if (!usual_) usual_ = round_.trip_with_stem;
-  const Duration usual = usual_.value_or(kGuessedTrip);
-  const Duration tolerable = scaled(usual, 1.25) + 12ms;
-  const bool slow = !round_.trip || *round_.trip > tolerable;
-  const bool loaded = round_.held_back || 2 * round_.most_running >= limit();
-
-  // A delay that remains with little under way is the network's, and not the host's own.
-  const bool innocent = !loaded || limit() <= kLeast;
-  if (round_.trip_with_stem && (innocent || *round_.trip_with_stem < usual)) {
-    const int patience = limit() <= kLeast ? 2 : 8;
-    usual_ = usual + (std::min(*round_.trip_with_stem, 2 * tolerable) - usual) / patience;
-  }
-
-  // By Little's law, how many were under way among those that got through.
-  const double carried = in_seconds(round_.total) / in_seconds(length);
-  if (slow && loaded) {
-    const double share = round_.trip ? in_seconds(tolerable) / in_seconds(*round_.trip) : 0;
-    // To no less than a third, since one stall of the whole network looks the same.
-    limit_ = std::clamp(0.9 * share * carried, limit_ / 3, limit_);
+  estimate_join();
+  const Gauge& worst = *std::ranges::max_element(gauges_, {}, &Gauge::strain);
+  const double strain = worst.strain();
+  const bool loaded = round_->held_back || 2 * round_->most_running >= limit();
+  if (strain > 1 && loaded) {
     slowed_ = now;
-  } else if (!slow && round_.held_back) {
-    const bool clear = *round_.trip < scaled(usual, 1.1) + 4ms;
-    const double growth = saturated(now) ? (clear ? 1.2 : 1.05) : (clear ? 2 : 1.2);
-    // Only as far as the throughput bears out, since the delay shows a round late.
-    limit_ = round_.overdue ? growth * limit_ : std::clamp(2 * carried, limit_, growth * limit_);
+    cut(worst);
+  } else {
+    retreat_.reset();
+    const bool clear = strain < 0.4;
+    if (round_->held_back) limit_ *= saturated(now) ? (clear ? 1.2 : 1.05) : (clear ? 2 : 1.2);
   }
   limit_ = std::clamp<double>(limit_, kLeast, kMost);
   if (loaded) {
-    log::debug("capacity: usual {:.0f} ms, quickest {:.0f} ms, carried {:.0f}, limit {}",
-               in_seconds(usual) * 1e3, in_seconds(round_.trip.value_or(0s)) * 1e3, carried,
-               limit());
+    log::debug("capacity: strain {:.2f} on gauge {}, join {:.0f} ms, limit {}", strain,
+               &worst - gauges_.data(), in_seconds(join_) * 1e3, limit());
   }
+  for (Gauge& gauge : gauges_) gauge.end_round(length, loaded || saturated(now));
+  round_.reset();
+}
+
+// Four link round trips, and each queue once.
+void Capacity::estimate_join() {
+  const auto busier = std::max_element(gauges_.begin(), gauges_.end() - 1,
+                                       [](auto& a, auto& b) { return a.samples < b.samples; });
+  if (busier->samples == 0) return;
+  const Gauge& vanguards = gauges_.back();
+  const Duration link = vanguards.usual.value_or(*busier->usual);
+  join_ = busier->quickest + (vanguards.samples > 0 ? vanguards.quickest : link) + 2 * link;
+}
+
+void Capacity::cut(const Gauge& worst) {
+  const double strain = worst.strain();
+  if (retreat_ && retreat_->gauge != &worst) retreat_.reset();
+  // Half the load would have left at most half of a queue that it had made.
+  if (retreat_ && (2 * limit_ <= retreat_->from || limit() <= kLeast) &&
+      strain > 0.75 * retreat_->strain) {
+    for (Gauge& gauge : gauges_) {
+      if (gauge.strain() > 1) gauge.excused = gauge.quickest - *gauge.usual;
+    }
+    limit_ = std::exchange(retreat_, std::nullopt)->from;
+    slowed_.reset();
+    return;
+  }
+  // By Little's law, the limit that would keep the throughput without the surplus delay.
+  const double surplus = (strain - 1) * in_seconds(worst.allowance());
+  const double share = (retreat_ ? 0.7 : 0.9) * (1 - surplus / in_seconds(join_));
+  const auto running = static_cast<double>(round_->most_running);
+  if (!retreat_) retreat_ = Retreat{&worst, running};
+  retreat_->strain = std::max(retreat_->strain, strain);
+  limit_ = std::max(share * running, limit_ / 3);
 }
 
 }  // namespace lh

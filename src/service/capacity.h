@@ -1,17 +1,19 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <optional>
 
 #include "base/time.h"
+#include "crypto/address.h"
 
 namespace lh {
 
-// How many visits a host may be setting up at once, learned from how long they take. Whatever runs
-// out first (CPU, the guard's bandwidth, stems) makes a queue that every join passes through, so
-// the limit rises until even the quickest join of a round is slow. A visitor can delay its own
-// join, but not the quickest. Keeping that queue short is what leaves room for streams and
-// publishing.
+// How many visits a host may be setting up at once, learned from how long its stems take, which no
+// visitor can delay. The host's CPU, its link and its guard all lie on a circuit's first hop, and
+// the only other relays that carry all its circuits are on the second. So the limit rises until
+// even the quickest such hop of a round is slow. Keeping those queues short is what leaves room for
+// streams and publishing. A delay that does not yield to a cut is excused, as not the host's doing.
 class Capacity {
  public:
   static constexpr std::size_t kLeast = 8;
@@ -23,35 +25,60 @@ class Capacity {
   // After this long a join stops counting against the limit, as its far end may be stalling.
   Duration longest_hold() const;
 
-  // A rendezvous point has answered. `had_stem`: the join did not have to wait for a stem.
-  void joined(Duration elapsed, bool had_stem);
-  void overdue() { round_.overdue = true; }
+  // A circuit has its first hop, that long after it was started.
+  void reached_guard(Colour colour, Time now, Duration elapsed);
+  // Its second hop took that much longer than a first.
+  void reached_vanguard(Time now, Duration further);
   // `held_back`: the limit made some wait.
-  void used(std::size_t running, bool held_back);
+  void used(Time now, std::size_t running, bool held_back);
   // Call often while there is work.
   void review(Time now);
 
  private:
+  // The time that one kind of step takes. Only the quickest of a round counts, since a standing
+  // queue delays them all.
+  struct Gauge {
+    // It is slow beyond 1.25 times the usual, plus this.
+    Duration slack;
+    std::optional<Duration> usual;
+    Duration excused{};
+    Duration quickest = Duration::max();
+    int samples = 0;
+
+    void record(Duration elapsed);
+    // The quickest of fewer may be slow by chance.
+    bool timed() const { return samples >= 3; }
+    Duration allowance() const;
+    // This round's delay, as a share of the allowance.
+    double strain() const;
+    void end_round(Duration length, bool loaded);
+  };
   struct Round {
-    // The quickest join; the least time for one link's round trip; the same among those with stems.
-    std::optional<Duration> quickest;
-    std::optional<Duration> trip;
-    std::optional<Duration> trip_with_stem;
-    // The times of all its joins together.
-    Duration total{};
+    Time began;
     std::size_t most_running = 0;
     bool held_back = false;
-    bool overdue = false;
   };
-  void adjust(Time now, Duration length);
+  // Cuts in a row for one gauge: how many ran before the first, and the worst strain since.
+  struct Retreat {
+    const Gauge* gauge = nullptr;
+    double from = 0;
+    double strain = 0;
+  };
+
+  void record(Gauge& gauge, Time now, Duration elapsed);
+  void cut(const Gauge& worst);
+  void estimate_join();
 
   double limit_ = 128;
-  // One link's round trip when the host adds no delay of its own.
-  std::optional<Duration> usual_;
+  // For each colour's guard, and then for the vanguards.
+  std::array<Gauge, 3> gauges_{Gauge{60ms}, Gauge{60ms}, Gauge{200ms}};
+  // What a join on a ready stem would lately have taken.
+  Duration join_ = 200ms;
+  std::optional<Round> round_;
+  std::optional<Retreat> retreat_;
   std::optional<Time> slowed_;
-  Round round_;
-  // When its first join ended.
-  std::optional<Time> round_began_;
+  // Steps that began before this say nothing of the present limit.
+  Time drained_{};
 };
 
 }  // namespace lh

@@ -18,6 +18,7 @@ constexpr Duration kShortDelay = 50ms;
 constexpr Duration kLongDelay = 400ms;
 // About a round trip to the point, so that each change is felt before the next.
 constexpr Duration kChangeGap = 200ms;
+constexpr Duration kBehindFor = 1s;
 constexpr Duration kPressedFor = 2s;
 
 }  // namespace
@@ -85,7 +86,8 @@ void Desk::send() {
   sent_ = scheduler_.now();
   review_credit();
   outbox_.credit = credit_;
-  outbox_.full = pressed();
+  const bool behind = sent_ - queued_ < kBehindFor;
+  outbox_.load = pressed() ? wire::Load::kFull : (behind ? wire::Load::kBehind : wire::Load::kCalm);
   circuit_.send(wire::encode<wire::FromHost>(std::exchange(outbox_, {})));
 }
 

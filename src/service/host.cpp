@@ -48,6 +48,8 @@ Host::Host(Loop& loop, const Options& options)
       commons_{origin_, publishers_, admission_, DialPace(), SessionCommons()},
       drain_(loop),
       reminder_(loop) {
+  origin_.on_guard_timed = std::bind_front(&Admission::reached_guard, &admission_);
+  origin_.on_vanguard_timed = std::bind_front(&Admission::reached_vanguard, &admission_);
   origin_.on_ready = [this] {
     for (auto& [name, entry] : services_) entry.service->wake();
   };

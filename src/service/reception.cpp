@@ -94,7 +94,6 @@ std::optional<wire::EarlyStamp> Reception::early_stamp() const {
 void Reception::join(Visit& visit, HostHandshake::Accepted accepted) {
   const Place place = visit.place();
   visit.established = std::move(accepted.established);
-  visit.had_stem = origin_.ready_stems(colour_) > 0;
   visit.dial =
       std::make_unique<Dial>(origin_, colour_, place.relay,
                              wire::Join{place.cookie, std::move(accepted.greeting)}, kJoinAttempts);
@@ -111,7 +110,7 @@ void Reception::join(Visit& visit, HostHandshake::Accepted accepted) {
 }
 
 void Reception::arrive(Visit& visit, std::unique_ptr<Circuit> circuit, ByteSpan reply) {
-  if (const auto slot = std::move(visit.introduction.slot)) slot->joined(visit.had_stem);
+  visit.introduction.slot.reset();
   const auto answer = wire::decode<wire::RendezvousReply>(reply);
   // Another of our attempts may have been the one that got there first.
   if (!answer || !answer->accepted) return;

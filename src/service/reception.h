@@ -45,7 +45,6 @@ class Reception final : public Receiver {
     std::optional<Established> established;
     std::unique_ptr<Dial> dial;
     bool takes_early = false;
-    bool had_stem = false;
 
     Place place() const { return {handshake->hello().rendezvous, handshake->hello().cookie}; }
   };

@@ -52,7 +52,9 @@ using IntroRequest = std::variant<Introduce, Attend>;
 // IntroRefused.
 struct IntroWaiting {
   std::optional<EarlyKey> early_key;
-  LH_FIELDS(early_key)
+  // The service is at work on a queue. A second introduction would only lengthen it.
+  bool crowded = false;
+  LH_FIELDS(early_key, crowded)
 };
 struct IntroAccepted {};
 struct IntroBusy {
@@ -98,14 +100,16 @@ struct LateRefusal {
   LH_FIELDS(number, sealed)
 };
 
+// Behind: introductions have lately had to wait. Full: and no more credit will come soon.
+enum class Load : std::uint8_t { kCalm, kBehind, kFull, kMaxValue = kFull };
+
 // Each answer gives its credit back.
 struct Answers {
   Credit credit = 0;
-  // The host is not going to give more credit soon.
-  bool full = false;
+  Load load = Load::kCalm;
   std::vector<Answer> answers;
   std::vector<LateRefusal> refusals;
-  LH_FIELDS(credit, full, answers, refusals)
+  LH_FIELDS(credit, load, answers, refusals)
 };
 
 // What the point is to give visitors from now on, for at most kEarlyKeyLife.

@@ -3,7 +3,6 @@
 import json
 import subprocess
 
-import pytest
 from harness.backends import echo
 from harness.program import BINARY, PATIENCE, assert_no_crash
 

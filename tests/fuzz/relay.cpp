@@ -217,7 +217,7 @@ std::vector<Script> seeds() {
     host = create(host, 3, intro(wire::Introduce{token, work, some})).bytes({kTimer, 0});
   }
   host.bytes({kSay, 0}).message<wire::FromHost>(
-      wire::Answers{1, false, {{0, wire::Verdict::kAccepted}}, {{0, some}}});
+      wire::Answers{1, wire::Load::kCalm, {{0, wire::Verdict::kAccepted}}, {{0, some}}});
   all.push_back(host);
   return all;
 }

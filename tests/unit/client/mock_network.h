@@ -68,6 +68,7 @@ class MockNetwork {
   LookupResult::Outcome absence = LookupResult::Outcome::kNotFound;
   bool ready = true;
   bool hedging = true;
+  bool crowded = false;
   // Patience, as a multiple of the usual time.
   double slack = 1.75;
   std::string trouble;
@@ -108,7 +109,7 @@ class MockNetwork {
         if (fate == Fate::kGone) return on_failed(Setback::kGone);
         if (fate == Fate::kBusy) return on_busy({.retry_after = 250ms});
         if (fate != Fate::kStalls) timer_.start(7 * kLink / 2, [this, fate] { finish(fate); });
-        on_waiting();
+        on_waiting(network_.crowded);
       });
     }
     void finish(Fate fate) {

@@ -62,6 +62,15 @@ TEST_F(VisitTest, AMissingGreetingIsHedged) {
   EXPECT_LT(took, 1500ms);
 }
 
+TEST_F(VisitTest, AQueueAtTheServiceDelaysTheHedge) {
+  crowded = true;
+  first(Fate::kStalls);
+  run();
+  EXPECT_TRUE(met());
+  EXPECT_GT(took, 2500ms);
+  EXPECT_LT(took, 3500ms);
+}
+
 TEST_F(VisitTest, ItMovesOnEvenWhenNoHedgeIsAllowed) {
   hedging = false;
   first(Fate::kSilent);

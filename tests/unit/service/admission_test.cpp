@@ -89,6 +89,45 @@ TEST_P(AdmissionTest, AFloodLeavesHonestVisitorsServedAndTheMachineNearlyFullyUs
   EXPECT_EQ(flood_.gone, 0U);
 }
 
+TEST_P(AdmissionTest, ADelayThatIsNotTheHostsDoingIsSoonExcused) {
+  set_capacity(2000);
+  for (Duration* delay : {&world_.relay_delay, &world_.guard_delay}) {
+    for (const Duration added : {300ms, 1200ms}) {
+      Tally crowd;
+      world_.offer(service_, crowd, {}, 300, 16s);
+      world_.clock.advance(3s);
+      *delay = added;
+      world_.clock.advance(8s);
+      const std::size_t before = service_.joins;
+      const std::size_t busy = crowd.busy;
+      world_.clock.advance(5s);
+      EXPECT_GE(service_.joins - before, 5U * 270) << in_seconds(added);
+      EXPECT_EQ(crowd.busy, busy) << in_seconds(added);
+      *delay = 0s;
+      world_.clock.advance(20s);
+      record(fmt::format("busy_{}_{}", delay == &world_.guard_delay, added / 1ms), crowd.busy * 1s);
+    }
+  }
+}
+
+TEST_P(AdmissionTest, AFloodDoesNotBurySlowVanguards) {
+  world_.relay_cost = 5ms;
+  world_.offer(service_, flood_, kFlood, 1000, 30s);
+  world_.offer(service_, honest_, kHonest, 5, 30s);
+  world_.clock.advance(10s);
+  const std::size_t before = service_.joins;
+  Duration longest_queue{};
+  for (int i = 0; i < 200; ++i) {
+    world_.clock.advance(100ms);
+    longest_queue = std::max(longest_queue, world_.relays_free - world_.clock.now());
+  }
+  record("queue", longest_queue);
+  EXPECT_GE(service_.joins - before, 20U * 180);
+  EXPECT_LE(longest_queue, 1500ms);
+  world_.clock.advance(10s);
+  EXPECT_GE(honest_.accepted, honest_.visits * 99 / 100);
+}
+
 TEST_P(AdmissionTest, ShortPulsesDoNotKeepHonestVisitorsOut) {
   set_capacity(200);
   world_.offer(service_, honest_, kHonest, 5, 24s);

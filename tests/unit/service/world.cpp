@@ -86,11 +86,14 @@ void FakeService::receive(Introduction introduction) {
   backend_free_ = std::max(backend_free_, now) + scaled(1s, 1 / backend_rate);
   world.machine_free = std::max(world.machine_free, now) + world.join_cost;
   const Duration stall = introduction.sealed[0] == kStalls ? 7s : 0s;
-  world.after(world.machine_free - now + 2 * kOneWay + stall,
-              [this, slot = std::shared_ptr(std::move(introduction.slot))] {
-                slot->joined(true);
-                ++joins;
-              });
+  const Duration first_hop = world.machine_free - now + kOneWay / 2 + world.guard_delay;
+  world.after(first_hop,
+              [this, first_hop] { world.admission.reached_guard(Colour::kAmber, first_hop); });
+  world.relays_free = std::max(world.relays_free, world.machine_free) + world.relay_cost;
+  const Duration further = world.relays_free - world.machine_free + kOneWay / 2 + world.relay_delay;
+  world.after(first_hop + further, [this, further] { world.admission.reached_vanguard(further); });
+  world.after(first_hop + further + kOneWay + stall,
+              [this, slot = std::shared_ptr(std::move(introduction.slot))] { ++joins; });
 }
 
 struct World::Visitor {

@@ -93,6 +93,12 @@ class World final : public PointNetwork {
   // What a join costs of the host's scarcest resource, which serves one at a time.
   Duration join_cost = 500us;
   Time machine_free{};
+  // The same for the relays beyond its guard.
+  Duration relay_cost{};
+  Time relays_free{};
+  // Added to every join, however few there are.
+  Duration guard_delay{};
+  Duration relay_delay{};
   bool host_online = true;
   // Nothing that the host sends arrives.
   bool host_frozen = false;
