@@ -100,6 +100,8 @@ def _load(stage: Stage, case: Case, relays: dict[str, int]) -> tuple[float, Resu
     result: Result = {"publish_s": published.get("error") or time.monotonic() - asked}
     time.sleep(max(0, began + case.seconds * 2 / 3 - time.monotonic()))
     result["cores"] = cores.report()
+    host = stage.ask("status")
+    result |= {"most_joining": host["most_joining"], "host_hedges": host["network"]["hedges"]}
     status = stage.service_status()
     result["points"] = len(status["introduction_points"])
     if case.rollover:
