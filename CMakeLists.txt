@@ -32,8 +32,7 @@ layer(cli USES authority relay service client)
 add_executable(lanternhouse src/main.cpp)
 target_link_libraries(lanternhouse PRIVATE cli)
 
-include(GNUInstallDirs)
-install(TARGETS lanternhouse)
+add_subdirectory(packaging)
 
 # Each folder of tools/ that holds C++ is one program, build/tools/<name>.
 file(GLOB folders CONFIGURE_DEPENDS RELATIVE ${PROJECT_SOURCE_DIR}/tools tools/*)

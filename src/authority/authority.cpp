@@ -69,11 +69,17 @@ bool has_guard(const Roster& roster, Colour colour) {
 
 NodeId init_authority(const Path& state) {
   make_private_folder(state);
-  if (create_key(key_path(state), kKeyKind, Secret::generate())) vouch_never_voted(state);
+  if (create_key(key_path(state), kKeyKind, Secret::generate())) {
+    wire::save(state / "votes", StoredVotes{});
+  }
   return require_key(state).public_key();
 }
 
-void vouch_never_voted(const Path& state) { wire::save(state / "votes", StoredVotes{}); }
+void vouch_never_voted(const Path& state) {
+  require_key(state);
+  if (exists(state / "votes")) throw Error("it has its record of votes, so it needs no vouching");
+  wire::save(state / "votes", StoredVotes{});
+}
 
 class Authority::Parts final : Council::World {
  public:
@@ -81,6 +87,7 @@ class Authority::Parts final : Council::World {
 
   const NodeId& id() const { return key_.public_key(); }
   const Roster& roster() const { return *view_.current(); }
+  const std::vector<wire::Motion>& motions() const { return motions_.motions; }
   Json status() const;
   void vote(const wire::Motion& motion, bool in_favour);
 
@@ -196,7 +203,9 @@ void Authority::Parts::vote(const wire::Motion& motion, bool in_favour) {
   StoredMotions changed = motions_;
   std::erase(changed.motions, motion);
   if (in_favour) {
-    if (!applicable(view_->state(), motion)) throw Error("that motion would change nothing");
+    if (!applicable(view_->state(), motion)) {
+      throw Error("that motion would change nothing; it may have been carried already");
+    }
     if (changed.motions.size() >= kMostMotions) throw Error("too many motions are waiting");
     const auto* swap = std::get_if<wire::ReplaceAuthority>(&motion);
     if (swap != nullptr && swap->joining)
@@ -277,6 +286,7 @@ Authority::~Authority() = default;
 const NodeId& Authority::id() const { return parts_->id(); }
 Json Authority::status() const { return parts_->status(); }
 const Roster& Authority::roster() const { return parts_->roster(); }
+const std::vector<wire::Motion>& Authority::motions() const { return parts_->motions(); }
 void Authority::support(const wire::Motion& motion) { parts_->vote(motion, true); }
 void Authority::withdraw(const wire::Motion& motion) { parts_->vote(motion, false); }
 

@@ -14,7 +14,7 @@ namespace lh {
 NodeId init_authority(const Path& state);
 // The operator's word that the key has no vote outstanding. It is the way out when one authority
 // has lost its disk while another is gone for good; if the word is false, this authority is a
-// faulty one.
+// faulty one. Throws unless there is a key and no record of votes.
 void vouch_never_voted(const Path& state);
 
 // The authority daemon: watches relays, agrees on the roster with the others, and serves it.
@@ -43,6 +43,7 @@ class Authority {
   // Votes for a motion until a quorum has carried it, over restarts too. Throws Error.
   void support(const wire::Motion& motion);
   void withdraw(const wire::Motion& motion);
+  const std::vector<wire::Motion>& motions() const;
 
  private:
   class Parts;

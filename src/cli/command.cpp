@@ -20,11 +20,6 @@ Path xdg_path(const char* variable, std::string_view under_home, std::string_vie
   return home != nullptr ? Path(home) / under_home / "lanternhouse" / name : Path();
 }
 
-std::string label(const Option& option) {
-  const bool operand = option.kind == Option::kOperand || option.kind == Option::kOperands;
-  return operand ? option.placeholder : "--" + option.name;
-}
-
 Setting checked_config(const Setting& flags, const std::vector<Option>& options) {
   const Setting* file = flags.find("config");
   if (file == nullptr) return {};
@@ -39,6 +34,15 @@ Setting checked_config(const Setting& flags, const std::vector<Option>& options)
 
 }  // namespace
 
+std::string Option::label() const {
+  return kind == kOperand || kind == kOperands ? placeholder : "--" + name;
+}
+
+std::string Option::description() const {
+  if (!fallback.empty()) return help + " (default: " + fallback + ")";
+  return required ? help + " (required)" : help;
+}
+
 Arguments::Arguments(std::vector<Option> options, Setting flags)
     : options_(std::move(options)), flags_(std::move(flags)) {
   const Setting config = checked_config(flags_, options_);
@@ -46,9 +50,9 @@ Arguments::Arguments(std::vector<Option> options, Setting flags)
     std::vector<Setting> given = flags_.all(option.name);
     if (given.empty()) given = config.all(option.name);
     if (given.empty() && !option.fallback.empty()) {
-      given.push_back({.name = option.name, .value = option.fallback, .origin = label(option)});
+      given.push_back({.name = option.name, .value = option.fallback, .origin = option.label()});
     }
-    if (given.empty() && option.required) fail(fmt::format("{} is required", label(option)));
+    if (given.empty() && option.required) fail(fmt::format("{} is required", option.label()));
     members.insert(members.end(), given.begin(), given.end());
   }
 }
@@ -62,6 +66,11 @@ void print_line(std::string_view line) {
 
 Path default_state(std::string_view role) {
   return xdg_path("XDG_STATE_HOME", ".local/state", role);
+}
+
+std::vector<Option> common_options() {
+  return {{"config", "FILE", "A TOML file of these options; flags override it"},
+          {"log-level", "LEVEL", "debug, info, warning or error", Option::kValue, "info"}};
 }
 
 Option state_option(std::string_view role) {

@@ -25,6 +25,11 @@ struct Option {
   // Used when neither a flag nor the file gives a value.
   std::string fallback;
   bool required = false;
+
+  // "--name", or an operand's placeholder.
+  std::string label() const;
+  // The help, with the default.
+  std::string description() const;
 };
 
 // What a command was given: its flags, over its --config file, over the fallbacks.
@@ -61,6 +66,8 @@ void print_line(std::string_view line);
 // Where the daemons of one role ("relay", "authority", "host" or "client") keep their state.
 Path default_state(std::string_view role);
 
+// --config and --log-level.
+std::vector<Option> common_options();
 // --state and --network, with defaults in the XDG folders, and --json.
 Option state_option(std::string_view role);
 Option network_option();

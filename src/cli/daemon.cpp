@@ -1,6 +1,9 @@
 #include "cli/daemon.h"
 
 #include <sys/resource.h>
+#include <sys/socket.h>
+#include <sys/un.h>
+#include <unistd.h>
 
 #include <csignal>
 #include <nlohmann/json.hpp>
@@ -17,6 +20,23 @@ void raise_open_file_limit() {
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
 }
+
+namespace {
+
+// See sd_notify(3). A name that begins with @ is an abstract socket's.
+void tell_service_manager(std::string_view news) {
+  const char* name = secure_getenv("NOTIFY_SOCKET");
+  if (name == nullptr) return;
+  sockaddr_un address{.sun_family = AF_UNIX};
+  const std::size_t size = std::string_view(name).copy(address.sun_path, sizeof address.sun_path);
+  if (address.sun_path[0] == '@') address.sun_path[0] = 0;
+  const int descriptor = socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0);
+  sendto(descriptor, news.data(), news.size(), MSG_DONTWAIT,
+         reinterpret_cast<const sockaddr*>(&address), offsetof(sockaddr_un, sun_path) + size);
+  close(descriptor);
+}
+
+}  // namespace
 
 Daemon::Daemon(const Arguments& arguments, std::string role)
     : role_(std::move(role)),
@@ -35,6 +55,8 @@ int Daemon::run(const std::function<Json()>& status) {
     reply.send(answer);
   });
   log::info("Lanternhouse {} {} started", LH_VERSION, role_);
+  // Its ports are open. Health must not hold up a boot, since it rests on other machines.
+  tell_service_manager("READY=1");
   try {
     loop_.run();
   } catch (...) {
@@ -55,6 +77,7 @@ void Daemon::reload() const {
 }
 
 void Daemon::stop() {
+  tell_service_manager("STOPPING=1");
   if (const auto begin = std::exchange(drain, nullptr)) {
     begin([this] { loop_.stop(); });
   } else {

@@ -14,6 +14,7 @@
 #include "cli/answer.h"
 #include "cli/command.h"
 #include "cli/flags.h"
+#include "cli/manual.h"
 
 namespace lh {
 namespace {
@@ -79,6 +80,10 @@ int explain(const std::vector<Command>& commands, const std::vector<std::string>
     print_line("lanternhouse " LH_VERSION);
     return 0;
   }
+  if (words[0] == "--manual" || words[0] == "--completion") {
+    print_line(words[0] == "--manual" ? manual_page(commands) : bash_completion(commands));
+    return 0;
+  }
   const std::string group = words.size() > 1 ? words[0] + " " : "";
   if ((words.back() == "--help" || words.back() == "-h") && list_commands(commands, group))
     return 0;
@@ -100,9 +105,7 @@ int dispatch(const std::vector<Command>& commands, std::vector<std::string> word
   std::optional<Command> command = take_command(commands, words);
   if (!command) return explain(commands, words);
 
-  command->options.push_back({"config", "FILE", "A TOML file of these options; flags override it"});
-  command->options.push_back(
-      {"log-level", "LEVEL", "debug, info, warning or error", Option::kValue, "info"});
+  for (const Option& option : common_options()) command->options.push_back(option);
   std::optional<Setting> flags = parse_flags(*command, std::move(words));
   if (!flags) return 0;
   const Arguments arguments(command->options, std::move(*flags));

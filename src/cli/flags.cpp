@@ -12,12 +12,7 @@ namespace lh {
 namespace {
 
 CLI::Option* declare(CLI::App& app, const Option& option) {
-  std::string help = option.help;
-  if (!option.fallback.empty()) {
-    help += " (default: " + option.fallback + ")";
-  } else if (option.required) {
-    help += " (required)";
-  }
+  const std::string help = option.description();
   const std::string flag = "--" + option.name;
   if (option.kind == Option::kSwitch) return app.add_flag(flag)->description(help);
   if (option.kind == Option::kOperand) return app.add_option(option.placeholder)->description(help);

@@ -6,6 +6,7 @@
 #include "authority/authority.h"
 #include "cli/commands.h"
 #include "cli/daemon.h"
+#include "cli/motions.h"
 #include "crypto/key_file.h"
 #include "relay/relay.h"
 
@@ -96,6 +97,8 @@ int run_authority(const Arguments& arguments) {
   options.network = NetworkFile::load(arguments["network"].path());
   Daemon daemon(arguments, "authority");
   Authority authority(daemon.loop(), options);
+  answer_votes(daemon.control(), authority);
+  answer_network_status(daemon.control(), authority);
   return daemon.run([&] { return authority.status(); });
 }
 

@@ -214,6 +214,13 @@ Listener::Listener(Loop& loop, const SocketAddress& address, Accepted accepted)
   state_->wait();
 }
 
+Listener::Listener(Loop& loop, std::unique_ptr<Socket> listening, Accepted accepted)
+    : state_(new State{loop}) {
+  state_->socket = std::move(listening);
+  state_->accepted = std::move(accepted);
+  state_->wait();
+}
+
 Listener::~Listener() {
   if (!state_->path.empty()) unlink(state_->path.c_str());
 }

@@ -64,6 +64,8 @@ class Listener {
   // Throws Error. A Unix socket replaces any file at its path, is open to its owner alone, and is
   // removed afterwards.
   Listener(Loop& loop, const SocketAddress& address, Accepted accepted);
+  // Takes over a TCP socket that is listening already.
+  Listener(Loop& loop, std::unique_ptr<Socket> listening, Accepted accepted);
   ~Listener();
 
   // For TCP: the address bound, with the port that was chosen for 0.

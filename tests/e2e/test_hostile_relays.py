@@ -10,6 +10,7 @@ from types import SimpleNamespace
 import pytest
 from harness import Lab, SocksError, eventually, read_all
 from harness.rogues import Rogues
+from test_proxy import assert_fails
 
 PERIOD = 4 * 3600
 CONTENT = os.urandom(200_000)
@@ -171,3 +172,19 @@ def test_tampering_on_every_new_circuit_ends_in_a_reset(world):
     tamper(world, "drop", 2, OUT, cell=12, always=True)
     with ThreadPoolExecutor() as pool:
         assert list(pool.map(lambda port: transfer(world, port), SENDERS)) == [False, False]
+
+
+def test_bad_descriptor_is_told_in_every_way(world):
+    client = world.lab.client(world.rogues.network)
+    lie(world, "changed-byte", byte=400)
+    assert_fails(client, world.host.address, DOWNLOAD, 0xF1, 502, "bad_descriptor")
+    client.stop()
+
+
+def test_rendezvous_failed_is_told_in_every_way(world):
+    """Only this host extends circuits past their fourth link, so it alone can finish none."""
+    host = world.lab.host(world.rogues.network, {80: world.lab.site({})}, "--pin-third-hop")
+    assert host.address
+    tamper(world, "flip", 3, OUT, cell=0, always=True)
+    assert_fails(world.client, host.address, 80, 0xF3, 502, "rendezvous_failed")
+    host.stop()

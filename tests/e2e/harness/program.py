@@ -5,7 +5,7 @@ import os
 import re
 import subprocess
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -20,11 +20,11 @@ T = TypeVar("T")
 
 
 def run(
-    *arguments: object, status: int | None = 0, **options: Any
+    *arguments: object, status: int | None = 0, prefix: Sequence[object] = (), **options: Any
 ) -> subprocess.CompletedProcess[str]:
     """Run a command that ends, and check its exit status unless `status` is None."""
     options.setdefault("timeout", 3 * PATIENCE)
-    command = [str(word) for word in (BINARY, *arguments)]
+    command = [str(word) for word in (*prefix, BINARY, *arguments)]
     result = subprocess.run(command, capture_output=True, text=True, errors="replace", **options)
     assert_no_crash(result.stderr, " ".join(command))
     assert status in (None, result.returncode), f"{command}: {result.returncode}\n{result.stderr}"

@@ -1,0 +1,63 @@
+# What `cmake --install` and the .deb hold.
+include(GNUInstallDirs)
+set(made ${CMAKE_CURRENT_BINARY_DIR})
+
+install(TARGETS lanternhouse)
+install(DIRECTORY ../docs/ TYPE DOC)
+install(DIRECTORY examples/ DESTINATION ${CMAKE_INSTALL_DOCDIR}/examples)
+
+# The program writes these itself, with "~" in its defaults for the builder's home.
+install(CODE "
+  foreach(what manual completion)
+    execute_process(
+      COMMAND \"${CMAKE_COMMAND}\" -E env --unset=XDG_STATE_HOME --unset=XDG_CONFIG_HOME HOME=~
+              \"$<TARGET_FILE:lanternhouse>\" --\${what}
+      OUTPUT_FILE \"${made}/\${what}\" COMMAND_ERROR_IS_FATAL ANY)
+  endforeach()")
+install(FILES ${made}/manual DESTINATION ${CMAKE_INSTALL_MANDIR}/man1 RENAME lanternhouse.1)
+install(FILES ${made}/completion DESTINATION share/bash-completion/completions RENAME lanternhouse)
+
+# Not configure_file, which would take systemd's own @ signs for variables.
+function(system_unit role command reload)
+  file(READ systemd/daemon.service.in text)
+  foreach(name role command reload)
+    string(REPLACE @${name}@ "${${name}}" text "${text}")
+  endforeach()
+  file(WRITE ${made}/lanternhouse-${role}.service "${text}")
+  install(FILES ${made}/lanternhouse-${role}.service DESTINATION lib/systemd/system)
+endfunction()
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS systemd/daemon.service.in)
+system_unit(relay relay "")
+system_unit(authority authority "")
+system_unit(host serve "ExecReload=kill -HUP $MAINPID")
+install(FILES systemd/lanternhouse-client.service DESTINATION lib/systemd/user)
+install(FILES systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME lanternhouse.conf)
+install(FILES systemd/tmpfiles.conf DESTINATION lib/tmpfiles.d RENAME lanternhouse.conf)
+
+# The notices of all that is compiled in, from the very packages that it came from.
+string(REGEX MATCH "^[0-9]+" gcc_major ${CMAKE_CXX_COMPILER_VERSION})
+set(linked libcli11-dev libfmt-dev libhttp-parser-dev liblmdb-dev libsodium-dev
+           libspdlog-dev libssl-dev libtomlplusplus-dev nlohmann-json3-dev libstdc++-${gcc_major}-dev)
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
+  list(APPEND linked libipsec-mb-dev)
+endif()
+foreach(package ${linked})
+  install(FILES /usr/share/doc/${package}/copyright OPTIONAL
+          DESTINATION ${CMAKE_INSTALL_DOCDIR}/licences RENAME ${package})
+endforeach()
+
+set(CPACK_GENERATOR DEB)
+set(CPACK_PACKAGE_CONTACT "Lanternhouse maintainers")
+set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "onion-routed network for hidden services")
+set(CPACK_DEBIAN_PACKAGE_DESCRIPTION
+    "One program is the client, the service host, the relay and the authority.")
+set(CPACK_STRIP_FILES ON)
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_SECTION net)
+set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "procps, systemd | systemd-sysusers, systemd | systemd-tmpfiles")
+set(CPACK_DEBIAN_PACKAGE_SUGGESTS "chromium | firefox-esr")
+set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
+set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/debian/postinst
+                                       ${CMAKE_CURRENT_SOURCE_DIR}/debian/prerm)
+include(CPack)

@@ -1,0 +1,185 @@
+#include "cli/browser.h"
+
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <cstdlib>
+#include <sstream>
+
+#include "base/error.h"
+#include "base/log.h"
+
+namespace lh {
+namespace {
+
+constexpr std::array kUsualNames{"chromium", "chromium-browser", "firefox-esr", "firefox"};
+
+constexpr std::array kChromiumFlags{
+    // Even localhost goes to the proxy, and no name is ever looked up.
+    "--proxy-bypass-list=<-loopback>",
+    "--host-resolver-rules=MAP * ^NOTFOUND, EXCLUDE 127.0.0.1",
+    // Or else a banner tells the reader that the rule above makes the browser less secure.
+    "--test-type",
+    "--webrtc-ip-handling-policy=disable_non_proxied_udp",
+    "--disable-quic",
+    // The last would let a page start multicast DNS on the local network.
+    ("--disable-features=HttpsUpgrades,HttpsFirstBalancedMode,MediaRouter,Translate,"
+     "WebRtcHideLocalIpsWithMdns"),
+    "--disable-background-networking",
+    "--disable-component-update",
+    "--disable-sync",
+    "--disable-extensions",
+    "--disable-3d-apis",
+    "--no-pings",
+    "--no-first-run",
+    "--no-default-browser-check",
+    "--password-store=basic",
+    "--lang=en-US",
+};
+
+// A setting of 2 blocks. Chromium takes a bare .lantern name in its address bar for a search, so
+// the "search engine" is whatever was typed.
+constexpr std::string_view kChromiumSettings = R"({
+  "webrtc": {"ip_handling_policy": "disable_non_proxied_udp"},
+  "default_search_provider_data": {"template_url_data": {
+    "short_name": "Lanternhouse", "keyword": "lantern", "url": "http://{searchTerms}/"}},
+  "search": {"suggest_enabled": false},
+  "net": {"network_prediction_options": 2},
+  "safebrowsing": {"enabled": false},
+  "alternate_error_pages": {"enabled": false},
+  "credentials_enable_service": false,
+  "signin": {"allowed": false, "allowed_on_next_startup": false},
+  "intl": {"accept_languages": "en-US,en"},
+  "profile": {"block_third_party_cookies": true, "cookie_controls_mode": 1,
+              "default_content_setting_values": {"geolocation": 2, "notifications": 2}}
+})";
+
+constexpr std::array<std::pair<std::string_view, std::string_view>, 29> kFirefoxSettings{{
+    {"network.proxy.type", "1"},
+    {"network.proxy.http", R"("127.0.0.1")"},
+    {"network.proxy.ssl", R"("127.0.0.1")"},
+    {"network.proxy.no_proxies_on", R"("")"},
+    {"network.proxy.allow_hijacking_localhost", "true"},
+    {"network.proxy.allow_bypass", "false"},
+    {"network.proxy.failover_direct", "false"},
+    {"network.dns.disabled", "true"},
+    {"network.dns.disablePrefetch", "true"},
+    {"network.trr.mode", "5"},
+    {"network.http.http3.enable", "false"},
+    {"network.captive-portal-service.enabled", "false"},
+    {"network.connectivity-service.enabled", "false"},
+    // The namespace looks like a machine with no cable.
+    {"network.manage-offline-status", "false"},
+    {"media.peerconnection.enabled", "false"},
+    {"keyword.enabled", "false"},
+    {"browser.search.suggest.enabled", "false"},
+    {"browser.fixup.domainsuffixwhitelist.lantern", "true"},
+    {"dom.security.https_first", "false"},
+    {"dom.security.https_first_pbm", "false"},
+    {"dom.security.https_first_schemeless", "false"},
+    {"browser.privatebrowsing.autostart", "true"},
+    {"privacy.resistFingerprinting", "true"},
+    {"webgl.disabled", "true"},
+    {"geo.enabled", "false"},
+    {"browser.shell.checkDefaultBrowser", "false"},
+    {"browser.aboutwelcome.enabled", "false"},
+    {"datareporting.policy.dataSubmissionEnabled", "false"},
+    {"termsofuse.bypassNotification", "true"},
+}};
+
+std::string variable(const char* name, std::string_view otherwise = {}) {
+  const char* value = secure_getenv(name);
+  return std::string(value != nullptr && *value != 0 ? value : otherwise);
+}
+
+std::optional<Path> in_path(const std::string& name) {
+  std::istringstream folders(name.find('/') != std::string::npos ? "." : variable("PATH"));
+  for (std::string folder; std::getline(folders, folder, ':');) {
+    const Path program = Path(folder) / name;
+    if (access(program.c_str(), X_OK) == 0) return program;
+  }
+  return std::nullopt;
+}
+
+bool named(const Path& program, std::string_view part) {
+  return program.filename().string().find(part) != std::string::npos;
+}
+
+std::vector<std::string> chromium_flags(const Path& profile, const Endpoint& proxy) {
+  make_private_folder(profile / "Default");
+  replace_file(profile / "Default" / "Preferences", bytes_of(kChromiumSettings));
+  std::vector<std::string> flags(kChromiumFlags.begin(), kChromiumFlags.end());
+  flags.push_back("--user-data-dir=" + profile.string());
+  flags.push_back("--proxy-server=http://" + proxy.to_string());
+  // It refuses to start as root otherwise.
+  if (geteuid() == 0) {
+    log::warning("Chromium has no sandbox when root runs it; browse as an ordinary user");
+    flags.emplace_back("--no-sandbox");
+  }
+  return flags;
+}
+
+std::vector<std::string> firefox_flags(const Path& profile, const Endpoint& proxy) {
+  std::string text;
+  const auto set = [&](std::string_view name, const auto& value) {
+    text += fmt::format("user_pref(\"{}\", {});\n", name, value);
+  };
+  for (const auto& [name, value] : kFirefoxSettings) set(name, value);
+  set("network.proxy.http_port", proxy.port);
+  set("network.proxy.ssl_port", proxy.port);
+  make_private_folder(profile);
+  replace_file(profile / "user.js", bytes_of(text));
+  return {"--no-remote", "--profile", profile};
+}
+
+}  // namespace
+
+Path find_browser(const Setting* chosen) {
+  if (chosen == nullptr) {
+    for (const char* name : kUsualNames) {
+      if (const auto program = in_path(name)) return *program;
+    }
+    throw UsageError("found neither Chromium nor Firefox; install one, or name it with --browser");
+  }
+  const auto program = in_path(chosen->text());
+  if (!program) chosen->fail("there is no such program");
+  if (!named(*program, "chrom") && !named(*program, "firefox")) {
+    chosen->fail("only Chromium and Firefox can be set up safely");
+  }
+  return *program;
+}
+
+Profile::Profile() {
+  const Path memory = variable("XDG_RUNTIME_DIR", "/dev/shm");
+  std::string name = memory / "lanternhouse-XXXXXX";
+  if (mkdtemp(name.data()) == nullptr) {
+    throw Error(fmt::format("cannot make a profile in {}: {}", memory.string(),
+                            std::generic_category().message(errno)));
+  }
+  folder_ = name;
+}
+
+Profile::~Profile() {
+  std::error_code ignored;
+  remove_all(folder_, ignored);
+}
+
+Child::Options Profile::launch(const Path& browser, const Endpoint& proxy,
+                               const std::string& url) const {
+  const auto flags = named(browser, "firefox") ? firefox_flags : chromium_flags;
+  Child::Options options{.command = flags(folder_ / "profile", proxy)};
+  options.command.insert(options.command.begin(), browser);
+  options.command.push_back(url);
+  // Browsers also write outside their profiles: crash reports, certificates and recent files.
+  options.environment = {{"TZ", "UTC"},
+                         {"LANGUAGE", "en_US"},
+                         {"LC_ALL", "C.UTF-8"},
+                         {"XAUTHORITY", variable("XAUTHORITY", variable("HOME") + "/.Xauthority")}};
+  for (const char* name :
+       {"HOME", "TMPDIR", "XDG_CONFIG_HOME", "XDG_CACHE_HOME", "XDG_DATA_HOME", "XDG_STATE_HOME"}) {
+    options.environment[name] = folder_;
+  }
+  return options;
+}
+
+}  // namespace lh

@@ -1,0 +1,66 @@
+#include "cli/child.h"
+
+#include <fcntl.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <thread>
+
+#include "base/error.h"
+#include "base/log.h"
+
+namespace lh {
+namespace {
+
+constexpr Duration kTimeToStop = 5s;
+constexpr int kCannotRun = 127;
+
+[[noreturn]] void become(Child::Options& options) {
+  setsid();
+  sigset_t none;
+  sigemptyset(&none);
+  pthread_sigmask(SIG_SETMASK, &none, nullptr);
+  if (options.prepare) options.prepare();
+  prctl(PR_SET_PDEATHSIG, SIGTERM);
+  const int nothing = open("/dev/null", O_RDWR | O_CLOEXEC);
+  dup2(nothing, STDIN_FILENO);
+  dup2(nothing, STDOUT_FILENO);
+  for (const auto& [name, value] : options.environment) {
+    setenv(name.c_str(), value.c_str(), 1);  // NOLINT(concurrency-mt-unsafe): there is one thread.
+  }
+  std::vector<char*> argv;
+  for (std::string& word : options.command) argv.push_back(word.data());
+  argv.push_back(nullptr);
+  execv(argv[0], argv.data());
+  log::error("cannot run {}: {}", argv[0], std::generic_category().message(errno));
+  _exit(kCannotRun);
+}
+
+}  // namespace
+
+Child::Child(Options options) : pid_(fork()) {
+  if (pid_ < 0) throw Error("cannot start a process: " + std::generic_category().message(errno));
+  if (pid_ == 0) become(options);
+}
+
+// It is collected last, so that its id cannot go to another process before the signals.
+Child::~Child() {
+  constexpr Duration kPause = 10ms;
+  kill(pid_, SIGTERM);
+  for (Duration left = kTimeToStop; left > 0s && !exit_status(); left -= kPause) {
+    std::this_thread::sleep_for(kPause);
+  }
+  kill(-pid_, SIGKILL);
+  waitpid(pid_, nullptr, 0);
+}
+
+std::optional<int> Child::exit_status() const {
+  siginfo_t info{};
+  waitid(P_PID, static_cast<id_t>(pid_), &info, WEXITED | WNOHANG | WNOWAIT);
+  if (info.si_pid == 0) return std::nullopt;
+  return info.si_code == CLD_EXITED ? info.si_status : 128 + info.si_status;
+}
+
+}  // namespace lh

@@ -1,0 +1,28 @@
+#pragma once
+
+#include "link/socket.h"
+
+namespace lh {
+
+// A network namespace with no interface but its own loopback, on which this process listens. A
+// program inside can reach that one port, whatever its settings or its bugs.
+class Enclosure {
+ public:
+  // Null if the system does not let this user make namespaces. The process must have one thread.
+  static std::unique_ptr<Enclosure> make(Loop& loop, Listener::Accepted accepted);
+  ~Enclosure();
+
+  // As seen from inside.
+  Endpoint endpoint() const { return listener_->endpoint(); }
+  // Moves the calling process inside, or ends it. For a child, before it runs its program.
+  void enter() const;
+
+ private:
+  Enclosure() = default;
+
+  int users_ = -1;
+  int network_ = -1;
+  std::optional<Listener> listener_;
+};
+
+}  // namespace lh

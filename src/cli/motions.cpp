@@ -1,0 +1,192 @@
+#include "cli/motions.h"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/error.h"
+#include "cli/ask.h"
+#include "cli/commands.h"
+#include "cli/state_folder.h"
+#include "crypto/key_file.h"
+#include "feed/enrolment.h"
+#include "wire/codec.h"
+
+namespace lh {
+namespace {
+
+using Words = std::vector<Setting>;
+
+NodeId id_in(const Setting& word) {
+  const auto id = parse_key<NodeId>(word.text());
+  if (!id) word.fail("an id is 64 hexadecimal digits, as 'network status' shows it");
+  return *id;
+}
+
+wire::Motion set_admission(const Words& words) {
+  if (words[1].word() != "all" && words[1].word() != "approved") {
+    words[1].fail("'admit' takes 'all' or 'approved'");
+  }
+  return wire::SetAdmission{words[1].word() == "approved"};
+}
+
+struct Form {
+  std::string_view words;
+  std::string_view help;
+  wire::Motion (*make)(const Words&);
+};
+
+// clang-format off
+constexpr std::array<Form, 10> kForms{{
+  {"add CARD", "Add an authority, or move one to new addresses",
+   [](const Words& w) -> wire::Motion { return wire::ReplaceAuthority{{}, load_card(w[1].path())}; }},
+  {"remove ID", "Remove an authority",
+   [](const Words& w) -> wire::Motion { return wire::ReplaceAuthority{id_in(w[1]), {}}; }},
+  {"replace ID CARD", "Do both in one step",
+   [](const Words& w) -> wire::Motion {
+     return wire::ReplaceAuthority{id_in(w[1]), load_card(w[2].path())}; }},
+  {"bar ID", "Keep a relay out",
+   [](const Words& w) -> wire::Motion { return wire::BarRelay{id_in(w[1]), true}; }},
+  {"unbar ID", "Let it back in",
+   [](const Words& w) -> wire::Motion { return wire::BarRelay{id_in(w[1]), false}; }},
+  {"approve ID", "Approve a relay",
+   [](const Words& w) -> wire::Motion { return wire::ApproveRelay{id_in(w[1]), true}; }},
+  {"unapprove ID", "Take the approval back",
+   [](const Words& w) -> wire::Motion { return wire::ApproveRelay{id_in(w[1]), false}; }},
+  {"family ID NAME", "Put a relay in a family, whatever it declares",
+   [](const Words& w) -> wire::Motion {
+     return wire::SetFamily{id_in(w[1]), family_named(w[2].word())}; }},
+  {"unfamily ID", "Go back to what it declares",
+   [](const Words& w) -> wire::Motion { return wire::SetFamily{id_in(w[1]), {}}; }},
+  {"admit approved|all", "List only approved relays, or all", set_admission},
+}};
+// clang-format on
+
+wire::Motion read_motion(const Words& words) {
+  for (const Form& form : kForms) {
+    if (!form.words.starts_with(words[0].word() + " ")) continue;
+    if (std::ssize(words) != std::ranges::count(form.words, ' ') + 1) {
+      words[0].fail(fmt::format("write '{}'", form.words));
+    }
+    return form.make(words);
+  }
+  words[0].fail("there is no such motion; see 'lanternhouse authority vote --help'");
+}
+
+std::string describe_motion(const wire::Motion& motion) {
+  const auto about = [](std::string_view verb, const NodeId& id) {
+    return fmt::format("{} {}", verb, to_text(id));
+  };
+  const Overloaded words{
+      [&](const wire::ReplaceAuthority& swap) {
+        std::string text =
+            swap.leaving ? about(swap.joining ? "replace" : "remove", *swap.leaving) : "add";
+        if (!swap.joining) return text;
+        text += " " + to_text(swap.joining->id);
+        for (const Endpoint& address : swap.joining->addresses) text += " " + address.to_string();
+        return text;
+      },
+      [&](const wire::BarRelay& bar) { return about(bar.barred ? "bar" : "unbar", bar.id); },
+      [&](const wire::ApproveRelay& it) {
+        return about(it.approved ? "approve" : "unapprove", it.id);
+      },
+      [&](const wire::SetFamily& set) {
+        return set.family ? about("family", set.id) + " " + to_hex(set.family->bytes)
+                          : about("unfamily", set.id);
+      },
+      [](const wire::SetAdmission& set) {
+        return std::string(set.approved_only ? "admit approved" : "admit all");
+      }};
+  return std::visit(words, motion);
+}
+
+// Completes a motion from the roster, and refuses the slips that would stop the network.
+void check_against(const Roster& roster, wire::Motion& motion) {
+  if (auto* swap = std::get_if<wire::ReplaceAuthority>(&motion)) {
+    const auto sits = [&](const NodeId& id) {
+      return find_by_id(roster.authorities(), id) != nullptr;
+    };
+    if (!swap->leaving && swap->joining && sits(swap->joining->id))
+      swap->leaving = swap->joining->id;
+    if (swap->leaving && !sits(*swap->leaving)) {
+      throw Error("no authority has that id; it may have been voted out already");
+    }
+  }
+  if (motion != wire::Motion(wire::SetAdmission{true})) return;
+  const auto approved = std::ranges::count_if(roster.state().rulings, [&](const Ruling& ruling) {
+    return ruling.approved && roster.up(ruling.id);
+  });
+  if (const auto least = roster.parameters().first_ring_relays;
+      !roster.rings().empty() && approved < least) {
+    throw Error(
+        fmt::format("that would leave {} relays; approve at least {} first", approved, least));
+  }
+}
+
+int run_vote(const Arguments& arguments) {
+  const Json request{{"command", "vote"},
+                     {"motion", to_hex(wire::encode(read_motion(arguments.all("motion"))))},
+                     {"withdraw", arguments.flag("withdraw")}};
+  return print_answer(arguments, ask(arguments["state"].path(), request));
+}
+
+}  // namespace
+
+Json waiting_motions(const Authority& authority) {
+  Json list = Json::array();
+  for (const wire::Motion& motion : authority.motions()) list.push_back(describe_motion(motion));
+  return list;
+}
+
+void answer_votes(ControlServer& control, Authority& authority) {
+  control.handle("vote", [&authority](const Json& request, const Reply& reply) {
+    const auto text = request.at("motion").get<std::string>();
+    Bytes bytes(text.size() / 2);
+    auto motion = from_hex(text, bytes) ? wire::decode<wire::Motion>(bytes) : std::nullopt;
+    if (!motion) throw UsageError("that is not a motion");
+    const std::size_t all = authority.roster().authorities().size();
+    check_against(authority.roster(), *motion);
+    if (!request.value("withdraw", false)) {
+      authority.support(*motion);
+    } else if (std::ranges::count(authority.motions(), *motion) > 0) {
+      authority.withdraw(*motion);
+    } else {
+      throw Error("this authority has no such vote waiting");
+    }
+    reply.send({{"votes_needed", quorum_of(all)}, {"waiting", waiting_motions(authority)}});
+  });
+}
+
+Command authority_vote_command() {
+  std::string summary =
+      "Have a running authority vote to change the authorities, or about a relay.\n"
+      "A motion is carried once more than two thirds have voted for it. It is one of:\n";
+  for (const Form& form : kForms) summary += fmt::format("\n  {:<20}{}", form.words, form.help);
+  return {.name = "authority vote",
+          .summary = summary,
+          .example =
+              "lanternhouse authority vote --state ./authority replace ID new.card\n"
+              "lanternhouse authority vote --state ./authority bar ID",
+          .options = {{"motion", "MOTION", "As above", Option::kOperands, "", true},
+                      {"withdraw", "", "Take back a vote that is still waiting", Option::kSwitch},
+                      state_option("authority"),
+                      json_option()},
+          .run = run_vote};
+}
+
+Command authority_vouch_command() {
+  return {.name = "authority vouch",
+          .summary =
+              "Let a stopped authority that lost its disk vote again, though another is silent.\n"
+              "It may contradict a vote that it has forgotten, so this is safe only if no other\n"
+              "authority lies. Use it when the silent one is gone for good.",
+          .example = "lanternhouse authority vouch --state ./authority",
+          .options = {state_option("authority")},
+          .run = [](const Arguments& arguments) {
+            const StateFolder state(arguments["state"].path());
+            vouch_never_voted(state.path());
+            return 0;
+          }};
+}
+
+}  // namespace lh

@@ -1,0 +1,17 @@
+#pragma once
+
+#include "authority/authority.h"
+#include "cli/control.h"
+
+// What an authority's operator can ask of it, besides its status.
+namespace lh {
+
+// "vote".
+void answer_votes(ControlServer& control, Authority& authority);
+// "network".
+void answer_network_status(ControlServer& control, const Authority& authority);
+
+// The motions that it has voted for, and that are not yet carried.
+Json waiting_motions(const Authority& authority);
+
+}  // namespace lh

@@ -1,0 +1,170 @@
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "cli/ask.h"
+#include "cli/commands.h"
+#include "cli/motions.h"
+#include "crypto/key_file.h"
+#include "feed/enrolment.h"
+
+namespace lh {
+namespace {
+
+// Entries can be 50 ms apart, and an authority says where it is every 3 s.
+constexpr Height kMostBehind = 100;
+
+Json addresses_json(const std::vector<Endpoint>& addresses) {
+  Json list = Json::array();
+  for (const Endpoint& address : addresses) list.push_back(address.to_string());
+  return list;
+}
+
+Json authorities_json(const Authority& authority, const Json& status) {
+  const Roster& roster = authority.roster();
+  Json list = Json::array();
+  for (const AuthorityCard& card : roster.authorities()) {
+    const bool self = card.id == authority.id();
+    Json row{{"id", to_text(card.id)},
+             {"addresses", addresses_json(card.addresses)},
+             {"this", self},
+             {"in_touch", self},
+             {"voting", self && status["healthy"]},
+             {"height", self ? roster.height() : 0},
+             {"version", self ? LH_VERSION : ""}};
+    for (const Json& other : status["authorities"]) {
+      if (other["id"] == row["id"]) row.update(other);
+    }
+    if (row["height"].get<Height>() + kMostBehind < roster.height()) row["voting"] = false;
+    list.push_back(row);
+  }
+  return list;
+}
+
+Json relay_json(const RelayInfo& relay) {
+  Json roles = Json::array();
+  if (relay.guard) roles.push_back("guard");
+  if (relay.directory) roles.push_back("directory");
+  if (relay.meeting_point) roles.push_back("meeting");
+  return {{"id", to_text(relay.id)},
+          {"addresses", addresses_json(relay.addresses)},
+          {"up", relay.up()},
+          {"version", format_version(relay.version)},
+          {"weight", relay.weight},
+          {"colour", relay.colour == Colour::kAmber ? "amber" : "blue"},
+          {"family", relay.kin.family == Family{} ? "" : to_hex(relay.kin.family.bytes)},
+          {"roles", roles}};
+}
+
+// It is safe if the others can go on agreeing without this one.
+Json restart_json(const Json& authorities) {
+  const std::size_t needed = quorum_of(authorities.size());
+  std::size_t others = 0;
+  for (const Json& row : authorities) others += row["voting"] && !row["this"] ? 1 : 0;
+  return {{"safe", others >= needed},
+          {"why", fmt::format("{} others are voting, and the roster needs {}", others, needed)}};
+}
+
+Json network_json(const Authority& authority) {
+  const Roster& roster = authority.roster();
+  const Json status = authority.status();
+  Json answer{{"quorum", describe_quorum(roster.authorities().size())},
+              {"authorities", authorities_json(authority, status)},
+              {"admits", roster.state().approved_only ? "approved" : "all"},
+              {"waiting", waiting_motions(authority)},
+              {"relays", Json::array()},
+              {"versions", Json::object()},
+              {"barred", Json::array()},
+              {"approved", Json::array()}};
+  for (const char* key : {"height", "usable", "trouble", "rings"}) answer[key] = status[key];
+  answer["restart"] = restart_json(answer["authorities"]);
+  for (const RelayInfo& relay : roster.relays()) {
+    answer["relays"].push_back(relay_json(relay));
+    const std::string version = format_version(relay.version);
+    if (relay.up()) answer["versions"][version] = answer["versions"].value(version, 0) + 1;
+  }
+  for (const Ruling& ruling : roster.state().rulings) {
+    if (ruling.barred) answer["barred"].push_back(to_text(ruling.id));
+    if (ruling.approved) answer["approved"].push_back(to_text(ruling.id));
+  }
+  return answer;
+}
+
+std::string joined(const Json& texts) {
+  return fmt::format("{}", fmt::join(texts.get<std::vector<std::string>>(), " "));
+}
+
+std::string authority_lines(const Json& answer) {
+  std::string text = fmt::format("Authorities: {}\n", answer.value("quorum", ""));
+  for (const Json& row : answer["authorities"]) {
+    const bool heard = row["in_touch"];
+    text += fmt::format("  {}  {:<10} {:<7} {}{}\n", row.value("id", ""),
+                        row["voting"] ? "voting" : (heard ? "NOT VOTING" : "SILENT"),
+                        heard ? row.value("version", "") : "", joined(row["addresses"]),
+                        row["this"] ? "  (this one)" : "");
+  }
+  for (const Json& motion : answer["waiting"]) {
+    text += fmt::format("  This one has voted to: {}\n", motion.get<std::string>());
+  }
+  return text;
+}
+
+std::string relay_lines(const Json& answer, bool each) {
+  const Json& relays = answer["relays"];
+  const auto up = std::count_if(relays.begin(), relays.end(),
+                                [](const Json& row) { return row["up"] == true; });
+  std::string text =
+      fmt::format("Relays: {} of {} up, {} barred, {} approved; admits {}\n", up, relays.size(),
+                  answer["barred"].size(), answer["approved"].size(), answer.value("admits", ""));
+  for (const auto& item : answer["versions"].items()) {
+    text += fmt::format("  version {}: {}\n", item.key(), item.value().get<int>());
+  }
+  if (!each) return text;
+  for (const Json& row : relays) {
+    const std::string family = row["family"];
+    text += fmt::format("  {}  {:<4} {:<7} {:<5} {}  {}{}\n", row.value("id", ""),
+                        row["up"] ? "up" : "DOWN", row.value("version", ""),
+                        row.value("colour", ""), joined(row["addresses"]), joined(row["roles"]),
+                        family.empty() ? "" : "  family " + family);
+  }
+  return text;
+}
+
+std::string network_text(const Json& answer, bool each_relay) {
+  std::string text = fmt::format("Roster: entry {}, {}\n", answer.value("height", Height{}),
+                                 answer["usable"] ? "usable" : "NOT USABLE: it needs more relays");
+  if (answer["trouble"].is_string()) text += "Trouble: " + answer.value("trouble", "") + "\n";
+  text += authority_lines(answer) + relay_lines(answer, each_relay);
+  for (const Json& ring : answer["rings"]) {
+    text += fmt::format("Ring for period {}: {} members, {} removed\n", ring["period"].dump(),
+                        ring["members"].dump(), ring["removed"].dump());
+  }
+  const Json& restart = answer["restart"];
+  return text + fmt::format("Restarting this authority now is {}: {}.",
+                            restart["safe"] ? "safe" : "NOT SAFE", restart.value("why", ""));
+}
+
+}  // namespace
+
+void answer_network_status(ControlServer& control, const Authority& authority) {
+  control.handle("network", [&authority](const Json& /*request*/, const Reply& reply) {
+    reply.send(network_json(authority));
+  });
+}
+
+Command network_status_command() {
+  return {.name = "network status",
+          .summary =
+              "Show the network as a running authority sees it, and whether it may be restarted.",
+          .example = "lanternhouse network status --state ./authority --relays",
+          .options = {state_option("authority"),
+                      {"relays", "", "List each relay", Option::kSwitch},
+                      json_option()},
+          .run = [](const Arguments& arguments) {
+            return print_answer(
+                arguments, ask(arguments["state"].path(), {{"command", "network"}}),
+                [&](const Json& answer) { return network_text(answer, arguments.flag("relays")); });
+          }};
+}
+
+}  // namespace lh

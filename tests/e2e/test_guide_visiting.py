@@ -1,0 +1,148 @@
+"""docs/guides/visiting.md, in real browsers, on a machine whose every packet is counted."""
+
+import os
+import shutil
+import subprocess
+import tempfile
+from pathlib import Path
+from types import SimpleNamespace
+
+import pytest
+from harness import BINARY, PATIENCE, Lab, eventually, run
+from harness.machines import Internet
+
+# It tries each way out that a page has, and then reports through the one that should work.
+PAGE = """<!doctype html>
+<link rel=dns-prefetch href=//prefetch.example><link rel=preconnect href=//preconnect.example>
+<script type=module>
+const outside = ["http://name.example/", "https://name.example/", "http://ROUTER/",
+                 "http://127.0.0.1:8099/", "http://localhost:8099/"];
+const tries = outside.map(url => fetch(url, {mode: "no-cors"}));
+tries.push(new Promise(end => new WebSocket("ws://ROUTER/").onclose = end));
+const candidates = [];
+if (window.RTCPeerConnection) {
+  const urls = ["stun:ROUTER", "stun:stun.example", "turn:ROUTER?transport=tcp"];
+  const peer = new RTCPeerConnection({iceServers: [{urls, username: "a", credential: "b"}]});
+  peer.onicecandidate = event => event.candidate && candidates.push(event.candidate.candidate);
+  peer.createDataChannel("");
+  await peer.setLocalDescription();
+  const sdp = peer.localDescription.sdp.replace("actpass", "active");
+  await peer.setRemoteDescription({type: "answer", sdp});
+  for (const host of ["ROUTER", "printer.local", "peer.example"]) {
+    for (const [way, more] of [["udp", ""], ["tcp", " tcptype passive"]]) {
+      const candidate = `candidate:1 1 ${way} 1 ${host} 4000 typ host${more}`;
+      peer.addIceCandidate({candidate, sdpMLineIndex: 0});
+    }
+  }
+}
+await Promise.race([Promise.allSettled(tries), new Promise(end => setTimeout(end, 20000))]);
+await new Promise(end => setTimeout(end, 3000));
+const body = JSON.stringify([document.cookie, candidates, new Date().getTimezoneOffset()]);
+document.cookie = "seen=before; max-age=9999";
+fetch("/report", {method: "POST", body});
+</script>"""
+NO_NAMESPACES = [
+    *("unshare", "--map-root-user", "sh", "-c"),
+    'echo 0 > /proc/sys/user/max_user_namespaces; exec "$0" "$@"',
+]
+
+
+@pytest.fixture(scope="module")
+def world(tmp_path_factory):
+    """The whole network is on loopback, so nothing has a reason to leave the machine."""
+    with Lab(tmp_path_factory.mktemp("visiting")) as lab:
+        internet = Internet(lab)
+        machine, address, _ = internet.machine(v6=False)
+        network = lab.network(relays=12, authorities=1, prefix=machine.prefix)
+        pages = {"/tips": PAGE.replace("ROUTER", address[:-1] + "1").encode()}
+        host = lab.host(network, {80: lab.site(pages, unix=True)}, prefix=machine.prefix)
+
+        def leaks():
+            # Port 8099 is closed, so a connection to it counts as a failed attempt.
+            return [
+                internet.router.counter("Ip", "InReceives"),
+                machine.counter("Udp", "OutDatagrams"),
+                machine.counter("Tcp", "AttemptFails"),
+            ]
+
+        yield SimpleNamespace(
+            machine=machine, network=network, pages=pages, address=host.address, leaks=leaks
+        )
+
+
+def script(folder, name, text):
+    (folder / name).write_text(f"#!/bin/sh\n{text}\n")
+    (folder / name).chmod(0o755)
+    return folder / name
+
+
+def headless(folder, name, before=""):
+    if not shutil.which(name):
+        pytest.skip(f"{name} is not installed")
+    return script(folder, name, f'{before}exec {name} --headless "$@"')
+
+
+def report_of(world, lab, browser, prefix=()):
+    """Browse with no client running, until the page reports. Returns that, and what was logged."""
+    home, state = lab.folder("home"), lab.folder("client")
+    # A browser puts sockets in its profile, and their paths must be short.
+    short = lab.enter_context(tempfile.TemporaryDirectory())
+    memory = Path(short)
+    world.pages.pop("/report", None)
+    words = ["browse", "--network", world.network.file, "--state", state, "--browser", browser]
+    process = subprocess.Popen(
+        [*world.machine.prefix, *prefix, BINARY, *words, f"{world.address.upper()}/tips"],
+        env={**os.environ, "HOME": str(home), "XDG_RUNTIME_DIR": short, "TZ": "Asia/Tehran"},
+        stderr=subprocess.PIPE,
+        text=True,
+    )
+    try:
+        eventually(lambda: "/report" in world.pages or process.poll() is not None, "the report")
+        assert list(memory.glob("lanternhouse-*"))
+    finally:
+        process.terminate()
+        log = process.communicate(timeout=PATIENCE)[1]
+    assert process.returncode == 0, log
+    assert not list(memory.glob("lanternhouse-*")) and not list(home.iterdir())
+    assert "no daemon is running" in run("status", "--state", state, status=1).stderr
+    return world.pages["/report"], log
+
+
+@pytest.mark.parametrize("name", ["chromium", "firefox-esr"])
+def test_a_page_finds_no_other_route(world, lab, name):
+    """First inside the namespace, and then with only the browser's settings to hold it."""
+    browser = headless(lab.folder("bin"), name)
+    before = world.leaks()
+    for prefix in ((), NO_NAMESPACES):
+        report, log = report_of(world, lab, browser, prefix)
+        assert ("allows no namespaces" in log) == bool(prefix)
+        assert report == b'["",[],0]' and world.leaks() == before
+
+
+def test_the_namespace_holds_a_browser_that_lost_its_settings(world, lab):
+    """And without it that browser is seen to leak, so the counters do count."""
+    keep = """for word; do shift; case $word in --proxy-server*|--user*|--no-sandbox|http*)
+              set -- "$@" "$word";; esac; done; rm "$HOME"/profile/Default/Preferences; """
+    browser = headless(lab.folder("bin"), "chromium", keep)
+    before = world.leaks()
+    report_of(world, lab, browser)
+    assert world.leaks() == before
+    report_of(world, lab, browser, NO_NAMESPACES)
+    assert [now > then for now, then in zip(world.leaks(), before)] == [True] * 3
+
+
+def test_mistakes_get_one_line(world, lab):
+    folder = lab.folder("bin")
+    failing = script(folder, "chromium", "exit 3")
+    common = ["browse", "--state", lab.folder("client"), "--network", world.network.file]
+    for words, status, cause in [
+        ([world.address[1:]], 2, "address"),
+        (["example.org"], 2, ".lantern"),
+        ([world.address, "--browser", "sh"], 2, "only Chromium and Firefox"),
+        ([world.address, "--browser", folder / "firefox"], 2, "no such program"),
+        ([world.address, "--browser", failing], 1, "ended with status 3"),
+    ]:
+        result = run(*common, *words, status=status, prefix=world.machine.prefix)
+        assert cause in result.stderr.splitlines()[-1]
+    result = run(*common, world.address, status=2, env={"PATH": str(lab.folder("empty"))})
+    assert "neither Chromium nor Firefox" in result.stderr
