@@ -1,6 +1,6 @@
 """docs/guides/visiting.md, in real browsers, on a machine whose every packet is counted."""
 
-import os
+import shlex
 import shutil
 import subprocess
 import tempfile
@@ -8,8 +8,10 @@ from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
-from harness import BINARY, PATIENCE, Lab, eventually, run
+from harness import PATIENCE, Lab, eventually, run
+from harness.guides import Guide
 from harness.machines import Internet
+from harness.servers import running
 
 # It tries each way out that a page has, and then reports through the one that should work.
 PAGE = """<!doctype html>
@@ -54,7 +56,7 @@ def world(tmp_path_factory):
         internet = Internet(lab)
         machine, address, _ = internet.machine(v6=False)
         network = lab.network(relays=12, authorities=1, prefix=machine.prefix)
-        pages = {"/tips": PAGE.replace("ROUTER", address[:-1] + "1").encode()}
+        pages = {"/": b"hello", "/tips": PAGE.replace("ROUTER", address[:-1] + "1").encode()}
         host = lab.host(network, {80: lab.site(pages, unix=True)}, prefix=machine.prefix)
 
         def leaks():
@@ -82,17 +84,26 @@ def headless(folder, name, before=""):
     return script(folder, name, f'{before}exec {name} --headless "$@"')
 
 
+def new_reader(world, lab, address):
+    home = lab.folder("home")
+    shutil.copy(world.network.file, home)
+    guide = Guide("visiting.md", home, {"ADDRESS": address})
+    guide.prefix = world.machine.prefix
+    guide.env = {name: value for name, value in guide.env.items() if not name.startswith("XDG_")}
+    guide.env["HOME"] = str(home)
+    guide.run("")
+    return guide, home
+
+
 def report_of(world, lab, browser, prefix=()):
     """Browse with no client running, until the page reports. Returns that, and what was logged."""
-    home, state = lab.folder("home"), lab.folder("client")
+    guide, home = new_reader(world, lab, f"{world.address.upper()}/tips")
     # A browser puts sockets in its profile, and their paths must be short.
-    short = lab.enter_context(tempfile.TemporaryDirectory())
-    memory = Path(short)
+    memory = Path(lab.enter_context(tempfile.TemporaryDirectory()))
     world.pages.pop("/report", None)
-    words = ["browse", "--network", world.network.file, "--state", state, "--browser", browser]
     process = subprocess.Popen(
-        [*world.machine.prefix, *prefix, BINARY, *words, f"{world.address.upper()}/tips"],
-        env={**os.environ, "HOME": str(home), "XDG_RUNTIME_DIR": short, "TZ": "Asia/Tehran"},
+        [*guide.prefix, *prefix, *shlex.split(guide.take("In a browser")), "--browser", browser],
+        env=guide.env | {"XDG_RUNTIME_DIR": str(memory), "TZ": "Asia/Tehran"},
         stderr=subprocess.PIPE,
         text=True,
     )
@@ -103,7 +114,11 @@ def report_of(world, lab, browser, prefix=()):
         process.terminate()
         log = process.communicate(timeout=PATIENCE)[1]
     assert process.returncode == 0, log
-    assert not list(memory.glob("lanternhouse-*")) and not list(home.iterdir())
+    assert not list(memory.glob("lanternhouse-*"))
+    state = home / ".local/state/lanternhouse/client"
+    left = [file for file in home.rglob("*") if file.is_file() and file.name != "network.toml"]
+    assert {file.parent for file in left} == {state}
+    assert not any(world.address[:56].encode() in file.read_bytes() for file in left)
     assert "no daemon is running" in run("status", "--state", state, status=1).stderr
     return world.pages["/report"], log
 
@@ -129,6 +144,23 @@ def test_the_namespace_holds_a_browser_that_lost_its_settings(world, lab):
     assert world.leaks() == before
     report_of(world, lab, browser, NO_NAMESPACES)
     assert [now > then for now, then in zip(world.leaks(), before)] == [True] * 3
+
+
+def test_other_programs(world, lab):
+    guide, _ = new_reader(world, lab, world.address)
+    section = "From other programs"
+
+    def start():
+        words = [*guide.prefix, *shlex.split(guide.take(section))]
+        process = lab.enter_context(running(*words, env=guide.env, stdout=subprocess.PIPE))
+        return process.stdout.readline()
+
+    assert start() == b"ready\n"
+    assert guide.run(section) == "hellohello"
+    assert guide.run(section).endswith("\nhello")
+    assert start() == b"listening on 127.0.0.1:8000\n"
+    world.machine.shell("test $(curl -s --noproxy '*' http://127.0.0.1:8000/) = hello")
+    assert "reachable" in guide.run("When it does not work")
 
 
 def test_mistakes_get_one_line(world, lab):

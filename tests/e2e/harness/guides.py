@@ -17,6 +17,8 @@ class Guide:
     def __init__(self, page: str, folder: Path, words: Mapping[str, object]) -> None:
         self.words = dict(words)
         self.env = {**os.environ, "PATH": f"{BINARY.parent}:{os.environ['PATH']}"}
+        # What to run its commands under, such as a Machine's prefix.
+        self.prefix: list[str] = []
         self._folder = folder
         self._blocks: dict[str, list[str]] = {"": []}
         section = ""
@@ -36,7 +38,7 @@ class Guide:
     def write(self, section: str) -> Path:
         """Save the next block where the comment on its first line says."""
         text = self.take(section)
-        path = Path(text.splitlines()[0].removeprefix("# "))
+        path = self._folder / text.splitlines()[0].removeprefix("# ")
         path.parent.mkdir(parents=True, exist_ok=True)
         path.write_text(text)
         return path
@@ -45,7 +47,7 @@ class Guide:
         """Run the next block, which must succeed, and return its output."""
         script = self.take(section)
         result = subprocess.run(
-            ["bash", "-ec", script],
+            [*self.prefix, "bash", "-ec", script],
             input=input,
             capture_output=True,
             text=True,
