@@ -53,11 +53,16 @@ void Circuit::start_step() {
 void Circuit::finish_step(Bytes reply) {
   awaiting_reply_ = false;
   finishing_ = true;
-  const Duration taken = context_.loop.now() - asked_at_;
+  const Time now = context_.loop.now();
+  const Duration taken = now - asked_at_;
   // The time to open a link is no part of a round trip.
   if (link_was_open_ || !layers_.empty()) context_.pace.record(layers_.size(), taken);
-  if (layers_.size() == 1)
+  if (std::exchange(overdue_, false)) context_.hedges.regret(now);
+  if (layers_.size() == 1) {
+    context_.survey.timed(path_[0], path_[1], taken, now);
     context_.on_vanguard_timed(std::max(taken - context_.pace.usual(1), 0ns));
+  }
+  delay_past_guard_ = taken - context_.links.round_trip(path_[0]).value_or(0s);
   context_.workers.compute(
       [initiator = std::move(steps_.front().handshake->initiator), reply = std::move(reply)] {
         return initiator.read(reply);
@@ -148,6 +153,7 @@ void Circuit::on_sent(Channel& /*channel*/, std::size_t /*cells*/) {
 
 void Circuit::suspect() {
   if (path_.empty()) return;
+  overdue_ = awaiting_reply_;
   const Time now = context_.loop.now();
   const Time since = carries_payloads_ ? now - context_.pace.patience(1) : asked_at_;
   const std::size_t reached = std::min(layers_.size() + 1, path_.size());

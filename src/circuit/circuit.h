@@ -3,6 +3,7 @@
 #include <list>
 
 #include "circuit/hop_handshake.h"
+#include "circuit/sieve.h"
 #include "circuit/survey.h"
 #include "link/links.h"
 #include "link/workers.h"
@@ -19,6 +20,7 @@ struct CircuitContext {
   Workers& workers;
   Pace pace;
   Survey survey;
+  Sieve sieve;
   HedgeBudget hedges;
   // See Circuit::follow_guard.
   HashSet<Circuit*> followers;
@@ -78,6 +80,8 @@ class Circuit final : Channel::Owner {
   void vouch();
   // How long the handshakes that are left should take at most, with `more_hops` after them.
   Duration patience(std::size_t more_hops = 0) const;
+  // How long the latest handshake took, less the round trip to the guard.
+  Duration delay_past_guard() const { return delay_past_guard_; }
   Time started_at() const { return started_at_; }
   NodeId last_hop() const { return path_.empty() ? NodeId{} : path_.back(); }
   // For one that waits in silence and is cheap to replace: it closes as soon as a standby takes
@@ -110,8 +114,10 @@ class Circuit final : Channel::Owner {
   const Time started_at_;
   // When the last request left.
   Time asked_at_;
+  Duration delay_past_guard_{};
   bool link_was_open_ = true;
   bool awaiting_reply_ = false;
+  bool overdue_ = false;
   // While a reply is being worked out, what follows it waits here, within the channel's credit.
   bool finishing_ = false;
   std::list<ByteArray<kCellBodySize>> held_;

@@ -5,9 +5,9 @@
 
 namespace lh {
 
-GuardWatch::GuardWatch(Scheduler& scheduler, Links& links, const RosterView& roster,
+GuardWatch::GuardWatch(Scheduler& scheduler, Random& random, Links& links, const RosterView& roster,
                        const Pins& pins)
-    : scheduler_(scheduler), links_(links), roster_(roster), pins_(pins) {}
+    : scheduler_(scheduler), random_(random), links_(links), roster_(roster), pins_(pins) {}
 
 bool GuardWatch::failed(const NodeId& guard) const {
   const auto found = health_.find(guard);
@@ -62,7 +62,9 @@ void GuardWatch::probe(const NodeId& guard) {
       return;
     }
     health.pause = std::clamp<Duration>(2 * health.pause, 250ms, 10s);
-    health.timer.start(health.pause, [this, guard] { probe(guard); });
+    // Spread out, or all who lost a guard together would come back to it together.
+    health.timer.start(random_.between(health.pause / 2, health.pause),
+                       [this, guard] { probe(guard); });
   }));
 }
 

@@ -12,7 +12,8 @@ namespace lh {
 // counts against it, and one that has failed is tried until it is back.
 class GuardWatch {
  public:
-  GuardWatch(Scheduler& scheduler, Links& links, const RosterView& roster, const Pins& pins);
+  GuardWatch(Scheduler& scheduler, Random& random, Links& links, const RosterView& roster,
+             const Pins& pins);
 
   // While none answers, the first. Null if the roster lists none of them.
   const RelayInfo* current(Colour colour) const;
@@ -37,6 +38,7 @@ class GuardWatch {
   void set_failed(Health& health, bool failed);
 
   Scheduler& scheduler_;
+  Random& random_;
   Links& links_;
   const RosterView& roster_;
   const Pins& pins_;

@@ -29,7 +29,7 @@ Origin::Origin(Loop& loop, Options options)
       links_(loop, {.source = options_.source, .memory = std::size_t{1} << 30}),
       workers_(loop, options_.threads, Workers::Use::kWhenBusy),
       roster_(loop, options_.network, options_.state, options_.chain, options_.clock_skew),
-      guards_(loop, links_, roster_, pins_),
+      guards_(loop, random_, links_, roster_, pins_),
       context_{loop, links_, workers_} {
   if (!options_.state.empty()) pins_ = wire::restore<Pins>(pins_file()).value_or(Pins{});
   const bool host = options_.kind == Kind::kHost;
@@ -65,9 +65,11 @@ void Origin::add_pool(std::list<StemPool>& pools, Colour colour, std::size_t lea
 Stem Origin::build(Colour colour, bool to_rendezvous) {
   const RelayInfo* guard = guards_.current(colour);
   if (guard == nullptr || pins_unsaved_) return {};
-  const PathPicker picker{*roster_.current(), pins_, random_, [this](const RelayInfo& relay) {
-                            return context_.survey.doubted(relay.id, loop_.now());
-                          }};
+  const Survey& survey = context_.survey;
+  const Time now = loop_.now();
+  PathPicker picker{*roster_.current(), pins_, random_,
+                    [&](const RelayInfo& relay) { return survey.doubted(relay.id, now); }};
+  if (!survey.uneasy(now)) picker.delay = std::bind_front(&Survey::delay, &survey);
   const RelayPath path =
       to_rendezvous ? picker.to_rendezvous(*guard) : picker.stem(*guard, options_.pin_third_hop);
   if (path.empty()) return {};
@@ -173,6 +175,7 @@ Json Origin::status() const {
               {"relays", roster_->count(Purpose::kMiddle)},
               {"link_round_trip_s", in_seconds(context_.pace.usual(4)) / 4},
               {"circuits", links_.channel_count()},
+              {"stems", {{"kept", context_.sieve.kept()}, {"dropped", context_.sieve.dropped()}}},
               {"hedges", context_.hedges.spent()}};
   for (const Colour colour : kColours) {
     status["ready_stems"][std::string(name_of(colour))] = ready_stems(colour);
@@ -193,8 +196,14 @@ std::unique_ptr<Circuit> Origin::connect(Colour colour, const NodeId& last, wire
     refresh_roster();
     return Circuit::failed(context_);
   }
+  // These wait in silence, so one frozen vanguard must not take all of a service's points.
+  const bool to_point =
+      options_.kind == Kind::kHost && std::holds_alternative<wire::ToIntroPoint>(request);
+  if (to_point) pool_of(stems_, colour).avoid_once(last_point_vanguard_);
   auto circuit = stem(colour, last);
-  if (!circuit->path().empty()) circuit->extend(last, relay->handshake_key, std::move(request));
+  if (circuit->path().empty()) return circuit;
+  if (to_point) last_point_vanguard_ = circuit->path()[1];
+  circuit->extend(last, relay->handshake_key, std::move(request));
   return circuit;
 }
 

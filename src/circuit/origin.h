@@ -106,6 +106,8 @@ class Origin {
   bool ready_ = false;
   Time last_taken_ = Time::min();
   std::optional<Time> last_tick_;
+  // Of the newest circuit to an introduction point.
+  NodeId last_point_vanguard_;
   Timer tick_{loop_};
   Lifetime lifetime_;
 };

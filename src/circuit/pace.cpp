@@ -12,6 +12,7 @@ constexpr int kSamplesRemembered = 24;
 constexpr Duration kSlack = 80ms;
 constexpr Duration kMostPatience = 5s;
 constexpr double kHedgesPerSecond = 8;
+constexpr Duration kPauseAfterRegret = 2s;
 constexpr double kRateSeconds = 0.5;
 constexpr double kPeakSeconds = 20;
 
@@ -47,8 +48,13 @@ Duration Pace::patience(double round_trips) const {
 
 void HedgeBudget::add(double hedges) { saved_ = std::min(saved_ + hedges, kMost); }
 
+void HedgeBudget::regret(Time now) {
+  saved_ /= 2;
+  counted_ = now + kPauseAfterRegret;
+}
+
 bool HedgeBudget::spend(Time now) {
-  add(kHedgesPerSecond * in_seconds(now - std::exchange(counted_, now)));
+  if (now > counted_) add(kHedgesPerSecond * in_seconds(now - std::exchange(counted_, now)));
   if (saved_ < 1) return false;
   --saved_;
   ++spent_;

@@ -30,6 +30,8 @@ class Pace {
 class HedgeBudget {
  public:
   void earn() { add(0.25); }
+  // An overdue handshake has been answered, so the network is slow, and hedges only add to that.
+  void regret(Time now);
   [[nodiscard]] bool spend(Time now);
   std::uint64_t spent() const { return spent_; }
 
@@ -37,6 +39,7 @@ class HedgeBudget {
   static constexpr double kMost = 48;
   void add(double hedges);
   double saved_ = kMost;
+  // Time earns nothing before this.
   Time counted_;
   std::uint64_t spent_ = 0;
 };

@@ -2,14 +2,26 @@
 
 #include <algorithm>
 
+#include "circuit/sieve.h"
+
 namespace lh {
 namespace {
+
+constexpr std::size_t kVanguardsCompared = 3;
 
 bool is_unrelated(const RelayPath& path, const RelayInfo& relay) {
   return std::ranges::none_of(path, [&](const RelayInfo* hop) { return same_family(*hop, relay); });
 }
 
 }  // namespace
+
+bool PathPicker::is_quicker(const RelayPath& path, const RelayInfo& one,
+                            const RelayInfo& other) const {
+  if (!delay || path.size() != 1) return false;
+  const auto ones = delay(path[0]->id, one.id);
+  const auto others = delay(path[0]->id, other.id);
+  return ones && others && *ones + kNegligibleDelay < *others;
+}
 
 bool PathPicker::add_pinned(RelayPath& path, const PinnedRelays& from) const {
   RelayPath choices;
@@ -21,7 +33,13 @@ bool PathPicker::add_pinned(RelayPath& path, const PinnedRelays& from) const {
   const auto rest =
       std::partition(choices.begin(), choices.end(), [&](auto* relay) { return !doubted(*relay); });
   const std::size_t trusted = rest - choices.begin();
-  path.push_back(choices[random.below(trusted > 0 ? trusted : choices.size())]);
+  const std::size_t count = trusted > 0 ? trusted : choices.size();
+  std::shuffle(choices.begin(), choices.begin() + count, random);
+  const RelayInfo* best = choices.front();
+  for (std::size_t i = 1; i < std::min(count, kVanguardsCompared); ++i) {
+    if (is_quicker(path, *choices[i], *best)) best = choices[i];
+  }
+  path.push_back(best);
   return true;
 }
 

@@ -15,6 +15,9 @@ struct PathPicker {
   Random& random;
   // Relays to use only if there are no others.
   Roster::Filter doubted;
+  // The round trip to a vanguard through a guard, if it is known. The quickest of three drawn at
+  // random is used, so a second always stays in use.
+  std::function<std::optional<Duration>(const NodeId& guard, const NodeId& vanguard)> delay;
 
   // Guard, vanguard, a pinned third hop if asked for, and middle.
   RelayPath stem(const RelayInfo& guard, bool pin_third_hop) const;
@@ -22,6 +25,7 @@ struct PathPicker {
   RelayPath to_rendezvous(const RelayInfo& guard) const;
 
  private:
+  bool is_quicker(const RelayPath& path, const RelayInfo& one, const RelayInfo& other) const;
   bool add_pinned(RelayPath& path, const PinnedRelays& from) const;
   bool add_any(RelayPath& path, Purpose purpose) const;
 };

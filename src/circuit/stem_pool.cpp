@@ -45,6 +45,12 @@ Stem StemPool::take(const NodeId& unwanted_end) {
   return source_.build();
 }
 
+void StemPool::avoid_once(const NodeId& vanguard) {
+  const auto other = std::ranges::find_if(
+      ready_, [&](const Entry& entry) { return entry.stem.circuit->path()[1] != vanguard; });
+  if (other != ready_.end()) move(other, ready_);
+}
+
 Stem StemPool::hand_over(List::iterator entry) {
   Stem stem = std::move(entry->stem);
   entry->list->erase(entry);
@@ -111,13 +117,18 @@ void StemPool::move(List::iterator entry, List& to) {
 }
 
 void StemPool::finished(List::iterator entry) {
+  failures_ = 0;
+  const bool spare = !ready_.empty() && !context_.survey.uneasy(context_.loop.now());
+  if (!context_.sieve.keeps(entry->stem.circuit->delay_past_guard(), spare)) {
+    entry->list->erase(entry);
+    return refill();
+  }
   move(entry, ready_);
   // At a random age, so that an idle node shows no rhythm.
   entry->timer.start(random_.between(5min, 15min), [this, entry] {
     ready_.erase(entry);
     refill();
   });
-  failures_ = 0;
   set_works(true);
 }
 

@@ -26,6 +26,8 @@ class StemPool {
   // The newest that is ready, since it is the likeliest to work; else one under construction. It
   // does not end at `unwanted_end`, unless it had to be started now.
   Stem take(const NodeId& unwanted_end = {});
+  // Makes the next `take` give one with another vanguard, if one is ready.
+  void avoid_once(const NodeId& vanguard);
   // Drops the circuits that are no longer sound, or all of them, and builds others.
   void review(bool drop_all = false);
 

@@ -68,6 +68,29 @@ TEST_F(PathTest, DoubtNeverLeadsOutsideTheVanguards) {
   EXPECT_TRUE(pins_.vanguards.contains(path[1]->id));
 }
 
+TEST_F(PathTest, TheTwoQuickestVanguardsAreUsedUnlessAllAreAlike) {
+  const Roster roster(state_);
+  const auto& vanguards = pins_.vanguards.pins;
+  const auto rank = [&](const NodeId& id) {
+    return std::ranges::find(vanguards, id, &PinnedRelays::Pin::id) - vanguards.begin();
+  };
+  RelayInfo guard;
+  const auto uses = [&](Duration step) {
+    const PathPicker picker{roster, pins_, random_,
+                            [](const RelayInfo& /*relay*/) { return false; },
+                            [&](const NodeId& /*guard*/, const NodeId& vanguard) {
+                              return 50ms + rank(vanguard) * step;
+                            }};
+    std::array<int, 4> counts{};
+    for (int i = 0; i < 1000; ++i) ++counts.at(rank(picker.stem(guard, false).at(1)->id));
+    return counts;
+  };
+  const auto uneven = uses(20ms);
+  EXPECT_NEAR(uneven[0], 750, 50);
+  EXPECT_EQ(uneven[0] + uneven[1], 1000);
+  for (const int count : uses(3ms)) EXPECT_NEAR(count, 250, 50);
+}
+
 TEST_F(PathTest, GuardsHaveTheirColour) {
   for (const Colour colour : {Colour::kAmber, Colour::kBlue}) {
     ASSERT_EQ(pins_.guards_of(colour).pins.size(), 3U);
