@@ -21,6 +21,8 @@ class Attempt {
     kUnreachable,
     // The point has no living service behind it.
     kGone,
+    // And has had none for so long that it is not about to come back.
+    kLongGone,
     // The rendezvous circuit failed, or brought a greeting that was not the service's.
     kRendezvous,
   };

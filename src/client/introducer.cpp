@@ -92,7 +92,10 @@ void Introducer::hear(ByteSpan message) {
                           to_point_.reset();
                           on_busy(busy);
                         },
-                        [&](wire::IntroGone) { undecided ? fail(Setback::kGone) : lose_point(); },
+                        [&](wire::IntroGone gone) {
+                          if (!undecided) return lose_point();
+                          fail(gone.long_ago ? Setback::kLongGone : Setback::kGone);
+                        },
                         [&](const wire::IntroRefused& refused) { hear_refusal(refused.sealed); }},
              *reply);
 }

@@ -13,7 +13,7 @@ constexpr Duration kLongestRest = 4s;
 
 Duration rest_after(Points::News news, int failures) {
   const int doubled = 1 << std::min(failures - 1, 8);
-  if (news == Points::News::kGone) return std::min(kRestAfterGone * doubled, kLongestRest);
+  if (news >= Points::News::kGone) return std::min(kRestAfterGone * doubled, kLongestRest);
   return std::min(kRestAfterBreak * (doubled - 1), kLongestRest);
 }
 
@@ -84,17 +84,15 @@ std::optional<Time> Points::next_wake() const {
   return std::ranges::min_element(points_, {}, &Point::rests_until)->rests_until;
 }
 
-bool Points::all_down() const {
-  return std::ranges::all_of(points_, [](const Point& point) { return point.news > News::kAlive; });
-}
+bool Points::all_down() const { return all_at_least(News::kUnreachable); }
 
-bool Points::all_gone() const {
-  return std::ranges::all_of(points_, [](const Point& point) { return point.news == News::kGone; });
+bool Points::all_at_least(News news) const {
+  return std::ranges::all_of(points_, [&](const Point& point) { return point.news >= news; });
 }
 
 bool Points::deserted() const {
-  return all_down() &&
-         (points_.empty() || std::ranges::count(points_, News::kGone, &Point::news) > 0);
+  const auto gone = [](const Point& point) { return point.news >= News::kGone; };
+  return all_down() && (points_.empty() || std::ranges::any_of(points_, gone));
 }
 
 }  // namespace lh

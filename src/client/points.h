@@ -8,10 +8,11 @@ namespace lh {
 // What one visit has learned of a service's introduction points, and so which to try next.
 class Points {
  public:
-  enum class News : std::uint8_t { kNone, kAlive, kUnreachable, kGone };
+  enum class News : std::uint8_t { kNone, kAlive, kUnreachable, kGone, kLongGone };
 
   // Takes a descriptor's list, and keeps what is known of those that stay. True if any is new.
   bool replace(const std::vector<ListedPoint>& listed, Random& random);
+  bool empty() const { return points_.empty(); }
   bool lists(const ListedPoint& point) const;
 
   // The point with the fewest tries under way, and then the fewest ever. Null if all are resting
@@ -29,7 +30,8 @@ class Points {
   bool all_down() const;
   // Whether, besides, a point has itself said that the service is gone, or none is listed.
   bool deserted() const;
-  bool all_gone() const;
+  // Whether the last news of each is at least that bad.
+  bool all_at_least(News news) const;
 
  private:
   struct Point {

@@ -186,9 +186,10 @@ void Visit::lose(Try& entry, Attempt::Setback setback) {
     rendezvous_failed_ = rendezvous_failed_ || entry.reached_point;
     return replace(entry, Points::News::kNone);
   }
-  const bool gone = setback == Attempt::Setback::kGone;
-  if (gone) busy_.reset();
-  replace(entry, gone ? Points::News::kGone : Points::News::kUnreachable);
+  if (setback == Attempt::Setback::kUnreachable) return replace(entry, Points::News::kUnreachable);
+  busy_.reset();
+  replace(entry,
+          setback == Attempt::Setback::kGone ? Points::News::kGone : Points::News::kLongGone);
 }
 
 void Visit::replace(Try& entry, Points::News news) {
@@ -246,13 +247,15 @@ void Visit::hedge() {
 void Visit::note_busy(Duration retry_after) { busy_ = std::min<Duration>(retry_after, 1min); }
 
 bool Visit::hopeless() const {
+  const bool current = last_lookup_ && last_lookup_ != Outcome::kNoQuorum &&
+                       scheduler_.now() < next_lookup_ + kLongestLookupGap;
+  if (current && !points_.empty() && points_.all_at_least(Points::News::kLongGone)) return true;
   if (elapsed() < kOfflineAfter) return false;
   if (!progress_.found) return lookups_ - (looking_ ? 1 : 0) >= 2;
   // A point may be out of reach through this client's own paths, and a stuck lookup may be hiding a
   // newer descriptor. Either doubt earns the service as long again.
-  const bool current = last_lookup_ && last_lookup_ != Outcome::kNoQuorum &&
-                       scheduler_.now() < next_lookup_ + kLongestLookupGap;
-  return (current && points_.all_gone()) || (points_.deserted() && elapsed() >= 2 * kOfflineAfter);
+  return (current && points_.all_at_least(Points::News::kGone)) ||
+         (points_.deserted() && elapsed() >= 2 * kOfflineAfter);
 }
 
 // Gives up if the time has come. It may destroy this, so it comes last wherever it is called.

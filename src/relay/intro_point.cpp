@@ -12,9 +12,12 @@ constexpr std::size_t kMostArrivals = 4096;
 
 IntroPoint::IntroPoint(Scheduler& scheduler, Random& random, const NodeId& self, Offload offload)
     : self_(self),
-      commons_{scheduler, random, [this, offload = std::move(offload)](Task work, Task done) {
+      commons_{scheduler, random,
+               [this, offload = std::move(offload)](Task work, Task done) {
                  offload(std::move(work), lifetime_.guard(std::move(done)));
-               }} {}
+               }},
+      ended_(scheduler, kMostRegistrations),
+      knows_from_(scheduler.now() + wire::kLongAbsence) {}
 
 void IntroPoint::handle(ByteSpan request, std::unique_ptr<Hop> hop) {
   auto decoded = wire::decode<wire::IntroRequest>(request);
@@ -24,7 +27,11 @@ void IntroPoint::handle(ByteSpan request, std::unique_ptr<Hop> hop) {
   if (introduction->sealed.size() > wire::kMostSealedIntroduction) return;
 
   const auto queue = queues_.find(introduction->token);
-  if (queue == queues_.end()) return hop->send(wire::encode<wire::IntroReply>(wire::IntroGone{}));
+  if (queue == queues_.end()) {
+    const bool long_ago =
+        commons_.scheduler.now() >= knows_from_ && ended_.find(introduction->token) == nullptr;
+    return hop->send(wire::encode<wire::IntroReply>(wire::IntroGone{long_ago}));
+  }
   queue->second->introduce(std::move(*introduction), std::move(hop));
 }
 
@@ -56,7 +63,11 @@ void IntroPoint::enrol(ByteSpan message, std::unique_ptr<Hop> host) {
 }
 
 void IntroPoint::drop(wire::IntroToken token) {
-  if (const auto queue = queues_.extract(token)) queue.mapped()->abandon();
+  const auto queue = queues_.extract(token);
+  if (!queue) return;
+  if (ended_.full()) knows_from_ = commons_.scheduler.now() + wire::kLongAbsence;
+  ended_.put(token, true, wire::kLongAbsence);
+  queue.mapped()->abandon();
 }
 
 }  // namespace lh

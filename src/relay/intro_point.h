@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/expiring.h"
 #include "relay/intro_queue.h"
 
 namespace lh {
@@ -37,6 +38,9 @@ class IntroPoint {
   std::map<std::uint64_t, Arrival> arrivals_;
   std::uint64_t next_arrival_ = 0;
   HashMap<wire::IntroToken, std::unique_ptr<IntroQueue>> queues_;
+  // Registrations that have ended lately. Before `knows_from_` there may be others.
+  Expiring<wire::IntroToken, bool> ended_;
+  Time knows_from_;
   Lifetime lifetime_;
 };
 

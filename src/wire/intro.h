@@ -23,6 +23,9 @@ inline constexpr Duration kHostSilence = 3s;
 // No introduction waits longer than this at a point for its outcome.
 inline constexpr Duration kLongestIntroduction = 6s;
 
+// A host that has only lost a relay, or is being restarted, is back sooner than this.
+inline constexpr Duration kLongAbsence = 30s;
+
 struct Work {
   PuzzleSeed seed;
   puzzle::Solution solution;
@@ -65,7 +68,11 @@ struct IntroBusy {
   std::chrono::milliseconds retry_after{};
   LH_FIELDS(seed, effort, retry_after)
 };
-struct IntroGone {};
+struct IntroGone {
+  // The point has had no such registration for kLongAbsence.
+  bool long_ago = false;
+  LH_FIELDS(long_ago)
+};
 struct IntroRefused {
   // Sealed by the service, for this introduction alone.
   Bytes sealed;

@@ -121,7 +121,8 @@ void Flood::launch(const std::shared_ptr<Target>& target) {
   introducer.on_refused = [this, &shot](const wire::Refusal&) { finish(shot, Outcome::kRefused); };
   introducer.on_failed = [this, &shot](Attempt::Setback setback) {
     if (setback != Attempt::Setback::kRendezvous) shot.target->resting_until = loop_.now() + kRest;
-    finish(shot, setback == Attempt::Setback::kGone ? Outcome::kGone : Outcome::kLost);
+    const bool gone = setback == Attempt::Setback::kGone || setback == Attempt::Setback::kLongGone;
+    finish(shot, gone ? Outcome::kGone : Outcome::kLost);
   };
   introducer.on_busy = [this, &shot](const wire::IntroBusy& busy) {
     settle(shot, Outcome::kBusy);

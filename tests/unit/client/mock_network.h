@@ -20,6 +20,7 @@ class MockNetwork {
     kStalls,
     kBreaks,
     kGone,
+    kLongGone,
     kBusy,
     kRefused,
   };
@@ -106,6 +107,7 @@ class MockNetwork {
       timer_.start(4 * kLink, [this, fate = network_.fate(point_, paid_)] {
         if (fate == Fate::kSilent) return;
         if (fate == Fate::kBreaks) return on_failed(Setback::kUnreachable);
+        if (fate == Fate::kLongGone) return on_failed(Setback::kLongGone);
         if (fate == Fate::kGone) return on_failed(Setback::kGone);
         if (fate == Fate::kBusy) return on_busy({.retry_after = 250ms});
         if (fate != Fate::kStalls) timer_.start(7 * kLink / 2, [this, fate] { finish(fate); });

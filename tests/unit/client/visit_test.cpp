@@ -124,6 +124,28 @@ TEST_F(VisitTest, ADeadServiceIsOffline) {
   EXPECT_EQ(took, Visit::kOfflineAfter);
 }
 
+TEST_F(VisitTest, ALongDeadServiceIsOfflineOnceEveryPointHasSaidSo) {
+  always(Fate::kLongGone);
+  run();
+  EXPECT_EQ(fault(), Fault::kOffline);
+  EXPECT_LT(took, 1500ms);
+}
+
+TEST_F(VisitTest, OnePointThatLostItLatelyIsReasonToWait) {
+  fate = [](int point, int) { return point == 1 ? Fate::kGone : Fate::kLongGone; };
+  after(6s, [this] { always(Fate::kMeets); });
+  run();
+  EXPECT_TRUE(met());
+}
+
+TEST_F(VisitTest, LongDeadPointsOfAnOldDescriptorAreNoVerdict) {
+  cached = descriptor(1);
+  published = descriptor(2, 10);
+  fate = [](int point, int) { return point < 10 ? Fate::kLongGone : Fate::kMeets; };
+  run();
+  EXPECT_TRUE(met());
+}
+
 TEST_F(VisitTest, PointsThatCannotBeReachedAreWeakEvidence) {
   fate = [](int point, int) { return point == 1 ? Fate::kGone : Fate::kBreaks; };
   after(12s, [this] { always(Fate::kMeets); });

@@ -99,6 +99,21 @@ TEST_F(IntroPointTest, AnUnknownTokenIsGoneAtOnce) {
   EXPECT_EQ(client.hop, nullptr);
 }
 
+TEST_F(IntroPointTest, SaysLongAgoOnlyIfItHasBeenThereToSee) {
+  const auto long_ago = [&] {
+    const auto reply = wire::decode<wire::IntroReply>(introduce(1).heard.at(0)).value();
+    return std::get<wire::IntroGone>(reply).long_ago;
+  };
+  EXPECT_FALSE(long_ago());
+  clock_.advance(wire::kLongAbsence);
+  EXPECT_TRUE(long_ago());
+  enrol().hop->on_closed();
+  clock_.advance(wire::kLongAbsence - 1s);
+  EXPECT_FALSE(long_ago());
+  clock_.advance(1s);
+  EXPECT_TRUE(long_ago());
+}
+
 TEST_F(IntroPointTest, OnlyTheSecretRegistersAToken) {
   connect(wire::Attend{}).say(wire::Register{Secret::generate(), 0});
   EXPECT_EQ(introduce(1).replies(), "G");
