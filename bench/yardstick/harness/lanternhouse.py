@@ -112,20 +112,20 @@ def _output(*arguments: str) -> str:
     return result.stdout
 
 
-def _status(home: Path) -> Any:
+def status_of(home: Path) -> Any:
     """While the daemon is starting, this is an error object."""
     command = [str(PROGRAM), "status", "--json", "--state", str(home / "state")]
     return json.loads(subprocess.run(command, capture_output=True).stdout)
 
 
 def _usable(home: Path) -> bool:
-    status = _status(home)
+    status = status_of(home)
     return bool(status.get("healthy") and status.get("usable", True))
 
 
 def _await_addresses(home: Path, ports: Sequence[int]) -> list[str]:
     def addresses() -> dict[str, str]:
-        return {each["name"]: each["address"] for each in _status(home).get("services", [])}
+        return {each["name"]: each["address"] for each in status_of(home).get("services", [])}
 
     wait_until(lambda: len(addresses()) == len(ports), 60, f"the addresses of {home.name}")
     known = addresses()
