@@ -20,6 +20,8 @@ QUIET_BEFORE = 45
 DRAIN = 40
 """Seconds for the last visits to end."""
 WITNESS_SERVICES = 3
+MOST_WATCHED = 64
+"""Relays on a machine whose health goes into the history."""
 SOCKS, SITE, FIRST_RELAY = 20, 21, 30
 """Ports, from the plan's first. The authorities have those before."""
 
@@ -54,9 +56,10 @@ class Machine:
         plan = self._plan
         await self._found()
         relays = []
-        for _ in range(plan.share(plan.relays, self._number)):
+        count = plan.share(plan.relays, self._number)
+        for _ in range(count):
             relays.append(self._start_relay())
-            await asyncio.sleep(0.2)
+            await asyncio.sleep(min(0.2, 20 / count))
         while relays and not (await self._status(relays[0])).get("healthy"):
             await asyncio.sleep(2)
         self._note(usable=time.time())
@@ -120,7 +123,9 @@ class Machine:
     async def _churn(self) -> None:
         await sleep_until(self._plan.begin - SLICE)
         relays = self._processes.of_role("relay")
-        self._record_history("relays", "--relay", *(self._folder / relay.name for relay in relays))
+        self._record_history(
+            "relays", "--relay", *(self._folder / relay.name for relay in relays[:MOST_WATCHED])
+        )
         while self._plan.churn:
             await asyncio.sleep(random.expovariate(len(relays) * self._plan.churn / 3600))
             silently = random.random() < 0.5

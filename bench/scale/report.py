@@ -70,9 +70,7 @@ def costs(run: Run) -> dict[str, Any]:
         "resident_mib": {role: spread(sizes) for role, sizes in sorted(resident.items())},
         "links_a_relay": spread([relay["links"] for relay in relays]),
         "circuits_a_relay": spread([relay["circuits"] for relay in relays]),
-        "idle_client_bytes_a_second": max(
-            run.notes("idle_bytes_a_second", [*run.slices, run.plan.end]), default=None
-        ),
+        "idle_client_bytes_a_second": spread(run.notes("idle_bytes_a_second", list(run.busy()))),
         "longest_crowd_lag_ms": max(
             (line["lag_ms"] for line in run.lines("crowd") if line["slice"] in run.slices),
             default=0,
