@@ -136,7 +136,9 @@ void StemPool::overdue(List::iterator entry) {
   entry->timer.start(kBuildLimit, [this, entry] { failed(entry); });
   if (idle()) return;
   entry->stem.circuit->suspect();
-  if (!context_.hedges.spend(context_.loop.now())) return;
+  // Hedges that are late in their turn must not breed more without end.
+  if (late_.size() >= least_ + building_.size() || !context_.hedges.spend(context_.loop.now()))
+    return;
   move(entry, late_);
   refill();
 }

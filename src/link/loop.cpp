@@ -13,6 +13,7 @@
 #include <list>
 #include <mutex>
 #include <span>
+#include <vector>
 
 #include "base/error.h"
 
@@ -26,12 +27,25 @@ constexpr Duration kLongestSleep = 5s;
 // A cell's work takes a few deferred tasks in a row, and looking at the sockets between them would
 // double the system calls. A longer chain has to take turns with the sockets.
 constexpr int kDeferredRounds = 3;
+// A timer that falls due later than this after a look at the sockets waits for the next look, so a
+// node that is behind does not give up on an answer that it has only not read.
+constexpr Duration kFreshLook = 2ms;
 
 int opened(int descriptor) {
   if (descriptor < 0) {
     throw Error("cannot start the event loop: " + std::generic_category().message(errno));
   }
   return descriptor;
+}
+
+// Makes room until one call returns all that is ready, and returns how many that is.
+int look(int epoll, std::vector<epoll_event>& events, int milliseconds) {
+  int count = 0;
+  while ((count = epoll_wait(epoll, events.data(), static_cast<int>(events.size()),
+                             milliseconds)) == std::ssize(events)) {
+    events.resize(2 * events.size());
+  }
+  return count;
 }
 
 // For a descriptor that gives a record for each event.
@@ -47,7 +61,7 @@ void on_each_record(Watch& watch, Task task) {
 
 struct Loop::State {
   int epoll = opened(epoll_create1(EPOLL_CLOEXEC));
-  std::array<epoll_event, 128> events{};
+  std::vector<epoll_event> events = std::vector<epoll_event>(128);
   // The events of this turn that are still to be handled.
   std::span<epoll_event> pending;
   // The first is the bell that other threads ring, and the rest are signals.
@@ -129,8 +143,8 @@ int Loop::sleep_milliseconds() {
 
 bool Loop::turn(bool may_sleep) {
   State& state = *state_;
-  const int count = epoll_wait(state.epoll, state.events.data(), state.events.size(),
-                               may_sleep ? sleep_milliseconds() : 0);
+  const int count = look(state.epoll, state.events, may_sleep ? sleep_milliseconds() : 0);
+  const Time looked = now();
   std::unique_lock lock(state.mutex);
   state.sleeping = false;
   bool busy = count > 0 || !state.deferred.empty();
@@ -143,7 +157,10 @@ bool Loop::turn(bool may_sleep) {
     state.pending = state.pending.subspan(1);
     if (event.data.ptr != nullptr) static_cast<Watch*>(event.data.ptr)->ready(event.events);
   }
-  for (const Time time = now(); !state.stopped && fire_one(time);) busy = true;
+  const Time time = std::min(now(), looked + kFreshLook);
+  // An answer may take a deferred task to stop its timer.
+  if (next_deadline().value_or(Time::max()) <= time) run_deferred();
+  while (!state.stopped && fire_one(time)) busy = true;
   run_deferred();
   return busy;
 }

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <list>
 #include <thread>
 
 #include "link/socket.h"
@@ -34,6 +35,22 @@ TEST(Loop, RestsWhileDataIsUnreadAndReportsItWhenAskedAgain) {
     loop.run_ready();
     EXPECT_EQ(calls, expected);
   }
+}
+
+TEST(Loop, ReadsEveryAnswerThatHasComeBeforeItGivesUpOnAny) {
+  Loop loop;
+  std::list<Pair> pairs;
+  std::list<Timer> limits;
+  int given_up = 0;
+  for (int i = 0; i < 300; ++i) {
+    const Pair& pair = pairs.emplace_back(loop);
+    Timer& limit = limits.emplace_back(loop);
+    limit.start(0s, [&] { ++given_up; });
+    pair.near->when_readable([&] { loop.defer([&] { limit.stop(); }); });
+    pair.far->write(bytes_of("x"));
+  }
+  loop.run_ready();
+  EXPECT_EQ(given_up, 0);
 }
 
 TEST(Loop, ReportsABrokenSocketOnceAndUnreadDataAsNoBreak) {
