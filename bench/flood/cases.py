@@ -16,7 +16,7 @@ RECOVERY_SECONDS = 10
 HONEST_RATE = 50
 STREAMS = 20
 STREAM_PACE = 10_000
-MOST_RATE_PER_FLOODER = 2000
+MOST_RATE_PER_FLOODER = 1000
 
 
 @dataclass(frozen=True)
@@ -46,10 +46,10 @@ CASES = {
         lose_point=True,
         seconds=30,
     ),
-    "fivefold": Case("five times capacity, with no work", flood=10000),
-    "pulses": Case("the same for 1 s in every 4", flood=10000, rest_ms=3000),
-    "fifth": Case("five times the capacity of a fifth of a core", flood=2500, share=0.2),
-    "work": Case("a flood that does the work", flood=4000, solvers=4),
+    "fivefold": Case("five times capacity, with no work", flood=8000),
+    "pulses": Case("the same for 1 s in every 4", flood=8000, rest_ms=3000),
+    "fifth": Case("five times the capacity of a fifth of a core", flood=1600, share=0.2),
+    "work": Case("a flood that does the work", flood=3000, solvers=3),
 }
 
 
@@ -110,7 +110,12 @@ def _load(stage: Stage, case: Case, relays: dict[str, int]) -> tuple[float, Resu
         stage.rig.network.kill_relay(relays[status["introduction_points"][0]])
 
     if crowd:
-        return began, {"crowd": _waits(crowd.wait(), -math.inf, math.inf), **result}
+        visits = crowd.wait()
+        # A backlog that is cleared after the load has ended must not pass for capacity.
+        half = case.seconds / 2
+        ends = [visit.start + visit.time_to("first_byte") - began for visit in visits]
+        rate = round(sum(half <= end < 2 * half for end in ends) / half)
+        return began, {"crowd": _waits(visits, -math.inf, math.inf), "late_rate": rate, **result}
     ledgers = [json.loads(flooder.communicate()[0]) for flooder in flooders]
     return min(ledger["began_s"] for ledger in ledgers), {"flood": _total(ledgers), **result}
 

@@ -1,7 +1,6 @@
 #include "client/client.h"
 
-#include <sys/resource.h>
-#include <unistd.h>
+#include <sched.h>
 
 #include <nlohmann/json.hpp>
 
@@ -18,7 +17,11 @@ constexpr std::size_t kMostFloors = 1 << 16;
 
 std::shared_ptr<Workers> make_solver(Loop& loop) {
   auto solver = std::make_shared<Workers>(loop, 1);
-  solver->run([] { setpriority(PRIO_PROCESS, gettid(), PRIO_MAX - 1); }, [] {});
+  const auto step_aside = [] {
+    const sched_param none{};
+    sched_setscheduler(0, SCHED_IDLE, &none);
+  };
+  solver->run(step_aside, [] {});
   return solver;
 }
 

@@ -24,7 +24,7 @@ constexpr std::size_t kMostVerifying = 256;
 // off hearing so at once.
 constexpr double kQueuedSeconds = 2;
 constexpr double kUnpaidSecondsInFlood = 0.25;
-constexpr Duration kUnpaidWaitInFlood = 500ms;
+constexpr Duration kUnpaidWaitWhenFull = 500ms;
 constexpr Duration kFloodMemory = 5s;
 
 void tell(const std::unique_ptr<Hop>& client, const wire::IntroReply& reply) {
@@ -71,7 +71,9 @@ void IntroQueue::introduce(wire::Introduce introduction, std::unique_ptr<Hop> cl
   }
   if (const auto stayed = waiting_.find(serial); stayed != waiting_.end()) {
     if (commons_.scheduler.now() >= early_key_ends_) early_key_.reset();
-    tell(stayed->second.hop, wire::IntroWaiting{early_key_, crowded()});
+    // Early data costs the host a key agreement, which a queue makes the dearer of the two.
+    const bool queue = crowded();
+    tell(stayed->second.hop, wire::IntroWaiting{queue ? std::nullopt : early_key_, queue});
   }
 }
 
@@ -156,10 +158,10 @@ void IntroQueue::shed() {
   while (!waiting_.empty() && waiting_.begin()->second.since <= stale) {
     turn_away(take(waiting_.begin()->first));
   }
-  if (!full() || !price_.turned_away_within(kFloodMemory)) return;
+  if (!full()) return;
   for (auto unpaid = ranks_.lower_bound(rank(0, 0)); unpaid != ranks_.end();) {
     const std::uint64_t serial = unpaid++->second;
-    if (commons_.scheduler.now() - waiting_[serial].since < kUnpaidWaitInFlood) break;
+    if (commons_.scheduler.now() - waiting_[serial].since < kUnpaidWaitWhenFull) break;
     turn_away(take(serial));
   }
 }

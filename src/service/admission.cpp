@@ -3,6 +3,8 @@
 namespace lh {
 namespace {
 
+using Backlog = Capacity::Backlog;
+
 constexpr Duration kTick = 25ms;
 constexpr Duration kFloodMemory = 5s;
 // Then other events get their turn, so that a burst does not hold up open streams.
@@ -73,18 +75,23 @@ void Admission::start_soon() {
 }
 
 void Admission::start() {
-  for (std::size_t started = 0; !rota_.empty() && running() < limit(); ++started) {
-    if (started == kMostStartsAtOnce) return start_soon();
+  const auto may_start = [this] { return !rota_.empty() && running() < limit(); };
+  for (std::size_t started = 0; started < kMostStartsAtOnce && may_start(); ++started) {
     Lane& lane = *rota_.front();
     rota_.splice(rota_.end(), rota_, rota_.begin());
     lane.run(lane.entries_.begin(), std::make_unique<Slot>(*this));
   }
-  capacity_.used(scheduler_.now(), running(), !rota_.empty());
+  Backlog backlog = rota_.empty() ? Backlog::kCleared : Backlog::kHeldBack;
+  if (may_start()) {
+    backlog = Backlog::kNoTime;
+    start_soon();
+  }
+  capacity_.used(scheduler_.now(), running(), backlog);
 }
 
 void Admission::tick() {
   const Time now = scheduler_.now();
-  capacity_.used(now, running(), false);
+  capacity_.used(now, running(), Backlog::kUnknown);
   while (!running_.empty() && now - running_.begin()->second >= capacity_.longest_hold()) {
     running_.erase(running_.begin());
   }

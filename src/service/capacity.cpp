@@ -57,7 +57,7 @@ void Capacity::reached_vanguard(Time now, Duration further) {
   record(gauges_.back(), now, further);
 }
 
-void Capacity::used(Time now, std::size_t running, bool held_back) {
+void Capacity::used(Time now, std::size_t running, Backlog backlog) {
   if (running > limit()) {
     drained_ = now;
     round_.reset();
@@ -65,7 +65,9 @@ void Capacity::used(Time now, std::size_t running, bool held_back) {
   }
   if (!round_) round_ = Round{now};
   round_->most_running = std::max(round_->most_running, running);
-  round_->held_back = round_->held_back || held_back;
+  round_->held_back |= backlog == Backlog::kHeldBack;
+  round_->cleared |= backlog == Backlog::kCleared;
+  round_->lacked_time |= backlog == Backlog::kNoTime;
 }
 
 void Capacity::review(Time now) {
@@ -86,6 +88,8 @@ void Capacity::review(Time now) {
     cut(worst);
   } else {
     retreat_.reset();
+    // A loop with no idle time starts only a few in each turn, and so shows no delay.
+    if (round_->lacked_time && !round_->cleared && !round_->held_back) slowed_ = now;
     const bool clear = strain < 0.4;
     if (round_->held_back) limit_ *= saturated(now) ? (clear ? 1.2 : 1.05) : (clear ? 2 : 1.2);
   }
@@ -104,8 +108,9 @@ void Capacity::estimate_join() {
                                        [](auto& a, auto& b) { return a.samples < b.samples; });
   if (busier->samples == 0) return;
   const Gauge& vanguards = gauges_.back();
-  const Duration link = vanguards.usual.value_or(*busier->usual);
-  join_ = busier->quickest + (vanguards.samples > 0 ? vanguards.quickest : link) + 2 * link;
+  const Duration link = std::max(vanguards.usual.value_or(0s), *busier->usual);
+  join_ =
+      busier->quickest + std::max(vanguards.samples > 0 ? vanguards.quickest : 0s, link) + 2 * link;
 }
 
 void Capacity::cut(const Gauge& worst) {

@@ -29,8 +29,10 @@ class Capacity {
   void reached_guard(Colour colour, Time now, Duration elapsed);
   // Its second hop took that much longer than a first.
   void reached_vanguard(Time now, Duration further);
-  // `held_back`: the limit made some wait.
-  void used(Time now, std::size_t running, bool held_back);
+  // Whether all that waited have been started, and if not, whether it was the limit that stopped
+  // it.
+  enum class Backlog : std::uint8_t { kUnknown, kCleared, kHeldBack, kNoTime };
+  void used(Time now, std::size_t running, Backlog backlog);
   // Call often while there is work.
   void review(Time now);
 
@@ -57,6 +59,8 @@ class Capacity {
     Time began;
     std::size_t most_running = 0;
     bool held_back = false;
+    bool cleared = false;
+    bool lacked_time = false;
   };
   // Cuts in a row for one gauge: how many ran before the first, and the worst strain since.
   struct Retreat {

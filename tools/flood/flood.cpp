@@ -118,7 +118,11 @@ void Flood::launch(const std::shared_ptr<Target>& target) {
   Introducer& introducer = *shot.introducer;
   introducer.on_resent = [this, &shot] { leave(shot); };
   introducer.on_met = [this, &shot](Meeting& /*meeting*/) { finish(shot, Outcome::kServed); };
-  introducer.on_refused = [this, &shot](const wire::Refusal&) { finish(shot, Outcome::kRefused); };
+  introducer.on_refused = [this, &shot](const wire::Refusal& refusal) {
+    log::warning("refusal {} after {:.1f} s", static_cast<int>(refusal.reason),
+                 in_seconds(loop_.now() - began()));
+    finish(shot, Outcome::kRefused);
+  };
   introducer.on_failed = [this, &shot](Attempt::Setback setback) {
     if (setback != Attempt::Setback::kRendezvous) shot.target->resting_until = loop_.now() + kRest;
     const bool gone = setback == Attempt::Setback::kGone || setback == Attempt::Setback::kLongGone;
