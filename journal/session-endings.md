@@ -46,5 +46,18 @@ application's ending has two traps.
   socket would always poll as readable. Not built.
 - Never closing would leak the backend's connection, and cannot outlast our own death.
 
+The first of those was later tried on real sockets, in the hope of keeping the rule after all:
+
+| Before we close | The backend sees |
+|---|---|
+| It has sent a byte, which we only peeked at | `ECONNRESET` |
+| It has sent nothing, and we set `SO_LINGER` 0 | End of file |
+| It has sent nothing, and we send an out-of-band byte | End of file |
+| We try to connect a socket that already holds unread data | Nothing: `connect` fails with `EISCONN` |
+
+So nothing but the backend's own data can arm the reset. Holding its last byte is also unsafe: the whole write
+stays charged to its send buffer. With `SO_SNDBUF` set to 16 or 64 KiB, one write of 32 KiB left it unwritable with one
+byte unread, so an event-driven backend would wait for us while we waited for it.
+
 So a clean end is a half-close, and any other is a full close: the backend sees `POLLHUP`, and its writes fail.
 That is weaker than the promise for TCP, and the protocol page says so. HTTP, SSH and TLS notice a cut themselves.

@@ -38,7 +38,7 @@ void Reception::consider(Visit& visit) {
     return;
   }
   const auto& resume = visit.handshake->hello().resume;
-  if (resume && sessions_.find(resume->id) == nullptr) on_unknown_session(resume->id);
+  if (resume && !sessions_.knows(resume->id)) on_unknown_session(resume->id);
   if (const auto reason = objection(*visit.handshake)) return refuse(visit, *reason);
 
   const auto greeting = promise(visit);
@@ -55,7 +55,7 @@ wire::Verdict Reception::judge(const Visit& visit, bool& repeated) {
   if (!visit.handshake) return wire::Verdict::kGone;
   const wire::Hello& hello = visit.handshake->hello();
   // Even a refusal would keep a standby from taking over.
-  if (sessions_.draining() && (!hello.resume || sessions_.find(hello.resume->id) == nullptr)) {
+  if (sessions_.draining() && (!hello.resume || !sessions_.knows(hello.resume->id))) {
     return wire::Verdict::kGone;
   }
   // A session that resumes has its room already.

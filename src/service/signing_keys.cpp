@@ -24,6 +24,10 @@ Calendar calendar_of(std::chrono::seconds period_length) {
 
 SigningKeys SigningKeys::make(const IdentityKey& identity, std::chrono::seconds period_length,
                               WallTime now, std::chrono::seconds span) {
+  if (span < period_length) {
+    throw UsageError(fmt::format("signing keys must last {} at least; six months is 180d",
+                                 format_duration(period_length)));
+  }
   if (std::cmp_greater(span / period_length, kMostPeriods)) {
     throw UsageError(fmt::format("on this network, signing keys can last {} at most",
                                  format_duration(period_length * kMostPeriods)));

@@ -18,7 +18,8 @@ struct SigningKeys {
   std::vector<Delegation> delegations;
   LH_FIELDS(service, period_length, delegations)
 
-  // From the period before `now` until at least `span` after it. Throws UsageError if too many.
+  // From the period before `now` until at least `span` after it. Throws UsageError if that is
+  // under one period, or over kMostPeriods.
   static SigningKeys make(const IdentityKey& identity, std::chrono::seconds period_length,
                           WallTime now, std::chrono::seconds span);
   // Nothing if the file is missing. Throws UsageError if it is damaged.

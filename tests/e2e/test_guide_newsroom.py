@@ -110,6 +110,8 @@ class Newsroom:
         self.guide.words["ALICES-KEY"] = self.guide.run("Private SSH").strip()
         assert self.refusal() == 0xF5
         self.guide.run("Private SSH")
+        self.host.signal(signal.SIGHUP)  # The list is read back from the disk.
+        eventually(lambda: "reloaded: 2" in self.host.log.read_text())
         assert "42\n" in self.guide.run("Private SSH", input="echo $((6 * 7))\n")
 
         with self.alice.connect(self.ssh, 22) as stream:

@@ -26,6 +26,7 @@ TEST_F(Signing, CoverTheirPeriodsAndNoOthers) {
   EXPECT_FALSE(keys.find(Period{124'998}));
   EXPECT_FALSE(keys.find(Period{125'541}));
   EXPECT_THROW(SigningKeys::make(identity, 1min, now, 90 * kDay), UsageError);
+  EXPECT_THROW(SigningKeys::make(identity, 4h, now, 6min), UsageError);
 }
 
 TEST_F(Signing, WarnAMonthAhead) {
