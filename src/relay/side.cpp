@@ -15,6 +15,10 @@ bool Side::read(CellBody body, std::size_t size) {
 
 void Side::write(ByteSpan content) {
   const CellBody body = channel->append();
+  if (ciphers && content.size() == layer_size(position + 1)) {  // The cipher does the copying.
+    ciphers->send.seal(content, body.first(layer_size(position)));
+    return std::fill(body.data() + layer_size(position), body.data() + body.size(), 0);
+  }
   std::fill(std::copy_n(content.data(), content.size(), body.data()), body.data() + body.size(),
             std::uint8_t{0});
   if (ciphers) wire::wrap(ciphers->send, body, position);
