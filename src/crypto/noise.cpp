@@ -117,26 +117,14 @@ std::optional<Responder> Responder::read(Pattern pattern, ByteSpan prologue, con
 }
 
 // <- e, ee [, se]
-void Responder::prepare(const DhKey& ephemeral) {
-  Symmetric& state = state_;
-  prepared_ = write_ephemeral(state, ephemeral);
+Responder::Finished Responder::write(ByteSpan payload, const DhKey& ephemeral) const {
+  Symmetric state = state_;
+  Bytes reply = write_ephemeral(state, ephemeral);
   // An agreement fails with every secret or with none, and both keys have passed one.
   if (!state.mix_agreement(ephemeral, their_ephemeral_) ||
       (their_static_ && !state.mix_agreement(ephemeral, *their_static_))) {
     std::abort();
   }
-}
-
-Responder::Finished Responder::write(ByteSpan payload, const DhKey& ephemeral) const {
-  Responder copy = *this;
-  copy.prepare(ephemeral);
-  return copy.write(payload);
-}
-
-Responder::Finished Responder::write(ByteSpan payload) const {
-  if (prepared_.empty()) return write(payload, DhKey::generate());
-  Symmetric state = state_;
-  Bytes reply = prepared_;
   state.encrypt_and_hash(payload, reply);
   Transport transport = state.split();
   std::swap(transport.ciphers.send, transport.ciphers.receive);

@@ -83,17 +83,13 @@ class Responder {
     Transport transport;
   };
   // Cannot fail: `read` has refused keys of small order.
-  Finished write(ByteSpan payload, const DhKey& ephemeral) const;
-  Finished write(ByteSpan payload) const;
-  // Does the slow part of the next `write` now.
-  void prepare(const DhKey& ephemeral = DhKey::generate());
+  Finished write(ByteSpan payload, const DhKey& ephemeral = DhKey::generate()) const;
 
  private:
   explicit Responder(const Symmetric& state) : state_(state) {}
 
   Symmetric state_;
   Bytes payload_;
-  Bytes prepared_;
   DhPublic their_ephemeral_;
   std::optional<DhPublic> their_static_;
 };

@@ -45,11 +45,10 @@ bool FrameStream::read(MutableBytes buffer, const std::function<bool(MutableByte
   return true;
 }
 
-void FrameStream::seal(MutableBytes frames) {
-  for (; !frames.empty(); frames = frames.subspan(frame_size(frames[0]))) {
-    ciphers_.send.seal(frames.subspan(1, frames[0] * kCellSize),
-                       frames.subspan(1, frame_size(frames[0]) - 1));
-  }
+std::size_t FrameStream::seal(MutableBytes frame, std::size_t cells) {
+  frame[0] = static_cast<std::uint8_t>(cells);
+  ciphers_.send.seal(frame.subspan(1, cells * kCellSize), frame.subspan(1, frame_size(cells) - 1));
+  return frame_size(cells);
 }
 
 bool FrameStream::write(ByteSpan frames) {

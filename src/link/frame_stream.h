@@ -22,19 +22,12 @@ class FrameStream {
   // whether to go on. False if the connection has ended or is corrupt, or `handle` said so.
   [[nodiscard]] bool read(MutableBytes buffer, const std::function<bool(MutableBytes)>& handle);
 
-  // Seals, in place, frames that have their counts and their cells.
-  void seal(MutableBytes frames);
-  // While lent, another thread may seal and use the socket. `rest` is what it could not write.
-  void lend() { lent_ = true; }
-  void take_back(Bytes rest) {
-    lent_ = false;
-    unsent_ = std::move(rest);
-    ciphers_.send.rest();
-  }
+  // Seals, in place, the `cells` that stand after the first byte of `frame`. Returns its size.
+  std::size_t seal(MutableBytes frame, std::size_t cells);
   // Keeps what the socket does not take. Not while `blocked`. False on failure.
   [[nodiscard]] bool write(ByteSpan frames);
   [[nodiscard]] bool write_rest();
-  bool blocked() const { return lent_ || !unsent_.empty(); }
+  bool blocked() const { return !unsent_.empty(); }
 
   std::size_t held() const { return partial_.size() + unsent_.size(); }
 
@@ -43,7 +36,6 @@ class FrameStream {
   CipherPair ciphers_;
   Bytes partial_;
   Bytes unsent_;
-  bool lent_ = false;
 };
 
 }  // namespace lh

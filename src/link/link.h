@@ -81,7 +81,6 @@ class Link : public std::enable_shared_from_this<Link> {
   static void write_header(Channel& channel);
   bool take_cell(MutableBytes into, bool quiet_only, Sent& sent);
   void take_notices(MutableBytes into);
-  void write_on_a_thread(Bytes frames);
   void after_write(bool worked);
   void count_buffers();
 

@@ -127,37 +127,15 @@ std::size_t Link::write(std::size_t most, bool quiet_only) {
       ++count;
     }
     if (count == 0) break;
-    frame[0] = static_cast<std::uint8_t>(count);
-    used += FrameStream::frame_size(count);
+    used += stream_->seal(frame, count);
     total += count;
   }
   if (total == 0) return 0;
-  if (links_.options_.threads > 0 && total > FrameStream::kCellsPerFrame) {
-    write_on_a_thread(copy_of(buffer.first(used)));
-  } else {
-    stream_->seal(buffer.first(used));
-    after_write(stream_->write(buffer.first(used)));
-  }
+  after_write(stream_->write(buffer.first(used)));
   for (const auto& [id, cells] : sent) {
     if (Channel* channel = find(id)) channel->owner_->on_sent(*channel, cells);
   }
   return total;
-}
-
-void Link::write_on_a_thread(Bytes frames) {
-  stream_->lend();
-  links_.workers_.compute(
-      [stream = stream_.get(), frames = std::move(frames)]() mutable {
-        stream->seal(frames);
-        const Transfer put = stream->socket().write(frames);
-        return std::pair(put.status, copy_of(ByteSpan(frames).subspan(put.size)));
-      },
-      [this, self = shared_from_this()](std::pair<Transfer::Status, Bytes> result) {
-        if (closed_) return;
-        stream_->take_back(std::move(result.second));
-        after_write(result.first == Transfer::kDone || result.first == Transfer::kWouldBlock);
-        links_.line_up(*this);
-      });
 }
 
 void Link::after_write(bool worked) {

@@ -5,7 +5,6 @@
 
 #include "base/hash_map.h"
 #include "link/link.h"
-#include "link/workers.h"
 #include "wire/cell.h"
 
 namespace lh {
@@ -29,10 +28,7 @@ class Links {
     std::uint64_t bandwidth = 0;
     // Bytes in all queues together. Past it, whatever holds the oldest data is closed.
     std::size_t memory = std::size_t{64} << 20;
-    // Beside the loop, for handshakes and for sealing and sending large batches.
-    std::size_t threads = 0;
   };
-  Workers& workers() { return workers_; }
 
   // Channels.
   static constexpr std::size_t kMostPerLink = 1 << 16;
@@ -118,7 +114,6 @@ class Links {
   Timer tidy_{loop_};
   std::list<Listener> listeners_;
   Lifetime lifetime_;
-  Workers workers_{loop_, options_.threads, Workers::Use::kWhenBusy};
 };
 
 }  // namespace lh

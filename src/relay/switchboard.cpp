@@ -30,29 +30,17 @@ void Switchboard::arrive(std::unique_ptr<Channel> channel) {
   Conversation& talk =
       arriving_.add(std::make_unique<Conversation>(std::move(channel), kMostHopMessage));
   talk.on_closed = [this, &talk] { arriving_.remove(talk); };
-  talk.on_message = [this, &talk](ByteSpan message) { greet(talk, message); };
+  talk.on_message = [this, &talk](ByteSpan message) {
+    answer(message, arriving_.remove(talk)->take_channel());
+  };
 }
 
-void Switchboard::greet(Conversation& talk, ByteSpan message) {
-  auto create = wire::decode<wire::Create>(message);
+void Switchboard::answer(ByteSpan message, std::unique_ptr<Channel> channel) {
+  const auto create = wire::decode<wire::Create>(message);
   const DhKey* key = create ? keys_.find(create->key_hint) : nullptr;
-  if (key == nullptr) return talk.on_closed();
-  const auto waiting = std::make_shared<Lifetime>();
-  talk.on_message = [&talk, waiting](ByteSpan /*too_early*/) { talk.on_closed(); };
-  links_.workers().compute(
-      [key = *key, first = std::move(create->handshake)] {
-        auto handshake =
-            noise::Responder::read(noise::Pattern::kNk, bytes_of(wire::kHopPrologue), key, first);
-        if (handshake) handshake->prepare();
-        return handshake;
-      },
-      waiting->guard([this, &talk](std::optional<noise::Responder> handshake) {
-        answer(std::move(handshake), arriving_.remove(talk)->take_channel());
-      }));
-}
-
-void Switchboard::answer(std::optional<noise::Responder> handshake,
-                         std::unique_ptr<Channel> channel) {
+  if (key == nullptr) return;
+  auto handshake = noise::Responder::read(noise::Pattern::kNk, bytes_of(wire::kHopPrologue), *key,
+                                          create->handshake);
   if (!handshake) return;
   const auto request = wire::decode<wire::HopRequest>(handshake->payload());
   // Anyone can make an identity, so only a listed one shows that a relay came before.

@@ -24,8 +24,7 @@ class Switchboard {
 
  private:
   void arrive(std::unique_ptr<Channel> channel);
-  void greet(Conversation& talk, ByteSpan message);
-  void answer(std::optional<noise::Responder> handshake, std::unique_ptr<Channel> channel);
+  void answer(ByteSpan message, std::unique_ptr<Channel> channel);
   void forward(std::unique_ptr<LastHop> hop);
   void consult_directory(ByteSpan request, std::unique_ptr<LastHop> hop);
   void keep(std::unique_ptr<Bridge> bridge);
