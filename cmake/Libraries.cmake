@@ -10,7 +10,6 @@ endfunction()
 
 static_library(sodium libsodium.a)
 static_library(libcrypto libcrypto.a)
-static_library(uring liburing.a)
 static_library(lmdb liblmdb.a)
 static_library(http_parser libhttp_parser.a)
 

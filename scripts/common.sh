@@ -2,7 +2,7 @@
 
 build_packages=(
   g++ cmake ninja-build libcli11-dev libfmt-dev libhttp-parser-dev liblmdb-dev
-  libsodium-dev libspdlog-dev libssl-dev libtomlplusplus-dev liburing-dev nlohmann-json3-dev
+  libsodium-dev libspdlog-dev libssl-dev libtomlplusplus-dev nlohmann-json3-dev
 )
 [[ $(uname -m) != x86_64 ]] || build_packages+=(libipsec-mb-dev)
 demo_packages=(curl python3)

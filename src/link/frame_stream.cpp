@@ -24,7 +24,6 @@ FrameStream::FrameStream(std::unique_ptr<Socket> socket, CipherPair ciphers)
   set(IPPROTO_TCP, TCP_NOTSENT_LOWAT, kMostUnsentInKernel);
   set(IPPROTO_TCP, TCP_KEEPIDLE, kKeepAliveSeconds);
   set(SOL_SOCKET, SO_KEEPALIVE, 1);
-  socket_->use_ring();
 }
 
 bool FrameStream::read(MutableBytes buffer, const std::function<bool(MutableBytes)>& handle) {

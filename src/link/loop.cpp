@@ -16,7 +16,6 @@
 #include <vector>
 
 #include "base/error.h"
-#include "link/uring.h"
 
 namespace lh {
 namespace {
@@ -62,7 +61,6 @@ void on_each_record(Watch& watch, Task task) {
 
 struct Loop::State {
   int epoll = opened(epoll_create1(EPOLL_CLOEXEC));
-  Uring ring{epoll};
   std::vector<epoll_event> events = std::vector<epoll_event>(128);
   // The events of this turn that are still to be handled.
   std::span<epoll_event> pending;
@@ -108,8 +106,6 @@ void Loop::defer(Task task) {
   eventfd_write(state_->bell, 1);
 }
 
-Uring& Loop::ring() { return state_->ring; }
-
 void Loop::run() {
   state_->stopped = false;
   while (!state_->stopped) turn(true);
@@ -147,13 +143,10 @@ int Loop::sleep_milliseconds() {
 
 bool Loop::turn(bool may_sleep) {
   State& state = *state_;
-  const bool ready = state.ring.wait(may_sleep ? sleep_milliseconds() : 0, [&] {
-    const std::lock_guard lock(state.mutex);
-    state.sleeping = false;
-  });
-  const int count = ready ? look(state.epoll, state.events, 0) : 0;
+  const int count = look(state.epoll, state.events, may_sleep ? sleep_milliseconds() : 0);
   const Time looked = now();
   std::unique_lock lock(state.mutex);
+  state.sleeping = false;
   bool busy = count > 0 || !state.deferred.empty();
   lock.unlock();
 

@@ -7,8 +7,6 @@
 
 namespace lh {
 
-class Uring;
-
 // The event loop of one thread. It must outlive all that uses it.
 class Loop final : public Scheduler {
  public:
@@ -28,8 +26,6 @@ class Loop final : public Scheduler {
   // Runs `task` on the loop each time the process gets that signal. Call it once for a signal, and
   // before starting any thread but those of Workers. The signal stays blocked for good.
   void on_signal(int number, Task task);
-
-  Uring& ring();
 
  private:
   friend class Watch;
@@ -53,7 +49,6 @@ class Watch {
   Watch& operator=(const Watch&) = delete;
   ~Watch();
 
-  Loop& loop() const { return loop_; }
   int descriptor() const { return descriptor_; }
   const Lifetime& lifetime() const { return lifetime_; }
   // Replaces the task of that kind. A descriptor that is broken, or cannot be watched, is ready.

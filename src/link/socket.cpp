@@ -12,7 +12,6 @@
 #include <cstring>
 
 #include "base/error.h"
-#include "link/uring.h"
 
 namespace lh {
 namespace {
@@ -135,33 +134,16 @@ std::unique_ptr<Socket> Socket::adopt(Loop& loop, int descriptor) {
   return std::unique_ptr<Socket>(new Socket(loop, descriptor));
 }
 
-Socket::~Socket() {
-  if (io_) io_->close();
-}
-
-void Socket::use_ring() {
-  io_ = std::make_shared<RingIo>(watch_.loop().ring(), descriptor());
-  io_->receive();
-}
-
 Transfer Socket::read(MutableBytes into) {
-  if (io_) return io_->read(into);
   return outcome(recv(descriptor(), into.data(), into.size(), MSG_DONTWAIT));
 }
 
 Transfer Socket::write(ByteSpan bytes) {
-  if (io_) return io_->write(bytes);
   return outcome(send(descriptor(), bytes.data(), bytes.size(), MSG_DONTWAIT | MSG_NOSIGNAL));
 }
 
-void Socket::when_readable(Task task) {
-  if (io_) return io_->readable.swap(task);
-  watch_.when(Watch::kReadable, std::move(task));
-}
-void Socket::when_writable(Task task) {
-  if (io_) return io_->writable.swap(task);
-  watch_.when(Watch::kWritable, std::move(task));
-}
+void Socket::when_readable(Task task) { watch_.when(Watch::kReadable, std::move(task)); }
+void Socket::when_writable(Task task) { watch_.when(Watch::kWritable, std::move(task)); }
 void Socket::when_broken(Task task) { watch_.when(Watch::kBroken, std::move(task)); }
 
 void Socket::shut_down_writing() { shutdown(descriptor(), SHUT_WR); }

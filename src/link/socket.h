@@ -20,8 +20,6 @@ struct Transfer {
   std::size_t size = 0;
 };
 
-struct RingIo;
-
 // A connected stream that never blocks. It holds no buffer, so an idle one costs next to nothing.
 class Socket {
  public:
@@ -32,10 +30,6 @@ class Socket {
                                          const std::optional<Endpoint>& source = std::nullopt);
   // Takes over a connected socket.
   static std::unique_ptr<Socket> adopt(Loop& loop, int descriptor);
-
-  ~Socket();
-  // From now on the reader must take all that has come, and then wait again.
-  void use_ring();
 
   Transfer read(MutableBytes into);
   Transfer write(ByteSpan bytes);
@@ -57,7 +51,6 @@ class Socket {
  private:
   Socket(Loop& loop, int descriptor) : watch_(loop, descriptor) {}
   Watch watch_;
-  std::shared_ptr<RingIo> io_;
 };
 
 // Whether that is one of this machine's addresses.
