@@ -7,7 +7,7 @@ namespace lh {
 namespace {
 
 // Enough to fill the link's next batch, and little enough that a quiet stream is soon heard.
-constexpr std::size_t kMostQueued = 64;
+constexpr std::size_t kMostQueued = 256;
 // Beyond the credit in hand, so that new credit finds something waiting.
 constexpr std::size_t kQueuedAhead = 16;
 

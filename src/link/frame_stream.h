@@ -9,7 +9,7 @@ namespace lh {
 // It works in buffers that all links share, and keeps only what is left over.
 class FrameStream {
  public:
-  static constexpr std::size_t kCellsPerFrame = 4;
+  static constexpr std::size_t kCellsPerFrame = 16;
   static constexpr std::size_t frame_size(std::size_t cells) {
     return 1 + cells * kCellSize + kTagSize;
   }

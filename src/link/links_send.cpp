@@ -8,14 +8,14 @@ namespace lh {
 namespace {
 
 // System calls cost more than ciphers, so bulk moves in large batches.
-constexpr std::size_t kBatchCells = 64;
+constexpr std::size_t kBatchCells = 256;
 constexpr std::size_t kBufferSize = kBatchCells / FrameStream::kCellsPerFrame *
                                     FrameStream::frame_size(FrameStream::kCellsPerFrame);
-constexpr std::size_t kMostSpareCells = 128;
+constexpr std::size_t kMostSpareCells = 512;
 // Under a bandwidth limit: how much may be saved up, and how often links are served.
 constexpr Duration kBurst = 50ms;
 constexpr Duration kTick = 4ms;
-constexpr std::size_t kLimitedCellsPerTurn = 2;
+constexpr std::size_t kLimitedCellsPerTurn = 8;
 
 }  // namespace
 

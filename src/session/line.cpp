@@ -7,7 +7,7 @@ namespace {
 
 using Kind = wire::SessionHeader::Kind;
 
-constexpr std::uint32_t kRecordsForEachAck = 32;
+constexpr std::uint32_t kRecordsForEachAck = 128;
 constexpr std::size_t kMostOffered = 8;
 
 // For counts that wrap.

@@ -4,7 +4,7 @@
 
 namespace lh {
 
-inline constexpr std::size_t kCellSize = 4096;
+inline constexpr std::size_t kCellSize = 1024;
 inline constexpr std::size_t kCellHeaderSize = 8;
 inline constexpr std::size_t kCellBodySize = kCellSize - kCellHeaderSize;
 // Guard, vanguard, pinned third hop, middle and last hop.
