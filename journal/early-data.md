@@ -1,0 +1,84 @@
+# Early data
+
+## The problem
+
+An optimistic application hands over its request with the connection. Tor then takes 1.56 s for a cold
+visit, so half is 0.78 s. We took the same 18.5 round trips as for any visit, 0.95 s, because the request
+sat at the client until the greeting came. Two promises stand in the way of sending it sooner: it must
+arrive once, though a visit may make 48 attempts, and it must stay secret when keys are stolen later.
+
+## Where it could ride
+
+Counts are in link round trips, with the lookup's 4.
+
+| Way | Count | Why not |
+|---|---|---|
+| In the hello, under the point's key | 11.5 | That key lives for a day. And every introduction of a flood would reach the backend. |
+| The same, under a short-lived key in the descriptor | 11.5 | The flood again, and 400,000 descriptors republished every few minutes. |
+| Left at the rendezvous point from the start, under the point's key | 15.5 | Secret for only as long as a day's key. |
+| **Left there when the point has answered with a short-lived key** | 15.5 | Built. |
+
+The last two take equally long because the host hears nothing from the rendezvous point until its join
+is answered, at 8 round trips after the hello left. The key is back at 4, and the request is in place at
+5.5, half a round trip before the join. So nothing is gained by having the key sooner, and 12 cannot be
+reached without letting a bare introduction dial the backend.
+
+## One-time keys, and why we did not use them
+
+The plan was that a point hands out one-time keys with its credits. But a point that lies can give a
+client a key and keep the hello, so the host never learns that the key was used. What bounds that is an
+expiry on the host's own clock. With an expiry in place, using each key once adds nothing against a lying
+point, and costs a key pair and a signature for every introduction of a flood. So there is one key for
+each point, erased within 150 s. An idle session's keys are kept for longer than that.
+
+The first sketch issued a key only when a point had traffic, so that idle services would pay nothing.
+That tells any visitor whether somebody else came in the last minute, which for a tip drop is just what
+must not leak. Keys now change by the clock. By arithmetic that is about 10,000 cells a second for 400,000
+services.
+
+The key must be signed, or the point could offer its own and never erase it. The descriptor has no room
+for another key a point, so the listed key is now the X25519 form of a signing key, as for links.
+
+## Once
+
+The first sketch had the host remember "delivered" or "void" for each request, and tell the client
+which. It was simpler to make every attempt lead to one session, in which the request is record 0. The
+client always sends that record again, and the session's numbering drops the repeat. So a lost, late or
+unreadable early cell costs nothing but the head start, and a relay may drop it at will.
+
+Deriving the session from the claim, with no table, fails: a late hello would begin a finished session
+again, and a resuming client would then deliver record 0 twice. Hence the table of claims.
+
+A restarted host cannot know what its predecessor delivered. The stamp lets it see that, and refuse. This
+is the one case where a visit fails that would have worked without early data. A host that stops cleanly
+takes its keys back first, so it needs a host that froze or lost power in the last 150 s.
+
+An error page invites a second try, so the HTTP proxy sends only `GET` and `HEAD` early. A SOCKS
+application that writes before the reply has accepted that doubt itself, as it does with Tor.
+
+## Evidence
+
+`tests/unit/session/early_test.cpp` races real handshakes and sessions through relays that lose messages
+or hold them for up to 200 s, with host restarts and a full table. Two planted bugs, hedges without the
+claim and a host that takes any stamp, each make the checker report two backend connections.
+`tests/e2e/test_early_data.py` drops the greeting, or the reply to the join, on real processes.
+
+`measure lanternhouse cold --optimistic` gave 0.794, 0.799 and 0.806 s at p50, p90 and p99, in one run
+with a load average between 30 and 165. That is 0.51 of Tor, and misses the goal by 14 ms. The 15.5 round
+trips alone are 0.775 s, which leaves 5 ms for 31 trips through the delay proxy and all the handshakes.
+
+## What limits the "return" line
+
+The goal is 0.75 s, and we take the same 0.95 s as for a cold visit. The yardstick makes a return with
+new SOCKS credentials. Tor keeps one descriptor cache for all credentials, and skips the lookup. We
+promise that two identities share no descriptor, since a service could otherwise link them by giving
+each lookup different points. So it is a cold visit: 18.5 round trips, of which none is slack.
+
+| Way to save the lookup's 4 | Why not |
+|---|---|
+| Share the descriptor, or fetch a spare one for the next identity | The interface forbids it, and a spare tells the service when the earlier identity was active. |
+| Answer SOCKS at once, so that the request goes early (15.5) | Busy, offline and refused could then only be resets. It would still miss, at 0.79 s. |
+| Introduce while looking up | There is no point to introduce to. |
+
+A true return, by the same identity with a cached descriptor and no session, is 14.5 round trips, and
+11.5 with early data. `bench/everyday/measure again` times both; see `docs/performance.md`.
