@@ -6,7 +6,6 @@
 
 #include "base/error.h"
 #include "base/log.h"
-#include "circuit/dial_courier.h"
 #include "circuit/path.h"
 #include "circuit/stem_courier.h"
 #include "wire/stored.h"
@@ -35,7 +34,7 @@ Origin::Origin(Loop& loop, Options options)
   if (!options_.state.empty()) pins_ = wire::restore<Pins>(pins_file()).value_or(Pins{});
   const bool host = options_.kind == Kind::kHost;
   for (const Colour colour : kColours) {
-    add_pool(stems_, colour, host ? 6 : 5, false);
+    add_pool(stems_, colour, host ? 6 : 3, false);
     if (!host) add_pool(rendezvous_, colour, 2, true);
   }
   context_.on_guard_suspected = [this](const NodeId& guard) { guards_.check(guard); };
@@ -215,7 +214,6 @@ Origin::Rendezvous Origin::rendezvous(Colour colour) {
 }
 
 std::unique_ptr<Courier> Origin::courier(Colour colour) {
-  if (options_.kind == Kind::kClient) return std::make_unique<DialCourier>(*this, colour);
   return std::make_unique<StemCourier>(*this, colour);
 }
 
