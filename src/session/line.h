@@ -3,6 +3,7 @@
 #include "base/scheduler.h"
 #include "crypto/cipher.h"
 #include "session/carrier.h"
+#include "session/congestion.h"
 #include "session/outbox.h"
 #include "session/round_trip.h"
 
@@ -104,6 +105,7 @@ class Line {
   Timer delay_;
   std::optional<Timed> timed_;
   RoundTrip round_trip_;
+  Congestion congestion_;
 };
 
 }  // namespace lh::session
