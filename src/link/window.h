@@ -11,9 +11,9 @@ namespace lh {
 // shrinks while they stand in a queue.
 class Window {
  public:
-  static constexpr std::uint32_t kFirst = 1 << 20;
-  static constexpr std::uint32_t kLeast = 1 << 20;
-  static constexpr std::uint32_t kMost = 1 << 20;
+  static constexpr std::uint32_t kFirst = 64;
+  static constexpr std::uint32_t kLeast = 32;
+  static constexpr std::uint32_t kMost = 4096;
   // A sender may go this far past its credit, once, as it closes.
   static constexpr std::uint32_t kOverdraft = 32;
 

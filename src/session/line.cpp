@@ -7,7 +7,7 @@ namespace {
 
 using Kind = wire::SessionHeader::Kind;
 
-constexpr std::uint32_t kRecordsForEachAck = Congestion::kStep;
+constexpr std::uint32_t kRecordsForEachAck = 128;
 constexpr std::size_t kMostOffered = 8;
 
 // For counts that wrap.
@@ -69,7 +69,6 @@ void Line::use(std::unique_ptr<Leg> leg) {
   outbox_.rewind();
   timed_.reset();
   round_trip_.forget();
-  congestion_.restart();
   due_ = true;
 }
 
@@ -112,7 +111,6 @@ bool Line::accept(const wire::SessionHeader& header, ByteSpan frames) {
     return false;
   }
   if (header.epoch != epoch_ || !outbox_.acknowledge(header.received)) return false;
-  congestion_.acknowledged(header.received, scheduler_.now());
   if (timed_ && before(timed_->number, header.received)) {
     round_trip_.add(scheduler_.now() - timed_->sent);
     timed_.reset();
@@ -155,7 +153,7 @@ void Line::send_within(Duration delay) {
 
 bool Line::wants_data() {
   return current_ && !over() && outbox_.has_room() && outbox_.next(false) == nullptr &&
-         congestion_.allows(outbox_.next_number()) && current_->carrier->writable();
+         current_->carrier->writable();
 }
 
 void Line::transmit(bool more) {
@@ -163,8 +161,6 @@ void Line::transmit(bool more) {
   const bool everything = due_ && !more;
   while (Outbox::Record* record = outbox_.next(everything)) {
     if (!current_->carrier->writable()) return;
-    if (!congestion_.allows(outbox_.next_number())) break;
-    congestion_.sent(outbox_.next_number(), scheduler_.now());
     if (!timed_) timed_ = Timed{outbox_.next_number(), scheduler_.now()};
     emit(Kind::kRecord, *record);
     outbox_.mark_sent();
@@ -175,7 +171,7 @@ void Line::transmit(bool more) {
     Outbox::Record nothing;
     emit(Kind::kAck, nothing);
   }
-  due_ = outbox_.next(true) != nullptr;
+  due_ = false;
   delay_.stop();
 }
 

@@ -3,7 +3,6 @@
 #include "base/scheduler.h"
 #include "crypto/cipher.h"
 #include "session/carrier.h"
-#include "session/congestion.h"
 #include "session/outbox.h"
 #include "session/round_trip.h"
 
@@ -105,7 +104,6 @@ class Line {
   Timer delay_;
   std::optional<Timed> timed_;
   RoundTrip round_trip_;
-  Congestion congestion_;
 };
 
 }  // namespace lh::session
