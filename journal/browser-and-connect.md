@@ -42,9 +42,9 @@ fetches, WebSockets, prefetching, STUN, TURN and peers of its choosing. It tries
   have to judge that. `--test-type` removes it, and the warning for root went to our own log.
 - A bare `.lantern` name typed in Chromium's address bar became a search. The proxy refused it, but
   the screen showed a search engine's URL with the address in it, which looks exactly like a leak.
-  The search engine is now `http://{searchTerms}/`.
+  The search engine is now `http://{searchTerms}`; with a slash after it, a typed path gained one.
 - The page for an ordinary site gave advice about SOCKS, and two others spoke of descriptors and
-  directories. They were reworded.
+  directories. They were reworded, and so was the page for a malformed request, which a search now gets.
 
 ## Left as it is
 

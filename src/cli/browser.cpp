@@ -42,7 +42,7 @@ constexpr std::array kChromiumFlags{
 constexpr std::string_view kChromiumSettings = R"({
   "webrtc": {"ip_handling_policy": "disable_non_proxied_udp"},
   "default_search_provider_data": {"template_url_data": {
-    "short_name": "Lanternhouse", "keyword": "lantern", "url": "http://{searchTerms}/"}},
+    "short_name": "Lanternhouse", "keyword": "lantern", "url": "http://{searchTerms}"}},
   "search": {"suggest_enabled": false},
   "net": {"network_prediction_options": 2},
   "safebrowsing": {"enabled": false},

@@ -68,12 +68,12 @@ std::string error_response(const Failure& failure, std::string_view method, std:
 
 std::string bad_request_response() {
   constexpr FaultInfo kInfo{
-      .name = "bad_request", .http_status = 400, .title = "This is a proxy, not a site"};
+      .name = "bad_request", .http_status = 400, .title = "This is not a site's address"};
   const std::string body =
       page(kInfo, "",
-           paragraph("The request was not a valid proxy request, or its headers were too long.") +
-               paragraph("Set this address as your browser's HTTP proxy, and then open a .lantern "
-                         "address."));
+           paragraph("Only .lantern addresses can be opened here, and there is no search.") +
+               paragraph("If you opened the proxy's own address, set it as your browser's HTTP "
+                         "proxy instead. A malformed or very long request also gets this page."));
   return response_head(kInfo, "", body.size()) + body;
 }
 
