@@ -31,7 +31,8 @@ Origin::Origin(Loop& loop, Options options)
       roster_(loop, options_.network, options_.state, options_.chain, options_.clock_skew),
       guards_(loop, random_, links_, roster_, pins_),
       context_{loop, links_, workers_} {
-  if (!options_.state.empty()) pins_ = wire::restore<Pins>(pins_file()).value_or(Pins{});
+  if (!options_.state.empty()) saved_pins_ = wire::restore<Pins>(pins_file());
+  pins_ = saved_pins_.value_or(Pins{});
   const bool host = options_.kind == Kind::kHost;
   for (const Colour colour : kColours) {
     add_pool(stems_, colour, host ? 6 : 3, false);
@@ -107,6 +108,7 @@ void Origin::review() {
         pins_.update(*roster_.current(), roster_.now(), random_, options_.pin_third_hop);
   }
   if (pins_unsaved_) save_pins();
+  follower_->review();
   for (auto* pools : {&stems_, &rendezvous_}) {
     for (StemPool& pool : *pools) pool.review();
   }
@@ -121,14 +123,12 @@ void Origin::review() {
 void Origin::save_pins() {
   try {
     if (!options_.state.empty()) wire::save(pins_file(), pins_);
-    pins_unsaved_ = false;
+    saved_pins_ = pins_;
   } catch (const Error& error) {
     log::warning("{}", error.what());
-    if (auto stored = wire::restore<Pins>(pins_file())) {
-      pins_ = std::move(*stored);
-      pins_unsaved_ = false;
-    }
+    if (saved_pins_) pins_ = *saved_pins_;
   }
+  pins_unsaved_ = !saved_pins_;
 }
 
 void Origin::tick() {
@@ -143,7 +143,7 @@ void Origin::tick() {
     for (auto* pools : {&stems_, &rendezvous_}) {
       for (StemPool& pool : *pools) pool.review(true);
     }
-    refresh_roster();
+    follower_->refresh();
   }
   if (!host && !slept) return;
   for (const Peer& guard : guard_peers()) {

@@ -34,7 +34,10 @@ class Origin {
   Workers& workers() { return workers_; }
   RosterView& roster() { return roster_; }
   // Fetches newer roster entries now, because a directory has shown that there are some.
-  void refresh_roster() { follower_->refresh(); }
+  // A host is sent each as it comes, and a visitor must not be able to send it to its other guard.
+  void refresh_roster() {
+    if (options_.kind == Kind::kClient) follower_->refresh();
+  }
 
   // Whether it has a roster and a stem of each colour that it needs; if not, why not.
   std::optional<std::string> trouble() const;
@@ -96,6 +99,7 @@ class Origin {
   Workers workers_;
   RosterView roster_;
   Pins pins_;
+  std::optional<Pins> saved_pins_;
   bool pins_unsaved_ = false;
   GuardWatch guards_;
   CircuitContext context_;

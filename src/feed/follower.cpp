@@ -158,6 +158,10 @@ void Follower::refresh() {
   }
 }
 
+void Follower::review() {
+  if (state_ == State::kAsking && should_switch()) refresh();
+}
+
 void Follower::start_over() {
   untried_.clear();
   move_on(0s);

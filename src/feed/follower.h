@@ -34,6 +34,8 @@ class Follower {
   // There is reason to think that newer entries exist, or the sources have changed. Cheap to call
   // often.
   void refresh();
+  // Stops waiting on a source that is no longer one of `sources`, and otherwise sends nothing.
+  void review();
   // Whether a source has answered since the start. Until then a stored roster may be very old.
   bool answered() const { return answered_; }
   // A source has answered, with or without news.

@@ -1,0 +1,86 @@
+// An origin with a real guard of each colour, which serves the roster and builds no circuits.
+#include "circuit/origin.h"
+
+#include <gtest/gtest.h>
+
+#include "feed/server.h"
+#include "support/loopback.h"
+#include "support/temp_folder.h"
+#include "support/test_network.h"
+
+namespace lh {
+namespace {
+
+class OriginTest : public testing::Test {
+ protected:
+  struct Source : ListeningNode {
+    Source(Loop& loop, const NetworkFile& file)
+        : ListeningNode(loop), view(loop, file), server(loop, links, view) {}
+    RosterView view;
+    FeedServer server;
+  };
+
+  OriginTest() {
+    std::vector<wire::Change> changes{guard(amber_, Colour::kAmber), guard(blue_, Colour::kBlue)};
+    while (changes.size() < 14) {
+      RelayInfo relay = draw_relay(random_);
+      relay.guard = false;
+      changes.emplace_back(relay);
+    }
+    changes.emplace_back(wire::BeginDraw{{Calendar(Parameters()).period_at(loop_.wall())}});
+    changes.emplace_back(wire::EndDraw{});
+    announce(changes);
+    host_.emplace(loop_, Origin::Options{.kind = Origin::Kind::kHost,
+                                         .network = network_.file,
+                                         .state = state_,
+                                         .chain = std::make_shared<Chain>(network_.chain)});
+  }
+  RelayInfo guard(const Source& source, Colour colour) {
+    RelayInfo relay = draw_relay(random_);
+    relay.id = source.peer.id;
+    relay.addresses = source.peer.addresses;
+    relay.handshake_key = DhKey::generate().public_key();
+    relay.colour = colour;
+    return relay;
+  }
+  void announce(const std::vector<wire::Change>& changes) {
+    const Bytes update = network_.extend(loop_.wall(), changes);
+    for (Source* source : {&amber_, &blue_}) source->view.adopt(update);
+  }
+  // Without the authority, which is not there.
+  bool follows_amber() {
+    return run_until(loop_, [&] { return amber_.server.followers() == 1; });
+  }
+
+  Loop loop_;
+  Random random_{1};
+  const TempFolder folder_;
+  const Path state_ = (make_private_folder(folder_ / "host"), folder_ / "host");
+  TestNetwork network_{random_, 1, test_parameters(5, Parameters().period)};
+  Source amber_{loop_, network_.file};
+  Source blue_{loop_, network_.file};
+  std::optional<Origin> host_;
+};
+
+TEST_F(OriginTest, AVisitorCannotMakeAHostCallOnItsOtherGuard) {
+  ASSERT_TRUE(follows_amber());
+  run_for(loop_, 300ms);
+  const auto join = host_->connect(Colour::kAmber, random_.draw<NodeId>(), wire::Join{});
+  EXPECT_FALSE(run_until(
+      loop_, [&] { return blue_.server.followers() > 0; }, 3s));
+}
+
+TEST_F(OriginTest, OutlivesAStateFolderThatCanBeNeitherWrittenNorRead) {
+  ASSERT_TRUE(follows_amber());
+  rename(state_, folder_ / "moved");
+  replace_file(state_, {});
+  // A new guard is pinned as a standby.
+  RelayInfo standby = draw_relay(random_);
+  standby.addresses = blue_.peer.addresses;
+  announce({standby});
+  EXPECT_TRUE(run_until(loop_, [&] { return host_->roster()->height() == 2; }));
+  run_for(loop_, 50ms);
+}
+
+}  // namespace
+}  // namespace lh
