@@ -46,6 +46,7 @@ class LmdbStore::Database {
 
   int open(const Path& file, std::size_t most_bytes, unsigned flags) {
     flags |= MDB_NOSUBDIR | MDB_NOLOCK | MDB_NOTLS | MDB_NORDAHEAD;
+    map_size_ = most_bytes;
     if (const int code = mdb_env_create(&env_)) return code;
     if (const int code = mdb_env_set_mapsize(env_, most_bytes)) return code;
     if (const int code = mdb_env_open(env_, file.c_str(), flags, 0600)) return code;
@@ -86,16 +87,24 @@ class LmdbStore::Database {
   int write(const std::vector<Change>& changes) {
     MDB_txn* transaction = nullptr;
     if (const int code = mdb_txn_begin(env_, nullptr, 0, &transaction)) return code;
-    for (const Change& change : changes) {
-      if (const int code = apply(transaction, change)) {
-        mdb_txn_abort(transaction);
-        return code;
-      }
+    // Erasing takes free pages too, so a map that was allowed to fill could never be emptied.
+    const std::size_t most = std::max(in_use(transaction), map_size_ / 4 * 3);
+    int code = 0;
+    for (auto change = changes.begin(); code == 0 && change != changes.end(); ++change) {
+      code = apply(transaction, *change);
     }
-    return mdb_txn_commit(transaction);
+    if (code == 0 && in_use(transaction) <= most) return mdb_txn_commit(transaction);
+    mdb_txn_abort(transaction);
+    return code != 0 ? code : MDB_MAP_FULL;
   }
 
  private:
+  static std::size_t in_use(MDB_txn* transaction) {
+    MDB_stat stat{};
+    mdb_stat(transaction, kRecords, &stat);
+    return (stat.ms_branch_pages + stat.ms_leaf_pages + stat.ms_overflow_pages) * stat.ms_psize;
+  }
+
   int walk(MDB_dbi table, ByteSpan first, const Visitor& visit) {
     MDB_cursor* cursor = nullptr;
     int code = mdb_cursor_open(snapshot_, table, &cursor);
@@ -122,6 +131,7 @@ class LmdbStore::Database {
     return mdb_put(transaction, kRecords, &key, &value, 0);
   }
 
+  std::size_t map_size_ = 0;
   MDB_env* env_ = nullptr;
   MDB_txn* snapshot_ = nullptr;
 };
@@ -186,6 +196,14 @@ std::optional<std::string> LmdbStore::open() {
   return std::nullopt;
 }
 
+// Seats are sure of what the file held, so an empty one must not take its place while they run.
+void LmdbStore::reopen() {
+  database_ = std::make_unique<Database>();
+  std::error_code missing;
+  damaged_ |=
+      file_size(file_, missing) == 0 || missing || database_->open(file_, most_bytes_, 0) != 0;
+}
+
 void LmdbStore::scan(ByteSpan first, const Visitor& visit) {
   if (readable() && database_->scan(first, visit) != 0) damaged_ = true;
 }
@@ -199,10 +217,7 @@ void LmdbStore::commit(std::vector<Change> changes, Committed done) {
   disk_.compute([database = database_.get(),
                  changes = std::move(changes)] { return database->write(changes); },
                 lifetime_.guard([this, done = std::move(done)](int code) {
-                  if (code == MDB_PANIC || (code == 0 && database_->renew() != 0)) {
-                    database_.reset();
-                    open();
-                  }
+                  if (code == MDB_PANIC || (code == 0 && database_->renew() != 0)) reopen();
                   done(code == 0 ? std::nullopt : std::optional<std::string>(mdb_strerror(code)));
                 }));
 }

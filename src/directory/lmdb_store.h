@@ -11,7 +11,7 @@ namespace lh {
 // at each commit.
 class LmdbStore final : public Store {
  public:
-  // The file never grows past `most_bytes`.
+  // The file never grows past `most_bytes`, a quarter of which is kept free.
   LmdbStore(Loop& loop, Path file, std::size_t most_bytes);
   ~LmdbStore() override;
 
@@ -22,6 +22,7 @@ class LmdbStore final : public Store {
  private:
   class Database;
   std::optional<std::string> open();
+  void reopen();
 
   Loop& loop_;
   const Path file_;

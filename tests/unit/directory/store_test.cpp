@@ -1,6 +1,8 @@
 // With the real LMDB, threads and links.
+#include <fcntl.h>
 #include <gtest/gtest.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include <csignal>
 #include <fstream>
@@ -18,14 +20,16 @@ namespace {
 
 class LmdbStoreTest : public testing::Test {
  protected:
-  void open() {
+  void open(std::size_t most_bytes = 1 << 26) {
     store.reset();
-    store.emplace(loop, file, 1 << 26);
+    store.emplace(loop, file, most_bytes);
   }
   // Returns whether the records were committed.
-  bool write(std::uint32_t first, std::uint32_t count) {
+  bool write(std::uint32_t first, std::uint32_t count, bool erase = false) {
     std::vector<Store::Change> changes;
-    for (auto i = first; i < first + count; ++i) changes.push_back({wire::encode(i), value(i)});
+    for (auto i = first; i < first + count; ++i) {
+      changes.push_back({wire::encode(i), erase ? std::nullopt : std::optional(value(i))});
+    }
     std::optional<bool> committed;
     store->commit(changes, [&](const auto& failure) { committed = !failure; });
     EXPECT_TRUE(run_until(loop, [&] { return committed.has_value(); }));
@@ -36,6 +40,16 @@ class LmdbStoreTest : public testing::Test {
     store->scan({},
                 [&](ByteSpan, ByteSpan held) { return copy_of(held) == value(seen) && ++seen; });
     return seen;
+  }
+  // LMDB ends a commit through a descriptor of its own, and gives up the file if that fails.
+  void fail_last_sync() const {
+    for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+      const int descriptor = std::stoi(entry.path().filename());
+      if ((fcntl(descriptor, F_GETFL) & O_DSYNC) == 0 || !equivalent(entry, file)) continue;
+      const int read_only = ::open(file.c_str(), O_RDONLY | O_CLOEXEC);
+      dup2(read_only, descriptor);
+      close(read_only);
+    }
   }
   static Bytes value(std::uint32_t i) { return Bytes(800, static_cast<std::uint8_t>(i)); }
 
@@ -85,6 +99,44 @@ TEST_F(LmdbStoreTest, OnAFullDiskFailsAndThenRecovers) {
   }
   EXPECT_TRUE(write(10, 100));
   EXPECT_EQ(count(), 110U);
+}
+
+TEST_F(LmdbStoreTest, CanStillEraseWhenItsMapIsFull) {
+  open(1 << 23);
+  std::uint32_t held = 0;
+  for (const std::uint32_t batch : {512, 64, 8, 1}) {
+    while (write(held, batch)) held += batch;
+  }
+  ASSERT_GT(held, 4096U);
+  EXPECT_TRUE(write(0, 4096, true));
+  EXPECT_TRUE(write(0, 100) || write(0, 100) || write(0, 100));
+}
+
+TEST_F(LmdbStoreTest, AfterAFailedSyncGoesOnWithWhatItHad) {
+  open();
+  ASSERT_TRUE(write(0, 10));
+  fail_last_sync();
+  EXPECT_FALSE(write(10, 10));
+  EXPECT_EQ(count(), 10U);
+  EXPECT_TRUE(write(10, 10) || write(10, 10));
+  EXPECT_EQ(count(), 20U);
+}
+
+// Its seats would still be sure, and would say that they hold nothing.
+TEST_F(LmdbStoreTest, AfterAFailedSyncNeverGoesOnEmpty) {
+  for (const bool torn : {true, false}) {
+    open();
+    ASSERT_TRUE(write(0, 10));
+    fail_last_sync();
+    EXPECT_FALSE(write(10, 10));
+    if (torn) {
+      std::fstream(file) << std::string(64, 'x');
+    } else {
+      remove(file);
+    }
+    for (int i = 0; i < 4; ++i) write(10, 10);
+    EXPECT_FALSE(store->readable()) << torn;
+  }
 }
 
 TEST_F(LmdbStoreTest, StartsOnAFullDisk) {
