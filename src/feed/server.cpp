@@ -8,7 +8,6 @@
 namespace lh {
 namespace {
 
-constexpr std::size_t kMostReaders = 1 << 15;
 constexpr std::size_t kMostLarge = 8;
 constexpr std::size_t kMostCached = 16;
 constexpr std::size_t kLongestAsk = 64;
@@ -42,7 +41,6 @@ FeedServer::FeedServer(Scheduler& scheduler, Links& links, RosterView& view)
 FeedServer::~FeedServer() = default;
 
 void FeedServer::accept(std::unique_ptr<Channel> channel) {
-  if (readers_.size() >= kMostReaders) return;
   const auto reader = readers_.emplace(readers_.end(), scheduler_, std::move(channel));
   reader->talk.on_message = [this, reader](ByteSpan message) { receive(reader, message); };
   reader->talk.on_drained = [this, reader] { send_part(reader); };

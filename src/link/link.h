@@ -65,6 +65,7 @@ class Link : public std::enable_shared_from_this<Link> {
   void read();
   bool receive(MutableBytes cell);
   bool receive_open(std::uint32_t id, std::uint8_t topic, CellBody body);
+  bool may_follow(std::uint32_t id);
   bool receive_notices(ByteSpan body);
   bool receive_notice(Notice notice);
   Channel* find(std::uint32_t id);
@@ -108,6 +109,8 @@ class Link : public std::enable_shared_from_this<Link> {
 
   HashMap<std::uint32_t, Channel*> channels_;
   Channel* last_found_ = nullptr;
+  // The channels on which the peer follows the roster, among some that have ended.
+  std::array<std::uint32_t, 4> following_{};
   std::uint32_t next_id_;
   Channel::Lane quiet_;
   Channel::Lane bulk_;

@@ -63,7 +63,8 @@ bool Link::receive(MutableBytes cell) {
 bool Link::receive_open(std::uint32_t id, std::uint8_t topic, CellBody body) {
   if (id == 0 || id % 2 == next_id_ % 2 || find(id) != nullptr) return false;
   const auto* accept = links_.acceptor(topic);
-  if (accept == nullptr || !links_.make_room_on(*this)) {
+  if (accept == nullptr || (Topic{topic} == Topic::kRoster && !may_follow(id)) ||
+      !links_.make_room_on(*this)) {
     notify({id, wire::kChannelEnded});
     return true;
   }
@@ -74,6 +75,14 @@ bool Link::receive_open(std::uint32_t id, std::uint8_t topic, CellBody body) {
   Channel* channel = find(id);
   if (channel != nullptr && channel->window_.admit()) channel->owner_->on_cell(*channel, body);
   return true;
+}
+
+// Every follower is sent every entry, for nothing, so one connection may not stand for thousands.
+bool Link::may_follow(std::uint32_t id) {
+  auto* const place = std::find_if(following_.begin(), following_.end(),
+                                   [this](std::uint32_t old) { return !channels_.contains(old); });
+  if (place != following_.end()) *place = id;
+  return place != following_.end();
 }
 
 bool Link::receive_notices(ByteSpan body) {

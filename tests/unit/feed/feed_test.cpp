@@ -100,6 +100,24 @@ TEST_F(Feed, AnAskOutOfTurnEndsTheConversation) {
   EXPECT_TRUE(run_until(loop_, [&] { return closed; }));
 }
 
+TEST_F(Feed, OneConnectionCannotTakeEveryPlace) {
+  Source guard(loop_, guard_, network_.file);
+  grow(guard);
+  Links hog(loop_, {});
+  std::list<Conversation> talks;
+  std::size_t refused = 0;
+  while (talks.size() < 1 << 15) {
+    Conversation& talk = talks.emplace_back(hog.open(guard_.peer, Topic::kRoster), 64);
+    talk.on_closed = [&] { ++refused; };
+    talk.send(wire::encode(wire::AskForUpdate{.height = 99, .wait = true}));
+  }
+  ASSERT_TRUE(run_until(loop_, [&] { return refused + guard.server.followers() == talks.size(); }));
+  guards_ = {guard_.peer};
+  follow();
+  EXPECT_TRUE(catches_up());
+  EXPECT_LT(guard.server.followers(), 10U);
+}
+
 TEST(Enrolment, AFamilyCannotBeJoinedWithoutItsName) {
   const NodeKey key(Secret::generate());
   const Digest network{{1}};

@@ -24,7 +24,7 @@ class HostilePeerTest : public testing::Test {
   static constexpr std::size_t kBudget = 8 << 20;
 
   HostilePeerTest() {
-    node_.links.serve(Topic::kRoster, [this](std::unique_ptr<Channel> channel) {
+    node_.links.serve(Topic::kCatchUp, [this](std::unique_ptr<Channel> channel) {
       talks_.emplace_back(std::move(channel), kMostHopMessage);
     });
   }
@@ -32,7 +32,7 @@ class HostilePeerTest : public testing::Test {
   // A channel on which the node has cells waiting for credit.
   Idle& with_queue(Links& from) {
     const std::size_t before = talks_.size();
-    Idle& idle = idlers_.emplace_back(from.open(node_.peer, Topic::kRoster));
+    Idle& idle = idlers_.emplace_back(from.open(node_.peer, Topic::kCatchUp));
     idle.channel->append_message({});
     EXPECT_TRUE(run_until(loop_, [&] { return talks_.size() > before; }));
     talks_.back().send(Bytes(200'000));
@@ -59,7 +59,7 @@ TEST_F(HostilePeerTest, ChannelsThatCloseEachOtherAsTheirLinkEndsLeaveNothingCou
 TEST_F(HostilePeerTest, UnfinishedMessagesCountAgainstTheBudget) {
   const Bytes longest(kMostHopMessage);
   for (int i = 0; i < 2000; ++i) {
-    Channel& channel = *idlers_.emplace_back(peer_->open(node_.peer, Topic::kRoster)).channel;
+    Channel& channel = *idlers_.emplace_back(peer_->open(node_.peer, Topic::kCatchUp)).channel;
     for (ByteSpan rest = longest; rest.size() > kCellSize;) {
       wire::write_fragment(rest, channel.append());
     }
@@ -105,7 +105,7 @@ TEST_F(HostilePeerTest, LinksThatHoldEveryChannelGiveWayToANewcomer) {
   for (int i = 0; i < 20; ++i) {
     Links& links = crowd.emplace_back(loop_, Links::Options{});
     for (std::size_t count = 0; count < std::max<std::size_t>(5000 >> i, 2); ++count) {
-      idlers_.emplace_back(links.open(node_.peer, Topic::kRoster)).channel->append_message({});
+      idlers_.emplace_back(links.open(node_.peer, Topic::kCatchUp)).channel->append_message({});
     }
     std::optional<bool> heard;
     ASSERT_TRUE(run_until(
@@ -116,7 +116,7 @@ TEST_F(HostilePeerTest, LinksThatHoldEveryChannelGiveWayToANewcomer) {
   std::list<Idle> newcomers;
   const std::size_t wanted = talks_.size() + 20;
   for (int i = 0; i < 20; ++i) {
-    newcomers.emplace_back(peer_->open(node_.peer, Topic::kRoster)).channel->append_message({});
+    newcomers.emplace_back(peer_->open(node_.peer, Topic::kCatchUp)).channel->append_message({});
   }
   ASSERT_TRUE(run_until(loop_, [&] { return talks_.size() == wanted || newcomers.back().ended; }));
   EXPECT_EQ(std::ranges::count(newcomers, true, &Idle::ended), 0);

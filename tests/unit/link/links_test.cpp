@@ -18,7 +18,7 @@ Bytes noise_of(std::size_t size) {
 // Echoes every message.
 struct Echo : ListeningNode {
   explicit Echo(Loop& loop, Links::Options options = {}) : ListeningNode(loop, std::move(options)) {
-    links.serve(Topic::kRoster, [this](std::unique_ptr<Channel> channel) {
+    links.serve(Topic::kCatchUp, [this](std::unique_ptr<Channel> channel) {
       const auto talk = talks.emplace(talks.end(), std::move(channel), kLongest);
       talk->on_message = [talk](ByteSpan message) { talk->send(message); };
       talk->on_closed = [this, talk] { talks.erase(talk); };
@@ -28,7 +28,7 @@ struct Echo : ListeningNode {
 };
 
 struct Caller {
-  Caller(Links& links, const Peer& peer, Topic topic = Topic::kRoster)
+  Caller(Links& links, const Peer& peer, Topic topic = Topic::kCatchUp)
       : talk(links.open(peer, topic), kLongest) {
     talk.on_message = [this](ByteSpan message) { received.push_back(copy_of(message)); };
     talk.on_closed = [this] { closed = true; };
@@ -120,7 +120,7 @@ TEST_F(LinksTest, DeliversLastWordsBeforeTheEnd) {
   const Bytes words = noise_of(30'000);
   ListeningNode node(loop_);
   std::optional<Conversation> talk;
-  node.links.serve(Topic::kRoster, [&](std::unique_ptr<Channel> channel) {
+  node.links.serve(Topic::kCatchUp, [&](std::unique_ptr<Channel> channel) {
     talk.emplace(std::move(channel), kLongest).on_message = [&](ByteSpan /*message*/) {
       talk->send(words);
       talk.reset();
@@ -157,7 +157,7 @@ TEST_F(LinksTest, GarbageClosesOnlyItsOwnLink) {
 TEST_F(LinksTest, TheOldestQueueGoesWhenMemoryIsFull) {
   constexpr std::size_t kBudget = 1 << 20;
   Echo echo(loop_, {.memory = kBudget});
-  Hoarder hoarder(client_.open(echo.peer, Topic::kRoster));
+  Hoarder hoarder(client_.open(echo.peer, Topic::kCatchUp));
   for (int i = 0; i < 4000; ++i) hoarder.channel->append_message(noise_of(1000));
   Caller honest(client_, echo.peer);
   honest.send(noise_of(1));
