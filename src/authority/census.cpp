@@ -54,9 +54,11 @@ void Census::enrol(const wire::Description& description) {
 void Census::beat(const NodeId& id, std::vector<SureArc> sure) {
   const auto found = relays_.find(id);
   if (found == relays_.end()) return;
+  found->second.heard = scheduler_.now();
+  // Keys are free, and a stranger has no seat.
+  if (view_->find(id) == nullptr) return;
   std::ranges::sort(sure);
   found->second.sure = std::move(sure);
-  found->second.heard = scheduler_.now();
 }
 
 void Census::hang_up(const NodeId& id) {

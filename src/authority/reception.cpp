@@ -39,6 +39,8 @@ bool CheckInDesk::receive(const NodeId& id, ByteSpan message) {
     const wire::Description& description = enrolment->description;
     if (description.id != id || description.addresses.size() > 4) return false;
     visitor.enrolled = verify(*enrolment, view_.chain().network());
+    // Only addresses that the census has judged may ever be dialled.
+    visitor.height = 0;
     visitor.addresses = description.addresses;
     if (*visitor.enrolled) census_.enrol(description);
     return true;
