@@ -1,5 +1,9 @@
 #include "service/backend.h"
 
+#include <sys/resource.h>
+
+#include <utility>
+
 #include "service/listening.h"
 
 namespace lh {
@@ -26,6 +30,14 @@ bool means_down(std::error_code error) {
     default:
       return false;
   }
+}
+
+// The kernel hands out the lowest free number. The last eighth is not for visitors, who could
+// otherwise leave none for guards, the state folder or a look at another service's backend.
+bool is_reserved(int descriptor) {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  return std::cmp_greater_equal(descriptor, limit.rlim_cur / 8 * 7);
 }
 
 }  // namespace
@@ -93,6 +105,9 @@ BackendDial::~BackendDial() { backend_->slow_dials_ -= slow_ ? 1 : 0; }
 void BackendDial::connect() {
   socket_ = Socket::connect(backend_->loop_, backend_->address_,
                             [this](std::error_code error) { connected(error); });
+  if (!is_reserved(socket_->descriptor())) return;
+  socket_.reset();
+  retry_.start(0s, [this] { on_done(nullptr); });
 }
 
 void BackendDial::connected(std::error_code error) {

@@ -1,6 +1,7 @@
 #include "service/backend.h"
 
 #include <gtest/gtest.h>
+#include <sys/resource.h>
 #include <sys/socket.h>
 #include <sys/un.h>
 #include <unistd.h>
@@ -61,6 +62,30 @@ class BackendTest : public testing::Test {
 TEST_F(BackendTest, ALoopbackServerIsWatchedWithoutConnecting) {
   listen(Endpoint::parse("127.0.0.1:0").value());
   expect_watched_in_silence(listener_->endpoint());
+}
+
+TEST_F(BackendTest, StreamsLeaveTheHostSomeDescriptors) {
+  listen(Endpoint::parse("127.0.0.1:0").value());
+  const auto backend = std::make_shared<Backend>(loop_, listener_->endpoint());
+  rlimit usual{};
+  getrlimit(RLIMIT_NOFILE, &usual);
+  const rlimit few{128, usual.rlim_max};
+  setrlimit(RLIMIT_NOFILE, &few);
+  std::list<BackendDial> dials;
+  std::vector<std::unique_ptr<Socket>> streams;
+  std::size_t answered = 0;
+  while (dials.size() < 200) {
+    dials.emplace_back(backend).on_done = [&](std::unique_ptr<Socket> socket) {
+      ++answered;
+      if (socket) streams.push_back(std::move(socket));
+    };
+  }
+  while (answered < dials.size()) run_for(20ms);
+  run_for(20ms);
+  const bool up = backend->is_up();
+  setrlimit(RLIMIT_NOFILE, &usual);
+  EXPECT_TRUE(up);
+  EXPECT_GT(streams.size(), 64U);
 }
 
 TEST_F(BackendTest, AUnixServerIsWatchedWithoutConnecting) {
