@@ -18,7 +18,7 @@ audit of that list: where each rule is kept, and where we depart from it.
 | Silent shedding | Exactly one outcome for each introduction |
 | A hostile rendezvous point | No data until the greeting verifies |
 | Guard discovery | Four stored vanguards, `--pin-third-hop`, at most three circuits for an introduction, and a limit on resumes and on replacing points |
-| Restriction oracles | A relay that the other side names never affects the guard or vanguard; a vanguard is never our rendezvous point |
+| Restriction oracles | A relay that the other side names never affects the guard or vanguard; a vanguard is never our rendezvous point. An unknown one did move a host's roster to its other guard, until [the code was read](code-reading.md) |
 | Forced rotation | Only the roster replaces a guard, at a limited rate |
 | Short paths | A path is whole or empty, and relays refuse a role at too low a position |
 | Signalling by ignored cells | Only the last hop speaks; an illegal message closes the circuit; no reason or header bit is passed on |

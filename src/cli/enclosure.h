@@ -5,7 +5,7 @@
 namespace lh {
 
 // A network namespace with no interface but its own loopback, on which this process listens. A
-// program inside can reach that one port, whatever its settings or its bugs.
+// program inside can reach that one port, whatever its settings, and Unix sockets that have a path.
 class Enclosure {
  public:
   // Null if the system does not let this user make namespaces. The process must have one thread.
