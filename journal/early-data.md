@@ -59,12 +59,14 @@ application that writes before the reply has accepted that doubt itself, as it d
 ## Evidence
 
 `tests/unit/session/early_test.cpp` races real handshakes and sessions through relays that lose messages
-or hold them for up to 200 s, with host restarts and a full table. Two planted bugs, hedges without the
+or hold them for up to 200 s, with host restarts and a full table. In 40,000 seeds no request arrived
+twice; in 2,553 of them the backend had it before a hedge won the race. Two planted bugs, hedges without the
 claim and a host that takes any stamp, each make the checker report two backend connections.
 `tests/e2e/test_early_data.py` drops the greeting, or the reply to the join, on real processes.
+One optimistic run each of `crash` and `freeze` had no failure.
 
-`measure lanternhouse cold --optimistic` gave 0.794, 0.799 and 0.806 s at p50, p90 and p99, in one run
-with a load average between 30 and 165. That is 0.51 of Tor, and misses the goal by 14 ms. The 15.5 round
+`measure lanternhouse cold --optimistic` gave a p50 of 0.794 and 0.796 s in two runs, with load
+averages of 30 to 320. That is 0.51 of Tor, and misses the goal by 15 ms. The 15.5 round
 trips alone are 0.775 s, which leaves 5 ms for 31 trips through the delay proxy and all the handshakes.
 
 ## What limits the "return" line

@@ -52,6 +52,12 @@ At first it was enough that every point had failed and one had said "gone". That
 service offline in a freeze on a heavily loaded machine, where the client's own guard was among the
 frozen. Now all points must say so and a fresh quorum must agree; the weaker evidence needs 20 s.
 
+Later measurement made those 10 s the worst wait that a user meets: 12 attempts, for every visit to a
+stopped service, for up to four hours. But a point knows whether the registration ended lately. When all
+say that it was over 30 s ago, and a quorum shows nothing newer, the client now gives up at once: 0.82 s
+and 3 attempts. A point that has itself just started does not say so, or a restart of the whole network
+would make every service look long dead.
+
 ## Busy
 
 A retry keeps its rendezvous circuit, which the service never saw, and so saves three handshakes just
@@ -95,7 +101,8 @@ run. Three failures were traced:
   now keep an idle session for longer than clients do, circuit or not. Why no relay had torn down
   the client's half in 55 s is not known.
 - A client had a greeting for a session that its host never recorded, apparently because the reply
-  to the host's join was lost in a relay that had just frozen. Resuming was refused.
+  to the host's join was lost in a relay that had just frozen. Resuming was refused. A host now
+  remembers a greeting from before it leaves, and a resume can begin the session.
 
 In `cold`, the 720 measured first visits and returns drew no hedge from any client on even links, and
 2 on uneven ones. The warm-up before them, at a higher rate and with links still opening, drew 494

@@ -41,3 +41,4 @@ relays leaving an hour, three guards lose one every 6.7 hours, so ordinary churn
 The newest ready stem is taken first. After relays freeze, every old stem may be dead without any
 sign, while one that finished a moment ago has just been proved. With oldest first, a visit would
 have to burn through the whole pool before it reached a good one. This was reasoned, not measured.
+Speed is weighed when a stem is built: see [quick paths](quick-paths.md).
