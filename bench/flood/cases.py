@@ -121,7 +121,8 @@ def _load(stage: Stage, case: Case, relays: dict[str, int]) -> tuple[float, Resu
 
 
 def _start_flooders(stage: Stage, case: Case) -> list[Any]:
-    count = math.ceil(case.flood / MOST_RATE_PER_FLOODER)
+    # A flooder's loop needs time to spare if it is to keep its solvers fed.
+    count = math.ceil(case.flood / MOST_RATE_PER_FLOODER) * (2 if case.solvers else 1)
     return [
         stage.start_flood(
             f"--rate={case.flood // count}",

@@ -24,7 +24,14 @@ Introducer::Introducer(Origin& origin, Workers& solvers, Request request)
   }
   rendezvous_.circuit->on_message = [this](ByteSpan greeting) { meet(greeting); };
   rendezvous_.circuit->on_closed = [this] { fail(Setback::kRendezvous); };
-  if (seal()) send(std::nullopt);
+  const auto begin = [this](ByteSpan /*reply*/) {
+    if (seal()) send(std::nullopt);
+  };
+  if (request_.rendezvous_first && !rendezvous_.circuit->built()) {
+    rendezvous_.circuit->on_reply = begin;
+  } else {
+    begin({});
+  }
 }
 
 // Every try has a new handshake: the service would take the same one again for a replay.

@@ -19,6 +19,8 @@ class Introducer final : public Attempt {
     std::optional<DhKey> client_key;
     // One for all the attempts of a visit, or null.
     std::shared_ptr<EarlyData> early;
+    // Slower, but the service then never finds the rendezvous still under construction.
+    bool rendezvous_first = false;
   };
 
   // Puzzles are solved on `solvers`.

@@ -7,8 +7,9 @@ using Backlog = Capacity::Backlog;
 
 constexpr Duration kTick = 25ms;
 constexpr Duration kFloodMemory = 5s;
-// Then other events get their turn, so that a burst does not hold up open streams.
-constexpr std::size_t kMostStartsAtOnce = 32;
+// Then other events get their turn, so that a burst does not hold up open streams. It is fewer than
+// the stems that a turn may start, or a busy host would have none ready.
+constexpr std::size_t kMostStartsAtOnce = 8;
 
 }  // namespace
 

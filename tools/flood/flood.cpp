@@ -17,6 +17,8 @@ constexpr Duration kGiveUpAfter = Ledger::kLongestWait + 2s;
 constexpr Duration kRest = 2s;
 // A machine that cannot keep up falls behind, and still reads its replies.
 constexpr int kMostInTick = 256;
+// Enough that no solver waits for the loop.
+constexpr std::size_t kPuzzlesInThread = 16;
 
 template <class Nodes>
 bool any_public(const Nodes& nodes) {
@@ -100,8 +102,7 @@ void Flood::fire() {
 
   Shot& shot = *target->spares.back();
   target->spares.pop_back();
-  // Two for each thread, so that none waits for the next tick.
-  shot.effort = solving_ < 2 * options_.solvers ? target->price.effort : 0;
+  shot.effort = solving_ < kPuzzlesInThread * options_.solvers ? target->price.effort : 0;
   if (shot.effort > 0) ++solving_;
   shot.preparing = true;
   shot.introducer->retry({.seed = target->price.seed, .effort = shot.effort});
@@ -111,21 +112,18 @@ void Flood::launch(const std::shared_ptr<Target>& target) {
   auto origin = origins_.begin();
   std::advance(origin, origin->random().below(origins_.size()));
   Shot& shot = shots_.add(std::make_unique<Shot>(loop_, target));
-  shot.introducer = std::make_unique<Introducer>(
-      *origin, solvers_,
-      Introducer::Request{
-          .service = options_.service, .point = target->point, .port = options_.port});
+  shot.introducer = std::make_unique<Introducer>(*origin, solvers_,
+                                                 Introducer::Request{.service = options_.service,
+                                                                     .point = target->point,
+                                                                     .port = options_.port,
+                                                                     .rendezvous_first = true});
   Introducer& introducer = *shot.introducer;
   introducer.on_resent = [this, &shot] { leave(shot); };
   introducer.on_met = [this, &shot](Meeting& /*meeting*/) { finish(shot, Outcome::kServed); };
-  introducer.on_refused = [this, &shot](const wire::Refusal& refusal) {
-    log::warning("refusal {} after {:.1f} s", static_cast<int>(refusal.reason),
-                 in_seconds(loop_.now() - began()));
-    finish(shot, Outcome::kRefused);
-  };
+  introducer.on_refused = [this, &shot](const wire::Refusal&) { finish(shot, Outcome::kRefused); };
   introducer.on_failed = [this, &shot](Attempt::Setback setback) {
-    if (setback != Attempt::Setback::kRendezvous) shot.target->resting_until = loop_.now() + kRest;
     const bool gone = setback == Attempt::Setback::kGone || setback == Attempt::Setback::kLongGone;
+    if (setback != Attempt::Setback::kRendezvous) shot.target->resting_until = loop_.now() + kRest;
     finish(shot, gone ? Outcome::kGone : Outcome::kLost);
   };
   introducer.on_busy = [this, &shot](const wire::IntroBusy& busy) {
