@@ -53,7 +53,8 @@ each listener cannot tell who is calling, and so can only isolate a node, not sp
   up to 10 s old, and the promise is within a period. So the last period's descriptor is allowed for
   10 s, and is held to that period's acknowledgements.
 - It demanded the last period's descriptor of a client that had already returned the next one's.
-  That client owes the next one's, by that arc's seats.
+  That client owes the next one's, by that arc's seats. The first form of this rule also blamed three
+  fetches that began before the rollover, with four of their own five seats frozen.
 - The first test for rollovers took the median over periods of each slice's p99. It passed a run in
   which two publishing windows of ten had a p99 of 7 and 8 s. It now judges every slice.
 

@@ -49,7 +49,7 @@ def cut(*nodes):
 
 SOUND = [
     {"kind": "network", "start": 0, "end": 0, "period": 60, "k": 3},
-    *({"kind": "sure", "start": 0, "end": 90, "relay": seat} for seat in SEATS),
+    *({"kind": "sure", "start": 0, "end": 90, "relay": seat} for seat in "abcdefgh"),
     publish(1, 1),
     publish(3, 2),
     visit(),
@@ -72,6 +72,11 @@ PLANTED = {
     "a failure for the next period's sake": ([fetch(65, error="no_quorum")], "failed_fetch"),
     "a failure after the next period's was returned": (
         [fetch(62, 1, period=1, directories=list("vwxyz")), fetch(65, error="no_quorum")],
+        None,
+    ),
+    "a failure with k seats out, while the next period's is returned": (
+        [cut("a", "b", "c"), fetch(19.5, 1, period=1, directories=list("defgh"))]
+        + [fetch(20, error="no_quorum")],
         None,
     ),
     "a changed byte": ([visit(request="other")], "wrong_bytes"),

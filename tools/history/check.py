@@ -130,14 +130,16 @@ class Check:
         if not owed or error == "not_running":
             return
         period = version(owed)[0]
-        # A running client never goes back, so once it has returned the next period's it owes that.
-        if self._returned.before(self._memory(fetch, period + 1), fetch["end"]):
-            period += 1
         self.counts["of_acknowledged"] += 1
         self.counts["of_acknowledged_by_fresh_clients"] += fetch["fresh"]
         dead = self._deaths.get(fetch["address"], math.inf) < fetch["start"]
         self.counts["of_acknowledged_with_service_dead"] += dead
-        well = self._seats.well(fetch, period)
+        # A running client never goes back, so once it has returned the next period's it owes that.
+        later = self._memory(fetch, period + 1)
+        well = min(
+            self._seats.well(fetch, period + bool(self._returned.before(later, fetch[moment])))
+            for moment in ("start", "end")
+        )
         promised = well >= self._k and fetch["client"] not in self._seats.cut_off(fetch)
         self.counts["owed"] += promised
         self.counts["owed_with_seats_missing"] += promised and well < 2 * self._k - 1
