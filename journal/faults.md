@@ -44,8 +44,8 @@ each listener cannot tell who is calling, and so can only isolate a node, not sp
    10 s old. The stale entry was inferred from the history, and then reproduced in a unit test.
 4. **Every daemon hung under faketime** with a clock ahead, or behind by more than the machine's
    uptime. Asio arms a due timer with an absolute time of 1 ns, which libfaketime shifts. The first
-   fix, `ASIO_DISABLE_TIMERFD`, did nothing, since this Asio has no such macro. The loop now has its
-   own relative timerfd on the boot clock, which also needs no five-second cap for suspend.
+   fix, `ASIO_DISABLE_TIMERFD`, did nothing, since this Asio has no such macro. A relative timerfd of
+   our own cured it. The loop has since left Asio, and `test_time.py` keeps the case.
 
 ## Where the checker was wrong
 
@@ -64,3 +64,11 @@ SIGKILL keeps the page cache, so it says nothing of `fdatasync`. Each node gets 
 `EXT4_IOC_SHUTDOWN` without a journal flush drops what was not synced. Removing `fdatasync` alone
 was a poor control: LMDB writes its meta page with `O_DSYNC`, so seven stores were damaged, which
 the relays noticed, and they never became sure. With both removed, all 16 fetches were violations.
+
+## Rollover under a starved CPU
+
+With a one-minute period, 1,000 services publish within 15 s. That took the nodes from about 1.4 to
+2.3 cores. On a quiet machine the window could not be seen: at 3% CPU pressure its slowest visit took
+1.1 s. With other work holding the pressure at 50 to 70%, every host slowed together, the load
+generator itself fell behind, and the median reached 16 s. It cleared within seconds of the window's
+end. Publishing does not give way to visits; whether it should, at a period of hours, is untested.
