@@ -1,0 +1,71 @@
+# Journal
+
+Each file is one design decision or one check: the problem, the options, their numbers at the time,
+and what went wrong. Today's figures are under `docs/`.
+
+## Cryptography
+
+| File | Subject |
+|---|---|
+| [cipher-library](cipher-library.md) | Which libraries do the cipher and the handshake |
+| [key-blinding](key-blinding.md) | A new key for each period, and identities kept offline |
+| [puzzle](puzzle.md) | The proof of work: its memory, its stamp and its effort |
+
+## Links and circuits
+
+| File | Subject |
+|---|---|
+| [cell-layers](cell-layers.md) | Layers of encryption that carry no mark |
+| [flow-control](flow-control.md) | Credit on each hop, against one window from end to end |
+| [paths-and-guards](paths-and-guards.md) | Guards, vanguards and colours |
+| [quick-paths](quick-paths.md) | Choosing quick paths on uneven links, and the price |
+| [silent-relays](silent-relays.md) | Noticing a relay that has gone silent |
+
+## The roster and the directory
+
+| File | Subject |
+|---|---|
+| [roster-agreement](roster-agreement.md) | How the authorities agree, and survive lost disks |
+| [roster-rings](roster-rings.md) | Families, the seed and removals on a ring |
+| [network-time](network-time.md) | Signed time, and the cost of following the roster |
+| [directory-quorums](directory-quorums.md) | Never giving an old revision |
+| [directory-costs](directory-costs.md) | Descriptor sizes, lookups, the store and tolls |
+| [lookup-stems](lookup-stems.md) | One stem for a lookup, against one for each directory |
+
+## Visits and sessions
+
+| File | Subject |
+|---|---|
+| [hedging](hedging.md) | When a visit tries a second path, and when it gives up |
+| [early-data](early-data.md) | Sending a request before the rendezvous is complete |
+| [isolation](isolation.md) | Keeping one client's visits apart |
+| [session-records](session-records.md) | Resuming a session on a new circuit |
+| [session-windows](session-windows.md) | Stream windows, and the memory behind them |
+| [session-endings](session-endings.md) | Telling silence, a clean end and a reset apart |
+
+## Hosts
+
+| File | Subject |
+|---|---|
+| [introduction-points](introduction-points.md) | Keeping and replacing introduction points |
+| [admission](admission.md) | How a host learns what load it can take |
+| [standby](standby.md) | Two hosts with one key |
+| [running-a-host](running-a-host.md) | Metrics, allowed clients and offline keys |
+
+## Commands
+
+| File | Subject |
+|---|---|
+| [commands-and-testnet](commands-and-testnet.md) | Flags, configuration files and the local network |
+| [browser-and-connect](browser-and-connect.md) | Letting a browser and ssh in |
+| [operating-a-network](operating-a-network.md) | Votes, restarts and the package |
+
+## Checks
+
+| File | Subject |
+|---|---|
+| [baseline](baseline.md) | The commit that later versions are measured against |
+| [pitfalls](pitfalls.md) | Known hazards, and what we do about each |
+| [hostile-tests](hostile-tests.md) | Rogue relays and fuzzers, and what they found |
+| [faults](faults.md) | The directory on real processes, under faults |
+| [code-reading](code-reading.md) | A model-written reading of the code against the protocol |
