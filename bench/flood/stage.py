@@ -68,7 +68,7 @@ class Stage:
 
     @contextmanager
     def throttled(self, share: float) -> Iterator[None]:
-        """Stops the host for all but `share` of each cycle, as a CPU quota does once it is spent."""
+        """Stops the host for all but `share` of each cycle, as a spent CPU quota does."""
         pauser = multiprocessing.Process(target=_pause_in_turns, args=(self.pid, share))
         if share < 1:
             pauser.start()
