@@ -1,5 +1,5 @@
 // LH_SCHEDULES sets how many random schedules run, LH_FIRST_SEED where they start, and LH_THREADS
-// how many run at once.
+// how many run at once. LH_RULES_OFF=1 also runs them with each rule switched off.
 #include <fmt/core.h>
 #include <gtest/gtest.h>
 
@@ -63,7 +63,10 @@ TEST(Simulation, KeepsThePromises) {
 }
 
 // This takes thousands of schedules. In races_test.cpp each rule has one that is written out.
-TEST(Simulation, DISABLED_NoticesEachRuleSwitchedOff) {
+TEST(Simulation, NoticesEachRuleSwitchedOff) {
+  if (setting("LH_RULES_OFF", 0) == 0) {
+    GTEST_SKIP() << "takes minutes: set LH_RULES_OFF=1 and LH_SCHEDULES=3000";
+  }
   for (const Rule rule : {Rule::kCatchUpAfterRestart, Rule::kCatchUpSpreadsRoster,
                           Rule::kFetchMatchesGeneration, Rule::kWideOutageNeedsDisks}) {
     EXPECT_FALSE(run_schedules(rule).broken.empty());
