@@ -21,12 +21,6 @@ struct StoredRoster {
   LH_FIELDS(clock, update)
 };
 
-std::vector<Digest> ring_digests(const Roster& roster) {
-  std::vector<Digest> digests;
-  for (const RingPtr& ring : roster.rings()) digests.push_back(ring->digest());
-  return digests;
-}
-
 }  // namespace
 
 RosterView::RosterView(Scheduler& scheduler, const NetworkFile& network, const Path& state,
@@ -59,7 +53,7 @@ void RosterView::restore() {
     roster_ = chain_->roster();
     clock_.restore(stored->clock);
     stored_height_ = roster_->height();
-    stored_rings_ = ring_digests(*roster_);
+    stored_a_ring_ = !roster_->rings().empty();
   } catch (const Error& error) {
     log::warning("ignoring the stored roster: {}", error.what());
   }
@@ -172,8 +166,6 @@ void RosterView::assume(RosterPtr roster) {
 
 bool RosterView::store() { return roster_->height() == stored_height_ || write(); }
 
-bool RosterView::store_rings() { return ring_digests(*roster_) == stored_rings_ || write(); }
-
 bool RosterView::write() {
   if (file_.empty() || chain_->roster()->height() == 0) return true;
   try {
@@ -184,7 +176,7 @@ bool RosterView::write() {
   }
   disk_failed_ = false;
   stored_height_ = roster_->height();
-  stored_rings_ = ring_digests(*roster_);
+  stored_a_ring_ = !roster_->rings().empty();
   return true;
 }
 
@@ -195,7 +187,7 @@ void RosterView::tick() {
   tick_timer_.start(wait, [this] { tick(); });
 
   // A first ring is worth keeping at once: with it a node can start while the authorities are down.
-  const bool first = stored_rings_.empty() && !roster_->rings().empty();
+  const bool first = !stored_a_ring_ && !roster_->rings().empty();
   if (first || scheduler_.now() >= next_store_) {
     next_store_ = scheduler_.now() + kStoreEvery;
     static_cast<void>(write());

@@ -58,11 +58,9 @@ class RosterView {
   // kLongestUpdate bytes. Empty if the peer is not behind.
   Bytes update_from(Height height) const { return chain_->update_from(height); }
 
-  // Each returns once the roster is on disk, or false if the disk refuses. It is also stored every
+  // Returns once the roster is on disk, or false if the disk refuses. It is also stored every
   // few minutes, and on destruction.
   [[nodiscard]] bool store();
-  // Writes only if a ring has changed since the last store: enough to keep generations.
-  [[nodiscard]] bool store_rings();
 
   // For simulations: takes a roster on trust. `update_from` does not know of it.
   void assume(RosterPtr roster);
@@ -85,7 +83,7 @@ class RosterView {
   std::pair<std::vector<Period>, std::vector<Period>> periods_in_use_;
   bool changed_ = false;
   Height stored_height_ = 0;
-  std::vector<Digest> stored_rings_;
+  bool stored_a_ring_ = false;
   Time next_store_{};
   bool disk_failed_ = false;
   Timer tick_timer_;

@@ -152,14 +152,14 @@ TEST_F(View, RingsAreStoredOnDemandAndADamagedFileIsIgnored) {
   start();
   fetch();
   entry_after(1s, {wire::RemoveMembers{kFirst, {(*view_)->relays()[0].id}}});
-  ASSERT_TRUE(view_->store_rings());
+  ASSERT_TRUE(view_->store());
   EXPECT_EQ(RosterView(clock_, network_.file, state_.path())->height(), 2);
   replace_file(state_ / "roster", bytes_of("lanternhouse roster 1\nrubbish"));
   EXPECT_EQ(RosterView(clock_, network_.file, state_.path())->height(), 0);
 
   RosterView homeless(clock_, network_.file, state_ / "roster");
   homeless.adopt(network_.chain.update_from(0));
-  EXPECT_FALSE(homeless.store_rings());
+  EXPECT_FALSE(homeless.store());
 }
 
 }  // namespace
