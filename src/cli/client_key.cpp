@@ -1,6 +1,7 @@
 #include "client/client_key.h"
 
 #include "cli/commands.h"
+#include "cli/visiting.h"
 #include "crypto/address.h"
 #include "crypto/key_file.h"
 
@@ -10,12 +11,7 @@ Command client_key_command() {
   return {.name = "client key",
           .summary = "Make a key for a private service if need be, and print its public half.",
           .example = "lanternhouse client key --state ./client ADDRESS",
-          .options = {{.name = "address",
-                       .placeholder = "ADDRESS",
-                       .help = "The service's .lantern address",
-                       .kind = Option::kOperand,
-                       .required = true},
-                      state_option("client")},
+          .options = {address_operand(), state_option("client")},
           .run = [](const Arguments& arguments) {
             const ServiceKey service = require_address(arguments["address"].text());
             const Path state = arguments["state"].path();

@@ -37,13 +37,7 @@ Command fetch_command() {
   return {.name = "fetch",
           .summary = "Have a running client fetch a service's descriptor from a quorum.",
           .example = "lanternhouse fetch --state ./client ADDRESS",
-          .options = {{.name = "address",
-                       .placeholder = "ADDRESS",
-                       .help = "The service's .lantern address",
-                       .kind = Option::kOperand,
-                       .required = true},
-                      state_option("client"),
-                      json_option()},
+          .options = {address_operand(), state_option("client"), json_option()},
           .run = [](const Arguments& arguments) {
             const Json request = address_request("fetch", arguments["address"]);
             return print_answer(arguments, ask(arguments["state"].path(), request));

@@ -25,6 +25,14 @@ std::optional<ServiceKey> requested_service(const Json& request, const Reply& re
   return std::nullopt;
 }
 
+Option address_operand() {
+  return {.name = "address",
+          .placeholder = "ADDRESS",
+          .help = "The service's .lantern address",
+          .kind = Option::kOperand,
+          .required = true};
+}
+
 Json address_request(std::string_view command, const Setting& typed) {
   std::string text = typed.word();
   Json request{{"command", command}};

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cli/command.h"
 #include "cli/control.h"
 #include "cli/setting.h"
 #include "client/client.h"
@@ -20,6 +21,8 @@ std::optional<ServiceKey> requested_service(const Json& request, const Reply& re
 // Its "port", if it has one. Throws UsageError.
 std::optional<std::uint16_t> requested_port(const Json& request);
 
+// The operand of a command that takes an address with no port.
+Option address_operand();
 // The host and port in what a person typed or pasted: ADDRESS, ADDRESS:PORT or a URL. Throws
 // UsageError for a bad port; the address is left for the daemon to check.
 Json address_request(std::string_view command, const Setting& typed);

@@ -1,6 +1,6 @@
 #include <nlohmann/json.hpp>
 
-#include "cli/command.h"
+#include "cli/visiting.h"
 #include "client/dialect.h"
 #include "flood.h"
 
@@ -52,12 +52,7 @@ Command command() {
           "Send introductions to a service on a test network, and account for every reply.\n"
           "Prints one JSON object. The status is 1 unless each was served or told busy in 10 s.",
       .example = "build/tools/flood --network network.toml --rate 833 --duration 60s ADDRESS",
-      .options = {{.name = "address",
-                   .placeholder = "ADDRESS",
-                   .help = "The service's .lantern address",
-                   .kind = Option::kOperand,
-                   .required = true},
-                  network_option(),
+      .options = {address_operand(), network_option(),
                   valued("rate", "N", "Introductions a second, while a pulse lasts", "100"),
                   valued("duration", "TIME", "How long to send for", "10s"),
                   valued("pulse-ms", "N", "How long each pulse lasts", "1000"),
