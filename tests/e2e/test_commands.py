@@ -43,15 +43,6 @@ def relay(lab, network_file):
     return daemon
 
 
-def control(daemon):
-    stream = socket.socket(socket.AF_UNIX)
-    stream.settimeout(PATIENCE)
-    folder = os.open(daemon.state, os.O_PATH)
-    stream.connect(f"/proc/self/fd/{folder}/control.sock")
-    os.close(folder)
-    return stream
-
-
 def test_every_command_has_help_with_an_example():
     names = re.findall(r"^  (\w+(?: \w+)?)  +[A-Z]", run("--help").stdout, re.M)
     assert {"relay", "serve", "client", "testnet up", "network create", "fetch"} <= set(names)
@@ -149,7 +140,7 @@ def test_an_unwell_daemon_says_why(relay):
 @pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGINT])
 def test_a_signal_stops_a_daemon_cleanly(relay, number):
     relay.signal(signal.SIGHUP)
-    with control(relay):
+    with relay.control():
         assert relay.status()["role"] == "relay"
         relay.signal(number)
         assert relay.wait() == 0
@@ -176,13 +167,13 @@ def test_the_control_socket_answers_each_line_in_order(relay):
     deep = b'{"command":"status","x":' + b"[" * 20_000 + b"]" * 20_000 + b"}"
     good = b'{"command": "status"}'
     lines = [good, b"\xff{", b"[]", b'{"command": 1}', deep, b'{"command": "x"}', good]
-    with control(relay) as stream:
+    with relay.control() as stream:
         stream.sendall(b"\r\n".join(lines))
         stream.shutdown(socket.SHUT_WR)
         errors = [json.loads(line).get("error") for line in read_all(stream).splitlines()]
     assert errors == [None, "usage", "usage", "usage", "usage", "unknown_command", None]
 
-    with control(relay) as stream, stream.makefile() as answers:
+    with relay.control() as stream, stream.makefile() as answers:
         stream.sendall(b" " * 70_000)
         assert "64 KiB" in json.loads(answers.readline())["message"]
 

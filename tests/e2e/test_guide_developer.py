@@ -2,7 +2,6 @@
 
 import json
 import shlex
-import socket
 import subprocess
 import sys
 import urllib.request
@@ -16,8 +15,7 @@ from harness.servers import running
 
 class Control:
     def __init__(self, host):
-        self.socket = socket.socket(socket.AF_UNIX)
-        self.socket.connect(str(host.state / "control.sock"))
+        self.socket = host.control()
 
     def send(self, **request):
         self.socket.sendall(json.dumps(request).encode() + b"\n")

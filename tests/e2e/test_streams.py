@@ -15,7 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from harness import PATIENCE, echo, eventually, read_all, read_exactly
+from harness import PATIENCE, echo, eventually, read_all, read_exactly, resident_mib
 from harness.servers import sshd_command
 
 MB = 1_000_000
@@ -196,10 +196,6 @@ def test_download_outlives_a_frozen_relay(lab):
         assert digest(pieces_of(stream)) == digest(blocks(200))
 
 
-def resident_mib(daemon):
-    return int(Path(f"/proc/{daemon.pid}/status").read_text().split("VmRSS:")[1].split()[0]) >> 10
-
-
 def test_stalled_readers_stop_their_own_writers_only(lab, network):
     written = []
 
@@ -220,7 +216,7 @@ def test_stalled_readers_stop_their_own_writers_only(lab, network):
     eventually(writers_have_stopped)
     # The kernel's buffers at the backend take up to 10 MB for each.
     assert sum(written) < 100 * 15 * MB
-    assert max(resident_mib(client), resident_mib(host)) < 1024
+    assert max(resident_mib(client.pid), resident_mib(host.pid)) < 1024
     with client.connect(host.address, 7) as stream:
         stream.sendall(b"chat")
         assert read_exactly(stream, 4) == b"chat"

@@ -3,7 +3,7 @@
 from .backends import Backend, Site, echo
 from .daemons import Client, Daemon, Host
 from .lab import Lab
-from .program import BINARY, PATIENCE, ask, eventually, run
+from .program import BINARY, PATIENCE, ask, eventually, resident_mib, run
 from .socks import SocksError, read_all, read_exactly
 from .testnet import Network, Node
 
@@ -24,5 +24,6 @@ __all__ = [
     "eventually",
     "read_all",
     "read_exactly",
+    "resident_mib",
     "run",
 ]

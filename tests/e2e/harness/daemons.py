@@ -56,6 +56,15 @@ class Daemon:
     def status(self) -> Any:
         return self.ask("status")
 
+    def control(self) -> socket.socket:
+        """A connection to its control socket, however long the path of its state folder."""
+        stream = socket.socket(socket.AF_UNIX)
+        stream.settimeout(PATIENCE)
+        folder = os.open(self.state, os.O_PATH)
+        stream.connect(f"/proc/self/fd/{folder}/control.sock")
+        os.close(folder)
+        return stream
+
     def signal(self, number: int) -> None:
         self._process.send_signal(number)
 

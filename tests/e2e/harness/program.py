@@ -52,3 +52,7 @@ def assert_no_crash(output: str, source: object) -> None:
     if found := _CRASH.search(output):
         start = max(0, found.start() - 500)
         raise AssertionError(f"{source} crashed:\n{output[start:start + 6000]}")
+
+
+def resident_mib(pid: int) -> float:
+    return int(Path(f"/proc/{pid}/status").read_text().split("VmRSS:")[1].split()[0]) / 1024
