@@ -2,6 +2,7 @@
 
 #include "authority/decide.h"
 #include "authority/listing.h"
+#include "base/backoff.h"
 #include "feed/enrolment.h"
 #include "wire/codec.h"
 
@@ -107,7 +108,7 @@ void Census::probed(const wire::Description& description, std::size_t index, boo
   address.failures = reachable ? 0 : address.failures + 1;
   // One lost dial is not enough to call an address bad.
   if (address.failures != 1) address.reachable = reachable;
-  const Duration wait = reachable ? kProbeEvery : 250ms * (1U << std::min(address.failures, 7U));
+  const Duration wait = reachable ? kProbeEvery : doubled(250ms, address.failures, 32s);
   address.probe_at = scheduler_.now() + random_.between(wait / 2, wait);
   on_change();
 }

@@ -13,7 +13,6 @@ constexpr Duration kSlack = 80ms;
 constexpr Duration kMostPatience = 5s;
 constexpr double kHedgesPerSecond = 8;
 constexpr Duration kPauseAfterRegret = 2s;
-constexpr double kRateSeconds = 0.5;
 constexpr double kPeakSeconds = 20;
 
 }  // namespace
@@ -62,8 +61,8 @@ bool HedgeBudget::spend(Time now) {
 }
 
 void Demand::record(Time now) {
-  rate_ = rate_ * std::exp(-in_seconds(now - last_) / kRateSeconds) + 1 / kRateSeconds;
-  peak_ = std::max(peak_rate(now), rate_);
+  rate_.count(now);
+  peak_ = std::max(peak_rate(now), rate_.per_second(now));
   last_ = now;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/rate.h"
 #include "base/time.h"
 
 namespace lh {
@@ -52,7 +53,7 @@ class Demand {
   double peak_rate(Time now) const;
 
  private:
-  double rate_ = 0;
+  Rate rate_{500ms};
   double peak_ = 0;
   Time last_;
 };

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/backoff.h"
+
 namespace lh {
 namespace {
 
@@ -148,8 +150,8 @@ void StemPool::failed(List::iterator entry) {
   entry->list->erase(entry);
   if (was_ready || ++failures_ < kFailuresTolerated) return replace();
   if (!pause_.running()) {
-    const int doublings = std::min((failures_ - kFailuresTolerated) / 4, 5);
-    pause_.start(100ms * (1 << doublings), [this] { refill(); });
+    const int doublings = (failures_ - kFailuresTolerated) / 4;
+    pause_.start(doubled(100ms, doublings, 3200ms), [this] { refill(); });
   }
   if (ready_.empty()) set_works(false);
 }

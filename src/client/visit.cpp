@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/backoff.h"
+
 namespace lh {
 namespace {
 
@@ -90,8 +92,7 @@ void Visit::adopt(const Fetched& descriptor) {
 void Visit::looked_up(Outcome outcome) {
   looking_ = false;
   last_lookup_ = outcome;
-  next_lookup_ =
-      scheduler_.now() + std::min(kLookupGap * (1 << std::min(lookups_, 8)), kLongestLookupGap);
+  next_lookup_ = scheduler_.now() + doubled(kLookupGap, lookups_, kLongestLookupGap);
   const bool readable =
       descriptor_ && std::holds_alternative<DescriptorContents>(descriptor_->reading);
   if (!readable && outcome != Outcome::kNoQuorum) return fail(verdict());

@@ -1,14 +1,13 @@
 #pragma once
 
-#include <algorithm>
-
+#include "base/backoff.h"
 #include "base/random.h"
 
 namespace lh {
 
 // The pause before the next try at a directory: about 200 ms, doubling up to `longest`.
 inline Duration pause_after(unsigned tries, Duration longest, Random& random) {
-  const Duration pause = std::min<Duration>(longest, 100ms * (1U << std::min(tries, 16U)));
+  const Duration pause = doubled(100ms, tries, longest);
   return random.between(scaled(pause, 0.75), scaled(pause, 1.25));
 }
 

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/backoff.h"
 #include "base/log.h"
 #include "wire/codec.h"
 #include "wire/feed.h"
@@ -33,7 +34,7 @@ std::vector<Peer> shuffled_authorities(const Roster& roster, Random& random) {
 }  // namespace
 
 Duration retry_delay(unsigned failures, Random& random) {
-  const Duration most = std::min<Duration>(100ms * (1U << std::min(failures, 5U)), 2s);
+  const Duration most = doubled(100ms, failures, 2s);
   return random.between(most / 2, most);
 }
 

@@ -1,5 +1,6 @@
 #include "service/point.h"
 
+#include "base/backoff.h"
 #include "wire/codec.h"
 
 namespace lh {
@@ -81,8 +82,7 @@ void Point::lose() {
   if (strikes_ < kFailing) {
     dial_soon();
   } else {
-    const Duration pause =
-        std::min<Duration>(250ms * (1 << std::min(strikes_ / 2, 8)), kLongestPause);
+    const Duration pause = doubled(250ms, strikes_ / 2, kLongestPause);
     timer_.start(context_.random.between(pause / 2, pause), [this] { dial_soon(); });
   }
   on_change();

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/backoff.h"
+
 namespace lh::session {
 namespace {
 
@@ -75,7 +77,7 @@ Watchdog::Action Watchdog::poll_client(Time now, const Facts& facts) {
   if (!facts.has_streams && !facts.owed) return facts.connected ? Action::kWait : Action::kGiveUp;
 
   const Duration usual = std::max(facts.longest_round_trip + kSlack, kLeastPatience);
-  const Duration patience = std::min(usual * (1 << false_alarms_), kMostPatience);
+  const Duration patience = doubled(usual, false_alarms_, kMostPatience);
   const bool lost = !facts.connected || (facts.owed && reached(now, quiet_since_ + patience));
   if (lost && !lost_since_) lost_since_ = now;
   if (lost_since_ && reached(now, *lost_since_ + kResumeWithin)) return Action::kGiveUp;
@@ -84,7 +86,7 @@ Watchdog::Action Watchdog::poll_client(Time now, const Facts& facts) {
     asking_ = asks_.take(now);
     return Action::kAskForCircuit;
   }
-  const Duration gap = std::min(kFirstPing * (1 << pings_), kSlowestPing);
+  const Duration gap = doubled(kFirstPing, pings_, kSlowestPing);
   if (!lost && !facts.owed && reached(now, quiet_since_ + gap)) {
     pings_ = std::min(pings_ + 1, kMostDoublings);
     return Action::kPing;
