@@ -47,8 +47,8 @@ class Crowd {
 
   Time time_at(const Setting& unix_seconds) const;
   void add_client();
-  void at_rate(double rate, Act act);
-  void await_next(Timer& timer, Time last, double rate, Act act);
+  void at_rate(double rate, const Act& act);
+  void await_next(Timer& timer, Time last, double rate, const Act& act);
   std::string kind_of(std::uint32_t service) const;
   Errand& open(std::string kind, const ServiceKey& address, std::optional<std::uint32_t> service);
   void ask(Errand& errand, Time due, std::uint32_t size);
@@ -127,13 +127,13 @@ void Crowd::add_client() {
   }
 }
 
-void Crowd::at_rate(double rate, Act act) {
+void Crowd::at_rate(double rate, const Act& act) {
   if (rate == 0) return;
-  await_next(timers_.emplace_back(loop_), std::max(born_, begin_ - kLeadIn), rate, std::move(act));
+  await_next(timers_.emplace_back(loop_), std::max(born_, begin_ - kLeadIn), rate, act);
 }
 
 // A Poisson process. Each moment follows from the last alone, however late this process runs.
-void Crowd::await_next(Timer& timer, Time last, double rate, Act act) {
+void Crowd::await_next(Timer& timer, Time last, double rate, const Act& act) {
   const Time due = last + scaled(1s, std::exponential_distribution(rate)(random_));
   if (due >= end_) return;
   timer.start_at(due, [=, this, &timer] {
