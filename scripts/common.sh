@@ -9,7 +9,8 @@ demo_packages=(curl python3)
 test_packages=(
   libnss-wrapper libpcre2-8-0 libwrap0 openssh-client python3-prometheus-client
   libgmock-dev libgtest-dev librapidcheck-dev python3-pytest python3-pytest-xdist
-  chromium curl dpkg-dev faketime file firefox-esr iproute2 man-db strace systemd util-linux
+  chromium curl dpkg-dev faketime file firefox-esr iproute2 man-db nftables strace systemd
+  util-linux
 )
 fuzz_packages=(clang-16 libclang-rt-16-dev)
 lint_packages=(libbenchmark-dev nettle-dev clang-format clang-tidy flake8 git mypy)
