@@ -32,11 +32,6 @@ void Fetch::look_up() {
 
 void Fetch::finish(LookupResult result) {
   lookup_.reset();
-  const auto known = floor();
-  // What we have seen of the later period may be out of date, and no quorum can say.
-  if (result.later_unknown && known && known->period > result.found.period) {
-    result.outcome = LookupResult::Outcome::kNoQuorum;
-  }
   if (result.outcome == LookupResult::Outcome::kNoQuorum && lookups_ < kMostLookups) {
     return timer_.start(kPause, [this] { look_up(); });
   }
@@ -44,11 +39,24 @@ void Fetch::finish(LookupResult result) {
     return on_failed({fault_of(result.outcome), visits_.trouble()});
   }
   // Another fetch may have returned while this one was under way.
-  if (known && known->newer_than(result.found)) result.found = *known;
-  floors_.put(service_, result.found);
+  result.found = raise_floor(result.found);
   on_found(result);
 }
 
-std::optional<Fetched> Fetch::floor() { return visits_.unexpired(floors_.find(service_)); }
+std::optional<Fetched> Fetch::floor() {
+  const auto* held = floors_.find(service_);
+  return visits_.unexpired(held != nullptr ? &held->rbegin()->second : nullptr);
+}
+
+const Fetched& Fetch::raise_floor(const Fetched& found) {
+  auto* held = floors_.find(service_);
+  if (held == nullptr) held = &floors_.put(service_, {});
+  std::erase_if(*held, [&](const auto& floor) {
+    return floor.first != found.period && !visits_.unexpired(&floor.second);
+  });
+  Fetched& floor = held->try_emplace(found.period, found).first->second;
+  if (!floor.newer_than(found)) floor = found;
+  return floor;
+}
 
 }  // namespace lh

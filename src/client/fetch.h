@@ -1,12 +1,15 @@
 #pragma once
 
+#include <map>
+
 #include "client/visits.h"
 
 namespace lh {
 
-// The newest descriptor that fetches have returned for each service. A quorum already shows all
-// that was acknowledged; this also keeps a fetch from going back on one that was not.
-using FetchFloors = Lru<ServiceKey, Fetched>;
+// The newest descriptor that fetches have returned for each service, in each period that has not
+// expired. A quorum already shows all that was acknowledged; this also keeps a fetch from going
+// back on one that was not. It says nothing of another period, whose revisions are counted apart.
+using FetchFloors = Lru<ServiceKey, std::map<Period, Fetched>>;
 
 // One quorum fetch, never from a cache. Exactly one callback comes, unless it is destroyed first.
 class Fetch {
@@ -20,6 +23,7 @@ class Fetch {
   void look_up();
   void finish(LookupResult result);
   std::optional<Fetched> floor();
+  const Fetched& raise_floor(const Fetched& found);
 
   Visits& visits_;
   FetchFloors& floors_;

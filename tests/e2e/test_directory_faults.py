@@ -4,6 +4,7 @@ import json
 import shutil
 import subprocess
 import sys
+import time
 
 import pytest
 from harness import BINARY, eventually
@@ -26,8 +27,8 @@ def verdict(*arguments):
     return summary
 
 
-def publish(start, revision, seats=SEATS):
-    answer = {"period": 0, "revision": revision, "digest": f"d{revision}", "acknowledged_by": seats}
+def publish(start, revision, seats=SEATS, period=0):
+    answer = dict(period=period, revision=revision, digest=f"d{revision}", acknowledged_by=seats)
     return {"kind": "publish", "start": start, "end": start + 1, "address": "x", "answer": answer}
 
 
@@ -47,6 +48,10 @@ def cut(*nodes):
     return {"kind": "cut", "start": 15, "end": 25, "nodes": nodes}
 
 
+def cut_late(*nodes):
+    return cut(*nodes) | {"start": 64, "end": 70}
+
+
 SOUND = [
     {"kind": "network", "start": 0, "end": 0, "period": 60, "k": 3},
     *({"kind": "sure", "start": 0, "end": 90, "relay": seat} for seat in "abcdefgh"),
@@ -54,6 +59,9 @@ SOUND = [
     publish(3, 2),
     visit(),
 ]
+# The next period's descriptor is acknowledged, and the client is seen to have run for long.
+NEXT_FOUND = {"period": 1, "directories": list("defgh")}
+NEXT = [fetch(10, 2), publish(40, 1, list("defgh"), period=1)]
 PLANTED = {
     "an old revision": ([fetch(20, 1)], "old_revision"),
     "an old revision while the new one is under way": ([fetch(3.5, 1)], None),
@@ -71,14 +79,30 @@ PLANTED = {
     "a failure of a client that is cut off": ([cut("client"), fetch(20, error="timeout")], None),
     "a failure for the next period's sake": ([fetch(65, error="no_quorum")], "failed_fetch"),
     "a failure after the next period's was returned": (
-        [fetch(62, 1, period=1, directories=list("vwxyz")), fetch(65, error="no_quorum")],
+        [*NEXT, fetch(62, 1, **NEXT_FOUND), cut_late(*"fgh"), fetch(65, error="no_quorum")],
+        "failed_fetch",
+    ),
+    "a failure with k seats of each period out": (
+        [*NEXT, cut_late(*"cdef"), fetch(65, error="no_quorum")],
         None,
     ),
-    "a failure with k seats out, while the next period's is returned": (
-        [cut("a", "b", "c"), fetch(19.5, 1, period=1, directories=list("defgh"))]
-        + [fetch(20, error="no_quorum")],
+    "the last period's, flagged with k seats out": (
+        [*NEXT, cut_late(*"fgh"), fetch(65, 2, later_unknown=True)],
         None,
     ),
+    "the last period's, flagged with k-1 seats out": (
+        [*NEXT, cut_late(*"gh"), fetch(65, 2, later_unknown=True)],
+        "failed_fetch",
+    ),
+    "the last period's, not flagged": ([*NEXT, cut_late(*"fgh"), fetch(65, 2)], "old_period"),
+    "an old revision of the last period's": (
+        [*NEXT, cut_late(*"fgh"), fetch(65, 1, run="2", later_unknown=True)],
+        "old_revision",
+    ),
+    "the last period's, to a client that has run for long": ([*NEXT, fetch(65, 2)], "failed_fetch"),
+    "the last period's, to a new client": ([*NEXT, fetch(65, 2, run="2")], None),
+    "the same after 10 s": ([*NEXT, fetch(71, 2, run="2")], "failed_fetch"),
+    "an expired descriptor": ([fetch(10, 2), fetch(77, 2)], "expired"),
     "a changed byte": ([visit(request="other")], "wrong_bytes"),
     "another service's page": ([visit(tag=8)], "wrong_bytes"),
     "a clean end too early": ([visit(length=0, digest="e3b0c44298fc1c14")], "wrong_bytes"),
@@ -92,6 +116,29 @@ def test_the_checker_judges(tmp_path, name):
     file = tmp_path / "history"
     file.write_text("".join(json.dumps(event) + "\n" for event in SOUND + events))
     assert verdict("check", file)["violations"] == ({rule: 1} if rule else {})
+
+
+def test_a_client_that_has_seen_the_next_period_still_gets_the_last(lab):
+    now = int(time.time())
+    period = next(length for length in range(600, 86400) if 25 <= -now % length <= 30)
+    network = lab.network("--period", f"{period}s", relays=24)
+    host = lab.host(network, {80: lab.site({})})
+    client = lab.client(network)
+    address = host.address
+    last = client.ask("fetch", address)
+    if last["period"] > now // period:
+        pytest.skip("the network took until after the rollover to start")
+    time.sleep(max(0, (last["period"] + 1) * period - time.time()))
+    eventually(lambda: client.ask("fetch", address).get("period") == last["period"] + 1)
+    present = client.ask("fetch", address)
+    assert not present["later_unknown"]
+
+    host.kill()
+    seats = sorted(present["directories"], key=last["directories"].__contains__)
+    network.kill(*map(network.node, seats[: present["k"]]))
+    fetched = client.ask("fetch", address)
+    assert fetched.get("period") == last["period"], fetched
+    assert fetched["later_unknown"] and fetched["revision"] >= last["revision"]
 
 
 def test_the_checker_catches_a_network_whose_disks_all_went_back(lab, tmp_path):

@@ -215,9 +215,7 @@ def test_errors_of_a_broken_network(lab):
     host.kill()
     network.kill(*map(network.node, seats))
     assert_fails(client, name, 80, 0x03, 504, "no_quorum")
-    fetched = client.ask("fetch", name)
-    # Early in a period, the one before may still have a descriptor and a quorum.
-    assert fetched.get("later_unknown") or fetched["error"] == "no_quorum"
+    assert client.ask("fetch", name)["error"] == "no_quorum"
 
     network.down()
     stranded = lab.client(network, wait=False)

@@ -10,10 +10,12 @@ from typing import Any
 from events import Event, end_of, of_kind, start_of
 from visits import PAGE_BYTES, digest, page
 
-EXPIRY_DOUBT = 1.0
-"""Seconds by which network time may be ahead of the recorder's clock."""
+TIME_DOUBT = 1.0
+"""Seconds by which network time may differ from the recorder's clock."""
 TIME_LAG = 10.0
-"""And behind it: a node that has just started has the time of the newest roster entry."""
+"""A node that has just started has the time of the newest roster entry, which may be that old."""
+SETTLING = 45.0
+"""By then it has had a later entry."""
 
 
 @dataclass(frozen=True)
@@ -98,7 +100,8 @@ class Check:
         acks = succeeded(of_kind(events, "publish", "status"))
         fetches = of_kind(events, "fetch")
         self._acks = Highest(((e["address"], version(e)[0]), e) for e in acks)
-        self._returned = Highest((self._memory(e, version(e)[0]), e) for e in succeeded(fetches))
+        self._returned = Highest((self._memory(e), e) for e in succeeded(fetches))
+        self._first_fetches = {(e["client"], e["run"]): start_of(e) for e in reversed(fetches)}
         self._digests = {(e["address"], version(e)): e for e in of_kind(acks, "publish")}
         self._deaths = {a: e["end"] for e in of_kind(events, "death") for a in e["addresses"]}
         self.violations = [
@@ -126,33 +129,35 @@ class Check:
         self.counts[f"fetches_{error or 'found'}"] += 1
         if not error:
             yield from self._judge_result(fetch)
-        owed = self._unexpired(fetch)
-        if not owed or error == "not_running":
+        acks = self._unexpired(fetch)
+        if not acks or error == "not_running":
             return
-        period = version(owed)[0]
         self.counts["of_acknowledged"] += 1
         self.counts["of_acknowledged_by_fresh_clients"] += fetch["fresh"]
         dead = self._deaths.get(fetch["address"], math.inf) < fetch["start"]
         self.counts["of_acknowledged_with_service_dead"] += dead
-        # A running client never goes back, so once it has returned the next period's it owes that.
-        later = self._memory(fetch, period + 1)
-        well = min(
-            self._seats.well(fetch, period + bool(self._returned.before(later, fetch[moment])))
-            for moment in ("start", "end")
-        )
-        promised = well >= self._k and fetch["client"] not in self._seats.cut_off(fetch)
-        self.counts["owed"] += promised
-        self.counts["owed_with_seats_missing"] += promised and well < 2 * self._k - 1
+        # Each period's descriptor is owed by its own seats, whatever becomes of the other's.
+        wells = [(ack, self._seats.well(fetch, version(ack)[0])) for ack in acks]
+        connected = fetch["client"] not in self._seats.cut_off(fetch)
+        owed = [(ack, well) for ack, well in wells if connected and well >= self._k]
+        self.counts["owed"] += bool(owed)
+        self.counts["owed_with_seats_missing"] += any(well < 2 * self._k - 1 for _, well in owed)
         if error == "not_found":
-            yield Violation("not_found", fetch, owed)
-        elif promised and (error or version(fetch)[0] < min(period, self._lagging_period(fetch))):
-            yield Violation("failed_fetch", fetch, {"seats_well": well, "acknowledged": owed})
+            yield Violation("not_found", fetch, acks[0])
+        elif owed and (error or self._is_behind(fetch, owed[0][0])):
+            yield Violation("failed_fetch", fetch, {"acknowledged, seats well": owed[0]})
+        elif not error and self._is_behind(fetch, acks[0]):
+            self.counts["of_the_last_period_for_want_of_a_quorum"] += 1
+            if not fetch["answer"].get("later_unknown"):
+                yield Violation("old_period", fetch, acks[0])
 
     def _judge_result(self, fetch: Event) -> Iterator[Violation]:
+        if self._least_time(fetch) >= self._expiry(version(fetch)[0]):
+            yield Violation("expired", fetch)
         floor = self._acknowledged(fetch, version(fetch)[0])
         if floor and version(fetch) < version(floor):
             yield Violation("old_revision", fetch, floor)
-        own = self._returned.before(self._memory(fetch, version(fetch)[0]), fetch["start"])
+        own = self._returned.before(self._memory(fetch), fetch["start"])
         if own and fetch["run"] and version(fetch) < version(own):
             yield Violation("client_went_back", fetch, own)
         twin = self._digests.get((fetch["address"], version(fetch)))
@@ -170,19 +175,27 @@ class Check:
     def _acknowledged(self, before: Event, period: int) -> Event | None:
         return self._acks.before((before["address"], period), before["start"] - self._skew)
 
-    def _unexpired(self, fetch: Event) -> Event | None:
-        """The newest acknowledgement of a descriptor that was in force throughout the fetch."""
+    def _unexpired(self, fetch: Event) -> list[Event]:
+        """The last acknowledgement of each period in force throughout the fetch, newest first."""
         now = int(fetch["start"] // self._period)
-        allowance = min(1800, self._period / 4)
-        for period in (now, now - 1):
-            expiry = (period + 1) * self._period + allowance - EXPIRY_DOUBT - self._skew
-            if fetch["end"] < expiry and (ack := self._acknowledged(fetch, period)):
-                return ack
-        return None
+        latest = fetch["end"] + TIME_DOUBT + self._skew
+        periods = [period for period in (now, now - 1) if latest < self._expiry(period)]
+        return [ack for period in periods if (ack := self._acknowledged(fetch, period))]
 
-    def _lagging_period(self, fetch: Event) -> int:
-        return int((fetch["start"] - TIME_LAG) // self._period)
+    def _expiry(self, period: int) -> float:
+        return (period + 1) * self._period + min(1800, self._period / 4)
+
+    def _is_behind(self, fetch: Event, ack: Event) -> bool:
+        """Whether it gave an earlier period, although its client's time had reached that one."""
+        reached = int(self._least_time(fetch) // self._period)
+        return version(fetch)[0] < min(version(ack)[0], reached)
+
+    def _least_time(self, fetch: Event) -> float:
+        """The earliest that its client's network time can have been when the fetch began."""
+        first = self._first_fetches[fetch["client"], fetch["run"]]
+        new = not fetch["run"] or fetch["start"] < first + SETTLING
+        return start_of(fetch) - self._skew - (TIME_LAG if new else TIME_DOUBT)
 
     @staticmethod
-    def _memory(fetch: Event, period: int) -> object:
-        return fetch["client"], fetch["run"], fetch["address"], period
+    def _memory(fetch: Event) -> object:
+        return fetch["client"], fetch["run"], fetch["address"], version(fetch)[0]

@@ -159,6 +159,25 @@ TEST(Lookup, FetchesADeadServiceWhileTheNextPeriodHasNoQuorum) {
   EXPECT_TRUE(seen.result->later_unknown);
 }
 
+TEST(Lookup, WaitsForThePresentPeriodWhileItCanHaveAQuorum) {
+  Scene scene({.relays = 40, .period = 60s, .into_period = 1s});
+  scene.published();
+  scene.run_signed(26s);
+  scene.announce(next(scene.period()));
+  scene.run_signed(31s);
+  scene.kill_service();
+  const auto seats = scene.seats();
+  scene.crash(seats[0]);
+  scene.crash(seats[1]);
+  scene.fate = [&](const World::Message& message) {
+    return World::Fate{.there = std::ranges::count(seats, message.to) > 0 ? 3s : 10ms};
+  };
+  const auto& seen = scene.fetch();
+  ASSERT_EQ(scene.outcome(seen), Outcome::kFound);
+  EXPECT_EQ(seen.result->found.period, scene.period());
+  EXPECT_FALSE(seen.result->later_unknown);
+}
+
 TEST(Lookup, FindsHintsAcrossRolloversWithTheAuthoritiesDown) {
   Scene scene({.period = 60s, .into_period = 1s});
   scene.published();

@@ -278,6 +278,8 @@ void Schedule::demand_fetch(const std::string& when) {
   world_.run(3s);
   world_.check(seen.result && seen.result->outcome != LookupResult::Outcome::kNoQuorum,
                "a fetch failed " + when);
+  world_.check(!seen.result || !seen.result->later_unknown,
+               "a fetch fell back on the last period " + when);
 }
 
 }  // namespace lh

@@ -191,6 +191,7 @@ Revision World::acknowledged(Period period) const {
 const World::Seen& World::look_up(LookupRequest request) {
   Seen& seen = seen_.emplace_back();
   const bool ours = request.service == identity.public_key();
+  const bool fetch = request.purpose == Lookup::Purpose::kFetch;
   const Period asked = calendar().period_at(rings(client).view().now());
   seen.lookup = std::make_unique<Lookup>(scheduler, random, rings(client), courier(client),
                                          std::move(request));
@@ -199,13 +200,13 @@ const World::Seen& World::look_up(LookupRequest request) {
                           start = scheduler.now()](const LookupResult& result) {
     seen.result = result;
     seen.took = scheduler.now() - start;
-    if (ours && !tamper) check_result(result, asked, owed);
+    if (ours && !tamper) check_result(result, asked, fetch, owed);
     seen.lookup.reset();
   };
   return seen;
 }
 
-void World::check_result(const LookupResult& result, Period asked,
+void World::check_result(const LookupResult& result, Period asked, bool fetch,
                          std::map<Period, Revision> owed) {
   using Outcome = LookupResult::Outcome;
   check(result.outcome != Outcome::kBadDescriptor, "a fetch found only bad descriptors");
@@ -213,8 +214,12 @@ void World::check_result(const LookupResult& result, Period asked,
   ++fetches;
   const Fetched& found = result.found;
   const bool current = result.outcome == Outcome::kFound && found.period >= asked;
+  // Whether the flag has a cause is for `Schedule::demand_fetch`, which knows the seats to be well.
   check(current || result.later_unknown || owed[asked] == 0,
         "a fetch missed an acknowledged descriptor");
+  const bool last_in_force = calendar().expiry(previous(asked)) > scheduler.wall();
+  check(result.outcome == Outcome::kFound || !fetch || !last_in_force || owed[previous(asked)] == 0,
+        "a fetch missed the last period's descriptor");
   check(result.outcome != Outcome::kFound || found.revision >= owed[found.period],
         fmt::format("a fetch gave revision {} after {} was acknowledged", found.revision,
                     owed[found.period]));
