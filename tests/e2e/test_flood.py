@@ -1,10 +1,16 @@
 """A service under the load tool. Rates and waits belong to bench/flood, and are not judged here."""
 
 import json
+import socket
 import subprocess
+import threading
+import time
+from contextlib import suppress
 
 from harness.backends import echo
-from harness.program import BINARY, PATIENCE, assert_no_crash
+from harness.program import BINARY, PATIENCE, assert_no_crash, eventually
+from harness.socks import SocksError
+from test_proxy import assert_fails
 
 
 class Flood:
@@ -35,6 +41,46 @@ def test_the_tool_and_the_host_count_the_same(lab, network):
     assert ledger["balanced"] and ledger["sent"] == 40
     assert ledger["served"] == host.status()["services"][0]["joined"] > 0
     assert not backend.connections
+
+
+def jam(lab, client, address):
+    """Keeps streams waiting for the backend, on a session that began while there was room."""
+    streams = [client.connect(address, user="jam")]
+    done = threading.Event()
+
+    def open_more():
+        while not done.wait(0.2):
+            with suppress(OSError, SocksError):
+                streams.append(client.connect(address, user="jam"))
+
+    thread = threading.Thread(target=open_more)
+    thread.start()
+    lab.callback(lambda: (done.set(), thread.join(), [stream.close() for stream in streams]))
+
+
+def test_a_full_service_is_busy_until_it_freezes(lab, network):
+    never_accepts = lab.enter_context(socket.create_server(("127.0.0.1", lab.port()), backlog=0))
+    host = lab.host(network, {80: "127.0.0.1:%d" % never_accepts.getsockname()[1]})
+    address, client = host.address, lab.client(network)
+    jam(lab, client, address)
+
+    def flood(*flags):
+        return Flood(lab, network.file, address, "--rate=20", "--clients=1", *flags)
+
+    eventually(lambda: flood("--duration=1s").ledger()["served"] == 0, "the backend to fill")
+    during = flood("--duration=6s", "--solvers=1")
+    assert_fails(client, address, 80, 0xF8, 503, "busy")
+    ledger = during.ledger()
+    assert ledger["balanced"] and ledger["busy"] == ledger["sent"] > ledger["paid"] > 0
+
+    host.pause()
+    # For a second, a point takes the host's last word as proof that it is alive.
+    time.sleep(2)
+    during = flood("--duration=6s")
+    assert_fails(client, address, 80, 0xF2, 502, "offline")
+    ledger = during.ledger()
+    assert not ledger["balanced"] and ledger["gone"] == ledger["sent"] > 0
+    host.kill()
 
 
 def test_the_tool_refuses_a_network_that_is_not_for_tests(lab, network):
