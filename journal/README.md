@@ -16,6 +16,9 @@ and what went wrong. Today's figures are under `docs/`.
 | File | Subject |
 |---|---|
 | [cell-layers](cell-layers.md) | Layers of encryption that carry no mark |
+| [cell-size](cell-size.md) | Cells of 512 bytes to 4 KiB |
+| [event-loop](event-loop.md) | epoll against Asio and io_uring, and one thread against several |
+| [cpu](cpu.md) | Profiles of a visit and of bulk data, and what limits them |
 | [flow-control](flow-control.md) | Credit on each hop, against one window from end to end |
 | [paths-and-guards](paths-and-guards.md) | Guards, vanguards and colours |
 | [quick-paths](quick-paths.md) | Choosing quick paths on uneven links, and the price |

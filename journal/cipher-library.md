@@ -1,7 +1,7 @@
 # Which libraries do the cryptography
 
 **Chosen:** AES-256-GCM from Intel's libipsec-mb, with OpenSSL for processors that it cannot serve;
-SHA-256 from OpenSSL's direct calls; everything else from libsodium.
+SHA-256 and X25519's agreement from OpenSSL's direct calls; everything else from libsodium.
 
 ## The problem
 
@@ -26,7 +26,8 @@ other builds: the median of seven short interleaved runs. Slow runs were up to 8
 | OpenSSL 3.6 (conda-forge; not in Debian 12) | 0.12 | 0.18 | 1.1 | 0.47 |
 
 Debian has BoringSSL only as Android's shared library. AWS-LC and lib25519 were in neither Debian 12
-nor the part of conda-forge that we could search. wolfSSL, libgcrypt and Mbed TLS were not timed.
+nor the part of conda-forge that we could search. The ciphers of wolfSSL, libgcrypt and Mbed TLS
+were not timed.
 
 Three versions of `Cipher` were on main, in this order. Memory and size are those of a small
 stripped program that uses the cipher once; without any cipher it is 3.1 MiB resident and 0.2 MB.
@@ -65,27 +66,67 @@ batch, so that expanded the key for nearly every frame.
 Keys are not ratcheted. GCM's bound on distinguishing is about 2^-57 after 360 GB under one key and
 worsens with the square of the volume, so a link that lives for tens of terabytes should be redialled.
 
+### The whole system on the portable path
+
+With libipsec-mb switched off, so that OpenSSL does all of AES-GCM, beside the normal build on one
+busy machine (`bench/costs`, three runs each, in pairs that ran at the same time):
+
+| | libipsec-mb | OpenSSL |
+|---|---|---|
+| Relays' CPU, s for a GB | 11.5, 12.9, 12.7 | 25.6, 24.9, 26.1 |
+| Host's CPU, s for a GB | 3.5, 3.8, 3.6 | 8.4, 8.1, 8.5 |
+| One stream, MB/s (in the last two, every core was taken) | 231, 44, 38 | 107, 21, 15 |
+| CPU for a cold visit, ms | 19.7, 18.7, 13.7 | 22.0, 20.5, 15.2 |
+| CPU for the mixed run, s | 17.7, 21.1, 19.3 | 23.2, 22.5, 22.3 |
+
+So bulk costs twice as much and a visit a tenth more, and nothing failed. OpenSSL still had AES
+instructions here. A processor with none will be slower again, by how much we have not measured.
+
 ## The handshake
+
+A host does five handshakes for a visit, and each end of one is a key pair and two agreements.
 
 | X25519 | Key pair | Agreement |
 |---|---|---|
-| **libsodium 1.0.18** | 31 | 35 |
-| OpenSSL 3.0, EVP, our own key imported beforehand | 31 | 42 (34 at best) |
+| libsodium 1.0.18, public calls | 34 | 37 |
+| **libsodium 1.0.18, its portable code's table** | **about 15** | |
+| **OpenSSL 3.0, called directly** | 30 | **32** |
+| libdecaf 1.0.2 | 20 | 52 |
+| BoringSSL (Android 13's, a shared library only) | 26 | 42 |
+| Crypto++ 8.7 | 36 | 36 |
+| wolfSSL 5.5, as Debian builds it | 47 | 47 |
+| BearSSL 0.6 | | 137 |
+
+Those are medians of 101 interleaved rounds. The table's figure is that of Ed25519's public call, which
+does the same work; through `DhKey`, with its random bytes and on a busier machine, the best was 17.
+An earlier round, in which libsodium's public calls took 31 and 35, had:
+
+| X25519 | Key pair | Agreement |
+|---|---|---|
+| OpenSSL 3.0 through EVP, our own key imported beforehand | 31 | 42 (34 at best) |
 | Nettle 3.8 | | 55 |
-| libsodium's Ed25519 table, then its conversion | 65 | |
+| libsodium's Ed25519 table, then its public conversion, which checks the point's order | 65 | |
 | libsodium 1.0.22 (conda-forge) | 18 | 36 |
 
-OpenSSL's agreement is no faster once its objects are made and freed, and it would bring back EVP's
-start-up. Ed25519's table gives a point in 19 µs, but libsodium's only public conversion checks the
-point's order and loses more than was won. Converting with GMP's inversion (1.9 µs) would save about
-10 µs of the 108 at each end. That is curve arithmetic of our own and another library, for a gain
-that a newer libsodium gives with no change here, so we left it.
+We first kept to libsodium's public calls, since EVP's objects lose what OpenSSL's code wins, and
+converting the table's point ourselves would be curve arithmetic of our own. That left a host's five
+handshakes at 540 µs, 96% of it the curve, out of a budget of 600.
 
-The surprise was the hash. A handshake took 244 µs for both ends, of which the curve explains 202.
-Most of the rest was libsodium's SHA-256, which does not use the SHA instructions. With OpenSSL's
-direct calls (deprecated, but free of EVP) and the new cipher it takes **216**. They have no HMAC
+Both quick routines are in the static archives that we already link. **`ossl_x25519` and
+`crypto_scalarmult_curve25519_ref10_implementation` are exported there but in no public header, and
+we declare them ourselves.** As with VAES, a release that drops one fails the link, and one that changes
+it fails the test that compares both with libsodium's public calls on 1,000 random inputs. Another test
+tries every form of the points of small order. By the table, an end's curve work falls from 108 to 79 µs,
+and a host's to about 400. With public calls alone the best is libdecaf's key pair and libsodium's
+agreement: 94 µs, and one more library.
+
+Debian 12 has no library that does several X25519 at once with AVX-512, that we could find. NSS's
+freebl has no static archive, and was not timed.
+
+The surprise was the hash. A handshake once took 244 µs for both ends, of which the curve explained 202.
+Most of the rest was libsodium's SHA-256, which does not use the SHA instructions. OpenSSL's
+direct calls (deprecated, but free of EVP) and the new cipher brought it to 216. They have no HMAC
 outside EVP, so `sha256.cpp` has RFC 2104's few lines, tested against libsodium's. `hash()` moved
 from BLAKE2b to the same SHA-256: 0.74 µs for a KiB instead of 2.0, and one function fewer.
 
-A host's five handshakes therefore cost 540 µs of its 600, and 96% of that is the curve. Reusing
-ephemeral keys would cut it, and would link circuits, so it is not an option.
+Reusing ephemeral keys would cut the cost further, and would link circuits, so it is not an option.
