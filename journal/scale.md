@@ -1,0 +1,72 @@
+# Running many nodes, and what broke
+
+## The problem
+
+The target is 1.5 million clients, and a client process takes about 10 MiB and a few descriptors. So
+the load has to come from processes that hold thousands of clients, and whatever those clients share
+makes the result better than the truth.
+
+## What the crowd shares, and why no more
+
+One verified `Chain`, one thread for puzzles and one budget for stream buffers. Every client has its
+own guards, links, stems, cache and clock.
+
+Sharing the chain hid a cost at first. A follower asked for entries after the *chain's* height, which
+another client had usually just raised, so nearly every client would have waited at its guard for the
+next entry and all would have been answered at once. A follower now asks from its own view's height.
+The guards do the work that they would do for separate processes. Only the check of the signatures is
+saved, and the copy of the roster, which is about 230 bytes a relay.
+
+An application is an in-memory `Pipe` where a SOCKS socket would be. That saves two descriptors and
+some system calls for each visit. Ordinary `client` and `serve` processes, driven by curl, run beside
+the crowd so that a flaw in that short cut would show.
+
+Machines exchange nothing to set up a run. Keys follow from the run's name, and who runs what follows
+from the list of addresses. The other way, a coordinator that hands out cards, would have needed a
+protocol and a way of failing of its own.
+
+Records are counts in buckets of 10 ms, not a line for each visit: 13 million lines would not travel
+in a few tens of megabytes. A visit is counted when it is due and again when it ends, so one that
+hangs, or whose process dies, is a failure and not a gap. Its wait runs from when it was due.
+
+## One frozen relay, and an overload that never ended
+
+The first run had 30 relays, 3,000 clients in one process and 50 visits a second, on loopback. For
+20 s every visit worked. Then one relay was frozen, and success fell to 34% and stayed there. The
+clients' loop ran 9 s behind until the run ended.
+
+| Tried | Success | The loop's longest lag |
+|---|---|---|
+| Nothing (one frozen relay, then two more lost) | 72.5% | 7.0 s |
+| Idle pools replace lost stems within 30 s, and do not hedge (the same load) | 96% falling to 79% by slice | 5.0 s |
+| The same code, with one relay frozen just before 30 s of traffic | 69.5% | 5.8 s |
+| Also no hedges after four late replies in a row, and a bound on late stems | 8.0% | 4.9 s |
+| Without that rule, but with the bound, and the loop reads all sockets before any timer | 100% | 0.1 s |
+
+These are single runs on a machine that other work kept at a load of 60 to 150, and the code changed
+in other ways between them, so only the last step is more than a hint.
+
+The first guess was the herd: a down mark makes every idle client rebuild at the same moment. That is
+real, and the fix was kept, since after a cut of 3% it is a million stems. It was not the cause.
+
+The second guess was hedging, since a visit may start 14 hedges and each client has a budget of its
+own. Stopping them did not help, and that run held the clue: the clients burned a core while the
+*relays* had little to do, and the log had thousands of "a guard does not answer", where only 200
+clients used the frozen relay.
+
+The cause was in the event loop. A turn took at most 128 ready sockets, and then fired every timer
+that was due. With 6,000 links and a backlog, answers lay unread while their time-outs fired. Clients
+left healthy guards, dropped their stems, built others, and so made the backlog longer. Now a turn
+takes all that is ready, and fires only the timers that were due when it looked. The same run then
+logged 13 such lines. This is no quirk of the crowd: a relay has 4,000 links and the same loop.
+
+## The roster at 3,000 relays
+
+Expected to break, and did not. 3,000 relay processes and four authorities on one machine had a ring
+50 s after the first was started. An authority then took a fifth of a core and 27 MiB.
+
+An idle client did miss its budget, at 11.1 MiB. 7.6 of that was mapped code, and 2.4 was heap that
+had been freed after fetching and storing a roster of 570 KB. Trimming the heap every 10 s and letting
+the linker drop unused code gave 9.1 MiB. A fixed `mmap` threshold would have done the first too, but
+would also have put page faults on the path of bulk streams. Packed relocations would have saved up to
+another half a MiB, but the binary did not load with them.
