@@ -28,7 +28,7 @@ def draw(run: Run, file: Path) -> None:
         failed.plot(minutes(run.slices), [100 * (1 - o.success) for o in each], **style)
     medians = [run.outcomes("all", [when]).wait(0.5) for when in run.slices]
     wait.plot(minutes(run.slices), medians, "k:", label="all, median")
-    wait.set(ylabel=f"p99 to first byte, s (shown up to {LONGEST_SHOWN})", ylim=(0, None))
+    wait.set(ylabel=f"p99 wait, s (up to {LONGEST_SHOWN})", ylim=(0, None))
     wait.legend(ncols=2, loc="upper left")
     failed.set_yscale("symlog", linthresh=0.01)
     failed.set(ylabel="failed, %", ylim=(0, 100))

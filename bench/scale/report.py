@@ -96,20 +96,19 @@ def describe(run: Run) -> dict[str, Any]:
     for machine in run.machines:
         complaints.update(dict(machine["complaints"]))
     usages = [line["usage"] for line in run.lines("machine") if "usage" in line]
-    flood: Counter[str] = Counter()
-    for line in run.lines("flood"):
-        flood.update({key: value for key, value in line.items() if isinstance(value, int)})
+    outcomes = "sent", "served", "busy", "gone", "refused", "lost", "silent"
+    flood = {key: sum(line[key] for line in run.lines("flood")) for key in outcomes}
     return {
         "plan": vars(plan) | {"machines": len(plan.machines)},
         "machines_heard": len(run.machines),
-        "cores": sum(machine["machine"][0]["cores"] for machine in run.machines),
+        "cores_a_machine": spread([machine["machine"][0]["cores"] for machine in run.machines]),
         "clients_ready_at_begin": run.total("crowd", "ready").get(plan.begin),
         "services_reachable_at_begin": run.total("host", "reachable").get(plan.begin),
         "rollovers_s": [when - plan.begin for when in plan.rollovers],
         "cut_s": run.cut and [round(when - plan.begin) for when in run.cut],
         "relays_replaced": Counter(run.notes("replaced")),
         "flood": flood,
-        "crashed": [usage["crashed"] for usage in usages if usage["crashed"]],
+        "failed_processes": [usage["crashed"] for usage in usages if usage["crashed"]],
         "complaints": dict(complaints.most_common(10)),
     }
 
@@ -122,7 +121,7 @@ def judge(run: Run, summary: dict[str, Any]) -> dict[str, bool]:
     return {
         "every machine was heard": len(run.machines) == len(run.plan.machines),
         "the traffic was offered": offered >= due - 4 * due**0.5,
-        "no process crashed": not summary["crashed"],
+        "no process failed": not summary["failed_processes"],
         "no wrong byte": not any(
             {"wrong_bytes", "cut_short"} & o.faults.keys() for o in whole.values()
         ),
