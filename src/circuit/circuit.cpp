@@ -29,6 +29,7 @@ void Circuit::extend(const NodeId& relay, const DhPublic& key, wire::HopRole rol
   wire::HopRequest request{static_cast<std::uint8_t>(path_.size()), std::move(role)};
   path_.push_back(relay);
   Step& step = steps_.emplace_back(Step{std::holds_alternative<wire::Forward>(request.role)});
+  if (!channel_->peer()) return;  // It had no link, and is about to close.
   context_.workers.compute(
       [key, request = std::move(request)] { return HopHandshake::begin(key, request); },
       lifetime_.guard([this, &step](std::optional<HopHandshake> handshake) {

@@ -93,8 +93,10 @@ void StemPool::refill() {
     const double seconds = std::clamp(in_seconds(context_.pace.usual(kStemRoundTrips)), 0.05, 1.0);
     const auto wanted = static_cast<std::size_t>(
         1.5 * seconds * demand_.peak_rate(context_.loop.now()) + static_cast<double>(least_));
-    for (int starts = 0; ready_.size() + building_.size() < std::min(wanted, kMostStems);
-         ++starts) {
+    // While builds fail, one turn's worth: the short pause between turns would stand in for the
+    // long one after failures, and an offline node would build without rest.
+    const std::size_t most = failures_ < kFailuresTolerated ? kMostStems : kStartsPerTurn;
+    for (int starts = 0; ready_.size() + building_.size() < std::min(wanted, most); ++starts) {
       if (starts == kStartsPerTurn) return pause_.start(1ms, [this] { refill(); });
       if (!start_one()) return set_works(false);
     }
