@@ -71,4 +71,5 @@ and what went wrong. Today's figures are under `docs/`.
 | [pitfalls](pitfalls.md) | Known hazards, and what we do about each |
 | [hostile-tests](hostile-tests.md) | Rogue relays and fuzzers, and what they found |
 | [faults](faults.md) | The directory on real processes, under faults |
+| [scale](scale.md) | Thousands of nodes in a process, and what broke |
 | [code-reading](code-reading.md) | A model-written reading of the code against the protocol |

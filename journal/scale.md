@@ -47,11 +47,11 @@ These are single runs on a machine that other work kept at a load of 60 to 150, 
 in other ways between them, so only the last step is more than a hint.
 
 The first guess was the herd: a down mark makes every idle client rebuild at the same moment. That is
-real, and the fix was kept, since after a cut of 3% it is a million stems. It was not the cause.
+real, and the fix was kept, since after a cut of 3% it would be a million stems. It was not the cause.
 
 The second guess was hedging, since a visit may start 14 hedges and each client has a budget of its
 own. Stopping them did not help, and that run held the clue: the clients burned a core while the
-*relays* had little to do, and the log had thousands of "a guard does not answer", where only 200
+*relays* had little to do, and the log had thousands of "a guard does not answer", where only about 200
 clients used the frozen relay.
 
 The cause was in the event loop. A turn took at most 128 ready sockets, and then fired every timer
@@ -70,3 +70,25 @@ had been freed after fetching and storing a roster of 570 KB. Trimming the heap 
 the linker drop unused code gave 9.1 MiB. A fixed `mmap` threshold would have done the first too, but
 would also have put page faults on the path of bulk streams. Packed relocations would have saved up to
 another half a MiB, but the binary did not load with them.
+
+## A node with no network burned a core
+
+In the rehearsal, the CPU of hosts and of clients each rose by one core for exactly the minute that a
+namespace was cut off. Freezing a whole test network showed the same, and a profile was all X25519.
+
+| | A host with 40 services | 150 clients |
+|---|---|---|
+| Before | 100% of a core | 98% |
+| A failing pool builds at most one turn's worth | 5% | 56% |
+| And no handshakes for a circuit that has no link | 0.5% | 23% |
+
+A pool that wanted more than 16 stems paused for 1 ms between turns, and the back-off after failures
+was set only if no pause was running. Failed uses counted as demand, so it always wanted more than 16.
+No automated test holds this yet, and what the clients still spend has not been profiled.
+
+## What is not solved
+
+With too little CPU the network still collapses: see `docs/scale.md`. That run was made before the
+fix above, which may be part of it, since a starved relay looks like a silent one. It was not repeated.
+The likely remedy is for a relay whose loop is behind to refuse new circuits at once, before the
+handshake, so that those it has can finish.
