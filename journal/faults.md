@@ -38,7 +38,7 @@ each listener cannot tell who is calling, and so can only isolate a node, not sp
    when the new descriptor is stored but cannot be acknowledged.
 2. **That fix gave old revisions** (5 in the next run). The older period's result was replaced by
    the client's remembered descriptor of the newer period, which no quorum had confirmed. Such a
-   client now says `no_quorum`.
+   client was made to say `no_quorum`, which broke the first promise: see the second check, below.
 3. **A new client stayed in the last period for 13 s.** Any first entry within 45 s of the wall
    clock confirmed network time, and a one-minute period's allowance is 15 s. Now it must be under
    10 s old. The stale entry was inferred from the history, and then reproduced in a unit test.
@@ -47,16 +47,46 @@ each listener cannot tell who is calling, and so can only isolate a node, not sp
    fix, `ASIO_DISABLE_TIMERFD`, did nothing, since this Asio has no such macro. A relative timerfd of
    our own cured it. The loop has since left Asio, and `test_time.py` keeps the case.
 
-## Where the checker was wrong
+## A second check of four relaxations
 
-- It first demanded the new period from its first instant. Network time starts at the newest entry,
-  up to 10 s old, and the promise is within a period. So the last period's descriptor is allowed for
-  10 s, and is held to that period's acknowledgements.
-- It demanded the last period's descriptor of a client that had already returned the next one's.
-  That client owes the next one's, by that arc's seats. The first form of this rule also blamed three
-  fetches that began before the rollover, with four of their own five seats frozen.
-- The first test for rollovers took the median over periods of each slice's p99. It passed a run in
-  which two publishing windows of ten had a p99 of 7 and 8 s. It now judges every slice.
+The work above loosened two tests and twice corrected its own checker. A second model-written check
+held each change to the brief, and planted a violation in each. None was as strict as the promise.
+
+`later_unknown` itself stands. The first promise runs until expiry, which is after the period's end,
+and depends only on that descriptor's seats. The second is within a period, and the answer names its
+period.
+
+| Change | What it let through | Now |
+|---|---|---|
+| The simulation accepted any result with `later_unknown` | A lookup that takes whichever period answers first passed 600 schedules | The flag fails a schedule when the seats are known to be well. That lookup fails 1 of the same 600, and always fails a new written-out test |
+| `test_proxy.py` accepted the flag in place of `no_quorum` | Any descriptor, of any period, if flagged. Its network is new and has no earlier period, so nothing called for it | The first assertion is back, and passes |
+| The checker allowed the last period's descriptor for 10 s | The reason, a first roster entry up to 10 s old, holds only for a new client, but all were excused | Only in a client's first 45 s; 1 s after that. In 30 minutes only new clients had needed it |
+| The checker excused a client that had returned the next period's descriptor | **A real violation** | The excuse is gone, and the client is fixed |
+
+The 30-minute run had ended with one `failed_fetch`, and was written up as clean after the excuse was
+widened. A client had fetched the new period's descriptor, and then 30% of the relays were killed. The
+new arc had no quorum, and the old one had three seats well. Three other clients got the old
+descriptor in those seconds, and this one got `no_quorum`. The promise says *any* client.
+
+| Option for that client | Why not, or why |
+|---|---|
+| Return the newer descriptor that it remembers | No quorum confirms it, so it may be an old revision |
+| Fail, so as never to go back | Breaks the first promise, to keep an order between periods that nobody promised |
+| **Remember a revision for each period** | Chosen. It never goes back within a period, and says `later_unknown` |
+
+A test on real processes fails before this change and passes after. The checker had three more gaps.
+It looked only at the newest acknowledged period, so it owed nothing when that arc was down and the
+older was well. It did not demand the flag. It did not refuse an expired descriptor. With all of them
+closed, the old history shows that one violation and no other.
+
+The simulation now also refuses "not found" while the last period's descriptor is in force. A lookup
+that ignores the last period trips this in a written-out test, but in none of 300 random schedules:
+those that cross a rollover begin late enough to publish for both periods at once.
+
+## Where the checker was too weak
+
+The first test for rollovers took the median over periods of each slice's p99. It passed a run in
+which two publishing windows of ten had a p99 of 7 and 8 s. It now judges every slice.
 
 ## Power cuts
 
@@ -65,10 +95,45 @@ SIGKILL keeps the page cache, so it says nothing of `fdatasync`. Each node gets 
 was a poor control: LMDB writes its meta page with `O_DSYNC`, so seven stores were damaged, which
 the relays noticed, and they never became sure. With both removed, all 16 fetches were violations.
 
-## Rollover under a starved CPU
+## Rollover and wide loss under a starved CPU
 
-With a one-minute period, 1,000 services publish within 15 s. That took the nodes from about 1.4 to
-2.3 cores. On a quiet machine the window could not be seen: at 3% CPU pressure its slowest visit took
-1.1 s. With other work holding the pressure at 50 to 70%, every host slowed together, the load
-generator itself fell behind, and the median reached 16 s. It cleared within seconds of the window's
-end. Publishing does not give way to visits; whether it should, at a period of hours, is untested.
+Three runs of `churn` on a saturated machine showed the publishing window in the p99, and the third
+reached only 15% of services within 30 s of the wide loss. Hedge budgets and stem pools had changed
+just before it, so a regression was suspected. Changing only the CPU that a run gets settled it:
+
+| Build | CPU | Worst p99 of a publishing window, s | Visited within 30 s |
+|---|---|---|---|
+| That of the third run | No priority, load average 200 to 334 | 21.6 | 15.3% |
+| The same | `nice -n -10`, load average 80 to 150 | 1.34 | 100% |
+| A later one | `nice -n -10`, load average 45 to 200 | 1.13 | 100% |
+| The same | `nice -n -10`, held to 3 shared cores | 2.2; 4.7 with a relay's death | 15.9% |
+
+The 102 nodes use 1.5 cores at rest under 50 visits a second, and 2.9 while 1,000 services publish
+within 15 s. The delay proxy and the load generator add about 0.8. So publishing takes neither stems
+nor turns from visits. It takes CPU, and shows when there is none left. The delay proxy was suspected
+too, but it has four threads and used 0.6 of a core.
+
+Starvation is not the whole story of the wide loss, because a starved network also does more work. Its
+hosts used 14 s of CPU in the runs that recovered at once, and 52 to 73 s in those that failed, with
+five to eight times the hedges, and its clients made five to seven times the attempts. Stem pools were
+the first suspect. Their reserve grows with the time that a stem takes, so overload enlarges it, and
+each doubt about a relay then discards part of it. These are the shares visited within 30 s, with all
+nodes held to 3 cores from the moment of the loss:
+
+| Pools | Runs |
+|---|---|
+| Unchanged | 99.7%, 38%, 3%, 100% |
+| No reserve for 2 s after any late answer | 100%, 100%; 14% on 2 cores |
+| That, and no doubts then either | 100% |
+| No reserve only once late answers have emptied the hedge budget | 100%, 2%, 100%, 100% |
+
+None was kept. The cores were shared with other work, which decided more than the change did. The
+first form looks best, and its hosts built 9,600 stems where the unchanged ones beside it built 28,600.
+But one late answer would stop a busy client's reserve, and that cost was not measured. The last form
+left `bench/everyday/measure mixed` as it was, and still collapsed once, with 17,000 hedges by hosts.
+The next thing to try is a limit on a host's dials in flight, on cores that nothing else uses. Dials
+are now spaced by the clock, whether or not the earlier ones have finished.
+
+In one starved run, four visits to live services got `not_found` just after the rollover. Presumably
+their host had not yet published for the new period, and a visit does not look in the last one when the
+new arc is sure that it has nothing. [The directory's costs](directory-costs.md) has the reason.
