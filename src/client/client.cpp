@@ -1,6 +1,7 @@
 #include "client/client.h"
 
-#include <sched.h>
+#include <sys/resource.h>
+#include <unistd.h>
 
 #include <nlohmann/json.hpp>
 
@@ -17,11 +18,7 @@ constexpr std::size_t kMostFloors = 1 << 16;
 
 std::shared_ptr<Workers> make_solver(Loop& loop) {
   auto solver = std::make_shared<Workers>(loop, 1);
-  const auto step_aside = [] {
-    const sched_param none{};
-    sched_setscheduler(0, SCHED_IDLE, &none);
-  };
-  solver->run(step_aside, [] {});
+  solver->run([] { setpriority(PRIO_PROCESS, gettid(), PRIO_MAX - 1); }, [] {});
   return solver;
 }
 
