@@ -16,7 +16,7 @@ The host holds an answer back until the introduction's turn comes, so the flow c
 host, an idle service needs no refill messages, and a frozen host shows as an answer owed. A power of
 two is coarse, but it only sets how much of the queue stands at the host, not the throughput.
 
-## One signal for capacity
+## The first signal for capacity
 
 Considered, and not built:
 
@@ -25,7 +25,7 @@ Considered, and not built:
 - **Mean join time.** The visitor names the rendezvous point, so a flooder could stall its own joins
   and talk the host down to nothing.
 
-Built: the *quickest* join of each short round, against the usual. Any queue of the host's own
+Built, and later replaced: the *quickest* join of each short round, against the usual. Any queue of the host's own
 delays every join, and a visitor can delay only its own. The backend is the exception, since it is
 dialled after the join; it has its own test (connections left pending), and answers busy.
 
@@ -73,8 +73,83 @@ short of CPU, every join is slow, the host takes the delay for its own, and it c
 floor while it sits idle. The clients that it turns away then retry and solve puzzles, which keeps the
 relays slow. Three things were changed: a cut goes to no less than a third (one round had gone from
 128 to 8), the floor adopts a slow network as usual sooner, and solvers run at the lowest priority.
-They did not end the collapse. The next thing to try is to cut only when the round trip to the host's
-own guard has grown too, since that holds the host's queues and nobody else's.
+They did not end the collapse.
+
+## Timing stems in place of joins
+
+A join crosses a middle and a rendezvous point, which are not the host's to worry about. Its CPU, its
+link and its guard all lie on the first hop of a stem, and its vanguards on the second. No visitor
+can delay either. Three forms were tried in the simulation:
+
+| Form | Result |
+|---|---|
+| First hop, and whole joins with a loose allowance | With 1.2 s added beyond the guard, half the offered visits were served. Rounds ended before any join had, so the cuts never ran long enough to be judged |
+| The same, with rounds that wait for a join | Behind slow vanguards the queue reached 88 s. Slots are released after a time, so the window became a rate, and the backlog was then excused as somebody else's |
+| First and second hops, and slots held for four times what those predict | Queue at the vanguards 0.3 to 0.4 s. With 0.3 or 1.2 s added at the guard or beyond it, the full rate is back within 8 s |
+
+The guard can be slow for reasons of its own too, so each cut is an experiment. Halving the load at
+least halves a queue that the load made. If the delay stays, it is excused and the limit goes back.
+The experiment has a price: 300 to 1,150 busy replies, of 4,800 introductions, in those runs.
+
+A hedge is a second introduction, and a visitor hedges after about 150 ms of extra wait. So any queue
+at a host would multiply its load. A point now says `crowded`, and the visitor waits 2 s longer. This
+came from reading the code; it was not measured apart from the rest.
+
+## On real processes, on a machine of their own
+
+From `bench/flood/measure`, as p50 and p95 of honest visits in seconds. A calm visit takes 0.94. The
+first two rows are single runs of 9 to 15 s, and the flood of the first reached only 6,000 a second.
+
+| | `fivefold` | `pulses` | `fifth` | The neighbour in `fivefold` |
+|---|---|---|---|---|
+| Stems timed | 4.2, 5.0 | 3.8, 5.2 | 2.4, 4.1 | 1.07, 1.11 |
+| And full when the loop has no idle time | 1.9, 2.6 | 1.7, 3.3 | 2.6, 4.0 | 1.57, 1.70 |
+| And 8 starts in a turn, not 32 (worst of three) | 1.35, 1.9 | 0.95, 1.6 | 1.4, 2.1 | 1.05, 1.19 |
+
+We had assumed that a host at 100% of a core shows delay. It did not: the cap on starts in one turn
+of the loop was the real limit, the first hop stayed quick, and the host never said full. So points
+queued the unpaid for their whole 2.5 s. The simulation has no loop, and could not have shown it.
+
+The second fault was two constants in two files. A turn started up to 32 joins and 16 stems, so a
+saturated host had no stem ready, and under a throttle each turn took a whole cycle.
+
+The load tool had faults of its own. With two puzzles in hand for each thread, and its loop
+saturated, it paid for 304 introductions in 12 s. And up to one in a thousand ended in a refusal,
+which stopped once the tool waited for its rendezvous to be built before introducing.
+
+## What limits a crowd
+
+The goals of 100,000 visits a minute on one core and 240,000 on four are missed; `docs/flood.md` has
+the runs. A profile of the host's core, saturated by joins:
+
+| | Share |
+|---|---|
+| X25519 agreements (OpenSSL's ladder) | 60% |
+| Key pairs (libsodium's table) | 16% |
+| `malloc` | 2% |
+| SHA-256 | 1.4% |
+| Everything else, of which nothing reaches 1% | 20% |
+
+A join took about 0.8 ms on that machine with its other cores busy, so the curve alone uses the whole
+0.6 ms that the goal allows. Four hops and the end-to-end handshake take ten agreements and five key
+pairs, and nothing in admission can change that. What could:
+
+- Eight agreements at once with AVX-512, since a busy host always has eight waiting. We found no such
+  library in Debian 12, and do not write curve arithmetic.
+- No static agreement with the guard, whose link has already proved who it is. That is one agreement
+  of ten, and would help the guard too. It changes the circuit protocol, and was not tried.
+
+Four cores cannot be judged on one machine. At 4,000 a second the other 28 CPUs were full while the
+host used 0.11 of a core. The guard is the next limit: its one thread used about 0.4 of a core at
+1,250 joins a second, with its share of the flood.
+
+Past capacity, fewer visits finish than the host could serve: 920 a second at an offer of 1,450, and
+490 at 1,667. We did not separate the causes. Visitors' puzzles fill every idle CPU of the test
+machine, and a visitor that has waited 2 s introduces itself at a second point, so the host may join
+both. Running the solvers under `SCHED_IDLE` in place of nice 19 did not end it, and was taken back;
+the flood figures were measured while it was in. On a machine whose CPUs are already full, a crowd of
+834 a second still falls to about 200, with the host at a third of a core: there its load really does
+slow its guard, and each busy reply costs the network another circuit.
 
 ## The point sets the price
 
@@ -93,7 +168,7 @@ can know sooner.
 
 ## Known weaknesses
 
-- Delay in the rest of the network is taken for the host's own, as above.
+- A cut is judged by one round, so a machine that is starved in bursts still makes the limit wander.
 - A lane belongs to a point, not to a service, so that a point that lies about work gains nothing
   over the others. A service with seven points thus gets more turns than a busy neighbour with three.
 - The limit is shared by a host's services, so someone who floods one and times another can tell
