@@ -2,6 +2,7 @@
 
 #include <sys/resource.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "service/listening.h"
@@ -9,8 +10,9 @@
 namespace lh {
 namespace {
 
-// Visits that come together share one look.
+// Each visit gets a look of its own, until they come faster than this for longer than a burst.
 constexpr Duration kLookGap = 10ms;
+constexpr Duration kLookBurst = 20 * kLookGap;
 constexpr Duration kProbeGap = 2s;
 constexpr Duration kSlowDial = 500ms;
 constexpr Duration kLongestDial = 7s;
@@ -48,12 +50,12 @@ Backend::Backend(Loop& loop, SocketAddress address)
 }
 
 bool Backend::is_up() {
-  if (loop_.now() - looked_ >= kLookGap) look();
+  if (looks_paid_until_ < loop_.now() + kLookBurst) look();
   return up_;
 }
 
 void Backend::look() {
-  looked_ = loop_.now();
+  looks_paid_until_ = std::max(looks_paid_until_, loop_.now()) + kLookGap;
   const bool seen = seen_listening(address_);
   if (seen) {
     unseen_ = false;

@@ -33,7 +33,7 @@ class Backend {
   bool up_ = true;
   // The kernel has not shown it since it came up, so its silence means nothing.
   bool unseen_ = true;
-  Time looked_{};
+  Time looks_paid_until_{};
   std::size_t slow_dials_ = 0;
   std::unique_ptr<Socket> probe_;
   Timer next_probe_;
