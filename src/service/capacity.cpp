@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kShortestRound = 100ms;
 constexpr Duration kLongestRound = 500ms;
 constexpr Duration kSaturatedFor = 3s;
+// A pool goes on building stems for the load that it last saw, so a cut takes time to tell.
+constexpr Duration kLeastRetreat = 2s;
 // An excuse fades, so that a mistaken one does no lasting harm.
 constexpr Duration kExcuseMemory = 60s;
 
@@ -118,7 +120,7 @@ void Capacity::cut(const Gauge& worst) {
   if (retreat_ && retreat_->gauge != &worst) retreat_.reset();
   // Half the load would have left at most half of a queue that it had made.
   if (retreat_ && (2 * limit_ <= retreat_->from || limit() <= kLeast) &&
-      strain > 0.75 * retreat_->strain) {
+      strain > 0.75 * retreat_->strain && round_->began - retreat_->began > kLeastRetreat) {
     for (Gauge& gauge : gauges_) {
       if (gauge.strain() > 1) gauge.excused = gauge.quickest - *gauge.usual;
     }
@@ -130,7 +132,7 @@ void Capacity::cut(const Gauge& worst) {
   const double surplus = (strain - 1) * in_seconds(worst.allowance());
   const double share = (retreat_ ? 0.7 : 0.9) * (1 - surplus / in_seconds(join_));
   const auto running = static_cast<double>(round_->most_running);
-  if (!retreat_) retreat_ = Retreat{&worst, running};
+  if (!retreat_) retreat_ = Retreat{&worst, round_->began, running};
   retreat_->strain = std::max(retreat_->strain, strain);
   limit_ = std::max(share * running, limit_ / 3);
 }

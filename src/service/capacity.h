@@ -65,6 +65,7 @@ class Capacity {
   // Cuts in a row for one gauge: how many ran before the first, and the worst strain since.
   struct Retreat {
     const Gauge* gauge = nullptr;
+    Time began;
     double from = 0;
     double strain = 0;
   };
