@@ -117,6 +117,23 @@ The load tool had faults of its own. With two puzzles in hand for each thread, a
 saturated, it paid for 304 introductions in 12 s. And up to one in a thousand ended in a refusal,
 which stopped once the tool waited for its rendezvous to be built before introducing.
 
+## Behind a slow guard
+
+With every relay held to 4 MB/s, a flood of 1,400 a second showed the experiment's weak point. A stem
+pool goes on building for the peak that it last saw, so halving the joins did not halve the traffic.
+The host excused its own queue and restored the limit, and introductions began to be answered gone.
+
+| Rule for an excuse | Gone, of 21,000 | Honest visits served, of 750 |
+|---|---|---|
+| The load is halved and the delay stays | 17,759 | 710 |
+| And the delay has stopped growing (dropped) | 12,323 | 644 |
+| In place of that, the cuts have lasted 2 s (kept) | 0, 0, 3,460 | 750, 750, 735 |
+
+So it is better and not cured; we have not traced the remaining case. At 2 MB/s, under the first rule,
+only half the honest visits were served, and 42% of the flood got no reply in 12 s, perhaps because the
+tool's own guards were full. Tying the pool's size to the limit on joins is the next thing to try. The
+figures for a host short of CPU were measured before the 2 s rule.
+
 ## What limits a crowd
 
 The goals of 100,000 visits a minute on one core and 240,000 on four are missed; `docs/flood.md` has
