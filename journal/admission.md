@@ -164,9 +164,10 @@ Past capacity, fewer visits finish than the host could serve: 920 a second at an
 490 at 1,667. We did not separate the causes. Visitors' puzzles fill every idle CPU of the test
 machine, and a visitor that has waited 2 s introduces itself at a second point, so the host may join
 both. Running the solvers under `SCHED_IDLE` in place of nice 19 did not end it, and was taken back;
-the flood figures were measured while it was in. On a machine whose CPUs are already full, a crowd of
-834 a second still falls to about 200, with the host at a third of a core: there its load really does
-slow its guard, and each busy reply costs the network another circuit.
+the flood figures were measured while it was in. On a shared machine a crowd of 834 a second still
+falls to about 200, with the host at a third of a core and no CPU left idle. Our guess is that the
+puzzles and retries slow the guard, which keeps the host full. So the collapse on a starved machine is
+not cured. It needs a run with the clients on machines of their own.
 
 ## The point sets the price
 
