@@ -11,6 +11,7 @@ endif()
 
 include(cmake/Flags.cmake)
 include(cmake/Libraries.cmake)
+include(cmake/Precompiled.cmake)
 include(cmake/Layers.cmake)
 
 # Each layer can include only what it lists here, and what those list.

@@ -1,6 +1,9 @@
 find_package(GTest REQUIRED)
 find_library(RAPIDCHECK_ARCHIVE librapidcheck.a REQUIRED)
 
+precompile(test_headers <gtest/gtest.h>)
+target_link_libraries(test_headers PRIVATE GTest::gtest)
+
 # One program for each folder of tests/unit, named after the layer that it tests.
 file(GLOB folders CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}/unit unit/*)
 foreach(name ${folders})
@@ -9,6 +12,7 @@ foreach(name ${folders})
   target_include_directories(${name}_test PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
   target_compile_definitions(${name}_test PRIVATE LH_VECTORS="${PROJECT_SOURCE_DIR}/../shared/vectors")
   target_link_libraries(${name}_test PRIVATE ${name} GTest::gmock_main ${RAPIDCHECK_ARCHIVE})
+  target_precompile_headers(${name}_test REUSE_FROM test_headers)
   add_test(NAME ${name} COMMAND ${name}_test)
 endforeach()
 
