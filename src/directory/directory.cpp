@@ -51,7 +51,7 @@ void Directory::review_seat(const wire::ArcName& arc, Seat& seat) {
   if (seat.sure || !seating || seating->generation < mark.generation) return seat.catch_up.reset();
   if (seat.catch_up && seat.catch_up->generation() == seating->generation) return;
   seat.catch_up = std::make_unique<CatchUp>(context_, *seating);
-  seat.catch_up->on_sure = [this, &seat] {
+  seat.catch_up->on_sure = [&seat] {
     seat.sure = true;
     seat.catch_up.reset();
   };
