@@ -54,7 +54,7 @@ def cut_late(*nodes):
 
 SOUND = [
     {"kind": "network", "start": 0, "end": 0, "period": 60, "k": 3},
-    *({"kind": "sure", "start": 0, "end": 90, "relay": seat} for seat in "abcdefgh"),
+    *({"kind": "sure", "start": 0, "end": 80, "relay": seat} for seat in "abcdefgh"),
     publish(1, 1),
     publish(3, 2),
     visit(),
@@ -62,6 +62,8 @@ SOUND = [
 # The next period's descriptor is acknowledged, and the client is seen to have run for long.
 NEXT_FOUND = {"period": 1, "directories": list("defgh")}
 NEXT = [fetch(10, 2), publish(40, 1, list("defgh"), period=1)]
+# No relay was sure for the 3 s before this one, so a new client's time may be 13 s behind.
+BACK = [{"kind": "sure", "start": 83, "end": 200, "relay": "a"}]
 PLANTED = {
     "an old revision": ([fetch(20, 1)], "old_revision"),
     "an old revision while the new one is under way": ([fetch(3.5, 1)], None),
@@ -103,6 +105,10 @@ PLANTED = {
     "the last period's, to a new client": ([*NEXT, fetch(65, 2, run="2")], None),
     "the same after 10 s": ([*NEXT, fetch(71, 2, run="2")], "failed_fetch"),
     "an expired descriptor": ([fetch(10, 2), fetch(77, 2)], "expired"),
+    "the same, to a new client": ([BACK[0] | {"start": 80}, fetch(87, 2)], "expired"),
+    "the same, after the whole network was down": ([*BACK, fetch(87, 2)], None),
+    "the same, later than that explains": ([*BACK, fetch(89, 2)], "expired"),
+    "the same, to a client that ran on": ([*BACK, fetch(10, 2), fetch(87, 2)], "expired"),
     "a changed byte": ([visit(request="other")], "wrong_bytes"),
     "another service's page": ([visit(tag=8)], "wrong_bytes"),
     "a clean end too early": ([visit(length=0, digest="e3b0c44298fc1c14")], "wrong_bytes"),

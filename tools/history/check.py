@@ -80,6 +80,14 @@ class Seats:
             for seats in (each.get("directories") or each["acknowledged_by"] for each in answers)
         )
 
+    def outage(self, start: float, end: float) -> float:
+        """For how many of those seconds no relay at all was sure."""
+        missing, reached = 0.0, start
+        for since, until in sorted(span for spans in self._spans.values() for span in spans):
+            missing += max(0.0, min(since, end) - reached)
+            reached = max(reached, min(until, end))
+        return missing + max(0.0, end - reached)
+
     def _sure(self, relay: str, during: Event) -> bool:
         spans = self._spans[relay]
         index = bisect.bisect(spans, [during["start"], math.inf])
@@ -152,7 +160,8 @@ class Check:
                 yield Violation("old_period", fetch, acks[0])
 
     def _judge_result(self, fetch: Event) -> Iterator[Violation]:
-        if self._least_time(fetch) >= self._expiry(version(fetch)[0]):
+        overdue = self._least_time(fetch) - self._expiry(version(fetch)[0])
+        if overdue >= 0 and overdue >= self._standstill(fetch):
             yield Violation("expired", fetch)
         floor = self._acknowledged(fetch, version(fetch)[0])
         if floor and version(fetch) < version(floor):
@@ -192,9 +201,16 @@ class Check:
 
     def _least_time(self, fetch: Event) -> float:
         """The earliest that its client's network time can have been when the fetch began."""
+        return start_of(fetch) - self._skew - (TIME_LAG if self._is_new(fetch) else TIME_DOUBT)
+
+    def _standstill(self, fetch: Event) -> float:
+        """While the whole network was down, the newest entry that a new client can get grew old."""
+        now = start_of(fetch)
+        return self._seats.outage(now - SETTLING, now) if self._is_new(fetch) else 0
+
+    def _is_new(self, fetch: Event) -> bool:
         first = self._first_fetches[fetch["client"], fetch["run"]]
-        new = not fetch["run"] or fetch["start"] < first + SETTLING
-        return start_of(fetch) - self._skew - (TIME_LAG if new else TIME_DOUBT)
+        return not fetch["run"] or start_of(fetch) < first + SETTLING
 
     @staticmethod
     def _memory(fetch: Event) -> object:
