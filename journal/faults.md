@@ -79,6 +79,12 @@ It looked only at the newest acknowledged period, so it owed nothing when that a
 older was well. It did not demand the flag. It did not refuse an expired descriptor. With all of them
 closed, the old history shows that one violation and no other.
 
+The rule for expired descriptors was itself wrong. It assumed that a new client's first entry is at
+most 10 s old, and the next run broke it eight times, just after the whole network had been down for
+9 s. No entries are signed then. The client cannot know: if it went by its wall clock, one that runs
+fast would refuse descriptors that it is owed. So a new client is now excused by the length of the
+outage and no more. That run is reported as it came out under the first rule.
+
 The simulation now also refuses "not found" while the last period's descriptor is in force. A lookup
 that ignores the last period trips this in a written-out test, but in none of 300 random schedules:
 those that cross a rollover begin late enough to publish for both periods at once.
