@@ -63,7 +63,8 @@ time, nodes that hear of rosters late, whole arcs restarting, and a check after 
 quorum that could be formed, not just the one that a fetch happens to hear first. An earlier draft had
 the opposite fault: it wrecked 85% of arcs beyond recovery, and averaged 1.6 acknowledgements a schedule.
 
-Run again at `4bc4702`, the last column was 19, 3, 1 and 6. We have not found why the third fell so far.
+Run again at `4bc4702`, the last column was 19, 3, 1 and 6. The third is no regression: it is
+also 1 at `cfe5884`, the commit that recorded 55. That figure does not reproduce, and should not be trusted.
 
 Each of the six rules also has a scripted schedule, which must pass with the rule and fail without.
 Only those scripts cover the two two-round races.
