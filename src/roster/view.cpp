@@ -14,6 +14,11 @@ constexpr Duration kStaleAfter = 45s;
 constexpr auto kDerivedFor = std::chrono::weeks(1);
 constexpr std::size_t kMostDerived = 8;
 
+std::optional<Period> newest_ring(const Roster& roster) {
+  if (roster.rings().empty()) return std::nullopt;
+  return roster.rings().back()->record().period;
+}
+
 struct StoredRoster {
   static constexpr std::string_view kFormat = "roster 1";
   NetworkClock::Memory clock;
@@ -53,7 +58,7 @@ void RosterView::restore() {
     roster_ = chain_->roster();
     clock_.restore(stored->clock);
     stored_height_ = roster_->height();
-    stored_a_ring_ = !roster_->rings().empty();
+    stored_ring_ = newest_ring(*roster_);
   } catch (const Error& error) {
     log::warning("ignoring the stored roster: {}", error.what());
   }
@@ -176,7 +181,7 @@ bool RosterView::write() {
   }
   disk_failed_ = false;
   stored_height_ = roster_->height();
-  stored_a_ring_ = !roster_->rings().empty();
+  stored_ring_ = newest_ring(*roster_);
   return true;
 }
 
@@ -186,9 +191,9 @@ void RosterView::tick() {
   const auto wait = std::min<Duration>(step - now().time_since_epoch() % step, 30s);
   tick_timer_.start(wait, [this] { tick(); });
 
-  // A first ring is worth keeping at once: with it a node can start while the authorities are down.
-  const bool first = !stored_a_ring_ && !roster_->rings().empty();
-  if (first || scheduler_.now() >= next_store_) {
+  // A new ring is kept at once. A directory that came back without it could neither serve what it
+  // had acknowledged there nor help others catch up, until it had heard from an authority.
+  if (stored_ring_ != newest_ring(*roster_) || scheduler_.now() >= next_store_) {
     next_store_ = scheduler_.now() + kStoreEvery;
     static_cast<void>(write());
   }

@@ -58,8 +58,8 @@ class RosterView {
   // kLongestUpdate bytes. Empty if the peer is not behind.
   Bytes update_from(Height height) const { return chain_->update_from(height); }
 
-  // Returns once the roster is on disk, or false if the disk refuses. It is also stored every
-  // few minutes, and on destruction.
+  // Returns once the roster is on disk, or false if the disk refuses. It is also stored with
+  // each new ring, every few minutes, and on destruction.
   [[nodiscard]] bool store();
 
   // For simulations: takes a roster on trust. `update_from` does not know of it.
@@ -83,7 +83,7 @@ class RosterView {
   std::pair<std::vector<Period>, std::vector<Period>> periods_in_use_;
   bool changed_ = false;
   Height stored_height_ = 0;
-  bool stored_a_ring_ = false;
+  std::optional<Period> stored_ring_;
   Time next_store_{};
   bool disk_failed_ = false;
   Timer tick_timer_;

@@ -148,6 +148,14 @@ TEST_F(View, ServicesOverlapPeriodsAndFallBackOnDerivedRings) {
   EXPECT_FALSE(view_->ring(Period{UINT64_MAX}));
 }
 
+TEST_F(View, EachNewRingOutlivesACrash) {
+  start();
+  fetch();
+  entry_after(30s, {wire::BeginDraw{{after(1)}}, wire::EndDraw{}});
+  clock_.advance(0s);
+  EXPECT_TRUE(RosterView(clock_, network_.file, state_.path())->ring(after(1)));
+}
+
 TEST_F(View, RingsAreStoredOnDemandAndADamagedFileIsIgnored) {
   start();
   fetch();
