@@ -143,3 +143,18 @@ are now spaced by the clock, whether or not the earlier ones have finished.
 In one starved run, four visits to live services got `not_found` just after the rollover. Presumably
 their host had not yet published for the new period, and a visit does not look in the last one when the
 new arc is sure that it has nothing. [The directory's costs](directory-costs.md) has the reason.
+
+## A directory that forgot a ring
+
+The one-minute storm failed once on two cores, with eight `failed_fetch`, 1 to 4 s after a restart of
+the whole network that came 7 s into a period. Fetches gave the last period's descriptor, flagged
+`later_unknown`, though three of the new period's seats said that they were sure of all their arcs.
+Nine relays said so within a second of starting, and the other seven only after 7 s, all together.
+
+A node stored its roster with its first ring, and then every five minutes. So a killed relay came
+back without the newer rings. It was sure of every arc that it knew, did not serve what it had
+acknowledged in the others, and could not help its neighbours catch up, until an authority answered.
+With the authorities down for good, that would have lasted. This is inferred from the history and the
+code; the relays' rosters at that moment were not recorded. A roster is now stored with each new ring.
+
+A relay on an old disk can still lack a ring, and the recorder takes its word that it is sure.
