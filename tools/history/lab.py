@@ -7,9 +7,12 @@ import asyncio
 import itertools
 import json
 import os
+import resource
 import shutil
 import signal
 import subprocess
+import sys
+import tempfile
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
@@ -60,6 +63,11 @@ class Node:
         self._process: subprocess.Popen[bytes] | None = None
         self.disk = Disk(self.state, self.state.with_suffix(".ext4") if lab.ext4 else None)
 
+    @property
+    def pid(self) -> int | None:
+        """While it runs."""
+        return self._process.pid if self._process and self._process.poll() is None else None
+
     def start(self) -> None:
         common = ["--network", str(self._lab.file), "--state", str(self.state)]
         with self.log.open("ab") as log:
@@ -94,13 +102,13 @@ class Node:
         self.signal(signal.SIGSTOP)
         if self._process:
             os.waitid(os.P_PID, self._process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
-        files = {path: path.read_bytes() for path in self._stored()}
+        files = {path: path.read_bytes() for path in self.stored()}
         self.signal(signal.SIGCONT)
         return files
 
     def restore(self, files: dict[Path, bytes]) -> None:
         """Replace all but the keys."""
-        for path in self._stored():
+        for path in self.stored():
             path.unlink()
         for path, content in files.items():
             path.touch(0o600)
@@ -126,7 +134,7 @@ class Node:
         status = await self.until(lambda status: status["services"], START_PATIENCE) or {}
         return {each["address"]: self.tags[each["name"]] for each in status["services"]}
 
-    def _stored(self) -> list[Path]:
+    def stored(self) -> list[Path]:
         return [path for path in self.state.iterdir() if path.is_file()]
 
 
@@ -224,6 +232,20 @@ class Lab:
     def _run(self, *arguments: str | Path) -> str:
         command = [self.program, *arguments]
         return subprocess.run(command, check=True, capture_output=True, text=True).stdout
+
+
+def private_lab(folder: Path | None, round_trip_ms: int = 0, ext4: bool = False) -> Lab:
+    """Restart in new namespaces, where only loopback exists and nothing outlives us."""
+    if os.getpid() != 1:
+        unshare = "unshare --net --pid --fork --kill-child --mount-proc".split()
+        os.execvp(unshare[0], [*unshare, sys.executable, *sys.argv])
+    most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    folder = folder or Path(tempfile.mkdtemp(prefix="history-"))
+    folder.mkdir(parents=True, exist_ok=True)
+    print(f"The history and the logs go to {folder}", file=sys.stderr)
+    program = Path(os.environ.get("LANTERNHOUSE", ROOT / "build/lanternhouse"))
+    return Lab(folder.resolve(), program, round_trip_ms, ext4)
 
 
 def kill(nodes: Iterable[Node]) -> None:

@@ -42,7 +42,7 @@ async def visit(history: History, socks: int, address: str, tag: int, /, **label
             async with asyncio.timeout(PATIENCE):
                 reader, writer = await asyncio.open_connection("127.0.0.1", socks)
                 with closing(writer):
-                    if code := await _connect(reader, writer, address, request):
+                    if code := await connect(reader, writer, address, request):
                         event["outcome"] = f"socks_{code:02X}"
                         return event
                     writer.write(request.encode() + b"\n")
@@ -57,7 +57,7 @@ async def visit(history: History, socks: int, address: str, tag: int, /, **label
     return event
 
 
-async def _connect(
+async def connect(
     reader: asyncio.StreamReader, writer: asyncio.StreamWriter, address: str, user: str
 ) -> int:
     writer.write(b"\x05\x01\x02")
