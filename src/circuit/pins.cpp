@@ -45,13 +45,13 @@ bool PinnedRelays::update(const Roster& roster, WallTime now, Random& random, co
   bool changed = std::erase_if(pins, [&](const Pin& pin) { return pin.expires < now; }) > 0;
   while (pins.size() < rules.count && add()) changed = true;
 
-  while (paid_until + kReplacementCost <= now + kMostSaved * kReplacementCost) {
+  while (replacements.left(now) > 0) {
     const auto lost = std::ranges::find_if(pins, is_lost) - pins.begin();
     const bool replace = lost < std::ssize(pins);
     if (replace && pins.size() > rules.count) {
       pins.erase(pins.begin() + lost);
     } else if ((replace || std::ranges::none_of(pins, is_up)) && add()) {
-      paid_until = std::max(paid_until, now) + kReplacementCost;
+      replacements.spend(now);
       if (replace) pins.erase(pins.begin() + lost);
     } else {
       break;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/allowance.h"
 #include "roster/roster.h"
 
 namespace lh {
@@ -31,8 +32,8 @@ struct PinnedRelays {
   bool contains(const NodeId& id) const;
 
   std::vector<Pin> pins;
-  WallTime paid_until;
-  LH_FIELDS(pins, paid_until)
+  Allowance<WallTime> replacements{kReplacementCost, kMostSaved};
+  LH_FIELDS(pins, replacements)
 };
 
 // All that an origin keeps on disk.

@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 
+#include "base/allowance.h"
 #include "base/hash_map.h"
 #include "link/link.h"
 #include "wire/cell.h"
@@ -108,8 +109,9 @@ class Links {
   std::deque<std::shared_ptr<Link>> line_;
   bool flush_due_ = false;
   Time turn_began_;
-  // Under a bandwidth limit: all that was sent is paid for by then.
-  Time paid_until_;
+  // The cells that may be sent, under a bandwidth limit.
+  static std::optional<Allowance<>> allowance_for(std::uint64_t bandwidth);
+  std::optional<Allowance<>> allowance_ = allowance_for(options_.bandwidth);
   Timer pace_{loop_};
   Timer tidy_{loop_};
   std::list<Listener> listeners_;

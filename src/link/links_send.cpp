@@ -51,16 +51,20 @@ std::size_t Links::write_round(std::size_t most, std::size_t each) {
   return sent;
 }
 
+std::optional<Allowance<>> Links::allowance_for(std::uint64_t bandwidth) {
+  if (bandwidth == 0) return std::nullopt;
+  const Duration each = Duration(1s) * FrameStream::frame_size(1) / bandwidth + 1ns;
+  return Allowance(each, std::max<std::int64_t>(kBurst / each, 4));
+}
+
 void Links::flush() {
   flush_due_ = true;
   turn_began_ = loop_.now();
   Duration wait{};
-  if (options_.bandwidth == 0) {
+  if (!allowance_) {
     write_round(SIZE_MAX, kBatchCells);
   } else {
-    const Duration each = Duration(1s) * FrameStream::frame_size(1) / options_.bandwidth + 1ns;
-    paid_until_ = std::max(paid_until_, turn_began_ - std::max(kBurst, 4 * each));
-    const auto most = static_cast<std::size_t>(std::max(turn_began_ - paid_until_, 0ns) / each);
+    const std::size_t most = allowance_->left(turn_began_);
     // Quiet channels on every link go first, but leave a share for bulk.
     const std::size_t quiet_share = most - most / 8;
     std::size_t sent = 0;
@@ -71,8 +75,8 @@ void Links::flush() {
       const std::size_t fair = (most - sent) / line_.size();
       sent += write_round(most - sent, std::clamp(fair, kLimitedCellsPerTurn, kBatchCells));
     }
-    paid_until_ += each * static_cast<Duration::rep>(sent);
-    wait = std::max(kTick, paid_until_ + each - turn_began_);
+    allowance_->spend(turn_began_, sent);
+    wait = std::max(kTick, allowance_->wait(turn_began_));
   }
   keep_to_budget();
   flush_due_ = !line_.empty() && wait == 0ns;

@@ -10,9 +10,6 @@
 namespace lh {
 namespace {
 
-// Each visit gets a look of its own, until they come faster than this for longer than a burst.
-constexpr Duration kLookGap = 10ms;
-constexpr Duration kLookBurst = 20 * kLookGap;
 constexpr Duration kProbeGap = 2s;
 constexpr Duration kSlowDial = 500ms;
 constexpr Duration kLongestDial = 7s;
@@ -50,12 +47,12 @@ Backend::Backend(Loop& loop, SocketAddress address)
 }
 
 bool Backend::is_up() {
-  if (looks_paid_until_ < loop_.now() + kLookBurst) look();
+  if (looks_.left(loop_.now()) > 0) look();
   return up_;
 }
 
 void Backend::look() {
-  looks_paid_until_ = std::max(looks_paid_until_, loop_.now()) + kLookGap;
+  looks_.spend(loop_.now());
   const bool seen = seen_listening(address_);
   if (seen) {
     unseen_ = false;

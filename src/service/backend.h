@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/allowance.h"
 #include "link/socket.h"
 
 namespace lh {
@@ -33,7 +34,8 @@ class Backend {
   bool up_ = true;
   // The kernel has not shown it since it came up, so its silence means nothing.
   bool unseen_ = true;
-  Time looks_paid_until_{};
+  // Each visit gets a look of its own, until they come faster than this.
+  Allowance<> looks_{10ms, 20};
   std::size_t slow_dials_ = 0;
   std::unique_ptr<Socket> probe_;
   Timer next_probe_;

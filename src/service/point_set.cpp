@@ -76,10 +76,7 @@ void PointSet::replace_failed() {
   const Time now = context_.scheduler.now();
   points_.remove_if([&](const Entry& entry) {
     if (!context_.network.is_up(entry.point.relay())) return true;
-    if (!entry.point.failing()) return false;
-    const Time whole = std::max(allowance_whole_, now) + kReplacementGap;
-    if (whole - now > kMostReplacements * kReplacementGap) return false;
-    allowance_whole_ = whole;
+    if (!entry.point.failing() || !replacements_.try_spend(now)) return false;
     if (shunned_.size() == kMostShunned) shunned_.erase(shunned_.begin());
     shunned_.push_back(entry.point.relay());
     return true;

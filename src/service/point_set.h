@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "base/allowance.h"
 #include "base/rate.h"
 #include "service/point.h"
 
@@ -63,8 +64,7 @@ class PointSet {
   std::vector<ListedPoint> listed_;
   // The last few that failed, which are picked again only if there is nothing else.
   std::vector<NodeId> shunned_;
-  // When the allowance of replacements will be whole again.
-  Time allowance_whole_{};
+  Allowance<> replacements_{kReplacementGap, kMostReplacements};
 
   Rate arrivals_{2s};
   Time load_began_{};
