@@ -7,39 +7,18 @@
 #include "client/http_proxy.h"
 #include "client/socks.h"
 #include "fuzz.h"
+#include "support/fake_pipe.h"
 #include "unit/client/support.h"
 
 namespace lh::fuzz {
 namespace {
 
-struct Application final : Pipe {
-  Transfer read(MutableBytes into) override {
-    const std::size_t size = std::min({into.size(), unread.size(), piece});
-    std::copy_n(unread.begin(), size, into.begin());
-    unread = unread.subspan(size);
-    return {size == 0 ? Transfer::kEnded : Transfer::kDone, size};
-  }
-  Transfer write(ByteSpan bytes) override {
-    require(!shut, "nothing is written after the end");
-    return {Transfer::kDone, std::min(bytes.size(), piece)};
-  }
-  void when_readable(Task /*task*/) override {}
-  void when_writable(Task /*task*/) override {}
-  void shut_down_writing() override { shut = true; }
-  void when_reset(Task /*task*/) override {}
-  void finish() override {}
-
-  ByteSpan unread;
-  std::size_t piece = 1;
-  bool shut = false;
-};
-
 template <class Speaker>
 void dialect(Input input) {
-  auto application = std::make_unique<Application>();
+  auto application = std::make_unique<FakePipe>();
   const std::size_t piece = application->piece = 1 + input.byte();
   const std::string_view request = text_of(input.piece());
-  application->unread = input.piece();
+  application->unread = text_of(input.piece());
   Speaker speaker;
   Speaker at_once;
   Heard heard = feed(speaker, request, piece);
@@ -51,11 +30,13 @@ void dialect(Input input) {
 
   (void)speaker.acceptance();
   (void)speaker.refusal({Fault::kBusy, std::string(request)});
+  const FakePipe& seen = *application;
   const auto pipe = speaker.filter(std::move(application), heard.left, 0);
   for (ByteArray<100> block{}; pipe->read(block).status == Transfer::kDone;) {
   }
   for (ByteSpan response = input.rest(); !response.empty();) {
     const Transfer moved = pipe->write(response.first(std::min(piece, response.size())));
+    require(!seen.written_after_end, "nothing is written after the end");
     if (moved.status == Transfer::kFailed) return;
     response = response.subspan(moved.size);
   }

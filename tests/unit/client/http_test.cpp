@@ -3,6 +3,7 @@
 
 #include "client/http_proxy.h"
 #include "support.h"
+#include "support/fake_pipe.h"
 
 namespace lh {
 namespace {
@@ -11,34 +12,6 @@ using testing::EndsWith;
 using testing::HasSubstr;
 using testing::Not;
 using testing::StartsWith;
-
-// An application that moves at most `piece` bytes at a time, and blocks every other write.
-struct Application final : Pipe {
-  Transfer read(MutableBytes into) override {
-    const std::size_t size = std::min({into.size(), unread.size(), piece});
-    std::copy_n(unread.begin(), size, into.begin());
-    unread.erase(0, size);
-    return {size == 0 ? Transfer::kEnded : Transfer::kDone, size};
-  }
-  Transfer write(ByteSpan bytes) override {
-    EXPECT_FALSE(shut);
-    blocked = !blocked;
-    if (blocked) return {Transfer::kWouldBlock};
-    received += text_of(bytes).substr(0, piece);
-    return {Transfer::kDone, std::min(bytes.size(), piece)};
-  }
-  void when_readable(Task /*task*/) override {}
-  void when_writable(Task /*task*/) override {}
-  void shut_down_writing() override { shut = true; }
-  void when_reset(Task /*task*/) override {}
-  void finish() override {}
-
-  std::size_t piece = 1;
-  std::string unread;
-  std::string received;
-  bool blocked = false;
-  bool shut = false;
-};
 
 struct Exchanged {
   std::string to_service;
@@ -52,8 +25,8 @@ Exchanged exchange_in(std::size_t piece, const std::string& request, std::string
   const std::size_t early = std::min(request.size(), request.find("\r\n\r\n") + 4 + piece);
   Heard heard = feed(proxy, request.substr(0, early), piece);
   EXPECT_TRUE(heard.destination);
-  auto owned = std::make_unique<Application>();
-  Application& application = *owned;
+  auto owned = std::make_unique<FakePipe>();
+  FakePipe& application = *owned;
   application.piece = piece;
   application.unread = request.substr(early);
   const auto pipe = proxy.filter(std::move(owned), heard.left, 0);
@@ -69,6 +42,7 @@ Exchanged exchange_in(std::size_t piece, const std::string& request, std::string
     moved = pipe->write(bytes_of(response.substr(0, piece)));
     response.remove_prefix(moved.size);
   }
+  EXPECT_FALSE(application.written_after_end);
   return {result.to_service, application.received, application.shut,
           moved.status == Transfer::kFailed};
 }
