@@ -68,6 +68,7 @@ Json Relay::status() const {
               {"authorities", check_in_.status()},
               {"links", links_.link_count()},
               {"circuits", switchboard_.circuits()},
+              {"handshakes", switchboard_.handshakes()},
               {"queued_bytes", links_.held_bytes()},
               {"introduction_points", intro_point_.registrations()},
               {"directory", directory_.status()}};

@@ -39,6 +39,7 @@ void Switchboard::answer(ByteSpan message, std::unique_ptr<Channel> channel) {
   const auto create = wire::decode<wire::Create>(message);
   const DhKey* key = create ? keys_.find(create->key_hint) : nullptr;
   if (key == nullptr) return;
+  ++handshakes_;
   auto handshake = noise::Responder::read(noise::Pattern::kNk, bytes_of(wire::kHopPrologue), *key,
                                           create->handshake);
   if (!handshake) return;

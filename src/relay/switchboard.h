@@ -22,6 +22,8 @@ class Switchboard {
     return forwarders_.size() + bridges_.size() + rendezvous_.waiting();
   }
 
+  std::uint64_t handshakes() const { return handshakes_; }
+
  private:
   void arrive(std::unique_ptr<Channel> channel);
   void answer(ByteSpan message, std::unique_ptr<Channel> channel);
@@ -40,6 +42,7 @@ class Switchboard {
   RendezvousPoint rendezvous_{loop_};
   HashMap<std::uint64_t, std::unique_ptr<LastHop>> errands_;
   std::uint64_t next_errand_ = 0;
+  std::uint64_t handshakes_ = 0;
   Lifetime lifetime_;
 };
 

@@ -20,11 +20,18 @@ constexpr std::uint32_t kChatMessage = 200;
 constexpr Duration kChatPause = 10s;
 // Traffic grows to its rate over this long before it is due in full.
 constexpr Duration kLeadIn = 30s;
+constexpr Duration kStep = 2s;
 
 std::discrete_distribution<std::uint32_t> zipf(std::uint32_t services) {
   std::vector<double> weights;
   for (std::uint32_t rank = 1; rank <= services; ++rank) weights.push_back(std::pow(rank, -kZipf));
   return {weights.begin(), weights.end()};
+}
+
+std::vector<double> read_steps(const Arguments& arguments) {
+  std::vector<double> steps;
+  for (const Setting& step : arguments.all("step")) steps.push_back(read_real(step));
+  return steps;
 }
 
 class Crowd {
@@ -47,6 +54,8 @@ class Crowd {
 
   Time time_at(const Setting& unix_seconds) const;
   void add_client();
+  std::size_t step_at(Time due) const;
+  bool is_offered(Time due);
   void at_rate(double rate, const Act& act);
   void await_next(Timer& timer, Time last, double rate, const Act& act);
   std::string kind_of(std::uint32_t service) const;
@@ -67,6 +76,7 @@ class Crowd {
   const Time born_ = loop_.now();
   const Time begin_;
   const Time end_;
+  const std::vector<double> steps_;
   Client::Options options_;
   Random random_;
   std::discrete_distribution<std::uint32_t> ranks_;
@@ -89,6 +99,7 @@ Crowd::Crowd(Loop& loop, const Arguments& arguments, const NetworkFile& network)
       gap_(Duration(arguments["ramp"].duration()) / size_),
       begin_(time_at(arguments["begin"])),
       end_(begin_ + arguments["duration"].duration()),
+      steps_(read_steps(arguments)),
       options_{.origin = {.network = network, .chain = std::make_shared<Chain>(network)},
                .solvers = make_solver(loop),
                .budget = std::make_shared<SessionBudget>()},
@@ -127,6 +138,15 @@ void Crowd::add_client() {
   }
 }
 
+std::size_t Crowd::step_at(Time due) const {
+  return std::clamp<std::int64_t>((due - begin_) / kStep, 0, std::ssize(steps_) - 1);
+}
+
+bool Crowd::is_offered(Time due) {
+  if (steps_.empty()) return begin_ - due <= random_.between(0s, kLeadIn);
+  return due >= begin_ && std::uniform_real_distribution()(random_) < steps_[step_at(due)];
+}
+
 void Crowd::at_rate(double rate, const Act& act) {
   if (rate == 0) return;
   await_next(timers_.emplace_back(loop_), std::max(born_, begin_ - kLeadIn), rate, act);
@@ -137,7 +157,7 @@ void Crowd::await_next(Timer& timer, Time last, double rate, const Act& act) {
   const Time due = last + scaled(1s, std::exponential_distribution(rate)(random_));
   if (due >= end_) return;
   timer.start_at(due, [=, this, &timer] {
-    if (begin_ - due <= random_.between(0s, kLeadIn)) act(due);
+    if (is_offered(due)) act(due);
     await_next(timer, due, rate, act);
   });
 }
@@ -163,6 +183,7 @@ void Crowd::ask(Errand& errand, Time due, std::uint32_t size) {
   errand.due = due;
   errand.key.slice =
       slice_of(loop_.wall() - std::chrono::floor<std::chrono::milliseconds>(loop_.now() - due));
+  if (!steps_.empty()) errand.key.slice = static_cast<std::int64_t>(step_at(due));
   tally_.start(errand.key);
   errand.reader.ask({random_(), size});
 }
@@ -242,6 +263,8 @@ Command visit_command() {
        {"dead", "RATE", "Visits a second to addresses that nobody runs", Option::kValue, "0"},
        {"flooded", "RATE", "Visits a second to the flooded service", Option::kValue, "0"},
        {"chats", "N", "Streams kept open, with a message about every 10 s", Option::kValue, "0"},
+       {"step", "SHARE", "The share of the rates for each 2 s from the beginning, counted apart",
+        Option::kList},
        {"cut-hosts", "N", "Count visits to the last N hosts apart", Option::kValue, "0"}});
   return {
       .name = "visit",
