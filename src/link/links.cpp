@@ -118,7 +118,8 @@ void Links::admit(std::unique_ptr<Socket> socket) {
 
 void Links::remember(Link& link) {
   silent_.erase(*link.peer());
-  by_peer_.try_emplace(*link.peer(), &link);
+  // Our own dial may be stuck in the outage that this link shows to be over.
+  if (established_link(*link.peer()) == nullptr) by_peer_[*link.peer()] = &link;
 }
 
 void Links::forget(Link& link, Link::Cause cause) {
@@ -133,7 +134,9 @@ void Links::forget(Link& link, Link::Cause cause) {
   for (const auto& [twin, owner] : links_) {
     if (twin->peer() != link.peer() || !twin->established()) continue;
     by_peer_.try_emplace(*link.peer(), twin);
-    twin->probe([](bool /*alive*/) {});
+    twin->probe([this, peer = *link.peer()](bool alive) {
+      if (alive) silent_.erase(peer);
+    });
   }
 }
 

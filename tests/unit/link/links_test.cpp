@@ -234,6 +234,52 @@ TEST_F(LinksTest, BothLinksGoWhenRelaysDialledEachOtherAndOneFreezes) {
   EXPECT_TRUE(run_until(loop_, [&] { return live.links.link_count() == 0; }));
 }
 
+// After a partition, one of two links to a peer may be stuck while the other works.
+class StuckAndWorkingLink : public LinksTest {
+ protected:
+  StuckAndWorkingLink() {
+    working_.serve(Topic::kCircuit, [this](std::unique_ptr<Channel> /*channel*/) { ++circuits_; });
+  }
+  bool peer_dials() {
+    Caller caller(working_, live_.peer);
+    caller.send({});
+    return run_until(loop_, [&] { return !caller.received.empty(); });
+  }
+  bool circuit_arrives() {
+    Caller circuit(live_.links, stuck_.peer, Topic::kCircuit);
+    circuit.send({});
+    return run_until(loop_, [&] { return circuit.closed; }) && circuits_ == 1;
+  }
+
+  Loop own_loop_;
+  Echo stuck_{own_loop_};
+  Links working_{loop_, {.identity = stuck_.key}};
+  Echo live_{loop_};
+  int circuits_ = 0;
+};
+
+TEST_F(StuckAndWorkingLink, ThePeerIsNotHeldSilentOnceTheStuckOneIsGone) {
+  Caller first(live_.links, stuck_.peer);
+  first.send({});
+  ASSERT_TRUE(run_until(loop_, [&] {
+    run_for(own_loop_, 1ms);
+    return !first.received.empty();
+  }));
+  ASSERT_TRUE(peer_dials());
+  live_.links.probe(stuck_.peer, [](bool /*alive*/) {});
+  ASSERT_TRUE(run_until(loop_, [&] { return first.closed; }));
+  std::optional<bool> alive;
+  live_.links.probe(stuck_.peer, [&](bool answered) { alive = answered; });
+  ASSERT_TRUE(run_until(loop_, [&] { return alive == true; }));
+  EXPECT_TRUE(circuit_arrives());
+}
+
+TEST_F(StuckAndWorkingLink, CircuitsDoNotWaitForAStuckDial) {
+  live_.links.probe(stuck_.peer, [](bool /*alive*/) {});
+  ASSERT_TRUE(peer_dials());
+  EXPECT_TRUE(circuit_arrives());
+}
+
 TEST_F(LinksTest, ProbingAnAddressLeavesNoLinkBehind) {
   Echo echo(loop_);
   std::optional<bool> alive;
