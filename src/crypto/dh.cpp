@@ -2,13 +2,9 @@
 
 #include <sodium.h>
 
-// The two libraries' quickest X25519, which their static archives export but their headers offer
-// only behind slower calls. A unit test compares both with libsodium's public functions.
+// libsodium's portable code makes public keys from a table, in half the time of the ladder that
+// 1.0.18 picks on x86. The archive exports it but no header does, so a unit test compares the two.
 extern "C" {
-// What OpenSSL's EVP_PKEY_derive runs. Returns 0 if the result is zero.
-int ossl_x25519(std::uint8_t* out, const std::uint8_t* secret, const std::uint8_t* point);
-
-// Makes public keys from a table, in half the time of the ladder that 1.0.18 picks on x86.
 struct SodiumCurve {
   int (*mult)(std::uint8_t* out, const std::uint8_t* secret, const std::uint8_t* point);
   int (*mult_base)(std::uint8_t* out, const std::uint8_t* secret);
@@ -25,7 +21,7 @@ DhKey::DhKey(const Secret& secret) : secret_(secret) {
 
 std::optional<Secret> DhKey::agree(const DhPublic& theirs) const {
   Secret shared;
-  if (ossl_x25519(shared.bytes.data(), secret_.bytes.data(), theirs.bytes.data()) != 1) {
+  if (crypto_scalarmult(shared.bytes.data(), secret_.bytes.data(), theirs.bytes.data()) != 0) {
     return std::nullopt;
   }
   return shared;
