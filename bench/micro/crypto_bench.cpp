@@ -50,7 +50,7 @@ void handshake_at_both_ends(State& state) {
     noise::Initiator initiator({}, relay.public_key());
     const Bytes first = initiator.write(payload).value();
     const auto responder = noise::Responder::read(noise::Pattern::kNk, {}, relay, first).value();
-    return initiator.read(responder.write({}).reply).value().payload;
+    return initiator.read(responder.write({}).value().reply).value().payload;
   });
 }
 BENCHMARK(handshake_at_both_ends);

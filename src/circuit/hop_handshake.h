@@ -6,6 +6,8 @@
 namespace lh {
 
 // The origin's half of the key agreement with one hop. Both steps may run on any thread.
+// Position 0 leaves it to the link to prove who answers, so its Create must go straight onto a link
+// to that relay, and never into an Extend.
 struct HopHandshake {
   // Fails if the relay's key has small order.
   static std::optional<HopHandshake> begin(const DhPublic& key, const wire::HopRequest& request);

@@ -1,7 +1,6 @@
 #include "crypto/noise.h"
 
 #include <algorithm>
-#include <cstdlib>
 
 #include "crypto/sha256.h"
 
@@ -34,15 +33,22 @@ DhPublic read_ephemeral(Symmetric& state, ByteSpan& message) {
   return key;
 }
 
+std::string_view name_of(Pattern pattern) {
+  if (pattern == Pattern::kNn) return "Noise_NN_25519_AESGCM_SHA256";
+  return pattern == Pattern::kNk ? "Noise_NK_25519_AESGCM_SHA256" : "Noise_IK_25519_AESGCM_SHA256";
+}
+
 }  // namespace
 
 Symmetric::Symmetric(Pattern pattern, ByteSpan prologue, const DhPublic& responder) {
-  const std::string_view name =
-      pattern == Pattern::kNk ? "Noise_NK_25519_AESGCM_SHA256" : "Noise_IK_25519_AESGCM_SHA256";
-  std::ranges::copy(bytes_of(name), hash_.bytes.begin());
+  std::ranges::copy(bytes_of(name_of(pattern)), hash_.bytes.begin());
   chain_.bytes = hash_.bytes;
-  mix_hash(prologue);
-  mix_hash(responder.bytes);
+  if (pattern == Pattern::kNn) {
+    Sha256().add(hash_.bytes).add(prologue).add(responder.bytes).finish(hash_.bytes);
+  } else {
+    mix_hash(prologue);
+    mix_hash(responder.bytes);
+  }
 }
 
 void Symmetric::mix_hash(ByteSpan data) { Sha256().add(hash_.bytes).add(data).finish(hash_.bytes); }
@@ -83,26 +89,40 @@ Initiator::Initiator(ByteSpan prologue, const DhPublic& responder, const DhKey* 
   if (own != nullptr) own_ = *own;
 }
 
-// -> e, es [, s, ss]
+Initiator Initiator::unauthenticated(ByteSpan prologue, const DhPublic& responder) {
+  return Initiator(Symmetric(Pattern::kNn, prologue, responder));
+}
+
+// -> e [, es [, s, ss]]
 std::optional<Bytes> Initiator::write(ByteSpan payload, const DhKey& ephemeral) {
   if (ephemeral_) return std::nullopt;
   Bytes message = write_ephemeral(state_, ephemeral);
-  if (!state_.mix_agreement(ephemeral, responder_)) return std::nullopt;
-  if (own_) {
-    state_.encrypt_and_hash(own_->public_key().bytes, message);
-    if (!state_.mix_agreement(*own_, responder_)) return std::nullopt;
+  if (responder_) {
+    if (!state_.mix_agreement(ephemeral, *responder_)) return std::nullopt;
+    if (own_) {
+      state_.encrypt_and_hash(own_->public_key().bytes, message);
+      if (!state_.mix_agreement(*own_, *responder_)) return std::nullopt;
+    }
+    state_.encrypt_and_hash(payload, message);
+  } else {
+    append(message, payload);
+    state_.mix_hash(payload);
   }
-  state_.encrypt_and_hash(payload, message);
   ephemeral_ = ephemeral;
   return message;
 }
 
 std::optional<Responder> Responder::read(Pattern pattern, ByteSpan prologue, const DhKey& own,
                                          ByteSpan message) {
-  if (message.size() < (pattern == Pattern::kNk ? kNkOverhead : kIkOverhead)) return std::nullopt;
+  if (message.size() < (pattern == Pattern::kIk ? kIkOverhead : kKeySize)) return std::nullopt;
   Responder responder(Symmetric(pattern, prologue, own.public_key()));
   Symmetric& state = responder.state_;
   responder.their_ephemeral_ = read_ephemeral(state, message);
+  if (pattern == Pattern::kNn) {
+    state.mix_hash(message);
+    responder.payload_ = copy_of(message);
+    return responder;
+  }
   if (!state.mix_agreement(own, responder.their_ephemeral_)) return std::nullopt;
   if (pattern == Pattern::kIk) {
     const auto key = state.decrypt_and_hash(message.first(kKeySize + kTagSize));
@@ -117,18 +137,16 @@ std::optional<Responder> Responder::read(Pattern pattern, ByteSpan prologue, con
 }
 
 // <- e, ee [, se]
-Responder::Finished Responder::write(ByteSpan payload, const DhKey& ephemeral) const {
+std::optional<Responder::Finished> Responder::write(ByteSpan payload,
+                                                    const DhKey& ephemeral) const {
   Symmetric state = state_;
   Bytes reply = write_ephemeral(state, ephemeral);
-  // An agreement fails with every secret or with none, and both keys have passed one.
-  if (!state.mix_agreement(ephemeral, their_ephemeral_) ||
-      (their_static_ && !state.mix_agreement(ephemeral, *their_static_))) {
-    std::abort();
-  }
+  if (!state.mix_agreement(ephemeral, their_ephemeral_)) return std::nullopt;
+  if (their_static_ && !state.mix_agreement(ephemeral, *their_static_)) return std::nullopt;
   state.encrypt_and_hash(payload, reply);
   Transport transport = state.split();
   std::swap(transport.ciphers.send, transport.ciphers.receive);
-  return {std::move(reply), std::move(transport)};
+  return Finished{std::move(reply), std::move(transport)};
 }
 
 std::optional<Initiator::Finished> Initiator::read(ByteSpan reply) const {

@@ -4,8 +4,9 @@
 #include "crypto/dh.h"
 #include "crypto/hash.h"
 
-// Noise_NK and Noise_IK over 25519, AESGCM and SHA256: two messages, each with a payload. Links,
-// hops and sessions all use this. A copy of a handshake goes on independently of the original.
+// Noise_NK, Noise_IK and Noise_NN over 25519, AESGCM and SHA256: two messages, each with a payload.
+// Links, hops and sessions all use this. A copy of a handshake goes on independently of the
+// original.
 namespace lh::noise {
 
 // What each message adds to its payload.
@@ -13,7 +14,9 @@ inline constexpr std::size_t kNkOverhead = 32 + kTagSize;
 inline constexpr std::size_t kIkOverhead = 32 + 32 + 2 * kTagSize;
 inline constexpr std::size_t kReplyOverhead = 32 + kTagSize;
 
-enum class Pattern { kNk, kIk };
+// NN proves nothing about the responder and hides nothing of the first payload, so it is only for
+// use inside a channel that does both.
+enum class Pattern { kNk, kIk, kNn };
 
 struct Transport {
   CipherPair ciphers;
@@ -21,9 +24,11 @@ struct Transport {
   Digest transcript;
 };
 
-// The specification's SymmetricState. In both patterns each key protects one field at most.
+// The specification's SymmetricState. In these patterns each key protects one field at most.
 class Symmetric {
  public:
+  // NN does not use the responder's key, but ends its prologue with it, so as to name the
+  // responder.
   Symmetric(Pattern pattern, ByteSpan prologue, const DhPublic& responder);
 
   void mix_hash(ByteSpan data);
@@ -45,6 +50,8 @@ class Initiator {
  public:
   // IK if `own` is given, otherwise NK.
   Initiator(ByteSpan prologue, const DhPublic& responder, const DhKey* own = nullptr);
+  // NN.
+  static Initiator unauthenticated(ByteSpan prologue, const DhPublic& responder);
 
   // Call it once. Fails if the responder's key has small order.
   [[nodiscard]] std::optional<Bytes> write(ByteSpan payload,
@@ -57,12 +64,15 @@ class Initiator {
   // A failure changes nothing.
   [[nodiscard]] std::optional<Finished> read(ByteSpan reply) const;
 
-  // A secret that both ends have after the first message, without forward secrecy.
+  // A secret that both ends have after the first message, without forward secrecy. Not with NN.
   Secret early_secret(std::string_view label) const { return state_.secret(label); }
 
  private:
+  explicit Initiator(const Symmetric& state) : state_(state) {}
+
   Symmetric state_;
-  DhPublic responder_;
+  // Nothing with NN.
+  std::optional<DhPublic> responder_;
   std::optional<DhKey> own_;
   std::optional<DhKey> ephemeral_;
 };
@@ -82,8 +92,9 @@ class Responder {
     Bytes reply;
     Transport transport;
   };
-  // Cannot fail: `read` has refused keys of small order.
-  Finished write(ByteSpan payload, const DhKey& ephemeral = DhKey::generate()) const;
+  // Fails on a key of small order, which only NN has not yet met in `read`.
+  [[nodiscard]] std::optional<Finished> write(ByteSpan payload,
+                                              const DhKey& ephemeral = DhKey::generate()) const;
 
  private:
   explicit Responder(const Symmetric& state) : state_(state) {}

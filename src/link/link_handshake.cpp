@@ -67,8 +67,8 @@ void LinkHandshake::answer(noise::Pattern pattern) {
   const auto claimed = wire::decode<NodeId>(responder->payload());
   if (claimed && link_key(*claimed) != responder->their_static()) return finish(std::nullopt);
   auto finished = responder->write({});
-  if (!send(finished.reply)) return finish(std::nullopt);
-  finish(Result{std::move(socket_), std::move(finished.transport.ciphers), claimed});
+  if (!finished || !send(finished->reply)) return finish(std::nullopt);
+  finish(Result{std::move(socket_), std::move(finished->transport.ciphers), claimed});
 }
 
 void LinkHandshake::receive(std::size_t size, const Task& then) {

@@ -11,8 +11,9 @@ LastHop::LastHop(std::unique_ptr<Channel> channel, std::size_t position, noise::
 void LastHop::send(ByteSpan message) {
   if (const auto handshake = std::move(handshake_)) {
     auto finished = handshake->write(message);
-    side_.ciphers = std::move(finished.transport.ciphers);
-    return side_.channel->append_message(finished.reply);
+    if (!finished) return side_.channel->abandon();
+    side_.ciphers = std::move(finished->transport.ciphers);
+    return side_.channel->append_message(finished->reply);
   }
   if (side_.channel->queued() > Window::kMost) return side_.channel->abandon();
   ByteArray<kPayloadSize> piece{};

@@ -40,12 +40,14 @@ void Switchboard::answer(ByteSpan message, std::unique_ptr<Channel> channel) {
   const DhKey* key = create ? keys_.find(create->key_hint) : nullptr;
   if (key == nullptr) return;
   ++handshakes_;
-  auto handshake = noise::Responder::read(noise::Pattern::kNk, bytes_of(wire::kHopPrologue), *key,
-                                          create->handshake);
-  if (!handshake) return;
-  const auto request = wire::decode<wire::HopRequest>(handshake->payload());
   // Anyone can make an identity, so only a listed one shows that a relay came before.
   const bool after_relay = channel->peer() && addresses_(*channel->peer());
+  // An origin's own link has already proved this relay to it.
+  const auto pattern = after_relay ? noise::Pattern::kNk : noise::Pattern::kNn;
+  auto handshake =
+      noise::Responder::read(pattern, bytes_of(wire::kHopPrologue), *key, create->handshake);
+  if (!handshake) return;
+  const auto request = wire::decode<wire::HopRequest>(handshake->payload());
   if (!request || !may_stand_at(request->position, request->role, after_relay)) return;
   if (!std::holds_alternative<wire::Forward>(request->role) &&
       !keys_.first_use(handshake->their_ephemeral())) {

@@ -1,5 +1,7 @@
 #include "session/handshake.h"
 
+#include <cstdlib>
+
 #include "base/random.h"
 #include "wire/codec.h"
 
@@ -133,8 +135,10 @@ HostHandshake::Accepted HostHandshake::accept(const wire::Greeting& greeting) co
   Bytes payload = wire::encode_padded(greeting, wire::kGreetingSize - noise::kReplyOverhead);
   auto finished = noise_.write(payload);
   wipe(payload);
-  return {std::move(finished.reply),
-          {std::move(finished.transport), greeting, hello_.port, follows(hello_.claim)}};
+  // An agreement fails with every secret or with none, and the hello's keys have passed one.
+  if (!finished) std::abort();
+  return {std::move(finished->reply),
+          {std::move(finished->transport), greeting, hello_.port, follows(hello_.claim)}};
 }
 
 Bytes HostHandshake::refuse(const wire::Refusal& refusal) const {

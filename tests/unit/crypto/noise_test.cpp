@@ -35,7 +35,7 @@ void expect_vector(Pattern pattern, const Json& vector) {
                              .value();
   EXPECT_EQ(to_hex(responder.payload()), messages[0]["payload"]);
   auto [reply, far] =
-      responder.write(unhex(messages[1]["payload"]), key_from(vector["resp_ephemeral"]));
+      responder.write(unhex(messages[1]["payload"]), key_from(vector["resp_ephemeral"])).value();
   EXPECT_EQ(to_hex(reply), messages[1]["ciphertext"]);
 
   auto [payload, near] = initiator.read(reply).value();
@@ -78,7 +78,7 @@ TEST_P(NoiseTest, MatchesThePublishedVector) {
 TEST_P(NoiseTest, AddsItsStatedOverheadAndNamesTheCallerOnlyWithIk) {
   EXPECT_EQ(first_.size(), 5 + (mutual() ? kIkOverhead : kNkOverhead));
   const auto responder = receive(first_).value();
-  EXPECT_EQ(responder.write({}).reply.size(), kReplyOverhead);
+  EXPECT_EQ(responder.write({})->reply.size(), kReplyOverhead);
   EXPECT_EQ(responder.their_static(),
             mutual() ? std::optional(caller_.public_key()) : std::nullopt);
 }
@@ -100,7 +100,7 @@ TEST_P(NoiseTest, RefusesAnyChangedOrShortenedFirstMessage) {
 }
 
 TEST_P(NoiseTest, ABadReplyLeavesTheInitiatorReadyForTheRealOne) {
-  const Bytes reply = receive(first_)->write(bytes_of("hi")).reply;
+  const Bytes reply = receive(first_)->write(bytes_of("hi"))->reply;
   for (std::size_t at = 0; at < reply.size(); ++at) {
     Bytes changed = reply;
     changed[at] ^= 0x80;
@@ -119,12 +119,12 @@ TEST_P(NoiseTest, RefusesAnotherKeyPrologueOrPattern) {
 
 TEST_P(NoiseTest, EachAnswerToAReplayHasFreshKeys) {
   const auto responder = receive(first_).value();
-  EXPECT_NE(responder.write({}).transport.transcript, responder.write({}).transport.transcript);
+  EXPECT_NE(responder.write({})->transport.transcript, responder.write({})->transport.transcript);
 }
 
 TEST_P(NoiseTest, RefusesStepsOutOfOrder) {
   EXPECT_FALSE(initiator_.write({}));
-  EXPECT_FALSE(Initiator({}, relay_.public_key()).read(receive(first_)->write({}).reply));
+  EXPECT_FALSE(Initiator({}, relay_.public_key()).read(receive(first_)->write({})->reply));
 }
 
 // The message is well formed for a responder that would carry on after a failed agreement.
@@ -140,12 +140,49 @@ TEST(Noise, RefusesKeysOfSmallOrder) {
   }
 }
 
+Secret filled(std::uint8_t byte) {
+  Secret secret;
+  secret.bytes.fill(byte);
+  return secret;
+}
+
+// The published vectors have no NN. These bytes are from dissononce 0.34.3, a Python library.
+TEST(Noise, NnMatchesAnotherImplementation) {
+  const DhKey relay = DhKey(filled(3));
+  Initiator initiator = Initiator::unauthenticated(bytes_of("test 1"), relay.public_key());
+  const Bytes first = initiator.write(bytes_of("one"), DhKey(filled(1))).value();
+  EXPECT_EQ(to_hex(first),
+            "a4e09292b651c278b9772c569f5fa9bb13d906b46ab68c9df9dc2b4409f8a2096f6e65");
+  const auto responder = Responder::read(Pattern::kNn, bytes_of("test 1"), relay, first).value();
+  EXPECT_EQ(text_of(responder.payload()), "one");
+  auto [reply, far] = responder.write(bytes_of("two"), DhKey(filled(2))).value();
+  EXPECT_EQ(to_hex(reply),
+            "ce8d3ad1ccb633ec7b70c17814a5c76ecd029685050d344745ba05870e587d59"
+            "0be3ad7403e1500c78a2b5a56495a563cb276e");
+  auto [payload, near] = initiator.read(reply).value();
+  EXPECT_EQ(text_of(payload), "two");
+  EXPECT_EQ(to_hex(near.transcript.bytes),
+            "b5a95f1a82ff5b43ee48c1ae5b91a39e78f04da920961c4a98117416dc71552b");
+  expect_transport(
+      {{"payload", "6f7574"}, {"ciphertext", "77fce682e7446e94cd1c0d45f735d925d4929f"}},
+      near.ciphers.send, far.ciphers.receive);
+  expect_transport(
+      {{"payload", "6261636b"}, {"ciphertext", "f0cc08390a97ba1b7eeae7c0ba27e357d0bf89c1"}},
+      far.ciphers.send, near.ciphers.receive);
+}
+
+TEST(Noise, NnRefusesAShortMessageAndAKeyOfSmallOrder) {
+  const DhKey relay = DhKey::generate();
+  EXPECT_FALSE(Responder::read(Pattern::kNn, {}, relay, Bytes(31, 9)));
+  EXPECT_FALSE(Responder::read(Pattern::kNn, {}, relay, Bytes(32)).value().write({}));
+}
+
 RC_GTEST_PROP(Noise, CarriesAnyPayloads, (const Bytes& out, const Bytes& back)) {
   const DhKey relay = DhKey::generate();
   Initiator initiator({}, relay.public_key());
   const auto responder = Responder::read(Pattern::kNk, {}, relay, initiator.write(out).value());
   RC_ASSERT(responder.value().payload() == out);
-  RC_ASSERT(initiator.read(responder->write(back).reply).value().payload == back);
+  RC_ASSERT(initiator.read(responder->write(back)->reply).value().payload == back);
 }
 
 }  // namespace

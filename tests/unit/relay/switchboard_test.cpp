@@ -144,6 +144,33 @@ TEST_F(SwitchboardTest, AnUnlistedIdentityCannotSkipHops) {
   }
 }
 
+TEST_F(SwitchboardTest, AFirstHopsHandshakeIsRefusedAfterARelay) {
+  Watched stem(build({0}, wire::Forward{}));
+  ASSERT_TRUE(answers(stem));
+  const auto first = HopHandshake::begin(nodes_[1]->keys.current(), {0, wire::Forward{}}).value();
+  stem.circuit->send(wire::encode(wire::Extend{false, 0, nodes_[1]->peer.id, first.create}));
+  ASSERT_TRUE(run_until(loop_, [&] { return !stem.messages.empty(); }));
+  EXPECT_EQ(stem.messages[0], wire::encode(wire::Extended{0, std::nullopt}));
+}
+
+TEST_F(SwitchboardTest, AnotherRelayAtTheGuardsAddressGetsNoFirstHop) {
+  Watched watched(
+      std::make_unique<Circuit>(context_, Peer{nodes_[0]->peer.id, nodes_[1]->peer.addresses}));
+  watched.circuit->extend(nodes_[0]->peer.id, nodes_[1]->keys.current(), wire::Forward{});
+  EXPECT_FALSE(answers(watched));
+}
+
+TEST_F(SwitchboardTest, AFirstHopWithAKeyOfSmallOrderIsClosed) {
+  auto first = HopHandshake::begin(nodes_[0]->keys.current(), {0, wire::Forward{}}).value();
+  std::fill_n(first.create.handshake.begin(), sizeof(DhPublic), 0);
+  Conversation talk(links_.open(nodes_[0]->peer, Topic::kCircuit), kMostHopMessage);
+  bool closed = false;
+  talk.on_closed = [&] { closed = true; };
+  talk.on_message = [](ByteSpan /*reply*/) { ADD_FAILURE(); };
+  talk.send(wire::encode(first.create));
+  EXPECT_TRUE(run_until(loop_, [&] { return closed && circuits() == 0; }));
+}
+
 TEST_F(SwitchboardTest, ARelayMayAppearTwiceWhenTheOtherSideNamesIt) {
   for (const int last : {0, 1, 2}) {
     EXPECT_TRUE(answers(Watched(build({0, 1, 2, last}, wire::ToDirectory{}))));
