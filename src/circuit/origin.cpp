@@ -36,7 +36,10 @@ Origin::Origin(Loop& loop, Options options)
   const bool host = options_.kind == Kind::kHost;
   for (const Colour colour : kColours) {
     add_pool(stems_, colour, host ? 6 : 3, false);
-    if (!host) add_pool(rendezvous_, colour, 2, true);
+    if (host) continue;
+    add_pool(rendezvous_, colour, 2, true);
+    stems_.back().on_restock = [&pool = rendezvous_.back()] { pool.restock(); };
+    rendezvous_.back().on_restock = [&pool = stems_.back()] { pool.restock(); };
   }
   context_.on_guard_suspected = [this](const NodeId& guard) { guards_.check(guard); };
   context_.on_guard_timed = [this](const NodeId& id, Duration elapsed) {

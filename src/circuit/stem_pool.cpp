@@ -16,6 +16,12 @@ constexpr int kFailuresTolerated = 8;
 // A second: what is left of one use after about half a minute.
 constexpr double kIdleRate = 0.5;
 constexpr Duration kLongestLeisure = 30s;
+// Circuits that are built together share packets, so a busy pool lays in a stock. It is small,
+// because an older circuit is likelier to cross a relay that has since failed.
+constexpr double kStockSeconds = 4;
+constexpr double kMostStock = 12;
+// So that the request which took a circuit does not wait for the handshakes of the next ones.
+constexpr Duration kHeadStart = 2ms;
 
 }  // namespace
 
@@ -25,12 +31,22 @@ StemPool::StemPool(CircuitContext& context, Random& random, std::size_t least, S
       least_(least),
       source_(std::move(source)),
       pause_(context.loop),
-      leisure_(context.loop) {}
+      leisure_(context.loop),
+      restock_(context.loop) {}
 
 Stem StemPool::take(const NodeId& unwanted_end) {
   demand_.record(context_.loop.now());
+  steady_demand_.count(context_.loop.now());
   context_.hedges.earn();
-  refill();
+  if (ready_.size() <= 1) {
+    refill();
+  } else if (!restock_.running()) {
+    restock_.start(kHeadStart, [this] {
+      if (ready_.size() + building_.size() >= needed()) return;
+      restock();
+      on_restock();
+    });
+  }
   // Finished ones go to the front of `ready_`, and new ones to the back of `building_`.
   for (List* list : {&ready_, &building_}) {
     for (auto entry = list->begin(); entry != list->end();) {
@@ -84,15 +100,24 @@ void StemPool::replace() {
   leisure_.start(random_.between(0s, kLongestLeisure), [this] { refill(); });
 }
 
+// Enough for the peak rate while replacements are built, and half as many again.
+std::size_t StemPool::needed() const {
+  const double seconds = std::clamp(in_seconds(context_.pace.usual(kStemRoundTrips)), 0.05, 1.0);
+  return least_ + static_cast<std::size_t>(1.5 * seconds * demand_.peak_rate(context_.loop.now()));
+}
+
+void StemPool::restock() {
+  const double rate = steady_demand_.per_second(context_.loop.now());
+  stock_ = static_cast<std::size_t>(std::min(kStockSeconds * rate, kMostStock));
+  refill();
+}
+
 void StemPool::refill() {
   if (pause_.running() || std::exchange(refill_due_, true)) return;
   // Deferred, so that the request which took a stem leaves first.
   context_.loop.defer(lifetime_.guard([this] {
     refill_due_ = false;
-    // Enough for the peak rate while replacements are built, and half as many again.
-    const double seconds = std::clamp(in_seconds(context_.pace.usual(kStemRoundTrips)), 0.05, 1.0);
-    const auto wanted = static_cast<std::size_t>(
-        1.5 * seconds * demand_.peak_rate(context_.loop.now()) + static_cast<double>(least_));
+    const std::size_t wanted = needed() + std::exchange(stock_, 0);
     // While builds fail, one turn's worth: the short pause between turns would stand in for the
     // long one after failures, and an offline node would build without rest.
     const std::size_t most = failures_ < kFailuresTolerated ? kMostStems : kStartsPerTurn;

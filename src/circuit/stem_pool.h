@@ -30,6 +30,10 @@ class StemPool {
   void avoid_once(const NodeId& vanguard);
   // Drops the circuits that are no longer sound, or all of them, and builds others.
   void review(bool drop_all = false);
+  // Builds what it lacks, and what a few more seconds of steady demand would use. It does so by
+  // itself when it runs low, and then tells a pool on the same guard that this is a good time.
+  void restock();
+  Callback<> on_restock;
 
   std::size_t ready() const { return ready_.size(); }
   // Whether its circuits have lately been getting built.
@@ -46,6 +50,7 @@ class StemPool {
   using List = std::list<Entry>;
 
   bool idle() const;
+  std::size_t needed() const;
   void replace();
   void refill();
   bool start_one();
@@ -61,6 +66,9 @@ class StemPool {
   const std::size_t least_;
   const Source source_;
   Demand demand_;
+  Rate steady_demand_{10s};
+  // How many the next refill builds beyond its need.
+  std::size_t stock_ = 0;
   List ready_;
   List building_;
   // Overdue, so no longer counted on, but still welcome.
@@ -69,6 +77,7 @@ class StemPool {
   bool works_ = false;
   Timer pause_;
   Timer leisure_;
+  Timer restock_;
   bool refill_due_ = false;
   Lifetime lifetime_;
 };
