@@ -1,0 +1,61 @@
+"""The promises about daemons: what they write down, agree on and recover from."""
+
+from finding import Finding
+from timeline import BLUR, Timeline, grouped, span
+
+
+def no_addresses(timeline: Timeline) -> Finding:
+    finding = Finding()
+    for search in timeline["search"]:
+        finding.judge(search, address_found=search["found"])
+        finding.notes["bytes searched"] += search["bytes"]
+    # A search that cannot find the roster's own addresses proves nothing.
+    finding.cases = sum(search["relays_found"] > 1 for search in timeline["search"])
+    return finding
+
+
+def never_forks(timeline: Timeline) -> Finding:
+    finding = Finding()
+    heads = [status for status in timeline["status"] if "head" in status]
+    for statuses in grouped(heads, "height").values():
+        views = {(status["node"], status["head"]): status for status in statuses}
+        if len(views) > 1:
+            forked = len({head for _, head in views}) > 1
+            finding.judge(statuses[-1] | {"views": sorted(views)}, fork=forked)
+    return finding
+
+
+def recovers(timeline: Timeline) -> Finding:
+    """Each daemon is a case for each calm second."""
+    finding = Finding()
+    end = min(timeline.run["load_ends"], timeline["beat"][-1]["end"] - BLUR)
+    seconds = range(int(timeline.run["start"]), int(end))
+    calm = [now for now in seconds if timeline.is_calm(now, now + 1)]
+    statuses = grouped(timeline["status"], "node")
+    for node in timeline.layout.daemons:
+        healthy = timeline.when(node, "healthy")
+        for now in calm:
+            if node == timeline.layout.flooded and timeline.slowed.touches(now, now + 1):
+                continue
+            unwell = not healthy.covers(now, now + 1)
+            near = [each for each in statuses[node] if now <= span(each)[1]] if unwell else []
+            said = next((each["trouble"] for each in near[:3] if each.get("trouble")), None)
+            finding.judge({"node": node, "start": now, "trouble": said}, unwell=unwell)
+    return finding
+
+
+def never_crashes(timeline: Timeline) -> Finding:
+    finding = Finding(cases=len({status["node"] for status in timeline["status"]}))
+    finding.violations = [("crash", crash) for crash in timeline["crash"]]
+    return finding
+
+
+def complete(timeline: Timeline) -> Finding:
+    """Not a promise, but without it the rest would judge half a record."""
+    finding = Finding()
+    finished = {each["machine"] for each in timeline["finish"]}
+    for machine in range(timeline.layout.size):
+        finding.judge(timeline.run | {"machine": machine}, unfinished=machine not in finished)
+    for outage in timeline.outages:
+        finding.note("seconds cut off" if outage["action"] == "cut" else outage["action"])
+    return finding
