@@ -48,7 +48,12 @@ class LmdbStore::Database {
     flags |= MDB_NOSUBDIR | MDB_NOLOCK | MDB_NOTLS | MDB_NORDAHEAD;
     map_size_ = most_bytes;
     if (const int code = mdb_env_create(&env_)) return code;
-    if (const int code = mdb_env_set_mapsize(env_, most_bytes)) return code;
+    // Erasing needs spare pages, also in a file that was filled under a higher limit.
+    std::error_code missing;
+    const std::size_t held = file_size(file, missing);
+    const bool too_large = !missing && held > most_bytes;
+    const std::size_t mapped = too_large ? held + most_bytes / 4 : most_bytes;
+    if (const int code = mdb_env_set_mapsize(env_, mapped)) return code;
     if (const int code = mdb_env_open(env_, file.c_str(), flags, 0600)) return code;
     if (const int code = renew()) return code;
     MDB_dbi records = kRecords;

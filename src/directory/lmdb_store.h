@@ -11,7 +11,7 @@ namespace lh {
 // at each commit.
 class LmdbStore final : public Store {
  public:
-  // The file never grows past `most_bytes`, a quarter of which is kept free.
+  // Records may fill three quarters of `most_bytes`. The rest is room for erasing.
   LmdbStore(Loop& loop, Path file, std::size_t most_bytes);
   ~LmdbStore() override;
 

@@ -112,6 +112,15 @@ TEST_F(LmdbStoreTest, CanStillEraseWhenItsMapIsFull) {
   EXPECT_TRUE(write(0, 100) || write(0, 100) || write(0, 100));
 }
 
+// LMDB raises a map size that is too small to the size in use, which leaves no page to spare.
+TEST_F(LmdbStoreTest, CanStillEraseAfterItsLimitWasLowered) {
+  open();
+  ASSERT_TRUE(write(0, 8192));
+  open(1 << 22);
+  EXPECT_FALSE(write(8192, 100));
+  EXPECT_TRUE(write(0, 4096, true));
+}
+
 TEST_F(LmdbStoreTest, AfterAFailedSyncGoesOnWithWhatItHad) {
   open();
   ASSERT_TRUE(write(0, 10));
