@@ -40,7 +40,8 @@ class RawAddress {
 
   int family() const { return storage_.ss_family; }
   bool apply(int (*call)(int, const sockaddr*, socklen_t), int descriptor) const {
-    return call(descriptor, reinterpret_cast<const sockaddr*>(&storage_), size_) == 0;
+    if (size_ == 0) errno = ENAMETOOLONG;
+    return size_ > 0 && call(descriptor, reinterpret_cast<const sockaddr*>(&storage_), size_) == 0;
   }
 
  private:
@@ -66,11 +67,10 @@ class RawAddress {
       folder_ = open(path.parent_path().c_str(), O_PATH | O_CLOEXEC);
       name = fmt::format("/proc/self/fd/{}/{}", folder_, path.filename().string());
     }
-    if (name.size() < sizeof raw.sun_path) name.copy(raw.sun_path, name.size());
-    set(raw);
+    if (name.copy(raw.sun_path, sizeof raw.sun_path) < sizeof raw.sun_path) set(raw);
   }
 
-  sockaddr_storage storage_{};
+  sockaddr_storage storage_{.ss_family = AF_UNIX};
   socklen_t size_ = 0;
   int folder_ = -1;
 };

@@ -7,8 +7,10 @@
 #include <list>
 #include <thread>
 
+#include "base/error.h"
 #include "link/socket.h"
 #include "link/workers.h"
+#include "support/temp_folder.h"
 
 namespace lh {
 namespace {
@@ -23,6 +25,18 @@ struct Pair {
   std::unique_ptr<Socket> near;
   std::unique_ptr<Socket> far;
 };
+
+// An empty name would be an abstract socket's, which any user may take.
+TEST(Socket, RefusesANameThatDoesNotFit) {
+  Loop loop;
+  const TempFolder folder;
+  const Path path = folder / std::string(120, 'x');
+  std::error_code outcome;
+  const auto socket = Socket::connect(loop, path, [&](std::error_code error) { outcome = error; });
+  loop.run_ready();
+  EXPECT_EQ(outcome, std::errc::filename_too_long);
+  EXPECT_THROW(Listener(loop, path, [](auto /*accepted*/) {}), Error);
+}
 
 // `run_ready` would never return if the loop kept reporting what nobody waits for.
 TEST(Loop, RestsWhileDataIsUnreadAndReportsItWhenAskedAgain) {
