@@ -36,7 +36,7 @@ const Functions* best_functions(Width widest) {
   const auto has = [](std::uint64_t needed) { return (kFeatures & needed) == needed; };
   // The compiler's test adds that the kernel saves the wider registers.
   if (widest >= Width::kAvx512 && __builtin_cpu_supports("avx512f") &&
-      has(IMB_CPUFLAGS_AVX512 | IMB_FEATURE_VAES | IMB_FEATURE_VPCLMULQDQ)) {
+      has(IMB_CPUFLAGS_AVX512 | IMB_FEATURE_VAES | IMB_FEATURE_VPCLMULQDQ | IMB_FEATURE_GFNI)) {
     return &kAvx512;
   }
   if (widest >= Width::kAvx2 && __builtin_cpu_supports("avx2") && has(IMB_CPUFLAGS_AVX2)) {

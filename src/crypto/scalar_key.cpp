@@ -63,8 +63,8 @@ std::pair<Secret, Secret> expand(const Secret& seed) {
 
 std::optional<ByteArray<32>> multiply(const ByteArray<32>& public_key, const Factor& factor) {
   ByteArray<32> point{};
-  // This call checks the point.
-  if (crypto_scalarmult_ed25519_noclamp(point.data(), clamped(factor).bytes.data(),
+  // This call checks the point, and expects a scalar below the group's order.
+  if (crypto_scalarmult_ed25519_noclamp(point.data(), reduced(clamped(factor).bytes).bytes.data(),
                                         public_key.data()) != 0) {
     return std::nullopt;
   }
