@@ -34,6 +34,16 @@ void sync_parent(const Path& path) {
   if (folder.fd < 0 || fsync(folder.fd) != 0) fail("sync the folder of", path);
 }
 
+// A key is only as safe from a power cut as every folder above it, so each new one is synced.
+void make_folder(const Path& path, mode_t mode) {
+  std::error_code unknown;
+  if (is_directory(path, unknown)) return;
+  if (!path.has_filename()) return make_folder(path.parent_path(), mode);
+  if (!exists(path.parent_path(), unknown)) make_folder(path.parent_path(), 0777);
+  if (mkdir(path.c_str(), mode) == 0) return sync_parent(path);
+  if (const int code = errno; !is_directory(path, unknown)) fail("create", path, code);
+}
+
 bool write_all(int fd, ByteSpan content) {
   while (!content.empty()) {
     const ssize_t size = write(fd, content.data(), content.size());
@@ -43,9 +53,8 @@ bool write_all(int fd, ByteSpan content) {
   return fsync(fd) == 0;
 }
 
-bool write_atomically(const Path& path, ByteSpan content, unsigned rename_flags) {
-  std::string draft = path.string() + ".XXXXXX";
-  const File file(mkostemp(draft.data(), O_CLOEXEC));
+bool put_in_place(const File& file, const std::string& draft, const Path& path, ByteSpan content,
+                  unsigned rename_flags) {
   if (file.fd < 0) fail("write", path);
   if (!write_all(file.fd, content) ||
       renameat2(AT_FDCWD, draft.c_str(), AT_FDCWD, path.c_str(), rename_flags) != 0) {
@@ -73,19 +82,20 @@ std::optional<Bytes> read_file(const Path& path) {
   }
 }
 
-void make_private_folder(const Path& path) {
-  std::error_code code;
-  if (create_directories(path, code)) {
-    permissions(path, std::filesystem::perms::owner_all, code);
-    sync_parent(path);
-  }
-  if (code) fail("create", path, code.value());
+void make_private_folder(const Path& path) { make_folder(absolute(path), 0700); }
+
+// One name for every draft, so that what a crash left of an old key or roster goes with the next.
+void replace_file(const Path& path, ByteSpan content) {
+  const std::string draft = path.string() + ".draft";
+  unlink(draft.c_str());
+  const File file(open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+  put_in_place(file, draft, path, content, 0);
 }
 
-void replace_file(const Path& path, ByteSpan content) { write_atomically(path, content, 0); }
-
 bool create_file(const Path& path, ByteSpan content) {
-  return write_atomically(path, content, RENAME_NOREPLACE);
+  std::string draft = path.string() + ".XXXXXX";
+  const File file(mkostemp(draft.data(), O_CLOEXEC));
+  return put_in_place(file, draft, path, content, RENAME_NOREPLACE);
 }
 
 }  // namespace lh

@@ -16,6 +16,7 @@ std::optional<Bytes> read_file(const Path& path);
 void make_private_folder(const Path& path);
 
 // Both write for the owner alone, all or nothing, and return once the file is on disk.
+// Only one process at a time may replace a given file.
 void replace_file(const Path& path, ByteSpan content);
 // Never overwrites: returns false if the file exists.
 [[nodiscard]] bool create_file(const Path& path, ByteSpan content);

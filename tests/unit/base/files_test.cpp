@@ -53,6 +53,20 @@ TEST_F(FilesTest, AWriteThatRunsOutOfRoomKeepsTheOldContent) {
   EXPECT_EQ(file_count(), 1);
 }
 
+// A draft may hold a key that is later erased.
+TEST_F(FilesTest, TheDraftOfAKilledWriterDoesNotOutliveTheNextWrite) {
+  const auto die_while_writing = [&] {
+    const rlimit tight{1000, 1000};
+    setrlimit(RLIMIT_FSIZE, &tight);
+    static_cast<void>(std::signal(SIGXFSZ, _exit));
+    replace_file(path_, Bytes(2000));
+  };
+  EXPECT_EXIT(die_while_writing(), testing::ExitedWithCode(SIGXFSZ), "");
+  EXPECT_EQ(file_count(), 1);
+  replace_file(path_, Bytes{1});
+  EXPECT_EQ(file_count(), 1);
+}
+
 TEST_F(FilesTest, ErrorsNameThePath) {
   const auto names_path = testing::ThrowsMessage<Error>(testing::HasSubstr(folder_.path()));
   EXPECT_THAT([&] { read_file(folder_.path()); }, names_path);
@@ -65,6 +79,8 @@ TEST_F(FilesTest, OnlyANewFolderIsMadePrivate) {
   const Path inner = folder_ / "a/b";
   make_private_folder(inner);
   EXPECT_EQ(status(inner).permissions(), perms::owner_all);
+  make_private_folder(folder_ / "c/d/");
+  EXPECT_EQ(status(folder_ / "c/d").permissions(), perms::owner_all);
   permissions(inner, perms::all);
   make_private_folder(inner);
   EXPECT_EQ(status(inner).permissions(), perms::all);
