@@ -20,7 +20,9 @@ constexpr Duration kLongestAnswer = 3min;
 constexpr Duration kHurriedPatience = 2s;
 // Between sources that have only old entries, as all do while the authorities are down.
 constexpr Duration kStaleRest = 5s;
-constexpr Duration kRestForEachRelay = 7ms;
+// A rest shorter than the gap between entries has a guard answer all its clients at one moment. So
+// rests reach their longest by 300 relays, while a small network still hears of each loss at once.
+constexpr Duration kRestForEachPairOfRelays = 250us;
 constexpr Duration kLongestRest = 20s;
 constexpr int kFallbackRelays = 3;
 
@@ -138,7 +140,8 @@ void Follower::finish() {
   } else {
     const auto relays = static_cast<int>(view_->relays().size());
     const bool lazy = options_.lazy && !view_->rings().empty() && view_.time_confirmed();
-    const Duration rest = lazy ? std::min(kRestForEachRelay * relays, kLongestRest) : 2ms;
+    const Duration rest =
+        lazy ? std::min(kRestForEachPairOfRelays * relays * relays, kLongestRest) : 2ms;
     state_ = State::kResting;
     timer_.start(random_.between(rest / 2, rest), [this] { ask(); });
   }
