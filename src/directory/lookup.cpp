@@ -23,10 +23,7 @@ void Lookup::add(const wire::RingName& ring, bool extra) {
   const auto place =
       std::ranges::find_if(parts_, [&](const Part& part) { return part.search->ring() <= ring; });
   RosterRings& rings = context_.rings;
-  if ((place != parts_.end() && place->search->ring() == ring) ||
-      !rings.view().in_season(ring.period)) {
-    return;
-  }
+  if ((place != parts_.end() && place->search->ring() == ring) || !rings.has(ring)) return;
   const auto key = blind(context_.request.service, ring.period, rings.view()->parameters().period);
   auto seating = key ? rings.locate(ring, *key) : std::nullopt;
   if (!seating) return;

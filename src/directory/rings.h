@@ -30,7 +30,8 @@ class RosterRings {
 
   // The announced ring if there is one, and otherwise the derived one.
   wire::RingName ring_for(Period period) const { return {period, view_->ring(period) == nullptr}; }
-  // Both give nothing if this node has no such ring, or it is out of season.
+  // Whether this node has that ring, and it is in season. If not, the next two give nothing.
+  bool has(const wire::RingName& ring) const { return find(ring) != nullptr; }
   std::optional<Seating> locate(const wire::RingName& ring, const BlindedKey& key) const;
   std::optional<Seating> seating(const wire::ArcName& arc) const;
   // Zeros if there is no such ring.
