@@ -1,5 +1,6 @@
 #include "circuit/circuit.h"
 
+#include "base/backoff.h"
 #include "wire/codec.h"
 #include "wire/onion.h"
 
@@ -11,13 +12,22 @@ constexpr std::size_t kMostQueued = 256;
 // Beyond the credit in hand, so that new credit finds something waiting.
 constexpr std::size_t kQueuedAhead = 16;
 
+constexpr int kMostRefusals = 5;
+constexpr Duration kPauseAfterRefusal = 100ms;
+constexpr Duration kStrainAfterRefusal = 3s;
+constexpr Duration kGuardWatch = 250ms;
+// A late first hop strains for this many times as long as it was late.
+constexpr int kStrainForLateness = 8;
+
 }  // namespace
 
 Circuit::Circuit(CircuitContext& context, const Peer& guard)
     : context_(context),
+      guard_(guard),
       channel_(context.links.open(guard, Topic::kCircuit)),
       started_at_(context.loop.now()),
-      asked_at_(started_at_) {
+      asked_at_(started_at_),
+      timer_(context.loop) {
   channel_->set_owner(*this);
 }
 
@@ -26,36 +36,75 @@ std::unique_ptr<Circuit> Circuit::failed(CircuitContext& context) {
 }
 
 void Circuit::extend(const NodeId& relay, const DhPublic& key, wire::HopRole role) {
-  wire::HopRequest request{static_cast<std::uint8_t>(path_.size()), std::move(role)};
   path_.push_back(relay);
-  Step& step = steps_.emplace_back(Step{std::holds_alternative<wire::Forward>(request.role)});
-  if (!channel_->peer()) return;  // It had no link, and is about to close.
-  context_.workers.compute(
-      [key, request = std::move(request)] { return HopHandshake::begin(key, request); },
-      lifetime_.guard([this, &step](std::optional<HopHandshake> handshake) {
-        if (!handshake) return abandon();
-        step.handshake = std::move(handshake);
-        start_step();
-      }));
+  steps_.push_back({key, std::move(role)});
+  // Without a link it is about to close.
+  if (steps_.size() == 1 && channel_->peer()) start_step();
 }
 
 void Circuit::start_step() {
-  if (awaiting_reply_ || finishing_ || steps_.empty() || !steps_.front().handshake) return;
+  const Step& step = steps_.front();
+  const auto position = static_cast<std::uint8_t>(layers_.size());
+  context_.workers.compute(
+      [key = step.key, request = wire::HopRequest{position, step.role}] {
+        return HopHandshake::begin(key, request);
+      },
+      lifetime_.guard([this](std::optional<HopHandshake> handshake) {
+        if (!handshake) return abandon();
+        steps_.front().handshake = std::move(handshake);
+        ask();
+      }));
+}
+
+void Circuit::ask() {
   awaiting_reply_ = true;
-  wire::Create create = std::move(steps_.front().handshake->create);
+  const wire::Create& create = steps_.front().handshake->create;
   if (!layers_.empty()) {
-    return send(wire::encode(wire::Extend{false, 0, path_[layers_.size()], std::move(create)}));
+    return send(wire::encode(wire::Extend{false, 0, path_[layers_.size()], create}));
+  }
+  if (refusals_ > 0) {
+    channel_ = context_.links.open(guard_, Topic::kCircuit);
+    channel_->set_owner(*this);
   }
   link_was_open_ = context_.links.round_trip(path_[0]).has_value();
   asked_at_ = context_.loop.now();
   channel_->append_message(wire::encode(create));
+  if (link_was_open_) watch_guard(context_.pace.patience(1));
+}
+
+// Every other try would wait for the same guard.
+void Circuit::watch_guard(Duration patience) {
+  timer_.start(patience, [this] {
+    context_.strain.note(path_[0], context_.loop.now(), kGuardWatch);
+    watch_guard(kGuardWatch);
+    context_.on_guard_suspected(path_[0]);
+  });
+}
+
+// The same relay is asked again, so that refusing is no way to make an origin draw another.
+void Circuit::refused() {
+  awaiting_reply_ = false;
+  if (!steps_.front().own_choice()) return close();
+  context_.strain.note(path_[0], context_.loop.now(), kStrainAfterRefusal);
+  if (++refusals_ > kMostRefusals) return close();
+  // A guard ends the channel as it refuses.
+  if (layers_.empty()) channel_ = std::make_unique<Channel>(nullptr, 0, std::nullopt);
+  const Duration pause = doubled(kPauseAfterRefusal, refusals_ - 1, 1s);
+  timer_.start(context_.random.between(pause / 2, pause), [this] { ask(); });
+  on_refused();
 }
 
 void Circuit::finish_step(Bytes reply) {
+  timer_.stop();
+  if (reply.empty()) return refused();
   awaiting_reply_ = false;
   finishing_ = true;
   const Time now = context_.loop.now();
   const Duration taken = now - asked_at_;
+  const Duration late = taken - context_.pace.patience(1);
+  if (layers_.empty() && link_was_open_ && late > 0s) {
+    context_.strain.note(path_[0], now, std::min(kStrainForLateness * late, kStrainAfterRefusal));
+  }
   // The time to open a link is no part of a round trip.
   if (link_was_open_ || !layers_.empty()) context_.pace.record(layers_.size(), taken);
   if (std::exchange(overdue_, false)) context_.hedges.regret(now);
@@ -72,7 +121,7 @@ void Circuit::finish_step(Bytes reply) {
 }
 
 void Circuit::add_layer(std::optional<noise::Initiator::Finished> finished) {
-  if (!finished || (steps_.front().forwards && !finished->payload.empty())) return close();
+  if (!finished || (steps_.front().forwards() && !finished->payload.empty())) return close();
   finishing_ = false;
   if (layers_.empty() && link_was_open_) {
     context_.on_guard_timed(path_[0], context_.loop.now() - started_at_);
@@ -156,10 +205,11 @@ void Circuit::suspect() {
   if (path_.empty()) return;
   overdue_ = awaiting_reply_;
   const Time now = context_.loop.now();
+  context_.on_guard_suspected(path_[0]);
+  if (context_.strain.behind(path_[0], now)) return;
   const Time since = carries_payloads_ ? now - context_.pace.patience(1) : asked_at_;
   const std::size_t reached = std::min(layers_.size() + 1, path_.size());
   for (std::size_t hop = 1; hop < reached; ++hop) context_.survey.doubt(path_[hop], since, now);
-  context_.on_guard_suspected(path_[0]);
 }
 
 void Circuit::vouch() {
@@ -179,7 +229,11 @@ Duration Circuit::patience(std::size_t more_hops) const {
                   context_.pace.patience(count));
 }
 
-void Circuit::abandon() { channel_->abandon(); }
+void Circuit::abandon() {
+  channel_->abandon();
+  // Between a refusal and the next try there may be no channel to end.
+  if (refusals_ > 0) timer_.start(0s, [this] { close(); });
+}
 
 void Circuit::on_ended(Channel& /*channel*/) {
   ended_ = true;
@@ -192,6 +246,7 @@ void Circuit::close() {
   channel_->abandon();
   channel_ = std::make_unique<Channel>(nullptr, 0, std::nullopt);
   lifetime_.renew();
+  timer_.stop();
   held_.clear();
   on_closed();
 }

@@ -2,8 +2,10 @@
 
 #include <list>
 
+#include "base/random.h"
 #include "circuit/hop_handshake.h"
 #include "circuit/sieve.h"
+#include "circuit/strain.h"
 #include "circuit/survey.h"
 #include "link/links.h"
 #include "link/workers.h"
@@ -22,6 +24,8 @@ struct CircuitContext {
   Survey survey;
   Sieve sieve;
   HedgeBudget hedges;
+  Strain strain;
+  Random random;
   // See Circuit::follow_guard.
   HashSet<Circuit*> followers;
   // Something that was sent through this guard is overdue.
@@ -58,6 +62,9 @@ class Circuit final : Channel::Owner {
   Callback<ByteSpan> on_message;
   // It could not be built, or has broken. Nothing follows.
   Callback<> on_closed;
+  // A hop of the origin's own choice had no time for its handshake. If the circuit is kept, it asks
+  // the same relay again a few times, and then closes.
+  Callback<> on_refused;
 
   // After `on_reply`. At most kMostHopMessage bytes.
   void send(ByteSpan message);
@@ -92,7 +99,12 @@ class Circuit final : Channel::Owner {
 
  private:
   struct Step {
-    bool forwards = false;
+    bool forwards() const { return std::holds_alternative<wire::Forward>(role); }
+    // Not named by the other side.
+    bool own_choice() const { return forwards() || std::holds_alternative<wire::Await>(role); }
+    DhPublic key;
+    wire::HopRole role;
+    // Begun only when its turn comes, so that a circuit which is refused has cost little.
     std::optional<HopHandshake> handshake;
   };
 
@@ -101,12 +113,16 @@ class Circuit final : Channel::Owner {
   void on_ended(Channel& channel) override;
   void receive(CellBody body);
   void start_step();
+  void ask();
+  void watch_guard(Duration patience);
+  void refused();
   void finish_step(Bytes reply);
   void add_layer(std::optional<noise::Initiator::Finished> finished);
   void catch_up();
   void close();
 
   CircuitContext& context_;
+  const Peer guard_;
   std::unique_ptr<Channel> channel_;
   std::vector<NodeId> path_;
   std::vector<CipherPair> layers_;
@@ -116,6 +132,7 @@ class Circuit final : Channel::Owner {
   Time asked_at_;
   Duration delay_past_guard_{};
   bool link_was_open_ = true;
+  std::uint8_t refusals_ = 0;
   bool awaiting_reply_ = false;
   bool overdue_ = false;
   // While a reply is being worked out, what follows it waits here, within the channel's credit.
@@ -126,6 +143,7 @@ class Circuit final : Channel::Owner {
   mutable bool owes_writable_ = false;
   std::optional<CellBody> draft_;
   wire::Assembler assembler_;
+  Timer timer_;
   Lifetime lifetime_;
 };
 

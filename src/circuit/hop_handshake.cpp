@@ -11,7 +11,8 @@ std::optional<HopHandshake> HopHandshake::begin(const DhPublic& key,
                                          : noise::Initiator(prologue, key);
   auto message = initiator.write(wire::encode(request));
   if (!message) return std::nullopt;
-  return HopHandshake{std::move(initiator), {wire::key_hint(key), std::move(*message)}};
+  return HopHandshake{std::move(initiator),
+                      {wire::key_hint(key), std::move(*message), request.position}};
 }
 
 }  // namespace lh

@@ -216,6 +216,18 @@ Origin::Rendezvous Origin::rendezvous(Colour colour) {
   return {std::move(taken.circuit), relay, taken.cookie};
 }
 
+bool Origin::may_hedge(Colour colour) {
+  const RelayInfo* guard = guards_.current(colour);
+  return guard != nullptr && !context_.strain.behind(guard->id, loop_.now()) &&
+         context_.hedges.spend(loop_.now());
+}
+
+// A stem for the lookup, one for the introduction, and a rendezvous.
+bool Origin::can_begin_visit(Colour colour) {
+  const bool stems = pool_of(stems_, colour).can_supply(2);
+  return pool_of(rendezvous_, colour).can_supply(1) && stems;
+}
+
 std::unique_ptr<Courier> Origin::courier(Colour colour) {
   return std::make_unique<StemCourier>(*this, colour);
 }

@@ -72,7 +72,9 @@ class Origin {
   // trips. It is learned from the node's own circuits.
   Duration patience(double round_trips) const { return context_.pace.patience(round_trips); }
   // Whether a hedge may start now. Hedges are capped, and back off under overload.
-  [[nodiscard]] bool may_hedge() { return context_.hedges.spend(loop_.now()); }
+  [[nodiscard]] bool may_hedge(Colour colour);
+  // Whether a new visit may begin now. After a refusal it must wait until its circuits are ready.
+  [[nodiscard]] bool can_begin_visit(Colour colour);
 
   // Stems that are ready now.
   std::size_t ready_stems(Colour colour) const { return pool_of(stems_, colour).ready(); }

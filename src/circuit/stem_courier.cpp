@@ -112,7 +112,7 @@ void StemCourier::lose(Routes::iterator route) {
 void StemCourier::hedge() {
   if (questions_.empty() || routes_.empty() || routes_tried_ >= kMostRoutes) return;
   routes_.front().stem->suspect();
-  if (origin_.may_hedge()) return add_route();
+  if (origin_.may_hedge(colour_)) return add_route();
   hedge_.start(origin_.patience(4), [this] { hedge(); });
 }
 

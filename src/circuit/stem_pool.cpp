@@ -22,6 +22,11 @@ constexpr double kStockSeconds = 4;
 constexpr double kMostStock = 12;
 // So that the request which took a circuit does not wait for the handshakes of the next ones.
 constexpr Duration kHeadStart = 2ms;
+// After a refusal: while circuits are being asked for, and the first of the growing rests while
+// not.
+constexpr Duration kShortRest = 200ms;
+constexpr Duration kLongRest = 4s;
+constexpr Duration kNeededFor = 200ms;
 
 }  // namespace
 
@@ -32,14 +37,16 @@ StemPool::StemPool(CircuitContext& context, Random& random, std::size_t least, S
       source_(std::move(source)),
       pause_(context.loop),
       leisure_(context.loop),
-      restock_(context.loop) {}
+      restock_(context.loop),
+      rest_(context.loop),
+      ticket_(context.loop.intake()) {}
 
 Stem StemPool::take(const NodeId& unwanted_end) {
   demand_.record(context_.loop.now());
   steady_demand_.count(context_.loop.now());
   context_.hedges.earn();
-  if (ready_.size() <= 1) {
-    refill();
+  if (ready_.size() <= 1 || short_) {
+    hurry();
   } else if (!restock_.running()) {
     restock_.start(kHeadStart, [this] {
       if (ready_.size() + building_.size() >= needed()) return;
@@ -63,6 +70,18 @@ Stem StemPool::take(const NodeId& unwanted_end) {
   return source_.build();
 }
 
+bool StemPool::can_supply(std::size_t count) {
+  if (!short_ || ready_.size() >= count) return true;
+  hurry();
+  return false;
+}
+
+void StemPool::hurry() {
+  last_needed_ = context_.loop.now();
+  if (resting_until_ > last_needed_ + kShortRest) rest_.stop();
+  refill();
+}
+
 void StemPool::avoid_once(const NodeId& vanguard) {
   const auto other = std::ranges::find_if(
       ready_, [&](const Entry& entry) { return entry.stem.circuit->path()[1] != vanguard; });
@@ -75,6 +94,7 @@ Stem StemPool::hand_over(List::iterator entry) {
   stem.circuit->on_reply = nullptr;
   stem.circuit->on_message = nullptr;
   stem.circuit->on_closed = nullptr;
+  stem.circuit->on_refused = nullptr;
   return stem;
 }
 
@@ -95,33 +115,39 @@ bool StemPool::idle() const {
 // When relays fail, every idle client loses stems at the same moment. They must not all build at
 // once, on a network that is busy repairing the circuits in use.
 void StemPool::replace() {
-  if (!idle()) return refill();
+  if (!idle()) return refill_when_free();
   if (leisure_.running()) return;
-  leisure_.start(random_.between(0s, kLongestLeisure), [this] { refill(); });
+  leisure_.start(random_.between(0s, kLongestLeisure), [this] { refill_when_free(); });
+}
+
+void StemPool::refill_when_free() {
+  if (ticket_.waiting() || ready_.size() + building_.size() >= needed()) return;
+  ticket_.enter(Loop::kSpareStems, Intake::Ticket::Place::kLast, [this] { refill(); });
 }
 
 // Enough for the peak rate while replacements are built, and half as many again.
 std::size_t StemPool::needed() const {
-  const double seconds = std::clamp(in_seconds(context_.pace.usual(kStemRoundTrips)), 0.05, 1.0);
+  const double seconds = std::clamp(in_seconds(context_.pace.usual(kStemRoundTrips)), 0.05, 0.5);
   return least_ + static_cast<std::size_t>(1.5 * seconds * demand_.peak_rate(context_.loop.now()));
 }
 
 void StemPool::restock() {
   const double rate = steady_demand_.per_second(context_.loop.now());
-  stock_ = static_cast<std::size_t>(std::min(kStockSeconds * rate, kMostStock));
+  if (!short_) stock_ = static_cast<std::size_t>(std::min(kStockSeconds * rate, kMostStock));
   refill();
 }
 
 void StemPool::refill() {
-  if (pause_.running() || std::exchange(refill_due_, true)) return;
+  if (pause_.running() || rest_.running() || std::exchange(refill_due_, true)) return;
   // Deferred, so that the request which took a stem leaves first.
   context_.loop.defer(lifetime_.guard([this] {
     refill_due_ = false;
     const std::size_t wanted = needed() + std::exchange(stock_, 0);
     // While builds fail, one turn's worth: the short pause between turns would stand in for the
     // long one after failures, and an offline node would build without rest.
-    const std::size_t most = failures_ < kFailuresTolerated ? kMostStems : kStartsPerTurn;
-    for (int starts = 0; ready_.size() + building_.size() < std::min(wanted, most); ++starts) {
+    const std::size_t most =
+        std::min<std::size_t>(wanted, failures_ < kFailuresTolerated ? kMostStems : kStartsPerTurn);
+    for (int starts = 0; ready_.size() + building_.size() < most; ++starts) {
       if (starts == kStartsPerTurn) return pause_.start(1ms, [this] { refill(); });
       if (!start_one()) return set_works(false);
     }
@@ -137,6 +163,7 @@ bool StemPool::start_one() {
   circuit.on_reply = [this, entry](ByteSpan /*reply*/) { finished(entry); };
   circuit.on_message = [this, entry](ByteSpan /*illegal*/) { failed(entry); };
   circuit.on_closed = [this, entry] { failed(entry); };
+  circuit.on_refused = [this, entry] { refused(entry); };
   entry->timer.start(circuit.patience(), [this, entry] { overdue(entry); });
   return true;
 }
@@ -146,15 +173,16 @@ void StemPool::move(List::iterator entry, List& to) {
 }
 
 void StemPool::finished(List::iterator entry) {
-  failures_ = 0;
+  failures_ = refusals_ = 0;
   const bool spare = !ready_.empty() && !context_.survey.uneasy(context_.loop.now());
   if (!context_.sieve.keeps(entry->stem.circuit->delay_past_guard(), spare)) {
     entry->list->erase(entry);
     return refill();
   }
   move(entry, ready_);
+  if (ready_.size() >= least_) short_ = false;
   // At a random age, so that an idle node shows no rhythm.
-  entry->timer.start(random_.between(5min, 15min), [this, entry] {
+  entry->timer.start(random_.between(30min, 60min), [this, entry] {
     ready_.erase(entry);
     refill();
   });
@@ -165,6 +193,7 @@ void StemPool::overdue(List::iterator entry) {
   entry->timer.start(kBuildLimit, [this, entry] { failed(entry); });
   if (idle()) return;
   entry->stem.circuit->suspect();
+  if (context_.strain.behind(entry->stem.circuit->path()[0], context_.loop.now())) return;
   // Hedges that are late in their turn must not breed more without end.
   if (late_.size() >= least_ + building_.size() || !context_.hedges.spend(context_.loop.now()))
     return;
@@ -181,6 +210,18 @@ void StemPool::failed(List::iterator entry) {
     pause_.start(doubled(100ms, doublings, 3200ms), [this] { refill(); });
   }
   if (ready_.empty()) set_works(false);
+}
+
+void StemPool::refused(List::iterator entry) {
+  entry->list->erase(entry);
+  short_ = true;
+  if (rest_.running()) return;
+  const Time now = context_.loop.now();
+  const bool needed = now < last_needed_ + kNeededFor;
+  const Duration rest =
+      needed ? kShortRest : doubled(kLongRest, refusals_++, works_ ? kLongestLeisure : kLongRest);
+  resting_until_ = now + random_.between(rest / 2, rest);
+  rest_.start_at(resting_until_, [this] { refill_when_free(); });
 }
 
 void StemPool::set_works(bool works) {

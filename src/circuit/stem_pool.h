@@ -26,6 +26,9 @@ class StemPool {
   // The newest that is ready, since it is the likeliest to work; else one under construction. It
   // does not end at `unwanted_end`, unless it had to be started now.
   Stem take(const NodeId& unwanted_end = {});
+  // Whether work that needs so many circuits should begin. After a refusal that takes having them
+  // ready, since what is begun and not finished is wasted. If not, it builds them soon.
+  [[nodiscard]] bool can_supply(std::size_t count);
   // Makes the next `take` give one with another vanguard, if one is ready.
   void avoid_once(const NodeId& vanguard);
   // Drops the circuits that are no longer sound, or all of them, and builds others.
@@ -52,12 +55,15 @@ class StemPool {
   bool idle() const;
   std::size_t needed() const;
   void replace();
+  void hurry();
   void refill();
+  void refill_when_free();
   bool start_one();
   void move(List::iterator entry, List& to);
   void finished(List::iterator entry);
   void overdue(List::iterator entry);
   void failed(List::iterator entry);
+  void refused(List::iterator entry);
   void set_works(bool works);
   static Stem hand_over(List::iterator entry);
 
@@ -74,10 +80,18 @@ class StemPool {
   // Overdue, so no longer counted on, but still welcome.
   List late_;
   int failures_ = 0;
+  // Rounds of refusals since a circuit was last built.
+  int refusals_ = 0;
+  // From a refusal until the pool is full again.
+  bool short_ = false;
+  Time last_needed_ = Time::min();
+  Time resting_until_;
   bool works_ = false;
   Timer pause_;
   Timer leisure_;
   Timer restock_;
+  Timer rest_;
+  Intake::Ticket ticket_;
   bool refill_due_ = false;
   Lifetime lifetime_;
 };

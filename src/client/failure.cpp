@@ -42,6 +42,10 @@ constexpr std::array<FaultInfo, static_cast<std::size_t>(Fault::kMaxValue) + 1> 
     {"client_full", 0x01, 503, "Too many connections at once",
      "This client already has as many visits under way as it allows.",
      "Close some connections, and try again."},
+    {"overloaded", 0x01, 503, "The network is overloaded",
+     "This machine, or the relays that it uses, had no time for another visit. The service was not "
+     "contacted.",
+     "Wait a little, and try again."},
 }};
 
 }  // namespace

@@ -22,7 +22,8 @@ enum class Fault : std::uint8_t {
   kRefused,
   kNotLantern,
   kClientFull,
-  kMaxValue = kClientFull,
+  kOverloaded,
+  kMaxValue = kOverloaded,
 };
 
 // How one fault is told through SOCKS, HTTP and JSON. docs/errors.md lists the same table.

@@ -51,12 +51,18 @@ Visit::Visit(Scheduler& scheduler, Random& random, std::unique_ptr<VisitPort> po
       attempt_timer_(scheduler),
       review_timer_(scheduler) {
   review_timer_.start(kBusyAfter, [this] { review(); });
-  scheduler_.defer(lifetime_.guard([this] { begin(); }));
+  scheduler_.defer(lifetime_.guard([this] { queue(); }));
+}
+
+void Visit::queue() {
+  if (!port_) return;
+  if (!port_->ready()) return lookup_timer_.start(kReadyPoll, [this] { queue(); });
+  lookup_timer_.start(kLongestWaitForTurn, [this] { fail(Fault::kOverloaded); });
+  port_->await_turn([this] { begin(); });
 }
 
 void Visit::begin() {
-  if (!port_) return;
-  if (!port_->ready()) return lookup_timer_.start(kReadyPoll, [this] { begin(); });
+  lookup_timer_.stop();
   const auto cached = port_->cached();
   const auto* contents = cached ? std::get_if<DescriptorContents>(&cached->reading) : nullptr;
   if (contents == nullptr || contents->points.empty()) return look_up();

@@ -19,6 +19,8 @@ class VisitPort {
 
   // False until the client has joined the network.
   virtual bool ready() = 0;
+  // Calls back once there is capacity for this visit, here and in the network.
+  virtual void await_turn(Task begin) = 0;
   // What is wrong at this end, such as the clock, in whole sentences. Usually nothing.
   virtual std::string trouble() = 0;
   virtual Duration patience(double round_trips) = 0;
@@ -40,6 +42,7 @@ class VisitPort {
 class Visit {
  public:
   static constexpr Duration kLongest = 30s;
+  static constexpr Duration kLongestWaitForTurn = 4s;
   static constexpr Duration kBusyAfter = 7500ms;
   // A host that has lost its guard looks dead until it has moved to another, so wait for that.
   static constexpr Duration kOfflineAfter = 10s;
@@ -77,6 +80,7 @@ class Visit {
     Timer expiry;
   };
 
+  void queue();
   void begin();
   void look_up();
   void look_again();

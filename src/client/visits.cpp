@@ -15,6 +15,7 @@ namespace {
 // In link round trips.
 constexpr double kToDirectory = 4;
 constexpr double kToService = 7;
+constexpr Duration kStemPoll = 100ms;
 
 }  // namespace
 
@@ -28,12 +29,23 @@ class Visits::Port final : public VisitPort {
                  .port = destination.port,
                  .resume = resume,
                  .client_key = load_client_key(visits.state_, visitor_.service),
-                 .early = std::move(early)} {}
+                 .early = std::move(early)},
+        ticket_(visits.origin_.loop().intake()),
+        poll_(visits.origin_.loop()) {}
 
   bool ready() override { return visits_.ready(); }
   std::string trouble() override { return visits_.trouble(); }
   Duration patience(double round_trips) override { return visits_.origin_.patience(round_trips); }
-  bool may_hedge() override { return visits_.origin_.may_hedge(); }
+  bool may_hedge() override { return visits_.origin_.may_hedge(colour()); }
+
+  // The newest goes first, so that in an overload those that are served have not waited.
+  void await_turn(Task begin) override {
+    ticket_.enter(Loop::kVisits, Intake::Ticket::Place::kFirst, [this, begin = std::move(begin)] {
+      // A session that resumes is work under way.
+      if (request_.resume || visits_.origin_.can_begin_visit(colour())) return begin();
+      poll_.start(kStemPoll, [this, begin] { await_turn(begin); });
+    });
+  }
 
   std::optional<Fetched> cached() override {
     return visits_.unexpired(visits_.descriptors_.find(visitor_));
@@ -62,6 +74,8 @@ class Visits::Port final : public VisitPort {
   }
 
  private:
+  Colour colour() const { return other(colour_of(visitor_.service)); }
+
   // The same revision replaces itself, since a key that reads it may have been added.
   void remember(const Fetched& hint) {
     const auto known = cached();
@@ -71,6 +85,8 @@ class Visits::Port final : public VisitPort {
   Visits& visits_;
   Visitor visitor_;
   Introducer::Request request_;
+  Intake::Ticket ticket_;
+  Timer poll_;
   std::unique_ptr<Lookup> lookup_;
 };
 

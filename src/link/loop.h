@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "base/scheduler.h"
+#include "link/intake.h"
 
 namespace lh {
 
@@ -27,6 +28,10 @@ class Loop final : public Scheduler {
   // before starting any thread but those of Workers. The signal stays blocked for good.
   void on_signal(int number, Task task);
 
+  // For what the origins on this thread would begin: one visit, or one pool's refill, in a turn.
+  enum Lane : std::uint8_t { kVisits, kSpareStems, kLanes };
+  Intake& intake() { return intake_; }
+
  private:
   friend class Watch;
   // False if there was nothing to do.
@@ -36,6 +41,7 @@ class Loop final : public Scheduler {
 
   struct State;
   std::unique_ptr<State> state_;
+  Intake intake_{*this, kLanes, 1};
 };
 
 // Owns a descriptor, and runs a task once when it is ready. The kernel is told only when the kinds

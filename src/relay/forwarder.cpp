@@ -20,7 +20,8 @@ Forwarder::Forwarder(Loop& loop, Links& links, const AddressBook& addresses,
 void Forwarder::extend(ByteSpan message) {
   const auto request = wire::decode<wire::Extend>(message);
   if (!request || for_good_ || ++asked_ > wire::kMostErrands || attempts_.contains(request->tag) ||
-      (!request->errand && !attempts_.empty())) {
+      (!request->errand && !attempts_.empty()) ||
+      request->create.position != hop_->position() + 1) {
     return on_closed();
   }
   const std::uint8_t tag = request->tag;
@@ -37,7 +38,7 @@ void Forwarder::extend(ByteSpan message) {
 }
 
 void Forwarder::finish(std::uint8_t tag, std::optional<Bytes> reply) {
-  const bool joins = std::exchange(for_good_, false) && reply.has_value();
+  const bool joins = std::exchange(for_good_, false) && reply && !reply->empty();
   auto channel = attempts_.extract(tag).mapped().next.take_channel();
   hop_->send(wire::encode(wire::Extended{tag, std::move(reply)}));
   if (!joins) return;

@@ -69,6 +69,7 @@ Json Relay::status() const {
               {"links", links_.link_count()},
               {"circuits", switchboard_.circuits()},
               {"handshakes", switchboard_.handshakes()},
+              {"handshakes_refused", switchboard_.refused()},
               {"queued_bytes", links_.held_bytes()},
               {"introduction_points", intro_point_.registrations()},
               {"directory", directory_.status()}};

@@ -5,10 +5,8 @@
 namespace lh {
 namespace {
 
-// An origin that is no relay is next to its guard and to nobody else, and no role can be reached
-// on a path shorter than the protocol's.
-bool may_stand_at(std::size_t position, const wire::HopRole& role, bool after_relay) {
-  if (after_relay != (position > 0)) return false;
+// No role can be reached on a path shorter than the protocol's.
+bool may_stand_at(std::size_t position, const wire::HopRole& role) {
   if (std::holds_alternative<wire::Forward>(role)) return position + 1 < kMostHops;
   return position >= (std::holds_alternative<wire::Await>(role) ? 2 : 3) && position < kMostHops;
 }
@@ -21,34 +19,29 @@ Switchboard::Switchboard(Loop& loop, Links& links, HandshakeKeys& keys, AddressB
       links_(links),
       keys_(keys),
       addresses_(std::move(addresses)),
-      roles_(std::move(roles)) {
-  links.serve(Topic::kCircuit,
-              [this](std::unique_ptr<Channel> channel) { arrive(std::move(channel)); });
+      roles_(std::move(roles)),
+      waiting_(loop, std::bind_front(&Switchboard::answer, this)) {
+  links.serve(Topic::kCircuit, [this](std::unique_ptr<Channel> channel) {
+    // Anyone can make an identity, so only a listed one shows that a relay came before.
+    const bool after_relay = channel->peer() && addresses_(*channel->peer());
+    waiting_.enter(std::move(channel), after_relay);
+  });
 }
 
-void Switchboard::arrive(std::unique_ptr<Channel> channel) {
-  Conversation& talk =
-      arriving_.add(std::make_unique<Conversation>(std::move(channel), kMostHopMessage));
-  talk.on_closed = [this, &talk] { arriving_.remove(talk); };
-  talk.on_message = [this, &talk](ByteSpan message) {
-    answer(message, arriving_.remove(talk)->take_channel());
-  };
-}
-
-void Switchboard::answer(ByteSpan message, std::unique_ptr<Channel> channel) {
-  const auto create = wire::decode<wire::Create>(message);
-  const DhKey* key = create ? keys_.find(create->key_hint) : nullptr;
+void Switchboard::answer(const wire::Create& create, std::unique_ptr<Channel> channel) {
+  const DhKey* key = keys_.find(create.key_hint);
   if (key == nullptr) return;
   ++handshakes_;
-  // Anyone can make an identity, so only a listed one shows that a relay came before.
-  const bool after_relay = channel->peer() && addresses_(*channel->peer());
   // An origin's own link has already proved this relay to it.
-  const auto pattern = after_relay ? noise::Pattern::kNk : noise::Pattern::kNn;
+  const auto pattern = create.position > 0 ? noise::Pattern::kNk : noise::Pattern::kNn;
   auto handshake =
-      noise::Responder::read(pattern, bytes_of(wire::kHopPrologue), *key, create->handshake);
+      noise::Responder::read(pattern, bytes_of(wire::kHopPrologue), *key, create.handshake);
   if (!handshake) return;
   const auto request = wire::decode<wire::HopRequest>(handshake->payload());
-  if (!request || !may_stand_at(request->position, request->role, after_relay)) return;
+  if (!request || request->position != create.position ||
+      !may_stand_at(create.position, request->role)) {
+    return;
+  }
   if (!std::holds_alternative<wire::Forward>(request->role) &&
       !keys_.first_use(handshake->their_ephemeral())) {
     return;

@@ -4,6 +4,7 @@
 #include "relay/forwarder.h"
 #include "relay/handshake_keys.h"
 #include "relay/rendezvous_point.h"
+#include "relay/waiting_room.h"
 
 namespace lh {
 
@@ -23,10 +24,10 @@ class Switchboard {
   }
 
   std::uint64_t handshakes() const { return handshakes_; }
+  std::uint64_t refused() const { return waiting_.refused(); }
 
  private:
-  void arrive(std::unique_ptr<Channel> channel);
-  void answer(ByteSpan message, std::unique_ptr<Channel> channel);
+  void answer(const wire::Create& create, std::unique_ptr<Channel> channel);
   void forward(std::unique_ptr<LastHop> hop);
   void consult_directory(ByteSpan request, std::unique_ptr<LastHop> hop);
   void keep(std::unique_ptr<Bridge> bridge);
@@ -36,7 +37,7 @@ class Switchboard {
   HandshakeKeys& keys_;
   const AddressBook addresses_;
   const Roles roles_;
-  Owned<Conversation> arriving_;
+  WaitingRoom waiting_;
   Owned<Forwarder> forwarders_;
   Owned<Bridge> bridges_;
   RendezvousPoint rendezvous_{loop_};

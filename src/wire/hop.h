@@ -9,12 +9,15 @@ namespace lh::wire {
 
 inline constexpr std::string_view kHopPrologue = "lanternhouse hop 1";
 
-// The first message on a circuit's channel. The first message back is the handshake's reply.
+// The first message on a circuit's channel. The first message back is the handshake's reply, or is
+// empty if the relay has no time for it.
 struct Create {
   // The front of the handshake key in use, since a relay has two while it replaces one.
   std::uint32_t key_hint = 0;
   Bytes handshake;
-  LH_FIELDS(key_hint, handshake)
+  // As in the HopRequest, so that the relay can tell what is urgent before it spends anything.
+  std::uint8_t position = 0;
+  LH_FIELDS(key_hint, handshake, position)
 };
 
 inline std::uint32_t key_hint(const DhPublic& key) { return load<std::uint32_t>(key.bytes); }
@@ -66,7 +69,8 @@ struct Extend {
   LH_FIELDS(errand, tag, relay, create)
 };
 
-// The one answer to an Extend. The handshake's reply is missing if the relay was not reached.
+// The one answer to an Extend. The handshake's reply is missing if the relay was not reached, and
+// empty if it had no time.
 struct Extended {
   std::uint8_t tag = 0;
   std::optional<Bytes> reply;

@@ -199,7 +199,10 @@ std::vector<Script> seeds() {
     for (const bool errand : {false, true}) {
       Script& seed = all.emplace_back(create(start, position, wire::Forward{}));
       seed.bytes({kCell, 1}).piece(Bytes{0, 0, 0, 0, 3, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, wire::kPing});
-      seed.bytes({kSay, 0}).message(wire::Extend{errand}).bytes({kPlain, 1}).piece(some);
+      seed.bytes({kSay, 0})
+          .message(wire::Extend{errand, 0, {}, {.position = 1}})
+          .bytes({kPlain, 1})
+          .piece(some);
       seed.bytes({kContent, 0}).piece(some).bytes({99, kContent, 1}).piece(some).bytes({99});
       // Coverage gives the fuzzer no reason to build up queues.
       seed.bytes({kStall, 0, kStall, 1, kContent, 0}).piece(some).bytes({255, kContent, 1});

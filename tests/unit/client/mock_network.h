@@ -68,6 +68,7 @@ class MockNetwork {
   // When nothing is published.
   LookupResult::Outcome absence = LookupResult::Outcome::kNotFound;
   bool ready = true;
+  bool has_capacity = true;
   bool hedging = true;
   bool crowded = false;
   // Patience, as a multiple of the usual time.
@@ -132,6 +133,9 @@ class MockNetwork {
         : network_(network), hint_(network.scheduler), done_(network.scheduler) {}
 
     bool ready() override { return network_.ready; }
+    void await_turn(Task begin) override {
+      if (network_.has_capacity) begin();
+    }
     std::string trouble() override { return network_.trouble; }
     Duration patience(double round_trips) override {
       return scaled(kLink, network_.slack * round_trips);

@@ -90,7 +90,8 @@ TEST(Faults, HaveTheDocumentedCodes) {
       {Fault::kNoQuorum, "no_quorum", 3, 504},
       {Fault::kRefused, "refused", 5, 502},
       {Fault::kNotLantern, "not_lantern", 2, 403},
-      {Fault::kClientFull, "client_full", 1, 503}};
+      {Fault::kClientFull, "client_full", 1, 503},
+      {Fault::kOverloaded, "overloaded", 1, 503}};
   for (const auto& [fault, name, socks, http] : table) {
     EXPECT_EQ(describe(fault).name, name);
     EXPECT_EQ(Socks().refusal({fault})[1], socks) << name;

@@ -147,10 +147,20 @@ TEST_F(SwitchboardTest, AnUnlistedIdentityCannotSkipHops) {
 TEST_F(SwitchboardTest, AFirstHopsHandshakeIsRefusedAfterARelay) {
   Watched stem(build({0}, wire::Forward{}));
   ASSERT_TRUE(answers(stem));
-  const auto first = HopHandshake::begin(nodes_[1]->keys.current(), {0, wire::Forward{}}).value();
+  auto first = HopHandshake::begin(nodes_[1]->keys.current(), {0, wire::Forward{}}).value();
+  first.create.position = 1;
   stem.circuit->send(wire::encode(wire::Extend{false, 0, nodes_[1]->peer.id, first.create}));
   ASSERT_TRUE(run_until(loop_, [&] { return !stem.messages.empty(); }));
   EXPECT_EQ(stem.messages[0], wire::encode(wire::Extended{0, std::nullopt}));
+}
+
+TEST_F(SwitchboardTest, AnOriginCannotClaimALaterPositionToJumpTheQueue) {
+  Watched stem(build({0}, wire::Forward{}));
+  ASSERT_TRUE(answers(stem));
+  const auto last = HopHandshake::begin(nodes_[1]->keys.current(), {3, wire::Forward{}}).value();
+  stem.circuit->send(wire::encode(wire::Extend{false, 0, nodes_[1]->peer.id, last.create}));
+  ASSERT_TRUE(run_until(loop_, [&] { return stem.closed; }));
+  EXPECT_EQ(nodes_[1]->board.handshakes(), 0);
 }
 
 TEST_F(SwitchboardTest, AnotherRelayAtTheGuardsAddressGetsNoFirstHop) {

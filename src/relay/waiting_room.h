@@ -1,0 +1,40 @@
+#pragma once
+
+#include "base/owned.h"
+#include "link/conversation.h"
+#include "link/intake.h"
+#include "wire/hop.h"
+
+namespace lh {
+
+// Where a new circuit waits for its handshake, which is nearly all that it will cost this relay.
+// Cells on existing circuits go before any handshake, and a later hop before an earlier one, since
+// more work has gone into it. So an overload is turned away at first hops, where nothing has been
+// spent on it. Every Create is passed on or refused within its limit, unless its sender leaves.
+// What waits counts against the links' memory budget.
+class WaitingRoom {
+ public:
+  // By position. The last is for all later ones too.
+  static constexpr std::array<Duration, 4> kLongestWait{250ms, 500ms, 500ms, 2s};
+
+  using Admit = std::function<void(const wire::Create&, std::unique_ptr<Channel>)>;
+  WaitingRoom(Scheduler& scheduler, Admit admit);
+  ~WaitingRoom();
+
+  // Only a listed relay may ask for a position other than 0.
+  void enter(std::unique_ptr<Channel> channel, bool after_relay);
+  std::uint64_t refused() const { return refused_; }
+
+ private:
+  class Guest;
+  void seat(ByteSpan message, std::unique_ptr<Channel> channel, bool after_relay);
+
+  Scheduler& scheduler_;
+  const Admit admit_;
+  Intake intake_;
+  Owned<Conversation> arriving_;
+  Owned<Guest> guests_;
+  std::uint64_t refused_ = 0;
+};
+
+}  // namespace lh
