@@ -12,11 +12,12 @@ namespace {
 // its first messages, which for most channels are all there are.
 constexpr std::uint64_t kBusyAfter = 16;
 
-gcm::Nonce nonce_of(std::uint64_t counter) {
-  gcm::Nonce nonce{};
-  store(MutableBytes(nonce).last(sizeof(counter)), counter);
-  return nonce;
-}
+// Filled in place: returned by value, its two halves stall the processor.
+struct CountedNonce : gcm::Nonce {
+  explicit CountedNonce(std::uint64_t counter) : gcm::Nonce{} {
+    store(MutableBytes(data(), size()).last(sizeof(counter)), counter);
+  }
+};
 
 }  // namespace
 
@@ -28,7 +29,7 @@ Cipher::~Cipher() = default;
 void Cipher::seal(ByteSpan plain, MutableBytes out, ByteSpan associated) {
   if (out.size() != plain.size() + kTagSize) std::abort();
   const gcm::Tag tag =
-      expand().seal(nonce_of(nonce_++), associated, plain, out.first(plain.size()));
+      expand().seal(CountedNonce(nonce_++), associated, plain, out.first(plain.size()));
   std::memcpy(out.last(kTagSize).data(), tag.data(), kTagSize);
   if (nonce_ < kBusyAfter) rest();
 }
@@ -38,7 +39,7 @@ bool Cipher::open(ByteSpan sealed, MutableBytes out, ByteSpan associated) {
   gcm::Tag tag{};
   std::memcpy(tag.data(), sealed.last(kTagSize).data(), kTagSize);
   const bool genuine =
-      expand().open(nonce_of(nonce_), associated, sealed.first(out.size()), out, tag);
+      expand().open(CountedNonce(nonce_), associated, sealed.first(out.size()), out, tag);
   if (nonce_ < kBusyAfter) rest();
   if (genuine) {
     ++nonce_;

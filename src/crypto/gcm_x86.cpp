@@ -63,16 +63,17 @@ class X86Key final : public Key {
 
  private:
   Tag transform(aes_gcm_enc_dec_t function, const Nonce& nonce, ByteSpan associated, ByteSpan in,
-                MutableBytes out) const {
-    Wiped<gcm_context_data> context;
+                MutableBytes out) {
     Tag tag{};
-    function(&key_, &context, out.data(), in.data(), in.size(), nonce.data(), associated.data(),
+    function(&key_, &context_, out.data(), in.data(), in.size(), nonce.data(), associated.data(),
              associated.size(), tag.data(), tag.size());
     return tag;
   }
 
   const Functions& functions_;
   Wiped<gcm_key_data> key_;
+  // Erased with the key, and not after each message.
+  Wiped<gcm_context_data> context_;
 };
 
 }  // namespace
