@@ -23,7 +23,9 @@ void Link::enqueue(Channel& channel) {
 }
 
 void Link::release(Channel& channel, std::size_t cells, std::size_t backlog) {
-  const std::uint32_t grant = channel.window_.release(cells, backlog, links_.memory_is_short());
+  const Time now = std::max(last_heard_, links_.turn_began_);  // Cheaper than the clock.
+  const std::uint32_t grant =
+      channel.window_.release(cells, backlog, links_.memory_is_short(), now);
   if (grant > 0) notify({channel.id_, grant});
 }
 

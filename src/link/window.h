@@ -4,6 +4,8 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "base/time.h"
+
 namespace lh {
 
 // The receiving side of a channel's credit, in cells. Cells in flight and cells not yet passed on
@@ -25,9 +27,11 @@ class Window {
   }
 
   // `cells` have been passed on and `backlog` still wait. Returns the credit to grant, often 0.
-  std::uint32_t release(std::size_t cells, std::size_t backlog, bool memory_is_short) {
+  std::uint32_t release(std::size_t cells, std::size_t backlog, bool memory_is_short, Time now) {
     released_ += static_cast<std::uint32_t>(cells);
     if (released_ < std::max(kLeast / 2, size_ / 32)) return 0;
+    if (size_ == kMost && released_ < kMost / 4 && now < granted_at_ + kGrantGap) return 0;
+    granted_at_ = now;
     std::uint32_t size = size_;
     if (memory_is_short || backlog > size_ / 2) {
       size = std::max(kLeast, size_ - std::min(size_, released_ / 2));
@@ -42,6 +46,10 @@ class Window {
   }
 
  private:
+  // Each grant wakes the peer, so at full speed they are put together.
+  static constexpr Duration kGrantGap = 4ms;
+
+  Time granted_at_;
   std::uint32_t size_ = kFirst;
   std::uint32_t allowed_ = kFirst + kOverdraft;
   std::uint32_t released_ = 0;

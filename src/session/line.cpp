@@ -7,7 +7,8 @@ namespace {
 
 using Kind = wire::SessionHeader::Kind;
 
-constexpr std::uint32_t kRecordsForEachAck = 128;
+// An acknowledgement wakes every relay on the path. The least window holds two of these and more.
+constexpr std::uint32_t kRecordsForEachAck = 512;
 constexpr std::size_t kMostOffered = 8;
 
 // For counts that wrap.

@@ -23,7 +23,8 @@ std::size_t queue_after(int round_trips, std::size_t drain, std::size_t& deliver
     std::size_t arriving = std::exchange(credit, 0);
     for (delivered = 0; arriving > 0 || (queue > 0 && delivered < drain);) {
       if (arriving > 0 && window.admit()) --arriving, ++queue;
-      if (delivered < drain) ++delivered, credit += window.release(1, --queue, false);
+      if (delivered < drain)
+        ++delivered, credit += window.release(1, --queue, false, Time(round * 50ms));
     }
   }
   return queue;
@@ -41,6 +42,19 @@ TEST(Window, KeepsTheQueueShortBehindASlowLinkWithoutStarvingIt) {
   EXPECT_EQ(delivered, 100U);
 }
 
+TEST(Window, PutsGrantsTogetherOnlyAtFullSpeed) {
+  Window window;
+  Time now;
+  const auto pass = [&](std::size_t cells) { return window.release(cells, 0, false, now); };
+  for (std::uint32_t size = Window::kFirst; size < Window::kMost; size *= 2) {
+    ASSERT_EQ(pass(size), 2 * size);
+  }
+  EXPECT_EQ(pass(512), 0U);
+  EXPECT_EQ(pass(512), 1024U);
+  now += 5ms;
+  EXPECT_EQ(pass(128), 128U);
+}
+
 RC_GTEST_PROP(Window, NeverExceedsItsLimitOrStarves, (const std::vector<std::uint16_t>& steps)) {
   Window window;
   std::size_t credit = Window::kFirst;
@@ -51,7 +65,7 @@ RC_GTEST_PROP(Window, NeverExceedsItsLimitOrStarves, (const std::vector<std::uin
     }
     const std::size_t cells = step % 3 == 0 ? queue : queue / 3;
     queue -= cells;
-    credit += window.release(cells, queue, step % 7 == 0);
+    credit += window.release(cells, queue, step % 7 == 0, Time{});
     RC_ASSERT(credit + queue <= Window::kMost);
     RC_ASSERT(credit + queue > 0U);
   }
