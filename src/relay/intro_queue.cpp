@@ -24,8 +24,14 @@ constexpr std::size_t kMostVerifying = 256;
 // off hearing so at once.
 constexpr double kQueuedSeconds = 2;
 constexpr double kUnpaidSecondsInFlood = 0.25;
-constexpr Duration kUnpaidWaitWhenFull = 500ms;
+constexpr Duration kUnpaidWaitInFlood = 500ms;
 constexpr Duration kFloodMemory = 5s;
+constexpr double kFloodExcess = 1.1;
+
+// A host cannot see what is queued on the way to it, so its credit may be far more than its circuit
+// carries. Beyond the first few, only as many leave as would be answered with this much delay.
+constexpr std::size_t kUnpaced = 32;
+constexpr Duration kForwardedDelay = 400ms;
 
 void tell(const std::unique_ptr<Hop>& client, const wire::IntroReply& reply) {
   if (client) client->send(wire::encode(reply));
@@ -61,16 +67,17 @@ void IntroQueue::abandon() {
 void IntroQueue::introduce(wire::Introduce introduction, std::unique_ptr<Hop> client) {
   const std::uint64_t serial = next_serial_++;
   when_left(*client, [this, serial] { take(serial); });
-  waiting_.emplace(serial, Caller{std::move(client), std::move(introduction.sealed), 0,
-                                  commons_.scheduler.now()});
+  const Time now = commons_.scheduler.now();
+  waiting_.emplace(serial, Caller{std::move(client), std::move(introduction.sealed), 0, now, now});
   ++commons_.waiting;
+  arrival_rate_.count(now);
   if (!tick_.running()) tick_.start(kTick, [this] { tick(); });
 
   if (!introduction.work || !verify(serial, introduction.token, *introduction.work)) {
     enqueue(serial, 0);
   }
   if (const auto stayed = waiting_.find(serial); stayed != waiting_.end()) {
-    if (commons_.scheduler.now() >= early_key_ends_) early_key_.reset();
+    if (now >= early_key_ends_) early_key_.reset();
     // Early data costs the host a key agreement, which a queue makes the dearer of the two.
     const bool queue = crowded();
     tell(stayed->second.hop, wire::IntroWaiting{queue ? std::nullopt : early_key_, queue});
@@ -119,6 +126,19 @@ IntroQueue::Caller IntroQueue::take(std::uint64_t serial) {
 
 bool IntroQueue::lively() const { return commons_.scheduler.now() - heard_ < kLively; }
 
+std::size_t IntroQueue::window() const {
+  const double answered = answer_rate_.per_second(commons_.scheduler.now()) *
+                          in_seconds(quickest_answer_ + kForwardedDelay);
+  return std::min(std::size_t{1} << credit_, kUnpaced + static_cast<std::size_t>(answered));
+}
+
+// A backlog alone is no flood. If newcomers fit, making them pay would only change their order.
+bool IntroQueue::flooded() const {
+  const Time now = commons_.scheduler.now();
+  return full() && price_.turned_away_within(kFloodMemory) &&
+         arrival_rate_.per_second(now) > kFloodExcess * accepted_rate_.per_second(now);
+}
+
 // Not once the host's circuit looks frozen, when a hedge is just what is needed.
 bool IntroQueue::crowded() const {
   const Time now = commons_.scheduler.now();
@@ -136,14 +156,13 @@ void IntroQueue::turn_away(const Caller& caller) {
 }
 
 std::size_t IntroQueue::room(puzzle::Effort effort) const {
-  const std::size_t unused = window() - std::min(window(), forwarded_.size());
   if (commons_.waiting > kMostWaitingInRelay) return kShortQueue;
   if (!full()) return kMostWaiting;
-  const bool flood = effort == 0 && price_.turned_away_within(kFloodMemory);
+  const bool flood = effort == 0 && flooded();
   const double served = accepted_rate_.per_second(commons_.scheduler.now()) *
                         (flood ? kUnpaidSecondsInFlood : kQueuedSeconds);
   const std::size_t least = flood ? 1 : window();
-  return std::min(unused + std::max(least, static_cast<std::size_t>(served)), kMostWaiting);
+  return std::min(unused() + std::max(least, static_cast<std::size_t>(served)), kMostWaiting);
 }
 
 void IntroQueue::shed() {
@@ -158,23 +177,23 @@ void IntroQueue::shed() {
   while (!waiting_.empty() && waiting_.begin()->second.since <= stale) {
     turn_away(take(waiting_.begin()->first));
   }
-  if (!full()) return;
+  if (!flooded()) return;
   for (auto unpaid = ranks_.lower_bound(rank(0, 0)); unpaid != ranks_.end();) {
     const std::uint64_t serial = unpaid++->second;
-    if (commons_.scheduler.now() - waiting_[serial].since < kUnpaidWaitWhenFull) break;
+    if (commons_.scheduler.now() - waiting_[serial].since < kUnpaidWaitInFlood) break;
     turn_away(take(serial));
   }
 }
 
 void IntroQueue::forward_soon() {
-  if (batch_.running() || ranks_.empty() || forwarded_.size() >= window()) return;
+  if (batch_.running() || ranks_.empty() || unused() == 0) return;
   batch_.start_at(std::max(commons_.scheduler.now(), forwarded_at_ + kBatchGap),
                   [this] { forward(); });
 }
 
 void IntroQueue::forward() {
   forwarded_at_ = commons_.scheduler.now();
-  std::size_t count = std::min(ranks_.size(), window() - std::min(window(), forwarded_.size()));
+  std::size_t count = std::min(ranks_.size(), unused());
   wire::Introductions batch{static_cast<std::uint16_t>(ranks_.size() - count), {}};
   while (count-- > 0) {
     Caller caller = take(ranks_.begin()->second);
@@ -219,6 +238,8 @@ bool IntroQueue::settle(const wire::Answer& answer) {
   auto entry = forwarded_.extract(answer.number);
   if (!entry) return false;
   Caller& caller = entry.mapped();
+  answer_rate_.count(heard_);
+  quickest_answer_ = std::min(quickest_answer_, heard_ - caller.since);
   if (answer.verdict == wire::Verdict::kBusy) turn_away(caller);
   if (answer.verdict == wire::Verdict::kGone) tell(caller.hop, wire::IntroGone{});
   if (answer.verdict != wire::Verdict::kAccepted) return true;
@@ -233,11 +254,19 @@ bool IntroQueue::settle(const wire::Answer& answer) {
   return true;
 }
 
-void IntroQueue::tick() {
+// A host that is still answering others is slow and not gone, so it gets all the time there is.
+bool IntroQueue::overdue() const {
+  if (forwarded_.empty()) return false;
   const Time now = commons_.scheduler.now();
-  if (!forwarded_.empty() && now - forwarded_.begin()->second.since >= wire::kHostSilence) {
-    return on_over();
-  }
+  if (now - std::max(heard_, forwarded_.begin()->second.since) >= wire::kHostSilence) return true;
+  return std::ranges::any_of(forwarded_, [now](const auto& numbered) {
+    return now + kTick - numbered.second.arrived >= wire::kLongestIntroduction;
+  });
+}
+
+void IntroQueue::tick() {
+  if (overdue()) return on_over();
+  const Time now = commons_.scheduler.now();
   shed();
   while (!accepted_.empty() && now - accepted_.begin()->second.since >= kRefusalWait) {
     accepted_.erase(accepted_.begin());

@@ -25,7 +25,7 @@ struct IntroCommons {
 //
 // Every client that stays gets exactly one outcome, within wire::kLongestIntroduction. Busy is said
 // only while the host has just been heard from, so a dead or frozen host is gone and not busy.
-// An idle one takes about 750 bytes, and each waiting client about 600.
+// An idle one takes about 800 bytes, and each waiting client about 600.
 class IntroQueue {
  public:
   static constexpr std::size_t kMostWaiting = 4096;
@@ -50,6 +50,7 @@ class IntroQueue {
     std::unique_ptr<Hop> hop;
     Bytes sealed;
     puzzle::Effort effort = 0;
+    Time arrived;
     // When it reached its present stage.
     Time since;
   };
@@ -64,10 +65,13 @@ class IntroQueue {
   void turn_away(const Caller& caller);
   void shed();
   std::size_t room(puzzle::Effort effort) const;
-  std::size_t window() const { return std::size_t{1} << credit_; }
+  std::size_t window() const;
+  std::size_t unused() const { return std::max(window(), forwarded_.size()) - forwarded_.size(); }
   bool lively() const;
   bool full() const { return load_ == wire::Load::kFull && lively(); }
+  bool flooded() const;
   bool crowded() const;
+  bool overdue() const;
 
   void forward_soon();
   void forward();
@@ -82,7 +86,10 @@ class IntroQueue {
   Time heard_{};
   std::optional<wire::EarlyKey> early_key_;
   Time early_key_ends_{};
-  Rate accepted_rate_{1s};
+  Rate arrival_rate_{500ms};
+  Rate accepted_rate_{500ms};
+  Rate answer_rate_{250ms};
+  Duration quickest_answer_ = wire::kHostSilence;
   IntroPrice price_;
 
   // By arrival. Those whose work is being verified are not yet in `ranks_`.

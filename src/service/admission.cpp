@@ -6,7 +6,6 @@ namespace {
 using Backlog = Capacity::Backlog;
 
 constexpr Duration kTick = 25ms;
-constexpr Duration kFloodMemory = 5s;
 // Then other events get their turn, so that a burst does not hold up open streams. It is fewer than
 // the stems that a turn may start, or a busy host would have none ready.
 constexpr std::size_t kMostStartsAtOnce = 8;
@@ -50,17 +49,7 @@ bool Admission::Lane::saturated() const {
 }
 
 void Admission::Lane::shed() {
-  const Time now = admission_.scheduler_.now();
-  while (!entries_.empty()) {
-    auto stale = earliest();
-    if (now - stale->second.since < kLongestWait) {
-      stale = entries_.lower_bound(0);
-      if (stale == entries_.end() || (now >= flood_until_ && !saturated())) return;
-      if (now - stale->second.since < kUnpaidWaitInFlood) return;
-    }
-    flood_until_ = now + kFloodMemory;
-    run(stale, nullptr);
-  }
+  while (delay() >= kLongestWait) run(earliest(), nullptr);
 }
 
 void Admission::Lane::run(Entries::const_iterator entry, std::unique_ptr<Slot> slot) {

@@ -16,8 +16,6 @@ class Admission {
  public:
   // One that has waited this long is turned away, well before its point would give the host up.
   static constexpr Duration kLongestWait = 1500ms;
-  // Once the host is known to be full, one that has not paid is better off hearing so early.
-  static constexpr Duration kUnpaidWaitInFlood = 500ms;
 
   // A share of the host's capacity, held from the start of an introduction until its join ends.
   class Slot {
@@ -62,7 +60,6 @@ class Admission {
 
     Admission& admission_;
     Entries entries_;
-    Time flood_until_{};
     // In the rota exactly while it has entries.
     std::list<Lane*>::iterator place_;
   };

@@ -18,7 +18,7 @@ using PuzzleSeed = Tagged<struct PuzzleSeedRole, 16>;
 
 inline constexpr std::size_t kMostSealedIntroduction = 640;
 inline constexpr std::size_t kMostSealedRefusal = 128;
-// A point takes a host that owes it an answer for this long as gone.
+// A point takes a host that owes it an answer, and says nothing for this long, as gone.
 inline constexpr Duration kHostSilence = 3s;
 // No introduction waits longer than this at a point for its outcome.
 inline constexpr Duration kLongestIntroduction = 6s;

@@ -184,6 +184,35 @@ TEST_F(IntroPointTest, ASilentHostIsGoneForEveryone) {
   EXPECT_EQ(point_.registrations(), 0U);
 }
 
+TEST_F(IntroPointTest, AHostThatAnswersOthersHasAllTheTimeThatAnIntroductionMayTake) {
+  const End& host = enrol(3);
+  const End& late = introduce(1);
+  const End& forgotten = introduce(2);
+  const auto keep_talking = [&](Duration span) {
+    for (; span > 0s; span -= 500ms) {
+      host.say(wire::Answers{.credit = 3});
+      clock_.advance(500ms);
+    }
+  };
+  keep_talking(wire::kLongestIntroduction - 1s);
+  answer(host, wire::Verdict::kAccepted);
+  EXPECT_EQ(late.replies(), "WA");
+  EXPECT_EQ(forgotten.replies(), "W");
+  clock_.advance(1s - 15ms);
+  EXPECT_EQ(forgotten.replies(), "WG");
+}
+
+TEST_F(IntroPointTest, ForwardsNoFasterThanTheHostAnswersWhateverItsCredit) {
+  const End& host = enrol(wire::kMostCredit);
+  std::uint32_t next = 0;
+  for (int step = 0; step < 200; ++step) {
+    for (int i = 0; i < 4; ++i) introduce(1);
+    host.say(wire::Answers{.credit = wire::kMostCredit, .answers = {{next++}}});
+  }
+  // It answers 50 a second of the 200 that come.
+  EXPECT_LT(forwarded(host).size() - next, 60U);
+}
+
 TEST_F(IntroPointTest, ANewCircuitTakesOverARegistration) {
   const End& old_host = enrol();
   const End& stranded = introduce(1);
