@@ -11,6 +11,7 @@ namespace {
 
 constexpr Duration kShortestRound = 100ms;
 constexpr Duration kLongestRound = 500ms;
+constexpr Duration kStretch = 50ms;
 constexpr Duration kSaturatedFor = 3s;
 // A pool goes on building stems for the load that it last saw, so a cut takes time to tell.
 constexpr Duration kLeastRetreat = 2s;
@@ -19,7 +20,12 @@ constexpr Duration kExcuseMemory = 60s;
 
 }  // namespace
 
-void Capacity::Gauge::record(Duration elapsed) {
+void Capacity::Gauge::record(Time now, Duration elapsed) {
+  if (latest.samples >= kLeastSamples && now - latest.began >= kStretch) {
+    quickest = std::exchange(latest, {}).quickest;
+  }
+  if (latest.samples++ == 0) latest.began = now;
+  latest.quickest = std::min(latest.quickest, elapsed);
   quickest = std::min(quickest, elapsed);
   usual = std::min(usual.value_or(elapsed), elapsed);
   ++samples;
@@ -38,6 +44,7 @@ void Capacity::Gauge::end_round(Duration length, bool loaded) {
   if (samples > 0 && !loaded) *usual += std::min(quickest - *usual, allowance()) / 8;
   quickest = Duration::max();
   samples = 0;
+  latest = {};
 }
 
 bool Capacity::saturated(Time now) const {
@@ -48,7 +55,7 @@ bool Capacity::saturated(Time now) const {
 Duration Capacity::longest_hold() const { return std::max<Duration>(1s, 4 * join_); }
 
 void Capacity::record(Gauge& gauge, Time now, Duration elapsed) {
-  if (now - elapsed >= drained_) gauge.record(elapsed);
+  if (now - elapsed >= drained_) gauge.record(now, elapsed);
 }
 
 void Capacity::reached_guard(Colour colour, Time now, Duration elapsed) {
@@ -118,9 +125,14 @@ void Capacity::estimate_join() {
 void Capacity::cut(const Gauge& worst) {
   const double strain = worst.strain();
   if (retreat_ && retreat_->gauge != &worst) retreat_.reset();
-  // Half the load would have left at most half of a queue that it had made.
-  if (retreat_ && (2 * limit_ <= retreat_->from || limit() <= kLeast) &&
-      strain > 0.75 * retreat_->strain && round_->began - retreat_->began > kLeastRetreat) {
+  const auto running = static_cast<double>(round_->most_running);
+  // The strain lags behind the load, so one that is still growing is not yet that of any load.
+  if (retreat_ && strain > 1.25 * retreat_->strain) {
+    retreat_->strain = strain;
+    retreat_->running = running;
+  } else if (retreat_ && (2 * limit_ <= retreat_->running || limit() <= kLeast) &&
+             strain > 0.75 * retreat_->strain && round_->began - retreat_->began > kLeastRetreat) {
+    // Half the load would have left at most half of a queue that it had made.
     for (Gauge& gauge : gauges_) {
       if (gauge.strain() > 1) gauge.excused = gauge.quickest - *gauge.usual;
     }
@@ -131,9 +143,7 @@ void Capacity::cut(const Gauge& worst) {
   // By Little's law, the limit that would keep the throughput without the surplus delay.
   const double surplus = (strain - 1) * in_seconds(worst.allowance());
   const double share = (retreat_ ? 0.7 : 0.9) * (1 - surplus / in_seconds(join_));
-  const auto running = static_cast<double>(round_->most_running);
-  if (!retreat_) retreat_ = Retreat{&worst, round_->began, running};
-  retreat_->strain = std::max(retreat_->strain, strain);
+  if (!retreat_) retreat_ = Retreat{&worst, round_->began, running, strain, running};
   limit_ = std::max(share * running, limit_ / 3);
 }
 

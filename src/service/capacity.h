@@ -37,8 +37,10 @@ class Capacity {
   void review(Time now);
 
  private:
-  // The time that one kind of step takes. Only the quickest of a round counts, since a standing
-  // queue delays them all.
+  static constexpr int kLeastSamples = 3;
+
+  // The time that one kind of step takes. Only the quickest counts, since a standing queue delays
+  // them all, and only of the end of a round, since its start is from before the queue grew.
   struct Gauge {
     // It is slow beyond 1.25 times the usual, plus this.
     Duration slack;
@@ -46,10 +48,16 @@ class Capacity {
     Duration excused{};
     Duration quickest = Duration::max();
     int samples = 0;
+    // The newer of the two stretches that `quickest` covers.
+    struct Stretch {
+      Time began;
+      Duration quickest = Duration::max();
+      int samples = 0;
+    } latest;
 
-    void record(Duration elapsed);
+    void record(Time now, Duration elapsed);
     // The quickest of fewer may be slow by chance.
-    bool timed() const { return samples >= 3; }
+    bool timed() const { return samples >= kLeastSamples; }
     Duration allowance() const;
     // This round's delay, as a share of the allowance.
     double strain() const;
@@ -62,12 +70,14 @@ class Capacity {
     bool cleared = false;
     bool lacked_time = false;
   };
-  // Cuts in a row for one gauge: how many ran before the first, and the worst strain since.
+  // Cuts in a row for one gauge: how many ran before the first, and the worst strain since, with
+  // how many ran then.
   struct Retreat {
     const Gauge* gauge = nullptr;
     Time began;
     double from = 0;
     double strain = 0;
+    double running = 0;
   };
 
   void record(Gauge& gauge, Time now, Duration elapsed);

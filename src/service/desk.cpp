@@ -99,7 +99,9 @@ void Desk::review_credit() {
 
   const std::size_t window = std::size_t{1} << credit_;
   int step = 0;
-  if (now - shed_ < kChangeGap || (delay > kLongDelay && lane_.saturated())) {
+  // The wait of one that was sent under an earlier credit says nothing of this one.
+  const bool too_long = delay > kLongDelay && now - delay > credit_changed_ + kChangeGap;
+  if (now - shed_ < kChangeGap || (too_long && lane_.saturated())) {
     // Not again until the last cut has taken effect.
     step = unanswered_ <= window ? -1 : 0;
   } else if (delay < kShortDelay && (waiting_at_point_ > 0 || credit_ < kCalmCredit)) {

@@ -53,6 +53,15 @@ TEST_P(AdmissionTest, ASuddenCrowdThatFitsIsNeverToldBusy) {
   EXPECT_LE(honest_.percentile(0.99), 1500ms);
 }
 
+TEST_P(AdmissionTest, ACrowdThatBarelyFitsIsNotMadeToPayForTheBacklogOfItsStart) {
+  set_capacity(1000);
+  for (int i = 0; i < 800; ++i) world_.visit(service_, honest_, kHonest);
+  world_.offer(service_, honest_, kHonest, 930, 10s);
+  world_.clock.advance(15s);
+  record("longest", honest_.percentile(1));
+  EXPECT_EQ(honest_.busy + honest_.gone, 0U);
+}
+
 TEST_P(AdmissionTest, ACrowdThatComesAllAtOnceIsNeverToldBusy) {
   set_capacity(2000);
   for (int i = 0; i < 2000; ++i) world_.visit(service_, honest_, kHonest);
