@@ -186,10 +186,12 @@ Publisher::Status Publisher::status() const {
     status.trouble = !volume.has_key             ? "there is no signing key for this period"
                      : volume.bids > kPromptBids ? "another host is publishing with the same key"
                                                  : "publishing is under way";
+    status.under_way = volume.has_key && volume.bids <= kPromptBids;
     return status;
   }
   if (volume.edition->acknowledgement()) status.acknowledged_by = volume.edition->holders();
   status.trouble = volume.edition->trouble();
+  status.under_way = !volume.edition->settled();
   // A visitor's time may be a little behind, so the period before must have had its chance.
   const auto before = volumes_.find(previous(*status.period));
   status.findable = volume.edition->settled() && volume.edition->findable() &&

@@ -30,6 +30,8 @@ class Publisher {
     bool findable = false;
     // Why the latest contents are not acknowledged. Empty when they are.
     std::string trouble;
+    // The only reason is that they have not had the time.
+    bool under_way = false;
     bool operator==(const Status&) const = default;
   };
 

@@ -5,6 +5,7 @@ import json
 import shutil
 import signal
 import socket
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import SocksError, echo, eventually, read_exactly, run
@@ -63,6 +64,15 @@ def test_status_and_publish(lab, network):
     published = host.ask("publish")
     assert published["revision"] > before["revision"] and len(published["acknowledged_by"]) >= 3
     assert host.ask("publish", "other")["error"] == "usage"
+
+
+def test_a_host_stays_healthy_while_it_publishes_again(lab, network):
+    host = lab.host(network, {80: lab.backend(echo)})
+    eventually(lambda: host.address and service(host)["revision"] and host.status()["healthy"])
+    with ThreadPoolExecutor() as pool:
+        publishing = pool.submit(lambda: [host.ask("publish") for _ in range(10)])
+        while not publishing.done():
+            assert "under way" not in host.status().get("trouble", "")
 
 
 @pytest.mark.parametrize("unix", [False, True])
