@@ -34,6 +34,7 @@ constexpr auto kOfService = std::to_array<Metric>({
     {"ports_down", "service_backends_down", "Ports whose backend is down"},
     {"sessions", "service_sessions", "Open sessions"},
     {"joined", "service_joined_total", "Visitors met at a rendezvous"},
+    {"resumed", "service_resumed_total", "Of those, sessions that went on over a new circuit"},
     {"refused", "service_refused_total", "Introductions answered with a refusal"},
     {"signing_keys_expire", "service_signing_keys_expiry_timestamp_seconds", "When they run out"},
 });

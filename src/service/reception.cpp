@@ -121,7 +121,9 @@ void Reception::arrive(Visit& visit, std::unique_ptr<Circuit> circuit, ByteSpan 
   const auto finished = visits_.remove(visit);
   if (const auto& resume = finished->handshake->hello().resume) {
     HostTunnel* tunnel = sessions_.find(resume->id);
-    if (tunnel != nullptr) tunnel->resume(std::move(circuit), std::move(*finished->established));
+    if (tunnel == nullptr) return;
+    ++counts_.resumed;
+    tunnel->resume(std::move(circuit), std::move(*finished->established));
   } else if (HostTunnel* tunnel = sessions_.find(finished->established->greeting.ticket.id)) {
     const auto keys =
         finished->takes_early ? finished->introduction.point->early_keys.lock() : nullptr;

@@ -29,6 +29,8 @@ class Reception final : public Receiver {
 
   struct Counts {
     std::uint64_t joined = 0;
+    // Of those joined.
+    std::uint64_t resumed = 0;
     std::uint64_t refused = 0;
   };
   const Counts& counts() const { return counts_; }

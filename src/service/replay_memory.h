@@ -5,10 +5,10 @@
 namespace lh {
 
 // Every introduction that one key has accepted. It never forgets, so when it is full the key must
-// go. Empty, it takes no memory; full, with the default limit, 4 MiB.
+// go. Empty, it takes no memory; full, with the default limit, 512 KiB.
 class ReplayMemory {
  public:
-  static constexpr std::size_t kDefaultLimit = 3 << 17;
+  static constexpr std::size_t kDefaultLimit = 3 << 14;
 
   explicit ReplayMemory(std::size_t limit) : limit_(limit) {}
 

@@ -159,6 +159,7 @@ Json Service::status() {
               {"introduction_points", Json::array()},
               {"sessions", sessions_.size()},
               {"joined", reception_.counts().joined},
+              {"resumed", reception_.counts().resumed},
               {"refused", reception_.counts().refused},
               {"ports_down", sessions_.ports_down()}};
   for (const NodeId& id : published.acknowledged_by) {
@@ -173,7 +174,7 @@ Json Service::status() {
   }
   if (const auto notice = warning()) status["warning"] = *notice;
   const bool waiting_its_turn = succession_.is_standby() && !serving() && succession_.hears_rival();
-  if (!waiting_its_turn && (why || !published.trouble.empty())) {
+  if (!waiting_its_turn && (why || !(published.trouble.empty() || published.under_way))) {
     status["trouble"] = why.value_or(published.trouble);
   }
   return status;
