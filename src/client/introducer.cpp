@@ -8,6 +8,8 @@ namespace {
 
 // About 6 ms, so that a cancelled puzzle stops at once and several share a thread fairly.
 constexpr std::size_t kTriesInSlice = 64;
+// In link round trips, from the point's first reply.
+constexpr double kPointToGreeting = 4;
 
 }  // namespace
 
@@ -75,7 +77,7 @@ void Introducer::send(const std::optional<wire::Work>& work) {
                               wire::ToIntroPoint{wire::encode<wire::IntroRequest>(introduce)});
   to_point_->on_reply = [this](ByteSpan reply) { hear(reply); };
   to_point_->on_message = [this](ByteSpan message) { hear(message); };
-  to_point_->on_closed = [this] { lose_point(); };
+  to_point_->on_closed = [this] { lose_circuit(); };
 }
 
 void Introducer::hear(ByteSpan message) {
@@ -85,6 +87,7 @@ void Introducer::hear(ByteSpan message) {
   std::visit(Overloaded{[&](const wire::IntroWaiting& waiting) {
                           if (stage_ != Stage::kSent) return lose_point();
                           stage_ = Stage::kWaiting;
+                          crowded_ = waiting.crowded;
                           if (waiting.early_key) send_early(*waiting.early_key);
                           on_waiting(waiting.crowded);
                         },
@@ -124,6 +127,13 @@ void Introducer::hear_refusal(ByteSpan sealed) {
 void Introducer::lose_point() {
   if (stage_ != Stage::kAccepted) return fail(Setback::kUnreachable);
   to_point_.reset();
+}
+
+// A point with no queue passes an introduction on as it replies, so the greeting may be on its way.
+void Introducer::lose_circuit() {
+  if (stage_ != Stage::kWaiting || crowded_) return lose_point();
+  to_point_.reset();
+  pause_.start(origin_.patience(kPointToGreeting), [this] { fail(Setback::kUnreachable); });
 }
 
 void Introducer::meet(ByteSpan greeting) {

@@ -41,6 +41,7 @@ class Introducer final : public Attempt {
   void send_early(const wire::EarlyKey& key);
   void hear_refusal(ByteSpan sealed);
   void lose_point();
+  void lose_circuit();
   void meet(ByteSpan greeting);
   void close();
   void fail(Setback setback);
@@ -53,6 +54,7 @@ class Introducer final : public Attempt {
   std::optional<ClientHandshake> handshake_;
   std::unique_ptr<Circuit> to_point_;
   Stage stage_ = Stage::kQuiet;
+  bool crowded_ = false;
   Timer pause_;
   Lifetime lifetime_;
 };
