@@ -3,6 +3,7 @@
 import json
 import math
 import time
+from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any
@@ -34,6 +35,8 @@ class Case:
     rollover: bool = False
     lose_point: bool = False
     seconds: int = 20
+    tick_us: int = 1000
+    settings: tuple[str, ...] = ()
 
 
 CASES = {
@@ -49,6 +52,7 @@ CASES = {
     "fivefold": Case("five times capacity, with no work", flood=8000),
     "pulses": Case("the same for 1 s in every 4", flood=8000, rest_ms=3000),
     "fifth": Case("five times the capacity of a fifth of a core", flood=1600, share=0.2),
+    "slow-guard": Case("relays held to 4 MB/s", flood=2000, settings=("relay:--bandwidth=4MB/s",)),
     "work": Case("a flood that does the work", flood=3000, solvers=3),
 }
 
@@ -66,8 +70,9 @@ def run(stage: Stage, case: Case) -> Result:
             for service, rate in ((stage.service, HONEST_RATE), (stage.neighbour, 10))
         )
         slowly = {"pace": STREAM_PACE, "download": STREAM_PACE * (CALM_SECONDS + case.seconds + 1)}
-        streams = rig.load(
-            stage.clients, [stage.service], rate=20, count=STREAMS, timeout=whole, fresh=1, **slowly
+        streams, cut_streams = (
+            rig.load(each, [stage.service], rate=20, count=STREAMS, timeout=whole, fresh=1, **slowly)
+            for each in (stage.clients, stage.resumers)
         )
         watch = Watch(stage)
         time.sleep(CALM_SECONDS)
@@ -80,6 +85,8 @@ def run(stage: Stage, case: Case) -> Result:
             "after_10_s": _waits(visits, ended + RECOVERY_SECONDS, math.inf),
             "neighbour": _waits(neighbour.wait(), began, ended),
             "streams": outcomes(streams.wait()),
+            "cut_streams": outcomes(cut_streams.wait()),
+            **{key: stage.service_status()[key] for key in ("joined", "resumed")},
             **watch.report(),
         }
 
@@ -94,6 +101,7 @@ def _load(stage: Stage, case: Case, relays: dict[str, int]) -> tuple[float, Resu
 
     time.sleep(case.seconds / 4)
     cores = Cores(stage)
+    stage.cut_resumers()
     time.sleep(case.seconds / 4)
     asked = time.monotonic()
     published = stage.ask("publish", f"s{stage.service.backend}")
@@ -106,8 +114,9 @@ def _load(stage: Stage, case: Case, relays: dict[str, int]) -> tuple[float, Resu
     result["points"] = len(status["introduction_points"])
     if case.rollover:
         result["rolled_over"] = status["period"] != period
-    if case.lose_point:
-        stage.rig.network.kill_relay(relays[status["introduction_points"][0]])
+    killed = status["introduction_points"][0] if case.lose_point else None
+    if killed:
+        stage.rig.network.kill_relay(relays[killed])
 
     if crowd:
         visits = crowd.wait()
@@ -117,7 +126,8 @@ def _load(stage: Stage, case: Case, relays: dict[str, int]) -> tuple[float, Resu
         rate = round(sum(half <= end < 2 * half for end in ends) / half)
         return began, {"crowd": _waits(visits, -math.inf, math.inf), "late_rate": rate, **result}
     ledgers = [json.loads(flooder.communicate()[0]) for flooder in flooders]
-    return min(ledger["began_s"] for ledger in ledgers), {"flood": _total(ledgers), **result}
+    began = min(ledger["began_s"] for ledger in ledgers)
+    return began, {"flood": _total(ledgers, killed), **result}
 
 
 def _start_flooders(stage: Stage, case: Case) -> list[Any]:
@@ -136,12 +146,19 @@ def _start_flooders(stage: Stage, case: Case) -> list[Any]:
     ]
 
 
-def _total(ledgers: Sequence[Result]) -> Result:
-    counted = "sent served busy gone refused lost silent surplus paid paid_and_served".split()
+def _total(ledgers: Sequence[Result], killed: str | None) -> Result:
+    counted = "sent surplus paid paid_and_served".split()
     counts = {key: sum(ledger[key] for ledger in ledgers) for key in counted}
+    counts["repeated_at_killed_point"] = sum(
+        ledger["repeated_by_point"].get(killed, 0) for ledger in ledgers
+    )
     return {
         "balanced": all(ledger["balanced"] for ledger in ledgers),
         **{key: count for key, count in counts.items() if count},
+        **{
+            key: sum((Counter(ledger[key]) for ledger in ledgers), Counter[str]())
+            for key in ("ended", "repeated")
+        },
         "effort": max(ledger["highest_effort"] for ledger in ledgers),
         "longest_s": max(ledger["wait_s"]["max"] for ledger in ledgers),
     }

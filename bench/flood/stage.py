@@ -18,9 +18,12 @@ from harness.system import memory_mib
 
 HOST_ADDRESS = "127.0.0.2"
 """The host dials from here, which tells its links from all others."""
+RESUMERS_ADDRESS = "127.0.0.3"
+"""The same for the clients whose links are cut."""
 PERIOD_SECONDS = 60
 RELAYS = 40
 CLIENTS = 64
+RESUMERS = 4
 THROTTLE_CYCLE_SECONDS = 0.1
 
 
@@ -37,6 +40,8 @@ class Stage:
         assert not others & set(host_cores)
         (self._state,) = rig.network.folder.glob("host*/state")
         self.clients = rig.add_clients(CLIENTS)
+        rig.network.settings = [*rig.network.settings, f"client:--source={RESUMERS_ADDRESS}"]
+        self.resumers = rig.add_clients(RESUMERS)
         services = [self.service, self.neighbour]
         if rig.sweep(self.clients, services, rate=10, seconds=60):
             raise TimeoutError("the services did not become reachable")
@@ -59,6 +64,9 @@ class Stage:
         states = self.rig.network.folder.glob("relay*/state")
         ordered = sorted(states, key=lambda state: int(state.parent.name.removeprefix("relay")))
         return {self.ask("status", state=state)["id"]: n for n, state in enumerate(ordered)}
+
+    def cut_resumers(self) -> None:
+        subprocess.run(["ss", "-Kt", "src", RESUMERS_ADDRESS], check=True, capture_output=True)
 
     def start_flood(self, *flags: object) -> subprocess.Popen[bytes]:
         network = self.rig.network.folder / "network.toml"
@@ -89,7 +97,9 @@ def _pause_in_turns(pid: int, share: float) -> None:
 
 
 @contextmanager
-def staged(host_cores: int, keep: Path | None, settings: Sequence[str]) -> Iterator[Stage]:
+def staged(
+    host_cores: int, tick_us: int, keep: Path | None, settings: Sequence[str]
+) -> Iterator[Stage]:
     allowed = sorted(os.sched_getaffinity(0))
     own = [f"host:--threads={host_cores} --source={HOST_ADDRESS}"]
     setup = Setup(
@@ -101,7 +111,8 @@ def staged(host_cores: int, keep: Path | None, settings: Sequence[str]) -> Itera
         optimistic=False,
         seed=1,
         keep=keep,
-        proxy_threads=max(2, len(allowed) // 3),
+        proxy_threads=max(2, len(allowed) // 4),
+        proxy_tick_us=tick_us,
     )
     os.sched_setaffinity(0, allowed[host_cores:])
     try:
@@ -133,8 +144,10 @@ class Watch(threading.Thread):
         self._done.set()
         self.join()
         step = max(5, len(self._memory) // 10)
+        peaks = [max(self._memory[at : at + step]) for at in range(0, len(self._memory), step)]
         return {
-            f"host_mib_each_{step}_s": [round(mib) for mib in self._memory[::step]],
+            "host_mib": [round(mib) for mib in peaks],
+            "host_mib_step_s": step,
             "same_guards": self._stage.pins() == self._pins,
             "host_links": [len(self._first_peers), len(self._peers)],
         }
@@ -146,7 +159,7 @@ def _host_peers() -> set[str]:
 
 
 class Cores:
-    """CPU use since it was made: the host's, the busiest relay's, and the whole machine's."""
+    """CPU use since it was made: each role's, the busiest relay's, and what was left idle."""
 
     def __init__(self, stage: Stage) -> None:
         self._meter = CpuMeter(stage.rig.network)
@@ -154,12 +167,16 @@ class Cores:
 
     def report(self) -> dict[str, float]:
         seconds = self._meter.elapsed()
+        roles = self._meter.cores()
         return {
-            "host": sum(self._meter.each("host")) / seconds,
+            **{role: roles[role] for role in ("host", "relay", "client")},
             "busiest_relay": max(self._meter.each("relay")) / seconds,
-            "machine_idle": (_idle_seconds() - self._idle) / seconds,
+            "idle": (_idle_seconds() - self._idle) / seconds,
         }
 
 
 def _idle_seconds() -> float:
-    return int(Path("/proc/stat").read_text().split()[4]) / os.sysconf("SC_CLK_TCK")
+    """Of the CPUs that the network may use."""
+    ours = {f"cpu{number}" for number in os.sched_getaffinity(0)}
+    rows = map(str.split, Path("/proc/stat").read_text().splitlines())
+    return sum(int(row[4]) for row in rows if row[0] in ours) / os.sysconf("SC_CLK_TCK")

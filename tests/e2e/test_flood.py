@@ -28,9 +28,8 @@ class Flood:
         assert_no_crash(errors, "flood")
         ledger = json.loads(output)
         assert self.process.returncode == (0 if ledger["balanced"] else 1)
-        outcomes = ["served", "busy", "gone", "refused", "lost", "silent"]
-        assert ledger["sent"] == sum(ledger[outcome] for outcome in outcomes)
-        return ledger
+        assert ledger["sent"] == sum(ledger["ended"].values())
+        return dict.fromkeys(["served", "busy", "gone"], 0) | ledger["ended"] | ledger
 
 
 def test_the_tool_and_the_host_count_the_same(lab, network):
@@ -80,6 +79,7 @@ def test_a_full_service_is_busy_until_it_freezes(lab, network):
     assert_fails(client, address, 80, 0xF2, 502, "offline")
     ledger = during.ledger()
     assert not ledger["balanced"] and ledger["gone"] == ledger["sent"] > 0
+    assert ledger["repeated"]["gone"] >= ledger["sent"]
     host.kill()
 
 

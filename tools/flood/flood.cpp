@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/backoff.h"
 #include "base/error.h"
 #include "base/log.h"
 
@@ -15,6 +16,9 @@ constexpr Duration kLookupGap = 2s;
 constexpr Duration kGiveUpAfter = Ledger::kLongestWait + 2s;
 // For a point that has failed, so that the flood goes to those that work.
 constexpr Duration kRest = 2s;
+// The pauses double, and come to about 2 s: time for a host to register again.
+constexpr int kMostRepeats = 6;
+constexpr Duration kRepeatPause = 32ms;
 // A machine that cannot keep up falls behind, and still reads its replies.
 constexpr int kMostInTick = 256;
 // Enough that no solver waits for the loop.
@@ -92,13 +96,22 @@ void Flood::tick() {
   for (int count = 0; fired_ < due && count < kMostInTick; ++fired_, ++count) fire();
 }
 
-void Flood::fire() {
+std::shared_ptr<Flood::Target> Flood::next_target() {
   std::shared_ptr<Target> target;
   for (std::size_t tried = 0; tried < targets_.size(); ++tried) {
     target = targets_[turn_++ % targets_.size()];
     if (target->resting_until <= loop_.now()) break;
   }
-  if (target->spares.empty()) return launch(target);
+  return target;
+}
+
+void Flood::fire() {
+  const std::shared_ptr<Target> target = next_target();
+  if (target->spares.empty()) {
+    Shot& shot = shots_.add(std::make_unique<Shot>(loop_, target));
+    introduce(shot);
+    return leave(shot);
+  }
 
   Shot& shot = *target->spares.back();
   target->spares.pop_back();
@@ -108,35 +121,55 @@ void Flood::fire() {
   shot.introducer->retry({.seed = target->price.seed, .effort = shot.effort});
 }
 
-void Flood::launch(const std::shared_ptr<Target>& target) {
+void Flood::introduce(Shot& shot) {
   auto origin = origins_.begin();
   std::advance(origin, origin->random().below(origins_.size()));
-  Shot& shot = shots_.add(std::make_unique<Shot>(loop_, target));
   shot.introducer = std::make_unique<Introducer>(*origin, solvers_,
                                                  Introducer::Request{.service = options_.service,
-                                                                     .point = target->point,
+                                                                     .point = shot.target->point,
                                                                      .port = options_.port,
                                                                      .rendezvous_first = true});
   Introducer& introducer = *shot.introducer;
+  introducer.on_waiting = [&shot](bool /*crowded*/) { shot.reached_point = true; };
   introducer.on_resent = [this, &shot] { leave(shot); };
   introducer.on_met = [this, &shot](Meeting& /*meeting*/) { finish(shot, Outcome::kServed); };
-  introducer.on_refused = [this, &shot](const wire::Refusal&) { finish(shot, Outcome::kRefused); };
-  introducer.on_failed = [this, &shot](Attempt::Setback setback) {
-    const bool gone = setback == Attempt::Setback::kGone || setback == Attempt::Setback::kLongGone;
-    if (setback != Attempt::Setback::kRendezvous) shot.target->resting_until = loop_.now() + kRest;
-    finish(shot, gone ? Outcome::kGone : Outcome::kLost);
+  introducer.on_refused = [this, &shot](const wire::Refusal& /*refusal*/) {
+    repeat_or_finish(shot, Outcome::kRefused);
   };
+  introducer.on_failed = [this, &shot](Attempt::Setback setback) { fail(shot, setback); };
   introducer.on_busy = [this, &shot](const wire::IntroBusy& busy) {
     settle(shot, Outcome::kBusy);
     shot.target->price = busy;
     shot.target->spares.push_back(&shot);
   };
-  leave(shot);
+}
+
+void Flood::fail(Shot& shot, Attempt::Setback setback) {
+  using Setback = Attempt::Setback;
+  if (setback == Setback::kRendezvous) return repeat_or_finish(shot, Outcome::kRendezvousLost);
+  shot.target->resting_until = loop_.now() + kRest;
+  if (setback != Setback::kUnreachable) return repeat_or_finish(shot, Outcome::kGone);
+  repeat_or_finish(shot, shot.reached_point ? Outcome::kPointLost : Outcome::kPointUnreached);
+}
+
+void Flood::repeat_or_finish(Shot& shot, Outcome outcome) {
+  if (!shot.sent || shot.repeats == kMostRepeats) return finish(shot, outcome);
+  ledger_.repeat(outcome, to_hex(shot.target->point.relay.bytes));
+  shot.effort = 0;
+  shot.reached_point = false;
+  shot.limit.start(doubled(kRepeatPause, shot.repeats++, kRest), [this, &shot] {
+    shot.target = next_target();
+    introduce(shot);
+    shot.limit.start_at(*shot.sent + kGiveUpAfter,
+                        [this, &shot] { finish(shot, Outcome::kSilent); });
+  });
 }
 
 void Flood::leave(Shot& shot) {
   stop_preparing(shot);
   shot.sent = loop_.now();
+  shot.repeats = 0;
+  shot.reached_point = false;
   shot.limit.start(kGiveUpAfter, [this, &shot] { finish(shot, Outcome::kSilent); });
   ledger_.open(shot.effort);
 }

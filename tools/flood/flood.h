@@ -15,6 +15,9 @@ bool is_test_network(const NetworkFile& network);
 // Sends introductions to one service by the clock, whatever the replies. Each costs the service
 // what a visitor's does: it names a rendezvous that is really waiting. The flood then hangs up
 // without opening a stream. After busy, the rendezvous is kept for a later introduction.
+//
+// After any other setback it does as a client would, and tries again on new circuits, at another
+// point if this one has failed. The ledger counts those repeats apart.
 class Flood {
  public:
   struct Options {
@@ -57,7 +60,9 @@ class Flood {
     puzzle::Effort effort = 0;
     // Set while it is owed an outcome.
     std::optional<Time> sent;
+    int repeats = 0;
     bool preparing = false;
+    bool reached_point = false;
     Timer limit;
   };
 
@@ -66,7 +71,10 @@ class Flood {
   void aim(const Fetched& descriptor);
   void tick();
   void fire();
-  void launch(const std::shared_ptr<Target>& target);
+  std::shared_ptr<Target> next_target();
+  void introduce(Shot& shot);
+  void fail(Shot& shot, Attempt::Setback setback);
+  void repeat_or_finish(Shot& shot, Outcome outcome);
   void leave(Shot& shot);
   void stop_preparing(Shot& shot);
   void settle(Shot& shot, Outcome outcome);

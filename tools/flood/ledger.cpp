@@ -11,6 +11,11 @@ void Ledger::open(unsigned effort) {
   highest_effort_ = std::max(highest_effort_, effort);
 }
 
+void Ledger::repeat(Outcome outcome, const std::string& point) {
+  ++repeats_[static_cast<std::size_t>(outcome)];
+  ++repeats_by_point_[point];
+}
+
 void Ledger::close(Outcome outcome, bool paid, Duration wait) {
   ++counts_[static_cast<std::size_t>(outcome)];
   if (paid && outcome == Outcome::kServed) ++paid_served_;
@@ -23,6 +28,18 @@ bool Ledger::balanced() const {
          longest_ <= kLongestWait;
 }
 
+Json Ledger::named(const Counts& counts) {
+  constexpr std::array kNames{
+      "served",          "busy",  "gone", "refused", "point_unreached", "point_lost",
+      "rendezvous_lost", "silent"};
+  static_assert(kNames.size() == Counts().size());
+  Json json = Json::object();
+  for (std::size_t i = 0; i < counts.size(); ++i) {
+    if (counts[i] > 0) json[kNames[i]] = counts[i];
+  }
+  return json;
+}
+
 Json Ledger::summary() const {
   auto waits = waits_;
   std::sort(waits.begin(), waits.end());
@@ -31,12 +48,9 @@ Json Ledger::summary() const {
   };
   return {{"balanced", balanced()},
           {"sent", sent_},
-          {"served", count(Outcome::kServed)},
-          {"busy", count(Outcome::kBusy)},
-          {"gone", count(Outcome::kGone)},
-          {"refused", count(Outcome::kRefused)},
-          {"lost", count(Outcome::kLost)},
-          {"silent", count(Outcome::kSilent)},
+          {"ended", named(counts_)},
+          {"repeated", named(repeats_)},
+          {"repeated_by_point", repeats_by_point_},
           {"surplus", surplus_},
           {"paid", paid_},
           {"paid_and_served", paid_served_},

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <array>
+#include <map>
+#include <string>
 #include <vector>
 
 #include "base/json.h"
@@ -16,8 +18,12 @@ enum class Outcome : std::uint8_t {
   kGone,
   // The service sent a sealed refusal.
   kRefused,
-  // A circuit closed first, or the point broke the protocol.
-  kLost,
+  // The circuit to the point could not be built, or closed before the point had replied.
+  kPointUnreached,
+  // It closed after the point had said that it held the introduction, and no greeting followed.
+  kPointLost,
+  // The circuit to the rendezvous could not be built, or closed.
+  kRendezvousLost,
   kSilent,
   kMaxValue = kSilent,
 };
@@ -28,6 +34,9 @@ class Ledger {
   static constexpr Duration kLongestWait = 10s;
 
   void open(unsigned effort);
+  // A try at that point ended so, and the introduction is sent again.
+  void repeat(Outcome outcome, const std::string& point);
+  // The wait counts from the first try.
   void close(Outcome outcome, bool paid, Duration wait);
   // A reply to an introduction that already had its outcome.
   void count_surplus() { ++surplus_; }
@@ -38,6 +47,8 @@ class Ledger {
   Json summary() const;
 
  private:
+  using Counts = std::array<std::uint64_t, static_cast<std::size_t>(Outcome::kMaxValue) + 1>;
+  static Json named(const Counts& counts);
   std::uint64_t count(Outcome outcome) const { return counts_[static_cast<std::size_t>(outcome)]; }
 
   std::uint64_t sent_ = 0;
@@ -45,7 +56,9 @@ class Ledger {
   std::uint64_t paid_ = 0;
   std::uint64_t paid_served_ = 0;
   unsigned highest_effort_ = 0;
-  std::array<std::uint64_t, static_cast<std::size_t>(Outcome::kMaxValue) + 1> counts_{};
+  Counts counts_{};
+  Counts repeats_{};
+  std::map<std::string, std::uint64_t> repeats_by_point_;
   std::vector<Duration> waits_;
   Duration longest_{};
 };
