@@ -147,7 +147,7 @@ def _start_flooders(stage: Stage, case: Case) -> list[Any]:
 
 
 def _total(ledgers: Sequence[Result], killed: str | None) -> Result:
-    counted = "sent surplus paid paid_and_served".split()
+    counted = "sent served busy gone refused lost silent surplus paid paid_and_served".split()
     counts = {key: sum(ledger[key] for ledger in ledgers) for key in counted}
     counts["repeated_at_killed_point"] = sum(
         ledger["repeated_by_point"].get(killed, 0) for ledger in ledgers
@@ -155,10 +155,7 @@ def _total(ledgers: Sequence[Result], killed: str | None) -> Result:
     return {
         "balanced": all(ledger["balanced"] for ledger in ledgers),
         **{key: count for key, count in counts.items() if count},
-        **{
-            key: sum((Counter(ledger[key]) for ledger in ledgers), Counter[str]())
-            for key in ("ended", "repeated")
-        },
+        "repeated": sum((Counter(ledger["repeated"]) for ledger in ledgers), Counter[str]()),
         "effort": max(ledger["highest_effort"] for ledger in ledgers),
         "longest_s": max(ledger["wait_s"]["max"] for ledger in ledgers),
     }

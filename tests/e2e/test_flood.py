@@ -28,8 +28,9 @@ class Flood:
         assert_no_crash(errors, "flood")
         ledger = json.loads(output)
         assert self.process.returncode == (0 if ledger["balanced"] else 1)
-        assert ledger["sent"] == sum(ledger["ended"].values())
-        return dict.fromkeys(["served", "busy", "gone"], 0) | ledger["ended"] | ledger
+        outcomes = ["served", "busy", "gone", "refused", "lost", "silent"]
+        assert ledger["sent"] == sum(ledger[outcome] for outcome in outcomes)
+        return ledger
 
 
 def test_the_tool_and_the_host_count_the_same(lab, network):

@@ -28,28 +28,28 @@ bool Ledger::balanced() const {
          longest_ <= kLongestWait;
 }
 
-Json Ledger::named(const Counts& counts) {
-  constexpr std::array kNames{
-      "served",          "busy",  "gone", "refused", "point_unreached", "point_lost",
-      "rendezvous_lost", "silent"};
-  static_assert(kNames.size() == Counts().size());
-  Json json = Json::object();
-  for (std::size_t i = 0; i < counts.size(); ++i) {
-    if (counts[i] > 0) json[kNames[i]] = counts[i];
-  }
-  return json;
-}
-
 Json Ledger::summary() const {
   auto waits = waits_;
   std::sort(waits.begin(), waits.end());
   const auto percentile = [&](std::size_t percent) {
     return waits.empty() ? 0 : in_seconds(waits[(waits.size() - 1) * percent / 100]);
   };
+  const auto repeats = [&](Outcome outcome) { return repeats_[static_cast<std::size_t>(outcome)]; };
   return {{"balanced", balanced()},
           {"sent", sent_},
-          {"ended", named(counts_)},
-          {"repeated", named(repeats_)},
+          {"served", count(Outcome::kServed)},
+          {"busy", count(Outcome::kBusy)},
+          {"gone", count(Outcome::kGone)},
+          {"refused", count(Outcome::kRefused)},
+          {"lost", count(Outcome::kPointUnreached) + count(Outcome::kPointLost) +
+                       count(Outcome::kRendezvousLost)},
+          {"silent", count(Outcome::kSilent)},
+          {"repeated",
+           {{"gone", repeats(Outcome::kGone)},
+            {"refused", repeats(Outcome::kRefused)},
+            {"point_unreached", repeats(Outcome::kPointUnreached)},
+            {"point_lost", repeats(Outcome::kPointLost)},
+            {"rendezvous_lost", repeats(Outcome::kRendezvousLost)}}},
           {"repeated_by_point", repeats_by_point_},
           {"surplus", surplus_},
           {"paid", paid_},

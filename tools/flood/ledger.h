@@ -48,7 +48,6 @@ class Ledger {
 
  private:
   using Counts = std::array<std::uint64_t, static_cast<std::size_t>(Outcome::kMaxValue) + 1>;
-  static Json named(const Counts& counts);
   std::uint64_t count(Outcome outcome) const { return counts_[static_cast<std::size_t>(outcome)]; }
 
   std::uint64_t sent_ = 0;
