@@ -15,13 +15,18 @@ StemCourier::StemCourier(Origin& origin, Colour colour)
     : origin_(origin), colour_(colour), hedge_(origin.loop()) {}
 
 void StemCourier::ask(const NodeId& directory, Bytes request, Answered done) {
-  if (questions_.empty()) routes_tried_ = 0;
+  // Where stems keep failing, each further question may spend only a few more.
+  routes_tried_ = std::min(routes_tried_, kMostRoutes - 2);
   const std::uint64_t id = next_question_++;
   Question& question = questions_.try_emplace(id, origin_.loop()).first->second;
   question.directory = directory;
   question.request = std::move(request);
   question.done = std::move(done);
-  question.limit.start(kAnswerLimit, [this, id] { finish(id, std::nullopt); });
+  question.limit.start(kAnswerLimit, [this, id] {
+    // Its last relay would have said if the directory were silent, so the stem itself is.
+    if (!routes_.empty()) routes_.front().misses = kMostMisses;
+    finish(id, std::nullopt);
+  });
 
   if (routes_.empty() || routes_.front().tags_used == wire::kMostErrands ||
       routes_.front().misses >= kMostMisses) {
@@ -35,8 +40,10 @@ void StemCourier::ask(const NodeId& directory, Bytes request, Answered done) {
 void StemCourier::add_route() {
   ++routes_tried_;
   if (std::ssize(routes_) == kMostRoutes) routes_.pop_back();
+  const bool has_end = !routes_.empty() && routes_.front().stem->built();
+  const NodeId tried = has_end ? routes_.front().stem->last_hop() : NodeId{};
   const auto route = routes_.emplace(routes_.begin());
-  route->stem = origin_.stem(colour_);
+  route->stem = origin_.stem(colour_, tried);
   const auto send_all = [this, route](ByteSpan /*reply*/) {
     for (const auto& [id, question] : questions_) send(*route, id);
   };

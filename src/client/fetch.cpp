@@ -3,9 +3,7 @@
 namespace lh {
 namespace {
 
-// A lookup can miss its quorum through its own stem, so another gets a turn on another stem.
-constexpr int kMostLookups = 3;
-constexpr Duration kPause = 200ms;
+constexpr Duration kReadyPoll = 200ms;
 constexpr Duration kLatestStart = 15s;
 
 }  // namespace
@@ -21,10 +19,9 @@ Fetch::Fetch(Visits& visits, FetchFloors& floors, const ServiceKey& service)
 
 void Fetch::look_up() {
   if (visits_.origin().loop().now() > last_start_) {
-    return on_failed({lookups_ > 0 ? Fault::kNoQuorum : Fault::kTimeout, visits_.trouble()});
+    return on_failed({Fault::kTimeout, visits_.trouble()});
   }
-  if (!visits_.ready()) return timer_.start(kPause, [this] { look_up(); });
-  ++lookups_;
+  if (!visits_.ready()) return timer_.start(kReadyPoll, [this] { look_up(); });
   lookup_ =
       visits_.look_up({.service = service_, .purpose = Lookup::Purpose::kFetch, .floor = floor()});
   lookup_->on_done = [this](const LookupResult& result) { finish(result); };
@@ -32,9 +29,6 @@ void Fetch::look_up() {
 
 void Fetch::finish(LookupResult result) {
   lookup_.reset();
-  if (result.outcome == LookupResult::Outcome::kNoQuorum && lookups_ < kMostLookups) {
-    return timer_.start(kPause, [this] { look_up(); });
-  }
   if (result.outcome != LookupResult::Outcome::kFound) {
     return on_failed({fault_of(result.outcome), visits_.trouble()});
   }

@@ -28,9 +28,8 @@ class Fetch {
   Visits& visits_;
   FetchFloors& floors_;
   ServiceKey service_;
-  // No lookup starts after this.
+  // It waits for the client to be ready only until then.
   Time last_start_;
-  int lookups_ = 0;
   std::unique_ptr<Lookup> lookup_;
   Timer timer_;
 };

@@ -115,6 +115,7 @@ std::unique_ptr<ClientTunnel> Visits::open_session(Meeting& meeting) {
 std::unique_ptr<Lookup> Visits::look_up(Lookup::Request request) {
   ++lookups_;
   request.patience = origin_.patience(kToDirectory);
+  request.may_hedge = [this] { return origin_.may_hedge(); };
   auto courier = origin_.courier(other(colour_of(request.service)));
   return std::make_unique<Lookup>(origin_.loop(), origin_.random(), rings_, std::move(courier),
                                   std::move(request));

@@ -4,6 +4,8 @@ namespace lh {
 namespace {
 
 constexpr Duration kLongestLookup = 12s;
+// Enough to wait out two silent stems even when no hedge is allowed.
+constexpr Duration kLongestFetch = 25s;
 constexpr Duration kRosterPoll = 100ms;
 
 using Outcome = LookupResult::Outcome;
@@ -14,7 +16,8 @@ Lookup::Lookup(Scheduler& scheduler, Random& random, RosterRings& rings,
                std::unique_ptr<Courier> courier, Request request)
     : context_{scheduler,         random, rings, std::move(courier), std::move(request),
                [this] { step(); }},
-      deadline_(scheduler.now() + kLongestLookup),
+      deadline_(scheduler.now() +
+                (context_.request.purpose == Purpose::kFetch ? kLongestFetch : kLongestLookup)),
       timer_(scheduler) {
   timer_.start(0s, [this] { step(); });
 }
@@ -23,7 +26,11 @@ void Lookup::add(const wire::RingName& ring, bool extra) {
   const auto place =
       std::ranges::find_if(parts_, [&](const Part& part) { return part.search->ring() <= ring; });
   RosterRings& rings = context_.rings;
-  if ((place != parts_.end() && place->search->ring() == ring) || !rings.has(ring)) return;
+  if (place != parts_.end() && place->search->ring() == ring) {
+    place->extra &= extra;
+    return;
+  }
+  if (!rings.has(ring)) return;
   const auto key = blind(context_.request.service, ring.period, rings.view()->parameters().period);
   auto seating = key ? rings.locate(ring, *key) : std::nullopt;
   if (!seating) return;
@@ -61,8 +68,12 @@ void Lookup::widen() {
   }
   for (const Period period : announced) add({period}, false);
   // A live service keeps both periods current, so a visit needs the older only as a last resort.
-  if (parts_.front().search->desperate()) {
-    add(rings.ring_for(previous(rings.calendar().period_at(rings.view().now()))), true);
+  // But one that is late, or dead, is only there, and must not be called not found.
+  const Search& newest = *parts_.front().search;
+  const bool absent = newest.result() && newest.result()->outcome == Outcome::kNotFound;
+  if (absent || newest.desperate()) {
+    const auto last = rings.ring_for(previous(rings.calendar().period_at(rings.view().now())));
+    add(last, !absent || last.derived);
   }
 }
 

@@ -16,7 +16,8 @@ class Lookup {
 
   // The first valid descriptor (which may be the floor itself), and each newer one.
   Callback<const Fetched&> on_hint;
-  // Once, within 12 s, and after any hint. With kNoQuorum the hints are still worth trying.
+  // Once, after any hint, within 12 s (a fetch, 25 s). With kNoQuorum the hints are still worth
+  // trying.
   Callback<const LookupResult&> on_done;
 
  private:

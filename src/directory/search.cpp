@@ -9,6 +9,7 @@ namespace lh {
 namespace {
 
 constexpr unsigned kMostTries = 4;
+constexpr Duration kLongestPause = 3s;
 // How often to look whether a refresh has brought the newer roster, and for how long.
 constexpr Duration kRosterPoll = 50ms;
 constexpr Duration kRosterWait = 8s;
@@ -59,21 +60,35 @@ Time Search::step() {
   const bool weak = std::cmp_less(live, rings.k());
   Time wake = ask_seats(before, context_.request.purpose == LookupRequest::Purpose::kFetch ||
                                     before.setbacks > 0 || weak || now >= slow);
-  if (!desperate_ &&
-      (weak || before.setbacks >= rings.k() || (now >= very_slow && hint() == nullptr))) {
-    desperate_ = true;
-    for (const NodeId& spare : rings.spares(seating_.arc)) ask(entry(spare));
-  }
+  const bool troubled = before.setbacks >= rings.k() || (now >= very_slow && hint() == nullptr);
+  const Time next_hedge = ask_spares(weak, troubled);
   // Seats that cannot be reached may be so because they were replaced long ago.
-  if ((before.roster_behind || desperate_) && !std::exchange(refreshed_, true)) rings.refresh();
-  if (before.roster_behind && now < started_ + kRosterWait)
+  if ((before.roster_behind || weak || troubled) && !std::exchange(refreshed_, true))
+    rings.refresh();
+  if (before.roster_behind && (persistent() || now < started_ + kRosterWait))
     wake = std::min(wake, now + kRosterPoll);
 
   if (wake == Time::max() && std::ranges::none_of(asked_, &Asked::waiting)) {
     give_up();
     return Time::max();
   }
-  return now >= very_slow ? wake : std::min(wake, now < slow ? slow : very_slow);
+  return std::min(wake, now >= very_slow ? next_hedge : now < slow ? slow : very_slow);
+}
+
+// A failure may be the path's doing, and the courier changes paths as failures mount. A visit has
+// its hints and can look again, but a fetch is owed whenever k seats are well.
+bool Search::persistent() const {
+  return context_.request.purpose == LookupRequest::Purpose::kFetch && !ring().derived;
+}
+
+Time Search::ask_spares(bool weak, bool troubled) {
+  const Time now = context_.scheduler.now();
+  if (desperate_ || (!weak && !troubled)) return Time::max();
+  if (!weak && now < hedge_at_) return hedge_at_;
+  if (!weak && !context_.request.may_hedge()) return hedge_at_ = now + context_.request.patience;
+  desperate_ = true;
+  for (const NodeId& spare : context_.rings.spares(seating_.arc)) ask(entry(spare));
+  return Time::max();
 }
 
 Time Search::ask_seats(Tally tally, bool all) {
@@ -81,7 +96,7 @@ Time Search::ask_seats(Tally tally, bool all) {
   Time wake = Time::max();
   for (std::size_t i = 0; i < seating_.seats.size(); ++i) {
     Asked& asked = entry(seating_.seats[(first_seat_ + i) % seating_.seats.size()]);
-    if (asked.waiting || asked.tries >= kMostTries) continue;
+    if (asked.waiting || asked.lied || (asked.tries >= kMostTries && !persistent())) continue;
     // Asking again helps with a seat that is catching up or lags behind the roster.
     if (asked.standing && (ring().derived || seating_.counts(*asked.standing) ||
                            context_.rings.is_behind(seating_, *asked.standing))) {
@@ -116,15 +131,15 @@ void Search::ask(Asked& asked) {
 void Search::take(const NodeId& id, const std::optional<Bytes>& bytes) {
   Asked& asked = entry(id);
   asked.waiting = false;
-  asked.again_at = context_.scheduler.now() + pause_after(asked.tries, 1s, context_.random);
+  asked.again_at =
+      context_.scheduler.now() + pause_after(asked.tries, kLongestPause, context_.random);
   const auto reply = bytes ? wire::decode<wire::DirectoryReply>(*bytes) : std::nullopt;
   const auto* shown = reply ? std::get_if<wire::Shown>(&*reply) : nullptr;
   if (result_ || shown == nullptr) return;
   if (shown->descriptor.empty() || consider(shown->descriptor)) {
     asked.standing = shown->standing;
   } else {
-    saw_invalid_ = true;
-    asked.tries = kMostTries;
+    asked.lied = true;
   }
 }
 
@@ -168,8 +183,9 @@ const Fetched* Search::hint() const {
 
 void Search::give_up() {
   if (result_) return;
-  end(saw_invalid_ && best_.empty() && floor() == nullptr ? LookupResult::Outcome::kBadDescriptor
-                                                          : LookupResult::Outcome::kNoQuorum);
+  const bool saw_invalid = std::ranges::any_of(asked_, &Asked::lied);
+  end(saw_invalid && best_.empty() && floor() == nullptr ? LookupResult::Outcome::kBadDescriptor
+                                                         : LookupResult::Outcome::kNoQuorum);
 }
 
 void Search::end(LookupResult::Outcome outcome) {

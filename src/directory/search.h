@@ -37,9 +37,10 @@ struct LookupResult {
 
 struct LookupRequest {
   enum class Purpose : std::uint8_t {
-    // Asks k seats, and the others only when one fails, is not sure or is slow.
+    // Asks k seats, and the others only when one fails, is not sure or is slow. It looks for the
+    // last period's descriptor only when this period has none, or no quorum.
     kVisit,
-    // Asks every seat, and also looks for the last period's descriptor until that expires.
+    // Asks every seat, in both periods at once, and goes on for as long as a lookup may.
     kFetch,
   };
   ServiceKey service;
@@ -50,6 +51,8 @@ struct LookupRequest {
   std::optional<Fetched> floor;
   // How long an answer may take before more directories are asked: Origin::patience(4).
   Duration patience = 1s;
+  // Origin::may_hedge. In an overload every lookup is slow or fails, and must not grow for that.
+  std::function<bool()> may_hedge = [] { return true; };
 };
 
 // What the searches of one lookup share.
@@ -85,6 +88,8 @@ class Search {
   struct Asked {
     NodeId id;
     bool waiting = false;
+    // It showed an invalid descriptor.
+    bool lied = false;
     unsigned tries = 0;
     Time again_at;
     // Of its last valid answer.
@@ -103,7 +108,9 @@ class Search {
 
   Asked& entry(const NodeId& id);
   Tally tally();
+  bool persistent() const;
   Time ask_seats(Tally tally, bool all);
+  Time ask_spares(bool weak, bool troubled);
   void ask(Asked& asked);
   void take(const NodeId& id, const std::optional<Bytes>& bytes);
   [[nodiscard]] bool consider(ByteSpan bytes);
@@ -118,7 +125,8 @@ class Search {
   std::vector<Asked> asked_;
   // All of the highest revision so far. There are two only when the service lost its state.
   std::vector<Candidate> best_;
-  bool saw_invalid_ = false;
+  // When it may next ask for a hedge.
+  Time hedge_at_;
   bool refreshed_ = false;
   bool desperate_ = false;
   std::optional<LookupResult> result_;

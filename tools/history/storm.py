@@ -16,7 +16,7 @@ K = 3
 FETCHES_A_SECOND = 6
 VISITS_A_SECOND = 10
 CALM_SECONDS = 4
-LONGEST_LOOKUP_SECONDS = 13
+LONGEST_LOOKUP_SECONDS = 26
 
 
 def shuffled_rounds(names: Sequence[str], seed: int) -> Iterator[str]:

@@ -6,6 +6,16 @@ namespace {
 using Kind = World::Kind;
 using Outcome = LookupResult::Outcome;
 
+// A service that has published for one period, and perhaps for the next, which has just begun.
+void cross_rollover(Scene& scene, bool publishes_again) {
+  scene.published();
+  if (!publishes_again) scene.kill_service();
+  scene.run_signed(26s);
+  scene.announce(next(scene.period()));
+  scene.run_signed(31s);
+  scene.kill_service();
+}
+
 TEST(Lookup, AVisitAsksThreeSeatsOnce) {
   Scene scene;
   EXPECT_EQ(scene.outcome(scene.visit()), Outcome::kNotFound);
@@ -143,12 +153,8 @@ TEST(Lookup, FetchesADeadServiceUntilItsDescriptorExpires) {
 
 TEST(Lookup, FetchesADeadServiceWhileTheNextPeriodHasNoQuorum) {
   Scene scene({.relays = 40, .period = 60s, .into_period = 1s});
-  scene.published();
-  scene.kill_service();
   const Period period = scene.period();
-  scene.run_signed(26s);
-  scene.announce(next(period));
-  scene.run_signed(31s);
+  cross_rollover(scene, false);
   const auto holders = scene.seats(period);
   for (const World::Node seat : scene.seats()) {
     if (std::ranges::count(holders, seat) == 0) scene.crash(seat);
@@ -161,11 +167,7 @@ TEST(Lookup, FetchesADeadServiceWhileTheNextPeriodHasNoQuorum) {
 
 TEST(Lookup, WaitsForThePresentPeriodWhileItCanHaveAQuorum) {
   Scene scene({.relays = 40, .period = 60s, .into_period = 1s});
-  scene.published();
-  scene.run_signed(26s);
-  scene.announce(next(scene.period()));
-  scene.run_signed(31s);
-  scene.kill_service();
+  cross_rollover(scene, true);
   const auto seats = scene.seats();
   scene.crash(seats[0]);
   scene.crash(seats[1]);
@@ -176,6 +178,66 @@ TEST(Lookup, WaitsForThePresentPeriodWhileItCanHaveAQuorum) {
   ASSERT_EQ(scene.outcome(seen), Outcome::kFound);
   EXPECT_EQ(seen.result->found.period, scene.period());
   EXPECT_FALSE(seen.result->later_unknown);
+}
+
+TEST(Lookup, AFetchOutlastsPathsThatFailAtOnce) {
+  for (const Duration broken_for : {2s, 9s, 20s}) {
+    Scene scene({.relays = 40, .period = 60s, .into_period = 1s});
+    cross_rollover(scene, true);
+    const auto seats = scene.seats();
+    const Time mended = scene.scheduler.now() + broken_for;
+    scene.fate = [&](const World::Message& message) {
+      const bool cut = std::count(seats.begin(), seats.begin() + 3, message.to) > 0;
+      return World::Fate{.request_lost = cut && scene.scheduler.now() < mended};
+    };
+    const auto& seen = scene.fetch();
+    ASSERT_EQ(scene.outcome(seen), Outcome::kFound);
+    EXPECT_EQ(seen.result->found.period, scene.period());
+    EXPECT_FALSE(seen.result->later_unknown);
+  }
+}
+
+TEST(Lookup, AFetchBacksOffAndEndsInTime) {
+  Scene scene;
+  scene.fate = [](const World::Message&) { return World::Fate{.request_lost = true}; };
+  const auto& seen = scene.fetch();
+  EXPECT_EQ(scene.outcome(seen), Outcome::kNoQuorum);
+  EXPECT_EQ(seen.took, 25s);
+  // Thirteen times each seat, and five spares.
+  EXPECT_LE(scene.sent[Kind::kGet], 70U);
+}
+
+TEST(Lookup, AsksSparesForSlownessOnlyWhenItMayHedge) {
+  Scene scene;
+  scene.fate = [](const World::Message&) { return World::Fate{.held = true}; };
+  bool may_hedge = false;
+  scene.look_up({.service = scene.identity.public_key(), .may_hedge = [&] { return may_hedge; }});
+  scene.run(5500ms);
+  EXPECT_EQ(scene.sent[Kind::kGet], 5U);
+  may_hedge = true;
+  scene.run(1s);
+  EXPECT_EQ(scene.sent[Kind::kGet], 10U);
+}
+
+TEST(Lookup, AVisitFindsAServiceThatIsLateForThePeriod) {
+  Scene scene({.relays = 40, .period = 60s, .into_period = 1s});
+  cross_rollover(scene, false);
+  const auto& seen = scene.visit();
+  EXPECT_EQ(scene.outcome(seen), Outcome::kFound);
+  ASSERT_EQ(seen.hints.size(), 1U);
+  EXPECT_EQ(seen.hints[0].period, previous(scene.period()));
+
+  scene.run_signed(15s);
+  scene.sent.clear();
+  EXPECT_EQ(scene.outcome(scene.visit()), Outcome::kNotFound);
+  EXPECT_EQ(scene.sent[Kind::kGet], 3U);
+}
+
+TEST(Lookup, AVisitLeavesTheLastPeriodAloneWhenThisOneHasTheDescriptor) {
+  Scene scene({.relays = 40, .period = 60s, .into_period = 1s});
+  cross_rollover(scene, true);
+  EXPECT_EQ(scene.outcome(scene.visit()), Outcome::kFound);
+  EXPECT_EQ(scene.sent[Kind::kGet], 3U);
 }
 
 TEST(Lookup, FindsHintsAcrossRolloversWithTheAuthoritiesDown) {

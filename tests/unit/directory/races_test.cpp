@@ -55,7 +55,7 @@ class Race {
     world.kill_service();
     block(Kind::kGet, std::move(relays));
     world.fetch();
-    world.run(13s);
+    world.run(26s);
   }
 
   World world;

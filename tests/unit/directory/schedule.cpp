@@ -256,7 +256,7 @@ void Schedule::calm() {
       std::ranges::all_of(damages_.arcs, [&](auto& arc) { return can_recover(arc.first); });
   if (!recovered_) {
     world_.fetch();
-    return world_.run(13s);
+    return world_.run(26s);
   }
   for (const Node relay : world_.seats()) {
     world_.check(world_.sure(relay, world_.period()), "a seat never caught up");

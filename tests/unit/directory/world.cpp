@@ -191,7 +191,6 @@ Revision World::acknowledged(Period period) const {
 const World::Seen& World::look_up(LookupRequest request) {
   Seen& seen = seen_.emplace_back();
   const bool ours = request.service == identity.public_key();
-  const bool fetch = request.purpose == Lookup::Purpose::kFetch;
   const Period asked = calendar().period_at(rings(client).view().now());
   seen.lookup = std::make_unique<Lookup>(scheduler, random, rings(client), courier(client),
                                          std::move(request));
@@ -200,13 +199,13 @@ const World::Seen& World::look_up(LookupRequest request) {
                           start = scheduler.now()](const LookupResult& result) {
     seen.result = result;
     seen.took = scheduler.now() - start;
-    if (ours && !tamper) check_result(result, asked, fetch, owed);
+    if (ours && !tamper) check_result(result, asked, owed);
     seen.lookup.reset();
   };
   return seen;
 }
 
-void World::check_result(const LookupResult& result, Period asked, bool fetch,
+void World::check_result(const LookupResult& result, Period asked,
                          std::map<Period, Revision> owed) {
   using Outcome = LookupResult::Outcome;
   check(result.outcome != Outcome::kBadDescriptor, "a fetch found only bad descriptors");
@@ -218,7 +217,7 @@ void World::check_result(const LookupResult& result, Period asked, bool fetch,
   check(current || result.later_unknown || owed[asked] == 0,
         "a fetch missed an acknowledged descriptor");
   const bool last_in_force = calendar().expiry(previous(asked)) > scheduler.wall();
-  check(result.outcome == Outcome::kFound || !fetch || !last_in_force || owed[previous(asked)] == 0,
+  check(result.outcome == Outcome::kFound || !last_in_force || owed[previous(asked)] == 0,
         "a fetch missed the last period's descriptor");
   check(result.outcome != Outcome::kFound || found.revision >= owed[found.period],
         fmt::format("a fetch gave revision {} after {} was acknowledged", found.revision,

@@ -159,8 +159,7 @@ class World {
   void sign(RosterState state, std::vector<RingPtr> rings);
   Node node_of(const NodeId& id) const;
   void take_status();
-  void check_result(const LookupResult& result, Period asked, bool fetch,
-                    std::map<Period, Revision> owed);
+  void check_result(const LookupResult& result, Period asked, std::map<Period, Revision> owed);
 
   void send(Parcel parcel);
   void deliver(const Parcel& parcel, const Courier::Answered& reply);
