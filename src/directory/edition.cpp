@@ -57,7 +57,10 @@ void Edition::review() {
 
 void Edition::retry() {
   for (Holder& holder : holders_) holder.again_at = {};
-  if (audit_at_ != Time::max()) audit_at_ = {};
+  const Time now = context_.scheduler.now();
+  if (audit_at_ != Time::max() && now >= audit_hurried_at_ + audit_gap()) {
+    audit_at_ = audit_hurried_at_ = now;
+  }
   review();
 }
 
@@ -73,8 +76,7 @@ void Edition::step() {
   settled_ |= acknowledgement_ || (!waiting && !grace_ends_) || now >= started_ + kLongestFirstTry;
   if (!settled_) wake = std::min(wake, started_ + kLongestFirstTry);
   if (settled_ && audit_at_ == Time::max()) {
-    const Duration length = std::max<Duration>(context_.rings.calendar().length(), 4min);
-    audit_at_ = now + context_.random.between(length / 16, length / 8);
+    audit_at_ = now + context_.random.between(audit_gap(), 2 * audit_gap());
   }
   // A seat that awaits the second round keeps its circuit for that.
   for (Holder& holder : holders_) {
@@ -235,6 +237,10 @@ void Edition::audit_all() {
   for (Holder* one : idle_holders()) ask(*one, confirmation());
 }
 
+Duration Edition::audit_gap() const {
+  return std::max<Duration>(context_.rings.calendar().length(), 4min) / 16;
+}
+
 // Nothing tells a service when its directories lose their disks, or another host takes its place.
 void Edition::audit() {
   audit_at_ = Time::max();
@@ -263,10 +269,18 @@ void Edition::pay_tolls() {
 }
 
 void Edition::ask(Holder& holder, const wire::DirectoryRequest& request) {
-  if (!holder.courier) holder.courier = context_.courier();
   holder.waiting = true;
-  holder.courier->ask(holder.id, wire::encode(request),
-                      [this, &holder](const std::optional<Bytes>& bytes) { take(holder, bytes); });
+  holder.turn.reset();
+  Task send = [this, &holder, encoded = wire::encode(request)] {
+    if (!holder.courier) holder.courier = context_.courier();
+    holder.courier->ask(holder.id, encoded, [this, &holder](const std::optional<Bytes>& bytes) {
+      take(holder, bytes);
+    });
+  };
+  // The first try has had its turn as a whole, and a second round follows only on k answers.
+  if (!settled_ || holder.second == Holder::Second::kAsked) return send();
+  holder.turn = std::make_unique<Turnstile::Turn>(context_.repairs, votes() < context_.rings.k(),
+                                                  std::move(send));
 }
 
 void Edition::take(Holder& holder, const std::optional<Bytes>& bytes) {
@@ -279,6 +293,7 @@ void Edition::take(Holder& holder, const std::optional<Bytes>& bytes) {
   const auto* toll = reply ? std::get_if<wire::Toll>(&*reply) : nullptr;
   holder.toll = toll != nullptr ? toll->effort : 0;
   holder.waiting = false;
+  holder.turn.reset();
 
   const bool same = before && holder.holding && before->incarnation == holder.holding->incarnation;
   if (holder.second == Holder::Second::kAsked) {

@@ -7,6 +7,7 @@
 #include "directory/descriptor.h"
 #include "directory/rings.h"
 #include "directory/toll.h"
+#include "directory/turnstile.h"
 
 namespace lh {
 
@@ -24,6 +25,7 @@ struct EditionContext {
   Random& random;
   RosterRings& rings;
   Time& next_slice;
+  Turnstile& repairs;
   std::function<std::unique_ptr<Courier>()> courier;
 };
 
@@ -38,7 +40,8 @@ class Edition {
 
   // The roster has changed.
   void review();
-  // Asks again now wherever it was going to later, and checks on one holder.
+  // Asks again now wherever it was going to later. It also checks on one holder, unless the last
+  // call did so lately: an overloaded network seems to come back over and over.
   void retry();
   // Checks on every holder, since a rival's descriptor may have reached only some.
   void audit_all();
@@ -65,6 +68,8 @@ class Edition {
     NodeId id;
     // One each, so that no relay sees two of the directories. Held only while in use.
     std::unique_ptr<Courier> courier;
+    std::unique_ptr<Turnstile::Turn> turn;
+    // For its turn, or for an answer.
     bool waiting = false;
     // Of the tries in a row that left something to do.
     unsigned tries = 0;
@@ -83,6 +88,7 @@ class Edition {
   Time offer(Holder& holder);
   Time acknowledge();
   std::vector<Holder*> idle_holders();
+  Duration audit_gap() const;
   void audit();
   void pay_tolls();
 
@@ -110,6 +116,7 @@ class Edition {
   const Time started_;
   bool settled_ = false;
   Time audit_at_ = Time::max();
+  Time audit_hurried_at_ = Time::min();
   Timer timer_;
 };
 

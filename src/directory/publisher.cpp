@@ -18,7 +18,8 @@ constexpr unsigned kPromptBids = 3;
 Publisher::Publisher(PublisherPool& pool, Options options)
     : pool_(pool),
       options_(std::move(options)),
-      context_{pool.scheduler(), pool.random(), pool.rings(), pool.next_slice(), options_.courier},
+      context_{pool.scheduler(),  pool.random(),  pool.rings(),
+               pool.next_slice(), pool.repairs(), options_.courier},
       subscription_(pool.rings().view().subscribe([this] { review(); })),
       report_(pool.scheduler()) {}
 
@@ -100,8 +101,8 @@ void Publisher::queue(Period period, Volume& volume) {
   const bool urgent = !waiters_.empty();
   if (volume.turn && !urgent && volume.queued) return;
   volume.queued = true;
-  volume.turn = std::make_unique<PublisherPool::Turn>(
-      pool_, urgent, [this, period, &volume] { begin(period, volume); });
+  volume.turn = std::make_unique<Turnstile::Turn>(
+      pool_.first_tries(), urgent, [this, period, &volume] { begin(period, volume); });
 }
 
 void Publisher::begin(Period period, Volume& volume) {

@@ -67,7 +67,7 @@ class Publisher {
     bool queued = false;
     // It waits for its moment, a key or the next bid; then for its turn; then it has an edition.
     Timer wait;
-    std::unique_ptr<PublisherPool::Turn> turn;
+    std::unique_ptr<Turnstile::Turn> turn;
     std::unique_ptr<Edition> edition;
     std::optional<Acknowledgement> acknowledged;
   };

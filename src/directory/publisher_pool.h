@@ -1,61 +1,41 @@
 #pragma once
 
-#include <list>
-
-#include "base/scheduler.h"
 #include "directory/rings.h"
+#include "directory/turnstile.h"
 
 namespace lh {
 
 // What a host's publishers share. It paces them, so that thousands of services do not all ask for
-// circuits at once. It must outlive them.
+// circuits at once, however slow the network is. It must outlive them.
 class PublisherPool {
  public:
-  // At most `most_at_once` descriptors are on their first way out, each with a circuit a seat.
   PublisherPool(Scheduler& scheduler, Random& random, RosterRings& rings,
                 std::size_t most_at_once = 32)
       : scheduler_(scheduler),
         random_(random),
         rings_(rings),
-        most_at_once_(most_at_once),
-        admit_(scheduler) {}
-
-  // A place in the queue, and then among those under way, until it is destroyed.
-  class Turn {
-   public:
-    // An urgent one goes ahead of all that wait.
-    Turn(PublisherPool& pool, bool urgent, Task begin);
-    Turn(const Turn&) = delete;
-    Turn& operator=(const Turn&) = delete;
-    ~Turn();
-
-   private:
-    friend class PublisherPool;
-    PublisherPool& pool_;
-    Task begin_;
-    std::optional<std::list<Turn*>::iterator> place_;
-  };
+        first_tries_(scheduler, most_at_once),
+        repairs_(scheduler, 2 * most_at_once) {}
 
   Scheduler& scheduler() const { return scheduler_; }
   Random& random() const { return random_; }
   RosterRings& rings() const { return rings_; }
+  // A turn is one descriptor on its first way out, with a circuit for each seat.
+  Turnstile& first_tries() { return first_tries_; }
+  // A turn is one later request: a retry, an audit, or a copy for a new seat or a spare.
+  Turnstile& repairs() { return repairs_; }
   // How many descriptors have set out.
-  std::uint64_t begun() const { return begun_; }
+  std::uint64_t begun() const { return first_tries_.begun(); }
   // For TollPayer.
   Time& next_slice() { return next_slice_; }
 
  private:
-  void admit_soon();
-
   Scheduler& scheduler_;
   Random& random_;
   RosterRings& rings_;
-  const std::size_t most_at_once_;
-  std::size_t under_way_ = 0;
-  std::uint64_t begun_ = 0;
-  std::list<Turn*> waiting_;
+  Turnstile first_tries_;
+  Turnstile repairs_;
   Time next_slice_;
-  Timer admit_;
 };
 
 }  // namespace lh

@@ -132,24 +132,60 @@ TEST(Publisher, PicksItsOwnMomentBeforeRollover) {
   EXPECT_THAT(by_third, testing::Each(testing::Gt(10)));
 }
 
+TEST(Publisher, DoesNotAuditEachTimeTheNetworkSeemsToComeBack) {
+  Scene scene;
+  scene.published();
+  scene.sent.clear();
+  for (int i = 0; i < 20; ++i) {
+    scene.publisher->retry();
+    scene.run(1s);
+  }
+  EXPECT_EQ(scene.sent[Kind::kConfirm], 1U);
+}
+
+// Services on one host, which lets two descriptors out at once.
+struct Host {
+  Host(Scene& scene, int services)
+      : pool(scene.scheduler, scene.random, scene.rings(scene.service), 2) {
+    for (int i = 0; i < services; ++i) {
+      const IdentityKey key(scene.random.draw<Secret>());
+      publishers
+          .emplace_back(pool, Publisher::Options{key.public_key(),
+                                                 [key](Period at) { return delegate(key, at, 4h); },
+                                                 [&scene] { return scene.courier(scene.service); }})
+          .set_contents({});
+    }
+  }
+  PublisherPool pool;
+  std::list<Publisher> publishers;
+};
+
 TEST(PublisherPool, LetsOnlySoManyOutAtOnce) {
   Scene scene;
-  PublisherPool pool(scene.scheduler, scene.random, scene.rings(scene.service), 2);
-  std::list<Publisher> publishers;
-  for (int i = 0; i < 7; ++i) {
-    const IdentityKey key(scene.random.draw<Secret>());
-    publishers
-        .emplace_back(pool, Publisher::Options{key.public_key(),
-                                               [key](Period at) { return delegate(key, at, 4h); },
-                                               [&] { return scene.courier(scene.service); }})
-        .set_contents({});
-  }
+  Host host(scene, 7);
   scene.run(1ms);
   EXPECT_EQ(scene.sent[Kind::kPut], 10U);
-  publishers.pop_front();
-  publishers.pop_back();
+  host.publishers.pop_front();
+  host.publishers.pop_back();
   scene.run(2s);
-  for (const Publisher& publisher : publishers) EXPECT_EQ(publisher.status().revision, 1U);
+  for (const Publisher& publisher : host.publishers) EXPECT_EQ(publisher.status().revision, 1U);
+}
+
+TEST(PublisherPool, RetriesDoNotPileUpOnANetworkThatIsTooSlowToAnswer) {
+  Scene scene;
+  scene.fate = [](const World::Message&) { return World::Fate{.there = 1h}; };
+  const Host host(scene, 40);
+  scene.run_signed(2min);
+  scene.sent.clear();
+  scene.run_signed(1min);
+  // Four at a time, each given up after 10 s.
+  EXPECT_EQ(scene.sent[Kind::kPut], 24U);
+
+  scene.fate = [](const World::Message&) { return World::Fate{}; };
+  scene.run_signed(20s);
+  for (const Publisher& publisher : host.publishers) {
+    EXPECT_EQ(publisher.status().acknowledged_by.size(), 5U);
+  }
 }
 
 }  // namespace

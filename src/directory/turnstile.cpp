@@ -1,26 +1,27 @@
-#include "directory/publisher_pool.h"
+#include "directory/turnstile.h"
 
 #include <utility>
 
 namespace lh {
 
-PublisherPool::Turn::Turn(PublisherPool& pool, bool urgent, Task begin)
-    : pool_(pool),
+Turnstile::Turn::Turn(Turnstile& turnstile, bool urgent, Task begin)
+    : turnstile_(turnstile),
       begin_(std::move(begin)),
-      place_(pool.waiting_.insert(urgent ? pool.waiting_.begin() : pool.waiting_.end(), this)) {
-  pool_.admit_soon();
+      place_(turnstile.waiting_.insert(
+          urgent ? turnstile.waiting_.begin() : turnstile.waiting_.end(), this)) {
+  turnstile_.admit_soon();
 }
 
-PublisherPool::Turn::~Turn() {
+Turnstile::Turn::~Turn() {
   if (place_) {
-    pool_.waiting_.erase(*place_);
+    turnstile_.waiting_.erase(*place_);
   } else {
-    --pool_.under_way_;
-    pool_.admit_soon();
+    --turnstile_.under_way_;
+    turnstile_.admit_soon();
   }
 }
 
-void PublisherPool::admit_soon() {
+void Turnstile::admit_soon() {
   if (waiting_.empty() || under_way_ >= most_at_once_ || admit_.running()) return;
   admit_.start(0s, [this] {
     if (waiting_.empty()) return;
