@@ -63,21 +63,30 @@ void World::check_every_quorum(Period period) {
   const wire::ArcName name = arc(period);
   const Bytes get =
       wire::encode<wire::DirectoryRequest>(wire::GetDescriptor{name.ring, blinded(period)});
+  // A client may have any roster that was ever signed.
+  std::map<Generation, Seating> seatings;
+  for (const RosterPtr& roster : rosters_) {
+    const RingPtr ring = roster->ring(period);
+    const Generation generation = ring->generation(name.index);
+    if (!seatings.contains(generation)) {
+      seatings[generation] = {name, generation, ring->seats(name.index)};
+    }
+  }
   std::map<Generation, std::size_t> stale;
   for (Node relay = 0; relay < options.relays; ++relay) {
     deliver({{client, relay, Kind::kGet}, get}, [&, relay](const std::optional<Bytes>& bytes) {
       const auto reply = bytes ? wire::decode<wire::DirectoryReply>(*bytes) : std::nullopt;
       const auto* shown = reply ? std::get_if<wire::Shown>(&*reply) : nullptr;
-      if (shown == nullptr || !shown->standing.sure ||
+      if (shown == nullptr ||
           parse_descriptor(shown->descriptor).value_or(wire::Descriptor{}).revision >= owed) {
         return;
       }
-      const Generation generation = shown->standing.generation;
-      const bool seated = std::ranges::any_of(rosters_, [&](const RosterPtr& roster) {
-        const RingPtr ring = roster->ring(period);
-        return ring->generation(name.index) == generation && ring->sits_on(id(relay), name.index);
-      });
-      check(!seated || ++stale[generation] < options.k, "k sure seats lack what was acknowledged");
+      for (const auto& [generation, seating] : seatings) {
+        wire::SeatStanding standing = shown->standing;
+        if (options.off == Rule::kFetchMatchesGeneration) standing.generation = generation;
+        if (!seating.has(id(relay)) || !seating.counts(standing)) continue;
+        check(++stale[generation] < options.k, "k sure seats lack what was acknowledged");
+      }
     });
   }
   run(0s);
