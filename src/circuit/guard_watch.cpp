@@ -35,8 +35,9 @@ bool GuardWatch::none_answers(Colour colour) const {
 }
 
 bool GuardWatch::stood_in_for(const NodeId& guard) const {
-  const RelayInfo* relay = failed(guard) ? roster_->find(guard) : nullptr;
-  return relay != nullptr && !none_answers(relay->colour);
+  const RelayInfo* relay = roster_->find(guard);
+  if (relay == nullptr || !pins_.guards_of(relay->colour).contains(guard)) return true;
+  return failed(guard) && !none_answers(relay->colour);
 }
 
 void GuardWatch::check(const NodeId& guard) {

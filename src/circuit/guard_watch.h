@@ -18,7 +18,7 @@ class GuardWatch {
   // While none answers, the first. Null if the roster lists none of them.
   const RelayInfo* current(Colour colour) const;
   bool none_answers(Colour colour) const;
-  // It has failed, and another of its colour has not.
+  // It has failed, and another of its colour has not; or it is no longer pinned, and so unwatched.
   bool stood_in_for(const NodeId& guard) const;
   // Pings it, unless it has just been heard.
   void check(const NodeId& guard);

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "base/error.h"
 #include "base/log.h"
@@ -149,8 +150,12 @@ void Origin::tick() {
     follower_->refresh();
   }
   if (!host && !slept) return;
-  for (const Peer& guard : guard_peers()) {
-    if (links_.quiet_for(guard.id).value_or(pause) > pause / 2) guards_.check(guard.id);
+  std::set<NodeId> watched;
+  for (const Peer& guard : guard_peers()) watched.insert(guard.id);
+  // A standby keeps the points that it took on, even after the first guard is back.
+  for (const Circuit* circuit : context_.followers) watched.insert(circuit->path()[0]);
+  for (const NodeId& guard : watched) {
+    if (links_.quiet_for(guard).value_or(pause) > pause / 2) guards_.check(guard);
   }
 }
 

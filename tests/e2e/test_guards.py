@@ -7,9 +7,9 @@ from harness import eventually
 SOURCE = "127.203.0.9"
 
 
-def neighbours(network):
-    """The relays that have a link from SOURCE."""
-    command = ["ss", "-Htn", "state", "established", "src", SOURCE]
+def neighbours(network, source=SOURCE):
+    """The relays that have a link from that address."""
+    command = ["ss", "-Htn", "state", "established", "src", source]
     lines = subprocess.check_output(command, text=True).splitlines()
     ports = {int(line.split()[-1].rpartition(":")[2]) for line in lines}
     return {relay.name for relay in network.relays() if relay.port in ports}
@@ -40,3 +40,22 @@ def test_a_host_with_a_pinned_third_hop_can_be_visited(lab, network, client):
     page = bytes(range(256)) * 4096
     host = lab.host(network, {80: lab.site({"/": page})}, "--pin-third-hop")
     assert client.get(host.address) == page
+
+
+def test_a_host_notices_the_silence_of_a_standby_that_still_carries_its_points(lab):
+    network = lab.network(relays=24)
+    source = "127.203.0.10"
+    host = lab.host(network, {80: lab.site({"/": b"hello"})}, "--source", source)
+    address = host.address
+    first = neighbours(network, source)
+    away = [network.node(name) for name in first]
+    network.kill(*away)
+    client = lab.client(network)
+    assert client.get(address) == b"hello"
+    standbys = neighbours(network, source)
+
+    network.start(*away)
+    eventually(lambda: first <= neighbours(network, source), "the host to go back to its guards")
+    eventually(lambda: all(node.status()["listed"] for node in away), "their listing")
+    network.pause(*(network.node(name) for name in standbys))
+    eventually(lambda: "error" not in client.ask("check", address), "a new visit to succeed")
