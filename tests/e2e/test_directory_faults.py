@@ -80,6 +80,10 @@ PLANTED = {
     "a failure with k seats out": ([cut("a", "b", "c"), fetch(20, error="no_quorum")], None),
     "a failure of a client that is cut off": ([cut("client"), fetch(20, error="timeout")], None),
     "a failure for the next period's sake": ([fetch(65, error="no_quorum")], "failed_fetch"),
+    "a failure that outwaits expiry": (
+        [fetch(65, error="no_quorum") | {"end": 79}],
+        "failed_fetch",
+    ),
     "a failure after the next period's was returned": (
         [*NEXT, fetch(62, 1, **NEXT_FOUND), cut_late(*"fgh"), fetch(65, error="no_quorum")],
         "failed_fetch",

@@ -16,6 +16,8 @@ TIME_LAG = 10.0
 """A node that has just started has the time of the newest roster entry, which may be that old."""
 SETTLING = 45.0
 """By then it has had a later entry."""
+FAIR_CHANCE = 5.0
+"""A fetch that waits for a quorum is not excused by what expires after this many seconds of it."""
 
 
 @dataclass(frozen=True)
@@ -187,7 +189,9 @@ class Check:
     def _unexpired(self, fetch: Event) -> list[Event]:
         """The last acknowledgement of each period in force throughout the fetch, newest first."""
         now = int(fetch["start"] // self._period)
-        latest = fetch["end"] + TIME_DOUBT + self._skew
+        waited = fetch["answer"].get("error") == "no_quorum"
+        end = min(fetch["end"], fetch["start"] + FAIR_CHANCE) if waited else fetch["end"]
+        latest = end + TIME_DOUBT + self._skew
         periods = [period for period in (now, now - 1) if latest < self._expiry(period)]
         return [ack for period in periods if (ack := self._acknowledged(fetch, period))]
 
