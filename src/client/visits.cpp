@@ -115,8 +115,9 @@ std::unique_ptr<ClientTunnel> Visits::open_session(Meeting& meeting) {
 std::unique_ptr<Lookup> Visits::look_up(Lookup::Request request) {
   ++lookups_;
   request.patience = origin_.patience(kToDirectory);
-  request.may_hedge = [this] { return origin_.may_hedge(); };
-  auto courier = origin_.courier(other(colour_of(request.service)));
+  const Colour colour = other(colour_of(request.service));
+  request.may_hedge = [this, colour] { return origin_.may_hedge(colour); };
+  auto courier = origin_.courier(colour);
   return std::make_unique<Lookup>(origin_.loop(), origin_.random(), rings_, std::move(courier),
                                   std::move(request));
 }
