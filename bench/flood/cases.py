@@ -17,12 +17,25 @@ RECOVERY_SECONDS = 10
 HONEST_RATE = 50
 STREAMS = 20
 STREAM_PACE = 10_000
-MOST_RATE_PER_FLOODER = 1000
+MOST_RATE_PER_FLOODER = 500
+
+
+@dataclass(frozen=True)
+class Goal:
+    """That share of honest visits succeed, and that percentile is under that many seconds."""
+
+    share: float
+    percentile: int
+    seconds: float
 
 
 @dataclass(frozen=True)
 class Case:
-    """`crowd` is honest visits a second, and `flood` is the tool's introductions a second."""
+    """`crowd` is honest visits a second, and `flood` is the tool's introductions a second.
+
+    `cpus` is how many the case needs in all, or 0 for the whole machine. With `fivefold` the flood
+    must prove five times what was served, and with `levels` the host's memory must stop growing.
+    """
 
     about: str
     crowd: int = 0
@@ -37,24 +50,50 @@ class Case:
     seconds: int = 20
     tick_us: int = 1000
     settings: tuple[str, ...] = ()
+    cpus: int = 0
+    goal: Goal | None = None
+    fivefold: bool = False
+    levels: bool = False
+
+    def introductions(self) -> float:
+        return self.flood * self.seconds * self.pulse_ms / (self.pulse_ms + self.rest_ms)
 
 
+IN_FLOOD = Goal(0.99, 95, 3)
 CASES = {
-    "one-core": Case("100,000 visits a minute", crowd=1667),
-    "four-cores": Case("240,000 visits a minute", crowd=4000, cores=4),
+    "one-core": Case("100,000 visits in a minute", crowd=1667, seconds=60),
+    "four-cores": Case("240,000 visits in a minute", crowd=4000, cores=4, seconds=60),
     "rollover": Case(
         "50,000 introductions a minute, across a rollover and the loss of a point",
         flood=834,
         rollover=True,
         lose_point=True,
         seconds=30,
+        cpus=10,
+        goal=Goal(0.999, 99, 2),
     ),
-    "fivefold": Case("five times capacity, with no work", flood=8000),
-    "pulses": Case("the same for 1 s in every 4", flood=8000, rest_ms=3000),
-    "fifth": Case("five times the capacity of a fifth of a core", flood=1600, share=0.2),
-    "slow-guard": Case("relays held to 4 MB/s", flood=2000, settings=("relay:--bandwidth=4MB/s",)),
-    "work": Case("a flood that does the work", flood=3000, solvers=3),
+    "fivefold": Case("five times capacity, unpaid", flood=10000, goal=IN_FLOOD, fivefold=True),
+    "pulses": Case("the same for 1 s in every 4", flood=10000, rest_ms=3000, goal=IN_FLOOD),
+    "fifth": Case(
+        "five times the capacity of a fifth of a core",
+        flood=2500,
+        share=0.2,
+        cpus=10,
+        goal=IN_FLOOD,
+        fivefold=True,
+    ),
+    "slow-guard": Case(
+        "relays held to 4 MB/s", flood=1400, settings=("relay:--bandwidth=4MB/s",), cpus=10
+    ),
+    "work": Case("a flood that does the work", flood=3000, solvers=4),
+    "work-fifth": Case("the same, on a fifth of a core", flood=1000, share=0.2, solvers=4, cpus=10),
+    "long": Case("until replay memories turn over", flood=1500, seconds=330, cpus=12, levels=True),
 }
+ALL = [
+    *("one-core", "four-cores", "fivefold", "pulses", "work,solvers=4", "work,solvers=12"),
+    *("long", "rollover", "fifth", "slow-guard"),
+    *(f"work-fifth,solvers={count},cpus={count + 8}" for count in (2, 4, 8)),
+]
 
 
 def run(stage: Stage, case: Case) -> Result:
@@ -70,8 +109,9 @@ def run(stage: Stage, case: Case) -> Result:
             for service, rate in ((stage.service, HONEST_RATE), (stage.neighbour, 10))
         )
         slowly = {"pace": STREAM_PACE, "download": STREAM_PACE * (CALM_SECONDS + case.seconds + 1)}
+        slowly |= {"rate": 20, "count": STREAMS, "timeout": whole, "fresh": 1}
         streams, cut_streams = (
-            rig.load(each, [stage.service], rate=20, count=STREAMS, timeout=whole, fresh=1, **slowly)
+            rig.load(each, [stage.service], **slowly)
             for each in (stage.clients, stage.resumers)
         )
         watch = Watch(stage)
@@ -131,8 +171,7 @@ def _load(stage: Stage, case: Case, relays: dict[str, int]) -> tuple[float, Resu
 
 
 def _start_flooders(stage: Stage, case: Case) -> list[Any]:
-    # A flooder's loop needs time to spare if it is to keep its solvers fed.
-    count = math.ceil(case.flood / MOST_RATE_PER_FLOODER) * (2 if case.solvers else 1)
+    count = math.ceil(case.flood / MOST_RATE_PER_FLOODER)
     return [
         stage.start_flood(
             f"--rate={case.flood // count}",
@@ -140,7 +179,7 @@ def _start_flooders(stage: Stage, case: Case) -> list[Any]:
             f"--pulse-ms={case.pulse_ms}",
             f"--rest-ms={case.rest_ms}",
             f"--solvers={len(range(index, case.solvers, count))}",
-            "--clients=16",
+            f"--clients={max(4, 32 // count)}",
         )
         for index in range(count)
     ]
