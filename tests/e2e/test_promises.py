@@ -73,7 +73,7 @@ def good_record():
         for now in range(LENGTH):
             record[f"beat {machine} {now}"] = event("beat", now, machine=machine, deaf_to=[])
     for node in LAYOUT.daemons:
-        record[node] = event("status", 1, LENGTH, node=node, id=node, healthy=True, sure=True)
+        record[node] = event("status", 1, 2 * LENGTH, node=node, id=node, healthy=True, sure=True)
     for machine, node in enumerate(LAYOUT.authorities):
         record[node] |= {"height": 7, "head": "h"}
         record[f"kill {node}"] = event("fault", 100, LENGTH, machine, node=node, action="kill")
@@ -101,11 +101,13 @@ def killed(seats):
 
 
 NO_QUORUM = {"fetch": {"answer": {"error": "no_quorum"}}}
+LINGERED = {"end": ORIGIN + 140}
 FLOOD = good_record()["flood"]["answer"]
 PLANTED = [
     ("fetchable failed_fetch", NO_QUORUM),
     ("fetchable failed_fetch", NO_QUORUM | killed(SEATS[:2])),
     ("fetchable failed_fetch", {"next fetch": {"answer": answer(2) | {"later_unknown": True}}}),
+    ("fetchable failed_fetch", {"next fetch": fetch(115, {"error": "no_quorum"}) | LINGERED}),
     ("never_not_found not_found", {"fetch": {"answer": {"error": "not_found"}}} | killed(SEATS)),
     ("never_not_found not_found", {"visit": refused("not_found")}),
     ("never_older old_revision", {"fetch": {"answer": answer(1)}} | killed(SEATS)),

@@ -12,6 +12,7 @@ from timeline import SKEW, Timeline, grouped, span
 
 LAG = 2
 """How far a node's network time may be from the wall clock."""
+FAIR_CHANCE = 12
 NEW, NEW_LAG = 45, 10
 """A client's time is that of the roster's newest entry, which may be old when the client is new."""
 
@@ -49,7 +50,7 @@ class Ledger:
 
     def due(self, event: Event) -> int | None:
         """The newest period whose acknowledged descriptor was good throughout the event."""
-        new = event["start"] < self._born.get(event.get("run"), event["start"]) + NEW
+        new = event["start"] < self._born.get(event["run"], event["start"]) + NEW
         present = int((event["start"] - (NEW_LAG if new else LAG)) // self._period)
         for period in present, present - 1:
             expiry = (period + 1) * self._period + min(1800, self._period / 4)
@@ -69,7 +70,9 @@ def fetchable(timeline: Timeline) -> Finding:
     finding, ledger = Finding(), Ledger(timeline)
     deaths = {name: each["end"] for each in timeline["death"] for name in each["services"]}
     for fetch in timeline["fetch"]:
-        if (period := ledger.due(fetch)) is None:
+        # A fetch that ran on until the descriptor expired had its chance.
+        hurried = fetch | {"end": min(fetch["end"], fetch["start"] + FAIR_CHANCE)}
+        if (period := ledger.due(hurried)) is None:
             continue
         failed = fetch["answer"].get("period", 0) < period
         out = max(
@@ -93,11 +96,7 @@ def fetchable(timeline: Timeline) -> Finding:
 def never_not_found(timeline: Timeline) -> Finding:
     finding, ledger = Finding(), Ledger(timeline)
     for event in timeline["fetch"] + timeline["visit"]:
-        period = ledger.due(event)
-        # Only a fetch goes on to the last period when the present one has nothing.
-        if period and (
-            event["kind"] == "fetch" or period >= (event["end"] + LAG) // timeline.period
-        ):
+        if ledger.due(event) is not None:
             finding.judge(event, not_found=event.get("answer", event).get("error") == "not_found")
     return finding
 

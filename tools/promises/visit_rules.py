@@ -9,7 +9,7 @@ from timeline import Spans, Timeline, grouped, span
 LONGEST_WAIT = 30 + 5
 PROMPT = 10
 """The brief's "within seconds"."""
-DOCUMENTED = "not_found offline rendezvous_failed timeout busy no_quorum refused".split()
+DOCUMENTED = "not_found offline rendezvous_failed timeout busy no_quorum refused overloaded".split()
 
 
 def succeeded(visit: Event) -> bool:

@@ -7,6 +7,7 @@ import re
 import socket
 import subprocess
 import time
+from collections import deque
 
 from daemons import Daemon
 from layout import HTTP, LIFE, SOCKS, mortal_services
@@ -16,7 +17,7 @@ from rig import Rig
 
 DOORS = 2 * ["socks", "socks-early", "tunnel", "get"] + ["command"]
 SOCKS_ERRORS = {
-    0x01: "client_full",
+    0x01: "overloaded",
     0x03: "no_quorum",
     0x05: "refused",
     0xF0: "not_found",
@@ -28,6 +29,7 @@ SOCKS_ERRORS = {
 }
 FETCHES, VISITS, BULK, STREAMS = 8, 8, 0.1, 0.25
 """A second."""
+FORGETFUL, FETCHES_A_LIFE = 12, 16
 
 
 class Refusal(Exception):
@@ -43,14 +45,14 @@ class Visiting:
         ]
         client = "client", f"--source={rig.address}"
         self._client = rig.daemon(f"client-{rig.number}", *client, *proxies)
-        self._forgetful = rig.daemon(
-            f"forgetful-{rig.number}", *client, "--socks=off", "--http=off"
-        )
+        closed = "--socks=off", "--http=off"
+        names = (f"forgetful-{rig.number}-{i}" for i in range(FORGETFUL))
+        self._resting = deque(rig.daemon(name, *client, *closed) for name in names)
 
     def start(self) -> None:
         rig = self._rig
         self._client.start()
-        rig.spawn(self._keep_forgetting())
+        rig.spawn(rig.keep_starting(FETCHES / FETCHES_A_LIFE, self._live_once))
         rig.spawn(rig.keep_starting(FETCHES, lambda: self._fetch(self._client)))
         rig.spawn(rig.keep_starting(VISITS, self._short_visit))
         rig.spawn(rig.keep_starting(BULK, lambda: self._stream(2_000_000, 0)))
@@ -63,18 +65,20 @@ class Visiting:
         moment = time.time() - random.uniform(LIFE / 2, self._rig.period)
         return random.choice(mortal_services(machine, moment))
 
-    async def _keep_forgetting(self) -> None:
+    async def _live_once(self) -> None:
         """A client remembers what it has fetched, which could hide a directory's old revision."""
-        client = self._forgetful
-        while self._rig.seconds_left() > 0:
-            client.start()
-            while not client.is_ready():
-                await asyncio.sleep(0.05)
-            async with asyncio.TaskGroup() as fetches:
-                for _ in range(2 * FETCHES):
-                    fetches.create_task(self._fetch(client))
-                    await asyncio.sleep(1 / (FETCHES * self._rig.load))
-            client.kill()
+        if not self._resting:
+            return
+        client = self._resting.popleft()
+        client.start()
+        while not client.is_ready():
+            await asyncio.sleep(0.05)
+        async with asyncio.TaskGroup() as fetches:
+            for _ in range(FETCHES_A_LIFE):
+                fetches.create_task(self._fetch(client))
+                await asyncio.sleep(0.1)
+        client.kill()
+        self._resting.append(client)
 
     async def _fetch(self, client: Daemon) -> None:
         choices = random.choice(self._rig.layout.services), self._mortal(), "absent-0"
