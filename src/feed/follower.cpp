@@ -25,6 +25,10 @@ constexpr Duration kStaleRest = 5s;
 constexpr Duration kRestForEachPairOfRelays = 250us;
 constexpr Duration kLongestRest = 20s;
 constexpr int kFallbackRelays = 3;
+// Before the authorities are asked in place of guards. Times the square of the number of relays.
+constexpr Duration kFallbackWait = 200us;
+constexpr Duration kLongestFallbackWait = 30min;
+constexpr Duration kFirstFallbackPause = 5s;
 
 std::vector<Peer> shuffled_authorities(const Roster& roster, Random& random) {
   std::vector<Peer> peers;
@@ -63,7 +67,10 @@ bool Follower::should_switch() const {
 // A pass goes through the preferred sources. The others come in only after a pass with no answer.
 void Follower::plan() {
   untried_ = preferred();
-  fallen_back_ = !pass_answered_ && !fallen_back_;
+  fallen_back_ =
+      !pass_answered_ && !fallen_back_ && (!options_.sources || scheduler_.now() >= next_fallback_);
+  if (fallen_back_)
+    put_off_fallback(doubled(kFirstFallbackPause, fallbacks_++, kLongestFallbackWait));
   pass_answered_ = false;
   if (untried_.empty() || fallen_back_) untried_ = shuffled_authorities(*view_.current(), random_);
   for (int i = 0; !options_.sources && (fallen_back_ || view_.stale()) && i < kFallbackRelays;
@@ -74,6 +81,14 @@ void Follower::plan() {
   }
   std::erase_if(untried_, [this](const Peer& peer) { return peer.id == options_.self; });
   std::ranges::reverse(untried_);
+}
+
+// In an overload every guard is slow at once, and a few authorities cannot take a whole network's
+// clients. They would miss the relays' beats too.
+void Follower::put_off_fallback(Duration most) {
+  const auto relays = std::ssize(view_->relays());
+  const Duration wait = std::min<Duration>(most, kFallbackWait * relays * relays);
+  next_fallback_ = scheduler_.now() + random_.between(wait / 2, wait);
 }
 
 void Follower::connect() {
@@ -127,7 +142,8 @@ void Follower::finish() {
   const bool was_waiting = std::exchange(source_answered_, true);
   answered_ = pass_answered_ = true;
   refused_ = false;
-  failures_ = 0;
+  failures_ = fallbacks_ = 0;
+  put_off_fallback(kLongestFallbackWait);
   // If the wall clock says that this source is old, one other gets the chance to show it.
   const bool doubtful = view_->height() > 0 && view_.clock_error() > 1min;
   if (doubtful && !std::exchange(second_opinion_, true) && !untried_.empty()) {

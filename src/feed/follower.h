@@ -23,7 +23,8 @@ class Follower {
     // Rests between updates, for longer in a larger network: up to 20 s.
     bool lazy = false;
     // A client's or a host's guards, best first. An authority is asked only while this is empty, or
-    // after all of these have failed. Unset, for a relay: the authorities, and then other relays.
+    // after all of these have failed: in a large network, for many minutes. Unset, for a relay: the
+    // authorities, and then other relays.
     std::function<std::vector<Peer>()> sources;
     // Never asked.
     std::optional<NodeId> self;
@@ -47,6 +48,7 @@ class Follower {
   std::vector<Peer> preferred() const;
   bool should_switch() const;
   void plan();
+  void put_off_fallback(Duration most);
   void connect();
   void ask();
   void receive(ByteSpan message);
@@ -74,6 +76,9 @@ class Follower {
   bool hurried_ = false;
   bool second_opinion_ = false;
   unsigned failures_ = 0;
+  // Since the last answer.
+  unsigned fallbacks_ = 0;
+  Time next_fallback_ = Time::min();
   Time asked_at_{};
   Timer timer_;
 };

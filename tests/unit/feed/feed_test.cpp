@@ -91,6 +91,21 @@ TEST_F(Feed, FallsBackOnAnAuthorityWhenGuardsForgeOrRefuse) {
   EXPECT_TRUE(catches_up());
 }
 
+TEST_F(Feed, InALargeNetworkFailingGuardsDoNotSendEveryoneToTheAuthorities) {
+  std::size_t calls = 0;
+  authority_.links.serve(Topic::kRoster, [&](std::unique_ptr<Channel> /*channel*/) { ++calls; });
+  std::optional<Source> guard(std::in_place, loop_, guard_, network_.file);
+  grow(*guard, 1000);
+  guards_ = {guard_.peer};
+  follow();
+  ASSERT_TRUE(catches_up());
+  guard.reset();
+  std::size_t refusals = 0;
+  guard_.links.serve(Topic::kRoster, [&](std::unique_ptr<Channel> /*channel*/) { ++refusals; });
+  ASSERT_TRUE(run_until(loop_, [&] { return refusals >= 3; }));
+  EXPECT_EQ(calls, 0U);
+}
+
 TEST_F(Feed, AnAskOutOfTurnEndsTheConversation) {
   Source guard(loop_, guard_, network_.file);
   Conversation talk(links_.open(guard_.peer, Topic::kRoster), 1 << 20);
