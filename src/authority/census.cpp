@@ -1,5 +1,7 @@
 #include "authority/census.h"
 
+#include <utility>
+
 #include "authority/decide.h"
 #include "authority/listing.h"
 #include "base/backoff.h"
@@ -16,6 +18,10 @@ constexpr Duration kDeadAfterBeat = 3 * kBeatEvery + 500ms;
 constexpr Duration kDeadAfterHangUp = 1500ms;
 // Sooner, so that a wide loss is seen to be wide before any of it is marked.
 constexpr Duration kMissedAfterBeat = 2 * kBeatEvery;
+// While over a third of the relays have lately been late and come back, silence means little.
+constexpr Duration kLatenessRemembered = 30s;
+constexpr Duration kDeadAfterSlowBeat = 16s;
+constexpr Duration kDeadAfterSlowHangUp = 6s;
 constexpr std::size_t kMostProbes = 512;
 constexpr Duration kProbeEvery = 3min;
 
@@ -44,9 +50,10 @@ void Census::enrol(const wire::Description& description) {
       relay.description.incarnation != description.incarnation || relay.addresses.empty()) {
     relay.addresses.assign(std::min<std::size_t>(description.addresses.size(), 2), Address());
     relay.sure.clear();
+    relay.heard = scheduler_.now();
   }
   relay.description = description;
-  relay.heard = scheduler_.now();
+  hear(relay);
   relay.hung_up.reset();
   start_probes(relay);
   on_change();
@@ -55,11 +62,16 @@ void Census::enrol(const wire::Description& description) {
 void Census::beat(const NodeId& id, std::vector<SureArc> sure) {
   const auto found = relays_.find(id);
   if (found == relays_.end()) return;
-  found->second.heard = scheduler_.now();
+  hear(found->second);
   // Keys are free, and a stranger has no seat.
   if (view_->find(id) == nullptr) return;
   std::ranges::sort(sure);
   found->second.sure = std::move(sure);
+}
+
+void Census::hear(Watched& relay) {
+  const Time now = scheduler_.now();
+  if (now > std::exchange(relay.heard, now) + kMissedAfterBeat) relay.late_at = now;
 }
 
 void Census::hang_up(const NodeId& id) {
@@ -128,7 +140,10 @@ bool Census::silent(const NodeId& id, Duration after_beat, Duration after_hang_u
 }
 
 bool Census::dead(const NodeId& id) const {
-  if (silent(id, kDeadAfterBeat, kDeadAfterHangUp)) return true;
+  if (slow_ ? silent(id, kDeadAfterSlowBeat, kDeadAfterSlowHangUp)
+            : silent(id, kDeadAfterBeat, kDeadAfterHangUp)) {
+    return true;
+  }
   // It has come back in a form that cannot be listed, so its line is of no use.
   const Watched* relay = find(id);
   return relay != nullptr && refusal(view_->state(), relay->description);
@@ -146,6 +161,16 @@ void Census::count_missing() {
   }
 }
 
+// A mark makes every service with a point there publish again, which an overload can least afford.
+void Census::count_late() {
+  const auto late = [this](const RelayInfo& listed) {
+    const Watched* relay = find(listed.id);
+    return relay != nullptr && scheduler_.now() < relay->late_at + kLatenessRemembered;
+  };
+  slow_ = std::cmp_greater(3 * std::ranges::count_if(view_->relays(), late),
+                           view_->count(Purpose::kMiddle));
+}
+
 // If a quorum of authorities, in touch with each other, miss the same relays for this long, then
 // those relays are gone.
 bool Census::doubts_itself() const {
@@ -158,6 +183,7 @@ std::vector<wire::Wish> Census::wishes(std::span<const wire::Motion> motions) {
     return entry.second.hung_up && !view_->up(entry.first);
   });
   count_missing();
+  count_late();
   std::vector<wire::Wish> wishes;
   for (auto& [id, relay] : relays_) {
     start_probes(relay);

@@ -46,15 +46,19 @@ class Census {
     // In ascending order.
     std::vector<SureArc> sure;
     Time heard{};
+    // When it was last heard after missing a beat.
+    Time late_at = Time::min();
     std::optional<Time> hung_up;
   };
 
+  void hear(Watched& relay);
   void start_probes(Watched& relay);
   void probed(const wire::Description& description, std::size_t index, bool reachable);
   const Watched* find(const NodeId& id) const;
   bool silent(const NodeId& id, Duration after_beat, Duration after_hang_up) const;
   bool dead(const NodeId& id) const;
   void count_missing();
+  void count_late();
   void wish_listing(const Watched& relay, std::vector<wire::Wish>& wishes) const;
   void wish_removals(const RelayInfo& relay, std::vector<wire::Wish>& wishes) const;
   bool has_other_quorum(const Ring& ring, Arc arc) const;
@@ -68,6 +72,7 @@ class Census {
   std::map<NodeId, Watched> relays_;
   std::size_t probes_ = 0;
   std::optional<Time> missing_since_;
+  bool slow_ = false;
   Lifetime lifetime_;
 };
 

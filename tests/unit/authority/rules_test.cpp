@@ -178,6 +178,24 @@ TEST_F(Rules, ASilentRelayIsMarkedDownAndARestartedOneIsListedAnew) {
   EXPECT_EQ(*roster().find(before.id), expected);
 }
 
+TEST_F(Rules, WhenManyRelaysAreSlowOnlyALongSilenceGetsAMark) {
+  found();
+  const auto stall = [&](std::size_t first, Duration span) {
+    silent_ = {some_relay(first), some_relay(first + 1), some_relay(first + 2)};
+    run(span);
+    const std::size_t up = roster().count(Purpose::kMiddle);
+    silent_.clear();
+    run(1s);
+    return up;
+  };
+  EXPECT_EQ(stall(0, 5s), 12);
+  EXPECT_EQ(stall(3, 5s), 12);
+  EXPECT_EQ(stall(6, 12s), 12);
+  EXPECT_EQ(stall(9, 16s), 9);
+  run(30s);
+  EXPECT_EQ(stall(0, 7s), 9);
+}
+
 TEST_F(Rules, MissingOverAThirdMarksNoneForAWhile) {
   found();
   for (std::size_t i = 0; i < 5; ++i) silent_.insert(some_relay(i));
