@@ -79,7 +79,7 @@ void Schedule::spread_roster() {
 }
 
 void Schedule::spread_to(Node node) {
-  if ((uninformed_ >> node & 1) != 0 && !odds(4)) return;
+  if (forgotten_.contains(node) || ((uninformed_ >> node & 1) != 0 && !odds(4))) return;
   world_.after(world_.random.between(0s, odds(lag_odds_) ? 20s : 200ms),
                [this, node, roster = world_.newest()] { world_.teach(node, roster); });
 }
@@ -151,10 +151,14 @@ void Schedule::shake_network() {
     slow &= some_nodes(odds(2) ? 1 : 0);
   }
   world_.refreshes = odds(2);
-  // A revision that only k seats hold is the one most easily lost.
-  if (!odds(3)) return;
-  deaf_.clear();
-  for (std::size_t i = odds(4) ? 0 : world_.options.k - 1; i > 0; --i) deaf_.insert(pick_seat());
+  if (odds(3)) deafen(odds(4) ? 0 : world_.options.k - 1);
+}
+
+// A revision that only k seats hold is the one most easily lost.
+void Schedule::deafen(std::size_t count) {
+  auto seats = world_.seats(odds(2) ? damages_.arcs.begin()->first : damages_.arcs.rbegin()->first);
+  std::shuffle(seats.begin(), seats.end(), world_.random);
+  deaf_ = {seats.begin(), seats.begin() + static_cast<std::ptrdiff_t>(count)};
 }
 
 void Schedule::break_relay() {
@@ -225,6 +229,11 @@ void Schedule::remove(Node relay) {
     return;
   }
   world_.remove(relay);
+  // A seat that never hears of its removal stays sure, and falls behind.
+  if (odds(2)) {
+    forgotten_.insert(relay);
+    deafen(world_.options.k - 1);
+  }
   spread_roster();
 }
 

@@ -42,6 +42,7 @@ class Schedule {
 
   void act();
   void shake_network();
+  void deafen(std::size_t count);
   void break_relay();
   void restart(Node relay);
   void remove(Node relay);
@@ -58,6 +59,8 @@ class Schedule {
   std::array<std::uint64_t, 4> slow_{};
   // Those that no PutDescriptor reaches.
   std::set<Node> deaf_;
+  // Those that no roster reaches.
+  std::set<Node> forgotten_;
   std::uint64_t loss_odds_ = 0;
   std::uint64_t fault_odds_ = 0;
   std::uint64_t lag_odds_ = 0;
