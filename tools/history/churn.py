@@ -12,6 +12,7 @@ from collections.abc import Sequence
 from typing import Any
 
 from events import Event, of_kind, read
+from harness.visits import percentile
 from lab import Lab, Node, kill
 from record import at_rate
 from visits import visit
@@ -121,10 +122,6 @@ class Crowd:
         return await visit(self._lab.history, client.port, site[0], site[1], **labels)
 
 
-def percentile(values: Sequence[float], percent: float) -> float:
-    return round(sorted(values)[math.ceil(len(values) * percent / 100) - 1], 3)
-
-
 def judge_churn(events: Sequence[Event], period: int) -> dict[str, Any]:
     """No slice may stand out, unless a relay died in it or within a visit's time of it."""
     visits = of_kind(events, "visit")
@@ -165,4 +162,4 @@ def _wait(visit: Event) -> float:
 
 
 def _percentiles(values: Sequence[float]) -> dict[str, float]:
-    return {f"p{percent}": percentile(values, percent) for percent in (50, 99)}
+    return {f"p{percent}": round(percentile(values, percent), 3) for percent in (50, 99)}

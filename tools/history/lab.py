@@ -7,7 +7,6 @@ import asyncio
 import itertools
 import json
 import os
-import resource
 import shutil
 import signal
 import subprocess
@@ -21,6 +20,7 @@ from pathlib import Path
 from control import Answer, ask
 from disks import Disk
 from events import History
+from harness.system import isolate, tool
 from visits import serve_site
 
 ROOT = Path(__file__).resolve().parents[2]
@@ -152,7 +152,6 @@ class Lab:
         self._site_ports = itertools.count(FIRST_SITE_PORT)
         self._sites: list[asyncio.Server] = []
         self._offset = PROXY_OFFSET if round_trip_ms else 0
-        subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
         if round_trip_ms:
             _start_delay_proxy(round_trip_ms)
         else:
@@ -236,11 +235,7 @@ class Lab:
 
 def private_lab(folder: Path | None, round_trip_ms: int = 0, ext4: bool = False) -> Lab:
     """Restart in new namespaces, where only loopback exists and nothing outlives us."""
-    if os.getpid() != 1:
-        unshare = "unshare --net --pid --fork --kill-child --mount-proc".split()
-        os.execvp(unshare[0], [*unshare, sys.executable, *sys.argv])
-    most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
-    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    isolate()
     folder = folder or Path(tempfile.mkdtemp(prefix="history-"))
     folder.mkdir(parents=True, exist_ok=True)
     print(f"The history and the logs go to {folder}", file=sys.stderr)
@@ -278,10 +273,8 @@ def _wrong_clock(seconds: int) -> dict[str, str]:
 
 def _start_delay_proxy(round_trip_ms: int) -> None:
     """The yardstick's. It ends with our process namespace."""
-    locate = ["python3", "-c", "from harness.system import tool; print(tool('wan'))"]
-    wan = subprocess.check_output(locate, cwd=ROOT / "bench/yardstick", text=True).strip()
     ports = ",".join(map(str, NODE_PORTS))
     options = ["--ports", ports, "--offset", str(PROXY_OFFSET), "--rtt-ms", str(round_trip_ms)]
-    listening = subprocess.Popen([wan, *options], stdout=subprocess.PIPE).stdout
+    listening = subprocess.Popen([tool("wan"), *options], stdout=subprocess.PIPE).stdout
     if not listening or not json.loads(listening.readline()):
         raise RuntimeError("the delay proxy did not start")
