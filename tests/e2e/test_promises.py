@@ -132,6 +132,7 @@ PLANTED = [
     ("busy_not_silent silent", {"flood": {"answer": FLOOD | {"busy": 4, "silent": 1}}}),
     ("busy_not_silent answered_twice", {"flood": {"answer": FLOOD | {"surplus": 1}}}),
     ("busy_not_silent not_told_busy", {"flood": {"answer": FLOOD | {"balanced": False}}}),
+    ("busy_not_silent not_told_busy", {"flood": {"answer": FLOOD | {"repeated": {"gone": 1}}}}),
     ("busy_not_silent no_account", {"flood": {"answer": {}}}),
     ("honest_in_a_flood neither_served_nor_busy", {"honest": refused("timeout")}),
     ("reachable failed_or_slow", {"visit": refused("offline")}),

@@ -99,14 +99,16 @@ def busy_not_silent(timeline: Timeline) -> Finding:
     for flood in timeline["flood"]:
         got = flood["answer"]
         outcomes = {key: got.get(key, 0) for key in ("served", "busy", "gone", "refused", "lost")}
+        # The tool sends an introduction again when it ends in any other way.
+        repeated = sum(got.get("repeated", {}).values())
         finding.judge(
             flood,
             no_account=not got.get("sent"),
             silent=sum(outcomes.values()) != got.get("sent", 0),
             answered_twice=got.get("surplus"),
-            not_told_busy=timeline.is_calm(*span(flood)) and not got.get("balanced"),
+            not_told_busy=timeline.is_calm(*span(flood)) and (repeated or not got.get("balanced")),
         )
-        finding.notes.update(outcomes)
+        finding.notes.update(outcomes | {"sent again": repeated})
         turned_away += outcomes["busy"]
     finding.cases = turned_away
     return finding
