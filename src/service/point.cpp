@@ -28,6 +28,8 @@ Point::Point(const PointContext& context, const NodeId& relay)
 }
 
 void Point::wake() {
+  // What failed as the network went was not the relay's doing.
+  if (!registered()) strikes_ = 0;
   if (!circuit_) dial_soon();
 }
 

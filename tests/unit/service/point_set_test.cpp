@@ -91,6 +91,18 @@ TEST_F(PointSetTest, KeepsItsPointsThroughItsOwnOutage) {
   EXPECT_EQ(service_.revisions, 1U);
 }
 
+TEST_F(PointSetTest, LongPausesDoNotOutlastItsOwnOutage) {
+  for (int second = 0; second < 120; ++second) {
+    world_.clock.advance(1s);
+    for (const NodeId& relay : world_.dialled) world_.cut(relay);
+  }
+  service_.points.wake();
+  world_.clock.advance(500ms);
+  cut_all();
+  world_.clock.advance(1s);
+  EXPECT_EQ(working(), 3U);
+}
+
 TEST_F(PointSetTest, KeysAreRetiredAtTheSameRelaysWithNoGap) {
   FakeService& forgetful = world_.add_service(600);
   world_.clock.advance(1s);
