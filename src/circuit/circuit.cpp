@@ -246,6 +246,7 @@ void Circuit::close() {
   channel_->abandon();
   channel_ = std::make_unique<Channel>(nullptr, 0, std::nullopt);
   lifetime_.renew();
+  context_.followers.erase(this);
   timer_.stop();
   held_.clear();
   on_closed();

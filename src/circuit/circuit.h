@@ -71,7 +71,10 @@ class Circuit final : Channel::Owner {
 
   // From now on every cell is one payload of kPayloadSize bytes, to or from the far side of a
   // rendezvous point. Call it inside the `on_reply` or `on_message` that reports the join.
-  void carry_payloads() { carries_payloads_ = true; }
+  void carry_payloads() {
+    carries_payloads_ = true;
+    context_.followers.erase(this);
+  }
   // The payload may be changed in place.
   Callback<MutableBytes> on_payload;
   // The place for the next payload. Fill all of it, then call `send_payload`.
@@ -91,8 +94,8 @@ class Circuit final : Channel::Owner {
   Duration delay_past_guard() const { return delay_past_guard_; }
   Time started_at() const { return started_at_; }
   NodeId last_hop() const { return path_.empty() ? NodeId{} : path_.back(); }
-  // For one that waits in silence and is cheap to replace: it closes as soon as a standby takes
-  // over from its guard, and not only when the link is given up.
+  // Until it carries payloads it is cheap to replace. So it closes as soon as a standby takes over
+  // from its guard, and not only when the link is given up.
   void follow_guard() { context_.followers.insert(this); }
   // Closes it, with `on_closed` to follow.
   void abandon();

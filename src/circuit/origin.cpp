@@ -61,7 +61,8 @@ void Origin::add_pool(std::list<StemPool>& pools, Colour colour, std::size_t lea
   StemPool::Source source{
       .build = [this, colour, to_rendezvous] { return build(colour, to_rendezvous); },
       .is_sound =
-          [=, this](const Circuit& circuit) { return is_sound(colour, to_rendezvous, circuit); }};
+          [=, this](const Circuit& circuit) { return is_sound(colour, to_rendezvous, circuit); },
+      .is_offline = [this, colour] { return guards_.none_answers(colour); }};
   pools.emplace_back(context_, random_, least, std::move(source)).on_works_changed = [this] {
     loop_.defer(lifetime_.guard([this] { check_ready(); }));
   };
@@ -78,6 +79,7 @@ Stem Origin::build(Colour colour, bool to_rendezvous) {
   const RelayPath path =
       to_rendezvous ? picker.to_rendezvous(*guard) : picker.stem(*guard, options_.pin_third_hop);
   if (path.empty()) return {};
+  ++stems_started_;
   Stem stem{std::make_unique<Circuit>(context_, peer_of(*guard)), random_.draw<wire::Cookie>()};
   for (const RelayInfo* hop : path) {
     stem.circuit->extend(hop->id, hop->handshake_key,
@@ -183,7 +185,10 @@ Json Origin::status() const {
               {"relays", roster_->count(Purpose::kMiddle)},
               {"link_round_trip_s", in_seconds(context_.pace.usual(4)) / 4},
               {"circuits", links_.channel_count()},
-              {"stems", {{"kept", context_.sieve.kept()}, {"dropped", context_.sieve.dropped()}}},
+              {"stems",
+               {{"started", stems_started_},
+                {"kept", context_.sieve.kept()},
+                {"dropped", context_.sieve.dropped()}}},
               {"hedges", context_.hedges.spent()}};
   for (const Colour colour : kColours) {
     status["ready_stems"][std::string(name_of(colour))] = ready_stems(colour);
@@ -195,7 +200,9 @@ Json Origin::status() const {
 std::unique_ptr<Circuit> Origin::stem(Colour colour, const NodeId& unwanted_end) {
   last_taken_ = loop_.now();
   Stem taken = pool_of(stems_, colour).take(unwanted_end);
-  return taken.circuit ? std::move(taken.circuit) : Circuit::failed(context_);
+  if (!taken.circuit) return Circuit::failed(context_);
+  taken.circuit->follow_guard();
+  return std::move(taken.circuit);
 }
 
 std::unique_ptr<Circuit> Origin::connect(Colour colour, const NodeId& last, wire::HopRole request) {
@@ -217,7 +224,9 @@ std::unique_ptr<Circuit> Origin::connect(Colour colour, const NodeId& last, wire
 
 Origin::Rendezvous Origin::rendezvous(Colour colour) {
   Stem taken = pool_of(rendezvous_, colour).take();
-  const NodeId relay = taken.circuit ? taken.circuit->last_hop() : NodeId{};
+  if (!taken.circuit) return {};
+  taken.circuit->follow_guard();
+  const NodeId relay = taken.circuit->last_hop();
   return {std::move(taken.circuit), relay, taken.cookie};
 }
 

@@ -75,7 +75,10 @@ class Origin {
   [[nodiscard]] bool may_hedge(Colour colour);
   // Whether a new visit may begin now. After a refusal it must wait until its circuits are ready.
   [[nodiscard]] bool can_begin_visit(Colour colour);
+  // Whether relays have refused its stems, and it has not yet made up for them.
+  bool overloaded(Colour colour) const { return pool_of(stems_, colour).is_short(); }
 
+  std::uint64_t stems_started() const { return stems_started_; }
   // Stems that are ready now.
   std::size_t ready_stems(Colour colour) const { return pool_of(stems_, colour).ready(); }
 
@@ -110,6 +113,7 @@ class Origin {
   std::optional<Follower> follower_;
   RosterView::Subscription subscription_;
   bool ready_ = false;
+  std::uint64_t stems_started_ = 0;
   Time last_taken_ = Time::min();
   std::optional<Time> last_tick_;
   // Of the newest circuit to an introduction point.

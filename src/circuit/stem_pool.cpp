@@ -142,6 +142,7 @@ void StemPool::refill() {
   // Deferred, so that the request which took a stem leaves first.
   context_.loop.defer(lifetime_.guard([this] {
     refill_due_ = false;
+    if (source_.is_offline()) return set_works(false);
     const std::size_t wanted = needed() + std::exchange(stock_, 0);
     // While builds fail, one turn's worth: the short pause between turns would stand in for the
     // long one after failures, and an offline node would build without rest.

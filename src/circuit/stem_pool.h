@@ -19,6 +19,9 @@ class StemPool {
     std::function<Stem()> build;
     // Whether nothing that has been learned since speaks against the path.
     std::function<bool(const Circuit&)> is_sound;
+    // Whether no guard answers. The pool then builds nothing ahead of need, until its next
+    // `review`.
+    std::function<bool()> is_offline = [] { return false; };
   };
 
   StemPool(CircuitContext& context, Random& random, std::size_t least, Source source);
@@ -29,6 +32,8 @@ class StemPool {
   // Whether work that needs so many circuits should begin. After a refusal that takes having them
   // ready, since what is begun and not finished is wasted. If not, it builds them soon.
   [[nodiscard]] bool can_supply(std::size_t count);
+  // From a refusal until the pool is full again.
+  bool is_short() const { return short_; }
   // Makes the next `take` give one with another vanguard, if one is ready.
   void avoid_once(const NodeId& vanguard);
   // Drops the circuits that are no longer sound, or all of them, and builds others.
@@ -82,7 +87,6 @@ class StemPool {
   int failures_ = 0;
   // Rounds of refusals since a circuit was last built.
   int refusals_ = 0;
-  // From a refusal until the pool is full again.
   bool short_ = false;
   Time last_needed_ = Time::min();
   Time resting_until_;

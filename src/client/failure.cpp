@@ -43,8 +43,7 @@ constexpr std::array<FaultInfo, static_cast<std::size_t>(Fault::kMaxValue) + 1> 
      "This client already has as many visits under way as it allows.",
      "Close some connections, and try again."},
     {"overloaded", 0x01, 503, "The network is overloaded",
-     "This machine, or the relays that it uses, had no time for another visit. The service was not "
-     "contacted.",
+     "This machine, or the relays that it uses, had no time for another visit.",
      "Wait a little, and try again."},
 }};
 

@@ -147,7 +147,13 @@ void Visit::await_point(Try& entry) {
   if (entry.payments == 0) entry.due = entry.sent + patience;
   entry.reached_point = false;
   entry.expiry.start_at(entry.sent + std::max(4 * patience, kLeastWaitForPoint),
-                        [this, &entry] { lose(entry, Attempt::Setback::kUnreachable); });
+                        [this, &entry] { give_up_on_point(entry); });
+}
+
+// In an overload the attempt is in a queue, and another would only join the back of it.
+void Visit::give_up_on_point(Try& entry) {
+  if (!port_->overloaded()) return lose(entry, Attempt::Setback::kUnreachable);
+  entry.expiry.start(kLeastWaitForPoint, [this, &entry] { give_up_on_point(entry); });
 }
 
 void Visit::await_greeting(Try& entry, bool crowded) {
@@ -277,10 +283,13 @@ void Visit::review() {
 
 Fault Visit::verdict() const {
   if (busy_) return Fault::kBusy;
-  if (!descriptor_) return last_lookup_ ? fault_of(*last_lookup_) : Fault::kTimeout;
-  if (const auto* why = std::get_if<Unreadable>(&descriptor_->reading)) return fault_of(*why);
+  const bool overloaded = port_->overloaded();
   // Without a point's word or a quorum's, the fault could as well be in this client's own links.
   const bool quorum = last_lookup_ && last_lookup_ != Outcome::kNoQuorum;
+  if (!descriptor_ && !quorum && overloaded) return Fault::kOverloaded;
+  if (!descriptor_) return last_lookup_ ? fault_of(*last_lookup_) : Fault::kTimeout;
+  if (const auto* why = std::get_if<Unreadable>(&descriptor_->reading)) return fault_of(*why);
+  if (overloaded && !points_.all_at_least(Points::News::kGone)) return Fault::kOverloaded;
   if (points_.deserted() || (points_.all_down() && quorum)) return Fault::kOffline;
   return rendezvous_failed_ ? Fault::kRendezvousFailed : Fault::kTimeout;
 }

@@ -25,6 +25,8 @@ class VisitPort {
   virtual std::string trouble() = 0;
   virtual Duration patience(double round_trips) = 0;
   virtual bool may_hedge() = 0;
+  // Whether relays are refusing this client's circuits for lack of time.
+  virtual bool overloaded() = 0;
 
   // The newest descriptor that this identity has seen, unless it has expired.
   virtual std::optional<Fetched> cached() = 0;
@@ -91,6 +93,7 @@ class Visit {
   void launch();
   void watch(Try& entry);
   void await_point(Try& entry);
+  void give_up_on_point(Try& entry);
   void await_greeting(Try& entry, bool crowded);
   void pay(Try& entry, const wire::IntroBusy& busy);
   void refused(Try& entry, const wire::Refusal& refusal);

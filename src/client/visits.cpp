@@ -37,6 +37,7 @@ class Visits::Port final : public VisitPort {
   std::string trouble() override { return visits_.trouble(); }
   Duration patience(double round_trips) override { return visits_.origin_.patience(round_trips); }
   bool may_hedge() override { return visits_.origin_.may_hedge(colour()); }
+  bool overloaded() override { return visits_.origin_.overloaded(colour()); }
 
   // The newest goes first, so that in an overload those that are served have not waited.
   void await_turn(Task begin) override {

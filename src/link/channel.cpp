@@ -35,6 +35,8 @@ void Channel::keep(std::size_t bytes) {
   if (link_ != nullptr) link_->keep(*this, bytes);
 }
 
+std::size_t Channel::company() const { return link_ != nullptr ? link_->channels_.size() : 0; }
+
 void Channel::abandon() {
   if (link_ != nullptr) link_->abandon(*this);
 }

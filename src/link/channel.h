@@ -56,6 +56,11 @@ class Channel {
   // The peer's proven identity. Nothing for a client or a host.
   const std::optional<NodeId>& peer() const { return peer_; }
 
+  // Tells links apart, and is null once the channel has ended.
+  const Link* link() const { return link_; }
+  // How many channels its link has.
+  std::size_t company() const;
+
   // Closes it now, dropping what is queued. The owner gets `on_ended` later, as if the peer had.
   void abandon();
 

@@ -1,10 +1,12 @@
 #include "link/intake.h"
 
+#include <algorithm>
+
 namespace lh {
 
 void Intake::Ticket::enter(std::size_t lane, Place place, Task task) {
   leave();
-  lane_ = &intake_.lanes_.at(lane);
+  lane_ = &intake_.lanes_.at(lane).tickets;
   place_ = lane_->insert(place == Place::kFirst ? lane_->begin() : lane_->end(), this);
   task_ = std::move(task);
   intake_.wake();
@@ -15,8 +17,11 @@ void Intake::Ticket::leave() {
   task_ = nullptr;
 }
 
-Intake::Intake(Scheduler& scheduler, std::size_t lanes, std::size_t tasks_in_a_turn)
-    : tasks_in_a_turn_(tasks_in_a_turn), lanes_(lanes), timer_(scheduler) {}
+Intake::Intake(Scheduler& scheduler, const std::vector<std::size_t>& weights,
+               std::size_t tasks_in_a_turn)
+    : tasks_in_a_turn_(tasks_in_a_turn), timer_(scheduler) {
+  for (const std::size_t weight : weights) lanes_.push_back({weight});
+}
 
 // A timer that is set by another fires only after the loop's next look at the sockets.
 void Intake::wake() {
@@ -24,24 +29,23 @@ void Intake::wake() {
 }
 
 void Intake::serve() {
-  for (std::size_t count = 0; count < tasks_in_a_turn_; ++count) {
-    Ticket* ticket = next();
-    if (ticket == nullptr) return;
-    ++served_;
-    const Task task = std::move(ticket->task_);
-    ticket->leave();
-    task();
-  }
-  if (next() != nullptr) wake();
+  const auto any_waits = [this] {
+    return std::ranges::any_of(lanes_, [](const Lane& lane) { return !lane.tickets.empty(); });
+  };
+  for (std::size_t done = 0; done < tasks_in_a_turn_ && any_waits();) done += run_round();
+  if (any_waits()) wake();
 }
 
-Intake::Ticket* Intake::next() {
-  const std::size_t first = served_ % kSharedEvery == 0 ? served_ / kSharedEvery : 0;
-  for (std::size_t i = 0; i < lanes_.size(); ++i) {
-    const auto& lane = lanes_[(first + i) % lanes_.size()];
-    if (!lane.empty()) return lane.front();
+std::size_t Intake::run_round() {
+  std::size_t done = 0;
+  for (Lane& lane : lanes_) {
+    for (std::size_t i = 0; i < lane.weight && !lane.tickets.empty(); ++i, ++done) {
+      const Task task = std::move(lane.tickets.front()->task_);
+      lane.tickets.front()->leave();
+      task();
+    }
   }
-  return nullptr;
+  return done;
 }
 
 }  // namespace lh

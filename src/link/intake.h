@@ -11,12 +11,10 @@ namespace lh {
 // that the sockets have brought. So work under way is never held up by more than those few, and the
 // busier it keeps the loop, the less new work begins. While there is time to spare, nothing waits.
 //
-// Lane 0 goes first, then lane 1, and so on. But every kSharedEvery-th task comes from the lanes in
-// turn, so that filling one cannot shut the others out.
+// Lanes that all have work share the turns by their weights, so filling one cannot shut out
+// another.
 class Intake {
  public:
-  static constexpr std::size_t kSharedEvery = 4;
-
   // A place in a lane. Destroying it gives that up. It must not outlive the Intake.
   class Ticket {
    public:
@@ -40,18 +38,22 @@ class Intake {
     Task task_;
   };
 
-  Intake(Scheduler& scheduler, std::size_t lanes, std::size_t tasks_in_a_turn);
-
-  std::size_t waiting(std::size_t lane) const { return lanes_.at(lane).size(); }
+  // A round takes up to its weight from each lane. A turn ends with the round in which
+  // `tasks_in_a_turn` have run.
+  Intake(Scheduler& scheduler, const std::vector<std::size_t>& weights,
+         std::size_t tasks_in_a_turn);
 
  private:
+  struct Lane {
+    std::size_t weight;
+    std::list<Ticket*> tickets;
+  };
   void wake();
   void serve();
-  Ticket* next();
+  std::size_t run_round();
 
   const std::size_t tasks_in_a_turn_;
-  std::vector<std::list<Ticket*>> lanes_;
-  std::size_t served_ = 0;
+  std::vector<Lane> lanes_;
   Timer timer_;
 };
 

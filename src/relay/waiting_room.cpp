@@ -8,6 +8,16 @@ namespace {
 // About 2 ms, which is what a cell on an existing circuit may have to wait for.
 constexpr std::size_t kHandshakesInATurn = 16;
 
+// A first hop leads to two more, and to about one last hop. These weights leave room for twice
+// that.
+enum Lane : std::uint8_t { kLastHops, kMiddleHops, kFromBusyLinks, kFirstHops, kExcess };
+constexpr std::array<std::size_t, 5> kWeights{12, 16, 2, 2, 1};
+
+Lane lane_for(std::size_t position, const Channel& channel) {
+  if (position > 0) return position > 2 ? kLastHops : kMiddleHops;
+  return channel.company() >= WaitingRoom::kBusyLink ? kFromBusyLinks : kFirstHops;
+}
+
 }  // namespace
 
 class WaitingRoom::Guest final : Channel::Owner {
@@ -20,10 +30,20 @@ class WaitingRoom::Guest final : Channel::Owner {
         limit_(room.scheduler_) {
     channel_->set_owner(*this);
     channel_->keep(create_.handshake.size());
-    const std::size_t rank = std::min<std::size_t>(create_.position, kLongestWait.size() - 1);
-    ticket_.enter(kLongestWait.size() - 1 - rank, Intake::Ticket::Place::kLast,
-                  [this] { admit(); });
-    limit_.start(kLongestWait[rank], [this] { refuse(); });
+    std::size_t& seated = room.seated_[channel_->link()];
+    if (seated < kMostFromOneLink) {
+      ++seated;
+      link_ = channel_->link();
+    }
+    ticket_.enter(link_ != nullptr ? lane_for(create_.position, *channel_) : kExcess,
+                  Intake::Ticket::Place::kLast, [this] { admit(); });
+    limit_.start(kLongestWait.at(std::min<std::size_t>(create_.position, kLongestWait.size() - 1)),
+                 [this] { refuse(); });
+  }
+  Guest(const Guest&) = delete;
+  Guest& operator=(const Guest&) = delete;
+  ~Guest() {
+    if (link_ != nullptr && --room_.seated_[link_] == 0) room_.seated_.erase(link_);
   }
 
  private:
@@ -43,6 +63,8 @@ class WaitingRoom::Guest final : Channel::Owner {
   WaitingRoom& room_;
   const wire::Create create_;
   std::unique_ptr<Channel> channel_;
+  // Null if it does not count against its link.
+  const Link* link_ = nullptr;
   Intake::Ticket ticket_;
   Timer limit_;
 };
@@ -50,7 +72,7 @@ class WaitingRoom::Guest final : Channel::Owner {
 WaitingRoom::WaitingRoom(Scheduler& scheduler, Admit admit)
     : scheduler_(scheduler),
       admit_(std::move(admit)),
-      intake_(scheduler, kLongestWait.size(), kHandshakesInATurn) {}
+      intake_(scheduler, {kWeights.begin(), kWeights.end()}, kHandshakesInATurn) {}
 
 WaitingRoom::~WaitingRoom() = default;
 

@@ -8,14 +8,20 @@
 namespace lh {
 
 // Where a new circuit waits for its handshake, which is nearly all that it will cost this relay.
-// Cells on existing circuits go before any handshake, and a later hop before an earlier one, since
-// more work has gone into it. So an overload is turned away at first hops, where nothing has been
-// spent on it. Every Create is passed on or refused within its limit, unless its sender leaves.
-// What waits counts against the links' memory budget.
+// Cells on existing circuits go before any handshake, and later hops get more turns than first
+// ones, since work has gone into them. So an overload is turned away at first hops, where nothing
+// has been spent on it. Every Create is passed on or refused within its limit, unless its sender
+// leaves. What waits counts against the links' memory budget.
 class WaitingRoom {
  public:
   // By position. The last is for all later ones too.
   static constexpr std::array<Duration, 4> kLongestWait{250ms, 500ms, 500ms, 2s};
+
+  // A link with this many channels is likely a host's, which needs a stem for every visit that has
+  // come that far. Such links get as many first hops together as all others do.
+  static constexpr std::size_t kBusyLink = 48;
+  // Past this many from one link, the rest get few turns, and do not lengthen the others' wait.
+  static constexpr std::size_t kMostFromOneLink = 64;
 
   using Admit = std::function<void(const wire::Create&, std::unique_ptr<Channel>)>;
   WaitingRoom(Scheduler& scheduler, Admit admit);
@@ -32,6 +38,8 @@ class WaitingRoom {
   Scheduler& scheduler_;
   const Admit admit_;
   Intake intake_;
+  // Guests of each link that are not in the lane for its excess.
+  HashMap<const Link*, std::size_t> seated_;
   Owned<Conversation> arriving_;
   Owned<Guest> guests_;
   std::uint64_t refused_ = 0;

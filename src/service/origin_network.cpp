@@ -19,7 +19,6 @@ class DialledCircuit final : public PointCircuit {
     dial_->on_reply = [this](std::unique_ptr<Circuit> circuit, ByteSpan reply) {
       if (!reply.empty()) return;
       circuit_ = std::move(circuit);
-      circuit_->follow_guard();
       circuit_->on_message = [this](ByteSpan message) { on_message(message); };
       circuit_->on_closed = [this] { on_closed(); };
       dial_.reset();

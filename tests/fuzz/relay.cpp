@@ -199,8 +199,9 @@ std::vector<Script> seeds() {
     for (const bool errand : {false, true}) {
       Script& seed = all.emplace_back(create(start, position, wire::Forward{}));
       seed.bytes({kCell, 1}).piece(Bytes{0, 0, 0, 0, 3, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, wire::kPing});
+      const wire::Create next{.position = static_cast<std::uint8_t>(position + 1)};
       seed.bytes({kSay, 0})
-          .message(wire::Extend{errand, 0, {}, {.position = 1}})
+          .message(wire::Extend{errand, 0, {}, next})
           .bytes({kPlain, 1})
           .piece(some);
       seed.bytes({kContent, 0}).piece(some).bytes({99, kContent, 1}).piece(some).bytes({99});

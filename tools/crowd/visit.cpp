@@ -1,6 +1,7 @@
 // Thousands of real clients, and the open-loop traffic that they carry.
 #include <nlohmann/json.hpp>
 
+#include "base/log.h"
 #include "base/owned.h"
 #include "cli/daemon.h"
 #include "plan.h"
@@ -38,6 +39,7 @@ class Crowd {
  public:
   Crowd(Loop& loop, const Arguments& arguments, const NetworkFile& network);
   void print() { slices_.print(); }
+  void log_work() const;
 
  private:
   using Act = std::function<void(Time due)>;
@@ -114,6 +116,17 @@ Crowd::Crowd(Loop& loop, const Arguments& arguments, const NetworkFile& network)
   for (auto left = arguments["chats"].number(0, 1'000'000); left > 0; --left) {
     timers_.emplace_back(loop_).start_at(begin_ - random_.between(0s, kLeadIn), [this] { chat(); });
   }
+}
+
+void Crowd::log_work() const {
+  std::map<std::string, std::uint64_t> work;
+  for (const auto& client : clients_) {
+    const Json status = client->status();
+    for (const auto& [what, count] : status["since_start"].items())
+      work[what] += count.get<std::uint64_t>();
+    work["hedges"] += status["hedges"].get<std::uint64_t>();
+  }
+  log::info("work: {}", Json(work).dump());
 }
 
 Time Crowd::time_at(const Setting& unix_seconds) const {
@@ -244,6 +257,7 @@ int run_visits(const Arguments& arguments) {
   Crowd crowd(loop, arguments, network);
   run_until_stopped(loop);
   crowd.print();
+  crowd.log_work();
   return 0;
 }
 

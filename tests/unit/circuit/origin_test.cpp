@@ -70,6 +70,32 @@ TEST_F(OriginTest, AVisitorCannotMakeAHostCallOnItsOtherGuard) {
       loop_, [&] { return blue_.server.followers() > 0; }, 3s));
 }
 
+TEST_F(OriginTest, WithNoNetworkItLeavesTheDiallingToItsGuardProbes) {
+  // Both guards move to an address that hangs up on every caller.
+  int calls = 0;
+  const Listener dead_end(loop_, any_loopback_port(), [&](auto /*socket*/) { ++calls; });
+  Chain& chain = network_.chain;
+  std::vector<wire::Change> moves;
+  for (const Source* source : {&amber_, &blue_}) {
+    RelayInfo moved = *chain.roster()->find(source->peer.id);
+    moved.addresses = {dead_end.endpoint()};
+    moves.emplace_back(moved);
+  }
+  network_.extend(loop_.wall(), moves);
+  host_.emplace(loop_, Origin::Options{.kind = Origin::Kind::kHost,
+                                       .network = network_.file,
+                                       .chain = std::make_shared<Chain>(chain)});
+  for (int i = 0; i < 200; ++i) host_->stem(Colour::kAmber);
+  run_for(loop_, 1s);
+  EXPECT_GT(calls, 0);
+
+  calls = 0;
+  const std::uint64_t started = host_->stems_started();
+  run_for(loop_, 2s);
+  EXPECT_EQ(host_->stems_started(), started);
+  EXPECT_LT(calls, 40);
+}
+
 TEST_F(OriginTest, OutlivesAStateFolderThatCanBeNeitherWrittenNorRead) {
   ASSERT_TRUE(follows_amber());
   rename(state_, folder_ / "moved");

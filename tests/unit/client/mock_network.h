@@ -68,6 +68,7 @@ class MockNetwork {
   // When nothing is published.
   LookupResult::Outcome absence = LookupResult::Outcome::kNotFound;
   bool ready = true;
+  bool overloaded = false;
   bool has_capacity = true;
   bool hedging = true;
   bool crowded = false;
@@ -140,6 +141,7 @@ class MockNetwork {
     Duration patience(double round_trips) override {
       return scaled(kLink, network_.slack * round_trips);
     }
+    bool overloaded() override { return network_.overloaded; }
     bool may_hedge() override { return network_.hedging; }
     std::optional<Fetched> cached() override { return network_.cached; }
 

@@ -55,6 +55,23 @@ TEST_F(VisitTest, ASilentPointIsHedgedAndSuspected) {
   EXPECT_EQ(std::tuple(points_tried.size(), suspicions, alive), std::tuple(2, 1, 0));
 }
 
+TEST_F(VisitTest, WithNoCapacityItFailsSoonAndSendsNothing) {
+  has_capacity = false;
+  run();
+  EXPECT_EQ(failure.value().fault, Fault::kOverloaded);
+  EXPECT_EQ(took, Visit::kLongestWaitForTurn);
+  EXPECT_EQ(std::tuple(lookups, points_tried.size()), std::tuple(0, 0));
+}
+
+TEST_F(VisitTest, InAnOverloadASlowAttemptIsKeptAndTheServiceIsNotBlamed) {
+  overloaded = true;
+  hedging = false;
+  always(Fate::kSilent);
+  run();
+  EXPECT_EQ(failure.value().fault, Fault::kOverloaded);
+  EXPECT_EQ(points_tried.size(), 1);
+}
+
 TEST_F(VisitTest, AMissingGreetingIsHedged) {
   first(Fate::kStalls);
   run();

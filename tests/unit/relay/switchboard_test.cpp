@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/random.h"
-#include "circuit/circuit.h"
+#include "circuit/stem_pool.h"
 #include "support/loopback.h"
 #include "support/temp_folder.h"
 #include "wire/codec.h"
@@ -40,6 +40,7 @@ class SwitchboardTest : public testing::Test {
                  .intro_point = [](ByteSpan /*request*/, std::unique_ptr<Hop> /*hop*/) {}}) {}
     HandshakeKeys keys;
     Switchboard board;
+    std::optional<Switchboard> relieved;
   };
 
   SwitchboardTest() {
@@ -64,6 +65,26 @@ class SwitchboardTest : public testing::Test {
     return circuit;
   }
 
+  // The relay refuses so many circuits, and then lets a new switchboard answer them.
+  void refuse(int relay, int times) {
+    Node& node = *nodes_[relay];
+    node.links.serve(Topic::kCircuit, [this, &node, times](std::unique_ptr<Channel> channel) {
+      Conversation& talk = refusing_.emplace_back(std::move(channel), kMostHopMessage);
+      talk.on_message = [this, &node, &talk, times](ByteSpan create) {
+        refused_.push_back(copy_of(create));
+        talk.send({});
+        talk.take_channel();
+        if (std::ssize(refused_) != times) return;
+        loop_.defer([this, &node] {
+          node.relieved.emplace(loop_, node.links, node.keys,
+                                std::bind_front(&SwitchboardTest::find, this),
+                                Switchboard::Roles{});
+        });
+      };
+    });
+  }
+  bool strained() const { return context_.strain.behind(nodes_[0]->peer.id, loop_.now()); }
+
   bool answers(const Watched& watched) {
     EXPECT_TRUE(run_until(loop_, [&] { return watched.reply || watched.closed; }));
     return watched.reply.has_value();
@@ -78,6 +99,8 @@ class SwitchboardTest : public testing::Test {
   TempFolder folder_;
   Loop loop_;
   std::vector<std::unique_ptr<Node>> nodes_;
+  std::list<Conversation> refusing_;
+  std::vector<Bytes> refused_;
   int directory_requests_ = 0;
   Links links_{loop_, {}};
   Workers workers_{loop_, 2};
@@ -205,6 +228,74 @@ TEST_F(SwitchboardTest, AnErrandCarriesALongRequestAndItsReplayIsRefused) {
   EXPECT_TRUE(finished && finished->payload == request);
   EXPECT_EQ(stem.messages[1], wire::encode(wire::Extended{1, std::nullopt}));
   EXPECT_EQ(directory_requests_, 1);
+}
+
+TEST_F(SwitchboardTest, ARefusedHopIsAskedAgainWithTheSameHandshakeAndIsNotDoubted) {
+  for (const int relay : {0, 1, 2}) {
+    refused_.clear();
+    refuse(relay, 2);
+    Watched stem(build({0, 1, 2}, wire::Forward{}));
+    stem.circuit->on_refused = [&] {
+      EXPECT_TRUE(strained());
+      stem.circuit->suspect();
+    };
+    EXPECT_TRUE(answers(stem));
+    ASSERT_EQ(refused_.size(), 2);
+    EXPECT_EQ(refused_[0], refused_[1]);
+    EXPECT_FALSE(context_.survey.uneasy(loop_.now()));
+  }
+}
+
+TEST_F(SwitchboardTest, ACircuitThatIsAlwaysRefusedGivesUp) {
+  refuse(0, 1000);
+  const Time began = loop_.now();
+  EXPECT_FALSE(answers(Watched(build({0, 1, 2}, wire::Forward{}))));
+  EXPECT_EQ(refused_.size(), 6);
+  EXPECT_GT(loop_.now() - began, 1s);
+}
+
+TEST_F(SwitchboardTest, ARelayThatTheOtherSideNamedCannotMakeAnOriginBackOff) {
+  refuse(3, 1000);
+  Watched join(build({0, 1, 2, 3}, wire::Join{}));
+  join.circuit->on_refused = [] { ADD_FAILURE(); };
+  EXPECT_FALSE(answers(join));
+  EXPECT_EQ(refused_.size(), 1);
+}
+
+TEST_F(SwitchboardTest, AGuardThatKeepsAFirstHopWaitingIsCheckedAndStopsHedges) {
+  ASSERT_TRUE(answers(Watched(build({0}, wire::Forward{}))));
+  nodes_[0]->links.serve(Topic::kCircuit, [this](std::unique_ptr<Channel> channel) {
+    refusing_.emplace_back(std::move(channel), kMostHopMessage);
+  });
+  bool checked = false;
+  context_.on_guard_suspected = [&](const NodeId& /*guard*/) {
+    checked = true;
+    EXPECT_FALSE(context_.strain.behind(nodes_[1]->peer.id, loop_.now()));
+  };
+  const Watched stem(build({0, 1, 2}, wire::Forward{}));
+  EXPECT_TRUE(run_until(loop_, [&] { return checked && strained(); }));
+}
+
+TEST_F(SwitchboardTest, ARefusedPoolRestsUntilAVisitNeedsIt) {
+  refuse(0, 3);
+  Random random(1);
+  int builds = 0;
+  StemPool pool(context_, random, 3,
+                {.build =
+                     [&] {
+                       ++builds;
+                       return Stem{build({0, 1, 2}, wire::Forward{})};
+                     },
+                 .is_sound = [](const Circuit& /*circuit*/) { return true; }});
+  EXPECT_TRUE(pool.can_supply(2));
+  pool.review();
+  ASSERT_TRUE(run_until(loop_, [&] { return pool.is_short(); }));
+  const Time refused_at = loop_.now();
+  run_for(loop_, 500ms);
+  EXPECT_TRUE(builds == 3 || loop_.now() > refused_at + 1500ms);
+  EXPECT_FALSE(pool.can_supply(2));
+  EXPECT_TRUE(run_until(loop_, [&] { return pool.can_supply(3); }));
+  EXPECT_FALSE(pool.is_short());
 }
 
 TEST_F(SwitchboardTest, AnIllegalMessageClosesTheCircuit) {

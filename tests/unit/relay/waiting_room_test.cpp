@@ -1,0 +1,116 @@
+// A room on a clock that stands still, so that nothing is let in until a test says so.
+#include "relay/waiting_room.h"
+
+#include <gtest/gtest.h>
+
+#include "support/loopback.h"
+#include "wire/codec.h"
+
+namespace lh {
+namespace {
+
+// Each handshake takes a millisecond of it.
+class SlowClock final : public Scheduler {
+ public:
+  Time now() const override { return now_; }
+  WallTime wall() const override { return {}; }
+  void defer(Task /*task*/) override { ADD_FAILURE(); }
+  void spend() { now_ += 1ms; }
+  void run() {
+    while (fire_one(now_)) {
+    }
+  }
+
+ private:
+  Time now_{1h};
+};
+
+class WaitingRoomTest : public testing::Test {
+ protected:
+  struct Caller {
+    explicit Caller(Loop& loop) : links(loop, {}) {}
+    Links links;
+    std::list<Conversation> talks;
+    std::size_t refusals = 0;
+  };
+
+  WaitingRoomTest() {
+    relay_.links.serve(Topic::kCircuit, [this](std::unique_ptr<Channel> channel) {
+      ++arrived_;
+      room_.enter(std::move(channel), after_relay_);
+    });
+  }
+
+  // On a link of its own.
+  Caller& call(std::size_t count, std::uint8_t position, std::uint32_t name) {
+    Caller& caller = callers_.emplace_back(loop_);
+    after_relay_ = position > 0;
+    const std::size_t expected = arrived_ + count;
+    while (caller.talks.size() < count) {
+      Conversation& talk =
+          caller.talks.emplace_back(caller.links.open(relay_.peer, Topic::kCircuit), 100);
+      talk.on_message = [&caller](ByteSpan reply) { caller.refusals += reply.empty() ? 1 : 0; };
+      talk.send(wire::encode(wire::Create{name, Bytes(48), position}));
+    }
+    EXPECT_TRUE(run_until(loop_, [&] { return arrived_ == expected; }));
+    return caller;
+  }
+  std::size_t admitted(std::uint32_t name) const { return std::ranges::count(order_, name); }
+
+  Loop loop_;
+  SlowClock clock_;
+  ListeningNode relay_{loop_};
+  std::vector<std::uint32_t> order_;
+  WaitingRoom room_{clock_,
+                    [this](const wire::Create& create, std::unique_ptr<Channel> /*channel*/) {
+                      clock_.spend();
+                      order_.push_back(create.key_hint);
+                    }};
+  std::list<Caller> callers_;
+  std::size_t arrived_ = 0;
+  bool after_relay_ = false;
+};
+
+TEST_F(WaitingRoomTest, AnOverloadIsRefusedAtFirstHopsAndEachIsTold) {
+  for (int i = 0; i < 10; ++i) call(40, 0, 0);
+  for (const std::uint8_t position : {1, 2, 3, 4}) call(40, position, position);
+  clock_.run();
+  for (const std::uint8_t position : {1, 2, 3, 4}) EXPECT_EQ(admitted(position), 40);
+  EXPECT_GT(admitted(0), 50);
+  EXPECT_GT(room_.refused(), 250);
+  EXPECT_EQ(admitted(0) + room_.refused(), 400);
+  EXPECT_TRUE(run_until(loop_, [&] {
+    std::size_t told = 0;
+    for (const Caller& caller : callers_) told += caller.refusals;
+    return told == room_.refused();
+  }));
+  EXPECT_EQ(relay_.links.held_bytes(), 0);
+}
+
+TEST_F(WaitingRoomTest, AFloodOnOneLinkDoesNotShutOutOthers) {
+  call(2000, 0, 1);
+  call(2000, 3, 1);
+  call(10, 0, 2);
+  clock_.run();
+  EXPECT_EQ(admitted(2), 10);
+}
+
+TEST_F(WaitingRoomTest, ABusyLinkDoesNotQueueBehindACrowd) {
+  for (int i = 0; i < 10; ++i) call(40, 0, 1);
+  call(WaitingRoom::kBusyLink + 9, 0, 2);
+  clock_.run();
+  EXPECT_EQ(admitted(2), 10);  // Those that came once it had so many channels.
+}
+
+TEST_F(WaitingRoomTest, NothingIsSpentOnOneWhoLeavesOrSpeaksOutOfTurn) {
+  Caller& caller = call(3, 0, 1);
+  caller.talks.pop_back();
+  caller.talks.back().send(Bytes{1});
+  ASSERT_TRUE(run_until(loop_, [&] { return relay_.links.channel_count() == 1; }));
+  EXPECT_GT(relay_.links.held_bytes(), 0);
+  clock_.run();
+  EXPECT_EQ(admitted(1), 1);
+}
+
+}  // namespace
+}  // namespace lh
