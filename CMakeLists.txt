@@ -16,7 +16,7 @@ include(cmake/Layers.cmake)
 
 # Each layer can include only what it lists here, and what those list.
 layer(base USES sodium text)
-layer(crypto USES base libcrypto ipsec_mb)
+layer(crypto USES base libcrypto ipsec_mb gcrypt)
 layer(wire USES crypto)
 layer(roster USES wire)
 layer(link USES roster Threads::Threads)

@@ -17,7 +17,12 @@ static_library(http_parser libhttp_parser.a)
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
   static_library(ipsec_mb libIPSec_MB.a)
   set_source_files_properties(src/crypto/gcm_x86.cpp PROPERTIES COMPILE_DEFINITIONS LINUX)
+  # For AES-OCB. Other processors take that from OpenSSL too.
+  static_library(gcrypt libgcrypt.a)
+  static_library(gpg_error libgpg-error.a)
+  target_link_libraries(gcrypt INTERFACE gpg_error)
 else()
+  add_library(gcrypt INTERFACE)
   add_library(ipsec_mb INTERFACE)
 endif()
 

@@ -4,7 +4,7 @@ build_packages=(
   g++ cmake ninja-build libcli11-dev libfmt-dev libhttp-parser-dev liblmdb-dev
   libsodium-dev libspdlog-dev libssl-dev libtomlplusplus-dev nlohmann-json3-dev
 )
-[[ $(uname -m) != x86_64 ]] || build_packages+=(libipsec-mb-dev)
+[[ $(uname -m) != x86_64 ]] || build_packages+=(libgcrypt20-dev libipsec-mb-dev)
 demo_packages=(curl python3)
 test_packages=(
   libnss-wrapper libpcre2-8-0 libwrap0 openssh-client python3-prometheus-client

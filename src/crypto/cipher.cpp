@@ -3,7 +3,8 @@
 #include <cstdlib>
 #include <cstring>
 
-#include "crypto/gcm.h"
+#include "crypto/aead.h"
+#include "crypto/hash.h"
 
 namespace lh {
 namespace {
@@ -13,8 +14,8 @@ namespace {
 constexpr std::uint64_t kBusyAfter = 16;
 
 // Filled in place: returned by value, its two halves stall the processor.
-struct CountedNonce : gcm::Nonce {
-  explicit CountedNonce(std::uint64_t counter) : gcm::Nonce{} {
+struct CountedNonce : aead::Nonce {
+  explicit CountedNonce(std::uint64_t counter) : aead::Nonce{} {
     store(MutableBytes(data(), size()).last(sizeof(counter)), counter);
   }
 };
@@ -28,21 +29,22 @@ Cipher::~Cipher() = default;
 
 void Cipher::seal(ByteSpan plain, MutableBytes out, ByteSpan associated) {
   if (out.size() != plain.size() + kTagSize) std::abort();
-  const gcm::Tag tag =
-      expand().seal(CountedNonce(nonce_++), associated, plain, out.first(plain.size()));
+  const aead::Tag tag =
+      expand().seal(CountedNonce(nonce_), associated, plain, out.first(plain.size()));
   std::memcpy(out.last(kTagSize).data(), tag.data(), kTagSize);
+  advance(plain.size());
   if (nonce_ < kBusyAfter) rest();
 }
 
 bool Cipher::open(ByteSpan sealed, MutableBytes out, ByteSpan associated) {
   if (sealed.size() != out.size() + kTagSize) return false;
-  gcm::Tag tag{};
+  aead::Tag tag{};
   std::memcpy(tag.data(), sealed.last(kTagSize).data(), kTagSize);
   const bool genuine =
       expand().open(CountedNonce(nonce_), associated, sealed.first(out.size()), out, tag);
   if (nonce_ < kBusyAfter) rest();
   if (genuine) {
-    ++nonce_;
+    advance(out.size());
   } else if (!out.empty()) {
     wipe(out);
   }
@@ -51,9 +53,20 @@ bool Cipher::open(ByteSpan sealed, MutableBytes out, ByteSpan associated) {
 
 void Cipher::rest() { expanded_.reset(); }
 
-gcm::Key& Cipher::expand() {
-  if (!expanded_) expanded_ = gcm::expand_x86(key_);
-  if (!expanded_) expanded_ = gcm::expand_portable(key_);
+void Cipher::advance(std::size_t size) {
+  ++nonce_;
+  if (passed_ >= kBulkAfter) return;
+  passed_ += size;
+  if (passed_ < kBulkAfter) return;
+  key_ = derive(key_, "bulk cipher", {});
+  rest();
+}
+
+aead::Key& Cipher::expand() {
+  if (expanded_) return *expanded_;
+  const bool bulk = passed_ >= kBulkAfter;
+  expanded_ = bulk ? aead::expand_ocb_x86(key_) : aead::expand_gcm_x86(key_);
+  if (!expanded_) expanded_ = expand_portable(bulk ? aead::Mode::kOcb : aead::Mode::kGcm, key_);
   return *expanded_;
 }
 

@@ -6,17 +6,21 @@
 
 namespace lh {
 
-namespace gcm {
+namespace aead {
 class Key;
 }
 
 inline constexpr std::size_t kTagSize = 16;
 
-// One direction of an AEAD channel: AES-256-GCM with Noise's counter nonces. Most of these see only
-// a few messages, so one holds just its key, and keeps the expanded key only while it is busy.
+// One direction of an AEAD channel, with Noise's counter nonces. Most of these see only a few
+// messages, so one holds just its key, and keeps the expanded key only while it is busy.
 // Output may be in the same place as input, but may not overlap it otherwise.
 class Cipher {
  public:
+  // It is AES-256-GCM until this many bytes have passed. It then goes on with AES-256-OCB under a
+  // derived key, which costs half as much on processors that lack AVX-512.
+  static constexpr std::size_t kBulkAfter = 1 << 20;
+
   explicit Cipher(const Secret& key);
   Cipher(Cipher&&) noexcept;
   Cipher& operator=(Cipher&&) noexcept;
@@ -26,15 +30,18 @@ class Cipher {
   void seal(ByteSpan plain, MutableBytes out, ByteSpan associated = {});
   // `out` is kTagSize shorter than `sealed`. A failure zeroes it, and does not use up the nonce.
   [[nodiscard]] bool open(ByteSpan sealed, MutableBytes out, ByteSpan associated = {});
-  // Gives back the expanded key's 1 KiB.
+  // Gives back the expanded key's memory.
   void rest();
 
  private:
-  gcm::Key& expand();
+  aead::Key& expand();
+  void advance(std::size_t size);
 
   Secret key_;
   std::uint64_t nonce_ = 0;
-  std::unique_ptr<gcm::Key> expanded_;
+  // Counts only as far as kBulkAfter.
+  std::size_t passed_ = 0;
+  std::unique_ptr<aead::Key> expanded_;
 };
 
 struct CipherPair {

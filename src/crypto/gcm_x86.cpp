@@ -1,4 +1,4 @@
-#include "crypto/gcm.h"
+#include "crypto/aead.h"
 
 #ifdef __x86_64__
 
@@ -15,7 +15,7 @@ decltype(aes_gcm_enc_256_sse) aes_gcm_enc_256_vaes_avx512;
 decltype(aes_gcm_dec_256_sse) aes_gcm_dec_256_vaes_avx512;
 }
 
-namespace lh::gcm {
+namespace lh::aead {
 namespace {
 
 struct Functions {
@@ -78,16 +78,16 @@ class X86Key final : public Key {
 
 }  // namespace
 
-std::unique_ptr<Key> expand_x86(const Secret& key, Width widest) {
+std::unique_ptr<Key> expand_gcm_x86(const Secret& key, Width widest) {
   const Functions* functions = best_functions(widest);
   return functions != nullptr ? std::make_unique<X86Key>(*functions, key) : nullptr;
 }
 
-}  // namespace lh::gcm
+}  // namespace lh::aead
 
 #else
 
-std::unique_ptr<lh::gcm::Key> lh::gcm::expand_x86(const Secret& /*key*/, Width /*widest*/) {
+std::unique_ptr<lh::aead::Key> lh::aead::expand_gcm_x86(const Secret& /*key*/, Width /*widest*/) {
   return nullptr;
 }
 

@@ -4,52 +4,66 @@
 #include <rapidcheck/gtest.h>
 
 #include "base/random.h"
+#include "crypto/aead.h"
 #include "crypto/box.h"
-#include "crypto/gcm.h"
+#include "crypto/hash.h"
 
 namespace lh {
 namespace {
 
-using GcmTest = testing::TestWithParam<gcm::Width>;
+using GcmTest = testing::TestWithParam<aead::Width>;
 INSTANTIATE_TEST_SUITE_P(Widths, GcmTest,
-                         testing::Values(gcm::Width::kSse, gcm::Width::kAvx2, gcm::Width::kAvx512));
+                         testing::Values(aead::Width::kSse, aead::Width::kAvx2,
+                                         aead::Width::kAvx512));
 
 // Every size that takes its own branch in the wide code, and the largest frames.
-TEST_P(GcmTest, BothLibrariesGiveTheSameBytes) {
+void expect_same_bytes(aead::Key& fast, aead::Key& portable) {
   Random random(1);
-  const auto key = random.draw<Secret>();
-  const auto fast = gcm::expand_x86(key, GetParam());
-  if (!fast) GTEST_SKIP() << "this processor uses only the portable library";
-  const auto portable = gcm::expand_portable(key);
   for (std::size_t size = 0; size < 70'000; size += size < 2100 ? 1 : 997) {
     Bytes plain(size);
     Bytes associated(size % 67);
-    gcm::Nonce nonce{};
+    aead::Nonce nonce{};
     random.fill(plain);
     random.fill(associated);
     random.fill(nonce);
     Bytes ours = plain;
     Bytes theirs(size);
-    const gcm::Tag tag = fast->seal(nonce, associated, ours, ours);
-    ASSERT_EQ(tag, portable->seal(nonce, associated, plain, theirs)) << size;
+    const aead::Tag tag = fast.seal(nonce, associated, ours, ours);
+    ASSERT_EQ(tag, portable.seal(nonce, associated, plain, theirs)) << size;
     ASSERT_EQ(ours, theirs) << size;
     Bytes scrap(size);
-    ASSERT_FALSE(fast->open(nonce, associated, ours, scrap, {})) << size;
-    ASSERT_TRUE(fast->open(nonce, associated, ours, ours, tag)) << size;
-    ASSERT_TRUE(portable->open(nonce, associated, theirs, theirs, tag)) << size;
+    ASSERT_FALSE(fast.open(nonce, associated, ours, scrap, {})) << size;
+    ASSERT_TRUE(fast.open(nonce, associated, ours, ours, tag)) << size;
+    ASSERT_TRUE(portable.open(nonce, associated, theirs, theirs, tag)) << size;
     ASSERT_TRUE(ours == plain && theirs == plain) << size;
   }
 }
 
-TEST(Gcm, ThePortableLibraryRefusesAWrongTagAndRecovers) {
-  const auto key = gcm::expand_portable(Secret::generate());
-  Bytes sealed(40);
-  Bytes opened(40);
-  gcm::Tag tag = key->seal({}, {}, sealed, sealed);
-  tag.back() ^= 1;
-  EXPECT_FALSE(key->open({}, {}, sealed, opened, tag));
-  tag.back() ^= 1;
-  EXPECT_TRUE(key->open({}, {}, sealed, opened, tag));
+TEST_P(GcmTest, BothLibrariesGiveTheSameBytes) {
+  const Secret key = Secret::generate();
+  const auto fast = aead::expand_gcm_x86(key, GetParam());
+  if (!fast) GTEST_SKIP() << "this processor uses only the portable library";
+  expect_same_bytes(*fast, *aead::expand_portable(aead::Mode::kGcm, key));
+}
+
+TEST(Ocb, BothLibrariesGiveTheSameBytes) {
+  const Secret key = Secret::generate();
+  const auto fast = aead::expand_ocb_x86(key);
+  if (!fast) GTEST_SKIP() << "this processor uses only the portable library";
+  expect_same_bytes(*fast, *aead::expand_portable(aead::Mode::kOcb, key));
+}
+
+TEST(Aead, ThePortableLibraryRefusesAWrongTagAndRecovers) {
+  for (const aead::Mode mode : {aead::Mode::kGcm, aead::Mode::kOcb}) {
+    const auto key = aead::expand_portable(mode, Secret::generate());
+    Bytes sealed(40);
+    Bytes opened(40);
+    aead::Tag tag = key->seal({}, {}, sealed, sealed);
+    tag.back() ^= 1;
+    EXPECT_FALSE(key->open({}, {}, sealed, opened, tag));
+    tag.back() ^= 1;
+    EXPECT_TRUE(key->open({}, {}, sealed, opened, tag));
+  }
 }
 
 class CipherTest : public testing::Test {
@@ -90,6 +104,25 @@ TEST_F(CipherTest, RefusesAnyChangeWithoutUsingUpTheNonce) {
   EXPECT_FALSE(open(sealed, bytes_of("Header")));
   EXPECT_FALSE(receiver_.open(ByteSpan(sealed).first(kTagSize - 1), {}));
   EXPECT_TRUE(open(sealed, bytes_of("header")));
+}
+
+TEST_F(CipherTest, ChangesModeAndKeyAfterAMebibyteThatOpened) {
+  ASSERT_TRUE(open(seal(Bytes(Cipher::kBulkAfter - 1))));
+  EXPECT_FALSE(open(Bytes(100)));
+  const Secret bulk_key = derive(key_, "bulk cipher", {});
+  for (std::uint8_t number = 1; number < 4; ++number) {
+    const auto key = number == 1 ? aead::expand_portable(aead::Mode::kGcm, key_)
+                                 : aead::expand_portable(aead::Mode::kOcb, bulk_key);
+    aead::Nonce nonce{};
+    nonce.back() = number;
+    Bytes expected(100);
+    append(expected, key->seal(nonce, {}, expected, expected));
+    EXPECT_EQ(seal(Bytes(100)), expected);
+    Bytes changed = expected;
+    changed[99] ^= 1;
+    EXPECT_FALSE(open(changed));
+    EXPECT_TRUE(open(expected));
+  }
 }
 
 RC_GTEST_FIXTURE_PROP(CipherTest, KeepsItsPlaceAcrossRestsAndMoves,

@@ -1,0 +1,65 @@
+#include "crypto/aead.h"
+
+#ifdef __x86_64__
+
+#include <gcrypt.h>
+
+namespace lh::aead {
+namespace {
+
+// Only on first use, so that a node that moves no bulk data has none of this library resident.
+bool start_library() {
+  gcry_control(GCRYCTL_NO_FIPS_MODE, 0);
+  gcry_check_version(nullptr);
+  return gcry_control(GCRYCTL_INITIALIZATION_FINISHED, 0) == 0;
+}
+
+class OcbKey final : public Key {
+ public:
+  explicit OcbKey(const Secret& key) {
+    require(gcry_cipher_open(&handle_, GCRY_CIPHER_AES256, GCRY_CIPHER_MODE_OCB, 0) == 0);
+    require(gcry_cipher_setkey(handle_, key.bytes.data(), key.bytes.size()) == 0);
+  }
+  ~OcbKey() override { gcry_cipher_close(handle_); }
+
+  Tag seal(const Nonce& nonce, ByteSpan associated, ByteSpan in, MutableBytes out) override {
+    Tag tag{};
+    transform(gcry_cipher_encrypt, nonce, associated, in, out);
+    require(gcry_cipher_gettag(handle_, tag.data(), tag.size()) == 0);
+    return tag;
+  }
+
+  bool open(const Nonce& nonce, ByteSpan associated, ByteSpan in, MutableBytes out,
+            Tag tag) override {
+    transform(gcry_cipher_decrypt, nonce, associated, in, out);
+    return gcry_cipher_checktag(handle_, tag.data(), tag.size()) == 0;
+  }
+
+ private:
+  void transform(decltype(gcry_cipher_encrypt) function, const Nonce& nonce, ByteSpan associated,
+                 ByteSpan in, MutableBytes out) {
+    require(gcry_cipher_setiv(handle_, nonce.data(), nonce.size()) == 0);
+    if (!associated.empty()) {
+      require(gcry_cipher_authenticate(handle_, associated.data(), associated.size()) == 0);
+    }
+    require(gcry_cipher_final(handle_) == 0);
+    require(function(handle_, out.data(), out.size(), in.data(), in.size()) == 0);
+  }
+
+  gcry_cipher_hd_t handle_ = nullptr;
+};
+
+}  // namespace
+
+std::unique_ptr<Key> expand_ocb_x86(const Secret& key) {
+  static const bool kUsable = __builtin_cpu_supports("aes") && start_library();
+  return kUsable ? std::make_unique<OcbKey>(key) : nullptr;
+}
+
+}  // namespace lh::aead
+
+#else
+
+std::unique_ptr<lh::aead::Key> lh::aead::expand_ocb_x86(const Secret& /*key*/) { return nullptr; }
+
+#endif
