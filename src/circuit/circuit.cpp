@@ -45,15 +45,15 @@ void Circuit::extend(const NodeId& relay, const DhPublic& key, wire::HopRole rol
 void Circuit::start_step() {
   const Step& step = steps_.front();
   const auto position = static_cast<std::uint8_t>(layers_.size());
-  context_.workers.compute(
-      [key = step.key, request = wire::HopRequest{position, step.role}] {
-        return HopHandshake::begin(key, request);
-      },
-      lifetime_.guard([this](std::optional<HopHandshake> handshake) {
-        if (!handshake) return abandon();
-        steps_.front().handshake = std::move(handshake);
-        ask();
-      }));
+  const bool proved =
+      position == 0 && context_.proofs.holds(path_[0], step.key, channel_->link_transcript());
+  context_.workers.compute([key = step.key, request = wire::HopRequest{position, step.role},
+                            proved] { return HopHandshake::begin(key, request, proved); },
+                           lifetime_.guard([this](std::optional<HopHandshake> handshake) {
+                             if (!handshake) return abandon();
+                             steps_.front().handshake = std::move(handshake);
+                             ask();
+                           }));
 }
 
 void Circuit::ask() {
@@ -120,8 +120,15 @@ void Circuit::finish_step(Bytes reply) {
       lifetime_.guard([this](auto finished) { add_layer(std::move(finished)); }));
 }
 
+bool Circuit::is_legal_reply(ByteSpan payload) {
+  const Step& step = steps_.front();
+  if (!layers_.empty()) return !step.forwards() || payload.empty();
+  return context_.proofs.accept(path_[0], step.key, channel_->link_transcript(),
+                                step.handshake->create.key_proved, payload);
+}
+
 void Circuit::add_layer(std::optional<noise::Initiator::Finished> finished) {
-  if (!finished || (steps_.front().forwards() && !finished->payload.empty())) return close();
+  if (!finished || !is_legal_reply(finished->payload)) return close();
   finishing_ = false;
   if (layers_.empty() && link_was_open_) {
     context_.on_guard_timed(path_[0], context_.loop.now() - started_at_);

@@ -26,6 +26,7 @@ struct CircuitContext {
   HedgeBudget hedges;
   Strain strain;
   Random random;
+  GuardProofs proofs;
   // See Circuit::follow_guard.
   HashSet<Circuit*> followers;
   // Something that was sent through this guard is overdue.
@@ -120,6 +121,7 @@ class Circuit final : Channel::Owner {
   void watch_guard(Duration patience);
   void refused();
   void finish_step(Bytes reply);
+  bool is_legal_reply(ByteSpan payload);
   void add_layer(std::optional<noise::Initiator::Finished> finished);
   void catch_up();
   void close();

@@ -37,6 +37,11 @@ void Channel::keep(std::size_t bytes) {
 
 std::size_t Channel::company() const { return link_ != nullptr ? link_->channels_.size() : 0; }
 
+std::optional<Digest> Channel::link_transcript() const {
+  if (link_ == nullptr || !link_->established()) return std::nullopt;
+  return link_->transcript();
+}
+
 void Channel::abandon() {
   if (link_ != nullptr) link_->abandon(*this);
 }

@@ -3,6 +3,7 @@
 #include <list>
 
 #include "base/scheduler.h"
+#include "crypto/hash.h"
 #include "crypto/signing.h"
 #include "link/window.h"
 #include "wire/cell.h"
@@ -55,6 +56,8 @@ class Channel {
   std::size_t credit() const { return credit_; }
   // The peer's proven identity. Nothing for a client or a host.
   const std::optional<NodeId>& peer() const { return peer_; }
+  // The same at both ends of its link, and at no other link. Nothing unless that link is open.
+  std::optional<Digest> link_transcript() const;
 
   // Tells links apart, and is null once the channel has ended.
   const Link* link() const { return link_; }

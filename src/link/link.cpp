@@ -60,6 +60,7 @@ void Link::accept(std::unique_ptr<Socket> socket) {
 
 void Link::start(LinkHandshake::Result result) {
   stream_ = std::make_unique<FrameStream>(std::move(result.socket), std::move(result.ciphers));
+  transcript_ = result.transcript;
   handshake_.reset();
   await_cells();
   if (has_cells()) links_.line_up(*this);

@@ -26,6 +26,8 @@ class Link : public std::enable_shared_from_this<Link> {
 
   const std::optional<NodeId>& peer() const { return peer_; }
   bool established() const { return stream_ != nullptr; }
+  // Of its handshake. Zeros until it is established.
+  const Digest& transcript() const { return transcript_; }
   bool can_open() const;
   std::unique_ptr<Channel> open(Topic topic);
   void probe(std::function<void(bool)> done);
@@ -97,6 +99,7 @@ class Link : public std::enable_shared_from_this<Link> {
 
   std::unique_ptr<LinkHandshake> handshake_;
   std::unique_ptr<FrameStream> stream_;
+  Digest transcript_;
   std::optional<NodeId> claimed_;
   std::size_t buffered_ = 0;
   Time buffered_since_;

@@ -46,7 +46,8 @@ void LinkHandshake::greet(const NodeId& peer) {
   receive(noise::kReplyOverhead, [this, initiator] {
     auto finished = initiator.read(received_);
     if (!finished) return finish(std::nullopt);
-    finish(Result{std::move(socket_), std::move(finished->transport.ciphers), std::nullopt});
+    finish(Result{std::move(socket_), std::move(finished->transport.ciphers),
+                  finished->transport.transcript, std::nullopt});
   });
 }
 
@@ -68,7 +69,8 @@ void LinkHandshake::answer(noise::Pattern pattern) {
   if (claimed && link_key(*claimed) != responder->their_static()) return finish(std::nullopt);
   auto finished = responder->write({});
   if (!finished || !send(finished->reply)) return finish(std::nullopt);
-  finish(Result{std::move(socket_), std::move(finished->transport.ciphers), claimed});
+  finish(Result{std::move(socket_), std::move(finished->transport.ciphers),
+                finished->transport.transcript, claimed});
 }
 
 void LinkHandshake::receive(std::size_t size, const Task& then) {

@@ -20,6 +20,7 @@ class LinkHandshake {
   struct Result {
     std::unique_ptr<Socket> socket;
     CipherPair ciphers;
+    Digest transcript;
     // Whom an accepted connection claims to be. A replay could too, so its first frame is the
     // proof.
     std::optional<NodeId> claimed;

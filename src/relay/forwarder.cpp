@@ -14,7 +14,6 @@ Forwarder::Forwarder(Loop& loop, Links& links, const AddressBook& addresses,
     : loop_(loop), links_(links), addresses_(addresses), hop_(std::move(hop)) {
   hop_->on_message = [this](ByteSpan message) { extend(message); };
   hop_->on_closed = [this] { on_closed(); };
-  hop_->send({});
 }
 
 void Forwarder::extend(ByteSpan message) {

@@ -16,6 +16,7 @@ using AddressBook = std::function<std::optional<Peer>(const NodeId&)>;
 // A hop that waits to be told where its circuit goes next, and meanwhile runs errands.
 class Forwarder {
  public:
+  // `hop` has sent its handshake's reply.
   Forwarder(Loop& loop, Links& links, const AddressBook& addresses, std::unique_ptr<LastHop> hop);
 
   // After either, the owner must destroy this.

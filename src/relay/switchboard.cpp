@@ -30,10 +30,10 @@ Switchboard::Switchboard(Loop& loop, Links& links, HandshakeKeys& keys, AddressB
 
 void Switchboard::answer(const wire::Create& create, std::unique_ptr<Channel> channel) {
   const DhKey* key = keys_.find(create.key_hint);
-  if (key == nullptr) return;
+  const auto link = channel->link_transcript();
+  if (key == nullptr || !link || (create.key_proved && create.position > 0)) return;
   ++handshakes_;
-  // An origin's own link has already proved this relay to it.
-  const auto pattern = create.position > 0 ? noise::Pattern::kNk : noise::Pattern::kNn;
+  const auto pattern = create.key_proved ? noise::Pattern::kNn : noise::Pattern::kNk;
   auto handshake =
       noise::Responder::read(pattern, bytes_of(wire::kHopPrologue), *key, create.handshake);
   if (!handshake) return;
@@ -50,7 +50,7 @@ void Switchboard::answer(const wire::Create& create, std::unique_ptr<Channel> ch
       std::make_unique<LastHop>(std::move(channel), request->position, std::move(*handshake));
   std::visit(
       Overloaded{
-          [&](const wire::Forward&) { forward(std::move(hop)); },
+          [&](const wire::Forward&) { forward(std::move(hop), *link); },
           [&](const wire::Await& role) { rendezvous_.await(role, std::move(hop)); },
           [&](const wire::Join& role) { keep(rendezvous_.join(role, std::move(hop))); },
           [&](const wire::ToDirectory& role) { consult_directory(role.request, std::move(hop)); },
@@ -59,7 +59,8 @@ void Switchboard::answer(const wire::Create& create, std::unique_ptr<Channel> ch
       request->role);
 }
 
-void Switchboard::forward(std::unique_ptr<LastHop> hop) {
+void Switchboard::forward(std::unique_ptr<LastHop> hop, const Digest& link) {
+  hop->send(hop->position() == 0 ? ByteSpan(link.bytes) : ByteSpan());
   Forwarder& forwarder =
       forwarders_.add(std::make_unique<Forwarder>(loop_, links_, addresses_, std::move(hop)));
   forwarder.on_closed = [this, &forwarder] { forwarders_.remove(forwarder); };

@@ -28,7 +28,7 @@ class Switchboard {
 
  private:
   void answer(const wire::Create& create, std::unique_ptr<Channel> channel);
-  void forward(std::unique_ptr<LastHop> hop);
+  void forward(std::unique_ptr<LastHop> hop, const Digest& link);
   void consult_directory(ByteSpan request, std::unique_ptr<LastHop> hop);
   void keep(std::unique_ptr<Bridge> bridge);
 

@@ -17,7 +17,9 @@ struct Create {
   Bytes handshake;
   // As in the HopRequest, so that the relay can tell what is urgent before it spends anything.
   std::uint8_t position = 0;
-  LH_FIELDS(key_hint, handshake, position)
+  // At position 0: the relay has proved that key on this link, so the handshake is NN and not NK.
+  bool key_proved = false;
+  LH_FIELDS(key_hint, handshake, position, key_proved)
 };
 
 inline std::uint32_t key_hint(const DhPublic& key) { return load<std::uint32_t>(key.bytes); }

@@ -115,7 +115,8 @@ class Scene {
     if (!request) return;
     End& end = open(neighbour);
     end.side.position = std::min<std::size_t>(request->position, kMostHops - 1);
-    end.handshake = HopHandshake::begin(keys_.current(), *request);
+    end.handshake =
+        HopHandshake::begin(keys_.current(), *request, neighbour == 0 && ends_.size() % 2 == 0);
     end.side.channel->append_message(wire::encode(end.handshake.value().create));
   }
 

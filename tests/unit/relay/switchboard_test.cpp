@@ -167,12 +167,11 @@ TEST_F(SwitchboardTest, AnUnlistedIdentityCannotSkipHops) {
   }
 }
 
-TEST_F(SwitchboardTest, AFirstHopsHandshakeIsRefusedAfterARelay) {
+TEST_F(SwitchboardTest, OnlyAFirstHopMayGoWithoutProof) {
   Watched stem(build({0}, wire::Forward{}));
   ASSERT_TRUE(answers(stem));
-  auto first = HopHandshake::begin(nodes_[1]->keys.current(), {0, wire::Forward{}}).value();
-  first.create.position = 1;
-  stem.circuit->send(wire::encode(wire::Extend{false, 0, nodes_[1]->peer.id, first.create}));
+  const auto next = HopHandshake::begin(nodes_[1]->keys.current(), {1, wire::Forward{}}, true);
+  stem.circuit->send(wire::encode(wire::Extend{false, 0, nodes_[1]->peer.id, next.value().create}));
   ASSERT_TRUE(run_until(loop_, [&] { return !stem.messages.empty(); }));
   EXPECT_EQ(stem.messages[0], wire::encode(wire::Extended{0, std::nullopt}));
 }
@@ -193,8 +192,43 @@ TEST_F(SwitchboardTest, AnotherRelayAtTheGuardsAddressGetsNoFirstHop) {
   EXPECT_FALSE(answers(watched));
 }
 
+// It stands for a thief of the identity key, which passes first hops on to the real guard.
+TEST_F(SwitchboardTest, AGuardThatLacksTheHandshakeKeyGetsNoCircuit) {
+  ListeningNode impostor(loop_);
+  Links onward(loop_, {});
+  std::optional<Conversation> near;
+  Conversation far(onward.open(nodes_[0]->peer, Topic::kCircuit), kMostHopMessage);
+  bool passed_back = false;
+  impostor.links.serve(Topic::kCircuit, [&](std::unique_ptr<Channel> channel) {
+    near.emplace(std::move(channel), kMostHopMessage);
+    near->on_message = [&](ByteSpan create) { far.send(create); };
+  });
+  far.on_message = [&](ByteSpan reply) {
+    passed_back = true;
+    near->send(reply);
+  };
+  Watched watched(std::make_unique<Circuit>(context_, impostor.peer));
+  watched.circuit->extend(impostor.peer.id, nodes_[0]->keys.current(), wire::Forward{});
+  EXPECT_FALSE(answers(watched));
+  EXPECT_TRUE(passed_back);
+}
+
+TEST_F(SwitchboardTest, AGuardProvesEachKeyOnceOnEachLink) {
+  const Peer& guard = nodes_[0]->peer;
+  const DhPublic key = nodes_[0]->keys.current();
+  ASSERT_TRUE(answers(Watched(build({0}, wire::Forward{}))));
+  const auto link = links_.open(guard, Topic::kCircuit)->link_transcript();
+  EXPECT_TRUE(context_.proofs.holds(guard.id, key, link));
+  EXPECT_TRUE(answers(Watched(build({0, 1}, wire::Forward{}))));
+
+  const Digest other_link{{1}};
+  EXPECT_FALSE(context_.proofs.holds(guard.id, nodes_[1]->keys.current(), link));
+  EXPECT_FALSE(context_.proofs.holds(guard.id, key, other_link));
+  EXPECT_FALSE(context_.proofs.accept(guard.id, key, other_link, true, other_link.bytes));
+}
+
 TEST_F(SwitchboardTest, AFirstHopWithAKeyOfSmallOrderIsClosed) {
-  auto first = HopHandshake::begin(nodes_[0]->keys.current(), {0, wire::Forward{}}).value();
+  auto first = HopHandshake::begin(nodes_[0]->keys.current(), {0, wire::Forward{}}, true).value();
   std::fill_n(first.create.handshake.begin(), sizeof(DhPublic), 0);
   Conversation talk(links_.open(nodes_[0]->peer, Topic::kCircuit), kMostHopMessage);
   bool closed = false;
