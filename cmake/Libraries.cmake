@@ -26,6 +26,7 @@ else()
   add_library(ipsec_mb INTERFACE)
 endif()
 
-# Debian ships fmt and spdlog only as shared libraries, but both work as headers alone.
+# Debian ships fmt and spdlog only as shared libraries, but their headers hold all the code.
+# src/base/fmt.cpp and src/base/log.cpp compile it.
 add_library(text INTERFACE)
-target_compile_definitions(text INTERFACE FMT_HEADER_ONLY SPDLOG_FMT_EXTERNAL)
+target_compile_definitions(text INTERFACE SPDLOG_FMT_EXTERNAL)
