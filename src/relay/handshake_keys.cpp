@@ -20,10 +20,19 @@ struct StoredKeys {
   LH_FIELDS(made, current, previous)
 };
 
+ReplayMemory empty_half() {
+  ReplayMemory half(kSeenPerHalf);
+  half.reserve();
+  return half;
+}
+
 }  // namespace
 
 HandshakeKeys::HandshakeKeys(Scheduler& scheduler, Path file)
-    : scheduler_(scheduler), file_(std::move(file)) {
+    : scheduler_(scheduler),
+      file_(std::move(file)),
+      seen_(empty_half()),
+      seen_before_(empty_half()) {
   try {
     if (const auto stored = wire::restore<StoredKeys>(file_)) {
       made_ = stored->made;
@@ -71,9 +80,9 @@ const DhKey* HandshakeKeys::find(std::uint32_t hint) const {
 }
 
 bool HandshakeKeys::first_use(const DhPublic& ephemeral) {
-  const std::size_t print = keyed_hash(ephemeral.bytes);
-  if (seen_[0].size() == kSeenPerHalf) seen_[1] = std::exchange(seen_[0], {});
-  return !seen_[1].contains(print) && seen_[0].insert(print).second;
+  const Digest print{ephemeral.bytes};
+  if (seen_.full()) seen_before_ = std::exchange(seen_, empty_half());
+  return !seen_before_.holds(print) && seen_.remember(print) == ReplayMemory::Finding::kNew;
 }
 
 }  // namespace lh

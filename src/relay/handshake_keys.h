@@ -1,9 +1,9 @@
 #pragma once
 
 #include "base/files.h"
-#include "base/hash_map.h"
 #include "base/scheduler.h"
 #include "crypto/dh.h"
+#include "crypto/replay_memory.h"
 
 namespace lh {
 
@@ -15,7 +15,7 @@ class HandshakeKeys {
 
   const DhPublic& current() const { return current_->public_key(); }
   const DhKey* find(std::uint32_t hint) const;
-  // False if this ephemeral key was seen lately. The memory for this is bounded, at about 2 MiB.
+  // False if this ephemeral key was seen lately. The memory for this is fixed, at 683 KiB.
   [[nodiscard]] bool first_use(const DhPublic& ephemeral);
 
   Callback<> on_replaced;
@@ -30,7 +30,8 @@ class HandshakeKeys {
   std::optional<DhKey> previous_;
   WallTime made_;
   Timer timer_{scheduler_};
-  std::array<HashSet<std::size_t>, 2> seen_;
+  ReplayMemory seen_;
+  ReplayMemory seen_before_;
 };
 
 }  // namespace lh

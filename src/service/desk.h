@@ -1,9 +1,9 @@
 #pragma once
 
 #include "crypto/dh.h"
+#include "crypto/replay_memory.h"
 #include "service/admission.h"
 #include "service/point_network.h"
-#include "service/replay_memory.h"
 #include "session/early.h"
 #include "wire/intro.h"
 

@@ -31,5 +31,21 @@ TEST(HandshakeKeys, SurviveARestartAreReplacedDailyAndThenErased) {
   EXPECT_FALSE(on_disk());
 }
 
+TEST(HandshakeKeys, RefuseAnyOfTheLast32768EphemeralKeysAndNoOther) {
+  const TempFolder folder;
+  ManualScheduler scheduler;
+  HandshakeKeys keys(scheduler, folder / "keys");
+  const auto first_use = [&](int number) {
+    DhPublic key;
+    store(key.bytes, number);
+    return keys.first_use(key);
+  };
+  for (int number = 0; number < 100'000; ++number) {
+    ASSERT_TRUE(first_use(number));
+    ASSERT_FALSE(first_use(number));
+    ASSERT_FALSE(first_use(std::max(number - 32'767, 0)));
+  }
+}
+
 }  // namespace
 }  // namespace lh

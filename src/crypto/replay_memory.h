@@ -4,14 +4,18 @@
 
 namespace lh {
 
-// Every introduction that one key has accepted. It never forgets, so when it is full the key must
-// go. Empty, it takes no memory; full, with the default limit, 512 KiB.
+// Requests that must not be taken twice. It never forgets, so when it is full it or its key must
+// go. Empty, it takes no memory; full, 11 bytes a request.
 class ReplayMemory {
  public:
   static constexpr std::size_t kDefaultLimit = 3 << 14;
 
   explicit ReplayMemory(std::size_t limit) : limit_(limit) {}
 
+  // Takes at once all the memory that it will need.
+  void reserve() { spread_over(most_places()); }
+
+  bool holds(const Digest& fingerprint) const;
   enum class Finding { kNew, kSeen, kFull };
   [[nodiscard]] Finding remember(const Digest& fingerprint);
   // The last third is for the time that it takes to publish another key.
@@ -19,7 +23,9 @@ class ReplayMemory {
   bool full() const { return size_ >= limit_; }
 
  private:
-  std::uint64_t& place_of(std::uint64_t mark);
+  std::size_t most_places() const { return limit_ * 4 / 3 + 1; }
+  void spread_over(std::size_t places);
+  std::size_t place_of(std::uint64_t mark) const;
 
   std::size_t limit_;
   std::size_t size_ = 0;

@@ -1,0 +1,45 @@
+#include "crypto/replay_memory.h"
+
+#include <utility>
+
+#include "base/hash_map.h"
+
+namespace lh {
+namespace {
+
+// Keyed, so that nobody can aim at a place or at another's mark.
+std::uint64_t mark_of(const Digest& fingerprint) {
+  return std::max<std::uint64_t>(keyed_hash(fingerprint.bytes), 1);
+}
+
+}  // namespace
+
+bool ReplayMemory::holds(const Digest& fingerprint) const {
+  return !marks_.empty() && marks_[place_of(mark_of(fingerprint))] != 0;
+}
+
+ReplayMemory::Finding ReplayMemory::remember(const Digest& fingerprint) {
+  if (holds(fingerprint)) return Finding::kSeen;
+  if (full()) return Finding::kFull;
+  if (4 * size_ >= 3 * marks_.size()) {
+    spread_over(std::min(std::max<std::size_t>(2 * marks_.size(), 8), most_places()));
+  }
+  const std::uint64_t mark = mark_of(fingerprint);
+  marks_[place_of(mark)] = mark;
+  ++size_;
+  return Finding::kNew;
+}
+
+void ReplayMemory::spread_over(std::size_t places) {
+  for (const std::uint64_t old : std::exchange(marks_, std::vector<std::uint64_t>(places))) {
+    if (old != 0) marks_[place_of(old)] = old;
+  }
+}
+
+std::size_t ReplayMemory::place_of(std::uint64_t mark) const {
+  std::size_t at = mark % marks_.size();
+  while (marks_[at] != 0 && marks_[at] != mark) at = at + 1 == marks_.size() ? 0 : at + 1;
+  return at;
+}
+
+}  // namespace lh
