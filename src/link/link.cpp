@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kDialLimit = 4s;
 constexpr Duration kAcceptLimit = 10s;
+constexpr Duration kSurprise = 200ms;
 constexpr std::uint32_t kLastId = 0xffff'fff0;
 
 }  // namespace
@@ -37,9 +38,9 @@ void Link::dial(std::vector<Endpoint> addresses) {
       links_.loop_, links_.identity_ ? &*links_.identity_ : nullptr, *peer_, address,
       links_.options_.source, [this, failed](std::optional<LinkHandshake::Result> result) {
         if (!result) return failed(Cause::kEnded);
-        round_trip_ = (links_.loop_.now() - asked_at_) / 2;  // TCP's handshake, then ours.
         links_.silent_.erase(*peer_);
         start(std::move(*result));
+        take_round_trip((links_.loop_.now() - asked_at_) / 2);  // TCP's handshake, then ours.
         // The peer learns from our first frame that the handshake was no replay.
         if (links_.identity_ && !has_cells()) notify({0, wire::kPong});
         heard();
@@ -103,10 +104,22 @@ void Link::await_answer() {
   silence_.start(std::max<Duration>(300ms, 3 * round_trip_), [this] { ping(); });
 }
 
-void Link::ping() {
-  pinged_ = timing_ = true;
-  asked_at_ = links_.loop_.now();
+void Link::time_round_trip() {
+  if (!std::exchange(timing_, true)) asked_at_ = links_.loop_.now();
   notify({0, wire::kPing});
+}
+
+// Every limit on silence grows with the round trip, and it is seldom measured. So a sample that may
+// span a stall is followed by another, which replaces it if it is much shorter.
+void Link::take_round_trip(Duration sample) {
+  if (sample > 2 * round_trip_ + kSurprise) time_round_trip();
+  const bool afresh = round_trip_ == 0s || sample < round_trip_ / 2;
+  round_trip_ = afresh ? sample : round_trip_ + (sample - round_trip_) / 4;
+}
+
+void Link::ping() {
+  pinged_ = true;
+  time_round_trip();
   silence_.start(std::min<Duration>(2500ms + 4 * round_trip_, 15s), [this] {
     const auto self = shared_from_this();
     read();  // It may be this process that was stopped.
@@ -120,7 +133,7 @@ void Link::heard() {
   pinged_ = false;
   if (claimed_) {
     peer_ = std::exchange(claimed_, std::nullopt);
-    round_trip_ = last_heard_ - asked_at_;
+    take_round_trip(last_heard_ - asked_at_);
     links_.remember(*this);
   }
   for (auto& done : std::exchange(probes_, {})) {

@@ -60,6 +60,8 @@ class Link : public std::enable_shared_from_this<Link> {
 
   void start(LinkHandshake::Result result);
   void await_answer();
+  void time_round_trip();
+  void take_round_trip(Duration sample);
   void ping();
   void heard();
 

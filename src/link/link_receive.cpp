@@ -98,7 +98,7 @@ bool Link::receive_notice(Notice notice) {
   if (notice.channel == 0) {
     if (notice.cells == wire::kPing) notify({0, wire::kPong});
     if (notice.cells == wire::kPong && std::exchange(timing_, false)) {
-      round_trip_ += (last_heard_ - asked_at_ - round_trip_) / 4;
+      take_round_trip(last_heard_ - asked_at_);
     }
     return notice.cells <= wire::kPong;
   }

@@ -234,6 +234,17 @@ TEST_F(LinksTest, BothLinksGoWhenRelaysDialledEachOtherAndOneFreezes) {
   EXPECT_TRUE(run_until(loop_, [&] { return live.links.link_count() == 0; }));
 }
 
+TEST_F(LinksTest, ADialThatWaitedOutAStallDoesNotSetTheRoundTrip) {
+  Loop own_loop;
+  Echo stalled(own_loop);
+  Caller caller(client_, stalled.peer);
+  run_for(loop_, 1500ms);
+  EXPECT_TRUE(run_until(loop_, [&] {
+    run_for(own_loop, 1ms);
+    return client_.round_trip(stalled.peer.id).value_or(1s) < 375ms;
+  }));
+}
+
 // After a partition, one of two links to a peer may be stuck while the other works.
 class StuckAndWorkingLink : public LinksTest {
  protected:
