@@ -26,11 +26,11 @@ void Lookup::add(const wire::RingName& ring, bool extra) {
   const auto place =
       std::ranges::find_if(parts_, [&](const Part& part) { return part.search->ring() <= ring; });
   RosterRings& rings = context_.rings;
+  if (!rings.has(ring)) return;
   if (place != parts_.end() && place->search->ring() == ring) {
     place->extra &= extra;
     return;
   }
-  if (!rings.has(ring)) return;
   const auto key = blind(context_.request.service, ring.period, rings.view()->parameters().period);
   auto seating = key ? rings.locate(ring, *key) : std::nullopt;
   if (!seating) return;
@@ -67,6 +67,13 @@ void Lookup::widen() {
     announced.push_back(ring.period);
   }
   for (const Period period : announced) add({period}, false);
+  // Directories answer nothing about a period once it has expired, and nothing of it is owed.
+  for (Part& part : parts_) {
+    if (part.search->result() || rings.view().in_season(part.search->ring().period)) continue;
+    part.search->give_up();
+    part.extra = true;
+  }
+  if (!rings.view().in_season(parts_.front().search->ring().period)) begin();
   // A live service keeps both periods current, so a visit needs the older only as a last resort.
   // But one that is late, or dead, is only there, and must not be called not found.
   const Search& newest = *parts_.front().search;
@@ -130,8 +137,9 @@ std::optional<LookupResult> Lookup::result() const {
       failure = result;
     }
   }
-  const bool hinted =
-      std::ranges::any_of(parts_, [](const Part& part) { return part.search->hint() != nullptr; });
+  const bool hinted = std::ranges::any_of(parts_, [this](const Part& part) {
+    return part.search->hint() != nullptr && context_.rings.has(part.search->ring());
+  });
   const bool ended = std::ranges::all_of(
       parts_, [](const Part& part) { return part.search->result().has_value(); });
   if (!hinted && !ended) return std::nullopt;

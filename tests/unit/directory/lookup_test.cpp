@@ -233,6 +233,15 @@ TEST(Lookup, AVisitFindsAServiceThatIsLateForThePeriod) {
   EXPECT_EQ(scene.sent[Kind::kGet], 3U);
 }
 
+TEST(Lookup, AFetchStopsWaitingForAPeriodThatHasExpired) {
+  Scene scene({.relays = 40, .period = 60s, .into_period = 1s});
+  cross_rollover(scene, false);
+  scene.run(scene.calendar().expiry(previous(scene.period())) - scene.scheduler.wall() - 5ms);
+  const auto& seen = scene.fetch();
+  EXPECT_EQ(scene.outcome(seen), Outcome::kNotFound);
+  EXPECT_LT(seen.took, 1s);
+}
+
 TEST(Lookup, AVisitLeavesTheLastPeriodAloneWhenThisOneHasTheDescriptor) {
   Scene scene({.relays = 40, .period = 60s, .into_period = 1s});
   cross_rollover(scene, true);
