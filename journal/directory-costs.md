@@ -23,10 +23,9 @@ already give it the best of three. The others are asked at the first setback. Eq
 once. A visit's lookup takes 287 µs, the three directories' part included; by the primitives' costs, 190 of that is one
 blinding and two verifications.
 
-A visit does not look in the previous period unless the current one has no quorum. Doing so would
-double the cost, or the time to `not_found`, for an eighth of every period. The price is that a service
-that died before publishing for the new period shows as `not_found`, not `offline`. A fetch does look,
-because the promise runs until expiry.
+At first a visit did not look in the previous period unless the current one had no quorum, since that
+doubles the cost, or the time to `not_found`, for an eighth of every period. That gave wrong answers for
+a service that was late: see [the fault tests](faults.md#a-late-service).
 
 ## Publishers: no state, and an audit
 

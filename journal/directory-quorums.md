@@ -66,6 +66,10 @@ the opposite fault: it wrecked 85% of arcs beyond recovery, and averaged 1.6 ack
 Run again at `4bc4702`, the last column was 19, 3, 1 and 6. The third is no regression: it is
 also 1 at `cfe5884`, the commit that recorded 55. That figure does not reproduce, and should not be trusted.
 
+That rule needs a removed seat that never hears of it, and k−1 others that miss a revision. Judging every
+generation's quorum, not only the client's, gave 1 in 1,000. Making half of all removals just that case
+gave 10, 2, 10 and 3 in 1,000 for the four rules.
+
 Each of the six rules also has a scripted schedule, which must pass with the rule and fail without.
 Only those scripts cover the two two-round races.
 

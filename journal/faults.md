@@ -140,9 +140,8 @@ left `bench/everyday/measure mixed` as it was, and still collapsed once, with 17
 The next thing to try is a limit on a host's dials in flight, on cores that nothing else uses. Dials
 are now spaced by the clock, whether or not the earlier ones have finished.
 
-In one starved run, four visits to live services got `not_found` just after the rollover. Presumably
-their host had not yet published for the new period, and a visit does not look in the last one when the
-new arc is sure that it has nothing. [The directory's costs](directory-costs.md) has the reason.
+In one starved run, four visits to live services got `not_found` just after the rollover. See
+"A late service", below.
 
 ## A directory that forgot a ring
 
@@ -158,3 +157,94 @@ With the authorities down for good, that would have lasted. This is inferred fro
 code; the relays' rosters at that moment were not recorded. A roster is now stored with each new ring.
 
 A relay on an old disk can still lack a ring, and the recorder takes its word that it is sure.
+
+## One failed fetch in 36,450
+
+A fetch gave the last period's descriptor after 1.6 s, with four of the new period's seats well. There
+were three suspects: the limit of four tries, a middle relay's quick refusal, and the recorder's idea
+of "sure". The history could not decide, since nothing logs a path. So a throwaway build logged every
+miss with its middle relay, and the storm was cut down to what had come just before: `split` and
+`freeze_arc` in turn, with five times the fetches. That gave 9 failures in 18,677 owed, in five minutes.
+The recorder was innocent. Nearly every trace was a well seat that one middle refused at once, again and again.
+
+1. **A relay held a live neighbour to be silent for a minute.** When a partition heals, both sides
+   dial. One dial is still waiting on a lost SYN when the other link opens. It then timed out, which
+   noted the peer as silent, and the open link took its place. Only the opening of a link cleared the
+   note, and that had already happened. One relay refused 1,077 circuits that way within a minute. Now
+   an answered ping clears it, and an open link replaces a stuck dial at once.
+2. **Four quick refusals took 1.5 s**, and then the search gave up. The client repeated a lookup that
+   ended in `no_quorum`, but not one that ended in `later_unknown`. That is why all ten failures of
+   those runs came in a period's first 15 s. A search for a fetch now backs off and goes on.
+
+That this is what happened in the first run is inferred: it came 21 s after a split, and a simulated
+fetch under the old rule gives up after 1.67 s.
+
+**A fix that made it worse.** With one patient lookup, the client's loop of three looked redundant, so a
+fetch had 12 s in all. The same storm, on a busier machine, then failed 144 times. In the traces read,
+either several of the client's guards were across an 11 s split, or a stem went silent while no hedge
+was allowed and the retry took the same stem. The old loop had covered both, by lasting up to 27 s. A fetch now has 25 s, a
+stem that lets a question time out is replaced, and the next stem has another middle. The same storm then
+had no failure in 10,165.
+
+A longer fetch is more easily excused, since the checker asks that the descriptor outlive it. So
+`no_quorum` is now judged by what was in force in its first 5 s. That stricter rule at once found two more:
+
+3. **A frozen guard was noticed after 8.6 s**, not 0.5. The limit is 0.5 s and four round trips. A dial
+   that ends when a stall does measures a round trip of up to 2 s, and a client seldom pings, so the
+   figure stayed. The arithmetic fits, and a test shows the inflated figure; that run did not log it. A
+   slow sample is now followed by a second.
+4. **A fetch waited its whole time for a period that had expired**, whose directories refuse. New
+   clients, whose time lags, did so in every period.
+
+What remains: a client whose three guards of one colour, or four vanguards, are all across a split
+cannot fetch until that heals or the roster marks them down. That is the price of pinning. The checker
+does not excuse it, so a long split can still fail a storm.
+
+## A host offline for 20 s
+
+The first guess was the vanguards: two frozen ones can carry all three of a service's points. Logging
+each point's path showed otherwise. `freeze_seats` alone, over and over, gave it once in five minutes (27
+visits), and with `cut_seats` three times (17 visits). The host's guard had failed in the fault *before*, and the
+points had moved to a standby. The guard came back, and the points stayed. Only the guard in use was
+pinged, so when the standby froze the host saw nothing wrong until it thawed. It takes two faults in a
+row on one host's guards, which is why it was rare.
+
+| Option | Why not, or why |
+|---|---|
+| Move the points back when the first guard returns | A guard that flaps under load would have every point rebuilt each time |
+| Act on the roster's down mark | 6 s at best, and never while the authorities are away |
+| **Ping every guard that carries a point** | Chosen. It costs nothing until a standby has been used |
+
+The `freeze_seats` and `cut_seats` storm then had no failed visit in 3,896.
+
+## A late service
+
+A visit looked in the last period only if the new arc had no quorum, to save work. So a service that had
+not yet published for the new period was `not_found`, though its last descriptor was acknowledged and in
+force. The first promise does not allow that. The starved run's four visits are presumed to be this; a
+simulated late service gives the same answer.
+
+| Option | Why not, or why |
+|---|---|
+| Ask both periods at once | Keeps `not_found` at 4 round trips. But it doubles every lookup for an eighth of each period, and one middle relay sees both arcs, which all but names a known service |
+| **Ask the last period when the new one has nothing** | Chosen. Live services pay nothing. For that eighth, `not_found` takes 8 round trips |
+
+## What the directory adds to an overload
+
+Every retry already backed off with jitter. What was missing was limits on how many there are at once.
+These come from reading the code and from simulated tests, not from a measured collapse.
+
+| Where | Before | Now |
+|---|---|---|
+| A host's retries | A descriptor gave up its turn after 5 s, and then retried freely: 1,437 requests a minute from 40 services that got no answer | A window: 24 a minute in that test, whose window is 4 |
+| A host whose connection "came back" | Audited every service, each time | Once in 1/16 of a period |
+| A slow lookup | Grew from 3 requests to 10, and to 20 just after a rollover | Past 5 it needs a hedge |
+| A lookup whose stems fail at once | Six stems for each request | Two, after the first six |
+| A client whose guards were slow | Dialled every authority after one pass, and again every other pass | Waits 15 to 30 minutes in a large network |
+| A slow relay | Marked down after 6.5 s, so every service with a point there published again | 16 s, while over a third of the relays have been late |
+
+Patience for each relay that had once been late was considered. But the down mark is how a host learns
+that an idle circuit's middle is frozen, so a relay that freezes often would do the more harm.
+
+Left alone: catching up uses direct links, a few dozen requests for each relay every 3 s at worst. A removal comes
+after a minute down, and costs each service on the arc one request, to the new seat alone.
