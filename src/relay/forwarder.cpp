@@ -6,6 +6,7 @@ namespace lh {
 namespace {
 
 constexpr Duration kExtendLimit = 10s;
+constexpr Duration kHoldLimit = 40ms;
 
 }  // namespace
 
@@ -39,12 +40,25 @@ void Forwarder::extend(ByteSpan message) {
 void Forwarder::finish(std::uint8_t tag, std::optional<Bytes> reply) {
   const bool joins = std::exchange(for_good_, false) && reply && !reply->empty();
   auto channel = attempts_.extract(tag).mapped().next.take_channel();
-  hop_->send(wire::encode(wire::Extended{tag, std::move(reply)}));
+  const bool may_wait = reply && !reply->empty() && std::exchange(answered_, true);
+  held_.push_back(wire::encode(wire::Extended{tag, std::move(reply)}));
+  // A visit goes on with the first reply, and a quorum needs the last. One between can share its
+  // packets.
+  if (may_wait && attempts_.size() == 1 && held_.size() == 1) {
+    return hold_.start(kHoldLimit, [this] { send_held(); });
+  }
+  if (attempts_.empty()) answered_ = false;
+  send_held();
   if (!joins) return;
   if (hop_->in_message()) return on_closed();
   const std::size_t position = hop_->position() + 1;
   on_extended(std::make_unique<Bridge>(
       hop_->take_side(), Side{std::move(channel), std::nullopt, position}, layer_size(position)));
+}
+
+void Forwarder::send_held() {
+  hold_.stop();
+  for (const Bytes& message : std::exchange(held_, {})) hop_->send(message);
 }
 
 }  // namespace lh

@@ -33,6 +33,7 @@ class Forwarder {
 
   void extend(ByteSpan message);
   void finish(std::uint8_t tag, std::optional<Bytes> reply);
+  void send_held();
 
   Loop& loop_;
   Links& links_;
@@ -42,6 +43,11 @@ class Forwarder {
   std::size_t asked_ = 0;
   // The one attempt under way is to become part of the circuit.
   bool for_good_ = false;
+  // Of the errands that have run together, one has had its reply.
+  bool answered_ = false;
+  // At most one answer waits here, for the only errand that is still under way.
+  std::vector<Bytes> held_;
+  Timer hold_{loop_};
 };
 
 }  // namespace lh

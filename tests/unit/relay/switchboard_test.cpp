@@ -264,6 +264,25 @@ TEST_F(SwitchboardTest, AnErrandCarriesALongRequestAndItsReplayIsRefused) {
   EXPECT_EQ(directory_requests_, 1);
 }
 
+TEST_F(SwitchboardTest, AReplyWaitsForTheLastErrandButNotForLong) {
+  nodes_[5]->links.serve(Topic::kCircuit, [this](std::unique_ptr<Channel> channel) {
+    refusing_.emplace_back(std::move(channel), kMostHopMessage);  // And never answers.
+  });
+  Watched stem(build({0, 1, 2}, wire::Forward{}));
+  ASSERT_TRUE(answers(stem));
+  for (const std::uint8_t relay : {5, 4, 3}) {
+    const auto handshake =
+        HopHandshake::begin(nodes_[relay]->keys.current(), {3, wire::ToDirectory{}});
+    ASSERT_TRUE(handshake);
+    stem.circuit->send(
+        wire::encode(wire::Extend{true, relay, nodes_[relay]->peer.id, handshake->create}));
+  }
+  const Time began = loop_.now();
+  ASSERT_TRUE(run_until(loop_, [&] { return stem.messages.size() >= 2; }));
+  EXPECT_GE(loop_.now() - began, 40ms);
+  EXPECT_EQ(stem.messages.size(), 2);
+}
+
 TEST_F(SwitchboardTest, ARefusedHopIsAskedAgainWithTheSameHandshakeAndIsNotDoubted) {
   for (const int relay : {0, 1, 2}) {
     refused_.clear();
