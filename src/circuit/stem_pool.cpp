@@ -47,9 +47,8 @@ Stem StemPool::take(const NodeId& unwanted_end) {
   context_.hedges.earn();
   if (ready_.size() <= 1 || short_) {
     hurry();
-  } else if (!restock_.running()) {
+  } else if (!restock_.running() && ready_.size() + building_.size() <= needed()) {
     restock_.start(kHeadStart, [this] {
-      if (ready_.size() + building_.size() >= needed()) return;
       restock();
       on_restock();
     });
@@ -60,6 +59,7 @@ Stem StemPool::take(const NodeId& unwanted_end) {
       const Circuit& circuit = *entry->stem.circuit;
       if (!source_.is_sound(circuit)) {
         entry = list->erase(entry);
+        refill();
       } else if (circuit.last_hop() == unwanted_end) {
         ++entry;
       } else {

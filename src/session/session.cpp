@@ -266,8 +266,10 @@ void Session::watch() {
       later([this] { on_needs_circuit(); });
     }
   }
-  // A deadline that has moved back costs one empty turn, not a new timer for every cell.
+  // While it is busy, a deadline that has moved back costs one empty turn, not a new timer for
+  // every cell.
   const Time deadline = watchdog_.deadline();
+  if (idle()) timer_.stop();
   if (deadline == Time::max() || (timer_.running() && timer_at_ <= deadline)) return;
   timer_at_ = deadline;
   timer_.start_at(deadline, [this] { wake(); });
