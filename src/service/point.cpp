@@ -11,6 +11,7 @@ constexpr Duration kRegisterWithin = 5s;
 constexpr Duration kSteady = 30s;
 constexpr Duration kLongestPause = 30s;
 constexpr Duration kOfflinePause = 2s;
+constexpr Duration kUsualDial = 1s;
 
 }  // namespace
 
@@ -30,7 +31,7 @@ Point::Point(const PointContext& context, const NodeId& relay)
 void Point::wake() {
   // What failed as the network went was not the relay's doing.
   if (!registered()) strikes_ = 0;
-  if (!circuit_) dial_soon();
+  if (!circuit_ && turn_ == Turn::kNone) dial_soon();
 }
 
 void Point::offer_early_key() {
@@ -42,10 +43,28 @@ void Point::offer_early_key() {
 
 void Point::dial_soon() {
   if (!context_.network.online()) return timer_.start(kOfflinePause, [this] { dial_soon(); });
-  timer_.start_at(context_.pace.reserve(context_.scheduler.now()), [this] { dial(); });
+  timer_.stop();
+  turn_ = Turn::kWanted;
+  on_change();
+}
+
+void Point::give_turn(Turn turn) {
+  if (turn_ == Turn::kNone || turn <= turn_) return;
+  turn_ = turn;
+  const Time now = context_.scheduler.now();
+  timer_.start_at(turn == Turn::kUrgent ? context_.pace.urgent(now) : context_.pace.leisurely(now),
+                  [this] { dial(); });
+}
+
+bool Point::hopeful() const {
+  return registered() || turn_ == Turn::kUrgent ||
+         (circuit_ && context_.scheduler.now() < dialled_at_ + kUsualDial);
 }
 
 void Point::dial() {
+  turn_ = Turn::kNone;
+  if (!context_.network.online()) return dial_soon();
+  dialled_at_ = context_.scheduler.now();
   circuit_ = context_.network.dial(relay_);
   circuit_->on_open = [this] {
     circuit_->send(wire::encode<wire::FromHost>(wire::Register{secret_, Desk::kCalmCredit}));

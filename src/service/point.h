@@ -3,20 +3,9 @@
 #include "base/random.h"
 #include "directory/descriptor.h"
 #include "service/desk.h"
+#include "service/dial_pace.h"
 
 namespace lh {
-
-// Spaces out a host's dials, so that thousands of services that start together, or lose a guard
-// together, ask for circuits at a steady pace.
-class DialPace {
- public:
-  // A time, `earliest` or later, that no other caller has been given.
-  Time reserve(Time earliest) { return last_ = std::max(earliest, last_ + kGap); }
-
- private:
-  static constexpr Duration kGap = 3ms;
-  Time last_{};
-};
 
 // What the points of one service work with. All of it must outlive them.
 struct PointContext {
@@ -46,6 +35,14 @@ class Point {
   bool spent() const { return key_->replays.full(); }
   bool pressed() const { return desk_ && desk_->pressed(); }
 
+  // A point that needs a circuit says so by `on_change`, and dials once it is given a turn.
+  enum class Turn : std::uint8_t { kNone, kWanted, kLeisurely, kUrgent };
+  Turn turn() const { return turn_; }
+  // It does nothing unless the point is waiting, and for a later turn than this.
+  void give_turn(Turn turn);
+  // Registered, or likely to be in a moment.
+  bool hopeful() const;
+
   // The host's network is back: try again without waiting.
   void wake();
   // Gives the point the present early key, or takes it back if the receiver wants no early data.
@@ -73,6 +70,8 @@ class Point {
   std::unique_ptr<PointCircuit> circuit_;
   std::shared_ptr<Desk> desk_;
   bool ever_registered_ = false;
+  Turn turn_ = Turn::kNone;
+  Time dialled_at_{};
   Time registered_at_{};
   int strikes_ = 0;
   Timer timer_;

@@ -14,8 +14,11 @@ constexpr Duration kRetiredFor = 10min;
 // How long a descriptor waits for points that are on their way, to save a revision.
 constexpr Duration kGather = 1s;
 constexpr Duration kCalmReview = 1min;
-constexpr Duration kShortReview = 2s;
+constexpr Duration kShortReview = 1s;
 constexpr std::size_t kMostShunned = 8;
+
+// Introductions a second, from which on a missing point would hold up many visitors.
+constexpr double kPopular = 0.1;
 
 // A point is added for each kLoadedFor of load, and they are given up after kCalmFor without.
 constexpr double kLoadedRate = 300;
@@ -67,7 +70,8 @@ void PointSet::review() {
     retire_worn();
     fill();
   }
-  const bool whole = points_.size() >= wanted_;
+  give_turns();
+  const bool whole = points_.size() >= wanted_ && working(listed_) > 0;
   review_.start(whole ? kCalmReview : kShortReview, [this] { review(); });
   announce(false);
 }
@@ -122,12 +126,29 @@ void PointSet::add(const NodeId& relay, Time ends) {
   point.on_introductions = [this, &point](std::size_t count) { weigh_load(count, point); };
 }
 
+// One working point is enough for a quiet service, so only that one is urgent.
+void PointSet::give_turns() {
+  using Turn = Point::Turn;
+  const bool all = listed_.empty() || popularity_.per_second(context_.scheduler.now()) >= kPopular;
+  // Points that are listed already come first in the list, and need no new descriptor.
+  bool hopeful = std::ranges::any_of(points_, [](const Entry& it) { return it.point.hopeful(); });
+  for (Entry& entry : points_) {
+    entry.point.give_turn(all || !hopeful ? Turn::kUrgent : Turn::kLeisurely);
+    hopeful = hopeful || entry.point.hopeful();
+  }
+  for (Entry& entry : retired_) entry.point.give_turn(all ? Turn::kUrgent : Turn::kLeisurely);
+}
+
 void PointSet::announce(bool waited) {
   std::vector<ListedPoint> ready;
   for (const Entry& entry : points_) {
     if (entry.point.ever_registered()) ready.push_back(entry.point.listing());
   }
-  if (ready.empty() || ready == listed_) {
+  const auto awaited = [](const Entry& entry) {
+    return entry.point.turn() == Point::Turn::kLeisurely && !entry.point.ever_registered();
+  };
+  if (ready.empty() || ready == listed_ ||
+      (working(listed_) > 0 && std::ranges::any_of(points_, awaited))) {
     gather_.stop();
   } else if (waited || ready.size() == points_.size()) {
     gather_.stop();
@@ -140,9 +161,14 @@ void PointSet::announce(bool waited) {
 
 void PointSet::weigh_load(std::size_t introductions, const Point& point) {
   const Time now = context_.scheduler.now();
-  for (std::size_t i = 0; i < introductions; ++i) arrivals_.count(now);
-  const auto worn = [](const Entry& entry) { return entry.point.worn(); };
-  if (std::ranges::any_of(points_, worn)) review_soon();
+  for (std::size_t i = 0; i < introductions; ++i) {
+    arrivals_.count(now);
+    popularity_.count(now);
+  }
+  const auto needs_care = [](const Entry& entry) {
+    return entry.point.worn() || entry.point.turn() == Point::Turn::kLeisurely;
+  };
+  if (std::ranges::any_of(points_, needs_care)) review_soon();
 
   const double rate_for_each = arrivals_.per_second(now) / static_cast<double>(wanted_);
   if (rate_for_each < kLoadedRate && !point.pressed()) return;

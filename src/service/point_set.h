@@ -53,6 +53,7 @@ class PointSet {
   void retire(Entries::iterator entry);
   void fill();
   void add(const NodeId& relay, Time ends);
+  void give_turns();
   void announce(bool waited);
   void weigh_load(std::size_t introductions, const Point& point);
 
@@ -67,6 +68,7 @@ class PointSet {
   Allowance<> replacements_{kReplacementGap, kMostReplacements};
 
   Rate arrivals_{2s};
+  Rate popularity_{30s};
   Time load_began_{};
   Time load_seen_{};
 

@@ -38,7 +38,8 @@ Service::Service(HostCommons& commons, const Identity& identity, const ServiceCo
       reception_(origin_, identity.key(), sessions_),
       network_(origin_, colour_of(identity.key())),
       publisher_(commons.publishers, publishing(origin_, identity_)),
-      audit_(origin_.loop()) {
+      audit_(origin_.loop()),
+      audit_turn_(origin_.loop()) {
   succession_.on_role = [this] {
     if (serving()) log::warning("taking over a service: no other host with its key answers");
     if (succession_.role() == Succession::Role::kYielding) {
@@ -81,7 +82,11 @@ void Service::follow_role() {
     points_->on_change = [this] {
       // A standby may have taken over meanwhile.
       const bool cut_off = !found_.empty() && points_->working(points_->listed()) == 0;
-      if (std::exchange(cut_off_, cut_off) && !cut_off) audit_soon();
+      if (std::exchange(cut_off_, cut_off) && !cut_off && !audit_turn_.running()) {
+        const std::size_t seats = origin_.roster()->parameters().seats();
+        audit_turn_.start_at(commons_.pace.leisurely(origin_.loop().now(), seats),
+                             [this] { audit_soon(); });
+      }
       update_descriptor();
       check_reachable();
     };

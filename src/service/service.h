@@ -74,6 +74,7 @@ class Service {
   bool announced_ = false;
   bool cut_off_ = false;
   Timer audit_;
+  Timer audit_turn_;
 };
 
 }  // namespace lh

@@ -35,6 +35,53 @@ TEST_F(PointSetTest, ABrokenCircuitNeedsNoNewDescriptor) {
   EXPECT_EQ(service_.revisions, 1U);
 }
 
+TEST_F(PointSetTest, ALargeHostMendsOnePointOfEachServiceFirst) {
+  std::vector<FakeService*> quiet;
+  for (int i = 0; i < 500; ++i) quiet.push_back(&world_.add_service());
+  world_.clock.advance(10s);
+  world_.offer(service_, tally_, {}, 1, 10s);
+  world_.clock.advance(11s);
+  const auto with = [&](std::size_t points) {
+    return std::ranges::count_if(quiet, [&](const FakeService* service) {
+      return service->points.working(service->points.listed()) >= points;
+    });
+  };
+  const std::size_t before = world_.dials;
+  for (const NodeId& relay : world_.dialled) world_.cut(relay);
+  world_.clock.advance(2500ms);
+  EXPECT_EQ(with(1), 500);
+  EXPECT_EQ(working(), 3U);
+  EXPECT_LT(world_.dials - before, 700U);
+  world_.clock.advance(45s);
+  EXPECT_EQ(with(3), 500);
+}
+
+TEST_F(PointSetTest, ALargeHostReplacesDeadPointsAtLeisureAndInOneRevision) {
+  std::vector<FakeService*> quiet;
+  for (int i = 0; i < 500; ++i) quiet.push_back(&world_.add_service());
+  world_.clock.advance(1min);
+  const std::size_t before = world_.dials;
+  for (const FakeService* service : quiet) {
+    if (world_.marked_down.size() < 40)
+      world_.marked_down.insert(service->points.listed()[0].relay);
+  }
+  // One that has lost all three cannot wait, and publishes its first new point alone.
+  std::erase_if(quiet, [&](FakeService* service) {
+    service->points.review_soon();
+    return std::ranges::none_of(service->points.listed(), [&](const ListedPoint& point) {
+      return world_.is_up(point.relay);
+    });
+  });
+  world_.clock.advance(2s);
+  EXPECT_LT(world_.dials - before, 150U);
+  world_.clock.advance(20s);
+  EXPECT_GT(world_.dials - before, 250U);
+  for (const FakeService* service : quiet) {
+    ASSERT_EQ(service->points.working(service->points.listed()), 3U);
+    ASSERT_LE(service->revisions, 2U);
+  }
+}
+
 TEST_F(PointSetTest, ADeadPointIsReplacedWithinASecond) {
   world_.clock.advance(1min);
   const NodeId victim = first_relay();
