@@ -9,7 +9,8 @@ namespace {
 // rest. "Gone" is the point's own word, and the host needs about a second to come back to it.
 constexpr Duration kRestAfterBreak = 125ms;
 constexpr Duration kRestAfterGone = 1s;
-constexpr Duration kLongestRest = 4s;
+// Short enough that a verdict of "offline" rests on fresh news.
+constexpr Duration kLongestRest = 2s;
 
 Duration rest_after(Points::News news, int failures) {
   const int doubled = 1 << std::min(failures - 1, 8);
