@@ -26,7 +26,7 @@ def draw(run: Run, file: Path) -> None:
         )
         wait.plot(minutes(run.slices), [min(o.wait(0.99), LONGEST_SHOWN) for o in each], **style)
         failed.plot(minutes(run.slices), [100 * (1 - o.success) for o in each], **style)
-    medians = [run.outcomes("all", [when]).wait(0.5) for when in run.slices]
+    medians = [min(run.outcomes("all", [when]).wait(0.5), LONGEST_SHOWN) for when in run.slices]
     wait.plot(minutes(run.slices), medians, "k:", label="all, median")
     wait.set(ylabel=f"p99 wait, s (up to {LONGEST_SHOWN})", ylim=(0, None))
     wait.legend(ncols=2, loc="upper left")

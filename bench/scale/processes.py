@@ -78,6 +78,9 @@ class Processes:
         """CPU seconds since the last call, and the largest process of each role."""
         ended = [each for each in self.running.values() if each.child.poll() is not None]
         crashed = {each.name: each.child.returncode for each in ended if each.child.returncode}
+        # That is how the flood says that some introductions were lost, which its record counts.
+        if crashed.get("flood") == 1:
+            del crashed["flood"]
         for each in ended:
             del self.running[each.name]
         cpu: dict[str, float] = Counter()  # type: ignore[assignment]
