@@ -40,6 +40,7 @@ and what went wrong. Today's figures are under `docs/`.
 | File | Subject |
 |---|---|
 | [hedging](hedging.md) | When a visit tries a second path, and when it gives up |
+| [overload](overload.md) | Why a starved network collapsed, and where it now says no |
 | [early-data](early-data.md) | Sending a request before the rendezvous is complete |
 | [isolation](isolation.md) | Keeping one client's visits apart |
 | [session-records](session-records.md) | Resuming a session on a new circuit |

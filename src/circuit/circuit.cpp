@@ -14,7 +14,6 @@ constexpr std::size_t kQueuedAhead = 16;
 
 constexpr int kMostRefusals = 5;
 constexpr Duration kPauseAfterRefusal = 100ms;
-constexpr Duration kStrainAfterRefusal = 3s;
 constexpr Duration kGuardWatch = 250ms;
 // A late first hop strains for this many times as long as it was late.
 constexpr int kStrainForLateness = 8;
@@ -72,10 +71,9 @@ void Circuit::ask() {
   if (link_was_open_) watch_guard(context_.pace.patience(1));
 }
 
-// Every other try would wait for the same guard.
 void Circuit::watch_guard(Duration patience) {
   timer_.start(patience, [this] {
-    context_.strain.note(path_[0], context_.loop.now(), kGuardWatch);
+    context_.strain.hold(path_[0], context_.loop.now(), kGuardWatch);
     watch_guard(kGuardWatch);
     context_.on_guard_suspected(path_[0]);
   });
@@ -85,7 +83,7 @@ void Circuit::watch_guard(Duration patience) {
 void Circuit::refused() {
   awaiting_reply_ = false;
   if (!steps_.front().own_choice()) return close();
-  context_.strain.note(path_[0], context_.loop.now(), kStrainAfterRefusal);
+  context_.strain.refused(path_[0], path_[layers_.size()], context_.loop.now());
   if (++refusals_ > kMostRefusals) return close();
   // A guard ends the channel as it refuses.
   if (layers_.empty()) channel_ = std::make_unique<Channel>(nullptr, 0, std::nullopt);
@@ -103,7 +101,7 @@ void Circuit::finish_step(Bytes reply) {
   const Duration taken = now - asked_at_;
   const Duration late = taken - context_.pace.patience(1);
   if (layers_.empty() && link_was_open_ && late > 0s) {
-    context_.strain.note(path_[0], now, std::min(kStrainForLateness * late, kStrainAfterRefusal));
+    context_.strain.hold(path_[0], now, kStrainForLateness * late);
   }
   // The time to open a link is no part of a round trip.
   if (link_was_open_ || !layers_.empty()) context_.pace.record(layers_.size(), taken);
@@ -134,6 +132,7 @@ void Circuit::add_layer(std::optional<noise::Initiator::Finished> finished) {
     context_.on_guard_timed(path_[0], context_.loop.now() - started_at_);
   }
   layers_.push_back(std::move(finished->transport.ciphers));
+  if (steps_.size() == 1 && steps_.front().own_choice()) context_.strain.built(path_[0]);
   steps_.pop_front();
   vouch();
   const auto alive = lifetime_.watch();
@@ -213,7 +212,7 @@ void Circuit::suspect() {
   overdue_ = awaiting_reply_;
   const Time now = context_.loop.now();
   context_.on_guard_suspected(path_[0]);
-  if (context_.strain.behind(path_[0], now)) return;
+  if (strained()) return;
   const Time since = carries_payloads_ ? now - context_.pace.patience(1) : asked_at_;
   const std::size_t reached = std::min(layers_.size() + 1, path_.size());
   for (std::size_t hop = 1; hop < reached; ++hop) context_.survey.doubt(path_[hop], since, now);

@@ -87,6 +87,10 @@ class Circuit final : Channel::Owner {
 
   // The owner has waited too long for something: check the guard, and prefer other relays next.
   void suspect();
+  // See Strain.
+  bool strained() const {
+    return !path_.empty() && context_.strain.behind(path_[0], context_.loop.now());
+  }
   // The last hop has answered, which clears any doubt about the path.
   void vouch();
   // How long the handshakes that are left should take at most, with `more_hops` after them.

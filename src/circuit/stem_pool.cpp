@@ -15,7 +15,7 @@ constexpr Duration kBuildLimit = 10s;
 constexpr int kFailuresTolerated = 8;
 // A second: what is left of one use after about half a minute.
 constexpr double kIdleRate = 0.5;
-constexpr Duration kLongestLeisure = 30s;
+constexpr Duration kLongestLeisure = 5min;
 // Circuits that are built together share packets, so a busy pool lays in a stock. It is small,
 // because an older circuit is likelier to cross a relay that has since failed.
 constexpr double kStockSeconds = 4;
@@ -26,6 +26,7 @@ constexpr Duration kHeadStart = 2ms;
 // not.
 constexpr Duration kShortRest = 200ms;
 constexpr Duration kLongRest = 4s;
+constexpr Duration kLongestRest = 30s;
 constexpr Duration kNeededFor = 200ms;
 
 }  // namespace
@@ -104,20 +105,20 @@ void StemPool::review(bool drop_all) {
         [&](const Entry& entry) { return drop_all || !source_.is_sound(*entry.stem.circuit); });
   }
   if (drop_all) set_works(false);
+  if (source_.is_offline()) short_ = false;
   pause_.stop();
   replace();
 }
 
-bool StemPool::idle() const {
-  return !ready_.empty() && demand_.peak_rate(context_.loop.now()) < kIdleRate;
-}
+bool StemPool::idle() const { return demand_.peak_rate(context_.loop.now()) < kIdleRate; }
 
 // When relays fail, every idle client loses stems at the same moment. They must not all build at
-// once, on a network that is busy repairing the circuits in use.
+// once, on a network that is busy repairing the circuits in use. Meanwhile one is enough.
 void StemPool::replace() {
-  if (!idle()) return refill_when_free();
-  if (leisure_.running()) return;
-  leisure_.start(random_.between(0s, kLongestLeisure), [this] { refill_when_free(); });
+  if (was_full_ && idle() && !leisure_.running() && ready_.size() + building_.size() < least_) {
+    leisure_.start(random_.between(0s, kLongestLeisure), [this] { refill_when_free(); });
+  }
+  refill_when_free();
 }
 
 void StemPool::refill_when_free() {
@@ -127,6 +128,7 @@ void StemPool::refill_when_free() {
 
 // Enough for the peak rate while replacements are built, and half as many again.
 std::size_t StemPool::needed() const {
+  if (leisure_.running() && idle()) return 1;
   const double seconds = std::clamp(in_seconds(context_.pace.usual(kStemRoundTrips)), 0.05, 0.5);
   return least_ + static_cast<std::size_t>(1.5 * seconds * demand_.peak_rate(context_.loop.now()));
 }
@@ -181,7 +183,10 @@ void StemPool::finished(List::iterator entry) {
     return refill();
   }
   move(entry, ready_);
-  if (ready_.size() >= least_) short_ = false;
+  if (ready_.size() >= least_) {
+    short_ = false;
+    was_full_ = true;
+  }
   // At a random age, so that an idle node shows no rhythm.
   entry->timer.start(random_.between(30min, 60min), [this, entry] {
     ready_.erase(entry);
@@ -192,9 +197,9 @@ void StemPool::finished(List::iterator entry) {
 
 void StemPool::overdue(List::iterator entry) {
   entry->timer.start(kBuildLimit, [this, entry] { failed(entry); });
-  if (idle()) return;
+  if (idle() && !ready_.empty()) return;
   entry->stem.circuit->suspect();
-  if (context_.strain.behind(entry->stem.circuit->path()[0], context_.loop.now())) return;
+  if (entry->stem.circuit->strained()) return;
   // Hedges that are late in their turn must not breed more without end.
   if (late_.size() >= least_ + building_.size() || !context_.hedges.spend(context_.loop.now()))
     return;
@@ -214,13 +219,14 @@ void StemPool::failed(List::iterator entry) {
 }
 
 void StemPool::refused(List::iterator entry) {
+  if (!entry->stem.circuit->strained()) return failed(entry);
   entry->list->erase(entry);
   short_ = true;
   if (rest_.running()) return;
   const Time now = context_.loop.now();
   const bool needed = now < last_needed_ + kNeededFor;
   const Duration rest =
-      needed ? kShortRest : doubled(kLongRest, refusals_++, works_ ? kLongestLeisure : kLongRest);
+      needed ? kShortRest : doubled(kLongRest, refusals_++, works_ ? kLongestRest : kLongRest);
   resting_until_ = now + random_.between(rest / 2, rest);
   rest_.start_at(resting_until_, [this] { refill_when_free(); });
 }

@@ -88,6 +88,7 @@ class StemPool {
   // Rounds of refusals since a circuit was last built.
   int refusals_ = 0;
   bool short_ = false;
+  bool was_full_ = false;
   Time last_needed_ = Time::min();
   Time resting_until_;
   bool works_ = false;

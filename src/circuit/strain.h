@@ -1,6 +1,9 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
+#include <optional>
+#include <utility>
 
 #include "base/time.h"
 #include "crypto/signing.h"
@@ -10,20 +13,37 @@ namespace lh {
 // Behind which guards the network has lately shown that it is short of capacity. There a slow step
 // says nothing against its relays, and another try would only add to the queue. It never affects
 // which relays are picked. Guards are kept apart so that one cannot show in the other's traffic.
+// It holds a few bytes for each guard that has been slow.
 class Strain {
  public:
-  void note(const NodeId& guard, Time now, Duration lasting) {
-    std::erase_if(until_, [&](const auto& entry) { return entry.second <= now; });
-    Time& until = until_[guard];
-    until = std::max(until, now + lasting);
-  }
+  static constexpr Duration kLongest = 3s;
+
   bool behind(const NodeId& guard, Time now) const {
-    const auto found = until_.find(guard);
-    return found != until_.end() && now < found->second;
+    const auto found = notes_.find(guard);
+    return found != notes_.end() && now < found->second.until;
+  }
+
+  // Every other try would wait for the same guard.
+  void hold(const NodeId& guard, Time now, Duration lasting) {
+    Time& until = notes_[guard].until;
+    until = std::max(until, now + std::min(lasting, kLongest));
+  }
+  // One full relay past the guard is better gone around, so that takes two in a row.
+  void refused(const NodeId& guard, const NodeId& relay, Time now) {
+    const auto before = std::exchange(notes_[guard].refuser, relay);
+    if (relay == guard || (before && before != relay)) hold(guard, now, kLongest);
+  }
+  void built(const NodeId& guard) {
+    if (const auto found = notes_.find(guard); found != notes_.end()) found->second.refuser.reset();
   }
 
  private:
-  std::map<NodeId, Time> until_;
+  struct Note {
+    Time until;
+    // The last to refuse, unless a circuit has been built since.
+    std::optional<NodeId> refuser;
+  };
+  std::map<NodeId, Note> notes_;
 };
 
 }  // namespace lh

@@ -83,6 +83,14 @@ class SwitchboardTest : public testing::Test {
       };
     });
   }
+  StemPool::Source stems() {
+    return {.build =
+                [this] {
+                  ++builds_;
+                  return Stem{build({0, 1, 2}, wire::Forward{})};
+                },
+            .is_sound = [](const Circuit& /*circuit*/) { return true; }};
+  }
   bool strained() const { return context_.strain.behind(nodes_[0]->peer.id, loop_.now()); }
 
   bool answers(const Watched& watched) {
@@ -101,6 +109,7 @@ class SwitchboardTest : public testing::Test {
   std::vector<std::unique_ptr<Node>> nodes_;
   std::list<Conversation> refusing_;
   std::vector<Bytes> refused_;
+  int builds_ = 0;
   int directory_requests_ = 0;
   Links links_{loop_, {}};
   Workers workers_{loop_, 2};
@@ -288,14 +297,23 @@ TEST_F(SwitchboardTest, ARefusedHopIsAskedAgainWithTheSameHandshakeAndIsNotDoubt
     refused_.clear();
     refuse(relay, 2);
     Watched stem(build({0, 1, 2}, wire::Forward{}));
-    stem.circuit->on_refused = [&] {
-      EXPECT_TRUE(strained());
-      stem.circuit->suspect();
-    };
+    stem.circuit->on_refused = [&] { EXPECT_TRUE(relay > 0 || strained()); };
     EXPECT_TRUE(answers(stem));
     ASSERT_EQ(refused_.size(), 2);
     EXPECT_EQ(refused_[0], refused_[1]);
     EXPECT_FALSE(context_.survey.uneasy(loop_.now()));
+  }
+}
+
+TEST_F(SwitchboardTest, BehindAStrainedGuardSlownessCastsNoDoubt) {
+  Watched stem(build({0, 1, 2}, wire::Forward{}));
+  ASSERT_TRUE(answers(stem));
+  stem.circuit->extend(nodes_[3]->peer.id, nodes_[3]->keys.current(), wire::ToDirectory{});
+  for (const bool strain : {true, false}) {
+    context_.strain = {};
+    if (strain) context_.strain.hold(nodes_[0]->peer.id, loop_.now(), 1h);
+    stem.circuit->suspect();
+    EXPECT_EQ(context_.survey.doubted(nodes_[3]->peer.id, loop_.now()), !strain);
   }
 }
 
@@ -332,23 +350,29 @@ TEST_F(SwitchboardTest, AGuardThatKeepsAFirstHopWaitingIsCheckedAndStopsHedges) 
 TEST_F(SwitchboardTest, ARefusedPoolRestsUntilAVisitNeedsIt) {
   refuse(0, 3);
   Random random(1);
-  int builds = 0;
-  StemPool pool(context_, random, 3,
-                {.build =
-                     [&] {
-                       ++builds;
-                       return Stem{build({0, 1, 2}, wire::Forward{})};
-                     },
-                 .is_sound = [](const Circuit& /*circuit*/) { return true; }});
+  StemPool pool(context_, random, 3, stems());
   EXPECT_TRUE(pool.can_supply(2));
   pool.review();
   ASSERT_TRUE(run_until(loop_, [&] { return pool.is_short(); }));
   const Time refused_at = loop_.now();
   run_for(loop_, 500ms);
-  EXPECT_TRUE(builds == 3 || loop_.now() > refused_at + 1500ms);
+  EXPECT_TRUE(builds_ == 3 || loop_.now() > refused_at + 1500ms);
   EXPECT_FALSE(pool.can_supply(2));
   EXPECT_TRUE(run_until(loop_, [&] { return pool.can_supply(3); }));
   EXPECT_FALSE(pool.is_short());
+}
+
+TEST_F(SwitchboardTest, AnIdlePoolThatLostEverythingBuildsOneUntilItIsUsed) {
+  Random random(1);
+  StemPool pool(context_, random, 3, stems());
+  pool.review();
+  ASSERT_TRUE(run_until(loop_, [&] { return pool.ready() >= 3; }));
+  pool.review(true);
+  ASSERT_TRUE(run_until(loop_, [&] { return pool.ready() > 0; }));
+  run_for(loop_, 200ms);
+  EXPECT_LT(pool.ready(), 3);
+  pool.take();
+  EXPECT_TRUE(run_until(loop_, [&] { return pool.ready() >= 3; }));
 }
 
 TEST_F(SwitchboardTest, AnIllegalMessageClosesTheCircuit) {
