@@ -142,6 +142,7 @@ void Council::help(const NodeId& peer) {
 void Council::try_rejoin() {
   if (record_ || !agreement_ || scheduler_.now() < silent_until_) return;
   std::vector<NodeId> others;
+  others.reserve(colleagues_.size());
   for (const auto& [peer, colleague] : colleagues_) others.push_back(peer);
   const Rejoin::Verdict verdict = rejoin_.verdict(others, agreement_->progress());
   if (verdict == Rejoin::Verdict::kWait) return;

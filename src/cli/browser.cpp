@@ -95,7 +95,7 @@ std::string variable(const char* name, std::string_view otherwise = {}) {
 std::optional<Path> in_path(const std::string& name) {
   std::istringstream folders(name.find('/') != std::string::npos ? "." : variable("PATH"));
   for (std::string folder; std::getline(folders, folder, ':');) {
-    const Path program = Path(folder) / name;
+    Path program = Path(folder) / name;
     if (access(program.c_str(), X_OK) == 0) return program;
   }
   return std::nullopt;

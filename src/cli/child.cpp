@@ -31,6 +31,7 @@ constexpr int kCannotRun = 127;
     setenv(name.c_str(), value.c_str(), 1);  // NOLINT(concurrency-mt-unsafe): there is one thread.
   }
   std::vector<char*> argv;
+  argv.reserve(options.command.size());
   for (std::string& word : options.command) argv.push_back(word.data());
   argv.push_back(nullptr);
   execv(argv[0], argv.data());

@@ -122,8 +122,10 @@ void Shelf::flush() {
   }
   if (batch.changes.empty() && store_.readable()) return finish(std::nullopt);
   std::vector<Store::Change> changes;
+  changes.reserve(batch.changes.size());
   for (auto& [key, value] : batch.changes) changes.push_back({key, std::move(value)});
-  store_.commit(std::move(changes), lifetime_.guard([this](auto failure) { finish(failure); }));
+  store_.commit(std::move(changes),
+                lifetime_.guard([this](const auto& failure) { finish(failure); }));
 }
 
 void Shelf::add_expired(Batch& batch) {

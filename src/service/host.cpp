@@ -92,6 +92,7 @@ std::vector<Host::Stored> Host::load(const std::vector<ServiceConfig>& configs,
   }
   // Only now, so that a mistake leaves no keys behind.
   std::vector<Stored> stored;
+  stored.reserve(configs.size());
   for (std::size_t i = 0; i < configs.size(); ++i) {
     stored.push_back({found[i] ? *found[i] : Identity::create(state_, configs[i]), guests[i]});
   }
@@ -213,6 +214,7 @@ Service* Host::find(const std::string& name) {
 
 std::vector<std::string> Host::names() const {
   std::vector<std::string> names;
+  names.reserve(services_.size());
   for (const auto& [name, entry] : services_) names.push_back(name);
   return names;
 }

@@ -77,7 +77,7 @@ std::optional<Reason> Reception::objection(const HostHandshake& handshake) {
 // Nothing if early data may have gone to a session that this one could not continue.
 std::optional<wire::Greeting> Reception::promise(Visit& visit) {
   const wire::Hello& hello = visit.handshake->hello();
-  const wire::Greeting fresh = visit.handshake->fresh_greeting(sessions_.port_open(hello.port));
+  wire::Greeting fresh = visit.handshake->fresh_greeting(sessions_.port_open(hello.port));
   if (hello.resume) return fresh;
   const auto entry = hello.claim ? claims_.enter(*hello.claim, fresh) : Claims::Entry{fresh};
   if (!entry || !(entry->is_new || sessions_.knows(entry->greeting.ticket.id))) return std::nullopt;

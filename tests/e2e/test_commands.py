@@ -196,7 +196,7 @@ def test_garbage_closes_the_link_and_not_the_node(lab, network, client):
 def test_a_copy_of_the_binary_needs_only_the_c_library(tmp_path):
     copy = shutil.copy(BINARY, tmp_path)
     needed = set(re.findall(r"(\S+)\.so\S* =>", subprocess.check_output(["ldd", copy], text=True)))
-    if "libasan" in needed:
+    if b"__asan_init" in BINARY.read_bytes():
         pytest.skip("a sanitized build links its runtime")
     assert {"libc"} <= needed <= {"libc", "libm"}
     assert subprocess.check_output([copy, "--version"], env={}).startswith(b"lanternhouse ")

@@ -19,6 +19,7 @@ const Network& Network::get() {
     Network made;
     const Endpoint address = Endpoint::parse("127.0.0.1:9").value();
     std::vector<AuthorityCard> cards;
+    cards.reserve(4);
     for (std::uint8_t i = 0; i < 4; ++i) {
       cards.push_back(
           {NodeKey(fixed_secret(i)).public_key(), {{address.ip, std::uint16_t(i + 1)}}});

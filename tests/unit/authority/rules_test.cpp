@@ -33,6 +33,7 @@ class Rules : public testing::Test {
 
   std::vector<wire::SignedReport> reports(const std::vector<wire::Wish>& wishes) {
     std::vector<wire::SignedReport> all;
+    all.reserve(3);
     for (std::size_t i = 0; i < 3; ++i) {
       all.push_back(write_report(network_.chain, network_.keys[i], i, clock_.wall(), wishes));
     }
@@ -66,7 +67,7 @@ class Rules : public testing::Test {
   RosterView view_{clock_, network_.file};
   std::set<Endpoint> blocked_;
   std::size_t dials_ = 0;
-  Census census_{clock_, view_, [this](const NodeId&, const Endpoint& address, auto done) {
+  Census census_{clock_, view_, [this](const NodeId&, const Endpoint& address, const auto& done) {
                    ++dials_;
                    clock_.defer([done, open = !blocked_.contains(address)] { done(open); });
                  }};

@@ -16,8 +16,8 @@ constexpr std::chrono::seconds kLength = std::chrono::hours(4);
 
 void expect_blinding(const ed25519::ScalarKey& key, const Json& vector) {
   const ed25519::Factor factor = unhex_as<Digest>(vector["blinding_param"]).bytes;
-  EXPECT_EQ(to_hex(key.public_key()), vector["public_key"]);
-  EXPECT_EQ(to_hex(key.multiplied(factor).public_key()), vector["blinded_public_key"]);
+  EXPECT_EQ(copy_of(key.public_key()), unhex(vector["public_key"]));
+  EXPECT_EQ(copy_of(key.multiplied(factor).public_key()), unhex(vector["blinded_public_key"]));
   EXPECT_EQ(to_hex(ed25519::multiply(key.public_key(), factor).value()),
             vector["blinded_public_key"]);
 }
@@ -29,7 +29,7 @@ TEST(ScalarKey, MatchesTorsArithmetic) {
   for (const Json& vector : file["raw"]) {
     const ed25519::ScalarKey key(unhex_as<Secret>(vector["seed"]));
     expect_blinding(key, vector);
-    EXPECT_EQ(to_hex(key.sign(key.public_key()).bytes), vector["self_signature"]);
+    EXPECT_EQ(copy_of(key.sign(key.public_key()).bytes), unhex(vector["self_signature"]));
   }
   const std::string expanded = file["period"][0]["expanded_secret_key"];
   expect_blinding({unhex_as<Secret>(expanded.substr(0, 64)), unhex_as<Secret>(expanded.substr(64))},

@@ -99,8 +99,8 @@ TEST(LinkKey, MatchesThePublishedVectors) {
   ASSERT_EQ(file["raw"].size(), 10);
   for (const Json& vector : file["raw"]) {
     const NodeKey node(unhex_as<Secret>(vector["seed"]));
-    EXPECT_EQ(to_hex(node.public_key().bytes), vector["public_key"]);
-    EXPECT_EQ(to_hex(link_key(node).public_key().bytes), vector["x25519_public_key"]);
+    EXPECT_EQ(copy_of(node.public_key().bytes), unhex(vector["public_key"]));
+    EXPECT_EQ(copy_of(link_key(node).public_key().bytes), unhex(vector["x25519_public_key"]));
   }
 }
 

@@ -14,7 +14,7 @@ void expect_transport(const Json& message, Cipher& sender, Cipher& receiver) {
   const Bytes plain = unhex(message["payload"]);
   Bytes sealed(plain.size() + kTagSize);
   sender.seal(plain, sealed);
-  EXPECT_EQ(to_hex(sealed), message["ciphertext"]);
+  EXPECT_EQ(sealed, unhex(message["ciphertext"]));
   Bytes opened(plain.size());
   EXPECT_TRUE(receiver.open(sealed, opened));
   EXPECT_EQ(opened, plain);
@@ -28,19 +28,19 @@ void expect_vector(Pattern pattern, const Json& vector) {
                       unhex_as<DhPublic>(vector["init_remote_static"]), own ? &*own : nullptr);
   const Bytes first =
       initiator.write(unhex(messages[0]["payload"]), key_from(vector["init_ephemeral"])).value();
-  EXPECT_EQ(to_hex(first), messages[0]["ciphertext"]);
+  EXPECT_EQ(first, unhex(messages[0]["ciphertext"]));
 
   const auto responder = Responder::read(pattern, unhex(vector["resp_prologue"]),
                                          key_from(vector["resp_static"]), first)
                              .value();
-  EXPECT_EQ(to_hex(responder.payload()), messages[0]["payload"]);
+  EXPECT_EQ(responder.payload(), unhex(messages[0]["payload"]));
   auto [reply, far] =
       responder.write(unhex(messages[1]["payload"]), key_from(vector["resp_ephemeral"])).value();
-  EXPECT_EQ(to_hex(reply), messages[1]["ciphertext"]);
+  EXPECT_EQ(reply, unhex(messages[1]["ciphertext"]));
 
   auto [payload, near] = initiator.read(reply).value();
-  EXPECT_EQ(to_hex(payload), messages[1]["payload"]);
-  EXPECT_EQ(to_hex(near.transcript.bytes), vector["handshake_hash"]);
+  EXPECT_EQ(payload, unhex(messages[1]["payload"]));
+  EXPECT_EQ(copy_of(near.transcript.bytes), unhex(vector["handshake_hash"]));
   EXPECT_EQ(near.transcript, far.transcript);
   for (const int at : {2, 4}) {
     expect_transport(messages[at], near.ciphers.send, far.ciphers.receive);

@@ -117,7 +117,8 @@ TEST(Directory, CatchesUpInPagesAndCopiesOnlyWhatIsNew) {
   std::vector<Delegation> services;
   const auto publish = [&](const Delegation& service, Revision revision, std::size_t from) {
     const Bytes request = put(scene, service, revision);
-    for (std::size_t i = from; i < 3; ++i) scene.directory(seats[i])->handle(request, [](auto) {});
+    for (std::size_t i = from; i < 3; ++i)
+      scene.directory(seats[i])->handle(request, [](const auto&) {});
     scene.run(10ms);
   };
   while (services.size() < 600) publish(services.emplace_back(neighbour(scene)), 1, 1);

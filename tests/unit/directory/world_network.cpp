@@ -49,7 +49,7 @@ void World::send(Parcel parcel) {
   after(its.request_lost || its.reply_lost ? its.there + its.back : 10s,
         [answer] { answer(std::nullopt); });
   if (its.request_lost) return;
-  if (its.again_after) after(*its.again_after, [=, this] { deliver(parcel, [](auto) {}); });
+  if (its.again_after) after(*its.again_after, [=, this] { deliver(parcel, [](const auto&) {}); });
   after(its.there, [=, this] {
     deliver(parcel, [=, this](const std::optional<Bytes>& reply) {
       if (!its.reply_lost) after(its.back, [=] { answer(reply); });
