@@ -17,6 +17,8 @@ RECOVERY_SECONDS = 10
 HONEST_RATE = 50
 STREAMS = 20
 STREAM_PACE = 10_000
+RAMP_SECONDS = 3
+AIMED_EXCESS = 5.5
 MOST_RATE_PER_FLOODER = 500
 
 
@@ -72,11 +74,11 @@ CASES = {
         cpus=10,
         goal=Goal(0.999, 99, 2),
     ),
-    "fivefold": Case("five times capacity, unpaid", flood=10000, goal=IN_FLOOD, fivefold=True),
-    "pulses": Case("the same for 1 s in every 4", flood=10000, rest_ms=3000, goal=IN_FLOOD),
+    "fivefold": Case("five times capacity, unpaid", flood=5500, goal=IN_FLOOD, fivefold=True),
+    "pulses": Case("the same for 1 s in every 4", flood=7000, rest_ms=3000, goal=IN_FLOOD),
     "fifth": Case(
         "five times the capacity of a fifth of a core",
-        flood=2500,
+        flood=1200,
         share=0.2,
         cpus=10,
         goal=IN_FLOOD,
@@ -135,11 +137,13 @@ def _load(stage: Stage, case: Case, relays: dict[str, int]) -> tuple[float, Resu
     """Offer the case's load. Return when it began, and what came of it."""
     began = time.monotonic()
     period = stage.service_status()["period"]
-    flooders = _start_flooders(stage, case)
+    flooders = _start_flooders(stage, case, case.flood, case.seconds)
     options = {"rate": case.crowd, "count": case.crowd * case.seconds, "timeout": 10, "fresh": 1}
     crowd = stage.rig.load(stage.clients, [stage.service], **options) if case.crowd else None
 
-    time.sleep(case.seconds / 4)
+    if case.fivefold:
+        flooders += _top_up(stage, case, began)
+    time.sleep(max(0, began + case.seconds / 4 - time.monotonic()))
     cores = Cores(stage)
     stage.cut_resumers()
     time.sleep(case.seconds / 4)
@@ -170,12 +174,23 @@ def _load(stage: Stage, case: Case, relays: dict[str, int]) -> tuple[float, Resu
     return began, {"flood": _total(ledgers, killed), **result}
 
 
-def _start_flooders(stage: Stage, case: Case) -> list[Any]:
-    count = math.ceil(case.flood / MOST_RATE_PER_FLOODER)
+def _top_up(stage: Stage, case: Case, began: float) -> list[Any]:
+    """Times the host under the flood, and adds what the whole run lacks of five times that."""
+    time.sleep(RAMP_SECONDS)
+    joined, since = stage.service_status()["joined"], time.monotonic()
+    time.sleep(2)
+    capacity = (stage.service_status()["joined"] - joined) / (time.monotonic() - since)
+    left = math.floor(began + case.seconds - time.monotonic())
+    lacking = (AIMED_EXCESS * capacity - case.flood) * case.seconds
+    return _start_flooders(stage, case, round(lacking / left), left) if lacking > left else []
+
+
+def _start_flooders(stage: Stage, case: Case, rate: int, seconds: int) -> list[Any]:
+    count = math.ceil(rate / MOST_RATE_PER_FLOODER)
     return [
         stage.start_flood(
-            f"--rate={case.flood // count}",
-            f"--duration={case.seconds}s",
+            f"--rate={rate // count}",
+            f"--duration={seconds}s",
             f"--pulse-ms={case.pulse_ms}",
             f"--rest-ms={case.rest_ms}",
             f"--solvers={len(range(index, case.solvers, count))}",

@@ -31,7 +31,7 @@ constexpr double kFloodExcess = 1.1;
 // A host cannot see what is queued on the way to it, so its credit may be far more than its circuit
 // carries. Beyond the first few, only as many leave as would be answered with this much delay.
 constexpr std::size_t kUnpaced = 32;
-constexpr Duration kForwardedDelay = 400ms;
+constexpr Duration kForwardedDelay = 300ms;
 
 void tell(const std::unique_ptr<Hop>& client, const wire::IntroReply& reply) {
   if (client) client->send(wire::encode(reply));

@@ -12,6 +12,7 @@ namespace {
 constexpr Duration kShortestRound = 100ms;
 constexpr Duration kLongestRound = 500ms;
 constexpr Duration kStretch = 50ms;
+constexpr double kSevereStrain = 2;
 constexpr Duration kSaturatedFor = 3s;
 // A pool goes on building stems for the load that it last saw, so a cut takes time to tell.
 constexpr Duration kLeastRetreat = 2s;
@@ -92,7 +93,10 @@ void Capacity::review(Time now) {
   const Gauge& worst = *std::ranges::max_element(gauges_, {}, &Gauge::strain);
   const double strain = worst.strain();
   const bool loaded = round_->held_back || 2 * round_->most_running >= limit();
-  if (strain > 1 && loaded) {
+  const bool strained = strain > 1 && loaded;
+  // A sudden crowd's first stems are a queue that goes by itself, so a mild strain has to last.
+  const bool lasting = std::exchange(strained_, strained) || strain > kSevereStrain;
+  if (strained && lasting) {
     slowed_ = now;
     cut(worst);
   } else {
@@ -100,7 +104,9 @@ void Capacity::review(Time now) {
     // A loop with no idle time starts only a few in each turn, and so shows no delay.
     if (round_->lacked_time && !round_->cleared && !round_->held_back) slowed_ = now;
     const bool clear = strain < 0.4;
-    if (round_->held_back) limit_ *= saturated(now) ? (clear ? 1.2 : 1.05) : (clear ? 2 : 1.2);
+    if (round_->held_back && !strained) {
+      limit_ *= saturated(now) ? (clear ? 1.2 : 1.05) : (clear ? 2 : 1.2);
+    }
   }
   limit_ = std::clamp<double>(limit_, kLeast, kMost);
   if (loaded) {

@@ -92,6 +92,8 @@ class Capacity {
   std::optional<Round> round_;
   std::optional<Retreat> retreat_;
   std::optional<Time> slowed_;
+  // In the last round.
+  bool strained_ = false;
   // Steps that began before this say nothing of the present limit.
   Time drained_{};
 };
