@@ -10,9 +10,14 @@ namespace lh {
 namespace {
 
 // Handing a handshake to a thread and back takes two wake-ups, which cost more than it does. So
-// the loop does them itself up to this share of its time, with bursts of this length.
+// the loop does them itself while they all fit in this share of its time, with bursts of this
+// length. Past that it does none, since its own time is then what limits the node.
 constexpr int kOwnShare = 4;
 constexpr Duration kOwnBurst = 2ms;
+constexpr Duration kLoadMemory = 100ms;
+// Of short jobs, a few are not worth another thread, and many may mean that one has lost its CPU.
+constexpr std::size_t kFewJobs = 2;
+constexpr std::size_t kManyJobs = 16;
 
 }  // namespace
 
@@ -22,20 +27,27 @@ struct Workers::State {
     while (queued.wait(lock, stop, [this] { return !jobs.empty(); }) && !stop.stop_requested()) {
       auto [work, done] = std::move(jobs.front());
       jobs.pop_front();
+      const bool needs_help = jobs.size() > kFewJobs;
+      ++working;
       lock.unlock();
+      if (needs_help) queued.notify_one();
       std::exchange(work, nullptr)();
       loop.defer(std::move(done));
       lock.lock();
+      --working;
     }
   }
 
   Loop& loop;
   Use use;
-  Time own_until;
+  // What the last job on the loop took, and when the loop's share would have paid for all jobs.
+  Duration cost{};
+  Time paid_until;
   Lifetime lifetime;
   std::mutex mutex;
   std::condition_variable_any queued;
   std::deque<std::pair<Task, Task>> jobs;
+  std::size_t working = 0;
   std::vector<std::jthread> threads;
 };
 
@@ -60,16 +72,23 @@ void Workers::run(Task work, Task done) {
   State& state = *state_;
   Task finish = state.lifetime.guard(std::move(done));
   const Time began = state.loop.now();
-  if (state.threads.empty() ||
-      (state.use == Use::kWhenBusy && state.own_until < began + kOwnShare * kOwnBurst)) {
+  const bool own = state.threads.empty() || (state.use == Use::kWhenBusy &&
+                                             state.paid_until < began + kOwnShare * kOwnBurst);
+  if (own) {
     work();
-    state.own_until = std::max(state.own_until, began) + kOwnShare * (state.loop.now() - began);
-    return state.loop.defer(std::move(finish));
+    state.cost = state.loop.now() - began;
   }
+  state.paid_until =
+      std::min(std::max(state.paid_until, began) + kOwnShare * state.cost, began + kLoadMemory);
+  if (own) return state.loop.defer(std::move(finish));
+
   std::unique_lock lock(state.mutex);
+  // A thread that is at short work will soon see this job, and wakes another if it has to.
+  const bool wake = state.use == Use::kAlways || (state.working == 0 && state.jobs.empty()) ||
+                    state.jobs.size() == kManyJobs;
   state.jobs.emplace_back(std::move(work), std::move(finish));
   lock.unlock();
-  state.queued.notify_one();
+  if (wake) state.queued.notify_one();
 }
 
 }  // namespace lh
