@@ -6,6 +6,7 @@ namespace lh {
 namespace {
 
 constexpr Duration kTick = 100ms;
+constexpr Duration kCalmTick = 1s;
 // Under load, introductions wait this long for company in a cell.
 constexpr Duration kBatchGap = 4ms;
 constexpr std::size_t kMostInMessage = kMostHopMessage / (wire::kMostSealedIntroduction + 8);
@@ -71,7 +72,6 @@ void IntroQueue::introduce(wire::Introduce introduction, std::unique_ptr<Hop> cl
   waiting_.emplace(serial, Caller{std::move(client), std::move(introduction.sealed), 0, now, now});
   ++commons_.waiting;
   arrival_rate_.count(now);
-  if (!tick_.running()) tick_.start(kTick, [this] { tick(); });
 
   if (!introduction.work || !verify(serial, introduction.token, *introduction.work)) {
     enqueue(serial, 0);
@@ -82,6 +82,7 @@ void IntroQueue::introduce(wire::Introduce introduction, std::unique_ptr<Hop> cl
     const bool queue = crowded();
     tell(stayed->second.hop, wire::IntroWaiting{queue ? std::nullopt : early_key_, queue});
   }
+  plan_tick();
 }
 
 bool IntroQueue::verify(std::uint64_t serial, const wire::IntroToken& token,
@@ -232,6 +233,7 @@ void IntroQueue::hear(ByteSpan message) {
   }
   shed();
   forward_soon();
+  plan_tick();
 }
 
 bool IntroQueue::settle(const wire::Answer& answer) {
@@ -248,7 +250,10 @@ bool IntroQueue::settle(const wire::Answer& answer) {
   if (!caller.hop) return true;
   tell(caller.hop, wire::IntroAccepted{});
   caller.since = heard_;
-  when_left(*caller.hop, [this, number = answer.number] { accepted_.erase(number); });
+  when_left(*caller.hop, [this, number = answer.number] {
+    accepted_.erase(number);
+    plan_tick();
+  });
   accepted_.insert(std::move(entry));
   if (accepted_.size() > kMostAccepted) accepted_.erase(accepted_.begin());
   return true;
@@ -271,9 +276,19 @@ void IntroQueue::tick() {
   while (!accepted_.empty() && now - accepted_.begin()->second.since >= kRefusalWait) {
     accepted_.erase(accepted_.begin());
   }
-  if (!waiting_.empty() || !forwarded_.empty() || !accepted_.empty()) {
-    tick_.start(kTick, [this] { tick(); });
-  }
+  forward_soon();
+  plan_tick();
+}
+
+// A calm introduction is over before the first tick, and so wakes nobody.
+void IntroQueue::plan_tick() {
+  if (waiting_.empty() && forwarded_.empty() && accepted_.empty()) return tick_.stop();
+  const Time now = commons_.scheduler.now();
+  const bool late = !forwarded_.empty() && now - forwarded_.begin()->second.since >= kCalmTick;
+  const Time due = now + (late || waiting_.size() > unused() ? kTick : kCalmTick);
+  if (tick_.running() && tick_due_ <= due) return;
+  tick_due_ = due;
+  tick_.start_at(due, [this] { tick(); });
 }
 
 }  // namespace lh

@@ -78,6 +78,7 @@ class IntroQueue {
   void hear(ByteSpan message);
   [[nodiscard]] bool settle(const wire::Answer& answer);
   void tick();
+  void plan_tick();
 
   IntroCommons& commons_;
   std::unique_ptr<Hop> host_;
@@ -103,6 +104,7 @@ class IntroQueue {
   std::size_t verifying_ = 0;
 
   Time forwarded_at_{};
+  Time tick_due_{};
   Timer batch_;
   Timer tick_;
   Lifetime lifetime_;

@@ -13,7 +13,9 @@ constexpr std::size_t kFullHost = 65536;
 constexpr std::size_t kFewSessions = 16;
 // Time for a new session's client to speak.
 constexpr Duration kLeastIdle = 4s;
+// Looks at the backends grow rare after the last new stream, as most sessions never open another.
 constexpr Duration kWatchGap = 500ms;
+constexpr Duration kLongestWatchGap = 5s;
 
 }  // namespace
 
@@ -68,7 +70,13 @@ void Sessions::tell(std::uint16_t port, bool open) {
 void Sessions::watch() {
   if (sessions_.empty()) return;
   ports_down();
-  watch_.start(kWatchGap, [this] { watch(); });
+  watch_gap_ = std::min(watch_gap_ * 3 / 2, kLongestWatchGap);
+  watch_.start(watch_gap_, [this] { watch(); });
+}
+
+void Sessions::watch_closely() {
+  if (std::exchange(watch_gap_, kWatchGap) == kWatchGap && watch_.running()) return;
+  watch_.start(watch_gap_, [this] { watch(); });
 }
 
 bool Sessions::has_room(std::uint16_t port) const {
@@ -97,7 +105,7 @@ HostTunnel* Sessions::begin(const Promise& promise) {
   session.tunnel->on_ended = [this, &session] { remove(session.tunnel->ticket().id); };
   if (is_open != said_open) session.tunnel->set_port_open(port, is_open);
   set_idle(session, true);
-  if (!watch_.running()) watch_.start(kWatchGap, [this] { watch(); });
+  watch_closely();
   return session.tunnel.get();
 }
 
@@ -111,6 +119,7 @@ void Sessions::open(Entry& session, wire::StreamId stream, std::uint16_t port) {
   const auto offer = offers_.find(port);
   if (offer == offers_.end()) return session.tunnel->refuse(stream);
   set_idle(session, false);
+  watch_closely();
 
   std::string header = offer->second.proxy_header ? proxy_header(session.alias, port) : "";
   BackendDial& dial = session.dials.add(std::make_unique<BackendDial>(offer->second.backend));

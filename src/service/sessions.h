@@ -96,6 +96,7 @@ class Sessions {
   void make_room();
   void tell(std::uint16_t port, bool open);
   void watch();
+  void watch_closely();
 
   Loop& loop_;
   Random& random_;
@@ -106,6 +107,7 @@ class Sessions {
   HashMap<wire::SessionId, Entry> sessions_;
   IdleList idle_;
   bool draining_ = false;
+  Duration watch_gap_{};
   Timer watch_;
 };
 
