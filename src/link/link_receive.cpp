@@ -22,7 +22,7 @@ void Link::await_cells() {
 void Link::read() {
   if (closed_) return;
   bool first = true;
-  const bool fine = stream_->read(links_.read_buffer(), [&](MutableBytes cells) {
+  const bool fine = stream_->read(links_.scratch(), [&](MutableBytes cells) {
     if (std::exchange(first, false)) {
       heard();
       // Talking does not make what a peer leaves unread any younger.

@@ -117,7 +117,7 @@ bool Link::take_cell(MutableBytes into, bool quiet_only, Sent& sent) {
 
 std::size_t Link::write(std::size_t most, bool quiet_only) {
   if (!has_cells()) return 0;
-  const MutableBytes buffer = links_.write_buffer();
+  const MutableBytes buffer = links_.scratch();
   std::size_t used = 0;
   std::size_t total = 0;
   Sent sent;

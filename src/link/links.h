@@ -83,8 +83,7 @@ class Links {
   void recycle(CellQueue& queue, std::size_t cells);
   bool memory_is_short() const { return held_ > options_.memory / 2; }
   void keep_to_budget();
-  static MutableBytes read_buffer();
-  static MutableBytes write_buffer();
+  static MutableBytes scratch();
 
   Loop& loop_;
   const Options options_;

@@ -19,13 +19,9 @@ constexpr std::size_t kLimitedCellsPerTurn = 8;
 
 }  // namespace
 
-// Scratch space, which holds nothing between calls. Pages that are never touched cost no memory.
-MutableBytes Links::read_buffer() {
-  thread_local const auto buffer = std::make_unique_for_overwrite<ByteArray<kBufferSize>>();
-  return *buffer;
-}
-
-MutableBytes Links::write_buffer() {
+// Holds nothing between calls. A link never writes from inside a read, so both use it, which spares
+// the cache. Pages that are never touched cost no memory.
+MutableBytes Links::scratch() {
   thread_local const auto buffer = std::make_unique_for_overwrite<ByteArray<kBufferSize>>();
   return *buffer;
 }
