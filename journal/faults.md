@@ -196,6 +196,10 @@ A longer fetch is more easily excused, since the checker asks that the descripto
 4. **A fetch waited its whole time for a period that had expired**, whose directories refuse. New
    clients, whose time lags, did so in every period.
 
+The unchanged storm then failed twice more, for the loss of that loop. A new client, its time still in the
+last period, waited 25 s for that period's wiped arc. The loop's second lookup would have begun in the new
+period. A lookup now takes up a period that begins while it waits.
+
 What remains: a client whose three guards of one colour, or four vanguards, are all across a split
 cannot fetch until that heals or the roster marks them down. That is the price of pinning. The checker
 does not excuse it, so a long split can still fail a storm.

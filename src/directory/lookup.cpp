@@ -73,13 +73,14 @@ void Lookup::widen() {
     part.search->give_up();
     part.extra = true;
   }
-  if (!rings.view().in_season(parts_.front().search->ring().period)) begin();
+  const Period present = rings.calendar().period_at(rings.view().now());
+  if (present > parts_.front().search->ring().period) begin();
   // A live service keeps both periods current, so a visit needs the older only as a last resort.
   // But one that is late, or dead, is only there, and must not be called not found.
   const Search& newest = *parts_.front().search;
   const bool absent = newest.result() && newest.result()->outcome == Outcome::kNotFound;
   if (absent || newest.desperate()) {
-    const auto last = rings.ring_for(previous(rings.calendar().period_at(rings.view().now())));
+    const auto last = rings.ring_for(previous(present));
     add(last, !absent || last.derived);
   }
 }

@@ -242,6 +242,23 @@ TEST(Lookup, AFetchStopsWaitingForAPeriodThatHasExpired) {
   EXPECT_LT(seen.took, 1s);
 }
 
+TEST(Lookup, AFetchThatIsStillWaitingTakesUpANewPeriod) {
+  Scene scene({.relays = 40, .period = 60s, .into_period = 1s});
+  scene.published();
+  scene.run_signed(26s);
+  const Period coming = next(scene.period());
+  scene.announce(coming);
+  scene.run_signed(scene.calendar().start(coming) - scene.scheduler.wall() - 1s);
+  const auto holders = scene.seats(coming);
+  for (const World::Node seat : scene.seats()) {
+    if (std::ranges::count(holders, seat) == 0) scene.crash(seat);
+  }
+  const auto& seen = scene.fetch();
+  ASSERT_EQ(scene.outcome(seen), Outcome::kFound);
+  EXPECT_EQ(seen.result->found.period, coming);
+  EXPECT_LT(seen.took, 3s);
+}
+
 TEST(Lookup, AVisitLeavesTheLastPeriodAloneWhenThisOneHasTheDescriptor) {
   Scene scene({.relays = 40, .period = 60s, .into_period = 1s});
   cross_rollover(scene, true);
