@@ -79,16 +79,21 @@ void Circuit::watch_guard(Duration patience) {
   });
 }
 
-// The same relay is asked again, so that refusing is no way to make an origin draw another.
+// A pinned relay is asked again, since another circuit would need it too. A later one is not, or it
+// could signal to the guard by how often it refuses.
 void Circuit::refused() {
   awaiting_reply_ = false;
   if (!steps_.front().own_choice()) return close();
-  context_.strain.refused(path_[0], path_[layers_.size()], context_.loop.now());
-  if (++refusals_ > kMostRefusals) return close();
+  const std::size_t position = layers_.size();
+  context_.strain.refused(path_[0], path_[std::min<std::size_t>(position, 1)], context_.loop.now());
   // A guard ends the channel as it refuses.
-  if (layers_.empty()) channel_ = std::make_unique<Channel>(nullptr, 0, std::nullopt);
-  const Duration pause = doubled(kPauseAfterRefusal, refusals_ - 1, 1s);
-  timer_.start(context_.random.between(pause / 2, pause), [this] { ask(); });
+  if (position == 0) channel_ = std::make_unique<Channel>(nullptr, 0, std::nullopt);
+  if (++refusals_ > kMostRefusals || position > 1) {
+    abandon();
+  } else {
+    const Duration pause = doubled(kPauseAfterRefusal, refusals_ - 1, 1s);
+    timer_.start(context_.random.between(pause / 2, pause), [this] { ask(); });
+  }
   on_refused();
 }
 

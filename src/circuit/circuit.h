@@ -64,7 +64,7 @@ class Circuit final : Channel::Owner {
   // It could not be built, or has broken. Nothing follows.
   Callback<> on_closed;
   // A hop of the origin's own choice had no time for its handshake. If the circuit is kept, it asks
-  // the same relay again a few times, and then closes.
+  // a guard or vanguard again a few times, and otherwise closes.
   Callback<> on_refused;
 
   // After `on_reply`. At most kMostHopMessage bytes.

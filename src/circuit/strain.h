@@ -28,7 +28,8 @@ class Strain {
     Time& until = notes_[guard].until;
     until = std::max(until, now + std::min(lasting, kLongest));
   }
-  // One full relay past the guard is better gone around, so that takes two in a row.
+  // `relay` is the guard, or the vanguard through which the refusal came. One full relay is better
+  // gone around, and a vanguard can forge refusals, so that takes two vanguards in a row.
   void refused(const NodeId& guard, const NodeId& relay, Time now) {
     const auto before = std::exchange(notes_[guard].refuser, relay);
     if (relay == guard || (before && before != relay)) hold(guard, now, kLongest);

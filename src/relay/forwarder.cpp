@@ -8,6 +8,12 @@ namespace {
 constexpr Duration kExtendLimit = 10s;
 constexpr Duration kHoldLimit = 40ms;
 
+// Errands are for directories. Earlier on a path they would buy many handshakes for the price of
+// one.
+bool may_follow(const wire::Extend& request, std::size_t position) {
+  return request.create.position == position + 1 && (!request.errand || position >= 2);
+}
+
 }  // namespace
 
 Forwarder::Forwarder(Loop& loop, Links& links, const AddressBook& addresses,
@@ -20,8 +26,7 @@ Forwarder::Forwarder(Loop& loop, Links& links, const AddressBook& addresses,
 void Forwarder::extend(ByteSpan message) {
   const auto request = wire::decode<wire::Extend>(message);
   if (!request || for_good_ || ++asked_ > wire::kMostErrands || attempts_.contains(request->tag) ||
-      (!request->errand && !attempts_.empty()) ||
-      request->create.position != hop_->position() + 1) {
+      (!request->errand && !attempts_.empty()) || !may_follow(*request, hop_->position())) {
     return on_closed();
   }
   const std::uint8_t tag = request->tag;

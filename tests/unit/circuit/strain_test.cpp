@@ -8,7 +8,7 @@ namespace {
 constexpr NodeId kGuard{{1}};
 constexpr NodeId kOtherGuard{{2}};
 constexpr NodeId kVanguard{{3}};
-constexpr NodeId kMiddle{{4}};
+constexpr NodeId kOtherVanguard{{4}};
 constexpr Time kNow{1h};
 
 TEST(Strain, AGuardsRefusalHoldsForAWhileAndForThatGuardAlone) {
@@ -25,7 +25,7 @@ TEST(Strain, OneFullRelayIsNoOverloadButTwoInARowAre) {
   Strain strain;
   for (int i = 0; i < 5; ++i) strain.refused(kGuard, kVanguard, kNow);
   strain.built(kGuard);
-  strain.refused(kGuard, kMiddle, kNow);
+  strain.refused(kGuard, kOtherVanguard, kNow);
   EXPECT_FALSE(strain.behind(kGuard, kNow));
   strain.refused(kGuard, kVanguard, kNow);
   EXPECT_TRUE(strain.behind(kGuard, kNow));

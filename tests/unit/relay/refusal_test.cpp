@@ -1,0 +1,133 @@
+// What an origin does when relays are slow, or have no time for it.
+#include "circuit/stem_pool.h"
+#include "switchboards.h"
+
+namespace lh {
+namespace {
+
+class RefusalTest : public SwitchboardTest {
+ protected:
+  // The relay refuses so many circuits, and then lets a new switchboard answer them.
+  void refuse(int relay, int times) {
+    Node& node = *nodes_[relay];
+    node.links.serve(Topic::kCircuit, [this, &node, times](std::unique_ptr<Channel> channel) {
+      Conversation& talk = refusing_.emplace_back(std::move(channel), kMostHopMessage);
+      talk.on_message = [this, &node, &talk, times](ByteSpan create) {
+        refused_.push_back(copy_of(create));
+        talk.send({});
+        talk.take_channel();
+        if (std::ssize(refused_) != times) return;
+        loop_.defer([this, &node] {
+          relieved_.emplace_back(loop_, node.links, node.keys,
+                                 std::bind_front(&RefusalTest::find, this), Switchboard::Roles{});
+        });
+      };
+    });
+  }
+  StemPool::Source stems() {
+    return {.build =
+                [this] {
+                  ++builds_;
+                  return Stem{build({0, 1, 2}, wire::Forward{})};
+                },
+            .is_sound = [](const Circuit& /*circuit*/) { return true; }};
+  }
+  bool strained() const { return context_.strain.behind(nodes_[0]->peer.id, loop_.now()); }
+
+  std::list<Conversation> refusing_;
+  std::vector<Bytes> refused_;
+  int builds_ = 0;
+  std::list<Switchboard> relieved_;
+};
+
+TEST_F(RefusalTest, APinnedHopThatRefusesIsAskedAgainWithTheSameHandshakeAndIsNotDoubted) {
+  for (const int relay : {0, 1}) {
+    refused_.clear();
+    refuse(relay, 2);
+    Watched stem(build({0, 1, 2}, wire::Forward{}));
+    stem.circuit->on_refused = [&] { EXPECT_TRUE(relay > 0 || strained()); };
+    EXPECT_TRUE(answers(stem));
+    ASSERT_EQ(refused_.size(), 2);
+    EXPECT_EQ(refused_[0], refused_[1]);
+    EXPECT_FALSE(context_.survey.uneasy(loop_.now()));
+  }
+}
+
+TEST_F(RefusalTest, BehindAStrainedGuardSlownessCastsNoDoubt) {
+  Watched stem(build({0, 1, 2}, wire::Forward{}));
+  ASSERT_TRUE(answers(stem));
+  stem.circuit->extend(nodes_[3]->peer.id, nodes_[3]->keys.current(), wire::ToDirectory{});
+  for (const bool strain : {true, false}) {
+    context_.strain = {};
+    if (strain) context_.strain.hold(nodes_[0]->peer.id, loop_.now(), 1h);
+    stem.circuit->suspect();
+    EXPECT_EQ(context_.survey.doubted(nodes_[3]->peer.id, loop_.now()), !strain);
+  }
+}
+
+TEST_F(RefusalTest, ACircuitThatIsAlwaysRefusedGivesUp) {
+  refuse(0, 1000);
+  const Time began = loop_.now();
+  EXPECT_FALSE(answers(Watched(build({0, 1, 2}, wire::Forward{}))));
+  EXPECT_EQ(refused_.size(), 6);
+  EXPECT_GT(loop_.now() - began, 1s);
+}
+
+TEST_F(RefusalTest, ALaterHopCannotSignalByHowOftenItRefuses) {
+  refuse(2, 1000);
+  EXPECT_FALSE(answers(Watched(build({0, 1, 2}, wire::Await{}))));
+  EXPECT_EQ(refused_.size(), 1);
+}
+
+TEST_F(RefusalTest, ARelayThatTheOtherSideNamedCannotMakeAnOriginBackOff) {
+  refuse(3, 1000);
+  Watched join(build({0, 1, 2, 3}, wire::Join{}));
+  join.circuit->on_refused = [] { ADD_FAILURE(); };
+  EXPECT_FALSE(answers(join));
+  EXPECT_EQ(refused_.size(), 1);
+}
+
+TEST_F(RefusalTest, AGuardThatKeepsAFirstHopWaitingIsCheckedAndStopsHedges) {
+  ASSERT_TRUE(answers(Watched(build({0}, wire::Forward{}))));
+  nodes_[0]->links.serve(Topic::kCircuit, [this](std::unique_ptr<Channel> channel) {
+    refusing_.emplace_back(std::move(channel), kMostHopMessage);
+  });
+  bool checked = false;
+  context_.on_guard_suspected = [&](const NodeId& /*guard*/) {
+    checked = true;
+    EXPECT_FALSE(context_.strain.behind(nodes_[1]->peer.id, loop_.now()));
+  };
+  const Watched stem(build({0, 1, 2}, wire::Forward{}));
+  EXPECT_TRUE(run_until(loop_, [&] { return checked && strained(); }));
+}
+
+TEST_F(RefusalTest, ARefusedPoolRestsUntilAVisitNeedsIt) {
+  refuse(0, 3);
+  Random random(1);
+  StemPool pool(context_, random, 3, stems());
+  EXPECT_TRUE(pool.can_supply(2));
+  pool.review();
+  ASSERT_TRUE(run_until(loop_, [&] { return pool.is_short(); }));
+  const Time refused_at = loop_.now();
+  run_for(loop_, 500ms);
+  EXPECT_TRUE(builds_ == 3 || loop_.now() > refused_at + 1500ms);
+  EXPECT_FALSE(pool.can_supply(2));
+  EXPECT_TRUE(run_until(loop_, [&] { return pool.can_supply(3); }));
+  EXPECT_FALSE(pool.is_short());
+}
+
+TEST_F(RefusalTest, AnIdlePoolThatLostEverythingBuildsOneUntilItIsUsed) {
+  Random random(1);
+  StemPool pool(context_, random, 3, stems());
+  pool.review();
+  ASSERT_TRUE(run_until(loop_, [&] { return pool.ready() >= 3; }));
+  pool.review(true);
+  ASSERT_TRUE(run_until(loop_, [&] { return pool.ready() > 0; }));
+  run_for(loop_, 200ms);
+  EXPECT_LT(pool.ready(), 3);
+  pool.take();
+  EXPECT_TRUE(run_until(loop_, [&] { return pool.ready() >= 3; }));
+}
+
+}  // namespace
+}  // namespace lh

@@ -1,0 +1,88 @@
+// Eight real switchboards on loopback, and one origin's circuits through them.
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include "base/random.h"
+#include "circuit/circuit.h"
+#include "relay/switchboard.h"
+#include "support/loopback.h"
+#include "support/temp_folder.h"
+#include "wire/codec.h"
+
+namespace lh {
+
+struct Watched {
+  explicit Watched(std::unique_ptr<Circuit> made) : circuit(std::move(made)) {
+    circuit->on_reply = [this](ByteSpan bytes) { reply = copy_of(bytes); };
+    circuit->on_message = [this](ByteSpan bytes) { messages.push_back(copy_of(bytes)); };
+    circuit->on_payload = [this](MutableBytes bytes) { append(payloads, bytes); };
+    circuit->on_closed = [this] { closed = true; };
+  }
+  std::unique_ptr<Circuit> circuit;
+  std::optional<Bytes> reply;
+  std::vector<Bytes> messages;
+  Bytes payloads;
+  bool closed = false;
+};
+
+class SwitchboardTest : public testing::Test {
+ protected:
+  struct Node : ListeningNode {
+    Node(SwitchboardTest& test, const Path& key_file)
+        : ListeningNode(test.loop_),
+          keys(test.loop_, key_file),
+          board(test.loop_, links, keys, std::bind_front(&SwitchboardTest::find, &test),
+                {.directory =
+                     [&test](ByteSpan request, const std::function<void(Bytes)>& reply) {
+                       ++test.directory_requests_;
+                       test.loop_.defer([reply, echo = copy_of(request)] { reply(echo); });
+                     },
+                 .intro_point = [](ByteSpan /*request*/, std::unique_ptr<Hop> /*hop*/) {}}) {}
+    HandshakeKeys keys;
+    Switchboard board;
+  };
+
+  SwitchboardTest() {
+    for (int i = 0; i < 8; ++i) {
+      nodes_.push_back(std::make_unique<Node>(*this, folder_ / std::to_string(i)));
+    }
+  }
+
+  std::optional<Peer> find(const NodeId& id) const {
+    for (const auto& node : nodes_) {
+      if (node && node->peer.id == id) return node->peer;
+    }
+    return std::nullopt;
+  }
+
+  std::unique_ptr<Circuit> build(const std::vector<int>& path, const wire::HopRole& role) {
+    auto circuit = std::make_unique<Circuit>(context_, nodes_[path[0]]->peer);
+    for (const int& hop : path) {
+      circuit->extend(nodes_[hop]->peer.id, nodes_[hop]->keys.current(),
+                      &hop == &path.back() ? role : wire::Forward{});
+    }
+    return circuit;
+  }
+
+  bool answers(const Watched& watched) {
+    EXPECT_TRUE(run_until(loop_, [&] { return watched.reply || watched.closed; }));
+    return watched.reply.has_value();
+  }
+
+  std::size_t circuits() const {
+    std::size_t count = 0;
+    for (const auto& node : nodes_) count += node ? node->board.circuits() : 0;
+    return count;
+  }
+
+  TempFolder folder_;
+  Loop loop_;
+  std::vector<std::unique_ptr<Node>> nodes_;
+  int directory_requests_ = 0;
+  Links links_{loop_, {}};
+  Workers workers_{loop_, 2};
+  CircuitContext context_{loop_, links_, workers_};
+};
+
+}  // namespace lh
