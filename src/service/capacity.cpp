@@ -100,10 +100,11 @@ void Capacity::review(Time now) {
     slowed_ = now;
     cut(worst);
   } else {
-    retreat_.reset();
     // A loop with no idle time starts only a few in each turn, and so shows no delay.
     if (round_->lacked_time && !round_->cleared && !round_->held_back) slowed_ = now;
     const bool clear = strain < 0.4;
+    // Other people's queues come and go, so one better round does not end the experiment.
+    if (retreat_ && (clear || limit_ >= retreat_->running)) retreat_.reset();
     if (round_->held_back && !strained) {
       limit_ *= saturated(now) ? (clear ? 1.2 : 1.05) : (clear ? 2 : 1.2);
     }
@@ -128,6 +129,12 @@ void Capacity::estimate_join() {
       busier->quickest + std::max(vanguards.samples > 0 ? vanguards.quickest : 0s, link) + 2 * link;
 }
 
+// A queue that the load had made would have shrunk at least as much as the load has.
+bool Capacity::outlasts_cuts(double strain) const {
+  const double share = std::min(limit_ / retreat_->running, limit() <= kLeast ? 0.5 : 1);
+  return share <= 0.5 && strain > 1.5 * share * retreat_->strain;
+}
+
 void Capacity::cut(const Gauge& worst) {
   const double strain = worst.strain();
   if (retreat_ && retreat_->gauge != &worst) retreat_.reset();
@@ -136,9 +143,7 @@ void Capacity::cut(const Gauge& worst) {
   if (retreat_ && strain > 1.25 * retreat_->strain) {
     retreat_->strain = strain;
     retreat_->running = running;
-  } else if (retreat_ && (2 * limit_ <= retreat_->running || limit() <= kLeast) &&
-             strain > 0.75 * retreat_->strain && round_->began - retreat_->began > kLeastRetreat) {
-    // Half the load would have left at most half of a queue that it had made.
+  } else if (retreat_ && round_->began - retreat_->began > kLeastRetreat && outlasts_cuts(strain)) {
     for (Gauge& gauge : gauges_) {
       if (gauge.strain() > 1) gauge.excused = gauge.quickest - *gauge.usual;
     }

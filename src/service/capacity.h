@@ -70,7 +70,7 @@ class Capacity {
     bool cleared = false;
     bool lacked_time = false;
   };
-  // Cuts in a row for one gauge: how many ran before the first, and the worst strain since, with
+  // A run of cuts for one gauge: how many ran before the first, and the worst strain since, with
   // how many ran then.
   struct Retreat {
     const Gauge* gauge = nullptr;
@@ -82,6 +82,7 @@ class Capacity {
 
   void record(Gauge& gauge, Time now, Duration elapsed);
   void cut(const Gauge& worst);
+  bool outlasts_cuts(double strain) const;
   void estimate_join();
 
   double limit_ = 128;

@@ -35,7 +35,7 @@ class AdmissionTest : public testing::TestWithParam<std::uint64_t> {
   World world_{GetParam()};
   FakeService& service_ = world_.add_service();
 };
-INSTANTIATE_TEST_SUITE_P(Seeds, AdmissionTest, testing::Values(1, 2));
+INSTANTIATE_TEST_SUITE_P(Seeds, AdmissionTest, testing::Values(1, 2, 4));
 
 TEST_P(AdmissionTest, ACalmVisitWaitsForNothing) {
   world_.offer(service_, honest_, kHonest, 5, 10s);
@@ -117,6 +117,20 @@ TEST_P(AdmissionTest, ADelayThatIsNotTheHostsDoingIsSoonExcused) {
       record(fmt::format("busy_{}_{}", delay == &world_.guard_delay, added / 1ms), crowd.busy * 1s);
     }
   }
+}
+
+TEST_P(AdmissionTest, AGuardThatOthersKeepBusyDoesNotTalkTheHostDownToNothing) {
+  set_capacity(1000);
+  world_.offer(service_, flood_, kFlood, 900, 15s);
+  world_.clock.advance(5s);
+  std::size_t before = 0;
+  for (int step = 0; step < 20; ++step) {
+    if (step == 10) before = service_.joins;
+    world_.guard_delay = world_.random.between(40ms, 280ms);
+    world_.clock.advance(500ms);
+  }
+  RecordProperty("joins", static_cast<int>(service_.joins - before));
+  EXPECT_GE(service_.joins - before, 5U * 150);
 }
 
 TEST_P(AdmissionTest, AFloodDoesNotBurySlowVanguards) {
