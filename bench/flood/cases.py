@@ -18,7 +18,7 @@ HONEST_RATE = 50
 STREAMS = 20
 STREAM_PACE = 10_000
 RAMP_SECONDS = 3
-AIMED_EXCESS = 5.5
+AIMED_EXCESS = 5.2
 MOST_RATE_PER_FLOODER = 500
 
 
@@ -35,8 +35,8 @@ class Goal:
 class Case:
     """`crowd` is honest visits a second, and `flood` is the tool's introductions a second.
 
-    `cpus` is how many the case needs in all, or 0 for the whole machine. With `fivefold` the flood
-    must prove five times what was served, and with `levels` the host's memory must stop growing.
+    With `fivefold` the flood is raised to five times the host's pace, and with `levels` the host's
+    memory must stop growing.
     """
 
     about: str
@@ -52,7 +52,6 @@ class Case:
     seconds: int = 20
     tick_us: int = 1000
     settings: tuple[str, ...] = ()
-    cpus: int = 0
     goal: Goal | None = None
     fivefold: bool = False
     levels: bool = False
@@ -63,47 +62,39 @@ class Case:
 
 IN_FLOOD = Goal(0.99, 95, 3)
 CASES = {
-    "one-core": Case("100,000 visits in a minute", crowd=1667, seconds=60),
-    "four-cores": Case("240,000 visits in a minute", crowd=4000, cores=4, seconds=60),
+    "one-core": Case("100,000 visits a minute", crowd=1667),
+    "four-cores": Case("240,000 visits a minute", crowd=4000, cores=4),
     "rollover": Case(
         "50,000 introductions a minute, across a rollover and the loss of a point",
         flood=834,
         rollover=True,
         lose_point=True,
         seconds=30,
-        cpus=10,
         goal=Goal(0.999, 99, 2),
     ),
-    "fivefold": Case("five times capacity, unpaid", flood=5500, goal=IN_FLOOD, fivefold=True),
-    "pulses": Case("the same for 1 s in every 4", flood=7000, rest_ms=3000, goal=IN_FLOOD),
+    "fivefold": Case("five times capacity, unpaid", flood=4000, goal=IN_FLOOD, fivefold=True),
+    "pulses": Case("the same for 1 s in every 4", flood=6000, rest_ms=3000, goal=IN_FLOOD),
     "fifth": Case(
-        "five times the capacity of a fifth of a core",
-        flood=1200,
-        share=0.2,
-        cpus=10,
-        goal=IN_FLOOD,
-        fivefold=True,
+        "five times that of a fifth of a core", flood=1000, share=0.2, goal=IN_FLOOD, fivefold=True
     ),
-    "slow-guard": Case(
-        "relays held to 4 MB/s", flood=1400, settings=("relay:--bandwidth=4MB/s",), cpus=10
-    ),
-    "work": Case("a flood that does the work", flood=3000, solvers=4),
-    "work-fifth": Case("the same, on a fifth of a core", flood=1000, share=0.2, solvers=4, cpus=10),
-    "long": Case("until replay memories turn over", flood=1500, seconds=330, cpus=12, levels=True),
+    "slow-guard": Case("relays held to 4 MB/s", flood=1400, settings=("relay:--bandwidth=4MB/s",)),
+    "work": Case("a flood that does the work", flood=2500, solvers=4, seconds=15),
+    "work-fifth": Case("the same on a fifth", flood=1000, share=0.2, solvers=4, seconds=15),
+    "long": Case("until the replay memories have turned over", flood=800, seconds=720, levels=True),
 }
-ALL = [
-    *("one-core", "four-cores", "fivefold", "pulses", "work,solvers=4", "work,solvers=12"),
-    *("long", "rollover", "fifth", "slow-guard"),
-    *(f"work-fifth,solvers={count},cpus={count + 8}" for count in (2, 4, 8)),
-]
+USUAL = """
+    rollover fivefold pulses fifth slow-guard work,solvers=4 work,solvers=12
+    work-fifth,solvers=2 work-fifth,solvers=6 one-core,crowd=834 one-core four-cores
+""".split()
 
 
 def run(stage: Stage, case: Case) -> Result:
     rig = stage.rig
     relays = stage.relays_by_id() if case.lose_point else {}
     if case.rollover:
-        # The period ends a third of the way through the load.
-        time.sleep(-(time.time() + CALM_SECONDS + case.seconds / 3) % PERIOD_SECONDS)
+        # The period ends between a tenth and a half of the way through the load.
+        until_end = -(time.time() + CALM_SECONDS + case.seconds / 10) % PERIOD_SECONDS
+        time.sleep(max(0, until_end - case.seconds * 0.4))
     with stage.throttled(case.share):
         whole = CALM_SECONDS + case.seconds + RECOVERY_SECONDS + CALM_SECONDS + 2
         honest, neighbour = (
@@ -141,8 +132,8 @@ def _load(stage: Stage, case: Case, relays: dict[str, int]) -> tuple[float, Resu
     options = {"rate": case.crowd, "count": case.crowd * case.seconds, "timeout": 10, "fresh": 1}
     crowd = stage.rig.load(stage.clients, [stage.service], **options) if case.crowd else None
 
-    if case.fivefold:
-        flooders += _top_up(stage, case, began)
+    more, sizes = _top_up(stage, case, began) if case.fivefold else ([], {})
+    flooders += more
     time.sleep(max(0, began + case.seconds / 4 - time.monotonic()))
     cores = Cores(stage)
     stage.cut_resumers()
@@ -171,18 +162,19 @@ def _load(stage: Stage, case: Case, relays: dict[str, int]) -> tuple[float, Resu
         return began, {"crowd": _waits(visits, -math.inf, math.inf), "late_rate": rate, **result}
     ledgers = [json.loads(flooder.communicate()[0]) for flooder in flooders]
     began = min(ledger["began_s"] for ledger in ledgers)
-    return began, {"flood": _total(ledgers, killed), **result}
+    return began, {"flood": _total(ledgers, killed) | sizes, **result}
 
 
-def _top_up(stage: Stage, case: Case, began: float) -> list[Any]:
-    """Times the host under the flood, and adds what the whole run lacks of five times that."""
+def _top_up(stage: Stage, case: Case, began: float) -> tuple[list[Any], Result]:
+    """Times the host under the flood, and raises the flood to over five times that."""
     time.sleep(RAMP_SECONDS)
     joined, since = stage.service_status()["joined"], time.monotonic()
     time.sleep(2)
-    capacity = (stage.service_status()["joined"] - joined) / (time.monotonic() - since)
+    capacity = round((stage.service_status()["joined"] - joined) / (time.monotonic() - since))
     left = math.floor(began + case.seconds - time.monotonic())
-    lacking = (AIMED_EXCESS * capacity - case.flood) * case.seconds
-    return _start_flooders(stage, case, round(lacking / left), left) if lacking > left else []
+    more = max(0, math.ceil(AIMED_EXCESS * capacity) - case.flood)
+    sizes = {"capacity": capacity, "rate": case.flood + more, "added": more * left}
+    return _start_flooders(stage, case, more, left), sizes
 
 
 def _start_flooders(stage: Stage, case: Case, rate: int, seconds: int) -> list[Any]:

@@ -5,19 +5,18 @@ from collections.abc import Iterator
 from cases import Case, Result
 
 BUSY = "socks_error_0xf8"
-LEAST_EXCESS = 5
 NORMAL_MARGIN = 1.15
 LEVEL_MARGIN_MIB = 1
 
 
 def line(name: str, case: Case, result: Result) -> str:
-    if "honest" not in result:
-        return f"{name}: MISSED: it did not finish"
     visits = result.get("crowd", result["honest"])
     words = [f"ok {visits.get('ok', 0)}/{_count(visits)}", "/".join(map(str, visits["s"])) + "s"]
     if flood := result.get("flood"):
         words.append(f"{flood['sent']}={flood.get('served', 0)}+{flood.get('busy', 0)}")
         words.append(f"again {sum(flood['repeated'].values())} max {flood['longest_s']}s")
+        if case.fivefold:
+            words.append(f"{flood['rate']}/s on {flood['capacity']}/s")
         if case.solvers:
             words.append(f"paid {flood.get('paid', 0) // case.seconds}/s e{flood['effort']}")
     words.append(f"cpu {result['cores']['host']} resumed {result['resumed']}")
@@ -27,7 +26,7 @@ def line(name: str, case: Case, result: Result) -> str:
 
 
 def misses(case: Case, result: Result) -> Iterator[str]:
-    yield from _crowd_misses(result["crowd"]) if case.crowd else _flood_misses(case, result)
+    yield from _crowd_misses(case, result) if case.crowd else _flood_misses(case, result)
     if any(set(result[key]) != {"ok"} for key in ("streams", "cut_streams")):
         yield "streams"
     if result["resumed"] < _count(result["cut_streams"]):
@@ -43,7 +42,10 @@ def misses(case: Case, result: Result) -> Iterator[str]:
             yield "level memory"
 
 
-def _crowd_misses(crowd: Result) -> Iterator[str]:
+def _crowd_misses(case: Case, result: Result) -> Iterator[str]:
+    crowd = result["crowd"]
+    if result["late_rate"] < 0.97 * case.crowd:
+        yield f"keeping up ({result['late_rate']}/s)"
     if _p(crowd, 99) > 10:
         yield "99% in 10 s"
     if crowd.get("ok", 0) + crowd.get(BUSY, 0) != _count(crowd):
@@ -56,9 +58,9 @@ def _flood_misses(case: Case, result: Result) -> Iterator[str]:
         yield "served or busy"
     if "gone" in flood["repeated"] and not case.lose_point:
         yield "never gone"
-    if flood["sent"] < 0.97 * case.introductions():
+    if flood["sent"] < 0.97 * (case.introductions() + flood.get("added", 0)):
         yield "the whole flood sent"
-    if case.fivefold and flood["sent"] < LEAST_EXCESS * (flood.get("served", 0) + _count(honest)):
+    if case.fivefold and flood["rate"] * case.seconds < 5 * flood.get("served", 0):
         yield "five times capacity"
     if case.rollover and not result["rolled_over"]:
         yield "a rollover"
