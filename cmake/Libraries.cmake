@@ -12,17 +12,16 @@ static_library(sodium libsodium.a)
 static_library(libcrypto libcrypto.a)
 static_library(lmdb liblmdb.a)
 static_library(http_parser libhttp_parser.a)
+# For Argon2id, and on x86-64 for AES-OCB.
+static_library(gcrypt libgcrypt.a)
+static_library(gpg_error libgpg-error.a)
+target_link_libraries(gcrypt INTERFACE gpg_error)
 
 # Intel's AES-GCM exists only for x86-64. Its header aligns key schedules only if LINUX is defined.
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
   static_library(ipsec_mb libIPSec_MB.a)
   set_source_files_properties(src/crypto/gcm_x86.cpp PROPERTIES COMPILE_DEFINITIONS LINUX)
-  # For AES-OCB. Other processors take that from OpenSSL too.
-  static_library(gcrypt libgcrypt.a)
-  static_library(gpg_error libgpg-error.a)
-  target_link_libraries(gcrypt INTERFACE gpg_error)
 else()
-  add_library(gcrypt INTERFACE)
   add_library(ipsec_mb INTERFACE)
 endif()
 

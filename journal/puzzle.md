@@ -28,6 +28,11 @@ libargon2 is a third faster, with no memory mapped for each try. But its static 
 libsodium's define the same names (`initialize`, `finalize` and others) and will not link together.
 Its figure also shows that an attacker's solver is at least 1.4 times as fast as ours.
 
+The solver now uses libgcrypt's, which came into the build for another reason. It gives the same
+bytes in 66 µs against libsodium's 94, though it has no vector code: it takes its memory from
+`malloc`. We looked because a third of all daemons' time, in a crowd past capacity, was in the kernel.
+The times further down were measured with libsodium.
+
 ## The stamp
 
 The first version had a hole: an invented solution cost its sender nothing, and took the point

@@ -1,10 +1,10 @@
 # Sourced by the other scripts: the Debian packages that each needs, and how to get them.
 
 build_packages=(
-  g++ cmake ninja-build libcli11-dev libfmt-dev libhttp-parser-dev liblmdb-dev
+  g++ cmake ninja-build libcli11-dev libfmt-dev libgcrypt20-dev libhttp-parser-dev liblmdb-dev
   libsodium-dev libspdlog-dev libssl-dev libtomlplusplus-dev nlohmann-json3-dev
 )
-[[ $(uname -m) != x86_64 ]] || build_packages+=(libgcrypt20-dev libipsec-mb-dev)
+[[ $(uname -m) != x86_64 ]] || build_packages+=(libipsec-mb-dev)
 demo_packages=(curl python3)
 test_packages=(
   libnss-wrapper libpcre2-8-0 libwrap0 openssh-client python3-prometheus-client

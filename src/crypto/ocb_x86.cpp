@@ -2,17 +2,10 @@
 
 #ifdef __x86_64__
 
-#include <gcrypt.h>
+#include "crypto/gcrypt_start.h"
 
 namespace lh::aead {
 namespace {
-
-// Only on first use, so that a node that moves no bulk data has none of this library resident.
-bool start_library() {
-  gcry_control(GCRYCTL_NO_FIPS_MODE, 0);
-  gcry_check_version(nullptr);
-  return gcry_control(GCRYCTL_INITIALIZATION_FINISHED, 0) == 0;
-}
 
 class OcbKey final : public Key {
  public:
@@ -52,7 +45,7 @@ class OcbKey final : public Key {
 }  // namespace
 
 std::unique_ptr<Key> expand_ocb_x86(const Secret& key) {
-  static const bool kUsable = __builtin_cpu_supports("aes") && start_library();
+  static const bool kUsable = __builtin_cpu_supports("aes") && start_gcrypt();
   return kUsable ? std::make_unique<OcbKey>(key) : nullptr;
 }
 

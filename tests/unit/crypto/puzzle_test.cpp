@@ -1,6 +1,7 @@
 #include "crypto/puzzle.h"
 
 #include <gtest/gtest.h>
+#include <sodium.h>
 
 namespace lh::puzzle {
 namespace {
@@ -23,6 +24,20 @@ TEST(Puzzle, ASolutionServesOnlyItsChallengeAndEffort) {
   EXPECT_FALSE(verify(Digest{{2}}, solution));
   for (const Effort claim : {7, 9, 21, 255})
     EXPECT_FALSE(verify(kChallenge, {claim, solution.nonce}));
+}
+
+TEST(Puzzle, AnotherLibraryAgreesOnWhatIsASolution) {
+  Solution candidate = solve(1);
+  const Digest stamp =
+      hash("puzzle", {kChallenge.bytes, ByteArray<1>{1}, ByteSpan(candidate.nonce).first(8)});
+  for (int count = 0; count < 64; ++count, ++candidate.nonce.back()) {
+    ByteArray<16> result{};
+    ASSERT_EQ(crypto_pwhash(result.data(), result.size(), text_of(stamp.bytes).data(),
+                            stamp.bytes.size(), candidate.nonce.data(), 1, std::size_t{128} << 10,
+                            crypto_pwhash_ALG_ARGON2ID13),
+              0);
+    EXPECT_EQ(verify(kChallenge, candidate), result[0] < 0x80);
+  }
 }
 
 TEST(Puzzle, TheCheapCheckStopsInventedSolutions) {
