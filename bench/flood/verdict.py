@@ -31,7 +31,9 @@ def misses(case: Case, result: Result) -> Iterator[str]:
         yield "streams"
     if result["resumed"] < _count(result["cut_streams"]):
         yield "resuming"
-    if not result["same_guards"] or result["host_links"][0] != result["host_links"][1]:
+    # A relay that is killed may be the host's guard, and then a stored standby gets a link.
+    new_link = result["host_links"][0] != result["host_links"][1] and not case.lose_point
+    if not result["same_guards"] or new_link:
         yield "guards"
     if _p(result["after_10_s"], 95) > NORMAL_MARGIN * _p(result["before"], 95):
         yield "recovery"
