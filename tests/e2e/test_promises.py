@@ -125,6 +125,7 @@ PLANTED = [
     ("at_most_once repeated", {"again": good_record()["visit arrival"]}),
     ("at_most_once wrong_service", {"visit arrival": {"service": LAYOUT.services[1]}}),
     ("always_told never_ended", {"late backend": {"ending": "hung"}}),
+    ("always_told late_reset", {"late": {"ending": "reset", "longest_silence": 63}}),
     ("always_told late_error", {"visit": refused("timeout", end=ORIGIN + 60)}),
     ("always_told unknown_error", {"visit": refused("hung_up")}),
     ("isolated shared_session", {"late arrival": {"source": "fd00::20"}}),
@@ -146,11 +147,12 @@ PLANTED = [
 ]
 
 
-def test_a_good_record_passes_and_an_untested_promise_does_not():
+def test_a_good_record_passes_and_an_untested_promise_does_not(capsys):
     record = good_record()
     assert verdict.report(list(record.values()), 3) == 0
-    del record["flood"]
+    record["flood"]["answer"] |= {"served": 9, "busy": 0}
     assert verdict.report(list(record.values()), 3) == 1
+    assert "Not tested: busy_not_silent, honest_in_a_flood." in capsys.readouterr().out
 
 
 def test_every_rule_has_a_planted_violation():

@@ -39,7 +39,9 @@ class Hosting:
             'ports.80 = {{ backend = "127.0.0.1:{}", proxy-header = true }}\n'
         )
         config.write_text("".join(entry.format(*each) for each in services.items()))
-        host = rig.daemon(name, "serve", f"--config={config}", f"--source={rig.address}")
+        host = rig.daemon(
+            name, "serve", f"--config={config}", f"--source={rig.address}", "--threads=1"
+        )
         for service in services:
             rig.give_key(host.state / f"keys/{service}.key", "service", service)
         host.start()
@@ -98,5 +100,5 @@ class Hosting:
             end.ending = "wrong"
         finally:
             tag, expected = (order.tag, order.up) if order else (None, None)
-            seen = {"received": end.received, "expected": expected, "ending": end.ending}
+            seen = end.account() | {"expected": expected}
             recorder.note("backend", start, tag=tag, service=service, **seen)

@@ -51,9 +51,14 @@ class End:
         self._socket = connection
         self._loop = asyncio.get_running_loop()
         self._reset = False
+        self._longest_silence = 0.0
         connection.setblocking(False)
         # Our own death must not look like a clean end.
         self._linger(True)
+
+    def account(self) -> dict[str, object]:
+        silence = round(self._longest_silence, 1)
+        return {"received": self.received, "ending": self.ending, "longest_silence": silence}
 
     @contextmanager
     def watched(self) -> Iterator[None]:
@@ -116,8 +121,12 @@ class End:
             self._reset = isinstance(error, ConnectionResetError)
 
     async def _some(self, most: int) -> bytes:
-        async with asyncio.timeout(PATIENCE):
-            return await self._loop.sock_recv(self._socket, most)
+        began = time.time()
+        try:
+            async with asyncio.timeout(PATIENCE):
+                return await self._loop.sock_recv(self._socket, most)
+        finally:
+            self._longest_silence = max(self._longest_silence, time.time() - began)
 
     def _linger(self, abort: bool) -> None:
         self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", abort, 0))

@@ -36,6 +36,8 @@ class Script:
     def __init__(self, layout: Layout, seed: int, period: int, names: Sequence[str]) -> None:
         self._layout = layout
         self._period = period
+        # The aftermath of losing k disks: their rings last two periods and an allowance.
+        self._two_periods = 2.25 * period - RECOVERY
         self.faults: list[Fault] = []
         self.starts: dict[str, float] = {}
         now: float = WARM_UP
@@ -113,15 +115,29 @@ class Script:
             Fault(0, "empty", self._seats() + self._one_of_each(), 1),
             Fault(8, "damage", self._seats(), 1),
             Fault(16, "empty", self._seats(), 1),
-            Fault(24, "empty", self._relays(0.25), 2, aftermath=2 * self._period - RECOVERY + 15),
+            Fault(24, "empty", self._relays(0.25), 2, self._two_periods),
         ]
 
     def no_authorities(self) -> Scene:
-        """For longer than a period, so across a rollover."""
+        """Across a rollover. A host is cut off for longer than its sessions can wait."""
         return self._period + 15, [
             Fault(0, "kill", self._layout.authorities, self._period + 5),
+            Fault(0, "cut", [self._random.choice(self._layout.host_machines)], 65),
             Fault(30, "kill", self._seats(), 10),
         ]
+
+    def mixed(self) -> Scene:
+        """Faults of several kinds at once, in waves that leave no time to recover."""
+        faults = []
+        for at in range(0, 200, 20):
+            victims = self._relays(0.2) + self._one_of_each()
+            for victim in victims:
+                action = self._random.choice(["kill", "freeze", "freeze", "empty"])
+                start, seconds = self._random.uniform(0, 6), self._random.uniform(0, 13)
+                faults.append(Fault(at + start, action, [victim], seconds, self._two_periods))
+            action, machines = self._random.choice(ON_MACHINES), self._machines()[1:]
+            faults.append(Fault(at + 7, action, machines, self._random.randint(2, 12)))
+        return 200, faults
 
     def control(self) -> Scene:
         """More than the promises cover: every relay's disk goes back. The check must fail."""
@@ -138,5 +154,7 @@ SCENES: dict[str, Callable[[Script], Scene]] = {
     "old-disks": Script.old_disks,
     "empty-disks": Script.empty_disks,
     "no-authorities": Script.no_authorities,
+    "mixed": Script.mixed,
     "control": Script.control,
 }
+USUAL = ",".join(name for name in SCENES if name not in ("mixed", "control"))

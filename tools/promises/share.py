@@ -163,13 +163,13 @@ class Share:
         rig.recorder.note("flood", start, answer=json.loads(output or "{}"))
 
     async def _slow(self, host: Daemon, seconds: float) -> None:
-        """Leaves it a tenth of a core, so that a flood overloads it and not the relays."""
+        """Leaves it a twentieth of a core, so that a flood overloads it and not the relays."""
         start = time.time()
         while time.time() < start + seconds:
             host.send(signal.SIGSTOP)
-            await asyncio.sleep(0.09)
+            await asyncio.sleep(0.095)
             host.send(signal.SIGCONT)
-            await asyncio.sleep(0.01)
+            await asyncio.sleep(0.005)
         self._rig.recorder.note("slowed", start, node=host.name)
 
     async def _search(self, daemon: Daemon) -> None:

@@ -7,6 +7,7 @@ from recorder import Event
 from timeline import Spans, Timeline, grouped, span
 
 LONGEST_WAIT = 30 + 5
+LONGEST_SILENCE = 60 + 2
 PROMPT = 10
 """The brief's "within seconds"."""
 DOCUMENTED = "not_found offline rendezvous_failed timeout busy no_quorum refused overloaded".split()
@@ -70,9 +71,11 @@ def always_told(timeline: Timeline) -> Finding:
         finding.judge(
             end,
             never_ended=end["ending"] in ("hung", "abandoned"),
+            late_reset=end.get("longest_silence", 0) > LONGEST_SILENCE,
             late_error=refused and end["end"] - end["start"] > LONGEST_WAIT,
             unknown_error=refused and end["error"] not in DOCUMENTED,
         )
+        finding.note("reset after 40 s of silence", end.get("longest_silence", 0) > 40)
         if refused:
             finding.note(end["error"])
     return finding
@@ -100,16 +103,17 @@ def busy_not_silent(timeline: Timeline) -> Finding:
         got = flood["answer"]
         outcomes = {key: got.get(key, 0) for key in ("served", "busy", "gone", "refused", "lost")}
         # The tool sends an introduction again when it ends in any other way.
+        calm = timeline.is_calm(*span(flood))
         repeated = sum(got.get("repeated", {}).values())
         finding.judge(
             flood,
             no_account=not got.get("sent"),
             silent=sum(outcomes.values()) != got.get("sent", 0),
             answered_twice=got.get("surplus"),
-            not_told_busy=timeline.is_calm(*span(flood)) and (repeated or not got.get("balanced")),
+            not_told_busy=calm and (repeated or not got.get("balanced")),
         )
         finding.notes.update(outcomes | {"sent again": repeated})
-        turned_away += outcomes["busy"]
+        turned_away += outcomes["busy"] if calm else 0
     finding.cases = turned_away
     return finding
 
@@ -122,6 +126,8 @@ def honest_in_a_flood(timeline: Timeline) -> Finding:
             busy = visit["error"] == "busy" or "busy" in visit.get("complaint", "")
             finding.judge(visit, neither_served_nor_busy=not succeeded(visit) and not busy)
             finding.note("told busy", busy)
+    # A flood that the host kept up with shows nothing.
+    finding.cases *= bool(busy_not_silent(timeline).cases)
     return finding
 
 

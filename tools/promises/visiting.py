@@ -121,7 +121,6 @@ class Visiting:
         try:
             with end.watched():
                 await self._open(end, ours, door, address, identity, order)
-                seen["opened"] = time.time()
                 sent, expected = (f"{service} {order.tag} {way}" for way in ("up", "down"))
                 await end.exchange(sent, up, expected, seconds, fin=door != "get")
             if command:
@@ -132,7 +131,7 @@ class Visiting:
             if command:
                 command.kill()
                 command.communicate()
-            seen |= {"received": end.received, "first_byte": end.first_byte, "ending": end.ending}
+            seen |= end.account() | {"first_byte": end.first_byte}
             self._rig.recorder.note("visit", start, **seen)
 
     def _connect_command(self, address: str, theirs: socket.socket) -> "subprocess.Popen[bytes]":
