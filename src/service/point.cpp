@@ -12,6 +12,8 @@ constexpr Duration kSteady = 30s;
 constexpr Duration kLongestPause = 30s;
 constexpr Duration kOfflinePause = 2s;
 constexpr Duration kUsualDial = 1s;
+// Its own, and one to each directory for the descriptor that lists it.
+constexpr std::size_t kCircuitsForNewPoint = 6;
 
 }  // namespace
 
@@ -52,8 +54,10 @@ void Point::give_turn(Turn turn) {
   if (turn_ == Turn::kNone || turn <= turn_) return;
   turn_ = turn;
   const Time now = context_.scheduler.now();
-  timer_.start_at(turn == Turn::kUrgent ? context_.pace.urgent(now) : context_.pace.leisurely(now),
-                  [this] { dial(); });
+  const std::size_t circuits = ever_registered_ ? 1 : kCircuitsForNewPoint;
+  timer_.start_at(
+      turn == Turn::kUrgent ? context_.pace.urgent(now) : context_.pace.leisurely(now, circuits),
+      [this] { dial(); });
 }
 
 bool Point::hopeful() const {

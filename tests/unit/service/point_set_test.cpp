@@ -73,8 +73,8 @@ TEST_F(PointSetTest, ALargeHostReplacesDeadPointsAtLeisureAndInOneRevision) {
     });
   });
   world_.clock.advance(2s);
-  EXPECT_LT(world_.dials - before, 150U);
-  world_.clock.advance(20s);
+  EXPECT_LT(world_.dials - before, 50U);
+  world_.clock.advance(90s);
   EXPECT_GT(world_.dials - before, 250U);
   for (const FakeService* service : quiet) {
     ASSERT_EQ(service->points.working(service->points.listed()), 3U);
