@@ -236,6 +236,8 @@ class Lab:
 def private_lab(folder: Path | None, round_trip_ms: int = 0, ext4: bool = False) -> Lab:
     """Restart in new namespaces, where only loopback exists and nothing outlives us."""
     isolate()
+    # faketime leaves files there, named by process ids, which repeat from one run to the next.
+    subprocess.run(["mount", "-t", "tmpfs", "tmpfs", "/dev/shm"], check=True)
     folder = folder or Path(tempfile.mkdtemp(prefix="history-"))
     folder.mkdir(parents=True, exist_ok=True)
     print(f"The history and the logs go to {folder}", file=sys.stderr)
