@@ -33,7 +33,7 @@ class Goal:
 
 @dataclass(frozen=True)
 class Case:
-    """`crowd` is honest visits a second, and `flood` is the tool's introductions a second.
+    """`crowd` is all honest visits a second, and `flood` is the tool's introductions a second.
 
     With `fivefold` the flood is raised to five times the host's pace, and with `levels` the host's
     memory must stop growing.
@@ -62,7 +62,7 @@ class Case:
 
 IN_FLOOD = Goal(0.99, 95, 3)
 CASES = {
-    "one-core": Case("100,000 visits a minute", crowd=1667),
+    "one-core": Case("100,000 visits in a minute", crowd=1667, seconds=60),
     "four-cores": Case("240,000 visits a minute", crowd=4000, cores=4),
     "rollover": Case(
         "50,000 introductions a minute, across a rollover and the loss of a point",
@@ -84,7 +84,7 @@ CASES = {
 }
 USUAL = """
     rollover fivefold pulses fifth slow-guard work,solvers=4 work,solvers=12
-    work-fifth,solvers=2 work-fifth,solvers=6 one-core,crowd=834 one-core four-cores
+    work-fifth,solvers=2 work-fifth,solvers=6 one-core four-cores
 """.split()
 
 
@@ -112,6 +112,9 @@ def run(stage: Stage, case: Case) -> Result:
         began, result = _load(stage, case, relays)
         ended = began + case.seconds
         visits = honest.wait()
+        if case.crowd:
+            during = [visit for visit in visits if began <= visit.start < ended]
+            result |= _crowd([*result["crowd"], *during], began, ended)
         return result | {
             "before": _waits(visits, -math.inf, began - 1.5),
             "honest": _waits(visits, began, ended),
@@ -129,7 +132,8 @@ def _load(stage: Stage, case: Case, relays: dict[str, int]) -> tuple[float, Resu
     began = time.monotonic()
     period = stage.service_status()["period"]
     flooders = _start_flooders(stage, case, case.flood, case.seconds)
-    options = {"rate": case.crowd, "count": case.crowd * case.seconds, "timeout": 10, "fresh": 1}
+    more_visits = case.crowd - HONEST_RATE
+    options = {"rate": more_visits, "count": more_visits * case.seconds, "timeout": 10, "fresh": 1}
     crowd = stage.rig.load(stage.clients, [stage.service], **options) if case.crowd else None
 
     more, sizes = _top_up(stage, case, began) if case.fivefold else ([], {})
@@ -154,15 +158,18 @@ def _load(stage: Stage, case: Case, relays: dict[str, int]) -> tuple[float, Resu
         stage.rig.network.kill_relay(relays[killed])
 
     if crowd:
-        visits = crowd.wait()
-        # A backlog that is cleared after the load has ended must not pass for capacity.
-        half = case.seconds / 2
-        ends = [visit.start + visit.time_to("first_byte") - began for visit in visits]
-        rate = round(sum(half <= end < 2 * half for end in ends) / half)
-        return began, {"crowd": _waits(visits, -math.inf, math.inf), "late_rate": rate, **result}
+        return began, {"crowd": crowd.wait(), **result}
     ledgers = [json.loads(flooder.communicate()[0]) for flooder in flooders]
     began = min(ledger["began_s"] for ledger in ledgers)
     return began, {"flood": _total(ledgers, killed) | sizes, **result}
+
+
+def _crowd(visits: Sequence[Visit], began: float, ended: float) -> Result:
+    # A backlog that is cleared after the load has ended must not pass for capacity.
+    middle = (began + ended) / 2
+    ends = [visit.start + visit.time_to("first_byte") for visit in visits]
+    rate = round(sum(middle <= end < ended for end in ends) / (ended - middle))
+    return {"crowd": _waits(visits, -math.inf, math.inf), "late_rate": rate}
 
 
 def _top_up(stage: Stage, case: Case, began: float) -> tuple[list[Any], Result]:

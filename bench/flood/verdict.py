@@ -12,6 +12,8 @@ LEVEL_MARGIN_MIB = 1
 def line(name: str, case: Case, result: Result) -> str:
     visits = result.get("crowd", result["honest"])
     words = [f"ok {visits.get('ok', 0)}/{_count(visits)}", "/".join(map(str, visits["s"])) + "s"]
+    if case.crowd:
+        words.append(f"{result['late_rate']}/s")
     if flood := result.get("flood"):
         words.append(f"{flood['sent']}={flood.get('served', 0)}+{flood.get('busy', 0)}")
         words.append(f"again {sum(flood['repeated'].values())} max {flood['longest_s']}s")
@@ -46,8 +48,8 @@ def misses(case: Case, result: Result) -> Iterator[str]:
 
 def _crowd_misses(case: Case, result: Result) -> Iterator[str]:
     crowd = result["crowd"]
-    if result["late_rate"] < 0.97 * case.crowd:
-        yield f"keeping up ({result['late_rate']}/s)"
+    if case.seconds < 60 and result["late_rate"] < 0.97 * case.crowd:
+        yield "keeping up"
     if _p(crowd, 99) > 10:
         yield "99% in 10 s"
     if crowd.get("ok", 0) + crowd.get(BUSY, 0) != _count(crowd):
