@@ -8,6 +8,7 @@ and what went wrong. Today's figures are under `docs/`.
 | File | Subject |
 |---|---|
 | [cipher-library](cipher-library.md) | Which libraries do the cipher and the handshake |
+| [handshakes](handshakes.md) | Fewer and cheaper key agreements, and what limits them |
 | [key-blinding](key-blinding.md) | A new key for each period, and identities kept offline |
 | [puzzle](puzzle.md) | The proof of work: its memory, its stamp and its effort |
 

@@ -1,7 +1,7 @@
 # Which libraries do the cryptography
 
 **Chosen:** AES-256-GCM from Intel's libipsec-mb, with OpenSSL for processors that it cannot serve;
-SHA-256 and X25519's agreement from OpenSSL's direct calls; everything else from libsodium.
+SHA-256 from OpenSSL's direct calls; everything else from libsodium.
 
 ## The problem
 
@@ -84,7 +84,9 @@ instructions here. A processor with none will be slower again, by how much we ha
 
 ## The handshake
 
-A host does five handshakes for a visit, and each end of one is a key pair and two agreements.
+A host does five handshakes for a visit, and each end of one is a key pair and two agreements. This
+section is the first choice. OpenSSL's agreement later proved quicker on only one of two kinds of
+processor, and we [went back to libsodium's](handshakes.md#another-group-or-library).
 
 | X25519 | Key pair | Agreement |
 |---|---|---|
