@@ -12,8 +12,9 @@ test_packages=(
   chromium curl dpkg-dev faketime file firefox-esr iproute2 man-db nftables strace systemd
   util-linux
 )
-fuzz_packages=(clang-16 libclang-rt-16-dev)
-lint_packages=(libbenchmark-dev nettle-dev clang-format clang-tidy flake8 git mypy)
+sanitizer_packages=(clang-22 libclang-rt-22-dev llvm-22)
+# This clang-tidy skips system headers, where Debian's default one spends most of its time.
+lint_packages=(libbenchmark-dev nettle-dev clang-format clang-tidy-22 flake8 git mypy)
 
 # Debian's Python modules are seen by Debian's interpreter alone.
 python=/usr/bin/python3
