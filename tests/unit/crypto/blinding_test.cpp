@@ -18,8 +18,8 @@ void expect_blinding(const ed25519::ScalarKey& key, const Json& vector) {
   const ed25519::Factor factor = unhex_as<Digest>(vector["blinding_param"]).bytes;
   EXPECT_EQ(copy_of(key.public_key()), unhex(vector["public_key"]));
   EXPECT_EQ(copy_of(key.multiplied(factor).public_key()), unhex(vector["blinded_public_key"]));
-  EXPECT_EQ(to_hex(ed25519::multiply(key.public_key(), factor).value()),
-            vector["blinded_public_key"]);
+  EXPECT_EQ(copy_of(ed25519::multiply(key.public_key(), factor).value()),
+            unhex(vector["blinded_public_key"]));
 }
 
 TEST(ScalarKey, MatchesTorsArithmetic) {
