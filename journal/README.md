@@ -74,4 +74,6 @@ and what went wrong. Today's figures are under `docs/`.
 | [hostile-tests](hostile-tests.md) | Rogue relays and fuzzers, and what they found |
 | [faults](faults.md) | The directory on real processes, under faults |
 | [scale](scale.md) | Thousands of nodes in a process, and what broke |
-| [code-reading](code-reading.md) | A model-written reading of the code against the protocol |
+| [code-reading](code-reading.md) | Two model-written readings of the code, against the protocol and the libraries' manuals |
+| [soak](soak.md) | An hour of churn, and what kept growing |
+| [ci-time](ci-time.md) | Where CI spent its time |

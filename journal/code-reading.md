@@ -69,3 +69,63 @@ The first three are in the threat model.
 - Keys are wiped where they rest, but the encoder's growing buffers can leave copies of a session's
   secret in freed memory. Core dumps are off; swap is not prevented.
 - Only a relay's first address counts towards the limit of eight at one address.
+
+# A second reading, with the manuals open
+
+Also model-written, by a model that wrote none of the code, from 7d80a00 on. It read `base`, `crypto`,
+`link`, the relay's switchboard, most of `circuit`, the session's handshake and records, the store, the
+descriptor, both proxies and the control socket. It did not read the directory's quorums, the agreement
+or the introduction queue again. Beside it were:
+
+| For | Read |
+|---|---|
+| libsodium | The manual's pages on usage, point arithmetic, key conversion and memory |
+| OpenSSL 3.0 | The AEAD section of `EVP_EncryptInit(3)` |
+| libipsec-mb 1.3 | Its README and header, and the disassembly of the VAES code |
+| LMDB 0.9.24 | `lmdb.h`: the caveats, `MDB_NOLOCK` and `mdb_env_set_mapsize` |
+| Noise | An early revision's cipher functions, application responsibilities and security considerations. Of the later rule on static keys, only quotations |
+| SOCKS5 | RFC 1928's sections 4 to 6 and RFC 1929's section 2, as quoted in another project's source |
+
+## Faults found
+
+The first three had a failing test before their fix.
+
+| Fault | Fix |
+|---|---|
+| **A store over a lowered `--storage` might never erase again.** LMDB silently raises a map size that is too small to the size in use, which leaves no page to copy into. This is the full map of the first reading, by another road. | Such a file is mapped with room to spare |
+| **A crash while saving left a draft for ever**, under a random name. One of `handshake-keys` would outlive the key's erasure, and one of `guards` would keep old guards. | Each file has one draft name, which the next save takes |
+| **A Unix socket whose own name did not fit was dialled with an empty name.** Linux reads that as an abstract socket, which any user may take, so a host could hand its streams to a stranger. It needs a name of about 90 bytes. | Refused |
+| Of several new folders, only the innermost was synced, so a new key could be lost with the outer one. Seen with `strace`. | Each is synced |
+| Blinding gave `crypto_scalarmult_ed25519_noclamp` a clamped factor, which is above the documented range. The result was right. | The factor is reduced first |
+| The VAES cipher is documented to need GFNI, which was not asked for. Version 1.3's GCM has no such instruction. | It is asked for |
+
+## Looked at, with nothing found
+
+- **Erasure of the handshake key.** In five relays that had run for minutes, a search of all writable
+  memory found the key once: the live object. I had expected copies from the encoder's buffers.
+- **Ignored results.** `sodium_init` is checked at the start of every command. The others that are
+  ignored cannot fail with our arguments. ipsec-mb's direct calls return nothing, and would leave the tag
+  zero if they refused an argument; its README names null pointers and wrong lengths, and ours
+  come from spans.
+- **Nonces.** A counter cannot reach 2^64, nor a key 2^56 bytes, and a failure does not use one up. Each
+  handshake key seals one field.
+- **Threads.** LMDB's write begins and ends on one thread; its reader has `MDB_NOTLS`, and is at the newest
+  commit whenever a write begins. The child that checks a file opens its own environment. ipsec-mb stores
+  its error code in one global, which we never read.
+- **A failed sync.** An authority that cannot save its vote does not send it, and an origin that cannot save
+  new guards goes back to the old ones.
+- **SOCKS5.** A refusal closes within the 10 s allowed. Empty names and passwords, which RFC 1929 forbids,
+  are taken, since applications send them. An IP address gets "not allowed", not "type not supported".
+- **Configuration files.** 110 variants of a host's, a relay's, a network's, a card and a key file (CRLF,
+  a byte-order mark, other scripts, missing keys) gave no misreading, and each refusal named its cause.
+- **A guard's handshake as NN** (4f4d2e5, 1688e6f). A reply is taken only on the link where the daily key was
+  proved, also when a refusal has moved the circuit to a new link.
+
+## Departures that stay
+
+- Noise asks that a static key serve nothing else. A node's link key is its signing key, converted as
+  libsodium provides, so that an id is all that a dialler needs. An id and its negation share a link key,
+  but only one party knows either secret, and only the id that signed an enrolment is listed.
+- The link page says that a channel id is never used twice. A receiver checks only that it is not in use.
+- libsodium's check of a point was faulty before Debian's 1.0.18-1+deb12u1, and is linked statically.
+  `RefusesAKeyWithAnyTorsion` is what would catch a build on an older one.

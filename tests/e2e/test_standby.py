@@ -8,7 +8,8 @@ from harness import Host, SocksError, echo, eventually, read_exactly, run
 
 FAKETIME = {
     "LD_PRELOAD": "/usr/$LIB/faketime/libfaketime.so.1",
-    "ASAN_OPTIONS": "verify_asan_link_order=0",
+    # The allocator would read the clock while faketime starts.
+    "ASAN_OPTIONS": "allocator_release_to_os_interval_ms=-1",
 }
 
 

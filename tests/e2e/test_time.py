@@ -19,7 +19,8 @@ def wrong_by(seconds):
         "LD_PRELOAD": library.strip(),
         "FAKETIME": f"{seconds:+d}",
         "FAKETIME_DONT_FAKE_MONOTONIC": "1",
-        "ASAN_OPTIONS": os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0",
+        # The allocator would read the clock while faketime starts.
+        "ASAN_OPTIONS": os.getenv("ASAN_OPTIONS", "") + ":allocator_release_to_os_interval_ms=-1",
     }
 
 
