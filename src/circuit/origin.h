@@ -75,7 +75,7 @@ class Origin {
   [[nodiscard]] bool may_hedge(Colour colour);
   // Whether a new visit may begin now. After a refusal it must wait until its circuits are ready.
   [[nodiscard]] bool can_begin_visit(Colour colour);
-  // Whether relays have refused its stems, and it has not yet made up for them.
+  // Whether relays have just refused its stems, and it has not yet made up for them.
   bool overloaded(Colour colour) const { return pool_of(stems_, colour).is_short(); }
 
   std::uint64_t stems_started() const { return stems_started_; }

@@ -27,6 +27,7 @@ constexpr Duration kHeadStart = 2ms;
 constexpr Duration kShortRest = 200ms;
 constexpr Duration kLongRest = 4s;
 constexpr Duration kLongestRest = 30s;
+constexpr Duration kShortFor = 5s;
 constexpr Duration kNeededFor = 200ms;
 
 }  // namespace
@@ -46,7 +47,7 @@ Stem StemPool::take(const NodeId& unwanted_end) {
   demand_.record(context_.loop.now());
   steady_demand_.count(context_.loop.now());
   context_.hedges.earn();
-  if (ready_.size() <= 1 || short_) {
+  if (ready_.size() <= 1 || is_short() || rest_.running()) {
     hurry();
   } else if (!restock_.running() && ready_.size() + building_.size() <= needed()) {
     restock_.start(kHeadStart, [this] {
@@ -72,13 +73,14 @@ Stem StemPool::take(const NodeId& unwanted_end) {
 }
 
 bool StemPool::can_supply(std::size_t count) {
-  if (!short_ || ready_.size() >= count) return true;
+  if (!is_short() || ready_.size() >= count) return true;
   hurry();
   return false;
 }
 
 void StemPool::hurry() {
   last_needed_ = context_.loop.now();
+  leisure_.stop();
   if (resting_until_ > last_needed_ + kShortRest) rest_.stop();
   refill();
 }
@@ -105,7 +107,7 @@ void StemPool::review(bool drop_all) {
         [&](const Entry& entry) { return drop_all || !source_.is_sound(*entry.stem.circuit); });
   }
   if (drop_all) set_works(false);
-  if (source_.is_offline()) short_ = false;
+  if (source_.is_offline()) short_until_ = {};
   pause_.stop();
   replace();
 }
@@ -135,7 +137,7 @@ std::size_t StemPool::needed() const {
 
 void StemPool::restock() {
   const double rate = steady_demand_.per_second(context_.loop.now());
-  if (!short_) stock_ = static_cast<std::size_t>(std::min(kStockSeconds * rate, kMostStock));
+  if (!is_short()) stock_ = static_cast<std::size_t>(std::min(kStockSeconds * rate, kMostStock));
   refill();
 }
 
@@ -184,7 +186,7 @@ void StemPool::finished(List::iterator entry) {
   }
   move(entry, ready_);
   if (ready_.size() >= least_) {
-    short_ = false;
+    short_until_ = {};
     was_full_ = true;
   }
   // At a random age, so that an idle node shows no rhythm.
@@ -221,7 +223,7 @@ void StemPool::failed(List::iterator entry) {
 void StemPool::refused(List::iterator entry) {
   if (!entry->stem.circuit->strained()) return failed(entry);
   entry->list->erase(entry);
-  short_ = true;
+  short_until_ = context_.loop.now() + kShortFor;
   if (rest_.running()) return;
   const Time now = context_.loop.now();
   const bool needed = now < last_needed_ + kNeededFor;

@@ -32,8 +32,8 @@ class StemPool {
   // Whether work that needs so many circuits should begin. After a refusal that takes having them
   // ready, since what is begun and not finished is wasted. If not, it builds them soon.
   [[nodiscard]] bool can_supply(std::size_t count);
-  // From a refusal until the pool is full again.
-  bool is_short() const { return short_; }
+  // For a few seconds after a refusal, or until the pool is full again.
+  bool is_short() const { return context_.loop.now() < short_until_; }
   // Makes the next `take` give one with another vanguard, if one is ready.
   void avoid_once(const NodeId& vanguard);
   // Drops the circuits that are no longer sound, or all of them, and builds others.
@@ -87,10 +87,10 @@ class StemPool {
   int failures_ = 0;
   // Rounds of refusals since a circuit was last built.
   int refusals_ = 0;
-  bool short_ = false;
   bool was_full_ = false;
   Time last_needed_ = Time::min();
   Time resting_until_;
+  Time short_until_;
   bool works_ = false;
   Timer pause_;
   Timer leisure_;

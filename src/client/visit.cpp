@@ -20,6 +20,9 @@ constexpr std::array kHedgesInRound{1, 3, 4, 4, 4, 2, 1};
 // before a host that has lost its guard has had time to notice.
 constexpr int kQuickHedges = 14;
 constexpr Duration kSlowHedgeGap = 1s;
+// Failures that come quickly must not spend the attempts before a host has had time to recover.
+constexpr int kQuickAttempts = 24;
+constexpr Duration kSlowAttemptGap = 750ms;
 // Queueing and puzzles take a time that says nothing about the path.
 constexpr Duration kPatienceWhenBusy = 2s;
 // Each retry is a new circuit, which a point could otherwise force as fast as it can answer.
@@ -106,9 +109,14 @@ void Visit::looked_up(Outcome outcome) {
   review();
 }
 
+Time Visit::next_attempt() const {
+  return started_ + kSlowAttemptGap * (progress_.attempts + 1 - kQuickAttempts);
+}
+
 // A busy service gets one attempt at a time at each point.
 bool Visit::can_launch() const {
-  return progress_.attempts < kMostAttempts && points_.best(scheduler_.now(), busy_.has_value());
+  return progress_.attempts < kMostAttempts && scheduler_.now() >= next_attempt() &&
+         points_.best(scheduler_.now(), busy_.has_value());
 }
 
 void Visit::launch() {
@@ -225,7 +233,7 @@ void Visit::plan() {
     return attempt_timer_.start_at(due, [this] { hedge(); });
   }
   if (const auto wake = points_.next_wake()) {
-    attempt_timer_.start_at(*wake, [this] {
+    attempt_timer_.start_at(std::max(*wake, next_attempt()), [this] {
       launch();
       plan();
     });

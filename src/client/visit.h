@@ -44,7 +44,7 @@ class VisitPort {
 class Visit {
  public:
   static constexpr Duration kLongest = 30s;
-  static constexpr Duration kLongestWaitForTurn = 4s;
+  static constexpr Duration kLongestWaitForTurn = 8s;
   static constexpr Duration kBusyAfter = 7500ms;
   // A host that has lost its guard looks dead until it has moved to another, so wait for that.
   static constexpr Duration kOfflineAfter = 10s;
@@ -89,6 +89,7 @@ class Visit {
   void adopt(const Fetched& descriptor);
   void looked_up(LookupResult::Outcome outcome);
 
+  Time next_attempt() const;
   bool can_launch() const;
   void launch();
   void watch(Try& entry);

@@ -116,6 +116,18 @@ TEST_F(RefusalTest, ARefusedPoolRestsUntilAVisitNeedsIt) {
   EXPECT_FALSE(pool.is_short());
 }
 
+TEST_F(RefusalTest, AnIdlePoolThatWasRefusedStillFillsForAVisit) {
+  Random random(1);
+  StemPool pool(context_, random, 3, stems());
+  pool.review();
+  ASSERT_TRUE(run_until(loop_, [&] { return pool.ready() >= 3; }));
+  refuse(0, 1);
+  pool.review(true);
+  ASSERT_TRUE(run_until(loop_, [&] { return pool.is_short(); }));
+  EXPECT_TRUE(run_until(loop_, [&] { return pool.can_supply(2); }));
+  EXPECT_GE(pool.ready(), 2);
+}
+
 TEST_F(RefusalTest, AnIdlePoolThatLostEverythingBuildsOneUntilItIsUsed) {
   Random random(1);
   StemPool pool(context_, random, 3, stems());
