@@ -5,6 +5,8 @@
 #include <intel-ipsec-mb.h>
 #include <sodium.h>
 
+#include <vector>
+
 #include "crypto/wiped.h"
 
 // The library exports these, but its header offers them only through a manager whose self-test
@@ -51,6 +53,9 @@ class X86Key final : public Key {
     functions_.expand(key.bytes.data(), &key_);
   }
 
+  static void* operator new(std::size_t size);
+  static void operator delete(void* place);
+
   Tag seal(const Nonce& nonce, ByteSpan associated, ByteSpan in, MutableBytes out) override {
     return transform(functions_.encrypt, nonce, associated, in, out);
   }
@@ -75,6 +80,29 @@ class X86Key final : public Key {
   // Erased with the key, and not after each message.
   Wiped<gcm_context_data> context_;
 };
+
+// Most keys are expanded for one message, and allocating aligned memory costs more than expanding.
+// So a few places are kept, once erased.
+using Place = std::aligned_storage_t<sizeof(X86Key), alignof(X86Key)>;
+constexpr std::size_t kMostSparePlaces = 4;
+
+std::vector<std::unique_ptr<Place>>& spare_places() {
+  thread_local std::vector<std::unique_ptr<Place>> places;
+  return places;
+}
+
+void* X86Key::operator new(std::size_t /*size*/) {
+  auto& spare = spare_places();
+  if (spare.empty()) return new Place;
+  Place* place = spare.back().release();
+  spare.pop_back();
+  return place;
+}
+
+void X86Key::operator delete(void* place) {
+  std::unique_ptr<Place> owned(static_cast<Place*>(place));
+  if (spare_places().size() < kMostSparePlaces) spare_places().push_back(std::move(owned));
+}
 
 }  // namespace
 
