@@ -252,3 +252,14 @@ that an idle circuit's middle is frozen, so a relay that freezes often would do 
 
 Left alone: catching up uses direct links, a few dozen requests for each relay every 3 s at worst. A removal comes
 after a minute down, and costs each service on the arc one request, to the new seat alone.
+
+## After those fixes
+
+| Storm | Build | Owed fetches | Failed |
+|---|---|---|---|
+| Freezes, cuts and kills of k−1 seats, 7 minutes | a41ca22 | 17,633 | 0 |
+| Ten kinds of short fault, 16 relays, held to two cores, 7 minutes | a41ca22 | 15,985 | 0 |
+| Seven kinds, with splits, held to two cores, 7 minutes | 9a8ef85 | 15,453 | 0 |
+| Unchanged, seeds 4 and 7, 15 minutes each | 9a8ef85 | 34,942 | 0 |
+
+The first three had twice the usual rate of fetches from the running clients, and half the calm between faults.
