@@ -169,7 +169,7 @@ class Cores:
         seconds = self._meter.elapsed()
         roles = self._meter.cores()
         return {
-            **{role: roles[role] for role in ("host", "relay", "client")},
+            **{role: cores for role, cores in roles.items() if role != "directory"},
             "busiest_relay": max(self._meter.each("relay")) / seconds,
             "idle": (_idle_seconds() - self._idle) / seconds,
         }
