@@ -22,7 +22,8 @@ ReplayMemory::Finding ReplayMemory::remember(const Digest& fingerprint) {
   if (holds(fingerprint)) return Finding::kSeen;
   if (full()) return Finding::kFull;
   if (4 * size_ >= 3 * marks_.size()) {
-    spread_over(std::min(std::max<std::size_t>(2 * marks_.size(), 8), most_places()));
+    // In small steps, since a host has thousands of these and keeps each for a day.
+    spread_over(std::min(marks_.size() + marks_.size() / 4 + 8, most_places()));
   }
   const std::uint64_t mark = mark_of(fingerprint);
   marks_[place_of(mark)] = mark;

@@ -5,7 +5,7 @@
 namespace lh {
 
 // Requests that must not be taken twice. It never forgets, so when it is full it or its key must
-// go. Empty, it takes no memory; full, 11 bytes a request.
+// go. Empty, it takes no memory; then 11 to 14 bytes a request.
 class ReplayMemory {
  public:
   static constexpr std::size_t kDefaultLimit = 3 << 14;
