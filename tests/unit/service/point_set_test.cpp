@@ -38,7 +38,7 @@ TEST_F(PointSetTest, ABrokenCircuitNeedsNoNewDescriptor) {
 TEST_F(PointSetTest, ALargeHostMendsOnePointOfEachServiceFirst) {
   std::vector<FakeService*> quiet;
   quiet.reserve(500);
-for (int i = 0; i < 500; ++i) quiet.push_back(&world_.add_service());
+  for (int i = 0; i < 500; ++i) quiet.push_back(&world_.add_service());
   world_.clock.advance(10s);
   world_.offer(service_, tally_, {}, 1, 10s);
   world_.clock.advance(11s);
@@ -60,7 +60,7 @@ for (int i = 0; i < 500; ++i) quiet.push_back(&world_.add_service());
 TEST_F(PointSetTest, ALargeHostReplacesDeadPointsAtLeisureAndInOneRevision) {
   std::vector<FakeService*> quiet;
   quiet.reserve(500);
-for (int i = 0; i < 500; ++i) quiet.push_back(&world_.add_service());
+  for (int i = 0; i < 500; ++i) quiet.push_back(&world_.add_service());
   world_.clock.advance(1min);
   const std::size_t before = world_.dials;
   for (const FakeService* service : quiet) {

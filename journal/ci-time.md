@@ -1,0 +1,44 @@
+# Where CI spent its time
+
+CI has to pass on two cores in 90 minutes, and took about 160 CPU-minutes. Each figure is user and
+system time from one run on a busy 32-core machine, so it is good to perhaps a fifth. Daemons that
+`testnet` detaches are in neither column; the whole second run, with them, took 92. The second column is from a later tree with more tests, in a
+Debian 12 made by `debootstrap --variant=minbase`.
+
+| Step | Before (7d80a00) | After |
+|---|---|---|
+| clang-tidy and the other linters | 63 | 25 |
+| The sanitized build | 47 | 21 |
+| The ordinary build | 24 | 22 |
+| The sanitized tests | 13 | 8 |
+| The fuzzers | 10 | 7 |
+| The ordinary tests | 4.5 | 5 |
+| All | 162 | 88 |
+
+## What helped
+
+- **clang-tidy 22.** Version 14 runs every check over the standard library in every file, and then throws
+  the findings away: 15.5 s for `relay/switchboard.cpp`, against 4.5 s. Every check that ran before still
+  does, but for `cert-dcl21-cpp`, which LLVM has removed. Some sixty new ones came with it, and the ten
+  that only made noise here are off.
+- **Clang for the sanitized build.** On three files it took 20 to 28% less than GCC, and the simulations
+  run sooner too. Its allocator reads the clock, which re-enters libfaketime while that starts, so the
+  tests with wrong clocks turn that off.
+- **fmt compiled once.** As headers alone it added 7 s to `service/host.cpp`, and 12 s with sanitizers.
+- **Overlap.** The end-to-end tests mostly wait, so the sanitized build and then the linters run beside
+  them at idle priority. That saves time on the clock, not CPU.
+
+## What did not
+
+| Tried | Result |
+|---|---|
+| Precompiling our own headers, or JSON | 1.7 s off one small file, nothing off three larger ones. The time is in instantiating templates |
+| `extern template` for JSON | Within the noise |
+| `-Og` with GCC's sanitizers | As much as Clang saves, but it would slow the tests |
+| Unity builds | Not tried. Files reuse private names freely, and the rogue relay's `--wrap` needs calls that cross files |
+
+## The bare machine
+
+The package lists were complete. One test failed there: where `/etc/hosts` lacks the machine's own name,
+Firefox outside its namespace sends four UDP packets, and with the name it sends none. That is presumably
+a look-up of that name. Debian's installer writes the line; `debootstrap` does not.
