@@ -80,7 +80,7 @@ CASES = {
     "slow-guard": Case("relays held to 4 MB/s", flood=1400, settings=("relay:--bandwidth=4MB/s",)),
     "work": Case("a flood that does the work", flood=2500, solvers=4, seconds=15),
     "work-fifth": Case("the same on a fifth", flood=1000, share=0.2, solvers=4, seconds=15),
-    "long": Case("until the replay memories have turned over", flood=800, seconds=720, levels=True),
+    "long": Case("until replay memories have turned over", flood=1300, seconds=720, levels=True),
 }
 USUAL = """
     rollover fivefold pulses fifth slow-guard work,solvers=4 work,solvers=12

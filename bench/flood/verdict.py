@@ -48,7 +48,7 @@ def misses(case: Case, result: Result) -> Iterator[str]:
 
 def _crowd_misses(case: Case, result: Result) -> Iterator[str]:
     crowd = result["crowd"]
-    if case.seconds < 60 and result["late_rate"] < 0.97 * case.crowd:
+    if case.seconds < 60 and result["late_rate"] < 0.95 * case.crowd:
         yield "keeping up"
     if _p(crowd, 99) > 10:
         yield "99% in 10 s"

@@ -14,7 +14,9 @@ constexpr Duration kTick = 4ms;
 constexpr Duration kLookupGap = 2s;
 // Past the ledger's limit, so that a late reply shows as late.
 constexpr Duration kGiveUpAfter = Ledger::kLongestWait + 2s;
-// For a point that has failed, so that the flood goes to those that work.
+// For a point that has failed, so that the flood goes to those that work. Fewer failures in a row
+// are likelier to be their paths'.
+constexpr int kFailuresBeforeRest = 4;
 constexpr Duration kRest = 2s;
 // The pauses double, and come to about 2 s: time for a host to register again.
 constexpr int kMostRepeats = 6;
@@ -97,12 +99,11 @@ void Flood::tick() {
 }
 
 std::shared_ptr<Flood::Target> Flood::next_target() {
-  std::shared_ptr<Target> target;
   for (std::size_t tried = 0; tried < targets_.size(); ++tried) {
-    target = targets_[turn_++ % targets_.size()];
-    if (target->resting_until <= loop_.now()) break;
+    const auto& target = targets_[turn_++ % targets_.size()];
+    if (target->resting_until <= loop_.now()) return target;
   }
-  return target;
+  return *std::ranges::min_element(targets_, {}, &Target::resting_until);
 }
 
 void Flood::fire() {
@@ -130,7 +131,10 @@ void Flood::introduce(Shot& shot) {
                                                                      .port = options_.port,
                                                                      .rendezvous_first = true});
   Introducer& introducer = *shot.introducer;
-  introducer.on_waiting = [&shot](bool /*crowded*/) { shot.reached_point = true; };
+  introducer.on_waiting = [&shot](bool /*crowded*/) {
+    shot.reached_point = true;
+    shot.target->failures = 0;
+  };
   introducer.on_resent = [this, &shot] { leave(shot); };
   introducer.on_met = [this, &shot](Meeting& /*meeting*/) { finish(shot, Outcome::kServed); };
   introducer.on_refused = [this, &shot](const wire::Refusal& /*refusal*/) {
@@ -139,6 +143,7 @@ void Flood::introduce(Shot& shot) {
   introducer.on_failed = [this, &shot](Attempt::Setback setback) { fail(shot, setback); };
   introducer.on_busy = [this, &shot](const wire::IntroBusy& busy) {
     settle(shot, Outcome::kBusy);
+    shot.target->failures = 0;
     shot.target->price = busy;
     shot.target->spares.push_back(&shot);
   };
@@ -147,7 +152,8 @@ void Flood::introduce(Shot& shot) {
 void Flood::fail(Shot& shot, Attempt::Setback setback) {
   using Setback = Attempt::Setback;
   if (setback == Setback::kRendezvous) return repeat_or_finish(shot, Outcome::kRendezvousLost);
-  shot.target->resting_until = loop_.now() + kRest;
+  if (++shot.target->failures >= kFailuresBeforeRest)
+    shot.target->resting_until = loop_.now() + kRest;
   if (setback != Setback::kUnreachable) return repeat_or_finish(shot, Outcome::kGone);
   repeat_or_finish(shot, shot.reached_point ? Outcome::kPointLost : Outcome::kPointUnreached);
 }

@@ -50,6 +50,7 @@ class Flood {
     // The last that the point asked for.
     wire::IntroBusy price;
     std::vector<Shot*> spares;
+    int failures = 0;
     Time resting_until{};
   };
   struct Shot {
