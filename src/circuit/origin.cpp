@@ -232,7 +232,7 @@ Origin::Rendezvous Origin::rendezvous(Colour colour) {
 
 bool Origin::may_hedge(Colour colour) {
   const RelayInfo* guard = guards_.current(colour);
-  return guard != nullptr && !context_.strain.behind(guard->id, loop_.now()) &&
+  return !guards_.none_answers(colour) && !context_.strain.behind(guard->id, loop_.now()) &&
          context_.hedges.spend(loop_.now());
 }
 

@@ -266,6 +266,17 @@ TEST_F(VisitTest, SilenceIsNeverBusyAndForcesFewCircuits) {
   EXPECT_LE(points_tried.size(), Visit::kMostAttempts);
 }
 
+TEST_F(VisitTest, FailuresDoNotSpendItsAttemptsBeforeAHostCanRecover) {
+  slack = 1.05;
+  always(Fate::kSilent);
+  std::size_t early = 0;
+  after(6s, [&] { early = points_tried.size(); });
+  run();
+  EXPECT_GE(early, 24);
+  EXPECT_LE(early, 32);
+  EXPECT_GT(took, 15s);
+}
+
 TEST_F(VisitTest, AnEarlyRequestWaitsForTheClient) {
   ready = false;
   after(3s, [this] { ready = true; });
