@@ -129,45 +129,94 @@ The host excused its own queue and restored the limit, and introductions began t
 | And the delay has stopped growing (dropped) | 12,323 | 644 |
 | In place of that, the cuts have lasted 2 s (kept) | 0, 0, 3,460 | 750, 750, 735 |
 
-So it is better and not cured; we have not traced the remaining case. At 2 MB/s, under the first rule,
-only half the honest visits were served, and 42% of the flood got no reply in 12 s, perhaps because the
-tool's own guards were full. Tying the pool's size to the limit on joins is the next thing to try. The
-figures for a host short of CPU were measured before the 2 s rule.
+We blamed the stem pool for what was left, and were wrong. Logs at the points showed them giving the
+host up 0.1 to 0.5 s after they had last heard from it, with 1,900 introductions unanswered. The
+queue was on the host's circuit, on the way *in*. That circuit is busy, so relays put it behind the
+quiet ones, among them the stems by which the host times its guard. The host saw an empty lane, and
+doubled the credit to 2,048. Only the point can see that delay, so two things changed there:
+
+- It forwards at the pace of the answers, whatever the credit.
+- A host is gone after 3 s of *silence* with an answer owed. One that speaks has the whole 6 s that an
+  introduction may take. A frozen host is found as soon after its last word as before, and no wait
+  is longer than its old bound.
+
+Gone fell from 2,025 and 8,085, in two runs just before, to none in any run since. Honest visits
+behind such a guard are still slow (p95 3.5 to 7.5 s, and far worse in one run on a starved machine).
+The limit there swings between 25 and 250, and we have not found out why the guard's queue grows
+even at the low end.
+
+## Signals that come late
+
+Three more faults had one shape: a decision was taken on a delay from before the last decision.
+
+| Fault | Seen as | Now |
+|---|---|---|
+| The quickest hop of a round is from its start | A limit of 128, 256, 512 where 80 was right | Only the last 50 to 100 ms count |
+| A credit was halved again and again on one old entry's wait | Of 10,100 simulated visitors at 93% of capacity, 710 and 2,346 busy replies | Only a wait that began after the last change counts: none |
+| A queue was excused while it was still growing | 5.4 s of queue, after capacity fell tenfold | The comparison starts where the growth stops: 0.08 s |
+
+The opposite fault showed on a saturated test machine: behind a guard that others kept busy, the limit
+went from 1,024 to 19 and was never restored, because one better round ended each experiment. In the
+simulation, with a guard delay that wanders between 40 and 280 ms, joins in 5 s of 4,500 offered:
+
+| Rule | Joins |
+|---|---|
+| As it was (six seeds) | 157 to 4,489 |
+| Count less of the delay once throughput is under half of its recent best (two seeds, dropped) | 655, 1,163, and steady delays were no longer excused |
+| The experiment goes on until a round is clear, and compares in proportion to the load (six seeds, kept) | 1,395 to 4,537 |
+
+## Who has to pay
+
+A point used to shed the unpaid after 0.5 s whenever the host said full. A host also says so while it
+clears the backlog of a sudden crowd, so a crowd that fitted solved puzzles to change its own order.
+Now the unpaid are shed early only while more arrive than are accepted.
+
+A crowd that does *not* fit still bids itself up until enough give up, at 7.5 s. We found no way out
+that keeps the defence: to a point, an honest visitor outbidding another looks just like one outbidding
+a flooder. On one test machine those puzzles also slow the relays, and goodput fell to about half of
+capacity or less. We had guessed that hedges made the host join twice. They hardly do: in one such run
+it joined 8,606 times for about 8,590 visits served.
+
+## What was lost when a relay died
+
+With a point's relay killed, 129 to 327 of 25,000 introductions ended on a closed circuit. The load
+tool now names each cause and sends the introduction again, as a client does. In a run of 12,507, 69
+tries never reached a point, 21 lost their rendezvous circuit, and none was lost after a point had it.
+68 of the 90 were aimed at the dead relay. No design can answer those, since they reach nobody.
+
+One loss was needless, and was found by reading. If a point died just after passing a hello on, the
+client gave up a rendezvous that the host was already joining. It now waits for the greeting.
+
+The tool had a fault too. One broken path made it rest a good point, and with all three resting it
+sent everything to the dead one: 4,623 repeats, and then a burst that took the honest p99 to 2.3 s.
 
 ## What limits a crowd
 
-The goals of 100,000 visits a minute on one core and 240,000 on four are missed; `docs/flood.md` has
-the runs. A profile of the host's core, saturated by joins:
+`docs/flood.md` has the runs. A host saturated by whole visits, on the faster of our two processors,
+spends about 630 µs on each:
 
 | | Share |
 |---|---|
-| X25519 agreements (OpenSSL's ladder) | 60% |
-| Key pairs (libsodium's table) | 16% |
-| `malloc` | 2% |
-| SHA-256 | 1.4% |
-| Everything else, of which nothing reaches 1% | 20% |
+| X25519: nine agreements and five key pairs (see `handshakes.md`) | 60% |
+| The kernel, most of it for the backend's TCP connection | 14% |
+| The C library, nearly all `malloc` | 7% |
+| Our own code and the ciphers, of which nothing reaches 1.5% | 19% |
 
-A join took about 0.8 ms on that machine with its other cores busy, so the curve alone uses the whole
-0.6 ms that the goal allows. Four hops and the end-to-end handshake take ten agreements and five key
-pairs, and nothing in admission can change that. What could:
+The same visit took 800 to 930 µs while other work filled the machine, since virtual CPUs share cores.
+Turning off glibc's fast bins gained nothing, and nor did huge pages. mimalloc with large pages saved
+6% at saturation, in one run. It would change every role's memory, and is the next thing to try.
 
-- Eight agreements at once with AVX-512, since a busy host always has eight waiting. We found no such
-  library in Debian 12, and do not write curve arithmetic.
-- No static agreement with the guard, whose link has already proved who it is. That is one agreement
-  of ten, and would help the guard too. It changes the circuit protocol, and was not tried.
+With several cores the curve moves to other threads, and the other 40% stays on the loop: 435 µs a
+visit at 1,160 a second on a busy machine, and at best about 260. The goal of 4,000 a second leaves
+250. The loop used to keep a quarter of its time for the curve even then, and now keeps none. Going
+further needs several loops with sessions shared out among them, which we did not build: a hello
+names the session that it resumes only once it is opened, and status, revoking and draining would all
+have to cross threads.
 
-Four cores cannot be judged on one machine. At 4,000 a second the other 28 CPUs were full while the
-host used 0.11 of a core. The guard is the next limit: its one thread used about 0.4 of a core at
-1,250 joins a second, with its share of the flood.
-
-Past capacity, fewer visits finish than the host could serve: 920 a second at an offer of 1,450, and
-490 at 1,667. We did not separate the causes. Visitors' puzzles fill every idle CPU of the test
-machine, and a visitor that has waited 2 s introduces itself at a second point, so the host may join
-both. Running the solvers under `SCHED_IDLE` in place of nice 19 did not end it, and was taken back;
-the flood figures were measured while it was in. On a shared machine a crowd of 834 a second still
-falls to about 200, with the host at a third of a core and no CPU left idle. Our guess is that the
-puzzles and retries slow the guard, which keeps the host full. So the collapse on a starved machine is
-not cured. It needs a run with the clients on machines of their own.
+The test network spent 16 ms on a visit, 3.8 of them in the delay proxy and the backend. The proxy now
+works once a millisecond, which made those about 2.3 and a calm visit 0.05 s slower. Relays and
+clients take about 7 ms at 1,500 visits a second, so 4,000 would fill 28 cores even if none were
+shared. Running light cases side by side, on CPUs of their own, starved them all, and was taken back.
 
 ## The point sets the price
 

@@ -33,10 +33,16 @@ It held 39.6 MB against 7.9 MB with one service, or 16 KB each (one run, on a lo
 
 A hello must be remembered for as long as its key is accepted, since it carries no time (which would
 show the client's clock). A Bloom filter would be smaller, but its false positives are silent drops.
-An open table of 64-bit keyed hashes is exact for all practical purposes, and 4 MiB holds 393,216.
+An open table of 64-bit keyed hashes is exact for all practical purposes, and 512 KiB holds 49,152.
 At two thirds the host registers a new key at the *same* relay, because a flood must not be a way to
 force new relays, and serves the old one until it is full. Keys are never stored, so losing the
 memory loses the key.
+
+The table was first eight times as large. With seven points and seven retired keys that is 56 MiB for
+one service, reached after an hour of flood, so no test ever saw memory level off. Shorter marks would
+drop one honest hello in 50,000 in silence. The price of the smaller table is a new descriptor about
+every four minutes under 50,000 introductions a minute, and one more lookup for a visitor whose copy
+is two such changes old.
 
 ## Watching a backend
 
