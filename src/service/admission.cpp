@@ -29,6 +29,7 @@ Admission::Lane::~Lane() {
 void Admission::Lane::push(puzzle::Effort effort, Turn turn) {
   if (entries_.empty()) place_ = admission_.rota_.insert(admission_.rota_.end(), this);
   entries_.emplace(effort, Entry{admission_.scheduler_.now(), std::move(turn)});
+  admission_.capacity_.arrived(admission_.scheduler_.now());
   admission_.start_soon();
 }
 

@@ -16,6 +16,13 @@ constexpr double kSevereStrain = 2;
 constexpr Duration kSaturatedFor = 3s;
 // A pool goes on building stems for the load that it last saw, so a cut takes time to tell.
 constexpr Duration kLeastRetreat = 2s;
+// A delay that came with no rise in the load is most likely other people's. Turning visitors away
+// would then do more harm than it does, so it has to be this long.
+constexpr Duration kDelayWithNoCrowd = 750ms;
+constexpr Duration kRecently = 1s;
+constexpr Duration kUsually = 30s;
+// Arrivals a second that chance alone may add.
+constexpr double kChance = 10;
 // An excuse fades, so that a mistaken one does no lasting harm.
 constexpr Duration kExcuseMemory = 60s;
 
@@ -55,6 +62,15 @@ bool Capacity::saturated(Time now) const {
 // One that finds no stem crosses the guard four times.
 Duration Capacity::longest_hold() const { return std::max<Duration>(1s, 4 * join_); }
 
+void Capacity::arrived(Time now) {
+  const double gap = in_seconds(now - std::exchange(last_arrival_, now).value_or(now));
+  const auto follow = [gap](double& rate, Duration memory, int count) {
+    rate = rate * std::exp(-gap / in_seconds(memory)) + count / in_seconds(memory);
+  };
+  follow(recent_rate_, kRecently, 1);
+  follow(easy_rate_, kUsually, saturated(now) ? 0 : 1);
+}
+
 void Capacity::record(Gauge& gauge, Time now, Duration elapsed) {
   if (now - elapsed >= drained_) gauge.record(now, elapsed);
 }
@@ -93,7 +109,9 @@ void Capacity::review(Time now) {
   const Gauge& worst = *std::ranges::max_element(gauges_, {}, &Gauge::strain);
   const double strain = worst.strain();
   const bool loaded = round_->held_back || 2 * round_->most_running >= limit();
-  const bool strained = strain > 1 && loaded;
+  const bool crowd = saturated(now) || recent_rate_ > 2 * easy_rate_ + kChance;
+  const bool strained =
+      strain > 1 && loaded && (crowd || scaled(worst.allowance(), strain) > kDelayWithNoCrowd);
   // A sudden crowd's first stems are a queue that goes by itself, so a mild strain has to last.
   const bool lasting = std::exchange(strained_, strained) || strain > kSevereStrain;
   if (strained && lasting) {

@@ -29,6 +29,8 @@ class Capacity {
   void reached_guard(Colour colour, Time now, Duration elapsed);
   // Its second hop took that much longer than a first.
   void reached_vanguard(Time now, Duration further);
+  // An introduction has come, whether or not it can be started.
+  void arrived(Time now);
   // Whether all that waited have been started, and if not, whether it was the limit that stopped
   // it.
   enum class Backlog : std::uint8_t { kUnknown, kCleared, kHeldBack, kNoTime };
@@ -93,6 +95,10 @@ class Capacity {
   std::optional<Round> round_;
   std::optional<Retreat> retreat_;
   std::optional<Time> slowed_;
+  // Arrivals a second: lately, and over a longer time while the host had room for them.
+  double recent_rate_ = 0;
+  double easy_rate_ = 0;
+  std::optional<Time> last_arrival_;
   // In the last round.
   bool strained_ = false;
   // Steps that began before this say nothing of the present limit.

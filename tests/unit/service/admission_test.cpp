@@ -133,6 +133,21 @@ TEST_P(AdmissionTest, AGuardThatOthersKeepBusyDoesNotTalkTheHostDownToNothing) {
   EXPECT_GE(service_.joins - before, 5U * 150);
 }
 
+TEST_P(AdmissionTest, WithNoCrowdOtherPeoplesDelayTurnsNobodyAway) {
+  set_capacity(1000);
+  std::vector<FakeService*> others;
+  for (int i = 0; i < 30; ++i) others.push_back(&world_.add_service());
+  world_.clock.advance(5s);
+  for (FakeService* other : others) world_.offer(*other, honest_, kHonest, 5, 65s);
+  world_.clock.advance(40s);
+  for (int step = 0; step < 50; ++step) {
+    world_.guard_delay = world_.random.between(100ms, 500ms);
+    world_.clock.advance(500ms);
+  }
+  EXPECT_GT(honest_.accepted, 9000U);
+  EXPECT_EQ(honest_.busy, 0U);
+}
+
 TEST_P(AdmissionTest, AFloodDoesNotBurySlowVanguards) {
   world_.relay_cost = 5ms;
   world_.offer(service_, flood_, kFlood, 1000, 30s);
