@@ -173,14 +173,21 @@ class Machine:
         )
         await self._start_flood()
         address = json.loads(await self._ask_status(host))["services"][0]["address"]
-        moved, since = await bytes_moved(idle), time.time()
         async with asyncio.TaskGroup() as group:
+            group.create_task(self._watch_idle(idle))
             for due in range(math.ceil(time.time()), plan.end, 2):
                 await sleep_until(due + random.random())
                 group.create_task(self._curl(socks, address, page))
-        self._note(
-            idle_bytes_a_second=round((await bytes_moved(idle) - moved) / (time.time() - since))
-        )
+
+    async def _watch_idle(self, idle: Process) -> None:
+        """It looks each minute, since a connection that closes takes its count with it."""
+        first, since = await bytes_moved(idle), time.time()
+        latest = dict(first)
+        while (left := self._plan.end - time.time()) > 0:
+            await asyncio.sleep(min(left, 6 * SLICE))
+            latest |= await bytes_moved(idle)
+        moved = sum(latest.values()) - sum(first.values())
+        self._note(idle_bytes_a_second=round(moved / (time.time() - since)))
 
     async def _start_flood(self) -> None:
         plan = self._plan

@@ -46,11 +46,14 @@ async def sleep_until(moment: float) -> None:
     await asyncio.sleep(moment - time.time())
 
 
-async def bytes_moved(process: Process) -> int:
-    """Both ways, on the TCP connections that it has open now."""
+async def bytes_moved(process: Process) -> dict[str, int]:
+    """Both ways, on each TCP connection that it has open now."""
     lines = (await output_of("ss", "-tinpHO")).decode().splitlines()
-    own = " ".join(line for line in lines if f"pid={process.child.pid}," in line)
-    return sum(map(int, re.findall(r"bytes_(?:sent|received):(\d+)", own)))
+    return {
+        line.split()[3]: sum(map(int, re.findall(r"bytes_(?:sent|received):(\d+)", line)))
+        for line in lines
+        if f"pid={process.child.pid}," in line
+    }
 
 
 class Processes:
