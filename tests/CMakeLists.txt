@@ -27,3 +27,10 @@ add_library(fuzz_sources OBJECT EXCLUDE_FROM_ALL ${sources})
 target_include_directories(fuzz_sources PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
 target_compile_options(fuzz_sources PRIVATE -fno-access-control)
 target_link_libraries(fuzz_sources PRIVATE cli)
+
+# With the include path of `session`, a layer below it is found and one beside it is not.
+set(include_from_session ${CMAKE_CXX_COMPILER} -std=c++20 -xc++ -E /dev/null -o /dev/null
+    "-I$<JOIN:$<TARGET_PROPERTY:session,INCLUDE_DIRECTORIES>,$<SEMICOLON>-I>" -include)
+add_test(NAME layer_below COMMAND ${include_from_session} link/loop.h COMMAND_EXPAND_LISTS)
+add_test(NAME layer_beside COMMAND ${include_from_session} directory/store.h COMMAND_EXPAND_LISTS)
+set_tests_properties(layer_beside PROPERTIES WILL_FAIL ON)

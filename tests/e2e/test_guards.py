@@ -1,39 +1,29 @@
 """A node keeps its guards: across restarts, and after one has been away."""
 
-import subprocess
-
 from harness import eventually
 
 SOURCE = "127.203.0.9"
-
-
-def neighbours(network, source=SOURCE):
-    """The relays that have a link from that address."""
-    command = ["ss", "-Htn", "state", "established", "src", source]
-    lines = subprocess.check_output(command, text=True).splitlines()
-    ports = {int(line.split()[-1].rpartition(":")[2]) for line in lines}
-    return {relay.name for relay in network.relays() if relay.port in ports}
 
 
 def test_guards_outlive_a_restart_and_their_own_absence(lab):
     network = lab.network(relays=24)
     host = lab.host(network, {80: lab.site({"/": b"hello"})})
     client = lab.client(network, "--source", SOURCE)
-    guards = neighbours(network)
+    guards = network.neighbours(SOURCE)
     assert len(guards) == 2
 
     client.kill()
     client.start()
     client.wait_until_ready()
-    assert neighbours(network) == guards
+    assert network.neighbours(SOURCE) == guards
 
     away = [network.node(name) for name in guards]
     network.kill(*away)
     assert client.get(host.address) == b"hello"
-    assert neighbours(network) and not neighbours(network) & guards
+    assert network.neighbours(SOURCE) and not network.neighbours(SOURCE) & guards
 
     network.start(*away)
-    eventually(lambda: guards <= neighbours(network), "the client to go back to its guards")
+    eventually(lambda: guards <= network.neighbours(SOURCE), "the client to go back to its guards")
 
 
 def test_a_host_with_a_pinned_third_hop_can_be_visited(lab, network, client):
@@ -47,15 +37,15 @@ def test_a_host_notices_the_silence_of_a_standby_that_still_carries_its_points(l
     source = "127.203.0.10"
     host = lab.host(network, {80: lab.site({"/": b"hello"})}, "--source", source)
     address = host.address
-    first = neighbours(network, source)
+    first = network.neighbours(source)
     away = [network.node(name) for name in first]
     network.kill(*away)
     client = lab.client(network)
     assert client.get(address) == b"hello"
-    standbys = neighbours(network, source)
+    standbys = network.neighbours(source)
 
     network.start(*away)
-    eventually(lambda: first <= neighbours(network, source), "the host to go back to its guards")
+    eventually(lambda: first <= network.neighbours(source), "the host to go back to its guards")
     eventually(lambda: all(node.status()["listed"] for node in away), "their listing")
     network.pause(*(network.node(name) for name in standbys))
     eventually(lambda: "error" not in client.ask("check", address), "a new visit to succeed")

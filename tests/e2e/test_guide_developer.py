@@ -49,8 +49,7 @@ def test_the_developer_guide(lab, network, client):
     guide = Guide("developer.md", folder, words)
     # The harness adds the same --state.
     flags = [word for word in shlex.split(guide.take(""))[1:] if "state" not in word]
-    host = Host(folder, [*flags, "--network", network.file])
-    lab.callback(host.close)
+    host = lab.own(Host(folder, [*flags, "--network", network.file]))
     eventually(lambda: host.status().get("healthy"))
 
     lab.callback(Backend(Site({"/": b"wiki"}), folder / "wiki.sock").stop)

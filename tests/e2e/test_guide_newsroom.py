@@ -48,9 +48,7 @@ class Newsroom:
         self.inbox = root / "srv/tips/inbox"
 
     def serve(self, section, folder):
-        host = Host(folder, shlex.split(self.guide.take(section))[1:])
-        self.lab.callback(host.close)
-        return host
+        return self.lab.own(Host(folder, shlex.split(self.guide.take(section))[1:]))
 
     def website(self):
         site = self.guide.write("The website")

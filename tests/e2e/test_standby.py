@@ -4,13 +4,7 @@ import shutil
 import signal
 
 import pytest
-from harness import Host, SocksError, echo, eventually, read_exactly, run
-
-FAKETIME = {
-    "LD_PRELOAD": "/usr/$LIB/faketime/libfaketime.so.1",
-    # The allocator would read the clock while faketime starts.
-    "ASAN_OPTIONS": "allocator_release_to_os_interval_ms=-1",
-}
+from harness import Host, SocksError, echo, eventually, read_exactly, run, wrong_by
 
 
 def saying(lab, word):
@@ -22,9 +16,7 @@ def host_with(lab, network, keys, word, *flags, **more):
     folder = lab.folder("host")
     shutil.copytree(keys, folder / "state/keys")
     port = f"--port=80={saying(lab, word).target}"
-    host = Host(folder, ["serve", "--network", network.file, port, *flags], **more)
-    lab.callback(host.close)
-    return host
+    return lab.own(Host(folder, ["serve", "--network", network.file, port, *flags], **more))
 
 
 def service(host):
@@ -119,7 +111,7 @@ def test_a_standby_does_not_wait_for_a_draining_host(lab, network, client, vault
 def test_signing_keys_warn_run_out_and_are_renewed(lab, network, client, vault, address):
     def made_ago(days):
         folder = lab.folder("keys")
-        sign(vault, network, folder, "90d", env={**FAKETIME, "FAKETIME": f"-{days}d"})
+        sign(vault, network, folder, "90d", env=wrong_by(-days * 86400))
         return folder
 
     def install(folder):

@@ -1,27 +1,13 @@
-"""Rollovers and wrong wall clocks. Monotonic clocks are left alone, as a wrong date leaves them."""
+"""Rollovers and wrong wall clocks."""
 
-import os
-import subprocess
 import time
 
 import pytest
-from harness import eventually
+from harness import eventually, wrong_by
 
 PAGE = {"/": b"hello"}
 PERIOD = 60
 DAY = 86400
-
-
-def wrong_by(seconds):
-    """faketime's settings without its wrapper process, which would take the test's signals."""
-    library = subprocess.check_output("faketime -m now printenv LD_PRELOAD".split(), text=True)
-    return {
-        "LD_PRELOAD": library.strip(),
-        "FAKETIME": f"{seconds:+d}",
-        "FAKETIME_DONT_FAKE_MONOTONIC": "1",
-        # The allocator would read the clock while faketime starts.
-        "ASAN_OPTIONS": os.getenv("ASAN_OPTIONS", "") + ":allocator_release_to_os_interval_ms=-1",
-    }
 
 
 def visit_until(end, clients, addresses):

@@ -1,6 +1,7 @@
 """Real networks, daemons and backends for tests. Start at `Lab`; conftest.py has the fixtures."""
 
 from .backends import Backend, Site, echo
+from .clocks import wrong_by
 from .daemons import Client, Daemon, Host
 from .lab import Lab
 from .program import BINARY, PATIENCE, ask, eventually, resident_mib, run
@@ -26,4 +27,5 @@ __all__ = [
     "read_exactly",
     "resident_mib",
     "run",
+    "wrong_by",
 ]

@@ -65,13 +65,13 @@ class Lab(ExitStack):
     def daemon(
         self, command: str, *flags: object, folder: Path | None = None, **more: Any
     ) -> Daemon:
-        return self._own(Daemon(folder or self.folder(command), [command, *flags], **more))
+        return self.own(Daemon(folder or self.folder(command), [command, *flags], **more))
 
     def host(self, network: Network, ports: Ports, *flags: object, **more: Any) -> Host:
         """One service. Reading `address` waits until it is reachable."""
         pairs = [f"--port={port}={_target(backend)}" for port, backend in ports.items()]
         arguments = ["serve", "--network", network.file, *pairs, *flags]
-        return self._own(Host(self.folder("host"), arguments, **more))
+        return self.own(Host(self.folder("host"), arguments, **more))
 
     def host_many(
         self, network: Network, services: Mapping[str, Ports], *flags: object, **more: Any
@@ -80,17 +80,18 @@ class Lab(ExitStack):
         config = self.folder("host") / "host.toml"
         config.write_text("".join(_service_table(*service) for service in services.items()))
         arguments = ["serve", "--network", network.file, "--config", config, *flags]
-        return self._own(Host(config.parent, arguments, **more))
+        return self.own(Host(config.parent, arguments, **more))
 
     def client(self, network: Network, *flags: object, wait: bool = True, **more: Any) -> Client:
         arguments = ["client", "--network", network.file, *flags]
         port = self.port(2)
-        client = self._own(Client(self.folder("client"), arguments, port, **more))
+        client = self.own(Client(self.folder("client"), arguments, port, **more))
         if wait:
             client.wait_until_ready()
         return client
 
-    def _own(self, daemon: SomeDaemon) -> SomeDaemon:
+    def own(self, daemon: SomeDaemon) -> SomeDaemon:
+        """Takes over a daemon that was started directly."""
         self.callback(daemon.close)
         return daemon
 

@@ -4,6 +4,8 @@ import json
 import os
 import shutil
 import signal
+import subprocess
+from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -60,6 +62,13 @@ class Network:
     def node(self, name_or_id: str) -> Node:
         (node,) = [node for node in self.nodes() if name_or_id in (node.name, node.id)]
         return node
+
+    def neighbours(self, source: str, prefix: Sequence[str] = ()) -> set[str]:
+        """The names of the relays that have a link from that IP address."""
+        command = [*prefix, "ss", "-Htn", "state", "established", "src", source]
+        lines = subprocess.check_output(command, text=True).splitlines()
+        ports = {int(line.split()[-1].rpartition(":")[2]) for line in lines}
+        return {relay.name for relay in self.relays() if relay.port in ports}
 
     def signal(self, number: int, *nodes: Node) -> None:
         """Signal those of the nodes that are up, as nearly at once as can be."""

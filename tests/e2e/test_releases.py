@@ -1,0 +1,62 @@
+"""The state that each release stored still works. record_release.py makes the archives.
+
+Most stored files are made anew when they cannot be read, so each check is one that only the old
+contents can pass.
+"""
+
+import json
+from pathlib import Path
+
+import pytest
+from harness import eventually, run
+from harness.release import Release
+
+ARCHIVES = Path(__file__).parent / "releases"
+
+
+@pytest.fixture(params=sorted(ARCHIVES.iterdir()), ids=lambda archive: archive.name)
+def release(lab, request):
+    stored = Release(lab)
+    stored.unpack(request.param)
+    return stored
+
+
+def test_a_relay_alone_has_its_id_roster_handshake_key_and_descriptors(release):
+    name, count = max(release.facts["descriptors"].items(), key=lambda item: item[1])
+    relay = release.network.node(name)
+    handshake_keys = (relay.state / "handshake-keys").read_bytes()
+    files = set(relay.state.iterdir())
+    release.testnet("start", name)
+    status = relay.status()
+    assert status["id"] == relay.id and status["roster_height"] > 0
+    assert status["directory"]["descriptors"] == count > 0
+    release.network.down()
+    assert set(relay.state.iterdir()) == files
+    assert (relay.state / "handshake-keys").read_bytes() == handshake_keys
+
+
+def test_a_bare_quorum_of_authorities_has_its_roster_votes_and_motions(release):
+    quorum = release.network.authorities()[:3]
+    release.testnet("start", *(authority.name for authority in quorum))
+    status = json.loads(run("network", "status", "--json", "--state", quorum[0].state).stdout)
+    assert len(status["relays"]) == 12
+    assert status["waiting"] == [release.facts["motion"]]
+    # One that had lost its record of votes would wait for the fourth.
+    eventually(lambda: quorum[0].status()["height"] > status["height"] + 1, "new entries")
+
+
+def test_the_network_goes_on_with_its_descriptors_addresses_clients_and_guards(release):
+    facts = release.facts
+    release.up()
+    client = release.client()
+    client.wait_until_ready()
+    for name, address in facts["addresses"].items():
+        fetched = eventually(lambda: client.ask("fetch", address).get("digest"), "a quorum")
+        assert fetched == facts["digests"][name]
+
+    host = release.host()
+    for name, address in facts["addresses"].items():
+        assert host.address_of(name) == address
+        assert "error" not in client.ask("check", f"{address}:80")
+    for role, guards in facts["guards"].items():
+        eventually(lambda: set(guards) <= release.guards(role), f"the {role}'s guards")
