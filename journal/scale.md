@@ -86,9 +86,52 @@ A pool that wanted more than 16 stems paused for 1 ms between turns, and the bac
 was set only if no pause was running. Failed uses counted as demand, so it always wanted more than 16.
 No automated test holds this yet, and what the clients still spend has not been profiled.
 
-## What is not solved
+## Real machines
 
-With too little CPU the network still collapses: see `docs/scale.md`. That run was made before the
-fix above, which may be part of it, since a starved relay looks like a silent one. It was not repeated.
-The likely remedy is for a relay whose loop is behind to refuse new circuits at once, before the
-handshake, so that those it has can finish.
+Each row is one run on virtual machines with a 50 ms round trip between them. Times are to the first
+byte. The network between these machines is a tunnel in user space, which costs each end about 60 µs a
+packet. Half of the packets are bare acknowledgements, because a circuit's answer comes later than TCP
+will wait. So more than half of each machine went to the network, and packets cost more than handshakes.
+
+| Commit | Size | Before the cut | After it |
+|---|---|---|---|
+| `d8016e8` | A tenth, with the whole flood, on 72 cores | Collapsed | |
+| `4f4d2e5` | A tenth of the nodes, 400 visits a second | Held | 5.5% cut off: 83.6% success in all, and no recovery |
+| `2bf007f` | 0.06 | Held | 96.6% in all, and 51 s to recover |
+| `95acb9c` | 0.06 | 100%, p99 1.05 s | 99.27% in all, p99 5.7 s, and 41 s to recover |
+| `6d90b99` | A tenth, on 34 workers | 100%, p99 1.14 s, CPU at 62% | 90.7% for about 90 s |
+
+Nothing that broke had shown on one machine.
+
+### Everyone heard of a roster entry at once
+
+Idle machines were a third busy, and the tunnels dropped 2.6% of packets. Every client waited at its
+guard for the next entry, so every entry was one burst of 150,000 answers. An idle client now rests
+between requests, for longer in a larger network (up to 20 s), and the answers spread out. Idle CPU fell
+from 33% to 14%.
+
+### The repair was the overload
+
+A cut of 5% takes a point from about one service in seven, and a pinned relay from many hosts. All were
+mended at once, with a new descriptor each: five times the usual CPU for ten seconds, just when visits
+needed their hedges. On one machine the relays went from 0.95 cores to 4.6.
+
+`DialPace` mends at once only what a visitor is waiting for, and spreads the rest over about a minute.
+The peak fell to 3.0 cores. Our first version counted a new point as one circuit, and so missed most
+of its cost, which is the publishing that follows. It now counts as six.
+
+### Hosts took the blame for other people's delay
+
+What was left of the surge made relays 100 to 300 ms late. A host finds its capacity from just that
+delay (`admission.md`), so hosts with no crowd at all cut their limit to 8 and said busy. Their visitors
+then solved puzzles, on the machines of the relays, which made the delay last.
+
+| A host may cut for a small delay only if | Result in the simulation |
+|---|---|
+| A point reports a queue | Fails a steady flood, in which the point sheds and has no queue |
+| That, or 16 unanswered at one point, or a credit cut to a quarter | The first cut came one round late, and the queue that it left was excused: 1.1 s of queue where 0.3 is allowed |
+| Its arrivals have doubled | A host that was held down saw few arrivals, and never ended its experiment |
+| That, or it is already full (kept) | All cases pass. With the delay wandering between 100 and 500 ms, nobody is told busy, where dozens were |
+
+The first two look for a crowd at the points. The last asks the real question, which is whether the
+host's own load changed when the delay did.
