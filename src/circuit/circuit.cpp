@@ -112,7 +112,7 @@ void Circuit::finish_step(Bytes reply) {
   if (link_was_open_ || !layers_.empty()) context_.pace.record(layers_.size(), taken);
   if (std::exchange(overdue_, false)) context_.hedges.regret(now);
   if (layers_.size() == 1) {
-    context_.survey.timed(path_[0], path_[1], taken, now);
+    survey().timed(path_[1], taken, now);
     context_.on_vanguard_timed(std::max(taken - context_.pace.usual(1), 0ns));
   }
   delay_past_guard_ = taken - context_.links.round_trip(path_[0]).value_or(0s);
@@ -180,7 +180,7 @@ void Circuit::receive(CellBody body) {
 
   auto answer = wire::decode<wire::Extended>(message);
   if (answer && answer->tag == 0 && answer->reply) return finish_step(std::move(*answer->reply));
-  context_.survey.doubt(path_[layers_.size()], asked_at_, context_.loop.now());
+  survey().doubt(path_[layers_.size()], asked_at_, context_.loop.now());
   close();
 }
 
@@ -220,12 +220,12 @@ void Circuit::suspect() {
   if (strained()) return;
   const Time since = carries_payloads_ ? now - context_.pace.patience(1) : asked_at_;
   const std::size_t reached = std::min(layers_.size() + 1, path_.size());
-  for (std::size_t hop = 1; hop < reached; ++hop) context_.survey.doubt(path_[hop], since, now);
+  for (std::size_t hop = 1; hop < reached; ++hop) survey().doubt(path_[hop], since, now);
 }
 
 void Circuit::vouch() {
   const Time now = context_.loop.now();
-  for (std::size_t hop = 1; hop < layers_.size(); ++hop) context_.survey.heard(path_[hop], now);
+  for (std::size_t hop = 1; hop < layers_.size(); ++hop) survey().heard(path_[hop], now);
 }
 
 Duration Circuit::patience(std::size_t more_hops) const {

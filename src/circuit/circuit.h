@@ -21,7 +21,8 @@ struct CircuitContext {
   Links& links;
   Workers& workers;
   Pace pace;
-  Survey survey;
+  // By guard, since the far side can cause a doubt, and another guard must not see what follows.
+  std::map<NodeId, Survey> surveys;
   Sieve sieve;
   HedgeBudget hedges;
   Strain strain;
@@ -87,6 +88,7 @@ class Circuit final : Channel::Owner {
 
   // The owner has waited too long for something: check the guard, and prefer other relays next.
   void suspect();
+  Survey& survey() const { return context_.surveys[guard_.id]; }
   // See Strain.
   bool strained() const {
     return !path_.empty() && context_.strain.behind(path_[0], context_.loop.now());

@@ -19,6 +19,7 @@ constexpr std::array kColours{Colour::kAmber, Colour::kBlue};
 constexpr Duration kBusyHeartbeat = 500ms;
 constexpr Duration kHeartbeat = 5s;
 constexpr Duration kBusyFor = 30s;
+constexpr Duration kTick = 5s;
 // A tick that comes this late means that the machine slept.
 constexpr Duration kSleep = 30s;
 
@@ -54,6 +55,9 @@ Origin::Origin(Loop& loop, Options options)
   subscription_ = roster_.subscribe([this] { review(); });
   loop_.defer(lifetime_.guard([this] { review(); }));
   tick();
+  for (const Colour colour : kColours) {
+    if (host) beat(colour);
+  }
 }
 
 void Origin::add_pool(std::list<StemPool>& pools, Colour colour, std::size_t least,
@@ -71,7 +75,7 @@ void Origin::add_pool(std::list<StemPool>& pools, Colour colour, std::size_t lea
 Stem Origin::build(Colour colour, bool to_rendezvous) {
   const RelayInfo* guard = guards_.current(colour);
   if (guard == nullptr || pins_unsaved_) return {};
-  const Survey& survey = context_.survey;
+  const Survey& survey = context_.surveys[guard->id];
   const Time now = loop_.now();
   PathPicker picker{*roster_.current(), pins_, random_,
                     [&](const RelayInfo& relay) { return survey.doubted(relay.id, now); }};
@@ -96,7 +100,8 @@ bool Origin::is_sound(Colour colour, bool to_rendezvous, const Circuit& circuit)
   return guard != nullptr && guard->id == path[0] && pins_.vanguards.contains(path[1]) &&
          !(to_rendezvous && pins_.vanguards.contains(path.back())) &&
          std::all_of(path.begin() + 1, path.end(), [&](const NodeId& relay) {
-           return roster_->up(relay) && !context_.survey.doubted_since(relay, circuit.started_at());
+           return roster_->up(relay) &&
+                  !circuit.survey().doubted_since(relay, circuit.started_at());
          });
 }
 
@@ -139,25 +144,36 @@ void Origin::save_pins() {
 
 void Origin::tick() {
   const Time now = loop_.now();
-  const bool host = options_.kind == Kind::kHost;
-  const Duration pause = host && now < last_taken_ + kBusyFor ? kBusyHeartbeat : kHeartbeat;
   const bool slept = last_tick_ && now > *last_tick_ + kSleep;
   last_tick_ = now;
-  tick_.start(random_.between(pause * 3 / 4, pause * 5 / 4), [this] { tick(); });
-  context_.survey.forget_old(now);
-  if (slept) {
-    for (auto* pools : {&stems_, &rendezvous_}) {
-      for (StemPool& pool : *pools) pool.review(true);
-    }
-    follower_->refresh();
+  tick_.start(kTick, [this] { tick(); });
+  for (auto& [guard, survey] : context_.surveys) survey.forget_old(now);
+  if (!slept) return;
+  for (auto* pools : {&stems_, &rendezvous_}) {
+    for (StemPool& pool : *pools) pool.review(true);
   }
-  if (!host && !slept) return;
+  follower_->refresh();
+  for (const Colour colour : kColours) check_quiet_guards(colour, 0s);
+}
+
+void Origin::beat(Colour colour) {
+  Heartbeat& heartbeat = of_colour(heartbeats_, colour);
+  const Duration pause =
+      loop_.now() < heartbeat.last_taken + kBusyFor ? kBusyHeartbeat : kHeartbeat;
+  heartbeat.timer.start(random_.between(pause * 3 / 4, pause * 5 / 4), [=, this] { beat(colour); });
+  check_quiet_guards(colour, pause / 2);
+}
+
+void Origin::check_quiet_guards(Colour colour, Duration quiet) {
   std::set<NodeId> watched;
-  for (const Peer& guard : guard_peers()) watched.insert(guard.id);
+  if (const RelayInfo* guard = guards_.current(colour)) watched.insert(guard->id);
   // A standby keeps the points that it took on, even after the first guard is back.
   for (const Circuit* circuit : context_.followers) watched.insert(circuit->path()[0]);
   for (const NodeId& guard : watched) {
-    if (links_.quiet_for(guard).value_or(pause) > pause / 2) guards_.check(guard);
+    if (pins_.guards_of(colour).contains(guard) &&
+        links_.quiet_for(guard).value_or(Duration::max()) > quiet) {
+      guards_.check(guard);
+    }
   }
 }
 
@@ -175,7 +191,7 @@ std::optional<std::string> Origin::trouble() const {
     if (guards_.none_answers(colour)) {
       return fmt::format("no {} guard answers; check this machine's connection", name_of(colour));
     }
-    if (!pool_of(stems_, colour).works()) return "no circuit could be built yet";
+    if (!of_colour(stems_, colour).works()) return "no circuit could be built yet";
   }
   return std::nullopt;
 }
@@ -198,8 +214,8 @@ Json Origin::status() const {
 }
 
 std::unique_ptr<Circuit> Origin::stem(Colour colour, const NodeId& unwanted_end) {
-  last_taken_ = loop_.now();
-  Stem taken = pool_of(stems_, colour).take(unwanted_end);
+  of_colour(heartbeats_, colour).last_taken = loop_.now();
+  Stem taken = of_colour(stems_, colour).take(unwanted_end);
   if (!taken.circuit) return Circuit::failed(context_);
   taken.circuit->follow_guard();
   return std::move(taken.circuit);
@@ -214,7 +230,7 @@ std::unique_ptr<Circuit> Origin::connect(Colour colour, const NodeId& last, wire
   // These wait in silence, so one frozen vanguard must not take all of a service's points.
   const bool to_point =
       options_.kind == Kind::kHost && std::holds_alternative<wire::ToIntroPoint>(request);
-  if (to_point) pool_of(stems_, colour).avoid_once(last_point_vanguard_);
+  if (to_point) of_colour(stems_, colour).avoid_once(last_point_vanguard_);
   auto circuit = stem(colour, last);
   if (circuit->path().empty()) return circuit;
   if (to_point) last_point_vanguard_ = circuit->path()[1];
@@ -223,7 +239,7 @@ std::unique_ptr<Circuit> Origin::connect(Colour colour, const NodeId& last, wire
 }
 
 Origin::Rendezvous Origin::rendezvous(Colour colour) {
-  Stem taken = pool_of(rendezvous_, colour).take();
+  Stem taken = of_colour(rendezvous_, colour).take();
   if (!taken.circuit) return {};
   taken.circuit->follow_guard();
   const NodeId relay = taken.circuit->last_hop();
@@ -238,8 +254,8 @@ bool Origin::may_hedge(Colour colour) {
 
 // A stem for the lookup, one for the introduction, and a rendezvous.
 bool Origin::can_begin_visit(Colour colour) {
-  const bool stems = pool_of(stems_, colour).can_supply(2);
-  return pool_of(rendezvous_, colour).can_supply(1) && stems;
+  const bool stems = of_colour(stems_, colour).can_supply(2);
+  return of_colour(rendezvous_, colour).can_supply(1) && stems;
 }
 
 std::unique_ptr<Courier> Origin::courier(Colour colour) {

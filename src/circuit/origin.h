@@ -76,16 +76,16 @@ class Origin {
   // Whether a new visit may begin now. After a refusal it must wait until its circuits are ready.
   [[nodiscard]] bool can_begin_visit(Colour colour);
   // Whether relays have just refused its stems, and it has not yet made up for them.
-  bool overloaded(Colour colour) const { return pool_of(stems_, colour).is_short(); }
+  bool overloaded(Colour colour) const { return of_colour(stems_, colour).is_short(); }
 
   std::uint64_t stems_started() const { return stems_started_; }
   // Stems that are ready now.
-  std::size_t ready_stems(Colour colour) const { return pool_of(stems_, colour).ready(); }
+  std::size_t ready_stems(Colour colour) const { return of_colour(stems_, colour).ready(); }
 
  private:
-  template <class Pools>
-  static auto pool_of(Pools& pools, Colour colour) -> decltype(pools.front()) {
-    return colour == Colour::kAmber ? pools.front() : pools.back();
+  template <class Pair>
+  static auto of_colour(Pair& pair, Colour colour) -> decltype(pair.front()) {
+    return colour == Colour::kAmber ? pair.front() : pair.back();
   }
   void add_pool(std::list<StemPool>& pools, Colour colour, std::size_t least, bool to_rendezvous);
   Stem build(Colour colour, bool to_rendezvous);
@@ -95,6 +95,8 @@ class Origin {
   void review();
   void save_pins();
   void tick();
+  void beat(Colour colour);
+  void check_quiet_guards(Colour colour, Duration quiet);
   void check_ready();
 
   Loop& loop_;
@@ -114,7 +116,12 @@ class Origin {
   RosterView::Subscription subscription_;
   bool ready_ = false;
   std::uint64_t stems_started_ = 0;
-  Time last_taken_ = Time::min();
+  // A host's, for each colour: the other colour's guard must not learn when there are visitors.
+  struct Heartbeat {
+    Timer timer;
+    Time last_taken = Time::min();
+  };
+  std::array<Heartbeat, 2> heartbeats_{{{Timer(loop_)}, {Timer(loop_)}}};
   std::optional<Time> last_tick_;
   // Of the newest circuit to an introduction point.
   NodeId last_point_vanguard_;

@@ -18,8 +18,8 @@ bool is_unrelated(const RelayPath& path, const RelayInfo& relay) {
 bool PathPicker::is_quicker(const RelayPath& path, const RelayInfo& one,
                             const RelayInfo& other) const {
   if (!delay || path.size() != 1) return false;
-  const auto ones = delay(path[0]->id, one.id);
-  const auto others = delay(path[0]->id, other.id);
+  const auto ones = delay(one.id);
+  const auto others = delay(other.id);
   return ones && others && *ones + kNegligibleDelay < *others;
 }
 

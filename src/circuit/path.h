@@ -15,9 +15,9 @@ struct PathPicker {
   Random& random;
   // Relays to use only if there are no others.
   Roster::Filter doubted;
-  // The round trip to a vanguard through a guard, if it is known. The quickest of three drawn at
+  // The round trip to a vanguard, if it is known. The quickest of three drawn at
   // random is used, so a second always stays in use.
-  std::function<std::optional<Duration>(const NodeId& guard, const NodeId& vanguard)> delay;
+  std::function<std::optional<Duration>(const NodeId& vanguard)> delay;
 
   // Guard, vanguard, a pinned third hop if asked for, and middle.
   RelayPath stem(const RelayInfo& guard, bool pin_third_hop) const;

@@ -179,7 +179,7 @@ void StemPool::move(List::iterator entry, List& to) {
 
 void StemPool::finished(List::iterator entry) {
   failures_ = refusals_ = 0;
-  const bool spare = !ready_.empty() && !context_.survey.uneasy(context_.loop.now());
+  const bool spare = !ready_.empty() && !entry->stem.circuit->survey().uneasy(context_.loop.now());
   if (!context_.sieve.keeps(entry->stem.circuit->delay_past_guard(), spare)) {
     entry->list->erase(entry);
     return refill();

@@ -9,8 +9,9 @@
 
 namespace lh {
 
-// What this node's own circuits have lately shown of relays. A doubt only steers the choice among
-// relays that could have been picked anyway, and never changes the guards or vanguards.
+// What this node's circuits through one guard have lately shown of relays. A doubt only steers the
+// choice among relays that could have been picked anyway, and never changes the guards or
+// vanguards.
 class Survey {
  public:
   // A reply has come through the relay.
@@ -33,15 +34,15 @@ class Survey {
   // Relays may be failing, so paths should differ from each other more than they should be quick.
   bool uneasy(Time now) const { return last_doubt_ > now - kUnease; }
 
-  // A handshake with a vanguard, through that guard, took so long.
-  void timed(const NodeId& guard, const NodeId& vanguard, Duration taken, Time now) {
-    Timing& timing = timings_.try_emplace({guard, vanguard}, Timing{now}).first->second;
+  // A handshake with a vanguard took so long.
+  void timed(const NodeId& vanguard, Duration taken, Time now) {
+    Timing& timing = timings_.try_emplace(vanguard, Timing{now}).first->second;
     timing.least = std::min(timing.least, taken);
     ++timing.samples;
   }
   // Nothing until there have been two, since the first may have waited for a link.
-  std::optional<Duration> delay(const NodeId& guard, const NodeId& vanguard) const {
-    const auto found = timings_.find({guard, vanguard});
+  std::optional<Duration> delay(const NodeId& vanguard) const {
+    const auto found = timings_.find(vanguard);
     if (found == timings_.end() || found->second.samples < 2) return std::nullopt;
     return found->second.least;
   }
@@ -70,7 +71,7 @@ class Survey {
   };
   HashMap<NodeId, Note> notes_;
   Time last_doubt_ = Time::min();
-  std::map<std::pair<NodeId, NodeId>, Timing> timings_;
+  std::map<NodeId, Timing> timings_;
 };
 
 }  // namespace lh

@@ -78,9 +78,7 @@ TEST_F(PathTest, TheTwoQuickestVanguardsAreUsedUnlessAllAreAlike) {
   const auto uses = [&](Duration step) {
     const PathPicker picker{roster, pins_, random_,
                             [](const RelayInfo& /*relay*/) { return false; },
-                            [&](const NodeId& /*guard*/, const NodeId& vanguard) {
-                              return 50ms + rank(vanguard) * step;
-                            }};
+                            [&](const NodeId& vanguard) { return 50ms + rank(vanguard) * step; }};
     std::array<int, 4> counts{};
     for (int i = 0; i < 1000; ++i) ++counts.at(rank(picker.stem(guard, false).at(1)->id));
     return counts;

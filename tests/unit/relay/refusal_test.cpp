@@ -49,7 +49,7 @@ TEST_F(RefusalTest, APinnedHopThatRefusesIsAskedAgainWithTheSameHandshakeAndIsNo
     EXPECT_TRUE(answers(stem));
     ASSERT_EQ(refused_.size(), 2);
     EXPECT_EQ(refused_[0], refused_[1]);
-    EXPECT_FALSE(context_.survey.uneasy(loop_.now()));
+    EXPECT_FALSE(stem.circuit->survey().uneasy(loop_.now()));
   }
 }
 
@@ -61,7 +61,7 @@ TEST_F(RefusalTest, BehindAStrainedGuardSlownessCastsNoDoubt) {
     context_.strain = {};
     if (strain) context_.strain.hold(nodes_[0]->peer.id, loop_.now(), 1h);
     stem.circuit->suspect();
-    EXPECT_EQ(context_.survey.doubted(nodes_[3]->peer.id, loop_.now()), !strain);
+    EXPECT_EQ(stem.circuit->survey().doubted(nodes_[3]->peer.id, loop_.now()), !strain);
   }
 }
 

@@ -1,0 +1,101 @@
+// A host's guard of the other colour may be a visitor's guard too, so it must see nothing of a
+// visit.
+#include "circuit/origin.h"
+#include "feed/server.h"
+#include "support/test_network.h"
+#include "switchboards.h"
+
+namespace lh {
+namespace {
+
+// Stands before a guard, and counts how often its one caller speaks.
+class Tap {
+ public:
+  Tap(Loop& loop, const Endpoint& guard)
+      : listener_(loop, any_loopback_port(), [&loop, guard, this](std::unique_ptr<Socket> caller) {
+          caller_ = std::move(caller);
+          guard_ = Socket::connect(loop, guard, [this](std::error_code /*never*/) {
+            pass(*caller_, *guard_);
+            pass(*guard_, *caller_);
+          });
+        }) {}
+  Endpoint endpoint() const { return listener_.endpoint(); }
+  int heard = 0;
+
+ private:
+  void pass(Socket& from, Socket& to) {
+    from.when_readable([this, &from, &to] {
+      ByteArray<16384> buffer{};
+      const Transfer got = from.read(buffer);
+      if (got.status != Transfer::kDone) return;
+      if (&from == caller_.get()) ++heard;
+      EXPECT_EQ(to.write(ByteSpan(buffer).first(got.size)).size, got.size);
+      pass(from, to);
+    });
+  }
+
+  Listener listener_;
+  std::unique_ptr<Socket> caller_;
+  std::unique_ptr<Socket> guard_;
+};
+
+class ColoursTest : public SwitchboardTest {
+ protected:
+  ColoursTest() {
+    std::vector<wire::Change> changes;
+    for (const auto& node : nodes_) {
+      RelayInfo relay = draw_relay(random_);
+      relay.id = node->peer.id;
+      relay.handshake_key = node->keys.current();
+      relay.guard = changes.size() < 2;
+      relay.colour = changes.empty() ? Colour::kAmber : Colour::kBlue;
+      if (relay.guard) relay.addresses = {(changes.empty() ? amber_ : blue_).endpoint()};
+      changes.emplace_back(relay);
+    }
+    changes.emplace_back(wire::BeginDraw{{Calendar(Parameters()).period_at(loop_.wall())}});
+    changes.emplace_back(wire::EndDraw{});
+    view_.adopt(network_.extend(loop_.wall(), changes));
+    host_.emplace(loop_, Origin::Options{.kind = Origin::Kind::kHost,
+                                         .network = network_.file,
+                                         .chain = std::make_shared<Chain>(network_.chain)});
+    EXPECT_TRUE(run_until(loop_, [&] {
+      return host_->ready_stems(Colour::kAmber) >= 6 && host_->ready_stems(Colour::kBlue) >= 6;
+    }));
+    run_for(loop_, 1s);
+  }
+
+  Random random_{1};
+  TestNetwork network_{random_, 1, test_parameters(2, Parameters().period)};
+  RosterView view_{loop_, network_.file};
+  FeedServer feed_{loop_, nodes_[0]->links, view_};
+  Tap amber_{loop_, nodes_[0]->peer.addresses[0]};
+  Tap blue_{loop_, nodes_[1]->peer.addresses[0]};
+  std::optional<Origin> host_;
+};
+
+TEST_F(ColoursTest, AVisitQuickensOnlyItsOwnGuardsHeartbeat) {
+  const auto visit = host_->stem(Colour::kAmber);
+  run_for(loop_, 500ms);
+  const Time began = loop_.now();
+  amber_.heard = blue_.heard = 0;
+  ASSERT_TRUE(run_until(loop_, [&] { return amber_.heard >= 10; }));
+  EXPECT_LE(blue_.heard, 1 + (loop_.now() - began) / 3750ms);
+}
+
+TEST_F(ColoursTest, AVisitorWhoStallsCostsTheOtherGuardNoStem) {
+  const std::size_t before = host_->ready_stems(Colour::kBlue);
+  std::vector<std::unique_ptr<Circuit>> visits;
+  while (visits.size() < 6) {
+    visits.push_back(host_->stem(Colour::kAmber));
+    visits.back()->carry_payloads();
+  }
+  run_for(loop_, 2 * host_->patience(1));
+  for (const auto& visit : visits) visit->suspect();
+  // Each roster entry makes it review its pools.
+  view_.adopt(network_.extend(loop_.wall()));
+  ASSERT_TRUE(run_until(loop_, [&] { return host_->roster()->height() == 2; }));
+  EXPECT_GE(host_->ready_stems(Colour::kBlue), before);
+}
+
+}  // namespace
+}  // namespace lh
