@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is commit `2a90dc9a7f7dd44168ce2207c2ef6ecc6e9591d1`. On a fresh clone of it,
+`baseline` is commit `2a90dc9a7f7dd44168ce2207c2ef6ecc6e9591d1`. On a fresh clone of it,
 `scripts/demo --once` fetched a page through 24 relay processes, and `scripts/test` gave 447 passed,
 0 failed and 1 skipped. Later versions are measured against it, in `docs/performance.md`.
 
