@@ -36,6 +36,8 @@ class OcbKey final : public Key {
       require(gcry_cipher_authenticate(handle_, associated.data(), associated.size()) == 0);
     }
     require(gcry_cipher_final(handle_) == 0);
+    // The manual allows no overlap: work in place is asked for by giving no input.
+    if (in.data() == out.data()) in = {};
     require(function(handle_, out.data(), out.size(), in.data(), in.size()) == 0);
   }
 
