@@ -129,3 +129,70 @@ The first three had a failing test before their fix.
 - The link page says that a channel id is never used twice. A receiver checks only that it is not in use.
 - libsodium's check of a point was faulty before Debian's 1.0.18-1+deb12u1, and is linked statically.
   `RefusesAKeyWithAnyTorsion` is what would catch a build on an older one.
+
+# A third reading, of what speed and overload changed
+
+Also model-written, by a model that wrote none of the code. It read the changes to `src` from c4f4aea
+on against the protocol pages, and what the first reading had left out: the flag, configuration and
+network-file readers, and the `testnet`, `status` and `check` commands. It read libgcrypt 1.10's manual,
+and the source of its Argon2 and of OCB's nonce and associated data. For the other libraries it relied on
+the second reading.
+
+## Faults found
+
+**A host's guard of the other colour could see visits.** That guard is the one relay that may also be a
+visitor's guard, so this undid the point of colours. It is the first reading's first fault by two more
+roads, both found by asking of each member of `Origin`, "who can change this, and which guard sees it?"
+
+| Road | In `ColoursTest`, before the fix | Fix, in f55a030 |
+|---|---|---|
+| One heartbeat served both guards, and went from 5 s to 0.5 s for half a minute after any visit | 10 pings at the other guard, where 3 are allowed | A timer for each colour. One timer with two limits would still have shown its faster beat. |
+| A visitor who stops acknowledging casts doubt on its path, and the next roster entry dropped every stem through those relays | 3 to 5 of the other guard's 6 stems closed | Doubts are kept for each guard |
+
+Real processes showed it too. These are the TCP segments with data that a host sent in 30 s, by `ss`, in
+one run of each build:
+
+| | To its service's guard: idle, then a visit a second | To the other guard |
+|---|---|---|
+| Before | 6, 201 | 7, **56** |
+| After | 6, 220 | 8, **8** |
+
+The test that no relay is next to both ends never saw it, since it follows circuits and a ping has none.
+The price is that each colour must find a frozen relay for itself. The pace, the sieve and the hedge
+budget are still shared, but act only on a circuit that is being built anyway.
+
+| Smaller | Fix |
+|---|---|
+| OCB was given the same buffer as input and output. libgcrypt's manual forbids any overlap, and has another form for work in place. The bytes were right. | That form is used |
+| The visit page said that a fetch never returns an earlier period, and the directory page that it may | The code does as the directory page says |
+
+## Looked at, with nothing found
+
+- **NN on the first hop.** Its first message is readable, but holds only "position 0, forward". A relay takes
+  NN nowhere else, and no other role at position 0. A key of small order fails at the reply.
+- **The change to OCB.** Both ends count the same bytes, since a failure counts none. The new mode has a
+  new key, the old one is overwritten, and the nonce goes on. Setting a nonce clears all of libgcrypt's
+  state for the last message, also after a false tag.
+- **Reused places for expanded keys** are erased before they are kept, and are each thread's own. A key may
+  be freed on another thread than made it. Closing libgcrypt's handle erases it.
+- **The links' one buffer.** Only a flush writes, and it is always deferred, so never inside a read. What a
+  read leaves over is copied out. Every byte sent is written first, so no link gets another's leavings.
+  It does keep the last cells' plaintext until they are overwritten.
+- **Replay memories.** A place is always free, so a search ends. Marks are 64 keyed bits: a chance match
+  refuses a new request and never admits an old one. A hello's memory never forgets.
+- **Argon2id.** The four parameters are in the order that the source reads them, the password and salt
+  outlive the handle that points to them, and a failure counts as no work.
+- **Refusals.** The same `Create` goes again only to a pinned relay. A refusal from a relay that the other
+  side named strains nothing and marks no guard.
+- **The look in the last period** costs a visit no wrong answer: "not found" still needs a quorum in each
+  period that has not expired. It shows one relay a place on two rings, which the threat model now says.
+- **A full map and a failed sync** are handled as before, and so is SOCKS5.
+
+## Functions that no header declares
+
+Four remain: libsodium's table for public keys, and libipsec-mb's three for VAES. OpenSSL's went in
+e6106d4. We judge them sound. The archives are linked statically, so the code that was tested is the code
+that runs; a missing symbol fails the link; and tests compare each with a documented call. The weak spots
+are a build whose tests are not run, and a test machine without VAES. The documented ways cost
+[73 µs a visit](handshakes.md) and [3.5 MiB](cipher-library.md), so nothing was changed, but they were known
+only to the journal, and are now [in the manual](../docs/architecture.md#cryptographic-libraries).
