@@ -89,8 +89,8 @@ void StemCourier::receive(Routes::iterator route, ByteSpan message) {
   routes_.splice(routes_.begin(), routes_, route);
   routes_tried_ = 0;
   hedge_.stop();
-  route->misses = answer->reply ? 0 : route->misses + 1;
   if (!answer->reply) {
+    ++route->misses;
     origin_.refresh_roster();  // It may be down, or have a new key.
     return finish(errand.question, std::nullopt);
   }
@@ -100,7 +100,10 @@ void StemCourier::receive(Routes::iterator route, ByteSpan message) {
         auto finished = initiator.read(reply);
         return finished ? std::optional(std::move(finished->payload)) : std::nullopt;
       },
-      lifetime_.guard([this, question = errand.question](std::optional<Bytes> payload) {
+      lifetime_.guard([this, route, alive = route->lifetime.watch(),
+                       question = errand.question](std::optional<Bytes> payload) {
+        // The stem's last relay can forge a refusal, or any other reply that does not open.
+        if (!alive.expired()) route->misses = payload ? 0 : route->misses + 1;
         finish(question, std::move(payload));
       }));
 }

@@ -31,7 +31,7 @@ class StemCourier final : public Courier {
     std::unique_ptr<Circuit> stem;
     std::map<std::uint8_t, Errand> errands;
     std::size_t tags_used = 0;
-    // Directories that its last relay has said it cannot reach, since it last reached one.
+    // Errands that brought no real answer, since one last did.
     int misses = 0;
     Lifetime lifetime;
   };

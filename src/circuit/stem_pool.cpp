@@ -179,8 +179,10 @@ void StemPool::move(List::iterator entry, List& to) {
 
 void StemPool::finished(List::iterator entry) {
   failures_ = refusals_ = 0;
-  const bool spare = !ready_.empty() && !entry->stem.circuit->survey().uneasy(context_.loop.now());
-  if (!context_.sieve.keeps(entry->stem.circuit->delay_past_guard(), spare)) {
+  Circuit& circuit = *entry->stem.circuit;
+  const bool spare =
+      !ready_.empty() && !circuit.strained() && !circuit.survey().uneasy(context_.loop.now());
+  if (!context_.sieve.keeps(circuit.delay_past_guard(), spare)) {
     entry->list->erase(entry);
     return refill();
   }

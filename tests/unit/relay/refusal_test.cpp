@@ -65,6 +65,23 @@ TEST_F(RefusalTest, BehindAStrainedGuardSlownessCastsNoDoubt) {
   }
 }
 
+TEST_F(RefusalTest, BehindAStrainedGuardNoStemIsDroppedForBeingSlow) {
+  for (const bool strain : {true, false}) {
+    context_.sieve = {};
+    // Beside these, every real stem is slow.
+    for (int i = 0; i < 32; ++i) ASSERT_TRUE(context_.sieve.keeps(-1s, false));
+    Random random(1);
+    StemPool pool(context_, random, 12, stems());
+    pool.review();
+    ASSERT_TRUE(run_until(loop_, [&] {
+      context_.strain = {};
+      if (strain) context_.strain.hold(nodes_[0]->peer.id, loop_.now(), 1h);
+      return pool.ready() >= 12;
+    }));
+    EXPECT_EQ(context_.sieve.dropped() > 0, !strain);
+  }
+}
+
 TEST_F(RefusalTest, ACircuitThatIsAlwaysRefusedGivesUp) {
   refuse(0, 1000);
   const Time began = loop_.now();

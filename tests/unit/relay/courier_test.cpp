@@ -1,0 +1,61 @@
+// A real origin asks a directory whose answers never open, as if its stem's last relay forged them.
+#include <set>
+
+#include "circuit/origin.h"
+#include "support/test_network.h"
+#include "switchboards.h"
+
+namespace lh {
+namespace {
+
+class CourierTest : public SwitchboardTest, public testing::WithParamInterface<Bytes> {
+ protected:
+  CourierTest() {
+    std::vector<wire::Change> changes;
+    for (const auto& node : nodes_) {
+      RelayInfo relay = listing(*node);
+      relay.colour = static_cast<Colour>(changes.size() % 2);
+      // So that it is on no stem.
+      if (node == nodes_.back()) relay.down_since = loop_.wall();
+      changes.emplace_back(relay);
+    }
+    changes.emplace_back(wire::BeginDraw{{Calendar(Parameters()).period_at(loop_.wall())}});
+    changes.emplace_back(wire::EndDraw{});
+    network_.extend(loop_.wall(), changes);
+    nodes_.back()->links.serve(Topic::kCircuit, [this](std::unique_ptr<Channel> channel) {
+      askers_.insert(channel->peer());
+      Conversation& talk = talks_.emplace_back(std::move(channel), kMostHopMessage);
+      talk.on_message = [&talk](ByteSpan /*create*/) { talk.send(GetParam()); };
+    });
+  }
+  RelayInfo listing(const Node& node) {
+    RelayInfo relay = draw_relay(random_);
+    relay.id = node.peer.id;
+    relay.addresses = node.peer.addresses;
+    relay.handshake_key = node.keys.current();
+    return relay;
+  }
+
+  Random random_{1};
+  TestNetwork network_{random_, 1, test_parameters(5, Parameters().period)};
+  std::list<Conversation> talks_;
+  std::set<std::optional<NodeId>> askers_;
+};
+
+TEST_P(CourierTest, AStemThatBringsOnlyUselessAnswersIsReplaced) {
+  Origin origin(loop_,
+                {.network = network_.file, .chain = std::make_shared<Chain>(network_.chain)});
+  ASSERT_TRUE(run_until(loop_, [&] { return origin.ready_stems(Colour::kAmber) >= 3; }));
+  const auto courier = origin.courier(Colour::kAmber);
+  for (int question = 0; question < 30 && askers_.size() < 2; ++question) {
+    bool failed = false;
+    courier->ask(nodes_.back()->peer.id, {}, [&](const auto& answer) { failed = !answer; });
+    ASSERT_TRUE(run_until(loop_, [&] { return failed; }));
+  }
+  EXPECT_GE(askers_.size(), 2);
+}
+
+INSTANTIATE_TEST_SUITE_P(RefusedOrGarbled, CourierTest, testing::Values(Bytes(), Bytes(48, 9)));
+
+}  // namespace
+}  // namespace lh
