@@ -4,9 +4,10 @@
 
 namespace lh {
 
-inline constexpr std::size_t kCellSize = 1024;
 inline constexpr std::size_t kCellHeaderSize = 8;
-inline constexpr std::size_t kCellBodySize = kCellSize - kCellHeaderSize;
+// Whole blocks of the cipher, in every layer. A part of a block costs a sixth of a whole cell.
+inline constexpr std::size_t kCellBodySize = 1024;
+inline constexpr std::size_t kCellSize = kCellHeaderSize + kCellBodySize;
 // Guard, vanguard, pinned third hop, middle and last hop.
 inline constexpr std::size_t kMostHops = 5;
 
