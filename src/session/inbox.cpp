@@ -6,7 +6,7 @@ namespace lh::session {
 namespace {
 
 constexpr std::size_t kSmallChunk = 4 << 10;
-constexpr std::size_t kChunk = 64 << 10;
+constexpr std::size_t kChunk = 256 << 10;
 constexpr std::size_t kLeastGrant = 128 << 10;
 // Below this the delays of scheduling matter more than those of the path.
 constexpr Duration kShortestRound = 5ms;

@@ -7,7 +7,7 @@ namespace {
 
 using Kind = wire::SessionHeader::Kind;
 
-// An acknowledgement wakes every relay on the path. The least window holds two of these and more.
+// An acknowledgement wakes every relay on the path. The least window holds twice this and more.
 constexpr std::uint32_t kRecordsForEachAck = 512;
 constexpr std::size_t kMostOffered = 8;
 
@@ -119,7 +119,7 @@ bool Line::accept(const wire::SessionHeader& header, ByteSpan frames) {
   if (header.kind == Kind::kAck) return header.number == 0 && all_zero(frames);
 
   if (++unanswered_ == 1) send_within(kAckDelay);
-  if (unanswered_ >= kRecordsForEachAck) due_ = true;
+  if (unanswered_ == kRecordsForEachAck) send_within(kBusyAckDelay);
   // A client that has moved does not yet know how far the host got.
   const bool repeat_owed = std::exchange(owed_repeat_, false) && header.number == 0;
   if (before(header.number, received_)) return epoch_ > 0 || repeat_owed;

@@ -10,6 +10,8 @@ namespace lh::session {
 
 // How long an acknowledgement, or a frame that nobody waits for, may wait for company.
 inline constexpr Duration kAckDelay = 25ms;
+// On a fast stream, acknowledgements and credit wait this long for each other.
+inline constexpr Duration kBusyAckDelay = 4ms;
 
 // Delivers records in order and exactly once, over one circuit after another. Each circuit has its
 // own keys with counted nonces, so a payload that is changed, lost, repeated or moved ends that

@@ -7,6 +7,7 @@ namespace {
 
 // Data waits for room, but answers cannot. This many records past the window means abuse.
 constexpr std::size_t kMostPastWindow = 2048;
+constexpr std::size_t kLongestBlock = 32;
 
 }  // namespace
 
@@ -18,24 +19,36 @@ Outbox::Outbox(SessionBudget& budget, Task evicted)
 
 void Outbox::discard() {
   failed_ = true;
-  records_.clear();
-  next_ = records_.end();
+  blocks_.clear();
+  count_ = gone_ = 0;
+  next_block_ = blocks_.end();
   share_.release(share_.held());
 }
 
+void Outbox::add_record() {
+  if (blocks_.empty() || blocks_.back().size() == blocks_.back().capacity()) {
+    // Blocks grow with what is held, so that unused room is a small part of that.
+    blocks_.emplace_back().reserve(std::clamp<std::size_t>(count_ / 8, 1, kLongestBlock));
+  }
+  if (next_block_ == blocks_.end()) {
+    --next_block_;
+    next_place_ = next_block_->size();
+  }
+  blocks_.back().emplace_back();
+  ++count_;
+}
+
 MutableBytes Outbox::room(std::size_t least) {
-  const bool last_was_sent = fresh_number_ - first_number_ == records_.size();
-  if (last_was_sent || wire::kRecordSize - records_.back().size < least) {
-    records_.emplace_back();
-    if (next_ == records_.end()) --next_;
+  const bool last_was_sent = fresh_number_ - first_number_ == count_;
+  if (last_was_sent || wire::kRecordSize - last().size < least) {
+    add_record();
     past_window_ = has_room() ? 0 : past_window_ + 1;
   }
-  Record& last = records_.back();
-  return MutableBytes(last.bytes).subspan(wire::kSessionHeaderSize + last.size);
+  return MutableBytes(last().bytes).subspan(wire::kSessionHeaderSize + last().size);
 }
 
 void Outbox::charge() {
-  share_.hold(records_.size() * wire::kRecordSize - share_.held());
+  share_.hold(count_ * wire::kRecordSize - share_.held());
   if (past_window_ > kMostPastWindow) discard();
 }
 
@@ -43,7 +56,7 @@ void Outbox::add(const wire::Frame& frame) {
   if (failed_) return;
   const Bytes bytes = wire::encode(frame);
   std::ranges::copy(bytes, room(bytes.size()).begin());
-  records_.back().size += bytes.size();
+  last().size += bytes.size();
   charge();
 }
 
@@ -60,26 +73,30 @@ void Outbox::add_data(wire::StreamId stream, ByteSpan data) {
     }
     // Not ranges::copy, which GCC 12 does a byte at a time.
     std::copy_n(data.data(), size, std::copy_n(header.data(), header.size(), into.data()));
-    records_.back().size += header.size() + size;
+    last().size += header.size() + size;
     data = data.subspan(size);
   }
   charge();
 }
 
 Outbox::Record* Outbox::next(bool partial) {
-  if (next_ == records_.end()) return nullptr;
-  const bool growing = next_number_ == fresh_number_ && std::next(next_) == records_.end();
-  return partial || !growing ? &*next_ : nullptr;
+  if (next_block_ == blocks_.end()) return nullptr;
+  Record* record = &(*next_block_)[next_place_];
+  const bool growing = next_number_ == fresh_number_ && record == &last();
+  return partial || !growing ? record : nullptr;
 }
 
 void Outbox::mark_sent() {
   if (next_number_ == fresh_number_) ++fresh_number_;
   ++next_number_;
-  ++next_;
+  if (++next_place_ < next_block_->size()) return;
+  ++next_block_;
+  next_place_ = 0;
 }
 
 void Outbox::rewind() {
-  next_ = records_.begin();
+  next_block_ = blocks_.begin();
+  next_place_ = gone_;
   next_number_ = first_number_;
 }
 
@@ -88,12 +105,16 @@ bool Outbox::acknowledge(std::uint32_t count) {
   if (failed_ || freed > fresh_number_ - first_number_) return false;
   if (freed == 0) return true;
   const bool overtaken = freed >= next_number_ - first_number_;
-  records_.erase(records_.begin(), std::next(records_.begin(), freed));
+  count_ -= freed;
+  for (gone_ += freed; !blocks_.empty() && gone_ >= blocks_.front().size(); blocks_.pop_front()) {
+    gone_ -= blocks_.front().size();
+  }
   first_number_ = count;
   if (overtaken) rewind();
   share_.release(freed * wire::kRecordSize);
-  // The window follows what is in flight, which only the circuit's own credit lets grow.
-  window_ = share_.budget().window(4 * share_.held());
+  // The window follows what is in flight, which only the circuit's own credit lets grow, and what
+  // one acknowledgement covers.
+  window_ = share_.budget().window((4 * count_ + std::size_t{2} * freed) * wire::kRecordSize);
   return true;
 }
 

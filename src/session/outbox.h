@@ -33,19 +33,27 @@ class Outbox {
   // Refuses a count that goes back, or covers a record that has never been sent.
   [[nodiscard]] bool acknowledge(std::uint32_t count);
 
-  bool empty() const { return records_.empty(); }
+  bool empty() const { return count_ == 0; }
   bool has_room() const { return share_.held() < window_; }
   // Records were lost to the budget, or the far side makes it grow and acknowledges nothing.
   bool failed() const { return failed_; }
   void discard();
 
  private:
+  Record& last() { return blocks_.back().back(); }
+  void add_record();
   MutableBytes room(std::size_t least);
   void charge();
 
-  std::list<Record> records_;
-  std::list<Record>::iterator next_ = records_.end();
-  // These count modulo 2^32: the front record, `next_`, and the first that was never sent.
+  // Side by side, since a fast stream otherwise waits on memory for each one.
+  using Blocks = std::list<std::vector<Record>>;
+  Blocks blocks_;
+  std::size_t count_ = 0;
+  // Records of the front block that have been acknowledged.
+  std::size_t gone_ = 0;
+  Blocks::iterator next_block_ = blocks_.end();
+  std::size_t next_place_ = 0;
+  // These count modulo 2^32: the front record, the next, and the first that was never sent.
   std::uint32_t first_number_ = 0;
   std::uint32_t next_number_ = 0;
   std::uint32_t fresh_number_ = 0;

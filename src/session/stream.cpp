@@ -1,12 +1,6 @@
 #include "session/stream.h"
 
 namespace lh::session {
-namespace {
-
-// On a fast stream an acknowledgement leaves within this, and takes the credit along.
-constexpr Duration kCreditDelay = 4ms;
-
-}  // namespace
 
 Stream::Stream(wire::StreamId id, Owner& owner, Line& line, SessionBudget& budget)
     : id_(id), owner_(owner), line_(line), inbox_(budget, [this] {
@@ -98,7 +92,7 @@ void Stream::deliver(Time now) {
   if (failed_) return;
   if (!got_fin_) {
     const std::uint32_t credit = inbox_.grant(now, line_.round_trip().least());
-    if (credit > 0) line_.send(wire::frame::Credit{id_, credit}, kCreditDelay);
+    if (credit > 0) line_.send(wire::frame::Credit{id_, credit}, kBusyAckDelay);
   } else if (inbox_.empty() && !std::exchange(shut_down_, true)) {
     pipe_->shut_down_writing();
     finish_if_done();
