@@ -180,9 +180,11 @@ void StemPool::move(List::iterator entry, List& to) {
 void StemPool::finished(List::iterator entry) {
   failures_ = refusals_ = 0;
   Circuit& circuit = *entry->stem.circuit;
-  const bool spare =
-      !ready_.empty() && !circuit.strained() && !circuit.survey().uneasy(context_.loop.now());
+  const Time now = context_.loop.now();
+  const bool spare = !ready_.empty() && drops_.left(now) > 0 && !circuit.strained() &&
+                     !circuit.survey().uneasy(now);
   if (!context_.sieve.keeps(circuit.delay_past_guard(), spare)) {
+    drops_.spend(now);
     entry->list->erase(entry);
     return refill();
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/allowance.h"
 #include "base/random.h"
 #include "circuit/circuit.h"
 
@@ -76,6 +77,8 @@ class StemPool {
   Random& random_;
   const std::size_t least_;
   const Source source_;
+  // Of slow circuits. Under heavy demand they are slow by queueing, which more circuits lengthen.
+  Allowance<> drops_{500ms, 16};
   Demand demand_;
   Rate steady_demand_{10s};
   // How many the next refill builds beyond its need.
