@@ -36,11 +36,12 @@ class Case:
     """`crowd` is all honest visits a second, and `flood` is the tool's introductions a second.
 
     With `fivefold` the flood is raised to five times the host's pace, and with `levels` the host's
-    memory must stop growing.
+    memory must stop growing. With `cold` each of the crowd also looks the service up.
     """
 
     about: str
     crowd: int = 0
+    cold: bool = False
     flood: int = 0
     cores: int = 1
     share: float = 1
@@ -91,6 +92,7 @@ USUAL = """
 def run(stage: Stage, case: Case) -> Result:
     rig = stage.rig
     relays = stage.relays_by_id() if case.lose_point else {}
+    visitors = stage.add_revisitors() if case.crowd and not case.cold else stage.clients
     if case.rollover:
         # The period ends between a tenth and a half of the way through the load.
         until_end = -(time.time() + CALM_SECONDS + case.seconds / 10) % PERIOD_SECONDS
@@ -109,7 +111,7 @@ def run(stage: Stage, case: Case) -> Result:
         )
         watch = Watch(stage)
         time.sleep(CALM_SECONDS)
-        began, result = _load(stage, case, relays)
+        began, result = _load(stage, case, relays, visitors)
         ended = began + case.seconds
         visits = honest.wait()
         if case.crowd:
@@ -127,14 +129,17 @@ def run(stage: Stage, case: Case) -> Result:
         }
 
 
-def _load(stage: Stage, case: Case, relays: dict[str, int]) -> tuple[float, Result]:
+def _load(
+    stage: Stage, case: Case, relays: dict[str, int], visitors: Sequence[int]
+) -> tuple[float, Result]:
     """Offer the case's load. Return when it began, and what came of it."""
     began = time.monotonic()
     period = stage.service_status()["period"]
     flooders = _start_flooders(stage, case, case.flood, case.seconds)
     more_visits = case.crowd - HONEST_RATE
-    options = {"rate": more_visits, "count": more_visits * case.seconds, "timeout": 10, "fresh": 1}
-    crowd = stage.rig.load(stage.clients, [stage.service], **options) if case.crowd else None
+    options = {"rate": more_visits, "count": more_visits * case.seconds, "timeout": 10}
+    options["fresh"] = int(case.cold)
+    crowd = stage.rig.load(visitors, [stage.service], **options) if case.crowd else None
 
     more, sizes = _top_up(stage, case, began) if case.fivefold else ([], {})
     flooders += more
@@ -148,7 +153,8 @@ def _load(stage: Stage, case: Case, relays: dict[str, int]) -> tuple[float, Resu
     time.sleep(max(0, began + case.seconds * 2 / 3 - time.monotonic()))
     result["cores"] = cores.report()
     host = stage.ask("status")
-    result |= {"most_joining": host["most_joining"], "host_hedges": host["network"]["hedges"]}
+    result["most_joining"] = host["most_joining"]
+    result |= {f"host_{key}": host["network"][key] for key in ("hedges", "stems")}
     status = stage.service_status()
     result["points"] = len(status["introduction_points"])
     if case.rollover:

@@ -14,7 +14,7 @@ from typing import Any
 
 from harness.lanternhouse import PROGRAM, Lanternhouse
 from harness.rig import CpuMeter, Rig, Setup, running
-from harness.system import memory_mib
+from harness.system import memory_mib, wait_until
 
 HOST_ADDRESS = "127.0.0.2"
 """The host dials from here, which tells its links from all others."""
@@ -24,6 +24,8 @@ PERIOD_SECONDS = 60
 RELAYS = 40
 CLIENTS = 64
 RESUMERS = 4
+REVISITORS = 24
+FIRST_REVISITOR_PORT = 9500
 THROTTLE_CYCLE_SECONDS = 0.1
 
 
@@ -67,6 +69,18 @@ class Stage:
 
     def cut_resumers(self) -> None:
         subprocess.run(["ss", "-Kt", "src", RESUMERS_ADDRESS], check=True, capture_output=True)
+
+    def add_revisitors(self) -> list[int]:
+        """Clients that know the descriptor, and take a fresh rendezvous for each connection."""
+        folder = self.rig.network.folder
+        command = [str(PROGRAM.parent / "tools" / "revisit"), f"--network={folder}/network.toml"]
+        ports = list(range(FIRST_REVISITOR_PORT, FIRST_REVISITOR_PORT + REVISITORS))
+        logs = [folder / f"revisitor{port}.log" for port in ports]
+        for port, log in zip(ports, logs):
+            self.rig.network.spawn("client", [*command, f"--socks=127.0.0.1:{port}"], log)
+        wait_until(lambda: all("ready" in log.read_text() for log in logs), 60, "the revisitors")
+        self.rig.visit(ports, [self.service], rate=100, count=10 * REVISITORS, timeout=15)
+        return ports
 
     def start_flood(self, *flags: object) -> subprocess.Popen[bytes]:
         network = self.rig.network.folder / "network.toml"

@@ -50,6 +50,8 @@ def _crowd_misses(case: Case, result: Result) -> Iterator[str]:
     crowd = result["crowd"]
     if case.seconds < 60 and result["late_rate"] < 0.95 * case.crowd:
         yield "keeping up"
+    if result["joined"] < crowd.get("ok", 0):
+        yield "a fresh rendezvous each"
     if _p(crowd, 99) > 10:
         yield "99% in 10 s"
     if crowd.get("ok", 0) + crowd.get(BUSY, 0) != _count(crowd):

@@ -20,6 +20,8 @@ class Calls {
   explicit Calls(Visits& visits) : visits_(visits) {}
 
   std::unique_ptr<Call> connect(const Destination& destination);
+  // Whether any visit or stream is under way.
+  bool busy() const { return !active_.empty(); }
   // Counts of visits, sessions and streams.
   Json status() const;
 
