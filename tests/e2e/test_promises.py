@@ -50,8 +50,12 @@ def visit(start, tag, service=SERVICE):
     }
 
 
+def refused(error, **more):
+    return {"ending": "refused", "error": error, "received": 0} | more
+
+
 def good_record():
-    scenes = {"flood": ORIGIN + 5}
+    scenes = {"flood": ORIGIN + 5, "calm": ORIGIN + 18}
     run = {"size": 12, "period": 60, "scenes": scenes, "load_ends": ORIGIN + LENGTH}
     flood = {"sent": 9, "served": 4, "busy": 5, "surplus": 0, "balanced": True}
     record = {
@@ -66,6 +70,8 @@ def good_record():
         "flood": event("flood", 30, 40, answer=flood),
         "search": event("search", 119, found=[], relays_found=8, bytes=9),
     }
+    record["turned away"] = visit(101, "away", "mortal-8-1-0")["away"] | refused("overloaded")
+    record["turned away"]["end"] = ORIGIN + 109
     record |= visit(20, "visit") | visit(35, "honest", LAYOUT.flooded) | visit(110, "late")
     for machine in range(12):
         record[f"boot {machine}"] = event("boot", 0, machine=machine, **run)
@@ -89,10 +95,6 @@ def violations(changes):
     return {f"{r.__name__} {kind}" for r in verdict.RULES for kind, _ in r(timeline).violations}
 
 
-def refused(error, **more):
-    return {"ending": "refused", "error": error, "received": 0} | more
-
-
 def killed(seats):
     return {
         f"kill {seat}": event("fault", 13, 15, int(seat.split("-")[1]), node=seat, action="kill")
@@ -101,6 +103,7 @@ def killed(seats):
 
 
 NO_QUORUM = {"fetch": {"answer": {"error": "no_quorum"}}}
+DEATH = event("death", 90, services=["mortal-8-1-0"])
 LINGERED = {"end": ORIGIN + 140}
 FLOOD = good_record()["flood"]["answer"]
 PLANTED = [
@@ -128,6 +131,11 @@ PLANTED = [
     ("always_told late_reset", {"late": {"ending": "reset", "longest_silence": 63}}),
     ("always_told late_error", {"visit": refused("timeout", end=ORIGIN + 60)}),
     ("always_told unknown_error", {"visit": refused("hung_up")}),
+    ("true_errors gave_up_early", {"turned away": {"end": ORIGIN + 107}}),
+    ("true_errors gave_up_early", {"honest": refused("busy")}),
+    ("true_errors busy_from_the_dead", {"turned away": {"error": "busy"}, "death": DEATH}),
+    ("true_errors overloaded_but_sent", {"late arrival": {"tag": "away"}}),
+    ("true_errors refused_though_open", {"visit": refused("refused")}),
     ("isolated shared_session", {"late arrival": {"source": "fd00::20"}}),
     ("isolated real_source", {"visit arrival": {"source": "10.0.0.11"}}),
     ("busy_not_silent silent", {"flood": {"answer": FLOOD | {"busy": 4, "silent": 1}}}),
@@ -155,6 +163,13 @@ def test_a_good_record_passes_and_an_untested_promise_does_not(capsys):
     assert "Not tested: busy_not_silent, honest_in_a_flood." in capsys.readouterr().out
 
 
+def test_a_run_that_is_never_calm_after_its_faults_does_not_pass(capsys):
+    record = good_record()
+    record["boot 0"]["scenes"]["calm"] = ORIGIN + 100
+    assert verdict.report(list(record.values()), 3) == 1
+    assert "Not tested: reachable, recovers." in capsys.readouterr().out
+
+
 def test_every_rule_has_a_planted_violation():
     assert {name.split()[0] for name, _ in PLANTED} == {rule.__name__ for rule in verdict.RULES}
 
@@ -172,7 +187,7 @@ def test_a_planted_violation_is_caught(name, changes):
         NO_QUORUM | {f"beat {machine} 14": {"deaf_to": [10]} for machine in range(10)},
         {"fetch": fetch(12.2, answer(1))},
         {"next fetch": {"answer": answer(2), "run": "new"}},
-        {"honest": refused("busy"), "honest backend": None},
+        {"honest": refused("busy", end=ORIGIN + 43), "honest backend": None},
         {"late backend": {"ending": "reset", "received": 3}},
     ],
     ids=["k seats", "deaf", "mute", "concurrent", "new client", "busy", "reset"],

@@ -6,6 +6,7 @@ import random
 import shutil
 import signal
 import subprocess
+import time
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
@@ -42,6 +43,14 @@ class Daemon:
     def send(self, number: signal.Signals) -> None:
         if self._process:
             self._process.send_signal(number)
+
+    async def throttle(self, seconds: float, stopped: float, running: float) -> None:
+        end = time.time() + seconds
+        while time.time() < end:
+            self.send(signal.SIGSTOP)
+            await asyncio.sleep(stopped)
+            self.send(signal.SIGCONT)
+            await asyncio.sleep(running)
 
     def kill(self) -> None:
         if self._process:

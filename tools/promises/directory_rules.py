@@ -68,7 +68,6 @@ class Ledger:
 
 def fetchable(timeline: Timeline) -> Finding:
     finding, ledger = Finding(), Ledger(timeline)
-    deaths = {name: each["end"] for each in timeline["death"] for name in each["services"]}
     for fetch in timeline["fetch"]:
         # A fetch that ran on until the descriptor expired had its chance.
         hurried = fetch | {"end": min(fetch["end"], fetch["start"] + FAIR_CHANCE)}
@@ -86,9 +85,7 @@ def fetchable(timeline: Timeline) -> Finding:
             finding.note("of those, failed", failed)
         else:
             finding.judge(fetch | {"seats_out": out, "due": period}, failed_fetch=failed)
-            finding.note(
-                "with the service dead", deaths.get(fetch["service"], 1e99) < fetch["start"]
-            )
+            finding.note("with the service dead", timeline.death(fetch["service"]) < fetch["start"])
             finding.note("with k-1 seats out", out == K - 1)
     return finding
 

@@ -41,6 +41,8 @@ def recovers(timeline: Timeline) -> Finding:
             near = [each for each in statuses[node] if now <= span(each)[1]] if unwell else []
             said = next((each["trouble"] for each in near[:3] if each.get("trouble")), None)
             finding.judge({"node": node, "start": now, "trouble": said}, unwell=unwell)
+            finding.note("after the faults", timeline.scene(now) == "calm")
+    finding.cases *= bool(finding.notes["after the faults"])
     return finding
 
 

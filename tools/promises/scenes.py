@@ -126,6 +126,10 @@ class Script:
             Fault(30, "kill", self._seats(), 10),
         ]
 
+    def starve(self) -> Scene:
+        """The relays are short of CPU, so they refuse circuits and clients turn visits away."""
+        return 30, [Fault(0, "starve", self._layout.relays, 25)]
+
     def mixed(self) -> Scene:
         """Faults of several kinds at once, in waves that leave no time to recover."""
         faults = []
@@ -154,6 +158,7 @@ SCENES: dict[str, Callable[[Script], Scene]] = {
     "old-disks": Script.old_disks,
     "empty-disks": Script.empty_disks,
     "no-authorities": Script.no_authorities,
+    "starve": Script.starve,
     "mixed": Script.mixed,
     "control": Script.control,
 }

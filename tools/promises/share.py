@@ -2,7 +2,6 @@
 
 import asyncio
 import json
-import signal
 import socket
 import time
 
@@ -136,12 +135,11 @@ class Share:
     async def _harm(self, daemon: Daemon, fault: Fault) -> None:
         lasts = {"end": time.time() + fault.seconds, "aftermath": fault.aftermath}
         self._rig.recorder.note("fault", None, node=daemon.name, action=fault.action, **lasts)
-        pause = asyncio.create_task(asyncio.sleep(fault.seconds))
         if fault.action == "freeze":
-            daemon.send(signal.SIGSTOP)
-            await pause
-            daemon.send(signal.SIGCONT)
-            return
+            return await daemon.throttle(fault.seconds, stopped=fault.seconds, running=0)
+        if fault.action == "starve":
+            return await daemon.throttle(fault.seconds, stopped=0.2, running=0.001)
+        pause = asyncio.create_task(asyncio.sleep(fault.seconds))
         daemon.kill()
         await self._search(daemon)
         disks = {"old": daemon.restore_disk, "empty": daemon.empty_disk}
@@ -165,11 +163,7 @@ class Share:
     async def _slow(self, host: Daemon, seconds: float) -> None:
         """Leaves it a twentieth of a core, so that a flood overloads it and not the relays."""
         start = time.time()
-        while time.time() < start + seconds:
-            host.send(signal.SIGSTOP)
-            await asyncio.sleep(0.095)
-            host.send(signal.SIGCONT)
-            await asyncio.sleep(0.005)
+        await host.throttle(seconds, stopped=0.095, running=0.005)
         self._rig.recorder.note("slowed", start, node=host.name)
 
     async def _search(self, daemon: Daemon) -> None:

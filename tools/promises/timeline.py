@@ -58,6 +58,7 @@ class Timeline:
         self.layout = Layout(self.run["size"])
         self.period: int = self.run["period"]
         self.names = {each["id"]: each["node"] for each in self["status"] if "id" in each}
+        self._deaths = {name: each["end"] for each in self["death"] for name in each["services"]}
         self._statuses = grouped(self["status"], "node")
         self._sure = {name: self.when(name, "sure") for name in self.layout.relays}
         self.outages = [*self["fault"], *self._power_cuts(), *self._cuts()]
@@ -77,6 +78,10 @@ class Timeline:
 
     def when(self, node: str, quality: str) -> Spans:
         return Spans(span(each) for each in self._statuses[node] if each[quality])
+
+    def death(self, service: str) -> float:
+        """When it was killed for good, if ever."""
+        return float(self._deaths.get(service, math.inf))
 
     def is_out(self, node: str, start: float, end: float) -> bool:
         """It was dead, frozen or cut off at some moment."""

@@ -21,6 +21,7 @@ RULES: list[Callable[[Timeline], Finding]] = [
     visit_rules.whole_or_error,
     visit_rules.at_most_once,
     visit_rules.always_told,
+    visit_rules.true_errors,
     visit_rules.isolated,
     visit_rules.busy_not_silent,
     visit_rules.honest_in_a_flood,

@@ -4,8 +4,9 @@ from ipaddress import ip_address, ip_network
 
 from finding import Finding
 from recorder import Event
-from timeline import Spans, Timeline, grouped, span
+from timeline import BLUR, Spans, Timeline, grouped, span
 
+LEAST_WAIT = 7.4
 LONGEST_WAIT = 30 + 5
 LONGEST_SILENCE = 60 + 2
 PROMPT = 10
@@ -81,6 +82,26 @@ def always_told(timeline: Timeline) -> Finding:
     return finding
 
 
+def true_errors(timeline: Timeline) -> Finding:
+    """A visit that shares its identity may have joined an older one, so its time says nothing."""
+    finding = Finding()
+    arrived = {each["tag"] for each in timeline["arrival"]}
+    for visit in timeline["visit"]:
+        if (error := visit["error"]) in ("busy", "overloaded", "refused"):
+            wait, own = visit["end"] - visit["start"], visit["identity"] == visit["tag"]
+            dead = timeline.death(visit["service"]) + BLUR < visit["start"]
+            unbegun = own and error == "overloaded" and wait < PROMPT
+            finding.judge(
+                visit,
+                gave_up_early=own and error != "refused" and wait < LEAST_WAIT,
+                busy_from_the_dead=own and error == "busy" and dead,
+                overloaded_but_sent=unbegun and visit["tag"] in arrived,
+                refused_though_open=error == "refused" and has_both_ends(timeline, visit),
+            )
+            finding.note(error)
+    return finding
+
+
 def isolated(timeline: Timeline) -> Finding:
     """A backend is told a made-up source address for each session."""
     finding = Finding()
@@ -140,6 +161,8 @@ def reachable(timeline: Timeline) -> Finding:
         if has_both_ends(timeline, visit) and timeline.is_calm(*span(visit)):
             finding.judge(visit, failed_or_slow=wait_of(visit) > PROMPT)
             finding.note("after the faults", timeline.scene(visit["start"]) == "calm")
+    # Visits before the first fault say nothing of a recovery.
+    finding.cases *= bool(finding.notes["after the faults"])
     return finding
 
 
