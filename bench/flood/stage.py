@@ -178,15 +178,24 @@ class Cores:
     def __init__(self, stage: Stage) -> None:
         self._meter = CpuMeter(stage.rig.network)
         self._idle = _idle_seconds()
+        self._pid = stage.pid
+        self._loop = _loop_seconds(stage.pid)
 
     def report(self) -> dict[str, float]:
         seconds = self._meter.elapsed()
         roles = self._meter.cores()
         return {
             **{role: cores for role, cores in roles.items() if role != "directory"},
+            "host_loop": (_loop_seconds(self._pid) - self._loop) / seconds,
             "busiest_relay": max(self._meter.each("relay")) / seconds,
             "idle": (_idle_seconds() - self._idle) / seconds,
         }
+
+
+def _loop_seconds(pid: int) -> float:
+    """Of the main thread alone."""
+    fields = Path(f"/proc/{pid}/task/{pid}/stat").read_text().rpartition(")")[2].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
 
 def _idle_seconds() -> float:
