@@ -22,65 +22,54 @@ Lookup::Lookup(Scheduler& scheduler, Random& random, RosterRings& rings,
   timer_.start(0s, [this] { step(); });
 }
 
-void Lookup::add(const wire::RingName& ring, bool extra) {
+const Search* Lookup::add(const wire::RingName& ring, bool extra) {
   const auto place =
       std::ranges::find_if(parts_, [&](const Part& part) { return part.search->ring() <= ring; });
   RosterRings& rings = context_.rings;
-  if (!rings.has(ring)) return;
+  if (!rings.has(ring)) return nullptr;
   if (place != parts_.end() && place->search->ring() == ring) {
     place->extra &= extra;
-    return;
+    return place->search.get();
   }
   const auto key = blind(context_.request.service, ring.period, rings.view()->parameters().period);
   auto seating = key ? rings.locate(ring, *key) : std::nullopt;
-  if (!seating) return;
-  parts_.insert(place, {std::make_unique<Search>(context_, std::move(*seating), *key), extra});
+  if (!seating) return nullptr;
+  auto search = std::make_unique<Search>(context_, std::move(*seating), *key);
+  return parts_.insert(place, {std::move(search), extra})->search.get();
 }
 
-void Lookup::begin() {
+void Lookup::retire() {
   const RosterRings& rings = context_.rings;
-  const RosterView& view = rings.view();
-  const auto periods = view.periods();
-  for (const Period period : periods) {
-    add(rings.ring_for(period), false);
-    // Services may not yet have moved to a ring that came late.
-    const RingPtr ring = view->ring(period);
-    const Calendar calendar = rings.calendar();
-    if (ring && ring->record().announced > calendar.publishing_deadline(period) &&
-        view.now() < ring->record().announced + calendar.allowance()) {
-      add({period, true}, true);
-    }
-  }
-  if (!periods.empty() && context_.request.purpose == Purpose::kFetch) {
-    add(rings.ring_for(previous(periods.front())), false);
-  }
-}
-
-void Lookup::widen() {
-  const RosterRings& rings = context_.rings;
-  // A ring may be announced while its stand-in is being searched.
-  std::vector<Period> announced;
   for (Part& part : parts_) {
     const wire::RingName ring = part.search->ring();
-    if (!ring.derived || part.extra || rings.ring_for(ring.period).derived) continue;
-    part.extra = true;
-    announced.push_back(ring.period);
-  }
-  for (const Period period : announced) add({period}, false);
-  // Directories answer nothing about a period once it has expired, and nothing of it is owed.
-  for (Part& part : parts_) {
-    if (part.search->result() || rings.view().in_season(part.search->ring().period)) continue;
+    // A ring may be announced while its stand-in is being searched.
+    if (ring.derived && !rings.ring_for(ring.period).derived) part.extra = true;
+    // Directories answer nothing about a period once it has expired, and nothing of it is owed.
+    if (part.search->result() || rings.view().in_season(ring.period)) continue;
     part.search->give_up();
     part.extra = true;
   }
-  const Period present = rings.calendar().period_at(rings.view().now());
-  if (present > parts_.front().search->ring().period) begin();
+}
+
+void Lookup::cover(Period period) {
+  const RosterRings& rings = context_.rings;
+  const RosterView& view = rings.view();
+  const Search* search = add(rings.ring_for(period), false);
+  // Services may not yet have moved to a ring that came late.
+  const RingPtr ring = view->ring(period);
+  const Calendar calendar = rings.calendar();
+  if (ring && ring->record().announced > calendar.publishing_deadline(period) &&
+      view.now() < ring->record().announced + calendar.allowance()) {
+    add({period, true}, true);
+  }
+  if (search == nullptr) return;
   // A live service keeps both periods current, so a visit needs the older only as a last resort.
   // But one that is late, or dead, is only there, and must not be called not found.
-  const Search& newest = *parts_.front().search;
-  const bool absent = newest.result() && newest.result()->outcome == Outcome::kNotFound;
-  if (absent || newest.desperate()) {
-    const auto last = rings.ring_for(previous(present));
+  const bool absent = search->result() && search->result()->outcome == Outcome::kNotFound;
+  const auto last = rings.ring_for(previous(period));
+  if (context_.request.purpose == Purpose::kFetch) {
+    add(last, false);
+  } else if (absent || search->desperate()) {
     add(last, !absent || last.derived);
   }
 }
@@ -91,7 +80,9 @@ void Lookup::step() {
   Time wake = deadline_;
   // Twice, since a step may call for another search.
   for (std::size_t stepped = 0, pass = 0; pass < 2; ++pass, stepped = parts_.size()) {
-    parts_.empty() ? begin() : widen();
+    // Each time, since a new roster can move network time on by several periods.
+    retire();
+    for (const Period period : context_.rings.view().periods()) cover(period);
     if (parts_.size() == stepped) break;
     for (const Part& part : parts_) {
       if (now >= deadline_) part.search->give_up();

@@ -27,9 +27,11 @@ class Lookup {
     bool extra = false;
   };
 
-  void add(const wire::RingName& ring, bool extra);
-  void begin();
-  void widen();
+  // Unless it is there already. Null if this node has no such ring in season.
+  const Search* add(const wire::RingName& ring, bool extra);
+  void retire();
+  // Searches wherever the descriptor may be, if that period is the present one.
+  void cover(Period period);
   void step();
   std::optional<LookupResult> result() const;
 

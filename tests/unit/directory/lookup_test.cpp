@@ -266,6 +266,53 @@ TEST(Lookup, AVisitLeavesTheLastPeriodAloneWhenThisOneHasTheDescriptor) {
   EXPECT_EQ(scene.sent[Kind::kGet], 3U);
 }
 
+// The authorities were away, and have announced a period's ring just after it began.
+class LateRing : public testing::TestWithParam<Lookup::Purpose> {
+ protected:
+  void lose_authorities(bool publishes_again) {
+    scene_.published();
+    scene_.run_signed(26s);
+    scene_.announce(last_);
+    old_roster_ = scene_.newest();
+    scene_.run_signed(31s);
+    if (!publishes_again) scene_.kill_service();
+    scene_.run(60s);
+    scene_.kill_service();
+    scene_.announce(next(last_));
+    scene_.teach_all();
+    scene_.run(1s);
+  }
+  const World::Seen& look_up() {
+    return scene_.look_up({scene_.identity.public_key(), GetParam()});
+  }
+
+  Scene scene_{{.relays = 40, .period = 60s, .into_period = 1s}};
+  const Period last_ = next(scene_.period());
+  std::size_t old_roster_ = 0;
+};
+
+TEST_P(LateRing, DoesNotHideTheLastPeriod) {
+  lose_authorities(false);
+  const auto& seen = look_up();
+  ASSERT_EQ(scene_.outcome(seen), Outcome::kFound);
+  EXPECT_EQ(seen.result->found.period, last_);
+}
+
+TEST_P(LateRing, NorDoesATimeThatJumpsOverIt) {
+  lose_authorities(true);
+  for (const Duration delay : {1ms, 15ms, 30ms}) {
+    scene_.restart_client(old_roster_);
+    const auto& seen = look_up();
+    scene_.run(delay);
+    scene_.teach_all();
+    ASSERT_EQ(scene_.outcome(seen), Outcome::kFound);
+    EXPECT_EQ(seen.result->found.period, last_);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Lookup, LateRing,
+                         testing::Values(Lookup::Purpose::kVisit, Lookup::Purpose::kFetch));
+
 TEST(Lookup, FindsHintsAcrossRolloversWithTheAuthoritiesDown) {
   Scene scene({.period = 60s, .into_period = 1s});
   scene.published();

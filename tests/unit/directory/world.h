@@ -103,6 +103,8 @@ class World {
     Duration took{};
     std::unique_ptr<Lookup> lookup;
   };
+  // Its network time is then that roster's. No lookup may be under way.
+  void restart_client(std::size_t roster) { start_view(client, roster); }
   const Seen& look_up(LookupRequest request);
   const Seen& fetch() { return look_up({identity.public_key(), Lookup::Purpose::kFetch}); }
   const Seen& visit() { return look_up({identity.public_key()}); }
