@@ -135,8 +135,8 @@ TEST_P(AdmissionTest, AGuardThatOthersKeepBusyDoesNotTalkTheHostDownToNothing) {
 
 TEST_P(AdmissionTest, WithNoCrowdOtherPeoplesDelayTurnsNobodyAway) {
   set_capacity(1000);
-  std::vector<FakeService*> others;
-  for (int i = 0; i < 30; ++i) others.push_back(&world_.add_service());
+  std::vector<FakeService*> others(30);
+  for (FakeService*& other : others) other = &world_.add_service();
   world_.clock.advance(5s);
   for (FakeService* other : others) world_.offer(*other, honest_, kHonest, 5, 65s);
   world_.clock.advance(40s);
