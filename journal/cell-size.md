@@ -1,6 +1,7 @@
 # How large a cell is
 
-**Chosen:** 1,024 bytes.
+**Chosen:** 1 KiB. It was 1,024 bytes with the header when we compared sizes, and is now
+[1,024 without](cpu.md#bulk).
 
 ## The problem
 

@@ -4,7 +4,7 @@
 
 ## The problem
 
-A cold visit wakes a sleeping process about 115 times, mostly to move one cell. In bulk, over two fifths
+A cold visit woke a sleeping process about 115 times (now 96), mostly to move one cell. In bulk, over two fifths
 of all CPU time is the kernel's. So the price of a wake-up and of a system call matters more than that
 of the cipher ([cpu.md](cpu.md)).
 
