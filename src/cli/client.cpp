@@ -18,12 +18,6 @@ std::optional<Endpoint> listening_at(const Setting& setting) {
   return application_endpoint(setting);
 }
 
-// Fetching and storing a large roster takes megabytes for a moment, which the allocator would keep.
-void keep_trimming(Timer& timer) {
-  malloc_trim(0);
-  timer.start(10s, [&timer] { keep_trimming(timer); });
-}
-
 int run_client(const Arguments& arguments) {
   Client::Options options{.origin = {.network = NetworkFile::load(arguments["network"].path()),
                                      .source = read_source(arguments)},
@@ -37,7 +31,9 @@ int run_client(const Arguments& arguments) {
   answer_checks(daemon.control(), client);
   answer_doors(daemon.control(), daemon.loop(), client);
   Timer trim(daemon.loop());
-  keep_trimming(trim);
+  // Each new state of a large roster takes megabytes for a moment, which the allocator would keep.
+  const auto trimming =
+      client.roster().subscribe([&trim] { trim.start(0s, [] { malloc_trim(0); }); });
   return daemon.run([&] { return client.status(); });
 }
 

@@ -36,6 +36,7 @@ class Client {
   }
   std::unique_ptr<Fetch> fetch(const ServiceKey& service);
   std::unique_ptr<Check> check(const ServiceKey& service, std::optional<std::uint16_t> port);
+  RosterView& roster() { return origin_.roster(); }
   Json status() const;
 
  private:
