@@ -157,6 +157,7 @@ class Share:
             f"--rate={FLOOD_RATE // len(rig.layout.client_machines)}",
             f"--duration={seconds}s",
             "--clients=2",
+            "--solvers=1",
         )
         rig.recorder.note("flood", start, answer=json.loads(output or "{}"))
 
