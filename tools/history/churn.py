@@ -27,6 +27,7 @@ STANDS_OUT = 1.5
 LEAST_SUCCESS = 0.999
 LOST_SHARE = 0.3
 RECOVERY_SECONDS = 30
+DEAD_LOOKUPS = 300
 DEAD_ADDRESS = "enx64jxz4dhoqlolgafapv6btmm4psmtcoc7tmcwzy3ppft4unqh2pyb.lantern"
 
 
@@ -75,15 +76,24 @@ class Crowd:
         return {"relays_replaced": replaced, **judge_churn(measured, self._period)}
 
     async def dead_address(self) -> dict[str, Any]:
-        visits = []
-        for client, _ in 5 * self._clients:
-            visits.append(await visit(self._lab.history, client.port, DEAD_ADDRESS, 0))
-        trips = [(each["end"] - each["start"]) * 1000 / ROUND_TRIP_MS for each in visits]
+        """Through a whole period, since in its first quarter the last one is searched too."""
+
+        async def look_up(number: int) -> Event:
+            await asyncio.sleep(number * self._period / DEAD_LOOKUPS)
+            client, _ = self._clients[number % CLIENTS]
+            return await visit(self._lab.history, client.port, DEAD_ADDRESS, 0)
+
+        visits = await asyncio.gather(*map(look_up, range(DEAD_LOOKUPS)))
+        trips: dict[str, list[float]] = defaultdict(list)
+        for each in visits:
+            early = each["start"] % self._period < self._period / 4
+            for group in ("all", "first_quarter" if early else "rest_of_period"):
+                trips[group].append((each["end"] - each["start"]) * 1000 / ROUND_TRIP_MS)
         outcomes = Counter(each["outcome"] for each in visits)
         return {
-            "met": set(outcomes) == {"socks_F0"} and percentile(trips, 50) < 5,
+            "met": set(outcomes) == {"socks_F0"} and percentile(trips["all"], 50) < 5,
             "outcomes": outcomes,
-            "link_round_trips": _percentiles(trips),
+            "link_round_trips": {group: _percentiles(trips[group]) for group in sorted(trips)},
         }
 
     async def wide_loss(self) -> dict[str, Any]:

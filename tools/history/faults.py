@@ -3,6 +3,7 @@
 import asyncio
 import random
 import signal
+import time
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import ExitStack
 
@@ -113,6 +114,14 @@ class Faults:
         """Across two rollovers."""
         kill(self._authorities)
         await asyncio.sleep(2.1 * self._recorder.period)
+        start(self._authorities)
+
+    async def late_ring(self) -> None:
+        """The authorities miss an announcement, and return while the last period is in force."""
+        period = self._recorder.period
+        await asyncio.sleep((0.4 * period - time.time()) % period)
+        kill(self._authorities)
+        await asyncio.sleep(self._random.uniform(0.55, 0.7) * period)
         start(self._authorities)
 
     async def move_host(self) -> None:
