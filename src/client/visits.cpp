@@ -41,9 +41,12 @@ class Visits::Port final : public VisitPort {
 
   // The newest goes first, so that in an overload those that are served have not waited.
   void await_turn(Task begin) override {
+    // A session that resumes is work under way, which newer visits must not bury.
+    if (request_.resume) {
+      return ticket_.enter(Loop::kResumes, Intake::Ticket::Place::kLast, std::move(begin));
+    }
     ticket_.enter(Loop::kVisits, Intake::Ticket::Place::kFirst, [this, begin = std::move(begin)] {
-      // A session that resumes is work under way.
-      if (request_.resume || visits_.origin_.can_begin_visit(colour())) return begin();
+      if (visits_.origin_.can_begin_visit(colour())) return begin();
       poll_.start(kStemPoll, [this, begin] { await_turn(begin); });
     });
   }

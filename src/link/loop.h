@@ -28,8 +28,8 @@ class Loop final : public Scheduler {
   // before starting any thread but those of Workers. The signal stays blocked for good.
   void on_signal(int number, Task task);
 
-  // For what the origins on this thread would begin: one visit, and one pool's refill, in a turn.
-  enum Lane : std::uint8_t { kVisits, kSpareStems };
+  // For what the origins on this thread would begin: one of each in a turn.
+  enum Lane : std::uint8_t { kResumes, kVisits, kSpareStems };
   Intake& intake() { return intake_; }
 
  private:
@@ -41,7 +41,7 @@ class Loop final : public Scheduler {
 
   struct State;
   std::unique_ptr<State> state_;
-  Intake intake_{*this, {1, 1}, 1};
+  Intake intake_{*this, {1, 1, 1}, 1};
 };
 
 // Owns a descriptor, and runs a task once when it is ready. The kernel is told only when the kinds
