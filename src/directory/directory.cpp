@@ -27,10 +27,7 @@ Directory::Directory(Scheduler& scheduler, Random& random, RosterRings& rings, S
 void Directory::review() {
   review_.start(kReviewInterval, [this] { review(); });
   const RosterRings& rings = context_.rings;
-  const Calendar calendar = rings.calendar();
-  shelf_.tidy(rings.view()->height() == 0
-                  ? Period{}
-                  : calendar.period_at(rings.view().now() - calendar.allowance()));
+  shelf_.tidy(rings.view().oldest_unexpired());
 
   const auto arcs = rings.arcs_of(context_.id);
   std::erase_if(arcs_, [&](const auto& seat) { return std::ranges::count(arcs, seat.first) == 0; });

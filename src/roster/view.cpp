@@ -59,6 +59,7 @@ void RosterView::restore() {
     clock_.restore(stored->clock);
     stored_height_ = roster_->height();
     stored_ring_ = newest_ring(*roster_);
+    stored_oldest_ = oldest_unexpired();
   } catch (const Error& error) {
     log::warning("ignoring the stored roster: {}", error.what());
   }
@@ -109,6 +110,11 @@ bool RosterView::in_season(Period period) const {
   return std::ranges::any_of(times(), [&](WallTime time) {
     return time < calendar.expiry(period) && period <= next(calendar.period_at(time));
   });
+}
+
+Period RosterView::oldest_unexpired() const {
+  const Calendar calendar = roster_->calendar();
+  return roster_->height() == 0 ? Period{} : calendar.period_at(now() - calendar.allowance());
 }
 
 RingPtr RosterView::ring(Period period) const {
@@ -182,6 +188,7 @@ bool RosterView::write() {
   disk_failed_ = false;
   stored_height_ = roster_->height();
   stored_ring_ = newest_ring(*roster_);
+  stored_oldest_ = oldest_unexpired();
   return true;
 }
 
@@ -193,7 +200,9 @@ void RosterView::tick() {
 
   // A new ring is kept at once. A directory that came back without it could neither serve what it
   // had acknowledged there nor help others catch up, until it had heard from an authority.
-  if (stored_ring_ != newest_ring(*roster_) || scheduler_.now() >= next_store_) {
+  // So is the time when a period expires, or a crash would bring that period back.
+  if (stored_ring_ != newest_ring(*roster_) || stored_oldest_ != oldest_unexpired() ||
+      scheduler_.now() >= next_store_) {
     next_store_ = scheduler_.now() + kStoreEvery;
     static_cast<void>(write());
   }

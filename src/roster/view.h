@@ -40,6 +40,8 @@ class RosterView {
   std::vector<Period> publishing_periods() const;
   // Whether a directory should hold descriptors for it: not expired, nor over a period ahead.
   bool in_season(Period period) const;
+  // By network time alone.
+  Period oldest_unexpired() const;
   // The announced ring, or else `derived_ring`.
   RingPtr ring(Period period) const;
   // The hint-only ring derived from the last one announced before `period`. Null if there is none
@@ -84,6 +86,7 @@ class RosterView {
   bool changed_ = false;
   Height stored_height_ = 0;
   std::optional<Period> stored_ring_;
+  Period stored_oldest_{};
   Time next_store_{};
   bool disk_failed_ = false;
   Timer tick_timer_;

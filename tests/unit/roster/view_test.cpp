@@ -156,6 +156,15 @@ TEST_F(View, EachNewRingOutlivesACrash) {
   EXPECT_TRUE(RosterView(clock_, network_.file, state_.path())->ring(after(1)));
 }
 
+TEST_F(View, ACrashBringsNoExpiredPeriodBack) {
+  start();
+  fetch();
+  clock_.advance(70s);
+  EXPECT_TRUE(RosterView(clock_, network_.file, state_.path()).in_season(kFirst));
+  clock_.advance(10s);
+  EXPECT_FALSE(RosterView(clock_, network_.file, state_.path()).in_season(kFirst));
+}
+
 TEST_F(View, RingsAreStoredOnDemandAndADamagedFileIsIgnored) {
   start();
   fetch();
