@@ -196,3 +196,23 @@ that runs; a missing symbol fails the link; and tests compare each with a docume
 are a build whose tests are not run, and a test machine without VAES. The documented ways cost
 [73 µs a visit](handshakes.md) and [3.5 MiB](cipher-library.md), so nothing was changed, but they were known
 only to the journal, and are now [in the manual](../docs/architecture.md#cryptographic-libraries).
+
+## ThreadSanitizer again
+
+With Clang 22, which does not have the gap in GCC's instrumentation. [How to run it](../docs/development.md#threadsanitizer).
+
+| Commit | Run | Races |
+|---|---|---|
+| f55a030 | All unit tests | None |
+| f55a030 | 127 end-to-end tests: visits, hosting, floods, crowds, streams, early data, directory faults, standbys, proxies and repair | None |
+| f55a030 | 51 of them again, with every handshake sent to the workers | None |
+| 62d4214 | 16 relays and a host with four threads, for 30 s: 40,818 introductions, 3,846 of them with puzzles, and 50 downloads of 3 MB | None |
+
+In the last, `/proc` showed work on the host's three workers, on the client's solver and on seven relays'
+puzzle threads. It took four settings to get there: the first and third never filled the host, so nobody
+paid, and in the second the instrumented load tool was what ran out of CPU. The host had to be held to one
+core. A counter planted in `HopHandshake::begin` then failed that run at the first try.
+
+One of the 127 timed out, because the instrumented program hangs at its start under `faketime` unless its
+allocator is told not to read the clock. The store's tests print 18 crashes, each in the child
+that reads a file damaged on purpose. LMDB and the cryptographic libraries are not instrumented.
