@@ -263,3 +263,51 @@ after a minute down, and costs each service on the arc one request, to the new s
 | Unchanged, seeds 4 and 7, 15 minutes each | 9a8ef85 | 34,942 | 0 |
 
 The first three had twice the usual rate of fetches from the running clients, and half the calm between faults.
+
+## A last period that nobody asked
+
+The [outside check](../docs/promises.md) had 4 of 19,181 owed fetches end in `no_quorum` after 1 to 3 s, all at one
+client that had just started on an old state folder. The authorities had been away, and had just announced
+a ring late. A lookup chose its searches when it began, and patched the list on a few events. Two cases fell between:
+
+1. The client's stored time was in period 115 and its wall clock in 117, so it searched 114, 115 and 117. A new
+   entry then moved it to 117. Nothing added 116, where the descriptor was.
+2. A visit asked the last period when the *newest search* had found nothing. After a late ring that search is the
+   stand-in's, which never has a quorum.
+
+Both are reproduced in the `LateRing` tests. By the code, either says `not_found` if the stand-in has no hint.
+One more patch would have mended each. Instead every step now works out all its searches from the periods
+then in use, which is less code. Neither the simulation nor `storm` could have found it: the first never restarts
+its client or announces late, and the second kept the authorities away until every ring had expired.
+`storm` now has `late_ring`, but six of those did not trip the old build either. The client must start in the
+moment between the announcement and its first entry, so the written-out tests are what holds this.
+
+## A whole network that went back in time
+
+A 30-minute storm at 0386b15 (seed 11, 60 faults, 35,612 owed fetches) ended with two `expired`. New clients had been
+given descriptors of a period that had ended two minutes before. The first guess was a relay that had failed to
+erase them. The history showed hosts *publishing* for that period in the same seconds.
+
+The authorities had been down for 126 s, and 8 s after their return the whole network was killed, before any fetch
+had shown a new ring. Network time was stored with each new ring and every five minutes, so every relay came back in
+the old period, as did the short-lived hosts and clients. They agreed with each other for about a second.
+
+| Option | Why not, or why |
+|---|---|
+| Add the downtime by the wall clock at a start | A clock that was set ahead meanwhile would expire what is owed, and time never goes back |
+| Widen the checker's excuse to the authorities' absence | The relays had seen that period expire. "Never goes back" was simply untrue of them |
+| **Store the time when a period expires** | Chosen. One more write in each period |
+
+## Two things that stay
+
+**Three guards across a split.** Twenty splits in a row at 0386b15 had no violation in 7,822 owed fetches. In one of them
+a client on the large side lost three guards within two seconds, and failed 16 visits. That split lasted 21 s, and a fetch
+waits for 25 s, so a longer one would have failed the run. The ways out are a guard of the other colour, which could then
+be the entry for both ends, and a new guard on the client's own evidence, which lets whoever can cut links choose it.
+The design prefers the outage. The checker still does not excuse it, since it cannot see a client's guards.
+
+**`not_found` in a period's first allowance.** `churn` took its 90 lookups in 20 s at whatever moment it had reached, so
+one run showed a p99 of 8.9 round trips and the next 4.3. It now spreads them over a period, and reports the two parts apart.
+Asking both periods at once on *separate* stems would answer in 4, and show no relay both arcs. But it adds six hop
+handshakes to the 17 of every cold visit (counted, not measured), for the whole network, at the moment of each rollover.
+That is the stampede that the design avoids, and it would buy 0.2 s on an error page for an eighth of the time.
