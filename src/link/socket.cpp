@@ -99,10 +99,14 @@ Transfer outcome(ssize_t size) {
   return {errno == EAGAIN ? Transfer::kWouldBlock : Transfer::kFailed};
 }
 
-// Starts to connect. The outcome is empty while the kernel is still at it.
-std::optional<std::error_code> dial(int opened, const RawAddress& raw,
+void set_reset_on_close(int descriptor, bool on) {
+  set_option(descriptor, SOL_SOCKET, SO_LINGER, linger{.l_onoff = on ? 1 : 0, .l_linger = 0});
+}
+
+std::optional<std::error_code> dial(int opened, const RawAddress& raw, Dialling::Close close,
                                     const std::optional<Endpoint>& source) {
   if (opened < 0) return last_error();
+  if (close == Dialling::Close::kWithReset) set_reset_on_close(opened, true);
   if (raw.family() != AF_UNIX) set_option(opened, IPPROTO_TCP, TCP_NODELAY, 1);
   if (source && !RawAddress(*source).apply(bind, opened)) return last_error();
   if (raw.apply(::connect, opened)) return std::error_code();
@@ -111,11 +115,20 @@ std::optional<std::error_code> dial(int opened, const RawAddress& raw,
 
 }  // namespace
 
-std::unique_ptr<Socket> Socket::connect(Loop& loop, const SocketAddress& address, Connected done,
-                                        const std::optional<Endpoint>& source) {
+Dialling::Dialling(const SocketAddress& address, Close close,
+                   const std::optional<Endpoint>& source) {
   const RawAddress raw(address);
-  const int opened = socket(raw.family(), kSocketType, 0);
-  const auto error = dial(opened, raw, source);
+  descriptor_ = socket(raw.family(), kSocketType, 0);
+  outcome_ = dial(descriptor_, raw, close, source);
+}
+
+Dialling::~Dialling() {
+  if (descriptor_ >= 0) close(descriptor_);
+}
+
+std::unique_ptr<Socket> Socket::connect(Loop& loop, Dialling dialling, Connected done) {
+  const int opened = std::exchange(dialling.descriptor_, -1);
+  const auto error = dialling.outcome_;
   auto made = adopt(loop, opened);
   if (error) {
     loop.defer(made->watch_.lifetime().guard([done = std::move(done), error] { done(*error); }));
@@ -148,9 +161,7 @@ void Socket::when_broken(Task task) { watch_.when(Watch::kBroken, std::move(task
 
 void Socket::shut_down_writing() { shutdown(descriptor(), SHUT_WR); }
 
-void Socket::reset_on_close(bool on) {
-  set_option(descriptor(), SOL_SOCKET, SO_LINGER, linger{.l_onoff = on ? 1 : 0, .l_linger = 0});
-}
+void Socket::reset_on_close(bool on) { set_reset_on_close(descriptor(), on); }
 
 std::optional<Endpoint> Socket::remote() const { return ask_endpoint(getpeername, descriptor()); }
 

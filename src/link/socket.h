@@ -20,14 +20,38 @@ struct Transfer {
   std::size_t size = 0;
 };
 
+// A connection that has been begun. That is the dear part of connecting, and any thread may do it.
+class Dialling {
+ public:
+  enum class Close { kCleanly, kWithReset };
+
+  // `source` is the address to dial from.
+  Dialling(const SocketAddress& address, Close close,
+           const std::optional<Endpoint>& source = std::nullopt);
+  Dialling(Dialling&& other) noexcept
+      : descriptor_(std::exchange(other.descriptor_, -1)), outcome_(other.outcome_) {}
+  ~Dialling();
+
+  int descriptor() const { return descriptor_; }
+
+ private:
+  friend class Socket;
+  int descriptor_ = -1;
+  // Empty while the kernel is still at it.
+  std::optional<std::error_code> outcome_;
+};
+
 // A connected stream that never blocks. It holds no buffer, so an idle one costs next to nothing.
 class Socket {
  public:
   using Connected = std::function<void(std::error_code)>;
 
-  // Nothing else may be called before `done` reports success. `source` is the address to dial from.
+  // Nothing else may be called before `done` reports success.
+  static std::unique_ptr<Socket> connect(Loop& loop, Dialling dialling, Connected done);
   static std::unique_ptr<Socket> connect(Loop& loop, const SocketAddress& address, Connected done,
-                                         const std::optional<Endpoint>& source = std::nullopt);
+                                         const std::optional<Endpoint>& source = std::nullopt) {
+    return connect(loop, Dialling(address, Dialling::Close::kCleanly, source), std::move(done));
+  }
   // Takes over a connected socket.
   static std::unique_ptr<Socket> adopt(Loop& loop, int descriptor);
 

@@ -39,6 +39,9 @@ bool is_reserved(int descriptor) {
   return std::cmp_greater_equal(descriptor, limit.rlim_cur / 8 * 7);
 }
 
+// A backend must never take a connection that was dropped for a visitor's empty stream.
+Dialling dial(const SocketAddress& address) { return {address, Dialling::Close::kWithReset}; }
+
 }  // namespace
 
 Backend::Backend(Loop& loop, SocketAddress address)
@@ -67,7 +70,7 @@ void Backend::probe() {
   if (up_ && !unseen_) return;
   // A probe that hangs is given up by the next.
   next_probe_.start(kProbeGap, [this] { probe(); });
-  probe_ = Socket::connect(loop_, address_, [this](std::error_code error) {
+  probe_ = Socket::connect(loop_, dial(address_), [this](std::error_code error) {
     probe_.reset();
     learn(error);
   });
@@ -89,8 +92,11 @@ void Backend::set_up(bool up) {
   }
 }
 
-BackendDial::BackendDial(std::shared_ptr<Backend> backend)
-    : backend_(std::move(backend)), retry_(backend_->loop_), limit_(backend_->loop_) {
+BackendDial::BackendDial(std::shared_ptr<Backend> backend, Workers& workers)
+    : backend_(std::move(backend)),
+      workers_(workers),
+      retry_(backend_->loop_),
+      limit_(backend_->loop_) {
   limit_.start(kSlowDial, [this] {
     slow_ = true;
     ++backend_->slow_dials_;
@@ -102,11 +108,17 @@ BackendDial::BackendDial(std::shared_ptr<Backend> backend)
 BackendDial::~BackendDial() { backend_->slow_dials_ -= slow_ ? 1 : 0; }
 
 void BackendDial::connect() {
-  socket_ = Socket::connect(backend_->loop_, backend_->address_,
-                            [this](std::error_code error) { connected(error); });
-  if (!is_reserved(socket_->descriptor())) return;
-  socket_.reset();
-  retry_.start(0s, [this] { on_done(nullptr); });
+  workers_.compute(
+      [address = backend_->address_] {
+        std::optional<Dialling> begun = dial(address);
+        if (is_reserved(begun->descriptor())) begun.reset();
+        return begun;
+      },
+      lifetime_.guard([this](std::optional<Dialling> begun) {
+        if (!begun) return on_done(nullptr);
+        socket_ = Socket::connect(backend_->loop_, std::move(*begun),
+                                  [this](std::error_code error) { connected(error); });
+      }));
 }
 
 void BackendDial::connected(std::error_code error) {

@@ -2,6 +2,7 @@
 
 #include "base/allowance.h"
 #include "link/socket.h"
+#include "link/workers.h"
 
 namespace lh {
 
@@ -41,10 +42,10 @@ class Backend {
   Timer next_probe_;
 };
 
-// One connection to a backend, on its way.
+// One connection to a backend, on its way. It is begun on `workers`, to spare a busy host's loop.
 class BackendDial {
  public:
-  explicit BackendDial(std::shared_ptr<Backend> backend);
+  BackendDial(std::shared_ptr<Backend> backend, Workers& workers);
   BackendDial(const BackendDial&) = delete;
   BackendDial& operator=(const BackendDial&) = delete;
   ~BackendDial();
@@ -57,10 +58,12 @@ class BackendDial {
   void connected(std::error_code error);
 
   std::shared_ptr<Backend> backend_;
+  Workers& workers_;
   std::unique_ptr<Socket> socket_;
   bool slow_ = false;
   Timer retry_;
   Timer limit_;
+  Lifetime lifetime_;
 };
 
 }  // namespace lh

@@ -34,7 +34,7 @@ Service::Service(HostCommons& commons, const Identity& identity, const ServiceCo
       identity_(identity),
       rivals_(origin_, commons.publishers.rings(), identity_),
       succession_(origin_.loop(), origin_.random(), rivals_, config.standby),
-      sessions_(origin_.loop(), origin_.random(), commons.sessions),
+      sessions_(origin_.loop(), origin_.workers(), origin_.random(), commons.sessions),
       reception_(origin_, identity.key(), sessions_),
       network_(origin_, colour_of(identity.key())),
       publisher_(commons.publishers, publishing(origin_, identity_)),

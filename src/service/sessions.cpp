@@ -122,7 +122,8 @@ void Sessions::open(Entry& session, wire::StreamId stream, std::uint16_t port) {
   watch_closely();
 
   std::string header = offer->second.proxy_header ? proxy_header(session.alias, port) : "";
-  BackendDial& dial = session.dials.add(std::make_unique<BackendDial>(offer->second.backend));
+  BackendDial& dial =
+      session.dials.add(std::make_unique<BackendDial>(offer->second.backend, workers_));
   dial.on_done = [&session, &dial, stream,
                   header = std::move(header)](std::unique_ptr<Socket> socket) {
     session.dials.remove(dial);

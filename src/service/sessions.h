@@ -29,8 +29,9 @@ struct Promise {
 // A service makes room by closing its own idle sessions, oldest first, and never another's.
 class Sessions {
  public:
-  Sessions(Loop& loop, Random& random, SessionCommons& commons)
+  Sessions(Loop& loop, Workers& workers, Random& random, SessionCommons& commons)
       : loop_(loop),
+        workers_(workers),
         random_(random),
         commons_(commons),
         promises_(loop, kMostPromises),
@@ -99,6 +100,7 @@ class Sessions {
   void watch_closely();
 
   Loop& loop_;
+  Workers& workers_;
   Random& random_;
   SessionCommons& commons_;
   std::map<std::uint16_t, Offer> offers_;

@@ -25,7 +25,7 @@ class BackendTest : public testing::Test {
     listener_.emplace(loop_, address, [this](std::unique_ptr<Socket>) { ++connections_; });
   }
   bool dial(const std::shared_ptr<Backend>& backend) {
-    BackendDial dial(backend);
+    BackendDial dial(backend, workers_);
     bool connected = false;
     dial.on_done = [&](std::unique_ptr<Socket> socket) {
       connected = socket != nullptr;
@@ -55,6 +55,7 @@ class BackendTest : public testing::Test {
 
   TempFolder folder_;
   Loop loop_;
+  Workers workers_{loop_, 1};
   std::optional<Listener> listener_;
   int connections_ = 0;
 };
@@ -75,7 +76,7 @@ TEST_F(BackendTest, StreamsLeaveTheHostSomeDescriptors) {
   std::vector<std::unique_ptr<Socket>> streams;
   std::size_t answered = 0;
   while (dials.size() < 200) {
-    dials.emplace_back(backend).on_done = [&](std::unique_ptr<Socket> socket) {
+    dials.emplace_back(backend, workers_).on_done = [&](std::unique_ptr<Socket> socket) {
       ++answered;
       if (socket) streams.push_back(std::move(socket));
     };
@@ -86,6 +87,17 @@ TEST_F(BackendTest, StreamsLeaveTheHostSomeDescriptors) {
   setrlimit(RLIMIT_NOFILE, &usual);
   EXPECT_TRUE(up);
   EXPECT_GT(streams.size(), 64U);
+}
+
+TEST_F(BackendTest, AConnectionThatNoStreamTookEndsInAReset) {
+  std::vector<std::unique_ptr<Socket>> accepted;
+  const auto keep = [&](std::unique_ptr<Socket> socket) { accepted.push_back(std::move(socket)); };
+  listener_.emplace(loop_, Endpoint::parse("127.0.0.1:0").value(), keep);
+  EXPECT_TRUE(dial(std::make_shared<Backend>(loop_, listener_->endpoint())));
+  run_for(50ms);
+  ASSERT_EQ(accepted.size(), 1);
+  ByteArray<1> byte{};
+  EXPECT_EQ(accepted[0]->read(byte).status, Transfer::kFailed);
 }
 
 TEST_F(BackendTest, AUnixServerIsWatchedWithoutConnecting) {
@@ -112,7 +124,7 @@ TEST_F(BackendTest, OneThatStopsAcceptingIsBackedUpAndItsDeadSocketIsDown) {
   const auto backend = std::make_shared<Backend>(loop_, path);
   std::list<BackendDial> dials;
   while (dials.size() < 10) {
-    const auto dial = dials.emplace(dials.end(), backend);
+    const auto dial = dials.emplace(dials.end(), backend, workers_);
     dial->on_done = [&dials, dial](std::unique_ptr<Socket>) { dials.erase(dial); };
   }
   EXPECT_FALSE(backend->backed_up());
