@@ -93,6 +93,8 @@ def run(stage: Stage, case: Case) -> Result:
     rig = stage.rig
     relays = stage.relays_by_id() if case.lose_point else {}
     visitors = stage.add_revisitors() if case.crowd and not case.cold else stage.clients
+    if case.crowd:
+        stage.confine_solvers()
     if case.rollover:
         # The period ends between a tenth and a half of the way through the load.
         until_end = -(time.time() + CALM_SECONDS + case.seconds / 10) % PERIOD_SECONDS

@@ -25,6 +25,7 @@ RELAYS = 40
 CLIENTS = 64
 RESUMERS = 4
 REVISITORS = 24
+SOLVER_CPUS = 4
 FIRST_REVISITOR_PORT = 9500
 THROTTLE_CYCLE_SECONDS = 0.1
 
@@ -81,6 +82,14 @@ class Stage:
         wait_until(lambda: all("ready" in log.read_text() for log in logs), 60, "the revisitors")
         self.rig.visit(ports, [self.service], rate=100, count=10 * REVISITORS, timeout=15)
         return ports
+
+    def confine_solvers(self) -> None:
+        """Visitors' puzzles would fill every CPU, and slow relays that are really elsewhere."""
+        few = sorted(os.sched_getaffinity(0))[-SOLVER_CPUS:]
+        for pid in self.rig.network.pids("client"):
+            for thread in map(int, os.listdir(f"/proc/{pid}/task")):
+                if thread != pid:
+                    os.sched_setaffinity(thread, few)
 
     def start_flood(self, *flags: object) -> subprocess.Popen[bytes]:
         network = self.rig.network.folder / "network.toml"
