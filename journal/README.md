@@ -75,5 +75,6 @@ and what went wrong. Today's figures are under `docs/`.
 | [faults](faults.md) | The directory on real processes, under faults |
 | [scale](scale.md) | Thousands of nodes in a process, and what broke |
 | [code-reading](code-reading.md) | Two model-written readings of the code, against the protocol and the libraries' manuals |
+| [outside-check](outside-check.md) | Every promise, judged from a record of real daemons under faults |
 | [soak](soak.md) | An hour of churn, and what kept growing |
 | [ci-time](ci-time.md) | Where CI spent its time |

@@ -1,0 +1,58 @@
+# Checking every promise from outside
+
+## The problem
+
+The unit tests and simulations were written with the code, and share its assumptions. This check is
+model-written from the brief and the manual alone. It runs real daemons, and knows only what an
+application or an operator can. [Promises](../docs/promises.md) has the rules and the last result.
+
+## Choices
+
+| Question | Chosen | The alternative, and its flaw |
+|---|---|---|
+| Who drives a run? | Nobody. Each machine works out the same script and the same keys from a seed, and after a power cut finds its place from its own record | A controller would be cut off with the machines, or need a network of its own |
+| Which faults happened? | Those in the record: machines ping each other four times a second, and poll each daemon twice | Trusting the plan. A cut that came late would blame the product, and one that never came would excuse it |
+| Who fetches? | Half of the fetches are by clients that live 2 s | A lasting client remembers the newest revision, and so hides an old one |
+| Whose descriptors? | About half are of services killed for good | A live host repairs what the directories lose |
+| Who shares a machine? | Hosts and clients have their own, so no relay has a reason to hold their addresses | On a mixed machine every address is in the roster |
+| How is a host overloaded? | It is stopped for 95 ms in every 100 | A flood that swamps a whole core swamps the small test network first |
+
+## A rule that is not put to the test fails
+
+The likeliest way for such a check to be wrong is to pass on nothing. Each rule counts the cases in
+which it could have broken, and none is a failure. We were caught out four times:
+
+| What passed on nothing | How we knew | Now |
+|---|---|---|
+| The flood rules, on fast machines, where the slowed host kept up | The first run on real machines | The host is slower, and only a busy reply counts as a case |
+| `reachable` and `recovers`, on visits from before the first fault | A note read "after the faults: 0". Two stalls of a second, on a loaded machine, were taken for cuts, and each excused the next 45 s | They count only if some cases came after the faults |
+| The `busy` error of a visit | Honest visitors outbid an unpaid flood: 0 of 514 were told busy | The flood pays. It reaches effort 11, and 1 of 177 was told busy; in the next run, 0 of 226 |
+| Refusals by relays, and `overloaded` | They were newer than the check | The scene `starve`, in which about a third of the visits get that error, and the rule `true_errors` |
+
+The search for addresses has its own control: it must find the relays' addresses, which the roster holds.
+
+## What it found
+
+The first run on 23 real machines, at 9d06627, found nothing in 13,427 owed fetches. Two faults came
+later, in runs of 24 namespaces on one loaded machine.
+
+**A fetch gave up after a late ring.** 4 of 19,181 owed fetches ended in `no_quorum` after 1.3 to 2.8 s
+of their 25. All were by one client that had just started on an old roster, seconds after the
+authorities came back and announced a ring late. The last period's descriptor was acknowledged and
+unexpired, and other clients were getting it. The lookup missed that period; the `LateRing` tests now
+hold the case. It took a new client, a rollover and an outage's end within the same few seconds, which
+no test had put together.
+
+**A backend saw an empty stream end cleanly.** It happened once in three runs, 1.3 s after a start.
+`strace` showed why: a host asks the kernel whether a backend listens, and if that does not show one it
+dials, and it closed that connection in the ordinary way. Here the backend had begun to listen between the
+two. One on another machine would have seen it at every look, and could have taken it for a whole, empty
+upload. The easy answer was to have the checker ignore a connection with no PROXY line. But a backend
+without that line cannot tell, so a look now ends in a reset.
+
+## What it does not show
+
+- Nothing in it can sign a forgery or lie as a relay. [Hostile tests](hostile-tests.md) do that.
+- While relays are starved it judges safety and the errors, and owes no fetch or visit. In those 25 s a
+  few visits to live services end as `offline` (10 of 963, and 25 of 912) or `no_quorum` (1 and 9).
+- Namespaces share one kernel and one clock, and their links have no delay.
