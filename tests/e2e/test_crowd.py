@@ -2,12 +2,15 @@
 
 import json
 import math
+import os
+import signal
 import subprocess
 import sys
 import time
 from collections import Counter
 
 import pytest
+from harness.machines import Machine
 from harness.program import BINARY, PATIENCE, ROOT, assert_no_crash, eventually
 
 SERVICES = "--services=8"
@@ -63,6 +66,30 @@ def test_it_refuses_a_network_that_is_not_for_tests(lab, network):
     crowd = Crowd(lab, "refused", "visit", "--network", other, SERVICES, "--begin=0")
     assert "test network" in crowd.process.communicate(timeout=PATIENCE)[1]
     assert crowd.process.returncode == 2
+
+
+def test_the_switch_delays_packets_and_cuts_the_last_port_off(lab):
+    hub, near, far = (Machine(lab) for _ in range(3))
+    if not os.path.exists("/dev/net/tun"):
+        pytest.skip("this machine has no TUN devices")
+    command = [*hub.prefix, BINARY.parent / "tools" / "switch", "--round-trip-ms=400"]
+    switch = lab.enter_context(subprocess.Popen(command, stdout=subprocess.PIPE))
+    lab.callback(switch.kill)
+    assert switch.stdout.readline() == b"ready\n"
+    for i, machine in enumerate((near, far)):
+        hub.shell(f"ip link set port{i} netns {machine.pid}")
+        machine.shell(f"ip address add 10.0.0.{i + 1}/24 dev port{i}", f"ip link set port{i} up")
+
+    def refused():
+        knock = [*near.prefix, "curl", "-s", "--noproxy", "*", "-m", "2", "10.0.0.2:9"]
+        return subprocess.run(knock).returncode == 7
+
+    began = time.monotonic()
+    assert refused() and time.monotonic() - began > 0.39
+    switch.send_signal(signal.SIGUSR1)
+    eventually(lambda: not refused())
+    switch.send_signal(signal.SIGUSR1)
+    eventually(refused)
 
 
 @pytest.fixture
