@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "base/hash_map.h"
 #include "base/scheduler.h"
 

@@ -3,27 +3,54 @@
 namespace lh {
 
 std::optional<Time> Scheduler::next_deadline() const {
-  return timers_.empty() ? std::nullopt : std::optional(timers_.begin()->first);
+  return timers_.empty() ? std::nullopt : std::optional(timers_.front().order.first);
 }
 
 bool Scheduler::fire_one(Time time) {
-  if (timers_.empty() || timers_.begin()->first > time) return false;
-  Timer& timer = *timers_.begin()->second;
+  if (timers_.empty() || timers_.front().order.first > time) return false;
+  Timer& timer = *timers_.front().timer;
   const Task task = std::move(timer.task_);
   timer.stop();
   task();
   return true;
 }
 
+void Scheduler::add(Timer& timer, Time deadline) {
+  timers_.push_back({{deadline, started_++}, &timer});
+  settle(timers_.size() - 1, timers_.back());
+}
+
+void Scheduler::remove(std::size_t place) {
+  const Entry last = timers_.back();
+  timers_.pop_back();
+  if (place < timers_.size()) settle(place, last);
+}
+
+void Scheduler::settle(std::size_t place, Entry entry) {
+  const auto fill_from = [&](std::size_t other) {
+    timers_[place] = timers_[other];
+    timers_[place].timer->place_ = place;
+    place = other;
+  };
+  while (place > 0 && entry.order < timers_[(place - 1) / 2].order) fill_from((place - 1) / 2);
+  for (std::size_t child = 2 * place + 1; child < timers_.size(); child = 2 * place + 1) {
+    if (child + 1 < timers_.size() && timers_[child + 1].order < timers_[child].order) ++child;
+    if (entry.order < timers_[child].order) break;
+    fill_from(child);
+  }
+  timers_[place] = entry;
+  entry.timer->place_ = place;
+}
+
 void Timer::start_at(Time deadline, Task task) {
   stop();
   task_ = std::move(task);
-  entry_ = scheduler_.timers_.emplace(deadline, this);
+  scheduler_.add(*this, deadline);
 }
 
 void Timer::stop() {
-  if (entry_) scheduler_.timers_.erase(*entry_);
-  entry_.reset();
+  if (place_) scheduler_.remove(*place_);
+  place_.reset();
   task_ = nullptr;
 }
 

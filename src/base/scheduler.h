@@ -1,7 +1,8 @@
 #pragma once
 
-#include <map>
+#include <cstdint>
 #include <optional>
+#include <vector>
 
 #include "base/callback.h"
 #include "base/time.h"
@@ -32,8 +33,20 @@ class Scheduler {
 
  private:
   friend class Timer;
-  using Queue = std::multimap<Time, Timer*>;
-  Queue timers_;
+  struct Entry {
+    // Those with one deadline fire in the order in which they were started.
+    std::pair<Time, std::uint64_t> order;
+    Timer* timer;
+  };
+
+  void add(Timer& timer, Time deadline);
+  void remove(std::size_t place);
+  // Puts `entry` where it belongs, starting from the gap at `place`.
+  void settle(std::size_t place, Entry entry);
+
+  // A binary heap. Most timers are stopped long before they are due, which costs a heap little.
+  std::vector<Entry> timers_;
+  std::uint64_t started_ = 0;
 };
 
 // Runs a task once, unless it is restarted, stopped or destroyed first.
@@ -47,12 +60,12 @@ class Timer {
   void start(Duration delay, Task task) { start_at(scheduler_.now() + delay, std::move(task)); }
   void start_at(Time deadline, Task task);
   void stop();
-  bool running() const { return entry_.has_value(); }
+  bool running() const { return place_.has_value(); }
 
  private:
   friend class Scheduler;
   Scheduler& scheduler_;
-  std::optional<Scheduler::Queue::iterator> entry_;
+  std::optional<std::size_t> place_;
   Task task_;
 };
 

@@ -10,11 +10,11 @@ namespace {
 
 RC_GTEST_PROP(Timer, FiresExactlyWhenAPlainListOfDeadlinesSays, ()) {
   ManualScheduler scheduler;
-  std::array<std::optional<Timer>, 4> timers;
-  std::array<std::optional<Time>, 4> due;
+  std::array<std::optional<Timer>, 40> timers;
+  std::array<std::optional<Time>, 40> due;
   const auto pick = [](int bound) { return *rc::gen::resize(100, rc::gen::inRange(0, bound)); };
-  for (int step = 0; step < 100; ++step) {
-    const int at = pick(4);
+  for (int step = 0; step < 300; ++step) {
+    const int at = pick(40);
     if (!timers[at]) timers[at].emplace(scheduler);
     due[at].reset();
     if (const int action = pick(4); action == 0) {
@@ -22,7 +22,7 @@ RC_GTEST_PROP(Timer, FiresExactlyWhenAPlainListOfDeadlinesSays, ()) {
     } else if (action == 1) {
       timers[at].reset();
     } else {
-      due[at] = scheduler.now() + 1s * pick(10);
+      due[at] = scheduler.now() + 1s * pick(100);
       timers[at]->start_at(*due[at], [&, at] {
         RC_ASSERT(std::exchange(due[at], {}) == std::optional(scheduler.now()));
       });
@@ -33,6 +33,17 @@ RC_GTEST_PROP(Timer, FiresExactlyWhenAPlainListOfDeadlinesSays, ()) {
       RC_ASSERT((timers[i] && timers[i]->running()) == due[i].has_value());
     }
   }
+}
+
+TEST(Timer, ThoseWithOneDeadlineFireInTheOrderOfStarting) {
+  ManualScheduler scheduler;
+  std::array<std::optional<Timer>, 50> timers;
+  std::size_t fired = 0;
+  for (std::size_t i = 0; i < timers.size(); ++i) {
+    timers[i].emplace(scheduler).start(1s, [&fired, i] { EXPECT_EQ(fired++, i); });
+  }
+  scheduler.advance(1s);
+  EXPECT_EQ(fired, timers.size());
 }
 
 TEST(Timer, ATaskMayRestartOrDestroyItsTimerAndCancelAnother) {
