@@ -7,6 +7,7 @@
 namespace lh {
 namespace {
 
+constexpr std::size_t kUsualHops = 4;
 // Enough to fill the link's next batch, and little enough that a quiet stream is soon heard.
 constexpr std::size_t kMostQueued = 256;
 // Beyond the credit in hand, so that new credit finds something waiting.
@@ -27,6 +28,8 @@ Circuit::Circuit(CircuitContext& context, const Peer& guard)
       started_at_(context.loop.now()),
       asked_at_(started_at_),
       timer_(context.loop) {
+  path_.reserve(kUsualHops);
+  layers_.reserve(kUsualHops);
   channel_->set_owner(*this);
 }
 

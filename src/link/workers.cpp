@@ -25,16 +25,35 @@ struct Workers::State {
   void serve(const std::stop_token& stop) {
     std::unique_lock lock(mutex);
     while (queued.wait(lock, stop, [this] { return !jobs.empty(); }) && !stop.stop_requested()) {
-      auto [work, done] = std::move(jobs.front());
+      std::unique_ptr<Job> job = std::move(jobs.front());
       jobs.pop_front();
       const bool needs_help = jobs.size() > kFewJobs;
       ++working;
       lock.unlock();
       if (needs_help) queued.notify_one();
-      std::exchange(work, nullptr)();
-      loop.defer(std::move(done));
+      job->work();
       lock.lock();
       --working;
+      hand_back(std::move(job), lock);
+    }
+  }
+
+  // All that end before the loop comes round to them share one task.
+  void hand_back(std::unique_ptr<Job> job, std::unique_lock<std::mutex>& lock) {
+    ended.push_back(std::move(job));
+    if (ended.size() > 1) return;
+    lock.unlock();
+    loop.defer(lifetime.guard([this] { finish_ended(); }));
+    lock.lock();
+  }
+
+  void finish_ended() {
+    std::unique_lock lock(mutex);
+    auto batch = std::exchange(ended, {});
+    lock.unlock();
+    const auto alive = lifetime.watch();
+    for (std::unique_ptr<Job>& job : batch) {
+      if (!alive.expired()) std::exchange(job, nullptr)->finish();
     }
   }
 
@@ -46,7 +65,8 @@ struct Workers::State {
   Lifetime lifetime;
   std::mutex mutex;
   std::condition_variable_any queued;
-  std::deque<std::pair<Task, Task>> jobs;
+  std::deque<std::unique_ptr<Job>> jobs;
+  std::vector<std::unique_ptr<Job>> ended;
   std::size_t working = 0;
   std::vector<std::jthread> threads;
 };
@@ -69,24 +89,32 @@ Workers::~Workers() {
 }
 
 void Workers::run(Task work, Task done) {
+  compute(
+      [work = std::move(work)]() mutable {
+        std::exchange(work, nullptr)();
+        return true;
+      },
+      [done = std::move(done)](bool /*nothing*/) { done(); });
+}
+
+void Workers::submit(std::unique_ptr<Job> job) {
   State& state = *state_;
-  Task finish = state.lifetime.guard(std::move(done));
   const Time began = state.loop.now();
   const bool own = state.threads.empty() || (state.use == Use::kWhenBusy &&
                                              state.paid_until < began + kOwnShare * kOwnBurst);
   if (own) {
-    work();
+    job->work();
     state.cost = state.loop.now() - began;
   }
   state.paid_until =
       std::min(std::max(state.paid_until, began) + kOwnShare * state.cost, began + kLoadMemory);
-  if (own) return state.loop.defer(std::move(finish));
-
   std::unique_lock lock(state.mutex);
+  if (own) return state.hand_back(std::move(job), lock);
+
   // A thread that is at short work will soon see this job, and wakes another if it has to.
   const bool wake = state.use == Use::kAlways || (state.working == 0 && state.jobs.empty()) ||
                     state.jobs.size() == kManyJobs;
-  state.jobs.emplace_back(std::move(work), std::move(finish));
+  state.jobs.push_back(std::move(job));
   lock.unlock();
   if (wake) state.queued.notify_one();
 }

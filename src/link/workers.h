@@ -23,12 +23,31 @@ class Workers {
   // The same, handing the result of `work` to `done`.
   template <class Work, class Done>
   void compute(Work work, Done done) {
-    auto result = std::make_shared<std::optional<decltype(work())>>();
-    run([result, work = std::move(work)]() mutable { result->emplace(work()); },
-        [result, done = std::move(done)]() mutable { done(std::move(**result)); });
+    submit(std::make_unique<JobOf<Work, Done>>(std::move(work), std::move(done)));
   }
 
  private:
+  // One allocation, which the loop both makes and frees.
+  struct Job {
+    virtual ~Job() = default;
+    virtual void work() = 0;
+    virtual void finish() = 0;
+  };
+  template <class Work, class Done>
+  class JobOf final : public Job {
+   public:
+    JobOf(Work work, Done done) : work_(std::move(work)), done_(std::move(done)) {}
+    void work() override { result_.emplace(work_()); }
+    void finish() override { done_(std::move(*result_)); }
+
+   private:
+    Work work_;
+    Done done_;
+    std::optional<std::invoke_result_t<Work&>> result_;
+  };
+
+  void submit(std::unique_ptr<Job> job);
+
   struct State;
   std::unique_ptr<State> state_;
 };
