@@ -1,7 +1,8 @@
 # Which libraries do the cryptography
 
 **Chosen:** AES-256-GCM from Intel's libipsec-mb, with OpenSSL for processors that it cannot serve;
-SHA-256 from OpenSSL's direct calls; everything else from libsodium.
+[AES-256-OCB from libgcrypt](#ocb-after-the-first-mib) once a key has carried 1 MiB; SHA-256 from OpenSSL's
+direct calls; the curves from libsodium.
 
 ## The problem
 
@@ -26,8 +27,8 @@ other builds: the median of seven short interleaved runs. Slow runs were up to 8
 | OpenSSL 3.6 (conda-forge; not in Debian 12) | 0.12 | 0.18 | 1.1 | 0.47 |
 
 Debian has BoringSSL only as Android's shared library. AWS-LC and lib25519 were in neither Debian 12
-nor the part of conda-forge that we could search. The ciphers of wolfSSL, libgcrypt and Mbed TLS
-were not timed.
+nor the part of conda-forge that we could search. The ciphers of wolfSSL and Mbed TLS were not
+timed, and libgcrypt's only later. This table is from a family 26 processor, which has AVX-512.
 
 Three versions of `Cipher` were on main, in this order. Memory and size are those of a small
 stripped program that uses the cipher once; without any cipher it is 3.1 MiB resident and 0.2 MB.
@@ -63,7 +64,7 @@ An expanded key is 1 KiB, and most hops see a few cells, so `Cipher` keeps it on
 sixteenth message on. At first we counted those from the last `rest()`. Links rest after every
 batch, so that expanded the key for nearly every frame.
 
-Keys are not ratcheted. GCM's bound on distinguishing is about 2^-57 after 360 GB under one key and
+Keys are not ratcheted. In either mode the bound on distinguishing is about 2^-57 after 360 GB under one key and
 worsens with the square of the volume, so a link that lives for tens of terabytes should be redialled.
 
 ### The whole system on the portable path
@@ -81,6 +82,55 @@ busy machine (`bench/costs`, three runs each, in pairs that ran at the same time
 
 So bulk costs twice as much and a visit a tenth more, and nothing failed. OpenSSL still had AES
 instructions here. A processor with none will be slower again, by how much we have not measured.
+
+## OCB after the first MiB
+
+We chose the cipher on a processor with AVX-512, and timed the table on one without (EPYC family 25). There
+AES-GCM was 60% of all the CPU spent on bulk data. That processor has VAES on 256 bits, but no GCM in
+Debian 12 uses it. libgcrypt's OCB does, and OCB needs no second pass of multiplications.
+
+These are ns to seal in place, as medians of 101 rounds of a throwaway loop around `aead::Key::seal`. They are
+the best of three runs on a busy family 26 machine; the worst run was 30 to 75% slower, in the same order.
+
+| Bytes | 992 | 1,000 | 16,384 |
+|---|---|---|---|
+| GCM, libipsec-mb with AVX-512 | 107 | 107 | 964 |
+| GCM, libipsec-mb with AVX2, as family 25 runs it | 258 | 267 | 4,406 |
+| **OCB, libgcrypt** | 154 | 187 | 1,451 |
+| OCB, OpenSSL (the portable path) | 325 | 345 | 2,678 |
+
+The whole system, with `kBulkAfter` as shipped and set to never, in turn (`bench/costs bulk`):
+
+| | GCM always | **OCB after 1 MiB** |
+|---|---|---|
+| Family 25, ten quiet cores: one stream, MB/s | 201, 226, 208 | 329, 392, 379 |
+| Relays' CPU, s for a GB | 15.1, 14.3, 15.8 | 10.1, 9.1, 9.2 |
+| Family 26, load average 90 to 240: one stream, MB/s | 361, 239, 522 | 170, 297, 280 |
+| Relays' CPU, s for a GB | 9.7, 10.6, 6.9 | 13.4, 11.4, 10.9 |
+
+So **it is a loss on processors with AVX-512**: about a tenth of the relays' CPU by the first table, and more in
+these noisy runs. We took that, since it is the slower processors that miss the goals.
+
+| Option | Why not |
+|---|---|
+| GCM always | It misses both goals for bulk on family 25 |
+| OCB from the first message | Noise names no such cipher, so the published vectors would no longer test our handshakes. Most keys seal a few cells, and a node that never moves bulk data would have libgcrypt resident. |
+| Each sender picks what suits its processor | The choice would show every hop, and the far end of a session, what kind of machine an origin has |
+| ChaCha20-Poly1305 | OpenSSL's took 610 ns for a KiB |
+
+So the mode changes at a fixed count of bytes, which both ends know, and nothing is negotiated
+([the rule](../docs/protocol/crypto.md#handshakes-and-ciphers)). What that means for security:
+
+- **No key serves two modes.** The second is derived from the first, which is then erased, and the nonce goes
+  on counting. Whoever later reads a busy node's memory cannot open a key's first MiB.
+- **Nobody can move the change.** Only messages that opened are counted, so a forged one neither brings it on nor
+  splits the two ends. `ChangesModeAndKeyAfterAMebibyteThatOpened` tests that.
+- **It marks nothing.** Sizes and tags stay the same, and each hop can count a circuit's cells anyway.
+- **A changed cell still ends at the next honest relay**, since OCB authenticates as GCM does, with 16-byte tags.
+- **The price** is a departure from Noise's transport phase that no outside analysis covers, and a third library
+  that reads strangers' bytes. A test compares its output with OpenSSL's.
+
+When Debian has a GCM for 256-bit VAES, measure again, and go back to one mode if it is close.
 
 ## The handshake
 

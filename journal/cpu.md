@@ -50,7 +50,7 @@ Some share a frame, and the applications' sockets add a few.
 | Reusing the memory of expanded keys (`1554fa8`) | A forwarded cell expands three keys, and their aligned allocations were 3% of the profile. Kept. |
 
 Stems that are built together share packets on the links to the guard and the vanguard, which is most of
-their trips. So a pool that runs low builds four seconds' worth, 12 at most, and no stem serves more than it did.
+their trips. Switched off in a later build, a visit took 109 to 111 wake-ups against 94 to 96. A pool that runs low builds four seconds' worth, 12 at most, and no stem serves more than it did.
 The cap is there because an older stem is likelier to cross a relay that has since failed. The gain needs
 demand: a client that makes one visit a minute gets none. It also misled us, since a warm-up leaves spare stems that
 the first timed visits get for nothing. `bench/costs` now uses those up first. The yardstick's warm-up runs at nearly
@@ -106,7 +106,7 @@ link's frame once.
 | Batches of 32, 64 or 128 cells in place of 256 | No difference in CPU. Speed was not measured on a quiet machine. |
 | [Cells of 2 or 4 KiB](cell-size.md) | About a tenth or a sixth less CPU, for far more padding |
 | Fewer credits and acknowledgements (`bd39370`) | They had made as many wake-ups as the data. Kept. |
-| **[AES-OCB after a key's first MiB](cipher-library.md#ocb-after-the-first-mib)** | Most of the gain. Kept. |
+| **[AES-OCB after a key's first MiB](cipher-library.md#ocb-after-the-first-mib)** | Two fifths off the relays' CPU on family 25. Kept. |
 | One buffer for reading and writing links (`8e9caab`) | A relay's batch touches a third less memory. Not timed by itself. Kept. |
 | A body of whole cipher blocks (`68884eb`) | With GCM, sealing took the same time from 920 to 1,024 bytes, so we had not built it. With OCB half a block costs 30 ns in every layer. A cell grew by 8 bytes. Kept. |
 | Acknowledging at most every 4 ms, with a window that allows for it (`5b3e271`) | Small messages were still a third of the relays' reads. Kept. |

@@ -65,13 +65,40 @@ claim and a host that takes any stamp, each make the checker report two backend 
 `tests/e2e/test_early_data.py` drops the greeting, or the reply to the join, on real processes.
 One optimistic run each of `crash` and `freeze` had no failure.
 
-`measure lanternhouse cold --optimistic` gave a p50 of 0.794 and 0.796 s in two runs, with load
-averages of 30 to 320. That is 0.51 of Tor, and misses the goal by 15 ms. The 15.5 round
-trips alone are 0.775 s, which leaves 5 ms for 31 trips through the delay proxy and all the handshakes.
+## What limits the optimistic line
+
+The first runs gave a p50 of 0.794 and 0.796 s, and the first table 0.808, which is 0.515 of Tor. Most of that
+miss came from the method: Tor's networks were warming up on the same cores. With cores of its own
+(`1c3a620`), and spare stems built 2 ms after the request has left (`d9e377e`), it is 0.784 s. That is half of Tor to
+within a millisecond, so the line falls on either side by chance.
+
+The 15.5 round trips are 0.775 s. `bench/critical-path` walks back from a first byte through the packets that led to
+it, and shows the rest. These are ms, in two runs on ten quiet cores of family 25. Its visits go one at a time under
+a packet capture, and take 3 ms longer than the yardstick's.
+
+| Spent in | Optimistic: 31 links crossed | Plain: 37 |
+|---|---|---|
+| The delay proxy, beyond its delay | 5.2, 5.3 | 5.7, 6.2 |
+| Relays | 3.8, 3.6 | 4.2, 4.3 |
+| The client and the application | 1.8, 1.7 | 2.0, 2.2 |
+| The host and the backend | 1.2, 1.3 | 1.0, 1.1 |
+
+No step waits for a timer, and none takes much over a twentieth of the total. The proxy's share is not ours, and most of the
+relays' is being woken. Key pairs made ahead, and sending a lookup's first request before sealing the other two,
+might save 0.4 ms. The second would cost packets, and no visitor could feel either, so we built neither.
+
+We looked again for a link crossing to drop, and found none:
+
+| Idea | Why not |
+|---|---|
+| Send the request through the introduction point, once it has given the key | It reaches the host 8 round trips after the hello left, as it does now |
+| Send it with the hello, for the point to wrap under the short-lived key | A point that keeps the inner message needs only the day's key later, so secrecy would rest on the point |
+| Have the directory pass the introduction on | The client cannot write one before it has read the descriptor, and the directory must not read it |
+| Open the rendezvous at a relay that the host already reaches | That shortens the host's path, or lets it choose the client's last hop |
 
 ## What limits the "return" line
 
-The goal is 0.75 s, and we take the same 0.95 s as for a cold visit. The yardstick makes a return with
+The goal is 0.75 s, and we take the same 0.94 s as for a cold visit. The yardstick makes a return with
 new SOCKS credentials. Tor keeps one descriptor cache for all credentials, and skips the lookup. We
 promise that two identities share no descriptor, since a service could otherwise link them by giving
 each lookup different points. So it is a cold visit: 18.5 round trips, of which none is slack.
@@ -79,7 +106,7 @@ each lookup different points. So it is a cold visit: 18.5 round trips, of which 
 | Way to save the lookup's 4 | Why not |
 |---|---|
 | Share the descriptor, or fetch a spare one for the next identity | The interface forbids it, and a spare tells the service when the earlier identity was active. |
-| Answer SOCKS at once, so that the request goes early (15.5) | Busy, offline and refused could then only be resets. It would still miss, at 0.79 s. |
+| Answer SOCKS at once, or when the point says that it has no queue, so that the request goes early (15.5) | Offline and refused could then only be resets, where the interface promises a reply for each. It would still miss, at 0.78 s. |
 | Introduce while looking up | There is no point to introduce to. |
 
 A true return, by the same identity with a cached descriptor and no session, is 14.5 round trips, and

@@ -107,3 +107,18 @@ run. Three failures were traced:
 In `cold`, the 720 measured first visits and returns drew no hedge from any client on even links, and
 2 on uneven ones. The warm-up before them, at a higher rate and with links still opening, drew 494
 and 174.
+
+## After the rules for overload
+
+Those rules stop hedges behind a guard that is late, and [pools now hold older stems](cpu.md#a-cold-visit). One
+`freeze` then gave a p99 of 4.3 s against the baseline's 2.1, which looked like their price. But that p99 is the
+fourth slowest visit, and depends on whose guards froze. So we ran six networks of each side by side, with a short
+warm-up, and timed the 150 new visits of the 25 s after the freeze. None failed.
+
+| Seeds 1 to 6 | `baseline` | With the rules |
+|---|---|---|
+| Visits over 1.2 s | 26, 14, 21, 16, 19, 17 | 22, 22, 25, 22, 19, 19 |
+| The fourth slowest, s | 2.5, 1.8, 4.7, 2.5, 2.4, 3.8 | 2.8, 2.4, 2.5, 2.8, 2.4, 1.9 |
+| The slowest, s | 6.1, 2.2, 6.5, 3.7, 6.1, 8.7 | 5.1, 2.8, 3.0, 5.4, 2.4, 2.9 |
+
+Perhaps a few more visits are slowed, and the tail is no longer.
