@@ -15,6 +15,20 @@ Debian 12 made by `debootstrap --variant=minbase`.
 | The ordinary tests | 4.5 | 5 |
 | All | 162 | 88 |
 
+## On two cores
+
+At b39b20b, in a fresh clone with no compiler cache, `nice -n -5 taskset -c 10,11 .ci/run` passed in 54
+minutes and used 82 of CPU. Other work ran on those cores too, and the steps at idle priority gave way to
+it. Installing the packages is not counted. The commit before took 11 minutes on 32 shared cores.
+
+| Step | Minutes |
+|---|---|
+| The ordinary build | 9.7 |
+| Its tests, beside the sanitized build | 7.7 |
+| The rest of that build | 12.5 |
+| The sanitized tests and the fuzzers, beside the linters | 13.2 |
+| The rest of the linters | 11.1 |
+
 ## What helped
 
 - **clang-tidy 22.** Version 14 runs every check over the standard library in every file, and then throws
