@@ -50,7 +50,8 @@ Some share a frame, and the applications' sockets add a few.
 | Reusing the memory of expanded keys (`1554fa8`) | A forwarded cell expands three keys, and their aligned allocations were 3% of the profile. Kept. |
 
 Stems that are built together share packets on the links to the guard and the vanguard, which is most of
-their trips. Switched off in a later build, a visit took 109 to 111 wake-ups against 94 to 96. A pool that runs low builds four seconds' worth, 12 at most, and no stem serves more than it did.
+their trips. So a pool that runs low builds four seconds' worth, 12 at most; each stem still serves one visit.
+With that switched off, a later build took 109 to 111 wake-ups against 94 to 96.
 The cap is there because an older stem is likelier to cross a relay that has since failed. The gain needs
 demand: a client that makes one visit a minute gets none. It also misled us, since a warm-up leaves spare stems that
 the first timed visits get for nothing. `bench/costs` now uses those up first. The yardstick's warm-up runs at nearly
