@@ -1,0 +1,65 @@
+# A network that is short of CPU
+
+This page was written after the work, from its commits, its code and new runs. **The figures that guided each step
+were not kept**, nor any option that was tried and not committed. Where a reason is given without a number, it
+is the commit message's. Today's results are in [docs/overload.md](../docs/overload.md).
+
+## The problem
+
+A [rehearsal at scale](scale.md) and a [starved wide loss](faults.md#rollover-and-wide-loss-under-a-starved-cpu) both
+collapsed, and did not come back. Hosts admitted introductions by their capacity, but nothing did so for relays or clients.
+Three limits on stem pools had been tried for the wide loss, and none was kept.
+
+89fcd54 added `bench/overload`, which reproduces it in a minute. Run again at that commit, with 24 relays on one core and
+400 visits a second for 14 s, it shows the loop:
+
+1. A relay does every handshake as it arrives, so cells and pings wait behind them.
+2. To an origin, a slow relay is a frozen one. It hedges, drops the stems through that relay, and builds others.
+3. A slow guard is a silent one. Origins left a guard 2,100 to 2,846 times in a run, and each lost its circuits.
+
+The relays stayed fully busy, and did over 1,000 handshakes for each visit served, where about 20 is usual. Two to five of
+the 400 were served. None of the runs recovered in the 24 s after the load had fallen to 50 a second.
+
+## What was built, in order
+
+| Commit | Change | Why |
+|---|---|---|
+| 7e0b022 | Relays queue handshakes behind cells, later hops first, and refuse what has waited too long. Origins back off, and stop hedging behind a strained guard. Clients begin a visit only when they have time and circuits for it. | A refusal costs no key agreement, and tells "full" from "frozen". A first hop is where least has been spent. |
+| baac4be | Strict priority (with every fourth turn shared) gave way to weights, a lane for busy links and a limit for each link. A slow attempt is kept. | One link could fill the queue for first hops, and hosts waited behind crowds of clients |
+| eb0f90f | A vanguard's refusal no longer strains by itself. Idle pools repair over five minutes. | One full vanguard stopped every hedge of its users. After a wide loss, idle clients rebuilt as many circuits as all visits need. |
+| 6f03d81 | Only a guard or vanguard is asked again. Strain takes two vanguards. No errands before hop 2. | A later hop could signal to the guard by how often it refused. One vanguard could forge refusals. An early errand bought 64 handshakes for the price of one. |
+| a987eb9 | A pool is short for 5 s, not until it is full. A visit waits 8 s for its turn, not 4. Attempts past the 24th are paced. | An idle pool that was refused built one circuit, where a visit needs two, so its client said `overloaded` for minutes |
+| 0386b15 | No hedges while no guard answers | Not recorded |
+
+## What a second reading found
+
+A model-written reading held the code to its protocol page. Each fault has a test that failed before its fix. None was
+seen in a run, and their effect on the benchmark was not measured apart.
+
+1. **Stems were still dropped under strain.** The sieve for [quick paths](quick-paths.md) paused when a relay had been doubted, and
+   strain casts no doubts. So the change had switched off the sieve's own brake, and up to a quarter of the stems that an
+   overloaded network had just built could be thrown away.
+2. **A stem's last relay could hold a fetch.** Only a missing reply counted against a stem. A forged refusal, or any bytes that did
+   not open, reset the count, so a fetch asked through the same liar for its 25 s. Only an answer that opens resets it now. The price is one
+   more stem when three directories in a row really refuse.
+3. **A resume could wait behind new visits.** They shared one queue, newest first. Resumes now have their own.
+
+The same reading left these alone:
+
+- A visit that waits for circuits polls every 100 ms, and goes to the front each time. So "newest first" holds only loosely while a pool is short.
+- Under strain, three quarters of new stems can still take the quickest vanguard. Strain is kept out of the choice of relays, since a guard can cause it.
+
+## What it costs, and what it does not solve
+
+**Refusing loses visits that a queue would have served.** With clients on one core, the old build served 93 to 100% of a 14 s burst,
+at a median of 18 to 24 s, and was still behind when the run ended. The new one served 54 to 68%, at a median near 1 s. In one further run
+the old build served 30% of all visits and left most others with no answer. The project counts a visit by its wait,
+so the quick refusal stays.
+
+**Starved hosts gained nothing.** Their own admission already answered `busy`, and the two builds are within each other's spread.
+
+**Starved relays still waste half their work,** at 35 to 44 handshakes for each visit served. A host whose stems are refused lowers its
+capacity and says `busy`, to a visitor who has already spent a lookup, a stem and a rendezvous circuit. About half of the refusals are of that kind.
+
+A burst could hide a slow decline: through 14 s, the visits served in each step fell from 348 to 145 a second. A run of 90 s showed that they
+level off, at 115 a second on average from the 20th second on.
