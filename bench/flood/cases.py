@@ -64,7 +64,7 @@ class Case:
 IN_FLOOD = Goal(0.99, 95, 3)
 CASES = {
     "one-core": Case("100,000 visits in a minute", crowd=1667, seconds=60),
-    "four-cores": Case("240,000 visits a minute", crowd=4000, cores=4),
+    "four-cores": Case("240,000 visits in a minute", crowd=4000, cores=4, seconds=60),
     "rollover": Case(
         "50,000 introductions a minute, across a rollover and the loss of a point",
         flood=834,
