@@ -15,31 +15,33 @@ std::uint64_t mark_of(const Digest& fingerprint) {
 }  // namespace
 
 bool ReplayMemory::holds(const Digest& fingerprint) const {
-  return !marks_.empty() && marks_[place_of(mark_of(fingerprint))] != 0;
+  return marks_ && (*marks_)[place_of(mark_of(fingerprint))] != 0;
 }
 
 ReplayMemory::Finding ReplayMemory::remember(const Digest& fingerprint) {
   if (holds(fingerprint)) return Finding::kSeen;
   if (full()) return Finding::kFull;
-  if (4 * size_ >= 3 * marks_.size()) {
+  if (4 * size_ >= 3 * places()) {
     // In small steps, since a host has thousands of these and keeps each for a day.
-    spread_over(std::min(marks_.size() + marks_.size() / 4 + 8, most_places()));
+    spread_over(std::min(places() + places() / 4 + 8, most_places()));
   }
   const std::uint64_t mark = mark_of(fingerprint);
-  marks_[place_of(mark)] = mark;
+  (*marks_)[place_of(mark)] = mark;
   ++size_;
   return Finding::kNew;
 }
 
-void ReplayMemory::spread_over(std::size_t places) {
-  for (const std::uint64_t old : std::exchange(marks_, std::vector<std::uint64_t>(places))) {
-    if (old != 0) marks_[place_of(old)] = old;
+void ReplayMemory::spread_over(std::size_t count) {
+  const auto before = std::exchange(marks_, std::deque<std::uint64_t>(count));
+  if (!before) return;
+  for (const std::uint64_t old : *before) {
+    if (old != 0) (*marks_)[place_of(old)] = old;
   }
 }
 
 std::size_t ReplayMemory::place_of(std::uint64_t mark) const {
-  std::size_t at = mark % marks_.size();
-  while (marks_[at] != 0 && marks_[at] != mark) at = at + 1 == marks_.size() ? 0 : at + 1;
+  std::size_t at = mark % places();
+  while ((*marks_)[at] != 0 && (*marks_)[at] != mark) at = at + 1 == places() ? 0 : at + 1;
   return at;
 }
 

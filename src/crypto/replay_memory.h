@@ -1,5 +1,8 @@
 #pragma once
 
+#include <deque>
+#include <optional>
+
 #include "crypto/hash.h"
 
 namespace lh {
@@ -24,13 +27,15 @@ class ReplayMemory {
 
  private:
   std::size_t most_places() const { return limit_ * 4 / 3 + 1; }
-  void spread_over(std::size_t places);
+  std::size_t places() const { return marks_ ? marks_->size() : 0; }
+  void spread_over(std::size_t count);
   std::size_t place_of(std::uint64_t mark) const;
 
   std::size_t limit_;
   std::size_t size_ = 0;
   // Open addressing, with 0 for an empty place: a node-based set would take five times as much.
-  std::vector<std::uint64_t> marks_;
+  // It is in blocks of one size, so that what one table outgrows fits the next.
+  std::optional<std::deque<std::uint64_t>> marks_;
 };
 
 }  // namespace lh
