@@ -9,6 +9,9 @@ def wrong_by(seconds: int) -> dict[str, str]:
         "LD_PRELOAD": "/usr/$LIB/faketime/libfaketime.so.1",
         "FAKETIME": f"{seconds:+d}",
         "FAKETIME_DONT_FAKE_MONOTONIC": "1",
-        # The allocator would read the clock while faketime starts.
-        "ASAN_OPTIONS": os.getenv("ASAN_OPTIONS", "") + ":allocator_release_to_os_interval_ms=-1",
+        # A sanitizer's allocator would read the clock while faketime starts.
+        **{
+            name: os.getenv(name, "") + ":allocator_release_to_os_interval_ms=-1"
+            for name in ("ASAN_OPTIONS", "TSAN_OPTIONS")
+        },
     }
