@@ -14,7 +14,6 @@ from lab import Lab, Node
 from record import at_rate
 from visits import PATIENCE, connect, visit
 
-SERVICES_A_HOST = 15
 PASSING_SERVICES = 3
 PASSING_RELAYS = 8
 ECHO_PORT = 9000
@@ -40,9 +39,9 @@ class Bustle:
         self._sites: list[tuple[str, int]] = []
         self._echoes: deque[str] = deque(maxlen=1)
 
-    async def gather(self) -> None:
+    async def gather(self, services_a_host: int) -> None:
         self._echo = await asyncio.start_server(_echo, "127.0.0.1", ECHO_PORT)
-        self._hosts = [await self._lab.add_host("host", SERVICES_A_HOST) for _ in range(2)]
+        self._hosts = [await self._lab.add_host("host", services_a_host) for _ in range(2)]
         self._clients = [self._lab.add_client("client") for _ in range(3)]
         for node in self._hosts + self._clients:
             await node.started()
