@@ -129,7 +129,7 @@ We weighed these and built none:
 | Relays sign batches of one-time keys | Up to 68 µs | A signature costs more than `es` unless the origin remembers it. A relay could then give out marked batches, and time who knows them. |
 | One key pair for two hops | 17 µs | For hops 2 and 3, the vanguard and the last hop would see the same key. For 0 and 1 it links nothing, but Noise forbids it and its proofs assume otherwise. |
 | One combined agreement, as in HMQV | At most a quarter | It is not Noise, and needs point arithmetic that is slower in these libraries than their X25519 |
-| Several agreements at once in vector registers | Not measured | We found no such library in Debian 12 |
+| Several agreements at once in vector registers | Most of the curve, with AVX-512 | Debian 12 has no such library, and we [did not keep our own](admission.md#eight-agreements-at-once) |
 | Key pairs made ahead | Nothing, on a full core | About eight are on a cold visit's path, which is 0.14 ms of 940 |
 | A quicker key schedule | Under 3% | In the profile SHA-256 is 1.1%, and expanding AES keys 1.5% |
 | A visit asks one directory, and others only if need be | Nothing; 0.35 ms of all nodes' curve work | "Not found" would take twice as long, and one frozen directory would delay a fifth of a service's cold visits |

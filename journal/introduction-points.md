@@ -44,6 +44,10 @@ drop one honest hello in 50,000 in silence. The price of the smaller table is a 
 every four minutes under 50,000 introductions a minute, and one more lookup for a visitor whose copy
 is two such changes old.
 
+An hour's soak showed hosts growing by about 20 bytes a visit, where the marks explain 12. In a model of
+45 tables that grow in step, the holes that they left behind made it 16 to 20 bytes. In blocks of one size
+it was 14, so the tables are now held that way.
+
 ## Watching a backend
 
 The greeting tells the client whether the port is open, before the backend is dialled, so the host
