@@ -74,7 +74,7 @@ CASES = {
         goal=Goal(0.999, 99, 2),
     ),
     "fivefold": Case("five times capacity, unpaid", flood=4000, goal=IN_FLOOD, fivefold=True),
-    "pulses": Case("the same for 1 s in every 4", flood=6000, rest_ms=3000, goal=IN_FLOOD),
+    "pulses": Case("the same for 1 s in every 4", flood=8000, rest_ms=3000, goal=IN_FLOOD),
     "fifth": Case(
         "five times that of a fifth of a core", flood=1000, share=0.2, goal=IN_FLOOD, fivefold=True
     ),
