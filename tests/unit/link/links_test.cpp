@@ -58,12 +58,15 @@ class LinksTest : public testing::Test {
 };
 
 TEST_F(LinksTest, CarriesMessagesOfEverySizeInOrder) {
+  constexpr int kRoom = kCellBodySize - wire::kFragmentHeader;
+  std::vector<Bytes> sent;
+  for (const int size : {0, 1, kRoom - 1, kRoom, kRoom + 1, 2 * kRoom, 70'000, 5'000'000}) {
+    sent.push_back(noise_of(size));
+  }
+  // Only now, since a dial's time runs while the loop does not.
   Echo echo(loop_);
   Caller caller(client_, echo.peer);
-  std::vector<Bytes> sent;
-  for (const std::size_t size : {0, 1, 1013, 1014, 1015, 2028, 70'000, 5'000'000}) {
-    caller.send(sent.emplace_back(noise_of(size)));
-  }
+  for (const Bytes& message : sent) caller.send(message);
   ASSERT_TRUE(run_until(loop_, [&] { return caller.received.size() == sent.size(); }));
   EXPECT_TRUE(caller.received == sent);
   EXPECT_EQ(echo.talks.front().peer(), std::nullopt);
