@@ -133,7 +133,7 @@ The first three had a failing test before their fix.
 # A third reading, of what speed and overload changed
 
 Also model-written, by a model that wrote none of the code. It read the changes to `src` from c4f4aea
-on against the protocol pages, and what the first reading had left out: the flag, configuration and
+to 8a6881d against the protocol pages, and what the first reading had left out: the flag, configuration and
 network-file readers, and the `testnet`, `status` and `check` commands. It read libgcrypt 1.10's manual,
 and the source of its Argon2 and of OCB's nonce and associated data. For the other libraries it relied on
 the second reading.
@@ -186,7 +186,10 @@ budget are still shared, but act only on a circuit that is being built anyway.
   side named strains nothing and marks no guard.
 - **The look in the last period** costs a visit no wrong answer: "not found" still needs a quorum in each
   period that has not expired. It shows one relay a place on two rings, which the threat model now says.
-- **A full map and a failed sync** are handled as before, and so is SOCKS5.
+- **The last changes:** cells of 1,032 bytes, records kept in blocks, timers in a heap, jobs handed back in
+  batches, and backends dialled on workers. A session's front block can hold 31 acknowledged records that
+  its budget no longer counts, which is under 30 KB.
+- **A full map and a failed sync.** The store was read again whole. The SOCKS5 code had not changed.
 
 ## Functions that no header declares
 
@@ -199,20 +202,28 @@ only to the journal, and are now [in the manual](../docs/architecture.md#cryptog
 
 ## ThreadSanitizer again
 
-With Clang 22, which does not have the gap in GCC's instrumentation. [How to run it](../docs/development.md#threadsanitizer).
+Built with Clang 22. [How to run it](../docs/development.md#threadsanitizer). It reported no race in any run.
 
-| Commit | Run | Races |
-|---|---|---|
-| f55a030 | All unit tests | None |
-| f55a030 | 127 end-to-end tests: visits, hosting, floods, crowds, streams, early data, directory faults, standbys, proxies and repair | None |
-| f55a030 | 51 of them again, with every handshake sent to the workers | None |
-| 62d4214 | 16 relays and a host with four threads, for 30 s: 40,818 introductions, 3,846 of them with puzzles, and 50 downloads of 3 MB | None |
+| Run | f55a030 | f2f1d00 | 8a6881d, the final code |
+|---|---|---|---|
+| All unit tests | Passed | Passed | One failed (b) |
+| End to end: visits, hosting, floods, crowds, streams, early data, directory faults, standbys, proxies, repair | 126 of 127 (a) | 127 of 128 (a) | 127 of 128 (c) |
+| Visits, hosting, floods, streams and early data again, with all jobs sent to the workers | 51 of 51 | 51 of 51 | 51 of 51 |
+| 16 relays and a host with four threads, for 30 s: introductions, those with puzzles, and downloads of 3 MB | 40,818; 3,846; 50 (at 62d4214) | 38,971; 1,870; 51 | 41,497; 2,632; 50 |
 
-In the last, `/proc` showed work on the host's three workers, on the client's solver and on seven relays'
-puzzle threads. It took four settings to get there: the first and third never filled the host, so nobody
-paid, and in the second the instrumented load tool was what ran out of CPU. The host had to be held to one
+In the last row, `/proc` showed work on the host's three workers, on the client's solver and on five to
+seven relays' puzzle threads. It took four settings to get there: two never filled the host, so nobody
+paid, and in one the instrumented load tool was what ran out of CPU. The host had to be held to one
 core. A counter planted in `HopHandshake::begin` then failed that run at the first try.
 
-One of the 127 timed out, because the instrumented program hangs at its start under `faketime` unless its
-allocator is told not to read the clock. The store's tests print 18 crashes, each in the child
-that reads a file damaged on purpose. LMDB and the cryptographic libraries are not instrumented.
+- **(a)** The instrumented program hung at its start under `faketime`. The harness now tells its allocator not to
+  read the clock, as it did for AddressSanitizer.
+- **(b)** `CarriesMessagesOfEverySizeInOrder` dialled, and then made 5 MB of noise before its loop ran. On starved
+  cores that outlasted the dial's 4 s. Stopping the process there for 4.5 s gave the same failure. It now dials
+  last. Its sizes were also those of the old cell, and so no longer at an edge.
+- **(c)** In `test_a_full_service_is_busy_until_it_freezes`, 48 of 115 introductions to a frozen host were told
+  gone, where all must be. It ran at low priority on cores with two fault storms, and passed three of three times on
+  cores of its own. That starvation was the cause is a guess.
+
+The store's tests print 18 crashes, each in the child that reads a file damaged on purpose. LMDB and the
+cryptographic libraries are not instrumented.
