@@ -50,9 +50,28 @@ two. One on another machine would have seen it at every look, and could have tak
 upload. The easy answer was to have the checker ignore a connection with no PROXY line. But a backend
 without that line cannot tell, so a look now ends in a reset.
 
+## The runs
+
+| Commit | Where | Seed, scenes | Owed fetches | Broken |
+|---|---|---|---|---|
+| 9d06627 | 23 machines | | 13,427 | None, but the flood tested little |
+| b39b20b | Namespaces | 1, before `starve` | 19,181 | `fetchable`, 4 times |
+| b483eaa | Namespaces | 1, `starve`; and 2 | 3,475; 17,857 | None |
+| Just before 7cc0e19 | Namespaces | 1, `flood` | 5,132 | `whole_or_error`, once |
+| 7cc0e19 | Namespaces | 3, `flood,no-authorities,mixed` | 19,022 | None |
+| 2036e69 | Namespaces | 4 | 17,806 | None |
+| 2036e69 | Namespaces | 1, `control` | 4,531 | As planted: `fetchable` 256 times, `never_not_found` 274, `never_older` 9 |
+| 8a6881d | Namespaces, on saturated cores | 5 | 15,439 | `busy_not_silent`, by all four flooders in `kill` |
+| 8a6881d | Namespaces, on idle cores | 5, `flood,kill` | 6,504 | None |
+| 8a6881d | 30 machines | 1 | 21,939 | None |
+
+In the saturated run the flood's median wait was 4 to 7.6 s, where it is usually about 0.1 s, and 560
+introductions passed the tool's 12 s. The record cannot say whether the relays or the tool were late, or
+whether a reply ever came. We kept the rule as it is, and wrote the condition into the promise.
+
 ## What it does not show
 
 - Nothing in it can sign a forgery or lie as a relay. [Hostile tests](hostile-tests.md) do that.
 - While relays are starved it judges safety and the errors, and owes no fetch or visit. In those 25 s a
-  few visits to live services end as `offline` (10 of 963, and 25 of 912) or `no_quorum` (1 and 9).
+  few visits to live services end as `offline` (1% to 7%) or `no_quorum` (up to 1%).
 - Namespaces share one kernel and one clock, and their links have no delay.
