@@ -123,6 +123,8 @@ The last three were timed together, in turn, on ten quiet cores of family 25 (`b
 | Host's | 2.85, 2.79, 3.23 | 2.91, 3.05, 2.65 |
 
 The relays and the client gained about 9%. We expected a tenth at the host too, and **cannot show any**.
+At 50 ms a download is now 4% slower than the baseline's, where an earlier version matched it. We suspect the later
+acknowledgements and credits, but have not shown that.
 
 What is left, by the profile of `5b3e271` on family 26:
 

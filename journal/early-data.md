@@ -69,8 +69,8 @@ One optimistic run each of `crash` and `freeze` had no failure.
 
 The first runs gave a p50 of 0.794 and 0.796 s, and the first table 0.808, which is 0.515 of Tor. Most of that
 miss came from the method: Tor's networks were warming up on the same cores. With cores of its own
-(`1c3a620`), and spare stems built 2 ms after the request has left (`d9e377e`), it is 0.784 s. That is half of Tor to
-within a millisecond, so the line falls on either side by chance.
+(`1c3a620`), and spare stems built 2 ms after the request has left (`d9e377e`), it is 0.784 to 0.785 s, against
+Tor's 1.567 to 1.570. One trial met the goal, at 0.499, and the table's three runs miss it by a millisecond or less.
 
 The 15.5 round trips are 0.775 s. `bench/critical-path` walks back from a first byte through the packets that led to
 it, and shows the rest. These are ms, in two runs on ten quiet cores of family 25. Its visits go one at a time under
