@@ -311,3 +311,103 @@ one run showed a p99 of 8.9 round trips and the next 4.3. It now spreads them ov
 Asking both periods at once on *separate* stems would answer in 4, and show no relay both arcs. But it adds six hop
 handshakes to the 17 of every cold visit (counted, not measured), for the whole network, at the moment of each rollover.
 That is the stampede that the design avoids, and it would buy 0.2 s on an error page for an eighth of the time.
+
+## A revision acknowledged twice
+
+The last run of 100,000 schedules, on new seeds, had one failure: seed 1032704, with k = 2. Over 180,000 others had passed. It is
+**not fixed**, and the check stays as it is.
+
+| Step | Seat A | Seat B | Seat C |
+|---|---|---|---|
+| Revision 5 is acknowledged | 5 | 5 | 4 |
+| The host restarts. C shows it 4, so it signs another 5. A and B do not hear it. | 5 | 5 | 5′ |
+| B loses its disk, and catches up. It takes C's copy first, and then skips A's, whose revision is no higher. | 5 | 5′ | 5′ |
+| B and C confirm 5′ | | | |
+
+A seat refuses a second descriptor of one revision, and any two quorums share a seat, so this was thought impossible. But catching up
+keeps only the *number* safe. No fetch gives a lower revision.
+
+| Option | Cost |
+|---|---|
+| Read a quorum before a run's first descriptor | A round trip and n requests more at every start |
+| Catch up by digest, and keep both sides of a tie | A new request, and a new stored format |
+| Publish once more after a run's first acknowledgement, and report only that | Twice the work at every start; or only when a seat did not confirm, which leaves the case that all k holders lose their disks in turn |
+
+It was found after the last measurements had been taken, with no time left to take them again.
+
+## Runs of earlier builds
+
+### Storms
+
+| Build | Storm | Owed fetches | Violations |
+|---|---|---|---|
+| 0386b15 | 30 minutes, seed 11 | 35,612 | 2 `expired`, above |
+| Between f86a012 and 5a5fefc | 30 minutes, seed 15 | 37,869 | 0 |
+| 5a5fefc | Restarts of all, and the authorities away, in turn; seeds 16 and 17 | 24,538 | 0 |
+| 5a5fefc | 25 minutes of short faults, seed 18 | 28,368 | 0 |
+| ef45912 | 8 minutes, seed 19 | 9,787 | 0 |
+
+Two runs with `--minutes 15` at 9a8ef85, on 12 cores that other work kept busy (load average about 75):
+
+| | `--seed 4` | `--seed 7` |
+|---|---|---|
+| Faults | 34 | 31 |
+| Violations of any rule | 0 | 0 |
+| Acknowledged publishes | 11,544 | 11,117 |
+| Fetches of an acknowledged, unexpired descriptor | 19,463 | 17,601 |
+| Of those: by a restarted client; with the service dead | 7,076; 7,408 | 6,448; 6,728 |
+| Of those: owed; owed with a seat out | 18,401; 2,692 | 16,541; 2,208 |
+| Visits that got their page; that got an explicit error | 9,510; 166 | 9,203; 152 |
+
+Every failed visit came with a split or a restart of the whole network. 
+
+At a41ca22, 20,000 [simulated schedules](../docs/protocol/directory.md#testing-the-rules) broke no promise, in
+65,911 acknowledgements and 505,004 lookups that reached a quorum. At 57a9e1d, 100,000 broke none. At ef45912, 60,000 from seed 200,000 broke none.
+
+### Churn
+
+One run at 57a9e1d had enough CPU: it ran under `nice -n -10`, beside `storm`. Three runs of earlier
+builds had no priority, on the same 32 cores while other work saturated them.
+
+| | Target | At 57a9e1d, seed 3 | Starved, seed 1 | Starved, seed 2 | Starved, seed 3 |
+|---|---|---|---|---|---|
+| Load average | | 21 to 67 | 20 to 136 | about 80 | about 200; 334 at the end |
+| Visits that succeeded, of 30,000 | 99.9% | 100% | 99.99% | 99.97% | 99.98% |
+| With a wrong clock at the client | 99.9% | 100% | 100% | 99.94% | 99.99% |
+| With a wrong clock at the host | 99.9% | 100% | 100% | 99.91% | 100% |
+| First byte, p50/p99, s | | 0.94/1.17 | 0.96/5.6 | 0.99/12.1 | 0.99/13.9 |
+| Worst p99 of a period's first 10 s, s | | 1.3 | 1.5 | 4.8 | 4.6 |
+| Publishing windows with a slice's p99 over 2 s, of 10 | 0 | 0 | **2** | **7** | **7** |
+| `not_found`, median link round trips | about 4 | 4.1 | 4.3 | 4.1 | 4.2 |
+| Services visited within 30 s of the wide loss | 99.9% | 100%, by 16 s | 100% | 100% | **15%** |
+
+Those four runs predate the look in the last period before `not_found`, which takes 8 round trips in a
+period's first quarter here. With it, a run of 300 services and two rollovers at 9a8ef85 met every
+target, with `not_found` in 4.3 round trips at the median and 8.9 at p99.
+
+`churn` fails if any slice's p99 is over 1.5 times the median slice's, unless a relay died then. At
+57a9e1d the median was 0.98 s. The worst was 1.39 s, or 1.44 s with a relay's death. Services publish
+between a period's 30th and 45th second, and the median p99 from the 30th to the 40th was 1.10 s.
+
+The bold figures miss their targets, for want of CPU. The nodes use about 1.5 cores, and 2.9 while
+services publish. In runs of one rollover, the build that reached 15% met every target under
+`nice -n -10`, and a build that had met them all fell to 16% when held to three shared cores.
+
+Before [overload control](overload.md), a network with no CPU to spare recovered slowly from a wide loss. Retries and hedges multiplied
+its work by up to four, and visits to live services could end in `offline`. Held to three shared cores,
+five trials reached 3%, 16%, 38%, 99.7% and 100% of services within 30 s. The slowest needed 61 s to
+reach them all.
+
+With overload control, one run of one rollover was held to three cores, which it shared at a load average of 150. All 3,000 visits succeeded, but
+the publishing window's p99 was 4.9 s, so it failed. Every service was visited within 27 s of the wide loss. A full run at 0386b15 (seed 11) met every target.
+
+### Power cuts
+
+In 30 cuts, after 2,944 acknowledgements, all 240 fetches gave the last acknowledged revision or a
+later one. With `fdatasync` and `O_DSYNC` disabled by a preloaded library, all 16 fetches of two cuts
+were violations. This is one machine's file system, so it says nothing of a disk's own cache.
+
+The same was done on seven one-core virtual machines, at 119c956, with `record` and `check`.
+Six ran 18 relays and 4 authorities, and lost power and all unsynced writes: all six at once eight
+times, and one alone twice. After 12,155 acknowledgements, all 1,600 fetches gave the last
+acknowledged revision or a later one, each with its service dead.
