@@ -314,7 +314,7 @@ That is the stampede that the design avoids, and it would buy 0.2 s on an error 
 
 ## A revision acknowledged twice
 
-The last run of 100,000 schedules, on new seeds, had one failure: seed 1032704, with k = 2. Over 180,000 others had passed. It is
+The last run of 100,000 schedules, on new seeds, had one failure: seed 1032704, with k = 2. Earlier runs of 100,000 and 60,000 had passed. It is
 **not fixed**, and the check stays as it is.
 
 | Step | Seat A | Seat B | Seat C |
