@@ -333,7 +333,9 @@ keeps only the *number* safe. No fetch gives a lower revision.
 | Catch up by digest, and keep both sides of a tie | A new request, and a new stored format |
 | Publish once more after a run's first acknowledgement, and report only that | Twice the work at every start; or only when a seat did not confirm, which leaves the case that all k holders lose their disks in turn |
 
-It was found after the last measurements had been taken, with no time left to take them again.
+The last form was tried, in a dozen lines of `Publisher::take_progress`. That seed then passes. But with one seat silent, a host's first
+acknowledgement waits out the 2 s grace twice, and two tests that expect it within 3 s fail. It closes the gap only in part, and the fault was
+found after the last measurements had been taken, so it was not kept. Reading a quorum first is the whole fix, and the next thing to build.
 
 ## Runs of earlier builds
 
