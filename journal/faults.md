@@ -335,7 +335,7 @@ keeps only the *number* safe. No fetch gives a lower revision.
 
 The last form was tried, in a dozen lines of `Publisher::take_progress`. That seed then passes. But with one seat silent, a host's first
 acknowledgement waits out the 2 s grace twice, and two tests that expect it within 3 s fail. It closes the gap only in part, and the fault was
-found after the last measurements had been taken, so it was not kept. Reading a quorum first is the whole fix, and the next thing to build.
+found after the last measurements had been taken, so it was not kept. Reading a quorum first should close it, and is the next thing to try.
 
 ## Runs of earlier builds
 

@@ -51,9 +51,20 @@ The same reading left these alone:
 
 ## What it costs, and what it does not solve
 
+This page's figures are from a first set of three runs, with 5a5fefc as *now*, at a load average of 43 to 126:
+
+| Starved | Offered a second | Build | Served a second | First byte, p50 / p99, s | Back to normal after | Hop handshakes for each served |
+|---|---|---|---|---|---|---|
+| Relays | 400 | Before | 2 to 5 | | Not in 24 s | 1,079 to 1,303 |
+| | | Now | 207 to 248 | 5.1 to 5.3 / 21 | 12 to 14 s | 35 to 37 |
+| Hosts | 400 | Before | 279 to 332 | 3.0 to 5.1 / 8.7 to 9.8 | 8 s | 37 to 45 |
+| | | Now | 255 to 339 | 3.0 to 3.8 / 8.6 to 9.0 | 8 to 10 s | 33 to 54 |
+| Clients | 600 | Before | 561 to 602 | 18 to 24 / 31 to 36 | Not in 24 s | 33 to 40 |
+| | | Now | 321 to 405 | 1.0 to 1.2 / 8.5 to 8.8 | At once | 21 to 24 |
+
 **Refusing loses visits that a queue would have served.** With clients on one core, the old build served 93 to 100% of a 14 s burst,
 at a median of 18 to 24 s, and was still behind when the run ended. The new one served 54 to 68%, at a median near 1 s. In one further run
-the old build served 30% of all visits and left most others with no answer. The project counts a visit by its wait,
+the old build served 30% of all visits and left most others with no answer, and in the second set of three, 31 to 56% of the burst. The project counts a visit by its wait,
 so the quick refusal stays.
 
 **Starved hosts gained nothing.** Their own admission already answered `busy`, and the two builds are within each other's spread.
