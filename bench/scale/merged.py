@@ -9,6 +9,7 @@ from plan import SLICE, Plan
 from records import Record
 
 VISITS = "popular", "usual", "rare"
+P99, SUCCESS = 2, 0.999
 
 
 class Outcomes:
@@ -67,6 +68,15 @@ class Run:
 
     def outcomes(self, group: str, slices: Iterable[int]) -> Outcomes:
         return Outcomes(self._counts[group][when] for when in slices if group in self._counts)
+
+    def recovery(self, group: str, since: float, until: float) -> float:
+        """Seconds until the end of the last slice that missed the target, if a good one follows."""
+        slices = [when for when in self.slices if since < when + SLICE and when < until]
+        each = {when: self.outcomes(group, [when]) for when in slices}
+        bad = [at for at, o in each.items() if not (o.success >= SUCCESS and o.wait(0.99) < P99)]
+        if not bad:
+            return 0
+        return math.inf if bad[-1] == slices[-1] else round(bad[-1] + SLICE - since)
 
     def lines(self, *roles: str) -> list[Record]:
         return [line for machine in self.machines for role in roles for line in machine[role]]

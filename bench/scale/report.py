@@ -11,21 +11,13 @@ from pathlib import Path
 from typing import Any
 
 from machine import HISTORY
-from merged import Run
+from merged import P99, SUCCESS, Run
 from plan import SLICE
 from plots import draw
 from records import unpack
 
-P99, SLICE_P99, SUCCESS, GROUP_SUCCESS, RECOVERY, PUBLISHING_PEAK = 2, 3, 0.999, 0.99, 60, 3
+SLICE_P99, GROUP_SUCCESS, RECOVERY, PUBLISHING_PEAK = 3, 0.99, 60, 3
 CLOCK_SKEW = 0.1
-
-
-def recovery(run: Run, group: str, since: float, until: float) -> float:
-    """Seconds until the end of the last slice that missed the target."""
-    slices = [when for when in run.slices if since < when + SLICE and when < until]
-    each = {when: run.outcomes(group, [when]) for when in slices}
-    bad = [when for when, o in each.items() if not (o.success >= SUCCESS and o.wait(0.99) < P99)]
-    return round(bad[-1] + SLICE - since) if bad else 0
 
 
 def publishing_peaks(run: Run) -> list[float]:
@@ -163,9 +155,9 @@ def write_report(files: Sequence[Path], folder: Path, cut: Sequence[float] | Non
         },
         "worst_calm_p99": max(run.outcomes("all", [when]).wait(0.99) for when in run.calm),
         "recovery_s": {
-            "cut": recovery(run, "all", cut[0], cut[1]),
-            "return": recovery(run, "all", cut[1], run.plan.end),
-            "of_those_cut_off": recovery(run, "cut_off", cut[1], run.plan.end),
+            "cut": run.recovery("all", cut[0], cut[1]),
+            "return": run.recovery("all", cut[1], run.plan.end),
+            "of_those_cut_off": run.recovery("cut_off", cut[1], run.plan.end),
         }
         if cut
         else {},

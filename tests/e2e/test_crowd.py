@@ -107,6 +107,14 @@ def test_what_failed_or_never_ended_waits_for_ever(merged):
     assert outcomes.success == 0.98 and outcomes.faults == {"timeout": 1, "unfinished": 1}
 
 
+@pytest.mark.parametrize("bad, seconds", [((), 0), ((20, 30), 20), ((20, 40), math.inf)])
+def test_a_run_that_is_still_failing_has_not_recovered(merged, bad, seconds):
+    plan = merged.Plan([""], 1, *[0] * 9, 1, 600, 1, 0, 60)
+    counts = [[t, "usual", {"started": 1, "timeout" if t in bad else "90": 1}] for t in range(60)]
+    machine = {"machine": [{"plan": vars(plan), "number": 0}], "crowd": [{"counts": counts}]}
+    assert merged.Run([machine], (20, 50)).recovery("all", 20, 50) == seconds
+
+
 @pytest.mark.parametrize("machines, hosts_each", [(1, 1), (7, 2), (55, 1), (500, 3)])
 def test_the_machines_shares_add_up(merged, machines, hosts_each):
     plan = merged.Plan([""] * machines, 4, 3000, 400_000, 1_500_000, *[0] * 6, hosts_each, *[1] * 4)

@@ -21,6 +21,7 @@ namespace {
 
 // Waking for each packet would cost more than carrying it.
 constexpr Duration kTick = 1ms;
+constexpr Duration kLongestQueue = 5s;
 constexpr std::size_t kIpHeader = 20;
 
 int open_port(std::size_t number) {
@@ -36,7 +37,7 @@ int open_port(std::size_t number) {
 
 class Switch {
  public:
-  Switch(std::size_t ports, Duration delay) : delay_(delay) {
+  Switch(std::size_t ports, Duration delay, Duration cost) : delay_(delay), cost_(cost) {
     while (ports_.size() < ports) ports_.push_back(open_port(ports_.size()));
   }
 
@@ -44,16 +45,13 @@ class Switch {
 
   // Carries what enters by port `first`, and by every `stride`th port after it.
   void carry(const std::stop_token& stop, std::size_t first, std::size_t stride) const {
-    std::deque<Packet> on_the_way;
+    std::vector<std::deque<Packet>> queues(ports_.size());
     Bytes buffer(1 << 16);
     for (auto tick = Steady::now(); !stop.stop_requested(); tick += kTick) {
       std::this_thread::sleep_until(tick);
       for (std::size_t from = first; from < ports_.size(); from += stride) {
-        take(from, buffer, on_the_way);
-      }
-      for (; !on_the_way.empty() && on_the_way[0].due <= Steady::now(); on_the_way.pop_front()) {
-        const Packet& packet = on_the_way[0];
-        std::ignore = write(ports_[packet.to], packet.bytes.data(), packet.bytes.size());
+        take(from, buffer, queues[from]);
+        deliver(queues[from]);
       }
     }
   }
@@ -73,18 +71,31 @@ class Switch {
       if (std::cmp_less(size, kIpHeader) || buffer[0] >> 4 != 4) continue;
       const std::size_t to = buffer[kIpHeader - 1] - std::size_t{1};
       if (to >= ports_.size() || (cut_ && std::max(from, to) + 1 == ports_.size())) continue;
-      on_the_way.push_back({due, to, Bytes(buffer.begin(), buffer.begin() + size)});
+      const auto turn = on_the_way.empty() ? due : std::max(due, on_the_way.back().due + cost_);
+      if (turn - due > kLongestQueue) continue;
+      on_the_way.push_back({turn, to, Bytes(buffer.begin(), buffer.begin() + size)});
+    }
+  }
+
+  void deliver(std::deque<Packet>& on_the_way) const {
+    const auto now = Steady::now();
+    for (; !on_the_way.empty() && on_the_way[0].due <= now; on_the_way.pop_front()) {
+      const Packet& packet = on_the_way[0];
+      std::ignore = write(ports_[packet.to], packet.bytes.data(), packet.bytes.size());
     }
   }
 
   const Duration delay_;
+  // For which each packet holds the port that it enters by.
+  const Duration cost_;
   std::vector<int> ports_;
   std::atomic<bool> cut_ = false;
 };
 
 int run(const Arguments& arguments) {
   const auto delay = std::chrono::microseconds(500 * arguments["round-trip-ms"].number(0, 10'000));
-  Switch fabric(arguments["ports"].number(2, 254), delay);
+  const auto cost = Duration(1s) / arguments["packets"].number(1, 1'000'000);
+  Switch fabric(arguments["ports"].number(2, 254), delay, cost);
   Loop loop;
   loop.on_signal(SIGUSR1, [&] { fabric.cut_or_mend(); });
   const std::size_t count = arguments["threads"].number(1, 64);
@@ -106,6 +117,9 @@ Command command() {
           .example = "build/tools/switch --ports 34 --round-trip-ms 50",
           .options = {{"ports", "N", "How many devices", Option::kValue, "2"},
                       {"round-trip-ms", "N", "Between any two of them", Option::kValue, "50"},
+                      {"packets", "N",
+                       "The most that each may send a second; more queue, for up to 5 s",
+                       Option::kValue, "1000000"},
                       {"threads", "N", "Threads that carry packets", Option::kValue, "4"}},
           .run = run};
 }
