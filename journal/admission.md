@@ -140,9 +140,9 @@ doubled the credit to 2,048. Only the point can see that delay, so two things ch
   introduction may take. A frozen host is found as soon after its last word as before, and no wait
   is longer than its old bound.
 
-Gone fell from 2,025 and 8,085, in two runs just before, to none in any run since. Honest visits
+Gone fell from 2,025 and 8,085, in two runs just before, to none in the next runs. Honest visits
 behind such a guard then had a p95 of 3.5 to 7.5 s, and far worse in one run on a starved machine. Later
-runs, in `docs/flood.md`, are better, and we do not know which change did it. The limit still swings,
+runs, in `docs/flood.md`, are mostly better, and we do not know which change did it. One of them failed. The limit still swings,
 between about 30 and 120.
 
 ## Signals that come late
@@ -239,8 +239,10 @@ second. It took 385 µs at 2,200 a second, the most that then passed, and takes 
 
 What is left is flat: `malloc` 13%, writing to and closing the backend's socket 9%, finding a cell's
 channel 3 to 5%. On one core mimalloc, and glibc with a deeper cache of free blocks, each cut `malloc` from
-5% to about 3%. Debian has no static mimalloc, and glibc takes that setting only from the environment, so
-it is the operator's. Turning off fast bins gained nothing, and nor did huge pages.
+5% to about 3%. Debian has no static mimalloc, and glibc takes that setting only from the environment
+(`GLIBC_TUNABLES=glibc.malloc.tcache_count=2000`). With it, one run served 98.8% of 240,000 visits in a
+minute, and we thought that we had found the last few per cent. The next six served 31 to 87%, no better
+than without it. Turning off fast bins gained nothing, and nor did huge pages.
 
 Going much further needs several loops with sessions shared out among them, which we did not build: a
 hello names the session that it resumes only once it is opened, and status, revoking and draining would
@@ -265,7 +267,8 @@ For a long time four cores could not be judged, because the test network ran out
 
 Those are single runs, and the left ones shared their machine with other tenants. The second column is
 kinder than life in one way: real visitors each have a processor, and would bid higher and retry more.
-A host on a network that is really short of CPU still serves far less than it could.
+And 3,708 was a good run: over a whole minute, the rate in the second half was 1,400 to 3,100. A host on a
+network that is really short of CPU still serves far less than it could.
 
 Running light cases side by side, on CPUs of their own, starved them all, and was taken back.
 
