@@ -135,3 +135,72 @@ then solved puzzles, on the machines of the relays, which made the delay last.
 
 The first two look for a crowd at the points. The last asks the real question, which is whether the
 host's own load changed when the delay did.
+
+With that rule the tenth came through its cut in 20 s and lost no visit begun after it (`ef45912`).
+
+### An idle client's heap
+
+Trimmed every 10 s, a client with a full roster swung between 8.5 and 11 MiB, since each entry copies
+and encodes the whole state. Trimmed after each change, it stays between 8.6 and 9.8.
+
+## The whole target
+
+`docs/scale.md` has the run. We gave each worker the load that it had carried at a tenth, and expected
+the costs that grow with the square of the relays to be the trouble: 4.5 million links. They were not.
+A relay had 3,500 links within 100 s of the first ring, and a visit cost 18% more. Nothing had to
+change for ten calm minutes.
+
+But those 18% were the room that the tenth had needed for its cut. The tunnel's one thread was at 76% of
+a core before the cut, and the hypervisor saw 88% of each machine in use.
+
+| Seconds after the cut | Success of the visits begun | On one worker |
+|---|---|---|
+| Up to 6 | 99.95% | |
+| 6 to 16 | 70% | Relays' CPU up by half, and clients' doubled. The host's loop 0.6 s late |
+| 16 to 26 | 10% | Thousands of "a guard does not answer", of guards that were well |
+| 80 | 0 | 1,070 dials and 7,600 repeated SYNs a second. A fifth of the CPU taken away by the hypervisor |
+| 235, long after the cut ended | 0 | 960 dials and 9,600 repeated SYNs a second. 97% of the dials pending at 100 s were to live machines |
+
+The authorities were not fooled: at 80 s they had marked down little but the relays that were cut off.
+
+We had thought collapse cured by `overload.md`. That work starved *processes*, on loopback, where the
+kernel delivers a packet at once and the queue stands in the relay, which can see it and refuse. Here the
+queue stood between the machines. A relay had time to spare, and saw only neighbours that fell silent.
+Our reading, from the counters and the code, is that three rules then feed each other:
+
+- A link is closed after a ping goes unanswered for 2.5 s and four *usual* round trips. All its circuits
+  end, and their owners build more.
+- A dial gets 4 s for two round trips, whatever the last one took. Past 2 s a round trip, none succeeds,
+  and each has cost both ends packets.
+- The next circuit towards that peer dials again at once. TCP backs off for each connection, but a relay
+  has 3,000 of them, each nearly idle, so nothing limits their sum.
+
+None of this is mended. What we would try, in order:
+
+| Idea | Its risk |
+|---|---|
+| Stretch the silence and dial limits by the delay that a node sees on *all* its links. One late neighbour is dead; all of them late is a queue | A node's own outage looks the same, and is found later |
+| Back off between dials to one peer, and cap a relay's dials in progress | A relay that is back stays unused for longer |
+| Refuse new circuits while that delay is high, as for a late loop | Others can raise the delay, and so cause refusals |
+| Shrink the surge itself, which is hedges, new guards' links and repairs | Slower recovery where there is room |
+
+`Links::forget` also walks every link for each one that closes, which matters only in such a storm.
+
+The report hid part of this. It gave a run that never recovered the length of the cut as its recovery
+time, which would have passed with a cut of a minute.
+
+### The same on one machine
+
+The kernel that we had lacks netem, so `tools/switch` carries packets between namespaces. Its first
+version could not keep up with a ramp of 1,000 clients a second, and the network behind it never came up.
+We took that for a fault of the tool, and made the ramp gentler. It was very likely this collapse, an hour before we
+paid for it on 304 machines. The switch can now limit each machine's packets on purpose.
+
+| Packets a second, with `--size 0.006 --relays 87` | Before the cut | After it |
+|---|---|---|
+| No limit | p99 0.97 s | Recovered in 10 s |
+| 1,900, beside that run | All served, p99 1.35 to 2.8 s | 46% in the first 10 s, then under 1%, and none once the cut had ended |
+| 1,900, at a load average of 120 | Collapsed by itself after 50 s | |
+| 1,300, at that load | Under a third of the clients ever became ready | |
+
+So a fix can be tried without hundreds of machines.
