@@ -19,8 +19,6 @@ constexpr Duration kLeastRetreat = 2s;
 // A delay that came with no rise in the load is most likely other people's. Turning visitors away
 // would then do more harm than it does, so it has to be this long.
 constexpr Duration kDelayWithNoCrowd = 750ms;
-constexpr Duration kRecently = 1s;
-constexpr Duration kUsually = 30s;
 // Arrivals a second that chance alone may add.
 constexpr double kChance = 10;
 // An excuse fades, so that a mistaken one does no lasting harm.
@@ -63,12 +61,9 @@ bool Capacity::saturated(Time now) const {
 Duration Capacity::longest_hold() const { return std::max<Duration>(1s, 4 * join_); }
 
 void Capacity::arrived(Time now) {
-  const double gap = in_seconds(now - std::exchange(last_arrival_, now).value_or(now));
-  const auto follow = [gap](double& rate, Duration memory, int count) {
-    rate = rate * std::exp(-gap / in_seconds(memory)) + count / in_seconds(memory);
-  };
-  follow(recent_rate_, kRecently, 1);
-  follow(easy_rate_, kUsually, saturated(now) ? 0 : 1);
+  recent_arrivals_.count(now);
+  if (!saturated(now)) easy_arrivals_.count(now);
+  load_rose_ = recent_arrivals_.per_second(now) > 2 * easy_arrivals_.per_second(now) + kChance;
 }
 
 void Capacity::record(Gauge& gauge, Time now, Duration elapsed) {
@@ -109,7 +104,7 @@ void Capacity::review(Time now) {
   const Gauge& worst = *std::ranges::max_element(gauges_, {}, &Gauge::strain);
   const double strain = worst.strain();
   const bool loaded = round_->held_back || 2 * round_->most_running >= limit();
-  const bool crowd = saturated(now) || recent_rate_ > 2 * easy_rate_ + kChance;
+  const bool crowd = saturated(now) || load_rose_;
   const bool strained =
       strain > 1 && loaded && (crowd || scaled(worst.allowance(), strain) > kDelayWithNoCrowd);
   // A sudden crowd's first stems are a queue that goes by itself, so a mild strain has to last.

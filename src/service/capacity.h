@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <optional>
 
+#include "base/rate.h"
 #include "base/time.h"
 #include "crypto/address.h"
 
@@ -95,10 +96,11 @@ class Capacity {
   std::optional<Round> round_;
   std::optional<Retreat> retreat_;
   std::optional<Time> slowed_;
-  // Arrivals a second: lately, and over a longer time while the host had room for them.
-  double recent_rate_ = 0;
-  double easy_rate_ = 0;
-  std::optional<Time> last_arrival_;
+  Rate recent_arrivals_{1s};
+  // Those that came while the host had room for them.
+  Rate easy_arrivals_{30s};
+  // As of the last arrival.
+  bool load_rose_ = false;
   // In the last round.
   bool strained_ = false;
   // Steps that began before this say nothing of the present limit.
