@@ -59,6 +59,8 @@ struct Command {
 
 // Runs the command that `words` name, and returns the exit status.
 int run_command(const std::vector<Command>& commands, std::vector<std::string> words);
+// The same for a program that is one command.
+int run_only_command(const Command& command, int argc, char** argv);
 
 // Writes a line to standard output at once.
 void print_line(std::string_view line);

@@ -130,4 +130,10 @@ int run_command(const std::vector<Command>& commands, std::vector<std::string> w
   }
 }
 
+int run_only_command(const Command& command, int argc, char** argv) {
+  std::vector<std::string> words(argv, argv + argc);
+  words.front() = command.name;
+  return run_command({command}, std::move(words));
+}
+
 }  // namespace lh

@@ -66,8 +66,4 @@ Command command() {
 }  // namespace
 }  // namespace lh::flood
 
-int main(int argc, char** argv) {
-  std::vector<std::string> words(argv, argv + argc);
-  words.front() = "flood";
-  return lh::run_command({lh::flood::command()}, words);
-}
+int main(int argc, char** argv) { return lh::run_only_command(lh::flood::command(), argc, argv); }

@@ -68,8 +68,4 @@ Command command() {
 }  // namespace
 }  // namespace lh::revisit
 
-int main(int argc, char** argv) {
-  std::vector<std::string> words(argv, argv + argc);
-  words.front() = "revisit";
-  return lh::run_command({lh::revisit::command()}, words);
-}
+int main(int argc, char** argv) { return lh::run_only_command(lh::revisit::command(), argc, argv); }

@@ -127,8 +127,4 @@ Command command() {
 }  // namespace
 }  // namespace lh
 
-int main(int argc, char** argv) {
-  std::vector<std::string> words(argv, argv + argc);
-  words.front() = "switch";
-  return lh::run_command({lh::command()}, words);
-}
+int main(int argc, char** argv) { return lh::run_only_command(lh::command(), argc, argv); }
