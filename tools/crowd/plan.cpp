@@ -112,16 +112,21 @@ Command found_command() {
 }
 
 Command address_command() {
-  return {
-      .name = "address",
-      .summary = "Print a service's address.",
-      .example = "crowd address 0",
-      .options = {{"number", "N", "Its rank, from 0", Option::kOperand, "", true}, Keys::option()},
-      .run = [](const Arguments& arguments) {
-        const auto number = arguments["number"].number(0, kMostServices);
-        print_line(format_address(Keys(arguments).address(number)));
-        return 0;
-      }};
+  return {.name = "address",
+          .summary = "Print a service's address.",
+          .example = "crowd address 0",
+          .options = {{"number", "N", "Its rank, from 0", Option::kOperand, "", true},
+                      Keys::option(),
+                      {"key", "FILE", "Write its key there, for an ordinary host", Option::kList}},
+          .run = [](const Arguments& arguments) {
+            const auto number = arguments["number"].number(0, kMostServices);
+            for (const Setting& file : arguments.all("key")) {
+              if (!create_key(file.path(), "service", Keys(arguments).service(number)))
+                file.fail("there is a key there already");
+            }
+            print_line(format_address(Keys(arguments).address(number)));
+            return 0;
+          }};
 }
 
 }  // namespace lh::crowd
