@@ -38,11 +38,11 @@ Introducer::Introducer(Origin& origin, Workers& solvers, Request request)
 
 // Every try has a new handshake: the service would take the same one again for a replay.
 bool Introducer::seal() {
-  handshake_ =
-      ClientHandshake::start({request_.service, request_.point.token.bytes}, request_.point.key,
-                             {rendezvous_.relay, rendezvous_.cookie, request_.port, request_.resume,
-                              request_.early ? request_.early->claim() : std::nullopt},
-                             request_.client_key ? &*request_.client_key : nullptr);
+  handshake_ = ClientHandshake::start(
+      {request_.service, request_.point.token.bytes}, request_.point.key,
+      {rendezvous_.relay, rendezvous_.cookie, request_.port, request_.resume,
+       request_.early ? request_.early->claim() : std::nullopt, request_.period},
+      request_.client_key ? &*request_.client_key : nullptr);
   if (!handshake_) pause_.start(0s, [this] { fail(Setback::kGone); });
   return handshake_.has_value();
 }

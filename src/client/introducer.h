@@ -13,6 +13,8 @@ class Introducer final : public Attempt {
   struct Request {
     ServiceKey service;
     ListedPoint point;
+    // That of the descriptor which lists the point.
+    std::optional<Period> period;
     std::uint16_t port = 0;
     std::optional<wire::Ticket> resume;
     // For a private service.

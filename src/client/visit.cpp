@@ -124,7 +124,7 @@ void Visit::launch() {
   ++progress_.attempts;
   Try& entry = tries_.emplace_back(scheduler_, *points_.best(scheduler_.now(), busy_.has_value()));
   points_.take(entry.point);
-  entry.attempt = port_->introduce(entry.point, descriptor_->is_private);
+  entry.attempt = port_->introduce(entry.point, *descriptor_);
   watch(entry);
   await_point(entry);
 }

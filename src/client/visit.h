@@ -33,7 +33,8 @@ class VisitPort {
   // Takes the place of any lookup that is under way. The callbacks are those of Lookup.
   virtual void look_up(std::function<void(const Fetched&)> on_hint,
                        std::function<void(LookupResult::Outcome)> on_done) = 0;
-  virtual std::unique_ptr<Attempt> introduce(const ListedPoint& point, bool is_private) = 0;
+  virtual std::unique_ptr<Attempt> introduce(const ListedPoint& point,
+                                             const Fetched& listed_in) = 0;
 };
 
 // From an address to a meeting with its service: see docs/protocol/visit.md. It starts by itself,

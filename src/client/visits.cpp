@@ -68,12 +68,13 @@ class Visits::Port final : public VisitPort {
     };
   }
 
-  std::unique_ptr<Attempt> introduce(const ListedPoint& point, bool is_private) override {
+  std::unique_ptr<Attempt> introduce(const ListedPoint& point, const Fetched& listed_in) override {
     ++visits_.attempts_;
     Introducer::Request request = request_;
     request.point = point;
+    request.period = listed_in.period;
     // The service may have been opened to all since the key was made.
-    if (!is_private) request.client_key.reset();
+    if (!listed_in.is_private) request.client_key.reset();
     return std::make_unique<Introducer>(visits_.origin_, visits_.solvers_, std::move(request));
   }
 

@@ -22,7 +22,7 @@ ReplayMemory::Finding ReplayMemory::remember(const Digest& fingerprint) {
   if (holds(fingerprint)) return Finding::kSeen;
   if (full()) return Finding::kFull;
   if (4 * size_ >= 3 * places()) {
-    // In small steps, since a host has thousands of these and keeps each for a day.
+    // In small steps, since a host has thousands of these and keeps each for hours.
     spread_over(std::min(places() + places() / 4 + 8, most_places()));
   }
   const std::uint64_t mark = mark_of(fingerprint);

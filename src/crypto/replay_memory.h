@@ -21,8 +21,7 @@ class ReplayMemory {
   bool holds(const Digest& fingerprint) const;
   enum class Finding { kNew, kSeen, kFull };
   [[nodiscard]] Finding remember(const Digest& fingerprint);
-  // The last third is for the time that it takes to publish another key.
-  bool nearly_full() const { return 3 * size_ >= 2 * limit_; }
+  std::size_t size() const { return size_; }
   bool full() const { return size_ >= limit_; }
 
  private:

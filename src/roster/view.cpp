@@ -112,9 +112,9 @@ bool RosterView::in_season(Period period) const {
   });
 }
 
-Period RosterView::oldest_unexpired() const {
+Period RosterView::oldest_unexpired(std::chrono::seconds ago) const {
   const Calendar calendar = roster_->calendar();
-  return roster_->height() == 0 ? Period{} : calendar.period_at(now() - calendar.allowance());
+  return roster_->height() == 0 ? Period{} : calendar.period_at(now() - ago - calendar.allowance());
 }
 
 RingPtr RosterView::ring(Period period) const {

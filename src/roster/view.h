@@ -40,8 +40,8 @@ class RosterView {
   std::vector<Period> publishing_periods() const;
   // Whether a directory should hold descriptors for it: not expired, nor over a period ahead.
   bool in_season(Period period) const;
-  // By network time alone.
-  Period oldest_unexpired() const;
+  // By network time alone, as it was `ago`.
+  Period oldest_unexpired(std::chrono::seconds ago = {}) const;
   // The announced ring, or else `derived_ring`.
   RingPtr ring(Period period) const;
   // The hint-only ring derived from the last one announced before `period`. Null if there is none

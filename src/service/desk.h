@@ -1,8 +1,8 @@
 #pragma once
 
 #include "crypto/dh.h"
-#include "crypto/replay_memory.h"
 #include "service/admission.h"
+#include "service/hello_memory.h"
 #include "service/point_network.h"
 #include "session/early.h"
 #include "wire/intro.h"
@@ -14,7 +14,7 @@ namespace lh {
 struct PointKey {
   wire::IntroToken token;
   DhKey key;
-  ReplayMemory replays;
+  HelloMemory replays;
   // The point owns them, since this may be destroyed on another thread.
   std::weak_ptr<const EarlyKeys> early_keys;
 };

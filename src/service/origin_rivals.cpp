@@ -122,10 +122,12 @@ std::unique_ptr<Knock> OriginRivals::knock(const ListedPoint& point, bool is_pri
   const std::vector<Period> periods = origin_.roster().periods();
   const auto id = contest && !periods.empty() ? contest_id(periods.front()) : std::nullopt;
   const wire::Ticket ticket{id.value_or(origin_.random().draw<wire::SessionId>())};
+  const auto period = periods.empty() ? std::nullopt : std::optional(periods.back());
   const auto stranger = is_private ? std::optional(DhKey::generate()) : std::nullopt;
   return std::make_unique<DialledKnock>(
       origin_, identity_.key(), point,
-      ClientHandshake::start({identity_.key(), point.token.bytes}, point.key, {.resume = ticket},
+      ClientHandshake::start({identity_.key(), point.token.bytes}, point.key,
+                             {.resume = ticket, .period = period},
                              stranger ? &*stranger : nullptr));
 }
 

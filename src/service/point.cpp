@@ -24,7 +24,7 @@ Point::Point(const PointContext& context, const NodeId& relay)
       early_keys_(std::make_shared<EarlyKeys>(context.scheduler, context.random)),
       key_(std::make_shared<PointKey>(PointKey{wire::intro_token(relay, secret_),
                                                early_keys_->intro_key(),
-                                               ReplayMemory(context.replay_limit), early_keys_})),
+                                               HelloMemory(context.replay_limit), early_keys_})),
       timer_(context.scheduler) {
   early_keys_->on_replaced = [this] { offer_early_key(); };
   dial_soon();

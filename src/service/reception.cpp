@@ -11,6 +11,8 @@ using Reason = wire::Refusal::Reason;
 constexpr int kJoinAttempts = 3;
 // Longer than a client goes on hedging one visit.
 constexpr Duration kRememberPlace = 8s;
+// A visit may begin just before its descriptor expires, by a network time that lags a little.
+constexpr auto kLateHello = 90s;
 
 }  // namespace
 
@@ -60,7 +62,9 @@ wire::Verdict Reception::judge(const Visit& visit, bool& repeated) {
   }
   // A session that resumes has its room already.
   if (!hello.resume && !sessions_.has_room(hello.port)) return wire::Verdict::kBusy;
-  const auto finding = visit.introduction.point->replays.remember(visit.handshake->fingerprint());
+  HelloMemory& replays = visit.introduction.point->replays;
+  replays.forget_before(origin_.roster().oldest_unexpired(kLateHello));
+  const auto finding = replays.remember(visit.handshake->fingerprint(), hello.period);
   repeated = finding == ReplayMemory::Finding::kSeen;
   return finding == ReplayMemory::Finding::kFull ? wire::Verdict::kGone : wire::Verdict::kAccepted;
 }

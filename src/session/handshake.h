@@ -31,6 +31,7 @@ class ClientHandshake {
     // The ticket of the session to resume.
     std::optional<wire::Ticket> resume;
     std::optional<wire::Claim> claim;
+    std::optional<Period> period;
   };
 
   // `own` is the client's key for a private service. Fails if `intro_key` has small order.

@@ -3,6 +3,7 @@
 #include <chrono>
 #include <variant>
 
+#include "crypto/blinding.h"
 #include "wire/cell.h"
 #include "wire/early.h"
 #include "wire/hop.h"
@@ -42,7 +43,9 @@ struct Hello {
   std::optional<Resume> resume;
   // Never together with `resume`.
   std::optional<Claim> claim;
-  LH_FIELDS(rendezvous, cookie, port, resume, claim)
+  // That of the descriptor which listed the point. It tells the host when it may forget the hello.
+  std::optional<Period> period;
+  LH_FIELDS(rendezvous, cookie, port, resume, claim, period)
 };
 
 enum class Greeted : std::uint8_t { kPortOpen, kPortClosed, kResumed, kMaxValue = kResumed };

@@ -153,7 +153,8 @@ class MockNetwork {
       const auto outcome = found ? LookupResult::Outcome::kFound : network_.absence;
       done_.start(4 * kLink, [on_done, outcome] { on_done(outcome); });
     }
-    std::unique_ptr<Attempt> introduce(const ListedPoint& point, bool /*is_private*/) override {
+    std::unique_ptr<Attempt> introduce(const ListedPoint& point,
+                                       const Fetched& /*listed_in*/) override {
       network_.points_tried.push_back(point.token.bytes[0]);
       return std::make_unique<MockAttempt>(network_, point.token.bytes[0]);
     }

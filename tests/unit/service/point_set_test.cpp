@@ -189,7 +189,6 @@ TEST(ReplayMemory, ForgetsNothingAndRefusesWhenFull) {
   ReplayMemory memory(3000);
   const auto digest = [](int number) { return hash("test", {bytes_of(std::to_string(number))}); };
   for (int i = 0; i < 3000; ++i) {
-    ASSERT_EQ(memory.nearly_full(), i >= 2000);
     ASSERT_EQ(memory.remember(digest(i)), ReplayMemory::Finding::kNew);
   }
   for (int i = 0; i < 3000; ++i)

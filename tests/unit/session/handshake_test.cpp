@@ -21,7 +21,8 @@ struct Handshake : testing::Test {
   Random random{1};
   DhKey key = DhKey::generate();
   HandshakeContext context{random.draw<ServiceKey>(), {1, 2, 3}};
-  ClientHandshake::Request request{random.draw<NodeId>(), random.draw<wire::Cookie>(), 443};
+  ClientHandshake::Request request{
+      random.draw<NodeId>(), random.draw<wire::Cookie>(), 443, {}, {}, Period{7}};
 };
 
 TEST_F(Handshake, BothEndsAgree) {
@@ -30,6 +31,7 @@ TEST_F(Handshake, BothEndsAgree) {
   EXPECT_EQ(host.hello().rendezvous, request.rendezvous);
   EXPECT_EQ(host.hello().cookie, request.cookie);
   EXPECT_EQ(host.hello().port, 443);
+  EXPECT_EQ(host.hello().period, Period{7});
   EXPECT_FALSE(host.client_key());
 
   const auto accepted = host.accept(host.fresh_greeting(true));
