@@ -61,6 +61,8 @@ class Timer {
   void start_at(Time deadline, Task task);
   void stop();
   bool running() const { return place_.has_value(); }
+  // Time::max() unless it is running.
+  Time deadline() const { return place_ ? scheduler_.timers_[*place_].order.first : Time::max(); }
 
  private:
   friend class Scheduler;

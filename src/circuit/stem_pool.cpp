@@ -81,7 +81,7 @@ bool StemPool::can_supply(std::size_t count) {
 void StemPool::hurry() {
   last_needed_ = context_.loop.now();
   leisure_.stop();
-  if (resting_until_ > last_needed_ + kShortRest) rest_.stop();
+  if (rest_.deadline() > last_needed_ + kShortRest) rest_.stop();
   refill();
 }
 
@@ -233,8 +233,7 @@ void StemPool::refused(List::iterator entry) {
   const bool needed = now < last_needed_ + kNeededFor;
   const Duration rest =
       needed ? kShortRest : doubled(kLongRest, refusals_++, works_ ? kLongestRest : kLongRest);
-  resting_until_ = now + random_.between(rest / 2, rest);
-  rest_.start_at(resting_until_, [this] { refill_when_free(); });
+  rest_.start(random_.between(rest / 2, rest), [this] { refill_when_free(); });
 }
 
 void StemPool::set_works(bool works) {

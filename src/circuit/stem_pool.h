@@ -92,7 +92,6 @@ class StemPool {
   int refusals_ = 0;
   bool was_full_ = false;
   Time last_needed_ = Time::min();
-  Time resting_until_;
   Time short_until_;
   bool works_ = false;
   Timer pause_;

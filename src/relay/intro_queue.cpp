@@ -286,9 +286,7 @@ void IntroQueue::plan_tick() {
   const Time now = commons_.scheduler.now();
   const bool late = !forwarded_.empty() && now - forwarded_.begin()->second.since >= kCalmTick;
   const Time due = now + (late || waiting_.size() > unused() ? kTick : kCalmTick);
-  if (tick_.running() && tick_due_ <= due) return;
-  tick_due_ = due;
-  tick_.start_at(due, [this] { tick(); });
+  if (due < tick_.deadline()) tick_.start_at(due, [this] { tick(); });
 }
 
 }  // namespace lh

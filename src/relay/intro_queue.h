@@ -104,7 +104,6 @@ class IntroQueue {
   std::size_t verifying_ = 0;
 
   Time forwarded_at_{};
-  Time tick_due_{};
   Timer batch_;
   Timer tick_;
   Lifetime lifetime_;

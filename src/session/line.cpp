@@ -144,8 +144,7 @@ void Line::send_within(Duration delay) {
   if (delay == Duration::zero()) due_ = true;
   if (due_) return;
   const Time deadline = scheduler_.now() + delay;
-  if (delay_.running() && due_at_ <= deadline) return;
-  due_at_ = deadline;
+  if (delay_.deadline() <= deadline) return;
   delay_.start_at(deadline, [this] {
     due_ = true;
     owner_.wake();

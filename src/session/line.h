@@ -102,7 +102,6 @@ class Line {
   // Record 0 came early, and will come once more.
   bool owed_repeat_ = false;
   bool over_ = false;
-  Time due_at_;
   Timer delay_;
   std::optional<Timed> timed_;
   RoundTrip round_trip_;

@@ -270,9 +270,7 @@ void Session::watch() {
   // every cell.
   const Time deadline = watchdog_.deadline();
   if (idle()) timer_.stop();
-  if (deadline == Time::max() || (timer_.running() && timer_at_ <= deadline)) return;
-  timer_at_ = deadline;
-  timer_.start_at(deadline, [this] { wake(); });
+  if (deadline < timer_.deadline()) timer_.start_at(deadline, [this] { wake(); });
 }
 
 void Session::report() {

@@ -102,7 +102,6 @@ class Session final : private Line::Owner, private Stream::Owner {
   Line line_;
   Watchdog watchdog_;
   Timer timer_;
-  Time timer_at_;
   ResumeLimit offers_;
 
   std::map<wire::StreamId, Stream> streams_;

@@ -31,6 +31,7 @@ RC_GTEST_PROP(Timer, FiresExactlyWhenAPlainListOfDeadlinesSays, ()) {
     for (std::size_t i = 0; i < due.size(); ++i) {
       RC_ASSERT(due[i].value_or(Time::max()) > scheduler.now());
       RC_ASSERT((timers[i] && timers[i]->running()) == due[i].has_value());
+      if (timers[i]) RC_ASSERT(timers[i]->deadline() == due[i].value_or(Time::max()));
     }
   }
 }
