@@ -206,6 +206,10 @@ void Circuit::send_payload() {
   for (std::size_t hop = layers_.size(); hop-- > 0;) wire::wrap(layers_[hop].send, body, hop);
 }
 
+void Circuit::rest() {
+  for (CipherPair& layer : layers_) layer.rest();
+}
+
 bool Circuit::writable() const {
   owes_writable_ = channel_->queued() >= std::min(kMostQueued, channel_->credit() + kQueuedAhead);
   return !owes_writable_;

@@ -85,6 +85,8 @@ class Circuit final : Channel::Owner {
   // Whether a payload would leave soon. If not, it is still queued, and `on_writable` follows.
   bool writable() const;
   Callback<> on_writable;
+  // Frees what only a busy circuit needs, which is 4 KiB for each hop.
+  void rest();
 
   // The owner has waited too long for something: check the guard, and prefer other relays next.
   void suspect();

@@ -47,6 +47,11 @@ class Cipher {
 struct CipherPair {
   Cipher send;
   Cipher receive;
+
+  void rest() {
+    send.rest();
+    receive.rest();
+  }
 };
 
 }  // namespace lh

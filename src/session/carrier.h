@@ -19,6 +19,7 @@ class Carrier {
   virtual void send_payload() = 0;
   virtual bool writable() const = 0;
   virtual void suspect() = 0;
+  virtual void rest() = 0;
 
   // If set, it sees the first payload, and returns true if that was early data and no more.
   std::function<bool(ByteSpan)> sift;

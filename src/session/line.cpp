@@ -205,8 +205,8 @@ void Line::suspect() {
 
 void Line::rest() {
   if (!current_) return;
-  current_->ciphers.send.rest();
-  current_->ciphers.receive.rest();
+  current_->ciphers.rest();
+  current_->carrier->rest();
 }
 
 }  // namespace lh::session

@@ -25,6 +25,7 @@ class CircuitCarrier final : public session::Carrier {
   void send_payload() override { circuit_->send_payload(); }
   bool writable() const override { return circuit_->writable(); }
   void suspect() override { circuit_->suspect(); }
+  void rest() override { circuit_->rest(); }
 
  private:
   std::unique_ptr<Circuit> circuit_;

@@ -35,6 +35,7 @@ class FakeCircuit : public std::enable_shared_from_this<FakeCircuit> {
   // A hostile relay may do what it likes with these.
   std::deque<Cell>& cells_from(int side) { return ways_.at(side).cells; }
   std::size_t sent_by(int side) const { return ways_.at(side).sent; }
+  bool resting(int side) const { return ways_.at(side).resting; }
 
   void freeze(int from) { ways_.at(from).frozen = true; }
   void freeze() { freeze(0), freeze(1); }
@@ -67,6 +68,7 @@ class FakeCircuit : public std::enable_shared_from_this<FakeCircuit> {
     void send_payload() override { circuit->send(side, next); }
     bool writable() const override { return circuit->has_room(side); }
     void suspect() override {}
+    void rest() override { circuit->ways_.at(side).resting = true; }
 
     std::shared_ptr<FakeCircuit> circuit;
     int side;
@@ -82,6 +84,7 @@ class FakeCircuit : public std::enable_shared_from_this<FakeCircuit> {
     bool frozen = false;
     bool closed = false;
     bool refused = false;
+    bool resting = false;
   };
 
   bool has_room(int side) {
@@ -93,6 +96,7 @@ class FakeCircuit : public std::enable_shared_from_this<FakeCircuit> {
   void send(int side, const Payload& payload) {
     Way& way = ways_.at(side);
     ++way.sent;
+    way.resting = false;
     way.last_arrival =
         std::max(scheduler_.now() + shape_.one_way, way.last_arrival + shape_.cell_time);
     way.cells.push_back({way.last_arrival, payload});

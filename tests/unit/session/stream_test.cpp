@@ -101,6 +101,13 @@ TEST(Streams, OpenThatWasGivenUpIsNotReported) {
   EXPECT_TRUE(talk.backend.saw_reset);
 }
 
+TEST(Streams, AnIdleSessionLetsItsCircuitRest) {
+  World world;
+  visit(world, world.open(), kMiB);
+  world.clock.advance(1s);
+  EXPECT_TRUE(world.circuit->resting(0) && world.circuit->resting(1));
+}
+
 TEST(Streams, DrainLetsStreamsFinishEvenForASlowReader) {
   World world;
   Talk& talk = world.open();
