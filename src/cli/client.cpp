@@ -1,7 +1,5 @@
 #include "client/client.h"
 
-#include <malloc.h>
-
 #include <nlohmann/json.hpp>
 
 #include "cli/commands.h"
@@ -30,10 +28,8 @@ int run_client(const Arguments& arguments) {
   answer_fetches(daemon.control(), client);
   answer_checks(daemon.control(), client);
   answer_doors(daemon.control(), daemon.loop(), client);
-  Timer trim(daemon.loop());
   // Each new state of a large roster takes megabytes for a moment, which the allocator would keep.
-  const auto trimming =
-      client.roster().subscribe([&trim] { trim.start(0s, [] { malloc_trim(0); }); });
+  const auto trimming = client.roster().subscribe([&daemon] { daemon.trim(); });
   return daemon.run([&] { return client.status(); });
 }
 

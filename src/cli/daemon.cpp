@@ -1,5 +1,6 @@
 #include "cli/daemon.h"
 
+#include <malloc.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
 #include <sys/un.h>
@@ -22,6 +23,8 @@ void raise_open_file_limit() {
 }
 
 namespace {
+
+constexpr Duration kTrimGap = 20s;
 
 // See sd_notify(3). A name that begins with @ is an abstract socket's.
 void tell_service_manager(std::string_view news) {
@@ -46,6 +49,15 @@ Daemon::Daemon(const Arguments& arguments, std::string role)
   loop_.on_signal(SIGTERM, [this] { stop(); });
   loop_.on_signal(SIGINT, [this] { stop(); });
   loop_.on_signal(SIGHUP, [this] { reload(); });
+  trim(kTrimGap);
+}
+
+// The allocator would keep the most that was ever in use, and bursts raise that for days.
+void Daemon::trim(Duration delay) {
+  trim_.start(delay, [this] {
+    malloc_trim(0);
+    trim(kTrimGap);
+  });
 }
 
 int Daemon::run(const std::function<Json()>& status) {

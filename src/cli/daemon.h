@@ -24,6 +24,9 @@ class Daemon {
   // Answers `status` until SIGTERM or SIGINT, and returns the exit status.
   int run(const std::function<Json()>& status);
 
+  // Gives free heap back to the system, after `delay` and then at intervals.
+  void trim(Duration delay = {});
+
   // SIGHUP. If it throws, the cause is logged and the daemon goes on.
   Callback<> on_reload;
   // If set, the first SIGTERM or SIGINT calls this in place of stopping, and it calls `stop` within
@@ -38,6 +41,7 @@ class Daemon {
   Loop loop_;
   StateFolder state_;
   ControlServer control_;
+  Timer trim_{loop_};
 };
 
 }  // namespace lh
