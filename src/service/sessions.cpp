@@ -5,14 +5,11 @@
 namespace lh {
 namespace {
 
-constexpr std::size_t kMostIdle = 4096;
 // Past the first, a service that gains a session gives up idle ones. Past the second, only services
 // with few may gain any.
 constexpr std::size_t kCrowdedHost = 32768;
 constexpr std::size_t kFullHost = 65536;
 constexpr std::size_t kFewSessions = 16;
-// Time for a new session's client to speak.
-constexpr Duration kLeastIdle = 4s;
 // Looks at the backends grow rare after the last new stream, as most sessions never open another.
 constexpr Duration kWatchGap = 500ms;
 constexpr Duration kLongestWatchGap = 5s;
@@ -101,10 +98,10 @@ HostTunnel* Sessions::begin(const Promise& promise) {
   session.tunnel->on_open = [this, &session](wire::StreamId stream, std::uint16_t wanted) {
     open(session, stream, wanted);
   };
-  session.tunnel->on_idle = [this, &session] { set_idle(session, true); };
+  session.tunnel->on_idle = [this, &session] { move(session, &idle_); };
   session.tunnel->on_ended = [this, &session] { remove(session.tunnel->ticket().id); };
   if (is_open != said_open) session.tunnel->set_port_open(port, is_open);
-  set_idle(session, true);
+  move(session, &idle_);
   watch_closely();
   return session.tunnel.get();
 }
@@ -118,7 +115,7 @@ HostTunnel* Sessions::find(const wire::SessionId& id) {
 void Sessions::open(Entry& session, wire::StreamId stream, std::uint16_t port) {
   const auto offer = offers_.find(port);
   if (offer == offers_.end()) return session.tunnel->refuse(stream);
-  set_idle(session, false);
+  move(session, nullptr);
   watch_closely();
 
   std::string header = offer->second.proxy_header ? proxy_header(session.alias, port) : "";
@@ -132,15 +129,15 @@ void Sessions::open(Entry& session, wire::StreamId stream, std::uint16_t port) {
   };
 }
 
-void Sessions::set_idle(Entry& session, bool idle) {
-  if (session.idle) idle_.erase(*session.idle);
-  session.idle.reset();
-  if (idle) session.idle = idle_.emplace(idle_.end(), loop_.now(), session.tunnel->ticket().id);
+void Sessions::move(Entry& session, IdleList* list) {
+  if (IdleList* former = std::exchange(session.list, list)) former->erase(session.place);
+  if (list == nullptr) return;
+  session.place = list->emplace(list->end(), loop_.now(), session.tunnel->ticket().id);
 }
 
 void Sessions::remove(wire::SessionId id) {
   const auto session = sessions_.extract(id);
-  set_idle(session.mapped(), false);
+  move(session.mapped(), nullptr);
   --commons_.count;
 }
 
@@ -149,7 +146,12 @@ void Sessions::make_room() {
   for (int closed = 0; closed < 2 && !idle_.empty(); ++closed) {
     if (idle_.size() < kMostIdle && commons_.count < kCrowdedHost) return;
     if (loop_.now() - idle_.front().first < kLeastIdle) return;
-    remove(idle_.front().second);
+    Entry& oldest = sessions_.at(idle_.front().second);
+    oldest.tunnel->dismiss();
+    move(oldest, &leaving_);
+    if (leaving_.size() > kMostLeaving || commons_.count >= kFullHost) {
+      remove(leaving_.front().second);
+    }
   }
 }
 

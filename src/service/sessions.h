@@ -26,9 +26,15 @@ struct Promise {
 // One service's sessions, and the backends that their streams are joined to. A backend is dialled
 // only when a client asks for a stream under the session's keys.
 //
-// A service makes room by closing its own idle sessions, oldest first, and never another's.
+// A service makes room by dismissing its own idle sessions, oldest first, and never another's.
 class Sessions {
  public:
+  static constexpr std::size_t kMostIdle = 4096;
+  // Dismissed, and not yet gone. An honest client takes a round trip to leave.
+  static constexpr std::size_t kMostLeaving = 1024;
+  // Time for a new session's client to speak.
+  static constexpr Duration kLeastIdle = 4s;
+
   Sessions(Loop& loop, Workers& workers, Random& random, SessionCommons& commons)
       : loop_(loop),
         workers_(workers),
@@ -86,13 +92,15 @@ class Sessions {
     std::optional<DhPublic> client;
     // What a PROXY line calls it.
     ByteArray<16> alias{};
-    std::optional<IdleList::iterator> idle;
+    // `idle_` or `leaving_`, unless it has a stream.
+    IdleList* list = nullptr;
+    IdleList::iterator place;
     Owned<BackendDial> dials;
   };
 
   HostTunnel* begin(const Promise& promise);
   void open(Entry& session, wire::StreamId stream, std::uint16_t port);
-  void set_idle(Entry& session, bool idle);
+  void move(Entry& session, IdleList* list);
   void remove(wire::SessionId id);
   void make_room();
   void tell(std::uint16_t port, bool open);
@@ -108,6 +116,7 @@ class Sessions {
   Expiring<wire::SessionId, Promise> promises_;
   HashMap<wire::SessionId, Entry> sessions_;
   IdleList idle_;
+  IdleList leaving_;
   bool draining_ = false;
   Duration watch_gap_{};
   Timer watch_;

@@ -65,7 +65,7 @@ bool Session::take(const wire::Frame& next, ByteSpan& rest) {
         note_port(state.port, state.open);
         return client;
       },
-      [&](frame::Drain) { return client && !std::exchange(told_to_drain_, true); },
+      [&](frame::Drain) { return client && !std::exchange(dismissed_, true); },
   };
   return std::visit(handlers, next);
 }

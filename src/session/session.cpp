@@ -85,7 +85,7 @@ Stream& Session::add_stream(Request request) {
 }
 
 bool Session::accepts_streams() const {
-  return !line_.over() && !draining_ && !told_to_drain_ && streams_.size() < kMostStreams / 2 &&
+  return !line_.over() && !draining_ && !dismissed_ && streams_.size() < kMostStreams / 2 &&
          opened_ < std::numeric_limits<std::uint32_t>::max() && (line_.connected() || !idle());
 }
 
@@ -169,9 +169,13 @@ void Session::resume(std::unique_ptr<Carrier> carrier, CipherPair ciphers) {
   line_.move_to(std::move(carrier), std::move(ciphers));
 }
 
+void Session::dismiss() {
+  if (!std::exchange(dismissed_, true)) line_.send(wire::frame::Drain{});
+}
+
 void Session::drain() {
   if (std::exchange(draining_, true)) return;
-  if (side_ == Side::kHost && !idle()) line_.send(wire::frame::Drain{});
+  if (side_ == Side::kHost && !idle()) dismiss();
   wake();
 }
 
@@ -210,7 +214,9 @@ void Session::turn() {
   collect();
   if (!line_.over()) watch();
   line_.transmit();
-  if (line_.over() || (draining_ && idle())) end();
+  // Only the client knows that no request is on its way.
+  const bool leaving = draining_ || (dismissed_ && side_ == Side::kClient);
+  if (line_.over() || (leaving && idle())) end();
   report();
   awake_ = false;
   if (!to_deliver_.empty() || (!to_collect_.empty() && line_.wants_data())) wake();

@@ -52,6 +52,7 @@ class Session final : private Line::Owner, private Stream::Owner {
   void greeted(std::unique_ptr<Carrier> carrier, Established established,
                std::shared_ptr<const HostHandshake> handshake, std::weak_ptr<const EarlyKeys> keys);
   void refuse(wire::StreamId id);
+  void dismiss();
   void set_port_open(std::uint16_t port, bool open);
   [[nodiscard]] bool may_resume();
 
@@ -119,7 +120,8 @@ class Session final : private Line::Owner, private Stream::Owner {
   bool awake_ = false;
   bool busy_ = false;
   bool draining_ = false;
-  bool told_to_drain_ = false;
+  // The host has sent Drain.
+  bool dismissed_ = false;
   bool ended_ = false;
   bool end_reported_ = false;
   Lifetime lifetime_;

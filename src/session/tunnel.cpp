@@ -100,6 +100,7 @@ void HostTunnel::start(std::unique_ptr<Circuit> circuit, Established established
 }
 
 void HostTunnel::refuse(wire::StreamId stream) { session_->refuse(stream); }
+void HostTunnel::dismiss() { session_->dismiss(); }
 void HostTunnel::set_port_open(std::uint16_t port, bool open) {
   session_->set_port_open(port, open);
 }

@@ -107,6 +107,9 @@ class HostTunnel final : public Tunnel {
 
   // The port is closed, or its backend is down.
   void refuse(wire::StreamId stream);
+  // Asks the client to leave. It still serves a request that crosses this, which the client may
+  // have confirmed to its application. A hostile client can stay, so its owner must bound that.
+  void dismiss();
   // A backend has come or gone. The client is told if it has used that port.
   void set_port_open(std::uint16_t port, bool open);
   // Whether that hello may resume this session; if not, refuse it with kUnknownSession. Each yes

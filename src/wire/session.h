@@ -138,7 +138,7 @@ struct PortState {
 };
 // Means nothing, but its record must be acknowledged.
 struct Ping {};
-// The host will open no more streams.
+// The client is to open no more streams, and to say goodbye after its last.
 struct Drain {};
 
 }  // namespace frame

@@ -131,6 +131,43 @@ TEST(Streams, DrainLetsStreamsFinishEvenForASlowReader) {
   EXPECT_THAT(world.faults, IsEmpty());
 }
 
+// The client confirms such a stream by itself, so its application could not be told to try again.
+TEST(Streams, ARequestThatCrossesADismissalIsServedOnce) {
+  int crossed = 0;
+  for (Duration gap = 0ms; gap < 400ms; gap += 5ms) {
+    World world;
+    visit(world, world.open(), 700);
+    world.clock.advance(1min);
+    world.host->dismiss();
+    world.clock.advance(gap);
+    if (world.client && world.client->accepts_streams()) {
+      ++crossed;
+      Talk& talk = world.open();
+      visit(world, talk, 100'000);
+      world.clock.advance(1s);
+      EXPECT_TRUE(talk.visitor.finished && talk.backend.finished);
+      EXPECT_EQ(talk.backend.connections, 1);
+    }
+    world.clock.advance(1s);
+    EXPECT_FALSE(world.client || world.host);
+    EXPECT_THAT(world.faults, IsEmpty());
+  }
+  EXPECT_GT(crossed, 30);
+  EXPECT_LT(crossed, 40);
+}
+
+TEST(Streams, AHostMayStopAfterADismissal) {
+  World world;
+  Talk& talk = world.open();
+  world.clock.advance(1s);
+  world.host->dismiss();
+  world.host->drain();
+  visit(world, talk, 700);
+  world.clock.advance(1s);
+  EXPECT_TRUE(talk.visitor.finished && talk.backend.finished);
+  EXPECT_FALSE(world.client || world.host);
+}
+
 TEST(Streams, AbortResetsBothEndsAtOnce) {
   World world;
   Talk& talk = world.open();

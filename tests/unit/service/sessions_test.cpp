@@ -1,0 +1,37 @@
+#include "service/sessions.h"
+
+#include <gtest/gtest.h>
+
+#include "support/loopback.h"
+
+namespace lh {
+namespace {
+
+TEST(Sessions, ThoseThatMakeRoomGetTimeToLeaveButOnlySoMany) {
+  Loop loop;
+  Workers workers(loop, 0);
+  Random random(1);
+  SessionCommons commons;
+  Sessions sessions(loop, workers, random, commons);
+  std::vector<wire::SessionId> ids;
+  const auto begin = [&](std::size_t count) {
+    for (; count > 0; --count) {
+      ids.push_back(random.draw<wire::SessionId>());
+      sessions.expect({{wire::Greeted::kPortClosed, {ids.back()}}});
+      ASSERT_NE(sessions.find(ids.back()), nullptr);
+    }
+  };
+  begin(Sessions::kMostIdle);
+  run_for(loop, Sessions::kLeastIdle);
+
+  begin(Sessions::kMostLeaving);
+  ASSERT_TRUE(sessions.knows(ids.front()));
+  EXPECT_FALSE(sessions.find(ids.front())->idle()) << "its client has not been told";
+
+  begin(Sessions::kMostLeaving);
+  EXPECT_FALSE(sessions.knows(ids.front()));
+  EXPECT_EQ(sessions.size(), Sessions::kMostIdle + Sessions::kMostLeaving);
+}
+
+}  // namespace
+}  // namespace lh
