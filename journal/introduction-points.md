@@ -31,8 +31,8 @@ It held 39.6 MB against 7.9 MB with one service, or 16 KB each (one run, on a lo
 
 ## Replay memory
 
-A hello must be remembered for as long as its key is accepted, since it carries no time (which would
-show the client's clock). A Bloom filter would be smaller, but its false positives are silent drops.
+A hello must be remembered for as long as it would be accepted. It carries no time, which would show the
+client's clock, but it names its descriptor's period ([why](soak.md#bounding-the-replay-memory)). A Bloom filter would be smaller, but its false positives are silent drops.
 An open table of 64-bit keyed hashes is exact for all practical purposes, and 512 KiB holds 49,152.
 At two thirds the host registers a new key at the *same* relay, because a flood must not be a way to
 force new relays, and serves the old one until it is full. Keys are never stored, so losing the

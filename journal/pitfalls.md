@@ -14,7 +14,7 @@ audit of that list: where each rule is kept, and where we depart from it.
 | Junk evicts real descriptors | Nothing unexpired is evicted; responsibility is checked; work is charged, then space refused |
 | Relays surround a service on the ring | Members are fixed before the seed is drawn, after a probation, and a ring only loses members |
 | A stale roster takes services down | Derived rings serve for a week |
-| Replayed introductions | Authenticated whole, remembered while the key lives; a full memory retires the key, and keys are never stored |
+| Replayed introductions | Authenticated whole, remembered while their period is accepted; a full memory retires the key, and keys are never stored |
 | Silent shedding | Exactly one outcome for each introduction |
 | A hostile rendezvous point | No data until the greeting verifies |
 | Guard discovery | Four stored vanguards, `--pin-third-hop`, at most three circuits for an introduction, and a limit on resumes and on replacing points |
