@@ -27,6 +27,34 @@ The download paused for 0.8 to 6.8 s, with a median of 2.8 s. Those two smaller 
 if the client was owed an answer, and 2 s more if it had to ping first. The rest was not traced; the new visit
 may have met the same frozen relay.
 
+## Making room
+
+At the whole target, 23 of 5.9 million calm visits ended in a reset, all at the 100 most popular services. A host
+said goodbye on a service's longest idle session once it had 4,096. A client confirms a stream on a session at once,
+so a request that crossed the goodbye could only be reset.
+
+The numbers fit. At 10,000 visits a second and Zipf 0.85, 34 services have more than 4,096 sessions in the 330 s
+that a client keeps one. If 1.5 million clients choose alike, the chance that one comes back within the 0.35 s of a
+crossing gives 17 resets in that run's 590 s.
+
+| Way | Why not |
+|---|---|
+| Keep more idle sessions | It moves the limit, and costs memory |
+| Wait for `Opened` before confirming | A round trip on every warm visit, to save four in a million |
+| Goodbye says what was taken, and the client sends the rest on a new session | The stream and its pipe must move between sessions, and it is a second way for bytes to be sent twice |
+| The host ends once its Drain is acknowledged | The acknowledgement can leave ahead of an Open that is queued |
+
+So the host sends Drain and goes on serving, and the client says goodbye, since only it knows that nothing is on its
+way. No byte is ever sent again, so "exactly once" needs no new argument. It costs one cell. A client that stays is
+dropped when 1,024 more have been dismissed, which is 4 s at the most popular service.
+
+On 16 real relays with 50 ms links, with the limit lowered to 4, thirty identities each visited one service every 3
+to 6 s. Before, 69 of 600 visits were reset; after, none.
+
+Two resets remain by choice. A host that is stopping does not wait for its idle clients. And a client whose circuit
+died in silence never hears Drain, so its next request finds no session, and cannot know that nothing was delivered.
+The idle time-outs do not cross: the client's is 6 minutes at most, and the host's 15.
+
 ## Clean ends
 
 `SO_LINGER` 0 is armed as soon as a socket is ours, so the kernel sends the reset even after SIGKILL. Reading the
