@@ -37,6 +37,8 @@ void Channel::keep(std::size_t bytes) {
 
 std::size_t Channel::company() const { return link_ != nullptr ? link_->channels_.size() : 0; }
 
+Duration Channel::link_delay() const { return link_ != nullptr ? link_->delay() : 0s; }
+
 std::optional<Digest> Channel::link_transcript() const {
   if (link_ == nullptr || !link_->established()) return std::nullopt;
   return link_->transcript();

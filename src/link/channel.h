@@ -63,6 +63,8 @@ class Channel {
   const Link* link() const { return link_; }
   // How many channels its link has.
   std::size_t company() const;
+  // How long the first of its link's quiet channels has been waiting for its turn.
+  Duration link_delay() const;
 
   // Closes it now, dropping what is queued. The owner gets `on_ended` later, as if the peer had.
   void abandon();
@@ -89,6 +91,7 @@ class Channel {
   Time kept_since_;
   Lane* lane_ = nullptr;
   Lane::iterator place_;
+  Time lined_up_;
   Lifetime lifetime_;
 };
 

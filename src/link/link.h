@@ -35,7 +35,8 @@ class Link : public std::enable_shared_from_this<Link> {
   Duration round_trip() const { return round_trip_; }
 
   // Sends up to `most` cells and returns how many. `has_cells` says whether to come again.
-  std::size_t write(std::size_t most, bool quiet_only);
+  enum class Order : std::uint8_t { kQuietFirst, kQuietOnly, kBulkFirst };
+  std::size_t write(std::size_t most, Order order);
   bool has_cells() const;
 
   // Something that holds memory, and how to be rid of it.
@@ -81,10 +82,11 @@ class Link : public std::enable_shared_from_this<Link> {
   void detach(Channel& channel);
   void abandon(Channel& channel);
   void notify(Notice notice);
+  Duration delay() const;
   void join_lane(Channel& channel);
   static void leave_lane(Channel& channel);
   static void write_header(Channel& channel);
-  bool take_cell(MutableBytes into, bool quiet_only, Sent& sent);
+  bool take_cell(MutableBytes into, Order order, Sent& sent);
   void take_notices(MutableBytes into);
   void after_write(bool worked);
   void count_buffers();

@@ -103,6 +103,12 @@ bool Link::receive_notice(Notice notice) {
     return notice.cells <= wire::kPong;
   }
   Channel* channel = find(notice.channel);
+  if (channel != nullptr && notice.cells == wire::kChannelRefused) {
+    if (channel->opens_ || !channel->window_.admit()) return false;
+    ByteArray<kCellBodySize> empty{};
+    channel->owner_->on_cell(*channel, empty);
+    return receive_notice({notice.channel, wire::kChannelEnded});
+  }
   if (channel == nullptr) {
     // Both ends of an errand close at once, and ours need not wake the peer to say so.
     if (notice.cells == wire::kChannelEnded && !notices_.empty() &&

@@ -13,6 +13,8 @@ constexpr Duration kCellCost = 10ms;
 constexpr Duration kQuietBurst = 32 * kCellCost;
 // Bulk gets one cell in this many, so that a crowd of quiet channels cannot starve it.
 constexpr int kBulkShare = 8;
+// Behind a crowd of handshakes, one cell in each turn would multiply the wait by the cells held.
+constexpr Duration kLongWait = 50ms;
 constexpr std::size_t kMostLastWords = 2 * Window::kOverdraft;
 
 }  // namespace
@@ -30,6 +32,12 @@ void Link::release(Channel& channel, std::size_t cells, std::size_t backlog) {
 }
 
 void Link::hang_up(Channel& channel) {
+  // A relay refuses when it has too much to send, so that must cost far less than going ahead.
+  if (channel.queued() == 1 && !channel.opens_ &&
+      all_zero(std::span(channel.queue_.front().bytes).last<kCellBodySize>())) {
+    notify({channel.id_, wire::kChannelRefused});
+    return detach(channel);
+  }
   std::size_t words = established() && !closed_ ? channel.credit_ + Window::kOverdraft : 0;
   for (words = std::min({words, channel.queued(), kMostLastWords}); words > 0; --words) {
     write_header(channel);
@@ -45,9 +53,14 @@ void Link::notify(Notice notice) {
   links_.line_up(*this);
 }
 
+Duration Link::delay() const {
+  return quiet_.empty() ? 0s : links_.loop_.now() - quiet_.front()->lined_up_;
+}
+
 void Link::join_lane(Channel& channel) {
   if (channel.lane_ != nullptr || channel.queue_.empty() || channel.credit_ == 0) return;
-  channel.lane_ = channel.busy_until_ > links_.loop_.now() + kQuietBurst ? &bulk_ : &quiet_;
+  channel.lined_up_ = links_.loop_.now();
+  channel.lane_ = channel.busy_until_ > channel.lined_up_ + kQuietBurst ? &bulk_ : &quiet_;
   channel.place_ = channel.lane_->insert(channel.lane_->end(), &channel);
   links_.line_up(*this);
 }
@@ -83,7 +96,7 @@ void Link::take_notices(MutableBytes into) {
   if (notices_.empty() && notices_.capacity() > 8) notices_.shrink_to_fit();
 }
 
-bool Link::take_cell(MutableBytes into, bool quiet_only, Sent& sent) {
+bool Link::take_cell(MutableBytes into, Order order, Sent& sent) {
   if (!last_words_.empty()) {
     std::copy_n(last_words_.front().bytes.data(), kCellSize, into.data());
     links_.recycle(last_words_, 1);
@@ -93,7 +106,8 @@ bool Link::take_cell(MutableBytes into, bool quiet_only, Sent& sent) {
     take_notices(into);
     return true;
   }
-  const bool bulk = !quiet_only && !bulk_.empty() && (quiet_.empty() || ++turn_ % kBulkShare == 0);
+  const bool bulk = order != Order::kQuietOnly && !bulk_.empty() &&
+                    (order == Order::kBulkFirst || quiet_.empty() || ++turn_ % kBulkShare == 0);
   Channel::Lane& lane = bulk ? bulk_ : quiet_;
   if (lane.empty()) return false;
 
@@ -104,10 +118,12 @@ bool Link::take_cell(MutableBytes into, bool quiet_only, Sent& sent) {
   --channel.credit_;
   const Time now = links_.turn_began_;
   channel.busy_until_ = std::clamp(channel.busy_until_, now, now + 4 * kQuietBurst) + kCellCost;
+  const bool quiet = channel.busy_until_ <= now + kQuietBurst;
   if (channel.queue_.empty() || channel.credit_ == 0) {
     leave_lane(channel);
-  } else {
-    channel.lane_ = channel.busy_until_ > now + kQuietBurst ? &bulk_ : &quiet_;
+  } else if (bulk || !quiet || now - channel.queue_.front().since < kLongWait) {
+    channel.lined_up_ = now;
+    channel.lane_ = quiet ? &quiet_ : &bulk_;
     channel.lane_->splice(channel.lane_->end(), lane, channel.place_);
   }
   if (sent.empty() || sent.back().first != channel.id_) sent.emplace_back(channel.id_, 0);
@@ -115,7 +131,7 @@ bool Link::take_cell(MutableBytes into, bool quiet_only, Sent& sent) {
   return true;
 }
 
-std::size_t Link::write(std::size_t most, bool quiet_only) {
+std::size_t Link::write(std::size_t most, Order order) {
   if (!has_cells()) return 0;
   const MutableBytes buffer = links_.scratch();
   std::size_t used = 0;
@@ -125,7 +141,7 @@ std::size_t Link::write(std::size_t most, bool quiet_only) {
     const MutableBytes frame = buffer.subspan(used);
     std::size_t count = 0;
     while (count < FrameStream::kCellsPerFrame && total + count < most &&
-           take_cell(frame.subspan(1 + count * kCellSize, kCellSize), quiet_only, sent)) {
+           take_cell(frame.subspan(1 + count * kCellSize, kCellSize), order, sent)) {
       ++count;
     }
     if (count == 0) break;

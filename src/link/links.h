@@ -78,7 +78,7 @@ class Links {
   // links_send.cpp: bandwidth and memory, which all links share.
   void line_up(Link& link);
   void flush();
-  std::size_t write_round(std::size_t most, std::size_t each);
+  std::size_t write_round(std::size_t most, std::size_t each, Link::Order order);
   void add_cell(CellQueue& queue);
   void recycle(CellQueue& queue, std::size_t cells);
   bool memory_is_short() const { return held_ > options_.memory / 2; }

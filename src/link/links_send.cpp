@@ -35,12 +35,12 @@ void Links::line_up(Link& link) {
 }
 
 // One turn for each link that is in line. Returns the cells sent.
-std::size_t Links::write_round(std::size_t most, std::size_t each) {
+std::size_t Links::write_round(std::size_t most, std::size_t each, Link::Order order) {
   std::size_t sent = 0;
   for (std::size_t turns = line_.size(); turns > 0 && sent < most; --turns) {
     const auto link = std::move(line_.front());
     line_.pop_front();
-    sent += link->write(std::min(each, most - sent), false);
+    sent += link->write(std::min(each, most - sent), order);
     link->in_line_ = false;
     line_up(*link);
   }
@@ -58,18 +58,22 @@ void Links::flush() {
   turn_began_ = loop_.now();
   Duration wait{};
   if (!allowance_) {
-    write_round(SIZE_MAX, kBatchCells);
+    write_round(SIZE_MAX, kBatchCells, Link::Order::kQuietFirst);
   } else {
     const std::size_t most = allowance_->left(turn_began_);
     // Quiet channels on every link go first, but leave a share for bulk.
     const std::size_t quiet_share = most - most / 8;
     std::size_t sent = 0;
-    for (std::size_t i = 0; i < line_.size() && sent < quiet_share; ++i) {
-      sent += line_[i]->write(std::min(kLimitedCellsPerTurn, quiet_share - sent), true);
+    for (std::size_t before = SIZE_MAX; std::exchange(before, sent) != sent;) {
+      for (std::size_t i = 0; i < line_.size() && sent < quiet_share; ++i) {
+        sent += line_[i]->write(std::min(kLimitedCellsPerTurn, quiet_share - sent),
+                                Link::Order::kQuietOnly);
+      }
     }
     while (sent < most && !line_.empty()) {
       const std::size_t fair = (most - sent) / line_.size();
-      sent += write_round(most - sent, std::clamp(fair, kLimitedCellsPerTurn, kBatchCells));
+      sent += write_round(most - sent, std::clamp(fair, kLimitedCellsPerTurn, kBatchCells),
+                          Link::Order::kBulkFirst);
     }
     allowance_->spend(turn_began_, sent);
     wait = std::max(kTick, allowance_->wait(turn_began_));

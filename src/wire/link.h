@@ -13,6 +13,8 @@ inline constexpr std::size_t kTopicAt = 5;
 // pair of zeros. The number is credit in cells, or one of these.
 inline constexpr std::size_t kNoticeSize = 8;
 inline constexpr std::uint32_t kChannelEnded = 0;
+// Stands for a cell of zeros, which is an empty message, and then the channel's end.
+inline constexpr std::uint32_t kChannelRefused = 0xffff'ffff;
 // With channel 0.
 inline constexpr std::uint32_t kPing = 1;
 inline constexpr std::uint32_t kPong = 2;

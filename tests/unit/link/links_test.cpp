@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "base/owned.h"
 #include "base/random.h"
 #include "link/conversation.h"
 #include "support/loopback.h"
@@ -195,6 +196,54 @@ TEST_F(LinksTest, BandwidthIsALimitAndQuietChannelsPassBulkOnes) {
   ASSERT_TRUE(
       run_until(loop_, [&] { return bulk.received.size() + other_bulk.received.size() == 600; }));
   EXPECT_GE(in_seconds(loop_.now() - start), 600.0 * kCellSize / kRate - 0.1);
+}
+
+// Quiet channels that keep a queue standing, as handshakes do at a relay that is at its limit.
+struct Crowd {
+  Crowd(Links& links, const Peer& peer, std::size_t size) {
+    while (callers.size() < size) {
+      Caller& caller = callers.emplace_back(links, peer);
+      caller.talk.on_message = [this, &caller](ByteSpan message) {
+        ++replies;
+        caller.send(message);
+      };
+      caller.send(noise_of(10));
+    }
+  }
+  std::list<Caller> callers;
+  std::size_t replies = 0;
+};
+
+TEST_F(LinksTest, AQuietChannelWaitsOnceBehindACrowdAndNotOnceForEachCell) {
+  Echo echo(loop_, {.bandwidth = 400'000});
+  const Crowd crowd(client_, echo.peer, 100);
+  Caller chat(client_, echo.peer);
+  for (int i = 0; i < 12; ++i) chat.send(noise_of(10));
+  ASSERT_TRUE(run_until(loop_, [&] { return chat.received.size() == 12; }));
+  EXPECT_LT(crowd.replies, 600U);
+}
+
+TEST_F(LinksTest, BulkKeepsItsShareOfALimitThatQuietChannelsWouldFill) {
+  Echo echo(loop_, {.bandwidth = 4'000'000});
+  const Crowd crowd(client_, echo.peer, 200);
+  Caller bulk(client_, echo.peer);
+  for (int i = 0; i < 500; ++i) bulk.send(noise_of(900));
+  ASSERT_TRUE(run_until(loop_, [&] { return bulk.received.size() == 500; }));
+  EXPECT_LT(crowd.replies, 500U * 16);
+}
+
+TEST_F(LinksTest, RefusalsShareCells) {
+  ListeningNode relay(loop_, {.bandwidth = 2000});
+  Owned<Conversation> talks;
+  relay.links.serve(Topic::kCatchUp, [&](std::unique_ptr<Channel> channel) {
+    Conversation& talk = talks.add(std::make_unique<Conversation>(std::move(channel), kLongest));
+    talk.on_message = [&](ByteSpan /*request*/) { talks.remove(talk)->send({}); };
+  });
+  // A cell for each would take four minutes.
+  std::list<Caller> callers;
+  while (callers.size() < 500) callers.emplace_back(client_, relay.peer).send(noise_of(10));
+  ASSERT_TRUE(run_until(loop_, [&] { return std::ranges::all_of(callers, &Caller::closed); }));
+  for (const Caller& caller : callers) EXPECT_EQ(caller.received, std::vector<Bytes>(1));
 }
 
 TEST_F(LinksTest, AFrozenPeerLosesItsLinkAndCircuitsThenFailAtOnce) {
