@@ -2,13 +2,14 @@
 
 namespace lh {
 
-Dial::Dial(Origin& origin, Colour colour, const NodeId& last, wire::HopRole request, int attempts)
+Dial::Dial(Origin& origin, Colour colour, const NodeId& last, wire::HopRole request, int attempts,
+           Duration limit)
     : origin_(origin),
       colour_(colour),
       last_(last),
       request_(std::move(request)),
       attempts_left_(attempts),
-      deadline_(origin.loop().now() + 8s),
+      deadline_(origin.loop().now() + limit),
       timer_(origin.loop()) {
   attempt();
 }
@@ -41,7 +42,7 @@ void Dial::wait(Duration patience) {
     if (origin_.loop().now() >= deadline_) circuits_.clear();
     if (circuits_.empty()) return on_failed();
     circuits_.back()->suspect();
-    if (attempts_left_ == 0) return wait(8s);
+    if (attempts_left_ == 0) return wait(deadline_ - origin_.loop().now());
     origin_.may_hedge(colour_) ? attempt() : wait(origin_.patience(4));
   });
 }

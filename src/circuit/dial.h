@@ -8,12 +8,13 @@ namespace lh {
 // request may arrive more than once.
 class Dial {
  public:
-  Dial(Origin& origin, Colour colour, const NodeId& last, wire::HopRole request, int attempts);
+  Dial(Origin& origin, Colour colour, const NodeId& last, wire::HopRole request, int attempts,
+       Duration limit = 8s);
 
   // For each attempt that is answered, after which no more are started. Take the circuit and
   // destroy the Dial, or drop the circuit to wait for the attempts that are still under way.
   Callback<std::unique_ptr<Circuit>, ByteSpan> on_reply;
-  // No attempt is left, or 8 s have passed.
+  // No attempt is left, or the limit has passed.
   Callback<> on_failed;
 
   // Whether the request may have arrived by an attempt that brought no reply.

@@ -28,6 +28,7 @@ constexpr Duration kPatienceWhenBusy = 2s;
 // Each retry is a new circuit, which a point could otherwise force as fast as it can answer.
 constexpr int kMostPayments = 16;
 constexpr Duration kLeastWaitForPoint = 2s;
+constexpr Duration kLongestWayBack = 2s;
 constexpr Duration kLeastBusyPause = 250ms;
 constexpr Duration kLookupGap = 125ms;
 constexpr Duration kLongestLookupGap = 2s;
@@ -172,7 +173,8 @@ void Visit::await_greeting(Try& entry, bool crowded) {
     entry.due = entry.sent + (busy_ || crowded ? patience + kPatienceWhenBusy : patience);
   entry.reached_point = true;
   entry.suspected = false;
-  entry.expiry.start(wire::kLongestIntroduction + patience, [this, &entry] {
+  // The service's refusal, if it comes to that, needs time for the way back.
+  entry.expiry.start(wire::kLongestJoin + std::min(patience, kLongestWayBack), [this, &entry] {
     lose(entry, entry.accepted ? Attempt::Setback::kRendezvous : Attempt::Setback::kUnreachable);
   });
   plan();

@@ -9,9 +9,11 @@ constexpr Duration kTick = 100ms;
 constexpr Duration kCalmTick = 1s;
 // Under load, introductions wait this long for company in a cell.
 constexpr Duration kBatchGap = 4ms;
-constexpr std::size_t kMostInMessage = kMostHopMessage / (wire::kMostSealedIntroduction + 8);
+constexpr std::size_t kMostInMessage = kMostHopMessage / (wire::kMostSealedIntroduction + 12);
 // Longer than a host tries to reach a rendezvous point.
 constexpr Duration kRefusalWait = 10s;
+// A circuit that has owed one answer for this long is no use, whatever else comes on it.
+constexpr Duration kLongestDebt = 15s;
 constexpr std::size_t kMostAccepted = 8192;
 
 // Past this many in the whole relay, only short queues may grow.
@@ -50,6 +52,7 @@ IntroQueue::IntroQueue(IntroCommons& commons, std::unique_ptr<Hop> host, wire::C
     : commons_(commons),
       host_(std::move(host)),
       credit_(credit),
+      registered_(commons.scheduler.now()),
       price_(commons.scheduler, commons.random),
       batch_(commons.scheduler),
       tick_(commons.scheduler) {
@@ -112,7 +115,7 @@ bool IntroQueue::verify(std::uint64_t serial, const wire::IntroToken& token,
 }
 
 void IntroQueue::enqueue(std::uint64_t serial, puzzle::Effort effort) {
-  waiting_[serial].effort = effort;
+  ranks_.erase(rank(std::exchange(waiting_[serial].effort, effort), serial));
   ranks_.insert(rank(effort, serial));
   shed();
   forward_soon();
@@ -166,15 +169,21 @@ std::size_t IntroQueue::room(puzzle::Effort effort) const {
   return std::min(unused() + std::max(least, static_cast<std::size_t>(served)), kMostWaiting);
 }
 
+// Those who came by then can wait no more. A silent host may yet speak, so it gets all the time
+// there is.
+Time IntroQueue::too_early(Duration longest_wait) const {
+  const Time now = commons_.scheduler.now();
+  if (lively()) return now - longest_wait;
+  return now - woke_ < kLively ? Time::min() : now + kTick - wire::kLongestIntroduction;
+}
+
 void IntroQueue::shed() {
   while (!ranks_.empty()) {
     const auto [negated_effort, serial] = *ranks_.rbegin();
     if (ranks_.size() <= room(static_cast<puzzle::Effort>(-negated_effort))) break;
     turn_away(take(serial));
   }
-  // Whether a silent host is busy or gone will be known before long.
-  if (!lively() && !forwarded_.empty()) return;
-  const Time stale = commons_.scheduler.now() - kLongestWait;
+  const Time stale = too_early(kLongestWait);
   while (!waiting_.empty() && waiting_.begin()->second.since <= stale) {
     turn_away(take(waiting_.begin()->first));
   }
@@ -183,6 +192,16 @@ void IntroQueue::shed() {
     const std::uint64_t serial = unpaid++->second;
     if (commons_.scheduler.now() - waiting_[serial].since < kUnpaidWaitInFlood) break;
     turn_away(take(serial));
+  }
+}
+
+// They keep their numbers and their credit. A host does not start on one that is this old.
+void IntroQueue::shed_forwarded() {
+  const Time stale = too_early(wire::kHostOverdue);
+  for (auto& [number, caller] : forwarded_) {
+    if (caller.arrived > stale || !caller.hop) continue;
+    turn_away(caller);
+    caller.hop.reset();
   }
 }
 
@@ -195,11 +214,14 @@ void IntroQueue::forward_soon() {
 void IntroQueue::forward() {
   forwarded_at_ = commons_.scheduler.now();
   std::size_t count = std::min(ranks_.size(), unused());
-  wire::Introductions batch{static_cast<std::uint16_t>(ranks_.size() - count), {}};
+  wire::Introductions batch{static_cast<std::uint16_t>(ranks_.size() - count),
+                            static_cast<std::uint32_t>((forwarded_at_ - registered_) / 1ms)};
   while (count-- > 0) {
     Caller caller = take(ranks_.begin()->second);
     const std::uint32_t number = next_number_++;
-    batch.forwarded.push_back({caller.effort, std::exchange(caller.sealed, {})});
+    const Duration waited = std::min(forwarded_at_ - caller.arrived, wire::kLongestIntroduction);
+    batch.forwarded.push_back({caller.effort, static_cast<std::uint16_t>(waited / 1ms),
+                               std::exchange(caller.sealed, {})});
     caller.since = forwarded_at_;
     when_left(*caller.hop, [this, number] { forwarded_[number].hop.reset(); });
     forwarded_.emplace(number, std::move(caller));
@@ -259,20 +281,27 @@ bool IntroQueue::settle(const wire::Answer& answer) {
   return true;
 }
 
-// A host that is still answering others is slow and not gone, so it gets all the time there is.
+// A host that still speaks is slow and not gone. What was sent just before a stall here may have
+// left only after it.
 bool IntroQueue::overdue() const {
   if (forwarded_.empty()) return false;
   const Time now = commons_.scheduler.now();
-  if (now - std::max(heard_, forwarded_.begin()->second.since) >= wire::kHostSilence) return true;
-  return std::ranges::any_of(forwarded_, [now](const auto& numbered) {
-    return now + kTick - numbered.second.arrived >= wire::kLongestIntroduction;
-  });
+  const Time asked = forwarded_.begin()->second.since;
+  return now - std::max({heard_, asked, woke_}) >= wire::kHostSilence ||
+         now - asked >= kLongestDebt;
 }
 
-void IntroQueue::tick() {
-  if (overdue()) return on_over();
+void IntroQueue::tick(Time due) {
   const Time now = commons_.scheduler.now();
+  if (now - due >= kLively) woke_ = now;
+  if (overdue()) return on_over();
+  // If all are held up by the check of their work, nothing else would ask whether the host lives.
+  if (!lively() && forwarded_.empty() && ranks_.empty() && !waiting_.empty() &&
+      now - waiting_.begin()->second.arrived >= kLively) {
+    enqueue(waiting_.begin()->first, 0);
+  }
   shed();
+  shed_forwarded();
   while (!accepted_.empty() && now - accepted_.begin()->second.since >= kRefusalWait) {
     accepted_.erase(accepted_.begin());
   }
@@ -284,9 +313,12 @@ void IntroQueue::tick() {
 void IntroQueue::plan_tick() {
   if (waiting_.empty() && forwarded_.empty() && accepted_.empty()) return tick_.stop();
   const Time now = commons_.scheduler.now();
-  const bool late = !forwarded_.empty() && now - forwarded_.begin()->second.since >= kCalmTick;
+  const auto old = [&](const auto& callers) {
+    return !callers.empty() && now - callers.begin()->second.arrived >= kCalmTick;
+  };
+  const bool late = old(forwarded_) || old(waiting_);
   const Time due = now + (late || waiting_.size() > unused() ? kTick : kCalmTick);
-  if (due < tick_.deadline()) tick_.start_at(due, [this] { tick(); });
+  if (due < tick_.deadline()) tick_.start_at(due, [this, due] { tick(due); });
 }
 
 }  // namespace lh

@@ -24,8 +24,8 @@ struct IntroCommons {
 // One registration at an introduction point: the host's circuit, and the clients that wait for it.
 //
 // Every client that stays gets exactly one outcome, within wire::kLongestIntroduction. Busy is said
-// only while the host has just been heard from, so a dead or frozen host is gone and not busy.
-// An idle one takes about 800 bytes, and each waiting client about 600.
+// only while the host has just been heard from, and gone only once it has been silent. An idle one
+// takes about 800 bytes, and each waiting client about 600.
 class IntroQueue {
  public:
   static constexpr std::size_t kMostWaiting = 4096;
@@ -63,7 +63,9 @@ class IntroQueue {
   void enqueue(std::uint64_t serial, puzzle::Effort effort);
   Caller take(std::uint64_t serial);
   void turn_away(const Caller& caller);
+  Time too_early(Duration longest_wait) const;
   void shed();
+  void shed_forwarded();
   std::size_t room(puzzle::Effort effort) const;
   std::size_t window() const;
   std::size_t unused() const { return std::max(window(), forwarded_.size()) - forwarded_.size(); }
@@ -77,14 +79,17 @@ class IntroQueue {
   void forward();
   void hear(ByteSpan message);
   [[nodiscard]] bool settle(const wire::Answer& answer);
-  void tick();
+  void tick(Time due);
   void plan_tick();
 
   IntroCommons& commons_;
   std::unique_ptr<Hop> host_;
   wire::Credit credit_;
   wire::Load load_ = wire::Load::kCalm;
+  const Time registered_;
   Time heard_{};
+  // When this relay last ran again after a stall.
+  Time woke_{};
   std::optional<wire::EarlyKey> early_key_;
   Time early_key_ends_{};
   Rate arrival_rate_{500ms};

@@ -21,7 +21,22 @@ constexpr Duration kChangeGap = 200ms;
 constexpr Duration kBehindFor = 1s;
 constexpr Duration kPressedFor = 2s;
 
+// Under load the next introductions may be held up on their way here, and the point must not take
+// that for the host's silence. Each beat is earned by some introductions, so that they add little.
+constexpr Duration kBeatGap = 400ms;
+constexpr std::size_t kBeatPrice = 8;
+constexpr std::size_t kMostEarned = kBeatPrice * (wire::kHostOverdue / kBeatGap);
+// A delay on the way that lasts is forgotten at this pace, since it may be the clocks' doing.
+constexpr int kForgetting = 20;
+
 }  // namespace
+
+bool Introduction::crowded() const {
+  const auto open = desk.lock();
+  if (!open) return false;
+  return std::max(open->queued_, open->shed_) > deadline - wire::kLongestJoin ||
+         open->lane_.saturated();
+}
 
 void Introduction::answer(wire::Verdict verdict) const {
   if (const auto open = desk.lock()) open->answer(number, verdict);
@@ -41,22 +56,39 @@ Desk::Desk(Scheduler& scheduler, Admission& admission, Receiver& receiver, Point
       circuit_(circuit),
       key_(std::move(key)),
       lane_(admission),
-      send_(scheduler) {}
+      epoch_(scheduler.now()),
+      timed_(epoch_),
+      send_(scheduler),
+      beat_(scheduler) {}
+
+// Beyond the least that it takes.
+Duration Desk::time_on_the_way(std::uint32_t clock_ms) {
+  const Time now = scheduler_.now();
+  const Time shown = now - std::chrono::milliseconds(clock_ms);
+  epoch_ += (now - std::exchange(timed_, now)) / kForgetting;
+  epoch_ = std::clamp(epoch_, shown - wire::kHostOverdue, shown);
+  return shown - epoch_;
+}
 
 bool Desk::take(wire::Introductions batch) {
   unanswered_ += batch.forwarded.size();
   // The point may not yet have heard of a lower credit.
   if (batch.forwarded.empty() || unanswered_ > std::size_t{1} << highest_credit_) return false;
   waiting_at_point_ = batch.waiting;
+  earned_ = std::min(earned_ + batch.forwarded.size() + batch.waiting, kMostEarned);
+  const Time sent = scheduler_.now() - time_on_the_way(batch.clock_ms);
   for (wire::Forwarded& forwarded : batch.forwarded) {
     if (forwarded.sealed.size() > wire::kMostSealedIntroduction) return false;
-    lane_.push(
-        std::min(forwarded.effort, puzzle::kMaxEffort),
-        [this, number = next_number_++,
-         sealed = std::move(forwarded.sealed)](std::unique_ptr<Admission::Slot> slot) mutable {
-          if (!slot) return answer(number, wire::Verdict::kBusy);
-          receiver_.receive({key_, std::move(sealed), std::move(slot), weak_from_this(), number});
-        });
+    const Time began = sent - std::chrono::milliseconds(forwarded.waited_ms);
+    if (scheduler_.now() - began > kLongDelay) queued_ = scheduler_.now();
+    lane_.push(std::min(forwarded.effort, puzzle::kMaxEffort),
+               [this, number = next_number_++, began, sealed = std::move(forwarded.sealed)](
+                   std::unique_ptr<Admission::Slot> slot) mutable {
+                 if (!slot || scheduler_.now() - began > kOldest)
+                   return answer(number, wire::Verdict::kBusy);
+                 receiver_.receive({key_, std::move(sealed), std::move(slot), weak_from_this(),
+                                    number, began + wire::kLongestJoin});
+               });
   }
   return true;
 }
@@ -85,8 +117,18 @@ void Desk::send() {
   send_.stop();
   sent_ = scheduler_.now();
   review_credit();
+  speak();
+}
+
+void Desk::speak() {
+  if (earned_ >= kBeatPrice) {
+    beat_.start(kBeatGap, [this] {
+      earned_ -= kBeatPrice;
+      speak();
+    });
+  }
   outbox_.credit = credit_;
-  const bool behind = sent_ - queued_ < kBehindFor;
+  const bool behind = scheduler_.now() - queued_ < kBehindFor;
   outbox_.load = pressed() ? wire::Load::kFull : (behind ? wire::Load::kBehind : wire::Load::kCalm);
   circuit_.send(wire::encode<wire::FromHost>(std::exchange(outbox_, {})));
 }

@@ -28,7 +28,11 @@ struct Introduction {
   std::unique_ptr<Admission::Slot> slot;
   std::weak_ptr<Desk> desk;
   std::uint32_t number = 0;
+  // By when it must have been joined or refused.
+  Time deadline;
 
+  // Whether introductions have had to wait since it came, or the host is at its capacity.
+  bool crowded() const;
   // Both do nothing once the circuit has closed: the point has then told the client so.
   void answer(wire::Verdict verdict) const;
   // After kAccepted.
@@ -50,6 +54,9 @@ class Receiver {
 class Desk : public std::enable_shared_from_this<Desk> {
  public:
   static constexpr wire::Credit kCalmCredit = 5;
+  // One that reached its point longer ago is busy: the point might say so before it heard
+  // otherwise.
+  static constexpr Duration kOldest = wire::kHostOverdue - 1500ms;
 
   // The circuit must outlive it.
   Desk(Scheduler& scheduler, Admission& admission, Receiver& receiver, PointCircuit& circuit,
@@ -63,8 +70,10 @@ class Desk : public std::enable_shared_from_this<Desk> {
  private:
   friend struct Introduction;
   void answer(std::uint32_t number, wire::Verdict verdict);
+  Duration time_on_the_way(std::uint32_t clock_ms);
   void send_soon();
   void send();
+  void speak();
   void review_credit();
 
   Scheduler& scheduler_;
@@ -83,9 +92,15 @@ class Desk : public std::enable_shared_from_this<Desk> {
   Time queued_{};
   Time shed_{};
 
+  // When the point's clock read 0, going by its quickest messages, and when that was worked out.
+  Time epoch_;
+  Time timed_;
+
   wire::Answers outbox_;
   Time sent_{};
   Timer send_;
+  std::size_t earned_ = 0;
+  Timer beat_;
 };
 
 }  // namespace lh

@@ -98,9 +98,9 @@ std::optional<wire::EarlyStamp> Reception::early_stamp() const {
 void Reception::join(Visit& visit, HostHandshake::Accepted accepted) {
   const Place place = visit.place();
   visit.established = std::move(accepted.established);
-  visit.dial =
-      std::make_unique<Dial>(origin_, colour_, place.relay,
-                             wire::Join{place.cookie, std::move(accepted.greeting)}, kJoinAttempts);
+  visit.dial = std::make_unique<Dial>(
+      origin_, colour_, place.relay, wire::Join{place.cookie, std::move(accepted.greeting)},
+      kJoinAttempts, visit.introduction.deadline - origin_.loop().now());
   visit.dial->on_reply = [this, &visit](std::unique_ptr<Circuit> circuit, ByteSpan reply) {
     arrive(visit, std::move(circuit), reply);
   };
@@ -109,7 +109,8 @@ void Reception::join(Visit& visit, HostHandshake::Accepted accepted) {
     if (!visit.dial->in_doubt() && !visit.handshake->hello().claim) {
       sessions_.withdraw(visit.established->greeting.ticket.id);
     }
-    refuse(visit, Reason::kRendezvousFailed);
+    const bool late = origin_.loop().now() >= visit.introduction.deadline;
+    refuse(visit, late && visit.introduction.crowded() ? Reason::kBusy : Reason::kRendezvousFailed);
   };
 }
 

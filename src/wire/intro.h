@@ -22,6 +22,10 @@ inline constexpr std::size_t kMostSealedRefusal = 128;
 inline constexpr Duration kHostSilence = 3s;
 // No introduction waits longer than this at a point for its outcome.
 inline constexpr Duration kLongestIntroduction = 6s;
+// From this age a point answers for a host that is alive and has not.
+inline constexpr Duration kHostOverdue = 5s;
+// A host has joined an introduction's rendezvous, or refused it, this long after the point had it.
+inline constexpr Duration kLongestJoin = 7s;
 
 // A host that has only lost a relay, or is being restarted, is back sooner than this.
 inline constexpr Duration kLongAbsence = 30s;
@@ -131,15 +135,19 @@ struct Registered {};
 struct Forwarded {
   // Verified by the point.
   puzzle::Effort effort = 0;
+  // How long the point has held it.
+  std::uint16_t waited_ms = 0;
   Bytes sealed;
-  LH_FIELDS(effort, sealed)
+  LH_FIELDS(effort, waited_ms, sealed)
 };
 
 struct Introductions {
   // How many more are waiting for a credit.
   std::uint16_t waiting = 0;
+  // Since the point sent Registered, by which the host can tell how long this was on its way.
+  std::uint32_t clock_ms = 0;
   std::vector<Forwarded> forwarded;
-  LH_FIELDS(waiting, forwarded)
+  LH_FIELDS(waiting, clock_ms, forwarded)
 };
 using ToHost = std::variant<Registered, Introductions>;
 

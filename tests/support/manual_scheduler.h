@@ -32,6 +32,9 @@ class ManualScheduler : public Scheduler {
     now_ = end;
   }
 
+  // Time passes and nothing runs, as in a process that gets no CPU.
+  void stall(Duration span) { now_ += span; }
+
   WallTime wall_at_start{1'800'000'000s};
 
  private:

@@ -72,6 +72,12 @@ class IntroPointTest : public testing::Test {
     host.say(wire::Answers{.answers = {{answered_++, verdict}}});
     clock_.advance(5ms);
   }
+  void keep_talking(const End& host, Duration span) {
+    for (; span > 0s && host.hop != nullptr; span -= 500ms) {
+      host.say(wire::Answers{.credit = 3});
+      clock_.advance(500ms);
+    }
+  }
   wire::IntroBusy get_busy(const End& host) {
     const End& client = introduce(0);
     answer(host, wire::Verdict::kBusy);
@@ -86,8 +92,10 @@ class IntroPointTest : public testing::Test {
   wire::IntroToken token_ = wire::intro_token(id_, secret_);
   std::uint32_t answered_ = 0;
   std::size_t verifications_ = 0;
+  bool checker_starved_ = false;
   IntroPoint point_{clock_, random_, id_, [this](const Task& work, Task done) {
                       ++verifications_;
+                      if (checker_starved_) return;
                       work();
                       clock_.defer(std::move(done));
                     }};
@@ -184,22 +192,60 @@ TEST_F(IntroPointTest, ASilentHostIsGoneForEveryone) {
   EXPECT_EQ(point_.registrations(), 0U);
 }
 
-TEST_F(IntroPointTest, AHostThatAnswersOthersHasAllTheTimeThatAnIntroductionMayTake) {
+TEST_F(IntroPointTest, AHostThatSpeaksButIsLateIsBusyAndKeepsItsRegistration) {
   const End& host = enrol(3);
   const End& late = introduce(1);
-  const End& forgotten = introduce(2);
-  const auto keep_talking = [&](Duration span) {
-    for (; span > 0s; span -= 500ms) {
-      host.say(wire::Answers{.credit = 3});
-      clock_.advance(500ms);
-    }
-  };
-  keep_talking(wire::kLongestIntroduction - 1s);
+  const End& overdue = introduce(2);
+  keep_talking(host, wire::kHostOverdue - 500ms);
   answer(host, wire::Verdict::kAccepted);
   EXPECT_EQ(late.replies(), "WA");
-  EXPECT_EQ(forgotten.replies(), "W");
-  clock_.advance(1s - 15ms);
-  EXPECT_EQ(forgotten.replies(), "WG");
+  EXPECT_EQ(overdue.replies(), "W");
+  const End& newcomer = introduce(3);
+  keep_talking(host, 1s);
+  EXPECT_EQ(overdue.replies(), "WB");
+  ASSERT_NE(host.hop, nullptr);
+  answer(host, wire::Verdict::kBusy);
+  answer(host, wire::Verdict::kAccepted);
+  EXPECT_EQ(overdue.replies(), "WB");
+  EXPECT_EQ(newcomer.replies(), "WA");
+}
+
+TEST_F(IntroPointTest, AHostThatSpeaksAndNeverAnswersLosesItsRegistration) {
+  const End& host = enrol();
+  introduce(1);
+  keep_talking(host, 16s);
+  EXPECT_EQ(host.hop, nullptr);
+}
+
+TEST_F(IntroPointTest, AHostThatHasStoppedSpeakingIsNotCalledBusyWhenTimeRunsOut) {
+  const End& host = enrol();
+  const End& client = introduce(1);
+  keep_talking(host, 4s);
+  clock_.advance(wire::kLongestIntroduction - 4s);
+  EXPECT_EQ(client.replies(), "WG");
+}
+
+TEST_F(IntroPointTest, AStallOfThePointIsNotTheHostsSilence) {
+  const End& host = enrol();
+  const End& client = introduce(1);
+  clock_.stall(wire::kHostSilence + 1s);
+  clock_.advance(400ms);
+  ASSERT_NE(host.hop, nullptr);
+  answer(host, wire::Verdict::kAccepted);
+  EXPECT_EQ(client.replies(), "WA");
+}
+
+TEST_F(IntroPointTest, WorkThatIsNeverCheckedDoesNotMakeAHostGone) {
+  const End& host = enrol();
+  const wire::PuzzleSeed seed = get_busy(host).seed;
+  checker_starved_ = true;
+  const End& first = introduce(1, solve(1, seed, 3));
+  const End& second = introduce(2, solve(2, seed, 3));
+  clock_.advance(IntroQueue::kLongestWait + 200ms);
+  ASSERT_EQ(forwarded(host).back(), std::pair(1, 0));
+  answer(host, wire::Verdict::kAccepted);
+  EXPECT_EQ(first.replies(), "WA");
+  EXPECT_EQ(second.replies(), "WB");
 }
 
 TEST_F(IntroPointTest, ForwardsNoFasterThanTheHostAnswersWhateverItsCredit) {

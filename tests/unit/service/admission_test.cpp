@@ -222,6 +222,17 @@ TEST_P(AdmissionTest, ASlowBackendLowersTheCredit) {
   EXPECT_LE(service_.received, flood_.sent / 4);
 }
 
+TEST_P(AdmissionTest, AHostWhoseIntroductionsAreHeldUpOnTheWayIsBusyAndNeverGone) {
+  set_capacity(200);
+  world_.offer(service_, flood_, kFlood, 1000, 15s);
+  world_.clock.advance(3s);
+  world_.hold_up(4s);
+  world_.clock.advance(25s);
+  EXPECT_EQ(flood_.gone, 0U);
+  // None that was told busy got a join as well.
+  EXPECT_EQ(service_.joins, flood_.accepted);
+}
+
 TEST_P(AdmissionTest, AFrozenHostIsGoneAndNeverBusy) {
   world_.host_frozen = true;
   world_.offer(service_, flood_, kFlood, 1000, 6s);

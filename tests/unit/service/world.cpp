@@ -19,7 +19,7 @@ class FakeHop final : public Hop {
     });
   }
   void send(ByteSpan message) override {
-    world_.after(kOneWay, [wire = wire_, message = copy_of(message)] {
+    world_.after(kOneWay + wire_->held_up, [wire = wire_, message = copy_of(message)] {
       if (wire->origin == nullptr || wire->cut) return;
       if (!std::exchange(wire->replied, true) && message.empty()) return wire->origin->on_open();
       wire->origin->on_message(message);
@@ -161,6 +161,12 @@ void World::cut(const NodeId& relay) {
     if (!wire || wire->relay != relay || std::exchange(wire->cut, true)) continue;
     if (wire->hop != nullptr) wire->hop->on_closed();
     if (wire->origin != nullptr) wire->origin->on_closed();
+  }
+}
+
+void World::hold_up(Duration delay) {
+  for (const auto& held : host_wires_) {
+    if (const auto wire = held.lock()) wire->held_up = delay;
   }
 }
 

@@ -22,6 +22,7 @@ struct Wire {
   bool replied = false;
   bool cut = false;
   NodeId relay;
+  Duration held_up{};
 };
 
 // A service, whose visits cost the machine time but need no keys.
@@ -84,6 +85,8 @@ class World final : public PointNetwork {
   void after(Duration delay, Task task);
   // Breaks the host's circuits to a relay.
   void cut(const NodeId& relay);
+  // Delays what comes to the host on the circuits that it has now.
+  void hold_up(Duration delay);
 
   ManualScheduler clock;
   Random random;

@@ -1,0 +1,85 @@
+#include "service/desk.h"
+
+#include <gtest/gtest.h>
+
+#include "support/manual_scheduler.h"
+#include "wire/codec.h"
+
+namespace lh {
+namespace {
+
+class DeskTest : public testing::Test, Receiver, PointCircuit {
+ protected:
+  void receive(Introduction introduction) override {
+    introduction.answer(wire::Verdict::kAccepted);
+    introduction.slot.reset();
+    received_.push_back(std::move(introduction));
+  }
+  std::optional<wire::EarlyStamp> early_stamp() const override { return std::nullopt; }
+  void send(ByteSpan /*message*/) override { ++messages_; }
+
+  // Whether the host starts on it.
+  bool forward(Duration waited, Duration on_the_way, std::size_t count = 1) {
+    const auto clock_ms = static_cast<std::uint32_t>((clock_.now() - began_) / 1ms);
+    clock_.advance(on_the_way);
+    const wire::Forwarded one{.waited_ms = static_cast<std::uint16_t>(waited / 1ms)};
+    const std::size_t before = received_.size();
+    EXPECT_TRUE(desk_->take({.clock_ms = clock_ms, .forwarded = std::vector(count, one)}));
+    clock_.advance(0s);
+    return received_.size() > before;
+  }
+
+  ManualScheduler clock_;
+  // When the point's clock read 0.
+  Time began_ = clock_.now();
+  Admission admission_{clock_};
+  std::shared_ptr<Desk> desk_ =
+      std::make_shared<Desk>(clock_, admission_, static_cast<Receiver&>(*this),
+                             static_cast<PointCircuit&>(*this), nullptr);
+  std::vector<Introduction> received_;
+  std::size_t messages_ = 0;
+};
+
+TEST_F(DeskTest, TheTimeForAJoinCountsFromThePoint) {
+  ASSERT_TRUE(forward(0s, 0s));
+  EXPECT_EQ(received_.back().deadline - clock_.now(), wire::kLongestJoin);
+  EXPECT_FALSE(received_.back().crowded());
+  ASSERT_TRUE(forward(2s, 1s));
+  EXPECT_NEAR(in_seconds(received_.back().deadline - clock_.now()),
+              in_seconds(wire::kLongestJoin - 3s), 0.1);
+  EXPECT_TRUE(received_.back().crowded());
+}
+
+TEST_F(DeskTest, OneThatThePointMaySoonAnswerIsNotStarted) {
+  EXPECT_FALSE(forward(2s, 2s));
+  EXPECT_FALSE(forward(0s, 4s));
+  EXPECT_TRUE(forward(0s, 0s));
+}
+
+TEST_F(DeskTest, APointsClockThatDriftsOrJumpsDoesNoLastingHarm) {
+  for (const Duration error : {20s, -3600s, 3600s}) {
+    began_ += error;
+    clock_.advance(2h);
+    forward(0s, 0s);
+    began_ += error;
+    forward(0s, 0s);
+    clock_.advance(40s);
+    EXPECT_TRUE(forward(0s, 0s));
+  }
+}
+
+TEST_F(DeskTest, OnlyALoadedHostSpeaksUnaskedAndNotForLong) {
+  forward(0s, 0s);
+  clock_.advance(1min);
+  EXPECT_EQ(messages_, 1U);
+  for (int i = 0; i < 20; ++i) forward(0s, 0s, 8);
+  clock_.advance(wire::kHostSilence);
+  const std::size_t so_far = messages_;
+  clock_.advance(1s);
+  EXPECT_GT(messages_, so_far);
+  clock_.advance(1h);
+  EXPECT_LT(messages_, so_far + 8);
+}
+
+}  // namespace
+}  // namespace lh
