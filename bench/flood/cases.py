@@ -209,6 +209,7 @@ def _start_flooders(stage: Stage, case: Case, rate: int, seconds: int) -> list[A
 
 def _total(ledgers: Sequence[Result], killed: str | None) -> Result:
     counted = "sent served busy gone refused lost silent surplus paid paid_and_served".split()
+    counted.append("silent_at_point")
     counts = {key: sum(ledger[key] for ledger in ledgers) for key in counted}
     counts["repeated_at_killed_point"] = sum(
         ledger["repeated_by_point"].get(killed, 0) for ledger in ledgers

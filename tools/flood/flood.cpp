@@ -21,8 +21,9 @@ constexpr Duration kRest = 2s;
 // The pauses double, and come to about 2 s: time for a host to register again.
 constexpr int kMostRepeats = 6;
 constexpr Duration kRepeatPause = 32ms;
-// A machine that cannot keep up falls behind, and still reads its replies.
-constexpr int kMostInTick = 256;
+// A tool that cannot keep up must fall behind, and not leave replies unread in long turns of its
+// loop.
+constexpr int kMostInTurn = 4;
 // Enough that no solver waits for the loop.
 constexpr std::size_t kPuzzlesInThread = 16;
 
@@ -95,7 +96,8 @@ void Flood::tick() {
   const Duration cycle = options_.pulse + options_.rest;
   const Duration on = elapsed / cycle * options_.pulse + std::min(elapsed % cycle, options_.pulse);
   const auto due = static_cast<std::uint64_t>(options_.rate * in_seconds(on));
-  for (int count = 0; fired_ < due && count < kMostInTick; ++fired_, ++count) fire();
+  for (int count = 0; fired_ < due && count < kMostInTurn; ++fired_, ++count) fire();
+  if (fired_ < due) tick_.start(0s, [this] { tick(); });
 }
 
 std::shared_ptr<Flood::Target> Flood::next_target() {
@@ -137,7 +139,8 @@ void Flood::introduce(Shot& shot) {
   };
   introducer.on_resent = [this, &shot] { leave(shot); };
   introducer.on_met = [this, &shot](Meeting& /*meeting*/) { finish(shot, Outcome::kServed); };
-  introducer.on_refused = [this, &shot](const wire::Refusal& /*refusal*/) {
+  introducer.on_refused = [this, &shot](const wire::Refusal& refusal) {
+    if (refusal.reason == wire::Refusal::Reason::kBusy) return finish(shot, Outcome::kBusy);
     repeat_or_finish(shot, Outcome::kRefused);
   };
   introducer.on_failed = [this, &shot](Attempt::Setback setback) { fail(shot, setback); };
@@ -186,6 +189,7 @@ void Flood::stop_preparing(Shot& shot) {
 
 void Flood::settle(Shot& shot, Outcome outcome) {
   shot.limit.stop();
+  if (outcome == Outcome::kSilent && shot.reached_point) ledger_.count_silent_at_point();
   ledger_.close(outcome, shot.effort > 0, loop_.now() - *std::exchange(shot.sent, std::nullopt));
 }
 

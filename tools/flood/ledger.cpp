@@ -44,6 +44,7 @@ Json Ledger::summary() const {
           {"lost", count(Outcome::kPointUnreached) + count(Outcome::kPointLost) +
                        count(Outcome::kRendezvousLost)},
           {"silent", count(Outcome::kSilent)},
+          {"silent_at_point", silent_at_point_},
           {"repeated",
            {{"gone", repeats(Outcome::kGone)},
             {"refused", repeats(Outcome::kRefused)},

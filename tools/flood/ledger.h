@@ -40,6 +40,8 @@ class Ledger {
   void close(Outcome outcome, bool paid, Duration wait);
   // A reply to an introduction that already had its outcome.
   void count_surplus() { ++surplus_; }
+  // A silent one that the point had said it held. The others were still on their way there.
+  void count_silent_at_point() { ++silent_at_point_; }
 
   std::uint64_t outstanding() const { return sent_ - waits_.size(); }
   // Every one was served or told busy, once and within kLongestWait.
@@ -52,6 +54,7 @@ class Ledger {
 
   std::uint64_t sent_ = 0;
   std::uint64_t surplus_ = 0;
+  std::uint64_t silent_at_point_ = 0;
   std::uint64_t paid_ = 0;
   std::uint64_t paid_served_ = 0;
   unsigned highest_effort_ = 0;
