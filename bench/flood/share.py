@@ -120,6 +120,7 @@ class Share:
             process.child.wait()
 
     async def _relay(self, index: int, run: Run) -> dict[str, Any]:
+        await sleep_until(self._plan.start_of(index + 1))
         return {}
 
     async def _host(self, index: int, run: Run) -> dict[str, Any]:
