@@ -49,12 +49,15 @@ struct Workers::State {
 
   void finish_ended() {
     std::unique_lock lock(mutex);
-    auto batch = std::exchange(ended, {});
+    auto batch = std::exchange(ended, std::move(spare));
     lock.unlock();
     const auto alive = lifetime.watch();
     for (std::unique_ptr<Job>& job : batch) {
       if (!alive.expired()) std::exchange(job, nullptr)->finish();
     }
+    if (alive.expired()) return;
+    batch.clear();
+    spare = std::move(batch);
   }
 
   Loop& loop;
@@ -67,6 +70,8 @@ struct Workers::State {
   std::condition_variable_any queued;
   std::deque<std::unique_ptr<Job>> jobs;
   std::vector<std::unique_ptr<Job>> ended;
+  // Empty, and the loop's alone. It saves growing `ended` again for each batch.
+  std::vector<std::unique_ptr<Job>> spare;
   std::size_t working = 0;
   std::vector<std::jthread> threads;
 };

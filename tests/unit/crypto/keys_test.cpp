@@ -58,13 +58,23 @@ TEST(Signing, RefusesTheSignatureThatTheNeutralKeyGivesEveryMessage) {
 }
 
 // Any 32 bytes may come from a peer: points on the twist, and with the top bit set, too.
-TEST(DhKey, HasThePublicKeyThatLibsodiumsPublicCallGives) {
+void expect_as_libsodium(const DhKey& key, const DhPublic& theirs) {
+  ByteArray<32> expected{};
+  const bool valid =
+      crypto_scalarmult(expected.data(), key.secret().bytes.data(), theirs.bytes.data()) == 0;
+  const auto shared = key.agree(theirs);
+  ASSERT_EQ(shared.has_value(), valid) << to_hex(theirs.bytes);
+  EXPECT_EQ(shared.value_or(Secret()).bytes, expected) << to_hex(theirs.bytes);
+}
+
+TEST(DhKey, AgreesWithLibsodiumOnAnyBytes) {
   Random random(1);
   for (int turn = 0; turn < 1000; ++turn) {
     const DhKey key(random.draw<Secret>());
     DhPublic expected;
     crypto_scalarmult_base(expected.bytes.data(), key.secret().bytes.data());
     ASSERT_EQ(key.public_key(), expected);
+    expect_as_libsodium(key, random.draw<DhPublic>());
   }
 }
 
