@@ -94,7 +94,7 @@ void Circuit::refused() {
   if (++refusals_ > kMostRefusals || position > 1) {
     abandon();
   } else {
-    const Duration pause = doubled(kPauseAfterRefusal, refusals_ - 1, 1s);
+    const Duration pause = doubled(kPauseAfterRefusal, refusals_ - 1, 1s) + context_.pace.rest();
     timer_.start(context_.random.between(pause / 2, pause), [this] { ask(); });
   }
   on_refused();
@@ -102,12 +102,13 @@ void Circuit::refused() {
 
 void Circuit::finish_step(Bytes reply) {
   timer_.stop();
+  const Time now = context_.loop.now();
+  const Duration taken = now - asked_at_;
+  if (layers_.empty() && link_was_open_) context_.pace.note_first_hop(taken);
   if (reply.empty()) return refused();
   awaiting_reply_ = false;
   finishing_ = true;
-  const Time now = context_.loop.now();
-  const Duration taken = now - asked_at_;
-  const Duration late = taken - context_.pace.patience(1);
+  const Duration late = taken - context_.pace.calm_patience(1);
   if (layers_.empty() && link_was_open_ && late > 0s) {
     context_.strain.hold(path_[0], now, kStrainForLateness * late);
   }

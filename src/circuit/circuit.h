@@ -20,7 +20,7 @@ struct CircuitContext {
   Loop& loop;
   Links& links;
   Workers& workers;
-  Pace pace;
+  Pace pace{loop};
   // By guard, since the far side can cause a doubt, and another guard must not see what follows.
   std::map<NodeId, Survey> surveys;
   Sieve sieve;

@@ -4,10 +4,15 @@
 #include "feed/follower.h"
 
 namespace lh {
+namespace {
+
+constexpr Duration kLongestWantedPause = 10s;
+
+}  // namespace
 
 GuardWatch::GuardWatch(Scheduler& scheduler, Random& random, Links& links, const RosterView& roster,
-                       const Pins& pins)
-    : scheduler_(scheduler), random_(random), links_(links), roster_(roster), pins_(pins) {}
+                       const Pins& pins, std::function<Duration()> spread)
+    : scheduler_(scheduler), random_(random), links_(links), roster_(roster), pins_(pins), spread_(std::move(spread)) {}
 
 bool GuardWatch::failed(const NodeId& guard) const {
   const auto found = health_.find(guard);
@@ -15,10 +20,15 @@ bool GuardWatch::failed(const NodeId& guard) const {
 }
 
 const RelayInfo* GuardWatch::current(Colour colour) const {
+  return best(colour, [this](const NodeId& id) { return failed(id); });
+}
+
+template <class Silent>
+const RelayInfo* GuardWatch::best(Colour colour, const Silent& silent) const {
   const RelayInfo* best = nullptr;
   // Our roster may be old, so a guard that is marked down beats one that we know to be silent.
-  const auto flaws = [this](const RelayInfo& relay) {
-    return (failed(relay.id) ? 2 : 0) + (relay.up() ? 0 : 1);
+  const auto flaws = [&](const RelayInfo& relay) {
+    return (silent(relay.id) ? 2 : 0) + (relay.up() ? 0 : 1);
   };
   for (const auto& pin : pins_.guards_of(colour).pins) {
     const RelayInfo* relay = roster_->find(pin.id);
@@ -45,6 +55,15 @@ void GuardWatch::check(const NodeId& guard) {
   if (!health_.contains(guard) && !(quiet && quiet < links_.round_trip(guard))) probe(guard);
 }
 
+void GuardWatch::hurry(Colour colour) {
+  for (const auto& pin : pins_.guards_of(colour).pins) {
+    const auto found = health_.find(pin.id);
+    if (found == health_.end() || found->second.pause <= kLongestWantedPause) continue;
+    found->second.pause = kLongestWantedPause / 4;
+    if (!found->second.probing) probe(pin.id);
+  }
+}
+
 void GuardWatch::probe(const NodeId& guard) {
   const RelayInfo* relay = roster_->find(guard);
   if (relay == nullptr || !pins_.guards_of(relay->colour).contains(guard)) {
@@ -52,21 +71,49 @@ void GuardWatch::probe(const NodeId& guard) {
     return;
   }
   Health& health = health_.try_emplace(guard, scheduler_).first->second;
-  // A standby takes over well before the link itself is given up.
+  health.probing = true;
+  const Colour colour = relay->colour;
   const auto round_trip = links_.round_trip(guard);
   health.timer.start(round_trip ? 500ms + 4 * *round_trip : 2s,
-                     [this, &health] { set_failed(health, true); });
-  links_.probe(peer_of(*relay), lifetime_.guard([this, guard, &health](bool alive) {
+                     [this, &health, colour] {
+                       health.overdue = !health.failed;
+                       if (health.overdue) try_standby(colour);
+                     });
+  links_.probe(peer_of(*relay), lifetime_.guard([this, guard, colour, &health](bool alive) {
     set_failed(health, !alive);
     if (alive) {
       health_.erase(guard);
-      return;
+      return outrun(colour);
     }
-    health.pause = std::clamp<Duration>(2 * health.pause, 250ms, 10s);
+    health.probing = health.overdue = false;
+    if (any_overdue(colour)) try_standby(colour);
+    health.pause =
+        std::clamp<Duration>(2 * health.pause, 250ms, std::max(spread_(), kLongestWantedPause));
     // Spread out, or all who lost a guard together would come back to it together.
     health.timer.start(random_.between(health.pause / 2, health.pause),
                        [this, guard] { probe(guard); });
   }));
+}
+
+bool GuardWatch::any_overdue(Colour colour) const {
+  return std::ranges::any_of(pins_.guards_of(colour).pins, [this](const auto& pin) {
+    const auto found = health_.find(pin.id);
+    return found != health_.end() && found->second.overdue && !found->second.failed;
+  });
+}
+
+// A standby takes over well before the link itself is given up, but only if it answers first. In a
+// congested network it does not, and moving every circuit to it would only add to the queues.
+void GuardWatch::try_standby(Colour colour) {
+  const RelayInfo* next = best(colour, [this](const NodeId& id) { return health_.contains(id); });
+  if (next != nullptr && !health_.contains(next->id)) probe(next->id);
+}
+
+void GuardWatch::outrun(Colour colour) {
+  for (const auto& pin : pins_.guards_of(colour).pins) {
+    const auto found = health_.find(pin.id);
+    if (found != health_.end() && found->second.overdue) set_failed(found->second, true);
+  }
 }
 
 void GuardWatch::set_failed(Health& health, bool failed) {

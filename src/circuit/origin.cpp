@@ -31,7 +31,7 @@ Origin::Origin(Loop& loop, Options options)
       links_(loop, {.source = options_.source, .memory = std::size_t{1} << 30}),
       workers_(loop, options_.threads, Workers::Use::kWhenBusy),
       roster_(loop, options_.network, options_.state, options_.chain, options_.clock_skew),
-      guards_(loop, random_, links_, roster_, pins_),
+      guards_(loop, random_, links_, roster_, pins_, [this] { return spread(); }),
       context_{loop, links_, workers_} {
   if (!options_.state.empty()) saved_pins_ = wire::restore<Pins>(pins_file());
   pins_ = saved_pins_.value_or(Pins{});
@@ -66,10 +66,16 @@ void Origin::add_pool(std::list<StemPool>& pools, Colour colour, std::size_t lea
       .build = [this, colour, to_rendezvous] { return build(colour, to_rendezvous); },
       .is_sound =
           [=, this](const Circuit& circuit) { return is_sound(colour, to_rendezvous, circuit); },
-      .is_offline = [this, colour] { return guards_.none_answers(colour); }};
+      .is_offline = [this, colour] { return guards_.none_answers(colour); },
+      .spread = [this] { return spread(); }};
   pools.emplace_back(context_, random_, least, std::move(source)).on_works_changed = [this] {
     loop_.defer(lifetime_.guard([this] { check_ready(); }));
   };
+}
+
+// A host must be ready for visitors who cannot tell it that they are waiting.
+Duration Origin::spread() const {
+  return options_.kind == Kind::kHost ? 0s : idle_spread(*roster_.current());
 }
 
 Stem Origin::build(Colour colour, bool to_rendezvous) {
@@ -215,6 +221,7 @@ Json Origin::status() const {
 
 std::unique_ptr<Circuit> Origin::stem(Colour colour, const NodeId& unwanted_end) {
   of_colour(heartbeats_, colour).last_taken = loop_.now();
+  if (guards_.none_answers(colour)) guards_.hurry(colour);
   Stem taken = of_colour(stems_, colour).take(unwanted_end);
   if (!taken.circuit) return Circuit::failed(context_);
   taken.circuit->follow_guard();

@@ -88,6 +88,7 @@ class Origin {
     return colour == Colour::kAmber ? pair.front() : pair.back();
   }
   void add_pool(std::list<StemPool>& pools, Colour colour, std::size_t least, bool to_rendezvous);
+  Duration spread() const;
   Stem build(Colour colour, bool to_rendezvous);
   bool is_sound(Colour colour, bool to_rendezvous, const Circuit& circuit) const;
   std::vector<Peer> guard_peers() const;

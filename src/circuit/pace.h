@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/rate.h"
-#include "base/time.h"
+#include "base/scheduler.h"
 
 namespace lh {
 
@@ -9,12 +9,21 @@ namespace lh {
 // phone makes one round trip of a step long and not all of them.
 class Pace {
  public:
+  explicit Pace(const Scheduler& clock) : clock_(clock) {}
+
   // A handshake with the hop at `position` took that long.
   void record(std::size_t position, Duration taken);
+  // The guard has answered or refused a first hop.
+  void note_first_hop(Duration taken);
 
   // The usual time for a step of that many link round trips, and a time that it seldom exceeds.
   Duration usual(double round_trips) const;
-  Duration patience(double round_trips) const;
+  Duration patience(double round_trips) const { return calm_patience(round_trips) + scaled(lag(), round_trips); }
+  Duration calm_patience(double round_trips) const;
+  // How much later than usual the newest first hop was, if it is recent. Every link of a congested
+  // network is that late, and the means take too many handshakes to learn it.
+  Duration lag() const;
+  Duration rest() const { return 4 * lag(); }
 
  private:
   struct Estimate {
@@ -23,8 +32,11 @@ class Pace {
     Duration deviation = 50ms;
     int samples = 0;
   };
+  const Scheduler& clock_;
   Estimate own_;
   Estimate others_;
+  Duration lag_{};
+  Time lag_until_;
 };
 
 // Limits hedges to a share of the work that is asked for, so that they cannot feed an overload.

@@ -39,6 +39,7 @@ StemPool::StemPool(CircuitContext& context, Random& random, std::size_t least, S
       source_(std::move(source)),
       pause_(context.loop),
       leisure_(context.loop),
+      empty_(context.loop),
       restock_(context.loop),
       rest_(context.loop),
       ticket_(context.loop.intake()) {}
@@ -81,7 +82,8 @@ bool StemPool::can_supply(std::size_t count) {
 void StemPool::hurry() {
   last_needed_ = context_.loop.now();
   leisure_.stop();
-  if (rest_.deadline() > last_needed_ + kShortRest) rest_.stop();
+  empty_.stop();
+  if (rest_.deadline() > last_needed_ + short_rest()) rest_.stop();
   refill();
 }
 
@@ -106,7 +108,10 @@ void StemPool::review(bool drop_all) {
     list->remove_if(
         [&](const Entry& entry) { return drop_all || !source_.is_sound(*entry.stem.circuit); });
   }
-  if (drop_all) set_works(false);
+  if (drop_all) {
+    was_full_ = false;
+    set_works(false);
+  }
   if (source_.is_offline()) short_until_ = {};
   pause_.stop();
   replace();
@@ -115,10 +120,17 @@ void StemPool::review(bool drop_all) {
 bool StemPool::idle() const { return demand_.peak_rate(context_.loop.now()) < kIdleRate; }
 
 // When relays fail, every idle client loses stems at the same moment. They must not all build at
-// once, on a network that is busy repairing the circuits in use. Meanwhile one is enough.
+// once, on a network that is busy repairing the circuits in use. Meanwhile one is enough, and
+// even that can wait a little.
 void StemPool::replace() {
-  if (was_full_ && idle() && !leisure_.running() && ready_.size() + building_.size() < least_) {
-    leisure_.start(random_.between(0s, kLongestLeisure), [this] { refill_when_free(); });
+  const std::size_t held = ready_.size() + building_.size();
+  const auto put_off = [this](Timer& timer, Duration most) {
+    if (timer.running() || most == 0s) return;
+    timer.start(random_.between(0s, most), [this] { refill_when_free(); });
+  };
+  if (was_full_ && idle() && held < least_) {
+    put_off(leisure_, kLongestLeisure);
+    if (held == 0 && !ticket_.waiting()) put_off(empty_, source_.spread());
   }
   refill_when_free();
 }
@@ -130,6 +142,7 @@ void StemPool::refill_when_free() {
 
 // Enough for the peak rate while replacements are built, and half as many again.
 std::size_t StemPool::needed() const {
+  if (empty_.running() && idle()) return 0;
   if (leisure_.running() && idle()) return 1;
   const double seconds = std::clamp(in_seconds(context_.pace.usual(kStemRoundTrips)), 0.05, 0.5);
   return least_ + static_cast<std::size_t>(1.5 * seconds * demand_.peak_rate(context_.loop.now()));
@@ -232,7 +245,7 @@ void StemPool::refused(List::iterator entry) {
   const Time now = context_.loop.now();
   const bool needed = now < last_needed_ + kNeededFor;
   const Duration rest =
-      needed ? kShortRest : doubled(kLongRest, refusals_++, works_ ? kLongestRest : kLongRest);
+      needed ? short_rest() : doubled(kLongRest, refusals_++, works_ ? kLongestRest : kLongRest);
   rest_.start(random_.between(rest / 2, rest), [this] { refill_when_free(); });
 }
 

@@ -23,6 +23,8 @@ class StemPool {
     // Whether no guard answers. The pool then builds nothing ahead of need, until its next
     // `review`.
     std::function<bool()> is_offline = [] { return false; };
+    // An idle pool that has lost every circuit builds the first within this time.
+    std::function<Duration()> spread = [] { return 0s; };
   };
 
   StemPool(CircuitContext& context, Random& random, std::size_t least, Source source);
@@ -46,7 +48,7 @@ class StemPool {
 
   std::size_t ready() const { return ready_.size(); }
   // Whether its circuits have lately been getting built.
-  bool works() const { return works_; }
+  bool works() const { return works_ || empty_.running(); }
   Callback<> on_works_changed;
 
  private:
@@ -96,6 +98,7 @@ class StemPool {
   bool works_ = false;
   Timer pause_;
   Timer leisure_;
+  Timer empty_;
   Timer restock_;
   Timer rest_;
   Intake::Ticket ticket_;

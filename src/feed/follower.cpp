@@ -24,6 +24,7 @@ constexpr Duration kStaleRest = 5s;
 // rests reach their longest by 300 relays, while a small network still hears of each loss at once.
 constexpr Duration kRestForEachPairOfRelays = 250us;
 constexpr Duration kLongestRest = 20s;
+constexpr int kRestsInSpread = 6;
 constexpr int kFallbackRelays = 3;
 // Before the authorities are asked in place of guards. Times the square of the number of relays.
 constexpr Duration kFallbackWait = 200us;
@@ -37,12 +38,19 @@ std::vector<Peer> shuffled_authorities(const Roster& roster, Random& random) {
   return peers;
 }
 
+Duration longest_rest(const Roster& roster) {
+  const auto relays = std::ssize(roster.relays());
+  return std::min(kRestForEachPairOfRelays * relays * relays, kLongestRest);
+}
+
 }  // namespace
 
-Duration retry_delay(unsigned failures, Random& random) {
-  const Duration most = doubled(100ms, failures, 2s);
+Duration retry_delay(unsigned failures, Random& random, Duration longest) {
+  const Duration most = doubled(100ms, failures, longest);
   return random.between(most / 2, most);
 }
+
+Duration idle_spread(const Roster& roster) { return kRestsInSpread * longest_rest(roster); }
 
 Follower::Follower(Scheduler& scheduler, Links& links, RosterView& view, Random& random,
                    Options options)
@@ -154,10 +162,7 @@ void Follower::finish() {
   if (was_waiting && view_.stale()) {
     move_on(result == Adoption::kAdopted ? Duration() : kStaleRest);
   } else {
-    const auto relays = static_cast<int>(view_->relays().size());
-    const bool lazy = options_.lazy && !view_->rings().empty() && view_.time_confirmed();
-    const Duration rest =
-        lazy ? std::min(kRestForEachPairOfRelays * relays * relays, kLongestRest) : 2ms;
+    const Duration rest = is_lazy() ? longest_rest(*view_.current()) : 2ms;
     state_ = State::kResting;
     timer_.start(random_.between(rest / 2, rest), [this] { ask(); });
   }
@@ -187,7 +192,15 @@ void Follower::start_over() {
   move_on(0s);
 }
 
-void Follower::fail() { move_on(untried_.empty() ? retry_delay(failures_++, random_) : 0s); }
+bool Follower::is_lazy() const {
+  return options_.lazy && answered_ && !view_->rings().empty() && view_.time_confirmed();
+}
+
+void Follower::fail() {
+  if (!untried_.empty()) return move_on(0s);
+  const Duration spread = is_lazy() ? idle_spread(*view_.current()) : 0s;
+  move_on(retry_delay(failures_++, random_, std::max(spread, kLongestRetryDelay)));
+}
 
 void Follower::move_on(Duration pause) {
   talk_.reset();

@@ -12,8 +12,13 @@ Peer peer_of(const Listed& listed) {
   return {listed.id, listed.addresses};
 }
 
-// The pause before trying a peer again: from 0.1 s up to 2 s.
-Duration retry_delay(unsigned failures, Random& random);
+constexpr Duration kLongestRetryDelay = 2s;
+// The pause before trying a peer again, from 0.1 s up.
+Duration retry_delay(unsigned failures, Random& random, Duration longest = kLongestRetryDelay);
+
+// Over how long idle clients spread what they would all do at one moment, such as dialling after an
+// outage. It grows with the network, which has hundreds of them for each relay.
+Duration idle_spread(const Roster& roster);
 
 // Keeps a RosterView up to date from one source at a time. It moves on from a source that fails,
 // stays silent, sends what does not verify, or has only old entries.
@@ -54,6 +59,7 @@ class Follower {
   void receive(ByteSpan message);
   void finish();
   void start_over();
+  bool is_lazy() const;
   void fail();
   void move_on(Duration pause);
 

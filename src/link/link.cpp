@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kDialLimit = 4s;
 constexpr Duration kAcceptLimit = 10s;
+constexpr Duration kLongestSilence = 15s;
 constexpr Duration kSurprise = 200ms;
 constexpr std::uint32_t kLastId = 0xffff'fff0;
 
@@ -33,12 +34,13 @@ void Link::dial(std::vector<Endpoint> addresses) {
     addresses.empty() ? close(cause) : dial(addresses);
   };
   asked_at_ = links_.loop_.now();
-  silence_.start(kDialLimit, [failed] { failed(Cause::kSilent); });
+  silence_.start(stretched(kDialLimit), [failed] { failed(Cause::kSilent); });
   handshake_ = std::make_unique<LinkHandshake>(
       links_.loop_, links_.identity_ ? &*links_.identity_ : nullptr, *peer_, address,
       links_.options_.source, [this, failed](std::optional<LinkHandshake::Result> result) {
         if (!result) return failed(Cause::kEnded);
         links_.silent_.erase(*peer_);
+        if (links_.identity_) links_.dialled_.push_back(weak_from_this());
         start(std::move(*result));
         take_round_trip((links_.loop_.now() - asked_at_) / 2);  // TCP's handshake, then ours.
         // The peer learns from our first frame that the handshake was no replay.
@@ -101,7 +103,7 @@ void Link::probe(std::function<void(bool)> done) {
 
 void Link::await_answer() {
   if (silence_.running()) return;
-  silence_.start(std::max<Duration>(300ms, 3 * round_trip_), [this] { ping(); });
+  silence_.start(std::max<Duration>(300ms, 3 * round_trip_) + stretched(0s), [this] { ping(); });
 }
 
 void Link::time_round_trip() {
@@ -112,15 +114,28 @@ void Link::time_round_trip() {
 // Every limit on silence grows with the round trip, and it is seldom measured. So a sample that may
 // span a stall is followed by another, which replaces it if it is much shorter.
 void Link::take_round_trip(Duration sample) {
+  quickest_ = std::min(quickest_, sample);
+  if (std::exchange(sampling_, false)) links_.lag_.record(sample - quickest_, last_heard_);
   if (sample > 2 * round_trip_ + kSurprise) time_round_trip();
   const bool afresh = round_trip_ == 0s || sample < round_trip_ / 2;
   round_trip_ = afresh ? sample : round_trip_ + (sample - round_trip_) / 4;
 }
 
+void Link::sample_lag() {
+  if (timing_) return;
+  sampling_ = true;
+  time_round_trip();
+}
+
+// When every neighbour is late, giving one up would only add a dial to the queue.
+Duration Link::stretched(Duration limit) const {
+  return std::min(limit + 4 * links_.lag_.at(links_.loop_.now()), kLongestSilence);
+}
+
 void Link::ping() {
   pinged_ = true;
   time_round_trip();
-  silence_.start(std::min<Duration>(2500ms + 4 * round_trip_, 15s), [this] {
+  silence_.start(stretched(2500ms + 4 * round_trip_), [this] {
     const auto self = shared_from_this();
     read();  // It may be this process that was stopped.
     if (pinged_) close(Cause::kSilent);

@@ -63,6 +63,8 @@ class Link : public std::enable_shared_from_this<Link> {
   void await_answer();
   void time_round_trip();
   void take_round_trip(Duration sample);
+  void sample_lag();
+  Duration stretched(Duration limit) const;
   void ping();
   void heard();
 
@@ -97,6 +99,7 @@ class Link : public std::enable_shared_from_this<Link> {
   bool closed_ = false;
   bool pinged_ = false;
   bool timing_ = false;
+  bool sampling_ = false;
   // For Links: whether it is in line to write, and whom it counts against.
   bool in_line_ = false;
   std::optional<std::size_t> origin_;
@@ -112,6 +115,7 @@ class Link : public std::enable_shared_from_this<Link> {
   Time last_heard_;
   Time asked_at_;
   Duration round_trip_{};
+  Duration quickest_ = Duration::max();
   std::vector<std::function<void(bool)>> probes_;
 
   HashMap<std::uint32_t, Channel*> channels_;

@@ -83,6 +83,13 @@ std::optional<Duration> Links::quiet_for(const NodeId& id) const {
   return link != nullptr ? std::optional(loop_.now() - link->last_heard()) : std::nullopt;
 }
 
+Duration Links::lag() {
+  if (!dialled_.empty() && lag_.draws(loop_.now())) {
+    if (const auto link = dialled_[random_.below(dialled_.size())].lock()) link->sample_lag();
+  }
+  return lag_.at(loop_.now());
+}
+
 Link* Links::add_link(const std::optional<NodeId>& peer) {
   // Strangers cannot take the last tenth, which this node needs to dial.
   const std::size_t most = peer ? most_links_ : most_links_ - most_links_ / 10;
@@ -154,6 +161,7 @@ void Links::tidy() {
   const Time now = loop_.now();
   std::erase_if(silent_,
                 [&](const auto& entry) { return now > entry.second + kSilenceRemembered; });
+  std::erase_if(dialled_, [](const auto& link) { return link.expired(); });
   std::vector<std::shared_ptr<Link>> strangers;
   for (const auto& [key, link] : links_) {
     if (!link->peer() && link->unused() && now - link->last_heard() > kUnusedLife) {

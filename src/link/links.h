@@ -5,6 +5,8 @@
 
 #include "base/allowance.h"
 #include "base/hash_map.h"
+#include "base/random.h"
+#include "link/lag.h"
 #include "link/link.h"
 #include "wire/cell.h"
 
@@ -55,6 +57,9 @@ class Links {
   // How long ago anything came from a peer, if there is an open link to it.
   std::optional<Duration> quiet_for(const NodeId& id) const;
 
+  // See Lag. It is measured only while somebody keeps asking.
+  Duration lag();
+
   std::size_t link_count() const { return links_.size(); }
   std::size_t channel_count() const { return channel_count_; }
   std::size_t held_bytes() const { return held_; }
@@ -104,6 +109,11 @@ class Links {
   HashMap<NodeId, Time> silent_;
   // Links from each public network address, by its keyed hash.
   HashMap<std::size_t, std::size_t> by_origin_;
+
+  // Lag is measured on links that this node dialled, since anyone can open the others.
+  std::vector<std::weak_ptr<Link>> dialled_;
+  Lag lag_;
+  Random random_;
 
   std::deque<std::shared_ptr<Link>> line_;
   bool flush_due_ = false;

@@ -8,6 +8,13 @@ namespace {
 // About 2 ms, which is what a cell on an existing circuit may have to wait for.
 constexpr std::size_t kHandshakesInATurn = 16;
 
+// The share of first hops that is refused grows between these.
+constexpr Duration kLagFromWhich = 100ms;
+constexpr Duration kLagForAll = 400ms;
+constexpr int kOneAlwaysIn = 16;
+// A host's stems are for visits that have come most of the way.
+constexpr int kBusyLinkTolerance = 4;
+
 // A first hop leads to two more, and to about one last hop. These weights leave room for twice
 // that.
 enum Lane : std::uint8_t { kLastHops, kMiddleHops, kFromBusyLinks, kFirstHops, kExcess };
@@ -69,9 +76,10 @@ class WaitingRoom::Guest final : Channel::Owner {
   Timer limit_;
 };
 
-WaitingRoom::WaitingRoom(Scheduler& scheduler, Admit admit)
+WaitingRoom::WaitingRoom(Scheduler& scheduler, Admit admit, std::function<Duration()> lag)
     : scheduler_(scheduler),
       admit_(std::move(admit)),
+      lag_(std::move(lag)),
       intake_(scheduler, {kWeights.begin(), kWeights.end()}, kHandshakesInATurn) {}
 
 WaitingRoom::~WaitingRoom() = default;
@@ -85,10 +93,22 @@ void WaitingRoom::enter(std::unique_ptr<Channel> channel, bool after_relay) {
   };
 }
 
+// Only first hops are turned away for this. A later one has already cost more packets than it has
+// left to cost. A few always pass, since the queue may be of somebody else's making.
+bool WaitingRoom::congested(const Channel& channel) {
+  const Duration lag = lag_() / (channel.company() >= kBusyLink ? kBusyLinkTolerance : 1);
+  return lag > kLagFromWhich && lag > random_.between(kLagFromWhich, kLagForAll) &&
+         random_.below(kOneAlwaysIn) != 0;
+}
+
 void WaitingRoom::seat(ByteSpan message, std::unique_ptr<Channel> channel, bool after_relay) {
   auto create = wire::decode<wire::Create>(message);
   // An origin that is no relay is next to its guard and to nobody else.
   if (!create || after_relay != (create->position > 0)) return;
+  if (create->position == 0 && congested(*channel)) {
+    ++refused_;
+    return channel->append_message({});
+  }
   guests_.add(std::make_unique<Guest>(*this, std::move(*create), std::move(channel)));
 }
 

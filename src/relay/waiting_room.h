@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/owned.h"
+#include "base/random.h"
 #include "link/conversation.h"
 #include "link/intake.h"
 #include "wire/hop.h"
@@ -24,7 +25,7 @@ class WaitingRoom {
   static constexpr std::size_t kMostFromOneLink = 64;
 
   using Admit = std::function<void(const wire::Create&, std::unique_ptr<Channel>)>;
-  WaitingRoom(Scheduler& scheduler, Admit admit);
+  WaitingRoom(Scheduler& scheduler, Admit admit, std::function<Duration()> lag);
   ~WaitingRoom();
 
   // Only a listed relay may ask for a position other than 0.
@@ -33,10 +34,13 @@ class WaitingRoom {
 
  private:
   class Guest;
+  bool congested(const Channel& channel);
   void seat(ByteSpan message, std::unique_ptr<Channel> channel, bool after_relay);
 
   Scheduler& scheduler_;
   const Admit admit_;
+  const std::function<Duration()> lag_;
+  Random random_;
   Intake intake_;
   // Guests of each link that are not in the lane for its excess.
   HashMap<const Link*, std::size_t> seated_;

@@ -65,7 +65,9 @@ class WaitingRoomTest : public testing::Test {
                     [this](const wire::Create& create, std::unique_ptr<Channel> /*channel*/) {
                       clock_.spend();
                       order_.push_back(create.key_hint);
-                    }};
+                    },
+                    [this] { return lag_; }};
+  Duration lag_{};
   std::list<Caller> callers_;
   std::size_t arrived_ = 0;
   bool after_relay_ = false;
