@@ -110,6 +110,7 @@ def judge(run: Run, summary: dict[str, Any]) -> dict[str, bool]:
     visits = run.outcomes("all", run.slices)
     offered = visits.started + run.outcomes("cut_off", run.slices).started
     due = run.plan.visits * run.plan.duration
+    flood = summary["flood"]
     return {
         "every machine was heard": len(run.machines) == len(run.plan.machines),
         "the traffic was offered": offered >= due - 4 * due**0.5,
@@ -126,6 +127,8 @@ def judge(run: Run, summary: dict[str, Any]) -> dict[str, bool]:
             for group in ("rare", "wrong_clock", "flooded")
             if group in whole
         },
+        "the flood was answered": flood["served"] + flood["busy"] == flood["sent"]
+        and bool(flood["sent"]) == bool(run.plan.flood),
         "no rush to publish": max(summary["publishing_peaks"], default=0) <= PUBLISHING_PEAK,
         "no broken promise": summary["history"]["passed"],
     }

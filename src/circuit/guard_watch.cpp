@@ -12,7 +12,12 @@ constexpr Duration kLongestWantedPause = 10s;
 
 GuardWatch::GuardWatch(Scheduler& scheduler, Random& random, Links& links, const RosterView& roster,
                        const Pins& pins, std::function<Duration()> spread)
-    : scheduler_(scheduler), random_(random), links_(links), roster_(roster), pins_(pins), spread_(std::move(spread)) {}
+    : scheduler_(scheduler),
+      random_(random),
+      links_(links),
+      roster_(roster),
+      pins_(pins),
+      spread_(std::move(spread)) {}
 
 bool GuardWatch::failed(const NodeId& guard) const {
   const auto found = health_.find(guard);
@@ -74,11 +79,10 @@ void GuardWatch::probe(const NodeId& guard) {
   health.probing = true;
   const Colour colour = relay->colour;
   const auto round_trip = links_.round_trip(guard);
-  health.timer.start(round_trip ? 500ms + 4 * *round_trip : 2s,
-                     [this, &health, colour] {
-                       health.overdue = !health.failed;
-                       if (health.overdue) try_standby(colour);
-                     });
+  health.timer.start(round_trip ? 500ms + 4 * *round_trip : 2s, [this, &health, colour] {
+    health.overdue = !health.failed;
+    if (health.overdue) try_standby(colour);
+  });
   links_.probe(peer_of(*relay), lifetime_.guard([this, guard, colour, &health](bool alive) {
     set_failed(health, !alive);
     if (alive) {

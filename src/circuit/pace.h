@@ -18,7 +18,9 @@ class Pace {
 
   // The usual time for a step of that many link round trips, and a time that it seldom exceeds.
   Duration usual(double round_trips) const;
-  Duration patience(double round_trips) const { return calm_patience(round_trips) + scaled(lag(), round_trips); }
+  Duration patience(double round_trips) const {
+    return calm_patience(round_trips) + scaled(lag(), round_trips);
+  }
   Duration calm_patience(double round_trips) const;
   // How much later than usual the newest first hop was, if it is recent. Every link of a congested
   // network is that late, and the means take too many handshakes to learn it.

@@ -108,10 +108,7 @@ void StemPool::review(bool drop_all) {
     list->remove_if(
         [&](const Entry& entry) { return drop_all || !source_.is_sound(*entry.stem.circuit); });
   }
-  if (drop_all) {
-    was_full_ = false;
-    set_works(false);
-  }
+  if (drop_all) set_works(false);
   if (source_.is_offline()) short_until_ = {};
   pause_.stop();
   replace();

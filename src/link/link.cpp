@@ -40,6 +40,7 @@ void Link::dial(std::vector<Endpoint> addresses) {
       links_.options_.source, [this, failed](std::optional<LinkHandshake::Result> result) {
         if (!result) return failed(Cause::kEnded);
         links_.silent_.erase(*peer_);
+        links_.named_.emplace(*peer_, this);
         if (links_.identity_) links_.dialled_.push_back(weak_from_this());
         start(std::move(*result));
         take_round_trip((links_.loop_.now() - asked_at_) / 2);  // TCP's handshake, then ours.

@@ -125,6 +125,7 @@ void Links::admit(std::unique_ptr<Socket> socket) {
 
 void Links::remember(Link& link) {
   silent_.erase(*link.peer());
+  named_.emplace(*link.peer(), &link);
   // Our own dial may be stuck in the outage that this link shows to be over.
   if (established_link(*link.peer()) == nullptr) by_peer_[*link.peer()] = &link;
 }
@@ -132,14 +133,19 @@ void Links::remember(Link& link) {
 void Links::forget(Link& link, Link::Cause cause) {
   if (link.origin_ && --by_origin_[*link.origin_] == 0) by_origin_.erase(*link.origin_);
   links_.erase(&link);
-  const auto listed = link.peer() ? by_peer_.find(*link.peer()) : by_peer_.end();
+  if (!link.peer()) return;
+  std::vector<Link*> twins;
+  for (auto [named, last] = named_.equal_range(*link.peer()); named != last;) {
+    if (named->second != &link) twins.push_back(named->second);
+    named = named->second == &link ? named_.erase(named) : std::next(named);
+  }
+  const auto listed = by_peer_.find(*link.peer());
   if (listed == by_peer_.end() || listed->second != &link) return;
   if (cause == Link::Cause::kSilent) silent_[listed->first] = loop_.now();
   by_peer_.erase(listed);
 
   // Two relays that dialled each other at once have a second link, which may be just as dead.
-  for (const auto& [twin, owner] : links_) {
-    if (twin->peer() != link.peer() || !twin->established()) continue;
+  for (Link* twin : twins) {
     by_peer_.try_emplace(*link.peer(), twin);
     twin->probe([this, peer = *link.peer()](bool alive) {
       if (alive) silent_.erase(peer);

@@ -105,6 +105,8 @@ class Links {
 
   HashMap<Link*, std::shared_ptr<Link>> links_;
   HashMap<NodeId, Link*> by_peer_;
+  // Every established link whose peer is known, which `by_peer_` has only one of.
+  std::unordered_multimap<NodeId, Link*, KeyedHash> named_;
   // Peers whose last link ended in silence, and when.
   HashMap<NodeId, Time> silent_;
   // Links from each public network address, by its keyed hash.

@@ -297,6 +297,31 @@ TEST_F(LinksTest, ADialThatWaitedOutAStallDoesNotSetTheRoundTrip) {
   }));
 }
 
+TEST_F(LinksTest, WhenItsNeighboursAreLateARelayWaitsLongerForThem) {
+  Loop own_loop;
+  Echo late(own_loop);
+  Echo relay(loop_);
+  Caller caller(relay.links, late.peer);
+  caller.send({});
+  const auto answer_after = [&](Duration delay) {
+    relay.links.lag();
+    run_for(loop_, delay);
+    run_for(own_loop, 1ms);
+    run_for(loop_, 1ms);
+  };
+  while (caller.received.empty()) answer_after(0s);
+  EXPECT_EQ(relay.links.lag(), 0s);
+  for (int i = 0; i < 40 && relay.links.lag() < 500ms; ++i) answer_after(700ms);
+  ASSERT_GE(relay.links.lag(), 500ms);
+
+  Loop frozen_loop;
+  const Echo frozen(frozen_loop);
+  const Caller dial(relay.links, frozen.peer);
+  const Time began = loop_.now();
+  ASSERT_TRUE(run_until(loop_, [&] { return dial.closed; }));
+  EXPECT_GT(loop_.now() - began, 5500ms);
+}
+
 // After a partition, one of two links to a peer may be stuck while the other works.
 class StuckAndWorkingLink : public LinksTest {
  protected:

@@ -158,5 +158,20 @@ TEST_F(RefusalTest, AnIdlePoolThatLostEverythingBuildsOneUntilItIsUsed) {
   EXPECT_TRUE(run_until(loop_, [&] { return pool.ready() >= 3; }));
 }
 
+TEST_F(RefusalTest, InALargeNetworkEvenThatOneWaits) {
+  Random random(1);
+  StemPool::Source source = stems();
+  source.spread = [] { return Duration(10'000h); };
+  StemPool pool(context_, random, 3, source);
+  pool.review();
+  ASSERT_TRUE(run_until(loop_, [&] { return pool.ready() >= 3; }));
+  pool.review(true);
+  run_for(loop_, 200ms);
+  EXPECT_EQ(pool.ready(), 0);
+  EXPECT_TRUE(pool.works());
+  pool.take();
+  EXPECT_TRUE(run_until(loop_, [&] { return pool.ready() >= 3; }));
+}
+
 }  // namespace
 }  // namespace lh

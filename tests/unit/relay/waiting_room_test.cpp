@@ -61,13 +61,14 @@ class WaitingRoomTest : public testing::Test {
   SlowClock clock_;
   ListeningNode relay_{loop_};
   std::vector<std::uint32_t> order_;
+  Duration lag_{};
   WaitingRoom room_{clock_,
                     [this](const wire::Create& create, std::unique_ptr<Channel> /*channel*/) {
                       clock_.spend();
                       order_.push_back(create.key_hint);
                     },
                     [this] { return lag_; }};
-  Duration lag_{};
+
   std::list<Caller> callers_;
   std::size_t arrived_ = 0;
   bool after_relay_ = false;
@@ -87,6 +88,25 @@ TEST_F(WaitingRoomTest, AnOverloadIsRefusedAtFirstHopsAndEachIsTold) {
     return told == room_.refused();
   }));
   EXPECT_EQ(relay_.links.held_bytes(), 0);
+}
+
+TEST_F(WaitingRoomTest, AQueueIntoTheNetworkTurnsAwayMostFirstHopsAndNoOthers) {
+  const auto offer = [&](Duration lag, std::uint8_t position) {
+    lag_ = lag;
+    order_.clear();
+    for (int i = 0; i < 20; ++i) {
+      call(20, position, 1);
+      clock_.run();
+    }
+    return admitted(1);
+  };
+  EXPECT_EQ(offer(90ms, 0), 400);
+  EXPECT_EQ(offer(5s, 1), 400);
+  const std::size_t some = offer(250ms, 0);
+  const std::size_t few = offer(5s, 0);
+  EXPECT_TRUE(some > 140 && some < 280) << some;
+  EXPECT_TRUE(few > 0 && few < 60) << few;
+  EXPECT_EQ(room_.refused(), 800 - some - few);
 }
 
 TEST_F(WaitingRoomTest, AFloodOnOneLinkDoesNotShutOutOthers) {
