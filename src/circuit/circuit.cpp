@@ -94,7 +94,8 @@ void Circuit::refused() {
   if (++refusals_ > kMostRefusals || position > 1) {
     abandon();
   } else {
-    const Duration pause = doubled(kPauseAfterRefusal, refusals_ - 1, 1s) + context_.pace.rest();
+    const Duration pause =
+        doubled(kPauseAfterRefusal, refusals_ - 1, 1s) + context_.pace.extra_pause();
     timer_.start(context_.random.between(pause / 2, pause), [this] { ask(); });
   }
   on_refused();
@@ -104,7 +105,10 @@ void Circuit::finish_step(Bytes reply) {
   timer_.stop();
   const Time now = context_.loop.now();
   const Duration taken = now - asked_at_;
-  if (layers_.empty() && link_was_open_) context_.pace.note_first_hop(taken);
+  if (layers_.empty() && link_was_open_) {
+    context_.pace.note_first_hop(taken - context_.links.quickest(path_[0]).value_or(taken));
+    context_.strain.lag_until(path_[0], context_.pace.lag() > 0s ? now + Pace::kLagLasts : now);
+  }
   if (reply.empty()) return refused();
   awaiting_reply_ = false;
   finishing_ = true;

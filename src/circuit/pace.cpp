@@ -11,9 +11,8 @@ constexpr int kSamplesRemembered = 24;
 // Covers a busy processor, where links are so quick that round trips say nothing.
 constexpr Duration kSlack = 80ms;
 constexpr Duration kMostPatience = 5s;
-constexpr Duration kJitter = 30ms;
+constexpr Duration kJitter = 60ms;
 constexpr Duration kMostLag = 2s;
-constexpr Duration kLagLasts = 10s;
 constexpr double kHedgesPerSecond = 8;
 constexpr Duration kPauseAfterRegret = 2s;
 constexpr double kPeakSeconds = 20;
@@ -38,12 +37,10 @@ void Pace::record(std::size_t position, Duration taken) {
   others_.add(std::max(taken - own_.mean, 0ns) / static_cast<int>(position));
 }
 
-void Pace::note_first_hop(Duration taken) {
-  lag_ = std::clamp(taken - own_.mean - kJitter, 0ns, kMostLag);
+void Pace::note_first_hop(Duration excess) {
+  lag_ = excess > kJitter ? std::min(excess, kMostLag) : 0s;
   lag_until_ = clock_.now() + kLagLasts;
 }
-
-Duration Pace::lag() const { return lag_ > 0s && clock_.now() < lag_until_ ? lag_ : 0s; }
 
 Duration Pace::usual(double round_trips) const {
   return own_.mean + scaled(others_.mean, std::max(round_trips - 1, 0.0));

@@ -9,12 +9,14 @@ namespace lh {
 // phone makes one round trip of a step long and not all of them.
 class Pace {
  public:
+  static constexpr Duration kLagLasts = 10s;
+
   explicit Pace(const Scheduler& clock) : clock_(clock) {}
 
   // A handshake with the hop at `position` took that long.
   void record(std::size_t position, Duration taken);
-  // The guard has answered or refused a first hop.
-  void note_first_hop(Duration taken);
+  // The guard has answered or refused a first hop, that much later than its link's quickest pong.
+  void note_first_hop(Duration excess);
 
   // The usual time for a step of that many link round trips, and a time that it seldom exceeds.
   Duration usual(double round_trips) const;
@@ -22,10 +24,12 @@ class Pace {
     return calm_patience(round_trips) + scaled(lag(), round_trips);
   }
   Duration calm_patience(double round_trips) const;
-  // How much later than usual the newest first hop was, if it is recent. Every link of a congested
-  // network is that late, and the means take too many handshakes to learn it.
-  Duration lag() const;
-  Duration rest() const { return 4 * lag(); }
+
+  // How long the newest first hop queued, if it is recent and that was more than jitter. Every link
+  // of a congested network is that late, and the means take too many handshakes to learn it.
+  Duration lag() const { return lag_ > 0s && clock_.now() < lag_until_ ? lag_ : 0s; }
+  // After a refusal. In a congested network refusals cost nearly as much as handshakes.
+  Duration extra_pause() const { return 4 * lag(); }
 
  private:
   struct Estimate {

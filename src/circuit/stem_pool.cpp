@@ -15,6 +15,8 @@ constexpr Duration kBuildLimit = 10s;
 constexpr int kFailuresTolerated = 8;
 // A second: what is left of one use after about half a minute.
 constexpr double kIdleRate = 0.5;
+// A second: more than a few visits' worth.
+constexpr double kSteadyRate = 2;
 constexpr Duration kLongestLeisure = 5min;
 // Circuits that are built together share packets, so a busy pool lays in a stock. It is small,
 // because an older circuit is likelier to cross a relay that has since failed.
@@ -79,6 +81,8 @@ bool StemPool::can_supply(std::size_t count) {
   return false;
 }
 
+Duration StemPool::short_rest() const { return kShortRest + context_.pace.extra_pause(); }
+
 void StemPool::hurry() {
   last_needed_ = context_.loop.now();
   leisure_.stop();
@@ -137,17 +141,24 @@ void StemPool::refill_when_free() {
   ticket_.enter(Loop::kSpareStems, Intake::Ticket::Place::kLast, [this] { refill(); });
 }
 
+// One visit's burst of demand is no reason to add to a congested network's queues.
+bool StemPool::frugal() const {
+  return context_.pace.lag() > 0s && steady_demand_.per_second(context_.loop.now()) < kSteadyRate;
+}
+
 // Enough for the peak rate while replacements are built, and half as many again.
 std::size_t StemPool::needed() const {
   if (empty_.running() && idle()) return 0;
   if (leisure_.running() && idle()) return 1;
+  if (frugal()) return least_;
   const double seconds = std::clamp(in_seconds(context_.pace.usual(kStemRoundTrips)), 0.05, 0.5);
   return least_ + static_cast<std::size_t>(1.5 * seconds * demand_.peak_rate(context_.loop.now()));
 }
 
 void StemPool::restock() {
   const double rate = steady_demand_.per_second(context_.loop.now());
-  if (!is_short()) stock_ = static_cast<std::size_t>(std::min(kStockSeconds * rate, kMostStock));
+  if (!is_short() && !frugal())
+    stock_ = static_cast<std::size_t>(std::min(kStockSeconds * rate, kMostStock));
   refill();
 }
 

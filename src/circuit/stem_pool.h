@@ -61,8 +61,10 @@ class StemPool {
   using List = std::list<Entry>;
 
   bool idle() const;
+  bool frugal() const;
   std::size_t needed() const;
   void replace();
+  Duration short_rest() const;
   void hurry();
   void refill();
   void refill_when_free();

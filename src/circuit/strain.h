@@ -13,14 +13,14 @@ namespace lh {
 // Behind which guards the network has lately shown that it is short of capacity. There a slow step
 // says nothing against its relays, and another try would only add to the queue. It never affects
 // which relays are picked. Guards are kept apart so that one cannot show in the other's traffic.
-// It holds a few bytes for each guard that has been slow.
+// It holds a few bytes for each guard.
 class Strain {
  public:
   static constexpr Duration kLongest = 3s;
 
   bool behind(const NodeId& guard, Time now) const {
     const auto found = notes_.find(guard);
-    return found != notes_.end() && now < found->second.until;
+    return found != notes_.end() && now < std::max(found->second.until, found->second.lag_until);
   }
 
   // Every other try would wait for the same guard.
@@ -28,6 +28,8 @@ class Strain {
     Time& until = notes_[guard].until;
     until = std::max(until, now + std::min(lasting, kLongest));
   }
+  // The newest first hop replaces what earlier ones showed.
+  void lag_until(const NodeId& guard, Time until) { notes_[guard].lag_until = until; }
   // `relay` is the guard, or the vanguard through which the refusal came. One full relay is better
   // gone around, and a vanguard can forge refusals, so that takes two vanguards in a row.
   void refused(const NodeId& guard, const NodeId& relay, Time now) {
@@ -41,6 +43,7 @@ class Strain {
  private:
   struct Note {
     Time until;
+    Time lag_until;
     // The last to refuse, unless a circuit has been built since.
     std::optional<NodeId> refuser;
   };

@@ -78,6 +78,11 @@ std::optional<Duration> Links::round_trip(const NodeId& id) const {
   return link != nullptr ? std::optional(link->round_trip()) : std::nullopt;
 }
 
+std::optional<Duration> Links::quickest(const NodeId& id) const {
+  const Link* link = established_link(id);
+  return link != nullptr ? std::optional(link->quickest_) : std::nullopt;
+}
+
 std::optional<Duration> Links::quiet_for(const NodeId& id) const {
   const Link* link = established_link(id);
   return link != nullptr ? std::optional(loop_.now() - link->last_heard()) : std::nullopt;

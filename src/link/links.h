@@ -52,8 +52,9 @@ class Links {
   // The same on a new connection to the given address, which shows that others can dial it.
   void probe_address(const NodeId& id, const Endpoint& address, std::function<void(bool)> done);
 
-  // The round trip to a peer, if there is an open link to it.
+  // The smoothed and the least round trip to a peer, if there is an open link to it.
   std::optional<Duration> round_trip(const NodeId& id) const;
+  std::optional<Duration> quickest(const NodeId& id) const;
   // How long ago anything came from a peer, if there is an open link to it.
   std::optional<Duration> quiet_for(const NodeId& id) const;
 

@@ -15,16 +15,16 @@ TEST(Pace, OneLateFirstHopStretchesEveryLinkOfAStepForAWhile) {
     pace.record(1, 100ms);
   }
   const Duration calm = pace.patience(8);
-  pace.note_first_hop(75ms);
+  pace.note_first_hop(40ms);
   EXPECT_EQ(pace.patience(8), calm);
 
-  pace.note_first_hop(450ms);
+  pace.note_first_hop(400ms);
   EXPECT_GT(pace.patience(8), 7 * 450ms);
   clock.advance(11s);
   EXPECT_EQ(pace.patience(8), calm);
 
-  pace.note_first_hop(450ms);
-  pace.note_first_hop(50ms);
+  pace.note_first_hop(400ms);
+  pace.note_first_hop(0ms);
   EXPECT_EQ(pace.patience(8), calm);
 }
 
