@@ -43,8 +43,8 @@ void CatchUp::copy(std::size_t peer) {
 
 void CatchUp::ask_page(std::size_t peer, const BlindedKey& first) {
   wire::PageWanted page{first};
-  context_.shelf.scan(seating_.arc, first, [&](const BlindedKey& key, Revision revision, ByteSpan) {
-    page.held.push_back({key, revision});
+  context_.shelf.scan(seating_.arc, first, [&](const BlindedKey& key, const Shelf::Held& held) {
+    page.held.push_back({key, held.revision, descriptor_digest(held.descriptors.front())});
     return page.held.size() < wire::kMostListed;
   });
   const bool listed_all = page.held.size() < wire::kMostListed;
@@ -80,7 +80,7 @@ std::optional<std::vector<Shelf::Item>> CatchUp::check(std::vector<Bytes> descri
     if (!descriptor) return std::nullopt;
     const Certificate& certificate = descriptor->certificate;
     // Another peer's page has often brought it already, which saves the verification.
-    if (context_.shelf.revision(seating_.arc, certificate.blinded) >= descriptor->revision)
+    if (!context_.shelf.find(seating_.arc, certificate.blinded).lacks(descriptor->revision, bytes))
       continue;
     const auto home = context_.rings.locate({certificate.period}, certificate.blinded);
     if (!home || home->arc != seating_.arc || !is_signed(*descriptor)) return std::nullopt;

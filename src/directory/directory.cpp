@@ -102,20 +102,22 @@ void Directory::handle(ByteSpan request, std::function<void(Bytes)> reply) {
              *decoded);
 }
 
-wire::DirectoryReply Directory::show(const wire::RingName& ring, const BlindedKey& key) {
+wire::DirectoryReply Directory::show(const wire::RingName& ring, const BlindedKey& key,
+                                     const std::optional<Digest>& known) {
   const auto seating = place(ring, key);
   if (!seating) return wire::Declined::kNotResponsible;
   // Read first: a failed read makes the seat unsure.
-  Bytes descriptor = shelf_.find(seating->arc, key);
-  return wire::Shown{standing(*seating), std::move(descriptor)};
+  auto held = shelf_.find(seating->arc, key).descriptors;
+  if (held.size() > 1 && descriptor_digest(held.back()) == known) held.pop_back();
+  return wire::Shown{standing(*seating), held.empty() ? Bytes{} : std::move(held.back())};
 }
 
 wire::DirectoryReply Directory::holding(const wire::RingName& ring, const BlindedKey& key) {
-  auto reply = show(ring, key);
-  const auto* shown = std::get_if<wire::Shown>(&reply);
-  if (shown == nullptr) return reply;
-  return wire::Holding{shown->standing, incarnation_,
-                       shown->descriptor.empty() ? Digest{} : descriptor_digest(shown->descriptor)};
+  const auto seating = place(ring, key);
+  if (!seating) return wire::Declined::kNotResponsible;
+  const auto held = shelf_.find(seating->arc, key).descriptors;
+  return wire::Holding{standing(*seating), incarnation_,
+                       held.size() == 1 ? descriptor_digest(held.front()) : Digest{}};
 }
 
 std::optional<wire::DirectoryReply> Directory::refuse_space(const wire::PutDescriptor& offer,
@@ -140,18 +142,20 @@ void Directory::put(wire::PutDescriptor offer, const Reply& reply) {
   const BlindedKey key = descriptor->certificate.blinded;
   const auto seating = place(ring, key);
   if (!seating) return reply(wire::Declined::kNotResponsible);
-  const Bytes held = shelf_.find(seating->arc, key);
+  const Shelf::Held held = shelf_.find(seating->arc, key);
   const Digest challenge = toll_challenge(context_.rings.seed(ring), key);
   if (const auto refusal = refuse_space(offer, held.size(), challenge)) return reply(*refusal);
-  if (held != bytes && !is_signed(*descriptor)) return reply(wire::Declined::kInvalid);
+  if (std::ranges::count(held.descriptors, bytes) == 0 && !is_signed(*descriptor))
+    return reply(wire::Declined::kInvalid);
   const Digest digest = descriptor_digest(bytes);
-  shelf_.write({{seating->arc, key, descriptor->revision, std::move(bytes)}},
-               Shelf::Source::kService, [=, this](std::optional<wire::Declined> declined) {
-                 if (declined) return reply(*declined);
-                 const auto answer = holding(ring, key);
-                 const auto* kept = std::get_if<wire::Holding>(&answer);
-                 reply(kept != nullptr && kept->digest == digest ? answer : show(ring, key));
-               });
+  shelf_.write(
+      {{seating->arc, key, descriptor->revision, std::move(bytes)}}, Shelf::Source::kService,
+      [=, this](std::optional<wire::Declined> declined) {
+        if (declined) return reply(*declined);
+        const auto answer = holding(ring, key);
+        const auto* kept = std::get_if<wire::Holding>(&answer);
+        reply(kept != nullptr && kept->digest == digest ? answer : show(ring, key, digest));
+      });
 }
 
 void Directory::handle_peer(const NodeId& peer, ByteSpan request, Courier::Answered reply) {
@@ -184,20 +188,22 @@ wire::CatchUpReply Directory::page(const Seating& seating,
   const auto& held = wanted->held;
   auto listed = held.begin();
   std::size_t size = 0;
-  shelf_.scan(seating.arc, wanted->first,
-              [&](const BlindedKey& key, Revision revision, ByteSpan descriptor) {
-                while (listed != held.end() && listed->key < key) ++listed;
-                if (size >= wire::kCatchUpPageSize ||
-                    (listed == held.end() && held.size() >= wire::kMostListed)) {
-                  reply.next = key;
-                  return false;
-                }
-                if (listed == held.end() || listed->key != key || listed->revision < revision) {
-                  reply.descriptors.push_back(copy_of(descriptor));
-                  size += descriptor.size();
-                }
-                return true;
-              });
+  shelf_.scan(seating.arc, wanted->first, [&](const BlindedKey& key, const Shelf::Held& ours) {
+    while (listed != held.end() && listed->key < key) ++listed;
+    if (size >= wire::kCatchUpPageSize ||
+        (listed == held.end() && held.size() >= wire::kMostListed)) {
+      reply.next = key;
+      return false;
+    }
+    const bool known = listed != held.end() && listed->key == key;
+    if (known && listed->revision > ours.revision) return true;
+    for (const Bytes& descriptor : ours.descriptors) {
+      if (known && listed->digest == descriptor_digest(descriptor)) continue;
+      reply.descriptors.push_back(descriptor);
+      size += descriptor.size();
+    }
+    return true;
+  });
   return reply;
 }
 

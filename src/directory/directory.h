@@ -48,7 +48,9 @@ class Directory {
   // Nothing unless this relay is a seat or a spare holder for that key.
   std::optional<Seating> place(const wire::RingName& ring, const BlindedKey& key) const;
 
-  wire::DirectoryReply show(const wire::RingName& ring, const BlindedKey& key);
+  // Of twins, it shows one whose digest is not `known`.
+  wire::DirectoryReply show(const wire::RingName& ring, const BlindedKey& key,
+                            const std::optional<Digest>& known = std::nullopt);
   wire::DirectoryReply holding(const wire::RingName& ring, const BlindedKey& key);
   // Nothing if the offer may have the space that it needs.
   std::optional<wire::DirectoryReply> refuse_space(const wire::PutDescriptor& offer,

@@ -25,16 +25,30 @@ Bytes record_key(const wire::ArcName& arc, const BlindedKey& key) {
   return wire::encode(RecordKey{.arc = arc, .key = key});
 }
 
-// Reads no further than it must: the descriptor was checked before it was stored.
-Revision revision_of(ByteSpan descriptor) {
-  wire::Reader reader(descriptor);
-  wire::Descriptor front;
-  return reader.get(front.version) && reader.get(front.certificate) && reader.get(front.revision)
-             ? front.revision
-             : 0;
+// A record is one descriptor, or twins end to end. They were checked before they were stored.
+Shelf::Held unpack(ByteSpan record) {
+  Shelf::Held held;
+  wire::Reader reader(record);
+  for (wire::Descriptor descriptor; reader.get(descriptor); descriptor = {}) {
+    held.revision = descriptor.revision;
+    held.descriptors.push_back(copy_of(record.first(record.size() - reader.rest().size())));
+    record = reader.rest();
+  }
+  return held;
 }
 
 }  // namespace
+
+std::size_t Shelf::Held::size() const {
+  std::size_t bytes = 0;
+  for (const Bytes& descriptor : descriptors) bytes += descriptor.size();
+  return bytes;
+}
+
+bool Shelf::Held::lacks(Revision its_revision, const Bytes& descriptor) const {
+  return its_revision > revision ||
+         (its_revision == revision && descriptors.size() == 1 && descriptors.front() != descriptor);
+}
 
 Shelf::Shelf(Scheduler& scheduler, Store& store, std::uint64_t limit, Incarnation incarnation)
     : scheduler_(scheduler), store_(store), limit_(limit), flush_(scheduler) {
@@ -57,18 +71,16 @@ void Shelf::recount() {
   });
 }
 
-Bytes Shelf::find(const wire::ArcName& arc, const BlindedKey& key) {
-  return store_.get(record_key(arc, key)).value_or(Bytes{});
-}
-
-Revision Shelf::revision(const wire::ArcName& arc, const BlindedKey& key) {
-  return revision_of(find(arc, key));
+Shelf::Held Shelf::find(const wire::ArcName& arc, const BlindedKey& key) {
+  return unpack(store_.get(record_key(arc, key)).value_or(Bytes{}));
 }
 
 void Shelf::scan(const wire::ArcName& arc, const BlindedKey& first, const Visitor& visit) {
-  store_.scan(record_key(arc, first), [&](ByteSpan key, ByteSpan descriptor) {
+  store_.scan(record_key(arc, first), [&](ByteSpan key, ByteSpan value) {
     const auto record = wire::decode<RecordKey>(key);
-    return record && record->arc == arc && visit(record->key, revision_of(descriptor), descriptor);
+    if (!record || record->arc != arc) return false;
+    const Held held = unpack(value);
+    return held.descriptors.empty() || visit(record->key, held);
   });
 }
 
@@ -143,16 +155,21 @@ void Shelf::add_expired(Batch& batch) {
 void Shelf::add_item(Batch& batch, Write& write, Item& item) {
   Bytes key = record_key(item.arc, item.key);
   const auto pending = batch.changes.find(key);
-  const auto held = pending == batch.changes.end() ? store_.get(key) : pending->second;
-  if (held && revision_of(*held) >= item.revision) return;
-  const std::uint64_t used = batch.used + item.descriptor.size() -
-                             std::min<std::uint64_t>(batch.used, held ? held->size() : 0);
+  const auto record = pending == batch.changes.end() ? store_.get(key) : pending->second;
+  const Held held = record ? unpack(*record) : Held{};
+  if (!held.lacks(item.revision, item.descriptor)) return;
+  if (item.revision == held.revision) {
+    if (write.source == Source::kService) return;
+    append(item.descriptor, held.descriptors.front());
+  }
+  const std::uint64_t used =
+      batch.used + item.descriptor.size() - std::min<std::uint64_t>(batch.used, held.size());
   if (write.source == Source::kService && used > limit_ && used > batch.used) {
     write.declined = wire::Declined::kFull;
     return;
   }
   batch.used = used;
-  batch.count += held ? 0 : 1;
+  batch.count += record ? 0 : 1;
   batch.changes[std::move(key)] = std::move(item.descriptor);
 }
 

@@ -31,22 +31,32 @@ class Shelf {
     Revision revision = 0;
     Bytes descriptor;
   };
+  // What is kept under one key. A host that restarts, or shares its key, can sign twins: two
+  // descriptors of one revision. A seat that is sent both in catching up cannot tell which was
+  // acknowledged. So it keeps both and vouches for neither, until the service outbids them.
+  struct Held {
+    // 0 if there is nothing.
+    Revision revision = 0;
+    // At most two.
+    std::vector<Bytes> descriptors;
+
+    std::size_t size() const;
+    // Whether that descriptor, from another seat, would add anything.
+    bool lacks(Revision its_revision, const Bytes& descriptor) const;
+  };
   enum class Source : std::uint8_t { kService, kSeat };
   // Gets nothing once the marks, and each item or one no lower, are on the disk.
   using Written = std::function<void(std::optional<wire::Declined>)>;
-  using Visitor = std::function<bool(const BlindedKey&, Revision, ByteSpan descriptor)>;
+  using Visitor = std::function<bool(const BlindedKey&, const Held&)>;
 
   Shelf(Scheduler& scheduler, Store& store, std::uint64_t limit, Incarnation incarnation);
 
-  // Empty if there is none.
-  Bytes find(const wire::ArcName& arc, const BlindedKey& key);
-  // 0 if there is none.
-  Revision revision(const wire::ArcName& arc, const BlindedKey& key);
+  Held find(const wire::ArcName& arc, const BlindedKey& key);
   // In the order of their keys, while `visit` returns true.
   void scan(const wire::ArcName& arc, const BlindedKey& first, const Visitor& visit);
   bool readable() const { return store_.readable(); }
 
-  // Only a service is refused for space.
+  // Only a service is refused for space, and only a seat can add a twin.
   void write(std::vector<Item> items, Source source, Written done);
 
   ArcMark mark(const wire::ArcName& arc) const;

@@ -81,7 +81,7 @@ struct Shown {
 struct Holding {
   SeatStanding standing;
   Incarnation incarnation;
-  // Of the descriptor that is on its disk; zeros if there is none.
+  // Of the descriptor that is on its disk; zeros if there is none, or there are twins.
   Digest digest;
   LH_FIELDS(standing, incarnation, digest)
 };
@@ -109,7 +109,8 @@ inline constexpr std::size_t kMostCatchUpMessage = 2 * kCatchUpPageSize;
 struct Listed {
   BlindedKey key;
   Revision revision = 0;
-  LH_FIELDS(key, revision)
+  Digest digest;
+  LH_FIELDS(key, revision, digest)
 };
 struct PageWanted {
   BlindedKey first;
@@ -129,7 +130,7 @@ struct CatchUpReply {
   SeatStanding standing;
   Incarnation incarnation;
   bool once_sure = false;
-  // Those that the asker lacks, or holds at a lower revision.
+  // Those that the asker did not list, unless it listed a higher revision.
   std::vector<Bytes> descriptors;
   // Where the next page starts, if there is one.
   std::optional<BlindedKey> next;
