@@ -63,7 +63,7 @@ class Channel {
   const Link* link() const { return link_; }
   // How many channels its link has.
   std::size_t company() const;
-  // How long the first of its link's quiet channels has been waiting for its turn.
+  // How long the first of its link's quiet channels has waited for the bandwidth limit.
   Duration link_delay() const;
 
   // Closes it now, dropping what is queued. The owner gets `on_ended` later, as if the peer had.

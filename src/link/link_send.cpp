@@ -53,8 +53,10 @@ void Link::notify(Notice notice) {
   links_.line_up(*this);
 }
 
+// A peer that is slow to read has a queue of its own making.
 Duration Link::delay() const {
-  return quiet_.empty() ? 0s : links_.loop_.now() - quiet_.front()->lined_up_;
+  if (!links_.allowance_ || !has_cells() || quiet_.empty()) return 0s;
+  return links_.loop_.now() - quiet_.front()->lined_up_;
 }
 
 void Link::join_lane(Channel& channel) {

@@ -20,6 +20,10 @@ constexpr int kBusyLinkTolerance = 4;
 enum Lane : std::uint8_t { kLastHops, kMiddleHops, kFromBusyLinks, kFirstHops, kExcess };
 constexpr std::array<std::size_t, 5> kWeights{12, 16, 2, 2, 1};
 
+Duration longest_wait(std::size_t position) {
+  return WaitingRoom::kLongestWait.at(std::min(position, WaitingRoom::kLongestWait.size() - 1));
+}
+
 Lane lane_for(std::size_t position, const Channel& channel) {
   if (position > 0) return position > 2 ? kLastHops : kMiddleHops;
   return channel.company() >= WaitingRoom::kBusyLink ? kFromBusyLinks : kFirstHops;
@@ -44,8 +48,7 @@ class WaitingRoom::Guest final : Channel::Owner {
     }
     ticket_.enter(link_ != nullptr ? lane_for(create_.position, *channel_) : kExcess,
                   Intake::Ticket::Place::kLast, [this] { admit(); });
-    limit_.start(kLongestWait.at(std::min<std::size_t>(create_.position, kLongestWait.size() - 1)),
-                 [this] { refuse(); });
+    limit_.start(longest_wait(create_.position), [this] { refuse(); });
   }
   Guest(const Guest&) = delete;
   Guest& operator=(const Guest&) = delete;
@@ -93,19 +96,30 @@ void WaitingRoom::enter(std::unique_ptr<Channel> channel, bool after_relay) {
   };
 }
 
+// A few always pass, since the queue may be of somebody else's making.
+bool WaitingRoom::sheds(Duration queue, Duration from, Duration for_all) {
+  return queue > from && queue > random_.between(from, for_all) && random_.below(kOneAlwaysIn) != 0;
+}
+
 // Only first hops are turned away for this. A later one has already cost more packets than it has
-// left to cost. A few always pass, since the queue may be of somebody else's making.
+// left to cost.
 bool WaitingRoom::congested(const Channel& channel) {
   const Duration lag = lag_() / (channel.company() >= kBusyLink ? kBusyLinkTolerance : 1);
-  return lag > kLagFromWhich && lag > random_.between(kLagFromWhich, kLagForAll) &&
-         random_.below(kOneAlwaysIn) != 0;
+  return sheds(lag, kLagFromWhich, kLagForAll);
+}
+
+// The reply would wait for the bandwidth limit, in a queue that nothing else bounds.
+bool WaitingRoom::backed_up(std::size_t position, const Channel& channel) {
+  const Duration limit =
+      longest_wait(position) * (lane_for(position, channel) == kFromBusyLinks ? 2 : 1);
+  return sheds(channel.link_delay(), limit / 4, limit);
 }
 
 void WaitingRoom::seat(ByteSpan message, std::unique_ptr<Channel> channel, bool after_relay) {
   auto create = wire::decode<wire::Create>(message);
   // An origin that is no relay is next to its guard and to nobody else.
   if (!create || after_relay != (create->position > 0)) return;
-  if (create->position == 0 && congested(*channel)) {
+  if ((create->position == 0 && congested(*channel)) || backed_up(create->position, *channel)) {
     ++refused_;
     return channel->append_message({});
   }

@@ -109,6 +109,36 @@ TEST_F(WaitingRoomTest, AQueueIntoTheNetworkTurnsAwayMostFirstHopsAndNoOthers) {
   EXPECT_EQ(room_.refused(), 800 - some - few);
 }
 
+TEST_F(WaitingRoomTest, ALinkThatWaitsForBandwidthHasItsNewCircuitsRefusedAndOthersDoNot) {
+  ListeningNode relay(loop_, {.bandwidth = 20'000});
+  std::list<Conversation> replies;
+  WaitingRoom room(
+      loop_,
+      [&](const wire::Create& /*create*/, std::unique_ptr<Channel> channel) {
+        replies.emplace_back(std::move(channel), 100).send(Bytes{1});
+      },
+      [] { return 0s; });
+  relay.links.serve(Topic::kCircuit, [&](std::unique_ptr<Channel> channel) {
+    room.enter(std::move(channel), true);
+  });
+  const auto refused = [&](Caller& caller, std::size_t count) {
+    const std::size_t before = room.refused();
+    const std::size_t handled = before + replies.size() + count;
+    while (count-- > 0) {
+      caller.talks.emplace_back(caller.links.open(relay.peer, Topic::kCircuit), 100)
+          .send(wire::encode(wire::Create{1, Bytes(48), 1}));
+    }
+    EXPECT_TRUE(run_until(loop_, [&] { return room.refused() + replies.size() == handled; }));
+    return room.refused() - before;
+  };
+  Caller flooder(loop_);
+  Caller other(loop_);
+  refused(flooder, 400);  // Their replies take 20 s.
+  run_for(loop_, WaitingRoom::kLongestWait[1]);
+  EXPECT_GT(refused(flooder, 100), 70U);
+  EXPECT_EQ(refused(other, 1), 0U);
+}
+
 TEST_F(WaitingRoomTest, AFloodOnOneLinkDoesNotShutOutOthers) {
   call(2000, 0, 1);
   call(2000, 3, 1);
