@@ -52,10 +52,14 @@ class Case:
     lose_point: bool = False
     seconds: int = 20
     tick_us: int = 1000
-    settings: tuple[str, ...] = ()
+    relay_mb_s: float = 0
     goal: Goal | None = None
     fivefold: bool = False
     levels: bool = False
+
+    @property
+    def settings(self) -> list[str]:
+        return [f"relay:--bandwidth={self.relay_mb_s}MB/s"] if self.relay_mb_s else []
 
     def introductions(self) -> float:
         return self.flood * self.seconds * self.pulse_ms / (self.pulse_ms + self.rest_ms)
@@ -78,7 +82,7 @@ CASES = {
     "fifth": Case(
         "five times that of a fifth of a core", flood=1000, share=0.2, goal=IN_FLOOD, fivefold=True
     ),
-    "slow-guard": Case("relays held to 4 MB/s", flood=1400, settings=("relay:--bandwidth=4MB/s",)),
+    "slow-guard": Case("relays held to 4 MB/s", flood=1400, relay_mb_s=4),
     "work": Case("a flood that does the work", flood=2500, solvers=4, seconds=15),
     "work-fifth": Case("the same on a fifth", flood=1000, share=0.2, solvers=4, seconds=15),
     "long": Case("until replay memories have turned over", flood=1300, seconds=720, levels=True),
