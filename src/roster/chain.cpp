@@ -6,7 +6,12 @@
 namespace lh {
 namespace {
 
-constexpr std::size_t kHistoryBytes = std::size_t{512} << 10;
+// Entries that outweigh a snapshot are not worth keeping.
+std::size_t most_history(const Roster& roster) {
+  constexpr std::size_t kSnapshotBytesForRelay = 200;
+  return std::clamp<std::size_t>(roster.relays().size() * kSnapshotBytesForRelay, 32 << 10,
+                                 512 << 10);
+}
 
 std::size_t weight_of(const wire::Entry& entry) { return sizeof(entry) + entry.changes.size(); }
 
@@ -151,7 +156,7 @@ void Chain::remember(std::span<const wire::Entry> entries) {
     history_.push_back(entry);
     history_bytes_ += weight_of(entry);
   }
-  while (history_bytes_ > kHistoryBytes) {
+  while (history_bytes_ > most_history(*roster_)) {
     history_bytes_ -= weight_of(history_.front());
     history_.pop_front();
   }

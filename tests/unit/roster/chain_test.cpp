@@ -103,6 +103,13 @@ TEST_F(ChainTest, APeerPastTheHistoryOrOffTheChainGetsASnapshot) {
   EXPECT_EQ(catch_up(follower_), Adoption::kAdopted);
 }
 
+TEST_F(ChainTest, ASmallNetworkKeepsAShortHistory) {
+  grow();
+  for (int i = 0; i < 300; ++i) network_.extend(time_ += 10s, {});
+  EXPECT_FALSE(network_.chain.remembers(1, std::nullopt));
+  EXPECT_TRUE(network_.chain.remembers(200, std::nullopt));
+}
+
 TEST_F(ChainTest, TheLargestRosterFitsInOneUpdate) {
   std::vector<wire::Change> changes;
   while (changes.size() < 2 * kMostRelays) {
