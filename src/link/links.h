@@ -64,6 +64,7 @@ class Links {
   std::size_t link_count() const { return links_.size(); }
   std::size_t channel_count() const { return channel_count_; }
   std::size_t held_bytes() const { return held_; }
+  std::size_t spare_cells() const { return spare_cells_.size(); }
 
  private:
   friend class Link;
@@ -126,6 +127,7 @@ class Links {
   std::optional<Allowance<>> allowance_ = allowance_for(options_.bandwidth);
   Timer pace_{loop_};
   Timer tidy_{loop_};
+  Timer free_spares_{loop_};
   std::list<Listener> listeners_;
   Lifetime lifetime_;
 };

@@ -12,6 +12,9 @@ constexpr std::size_t kBatchCells = 256;
 constexpr std::size_t kBufferSize = kBatchCells / FrameStream::kCellsPerFrame *
                                     FrameStream::frame_size(FrameStream::kCellsPerFrame);
 constexpr std::size_t kMostSpareCells = 512;
+// Kept for good, they would be as many as the largest burst needed, and pin pages all over the
+// heap.
+constexpr Duration kSpareLife = 5s;
 // Under a bandwidth limit: how much may be saved up, and how often links are served.
 constexpr Duration kBurst = 50ms;
 constexpr Duration kTick = 4ms;
@@ -90,6 +93,7 @@ void Links::flush() {
 void Links::add_cell(CellQueue& queue) {
   if (spare_cells_.empty()) {
     queue.emplace_back();
+    if (!free_spares_.running()) free_spares_.start(kSpareLife, [this] { spare_cells_.clear(); });
   } else {
     queue.splice(queue.end(), spare_cells_, spare_cells_.begin());
   }

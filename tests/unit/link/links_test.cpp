@@ -75,6 +75,14 @@ TEST_F(LinksTest, CarriesMessagesOfEverySizeInOrder) {
       run_until(loop_, [&] { return echo.links.held_bytes() + client_.held_bytes() == 0; }));
 }
 
+TEST_F(LinksTest, GivesBackTheCellsOfABurst) {
+  Echo echo(loop_);
+  Caller caller(client_, echo.peer);
+  caller.send(noise_of(200'000));
+  ASSERT_TRUE(run_until(loop_, [&] { return client_.spare_cells() > 10; }));
+  EXPECT_TRUE(run_until(loop_, [&] { return client_.spare_cells() <= 10; }));
+}
+
 TEST_F(LinksTest, SendsABatchThatAlmostFillsItsBuffer) {
   Echo echo(loop_);
   std::list<Caller> callers;
