@@ -16,6 +16,7 @@ constexpr Duration kSampleLife = 10s;
 bool Lag::draws(Time now) {
   if (now < drawn_ + (samples_.front().excess > kNoticeable ? kQuickGap : kCalmGap)) return false;
   drawn_ = now;
+  bulk_lead_ /= 2;
   return true;
 }
 

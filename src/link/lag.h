@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <cstdint>
 
 #include "base/time.h"
 
@@ -18,6 +19,10 @@ class Lag {
   void record(Duration excess, Time now);
   Duration at(Time now) const;
 
+  // Bulk fills any queue, and TCP makes it give way, so then nothing else need be held back.
+  void count_cell(bool bulk) { bulk_lead_ += bulk ? 1 : -1; }
+  bool mostly_bulk() const { return bulk_lead_ > 0; }
+
  private:
   struct Sample {
     Duration excess{};
@@ -26,6 +31,8 @@ class Lag {
   // The newest first.
   std::array<Sample, 4> samples_{};
   Time drawn_;
+  // Cells in bulk less other cells. It fades with each draw.
+  std::int64_t bulk_lead_ = 0;
 };
 
 }  // namespace lh

@@ -118,6 +118,7 @@ bool Link::take_cell(MutableBytes into, Order order, Sent& sent) {
   std::copy_n(channel.queue_.front().bytes.data(), kCellSize, into.data());
   links_.recycle(channel.queue_, 1);
   --channel.credit_;
+  links_.lag_.count_cell(bulk);
   const Time now = links_.turn_began_;
   channel.busy_until_ = std::clamp(channel.busy_until_, now, now + 4 * kQuietBurst) + kCellCost;
   const bool quiet = channel.busy_until_ <= now + kQuietBurst;

@@ -92,7 +92,7 @@ Duration Links::lag() {
   if (!dialled_.empty() && lag_.draws(loop_.now())) {
     if (const auto link = dialled_[random_.below(dialled_.size())].lock()) link->sample_lag();
   }
-  return lag_.at(loop_.now());
+  return lag_.mostly_bulk() ? 0s : lag_.at(loop_.now());
 }
 
 Link* Links::add_link(const std::optional<NodeId>& peer) {

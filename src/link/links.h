@@ -58,7 +58,7 @@ class Links {
   // How long ago anything came from a peer, if there is an open link to it.
   std::optional<Duration> quiet_for(const NodeId& id) const;
 
-  // See Lag. It is measured only while somebody keeps asking.
+  // See Lag; 0 while most cells are bulk. It is measured only while somebody keeps asking.
   Duration lag();
 
   std::size_t link_count() const { return links_.size(); }

@@ -54,6 +54,21 @@ struct Hoarder final : Channel::Owner {
 
 class LinksTest : public testing::Test {
  protected:
+  // The peer that `caller` reaches runs on `own_loop`, and answers each ping late.
+  void make_late(Echo& relay, Caller& caller, Loop& own_loop) {
+    caller.send({});
+    const auto answer_after = [&](Duration delay) {
+      relay.links.lag();
+      run_for(loop_, delay);
+      run_for(own_loop, 1ms);
+      run_for(loop_, 1ms);
+    };
+    while (caller.received.empty()) answer_after(0s);
+    EXPECT_EQ(relay.links.lag(), 0s);
+    for (int i = 0; i < 40 && relay.links.lag() < 500ms; ++i) answer_after(700ms);
+    ASSERT_GE(relay.links.lag(), 500ms);
+  }
+
   Loop loop_;
   Links client_{loop_, {}};
 };
@@ -310,17 +325,7 @@ TEST_F(LinksTest, WhenItsNeighboursAreLateARelayWaitsLongerForThem) {
   Echo late(own_loop);
   Echo relay(loop_);
   Caller caller(relay.links, late.peer);
-  caller.send({});
-  const auto answer_after = [&](Duration delay) {
-    relay.links.lag();
-    run_for(loop_, delay);
-    run_for(own_loop, 1ms);
-    run_for(loop_, 1ms);
-  };
-  while (caller.received.empty()) answer_after(0s);
-  EXPECT_EQ(relay.links.lag(), 0s);
-  for (int i = 0; i < 40 && relay.links.lag() < 500ms; ++i) answer_after(700ms);
-  ASSERT_GE(relay.links.lag(), 500ms);
+  make_late(relay, caller, own_loop);
 
   Loop frozen_loop;
   const Echo frozen(frozen_loop);
@@ -328,6 +333,19 @@ TEST_F(LinksTest, WhenItsNeighboursAreLateARelayWaitsLongerForThem) {
   const Time began = loop_.now();
   ASSERT_TRUE(run_until(loop_, [&] { return dial.closed; }));
   EXPECT_GT(loop_.now() - began, 5500ms);
+}
+
+TEST_F(LinksTest, AQueueThatBulkHasMadeIsNoReasonToRefuseCircuits) {
+  Loop own_loop;
+  Echo late(own_loop);
+  Echo relay(loop_);
+  Caller caller(relay.links, late.peer);
+  make_late(relay, caller, own_loop);
+  // On a link that is not measured, since the relay did not dial it.
+  Caller bulk(client_, relay.peer);
+  bulk.send(noise_of(2'000'000));
+  ASSERT_TRUE(run_until(loop_, [&] { return !bulk.received.empty(); }));
+  EXPECT_EQ(relay.links.lag(), 0s);
 }
 
 // After a partition, one of two links to a peer may be stuck while the other works.
