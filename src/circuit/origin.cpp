@@ -183,6 +183,14 @@ void Origin::check_quiet_guards(Colour colour, Duration quiet) {
   }
 }
 
+void Origin::hurry() {
+  if (!follower_->answered()) follower_->refresh();
+  for (const Colour colour : kColours) {
+    if (guards_.none_answers(colour)) guards_.hurry(colour);
+    if (StemPool& pool = of_colour(stems_, colour); !pool.works()) pool.hurry();
+  }
+}
+
 void Origin::check_ready() {
   const bool ready = !trouble();
   if (!std::exchange(ready_, ready) && ready) on_ready();
@@ -253,10 +261,13 @@ Origin::Rendezvous Origin::rendezvous(Colour colour) {
   return {std::move(taken.circuit), relay, taken.cookie};
 }
 
-bool Origin::may_hedge(Colour colour) {
+bool Origin::strained(Colour colour) const {
   const RelayInfo* guard = guards_.current(colour);
-  return !guards_.none_answers(colour) && !context_.strain.behind(guard->id, loop_.now()) &&
-         context_.hedges.spend(loop_.now());
+  return guard != nullptr && context_.strain.behind(guard->id, loop_.now());
+}
+
+bool Origin::may_hedge(Colour colour) {
+  return !guards_.none_answers(colour) && !strained(colour) && context_.hedges.spend(loop_.now());
 }
 
 // A stem for the lookup, one for the introduction, and a rendezvous.

@@ -39,6 +39,8 @@ class Origin {
     if (options_.kind == Kind::kClient) follower_->refresh();
   }
 
+  // A visit is waiting for it to be ready, so it ends any long pause between tries.
+  void hurry();
   // Whether it has a roster and a stem of each colour that it needs; if not, why not.
   std::optional<std::string> trouble() const;
   // Trouble has ended: at the start, after an outage, or after waking from sleep.
@@ -71,6 +73,8 @@ class Origin {
   // How long this node should wait, before hedging, for a step that takes `round_trips` link round
   // trips. It is learned from the node's own circuits.
   Duration patience(double round_trips) const { return context_.pace.patience(round_trips); }
+  // See Strain.
+  bool strained(Colour colour) const;
   // Whether a hedge may start now. Hedges are capped, and back off under overload.
   [[nodiscard]] bool may_hedge(Colour colour);
   // Whether a new visit may begin now. After a refusal it must wait until its circuits are ready.

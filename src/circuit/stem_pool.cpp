@@ -81,6 +81,8 @@ bool StemPool::can_supply(std::size_t count) {
   return false;
 }
 
+bool StemPool::in_demand() const { return context_.loop.now() < last_needed_ + kNeededFor; }
+
 Duration StemPool::short_rest() const { return kShortRest + context_.pace.extra_pause(); }
 
 void StemPool::hurry() {
@@ -149,7 +151,7 @@ bool StemPool::frugal() const {
 // Enough for the peak rate while replacements are built, and half as many again.
 std::size_t StemPool::needed() const {
   if (empty_.running() && idle()) return 0;
-  if (leisure_.running() && idle()) return 1;
+  if ((leisure_.running() || refusals_ > 0) && idle() && !in_demand()) return 1;
   if (frugal()) return least_;
   const double seconds = std::clamp(in_seconds(context_.pace.usual(kStemRoundTrips)), 0.05, 0.5);
   return least_ + static_cast<std::size_t>(1.5 * seconds * demand_.peak_rate(context_.loop.now()));
@@ -228,7 +230,8 @@ void StemPool::overdue(List::iterator entry) {
   entry->stem.circuit->suspect();
   if (entry->stem.circuit->strained()) return;
   // Hedges that are late in their turn must not breed more without end.
-  if (late_.size() >= least_ + building_.size() || !context_.hedges.spend(context_.loop.now()))
+  if (late_.size() >= (idle() ? 1 : least_ + building_.size()) ||
+      !context_.hedges.spend(context_.loop.now()))
     return;
   move(entry, late_);
   refill();
@@ -250,10 +253,10 @@ void StemPool::refused(List::iterator entry) {
   entry->list->erase(entry);
   short_until_ = context_.loop.now() + kShortFor;
   if (rest_.running()) return;
-  const Time now = context_.loop.now();
-  const bool needed = now < last_needed_ + kNeededFor;
   const Duration rest =
-      needed ? short_rest() : doubled(kLongRest, refusals_++, works_ ? kLongestRest : kLongRest);
+      in_demand() ? short_rest()
+                  : doubled(kLongRest, refusals_++,
+                            std::max(source_.spread(), works_ ? kLongestRest : kLongRest));
   rest_.start(random_.between(rest / 2, rest), [this] { refill_when_free(); });
 }
 

@@ -35,6 +35,8 @@ class StemPool {
   // Whether work that needs so many circuits should begin. After a refusal that takes having them
   // ready, since what is begun and not finished is wasted. If not, it builds them soon.
   [[nodiscard]] bool can_supply(std::size_t count);
+  // Something is waiting for a circuit, so only a short rest may stand in the way.
+  void hurry();
   // For a few seconds after a refusal, or until the pool is full again.
   bool is_short() const { return context_.loop.now() < short_until_; }
   // Makes the next `take` give one with another vanguard, if one is ready.
@@ -61,11 +63,11 @@ class StemPool {
   using List = std::list<Entry>;
 
   bool idle() const;
+  bool in_demand() const;
   bool frugal() const;
   std::size_t needed() const;
   void replace();
   Duration short_rest() const;
-  void hurry();
   void refill();
   void refill_when_free();
   bool start_one();

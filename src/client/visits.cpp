@@ -33,7 +33,10 @@ class Visits::Port final : public VisitPort {
         ticket_(visits.origin_.loop().intake()),
         poll_(visits.origin_.loop()) {}
 
-  bool ready() override { return visits_.ready(); }
+  bool ready() override {
+    if (!visits_.ready()) visits_.origin_.hurry();
+    return visits_.ready();
+  }
   std::string trouble() override { return visits_.trouble(); }
   Duration patience(double round_trips) override { return visits_.origin_.patience(round_trips); }
   bool may_hedge() override { return visits_.origin_.may_hedge(colour()); }

@@ -162,7 +162,8 @@ void Follower::finish() {
   if (was_waiting && view_.stale()) {
     move_on(result == Adoption::kAdopted ? Duration() : kStaleRest);
   } else {
-    const Duration rest = is_lazy() ? longest_rest(*view_.current()) : 2ms;
+    const bool lazy = options_.lazy && !view_->rings().empty() && view_.time_confirmed();
+    const Duration rest = lazy ? longest_rest(*view_.current()) : 2ms;
     state_ = State::kResting;
     timer_.start(random_.between(rest / 2, rest), [this] { ask(); });
   }
@@ -192,13 +193,9 @@ void Follower::start_over() {
   move_on(0s);
 }
 
-bool Follower::is_lazy() const {
-  return options_.lazy && answered_ && !view_->rings().empty() && view_.time_confirmed();
-}
-
 void Follower::fail() {
   if (!untried_.empty()) return move_on(0s);
-  const Duration spread = is_lazy() ? idle_spread(*view_.current()) : 0s;
+  const Duration spread = options_.lazy ? idle_spread(*view_.current()) : 0s;
   move_on(retry_delay(failures_++, random_, std::max(spread, kLongestRetryDelay)));
 }
 

@@ -59,7 +59,6 @@ class Follower {
   void receive(ByteSpan message);
   void finish();
   void start_over();
-  bool is_lazy() const;
   void fail();
   void move_on(Duration pause);
 

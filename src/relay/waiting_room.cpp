@@ -8,12 +8,11 @@ namespace {
 // About 2 ms, which is what a cell on an existing circuit may have to wait for.
 constexpr std::size_t kHandshakesInATurn = 16;
 
-// The share of first hops that is refused grows between these.
-constexpr Duration kLagFromWhich = 100ms;
-constexpr Duration kLagForAll = 400ms;
-constexpr int kOneAlwaysIn = 16;
+// A queue into the network must stay well short of what makes origins hedge and retry.
+constexpr Duration kMostLag = 160ms;
 // A host's stems are for visits that have come most of the way.
-constexpr int kBusyLinkTolerance = 4;
+constexpr Duration kMostLagForBusyLinks = 1600ms;
+constexpr int kOneAlwaysIn = 8;
 
 // A first hop leads to two more, and to about one last hop. These weights leave room for twice
 // that.
@@ -96,23 +95,24 @@ void WaitingRoom::enter(std::unique_ptr<Channel> channel, bool after_relay) {
   };
 }
 
-// A few always pass, since the queue may be of somebody else's making.
-bool WaitingRoom::sheds(Duration queue, Duration from, Duration for_all) {
+// The share grows from a quarter of `for_all` on. A few always pass, since the queue may be of
+// somebody else's making.
+bool WaitingRoom::sheds(Duration queue, Duration for_all) {
+  const Duration from = for_all / 4;
   return queue > from && queue > random_.between(from, for_all) && random_.below(kOneAlwaysIn) != 0;
 }
 
 // Only first hops are turned away for this. A later one has already cost more packets than it has
 // left to cost.
 bool WaitingRoom::congested(const Channel& channel) {
-  const Duration lag = lag_() / (channel.company() >= kBusyLink ? kBusyLinkTolerance : 1);
-  return sheds(lag, kLagFromWhich, kLagForAll);
+  return sheds(lag_(), channel.company() >= kBusyLink ? kMostLagForBusyLinks : kMostLag);
 }
 
 // The reply would wait for the bandwidth limit, in a queue that nothing else bounds.
 bool WaitingRoom::backed_up(std::size_t position, const Channel& channel) {
   const Duration limit =
       longest_wait(position) * (lane_for(position, channel) == kFromBusyLinks ? 2 : 1);
-  return sheds(channel.link_delay(), limit / 4, limit);
+  return sheds(channel.link_delay(), limit);
 }
 
 void WaitingRoom::seat(ByteSpan message, std::unique_ptr<Channel> channel, bool after_relay) {

@@ -11,6 +11,10 @@ constexpr Duration kRegisterWithin = 5s;
 constexpr Duration kSteady = 30s;
 constexpr Duration kLongestPause = 30s;
 constexpr Duration kOfflinePause = 2s;
+// A repair that nobody waits for is put off this long, and this often, while the network is
+// strained.
+constexpr Duration kStrainPause = 20s;
+constexpr int kMostPutOff = 8;
 constexpr Duration kUsualDial = 1s;
 // Its own, and one to each directory for the descriptor that lists it.
 constexpr std::size_t kCircuitsForNewPoint = 6;
@@ -66,6 +70,11 @@ bool Point::hopeful() const {
 }
 
 void Point::dial() {
+  if (turn_ == Turn::kLeisurely && context_.network.strained() && put_off_++ < kMostPutOff) {
+    return timer_.start(context_.random.between(kStrainPause / 2, kStrainPause),
+                        [this] { dial(); });
+  }
+  put_off_ = 0;
   turn_ = Turn::kNone;
   if (!context_.network.online()) return dial_soon();
   dialled_at_ = context_.scheduler.now();
@@ -97,17 +106,19 @@ void Point::hear(ByteSpan message) {
 
 void Point::lose() {
   if (registered() && context_.scheduler.now() - registered_at_ >= kSteady) strikes_ = 0;
-  if (context_.network.online()) {
+  const bool excused = !registered() && context_.network.strained();
+  if (context_.network.online() && !excused) {
     // One that has never worked is not worth a second try while there are others.
     strikes_ += registered() ? 1 : (ever_registered_ ? 2 : kFailing);
   }
   desk_.reset();
   circuit_.reset();
 
-  if (strikes_ < kFailing) {
+  if (strikes_ < kFailing && !excused) {
     dial_soon();
   } else {
-    const Duration pause = doubled(250ms, strikes_ / 2, kLongestPause);
+    const Duration pause =
+        std::max(doubled(250ms, strikes_ / 2, kLongestPause), excused ? kOfflinePause : 0s);
     timer_.start(context_.random.between(pause / 2, pause), [this] { dial_soon(); });
   }
   on_change();

@@ -100,12 +100,13 @@ TEST_F(WaitingRoomTest, AQueueIntoTheNetworkTurnsAwayMostFirstHopsAndNoOthers) {
     }
     return admitted(1);
   };
-  EXPECT_EQ(offer(90ms, 0), 400);
+  EXPECT_EQ(offer(40ms, 0), 400);
   EXPECT_EQ(offer(5s, 1), 400);
-  const std::size_t some = offer(250ms, 0);
+  EXPECT_EQ(offer(5s, 3), 400);
+  const std::size_t some = offer(100ms, 0);
   const std::size_t few = offer(5s, 0);
-  EXPECT_TRUE(some > 140 && some < 280) << some;
-  EXPECT_TRUE(few > 0 && few < 60) << few;
+  EXPECT_TRUE(some > 160 && some < 290) << some;
+  EXPECT_TRUE(few > 10 && few < 100) << few;
   EXPECT_EQ(room_.refused(), 800 - some - few);
 }
 

@@ -94,6 +94,33 @@ TEST_F(PointSetTest, ADeadPointIsReplacedWithinASecond) {
   EXPECT_EQ(service_.revisions, 2U);
 }
 
+TEST_F(PointSetTest, InAStrainedNetworkAFailedDialCostsNoPointAndNoDescriptor) {
+  world_.clock.advance(1min);
+  world_.host_strained = true;
+  const std::size_t before = world_.dials;
+  world_.dead = world_.dialled;
+  cut_all();
+  world_.clock.advance(10s);
+  EXPECT_LT(world_.dials - before, 30U);
+  world_.dead.clear();
+  world_.clock.advance(2500ms);
+  EXPECT_GT(working(), 0U);
+  world_.host_strained = false;
+  world_.clock.advance(30s);
+  EXPECT_EQ(working(), 3U);
+  EXPECT_EQ(service_.revisions, 1U);
+}
+
+TEST_F(PointSetTest, ARepairThatNobodyWaitsForIsPutOffByStrainButNotForEver) {
+  world_.clock.advance(1min);
+  world_.host_strained = true;
+  world_.cut(first_relay());
+  world_.clock.advance(1min);
+  EXPECT_EQ(working(), 2U);
+  world_.clock.advance(2min);
+  EXPECT_EQ(working(), 3U);
+}
+
 TEST_F(PointSetTest, ASilentPointIsReplacedWhenItIsMarkedDownHoweverOften) {
   for (int round = 0; round < 3 * PointSet::kMostReplacements; ++round) {
     world_.clock.advance(1s);

@@ -73,6 +73,7 @@ class World final : public PointNetwork {
   explicit World(std::uint64_t seed, std::size_t relays = 24);
   ~World() override;
 
+  bool strained() const override { return host_strained; }
   bool online() const override { return host_online; }
   std::optional<NodeId> pick(const std::vector<NodeId>& taken) override;
   bool is_up(const NodeId& relay) const override { return !marked_down.contains(relay); }
@@ -103,6 +104,7 @@ class World final : public PointNetwork {
   Duration guard_delay{};
   Duration relay_delay{};
   bool host_online = true;
+  bool host_strained = false;
   // Nothing that the host sends arrives.
   bool host_frozen = false;
   std::set<NodeId> dead;
