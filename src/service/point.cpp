@@ -11,7 +11,7 @@ constexpr Duration kRegisterWithin = 5s;
 constexpr Duration kSteady = 30s;
 constexpr Duration kLongestPause = 30s;
 constexpr Duration kOfflinePause = 2s;
-// A repair that nobody waits for is put off this long, and this often, while the network is
+// A new point that nobody waits for is put off this long, and this often, while the network is
 // strained.
 constexpr Duration kStrainPause = 20s;
 constexpr int kMostPutOff = 8;
@@ -70,7 +70,8 @@ bool Point::hopeful() const {
 }
 
 void Point::dial() {
-  if (turn_ == Turn::kLeisurely && context_.network.strained() && put_off_++ < kMostPutOff) {
+  if (turn_ == Turn::kLeisurely && !ever_registered_ && context_.network.strained() &&
+      put_off_++ < kMostPutOff) {
     return timer_.start(context_.random.between(kStrainPause / 2, kStrainPause),
                         [this] { dial(); });
   }

@@ -111,10 +111,11 @@ TEST_F(PointSetTest, InAStrainedNetworkAFailedDialCostsNoPointAndNoDescriptor) {
   EXPECT_EQ(service_.revisions, 1U);
 }
 
-TEST_F(PointSetTest, ARepairThatNobodyWaitsForIsPutOffByStrainButNotForEver) {
+TEST_F(PointSetTest, ANewPointThatNobodyWaitsForIsPutOffByStrainButNotForEver) {
   world_.clock.advance(1min);
   world_.host_strained = true;
-  world_.cut(first_relay());
+  world_.marked_down.insert(first_relay());
+  service_.points.review_soon();
   world_.clock.advance(1min);
   EXPECT_EQ(working(), 2U);
   world_.clock.advance(2min);
