@@ -33,7 +33,7 @@ the code, showed that six rules are each needed. Runs that broke a promise, of 4
   rounds. Here a peer's word (sure, once sure) is taken from its *first* page, and the second round
   only checks that the peer is the same incarnation. Taking "sure" from a later reply would be wrong:
   the peer may have become sure after the early pages were read.
-- **The asker lists what it has.** After an ordinary restart almost nothing is copied: 40 bytes a
+- **The asker lists what it has.** After an ordinary restart almost nothing is copied: 72 bytes a
   descriptor go out, against 832 coming back from each of four peers.
 - **A client's floor is a descriptor, not a number.** A fetch may return a revision that one seat holds
   and that was never acknowledged. The next quorum may not include that seat. With a number as the
@@ -93,8 +93,8 @@ removals. They use one service. Derived rings, spare holders, paging and tolls h
 
 ## Known gaps
 
-- A service that lost its state can reuse a revision with other bytes. If it dies before outbidding,
-  and only a minority took the twin, a fetch that hears one of each can give either.
+- A service that lost its state can reuse a revision with other bytes. Only one twin is acknowledged, but
+  until it outbids both, a fetch that hears one of each [can give either](faults.md#a-revision-acknowledged-twice).
 - If a revision that was never acknowledged is lost with its only holder, while the service also
   restarts, a client that saw it ignores lower ones until the service passes it or the period ends.
 - k seats whose disks are full stay sure, and block new revisions until one recovers or the period

@@ -298,24 +298,49 @@ the old period, as did the short-lived hosts and clients. They agreed with each 
 | Widen the checker's excuse to the authorities' absence | The relays had seen that period expire. "Never goes back" was simply untrue of them |
 | **Store the time when a period expires** | Chosen. One more write in each period |
 
-## Two things that stay
+## Three guards across a split
 
-**Three guards across a split.** Twenty splits in a row at 0386b15 had no violation in 7,822 owed fetches. In one of them
+Twenty splits in a row at 0386b15 had no violation in 7,822 owed fetches. In one of them
 a client on the large side lost three guards within two seconds, and failed 16 visits. That split lasted 21 s, and a fetch
 waits for 25 s, so a longer one would have failed the run. The ways out are a guard of the other colour, which could then
 be the entry for both ends, and a new guard on the client's own evidence, which lets whoever can cut links choose it.
 The design prefers the outage. The checker still does not excuse it, since it cannot see a client's guards.
 
-**`not_found` in a period's first allowance.** `churn` took its 90 lookups in 20 s at whatever moment it had reached, so
-one run showed a p99 of 8.9 round trips and the next 4.3. It now spreads them over a period, and reports the two parts apart.
-Asking both periods at once on *separate* stems would answer in 4, and show no relay both arcs. But it adds six hop
-handshakes to the 17 of every cold visit (counted, not measured), for the whole network, at the moment of each rollover.
-That is the stampede that the design avoids, and it would buy 0.2 s on an error page for an eighth of the time.
+## `not_found` in a period's first allowance
+
+`churn` took its 90 lookups in 20 s at whatever moment it had reached, so one run showed a p99 of 8.9 round trips and the next 4.3.
+It now spreads them over a period, and reports the two parts apart: 8.2 in the first quarter, and 4.1 in the rest. The goal is about 4.
+We looked for a way to meet it there too, and **left it as it is**.
+
+A descriptor is in force for one allowance into the next period, and either period's can be acknowledged without the other's. So "not found"
+needs k empty seats on each of two arcs. One question takes 4 round trips, and until it is answered the client cannot know that the address is dead.
+So an answer in 4 must either do without one arc, or ask both on *every* cold visit.
+
+| Option | Why not |
+|---|---|
+| Ask the last period only while network time is unconfirmed or stale | Tried. Three written-out tests get a false `not_found` with the client's time right; 600 random schedules did not notice. The client's clock says nothing of the *service*, which may be starved, cut off from its new seats, behind in its own time or roster, or out of signing keys |
+| Ask only the last period until it expires, since live services keep both current | Tried. 40 of 600 schedules miss a descriptor that was acknowledged for the new period |
+| That, and acknowledge a new period's descriptor only after the last period's | One arc's outage would block publishing to another. A visit that finds the old one must still ask for the new, which may be later |
+| Both at once, on one stem | Its last relay sees both arcs on every cold visit, which all but names a known service. Today it sees them only when the new arc has nothing or is in trouble, and for `fetch` |
+| Both at once, on two stems | Correct, and no relay sees both. But see below |
+| Two stems only when a hedge is allowed | An idle client always has a hedge to spare, and nearly all are idle, so the load is the same. A busy one would spend what it keeps for failures |
+
+Two stems add six hop handshakes to the 17 of a cold visit, and three to the nine of a lookup that finds nothing. These figures are counted, not
+measured, for the design's 10,000 visits a second (taken as cold) and 5,000 dead lookups:
+
+| Hop handshakes a second | Before a rollover | For 30 minutes after |
+|---|---|---|
+| As it is | 200,000 | 215,000 |
+| With two stems | 200,000 | 290,000 |
+
+The rise comes at one instant for every client, and cannot be spread, since the answer is wanted from the period's first second. All of a rollover's
+publishing, which the design takes care to spread, is about 1,900 a second (400,000 services, 25 each, over 90 minutes). Two stems would also let an
+old seat and a new one that collude match lookups by their timing, again and again, and so link a visited service's blinded keys across periods.
+That is too much for 0.2 s on an error page, an eighth of the time.
 
 ## A revision acknowledged twice
 
-The last run of 100,000 schedules, on new seeds, had one failure: seed 1032704, with k = 2. Earlier runs of 100,000 and 60,000 had passed. It is
-**not fixed**, and the check stays as it is.
+A run of 100,000 schedules at 8a6881d had one failure: seed 1032704, with k = 2. Earlier runs of 100,000 and 60,000 had passed.
 
 | Step | Seat A | Seat B | Seat C |
 |---|---|---|---|
@@ -325,17 +350,31 @@ The last run of 100,000 schedules, on new seeds, had one failure: seed 1032704, 
 | B and C confirm 5′ | | | |
 
 A seat refuses a second descriptor of one revision, and any two quorums share a seat, so this was thought impossible. But catching up
-keeps only the *number* safe. No fetch gives a lower revision.
+kept only the *number* safe. No fetch gave a lower revision.
 
-| Option | Cost |
+The first guess was that the host was at fault, and should read a quorum before it signs. That cannot close it. Two hosts with one key can read the
+same number at once. An earlier run's descriptor may sit on one seat that the quorum leaves out. And an arc with no quorum must be given hints all the same.
+The faulty step is the third, where a seat forgets what it helped to acknowledge.
+
+| Option | Why not, or why |
 |---|---|
-| Read a quorum before a run's first descriptor | A round trip and n requests more at every start |
-| Catch up by digest, and keep both sides of a tie | A new request, and a new stored format |
-| Publish once more after a run's first acknowledgement, and report only that | Twice the work at every start; or only when a seat did not confirm, which leaves the case that all k holders lose their disks in turn |
+| Read a quorum before a run's first descriptor | The three cases above, and a round trip and n requests more at every start |
+| Publish once more after a run's first acknowledgement, and report only that | Twice the work at every start. Tried only for when a seat did not confirm: that seed passes, but a silent seat costs the 2 s grace twice, and all k holders can still lose their disks in turn |
+| Let the higher digest win a tie | An unacknowledged twin could replace an acknowledged one with no disk lost |
+| Random revisions, so that no two descriptors share one | Complete, and free. But revisions would no longer count from 1, and a second host could pass the first without being shown it, which is how [hosts meet](standby.md) |
+| Mark a tie in memory | A wide outage would clear every mark |
+| **Catch up by digest, keep both twins, and confirm neither** | Chosen. Hosts do nothing new, so starts, rollovers and silent seats cost what they did. A listed key takes 72 bytes, not 40. Old stores read as before |
 
-The last form was tried, in a dozen lines of `Publisher::take_progress`. That seed then passes. But with one seat silent, a host's first
-acknowledgement waits out the 2 s grace twice, and two tests that expect it within 3 s fail. It closes the gap only in part, and the fault was
-found after the last measurements had been taken, so it was not kept. Reading a quorum first should close it, and is the next thing to try.
+Why it is enough: what a seat holds under a key only rises, from one descriptor to twins to a higher revision, and catching up now takes the greater
+of two. The two rounds give a moment at which k sure seats hold just the acknowledged descriptor. From then on, any k sure seats include one that holds at
+least that, so no k hold just its twin. Nothing in this depends on who signed the twin, or when.
+
+That seed now passes, as do 200,000 schedules with the checks and workload unchanged. `Twins.*` writes out four ways to a second acknowledgement,
+and each gave one before the change. One of them has two hosts that begin together.
+
+**What is left.** A fetch that hears one seat with each twin, while the third is down, cannot tell which was acknowledged. A throwaway probe compared
+digests in seeds 1,000,000 to 1,059,999. In 12 schedules, 28 of 1.5 million lookups gave the other twin; in 23 of those it was the latest run's, and so the better one to visit.
+Making the host wait for k sure answers, or 2 s, before it outbids was tried in 25 lines. That gave 17 lookups, but still 12 schedules, so it was not kept.
 
 ## Runs of earlier builds
 
