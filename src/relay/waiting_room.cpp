@@ -8,16 +8,15 @@ namespace {
 // About 2 ms, which is what a cell on an existing circuit may have to wait for.
 constexpr std::size_t kHandshakesInATurn = 16;
 
-// A queue into the network must stay well short of what makes origins hedge and retry.
-constexpr Duration kMostLag = 160ms;
-// A host's stems are for visits that have come most of the way.
-constexpr Duration kMostLagForBusyLinks = 1600ms;
 constexpr int kOneAlwaysIn = 8;
 
 // A first hop leads to two more, and to about one last hop. These weights leave room for twice
 // that.
 enum Lane : std::uint8_t { kLastHops, kMiddleHops, kFromBusyLinks, kFirstHops, kExcess };
 constexpr std::array<std::size_t, 5> kWeights{12, 16, 2, 2, 1};
+// A queue into the network must stay well short of what makes origins hedge and retry. A host's
+// stems are for visits that have come most of the way.
+constexpr std::array<Duration, 4> kMostLag{Duration::max(), 800ms, 1600ms, 160ms};
 
 Duration longest_wait(std::size_t position) {
   return WaitingRoom::kLongestWait.at(std::min(position, WaitingRoom::kLongestWait.size() - 1));
@@ -102,10 +101,11 @@ bool WaitingRoom::sheds(Duration queue, Duration for_all) {
   return queue > from && queue > random_.between(from, for_all) && random_.below(kOneAlwaysIn) != 0;
 }
 
-// Only first hops are turned away for this. A later one has already cost more packets than it has
-// left to cost.
-bool WaitingRoom::congested(const Channel& channel) {
-  return sheds(lag_(), channel.company() >= kBusyLink ? kMostLagForBusyLinks : kMostLag);
+// Most of a relay's packets are for circuits that other guards have let in, so it must turn away
+// middle hops too. A last hop has no other relay to go to.
+bool WaitingRoom::congested(std::size_t position, const Channel& channel) {
+  const Lane lane = lane_for(position, channel);
+  return lane != kLastHops && sheds(lag_(), kMostLag.at(lane));
 }
 
 // The reply would wait for the bandwidth limit, in a queue that nothing else bounds.
@@ -119,7 +119,7 @@ void WaitingRoom::seat(ByteSpan message, std::unique_ptr<Channel> channel, bool 
   auto create = wire::decode<wire::Create>(message);
   // An origin that is no relay is next to its guard and to nobody else.
   if (!create || after_relay != (create->position > 0)) return;
-  if ((create->position == 0 && congested(*channel)) || backed_up(create->position, *channel)) {
+  if (congested(create->position, *channel) || backed_up(create->position, *channel)) {
     ++refused_;
     return channel->append_message({});
   }

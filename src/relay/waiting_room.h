@@ -35,7 +35,7 @@ class WaitingRoom {
  private:
   class Guest;
   bool sheds(Duration queue, Duration for_all);
-  bool congested(const Channel& channel);
+  bool congested(std::size_t position, const Channel& channel);
   bool backed_up(std::size_t position, const Channel& channel);
   void seat(ByteSpan message, std::unique_ptr<Channel> channel, bool after_relay);
 
