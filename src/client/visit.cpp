@@ -23,6 +23,8 @@ constexpr Duration kSlowHedgeGap = 1s;
 // Failures that come quickly must not spend the attempts before a host has had time to recover.
 constexpr int kQuickAttempts = 24;
 constexpr Duration kSlowAttemptGap = 750ms;
+constexpr int kQuickAttemptsInStrain = 3;
+constexpr Duration kAttemptGapInStrain = 1500ms;
 // Queueing and puzzles take a time that says nothing about the path.
 constexpr Duration kPatienceWhenBusy = 2s;
 // Each retry is a new circuit, which a point could otherwise force as fast as it can answer.
@@ -111,7 +113,9 @@ void Visit::looked_up(Outcome outcome) {
 }
 
 Time Visit::next_attempt() const {
-  return started_ + kSlowAttemptGap * (progress_.attempts + 1 - kQuickAttempts);
+  const Time paced = started_ + kSlowAttemptGap * (progress_.attempts + 1 - kQuickAttempts);
+  if (!strained_ || progress_.attempts < kQuickAttemptsInStrain) return paced;
+  return std::max(paced, launched_ + kAttemptGapInStrain);
 }
 
 // A busy service gets one attempt at a time at each point.
@@ -123,6 +127,7 @@ bool Visit::can_launch() const {
 void Visit::launch() {
   if (!can_launch()) return;
   ++progress_.attempts;
+  launched_ = scheduler_.now();
   Try& entry = tries_.emplace_back(scheduler_, *points_.best(scheduler_.now(), busy_.has_value()));
   points_.take(entry.point);
   entry.attempt = port_->introduce(entry.point, *descriptor_);
@@ -219,6 +224,7 @@ void Visit::replace(Try& entry, Points::News news) {
   points_.give_back(entry.point, news, scheduler_.now());
   std::erase_if(tries_, [&](const Try& other) { return &other == &entry; });
   ++setbacks_;
+  strained_ = strained_ || (news >= Points::News::kUnreachable && port_->strained());
   launch();
   // A service that has just answered has no need of a newer descriptor.
   if (news != Points::News::kAlive) look_again();
@@ -273,12 +279,12 @@ bool Visit::hopeless() const {
   const bool current = last_lookup_ && last_lookup_ != Outcome::kNoQuorum &&
                        scheduler_.now() < next_lookup_ + kLongestLookupGap;
   if (current && !points_.empty() && points_.all_at_least(Points::News::kLongGone)) return true;
-  if (elapsed() < kOfflineAfter) return false;
+  if (elapsed() < (strained_ ? 2 : 1) * kOfflineAfter) return false;
   if (!progress_.found) return lookups_ - (looking_ ? 1 : 0) >= 2;
   // A point may be out of reach through this client's own paths, and a stuck lookup may be hiding a
   // newer descriptor. Either doubt earns the service as long again.
   return (current && points_.all_at_least(Points::News::kGone)) ||
-         (points_.deserted() && elapsed() >= 2 * kOfflineAfter);
+         (points_.deserted() && elapsed() >= 2 * kOfflineAfter && !strained_);
 }
 
 // Gives up if the time has come. It may destroy this, so it comes last wherever it is called.

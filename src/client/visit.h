@@ -27,6 +27,8 @@ class VisitPort {
   virtual bool may_hedge() = 0;
   // Whether relays are refusing this client's circuits for lack of time.
   virtual bool overloaded() = 0;
+  // Whether they are refusing them, or keep them waiting.
+  virtual bool strained() = 0;
 
   // The newest descriptor that this identity has seen, unless it has expired.
   virtual std::optional<Fetched> cached() = 0;
@@ -131,6 +133,9 @@ class Visit {
   int setbacks_ = 0;
   int rounds_ = 0;
   bool rendezvous_failed_ = false;
+  // An attempt failed while the network was strained, when a host too is slow to mend its points.
+  bool strained_ = false;
+  Time launched_;
   // How long the service's side last asked for.
   std::optional<Duration> busy_;
 

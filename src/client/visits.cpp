@@ -40,6 +40,7 @@ class Visits::Port final : public VisitPort {
   std::string trouble() override { return visits_.trouble(); }
   Duration patience(double round_trips) override { return visits_.origin_.patience(round_trips); }
   bool may_hedge() override { return visits_.origin_.may_hedge(colour()); }
+  bool strained() override { return visits_.origin_.strained(colour()); }
   bool overloaded() override { return visits_.origin_.overloaded(colour()); }
 
   // The newest goes first, so that in an overload those that are served have not waited.

@@ -69,6 +69,7 @@ class MockNetwork {
   LookupResult::Outcome absence = LookupResult::Outcome::kNotFound;
   bool ready = true;
   bool overloaded = false;
+  bool strained = false;
   bool has_capacity = true;
   bool hedging = true;
   bool crowded = false;
@@ -142,6 +143,7 @@ class MockNetwork {
       return scaled(kLink, network_.slack * round_trips);
     }
     bool overloaded() override { return network_.overloaded; }
+    bool strained() override { return network_.strained; }
     bool may_hedge() override { return network_.hedging; }
     std::optional<Fetched> cached() override { return network_.cached; }
 

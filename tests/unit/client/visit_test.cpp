@@ -141,6 +141,15 @@ TEST_F(VisitTest, ADeadServiceIsOffline) {
   EXPECT_EQ(took, Visit::kOfflineAfter);
 }
 
+TEST_F(VisitTest, InAStrainedNetworkItWaitsLongerForAHostAndAsksLessOften) {
+  strained = true;
+  always(Fate::kGone);
+  after(15s, [this] { always(Fate::kMeets); });
+  run();
+  EXPECT_TRUE(met());
+  EXPECT_LT(points_tried.size(), 15U);
+}
+
 TEST_F(VisitTest, ALongDeadServiceIsOfflineOnceEveryPointHasSaidSo) {
   always(Fate::kLongGone);
   run();

@@ -90,7 +90,7 @@ TEST_F(WaitingRoomTest, AnOverloadIsRefusedAtFirstHopsAndEachIsTold) {
   EXPECT_EQ(relay_.links.held_bytes(), 0);
 }
 
-TEST_F(WaitingRoomTest, AQueueIntoTheNetworkTurnsAwayMostFirstHopsAndNoOthers) {
+TEST_F(WaitingRoomTest, AQueueIntoTheNetworkTurnsAwayFirstHopsFirstAndLastHopsNever) {
   const auto offer = [&](Duration lag, std::uint8_t position) {
     lag_ = lag;
     order_.clear();
@@ -101,13 +101,14 @@ TEST_F(WaitingRoomTest, AQueueIntoTheNetworkTurnsAwayMostFirstHopsAndNoOthers) {
     return admitted(1);
   };
   EXPECT_EQ(offer(40ms, 0), 400);
-  EXPECT_EQ(offer(5s, 1), 400);
+  EXPECT_EQ(offer(200ms, 1), 400);
   EXPECT_EQ(offer(5s, 3), 400);
   const std::size_t some = offer(100ms, 0);
   const std::size_t few = offer(5s, 0);
   EXPECT_TRUE(some > 160 && some < 290) << some;
   EXPECT_TRUE(few > 10 && few < 100) << few;
   EXPECT_EQ(room_.refused(), 800 - some - few);
+  EXPECT_LT(offer(800ms, 2), 100);
 }
 
 TEST_F(WaitingRoomTest, ALinkThatWaitsForBandwidthHasItsNewCircuitsRefusedAndOthersDoNot) {
