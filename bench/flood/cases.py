@@ -224,6 +224,7 @@ def _total(ledgers: Sequence[Result], killed: str | None) -> Result:
         "repeated": sum((Counter(ledger["repeated"]) for ledger in ledgers), Counter[str]()),
         "effort": max(ledger["highest_effort"] for ledger in ledgers),
         "longest_s": max(ledger["wait_s"]["max"] for ledger in ledgers),
+        "longest_from_point_s": max(ledger["longest_from_point_s"] for ledger in ledgers),
     }
 
 

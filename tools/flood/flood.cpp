@@ -133,8 +133,8 @@ void Flood::introduce(Shot& shot) {
                                                                      .port = options_.port,
                                                                      .rendezvous_first = true});
   Introducer& introducer = *shot.introducer;
-  introducer.on_waiting = [&shot](bool /*crowded*/) {
-    shot.reached_point = true;
+  introducer.on_waiting = [this, &shot](bool /*crowded*/) {
+    shot.reached_point = loop_.now();
     shot.target->failures = 0;
   };
   introducer.on_resent = [this, &shot] { leave(shot); };
@@ -163,9 +163,10 @@ void Flood::fail(Shot& shot, Attempt::Setback setback) {
 
 void Flood::repeat_or_finish(Shot& shot, Outcome outcome) {
   if (!shot.sent || shot.repeats == kMostRepeats) return finish(shot, outcome);
+  if (shot.reached_point) ledger_.time_from_point(outcome, loop_.now() - *shot.reached_point);
   ledger_.repeat(outcome, to_hex(shot.target->point.relay.bytes));
   shot.effort = 0;
-  shot.reached_point = false;
+  shot.reached_point.reset();
   shot.limit.start(doubled(kRepeatPause, shot.repeats++, kRest), [this, &shot] {
     shot.target = next_target();
     introduce(shot);
@@ -178,7 +179,7 @@ void Flood::leave(Shot& shot) {
   stop_preparing(shot);
   shot.sent = loop_.now();
   shot.repeats = 0;
-  shot.reached_point = false;
+  shot.reached_point.reset();
   shot.limit.start(kGiveUpAfter, [this, &shot] { finish(shot, Outcome::kSilent); });
   ledger_.open(shot.effort);
 }
@@ -189,7 +190,7 @@ void Flood::stop_preparing(Shot& shot) {
 
 void Flood::settle(Shot& shot, Outcome outcome) {
   shot.limit.stop();
-  if (outcome == Outcome::kSilent && shot.reached_point) ledger_.count_silent_at_point();
+  if (shot.reached_point) ledger_.time_from_point(outcome, loop_.now() - *shot.reached_point);
   ledger_.close(outcome, shot.effort > 0, loop_.now() - *std::exchange(shot.sent, std::nullopt));
 }
 

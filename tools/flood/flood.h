@@ -63,7 +63,8 @@ class Flood {
     std::optional<Time> sent;
     int repeats = 0;
     bool preparing = false;
-    bool reached_point = false;
+    // When the point said that it held this try.
+    std::optional<Time> reached_point;
     Timer limit;
   };
 

@@ -23,6 +23,11 @@ void Ledger::close(Outcome outcome, bool paid, Duration wait) {
   longest_ = std::max(longest_, wait);
 }
 
+void Ledger::time_from_point(Outcome outcome, Duration wait) {
+  if (outcome == Outcome::kSilent) ++silent_at_point_;
+  longest_from_point_ = std::max(longest_from_point_, wait);
+}
+
 bool Ledger::balanced() const {
   return sent_ > 0 && sent_ == count(Outcome::kServed) + count(Outcome::kBusy) && surplus_ == 0 &&
          longest_ <= kLongestWait;
@@ -45,6 +50,7 @@ Json Ledger::summary() const {
                        count(Outcome::kRendezvousLost)},
           {"silent", count(Outcome::kSilent)},
           {"silent_at_point", silent_at_point_},
+          {"longest_from_point_s", in_seconds(longest_from_point_)},
           {"repeated",
            {{"gone", repeats(Outcome::kGone)},
             {"refused", repeats(Outcome::kRefused)},

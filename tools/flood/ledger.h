@@ -40,8 +40,8 @@ class Ledger {
   void close(Outcome outcome, bool paid, Duration wait);
   // A reply to an introduction that already had its outcome.
   void count_surplus() { ++surplus_; }
-  // A silent one that the point had said it held. The others were still on their way there.
-  void count_silent_at_point() { ++silent_at_point_; }
+  // A try has ended, that long after the point said that it held it.
+  void time_from_point(Outcome outcome, Duration wait);
 
   std::uint64_t outstanding() const { return sent_ - waits_.size(); }
   // Every one was served or told busy, once and within kLongestWait.
@@ -63,6 +63,7 @@ class Ledger {
   std::map<std::string, std::uint64_t> repeats_by_point_;
   std::vector<Duration> waits_;
   Duration longest_{};
+  Duration longest_from_point_{};
 };
 
 }  // namespace lh::flood
