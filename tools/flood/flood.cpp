@@ -162,7 +162,10 @@ void Flood::fail(Shot& shot, Attempt::Setback setback) {
 }
 
 void Flood::repeat_or_finish(Shot& shot, Outcome outcome) {
-  if (!shot.sent || shot.repeats == kMostRepeats) return finish(shot, outcome);
+  if (!shot.sent || shot.repeats == kMostRepeats ||
+      loop_.now() - *shot.sent >= Ledger::kLongestWait) {
+    return finish(shot, outcome);
+  }
   if (shot.reached_point) ledger_.time_from_point(outcome, loop_.now() - *shot.reached_point);
   ledger_.repeat(outcome, to_hex(shot.target->point.relay.bytes));
   shot.effort = 0;
@@ -170,8 +173,7 @@ void Flood::repeat_or_finish(Shot& shot, Outcome outcome) {
   shot.limit.start(doubled(kRepeatPause, shot.repeats++, kRest), [this, &shot] {
     shot.target = next_target();
     introduce(shot);
-    shot.limit.start_at(*shot.sent + kGiveUpAfter,
-                        [this, &shot] { finish(shot, Outcome::kSilent); });
+    shot.limit.start(kGiveUpAfter, [this, &shot] { finish(shot, Outcome::kSilent); });
   });
 }
 
