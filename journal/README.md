@@ -23,6 +23,7 @@ and what went wrong. Today's figures are under `docs/`.
 | [flow-control](flow-control.md) | Credit on each hop, against one window from end to end |
 | [paths-and-guards](paths-and-guards.md) | Guards, vanguards and colours |
 | [quick-paths](quick-paths.md) | Choosing quick paths on uneven links, and the price |
+| [congestion](congestion.md) | Why a network with full links collapsed, and what keeps it up |
 | [silent-relays](silent-relays.md) | Noticing a relay that has gone silent |
 
 ## The roster and the directory

@@ -175,7 +175,7 @@ Our reading, from the counters and the code, is that three rules then feed each 
 - The next circuit towards that peer dials again at once. TCP backs off for each connection, but a relay
   has 3,000 of them, each nearly idle, so nothing limits their sum.
 
-None of this is mended. What we would try, in order:
+That reading was half right: [congestion](congestion.md) has what it took. These were our ideas at the time:
 
 | Idea | Its risk |
 |---|---|
@@ -183,8 +183,6 @@ None of this is mended. What we would try, in order:
 | Back off between dials to one peer, and cap a relay's dials in progress | A relay that is back stays unused for longer |
 | Refuse new circuits while that delay is high, as for a late loop | Others can raise the delay, and so cause refusals |
 | Shrink the surge itself, which is hedges, new guards' links and repairs | Slower recovery where there is room |
-
-`Links::forget` also walks every link for each one that closes, which matters only in such a storm.
 
 The report hid part of this. It gave a run that never recovered the length of the cut as its recovery
 time, which would have passed with a cut of a minute.
