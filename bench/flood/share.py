@@ -100,7 +100,9 @@ class Share:
             # That is five times the weight of a relay that declares nothing.
             self._daemon("relay", "relay", *listen, "--bandwidth=1GB/s")
         elif self._role == "host":
-            self._processes.start("backend", tool("origin"), "--ports", BACKEND)
+            # Left free, it would be woken on the host's own core.
+            others = _held_to(_cpus()[: -max(run.cores for run in plan.runs)])
+            self._processes.start("backend", *others, tool("origin"), "--ports", BACKEND)
             self._daemon("host", "serve", *flags(port=f"80=127.0.0.1:{BACKEND}"))
             await sleep_until(plan.begin + FOUNDING)
             if not (self._folder / "host.out").read_text():
@@ -110,7 +112,7 @@ class Share:
         return await output_of(self._programs / "tools/crowd", *words, f"--run={self._plan.begin}")
 
     def _daemon(self, name: str, *words: str, cores: int = 0) -> None:
-        held = ["taskset", "-c", ",".join(map(str, _cpus()[-cores:]))] if cores else []
+        held = _held_to(_cpus()[-cores:]) if cores else []
         common = flags(network=self._network, state=self._folder / name)
         self._processes.start(name, *held, self._programs / "lanternhouse", *words, *common)
 
@@ -189,3 +191,7 @@ class Share:
 
 def _cpus() -> list[int]:
     return sorted(os.sched_getaffinity(0))
+
+
+def _held_to(cpus: list[int]) -> list[str]:
+    return ["taskset", "-c", ",".join(map(str, cpus))]
