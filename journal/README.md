@@ -55,6 +55,7 @@ and what went wrong. Today's figures are under `docs/`.
 |---|---|
 | [introduction-points](introduction-points.md) | Keeping and replacing introduction points |
 | [admission](admission.md) | How a host learns what load it can take |
+| [crowds](crowds.md) | What limits the visits that one host can serve |
 | [standby](standby.md) | Two hosts with one key |
 | [running-a-host](running-a-host.md) | Metrics, allowed clients and offline keys |
 

@@ -174,7 +174,7 @@ Now the unpaid are shed early only while more arrive than are accepted.
 A crowd that does *not* fit still bids itself up until enough give up, at 7.5 s. We found no way out
 that keeps the defence: to a point, an honest visitor outbidding another looks just like one outbidding
 a flooder. On one test machine those puzzles also slow the relays, and goodput fell to about half of
-capacity or less ([below](#the-load-was-the-limit)). We had guessed that hedges made the host join twice. They hardly do: in one such run
+capacity or less ([crowds](crowds.md#the-load-was-the-limit)). We had guessed that hedges made the host join twice. They hardly do: in one such run
 it joined 8,606 times for about 8,590 visits served.
 
 ## What was lost when a relay died
@@ -189,88 +189,6 @@ client gave up a rendezvous that the host was already joining. It now waits for 
 
 The tool had a fault too. One broken path made it rest a good point, and with all three resting it
 sent everything to the dead one: 4,623 repeats, and then a burst that took the honest p99 to 2.3 s.
-
-## What limits a crowd
-
-`docs/flood.md` has the runs. A host saturated by whole visits, on the faster of our two processors,
-spends about 630 µs on each:
-
-| | Share |
-|---|---|
-| X25519: nine agreements and five key pairs (see `handshakes.md`) | 60% |
-| The kernel, most of it for the backend's TCP connection | 14% |
-| The C library, nearly all `malloc` | 7% |
-| Our own code and the ciphers, of which nothing reaches 1.5% | 19% |
-
-The same visit took 800 to 1,080 µs while other work filled the machine, since virtual CPUs share cores.
-The goal for one core allows 600.
-
-### Eight agreements at once
-
-A busy host always has several handshakes waiting, and AVX-512's 52-bit multiplier can run eight
-ladders side by side. lib25519 and Intel's crypto_mb are known for it, but we found neither in Debian 12
-or conda-forge. To learn what they would buy we wrote a throwaway ladder, and gathered the steps that one
-turn of the loop asked for. It agreed with libsodium on 16,000 random inputs. Single runs, on a busy
-family 26 machine:
-
-| | libsodium | Eight lanes |
-|---|---|---|
-| Eight agreements, best and mean of 2,000, µs | 296, 402 | 37, 49 |
-| A host's core | 0.97 at 900 visits a second | 0.84 at 1,400 |
-| The ladder's share of the host | 44% | 16%, with the key pairs |
-
-That is the one thing we found that could reach the goal for one core. **We did not keep it, and it is
-in no commit.** Every secret in the network would rest on curve arithmetic that nobody else has
-reviewed, and random tests seldom find a carry that is wrong once in 2^60. It would also do nothing on
-our family 25 machine, which lacks the instructions. Look again when Debian has such a library.
-
-### Four cores
-
-The curve moves to other threads, and all else stays on the loop, which has 250 µs for a visit at 4,000 a
-second. It took 385 µs at 2,200 a second, the most that then passed, and takes about 220 to 240 now near
-4,000. Some of that gain is only the longer turns of a busier loop. We did not time the changes apart.
-
-| Change | The cost that it went after |
-|---|---|
-| The backend is dialled on a thread | `socket` and `connect` were 13% of the loop, since on loopback the caller does both ends' work |
-| A job is one allocation, and finished jobs come back in batches | It was four, one of them freed on another thread, nine times in a visit |
-| Timers are in a heap, not a tree | About 3% of the loop, and an allocation for each |
-| A pool drops at most two slow stems a second | Queueing looks like a slow relay, so loaded hosts threw away 2% and 9% of their stems |
-
-What is left is flat: `malloc` 13%, writing to and closing the backend's socket 9%, finding a cell's
-channel 3 to 5%. On one core mimalloc, and glibc with a deeper cache of free blocks, each cut `malloc` from
-5% to about 3%. Debian has no static mimalloc, and glibc takes that setting only from the environment
-(`GLIBC_TUNABLES=glibc.malloc.tcache_count=2000`). With it, one run served 98.8% of 240,000 visits in a
-minute, and we thought that we had found the last few per cent. The next six served 31 to 87%, no better
-than without it. Turning off fast bins gained nothing, and nor did huge pages.
-
-Going much further needs several loops with sessions shared out among them, which we did not build: a
-hello names the session that it resumes only once it is opened, and status, revoking and draining would
-all have to cross threads. The three other threads are 85% busy by then, and the guard's one thread 70%.
-
-### The load was the limit
-
-For a long time four cores could not be judged, because the test network ran out of CPU first.
-
-- It spent 16 ms on a visit, 3.8 of them in the delay proxy and the backend. The proxy now works once a
-  millisecond, which made those about 2.3 and a calm visit 0.05 s slower.
-- A fresh rendezvous was asked for with new SOCKS credentials, which also cost a lookup that the host
-  never sees. `tools/revisit` keeps its descriptor. With fewer and busier clients too, relays and clients
-  fell from 8.7 ms a visit to 4.7.
-- Past capacity, visitors' puzzles filled every idle CPU. Even at the lowest priority that slowed the
-  guard, so the host cut its limit, and more visitors paid. The benchmark now keeps solvers to four CPUs.
-
-| Offered a second, for 20 s | Served in the last 10 s: solvers anywhere | Kept to four CPUs, and with the changes above |
-|---|---|---|
-| 1,667 to one core | 717 | 1,097 |
-| 4,000 to four cores | 241 | 3,708 |
-
-Those are single runs, and the left ones shared their machine with other tenants. The second column is
-kinder than life in one way: real visitors each have a processor, and would bid higher and retry more.
-And 3,708 was a good run: over a whole minute, the rate in the second half was 1,400 to 3,100. A host on a
-network that is really short of CPU still serves far less than it could.
-
-Running light cases side by side, on CPUs of their own, starved them all, and was taken back.
 
 ## The point sets the price
 

@@ -1,7 +1,7 @@
 # Fewer and cheaper key agreements
 
 **Chosen:** a first hop uses Noise NN once the guard has proved itself on that link, agreements use
-libsodium's public call, and the group stays X25519. A host does nine agreements in place of ten. That is a
+libsodium's public call (or, [later](crowds.md#the-last-few-per-cent), OpenSSL's where that is quicker), and the group stays X25519. A host does nine agreements in place of ten. That is a
 few percent of its CPU, and far from the goal. We found nothing more that was safe.
 
 ## The problem
@@ -129,7 +129,7 @@ We weighed these and built none:
 | Relays sign batches of one-time keys | Up to 68 µs | A signature costs more than `es` unless the origin remembers it. A relay could then give out marked batches, and time who knows them. |
 | One key pair for two hops | 17 µs | For hops 2 and 3, the vanguard and the last hop would see the same key. For 0 and 1 it links nothing, but Noise forbids it and its proofs assume otherwise. |
 | One combined agreement, as in HMQV | At most a quarter | It is not Noise, and needs point arithmetic that is slower in these libraries than their X25519 |
-| Several agreements at once in vector registers | Most of the curve, with AVX-512 | Debian 12 has no such library, and we [did not keep our own](admission.md#eight-agreements-at-once) |
+| Several agreements at once in vector registers | Most of the curve, with AVX-512 | Debian 12 has no such library, and we [did not keep our own](crowds.md#eight-agreements-at-once) |
 | Key pairs made ahead | Nothing, on a full core | About eight are on a cold visit's path, which is 0.14 ms of 940 |
 | A quicker key schedule | Under 3% | In the profile SHA-256 is 1.1%, and expanding AES keys 1.5% |
 | A visit asks one directory, and others only if need be | Nothing; 0.35 ms of all nodes' curve work | "Not found" would take twice as long, and one frozen directory would delay a fifth of a service's cold visits |
