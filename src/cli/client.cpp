@@ -10,6 +10,7 @@ namespace lh {
 namespace {
 
 constexpr std::string_view kOff = "off";
+constexpr std::size_t kLargeRoster = 200;
 
 std::optional<Endpoint> listening_at(const Setting& setting) {
   if (setting.word() == kOff) return std::nullopt;
@@ -29,7 +30,9 @@ int run_client(const Arguments& arguments) {
   answer_checks(daemon.control(), client);
   answer_doors(daemon.control(), daemon.loop(), client);
   // Each new state of a large roster takes megabytes for a moment, which the allocator would keep.
-  const auto trimming = client.roster().subscribe([&daemon] { daemon.trim(); });
+  const auto trimming = client.roster().subscribe([&] {
+    if (client.roster()->relays().size() >= kLargeRoster) daemon.trim();
+  });
   return daemon.run([&] { return client.status(); });
 }
 
