@@ -15,6 +15,8 @@ constexpr Duration kOfflinePause = 2s;
 // strained.
 constexpr Duration kStrainPause = 20s;
 constexpr int kMostPutOff = 8;
+// A slow line is strained for good, and must still be rid of a relay that will not have it.
+constexpr Duration kLongestExcuse = 10min;
 constexpr Duration kUsualDial = 1s;
 // Its own, and one to each directory for the descriptor that lists it.
 constexpr std::size_t kCircuitsForNewPoint = 6;
@@ -106,8 +108,11 @@ void Point::hear(ByteSpan message) {
 }
 
 void Point::lose() {
-  if (registered() && context_.scheduler.now() - registered_at_ >= kSteady) strikes_ = 0;
-  const bool excused = !registered() && context_.network.strained();
+  const Time now = context_.scheduler.now();
+  if (registered() && now - registered_at_ >= kSteady) strikes_ = 0;
+  if (registered()) excused_until_ = Time::max();
+  const bool excused = !registered() && context_.network.strained() && now < excused_until_;
+  if (excused) excused_until_ = std::min(excused_until_, now + kLongestExcuse);
   if (context_.network.online() && !excused) {
     // One that has never worked is not worth a second try while there are others.
     strikes_ += registered() ? 1 : (ever_registered_ ? 2 : kFailing);

@@ -73,6 +73,7 @@ class Point {
   Turn turn_ = Turn::kNone;
   Time dialled_at_{};
   Time registered_at_{};
+  Time excused_until_ = Time::max();
   int put_off_ = 0;
   int strikes_ = 0;
   Timer timer_;

@@ -111,6 +111,19 @@ TEST_F(PointSetTest, InAStrainedNetworkAFailedDialCostsNoPointAndNoDescriptor) {
   EXPECT_EQ(service_.revisions, 1U);
 }
 
+TEST_F(PointSetTest, StrainThatNeverEndsDoesNotExcuseAPointForEver) {
+  world_.clock.advance(1min);
+  world_.host_strained = true;
+  const NodeId victim = first_relay();
+  world_.dead.insert(victim);
+  world_.cut(victim);
+  world_.clock.advance(9min);
+  EXPECT_EQ(first_relay(), victim);
+  world_.clock.advance(6min);
+  EXPECT_NE(first_relay(), victim);
+  EXPECT_EQ(working(), 3U);
+}
+
 TEST_F(PointSetTest, ANewPointThatNobodyWaitsForIsPutOffByStrainButNotForEver) {
   world_.clock.advance(1min);
   world_.host_strained = true;
