@@ -227,3 +227,53 @@ core. A counter planted in `HopHandshake::begin` then failed that run at the fir
 
 The store's tests print 18 crashes, each in the child that reads a file damaged on purpose. LMDB and the
 cryptographic libraries are not instrumented.
+
+# A fourth reading, of congestion, twins and forgotten hellos
+
+Also model-written, by a model that wrote none of the code. It read the changes to `src` from f46f1bc to
+5977d47 against the protocol pages and the threat model, in under half an hour. Only the first fault was
+reproduced. The rest is from reading alone.
+
+## Faults found
+
+**Strain excused a point for ever.** A host whose first hops are all 60 ms late is always strained. It then
+dialled a relay that was listed as up, but would not have it, every second or two until the point's term ended,
+and never replaced it. The excuse now ends after 10 minutes, which is far longer than any recovery in
+[the rehearsals](congestion.md). See `StrainThatNeverEndsDoesNotExcuseAPointForEver`.
+
+**The pace is a road between the colours.** The third reading let it stay shared, since it acts only on circuits
+that are being built anyway. But a guard can have one built whenever it likes, by closing the stems. It answers
+2 s late, which sets the lag, and later sees from when it is pinged whether the other guard has answered a first hop
+since. A visitor sees the same lag in how soon a stalled join is tried again. The learned means already allowed both,
+a twenty-fourth at a time; the lag takes one sample. **This is not fixed**, and the threat model now says it. The cure
+is a `Pace` for each colour, which changes every time-out and so needs the fault and congestion runs again.
+
+| Smaller | Now |
+|---|---|
+| A visitor can find the moment at which a host starts to refuse an old period, and so read its network time. The wall clock plays no part in it. | In the threat model |
+| A hello tells the service which period's descriptor was used | In the threat model |
+| The introduction page had the old fields of `Introductions` and the old rule for gone | Corrected |
+
+## Looked at, with nothing found
+
+- **`GuardWatch`'s references.** A guard has at most one probe under way, and its entry is erased only by that probe's
+  answer or when none is under way. `on_changed` is deferred. An overdue guard either answers or loses its link.
+- **Pools that wait.** Each of the three timers that lower a pool's need refills it when it fires, and a visit stops it.
+- **Replays.** The period is inside the sealed hello. A hello is forgotten only with a period that is refused from then on,
+  and network time cannot jump ahead without a signed entry, so a wrong wall clock cannot make a host say gone.
+- **The refusal notice** does what a cell of zeros and an end did, and is charged to the same window. The channel is
+  looked up again after its owner has run.
+- **A point's clock** wraps after 49 days, and a registration lasts a day. What a point claims is clamped, and can only
+  make its own introductions busy.
+- **Twins.** Only a seat adds one, a third is ignored, and a seat with two confirms neither.
+- **Dismissed sessions** are bounded for each service, and one that opens a stream leaves that list.
+
+## Tests and checkers that changed
+
+| | As strict? |
+|---|---|
+| A host that speaks but does not answer: gone at 6 s became busy at 5 s | The rule changed. Gone is still tested for a host that falls silent, and the loss of its registration for one that never answers. |
+| `nearly_full` left the test of `ReplayMemory` | Yes: the same assertion is in that of `HelloMemory` |
+| The flood tool gives each repeated try its own 12 s | Yes for the verdict, which still needs every outcome within 10 s of the first try. A late one can now be counted as served or busy, where it was silent. |
+| It counts a sealed refusal for busy as busy | It is an explicit busy reply. A join that runs out of time at a crowded host now ends so, where it used to be sent again. |
+| It starts 4 in a turn, and not 256 | Yes: the verdict still needs 97% of the flood to be sent |
