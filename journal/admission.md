@@ -142,8 +142,69 @@ doubled the credit to 2,048. Only the point can see that delay, so two things ch
 
 Gone fell from 2,025 and 8,085, in two runs just before, to none in the next runs. Honest visits
 behind such a guard then had a p95 of 3.5 to 7.5 s, and far worse in one run on a starved machine. Later
-runs, in `docs/flood.md`, are mostly better, and we do not know which change did it. One of them failed. The limit still swings,
+runs were mostly better, but one in three still failed ([below](#where-silent-introductions-died)). The limit still swings,
 between about 30 and 120.
+
+## Where silent introductions died
+
+Three kinds of run broke the accounting: one `slow-guard` in three, anything starved of CPU, and crowds past the
+test machine's capacity. We made the first fail every time by holding relays to 2 or 2.5 MB/s, and the second by
+putting the network on two CPUs. Then we logged why each point gave a host up, and the stage of each late introduction.
+
+We had guessed at a heartbeat or a ping stuck behind data. No link was lost to silence, and the points had heard from
+the host 0.0 to 0.2 s before nearly every time that they gave it up.
+
+| Cause | How it showed | Now |
+|---|---|---|
+| One introduction reaching 6 s ended the whole registration | Hundreds told gone at once. The host took 1.2 to 6.6 s to register again, and then replaced the point for dropping it | That one is told busy, at 5 s |
+| Quiet channels took turns cell by cell | Behind a crowd of one-cell handshakes, a point's circuit moved one cell for each pass. Answers took 5 s while stems looked healthy | A channel whose cells are late keeps its turn |
+| Under a bandwidth limit bulk got an eighth of an eighth | Found by reading. In the test for it, 1 cell in 190 | It goes first in its share |
+| A relay at its limit went on taking circuits | Most of the silent had no circuit to the point after 12 s | It refuses by the wait on that link |
+| A refusal cost a whole cell, which as a channel's last went ahead of all others | See the next table | It is a notice of 8 bytes |
+| A join had 8 s, however long the introduction had waited | Accepted, and then nothing in 12 s | 7 s from the point, and then a sealed busy |
+| The load tool began 256 introductions in each turn of its loop | Starved, its turns were long, and each handshake waited for one | Four. It falls behind, and the benchmark says so |
+| The tool's 12 s ran on through repeats | One that had been given errors for 11 s was "silent" a second later | Each try has 12 s. The 10 s for balance still count from the first |
+
+Reading found three more ways to call a live host gone, and each has a test: a stall of the point itself, a puzzle checker that
+gets no CPU, and a host that is silent only because nothing has reached it.
+
+Single runs, of about 28,000 introductions at 2 MB/s:
+
+| | Silent | Tries told gone |
+|---|---|---|
+| Before | 5,664 | 1,701 |
+| All but the cheap refusal (6 CPUs; 11 CPUs) | 2,367; 7,607 | 0; 0 |
+| All of it (a trial build; the final one) | 3; 28 | 0; 0 |
+
+So refusing did not help until it was cheap. Origins ask again after a refusal, and each refusal took the place of a reply.
+
+On three CPUs, 2,693 of 13,352 were silent before, and none in four runs after. But the tool then sent only 8,000 to 9,000, so
+much of that gain is the tool's own queue going. Harder runs still had silence at 12 s: 22 of 4,756 on two CPUs, 54 of 16,816
+with a flood of 4,000 a second, and 862 of 13,053 and 2,877 of 8,665 with relays both starved and held to 3.3 MB/s. To tell late from lost we let it wait 60 s, with a flood of 4,000 a second: in two runs all
+27,873 were answered, the last after 23 s, and none more than 8.9 s after reaching its point. On two CPUs, 10 of 11,711 were not,
+and 4 got both busy and a greeting.
+
+**Why the host learns ages.** If the point says busy for a hello that the host then joins, there are two replies. The
+host must know which are too old, and cannot see the queue on the way to it. Clocks need not agree for that: the
+quickest message sets the zero.
+
+**Tried and dropped.**
+
+- Closing the client's circuit when the host is neither just heard nor 3 s silent. It is truthful, but it is no reply, and the
+  random-fault test rightly failed.
+- Empty answers for 7 s after any wait at all. Not run: a host of a thousand services would add 17 cells to each visit, just
+  when links are full. They are earned by introductions.
+- Letting the host's limit grow slowly near its last cut, against the swings. At 3.3 MB/s it served 1,000, 433 and 951
+  honest visits, against 778, 993 and 1,000, on unequal CPUs, and it failed a simulation.
+- Making the tool wait for ready stems, as a client does. Not run: it would have hidden the refusals' cost.
+
+**Crowds.** In starved runs about nine in ten of the visits that had no answer at 9.5 s had not yet reached a point. Nobody can truthfully
+call those busy, and a client keeps them for up to 30 s. Three `four-cores` runs on one machine then left 0, 0 and 3 of 240,000.
+Twice the new build served far fewer than the old in such a run, and we suspected it. Side by side, with CPUs swapped, the old served
+1,563 and 5,970 and the new 6,119 and 1,965: the CPUs decided it.
+
+**Left.** Two `slow-guard` runs in thirteen served only 797 and 705 honest visits, with the accounting whole. We think that the host shared
+its guard with flooders, since tighter limits look the same, but neither run was traced.
 
 ## Signals that come late
 

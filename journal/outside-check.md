@@ -67,7 +67,7 @@ without that line cannot tell, so a look now ends in a reset.
 
 In the saturated run the flood's median wait was 4 to 7.6 s, where it is usually about 0.1 s, and 560
 introductions passed the tool's 12 s. The record cannot say whether the relays or the tool were late, or
-whether a reply ever came. We kept the rule as it is, and wrote the condition into the promise.
+whether a reply ever came. We kept the rule as it is, and [traced it later](admission.md#where-silent-introductions-died).
 
 ## What it does not show
 
