@@ -99,25 +99,28 @@ host first starts, and it has to pin those. The others come later, with five tim
 |---|---|---|---|
 | The first that we got; 20 s runs, with libsodium and then OpenSSL | 30 to over 100 | 1,110, 1,065 | 60%, 64% |
 | The quickest of eight, in the order of the runs | 27 to 36 beforehand | 570, 616, 657 | 100%, 96.8%, 94.6% |
+| The quickest of four, later | 30 to 47 beforehand | 652, 831, 963 | 93.6%, 72.2%, 62.5% |
 
 **We had expected a machine of its own to mean a core of its own, and it does not.** Virtual CPUs share
-cores with other tenants. On 65 machines of one model, the same agreement took 28 to 80 µs. The first machine
-also lost up to half a core to its hypervisor. The second grew slower through 12 minutes with the same
-program: on four cores a visit cost 689, 685 and then 750 µs. A retry costs the host something too, so the later
-figures overstate that a little. We had no hardware to ourselves, so what a real core does is still not measured.
+cores with other tenants. On 65 machines of one model, the same agreement took 28 to 80 µs. The first and third
+machines also lost over half a core to their hypervisors at times. The second grew slower through 12 minutes with the same
+program: on four cores a visit cost 689, 685 and then 750 µs. Retries cost the host something too, and we did
+not time the curve during the runs, so we cannot part the two. We had no hardware to ourselves, so what a real core does is still not measured.
 
 What it did settle:
 
-- The collapse past capacity was the test's. Offered 300,000, four cores served 245,000. On one machine,
+- The collapse past capacity was mostly the test's. Offered 300,000 in one run, four cores served 245,000. On one machine,
   offered 240,000, they had served as few as 98,000. Visitors' puzzles now slow nobody but visitors.
 - The loop is not yet the limit. At 4,000 visits a second it used about 0.65 of a core, as did each other thread.
-- The guard's one thread was the busiest relay, at 0.69 to 0.77 of a core. It would be the next limit.
+- The busiest relay was one of the host's ten, presumably its guard, at 0.69 to 0.77 of a core. It would be the next limit.
 - A cold visit makes no more work for the host, but its one run was the last and slowest, and we cannot say
   how much of its 725 µs was the machine.
 
-Two faults were the rig's. Relays stopped at the end of the last run's load, with visits under way, so a
-20 s run of four cores at 180,000 a minute on the first machine (93.8% served) says little. And the backend was
-free to run on the host's core, of which a saturated host got only 0.95. It is now kept off it.
+One fault was the rig's. Relays stopped at the end of the last run's load, with visits under way, so a
+20 s run of four cores at 180,000 a minute on the first machine (93.8% served) says little.
+
+We guessed at another. A saturated host used only 0.95 of its core, and the backend was free to run there. On the
+third machine it was kept off, and the host still used 0.94 to 0.97. We have not found where the rest goes.
 
 ## The last few per cent
 
