@@ -196,7 +196,9 @@ void Follower::start_over() {
 void Follower::fail() {
   if (!untried_.empty()) return move_on(0s);
   const Duration spread = options_.lazy ? idle_spread(*view_.current()) : 0s;
-  move_on(retry_delay(failures_++, random_, std::max(spread, kLongestRetryDelay)));
+  const Duration least = spread / kFirstPauseInSpread;
+  move_on(std::max(retry_delay(failures_++, random_, std::max(spread, kLongestRetryDelay)),
+                   random_.between(least / 2, least)));
 }
 
 void Follower::move_on(Duration pause) {

@@ -19,6 +19,8 @@ Duration retry_delay(unsigned failures, Random& random, Duration longest = kLong
 // Over how long idle clients spread what they would all do at one moment, such as dialling after an
 // outage. It grows with the network, which has hundreds of them for each relay.
 Duration idle_spread(const Roster& roster);
+// Even the first pause after a failure is this part of it, or the doubling would take minutes.
+constexpr int kFirstPauseInSpread = 8;
 
 // Keeps a RosterView up to date from one source at a time. It moves on from a source that fails,
 // stays silent, sends what does not verify, or has only old entries.

@@ -6,7 +6,7 @@ namespace lh {
 namespace {
 
 constexpr Duration kCalmGap = 400ms;
-constexpr Duration kQuickGap = 80ms;
+constexpr Duration kQuickGap = 160ms;
 // A sample this late is worth following closely.
 constexpr Duration kNoticeable = 30ms;
 constexpr Duration kSampleLife = 10s;

@@ -9,6 +9,9 @@ namespace {
 
 constexpr Duration kDialLimit = 4s;
 constexpr Duration kAcceptLimit = 10s;
+// For a pong. An origin has a standby guard for a quick way out, and too few links to measure lag.
+constexpr Duration kRelaysWait = 2500ms;
+constexpr Duration kOriginsWait = 10s;
 constexpr Duration kLongestSilence = 15s;
 constexpr Duration kSurprise = 200ms;
 constexpr std::uint32_t kLastId = 0xffff'fff0;
@@ -136,11 +139,12 @@ Duration Link::stretched(Duration limit) const {
 void Link::ping() {
   pinged_ = true;
   time_round_trip();
-  silence_.start(stretched(2500ms + 4 * round_trip_), [this] {
-    const auto self = shared_from_this();
-    read();  // It may be this process that was stopped.
-    if (pinged_) close(Cause::kSilent);
-  });
+  silence_.start(stretched((links_.identity_ ? kRelaysWait : kOriginsWait) + 4 * round_trip_),
+                 [this] {
+                   const auto self = shared_from_this();
+                   read();  // It may be this process that was stopped.
+                   if (pinged_) close(Cause::kSilent);
+                 });
 }
 
 void Link::heard() {

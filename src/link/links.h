@@ -47,7 +47,8 @@ class Links {
   // Usable at once. It closes if the peer cannot be reached, or is not who it should be.
   std::unique_ptr<Channel> open(const Peer& peer, Topic topic);
 
-  // Pings a peer, dialling if need be. A peer that stays silent for about 3 s loses its link.
+  // Pings a peer, dialling if need be. A peer that stays silent loses its link: after about 3 s if
+  // this node has an identity, and else 10.
   void probe(const Peer& peer, std::function<void(bool alive)> done);
   // The same on a new connection to the given address, which shows that others can dial it.
   void probe_address(const NodeId& id, const Endpoint& address, std::function<void(bool)> done);

@@ -29,7 +29,7 @@ TEST(Lag, PingsSeldomUnlessTheLastPongWasLate) {
     return pings;
   };
   EXPECT_EQ(pings_in_ten_seconds(1ms), 25);
-  EXPECT_EQ(pings_in_ten_seconds(200ms), 125);
+  EXPECT_EQ(pings_in_ten_seconds(200ms), 63);
 }
 
 }  // namespace
