@@ -91,9 +91,9 @@ void GuardWatch::probe(const NodeId& guard) {
     }
     health.probing = health.overdue = false;
     if (any_overdue(colour)) try_standby(colour);
-    health.pause =
-        std::clamp(2 * health.pause, std::max<Duration>(spread_() / kFirstPauseInSpread, 250ms),
-                   std::max(spread_(), kLongestWantedPause));
+    health.pause = health.pause == 0s
+                       ? std::max<Duration>(spread_() / kFirstPauseInSpread, 250ms)
+                       : std::min(2 * health.pause, std::max(spread_(), kLongestWantedPause));
     // Spread out, or all who lost a guard together would come back to it together.
     health.timer.start(random_.between(health.pause / 2, health.pause),
                        [this, guard] { probe(guard); });

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "base/rate.h"
 #include "base/scheduler.h"
 
@@ -29,7 +31,7 @@ class Pace {
   // of a congested network is that late, and the means take too many handshakes to learn it.
   Duration lag() const { return lag_ > 0s && clock_.now() < lag_until_ ? lag_ : 0s; }
   // After a refusal. In a congested network refusals cost nearly as much as handshakes.
-  Duration extra_pause() const { return 4 * lag(); }
+  Duration extra_pause() const { return std::min<Duration>(16 * lag(), 8s); }
 
  private:
   struct Estimate {

@@ -43,6 +43,7 @@ void Forwarder::extend(ByteSpan message) {
 }
 
 void Forwarder::finish(std::uint8_t tag, std::optional<Bytes> reply) {
+  if (reply && hop_->position() < 2) on_answered(reply->empty());
   const bool joins = std::exchange(for_good_, false) && reply && !reply->empty();
   auto channel = attempts_.extract(tag).mapped().next.take_channel();
   const bool may_wait = reply && !reply->empty() && std::exchange(answered_, true);

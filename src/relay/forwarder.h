@@ -22,6 +22,8 @@ class Forwarder {
   // After either, the owner must destroy this.
   Callback<std::unique_ptr<Bridge>> on_extended;
   Callback<> on_closed;
+  // The next relay has answered for a middle hop: true if it refused.
+  Callback<bool> on_answered;
 
  private:
   struct Attempt {

@@ -65,6 +65,7 @@ void Switchboard::forward(std::unique_ptr<LastHop> hop, const Digest& link) {
   Forwarder& forwarder =
       forwarders_.add(std::make_unique<Forwarder>(loop_, links_, addresses_, std::move(hop)));
   forwarder.on_closed = [this, &forwarder] { forwarders_.remove(forwarder); };
+  forwarder.on_answered = [this](bool refused) { waiting_.note_neighbour(refused); };
   forwarder.on_extended = [this, &forwarder](std::unique_ptr<Bridge> bridge) {
     keep(std::move(bridge));
     forwarders_.remove(forwarder);

@@ -14,9 +14,16 @@ constexpr int kOneAlwaysIn = 8;
 // that.
 enum Lane : std::uint8_t { kLastHops, kMiddleHops, kFromBusyLinks, kFirstHops, kExcess };
 constexpr std::array<std::size_t, 5> kWeights{12, 16, 2, 2, 1};
-// A queue into the network must stay well short of what makes origins hedge and retry. A host's
-// stems are for visits that have come most of the way.
-constexpr std::array<Duration, 4> kMostLag{Duration::max(), 800ms, 1600ms, 160ms};
+// By lane. A host's stems are for visits that have come most of the way.
+constexpr std::array<Duration, 4> kMostLag{Duration::max(), 800ms, 1600ms, 1600ms};
+// When others are full too, queues must stay well short of what makes origins hedge and retry. And
+// the few that pass must be so few that asking again and again does not get everyone in.
+constexpr Duration kMostLagInFullNetwork = 160ms;
+constexpr int kOneInFullNetworkIn = 32;
+// The network is full for a while after this share of about so many answers were refusals.
+constexpr double kFullShare = 0.06;
+constexpr double kAnswersRemembered = 32;
+constexpr Duration kFullFor = 15s;
 
 Duration longest_wait(std::size_t position) {
   return WaitingRoom::kLongestWait.at(std::min(position, WaitingRoom::kLongestWait.size() - 1));
@@ -94,25 +101,35 @@ void WaitingRoom::enter(std::unique_ptr<Channel> channel, bool after_relay) {
   };
 }
 
+void WaitingRoom::note_neighbour(bool refused) {
+  neighbours_refusing_ += ((refused ? 1 : 0) - neighbours_refusing_) / kAnswersRemembered;
+  if (neighbours_refusing_ > kFullShare) network_full_until_ = scheduler_.now() + kFullFor;
+}
+
 // The share grows from a quarter of `for_all` on. A few always pass, since the queue may be of
 // somebody else's making.
-bool WaitingRoom::sheds(Duration queue, Duration for_all) {
+bool WaitingRoom::sheds(Duration queue, Duration for_all, int one_passes_in) {
   const Duration from = for_all / 4;
-  return queue > from && queue > random_.between(from, for_all) && random_.below(kOneAlwaysIn) != 0;
+  return queue > from && queue > random_.between(from, for_all) &&
+         random_.below(one_passes_in) != 0;
 }
 
 // Most of a relay's packets are for circuits that other guards have let in, so it must turn away
 // middle hops too. A last hop has no other relay to go to.
 bool WaitingRoom::congested(std::size_t position, const Channel& channel) {
   const Lane lane = lane_for(position, channel);
-  return lane != kLastHops && sheds(lag_(), kMostLag.at(lane));
+  // A guard's users cannot go round it, and its lag alone may be another program's upload.
+  if (lane == kFirstHops && scheduler_.now() < network_full_until_) {
+    return sheds(lag_(), kMostLagInFullNetwork, kOneInFullNetworkIn);
+  }
+  return lane != kLastHops && sheds(lag_(), kMostLag.at(lane), kOneAlwaysIn);
 }
 
 // The reply would wait for the bandwidth limit, in a queue that nothing else bounds.
 bool WaitingRoom::backed_up(std::size_t position, const Channel& channel) {
   const Duration limit =
       longest_wait(position) * (lane_for(position, channel) == kFromBusyLinks ? 2 : 1);
-  return sheds(channel.link_delay(), limit);
+  return sheds(channel.link_delay(), limit, kOneAlwaysIn);
 }
 
 void WaitingRoom::seat(ByteSpan message, std::unique_ptr<Channel> channel, bool after_relay) {

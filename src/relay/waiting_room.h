@@ -30,11 +30,13 @@ class WaitingRoom {
 
   // Only a listed relay may ask for a position other than 0.
   void enter(std::unique_ptr<Channel> channel, bool after_relay);
+  // Another relay has answered a Create that this one passed on.
+  void note_neighbour(bool refused);
   std::uint64_t refused() const { return refused_; }
 
  private:
   class Guest;
-  bool sheds(Duration queue, Duration for_all);
+  bool sheds(Duration queue, Duration for_all, int one_passes_in);
   bool congested(std::size_t position, const Channel& channel);
   bool backed_up(std::size_t position, const Channel& channel);
   void seat(ByteSpan message, std::unique_ptr<Channel> channel, bool after_relay);
@@ -49,6 +51,8 @@ class WaitingRoom {
   Owned<Conversation> arriving_;
   Owned<Guest> guests_;
   std::uint64_t refused_ = 0;
+  double neighbours_refusing_ = 0;
+  Time network_full_until_;
 };
 
 }  // namespace lh

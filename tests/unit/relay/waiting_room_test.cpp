@@ -91,22 +91,26 @@ TEST_F(WaitingRoomTest, AnOverloadIsRefusedAtFirstHopsAndEachIsTold) {
 }
 
 TEST_F(WaitingRoomTest, AQueueIntoTheNetworkTurnsAwayFirstHopsFirstAndLastHopsNever) {
+  bool network_full = false;
   const auto offer = [&](Duration lag, std::uint8_t position) {
     lag_ = lag;
     order_.clear();
     for (int i = 0; i < 20; ++i) {
+      room_.note_neighbour(network_full);
       call(20, position, 1);
       clock_.run();
     }
     return admitted(1);
   };
+  EXPECT_EQ(offer(400ms, 0), 400);
+  network_full = true;
   EXPECT_EQ(offer(40ms, 0), 400);
   EXPECT_EQ(offer(200ms, 1), 400);
   EXPECT_EQ(offer(5s, 3), 400);
   const std::size_t some = offer(100ms, 0);
   const std::size_t few = offer(5s, 0);
-  EXPECT_TRUE(some > 160 && some < 290) << some;
-  EXPECT_TRUE(few > 10 && few < 100) << few;
+  EXPECT_TRUE(some > 140 && some < 270) << some;
+  EXPECT_TRUE(few > 0 && few < 40) << few;
   EXPECT_EQ(room_.refused(), 800 - some - few);
   EXPECT_LT(offer(800ms, 2), 100);
 }
