@@ -245,8 +245,9 @@ and never replaced it. The excuse now ends after 10 minutes, which is far longer
 that are being built anyway. But a guard can have one built whenever it likes, by closing the stems. It answers
 2 s late, which sets the lag, and later sees from when it is pinged whether the other guard has answered a first hop
 since. A visitor sees the same lag in how soon a stalled join is tried again. The learned means already allowed both,
-a twenty-fourth at a time; the lag takes one sample. **This is not fixed**, and the threat model now says it. The cure
-is a `Pace` for each colour, which changes every time-out and so needs the fault and congestion runs again.
+a twenty-fourth at a time; the lag takes one sample. Now each colour has its own pace, sieve and hedge budget.
+
+The same reading caught a back-off that a waiting visit could undo every 50 ms, in networks of 231 relays or more.
 
 | Smaller | Now |
 |---|---|

@@ -56,8 +56,7 @@ relay that is full of CPU could already be made to refuse them.
 | When a standby guard takes over | When it answers first | A longer fixed wait slows every real failure. The race costs nothing, since the standby had to be dialled anyway. |
 | How long idle clients back off | By the network's size, up to 2 minutes, and a visit ends it | At 10 s, 5,000 clients with six silent guards send thousands of SYNs a second. That matches the 9,600 of the full run. |
 
-Lag is shared between an origin's guards where it stretches patience, as the learned round trips are. Where it stops hedges it
-is kept for each guard. A flood that delays one guard's link by 60 ms can already be seen on the other's.
+At first one lag served both of an origin's guards. A [reading](code-reading.md) showed that a guard could signal with it, so each colour has its own.
 
 ## What it costs
 

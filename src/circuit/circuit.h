@@ -15,7 +15,7 @@ namespace lh {
 
 class Circuit;
 
-// What all of one origin's circuits share. It must outlive them.
+// What an origin's circuits of one colour share. It must outlive them.
 struct CircuitContext {
   Loop& loop;
   Links& links;

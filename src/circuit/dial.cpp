@@ -43,7 +43,7 @@ void Dial::wait(Duration patience) {
     if (circuits_.empty()) return on_failed();
     circuits_.back()->suspect();
     if (attempts_left_ == 0) return wait(deadline_ - origin_.loop().now());
-    origin_.may_hedge(colour_) ? attempt() : wait(origin_.patience(4));
+    origin_.may_hedge(colour_) ? attempt() : wait(origin_.patience(colour_, 4));
   });
 }
 

@@ -32,7 +32,7 @@ Origin::Origin(Loop& loop, Options options)
       workers_(loop, options_.threads, Workers::Use::kWhenBusy),
       roster_(loop, options_.network, options_.state, options_.chain, options_.clock_skew),
       guards_(loop, random_, links_, roster_, pins_, [this] { return spread(); }),
-      context_{loop, links_, workers_} {
+      contexts_{{{loop, links_, workers_}, {loop, links_, workers_}}} {
   if (!options_.state.empty()) saved_pins_ = wire::restore<Pins>(pins_file());
   pins_ = saved_pins_.value_or(Pins{});
   const bool host = options_.kind == Kind::kHost;
@@ -43,11 +43,14 @@ Origin::Origin(Loop& loop, Options options)
     stems_.back().on_restock = [&pool = rendezvous_.back()] { pool.restock(); };
     rendezvous_.back().on_restock = [&pool = stems_.back()] { pool.restock(); };
   }
-  context_.on_guard_suspected = [this](const NodeId& guard) { guards_.check(guard); };
-  context_.on_guard_timed = [this](const NodeId& id, Duration elapsed) {
-    if (const RelayInfo* guard = roster_->find(id)) on_guard_timed(guard->colour, elapsed);
-  };
-  context_.on_vanguard_timed = [this](Duration further) { on_vanguard_timed(further); };
+  for (const Colour colour : kColours) {
+    CircuitContext& context = of_colour(contexts_, colour);
+    context.on_guard_suspected = [this](const NodeId& guard) { guards_.check(guard); };
+    context.on_guard_timed = [this, colour](const NodeId& /*guard*/, Duration elapsed) {
+      on_guard_timed(colour, elapsed);
+    };
+    context.on_vanguard_timed = [this](Duration further) { on_vanguard_timed(further); };
+  }
   guards_.on_changed = [this] { loop_.defer(lifetime_.guard([this] { review(); })); };
   follower_.emplace(loop, links_, roster_, random_,
                     Follower::Options{.lazy = !host, .sources = [this] { return guard_peers(); }});
@@ -68,9 +71,8 @@ void Origin::add_pool(std::list<StemPool>& pools, Colour colour, std::size_t lea
           [=, this](const Circuit& circuit) { return is_sound(colour, to_rendezvous, circuit); },
       .is_offline = [this, colour] { return guards_.none_answers(colour); },
       .spread = [this] { return spread(); }};
-  pools.emplace_back(context_, random_, least, std::move(source)).on_works_changed = [this] {
-    loop_.defer(lifetime_.guard([this] { check_ready(); }));
-  };
+  pools.emplace_back(of_colour(contexts_, colour), random_, least, std::move(source))
+      .on_works_changed = [this] { loop_.defer(lifetime_.guard([this] { check_ready(); })); };
 }
 
 // A host must be ready for visitors who cannot tell it that they are waiting.
@@ -81,7 +83,7 @@ Duration Origin::spread() const {
 Stem Origin::build(Colour colour, bool to_rendezvous) {
   const RelayInfo* guard = guards_.current(colour);
   if (guard == nullptr || pins_unsaved_) return {};
-  const Survey& survey = context_.surveys[guard->id];
+  const Survey& survey = of_colour(contexts_, colour).surveys[guard->id];
   const Time now = loop_.now();
   PathPicker picker{*roster_.current(), pins_, random_,
                     [&](const RelayInfo& relay) { return survey.doubted(relay.id, now); }};
@@ -90,7 +92,8 @@ Stem Origin::build(Colour colour, bool to_rendezvous) {
       to_rendezvous ? picker.to_rendezvous(*guard) : picker.stem(*guard, options_.pin_third_hop);
   if (path.empty()) return {};
   ++stems_started_;
-  Stem stem{std::make_unique<Circuit>(context_, peer_of(*guard)), random_.draw<wire::Cookie>()};
+  Stem stem{std::make_unique<Circuit>(of_colour(contexts_, colour), peer_of(*guard)),
+            random_.draw<wire::Cookie>()};
   for (const RelayInfo* hop : path) {
     stem.circuit->extend(hop->id, hop->handshake_key,
                          to_rendezvous && hop == path.back()
@@ -129,8 +132,10 @@ void Origin::review() {
   for (auto* pools : {&stems_, &rendezvous_}) {
     for (StemPool& pool : *pools) pool.review();
   }
-  for (Circuit* circuit : context_.followers) {
-    if (guards_.stood_in_for(circuit->path()[0])) circuit->abandon();
+  for (const CircuitContext& context : contexts_) {
+    for (Circuit* circuit : context.followers) {
+      if (guards_.stood_in_for(circuit->path()[0])) circuit->abandon();
+    }
   }
   check_ready();
 }
@@ -153,7 +158,9 @@ void Origin::tick() {
   const bool slept = last_tick_ && now > *last_tick_ + kSleep;
   last_tick_ = now;
   tick_.start(kTick, [this] { tick(); });
-  for (auto& [guard, survey] : context_.surveys) survey.forget_old(now);
+  for (CircuitContext& context : contexts_) {
+    for (auto& [guard, survey] : context.surveys) survey.forget_old(now);
+  }
   if (!slept) return;
   for (auto* pools : {&stems_, &rendezvous_}) {
     for (StemPool& pool : *pools) pool.review(true);
@@ -174,7 +181,8 @@ void Origin::check_quiet_guards(Colour colour, Duration quiet) {
   std::set<NodeId> watched;
   if (const RelayInfo* guard = guards_.current(colour)) watched.insert(guard->id);
   // A standby keeps the points that it took on, even after the first guard is back.
-  for (const Circuit* circuit : context_.followers) watched.insert(circuit->path()[0]);
+  for (const Circuit* circuit : of_colour(contexts_, colour).followers)
+    watched.insert(circuit->path()[0]);
   for (const NodeId& guard : watched) {
     if (pins_.guards_of(colour).contains(guard) &&
         links_.quiet_for(guard).value_or(Duration::max()) > quiet) {
@@ -211,15 +219,16 @@ std::optional<std::string> Origin::trouble() const {
 }
 
 Json Origin::status() const {
+  const auto& [amber, blue] = contexts_;
   Json status{{"roster_height", roster_->height()},
               {"relays", roster_->count(Purpose::kMiddle)},
-              {"link_round_trip_s", in_seconds(context_.pace.usual(4)) / 4},
+              {"link_round_trip_s", in_seconds(amber.pace.usual(4) + blue.pace.usual(4)) / 8},
               {"circuits", links_.channel_count()},
               {"stems",
                {{"started", stems_started_},
-                {"kept", context_.sieve.kept()},
-                {"dropped", context_.sieve.dropped()}}},
-              {"hedges", context_.hedges.spent()}};
+                {"kept", amber.sieve.kept() + blue.sieve.kept()},
+                {"dropped", amber.sieve.dropped() + blue.sieve.dropped()}}},
+              {"hedges", amber.hedges.spent() + blue.hedges.spent()}};
   for (const Colour colour : kColours) {
     status["ready_stems"][std::string(name_of(colour))] = ready_stems(colour);
   }
@@ -231,7 +240,7 @@ std::unique_ptr<Circuit> Origin::stem(Colour colour, const NodeId& unwanted_end)
   of_colour(heartbeats_, colour).last_taken = loop_.now();
   if (guards_.none_answers(colour)) guards_.hurry(colour);
   Stem taken = of_colour(stems_, colour).take(unwanted_end);
-  if (!taken.circuit) return Circuit::failed(context_);
+  if (!taken.circuit) return Circuit::failed(of_colour(contexts_, colour));
   taken.circuit->follow_guard();
   return std::move(taken.circuit);
 }
@@ -240,7 +249,7 @@ std::unique_ptr<Circuit> Origin::connect(Colour colour, const NodeId& last, wire
   const RelayInfo* relay = roster_->find(last);
   if (relay == nullptr) {
     refresh_roster();
-    return Circuit::failed(context_);
+    return Circuit::failed(of_colour(contexts_, colour));
   }
   // These wait in silence, so one frozen vanguard must not take all of a service's points.
   const bool to_point =
@@ -263,11 +272,12 @@ Origin::Rendezvous Origin::rendezvous(Colour colour) {
 
 bool Origin::strained(Colour colour) const {
   const RelayInfo* guard = guards_.current(colour);
-  return guard != nullptr && context_.strain.behind(guard->id, loop_.now());
+  return guard != nullptr && of_colour(contexts_, colour).strain.behind(guard->id, loop_.now());
 }
 
 bool Origin::may_hedge(Colour colour) {
-  return !guards_.none_answers(colour) && !strained(colour) && context_.hedges.spend(loop_.now());
+  return !guards_.none_answers(colour) && !strained(colour) &&
+         of_colour(contexts_, colour).hedges.spend(loop_.now());
 }
 
 // A stem for the lookup, one for the introduction, and a rendezvous.

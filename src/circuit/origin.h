@@ -71,8 +71,10 @@ class Origin {
   std::unique_ptr<Courier> courier(Colour colour);
 
   // How long this node should wait, before hedging, for a step that takes `round_trips` link round
-  // trips. It is learned from the node's own circuits.
-  Duration patience(double round_trips) const { return context_.pace.patience(round_trips); }
+  // trips. It is learned from the node's own circuits of that colour.
+  Duration patience(Colour colour, double round_trips) const {
+    return of_colour(contexts_, colour).pace.patience(round_trips);
+  }
   // See Strain.
   bool strained(Colour colour) const;
   // Whether a hedge may start now. Hedges are capped, and back off under overload.
@@ -114,7 +116,8 @@ class Origin {
   std::optional<Pins> saved_pins_;
   bool pins_unsaved_ = false;
   GuardWatch guards_;
-  CircuitContext context_;
+  // One for each colour, so that nothing which one guard does changes what the other sees.
+  std::array<CircuitContext, 2> contexts_;
   std::list<StemPool> stems_;
   std::list<StemPool> rendezvous_;
   std::optional<Follower> follower_;

@@ -123,7 +123,7 @@ void StemCourier::hedge() {
   if (questions_.empty() || routes_.empty() || routes_tried_ >= kMostRoutes) return;
   routes_.front().stem->suspect();
   if (origin_.may_hedge(colour_)) return add_route();
-  hedge_.start(origin_.patience(4), [this] { hedge(); });
+  hedge_.start(origin_.patience(colour_, 4), [this] { hedge(); });
 }
 
 void StemCourier::finish(std::uint64_t question, std::optional<Bytes> answer) {

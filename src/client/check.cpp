@@ -11,14 +11,14 @@ Check::Check(Visits& visits, const ServiceKey& service, std::optional<std::uint1
     : visits_(visits), started_(visits.origin().loop().now()), deadline_(visits.origin().loop()) {
   visit_ = visits.start({{visits.origin().random().draw<Digest>(), service}, port.value_or(0)});
   visit_->on_failed = [this](const Failure& failure) { finish(failure); };
-  visit_->on_met = [this, port](Meeting& meeting) {
-    if (port) return connect(meeting, *port);
+  visit_->on_met = [this, service, port](Meeting& meeting) {
+    if (port) return connect(service, meeting, *port);
     finish(std::nullopt);
   };
 }
 
-void Check::connect(Meeting& meeting, std::uint16_t port) {
-  tunnel_ = visits_.open_session(meeting);
+void Check::connect(const ServiceKey& service, Meeting& meeting, std::uint16_t port) {
+  tunnel_ = visits_.open_session(service, meeting);
   deadline_.start(kLongestConnect, [this] { finish(Failure{Fault::kTimeout, visits_.trouble()}); });
   tunnel_->open(port, {}, [this](OpenOutcome outcome) {
     if (outcome == OpenOutcome::kRefused) return finish(Failure{Fault::kRefused});

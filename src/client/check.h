@@ -26,7 +26,7 @@ class Check {
   Callback<const Report&> on_done;
 
  private:
-  void connect(Meeting& meeting, std::uint16_t port);
+  void connect(const ServiceKey& service, Meeting& meeting, std::uint16_t port);
   void finish(const std::optional<Failure>& failure);
 
   Visits& visits_;

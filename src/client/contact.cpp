@@ -59,7 +59,7 @@ void Contact::attach(Call& call, std::unique_ptr<Pipe> pipe, ByteSpan to_socket,
 void Contact::met(Meeting& meeting) {
   const bool closed = meeting.established.greeting.verdict == wire::Greeted::kPortClosed;
   const std::uint16_t port = meeting.established.port;
-  tunnel_ = visits_.open_session(meeting);
+  tunnel_ = visits_.open_session(visitor_.service, meeting);
   tunnel_->on_idle = [this] { settle_soon(); };
   tunnel_->on_needs_circuit = [this] { resume(); };
   tunnel_->on_recovered = [this] { stop_resuming(); };

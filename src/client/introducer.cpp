@@ -133,7 +133,8 @@ void Introducer::lose_point() {
 void Introducer::lose_circuit() {
   if (stage_ != Stage::kWaiting || crowded_) return lose_point();
   to_point_.reset();
-  pause_.start(origin_.patience(kPointToGreeting), [this] { fail(Setback::kUnreachable); });
+  pause_.start(origin_.patience(colour_, kPointToGreeting),
+               [this] { fail(Setback::kUnreachable); });
 }
 
 void Introducer::meet(ByteSpan greeting) {
@@ -149,7 +150,7 @@ void Introducer::meet(ByteSpan greeting) {
 Duration Introducer::handicap() const {
   if (!to_point_) return 0s;
   const auto hops = static_cast<double>(to_point_->path().size());
-  return std::max<Duration>(to_point_->patience() - origin_.patience(hops), 0s);
+  return std::max<Duration>(to_point_->patience() - origin_.patience(colour_, hops), 0s);
 }
 
 void Introducer::suspect() {

@@ -38,7 +38,9 @@ class Visits::Port final : public VisitPort {
     return visits_.ready();
   }
   std::string trouble() override { return visits_.trouble(); }
-  Duration patience(double round_trips) override { return visits_.origin_.patience(round_trips); }
+  Duration patience(double round_trips) override {
+    return visits_.origin_.patience(colour(), round_trips);
+  }
   bool may_hedge() override { return visits_.origin_.may_hedge(colour()); }
   bool strained() override { return visits_.origin_.strained(colour()); }
   bool overloaded() override { return visits_.origin_.overloaded(colour()); }
@@ -115,16 +117,16 @@ std::unique_ptr<Visit> Visits::start(const Destination& destination,
       std::make_unique<Port>(*this, destination, resume, std::move(early)));
 }
 
-std::unique_ptr<ClientTunnel> Visits::open_session(Meeting& meeting) {
+std::unique_ptr<ClientTunnel> Visits::open_session(const ServiceKey& service, Meeting& meeting) {
   return std::make_unique<ClientTunnel>(origin_.loop(), budget_, std::move(meeting.circuit),
                                         std::move(meeting.established),
-                                        origin_.patience(kToService));
+                                        origin_.patience(other(colour_of(service)), kToService));
 }
 
 std::unique_ptr<Lookup> Visits::look_up(Lookup::Request request) {
   ++lookups_;
-  request.patience = origin_.patience(kToDirectory);
   const Colour colour = other(colour_of(request.service));
+  request.patience = origin_.patience(colour, kToDirectory);
   request.may_hedge = [this, colour] { return origin_.may_hedge(colour); };
   auto courier = origin_.courier(colour);
   return std::make_unique<Lookup>(origin_.loop(), origin_.random(), rings_, std::move(courier),

@@ -102,11 +102,11 @@ std::optional<Rival> OriginRivals::read(const wire::Descriptor& descriptor) cons
 void OriginRivals::look_up(std::function<void(std::optional<Rival>)> done) {
   const std::vector<Period> periods = origin_.roster().periods();
   if (lookup_ || periods.empty()) return;
-  lookup_ = std::make_unique<Lookup>(origin_.loop(), origin_.random(), rings_,
-                                     origin_.courier(colour_of(identity_.key())),
-                                     Lookup::Request{.service = identity_.key(),
-                                                     .client_key = reader(periods.front()),
-                                                     .patience = origin_.patience(kToDirectory)});
+  lookup_ = std::make_unique<Lookup>(
+      origin_.loop(), origin_.random(), rings_, origin_.courier(colour_of(identity_.key())),
+      Lookup::Request{.service = identity_.key(),
+                      .client_key = reader(periods.front()),
+                      .patience = origin_.patience(colour_of(identity_.key()), kToDirectory)});
   lookup_->on_hint = [done](const Fetched& hint) {
     if (auto rival = rival_in(hint.reading, hint.is_private)) done(std::move(rival));
   };

@@ -1,5 +1,7 @@
 // A host's guard of the other colour may be a visitor's guard too, so it must see nothing of a
 // visit.
+#include <thread>
+
 #include "circuit/origin.h"
 #include "feed/server.h"
 #include "support/test_network.h"
@@ -89,12 +91,24 @@ TEST_F(ColoursTest, AVisitorWhoStallsCostsTheOtherGuardNoStem) {
     visits.push_back(host_->stem(Colour::kAmber));
     visits.back()->carry_payloads();
   }
-  run_for(loop_, 2 * host_->patience(1));
+  run_for(loop_, 2 * host_->patience(Colour::kAmber, 1));
   for (const auto& visit : visits) visit->suspect();
   // Each roster entry makes it review its pools.
   view_.adopt(network_.extend(loop_.wall()));
   ASSERT_TRUE(run_until(loop_, [&] { return host_->roster()->height() == 2; }));
   EXPECT_GE(host_->ready_stems(Colour::kBlue), before);
+}
+
+TEST_F(ColoursTest, AGuardThatAnswersLateMakesOnlyItsOwnColourPatient) {
+  const Duration amber = host_->patience(Colour::kAmber, 8);
+  const Duration blue = host_->patience(Colour::kBlue, 8);
+  // They share a thread, so this holds up every answer to the stems that replace these.
+  for (int i = 0; i < 6; ++i) host_->stem(Colour::kAmber);
+  EXPECT_TRUE(run_until(loop_, [&] {
+    std::this_thread::sleep_for(100ms);
+    return host_->patience(Colour::kAmber, 8) > amber + 400ms;
+  }));
+  EXPECT_EQ(host_->patience(Colour::kBlue, 8), blue);
 }
 
 }  // namespace
