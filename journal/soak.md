@@ -27,25 +27,61 @@ load and the last result.
 
 Each is bounded, but an hour cannot tell a distant bound from none.
 
-## What still rises
-
-A host must remember each hello for as long as it accepts the key, so by design its memory grows for hours.
-Both runs of an hour failed on that. Memory is in MiB, for each ten minutes; the slope is over the last forty.
-
-| Commit | Host | Memory | Bytes a visit | Judged |
-|---|---|---|---|---|
-| b39b20b | Reloads | 4.28, 4.74, 4.96, 4.96, 5.15, 5.31 | 18 | Fails: up 0.33 |
-| b39b20b | Does not | 2.22, 2.57, 2.71, 2.88, 2.98, 3.09 | 18 | Fails: up 0.28 |
-| 8a6881d | Reloads | 4.63, 5.10, 5.08, 5.33, 5.55, 5.65 | 29 | Fails: up 0.41 |
-| 8a6881d | Does not | 2.14, 2.41, 2.51, 2.60, 2.75, 2.85 | 16 | Passes |
-
-So the blocks may have helped one host a little, and the other got worse. With one run of each we cannot say
-whether that is the code, or bursts on a shared machine. A heap profile of the host that reloads is the next step.
+Two runs of an hour then failed on the hosts, which gained 16 to 29 bytes a visit. The one that reloads rose by
+0.33 MiB at b39b20b and 0.41 at 8a6881d, where the limit is 0.25.
 
 A wrong guess: at 40 minutes the first record passed, and we reported no leak. The limit is an amount and the
 thirds grow with the run, so a steady slope passes early and fails later. Read the slope, not the early verdict.
-
 We did not raise the limit to fit the replay memories, since that would hide a real leak of the same size.
+
+## Finding the rest
+
+A preloaded `malloc` wrote each minute's live bytes by call stack, with the allocator's own totals. There was no
+leak, and the reloads had nothing to do with it: that host is also the one with the bulk streams.
+
+| What | How much | Then | Commit |
+|---|---|---|---|
+| Hellos, kept for as long as the key | 14 bytes a visit | Forgotten with their period | f1ef13d |
+| Expanded keys of idle circuits that had carried bulk | 590 KiB in one host | Freed when the session idles: 77 to 150 KiB, for the busy ones | d699cfd |
+| Free heap, which follows the largest burst so far | 0.7 to 1.3 MiB in that host | Trimmed every 20 s | c24439b |
+| The pool of spare cells, which does the same, and pins pages | One relay's gained 213 KiB in 16 minutes | Emptied 5 s after it grows | da9a867 |
+| Kept roster entries, in every daemon | 150 KiB an hour, for over three hours | No more than a snapshot weighs | Just before da9a867 |
+| Sessions of killed clients | 2 KiB each, for 15 minutes | Left: they may resume | |
+
+With all of these, that host had 1.77 MB live at minute 16 and 1.78 at minute 36.
+
+A client was trimmed after each roster entry. Without the pool, it was then at 2.4 or 2.9 MiB about equally often, as
+bursts came and went, and the median of such a record jumps. That trim is for large rosters, and now runs only for them.
+
+## Bounding the replay memory
+
+| Way | Why not |
+|---|---|
+| Retire a key after a few hundred hellos | A descriptor, and six circuits, for every hundred visits or so. Cached descriptors go stale, and the revision tells directories how busy the service is |
+| Retire it by age | The same, and 400,000 idle services would publish for nothing |
+| A time in the hello | It shows the client's clock, or a lag that its guard can cause. While the authorities are down, ends that disagree about the time would fail to meet |
+| A challenge from the point | The point is who replays |
+
+So the hello names its descriptor's period. That tells the service nothing that it could not learn by listing
+other points in each period, and costs no circuit. Safety rests on no clock: a period whose table was dropped is
+refused for good. With the default period a host levels off in 4.5 hours, not in one; the soak's hour is sixty periods.
+
+## The runs
+
+All shared three CPUs with each other and with builds. The host is the one that reloads, in MiB for each ten minutes.
+
+| Code | Minutes | Host | Judged |
+|---|---|---|---|
+| Hellos forgotten, and no more | 29 | 4.44, 4.75, 5.00 | Stopped: still rising |
+| With idle keys and trimming | 39 | | Stopped: a relay had stepped up by 0.44, and a client by 0.45 |
+| The same (44e4862) | 60 | 3.90, 4.30, 4.26, 4.28, 4.32, 4.37 | Passes, but a relay rose by 0.20 and a client by 0.18 |
+| With spare cells and entries | 42 | 3.73, 4.16, 4.17, 4.11 | Passes; no daemon rose by over 0.12 |
+| The same, seed 2 | 39 | 3.79, 4.46, 4.34, 4.33 | Passes; none by over 0.09 |
+| With the client's trim | 23 | 3.71, 4.19, 4.20 | Fails: the host, whose idle sessions were still filling, by 0.27, and a relay by 0.29 |
+
+That relay was not profiled. One that becomes a busy origin's guard or vanguard does need more, and the judge cannot
+tell that from a leak. In the run with seed 2, a stall of 3 s at minute 11 grew the host's heap by 0.9 MiB. What was
+live fell back at once, but half a MiB stayed resident, and most of it was still there 25 minutes later.
 
 ## Trying to reach the bound
 
