@@ -45,7 +45,7 @@ leak, and the reloads had nothing to do with it: that host is also the one with 
 | Expanded keys of idle circuits that had carried bulk | 590 KiB in one host | Freed when the session idles: 77 to 150 KiB, for the busy ones | d699cfd |
 | Free heap, which follows the largest burst so far | 0.7 to 1.3 MiB in that host | Trimmed every 20 s | c24439b |
 | The pool of spare cells, which does the same, and pins pages | One relay's gained 213 KiB in 16 minutes | Emptied 5 s after it grows | da9a867 |
-| Kept roster entries, in every daemon | 150 KiB an hour, for over three hours | No more than a snapshot weighs | Just before da9a867 |
+| Kept roster entries, in every daemon | 150 KiB an hour, for over three hours | No more than a snapshot weighs | 7acac09 |
 | Sessions of killed clients | 2 KiB each, for 15 minutes | Left: they may resume | |
 
 With all of these, that host had 1.77 MB live at minute 16 and 1.78 at minute 36.
