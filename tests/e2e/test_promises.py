@@ -104,8 +104,10 @@ def killed(seats):
 
 NO_QUORUM = {"fetch": {"answer": {"error": "no_quorum"}}}
 DEATH = event("death", 90, services=["mortal-8-1-0"])
+TWIN = answer(2) | {"digest": "x"}
 LINGERED = {"end": ORIGIN + 140}
 FLOOD = good_record()["flood"]["answer"]
+OVERDUE = {"longest_from_point_s": 9.6}
 PLANTED = [
     ("fetchable failed_fetch", NO_QUORUM),
     ("fetchable failed_fetch", NO_QUORUM | killed(SEATS[:2])),
@@ -114,11 +116,12 @@ PLANTED = [
     ("never_not_found not_found", {"fetch": {"answer": {"error": "not_found"}}} | killed(SEATS)),
     ("never_not_found not_found", {"visit": refused("not_found")}),
     ("never_older old_revision", {"fetch": {"answer": answer(1)}} | killed(SEATS)),
-    ("never_older other_digest", {"fetch": {"answer": answer(2) | {"digest": "x"}}}),
+    ("never_older other_digest", {"fetch": {"answer": TWIN}}),
     ("never_older client_went_back", {"fetch": {"answer": answer(3)}}),
     ("never_older old_period", {"next fetch": {"answer": answer(2)}}),
     ("acknowledgements too_few", {"older": {"answer": answer(1) | {"acknowledged_by": SEATS[:2]}}}),
     ("acknowledgements not_newer", {"older": {"answer": answer(2)}}),
+    ("acknowledgements twins", {"twin": good_record()["publish"] | {"answer": TWIN}}),
     ("genuine invented", {"absent": {"answer": answer(5)}}),
     ("genuine misplaced", {"fetch": {"service": LAYOUT.services[1]}}),
     ("whole_or_error wrong_bytes", {"visit": {"ending": "wrong"}}),
@@ -139,6 +142,8 @@ PLANTED = [
     ("isolated shared_session", {"late arrival": {"source": "fd00::20"}}),
     ("isolated real_source", {"visit arrival": {"source": "10.0.0.11"}}),
     ("busy_not_silent silent", {"flood": {"answer": FLOOD | {"busy": 4, "silent": 1}}}),
+    ("busy_not_silent late", {"flood": {"answer": FLOOD | {"wait_s": {"max": 12.1}}}}),
+    ("busy_not_silent late_from_point", {"flood": {"answer": FLOOD | OVERDUE}}),
     ("busy_not_silent answered_twice", {"flood": {"answer": FLOOD | {"surplus": 1}}}),
     ("busy_not_silent not_told_busy", {"flood": {"answer": FLOOD | {"balanced": False}}}),
     ("busy_not_silent not_told_busy", {"flood": {"answer": FLOOD | {"repeated": {"gone": 1}}}}),

@@ -125,13 +125,16 @@ def never_older(timeline: Timeline) -> Finding:
 
 def acknowledgements(timeline: Timeline) -> Finding:
     finding, ledger = Finding(), Ledger(timeline)
+    digests: dict[tuple[str, int, int], str] = {}
     for publish in answered(timeline["publish"]):
         got = publish["answer"]
         best = ledger.best(publish, got["period"])
+        revision = publish["service"], got["period"], got["revision"]
         finding.judge(
             publish | {"acknowledged": best},
             too_few=len(set(got["acknowledged_by"]) & timeline.names.keys()) < K,
             not_newer=got["revision"] <= best.get("revision", 0),
+            twins=digests.setdefault(revision, got["digest"]) != got["digest"],
         )
     return finding
 

@@ -9,6 +9,9 @@ from timeline import BLUR, Spans, Timeline, grouped, span
 LEAST_WAIT = 7.4
 LONGEST_WAIT = 30 + 5
 LONGEST_SILENCE = 60 + 2
+LONGEST_INTRODUCTION = 12
+"""Over all its tries. The flood tool calls it silent only when one try takes as long."""
+LONGEST_FROM_POINT = 9 + 0.5
 PROMPT = 10
 """The brief's "within seconds"."""
 DOCUMENTED = "not_found offline rendezvous_failed timeout busy no_quorum refused overloaded".split()
@@ -130,6 +133,8 @@ def busy_not_silent(timeline: Timeline) -> Finding:
             flood,
             no_account=not got.get("sent"),
             silent=sum(outcomes.values()) != got.get("sent", 0),
+            late=got.get("wait_s", {}).get("max", 0) > LONGEST_INTRODUCTION,
+            late_from_point=got.get("longest_from_point_s", 0) > LONGEST_FROM_POINT,
             answered_twice=got.get("surplus"),
             not_told_busy=calm and (repeated or not got.get("balanced")),
         )
