@@ -376,6 +376,13 @@ and each gave one before the change. One of them has two hosts that begin togeth
 digests in seeds 1,000,000 to 1,059,999. In 12 schedules, 28 of 1.5 million lookups gave the other twin; in 23 of those it was the latest run's, and so the better one to visit.
 Making the host wait for k sure answers, or 2 s, before it outbids was tried in 25 lines. That gave 17 lookups, but still 12 schedules, so it was not kept.
 
+## Resets after a whole page
+
+In a storm at 57bfe26 (seed 31), 17 visits got all their bytes and then a reset. They came in three bursts of under a second, on every client
+at once, and one was a minute from the nearest kill. Each burst began as the kernel began to log "too many orphaned sockets". Scale tests beside
+the storm held over 500,000 sockets, and the count that `tcp_max_orphans` limits is shared by all network namespaces. Past it, the kernel resets a
+socket that is closed. The cause is inferred from the times alone. Look in `dmesg` before blaming a reset on the nodes.
+
 ## Runs of earlier builds
 
 ### Storms
@@ -387,6 +394,7 @@ Making the host wait for k sure answers, or 2 s, before it outbids was tried in 
 | 5a5fefc | Restarts of all, and the authorities away, in turn; seeds 16 and 17 | 24,538 | 0 |
 | 5a5fefc | 25 minutes of short faults, seed 18 | 28,368 | 0 |
 | ef45912 | 8 minutes, seed 19 | 9,787 | 0 |
+| 8a6881d | 30 minutes each, seeds 21 and 22 | 34,889; 35,659 | 0 |
 
 Two runs with `--minutes 15` at 9a8ef85, on 12 cores that other work kept busy (load average about 75):
 
@@ -404,6 +412,7 @@ Every failed visit came with a split or a restart of the whole network.
 
 At a41ca22, 20,000 [simulated schedules](../docs/protocol/directory.md#testing-the-rules) broke no promise, in
 65,911 acknowledgements and 505,004 lookups that reached a quorum. At 57a9e1d, 100,000 broke none. At ef45912, 60,000 from seed 200,000 broke none.
+At aeeaebc, 100,000 from seed 1,000,000 and 100,000 from seed 2,000,000 broke none.
 
 ### Churn
 
@@ -441,6 +450,7 @@ reach them all.
 
 With overload control, one run of one rollover was held to three cores, which it shared at a load average of 150. All 3,000 visits succeeded, but
 the publishing window's p99 was 4.9 s, so it failed. Every service was visited within 27 s of the wide loss. A full run at 0386b15 (seed 11) met every target.
+So did one at 8a6881d (seed 21), beside two storms at a load average of 12 to 174, with a first byte's p99 of 1.01 s.
 
 ### Power cuts
 
