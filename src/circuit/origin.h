@@ -81,6 +81,10 @@ class Origin {
   [[nodiscard]] bool may_hedge(Colour colour);
   // Whether a new visit may begin now. After a refusal it must wait until its circuits are ready.
   [[nodiscard]] bool can_begin_visit(Colour colour);
+  // Whether a host may take a stem for a point or a directory now. A client always may.
+  [[nodiscard]] bool can_spare_stem(Colour colour) {
+    return options_.kind == Kind::kClient || of_colour(stems_, colour).can_spare();
+  }
   // Whether relays have just refused its stems, and it has not yet made up for them.
   bool overloaded(Colour colour) const { return of_colour(stems_, colour).is_short(); }
 

@@ -6,13 +6,14 @@ namespace lh {
 namespace {
 
 constexpr Duration kAnswerLimit = 10s;
+constexpr Duration kStemPoll = 1500ms;
 constexpr int kMostRoutes = 6;
 constexpr int kMostMisses = 3;
 
 }  // namespace
 
 StemCourier::StemCourier(Origin& origin, Colour colour)
-    : origin_(origin), colour_(colour), hedge_(origin.loop()) {}
+    : origin_(origin), colour_(colour), hedge_(origin.loop()), await_stem_(origin.loop()) {}
 
 void StemCourier::ask(const NodeId& directory, Bytes request, Answered done) {
   // Where stems keep failing, each further question may spend only a few more.
@@ -38,6 +39,12 @@ void StemCourier::ask(const NodeId& directory, Bytes request, Answered done) {
 }
 
 void StemCourier::add_route() {
+  if (!origin_.can_spare_stem(colour_)) {
+    return await_stem_.start(origin_.random().between(kStemPoll / 3, kStemPoll), [this] {
+      if (!questions_.empty()) add_route();
+    });
+  }
+  await_stem_.stop();
   ++routes_tried_;
   if (std::ssize(routes_) == kMostRoutes) routes_.pop_back();
   const bool has_end = !routes_.empty() && routes_.front().stem->built();

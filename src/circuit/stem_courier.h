@@ -53,6 +53,7 @@ class StemCourier final : public Courier {
   // Since the last answer.
   int routes_tried_ = 0;
   Timer hedge_;
+  Timer await_stem_;
   Lifetime lifetime_;
 };
 

@@ -30,6 +30,8 @@ constexpr Duration kShortRest = 200ms;
 constexpr Duration kLongRest = 4s;
 constexpr Duration kLongestRest = 30s;
 constexpr Duration kShortFor = 5s;
+// After a refusal, if there is lag as well.
+constexpr Duration kScarceFor = 30s;
 constexpr Duration kNeededFor = 200ms;
 
 }  // namespace
@@ -79,6 +81,14 @@ bool StemPool::can_supply(std::size_t count) {
   if (!is_short() || ready_.size() >= count) return true;
   hurry();
   return false;
+}
+
+bool StemPool::can_spare() {
+  const Time now = context_.loop.now();
+  const bool scarce = is_short() || (context_.pace.lag() > 0s && now < refused_at_ + kScarceFor);
+  if (!scarce || ready_.size() > 1) return true;
+  hurry();
+  return upkeep_.try_spend(now);
 }
 
 bool StemPool::in_demand() const { return context_.loop.now() < last_needed_ + kNeededFor; }
@@ -252,12 +262,21 @@ void StemPool::refused(List::iterator entry) {
   if (!entry->stem.circuit->strained()) return failed(entry);
   entry->list->erase(entry);
   short_until_ = context_.loop.now() + kShortFor;
-  if (rest_.running()) return;
-  const Duration rest =
-      in_demand() ? short_rest()
-                  : doubled(kLongRest, refusals_++,
-                            std::max(source_.spread(), works_ ? kLongestRest : kLongRest));
-  rest_.start(random_.between(rest / 2, rest), [this] { refill_when_free(); });
+  refused_at_ = context_.loop.now();
+  if (!rest_.running()) rest_.start(draw_rest(), [this] { refill_when_free(); });
+}
+
+Duration StemPool::draw_rest() {
+  if (in_demand()) return random_.between(short_rest() / 2, short_rest());
+  // Idle clients are so many that their tries alone would keep a congested network full.
+  if (idle() && source_.spread() > 0s && context_.pace.lag() > 0s) {
+    const Duration rest =
+        doubled(works_ ? kLongestLeisure : 2 * kLongRest, refusals_++, kLongestLeisure);
+    return random_.between(rest / 8, rest);
+  }
+  const Duration rest = doubled(kLongRest, refusals_++,
+                                std::max(source_.spread(), works_ ? kLongestRest : kLongRest));
+  return random_.between(rest / 2, rest);
 }
 
 void StemPool::set_works(bool works) {

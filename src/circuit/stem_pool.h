@@ -23,7 +23,8 @@ class StemPool {
     // Whether no guard answers. The pool then builds nothing ahead of need, until its next
     // `review`.
     std::function<bool()> is_offline = [] { return false; };
-    // An idle pool that has lost every circuit builds the first within this time.
+    // An idle pool that has lost every circuit builds the first within this time. It is 0 for a
+    // host.
     std::function<Duration()> spread = [] { return 0s; };
   };
 
@@ -35,6 +36,9 @@ class StemPool {
   // Whether work that needs so many circuits should begin. After a refusal that takes having them
   // ready, since what is begun and not finished is wasted. If not, it builds them soon.
   [[nodiscard]] bool can_supply(std::size_t count);
+  // Whether work that can wait should take a circuit now. While they are scarce it must leave one
+  // ready, so the pool's rests pace it too.
+  [[nodiscard]] bool can_spare();
   // Something is waiting for a circuit, so only a short rest may stand in the way.
   void hurry();
   // For a few seconds after a refusal, or until the pool is full again.
@@ -76,6 +80,7 @@ class StemPool {
   void overdue(List::iterator entry);
   void failed(List::iterator entry);
   void refused(List::iterator entry);
+  Duration draw_rest();
   void set_works(bool works);
   static Stem hand_over(List::iterator entry);
 
@@ -85,6 +90,8 @@ class StemPool {
   const Source source_;
   // Of slow circuits. Under heavy demand they are slow by queueing, which more circuits lengthen.
   Allowance<> drops_{500ms, 16};
+  // So that visitors who take every circuit cannot keep a service from publishing.
+  Allowance<> upkeep_{2s, 12};
   Demand demand_;
   Rate steady_demand_{10s};
   // How many the next refill builds beyond its need.
@@ -98,6 +105,7 @@ class StemPool {
   int refusals_ = 0;
   bool was_full_ = false;
   Time last_needed_ = Time::min();
+  Time refused_at_ = Time::min();
   Time short_until_;
   bool works_ = false;
   Timer pause_;

@@ -14,7 +14,8 @@ class DialledCircuit final : public PointCircuit {
   DialledCircuit(Origin& origin, Colour colour, const NodeId& relay)
       : dial_(std::make_unique<Dial>(
             origin, colour, relay,
-            wire::ToIntroPoint{wire::encode<wire::IntroRequest>(wire::Attend{})}, kAttempts)) {
+            wire::ToIntroPoint{wire::encode<wire::IntroRequest>(wire::Attend{})},
+            origin.overloaded(colour) ? 1 : kAttempts)) {
     dial_->on_failed = [this] { on_closed(); };
     dial_->on_reply = [this](std::unique_ptr<Circuit> circuit, ByteSpan reply) {
       if (!reply.empty()) return;

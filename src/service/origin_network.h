@@ -12,6 +12,7 @@ class OriginNetwork final : public PointNetwork {
 
   bool online() const override { return !origin_.trouble(); }
   bool strained() const override { return origin_.strained(colour_); }
+  bool can_dial() override { return origin_.can_spare_stem(colour_); }
   std::optional<NodeId> pick(const std::vector<NodeId>& taken) override;
   bool is_up(const NodeId& relay) const override { return origin_.roster()->up(relay); }
   std::unique_ptr<PointCircuit> dial(const NodeId& relay) override;

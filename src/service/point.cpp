@@ -17,6 +17,9 @@ constexpr Duration kStrainPause = 20s;
 constexpr int kMostPutOff = 8;
 // A slow line is strained for good, and must still be rid of a relay that will not have it.
 constexpr Duration kLongestExcuse = 10min;
+// While circuits are scarce, those who ask most often get them.
+constexpr Duration kUrgentPoll = 400ms;
+constexpr Duration kLeisurelyPoll = 4s;
 constexpr Duration kUsualDial = 1s;
 // Its own, and one to each directory for the descriptor that lists it.
 constexpr std::size_t kCircuitsForNewPoint = 6;
@@ -76,6 +79,10 @@ void Point::dial() {
       put_off_++ < kMostPutOff) {
     return timer_.start(context_.random.between(kStrainPause / 2, kStrainPause),
                         [this] { dial(); });
+  }
+  if (!context_.network.can_dial()) {
+    const Duration pause = turn_ == Turn::kUrgent ? kUrgentPoll : kLeisurelyPoll;
+    return timer_.start(context_.random.between(pause / 2, pause), [this] { dial(); });
   }
   put_off_ = 0;
   turn_ = Turn::kNone;

@@ -111,6 +111,21 @@ TEST_F(PointSetTest, InAStrainedNetworkAFailedDialCostsNoPointAndNoDescriptor) {
   EXPECT_EQ(service_.revisions, 1U);
 }
 
+TEST_F(PointSetTest, RepairsWaitForCircuitsThatCanBeSpared) {
+  world_.clock.advance(1min);
+  world_.circuits_scarce = true;
+  const std::size_t before = world_.dials;
+  cut_all();
+  world_.clock.advance(1min);
+  EXPECT_EQ(world_.dials, before);
+  world_.circuits_scarce = false;
+  world_.clock.advance(1s);
+  EXPECT_GT(working(), 0U);
+  world_.clock.advance(5s);
+  EXPECT_EQ(working(), 3U);
+  EXPECT_EQ(service_.revisions, 1U);
+}
+
 TEST_F(PointSetTest, StrainThatNeverEndsDoesNotExcuseAPointForEver) {
   world_.clock.advance(1min);
   world_.host_strained = true;

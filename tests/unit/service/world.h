@@ -74,6 +74,7 @@ class World final : public PointNetwork {
   ~World() override;
 
   bool strained() const override { return host_strained; }
+  bool can_dial() override { return !circuits_scarce; }
   bool online() const override { return host_online; }
   std::optional<NodeId> pick(const std::vector<NodeId>& taken) override;
   bool is_up(const NodeId& relay) const override { return !marked_down.contains(relay); }
@@ -105,6 +106,7 @@ class World final : public PointNetwork {
   Duration relay_delay{};
   bool host_online = true;
   bool host_strained = false;
+  bool circuits_scarce = false;
   // Nothing that the host sends arrives.
   bool host_frozen = false;
   std::set<NodeId> dead;
