@@ -64,11 +64,13 @@ IntroQueue::IntroQueue(IntroCommons& commons, std::unique_ptr<Hop> host, wire::C
 IntroQueue::~IntroQueue() { commons_.waiting -= waiting_.size(); }
 
 void IntroQueue::abandon() {
-  for (const auto& [serial, caller] : waiting_) tell(caller.hop, wire::IntroGone{});
-  for (const auto& [number, caller] : forwarded_) tell(caller.hop, wire::IntroGone{});
+  absent_ = true;
+  while (!waiting_.empty()) tell(take(waiting_.begin()->first).hop, wire::IntroGone{});
+  for (auto& [number, caller] : forwarded_) tell(std::exchange(caller.hop, {}), wire::IntroGone{});
 }
 
 void IntroQueue::introduce(wire::Introduce introduction, std::unique_ptr<Hop> client) {
+  if (absent_) return tell(client, wire::IntroGone{});
   const std::uint64_t serial = next_serial_++;
   when_left(*client, [this, serial] { take(serial); });
   const Time now = commons_.scheduler.now();
@@ -242,6 +244,7 @@ void IntroQueue::hear(ByteSpan message) {
   const auto* said = decoded ? std::get_if<wire::Answers>(&*decoded) : nullptr;
   if (said == nullptr || said->credit > wire::kMostCredit) return on_over();
   heard_ = commons_.scheduler.now();
+  absent_ = false;
   credit_ = said->credit;
   load_ = said->load;
   for (const wire::Answer& answer : said->answers) {
@@ -283,18 +286,20 @@ bool IntroQueue::settle(const wire::Answer& answer) {
 
 // A host that still speaks is slow and not gone. What was sent just before a stall here may have
 // left only after it.
-bool IntroQueue::overdue() const {
+bool IntroQueue::silent() const {
   if (forwarded_.empty()) return false;
-  const Time now = commons_.scheduler.now();
   const Time asked = forwarded_.begin()->second.since;
-  return now - std::max({heard_, asked, woke_}) >= wire::kHostSilence ||
-         now - asked >= kLongestDebt;
+  return commons_.scheduler.now() - std::max({heard_, asked, woke_}) >= wire::kHostSilence;
 }
 
 void IntroQueue::tick(Time due) {
   const Time now = commons_.scheduler.now();
   if (now - due >= kLively) woke_ = now;
-  if (overdue()) return on_over();
+  if (!forwarded_.empty() && now - forwarded_.begin()->second.since >= kLongestDebt) {
+    return on_over();
+  }
+  // The registration stays, since a host behind a long queue would add to it by dialling again.
+  if (silent()) abandon();
   // If all are held up by the check of their work, nothing else would ask whether the host lives.
   if (!lively() && forwarded_.empty() && ranks_.empty() && !waiting_.empty() &&
       now - waiting_.begin()->second.arrived >= kLively) {

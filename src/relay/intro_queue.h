@@ -38,10 +38,10 @@ class IntroQueue {
   ~IntroQueue();
 
   void introduce(wire::Introduce introduction, std::unique_ptr<Hop> client);
-  // Tells every client that the host is gone. The owner must then destroy this.
+  // Tells every client that the host is gone, and newcomers too until it is heard from.
   void abandon();
 
-  // The host's circuit has closed, or the host has broken the protocol or fallen silent.
+  // The host's circuit has closed, or the host has broken the protocol or long owed an answer.
   Callback<> on_over;
 
  private:
@@ -73,7 +73,7 @@ class IntroQueue {
   bool full() const { return load_ == wire::Load::kFull && lively(); }
   bool flooded() const;
   bool crowded() const;
-  bool overdue() const;
+  bool silent() const;
 
   void forward_soon();
   void forward();
@@ -88,6 +88,7 @@ class IntroQueue {
   wire::Load load_ = wire::Load::kCalm;
   const Time registered_;
   Time heard_{};
+  bool absent_ = false;
   // When this relay last ran again after a stall.
   Time woke_{};
   std::optional<wire::EarlyKey> early_key_;

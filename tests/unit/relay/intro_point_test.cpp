@@ -188,8 +188,22 @@ TEST_F(IntroPointTest, ASilentHostIsGoneForEveryone) {
   clock_.advance(400ms);
   EXPECT_EQ(first.replies(), "WG");
   EXPECT_EQ(second.replies(), "WG");
+  EXPECT_EQ(introduce(3).replies(), "G");
+  clock_.advance(12s);
   EXPECT_EQ(host.hop, nullptr);
   EXPECT_EQ(point_.registrations(), 0U);
+}
+
+TEST_F(IntroPointTest, AHostThatSpeaksAgainNeedNotRegisterAgain) {
+  const End& host = enrol();
+  const End& first = introduce(1);
+  clock_.advance(10s);
+  ASSERT_NE(host.hop, nullptr);
+  answer(host, wire::Verdict::kAccepted);
+  const End& second = introduce(2);
+  answer(host, wire::Verdict::kAccepted);
+  EXPECT_EQ(first.replies(), "WG");
+  EXPECT_EQ(second.replies(), "WA");
 }
 
 TEST_F(IntroPointTest, AHostThatSpeaksButIsLateIsBusyAndKeepsItsRegistration) {
