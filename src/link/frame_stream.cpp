@@ -13,6 +13,7 @@ namespace {
 constexpr int kMostUnsentInKernel = 128 << 10;
 // Finds peers that vanished while they owed nothing.
 constexpr int kKeepAliveSeconds = 600;
+constexpr unsigned kJustHeardMs = 20;
 
 }  // namespace
 
@@ -56,6 +57,13 @@ bool FrameStream::write(ByteSpan frames) {
   const Transfer put = socket_->write(frames);
   unsent_ = copy_of(frames.subspan(put.size));
   return put.status == Transfer::kDone || put.status == Transfer::kWouldBlock;
+}
+
+bool FrameStream::delivered() const {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  getsockopt(socket_->descriptor(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info.tcpi_unacked == 0 || info.tcpi_last_ack_recv < kJustHeardMs;
 }
 
 bool FrameStream::write_rest() { return write(std::exchange(unsent_, {})); }

@@ -14,6 +14,7 @@ constexpr Duration kRelaysWait = 2500ms;
 constexpr Duration kOriginsWait = 10s;
 constexpr Duration kLongestSilence = 15s;
 constexpr Duration kSurprise = 200ms;
+constexpr Duration kLagging = 40ms;
 constexpr std::uint32_t kLastId = 0xffff'fff0;
 
 }  // namespace
@@ -107,7 +108,8 @@ void Link::probe(std::function<void(bool)> done) {
 
 void Link::await_answer() {
   if (silence_.running()) return;
-  silence_.start(std::max<Duration>(300ms, 3 * round_trip_) + stretched(0s), [this] { ping(); });
+  silence_.start(std::max<Duration>(300ms, 3 * round_trip_) + stretched(lagging() ? 1s : 0s),
+                 [this] { ping(); });
 }
 
 void Link::time_round_trip() {
@@ -120,7 +122,7 @@ void Link::time_round_trip() {
 void Link::take_round_trip(Duration sample) {
   quickest_ = std::min(quickest_, sample);
   if (std::exchange(sampling_, false)) links_.lag_.record(sample - quickest_, last_heard_);
-  if (sample > 2 * round_trip_ + kSurprise) time_round_trip();
+  if (sample > 2 * round_trip_ + kSurprise && !lagging()) time_round_trip();
   const bool afresh = round_trip_ == 0s || sample < round_trip_ / 2;
   round_trip_ = afresh ? sample : round_trip_ + (sample - round_trip_) / 4;
 }
@@ -131,9 +133,12 @@ void Link::sample_lag() {
   time_round_trip();
 }
 
+// Then a late answer is no news, and pings would be much of the load.
+bool Link::lagging() const { return links_.known_lag() > kLagging; }
+
 // When every neighbour is late, giving one up would only add a dial to the queue.
 Duration Link::stretched(Duration limit) const {
-  return std::min(limit + 4 * links_.lag_.at(links_.loop_.now()), kLongestSilence);
+  return std::min(limit + 4 * links_.known_lag(), kLongestSilence);
 }
 
 void Link::ping() {

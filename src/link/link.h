@@ -2,6 +2,7 @@
 
 #include "base/hash_map.h"
 #include "link/channel.h"
+#include "link/flight.h"
 #include "link/frame_stream.h"
 #include "link/link_handshake.h"
 
@@ -11,7 +12,7 @@ class Links;
 
 // One connection to a neighbour and the channels on it. Only Links and Channel use this. An idle
 // link holds no buffer and sends nothing.
-class Link : public std::enable_shared_from_this<Link> {
+class Link final : public Flight::Member, public std::enable_shared_from_this<Link> {
  public:
   enum class Cause { kEnded, kSilent };
 
@@ -33,6 +34,9 @@ class Link : public std::enable_shared_from_this<Link> {
   void probe(std::function<void(bool)> done);
   // The smoothed round trip of the handshake and of pings.
   Duration round_trip() const { return round_trip_; }
+  Duration quickest() const override { return quickest_; }
+  bool delivered() const override { return closed_ || stream_->delivered(); }
+  void on_admitted() override;
 
   // Sends up to `most` cells and returns how many. `has_cells` says whether to come again.
   enum class Order : std::uint8_t { kQuietFirst, kQuietOnly, kBulkFirst };
@@ -64,6 +68,7 @@ class Link : public std::enable_shared_from_this<Link> {
   void time_round_trip();
   void take_round_trip(Duration sample);
   void sample_lag();
+  bool lagging() const;
   Duration stretched(Duration limit) const;
   void ping();
   void heard();
@@ -100,8 +105,9 @@ class Link : public std::enable_shared_from_this<Link> {
   bool pinged_ = false;
   bool timing_ = false;
   bool sampling_ = false;
-  // For Links: whether it is in line to write, and whom it counts against.
+  // For Links: whether it is in line to write, whether to a relay, and whom it counts against.
   bool in_line_ = false;
+  bool to_relay_ = false;
   std::optional<std::size_t> origin_;
 
   std::unique_ptr<LinkHandshake> handshake_;

@@ -159,6 +159,8 @@ std::size_t Link::write(std::size_t most, Order order) {
   return total;
 }
 
+void Link::on_admitted() { links_.join_line(*this); }
+
 void Link::after_write(bool worked) {
   if (!worked) return close();
   count_buffers();

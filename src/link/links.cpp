@@ -80,7 +80,7 @@ std::optional<Duration> Links::round_trip(const NodeId& id) const {
 
 std::optional<Duration> Links::quickest(const NodeId& id) const {
   const Link* link = established_link(id);
-  return link != nullptr ? std::optional(link->quickest_) : std::nullopt;
+  return link != nullptr ? std::optional(link->quickest()) : std::nullopt;
 }
 
 std::optional<Duration> Links::quiet_for(const NodeId& id) const {
@@ -89,10 +89,11 @@ std::optional<Duration> Links::quiet_for(const NodeId& id) const {
 }
 
 Duration Links::lag() {
-  if (!dialled_.empty() && lag_.draws(loop_.now())) {
+  // A ping would only join the line.
+  if (!dialled_.empty() && flight_.wait() == 0s && lag_.draws(loop_.now())) {
     if (const auto link = dialled_[random_.below(dialled_.size())].lock()) link->sample_lag();
   }
-  return lag_.mostly_bulk() ? 0s : lag_.at(loop_.now());
+  return lag_.mostly_bulk() ? 0s : known_lag();
 }
 
 Link* Links::add_link(const std::optional<NodeId>& peer) {

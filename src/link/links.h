@@ -41,6 +41,10 @@ class Links {
 
   // Needs an identity. Returns the address bound. Throws Error.
   Endpoint listen(const Endpoint& endpoint);
+  // Puts the links to relays under one window: see Flight.
+  void share_window(std::function<bool(const NodeId&)> is_relay) {
+    is_relay_ = std::move(is_relay);
+  }
   // Takes the channels that peers open for `topic`. Others are closed.
   void serve(Topic topic, std::function<void(std::unique_ptr<Channel>)> accept);
 
@@ -59,7 +63,8 @@ class Links {
   // How long ago anything came from a peer, if there is an open link to it.
   std::optional<Duration> quiet_for(const NodeId& id) const;
 
-  // See Lag; 0 while most cells are bulk. It is measured only while somebody keeps asking.
+  // See Lag, or the wait for the window if that is longer; 0 while most cells are bulk. It is
+  // measured only while somebody keeps asking.
   Duration lag();
 
   std::size_t link_count() const { return links_.size(); }
@@ -82,9 +87,12 @@ class Links {
   const Acceptor* acceptor(std::uint8_t topic) const;
   bool make_room_on(const Link& link);
   Link* fullest_link();
+  Duration known_lag() const { return std::max(lag_.at(loop_.now()), flight_.wait()); }
 
   // links_send.cpp: bandwidth and memory, which all links share.
   void line_up(Link& link);
+  bool may_send(Link& link);
+  void join_line(Link& link);
   void flush();
   std::size_t write_round(std::size_t most, std::size_t each, Link::Order order);
   void add_cell(CellQueue& queue);
@@ -119,6 +127,8 @@ class Links {
   std::vector<std::weak_ptr<Link>> dialled_;
   Lag lag_;
   Random random_;
+  std::function<bool(const NodeId&)> is_relay_;
+  Flight flight_{loop_};
 
   std::deque<std::shared_ptr<Link>> line_;
   bool flush_due_ = false;

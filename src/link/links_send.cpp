@@ -30,7 +30,18 @@ MutableBytes Links::scratch() {
 }
 
 void Links::line_up(Link& link) {
-  if (link.in_line_ || !link.has_cells()) return;
+  if (!link.in_line_ && link.has_cells() && may_send(link)) join_line(link);
+}
+
+bool Links::may_send(Link& link) {
+  if (!is_relay_ || lag_.mostly_bulk()) return true;
+  link.to_relay_ = link.to_relay_ || (link.peer() && is_relay_(*link.peer()));
+  return flight_.admit(link.shared_from_this(),
+                       link.to_relay_ ? Flight::Kind::kRelay : Flight::Kind::kGuest);
+}
+
+void Links::join_line(Link& link) {
+  if (link.in_line_) return;
   link.in_line_ = true;
   line_.push_back(link.shared_from_this());
   if (pace_.running() || std::exchange(flush_due_, true)) return;

@@ -22,6 +22,7 @@ Switchboard::Switchboard(Loop& loop, Links& links, HandshakeKeys& keys, AddressB
       roles_(std::move(roles)),
       waiting_(loop, std::bind_front(&Switchboard::answer, this),
                [&links] { return links.lag(); }) {
+  links.share_window([this](const NodeId& id) { return addresses_(id).has_value(); });
   links.serve(Topic::kCircuit, [this](std::unique_ptr<Channel> channel) {
     // Anyone can make an identity, so only a listed one shows that a relay came before.
     const bool after_relay = channel->peer() && addresses_(*channel->peer());
