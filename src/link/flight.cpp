@@ -8,7 +8,9 @@ namespace {
 
 // The kernel does not say when data is acknowledged, so it is asked while a link is held.
 constexpr Duration kPoll = 10ms;
-// Past its round trip. A dead peer keeps a place no longer than this.
+// Past a delayed acknowledgement's 40 ms, and short of the 200 ms at which TCP sends again.
+constexpr Duration kLate = 100ms;
+// Past its quickest round trip. A dead peer keeps a place no longer than this.
 constexpr Duration kLongestFlight = 1s;
 constexpr double kLeastRound = 6;
 constexpr double kCut = 0.7;
@@ -20,8 +22,6 @@ constexpr double kSlowGrowth = 1.05;
 constexpr Duration kBlameGap = 2s;
 // A window that holds nothing back takes a step towards the usual one this often.
 constexpr Duration kFade = 5s;
-constexpr Duration kExcuseAfter = 4s;
-constexpr Duration kLongestExcuse = 2s;
 
 }  // namespace
 
@@ -57,19 +57,17 @@ bool Flight::has_landed(Entry& entry) {
   const auto member = entry.member.lock();
   if (!member) return true;
   const Time now = scheduler_.now();
-  const Duration excess = now - entry.since - member->quickest();
-  if (excess < 0s) return false;
-  if (excess < kLongestFlight + excuse_) {
-    if (!member->delivered()) {
-      if (excess > kLate + excuse_ && !std::exchange(entry.late, true) &&
-          now >= member->unblamed_until_) {
+  const Duration age = now - entry.since;
+  if (age < member->quickest()) return false;
+  if (age - member->quickest() < kLongestFlight) {
+    if (const auto overdue = member->overdue(age)) {
+      if (overdue > kLate && !std::exchange(entry.late, true) && now >= member->unblamed_until_) {
         member->unblamed_until_ = now + kBlameGap;
         ++round_.late;
       }
       return false;
     }
     round_.timely += entry.late ? 0 : 1;
-    round_.prompt += excess <= kLate ? 1 : 0;
   }
   member->state_ = Member::State::kIdle;
   return true;
@@ -83,25 +81,12 @@ void Flight::reap() {
 // By majority, since some neighbours are always slow or gone.
 void Flight::review() {
   const Round round = std::exchange(round_, {});
-  if (round.late > round.timely) return cut();
   const Time now = scheduler_.now();
-  shrunk_at_ = now;
-  if (2 * round.prompt > round.timely) excuse_ = 0s;
-  if (round.limited && 2 * round.late < round.timely) {
-    window_ *= now < cut_at_ + kWary ? kSlowGrowth : kQuickGrowth;
-  }
-}
-
-void Flight::cut() {
-  const Time now = scheduler_.now();
-  cut_at_ = pressed_at_ = now;
-  if (window_ > kLeastWindow) {
+  if (round.late > round.timely) {
     window_ = std::max(window_ * kCut, kLeastWindow);
-    shrunk_at_ = now;
-  } else if (now > shrunk_at_ + kExcuseAfter && excuse_ < kLongestExcuse) {
-    excuse_ = std::min(2 * excuse_ + 2 * kLate, kLongestExcuse);
-    window_ = kUsualWindow;
-    cut_at_ = Time::min();
+    cut_at_ = pressed_at_ = now;
+  } else if (round.limited && 2 * round.late < round.timely) {
+    window_ *= now < cut_at_ + kWary ? kSlowGrowth : kQuickGrowth;
   }
 }
 

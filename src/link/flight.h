@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <memory>
+#include <optional>
 
 #include "base/scheduler.h"
 
@@ -14,8 +15,6 @@ class Flight {
  public:
   static constexpr double kUsualWindow = 16;
   static constexpr double kLeastWindow = 3;
-  // Past a delayed acknowledgement's 40 ms, and short of the 200 ms at which TCP sends again.
-  static constexpr Duration kLate = 150ms;
   // Short of what makes a neighbour close the link.
   static constexpr Duration kLongestHold = 2500ms;
   // Enough for an origin to see lag, and too little for it to leave its guard.
@@ -25,8 +24,9 @@ class Flight {
    public:
     // The least round trip.
     virtual Duration quickest() const = 0;
-    // Whether the peer has what was sent, or is acknowledging a steady flow.
-    virtual bool delivered() const = 0;
+    // How far past its usual round trip is what it sent that long ago. Nothing once that has
+    // arrived.
+    virtual std::optional<Duration> overdue(Duration age) const = 0;
     // It was held, and may send now.
     virtual void on_admitted() = 0;
 
@@ -58,8 +58,6 @@ class Flight {
   struct Round {
     int late = 0;
     int timely = 0;
-    // Of the timely ones, those that needed no excuse.
-    int prompt = 0;
     bool limited = false;
   };
 
@@ -69,7 +67,6 @@ class Flight {
   bool has_landed(Entry& entry);
   void reap();
   void review();
-  void cut();
   void poll();
 
   Scheduler& scheduler_;
@@ -77,11 +74,8 @@ class Flight {
   std::deque<Entry> held_;
   std::deque<Entry> guests_;
   double window_ = kUsualWindow;
-  // A delay that the least window did not shorten, and so is somebody else's queue.
-  Duration excuse_{};
   Round round_;
   Time cut_at_ = Time::min();
-  Time shrunk_at_;
   Time pressed_at_;
   Timer poll_;
 };

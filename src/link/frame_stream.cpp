@@ -13,7 +13,6 @@ namespace {
 constexpr int kMostUnsentInKernel = 128 << 10;
 // Finds peers that vanished while they owed nothing.
 constexpr int kKeepAliveSeconds = 600;
-constexpr unsigned kJustHeardMs = 20;
 
 }  // namespace
 
@@ -59,11 +58,14 @@ bool FrameStream::write(ByteSpan frames) {
   return put.status == Transfer::kDone || put.status == Transfer::kWouldBlock;
 }
 
-bool FrameStream::delivered() const {
+std::optional<Duration> FrameStream::overdue(Duration age) const {
   tcp_info info{};
   socklen_t size = sizeof info;
   getsockopt(socket_->descriptor(), IPPROTO_TCP, TCP_INFO, &info, &size);
-  return info.tcpi_unacked == 0 || info.tcpi_last_ack_recv < kJustHeardMs;
+  const Duration excess = age - info.tcpi_rtt * 1us;
+  // A busy link always has something in flight, but acknowledgements keep coming.
+  if (info.tcpi_unacked == 0 || info.tcpi_last_ack_recv * 1ms < excess) return std::nullopt;
+  return excess;
 }
 
 bool FrameStream::write_rest() { return write(std::exchange(unsent_, {})); }

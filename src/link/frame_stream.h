@@ -28,8 +28,8 @@ class FrameStream {
   [[nodiscard]] bool write(ByteSpan frames);
   [[nodiscard]] bool write_rest();
   bool blocked() const { return !unsent_.empty(); }
-  // Whether the peer's TCP has acknowledged all that was written, or has only just been heard from.
-  bool delivered() const;
+  // How far past TCP's round trip is what was written that long ago, unless it is acknowledged.
+  std::optional<Duration> overdue(Duration age) const;
 
   std::size_t held() const { return partial_.size() + unsent_.size(); }
 

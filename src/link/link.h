@@ -35,7 +35,9 @@ class Link final : public Flight::Member, public std::enable_shared_from_this<Li
   // The smoothed round trip of the handshake and of pings.
   Duration round_trip() const { return round_trip_; }
   Duration quickest() const override { return quickest_; }
-  bool delivered() const override { return closed_ || stream_->delivered(); }
+  std::optional<Duration> overdue(Duration age) const override {
+    return closed_ ? std::nullopt : stream_->overdue(age);
+  }
   void on_admitted() override;
 
   // Sends up to `most` cells and returns how many. `has_cells` says whether to come again.
