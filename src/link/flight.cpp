@@ -12,6 +12,8 @@ constexpr Duration kPoll = 10ms;
 constexpr Duration kLate = 100ms;
 // Past its quickest round trip. A dead peer keeps a place no longer than this.
 constexpr Duration kLongestFlight = 1s;
+// A peer can make its round trip seem as long as it likes.
+constexpr Duration kLongestQuickest = 300ms;
 constexpr double kLeastRound = 6;
 constexpr double kCut = 0.7;
 constexpr double kQuickGrowth = 1.4;
@@ -58,8 +60,9 @@ bool Flight::has_landed(Entry& entry) {
   if (!member) return true;
   const Time now = scheduler_.now();
   const Duration age = now - entry.since;
-  if (age < member->quickest()) return false;
-  if (age - member->quickest() < kLongestFlight) {
+  const Duration quickest = std::min(member->quickest(), kLongestQuickest);
+  if (age < quickest) return false;
+  if (age < quickest + kLongestFlight) {
     if (const auto overdue = member->overdue(age)) {
       if (overdue > kLate && !std::exchange(entry.late, true) && now >= member->unblamed_until_) {
         member->unblamed_until_ = now + kBlameGap;

@@ -16,7 +16,7 @@ class Flight {
   static constexpr double kUsualWindow = 16;
   static constexpr double kLeastWindow = 3;
   // Short of what makes a neighbour close the link.
-  static constexpr Duration kLongestHold = 2500ms;
+  static constexpr Duration kLongestHold = 2s;
   // Enough for an origin to see lag, and too little for it to leave its guard.
   static constexpr Duration kLongestGuestHold = 200ms;
 

@@ -59,7 +59,7 @@ bool FrameStream::write(ByteSpan frames) {
 }
 
 std::optional<Duration> FrameStream::overdue(Duration age) const {
-  tcp_info info{};
+  tcp_info info{};  // If the call fails, zeros say that nothing is owed.
   socklen_t size = sizeof info;
   getsockopt(socket_->descriptor(), IPPROTO_TCP, TCP_INFO, &info, &size);
   const Duration excess = age - info.tcpi_rtt * 1us;

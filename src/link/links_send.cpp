@@ -35,7 +35,10 @@ void Links::line_up(Link& link) {
 
 bool Links::may_send(Link& link) {
   if (!is_relay_ || lag_.mostly_bulk()) return true;
-  link.to_relay_ = link.to_relay_ || (link.peer() && is_relay_(*link.peer()));
+  // One link for each, or one relay could open enough to fill the window.
+  if (const auto& peer = link.peer(); peer && !link.to_relay_) {
+    link.to_relay_ = established_link(*peer) == &link && is_relay_(*peer);
+  }
   return flight_.admit(link.shared_from_this(),
                        link.to_relay_ ? Flight::Kind::kRelay : Flight::Kind::kGuest);
 }
@@ -56,7 +59,7 @@ std::size_t Links::write_round(std::size_t most, std::size_t each, Link::Order o
     line_.pop_front();
     sent += link->write(std::min(each, most - sent), order);
     link->in_line_ = false;
-    line_up(*link);
+    if (link->has_cells()) join_line(*link);
   }
   return sent;
 }

@@ -14,6 +14,8 @@ constexpr std::size_t kMostInMessage = kMostHopMessage / (wire::kMostSealedIntro
 constexpr Duration kRefusalWait = 10s;
 // A circuit that has owed one answer for this long is no use, whatever else comes on it.
 constexpr Duration kLongestDebt = 15s;
+// Less than a standby waits. A host that wakes looks for one only if it has lost its points.
+constexpr Duration kLongestSilence = 6s;
 constexpr std::size_t kMostAccepted = 8192;
 
 // Past this many in the whole relay, only short queues may grow.
@@ -286,20 +288,21 @@ bool IntroQueue::settle(const wire::Answer& answer) {
 
 // A host that still speaks is slow and not gone. What was sent just before a stall here may have
 // left only after it.
-bool IntroQueue::silent() const {
-  if (forwarded_.empty()) return false;
+Duration IntroQueue::silence() const {
+  if (forwarded_.empty()) return 0s;
   const Time asked = forwarded_.begin()->second.since;
-  return commons_.scheduler.now() - std::max({heard_, asked, woke_}) >= wire::kHostSilence;
+  return commons_.scheduler.now() - std::max({heard_, asked, woke_});
 }
 
 void IntroQueue::tick(Time due) {
   const Time now = commons_.scheduler.now();
   if (now - due >= kLively) woke_ = now;
-  if (!forwarded_.empty() && now - forwarded_.begin()->second.since >= kLongestDebt) {
+  if (silence() >= kLongestSilence ||
+      (!forwarded_.empty() && now - forwarded_.begin()->second.since >= kLongestDebt)) {
     return on_over();
   }
   // The registration stays, since a host behind a long queue would add to it by dialling again.
-  if (silent()) abandon();
+  if (silence() >= wire::kHostSilence) abandon();
   // If all are held up by the check of their work, nothing else would ask whether the host lives.
   if (!lively() && forwarded_.empty() && ranks_.empty() && !waiting_.empty() &&
       now - waiting_.begin()->second.arrived >= kLively) {

@@ -41,7 +41,7 @@ class IntroQueue {
   // Tells every client that the host is gone, and newcomers too until it is heard from.
   void abandon();
 
-  // The host's circuit has closed, or the host has broken the protocol or long owed an answer.
+  // The host's circuit has closed, or the host has broken the protocol or stayed silent.
   Callback<> on_over;
 
  private:
@@ -73,7 +73,7 @@ class IntroQueue {
   bool full() const { return load_ == wire::Load::kFull && lively(); }
   bool flooded() const;
   bool crowded() const;
-  bool silent() const;
+  Duration silence() const;
 
   void forward_soon();
   void forward();

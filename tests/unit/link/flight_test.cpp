@@ -12,7 +12,7 @@ class FlightTest : public testing::Test {
  protected:
   struct Peer final : Flight::Member {
     explicit Peer(FlightTest& world) : test(world) {}
-    Duration quickest() const override { return 50ms; }
+    Duration quickest() const override { return claimed; }
     std::optional<Duration> overdue(Duration age) const override {
       if (!dead && test.clock_.now() >= acknowledged) return std::nullopt;
       return age - round_trip;
@@ -32,6 +32,7 @@ class FlightTest : public testing::Test {
     bool dead = false;
     bool waiting = false;
     Duration round_trip = 50ms;
+    Duration claimed = 50ms;
     Time asked;
     Time acknowledged;
   };
@@ -129,6 +130,12 @@ TEST_F(FlightTest, GuestsShareALittleOfTheWaitAndTakeNoPlace) {
   EXPECT_TRUE(peers_[0]->waiting);
   clock_.advance(40ms);
   EXPECT_FALSE(peers_[0]->waiting);
+}
+
+TEST_F(FlightTest, APeerCannotKeepItsPlaceByClaimingALongRoundTrip) {
+  for (const auto& peer : peers_) peer->claimed = 10s;
+  offer(40, 20s);
+  EXPECT_LT(longest_hold_, 300ms);
 }
 
 TEST_F(FlightTest, ALinkThatClosesLeavesItsPlace) {

@@ -189,7 +189,7 @@ TEST_F(IntroPointTest, ASilentHostIsGoneForEveryone) {
   EXPECT_EQ(first.replies(), "WG");
   EXPECT_EQ(second.replies(), "WG");
   EXPECT_EQ(introduce(3).replies(), "G");
-  clock_.advance(12s);
+  clock_.advance(3s);
   EXPECT_EQ(host.hop, nullptr);
   EXPECT_EQ(point_.registrations(), 0U);
 }
@@ -197,7 +197,7 @@ TEST_F(IntroPointTest, ASilentHostIsGoneForEveryone) {
 TEST_F(IntroPointTest, AHostThatSpeaksAgainNeedNotRegisterAgain) {
   const End& host = enrol();
   const End& first = introduce(1);
-  clock_.advance(10s);
+  clock_.advance(5s);
   ASSERT_NE(host.hop, nullptr);
   answer(host, wire::Verdict::kAccepted);
   const End& second = introduce(2);
