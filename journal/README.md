@@ -24,6 +24,7 @@ and what went wrong. Today's figures are under `docs/`.
 | [paths-and-guards](paths-and-guards.md) | Guards, vanguards and colours |
 | [quick-paths](quick-paths.md) | Choosing quick paths on uneven links, and the price |
 | [congestion](congestion.md) | Why a network with full links collapsed, and what keeps it up |
+| [shared-window](shared-window.md) | How TCP's repeats kept a large network down, and one window across links |
 | [silent-relays](silent-relays.md) | Noticing a relay that has gone silent |
 
 ## The roster and the directory
@@ -76,7 +77,7 @@ and what went wrong. Today's figures are under `docs/`.
 | [hostile-tests](hostile-tests.md) | Rogue relays and fuzzers, and what they found |
 | [faults](faults.md) | The directory on real processes, under faults |
 | [scale](scale.md) | Thousands of nodes in a process, and what broke |
-| [code-reading](code-reading.md) | Two model-written readings of the code, against the protocol and the libraries' manuals |
+| [code-reading](code-reading.md) | Model-written readings of the code, against the protocol and the libraries' manuals |
 | [outside-check](outside-check.md) | Every promise, judged from a record of real daemons under faults |
 | [soak](soak.md) | An hour of churn, and what kept growing |
 | [ci-time](ci-time.md) | Where CI spent its time |

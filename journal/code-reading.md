@@ -278,3 +278,17 @@ The same reading caught a back-off that a waiting visit could undo every 50 ms, 
 | The flood tool gives each repeated try its own 12 s | Yes for the verdict, which still needs every outcome within 10 s of the first try. A late one can now be counted as served or busy, where it was silent. |
 | It counts a sealed refusal for busy as busy | It is an explicit busy reply. A join that runs out of time at a crowded host now ends so, where it used to be sent again. |
 | It starts 4 in a turn, and not 256 | Yes: the verdict still needs 97% of the flood to be sent |
+
+# A fifth reading, of the shared window
+
+Also model-written, by a model that wrote none of the code. It read the changes to `src` from 57bfe26 to bae45be, and ran nothing.
+
+| Fault | Fix |
+|---|---|
+| **One listed relay could fill a neighbour's window,** with many links that withheld acknowledgements. It could also switch a delay on and off for that relay's users, to test whether it is a service's guard. | Only one link to each relay takes a place |
+| A peer chose how long it kept a place, by making its round trip seem long | It counts as 300 ms at most: `APeerCannotKeepItsPlace...` |
+| A pong could be held for as long as a neighbour waits for it | The longest hold is 2 s |
+| A client's link that had more than one batch to send waited again for each | A link that has been let through sends all that it has |
+
+Only the second has a test of its own. The reading found lifetimes, queues, arithmetic and each introduction's single outcome sound.
+What stays is in the [threat model](../docs/threat-model.md#several-relays-together), or among [the costs](shared-window.md#what-it-costs-and-what-is-left).

@@ -1,7 +1,8 @@
 # A network whose links are full
 
 The [run at the whole target](scale.md#the-whole-target) collapsed after a cut, and stayed down. The
-[rules](../docs/protocol/overload.md) that came of it are here with their reasons.
+[rules](../docs/protocol/overload.md) that came of it are here with their reasons. They were not enough for more relays: see
+[the shared window](shared-window.md).
 
 ## How we worked
 
@@ -30,6 +31,16 @@ At 1,900 packets a second. Rows from the second on have publishing under way at 
 | The same from 100 ms | 95 to 97% | 70 s | Hosts were refused by their own vanguards |
 | From 200 ms, and a strained visit waits longer and asks less (kept) | 98.3 to 100%, in three runs | 35 to 50 s | |
 
+At 1,300 packets a second that build still collapsed, in three runs of three.
+
+| Step, at 1,300 | Success while cut off |
+|---|---|
+| An origin's link waits 10 s, idle clients back off at once, and the pause after a refusal is 4 times the lag | 56 to 85% |
+| The pause is 16 times the lag, and one first hop in 32 passes | 88 to 100%, and it recovered (one run) |
+| First hops are refused that hard only while other relays refuse too (kept) | 9 to 76% and 57 to 88%, with no recovery in 100 s |
+
+The last step lost ground here. We kept it because without it an upload on a guard's own line would have shut out nearly all of that guard's users.
+
 ## What we had wrong
 
 **We thought that the dials were the cause.** They were the last stage. With links that never closed, the network stayed
@@ -52,7 +63,7 @@ relay that is full of CPU could already be made to refuse them.
 |---|---|---|
 | How a relay sees its queue | Pings on random links that it dialled; the least of four | The kernel's round trip is stale on an idle link, and includes delayed acknowledgements. Timing real handshakes lets a client choose the links, and so make a relay refuse. |
 | A queue that bulk has made | Refuses nothing | Any download fills a home router's buffer. Whoever sends bulk through a relay can thus switch the rule off, which leaves it as it was before. |
-| A queue that another program has made | One `Create` in eight still passes | Forgetting a lag that lasts would also forget a real overload. Such a guard is slow for its users, and they stay with it. |
+| A queue that another program has made | Refuses first hops only from 400 ms, unless neighbours refuse too | Forgetting a lag that lasts would also forget a real overload. |
 | When a standby guard takes over | When it answers first | A longer fixed wait slows every real failure. The race costs nothing, since the standby had to be dialled anyway. |
 | How long idle clients back off | By the network's size, up to 2 minutes, and a visit ends it | At 10 s, 5,000 clients with six silent guards send thousands of SYNs a second. That matches the 9,600 of the full run. |
 
@@ -63,4 +74,4 @@ At first one lag served both of an origin's guards. A [reading](code-reading.md)
 - A client whose own link jitters by over 60 ms, or is busy with a download, does not hedge. A frozen relay then costs it 3 s.
 - In a large network, a client whose guard has just failed or come back builds its next visit's circuits when they are needed.
 - A service that is really dead takes 20 s to be called `offline` behind a strained guard, in its first 30 s.
-- A busy relay sends 2.5 pings a second.
+- A busy relay sends 2.5 pings a second, and 6 while they come back late.
