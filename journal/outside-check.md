@@ -50,6 +50,12 @@ two. One on another machine would have seen it at every look, and could have tak
 upload. The easy answer was to have the checker ignore a connection with no PROXY line. But a backend
 without that line cannot tell, so a look now ends in a reset.
 
+**Introductions were lost as relays died.** On 24 machines at d383c3b, 4 of the 9,935 in `kill` reached a point and
+then got nothing for 11.8 s. No machine stalled, and the other two flooders' longest wait was 6.6 s. The flooded host
+lost a guard in that scene, and so did both flooders. The tool keeps no time or stage for each introduction, so the cause is a guess
+from the protocol: the point had said *accepted*, and the guard then took with it both the join and the registration by which a
+refusal would come. The same scene had passed on 30 machines, and in rehearsals with other seeds and no delay. We kept the rule as it is.
+
 ## The runs
 
 | Commit | Where | Seed, scenes | Owed fetches | Broken |
@@ -64,6 +70,11 @@ without that line cannot tell, so a look now ends in a reset.
 | 8a6881d | Namespaces, on saturated cores | 5 | 15,439 | `busy_not_silent`, by all four flooders in `kill` |
 | 8a6881d | Namespaces, on idle cores | 5, `flood,kill` | 6,504 | None |
 | 8a6881d | 30 machines | 1 | 21,939 | None |
+| d2475dc | Namespaces, on three CPUs | 5, `flood,kill` | | `busy_not_silent`, for 2 of 17,212 introductions; `recovers`, for a few seconds |
+| d2475dc | Namespaces, on two CPUs | 5, `flood,kill` | | `recovers`, for a few seconds |
+| 57bfe26 | Namespaces, on four CPUs | 2; and 2, `mixed` | 18,669; 15,256 | None. 84 of 256 honest visits in the flood were told `busy` |
+| 57bfe26 | Namespaces | 2, `control` | 4,688 | As planted: `fetchable` 153 times, `never_not_found` 161, `never_older` 9 |
+| d383c3b | 24 machines | 3, with `mixed` | 30,122 | `busy_not_silent`, for 4 of 19,931 introductions |
 
 In the saturated run the flood's median wait was 4 to 7.6 s, where it is usually about 0.1 s, and 560
 introductions passed the tool's 12 s. The record cannot say whether the relays or the tool were late, or
@@ -73,5 +84,6 @@ whether a reply ever came. We kept the rule as it is, and [traced it later](admi
 
 - Nothing in it can sign a forgery or lie as a relay. [Hostile tests](hostile-tests.md) do that.
 - While relays are starved it judges safety and the errors, and owes no fetch or visit. In those 25 s a
-  few visits to live services end as `offline` (1% to 7%) or `no_quorum` (up to 1%).
+  few visits to live services end as `offline` (up to 7%) or `no_quorum` (up to 1%). Once 4 ended as `not_found`:
+  the ring had come late, and the last period's descriptor expired before the host had an acknowledgement in the new one.
 - Namespaces share one kernel and one clock, and their links have no delay.
