@@ -18,6 +18,8 @@ endforeach()
 
 # Admission is tested against the real introduction point.
 target_link_libraries(service_test PRIVATE relay)
+# And an introduction through real relays.
+target_link_libraries(relay_test PRIVATE client)
 
 add_subdirectory(relays)
 

@@ -10,6 +10,7 @@ namespace {
 constexpr std::size_t kTriesInSlice = 64;
 // In link round trips, from the point's first reply.
 constexpr double kPointToGreeting = 4;
+constexpr Duration kTimeToChangeGuard = 2s;
 
 }  // namespace
 
@@ -123,10 +124,13 @@ void Introducer::hear_refusal(ByteSpan sealed) {
   on_refused(*refusal);
 }
 
-// Once the service has the introduction, the meeting no longer depends on the point.
+// Once the service has the introduction, the meeting no longer depends on the point. But if the
+// join fails, the refusal has no way to come.
 void Introducer::lose_point() {
   if (stage_ != Stage::kAccepted) return fail(Setback::kUnreachable);
   to_point_.reset();
+  pause_.start(origin_.patience(colour_, kPointToGreeting) + kTimeToChangeGuard,
+               [this] { fail(Setback::kRendezvous); });
 }
 
 // A point with no queue passes an introduction on as it replies, so the greeting may be on its way.

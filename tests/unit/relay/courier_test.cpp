@@ -2,7 +2,6 @@
 #include <set>
 
 #include "circuit/origin.h"
-#include "support/test_network.h"
 #include "switchboards.h"
 
 namespace lh {
@@ -11,29 +10,12 @@ namespace {
 class CourierTest : public SwitchboardTest, public testing::WithParamInterface<Bytes> {
  protected:
   CourierTest() {
-    std::vector<wire::Change> changes;
-    for (const auto& node : nodes_) {
-      RelayInfo relay = listing(*node);
-      relay.colour = static_cast<Colour>(changes.size() % 2);
-      // So that it is on no stem.
-      if (node == nodes_.back()) relay.down_since = loop_.wall();
-      changes.emplace_back(relay);
-    }
-    changes.emplace_back(wire::BeginDraw{{Calendar(Parameters()).period_at(loop_.wall())}});
-    changes.emplace_back(wire::EndDraw{});
-    network_.extend(loop_.wall(), changes);
+    list_nodes(network_, random_);
     nodes_.back()->links.serve(Topic::kCircuit, [this](std::unique_ptr<Channel> channel) {
       askers_.insert(channel->peer());
       Conversation& talk = talks_.emplace_back(std::move(channel), kMostHopMessage);
       talk.on_message = [&talk](ByteSpan /*create*/) { talk.send(GetParam()); };
     });
-  }
-  RelayInfo listing(const Node& node) {
-    RelayInfo relay = draw_relay(random_);
-    relay.id = node.peer.id;
-    relay.addresses = node.peer.addresses;
-    relay.handshake_key = node.keys.current();
-    return relay;
   }
 
   Random random_{1};

@@ -8,6 +8,7 @@
 #include "relay/switchboard.h"
 #include "support/loopback.h"
 #include "support/temp_folder.h"
+#include "support/test_network.h"
 #include "wire/codec.h"
 
 namespace lh {
@@ -38,7 +39,10 @@ class SwitchboardTest : public testing::Test {
                        ++test.directory_requests_;
                        test.loop_.defer([reply, echo = copy_of(request)] { reply(echo); });
                      },
-                 .intro_point = [](ByteSpan /*request*/, std::unique_ptr<Hop> /*hop*/) {}}) {}
+                 .intro_point =
+                     [&test](ByteSpan /*request*/, std::unique_ptr<Hop> hop) {
+                       test.on_intro_(std::move(hop));
+                     }}) {}
     HandshakeKeys keys;
     Switchboard board;
   };
@@ -47,6 +51,23 @@ class SwitchboardTest : public testing::Test {
     for (int i = 0; i < 8; ++i) {
       nodes_.push_back(std::make_unique<Node>(*this, folder_ / std::to_string(i)));
     }
+  }
+
+  // The last is marked down, so that it is on no stem.
+  void list_nodes(TestNetwork& network, Random& random) {
+    std::vector<wire::Change> changes;
+    for (const auto& node : nodes_) {
+      RelayInfo relay = draw_relay(random);
+      relay.id = node->peer.id;
+      relay.addresses = node->peer.addresses;
+      relay.handshake_key = node->keys.current();
+      relay.colour = static_cast<Colour>(changes.size() % 2);
+      if (node == nodes_.back()) relay.down_since = loop_.wall();
+      changes.emplace_back(relay);
+    }
+    changes.emplace_back(wire::BeginDraw{{Calendar(Parameters()).period_at(loop_.wall())}});
+    changes.emplace_back(wire::EndDraw{});
+    network.extend(loop_.wall(), changes);
   }
 
   std::optional<Peer> find(const NodeId& id) const {
@@ -80,6 +101,7 @@ class SwitchboardTest : public testing::Test {
   Loop loop_;
   std::vector<std::unique_ptr<Node>> nodes_;
   int directory_requests_ = 0;
+  Callback<std::unique_ptr<Hop>> on_intro_;
   Links links_{loop_, {}};
   Workers workers_{loop_, 2};
   CircuitContext context_{loop_, links_, workers_};
