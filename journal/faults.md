@@ -383,6 +383,39 @@ at once, and one was a minute from the nearest kill. Each burst began as the ker
 the storm held over 500,000 sockets, and the count that `tcp_max_orphans` limits is shared by all network namespaces. Past it, the kernel resets a
 socket that is closed. The cause is inferred from the times alone. Look in `dmesg` before blaming a reset on the nodes.
 
+## What the checker leaves out
+
+Made-up histories showed that it passes two overlapping publishes acknowledged with one revision, a `status` that goes back, a revision
+that nobody published, and a visit that ends in `not_found` or silence. A throwaway script looked for the first two, for other bytes under an
+acknowledged revision, and for such visits, in the storms of seeds 31 and 32. It found none.
+
+The widest gap is the descriptor published ahead. `publish` and `status` name only the present period, so its acknowledgement is not in the history.
+In each storm over 5,000 fetches found a dead service's descriptor of a period with no recorded acknowledgement. So the script also looked
+for `not_found` after *any* client had found an unexpired descriptor. There was one, in seed 32.
+
+That host published ahead just as a split cut off three of the five seats, and died 3 s later. A client on the seats' side then had a quorum that
+showed nothing, though none of the three had restarted. So the descriptor was on two seats at most, and was never acknowledged. `not_found`
+was allowed, but only this reasoning shows it. To check it, `status` would have to show each period's acknowledgement.
+
+## Slower visits at d383c3b
+
+`churn` was slower at d383c3b than at 57bfe26, and its cores were 25% busy, not 17%. Links had gained a shared window in between, so that was suspected.
+The two builds were then run at the same time, on five cores each. All four runs met every target that `churn` checks.
+
+| | 57bfe26, seed 31 | d383c3b, seed 32 | 57bfe26, seed 33 | d383c3b, seed 33 |
+|---|---|---|---|---|
+| Cores | 10 | 10 | 5 | 5 |
+| First byte, p50 / p99, s | 0.93 / 0.94 | 0.94 / 1.02 | 0.94 / 1.14 | 0.94 / 1.11 |
+| Worst p99 of a slice; of one in which a relay died, s | 0.95; 1.25 | 1.06; 1.66 | 1.43; 3.00 | 1.26; 2.26 |
+| The nodes' CPU in the first 560 s, s | | | 641 | 651 |
+
+So the builds do not differ. Most of seed 32's slow visits fell in one minute in which the hypervisor took 9 to 35% of the cores' time.
+
+In both runs of seed 33, the second death came in a period's first 10 s, and two or three nodes lost a guard by it. For the next 2 s, nine visits
+in ten or more took over 1.3 s, from all 18 clients and to all 20 hosts. The two deaths were 4 s apart, and so were the delays, so the cause was not outside.
+Hosts that repair their points publish to two periods then, and five cores may be too few for that burst. This was not confirmed.
+Three deaths at that point of a period in seed 31, on ten cores, slowed only a few visits each.
+
 ## Runs of earlier builds
 
 ### Storms
@@ -395,6 +428,7 @@ socket that is closed. The cause is inferred from the times alone. Look in `dmes
 | 5a5fefc | 25 minutes of short faults, seed 18 | 28,368 | 0 |
 | ef45912 | 8 minutes, seed 19 | 9,787 | 0 |
 | 8a6881d | 30 minutes each, seeds 21 and 22 | 34,889; 35,659 | 0 |
+| 57bfe26 | 30 minutes, seed 31, at a load average of up to 1,179 | 35,882 | 0 |
 
 Two runs with `--minutes 15` at 9a8ef85, on 12 cores that other work kept busy (load average about 75):
 
@@ -412,7 +446,7 @@ Every failed visit came with a split or a restart of the whole network.
 
 At a41ca22, 20,000 [simulated schedules](../docs/protocol/directory.md#testing-the-rules) broke no promise, in
 65,911 acknowledgements and 505,004 lookups that reached a quorum. At 57a9e1d, 100,000 broke none. At ef45912, 60,000 from seed 200,000 broke none.
-At aeeaebc, 100,000 from seed 1,000,000 and 100,000 from seed 2,000,000 broke none.
+At aeeaebc, 100,000 from seed 1,000,000 and 100,000 from seed 2,000,000 broke none. At 57bfe26, 100,000 from seed 3,000,000 broke none.
 
 ### Churn
 
@@ -451,12 +485,14 @@ reach them all.
 With overload control, one run of one rollover was held to three cores, which it shared at a load average of 150. All 3,000 visits succeeded, but
 the publishing window's p99 was 4.9 s, so it failed. Every service was visited within 27 s of the wide loss. A full run at 0386b15 (seed 11) met every target.
 So did one at 8a6881d (seed 21), beside two storms at a load average of 12 to 174, with a first byte's p99 of 1.01 s.
+So did two at 57bfe26, [above](#slower-visits-at-d383c3b).
 
 ### Power cuts
 
 In 30 cuts, after 2,944 acknowledgements, all 240 fetches gave the last acknowledged revision or a
 later one. With `fdatasync` and `O_DSYNC` disabled by a preloaded library, all 16 fetches of two cuts
 were violations. This is one machine's file system, so it says nothing of a disk's own cache.
+Runs at 8a6881d (seed 21) and 57bfe26 (seed 31) also kept all 240, after 3,730 and 6,784 acknowledgements.
 
 The same was done on seven one-core virtual machines, at 119c956, with `record` and `check`.
 Six ran 18 relays and 4 authorities, and lost power and all unsynced writes: all six at once eight
