@@ -55,6 +55,20 @@ then got nothing for 11.8 s. No machine stalled, and the other two flooders' lon
 lost a guard in that scene, and so did both flooders. The tool keeps no time or stage for each introduction, so the cause is a guess
 from the protocol: the point had said *accepted*, and the guard then took with it both the join and the registration by which a
 refusal would come. The same scene had passed on 30 machines, and in rehearsals with other seeds and no delay. We kept the rule as it is.
+That run had two or three cores a machine. Every other rule held, and all 1,182 of the scene's short visits with both ends up
+succeeded, since a visit gives such an attempt up and makes another.
+
+Since 8398fcd a client ends an accepted introduction about 2 s after the circuit to its point closes with no greeting.
+`IntroducerTest.AnAcceptedIntroductionEndsIfItsPointClosesAndNoGreetingComes` fails without that. The cause is still inferred,
+not traced:
+
+| Run | Before the fix | After it |
+|---|---|---|
+| One machine with starved CPUs, killing the host's guards; two runs each | 2 silent in one run, none in the other | None in either |
+| The whole check, with the same seed, checker and flood tool; one run each | 4 silent of 9,935 in `kill` | None of 9,915; the longest wait from a point was 4.2 s |
+
+The second row shows less than it seems to. A seed fixes the victims but not the guards: in the later run all four flooders
+lost a guard in `kill`, but the flooded host logged no such loss. We did not run it again to get one.
 
 ## The runs
 
@@ -75,6 +89,7 @@ refusal would come. The same scene had passed on 30 machines, and in rehearsals 
 | 57bfe26 | Namespaces, on four CPUs | 2; and 2, `mixed` | 18,669; 15,256 | None. 84 of 256 honest visits in the flood were told `busy` |
 | 57bfe26 | Namespaces | 2, `control` | 4,688 | As planted: `fetchable` 153 times, `never_not_found` 161, `never_older` 9 |
 | d383c3b | 24 machines | 3, with `mixed` | 30,122 | `busy_not_silent`, for 4 of 19,931 introductions |
+| 8398fcd | 24 machines | 3, with `mixed` | 29,417 | None |
 
 In the saturated run the flood's median wait was 4 to 7.6 s, where it is usually about 0.1 s, and 560
 introductions passed the tool's 12 s. The record cannot say whether the relays or the tool were late, or
