@@ -204,7 +204,7 @@ only to the journal, and are now [in the manual](../docs/architecture.md#cryptog
 
 Built with Clang 22. [How to run it](../docs/development.md#threadsanitizer). It reported no race in any run.
 
-| Run | f55a030 | f2f1d00 | 8a6881d, the final code |
+| Run | f55a030 | f2f1d00 | 8a6881d |
 |---|---|---|---|
 | All unit tests | Passed | Passed | One failed (b) |
 | End to end: visits, hosting, floods, crowds, streams, early data, directory faults, standbys, proxies, repair | 126 of 127 (a) | 127 of 128 (a) | 127 of 128 (c) |
@@ -291,4 +291,5 @@ Also model-written, by a model that wrote none of the code. It read the changes 
 | A client's link that had more than one batch to send waited again for each | A link that has been let through sends all that it has |
 
 Only the second has a test of its own. The reading found lifetimes, queues, arithmetic and each introduction's single outcome sound.
+ThreadSanitizer found no race at 8398fcd, in all the unit tests and 63 end-to-end ones.
 What stays is in the [threat model](../docs/threat-model.md#several-relays-together), or among [the costs](shared-window.md#what-it-costs-and-what-is-left).

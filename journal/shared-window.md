@@ -32,7 +32,8 @@ So both were needed. The route is no cure: it takes root, and a packet that is r
 ## What we tried
 
 Each cell is one run of `bench/scale/rehearse --size 0.006 --relays 290`, with publishing under way and a cut of 60 s. Four or five
-ran at once on four cores each, which were over 90% busy when we looked, so only large differences mean anything.
+ran at once on four cores each, which were over 90% busy when we looked, so only large differences mean anything. The column for 1,600 leaves out
+the first 20 s, except in its first row.
 
 | Build | At 1,900: success from the cut on | At 1,600 |
 |---|---|---|
@@ -41,11 +42,12 @@ ran at once on four cores each, which were over 90% busy when we looked, so only
 | A window judged by TCP's round trip, with clients' links exempt | 97 to 100% | Under 5%, though repeats fell to 500 a second |
 | Clients wait in the same line; no link waits over 1 s; fewer pings | | Under 10%. What passed the window after 1 s brought repeats back to 6,000 |
 | Clients wait 200 ms at most, and links 2.5 s (kept, with 2 s) | 97 to 100%; 99 to 100%; 96 to 100% | With 150 ms for late: under 5%, then rising 30 s after the return |
-| Late only when TCP has sent again, or is about to | | The same in three runs, with 10,000 repeats a second |
+| Late only when TCP has sent again, or is about to | | The same in three runs, with 10,000 repeats a second in the one that we counted |
 | Late by the *quickest* round trip, with an excuse for others' queues (d31d996) | 92 to 97%; 93 to 99%; and 25 to 97% in a run that stalled for 4 s | Under 20%, then rising, in two runs |
 
 The last is the stricter rule, since TCP's estimate follows a growing queue upwards. But it also cripples a relay that shares its line
-with an upload, and so needed more code to excuse that. It did no better, and we took it out.
+with an upload, and so needed more code to excuse that. It did no better, and we took it out. That comparison is weak: the kept rule's
+[three final runs](../docs/scale.md#the-next-bottleneck), which cut later and had more CPU, gave figures more like the loser's than its own. We do not know why.
 
 Eight more runs met their limit while clients were still starting, by our mistake. All had upkeep held back, and one had no window. They began
 at 0 to 50%, and all climbed, through the cut, to between 57 and 96% within 140 s.
