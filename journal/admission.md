@@ -266,6 +266,47 @@ busy only within a second of hearing from the host, and otherwise holds its answ
 speaks or its 3 s are up. In the first second after a freeze in mid-flood, it still says busy: nothing
 can know sooner.
 
+## Earlier results
+
+[docs/flood.md](../docs/flood.md) has today's. These are of 57bfe26, before a relay's links shared a congestion window, on the same
+kind of machine (family 25). Every run met its goal and balanced. The window moved no figure by more than its spread, except perhaps
+`fifth`, where one run in three then took 4.30 s. At 8a6881d, on the quicker family 26, that p95 was 2.17, 2.14 and 2.02 s.
+
+| Case | Flood sent; share served | Honest visits that succeeded | Honest p95, s | Honest p99, s | Neighbour p99, s | Longest wait for a reply, s |
+|---|---|---|---|---|---|---|
+| `rollover` | 25,000; all | 4,500 of 4,500 | 1.21, 1.16, 1.13 | 1.45, 1.36, 1.37 | 1.23, 1.16, 1.04 | 1.4, 1.3, 1.3 |
+| `fivefold` | 137,000 to 140,000; 18 to 20% | 3,000 of 3,000 | 1.93, 1.81, 2.41 | 2.27, 2.02, 2.90 | 1.24, 1.20, 2.18 | 2.4, 5.9, 3.8 |
+| `pulses` | 40,000; 24 to 27% | 3,000 of 3,000 | 1.46, 1.52, 1.58 | 1.77, 1.91, 1.86 | 1.28, 1.19, 1.20 | 5.7, 5.8, 5.8 |
+| `fifth` | 25,000 to 29,000; 15 to 18% | 3,000 of 3,000 | 2.75, 2.56, 2.38 | 3.49, 3.27, 3.11 | 1.60, 1.50, 1.40 | 3.8, 4.0, 3.6 |
+| `slow-guard` | 28,000; 10 to 11% | 3,000 of 3,000 | 2.96, 2.42, 2.25 | 3.63, 2.84, 2.75 | 1.44, 1.60, 1.67 | 3.4, 3.2, 3.2 |
+
+| Case | Solver threads | Paid introductions a second | Highest effort | Honest p50, s | Honest p95, s | Honest p99, s |
+|---|---|---|---|---|---|---|
+| `work` | 4 | 630, 625, 605 | 5 | 1.49, 1.47, 1.44 | 2.09, 2.00, 2.04 | 2.55, 2.15, 2.38 |
+| `work` | 12 | 1,132, 1,071, 1,136 | 6, 5, 5 | 1.87, 1.75, 2.01 | 3.01, 2.21, 2.29 | 3.86, 3.37, 3.97 |
+| `work-fifth` | 2 | 217, 232, 213 | 8 | 2.04, 2.24, 2.26 | 4.19, 4.05, 4.43 | 5.19, 4.82, 4.97 |
+| `work-fifth` | 6 | 346, 289, 254 | 9 | 2.19, 2.33, 2.35 | 4.54, 4.44, 4.55 | 5.40, 4.92, 6.33 |
+
+In `pulses` no try lasted over 1.3 s from its point's first reply, so the rest of the longest waits passed before that. At 8a6881d they
+were 2.1 to 2.6 s. We have not found why they grew.
+
+One run of `long` on that machine gave 918,965 served and 16,311 busy, and all 36,000 honest visits with a p99 of 2.48 s. Memory levelled off at 41 MiB.
+
+These runs, with the network itself overloaded, are of d65d95f to 19366ae. Machine A is the quiet one of family 25. Machine B gave them
+8 or 11 CPUs, beside other jobs.
+
+| Case | Machine | Sent; silent | Honest visits served, of 1,000 | Honest p95, s | Longest wait for a reply, s |
+|---|---|---|---|---|---|
+| `slow-guard`, 7 runs | A | 28,000; none | All in six, and **797** in one | 2.3 to 2.7, and infinite | 3.0 to 4.4, and 8.1 |
+| `slow-guard`, 6 runs | B | 28,000; none | All in five, and **705** in one | 2.5 to 5.3, and infinite | 3.3 to 6.1 |
+| `slow-guard,relay_mb_s=3` | B | 28,000; none | 718 | infinite | 5.4 |
+| `slow-guard,relay_mb_s=2.5` | B | 28,000; none | 480, 344 | infinite | **11.3**, 7.3 |
+| `slow-guard,relay_mb_s=2` | B | 28,000; **28**, and 7 lost | 359 | infinite | **19.2** |
+| `long,seconds=20,levels=false`, under `taskset` on 3 CPUs | B | 9,145, 8,465 of 26,000; none | 724, 948 | infinite | 7.8, 5.4 |
+
+With the network and the tool on one or two CPUs, as many as a third were silent at 12 s in one run, and in others a few hundred tries
+were told gone, because the host's messages took over 3 s to arrive.
+
 ## Known weaknesses
 
 - A cut is judged by one round, so a machine that is starved in bursts still makes the limit wander.
