@@ -142,3 +142,14 @@ On family 25, where only the list changed, one saturated core served 1,085, 956 
 
 No call site makes more than 8 of the 225 allocations. The backend's `connect` and `shutdown` are 7% of a host, since on
 loopback the caller does both ends' work. A backend on a Unix socket should cost less, and was not measured.
+
+## Earlier runs on one machine
+
+These are of 8a6881d. Machine A is of family 25 and ran nothing else. Machine B is of family 26, and was shared with other jobs.
+
+| Host | Offered a minute | Machine | Served | Host's cores in use | Passed |
+|---|---|---|---|---|---|
+| One core | 78,000 | B, 20 CPUs | 100%, 93%, 89% | 0.97, 0.99, 1.00 | 1 of 3 |
+| One core | 100,000 | A | 83%, 66%, 66% | 1.00, 0.98, 0.99 | 0 of 3 |
+| Four cores | 240,000 | A | 81%, 55%, 77% | 3.25, 2.10, 2.72 | 0 of 3 |
+| Four cores | 240,000 | B, all 32 CPUs | 41% | 1.40 | 0 of 1 |

@@ -74,3 +74,27 @@ capacity and says `busy`, to a visitor who has already spent a lookup, a stem an
 
 A burst could hide a slow decline: through 14 s, the visits served in each step fell from 348 to 145 a second. A run of 90 s showed that they
 level off, at 115 a second on average from the 20th second on.
+
+## Beside the build without overload control
+
+In this second set of three runs, *before* is 89fcd54 and *now* is 8a6881d. The two ran at the same time under `nice -n -10`, on ten cores each, and
+changed places in the second run. Other work kept the load average at 61 to 158, and shared those cores. The builds also differ in other
+changes, some of which make a visit cheaper.
+
+| Starved | Offered a second | Build | Served a second | First byte, p50 / p99, s | Back to normal after | Hop handshakes for each served |
+|---|---|---|---|---|---|---|
+| Relays | 400 | Before | 5 to 10 | | Not in 24 s | 878 to 987 |
+| | | Now | 197 to 231 | 4.7 to 6.4 / 18 to 27 | 12 to 20 s | 36 to 41 |
+| Hosts | 400 | Before | 234 to 268 | 4.3 to 8.5 / 10 to 18 | 12 to 14 s | 45 to 56 |
+| | | Now | 219 to 302 | 3.8 to 5.5 / 9.4 to 13 | 8 to 12 s | 32 to 61 |
+| Clients | 600 | Before | 188 to 335 | 19 to 22 / 39 to 42 | Not in 24 s | 64 to 102 |
+| | | Now | 283 to 369 | 1.0 to 1.7 / 8.6 to 8.8 | At once | 22 to 25 |
+
+With relays starved, the visits that the earlier build did not serve got `no_quorum`, `timeout`, `offline`, a reset, or no answer.
+
+At 57bfe26, on a quiet machine of family 25, the same bursts served 252, 265 and 244 a second with relays starved, 251, 208 and 252 with hosts,
+and 391, 388 and 434 with clients.
+
+Two single runs differ between 5a5fefc and d383c3b, on unequally loaded machines. After the freeze of all relays, visits that got `offline` fell
+from 383 of 3,055 to none. In the run of 90 s with relays starved, errors other than `overloaded` and `busy` rose from 0.4% of the visits served
+to 3.9%, while those served rose from 115 a second to 165.
