@@ -83,6 +83,9 @@ That relay was not profiled. One that becomes a busy origin's guard or vanguard 
 tell that from a leak. In the run with seed 2, a stall of 3 s at minute 11 grew the host's heap by 0.9 MiB. What was
 live fell back at once, but half a MiB stayed resident, and most of it was still there 25 minutes later.
 
+Two more full hours passed, at 57bfe26 and d383c3b, with no daemon rising by over 0.11 MiB. In the first, 119 visits were reset after their last
+byte. Each came as other work took the kernel past its limit on orphaned sockets, which all namespaces share.
+
 ## Trying to reach the bound
 
 `--services 1 --rate 200` puts 100 visits a second on one service's keys, so that they should be retired within
