@@ -16,10 +16,11 @@ include(cmake/Layers.cmake)
 
 # Each layer can include only what it lists here, and what those list.
 layer(base USES sodium text)
+layer(runtime USES base Threads::Threads)
 layer(crypto USES base libcrypto ipsec_mb gcrypt)
 layer(wire USES crypto)
 layer(roster USES wire)
-layer(link USES roster Threads::Threads)
+layer(link USES roster runtime)
 layer(feed USES link)
 layer(circuit USES feed)
 layer(directory USES circuit lmdb)

@@ -10,12 +10,12 @@ foreach(name ${folders})
   file(GLOB sources CONFIGURE_DEPENDS unit/${name}/*.cpp)
   add_executable(${name}_test ${sources})
   target_include_directories(${name}_test PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
-  target_compile_definitions(${name}_test PRIVATE LH_VECTORS="${PROJECT_SOURCE_DIR}/../shared/vectors")
   target_link_libraries(${name}_test PRIVATE ${name} GTest::gmock_main ${RAPIDCHECK_ARCHIVE})
   target_precompile_headers(${name}_test REUSE_FROM test_headers)
   add_test(NAME ${name} COMMAND ${name}_test)
 endforeach()
 
+target_compile_definitions(crypto_test PRIVATE LH_VECTORS="${PROJECT_SOURCE_DIR}/../shared/vectors")
 # Admission is tested against the real introduction point.
 target_link_libraries(service_test PRIVATE relay)
 # And an introduction through real relays.
@@ -33,6 +33,6 @@ target_link_libraries(fuzz_sources PRIVATE cli)
 # With the include path of `session`, a layer below it is found and one beside it is not.
 set(include_from_session ${CMAKE_CXX_COMPILER} -std=c++20 -xc++ -E /dev/null -o /dev/null
     "-I$<JOIN:$<TARGET_PROPERTY:session,INCLUDE_DIRECTORIES>,$<SEMICOLON>-I>" -include)
-add_test(NAME layer_below COMMAND ${include_from_session} link/loop.h COMMAND_EXPAND_LISTS)
+add_test(NAME layer_below COMMAND ${include_from_session} runtime/loop.h COMMAND_EXPAND_LISTS)
 add_test(NAME layer_beside COMMAND ${include_from_session} directory/store.h COMMAND_EXPAND_LISTS)
 set_tests_properties(layer_beside PROPERTIES WILL_FAIL ON)

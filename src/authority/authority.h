@@ -1,9 +1,9 @@
 #pragma once
 
 #include "base/json.h"
-#include "link/loop.h"
 #include "roster/network_file.h"
 #include "roster/roster.h"
+#include "runtime/loop.h"
 #include "wire/agreement.h"
 
 namespace lh {

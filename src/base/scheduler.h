@@ -12,7 +12,7 @@ namespace lh {
 class Timer;
 
 // The clock and timers of one thread. State machines take one of these, so that the same code runs
-// on the real event loop (link/loop.h) and on a ManualScheduler. It must outlive its timers.
+// on the real event loop (runtime/loop.h) and on a ManualScheduler. It must outlive its timers.
 class Scheduler {
  public:
   Scheduler() = default;

@@ -2,7 +2,7 @@
 
 #include "base/json.h"
 #include "cli/command.h"
-#include "link/socket.h"
+#include "runtime/socket.h"
 
 // The asking side of the control socket. These block.
 namespace lh {

@@ -3,7 +3,7 @@
 #include <map>
 
 #include "base/files.h"
-#include "link/socket.h"
+#include "runtime/socket.h"
 
 namespace lh {
 

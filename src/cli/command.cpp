@@ -7,7 +7,7 @@
 #include <cstdlib>
 
 #include "base/error.h"
-#include "link/socket.h"
+#include "runtime/socket.h"
 
 namespace lh {
 namespace {

@@ -2,7 +2,7 @@
 
 #include "base/json.h"
 #include "base/owned.h"
-#include "link/socket.h"
+#include "runtime/socket.h"
 
 namespace lh {
 

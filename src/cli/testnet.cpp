@@ -12,8 +12,8 @@
 #include "base/random.h"
 #include "cli/ask.h"
 #include "crypto/key_file.h"
-#include "link/socket.h"
 #include "relay/relay.h"
+#include "runtime/socket.h"
 #include "wire/stored.h"
 
 namespace lh {

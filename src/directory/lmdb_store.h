@@ -2,7 +2,7 @@
 
 #include "base/files.h"
 #include "directory/store.h"
-#include "link/workers.h"
+#include "runtime/workers.h"
 
 namespace lh {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "link/socket.h"
+#include "runtime/socket.h"
 #include "wire/cell.h"
 
 namespace lh {

@@ -3,7 +3,7 @@
 #include <functional>
 
 #include "crypto/noise.h"
-#include "link/socket.h"
+#include "runtime/socket.h"
 
 namespace lh {
 

@@ -3,9 +3,9 @@
 #include "directory/server.h"
 #include "feed/check_in.h"
 #include "feed/server.h"
-#include "link/workers.h"
 #include "relay/intro_point.h"
 #include "relay/switchboard.h"
+#include "runtime/workers.h"
 
 namespace lh {
 

@@ -3,7 +3,7 @@
 #include "base/owned.h"
 #include "base/random.h"
 #include "link/conversation.h"
-#include "link/intake.h"
+#include "runtime/intake.h"
 #include "wire/hop.h"
 
 namespace lh {

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "base/allowance.h"
-#include "link/socket.h"
-#include "link/workers.h"
+#include "runtime/socket.h"
+#include "runtime/workers.h"
 
 namespace lh {
 

@@ -3,7 +3,7 @@
 #include <map>
 
 #include "directory/descriptor.h"
-#include "link/socket.h"
+#include "runtime/socket.h"
 
 namespace lh {
 

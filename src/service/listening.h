@@ -1,6 +1,6 @@
 #pragma once
 
-#include "link/socket.h"
+#include "runtime/socket.h"
 
 namespace lh {
 

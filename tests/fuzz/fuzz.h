@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "link/loop.h"
+#include "runtime/loop.h"
 #include "support/temp_folder.h"
 #include "wire/cell.h"
 #include "wire/codec.h"

@@ -1,4 +1,4 @@
-#include "link/loop.h"
+#include "runtime/loop.h"
 
 #include <sys/epoll.h>
 #include <sys/eventfd.h>

@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "link/loop.h"
+#include "runtime/loop.h"
 
 namespace lh {
 

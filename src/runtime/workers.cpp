@@ -1,4 +1,4 @@
-#include "link/workers.h"
+#include "runtime/workers.h"
 
 #include <condition_variable>
 #include <csignal>

@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "base/scheduler.h"
-#include "link/intake.h"
+#include "runtime/intake.h"
 
 namespace lh {
 

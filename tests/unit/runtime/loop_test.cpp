@@ -8,8 +8,8 @@
 #include <thread>
 
 #include "base/error.h"
-#include "link/socket.h"
-#include "link/workers.h"
+#include "runtime/socket.h"
+#include "runtime/workers.h"
 #include "support/temp_folder.h"
 
 namespace lh {

@@ -6,7 +6,7 @@
 
 #include "base/endpoint.h"
 #include "base/files.h"
-#include "link/loop.h"
+#include "runtime/loop.h"
 
 namespace lh {
 

@@ -1,4 +1,4 @@
-#include "link/socket.h"
+#include "runtime/socket.h"
 
 #include <fcntl.h>
 #include <fmt/core.h>

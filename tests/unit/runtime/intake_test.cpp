@@ -1,4 +1,4 @@
-#include "link/intake.h"
+#include "runtime/intake.h"
 
 #include <gtest/gtest.h>
 
