@@ -2,8 +2,8 @@
 
 #include <gtest/gtest.h>
 
-#include "support/loopback.h"
 #include "support/manual_scheduler.h"
+#include "support/run_loop.h"
 
 namespace lh {
 namespace {
