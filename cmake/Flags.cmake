@@ -1,6 +1,7 @@
 set(LH_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined")
 
-add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -fstack-protector-strong)
+add_compile_options(-Wall -Wextra -Wno-missing-field-initializers)
+add_compile_options(-fstack-protector-strong -fstack-clash-protection -ftrivial-auto-var-init=zero)
 add_compile_definitions(_GLIBCXX_ASSERTIONS LH_VERSION="${PROJECT_VERSION}")
 add_link_options(-Wl,-z,relro,-z,now)
 set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1")
@@ -10,7 +11,7 @@ if(LH_SANITIZE)
   add_link_options(-fsanitize=${LH_SANITIZE})
   set(CMAKE_CXX_FLAGS_RELEASE "-g1")
 else()
-  add_compile_definitions(_FORTIFY_SOURCE=2)
+  add_compile_definitions(_FORTIFY_SOURCE=3)
   add_link_options(-static-libstdc++ -static-libgcc)
   # Unused code would count against an idle client's memory.
   add_link_options(-Wl,--gc-sections)
