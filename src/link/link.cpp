@@ -15,6 +15,7 @@ constexpr Duration kOriginsWait = 10s;
 constexpr Duration kLongestSilence = 15s;
 constexpr Duration kSurprise = 200ms;
 constexpr Duration kLagging = 40ms;
+constexpr std::uint32_t kPingNumbers = 1 << 30;
 constexpr std::uint32_t kLastId = 0xffff'fff0;
 
 }  // namespace
@@ -49,7 +50,7 @@ void Link::dial(std::vector<Endpoint> addresses) {
         start(std::move(*result));
         take_round_trip((links_.loop_.now() - asked_at_) / 2);  // TCP's handshake, then ours.
         // The peer learns from our first frame that the handshake was no replay.
-        if (links_.identity_ && !has_cells()) notify({0, wire::kPong});
+        if (links_.identity_ && !has_cells()) notify({0, wire::kIdlePong});
         heard();
       });
 }
@@ -113,8 +114,12 @@ void Link::await_answer() {
 }
 
 void Link::time_round_trip() {
-  if (!std::exchange(timing_, true)) asked_at_ = links_.loop_.now();
-  notify({0, wire::kPing});
+  // While one is unanswered it is repeated, so that the first pong is the one that is timed.
+  if (!std::exchange(timing_, true)) {
+    asked_at_ = links_.loop_.now();
+    ping_ = (ping_ + 2) % kPingNumbers;
+  }
+  notify({0, ping_});
 }
 
 // Every limit on silence grows with the round trip, and it is seldom measured. So a sample that may

@@ -5,6 +5,7 @@
 #include "link/flight.h"
 #include "link/frame_stream.h"
 #include "link/link_handshake.h"
+#include "wire/link.h"
 
 namespace lh {
 
@@ -122,6 +123,8 @@ class Link final : public Flight::Member, public std::enable_shared_from_this<Li
   Timer silence_;
   Time last_heard_;
   Time asked_at_;
+  // The number of the ping that was last timed.
+  std::uint32_t ping_ = wire::kFirstPing;
   Duration round_trip_{};
   Duration quickest_ = Duration::max();
   std::vector<std::function<void(bool)>> probes_;

@@ -96,11 +96,14 @@ bool Link::receive_notices(ByteSpan body) {
 
 bool Link::receive_notice(Notice notice) {
   if (notice.channel == 0) {
-    if (notice.cells == wire::kPing) notify({0, wire::kPong});
-    if (notice.cells == wire::kPong && std::exchange(timing_, false)) {
+    if (notice.cells == wire::kNoPing) return false;
+    if (wire::is_ping(notice.cells)) notify({0, wire::pong_for(notice.cells)});
+    // A pong that was read before its ping was made is a peer's guess.
+    if (notice.cells == wire::pong_for(ping_) && last_heard_ >= asked_at_ &&
+        std::exchange(timing_, false)) {
       take_round_trip(last_heard_ - asked_at_);
     }
-    return notice.cells <= wire::kPong;
+    return true;
   }
   Channel* channel = find(notice.channel);
   if (channel != nullptr && notice.cells == wire::kChannelRefused) {

@@ -15,8 +15,13 @@ inline constexpr std::size_t kNoticeSize = 8;
 inline constexpr std::uint32_t kChannelEnded = 0;
 // Stands for a cell of zeros, which is an empty message, and then the channel's end.
 inline constexpr std::uint32_t kChannelRefused = 0xffff'ffff;
-// With channel 0.
-inline constexpr std::uint32_t kPing = 1;
-inline constexpr std::uint32_t kPong = 2;
+// With channel 0, an odd number is a ping, and the next even number is its pong.
+inline constexpr std::uint32_t kFirstPing = 1;
+constexpr bool is_ping(std::uint32_t number) { return number % 2 == 1; }
+constexpr std::uint32_t pong_for(std::uint32_t ping) { return ping + 1; }
+// No ping is this high, since its pong would be 0.
+inline constexpr std::uint32_t kNoPing = 0xffff'ffff;
+// It answers no ping that is ever timed.
+inline constexpr std::uint32_t kIdlePong = kNoPing - 1;
 
 }  // namespace lh::wire

@@ -199,7 +199,8 @@ std::vector<Script> seeds() {
   for (const std::uint8_t position : {0, 2}) {
     for (const bool errand : {false, true}) {
       Script& seed = all.emplace_back(create(start, position, wire::Forward{}));
-      seed.bytes({kCell, 1}).piece(Bytes{0, 0, 0, 0, 3, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, wire::kPing});
+      seed.bytes({kCell, 1})
+          .piece(Bytes{0, 0, 0, 0, 3, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, wire::kFirstPing});
       const wire::Create next{.position = static_cast<std::uint8_t>(position + 1)};
       seed.bytes({kSay, 0})
           .message(wire::Extend{errand, 0, {}, next})

@@ -84,7 +84,7 @@ TEST_F(HostilePeerTest, APeerThatPingsAndNeverReadsPaysForItAlone) {
   ByteArray<kCellSize> pings{};
   pings[wire::kCommandAt] = static_cast<std::uint8_t>(wire::CellCommand::kNotices);
   for (std::size_t at = kCellHeaderSize + 4; at < kCellSize; at += wire::kNoticeSize) {
-    store(MutableBytes(pings).subspan(at), wire::kPing);
+    store(MutableBytes(pings).subspan(at), wire::kFirstPing);
   }
   ASSERT_TRUE(run_until(loop_, [&] {
     bool open = !stream->blocked() || stream->write_rest();

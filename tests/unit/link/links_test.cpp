@@ -320,6 +320,26 @@ TEST_F(LinksTest, ADialThatWaitedOutAStallDoesNotSetTheRoundTrip) {
   }));
 }
 
+TEST_F(LinksTest, TwoPongsThatComeTogetherGiveOneRoundTrip) {
+  Loop own_loop;
+  const Echo stalled(own_loop);
+  int answered = 0;
+  const auto probe_through = [&](Duration stall) {
+    const int before = answered;
+    client_.probe(stalled.peer, [&](bool /*alive*/) { ++answered; });
+    run_for(loop_, stall);
+    return run_until(loop_, [&] {
+      if (answered == before) run_for(own_loop, 10ms);
+      return answered > before;
+    });
+  };
+  ASSERT_TRUE(probe_through(0ms));
+  // A late pong brings a ping by itself, and the next probe adds a second.
+  ASSERT_TRUE(probe_through(1s));
+  ASSERT_TRUE(probe_through(2s));
+  EXPECT_GT(client_.round_trip(stalled.peer.id), 250ms);
+}
+
 TEST_F(LinksTest, WhenItsNeighboursAreLateARelayWaitsLongerForThem) {
   Loop own_loop;
   Echo late(own_loop);
