@@ -53,18 +53,23 @@ int run_browse(const Arguments& arguments) {
   const Path program = find_browser(arguments.find("browser"));
   Loop loop;
   std::optional<Child> own_client;
-  const auto door = open_door(loop, arguments, own_client);
-  door->on_closed = [] { log::error("the client has stopped; close the browser and start again"); };
-
+  std::unique_ptr<Door> door;
   const auto admit = [&](std::unique_ptr<Socket> socket) {
     door->admit(pipe_of(std::move(socket)));
   };
   const auto enclosure = Enclosure::make(loop, admit);
   std::optional<Listener> in_the_open;
   if (!enclosure) {
+    if (!arguments.flag("allow-unconfined")) {
+      throw Error(
+          "this system allows no namespaces, so the browser cannot be confined, and a flaw in it "
+          "could show a site where you are; allow user namespaces, or add --allow-unconfined");
+    }
     log::warning("this system allows no namespaces, so only its settings hold the browser in");
     in_the_open.emplace(loop, any_loopback_port(), admit);
   }
+  door = open_door(loop, arguments, own_client);
+  door->on_closed = [] { log::error("the client has stopped; close the browser and start again"); };
 
   for (const int number : {SIGTERM, SIGINT, SIGHUP}) loop.on_signal(number, [&] { loop.stop(); });
   const Profile profile;
@@ -104,6 +109,8 @@ Command browse_command() {
                    .kind = Option::kOperand,
                    .required = true},
                   {"browser", "PROGRAM", "Chromium or Firefox (default: the first that is found)"},
+                  {"allow-unconfined", "", "Go on even if the system cannot confine the browser",
+                   Option::kSwitch},
                   network_option(),
                   state_option("client")},
       .run = run_browse};

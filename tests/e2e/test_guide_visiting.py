@@ -101,8 +101,9 @@ def report_of(world, lab, browser, prefix=()):
     # A browser puts sockets in its profile, and their paths must be short.
     memory = Path(lab.enter_context(tempfile.TemporaryDirectory()))
     world.pages.pop("/report", None)
+    flags = ["--browser", browser, *(["--allow-unconfined"] if prefix else [])]
     process = subprocess.Popen(
-        [*guide.prefix, *prefix, *shlex.split(guide.take("In a browser")), "--browser", browser],
+        [*guide.prefix, *prefix, *shlex.split(guide.take("In a browser")), *flags],
         env=guide.env | {"XDG_RUNTIME_DIR": str(memory), "TZ": "Asia/Tehran"},
         stderr=subprocess.PIPE,
         text=True,
@@ -144,6 +145,16 @@ def test_the_namespace_holds_a_browser_that_lost_its_settings(world, lab):
     assert world.leaks() == before
     report_of(world, lab, browser, NO_NAMESPACES)
     assert [now > then for now, then in zip(world.leaks(), before)] == [True] * 3
+
+
+def test_no_browser_starts_where_it_cannot_be_confined(world, lab):
+    folder = lab.folder("bin")
+    flags = ["--browser", script(folder, "chromium", f"touch {folder}/ran")]
+    flags += ["--state", folder / "client", "--network", world.network.file]
+    prefix = [*world.machine.prefix, *NO_NAMESPACES]
+    result = run("browse", world.address, *flags, status=1, prefix=prefix)
+    assert "--allow-unconfined" in result.stderr and result.stderr.count("\n") == 1
+    assert [file.name for file in folder.iterdir()] == ["chromium"]
 
 
 def test_other_programs(world, lab):
