@@ -86,6 +86,7 @@ Command serve_command() {
                       {"port", "PORT=BACKEND",
                        "A port of the service named 'default'. A backend is HOST:PORT or unix:PATH",
                        Option::kList},
+                      framed_option(),
                       {"private", "", "Admit only allowed clients to the service named 'default'",
                        Option::kSwitch},
                       {"service", "", "A service: its name, ports and address", Option::kFileTable},

@@ -29,13 +29,25 @@ SocketAddress read_backend(const Setting& setting) {
 // A backend, or a table with one and its options.
 Port read_port(const Setting& setting) {
   if (setting.value) return {read_backend(setting)};
-  setting.allow_only({"backend", "proxy-header"});
+  setting.allow_only({"backend", "proxy-header", "framed"});
   return {read_backend(setting["backend"]), setting.flag("proxy-header")};
 }
 
-void add_port(Ports& ports, const Setting& number, const Setting& port) {
+// SSH, HTTP and TLS say where each message ends.
+bool is_framed_port(std::uint16_t number) { return number == 22 || number == 80 || number == 443; }
+
+void add_port(Ports& ports, const Setting& number, const Setting& given, bool all_framed) {
   const auto virtual_port = static_cast<std::uint16_t>(number.number(1, 65535));
-  if (!ports.emplace(virtual_port, read_port(port)).second) {
+  const Port port = read_port(given);
+  // A Unix socket cannot be reset, so its backend reads a plain end of file when a stream is cut.
+  if (std::holds_alternative<Path>(port.backend) && !is_framed_port(virtual_port) && !all_framed &&
+      !given.flag("framed")) {
+    given.fail(fmt::format(
+        "a backend on a Unix socket cannot tell a cut upload from a whole one; give port {} a TCP "
+        "backend, or set framed = true (--framed) if its protocol marks where each message ends",
+        virtual_port));
+  }
+  if (!ports.emplace(virtual_port, port).second) {
     number.fail(fmt::format("port {} is given twice", virtual_port));
   }
 }
@@ -82,9 +94,16 @@ ServiceConfig read_service(const Setting& table) {
   ServiceConfig config{.name = read_name(table["name"]), .clients = read_clients(table)};
   const Setting& ports = table["ports"];
   if (ports.members.empty()) ports.fail(R"(expected a table such as { 80 = "127.0.0.1:8080" })");
-  for (const Setting& port : ports.members) add_port(config.ports, port.part(port.name), port);
+  for (const Setting& port : ports.members) {
+    add_port(config.ports, port.part(port.name), port, table.flag("framed"));
+  }
   if (const Setting* address = table.find("address")) config.address = read_address(*address);
   return config;
+}
+
+Option framed_option() {
+  return {"framed", "", "Allow unix: on any port, since its protocol marks where messages end",
+          Option::kSwitch};
 }
 
 Ports read_port_flags(const Setting& arguments) {
@@ -95,7 +114,8 @@ Ports read_port_flags(const Setting& arguments) {
     if (equals == std::string_view::npos) {
       port.fail("expected PORT=BACKEND, such as 80=127.0.0.1:8080");
     }
-    add_port(ports, port.part(text.substr(0, equals)), port.part(text.substr(equals + 1)));
+    add_port(ports, port.part(text.substr(0, equals)), port.part(text.substr(equals + 1)),
+             arguments.flag("framed"));
   }
   return ports;
 }
@@ -104,13 +124,15 @@ std::vector<ServiceConfig> read_services(const Setting& arguments) {
   std::vector<ServiceConfig> configs;
   if (const Ports ports = read_port_flags(arguments); !ports.empty()) {
     configs.push_back({.name = "default", .ports = ports, .clients = read_clients(arguments)});
-  } else if (arguments.flag("private")) {
-    arguments["private"].fail("goes with --port, or inside a [[service]]");
+  } else {
+    for (const std::string_view name : {"private", "framed"}) {
+      if (arguments.flag(name)) arguments[name].fail("goes with --port, or inside a [[service]]");
+    }
   }
   std::set<std::string> names;
   if (!configs.empty()) names.insert(configs[0].name);
   for (const Setting& table : arguments.all("service")) {
-    table.allow_only({"name", "ports", "address", "private", "clients"});
+    table.allow_only({"name", "ports", "address", "private", "clients", "framed"});
     const ServiceConfig& config = configs.emplace_back(read_service(table));
     if (!names.insert(config.name).second) table["name"].fail("another service has this name");
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cli/command.h"
 #include "cli/setting.h"
 #include "service/config.h"
 
@@ -13,6 +14,7 @@ std::vector<ServiceConfig> read_services(const Setting& arguments);
 ServiceConfig read_service(const Setting& table);
 // Each --port PORT=BACKEND.
 Ports read_port_flags(const Setting& arguments);
+Option framed_option();
 // Of a service or a client.
 std::string read_name(const Setting& setting);
 DhPublic read_client_key(const Setting& setting);

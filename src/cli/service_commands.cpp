@@ -51,6 +51,7 @@ Json add_request(const Arguments& arguments) {
   Json request{{"command", "add"},
                {"name", read_name(arguments["name"])},
                {"private", arguments.flag("private")},
+               {"framed", arguments.flag("framed")},
                {"ephemeral", arguments.flag("ephemeral")}};
   for (const auto& [number, port] : read_port_flags(arguments)) {
     const Path* path = std::get_if<Path>(&port.backend);
@@ -131,6 +132,7 @@ Command service_add_command() {
           .options = {name_operand(),
                       {"port", "PORT=BACKEND", "A backend is HOST:PORT or unix:PATH", Option::kList,
                        "", true},
+                      framed_option(),
                       {"key", "FILE", "Use this key, which the host does not store"},
                       {"private", "", "Admit only the clients that are allowed", Option::kSwitch},
                       {"ephemeral", "", "Store nothing, and serve only while this command runs",

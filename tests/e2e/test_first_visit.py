@@ -29,7 +29,7 @@ def host(shared_lab, network, pages):
         7: shared_lab.backend(echo),
         22: shared_lab.backend(greet_then_count),
     }
-    return shared_lab.host(network, ports)
+    return shared_lab.host(network, ports, "--framed")
 
 
 def test_curl_fetches_a_page(client, host):

@@ -61,7 +61,7 @@ def ending_of(stream):
 
 @pytest.mark.parametrize("unix", [False, True], ids=["tcp", "unix"])
 def test_100_mb_each_way_at_once(lab, network, client, unix):
-    host = lab.host(network, {7: lab.backend(echo, unix)})
+    host = lab.host(network, {7: lab.backend(echo, unix)}, "--framed")
     with client.connect(host.address, 7) as stream, ThreadPoolExecutor() as threads:
         sending = threads.submit(send_and_half_close, stream, blocks(100))
         assert digest(pieces_of(stream)) == digest(blocks(100))
@@ -77,7 +77,7 @@ def test_server_speaks_first_and_either_side_may_half_close(lab, network, client
         heard.put(read_all(stream))
 
     ports = {25: lab.backend(greet_then_listen, unix), 9: lab.backend(answer_with_digest, unix)}
-    host = lab.host(network, ports)
+    host = lab.host(network, ports, "--framed")
     for _ in ("a new session", "an open one"):
         with client.connect(host.address, 25) as stream:
             assert read_all(stream) == b"220 ready"
@@ -139,9 +139,9 @@ def test_killed_daemon_is_never_a_clean_end(lab, network, victim):
             stream.sendall(b"half a page")
             endings.put((stream.family, ending_of(stream)))
 
-    host = lab.host(network, {1: lab.backend(watch), 2: lab.backend(watch, unix=True)})
+    host = lab.host(network, {1: lab.backend(watch), 80: lab.backend(watch, unix=True)})
     client = lab.client(network)
-    streams = [lab.enter_context(client.connect(host.address, port)) for port in (1, 2)]
+    streams = [lab.enter_context(client.connect(host.address, port)) for port in (1, 80)]
     for stream in streams:
         stream.sendall(b"half a request")
         assert read_exactly(stream, 11) == b"half a page"
