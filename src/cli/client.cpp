@@ -22,6 +22,7 @@ int run_client(const Arguments& arguments) {
                                      .source = read_source(arguments)},
                           .socks = listening_at(arguments["socks"]),
                           .http = listening_at(arguments["http"])};
+  if (arguments.flag("extended-errors")) options.socks_replies = Socks::Replies::kExtended;
   Daemon daemon(arguments, "client");
   options.origin.state = daemon.state();
   Client client(daemon.loop(), options);
@@ -54,6 +55,9 @@ Command client_command() {
                        .placeholder = "HOST:PORT",
                        .help = "Where to offer the HTTP proxy, or 'off'",
                        .fallback = "127.0.0.1:9451"},
+                      {"extended-errors", "",
+                       "Give SOCKS replies F0 to F8, which some libraries take for success",
+                       Option::kSwitch},
                       source_option()},
           .run = run_client};
 }

@@ -21,7 +21,7 @@ std::optional<ServiceKey> requested_service(const Json& request, const Reply& re
   if (const auto* good = std::get_if<Destination>(&destination)) return good->visitor.service;
   const Failure& failure = std::get<Failure>(destination);
   // Here nothing but an address was meant, so any other name is a mistyped one.
-  reply.send(failure_json({Fault::kBadAddress, failure.detail}));
+  reply.send(failure_json({.fault = Fault::kBadAddress, .detail = failure.detail}));
   return std::nullopt;
 }
 

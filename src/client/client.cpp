@@ -6,7 +6,6 @@
 #include <nlohmann/json.hpp>
 
 #include "client/http_proxy.h"
-#include "client/socks.h"
 
 namespace lh {
 namespace {
@@ -29,8 +28,9 @@ Client::Client(Loop& loop, const Options& options)
       visits_(origin_, *solvers_, *budget_, options.origin.state),
       floors_(kMostFloors),
       switchboard_(visits_) {
-  listen<Socks>(socks_, options.socks);
-  listen<HttpProxy>(http_, options.http);
+  listen(socks_, options.socks,
+         [replies = options.socks_replies] { return std::make_unique<Socks>(replies); });
+  listen(http_, options.http, [] { return std::make_unique<HttpProxy>(); });
   origin_.on_ready = [this] {
     origin_.on_ready = nullptr;
     visits_.mark_ready();
@@ -38,12 +38,11 @@ Client::Client(Loop& loop, const Options& options)
   };
 }
 
-template <class SomeDialect>
-void Client::listen(std::optional<Proxy>& proxy, const std::optional<Endpoint>& endpoint) {
+void Client::listen(std::optional<Proxy>& proxy, const std::optional<Endpoint>& endpoint,
+                    Proxy::MakeDialect make_dialect) {
   if (!endpoint) return;
-  proxy.emplace(
-      origin_.loop(), *endpoint, [] { return std::make_unique<SomeDialect>(); },
-      [this](const Destination& destination) { return connect(destination); });
+  proxy.emplace(origin_.loop(), *endpoint, std::move(make_dialect),
+                [this](const Destination& destination) { return connect(destination); });
 }
 
 std::unique_ptr<Fetch> Client::fetch(const ServiceKey& service) {

@@ -4,6 +4,7 @@
 #include "client/check.h"
 #include "client/fetch.h"
 #include "client/proxy.h"
+#include "client/socks.h"
 
 namespace lh {
 
@@ -19,6 +20,7 @@ class Client {
     Origin::Options origin;
     std::optional<Endpoint> socks;
     std::optional<Endpoint> http;
+    Socks::Replies socks_replies = Socks::Replies::kStandard;
     // Threads for puzzles, and memory for streams. A process with many clients gives them the same
     // ones; otherwise the client makes its own.
     std::shared_ptr<Workers> solvers;
@@ -40,8 +42,8 @@ class Client {
   Json status() const;
 
  private:
-  template <class SomeDialect>
-  void listen(std::optional<Proxy>& proxy, const std::optional<Endpoint>& endpoint);
+  void listen(std::optional<Proxy>& proxy, const std::optional<Endpoint>& endpoint,
+              Proxy::MakeDialect make_dialect);
 
   std::shared_ptr<Workers> solvers_;
   std::shared_ptr<SessionBudget> budget_;

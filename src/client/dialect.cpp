@@ -14,7 +14,8 @@ std::variant<Destination, Failure> destination_of(const Digest& identity, std::s
   }
   const auto error = std::get<AddressError>(parsed);
   if (error == AddressError::kNotLantern) return Failure{Fault::kNotLantern};
-  return Failure{Fault::kBadAddress, fmt::format("The reason is that {}.", describe(error))};
+  return Failure{.fault = Fault::kBadAddress,
+                 .detail = fmt::format("The reason is that {}.", describe(error))};
 }
 
 }  // namespace lh

@@ -62,7 +62,7 @@ std::string error_response(const Failure& failure, std::string_view method, std:
   }
   const std::string body = page(info, refresh,
                                 "<p><code>" + escaped(host) + "</code></p>\n" +
-                                    paragraph(failure.message()) + paragraph(advice));
+                                    paragraph(failure.public_message()) + paragraph(advice));
   return response_head(info, extra, body.size()) + (method == "HEAD" ? "" : body);
 }
 

@@ -5,7 +5,8 @@
 namespace lh {
 
 // The HTTP proxy's whole response for a failed request. `host` is the name that was asked for, and
-// is shown as text. The page loads nothing, and runs no script.
+// is shown as text. The page loads nothing, and runs no script. It has the site's origin, so
+// the site's own scripts can read it, and it says nothing of this machine.
 std::string error_response(const Failure& failure, std::string_view method, std::string_view host);
 
 // The same for something that is not a request to a proxy.

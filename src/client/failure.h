@@ -29,7 +29,9 @@ enum class Fault : std::uint8_t {
 // How one fault is told through SOCKS, HTTP and JSON. docs/errors.md lists the same table.
 struct FaultInfo {
   std::string_view name;
+  // One of RFC 1928's, and one that tells more but that some libraries take for success.
   std::uint8_t socks_reply;
+  std::uint8_t extended_socks_reply;
   int http_status;
   // For people: a heading, what happened, and what to do.
   std::string_view title;
@@ -40,12 +42,17 @@ const FaultInfo& describe(Fault fault);
 
 struct Failure {
   Fault fault = Fault::kTimeout;
-  // Whole sentences that add to the fault's meaning. They never hold an address.
-  std::string detail;
+  // What is wrong at this end, in whole sentences. A path or a clock's error identifies the
+  // machine, so this must go nowhere that a site's scripts can read.
+  std::string trouble;
   // With kBusy.
   std::chrono::seconds retry_after{};
+  // Whole sentences about the request. They never hold an address.
+  std::string detail;
 
   // The meaning, then the detail.
+  std::string public_message() const;
+  // And then the trouble.
   std::string message() const;
 };
 

@@ -35,7 +35,9 @@ HttpExchange::HttpExchange(std::unique_ptr<Pipe> application, HttpMessage reques
 }
 
 Transfer HttpExchange::read(MutableBytes into) {
-  if (request_.stage() == Stage::kMalformed) return {Transfer::kFailed};
+  if (request_.stage() == Stage::kMalformed || response_.stage() == Stage::kMalformed) {
+    return {Transfer::kFailed};
+  }
   if (!to_service_.empty()) {
     const std::size_t size = std::min(into.size(), to_service_.size());
     std::copy_n(to_service_.begin(), size, into.begin());
@@ -43,6 +45,9 @@ Transfer HttpExchange::read(MutableBytes into) {
     return {Transfer::kDone, size};
   }
   const Transfer got = application_->read(into);
+  if (got.status == Transfer::kEnded && request_.stage() != Stage::kComplete) {
+    return {Transfer::kFailed};
+  }
   if (got.status != Transfer::kDone) return got;
   const std::size_t size = request_.take(into.first(got.size));
   if (request_.stage() == Stage::kMalformed) return {Transfer::kFailed};
@@ -86,7 +91,19 @@ void HttpExchange::translate(ByteSpan rest) {
 }
 
 void HttpExchange::shut_down_writing() {
-  if (!std::exchange(shut_, true)) application_->shut_down_writing();
+  if (std::exchange(shut_, true)) return;
+  response_.take_end();
+  if (response_.stage() == Stage::kComplete) return application_->shut_down_writing();
+  if (on_reset_) on_reset_();
+}
+
+void HttpExchange::when_reset(Task task) {
+  on_reset_ = task;
+  application_->when_reset(std::move(task));
+}
+
+void HttpExchange::finish() {
+  if (response_.stage() == Stage::kComplete) application_->finish();
 }
 
 }  // namespace lh

@@ -10,7 +10,8 @@ namespace lh {
 // A browser reuses its connection to a proxy for any site. Were the rest of it simply joined to the
 // stream, a service that ignored "Connection: close" would get the next request, with another
 // site's cookies, and could answer in that site's name. So both messages are framed here, and all
-// that follows either is dropped. It holds one head, or 64 KiB of a body.
+// that follows either is dropped. A message that ends before it is whole resets the stream. It
+// holds one head, or 64 KiB of a body.
 class HttpExchange final : public Pipe {
  public:
   // `request` has read its head, of which `head` is the form to send. `rest` arrived after it.
@@ -22,8 +23,8 @@ class HttpExchange final : public Pipe {
   void when_readable(Task task) override { application_->when_readable(std::move(task)); }
   void when_writable(Task task) override { application_->when_writable(std::move(task)); }
   void shut_down_writing() override;
-  void when_reset(Task task) override { application_->when_reset(std::move(task)); }
-  void finish() override { application_->finish(); }
+  void when_reset(Task task) override;
+  void finish() override;
 
  private:
   void translate(ByteSpan rest);
@@ -38,6 +39,7 @@ class HttpExchange final : public Pipe {
   Bytes to_application_;
   std::size_t taken_ = 0;
   bool shut_ = false;
+  Task on_reset_;
 };
 
 }  // namespace lh

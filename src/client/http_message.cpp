@@ -3,17 +3,21 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <sstream>
+#include <utility>
 
 #include "crypto/text.h"
 
 namespace lh {
 namespace {
 
+// Programs take this as the client's own word.
+constexpr std::string_view kErrorField = "lanternhouse-error";
+
 bool stays_here(const std::string& name) {
-  constexpr std::array<std::string_view, 5> kNames{"connection", "host", "keep-alive", "te",
-                                                   "upgrade"};
-  const std::string lower = lower_case(name);
-  return lower.starts_with("proxy-") || std::ranges::count(kNames, lower) > 0;
+  constexpr std::array<std::string_view, 6> kNames{"connection", "host",    "keep-alive",
+                                                   "te",         "upgrade", kErrorField};
+  return name.starts_with("proxy-") || std::ranges::count(kNames, name) > 0;
 }
 
 }  // namespace
@@ -26,7 +30,11 @@ struct HttpMessage::Events {
     return 0;
   }
   static int name(http_parser* parser, const char* at, std::size_t size) {
-    if (of(parser).stage_ != Stage::kHead) return 0;  // A trailer passes with the body.
+    if (of(parser).stage_ != Stage::kHead) {
+      std::string& trailer = of(parser).trailer_;
+      trailer.append(at, std::min(size, kErrorField.size() + 1 - trailer.size()));
+      return 0;
+    }
     auto& headers = of(parser).headers_;
     if (headers.empty() || headers.back().has_value) headers.emplace_back();
     headers.back().name.append(at, size);
@@ -35,7 +43,11 @@ struct HttpMessage::Events {
   }
   static int value(http_parser* parser, const char* at, std::size_t size) {
     auto& headers = of(parser).headers_;
-    if (of(parser).stage_ != Stage::kHead || headers.empty()) return 0;
+    // Trailers pass with the body, so one that must not pass fails the message.
+    if (of(parser).stage_ != Stage::kHead) {
+      return trimmed(lower_case(std::exchange(of(parser).trailer_, {}))) == kErrorField ? 1 : 0;
+    }
+    if (headers.empty()) return 0;
     headers.back().value.append(at, size);
     headers.back().has_value = true;
     return 0;
@@ -86,6 +98,11 @@ std::size_t HttpMessage::take(ByteSpan bytes) {
   return used;
 }
 
+void HttpMessage::take_end() {
+  if (stage_ == Stage::kBody) execute({});
+  if (stage_ != Stage::kComplete) stage_ = Stage::kMalformed;
+}
+
 std::string_view HttpMessage::method() const {
   return http_method_str(static_cast<http_method>(parser_.method));
 }
@@ -101,10 +118,26 @@ std::optional<std::string> HttpMessage::header(std::string_view name) const {
   return std::nullopt;
 }
 
+std::set<std::string> HttpMessage::named_in_connection() const {
+  std::set<std::string> names;
+  for (const Header& header : headers_) {
+    if (lower_case(header.name) != "connection") continue;
+    std::istringstream list(lower_case(header.value));
+    for (std::string name; std::getline(list, name, ',');) names.emplace(trimmed(name));
+  }
+  // The body passes as it is, and without these it could be read as another message.
+  names.erase("content-length");
+  names.erase("transfer-encoding");
+  return names;
+}
+
 std::string HttpMessage::forwarded_headers(bool last) const {
+  const std::set<std::string> named = named_in_connection();
   std::string lines;
   for (const Header& header : headers_) {
-    if (!stays_here(header.name)) lines += header.name + ": " + header.value + "\r\n";
+    const std::string name = lower_case(header.name);
+    if (!stays_here(name) && !named.contains(name))
+      lines += header.name + ": " + header.value + "\r\n";
   }
   return lines + (last ? "Connection: close\r\n\r\n" : "\r\n");
 }

@@ -2,6 +2,7 @@
 
 #include <http_parser.h>
 
+#include <set>
 #include <string>
 
 #include "base/bytes.h"
@@ -21,6 +22,8 @@ class HttpMessage {
   // Returns how many bytes belong to the present stage: all head or all body, with the body's
   // chunk framing left in. A body with no stated length never completes.
   std::size_t take(ByteSpan bytes);
+  // No more will come. That completes a body with no stated length, and cuts anything else.
+  void take_end();
   Stage stage() const { return stage_; }
 
   // The rest are for after the head.
@@ -32,7 +35,7 @@ class HttpMessage {
   // `name` is in lower case.
   std::optional<std::string> header(std::string_view name) const;
   // The headers to pass on, with "Connection: close" if `last`, and the blank line. Those that
-  // concern one connection or the proxy are left out, and so is Host.
+  // concern one connection or the proxy are left out, and so are Host and Lanternhouse-Error.
   std::string forwarded_headers(bool last) const;
 
  private:
@@ -44,6 +47,7 @@ class HttpMessage {
   struct Events;
 
   std::size_t execute(ByteSpan bytes);
+  std::set<std::string> named_in_connection() const;
 
   Kind kind_;
   Stage stage_ = Stage::kHead;
@@ -51,6 +55,8 @@ class HttpMessage {
   std::size_t head_size_ = 0;
   std::string text_;
   std::vector<Header> headers_;
+  // The start of the name of the trailer that is being read.
+  std::string trailer_;
 };
 
 }  // namespace lh

@@ -98,7 +98,8 @@ bool Socks::read_request(wire::Reader& in, Step& step) {
 Bytes Socks::acceptance() const { return reply_with(kSucceeded); }
 
 Bytes Socks::refusal(const Failure& failure) const {
-  return reply_with(describe(failure.fault).socks_reply);
+  const FaultInfo& info = describe(failure.fault);
+  return reply_with(replies_ == Replies::kExtended ? info.extended_socks_reply : info.socks_reply);
 }
 
 }  // namespace lh

@@ -9,6 +9,10 @@ namespace lh {
 // (RFC 1929) are accepted: they only say which visits to keep apart.
 class Socks final : public Dialect {
  public:
+  enum class Replies : std::uint8_t { kStandard, kExtended };
+
+  explicit Socks(Replies replies = Replies::kStandard) : replies_(replies) {}
+
   Step read(Bytes& input) override;
   Bytes acceptance() const override;
   Bytes refusal(const Failure& failure) const override;
@@ -22,6 +26,7 @@ class Socks final : public Dialect {
   bool read_login(wire::Reader& in, Step& step);
   bool read_request(wire::Reader& in, Step& step);
 
+  Replies replies_;
   Stage stage_ = Stage::kMethods;
   Digest identity_;
 };

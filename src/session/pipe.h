@@ -20,7 +20,8 @@ class Pipe {
   virtual void when_writable(Task task) = 0;
   virtual void shut_down_writing() = 0;
 
-  // Once the application has reset it, even with data unread. Never after a clean close.
+  // Once the application has reset it, even with data unread. Never after a clean close. A
+  // filter also calls it inside `shut_down_writing`, if the end has cut a message short.
   virtual void when_reset(Task task) = 0;
   // Both directions have ended cleanly.
   virtual void finish() = 0;

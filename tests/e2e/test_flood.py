@@ -69,7 +69,7 @@ def test_a_full_service_is_busy_until_it_freezes(lab, network):
 
     eventually(lambda: flood("--duration=1s").ledger()["served"] == 0, "the backend to fill")
     during = flood("--duration=6s", "--solvers=1")
-    assert_fails(client, address, 80, 0xF8, 503, "busy")
+    assert_fails(client, address, 80, "busy")
     ledger = during.ledger()
     assert ledger["balanced"] and ledger["busy"] == ledger["sent"] > ledger["paid"] > 0
 
@@ -77,7 +77,7 @@ def test_a_full_service_is_busy_until_it_freezes(lab, network):
     # For a second, a point takes the host's last word as proof that it is alive.
     time.sleep(2)
     during = flood("--duration=6s")
-    assert_fails(client, address, 80, 0xF2, 502, "offline")
+    assert_fails(client, address, 80, "offline")
     ledger = during.ledger()
     assert not ledger["balanced"] and ledger["gone"] == ledger["sent"] > 0
     assert ledger["repeated"]["gone"] >= ledger["sent"]

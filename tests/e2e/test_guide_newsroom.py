@@ -33,7 +33,7 @@ class Newsroom:
         # Short enough for a socket's path, and open to nginx's workers.
         self.root = root = Path(lab.enter_context(tempfile.TemporaryDirectory()))
         root.chmod(0o755)
-        self.alice = lab.client(network)
+        self.alice = lab.client(network, "--extended-errors")
         self.state = root / "host/state"
         words = {path: f"{root}{path}" for path in ("/etc/", "/run/", "/srv/", "/media/")}
         words |= {"/var/lib/lanternhouse/host": self.state, "www-data": WEB_USER}
@@ -67,7 +67,8 @@ class Newsroom:
         self.tips, self.ssh = map(self.host.address_of, ("tips", "ssh"))
         self.guide.words |= {"TIPS.lantern": self.tips, "SSH.lantern": self.ssh}
         assert "port 22 of 'ssh' will look local" in self.host.log.read_text()
-        assert b"curl -T" in self.alice.get(self.tips)
+        # Without a proxy, a source who copied that line would send the address to DNS.
+        assert b"curl --socks5-hostname 127.0.0.1:" in self.alice.get(self.tips)
 
         with open(self.root / "leak.zip", "wb") as leak:
             for _ in range(500):

@@ -86,7 +86,7 @@ def test_a_forged_descriptor_is_refused_and_an_honest_one_wins(world, kind, byte
     lie(world, kind, byte=byte)
     with pytest.raises(SocksError) as refusal:
         world.client.connect(address, DOWNLOAD, next(users))
-    assert refusal.value.code == 0xF1
+    assert refusal.value.code == 0x01
     assert any(event.get("lied") == kind for event in world.rogues.events())
 
     lie(world, kind, seats[:1], byte)
@@ -177,7 +177,7 @@ def test_tampering_on_every_new_circuit_ends_in_a_reset(world):
 def test_bad_descriptor_is_told_in_every_way(world):
     client = world.lab.client(world.rogues.network)
     lie(world, "changed-byte", byte=400)
-    assert_fails(client, world.host.address, DOWNLOAD, 0xF1, 502, "bad_descriptor")
+    assert_fails(client, world.host.address, DOWNLOAD, "bad_descriptor")
     client.stop()
 
 
@@ -186,5 +186,5 @@ def test_rendezvous_failed_is_told_in_every_way(world):
     host = world.lab.host(world.rogues.network, {80: world.lab.site({})}, "--pin-third-hop")
     assert host.address
     tamper(world, "flip", 3, OUT, cell=0, always=True)
-    assert_fails(world.client, host.address, 80, 0xF3, 502, "rendezvous_failed")
+    assert_fails(world.client, host.address, 80, "rendezvous_failed")
     host.stop()

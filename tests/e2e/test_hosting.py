@@ -8,7 +8,7 @@ import socket
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import SocksError, echo, eventually, read_exactly, run
+from harness import Host, SocksError, echo, eventually, read_exactly, run
 
 
 def service(host, name="default"):
@@ -37,6 +37,8 @@ def reply_to(client, address, port=80, user=None):
         ('name = "a"\nports = { 80 = "/run/a.sock" }', "unix:PATH"),
         ('name = "a"\nports = { 80 = "unix:a" }\naddress = "a.lantern"', "host.toml:4"),
         ('name = "a"\nports = { 80 = "unix:a" }\nclients = ["00"]', "private = true"),
+        ('name = "a"\nports = { 25 = "unix:a" }', "framed = true"),
+        ('name = "a"\nports.25 = { backend = "unix:a", framed = false }', "framed = true"),
     ],
 )
 def test_a_mistake_gets_one_line_and_leaves_nothing(tmp_path, network, config, complaint):
@@ -45,6 +47,23 @@ def test_a_mistake_gets_one_line_and_leaves_nothing(tmp_path, network, config, c
     result = run("serve", *flags, "--state", tmp_path / "state", status=2)
     assert complaint in result.stderr and result.stderr.count("\n") == 1
     assert not (tmp_path / "state").exists()
+
+
+def test_a_unix_backend_needs_a_protocol_that_notices_a_cut(lab, network, client):
+    unix = lab.backend(echo, unix=True).target
+    config = lab.folder("host") / "host.toml"
+    config.write_text(
+        f'[[service]]\nname = "a"\nports.7 = {{ backend = "{unix}", framed = true }}\n'
+        f'[[service]]\nname = "b"\nframed = true\nports.7 = "{unix}"\n'
+    )
+    serve = ["serve", "--network", network.file]
+    host = lab.own(Host(config.parent, [*serve, "--config", config]))
+    added = ["service", "add", "--state", host.state, "c", f"--port=7={unix}"]
+    for refused in (added, [*serve, f"--port=7={unix}", "--state", lab.folder("host")]):
+        assert "--framed" in run(*refused, status=2).stderr
+    for address in (*map(host.address_of, "ab"), run(*added, "--framed").stdout.split()[1]):
+        with client.connect(address, 7) as stream:
+            assert echoes(stream)
 
 
 def test_a_named_address_needs_its_own_key(lab, network, tmp_path):
@@ -149,7 +168,8 @@ def give_key(client, address, secret):
     (client.state / "keys" / f"{address}.key").write_text(line)
 
 
-def test_revoking_a_client_ends_its_streams_alone(lab, network, client):
+def test_revoking_a_client_ends_its_streams_alone(lab, network):
+    client, alice, bob = (lab.client(network, "--extended-errors") for _ in range(3))
     host = lab.host_many(network, {"a": {80: lab.backend(echo)}})
     address = host.address_of("a")
     config = host.state.parent / "host.toml"
@@ -164,7 +184,6 @@ def test_revoking_a_client_ends_its_streams_alone(lab, network, client):
 
     allow(ALICE, BOB)
     assert reply_to(client, address) == 0xF4
-    alice, bob = lab.client(network), lab.client(network)
     give_key(alice, address, ALICE[0])
     give_key(bob, address, BOB[0])
     kept, revoked = alice.connect(address), bob.connect(address)
@@ -213,7 +232,7 @@ def test_a_frozen_host_is_offline_and_comes_back(lab, network, client):
     host = lab.host(network, {80: lab.backend(echo)})
     address = host.address
     host.pause()
-    assert reply_to(client, address) == 0xF2
+    assert reply_to(client, address) == 0x04
     host.resume()
     eventually(lambda: reply_to(client, address) == 0)
 

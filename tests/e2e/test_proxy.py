@@ -1,11 +1,15 @@
 """The client as applications meet it: SOCKS5, the HTTP proxy, `fetch` and `check`."""
 
 import os
+import shutil
 import socket
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import pytest
 from harness.backends import echo
+from harness.clocks import wrong_by
 from harness.program import PATIENCE, eventually, run
 from harness.socks import SocksError, read_all, read_exactly
 
@@ -13,6 +17,20 @@ BIG = os.urandom(3 << 20)
 PAGES = {"/": b"hello", "/big": BIG}
 HELLO, ECHO, STUBBORN, CLOSED = 80, 7, 81, 9
 KEPT_ALIVE = b"HTTP/1.1 200 OK\r\nConnection: keep-alive\r\nContent-Length: 4\r\n\r\nmine"
+# The SOCKS reply, the same with --extended-errors, and the HTTP status.
+ERRORS = {
+    "not_found": (0x04, 0xF0, 404),
+    "bad_descriptor": (0x01, 0xF1, 502),
+    "offline": (0x04, 0xF2, 502),
+    "rendezvous_failed": (0x01, 0xF3, 502),
+    "key_missing": (0x02, 0xF4, 403),
+    "key_rejected": (0x02, 0xF5, 403),
+    "bad_address": (0x02, 0xF6, 400),
+    "timeout": (0x03, 0xF7, 504),
+    "busy": (0x06, 0xF8, 503),
+    "no_quorum": (0x03, 0x03, 504),
+    "refused": (0x05, 0x05, 502),
+}
 overheard = []
 
 
@@ -55,8 +73,10 @@ def counts(client):
     return client.status()["since_start"]
 
 
-def assert_fails(client, name, port, code, status, error):
+def assert_fails(client, name, port, error):
     """The same failure through SOCKS, a plain request, CONNECT and `check`."""
+    standard, extended, status = ERRORS[error]
+    code = extended if "--extended-errors" in client.command else standard
 
     def through_socks():
         with pytest.raises(SocksError) as caught:
@@ -160,11 +180,81 @@ def test_throwaway_credentials_do_not_push_out_a_used_session(lab, network, addr
     assert counts(client)["visits"] == 71
 
 
-def test_errors_that_need_no_fault(client, address, unused_address):
-    assert_fails(client, mistyped(address), HELLO, 0xF6, 400, "bad_address")
-    assert_fails(client, unused_address, HELLO, 0xF0, 404, "not_found")
-    assert_fails(client, address, CLOSED, 0x05, 502, "refused")
+@pytest.mark.parametrize("flags", [(), ("--extended-errors",)], ids=["standard", "extended"])
+def test_errors_that_need_no_fault(lab, network, address, unused_address, flags):
+    client = lab.client(network, *flags)
+    assert_fails(client, mistyped(address), HELLO, "bad_address")
+    assert_fails(client, unused_address, HELLO, "not_found")
+    assert_fails(client, address, CLOSED, "refused")
     assert client.ask("fetch", unused_address)["error"] == "not_found"
+
+
+JAVA = """
+import java.net.*;
+class Visit {
+  public static void main(String[] words) throws Exception {
+    var proxy = new InetSocketAddress("127.0.0.1", Integer.parseInt(words[0]));
+    try (var socket = new Socket(new Proxy(Proxy.Type.SOCKS, proxy))) {
+      socket.connect(InetSocketAddress.createUnresolved(words[1], 80));
+      System.out.print("connected");
+    } catch (SocketException error) {
+      System.out.print(error.getMessage());
+    }
+  }
+}"""
+
+
+@pytest.mark.skipif(not shutil.which("javac"), reason="no JDK is installed")
+def test_java_sees_an_error(client, address, unused_address, tmp_path):
+    """Its library takes any reply that it does not know for success."""
+    (tmp_path / "Visit.java").write_text(JAVA)
+    command = ["java", tmp_path / "Visit.java", str(client.socks_port)]
+    assert subprocess.check_output([*command, address]) == b"connected"
+    assert subprocess.check_output([*command, unused_address]) == b"SOCKS: Host unreachable"
+
+
+def test_a_response_ends_cleanly_only_if_it_is_whole(lab, network, client):
+    cut = [
+        b"",
+        b"HTTP/1.1 200 OK\r\nContent-Le",
+        b"HTTP/1.1 100 Continue\r\n\r\n",
+        b"HTTP/1.1 200 OK\r\nContent-Length: 5\r\n\r\nhal",
+        b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n1\r\na\r\n",
+    ]
+    whole = b"HTTP/1.1 200 OK\r\nConnection: a\r\nA: 1\r\nLanternhouse-Error: busy\r\n\r\nall"
+
+    def serve(stream):
+        stream.sendall([*cut, whole][int(stream.recv(1 << 16).split()[1][1:])])
+
+    name = lab.host(network, {80: lab.backend(serve)}).address
+
+    def fetch(number, half_close):
+        with dial(client.http_port) as stream:
+            stream.sendall(f"GET http://{name}/{number} HTTP/1.1\r\n\r\n".encode())
+            first = stream.recv(1) if half_close else b""
+            if half_close:
+                with suppress(OSError):
+                    stream.shutdown(socket.SHUT_WR)
+            return first + read_all(stream)
+
+    for half_close in (False, True):
+        for number in range(len(cut)):
+            with pytest.raises(ConnectionResetError):
+                fetch(number, half_close)
+        assert fetch(len(cut), half_close) == b"HTTP/1.1 200 OK\r\nConnection: close\r\n\r\nall"
+
+
+def test_an_error_page_says_nothing_of_this_machine(lab, network):
+    """A site's scripts can read it. The machine's owner is told through `check`."""
+    host = lab.host(network, {80: lab.site(PAGES)})
+    name = host.address
+    client = lab.client(network, env=wrong_by(-5 * 3600))
+    assert "behind" in eventually(lambda: client.status().get("clock"))
+    host.kill()
+    with ThreadPoolExecutor() as pool:
+        page = pool.submit(client.curl, f"http://{name}/", http=True)
+        assert "clock is 5 hours" in client.ask("check", name)["message"]
+    assert b"offline" in page.result().stdout and b"clock" not in page.result().stdout
 
 
 @pytest.mark.parametrize("fault", ["kill", "pause"])
@@ -174,7 +264,7 @@ def test_a_lost_host_is_offline_and_is_found_again(lab, network, fault):
     name = host.address
     assert client.ask("fetch", name)["revision"] >= 1
     getattr(host, fault)()
-    assert_fails(client, name, 80, 0xF2, 502, "offline")
+    assert_fails(client, name, 80, "offline")
     if fault == "pause":
         host.kill()
     host.start()
@@ -196,10 +286,10 @@ def test_a_private_service_needs_the_right_key(lab, network):
         assert host.address_of("tips") == name
 
     restart_with(public + "private = true\n")
-    assert_fails(client, name, 80, 0xF4, 403, "key_missing")
+    assert_fails(client, name, 80, "key_missing")
     key = run("client", "key", "--state", client.state, name.upper()).stdout.strip()
     assert run("client", "key", "--state", client.state, name).stdout.strip() == key
-    assert_fails(client, name, 80, 0xF5, 403, "key_rejected")
+    assert_fails(client, name, 80, "key_rejected")
     restart_with(public + f'private = true\nclients = ["{key}"]\n')
     assert client.get(name) == b"hello"
     restart_with(public)
@@ -214,13 +304,13 @@ def test_errors_of_a_broken_network(lab):
     seats = client.ask("fetch", name)["directories"]
     host.kill()
     network.kill(*map(network.node, seats))
-    assert_fails(client, name, 80, 0x03, 504, "no_quorum")
+    assert_fails(client, name, 80, "no_quorum")
     assert client.ask("fetch", name)["error"] == "no_quorum"
 
     network.down()
     stranded = lab.client(network, wait=False)
     assert eventually(lambda: stranded.status().get("trouble"))
-    assert_fails(stranded, name, 80, 0xF7, 504, "timeout")
+    assert_fails(stranded, name, 80, "timeout")
 
 
 def test_hanging_up_ends_the_visit(lab, network):

@@ -66,7 +66,7 @@ def test_a_host_wakes_after_its_descriptors_have_expired(lab):
     address = host.address
     host.pause()
     eventually(lambda: client.ask("fetch", address).get("error") == "not_found", seconds=240)
-    assert error_of(client, address) == 0xF0
+    assert error_of(client, address) == 0x04
     host.resume()
     # Its very first answer must not be a claim left over from before the sleep.
     eventually(lambda: service(host)["reachable"])

@@ -29,7 +29,7 @@ void dialect(Input input) {
           "how a request is cut up does not change where it goes");
 
   (void)speaker.acceptance();
-  (void)speaker.refusal({Fault::kBusy, std::string(request)});
+  (void)speaker.refusal({.fault = Fault::kBusy, .detail = std::string(request)});
   const FakePipe& seen = *application;
   const auto pipe = speaker.filter(std::move(application), heard.left, 0);
   for (ByteArray<100> block{}; pipe->read(block).status == Transfer::kDone;) {

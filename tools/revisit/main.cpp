@@ -18,7 +18,7 @@ class Revisitor {
         origin_(loop, {.network = network}),
         visits_(origin_, *solver_, budget_, Path()),
         proxy_(
-            loop, socks, [] { return std::make_unique<Socks>(); },
+            loop, socks, [] { return std::make_unique<Socks>(Socks::Replies::kExtended); },
             [this](const Destination& to) { return tables_.emplace_back(visits_).connect(to); }),
         sweep_(loop) {
     origin_.on_ready = [this] {

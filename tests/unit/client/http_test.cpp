@@ -118,6 +118,30 @@ TEST(HttpProxy, BrokenFramingFailsTheStream) {
   EXPECT_TRUE(exchange(head("POST", "Transfer-Encoding: chunked\r\n") + "nonsense\r\n").failed);
 }
 
+TEST(HttpProxy, DropsFieldsNamedInConnectionButNotTheFraming) {
+  const std::string fields =
+      "Connection: close,\tX-Hop ,content-length\r\nx-hop: 1\r\nCONNECTION: Y\r\nY: 2\r\nZ: 3\r\n"
+      "Content-Length: 1\r\n";
+  const std::string kept = "\r\nZ: 3\r\nContent-Length: 1\r\nConnection: close\r\n\r\nx";
+  const Exchanged got =
+      exchange(head("POST", fields) + "x", "HTTP/1.1 200 OK\r\n" + fields + "\r\nx");
+  EXPECT_EQ(got.to_service, "POST / HTTP/1.1\r\nHost: " + some_address() + kept);
+  EXPECT_EQ(got.to_application, "HTTP/1.1 200 OK" + kept);
+}
+
+TEST(HttpProxy, AServiceCannotSpeakForTheClient) {
+  const std::string forged = "lanternhouse-ERROR: busy\r\n\r\n";
+  const std::string chunked = "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n0\r\nA: b\r\n";
+  EXPECT_EQ(exchange(head("GET"), "HTTP/1.1 503 No\r\n" + forged).to_application,
+            "HTTP/1.1 503 No\r\nConnection: close\r\n\r\n");
+  EXPECT_TRUE(exchange(head("GET"), chunked + forged).failed);
+  EXPECT_TRUE(exchange(head("GET"), chunked + "Lanternhouse-Errors: 0\r\n\r\n").shut);
+}
+
+TEST(HttpProxy, ARequestThatIsCutShortFailsTheStream) {
+  EXPECT_TRUE(exchange(head("POST", "Content-Length: 4\r\n") + "bod").failed);
+}
+
 TEST(HttpProxy, ConnectKeepsEarlyBytesAndIsolatesByAuthorization) {
   const auto connect = [](const std::string& headers) {
     return hear("CONNECT " + some_address() + ":22 HTTP/1.1\r\n" + headers + "\r\nearly");
@@ -163,9 +187,15 @@ std::string refusal(const std::string& method, const Failure& failure) {
 }
 
 TEST(ErrorPage, ShowsTextAsText) {
-  const std::string page = refusal("GET", {Fault::kTimeout, "<script>\"&"});
+  const std::string page = refusal("GET", {.fault = Fault::kTimeout, .detail = "<script>\"&"});
   EXPECT_THAT(page, HasSubstr("&#60;script&#62;&#34;&#38;"));
   EXPECT_THAT(page, Not(HasSubstr("<script")));
+}
+
+TEST(ErrorPage, SaysNothingOfThisMachine) {
+  const Failure failure{Fault::kTimeout, "cannot write /home/ann/guards"};
+  EXPECT_THAT(failure.message(), HasSubstr("/home/ann"));
+  EXPECT_EQ(refusal("GET", failure), refusal("GET", {Fault::kTimeout}));
 }
 
 TEST(ErrorPage, BusyRetriesByItselfButNeverRepeatsAForm) {

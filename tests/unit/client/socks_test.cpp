@@ -59,7 +59,7 @@ TEST(Socks, RefusesAllButLanternAddresses) {
   EXPECT_EQ(refusal_code(request("")), 2);
   EXPECT_EQ(refusal_code("\5\1\0\1\177\0\0\1\0\120"s), 2);
   EXPECT_EQ(refusal_code("\5\1\0\4"s + std::string(18, '\0')), 2);
-  EXPECT_EQ(refusal_code(request(some_address().substr(1))), 0xf6);
+  EXPECT_EQ(refusal_code(request(some_address().substr(1))), 2);
 }
 
 TEST(Socks, RefusesOtherCommandsVersionsAndMethods) {
@@ -77,24 +77,25 @@ TEST(Socks, ArbitraryBytesNeverNameADestination) {
 }
 
 TEST(Faults, HaveTheDocumentedCodes) {
-  const std::vector<std::tuple<Fault, std::string_view, int, int>> table{
-      {Fault::kNotFound, "not_found", 0xf0, 404},
-      {Fault::kBadDescriptor, "bad_descriptor", 0xf1, 502},
-      {Fault::kOffline, "offline", 0xf2, 502},
-      {Fault::kRendezvousFailed, "rendezvous_failed", 0xf3, 502},
-      {Fault::kKeyMissing, "key_missing", 0xf4, 403},
-      {Fault::kKeyRejected, "key_rejected", 0xf5, 403},
-      {Fault::kBadAddress, "bad_address", 0xf6, 400},
-      {Fault::kTimeout, "timeout", 0xf7, 504},
-      {Fault::kBusy, "busy", 0xf8, 503},
-      {Fault::kNoQuorum, "no_quorum", 3, 504},
-      {Fault::kRefused, "refused", 5, 502},
-      {Fault::kNotLantern, "not_lantern", 2, 403},
-      {Fault::kClientFull, "client_full", 1, 503},
-      {Fault::kOverloaded, "overloaded", 1, 503}};
-  for (const auto& [fault, name, socks, http] : table) {
+  const std::vector<std::tuple<Fault, std::string_view, int, int, int>> table{
+      {Fault::kNotFound, "not_found", 4, 0xf0, 404},
+      {Fault::kBadDescriptor, "bad_descriptor", 1, 0xf1, 502},
+      {Fault::kOffline, "offline", 4, 0xf2, 502},
+      {Fault::kRendezvousFailed, "rendezvous_failed", 1, 0xf3, 502},
+      {Fault::kKeyMissing, "key_missing", 2, 0xf4, 403},
+      {Fault::kKeyRejected, "key_rejected", 2, 0xf5, 403},
+      {Fault::kBadAddress, "bad_address", 2, 0xf6, 400},
+      {Fault::kTimeout, "timeout", 3, 0xf7, 504},
+      {Fault::kBusy, "busy", 6, 0xf8, 503},
+      {Fault::kNoQuorum, "no_quorum", 3, 3, 504},
+      {Fault::kRefused, "refused", 5, 5, 502},
+      {Fault::kNotLantern, "not_lantern", 2, 2, 403},
+      {Fault::kClientFull, "client_full", 1, 1, 503},
+      {Fault::kOverloaded, "overloaded", 1, 1, 503}};
+  for (const auto& [fault, name, socks, extended, http] : table) {
     EXPECT_EQ(describe(fault).name, name);
     EXPECT_EQ(Socks().refusal({fault})[1], socks) << name;
+    EXPECT_EQ(Socks(Socks::Replies::kExtended).refusal({fault})[1], extended) << name;
     EXPECT_EQ(describe(fault).http_status, http) << name;
   }
 }

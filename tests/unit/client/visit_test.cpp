@@ -271,7 +271,7 @@ TEST_F(VisitTest, SilenceIsNeverBusyAndForcesFewCircuits) {
   trouble = "The clock is wrong.";
   run();
   ASSERT_TRUE(fault() == Fault::kTimeout || fault() == Fault::kOffline);
-  EXPECT_EQ(failure->detail, trouble);
+  EXPECT_EQ(failure->trouble, trouble);
   EXPECT_LE(points_tried.size(), Visit::kMostAttempts);
 }
 
