@@ -17,7 +17,7 @@ include(cmake/Layers.cmake)
 # Each layer can include only what it lists here, and what those list.
 layer(base USES sodium text)
 layer(runtime USES base Threads::Threads)
-layer(crypto USES base libcrypto ipsec_mb gcrypt)
+layer(crypto USES base libcrypto gcrypt)
 layer(wire USES crypto)
 layer(roster USES wire)
 layer(link USES roster runtime)

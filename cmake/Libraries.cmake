@@ -9,21 +9,25 @@ function(static_library target archive)
 endfunction()
 
 static_library(sodium libsodium.a)
-static_library(libcrypto libcrypto.a)
 static_library(lmdb liblmdb.a)
 static_library(http_parser libhttp_parser.a)
-# For Argon2id, and on x86-64 for AES-OCB.
+# For AES-OCB on x86-64.
 static_library(gcrypt libgcrypt.a)
 static_library(gpg_error libgpg-error.a)
 target_link_libraries(gcrypt INTERFACE gpg_error)
 
-# Intel's AES-GCM exists only for x86-64. Its header aligns key schedules only if LINUX is defined.
-if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
-  static_library(ipsec_mb libIPSec_MB.a)
-  set_source_files_properties(src/crypto/gcm_x86.cpp PROPERTIES COMPILE_DEFINITIONS LINUX)
-else()
-  add_library(ipsec_mb INTERFACE)
+set(LH_OPENSSL "" CACHE PATH "The prefix of a static OpenSSL 3.5 or later, if not to build one")
+set(openssl ${LH_OPENSSL})
+if(NOT openssl)
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS scripts/openssl)
+  execute_process(COMMAND ${PROJECT_SOURCE_DIR}/scripts/openssl OUTPUT_VARIABLE openssl
+                  OUTPUT_STRIP_TRAILING_WHITESPACE COMMAND_ERROR_IS_FATAL ANY)
 endif()
+find_library(openssl_archive libcrypto.a PATHS ${openssl} PATH_SUFFIXES lib lib64
+             NO_DEFAULT_PATH NO_CACHE REQUIRED)
+add_library(libcrypto STATIC IMPORTED)
+set_target_properties(libcrypto PROPERTIES IMPORTED_LOCATION ${openssl_archive}
+                      INTERFACE_INCLUDE_DIRECTORIES ${openssl}/include)
 
 # Debian ships fmt and spdlog only as shared libraries, but their headers hold all the code.
 # src/base/fmt.cpp and src/base/log.cpp compile it.

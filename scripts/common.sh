@@ -2,9 +2,10 @@
 
 build_packages=(
   g++ cmake ninja-build libcli11-dev libfmt-dev libgcrypt20-dev libhttp-parser-dev liblmdb-dev
-  libsodium-dev libspdlog-dev libssl-dev libtomlplusplus-dev nlohmann-json3-dev
+  libsodium-dev libspdlog-dev libtomlplusplus-dev nlohmann-json3-dev
 )
-[[ $(uname -m) != x86_64 ]] || build_packages+=(libipsec-mb-dev)
+# For scripts/openssl.
+build_packages+=(debian-archive-keyring dpkg-dev make perl)
 demo_packages=(curl python3)
 test_packages=(
   libnss-wrapper libpcre2-8-0 libwrap0 openssh-client python3-prometheus-client

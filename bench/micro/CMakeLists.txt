@@ -6,12 +6,8 @@ add_executable(crypto_bench crypto_bench.cpp)
 target_link_libraries(crypto_bench PRIVATE crypto benchmark::benchmark_main)
 
 # The same primitives in each library that could supply them. Run it when one has a new release.
-if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
-  add_executable(libraries_bench libraries_bench.cpp)
-  target_link_libraries(libraries_bench PRIVATE base benchmark::benchmark_main
-                        libcrypto ipsec_mb hogweed nettle)
-  target_compile_definitions(libraries_bench PRIVATE LINUX)
-endif()
+add_executable(libraries_bench libraries_bench.cpp)
+target_link_libraries(libraries_bench PRIVATE base benchmark::benchmark_main libcrypto hogweed nettle)
 
 add_executable(roster_bench roster_bench.cpp)
 target_include_directories(roster_bench PRIVATE ${PROJECT_SOURCE_DIR}/tests)

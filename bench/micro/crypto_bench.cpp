@@ -1,6 +1,7 @@
 #include "crypto/address.h"
 #include "crypto/blinding.h"
 #include "crypto/box.h"
+#include "crypto/kem.h"
 #include "crypto/noise.h"
 #include "crypto/puzzle.h"
 #include "repeat.h"
@@ -42,6 +43,30 @@ void agreement(State& state) {
   repeat(state, [&] { return ours.agree(theirs); });
 }
 BENCHMARK(agreement);
+
+void kem_key_pair(State& state) {
+  repeat(state, [] { return KemKey::generate().public_key(); });
+}
+BENCHMARK(kem_key_pair);
+
+void kem_check_key(State& state) {
+  const KemPublic key = KemKey::generate().public_key();
+  repeat(state, [&] { return is_well_formed(key); });
+}
+BENCHMARK(kem_check_key);
+
+void kem_encapsulate(State& state) {
+  const KemPublic key = KemKey::generate().public_key();
+  repeat(state, [&] { return encapsulate(key); });
+}
+BENCHMARK(kem_encapsulate);
+
+void kem_decapsulate(State& state) {
+  const KemKey key = KemKey::generate();
+  const KemCiphertext ciphertext = encapsulate(key.public_key()).value().ciphertext;
+  repeat(state, [&] { return key.decapsulate(ciphertext); });
+}
+BENCHMARK(kem_decapsulate);
 
 void handshake_at_both_ends(State& state) {
   const DhKey relay = DhKey::generate();

@@ -1,4 +1,3 @@
-#include <intel-ipsec-mb.h>
 #include <nettle/curve25519.h>
 #include <nettle/gcm.h>
 #include <nettle/sha2.h>
@@ -6,7 +5,7 @@
 #include <openssl/evp.h>
 #include <sodium.h>
 
-#include <memory>
+#include <utility>
 
 #include "base/bytes.h"
 #include "repeat.h"
@@ -67,7 +66,7 @@ void aead_openssl(State& state, const char* name) {
   EVP_CIPHER_free(cipher);
 }
 BENCHMARK_CAPTURE(aead_openssl, gcm, "AES-256-GCM")->Apply(aead_cases);
-BENCHMARK_CAPTURE(aead_openssl, chacha, "ChaCha20-Poly1305")->Apply(aead_cases);
+BENCHMARK_CAPTURE(aead_openssl, ocb, "AES-256-OCB")->Apply(aead_cases);
 
 void gcm_nettle(State& state) {
   gcm_aes256_ctx context;
@@ -80,22 +79,6 @@ void gcm_nettle(State& state) {
       });
 }
 BENCHMARK(gcm_nettle)->Apply(aead_cases);
-
-void gcm_ipsec_mb(State& state, void (*start)(IMB_MGR*)) {
-  const std::unique_ptr<IMB_MGR, void (*)(IMB_MGR*)> manager(alloc_mb_mgr(0), free_mb_mgr);
-  start(manager.get());
-  gcm_key_data key;
-  gcm_context_data context;
-  time_aead(
-      state, [&] { IMB_AES256_GCM_PRE(manager, kKey.data(), &key); },
-      [&](std::uint8_t* data, std::size_t size) {
-        IMB_AES256_GCM_ENC(manager, &key, &context, data, data, size, kNonce.data(), nullptr, 0,
-                           data + size, 16);
-      });
-}
-void start_best(IMB_MGR* manager) { init_mb_mgr_auto(manager, nullptr); }
-BENCHMARK_CAPTURE(gcm_ipsec_mb, best, start_best)->Apply(aead_cases);
-BENCHMARK_CAPTURE(gcm_ipsec_mb, avx2, init_mb_mgr_avx2)->Apply(aead_cases);
 
 template <class Multiply>
 void time_curve(State& state, Multiply multiply) {
@@ -117,42 +100,11 @@ void key_pair_sodium_by_ed25519(State& state) {
 }
 BENCHMARK(key_pair_sodium_by_ed25519);
 
-void key_pair_openssl(State& state) {
-  time_curve(state, [](std::uint8_t* out) {
-    EVP_PKEY* key = EVP_PKEY_new_raw_private_key(EVP_PKEY_X25519, nullptr, kKey.data(), 32);
-    std::size_t size = 32;
-    EVP_PKEY_get_raw_public_key(key, out, &size);
-    EVP_PKEY_free(key);
-    return size;
-  });
-}
-BENCHMARK(key_pair_openssl);
-
 void agreement_sodium(State& state) {
   time_curve(state,
              [](std::uint8_t* out) { return crypto_scalarmult(out, kKey.data(), kPoint.data()); });
 }
 BENCHMARK(agreement_sodium);
-
-// Our own key is imported once, which flatters OpenSSL: most keys serve two agreements.
-void agreement_openssl(State& state) {
-  EVP_PKEY* ours = EVP_PKEY_new_raw_private_key(EVP_PKEY_X25519, nullptr, kKey.data(), 32);
-  time_curve(state, [&](std::uint8_t* out) {
-    EVP_PKEY* theirs = EVP_PKEY_new_raw_public_key(EVP_PKEY_X25519, nullptr, kPoint.data(), 32);
-    EVP_PKEY_CTX* context = EVP_PKEY_CTX_new(ours, nullptr);
-    std::size_t size = 32;
-    if (EVP_PKEY_derive_init(context) != 1 ||
-        EVP_PKEY_derive_set_peer_ex(context, theirs, 0) != 1 ||
-        EVP_PKEY_derive(context, out, &size) != 1) {
-      state.SkipWithError("no agreement");
-    }
-    EVP_PKEY_CTX_free(context);
-    EVP_PKEY_free(theirs);
-    return size;
-  });
-  EVP_PKEY_free(ours);
-}
-BENCHMARK(agreement_openssl);
 
 void agreement_nettle(State& state) {
   time_curve(state, [](std::uint8_t* out) {

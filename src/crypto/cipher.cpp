@@ -65,8 +65,8 @@ void Cipher::advance(std::size_t size) {
 aead::Key& Cipher::expand() {
   if (expanded_) return *expanded_;
   const bool bulk = passed_ >= kBulkAfter;
-  expanded_ = bulk ? aead::expand_ocb_x86(key_) : aead::expand_gcm_x86(key_);
-  if (!expanded_) expanded_ = expand_portable(bulk ? aead::Mode::kOcb : aead::Mode::kGcm, key_);
+  if (bulk) expanded_ = aead::expand_ocb_x86(key_);
+  if (!expanded_) expanded_ = aead::expand(bulk ? aead::Mode::kOcb : aead::Mode::kGcm, key_);
   return *expanded_;
 }
 

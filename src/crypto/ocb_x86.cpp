@@ -2,10 +2,17 @@
 
 #ifdef __x86_64__
 
-#include "crypto/gcrypt_start.h"
+#include <gcrypt.h>
 
 namespace lh::aead {
 namespace {
+
+// Called no sooner than needed: a node that moves no bulk data has none of the library resident.
+bool start_gcrypt() {
+  gcry_control(GCRYCTL_NO_FIPS_MODE, 0);
+  gcry_check_version(nullptr);
+  return gcry_control(GCRYCTL_INITIALIZATION_FINISHED, 0) == 0;
+}
 
 class OcbKey final : public Key {
  public:

@@ -6,14 +6,11 @@
 #include <bit>
 
 #include "base/random.h"
-#include "crypto/gcrypt_start.h"
+#include "crypto/argon2.h"
 
 namespace lh::puzzle {
 namespace {
 
-constexpr unsigned kMemoryKiB = 128;
-constexpr unsigned kPasses = 1;
-constexpr unsigned kLanes = 1;
 // The front of a nonce is its stamp, whose hash needs this many more zero bits than the effort.
 constexpr std::size_t kStampSize = 8;
 constexpr int kStampBits = 7;
@@ -26,23 +23,8 @@ Digest stamp_hash(const Digest& challenge, const Solution& solution) {
                          ByteSpan(solution.nonce).first(kStampSize)});
 }
 
-// libsodium's Argon2id maps and unmaps its memory for each try, which stalls a node's other
-// threads.
 bool meets_effort(const Digest& challenge, const Solution& solution) {
-  const Digest password = stamp_hash(challenge, solution);
-  ByteArray<16> result{};
-  const std::array<unsigned long, 4> sizes{result.size(), kPasses, kMemoryKiB, kLanes};
-  gcry_kdf_hd_t handle = nullptr;
-  if (!start_gcrypt() ||
-      gcry_kdf_open(&handle, GCRY_KDF_ARGON2, GCRY_KDF_ARGON2ID, sizes.data(), sizes.size(),
-                    password.bytes.data(), password.bytes.size(), solution.nonce.data(),
-                    solution.nonce.size(), nullptr, 0, nullptr, 0) != 0) {
-    return false;
-  }
-  const bool hashed = gcry_kdf_compute(handle, nullptr) == 0 &&
-                      gcry_kdf_final(handle, result.size(), result.data()) == 0;
-  gcry_kdf_close(handle);
-  return hashed && zero_bits(result) >= solution.effort;
+  return zero_bits(argon2id(stamp_hash(challenge, solution), solution.nonce)) >= solution.effort;
 }
 
 }  // namespace

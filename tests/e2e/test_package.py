@@ -171,4 +171,5 @@ def test_every_library_that_is_compiled_in_has_its_notice(unpacked):
     notices = {file.name for file in (unpacked / "share/doc/lanternhouse/licences").iterdir()}
     common = Path(__file__).parents[2] / "scripts/common.sh"
     packages = output("bash", "-c", 'source "$0"; echo "${build_packages[@]}"', common).split()
-    assert {name for name in packages if name.endswith("-dev")} <= notices
+    libraries = {name for name in packages if name.endswith("-dev")} - {"dpkg-dev"}
+    assert libraries | {"openssl"} <= notices

@@ -19,9 +19,8 @@ add_executable(fuzz ${sources})
 target_include_directories(fuzz PRIVATE ${src} ${PROJECT_SOURCE_DIR}/tests)
 target_compile_options(fuzz PRIVATE -fsanitize=fuzzer-no-link -fno-access-control)
 target_link_options(fuzz PRIVATE -fsanitize=fuzzer)
-target_link_libraries(fuzz PRIVATE sodium text libcrypto ipsec_mb gcrypt http_parser Threads::Threads)
+target_link_libraries(fuzz PRIVATE sodium text libcrypto gcrypt http_parser Threads::Threads)
 target_precompile_headers(fuzz PRIVATE
   <algorithm> <chrono> <deque> <filesystem> <functional> <list> <map> <memory> <optional> <span>
   <unordered_map> <unordered_set> <variant> <vector>)
 set_target_properties(fuzz PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
-set_source_files_properties(${src}/crypto/gcm_x86.cpp PROPERTIES COMPILE_DEFINITIONS LINUX)

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
+#include <sodium.h>
 
 #include "base/random.h"
 #include "crypto/aead.h"
@@ -10,11 +11,6 @@
 
 namespace lh {
 namespace {
-
-using GcmTest = testing::TestWithParam<aead::Width>;
-INSTANTIATE_TEST_SUITE_P(Widths, GcmTest,
-                         testing::Values(aead::Width::kSse, aead::Width::kAvx2,
-                                         aead::Width::kAvx512));
 
 // Every size that takes its own branch in the wide code, and the largest frames.
 void expect_same_bytes(aead::Key& fast, aead::Key& portable) {
@@ -39,23 +35,32 @@ void expect_same_bytes(aead::Key& fast, aead::Key& portable) {
   }
 }
 
-TEST_P(GcmTest, BothLibrariesGiveTheSameBytes) {
-  const Secret key = Secret::generate();
-  const auto fast = aead::expand_gcm_x86(key, GetParam());
-  if (!fast) GTEST_SKIP() << "this processor uses only the portable library";
-  expect_same_bytes(*fast, *aead::expand_portable(aead::Mode::kGcm, key));
+TEST(Gcm, AgreesWithLibsodium) {
+  if (crypto_aead_aes256gcm_is_available() == 0) GTEST_SKIP() << "libsodium has no GCM here";
+  const Secret secret = Secret::generate();
+  const auto key = aead::expand(aead::Mode::kGcm, secret);
+  const aead::Nonce nonce{1};
+  for (std::size_t size = 1; size < 2100; ++size) {
+    const Bytes plain(size, 7);
+    Bytes ours(size);
+    Bytes theirs(size + kTagSize);
+    append(ours, key->seal(nonce, nonce, plain, ours));
+    crypto_aead_aes256gcm_encrypt(theirs.data(), nullptr, plain.data(), size, nonce.data(),
+                                  nonce.size(), nullptr, nonce.data(), secret.bytes.data());
+    ASSERT_EQ(ours, theirs) << size;
+  }
 }
 
 TEST(Ocb, BothLibrariesGiveTheSameBytes) {
   const Secret key = Secret::generate();
   const auto fast = aead::expand_ocb_x86(key);
-  if (!fast) GTEST_SKIP() << "this processor uses only the portable library";
-  expect_same_bytes(*fast, *aead::expand_portable(aead::Mode::kOcb, key));
+  if (!fast) GTEST_SKIP() << "this processor uses only OpenSSL";
+  expect_same_bytes(*fast, *aead::expand(aead::Mode::kOcb, key));
 }
 
-TEST(Aead, ThePortableLibraryRefusesAWrongTagAndRecovers) {
+TEST(Aead, OpensslRefusesAWrongTagAndRecovers) {
   for (const aead::Mode mode : {aead::Mode::kGcm, aead::Mode::kOcb}) {
-    const auto key = aead::expand_portable(mode, Secret::generate());
+    const auto key = aead::expand(mode, Secret::generate());
     Bytes sealed(40);
     Bytes opened(40);
     aead::Tag tag = key->seal({}, {}, sealed, sealed);
@@ -111,8 +116,8 @@ TEST_F(CipherTest, ChangesModeAndKeyAfterAMebibyteThatOpened) {
   EXPECT_FALSE(open(Bytes(100)));
   const Secret bulk_key = derive(key_, "bulk cipher", {});
   for (std::uint8_t number = 1; number < 4; ++number) {
-    const auto key = number == 1 ? aead::expand_portable(aead::Mode::kGcm, key_)
-                                 : aead::expand_portable(aead::Mode::kOcb, bulk_key);
+    const auto key = number == 1 ? aead::expand(aead::Mode::kGcm, key_)
+                                 : aead::expand(aead::Mode::kOcb, bulk_key);
     aead::Nonce nonce{};
     nonce.back() = number;
     Bytes expected(100);

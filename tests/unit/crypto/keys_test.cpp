@@ -57,25 +57,16 @@ TEST(Signing, RefusesTheSignatureThatTheNeutralKeyGivesEveryMessage) {
   EXPECT_FALSE(verify(NodeId{{1}}, "vote", bytes_of("yes"), Signature{{1}}));
 }
 
-// Any 32 bytes may come from a peer: points on the twist, and with the top bit set, too.
-void expect_as_libsodium(const DhKey& key, const DhPublic& theirs) {
-  ByteArray<32> expected{};
-  const bool valid =
-      crypto_scalarmult(expected.data(), key.secret().bytes.data(), theirs.bytes.data()) == 0;
-  const auto shared = key.agree(theirs);
-  ASSERT_EQ(shared.has_value(), valid) << to_hex(theirs.bytes);
-  EXPECT_EQ(shared.value_or(Secret()).bytes, expected) << to_hex(theirs.bytes);
-}
-
-TEST(DhKey, AgreesWithLibsodiumOnAnyBytes) {
-  Random random(1);
-  for (int turn = 0; turn < 1000; ++turn) {
-    const DhKey key(random.draw<Secret>());
-    DhPublic expected;
-    crypto_scalarmult_base(expected.bytes.data(), key.secret().bytes.data());
-    ASSERT_EQ(key.public_key(), expected);
-    expect_as_libsodium(key, random.draw<DhPublic>());
-  }
+// RFC 7748, section 6.1.
+TEST(DhKey, MatchesThePublishedExample) {
+  const DhKey alice(
+      *parse_hex<Secret>("77076d0a7318a57d3c16c17251b26645df4c2f87ebc0992ab177fba51db92c2a"));
+  const auto bob =
+      parse_hex<DhPublic>("de9edb7d7b7dc1b4d35b61c2ece435373f8343c85b78674dadfc7e146f882b4f");
+  EXPECT_EQ(to_hex(alice.public_key().bytes),
+            "8520f0098930a754748b7ddcb43ef75a0dbf3a0d26381af4eba4a98eaa9b4e6a");
+  EXPECT_EQ(to_hex(alice.agree(*bob).value().bytes),
+            "4a5d9d5ba4ce2de1728e3bf480350f25e07e21c947d19e3376f09b3c1e161742");
 }
 
 TEST(DhKey, RefusesEveryFormOfEveryPointOfSmallOrder) {

@@ -8,12 +8,17 @@
 namespace lh::aead {
 namespace {
 
-class PortableKey final : public Key {
+// Looked up once, since that costs more than sealing a cell.
+const EVP_CIPHER* cipher_of(Mode mode) {
+  static const EVP_CIPHER* const kGcm = EVP_CIPHER_fetch(nullptr, "AES-256-GCM", nullptr);
+  static const EVP_CIPHER* const kOcb = EVP_CIPHER_fetch(nullptr, "AES-256-OCB", nullptr);
+  return mode == Mode::kGcm ? kGcm : kOcb;
+}
+
+class OpensslKey final : public Key {
  public:
-  PortableKey(Mode mode, const Secret& key) : key_(key) {
-    const EVP_CIPHER* cipher = mode == Mode::kGcm ? EVP_aes_256_gcm() : EVP_aes_256_ocb();
-    require(context_ &&
-            EVP_EncryptInit_ex2(context_.get(), cipher, nullptr, nullptr, nullptr) == 1);
+  OpensslKey(Mode mode, const Secret& key) : cipher_(cipher_of(mode)), key_(key) {
+    require(cipher_ != nullptr && context_);
   }
 
   Tag seal(const Nonce& nonce, ByteSpan associated, ByteSpan in, MutableBytes out) override {
@@ -34,8 +39,9 @@ class PortableKey final : public Key {
  private:
   // For OCB, the library settles the direction when it is given the key.
   void begin(bool sealing, const Nonce& nonce) {
+    const EVP_CIPHER* cipher = sealing_.has_value() ? nullptr : cipher_;
     const auto* key = std::exchange(sealing_, sealing) == sealing ? nullptr : key_.bytes.data();
-    require(EVP_CipherInit_ex2(context_.get(), nullptr, key, nonce.data(), sealing ? 1 : 0,
+    require(EVP_CipherInit_ex2(context_.get(), cipher, key, nonce.data(), sealing ? 1 : 0,
                                nullptr) == 1);
   }
 
@@ -57,6 +63,7 @@ class PortableKey final : public Key {
     return static_cast<std::size_t>(size);
   }
 
+  const EVP_CIPHER* cipher_;
   Secret key_;
   std::optional<bool> sealing_;
   std::unique_ptr<EVP_CIPHER_CTX, void (*)(EVP_CIPHER_CTX*)> context_{EVP_CIPHER_CTX_new(),
@@ -65,8 +72,8 @@ class PortableKey final : public Key {
 
 }  // namespace
 
-std::unique_ptr<Key> expand_portable(Mode mode, const Secret& key) {
-  return std::make_unique<PortableKey>(mode, key);
+std::unique_ptr<Key> expand(Mode mode, const Secret& key) {
+  return std::make_unique<OpensslKey>(mode, key);
 }
 
 }  // namespace lh::aead
