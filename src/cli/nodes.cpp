@@ -144,18 +144,17 @@ Command relay_command() {
           .example =
               "lanternhouse relay --network network.toml --advertise relay.example.org:9400 "
               "--bandwidth 10MB/s",
-          .options = {network_option(),
-                      state_option("relay"),
-                      {"advertise", "HOST:PORT",
-                       "What others dial; once for each IP version (default: as --listen)",
-                       Option::kList},
-                      {"listen", "HOST:PORT",
-                       "Where to listen (default: the advertised port, on every address)",
-                       Option::kList},
-                      {"bandwidth", "RATE", "The most to send, such as 10MB/s or 80Mbit/s"},
-                      {"family", "NAME", "A secret name shared by all the relays of one operator"},
-                      {"memory", "SIZE", "The most to hold in queues (default: 256MiB)"},
-                      {"storage", "SIZE", "The most descriptors to keep on disk, such as 1GiB"}},
+          .options =
+              {network_option(),
+               state_option("relay"),
+               {"advertise", "HOST:PORT",
+                "What others dial; once for each IP version (default: as --listen)", Option::kList},
+               {"listen", "HOST:PORT",
+                "Where to listen (default: the advertised port, on every address)", Option::kList},
+               {"bandwidth", "RATE", "The most to send, such as 10MB/s or 80Mbit/s"},
+               {"family", "NAME", "A secret name shared by all the relays of one operator"},
+               {"memory", "SIZE", "The most for circuits and their queues (default: 256MiB)"},
+               {"storage", "SIZE", "The most descriptors to keep on disk, such as 1GiB"}},
           .run = run_relay};
 }
 

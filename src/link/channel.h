@@ -30,6 +30,8 @@ class Channel {
     // That many queued cells have left.
     virtual void on_sent(Channel& /*channel*/, std::size_t /*cells*/) {}
     virtual void on_ended(Channel& channel) = 0;
+    // Other channels have been busier. Free what can be made again, and destroy nothing.
+    virtual void on_rest(Channel& /*channel*/) {}
 
    protected:
     ~Owner() = default;
@@ -92,6 +94,10 @@ class Channel {
   Lane* lane_ = nullptr;
   Lane::iterator place_;
   Time lined_up_;
+  // Its place among the channels that have carried a cell since they last rested.
+  std::optional<Lane::iterator> awake_;
+  // Counts the sweeps since it last carried a cell, for a circuit that a peer opened.
+  std::optional<std::uint8_t> idle_sweeps_;
   Lifetime lifetime_;
 };
 

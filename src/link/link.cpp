@@ -208,6 +208,7 @@ void Link::abandon(Channel& channel) {
 
 void Link::detach(Channel& channel) {
   leave_lane(channel);
+  links_.leave_awake(channel);
   links_.recycle(channel.queue_, channel.queue_.size());
   keep(channel, 0);
   channels_.erase(channel.id_);

@@ -53,6 +53,7 @@ bool Link::receive(MutableBytes cell) {
       // A channel that is unknown was closed here while the cell was on its way.
       if (Channel* channel = find(id)) {
         if (channel->opens_ || !channel->window_.admit()) return false;
+        links_.wake(*channel);
         channel->owner_->on_cell(*channel, body);
       }
       return true;
@@ -64,11 +65,12 @@ bool Link::receive_open(std::uint32_t id, std::uint8_t topic, CellBody body) {
   if (id == 0 || id % 2 == next_id_ % 2 || find(id) != nullptr) return false;
   const auto* accept = links_.acceptor(topic);
   if (accept == nullptr || (Topic{topic} == Topic::kRoster && !may_follow(id)) ||
-      !links_.make_room_on(*this)) {
+      !links_.has_room_on(*this)) {
     notify({id, wire::kChannelEnded});
     return true;
   }
   auto made = std::make_unique<Channel>(this, id, std::nullopt);
+  if (Topic{topic} == Topic::kCircuit) made->idle_sweeps_ = 0;
   channels_.emplace(id, made.get());
   ++links_.channel_count_;
   (*accept)(std::move(made));

@@ -20,6 +20,7 @@ constexpr std::size_t kMostLastWords = 2 * Window::kOverdraft;
 }  // namespace
 
 void Link::enqueue(Channel& channel) {
+  links_.wake(channel);
   links_.add_cell(channel.queue_);
   if (channel.lane_ == nullptr) join_lane(channel);
 }

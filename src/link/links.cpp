@@ -12,10 +12,6 @@ namespace {
 constexpr Duration kSilenceRemembered = 60s;
 constexpr Duration kUnusedLife = 3min;
 constexpr std::size_t kMostFromOneAddress = 1024;
-// What a channel and its circuit cost besides their cells.
-constexpr std::size_t kChannelBytes = 1024;
-// Counting visits every link, which a peer must not be able to ask for with each cell.
-constexpr Duration kRecount = 100ms;
 
 // Some descriptors are left for the store, the control socket and files.
 std::size_t most_links() {
@@ -35,6 +31,7 @@ Links::~Links() = default;
 
 Endpoint Links::listen(const Endpoint& endpoint) {
   if (!tidy_.running()) tidy();
+  if (!sweep_.running()) close_idle_circuits();
   const auto accepted = [this](std::unique_ptr<Socket> socket) { admit(std::move(socket)); };
   return listeners_.emplace_back(loop_, endpoint, accepted).endpoint();
 }
@@ -187,28 +184,6 @@ void Links::tidy() {
 const Links::Acceptor* Links::acceptor(std::uint8_t topic) const {
   const auto found = acceptors_.find(static_cast<Topic>(topic));
   return found == acceptors_.end() ? nullptr : &found->second;
-}
-
-// A link may hold as many channels as are still free, so no one link can take them all. Several
-// could, so the fullest gives way to any that holds under half as many.
-bool Links::make_room_on(const Link& link) {
-  const std::size_t most = options_.memory / kChannelBytes;
-  const std::size_t free = most - std::min(most, channel_count_);
-  const std::size_t held = link.channels_.size();
-  if (held < std::min(kMostPerLink, free)) return true;
-  Link* fullest = fullest_link();
-  if (fullest == nullptr || fullest->channels_.size() <= 2 * held + 1) return false;
-  if (free == 0) fullest->channels_.begin()->second->abandon();
-  return true;
-}
-
-Link* Links::fullest_link() {
-  if (loop_.now() > counted_at_ + kRecount) {
-    counted_at_ = loop_.now();
-    const auto size = [](const auto& entry) { return entry.second->channels_.size(); };
-    fullest_ = std::ranges::max_element(links_, {}, size)->second;
-  }
-  return fullest_.lock().get();
 }
 
 }  // namespace lh

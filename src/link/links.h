@@ -29,8 +29,11 @@ class Links {
     std::optional<Endpoint> source;
     // Bytes a second sent on all links together; 0 for no limit.
     std::uint64_t bandwidth = 0;
-    // Bytes in all queues together. Past it, whatever holds the oldest data is closed.
+    // Bytes for all channels and their queues together.
     std::size_t memory = std::size_t{64} << 20;
+    // A circuit that a peer opened ends when it has carried no cell for this long, or a seventh
+    // longer. An origin keeps an unused one for an hour at most.
+    Duration longest_idle = 70min;
   };
 
   // Channels.
@@ -85,21 +88,28 @@ class Links {
   void close_unused(Duration quiet, std::size_t most);
   void tidy();
   const Acceptor* acceptor(std::uint8_t topic) const;
-  bool make_room_on(const Link& link);
-  Link* fullest_link();
   Duration known_lag() const { return std::max(lag_.at(loop_.now()), flight_.wait()); }
 
-  // links_send.cpp: bandwidth and memory, which all links share.
+  // links_send.cpp: bandwidth, which all links share.
   void line_up(Link& link);
   bool may_send(Link& link);
   void join_line(Link& link);
   void flush();
   std::size_t write_round(std::size_t most, std::size_t each, Link::Order order);
+  static MutableBytes scratch();
+
+  // links_memory.cpp: the budget, which all links share.
   void add_cell(CellQueue& queue);
   void recycle(CellQueue& queue, std::size_t cells);
-  bool memory_is_short() const { return held_ > options_.memory / 2; }
+  void wake(Channel& channel);
+  void leave_awake(Channel& channel);
+  std::size_t most_channels() const;
+  std::size_t room_for_queues() const;
+  bool memory_is_short() const { return held_ > room_for_queues() / 2; }
+  bool has_room_on(const Link& link);
+  Link* fullest_link();
   void keep_to_budget();
-  static MutableBytes scratch();
+  void close_idle_circuits();
 
   Loop& loop_;
   const Options options_;
@@ -110,6 +120,8 @@ class Links {
   CellQueue spare_cells_;
   std::size_t held_ = 0;
   std::size_t channel_count_ = 0;
+  // The channels whose owners may hold expanded keys, in the order in which they woke.
+  Channel::Lane awake_;
   // The link that had the most channels when they were last counted.
   std::weak_ptr<Link> fullest_;
   Time counted_at_;
@@ -138,6 +150,7 @@ class Links {
   std::optional<Allowance<>> allowance_ = allowance_for(options_.bandwidth);
   Timer pace_{loop_};
   Timer tidy_{loop_};
+  Timer sweep_{loop_};
   Timer free_spares_{loop_};
   std::list<Listener> listeners_;
   Lifetime lifetime_;

@@ -1,7 +1,6 @@
-// What all of a node's links share: bandwidth and memory.
+// How a node's links share its bandwidth.
 #include <algorithm>
 
-#include "base/log.h"
 #include "link/links.h"
 
 namespace lh {
@@ -11,10 +10,6 @@ namespace {
 constexpr std::size_t kBatchCells = 256;
 constexpr std::size_t kBufferSize = kBatchCells / FrameStream::kCellsPerFrame *
                                     FrameStream::frame_size(FrameStream::kCellsPerFrame);
-constexpr std::size_t kMostSpareCells = 512;
-// Kept for good, they would be as many as the largest burst needed, and pin pages all over the
-// heap.
-constexpr Duration kSpareLife = 5s;
 // Under a bandwidth limit: how much may be saved up, and how often links are served.
 constexpr Duration kBurst = 50ms;
 constexpr Duration kTick = 4ms;
@@ -102,40 +97,6 @@ void Links::flush() {
   } else if (!line_.empty()) {
     pace_.start(wait, [this] { flush(); });
   }
-}
-
-void Links::add_cell(CellQueue& queue) {
-  if (spare_cells_.empty()) {
-    queue.emplace_back();
-    if (!free_spares_.running()) free_spares_.start(kSpareLife, [this] { spare_cells_.clear(); });
-  } else {
-    queue.splice(queue.end(), spare_cells_, spare_cells_.begin());
-  }
-  queue.back().since = flush_due_ ? turn_began_ : turn_began_ = loop_.now();
-  held_ += sizeof(QueuedCell);
-}
-
-void Links::recycle(CellQueue& queue, std::size_t cells) {
-  held_ -= cells * sizeof(QueuedCell);
-  for (; cells > 0; --cells) {
-    if (spare_cells_.size() < kMostSpareCells) {
-      spare_cells_.splice(spare_cells_.begin(), queue, queue.begin());
-    } else {
-      queue.pop_front();
-    }
-  }
-}
-
-void Links::keep_to_budget() {
-  if (held_ <= options_.memory) return;
-  std::vector<Link::Holder> holders;
-  for (const auto& [key, link] : links_) link->list_holders(holders);
-  std::ranges::sort(holders, {}, &Link::Holder::since);
-  std::size_t closed = 0;
-  for (; closed < holders.size() && held_ > options_.memory / 8 * 7; ++closed) {
-    holders[closed].close();
-  }
-  log::warning("queues passed the memory budget, so the {} oldest were closed", closed);
 }
 
 }  // namespace lh

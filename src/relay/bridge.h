@@ -20,6 +20,7 @@ class Bridge final : Channel::Owner {
   void on_cell(Channel& channel, CellBody body) override;
   void on_sent(Channel& channel, std::size_t cells) override;
   void on_ended(Channel& channel) override;
+  void on_rest(Channel& channel) override { sides_.at(index_of(channel)).rest(); }
   std::size_t index_of(const Channel& channel) const;
 
   std::array<Side, 2> sides_;

@@ -22,6 +22,7 @@ class LastHop final : public Hop, Channel::Owner {
  private:
   void on_cell(Channel& channel, CellBody body) override;
   void on_ended(Channel& channel) override;
+  void on_rest(Channel& /*channel*/) override { side_.rest(); }
 
   Side side_;
   std::unique_ptr<noise::Responder> handshake_;

@@ -25,7 +25,7 @@ class Relay {
     // Bytes a second; 0 for no limit.
     std::uint64_t bandwidth = 0;
     std::string family;
-    // Bytes of queued cells.
+    // Bytes for circuits and their queued cells.
     std::size_t memory = std::size_t{256} << 20;
     // Bytes of descriptors.
     std::uint64_t storage = DirectoryServer::kDefaultStorage;

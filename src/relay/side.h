@@ -17,6 +17,9 @@ struct Side {
   // if any other byte is set.
   [[nodiscard]] bool read(CellBody body, std::size_t size);
   void write(ByteSpan content);
+  void rest() {
+    if (ciphers) ciphers->rest();
+  }
 };
 
 }  // namespace lh
