@@ -55,6 +55,8 @@ class Circuit final : Channel::Owner {
   void extend(const NodeId& relay, const DhPublic& key, wire::HopRole role);
   // Every hop's handshake has finished.
   bool built() const { return steps_.empty() && !layers_.empty(); }
+  // How many have finished theirs.
+  std::size_t hops() const { return layers_.size(); }
   // Planned hops included.
   const std::vector<NodeId>& path() const { return path_; }
 

@@ -3,10 +3,11 @@
 namespace lh {
 
 Dial::Dial(Origin& origin, Colour colour, const NodeId& last, wire::HopRole request, int attempts,
-           Duration limit)
+           Duration limit, const std::optional<DhPublic>& key)
     : origin_(origin),
       colour_(colour),
       last_(last),
+      key_(key),
       request_(std::move(request)),
       attempts_left_(attempts),
       deadline_(origin.loop().now() + limit),
@@ -17,7 +18,8 @@ Dial::Dial(Origin& origin, Colour colour, const NodeId& last, wire::HopRole requ
 void Dial::attempt() {
   --attempts_left_;
   ++unanswered_;
-  const auto place = circuits_.insert(circuits_.end(), origin_.connect(colour_, last_, request_));
+  const auto place =
+      circuits_.insert(circuits_.end(), origin_.connect(colour_, last_, request_, key_));
   Circuit& circuit = **place;
   circuit.on_closed = [this, place] {
     circuits_.erase(place);

@@ -8,8 +8,9 @@ namespace lh {
 // request may arrive more than once.
 class Dial {
  public:
+  // For `key`, see Origin::connect.
   Dial(Origin& origin, Colour colour, const NodeId& last, wire::HopRole request, int attempts,
-       Duration limit = 8s);
+       Duration limit = 8s, const std::optional<DhPublic>& key = std::nullopt);
 
   // For each attempt that is answered, after which no more are started. Take the circuit and
   // destroy the Dial, or drop the circuit to wait for the attempts that are still under way.
@@ -28,6 +29,7 @@ class Dial {
   Origin& origin_;
   const Colour colour_;
   const NodeId last_;
+  const std::optional<DhPublic> key_;
   const wire::HopRole request_;
   int attempts_left_;
   int unanswered_ = 0;

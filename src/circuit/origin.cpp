@@ -80,7 +80,7 @@ Duration Origin::spread() const {
   return options_.kind == Kind::kHost ? 0s : idle_spread(*roster_.current());
 }
 
-Stem Origin::build(Colour colour, bool to_rendezvous) {
+Stem Origin::build(Colour colour, bool to_rendezvous, const RelayInfo* end) {
   const RelayInfo* guard = guards_.current(colour);
   if (guard == nullptr || pins_unsaved_) return {};
   const Survey& survey = of_colour(contexts_, colour).surveys[guard->id];
@@ -88,15 +88,16 @@ Stem Origin::build(Colour colour, bool to_rendezvous) {
   PathPicker picker{*roster_.current(), pins_, random_,
                     [&](const RelayInfo& relay) { return survey.doubted(relay.id, now); }};
   if (!survey.uneasy(now)) picker.delay = std::bind_front(&Survey::delay, &survey);
-  const RelayPath path =
+  RelayPath path =
       to_rendezvous ? picker.to_rendezvous(*guard) : picker.stem(*guard, options_.pin_third_hop);
   if (path.empty()) return {};
+  if (end != nullptr) path.back() = end;
   ++stems_started_;
   Stem stem{std::make_unique<Circuit>(of_colour(contexts_, colour), peer_of(*guard)),
             random_.draw<wire::Cookie>()};
-  for (const RelayInfo* hop : path) {
+  for (const RelayInfo*& hop : path) {
     stem.circuit->extend(hop->id, hop->handshake_key,
-                         to_rendezvous && hop == path.back()
+                         to_rendezvous && &hop == &path.back()
                              ? wire::HopRole(wire::Await{stem.cookie})
                              : wire::Forward{});
   }
@@ -245,9 +246,10 @@ std::unique_ptr<Circuit> Origin::stem(Colour colour, const NodeId& unwanted_end)
   return std::move(taken.circuit);
 }
 
-std::unique_ptr<Circuit> Origin::connect(Colour colour, const NodeId& last, wire::HopRole request) {
+std::unique_ptr<Circuit> Origin::connect(Colour colour, const NodeId& last, wire::HopRole request,
+                                         const std::optional<DhPublic>& key) {
   const RelayInfo* relay = roster_->find(last);
-  if (relay == nullptr) {
+  if (relay == nullptr && !key) {
     refresh_roster();
     return Circuit::failed(of_colour(contexts_, colour));
   }
@@ -258,16 +260,20 @@ std::unique_ptr<Circuit> Origin::connect(Colour colour, const NodeId& last, wire
   auto circuit = stem(colour, last);
   if (circuit->path().empty()) return circuit;
   if (to_point) last_point_vanguard_ = circuit->path()[1];
-  circuit->extend(last, relay->handshake_key, std::move(request));
+  circuit->extend(last, key ? *key : relay->handshake_key, std::move(request));
   return circuit;
 }
 
-Origin::Rendezvous Origin::rendezvous(Colour colour) {
-  Stem taken = of_colour(rendezvous_, colour).take();
+Origin::Rendezvous Origin::rendezvous(Colour colour, OfferedPoints& offered) {
+  const Roster& roster = *roster_.current();
+  const RelayInfo* again = offered.again(roster);
+  Stem taken =
+      again != nullptr ? build(colour, true, again) : of_colour(rendezvous_, colour).take();
   if (!taken.circuit) return {};
   taken.circuit->follow_guard();
   const NodeId relay = taken.circuit->last_hop();
-  return {std::move(taken.circuit), relay, taken.cookie};
+  offered.add(relay);
+  return {std::move(taken.circuit), relay, roster.find(relay)->handshake_key, taken.cookie};
 }
 
 bool Origin::strained(Colour colour) const {

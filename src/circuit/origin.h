@@ -3,6 +3,7 @@
 #include "base/json.h"
 #include "circuit/courier.h"
 #include "circuit/guard_watch.h"
+#include "circuit/offered_points.h"
 #include "circuit/stem_pool.h"
 #include "feed/follower.h"
 
@@ -55,17 +56,20 @@ class Origin {
   std::unique_ptr<Circuit> stem(Colour colour, const NodeId& unwanted_end = {});
 
   // Extends a stem of that colour to `last`, with the request in its handshake. It returns at once;
-  // every failure comes as `on_closed`. There is one attempt and no time limit: see Dial.
-  std::unique_ptr<Circuit> connect(Colour colour, const NodeId& last, wire::HopRole request);
+  // every failure comes as `on_closed`. There is one attempt and no time limit: see Dial. With the
+  // relay's handshake `key`, the roster need not list it.
+  std::unique_ptr<Circuit> connect(Colour colour, const NodeId& last, wire::HopRole request,
+                                   const std::optional<DhPublic>& key = std::nullopt);
 
   // A circuit that waits at a rendezvous point, whose next message is the service's greeting. It
   // may still be under construction. The circuit is null if no path can be picked.
   struct Rendezvous {
     std::unique_ptr<Circuit> circuit;
     NodeId relay;
+    DhPublic key;
     wire::Cookie cookie;
   };
-  Rendezvous rendezvous(Colour colour);
+  Rendezvous rendezvous(Colour colour, OfferedPoints& offered);
 
   // Asks directories through one stem, and hedges on others.
   std::unique_ptr<Courier> courier(Colour colour);
@@ -99,7 +103,7 @@ class Origin {
   }
   void add_pool(std::list<StemPool>& pools, Colour colour, std::size_t least, bool to_rendezvous);
   Duration spread() const;
-  Stem build(Colour colour, bool to_rendezvous);
+  Stem build(Colour colour, bool to_rendezvous, const RelayInfo* end = nullptr);
   bool is_sound(Colour colour, bool to_rendezvous, const Circuit& circuit) const;
   std::vector<Peer> guard_peers() const;
   Path pins_file() const { return options_.state / "guards"; }

@@ -92,7 +92,6 @@ void StemCourier::receive(Routes::iterator route, ByteSpan message) {
   Errand errand = std::move(route->errands.extract(found).mapped());
 
   // This stem works, so whatever is still unanswered is the directory's doing.
-  route->stem->vouch();
   routes_.splice(routes_.begin(), routes_, route);
   routes_tried_ = 0;
   hedge_.stop();

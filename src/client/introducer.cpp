@@ -19,14 +19,17 @@ Introducer::Introducer(Origin& origin, Workers& solvers, Request request)
       solvers_(solvers),
       request_(std::move(request)),
       colour_(other(colour_of(request_.service))),
-      rendezvous_(origin.rendezvous(colour_)),
+      rendezvous_(origin.rendezvous(colour_, *request_.offered)),
       pause_(origin.loop()) {
   if (!rendezvous_.circuit) {
     pause_.start(0s, [this] { fail(Setback::kRendezvous); });
     return;
   }
   rendezvous_.circuit->on_message = [this](ByteSpan greeting) { meet(greeting); };
-  rendezvous_.circuit->on_closed = [this] { fail(Setback::kRendezvous); };
+  rendezvous_.circuit->on_closed = [this] {
+    request_.offered->strike_if_unreached(*rendezvous_.circuit);
+    fail(Setback::kRendezvous);
+  };
   const auto begin = [this](ByteSpan /*reply*/) {
     if (seal()) send(std::nullopt);
   };
@@ -42,7 +45,7 @@ bool Introducer::seal() {
   handshake_ = ClientHandshake::start(
       {request_.service, request_.point.token.bytes}, request_.point.key,
       {rendezvous_.relay, rendezvous_.cookie, request_.port, request_.resume,
-       request_.early ? request_.early->claim() : std::nullopt, request_.period},
+       request_.early ? request_.early->claim() : std::nullopt, request_.period, rendezvous_.key},
       request_.client_key ? &*request_.client_key : nullptr);
   if (!handshake_) pause_.start(0s, [this] { fail(Setback::kGone); });
   return handshake_.has_value();
@@ -145,7 +148,6 @@ void Introducer::meet(ByteSpan greeting) {
   auto established = handshake_ ? handshake_->finish(greeting) : std::nullopt;
   if (!established || (request_.early && request_.early->stale()))
     return fail(Setback::kRendezvous);
-  rendezvous_.circuit->vouch();
   Meeting meeting{std::move(rendezvous_.circuit), std::move(*established)};
   close();
   on_met(meeting);

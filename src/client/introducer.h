@@ -21,6 +21,8 @@ class Introducer final : public Attempt {
     std::optional<DhKey> client_key;
     // One for all the attempts of a visit, or null.
     std::shared_ptr<EarlyData> early;
+    // One for all the attempts of a visit, and of the visits that resume its session.
+    std::shared_ptr<OfferedPoints> offered = std::make_shared<OfferedPoints>();
     // Slower, but the service then never finds the rendezvous still under construction.
     bool rendezvous_first = false;
   };

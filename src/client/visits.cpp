@@ -29,7 +29,8 @@ class Visits::Port final : public VisitPort {
                  .port = destination.port,
                  .resume = resume,
                  .client_key = load_client_key(visits.state_, visitor_.service),
-                 .early = std::move(early)},
+                 .early = std::move(early),
+                 .offered = visits.offered_to(visitor_, resume.has_value())},
         ticket_(visits.origin_.loop().intake()),
         poll_(visits.origin_.loop()) {}
 
@@ -115,6 +116,12 @@ std::unique_ptr<Visit> Visits::start(const Destination& destination,
   return std::make_unique<Visit>(
       origin_.loop(), origin_.random(),
       std::make_unique<Port>(*this, destination, resume, std::move(early)));
+}
+
+// A service that breaks its session again and again is offered no more than one that refuses.
+std::shared_ptr<OfferedPoints> Visits::offered_to(const Visitor& visitor, bool resuming) {
+  const auto* known = resuming ? offered_.find(visitor) : nullptr;
+  return known != nullptr ? *known : offered_.put(visitor, std::make_shared<OfferedPoints>());
 }
 
 std::unique_ptr<ClientTunnel> Visits::open_session(const ServiceKey& service, Meeting& meeting) {

@@ -41,12 +41,15 @@ class Visits {
  private:
   class Port;
 
+  std::shared_ptr<OfferedPoints> offered_to(const Visitor& visitor, bool resuming);
+
   Origin& origin_;
   Workers& solvers_;
   SessionBudget& budget_;
   Path state_;
   RosterRings rings_;
   Lru<Visitor, Fetched> descriptors_{kMostDescriptors};
+  Lru<Visitor, std::shared_ptr<OfferedPoints>> offered_{kMostDescriptors};
   bool ready_ = false;
   std::uint64_t visits_ = 0;
   std::uint64_t attempts_ = 0;

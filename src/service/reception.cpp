@@ -100,7 +100,8 @@ void Reception::join(Visit& visit, HostHandshake::Accepted accepted) {
   visit.established = std::move(accepted.established);
   visit.dial = std::make_unique<Dial>(
       origin_, colour_, place.relay, wire::Join{place.cookie, std::move(accepted.greeting)},
-      kJoinAttempts, visit.introduction.deadline - origin_.loop().now());
+      kJoinAttempts, visit.introduction.deadline - origin_.loop().now(),
+      visit.handshake->hello().rendezvous_key);
   visit.dial->on_reply = [this, &visit](std::unique_ptr<Circuit> circuit, ByteSpan reply) {
     arrive(visit, std::move(circuit), reply);
   };

@@ -56,8 +56,8 @@ std::optional<ClientHandshake> ClientHandshake::start(const HandshakeContext& co
                                                       const DhPublic& intro_key,
                                                       const Request& request, const DhKey* own) {
   const DhKey ephemeral = DhKey::generate();
-  wire::Hello hello{request.rendezvous, request.cookie, request.port, {},
-                    request.claim,      request.period};
+  wire::Hello hello{request.rendezvous, request.cookie, request.port,          {},
+                    request.claim,      request.period, request.rendezvous_key};
   if (const auto& ticket = request.resume) {
     hello.resume = {ticket->id, resume_proof(*ticket, ephemeral.public_key(), intro_key)};
   }

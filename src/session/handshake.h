@@ -32,6 +32,7 @@ class ClientHandshake {
     std::optional<wire::Ticket> resume;
     std::optional<wire::Claim> claim;
     std::optional<Period> period;
+    DhPublic rendezvous_key;
   };
 
   // `own` is the client's key for a private service. Fails if `intro_key` has small order.

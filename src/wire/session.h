@@ -45,7 +45,10 @@ struct Hello {
   std::optional<Claim> claim;
   // That of the descriptor which listed the point. It tells the host when it may forget the hello.
   std::optional<Period> period;
-  LH_FIELDS(rendezvous, cookie, port, resume, claim, period)
+  // The rendezvous point's handshake key. If the host looked it up, a visitor could tell which
+  // roster it has, and so which relay serves it the roster.
+  DhPublic rendezvous_key;
+  LH_FIELDS(rendezvous, cookie, port, resume, claim, period, rendezvous_key)
 };
 
 enum class Greeted : std::uint8_t { kPortOpen, kPortClosed, kResumed, kMaxValue = kResumed };
