@@ -12,6 +12,7 @@
 #include "feed/enrolment.h"
 #include "feed/follower.h"
 #include "feed/server.h"
+#include "roster/format1.h"
 #include "wire/stored.h"
 
 namespace lh {
@@ -42,10 +43,15 @@ struct StoredVotes {
 };
 
 struct StoredMotions {
-  static constexpr std::string_view kFormat = "motions 1";
+  static constexpr std::string_view kFormat = "motions 2";
   std::vector<wire::Motion> motions;
   LH_FIELDS(motions)
 };
+
+StoredMotions restore_motions(const Path& path, const Parameters& parameters) {
+  if (auto old = format1::restore_motions(path, parameters)) return {std::move(*old)};
+  return wire::restore<StoredMotions>(path).value_or(StoredMotions{});
+}
 
 // A record that cannot be trusted is the same as none: the authority rejoins with care.
 std::optional<VoteRecord> restore_votes(const Path& path, const Digest& network) {
@@ -126,7 +132,7 @@ Authority::Parts::Parts(Loop& loop, const Options& options)
     : loop_(loop),
       state_(options.state),
       key_(require_key(state_)),
-      motions_(wire::restore<StoredMotions>(state_ / "motions").value_or(StoredMotions{})),
+      motions_(restore_motions(state_ / "motions", options.network.parameters)),
       view_(loop, options.network, state_),
       logged_height_(view_->height()),
       advanced_at_(loop.now()),

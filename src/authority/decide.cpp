@@ -66,7 +66,7 @@ std::optional<wire::Change> effect(const RosterState& state, const wire::Motion&
       [&](const wire::ApproveRelay& it) { return rule(it.id, &Ruling::approved, it.approved); },
       [&](const wire::SetFamily& set) { return rule(set.id, &Ruling::family, set.family); },
       [&](const wire::SetAdmission& set) {
-        return set.approved_only != state.approved_only ? Effect(set) : std::nullopt;
+        return set.admission != state.admission ? Effect(set) : std::nullopt;
       },
   };
   return std::visit(handlers, motion);
@@ -94,7 +94,7 @@ class Drafter {
 
  private:
   const RosterState& state() const { return edit_.state; }
-  bool founding() const { return edit_.rings.empty() && !state().draw; }
+  bool founding() const { return edit_.rings.empty() && !state().draw && !state().recovered; }
   RingPtr ring(Period period) const {
     const auto found = std::ranges::find(edit_.rings, period, &Ring::period);
     return found != edit_.rings.end() ? *found : nullptr;

@@ -62,7 +62,7 @@ bool crowded(const RosterState& state, const wire::Description& relay) {
 std::optional<Standing> ruled_out(const RosterState& state, const NodeId& id) {
   const Ruling* ruling = find_by_id(state.rulings, id);
   if (ruling != nullptr && ruling->barred) return Standing::kBarred;
-  if (state.approved_only && (ruling == nullptr || !ruling->approved))
+  if (state.admission == RelayAdmission::kApprovedOnly && (ruling == nullptr || !ruling->approved))
     return Standing::kNotApproved;
   return std::nullopt;
 }

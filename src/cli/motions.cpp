@@ -27,7 +27,8 @@ wire::Motion set_admission(const Words& words) {
   if (words[1].word() != "all" && words[1].word() != "approved") {
     words[1].fail("'admit' takes 'all' or 'approved'");
   }
-  return wire::SetAdmission{words[1].word() == "approved"};
+  return wire::SetAdmission{words[1].word() == "approved" ? RelayAdmission::kApprovedOnly
+                                                          : RelayAdmission::kAll};
 }
 
 struct Form {
@@ -95,7 +96,8 @@ std::string describe_motion(const wire::Motion& motion) {
                           : about("unfamily", set.id);
       },
       [](const wire::SetAdmission& set) {
-        return std::string(set.approved_only ? "admit approved" : "admit all");
+        return std::string(set.admission == RelayAdmission::kApprovedOnly ? "admit approved"
+                                                                          : "admit all");
       }};
   return std::visit(words, motion);
 }
@@ -112,7 +114,7 @@ void check_against(const Roster& roster, wire::Motion& motion) {
       throw Error("no authority has that id; it may have been voted out already");
     }
   }
-  if (motion != wire::Motion(wire::SetAdmission{true})) return;
+  if (motion != wire::Motion(wire::SetAdmission{RelayAdmission::kApprovedOnly})) return;
   const auto approved = std::ranges::count_if(roster.state().rulings, [&](const Ruling& ruling) {
     return ruling.approved && roster.up(ruling.id);
   });

@@ -68,14 +68,15 @@ Json restart_json(const Json& authorities) {
 Json network_json(const Authority& authority) {
   const Roster& roster = authority.roster();
   const Json status = authority.status();
-  Json answer{{"quorum", describe_quorum(roster.authorities().size())},
-              {"authorities", authorities_json(authority, status)},
-              {"admits", roster.state().approved_only ? "approved" : "all"},
-              {"waiting", waiting_motions(authority)},
-              {"relays", Json::array()},
-              {"versions", Json::object()},
-              {"barred", Json::array()},
-              {"approved", Json::array()}};
+  Json answer{
+      {"quorum", describe_quorum(roster.authorities().size())},
+      {"authorities", authorities_json(authority, status)},
+      {"admits", roster.state().admission == RelayAdmission::kApprovedOnly ? "approved" : "all"},
+      {"waiting", waiting_motions(authority)},
+      {"relays", Json::array()},
+      {"versions", Json::object()},
+      {"barred", Json::array()},
+      {"approved", Json::array()}};
   for (const char* key : {"height", "usable", "trouble", "rings"}) answer[key] = status[key];
   answer["restart"] = restart_json(answer["authorities"]);
   for (const RelayInfo& relay : roster.relays()) {

@@ -1,6 +1,7 @@
 #include "roster/chain.h"
 
 #include "roster/edit.h"
+#include "roster/format1.h"
 #include "wire/codec.h"
 
 namespace lh {
@@ -27,16 +28,23 @@ bool certified(const std::vector<AuthorityCard>& authorities, const Digest& netw
                const wire::Header& header, const wire::Certificate& certificate) {
   const wire::Ballot ballot{header.height, certificate.round, wire::Phase::kPrecommit,
                             digest_of(header)};
-  return header.version == kRosterVersion &&
+  return (header.version == kRosterVersion || header.version == format1::kVersion) &&
          verify_votes(authorities, network, ballot, certificate.votes);
 }
 
-RosterPtr open_snapshot(const wire::Header& head, ByteSpan bytes) {
+std::optional<wire::Snapshot> decode_snapshot(const wire::Header& head, ByteSpan bytes) {
+  if (head.version == format1::kVersion) return format1::open_snapshot(bytes, head.result);
   auto snapshot = wire::decode<wire::Snapshot>(bytes);
-  if (!snapshot) return nullptr;
+  if (!snapshot) return std::nullopt;
   std::vector<Digest> digests;
   for (const RingRecord& record : snapshot->rings) digests.push_back(digest_of(record));
-  if (digest_of(snapshot->state, digests) != head.result) return nullptr;
+  if (digest_of(snapshot->state, digests) != head.result) return std::nullopt;
+  return snapshot;
+}
+
+RosterPtr open_snapshot(const wire::Header& head, ByteSpan bytes) {
+  auto snapshot = decode_snapshot(head, bytes);
+  if (!snapshot) return nullptr;
   std::vector<RingPtr> rings;
   for (RingRecord& record : snapshot->rings) {
     rings.push_back(std::make_shared<Ring>(std::move(record), snapshot->state.parameters.seats()));
@@ -73,8 +81,10 @@ bool verify_votes(const std::vector<AuthorityCard>& authorities, const Digest& n
 
 Chain::Chain(const NetworkFile& network)
     : network_(network.id()),
-      roster_(std::make_shared<Roster>(
-          RosterState{.parameters = network.parameters, .authorities = network.authorities})),
+      roster_(
+          std::make_shared<Roster>(RosterState{.parameters = network.parameters,
+                                               .authorities = network.authorities,
+                                               .admission = first_admission(network.parameters)})),
       head_digest_(network_) {}
 
 Adoption Chain::adopt(ByteSpan bytes) {
@@ -85,7 +95,7 @@ Adoption Chain::adopt(ByteSpan bytes) {
   const Height before = roster_->height();
   if (head.height <= before) return Adoption::kNothingNew;
   auto update = wire::decode<wire::Update>(bytes);
-  if (!update || !verify_head(*update)) return Adoption::kInvalid;
+  if (!update || !verify_head(update->head)) return Adoption::kInvalid;
 
   if (const auto* entries = std::get_if<std::vector<wire::Entry>>(&update->body)) {
     const auto is_new = [&](const wire::Entry& entry) { return entry.header.height > before; };
@@ -93,33 +103,35 @@ Adoption Chain::adopt(ByteSpan bytes) {
     RosterPtr result = follow(head, news);
     if (!result) return Adoption::kInvalid;
     roster_ = std::move(result);
+    old_snapshot_ = Bytes();
     remember(news);
   } else {
     RosterPtr result = open_snapshot(head, std::get<Bytes>(update->body));
     if (!result) return Adoption::kInvalid;
     roster_ = std::move(result);
+    old_snapshot_ = head.version == kRosterVersion ? Bytes() : std::get<Bytes>(update->body);
     history_.clear();
     history_bytes_ = 0;
   }
-  for (wire::Handover& handover : update->handovers) {
+  for (wire::Handover& handover : update->head.handovers) {
     if (handover.header.height > before) handovers_.push_back(std::move(handover));
   }
   head_ = head;
   head_digest_ = digest_of(head);
-  certificate_ = std::move(update->certificate);
+  certificate_ = std::move(update->head.certificate);
   return Adoption::kAdopted;
 }
 
 // Trust starts from the authorities in force here, so keys that were retired before this height
 // can prove nothing.
-bool Chain::verify_head(const wire::Update& update) const {
+bool Chain::verify_head(const wire::SignedHead& head) const {
   const std::vector<AuthorityCard>* in_force = &roster_->authorities();
   const std::vector<AuthorityCard>* signers = in_force;
   Height reached = roster_->height();
-  for (const wire::Handover& handover : update.handovers) {
+  for (const wire::Handover& handover : head.handovers) {
     const Height height = handover.header.height;
     if (height <= roster_->height()) continue;
-    if (height <= reached || height > update.head.height ||
+    if (height <= reached || height > head.header.height ||
         digest_of(handover.authorities) != handover.header.authorities ||
         handover.authorities == *in_force ||
         !certified(*in_force, network_, handover.header, handover.certificate)) {
@@ -127,16 +139,18 @@ bool Chain::verify_head(const wire::Update& update) const {
     }
     reached = height;
     in_force = &handover.authorities;
-    if (height < update.head.height) signers = in_force;
+    if (height < head.header.height) signers = in_force;
   }
-  return digest_of(*in_force) == update.head.authorities &&
-         certified(*signers, network_, update.head, update.certificate);
+  return digest_of(*in_force) == head.header.authorities &&
+         certified(*signers, network_, head.header, head.certificate);
 }
 
 RosterPtr Chain::follow(const wire::Header& head, std::span<const wire::Entry> entries) const {
   Digest parent = head_digest_;
   for (const auto& [header, changes] : entries) {
-    if (header.parent != parent || header.changes != digest_of_changes(changes)) return nullptr;
+    if (header.version != kRosterVersion || header.parent != parent ||
+        header.changes != digest_of_changes(changes))
+      return nullptr;
     parent = digest_of(header);
   }
   if (parent != digest_of(head)) return nullptr;
@@ -175,14 +189,16 @@ bool Chain::remembers(Height height, const std::optional<Digest>& head) const {
 
 Bytes Chain::update_from(Height height, const std::optional<Digest>& head) const {
   if (height >= head_.height) return {};
-  wire::Update update{head_, certificate_};
+  wire::Update update{{head_, certificate_}};
   const bool entries = remembers(height, head);
   for (const wire::Handover& handover : handovers_) {
-    if (!entries || handover.header.height > height) update.handovers.push_back(handover);
+    if (!entries || handover.header.height > height) update.head.handovers.push_back(handover);
   }
   if (entries) {
     const auto count = static_cast<std::ptrdiff_t>(head_.height - height);
     update.body = std::vector(history_.end() - count, history_.end());
+  } else if (head_.version != kRosterVersion) {
+    update.body = old_snapshot_;
   } else {
     wire::Snapshot snapshot{roster_->state()};
     for (const RingPtr& ring : roster_->rings()) snapshot.rings.push_back(ring->record());
@@ -206,12 +222,12 @@ wire::Entry Chain::draft(WallTime time, const std::vector<wire::Change>& changes
 }
 
 Bytes Chain::seal(const wire::Entry& entry, const wire::Certificate& certificate) const {
-  wire::Update update{entry.header, certificate, {}, std::vector{entry}};
+  wire::Update update{{entry.header, certificate}, std::vector{entry}};
   if (entry.header.authorities != digest_of(roster_->authorities())) {
     const auto changes = wire::decode<std::vector<wire::Change>>(entry.changes);
     for (const wire::Change& change : changes.value_or(std::vector<wire::Change>{})) {
       if (const auto* set = std::get_if<wire::SetAuthorities>(&change)) {
-        update.handovers = {{entry.header, certificate, set->authorities}};
+        update.head.handovers = {{entry.header, certificate, set->authorities}};
       }
     }
   }

@@ -32,6 +32,9 @@ class Chain {
   // What `head` was at that height, unless that has been forgotten.
   std::optional<Digest> head_at(Height height) const;
 
+  // Whether it holds a proof that its epoch has two certified branches.
+  bool forked() const { return fork_.has_value(); }
+
   // Takes an encoded wire::Update from anyone. A failure changes nothing.
   Adoption adopt(ByteSpan bytes);
   // Empty if a peer at that height needs nothing. A peer whose `head` is given, and is not in this
@@ -45,7 +48,7 @@ class Chain {
   Bytes seal(const wire::Entry& entry, const wire::Certificate& certificate) const;
 
  private:
-  bool verify_head(const wire::Update& update) const;
+  bool verify_head(const wire::SignedHead& head) const;
   RosterPtr follow(const wire::Header& head, std::span<const wire::Entry> entries) const;
   void remember(std::span<const wire::Entry> entries);
 
@@ -55,6 +58,9 @@ class Chain {
   Digest head_digest_;
   wire::Certificate certificate_;
   std::vector<wire::Handover> handovers_;
+  // While the head is in format 1: the snapshot that it names, which cannot be made again.
+  Bytes old_snapshot_;
+  std::optional<wire::Fork> fork_;
   std::deque<wire::Entry> history_;
   std::size_t history_bytes_ = 0;
 };

@@ -27,7 +27,8 @@ void end_draw(RosterEdit& edit, const Digest& seed) {
     RingRecord record{.period = period,
                       .announced = edit.state.time,
                       .seed = hash("ring seed", {seed.bytes, wire::encode(period)}),
-                      .members = edit.state.draw->members};
+                      .members = edit.state.draw->members,
+                      .epoch = epoch_of(edit.state.height)};
     edit.rings.push_back(std::make_shared<Ring>(std::move(record), edit.state.parameters.seats()));
   }
   std::ranges::sort(edit.rings, {}, &Ring::period);
@@ -49,6 +50,13 @@ Digest digest_of(const std::vector<AuthorityCard>& authorities) {
 void RosterEdit::begin_entry(WallTime time) {
   ++state.height;
   state.time = time;
+}
+
+void RosterEdit::begin_epoch(Epoch epoch, WallTime time) {
+  state.height = first_height(epoch);
+  state.recovered = state.time = time;
+  state.draw.reset();
+  rings.clear();
 }
 
 void RosterEdit::apply(const wire::Change& change) {
@@ -75,7 +83,7 @@ void RosterEdit::apply(const wire::Change& change) {
         if (ruling == Ruling{ruling.id}) return drop(state.rulings, ruling.id);
         put(state.rulings, ruling);
       },
-      [&](const wire::SetAdmission& set) { state.approved_only = set.approved_only; },
+      [&](const wire::SetAdmission& set) { state.admission = set.admission; },
   };
   std::visit(handlers, change);
 }

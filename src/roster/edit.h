@@ -15,6 +15,8 @@ struct RosterEdit {
   explicit RosterEdit(const Roster& from) : state(from.state()), rings(from.rings()) {}
 
   void begin_entry(WallTime time);
+  // A recovery entry. Other branches may have changed the rings, so it drops them all.
+  void begin_epoch(Epoch epoch, WallTime time);
   void apply(const wire::Change& change);
   // The members of a draw that began now.
   std::vector<RingMember> directories() const;

@@ -4,8 +4,8 @@
 
 #include "base/error.h"
 #include "crypto/key_file.h"
+#include "roster/format1.h"
 #include "roster/toml.h"
-#include "wire/codec.h"
 
 namespace lh {
 namespace {
@@ -45,7 +45,7 @@ Parameters read_parameters(const TomlTable& file) {
 }
 
 NetworkFile read_network(const TomlTable& file, const std::string& name) {
-  if (file.integer("version", 1, INT32_MAX) != kRosterVersion) {
+  if (file.integer("version", 1, INT32_MAX) != format1::kVersion) {
     file.fail("version", "must be 1: this is not a network file, or is from a newer release");
   }
   file.allow({"version", "period", "k", "first_ring_relays", "settling", "probation", "most_weight",
@@ -149,16 +149,14 @@ std::string NetworkFile::to_toml() const {
       "# Fingerprint: {}\n"
       "version = {}\nperiod = \"{}\"\nk = {}\nfirst_ring_relays = {}\nsettling = \"{}\"\n"
       "probation = \"{}\"\nmost_weight = {}\nprivate_addresses = {}\nshared_subnets = {}\n",
-      fingerprint(), kRosterVersion, format_duration(all.period), all.k, all.first_ring_relays,
+      fingerprint(), format1::kVersion, format_duration(all.period), all.k, all.first_ring_relays,
       format_duration(all.settling), format_duration(all.probation), all.most_weight,
       all.private_addresses, all.shared_subnets);
   for (const AuthorityCard& card : authorities) text += "\n" + format_card(card);
   return text;
 }
 
-Digest NetworkFile::id() const {
-  return hash("network", {wire::encode(kRosterVersion), wire::encode(*this)});
-}
+Digest NetworkFile::id() const { return format1::network_id(authorities, parameters); }
 
 std::string NetworkFile::fingerprint() const {
   const std::string digits = to_hex(id().bytes);

@@ -17,6 +17,11 @@ std::string describe_quorum(std::size_t authorities);
 // waits for `relays`.
 Parameters test_parameters(std::size_t relays, std::chrono::seconds period = 4h);
 
+// Until the authorities vote otherwise.
+constexpr RelayAdmission first_admission(const Parameters& parameters) {
+  return parameters.private_addresses ? RelayAdmission::kAll : RelayAdmission::kCapped;
+}
+
 // Whether a relay or an authority may have this address.
 bool dialable(const Endpoint& address, const Parameters& parameters);
 
@@ -31,7 +36,6 @@ struct NetworkFile {
   // In order of id.
   std::vector<AuthorityCard> authorities;
   Parameters parameters;
-  LH_FIELDS(authorities, parameters)
 
   // Each throws UsageError for a network that could not work.
   static NetworkFile create(std::vector<AuthorityCard> cards, const Parameters& parameters);

@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "base/log.h"
+#include "roster/format1.h"
 #include "wire/stored.h"
 
 namespace lh {
@@ -20,11 +21,16 @@ std::optional<Period> newest_ring(const Roster& roster) {
 }
 
 struct StoredRoster {
-  static constexpr std::string_view kFormat = "roster 1";
+  static constexpr std::string_view kFormat = "roster 2";
   NetworkClock::Memory clock;
   Bytes update;
   LH_FIELDS(clock, update)
 };
+
+std::optional<StoredRoster> restore_roster(const Path& file) {
+  if (auto old = format1::restore_roster(file)) return {{old->clock, std::move(old->update)}};
+  return wire::restore<StoredRoster>(file);
+}
 
 }  // namespace
 
@@ -49,7 +55,7 @@ RosterView::~RosterView() { static_cast<void>(write()); }
 // A roster can be fetched again, so a bad file is no reason to refuse to start.
 void RosterView::restore() {
   try {
-    const auto stored = wire::restore<StoredRoster>(file_);
+    const auto stored = restore_roster(file_);
     if (!stored) return;
     if (chain_->adopt(stored->update) == Adoption::kInvalid) {
       log::warning("{} belongs to another network, and will be replaced", file_.string());
@@ -145,6 +151,11 @@ RingPtr RosterView::derived_ring(Period period) const {
   }
   if (derived_.size() == kMostDerived) derived_.pop_front();
   return derived_.emplace_back(base->seed(), std::make_shared<Ring>(base->derive(period))).second;
+}
+
+bool RosterView::redrawn(Period period) const {
+  const auto& recovered = roster_->state().recovered;
+  return recovered && roster_->calendar().announcement(period) <= *recovered;
 }
 
 bool RosterView::stale() const { return now() - roster_->time() > kStaleAfter; }

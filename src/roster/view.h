@@ -48,6 +48,12 @@ class RosterView {
   // within a week. After an outage it may still hold hints that a late ring does not have yet.
   RingPtr derived_ring(Period period) const;
 
+  // Whether the roster is known to have forked. No seat may then count towards a quorum.
+  bool forked() const { return chain_->forked(); }
+  // Whether the period may have had a ring that a recovery entry dropped. What was acknowledged
+  // there is not on the new one, so a quorum's "not found" proves nothing.
+  bool redrawn(Period period) const;
+
   // Whether the newest entry is too old for the authorities to be at work, as far as can be told.
   bool stale() const;
   // A sentence that names the clock, if it is more than an hour from network time. The node works

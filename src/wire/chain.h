@@ -38,8 +38,8 @@ struct SetAuthorities {
   LH_FIELDS(authorities)
 };
 struct SetAdmission {
-  bool approved_only = false;
-  LH_FIELDS(approved_only)
+  RelayAdmission admission = RelayAdmission::kAll;
+  LH_FIELDS(admission)
   auto operator<=>(const SetAdmission&) const = default;
 };
 
@@ -47,6 +47,8 @@ struct SetAdmission {
 using Change = std::variant<RelayInfo, MarkDown, DropRelay, BeginDraw, EndDraw, RemoveMembers,
                             DropRing, SetAuthorities, Ruling, SetAdmission>;
 
+// Headers, ballots, certificates and handovers keep one layout in every format, since a handover
+// of any age must still verify.
 struct Header {
   std::uint8_t version = kRosterVersion;
   Height height = 0;
@@ -107,14 +109,30 @@ struct Snapshot {
   LH_FIELDS(state, rings)
 };
 
-// Takes a node to the height of `head`.
-struct Update {
-  Header head;
+// A header, with what shows that the authorities signed it.
+struct SignedHead {
+  Header header;
   Certificate certificate;
   std::vector<Handover> handovers;
-  // Either the entries up to and including the head, or an encoded Snapshot.
+  LH_FIELDS(header, certificate, handovers)
+};
+
+// Two certified headers of one epoch, of which neither follows from the other.
+struct Fork {
+  SignedHead lower;
+  SignedHead higher;
+  // The ancestors of `higher` at the heights between the two, in ascending order.
+  std::vector<Header> between;
+  LH_FIELDS(lower, higher, between)
+};
+
+// Takes a node to the height of `head`.
+struct Update {
+  SignedHead head;
+  // Either the entries up to and including the head, or an encoded Snapshot in the head's format.
   std::variant<std::vector<Entry>, Bytes> body;
-  LH_FIELDS(head, certificate, handovers, body)
+  std::optional<Fork> fork;
+  LH_FIELDS(head, body, fork)
 };
 
 }  // namespace lh::wire

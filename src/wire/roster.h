@@ -12,14 +12,22 @@
 // What the roster holds, and the signed chain that carries it. See docs/protocol/roster.md.
 namespace lh {
 
-inline constexpr std::uint8_t kRosterVersion = 1;
+inline constexpr std::uint8_t kRosterVersion = 2;
 inline constexpr std::size_t kMostRelays = 8192;
 inline constexpr std::size_t kMostAuthorities = 16;
 // The longest encoded wire::Update.
 inline constexpr std::size_t kLongestUpdate = std::size_t{6} << 20;
 
-// The number of an entry. The network file is height 0.
+// The number of an entry. The network file is height 0. Its leading digits are the epoch, as in
+// ZooKeeper's transaction ids, so an entry of a later epoch outranks every one before.
 using Height = std::uint64_t;
+// How often the operators have had to restart the chain with a recovery entry.
+using Epoch = std::uint32_t;
+inline constexpr Height kHeightsInEpoch = 1'000'000'000'000;
+constexpr Epoch epoch_of(Height height) { return static_cast<Epoch>(height / kHeightsInEpoch); }
+// That of the recovery entry which begins it.
+constexpr Height first_height(Epoch epoch) { return epoch * kHeightsInEpoch; }
+
 // Drawn at each start of a relay.
 using Incarnation = Tagged<struct IncarnationRole, 8>;
 // An operator. All zeros for a relay that names none.
@@ -70,6 +78,8 @@ struct Kin {
   bool operator==(const Kin&) const = default;
 };
 
+enum class RelayClass : std::uint8_t { kNone, kPinnable, kVisible, kMaxValue = kVisible };
+
 struct RelayInfo {
   NodeId id;
   // One or two, to be tried in order.
@@ -81,14 +91,15 @@ struct RelayInfo {
   Kin kin;
   // Never changes while the relay is listed. One that is dropped and comes back may get the other.
   Colour colour{};
+  RelayClass relay_class = RelayClass::kNone;
   // What the authorities allow it to be, besides a middle.
   bool meeting_point = false;
   bool guard = false;
   bool directory = false;
   WallTime listed{};
   std::optional<WallTime> down_since;
-  LH_FIELDS(id, addresses, handshake_key, incarnation, version, weight, kin, colour, meeting_point,
-            guard, directory, listed, down_since)
+  LH_FIELDS(id, addresses, handshake_key, incarnation, version, weight, kin, colour, relay_class,
+            meeting_point, guard, directory, listed, down_since)
   bool operator==(const RelayInfo&) const = default;
 
   bool up() const { return !down_since; }
@@ -101,7 +112,10 @@ struct Ruling {
   bool approved = false;
   // Replaces the family that the relay declares.
   std::optional<Family> family;
-  LH_FIELDS(id, barred, approved, family)
+  // Those that it had when it was dropped, which it gets again if it comes back.
+  RelayClass relay_class = RelayClass::kNone;
+  Colour colour{};
+  LH_FIELDS(id, barred, approved, family, relay_class, colour)
   bool operator==(const Ruling&) const = default;
 };
 
@@ -121,7 +135,9 @@ struct RingRecord {
   std::vector<RingMember> members;
   // Indexes into `members`, in the order of removal.
   std::vector<std::uint16_t> removed;
-  LH_FIELDS(period, announced, seed, members, removed)
+  // In which it was announced.
+  Epoch epoch = 0;
+  LH_FIELDS(period, announced, seed, members, removed, epoch)
 };
 
 // An authority's promise of its share of a seed.
@@ -140,6 +156,9 @@ struct Draw {
   LH_FIELDS(height, periods, commitments, members)
 };
 
+// Which relays the authorities list.
+enum class RelayAdmission : std::uint8_t { kCapped, kApprovedOnly, kAll, kMaxValue = kAll };
+
 // All of a roster but its rings.
 struct RosterState {
   Height height = 0;
@@ -149,9 +168,11 @@ struct RosterState {
   std::vector<AuthorityCard> authorities;
   std::vector<RelayInfo> relays;
   std::vector<Ruling> rulings;
-  bool approved_only = false;
+  RelayAdmission admission = RelayAdmission::kAll;
   std::optional<Draw> draw;
-  LH_FIELDS(height, time, parameters, authorities, relays, rulings, approved_only, draw)
+  // The time of the last recovery entry.
+  std::optional<WallTime> recovered;
+  LH_FIELDS(height, time, parameters, authorities, relays, rulings, admission, draw, recovered)
 };
 
 // An arc of which a directory is sure.

@@ -36,6 +36,11 @@ std::optional<Bytes> read_stored(const Path& path, std::string_view format) {
   return copy_of(reader.rest());
 }
 
+bool stored_in_format(const Path& path, std::string_view format) {
+  const auto content = read_file(path);
+  return content && text_of(*content).starts_with(first_line(format));
+}
+
 void throw_damaged(const Path& path) {
   throw Error(fmt::format("{} is damaged; restore it from a backup, or delete it", path.string()));
 }

@@ -10,6 +10,7 @@ namespace lh::wire {
 Bytes frame_stored(std::string_view format, ByteSpan body);
 // Nothing if the file is missing. Throws Error if it is damaged, or of another kind or version.
 std::optional<Bytes> read_stored(const Path& path, std::string_view format);
+bool stored_in_format(const Path& path, std::string_view format);
 [[noreturn]] void throw_damaged(const Path& path);
 
 template <class T>
@@ -24,6 +25,12 @@ std::optional<T> restore(const Path& path) {
   auto value = decode<T>(*body);
   if (!value) throw_damaged(path);
   return value;
+}
+
+// For migrations: nothing if the file is of another kind or version.
+template <class T>
+std::optional<T> restore_if_in_format(const Path& path) {
+  return stored_in_format(path, T::kFormat) ? restore<T>(path) : std::nullopt;
 }
 
 }  // namespace lh::wire

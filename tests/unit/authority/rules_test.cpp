@@ -293,7 +293,7 @@ TEST_F(Rules, MotionsBarApproveAndSetFamilies) {
   EXPECT_EQ(census_.standing(some_relay(0)), Standing::kBarred);
   EXPECT_EQ(roster().find(some_relay(1))->kin.family, family);
   motions_ = {wire::BarRelay{some_relay(0), false}, wire::ApproveRelay{some_relay(0)},
-              wire::SetAdmission{true}};
+              wire::SetAdmission{RelayAdmission::kApprovedOnly}};
   run(3s);
   EXPECT_TRUE(roster().up(some_relay(0)));
   EXPECT_EQ(roster().count(Purpose::kMiddle), 1);

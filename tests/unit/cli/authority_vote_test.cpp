@@ -55,12 +55,14 @@ TEST(AuthorityVote, ReplacesAnAuthorityAndTheOldFileStillWorks) {
 
   // With another founder gone, nothing can be signed without the newcomer.
   all.pop_front();
-  for (Founder& founder : all) founder.daemon->support(wire::SetAdmission{true});
+  for (Founder& founder : all)
+    founder.daemon->support(wire::SetAdmission{RelayAdmission::kApprovedOnly});
   Links links(loop, {});
   RosterView view(loop, network);
   Random random;
   const Follower follower(loop, links, view, random, {});
-  EXPECT_TRUE(run_until(loop, [&] { return view->state().approved_only; }));
+  EXPECT_TRUE(
+      run_until(loop, [&] { return view->state().admission == RelayAdmission::kApprovedOnly; }));
   EXPECT_TRUE(named(*view.current()));
 }
 

@@ -171,7 +171,7 @@ TEST_F(View, RingsAreStoredOnDemandAndADamagedFileIsIgnored) {
   entry_after(1s, {wire::RemoveMembers{kFirst, {(*view_)->relays()[0].id}}});
   ASSERT_TRUE(view_->store());
   EXPECT_EQ(RosterView(clock_, network_.file, state_.path())->height(), 2);
-  replace_file(state_ / "roster", bytes_of("lanternhouse roster 1\nrubbish"));
+  replace_file(state_ / "roster", bytes_of("lanternhouse roster 2\nrubbish"));
   EXPECT_EQ(RosterView(clock_, network_.file, state_.path())->height(), 0);
 
   RosterView homeless(clock_, network_.file, state_ / "roster");
