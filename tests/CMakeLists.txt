@@ -34,5 +34,5 @@ target_link_libraries(fuzz_sources PRIVATE cli)
 set(include_from_session ${CMAKE_CXX_COMPILER} -std=c++20 -xc++ -E /dev/null -o /dev/null
     "-I$<JOIN:$<TARGET_PROPERTY:session,INCLUDE_DIRECTORIES>,$<SEMICOLON>-I>" -include)
 add_test(NAME layer_below COMMAND ${include_from_session} runtime/loop.h COMMAND_EXPAND_LISTS)
-add_test(NAME layer_beside COMMAND ${include_from_session} directory/store.h COMMAND_EXPAND_LISTS)
+add_test(NAME layer_beside COMMAND ${include_from_session} directory/shelf.h COMMAND_EXPAND_LISTS)
 set_tests_properties(layer_beside PROPERTIES WILL_FAIL ON)

@@ -20,8 +20,8 @@ struct KeyedHash {
   }
 };
 
-// Safe for keys that a peer chooses. The order differs between runs, so a state machine that must
-// repeat under a seed does not iterate over one.
+// Safe for keys that a peer chooses. Never iterate over one whose keys are pointers: their order
+// would differ between two simulations of one seed.
 template <class Key, class Value>
 using HashMap = std::unordered_map<Key, Value, KeyedHash>;
 template <class Key>

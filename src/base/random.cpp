@@ -8,10 +8,6 @@
 
 namespace lh {
 
-void random_bytes(MutableBytes out) {
-  if (!out.empty()) randombytes_buf(out.data(), out.size());
-}
-
 Random::Random() { random_bytes(MutableBytes(block_).first(randombytes_SEEDBYTES)); }
 
 Random::Random(std::uint64_t seed) { store(block_, seed); }

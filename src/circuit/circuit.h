@@ -8,7 +8,7 @@
 #include "circuit/strain.h"
 #include "circuit/survey.h"
 #include "link/links.h"
-#include "runtime/workers.h"
+#include "runtime/loop.h"
 #include "wire/fragments.h"
 
 namespace lh {

@@ -6,10 +6,11 @@
 
 #include "cli/answer.h"
 #include "cli/state_folder.h"
+#include "runtime/system_loop.h"
 
 namespace lh {
 
-Question::Question(Loop& loop, Path state, const Json& request)
+Question::Question(SystemLoop& loop, Path state, const Json& request)
     : loop_(loop), state_(std::move(state)), unsent_(json_line(request) + "\n") {}
 
 Json Question::await(Duration patience) {
@@ -53,7 +54,7 @@ void Question::fail(std::string_view error, const std::string& format) {
 }
 
 Json ask(const Path& state, const Json& request, Duration patience) {
-  Loop loop;
+  SystemLoop loop;
   return Question(loop, state, request).await(patience);
 }
 

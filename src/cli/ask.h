@@ -2,7 +2,7 @@
 
 #include "base/json.h"
 #include "cli/command.h"
-#include "runtime/socket.h"
+#include "runtime/system_loop.h"
 
 // The asking side of the control socket. These block.
 namespace lh {
@@ -10,7 +10,7 @@ namespace lh {
 // One request to the daemon in `state`. The connection stays open for as long as this exists.
 class Question {
  public:
-  Question(Loop& loop, Path state, const Json& request);
+  Question(SystemLoop& loop, Path state, const Json& request);
 
   // Runs the loop, which nothing else may stop, until the answer. That is a failure named
   // "not_running" if there is no daemon, and "timeout" if it stays silent.
@@ -24,7 +24,7 @@ class Question {
   void read();
   void fail(std::string_view error, const std::string& format);
 
-  Loop& loop_;
+  SystemLoop& loop_;
   Path state_;
   std::unique_ptr<Socket> socket_;
   std::string unsent_;

@@ -15,6 +15,7 @@
 #include "cli/visiting.h"
 #include "crypto/address.h"
 #include "crypto/text.h"
+#include "runtime/system_loop.h"
 
 namespace lh {
 namespace {
@@ -29,7 +30,8 @@ std::string url_of(const Setting& typed) {
 }
 
 // With no client running, `own` becomes one that lasts as long as the browser.
-std::unique_ptr<Door> open_door(Loop& loop, const Arguments& arguments, std::optional<Child>& own) {
+std::unique_ptr<Door> open_door(SystemLoop& loop, const Arguments& arguments,
+                                std::optional<Child>& own) {
   const Path state = arguments["state"].path();
   while (true) {
     if (auto door = Door::open(loop, state, {{"command", "door"}})) return door;
@@ -51,7 +53,7 @@ void silence_errors() { dup2(open("/dev/null", O_WRONLY | O_CLOEXEC), STDERR_FIL
 int run_browse(const Arguments& arguments) {
   const std::string url = url_of(arguments["address"]);
   const Path program = find_browser(arguments.find("browser"));
-  Loop loop;
+  SystemLoop loop;
   std::optional<Child> own_client;
   std::unique_ptr<Door> door;
   const auto admit = [&](std::unique_ptr<Socket> socket) {

@@ -3,7 +3,7 @@
 #include <map>
 
 #include "base/files.h"
-#include "runtime/socket.h"
+#include "runtime/loop.h"
 
 namespace lh {
 

@@ -7,7 +7,7 @@
 #include <cstdlib>
 
 #include "base/error.h"
-#include "runtime/socket.h"
+#include "runtime/system_loop.h"
 
 namespace lh {
 namespace {

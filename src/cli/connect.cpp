@@ -13,6 +13,7 @@
 #include "cli/commands.h"
 #include "cli/door.h"
 #include "cli/visiting.h"
+#include "runtime/system_loop.h"
 
 namespace lh {
 namespace {
@@ -21,9 +22,9 @@ namespace {
 // used only when it is ready. They cannot carry a reset, which the exit status stands in for.
 class StandardPipe final : public Pipe {
  public:
-  explicit StandardPipe(Loop& loop)
-      : in_(Socket::adopt(loop, fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, 0))),
-        out_(Socket::adopt(loop, fcntl(STDOUT_FILENO, F_DUPFD_CLOEXEC, 0))),
+  explicit StandardPipe(SystemLoop& loop)
+      : in_(loop.adopt(fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, 0))),
+        out_(loop.adopt(fcntl(STDOUT_FILENO, F_DUPFD_CLOEXEC, 0))),
         in_soon_(loop),
         out_soon_(loop) {}
 
@@ -76,7 +77,7 @@ class StandardPipe final : public Pipe {
 };
 
 // A signal kills it, which resets the stream.
-void carry_standard_streams(Loop& loop, Door& door) {
+void carry_standard_streams(SystemLoop& loop, Door& door) {
   door.on_ended = [&](const std::optional<std::string>& why) {
     if (why) throw Error(*why);
     loop.stop();
@@ -85,7 +86,7 @@ void carry_standard_streams(Loop& loop, Door& door) {
   loop.run();
 }
 
-void forward_port(Loop& loop, Door& door, const Endpoint& endpoint) {
+void forward_port(SystemLoop& loop, Door& door, const Endpoint& endpoint) {
   const Listener listener(loop, endpoint,
                           [&](auto socket) { door.admit(pipe_of(std::move(socket))); });
   door.on_ended = [](const std::optional<std::string>& why) {
@@ -103,7 +104,7 @@ int run_connect(const Arguments& arguments) {
   std::optional<Endpoint> listen;
   if (const Setting* given = arguments.find("listen")) listen = application_endpoint(*given);
 
-  Loop loop;
+  SystemLoop loop;
   const Path state = arguments["state"].path();
   const auto door = Door::open(loop, state, request);
   if (!door) {

@@ -3,7 +3,7 @@
 #include <map>
 
 #include "base/json.h"
-#include "runtime/socket.h"
+#include "runtime/loop.h"
 
 // The control socket. A request is one line of JSON, {"command": NAME, ...}, and gets one line in
 // answer. A connection's requests are taken one at a time, so each holds at most one request of

@@ -12,6 +12,7 @@
 
 #include "base/log.h"
 #include "cli/process.h"
+#include "runtime/system_loop.h"
 
 namespace lh {
 

@@ -3,6 +3,7 @@
 #include "cli/command.h"
 #include "cli/control.h"
 #include "cli/state_folder.h"
+#include "runtime/system_loop.h"
 
 namespace lh {
 
@@ -17,7 +18,7 @@ class Daemon {
  public:
   Daemon(const Arguments& arguments, std::string role);
 
-  Loop& loop() { return loop_; }
+  SystemLoop& loop() { return loop_; }
   const Path& state() const { return state_.path(); }
   ControlServer& control() { return control_; }
 
@@ -38,7 +39,7 @@ class Daemon {
   void stop();
 
   std::string role_;
-  Loop loop_;
+  SystemLoop loop_;
   StateFolder state_;
   ControlServer control_;
   Timer trim_{loop_};

@@ -109,12 +109,12 @@ class Door::Passage {
   bool far_failed_ = false;
 };
 
-Door::Door(Loop& loop, const Path& state, const Json& request)
+Door::Door(SystemLoop& loop, const Path& state, const Json& request)
     : loop_(loop), question_(loop, state, request), forwarding_(request.contains("address")) {}
 
 Door::~Door() = default;
 
-std::unique_ptr<Door> Door::open(Loop& loop, const Path& state, const Json& request) {
+std::unique_ptr<Door> Door::open(SystemLoop& loop, const Path& state, const Json& request) {
   std::unique_ptr<Door> door(new Door(loop, state, request));
   const Json answer = door->question_.await();
   const std::string error = answer.value("error", "");

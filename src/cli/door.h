@@ -16,7 +16,7 @@ namespace lh {
 class Door {
  public:
   // Runs the loop until the client answers. Nothing if none is running. Throws UsageError or Error.
-  static std::unique_ptr<Door> open(Loop& loop, const Path& state, const Json& request);
+  static std::unique_ptr<Door> open(SystemLoop& loop, const Path& state, const Json& request);
   ~Door();
 
   // Joins an application to a stream of its own. Each holds 64 KiB at most.
@@ -29,9 +29,9 @@ class Door {
 
  private:
   class Passage;
-  Door(Loop& loop, const Path& state, const Json& request);
+  Door(SystemLoop& loop, const Path& state, const Json& request);
 
-  Loop& loop_;
+  SystemLoop& loop_;
   Question question_;
   bool forwarding_;
   Endpoint endpoint_;

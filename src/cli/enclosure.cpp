@@ -17,6 +17,7 @@
 #include <fstream>
 
 #include "base/log.h"
+#include "runtime/system_loop.h"
 
 namespace lh {
 namespace {
@@ -70,15 +71,13 @@ Handles build_elsewhere() {
 
 }  // namespace
 
-std::unique_ptr<Enclosure> Enclosure::make(Loop& loop, Listener::Accepted accepted) {
+std::unique_ptr<Enclosure> Enclosure::make(SystemLoop& loop, Listener::Accepted accepted) {
   const Handles handles = build_elsewhere();
   std::unique_ptr<Enclosure> made(new Enclosure);
   made->users_ = handles.users;
   made->network_ = handles.network;
-  auto socket = Socket::adopt(loop, handles.listener);
-  if (!handles.complete) return nullptr;
-  made->listener_.emplace(loop, std::move(socket), std::move(accepted));
-  return made;
+  made->listener_ = loop.adopt_listener(handles.listener, std::move(accepted));
+  return handles.complete ? std::move(made) : nullptr;
 }
 
 Enclosure::~Enclosure() {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "runtime/socket.h"
+#include "runtime/system_loop.h"
 
 namespace lh {
 
@@ -9,7 +9,7 @@ namespace lh {
 class Enclosure {
  public:
   // Null if the system does not let this user make namespaces. The process must have one thread.
-  static std::unique_ptr<Enclosure> make(Loop& loop, Listener::Accepted accepted);
+  static std::unique_ptr<Enclosure> make(SystemLoop& loop, Listener::Accepted accepted);
   ~Enclosure();
 
   // As seen from inside.
@@ -22,7 +22,7 @@ class Enclosure {
 
   int users_ = -1;
   int network_ = -1;
-  std::optional<Listener> listener_;
+  std::unique_ptr<Listener::Port> listener_;
 };
 
 }  // namespace lh

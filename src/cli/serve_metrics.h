@@ -2,7 +2,7 @@
 
 #include "base/json.h"
 #include "base/owned.h"
-#include "runtime/socket.h"
+#include "runtime/loop.h"
 
 namespace lh {
 

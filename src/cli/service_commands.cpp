@@ -12,6 +12,7 @@
 #include "crypto/address.h"
 #include "crypto/key_file.h"
 #include "roster/network_file.h"
+#include "runtime/system_loop.h"
 #include "service/identity.h"
 
 namespace lh {
@@ -64,7 +65,7 @@ Json add_request(const Arguments& arguments) {
 }
 
 int add(const Arguments& arguments) {
-  Loop loop;
+  SystemLoop loop;
   Question question(loop, arguments["state"].path(), add_request(arguments));
   const Json answer = question.await();
   if (answer.contains("warning")) log::warning("{}", answer["warning"].get<std::string>());

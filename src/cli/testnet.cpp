@@ -13,7 +13,7 @@
 #include "cli/ask.h"
 #include "crypto/key_file.h"
 #include "relay/relay.h"
-#include "runtime/socket.h"
+#include "runtime/system_loop.h"
 #include "wire/stored.h"
 
 namespace lh {
@@ -32,7 +32,7 @@ Endpoint loopback(std::size_t port) { return *Endpoint::parse(fmt::format("127.0
 
 // Why the first of these ports that cannot be used cannot be.
 std::optional<std::string> port_trouble(std::size_t first, std::size_t count) {
-  Loop loop;
+  SystemLoop loop;
   try {
     for (std::size_t port = first; port < first + count; ++port) {
       const Listener probe(loop, loopback(port), [](auto /*socket*/) {});

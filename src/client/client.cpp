@@ -1,8 +1,5 @@
 #include "client/client.h"
 
-#include <sys/resource.h>
-#include <unistd.h>
-
 #include <nlohmann/json.hpp>
 
 #include "client/http_proxy.h"
@@ -16,9 +13,7 @@ constexpr std::size_t kMostFloors = 1 << 16;
 }  // namespace
 
 std::shared_ptr<Workers> make_solver(Loop& loop) {
-  auto solver = std::make_shared<Workers>(loop, 1);
-  solver->run([] { setpriority(PRIO_PROCESS, gettid(), PRIO_MAX - 1); }, [] {});
-  return solver;
+  return std::make_shared<Workers>(loop, 1, Workers::Use::kBackground);
 }
 
 Client::Client(Loop& loop, const Options& options)

@@ -4,7 +4,6 @@
 
 #include "directory/descriptor.h"
 #include "directory/directory.h"
-#include "directory/lmdb_store.h"
 #include "directory/seat_links.h"
 
 namespace lh {
@@ -22,14 +21,15 @@ struct DirectoryServer::State {
   State(Loop& loop, Links& links, RosterView& roster, const Options& options)
       // A relay is sent every entry at once, so it never has to ask.
       : rings(roster, [] {}),
-        store(loop, options.state / "descriptors.lmdb", file_limit(options.storage_limit)),
+        store(
+            loop.open_store(options.state / "descriptors.lmdb", file_limit(options.storage_limit))),
         peers(loop, links, roster),
-        directory(loop, random, rings, store, peers,
+        directory(loop, random, rings, *store, peers,
                   {options.id, options.incarnation, options.storage_limit}) {}
 
   Random random;
   RosterRings rings;
-  LmdbStore store;
+  std::unique_ptr<Store> store;
   SeatLinks peers;
   Directory directory;
 };

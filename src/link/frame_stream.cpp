@@ -1,29 +1,21 @@
 #include "link/frame_stream.h"
 
-#include <netinet/in.h>
-#include <netinet/tcp.h>
-#include <sys/socket.h>
-
 #include <algorithm>
 
 namespace lh {
 namespace {
 
 // Cells wait in our queues, where quiet ones can pass bulk ones, and not in the kernel's.
-constexpr int kMostUnsentInKernel = 128 << 10;
+constexpr std::size_t kMostUnsentInKernel = 128 << 10;
 // Finds peers that vanished while they owed nothing.
-constexpr int kKeepAliveSeconds = 600;
+constexpr auto kKeepAlive = 600s;
 
 }  // namespace
 
 FrameStream::FrameStream(std::unique_ptr<Socket> socket, CipherPair ciphers)
     : socket_(std::move(socket)), ciphers_(std::move(ciphers)) {
-  const auto set = [this](int level, int name, int value) {
-    setsockopt(socket_->descriptor(), level, name, &value, sizeof value);
-  };
-  set(IPPROTO_TCP, TCP_NOTSENT_LOWAT, kMostUnsentInKernel);
-  set(IPPROTO_TCP, TCP_KEEPIDLE, kKeepAliveSeconds);
-  set(SOL_SOCKET, SO_KEEPALIVE, 1);
+  socket_->limit_unsent(kMostUnsentInKernel);
+  socket_->keep_alive(kKeepAlive);
 }
 
 bool FrameStream::read(MutableBytes buffer, const std::function<bool(MutableBytes)>& handle) {
@@ -59,12 +51,10 @@ bool FrameStream::write(ByteSpan frames) {
 }
 
 std::optional<Duration> FrameStream::overdue(Duration age) const {
-  tcp_info info{};  // If the call fails, zeros say that nothing is owed.
-  socklen_t size = sizeof info;
-  getsockopt(socket_->descriptor(), IPPROTO_TCP, TCP_INFO, &info, &size);
-  const Duration excess = age - info.tcpi_rtt * 1us;
+  const Socket::Progress tcp = socket_->progress();
+  const Duration excess = age - tcp.round_trip;
   // A busy link always has something in flight, but acknowledgements keep coming.
-  if (info.tcpi_unacked == 0 || info.tcpi_last_ack_recv * 1ms < excess) return std::nullopt;
+  if (!tcp.unacknowledged || tcp.since_acknowledgement < excess) return std::nullopt;
   return excess;
 }
 

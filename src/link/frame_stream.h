@@ -1,6 +1,6 @@
 #pragma once
 
-#include "runtime/socket.h"
+#include "runtime/loop.h"
 #include "wire/cell.h"
 
 namespace lh {

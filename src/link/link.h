@@ -108,9 +108,11 @@ class Link final : public Flight::Member, public std::enable_shared_from_this<Li
   bool pinged_ = false;
   bool timing_ = false;
   bool sampling_ = false;
-  // For Links: whether it is in line to write, whether to a relay, and whom it counts against.
+  // For Links: whether it is in line to write, whether to a relay, its key in their table, and whom
+  // it counts against.
   bool in_line_ = false;
   bool to_relay_ = false;
+  std::uint64_t number_ = 0;
   std::optional<std::size_t> origin_;
 
   std::unique_ptr<LinkHandshake> handshake_;

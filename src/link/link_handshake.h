@@ -3,7 +3,7 @@
 #include <functional>
 
 #include "crypto/noise.h"
-#include "runtime/socket.h"
+#include "runtime/loop.h"
 
 namespace lh {
 

@@ -1,8 +1,6 @@
 // Which links a node has: dialling, admitting and retiring them.
 #include "link/links.h"
 
-#include <sys/resource.h>
-
 #include <algorithm>
 
 namespace lh {
@@ -14,16 +12,12 @@ constexpr Duration kUnusedLife = 3min;
 constexpr std::size_t kMostFromOneAddress = 1024;
 
 // Some descriptors are left for the store, the control socket and files.
-std::size_t most_links() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  return limit.rlim_cur - std::min<std::size_t>(32, limit.rlim_cur / 2);
-}
+std::size_t most_links(std::size_t files) { return files - std::min<std::size_t>(32, files / 2); }
 
 }  // namespace
 
 Links::Links(Loop& loop, Options options)
-    : loop_(loop), options_(std::move(options)), most_links_(most_links()) {
+    : loop_(loop), options_(std::move(options)), most_links_(most_links(loop.open_file_limit())) {
   if (options_.identity) identity_.emplace(*options_.identity);
 }
 
@@ -99,7 +93,8 @@ Link* Links::add_link(const std::optional<NodeId>& peer) {
   if (links_.size() >= most) close_unused(1s, most / 50 + 1);
   if (links_.size() >= most) return nullptr;
   const auto link = std::make_shared<Link>(*this, peer);
-  links_.emplace(link.get(), link);
+  link->number_ = links_made_++;
+  links_.emplace(link->number_, link);
   return link.get();
 }
 
@@ -135,7 +130,7 @@ void Links::remember(Link& link) {
 
 void Links::forget(Link& link, Link::Cause cause) {
   if (link.origin_ && --by_origin_[*link.origin_] == 0) by_origin_.erase(*link.origin_);
-  links_.erase(&link);
+  links_.erase(link.number_);
   if (!link.peer()) return;
   std::vector<Link*> twins;
   for (auto [named, last] = named_.equal_range(*link.peer()); named != last;) {

@@ -126,7 +126,9 @@ class Links {
   std::weak_ptr<Link> fullest_;
   Time counted_at_;
 
-  HashMap<Link*, std::shared_ptr<Link>> links_;
+  // By the order of their making.
+  HashMap<std::uint64_t, std::shared_ptr<Link>> links_;
+  std::uint64_t links_made_ = 0;
   HashMap<NodeId, Link*> by_peer_;
   // Every established link whose peer is known, which `by_peer_` has only one of.
   std::unordered_multimap<NodeId, Link*, KeyedHash> named_;

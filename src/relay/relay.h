@@ -5,7 +5,7 @@
 #include "feed/server.h"
 #include "relay/intro_point.h"
 #include "relay/switchboard.h"
-#include "runtime/workers.h"
+#include "runtime/loop.h"
 
 namespace lh {
 

@@ -1,76 +1,54 @@
 #pragma once
 
-#include <array>
 #include <memory>
 
 #include "base/scheduler.h"
 #include "runtime/intake.h"
+#include "runtime/socket.h"
+#include "runtime/store.h"
+#include "runtime/workers.h"
 
 namespace lh {
 
-// The event loop of one thread. It must outlive all that uses it.
-class Loop final : public Scheduler {
+class Tracer;
+
+// One thread of a node, and all that it takes from its machine: the clock, sockets, other threads
+// and a store. A daemon has a SystemLoop, and the simulation has its own kind. It must outlive all
+// that uses it. Any thread of its Workers may call `defer` and `dial`.
+class Loop : public Scheduler {
  public:
-  Loop();
-  ~Loop() override;
-
-  Time now() const override;
-  WallTime wall() const override;
-  // Any thread may call this.
-  void defer(Task task) override;
-
-  // Returns after `stop`, and may then be called again.
-  void run();
-  // Does all that can be done without waiting.
-  void run_ready();
-  void stop();
-  // Runs `task` on the loop each time the process gets that signal. Call it once for a signal, and
-  // before starting any thread but those of Workers. The signal stays blocked for good.
-  void on_signal(int number, Task task);
-
   // For what the origins on this thread would begin: one of each in a turn.
   enum Lane : std::uint8_t { kResumes, kVisits, kSpareStems };
   Intake& intake() { return intake_; }
 
- private:
-  friend class Watch;
-  // False if there was nothing to do.
-  bool turn(bool may_sleep);
-  int sleep_milliseconds();
-  void run_deferred();
+  // `source` is the address to dial from.
+  virtual std::unique_ptr<Dialling> dial(const SocketAddress& address, Dialling::Close close,
+                                         const std::optional<Endpoint>& source) = 0;
+  // See Listener.
+  virtual std::unique_ptr<Listener::Port> listen(const SocketAddress& address,
+                                                 Listener::Accepted accepted) = 0;
+  // Whether the machine knows of a listener at that address, which is never told of the question.
+  // False says nothing of a backend on another machine, or behind address translation.
+  virtual bool seen_listening(const SocketAddress& address) = 0;
+  // Whether packets to that address could leave the machine. It sends none.
+  virtual bool has_route(const Endpoint& to) const = 0;
+  // How many sockets and files the process may have open.
+  virtual std::size_t open_file_limit() const = 0;
 
-  struct State;
-  std::unique_ptr<State> state_;
+  // See Workers.
+  virtual std::unique_ptr<Workers::Pool> start_threads(std::size_t count, Workers::Use use) = 0;
+  // Records may fill three quarters of `most_bytes`.
+  virtual std::unique_ptr<Store> open_store(const Path& file, std::size_t most_bytes) = 0;
+
+  // Null except in a simulation.
+  Tracer* tracer() const { return tracer_; }
+
+ protected:
+  explicit Loop(Tracer* tracer = nullptr) : tracer_(tracer) {}
+
+ private:
+  Tracer* const tracer_;
   Intake intake_{*this, {1, 1, 1}, 1};
-};
-
-// Owns a descriptor, and runs a task once when it is ready. The kernel is told only when the kinds
-// of task change, so reading and then waiting again takes no further system call.
-class Watch {
- public:
-  enum Kind { kReadable, kWritable, kBroken };
-
-  Watch(Loop& loop, int descriptor) : loop_(loop), descriptor_(descriptor) {}
-  Watch(const Watch&) = delete;
-  Watch& operator=(const Watch&) = delete;
-  ~Watch();
-
-  int descriptor() const { return descriptor_; }
-  const Lifetime& lifetime() const { return lifetime_; }
-  // Replaces the task of that kind. A descriptor that is broken, or cannot be watched, is ready.
-  void when(Kind kind, Task task);
-
- private:
-  friend class Loop;
-  void ready(std::uint32_t events);
-  std::uint32_t wanted() const;
-  void subscribe(std::uint32_t events);
-
-  Loop& loop_;
-  int descriptor_;
-  std::uint32_t subscribed_ = 0;
-  std::array<Task, 3> tasks_;
-  Lifetime lifetime_;
 };
 
 }  // namespace lh

@@ -4,11 +4,14 @@
 #include <system_error>
 #include <variant>
 
+#include "base/callback.h"
 #include "base/endpoint.h"
 #include "base/files.h"
-#include "runtime/loop.h"
+#include "base/time.h"
 
 namespace lh {
+
+class Loop;
 
 // TCP, or a Unix socket.
 using SocketAddress = std::variant<Endpoint, Path>;
@@ -20,84 +23,87 @@ struct Transfer {
   std::size_t size = 0;
 };
 
-// A connection that has been begun. That is the dear part of connecting, and any thread may do it.
-class Dialling {
- public:
-  enum class Close { kCleanly, kWithReset };
-
-  // `source` is the address to dial from.
-  Dialling(const SocketAddress& address, Close close,
-           const std::optional<Endpoint>& source = std::nullopt);
-  Dialling(Dialling&& other) noexcept
-      : descriptor_(std::exchange(other.descriptor_, -1)), outcome_(other.outcome_) {}
-  ~Dialling();
-
-  int descriptor() const { return descriptor_; }
-
- private:
-  friend class Socket;
-  int descriptor_ = -1;
-  // Empty while the kernel is still at it.
-  std::optional<std::error_code> outcome_;
-};
-
 // A connected stream that never blocks. It holds no buffer, so an idle one costs next to nothing.
 class Socket {
  public:
   using Connected = std::function<void(std::error_code)>;
+  // As TCP sees it. All zeros for any other socket.
+  struct Progress {
+    Duration round_trip{};
+    bool unacknowledged = false;
+    Duration since_acknowledgement{};
+  };
 
   // Nothing else may be called before `done` reports success.
-  static std::unique_ptr<Socket> connect(Loop& loop, Dialling dialling, Connected done);
   static std::unique_ptr<Socket> connect(Loop& loop, const SocketAddress& address, Connected done,
-                                         const std::optional<Endpoint>& source = std::nullopt) {
-    return connect(loop, Dialling(address, Dialling::Close::kCleanly, source), std::move(done));
-  }
-  // Takes over a connected socket.
-  static std::unique_ptr<Socket> adopt(Loop& loop, int descriptor);
+                                         const std::optional<Endpoint>& source = std::nullopt);
+  Socket() = default;
+  Socket(const Socket&) = delete;
+  Socket& operator=(const Socket&) = delete;
+  virtual ~Socket() = default;
 
-  Transfer read(MutableBytes into);
-  Transfer write(ByteSpan bytes);
+  virtual Transfer read(MutableBytes into) = 0;
+  virtual Transfer write(ByteSpan bytes) = 0;
 
   // Each runs its task once. A second call before then replaces the task.
-  void when_readable(Task task);
-  void when_writable(Task task);
+  virtual void when_readable(Task task) = 0;
+  virtual void when_writable(Task task) = 0;
   // After a reset, or when both directions are shut, even with data unread.
-  void when_broken(Task task);
+  virtual void when_broken(Task task) = 0;
+  // Tells those two apart, until the next read or write.
+  virtual bool was_reset() const = 0;
 
   // Ends this direction cleanly.
-  void shut_down_writing();
+  virtual void shut_down_writing() = 0;
   // While on, closing the socket resets it, and so does the death of the process.
-  void reset_on_close(bool on);
-  int descriptor() const { return watch_.descriptor(); }
-  // For a TCP socket. Never log or store it.
-  std::optional<Endpoint> remote() const;
+  virtual void reset_on_close(bool on) = 0;
 
- private:
-  Socket(Loop& loop, int descriptor) : watch_(loop, descriptor) {}
-  Watch watch_;
+  // These are for TCP, and do nothing to a Unix socket.
+  // It takes no more while that many bytes have not yet left.
+  virtual void limit_unsent(std::size_t bytes) = 0;
+  // Checks that the peer is still there, after that long a silence.
+  virtual void keep_alive(std::chrono::seconds idle) = 0;
+  virtual Progress progress() const = 0;
+  // Never log or store it.
+  virtual std::optional<Endpoint> remote() const = 0;
 };
 
-// Whether that is one of this machine's addresses.
-bool can_dial_from(const Endpoint& source);
+// A connection that Loop::dial has begun. That is the dear part of connecting.
+class Dialling {
+ public:
+  enum class Close { kCleanly, kWithReset };
+
+  Dialling() = default;
+  Dialling(const Dialling&) = delete;
+  Dialling& operator=(const Dialling&) = delete;
+  virtual ~Dialling() = default;
+
+  // The process has at least this many other files open.
+  virtual std::size_t files_before() const = 0;
+  // Once, on the loop. It goes on as Socket::connect.
+  virtual std::unique_ptr<Socket> finish(Socket::Connected done) = 0;
+};
 
 // Accepts connections. When descriptors run out it pauses, and goes on when some are free.
 class Listener {
  public:
   using Accepted = std::function<void(std::unique_ptr<Socket>)>;
+  // What each kind of Loop provides.
+  class Port {
+   public:
+    virtual ~Port() = default;
+    virtual Endpoint endpoint() const = 0;
+  };
 
   // Throws Error. A Unix socket replaces any file at its path, is open to its owner alone, and is
   // removed afterwards.
   Listener(Loop& loop, const SocketAddress& address, Accepted accepted);
-  // Takes over a TCP socket that is listening already.
-  Listener(Loop& loop, std::unique_ptr<Socket> listening, Accepted accepted);
-  ~Listener();
 
   // For TCP: the address bound, with the port that was chosen for 0.
-  Endpoint endpoint() const;
+  Endpoint endpoint() const { return port_->endpoint(); }
 
  private:
-  struct State;
-  std::unique_ptr<State> state_;
+  std::unique_ptr<Port> port_;
 };
 
 }  // namespace lh

@@ -1,11 +1,7 @@
 #include "service/backend.h"
 
-#include <sys/resource.h>
-
 #include <algorithm>
 #include <utility>
-
-#include "service/listening.h"
 
 namespace lh {
 namespace {
@@ -31,16 +27,16 @@ bool means_down(std::error_code error) {
   }
 }
 
-// The kernel hands out the lowest free number. The last eighth is not for visitors, who could
-// otherwise leave none for guards, the state folder or a look at another service's backend.
-bool is_reserved(int descriptor) {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  return std::cmp_greater_equal(descriptor, limit.rlim_cur / 8 * 7);
+// The last eighth of the files is not for visitors, who could otherwise leave none for guards, the
+// state folder or a look at another service's backend.
+bool is_reserved(const Loop& loop, const Dialling& dialling) {
+  return dialling.files_before() >= loop.open_file_limit() / 8 * 7;
 }
 
 // A backend must never take a connection that was dropped for a visitor's empty stream.
-Dialling dial(const SocketAddress& address) { return {address, Dialling::Close::kWithReset}; }
+std::unique_ptr<Dialling> dial(Loop& loop, const SocketAddress& address) {
+  return loop.dial(address, Dialling::Close::kWithReset, std::nullopt);
+}
 
 }  // namespace
 
@@ -56,7 +52,7 @@ bool Backend::is_up() {
 
 void Backend::look() {
   looks_.spend(loop_.now());
-  const bool seen = seen_listening(address_);
+  const bool seen = loop_.seen_listening(address_);
   if (seen) {
     unseen_ = false;
     set_up(true);
@@ -70,7 +66,7 @@ void Backend::probe() {
   if (up_ && !unseen_) return;
   // A probe that hangs is given up by the next.
   next_probe_.start(kProbeGap, [this] { probe(); });
-  probe_ = Socket::connect(loop_, dial(address_), [this](std::error_code error) {
+  probe_ = dial(loop_, address_)->finish([this](std::error_code error) {
     probe_.reset();
     learn(error);
   });
@@ -109,15 +105,14 @@ BackendDial::~BackendDial() { backend_->slow_dials_ -= slow_ ? 1 : 0; }
 
 void BackendDial::connect() {
   workers_.compute(
-      [address = backend_->address_] {
-        std::optional<Dialling> begun = dial(address);
-        if (is_reserved(begun->descriptor())) begun.reset();
+      [&loop = backend_->loop_, address = backend_->address_] {
+        auto begun = dial(loop, address);
+        if (is_reserved(loop, *begun)) begun.reset();
         return begun;
       },
-      lifetime_.guard([this](std::optional<Dialling> begun) {
+      lifetime_.guard([this](std::unique_ptr<Dialling> begun) {
         if (!begun) return on_done(nullptr);
-        socket_ = Socket::connect(backend_->loop_, std::move(*begun),
-                                  [this](std::error_code error) { connected(error); });
+        socket_ = begun->finish([this](std::error_code error) { connected(error); });
       }));
 }
 

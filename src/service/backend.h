@@ -1,8 +1,7 @@
 #pragma once
 
 #include "base/allowance.h"
-#include "runtime/socket.h"
-#include "runtime/workers.h"
+#include "runtime/loop.h"
 
 namespace lh {
 

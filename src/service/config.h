@@ -3,7 +3,7 @@
 #include <map>
 
 #include "directory/descriptor.h"
-#include "runtime/socket.h"
+#include "runtime/loop.h"
 
 namespace lh {
 

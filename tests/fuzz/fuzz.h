@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "runtime/loop.h"
+#include "runtime/system_loop.h"
 #include "support/temp_folder.h"
 #include "wire/cell.h"
 #include "wire/codec.h"
@@ -64,7 +64,7 @@ std::vector<Part> relay_parts();
 void require(bool holds, const char* what);
 const TempFolder& scratch();
 // Runs all that is ready on the loop, without waiting.
-void settle(Loop& loop);
+void settle(SystemLoop& loop);
 std::array<int, 2> socket_pair();
 
 inline Secret fixed_secret(std::uint8_t number) {

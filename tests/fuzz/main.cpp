@@ -6,6 +6,7 @@
 
 #include "base/log.h"
 #include "fuzz.h"
+#include "runtime/system_loop.h"
 
 namespace lh::fuzz {
 namespace {
@@ -51,7 +52,7 @@ const TempFolder& scratch() {
   return folder;
 }
 
-void settle(Loop& loop) { loop.run_ready(); }
+void settle(SystemLoop& loop) { loop.run_ready(); }
 
 std::array<int, 2> socket_pair() {
   std::array<int, 2> ends{};

@@ -7,6 +7,7 @@
 #include "client/http_proxy.h"
 #include "client/socks.h"
 #include "fuzz.h"
+#include "runtime/system_loop.h"
 #include "support/fake_pipe.h"
 #include "unit/client/support.h"
 
@@ -44,12 +45,12 @@ void dialect(Input input) {
 }
 
 void control(Input input) {
-  static Loop loop;
+  static SystemLoop loop;
   ControlServer server(loop, scratch() / "control");
   server.handle("echo", [](const Json& request, const Reply& reply) { reply.send(request); });
   const auto [ours, theirs] = socket_pair();
-  server.accept(Socket::adopt(loop, theirs));
-  const auto socket = Socket::adopt(loop, ours);
+  server.accept(loop.adopt(theirs));
+  const auto socket = loop.adopt(ours);
   socket->write(input.rest());
   socket->shut_down_writing();
 

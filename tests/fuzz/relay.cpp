@@ -6,6 +6,7 @@
 #include "fuzz.h"
 #include "relay/intro_point.h"
 #include "relay/switchboard.h"
+#include "runtime/system_loop.h"
 #include "wire/link.h"
 
 namespace lh::fuzz {
@@ -49,7 +50,7 @@ struct End final : Channel::Owner {
 
 class Scene {
  public:
-  Scene(Loop& loop, HandshakeKeys& keys, std::size_t memory)
+  Scene(SystemLoop& loop, HandshakeKeys& keys, std::size_t memory)
       : loop_(loop), keys_(keys), relay_(loop, {.memory = memory}) {
     static const LinkIdentity identity{NodeKey(fixed_secret(1))};
     relay_.identity_ = identity;
@@ -92,16 +93,16 @@ class Scene {
   // Made with fixed keys and no handshake, for speed.
   Link& link(std::size_t neighbour) {
     Links& links = neighbours_.at(neighbour);
-    if (links.link_count() > 0) return *links.links_.begin()->first;
+    if (links.link_count() > 0) return *links.links_.begin()->second;
     const auto ciphers = [] {
       return CipherPair{Cipher(fixed_secret(2)), Cipher(fixed_secret(2))};
     };
     const auto [ours, theirs] = socket_pair();
     Link& accepted = *relay_.add_link(std::nullopt);
     if (neighbour == 1) accepted.claimed_ = NodeId{};
-    accepted.start({Socket::adopt(loop_, theirs), ciphers()});
+    accepted.start({loop_.adopt(theirs), ciphers()});
     Link& dialled = *links.add_link(NodeId{});
-    dialled.start({Socket::adopt(loop_, ours), ciphers()});
+    dialled.start({loop_.adopt(ours), ciphers()});
     return dialled;
   }
 
@@ -151,11 +152,11 @@ class Scene {
 
   void greet(ByteSpan bytes) {
     const auto [ours, theirs] = socket_pair();
-    relay_.admit(Socket::adopt(loop_, theirs));
-    Socket::adopt(loop_, ours)->write(bytes);
+    relay_.admit(loop_.adopt(theirs));
+    loop_.adopt(ours)->write(bytes);
   }
 
-  Loop& loop_;
+  SystemLoop& loop_;
   HandshakeKeys& keys_;
   Random random_{1};
   std::array<Links, 2> neighbours_{Links(loop_, {}), Links(loop_, {})};
@@ -179,7 +180,7 @@ class Scene {
 };
 
 void cells(Input input) {
-  static Loop loop;
+  static SystemLoop loop;
   static HandshakeKeys keys(loop, scratch() / "handshake-keys");
   Scene(loop, keys, std::size_t{32} << 10 << input.byte() % 8).run(input);
   settle(loop);

@@ -7,6 +7,7 @@
 #include "authority/authority.h"
 #include "base/error.h"
 #include "crypto/key_file.h"
+#include "runtime/system_loop.h"
 #include "wire/codec.h"
 
 namespace lh::crowd {
@@ -92,7 +93,7 @@ double read_real(const Setting& setting) {
   return value;
 }
 
-void run_until_stopped(Loop& loop) {
+void run_until_stopped(SystemLoop& loop) {
   for (const int signal : {SIGTERM, SIGINT}) loop.on_signal(signal, [&loop] { loop.stop(); });
   loop.run();
 }

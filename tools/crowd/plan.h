@@ -3,7 +3,7 @@
 #include "cli/command.h"
 #include "crypto/signing.h"
 #include "roster/network_file.h"
-#include "runtime/loop.h"
+#include "runtime/system_loop.h"
 
 // What every process of a run can work out alone, so that machines need exchange nothing.
 namespace lh::crowd {
@@ -47,7 +47,7 @@ NetworkFile load_test_network(const Arguments& arguments);
 // A number that need not be whole.
 double read_real(const Setting& setting);
 // Returns after SIGTERM or SIGINT.
-void run_until_stopped(Loop& loop);
+void run_until_stopped(SystemLoop& loop);
 
 Command found_command();
 Command address_command();

@@ -6,6 +6,7 @@
 #include "cli/daemon.h"
 #include "plan.h"
 #include "reader.h"
+#include "runtime/system_loop.h"
 #include "tally.h"
 
 namespace lh::crowd {
@@ -37,7 +38,7 @@ std::vector<double> read_steps(const Arguments& arguments) {
 
 class Crowd {
  public:
-  Crowd(Loop& loop, const Arguments& arguments, const NetworkFile& network);
+  Crowd(SystemLoop& loop, const Arguments& arguments, const NetworkFile& network);
   void print() { slices_.print(); }
   void log_work() const;
 
@@ -68,7 +69,7 @@ class Crowd {
   void finish_with(Errand& errand, std::string_view wanted);
   void chat();
 
-  Loop& loop_;
+  SystemLoop& loop_;
   const Keys keys_;
   const Population population_;
   // Hosts from this one on will be cut off, so their visits are counted apart.
@@ -92,7 +93,7 @@ class Crowd {
   Slices slices_;
 };
 
-Crowd::Crowd(Loop& loop, const Arguments& arguments, const NetworkFile& network)
+Crowd::Crowd(SystemLoop& loop, const Arguments& arguments, const NetworkFile& network)
     : loop_(loop),
       keys_(arguments),
       population_(Population::read(arguments)),
@@ -253,7 +254,7 @@ void Crowd::chat() {
 int run_visits(const Arguments& arguments) {
   const NetworkFile network = load_test_network(arguments);
   raise_open_file_limit();
-  Loop loop;
+  SystemLoop loop;
   Crowd crowd(loop, arguments, network);
   run_until_stopped(loop);
   crowd.print();

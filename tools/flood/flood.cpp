@@ -89,7 +89,7 @@ void Flood::aim(const Fetched& descriptor) {
 
 void Flood::tick() {
   const Duration elapsed = loop_.now() - began();
-  if (elapsed >= options_.duration && ledger_.outstanding() == 0) return loop_.stop();
+  if (elapsed >= options_.duration && ledger_.outstanding() == 0) return on_over();
   tick_.start(kTick, [this] { tick(); });
   if (elapsed >= options_.duration) return;
 

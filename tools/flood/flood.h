@@ -36,9 +36,11 @@ class Flood {
     std::size_t solvers = 0;
   };
 
-  // It stops the loop once every introduction has had its outcome. `Loop::run` throws Error if the
-  // service cannot be found, or a relay has a public address.
+  // The loop throws Error if the service cannot be found, or a relay has a public address.
   Flood(Loop& loop, Options options);
+
+  // Every introduction has had its outcome.
+  Callback<> on_over;
 
   const Ledger& ledger() const { return ledger_; }
   Time began() const { return began_.value_or(Time{}); }

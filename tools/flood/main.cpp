@@ -3,6 +3,7 @@
 #include "cli/visiting.h"
 #include "client/dialect.h"
 #include "flood.h"
+#include "runtime/system_loop.h"
 
 namespace lh::flood {
 namespace {
@@ -31,8 +32,9 @@ int run(const Arguments& arguments) {
   if (!is_test_network(options.network)) {
     arguments["network"].fail("is not a test network, and this tool loads no other");
   }
-  Loop loop;
-  const Flood flood(loop, options);
+  SystemLoop loop;
+  Flood flood(loop, options);
+  flood.on_over = [&loop] { loop.stop(); };
   loop.run();
   Json summary = flood.ledger().summary();
   summary["began_s"] = in_seconds(flood.began().time_since_epoch());

@@ -5,6 +5,7 @@
 #include "cli/visiting.h"
 #include "client/client.h"
 #include "client/socks.h"
+#include "runtime/system_loop.h"
 
 namespace lh::revisit {
 namespace {
@@ -13,7 +14,7 @@ constexpr Duration kSweepGap = 500ms;
 
 class Revisitor {
  public:
-  Revisitor(Loop& loop, const NetworkFile& network, const Endpoint& socks)
+  Revisitor(SystemLoop& loop, const NetworkFile& network, const Endpoint& socks)
       : solver_(make_solver(loop)),
         origin_(loop, {.network = network}),
         visits_(origin_, *solver_, budget_, Path()),
@@ -46,7 +47,7 @@ class Revisitor {
 };
 
 int run(const Arguments& arguments) {
-  Loop loop;
+  SystemLoop loop;
   const Revisitor revisitor(loop, NetworkFile::load(arguments["network"].path()),
                             application_endpoint(arguments["socks"]));
   loop.run();

@@ -15,6 +15,7 @@
 #include "base/error.h"
 #include "cli/commands.h"
 #include "cli/daemon.h"
+#include "runtime/system_loop.h"
 
 namespace lh {
 namespace {
@@ -96,7 +97,7 @@ int run(const Arguments& arguments) {
   const auto delay = std::chrono::microseconds(500 * arguments["round-trip-ms"].number(0, 10'000));
   const auto cost = Duration(1s) / arguments["packets"].number(1, 1'000'000);
   Switch fabric(arguments["ports"].number(2, 254), delay, cost);
-  Loop loop;
+  SystemLoop loop;
   loop.on_signal(SIGUSR1, [&] { fabric.cut_or_mend(); });
   const std::size_t count = arguments["threads"].number(1, 64);
   std::vector<std::jthread> threads;

@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include "runtime/system_loop.h"
 #include "support/loopback.h"
 #include "support/test_network.h"
 
@@ -12,7 +13,7 @@ namespace {
 class GuardWatchTest : public testing::Test {
  protected:
   struct Guard {
-    Loop loop;
+    SystemLoop loop;
     ListeningNode node{loop};
   };
 
@@ -43,7 +44,7 @@ class GuardWatchTest : public testing::Test {
     });
   }
 
-  Loop loop_;
+  SystemLoop loop_;
   Random random_{1};
   TestNetwork network_{random_, 1, test_parameters(5, Parameters().period)};
   std::array<Guard, 3> guards_;

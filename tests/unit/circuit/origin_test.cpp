@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "feed/server.h"
+#include "runtime/system_loop.h"
 #include "support/loopback.h"
 #include "support/temp_folder.h"
 #include "support/test_network.h"
@@ -14,7 +15,7 @@ namespace {
 class OriginTest : public testing::Test {
  protected:
   struct Source : ListeningNode {
-    Source(Loop& loop, const NetworkFile& file)
+    Source(SystemLoop& loop, const NetworkFile& file)
         : ListeningNode(loop), view(loop, file), server(loop, links, view) {}
     RosterView view;
     FeedServer server;
@@ -52,7 +53,7 @@ class OriginTest : public testing::Test {
     return run_until(loop_, [&] { return amber_.server.followers() == 1; });
   }
 
-  Loop loop_;
+  SystemLoop loop_;
   Random random_{1};
   const TempFolder folder_;
   const Path state_ = (make_private_folder(folder_ / "host"), folder_ / "host");

@@ -2,13 +2,14 @@
 
 #include <gtest/gtest.h>
 
+#include "runtime/system_loop.h"
 #include "support/loopback.h"
 
 namespace lh {
 namespace {
 
 TEST(StemPool, RestsWhileNothingCanBeBuiltHoweverHighTheDemand) {
-  Loop loop;
+  SystemLoop loop;
   Links links(loop, {});
   Workers workers(loop, 0);
   CircuitContext context{loop, links, workers};
@@ -30,7 +31,7 @@ TEST(StemPool, RestsWhileNothingCanBeBuiltHoweverHighTheDemand) {
 }
 
 TEST(StemPool, BuildsInBatchesOnlyUnderSteadyDemand) {
-  Loop loop;
+  SystemLoop loop;
   Links links(loop, {});
   Workers workers(loop, 0);
   CircuitContext context{loop, links, workers};

@@ -6,6 +6,7 @@
 
 #include "authority/authority.h"
 #include "feed/follower.h"
+#include "runtime/system_loop.h"
 #include "support/loopback.h"
 #include "support/temp_folder.h"
 
@@ -13,11 +14,11 @@ namespace lh {
 namespace {
 
 struct Founder {
-  explicit Founder(Loop& loop)
+  explicit Founder(SystemLoop& loop)
       : held(std::in_place, loop, any_loopback_port(), nullptr),
         card{init_authority(state.path()), {held->endpoint()}} {}
 
-  void start(Loop& loop, const NetworkFile& network) {
+  void start(SystemLoop& loop, const NetworkFile& network) {
     held.reset();
     daemon.emplace(loop, Authority::Options{network, state.path(), card.addresses});
   }
@@ -30,7 +31,7 @@ struct Founder {
 };
 
 TEST(AuthorityVote, ReplacesAnAuthorityAndTheOldFileStillWorks) {
-  Loop loop;
+  SystemLoop loop;
   std::list<Founder> all;
   std::vector<AuthorityCard> cards;
   while (cards.size() < 4) cards.push_back(all.emplace_back(loop).card);

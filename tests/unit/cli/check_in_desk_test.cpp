@@ -4,6 +4,7 @@
 
 #include "authority/reception.h"
 #include "feed/enrolment.h"
+#include "runtime/system_loop.h"
 #include "support/loopback.h"
 #include "support/test_network.h"
 #include "wire/codec.h"
@@ -13,7 +14,7 @@ namespace {
 
 class Stranger : public testing::Test {
  protected:
-  Loop loop_;
+  SystemLoop loop_;
   Random random_{1};
   TestNetwork network_{random_, 1, Parameters()};
   RosterView view_{loop_, network_.file};

@@ -9,6 +9,7 @@
 #include "cli/answer.h"
 #include "cli/ask.h"
 #include "cli/state_folder.h"
+#include "runtime/system_loop.h"
 #include "support/temp_folder.h"
 
 namespace lh {
@@ -35,7 +36,7 @@ class Control : public testing::Test {
     }
   }
 
-  Loop loop;
+  SystemLoop loop;
   TempFolder temp;
   // Deeper than a socket's address can hold.
   StateFolder state{temp / std::string(120, 'x')};

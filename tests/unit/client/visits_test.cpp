@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "runtime/system_loop.h"
 #include "support/loopback.h"
 #include "support/temp_folder.h"
 #include "support/test_network.h"
@@ -12,7 +13,7 @@ namespace lh {
 namespace {
 
 TEST(Visits, NewerOnesKeepAVisitWaitingButNotASessionThatResumes) {
-  Loop loop;
+  SystemLoop loop;
   Random random(1);
   const TempFolder folder;
   const TestNetwork network(random, 1, test_parameters(5));

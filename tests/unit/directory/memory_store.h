@@ -3,7 +3,7 @@
 #include <map>
 
 #include "base/scheduler.h"
-#include "directory/store.h"
+#include "runtime/store.h"
 
 namespace lh {
 

@@ -9,8 +9,9 @@
 #include <nlohmann/json.hpp>
 
 #include "directory/descriptor.h"
-#include "directory/lmdb_store.h"
 #include "directory/server.h"
+#include "runtime/lmdb_store.h"
+#include "runtime/system_loop.h"
 #include "support/loopback.h"
 #include "support/temp_folder.h"
 #include "wire/codec.h"
@@ -53,7 +54,7 @@ class LmdbStoreTest : public testing::Test {
   }
   static Bytes value(std::uint32_t i) { return Bytes(800, static_cast<std::uint8_t>(i)); }
 
-  Loop loop;
+  SystemLoop loop;
   const TempFolder folder;
   const Path file = folder / "store";
   std::optional<LmdbStore> store;
@@ -188,7 +189,7 @@ TEST_F(LmdbStoreTest, AfterDamageHoldsAllOrNothing) {
 }
 
 TEST(DirectoryServer, CatchesUpOverRealLinksAfterLosingItsDisk) {
-  Loop loop;
+  SystemLoop loop;
   Random random;
   NetworkFile network;
   network.parameters.k = 2;

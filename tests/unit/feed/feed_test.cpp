@@ -3,6 +3,7 @@
 #include "feed/enrolment.h"
 #include "feed/follower.h"
 #include "feed/server.h"
+#include "runtime/system_loop.h"
 #include "support/loopback.h"
 #include "support/test_network.h"
 #include "wire/codec.h"
@@ -19,7 +20,7 @@ class Feed : public testing::Test {
   }
 
   struct Source {
-    Source(Loop& loop, ListeningNode& node, const NetworkFile& file)
+    Source(SystemLoop& loop, ListeningNode& node, const NetworkFile& file)
         : view(loop, file), server(loop, node.links, view) {}
     RosterView view;
     FeedServer server;
@@ -40,7 +41,7 @@ class Feed : public testing::Test {
     return run_until(loop_, [&] { return view_->chain().head() == network_.chain.head(); });
   }
 
-  Loop loop_;
+  SystemLoop loop_;
   Random random_{1};
   ListeningNode authority_{loop_};
   ListeningNode guard_{loop_};

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "link/conversation.h"
+#include "runtime/system_loop.h"
 #include "support/loopback.h"
 #include "wire/link.h"
 
@@ -39,7 +40,7 @@ class HostilePeerTest : public testing::Test {
     return idle;
   }
 
-  Loop loop_;
+  SystemLoop loop_;
   ListeningNode node_{loop_, {.memory = kBudget}};
   std::optional<Links> peer_{std::in_place, loop_, Links::Options{}};
   std::list<Conversation> talks_;

@@ -3,6 +3,7 @@
 #include "base/owned.h"
 #include "base/random.h"
 #include "link/conversation.h"
+#include "runtime/system_loop.h"
 #include "support/loopback.h"
 
 namespace lh {
@@ -18,7 +19,8 @@ Bytes noise_of(std::size_t size) {
 
 // Echoes every message.
 struct Echo : ListeningNode {
-  explicit Echo(Loop& loop, Links::Options options = {}) : ListeningNode(loop, std::move(options)) {
+  explicit Echo(SystemLoop& loop, Links::Options options = {})
+      : ListeningNode(loop, std::move(options)) {
     links.serve(Topic::kCatchUp, [this](std::unique_ptr<Channel> channel) {
       const auto talk = talks.emplace(talks.end(), std::move(channel), kLongest);
       talk->on_message = [talk](ByteSpan message) { talk->send(message); };
@@ -55,7 +57,7 @@ struct Hoarder final : Channel::Owner {
 class LinksTest : public testing::Test {
  protected:
   // The peer that `caller` reaches runs on `own_loop`, and answers each ping late.
-  void make_late(Echo& relay, Caller& caller, Loop& own_loop) {
+  void make_late(Echo& relay, Caller& caller, SystemLoop& own_loop) {
     caller.send({});
     const auto answer_after = [&](Duration delay) {
       relay.links.lag();
@@ -69,7 +71,7 @@ class LinksTest : public testing::Test {
     ASSERT_GE(relay.links.lag(), 500ms);
   }
 
-  Loop loop_;
+  SystemLoop loop_;
   Links client_{loop_, {}};
 };
 
@@ -270,7 +272,7 @@ TEST_F(LinksTest, RefusalsShareCells) {
 }
 
 TEST_F(LinksTest, AFrozenPeerLosesItsLinkAndCircuitsThenFailAtOnce) {
-  Loop own_loop;
+  SystemLoop own_loop;
   Echo frozen(own_loop);
   Caller caller(client_, frozen.peer);
   caller.send(noise_of(1));
@@ -292,7 +294,7 @@ TEST_F(LinksTest, AFrozenPeerLosesItsLinkAndCircuitsThenFailAtOnce) {
 }
 
 TEST_F(LinksTest, BothLinksGoWhenRelaysDialledEachOtherAndOneFreezes) {
-  Loop own_loop;
+  SystemLoop own_loop;
   Echo frozen(own_loop);
   Echo live(loop_);
   Caller there(live.links, frozen.peer);
@@ -310,7 +312,7 @@ TEST_F(LinksTest, BothLinksGoWhenRelaysDialledEachOtherAndOneFreezes) {
 }
 
 TEST_F(LinksTest, ADialThatWaitedOutAStallDoesNotSetTheRoundTrip) {
-  Loop own_loop;
+  SystemLoop own_loop;
   Echo stalled(own_loop);
   Caller caller(client_, stalled.peer);
   run_for(loop_, 1500ms);
@@ -321,7 +323,7 @@ TEST_F(LinksTest, ADialThatWaitedOutAStallDoesNotSetTheRoundTrip) {
 }
 
 TEST_F(LinksTest, TwoPongsThatComeTogetherGiveOneRoundTrip) {
-  Loop own_loop;
+  SystemLoop own_loop;
   const Echo stalled(own_loop);
   int answered = 0;
   const auto probe_through = [&](Duration stall) {
@@ -341,13 +343,13 @@ TEST_F(LinksTest, TwoPongsThatComeTogetherGiveOneRoundTrip) {
 }
 
 TEST_F(LinksTest, WhenItsNeighboursAreLateARelayWaitsLongerForThem) {
-  Loop own_loop;
+  SystemLoop own_loop;
   Echo late(own_loop);
   Echo relay(loop_);
   Caller caller(relay.links, late.peer);
   make_late(relay, caller, own_loop);
 
-  Loop frozen_loop;
+  SystemLoop frozen_loop;
   const Echo frozen(frozen_loop);
   const Caller dial(relay.links, frozen.peer);
   const Time began = loop_.now();
@@ -356,7 +358,7 @@ TEST_F(LinksTest, WhenItsNeighboursAreLateARelayWaitsLongerForThem) {
 }
 
 TEST_F(LinksTest, AQueueThatBulkHasMadeIsNoReasonToRefuseCircuits) {
-  Loop own_loop;
+  SystemLoop own_loop;
   Echo late(own_loop);
   Echo relay(loop_);
   Caller caller(relay.links, late.peer);
@@ -385,7 +387,7 @@ class StuckAndWorkingLink : public LinksTest {
     return run_until(loop_, [&] { return circuit.closed; }) && circuits_ == 1;
   }
 
-  Loop own_loop_;
+  SystemLoop own_loop_;
   Echo stuck_{own_loop_};
   Links working_{loop_, {.identity = stuck_.key}};
   Echo live_{loop_};

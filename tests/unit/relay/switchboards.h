@@ -6,6 +6,7 @@
 #include "base/random.h"
 #include "circuit/circuit.h"
 #include "relay/switchboard.h"
+#include "runtime/system_loop.h"
 #include "support/loopback.h"
 #include "support/temp_folder.h"
 #include "support/test_network.h"
@@ -98,7 +99,7 @@ class SwitchboardTest : public testing::Test {
   }
 
   TempFolder folder_;
-  Loop loop_;
+  SystemLoop loop_;
   std::vector<std::unique_ptr<Node>> nodes_;
   int directory_requests_ = 0;
   Callback<std::unique_ptr<Hop>> on_intro_;

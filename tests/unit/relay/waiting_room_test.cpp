@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include "runtime/system_loop.h"
 #include "support/loopback.h"
 #include "wire/codec.h"
 
@@ -28,7 +29,7 @@ class SlowClock final : public Scheduler {
 class WaitingRoomTest : public testing::Test {
  protected:
   struct Caller {
-    explicit Caller(Loop& loop) : links(loop, {}) {}
+    explicit Caller(SystemLoop& loop) : links(loop, {}) {}
     Links links;
     std::list<Conversation> talks;
     std::size_t refusals = 0;
@@ -57,7 +58,7 @@ class WaitingRoomTest : public testing::Test {
   }
   std::size_t admitted(std::uint32_t name) const { return std::ranges::count(order_, name); }
 
-  Loop loop_;
+  SystemLoop loop_;
   SlowClock clock_;
   ListeningNode relay_{loop_};
   std::vector<std::uint32_t> order_;

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "runtime/system_loop.h"
 #include "support/manual_scheduler.h"
 #include "support/run_loop.h"
 
@@ -27,7 +28,7 @@ TEST(Intake, LanesShareTurnsByWeightAndATicketThatLeavesIsNotServed) {
 }
 
 TEST(Intake, WorkThatATaskCausesIsDoneBeforeTheNextTaskStarts) {
-  Loop loop;
+  SystemLoop loop;
   std::list<Intake::Ticket> tickets;
   std::string order;
   for (int i = 0; i < 3; ++i) {

@@ -8,19 +8,18 @@
 #include <thread>
 
 #include "base/error.h"
-#include "runtime/socket.h"
-#include "runtime/workers.h"
+#include "runtime/system_loop.h"
 #include "support/temp_folder.h"
 
 namespace lh {
 namespace {
 
 struct Pair {
-  explicit Pair(Loop& loop) {
+  explicit Pair(SystemLoop& loop) {
     std::array<int, 2> ends{};
     EXPECT_EQ(socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data()), 0);
-    near = Socket::adopt(loop, ends[0]);
-    far = Socket::adopt(loop, ends[1]);
+    near = loop.adopt(ends[0]);
+    far = loop.adopt(ends[1]);
   }
   std::unique_ptr<Socket> near;
   std::unique_ptr<Socket> far;
@@ -28,7 +27,7 @@ struct Pair {
 
 // An empty name would be an abstract socket's, which any user may take.
 TEST(Socket, RefusesANameThatDoesNotFit) {
-  Loop loop;
+  SystemLoop loop;
   const TempFolder folder;
   const Path path = folder / std::string(120, 'x');
   std::error_code outcome;
@@ -40,7 +39,7 @@ TEST(Socket, RefusesANameThatDoesNotFit) {
 
 // `run_ready` would never return if the loop kept reporting what nobody waits for.
 TEST(Loop, RestsWhileDataIsUnreadAndReportsItWhenAskedAgain) {
-  Loop loop;
+  SystemLoop loop;
   const Pair pair(loop);
   int calls = 0;
   pair.far->write(bytes_of("x"));
@@ -52,7 +51,7 @@ TEST(Loop, RestsWhileDataIsUnreadAndReportsItWhenAskedAgain) {
 }
 
 TEST(Loop, ReadsEveryAnswerThatHasComeBeforeItGivesUpOnAny) {
-  Loop loop;
+  SystemLoop loop;
   std::list<Pair> pairs;
   std::list<Timer> limits;
   int given_up = 0;
@@ -68,7 +67,7 @@ TEST(Loop, ReadsEveryAnswerThatHasComeBeforeItGivesUpOnAny) {
 }
 
 TEST(Loop, ReportsABrokenSocketOnceAndUnreadDataAsNoBreak) {
-  Loop loop;
+  SystemLoop loop;
   Pair pair(loop);
   int calls = 0;
   pair.near->when_broken([&] { ++calls; });
@@ -81,7 +80,7 @@ TEST(Loop, ReportsABrokenSocketOnceAndUnreadDataAsNoBreak) {
 }
 
 TEST(Loop, DropsTheEventOfASocketDestroyedEarlierInTheTurn) {
-  Loop loop;
+  SystemLoop loop;
   Pair pair(loop);
   int calls = 0;
   const auto destroy_both = [&] {
@@ -96,8 +95,8 @@ TEST(Loop, DropsTheEventOfASocketDestroyedEarlierInTheTurn) {
 }
 
 TEST(Loop, TakesADescriptorThatCannotBeWatchedAsReady) {
-  Loop loop;
-  const auto socket = Socket::adopt(loop, -1);
+  SystemLoop loop;
+  const auto socket = loop.adopt(-1);
   std::optional<Transfer::Status> status;
   socket->when_readable([&] { status = socket->write(bytes_of("x")).status; });
   loop.run_ready();
@@ -105,7 +104,7 @@ TEST(Loop, TakesADescriptorThatCannotBeWatchedAsReady) {
 }
 
 TEST(Loop, ServesSocketsAndTimersBesideAnEndlessChainOfTasks) {
-  Loop loop;
+  SystemLoop loop;
   const Pair pair(loop);
   const Task again = [&] { loop.defer(again); };
   again();
@@ -118,7 +117,7 @@ TEST(Loop, ServesSocketsAndTimersBesideAnEndlessChainOfTasks) {
 }
 
 TEST(Loop, GetsASignalThatWorkersWereStartedBefore) {
-  Loop loop;
+  SystemLoop loop;
   const Workers workers(loop, 2);
   int calls = 0;
   loop.on_signal(SIGUSR1, [&] { ++calls; });
@@ -132,7 +131,7 @@ TEST(Loop, GetsASignalThatWorkersWereStartedBefore) {
 // Whether each of several slow jobs ran on the loop's thread.
 std::vector<bool> ran_on_loop(Workers::Use use) {
   constexpr std::size_t kJobs = 6;
-  Loop loop;
+  SystemLoop loop;
   Workers workers(loop, 1, use);
   std::vector<bool> answers;
   for (std::size_t job = 0; job < kJobs; ++job) {

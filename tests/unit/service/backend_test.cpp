@@ -8,6 +8,7 @@
 
 #include <list>
 
+#include "runtime/system_loop.h"
 #include "service/proxy_header.h"
 #include "support/temp_folder.h"
 
@@ -54,7 +55,7 @@ class BackendTest : public testing::Test {
   }
 
   TempFolder folder_;
-  Loop loop_;
+  SystemLoop loop_;
   Workers workers_{loop_, 1};
   std::optional<Listener> listener_;
   int connections_ = 0;

@@ -2,13 +2,14 @@
 
 #include <gtest/gtest.h>
 
+#include "runtime/system_loop.h"
 #include "support/loopback.h"
 
 namespace lh {
 namespace {
 
 TEST(Sessions, ThoseThatMakeRoomGetTimeToLeaveButOnlySoMany) {
-  Loop loop;
+  SystemLoop loop;
   Workers workers(loop, 0);
   Random random(1);
   SessionCommons commons;

@@ -6,6 +6,8 @@
 #include <poll.h>
 #include <sys/socket.h>
 
+#include "runtime/system_loop.h"
+
 namespace lh {
 namespace {
 
@@ -17,21 +19,25 @@ struct SocketPipe : testing::Test {
     });
     app = Socket::connect(loop, listener.endpoint(), [](std::error_code) {});
     loop.run();
+    // Connecting ends by reading the socket's error, which would hide a later reset.
+    loop.run_ready();
   }
   void connect_unix() {
     std::array<int, 2> ends{};
     ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data()), 0);
-    pipe = pipe_of(Socket::adopt(loop, ends[0]));
-    app = Socket::adopt(loop, ends[1]);
+    pipe = pipe_of(loop.adopt(ends[0]));
+    app = loop.adopt(ends[1]);
+    unix_app = ends[1];
   }
 
   int app_events() const {
-    pollfd state{app->descriptor(), POLLIN, 0};
+    pollfd state{unix_app, POLLIN, 0};
     poll(&state, 1, 60'000);
     return state.revents;
   }
   Transfer::Status app_reads() {
-    app_events();
+    app->when_readable([this] { loop.stop(); });
+    loop.run();
     return app->read(buffer).status;
   }
   bool reset_reported_within(Duration span) {
@@ -43,9 +49,10 @@ struct SocketPipe : testing::Test {
     return reported;
   }
 
-  Loop loop;
+  SystemLoop loop;
   std::unique_ptr<Pipe> pipe;
   std::unique_ptr<Socket> app;
+  int unix_app = -1;
   ByteArray<16> buffer{};
 };
 
@@ -93,8 +100,8 @@ TEST_F(SocketPipe, ANewSocketDoesNotInheritTheHangupOfAClosedOne) {
     std::array<int, 2> ends{};
     ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data()), 0);
     second.reset();
-    second = Socket::adopt(loop, ends[0]);
-    app = Socket::adopt(loop, ends[1]);
+    second = loop.adopt(ends[0]);
+    app = loop.adopt(ends[1]);
     second->when_broken([&] { broken = true, loop.stop(); });
   });
   Timer timer(loop);

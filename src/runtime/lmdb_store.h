@@ -1,8 +1,8 @@
 #pragma once
 
 #include "base/files.h"
-#include "directory/store.h"
-#include "runtime/workers.h"
+#include "runtime/loop.h"
+#include "runtime/store.h"
 
 namespace lh {
 

@@ -1,4 +1,4 @@
-#include "directory/lmdb_store.h"
+#include "runtime/lmdb_store.h"
 
 #include <lmdb.h>
 #include <sys/resource.h>

@@ -1,5 +1,4 @@
-#include "service/listening.h"
-
+// Asks the kernel whether a socket is listening.
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <linux/inet_diag.h>
@@ -11,6 +10,8 @@
 #include <unistd.h>
 
 #include <cstring>
+
+#include "runtime/system_loop.h"
 
 namespace lh {
 namespace {
@@ -57,7 +58,7 @@ bool listening(const Path& path) {
 
 }  // namespace
 
-bool seen_listening(const SocketAddress& address) {
+bool SystemLoop::seen_listening(const SocketAddress& address) {
   // A listener on every address would be taken for a backend on another machine.
   const auto* endpoint = std::get_if<Endpoint>(&address);
   if (endpoint != nullptr && !endpoint->is_loopback()) return false;

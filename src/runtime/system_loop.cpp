@@ -1,7 +1,8 @@
-#include "runtime/loop.h"
+#include "runtime/system_loop.h"
 
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
+#include <sys/resource.h>
 #include <sys/signalfd.h>
 #include <unistd.h>
 
@@ -16,6 +17,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "runtime/lmdb_store.h"
 
 namespace lh {
 namespace {
@@ -59,7 +61,7 @@ void on_each_record(Watch& watch, Task task) {
 
 }  // namespace
 
-struct Loop::State {
+struct SystemLoop::State {
   int epoll = opened(epoll_create1(EPOLL_CLOEXEC));
   std::vector<epoll_event> events = std::vector<epoll_event>(128);
   // The events of this turn that are still to be handled.
@@ -75,12 +77,12 @@ struct Loop::State {
   bool sleeping = false;
 };
 
-Loop::Loop() : state_(std::make_unique<State>()) {
+SystemLoop::SystemLoop() : state_(std::make_unique<State>()) {
   state_->bell = opened(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
   on_each_record(state_->records.emplace_back(*this, state_->bell), [] {});
 }
 
-Loop::~Loop() {
+SystemLoop::~SystemLoop() {
   // What a task holds may use the loop as it is destroyed.
   state_->round.clear();
   while (!state_->deferred.empty()) std::exchange(state_->deferred, {});
@@ -88,17 +90,17 @@ Loop::~Loop() {
   close(state_->epoll);
 }
 
-Time Loop::now() const {
+Time SystemLoop::now() const {
   timespec time{};
   clock_gettime(CLOCK_BOOTTIME, &time);
   return Time(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec));
 }
 
-WallTime Loop::wall() const {
+WallTime SystemLoop::wall() const {
   return std::chrono::floor<std::chrono::milliseconds>(std::chrono::system_clock::now());
 }
 
-void Loop::defer(Task task) {
+void SystemLoop::defer(Task task) {
   std::unique_lock lock(state_->mutex);
   state_->deferred.push_back(std::move(task));
   if (!std::exchange(state_->sleeping, false)) return;
@@ -106,23 +108,33 @@ void Loop::defer(Task task) {
   eventfd_write(state_->bell, 1);
 }
 
-void Loop::run() {
+std::size_t SystemLoop::open_file_limit() const {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  return limit.rlim_cur;
+}
+
+std::unique_ptr<Store> SystemLoop::open_store(const Path& file, std::size_t most_bytes) {
+  return std::make_unique<LmdbStore>(*this, file, most_bytes);
+}
+
+void SystemLoop::run() {
   state_->stopped = false;
   while (!state_->stopped) turn(true);
 }
 
-void Loop::run_ready() {
+void SystemLoop::run_ready() {
   state_->stopped = false;
   while (turn(false) && !state_->stopped) {
   }
 }
 
-void Loop::stop() {
+void SystemLoop::stop() {
   state_->stopped = true;
   defer([] {});
 }
 
-void Loop::on_signal(int number, Task task) {
+void SystemLoop::on_signal(int number, Task task) {
   sigset_t set;
   sigemptyset(&set);
   sigaddset(&set, number);
@@ -131,7 +143,7 @@ void Loop::on_signal(int number, Task task) {
   on_each_record(state_->records.emplace_back(*this, descriptor), std::move(task));
 }
 
-int Loop::sleep_milliseconds() {
+int SystemLoop::sleep_milliseconds() {
   const auto deadline = next_deadline();
   const Duration wait =
       deadline ? std::clamp(*deadline - now(), 0ns, kLongestSleep) : kLongestSleep;
@@ -141,7 +153,7 @@ int Loop::sleep_milliseconds() {
   return static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(wait).count());
 }
 
-bool Loop::turn(bool may_sleep) {
+bool SystemLoop::turn(bool may_sleep) {
   State& state = *state_;
   const int count = look(state.epoll, state.events, may_sleep ? sleep_milliseconds() : 0);
   const Time looked = now();
@@ -165,7 +177,7 @@ bool Loop::turn(bool may_sleep) {
   return busy;
 }
 
-void Loop::run_deferred() {
+void SystemLoop::run_deferred() {
   std::deque<Task>& round = state_->round;
   for (int count = 0; count < kDeferredRounds; ++count) {
     if (round.empty()) {

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <array>
+#include <memory>
+
+#include "runtime/loop.h"
+
+namespace lh {
+
+// The loop of a real process, on epoll.
+class SystemLoop final : public Loop {
+ public:
+  SystemLoop();
+  ~SystemLoop() override;
+
+  Time now() const override;
+  WallTime wall() const override;
+  // Any thread may call this.
+  void defer(Task task) override;
+
+  std::unique_ptr<Dialling> dial(const SocketAddress& address, Dialling::Close close,
+                                 const std::optional<Endpoint>& source) override;
+  std::unique_ptr<Listener::Port> listen(const SocketAddress& address,
+                                         Listener::Accepted accepted) override;
+  bool seen_listening(const SocketAddress& address) override;
+  bool has_route(const Endpoint& to) const override;
+  std::size_t open_file_limit() const override;
+  std::unique_ptr<Workers::Pool> start_threads(std::size_t count, Workers::Use use) override;
+  std::unique_ptr<Store> open_store(const Path& file, std::size_t most_bytes) override;
+
+  // Takes over a connected socket.
+  std::unique_ptr<Socket> adopt(int descriptor);
+  // Takes over a TCP socket that is listening already.
+  std::unique_ptr<Listener::Port> adopt_listener(int descriptor, Listener::Accepted accepted);
+
+  // Returns after `stop`, and may then be called again.
+  void run();
+  // Does all that can be done without waiting.
+  void run_ready();
+  void stop();
+  // Runs `task` on the loop each time the process gets that signal. Call it once for a signal, and
+  // before starting any thread but those of Workers. The signal stays blocked for good.
+  void on_signal(int number, Task task);
+
+ private:
+  friend class Watch;
+  // False if there was nothing to do.
+  bool turn(bool may_sleep);
+  int sleep_milliseconds();
+  void run_deferred();
+
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+// Owns a descriptor, and runs a task once when it is ready. The kernel is told only when the kinds
+// of task change, so reading and then waiting again takes no further system call.
+class Watch {
+ public:
+  enum Kind { kReadable, kWritable, kBroken };
+
+  Watch(SystemLoop& loop, int descriptor) : loop_(loop), descriptor_(descriptor) {}
+  Watch(const Watch&) = delete;
+  Watch& operator=(const Watch&) = delete;
+  ~Watch();
+
+  int descriptor() const { return descriptor_; }
+  const Lifetime& lifetime() const { return lifetime_; }
+  // Replaces the task of that kind. A descriptor that is broken, or cannot be watched, is ready.
+  void when(Kind kind, Task task);
+
+ private:
+  friend class SystemLoop;
+  void ready(std::uint32_t events);
+  std::uint32_t wanted() const;
+  void subscribe(std::uint32_t events);
+
+  SystemLoop& loop_;
+  int descriptor_;
+  std::uint32_t subscribed_ = 0;
+  std::array<Task, 3> tasks_;
+  Lifetime lifetime_;
+};
+
+// Whether that is one of this machine's addresses.
+bool can_dial_from(const Endpoint& source);
+
+}  // namespace lh

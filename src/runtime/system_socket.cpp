@@ -1,0 +1,297 @@
+// The kernel's sockets.
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <poll.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+#include <sys/un.h>
+#include <unistd.h>
+
+#include <cstring>
+
+#include "base/error.h"
+#include "runtime/system_loop.h"
+
+namespace lh {
+namespace {
+
+constexpr int kSocketType = SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC;
+constexpr int kAcceptsPerTurn = 64;
+
+std::error_code last_error() { return {errno, std::generic_category()}; }
+
+template <class Value>
+void set_option(int descriptor, int level, int name, const Value& value) {
+  setsockopt(descriptor, level, name, &value, sizeof value);
+}
+
+// An address in the kernel's form.
+class RawAddress {
+ public:
+  explicit RawAddress(const SocketAddress& address) {
+    std::visit([this](const auto& held) { this->fill(held); }, address);
+  }
+  RawAddress(const RawAddress&) = delete;
+  RawAddress& operator=(const RawAddress&) = delete;
+  ~RawAddress() {
+    if (folder_ >= 0) close(folder_);
+  }
+
+  int family() const { return storage_.ss_family; }
+  bool apply(int (*call)(int, const sockaddr*, socklen_t), int descriptor) const {
+    if (size_ == 0) errno = ENAMETOOLONG;
+    return size_ > 0 && call(descriptor, reinterpret_cast<const sockaddr*>(&storage_), size_) == 0;
+  }
+
+ private:
+  template <class Raw>
+  void set(const Raw& raw) {
+    std::memcpy(&storage_, &raw, sizeof raw);
+    size_ = sizeof raw;
+  }
+  void fill(const Endpoint& endpoint) {
+    if (endpoint.is_v4()) {
+      sockaddr_in raw{.sin_family = AF_INET, .sin_port = htons(endpoint.port)};
+      std::memcpy(&raw.sin_addr, &endpoint.ip[12], sizeof raw.sin_addr);
+      return set(raw);
+    }
+    sockaddr_in6 raw{.sin6_family = AF_INET6, .sin6_port = htons(endpoint.port)};
+    std::memcpy(&raw.sin6_addr, endpoint.ip.data(), sizeof raw.sin6_addr);
+    set(raw);
+  }
+  void fill(const Path& path) {
+    sockaddr_un raw{.sun_family = AF_UNIX};
+    std::string name = path.string();
+    if (name.size() >= sizeof raw.sun_path) {  // Reach a deep folder through its descriptor.
+      folder_ = open(path.parent_path().c_str(), O_PATH | O_CLOEXEC);
+      name = fmt::format("/proc/self/fd/{}/{}", folder_, path.filename().string());
+    }
+    if (name.copy(raw.sun_path, sizeof raw.sun_path) < sizeof raw.sun_path) set(raw);
+  }
+
+  sockaddr_storage storage_{.ss_family = AF_UNIX};
+  socklen_t size_ = 0;
+  int folder_ = -1;
+};
+
+std::optional<Endpoint> ask_endpoint(int (*call)(int, sockaddr*, socklen_t*), int descriptor) {
+  sockaddr_in6 raw{};
+  socklen_t size = sizeof raw;
+  if (call(descriptor, reinterpret_cast<sockaddr*>(&raw), &size) != 0) return std::nullopt;
+  Endpoint endpoint{.port = ntohs(raw.sin6_port)};
+  if (raw.sin6_family == AF_INET6) {
+    std::memcpy(endpoint.ip.data(), &raw.sin6_addr, endpoint.ip.size());
+  } else if (raw.sin6_family == AF_INET) {
+    sockaddr_in v4{};
+    std::memcpy(&v4, &raw, sizeof v4);
+    endpoint.ip[10] = endpoint.ip[11] = 0xff;
+    std::memcpy(&endpoint.ip[12], &v4.sin_addr, sizeof v4.sin_addr);
+  } else {
+    return std::nullopt;
+  }
+  return endpoint;
+}
+
+Transfer outcome(ssize_t size) {
+  if (size > 0) return {Transfer::kDone, static_cast<std::size_t>(size)};
+  if (size == 0) return {Transfer::kEnded};
+  return {errno == EAGAIN ? Transfer::kWouldBlock : Transfer::kFailed};
+}
+
+void set_reset_on_close(int descriptor, bool on) {
+  set_option(descriptor, SOL_SOCKET, SO_LINGER, linger{.l_onoff = on ? 1 : 0, .l_linger = 0});
+}
+
+std::optional<std::error_code> begin(int opened, const RawAddress& raw, Dialling::Close close,
+                                     const std::optional<Endpoint>& source) {
+  if (opened < 0) return last_error();
+  if (close == Dialling::Close::kWithReset) set_reset_on_close(opened, true);
+  if (raw.family() != AF_UNIX) set_option(opened, IPPROTO_TCP, TCP_NODELAY, 1);
+  if (source && !RawAddress(*source).apply(bind, opened)) return last_error();
+  if (raw.apply(::connect, opened)) return std::error_code();
+  return errno == EINPROGRESS ? std::nullopt : std::optional(last_error());
+}
+
+class SystemSocket final : public Socket {
+ public:
+  SystemSocket(SystemLoop& loop, int descriptor) : watch_(loop, descriptor) {}
+
+  Transfer read(MutableBytes into) override {
+    return outcome(recv(descriptor(), into.data(), into.size(), MSG_DONTWAIT));
+  }
+  Transfer write(ByteSpan bytes) override {
+    return outcome(send(descriptor(), bytes.data(), bytes.size(), MSG_DONTWAIT | MSG_NOSIGNAL));
+  }
+  void when_readable(Task task) override { watch_.when(Watch::kReadable, std::move(task)); }
+  void when_writable(Task task) override { watch_.when(Watch::kWritable, std::move(task)); }
+  void when_broken(Task task) override { watch_.when(Watch::kBroken, std::move(task)); }
+  bool was_reset() const override {
+    // Not SO_ERROR, which clears the error, so that the next read would report a clean end.
+    pollfd state{descriptor(), 0, 0};
+    return poll(&state, 1, 0) == 1 && (state.revents & POLLERR) != 0;
+  }
+
+  void shut_down_writing() override { shutdown(descriptor(), SHUT_WR); }
+  void reset_on_close(bool on) override { set_reset_on_close(descriptor(), on); }
+  void limit_unsent(std::size_t bytes) override {
+    set_option(descriptor(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, static_cast<int>(bytes));
+  }
+  void keep_alive(std::chrono::seconds idle) override {
+    set_option(descriptor(), IPPROTO_TCP, TCP_KEEPIDLE, static_cast<int>(idle.count()));
+    set_option(descriptor(), SOL_SOCKET, SO_KEEPALIVE, 1);
+  }
+  Progress progress() const override {
+    tcp_info info{};  // If the call fails, zeros say that nothing is owed.
+    socklen_t size = sizeof info;
+    getsockopt(descriptor(), IPPROTO_TCP, TCP_INFO, &info, &size);
+    return {info.tcpi_rtt * 1us, info.tcpi_unacked > 0, info.tcpi_last_ack_recv * 1ms};
+  }
+  std::optional<Endpoint> remote() const override {
+    return ask_endpoint(getpeername, descriptor());
+  }
+
+  const Lifetime& lifetime() const { return watch_.lifetime(); }
+
+ private:
+  int descriptor() const { return watch_.descriptor(); }
+  Watch watch_;
+};
+
+class SystemDialling final : public Dialling {
+ public:
+  SystemDialling(SystemLoop& loop, const RawAddress& raw, Close close,
+                 const std::optional<Endpoint>& source)
+      : loop_(loop),
+        descriptor_(socket(raw.family(), kSocketType, 0)),
+        outcome_(begin(descriptor_, raw, close, source)) {}
+  ~SystemDialling() override {
+    if (descriptor_ >= 0) close(descriptor_);
+  }
+
+  // The kernel hands out the lowest free number.
+  std::size_t files_before() const override { return std::max(descriptor_, 0); }
+
+  std::unique_ptr<Socket> finish(Socket::Connected done) override {
+    const int opened = std::exchange(descriptor_, -1);
+    auto made = std::make_unique<SystemSocket>(loop_, opened);
+    if (const auto error = outcome_) {
+      loop_.defer(made->lifetime().guard([done = std::move(done), error] { done(*error); }));
+      return made;
+    }
+    made->when_writable([opened, done = std::move(done)] {
+      int code = 0;
+      socklen_t size = sizeof code;
+      if (getsockopt(opened, SOL_SOCKET, SO_ERROR, &code, &size) != 0) code = errno;
+      done({code, std::generic_category()});
+    });
+    return made;
+  }
+
+ private:
+  SystemLoop& loop_;
+  int descriptor_;
+  // Empty while the kernel is still at it.
+  std::optional<std::error_code> outcome_;
+};
+
+class SystemPort final : public Listener::Port {
+ public:
+  // `path` is removed afterwards.
+  SystemPort(SystemLoop& loop, int descriptor, Listener::Accepted accepted, Path path = {})
+      : loop_(loop), watch_(loop, descriptor), path_(std::move(path)) {
+    accepted_ = std::move(accepted);
+    wait();
+  }
+  ~SystemPort() override {
+    if (!path_.empty()) unlink(path_.c_str());
+  }
+
+  Endpoint endpoint() const override {
+    return ask_endpoint(getsockname, watch_.descriptor()).value_or(Endpoint{});
+  }
+
+ private:
+  void wait() {
+    watch_.when(Watch::kReadable, [this] { accept_some(); });
+  }
+
+  void accept_some() {
+    const auto alive = watch_.lifetime().watch();
+    for (int count = 0; count < kAcceptsPerTurn; ++count) {
+      const int opened =
+          accept4(watch_.descriptor(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC);
+      if (opened < 0 && errno == EAGAIN) break;
+      if (opened < 0 && errno == ECONNABORTED) continue;
+      if (opened < 0) return pause_.start(100ms, [this] { accept_some(); });
+      accepted_(loop_.adopt(opened));
+      if (alive.expired()) return;
+    }
+    wait();
+  }
+
+  SystemLoop& loop_;
+  Timer pause_{loop_};
+  Callback<std::unique_ptr<Socket>> accepted_;
+  Watch watch_;
+  Path path_;
+};
+
+}  // namespace
+
+std::unique_ptr<Dialling> SystemLoop::dial(const SocketAddress& address, Dialling::Close close,
+                                           const std::optional<Endpoint>& source) {
+  return std::make_unique<SystemDialling>(*this, RawAddress(address), close, source);
+}
+
+std::unique_ptr<Socket> SystemLoop::adopt(int descriptor) {
+  return std::make_unique<SystemSocket>(*this, descriptor);
+}
+
+std::unique_ptr<Listener::Port> SystemLoop::listen(const SocketAddress& address,
+                                                   Listener::Accepted accepted) {
+  const RawAddress raw(address);
+  const int opened = socket(raw.family(), kSocketType, 0);
+  const Path* path = std::get_if<Path>(&address);
+  if (path != nullptr) {
+    unlink(path->c_str());
+    fchmod(opened, S_IRUSR | S_IWUSR);  // Linux gives the file this mode from the start.
+  } else {
+    set_option(opened, SOL_SOCKET, SO_REUSEADDR, 1);
+    set_option(opened, IPPROTO_TCP, TCP_NODELAY, 1);  // Accepted sockets inherit it.
+    if (raw.family() == AF_INET6) set_option(opened, IPPROTO_IPV6, IPV6_V6ONLY, 1);
+  }
+  if (opened < 0 || !raw.apply(bind, opened) || ::listen(opened, SOMAXCONN) != 0) {
+    const std::string cause = last_error().message();
+    if (opened >= 0) close(opened);
+    throw Error(fmt::format(
+        "cannot listen on {}: {}",
+        path != nullptr ? path->string() : std::get<Endpoint>(address).to_string(), cause));
+  }
+  return std::make_unique<SystemPort>(*this, opened, std::move(accepted),
+                                      path != nullptr ? *path : Path());
+}
+
+std::unique_ptr<Listener::Port> SystemLoop::adopt_listener(int descriptor,
+                                                           Listener::Accepted accepted) {
+  return std::make_unique<SystemPort>(*this, descriptor, std::move(accepted));
+}
+
+bool SystemLoop::has_route(const Endpoint& to) const {
+  const RawAddress raw(to);
+  const int opened = socket(raw.family(), SOCK_DGRAM | SOCK_CLOEXEC, 0);
+  const bool routed = raw.apply(::connect, opened);
+  close(opened);
+  return routed;
+}
+
+bool can_dial_from(const Endpoint& source) {
+  const RawAddress raw(source);
+  const int opened = socket(raw.family(), kSocketType, 0);
+  const bool bound = raw.apply(bind, opened);
+  close(opened);
+  return bound;
+}
+
+}  // namespace lh
