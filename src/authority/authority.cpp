@@ -194,7 +194,7 @@ bool Authority::Parts::store(const VoteRecord& record) {
 void Authority::Parts::roster_changed() {
   if (std::exchange(logged_height_, view_->height()) == view_->height()) return;
   advanced_at_ = loop_.now();
-  log::debug("entry {}: {} relays up, {} rings", view_->height(), view_->count(Purpose::kMiddle),
+  log::debug("entry {}: {} relays up, {} rings", view_->height(), view_->count(Purpose::kAny),
              view_->rings().size());
   const auto carried = [this](const auto& motion) { return !applicable(view_->state(), motion); };
   if (std::erase_if(motions_.motions, carried) == 0) return;
@@ -278,7 +278,7 @@ Json Authority::Parts::status() const {
           {"head", to_hex(view_.chain().head().bytes)},
           {"usable", usable},
           {"relays", roster.relays().size()},
-          {"relays_up", roster.count(Purpose::kMiddle)},
+          {"relays_up", roster.count(Purpose::kAny)},
           {"rings", rings},
           {"authorities", others},
           {"motions", motions_.motions.size()},

@@ -6,6 +6,7 @@
 #include "authority/listing.h"
 #include "base/backoff.h"
 #include "feed/enrolment.h"
+#include "roster/classes.h"
 #include "wire/codec.h"
 
 namespace lh {
@@ -37,6 +38,15 @@ void keep_some(std::vector<wire::Wish>& wishes, std::size_t most, const Digest& 
   for (auto& [place, wish] : shuffled) {
     if (wishes.size() < most) wishes.push_back(std::move(wish));
   }
+}
+
+// Only relays with a role count, or strangers could stop all marks by falling silent together.
+bool holds_for_a_third(const Roster& roster, const Roster::Filter& holds) {
+  const auto counts = [&](const RelayInfo& relay) {
+    return relay.up() && has_role(relay) && holds(relay);
+  };
+  return std::cmp_greater(3 * std::ranges::count_if(roster.relays(), counts),
+                          roster.count(Purpose::kGuard) + roster.count(Purpose::kDirectory));
 }
 
 }  // namespace
@@ -151,10 +161,9 @@ bool Census::dead(const NodeId& id) const {
 
 void Census::count_missing() {
   const auto missed = [this](const RelayInfo& relay) {
-    return relay.up() && silent(relay.id, kMissedAfterBeat, 0s);
+    return silent(relay.id, kMissedAfterBeat, 0s);
   };
-  const auto count = static_cast<std::size_t>(std::ranges::count_if(view_->relays(), missed));
-  if (3 * count <= view_->count(Purpose::kMiddle)) {
+  if (!holds_for_a_third(*view_.current(), missed)) {
     missing_since_.reset();
   } else if (!missing_since_) {
     missing_since_ = scheduler_.now();
@@ -167,8 +176,7 @@ void Census::count_late() {
     const Watched* relay = find(listed.id);
     return relay != nullptr && scheduler_.now() < relay->late_at + kLatenessRemembered;
   };
-  slow_ = std::cmp_greater(3 * std::ranges::count_if(view_->relays(), late),
-                           view_->count(Purpose::kMiddle));
+  slow_ = holds_for_a_third(*view_.current(), late);
 }
 
 // If a quorum of authorities, in touch with each other, miss the same relays for this long, then
@@ -246,10 +254,10 @@ bool Census::has_other_quorum(const Ring& ring, Arc arc) const {
 
 void Census::wish_rings(std::vector<wire::Wish>& wishes) const {
   const Roster& roster = *view_.current();
-  const std::size_t needed = roster.rings().empty() && !roster.state().draw
-                                 ? roster.parameters().first_ring_relays
-                                 : roster.parameters().seats();
-  if (!may_draw(roster.state()) || roster.count(Purpose::kDirectory) < needed) return;
+  const bool enough = has_opened(roster.state())
+                          ? roster.count(Purpose::kDirectory) >= roster.parameters().seats()
+                          : roster.count(Purpose::kAny) >= roster.parameters().first_ring_relays;
+  if (!may_draw(roster.state()) || !enough) return;
   // After an outage, let the roster catch up with the relays before it names their incarnations.
   const auto current = [this](const RelayInfo& listed) {
     const Watched* relay = find(listed.id);

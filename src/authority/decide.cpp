@@ -4,6 +4,7 @@
 
 #include "authority/listing.h"
 #include "base/callback.h"
+#include "roster/classes.h"
 #include "roster/edit.h"
 #include "roster/network_file.h"
 #include "wire/codec.h"
@@ -94,7 +95,6 @@ class Drafter {
 
  private:
   const RosterState& state() const { return edit_.state; }
-  bool founding() const { return edit_.rings.empty() && !state().draw && !state().recovered; }
   RingPtr ring(Period period) const {
     const auto found = std::ranges::find(edit_.rings, period, &Ring::period);
     return found != edit_.rings.end() ? *found : nullptr;
@@ -109,7 +109,7 @@ class Drafter {
   }
   void grant(const wire::Description& relay) {
     if (refusal(state(), relay) || listed_as(state(), relay)) return;
-    make(promoted(state(), listing(state(), relay), founding()));
+    make(listing(state(), relay));
   }
   void grant(const wire::MarkDown& mark) {
     if (roster_.up(mark.id)) make(mark);
@@ -146,18 +146,20 @@ class Drafter {
   void review_relays() {
     const auto forgotten_after = std::max<Calendar::Span>(2 * calendar_.length(), 10min);
     std::vector<wire::Change> due;
+    std::optional<Classifier> classifier;
     for (const RelayInfo& relay : state().relays) {
       const auto holds = [&](const RingPtr& ring) { return ring->has(relay.id); };
       if (relay.down_since) {
         if (state().time - *relay.down_since >= forgotten_after && !state().draw &&
             std::ranges::none_of(edit_.rings, holds)) {
+          if (auto ruling = class_to_remember(state(), relay)) due.emplace_back(*ruling);
           due.emplace_back(wire::DropRelay{relay.id});
         }
       } else if (ruled_out(state(), relay.id)) {
         make(wire::MarkDown{relay.id});
-      } else if (!relay.guard || !relay.meeting_point) {
-        // Made at once, in place, so that two relatives of different colours are not both guards.
-        if (RelayInfo better = promoted(state(), relay, false); better != relay) make(better);
+      } else if (opened_ && awaits_role(state(), relay)) {
+        if (!classifier) classifier.emplace(state());
+        if (RelayInfo placed = classifier->place(relay); placed != relay) due.emplace_back(placed);
       }
     }
     for (wire::Change& change : due) make(std::move(change));
@@ -177,10 +179,10 @@ class Drafter {
 
   void begin_draw() {
     if (periods_.empty() || !may_draw(state())) return;
-    std::vector<RingMember> members = edit_.directories();
-    const Parameters& parameters = state().parameters;
-    if (founding() && members.size() < parameters.first_ring_relays) return;
-    if (!Ring({.members = std::move(members)}, parameters.seats()).full()) return;
+    if (!opened_) {
+      for (RelayInfo& relay : founders(state())) make(std::move(relay));
+    }
+    if (!Ring({.members = edit_.directories()}, state().parameters.seats()).full()) return;
     wire::BeginDraw draw{periods_};
     for (const auto& [index, report, signature] : reports_) {
       draw.commitments.push_back({roster_.authorities()[index].id, report.commitment});
@@ -209,6 +211,7 @@ class Drafter {
   Reports reports_;
   Calendar calendar_;
   RosterEdit edit_;
+  const bool opened_ = has_opened(roster_.state());
   std::vector<wire::Change> changes_;
   std::map<Period, std::vector<NodeId>> removals_;
   std::vector<Period> periods_;

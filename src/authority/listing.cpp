@@ -1,5 +1,6 @@
 #include "authority/listing.h"
 
+#include "roster/classes.h"
 #include "roster/network_file.h"
 
 namespace lh {
@@ -8,6 +9,7 @@ namespace {
 using wire::Standing;
 
 constexpr std::ptrdiff_t kMostAtOneAddress = 8;
+constexpr std::ptrdiff_t kMostInOneSubnet = 64;
 
 std::uint32_t weight_of(const Parameters& parameters, std::uint32_t bandwidth) {
   const std::uint32_t cap = parameters.most_weight;
@@ -28,33 +30,39 @@ Kin kin_of(const RosterState& state, const wire::Description& relay) {
   return kin;
 }
 
-// Its family's if it has one. Otherwise a bit of its id, so that a relay that is dropped and comes
-// back usually gets the same, unless one colour is short of weight.
-Colour colour_for(const RosterState& state, const RelayInfo& newcomer) {
-  const RelayInfo* relative = nullptr;
-  std::array<std::uint64_t, 2> weights{};
-  for (const RelayInfo& relay : state.relays) {
-    if (related(relay.kin, {newcomer.kin.family})) return relay.colour;
-    if (relative == nullptr && related(relay.kin, newcomer.kin)) relative = &relay;
-    if (relay.up()) weights[static_cast<std::size_t>(relay.colour)] += relay.weight;
-  }
-  if (relative != nullptr) return relative->colour;
-  const auto [less, more] = std::minmax(weights[0], weights[1]);
-  if ((more - less) * 16 > less + more) return static_cast<Colour>(weights[1] < weights[0]);
-  return static_cast<Colour>(newcomer.id.bytes[0] & 1);
+bool approved(const RosterState& state, const NodeId& id) {
+  const Ruling* ruling = find_by_id(state.rulings, id);
+  return ruling != nullptr && ruling->approved;
 }
 
+// A whole /64 is one machine.
+bool same_machine(const Endpoint& a, const Endpoint& b) {
+  return std::equal(a.ip.begin(), a.ip.begin() + (a.is_v4() ? 16 : 8), b.ip.begin());
+}
+
+// A relay that is listed keeps its place, unless it has moved.
 bool crowded(const RosterState& state, const wire::Description& relay) {
   const RelayInfo* listed = find_by_id(state.relays, relay.id);
   if (listed == nullptr && state.relays.size() >= kMostRelays) return true;
-  const Endpoint& address = relay.addresses.front();
-  // A whole /64 is one machine.
-  const auto neighbour = [&](const RelayInfo& other) {
-    const auto* const end = address.ip.begin() + (address.is_v4() ? 16 : 8);
-    return other.up() && std::equal(address.ip.begin(), end, other.addresses.front().ip.begin());
+  if (state.parameters.shared_subnets) return false;
+  const auto full = [&](std::ptrdiff_t most, const auto& is_near) {
+    const auto counts = [&](const RelayInfo& other) { return other.up() && is_near(other); };
+    return (listed == nullptr || !counts(*listed)) &&
+           std::ranges::count_if(state.relays, counts) >= most;
   };
-  if (state.parameters.shared_subnets || (listed != nullptr && neighbour(*listed))) return false;
-  return std::ranges::count_if(state.relays, neighbour) >= kMostAtOneAddress;
+  for (const Endpoint& address : relay.addresses) {
+    const auto is_there = [&](const RelayInfo& other) {
+      return std::ranges::any_of(other.addresses, std::bind_front(same_machine, address));
+    };
+    if (full(kMostAtOneAddress, is_there)) return true;
+  }
+  if (approved(state, relay.id) || (listed != nullptr && has_role(*listed))) return false;
+  // Strangers must not be able to fill the roster, and so keep approved relays out.
+  if (listed == nullptr && state.relays.size() >= kMostRelays * 3 / 4) return true;
+  Kin subnets = kin_of(state, relay);
+  subnets.family = {};
+  return full(kMostInOneSubnet,
+              [&](const RelayInfo& other) { return related(other.kin, subnets); });
 }
 
 }  // namespace
@@ -62,8 +70,9 @@ bool crowded(const RosterState& state, const wire::Description& relay) {
 std::optional<Standing> ruled_out(const RosterState& state, const NodeId& id) {
   const Ruling* ruling = find_by_id(state.rulings, id);
   if (ruling != nullptr && ruling->barred) return Standing::kBarred;
-  if (state.admission == RelayAdmission::kApprovedOnly && (ruling == nullptr || !ruling->approved))
+  if (state.admission == RelayAdmission::kApprovedOnly && !approved(state, id)) {
     return Standing::kNotApproved;
+  }
   return std::nullopt;
 }
 
@@ -95,26 +104,40 @@ RelayInfo listing(const RosterState& state, const wire::Description& relay) {
                  .weight = weight_of(state.parameters, relay.bandwidth),
                  .kin = kin_of(state, relay),
                  .listed = state.time};
-  const RelayInfo* before = find_by_id(state.relays, relay.id);
-  line.colour = before != nullptr ? before->colour : colour_for(state, line);
-  if (before == nullptr) return line;
-  line.listed = before->listed;
-  line.meeting_point = before->meeting_point;
-  line.directory = before->directory;
-  line.guard = before->guard && before->kin == line.kin;
+  if (const RelayInfo* before = find_by_id(state.relays, relay.id)) {
+    line.listed = before->listed;
+    line.relay_class = before->relay_class;
+    line.colour = before->colour;
+    // Among other relatives it may clash with some, so its roles are judged again.
+    if (before->kin != line.kin) return line;
+    line.meeting_point = before->meeting_point;
+    line.directory = before->directory;
+    line.guard = before->guard;
+  } else if (const Ruling* ruling = find_by_id(state.rulings, relay.id)) {
+    line.relay_class = ruling->relay_class;
+    line.colour = ruling->colour;
+  }
   return line;
 }
 
-RelayInfo promoted(const RosterState& state, RelayInfo relay, bool founder) {
-  const auto age = state.time - relay.listed;
-  relay.meeting_point = relay.meeting_point || founder || age >= state.parameters.settling;
-  relay.directory = relay.directory || founder || age >= state.parameters.probation;
-  // A relay can join a family of the other colour, or link two. It is then no guard.
-  const auto clashes = [&](const RelayInfo& other) {
-    return other.guard && other.colour != relay.colour && related(other.kin, relay.kin);
-  };
-  relay.guard = relay.guard || (relay.directory && std::ranges::none_of(state.relays, clashes));
-  return relay;
+bool awaits_role(const RosterState& state, const RelayInfo& relay) {
+  if (has_role(relay)) return false;
+  if (relay.relay_class != RelayClass::kNone) return true;
+  return state.time - relay.listed >= state.parameters.probation &&
+         (state.admission == RelayAdmission::kAll || approved(state, relay.id));
+}
+
+std::optional<Ruling> class_to_remember(const RosterState& state, const RelayInfo& relay) {
+  const Ruling* found = find_by_id(state.rulings, relay.id);
+  // Where anyone can get a class, anyone could fill the rulings with them.
+  if (relay.relay_class == RelayClass::kNone || state.admission == RelayAdmission::kAll ||
+      (found == nullptr && state.rulings.size() >= kMostRelays)) {
+    return std::nullopt;
+  }
+  Ruling ruling = found != nullptr ? *found : Ruling{relay.id};
+  ruling.relay_class = relay.relay_class;
+  ruling.colour = relay.colour;
+  return ruling;
 }
 
 }  // namespace lh

@@ -13,9 +13,11 @@ std::optional<wire::Standing> refusal(const RosterState& state, const wire::Desc
 
 // Whether it is up in the roster just as it describes itself.
 bool listed_as(const RosterState& state, const wire::Description& relay);
-// Its new line. A relay that is listed keeps its colour and its age.
+// Its new line. A relay that is listed keeps its class, its colour and its age.
 RelayInfo listing(const RosterState& state, const wire::Description& relay);
-// With the roles that it has earned by now.
-RelayInfo promoted(const RosterState& state, RelayInfo relay, bool founder);
+// Whether it has no role, and has earned one.
+bool awaits_role(const RosterState& state, const RelayInfo& relay);
+// For a relay that is about to be dropped: the ruling under which it would get its class back.
+std::optional<Ruling> class_to_remember(const RosterState& state, const RelayInfo& relay);
 
 }  // namespace lh

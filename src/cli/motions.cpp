@@ -23,12 +23,12 @@ NodeId id_in(const Setting& word) {
   return *id;
 }
 
+constexpr std::array<std::string_view, 3> kAdmissions{"capped", "approved", "all"};
+
 wire::Motion set_admission(const Words& words) {
-  if (words[1].word() != "all" && words[1].word() != "approved") {
-    words[1].fail("'admit' takes 'all' or 'approved'");
-  }
-  return wire::SetAdmission{words[1].word() == "approved" ? RelayAdmission::kApprovedOnly
-                                                          : RelayAdmission::kAll};
+  const auto* const found = std::ranges::find(kAdmissions, words[1].word());
+  if (found == kAdmissions.end()) words[1].fail("'admit' takes 'capped', 'approved' or 'all'");
+  return wire::SetAdmission{static_cast<RelayAdmission>(found - kAdmissions.begin())};
 }
 
 struct Form {
@@ -59,7 +59,8 @@ constexpr std::array<Form, 10> kForms{{
      return wire::SetFamily{id_in(w[1]), family_named(w[2].word())}; }},
   {"unfamily ID", "Go back to what it declares",
    [](const Words& w) -> wire::Motion { return wire::SetFamily{id_in(w[1]), {}}; }},
-  {"admit approved|all", "List only approved relays, or all", set_admission},
+  {"admit WHICH", "Unapproved relays: middles only (capped), none (approved), any role (all)",
+   set_admission},
 }};
 // clang-format on
 
@@ -96,8 +97,7 @@ std::string describe_motion(const wire::Motion& motion) {
                           : about("unfamily", set.id);
       },
       [](const wire::SetAdmission& set) {
-        return std::string(set.admission == RelayAdmission::kApprovedOnly ? "admit approved"
-                                                                          : "admit all");
+        return fmt::format("admit {}", name_of(set.admission));
       }};
   return std::visit(words, motion);
 }
@@ -133,6 +133,10 @@ int run_vote(const Arguments& arguments) {
 }
 
 }  // namespace
+
+std::string_view name_of(RelayAdmission admission) {
+  return kAdmissions.at(static_cast<std::size_t>(admission));
+}
 
 Json waiting_motions(const Authority& authority) {
   Json list = Json::array();

@@ -13,5 +13,7 @@ void answer_network_status(ControlServer& control, const Authority& authority);
 
 // The motions that it has voted for, and that are not yet carried.
 Json waiting_motions(const Authority& authority);
+// As 'admit' takes it.
+std::string_view name_of(RelayAdmission admission);
 
 }  // namespace lh

@@ -7,6 +7,7 @@
 #include "cli/motions.h"
 #include "crypto/key_file.h"
 #include "feed/enrolment.h"
+#include "roster/classes.h"
 
 namespace lh {
 namespace {
@@ -43,6 +44,7 @@ Json authorities_json(const Authority& authority, const Json& status) {
 
 Json relay_json(const RelayInfo& relay) {
   Json roles = Json::array();
+  if (relay.relay_class != RelayClass::kPinnable) roles.push_back("middle");
   if (relay.guard) roles.push_back("guard");
   if (relay.directory) roles.push_back("directory");
   if (relay.meeting_point) roles.push_back("meeting");
@@ -51,7 +53,8 @@ Json relay_json(const RelayInfo& relay) {
           {"up", relay.up()},
           {"version", format_version(relay.version)},
           {"weight", relay.weight},
-          {"colour", relay.colour == Colour::kAmber ? "amber" : "blue"},
+          {"class", name_of(relay.relay_class)},
+          {"colour", relay.relay_class == RelayClass::kPinnable ? name_of(relay.colour) : ""},
           {"family", relay.kin.family == Family{} ? "" : to_hex(relay.kin.family.bytes)},
           {"roles", roles}};
 }
@@ -68,15 +71,14 @@ Json restart_json(const Json& authorities) {
 Json network_json(const Authority& authority) {
   const Roster& roster = authority.roster();
   const Json status = authority.status();
-  Json answer{
-      {"quorum", describe_quorum(roster.authorities().size())},
-      {"authorities", authorities_json(authority, status)},
-      {"admits", roster.state().admission == RelayAdmission::kApprovedOnly ? "approved" : "all"},
-      {"waiting", waiting_motions(authority)},
-      {"relays", Json::array()},
-      {"versions", Json::object()},
-      {"barred", Json::array()},
-      {"approved", Json::array()}};
+  Json answer{{"quorum", describe_quorum(roster.authorities().size())},
+              {"authorities", authorities_json(authority, status)},
+              {"admits", name_of(roster.state().admission)},
+              {"waiting", waiting_motions(authority)},
+              {"relays", Json::array()},
+              {"versions", Json::object()},
+              {"barred", Json::array()},
+              {"approved", Json::array()}};
   for (const char* key : {"height", "usable", "trouble", "rings"}) answer[key] = status[key];
   answer["restart"] = restart_json(answer["authorities"]);
   for (const RelayInfo& relay : roster.relays()) {

@@ -9,6 +9,7 @@
 #include "cli/motions.h"
 #include "crypto/key_file.h"
 #include "relay/relay.h"
+#include "roster/classes.h"
 
 namespace lh {
 namespace {
@@ -188,7 +189,6 @@ Command authority_init_command() {
 }
 
 Command network_create_command() {
-  const Parameters usual;
   return {
       .name = "network create",
       .summary =
@@ -198,7 +198,7 @@ Command network_create_command() {
       .options = {{"cards", "CARD", "What 'authority init' printed", Option::kOperands, "", true},
                   period_option(),
                   {"relays", "N", "How many relays the network waits for before it opens",
-                   Option::kValue, std::to_string(usual.first_ring_relays)}},
+                   Option::kValue, std::to_string(2 * kLeastInClass)}},
       .run = create_network};
 }
 

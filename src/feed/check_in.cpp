@@ -43,7 +43,7 @@ std::optional<std::string> complaint(Standing standing, const std::vector<Endpoi
     case Standing::kNotApproved:
       return "this network takes only approved relays; send its id to the authorities";
     case Standing::kCrowded:
-      return "the roster has no room for another relay at this address";
+      return "the roster has no room for another relay at this address or in its subnet";
     case Standing::kOtherNetwork:
       return "the authorities serve another network or version; check network.toml";
     case Standing::kProbing:

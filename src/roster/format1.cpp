@@ -1,6 +1,7 @@
 #include "roster/format1.h"
 
 #include "base/callback.h"
+#include "roster/classes.h"
 #include "roster/network_file.h"
 #include "wire/stored.h"
 
@@ -209,6 +210,7 @@ lh::RosterState migrate(const RosterState& old) {
                         .relays = migrate(old.relays),
                         .rulings = migrate(old.rulings)};
   state.admission = admission_of(old.approved_only, state.parameters);
+  introduce_classes(state);
   if (const auto& draw = old.draw) {
     state.draw = {draw->height, draw->periods, migrate(draw->commitments), migrate(draw->members)};
   }

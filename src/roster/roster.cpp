@@ -1,5 +1,7 @@
 #include "roster/roster.h"
 
+#include "roster/weights.h"
+
 namespace lh {
 namespace {
 
@@ -11,13 +13,15 @@ constexpr int kQuickTries = 16;
 bool usable(const RelayInfo& relay, Purpose purpose) {
   switch (purpose) {
     case Purpose::kMiddle:
-      return relay.up();
+      return relay.up() && relay.relay_class != RelayClass::kPinnable;
     case Purpose::kGuard:
       return relay.up() && relay.guard;
     case Purpose::kMeeting:
       return relay.up() && relay.meeting_point;
     case Purpose::kDirectory:
       return relay.up() && relay.directory;
+    case Purpose::kAny:
+      return relay.up();
   }
   return false;
 }
@@ -32,12 +36,13 @@ Roster::Roster(RosterState state, std::vector<RingPtr> rings)
     std::ranges::sort(state_.relays, {}, &RelayInfo::id);
   }
   std::ranges::sort(rings_, {}, &Ring::period);
+  const std::vector<std::uint64_t> weights = drawing_weights(state_);
   for (std::size_t purpose = 0; purpose < tables_.size(); ++purpose) {
     std::uint64_t sum = 0;
     for (std::size_t i = 0; i < relays().size(); ++i) {
-      if (!usable(relays()[i], static_cast<Purpose>(purpose)) || relays()[i].weight == 0) continue;
+      if (!usable(relays()[i], static_cast<Purpose>(purpose)) || weights[i] == 0) continue;
       tables_[purpose].relays.push_back(static_cast<std::uint16_t>(i));
-      tables_[purpose].sums.push_back(sum += relays()[i].weight);
+      tables_[purpose].sums.push_back(sum += weights[i]);
     }
   }
 }
@@ -63,9 +68,10 @@ const RelayInfo* Roster::pick(Random& random, Purpose purpose, const Filter& acc
   }
   const RelayInfo* chosen = nullptr;
   std::uint64_t sum = 0;
-  for (const std::uint16_t index : table.relays) {
-    const RelayInfo& relay = relays()[index];
-    if (accept(relay) && random.below(sum += relay.weight) < relay.weight) chosen = &relay;
+  for (std::size_t i = 0; i < table.relays.size(); ++i) {
+    const RelayInfo& relay = relays()[table.relays[i]];
+    const std::uint64_t weight = table.sums[i] - (i > 0 ? table.sums[i - 1] : 0);
+    if (accept(relay) && random.below(sum += weight) < weight) chosen = &relay;
   }
   return chosen;
 }

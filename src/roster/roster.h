@@ -6,8 +6,9 @@
 
 namespace lh {
 
-// kMeeting is an introduction or a rendezvous point.
-enum class Purpose : std::uint8_t { kMiddle, kGuard, kMeeting, kDirectory };
+// kGuard is any pin, and no relay that is usable for it is usable as a middle, as a directory or
+// for kMeeting, which is an introduction or a rendezvous point. kAny is never for a path.
+enum class Purpose : std::uint8_t { kMiddle, kGuard, kMeeting, kDirectory, kAny };
 
 // Up, and allowed to be that.
 bool usable(const RelayInfo& relay, Purpose purpose);
@@ -37,7 +38,7 @@ class Roster {
   // Listed, and not marked down.
   bool up(const NodeId& id) const;
   std::size_t count(Purpose purpose) const;
-  // By weight, among the usable relays that pass `accept`. Null only if there is none.
+  // By drawing_weights, among the usable relays that pass `accept`. Null only if there is none.
   const RelayInfo* pick(Random& random, Purpose purpose, const Filter& accept = {}) const;
 
   // The announced rings, oldest first. RosterView::ring also knows the derived ones.
@@ -56,7 +57,7 @@ class Roster {
 
   RosterState state_;
   std::vector<RingPtr> rings_;
-  std::array<Table, 4> tables_;
+  std::array<Table, 5> tables_;
 };
 
 using RosterPtr = std::shared_ptr<const Roster>;

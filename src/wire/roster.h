@@ -47,7 +47,7 @@ struct Parameters {
   std::uint16_t first_ring_relays = 12;
   // From a relay's listing until it may be an introduction or rendezvous point.
   std::chrono::seconds settling = 5min;
-  // From a relay's listing until it may be a guard or a directory.
+  // From a relay's listing until it may have a class.
   std::chrono::seconds probation = 24h;
   // The cap on declared bandwidth, in kB/s.
   std::uint32_t most_weight = 12'500;
@@ -89,7 +89,7 @@ struct RelayInfo {
   SoftwareVersion version{};
   std::uint32_t weight = 1;
   Kin kin;
-  // Never changes while the relay is listed. One that is dropped and comes back may get the other.
+  // Of a pinnable relay. Neither changes once it has a class: see roster/classes.h.
   Colour colour{};
   RelayClass relay_class = RelayClass::kNone;
   // What the authorities allow it to be, besides a middle.

@@ -80,7 +80,7 @@ class Founder(Operator):
 
 
 class World:
-    """Four founders, twelve relays and a site."""
+    """Four founders, sixteen relays and a site."""
 
     def __init__(self, lab):
         self.lab = lab
@@ -91,7 +91,7 @@ class World:
         assert len(files) == 1 and "private_addresses = true" not in files.pop()
         self.file = self.founders[0].folder / "network.toml"
         assert not self.founders[0].network()["usable"]
-        self.relays = [self.relay() for _ in range(12)]
+        self.relays = [self.relay() for _ in range(16)]
         eventually(lambda: self.founders[0].network()["usable"], "the network to open")
         site = lab.site({"/": b"hello"}, unix=True)
         self.address = lab.host(self, {80: site}, prefix=self.internet.machine()[0].prefix).address
@@ -129,10 +129,10 @@ def test_founding_and_replacing_an_authority(lab):
     world.visit(v4=False)
     eventually(lambda: len(first.voters()) == 4, "all to vote")
     text = first.follow("Watching it")
-    assert "now is safe" in text and "12 of 12 up" in text and "needs 3 of 4" in text
+    assert "now is safe" in text and "16 of 16 up" in text and "needs 3 of 4" in text
     assert world.relays[0].id in run("network", "status", "--state", first.state, "--relays").stdout
     assert "healthy: yes" in world.relays[0].follow("Checking it")
-    assert list(first.network()["versions"].values()) == [12] and first.network()["rings"]
+    assert list(first.network()["versions"].values()) == [16] and first.network()["rings"]
 
     leaving.daemon.kill()
     eventually(lambda: not first.network()["restart"]["safe"], "a restart to be unsafe")
@@ -190,7 +190,7 @@ def test_rulings_on_relays(lab):
     family = eventually(lambda: first.relay(declared.id).get("family"))
     eventually(lambda: first.relay(odd.id)["family"] == family, "the family to be set")
 
-    assert "approve at least 12" in first.vote("admit", "approved", status=1).stderr
+    assert "approve at least 16" in first.vote("admit", "approved", status=1).stderr
     for relay in world.relays:
         world.rule(APPROVE, relay)
     world.rule(ADMIT, odd)

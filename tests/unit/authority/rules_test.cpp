@@ -6,6 +6,7 @@
 #include "authority/census.h"
 #include "authority/decide.h"
 #include "authority/reports.h"
+#include "roster/classes.h"
 #include "support/manual_scheduler.h"
 #include "support/test_network.h"
 #include "wire/codec.h"
@@ -80,13 +81,13 @@ class Rules : public testing::Test {
 class PublicRules : public Rules {
  protected:
   PublicRules()
-      : Rules({.period = 10min, .first_ring_relays = 6, .settling = 20s, .probation = 1min}) {}
+      : Rules({.period = 10min, .first_ring_relays = 16, .settling = 20s, .probation = 1min}) {}
   static Endpoint at(int subnet, int host = 1) {
     return Endpoint::parse("11." + std::to_string(subnet) + ".0." + std::to_string(host) + ":9")
         .value_or(Endpoint());
   }
   void found_apart() {
-    for (int subnet = 0; subnet < 6; ++subnet) join(at(subnet));
+    for (int subnet = 0; subnet < 16; ++subnet) join(at(subnet));
     run(5s);
   }
 };
@@ -96,15 +97,17 @@ TEST_F(Rules, TheFirstRingWaitsForItsRelaysAndColoursAreEven) {
   EXPECT_TRUE(roster().rings().empty());
   found(12);
   ASSERT_TRUE(ring());
-  EXPECT_EQ(ring()->arcs(), 12);
-  EXPECT_EQ(roster().count(Purpose::kGuard), 12);
-  EXPECT_EQ(std::ranges::count(roster().relays(), Colour::kAmber, &RelayInfo::colour), 6);
+  EXPECT_EQ(ring()->arcs(), 6);
+  EXPECT_EQ(roster().count(Purpose::kGuard), 6);
+  EXPECT_EQ(std::ranges::count(roster().relays(), Colour::kBlue, &RelayInfo::colour), 3);
 }
 
 TEST_F(Rules, RingsComeHalfAPeriodAheadAndGoWhenTheyExpire) {
   found();
   const Calendar calendar = roster().calendar();
   const Period first = ring()->period();
+  // One for each colour, and then a visible one.
+  found(14);
   const NodeId newcomer = join().id;
   run(calendar.announcement(next(first)) - view_.now() - 1s);
   EXPECT_FALSE(roster().ring(next(first)));
@@ -184,7 +187,7 @@ TEST_F(Rules, WhenManyRelaysAreSlowOnlyALongSilenceGetsAMark) {
   const auto stall = [&](std::size_t first, Duration span) {
     silent_ = {some_relay(first), some_relay(first + 1), some_relay(first + 2)};
     run(span);
-    const std::size_t up = roster().count(Purpose::kMiddle);
+    const std::size_t up = roster().count(Purpose::kAny);
     silent_.clear();
     run(1s);
     return up;
@@ -202,9 +205,9 @@ TEST_F(Rules, MissingOverAThirdMarksNoneForAWhile) {
   for (std::size_t i = 0; i < 5; ++i) silent_.insert(some_relay(i));
   run(9min);
   EXPECT_TRUE(census_.doubts_itself());
-  EXPECT_EQ(roster().count(Purpose::kMiddle), 12);
+  EXPECT_EQ(roster().count(Purpose::kAny), 12);
   run(2min);
-  EXPECT_EQ(roster().count(Purpose::kMiddle), 7);
+  EXPECT_EQ(roster().count(Purpose::kAny), 7);
 }
 
 TEST_F(Rules, AMemberIsRemovedAfterAMinuteOnlyIfKOthersAreSure) {
@@ -224,38 +227,86 @@ TEST_F(Rules, AMemberIsRemovedAfterAMinuteOnlyIfKOthersAreSure) {
 
 TEST_F(PublicRules, NoRemovalLeavesFewerThanNFamilies) {
   found_apart();
-  silent_ = {some_relay(0), some_relay(1)};
-  run(2min);
-  EXPECT_EQ(ring()->record().removed.size(), 1);
+  for (std::size_t i = 0; i < 4; ++i) {
+    silent_.insert(ring()->record().members[i].id);
+    run(70s);
+  }
+  EXPECT_EQ(ring()->record().removed.size(), 3);
   EXPECT_TRUE(ring()->full());
 }
 
-TEST_F(PublicRules, ANewcomerEarnsItsRolesWithTime) {
+TEST_F(PublicRules, ANewcomerNeedsProbationAndApprovalForARole) {
   found_apart();
-  const NodeId id = join(at(9)).id;
-  const auto roles = [&] {
-    const RelayInfo& relay = *roster().find(id);
-    return std::tuple(relay.meeting_point, relay.guard, relay.directory);
-  };
-  run(15s);
-  EXPECT_EQ(roles(), std::tuple(false, false, false));
-  run(15s);
-  EXPECT_EQ(roles(), std::tuple(true, false, false));
-  run(35s);
-  EXPECT_EQ(roles(), std::tuple(true, true, true));
+  const NodeId approved = join(at(20)).id;
+  const NodeId stranger = join(at(21)).id;
+  motions_ = {wire::ApproveRelay{approved}};
+  run(55s);
+  EXPECT_TRUE(usable(*roster().find(approved), Purpose::kMiddle));
+  EXPECT_FALSE(has_role(*roster().find(approved)));
+  run(10s);
+  EXPECT_TRUE(has_role(*roster().find(approved)));
+  run(10min);
+  EXPECT_FALSE(has_role(*roster().find(stranger)) || roster().find(stranger)->meeting_point);
+  motions_ = {wire::SetAdmission{RelayAdmission::kAll}};
+  run(2s);
+  EXPECT_TRUE(has_role(*roster().find(stranger)));
 }
 
-TEST_F(PublicRules, GuardsOfOneFamilyHaveOneColour) {
+TEST_F(PublicRules, AFounderThatWasDroppedGetsItsClassBack) {
+  found_apart();
+  const RelayInfo before = *roster().pick(random_, Purpose::kGuard);
+  silent_ = {before.id};
+  run(21min);
+  ASSERT_EQ(roster().find(before.id), nullptr);
+  silent_.clear();
+  run(5s);
+  const RelayInfo* after = roster().find(before.id);
+  EXPECT_TRUE(after != nullptr && after->guard && after->colour == before.colour);
+}
+
+TEST_F(PublicRules, StrangersThatFallSilentTogetherStopNoMark) {
+  found_apart();
+  const NodeId founder = some_relay();
+  for (int subnet = 20; subnet < 60; ++subnet) join(at(subnet));
+  run(5s);
+  for (const RelayInfo& relay : roster().relays()) {
+    if (!has_role(relay) || relay.id == founder) silent_.insert(relay.id);
+  }
+  run(10s);
+  EXPECT_FALSE(roster().up(founder));
+}
+
+TEST_F(PublicRules, RelativesHaveOneClassAndOneColour) {
+  motions_ = {wire::SetAdmission{RelayAdmission::kAll}};
+  found_apart();
   for (int i = 0; i < 40; ++i) {
-    join(at(random_.below(15), i), Family{{static_cast<std::uint8_t>(random_.below(15))}});
+    join(at(random_.below(15), i + 2), Family{{static_cast<std::uint8_t>(random_.below(15))}});
   }
   run(2min);
-  EXPECT_LT(roster().count(Purpose::kGuard), 40) << "no relay linked two colours";
+  const auto placed = std::ranges::count_if(roster().relays(), has_role);
+  EXPECT_GT(placed, 24);
+  EXPECT_LT(placed, 56) << "no relay linked two classes or colours";
   for (const RelayInfo& a : roster().relays()) {
     for (const RelayInfo& b : roster().relays()) {
-      EXPECT_FALSE(a.guard && b.guard && same_family(a, b) && a.colour != b.colour);
+      if (!a.guard || !same_family(a, b)) continue;
+      EXPECT_FALSE(b.directory || (b.guard && a.colour != b.colour));
     }
   }
+}
+
+TEST_F(PublicRules, StrangersCannotFillASubnetOfEitherVersion) {
+  const auto six = [](int net) {
+    return Endpoint::parse("[2a00:1:" + std::to_string(net) + "::1]:9").value_or(Endpoint());
+  };
+  for (int i = 1; i <= 70; ++i) {
+    join(at(1, i));
+    join(six(i));
+  }
+  run(5s);
+  EXPECT_EQ(roster().relays().size(), 128);
+  motions_ = {wire::ApproveRelay{join(six(99)).id}};
+  run(5s);
+  EXPECT_EQ(roster().relays().size(), 129);
 }
 
 TEST_F(PublicRules, PrivateUnreachableAndCrowdedAddressesAreNotListed) {
@@ -296,7 +347,7 @@ TEST_F(Rules, MotionsBarApproveAndSetFamilies) {
               wire::SetAdmission{RelayAdmission::kApprovedOnly}};
   run(3s);
   EXPECT_TRUE(roster().up(some_relay(0)));
-  EXPECT_EQ(roster().count(Purpose::kMiddle), 1);
+  EXPECT_EQ(roster().count(Purpose::kAny), 1);
   EXPECT_FALSE(applicable(roster().state(), motions_[1]));
 }
 
@@ -311,7 +362,7 @@ TEST_F(Rules, AnAuthorityIsReplacedByMotion) {
 
 TEST_F(Rules, MoreRelaysThanOneEntryHoldsAreAllListed) {
   found(wire::kMostWishes + 200);
-  EXPECT_EQ(roster().count(Purpose::kMiddle), wire::kMostWishes + 200);
+  EXPECT_EQ(roster().count(Purpose::kAny), wire::kMostWishes + 200);
 }
 
 }  // namespace
