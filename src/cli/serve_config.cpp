@@ -76,6 +76,13 @@ Readers read_clients(const Setting& table) {
   return std::vector(keys.begin(), keys.end());
 }
 
+Precedence read_precedence(const Setting& arguments) {
+  const bool standby = arguments.flag("standby");
+  if (!arguments.flag("take-over")) return standby ? Precedence::kStandby : Precedence::kNewcomer;
+  if (standby) arguments["take-over"].fail("a standby cannot take over; give one or the other");
+  return Precedence::kTakeOver;
+}
+
 }  // namespace
 
 std::string read_name(const Setting& setting) {
@@ -140,7 +147,7 @@ std::vector<ServiceConfig> read_services(const Setting& arguments) {
   if (configs.empty() && !arguments.flag("empty")) {
     throw UsageError("nothing to serve: give --port 80=127.0.0.1:8080, --config FILE or --empty");
   }
-  for (ServiceConfig& config : configs) config.standby = arguments.flag("standby");
+  for (ServiceConfig& config : configs) config.precedence = read_precedence(arguments);
   return configs;
 }
 

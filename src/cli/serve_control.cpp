@@ -64,7 +64,7 @@ void HostControl::publish(const Json& request, const Reply& reply) {
     throw UsageError(fmt::format("name one of this host's {} services", names.size()));
   }
   Service& service = host_.require(given.members.empty() ? names.front() : given["name"].word());
-  if (!service.serving()) throw Error("this host stands by, and leaves publishing to another");
+  if (service.standing_by()) throw Error("this host stands by, and leaves publishing to another");
   service.publish([reply](const std::optional<Acknowledgement>& done) {
     if (!done) return reply.fail("no_quorum", "too few directories acknowledged the descriptor");
     Json directories = Json::array();

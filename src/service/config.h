@@ -14,6 +14,16 @@ struct Port {
 };
 using Ports = std::map<std::uint16_t, Port>;
 
+// What a host does when another with the same key is serving.
+enum class Precedence : std::uint8_t {
+  // It stands by, unless the other is a standby.
+  kNewcomer,
+  // It stands by, and gives way to any host that is not a standby.
+  kStandby,
+  // It serves, and the other stands by.
+  kTakeOver,
+};
+
 struct ServiceConfig {
   // Passes `is_service_name`.
   std::string name;
@@ -24,8 +34,7 @@ struct ServiceConfig {
   Readers clients;
   // If set, this is the key, and nothing of the service is read from the disk or written to it.
   std::optional<Secret> key;
-  // Serve only while no other host with this key does.
-  bool standby = false;
+  Precedence precedence = Precedence::kNewcomer;
 };
 
 // 1 to 64 small letters, digits, '-' and '_': a name is also part of a file's name.

@@ -36,9 +36,13 @@ std::optional<Identity> Identity::find(const Path& state, const ServiceConfig& c
     const bool offline = identity && identity->signing_;
     return service_file(state, config.name, offline ? ".signing" : ".key").string();
   };
-  if (!identity && (config.address || config.standby)) {
+  const bool second_host = config.precedence != Precedence::kNewcomer;
+  if (!identity && (config.address || second_host)) {
     throw UsageError(fmt::format("service '{}' {}, but its key {} is missing", config.name,
-                                 config.address ? "names an address" : "is a standby", file()));
+                                 config.address                              ? "names an address"
+                                 : config.precedence == Precedence::kStandby ? "is a standby"
+                                                                             : "is to take over",
+                                 file()));
   }
   if (identity && config.address && *config.address != identity->key()) {
     throw UsageError(fmt::format("service '{}' names an address, but {} is the key of another",

@@ -9,6 +9,8 @@ namespace {
 
 constexpr int kAttempts = 2;
 constexpr double kToDirectory = 4;
+constexpr double kToRival = 8;
+constexpr Duration kLeastPatience = 3s;
 constexpr std::size_t kMostContestIds = 8;
 
 class DialledKnock final : public Knock {
@@ -51,6 +53,7 @@ class DialledKnock final : public Knock {
     if (refused != nullptr && handshake_->read_refusal(refused->sealed)) {
       return on_answer(Answer::kAlive);
     }
+    if (std::holds_alternative<wire::IntroGone>(reply)) return on_answer(Answer::kGone);
     on_answer(std::holds_alternative<wire::IntroBusy>(reply) ? Answer::kBusy : Answer::kNone);
   }
 
@@ -99,7 +102,11 @@ std::optional<Rival> OriginRivals::read(const wire::Descriptor& descriptor) cons
   return key ? rival_in(read_descriptor(descriptor, identity_.key(), &*key), true) : std::nullopt;
 }
 
-void OriginRivals::look_up(std::function<void(std::optional<Rival>)> done) {
+Duration OriginRivals::patience() const {
+  return std::max(kLeastPatience, origin_.patience(colour_of(identity_.key()), kToRival));
+}
+
+void OriginRivals::look_up(std::function<void(std::optional<Rival>)> found, Task ended) {
   const std::vector<Period> periods = origin_.roster().periods();
   if (lookup_ || periods.empty()) return;
   lookup_ = std::make_unique<Lookup>(
@@ -107,13 +114,15 @@ void OriginRivals::look_up(std::function<void(std::optional<Rival>)> done) {
       Lookup::Request{.service = identity_.key(),
                       .client_key = reader(periods.front()),
                       .patience = origin_.patience(colour_of(identity_.key()), kToDirectory)});
-  lookup_->on_hint = [done](const Fetched& hint) {
-    if (auto rival = rival_in(hint.reading, hint.is_private)) done(std::move(rival));
+  lookup_->on_hint = [found](const Fetched& hint) {
+    if (auto rival = rival_in(hint.reading, hint.is_private)) found(std::move(rival));
   };
-  lookup_->on_done = [this, done = std::move(done)](const LookupResult& result) {
+  lookup_->on_done = [this, found = std::move(found),
+                      ended = std::move(ended)](const LookupResult& result) {
     const bool absent = result.outcome == LookupResult::Outcome::kNotFound;
     lookup_.reset();
-    if (absent) done(std::nullopt);
+    if (absent) found(std::nullopt);
+    ended();
   };
 }
 

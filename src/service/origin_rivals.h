@@ -18,7 +18,8 @@ class OriginRivals final : public RivalPort {
       : origin_(origin), rings_(rings), identity_(identity) {}
 
   bool online() const override { return !origin_.trouble(); }
-  void look_up(std::function<void(std::optional<Rival>)> done) override;
+  Duration patience() const override;
+  void look_up(std::function<void(std::optional<Rival>)> found, Task ended) override;
   std::unique_ptr<Knock> knock(const ListedPoint& point, bool is_private, bool contest) override;
 
   // For a descriptor whose signature has been checked.

@@ -33,18 +33,16 @@ Service::Service(HostCommons& commons, const Identity& identity, const ServiceCo
       origin_(commons.origin),
       identity_(identity),
       rivals_(origin_, commons.publishers.rings(), identity_),
-      succession_(origin_.loop(), origin_.random(), rivals_, config.standby),
+      succession_(origin_.loop(), origin_.random(), rivals_, config.precedence),
       sessions_(origin_.loop(), origin_.workers(), origin_.random(), commons.sessions),
       reception_(origin_, identity.key(), sessions_),
       network_(origin_, colour_of(identity.key())),
       publisher_(commons.publishers, publishing(origin_, identity_)),
+      look_(origin_.loop()),
       audit_(origin_.loop()),
       audit_turn_(origin_.loop()) {
-  succession_.on_role = [this] {
-    if (serving()) log::warning("taking over a service: no other host with its key answers");
-    if (succession_.role() == Succession::Role::kYielding) {
-      log::warning("giving up a service to another host that has the same key");
-    }
+  succession_.on_role = [this](Succession::Role before) {
+    log_role(before);
     follow_role();
   };
   reception_.on_unknown_session = [this](const wire::SessionId& id) {
@@ -62,12 +60,25 @@ void Service::configure(const Identity& identity, const ServiceConfig& config) {
   readers_ = config.clients;
   sessions_.set_ports(config.ports);
   sessions_.set_clients(config.clients);
-  succession_.set_standby(config.standby);
+  succession_.set_precedence(config.precedence);
   follow_role();
 }
 
+void Service::log_role(Succession::Role before) const {
+  if (before == Succession::Role::kLooking) {
+    if (serving()) return;
+    log::warning(
+        "another host with the same key is serving a service, so this one stands by; --take-over "
+        "makes it serve instead");
+  } else if (serving()) {
+    log::warning("taking over a service: no other host with its key answers");
+  } else if (before == Succession::Role::kServing) {
+    log::warning("giving up a service to another host that has the same key");
+  }
+}
+
 void Service::follow_role() {
-  if (!serving()) {
+  if (standing_by()) {
     publisher_.stop();
     found_.clear();
     // Visitors who hold our old descriptor must look again. Open streams go on.
@@ -80,6 +91,9 @@ void Service::follow_role() {
                                  commons_.pace, network_, reception_},
                     most_points(readers_));
     points_->on_change = [this] {
+      if (succession_.may_look() && !look_.running() && network_.online()) {
+        look_.start_at(commons_.pace.urgent(origin_.loop().now()), [this] { succession_.look(); });
+      }
       // A standby may have taken over meanwhile.
       const bool cut_off = !found_.empty() && points_->working(points_->listed()) == 0;
       if (std::exchange(cut_off_, cut_off) && !cut_off && !audit_turn_.running()) {
@@ -129,13 +143,15 @@ void Service::check_reachable() {
 
 std::optional<std::string> Service::trouble() const {
   if (sessions_.draining()) return "it is stopping";
-  if (!serving()) {
-    if (succession_.hears_rival()) return "another host with the same key is serving it";
+  if (standing_by()) {
+    if (succession_.hears_rival())
+      return "another host with the same key is serving it, so this one stands by";
     return origin_.trouble().value_or("it stands by, and is looking for the host that serves it");
   }
   if (points_->working(points_->listed()) == 0) {
     return origin_.trouble().value_or("it has no working introduction point");
   }
+  if (!serving()) return "it is checking that no other host serves it";
   // While a new revision is on its way, the last one serves if it names a point that still works.
   const Publisher::Status published = publisher_.status();
   if (published.findable || (published.revision > 0 && points_->working(found_) > 0)) {
@@ -157,7 +173,7 @@ Json Service::status() {
   const auto why = trouble();
   Json status{{"address", format_address(key())},
               {"reachable", !why},
-              {"standing_by", !serving()},
+              {"standing_by", standing_by()},
               {"period", published.period ? Json(*published.period) : Json()},
               {"revision", published.revision},
               {"acknowledged_by", Json::array()},

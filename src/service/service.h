@@ -31,8 +31,11 @@ class Service {
   void roster_changed() {
     if (points_) points_->review_soon();
   }
-  // Otherwise it leaves the address to another host with the same key.
   bool serving() const { return succession_.role() == Succession::Role::kServing; }
+  // It leaves the address to another host with the same key.
+  bool standing_by() const {
+    return !serving() && succession_.role() != Succession::Role::kLooking;
+  }
   // The host's network is back.
   void wake();
   // `done` gets nothing if the new revision is not acknowledged in time.
@@ -52,6 +55,7 @@ class Service {
   Callback<> on_reachable;
 
  private:
+  void log_role(Succession::Role before) const;
   void follow_role();
   void audit_soon();
   void update_descriptor();
@@ -73,6 +77,7 @@ class Service {
   std::vector<ListedPoint> found_;
   bool announced_ = false;
   bool cut_off_ = false;
+  Timer look_;
   Timer audit_;
   Timer audit_turn_;
 };

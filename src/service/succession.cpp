@@ -4,6 +4,13 @@ namespace lh {
 namespace {
 
 constexpr std::uint64_t kPreferred = std::uint64_t{1} << 63;
+// Ranks are drawn from bands. A host that has learned nothing of the others is in the low one, or
+// in the high one if it takes over. A host that knows itself to be the first is in the middle.
+constexpr std::uint64_t kBand = kPreferred / 8;
+constexpr std::uint64_t kLowRanks = kBand;
+constexpr std::uint64_t kMiddleRanks = 3 * kBand;
+constexpr std::uint64_t kHighRanks = 6 * kBand;
+constexpr std::uint64_t kLongestStep = std::uint64_t{1} << 32;
 constexpr Duration kShortestRound = 2500ms;
 constexpr Duration kLongestRound = 3500ms;
 // Counted in rounds, so that a machine which wakes from sleep asks before it concludes. Long enough
@@ -11,24 +18,59 @@ constexpr Duration kLongestRound = 3500ms;
 constexpr int kMostSilentRounds = 4;
 constexpr Duration kCalmLookupGap = 20s;
 
+bool ranks_as_standby(const Rival& rival) { return rival.contents.mark.host < kPreferred; }
+
 }  // namespace
 
-Succession::Succession(Scheduler& scheduler, Random& random, RivalPort& port, bool standby)
+Succession::Succession(Scheduler& scheduler, Random& random, RivalPort& port, Precedence precedence)
     : scheduler_(scheduler),
       random_(random),
       port_(port),
-      drawn_{random(), random()},
-      standby_(standby),
+      start_(random()),
+      precedence_(precedence),
+      rank_((precedence == Precedence::kTakeOver ? kHighRanks : kLowRanks) + random.below(kBand)),
       timer_(scheduler) {
-  if (standby) begin(Role::kStandingBy);
+  if (is_standby()) begin(Role::kStandingBy);
 }
 
-HostMark Succession::mark() const {
-  return {standby_ ? drawn_.host & ~kPreferred : drawn_.host | kPreferred, drawn_.start};
+HostMark Succession::mark() const { return {is_standby() ? rank_ : rank_ | kPreferred, start_}; }
+
+void Succession::rank_beside(const Rival& rival, bool above) {
+  if (is_standby() || ranks_as_standby(rival)) return;
+  const std::uint64_t theirs = rival.contents.mark.host - kPreferred;
+  const std::uint64_t step = 1 + random_.below(kLongestStep);
+  rank_ = above ? std::min(theirs + step, kPreferred - 1) : theirs - std::min(theirs, step);
 }
 
-void Succession::set_standby(bool standby) {
-  if (std::exchange(standby_, standby) && !standby) begin(Role::kServing);
+void Succession::set_precedence(Precedence precedence) {
+  const Precedence before = std::exchange(precedence_, precedence);
+  const bool takes_over = precedence == Precedence::kTakeOver;
+  if (before == precedence || role_ == Role::kServing || role_ == Role::kLooking) return;
+  if (rival_) rank_beside(*rival_, takes_over);
+  if (takes_over || (before == Precedence::kStandby && !hears_rival())) begin(Role::kServing);
+}
+
+void Succession::look() {
+  timer_.start(port_.patience(), [this] { turn_to(Role::kServing); });
+  port_.look_up([this](std::optional<Rival> rival) { found(std::move(rival)); },
+                [this] {
+                  looked_up_ = true;
+                  end_look_if_sure();
+                });
+}
+
+// After a restart the old points say at once that their host has gone. One of them may be dead.
+void Succession::end_look_if_sure() {
+  if (role_ != Role::kLooking || !looked_up_) return;
+  if (knocks_.size() == 0 || 2 * gone_.size() > rival_->contents.points.size()) {
+    turn_to(Role::kServing);
+  }
+}
+
+void Succession::turn_to(Role role) {
+  const Role before = role_;
+  begin(role);
+  on_role(before);
 }
 
 void Succession::begin(Role role) {
@@ -44,12 +86,13 @@ void Succession::aim_at(std::optional<Rival> rival) {
   if (!rival || !rival_ || rival->contents.mark != rival_->contents.mark) {
     knocks_ = {};
     busy_.clear();
+    gone_.clear();
   }
   rival_ = std::move(rival);
 }
 
 void Succession::meet(const Rival& rival) {
-  if (role_ != Role::kServing || rival.contents.mark.start == drawn_.start) return;
+  if (role_ != Role::kServing || rival.contents.mark.start == start_) return;
   aim_at(rival);
   if (knocks_.size() > 0) return;
   for (const ListedPoint& point : rival.contents.points) knock(point, true);
@@ -62,19 +105,16 @@ void Succession::round() {
     heard_ = false;
     return;
   }
-  if (++silent_rounds_ > kMostSilentRounds) {
-    begin(Role::kServing);
-    return on_role();
-  }
+  if (++silent_rounds_ > kMostSilentRounds) return turn_to(Role::kServing);
   // A round after the lookup, whose first hint may not have been its last.
   if (role_ == Role::kYielding && !listed_) {
     role_ = Role::kStandingBy;
-    return on_role();
+    return on_role(Role::kYielding);
   }
   const bool calm = hears_rival() && !listed_;
   if (!calm || scheduler_.now() >= next_lookup_) {
     next_lookup_ = scheduler_.now() + kCalmLookupGap;
-    port_.look_up([this](std::optional<Rival> rival) { found(std::move(rival)); });
+    port_.look_up([this](std::optional<Rival> rival) { found(std::move(rival)); }, [] {});
   }
   if (!rival_ || rival_->contents.points.empty()) return;
   const std::vector<ListedPoint>& points = rival_->contents.points;
@@ -84,14 +124,25 @@ void Succession::round() {
 
 void Succession::found(std::optional<Rival> rival) {
   if (role_ == Role::kServing) return;
-  listed_ = rival && rival->contents.mark.start == drawn_.start;
+  listed_ = rival && rival->contents.mark.start == start_;
   if (listed_) return;
+  const bool looking = role_ == Role::kLooking;
+  if (looking && (!rival || ranks_as_standby(*rival))) {
+    rank_ = kMiddleRanks + random_.below(kBand);
+    return aim_at(std::nullopt);
+  }
   const bool is_news = rival && (!rival_ || rival->contents != rival_->contents);
   aim_at(std::move(rival));
-  // Without waiting for a round, which might be the last.
-  if (is_news) {
-    for (const ListedPoint& point : rival_->contents.points) knock(point, false);
+  if (!is_news) return;
+  const bool takes_over = looking && precedence_ == Precedence::kTakeOver;
+  if (role_ != Role::kYielding) rank_beside(*rival_, takes_over);
+  if (takes_over) return;
+  if (looking) {
+    gone_.clear();
+    timer_.start(port_.patience(), [this] { turn_to(Role::kServing); });
   }
+  // Without waiting for a round, which might be the last.
+  for (const ListedPoint& point : rival_->contents.points) knock(point, false);
 }
 
 void Succession::knock(const ListedPoint& point, bool contest) {
@@ -105,18 +156,20 @@ void Succession::knock(const ListedPoint& point, bool contest) {
 void Succession::hear(const NodeId& point, Knock::Answer answer) {
   if (role_ == Role::kServing) {
     if (answer != Knock::Answer::kAlive || rival_->contents.mark.host <= mark().host) return;
-    begin(Role::kYielding);
-    return on_role();
+    return turn_to(Role::kYielding);
   }
-  if (answer == Knock::Answer::kNone) return;
+  if (answer == Knock::Answer::kGone && role_ == Role::kLooking) gone_.insert(point);
+  if (answer == Knock::Answer::kBusy) busy_.insert(point);
   // A flooded host cannot answer, and moving the flood here would not help. One point may lie.
-  if (answer == Knock::Answer::kBusy) {
-    busy_.insert(point);
-    if (2 * busy_.size() <= rival_->contents.points.size()) return;
-  }
+  const bool flooded =
+      answer == Knock::Answer::kBusy && 2 * busy_.size() > rival_->contents.points.size();
+  if (answer != Knock::Answer::kAlive && !flooded) return end_look_if_sure();
+  const bool was_looking = role_ == Role::kLooking;
+  if (was_looking) begin(Role::kStandingBy);
   busy_.clear();
   silent_rounds_ = 0;
   heard_ = true;
+  if (was_looking) on_role(Role::kLooking);
 }
 
 }  // namespace lh

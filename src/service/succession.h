@@ -5,6 +5,7 @@
 #include "base/owned.h"
 #include "base/scheduler.h"
 #include "directory/descriptor.h"
+#include "service/config.h"
 
 namespace lh {
 
@@ -20,8 +21,9 @@ class Knock {
   enum class Answer : std::uint8_t {
     // Sealed by the rival, for this knock alone.
     kAlive,
-    // The point's word only.
+    // Both are the point's word only.
     kBusy,
+    kGone,
     kNone,
   };
   virtual ~Knock() = default;
@@ -34,9 +36,11 @@ class RivalPort {
   virtual ~RivalPort() = default;
   // While the host itself is cut off, a rival's silence means nothing.
   virtual bool online() const = 0;
-  // Does nothing while the last is under way. `done` gets nothing if a quorum has no descriptor,
-  // and is not called if the directories cannot say.
-  virtual void look_up(std::function<void(std::optional<Rival>)> done) = 0;
+  // How long a lookup or a knock should take at most.
+  virtual Duration patience() const = 0;
+  // Does nothing while the last is under way. `found` gets each newer descriptor, or nothing if a
+  // quorum has none, and is not called if the directories cannot say. `ended` follows.
+  virtual void look_up(std::function<void(std::optional<Rival>)> found, Task ended) = 0;
   // A knock that contests also has the rival check whose descriptor the directories hold.
   virtual std::unique_ptr<Knock> knock(const ListedPoint& point, bool is_private, bool contest) = 0;
 };
@@ -46,35 +50,46 @@ class RivalPort {
 // It gives way only to a host of higher rank that has just proved to be alive, so no old descriptor
 // and no relay can take a lone host off the air. Ranks are a total order, so of two live hosts
 // exactly one gives way. It takes over when the one that it watches has been silent for 15 s or so.
+// A host that starts ranks itself just below the last one to publish, or just above to take over.
 class Succession {
  public:
   enum class Role : std::uint8_t {
+    // It sets up its points, and publishes nothing until it knows that no other host is serving.
+    kLooking,
     kServing,
     // It publishes no more, but keeps its points while the directories may still list them.
     kYielding,
     kStandingBy,
   };
 
-  // A standby starts by watching, and ranks below every host that is not one.
-  Succession(Scheduler& scheduler, Random& random, RivalPort& port, bool standby);
+  // A standby starts by watching. Any other host starts in kLooking, and waits for `look`.
+  Succession(Scheduler& scheduler, Random& random, RivalPort& port, Precedence precedence);
 
   Role role() const { return role_; }
-  bool is_standby() const { return standby_; }
+  bool is_standby() const { return precedence_ == Precedence::kStandby; }
   // For this host's descriptors. Its `host` is the rank.
   HostMark mark() const;
   // Whether the host that it watches answered lately.
   bool hears_rival() const { return heard_ && !in_doubt(); }
 
-  // A standby that is promoted serves at once. Does not call `on_role`.
-  void set_standby(bool standby);
+  bool may_look() const { return role_ == Role::kLooking && !timer_.running(); }
+  // Waits for the directories, and then for the host that they name, each within `patience`.
+  void look();
+  // A standby that is promoted serves at once, unless it hears a rival and is not to take over.
+  // Does not call `on_role`.
+  void set_precedence(Precedence precedence);
   // A directory held that host's descriptor, which the publisher is outbidding.
   void meet(const Rival& rival);
 
-  Callback<> on_role;
+  // The role has changed from this one.
+  Callback<Role> on_role;
 
  private:
   bool in_doubt() const { return silent_rounds_ > 1; }
   void begin(Role role);
+  void turn_to(Role role);
+  void rank_beside(const Rival& rival, bool above);
+  void end_look_if_sure();
   void round();
   void found(std::optional<Rival> rival);
   void knock(const ListedPoint& point, bool contest);
@@ -84,14 +99,18 @@ class Succession {
   Scheduler& scheduler_;
   Random& random_;
   RivalPort& port_;
-  const HostMark drawn_;
-  bool standby_;
-  Role role_ = Role::kServing;
+  const std::uint64_t start_;
+  Precedence precedence_;
+  // Without the bit that standbys lack.
+  std::uint64_t rank_;
+  Role role_ = Role::kLooking;
+  bool looked_up_ = false;
 
   std::optional<Rival> rival_;
   // All are for `rival_`. Each ends within 15 s, so there are a few for each point at most.
   Owned<Knock> knocks_;
   std::set<NodeId> busy_;
+  std::set<NodeId> gone_;
   int silent_rounds_ = 0;
   bool heard_ = false;
   // The directories may hold this host's descriptor, and the rival not know it.

@@ -1,5 +1,6 @@
 """Several hosts with one key, signing keys in place of the key, and the list of clients."""
 
+import itertools
 import shutil
 import signal
 
@@ -94,6 +95,47 @@ def test_two_live_hosts_settle_on_one(lab, network, client, vault, address):
     eventually(lambda: service(winner)["refused"] >= knocks + 7)
     assert client.ask("fetch", address)["revision"] == revision
     assert answerer(client, address, "settled") == word
+
+
+def test_a_copy_of_a_running_host_stands_by_unless_it_takes_over(lab, network, client, vault):
+    address = run("service", "key", "default", "--state", vault).stdout.strip()
+    first = host_with(lab, network, vault / "keys", b"1")
+    assert first.address == address
+    eventually(lambda: first.status()["healthy"] and service(first)["revision"])
+    before = client.ask("fetch", address)
+
+    copy = host_with(lab, network, vault / "keys", b"2")
+    users = map(str, itertools.count())
+    while not service(copy)["standing_by"] and not service(first)["standing_by"]:
+        assert answerer(client, address, next(users)) == b"1"
+    assert "stands by" in copy.status()["trouble"] and not copy.lines()
+    eventually(lambda: "--take-over" in copy.log.read_text())
+    # It never published, so no visit can have gone to it.
+    after = client.ask("fetch", address)
+    assert service(copy)["revision"] == 0
+    assert after["period"] != before["period"] or after["digest"] == before["digest"]
+    copy.stop()
+
+    # There and back again.
+    loser = first
+    for word in (b"3", b"4"):
+        winner = host_with(lab, network, vault / "keys", word, "--take-over")
+        eventually(lambda: service(loser)["standing_by"])
+        eventually(lambda: not service(loser)["introduction_points"])
+        eventually(lambda: winner.status()["healthy"])
+        assert answerer(client, address, next(users)) == word
+        loser = winner
+    assert service(first)["standing_by"]
+
+
+@pytest.mark.parametrize("end", [Host.stop, Host.kill])
+def test_a_lone_host_that_restarts_does_not_stand_by(lab, network, client, vault, address, end):
+    host = host_with(lab, network, vault / "keys", b"1")
+    assert host.address == address
+    end(host)
+    host.start()
+    assert answerer(client, host.address, f"after {end.__name__}") == b"1"
+    assert "taking over" not in host.log.read_text()
 
 
 def test_a_standby_does_not_wait_for_a_draining_host(lab, network, client, vault, address):

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <list>
+
 #include "support/manual_scheduler.h"
 
 namespace lh {
@@ -14,14 +16,19 @@ using Answer = Knock::Answer;
 struct Successions : testing::Test, RivalPort {
   struct DelayedKnock final : Knock {
     DelayedKnock(Scheduler& scheduler, Answer answer) : timer(scheduler) {
-      timer.start(500ms, [this, answer] { on_answer(answer); });
+      timer.start(answer == Answer::kNone ? 10s : 500ms, [this, answer] { on_answer(answer); });
     }
     Timer timer;
   };
 
   bool online() const override { return connected; }
-  void look_up(std::function<void(std::optional<Rival>)> done) override {
-    lookup.start(300ms, [this, done] { done(listed); });
+  Duration patience() const override { return 3s; }
+  void look_up(std::function<void(std::optional<Rival>)> found, Task ended) override {
+    if (!directories_answer) return;
+    lookup.start(300ms, [this, found, ended] {
+      found(listed);
+      ended();
+    });
   }
   std::unique_ptr<Knock> knock(const ListedPoint& point, bool /*is_private*/,
                                bool contest) override {
@@ -33,6 +40,16 @@ struct Successions : testing::Test, RivalPort {
     Rival made{{mark}};
     for (std::uint8_t i = 0; i < 3; ++i) made.contents.points.emplace_back().relay.bytes[0] = i;
     return made;
+  }
+  Succession& start(Precedence precedence = Precedence::kNewcomer) {
+    hosts.emplace_back(scheduler, random, *this, precedence).look();
+    return hosts.back();
+  }
+  Succession& lone_host() {
+    const auto later = std::exchange(listed, std::nullopt);
+    EXPECT_EQ(role_after(start(), 300ms), Role::kServing);
+    listed = later;
+    return hosts.back();
   }
   Role role_after(const Succession& host, Duration span) {
     scheduler.advance(span);
@@ -47,6 +64,8 @@ struct Successions : testing::Test, RivalPort {
   bool connected = true;
   std::optional<Rival> listed = rival(kHighest);
   std::vector<Answer> answers{3, Answer::kAlive};
+  bool directories_answer = true;
+  std::list<Succession> hosts;
   int contests = 0;
   int plain_knocks = 0;
 };
@@ -54,7 +73,7 @@ struct Successions : testing::Test, RivalPort {
 TEST_F(Successions, AStandbyWaitsAndThenTakesOverInTime) {
   for (int trial = 0; trial < 50; ++trial) {
     answers.assign(3, Answer::kAlive);
-    const Succession host(scheduler, random, *this, true);
+    const Succession host(scheduler, random, *this, Precedence::kStandby);
     EXPECT_EQ(role_after(host, random.between(1min, 2min)), Role::kStandingBy);
     EXPECT_TRUE(host.hears_rival());
     answers.assign(3, Answer::kNone);
@@ -66,7 +85,7 @@ TEST_F(Successions, AStandbyWaitsAndThenTakesOverInTime) {
 }
 
 TEST_F(Successions, OneWorkingPointIsEnoughAndCalmWatchingIsCheap) {
-  const Succession host(scheduler, random, *this, true);
+  const Succession host(scheduler, random, *this, Precedence::kStandby);
   scheduler.advance(5min);
   EXPECT_LT(plain_knocks, 110);
   answers = {Answer::kNone, Answer::kNone, Answer::kAlive};
@@ -75,14 +94,14 @@ TEST_F(Successions, OneWorkingPointIsEnoughAndCalmWatchingIsCheap) {
 
 TEST_F(Successions, BusyCountsOnlyFromMostPoints) {
   answers = {Answer::kBusy, Answer::kBusy, Answer::kNone};
-  const Succession host(scheduler, random, *this, true);
+  const Succession host(scheduler, random, *this, Precedence::kStandby);
   EXPECT_EQ(role_after(host, 1h), Role::kStandingBy);
   answers[0] = Answer::kNone;
   EXPECT_EQ(role_after(host, 18s), Role::kServing);
 }
 
 TEST_F(Successions, ItsOwnOutageIsNotTheRivals) {
-  const Succession host(scheduler, random, *this, true);
+  const Succession host(scheduler, random, *this, Precedence::kStandby);
   connected = false;
   answers.assign(3, Answer::kNone);
   EXPECT_EQ(role_after(host, 1h), Role::kStandingBy);
@@ -92,14 +111,14 @@ TEST_F(Successions, ItsOwnOutageIsNotTheRivals) {
 }
 
 TEST_F(Successions, ALiveHostThatPublishesNothingIsReplaced) {
-  const Succession host(scheduler, random, *this, true);
+  const Succession host(scheduler, random, *this, Precedence::kStandby);
   EXPECT_EQ(role_after(host, 1min), Role::kStandingBy);
   listed.reset();
   EXPECT_EQ(role_after(host, 45s), Role::kServing);
 }
 
 TEST_F(Successions, AHostGivesWayOnlyToProofOfAHigherOne) {
-  Succession host(scheduler, random, *this, false);
+  Succession& host = lone_host();
   host.meet(rival(kLowest));
   EXPECT_EQ(role_after(host, 1min), Role::kServing);
   answers = {Answer::kBusy, Answer::kBusy, Answer::kNone};
@@ -112,7 +131,7 @@ TEST_F(Successions, AHostGivesWayOnlyToProofOfAHigherOne) {
 }
 
 TEST_F(Successions, ItKeepsItsPointsAndKnocksWhileItsOwnDescriptorIsListed) {
-  Succession host(scheduler, random, *this, false);
+  Succession& host = lone_host();
   listed = rival(host.mark());
   host.meet(rival(kHighest));
   EXPECT_EQ(role_after(host, 1min), Role::kYielding);
@@ -123,11 +142,56 @@ TEST_F(Successions, ItKeepsItsPointsAndKnocksWhileItsOwnDescriptorIsListed) {
 
 TEST_F(Successions, AStandbyRanksBelowAnyOtherHostUntilItIsPromoted) {
   for (int trial = 0; trial < 20; ++trial) {
-    Succession standby(scheduler, random, *this, true);
-    EXPECT_LT(standby.mark().host, Succession(scheduler, random, *this, false).mark().host);
-    standby.set_standby(false);
+    Succession standby(scheduler, random, *this, Precedence::kStandby);
+    EXPECT_LT(standby.mark().host,
+              Succession(scheduler, random, *this, Precedence::kNewcomer).mark().host);
+    standby.set_precedence(Precedence::kNewcomer);
     EXPECT_EQ(standby.role(), Role::kServing);
   }
+}
+
+TEST_F(Successions, ACopyOfALiveHostNeverServesAndRanksBelowIt) {
+  for (int trial = 0; trial < 20; ++trial) {
+    listed = rival(lone_host().mark());
+    Succession& copy = start();
+    copy.on_role = [&](Role /*before*/) { EXPECT_EQ(copy.role(), Role::kStandingBy); };
+    EXPECT_EQ(role_after(copy, 1min), Role::kStandingBy);
+    EXPECT_LT(copy.mark().host, listed->contents.mark.host);
+    hosts.clear();
+  }
+}
+
+TEST_F(Successions, ARestartWaitsOnlyForMostOfItsOldPoints) {
+  answers = {Answer::kGone, Answer::kNone, Answer::kGone};
+  EXPECT_EQ(role_after(start(), 800ms), Role::kServing);
+  answers.assign(3, Answer::kNone);
+  EXPECT_EQ(role_after(start(), 3300ms), Role::kServing);
+  answers = {Answer::kGone, Answer::kNone, Answer::kAlive};
+  EXPECT_EQ(role_after(start(), 800ms), Role::kStandingBy);
+}
+
+TEST_F(Successions, EachHostThatTakesOverOutranksTheLast) {
+  listed = rival(lone_host().mark());
+  for (int trial = 0; trial < 20; ++trial) {
+    const Succession& host = start(Precedence::kTakeOver);
+    EXPECT_EQ(role_after(host, 300ms), Role::kServing);
+    EXPECT_GT(host.mark().host, listed->contents.mark.host);
+    listed = rival(host.mark());
+  }
+}
+
+TEST_F(Successions, AHostThatCouldNotAskServesAndGivesWayLater) {
+  const Rival first = rival(lone_host().mark());
+  directories_answer = false;
+  Succession& copy = start();
+  EXPECT_EQ(role_after(copy, 3s), Role::kServing);
+  copy.meet(first);
+  EXPECT_EQ(role_after(copy, 1s), Role::kYielding);
+}
+
+TEST_F(Successions, AHostThatReturnsDisplacesItsStandby) {
+  listed = rival(kLowest);
+  EXPECT_EQ(role_after(start(), 300ms), Role::kServing);
 }
 
 }  // namespace
