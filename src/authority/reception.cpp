@@ -52,10 +52,10 @@ bool CheckInDesk::receive(const NodeId& id, ByteSpan message) {
     auto& beat = std::get<wire::Beat>(*decoded);
     census_.beat(id, std::move(beat.sure));
     visitor.height = beat.height;
-    verdict = {census_.standing(id), view_->height()};
+    verdict = {census_.standing(id), view_.chain().rank()};
   }
   visitor.talk->send(wire::encode(verdict));
-  if (visitor.height > view_->height()) on_ahead();
+  if (visitor.height > view_.chain().rank()) on_ahead();
   return true;
 }
 
@@ -67,7 +67,7 @@ void CheckInDesk::dismiss(const NodeId& id) {
 std::vector<Peer> CheckInDesk::ahead() const {
   std::vector<Peer> peers;
   for (const auto& [id, visitor] : visitors_) {
-    if (visitor.height <= view_->height()) continue;
+    if (visitor.height <= view_.chain().rank()) continue;
     const wire::Standing standing = census_.standing(id);
     if (standing != wire::Standing::kPrivateAddress) peers.push_back({id, visitor.addresses});
   }

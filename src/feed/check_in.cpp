@@ -127,7 +127,7 @@ void CheckIn::beat(Contact& contact) {
     links_.probe(peer_of(contact.card), [](bool) {});
     return retry(contact);
   }
-  wire::Beat beat{view_->height(),
+  wire::Beat beat{view_.chain().rank(),
                   options_.sure_arcs ? options_.sure_arcs() : std::vector<SureArc>()};
   beat.sure.resize(std::min(beat.sure.size(), kMostSureArcs));
   contact.talk->send(wire::encode<wire::CheckInMessage>(beat));
@@ -142,7 +142,7 @@ void CheckIn::receive(Contact& contact, ByteSpan message) {
   contact.standing = verdict->standing;
   contact.heard = scheduler_.now();
   contact.failures = 0;
-  if (std::exchange(contact.height, verdict->height) > view_->height()) follower_.refresh();
+  if (std::exchange(contact.height, verdict->height) > view_.chain().rank()) follower_.refresh();
 }
 
 void CheckIn::retry(Contact& contact) {

@@ -117,11 +117,10 @@ void Follower::ask() {
   if (source_answered_ && should_switch()) return start_over();
   const Chain& chain = view_.chain();
   // A chain that a load generator shares may be ahead of this view, which still fetches its own.
-  const auto own = chain.head_at(view_->height());
-  talk_->send(
-      wire::encode(wire::AskForUpdate{.height = own ? view_->height() : chain.roster()->height(),
-                                      .head = own.value_or(chain.head()),
-                                      .wait = source_answered_}));
+  const auto own = chain.forked() ? std::nullopt : chain.head_at(view_->height());
+  talk_->send(wire::encode(wire::AskForUpdate{.height = own ? view_->height() : chain.rank(),
+                                              .head = own.value_or(chain.head()),
+                                              .wait = source_answered_}));
   state_ = State::kAsking;
   asked_at_ = scheduler_.now();
   hurried_ = !source_answered_;

@@ -62,9 +62,13 @@ void FeedServer::receive(Place reader, ByteSpan message) {
 void FeedServer::answer(Place reader) {
   if (!reader->ask) return;
   const wire::AskForUpdate ask = *reader->ask;
-  if (ask.wait && ask.height >= view_.chain().roster()->height()) return;
+  const Chain& chain = view_.chain();
+  const bool news = chain.has_news_for(ask.height, ask.head);
+  if (ask.wait && !news) return;
   reader->ask.reset();
-  reader->update = update_for(ask.height, ask.head);
+  // One that is ahead gets our head, since only it can tell whether that is in its chain.
+  reader->update =
+      news || ask.height > chain.rank() ? update_for(ask.height) : std::make_shared<Bytes>();
   reader->sent = 0;
   send_part(reader);
 }
@@ -78,19 +82,17 @@ void FeedServer::send_part(Place reader) {
   if (size == rest.size()) reader->update.reset();
 }
 
-FeedServer::Shared FeedServer::update_for(Height height, const Digest& head) {
+FeedServer::Shared FeedServer::update_for(Height height) {
   const Chain& chain = view_.chain();
-  const Height newest = chain.roster()->height();
-  if (height >= newest) return std::make_shared<Bytes>();
-  if (std::exchange(cached_height_, newest) != newest) cache_.clear();
-  const Height from = chain.remembers(height, head) ? height : 0;
+  if (std::exchange(cached_rank_, chain.rank()) != chain.rank()) cache_.clear();
+  const Height from = chain.remembers(height) ? std::min(height, chain.roster()->height()) : 0;
   if (const auto found = cache_.find(from); found != cache_.end()) return found->second;
 
   Shared update = std::make_shared<Bytes>(chain.update_from(from));
   if (update->size() > wire::kUpdatePartSize && from != 0) {
     // Readers could name a different height each, and hold a copy each.
     std::erase_if(large_, [](const auto& held) { return held.expired(); });
-    if (large_.size() >= kMostLarge / 2) return update_for(0, head);
+    if (large_.size() >= kMostLarge / 2) return update_for(0);
   }
   if (update->size() > wire::kUpdatePartSize) limit_large_updates(update);
   if (from == 0 || cache_.size() < kMostCached) cache_[from] = update;

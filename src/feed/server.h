@@ -27,16 +27,16 @@ class FeedServer {
   void receive(Place reader, ByteSpan message);
   void answer(Place reader);
   void send_part(Place reader);
-  Shared update_for(Height height, const Digest& head);
+  Shared update_for(Height height);
   void roster_changed();
   void limit_large_updates(const Shared& newest);
 
   Scheduler& scheduler_;
   RosterView& view_;
   std::list<Reader> readers_;
-  // Updates to `cached_height_`, by the height that they start from; 0 is the snapshot.
+  // Updates to `cached_rank_`, by the height that they start from; 0 is the snapshot.
   std::map<Height, Shared> cache_;
-  Height cached_height_ = 0;
+  Height cached_rank_ = 0;
   std::deque<std::weak_ptr<const Bytes>> large_;
   RosterView::Subscription subscription_;
   Lifetime lifetime_;

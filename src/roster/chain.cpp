@@ -52,6 +52,44 @@ RosterPtr open_snapshot(const wire::Header& head, ByteSpan bytes) {
   return std::make_shared<Roster>(std::move(snapshot->state), std::move(rings));
 }
 
+Bytes snapshot_of(const RosterState& state, const std::vector<RingPtr>& rings) {
+  wire::Snapshot snapshot{state};
+  for (const RingPtr& ring : rings) snapshot.rings.push_back(ring->record());
+  return wire::encode(snapshot);
+}
+
+wire::Header header_of(const RosterEdit& edit, const Digest& parent, ByteSpan changes) {
+  return {.height = edit.state.height,
+          .time = edit.state.time,
+          .parent = parent,
+          .changes = digest_of_changes(changes),
+          .result = edit.digest(),
+          .authorities = digest_of(edit.state.authorities)};
+}
+
+// Those above that height.
+std::span<const wire::Entry> entries_in(const wire::Update& update, Height height) {
+  const auto* entries = std::get_if<std::vector<wire::Entry>>(&update.body);
+  if (entries == nullptr) return {};
+  const auto is_new = [&](const wire::Entry& entry) { return entry.header.height > height; };
+  return {std::ranges::find_if(*entries, is_new), entries->end()};
+}
+
+// Whether the higher branch has another entry than the lower's head at that head's height.
+bool diverges(const wire::Fork& fork) {
+  const wire::Header& lower = fork.lower.header;
+  const wire::Header& higher = fork.higher.header;
+  if (epoch_of(lower.height) != epoch_of(higher.height)) return false;
+  if (lower.height == higher.height) return digest_of(lower) != digest_of(higher);
+  if (higher.height != lower.height + fork.between.size() + 1) return false;
+  Digest ancestor = higher.parent;
+  for (auto header = fork.between.rbegin(); header != fork.between.rend(); ++header) {
+    if (digest_of(*header) != ancestor) return false;
+    ancestor = header->parent;
+  }
+  return ancestor != digest_of(lower);
+}
+
 }  // namespace
 
 Digest digest_of(const wire::Header& header) {
@@ -87,50 +125,110 @@ Chain::Chain(const NetworkFile& network)
                                                .admission = first_admission(network.parameters)})),
       head_digest_(network_) {}
 
+Height Chain::rank() const {
+  return fork_ ? first_height(epoch_of(roster_->height()) + 1) - 1 : roster_->height();
+}
+
 Adoption Chain::adopt(ByteSpan bytes) {
   if (bytes.empty()) return Adoption::kNothingNew;
-  // The head comes first, so that old news costs nothing to dismiss.
+  std::optional<wire::Fork> offered;
   wire::Header head;
-  if (bytes.size() > kLongestUpdate || !wire::Reader(bytes).get(head)) return Adoption::kInvalid;
-  const Height before = roster_->height();
-  if (head.height <= before) return Adoption::kNothingNew;
+  wire::Reader reader(bytes);
+  if (bytes.size() > kLongestUpdate || !reader.get(offered) || !reader.get(head)) {
+    return Adoption::kInvalid;
+  }
+  const Epoch epoch = epoch_of(roster_->height());
+  const bool higher = head.height > rank();
+  if (!higher) {
+    if (fork_ || epoch_of(head.height) != epoch) return Adoption::kNothingNew;
+    const auto ours = head_at(head.height);
+    if (!offered && (!ours || ours == digest_of(head))) return Adoption::kNothingNew;
+  }
   auto update = wire::decode<wire::Update>(bytes);
-  if (!update || !verify_head(update->head)) return Adoption::kInvalid;
+  if (!update) return Adoption::kInvalid;
 
-  if (const auto* entries = std::get_if<std::vector<wire::Entry>>(&update->body)) {
-    const auto is_new = [&](const wire::Entry& entry) { return entry.header.height > before; };
-    const std::span news(std::ranges::find_if(*entries, is_new), entries->end());
-    RosterPtr result = follow(head, news);
-    if (!result) return Adoption::kInvalid;
-    roster_ = std::move(result);
-    old_snapshot_ = Bytes();
-    remember(news);
-  } else {
-    RosterPtr result = open_snapshot(head, std::get<Bytes>(update->body));
-    if (!result) return Adoption::kInvalid;
-    roster_ = std::move(result);
-    old_snapshot_ = head.version == kRosterVersion ? Bytes() : std::get<Bytes>(update->body);
+  // A node that has no roster yet takes one along with the proof, so that it can visit by hints.
+  const Adoption result = higher ? extend(*update) : Adoption::kInvalid;
+  if (!offered && result == Adoption::kInvalid) offered = fork_against(*update);
+  if (!offered || !proves(*offered)) return result;
+  fork_ = std::move(offered);
+  return Adoption::kForked;
+}
+
+Adoption Chain::extend(wire::Update& update) {
+  if (!trusts(update.head)) return Adoption::kInvalid;
+  const wire::Header& head = update.head.header;
+  const Height before = roster_->height();
+  const bool recovers = epoch_of(head.height) > epoch_of(before);
+  std::vector<wire::Handover>& handovers = update.head.handovers;
+  std::erase_if(handovers,
+                [this](const auto& old) { return old.header.height <= last_handover(); });
+  const Bytes* snapshot = std::get_if<Bytes>(&update.body);
+  const auto news = entries_in(update, before);
+  // A snapshot is of another branch if its parent is not ours, or it has a handover that we missed.
+  const bool strays = (head.height == before + 1 && head.parent != head_digest_) ||
+                      (!handovers.empty() && handovers.front().header.height <= before);
+  if (strays && !recovers) return Adoption::kInvalid;
+  RosterPtr result = snapshot != nullptr ? open_snapshot(head, *snapshot) : follow(head, news);
+  if (!result || result->height() != head.height) return Adoption::kInvalid;
+
+  roster_ = std::move(result);
+  old_snapshot_ = snapshot != nullptr && head.version != kRosterVersion ? *snapshot : Bytes();
+  fork_.reset();
+  if (snapshot != nullptr) {
     history_.clear();
     history_bytes_ = 0;
   }
-  for (wire::Handover& handover : update->head.handovers) {
-    if (handover.header.height > before) handovers_.push_back(std::move(handover));
-  }
-  head_ = head;
+  remember(news);
+  std::ranges::move(handovers, std::back_inserter(head_.handovers));
+  head_.header = head;
+  head_.certificate = std::move(update.head.certificate);
   head_digest_ = digest_of(head);
-  certificate_ = std::move(update->head.certificate);
   return Adoption::kAdopted;
 }
 
-// Trust starts from the authorities in force here, so keys that were retired before this height
-// can prove nothing.
-bool Chain::verify_head(const wire::SignedHead& head) const {
+// What would be the proof, if the update is of another branch.
+std::optional<wire::Fork> Chain::fork_against(const wire::Update& update) const {
+  const Height ours = roster_->height();
+  const Height theirs = update.head.header.height;
+  if (ours == 0) return std::nullopt;
+  wire::Fork fork = theirs > ours ? wire::Fork{head_, update.head} : wire::Fork{update.head, head_};
+  const auto add = [&](const wire::Entry& entry) {
+    const Height height = entry.header.height;
+    if (height > fork.lower.header.height && height < fork.higher.header.height) {
+      fork.between.push_back(entry.header);
+    }
+  };
+  if (theirs > ours) {
+    std::ranges::for_each(entries_in(update, ours), add);
+  } else {
+    std::ranges::for_each(history_, add);
+  }
+  return fork;
+}
+
+bool Chain::proves(const wire::Fork& fork) const {
+  return roster_->height() > 0 &&
+         epoch_of(fork.lower.header.height) == epoch_of(roster_->height()) && diverges(fork) &&
+         trusts(fork.lower) && trusts(fork.higher);
+}
+
+Height Chain::last_handover() const {
+  return head_.handovers.empty() ? 0 : head_.handovers.back().header.height;
+}
+
+// Keys that were retired here can prove nothing, not even a fork.
+bool Chain::trusts(const wire::SignedHead& head) const {
+  const Height known = last_handover();
+  if (head.header.height <= known) {
+    return known > 0 && digest_of(head.header) == digest_of(head_.handovers.back().header);
+  }
   const std::vector<AuthorityCard>* in_force = &roster_->authorities();
   const std::vector<AuthorityCard>* signers = in_force;
-  Height reached = roster_->height();
+  Height reached = known;
   for (const wire::Handover& handover : head.handovers) {
     const Height height = handover.header.height;
-    if (height <= roster_->height()) continue;
+    if (height <= known) continue;
     if (height <= reached || height > head.header.height ||
         digest_of(handover.authorities) != handover.header.authorities ||
         handover.authorities == *in_force ||
@@ -177,32 +275,34 @@ void Chain::remember(std::span<const wire::Entry> entries) {
 }
 
 std::optional<Digest> Chain::head_at(Height height) const {
-  if (height == head_.height) return head_digest_;
-  if (height > head_.height || head_.height - height > history_.size()) return std::nullopt;
-  return history_[history_.size() - (head_.height - height)].header.parent;
+  const Height newest = roster_->height();
+  if (height == newest) return head_digest_;
+  if (height > newest || newest - height > history_.size()) return std::nullopt;
+  return history_[history_.size() - (newest - height)].header.parent;
 }
 
-bool Chain::remembers(Height height, const std::optional<Digest>& head) const {
-  const auto known = head_at(height);
-  return height > 0 && height < head_.height && known && (!head || known == head);
+bool Chain::has_news_for(Height rank, const Digest& head) const {
+  return rank < this->rank() ||
+         (rank > 0 && rank == this->rank() && !fork_ && head != head_digest_);
 }
 
-Bytes Chain::update_from(Height height, const std::optional<Digest>& head) const {
-  if (height >= head_.height) return {};
-  wire::Update update{{head_, certificate_}};
-  const bool entries = remembers(height, head);
-  for (const wire::Handover& handover : handovers_) {
-    if (!entries || handover.header.height > height) update.head.handovers.push_back(handover);
-  }
-  if (entries) {
-    const auto count = static_cast<std::ptrdiff_t>(head_.height - height);
+bool Chain::remembers(Height height) const {
+  return height > 0 && (height >= roster_->height() || head_at(height));
+}
+
+Bytes Chain::update_from(Height rank) const {
+  const Height newest = roster_->height();
+  if (newest == 0) return {};
+  wire::Update update{.head = head_, .fork = fork_};
+  if (remembers(rank)) {
+    const auto count = static_cast<std::ptrdiff_t>(newest - std::min(rank, newest));
     update.body = std::vector(history_.end() - count, history_.end());
-  } else if (head_.version != kRosterVersion) {
-    update.body = old_snapshot_;
+    std::erase_if(update.head.handovers,
+                  [&](const wire::Handover& handover) { return handover.header.height <= rank; });
   } else {
-    wire::Snapshot snapshot{roster_->state()};
-    for (const RingPtr& ring : roster_->rings()) snapshot.rings.push_back(ring->record());
-    update.body = wire::encode(snapshot);
+    update.body = head_.header.version == kRosterVersion
+                      ? snapshot_of(roster_->state(), roster_->rings())
+                      : old_snapshot_;
   }
   return wire::encode(update);
 }
@@ -212,13 +312,22 @@ wire::Entry Chain::draft(WallTime time, const std::vector<wire::Change>& changes
   edit.begin_entry(time);
   for (const wire::Change& change : changes) edit.apply(change);
   Bytes encoded = wire::encode(changes);
-  const wire::Header header{.height = edit.state.height,
-                            .time = time,
-                            .parent = head_digest_,
-                            .changes = digest_of_changes(encoded),
-                            .result = edit.digest(),
-                            .authorities = digest_of(edit.state.authorities)};
+  const wire::Header header = header_of(edit, head_digest_, encoded);
   return {header, std::move(encoded)};
+}
+
+wire::Header Chain::draft_recovery(Epoch epoch, WallTime time) const {
+  RosterEdit edit(*roster_);
+  edit.begin_epoch(epoch, time);
+  return header_of(edit, head_digest_, {});
+}
+
+// As a snapshot, since nodes on other branches do not have its parent.
+Bytes Chain::seal_recovery(const wire::Header& header, const wire::Certificate& certificate) const {
+  RosterEdit edit(*roster_);
+  edit.begin_epoch(epoch_of(header.height), header.time);
+  return wire::encode(
+      wire::Update{{header, certificate, head_.handovers}, snapshot_of(edit.state, edit.rings)});
 }
 
 Bytes Chain::seal(const wire::Entry& entry, const wire::Certificate& certificate) const {

@@ -17,10 +17,11 @@ Signature sign_ballot(const NodeKey& key, const Digest& network, const wire::Bal
                                 const Digest& network, const wire::Ballot& ballot,
                                 const std::vector<wire::Endorsement>& votes);
 
-enum class Adoption { kAdopted, kNothingNew, kInvalid };
+enum class Adoption { kAdopted, kNothingNew, kForked, kInvalid };
 
 // The newest roster that has been verified, its proof, and recent entries for peers that are
-// behind (at most about 500 KiB of them). Its height never goes back.
+// behind (at most about 500 KiB of them). Its height never goes back. Once it has seen two
+// certified branches in its epoch, it passes the proof on and adopts only a later epoch.
 class Chain {
  public:
   explicit Chain(const NetworkFile& network);
@@ -31,33 +32,44 @@ class Chain {
   const Digest& head() const { return head_digest_; }
   // What `head` was at that height, unless that has been forgotten.
   std::optional<Digest> head_at(Height height) const;
-
-  // Whether it holds a proof that its epoch has two certified branches.
   bool forked() const { return fork_.has_value(); }
+  // The height to tell a peer. The proof of a fork is the last news of its epoch, so it ranks as
+  // the epoch's last height, and spreads as entries do.
+  Height rank() const;
 
   // Takes an encoded wire::Update from anyone. A failure changes nothing.
   Adoption adopt(ByteSpan bytes);
-  // Empty if a peer at that height needs nothing. A peer whose `head` is given, and is not in this
-  // chain, gets a snapshot.
-  Bytes update_from(Height height, const std::optional<Digest>& head = std::nullopt) const;
-  // Whether that update would be entries, and not a snapshot.
-  bool remembers(Height height, const std::optional<Digest>& head) const;
+  // Whether a peer of that rank, with that head, lacks something or is on another branch.
+  bool has_news_for(Height rank, const Digest& head) const;
+  // For a peer of that rank. One that is not behind gets only the head, to hold against its own
+  // chain. Empty at height 0.
+  Bytes update_from(Height rank) const;
+  // Whether that update would be entries, and not a snapshot. Entries show a fork to a peer that
+  // is on another branch, and a snapshot would hide it.
+  bool remembers(Height height) const;
 
   // For authorities: the entry that would come next, and the update that it makes once signed.
   wire::Entry draft(WallTime time, const std::vector<wire::Change>& changes) const;
   Bytes seal(const wire::Entry& entry, const wire::Certificate& certificate) const;
+  // The same for a recovery entry on this head.
+  wire::Header draft_recovery(Epoch epoch, WallTime time) const;
+  Bytes seal_recovery(const wire::Header& header, const wire::Certificate& certificate) const;
+  // Whether the authorities in force here signed it, or those to whom they handed over.
+  bool trusts(const wire::SignedHead& head) const;
 
  private:
-  bool verify_head(const wire::SignedHead& head) const;
+  Adoption extend(wire::Update& update);
+  std::optional<wire::Fork> fork_against(const wire::Update& update) const;
+  bool proves(const wire::Fork& fork) const;
+  Height last_handover() const;
   RosterPtr follow(const wire::Header& head, std::span<const wire::Entry> entries) const;
   void remember(std::span<const wire::Entry> entries);
 
   Digest network_;
   RosterPtr roster_;
-  wire::Header head_;
+  // With every handover.
+  wire::SignedHead head_;
   Digest head_digest_;
-  wire::Certificate certificate_;
-  std::vector<wire::Handover> handovers_;
   // While the head is in format 1: the snapshot that it names, which cannot be made again.
   Bytes old_snapshot_;
   std::optional<wire::Fork> fork_;

@@ -20,12 +20,22 @@ void NetworkClock::restore(const Memory& memory) {
   anchor_ = floor_ = memory.reached;
   anchored_at_ = scheduler_.now();
   offset_ = Milliseconds(memory.offset);
+  offset_known_ = true;
 }
 
-void NetworkClock::observe(WallTime signed_time) {
+bool NetworkClock::observe(WallTime signed_time) {
   const Time local = scheduler_.now();
+  const WallTime later = std::max(signed_time, wall());
+  const bool falls = now() - later > kRecent;
+  if (falls) {
+    anchor_ = floor_ = later;
+    anchored_at_ = local;
+    observed_ = false;
+    confirmed_at_.reset();
+  }
   const auto elapsed = std::chrono::floor<Milliseconds>(local - anchored_at_.value_or(local));
   floor_ = now();
+  lagging_ = floor_ - signed_time > kRecent ? lagging_ + 1 : 0;
   // One entry could be of any age. A second that comes about when it should shows that both are
   // new, and so does a wall clock that agrees.
   const auto near = [&](WallTime time) { return std::chrono::abs(time - signed_time) < kRecent; };
@@ -35,9 +45,12 @@ void NetworkClock::observe(WallTime signed_time) {
   anchor_ = std::max(signed_time, anchor_ + elapsed - elapsed / kDrift);
   anchored_at_ = local;
   observed_ = true;
-  if (!confirms) return;
-  confirmed_at_ = local;
-  offset_ = now() - wall();
+  if (confirms) {
+    confirmed_at_ = local;
+    offset_ = now() - wall();
+    offset_known_ = true;
+  }
+  return falls;
 }
 
 WallTime NetworkClock::now() const {
@@ -48,6 +61,14 @@ WallTime NetworkClock::now() const {
 
 bool NetworkClock::confirmed() const {
   return confirmed_at_ && scheduler_.now() - *confirmed_at_ < kRecent;
+}
+
+// Either entries keep coming and are all far behind, or the boot clock has outrun the wall clock.
+// One old entry shows nothing, since it may be the last before an outage.
+bool NetworkClock::in_doubt() const {
+  if (!anchored_at_ || confirmed()) return false;
+  return (lagging_ > 1 && scheduler_.now() - *anchored_at_ < kRecent) ||
+         (offset_known_ && now() - std::max(wall(), wall() + offset_) > kRecent);
 }
 
 std::vector<WallTime> NetworkClock::guesses() const {

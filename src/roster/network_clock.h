@@ -5,8 +5,9 @@
 
 namespace lh {
 
-// Network time: the newest signed time plus the time elapsed since. It never goes back, and the
-// machine's wall clock never moves it.
+// Network time: the newest signed time plus the time elapsed since. The machine's wall clock
+// never moves it forwards. It falls only when it is well ahead of both a new entry and the wall
+// clock, so no replayed entry can turn it back past the wall clock.
 class NetworkClock {
  public:
   // What is worth keeping over a restart.
@@ -23,13 +24,15 @@ class NetworkClock {
 
   void restore(const Memory& memory);
   Memory memory() const { return {now(), offset_.count()}; }
-  // A newer entry has been verified.
-  void observe(WallTime signed_time);
+  // A newer entry has been verified. True if `now` fell.
+  bool observe(WallTime signed_time);
 
   // The epoch, until something has been observed or restored.
   WallTime now() const;
   // Whether entries have been seen to keep coming, so that `now` is known to be right.
   bool confirmed() const;
+  // Whether there are signs that `now` is ahead of the network's time.
+  bool in_doubt() const;
   // While unconfirmed: the times later than `now` that the wall clock suggests.
   std::vector<WallTime> guesses() const;
   // The wall clock less network time.
@@ -45,7 +48,10 @@ class NetworkClock {
   WallTime floor_{};
   std::chrono::milliseconds offset_{};
   bool observed_ = false;
+  bool offset_known_ = false;
   std::optional<Time> confirmed_at_;
+  // How many entries in a row have been well behind `now`.
+  unsigned lagging_ = 0;
 };
 
 }  // namespace lh

@@ -14,6 +14,9 @@ constexpr Duration kStoreEvery = 5min;
 constexpr Duration kStaleAfter = 45s;
 constexpr auto kDerivedFor = std::chrono::weeks(1);
 constexpr std::size_t kMostDerived = 8;
+constexpr const char* kForked =
+    "the roster has forked: the authorities signed two histories, so nothing is fetched or "
+    "acknowledged until their operators sign a recovery entry";
 
 std::optional<Period> newest_ring(const Roster& roster) {
   if (roster.rings().empty()) return std::nullopt;
@@ -63,7 +66,7 @@ void RosterView::restore() {
     }
     roster_ = chain_->roster();
     clock_.restore(stored->clock);
-    stored_height_ = roster_->height();
+    stored_rank_ = chain_->rank();
     stored_ring_ = newest_ring(*roster_);
     stored_oldest_ = oldest_unexpired();
   } catch (const Error& error) {
@@ -172,21 +175,39 @@ std::optional<std::string> RosterView::clock_complaint() const {
       doubtful ? "either it is wrong or no new roster has come for that long" : "set it right");
 }
 
+std::optional<std::string> RosterView::trouble() const {
+  if (forked()) return kForked;
+  if (!clock_.in_doubt()) return std::nullopt;
+  return "this machine's clock is in doubt: it seems to have jumped ahead of the network's time; "
+         "set it right, and the next roster entry mends the rest";
+}
+
 Adoption RosterView::adopt(ByteSpan update) {
   if (chain_->adopt(update) == Adoption::kInvalid) return Adoption::kInvalid;
-  if (chain_->roster()->height() <= roster_->height()) return Adoption::kNothingNew;
-  assume(chain_->roster());
-  return Adoption::kAdopted;
+  const bool newer = chain_->roster()->height() > roster_->height();
+  if (newer) assume(chain_->roster());
+  if (std::exchange(fork_noted_, forked()) || !forked()) {
+    return newer ? Adoption::kAdopted : Adoption::kNothingNew;
+  }
+  log::error("{}", kForked);
+  announce();
+  return Adoption::kForked;
 }
 
 void RosterView::assume(RosterPtr roster) {
   roster_ = std::move(roster);
-  clock_.observe(roster_->time());
+  announce();
+  if (!clock_.observe(roster_->time())) return;
+  log::warning("this machine's reckoning of the network's time had run ahead, and is set back");
+  on_stepped_back();
+}
+
+void RosterView::announce() {
   changed_ = true;
   tick_timer_.start(0s, [this] { tick(); });
 }
 
-bool RosterView::store() { return roster_->height() == stored_height_ || write(); }
+bool RosterView::store() { return chain_->rank() == stored_rank_ || write(); }
 
 bool RosterView::write() {
   if (file_.empty() || chain_->roster()->height() == 0) return true;
@@ -197,7 +218,7 @@ bool RosterView::write() {
     return false;
   }
   disk_failed_ = false;
-  stored_height_ = roster_->height();
+  stored_rank_ = chain_->rank();
   stored_ring_ = newest_ring(*roster_);
   stored_oldest_ = oldest_unexpired();
   return true;
@@ -212,7 +233,10 @@ void RosterView::tick() {
   // A new ring is kept at once. A directory that came back without it could neither serve what it
   // had acknowledged there nor help others catch up, until it had heard from an authority.
   // So is the time when a period expires, or a crash would bring that period back.
-  if (stored_ring_ != newest_ring(*roster_) || stored_oldest_ != oldest_unexpired() ||
+  // So are a fork and a recovery, or a restart would undo them.
+  const Height rank = chain_->rank();
+  const bool turned = forked() ? stored_rank_ != rank : epoch_of(stored_rank_) != epoch_of(rank);
+  if (turned || stored_ring_ != newest_ring(*roster_) || stored_oldest_ != oldest_unexpired() ||
       scheduler_.now() >= next_store_) {
     next_store_ = scheduler_.now() + kStoreEvery;
     static_cast<void>(write());

@@ -22,11 +22,14 @@ class RosterView {
   const RosterPtr& current() const { return roster_; }
   const Roster* operator->() const { return roster_.get(); }
   const Chain& chain() const { return *chain_; }
-  // `changed` runs soon after the roster, `periods` or `publishing_periods` changes.
+  // `changed` runs soon after the roster, `forked`, `periods` or `publishing_periods` changes.
   [[nodiscard]] Subscription subscribe(Task changed);
 
   // Network time.
   WallTime now() const { return clock_.now(); }
+  // `now` has fallen, so periods that had expired may be back. Unlike other callbacks it runs at
+  // once, inside `adopt`, so that nothing is answered in between. It must not destroy the view.
+  Callback<> on_stepped_back;
   // The wall clock less network time.
   Duration clock_error() const { return clock_.error(); }
   // Whether recent entries show that `now` is right.
@@ -60,11 +63,14 @@ class RosterView {
   // regardless while entries come; add this to errors and to status.
   std::optional<std::string> clock_complaint() const;
 
-  // Verifies an update from anyone. After kAdopted, `current` is the new roster.
+  // Why the node is unwell whatever its sources do: a fork, or a clock that is in doubt.
+  std::optional<std::string> trouble() const;
+
+  // Verifies an update from anyone. Afterwards `current` is the new roster.
   Adoption adopt(ByteSpan update);
-  // What takes a peer from that height to ours: entries, or a snapshot with its proof, of at most
-  // kLongestUpdate bytes. Empty if the peer is not behind.
-  Bytes update_from(Height height) const { return chain_->update_from(height); }
+  // What takes a peer of that rank to ours: entries, or a snapshot with its proof, of at most
+  // kLongestUpdate bytes.
+  Bytes update_from(Height rank) const { return chain_->update_from(rank); }
 
   // Returns once the roster is on disk, or false if the disk refuses. It is also stored with
   // each new ring, every few minutes, and on destruction.
@@ -76,6 +82,7 @@ class RosterView {
  private:
   void restore();
   bool write();
+  void announce();
   void tick();
   std::vector<WallTime> times() const;
   bool has_ring(Period period) const;
@@ -90,7 +97,8 @@ class RosterView {
   std::vector<std::weak_ptr<Task>> subscribers_;
   std::pair<std::vector<Period>, std::vector<Period>> periods_in_use_;
   bool changed_ = false;
-  Height stored_height_ = 0;
+  bool fork_noted_ = false;
+  Height stored_rank_ = 0;
   std::optional<Period> stored_ring_;
   Period stored_oldest_{};
   Time next_store_{};

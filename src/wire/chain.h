@@ -132,7 +132,8 @@ struct Update {
   // Either the entries up to and including the head, or an encoded Snapshot in the head's format.
   std::variant<std::vector<Entry>, Bytes> body;
   std::optional<Fork> fork;
-  LH_FIELDS(head, body, fork)
+  // The body is last, so that old news costs little to dismiss.
+  LH_FIELDS(fork, head, body)
 };
 
 }  // namespace lh::wire

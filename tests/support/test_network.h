@@ -61,6 +61,13 @@ struct TestNetwork {
     chain.adopt(update);
     return update;
   }
+  // The same for a recovery entry.
+  Bytes recover(Epoch epoch, WallTime time) {
+    const wire::Header header = chain.draft_recovery(epoch, time);
+    Bytes update = chain.seal_recovery(header, certify(header));
+    chain.adopt(update);
+    return update;
+  }
 
   std::vector<NodeKey> keys;
   NetworkFile file;

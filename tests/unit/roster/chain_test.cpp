@@ -52,6 +52,7 @@ TEST_F(ChainTest, AnyChangedByteIsRefused) {
       Bytes changed = update;
       changed[at] ^= 0x04;
       ASSERT_NE(follower_.adopt(changed), Adoption::kAdopted) << at;
+      ASSERT_FALSE(follower_.forked()) << at;
     }
   }
   EXPECT_EQ(catch_up(follower_), Adoption::kAdopted);
@@ -90,24 +91,23 @@ TEST_F(ChainTest, RetiredKeysProveNothingToANodeThatSawThemGo) {
   EXPECT_EQ(follower_.adopt(retired.chain.update_from(0)), Adoption::kInvalid);
 }
 
-TEST_F(ChainTest, APeerPastTheHistoryOrOffTheChainGetsASnapshot) {
+TEST_F(ChainTest, APeerPastTheHistoryGetsASnapshot) {
   follower_.adopt(grow());
   for (int i = 0; i < 2; ++i) {
     std::vector<wire::Change> crowd;
     while (crowd.size() < 2500) crowd.emplace_back(draw_relay(random_));
     network_.extend(time_, crowd);
   }
-  EXPECT_FALSE(network_.chain.remembers(1, follower_.head()));
-  EXPECT_TRUE(network_.chain.remembers(2, std::nullopt));
-  EXPECT_FALSE(network_.chain.remembers(2, Digest{}));
+  EXPECT_FALSE(network_.chain.remembers(1));
+  EXPECT_TRUE(network_.chain.remembers(2));
   EXPECT_EQ(catch_up(follower_), Adoption::kAdopted);
 }
 
 TEST_F(ChainTest, ASmallNetworkKeepsAShortHistory) {
   grow();
   for (int i = 0; i < 300; ++i) network_.extend(time_ += 10s, {});
-  EXPECT_FALSE(network_.chain.remembers(1, std::nullopt));
-  EXPECT_TRUE(network_.chain.remembers(200, std::nullopt));
+  EXPECT_FALSE(network_.chain.remembers(1));
+  EXPECT_TRUE(network_.chain.remembers(200));
 }
 
 TEST_F(ChainTest, TheLargestRosterFitsInOneUpdate) {

@@ -179,5 +179,77 @@ TEST_F(View, RingsAreStoredOnDemandAndADamagedFileIsIgnored) {
   EXPECT_FALSE(homeless.store());
 }
 
+TEST_F(View, TimeThatABootClockRanAheadFallsAtTheNextEntry) {
+  start();
+  fetch();
+  int falls = 0;
+  view_->on_stepped_back = [&] { ++falls; };
+  clock_.stall(24h);
+  clock_.wall_at_start -= 24h;
+  EXPECT_THAT(view_->trouble().value_or(""), HasSubstr("in doubt"));
+  entry_after(1s);
+  EXPECT_EQ(view_->now(), true_time());
+  EXPECT_THAT(view_->periods(), ElementsAre(kFirst));
+  EXPECT_EQ(view_->trouble(), std::nullopt);
+  entry_after(8s);
+  EXPECT_EQ(falls, 1);
+}
+
+TEST_F(View, TimeStaysInDoubtWhileTheWallClockIsAheadTooAndARebootMendsIt) {
+  start();
+  fetch();
+  clock_.stall(24h);
+  error_ = 24h;
+  entry_after(1s);
+  entry_after(8s);
+  EXPECT_GT(view_->now(), true_time() + 23h);
+  EXPECT_THAT(view_->trouble().value_or(""), HasSubstr("in doubt"));
+  set_clock_error(0s);
+  start();
+  EXPECT_TRUE(view_->trouble());
+  entry_after(1s);
+  EXPECT_EQ(view_->now(), true_time());
+  EXPECT_EQ(view_->trouble(), std::nullopt);
+}
+
+TEST_F(View, AReplayedEntryNeverTurnsTimeBackPastTheWallClock) {
+  start();
+  fetch();
+  network_.extend(true_time() + 8s);
+  clock_.advance(3h);
+  set_clock_error(-1h);
+  fetch();
+  EXPECT_EQ(view_->now(), clock_.wall());
+}
+
+TEST_F(View, AnOutageCastsNoDoubtOnAClockThatWasAlwaysWrong) {
+  set_clock_error(-72h);
+  start();
+  fetch();
+  EXPECT_EQ(view_->trouble(), std::nullopt);
+  entry_after(8s);
+  clock_.advance(1h);
+  EXPECT_EQ(view_->trouble(), std::nullopt);
+}
+
+TEST_F(View, AForkAndItsRecoveryEachOutliveACrash) {
+  TestNetwork other = network_;
+  start();
+  entry_after(1s);
+  int calls = 0;
+  clock_.advance(0s);
+  const auto subscription = view_->subscribe([&] { ++calls; });
+  ASSERT_EQ(view_->adopt(other.extend(true_time() + 1s)), Adoption::kForked);
+  clock_.advance(0s);
+  EXPECT_EQ(calls, 1);
+  EXPECT_THAT(RosterView(clock_, network_.file, state_.path()).trouble().value_or(""),
+              HasSubstr("forked"));
+  ASSERT_EQ(view_->adopt(other.recover(1, true_time())), Adoption::kAdopted);
+  clock_.advance(0s);
+  EXPECT_EQ(RosterView(clock_, network_.file, state_.path())->height(), first_height(1));
+  EXPECT_TRUE(view_->redrawn(kFirst));
+  EXPECT_FALSE(view_->redrawn(after(1)));
+}
+
 }  // namespace
 }  // namespace lh

@@ -1,0 +1,149 @@
+#include <gtest/gtest.h>
+
+#include "support/test_network.h"
+#include "wire/codec.h"
+
+namespace lh {
+namespace {
+
+// Two branches that part after a few entries, and a node that has followed up to there.
+class Fork : public testing::Test {
+ protected:
+  Fork() {
+    grow(left_, 3);
+    left_.extend(time_, {wire::BeginDraw{{Period{5}}}, wire::EndDraw{}});
+    right_ = left_;
+    take(node_, left_.chain);
+  }
+
+  void grow(TestNetwork& branch, int entries) {
+    while (entries-- > 0) branch.extend(time_ += 1s, {draw_relay(random_)});
+  }
+  void hand_over(TestNetwork& branch) {
+    const auto keys = TestNetwork::draw_keys(random_, 4);
+    branch.extend(time_ += 1s, {wire::SetAuthorities{TestNetwork::cards_of(keys)}});
+    branch.keys = keys;
+  }
+  static Adoption take(Chain& to, const Chain& from) {
+    return to.adopt(from.update_from(to.rank()));
+  }
+  void fork_node() {
+    grow(left_, 2);
+    grow(right_, 5);
+    take(node_, left_.chain);
+    ASSERT_EQ(take(node_, right_.chain), Adoption::kForked);
+  }
+
+  Random random_{1};
+  WallTime time_{1'800'000'000s};
+  TestNetwork left_{random_, 4, test_parameters(5)};
+  TestNetwork right_ = left_;
+  Chain node_{left_.file};
+};
+
+TEST_F(Fork, ItIsSeenWhicheverBranchIsLonger) {
+  grow(left_, 4);
+  take(node_, left_.chain);
+  for (int length = 1; length < 8; ++length) {
+    grow(right_, 1);
+    Chain node = node_;
+    EXPECT_EQ(take(node, right_.chain), Adoption::kForked) << length;
+    EXPECT_EQ(node.head(), left_.chain.head());
+  }
+}
+
+TEST_F(Fork, OneChainIsNeverTakenForTwo) {
+  for (int length = 1; length < 8; ++length) {
+    const Chain earlier = left_.chain;
+    grow(left_, length);
+    EXPECT_EQ(take(node_, left_.chain), Adoption::kAdopted);
+    EXPECT_EQ(take(node_, earlier), Adoption::kNothingNew);
+    EXPECT_EQ(take(node_, right_.chain), Adoption::kNothingNew);
+    auto update = *wire::decode<wire::Update>(left_.chain.update_from(earlier.rank()));
+    update.fork = {wire::decode<wire::Update>(earlier.update_from(0))->head, update.head};
+    for (const wire::Entry& entry : std::get<0>(update.body)) {
+      EXPECT_EQ(node_.adopt(wire::encode(update)), Adoption::kInvalid);
+      update.fork->between.push_back(entry.header);
+    }
+    EXPECT_EQ(node_.adopt(wire::encode(update)), Adoption::kInvalid);
+  }
+}
+
+TEST_F(Fork, TheProofIsPassedOnToNodesOfEveryHeight) {
+  fork_node();
+  grow(left_, 9);
+  Chain newcomer(left_.file);
+  for (Chain* peer : {&newcomer, &left_.chain, &right_.chain}) {
+    EXPECT_TRUE(node_.has_news_for(peer->rank(), peer->head()));
+    EXPECT_EQ(take(*peer, node_), Adoption::kForked);
+    EXPECT_FALSE(node_.has_news_for(peer->rank(), peer->head()));
+  }
+  EXPECT_EQ(newcomer.head(), node_.head());
+}
+
+TEST_F(Fork, AProofWithAnyChangedHeaderOrSignatureIsRefused) {
+  fork_node();
+  const auto good = *wire::decode<wire::Update>(node_.update_from(node_.rank()));
+  for (std::size_t at = 0; at < wire::encode(good.fork).size(); ++at) {
+    Bytes changed = wire::encode(good);
+    changed[at] ^= 0x04;
+    ASSERT_NE(left_.chain.adopt(changed), Adoption::kForked) << at;
+  }
+}
+
+TEST_F(Fork, NothingIsAdoptedUntilARecoveryWhichOutranksAnyHeight) {
+  fork_node();
+  TestNetwork chosen = left_;
+  for (TestNetwork* branch : {&left_, &right_}) {
+    grow(*branch, 20);
+    EXPECT_EQ(take(node_, branch->chain), Adoption::kNothingNew);
+  }
+  const Bytes old_proof = node_.update_from(0);
+  chosen.recover(1, time_);
+  grow(chosen, 2);
+  for (Chain* node : {&node_, &left_.chain, &right_.chain}) {
+    EXPECT_EQ(take(*node, chosen.chain), Adoption::kAdopted);
+    EXPECT_EQ(node->adopt(old_proof), Adoption::kNothingNew);
+    EXPECT_FALSE(node->forked());
+    EXPECT_TRUE(node->roster()->rings().empty());
+  }
+}
+
+TEST_F(Fork, AProofFromAnEarlierEpochStopsNothing) {
+  fork_node();
+  left_.recover(1, time_);
+  auto update = *wire::decode<wire::Update>(left_.chain.update_from(0));
+  update.fork = wire::decode<wire::Update>(node_.update_from(0))->fork;
+  EXPECT_EQ(node_.adopt(wire::encode(update)), Adoption::kAdopted);
+  EXPECT_FALSE(node_.forked());
+}
+
+TEST_F(Fork, TwoRecoveriesOfOneEpochAreAFork) {
+  grow(right_, 3);
+  node_.adopt(left_.recover(1, time_));
+  EXPECT_EQ(node_.adopt(right_.recover(1, time_)), Adoption::kForked);
+  EXPECT_EQ(node_.adopt(right_.recover(2, time_)), Adoption::kAdopted);
+}
+
+TEST_F(Fork, ARecoveryBringsAHandoverThatTheLongerBranchLacks) {
+  grow(left_, 9);
+  take(node_, left_.chain);
+  hand_over(right_);
+  EXPECT_EQ(node_.adopt(right_.recover(1, time_)), Adoption::kAdopted);
+  EXPECT_EQ(node_.roster()->authorities(), TestNetwork::cards_of(right_.keys));
+}
+
+TEST_F(Fork, RetiredKeysCanNeitherStopNorRecoverAChain) {
+  TestNetwork third = left_;
+  hand_over(left_);
+  grow(left_, 2);
+  take(node_, left_.chain);
+  grow(right_, 3);
+  grow(third, 3);
+  ASSERT_EQ(take(right_.chain, third.chain), Adoption::kForked);
+  EXPECT_EQ(take(node_, right_.chain), Adoption::kInvalid);
+  EXPECT_EQ(node_.adopt(third.recover(1, time_)), Adoption::kInvalid);
+}
+
+}  // namespace
+}  // namespace lh
