@@ -1,7 +1,6 @@
 """The cases. Each starts a network of its own, with 50 ms links unless it says otherwise."""
 
 import dataclasses
-import math
 import os
 import signal
 import statistics
@@ -170,12 +169,9 @@ def mixed(setup: Setup) -> Result:
                 time.sleep(1)
         result["among_downloads"] = summary(among.result())
         result |= {name: summary(load.wait(), "last_byte") for name, load in loads.items()}
-        kept = sum(_total(rig, role, "stems", "kept") for role in ("client", "host"))
-        dropped = sum(_total(rig, role, "stems", "dropped") for role in ("client", "host"))
         return result | {
             "most_queued_at_a_relay_kib": max(queued) / KIB,
             "largest_relay_mib": max(memory_mib(pid)["rss"] for pid in rig.network.pids("relay")),
-            "stems_dropped_share": dropped / (kept + dropped) if kept else math.inf,
             "hedges": _total(rig, "client", "hedges"),
         }
 

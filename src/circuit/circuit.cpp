@@ -39,6 +39,7 @@ std::unique_ptr<Circuit> Circuit::failed(CircuitContext& context) {
 
 void Circuit::extend(const NodeId& relay, const DhPublic& key, wire::HopRole role) {
   path_.push_back(relay);
+  if (path_.size() == 2) vanguard_ = &context_.vanguards[{path_[0], relay}];
   steps_.push_back({key, std::move(role)});
   // Without a link it is about to close.
   if (steps_.size() == 1 && channel_->peer()) start_step();
@@ -120,10 +121,9 @@ void Circuit::finish_step(Bytes reply) {
   if (link_was_open_ || !layers_.empty()) context_.pace.record(layers_.size(), taken);
   if (std::exchange(overdue_, false)) context_.hedges.regret(now);
   if (layers_.size() == 1) {
-    survey().timed(path_[1], taken, now);
+    vanguard_->timed(taken, now);
     context_.on_vanguard_timed(std::max(taken - context_.pace.usual(1), 0ns));
   }
-  delay_past_guard_ = taken - context_.links.round_trip(path_[0]).value_or(0s);
   context_.workers.compute(
       [initiator = std::move(steps_.front().handshake->initiator), reply = std::move(reply)] {
         return initiator.read(reply);
@@ -147,7 +147,7 @@ void Circuit::add_layer(std::optional<noise::Initiator::Finished> finished) {
   layers_.push_back(std::move(finished->transport.ciphers));
   if (steps_.size() == 1 && steps_.front().own_choice()) context_.strain.built(path_[0]);
   steps_.pop_front();
-  vouch();
+  if (layers_.size() == 2) vanguard_->heard = context_.loop.now();
   const auto alive = lifetime_.watch();
   built() ? on_reply(finished->payload) : start_step();
   if (!alive.expired()) catch_up();
@@ -176,6 +176,7 @@ void Circuit::receive(CellBody body) {
   }
   const std::size_t size = layers_.empty() ? kCellBodySize : kPayloadSize;
   if (!wire::is_padded(body, size, layer_size(layers_.size()))) return close();
+  if (layers_.size() >= 2) vanguard_->heard = context_.loop.now();
   if (carries_payloads_) return on_payload(body.first(size));
 
   const auto result = assembler_.add(body.first(size), kMostHopMessage);
@@ -188,7 +189,7 @@ void Circuit::receive(CellBody body) {
 
   auto answer = wire::decode<wire::Extended>(message);
   if (answer && answer->tag == 0 && answer->reply) return finish_step(std::move(*answer->reply));
-  survey().doubt(path_[layers_.size()], asked_at_, context_.loop.now());
+  if (layers_.size() == 1) context_.on_vanguard_suspected({path_[0], path_[1]});
   close();
 }
 
@@ -227,17 +228,8 @@ void Circuit::on_sent(Channel& /*channel*/, std::size_t /*cells*/) {
 void Circuit::suspect() {
   if (path_.empty()) return;
   overdue_ = awaiting_reply_;
-  const Time now = context_.loop.now();
   context_.on_guard_suspected(path_[0]);
-  if (strained()) return;
-  const Time since = carries_payloads_ ? now - context_.pace.patience(1) : asked_at_;
-  const std::size_t reached = std::min(layers_.size() + 1, path_.size());
-  for (std::size_t hop = 1; hop < reached; ++hop) survey().doubt(path_[hop], since, now);
-}
-
-void Circuit::vouch() {
-  const Time now = context_.loop.now();
-  for (std::size_t hop = 1; hop < layers_.size(); ++hop) survey().heard(path_[hop], now);
+  if (path_.size() >= 2 && !strained()) context_.on_vanguard_suspected({path_[0], path_[1]});
 }
 
 Duration Circuit::patience(std::size_t more_hops) const {
@@ -250,6 +242,14 @@ Duration Circuit::patience(std::size_t more_hops) const {
   const auto count = static_cast<double>(round_trips);
   return std::max(total + context_.pace.patience(count) - context_.pace.usual(count),
                   context_.pace.patience(count));
+}
+
+void Circuit::follow_guard() {
+  if (!following_) following_ = context_.followers.insert(context_.followers.end(), this);
+}
+
+void Circuit::stop_following() {
+  if (const auto place = std::exchange(following_, std::nullopt)) context_.followers.erase(*place);
 }
 
 void Circuit::abandon() {
@@ -269,7 +269,7 @@ void Circuit::close() {
   channel_->abandon();
   channel_ = std::make_unique<Channel>(nullptr, 0, std::nullopt);
   lifetime_.renew();
-  context_.followers.erase(this);
+  stop_following();
   timer_.stop();
   held_.clear();
   on_closed();

@@ -4,9 +4,9 @@
 
 #include "base/random.h"
 #include "circuit/hop_handshake.h"
-#include "circuit/sieve.h"
+#include "circuit/pace.h"
 #include "circuit/strain.h"
-#include "circuit/survey.h"
+#include "circuit/vanguard_record.h"
 #include "link/links.h"
 #include "runtime/loop.h"
 #include "wire/fragments.h"
@@ -21,17 +21,18 @@ struct CircuitContext {
   Links& links;
   Workers& workers;
   Pace pace{loop};
-  // By guard, since the far side can cause a doubt, and another guard must not see what follows.
-  std::map<NodeId, Survey> surveys;
-  Sieve sieve;
+  // Never erased, since circuits point into it. Pins change seldom, so it stays small.
+  std::map<PinPair, VanguardRecord> vanguards;
   HedgeBudget hedges;
   Strain strain;
   Random random;
   GuardProofs proofs;
   // See Circuit::follow_guard.
-  HashSet<Circuit*> followers;
+  std::list<Circuit*> followers;
   // Something that was sent through this guard is overdue.
   Callback<const NodeId&> on_guard_suspected;
+  // Something that was sent through this vanguard is overdue, or could not reach it.
+  Callback<const PinPair&> on_vanguard_suspected;
   // A circuit has its first hop, that long after it was started on an open link.
   Callback<const NodeId&, Duration> on_guard_timed;
   // A second hop has answered, that much later than first hops do.
@@ -49,7 +50,7 @@ class Circuit final : Channel::Owner {
   static std::unique_ptr<Circuit> failed(CircuitContext& context);
   Circuit(const Circuit&) = delete;
   Circuit& operator=(const Circuit&) = delete;
-  ~Circuit() { context_.followers.erase(this); }
+  ~Circuit() { stop_following(); }
 
   // Adds a hop, after those that are still being added.
   void extend(const NodeId& relay, const DhPublic& key, wire::HopRole role);
@@ -77,7 +78,7 @@ class Circuit final : Channel::Owner {
   // rendezvous point. Call it inside the `on_reply` or `on_message` that reports the join.
   void carry_payloads() {
     carries_payloads_ = true;
-    context_.followers.erase(this);
+    stop_following();
   }
   // The payload may be changed in place.
   Callback<MutableBytes> on_payload;
@@ -90,24 +91,20 @@ class Circuit final : Channel::Owner {
   // Frees what only a busy circuit needs, which is 4 KiB for each hop.
   void rest();
 
-  // The owner has waited too long for something: check the guard, and prefer other relays next.
+  // The owner has waited too long for something. The far side can cause that, so it proves nothing
+  // against any relay, and only has the guard and the vanguard checked.
   void suspect();
-  Survey& survey() const { return context_.surveys[guard_.id]; }
   // See Strain.
   bool strained() const {
     return !path_.empty() && context_.strain.behind(path_[0], context_.loop.now());
   }
-  // The last hop has answered, which clears any doubt about the path.
-  void vouch();
   // How long the handshakes that are left should take at most, with `more_hops` after them.
   Duration patience(std::size_t more_hops = 0) const;
-  // How long the latest handshake took, less the round trip to the guard.
-  Duration delay_past_guard() const { return delay_past_guard_; }
   Time started_at() const { return started_at_; }
   NodeId last_hop() const { return path_.empty() ? NodeId{} : path_.back(); }
   // Until it carries payloads it is cheap to replace. So it closes as soon as a standby takes over
   // from its guard, and not only when the link is given up.
-  void follow_guard() { context_.followers.insert(this); }
+  void follow_guard();
   // Closes it, with `on_closed` to follow.
   void abandon();
 
@@ -134,6 +131,7 @@ class Circuit final : Channel::Owner {
   bool is_legal_reply(ByteSpan payload);
   void add_layer(std::optional<noise::Initiator::Finished> finished);
   void catch_up();
+  void stop_following();
   void close();
 
   CircuitContext& context_;
@@ -142,10 +140,12 @@ class Circuit final : Channel::Owner {
   std::vector<NodeId> path_;
   std::vector<CipherPair> layers_;
   std::list<Step> steps_;
+  std::optional<std::list<Circuit*>::iterator> following_;
   const Time started_at_;
   // When the last request left.
   Time asked_at_;
-  Duration delay_past_guard_{};
+  // Once the path has a second hop.
+  VanguardRecord* vanguard_ = nullptr;
   bool link_was_open_ = true;
   std::uint8_t refusals_ = 0;
   bool awaiting_reply_ = false;

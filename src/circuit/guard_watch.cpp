@@ -21,7 +21,7 @@ GuardWatch::GuardWatch(Scheduler& scheduler, Random& random, Links& links, const
 
 bool GuardWatch::failed(const NodeId& guard) const {
   const auto found = health_.find(guard);
-  return found != health_.end() && found->second.failed;
+  return (found != health_.end() && found->second.failed) || is_cut_off(guard);
 }
 
 const RelayInfo* GuardWatch::current(Colour colour) const {
@@ -37,11 +37,18 @@ const RelayInfo* GuardWatch::best(Colour colour, const Silent& silent) const {
   };
   for (const auto& pin : pins_.guards_of(colour).pins) {
     const RelayInfo* relay = roster_->find(pin.id);
-    if (relay == nullptr || relay->colour != colour) continue;
+    if (relay == nullptr || relay->colour != colour || !may_be_pin(*relay)) continue;
     if (flaws(*relay) == 0) return relay;
     if (best == nullptr || flaws(*relay) < flaws(*best)) best = relay;
   }
   return best;
+}
+
+const RelayInfo* GuardWatch::standby(Colour colour,
+                                     const std::function<bool(const NodeId&)>& accept) const {
+  const auto unfit = [&](const NodeId& id) { return failed(id) || !accept(id); };
+  const RelayInfo* found = best(colour, unfit);
+  return found != nullptr && !unfit(found->id) ? found : nullptr;
 }
 
 bool GuardWatch::none_answers(Colour colour) const {
@@ -69,6 +76,14 @@ void GuardWatch::hurry(Colour colour) {
   }
 }
 
+void GuardWatch::set_cut_off(const NodeId& guard, bool cut_off) {
+  if (cut_off ? !cut_off_.insert(guard).second : cut_off_.erase(guard) == 0) return;
+  log::info("a guard {}", cut_off ? "reaches no vanguard" : "reaches a vanguard again");
+  on_changed();
+}
+
+Duration GuardWatch::longest_pause() const { return std::max(spread_(), kLongestWantedPause); }
+
 void GuardWatch::probe(const NodeId& guard) {
   const RelayInfo* relay = roster_->find(guard);
   if (relay == nullptr || !pins_.guards_of(relay->colour).contains(guard)) {
@@ -91,9 +106,8 @@ void GuardWatch::probe(const NodeId& guard) {
     }
     health.probing = health.overdue = false;
     if (any_overdue(colour)) try_standby(colour);
-    health.pause = health.pause == 0s
-                       ? std::max<Duration>(spread_() / kFirstPauseInSpread, 250ms)
-                       : std::min(2 * health.pause, std::max(spread_(), kLongestWantedPause));
+    health.pause = health.pause == 0s ? std::max<Duration>(spread_() / kFirstPauseInSpread, 250ms)
+                                      : std::min(2 * health.pause, longest_pause());
     // Spread out, or all who lost a guard together would come back to it together.
     health.timer.start(random_.between(health.pause / 2, health.pause),
                        [this, guard] { probe(guard); });
@@ -110,8 +124,8 @@ bool GuardWatch::any_overdue(Colour colour) const {
 // A standby takes over well before the link itself is given up, but only if it answers first. In a
 // congested network it does not, and moving every circuit to it would only add to the queues.
 void GuardWatch::try_standby(Colour colour) {
-  const RelayInfo* next = best(colour, [this](const NodeId& id) { return health_.contains(id); });
-  if (next != nullptr && !health_.contains(next->id)) probe(next->id);
+  const auto is_untried = [this](const NodeId& id) { return !health_.contains(id); };
+  if (const RelayInfo* next = standby(colour, is_untried)) probe(next->id);
 }
 
 void GuardWatch::outrun(Colour colour) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "circuit/pins.h"
 #include "link/links.h"
@@ -9,7 +10,7 @@
 namespace lh {
 
 // Which stored guard of each colour is in use: the first that answers. Only a guard's own silence
-// counts against it, and one that has failed is tried until it is back.
+// counts against it, or VanguardWatch's word, and one that has failed is tried until it is back.
 class GuardWatch {
  public:
   // Tries of a guard that has failed grow up to 10 s apart, or up to `spread` if that is more.
@@ -18,6 +19,8 @@ class GuardWatch {
 
   // While none answers, the first. Null if the roster lists none of them.
   const RelayInfo* current(Colour colour) const;
+  // The best that has not failed and passes `accept`, or null.
+  const RelayInfo* standby(Colour colour, const std::function<bool(const NodeId&)>& accept) const;
   bool none_answers(Colour colour) const;
   // It has failed, and another of its colour has not; or it is no longer pinned, and so unwatched.
   bool stood_in_for(const NodeId& guard) const;
@@ -25,6 +28,11 @@ class GuardWatch {
   void check(const NodeId& guard);
   // Something is waiting for a guard of this colour, so any longer pauses than 10 s end now.
   void hurry(Colour colour);
+  // It answers, but reaches no vanguard. It counts as failed until this is taken back.
+  void set_cut_off(const NodeId& guard, bool cut_off);
+  bool is_cut_off(const NodeId& guard) const { return cut_off_.contains(guard); }
+  // The longest pause between tries of a pin that has failed.
+  Duration longest_pause() const;
 
   Callback<> on_changed;
 
@@ -55,6 +63,7 @@ class GuardWatch {
   const std::function<Duration()> spread_;
   // Only guards that are being probed or have failed.
   std::map<NodeId, Health> health_;
+  std::set<NodeId> cut_off_;
   Lifetime lifetime_;
 };
 

@@ -3,7 +3,10 @@
 namespace lh {
 
 const RelayInfo* OfferedPoints::again(const Roster& roster) {
-  std::erase_if(points_, [&](const NodeId& point) { return !roster.up(point); });
+  std::erase_if(points_, [&](const NodeId& point) {
+    const RelayInfo* relay = roster.find(point);
+    return relay == nullptr || !usable(*relay, Purpose::kMeeting);
+  });
   return points_.size() < kMost ? nullptr : roster.find(points_.front());
 }
 

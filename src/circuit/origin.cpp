@@ -22,6 +22,10 @@ constexpr Duration kBusyFor = 30s;
 constexpr Duration kTick = 5s;
 // A tick that comes this late means that the machine slept.
 constexpr Duration kSleep = 30s;
+// Before a relay that is not its guard is asked for the roster. A host that did so as its outage
+// ended would show its address just as its service came back.
+constexpr Duration kHostSeclusion = 2h;
+constexpr Duration kClientSeclusion = 3min;
 
 }  // namespace
 
@@ -31,10 +35,15 @@ Origin::Origin(Loop& loop, Options options)
       links_(loop, {.source = options_.source, .memory = std::size_t{1} << 30}),
       workers_(loop, options_.threads, Workers::Use::kWhenBusy),
       roster_(loop, options_.network, options_.state, options_.chain, options_.clock_skew),
+      settled_(options_.settled ? options_.settled : std::make_shared<SettledRoster>()),
       guards_(loop, random_, links_, roster_, pins_, [this] { return spread(); }),
       contexts_{{{loop, links_, workers_}, {loop, links_, workers_}}} {
-  if (!options_.state.empty()) saved_pins_ = wire::restore<Pins>(pins_file());
-  pins_ = saved_pins_.value_or(Pins{});
+  const Digest& network = roster_.chain().network();
+  if (!options_.state.empty()) saved_pins_ = Pins::restore(pins_file(), network);
+  pins_ = saved_pins_.value_or(Pins{.network = network});
+  began_without_guards_ = !saved_pins_;
+  settled_->follow(roster_.chain(), roster_.now());
+  const auto review_soon = [this] { loop_.defer(lifetime_.guard([this] { review(); })); };
   const bool host = options_.kind == Kind::kHost;
   for (const Colour colour : kColours) {
     add_pool(stems_, colour, host ? 6 : 3, false);
@@ -46,18 +55,25 @@ Origin::Origin(Loop& loop, Options options)
   for (const Colour colour : kColours) {
     CircuitContext& context = of_colour(contexts_, colour);
     context.on_guard_suspected = [this](const NodeId& guard) { guards_.check(guard); };
+    VanguardWatch& watch = vanguards_.emplace_back(context, colour, guards_, roster_, pins_);
+    context.on_vanguard_suspected = std::bind_front(&VanguardWatch::check, &watch);
+    watch.on_changed = review_soon;
+    if (host) watch.start_heartbeat();
     context.on_guard_timed = [this, colour](const NodeId& /*guard*/, Duration elapsed) {
       on_guard_timed(colour, elapsed);
     };
     context.on_vanguard_timed = [this](Duration further) { on_vanguard_timed(further); };
   }
-  guards_.on_changed = [this] { loop_.defer(lifetime_.guard([this] { review(); })); };
+  guards_.on_changed = review_soon;
   follower_.emplace(loop, links_, roster_, random_,
-                    Follower::Options{.lazy = !host, .sources = [this] { return guard_peers(); }});
+                    Follower::Options{.lazy = !host,
+                                      .sources = [this] { return guards_in_use(); },
+                                      .reserves = [this] { return stored_guards(); },
+                                      .seclusion = host ? kHostSeclusion : kClientSeclusion});
   follower_->on_answer = [this] { check_ready(); };
   subscription_ = roster_.subscribe([this] { review(); });
-  loop_.defer(lifetime_.guard([this] { review(); }));
-  tick();
+  review_soon();
+  tick_.start(kTick, [this] { tick(); });
   for (const Colour colour : kColours) {
     if (host) beat(colour);
   }
@@ -80,22 +96,28 @@ Duration Origin::spread() const {
   return options_.kind == Kind::kHost ? 0s : idle_spread(*roster_.current());
 }
 
-Stem Origin::build(Colour colour, bool to_rendezvous, const RelayInfo* end) {
+Stem Origin::build(Colour colour, bool to_rendezvous, const RelayInfo* point) {
   const RelayInfo* guard = guards_.current(colour);
   if (guard == nullptr || pins_unsaved_) return {};
-  const Survey& survey = of_colour(contexts_, colour).surveys[guard->id];
-  const Time now = loop_.now();
-  PathPicker picker{*roster_.current(), pins_, random_,
-                    [&](const RelayInfo& relay) { return survey.doubted(relay.id, now); }};
-  if (!survey.uneasy(now)) picker.delay = std::bind_front(&Survey::delay, &survey);
-  RelayPath path =
-      to_rendezvous ? picker.to_rendezvous(*guard) : picker.stem(*guard, options_.pin_third_hop);
+  CircuitContext& context = of_colour(contexts_, colour);
+  const PathPicker picker{.roster = *roster_.current(),
+                          .settled = settled(),
+                          .pins = pins_,
+                          .random = random_,
+                          .is_silent =
+                              [&](const NodeId& id) {
+                                return of_colour(vanguards_, colour).is_silent({guard->id, id});
+                              },
+                          .delay =
+                              [&](const NodeId& id) {
+                                return context.vanguards[{guard->id, id}].delay(loop_.now());
+                              }};
+  const RelayPath path = to_rendezvous ? picker.to_rendezvous(*guard, point)
+                                       : picker.stem(*guard, options_.pin_third_hop);
   if (path.empty()) return {};
-  if (end != nullptr) path.back() = end;
   ++stems_started_;
-  Stem stem{std::make_unique<Circuit>(of_colour(contexts_, colour), peer_of(*guard)),
-            random_.draw<wire::Cookie>()};
-  for (const RelayInfo*& hop : path) {
+  Stem stem{std::make_unique<Circuit>(context, peer_of(*guard)), random_.draw<wire::Cookie>()};
+  for (const RelayInfo* const& hop : path) {
     stem.circuit->extend(hop->id, hop->handshake_key,
                          to_rendezvous && &hop == &path.back()
                              ? wire::HopRole(wire::Await{stem.cookie})
@@ -107,15 +129,23 @@ Stem Origin::build(Colour colour, bool to_rendezvous, const RelayInfo* end) {
 bool Origin::is_sound(Colour colour, bool to_rendezvous, const Circuit& circuit) const {
   const auto& path = circuit.path();
   const RelayInfo* guard = guards_.current(colour);
+  const RelayInfo* end = settled().find(path.back());
   return guard != nullptr && guard->id == path[0] && pins_.vanguards.contains(path[1]) &&
-         !(to_rendezvous && pins_.vanguards.contains(path.back())) &&
-         std::all_of(path.begin() + 1, path.end(), [&](const NodeId& relay) {
-           return roster_->up(relay) &&
-                  !circuit.survey().doubted_since(relay, circuit.started_at());
+         roster_->up(path[1]) && !of_colour(vanguards_, colour).is_avoided({path[0], path[1]}) &&
+         settled().up(path[2]) && end != nullptr &&
+         usable(*end, to_rendezvous ? Purpose::kMeeting : Purpose::kMiddle);
+}
+
+// By this machine's own routes, which nobody on the network can change.
+bool Origin::can_dial(const RelayInfo& relay) const {
+  return links_.round_trip(relay.id) ||
+         std::ranges::any_of(relay.addresses, [this](const Endpoint& address) {
+           return (!options_.source || options_.source->is_v4() == address.is_v4()) &&
+                  loop_.has_route(address);
          });
 }
 
-std::vector<Peer> Origin::guard_peers() const {
+std::vector<Peer> Origin::guards_in_use() const {
   std::vector<Peer> peers;
   for (const Colour colour : kColours) {
     if (const RelayInfo* guard = guards_.current(colour)) peers.push_back(peer_of(*guard));
@@ -123,13 +153,21 @@ std::vector<Peer> Origin::guard_peers() const {
   return peers;
 }
 
-void Origin::review() {
-  if (!roster_.periods().empty()) {
-    pins_unsaved_ |=
-        pins_.update(*roster_.current(), roster_.now(), random_, options_.pin_third_hop);
+std::vector<Peer> Origin::stored_guards() const {
+  std::vector<Peer> peers;
+  for (const PinnedRelays& guards : pins_.guards) {
+    for (const PinnedRelays::Pin& pin : guards.pins) {
+      if (!pin.addresses.empty()) peers.push_back(peer_of(pin));
+    }
   }
-  if (pins_unsaved_) save_pins();
+  return peers;
+}
+
+void Origin::review() {
+  settle();
+  update_pins();
   follower_->review();
+  for (VanguardWatch& watch : vanguards_) watch.review();
   for (auto* pools : {&stems_, &rendezvous_}) {
     for (StemPool& pool : *pools) pool.review();
   }
@@ -139,6 +177,22 @@ void Origin::review() {
     }
   }
   check_ready();
+}
+
+void Origin::settle() {
+  settled_->follow(roster_.chain(), roster_.now());
+  if (const auto next = settled_->next_change()) {
+    settle_.start(*next - roster_.now(), [this] { review(); });
+  }
+  if (std::exchange(told_, settled_->current()).lock() != settled_->current()) on_settled_changed();
+}
+
+bool Origin::update_pins() {
+  const Pins::Needs needs{options_.pin_third_hop, std::bind_front(&Origin::can_dial, this)};
+  const bool changed =
+      !roster_.periods().empty() && pins_.update(*roster_.current(), roster_.now(), random_, needs);
+  if (changed || pins_unsaved_) save_pins();
+  return changed;
 }
 
 // A guard that was used but not stored would be drawn afresh at the next start. So new pins wait
@@ -156,12 +210,14 @@ void Origin::save_pins() {
 
 void Origin::tick() {
   const Time now = loop_.now();
-  const bool slept = last_tick_ && now > *last_tick_ + kSleep;
+  const bool slept = now > last_tick_ + kSleep;
   last_tick_ = now;
   tick_.start(kTick, [this] { tick(); });
-  for (CircuitContext& context : contexts_) {
-    for (auto& [guard, survey] : context.surveys) survey.forget_old(now);
-  }
+  // The machine may have moved to a network from which only other guards can be dialled.
+  if (std::ranges::any_of(kColours,
+                          [this](Colour colour) { return guards_.none_answers(colour); }) &&
+      update_pins())
+    review();
   if (!slept) return;
   for (auto* pools : {&stems_, &rendezvous_}) {
     for (StemPool& pool : *pools) pool.review(true);
@@ -222,13 +278,10 @@ std::optional<std::string> Origin::trouble() const {
 Json Origin::status() const {
   const auto& [amber, blue] = contexts_;
   Json status{{"roster_height", roster_->height()},
-              {"relays", roster_->count(Purpose::kMiddle)},
+              {"relays", roster_->count(Purpose::kAny)},
               {"link_round_trip_s", in_seconds(amber.pace.usual(4) + blue.pace.usual(4)) / 8},
               {"circuits", links_.channel_count()},
-              {"stems",
-               {{"started", stems_started_},
-                {"kept", amber.sieve.kept() + blue.sieve.kept()},
-                {"dropped", amber.sieve.dropped() + blue.sieve.dropped()}}},
+              {"stems", {{"started", stems_started_}}},
               {"hedges", amber.hedges.spent() + blue.hedges.spent()}};
   for (const Colour colour : kColours) {
     status["ready_stems"][std::string(name_of(colour))] = ready_stems(colour);
@@ -248,9 +301,10 @@ std::unique_ptr<Circuit> Origin::stem(Colour colour, const NodeId& unwanted_end)
 
 std::unique_ptr<Circuit> Origin::connect(Colour colour, const NodeId& last, wire::HopRole request,
                                          const std::optional<DhPublic>& key) {
-  const RelayInfo* relay = roster_->find(last);
-  if (relay == nullptr && !key) {
-    refresh_roster();
+  const RelayInfo* relay = settled().find(last);
+  // A pinnable relay may be this node's guard, and must not learn what it visits or hosts. All of
+  // them are refused alike, so naming one tells the other side nothing.
+  if (relay != nullptr ? relay->relay_class == RelayClass::kPinnable : !key) {
     return Circuit::failed(of_colour(contexts_, colour));
   }
   // These wait in silence, so one frozen vanguard must not take all of a service's points.
@@ -265,15 +319,14 @@ std::unique_ptr<Circuit> Origin::connect(Colour colour, const NodeId& last, wire
 }
 
 Origin::Rendezvous Origin::rendezvous(Colour colour, OfferedPoints& offered) {
-  const Roster& roster = *roster_.current();
-  const RelayInfo* again = offered.again(roster);
+  const RelayInfo* again = offered.again(settled());
   Stem taken =
       again != nullptr ? build(colour, true, again) : of_colour(rendezvous_, colour).take();
   if (!taken.circuit) return {};
   taken.circuit->follow_guard();
   const NodeId relay = taken.circuit->last_hop();
   offered.add(relay);
-  return {std::move(taken.circuit), relay, roster.find(relay)->handshake_key, taken.cookie};
+  return {std::move(taken.circuit), relay, settled().find(relay)->handshake_key, taken.cookie};
 }
 
 bool Origin::strained(Colour colour) const {

@@ -5,7 +5,9 @@
 #include "circuit/guard_watch.h"
 #include "circuit/offered_points.h"
 #include "circuit/stem_pool.h"
+#include "circuit/vanguard_watch.h"
 #include "feed/follower.h"
+#include "roster/settled_roster.h"
 
 namespace lh {
 
@@ -26,6 +28,8 @@ class Origin {
     // See RosterView.
     std::shared_ptr<Chain> chain;
     std::chrono::seconds clock_skew{};
+    // To be shared by those that share a `chain`.
+    std::shared_ptr<SettledRoster> settled;
   };
 
   Origin(Loop& loop, Options options);
@@ -34,6 +38,11 @@ class Origin {
   Random& random() { return random_; }
   Workers& workers() { return workers_; }
   RosterView& roster() { return roster_; }
+  // The roster by which to choose and reach any relay that a stranger could be watching from.
+  const Roster& settled() const { return *settled_->current(); }
+  Callback<> on_settled_changed;
+  // Whether it started with no stored guards, and so draws new ones.
+  bool began_without_guards() const { return began_without_guards_; }
   // Fetches newer roster entries now, because a directory has shown that there are some.
   // A host is sent each as it comes, and a visitor must not be able to send it to its other guard.
   void refresh_roster() {
@@ -103,11 +112,15 @@ class Origin {
   }
   void add_pool(std::list<StemPool>& pools, Colour colour, std::size_t least, bool to_rendezvous);
   Duration spread() const;
-  Stem build(Colour colour, bool to_rendezvous, const RelayInfo* end = nullptr);
+  Stem build(Colour colour, bool to_rendezvous, const RelayInfo* point = nullptr);
   bool is_sound(Colour colour, bool to_rendezvous, const Circuit& circuit) const;
-  std::vector<Peer> guard_peers() const;
+  bool can_dial(const RelayInfo& relay) const;
+  std::vector<Peer> guards_in_use() const;
+  std::vector<Peer> stored_guards() const;
   Path pins_file() const { return options_.state / "guards"; }
   void review();
+  void settle();
+  bool update_pins();
   void save_pins();
   void tick();
   void beat(Colour colour);
@@ -120,12 +133,18 @@ class Origin {
   Links links_;
   Workers workers_;
   RosterView roster_;
+  const std::shared_ptr<SettledRoster> settled_;
+  // What `on_settled_changed` last told of.
+  std::weak_ptr<const Roster> told_;
+  Timer settle_{loop_};
   Pins pins_;
   std::optional<Pins> saved_pins_;
   bool pins_unsaved_ = false;
+  bool began_without_guards_ = false;
   GuardWatch guards_;
   // One for each colour, so that nothing which one guard does changes what the other sees.
   std::array<CircuitContext, 2> contexts_;
+  std::list<VanguardWatch> vanguards_;
   std::list<StemPool> stems_;
   std::list<StemPool> rendezvous_;
   std::optional<Follower> follower_;
@@ -138,7 +157,7 @@ class Origin {
     Time last_taken = Time::min();
   };
   std::array<Heartbeat, 2> heartbeats_{{{Timer(loop_)}, {Timer(loop_)}}};
-  std::optional<Time> last_tick_;
+  Time last_tick_ = loop_.now();
   // Of the newest circuit to an introduction point.
   NodeId last_point_vanguard_;
   Timer tick_{loop_};

@@ -2,72 +2,68 @@
 
 #include <algorithm>
 
-#include "circuit/sieve.h"
-
 namespace lh {
 namespace {
 
 constexpr std::size_t kVanguardsCompared = 3;
+// A difference in round trips that is too small to act on, and may be a busy processor's.
+constexpr Duration kNegligibleDelay = 10ms;
 
-bool is_unrelated(const RelayPath& path, const RelayInfo& relay) {
-  return std::ranges::none_of(path, [&](const RelayInfo* hop) { return same_family(*hop, relay); });
+RelayPath may_follow(const RelayPath& path, const PinnedRelays& from, const Roster& roster) {
+  RelayPath choices;
+  for (const auto& pin : from.pins) {
+    const RelayInfo* relay = roster.find(pin.id);
+    const auto is_related = [&](const RelayInfo* hop) { return same_family(*hop, *relay); };
+    if (relay != nullptr && relay->up() && may_be_pin(*relay) &&
+        std::ranges::none_of(path, is_related)) {
+      choices.push_back(relay);
+    }
+  }
+  return choices;
+}
+
+RelayPath if_whole(const RelayPath& path) {
+  return std::ranges::count(path, nullptr) == 0 ? path : RelayPath();
 }
 
 }  // namespace
 
-bool PathPicker::is_quicker(const RelayPath& path, const RelayInfo& one,
-                            const RelayInfo& other) const {
-  if (!delay || path.size() != 1) return false;
+RelayPath vanguards_behind(const RelayInfo& guard, const Roster& roster, const Pins& pins) {
+  return may_follow({&guard}, pins.vanguards, roster);
+}
+
+bool PathPicker::is_quicker(const RelayInfo& one, const RelayInfo& other) const {
   const auto ones = delay(one.id);
   const auto others = delay(other.id);
   return ones && others && *ones + kNegligibleDelay < *others;
 }
 
-bool PathPicker::add_pinned(RelayPath& path, const PinnedRelays& from) const {
-  RelayPath choices;
-  for (const auto& pin : from.pins) {
-    const RelayInfo* relay = roster.find(pin.id);
-    if (relay != nullptr && relay->up() && is_unrelated(path, *relay)) choices.push_back(relay);
-  }
-  if (choices.empty()) return false;
-  const auto rest =
-      std::partition(choices.begin(), choices.end(), [&](auto* relay) { return !doubted(*relay); });
-  const std::size_t trusted = rest - choices.begin();
-  const std::size_t count = trusted > 0 ? trusted : choices.size();
-  std::shuffle(choices.begin(), choices.begin() + count, random);
+const RelayInfo* PathPicker::pick_vanguard(const RelayInfo& guard) const {
+  RelayPath choices = vanguards_behind(guard, roster, pins);
+  if (choices.empty()) return nullptr;
+  const auto silent = [this](const RelayInfo* relay) { return is_silent(relay->id); };
+  if (!std::ranges::all_of(choices, silent)) std::erase_if(choices, silent);
+  std::ranges::shuffle(choices, random);
   const RelayInfo* best = choices.front();
-  for (std::size_t i = 1; i < std::min(count, kVanguardsCompared); ++i) {
-    if (is_quicker(path, *choices[i], *best)) best = choices[i];
+  for (std::size_t i = 1; i < std::min(choices.size(), kVanguardsCompared); ++i) {
+    if (is_quicker(*choices[i], *best)) best = choices[i];
   }
-  path.push_back(best);
-  return true;
-}
-
-bool PathPicker::add_any(RelayPath& path, Purpose purpose) const {
-  const auto allowed = [&](const RelayInfo& relay) {
-    // The other side learns the rendezvous point, and must not learn a vanguard.
-    return is_unrelated(path, relay) &&
-           (purpose != Purpose::kMeeting || !pins.vanguards.contains(relay.id));
-  };
-  const RelayInfo* relay = roster.pick(random, purpose, [&](const RelayInfo& candidate) {
-    return allowed(candidate) && !doubted(candidate);
-  });
-  if (relay == nullptr) relay = roster.pick(random, purpose, allowed);
-  path.push_back(relay);
-  return relay != nullptr;
+  return best;
 }
 
 RelayPath PathPicker::stem(const RelayInfo& guard, bool pin_third_hop) const {
-  RelayPath path{&guard};
-  const bool whole = add_pinned(path, pins.vanguards) &&
-                     (!pin_third_hop || add_pinned(path, pins.third_hops)) &&
-                     add_any(path, Purpose::kMiddle);
-  return whole ? path : RelayPath();
+  RelayPath path{&guard, pick_vanguard(guard)};
+  if (pin_third_hop && path.back() != nullptr) {
+    const RelayPath choices = may_follow(path, pins.third_hops, settled);
+    path.push_back(choices.empty() ? nullptr : choices[random.below(choices.size())]);
+  }
+  path.push_back(settled.pick(random, Purpose::kMiddle));
+  return if_whole(path);
 }
 
-RelayPath PathPicker::to_rendezvous(const RelayInfo& guard) const {
-  RelayPath path{&guard};
-  return add_pinned(path, pins.vanguards) && add_any(path, Purpose::kMeeting) ? path : RelayPath();
+RelayPath PathPicker::to_rendezvous(const RelayInfo& guard, const RelayInfo* point) const {
+  return if_whole({&guard, pick_vanguard(guard),
+                   point != nullptr ? point : settled.pick(random, Purpose::kMeeting)});
 }
 
 }  // namespace lh

@@ -7,27 +7,32 @@ namespace lh {
 // Relays in order, from the guard. Empty if the roster has too few.
 using RelayPath = std::vector<const RelayInfo*>;
 
-// Picks the hops that are the origin's own choice: never two of one family. What the other side
-// names has no say here, so it can learn nothing by naming a relay.
+// The vanguards that may follow that guard.
+RelayPath vanguards_behind(const RelayInfo& guard, const Roster& roster, const Pins& pins);
+
+// Picks the hops that are the origin's own choice. No two pins on a path are of one family. A
+// visible hop is drawn by weight and by nothing else: whatever it avoided, or favoured, would show
+// the pins to someone who counts.
 struct PathPicker {
   const Roster& roster;
+  // For the hops after the vanguard: see SettledRoster.
+  const Roster& settled;
   const Pins& pins;
   Random& random;
-  // Relays to use only if there are no others.
-  Roster::Filter doubted;
-  // The round trip to a vanguard, if it is known. The quickest of three drawn at
-  // random is used, so a second always stays in use.
+  // Vanguards to use only if there are no others.
+  std::function<bool(const NodeId& vanguard)> is_silent;
+  // The round trip to a vanguard, if it is known. The quickest of three drawn at random is used, so
+  // a second always stays in use.
   std::function<std::optional<Duration>(const NodeId& vanguard)> delay;
 
   // Guard, vanguard, a pinned third hop if asked for, and middle.
   RelayPath stem(const RelayInfo& guard, bool pin_third_hop) const;
-  // Guard, vanguard and rendezvous point.
-  RelayPath to_rendezvous(const RelayInfo& guard) const;
+  // Guard, vanguard and rendezvous point, which is drawn unless it is given.
+  RelayPath to_rendezvous(const RelayInfo& guard, const RelayInfo* point = nullptr) const;
 
  private:
-  bool is_quicker(const RelayPath& path, const RelayInfo& one, const RelayInfo& other) const;
-  bool add_pinned(RelayPath& path, const PinnedRelays& from) const;
-  bool add_any(RelayPath& path, Purpose purpose) const;
+  bool is_quicker(const RelayInfo& one, const RelayInfo& other) const;
+  const RelayInfo* pick_vanguard(const RelayInfo& guard) const;
 };
 
 }  // namespace lh

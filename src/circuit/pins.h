@@ -1,9 +1,15 @@
 #pragma once
 
 #include "base/allowance.h"
+#include "base/files.h"
 #include "roster/roster.h"
 
 namespace lh {
+
+// Whether a stored pin may still be used. On a roster from before the classes, a guard has none.
+inline bool may_be_pin(const RelayInfo& relay) {
+  return relay.relay_class == RelayClass::kPinnable || relay.guard;
+}
 
 // A few relays that hold one place in every path, best first. Only age and the signed roster change
 // them, never a failure seen from here, and the roster only at a limited rate. So nobody can walk a
@@ -12,15 +18,20 @@ struct PinnedRelays {
   struct Pin {
     NodeId id;
     WallTime expires;
-    LH_FIELDS(id, expires)
+    // As last listed, so that a node which has lost its roster need ask nobody else for one.
+    std::vector<Endpoint> addresses;
+    LH_FIELDS(id, expires, addresses)
   };
   struct Rules {
     std::size_t count;
     std::chrono::hours shortest_life;
     std::chrono::hours longest_life;
-    // Which relays may be in the list at all, and which are better left out of it.
+    // Which pinnable relays may be in the list at all, and which are better left out of it.
     Roster::Filter fits;
     Roster::Filter spare;
+    // Which can be used from this machine at present. Only those are drawn, but the others keep
+    // their places, since the machine may move back.
+    Roster::Filter in_reach = [](const RelayInfo& /*relay*/) { return true; };
   };
 
   // A relay that is not up may be replaced this often, with this many replacements saved up.
@@ -38,9 +49,17 @@ struct PinnedRelays {
 
 // All that an origin keeps on disk.
 struct Pins {
-  static constexpr std::string_view kFormat = "guards 1";
+  static constexpr std::string_view kFormat = "guards 2";
+  struct Needs {
+    // A third hop is pinned, and vanguards last longer.
+    bool third_hop = false;
+    Roster::Filter can_dial = [](const RelayInfo& /*relay*/) { return true; };
+  };
 
-  bool update(const Roster& roster, WallTime now, Random& random, bool pin_third_hop);
+  // Nothing if the file is missing, or was written for another network. Throws Error.
+  static std::optional<Pins> restore(const Path& file, const Digest& network);
+
+  bool update(const Roster& roster, WallTime now, Random& random, const Needs& needs);
   const PinnedRelays& guards_of(Colour colour) const {
     return guards.at(static_cast<std::size_t>(colour));
   }
@@ -48,7 +67,8 @@ struct Pins {
   std::array<PinnedRelays, 2> guards;
   PinnedRelays vanguards;
   PinnedRelays third_hops;
-  LH_FIELDS(guards, vanguards, third_hops)
+  Digest network;
+  LH_FIELDS(guards, vanguards, third_hops, network)
 };
 
 }  // namespace lh

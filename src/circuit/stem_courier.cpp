@@ -64,7 +64,7 @@ void StemCourier::add_route() {
 void StemCourier::send(Route& route, std::uint64_t question) {
   if (route.tags_used == wire::kMostErrands) return;
   Question& asked = questions_.at(question);
-  const RelayInfo* directory = origin_.roster()->find(asked.directory);
+  const RelayInfo* directory = origin_.settled().find(asked.directory);
   if (directory == nullptr) {
     return asked.limit.start(0s, [this, question] { finish(question, std::nullopt); });
   }
@@ -97,7 +97,7 @@ void StemCourier::receive(Routes::iterator route, ByteSpan message) {
   hedge_.stop();
   if (!answer->reply) {
     ++route->misses;
-    origin_.refresh_roster();  // It may be down, or have a new key.
+    origin_.refresh_roster();  // It may have been replaced.
     return finish(errand.question, std::nullopt);
   }
   if (!questions_.contains(errand.question)) return;

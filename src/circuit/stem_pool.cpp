@@ -60,7 +60,7 @@ Stem StemPool::take(const NodeId& unwanted_end) {
       on_restock();
     });
   }
-  // Finished ones go to the front of `ready_`, and new ones to the back of `building_`.
+  // The newest is at the front of `ready_`, and at the back of `building_`.
   for (List* list : {&ready_, &building_}) {
     for (auto entry = list->begin(); entry != list->end();) {
       const Circuit& circuit = *entry->stem.circuit;
@@ -197,6 +197,7 @@ bool StemPool::start_one() {
   if (!stem.circuit) return false;
   const auto entry = building_.emplace(building_.end(), context_.loop, std::move(stem));
   entry->list = &building_;
+  entry->number = started_++;
   Circuit& circuit = *entry->stem.circuit;
   circuit.on_reply = [this, entry](ByteSpan /*reply*/) { finished(entry); };
   circuit.on_message = [this, entry](ByteSpan /*illegal*/) { failed(entry); };
@@ -212,16 +213,10 @@ void StemPool::move(List::iterator entry, List& to) {
 
 void StemPool::finished(List::iterator entry) {
   failures_ = refusals_ = 0;
-  Circuit& circuit = *entry->stem.circuit;
-  const Time now = context_.loop.now();
-  const bool spare = !ready_.empty() && drops_.left(now) > 0 && !circuit.strained() &&
-                     !circuit.survey().uneasy(now);
-  if (!context_.sieve.keeps(circuit.delay_past_guard(), spare)) {
-    drops_.spend(now);
-    entry->list->erase(entry);
-    return refill();
-  }
-  move(entry, ready_);
+  // In order of starting. The order of finishing tells how far each middle is from the vanguard.
+  const auto older = std::ranges::find_if(
+      ready_, [&](const Entry& other) { return other.number < entry->number; });
+  ready_.splice(older, *std::exchange(entry->list, &ready_), entry);
   if (ready_.size() >= least_) {
     short_until_ = {};
     was_full_ = true;

@@ -63,6 +63,7 @@ class StemPool {
     Stem stem;
     Timer timer;
     std::list<Entry>* list = nullptr;
+    std::uint64_t number = 0;
   };
   using List = std::list<Entry>;
 
@@ -88,8 +89,6 @@ class StemPool {
   Random& random_;
   const std::size_t least_;
   const Source source_;
-  // Of slow circuits. Under heavy demand they are slow by queueing, which more circuits lengthen.
-  Allowance<> drops_{500ms, 16};
   // So that visitors who take every circuit cannot keep a service from publishing.
   Allowance<> upkeep_{2s, 12};
   Demand demand_;
@@ -100,6 +99,7 @@ class StemPool {
   List building_;
   // Overdue, so no longer counted on, but still welcome.
   List late_;
+  std::uint64_t started_ = 0;
   int failures_ = 0;
   // Rounds of refusals since a circuit was last built.
   int refusals_ = 0;

@@ -26,10 +26,11 @@ constexpr Duration kRestForEachPairOfRelays = 250us;
 constexpr Duration kLongestRest = 20s;
 constexpr int kRestsInSpread = 6;
 constexpr int kFallbackRelays = 3;
-// Before the authorities are asked in place of guards. Times the square of the number of relays.
-constexpr Duration kFallbackWait = 200us;
-constexpr Duration kLongestFallbackWait = 30min;
-constexpr Duration kFirstFallbackPause = 5s;
+// Each try of an outsider may fall on the moment when an outage ends, so they are far apart.
+constexpr int kOutsidersInSeclusion = 12;
+// A relay's users have their network time from it. If it stayed with one authority, that one could
+// set them all late by a figure of its choosing, and so tell whose users they are.
+constexpr Duration kLongestStay = 10s;
 
 std::vector<Peer> shuffled_authorities(const Roster& roster, Random& random) {
   std::vector<Peer> peers;
@@ -72,31 +73,44 @@ bool Follower::should_switch() const {
   return !wanted.empty() && std::ranges::find(wanted, source_, &Peer::id) == wanted.end();
 }
 
-// A pass goes through the preferred sources. The others come in only after a pass with no answer.
 void Follower::plan() {
-  untried_ = preferred();
-  fallen_back_ =
-      !pass_answered_ && !fallen_back_ && (!options_.sources || scheduler_.now() >= next_fallback_);
-  if (fallen_back_)
-    put_off_fallback(doubled(kFirstFallbackPause, fallbacks_++, kLongestFallbackWait));
-  pass_answered_ = false;
-  if (untried_.empty() || fallen_back_) untried_ = shuffled_authorities(*view_.current(), random_);
-  for (int i = 0; !options_.sources && (fallen_back_ || view_.stale()) && i < kFallbackRelays;
-       ++i) {
-    if (const RelayInfo* relay = view_->pick(random_, Purpose::kMiddle)) {
-      untried_.push_back(peer_of(*relay));
-    }
-  }
+  const bool failing = !std::exchange(pass_answered_, false);
+  options_.sources ? plan_for_origin(failing) : plan_for_relay(failing);
   std::erase_if(untried_, [this](const Peer& peer) { return peer.id == options_.self; });
   std::ranges::reverse(untried_);
 }
 
-// In an overload every guard is slow at once, and a few authorities cannot take a whole network's
-// clients. They would miss the relays' beats too.
-void Follower::put_off_fallback(Duration most) {
-  const auto relays = std::ssize(view_->relays());
-  const Duration wait = std::min<Duration>(most, kFallbackWait * relays * relays);
-  next_fallback_ = scheduler_.now() + random_.between(wait / 2, wait);
+void Follower::plan_for_relay(bool failing) {
+  untried_ = shuffled_authorities(*view_.current(), random_);
+  for (int i = 0; (failing || view_.stale()) && i < kFallbackRelays; ++i) {
+    if (const RelayInfo* relay = view_->pick(random_, Purpose::kAny)) {
+      untried_.push_back(peer_of(*relay));
+    }
+  }
+}
+
+void Follower::plan_for_origin(bool failing) {
+  untried_ = preferred();
+  if (untried_.empty()) untried_ = options_.reserves();
+  if (untried_.empty()) {
+    untried_ = shuffled_authorities(*view_.current(), random_);
+    return;
+  }
+  const Time now = scheduler_.now();
+  if (!failing || (next_outsider_ && now < *next_outsider_)) return;
+  const Duration wait = random_.between(options_.seclusion, 2 * options_.seclusion);
+  if (!std::exchange(next_outsider_, now + wait)) return;
+  next_outsider_ = now + wait / kOutsidersInSeclusion;
+  // Straight after every guard has failed once more, which shows that the outage is not over.
+  if (std::vector<Peer> all = options_.reserves(); !all.empty()) untried_ = std::move(all);
+  untried_.push_back(draw_outsider());
+}
+
+Peer Follower::draw_outsider() {
+  const bool relays_turn = outsiders_++ % (kFallbackRelays + 1) < kFallbackRelays;
+  const RelayInfo* relay = relays_turn ? view_->pick(random_, Purpose::kGuard) : nullptr;
+  return relay != nullptr ? peer_of(*relay)
+                          : shuffled_authorities(*view_.current(), random_).front();
 }
 
 void Follower::connect() {
@@ -106,6 +120,7 @@ void Follower::connect() {
   untried_.pop_back();
   source_ = peer.id;
   source_answered_ = false;
+  connected_at_ = scheduler_.now();
   talk_ =
       std::make_unique<Conversation>(links_.open(peer, Topic::kRoster), wire::kUpdatePartSize + 16);
   talk_->on_message = [this](ByteSpan message) { receive(message); };
@@ -115,6 +130,8 @@ void Follower::connect() {
 
 void Follower::ask() {
   if (source_answered_ && should_switch()) return start_over();
+  if (source_answered_ && !options_.sources && scheduler_.now() > connected_at_ + kLongestStay)
+    return move_on(0s);
   const Chain& chain = view_.chain();
   // A chain that a load generator shares may be ahead of this view, which still fetches its own.
   const auto own = chain.forked() ? std::nullopt : chain.head_at(view_->height());
@@ -149,8 +166,9 @@ void Follower::finish() {
   const bool was_waiting = std::exchange(source_answered_, true);
   answered_ = pass_answered_ = true;
   refused_ = false;
-  failures_ = fallbacks_ = 0;
-  put_off_fallback(kLongestFallbackWait);
+  failures_ = 0;
+  next_outsider_.reset();
+  if (std::exchange(outsiders_, 0) > 0) untried_.clear();
   // If the wall clock says that this source is old, one other gets the chance to show it.
   const bool doubtful = view_->height() > 0 && view_.clock_error() > 1min;
   if (doubtful && !std::exchange(second_opinion_, true) && !untried_.empty()) {
@@ -193,6 +211,8 @@ void Follower::start_over() {
 }
 
 void Follower::fail() {
+  // The rest of this pass was planned before it had guards.
+  if (source_answered_ && should_switch()) return start_over();
   if (!untried_.empty()) return move_on(0s);
   const Duration spread = options_.lazy ? idle_spread(*view_.current()) : 0s;
   const Duration least = spread / kFirstPauseInSpread;

@@ -29,10 +29,13 @@ class Follower {
   struct Options {
     // Rests between updates, for longer in a larger network: up to 20 s.
     bool lazy = false;
-    // A client's or a host's guards, best first. An authority is asked only while this is empty, or
-    // after all of these have failed: in a large network, for many minutes. Unset, for a relay: the
-    // authorities, and then other relays.
+    // A client's or a host's guards in use, best first. Unset, for a relay: the authorities in
+    // turn, and other relays when those fail.
     std::function<std::vector<Peer>()> sources;
+    // All its stored guards. While there are any, nobody else is asked until they have failed for
+    // one to two times `seclusion`: then a pinnable relay now and then, and an authority last.
+    std::function<std::vector<Peer>()> reserves = [] { return std::vector<Peer>(); };
+    Duration seclusion{};
     // Never asked.
     std::optional<NodeId> self;
   };
@@ -55,7 +58,9 @@ class Follower {
   std::vector<Peer> preferred() const;
   bool should_switch() const;
   void plan();
-  void put_off_fallback(Duration most);
+  void plan_for_relay(bool failing);
+  void plan_for_origin(bool failing);
+  Peer draw_outsider();
   void connect();
   void ask();
   void receive(ByteSpan message);
@@ -77,15 +82,15 @@ class Follower {
   enum class State { kIdle, kResting, kAsking } state_ = State::kIdle;
   bool source_answered_ = false;
   bool pass_answered_ = true;
-  bool fallen_back_ = false;
   bool answered_ = false;
   bool refused_ = false;
   bool hurried_ = false;
   bool second_opinion_ = false;
   unsigned failures_ = 0;
-  // Since the last answer.
-  unsigned fallbacks_ = 0;
-  Time next_fallback_ = Time::min();
+  // Since the last answer: how many outsiders have been tried, and when the next may be.
+  unsigned outsiders_ = 0;
+  std::optional<Time> next_outsider_;
+  Time connected_at_{};
   Time asked_at_{};
   Timer timer_;
 };

@@ -14,6 +14,12 @@ bool may_follow(const wire::Extend& request, std::size_t position) {
   return request.create.position == position + 1 && (!request.errand || position >= 2);
 }
 
+// Pins stand at the first three positions. So whatever a descriptor or a hello names, an honest
+// middle takes no circuit back to a relay that may be its guard.
+bool may_reach(const Listing& next, const wire::Extend& request) {
+  return !next.pinnable || request.create.position <= 2 || (request.errand && next.in_old_ring);
+}
+
 }  // namespace
 
 Forwarder::Forwarder(Loop& loop, Links& links, const AddressBook& addresses,
@@ -24,18 +30,21 @@ Forwarder::Forwarder(Loop& loop, Links& links, const AddressBook& addresses,
 }
 
 void Forwarder::extend(ByteSpan message) {
+  // An origin asks whether its guard still reaches this vanguard.
+  if (message.empty() && hop_->position() == 1 && attempts_.empty()) return hop_->send({});
   const auto request = wire::decode<wire::Extend>(message);
   if (!request || for_good_ || ++asked_ > wire::kMostErrands || attempts_.contains(request->tag) ||
       (!request->errand && !attempts_.empty()) || !may_follow(*request, hop_->position())) {
     return on_closed();
   }
   const std::uint8_t tag = request->tag;
-  const auto peer = addresses_(request->relay);
-  if (!peer) return hop_->send(wire::encode(wire::Extended{tag, std::nullopt}));
+  const auto next = addresses_(request->relay);
+  if (!next || !may_reach(*next, *request))
+    return hop_->send(wire::encode(wire::Extended{tag, std::nullopt}));
 
   for_good_ = !request->errand;
   Attempt& attempt =
-      attempts_.try_emplace(tag, loop_, links_.open(*peer, Topic::kCircuit)).first->second;
+      attempts_.try_emplace(tag, loop_, links_.open(next->peer, Topic::kCircuit)).first->second;
   attempt.next.on_message = [this, tag](ByteSpan reply) { finish(tag, copy_of(reply)); };
   attempt.next.on_closed = [this, tag] { finish(tag, std::nullopt); };
   attempt.limit.start(kExtendLimit, [this, tag] { finish(tag, std::nullopt); });

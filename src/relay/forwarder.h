@@ -10,8 +10,15 @@
 
 namespace lh {
 
-// Where a relay may be dialled, by the roster alone.
-using AddressBook = std::function<std::optional<Peer>(const NodeId&)>;
+// What the roster says of a relay. Where it may be dialled is known from nothing else.
+struct Listing {
+  Peer peer;
+  // It may be someone's pin, so it must not learn what a circuit is for.
+  bool pinnable = false;
+  // Though pinnable, it is a directory until a ring from before the classes expires.
+  bool in_old_ring = false;
+};
+using AddressBook = std::function<std::optional<Listing>(const NodeId&)>;
 
 // A hop that waits to be told where its circuit goes next, and meanwhile runs errands.
 class Forwarder {

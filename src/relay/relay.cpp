@@ -24,7 +24,7 @@ Relay::Relay(Loop& loop, const Options& options)
           loop, random_, id_,
           [this](Task work, Task done) { puzzles_.run(std::move(work), std::move(done)); }),
       keys_(loop, options.state / "handshake-keys"),
-      switchboard_(loop, links_, keys_, [this](const NodeId& id) { return address_of(id); },
+      switchboard_(loop, links_, id_, keys_, [this](const NodeId& id) { return listing_of(id); },
                    {.directory = std::bind_front(&DirectoryServer::handle, &directory_),
                     .intro_point = std::bind_front(&IntroPoint::handle, &intro_point_)}),
       check_in_(loop, links_, roster_, follower_,
@@ -41,9 +41,15 @@ Relay::Relay(Loop& loop, const Options& options)
   for (const Endpoint& endpoint : options.listen) links_.listen(endpoint);
 }
 
-std::optional<Peer> Relay::address_of(const NodeId& id) const {
+std::optional<Listing> Relay::listing_of(const NodeId& id) const {
   const RelayInfo* relay = roster_->find(id);
-  return relay != nullptr ? std::optional(peer_of(*relay)) : std::nullopt;
+  if (relay == nullptr) return std::nullopt;
+  const auto is_member = [&](const RingPtr& ring) {
+    return ring->has(id) && roster_.in_season(ring->period());
+  };
+  const bool pinnable = relay->relay_class == RelayClass::kPinnable;
+  return Listing{peer_of(*relay), pinnable,
+                 pinnable && std::ranges::any_of(roster_->rings(), is_member)};
 }
 
 // A probe that fails closes the link, and with it the circuits that wait on a frozen relay.

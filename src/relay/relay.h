@@ -36,7 +36,7 @@ class Relay {
   Json status() const;
 
  private:
-  std::optional<Peer> address_of(const NodeId& id) const;
+  std::optional<Listing> listing_of(const NodeId& id) const;
   void probe_newly_down();
 
   const NodeKey key_;

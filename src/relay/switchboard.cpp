@@ -11,12 +11,19 @@ bool may_stand_at(std::size_t position, const wire::HopRole& role) {
   return position >= (std::holds_alternative<wire::Await>(role) ? 2 : 3) && position < kMostHops;
 }
 
+// For the roles that end a circuit.
+bool may_end_with(const std::optional<Listing>& self, const wire::HopRole& role) {
+  return !self || !self->pinnable ||
+         (std::holds_alternative<wire::ToDirectory>(role) && self->in_old_ring);
+}
+
 }  // namespace
 
-Switchboard::Switchboard(Loop& loop, Links& links, HandshakeKeys& keys, AddressBook addresses,
-                         Roles roles)
+Switchboard::Switchboard(Loop& loop, Links& links, const NodeId& self, HandshakeKeys& keys,
+                         AddressBook addresses, Roles roles)
     : loop_(loop),
       links_(links),
+      self_(self),
       keys_(keys),
       addresses_(std::move(addresses)),
       roles_(std::move(roles)),
@@ -45,7 +52,8 @@ void Switchboard::answer(const wire::Create& create, std::unique_ptr<Channel> ch
     return;
   }
   if (!std::holds_alternative<wire::Forward>(request->role) &&
-      !keys_.first_use(handshake->their_ephemeral())) {
+      (!may_end_with(addresses_(self_), request->role) ||
+       !keys_.first_use(handshake->their_ephemeral()))) {
     return;
   }
   auto hop =

@@ -17,7 +17,8 @@ class Switchboard {
   };
 
   // Serves Topic::kCircuit.
-  Switchboard(Loop& loop, Links& links, HandshakeKeys& keys, AddressBook addresses, Roles roles);
+  Switchboard(Loop& loop, Links& links, const NodeId& self, HandshakeKeys& keys,
+              AddressBook addresses, Roles roles);
 
   std::size_t circuits() const {
     return forwarders_.size() + bridges_.size() + rendezvous_.waiting();
@@ -34,6 +35,7 @@ class Switchboard {
 
   Loop& loop_;
   Links& links_;
+  const NodeId self_;
   HandshakeKeys& keys_;
   const AddressBook addresses_;
   const Roles roles_;

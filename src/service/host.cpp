@@ -13,6 +13,9 @@ namespace {
 
 constexpr Duration kDrainPoll = 20ms;
 constexpr Duration kReminderGap = 12h;
+constexpr std::string_view kLostGuards =
+    "this host has an old key but had no guards, so it draws new ones, each a fresh chance of a "
+    "hostile one; if the service has run before, stop it and restore the file 'guards' too";
 
 Digest digest_of_usable(const Roster& roster) {
   Bytes ids;
@@ -53,13 +56,19 @@ Host::Host(Loop& loop, const Options& options)
   origin_.on_ready = [this] {
     for (auto& [name, entry] : services_) entry.service->wake();
   };
-  subscription_ = origin_.roster().subscribe([this] {
+  origin_.on_settled_changed = [this] {
     // Most entries change nothing, and thousands of services need not hear of those.
-    const Digest relays = digest_of_usable(*origin_.roster().current());
+    const Digest relays = digest_of_usable(origin_.settled());
     if (std::exchange(relays_up_, relays) == relays) return;
     for (auto& [name, entry] : services_) entry.service->roster_changed();
-  });
+  };
+  const auto has_stored_key = [this](const ServiceConfig& config) {
+    return !config.key && Identity::find(state_, config, period_length_);
+  };
+  lost_guards_ =
+      origin_.began_without_guards() && std::ranges::any_of(options.services, has_stored_key);
   configure(options.services);
+  if (lost_guards_) log::warning("{}", kLostGuards);
 }
 
 std::vector<Host::Stored> Host::load(const std::vector<ServiceConfig>& configs,
@@ -247,6 +256,7 @@ Json Host::status() const {
   }
   Json status{{"healthy", !trouble}};
   if (trouble) status["trouble"] = *trouble;
+  if (lost_guards_) status["warning"] = kLostGuards;
   status["services"] = std::move(services);
   status["joining"] = admission_.running();
   status["most_joining"] = admission_.limit();

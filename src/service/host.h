@@ -81,7 +81,7 @@ class Host {
   std::map<std::string, Entry> services_;
   // The relays that could be introduction points, as of the last roster.
   Digest relays_up_;
-  RosterView::Subscription subscription_;
+  bool lost_guards_ = false;
   bool draining_ = false;
   Timer drain_;
   Timer reminder_;

@@ -37,12 +37,12 @@ class DialledCircuit final : public PointCircuit {
 }  // namespace
 
 std::optional<NodeId> OriginNetwork::pick(const std::vector<NodeId>& taken) {
-  const RosterPtr roster = origin_.roster().current();
+  const Roster& roster = origin_.settled();
   // One operator's outage should not take two points.
   const RelayInfo* picked =
-      roster->pick(origin_.random(), Purpose::kMeeting, [&](const RelayInfo& relay) {
+      roster.pick(origin_.random(), Purpose::kMeeting, [&](const RelayInfo& relay) {
         return std::ranges::none_of(taken, [&](const NodeId& id) {
-          const RelayInfo* held = roster->find(id);
+          const RelayInfo* held = roster.find(id);
           return held != nullptr && same_family(*held, relay);
         });
       });

@@ -14,7 +14,7 @@ class OriginNetwork final : public PointNetwork {
   bool strained() const override { return origin_.strained(colour_); }
   bool can_dial() override { return origin_.can_spare_stem(colour_); }
   std::optional<NodeId> pick(const std::vector<NodeId>& taken) override;
-  bool is_up(const NodeId& relay) const override { return origin_.roster()->up(relay); }
+  bool is_up(const NodeId& relay) const override { return origin_.settled().up(relay); }
   std::unique_ptr<PointCircuit> dial(const NodeId& relay) override;
 
  private:

@@ -5,6 +5,7 @@ contents can pass.
 """
 
 import json
+import re
 from pathlib import Path
 
 import pytest
@@ -47,6 +48,8 @@ def test_a_bare_quorum_of_authorities_has_its_roster_votes_and_motions(release):
 
 def test_the_network_goes_on_with_its_descriptors_addresses_clients_and_guards(release):
     facts = release.facts
+    files = {role: release.folder / role / "state" / "guards" for role in facts["guards"]}
+    stored = {role: file.read_bytes() for role, file in files.items()}
     release.up()
     client = release.client()
     client.wait_until_ready()
@@ -58,5 +61,18 @@ def test_the_network_goes_on_with_its_descriptors_addresses_clients_and_guards(r
     for name, address in facts["addresses"].items():
         assert host.address_of(name) == address
         assert "error" not in client.ask("check", f"{address}:80")
+    state = release.network.authorities()[0].state
+    listed = json.loads(run("network", "status", "--json", "--state", state).stdout)["relays"]
+    pinnable = {relay["id"] for relay in listed if relay["class"] == "pinnable"}
+    names = {relay.name for relay in release.network.relays() if relay.id in pinnable}
     for role, guards in facts["guards"].items():
-        eventually(lambda: set(guards) <= release.guards(role), f"the {role}'s guards")
+        eventually(lambda: set(guards) & names <= release.guards(role), f"the {role}'s guards")
+        assert pins_in(stored[role], pinnable) <= pins_in(files[role].read_bytes(), pinnable)
+        assert pins_in(stored[role], pinnable)
+        assert not pins_in(files[role].read_bytes(), {relay["id"] for relay in listed} - pinnable)
+
+
+def pins_in(content, ids):
+    """Each mention of those relays, with the random time at which the pin expires."""
+    either = b"|".join(re.escape(bytes.fromhex(each)) for each in ids)
+    return set(re.findall(b"(?s)(?:" + either + b").{8}", content))

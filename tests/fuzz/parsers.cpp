@@ -93,7 +93,7 @@ void files(Input input) {
   std::ofstream(path) << text_of(input.rest());
   refuses_cleanly([&] {
     if (kind == 0) load_key(path, "relay");
-    if (kind == 1) wire::restore<Pins>(path);
+    if (kind == 1) Pins::restore(path, {});
     if (kind == 2) load_card(path);
     if (kind == 3) read_config(path);
     if (kind != 4) return;

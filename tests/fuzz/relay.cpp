@@ -167,16 +167,18 @@ class Scene {
                             loop_.defer(std::move(done));
                           }};
   // Every relay is listed with no address, so the only one in reach is the neighbour.
-  Switchboard board_{
-      loop_,
-      relay_,
-      keys_,
-      [](const NodeId& id) { return id.bytes[0] < 2 ? std::optional(Peer{id}) : std::nullopt; },
-      {.directory =
-           [this](ByteSpan request, const std::function<void(Bytes)>& reply) {
-             loop_.defer([reply, echo = copy_of(request)] { reply(echo); });
-           },
-       .intro_point = std::bind_front(&IntroPoint::handle, &intro_point_)}};
+  Switchboard board_{loop_,
+                     relay_,
+                     {},
+                     keys_,
+                     [](const NodeId& id) {
+                       return id.bytes[0] < 2 ? std::optional(Listing{{id}}) : std::nullopt;
+                     },
+                     {.directory =
+                          [this](ByteSpan request, const std::function<void(Bytes)>& reply) {
+                            loop_.defer([reply, echo = copy_of(request)] { reply(echo); });
+                          },
+                      .intro_point = std::bind_front(&IntroPoint::handle, &intro_point_)}};
 };
 
 void cells(Input input) {

@@ -28,5 +28,19 @@ TEST(Pace, OneLateFirstHopStretchesEveryLinkOfAStepForAWhile) {
   EXPECT_EQ(pace.patience(8), calm);
 }
 
+int hedges_in_ten_seconds(bool needless) {
+  HedgeBudget budget;
+  const Time start{1h};
+  for (Time now = start; now < start + 10s; now += 10ms) {
+    if (budget.spend(now) && needless) budget.regret(now);
+  }
+  return static_cast<int>(budget.spent());
+}
+
+TEST(HedgeBudget, ClosesWhileOverdueStepsProveOnlyLate) {
+  EXPECT_GT(hedges_in_ten_seconds(false), 120);
+  EXPECT_LT(hedges_in_ten_seconds(true), 12);
+}
+
 }  // namespace
 }  // namespace lh

@@ -11,59 +11,89 @@ constexpr WallTime kStart{1'800'000'000s};
 
 class PathTest : public testing::Test {
  protected:
-  // Sixty relays, in families of three that share a colour.
+  // Ninety relays, in families of three that share a colour. The last of each is visible.
   PathTest() {
-    for (std::uint8_t i = 0; i < 60; ++i) {
+    for (std::uint8_t i = 0; i < 90; ++i) {
       RelayInfo& relay = state_.relays.emplace_back();
       relay.id = random_.draw<NodeId>();
+      relay.addresses = {Endpoint{.port = i}};
       relay.kin.family.bytes[0] = 1 + i / 3;
       relay.colour = static_cast<Colour>(i / 3 % 2);
-      relay.guard = relay.meeting_point = true;
+      relay.guard = i % 3 != 2;
+      relay.meeting_point = !relay.guard;
+      relay.relay_class = relay.guard ? RelayClass::kPinnable : RelayClass::kVisible;
     }
     update(kStart);
   }
 
-  bool update(WallTime now) { return pins_.update(Roster(state_), now, random_, true); }
+  bool update(WallTime now) { return pins_.update(Roster(state_), now, random_, needs_); }
+  PathPicker picker(const Roster& roster) {
+    return {roster,
+            roster,
+            pins_,
+            random_,
+            [](const NodeId& /*vanguard*/) { return false; },
+            [](const NodeId& /*vanguard*/) { return std::nullopt; }};
+  }
+  std::vector<NodeId> amber_ids() const {
+    std::vector<NodeId> ids;
+    for (const auto& pin : amber()) ids.push_back(pin.id);
+    return ids;
+  }
   RelayInfo& relay(const NodeId& id) {
     return *std::ranges::find(state_.relays, id, &RelayInfo::id);
   }
-  const auto& amber() const { return pins_.guards_of(Colour::kAmber).pins; }
+  const std::vector<PinnedRelays::Pin>& amber() const {
+    return pins_.guards_of(Colour::kAmber).pins;
+  }
 
   Random random_{1};
   RosterState state_;
   Pins pins_;
+  Pins::Needs needs_{.third_hop = true};
 };
 
-TEST_F(PathTest, PathsAreFullLengthPinnedAndOfDistinctFamilies) {
+TEST_F(PathTest, PathsAreFullLengthWithUnrelatedPinsAndAVisibleEnd) {
   const Roster roster(state_);
-  const PathPicker picker{roster, pins_, random_, [](const RelayInfo& /*relay*/) { return false; }};
   const RelayInfo& guard = *roster.find(amber()[0].id);
-  std::set<NodeId> middles;
   for (int i = 0; i < 1000; ++i) {
-    const std::array paths{picker.stem(guard, false), picker.stem(guard, true),
-                           picker.to_rendezvous(guard)};
+    const std::array paths{picker(roster).stem(guard, false), picker(roster).stem(guard, true),
+                           picker(roster).to_rendezvous(guard)};
     ASSERT_EQ(paths[0].size(), 3U);
     ASSERT_EQ(paths[1].size(), 4U);
     ASSERT_EQ(paths[2].size(), 3U);
-    for (const RelayPath& path : paths) {
+    for (RelayPath path : paths) {
       EXPECT_TRUE(pins_.vanguards.contains(path[1]->id));
+      EXPECT_EQ(path.back()->relay_class, RelayClass::kVisible);
+      path.pop_back();
       std::set<Family> families;
-      for (const RelayInfo* hop : path) families.insert(hop->kin.family);
+      for (const RelayInfo* hop : path) {
+        EXPECT_EQ(hop->relay_class, RelayClass::kPinnable);
+        families.insert(hop->kin.family);
+      }
       EXPECT_EQ(families.size(), path.size());
     }
     EXPECT_TRUE(pins_.third_hops.contains(paths[1][2]->id));
-    EXPECT_FALSE(pins_.vanguards.contains(paths[2][2]->id));
-    middles.insert(paths[0][2]->id);
   }
-  EXPECT_GT(middles.size(), 50U);
 }
 
-TEST_F(PathTest, DoubtNeverLeadsOutsideTheVanguards) {
+TEST_F(PathTest, TheRelativesOfPinsAreDrawnAsOftenAsAnyVisibleRelay) {
   const Roster roster(state_);
-  const PathPicker picker{roster, pins_, random_, [&](const RelayInfo& relay) {
-                            return pins_.vanguards.contains(relay.id);
-                          }};
-  const RelayPath path = picker.stem(*roster.find(amber()[0].id), false);
+  const RelayInfo& guard = *roster.find(amber()[0].id);
+  std::map<NodeId, int> counts;
+  for (int i = 0; i < 15'000; ++i) {
+    ++counts[picker(roster).stem(guard, true).back()->id];
+    ++counts[picker(roster).to_rendezvous(guard).back()->id];
+  }
+  EXPECT_EQ(counts.size(), 30U);
+  for (const auto& [id, count] : counts) EXPECT_NEAR(count, 1000, 130);
+}
+
+TEST_F(PathTest, SilenceNeverLeadsOutsideTheVanguards) {
+  const Roster roster(state_);
+  PathPicker wary = picker(roster);
+  wary.is_silent = [](const NodeId& /*vanguard*/) { return true; };
+  const RelayPath path = wary.stem(*roster.find(amber()[0].id), false);
   ASSERT_EQ(path.size(), 3U);
   EXPECT_TRUE(pins_.vanguards.contains(path[1]->id));
 }
@@ -76,11 +106,10 @@ TEST_F(PathTest, TheTwoQuickestVanguardsAreUsedUnlessAllAreAlike) {
   };
   RelayInfo guard;
   const auto uses = [&](Duration step) {
-    const PathPicker picker{roster, pins_, random_,
-                            [](const RelayInfo& /*relay*/) { return false; },
-                            [&](const NodeId& vanguard) { return 50ms + rank(vanguard) * step; }};
+    PathPicker timed = picker(roster);
+    timed.delay = [&](const NodeId& vanguard) { return 50ms + rank(vanguard) * step; };
     std::array<int, 4> counts{};
-    for (int i = 0; i < 1000; ++i) ++counts.at(rank(picker.stem(guard, false).at(1)->id));
+    for (int i = 0; i < 1000; ++i) ++counts.at(rank(timed.stem(guard, false).at(1)->id));
     return counts;
   };
   const auto uneven = uses(20ms);
@@ -116,6 +145,52 @@ TEST_F(PathTest, KnockingOutEveryGuardForADayGainsOnlyAFew) {
   }
   EXPECT_GT(tried.size(), 3U);
   EXPECT_LE(tried.size(), 3U + PinnedRelays::kMostSaved + 24h / PinnedRelays::kReplacementCost);
+}
+
+TEST_F(PathTest, VanguardsLastLongerBehindAPinnedThirdHop) {
+  using std::chrono::days;
+  for (const bool third_hop : {false, true}) {
+    needs_.third_hop = third_hop;
+    for (int draw = 0; draw < 20; ++draw) {
+      pins_ = {};
+      update(kStart);
+      for (const auto& pin : pins_.vanguards.pins) {
+        EXPECT_GE(pin.expires, kStart + days(third_hop ? 30 : 7));
+        EXPECT_LE(pin.expires, kStart + days(third_hop ? 60 : 21));
+      }
+    }
+  }
+}
+
+TEST_F(PathTest, OnlyAPinThatHasBecomeVisibleIsReplaced) {
+  const std::vector<NodeId> before = amber_ids();
+  relay(before[0]).relay_class = RelayClass::kVisible;
+  relay(before[0]).guard = false;
+  update(kStart);
+  ASSERT_EQ(amber().size(), 3U);
+  EXPECT_EQ(amber()[0].id, before[1]);
+  EXPECT_EQ(amber()[1].id, before[2]);
+  EXPECT_NE(amber()[2].id, before[0]);
+}
+
+TEST_F(PathTest, AChangeOfNetworkDrawsOneGuardOfAColourAndOnlyOnce) {
+  const std::vector<NodeId> at_home = amber_ids();
+  const auto anywhere = needs_.can_dial;
+  const auto elsewhere = [&](const RelayInfo& relay) {
+    return std::ranges::count(at_home, relay.id) == 0;
+  };
+  needs_.can_dial = [](const RelayInfo& /*relay*/) { return false; };
+  EXPECT_FALSE(update(kStart));
+
+  needs_.can_dial = elsewhere;
+  EXPECT_TRUE(update(kStart));
+  std::vector<NodeId> away = amber_ids();
+  for (int move = 0; move < 10; ++move) {
+    needs_.can_dial = move % 2 == 0 ? anywhere : elsewhere;
+    EXPECT_FALSE(update(kStart + move * 1min));
+  }
+  away.pop_back();
+  EXPECT_EQ(away, at_home);
 }
 
 }  // namespace

@@ -34,8 +34,9 @@ class Feed : public testing::Test {
   }
   void follow() {
     view_.emplace(loop_, network_.file);
-    follower_.emplace(loop_, links_, *view_, random_,
-                      Follower::Options{.sources = [this] { return guards_; }});
+    follower_.emplace(
+        loop_, links_, *view_, random_,
+        Follower::Options{.sources = [this] { return guards_; }, .seclusion = seclusion_});
   }
   bool catches_up() {
     return run_until(loop_, [&] { return view_->chain().head() == network_.chain.head(); });
@@ -49,6 +50,7 @@ class Feed : public testing::Test {
   TestNetwork network_{random_, 1, test_parameters(5)};
   Links links_{loop_, {}};
   std::vector<Peer> guards_;
+  Duration seclusion_ = 1h;
   std::optional<RosterView> view_;
   std::optional<Follower> follower_;
 };
@@ -88,22 +90,46 @@ TEST_F(Feed, FallsBackOnAnAuthorityWhenGuardsForgeOrRefuse) {
   Source forger(loop_, guard_, forged.file);
   for (int i = 0; i < 3; ++i) forger.view.adopt(forged.extend(loop_.wall()));
   guards_ = {guard_.peer, other_.peer};
+  seclusion_ = 1s;
+  const Time began = loop_.now();
   follow();
   EXPECT_TRUE(catches_up());
+  EXPECT_GT(loop_.now() - began, seclusion_);
 }
 
-TEST_F(Feed, InALargeNetworkFailingGuardsDoNotSendEveryoneToTheAuthorities) {
+TEST_F(Feed, AfterItsSeclusionAnOriginAsksPinnableRelaysBeforeAnAuthority) {
+  std::string calls;
+  const auto refuse = [&](ListeningNode& node, char name) {
+    node.links.serve(Topic::kRoster, [&calls, name](auto /*channel*/) { calls += name; });
+  };
+  refuse(guard_, 'g');
+  refuse(other_, 'r');
+  refuse(authority_, 'a');
+  RelayInfo pinnable = draw_relay(random_);
+  pinnable.id = other_.peer.id;
+  pinnable.addresses = other_.peer.addresses;
+  pinnable.guard = true;
+  guards_ = {guard_.peer};
+  seclusion_ = 100ms;
+  follow();
+  view_->adopt(network_.extend(loop_.wall(), {pinnable}));
+  ASSERT_TRUE(run_until(
+      loop_, [&] { return calls.ends_with('a'); }, 60s));
+  EXPECT_TRUE(calls.ends_with("ggrgrgrga")) << calls;
+}
+
+TEST_F(Feed, FailingGuardsSendNobodyToTheAuthorities) {
   std::size_t calls = 0;
   authority_.links.serve(Topic::kRoster, [&](std::unique_ptr<Channel> /*channel*/) { ++calls; });
   std::optional<Source> guard(std::in_place, loop_, guard_, network_.file);
-  grow(*guard, 1000);
+  grow(*guard);
   guards_ = {guard_.peer};
   follow();
   ASSERT_TRUE(catches_up());
   guard.reset();
   std::size_t refusals = 0;
   guard_.links.serve(Topic::kRoster, [&](std::unique_ptr<Channel> /*channel*/) { ++refusals; });
-  ASSERT_TRUE(run_until(loop_, [&] { return refusals >= 3; }));
+  ASSERT_TRUE(run_until(loop_, [&] { return refusals >= 5; }));
   EXPECT_EQ(calls, 0U);
 }
 

@@ -23,7 +23,7 @@ class RelayMemoryTest : public SwitchboardTest {
   void start_relay(const Links::Options& options) {
     relay_.emplace(loop_, options);
     board_.emplace(
-        loop_, relay_->links, keys_, [](const NodeId&) { return std::nullopt; },
+        loop_, relay_->links, relay_->peer.id, keys_, [](const NodeId&) { return std::nullopt; },
         Switchboard::Roles{});
   }
 

@@ -18,7 +18,7 @@ class RefusalTest : public SwitchboardTest {
         talk.take_channel();
         if (std::ssize(refused_) != times) return;
         loop_.defer([this, &node] {
-          relieved_.emplace_back(loop_, node.links, node.keys,
+          relieved_.emplace_back(loop_, node.links, node.peer.id, node.keys,
                                  std::bind_front(&RefusalTest::find, this), Switchboard::Roles{});
         });
       };
@@ -40,7 +40,8 @@ class RefusalTest : public SwitchboardTest {
   std::list<Switchboard> relieved_;
 };
 
-TEST_F(RefusalTest, APinnedHopThatRefusesIsAskedAgainWithTheSameHandshakeAndIsNotDoubted) {
+TEST_F(RefusalTest, APinnedHopThatRefusesIsAskedAgainWithTheSameHandshakeAndIsNotSuspected) {
+  context_.on_vanguard_suspected = [](const PinPair& /*pair*/) { ADD_FAILURE(); };
   for (const int relay : {0, 1}) {
     refused_.clear();
     refuse(relay, 2);
@@ -49,36 +50,20 @@ TEST_F(RefusalTest, APinnedHopThatRefusesIsAskedAgainWithTheSameHandshakeAndIsNo
     EXPECT_TRUE(answers(stem));
     ASSERT_EQ(refused_.size(), 2);
     EXPECT_EQ(refused_[0], refused_[1]);
-    EXPECT_FALSE(stem.circuit->survey().uneasy(loop_.now()));
   }
 }
 
-TEST_F(RefusalTest, BehindAStrainedGuardSlownessCastsNoDoubt) {
+TEST_F(RefusalTest, BehindAStrainedGuardSlownessPromptsNoProbe) {
   Watched stem(build({0, 1, 2}, wire::Forward{}));
   ASSERT_TRUE(answers(stem));
   stem.circuit->extend(nodes_[3]->peer.id, nodes_[3]->keys.current(), wire::ToDirectory{});
   for (const bool strain : {true, false}) {
     context_.strain = {};
     if (strain) context_.strain.hold(nodes_[0]->peer.id, loop_.now(), 1h);
+    bool prompted = false;
+    context_.on_vanguard_suspected = [&](const PinPair& /*pair*/) { prompted = true; };
     stem.circuit->suspect();
-    EXPECT_EQ(stem.circuit->survey().doubted(nodes_[3]->peer.id, loop_.now()), !strain);
-  }
-}
-
-TEST_F(RefusalTest, BehindAStrainedGuardNoStemIsDroppedForBeingSlow) {
-  for (const bool strain : {true, false}) {
-    context_.sieve = {};
-    // Beside these, every real stem is slow.
-    for (int i = 0; i < 32; ++i) ASSERT_TRUE(context_.sieve.keeps(-1s, false));
-    Random random(1);
-    StemPool pool(context_, random, 12, stems());
-    pool.review();
-    ASSERT_TRUE(run_until(loop_, [&] {
-      context_.strain = {};
-      if (strain) context_.strain.hold(nodes_[0]->peer.id, loop_.now(), 1h);
-      return pool.ready() >= 12;
-    }));
-    EXPECT_EQ(context_.sieve.dropped() > 0, !strain);
+    EXPECT_EQ(prompted, !strain);
   }
 }
 

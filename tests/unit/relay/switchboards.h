@@ -34,7 +34,7 @@ class SwitchboardTest : public testing::Test {
     Node(SwitchboardTest& test, const Path& key_file)
         : ListeningNode(test.loop_),
           keys(test.loop_, key_file),
-          board(test.loop_, links, keys, std::bind_front(&SwitchboardTest::find, &test),
+          board(test.loop_, links, peer.id, keys, std::bind_front(&SwitchboardTest::find, &test),
                 {.directory =
                      [&test](ByteSpan request, const std::function<void(Bytes)>& reply) {
                        ++test.directory_requests_;
@@ -44,6 +44,8 @@ class SwitchboardTest : public testing::Test {
                      [&test](ByteSpan /*request*/, std::unique_ptr<Hop> hop) {
                        test.on_intro_(std::move(hop));
                      }}) {}
+    bool pinnable = false;
+    bool in_old_ring = false;
     HandshakeKeys keys;
     Switchboard board;
   };
@@ -71,9 +73,10 @@ class SwitchboardTest : public testing::Test {
     network.extend(loop_.wall(), changes);
   }
 
-  std::optional<Peer> find(const NodeId& id) const {
+  std::optional<Listing> find(const NodeId& id) const {
     for (const auto& node : nodes_) {
-      if (node && node->peer.id == id) return node->peer;
+      if (node && node->peer.id == id)
+        return Listing{node->peer, node->pinnable, node->in_old_ring};
     }
     return std::nullopt;
   }

@@ -1,0 +1,196 @@
+#include "circuit/vanguard_watch.h"
+
+#include "circuit/path.h"
+#include "feed/follower.h"
+
+namespace lh {
+namespace {
+
+// Beyond the usual patience, since the guard may have to dial the vanguard.
+constexpr Duration kSlack = 200ms;
+// Leaves time to find a standby and mend the points within 5 s of a cut.
+constexpr Duration kHeartbeat = 2s;
+constexpr Duration kIdleLife = 10s;
+constexpr Duration kFirstPause = 1s;
+
+}  // namespace
+
+VanguardWatch::VanguardWatch(CircuitContext& context, Colour colour, GuardWatch& guards,
+                             const RosterView& roster, const Pins& pins)
+    : context_(context),
+      colour_(colour),
+      guards_(guards),
+      roster_(roster),
+      pins_(pins),
+      heartbeat_(context.loop) {}
+
+std::vector<PinPair> VanguardWatch::pairs_behind(const NodeId& guard) const {
+  std::vector<PinPair> pairs;
+  const RelayInfo* relay = roster_->find(guard);
+  if (relay == nullptr || !pins_.guards_of(colour_).contains(guard)) return pairs;
+  for (const RelayInfo* vanguard : vanguards_behind(*relay, *roster_.current(), pins_)) {
+    pairs.emplace_back(guard, vanguard->id);
+  }
+  return pairs;
+}
+
+bool VanguardWatch::is_silent(const PinPair& pair) const {
+  const auto found = probes_.find(pair);
+  return found != probes_.end() && found->second.silent;
+}
+
+bool VanguardWatch::all_silent(const NodeId& guard) const {
+  const std::vector<PinPair> pairs = pairs_behind(guard);
+  return !pairs.empty() &&
+         std::ranges::all_of(pairs, std::bind_front(&VanguardWatch::is_silent, this));
+}
+
+void VanguardWatch::check(const PinPair& pair) {
+  const Time lately = context_.loop.now() - context_.pace.usual(2);
+  if (context_.vanguards[pair].heard < lately && !is_silent(pair)) ask(pair);
+}
+
+void VanguardWatch::start_heartbeat() {
+  heartbeat_.start(context_.random.between(kHeartbeat * 3 / 4, kHeartbeat * 5 / 4), [this] {
+    start_heartbeat();
+    beat();
+  });
+}
+
+// Behind each guard that carries introduction circuits, one vanguard that answers is enough.
+void VanguardWatch::beat() {
+  std::set<NodeId> carriers;
+  for (const Circuit* circuit : context_.followers) carriers.insert(circuit->path()[0]);
+  for (const NodeId& guard : carriers) {
+    const std::vector<PinPair> pairs = pairs_behind(guard);
+    const auto first = std::ranges::find_if(pairs, [this](auto& pair) { return !is_silent(pair); });
+    if (first != pairs.end()) check(*first);
+  }
+}
+
+void VanguardWatch::review() {
+  if (probes_.empty()) return;
+  const auto is_deaf = [this](const auto& pin) {
+    return all_silent(pin.id) && !guards_.is_cut_off(pin.id);
+  };
+  if (std::ranges::none_of(pins_.guards_of(colour_).pins, is_deaf)) return;
+  const auto may_hear = [this](const NodeId& guard) { return !all_silent(guard); };
+  if (const RelayInfo* standby = guards_.standby(colour_, may_hear)) ask_all(standby->id);
+}
+
+void VanguardWatch::ask_all(const NodeId& guard) {
+  for (const PinPair& pair : pairs_behind(guard)) {
+    if (!is_silent(pair)) ask(pair);
+  }
+}
+
+void VanguardWatch::ask(const PinPair& pair) {
+  if (std::ranges::count(pairs_behind(pair.first), pair) == 0) return forget(pair);
+  Probe& probe = probes_.try_emplace(pair, context_.loop).first->second;
+  if (probe.asked) return;
+  probe.asked = context_.loop.now();
+  const bool echo = probe.circuit && !probe.silent;
+  echo ? probe.circuit->send({}) : build(pair, probe);
+  const Duration patience = echo ? context_.pace.patience(2) : probe.circuit->patience();
+  probe.timer.start(patience + kSlack, [this, pair] { overdue(pair); });
+}
+
+void VanguardWatch::build(const PinPair& pair, Probe& probe) {
+  probe.circuit = std::make_unique<Circuit>(context_, peer_of(*roster_->find(pair.first)));
+  for (const NodeId& hop : {pair.first, pair.second}) {
+    probe.circuit->extend(hop, roster_->find(hop)->handshake_key, wire::Forward{});
+  }
+  probe.circuit->on_reply = [this, pair](ByteSpan /*reply*/) { answered(pair); };
+  probe.circuit->on_message = [this, pair, &probe](ByteSpan echo) {
+    if (!echo.empty() || !(probe.asked || probe.silent)) return forget(pair);
+    answered(pair);
+  };
+  probe.circuit->on_closed = [this, pair] { closed(pair); };
+  // A vanguard that says it has no time has been reached.
+  probe.circuit->on_refused = [this, pair, &probe] {
+    if (probe.circuit->hops() == 0) return;
+    probe.circuit.reset();
+    answered(pair);
+  };
+}
+
+void VanguardWatch::overdue(PinPair pair) {
+  Probe& probe = probes_.at(pair);
+  const NodeId& guard = pair.first;
+  const Time asked = *probe.asked;
+  const auto wait_on = [this, pair, &probe] {
+    probe.timer.start(context_.pace.patience(1) + kSlack, [this, pair] { overdue(pair); });
+  };
+  // Other cells are coming through, so it is only slow.
+  if (context_.vanguards[pair].heard > asked) {
+    probe.circuit.reset();
+    return answered(pair);
+  }
+  if (probe.circuit->strained()) return wait_on();
+  ask_all(guard);
+  const auto quiet = context_.links.quiet_for(guard);
+  if (quiet && *quiet < context_.loop.now() - asked && probe.circuit->hops() > 0)
+    return fell_silent(pair);
+  // The guard itself may be what is silent. If it is not, the vanguard gets a little longer.
+  guards_.check(guard);
+  const RelayInfo* relay = roster_->find(guard);
+  if (relay == nullptr) return forget(pair);
+  context_.links.probe(peer_of(*relay), probe.ping.guard([wait_on](bool /*alive*/) { wait_on(); }));
+}
+
+void VanguardWatch::closed(PinPair pair) {
+  Probe& probe = probes_.at(pair);
+  const std::size_t hops = std::exchange(probe.circuit, nullptr)->hops();
+  if (!probe.asked) return;
+  if (hops == 0 || !context_.links.round_trip(pair.first)) return rest(pair);
+  if (hops == 1) return fell_silent(pair);
+  // A circuit that has worked may end for many reasons.
+  probe.asked.reset();
+  probe.ping.renew();
+  ask(pair);
+}
+
+void VanguardWatch::answered(PinPair pair) {
+  const bool was_silent = std::exchange(probes_.at(pair).silent, false);
+  rest(pair);
+  for (const auto& pin : pins_.guards_of(colour_).pins) {
+    if (pin.id == pair.first || all_silent(pin.id))
+      guards_.set_cut_off(pin.id, pin.id != pair.first);
+  }
+  if (was_silent) on_changed();
+}
+
+// The circuit stays, since a late answer is as good as any.
+void VanguardWatch::fell_silent(PinPair pair) {
+  const bool is_news = !std::exchange(probes_.at(pair).silent, true);
+  rest(pair);
+  ask_all(pair.first);
+  review();
+  if (is_news) on_changed();
+}
+
+void VanguardWatch::rest(const PinPair& pair) {
+  Probe& probe = probes_.at(pair);
+  probe.asked.reset();
+  probe.ping.renew();
+  if (!probe.silent) {
+    probe.pause = {};
+    return probe.timer.start(kIdleLife, [this, pair] { forget(pair); });
+  }
+  probe.pause = std::clamp(2 * probe.pause, kFirstPause, guards_.longest_pause());
+  probe.timer.start(context_.random.between(probe.pause / 2, probe.pause), [this, pair] {
+    const RelayInfo* in_use = guards_.current(colour_);
+    const bool matters =
+        guards_.is_cut_off(pair.first) || (in_use != nullptr && in_use->id == pair.first);
+    matters ? ask(pair) : forget(pair);
+  });
+}
+
+void VanguardWatch::forget(PinPair pair) {
+  probes_.erase(pair);
+  const auto shares_guard = [&](const auto& entry) { return entry.first.first == pair.first; };
+  // With no probe left, nothing would ever take the mark back.
+  if (std::ranges::none_of(probes_, shares_guard)) guards_.set_cut_off(pair.first, false);
+}
+
+}  // namespace lh

@@ -1,0 +1,67 @@
+#pragma once
+
+#include "circuit/circuit.h"
+#include "circuit/guard_watch.h"
+
+namespace lh {
+
+// Which vanguards answer behind the guards of one colour. The only evidence is a probe: a circuit
+// that ends at the vanguard. A stall further on may prompt one, but cannot make it fail, so the far
+// side changes no pin and no pin's share of the circuits.
+//
+// A guard behind which every vanguard is silent is left only once one answers behind a standby.
+// Otherwise the fault may be the vanguards', or the whole network's.
+class VanguardWatch {
+ public:
+  VanguardWatch(CircuitContext& context, Colour colour, GuardWatch& guards,
+                const RosterView& roster, const Pins& pins);
+
+  // Its last probe failed. It is probed again until it answers.
+  bool is_silent(const PinPair& pair) const;
+  // It is silent, and there is another to use.
+  bool is_avoided(const PinPair& pair) const { return is_silent(pair) && !all_silent(pair.first); }
+  // Probes it, unless something has just come through it.
+  void check(const PinPair& pair);
+  // For a host, whose visitors cannot tell it that they do not get through.
+  void start_heartbeat();
+  // The guards or the pins may have changed.
+  void review();
+
+  Callback<> on_changed;
+
+ private:
+  struct Probe {
+    explicit Probe(Scheduler& scheduler) : timer(scheduler) {}
+    // Kept for a while after it has answered, since an echo on it costs no handshake.
+    std::unique_ptr<Circuit> circuit;
+    // While an answer is awaited.
+    std::optional<Time> asked;
+    bool silent = false;
+    Duration pause{};
+    Timer timer;
+    Lifetime ping;
+  };
+
+  std::vector<PinPair> pairs_behind(const NodeId& guard) const;
+  bool all_silent(const NodeId& guard) const;
+  void beat();
+  void ask(const PinPair& pair);
+  void ask_all(const NodeId& guard);
+  void build(const PinPair& pair, Probe& probe);
+  void overdue(PinPair pair);
+  void closed(PinPair pair);
+  void answered(PinPair pair);
+  void fell_silent(PinPair pair);
+  void rest(const PinPair& pair);
+  void forget(PinPair pair);
+
+  CircuitContext& context_;
+  const Colour colour_;
+  GuardWatch& guards_;
+  const RosterView& roster_;
+  const Pins& pins_;
+  std::map<PinPair, Probe> probes_;
+  Timer heartbeat_;
+};
+
+}  // namespace lh

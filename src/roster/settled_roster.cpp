@@ -1,0 +1,60 @@
+#include "roster/settled_roster.h"
+
+#include "roster/edit.h"
+#include "wire/codec.h"
+
+namespace lh {
+
+void SettledRoster::follow(const Chain& chain, WallTime now) {
+  const RosterPtr& newest = chain.roster();
+  if (chain.head() != head_ && !note_entries(chain)) {
+    // After so long a silence nobody could time its end, and the old relays may all be gone.
+    if (height_ == 0 || newest->time() - time_ > 2 * kLongestDelay) {
+      pending_.clear();
+      roster_ = newest;
+    } else {
+      pending_.push_back({newest->time(), newest});
+    }
+  }
+  height_ = newest->height();
+  head_ = chain.head();
+  time_ = newest->time();
+  apply_due(now);
+}
+
+// Entry by entry, since the way in which they were batched shows a delay too.
+bool SettledRoster::note_entries(const Chain& chain) {
+  if (!chain.remembers(height_, head_)) return false;
+  const auto update = wire::decode<wire::Update>(chain.update_from(height_));
+  const auto* entries = update ? std::get_if<std::vector<wire::Entry>>(&update->body) : nullptr;
+  if (entries == nullptr) return false;
+  for (const wire::Entry& entry : *entries) {
+    auto changes = wire::decode<std::vector<wire::Change>>(entry.changes);
+    if (!changes) return false;
+    if (!changes->empty()) pending_.push_back({entry.header.time, std::move(*changes)});
+  }
+  return true;
+}
+
+void SettledRoster::apply_due(WallTime now) {
+  std::optional<RosterEdit> edit;
+  for (; !pending_.empty() && *next_change() <= now; pending_.pop_front()) {
+    const Pending& due = pending_.front();
+    if (const auto* whole = std::get_if<RosterPtr>(&due.news)) {
+      edit.reset();
+      roster_ = *whole;
+      continue;
+    }
+    if (!edit) edit.emplace(*roster_).rings.clear();
+    edit->begin_entry(due.signed_at);
+    for (const wire::Change& change : std::get<0>(due.news)) edit->apply(change);
+  }
+  if (edit) roster_ = std::make_shared<Roster>(std::move(edit->state));
+}
+
+std::optional<WallTime> SettledRoster::next_change() const {
+  if (pending_.empty()) return std::nullopt;
+  return pending_.front().signed_at + delay();
+}
+
+}  // namespace lh

@@ -1,0 +1,46 @@
+#pragma once
+
+#include "roster/chain.h"
+
+namespace lh {
+
+// The relays as they were a fixed time ago, by the times that the entries are signed with.
+//
+// An origin has its roster from its guard, and whoever feeds the relays can delay an entry
+// differently for each. If the origin acted on an entry as it came, the moment would name the
+// guard. So all that strangers can see it do with a relay goes by this.
+//
+// Origins on one thread that share a Chain may share this too.
+class SettledRoster {
+ public:
+  // Longer than an authority can keep an entry from a relay, or a guard from its users.
+  static constexpr std::chrono::seconds kLongestDelay = 1min;
+
+  // Notes what is new in the chain, and applies what is due by `now`, which is network time.
+  void follow(const Chain& chain, WallTime now);
+  // Ask it about relays only: its rings, height and time mean nothing.
+  const RosterPtr& current() const { return roster_; }
+  std::optional<WallTime> next_change() const;
+
+ private:
+  struct Pending {
+    WallTime signed_at;
+    // One entry's changes, or a whole roster that came without its entries.
+    std::variant<std::vector<wire::Change>, RosterPtr> news;
+  };
+
+  std::chrono::seconds delay() const {
+    return std::min(roster_->parameters().settling, kLongestDelay);
+  }
+  bool note_entries(const Chain& chain);
+  void apply_due(WallTime now);
+
+  RosterPtr roster_ = std::make_shared<Roster>(RosterState{});
+  std::deque<Pending> pending_;
+  // Of the newest entry that has been noted.
+  Height height_ = 0;
+  Digest head_;
+  WallTime time_{};
+};
+
+}  // namespace lh
