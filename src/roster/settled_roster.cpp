@@ -24,7 +24,7 @@ void SettledRoster::follow(const Chain& chain, WallTime now) {
 
 // Entry by entry, since the way in which they were batched shows a delay too.
 bool SettledRoster::note_entries(const Chain& chain) {
-  if (!chain.remembers(height_, head_)) return false;
+  if (chain.head_at(height_) != head_) return false;
   const auto update = wire::decode<wire::Update>(chain.update_from(height_));
   const auto* entries = update ? std::get_if<std::vector<wire::Entry>>(&update->body) : nullptr;
   if (entries == nullptr) return false;
