@@ -14,6 +14,7 @@ class Expiring {
   Expiring(Scheduler& scheduler, std::size_t most)
       : scheduler_(scheduler), most_(most), timer_(scheduler) {}
 
+  std::size_t size() const { return entries_.size(); }
   bool full() const { return entries_.size() >= most_; }
 
   // If it is full, the entry that was next to go goes now.

@@ -23,6 +23,7 @@ int run_client(const Arguments& arguments) {
                           .socks = listening_at(arguments["socks"]),
                           .http = listening_at(arguments["http"])};
   if (arguments.flag("extended-errors")) options.socks_replies = Socks::Replies::kExtended;
+  options.quick_connect = arguments.flag("quick-connect");
   Daemon daemon(arguments, "client");
   options.origin.state = daemon.state();
   Client client(daemon.loop(), options);
@@ -57,6 +58,9 @@ Command client_command() {
                        .fallback = "127.0.0.1:9451"},
                       {"extended-errors", "",
                        "Give SOCKS replies F0 to F8, which some libraries take for success",
+                       Option::kSwitch},
+                      {"quick-connect", "",
+                       "On an open session, report success before the service has answered",
                        Option::kSwitch},
                       source_option()},
           .run = run_client};

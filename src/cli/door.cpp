@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
+#include "cli/door_framing.h"
 
 namespace lh {
 namespace {
@@ -32,6 +33,7 @@ class Door::Passage {
  private:
   struct Flow {
     Bytes held;
+    bool shut = false;
     bool ended = false;
   };
 
@@ -59,25 +61,33 @@ class Door::Passage {
   // One block for each turn of the loop, so that no stream starves another.
   void pump(Pipe& from, Pipe& to, Flow& flow) {
     const auto again = [this, &from, &to, &flow] { pump(from, to, flow); };
+    const bool framed = door_.forwarding_ && &flow == &inward_;
     if (flow.held.empty()) {
+      if (framed && deframer_.ended()) shut(to, flow);
       ByteArray<kBlock> block;
       const Transfer got = from.read(block);
       if (got.status == Transfer::kWouldBlock) return from.when_readable(again);
       if (got.status == Transfer::kFailed) return cut();
       if (got.status == Transfer::kEnded) return pass_end(to, flow);
-      append(flow.held, ByteSpan(block).first(got.size));
+      const ByteSpan bytes = ByteSpan(block).first(got.size);
+      framed ? deframer_.take(bytes, flow.held) : append(flow.held, bytes);
     }
+    if (flow.held.empty()) return to.when_writable(again);
     const Transfer sent = to.write(flow.held);
     if (sent.status == Transfer::kFailed) return &flow == &outward_ ? far_failed() : cut();
     flow.held.erase(flow.held.begin(), flow.held.begin() + static_cast<std::ptrdiff_t>(sent.size));
     to.when_writable(again);
   }
 
+  static void shut(Pipe& to, Flow& flow) {
+    if (!std::exchange(flow.shut, true)) to.shut_down_writing();
+  }
+
   void pass_end(Pipe& to, Flow& flow) {
     // A write that met the reset has used it up, and the next read then looks like a clean end.
     if (far_failed_ && &flow == &inward_) return cut();
     flow.ended = true;
-    to.shut_down_writing();
+    shut(to, flow);
     if (!inward_.ended || !outward_.ended) return;
     near_->finish();
     far_->finish();
@@ -104,13 +114,19 @@ class Door::Passage {
   std::unique_ptr<Socket> dialling_;
   std::unique_ptr<Pipe> far_;
   Bytes verdict_;
+  DoorDeframer deframer_;
   Flow inward_;
   Flow outward_;
+  OpenFiles::Lease far_file_ = door_.files_.take();
   bool far_failed_ = false;
 };
 
 Door::Door(SystemLoop& loop, const Path& state, const Json& request)
-    : loop_(loop), question_(loop, state, request), forwarding_(request.contains("address")) {}
+    : loop_(loop),
+      files_(loop),
+      refusal_(loop),
+      question_(loop, state, request),
+      forwarding_(request.contains("address")) {}
 
 Door::~Door() = default;
 
@@ -129,6 +145,10 @@ std::unique_ptr<Door> Door::open(SystemLoop& loop, const Path& state, const Json
 }
 
 void Door::admit(std::unique_ptr<Pipe> application) {
+  if (files_.left() < 2) {
+    return refusal_.start(0s, [this] { on_ended("the limit of open files is reached"); });
+  }
+  application->hold(files_.take());
   const auto passage = passages_.emplace(passages_.end(), *this, std::move(application));
   passage->start(passage);
 }

@@ -12,7 +12,7 @@ namespace lh {
 // socket itself, because only a reset can tell either side that a stream was cut.
 //
 // Without an "address" in the request it is an HTTP proxy. With one, a connection sends one byte,
-// and reads one line: an empty one and then the stream, or a failure in JSON.
+// and reads one line: a failure in JSON, or an empty one and then the stream as in door_framing.h.
 class Door {
  public:
   // Runs the loop until the client answers. Nothing if none is running. Throws UsageError or Error.
@@ -32,6 +32,8 @@ class Door {
   Door(SystemLoop& loop, const Path& state, const Json& request);
 
   SystemLoop& loop_;
+  OpenFiles files_;
+  Timer refusal_;
   Question question_;
   bool forwarding_;
   Endpoint endpoint_;

@@ -32,6 +32,7 @@ class Call {
   friend class Calls;
   Call(Scheduler& scheduler, const Destination& destination);
   void fail(const Failure& failure);
+  bool unserved() const { return !stream_; }
 
   Destination destination_;
   Contact* contact_ = nullptr;

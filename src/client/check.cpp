@@ -3,7 +3,7 @@
 namespace lh {
 namespace {
 
-constexpr Duration kLongestConnect = 15s;
+constexpr Duration kLongestConnect = 20s;
 
 }  // namespace
 
@@ -22,7 +22,8 @@ void Check::connect(const ServiceKey& service, Meeting& meeting, std::uint16_t p
   deadline_.start(kLongestConnect, [this] { finish(Failure{Fault::kTimeout, visits_.trouble()}); });
   tunnel_->open(port, {}, [this](OpenOutcome outcome) {
     if (outcome == OpenOutcome::kRefused) return finish(Failure{Fault::kRefused});
-    if (outcome == OpenOutcome::kFailed) return finish(Failure{Fault::kRendezvousFailed});
+    if (outcome == OpenOutcome::kBusy) return finish(busy_failure(visits_.origin().random()));
+    if (outcome != OpenOutcome::kConfirmed) return finish(Failure{Fault::kRendezvousFailed});
     connected_ = visits_.origin().loop().now() - started_;
     finish(std::nullopt);
   });
@@ -39,8 +40,8 @@ void Check::finish(const std::optional<Failure>& failure) {
        {"rendezvous", progress.met},
        {"connect", connected_}}};
   // A point may well have had the introduction before it failed in one of these ways.
-  const bool turned_away =
-      failure && (failure->fault == Fault::kBusy || failure->fault == Fault::kOffline);
+  const bool turned_away = failure && !progress.met &&
+                           (failure->fault == Fault::kBusy || failure->fault == Fault::kOffline);
   Duration begun{};
   for (const auto& [name, end] : ends) {
     if (!end || (turned_away && name == "introduce")) {

@@ -19,10 +19,12 @@ std::shared_ptr<Workers> make_solver(Loop& loop) {
 Client::Client(Loop& loop, const Options& options)
     : solvers_(options.solvers ? options.solvers : make_solver(loop)),
       budget_(options.budget ? options.budget : std::make_shared<SessionBudget>()),
+      files_(loop),
       origin_(loop, options.origin),
       visits_(origin_, *solvers_, *budget_, options.origin.state),
       floors_(kMostFloors),
       switchboard_(visits_) {
+  visits_.set_quick_connect(options.quick_connect);
   listen(socks_, options.socks,
          [replies = options.socks_replies] { return std::make_unique<Socks>(replies); });
   listen(http_, options.http, [] { return std::make_unique<HttpProxy>(); });
@@ -36,7 +38,7 @@ Client::Client(Loop& loop, const Options& options)
 void Client::listen(std::optional<Proxy>& proxy, const std::optional<Endpoint>& endpoint,
                     Proxy::MakeDialect make_dialect) {
   if (!endpoint) return;
-  proxy.emplace(origin_.loop(), *endpoint, std::move(make_dialect),
+  proxy.emplace(origin_.loop(), files_, *endpoint, std::move(make_dialect),
                 [this](const Destination& destination) { return connect(destination); });
 }
 

@@ -21,6 +21,8 @@ class Client {
     std::optional<Endpoint> socks;
     std::optional<Endpoint> http;
     Socks::Replies socks_replies = Socks::Replies::kStandard;
+    // See Visits::quick_connect.
+    bool quick_connect = false;
     // Threads for puzzles, and memory for streams. A process with many clients gives them the same
     // ones; otherwise the client makes its own.
     std::shared_ptr<Workers> solvers;
@@ -38,6 +40,7 @@ class Client {
   }
   std::unique_ptr<Fetch> fetch(const ServiceKey& service);
   std::unique_ptr<Check> check(const ServiceKey& service, std::optional<std::uint16_t> port);
+  OpenFiles& files() { return files_; }
   RosterView& roster() { return origin_.roster(); }
   Json status() const;
 
@@ -47,6 +50,7 @@ class Client {
 
   std::shared_ptr<Workers> solvers_;
   std::shared_ptr<SessionBudget> budget_;
+  OpenFiles files_;
   Origin origin_;
   Visits visits_;
   FetchFloors floors_;

@@ -17,6 +17,11 @@ Contact::~Contact() {
   for (Call* call : calls_) call->contact_ = nullptr;
 }
 
+bool Contact::takes_calls() const {
+  if (over_ || (tunnel_ && !tunnel_->accepts_streams())) return false;
+  return streams() + std::ranges::count_if(calls_, &Call::unserved) < kMostClientStreams;
+}
+
 void Contact::add(Call& call) {
   call.contact_ = this;
   calls_.push_back(&call);
@@ -57,7 +62,7 @@ void Contact::attach(Call& call, std::unique_ptr<Pipe> pipe, ByteSpan to_socket,
 }
 
 void Contact::met(Meeting& meeting) {
-  const bool closed = meeting.established.greeting.verdict == wire::Greeted::kPortClosed;
+  const wire::Greeted verdict = meeting.established.greeting.verdict;
   const std::uint16_t port = meeting.established.port;
   tunnel_ = visits_.open_session(visitor_.service, meeting);
   tunnel_->on_idle = [this] { settle_soon(); };
@@ -70,15 +75,21 @@ void Contact::met(Meeting& meeting) {
   visit_.reset();
   settle_soon();
   const auto early = std::move(early_);
-  if (!closed) return open_early(port, early->sent());
+  if (verdict == wire::Greeted::kPortOpen) return open_promised(port, early->sent());
+  if (verdict == wire::Greeted::kPortCrowded) return;
   const auto for_port = [&](const Call* call) { return call->destination_.port == port; };
   for (auto call = calls_.end(); (call = std::ranges::find_if(calls_, for_port)) != calls_.end();) {
     (*call)->fail({Fault::kRefused});
   }
 }
 
-void Contact::open_early(std::uint16_t port, ByteSpan sent) {
-  if (sent.empty()) return;
+// The greeting promises one stream, which goes to the call that started the visit.
+void Contact::open_promised(std::uint16_t port, ByteSpan sent) {
+  open_port_ = port;
+  if (sent.empty()) {
+    if (first_ != nullptr) confirm(*first_);
+    return;
+  }
   visits_.count_early_request();
   const wire::StreamId stream = tunnel_->open_early(port, sent);
   if (first_ == nullptr) return tunnel_->reset(stream);
@@ -130,8 +141,8 @@ void Contact::settle() {
     if (calls_.empty()) on_over();
     return;
   }
-  const auto unserved = [](const Call* call) { return !call->stream_; };
-  for (auto call = calls_.end(); (call = std::ranges::find_if(calls_, unserved)) != calls_.end();) {
+  for (auto call = calls_.end();
+       (call = std::ranges::find_if(calls_, &Call::unserved)) != calls_.end();) {
     serve(**call);
   }
   if (calls_.empty() && tunnel_->idle()) on_idle();
@@ -140,16 +151,23 @@ void Contact::settle() {
 void Contact::serve(Call& call) {
   if (!tunnel_->accepts_streams()) return strand(call);
   const std::uint16_t port = call.destination_.port;
-  // Without a circuit the service may be dead, and the application is owed an error code for that.
-  if (tunnel_->known_open(port) && !resuming_) return confirm(call);
+  if (visits_.quick_connect() && open_port_ == port && !resuming_) return confirm(call);
+  const Bytes request = call.early_bytes ? call.early_bytes() : Bytes();
+  call.sent_early_ = request.size();
   call.stream_ =
-      tunnel_->open(port, {}, [this, &call](OpenOutcome outcome) { opened(call, outcome); });
+      tunnel_->open(port, request, [this, &call](OpenOutcome outcome) { opened(call, outcome); });
 }
 
 void Contact::opened(Call& call, OpenOutcome outcome) {
-  if (outcome == OpenOutcome::kConfirmed) return confirm(call);
+  open_port_.reset();
+  if (outcome == OpenOutcome::kConfirmed) {
+    open_port_ = call.destination_.port;
+    return confirm(call);
+  }
   call.stream_.reset();
   if (outcome == OpenOutcome::kRefused) return call.fail({Fault::kRefused});
+  if (outcome == OpenOutcome::kBusy) return call.fail(busy_failure(visits_.origin().random()));
+  if (outcome == OpenOutcome::kDeclined) call.sent_early_ = 0;
   tunnel_->drain();
   strand(call);
 }
@@ -162,6 +180,7 @@ void Contact::confirm(Call& call) {
 }
 
 void Contact::strand(Call& call) {
+  if (call.sent_early_ > 0) return call.fail({Fault::kRendezvousFailed});
   remove(call);
   on_stranded(call);
 }

@@ -8,8 +8,8 @@ namespace lh {
 // One session with one service, from the visit that starts it to its end, with the calls that wait
 // on it. It meets the service again whenever the session needs a circuit.
 //
-// A call that is still waiting can move to another session, since none of its bytes have left. The
-// one that starts the visit may send early data, and so gets its answer from that visit alone.
+// A call is confirmed only on the host's word: the greeting for one call, and Opened for each of
+// the others. One that waits can move to another session, unless its bytes may have been delivered.
 class Contact {
  public:
   Contact(Visits& visits, const Visitor& visitor);
@@ -23,7 +23,7 @@ class Contact {
   Callback<Call&> on_stranded;
 
   const Visitor& visitor() const { return visitor_; }
-  bool takes_calls() const { return !over_ && (!tunnel_ || tunnel_->accepts_streams()); }
+  bool takes_calls() const;
   // Whether more than one call has come.
   bool reused() const { return calls_taken_ > 1; }
   bool visiting() const { return visit_ != nullptr; }
@@ -36,7 +36,7 @@ class Contact {
 
  private:
   void met(Meeting& meeting);
-  void open_early(std::uint16_t port, ByteSpan sent);
+  void open_promised(std::uint16_t port, ByteSpan sent);
   void resume();
   void resume_failed(const Failure& failure);
   void stop_resuming();
@@ -56,6 +56,8 @@ class Contact {
   // Until the visit ends.
   Call* first_ = nullptr;
   std::shared_ptr<EarlyData> early_;
+  // The port that the host last said was open.
+  std::optional<std::uint16_t> open_port_;
   std::size_t calls_taken_ = 0;
   bool resuming_ = false;
   bool over_ = false;

@@ -61,4 +61,10 @@ std::string Failure::message() const {
   return trouble.empty() ? public_message() : public_message() + " " + trouble;
 }
 
+// Spread out, so that those who were turned away together do not return together.
+Failure busy_failure(Random& random, Duration pause) {
+  return {.fault = Fault::kBusy,
+          .retry_after = std::chrono::ceil<std::chrono::seconds>(pause + random.between(1s, 5s))};
+}
+
 }  // namespace lh

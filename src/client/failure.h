@@ -3,6 +3,7 @@
 #include <string>
 
 #include "base/bytes.h"
+#include "base/random.h"
 #include "base/time.h"
 
 namespace lh {
@@ -55,5 +56,8 @@ struct Failure {
   // And then the trouble.
   std::string message() const;
 };
+
+// For a service that has asked for that long a pause.
+Failure busy_failure(Random& random, Duration pause = {});
 
 }  // namespace lh

@@ -16,7 +16,9 @@ class Proxy::Caller {
       : proxy_(proxy),
         socket_(pipe_of(std::move(socket))),
         dialect_(proxy.make_dialect_()),
-        deadline_(proxy.loop_) {}
+        deadline_(proxy.loop_) {
+    socket_->hold(proxy.files_.lend());
+  }
 
   void start(std::list<Caller>::iterator place) {
     place_ = place;
@@ -61,7 +63,13 @@ class Proxy::Caller {
       leave();
       return false;
     }
-    if (step.destination) dial(*step.destination);
+    if (!step.destination) return true;
+    if (proxy_.files_.left() == 0) {
+      refuse(dialect_->refusal({Fault::kClientFull}));
+      return false;
+    }
+    socket_->hold(proxy_.files_.take());
+    dial(*step.destination);
     return true;
   }
 
@@ -119,8 +127,10 @@ class Proxy::Caller {
   Lifetime lifetime_;
 };
 
-Proxy::Proxy(Loop& loop, const Endpoint& endpoint, MakeDialect make_dialect, Connect connect)
+Proxy::Proxy(Loop& loop, OpenFiles& files, const Endpoint& endpoint, MakeDialect make_dialect,
+             Connect connect)
     : loop_(loop),
+      files_(files),
       make_dialect_(std::move(make_dialect)),
       connect_(std::move(connect)),
       listener_(loop, endpoint, [this](auto socket) { accept(std::move(socket)); }) {}
@@ -128,7 +138,7 @@ Proxy::Proxy(Loop& loop, const Endpoint& endpoint, MakeDialect make_dialect, Con
 Proxy::~Proxy() = default;
 
 void Proxy::accept(std::unique_ptr<Socket> socket) {
-  if (callers_.size() >= kMostCallers) {
+  if (callers_.size() >= kMostCallers || !files_.can_lend()) {
     // Connections that say nothing must not lock out those that would.
     const auto oldest = std::ranges::find(callers_, false, &Caller::waiting);
     if (oldest == callers_.end()) return socket->reset_on_close(true);

@@ -3,6 +3,7 @@
 #include <list>
 
 #include "client/call.h"
+#include "runtime/open_files.h"
 
 namespace lh {
 
@@ -16,8 +17,9 @@ class Proxy {
   using MakeDialect = std::function<std::unique_ptr<Dialect>()>;
   using Connect = std::function<std::unique_ptr<Call>(const Destination&)>;
 
-  // Throws Error if it cannot listen.
-  Proxy(Loop& loop, const Endpoint& endpoint, MakeDialect make_dialect, Connect connect);
+  // `files` must outlive it. Throws Error if it cannot listen.
+  Proxy(Loop& loop, OpenFiles& files, const Endpoint& endpoint, MakeDialect make_dialect,
+        Connect connect);
   ~Proxy();
 
   Endpoint endpoint() const { return listener_.endpoint(); }
@@ -27,6 +29,7 @@ class Proxy {
   void accept(std::unique_ptr<Socket> socket);
 
   Loop& loop_;
+  OpenFiles& files_;
   MakeDialect make_dialect_;
   Connect connect_;
   std::list<Caller> callers_;

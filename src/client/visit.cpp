@@ -319,11 +319,8 @@ void Visit::stop() {
 }
 
 void Visit::fail(Fault fault) {
-  Failure failure{fault, port_->trouble()};
-  if (fault == Fault::kBusy) {
-    // Spread out, so that those who were turned away together do not return together.
-    failure.retry_after = std::chrono::ceil<std::chrono::seconds>(*busy_ + random_.between(1s, 5s));
-  }
+  Failure failure = fault == Fault::kBusy ? busy_failure(random_, *busy_) : Failure{fault};
+  failure.trouble = port_->trouble();
   stop();
   on_failed(failure);
 }

@@ -28,6 +28,13 @@ class Visits {
 
   void count_early_request() { ++early_requests_; }
 
+  // Off by default. On, a connection on an open session is confirmed without asking the host, which
+  // halves the wait of an application that sends nothing before that. But a host that is gone or
+  // full then shows as a reset and not as an error, so turn it on only for programs that retry
+  // either way. See journal/truthful-replies.md.
+  bool quick_connect() const { return quick_connect_; }
+  void set_quick_connect(bool on) { quick_connect_ = on; }
+
   Origin& origin() { return origin_; }
   // Whether the client has joined the network. It stays true through later trouble.
   bool ready() const { return ready_; }
@@ -51,6 +58,7 @@ class Visits {
   Lru<Visitor, Fetched> descriptors_{kMostDescriptors};
   Lru<Visitor, std::shared_ptr<OfferedPoints>> offered_{kMostDescriptors};
   bool ready_ = false;
+  bool quick_connect_ = false;
   std::uint64_t visits_ = 0;
   std::uint64_t attempts_ = 0;
   std::uint64_t early_requests_ = 0;

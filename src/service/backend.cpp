@@ -3,13 +3,21 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/backoff.h"
+
 namespace lh {
 namespace {
 
 constexpr Duration kProbeGap = 2s;
-constexpr Duration kSlowDial = 500ms;
-constexpr Duration kLongestDial = 7s;
+// For an answer to one dial. It grows, since the backend may only be far away.
+constexpr Duration kLeastPatience = 250ms;
+constexpr Duration kMostPatience = 2s;
 constexpr Duration kBacklogPause = 25ms;
+constexpr std::size_t kMostWindow = 64;
+constexpr Duration kLongQueue = 2s;
+// Well inside the time that a client gives a connection.
+constexpr Duration kLongestAwaited = 15s;
+constexpr Duration kLongestStall = 60s;
 
 // As opposed to the host having run out of something, or the backend being slow.
 bool means_down(std::error_code error) {
@@ -27,10 +35,9 @@ bool means_down(std::error_code error) {
   }
 }
 
-// The last eighth of the files is not for visitors, who could otherwise leave none for guards, the
-// state folder or a look at another service's backend.
-bool is_reserved(const Loop& loop, const Dialling& dialling) {
-  return dialling.files_before() >= loop.open_file_limit() / 8 * 7;
+bool means_no_room(std::error_code error) {
+  constexpr std::array kErrors{EAGAIN, EMFILE, ENFILE, ENOBUFS, ENOMEM, EADDRNOTAVAIL};
+  return std::ranges::count(kErrors, error.value()) > 0;
 }
 
 // A backend must never take a connection that was dropped for a visitor's empty stream.
@@ -88,42 +95,83 @@ void Backend::set_up(bool up) {
   }
 }
 
-BackendDial::BackendDial(std::shared_ptr<Backend> backend, Workers& workers)
-    : backend_(std::move(backend)),
-      workers_(workers),
-      retry_(backend_->loop_),
-      limit_(backend_->loop_) {
-  limit_.start(kSlowDial, [this] {
-    slow_ = true;
-    ++backend_->slow_dials_;
-    limit_.start(kLongestDial - kSlowDial, [this] { on_done(nullptr); });
-  });
-  connect();
+bool Backend::backed_up() const {
+  return has_queue() && loop_.now() - queue_.front()->began_ >= kLongQueue;
 }
 
-BackendDial::~BackendDial() { backend_->slow_dials_ -= slow_ ? 1 : 0; }
+void Backend::give_turns(Duration pause) {
+  for (auto next = queue_.begin(); next != queue_.end() && trying_ < window_; ++next) {
+    BackendDial& dial = **next;
+    if (std::exchange(dial.trying_, true)) continue;
+    ++trying_;
+    dial.step_.start(pause, [&dial] { dial.take_turn(); });
+  }
+}
+
+BackendDial::BackendDial(std::shared_ptr<Backend> backend, Workers& workers, OpenFiles::Lease file,
+                         bool awaiting)
+    : backend_(std::move(backend)),
+      workers_(workers),
+      file_(std::move(file)),
+      began_(backend_->loop_.now()),
+      step_(backend_->loop_),
+      limit_(backend_->loop_) {
+  limit_.start(awaiting ? kLongestAwaited : kLongestStall,
+               [this, awaiting] { awaiting ? on_failed(true) : review(); });
+  if (!backend_->has_queue()) {
+    connect();
+    return;
+  }
+  place_ = backend_->queue_.insert(backend_->queue_.end(), this);
+  backend_->give_turns(0s);
+}
+
+BackendDial::~BackendDial() {
+  if (!place_) return;
+  backend_->queue_.erase(*place_);
+  if (trying_) --backend_->trying_;
+  backend_->give_turns(0s);
+}
+
+void BackendDial::review() {
+  const Time end = backend_->last_taken_ + kLongestStall;
+  if (backend_->loop_.now() >= end) return on_failed(true);
+  limit_.start_at(end, [this] { review(); });
+}
+
+void BackendDial::take_turn() { is_wanted() ? connect() : on_failed(true); }
 
 void BackendDial::connect() {
   workers_.compute(
-      [&loop = backend_->loop_, address = backend_->address_] {
-        auto begun = dial(loop, address);
-        if (is_reserved(loop, *begun)) begun.reset();
-        return begun;
-      },
+      [&loop = backend_->loop_, address = backend_->address_] { return dial(loop, address); },
       lifetime_.guard([this](std::unique_ptr<Dialling> begun) {
-        if (!begun) return on_done(nullptr);
         socket_ = begun->finish([this](std::error_code error) { connected(error); });
+        // TCP drops what it has no room for in silence. The backend never sees such a dial.
+        dialled_ = backend_->loop_.now();
+        const Duration usual = kLeastPatience + 2 * backend_->round_trip_;
+        step_.start(doubled(usual, tries_++ / 2, kMostPatience), [this] { wait(); });
       }));
 }
 
 void BackendDial::connected(std::error_code error) {
-  // A Unix socket's backlog is full. For TCP the kernel does the retrying.
-  if (error.value() == EAGAIN) {
-    socket_.reset();
-    return retry_.start(kBacklogPause, [this] { connect(); });
-  }
+  step_.stop();
+  if (means_no_room(error)) return wait();
   backend_->learn(error);
-  on_done(error ? nullptr : std::move(socket_));
+  if (error) return on_failed(false);
+  backend_->last_taken_ = backend_->loop_.now();
+  backend_->round_trip_ = backend_->last_taken_ - dialled_;
+  if (place_) backend_->window_ = std::min(backend_->window_ + 1, kMostWindow);
+  auto pipe = pipe_of(std::move(socket_));
+  pipe->hold(std::move(file_));
+  on_connected(std::move(pipe));
+}
+
+void BackendDial::wait() {
+  socket_.reset();
+  if (!place_) place_ = backend_->queue_.insert(backend_->queue_.end(), this);
+  if (std::exchange(trying_, false)) --backend_->trying_;
+  backend_->window_ = 1;
+  backend_->give_turns(kBacklogPause);
 }
 
 }  // namespace lh

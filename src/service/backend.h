@@ -1,15 +1,23 @@
 #pragma once
 
+#include <list>
+
 #include "base/allowance.h"
 #include "runtime/loop.h"
+#include "session/pipe.h"
 
 namespace lh {
+
+class BackendDial;
 
 // What a host knows of the server behind one port.
 //
 // A local one is watched through the kernel, so it gets no connection but its visitors'. One that
 // the kernel cannot see is taken to be as the last connection found it. While a backend is down it
 // is dialled every few seconds, which it can notice only once.
+//
+// Dials that find its backlog full wait in a queue here. The kernel would send them all again at
+// the same moments, ever further apart, and few would get in each time.
 class Backend {
  public:
   Backend(Loop& loop, SocketAddress address);
@@ -17,17 +25,19 @@ class Backend {
   const SocketAddress& address() const { return address_; }
   // It never waits.
   bool is_up();
-  // Whether it has stopped keeping up with new connections.
-  bool backed_up() const { return slow_dials_ >= kMostSlowDials; }
+  bool has_queue() const { return !queue_.empty(); }
+  // Whether the queue is so slow that new visitors should be turned away.
+  bool backed_up() const;
 
  private:
   friend class BackendDial;
-  static constexpr std::size_t kMostSlowDials = 4;
+  using Queue = std::list<BackendDial*>;
 
   void look();
   void probe();
   void learn(std::error_code outcome);
   void set_up(bool up);
+  void give_turns(Duration pause);
 
   Loop& loop_;
   SocketAddress address_;
@@ -36,7 +46,13 @@ class Backend {
   bool unseen_ = true;
   // Each visit gets a look of its own, until they come faster than this.
   Allowance<> looks_{10ms, 20};
-  std::size_t slow_dials_ = 0;
+  Queue queue_;
+  // How many in the queue are dialling, and how many may.
+  std::size_t trying_ = 0;
+  std::size_t window_ = 1;
+  Time last_taken_;
+  // How long the last dial that worked took.
+  Duration round_trip_{};
   std::unique_ptr<Socket> probe_;
   Timer next_probe_;
 };
@@ -44,23 +60,39 @@ class Backend {
 // One connection to a backend, on its way. It is begun on `workers`, to spare a busy host's loop.
 class BackendDial {
  public:
-  BackendDial(std::shared_ptr<Backend> backend, Workers& workers);
+  // If a visitor is `awaiting` the outcome, it is soon told busy. One that has been told of success
+  // waits for as long as the backend takes anyone.
+  BackendDial(std::shared_ptr<Backend> backend, Workers& workers, OpenFiles::Lease file,
+              bool awaiting);
   BackendDial(const BackendDial&) = delete;
   BackendDial& operator=(const BackendDial&) = delete;
   ~BackendDial();
 
-  // Null if the backend refused, or did not take it in time.
-  Callback<std::unique_ptr<Socket>> on_done;
+  // Exactly one of these comes. True if the backend had no room, and false if it is down.
+  Callback<std::unique_ptr<Pipe>> on_connected;
+  Callback<bool> on_failed;
+  // Asked when its turn in the queue comes.
+  std::function<bool()> is_wanted = [] { return true; };
 
  private:
+  friend class Backend;
+  void take_turn();
   void connect();
   void connected(std::error_code error);
+  void wait();
+  void review();
 
   std::shared_ptr<Backend> backend_;
   Workers& workers_;
+  OpenFiles::Lease file_;
+  Time began_;
+  Time dialled_;
   std::unique_ptr<Socket> socket_;
-  bool slow_ = false;
-  Timer retry_;
+  std::optional<Backend::Queue::iterator> place_;
+  // It is in the queue, and its turn has come.
+  bool trying_ = false;
+  int tries_ = 0;
+  Timer step_;
   Timer limit_;
   Lifetime lifetime_;
 };

@@ -83,9 +83,12 @@ std::optional<wire::Greeting> Reception::promise(Visit& visit) {
   const wire::Hello& hello = visit.handshake->hello();
   wire::Greeting fresh = visit.handshake->fresh_greeting(sessions_.port_open(hello.port));
   if (hello.resume) return fresh;
+  if (fresh.verdict == wire::Greeted::kPortOpen && !sessions_.can_promise(hello.port)) {
+    fresh.verdict = wire::Greeted::kPortCrowded;
+  }
   const auto entry = hello.claim ? claims_.enter(*hello.claim, fresh) : Claims::Entry{fresh};
   if (!entry || !(entry->is_new || sessions_.knows(entry->greeting.ticket.id))) return std::nullopt;
-  if (entry->is_new) sessions_.expect({fresh, hello.port, visit.handshake->client_key()});
+  if (entry->is_new) sessions_.expect({fresh, visit.handshake->client_key()});
   visit.takes_early = entry->takes_early;
   return entry->greeting;
 }

@@ -10,20 +10,13 @@ namespace {
 constexpr std::size_t kCrowdedHost = 32768;
 constexpr std::size_t kFullHost = 65536;
 constexpr std::size_t kFewSessions = 16;
-// Looks at the backends grow rare after the last new stream, as most sessions never open another.
-constexpr Duration kWatchGap = 500ms;
-constexpr Duration kLongestWatchGap = 5s;
 
 }  // namespace
 
 void Sessions::set_ports(const Ports& ports) {
-  std::erase_if(offers_, [&](const auto& offer) {
-    const bool withdrawn = !ports.contains(offer.first);
-    if (withdrawn) tell(offer.first, false);
-    return withdrawn;
-  });
+  std::erase_if(offers_, [&](const auto& offer) { return !ports.contains(offer.first); });
   for (const auto& [number, port] : ports) {
-    Offer& offer = offers_.try_emplace(number, Offer{.open = false}).first->second;
+    Offer& offer = offers_[number];
     offer.proxy_header = port.proxy_header;
     if (!offer.backend || offer.backend->address() != port.backend) {
       offer.backend = std::make_shared<Backend>(loop_, port.backend);
@@ -45,10 +38,7 @@ bool Sessions::allows(const std::optional<DhPublic>& client) const {
 
 bool Sessions::port_open(std::uint16_t port) {
   const auto offer = offers_.find(port);
-  if (offer == offers_.end()) return false;
-  const bool up = offer->second.backend->is_up();
-  if (std::exchange(offer->second.open, up) != up) tell(port, up);
-  return up;
+  return offer != offers_.end() && offer->second.backend->is_up();
 }
 
 std::vector<std::uint16_t> Sessions::ports_down() {
@@ -59,50 +49,45 @@ std::vector<std::uint16_t> Sessions::ports_down() {
   return down;
 }
 
-void Sessions::tell(std::uint16_t port, bool open) {
-  for (auto& [id, session] : sessions_) session.tunnel->set_port_open(port, open);
-}
-
-// A client that has seen a port open confirms new streams by itself, so it must hear of a change.
-void Sessions::watch() {
-  if (sessions_.empty()) return;
-  ports_down();
-  watch_gap_ = std::min(watch_gap_ * 3 / 2, kLongestWatchGap);
-  watch_.start(watch_gap_, [this] { watch(); });
-}
-
-void Sessions::watch_closely() {
-  if (std::exchange(watch_gap_, kWatchGap) == kWatchGap && watch_.running()) return;
-  watch_.start(watch_gap_, [this] { watch(); });
-}
-
 bool Sessions::has_room(std::uint16_t port) const {
   const auto offer = offers_.find(port);
   if (offer != offers_.end() && offer->second.backend->backed_up()) return false;
+  if (offer != offers_.end() && !commons_.room.any_left()) return false;
   const bool can_swap = !idle_.empty() && loop_.now() - idle_.front().first >= kLeastIdle;
   return commons_.count < kFullHost || sessions_.size() < kFewSessions || can_swap;
 }
 
+bool Sessions::can_promise(std::uint16_t port) const {
+  return !offers_.at(port).backend->has_queue() && commons_.room.can_reserve();
+}
+
+void Sessions::expect(const Promise& promise) {
+  const wire::SessionId& id = promise.greeting.ticket.id;
+  promises_.put(id, promise, kPromiseLife);
+  if (promise.greeting.verdict == wire::Greeted::kPortOpen) commons_.room.reserve(id);
+}
+
+void Sessions::withdraw(const wire::SessionId& id) {
+  promises_.take(id);
+  commons_.room.release(id);
+}
+
 HostTunnel* Sessions::begin(const Promise& promise) {
-  const auto& [greeting, port, client] = promise;
+  const auto& [greeting, client] = promise;
   if (draining_ || !allows(client)) return nullptr;
   make_room();
-  const bool said_open = greeting.verdict == wire::Greeted::kPortOpen;
-  const bool is_open = port_open(port);
 
   Entry& session = sessions_[greeting.ticket.id];
   ++commons_.count;
   session.client = client;
   random_.fill(session.alias);
-  session.tunnel = std::make_unique<HostTunnel>(loop_, commons_.budget, greeting, port);
+  session.tunnel = std::make_unique<HostTunnel>(loop_, commons_.budget, greeting);
   session.tunnel->on_open = [this, &session](wire::StreamId stream, std::uint16_t wanted) {
     open(session, stream, wanted);
   };
   session.tunnel->on_idle = [this, &session] { move(session, &idle_); };
   session.tunnel->on_ended = [this, &session] { remove(session.tunnel->ticket().id); };
-  if (is_open != said_open) session.tunnel->set_port_open(port, is_open);
   move(session, &idle_);
-  watch_closely();
   return session.tunnel.get();
 }
 
@@ -116,16 +101,23 @@ void Sessions::open(Entry& session, wire::StreamId stream, std::uint16_t port) {
   const auto offer = offers_.find(port);
   if (offer == offers_.end()) return session.tunnel->refuse(stream);
   move(session, nullptr);
-  watch_closely();
+  const bool awaited = session.tunnel->is_awaited(stream);
+  if (!awaited) commons_.room.release(session.tunnel->ticket().id);
+  OpenFiles::Lease file = commons_.room.take();
+  if (!file) return session.tunnel->refuse(stream, true);
 
   std::string header = offer->second.proxy_header ? proxy_header(session.alias, port) : "";
-  BackendDial& dial =
-      session.dials.add(std::make_unique<BackendDial>(offer->second.backend, workers_));
-  dial.on_done = [&session, &dial, stream,
-                  header = std::move(header)](std::unique_ptr<Socket> socket) {
+  BackendDial& dial = session.dials.add(
+      std::make_unique<BackendDial>(offer->second.backend, workers_, std::move(file), awaited));
+  dial.is_wanted = [&session, stream] { return session.tunnel->is_wanted(stream); };
+  dial.on_connected = [&session, &dial, stream,
+                       header = std::move(header)](std::unique_ptr<Pipe> pipe) {
     session.dials.remove(dial);
-    if (!socket) return session.tunnel->refuse(stream);
-    session.tunnel->attach(stream, std::move(socket), bytes_of(header));
+    session.tunnel->attach(stream, std::move(pipe), bytes_of(header));
+  };
+  dial.on_failed = [&session, &dial, stream](bool busy) {
+    session.dials.remove(dial);
+    session.tunnel->refuse(stream, busy);
   };
 }
 
@@ -138,6 +130,7 @@ void Sessions::move(Entry& session, IdleList* list) {
 void Sessions::remove(wire::SessionId id) {
   const auto session = sessions_.extract(id);
   move(session.mapped(), nullptr);
+  commons_.room.release(id);
   --commons_.count;
 }
 

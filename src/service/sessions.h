@@ -6,20 +6,22 @@
 #include "base/owned.h"
 #include "service/backend.h"
 #include "service/config.h"
+#include "service/stream_room.h"
 #include "session/tunnel.h"
 
 namespace lh {
 
 // What the sessions of all a host's services count against.
 struct SessionCommons {
+  explicit SessionCommons(Loop& loop) : room(loop) {}
   SessionBudget budget;
+  StreamRoom room;
   std::size_t count = 0;
 };
 
 // A session whose greeting has left, and which the client may therefore take to exist.
 struct Promise {
   wire::Greeting greeting;
-  std::uint16_t port = 0;
   std::optional<DhPublic> client;
 };
 
@@ -40,8 +42,7 @@ class Sessions {
         workers_(workers),
         random_(random),
         commons_(commons),
-        promises_(loop, kMostPromises),
-        watch_(loop) {}
+        promises_(loop, kMostPromises) {}
   ~Sessions() { commons_.count -= sessions_.size(); }
 
   // Open streams stay as they are.
@@ -57,13 +58,13 @@ class Sessions {
   std::vector<std::uint16_t> ports_down();
   // Whether a new session for that port could be served.
   bool has_room(std::uint16_t port) const;
+  // Whether its first stream is sure to be, so that the greeting may say so.
+  bool can_promise(std::uint16_t port) const;
 
   // A greeting is about to leave, and may reach its client even if the host never hears so.
-  void expect(const Promise& promise) {
-    promises_.put(promise.greeting.ticket.id, promise, kPromiseLife);
-  }
+  void expect(const Promise& promise);
   // It is known not to have.
-  void withdraw(const wire::SessionId& id) { promises_.take(id); }
+  void withdraw(const wire::SessionId& id);
   bool knows(const wire::SessionId& id) const {
     return promises_.find(id) != nullptr || sessions_.contains(id);
   }
@@ -83,8 +84,6 @@ class Sessions {
   struct Offer {
     std::shared_ptr<Backend> backend;
     bool proxy_header = false;
-    // What the sessions were last told.
-    bool open = true;
   };
   using IdleList = std::list<std::pair<Time, wire::SessionId>>;
   struct Entry {
@@ -103,9 +102,6 @@ class Sessions {
   void move(Entry& session, IdleList* list);
   void remove(wire::SessionId id);
   void make_room();
-  void tell(std::uint16_t port, bool open);
-  void watch();
-  void watch_closely();
 
   Loop& loop_;
   Workers& workers_;
@@ -118,8 +114,6 @@ class Sessions {
   IdleList idle_;
   IdleList leaving_;
   bool draining_ = false;
-  Duration watch_gap_{};
-  Timer watch_;
 };
 
 }  // namespace lh

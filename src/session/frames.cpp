@@ -54,16 +54,19 @@ bool Session::take(const wire::Frame& next, ByteSpan& rest) {
                            [&](Stream& stream) { return stream.take_credit(credit.bytes); });
       },
       [&](frame::Fin fin) {
-        return with_stream(fin.stream, [](Stream& stream) { return stream.take_fin(); });
+        return with_stream(fin.stream,
+                           [&](Stream& stream) { return stream.take_fin(fin.wants_receipt); });
+      },
+      [&](frame::Receipt receipt) {
+        return with_stream(receipt.stream, [](Stream& stream) { return stream.take_receipt(); });
       },
       [&](frame::Reset reset) { return take_reset(reset.stream); },
       [&](frame::Open open) { return !client && take_open(open); },
       [&](frame::Ping) { return !client; },
       [&](frame::Opened yes) { return client && take_answer(yes.stream, OpenOutcome::kConfirmed); },
-      [&](frame::Refused no) { return client && take_answer(no.stream, OpenOutcome::kRefused); },
-      [&](frame::PortState state) {
-        note_port(state.port, state.open);
-        return client;
+      [&](frame::Refused no) {
+        return client &&
+               take_answer(no.stream, no.busy ? OpenOutcome::kBusy : OpenOutcome::kRefused);
       },
       [&](frame::Drain) { return client && !std::exchange(dismissed_, true); },
   };
@@ -78,7 +81,7 @@ bool Session::take_open(const frame::Open& open) {
     line_.send(frame::Reset{id});
     return true;
   }
-  add_stream({open.port, open.awaited});
+  add_stream({open.awaited});
   later([this, id, port = open.port] {
     if (find(id) == nullptr) return reset(id);
     on_open(id, port);
@@ -91,11 +94,13 @@ bool Session::take_answer(wire::StreamId id, OpenOutcome outcome) {
   if (stream == nullptr) return id < wire::StreamId{opened_};
   if (!requests_.contains(id)) return false;
   answer(id, outcome);
-  if (outcome == OpenOutcome::kRefused) stream->take_reset();
+  if (outcome != OpenOutcome::kConfirmed) stream->take_reset();
   return true;
 }
 
 bool Session::take_reset(wire::StreamId id) {
+  // A host says Opened before it delivers a byte.
+  if (side_ == Side::kClient) answer(id, OpenOutcome::kDeclined);
   if (Stream* stream = find(id)) stream->take_reset();
   return id < wire::StreamId{opened_};
 }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "runtime/loop.h"
+#include "runtime/open_files.h"
 
 namespace lh {
 
@@ -25,6 +25,18 @@ class Pipe {
   virtual void when_reset(Task task) = 0;
   // Both directions have ended cleanly.
   virtual void finish() = 0;
+
+  // Whether `when_reset` is about to run.
+  virtual bool was_reset() const { return false; }
+  // If so, `finish` waits until the far application has been given every byte. A plain socket has
+  // no way to hear of that.
+  virtual bool wants_receipt() const { return false; }
+
+  // Keeps that, in place of any other, until the pipe is destroyed.
+  void hold(OpenFiles::Lease file) { file_ = std::move(file); }
+
+ private:
+  OpenFiles::Lease file_;
 };
 
 // Arms the reset at once, so that it comes even if this process is killed.

@@ -13,9 +13,6 @@ constexpr int kReadsInATurn = 16;
 
 // An application that has just been answered writes within this, and its bytes share the cell.
 constexpr Duration kOpenDelay = 1ms;
-constexpr std::size_t kMostPorts = 64;
-// For each resume, the client may hedge and retry.
-constexpr std::size_t kMostOffers = 32 * kMostResumes;
 
 }  // namespace
 
@@ -25,8 +22,7 @@ Session::Session(Side side, Scheduler& scheduler, SessionBudget& budget, Duratio
       budget_(budget),
       line_(scheduler, budget, *this, round_trip),
       watchdog_(side, scheduler.now()),
-      timer_(scheduler),
-      offers_(kMostOffers) {}
+      timer_(scheduler) {}
 
 Session::Session(Side side, Scheduler& scheduler, SessionBudget& budget,
                  std::unique_ptr<Carrier> carrier, CipherPair ciphers, Duration round_trip)
@@ -85,23 +81,16 @@ Stream& Session::add_stream(Request request) {
 }
 
 bool Session::accepts_streams() const {
-  return !line_.over() && !draining_ && !dismissed_ && streams_.size() < kMostStreams / 2 &&
-         opened_ < std::numeric_limits<std::uint32_t>::max() && (line_.connected() || !idle());
-}
-
-bool Session::known_open(std::uint16_t port) const {
-  const auto found = ports_.find(port);
-  return found != ports_.end() && found->second;
-}
-
-void Session::note_port(std::uint16_t port, bool open) {
-  if (ports_.size() < kMostPorts || ports_.contains(port)) ports_[port] = open;
+  return !line_.over() && !draining_ && !dismissed_ && streams_.size() < kMostClientStreams &&
+         opened_ < std::numeric_limits<std::uint32_t>::max() && (line_.connected() || !idle()) &&
+         !watchdog_.long_lost(scheduler_.now());
 }
 
 wire::StreamId Session::open(std::uint16_t port, ByteSpan already_read, OpenDone done) {
   const wire::StreamId id{opened_};
   const bool awaited = done != nullptr;
-  Stream& stream = add_stream({port, awaited, std::move(done)});
+  Stream& stream = add_stream({awaited, std::move(done)});
+  watchdog_.opened();
   line_.send(wire::frame::Open{id, port, awaited}, awaited ? 0ms : kOpenDelay);
   stream.send_early(already_read);
   return id;
@@ -115,11 +104,7 @@ wire::StreamId Session::open_early(std::uint16_t port, ByteSpan sent) {
 
 void Session::answer(wire::StreamId id, OpenOutcome outcome) {
   auto request = requests_.extract(id);
-  if (!request) return;
-  if (outcome != OpenOutcome::kFailed) {
-    note_port(request.mapped().port, outcome == OpenOutcome::kConfirmed);
-  }
-  if (!request.mapped().done) return;
+  if (!request || !request.mapped().done) return;
   answered_.insert(id);
   later([this, id, outcome, done = std::move(request.mapped().done)] {
     if (answered_.erase(id) == 1) done(outcome);
@@ -133,19 +118,24 @@ void Session::attach(wire::StreamId id, std::unique_ptr<Pipe> pipe, ByteSpan to_
     if (stream != nullptr) {
       line_.send(wire::frame::Opened{id}, request->second.awaited ? 0ms : kAckDelay);
     }
-    answer(id, stream != nullptr ? OpenOutcome::kConfirmed : OpenOutcome::kFailed);
+    requests_.erase(request);
   }
   if (stream == nullptr || stream->attached()) return;
   stream->send_early(already_read);
   stream->attach(std::move(pipe), to_pipe);
 }
 
-void Session::refuse(wire::StreamId id) {
+void Session::refuse(wire::StreamId id, bool busy) {
   Stream* stream = find(id);
   if (stream == nullptr || !requests_.contains(id)) return reset(id);
-  line_.send(wire::frame::Refused{id});
-  answer(id, OpenOutcome::kRefused);
+  line_.send(wire::frame::Refused{id, busy});
+  requests_.erase(id);
   stream->take_reset();
+}
+
+bool Session::is_awaited(wire::StreamId id) const {
+  const auto request = requests_.find(id);
+  return request != requests_.end() && request->second.awaited;
 }
 
 void Session::reset(wire::StreamId id) {
@@ -153,14 +143,6 @@ void Session::reset(wire::StreamId id) {
   answered_.erase(id);
   if (Stream* stream = find(id)) stream->reset();
 }
-
-void Session::set_port_open(std::uint16_t port, bool open) {
-  const auto told = ports_.find(port);
-  if (told == ports_.end() || std::exchange(told->second, open) == open) return;
-  line_.send(wire::frame::PortState{port, open});
-}
-
-bool Session::may_resume() { return !line_.over() && offers_.take(scheduler_.now()); }
 
 void Session::resume(std::unique_ptr<Carrier> carrier, CipherPair ciphers) {
   if (side_ == Side::kHost) return line_.offer(std::move(carrier), std::move(ciphers));
@@ -188,7 +170,7 @@ void Session::end() {
   ended_ = true;
   line_.close();
   timer_.stop();
-  while (!requests_.empty()) answer(requests_.begin()->first, OpenOutcome::kFailed);
+  while (!requests_.empty()) answer(requests_.begin()->first, OpenOutcome::kLost);
   for (auto& [id, stream] : streams_) {
     if (!stream.over() && !stream.complete()) stream.take_reset();
   }
@@ -231,7 +213,7 @@ void Session::deliver() {
     if (!found->second.over()) continue;
     streams_.erase(found);
     to_collect_.remove(id);
-    if (side_ == Side::kClient) answer(id, OpenOutcome::kFailed);
+    if (side_ == Side::kClient) answer(id, OpenOutcome::kLost);
   }
 }
 

@@ -10,9 +10,9 @@
 
 namespace lh::session {
 
-// A host resets streams past this many. A client stops at half, since the two counts differ for a
-// moment whenever a stream ends.
-inline constexpr std::size_t kMostStreams = 512;
+// A host resets streams past this many. It is more than a client opens, since the two counts differ
+// for a moment whenever a stream ends.
+inline constexpr std::size_t kMostStreams = 2 * kMostClientStreams;
 
 // One end of a session, with no socket, circuit or clock of its own. See tunnel.h for what each
 // call means. Events only change state; the work is done once for each turn of the loop, so that
@@ -45,25 +45,21 @@ class Session final : private Line::Owner, private Stream::Owner {
   wire::StreamId open_early(std::uint16_t port, ByteSpan sent);
   void count_as_moved() { line_.count_as_moved(); }
   bool accepts_streams() const;
-  bool known_open(std::uint16_t port) const;
 
   // For a host.
   void start(std::unique_ptr<Carrier> carrier, CipherPair ciphers);
   void greeted(std::unique_ptr<Carrier> carrier, Established established,
                std::shared_ptr<const HostHandshake> handshake, std::weak_ptr<const EarlyKeys> keys);
-  void refuse(wire::StreamId id);
+  void refuse(wire::StreamId id, bool busy = false);
+  bool is_awaited(wire::StreamId id) const;
+  bool is_wanted(wire::StreamId id) { return find(id) != nullptr; }
   void dismiss();
-  void set_port_open(std::uint16_t port, bool open);
-  [[nodiscard]] bool may_resume();
-
-  // Records what the client has been told of a port.
-  void note_port(std::uint16_t port, bool open);
+  bool may_resume() const { return !line_.over(); }
 
  private:
   // A stream that the host has not answered. On a host it outlasts a reset until its owner answers,
   // so that opening and resetting cannot start dials without limit.
   struct Request {
-    std::uint16_t port = 0;
     bool awaited = false;
     OpenDone done;
   };
@@ -103,13 +99,11 @@ class Session final : private Line::Owner, private Stream::Owner {
   Line line_;
   Watchdog watchdog_;
   Timer timer_;
-  ResumeLimit offers_;
 
   std::map<wire::StreamId, Stream> streams_;
   std::map<wire::StreamId, Request> requests_;
   // Requests whose `done` is about to run, unless they are reset first.
   std::set<wire::StreamId> answered_;
-  std::map<std::uint16_t, bool> ports_;
   std::uint32_t opened_ = 0;
   std::vector<wire::StreamId> to_deliver_;
   // Busy streams take turns. One that was quiet goes to the front, for one read.

@@ -38,9 +38,15 @@ bool Stream::take_data(ByteSpan data) {
   return inbox_.add(data);
 }
 
-bool Stream::take_fin() {
+bool Stream::take_fin(bool wants_receipt) {
   want_delivery();
+  owes_receipt_ = wants_receipt;
   return !std::exchange(got_fin_, true);
+}
+
+bool Stream::take_receipt() {
+  want_delivery();
+  return std::exchange(awaits_receipt_, false);
 }
 
 bool Stream::take_credit(std::uint32_t bytes) {
@@ -94,9 +100,12 @@ void Stream::deliver(Time now) {
     const std::uint32_t credit = inbox_.grant(now, line_.round_trip().least());
     if (credit > 0) line_.send(wire::frame::Credit{id_, credit}, kBusyAckDelay);
   } else if (inbox_.empty() && !std::exchange(shut_down_, true)) {
+    // A write to an application that has gone succeeds once, and only then brings a reset.
+    if (owes_receipt_ && pipe_->was_reset()) return pipe_failed();
+    if (owes_receipt_) line_.send(wire::frame::Receipt{id_});
     pipe_->shut_down_writing();
-    finish_if_done();
   }
+  finish_if_done();
 }
 
 void Stream::collect(MutableBytes scratch) {
@@ -118,13 +127,14 @@ void Stream::collect(MutableBytes scratch) {
     pipe_->when_readable([this] { want_collection(true); });
   } else {
     sent_fin_ = true;
-    line_.send(wire::frame::Fin{id_});
+    awaits_receipt_ = pipe_->wants_receipt();
+    line_.send(wire::frame::Fin{id_, awaits_receipt_});
     finish_if_done();
   }
 }
 
 void Stream::finish_if_done() {
-  if (!sent_fin_ || !shut_down_) return;
+  if (!sent_fin_ || !shut_down_ || awaits_receipt_) return;
   pipe_->finish();
   over_ = true;
 }

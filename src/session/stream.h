@@ -29,7 +29,8 @@ class Stream {
 
   // From the far side. False if that breaks the protocol.
   [[nodiscard]] bool take_data(ByteSpan data);
-  [[nodiscard]] bool take_fin();
+  [[nodiscard]] bool take_fin(bool wants_receipt);
+  [[nodiscard]] bool take_receipt();
   [[nodiscard]] bool take_credit(std::uint32_t bytes);
   // Hands over what the pipe will take at once, and ends without a word to the far side.
   void take_reset();
@@ -41,7 +42,7 @@ class Stream {
   void reset();
 
   // Both directions have passed their clean end, so it no longer needs the line.
-  bool complete() const { return sent_fin_ && got_fin_; }
+  bool complete() const { return sent_fin_ && got_fin_ && !awaits_receipt_; }
   // Destroy it. That resets the pipe, unless it ended cleanly.
   bool over() const { return over_; }
 
@@ -61,6 +62,8 @@ class Stream {
   bool sent_fin_ = false;
   bool got_fin_ = false;
   bool shut_down_ = false;
+  bool awaits_receipt_ = false;
+  bool owes_receipt_ = false;
   // The application has reset it. What it wrote before is still passed on, but never as a clean
   // end: once a write has taken the error, a read reports a plain end of file.
   bool failed_ = false;

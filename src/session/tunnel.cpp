@@ -33,9 +33,8 @@ class CircuitCarrier final : public session::Carrier {
 
 }  // namespace
 
-Tunnel::Tunnel(std::unique_ptr<Session> session, const wire::Greeting& greeting, std::uint16_t port)
+Tunnel::Tunnel(std::unique_ptr<Session> session, const wire::Greeting& greeting)
     : session_(std::move(session)), ticket_(greeting.ticket) {
-  session_->note_port(port, greeting.verdict == wire::Greeted::kPortOpen);
   session_->on_idle = [this] { on_idle(); };
   session_->on_ended = [this] { on_ended(); };
 }
@@ -69,14 +68,13 @@ ClientTunnel::ClientTunnel(Scheduler& scheduler, SessionBudget& budget,
     : Tunnel(std::make_unique<Session>(Side::kClient, scheduler, budget,
                                        std::make_unique<CircuitCarrier>(std::move(circuit)),
                                        std::move(established.transport.ciphers), round_trip),
-             established.greeting, established.port) {
+             established.greeting) {
   if (established.follows) session_->count_as_moved();
   session_->on_needs_circuit = [this] { on_needs_circuit(); };
   session_->on_recovered = [this] { on_recovered(); };
 }
 
 bool ClientTunnel::accepts_streams() const { return session_->accepts_streams(); }
-bool ClientTunnel::known_open(std::uint16_t port) const { return session_->known_open(port); }
 
 wire::StreamId ClientTunnel::open(std::uint16_t port, ByteSpan already_read, OpenDone done) {
   return session_->open(port, already_read, std::move(done));
@@ -86,9 +84,8 @@ wire::StreamId ClientTunnel::open_early(std::uint16_t port, ByteSpan sent) {
   return session_->open_early(port, sent);
 }
 
-HostTunnel::HostTunnel(Scheduler& scheduler, SessionBudget& budget, const wire::Greeting& greeting,
-                       std::uint16_t port)
-    : Tunnel(std::make_unique<Session>(scheduler, budget, kHostsFirstGuess), greeting, port) {
+HostTunnel::HostTunnel(Scheduler& scheduler, SessionBudget& budget, const wire::Greeting& greeting)
+    : Tunnel(std::make_unique<Session>(scheduler, budget, kHostsFirstGuess), greeting) {
   session_->on_open = [this](wire::StreamId stream, std::uint16_t port) { on_open(stream, port); };
 }
 
@@ -99,13 +96,12 @@ void HostTunnel::start(std::unique_ptr<Circuit> circuit, Established established
                     std::move(handshake), std::move(keys));
 }
 
-void HostTunnel::refuse(wire::StreamId stream) { session_->refuse(stream); }
+void HostTunnel::refuse(wire::StreamId stream, bool busy) { session_->refuse(stream, busy); }
+bool HostTunnel::is_awaited(wire::StreamId stream) const { return session_->is_awaited(stream); }
+bool HostTunnel::is_wanted(wire::StreamId stream) { return session_->is_wanted(stream); }
 void HostTunnel::dismiss() { session_->dismiss(); }
-void HostTunnel::set_port_open(std::uint16_t port, bool open) {
-  session_->set_port_open(port, open);
-}
 
-bool HostTunnel::admits(const HostHandshake& handshake) {
+bool HostTunnel::admits(const HostHandshake& handshake) const {
   return handshake.proves(ticket()) && session_->may_resume();
 }
 

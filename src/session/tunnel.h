@@ -52,8 +52,7 @@ class Tunnel {
   bool idle() const;
 
  protected:
-  Tunnel(std::unique_ptr<session::Session> session, const wire::Greeting& greeting,
-         std::uint16_t port);
+  Tunnel(std::unique_ptr<session::Session> session, const wire::Greeting& greeting);
   ~Tunnel();
 
   std::unique_ptr<session::Session> session_;
@@ -71,17 +70,15 @@ class ClientTunnel final : public Tunnel {
                Established established, Duration round_trip);
 
   // The circuit has broken or is silent. Introduce with `ticket()` until one attempt can be passed
-  // to `resume`, or until `on_recovered` or `on_ended`; on kUnknownSession, `abort`. This comes at
-  // most six times in ten minutes.
+  // to `resume`, or until `on_recovered` or `on_ended`; on kUnknownSession, `abort`. The session
+  // bounds how often this comes.
   Callback<> on_needs_circuit;
   // The old circuit has spoken after all, so drop those attempts.
   Callback<> on_recovered;
 
-  // False once it is draining, over or full: start another session. A stream that is opened while
-  // it waits for a circuit leaves when that comes.
+  // False once it is draining, over or full, or has been a second without a circuit: start another
+  // session. A stream that is opened within that second leaves when a circuit comes.
   bool accepts_streams() const;
-  // If so, the application can be answered at once: `open` with no `done`, then `attach`.
-  bool known_open(std::uint16_t port) const;
   // Only while it `accepts_streams`. `already_read` is at most 64 KiB, and leaves with the request.
   // Call `attach` before, or inside, a `done` that reports kConfirmed. After `reset` it never runs.
   wire::StreamId open(std::uint16_t port, ByteSpan already_read = {}, OpenDone done = {});
@@ -94,8 +91,7 @@ class ClientTunnel final : public Tunnel {
 class HostTunnel final : public Tunnel {
  public:
   // It has no circuit until `start` or `resume`, which may come in either order.
-  HostTunnel(Scheduler& scheduler, SessionBudget& budget, const wire::Greeting& greeting,
-             std::uint16_t port);
+  HostTunnel(Scheduler& scheduler, SessionBudget& budget, const wire::Greeting& greeting);
 
   // A circuit that carried this session's greeting. Early data on it is taken if `keys` open it.
   void start(std::unique_ptr<Circuit> circuit, Established established,
@@ -105,16 +101,17 @@ class HostTunnel final : public Tunnel {
   // later; the stream may have gone by then.
   Callback<wire::StreamId, std::uint16_t> on_open;
 
-  // The port is closed, or its backend is down.
-  void refuse(wire::StreamId stream);
-  // Asks the client to leave. It still serves a request that crosses this, which the client may
-  // have confirmed to its application. A hostile client can stay, so its owner must bound that.
+  // The port is closed or its backend is down; or, with `busy`, there is no room.
+  void refuse(wire::StreamId stream, bool busy = false);
+  // If not, the client has told its application that the stream is open, and a refusal resets it.
+  bool is_awaited(wire::StreamId stream) const;
+  // False once the client has given it up.
+  bool is_wanted(wire::StreamId stream);
+  // Asks the client to leave. It still serves a request that crosses this, which the client cannot
+  // send again. A hostile client can stay, so its owner must bound that.
   void dismiss();
-  // A backend has come or gone. The client is told if it has used that port.
-  void set_port_open(std::uint16_t port, bool open);
-  // Whether that hello may resume this session; if not, refuse it with kUnknownSession. Each yes
-  // counts against a limit.
-  [[nodiscard]] bool admits(const HostHandshake& handshake);
+  // Whether that hello may resume this session; if not, refuse it with kUnknownSession.
+  [[nodiscard]] bool admits(const HostHandshake& handshake) const;
 };
 
 }  // namespace lh

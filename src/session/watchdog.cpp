@@ -12,6 +12,7 @@ namespace {
 constexpr Duration kSlack = 100ms;
 constexpr Duration kLeastPatience = 750ms;
 constexpr Duration kMostPatience = 15s;
+constexpr Duration kFreshLoss = 1s;
 constexpr Duration kFirstPing = 2s;
 constexpr Duration kSlowestPing = 10s;
 // With streams open, both ends give up after this much silence.
@@ -24,13 +25,6 @@ constexpr Duration kHostWaitsIdle = 15min;
 constexpr int kMostDoublings = 3;
 
 }  // namespace
-
-bool ResumeLimit::take(Time now) {
-  if (now < next_allowed()) return false;
-  if (times_.size() == most_) times_.erase(times_.begin());
-  times_.push_back(now);
-  return true;
-}
 
 void Watchdog::heard(Time now) {
   quiet_since_ = sign_of_life_ = now;
@@ -46,6 +40,8 @@ void Watchdog::moved(Time now) {
   quiet_since_ = now;
   asking_ = recovered_ = false;
 }
+
+bool Watchdog::long_lost(Time now) const { return lost_since_ && now >= *lost_since_ + kFreshLoss; }
 
 bool Watchdog::reached(Time now, Time time) {
   if (now < time) deadline_ = std::min(deadline_, time);
@@ -82,8 +78,9 @@ Watchdog::Action Watchdog::poll_client(Time now, const Facts& facts) {
   if (lost && !lost_since_) lost_since_ = now;
   if (lost_since_ && reached(now, *lost_since_ + kResumeWithin)) return Action::kGiveUp;
 
-  if (lost && !asking_ && reached(now, asks_.next_allowed())) {
-    asking_ = asks_.take(now);
+  if (lost && !asking_ && (free_ask_ || reached(now, now + asks_.wait(now)))) {
+    if (!std::exchange(free_ask_, false)) asks_.spend(now);
+    asking_ = true;
     return Action::kAskForCircuit;
   }
   const Duration gap = doubled(kFirstPing, pings_, kSlowestPing);

@@ -1,29 +1,18 @@
 #pragma once
 
 #include <optional>
-#include <vector>
 
-#include "base/time.h"
+#include "base/allowance.h"
 
 namespace lh::session {
 
 enum class Side { kClient, kHost };
 
 inline constexpr Duration kResumeWithin = 45s;
-inline constexpr std::size_t kMostResumes = 6;
-inline constexpr Duration kResumeSpan = 10min;
-
-// Allows at most `most` events in any kResumeSpan.
-class ResumeLimit {
- public:
-  explicit ResumeLimit(std::size_t most) : most_(most) {}
-  Time next_allowed() const { return times_.size() < most_ ? Time{} : times_[0] + kResumeSpan; }
-  [[nodiscard]] bool take(Time now);
-
- private:
-  std::size_t most_;
-  std::vector<Time> times_;
-};
+// A hostile service can break one path after another, to see many of a client's circuits. So a
+// client asks for this many in a row, and then for one in each gap.
+inline constexpr int kQuickResumes = 12;
+inline constexpr Duration kResumeGap = 10s;
 
 // Decides what silence means. Only the client pings and asks for circuits, since only it can
 // introduce itself; the host just waits long enough for that.
@@ -47,6 +36,10 @@ class Watchdog {
   void saw_data() { pings_ = 0; }
   // The client has taken a new circuit.
   void moved(Time now);
+  // The application has opened a stream. A new visitor would get a circuit for that, so this does.
+  void opened() { free_ask_ = true; }
+  // The search for a circuit has had setbacks, so a new visit would do better than to join it.
+  bool long_lost(Time now) const;
 
   // Call it again after any action but kWait, and then when facts change or at `deadline`.
   Action poll(Time now, const Facts& facts);
@@ -66,12 +59,13 @@ class Watchdog {
   Time sign_of_life_;
   std::optional<Time> lost_since_;
   Time deadline_ = Time::max();
-  ResumeLimit asks_{kMostResumes};
+  Allowance<> asks_{kResumeGap, kQuickResumes};
   int pings_ = 0;
   int false_alarms_ = 0;
   bool ever_heard_ = false;
   bool was_owed_ = false;
   bool was_busy_ = false;
+  bool free_ask_ = false;
   bool asking_ = false;
   bool recovered_ = false;
 };

@@ -51,7 +51,15 @@ struct Hello {
   LH_FIELDS(rendezvous, cookie, port, resume, claim, period, rendezvous_key)
 };
 
-enum class Greeted : std::uint8_t { kPortOpen, kPortClosed, kResumed, kMaxValue = kResumed };
+enum class Greeted : std::uint8_t {
+  // The host has kept room for one stream, so the application can be answered now.
+  kPortOpen,
+  kPortClosed,
+  kResumed,
+  // The port is open, but only an Open can tell whether there is room.
+  kPortCrowded,
+  kMaxValue = kPortCrowded,
+};
 
 // The payload of the service's reply. The ticket of a resumed session stays as it was.
 struct Greeting {
@@ -117,7 +125,9 @@ struct Opened {
 };
 struct Refused {
   StreamId stream{};
-  LH_FIELDS(stream)
+  // The port is open, but the host or its backend has no room.
+  bool busy = false;
+  LH_FIELDS(stream, busy)
 };
 // The other side may send this many more bytes.
 struct Credit {
@@ -128,16 +138,17 @@ struct Credit {
 // The clean end of the sender's direction.
 struct Fin {
   StreamId stream{};
-  LH_FIELDS(stream)
+  bool wants_receipt = false;
+  LH_FIELDS(stream, wants_receipt)
 };
 struct Reset {
   StreamId stream{};
   LH_FIELDS(stream)
 };
-struct PortState {
-  std::uint16_t port = 0;
-  bool open = false;
-  LH_FIELDS(port, open)
+// Every byte before the other side's Fin has been written to the application.
+struct Receipt {
+  StreamId stream{};
+  LH_FIELDS(stream)
 };
 // Means nothing, but its record must be acknowledged.
 struct Ping {};
@@ -147,7 +158,7 @@ struct Drain {};
 }  // namespace frame
 
 using Frame = std::variant<frame::Padding, frame::Data, frame::Open, frame::Opened, frame::Refused,
-                           frame::Credit, frame::Fin, frame::Reset, frame::PortState, frame::Ping,
+                           frame::Credit, frame::Fin, frame::Reset, frame::Receipt, frame::Ping,
                            frame::Drain>;
 
 inline constexpr std::size_t kDataHeaderSize = 7;

@@ -87,6 +87,30 @@ def test_an_unclean_end_never_looks_clean(lab, network):
     assert b"cut before its end" in process.stderr.read()
 
 
+@pytest.mark.parametrize("gone", ["host", "backend"])
+def test_input_that_is_never_delivered_is_a_failure(lab, network, client, gone):
+    """The service has ended its own direction, so no socket is left to carry a reset."""
+
+    def half_close(stream):
+        stream.shutdown(socket.SHUT_WR)
+        if gone == "host":
+            read_all(stream)
+
+    backend = lab.backend(half_close)
+    host = lab.host(network, {7: backend})
+    process = start(lab, client, host.address + ":7")
+    assert process.stdout.read() == b""
+    if gone == "host":
+        host.kill()
+    else:
+        eventually(lambda: backend.connections[0].fileno() < 0)
+    process.stdin.write(bytes(60_000 if gone == "host" else 1))
+    process.stdin.close()
+    if gone == "host":
+        host.start()  # It does not know the session, which spares the wait for that to give up.
+    assert process.wait(PATIENCE) == 1 and b"cut before its end" in process.stderr.read()
+
+
 def test_a_forward_carries_many_connections_and_resets_those_that_fail(lab, network, client):
     backend = lab.backend(echo)
     forwarder, dial = forward(lab, client, lab.host(network, {7: backend}).address + ":7")

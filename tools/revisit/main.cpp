@@ -18,8 +18,9 @@ class Revisitor {
       : solver_(make_solver(loop)),
         origin_(loop, {.network = network}),
         visits_(origin_, *solver_, budget_, Path()),
+        files_(loop),
         proxy_(
-            loop, socks, [] { return std::make_unique<Socks>(Socks::Replies::kExtended); },
+            loop, files_, socks, [] { return std::make_unique<Socks>(Socks::Replies::kExtended); },
             [this](const Destination& to) { return tables_.emplace_back(visits_).connect(to); }),
         sweep_(loop) {
     origin_.on_ready = [this] {
@@ -42,6 +43,7 @@ class Revisitor {
   Visits visits_;
   // One for each connection, so that none finds another's session.
   std::list<Calls> tables_;
+  OpenFiles files_;
   Proxy proxy_;
   Timer sweep_;
 };

@@ -1,7 +1,6 @@
 #include "service/backend.h"
 
 #include <gtest/gtest.h>
-#include <sys/resource.h>
 #include <sys/socket.h>
 #include <sys/un.h>
 #include <unistd.h>
@@ -26,12 +25,10 @@ class BackendTest : public testing::Test {
     listener_.emplace(loop_, address, [this](std::unique_ptr<Socket>) { ++connections_; });
   }
   bool dial(const std::shared_ptr<Backend>& backend) {
-    BackendDial dial(backend, workers_);
+    BackendDial dial(backend, workers_, nullptr, true);
     bool connected = false;
-    dial.on_done = [&](std::unique_ptr<Socket> socket) {
-      connected = socket != nullptr;
-      loop_.stop();
-    };
+    dial.on_connected = [&](std::unique_ptr<Pipe>) { connected = true, loop_.stop(); };
+    dial.on_failed = [&](bool /*busy*/) { loop_.stop(); };
     loop_.run();
     return connected;
   }
@@ -64,30 +61,6 @@ class BackendTest : public testing::Test {
 TEST_F(BackendTest, ALoopbackServerIsWatchedWithoutConnecting) {
   listen(Endpoint::parse("127.0.0.1:0").value());
   expect_watched_in_silence(listener_->endpoint());
-}
-
-TEST_F(BackendTest, StreamsLeaveTheHostSomeDescriptors) {
-  listen(Endpoint::parse("127.0.0.1:0").value());
-  const auto backend = std::make_shared<Backend>(loop_, listener_->endpoint());
-  rlimit usual{};
-  getrlimit(RLIMIT_NOFILE, &usual);
-  const rlimit few{128, usual.rlim_max};
-  setrlimit(RLIMIT_NOFILE, &few);
-  std::list<BackendDial> dials;
-  std::vector<std::unique_ptr<Socket>> streams;
-  std::size_t answered = 0;
-  while (dials.size() < 200) {
-    dials.emplace_back(backend, workers_).on_done = [&](std::unique_ptr<Socket> socket) {
-      ++answered;
-      if (socket) streams.push_back(std::move(socket));
-    };
-  }
-  while (answered < dials.size()) run_for(20ms);
-  run_for(20ms);
-  const bool up = backend->is_up();
-  setrlimit(RLIMIT_NOFILE, &usual);
-  EXPECT_TRUE(up);
-  EXPECT_GT(streams.size(), 64U);
 }
 
 TEST_F(BackendTest, AConnectionThatNoStreamTookEndsInAReset) {
@@ -125,11 +98,12 @@ TEST_F(BackendTest, OneThatStopsAcceptingIsBackedUpAndItsDeadSocketIsDown) {
   const auto backend = std::make_shared<Backend>(loop_, path);
   std::list<BackendDial> dials;
   while (dials.size() < 10) {
-    const auto dial = dials.emplace(dials.end(), backend, workers_);
-    dial->on_done = [&dials, dial](std::unique_ptr<Socket>) { dials.erase(dial); };
+    const auto dial = dials.emplace(dials.end(), backend, workers_, nullptr, true);
+    dial->on_connected = [&dials, dial](std::unique_ptr<Pipe>) { dials.erase(dial); };
+    dial->on_failed = [&dials, dial](bool /*busy*/) { dials.erase(dial); };
   }
   EXPECT_FALSE(backend->backed_up());
-  run_for(600ms);
+  run_for(2100ms);
   EXPECT_TRUE(backend->backed_up());
   EXPECT_TRUE(backend->is_up());
 

@@ -12,7 +12,7 @@ TEST(Sessions, ThoseThatMakeRoomGetTimeToLeaveButOnlySoMany) {
   SystemLoop loop;
   Workers workers(loop, 0);
   Random random(1);
-  SessionCommons commons;
+  SessionCommons commons(loop);
   Sessions sessions(loop, workers, random, commons);
   std::vector<wire::SessionId> ids;
   const auto begin = [&](std::size_t count) {

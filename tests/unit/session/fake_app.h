@@ -27,6 +27,7 @@ class App {
   bool saw_end = false;
   bool saw_reset = false;
   bool finished = false;
+  bool wants_receipt = false;
 
   void write(std::size_t size) {
     if (closed_ || crashed_) return;
@@ -66,6 +67,7 @@ class App {
     void when_writable(Task task) override { app.writable_ = std::move(task); }
     void when_reset(Task task) override { app.reset_ = std::move(task); }
     void shut_down_writing() override { app.take_end(); }
+    bool wants_receipt() const override { return app.wants_receipt; }
     void finish() override {
       app.take_end();
       if (!app.closed_ || app.taken != app.written) app.faults_.emplace_back("finished early");

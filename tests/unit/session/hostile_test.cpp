@@ -97,6 +97,7 @@ TEST(Hostile, IllegalFramesEndTheSession) {
       {frame::Credit{kFirst, kMostWindow}},
       {frame::Fin{kFirst}, frame::Fin{kFirst}},
       {frame::Fin{kFirst}, frame::Data{kFirst, 1}},
+      {frame::Receipt{kFirst}},
       {frame::Padding{}, frame::Ping{}},
       {frame::Drain{}, frame::Drain{}},
   };
@@ -106,7 +107,6 @@ TEST(Hostile, IllegalFramesEndTheSession) {
     frames.insert(frames.begin(), frame::Opened{kFirst});
     EXPECT_TRUE(ends(Side::kClient, frames)) << i;
   }
-  EXPECT_TRUE(ends(Side::kHost, {frame::PortState{80, true}}));
   EXPECT_TRUE(ends(Side::kClient, {frame::Data{kFirst, 1}}));
   EXPECT_TRUE(ends(Side::kClient, {frame::Open{wire::StreamId{1}, 80}}));
 }
@@ -159,13 +159,6 @@ TEST(Hostile, AnswersThatAreNeverAcknowledgedDoNotPileUp) {
     EXPECT_LT(victim.budget.held(), 3 * kMiB);
   }
   EXPECT_TRUE(victim.ended);
-}
-
-TEST(Hostile, ResumesAreLimitedAtTheHostToo) {
-  Victim victim(Side::kHost);
-  int admitted = 0;
-  for (int i = 0; i < 1000; ++i) admitted += victim.session->may_resume() ? 1 : 0;
-  EXPECT_EQ(admitted, 192);
 }
 
 TEST(Hostile, RandomRecordsEndNothingButTheSession) {

@@ -128,29 +128,48 @@ TEST(Resume, WithNoNewCircuitBothEndsResetWithinAMinute) {
   }
 }
 
-TEST(Resume, PeerCannotForceMoreThanSixCircuitsInTenMinutes) {
+TEST(Resume, APathThatBreaksAgainAndAgainIsMendedAtOnce) {
   World world;
   Talk& talk = world.open();
-  for (int i = 0; i < 12; ++i) {
-    world.clock.advance(101s);
+  for (std::size_t sent = 1; sent <= 100; ++sent) {
+    world.clock.advance(sent <= 20 ? 5s : 10s);
     world.circuit->cut();
+    talk.visitor.write(1);
+    ASSERT_LT(world.run_until([&] { return talk.backend.received == sent; }), 2s) << sent;
   }
-  EXPECT_FALSE(talk.visitor.saw_reset);
-  for (int i = 0; i < 20; ++i) {
-    world.clock.advance(5s);
-    world.circuit->cut();
-  }
-  world.clock.advance(10min);
-  ASSERT_GE(world.asks.size(), 12U);
-  for (std::size_t i = kMostResumes; i < world.asks.size(); ++i) {
-    EXPECT_GE(world.asks[i] - world.asks[i - kMostResumes], kResumeSpan);
-  }
+}
 
-  World burst;
-  Talk& cut = burst.open();
-  for (int i = 0; i < 30; ++i) burst.clock.advance(5s), burst.circuit->cut();
-  EXPECT_EQ(burst.asks.size(), kMostResumes);
-  EXPECT_TRUE(cut.visitor.saw_reset && cut.backend.saw_reset);
+TEST(Resume, APeerForcesOneCircuitInEachGapAndOneForEachStream) {
+  World world;
+  Talk& talk = world.open();
+  const Time began = world.clock.now();
+  for (int resumes = 0; resumes < 80; ++resumes) {
+    world.clock.advance(500ms);
+    world.circuit->cut();
+    world.run_until([&] { return world.resumes > resumes; });
+  }
+  EXPECT_LE(world.asks.size(), 1 + kQuickResumes + (world.clock.now() - began) / kResumeGap);
+  ASSERT_FALSE(talk.visitor.saw_reset);
+
+  // With the allowance spent, a new stream waits no longer than a new visitor would.
+  world.clock.advance(500ms);
+  world.circuit->cut();
+  ASSERT_TRUE(world.client->accepts_streams());
+  Talk& fresh = world.open(true);
+  EXPECT_LT(world.run_until([&] { return fresh.outcome.has_value(); }), 2s);
+}
+
+TEST(Resume, ASessionThatHasBeenLostForASecondLeavesNewStreamsToAnother) {
+  World world;
+  world.open();
+  world.clock.advance(1s);
+  world.reachable = false;
+  world.circuit->cut();
+  world.clock.advance(1100ms);
+  EXPECT_FALSE(world.client->accepts_streams());
+  world.reachable = true;
+  world.clock.advance(3s);
+  EXPECT_TRUE(world.client->accepts_streams());
 }
 
 TEST(Resume, IdleSessionEndsWithItsCircuitOnlyAtTheClient) {

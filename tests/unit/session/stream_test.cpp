@@ -70,25 +70,39 @@ TEST(Streams, CrashIsNeverACleanEnd) {
   EXPECT_FALSE(talk.visitor.saw_end);
 }
 
-TEST(Streams, ClientIsKeptToldOfItsPorts) {
+TEST(Streams, ARefusalIsAResetUnlessTheClientWaitedForIt) {
   World world;
   Talk& first = world.open(true);
-  EXPECT_FALSE(world.client->known_open(0));
   world.clock.advance(1s);
   EXPECT_EQ(first.outcome, OpenOutcome::kConfirmed);
-  for (const bool open : {true, false, true}) {
-    world.host->set_port_open(0, open);
-    world.host->set_port_open(22, open);
-    world.clock.advance(1s);
-    EXPECT_EQ(world.client->known_open(0), open);
-    EXPECT_FALSE(world.client->known_open(22));
-  }
   world.backend_up = false;
   Talk& waited = world.open(true);
   Talk& hasty = world.open();
   world.clock.advance(1s);
   EXPECT_EQ(waited.outcome, OpenOutcome::kRefused);
   EXPECT_TRUE(hasty.visitor.saw_reset);
+}
+
+TEST(Streams, WithAReceiptACleanEndMeansThatTheBackendHasEveryByte) {
+  enum Fate { kLives, kIsCutOff, kNeverReads };
+  for (const Fate fate : {kLives, kIsCutOff, kNeverReads}) {
+    World world;
+    Talk& talk = world.open();
+    talk.visitor.wants_receipt = true;
+    talk.backend.close_writing();
+    world.clock.advance(1s);
+    ASSERT_TRUE(talk.visitor.saw_end);
+    world.reachable = false;
+    if (fate == kIsCutOff) world.circuit->freeze();
+    if (fate == kNeverReads) talk.backend.read_only(0);
+    talk.visitor.write(60'000);
+    talk.visitor.close_writing();
+    world.clock.advance(5s);
+    if (fate == kNeverReads) talk.backend.crash();
+    world.clock.advance(1min);
+    EXPECT_EQ(talk.visitor.finished, fate == kLives);
+    EXPECT_EQ(talk.visitor.saw_reset, fate != kLives);
+  }
 }
 
 TEST(Streams, OpenThatWasGivenUpIsNotReported) {
@@ -117,7 +131,7 @@ TEST(Streams, DrainLetsStreamsFinishEvenForASlowReader) {
   world.host->drain();
   Talk& late = world.open(true);
   world.clock.advance(1s);
-  EXPECT_EQ(late.outcome, OpenOutcome::kFailed);
+  EXPECT_EQ(late.outcome, OpenOutcome::kDeclined);
   EXPECT_FALSE(world.client->accepts_streams());
 
   talk.backend.write(kMiB);

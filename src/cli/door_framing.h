@@ -1,0 +1,25 @@
+#pragma once
+
+#include "session/pipe.h"
+
+// What a client sends to `connect` comes in pieces, each after its length, and a length of zero is
+// the service's end. The socket's own end then says that every byte of the other direction has
+// reached the service's backend, which could not be told once both directions were shut.
+namespace lh {
+
+// Frames all that is written to `socket`, whose buffer must be empty, after a line feed.
+std::unique_ptr<Pipe> framed_for_door(std::unique_ptr<Pipe> socket);
+
+class DoorDeframer {
+ public:
+  // Appends the stream's own bytes to `into`.
+  void take(ByteSpan bytes, Bytes& into);
+  bool ended() const { return ended_; }
+
+ private:
+  Bytes header_;
+  std::size_t left_ = 0;
+  bool ended_ = false;
+};
+
+}  // namespace lh

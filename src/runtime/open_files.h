@@ -1,0 +1,40 @@
+#pragma once
+
+#include <algorithm>
+
+#include "runtime/loop.h"
+
+namespace lh {
+
+// Shares out a process's limit of open files, so that applications' connections never take the last
+// ones. Those are needed to reach guards, to answer `status`, and to tell a connection that it
+// cannot be served.
+class OpenFiles {
+ public:
+  // Stands for one file for as long as it lives. Move it: a copy would count as another.
+  using Lease = std::shared_ptr<void>;
+
+  explicit OpenFiles(const Loop& loop) : loop_(loop) {}
+
+  // How many more streams there is room for.
+  std::size_t left() const { return less(usable() - usable() / 8, count(streams_)); }
+  Lease take() { return streams_; }
+
+  // For a connection that is in its handshake, or is being refused.
+  bool can_lend() const { return count(streams_) + count(lent_) < usable(); }
+  Lease lend() { return lent_; }
+
+ private:
+  // The process's own: standard streams, listeners, guards, the state folder and control sockets.
+  static constexpr std::size_t kOwn = 32;
+
+  static std::size_t less(std::size_t all, std::size_t some) { return all - std::min(all, some); }
+  static std::size_t count(const Lease& token) { return token.use_count() - 1; }
+  std::size_t usable() const { return less(loop_.open_file_limit(), kOwn); }
+
+  const Loop& loop_;
+  Lease streams_ = std::make_shared<char>();
+  Lease lent_ = std::make_shared<char>();
+};
+
+}  // namespace lh

@@ -1,0 +1,114 @@
+"""At a limit, a connection is served or gets the error that names the cause: never a false yes."""
+
+import resource
+import socket
+import threading
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+
+import pytest
+from harness import SocksError, echo, eventually, read_exactly, run
+
+FEW_FILES = ["prlimit", "--nofile=128"]
+GENERAL, BUSY = 0x01, 0x06
+
+
+def outcomes(lab, client, address, users, keep=None):
+    """One connection for each, all at once. Those that are served stay open."""
+
+    def visit(user):
+        try:
+            stream = client.connect(address, 7, user)
+        except SocksError as error:
+            return error.code
+        except ConnectionError:
+            return "turned away"
+        lab.enter_context(stream)
+        try:
+            stream.sendall(b"ping")
+            assert read_exactly(stream, 4) == b"ping"
+        except ConnectionError:
+            return "success, and then a reset"
+        if keep is not None:
+            keep.append(stream)
+        return "served"
+
+    with ThreadPoolExecutor(len(users)) as pool:
+        return Counter(pool.map(visit, users))
+
+
+def visitors(count, apart):
+    return [f"visitor{number}" if apart else None for number in range(count)]
+
+
+@pytest.mark.parametrize("apart", [False, True], ids=["one session", "many sessions"])
+def test_a_host_out_of_files_is_busy(lab, network, apart):
+    host = lab.host(network, {7: lab.backend(echo)}, prefix=FEW_FILES)
+    client, streams = lab.client(network), []
+    seen = outcomes(lab, client, host.address, visitors(140, apart), streams)
+    assert set(seen) == {"served", BUSY} and seen["served"] > 64, seen
+    assert outcomes(lab, client, host.address, [None, "late"]) == {BUSY: 2}
+    assert client.ask("check", f"{host.address}:7")["error"] == "busy"
+    assert host.log.read_text().count("limit of 128 open files") >= 1
+    assert host.status()["services"][0]["reachable"]
+    for stream in streams:
+        stream.close()
+    eventually(lambda: outcomes(lab, client, host.address, [None, "later"]) == {"served": 2})
+
+
+@pytest.mark.parametrize("apart", [False, True], ids=["one session", "many sessions"])
+def test_a_slow_backend_serves_late_or_is_busy(lab, network, apart):
+    listener = socket.create_server(("127.0.0.1", lab.port()), backlog=5)
+    taken = []
+
+    def four_a_second():
+        with listener, suppress(OSError):
+            while True:
+                taken.append(lab.enter_context(listener.accept()[0]))
+                taken[-1].sendall(taken[-1].recv(4))
+                time.sleep(0.25)
+
+    threading.Thread(target=four_a_second, daemon=True).start()
+    lab.callback(listener.shutdown, socket.SHUT_RDWR)
+    host = lab.host(network, {7: "127.0.0.1:%d" % listener.getsockname()[1]})
+    seen = outcomes(lab, lab.client(network), host.address, visitors(100, apart))
+    assert set(seen) <= {"served", BUSY} and seen["served"] >= 10, seen
+
+
+def test_2000_connections_at_once_all_open(lab, network):
+    _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
+    host = lab.host(network, {7: lab.backend(echo)})
+    client, name = lab.client(network), host.address.encode()
+    # While it is paused they all wait for the same visit.
+    host.pause()
+    streams = [
+        lab.enter_context(socket.create_connection(("127.0.0.1", client.socks_port), 120))
+        for _ in range(2000)
+    ]
+    for stream in streams:
+        stream.sendall(b"\5\1\0\5\1\0\3" + bytes([len(name)]) + name + b"\0\7")
+    host.resume()
+    assert Counter(read_exactly(stream, 12)[3] for stream in streams) == {0: 2000}
+    for number, stream in enumerate(streams):
+        stream.sendall(b"%4d" % number)
+    assert [int(read_exactly(stream, 4)) for stream in streams] == list(range(2000))
+
+
+def test_a_client_out_of_files_says_so_and_answers_status(lab, network):
+    address = lab.host(network, {7: lab.backend(echo)}).address
+    client, streams = lab.client(network, prefix=FEW_FILES), []
+    seen = sum((outcomes(lab, client, address, [None], streams) for _ in range(140)), Counter())
+    assert set(seen) == {"served", GENERAL} and seen["served"] > 64, seen
+    assert b"client_full" in client.curl(f"http://{address}/", http=True).stdout
+    refused = run("connect", "--state", client.state, f"{address}:7", status=1, input="")
+    assert "open files" in refused.stderr
+    assert set(outcomes(lab, client, address, 200 * [None])) <= {GENERAL, "turned away"}
+    # Nor can connections that say nothing take the last files.
+    for _ in range(200):
+        lab.enter_context(socket.create_connection(("127.0.0.1", client.socks_port)))
+    assert client.status()["streams"] == seen["served"]
+    streams.pop().close()
+    eventually(lambda: outcomes(lab, client, address, [None]) == {"served": 1})
