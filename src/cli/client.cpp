@@ -18,10 +18,11 @@ std::optional<Endpoint> listening_at(const Setting& setting) {
 }
 
 int run_client(const Arguments& arguments) {
-  Client::Options options{.origin = {.network = NetworkFile::load(arguments["network"].path()),
-                                     .source = read_source(arguments)},
-                          .socks = listening_at(arguments["socks"]),
-                          .http = listening_at(arguments["http"])};
+  Client::Options options{
+      .origin = Origin::Options{.network = NetworkFile::load(arguments["network"].path()),
+                                .source = read_source(arguments)},
+      .socks = listening_at(arguments["socks"]),
+      .http = listening_at(arguments["http"])};
   if (arguments.flag("extended-errors")) options.socks_replies = Socks::Replies::kExtended;
   options.quick_connect = arguments.flag("quick-connect");
   Daemon daemon(arguments, "client");

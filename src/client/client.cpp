@@ -51,7 +51,8 @@ std::unique_ptr<Check> Client::check(const ServiceKey& service, std::optional<st
 }
 
 Json Client::status() const {
-  const auto trouble = origin_.trouble();
+  auto trouble = origin_.roster().trouble();
+  if (!trouble) trouble = origin_.trouble();
   Json status{{"healthy", !trouble}, {"trouble", trouble.value_or("")}};
   if (socks_) status["socks"] = socks_->endpoint().to_string();
   if (http_) status["http"] = http_->endpoint().to_string();

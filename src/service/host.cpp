@@ -242,7 +242,8 @@ void Host::await_drained(Time deadline, const Task& done) {
 }
 
 Json Host::status() const {
-  std::optional<std::string> trouble = origin_.trouble();
+  std::optional<std::string> trouble = origin_.roster().trouble();
+  if (!trouble) trouble = origin_.trouble();
   Json services = Json::array();
   for (const auto& [name, entry] : services_) {
     Json status{{"name", name}};
