@@ -38,6 +38,7 @@ class Origin {
   Random& random() { return random_; }
   Workers& workers() { return workers_; }
   RosterView& roster() { return roster_; }
+  const RosterView& roster() const { return roster_; }
   // The roster by which to choose and reach any relay that a stranger could be watching from.
   const Roster& settled() const { return *settled_->current(); }
   Callback<> on_settled_changed;
