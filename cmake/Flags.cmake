@@ -10,6 +10,11 @@ if(LH_SANITIZE)
   add_compile_options(-O1 -fsanitize=${LH_SANITIZE} -fno-sanitize-recover=all -fno-omit-frame-pointer)
   add_link_options(-fsanitize=${LH_SANITIZE})
   set(CMAKE_CXX_FLAGS_RELEASE "-g1")
+  if(CMAKE_CXX_COMPILER_ID STREQUAL GNU)
+    # A shared runtime must be loaded first, and some tests preload faketime. And a kernel with wide
+    # address randomisation may put a movable program where GCC 12's runtime wants its heap.
+    add_link_options(-static-libasan -static-libubsan -no-pie)
+  endif()
 else()
   add_compile_definitions(_FORTIFY_SOURCE=3)
   add_link_options(-static-libstdc++ -static-libgcc)

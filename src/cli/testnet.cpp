@@ -220,7 +220,8 @@ void Testnet::erase() const {
 void Testnet::enrol(const std::string& role, std::uint16_t port) {
   const auto earlier = std::count_if(record_.nodes.begin(), record_.nodes.end(),
                                      [&](const Node& node) { return node.role == role; });
-  Node node{.name = fmt::format("{}{}", role, earlier + 1), .role = role, .port = port};
+  const std::string name = fmt::format("{}{}", role, earlier + 1);
+  Node node{.name = name, .role = role, .port = port};
   const Path state = state_of(node);
   make_private_folder(state);
   node.id = role == "relay" ? init_relay(state) : init_authority(state);
