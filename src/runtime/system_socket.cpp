@@ -19,6 +19,9 @@ namespace {
 
 constexpr int kSocketType = SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC;
 constexpr int kAcceptsPerTurn = 64;
+constexpr int kEthernetMtu = 1500;
+// IPv6's least packet of 1,280 bytes, less its header and TCP's.
+constexpr int kSafeSegment = 1220;
 
 std::error_code last_error() { return {errno, std::generic_category()}; }
 
@@ -104,11 +107,35 @@ void set_reset_on_close(int descriptor, bool on) {
   set_option(descriptor, SOL_SOCKET, SO_LINGER, linger{.l_onoff = on ? 1 : 0, .l_linger = 0});
 }
 
-std::optional<std::error_code> begin(int opened, const RawAddress& raw, Dialling::Close close,
+// The largest packet that this machine would send there. It sends none. Nothing without a route.
+std::optional<int> route_mtu(const RawAddress& raw) {
+  const int opened = socket(raw.family(), SOCK_DGRAM | SOCK_CLOEXEC, 0);
+  const bool v4 = raw.family() == AF_INET;
+  int mtu = 0;
+  socklen_t size = sizeof mtu;
+  const bool routed = raw.apply(::connect, opened);
+  if (routed)
+    getsockopt(opened, v4 ? IPPROTO_IP : IPPROTO_IPV6, v4 ? IP_MTU : IPV6_MTU, &mtu, &size);
+  close(opened);
+  return routed ? std::optional(mtu) : std::nullopt;
+}
+
+// A tunnel on the way may drop full-sized packets and say nothing, and TCP then hangs for good. So
+// packets are kept to the size that every path must carry, in both directions. A route with jumbo
+// frames is a network that somebody has set up to carry them.
+void keep_packets_small(int opened, const SocketAddress& address, const RawAddress& raw) {
+  const Endpoint* endpoint = std::get_if<Endpoint>(&address);
+  if (endpoint == nullptr || endpoint->is_loopback() || route_mtu(raw) > kEthernetMtu) return;
+  set_option(opened, IPPROTO_TCP, TCP_MAXSEG, kSafeSegment);
+}
+
+std::optional<std::error_code> begin(int opened, const SocketAddress& address,
+                                     const RawAddress& raw, Dialling::Close close,
                                      const std::optional<Endpoint>& source) {
   if (opened < 0) return last_error();
   if (close == Dialling::Close::kWithReset) set_reset_on_close(opened, true);
   if (raw.family() != AF_UNIX) set_option(opened, IPPROTO_TCP, TCP_NODELAY, 1);
+  keep_packets_small(opened, address, raw);
   if (source && !RawAddress(*source).apply(bind, opened)) return last_error();
   if (raw.apply(::connect, opened)) return std::error_code();
   return errno == EINPROGRESS ? std::nullopt : std::optional(last_error());
@@ -161,11 +188,11 @@ class SystemSocket final : public Socket {
 
 class SystemDialling final : public Dialling {
  public:
-  SystemDialling(SystemLoop& loop, const RawAddress& raw, Close close,
+  SystemDialling(SystemLoop& loop, const SocketAddress& address, const RawAddress& raw, Close close,
                  const std::optional<Endpoint>& source)
       : loop_(loop),
         descriptor_(socket(raw.family(), kSocketType, 0)),
-        outcome_(begin(descriptor_, raw, close, source)) {}
+        outcome_(begin(descriptor_, address, raw, close, source)) {}
   ~SystemDialling() override {
     if (descriptor_ >= 0) close(descriptor_);
   }
@@ -242,7 +269,7 @@ class SystemPort final : public Listener::Port {
 
 std::unique_ptr<Dialling> SystemLoop::dial(const SocketAddress& address, Dialling::Close close,
                                            const std::optional<Endpoint>& source) {
-  return std::make_unique<SystemDialling>(*this, RawAddress(address), close, source);
+  return std::make_unique<SystemDialling>(*this, address, RawAddress(address), close, source);
 }
 
 std::unique_ptr<Socket> SystemLoop::adopt(int descriptor) {
@@ -279,11 +306,7 @@ std::unique_ptr<Listener::Port> SystemLoop::adopt_listener(int descriptor,
 }
 
 bool SystemLoop::has_route(const Endpoint& to) const {
-  const RawAddress raw(to);
-  const int opened = socket(raw.family(), SOCK_DGRAM | SOCK_CLOEXEC, 0);
-  const bool routed = raw.apply(::connect, opened);
-  close(opened);
-  return routed;
+  return route_mtu(RawAddress(to)).has_value();
 }
 
 bool can_dial_from(const Endpoint& source) {
