@@ -25,6 +25,12 @@ class Scheduler {
   virtual WallTime wall() const = 0;
   // Runs `task` after the events that are already waiting.
   virtual void defer(Task task) = 0;
+  // Runs `work`, which may wait for the disk, after all such work so far, and then `done` on this
+  // thread. `work` must own all that it touches. A daemon has a thread for it.
+  virtual void on_disk_thread(const Task& work, Task done) {
+    work();
+    defer(std::move(done));
+  }
 
  protected:
   std::optional<Time> next_deadline() const;

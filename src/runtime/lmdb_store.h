@@ -1,18 +1,21 @@
 #pragma once
 
 #include "base/files.h"
-#include "runtime/loop.h"
+#include "base/scheduler.h"
 #include "runtime/store.h"
 
 namespace lh {
 
-// A Store in one LMDB file, with a thread for commits. Each value carries a checksum. A file that
-// is damaged at the start is replaced by an empty one; a file that cannot be opened is tried again
-// at each commit.
+class LmdbDatabase;
+
+// A Store in one LMDB file. Commits go by the disk's thread, so each follows the files that the
+// node saved before it. A file that is damaged at the start is replaced by an empty one; a file
+// that cannot be checked or opened is kept, and tried again at each commit.
 class LmdbStore final : public Store {
  public:
   // Records may fill three quarters of `most_bytes`. The rest is room for erasing.
-  LmdbStore(Loop& loop, Path file, std::size_t most_bytes);
+  LmdbStore(Scheduler& scheduler, Path file, std::size_t most_bytes);
+  // Waits for a commit that has begun.
   ~LmdbStore() override;
 
   void scan(ByteSpan first, const Visitor& visit) override;
@@ -20,17 +23,19 @@ class LmdbStore final : public Store {
   void commit(std::vector<Change> changes, Committed done) override;
 
  private:
-  class Database;
+  struct Commit;
+  void check();
   std::optional<std::string> open();
   void reopen();
+  void note_damage();
 
-  Loop& loop_;
+  Scheduler& scheduler_;
   const Path file_;
   const std::size_t most_bytes_;
+  bool checked_ = false;
   bool damaged_ = false;
-  std::unique_ptr<Database> database_;
-  // After the database, so that a commit under way ends before that closes.
-  Workers disk_;
+  std::unique_ptr<LmdbDatabase> database_;
+  std::shared_ptr<Commit> commit_;
   Lifetime lifetime_;
 };
 

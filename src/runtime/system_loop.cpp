@@ -71,6 +71,7 @@ struct SystemLoop::State {
   int bell = -1;
   std::atomic<bool> stopped = false;
   std::deque<Task> round;
+  std::optional<Workers> disk;
 
   std::mutex mutex;
   std::deque<Task> deferred;
@@ -83,6 +84,7 @@ SystemLoop::SystemLoop() : state_(std::make_unique<State>()) {
 }
 
 SystemLoop::~SystemLoop() {
+  state_->disk.reset();
   // What a task holds may use the loop as it is destroyed.
   state_->round.clear();
   while (!state_->deferred.empty()) std::exchange(state_->deferred, {});
@@ -106,6 +108,11 @@ void SystemLoop::defer(Task task) {
   if (!std::exchange(state_->sleeping, false)) return;
   lock.unlock();
   eventfd_write(state_->bell, 1);
+}
+
+void SystemLoop::on_disk_thread(const Task& work, Task done) {
+  if (!state_->disk) state_->disk.emplace(*this, 1);
+  state_->disk->run(work, std::move(done));
 }
 
 std::size_t SystemLoop::open_file_limit() const {

@@ -17,6 +17,7 @@ class SystemLoop final : public Loop {
   WallTime wall() const override;
   // Any thread may call this.
   void defer(Task task) override;
+  void on_disk_thread(const Task& work, Task done) override;
 
   std::unique_ptr<Dialling> dial(const SocketAddress& address, Dialling::Close close,
                                  const std::optional<Endpoint>& source) override;

@@ -1,6 +1,7 @@
 // With the real LMDB, threads and links.
 #include <fcntl.h>
 #include <gtest/gtest.h>
+#include <pthread.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -186,6 +187,56 @@ TEST_F(LmdbStoreTest, AfterDamageHoldsAllOrNothing) {
     EXPECT_TRUE(write(0, 41)) << i;
   }
   EXPECT_GT(emptied, 30U);
+}
+
+TEST_F(LmdbStoreTest, TruncatedInUseItFailsAndNeverDeniesARecord) {
+  for (std::size_t round = 0; round < 24; ++round) {
+    store.reset();
+    remove(file);
+    open();
+    ASSERT_TRUE(write(0, 40));
+    resize_file(file, file_size(file) * (round / 2) / 12 + round % 3);
+    if (round % 2 == 0) {
+      store->get(wire::encode(39U));
+      EXPECT_FALSE(store->readable()) << round;
+    }
+    EXPECT_FALSE(write(40, 40)) << round;
+    EXPECT_FALSE(store->readable()) << round;
+  }
+}
+
+TEST_F(LmdbStoreTest, TruncatedBetweenTwoRecordsItFails) {
+  open();
+  ASSERT_TRUE(write(0, 40));
+  store->scan({}, [&](ByteSpan, ByteSpan) { return resize_file(file, 0), true; });
+  EXPECT_FALSE(store->readable());
+}
+
+TEST_F(LmdbStoreTest, RemovedInUseItConfirmsNothing) {
+  open();
+  remove(file);
+  EXPECT_FALSE(write(0, 1));
+}
+
+// As the kernel would when memory is short. A handler of fork cannot be taken back.
+int children_to_kill = 0;
+
+TEST_F(LmdbStoreTest, IsKeptWhenTheChildThatChecksItIsKilled) {
+  open();
+  ASSERT_TRUE(write(0, 40));
+  pthread_atfork(
+      nullptr, [] { children_to_kill -= children_to_kill > 0 ? 1 : 0; },
+      [] { static_cast<void>(children_to_kill > 0 && raise(SIGKILL) != 0); });
+  children_to_kill = 1;
+  open();
+  EXPECT_EQ(count(), 40U);
+
+  children_to_kill = 1000;
+  open();
+  EXPECT_FALSE(write(0, 1) || store->readable());
+  children_to_kill = 0;
+  EXPECT_TRUE(write(40, 1) || write(40, 1));
+  EXPECT_EQ(count(), 41U);
 }
 
 TEST(DirectoryServer, CatchesUpOverRealLinksAfterLosingItsDisk) {

@@ -1,0 +1,162 @@
+#include "runtime/lmdb_database.h"
+
+#include <sys/stat.h>
+
+#include <cstring>
+#include <utility>
+
+#include "crypto/hash.h"
+#include "runtime/fault_guard.h"
+
+namespace lh {
+namespace {
+
+constexpr std::size_t kChecksumSize = 16;
+// LMDB's own numbers for its list of free pages and for the unnamed table.
+constexpr MDB_dbi kFreePages = 0;
+constexpr MDB_dbi kRecords = 1;
+
+MDB_val to_lmdb(ByteSpan bytes) { return {bytes.size(), const_cast<std::uint8_t*>(bytes.data())}; }
+
+Bytes checksum(ByteSpan key, ByteSpan value) {
+  return copy_of(ByteSpan(hash("directory record 1", {key, value}).bytes).first(kChecksumSize));
+}
+
+// For every call that may touch the mapping.
+template <class Call>
+int guarded(const Call& call) {
+  int code = 0;
+  return survives([&] { code = call(); }) ? code : MDB_CORRUPTED;
+}
+
+int copy_out(const MDB_val& mapped, std::size_t most, Bytes& into) {
+  if (mapped.mv_size > most) return MDB_CORRUPTED;
+  into.resize(mapped.mv_size);
+  return guarded([&] {
+    if (!into.empty()) std::memcpy(into.data(), mapped.mv_data, into.size());
+    return 0;
+  });
+}
+
+std::size_t in_use(MDB_txn* transaction) {
+  MDB_stat stat{};
+  mdb_stat(transaction, kRecords, &stat);
+  return (stat.ms_branch_pages + stat.ms_leaf_pages + stat.ms_overflow_pages) * stat.ms_psize;
+}
+
+int apply(MDB_txn* transaction, const Store::Change& change) {
+  MDB_val key = to_lmdb(change.key);
+  if (!change.value) {
+    const int code = guarded([&] { return mdb_del(transaction, kRecords, &key, nullptr); });
+    return code == MDB_NOTFOUND ? 0 : code;
+  }
+  Bytes stored = checksum(change.key, *change.value);
+  append(stored, *change.value);
+  MDB_val value = to_lmdb(stored);
+  return guarded([&] { return mdb_put(transaction, kRecords, &key, &value, 0); });
+}
+
+}  // namespace
+
+LmdbDatabase::~LmdbDatabase() {
+  mdb_txn_abort(snapshot_);
+  mdb_env_close(env_);
+}
+
+int LmdbDatabase::open(const Path& file, std::size_t most_bytes, unsigned flags) {
+  flags |= MDB_NOSUBDIR | MDB_NOLOCK | MDB_NOTLS | MDB_NORDAHEAD;
+  map_size_ = most_bytes;
+  if (const int code = mdb_env_create(&env_)) return code;
+  mdb_env_set_assert(env_, [](MDB_env*, const char*) { escape(); });
+  // Erasing needs spare pages, also in a file that was filled under a higher limit.
+  std::error_code missing;
+  const std::size_t held = file_size(file, missing);
+  const bool too_large = !missing && held > most_bytes;
+  const std::size_t mapped = too_large ? held + most_bytes / 4 : most_bytes;
+  if (const int code = mdb_env_set_mapsize(env_, mapped)) return code;
+  if (const int code = guarded([&] { return mdb_env_open(env_, file.c_str(), flags, 0600); })) {
+    return code;
+  }
+  if (const int code = renew()) return code;
+  MDB_dbi records = kRecords;
+  return mdb_dbi_open(snapshot_, nullptr, 0, &records);
+}
+
+// Zeros follow a cut, in its last page and in any hole that a later write leaves. They do not
+// fault, and could pass for a record's absence.
+bool LmdbDatabase::still_whole() {
+  const std::size_t known = file_size_;
+  int descriptor = -1;
+  struct stat file {};
+  if (mdb_env_get_fd(env_, &descriptor) != 0 || fstat(descriptor, &file) != 0) return false;
+  if (file.st_nlink == 0 || std::cmp_less(file.st_size, known)) return false;
+  if (std::cmp_greater(file.st_size, known)) file_size_ = file.st_size;
+  return true;
+}
+
+int LmdbDatabase::renew() {
+  mdb_txn_abort(std::exchange(snapshot_, nullptr));
+  if (!still_whole()) return MDB_CORRUPTED;
+  return guarded([&] { return mdb_txn_begin(env_, nullptr, MDB_RDONLY, &snapshot_); });
+}
+
+int LmdbDatabase::scan(ByteSpan first, const Store::Visitor& visit) {
+  bool intact = true;
+  const int code = walk(kRecords, first, [&](ByteSpan key, ByteSpan stored) {
+    intact = stored.size() >= kChecksumSize &&
+             std::ranges::equal(stored.first(kChecksumSize),
+                                checksum(key, stored.subspan(kChecksumSize)));
+    return intact && visit(key, stored.subspan(kChecksumSize));
+  });
+  return intact && still_whole() ? code : MDB_CORRUPTED;
+}
+
+int LmdbDatabase::check() {
+  MDB_stat stat{};
+  if (const int code = mdb_stat(snapshot_, kRecords, &stat)) return code;
+  std::size_t count = 0;
+  if (const int code = scan({}, [&](ByteSpan, ByteSpan) { return ++count <= stat.ms_entries; })) {
+    return code;
+  }
+  if (count != stat.ms_entries) return MDB_CORRUPTED;
+  return walk(kFreePages, {}, [](ByteSpan, ByteSpan) { return true; });
+}
+
+int LmdbDatabase::write(const std::vector<Store::Change>& changes) {
+  if (!still_whole()) return MDB_CORRUPTED;
+  MDB_txn* transaction = nullptr;
+  int code = guarded([&] { return mdb_txn_begin(env_, nullptr, 0, &transaction); });
+  if (code != 0) return code;
+  // Erasing takes free pages too, so a map that was allowed to fill could never be emptied.
+  const std::size_t most = std::max(in_use(transaction), map_size_ / 4 * 3);
+  for (auto change = changes.begin(); code == 0 && change != changes.end(); ++change) {
+    code = apply(transaction, *change);
+  }
+  if (code == 0 && in_use(transaction) > most) code = MDB_MAP_FULL;
+  if (code == 0 && !still_whole()) code = MDB_CORRUPTED;
+  if (code != 0) {
+    mdb_txn_abort(transaction);
+    return code;
+  }
+  code = guarded([&] { return mdb_txn_commit(transaction); });
+  return still_whole() ? code : MDB_CORRUPTED;
+}
+
+int LmdbDatabase::walk(MDB_dbi table, ByteSpan first, const Store::Visitor& visit) {
+  MDB_cursor* cursor = nullptr;
+  int code = guarded([&] { return mdb_cursor_open(snapshot_, table, &cursor); });
+  MDB_val key = to_lmdb(first);
+  MDB_val value{};
+  Bytes key_copy;
+  Bytes value_copy;
+  for (auto step = first.empty() ? MDB_FIRST : MDB_SET_RANGE; code == 0; step = MDB_NEXT) {
+    code = guarded([&] { return mdb_cursor_get(cursor, &key, &value, step); });
+    if (code == 0) code = copy_out(key, file_size_, key_copy);
+    if (code == 0) code = copy_out(value, file_size_, value_copy);
+    if (code == 0 && !visit(key_copy, value_copy)) break;
+  }
+  mdb_cursor_close(cursor);
+  return code == MDB_NOTFOUND ? 0 : code;
+}
+
+}  // namespace lh

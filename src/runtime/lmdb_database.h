@@ -1,0 +1,45 @@
+#pragma once
+
+#include <lmdb.h>
+
+#include <atomic>
+
+#include "base/files.h"
+#include "runtime/store.h"
+
+namespace lh {
+
+// One LMDB file, whose values each carry a checksum. Results are LMDB's error codes. A file that is
+// truncated, removed or unreadable while it is open gives MDB_CORRUPTED, and never a crash.
+//
+// The loop reads from one snapshot, which moves on only between commits. So no reader is ever more
+// than one commit behind, which LMDB allows without its lock file: a mapping that could fault on a
+// full disk.
+class LmdbDatabase {
+ public:
+  LmdbDatabase() = default;
+  LmdbDatabase(const LmdbDatabase&) = delete;
+  LmdbDatabase& operator=(const LmdbDatabase&) = delete;
+  ~LmdbDatabase();
+
+  int open(const Path& file, std::size_t most_bytes, unsigned flags);
+  // Moves the snapshot on to the last commit.
+  int renew();
+  int scan(ByteSpan first, const Store::Visitor& visit);
+  // Reads every page that is in use.
+  int check();
+  // Another thread may do this, while the loop scans.
+  int write(const std::vector<Store::Change>& changes);
+
+ private:
+  int walk(MDB_dbi table, ByteSpan first, const Store::Visitor& visit);
+  bool still_whole();
+
+  std::size_t map_size_ = 0;
+  MDB_env* env_ = nullptr;
+  MDB_txn* snapshot_ = nullptr;
+  // The largest that the file has been seen to be.
+  std::atomic<std::size_t> file_size_ = 0;
+};
+
+}  // namespace lh
