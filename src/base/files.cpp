@@ -84,6 +84,10 @@ std::optional<Bytes> read_file(const Path& path) {
 
 void make_private_folder(const Path& path) { make_folder(absolute(path), 0700); }
 
+void remove_file(const Path& path) {
+  if (unlink(path.c_str()) != 0 && errno != ENOENT) fail("remove", path);
+}
+
 // One name for every draft, so that what a crash left of an old key or roster goes with the next.
 void replace_file(const Path& path, ByteSpan content) {
   const std::string draft = path.string() + ".draft";

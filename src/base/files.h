@@ -15,6 +15,9 @@ std::optional<Bytes> read_file(const Path& path);
 // Makes a folder and its parents. If it is new, only its owner may enter it.
 void make_private_folder(const Path& path);
 
+// Does nothing if it is missing.
+void remove_file(const Path& path);
+
 // Both write for the owner alone, all or nothing, and return once the file is on disk.
 // Only one process at a time may replace a given file.
 void replace_file(const Path& path, ByteSpan content);

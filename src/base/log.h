@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <functional>
 #include <string_view>
 
 // Lines on standard error. None may hold a key, a path through the network, a service's address,
@@ -11,6 +12,8 @@ namespace lh::log {
 enum class Level { kDebug, kInfo, kWarning, kError };
 
 void set_level(Level level);
+// Gives each whole line to `output`, from whichever thread wrote it. Null restores standard error.
+void divert(std::function<void(std::string_view)> output);
 void write(Level level, fmt::string_view format, fmt::format_args args);
 
 template <class... Args>

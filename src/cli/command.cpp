@@ -100,7 +100,7 @@ std::optional<Endpoint> read_source(const Arguments& arguments) {
   const bool bare_v6 = ip.find(':') != std::string::npos && !ip.starts_with('[');
   const auto source = Endpoint::parse(bare_v6 ? "[" + ip + "]:0" : ip + ":0");
   if (!source) given->fail("give an IP address with no port, such as 192.0.2.1");
-  if (!can_dial_from(*source)) given->fail("this machine does not have that address");
+  if (!can_dial_from(*source)) given->fail_for_now("this machine does not have that address");
   return source;
 }
 

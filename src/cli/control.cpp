@@ -119,6 +119,18 @@ void Reply::fail(std::string_view error, std::string_view message) const {
   send(failure(error, message));
 }
 
+void Reply::attempt(const Task& work) const {
+  try {
+    work();
+  } catch (const Json::exception& error) {
+    fail("usage", error.what());
+  } catch (const UsageError& error) {
+    fail("usage", error.what());
+  } catch (const std::runtime_error& error) {
+    fail("failed", error.what());
+  }
+}
+
 void Reply::hold(std::shared_ptr<void> work) const {
   if (const auto connection = waiting()) connection->work_.push_back(std::move(work));
 }
@@ -154,7 +166,7 @@ void ControlServer::accept(std::unique_ptr<Socket> socket) {
 }
 
 void ControlServer::dispatch(std::string_view line, const Reply& reply) const {
-  try {
+  reply.attempt([&] {
     const Json request = parse_request(line);
     const auto command = request.at("command").get<std::string>();
     const auto handler = handlers_.find(command);
@@ -163,13 +175,7 @@ void ControlServer::dispatch(std::string_view line, const Reply& reply) const {
                         fmt::format("the daemon in that state folder does not take '{}'", command));
     }
     handler->second(request, reply);
-  } catch (const Json::exception& error) {
-    reply.fail("usage", error.what());
-  } catch (const UsageError& error) {
-    reply.fail("usage", error.what());
-  } catch (const Error& error) {
-    reply.fail("failed", error.what());
-  }
+  });
 }
 
 }  // namespace lh

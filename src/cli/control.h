@@ -22,6 +22,8 @@ class Reply {
   // An answer with an "error" (and a "message") is a failure.
   void send(const Json& answer) const;
   void fail(std::string_view error, std::string_view message) const;
+  // Runs `work` now, and fails the request with whatever that throws.
+  void attempt(const Task& work) const;
 
   // Owns `work` until the answer is sent or the asker hangs up, so that hanging up cancels it.
   void hold(std::shared_ptr<void> work) const;

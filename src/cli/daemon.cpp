@@ -44,6 +44,8 @@ void tell_service_manager(std::string_view news) {
 
 Daemon::Daemon(const Arguments& arguments, std::string role)
     : role_(std::move(role)),
+      output_(STDOUT_FILENO),
+      log_(STDERR_FILENO),
       state_(arguments["state"].path()),
       control_(loop_, control_socket(state_.path())) {
   raise_open_file_limit();
@@ -51,6 +53,22 @@ Daemon::Daemon(const Arguments& arguments, std::string role)
   loop_.on_signal(SIGINT, [this] { stop(); });
   loop_.on_signal(SIGHUP, [this] { reload(); });
   trim(kTrimGap);
+  log::divert([this](std::string_view line) { log_.write(line); });
+}
+
+Daemon::~Daemon() { log::divert(nullptr); }
+
+void Daemon::print(std::string_view line) { output_.write(fmt::format("{}\n", line)); }
+
+void Daemon::watch_disk() { disk_.emplace(loop_, state_.rewrite_version()); }
+
+Json Daemon::status() const {
+  Json answer{{"role", role_}, {"version", LH_VERSION}};
+  answer.update(role_status_());
+  if (const auto trouble = disk_ ? disk_->trouble() : std::nullopt) {
+    answer.update({{"healthy", false}, {"trouble", *trouble}});
+  }
+  return answer;
 }
 
 // The allocator would keep the most that was ever in use, and bursts raise that for days.
@@ -62,10 +80,10 @@ void Daemon::trim(Duration delay) {
 }
 
 int Daemon::run(const std::function<Json()>& status) {
-  control_.handle("status", [&](const Json& /*request*/, const Reply& reply) {
-    Json answer{{"role", role_}, {"version", LH_VERSION}};
-    answer.update(status());
-    reply.send(answer);
+  role_status_ = status;
+  control_.handle("status", [this](const Json& /*request*/, const Reply& reply) {
+    const Task answer = [this, reply] { reply.send(this->status()); };
+    disk_ ? disk_->refresh(answer) : answer();
   });
   log::info("Lanternhouse {} {} started", LH_VERSION, role_);
   // Its ports are open. Health must not hold up a boot, since it rests on other machines.

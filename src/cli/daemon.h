@@ -2,6 +2,8 @@
 
 #include "cli/command.h"
 #include "cli/control.h"
+#include "cli/disk_probe.h"
+#include "cli/line_writer.h"
 #include "cli/state_folder.h"
 #include "runtime/system_loop.h"
 
@@ -17,10 +19,18 @@ void raise_open_file_limit();
 class Daemon {
  public:
   Daemon(const Arguments& arguments, std::string role);
+  ~Daemon();
 
   SystemLoop& loop() { return loop_; }
   const Path& state() const { return state_.path(); }
   ControlServer& control() { return control_; }
+
+  // A line on standard output. Like the log, it never waits for a reader.
+  void print(std::string_view line);
+  // From now on `status` also tries the disk, for a daemon that seldom writes of its own accord.
+  void watch_disk();
+  // What `status` answers, with the disk as it last was. Only while `run` lasts.
+  Json status() const;
 
   // Answers `status` until SIGTERM or SIGINT, and returns the exit status.
   int run(const std::function<Json()>& status);
@@ -39,9 +49,13 @@ class Daemon {
   void stop();
 
   std::string role_;
+  LineWriter output_;
+  LineWriter log_;
   SystemLoop loop_;
   StateFolder state_;
   ControlServer control_;
+  std::optional<DiskProbe> disk_;
+  std::function<Json()> role_status_;
   Timer trim_{loop_};
 };
 

@@ -41,27 +41,29 @@ std::optional<Endpoint> read_metrics_address(const Arguments& arguments) {
 }
 
 int serve(const Arguments& arguments) {
-  Host::Options options{.source = read_source(arguments),
-                        .pin_third_hop = arguments.flag("pin-third-hop"),
-                        .threads = read_threads(arguments) - 1,
-                        .services = read_services(arguments)};
+  Host::Options options;
+  options.source = read_source(arguments);
+  options.pin_third_hop = arguments.flag("pin-third-hop");
+  options.threads = read_threads(arguments) - 1;
+  options.services = read_services(arguments);
   options.network = NetworkFile::load(arguments["network"].path());
   const Duration longest_drain = arguments["drain"].duration();
   const auto metrics_address = read_metrics_address(arguments);
 
   Daemon daemon(arguments, "host");
+  daemon.watch_disk();
   options.state = daemon.state();
   Host host(daemon.loop(), options);
   warn_of_loopback(std::exchange(options.services, {}));
   HostControl control(daemon.loop(), host, daemon.control(), daemon.state());
   // Standard output often ends on a disk, so an added service's address goes only to its maker.
   host.on_reachable = [&](const std::string& name, const ServiceKey& key) {
-    if (!control.reached(name)) print_line(name + " " + format_address(key));
+    if (!control.reached(name)) daemon.print(name + " " + format_address(key));
   };
   std::optional<MetricsServer> metrics;
   if (metrics_address) {
     metrics.emplace(daemon.loop(), *metrics_address, [&] {
-      return host_metrics(host.status(),
+      return host_metrics(daemon.status(),
                           [&](const std::string& name) { return !control.is_ephemeral(name); });
     });
   }

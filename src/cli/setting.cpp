@@ -40,7 +40,7 @@ Endpoint resolve(const Setting& setting, const std::string& host, std::uint16_t 
   const addrinfo hints{.ai_socktype = SOCK_STREAM};
   addrinfo* found = nullptr;
   if (const int code = getaddrinfo(host.c_str(), nullptr, &hints, &found); code != 0) {
-    setting.fail(fmt::format("cannot resolve '{}': {}", host, gai_strerror(code)));
+    setting.fail_for_now(fmt::format("cannot resolve '{}': {}", host, gai_strerror(code)));
   }
   const std::unique_ptr<addrinfo, void (*)(addrinfo*)> owner(found, freeaddrinfo);
   const addrinfo* best = found;
@@ -56,11 +56,15 @@ Endpoint resolve(const Setting& setting, const std::string& host, std::uint16_t 
   return *endpoint;
 }
 
+std::string complaint(const std::string& origin, std::string_view why) {
+  return origin.empty() ? std::string(why) : fmt::format("{}: {}", origin, why);
+}
+
 }  // namespace
 
-void Setting::fail(std::string_view why) const {
-  throw UsageError(origin.empty() ? std::string(why) : fmt::format("{}: {}", origin, why));
-}
+void Setting::fail(std::string_view why) const { throw UsageError(complaint(origin, why)); }
+
+void Setting::fail_for_now(std::string_view why) const { throw Error(complaint(origin, why)); }
 
 const Setting* Setting::find(std::string_view member) const {
   const Setting* found = nullptr;

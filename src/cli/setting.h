@@ -19,6 +19,8 @@ struct Setting {
   std::vector<Setting> members;
 
   [[noreturn]] void fail(std::string_view why) const;
+  // Throws Error, for what may only be late, as at boot. A service manager then starts it again.
+  [[noreturn]] void fail_for_now(std::string_view why) const;
 
   // Null if it is absent. Fails if it was given more than once.
   const Setting* find(std::string_view member) const;

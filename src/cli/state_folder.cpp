@@ -40,11 +40,15 @@ StateFolder::StateFolder(Path path) : path_(std::move(path)), lock_(path_, kDyin
   const Path file = path_ / "version";
   const std::optional<Bytes> version = read_file(file);
   if (!version) {
-    replace_file(file, bytes_of(kVersion));
+    rewrite_version()();
   } else if (text_of(*version) != kVersion) {
     throw Error(
         fmt::format("{} is damaged, or from a later version of Lanternhouse", file.string()));
   }
+}
+
+Task StateFolder::rewrite_version() const {
+  return [file = path_ / "version"] { replace_file(file, bytes_of(kVersion)); };
 }
 
 }  // namespace lh

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/callback.h"
 #include "base/files.h"
 #include "base/time.h"
 
@@ -25,6 +26,8 @@ class StateFolder {
   explicit StateFolder(Path path);
 
   const Path& path() const { return path_; }
+  // A write that changes nothing, which any thread may do. It throws Error.
+  Task rewrite_version() const;
 
  private:
   Path path_;

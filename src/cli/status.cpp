@@ -29,6 +29,13 @@ Json status_by_default() {
   return running.empty() ? status_of(default_state("")) : answer;
 }
 
+int show_status(const Arguments& arguments) {
+  const Setting* state = arguments.find("state");
+  const Json status = state != nullptr ? status_of(state->path()) : status_by_default();
+  if (const int failed = print_answer(arguments, status)) return failed;
+  return arguments.flag("check") && !status.value("healthy", false) ? 1 : 0;
+}
+
 }  // namespace
 
 Command status_command() {
@@ -36,12 +43,9 @@ Command status_command() {
           .summary = "Show a running daemon's health, and why if it is unwell.",
           .example = "lanternhouse status --state ./host",
           .options = {{"state", "DIR", "Its state folder (default: the one in use by default)"},
+                      {"check", "", "Exit with 1 if it is unwell", Option::kSwitch},
                       json_option()},
-          .run = [](const Arguments& arguments) {
-            const Setting* state = arguments.find("state");
-            return print_answer(arguments,
-                                state != nullptr ? status_of(state->path()) : status_by_default());
-          }};
+          .run = show_status};
 }
 
 Command publish_command() {

@@ -51,7 +51,11 @@ Json address_request(std::string_view command, const Setting& typed) {
 }
 
 Endpoint application_endpoint(const Setting& setting) {
-  const Endpoint endpoint = setting.endpoint();
+  const std::string word = setting.word();
+  const bool bare_port = word.find_first_not_of("0123456789") == std::string::npos;
+  const Endpoint endpoint =
+      bare_port ? *Endpoint::parse(fmt::format("127.0.0.1:{}", setting.number(1, 65535)))
+                : setting.endpoint();
   if (!endpoint.is_loopback()) {
     log::warning("the {} port is open to other machines, and its traffic with them is not hidden",
                  setting.name);

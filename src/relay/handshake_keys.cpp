@@ -30,11 +30,11 @@ ReplayMemory empty_half() {
 
 HandshakeKeys::HandshakeKeys(Scheduler& scheduler, Path file)
     : scheduler_(scheduler),
-      file_(std::move(file)),
+      file_(scheduler, std::move(file)),
       seen_(empty_half()),
       seen_before_(empty_half()) {
   try {
-    if (const auto stored = wire::restore<StoredKeys>(file_)) {
+    if (const auto stored = wire::restore<StoredKeys>(file_.path())) {
       made_ = stored->made;
       current_.emplace(stored->current);
       if (stored->previous) previous_.emplace(*stored->previous);
@@ -60,16 +60,15 @@ void HandshakeKeys::age() {
   }
 }
 
-void HandshakeKeys::save() const {
-  try {
-    wire::save(file_, StoredKeys{made_, current_->secret(),
-                                 previous_ ? std::optional(previous_->secret()) : std::nullopt});
-  } catch (const Error& error) {
+void HandshakeKeys::save() {
+  const StoredKeys keys{made_, current_->secret(),
+                        previous_ ? std::optional(previous_->secret()) : std::nullopt};
+  file_.save(wire::stored_form(keys), [this](const auto& failure) {
+    if (!failure) return;
     // Keys in memory serve as well, but an old one must not stay on disk.
-    std::error_code ignored;
-    remove(file_, ignored);
-    log::warning("{}", error.what());
-  }
+    run_on_disk(
+        scheduler_, [path = file_.path()] { remove_file(path); }, [](const auto&) {});
+  });
 }
 
 const DhKey* HandshakeKeys::find(std::uint32_t hint) const {

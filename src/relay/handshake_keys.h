@@ -1,7 +1,6 @@
 #pragma once
 
-#include "base/files.h"
-#include "base/scheduler.h"
+#include "base/disk.h"
 #include "crypto/dh.h"
 #include "crypto/replay_memory.h"
 
@@ -22,10 +21,10 @@ class HandshakeKeys {
 
  private:
   void age();
-  void save() const;
+  void save();
 
   Scheduler& scheduler_;
-  const Path file_;
+  SavedFile file_;
   std::optional<DhKey> current_;
   std::optional<DhKey> previous_;
   WallTime made_;

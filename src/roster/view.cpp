@@ -40,12 +40,12 @@ std::optional<StoredRoster> restore_roster(const Path& file) {
 RosterView::RosterView(Scheduler& scheduler, const NetworkFile& network, const Path& state,
                        std::shared_ptr<Chain> chain, std::chrono::seconds skew)
     : scheduler_(scheduler),
-      file_(state.empty() ? Path() : state / "roster"),
       chain_(chain ? std::move(chain) : std::make_shared<Chain>(network)),
       roster_(chain_->roster()),
       clock_(scheduler, skew),
       tick_timer_(scheduler) {
-  if (!file_.empty()) restore();
+  if (!state.empty()) file_.emplace(scheduler, state / "roster");
+  if (file_) restore();
   if (roster_->height() > 0) {
     if (clock_.now() < roster_->time()) clock_.restore({roster_->time()});
     next_store_ = scheduler_.now() + kStoreEvery;
@@ -53,22 +53,21 @@ RosterView::RosterView(Scheduler& scheduler, const NetworkFile& network, const P
   }
 }
 
-RosterView::~RosterView() { static_cast<void>(write()); }
+RosterView::~RosterView() { static_cast<void>(write_now()); }
 
 // A roster can be fetched again, so a bad file is no reason to refuse to start.
 void RosterView::restore() {
   try {
-    const auto stored = restore_roster(file_);
+    const auto stored = restore_roster(file_->path());
     if (!stored) return;
     if (chain_->adopt(stored->update) == Adoption::kInvalid) {
-      log::warning("{} belongs to another network, and will be replaced", file_.string());
+      log::warning("{} belongs to another network, and will be replaced", file_->path().string());
       return;
     }
     roster_ = chain_->roster();
     clock_.restore(stored->clock);
     stored_rank_ = chain_->rank();
-    stored_ring_ = newest_ring(*roster_);
-    stored_oldest_ = oldest_unexpired();
+    written_ = milestones();
   } catch (const Error& error) {
     log::warning("ignoring the stored roster: {}", error.what());
   }
@@ -207,21 +206,35 @@ void RosterView::announce() {
   tick_timer_.start(0s, [this] { tick(); });
 }
 
-bool RosterView::store() { return chain_->rank() == stored_rank_ || write(); }
+bool RosterView::store() { return chain_->rank() == stored_rank_ || write_now(); }
 
-bool RosterView::write() {
-  if (file_.empty() || chain_->roster()->height() == 0) return true;
-  try {
-    wire::save(file_, StoredRoster{clock_.memory(), chain_->update_from(0)});
-  } catch (const Error& error) {
-    if (!std::exchange(disk_failed_, true)) log::warning("{}", error.what());
-    return false;
-  }
-  disk_failed_ = false;
+Bytes RosterView::stored_form() const {
+  return wire::stored_form(StoredRoster{clock_.memory(), chain_->update_from(0)});
+}
+
+bool RosterView::write_now() {
+  if (!file_ || chain_->roster()->height() == 0) return true;
+  if (!file_->save_now(stored_form())) return false;
   stored_rank_ = chain_->rank();
-  stored_ring_ = newest_ring(*roster_);
-  stored_oldest_ = oldest_unexpired();
+  written_ = milestones();
   return true;
+}
+
+void RosterView::write_soon() {
+  if (!file_ || chain_->roster()->height() == 0) return;
+  written_ = milestones();
+  file_->save(stored_form(), [this, rank = chain_->rank()](const auto& failure) {
+    if (failure) return written_.reset();
+    stored_rank_ = rank;
+  });
+}
+
+// A new ring is kept at once. A directory that came back without it could neither serve what it
+// had acknowledged there nor help others catch up, until it had heard from an authority.
+// So is the time when a period expires, or a crash would bring that period back.
+// So are a fork and a recovery, or a restart would undo them.
+RosterView::Milestones RosterView::milestones() const {
+  return {newest_ring(*roster_), oldest_unexpired(), epoch_of(chain_->rank()), forked()};
 }
 
 void RosterView::tick() {
@@ -230,16 +243,9 @@ void RosterView::tick() {
   const auto wait = std::min<Duration>(step - now().time_since_epoch() % step, 30s);
   tick_timer_.start(wait, [this] { tick(); });
 
-  // A new ring is kept at once. A directory that came back without it could neither serve what it
-  // had acknowledged there nor help others catch up, until it had heard from an authority.
-  // So is the time when a period expires, or a crash would bring that period back.
-  // So are a fork and a recovery, or a restart would undo them.
-  const Height rank = chain_->rank();
-  const bool turned = forked() ? stored_rank_ != rank : epoch_of(stored_rank_) != epoch_of(rank);
-  if (turned || stored_ring_ != newest_ring(*roster_) || stored_oldest_ != oldest_unexpired() ||
-      scheduler_.now() >= next_store_) {
+  if (written_ != milestones() || scheduler_.now() >= next_store_) {
     next_store_ = scheduler_.now() + kStoreEvery;
-    static_cast<void>(write());
+    write_soon();
   }
   auto in_use = std::pair(periods(), publishing_periods());
   if (!std::exchange(changed_, false) && in_use == periods_in_use_) return;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/disk.h"
 #include "roster/chain.h"
 #include "roster/network_clock.h"
 
@@ -80,8 +81,19 @@ class RosterView {
   void assume(RosterPtr roster);
 
  private:
+  struct Milestones {
+    std::optional<Period> newest_ring;
+    Period oldest_unexpired{};
+    Height epoch = 0;
+    bool forked = false;
+    bool operator==(const Milestones&) const = default;
+  };
+
   void restore();
-  bool write();
+  Bytes stored_form() const;
+  bool write_now();
+  void write_soon();
+  Milestones milestones() const;
   void announce();
   void tick();
   std::vector<WallTime> times() const;
@@ -89,7 +101,7 @@ class RosterView {
   const Ring* base_for(Period period) const;
 
   Scheduler& scheduler_;
-  Path file_;
+  std::optional<SavedFile> file_;
   std::shared_ptr<Chain> chain_;
   RosterPtr roster_;
   NetworkClock clock_;
@@ -99,10 +111,9 @@ class RosterView {
   bool changed_ = false;
   bool fork_noted_ = false;
   Height stored_rank_ = 0;
-  std::optional<Period> stored_ring_;
-  Period stored_oldest_{};
+  // Of the roster that is on the disk, or on its way there.
+  std::optional<Milestones> written_;
   Time next_store_{};
-  bool disk_failed_ = false;
   Timer tick_timer_;
   Lifetime lifetime_;
 };

@@ -14,8 +14,14 @@ bool stored_in_format(const Path& path, std::string_view format);
 [[noreturn]] void throw_damaged(const Path& path);
 
 template <class T>
+Bytes stored_form(const T& value) {
+  return frame_stored(T::kFormat, encode(value));
+}
+
+// Waits for the disk. A daemon's loop gives `stored_form` to a SavedFile instead.
+template <class T>
 void save(const Path& path, const T& value) {
-  replace_file(path, frame_stored(T::kFormat, encode(value)));
+  replace_file(path, stored_form(value));
 }
 
 template <class T>

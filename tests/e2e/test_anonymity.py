@@ -189,7 +189,9 @@ def test_a_client_resolves_nothing_and_dials_only_the_network(lab, network, tmp_
     assert not bait.connections
 
 
-@pytest.mark.parametrize("source, cause", [("127.0.0.1:9", "no port"), ("192.0.2.1", "not have")])
-def test_a_bad_source_is_named(network, tmp_path, source, cause):
+@pytest.mark.parametrize(
+    "source, cause, status", [("127.0.0.1:9", "no port", 2), ("192.0.2.1", "not have", 1)]
+)
+def test_a_bad_source_is_named(network, tmp_path, source, cause, status):
     flags = ["--network", network.file, "--state", tmp_path / "state", "--source", source]
-    assert cause in run("client", *flags, status=2).stderr
+    assert cause in run("client", *flags, status=status).stderr

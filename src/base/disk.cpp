@@ -1,0 +1,100 @@
+#include "base/disk.h"
+
+#include <sodium.h>
+
+#include <mutex>
+
+#include "base/error.h"
+#include "base/log.h"
+
+namespace lh {
+namespace {
+
+std::optional<std::string> failure_of(const Task& work) {
+  try {
+    work();
+  } catch (const std::runtime_error& error) {
+    return error.what();
+  }
+  return std::nullopt;
+}
+
+// It may be a key.
+void erase(std::optional<Bytes>& content) {
+  if (content) sodium_memzero(content->data(), content->size());
+  content.reset();
+}
+
+}  // namespace
+
+void run_on_disk(Scheduler& scheduler, Task work, DiskDone done) {
+  const auto failure = std::make_shared<std::optional<std::string>>();
+  scheduler.on_disk_thread([failure, work = std::move(work)] { *failure = failure_of(work); },
+                           [failure, done = std::move(done)] { done(*failure); });
+}
+
+// Holds only the newest content, so a slow disk skips the ones between.
+class SavedFile::Slot {
+ public:
+  explicit Slot(Path path) : path_(std::move(path)) {}
+
+  const Path& path() const { return path_; }
+
+  void fill(Bytes content) {
+    const std::lock_guard lock(filling_);
+    erase(content_);
+    content_ = std::move(content);
+  }
+
+  // With nothing new to write, it gives the last write's failure.
+  std::optional<std::string> write() {
+    const std::lock_guard lock(writing_);
+    std::optional<Bytes> content = take();
+    if (content) failure_ = failure_of([&] { replace_file(path_, *content); });
+    erase(content);
+    return failure_;
+  }
+
+ private:
+  std::optional<Bytes> take() {
+    const std::lock_guard lock(filling_);
+    return std::exchange(content_, std::nullopt);
+  }
+
+  const Path path_;
+  std::mutex filling_;
+  std::optional<Bytes> content_;
+  std::mutex writing_;
+  std::optional<std::string> failure_;
+};
+
+SavedFile::SavedFile(Scheduler& scheduler, Path path)
+    : scheduler_(scheduler), slot_(std::make_shared<Slot>(std::move(path))) {}
+
+SavedFile::~SavedFile() { note(slot_->write()); }
+
+const Path& SavedFile::path() const { return slot_->path(); }
+
+void SavedFile::save(Bytes content, DiskDone done) {
+  slot_->fill(std::move(content));
+  const Task write = [slot = slot_] {
+    if (const auto failure = slot->write()) throw Error(*failure);
+  };
+  run_on_disk(scheduler_, write,
+              lifetime_.guard([this, done = std::move(done)](const auto& failure) {
+                note(failure);
+                if (done) done(failure);
+              }));
+}
+
+bool SavedFile::save_now(Bytes content) {
+  slot_->fill(std::move(content));
+  note(slot_->write());
+  return !failure_;
+}
+
+void SavedFile::note(const std::optional<std::string>& failure) {
+  if (!std::exchange(failure_, failure) && failure) log::warning("{}", *failure);
+}
+
+}  // namespace lh

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "base/files.h"
+#include "base/scheduler.h"
+
+// Writing without holding up the loop. One sync can take seconds, and streams must go on meanwhile.
+// A node's writes reach the disk in the order in which it asked for them.
+namespace lh {
+
+// Gets nothing on success.
+using DiskDone = std::function<void(const std::optional<std::string>& failure)>;
+
+// Runs `work` on the disk's thread. A std::runtime_error that it throws becomes the failure.
+void run_on_disk(Scheduler& scheduler, Task work, DiskDone done);
+
+// A file that is replaced whole, again and again. It logs the first of a run of failures.
+class SavedFile {
+ public:
+  SavedFile(Scheduler& scheduler, Path path);
+  // Waits for the disk, if the last content is not on it yet.
+  ~SavedFile();
+
+  const Path& path() const;
+  // `done` runs once this content or a later one is on the disk, or has failed to get there.
+  void save(Bytes content, DiskDone done = {});
+  // Waits for the disk. False if it refuses.
+  [[nodiscard]] bool save_now(Bytes content);
+  // Of the last write to end.
+  const std::optional<std::string>& failure() const { return failure_; }
+
+ private:
+  class Slot;
+  void note(const std::optional<std::string>& failure);
+
+  Scheduler& scheduler_;
+  const std::shared_ptr<Slot> slot_;
+  std::optional<std::string> failure_;
+  Lifetime lifetime_;
+};
+
+}  // namespace lh
