@@ -19,6 +19,13 @@ constexpr Duration kGuardWatch = 250ms;
 // A late first hop strains for this many times as long as it was late.
 constexpr int kStrainForLateness = 8;
 
+Cause cause_of(const wire::HopRole& role) {
+  if (std::holds_alternative<wire::Forward>(role)) return Cause::kStem;
+  if (std::holds_alternative<wire::ToDirectory>(role)) return Cause::kDirectory;
+  return std::holds_alternative<wire::ToIntroPoint>(role) ? Cause::kIntroduction
+                                                          : Cause::kRendezvous;
+}
+
 }  // namespace
 
 Circuit::Circuit(CircuitContext& context, const Peer& guard)
@@ -63,6 +70,7 @@ void Circuit::ask() {
   awaiting_reply_ = true;
   const wire::Create& create = steps_.front().handshake->create;
   if (!layers_.empty()) {
+    trace_handshake(cause_of(steps_.front().role));
     return send(wire::encode(wire::Extend{false, 0, path_[layers_.size()], create}));
   }
   if (refusals_ > 0) {
@@ -71,8 +79,13 @@ void Circuit::ask() {
   }
   link_was_open_ = context_.links.round_trip(path_[0]).has_value();
   asked_at_ = context_.loop.now();
+  trace_handshake(Cause::kStem);
   channel_->append_message(wire::encode(create));
   if (link_was_open_) watch_guard(context_.pace.patience(1));
+}
+
+void Circuit::trace_handshake(Cause cause) {
+  if (Tracer* tracer = context_.loop.tracer()) tracer->count_handshake(channel_->set_cause(cause));
 }
 
 void Circuit::watch_guard(Duration patience) {

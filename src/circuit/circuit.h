@@ -74,10 +74,14 @@ class Circuit final : Channel::Owner {
   // After `on_reply`. At most kMostHopMessage bytes.
   void send(ByteSpan message);
 
+  // For a Tracer: what is sent next carries a handshake, for that cause.
+  void trace_handshake(Cause cause);
+
   // From now on every cell is one payload of kPayloadSize bytes, to or from the far side of a
   // rendezvous point. Call it inside the `on_reply` or `on_message` that reports the join.
   void carry_payloads() {
     carries_payloads_ = true;
+    channel_->set_cause(Cause::kStream);
     stop_following();
   }
   // The payload may be changed in place.

@@ -80,6 +80,7 @@ void StemCourier::send(Route& route, std::uint64_t question) {
                             relay = asked.directory](std::optional<HopHandshake> handshake) {
         if (!handshake) return finish(question, std::nullopt);
         route.errands.at(tag).initiator = std::move(handshake->initiator);
+        route.stem->trace_handshake(Cause::kDirectory);
         route.stem->send(
             wire::encode(wire::Extend{true, tag, relay, std::move(handshake->create)}));
       }));

@@ -35,6 +35,12 @@ void Channel::keep(std::size_t bytes) {
   if (link_ != nullptr) link_->keep(*this, bytes);
 }
 
+Tracer::Label Channel::set_cause(Cause cause) {
+  const Tracer* tracer = link_ != nullptr ? link_->tracer() : nullptr;
+  has_cause_ = true;
+  return label_ = tracer != nullptr ? tracer->label(cause, {}) : label_;
+}
+
 std::size_t Channel::company() const { return link_ != nullptr ? link_->channels_.size() : 0; }
 
 Duration Channel::link_delay() const { return link_ != nullptr ? link_->delay() : 0s; }

@@ -6,6 +6,7 @@
 #include "crypto/hash.h"
 #include "crypto/signing.h"
 #include "link/window.h"
+#include "runtime/tracer.h"
 #include "wire/cell.h"
 
 namespace lh {
@@ -16,6 +17,7 @@ struct QueuedCell {
   QueuedCell() {}  // NOLINT(*-member-init,*-use-equals-default): filled before use, so not zeroed.
   Time since;
   ByteArray<kCellSize> bytes;
+  Tracer::Label label;
 };
 using CellQueue = std::list<QueuedCell>;
 
@@ -54,6 +56,10 @@ class Channel {
   // The owner keeps this many bytes of an unfinished message, which count against the budget.
   void keep(std::size_t bytes);
 
+  // For a Tracer: why this node sends what it does from now on. Until then, a cell is put down to
+  // the one that is being handled, or else to the last that came on this channel.
+  Tracer::Label set_cause(Cause cause);
+
   std::size_t queued() const { return queue_.size(); }
   std::size_t credit() const { return credit_; }
   // The peer's proven identity. Nothing for a client or a host.
@@ -83,6 +89,8 @@ class Channel {
   std::uint32_t id_;
   // Set until the first cell, which opens the channel, has left.
   std::optional<Topic> opens_;
+  Tracer::Label label_{};
+  bool has_cause_ = false;
   std::optional<NodeId> peer_;
   CellQueue queue_;
   std::uint32_t credit_ = Window::kFirst;

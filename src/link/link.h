@@ -96,10 +96,16 @@ class Link final : public Flight::Member, public std::enable_shared_from_this<Li
   void join_lane(Channel& channel);
   static void leave_lane(Channel& channel);
   static void write_header(Channel& channel);
-  bool take_cell(MutableBytes into, Order order, Sent& sent);
+  std::optional<Tracer::Label> take_cell(MutableBytes into, Order order, Sent& sent);
   void take_notices(MutableBytes into);
   void after_write(bool worked);
   void count_buffers();
+
+  // link_trace.cpp. But for the first, they need a Tracer.
+  Tracer* tracer() const;
+  void label_cell(Channel& channel) const;
+  void label_notices(Notice first);
+  bool receive_traced(MutableBytes cell);
 
   Links& links_;
   std::optional<NodeId> peer_;
@@ -108,6 +114,7 @@ class Link final : public Flight::Member, public std::enable_shared_from_this<Li
   bool pinged_ = false;
   bool timing_ = false;
   bool sampling_ = false;
+  Tracer::Label notices_label_{};
   // For Links: whether it is in line to write, whether to a relay, its key in their table, and whom
   // it counts against.
   bool in_line_ = false;

@@ -21,6 +21,7 @@ void Link::await_cells() {
 
 void Link::read() {
   if (closed_) return;
+  const bool traced = links_.loop_.tracer() != nullptr;
   bool first = true;
   const bool fine = stream_->read(links_.scratch(), [&](MutableBytes cells) {
     if (std::exchange(first, false)) {
@@ -29,7 +30,8 @@ void Link::read() {
       if (!stream_->blocked()) buffered_since_ = last_heard_;
     }
     for (; !cells.empty(); cells = cells.subspan(kCellSize)) {
-      if (!receive(cells.first(kCellSize)) || closed_) return false;
+      const MutableBytes cell = cells.first(kCellSize);
+      if (!(traced ? receive_traced(cell) : receive(cell)) || closed_) return false;
     }
     return true;
   });

@@ -22,6 +22,8 @@ constexpr std::size_t kMostLastWords = 2 * Window::kOverdraft;
 void Link::enqueue(Channel& channel) {
   links_.wake(channel);
   links_.add_cell(channel.queue_);
+  channel.queue_.back().label = {};
+  if (links_.loop_.tracer() != nullptr) label_cell(channel);
   if (channel.lane_ == nullptr) join_lane(channel);
 }
 
@@ -50,6 +52,7 @@ void Link::hang_up(Channel& channel) {
 
 void Link::notify(Notice notice) {
   if (closed_) return;
+  if (notices_.empty() && links_.loop_.tracer() != nullptr) label_notices(notice);
   notices_.push_back(notice);
   links_.line_up(*this);
 }
@@ -99,24 +102,27 @@ void Link::take_notices(MutableBytes into) {
   if (notices_.empty() && notices_.capacity() > 8) notices_.shrink_to_fit();
 }
 
-bool Link::take_cell(MutableBytes into, Order order, Sent& sent) {
+// Nothing if there is no cell to take.
+std::optional<Tracer::Label> Link::take_cell(MutableBytes into, Order order, Sent& sent) {
   if (!last_words_.empty()) {
     std::copy_n(last_words_.front().bytes.data(), kCellSize, into.data());
+    const Tracer::Label label = last_words_.front().label;
     links_.recycle(last_words_, 1);
-    return true;
+    return label;
   }
   if (!notices_.empty()) {
     take_notices(into);
-    return true;
+    return notices_label_;
   }
   const bool bulk = order != Order::kQuietOnly && !bulk_.empty() &&
                     (order == Order::kBulkFirst || quiet_.empty() || ++turn_ % kBulkShare == 0);
   Channel::Lane& lane = bulk ? bulk_ : quiet_;
-  if (lane.empty()) return false;
+  if (lane.empty()) return std::nullopt;
 
   Channel& channel = *lane.front();
   write_header(channel);
   std::copy_n(channel.queue_.front().bytes.data(), kCellSize, into.data());
+  const Tracer::Label label = channel.queue_.front().label;
   links_.recycle(channel.queue_, 1);
   --channel.credit_;
   links_.lag_.count_cell(bulk);
@@ -132,7 +138,7 @@ bool Link::take_cell(MutableBytes into, Order order, Sent& sent) {
   }
   if (sent.empty() || sent.back().first != channel.id_) sent.emplace_back(channel.id_, 0);
   ++sent.back().second;
-  return true;
+  return label;
 }
 
 std::size_t Link::write(std::size_t most, Order order) {
@@ -144,9 +150,10 @@ std::size_t Link::write(std::size_t most, Order order) {
   while (total % FrameStream::kCellsPerFrame == 0) {  // Only the last frame is short.
     const MutableBytes frame = buffer.subspan(used);
     std::size_t count = 0;
-    while (count < FrameStream::kCellsPerFrame && total + count < most &&
-           take_cell(frame.subspan(1 + count * kCellSize, kCellSize), order, sent)) {
-      ++count;
+    for (; count < FrameStream::kCellsPerFrame && total + count < most; ++count) {
+      const auto label = take_cell(frame.subspan(1 + count * kCellSize, kCellSize), order, sent);
+      if (!label) break;
+      if (Tracer* tracer = links_.loop_.tracer()) tracer->sending(stream_->socket(), *label);
     }
     if (count == 0) break;
     used += stream_->seal(frame, count);

@@ -44,6 +44,13 @@ class Loop : public Scheduler {
   Tracer* tracer() const { return tracer_; }
 
  protected:
+  // A cell's work takes a few deferred tasks in a row, and looking at the sockets between them
+  // would double the system calls. A longer chain has to take turns with the sockets.
+  static constexpr int kDeferredRounds = 3;
+  // A timer that falls due later than this after a look at the sockets waits for the next look, so
+  // a node that is behind does not give up on an answer that it has only not read.
+  static constexpr Duration kFreshLook = 2ms;
+
   explicit Loop(Tracer* tracer = nullptr) : tracer_(tracer) {}
 
  private:

@@ -26,12 +26,6 @@ namespace {
 constexpr std::array<std::uint32_t, 3> kEvents{EPOLLIN, EPOLLOUT, EPOLLERR};
 // The clock of epoll's time-out stops during suspend.
 constexpr Duration kLongestSleep = 5s;
-// A cell's work takes a few deferred tasks in a row, and looking at the sockets between them would
-// double the system calls. A longer chain has to take turns with the sockets.
-constexpr int kDeferredRounds = 3;
-// A timer that falls due later than this after a look at the sockets waits for the next look, so a
-// node that is behind does not give up on an answer that it has only not read.
-constexpr Duration kFreshLook = 2ms;
 
 int opened(int descriptor) {
   if (descriptor < 0) {

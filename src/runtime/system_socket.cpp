@@ -14,6 +14,10 @@
 #include "base/error.h"
 #include "runtime/system_loop.h"
 
+// The simulation defines this too, where all its stand-ins for curves and randomness need it. So
+// the linker refuses any program that has one of those and a real socket.
+extern "C" const char lanternhouse_is_real_or_simulated = 'r';
+
 namespace lh {
 namespace {
 
