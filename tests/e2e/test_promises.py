@@ -1,5 +1,6 @@
-"""tools/promises must catch a planted violation of each promise, and pass a record with none."""
+"""rig/checks must catch a planted violation of each promise, and pass a log with none."""
 
+import ast
 import asyncio
 import base64
 import copy
@@ -10,18 +11,21 @@ import sys
 import pytest
 from harness.program import ROOT
 
-sys.path.append(str(ROOT / "tools/promises"))
-import verdict  # noqa: E402
-from layout import Layout  # noqa: E402
-from leaks import Searcher  # noqa: E402
-from pump import End, content  # noqa: E402
-from recorder import Recorder, read_events  # noqa: E402
-from timeline import Timeline  # noqa: E402
+from rig.checks import validity, verdict
+from rig.checks.events import read_log
+from rig.checks.leaks import Searcher
+from rig.checks.timeline import Timeline
+from rig.log import Log, Recorder
+from rig.traffic.pump import End, content
 
-LAYOUT = Layout(12)
-SERVICE, CLIENT, SEATS = LAYOUT.services[0], LAYOUT.clients[0], LAYOUT.relays[:15:3]
+SEATS = [f"relay-{machine}" for machine in range(5)]
+AUTHORITIES = [f"authority-{machine}" for machine in range(4)]
+CLIENT, SERVICE, FLOODED, MORTAL = "client-10", "host-8", "host-9", "mortal"
+NODES = {node: int(node.split("-")[1]) for node in [*SEATS, *AUTHORITIES, SERVICE, FLOODED, CLIENT]}
 ORIGIN, PERIOD, LENGTH = 6000, 100, 120
 """The run begins with period 100. All authorities are dead from 100 s."""
+RULES = verdict.RULES.keys() - {"levels_off"}
+"""test_soak.py has the last."""
 
 
 def event(kind, start, end=None, machine=0, **fields):
@@ -34,13 +38,16 @@ def answer(revision, period=PERIOD):
     return {"period": period, "revision": revision, "digest": f"{period}.{revision}"} | seats
 
 
-def fetch(start, got, service=SERVICE, run="one"):
-    return event("fetch", start, service=service, answer=got, client=CLIENT, run=run)
+def fetch(start, got, address=SERVICE, run="one"):
+    who = {"machine": 10, "client": CLIENT, "run": run, "fresh": False}
+    return event("fetch", start, address=address, answer=got, absent=address == "absent", **who)
 
 
 def visit(start, tag, service=SERVICE):
+    """A service has the name of its host, which is also its address."""
     whole = {"tag": tag, "service": service, "ending": "clean", "expected": 9, "received": 9}
-    who = {"client": CLIENT, "run": "one", "identity": tag, "door": "socks", "seconds": 0}
+    who = {"machine": 10, "client": CLIENT, "run": "one", "identity": tag, "door": "socks"}
+    who |= {"seconds": 0, "address": service, "host": service if service in NODES else None}
     return {
         tag: event("visit", start, first_byte=ORIGIN + start, error=None, **whole, **who),
         f"{tag} arrival": event(
@@ -50,64 +57,89 @@ def visit(start, tag, service=SERVICE):
     }
 
 
+def fault(node, start, end, action="kill", step=0):
+    return event("fault", start, end, NODES[node], node=node, action=action, step=step)
+
+
 def refused(error, **more):
     return {"ending": "refused", "error": error, "received": 0} | more
 
 
 def good_record():
-    scenes = {"flood": ORIGIN + 5, "calm": ORIGIN + 18}
-    run = {"size": 12, "period": 60, "scenes": scenes, "load_ends": ORIGIN + LENGTH}
+    run = {"size": 12, "period": 60, "k": 3, "origin": ORIGIN + 5, "shaped": False, "script": []}
+    run |= {"scenes": {"flood": 0, "calm": 13}, "nodes": NODES, "lasting": list(NODES)}
     flood = {"sent": 9, "served": 4, "busy": 5, "surplus": 0, "balanced": True}
     record = {
-        "older": event("publish", 10, service=SERVICE, answer=answer(1)),
-        "publish": event("publish", 12, service=SERVICE, answer=answer(2)),
-        "next publish": event("publish", 61, service=SERVICE, answer=answer(1, PERIOD + 1)),
+        "network": event("network", 0, **run),
+        "older": event("publish", 10, address=SERVICE, answer=answer(1)),
+        "publish": event("publish", 12, address=SERVICE, answer=answer(2)),
+        "next publish": event("publish", 61, address=SERVICE, answer=answer(1, PERIOD + 1)),
         "fetch": fetch(14, answer(2)),
         "second fetch": fetch(16, answer(2)),
         "next fetch": fetch(65, answer(1, PERIOD + 1)),
-        "absent": fetch(14, {"error": "not_found"}, "absent-0"),
-        "slowed": event("slowed", 30, 40),
+        "absent": fetch(14, {"error": "not_found"}, "absent"),
+        "slowed": fault(FLOODED, 30, 40, "throttle"),
         "flood": event("flood", 30, 40, answer=flood),
-        "search": event("search", 119, found=[], relays_found=8, bytes=9),
+        "search": event("search", 119, found=[], relays_found=4, bytes=9),
+        "recovery": event("recovery", 50, waiting=[]),
     }
-    record["turned away"] = visit(101, "away", "mortal-8-1-0")["away"] | refused("overloaded")
+    record["turned away"] = visit(101, "away", MORTAL)["away"] | refused("overloaded")
     record["turned away"]["end"] = ORIGIN + 109
-    record |= visit(20, "visit") | visit(35, "honest", LAYOUT.flooded) | visit(110, "late")
+    record |= visit(20, "visit") | visit(35, "honest", FLOODED) | visit(110, "late")
     for machine in range(12):
-        record[f"boot {machine}"] = event("boot", 0, machine=machine, **run)
-        record[f"finish {machine}"] = event("finish", LENGTH, machine=machine)
+        record[f"boot {machine}"] = event("boot", 0, machine=machine)
+        record[f"peers {machine}"] = event(
+            "peers", 0, machine=machine, peers=set(range(12)) - {machine}
+        )
+        record[f"finish {machine}"] = event(
+            "finish", LENGTH, None, machine, load_ends=ORIGIN + LENGTH
+        )
         for now in range(LENGTH):
             record[f"beat {machine} {now}"] = event("beat", now, machine=machine, deaf_to=[])
-    for node in LAYOUT.daemons:
-        record[node] = event("status", 1, 2 * LENGTH, node=node, id=node, healthy=True, sure=True)
-    for machine, node in enumerate(LAYOUT.authorities):
+    for node in NODES:
+        record[node] = event("health", 1, 2 * LENGTH, node=node, healthy=True, sure=node in SEATS)
+        record[node] |= {"id": node} if node in SEATS + AUTHORITIES else {}
+    for node in AUTHORITIES:
         record[node] |= {"height": 7, "head": "h"}
-        record[f"kill {node}"] = event("fault", 100, LENGTH, machine, node=node, action="kill")
+        record[f"kill {node}"] = fault(node, 100, LENGTH, step=1)
     return record
 
 
-def violations(changes):
+def changed(changes):
     """Each change updates an event or adds one, or with None removes it."""
     record = good_record()
     for name, change in copy.deepcopy(changes).items():
         record[name] = change and record.get(name, {}) | change
-    timeline = Timeline(filter(None, record.values()))
-    return {f"{r.__name__} {kind}" for r in verdict.RULES for kind, _ in r(timeline).violations}
+    return Timeline(filter(None, record.values()))
 
 
-def killed(seats):
+def violations(changes):
+    findings = verdict.judge(changed(changes), RULES)
+    return {f"{name} {kind}" for name in findings for kind, _ in findings[name].violations}
+
+
+def untested(changes):
     return {
-        f"kill {seat}": event("fault", 13, 15, int(seat.split("-")[1]), node=seat, action="kill")
-        for seat in seats
+        name for name, found in verdict.judge(changed(changes), RULES).items() if not found.cases
     }
 
 
+def killed(seats):
+    """From 13 s to 15 s."""
+    changes = {f"kill {seat}": fault(seat, 13, 15) for seat in seats}
+    changes |= {f"back {seat}": good_record()[seat] | {"start": ORIGIN + 15} for seat in seats}
+    return changes | {seat: {"end": ORIGIN + 13} for seat in seats}
+
+
 NO_QUORUM = {"fetch": {"answer": {"error": "no_quorum"}}}
-DEATH = event("death", 90, services=["mortal-8-1-0"])
+DEATH = event("death", 90, addresses=[MORTAL])
 TWIN = answer(2) | {"digest": "x"}
 LINGERED = {"end": ORIGIN + 140}
 FLOOD = good_record()["flood"]["answer"]
 OVERDUE = {"longest_from_point_s": 9.6}
+STRANGERS = answer(1) | {"acknowledged_by": ["a", "b", "c"]}
+LATE_CUT = event("cut", 64, 66, machines=[0, 1, 2], step=-1)
+DEAF = {f"beat 10 {now}": {"deaf_to": list(range(10))} for now in (13, 14)}
 PLANTED = [
     ("fetchable failed_fetch", NO_QUORUM),
     ("fetchable failed_fetch", NO_QUORUM | killed(SEATS[:2])),
@@ -118,18 +150,24 @@ PLANTED = [
     ("never_older old_revision", {"fetch": {"answer": answer(1)}} | killed(SEATS)),
     ("never_older other_digest", {"fetch": {"answer": TWIN}}),
     ("never_older client_went_back", {"fetch": {"answer": answer(3)}}),
-    ("never_older old_period", {"next fetch": {"answer": answer(2)}}),
-    ("acknowledgements too_few", {"older": {"answer": answer(1) | {"acknowledged_by": SEATS[:2]}}}),
-    ("acknowledgements not_newer", {"older": {"answer": answer(2)}}),
+    ("never_older old_period", {"next fetch": {"answer": answer(2)}, "cut": LATE_CUT}),
+    ("seats_recover no_recovery", {"recovery": {"waiting": SEATS[:1]}}),
+    ("whole_or_error cut_short", {"crowd": event("crowd", 9, counts=[[0, "a", {"cut_short": 1}]])}),
+    ("never_older old_revision", {"older": {"answer": answer(2)}}),
+    (
+        "acknowledgements too_few_acknowledgements",
+        {"older": {"answer": answer(1) | {"acknowledged_by": SEATS[:2]}}},
+    ),
+    ("acknowledgements by_strangers", {"older": {"answer": STRANGERS}}),
     ("acknowledgements twins", {"twin": good_record()["publish"] | {"answer": TWIN}}),
     ("genuine invented", {"absent": {"answer": answer(5)}}),
-    ("genuine misplaced", {"fetch": {"service": LAYOUT.services[1]}}),
+    ("genuine misplaced", {"fetch": {"address": FLOODED}}),
     ("whole_or_error wrong_bytes", {"visit": {"ending": "wrong"}}),
     ("whole_or_error wrong_bytes", {"visit": {"ending": "reset", "received": 10}}),
     ("whole_or_error silent_gap", {"visit": {"received": 8}}),
     ("whole_or_error silent_gap", {"visit backend": {"received": 8}}),
     ("at_most_once repeated", {"again": good_record()["visit arrival"]}),
-    ("at_most_once wrong_service", {"visit arrival": {"service": LAYOUT.services[1]}}),
+    ("at_most_once wrong_service", {"visit arrival": {"service": FLOODED}}),
     ("always_told never_ended", {"late backend": {"ending": "hung"}}),
     ("always_told late_reset", {"late": {"ending": "reset", "longest_silence": 63}}),
     ("always_told late_error", {"visit": refused("timeout", end=ORIGIN + 60)}),
@@ -156,27 +194,64 @@ PLANTED = [
     ("never_forks fork", {"authority-1": {"head": "other"}}),
     ("recovers unwell", {SEATS[0]: {"healthy": False}}),
     ("never_crashes crash", {"crash": event("crash", 50, node=SEATS[0], status=-11)}),
-    ("complete unfinished", {"finish 3": None}),
 ]
 
 
-def test_a_good_record_passes_and_an_untested_promise_does_not(capsys):
-    record = good_record()
-    assert verdict.report(list(record.values()), 3) == 0
-    record["flood"]["answer"] |= {"served": 9, "busy": 0}
-    assert verdict.report(list(record.values()), 3) == 1
-    assert "Not tested: busy_not_silent, honest_in_a_flood." in capsys.readouterr().out
+def test_a_good_log_breaks_no_rule_and_tests_each():
+    assert not violations({}) and not untested({}) and not list(validity.reasons(changed({})))
 
 
-def test_a_run_that_is_never_calm_after_its_faults_does_not_pass(capsys):
-    record = good_record()
-    record["boot 0"]["scenes"]["calm"] = ORIGIN + 100
-    assert verdict.report(list(record.values()), 3) == 1
-    assert "Not tested: reachable, recovers." in capsys.readouterr().out
+def test_a_flood_that_the_host_kept_up_with_tests_nothing():
+    easy = {"flood": {"answer": FLOOD | {"served": 9, "busy": 0}}}
+    assert untested(easy) == {"busy_not_silent", "honest_in_a_flood"}
+
+
+def test_a_run_that_is_never_calm_after_its_faults_tests_no_recovery():
+    assert untested({"network": {"scenes": {"calm": 95}}}) == {"reachable", "recovers"}
+
+
+def scripted(action, at_s=8, until_s=10, **victims):
+    step = {"step": 0, "action": action, "at_s": at_s, "until_s": until_s}
+    return {"network": {"script": [step | {"machines": [], "nodes": []} | victims]}}
+
+
+REBOOT = {"again": event("boot", 15, machine=3)} | {f"beat 3 {now}": None for now in (13, 14)}
+SCRIPTED = {
+    "kill": (scripted("kill", nodes=SEATS[:2]), killed(SEATS[:2]), killed(SEATS[:1])),
+    "cut": (scripted("cut", machines=[10]), DEAF, {"cut": LATE_CUT | {"step": 0}}),
+    "long cut": (scripted("cut", 8, 60, machines=[10]), None, DEAF),
+    "power": (scripted("power", machines=[3]), REBOOT, {}),
+    "line": (scripted("line"), {"line": event("line", 13, step=0)}, {}),
+    "storm": (scripted("storm"), None, {"storm": event("storm", 13, step=0, complete=False)}),
+}
+
+
+@pytest.mark.parametrize("name", SCRIPTED)
+def test_a_scripted_fault_that_did_not_happen_voids_the_run(name):
+    script, enough, too_little = SCRIPTED[name]
+    assert not enough or not list(validity.reasons(changed(script | enough)))
+    (reason,) = validity.reasons(changed(script | too_little))
+    assert reason.endswith("at 8 s did not happen")
+
+
+def test_a_machine_that_did_not_finish_voids_the_run():
+    assert list(validity.reasons(changed({"finish 3": None}))) == [
+        "these machines did not finish: [3]"
+    ]
+
+
+def test_the_rules_import_nothing_of_the_rig_or_the_product():
+    for file in (ROOT / "rig/checks").glob("*.py"):
+        for node in ast.walk(ast.parse(file.read_text())):
+            if isinstance(node, ast.ImportFrom):
+                assert node.level < 2, file
+                assert node.level or node.module.split(".")[0] in sys.stdlib_module_names, file
+            elif isinstance(node, ast.Import):
+                assert {name.name for name in node.names} <= sys.stdlib_module_names, file
 
 
 def test_every_rule_has_a_planted_violation():
-    assert {name.split()[0] for name, _ in PLANTED} == {rule.__name__ for rule in verdict.RULES}
+    assert {name.split()[0] for name, _ in PLANTED} == RULES
 
 
 @pytest.mark.parametrize("name, changes", PLANTED, ids=[name for name, _ in PLANTED])
@@ -188,7 +263,7 @@ def test_a_planted_violation_is_caught(name, changes):
     "changes",
     [
         NO_QUORUM | killed(SEATS[:3]),
-        NO_QUORUM | {f"beat 10 {now}": {"deaf_to": list(range(10))} for now in (13, 14)},
+        NO_QUORUM | DEAF,
         NO_QUORUM | {f"beat {machine} 14": {"deaf_to": [10]} for machine in range(10)},
         {"fetch": fetch(12.2, answer(1))},
         {"next fetch": {"answer": answer(2), "run": "new"}},
@@ -248,10 +323,9 @@ def test_the_search_finds_each_form_of_an_address():
     assert searcher.find(b"10.0.0.21 110.0.0.2") == []
 
 
-def test_a_record_goes_on_after_a_torn_line(tmp_path):
-    path = tmp_path / "record.jsonl"
-    path.write_text('{"kind": "boot"}\n{"kind": "be\0\0')
-    recorder = Recorder(path, 0)
-    recorder.note("finish")
-    recorder.compress()
-    assert [each["kind"] for each in read_events(path.with_suffix(".xz"))] == ["boot", "finish"]
+def test_a_log_goes_on_after_a_torn_line(tmp_path):
+    (tmp_path / "events.jsonl").write_text('{"kind": "boot", "start": 0}\n{"kind": "be\0\0')
+    log = Log(tmp_path)
+    Recorder(log, 0).note("finish")
+    log.compress()
+    assert [each["kind"] for each in read_log([tmp_path])] == ["boot", "finish"]

@@ -1,7 +1,5 @@
 #include "plan.h"
 
-#include <charconv>
-#include <cmath>
 #include <csignal>
 
 #include "authority/authority.h"
@@ -12,8 +10,6 @@
 
 namespace lh::crowd {
 namespace {
-
-constexpr std::uint32_t kMostServices = 10'000'000;
 
 int found(const Arguments& arguments) {
   const Keys keys(arguments);
@@ -52,25 +48,6 @@ ServiceKey Keys::address(std::uint32_t number) const {
   return IdentityKey(service(number)).public_key();
 }
 
-Population Population::read(const Arguments& arguments) {
-  const auto services = static_cast<std::uint32_t>(arguments["services"].number(1, kMostServices));
-  return {services, static_cast<std::uint32_t>(arguments["hosts"].number(1, services))};
-}
-
-std::vector<Option> Population::options() {
-  return {network_option(),
-          Keys::option(),
-          {"services", "N", "Services in the whole network", Option::kValue, "", true},
-          {"hosts", "N", "Hosts that they are dealt out to", Option::kValue, "1"}};
-}
-
-std::vector<std::uint32_t> Population::services_of(std::uint32_t host) const {
-  if (host == hosts) return {flooded()};
-  std::vector<std::uint32_t> own;
-  for (std::uint32_t service = host; service < services; service += hosts) own.push_back(service);
-  return own;
-}
-
 NetworkFile load_test_network(const Arguments& arguments) {
   NetworkFile network = NetworkFile::load(arguments["network"].path());
   const auto is_public = [](const AuthorityCard& card) {
@@ -81,16 +58,6 @@ NetworkFile load_test_network(const Arguments& arguments) {
     arguments["network"].fail("this is not a test network");
   }
   return network;
-}
-
-double read_real(const Setting& setting) {
-  const std::string_view text = trimmed(setting.text());
-  double value = 0;
-  const auto [rest, error] = std::from_chars(text.begin(), text.end(), value);
-  if (error != std::errc() || rest != text.end() || !std::isfinite(value) || value < 0) {
-    setting.fail("must be a number, and not negative");
-  }
-  return value;
 }
 
 void run_until_stopped(SystemLoop& loop) {

@@ -24,28 +24,11 @@ class Keys {
   Secret root_;
 };
 
-// Services are numbered by popularity, and dealt out to the hosts in turn. One more, the flooded
-// service, comes after the last and has the host after the last to itself.
-struct Population {
-  std::uint32_t services = 0;
-  std::uint32_t hosts = 0;
-
-  static Population read(const Arguments& arguments);
-  static std::vector<Option> options();
-
-  std::uint32_t flooded() const { return services; }
-  std::uint32_t host_of(std::uint32_t service) const {
-    return service == flooded() ? hosts : service % hosts;
-  }
-  std::vector<std::uint32_t> services_of(std::uint32_t host) const;
-};
-
+inline constexpr std::uint32_t kMostServices = 10'000'000;
 inline constexpr std::uint16_t kPort = 80;
 
 // Throws UsageError unless it is a test network.
 NetworkFile load_test_network(const Arguments& arguments);
-// A number that need not be whole.
-double read_real(const Setting& setting);
 // Returns after SIGTERM or SIGINT.
 void run_until_stopped(SystemLoop& loop);
 

@@ -1,13 +1,12 @@
 #include "reader.h"
 
-#include "plan.h"
 #include "wire/codec.h"
 
 namespace lh::crowd {
 namespace {
 
 // Longer than any limit of the client's own.
-constexpr Duration kLongestPage = 60s;
+constexpr Duration kLongestSilence = 60s;
 
 }  // namespace
 
@@ -29,7 +28,8 @@ class Reader::End final : public Pipe {
     return {Transfer::kDone, size};
   }
   Transfer write(ByteSpan bytes) override {
-    if (alive_.expired()) return {Transfer::kFailed};
+    if (alive_.expired() || reader_.over_) return {Transfer::kFailed};
+    if (reader_.stalls_ && reader_.first_byte_) return {Transfer::kWouldBlock};
     reader_.receive(bytes);
     return {Transfer::kDone, bytes.size()};
   }
@@ -39,7 +39,9 @@ class Reader::End final : public Pipe {
   void shut_down_writing() override {
     if (!alive_.expired()) reader_.end(reader_.page_.left() > 0 ? "cut_short" : "");
   }
-  void when_writable(Task /*task*/) override {}
+  void when_writable(Task task) override {
+    if (!alive_.expired()) reader_.writable_ = lifetime_.guard(std::move(task));
+  }
   void when_reset(Task /*task*/) override {}
   void finish() override {}
 
@@ -49,8 +51,8 @@ class Reader::End final : public Pipe {
   Lifetime lifetime_;
 };
 
-Reader::Reader(Loop& loop, Client& client, const ServiceKey& service, std::uint32_t host)
-    : loop_(loop), host_(host), call_(client.connect({{.service = service}, kPort})) {
+Reader::Reader(Loop& loop, std::unique_ptr<Call> call, std::uint32_t host)
+    : loop_(loop), host_(host), call_(std::move(call)) {
   call_->on_open = [this] { call_->attach(std::make_unique<End>(*this)); };
   call_->on_failed = [this](const Failure& failure) { end(describe(failure.fault).name); };
 }
@@ -60,15 +62,20 @@ void Reader::ask(const Request& request) {
   unsent_ = wire::encode(request);
   page_ = Page(request, host_);
   first_byte_.reset();
-  limit_.start(kLongestPage, [this] { end("stalled"); });
+  limit_.start(kLongestSilence, [this] { end("stalled"); });
   wake();
 }
 
 void Reader::hang_up() {
   if (over_) return;
   hung_up_ = true;
-  limit_.start(kLongestPage, [this] { end("stalled"); });
+  limit_.start(kLongestSilence, [this] { end("stalled"); });
   wake();
+}
+
+void Reader::give_up() {
+  end("");
+  if (writable_) std::exchange(writable_, nullptr)();
 }
 
 void Reader::wake() {
@@ -79,9 +86,10 @@ void Reader::receive(ByteSpan bytes) {
   if (over_) return;
   if (!std::ranges::equal(page_.take(bytes.size()), bytes)) return end("wrong_bytes");
   if (!first_byte_) first_byte_ = loop_.now();
-  if (page_.left() > 0) return;
-  if (!hung_up_) limit_.stop();
-  on_page(*first_byte_);
+  limit_.stop();
+  if (stalls_) return;
+  if (page_.left() > 0 || hung_up_) limit_.start(kLongestSilence, [this] { end("stalled"); });
+  if (page_.left() == 0) on_page(*first_byte_);
 }
 
 void Reader::end(std::string_view outcome) {

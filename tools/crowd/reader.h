@@ -9,12 +9,17 @@ namespace lh::crowd {
 // every byte. It stands where a SOCKS connection would.
 class Reader {
  public:
-  Reader(Loop& loop, Client& client, const ServiceKey& service, std::uint32_t host);
+  Reader(Loop& loop, std::unique_ptr<Call> call, std::uint32_t host);
 
   // Not while a page is owed.
   void ask(const Request& request);
   // After the last `ask`.
   void hang_up();
+  // It will read nothing after the first bytes.
+  void stall() { stalls_ = true; }
+  // Resets the stream, with an empty outcome.
+  void give_up();
+  std::optional<Time> first_byte() const { return first_byte_; }
 
   // A page is whole, and began at that time. It must not destroy this.
   Callback<Time> on_page;
@@ -32,7 +37,9 @@ class Reader {
   std::unique_ptr<Call> call_;
   Bytes unsent_;
   bool hung_up_ = false;
+  bool stalls_ = false;
   Task readable_;
+  Task writable_;
   Page page_;
   std::optional<Time> first_byte_;
   bool over_ = false;

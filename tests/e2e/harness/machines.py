@@ -1,40 +1,23 @@
 """Machines of a test's own: network namespaces, joined by a router that leads nowhere else."""
 
 import itertools
-import subprocess
-from pathlib import Path
 
 import pytest
+
+from rig.namespaces import Namespace
 
 from .lab import Lab
 
 
-class Machine:
+class Machine(Namespace):
     """It has only loopback. Give `prefix` to whatever should run there."""
 
     def __init__(self, lab: Lab) -> None:
-        hold = ["unshare", "--net", "sh", "-c", "echo; exec cat"]
-        holder = subprocess.Popen(hold, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
-        lab.enter_context(holder)
-        lab.callback(holder.kill)
-        if not holder.stdout or not holder.stdout.readline():
+        try:
+            super().__init__()
+        except PermissionError:
             pytest.skip("making network namespaces needs root")
-        self.pid = holder.pid
-        self.prefix = ["nsenter", f"--net=/proc/{self.pid}/ns/net"]
-        self.shell(
-            "ip link set lo up",
-            "echo 0 > /proc/sys/net/ipv6/conf/default/accept_dad",
-            "echo 0 > /proc/sys/net/ipv6/conf/default/router_solicitations",
-        )
-
-    def shell(self, *lines: str) -> None:
-        subprocess.run([*self.prefix, "sh", "-ec", "\n".join(lines)], check=True)
-
-    def counter(self, protocol: str, name: str) -> int:
-        """From its /proc/net/snmp, such as ("Udp", "OutDatagrams")."""
-        lines = Path(f"/proc/{self.pid}/net/snmp").read_text().splitlines()
-        names, values = (line.split() for line in lines if line.startswith(protocol + ":"))
-        return int(values[names.index(name)])
+        lab.callback(self.close)
 
 
 class Internet:
@@ -54,7 +37,7 @@ class Internet:
         machine, number = Machine(self._lab), next(self._numbers)
         net4, net6 = f"11.{number}.0.", f"3fff:{number}::"
         self.router.shell(
-            f"ip link add to{number} type veth peer name eth0 netns {machine.pid}",
+            f"ip link add to{number} type veth peer name eth0 netns {machine.path}",
             f"ip address add {net4}1/24 dev to{number}",
             f"ip address add {net6}1/64 dev to{number}",
             f"ip link set to{number} up",

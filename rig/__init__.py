@@ -1,0 +1,11 @@
+"""Runs a scenario on real processes, on one machine or many, into one event log: docs/rig.md."""
+
+import os
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parents[1]
+BUILD = Path(os.environ.get("LANTERNHOUSE", ROOT / "build/lanternhouse")).resolve().parent
+
+
+class Refused(Exception):
+    """What was asked for cannot be run. The message says why."""

@@ -1,0 +1,1 @@
+"""The requests that a run makes, and both of their ends."""
