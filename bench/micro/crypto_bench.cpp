@@ -68,17 +68,19 @@ void kem_decapsulate(State& state) {
 }
 BENCHMARK(kem_decapsulate);
 
-void handshake_at_both_ends(State& state) {
+void handshake_at_both_ends(State& state, const noise::Suite& suite) {
   const DhKey relay = DhKey::generate();
   const Bytes payload(400);
   repeat(state, [&] {
-    noise::Initiator initiator({}, relay.public_key());
+    noise::Initiator initiator(suite, {}, relay.public_key());
     const Bytes first = initiator.write(payload).value();
-    const auto responder = noise::Responder::read(noise::Pattern::kNk, {}, relay, first).value();
+    const auto responder =
+        noise::Responder::read(suite, noise::Pattern::kNk, {}, relay, first).value();
     return initiator.read(responder.write({}).value().reply).value().payload;
   });
 }
-BENCHMARK(handshake_at_both_ends);
+BENCHMARK_CAPTURE(handshake_at_both_ends, classical, noise::kClassical);
+BENCHMARK_CAPTURE(handshake_at_both_ends, hybrid, noise::kHybrid);
 
 void hash_1_kib(State& state) {
   const Bytes data(1024);

@@ -10,7 +10,7 @@ std::optional<HopHandshake> HopHandshake::begin(const DhPublic& key,
                                                 const wire::HopRequest& request, bool key_proved) {
   const ByteSpan prologue = bytes_of(wire::kHopPrologue);
   auto initiator = key_proved ? noise::Initiator::unauthenticated(prologue, key)
-                              : noise::Initiator(prologue, key);
+                              : noise::Initiator(wire::hop_suite(request.position), prologue, key);
   auto message = initiator.write(wire::encode(request));
   if (!message) return std::nullopt;
   return HopHandshake{std::move(initiator),

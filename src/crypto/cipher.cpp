@@ -22,7 +22,7 @@ struct CountedNonce : aead::Nonce {
 
 }  // namespace
 
-Cipher::Cipher(const Secret& key) : key_(key) {}
+Cipher::Cipher(const Secret& key, std::uint64_t first_nonce) : key_(key), nonce_(first_nonce) {}
 Cipher::Cipher(Cipher&&) noexcept = default;
 Cipher& Cipher::operator=(Cipher&&) noexcept = default;
 Cipher::~Cipher() = default;

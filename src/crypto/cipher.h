@@ -21,7 +21,7 @@ class Cipher {
   // derived key, which costs half as much on processors that lack AVX-512.
   static constexpr std::size_t kBulkAfter = 1 << 20;
 
-  explicit Cipher(const Secret& key);
+  explicit Cipher(const Secret& key, std::uint64_t first_nonce = 0);
   Cipher(Cipher&&) noexcept;
   Cipher& operator=(Cipher&&) noexcept;
   ~Cipher();
@@ -38,7 +38,7 @@ class Cipher {
   void advance(std::size_t size);
 
   Secret key_;
-  std::uint64_t nonce_ = 0;
+  std::uint64_t nonce_;
   // Counts only as far as kBulkAfter.
   std::size_t passed_ = 0;
   std::unique_ptr<aead::Key> expanded_;

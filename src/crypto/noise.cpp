@@ -1,6 +1,7 @@
 #include "crypto/noise.h"
 
 #include <algorithm>
+#include <string>
 
 #include "crypto/sha256.h"
 
@@ -15,10 +16,21 @@ std::pair<Secret, Secret> hkdf(const Secret& chain, ByteSpan input) {
   return {first, keyed.add(first.bytes).add(ByteArray<1>{2}).finish()};
 }
 
-DhPublic key_at_front(ByteSpan bytes) {
-  DhPublic key;
-  std::ranges::copy(bytes.first(kKeySize), key.bytes.begin());
+template <class Key = DhPublic>
+Key key_at_front(ByteSpan bytes) {
+  Key key;
+  std::ranges::copy(bytes.first(sizeof(Key)), key.bytes.begin());
   return key;
+}
+
+// Opens a field of fixed size at the front of the message, and takes it off.
+template <class Key>
+std::optional<Key> read_sealed(Symmetric& state, ByteSpan& message) {
+  constexpr std::size_t kSize = sizeof(Key) + kTagSize;
+  if (message.size() < kSize) return std::nullopt;
+  const auto plain = state.decrypt_and_hash(message.first(kSize));
+  message = message.subspan(kSize);
+  return plain ? std::optional(key_at_front<Key>(*plain)) : std::nullopt;
 }
 
 // The token "e", sent and received.
@@ -33,15 +45,23 @@ DhPublic read_ephemeral(Symmetric& state, ByteSpan& message) {
   return key;
 }
 
-std::string_view name_of(Pattern pattern) {
-  if (pattern == Pattern::kNn) return "Noise_NN_25519_AESGCM_SHA256";
-  return pattern == Pattern::kNk ? "Noise_NK_25519_AESGCM_SHA256" : "Noise_IK_25519_AESGCM_SHA256";
+std::string name_of(const Suite& suite, Pattern pattern) {
+  std::string name = pattern == Pattern::kNn   ? "Noise_NN"
+                     : pattern == Pattern::kNk ? "Noise_NK"
+                                               : "Noise_IK";
+  return name.append(suite.hybrid ? "hfs_" : "_").append(suite.algorithms);
 }
 
 }  // namespace
 
-Symmetric::Symmetric(Pattern pattern, ByteSpan prologue, const DhPublic& responder) {
-  std::ranges::copy(bytes_of(name_of(pattern)), hash_.bytes.begin());
+Symmetric::Symmetric(const Suite& suite, Pattern pattern, ByteSpan prologue,
+                     const DhPublic& responder) {
+  const std::string name = name_of(suite, pattern);
+  if (name.size() > hash_.bytes.size()) {
+    Sha256().add(bytes_of(name)).finish(hash_.bytes);
+  } else {
+    std::ranges::copy(name, hash_.bytes.begin());
+  }
   chain_.bytes = hash_.bytes;
   if (pattern == Pattern::kNn) {
     Sha256().add(hash_.bytes).add(prologue).add(responder.bytes).finish(hash_.bytes);
@@ -53,23 +73,28 @@ Symmetric::Symmetric(Pattern pattern, ByteSpan prologue, const DhPublic& respond
 
 void Symmetric::mix_hash(ByteSpan data) { Sha256().add(hash_.bytes).add(data).finish(hash_.bytes); }
 
+void Symmetric::mix_key(const Secret& shared) {
+  std::tie(chain_, key_) = hkdf(chain_, shared.bytes);
+  nonce_ = 0;
+}
+
 bool Symmetric::mix_agreement(const DhKey& ours, const DhPublic& theirs) {
   const auto shared = ours.agree(theirs);
-  if (shared) std::tie(chain_, key_) = hkdf(chain_, shared->bytes);
+  if (shared) mix_key(*shared);
   return shared.has_value();
 }
 
 void Symmetric::encrypt_and_hash(ByteSpan plain, Bytes& message) {
   message.resize(message.size() + plain.size() + kTagSize);
   const MutableBytes sealed = MutableBytes(message).last(plain.size() + kTagSize);
-  Cipher(key_).seal(plain, sealed, hash_.bytes);
+  Cipher(key_, nonce_++).seal(plain, sealed, hash_.bytes);
   mix_hash(sealed);
 }
 
 std::optional<Bytes> Symmetric::decrypt_and_hash(ByteSpan sealed) {
   if (sealed.size() < kTagSize) return std::nullopt;
   Bytes plain(sealed.size() - kTagSize);
-  if (!Cipher(key_).open(sealed, plain, hash_.bytes)) return std::nullopt;
+  if (!Cipher(key_, nonce_++).open(sealed, plain, hash_.bytes)) return std::nullopt;
   mix_hash(sealed);
   return plain;
 }
@@ -83,22 +108,25 @@ Secret Symmetric::secret(std::string_view label) const {
   return derive(chain_, label, {hash_.bytes});
 }
 
-Initiator::Initiator(ByteSpan prologue, const DhPublic& responder, const DhKey* own)
-    : state_(own != nullptr ? Pattern::kIk : Pattern::kNk, prologue, responder),
+Initiator::Initiator(const Suite& suite, ByteSpan prologue, const DhPublic& responder,
+                     const DhKey* own)
+    : state_(suite, own != nullptr ? Pattern::kIk : Pattern::kNk, prologue, responder),
       responder_(responder) {
   if (own != nullptr) own_ = *own;
+  if (suite.hybrid) kem_ = KemKey::generate();
 }
 
 Initiator Initiator::unauthenticated(ByteSpan prologue, const DhPublic& responder) {
-  return Initiator(Symmetric(Pattern::kNn, prologue, responder));
+  return Initiator(Symmetric(kClassical, Pattern::kNn, prologue, responder));
 }
 
-// -> e [, es [, s, ss]]
+// -> e [, es [, e1] [, s, ss]]
 std::optional<Bytes> Initiator::write(ByteSpan payload, const DhKey& ephemeral) {
   if (ephemeral_) return std::nullopt;
   Bytes message = write_ephemeral(state_, ephemeral);
   if (responder_) {
     if (!state_.mix_agreement(ephemeral, *responder_)) return std::nullopt;
+    if (kem_) state_.encrypt_and_hash(kem_->public_key().bytes, message);
     if (own_) {
       state_.encrypt_and_hash(own_->public_key().bytes, message);
       if (!state_.mix_agreement(*own_, *responder_)) return std::nullopt;
@@ -112,10 +140,10 @@ std::optional<Bytes> Initiator::write(ByteSpan payload, const DhKey& ephemeral) 
   return message;
 }
 
-std::optional<Responder> Responder::read(Pattern pattern, ByteSpan prologue, const DhKey& own,
-                                         ByteSpan message) {
-  if (message.size() < (pattern == Pattern::kIk ? kIkOverhead : kKeySize)) return std::nullopt;
-  Responder responder(Symmetric(pattern, prologue, own.public_key()));
+std::optional<Responder> Responder::read(const Suite& suite, Pattern pattern, ByteSpan prologue,
+                                         const DhKey& own, ByteSpan message) {
+  if (message.size() < kKeySize) return std::nullopt;
+  Responder responder(Symmetric(suite, pattern, prologue, own.public_key()));
   Symmetric& state = responder.state_;
   responder.their_ephemeral_ = read_ephemeral(state, message);
   if (pattern == Pattern::kNn) {
@@ -124,11 +152,15 @@ std::optional<Responder> Responder::read(Pattern pattern, ByteSpan prologue, con
     return responder;
   }
   if (!state.mix_agreement(own, responder.their_ephemeral_)) return std::nullopt;
+  if (suite.hybrid) {
+    const auto key = read_sealed<KemPublic>(state, message);
+    if (!key || !is_well_formed(*key)) return std::nullopt;
+    responder.their_kem_ = std::make_shared<const KemPublic>(*key);
+  }
   if (pattern == Pattern::kIk) {
-    const auto key = state.decrypt_and_hash(message.first(kKeySize + kTagSize));
-    if (!key || !state.mix_agreement(own, key_at_front(*key))) return std::nullopt;
-    responder.their_static_ = key_at_front(*key);
-    message = message.subspan(kKeySize + kTagSize);
+    const auto key = read_sealed<DhPublic>(state, message);
+    if (!key || !state.mix_agreement(own, *key)) return std::nullopt;
+    responder.their_static_ = key;
   }
   auto payload = state.decrypt_and_hash(message);
   if (!payload) return std::nullopt;
@@ -136,12 +168,18 @@ std::optional<Responder> Responder::read(Pattern pattern, ByteSpan prologue, con
   return responder;
 }
 
-// <- e, ee [, se]
+// <- e, ee [, ekem1] [, se]
 std::optional<Responder::Finished> Responder::write(ByteSpan payload,
                                                     const DhKey& ephemeral) const {
   Symmetric state = state_;
   Bytes reply = write_ephemeral(state, ephemeral);
   if (!state.mix_agreement(ephemeral, their_ephemeral_)) return std::nullopt;
+  if (their_kem_) {
+    const auto encapsulated = encapsulate(*their_kem_);
+    if (!encapsulated) return std::nullopt;
+    state.encrypt_and_hash(encapsulated->ciphertext.bytes, reply);
+    state.mix_key(encapsulated->secret);
+  }
   if (their_static_ && !state.mix_agreement(ephemeral, *their_static_)) return std::nullopt;
   state.encrypt_and_hash(payload, reply);
   Transport transport = state.split();
@@ -154,6 +192,11 @@ std::optional<Initiator::Finished> Initiator::read(ByteSpan reply) const {
   Symmetric state = state_;
   const DhPublic theirs = read_ephemeral(state, reply);
   if (!state.mix_agreement(*ephemeral_, theirs)) return std::nullopt;
+  if (kem_) {
+    const auto ciphertext = read_sealed<KemCiphertext>(state, reply);
+    if (!ciphertext) return std::nullopt;
+    state.mix_key(kem_->decapsulate(*ciphertext));
+  }
   if (own_ && !state.mix_agreement(*own_, theirs)) return std::nullopt;
   auto payload = state.decrypt_and_hash(reply);
   if (!payload) return std::nullopt;

@@ -3,16 +3,30 @@
 #include "crypto/cipher.h"
 #include "crypto/dh.h"
 #include "crypto/hash.h"
+#include "crypto/kem.h"
 
-// Noise_NK, Noise_IK and Noise_NN over 25519, AESGCM and SHA256: two messages, each with a payload.
-// Links, hops and sessions all use this. A copy of a handshake goes on independently of the
-// original.
+// Noise's NK, IK and NN: two messages, each with a payload. Links, hops and sessions all use this.
+// A copy of a handshake goes on independently of the original.
 namespace lh::noise {
 
 // What each message adds to its payload.
 inline constexpr std::size_t kNkOverhead = 32 + kTagSize;
 inline constexpr std::size_t kIkOverhead = 32 + 32 + 2 * kTagSize;
 inline constexpr std::size_t kReplyOverhead = 32 + kTagSize;
+// And what it adds to that in a hybrid handshake.
+inline constexpr std::size_t kKemKeyOverhead = sizeof(KemPublic) + kTagSize;
+inline constexpr std::size_t kKemReplyOverhead = sizeof(KemCiphertext) + kTagSize;
+
+// Each use of Noise has one suite, and no message names it, so none can be negotiated away.
+struct Suite {
+  // With a one-time ML-KEM key, in Noise's `hfs` form. It covers the reply's payload and all that
+  // follows, but not the first payload.
+  bool hybrid = false;
+  // The end of the protocol's name. See Cipher for its two modes.
+  std::string_view algorithms;
+};
+inline constexpr Suite kClassical{false, "25519_AESGCM+AESOCB_SHA256"};
+inline constexpr Suite kHybrid{true, "25519+MLKEM768_AESGCM+AESOCB_SHA256"};
 
 // NN proves nothing about the responder and hides nothing of the first payload, so it is only for
 // use inside a channel that does both.
@@ -24,14 +38,15 @@ struct Transport {
   Digest transcript;
 };
 
-// The specification's SymmetricState. In these patterns each key protects one field at most.
+// The specification's SymmetricState.
 class Symmetric {
  public:
   // NN does not use the responder's key, but ends its prologue with it, so as to name the
   // responder.
-  Symmetric(Pattern pattern, ByteSpan prologue, const DhPublic& responder);
+  Symmetric(const Suite& suite, Pattern pattern, ByteSpan prologue, const DhPublic& responder);
 
   void mix_hash(ByteSpan data);
+  void mix_key(const Secret& shared);
   // Fails if `theirs` has small order.
   [[nodiscard]] bool mix_agreement(const DhKey& ours, const DhPublic& theirs);
   void encrypt_and_hash(ByteSpan plain, Bytes& message);
@@ -43,13 +58,16 @@ class Symmetric {
  private:
   Secret chain_;
   Secret key_;
+  // A hybrid handshake seals two fields under one key.
+  std::uint64_t nonce_ = 0;
   Digest hash_;
 };
 
 class Initiator {
  public:
   // IK if `own` is given, otherwise NK.
-  Initiator(ByteSpan prologue, const DhPublic& responder, const DhKey* own = nullptr);
+  Initiator(const Suite& suite, ByteSpan prologue, const DhPublic& responder,
+            const DhKey* own = nullptr);
   // NN.
   static Initiator unauthenticated(ByteSpan prologue, const DhPublic& responder);
 
@@ -75,12 +93,15 @@ class Initiator {
   std::optional<DhPublic> responder_;
   std::optional<DhKey> own_;
   std::optional<DhKey> ephemeral_;
+  std::optional<KemKey> kem_;
 };
 
 class Responder {
  public:
-  [[nodiscard]] static std::optional<Responder> read(Pattern pattern, ByteSpan prologue,
-                                                     const DhKey& own, ByteSpan message);
+  // It checks a KEM key, but leaves the cost of using it to `write`.
+  [[nodiscard]] static std::optional<Responder> read(const Suite& suite, Pattern pattern,
+                                                     ByteSpan prologue, const DhKey& own,
+                                                     ByteSpan message);
 
   const Bytes& payload() const { return payload_; }
   const DhPublic& their_ephemeral() const { return their_ephemeral_; }
@@ -103,6 +124,8 @@ class Responder {
   Bytes payload_;
   DhPublic their_ephemeral_;
   std::optional<DhPublic> their_static_;
+  // On the heap, since most handshakes have none.
+  std::shared_ptr<const KemPublic> their_kem_;
 };
 
 }  // namespace lh::noise

@@ -43,7 +43,11 @@ void Link::dial(std::vector<Endpoint> addresses) {
   handshake_ = std::make_unique<LinkHandshake>(
       links_.loop_, links_.identity_ ? &*links_.identity_ : nullptr, *peer_, address,
       links_.options_.source, [this, failed](std::optional<LinkHandshake::Result> result) {
-        if (!result) return failed(Cause::kEnded);
+        if (!result) {
+          links_.versions_.dial_failed(handshake_->peer_version(), links_.loop_.now());
+          return failed(Cause::kEnded);
+        }
+        links_.versions_.dial_worked();
         links_.silent_.erase(*peer_);
         links_.named_.emplace(*peer_, this);
         if (links_.identity_) links_.dialled_.push_back(weak_from_this());
@@ -57,14 +61,17 @@ void Link::dial(std::vector<Endpoint> addresses) {
 
 void Link::accept(std::unique_ptr<Socket> socket) {
   silence_.start(kAcceptLimit, [this] { close(); });
-  handshake_ = std::make_unique<LinkHandshake>(*links_.identity_, std::move(socket),
-                                               [this](std::optional<LinkHandshake::Result> result) {
-                                                 if (!result) return close();
-                                                 asked_at_ = links_.loop_.now();
-                                                 claimed_ = result->claimed;
-                                                 if (!claimed_) silence_.stop();
-                                                 start(std::move(*result));
-                                               });
+  const auto done = [this](std::optional<LinkHandshake::Result> result) {
+    if (!result) {
+      links_.versions_.accept_failed(handshake_->peer_version(), links_.loop_.now());
+      return close();
+    }
+    asked_at_ = links_.loop_.now();
+    claimed_ = result->claimed;
+    if (!claimed_) silence_.stop();
+    start(std::move(*result));
+  };
+  handshake_ = std::make_unique<LinkHandshake>(*links_.identity_, std::move(socket), done);
 }
 
 void Link::start(LinkHandshake::Result result) {

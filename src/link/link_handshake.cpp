@@ -1,12 +1,14 @@
 #include "link/link_handshake.h"
 
 #include "wire/codec.h"
+#include "wire/link.h"
 
 namespace lh {
 namespace {
 
-constexpr std::string_view kPrologue = "lanternhouse link 1";
-constexpr std::uint8_t kVersion = 1;
+constexpr std::string_view kPrologue = "lanternhouse link 2";
+// A higher first byte is taken for some other protocol, such as a scanner's.
+constexpr std::uint8_t kHighestVersion = 15;
 constexpr std::uint8_t kAnonymous = 0;
 constexpr std::uint8_t kNamed = 1;
 constexpr std::size_t kPrefixSize = 2;
@@ -37,14 +39,21 @@ void LinkHandshake::greet(const NodeId& peer) {
   const auto key = link_key(peer);
   if (!key) return finish(std::nullopt);
   const bool named = own_ != nullptr;
-  noise::Initiator initiator(prologue(peer), *key, named ? &own_->dh : nullptr);
+  noise::Initiator initiator(noise::kHybrid, prologue(peer), *key, named ? &own_->dh : nullptr);
   const auto message = initiator.write(named ? ByteSpan(own_->id.bytes) : ByteSpan());
-  Bytes greeting{kVersion, named ? kNamed : kAnonymous};
+  Bytes greeting{wire::kLinkVersion, named ? kNamed : kAnonymous};
   if (message) append(greeting, *message);
   if (!message || !send(greeting)) return finish(std::nullopt);
 
-  receive(noise::kReplyOverhead, [this, initiator] {
-    auto finished = initiator.read(received_);
+  peer_version_ = kHungUp;
+  receive(1, [this, initiator] { read_reply(initiator); });
+}
+
+void LinkHandshake::read_reply(const noise::Initiator& initiator) {
+  peer_version_ = received_[0] <= kHighestVersion ? std::optional(received_[0]) : std::nullopt;
+  if (peer_version_ != wire::kLinkVersion) return finish(std::nullopt);
+  receive(1 + noise::kReplyOverhead + noise::kKemReplyOverhead, [this, initiator] {
+    auto finished = initiator.read(ByteSpan(received_).subspan(1));
     if (!finished) return finish(std::nullopt);
     finish(Result{std::move(socket_), std::move(finished->transport.ciphers),
                   finished->transport.transcript, std::nullopt});
@@ -52,23 +61,30 @@ void LinkHandshake::greet(const NodeId& peer) {
 }
 
 void LinkHandshake::read_greeting() {
-  if (received_[0] != kVersion || received_[1] > kNamed) return finish(std::nullopt);
+  if (received_[0] == 0 || received_[0] > kHighestVersion || received_[1] > kNamed) {
+    return finish(std::nullopt);
+  }
+  peer_version_ = received_[0];
+  if (peer_version_ != wire::kLinkVersion) return refuse();
   if (received_[1] == kNamed) {
-    receive(kPrefixSize + noise::kIkOverhead + sizeof(NodeId),
+    receive(kPrefixSize + noise::kKemKeyOverhead + noise::kIkOverhead + sizeof(NodeId),
             [this] { answer(noise::Pattern::kIk); });
   } else {
-    receive(kPrefixSize + noise::kNkOverhead, [this] { answer(noise::Pattern::kNk); });
+    receive(kPrefixSize + noise::kKemKeyOverhead + noise::kNkOverhead,
+            [this] { answer(noise::Pattern::kNk); });
   }
 }
 
 void LinkHandshake::answer(noise::Pattern pattern) {
-  const auto responder = noise::Responder::read(pattern, prologue(own_->id), own_->dh,
-                                                ByteSpan(received_).subspan(kPrefixSize));
-  if (!responder) return finish(std::nullopt);
+  const auto responder = noise::Responder::read(noise::kHybrid, pattern, prologue(own_->id),
+                                                own_->dh, ByteSpan(received_).subspan(kPrefixSize));
+  if (!responder) return refuse();
   const auto claimed = wire::decode<NodeId>(responder->payload());
-  if (claimed && link_key(*claimed) != responder->their_static()) return finish(std::nullopt);
+  if (claimed && link_key(*claimed) != responder->their_static()) return refuse();
   auto finished = responder->write({});
-  if (!finished || !send(finished->reply)) return finish(std::nullopt);
+  if (!finished) return refuse();
+  finished->reply.insert(finished->reply.begin(), wire::kLinkVersion);
+  if (!send(finished->reply)) return finish(std::nullopt);
   finish(Result{std::move(socket_), std::move(finished->transport.ciphers),
                 finished->transport.transcript, claimed});
 }
@@ -83,6 +99,12 @@ void LinkHandshake::receive(std::size_t size, const Task& then) {
     return finish(std::nullopt);
   }
   socket_->when_readable([this, size, then] { receive(size, then); });
+}
+
+// With the version alone, by which the dialler can tell whether that was the cause.
+void LinkHandshake::refuse() {
+  send(ByteArray<1>{wire::kLinkVersion});
+  finish(std::nullopt);
 }
 
 // A new connection always has room for one small message.

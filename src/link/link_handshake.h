@@ -33,12 +33,18 @@ class LinkHandshake {
   // Answers a connection.
   LinkHandshake(const LinkIdentity& own, std::unique_ptr<Socket> socket, Done done);
 
+  // After a failure. The version that the peer gave, or kHungUp if one that was dialled gave none.
+  static constexpr std::uint8_t kHungUp = 0;
+  std::optional<std::uint8_t> peer_version() const { return peer_version_; }
+
  private:
   void greet(const NodeId& peer);
+  void read_reply(const noise::Initiator& initiator);
   void read_greeting();
   void answer(noise::Pattern pattern);
   // Runs `then` once `size` bytes in all have arrived.
   void receive(std::size_t size, const Task& then);
+  void refuse();
   bool send(ByteSpan bytes);
   void finish(std::optional<Result> result);
 
@@ -46,6 +52,7 @@ class LinkHandshake {
   Done done_;
   std::unique_ptr<Socket> socket_;
   Bytes received_;
+  std::optional<std::uint8_t> peer_version_;
 };
 
 }  // namespace lh

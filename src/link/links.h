@@ -8,6 +8,7 @@
 #include "base/random.h"
 #include "link/lag.h"
 #include "link/link.h"
+#include "link/version_watch.h"
 #include "wire/cell.h"
 
 namespace lh {
@@ -69,6 +70,9 @@ class Links {
   // See Lag, or the wait for the window if that is longer; 0 while most cells are bulk. It is
   // measured only while somebody keeps asking.
   Duration lag();
+
+  // If dials fail because peers speak another version of the protocol, a sentence that says so.
+  const std::optional<std::string>& version_trouble() const { return versions_.trouble(); }
 
   std::size_t link_count() const { return links_.size(); }
   std::size_t channel_count() const { return channel_count_; }
@@ -140,6 +144,7 @@ class Links {
   // Lag is measured on links that this node dialled, since anyone can open the others.
   std::vector<std::weak_ptr<Link>> dialled_;
   Lag lag_;
+  VersionWatch versions_;
   Random random_;
   std::function<bool(const NodeId&)> is_relay_;
   Flight flight_{loop_};

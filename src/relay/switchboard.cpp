@@ -43,8 +43,8 @@ void Switchboard::answer(const wire::Create& create, std::unique_ptr<Channel> ch
   if (key == nullptr || !link || (create.key_proved && create.position > 0)) return;
   ++handshakes_;
   const auto pattern = create.key_proved ? noise::Pattern::kNn : noise::Pattern::kNk;
-  auto handshake =
-      noise::Responder::read(pattern, bytes_of(wire::kHopPrologue), *key, create.handshake);
+  auto handshake = noise::Responder::read(wire::hop_suite(create.position), pattern,
+                                          bytes_of(wire::kHopPrologue), *key, create.handshake);
   if (!handshake) return;
   const auto request = wire::decode<wire::HopRequest>(handshake->payload());
   if (!request || request->position != create.position ||

@@ -61,8 +61,9 @@ std::optional<ClientHandshake> ClientHandshake::start(const HandshakeContext& co
   if (const auto& ticket = request.resume) {
     hello.resume = {ticket->id, resume_proof(*ticket, ephemeral.public_key(), intro_key)};
   }
-  const std::size_t overhead = 1 + (own != nullptr ? noise::kIkOverhead : noise::kNkOverhead);
-  noise::Initiator noise(prologue(context), intro_key, own);
+  const std::size_t overhead =
+      1 + noise::kKemKeyOverhead + (own != nullptr ? noise::kIkOverhead : noise::kNkOverhead);
+  noise::Initiator noise(noise::kHybrid, prologue(context), intro_key, own);
   auto message = noise.write(wire::encode_padded(hello, wire::kHelloSize - overhead), ephemeral);
   if (!message) return std::nullopt;
   message->insert(message->begin(), wire::kSessionVersion);
@@ -101,7 +102,8 @@ std::optional<HostHandshake> HostHandshake::read(const HandshakeContext& context
   if (message.size() != wire::kHelloSize || message[0] != wire::kSessionVersion) {
     return std::nullopt;
   }
-  auto noise = noise::Responder::read(pattern, prologue(context), intro_key, message.subspan(1));
+  auto noise = noise::Responder::read(noise::kHybrid, pattern, prologue(context), intro_key,
+                                      message.subspan(1));
   if (!noise) return std::nullopt;
   auto hello = wire::decode_padded<wire::Hello>(noise->payload());
   if (!hello || (hello->resume && hello->claim)) return std::nullopt;
@@ -133,10 +135,12 @@ wire::Greeting HostHandshake::fresh_greeting(bool port_open) const {
 }
 
 HostHandshake::Accepted HostHandshake::accept(const wire::Greeting& greeting) const {
-  Bytes payload = wire::encode_padded(greeting, wire::kGreetingSize - noise::kReplyOverhead);
+  Bytes payload = wire::encode_padded(
+      greeting, wire::kGreetingSize - noise::kReplyOverhead - noise::kKemReplyOverhead);
   auto finished = noise_.write(payload);
   wipe(payload);
-  // An agreement fails with every secret or with none, and the hello's keys have passed one.
+  // An agreement fails with every secret or with none, and the hello's keys have passed one. Its
+  // KEM key has passed the check too.
   if (!finished) std::abort();
   return {std::move(finished->reply),
           {std::move(finished->transport), greeting, hello_.port, follows(hello_.claim)}};

@@ -3,8 +3,8 @@
 #include "crypto/noise.h"
 #include "wire/session.h"
 
-// The end-to-end handshake: Noise NK, or IK for a private service, to the key that the descriptor
-// gives for an introduction point. These are plain values, which any thread may use.
+// The end-to-end handshake: hybrid Noise NK, or IK for a private service, to the key that the
+// descriptor gives for an introduction point. These are plain values, which any thread may use.
 namespace lh {
 
 // What a handshake is bound to, so that it is good at one introduction point of one service.
@@ -92,7 +92,7 @@ class HostHandshake {
     Bytes greeting;
     Established established;
   };
-  // A key pair and one or two agreements.
+  // A key pair, one or two agreements and an encapsulation.
   Accepted accept(const wire::Greeting& greeting) const;
   // kRefusalSize bytes, and no key agreement.
   Bytes refuse(const wire::Refusal& refusal) const;

@@ -2,12 +2,18 @@
 
 #include <variant>
 
-#include "crypto/dh.h"
+#include "crypto/noise.h"
 
 // What an origin and a relay say to each other.
 namespace lh::wire {
 
-inline constexpr std::string_view kHopPrologue = "lanternhouse hop 1";
+inline constexpr std::string_view kHopPrologue = "lanternhouse hop 2";
+
+// A guard that recorded a vanguard's handshake must never be able to open it. The guard's own is
+// inside a hybrid link, and later ones are inside the vanguard's layer.
+inline const noise::Suite& hop_suite(std::size_t position) {
+  return position == 1 ? noise::kHybrid : noise::kClassical;
+}
 
 // The first message on a circuit's channel. The first message back is the handshake's reply, or is
 // empty if the relay has no time for it.
@@ -80,6 +86,6 @@ struct Extended {
 };
 
 inline constexpr std::size_t kMostErrands = 64;
-inline constexpr std::size_t kLongestGreeting = 512;
+inline constexpr std::size_t kLongestGreeting = 1536;
 
 }  // namespace lh::wire

@@ -16,7 +16,7 @@ IntroToken intro_token(const NodeId& relay, const Secret& secret);
 // Drawn by the point and replaced often, so that work cannot be saved up.
 using PuzzleSeed = Tagged<struct PuzzleSeedRole, 16>;
 
-inline constexpr std::size_t kMostSealedIntroduction = 640;
+inline constexpr std::size_t kMostSealedIntroduction = 1536;
 inline constexpr std::size_t kMostSealedRefusal = 128;
 // A point takes a host that owes it an answer, and says nothing for this long, as gone.
 inline constexpr Duration kHostSilence = 3s;

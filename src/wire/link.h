@@ -5,6 +5,9 @@
 // A cell's header is a channel id (4 bytes), a command, a topic (only with kOpen), and two zeros.
 namespace lh::wire {
 
+// The first byte in each direction of a connection. It stands for all that a link carries.
+inline constexpr std::uint8_t kLinkVersion = 2;
+
 enum class CellCommand : std::uint8_t { kOpen = 1, kData = 2, kNotices = 3 };
 inline constexpr std::size_t kCommandAt = 4;
 inline constexpr std::size_t kTopicAt = 5;

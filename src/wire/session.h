@@ -4,6 +4,7 @@
 #include <variant>
 
 #include "crypto/blinding.h"
+#include "crypto/noise.h"
 #include "wire/cell.h"
 #include "wire/early.h"
 #include "wire/hop.h"
@@ -12,11 +13,11 @@
 namespace lh::wire {
 
 // The first byte of an introduction.
-inline constexpr std::uint8_t kSessionVersion = 1;
+inline constexpr std::uint8_t kSessionVersion = 2;
 
 // The three handshake messages, as the relays see them. Each has one size whatever it holds.
-inline constexpr std::size_t kHelloSize = 256;
-inline constexpr std::size_t kGreetingSize = 112;
+inline constexpr std::size_t kHelloSize = 256 + noise::kKemKeyOverhead;
+inline constexpr std::size_t kGreetingSize = 112 + noise::kKemReplyOverhead;
 inline constexpr std::size_t kRefusalSize = 48;
 
 using SessionId = Tagged<struct SessionRole, 16>;

@@ -25,6 +25,11 @@ std::string& name_of(const Channel* channel) {
   return names[channel];
 }
 
+wire::Assembler& assembler_of(const Channel* channel) {
+  static HashMap<const Channel*, wire::Assembler> assemblers;
+  return assemblers[channel];
+}
+
 // What two circuits have in common when they are the two ends of one step of a visit.
 struct Subject {
   template <class Message>
@@ -62,8 +67,9 @@ Subject subject_at(const Channel& channel) { return {channel.link_->links_.ident
 }  // namespace
 
 void overhear(const Side& side, ByteSpan payload) {
-  wire::Assembler assembler;
-  if (!spying() || assembler.add(payload, kPayloadSize) != wire::Assembler::Result::kWhole) return;
+  if (!spying()) return;
+  wire::Assembler& assembler = assembler_of(side.channel.get());
+  if (assembler.add(payload, kMostHopMessage) != wire::Assembler::Result::kWhole) return;
   const Bytes message = assembler.take();
   const std::string& hop = name_of(side.channel.get());
   if (const auto extend = wire::decode<wire::Extend>(message)) {
@@ -84,6 +90,7 @@ void last_hop(LastHop* self, std::unique_ptr<Channel> channel, std::size_t posit
   if (spying()) {
     const std::string hop = to_hex(ByteSpan(handshake.their_ephemeral().bytes).first(kNameSize));
     name_of(channel.get()) = hop;
+    assembler_of(channel.get()) = {};
     const auto request = wire::decode<wire::HopRequest>(handshake.payload()).value();
     record({{"hop", hop},
             {"from", channel->link_->stream_->socket().remote().value_or(Endpoint{}).to_string()},
