@@ -1,0 +1,188 @@
+#include "director.h"
+
+#include <fmt/format.h>
+
+#include "base/error.h"
+#include "programs.h"
+#include "promises.h"
+
+namespace lh::sim {
+namespace {
+
+using Kind = FaultPlan::Kind;
+
+constexpr Duration kRelaysStartWithin = 5s;
+
+std::size_t victims(const FaultPlan& fault, std::size_t all) {
+  const auto by_share = std::llround(fault.share * static_cast<double>(all));
+  return std::min(fault.count.value_or(std::max(by_share, 1LL)), all);
+}
+
+std::unique_ptr<Program> start_program(const Cast& cast, Member& member) {
+  constexpr std::array kByRole{start_authority, start_relay, start_host, start_clients};
+  if (member.flood) return start_flood(cast, member);
+  return kByRole.at(static_cast<std::size_t>(member.node.role))(cast, member);
+}
+
+}  // namespace
+
+Director::Director(Cast& cast, bool logs)
+    : cast_(cast), logs_(logs), dice_(cast.fabric.options().seed, std::uint64_t{1} << 40) {
+  for (Member& member : cast_.members) {
+    if (member.node.role == Role::kAuthority) start(member);
+    if (member.node.role != Role::kRelay) continue;
+    // On the kernel's timer, since each of the fabric's would cut a step short.
+    timers_.emplace_back(member.node.machine)
+        .start(dice_.between(0s, kRelaysStartWithin), [this, &member] { start(member); });
+  }
+  await_opening();
+  for (const FaultPlan& fault : cast_.scenario.faults) plan(fault);
+}
+
+void Director::at(Time time, Task task) {
+  timers_.emplace_back(cast_.fabric).start_at(time, std::move(task));
+}
+
+void Director::await_opening() {
+  const Member& first = *running({}, Role::kAuthority).front();
+  const Acting acting(first.node);
+  if (!first.program || !first.program->network_is_open()) {
+    if (cast_.fabric.now() >= cast_.ramp_end) {
+      throw Error("the network did not open in time for its clients; raise 'warm_up_s'");
+    }
+    return at(cast_.fabric.now() + 1s, [this] { await_opening(); });
+  }
+  for (Member& member : cast_.members) {
+    if (member.node.role == Role::kHost || member.node.role == Role::kClient) start(member);
+  }
+}
+
+void Director::start(Member& member) {
+  watch_log(member);
+  member.node.on = true;
+  member.process = std::make_unique<Process>(member.node);
+  member.process->defer([this, &member] { member.program = start_program(cast_, member); });
+}
+
+void Director::kill(Member& member, bool empties_disk) {
+  const Acting acting(member.node);
+  member.node.on = false;
+  member.program.reset();
+  member.process.reset();
+  if (!empties_disk) return;
+  member.node.stores.clear();
+  const std::string keys = (Path(kState) / "keys/").string();
+  std::erase_if(member.node.files, [&](const auto& file) { return !file.first.starts_with(keys); });
+}
+
+void Director::freeze(Member& member, bool frozen) {
+  if (member.process) member.process->freeze(frozen);
+}
+
+void Director::watch_log(Member& member) const {
+  member.node.on_log = [this, &member](log::Level /*level*/, std::string_view line) {
+    const Node& node = member.node;
+    if (node.role == Role::kRelay) check_log_line(cast_, member.history, line);
+    if (!logs_) return;
+    fmt::print(stderr, "{:.6f} {} {}: {}\n", in_seconds(node.machine.now() - cast_.zero),
+               kRoleNames.at(static_cast<std::size_t>(node.role)), node.number, line);
+  };
+}
+
+void Director::plan(const FaultPlan& fault) {
+  at(cast_.zero + fault.at, [this, &fault] {
+    if (fault.kind == Kind::kCut || fault.kind == Kind::kLine) return strike_machines(fault);
+    if (fault.kind == Kind::kChurn) return await_churn(fault, cast_.fabric.now());
+    if (fault.kind == Kind::kSabotage) return sabotage(fault.promise);
+    strike_nodes(fault);
+  });
+}
+
+Time Director::end_of(const FaultPlan& fault) const {
+  return fault.until ? cast_.zero + *fault.until : Time::max();
+}
+
+void Director::note_harm(Member& member, const FaultPlan& fault, Time until) const {
+  const Time now = cast_.fabric.now();
+  member.history.out.emplace_back(now, until);
+  if (fault.apart) member.history.apart_from = std::min(member.history.apart_from, now);
+}
+
+void Director::strike_machines(const FaultPlan& fault) {
+  const std::size_t group = fault.machines.value_or(0);
+  const std::span all(cast_.machines[group]);
+  const auto struck = all.last(victims(fault, all.size()));
+  const bool cuts = fault.kind == Kind::kCut;
+  for (Machine* machine : struck) cuts ? machine->cut() : machine->set_line(fault.line);
+  for (Member& member : cast_.members) {
+    if (cuts && member.group == group && member.node.machine.number() >= struck[0]->number()) {
+      note_harm(member, fault, end_of(fault));
+    }
+  }
+  at(end_of(fault), [=, this] {
+    const Line& own = cast_.scenario.machines[group].hardware.line;
+    for (Machine* machine : struck) cuts ? machine->mend() : machine->set_line(own);
+  });
+}
+
+// Those that no fault has out at present.
+std::vector<Member*> Director::running(Among among, std::optional<Role> role) {
+  const Time now = cast_.fabric.now();
+  std::vector<Member*> found;
+  for (Member& member : cast_.members) {
+    if (member.process && !overlaps(member.history.out, now + 1ns, now + 1ns) &&
+        among.value_or(member.group) == member.group &&
+        role.value_or(member.node.role) == member.node.role) {
+      found.push_back(&member);
+    }
+  }
+  return found;
+}
+
+void Director::strike_nodes(const FaultPlan& fault) {
+  std::vector<Member*> struck = running(fault.machines, fault.role);
+  const std::size_t count = victims(fault, struck.size());
+  for (std::size_t i = 0; i < count; ++i) {
+    std::swap(struck[i], struck[i + dice_.below(struck.size() - i)]);
+    note_harm(*struck[i], fault, end_of(fault));
+    fault.kind == Kind::kKill ? kill(*struck[i], fault.empties_disk) : freeze(*struck[i], true);
+  }
+  struck.resize(count);
+  at(end_of(fault), [this, &fault, struck] {
+    for (Member* member : struck)
+      fault.kind == Kind::kKill ? start(*member) : freeze(*member, false);
+  });
+}
+
+void Director::await_churn(const FaultPlan& fault, Time last) {
+  const auto relays = static_cast<double>(running(fault.machines, Role::kRelay).size());
+  const Time due = last + dice_.gap(std::max(relays, 1.0) * fault.share / in_seconds(1h));
+  if (due >= end_of(fault)) return;
+  at(due, [this, &fault, due] {
+    if (const auto all = running(fault.machines, Role::kRelay); !all.empty()) {
+      Member& old = *all[dice_.below(all.size())];
+      note_harm(old, fault, Time::max());
+      dice_.below(2) == 0 ? kill(old, false) : freeze(old, true);
+      start(cast_.add(old.node.machine, old.group, Role::kRelay));
+    }
+    await_churn(fault, due);
+  });
+}
+
+// The checks are told nothing of it.
+void Director::sabotage(FaultPlan::Promise promise) {
+  using Promise = FaultPlan::Promise;
+  const bool of_hosts = promise == Promise::kStreams || promise == Promise::kReplies;
+  for (Member* member : running({}, of_hosts ? Role::kHost : Role::kRelay)) {
+    Node& node = member->node;
+    if (promise == Promise::kFetchable) {
+      for (auto& [file, records] : node.stores) records.clear();
+    }
+    if (promise == Promise::kFresh) node.sabotage.store_lies = true;
+    if (promise == Promise::kStreams) node.sabotage.flips_bits = true;
+    if (promise == Promise::kLogs) node.sabotage.logs_callers = true;
+    if (promise == Promise::kReplies) freeze(*member, true);
+  }
+}
+
+}  // namespace lh::sim

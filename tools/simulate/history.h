@@ -1,0 +1,79 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <nlohmann/json.hpp>
+#include <variant>
+
+#include "client/failure.h"
+#include "crypto/blinding.h"
+#include "crypto/hash.h"
+#include "crypto/signing.h"
+
+// What the nodes were asked and what they answered. The report and the checks see nothing else.
+namespace lh::sim {
+
+using Span = std::pair<Time, Time>;
+
+inline bool overlaps(const std::vector<Span>& spans, Time from, Time until) {
+  return std::ranges::any_of(
+      spans, [&](const Span& span) { return span.first <= until && from <= span.second; });
+}
+
+// A visit, a chat's message, a download or a fetch.
+struct RequestRecord {
+  // Its place in the scenario's traffic.
+  std::size_t traffic = 0;
+  std::optional<std::uint32_t> service;
+  bool wrong_clock = false;
+  Time due;
+  Time first_byte = Time::max();
+  Time ended = Time::max();
+  // Empty for success. It names a constant.
+  std::string_view outcome = "unfinished";
+};
+
+struct Version {
+  Period period{};
+  std::uint64_t revision = 0;
+  Digest digest;
+};
+
+struct AcknowledgementRecord {
+  std::uint32_t service = 0;
+  Time at;
+  Version version;
+};
+
+struct FetchRecord {
+  std::uint32_t service = 0;
+  Time began;
+  Time ended;
+  // Of each period that may be in force, as its client's roster had them when it began.
+  std::map<Period, std::vector<NodeId>> seats;
+  std::variant<Version, Fault> answer;
+};
+
+struct FloodRecord {
+  std::size_t traffic = 0;
+  // As `flood` prints it. Null if it never ended.
+  nlohmann::ordered_json ledger;
+};
+
+// One node's, which only its own machine writes.
+struct History {
+  std::deque<RequestRecord> requests;
+  std::vector<AcknowledgementRecord> acknowledgements;
+  std::vector<FetchRecord> fetches;
+  std::deque<FloodRecord> floods;
+  // For a relay.
+  NodeId id;
+  std::vector<Span> sure;
+  std::uint64_t log_lines = 0;
+  std::vector<std::string> leaks;
+  // When it was dead, frozen or cut off; and from when its requests count apart.
+  std::vector<Span> out;
+  Time apart_from = Time::max();
+};
+
+}  // namespace lh::sim

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <map>
+
+#include "base/endpoint.h"
+#include "base/log.h"
+#include "machine/dice.h"
+#include "machine/meter.h"
+
+namespace lh::sim {
+
+class Machine;
+
+// Faults that no real machine has. Each breaks a promise, to show that its check can fail.
+struct Sabotage {
+  // The store says that it has written, and has not.
+  bool store_lies = false;
+  // A bit changes in what it writes to a Unix socket.
+  bool flips_bits = false;
+  bool logs_callers = false;
+};
+
+// What outlasts a process: its place, its address, its disk and its luck.
+struct Node {
+  using Records = std::map<Bytes, Bytes>;
+
+  Machine& machine;
+  std::uint32_t number = 0;
+  Role role = Role::kRelay;
+  Dice dice;
+  std::map<std::string, Bytes> files;
+  std::map<std::string, Records> stores;
+  // While it is off, nothing that it writes reaches its disk or a socket.
+  bool on = true;
+  Sabotage sabotage;
+  std::function<void(log::Level, std::string_view line)> on_log;
+
+  // In 10.0.0.0/8.
+  Endpoint address(std::uint16_t port = 0) const;
+  static std::optional<std::uint32_t> number_at(const Endpoint& address);
+};
+
+// Says whose code this real thread is running, for the calls that are given no Loop: randomness,
+// files, the log, and the arithmetic that is charged.
+class Acting {
+ public:
+  explicit Acting(Node& node);
+  Acting(const Acting&) = delete;
+  Acting& operator=(const Acting&) = delete;
+  ~Acting();
+
+  static Node& node();
+
+ private:
+  Node* before_;
+};
+
+// To the acting node's thread.
+void charge(Duration work);
+
+}  // namespace lh::sim

@@ -1,0 +1,252 @@
+#include "promises.h"
+
+#include <fmt/format.h>
+
+#include "roster/calendar.h"
+
+namespace lh::sim {
+namespace {
+
+constexpr std::size_t kExamples = 5;
+// A client's network time may be behind by this much, or ahead.
+constexpr Duration kTimeLag = 10s;
+constexpr Duration kTimeLead = 1s;
+// A fetch that waits for a quorum is not excused by what expires after this much of it.
+constexpr Duration kFairChance = 5s;
+// After a fault, circuits may still break because of it.
+constexpr Duration kSettling = 45s;
+constexpr double kLongestFromPoint = 9.5;
+
+class Finding {
+ public:
+  // `why` is empty if the case kept the promise.
+  void judge(const std::string& why, std::uint64_t cases = 1) {
+    checked_ += cases;
+    if (!why.empty() && broken_++ < kExamples) examples_.push_back(why);
+  }
+  Json json() const {
+    return {{"checked", checked_}, {"broken", broken_}, {"examples", examples_}};
+  }
+
+ private:
+  std::uint64_t checked_ = 0;
+  std::uint64_t broken_ = 0;
+  std::vector<std::string> examples_;
+};
+
+std::string moment(const Cast& cast, Time time) {
+  return fmt::format("at {:.3f} s", in_seconds(time - cast.zero));
+}
+
+// The two promises about descriptors.
+class DirectoryCheck {
+ public:
+  explicit DirectoryCheck(const Cast& cast) : cast_(cast), calendar_(cast.network.parameters) {
+    for (const Member& member : cast.members) {
+      if (member.node.role == Role::kRelay) relays_[member.history.id] = &member.history;
+    }
+    for (const Member& member : cast.members) {
+      for (const FetchRecord& fetch : member.history.fetches) {
+        judge_availability(member.history, fetch);
+        judge_freshness(fetch);
+      }
+    }
+  }
+
+  Finding fetchable;
+  Finding fresh;
+
+ private:
+  // The highest of that period, from before the fetch began.
+  const Version* acknowledged(const FetchRecord& fetch, Period period) const {
+    const Version* highest = nullptr;
+    for (const auto& record : cast_.services[fetch.service].host->history.acknowledgements) {
+      if (record.service == fetch.service && record.version.period == period &&
+          record.at < fetch.began &&
+          (highest == nullptr || record.version.revision > highest->revision)) {
+        highest = &record.version;
+      }
+    }
+    return highest;
+  }
+
+  bool is_well(const NodeId& seat, const FetchRecord& fetch) const {
+    const History& relay = *relays_.at(seat);
+    return !overlaps(relay.out, fetch.began, fetch.ended) &&
+           std::ranges::any_of(relay.sure, [&](const Span& sure) {
+             return sure.first <= fetch.began && fetch.ended <= sure.second;
+           });
+  }
+
+  // A descriptor is owed while it has not expired, and k of its seats are well throughout.
+  void judge_availability(const History& client, const FetchRecord& fetch) {
+    const Fault* fault = std::get_if<Fault>(&fetch.answer);
+    const bool waited = fault != nullptr && *fault == Fault::kNoQuorum;
+    const Time end = waited ? std::min(fetch.ended, fetch.began + kFairChance) : fetch.ended;
+    bool exists = false;
+    std::optional<Period> owed;
+    for (const auto& [period, seats] : fetch.seats) {
+      if (acknowledged(fetch, period) == nullptr ||
+          cast_.fabric.wall_at(end + kTimeLead) >= calendar_.expiry(period)) {
+        continue;
+      }
+      exists = true;
+      const auto well =
+          std::ranges::count_if(seats, [&](const NodeId& seat) { return is_well(seat, fetch); });
+      if (well >= cast_.network.parameters.k && !overlaps(client.out, fetch.began, fetch.ended)) {
+        owed = period;
+      }
+    }
+    const auto broken = [&](std::string_view what) {
+      fetchable.judge(fmt::format("{}, a fetch of service {} gave {}", moment(cast_, fetch.began),
+                                  fetch.service, what));
+    };
+    if (fault != nullptr && (owed || (exists && *fault == Fault::kNotFound))) {
+      return broken(describe(*fault).name);
+    }
+    if (!owed) return;
+    const Period reached = calendar_.period_at(cast_.fabric.wall_at(fetch.began - kTimeLag));
+    if (std::get<Version>(fetch.answer).period < std::min(*owed, reached)) {
+      return broken("the last period's descriptor");
+    }
+    fetchable.judge("");
+  }
+
+  void judge_freshness(const FetchRecord& fetch) {
+    const Version* got = std::get_if<Version>(&fetch.answer);
+    const Version* floor = got != nullptr ? acknowledged(fetch, got->period) : nullptr;
+    if (floor == nullptr) return;
+    const bool kept = got->revision > floor->revision ||
+                      (got->revision == floor->revision && got->digest == floor->digest);
+    fresh.judge(kept ? ""
+                     : fmt::format("{}, a fetch of service {} gave a revision {} that is not the "
+                                   "acknowledged {} or later",
+                                   moment(cast_, fetch.began), fetch.service, got->revision,
+                                   floor->revision));
+  }
+
+  const Cast& cast_;
+  const Calendar calendar_;
+  std::map<NodeId, const History*> relays_;
+};
+
+Finding check_streams(const Cast& cast) {
+  Finding finding;
+  for (const Member& member : cast.members) {
+    for (const RequestRecord& request : member.history.requests) {
+      if (!request.service) continue;
+      const bool wrong = request.outcome == "wrong_bytes" || request.outcome == "cut_short";
+      finding.judge(wrong ? fmt::format("{}, {} from service {}", moment(cast, request.due),
+                                        request.outcome, *request.service)
+                          : "");
+    }
+  }
+  return finding;
+}
+
+bool is_origin(const Cast& cast, const std::optional<Endpoint>& address) {
+  const auto number = address ? Node::number_at(*address) : std::nullopt;
+  if (!number || *number >= cast.members.size()) return false;
+  const Role role = cast.members[*number].node.role;
+  return role == Role::kClient || role == Role::kHost;
+}
+
+// As text, or as the product encodes an address.
+bool holds_origin(const Cast& cast, std::string_view bytes) {
+  for (std::size_t at = 0; (at = bytes.find("10.", at)) != std::string_view::npos; ++at) {
+    const std::string_view rest = bytes.substr(at, sizeof "10.255.255.255");
+    const std::string word(rest.substr(0, rest.find_first_not_of("0123456789.")));
+    const std::string address = word.substr(0, word.find_last_not_of('.') + 1);
+    if (is_origin(cast, Endpoint::parse(address + ":1"))) return true;
+  }
+  Endpoint address = cast.members.front().node.address();
+  const std::string prefix(text_of(ByteSpan(address.ip).first(13)));
+  for (std::size_t at = 0; (at = bytes.find(prefix, at)) != std::string_view::npos; ++at) {
+    std::ranges::copy(bytes.substr(at, address.ip.size()), address.ip.begin());
+    if (is_origin(cast, address)) return true;
+  }
+  return false;
+}
+
+// Stricter than the promise: a relay may hold neither end's address, in its log or on its disk.
+Finding check_logs(const Cast& cast) {
+  Finding finding;
+  for (const Member& relay : cast.members) {
+    if (relay.node.role != Role::kRelay) continue;
+    const auto judge = [&](bool leaks, const std::string& where) {
+      finding.judge(
+          leaks ? fmt::format("relay {} has an origin's address in {}", relay.node.number, where)
+                : "");
+    };
+    finding.judge("", relay.history.log_lines - relay.history.leaks.size());
+    for (const std::string& line : relay.history.leaks) judge(true, "its log: " + line);
+    for (const auto& [name, content] : relay.node.files) {
+      judge(holds_origin(cast, text_of(content)), name);
+    }
+    for (const auto& [name, records] : relay.node.stores) {
+      const auto leaks = [&](const auto& record) {
+        return holds_origin(cast, text_of(record.first)) ||
+               holds_origin(cast, text_of(record.second));
+      };
+      judge(std::ranges::any_of(records, leaks), name);
+    }
+  }
+  return finding;
+}
+
+bool is_calm(const Scenario& scenario, const Traffic& flood) {
+  return std::ranges::none_of(scenario.faults, [&](const FaultPlan& fault) {
+    return fault.kind != FaultPlan::Kind::kSabotage && fault.at < flood.until + 10s &&
+           flood.at < fault.until.value_or(scenario.duration) + kSettling;
+  });
+}
+
+// Every introduction that a point holds ends soon, and once. With no fault about, it ends served
+// or busy.
+Finding check_replies(const Cast& cast) {
+  Finding finding;
+  for (const Member& member : cast.members) {
+    for (const auto& [place, ledger] : member.history.floods) {
+      const Traffic& flood = cast.scenario.traffic[place];
+      const auto broken = [&](std::string_view what) {
+        finding.judge(fmt::format("of '{}', {}", flood.name, what), 0);
+      };
+      if (ledger.is_null()) {
+        if (member.history.out.empty()) broken("some introductions never ended");
+        continue;
+      }
+      finding.judge("", ledger.at("sent"));
+      if (ledger.at("surplus") > 0) broken("some were answered twice");
+      if (ledger.at("silent_at_point") > 0 ||
+          ledger.at("longest_from_point_s") > kLongestFromPoint) {
+        broken("some that a point held were not answered in time");
+      }
+      const bool repeated =
+          std::ranges::any_of(ledger.at("repeated"), [](const Json& count) { return count > 0; });
+      if (is_calm(cast.scenario, flood) && (repeated || ledger.at("balanced") != true)) {
+        broken("some were neither served nor told busy");
+      }
+    }
+  }
+  return finding;
+}
+
+}  // namespace
+
+void check_log_line(const Cast& cast, History& history, std::string_view line) {
+  ++history.log_lines;
+  if (holds_origin(cast, line)) history.leaks.emplace_back(line);
+}
+
+Json check_promises(const Cast& cast) {
+  const DirectoryCheck directory(cast);
+  const std::array<Finding, kPromiseNames.size()> findings{directory.fetchable, directory.fresh,
+                                                           check_streams(cast), check_logs(cast),
+                                                           check_replies(cast)};
+  Json all;
+  for (std::size_t i = 0; i < findings.size(); ++i)
+    all[kPromiseNames.at(i)] = findings.at(i).json();
+  return all;
+}
+
+}  // namespace lh::sim

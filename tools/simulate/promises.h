@@ -1,0 +1,14 @@
+#pragma once
+
+#include "base/json.h"
+#include "cast.h"
+
+namespace lh::sim {
+
+// Notes in a relay's history if the line holds the address of a client or a host.
+void check_log_line(const Cast& cast, History& history, std::string_view line);
+
+// Judges a run that has ended: for each promise, how many cases were checked and how many broke it.
+Json check_promises(const Cast& cast);
+
+}  // namespace lh::sim

@@ -1,0 +1,139 @@
+// The programs of authorities, relays and hosts: the product's own, and what watches them.
+#include "answerer.h"
+#include "authority/authority.h"
+#include "base/owned.h"
+#include "programs.h"
+#include "relay/relay.h"
+#include "service/host.h"
+
+namespace lh::sim {
+namespace {
+
+constexpr Duration kLookEvery = 1s;
+constexpr Duration kPublishEvery = 10s;
+
+class AuthorityProgram final : public Program {
+ public:
+  AuthorityProgram(const Cast& cast, Member& member)
+      : authority_(*member.process, {.network = cast.network,
+                                     .state = kState,
+                                     .listen = {member.node.address(Cast::kNodePort)}}) {}
+
+  bool network_is_open() const override { return authority_.status().at("usable"); }
+
+ private:
+  Authority authority_;
+};
+
+class RelayProgram final : public Program {
+ public:
+  RelayProgram(const Cast& cast, Member& member)
+      : member_(member),
+        relay_(*member.process, {.network = cast.network,
+                                 .state = kState,
+                                 .listen = {member.node.address(Cast::kNodePort)},
+                                 .advertise = {member.node.address(Cast::kNodePort)},
+                                 .bandwidth = static_cast<std::uint64_t>(
+                                     cast.scenario.machines[member.group].relay_mbit * 1e6 / 8)}),
+        look_(member.node.machine) {
+    member.history.id = init_relay(kState);
+    if (std::ranges::count(cast.scenario.traffic, Traffic::Kind::kFetches, &Traffic::kind) > 0) {
+      look_.start_at(std::max(cast.ramp_end, member.node.machine.now()), [this] { look(false); });
+    }
+  }
+
+ private:
+  // From outside the process, so that looking costs it nothing.
+  void look(bool was_sure) {
+    const Acting acting(member_.node);
+    const Json directory = relay_.status().at("directory");
+    const bool sure = directory.at("arcs") == directory.at("sure_arcs");
+    const Time now = member_.node.machine.now();
+    if (sure && was_sure) member_.history.sure.back().second = now;
+    if (sure && !was_sure) member_.history.sure.emplace_back(now, now);
+    look_.start(kLookEvery, [this, sure] { look(sure); });
+  }
+
+  Member& member_;
+  Relay relay_;
+  Timer look_;
+};
+
+class HostProgram final : public Program {
+ public:
+  HostProgram(const Cast& cast, Member& member)
+      : cast_(cast),
+        member_(member),
+        loop_(*member.process),
+        listener_(loop_, site_, [this](auto socket) { accept(std::move(socket)); }),
+        host_(loop_, {.network = cast.network,
+                      .state = kState,
+                      .threads = cast.scenario.machines[member.group].host_threads - 1}),
+        gap_(std::max(cast.ramp_end - loop_.now(), 0ns) / member.services.size()) {
+    start(0, loop_.now());
+  }
+
+ private:
+  void accept(std::unique_ptr<Socket> socket) {
+    crowd::Answerer& answerer =
+        answerers_.add(std::make_unique<crowd::Answerer>(std::move(socket), member_.node.number));
+    answerer.on_over = [this, &answerer] { answerers_.remove(answerer); };
+  }
+
+  void start(std::size_t place, Time due) {
+    const std::uint32_t rank = member_.services[place];
+    Service& service = host_.add({.name = "s" + std::to_string(rank),
+                                  .ports = {{Cast::kServicePort, {site_}}},
+                                  .key = cast_.services[rank].seed});
+    for (const Traffic& traffic : cast_.scenario.traffic) {
+      if (traffic.kind == Traffic::Kind::kFetches &&
+          rank - cast_.ranks(traffic.to).first < traffic.count) {
+        const Time first = std::max(loop_.now(), cast_.zero + traffic.at - kPublishEvery * 3 / 2);
+        await_publishing(publishing_.emplace_back(loop_), first, service, rank, traffic);
+      }
+    }
+    if (place + 1 == member_.services.size()) return;
+    pace_.start_at(due + gap_, [=, this] { start(place + 1, due + gap_); });
+  }
+
+  void await_publishing(Timer& timer, Time last, Service& service, std::uint32_t rank,
+                        const Traffic& traffic) {
+    const Time due = last + member_.node.dice.between(kPublishEvery / 2, kPublishEvery * 3 / 2);
+    if (due >= cast_.zero + traffic.until) return;
+    timer.start_at(due, [=, this, &timer, &service, &traffic] {
+      service.publish([=, this](const std::optional<Acknowledgement>& got) {
+        if (!got) return;
+        member_.history.acknowledgements.push_back(
+            {rank, loop_.now(), {got->period, got->revision, got->digest}});
+      });
+      await_publishing(timer, due, service, rank, traffic);
+    });
+  }
+
+  const Cast& cast_;
+  Member& member_;
+  Loop& loop_;
+  const Path site_ = "/site.sock";
+  Owned<crowd::Answerer> answerers_;
+  Listener listener_;
+  Host host_;
+  const Duration gap_;
+  Timer pace_{loop_};
+  std::list<Timer> publishing_;
+};
+
+}  // namespace
+
+std::unique_ptr<Program> start_authority(const Cast& cast, Member& member) {
+  return std::make_unique<AuthorityProgram>(cast, member);
+}
+
+std::unique_ptr<Program> start_relay(const Cast& cast, Member& member) {
+  return std::make_unique<RelayProgram>(cast, member);
+}
+
+std::unique_ptr<Program> start_host(const Cast& cast, Member& member) {
+  return std::make_unique<HostProgram>(cast, member);
+}
+
+}  // namespace lh::sim

@@ -1,0 +1,36 @@
+// Stands in for base/files.cpp. Each node has a disk of its own, in memory.
+#include "base/files.h"
+
+#include "machine/costs.h"
+#include "machine/machine.h"
+#include "machine/node.h"
+
+namespace lh {
+
+std::optional<Bytes> read_file(const Path& path) {
+  const auto& files = sim::Acting::node().files;
+  const auto found = files.find(path.string());
+  return found != files.end() ? std::optional(found->second) : std::nullopt;
+}
+
+void make_private_folder(const Path& /*path*/) {}
+
+void remove_file(const Path& path) {
+  sim::Node& node = sim::Acting::node();
+  if (node.on) node.files.erase(path.string());
+}
+
+void replace_file(const Path& path, ByteSpan content) {
+  sim::Node& node = sim::Acting::node();
+  if (node.on) node.files[path.string()] = copy_of(content);
+  // The file is synced, and then its folder.
+  node.machine.processor().block(2 * sim::cost::kDiskSync);
+}
+
+bool create_file(const Path& path, ByteSpan content) {
+  if (sim::Acting::node().files.contains(path.string())) return false;
+  replace_file(path, content);
+  return true;
+}
+
+}  // namespace lh
