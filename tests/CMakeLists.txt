@@ -16,6 +16,8 @@ foreach(name ${folders})
 endforeach()
 
 target_compile_definitions(crypto_test PRIVATE LH_VECTORS="${PROJECT_SOURCE_DIR}/../shared/vectors")
+# Seats are marked by the real rules.
+target_link_libraries(directory_test PRIVATE authority)
 # Admission is tested against the real introduction point.
 target_link_libraries(service_test PRIVATE relay)
 # And an introduction through real relays.

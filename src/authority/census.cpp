@@ -52,14 +52,17 @@ bool holds_for_a_third(const Roster& roster, const Roster::Filter& holds) {
 }  // namespace
 
 Census::Census(Scheduler& scheduler, RosterView& view, Probe probe)
-    : scheduler_(scheduler), view_(view), probe_(std::move(probe)), started_(scheduler.now()) {}
+    : scheduler_(scheduler),
+      view_(view),
+      probe_(std::move(probe)),
+      started_(scheduler.now()),
+      seats_(scheduler) {}
 
 void Census::enrol(const wire::Description& description) {
   Watched& relay = relays_[description.id];
   if (relay.description.addresses != description.addresses ||
       relay.description.incarnation != description.incarnation || relay.addresses.empty()) {
     relay.addresses.assign(std::min<std::size_t>(description.addresses.size(), 2), Address());
-    relay.sure.clear();
     relay.heard = scheduler_.now();
   }
   relay.description = description;
@@ -69,14 +72,12 @@ void Census::enrol(const wire::Description& description) {
   on_change();
 }
 
-void Census::beat(const NodeId& id, std::vector<SureArc> sure) {
+void Census::beat(const NodeId& id, std::vector<SeatRequest> requests) {
   const auto found = relays_.find(id);
   if (found == relays_.end()) return;
   hear(found->second);
-  // Keys are free, and a stranger has no seat.
-  if (view_->find(id) == nullptr) return;
-  std::ranges::sort(sure);
-  found->second.sure = std::move(sure);
+  const Incarnation incarnation = found->second.description.incarnation;
+  if (seats_.hear(*view_.current(), id, incarnation, std::move(requests))) on_change();
 }
 
 void Census::hear(Watched& relay) {
@@ -192,10 +193,10 @@ std::vector<wire::Wish> Census::wishes(std::span<const wire::Motion> motions) {
   });
   count_missing();
   count_late();
-  std::vector<wire::Wish> wishes;
+  std::vector<wire::Wish> wishes = seats_.wishes(*view_.current());
   for (auto& [id, relay] : relays_) {
     start_probes(relay);
-    wish_listing(relay, wishes);
+    if (seats_.may_name(*view_.current(), relay.description)) wish_listing(relay, wishes);
   }
   for (const RelayInfo& relay : view_->relays()) {
     if (doubts_itself()) break;
@@ -235,21 +236,10 @@ void Census::wish_removals(const RelayInfo& relay, std::vector<wire::Wish>& wish
   if (!relay.down_since || view_.now() < *relay.down_since + calendar.removal_delay()) return;
   for (const RingPtr& ring : view_->rings()) {
     if (!ring->has(relay.id) || view_.now() >= calendar.expiry(ring->period())) continue;
-    const auto safe = [&](Arc arc) { return has_other_quorum(*ring, arc); };
-    if (dead(relay.id) && std::ranges::all_of(ring->arcs_of(relay.id), safe)) {
+    if (dead(relay.id) && !ring->relies_on(relay.id)) {
       wishes.emplace_back(wire::RemoveMember{ring->period(), relay.id});
     }
   }
-}
-
-// The member in question is marked down, so it is not counted.
-bool Census::has_other_quorum(const Ring& ring, Arc arc) const {
-  const auto sure = [&](const NodeId& id) {
-    const Watched* seat = find(id);
-    return seat != nullptr && view_->up(id) && !silent(id, kMissedAfterBeat, 0s) &&
-           std::ranges::binary_search(seat->sure, SureArc{ring.period(), arc});
-  };
-  return std::ranges::count_if(ring.seats(arc), sure) >= view_->parameters().k;
 }
 
 void Census::wish_rings(std::vector<wire::Wish>& wishes) const {

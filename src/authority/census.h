@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "authority/seat_marks.h"
 #include "base/scheduler.h"
 #include "roster/view.h"
 #include "wire/agreement.h"
@@ -19,7 +20,7 @@ class Census {
 
   // The description has been verified.
   void enrol(const wire::Description& description);
-  void beat(const NodeId& id, std::vector<SureArc> sure);
+  void beat(const NodeId& id, std::vector<SeatRequest> requests);
   // Its conversation has ended.
   void hang_up(const NodeId& id);
   wire::Standing standing(const NodeId& id) const;
@@ -43,8 +44,6 @@ class Census {
   struct Watched {
     wire::Description description;
     std::vector<Address> addresses;
-    // In ascending order.
-    std::vector<SureArc> sure;
     Time heard{};
     // When it was last heard after missing a beat.
     Time late_at = Time::min();
@@ -61,7 +60,6 @@ class Census {
   void count_late();
   void wish_listing(const Watched& relay, std::vector<wire::Wish>& wishes) const;
   void wish_removals(const RelayInfo& relay, std::vector<wire::Wish>& wishes) const;
-  bool has_other_quorum(const Ring& ring, Arc arc) const;
   void wish_rings(std::vector<wire::Wish>& wishes) const;
 
   Scheduler& scheduler_;
@@ -70,6 +68,7 @@ class Census {
   Random random_;
   const Time started_;
   std::map<NodeId, Watched> relays_;
+  SeatMarker seats_;
   std::size_t probes_ = 0;
   std::optional<Time> missing_since_;
   bool slow_ = false;

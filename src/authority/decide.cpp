@@ -3,6 +3,7 @@
 #include <map>
 
 #include "authority/listing.h"
+#include "authority/seat_marks.h"
 #include "base/callback.h"
 #include "roster/classes.h"
 #include "roster/edit.h"
@@ -83,7 +84,9 @@ class Drafter {
 
   Decision run() && {
     end_draw();
-    for (const wire::Wish& wish : granted(reports_, quorum_of(roster_.authorities().size()))) {
+    const auto wishes = granted(reports_, quorum_of(roster_.authorities().size()));
+    for (wire::MarkSeats& marks : lawful_marks(roster_, wishes)) make(std::move(marks));
+    for (const wire::Wish& wish : wishes) {
       std::visit([this](const auto& held) { grant(held); }, wish);
     }
     drop_rings();
@@ -114,11 +117,12 @@ class Drafter {
   void grant(const wire::MarkDown& mark) {
     if (roster_.up(mark.id)) make(mark);
   }
+  void grant(const wire::MarkSeat& /*made first*/) {}
   void grant(const wire::RemoveMember& member) {
     const RelayInfo* relay = find_by_id(state().relays, member.id);
     const RingPtr from = ring(member.period);
-    if (from && from->has(member.id) && relay != nullptr && relay->down_since &&
-        state().time - *relay->down_since >= calendar_.removal_delay()) {
+    if (from && from->has(member.id) && !from->relies_on(member.id) && relay != nullptr &&
+        relay->down_since && state().time - *relay->down_since >= calendar_.removal_delay()) {
       removals_[member.period].push_back(member.id);
     }
   }
@@ -133,8 +137,8 @@ class Drafter {
     for (auto& [period, ids] : removals_) {
       const RingPtr from = ring(period);
       if (!from) continue;
-      if (!from->without(ids).full()) {
-        const auto spare = [&](const NodeId& id) { return from->without(id).full(); };
+      if (!from->without(ids, 0).full()) {
+        const auto spare = [&](const NodeId& id) { return from->without(id, 0).full(); };
         const auto first = std::ranges::find_if(ids, spare);
         if (first == ids.end()) continue;
         ids = {*first};

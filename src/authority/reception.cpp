@@ -7,7 +7,7 @@ namespace lh {
 namespace {
 
 constexpr std::size_t kMostVisitors = 2 * kMostRelays;
-constexpr std::size_t kLongestMessage = 16 + 10 * kMostSureArcs;
+constexpr std::size_t kLongestMessage = 16 + 20 * kMostSeatRequests;
 constexpr Duration kLongestIdle = 30s;
 
 }  // namespace
@@ -50,7 +50,7 @@ bool CheckInDesk::receive(const NodeId& id, ByteSpan message) {
   wire::CheckInVerdict verdict{wire::Standing::kOtherNetwork};
   if (*visitor.enrolled) {
     auto& beat = std::get<wire::Beat>(*decoded);
-    census_.beat(id, std::move(beat.sure));
+    census_.beat(id, std::move(beat.requests));
     visitor.height = beat.height;
     verdict = {census_.standing(id), view_.chain().rank()};
   }

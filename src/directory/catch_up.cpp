@@ -8,151 +8,156 @@ namespace lh {
 namespace {
 
 constexpr Duration kLongestPause = 3s;
+// One source is enough, so the next is asked only when the last has failed or taken this long.
+constexpr Duration kSourcePatience = 1s;
 
 }  // namespace
 
-CatchUp::CatchUp(const SeatContext& context, Seating seating)
-    : context_(context), seating_(std::move(seating)), retry_(context.scheduler) {
-  for (const NodeId& seat : seating_.seats) {
-    if (seat != context_.id) peers_.emplace_back(context_.scheduler).id = seat;
+CatchUp::CatchUp(const SeatContext& context, Seating seating, bool copied)
+    : context_(context), seating_(std::move(seating)), copied_(copied), timer_(context.scheduler) {
+  std::vector<SeatState> seats = seating_.seats;
+  std::ranges::shuffle(seats, context_.random);
+  for (const SeatState& seat : seats) {
+    if (seat.id != context_.id) peers_.emplace_back(context_.scheduler, seat);
   }
-  copied_.resize(peers_.size());
-  retry_.start(0s, [this] {
-    for (std::size_t peer = 0; peer < peers_.size(); ++peer) copy(peer);
-    confirm_if_enough();
+  timer_.start(0s, [this] {
+    if (copied_) return notify_proven();
+    // With k of 1, its own disk is all that there is.
+    enough() ? finish_copying() : try_next_source();
   });
 }
 
-void CatchUp::ask(std::size_t peer, std::optional<wire::PageWanted> page,
-                  std::function<void(std::optional<wire::CatchUpReply>)> done) {
+// A client with an old roster knows nothing of a new seat. Before that seat can stand in for the
+// old ones, k of those must have left the generations that such a client counts.
+bool CatchUp::done() const {
+  const auto told = std::ranges::count_if(
+      peers_, [](const Peer& peer) { return peer.seat.proven && peer.heard; });
+  return copied_ &&
+         (seating_.find(context_.id)->proven || std::cmp_greater_equal(told, context_.rings.k()));
+}
+
+void CatchUp::ask(Peer& peer, std::optional<wire::PageWanted> page, Replied done) {
+  const wire::CatchUpRequest request{seating_.arc, seating_.generation, std::move(page)};
   context_.peers.ask(
-      peers_[peer].id,
-      wire::encode(wire::CatchUpRequest{seating_.arc, seating_.generation, std::move(page)}),
-      lifetime_.guard([this, done = std::move(done)](const std::optional<Bytes>& bytes) {
+      peer.seat.id, wire::encode<wire::PeerRequest>(request),
+      lifetime_.guard([this, &peer, done = std::move(done)](const std::optional<Bytes>& bytes) {
         auto reply = bytes ? wire::decode<wire::CatchUpReply>(*bytes) : std::nullopt;
-        done(reply && reply->standing.generation == seating_.generation ? std::move(reply)
-                                                                        : std::nullopt);
+        if (reply && reply->standing.generation != seating_.generation) reply.reset();
+        peer.heard |= reply.has_value();
+        done(std::move(reply));
       }));
 }
 
-void CatchUp::copy(std::size_t peer) {
-  peers_[peer].copying = true;
-  peers_[peer].word.reset();
-  ask_page(peer, BlindedKey{});
+void CatchUp::try_next_source() {
+  while (next_source_ < peers_.size()) {
+    Peer& peer = peers_[next_source_++];
+    if (peer.seat.mark != SeatMark::kComplete) continue;
+    timer_.start(kSourcePatience, [this] { try_next_source(); });
+    return ask_page(peer, BlindedKey{}, std::nullopt);
+  }
 }
 
-void CatchUp::ask_page(std::size_t peer, const BlindedKey& first) {
+void CatchUp::ask_page(Peer& peer, const BlindedKey& first, std::optional<Word> word) {
   wire::PageWanted page{first};
   context_.shelf.scan(seating_.arc, first, [&](const BlindedKey& key, const Shelf::Held& held) {
-    page.held.push_back({key, held.revision, descriptor_digest(held.descriptors.front())});
+    page.held.push_back({key, held.precedence});
     return page.held.size() < wire::kMostListed;
   });
   const bool listed_all = page.held.size() < wire::kMostListed;
   const BlindedKey last_listed = listed_all ? first : page.held.back().key;
-  ask(peer, std::move(page), [=, this](std::optional<wire::CatchUpReply> reply) {
+  ask(peer, std::move(page), [=, this, &peer](std::optional<wire::CatchUpReply> reply) {
     // A page that is not the last either brings something or passes the list, so a peer cannot
     // keep this going for nothing.
     if (!reply ||
         (reply->next && (reply->descriptors.empty() ? listed_all || *reply->next <= last_listed
                                                     : *reply->next <= first))) {
-      return end_copy(peer, false);
+      return end_copy(peer, std::nullopt);
     }
-    take_page(peer, std::move(*reply));
+    // A peer that becomes sure later does not vouch for the pages that it sent before.
+    const Word first_word = word.value_or(Word{reply->standing.sure, reply->once_sure});
+    take_page(peer, std::move(*reply), first_word);
   });
 }
 
-void CatchUp::take_page(std::size_t peer, wire::CatchUpReply reply) {
-  auto& word = peers_[peer].word;
-  if (!word) word = Word{reply.incarnation, reply.standing.sure, reply.once_sure};
+void CatchUp::take_page(Peer& peer, wire::CatchUpReply reply, Word word) {
   auto items = check(std::move(reply.descriptors));
-  if (!items || word->incarnation != reply.incarnation) return end_copy(peer, false);
-  context_.shelf.write(std::move(*items), Shelf::Source::kSeat,
-                       lifetime_.guard([this, peer, next = reply.next](auto declined) {
-                         if (declined || !next) return end_copy(peer, !declined);
-                         ask_page(peer, *next);
-                       }));
+  if (!items) return end_copy(peer, std::nullopt);
+  const auto go_on = [this, &peer, word,
+                      next = reply.next](std::optional<wire::Declined> declined) {
+    if (declined) return end_copy(peer, std::nullopt);
+    next ? ask_page(peer, *next, word) : end_copy(peer, word);
+  };
+  // So a seat whose disk is full can still become sure of what it has.
+  if (items->empty()) return go_on(std::nullopt);
+  context_.shelf.write(std::move(*items), Shelf::Source::kSeat, lifetime_.guard(go_on));
 }
 
-std::optional<std::vector<Shelf::Item>> CatchUp::check(std::vector<Bytes> descriptors) {
+std::optional<std::vector<Shelf::Item>> CatchUp::check(std::vector<wire::Copied> descriptors) {
   std::vector<Shelf::Item> items;
-  for (Bytes& bytes : descriptors) {
+  for (auto& [bytes, term] : descriptors) {
     const auto descriptor = parse_descriptor(bytes);
     if (!descriptor) return std::nullopt;
     const Certificate& certificate = descriptor->certificate;
+    const wire::Precedence precedence{descriptor->revision, term};
+    const Shelf::Held held = context_.shelf.find(seating_.arc, certificate.blinded);
     // Another peer's page has often brought it already, which saves the verification.
-    if (!context_.shelf.find(seating_.arc, certificate.blinded).lacks(descriptor->revision, bytes))
-      continue;
+    if (precedence <= held.precedence) continue;
     const auto home = context_.rings.locate({certificate.period}, certificate.blinded);
-    if (!home || home->arc != seating_.arc || !is_signed(*descriptor)) return std::nullopt;
-    items.push_back({seating_.arc, certificate.blinded, descriptor->revision, std::move(bytes)});
+    // Such as one that is left from a ring that was drawn again.
+    if (!home || home->arc != seating_.arc) continue;
+    if (bytes != held.descriptor && !is_signed(*descriptor)) return std::nullopt;
+    items.push_back({seating_.arc, certificate.blinded, {precedence, std::move(bytes)}});
   }
   return items;
 }
 
-void CatchUp::end_copy(std::size_t peer, bool whole) {
-  peers_[peer].copying = false;
-  if (whole) copied_[peer] = peers_[peer].word;
-  if (!copied_[peer] || !copied_[peer]->sure) copy_later(peer);
-  confirm_if_enough();
+void CatchUp::end_copy(Peer& peer, std::optional<Word> word) {
+  if (word) peer.copy = word;
+  if (enough()) return finish_copying();
+  peer.retry.start(pause_after(++peer.tries, kLongestPause, context_.random),
+                   [this, &peer] { ask_page(peer, BlindedKey{}, std::nullopt); });
+  try_next_source();
 }
 
-void CatchUp::copy_later(std::size_t peer) {
-  Peer& other = peers_[peer];
-  if (other.copying || other.retry.running()) return;
-  other.retry.start(pause_after(++other.tries, kLongestPause, context_.random),
-                    [this, peer] { copy(peer); });
-}
-
-bool CatchUp::enough(const Words& words) const {
-  std::size_t sure = 0;
-  std::size_t disks = context_.shelf.mark(seating_.arc).once_sure ? 1 : 0;
-  std::vector<NodeId> silent;
-  for (std::size_t peer = 0; peer < peers_.size(); ++peer) {
-    if (!words[peer]) silent.push_back(peers_[peer].id);
-    if (words[peer] && words[peer]->sure) ++sure;
-    if (words[peer] && words[peer]->once_sure) ++disks;
+// Every acknowledgement reached all the complete seats. An empty disk has never been sure, and of
+// any k disks one has lost nothing.
+bool CatchUp::enough() const {
+  const bool own_counts = seating_.is(context_.id, SeatMark::kComplete);
+  std::size_t disks = own_counts ? 1 : 0;
+  bool once_sure = own_counts && context_.shelf.once_sure(seating_.arc);
+  for (const Peer& peer : peers_) {
+    if (!peer.copy) continue;
+    if (peer.copy->sure) return true;
+    ++disks;
+    once_sure |= peer.copy->once_sure;
   }
-  if (sure >= context_.rings.k()) return true;
-  // After a wide outage nobody is sure, but what was acknowledged is on one of any k good disks.
-  if (silent.empty()) return disks >= context_.rings.k();
-  return silent.size() == 1 && context_.rings.is_long_down(silent.front()) &&
-         disks >= std::max(peers_.size(), context_.rings.k());
+  return disks >= context_.rings.k() && once_sure;
 }
 
-void CatchUp::confirm_if_enough() {
-  if (unconfirmed_ > 0 || finishing_ || !enough(copied_)) return;
-  if (peers_.empty()) return finish();
-  confirmed_.assign(peers_.size(), std::nullopt);
-  for (std::size_t peer = 0; peer < peers_.size(); ++peer) {
-    if (!copied_[peer]) continue;
-    ++unconfirmed_;
-    ask(peer, std::nullopt, [this, peer, word = *copied_[peer]](const auto& reply) {
-      take_confirmation(peer, word, reply && reply->incarnation == word.incarnation);
-    });
+void CatchUp::finish_copying() {
+  copied_ = true;
+  // The other copies end here: a seat that has vouched for a descriptor must not swap it for a
+  // twin.
+  lifetime_.renew();
+  timer_.stop();
+  for (Peer& peer : peers_) peer.retry.stop();
+  notify_proven();
+}
+
+void CatchUp::notify_proven() {
+  for (Peer& peer : peers_) {
+    if (peer.seat.proven && !peer.heard) notify(peer);
   }
+  on_progress();
 }
 
-void CatchUp::take_confirmation(std::size_t peer, const Word& word, bool same) {
-  --unconfirmed_;
-  if (same) {
-    confirmed_[peer] = word;
-  } else {
-    copied_[peer].reset();
-    copy_later(peer);
-  }
-  if (finishing_) return;
-  if (enough(confirmed_)) return finish();
-  confirm_if_enough();
-}
-
-void CatchUp::finish() {
-  finishing_ = true;
-  const auto before = context_.shelf.mark(seating_.arc);
-  context_.shelf.set_mark({seating_.arc, std::max(before.generation, seating_.generation), true});
-  context_.shelf.write({}, Shelf::Source::kSeat, lifetime_.guard([this](auto declined) {
-    if (!declined) return on_sure();
-    retry_.start(kLongestPause, [this] { finish(); });
-  }));
+void CatchUp::notify(Peer& peer) {
+  if (done()) return;
+  ask(peer, std::nullopt, [this, &peer](const std::optional<wire::CatchUpReply>& reply) {
+    if (reply) return on_progress();
+    peer.retry.start(pause_after(++peer.tries, kLongestPause, context_.random),
+                     [this, &peer] { notify(peer); });
+  });
 }
 
 }  // namespace lh

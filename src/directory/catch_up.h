@@ -2,80 +2,65 @@
 
 #include <deque>
 
-#include "base/random.h"
-#include "circuit/courier.h"
-#include "directory/rings.h"
-#include "directory/shelf.h"
+#include "directory/seat_context.h"
 
 namespace lh {
 
-// What the parts of one directory share.
-struct SeatContext {
-  Scheduler& scheduler;
-  Random& random;
-  RosterRings& rings;
-  // Reaches the other seats, as this relay.
-  Courier& peers;
-  Shelf& shelf;
-  NodeId id;
-};
-
-// Makes one seat sure of one arc, at one generation. The first round copies what the other seats
-// hold. The second asks them again, and counts only those that have not restarted since: one that
-// has may have forgotten that it was told of this generation. It asks each peer for one page at a
-// time, and goes on until it succeeds.
+// Brings one seat up to date with one arc, by one roster's marks and at its generation. It copies
+// one complete seat that is sure. Failing that, it copies k complete seats' disks, of which at most
+// k-1 may have lost data. It goes on until it succeeds.
+//
+// The marks must be from before the copy: a seat that was lifted since may have answered before it
+// was up to date. So new marks need a new CatchUp.
 class CatchUp {
  public:
-  CatchUp(const SeatContext& context, Seating seating);
+  // `copied` says that an earlier one got that far at this generation.
+  CatchUp(const SeatContext& context, Seating seating, bool copied);
 
-  Generation generation() const { return seating_.generation; }
-  // All that was copied is on the disk, with the mark that it was once sure.
-  Callback<> on_sure;
+  const Seating& seating() const { return seating_; }
+  // The disk has all that was acknowledged before this generation.
+  bool copied() const { return copied_; }
+  // And the seat may ask to be complete.
+  bool done() const;
+  // One of those has come true.
+  Callback<> on_progress;
 
  private:
   // What a peer said of itself with the first page of a copy.
   struct Word {
-    Incarnation incarnation;
     bool sure = false;
     bool once_sure = false;
   };
-  // For each peer.
-  using Words = std::vector<std::optional<Word>>;
-
   struct Peer {
-    explicit Peer(Scheduler& scheduler) : retry(scheduler) {}
-    NodeId id;
-    // From asking for the first page until the last is on the disk.
-    bool copying = false;
-    std::optional<Word> word;
+    Peer(Scheduler& scheduler, const SeatState& state) : seat(state), retry(scheduler) {}
+    SeatState seat;
+    // It has answered at this generation.
+    bool heard = false;
+    // Of the last copy that is whole and on the disk.
+    std::optional<Word> copy;
     unsigned tries = 0;
     Timer retry;
   };
+  using Replied = std::function<void(std::optional<wire::CatchUpReply>)>;
 
-  void ask(std::size_t peer, std::optional<wire::PageWanted> page,
-           std::function<void(std::optional<wire::CatchUpReply>)> done);
-  void copy(std::size_t peer);
-  void ask_page(std::size_t peer, const BlindedKey& first);
-  void take_page(std::size_t peer, wire::CatchUpReply reply);
-  std::optional<std::vector<Shelf::Item>> check(std::vector<Bytes> descriptors);
-  void end_copy(std::size_t peer, bool whole);
-  void copy_later(std::size_t peer);
-
-  bool enough(const Words& words) const;
-  void confirm_if_enough();
-  void take_confirmation(std::size_t peer, const Word& word, bool same);
-  void finish();
+  void ask(Peer& peer, std::optional<wire::PageWanted> page, Replied done);
+  void try_next_source();
+  void ask_page(Peer& peer, const BlindedKey& first, std::optional<Word> word);
+  void take_page(Peer& peer, wire::CatchUpReply reply, Word word);
+  std::optional<std::vector<Shelf::Item>> check(std::vector<wire::Copied> descriptors);
+  void end_copy(Peer& peer, std::optional<Word> word);
+  bool enough() const;
+  void finish_copying();
+  void notify_proven();
+  void notify(Peer& peer);
 
   const SeatContext& context_;
   const Seating seating_;
+  // In random order.
   std::deque<Peer> peers_;
-  // Of the peers whose copies are whole.
-  Words copied_;
-  // Of the second round, if one is under way.
-  Words confirmed_;
-  std::size_t unconfirmed_ = 0;
-  bool finishing_ = false;
-  Timer retry_;
+  std::size_t next_source_ = 0;
+  bool copied_;
+  Timer timer_;
   Lifetime lifetime_;
 };
 

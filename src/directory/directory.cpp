@@ -10,6 +10,8 @@ namespace {
 // Expiry comes with time alone, even when the roster stands still.
 constexpr Duration kReviewInterval = 5s;
 constexpr Duration kUsualCatchUp = 10s;
+// Each waits on up to n-1 peers, which serve only so many requests of one relay at a time.
+constexpr std::size_t kMostForwardings = 16;
 
 }  // namespace
 
@@ -20,7 +22,8 @@ Directory::Directory(Scheduler& scheduler, Random& random, RosterRings& rings, S
       context_{scheduler, random, rings, peers, shelf_, options.id},
       started_(scheduler.now()),
       subscription_(rings.view().subscribe([this] { review(); })),
-      review_(scheduler) {
+      review_(scheduler),
+      review_requests_(scheduler) {
   review();
 }
 
@@ -30,52 +33,62 @@ void Directory::review() {
   shelf_.tidy(rings.view().oldest_unexpired());
 
   const auto arcs = rings.arcs_of(context_.id);
-  std::erase_if(arcs_, [&](const auto& seat) { return std::ranges::count(arcs, seat.first) == 0; });
+  std::erase_if(seats_,
+                [&](const auto& seat) { return std::ranges::count(arcs, seat.first) == 0; });
   for (const wire::ArcName& arc : arcs) {
-    review_seat(arc, arcs_.try_emplace(arc, Seat{context_.scheduler.now()}).first->second);
+    ArcSeat& seat = seats_.try_emplace(arc, context_, arc, incarnation_).first->second;
+    seat.on_change = [this] { review_requests(); };
+    seat.review();
   }
+  review_requests();
 }
 
-void Directory::review_seat(const wire::ArcName& arc, Seat& seat) {
-  if (seat.sure) return;
-  const auto mark = shelf_.mark(arc);
-  if (const auto founding = context_.rings.founder(arc, context_.id)) {
-    // Nothing of this ring can have been stored before the incarnation that it names.
-    if (shelf_.records(*founding)) shelf_.set_mark({arc, mark.generation, true});
-    seat.sure = *founding == incarnation_;
-  }
-  const auto seating = context_.rings.seating(arc);
-  if (seat.sure || !seating || seating->generation < mark.generation) return seat.catch_up.reset();
-  if (seat.catch_up && seat.catch_up->generation() == seating->generation) return;
-  seat.catch_up = std::make_unique<CatchUp>(context_, *seating);
-  seat.catch_up->on_sure = [&seat] {
-    seat.sure = true;
-    seat.catch_up.reset();
-  };
+void Directory::review_requests() {
+  review_requests_.start(0s, [this] {
+    const auto before = std::exchange(requested_, requests());
+    if (!std::ranges::includes(before, requested_)) on_requests();
+  });
 }
+
+std::vector<SeatRequest> Directory::requests() const {
+  std::vector<SeatRequest> requests;
+  for (const auto& [arc, seat] : seats_) seat.add_requests(requests, !full() && !shelf_.failure());
+  std::ranges::sort(requests);
+  return requests;
+}
+
+bool Directory::full() const { return shelf_.used() + kSmallDescriptor > shelf_.limit(); }
 
 bool Directory::lagging() const {
   const Time now = context_.scheduler.now();
-  return std::ranges::any_of(arcs_, [&](const auto& arc) {
-    const Seat& seat = arc.second;
-    return !seat.sure &&
-           (seat.since < started_ + kUsualCatchUp || now > seat.since + kUsualCatchUp);
+  return std::ranges::any_of(seats_, [&](const auto& arc) {
+    const ArcSeat& seat = arc.second;
+    return !seat.sure() &&
+           (seat.since() < started_ + kUsualCatchUp || now > seat.since() + kUsualCatchUp);
   });
 }
 
 std::vector<wire::ArcName> Directory::sure_arcs() const {
   std::vector<wire::ArcName> arcs;
-  for (const auto& [arc, seat] : arcs_) {
-    if (seat.sure && shelf_.readable()) arcs.push_back(arc);
+  for (const auto& [arc, seat] : seats_) {
+    if (seat.sure()) arcs.push_back(arc);
   }
   return arcs;
 }
 
-wire::SeatStanding Directory::standing(const Seating& seating) const {
-  const auto seat = arcs_.find(seating.arc);
-  const bool sure = seat != arcs_.end() && seat->second.sure && seating.has(context_.id) &&
-                    seating.generation >= shelf_.mark(seating.arc).generation && shelf_.readable();
-  return {!context_.rings.ring_for(seating.arc.ring.period).derived, seating.generation, sure};
+ArcSeat* Directory::seat(const wire::ArcName& arc) {
+  const auto found = seats_.find(arc);
+  return found != seats_.end() ? &found->second : nullptr;
+}
+
+wire::SeatStanding Directory::standing(const Seating& seating) {
+  const RosterRings& rings = context_.rings;
+  const Period period = seating.arc.ring.period;
+  const ArcSeat* own = seat(seating.arc);
+  return {.announced = !rings.ring_for(period).derived,
+          .generation = seating.generation,
+          .sure = own != nullptr && own->sure(),
+          .period_over = rings.view().now() >= rings.calendar().end(period)};
 }
 
 std::optional<Seating> Directory::place(const wire::RingName& ring, const BlindedKey& key) const {
@@ -87,37 +100,51 @@ std::optional<Seating> Directory::place(const wire::RingName& ring, const Blinde
   return seating;
 }
 
-void Directory::handle(ByteSpan request, std::function<void(Bytes)> reply) {
-  const Reply send = [this, reply = std::move(reply)](const wire::DirectoryReply& answer) {
+Directory::Reply Directory::encoding(std::function<void(Bytes)> reply) {
+  return [this, reply = std::move(reply)](const wire::DirectoryReply& answer) {
     context_.scheduler.defer(
         lifetime_.guard([reply, bytes = wire::encode(answer)] { reply(bytes); }));
   };
+}
+
+void Directory::handle(ByteSpan request, std::function<void(Bytes)> reply) {
+  const Reply send = encoding(std::move(reply));
   auto decoded = wire::decode<wire::DirectoryRequest>(request);
   if (!decoded) return send(wire::Declined::kInvalid);
   std::visit(Overloaded{
                  [&](wire::GetDescriptor& get) { send(show(get.ring, get.key)); },
                  [&](wire::PutDescriptor& offer) { put(std::move(offer), send); },
-                 [&](wire::ConfirmDescriptor& ask) { send(holding(ask.ring, ask.key)); },
+                 [&](wire::AuditDescriptor& ask) { send(holding(ask.ring, ask.key)); },
              },
              *decoded);
 }
 
-wire::DirectoryReply Directory::show(const wire::RingName& ring, const BlindedKey& key,
-                                     const std::optional<Digest>& known) {
+void Directory::handle_peer(const NodeId& peer, ByteSpan request, Courier::Answered reply) {
+  auto decoded = wire::decode<wire::PeerRequest>(request);
+  if (auto* offer = decoded ? std::get_if<wire::PutDescriptor>(&*decoded) : nullptr) {
+    offer->forward_to = 0;
+    return put(std::move(*offer), encoding(std::move(reply)));
+  }
+  auto answer = decoded ? page(peer, std::get<wire::CatchUpRequest>(*decoded)) : std::nullopt;
+  context_.scheduler.defer(
+      lifetime_.guard([reply = std::move(reply), answer = std::move(answer)] { reply(answer); }));
+}
+
+wire::DirectoryReply Directory::show(const wire::RingName& ring, const BlindedKey& key) {
   const auto seating = place(ring, key);
   if (!seating) return wire::Declined::kNotResponsible;
   // Read first: a failed read makes the seat unsure.
-  auto held = shelf_.find(seating->arc, key).descriptors;
-  if (held.size() > 1 && descriptor_digest(held.back()) == known) held.pop_back();
-  return wire::Shown{standing(*seating), held.empty() ? Bytes{} : std::move(held.back())};
+  Shelf::Held held = shelf_.find(seating->arc, key);
+  return wire::Shown{standing(*seating), std::move(held.descriptor), held.precedence.term};
 }
 
 wire::DirectoryReply Directory::holding(const wire::RingName& ring, const BlindedKey& key) {
   const auto seating = place(ring, key);
   if (!seating) return wire::Declined::kNotResponsible;
-  const auto held = shelf_.find(seating->arc, key).descriptors;
-  return wire::Holding{standing(*seating), incarnation_,
-                       held.size() == 1 ? descriptor_digest(held.front()) : Digest{}};
+  const Shelf::Held held = shelf_.find(seating->arc, key);
+  return wire::Holding{standing(*seating),
+                       held.descriptor.empty() ? Digest{} : descriptor_digest(held.descriptor),
+                       held.precedence.term};
 }
 
 std::optional<wire::DirectoryReply> Directory::refuse_space(const wire::PutDescriptor& offer,
@@ -135,76 +162,89 @@ std::optional<wire::DirectoryReply> Directory::refuse_space(const wire::PutDescr
 }
 
 void Directory::put(wire::PutDescriptor offer, const Reply& reply) {
-  Bytes& bytes = offer.descriptor;
-  const auto descriptor = parse_descriptor(bytes);
+  const auto descriptor = parse_descriptor(offer.descriptor);
   if (!descriptor) return reply(wire::Declined::kInvalid);
   const wire::RingName ring{descriptor->certificate.period, offer.derived};
   const BlindedKey key = descriptor->certificate.blinded;
   const auto seating = place(ring, key);
   if (!seating) return reply(wire::Declined::kNotResponsible);
-  const Shelf::Held held = shelf_.find(seating->arc, key);
+  const Bytes held = shelf_.find(seating->arc, key).descriptor;
   const Digest challenge = toll_challenge(context_.rings.seed(ring), key);
   if (const auto refusal = refuse_space(offer, held.size(), challenge)) return reply(*refusal);
-  if (std::ranges::count(held.descriptors, bytes) == 0 && !is_signed(*descriptor))
-    return reply(wire::Declined::kInvalid);
-  const Digest digest = descriptor_digest(bytes);
-  shelf_.write(
-      {{seating->arc, key, descriptor->revision, std::move(bytes)}}, Shelf::Source::kService,
-      [=, this](std::optional<wire::Declined> declined) {
-        if (declined) return reply(*declined);
-        const auto answer = holding(ring, key);
-        const auto* kept = std::get_if<wire::Holding>(&answer);
-        reply(kept != nullptr && kept->digest == digest ? answer : show(ring, key, digest));
-      });
-}
+  if (held != offer.descriptor && !is_signed(*descriptor)) return reply(wire::Declined::kInvalid);
 
-void Directory::handle_peer(const NodeId& peer, ByteSpan request, Courier::Answered reply) {
-  auto asked = wire::decode<wire::CatchUpRequest>(request);
-  const auto seating =
-      asked && !asked->arc.ring.derived ? context_.rings.seating(asked->arc) : std::nullopt;
-  auto mark = seating ? shelf_.mark(seating->arc) : Shelf::ArcMark{};
-  // A generation is believed only from the signed roster, which reaches both relays in moments.
-  if (!seating || !seating->has(peer) || !seating->has(context_.id) ||
-      seating->generation != asked->generation || seating->generation < mark.generation) {
-    return context_.scheduler.defer(lifetime_.guard([reply] { reply(std::nullopt); }));
-  }
-  // From here on this seat helps no older generation to a quorum, not even after a restart. So
-  // whatever such a quorum acknowledges is in the pages, or was never counted here.
-  mark.generation = seating->generation;
-  shelf_.set_mark(mark);
-  shelf_.write({}, Shelf::Source::kSeat,
-               [this, asked = std::move(*asked), reply = std::move(reply)](auto declined) {
-                 const auto now = context_.rings.seating(asked.arc);
-                 if (declined || !now) return reply(std::nullopt);
-                 const auto answer = page(*now, asked.page);
-                 reply(shelf_.readable() ? std::optional(wire::encode(answer)) : std::nullopt);
+  const ArcSeat* own = seat(seating->arc);
+  const wire::Precedence precedence{descriptor->revision,
+                                    own != nullptr ? own->term(*seating) : std::nullopt};
+  Shelf::Item item{seating->arc, key, {precedence, offer.descriptor}};
+  // The answer is made once the write is on the disk, and at the generation of that moment. So a
+  // seat that copies this one at a later generation gets whatever it vouched for at an earlier one.
+  shelf_.write({std::move(item)}, Shelf::Source::kService,
+               [=, this, offer = std::move(offer)](std::optional<wire::Declined> declined) {
+                 if (declined) return reply(*declined);
+                 const auto answer = holding(ring, key);
+                 const auto* kept = std::get_if<wire::Holding>(&answer);
+                 if (kept == nullptr || kept->digest != descriptor_digest(offer.descriptor)) {
+                   return reply(show(ring, key));
+                 }
+                 forward(*seating, offer, *kept, reply);
                });
 }
 
-wire::CatchUpReply Directory::page(const Seating& seating,
-                                   const std::optional<wire::PageWanted>& wanted) {
-  wire::CatchUpReply reply{standing(seating), incarnation_, shelf_.mark(seating.arc).once_sure};
-  if (!wanted) return reply;
-  const auto& held = wanted->held;
+void Directory::forward(const Seating& seating, wire::PutDescriptor offer, wire::Holding own,
+                        const Reply& reply) {
+  const ArcSeat* own_seat = seat(seating.arc);
+  if (own_seat == nullptr || !seating.vouches(own) || own.term != seating.term() ||
+      !seating.is(context_.id, SeatMark::kComplete)) {
+    return reply(own);
+  }
+  const wire::SeatSet wanted = std::exchange(offer.forward_to, 0);
+  for (std::size_t index = 0; index < seating.seats.size(); ++index) {
+    const NodeId& id = seating.seats[index].id;
+    if (id != context_.id && seating.requires_word_of(id) &&
+        !own_seat->complains_of(seating, index)) {
+      offer.forward_to |= wanted & seat_bit(index);
+    }
+  }
+  if (offer.forward_to == 0 || forwardings_.size() >= kMostForwardings) return reply(own);
+  const auto forwarding =
+      forwardings_.emplace(forwardings_.end(), context_, seating, std::move(offer));
+  forwarding->on_done = [=, this](const Forwarding::Outcome& outcome) mutable {
+    forwardings_.erase(forwarding);
+    if (ArcSeat* still = seat(seating.arc)) still->missed(seating, outcome.missed);
+    own.forwarded = outcome.reached;
+    outcome.rival ? reply(*outcome.rival) : reply(own);
+  };
+}
+
+// A disk counts only while the roster names this process: it may be an old one, or have a copy.
+std::optional<Bytes> Directory::page(const NodeId& peer, const wire::CatchUpRequest& request) {
+  const auto seating = context_.rings.seating(request.arc);
+  if (!seating || !seating->binding || !seating->has(peer) || !seating->has(context_.id) ||
+      seating->generation != request.generation ||
+      !context_.rings.naming(context_.id, incarnation_)) {
+    return std::nullopt;
+  }
+  wire::CatchUpReply reply{standing(*seating), shelf_.once_sure(request.arc)};
+  if (!request.page) return wire::encode(reply);
+  const auto& held = request.page->held;
   auto listed = held.begin();
   std::size_t size = 0;
-  shelf_.scan(seating.arc, wanted->first, [&](const BlindedKey& key, const Shelf::Held& ours) {
-    while (listed != held.end() && listed->key < key) ++listed;
-    if (size >= wire::kCatchUpPageSize ||
-        (listed == held.end() && held.size() >= wire::kMostListed)) {
-      reply.next = key;
-      return false;
-    }
-    const bool known = listed != held.end() && listed->key == key;
-    if (known && listed->revision > ours.revision) return true;
-    for (const Bytes& descriptor : ours.descriptors) {
-      if (known && listed->digest == descriptor_digest(descriptor)) continue;
-      reply.descriptors.push_back(descriptor);
-      size += descriptor.size();
-    }
-    return true;
-  });
-  return reply;
+  shelf_.scan(
+      request.arc, request.page->first, [&](const BlindedKey& key, const Shelf::Held& ours) {
+        while (listed != held.end() && listed->key < key) ++listed;
+        if (size >= wire::kCatchUpPageSize ||
+            (listed == held.end() && held.size() >= wire::kMostListed)) {
+          reply.next = key;
+          return false;
+        }
+        if (listed == held.end() || listed->key != key || listed->precedence < ours.precedence) {
+          reply.descriptors.push_back({ours.descriptor, ours.precedence.term});
+          size += ours.descriptor.size();
+        }
+        return true;
+      });
+  return shelf_.readable() ? std::optional(wire::encode(reply)) : std::nullopt;
 }
 
 }  // namespace lh

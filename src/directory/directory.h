@@ -1,14 +1,15 @@
 #pragma once
 
+#include <list>
 #include <map>
 
-#include "directory/catch_up.h"
+#include "directory/forwarding.h"
+#include "directory/seat.h"
 
 namespace lh {
 
 // One relay's part in the directory, with no sockets, disk or clock of its own. It stores and
-// serves descriptors for its arcs, and says with each answer whether it is sure: that it lacks
-// nothing that it, or the seat that it replaced, ever helped to acknowledge.
+// serves descriptors for its arcs, and says with each answer whether it is sure of that arc.
 class Directory {
  public:
   struct Options {
@@ -17,7 +18,7 @@ class Directory {
     std::uint64_t storage_limit = 0;
   };
 
-  // `peers` carries CatchUpRequests straight to other seats.
+  // `peers` carries PeerRequests straight to other seats.
   Directory(Scheduler& scheduler, Random& random, RosterRings& rings, Store& store, Courier& peers,
             const Options& options);
 
@@ -26,46 +27,52 @@ class Directory {
   // From a relay that has proved who it is. `reply` gets nothing if there is no answer to give.
   void handle_peer(const NodeId& peer, ByteSpan request, Courier::Answered reply);
 
+  // The marks that it wants the authorities to make, in ascending order.
+  std::vector<SeatRequest> requests() const;
+  // There is a new one among them.
+  Callback<> on_requests;
+
   std::vector<wire::ArcName> sure_arcs() const;
-  std::size_t arc_count() const { return arcs_.size(); }
+  std::size_t arc_count() const { return seats_.size(); }
   // Whether it is still catching up after its start, or has long been unsure of a new seat.
   bool lagging() const;
+  // Whether it has reached its storage limit.
+  bool full() const;
 
   const Shelf& shelf() const { return shelf_; }
 
  private:
-  struct Seat {
-    Time since;
-    bool sure = false;
-    std::unique_ptr<CatchUp> catch_up;
-  };
   using Reply = std::function<void(const wire::DirectoryReply&)>;
 
   void review();
-  void review_seat(const wire::ArcName& arc, Seat& seat);
+  void review_requests();
+  ArcSeat* seat(const wire::ArcName& arc);
 
-  wire::SeatStanding standing(const Seating& seating) const;
+  wire::SeatStanding standing(const Seating& seating);
   // Nothing unless this relay is a seat or a spare holder for that key.
   std::optional<Seating> place(const wire::RingName& ring, const BlindedKey& key) const;
+  Reply encoding(std::function<void(Bytes)> reply);
 
-  // Of twins, it shows one whose digest is not `known`.
-  wire::DirectoryReply show(const wire::RingName& ring, const BlindedKey& key,
-                            const std::optional<Digest>& known = std::nullopt);
+  wire::DirectoryReply show(const wire::RingName& ring, const BlindedKey& key);
   wire::DirectoryReply holding(const wire::RingName& ring, const BlindedKey& key);
   // Nothing if the offer may have the space that it needs.
   std::optional<wire::DirectoryReply> refuse_space(const wire::PutDescriptor& offer,
                                                    std::size_t held, const Digest& challenge) const;
   void put(wire::PutDescriptor offer, const Reply& reply);
-  wire::CatchUpReply page(const Seating& seating, const std::optional<wire::PageWanted>& wanted);
+  void forward(const Seating& seating, wire::PutDescriptor offer, wire::Holding own,
+               const Reply& reply);
+  std::optional<Bytes> page(const NodeId& peer, const wire::CatchUpRequest& request);
 
   const Incarnation incarnation_;
   Shelf shelf_;
   const SeatContext context_;
-  std::map<wire::ArcName, Seat> arcs_;
+  std::map<wire::ArcName, ArcSeat> seats_;
+  std::list<Forwarding> forwardings_;
+  std::vector<SeatRequest> requested_;
   const Time started_;
   RosterView::Subscription subscription_;
   Timer review_;
-
+  Timer review_requests_;
   Lifetime lifetime_;
 };
 

@@ -7,6 +7,8 @@ constexpr Duration kLongestLookup = 12s;
 // Enough to wait out two silent stems even when no hedge is allowed.
 constexpr Duration kLongestFetch = 25s;
 constexpr Duration kRosterPoll = 100ms;
+// A new client has the time of the newest entry that its guard has, which is seldom over 10 s old.
+constexpr Duration kLongestLag = 45s;
 
 using Outcome = LookupResult::Outcome;
 
@@ -69,6 +71,10 @@ void Lookup::cover(Period period) {
   const auto last = rings.ring_for(previous(period));
   if (context_.request.purpose == Purpose::kFetch) {
     add(last, false);
+    // Directories get each entry at once, so they know of a rollover before a new client does.
+    if (search->period_over() && view.now() + kLongestLag >= calendar.end(period)) {
+      add(rings.ring_for(next(period)), false);
+    }
   } else if (absent || search->desperate()) {
     add(last, !absent || last.derived);
   }

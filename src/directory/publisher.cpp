@@ -35,7 +35,7 @@ void Publisher::stop() {
   for (auto& [period, volume] : volumes_) {
     volume.wait.stop();
     volume.turn.reset();
-    volume.edition.reset();
+    volume.publication.reset();
   }
   report_soon();
 }
@@ -43,21 +43,24 @@ void Publisher::stop() {
 void Publisher::publish_now(std::function<void(std::optional<Acknowledgement>)> done) {
   waiters_.push_back({context_.scheduler.now() + kLongestPublish, std::move(done)});
   for (auto& [period, volume] : volumes_) {
-    if (period == current_period()) volume.wait.stop();
+    if (period != current_period()) continue;
+    // The rival that made it pause may be long gone.
+    volume.wait.stop();
+    volume.bids = 0;
   }
   revise();
 }
 
 void Publisher::retry() {
   for (auto& [period, volume] : volumes_) {
-    if (volume.edition) volume.edition->retry();
+    if (volume.publication) volume.publication->retry();
   }
   review();
 }
 
 void Publisher::audit() {
   for (auto& [period, volume] : volumes_) {
-    if (volume.edition) volume.edition->audit_all();
+    if (volume.publication) volume.publication->audit_all();
   }
 }
 
@@ -78,7 +81,7 @@ void Publisher::review() {
   const auto due = view.publishing_periods();
   std::erase_if(volumes_, [&](const auto& held) { return !view.in_season(held.first); });
   for (auto& [period, volume] : volumes_) {
-    if (volume.edition) volume.edition->review();
+    if (volume.publication) volume.publication->review();
   }
   report_soon();
   if (!contents_) return;
@@ -97,7 +100,7 @@ void Publisher::review() {
 }
 
 void Publisher::queue(Period period, Volume& volume) {
-  volume.edition.reset();
+  volume.publication.reset();
   const bool urgent = !waiters_.empty();
   if (volume.turn && !urgent && volume.queued) return;
   volume.queued = true;
@@ -114,11 +117,11 @@ void Publisher::begin(Period period, Volume& volume) {
     volume.turn.reset();
     return volume.wait.start(kKeyRetry, [this, period, &volume] { queue(period, volume); });
   }
-  volume.edition = std::make_unique<Edition>(
+  volume.publication = std::make_unique<Publication>(
       context_, seal_descriptor(options_.service, *delegation, ++volume.revision, *contents_,
                                 readers_, context_.random));
-  volume.edition->on_progress = [this, &volume] { take_progress(volume); };
-  volume.edition->on_outbid = [this, period, &volume](const wire::Descriptor& rival) {
+  volume.publication->on_progress = [this, &volume] { take_progress(volume); };
+  volume.publication->on_outbid = [this, period, &volume](const wire::Descriptor& rival) {
     outbid(period, volume, rival);
   };
 }
@@ -130,17 +133,17 @@ void Publisher::outbid(Period period, Volume& volume, const wire::Descriptor& ri
   on_rival(rival);
   if (++volume.bids <= kPromptBids) return begin(period, volume);
   volume.turn.reset();
-  volume.edition.reset();
+  volume.publication.reset();
   volume.wait.start(pause_after(volume.bids - kPromptBids, kLongestBidPause, context_.random),
                     [this, period, &volume] { queue(period, volume); });
   report_soon();
 }
 
 void Publisher::take_progress(Volume& volume) {
-  const Edition& edition = *volume.edition;
-  if (!edition.setting_out()) volume.turn.reset();
-  if (edition.acknowledgement()) {
-    volume.acknowledged = edition.acknowledgement();
+  const Publication& publication = *volume.publication;
+  if (!publication.setting_out()) volume.turn.reset();
+  if (publication.acknowledgement()) {
+    volume.acknowledged = publication.acknowledgement();
     volume.bids = 0;
   }
   report_soon();
@@ -153,9 +156,9 @@ void Publisher::report_soon() {
 void Publisher::report() {
   const auto period = current_period();
   const auto volume = period ? volumes_.find(*period) : volumes_.end();
-  // Asking for a revision ends the edition before it, so any that is acknowledged is newer.
-  const auto acknowledgement = volume != volumes_.end() && volume->second.edition
-                                   ? volume->second.edition->acknowledgement()
+  // Asking for a revision ends the publication before it, so any that is acknowledged is newer.
+  const auto acknowledgement = volume != volumes_.end() && volume->second.publication
+                                   ? volume->second.publication->acknowledgement()
                                    : std::nullopt;
   const auto undecided = std::ranges::find_if(waiters_, [&](const Waiter& waiter) {
     return contents_ && !acknowledgement && waiter.deadline > context_.scheduler.now();
@@ -171,6 +174,14 @@ void Publisher::report() {
   }
 }
 
+std::vector<Acknowledgement> Publisher::acknowledgements() const {
+  std::vector<Acknowledgement> all;
+  for (const auto& [period, volume] : volumes_) {
+    if (volume.acknowledged) all.push_back(*volume.acknowledged);
+  }
+  return all;
+}
+
 Publisher::Status Publisher::status() const {
   Status status{current_period()};
   const auto found = status.period ? volumes_.find(*status.period) : volumes_.end();
@@ -183,19 +194,19 @@ Publisher::Status Publisher::status() const {
     status.revision = volume.acknowledged->revision;
     status.acknowledged_by = volume.acknowledged->acknowledged_by;
   }
-  if (!volume.edition) {
+  if (!volume.publication) {
     status.trouble = !volume.has_key             ? "there is no signing key for this period"
                      : volume.bids > kPromptBids ? "another host is publishing with the same key"
                                                  : "publishing is under way";
     status.under_way = volume.has_key && volume.bids <= kPromptBids;
     return status;
   }
-  if (volume.edition->acknowledgement()) status.acknowledged_by = volume.edition->holders();
-  status.trouble = volume.edition->trouble();
-  status.under_way = !volume.edition->settled();
+  if (volume.publication->acknowledgement()) status.acknowledged_by = volume.publication->holders();
+  status.trouble = volume.publication->trouble();
+  status.under_way = volume.publication->under_way();
   // A visitor's time may be a little behind, so the period before must have had its chance.
   const auto before = volumes_.find(previous(*status.period));
-  status.findable = volume.edition->settled() && volume.edition->findable() &&
+  status.findable = volume.publication->settled() && volume.publication->findable() &&
                     (before == volumes_.end() || !before->second.turn);
   return status;
 }

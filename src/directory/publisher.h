@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "directory/edition.h"
+#include "directory/publication.h"
 #include "directory/publisher_pool.h"
 
 namespace lh {
@@ -49,6 +49,8 @@ class Publisher {
   void audit();
 
   Status status() const;
+  // The last of each period in season, oldest period first.
+  std::vector<Acknowledgement> acknowledgements() const;
   // The status has changed.
   Callback<> on_status;
   // A directory holds this valid descriptor, which is about to be outbid. The handler must not
@@ -61,14 +63,14 @@ class Publisher {
     explicit Volume(Scheduler& scheduler) : wait(scheduler) {}
     // The highest that was sealed here or shown by a directory.
     Revision revision = 0;
-    // Of the rivals outbid since an edition was last acknowledged.
+    // Of the rivals outbid since a publication was last acknowledged.
     unsigned bids = 0;
     bool has_key = true;
     bool queued = false;
-    // It waits for its moment, a key or the next bid; then for its turn; then it has an edition.
+    // It waits for its moment, a key or the next bid; then for its turn; then it has a publication.
     Timer wait;
     std::unique_ptr<Turnstile::Turn> turn;
-    std::unique_ptr<Edition> edition;
+    std::unique_ptr<Publication> publication;
     std::optional<Acknowledgement> acknowledged;
   };
   struct Waiter {
@@ -88,7 +90,7 @@ class Publisher {
 
   PublisherPool& pool_;
   const Options options_;
-  const EditionContext context_;
+  const PublicationContext context_;
   // Nothing while it is stopped.
   std::optional<DescriptorContents> contents_;
   Readers readers_;

@@ -1,5 +1,7 @@
 #include "directory/rings.h"
 
+#include "roster/generation.h"
+
 namespace lh {
 
 RingPtr RosterRings::find(const wire::RingName& name) const {
@@ -16,7 +18,8 @@ std::optional<Seating> RosterRings::locate(const wire::RingName& ring,
 std::optional<Seating> RosterRings::seating(const wire::ArcName& arc) const {
   const RingPtr ring = find(arc.ring);
   if (!ring || arc.index >= ring->arcs()) return std::nullopt;
-  return Seating{arc, ring->generation(arc.index), ring->seats(arc.index)};
+  return Seating{arc, generation_of(*view_.current(), *ring, arc.index), ring->states(arc.index),
+                 ring->seed(), !arc.ring.derived && !view_.forked()};
 }
 
 Digest RosterRings::seed(const wire::RingName& name) const {
@@ -34,10 +37,10 @@ std::vector<wire::ArcName> RosterRings::arcs_of(const NodeId& relay) const {
   return arcs;
 }
 
-std::optional<Incarnation> RosterRings::founder(const wire::ArcName& arc,
-                                                const NodeId& relay) const {
-  const RingPtr ring = view_->ring(arc.ring.period);
-  return ring ? ring->founding_incarnation(relay, arc.index) : std::nullopt;
+std::optional<Height> RosterRings::naming(const NodeId& relay, Incarnation incarnation) const {
+  const RelayInfo* listed = view_->find(relay);
+  if (listed == nullptr || listed->incarnation != incarnation) return std::nullopt;
+  return listed->named;
 }
 
 std::vector<NodeId> RosterRings::spares(const wire::ArcName& arc) const {
@@ -56,10 +59,10 @@ bool RosterRings::is_long_down(const NodeId& relay) const {
   const RelayInfo* listed = view_->find(relay);
   // By signed time: with the authorities away, a relay that came back would still be marked down.
   return listed == nullptr ||
-         (listed->down_since && view_->time() - *listed->down_since >= calendar().long_absence());
+         (listed->down_since && view_->time() - *listed->down_since >= calendar().removal_delay());
 }
 
-bool RosterRings::is_behind(const Seating& ours, const wire::SeatStanding& theirs) const {
+bool RosterRings::is_newer(const Seating& ours, const wire::SeatStanding& theirs) const {
   if (ours.arc.ring.derived) return theirs.announced && ring_for(ours.arc.ring.period).derived;
   return theirs.generation > ours.generation;
 }

@@ -5,18 +5,49 @@
 
 namespace lh {
 
-// An arc's seats at one generation.
+// An arc's seats and their marks, by one roster.
 struct Seating {
   wire::ArcName arc;
   Generation generation = 0;
-  std::vector<NodeId> seats;
+  std::vector<SeatState> seats;
+  // Of the ring. A recovery entry draws another for the same period.
+  Digest seed;
+  // Whether any seat can count: not in a derived ring, nor while the roster has forked.
+  bool binding = false;
 
-  bool has(const NodeId& relay) const { return std::ranges::find(seats, relay) != seats.end(); }
+  bool operator==(const Seating&) const = default;
+
+  // Null if it has no seat.
+  const SeatState* find(const NodeId& relay) const {
+    const auto found = std::ranges::find(seats, relay, &SeatState::id);
+    return found != seats.end() ? &*found : nullptr;
+  }
+  bool has(const NodeId& relay) const { return find(relay) != nullptr; }
+  bool is(const NodeId& relay, SeatMark mark) const {
+    return has(relay) && find(relay)->mark == mark;
+  }
+  // Whether an acknowledgement needs it.
+  bool requires_word_of(const NodeId& relay) const {
+    return has(relay) && !is(relay, SeatMark::kBehind);
+  }
+  wire::Term term() const {
+    const auto behind = std::ranges::count(seats, SeatMark::kBehind, &SeatState::mark);
+    return {generation, static_cast<std::uint8_t>(behind)};
+  }
+
   // Whether a directory that answered so counts towards a quorum of these seats.
   bool counts(const wire::SeatStanding& theirs) const {
-    return theirs.sure && !arc.ring.derived && theirs.generation == generation;
+    return theirs.sure && binding && theirs.generation == generation;
+  }
+  // Whether it counts towards an acknowledgement too.
+  bool vouches(const wire::Holding& theirs) const {
+    return counts(theirs.standing) && theirs.term >= term();
   }
 };
+
+constexpr wire::SeatSet seat_bit(std::size_t index) {
+  return static_cast<wire::SeatSet>(1U << index);
+}
 
 // The roster as the directory's state machines see it. One for each daemon.
 class RosterRings {
@@ -38,8 +69,8 @@ class RosterRings {
   Digest seed(const wire::RingName& name) const;
   // In announced rings.
   std::vector<wire::ArcName> arcs_of(const NodeId& relay) const;
-  // The incarnation that the ring names, if the relay has had its seat since generation 0.
-  std::optional<Incarnation> founder(const wire::ArcName& arc, const NodeId& relay) const;
+  // The height at which the roster named the relay's incarnation, if that is this one.
+  std::optional<Height> naming(const NodeId& relay, Incarnation incarnation) const;
 
   // The n live members after the seats, nearest first, which hold hints when there is no quorum.
   std::vector<NodeId> spares(const wire::ArcName& arc) const;
@@ -47,11 +78,11 @@ class RosterRings {
   bool may_be_spare(const wire::ArcName& arc, const NodeId& relay) const;
 
   bool is_down(const NodeId& relay) const { return !view_->up(relay); }
-  // For so long that an arc may recover from a wide outage without it.
+  // For so long that its seats should go to others.
   bool is_long_down(const NodeId& relay) const;
 
   // Whether a directory that answered so has a newer roster.
-  bool is_behind(const Seating& ours, const wire::SeatStanding& theirs) const;
+  bool is_newer(const Seating& ours, const wire::SeatStanding& theirs) const;
   void refresh() const { refresh_(); }
 
  private:

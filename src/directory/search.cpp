@@ -30,13 +30,13 @@ Search::Asked& Search::entry(const NodeId& id) {
 
 Search::Tally Search::tally() {
   Tally tally;
-  for (const NodeId& seat : seating_.seats) {
-    const Asked& asked = entry(seat);
+  for (const SeatState& seat : seating_.seats) {
+    const Asked& asked = entry(seat.id);
     const bool counts = asked.standing && seating_.counts(*asked.standing);
     if (counts) ++tally.votes;
     if (asked.waiting) ++tally.waiting;
     if (!counts && asked.tries > (asked.waiting ? 1 : 0)) ++tally.setbacks;
-    tally.roster_behind |= asked.standing && context_.rings.is_behind(seating_, *asked.standing);
+    tally.roster_behind |= asked.standing && context_.rings.is_newer(seating_, *asked.standing);
   }
   return tally;
 }
@@ -44,27 +44,31 @@ Search::Tally Search::tally() {
 Time Search::step() {
   if (result_) return Time::max();
   RosterRings& rings = context_.rings;
-  if (auto current = rings.seating(seating_.arc)) seating_ = std::move(*current);
+  if (auto current = rings.locate(ring(), key_)) seating_ = std::move(*current);
   const Tally before = tally();
   if (before.votes >= rings.k()) {
-    end(hint() != nullptr || floor() != nullptr ? LookupResult::Outcome::kFound
-                                                : LookupResult::Outcome::kNotFound);
+    const bool found = hint() != nullptr || floor() != nullptr;
+    end(found                                 ? LookupResult::Outcome::kFound
+        : rings.view().redrawn(ring().period) ? LookupResult::Outcome::kNoQuorum
+                                              : LookupResult::Outcome::kNotFound);
     return Time::max();
   }
 
   const Time now = context_.scheduler.now();
   const Time slow = started_ + context_.request.patience;
   const Time very_slow = slow + context_.request.patience;
-  const auto live = std::ranges::count_if(seating_.seats,
-                                          [&](const NodeId& seat) { return !rings.is_down(seat); });
+  const auto live = std::ranges::count_if(
+      seating_.seats, [&](const SeatState& seat) { return !rings.is_down(seat.id); });
   const bool weak = std::cmp_less(live, rings.k());
   Time wake = ask_seats(before, context_.request.purpose == LookupRequest::Purpose::kFetch ||
                                     before.setbacks > 0 || weak || now >= slow);
   const bool troubled = before.setbacks >= rings.k() || (now >= very_slow && hint() == nullptr);
   const Time next_hedge = ask_spares(weak, troubled);
   // Seats that cannot be reached may be so because they were replaced long ago.
-  if ((before.roster_behind || weak || troubled) && !std::exchange(refreshed_, true))
+  if ((before.roster_behind || weak || troubled) &&
+      std::exchange(refreshed_at_, seating_.generation) != seating_.generation) {
     rings.refresh();
+  }
   if (before.roster_behind && (persistent() || now < started_ + kRosterWait))
     wake = std::min(wake, now + kRosterPoll);
 
@@ -91,15 +95,27 @@ Time Search::ask_spares(bool weak, bool troubled) {
   return Time::max();
 }
 
+// The complete ones first, as they are likelier to be sure and to have the newest.
+std::vector<NodeId> Search::seats_in_turn() const {
+  std::vector<NodeId> ids;
+  for (const bool complete : {true, false}) {
+    for (std::size_t i = 0; i < seating_.seats.size(); ++i) {
+      const SeatState& seat = seating_.seats[(first_seat_ + i) % seating_.seats.size()];
+      if ((seat.mark == SeatMark::kComplete) == complete) ids.push_back(seat.id);
+    }
+  }
+  return ids;
+}
+
 Time Search::ask_seats(Tally tally, bool all) {
   const Time now = context_.scheduler.now();
   Time wake = Time::max();
-  for (std::size_t i = 0; i < seating_.seats.size(); ++i) {
-    Asked& asked = entry(seating_.seats[(first_seat_ + i) % seating_.seats.size()]);
+  for (const NodeId& seat : seats_in_turn()) {
+    Asked& asked = entry(seat);
     if (asked.waiting || asked.lied || (asked.tries >= kMostTries && !persistent())) continue;
     // Asking again helps with a seat that is catching up or lags behind the roster.
     if (asked.standing && (ring().derived || seating_.counts(*asked.standing) ||
-                           context_.rings.is_behind(seating_, *asked.standing))) {
+                           context_.rings.is_newer(seating_, *asked.standing))) {
       continue;
     }
     if (!all &&
@@ -136,18 +152,18 @@ void Search::take(const NodeId& id, const std::optional<Bytes>& bytes) {
   const auto reply = bytes ? wire::decode<wire::DirectoryReply>(*bytes) : std::nullopt;
   const auto* shown = reply ? std::get_if<wire::Shown>(&*reply) : nullptr;
   if (result_ || shown == nullptr) return;
-  if (shown->descriptor.empty() || consider(shown->descriptor)) {
+  if (shown->descriptor.empty() || consider(*shown)) {
     asked.standing = shown->standing;
   } else {
     asked.lied = true;
   }
 }
 
-bool Search::consider(ByteSpan bytes) {
+bool Search::consider(const wire::Shown& shown) {
+  const Bytes& bytes = shown.descriptor;
   const Digest digest = descriptor_digest(bytes);
-  for (Candidate& candidate : best_) {
-    if (candidate.fetched.digest != digest) continue;
-    ++candidate.copies;
+  if (best_ && best_->digest == digest) {
+    precedence_.term = std::max(precedence_.term, shown.term);
     return true;
   }
   const bool known = floor() != nullptr && floor()->digest == digest;
@@ -155,10 +171,9 @@ bool Search::consider(ByteSpan bytes) {
       known ? parse_descriptor(bytes) : check_descriptor(bytes, key_, ring().period);
   if (!descriptor) return false;
   if (floor() != nullptr && descriptor->revision < floor()->revision) return true;
-  if (!best_.empty()) {
-    if (descriptor->revision < best_.front().fetched.revision) return true;
-    if (descriptor->revision > best_.front().fetched.revision) best_.clear();
-  }
+  const wire::Precedence precedence{descriptor->revision, shown.term};
+  if (precedence <= precedence_) return true;
+  precedence_ = precedence;
   const LookupRequest& request = context_.request;
   Fetched fetched{ring().period, descriptor->revision, digest,
                   context_.rings.calendar().expiry(ring().period),
@@ -167,7 +182,7 @@ bool Search::consider(ByteSpan bytes) {
   if (fetched.is_private && request.client_key) {
     fetched.reading = read_descriptor(*descriptor, request.service, &*request.client_key);
   }
-  best_.push_back({std::move(fetched)});
+  best_ = std::move(fetched);
   return true;
 }
 
@@ -176,22 +191,25 @@ const Fetched* Search::floor() const {
   return floor && floor->period == ring().period ? &*floor : nullptr;
 }
 
-const Fetched* Search::hint() const {
-  return best_.empty() ? nullptr
-                       : &std::ranges::max_element(best_, {}, &Candidate::copies)->fetched;
+const Fetched* Search::hint() const { return best_ ? &*best_ : nullptr; }
+
+bool Search::period_over() const {
+  return std::ranges::any_of(
+      asked_, [](const Asked& asked) { return asked.standing && asked.standing->period_over; });
 }
 
 void Search::give_up() {
   if (result_) return;
   const bool saw_invalid = std::ranges::any_of(asked_, &Asked::lied);
-  end(saw_invalid && best_.empty() && floor() == nullptr ? LookupResult::Outcome::kBadDescriptor
-                                                         : LookupResult::Outcome::kNoQuorum);
+  end(saw_invalid && !best_ && floor() == nullptr ? LookupResult::Outcome::kBadDescriptor
+                                                  : LookupResult::Outcome::kNoQuorum);
 }
 
 void Search::end(LookupResult::Outcome outcome) {
-  result_ = LookupResult{outcome, {}, context_.rings.k(), seating_.seats};
+  result_ = LookupResult{outcome, {}, context_.rings.k()};
+  for (const SeatState& seat : seating_.seats) result_->seats.push_back(seat.id);
   if (outcome != LookupResult::Outcome::kFound) return;
-  if (best_.empty()) best_.push_back({*floor()});
+  if (!best_) best_ = *floor();
   result_->found = *hint();
 }
 

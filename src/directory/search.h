@@ -83,6 +83,8 @@ class Search {
   const Fetched* hint() const;
   // The seats have no quorum, or are very slow to give even a hint.
   bool desperate() const { return desperate_; }
+  // A directory has said that the ring's period is over.
+  bool period_over() const;
 
  private:
   struct Asked {
@@ -95,10 +97,6 @@ class Search {
     // Of its last valid answer.
     std::optional<wire::SeatStanding> standing;
   };
-  struct Candidate {
-    Fetched fetched;
-    unsigned copies = 0;
-  };
   struct Tally {
     std::size_t votes = 0;
     std::size_t waiting = 0;
@@ -109,11 +107,12 @@ class Search {
   Asked& entry(const NodeId& id);
   Tally tally();
   bool persistent() const;
+  std::vector<NodeId> seats_in_turn() const;
   Time ask_seats(Tally tally, bool all);
   Time ask_spares(bool weak, bool troubled);
   void ask(Asked& asked);
   void take(const NodeId& id, const std::optional<Bytes>& bytes);
-  [[nodiscard]] bool consider(ByteSpan bytes);
+  [[nodiscard]] bool consider(const wire::Shown& shown);
   const Fetched* floor() const;
   void end(LookupResult::Outcome outcome);
 
@@ -123,11 +122,13 @@ class Search {
   const Time started_;
   const std::size_t first_seat_;
   std::vector<Asked> asked_;
-  // All of the highest revision so far. There are two only when the service lost its state.
-  std::vector<Candidate> best_;
+  // The one that takes precedence so far.
+  std::optional<Fetched> best_;
+  wire::Precedence precedence_;
   // When it may next ask for a hedge.
   Time hedge_at_;
-  bool refreshed_ = false;
+  // Our generation when the roster was last refreshed.
+  std::optional<Generation> refreshed_at_;
   bool desperate_ = false;
   std::optional<LookupResult> result_;
 };

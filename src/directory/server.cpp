@@ -2,7 +2,6 @@
 
 #include <nlohmann/json.hpp>
 
-#include "directory/descriptor.h"
 #include "directory/directory.h"
 #include "directory/seat_links.h"
 
@@ -37,6 +36,7 @@ struct DirectoryServer::State {
 DirectoryServer::DirectoryServer(Loop& loop, Links& links, RosterView& roster,
                                  const Options& options)
     : state_(std::make_unique<State>(loop, links, roster, options)) {
+  state_->directory.on_requests = [this] { on_requests(); };
   state_->peers.on_request = [this](const NodeId& peer, ByteSpan request, Courier::Answered reply) {
     state_->directory.handle_peer(peer, request, std::move(reply));
   };
@@ -48,19 +48,13 @@ void DirectoryServer::handle(ByteSpan request, std::function<void(Bytes)> reply)
   state_->directory.handle(request, std::move(reply));
 }
 
-std::vector<SureArc> DirectoryServer::sure_arcs() const {
-  std::vector<SureArc> arcs;
-  for (const wire::ArcName& arc : state_->directory.sure_arcs()) {
-    arcs.push_back({arc.ring.period, arc.index});
-  }
-  return arcs;
-}
+std::vector<SeatRequest> DirectoryServer::requests() const { return state_->directory.requests(); }
 
 std::optional<std::string> DirectoryServer::trouble() const {
   const Shelf& shelf = state_->directory.shelf();
   if (shelf.failure()) return "cannot write the descriptor store: " + *shelf.failure();
   if (!shelf.readable()) return "cannot read the descriptor store; restart the relay to replace it";
-  if (shelf.used() + kSmallDescriptor > shelf.limit()) {
+  if (state_->directory.full()) {
     return "the descriptor store has reached its limit, and refuses new services";
   }
   if (state_->directory.lagging()) return "it is catching up with the other directories";

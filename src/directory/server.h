@@ -31,8 +31,10 @@ class DirectoryServer {
   // call, unless the server is destroyed first. Any request is harmless twice.
   void handle(ByteSpan request, std::function<void(Bytes)> reply);
 
-  // For the check-in: the arcs of which this relay is a sure seat.
-  std::vector<SureArc> sure_arcs() const;
+  // For the check-in: the marks that this relay's seats ask for.
+  std::vector<SeatRequest> requests() const;
+  // There is a new one.
+  Callback<> on_requests;
 
   // Why it cannot store descriptors now, or is not yet sure of its arcs.
   std::optional<std::string> trouble() const;

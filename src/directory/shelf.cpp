@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "directory/descriptor.h"
 #include "wire/codec.h"
 
 namespace lh {
@@ -25,30 +26,24 @@ Bytes record_key(const wire::ArcName& arc, const BlindedKey& key) {
   return wire::encode(RecordKey{.arc = arc, .key = key});
 }
 
-// A record is one descriptor, or twins end to end. They were checked before they were stored.
+// A record is a descriptor, which was checked before it was stored, and then its term. Release
+// 0.1.0 stored no term, but at times a twin before the one that it served. What it acknowledged
+// must take precedence over a twin that nobody has vouched for, so it gets the earliest term.
 Shelf::Held unpack(ByteSpan record) {
   Shelf::Held held;
-  wire::Reader reader(record);
-  for (wire::Descriptor descriptor; reader.get(descriptor); descriptor = {}) {
-    held.revision = descriptor.revision;
-    held.descriptors.push_back(copy_of(record.first(record.size() - reader.rest().size())));
+  for (wire::Descriptor descriptor; record.size() >= kSmallDescriptor; descriptor = {}) {
+    wire::Reader reader(record);
+    if (!reader.get(descriptor)) break;
+    held = {{descriptor.revision, wire::Term{}},
+            copy_of(record.first(record.size() - reader.rest().size()))};
     record = reader.rest();
   }
+  if (const auto term = wire::decode<std::optional<wire::Term>>(record))
+    held.precedence.term = *term;
   return held;
 }
 
 }  // namespace
-
-std::size_t Shelf::Held::size() const {
-  std::size_t bytes = 0;
-  for (const Bytes& descriptor : descriptors) bytes += descriptor.size();
-  return bytes;
-}
-
-bool Shelf::Held::lacks(Revision its_revision, const Bytes& descriptor) const {
-  return its_revision > revision ||
-         (its_revision == revision && descriptors.size() == 1 && descriptors.front() != descriptor);
-}
 
 Shelf::Shelf(Scheduler& scheduler, Store& store, std::uint64_t limit, Incarnation incarnation)
     : scheduler_(scheduler), store_(store), limit_(limit), flush_(scheduler) {
@@ -64,8 +59,8 @@ Shelf::Shelf(Scheduler& scheduler, Store& store, std::uint64_t limit, Incarnatio
 
 void Shelf::recount() {
   used_ = count_ = 0;
-  store_.scan(kDescriptorKeys, [this](ByteSpan, ByteSpan descriptor) {
-    used_ += descriptor.size();
+  store_.scan(kDescriptorKeys, [this](ByteSpan, ByteSpan record) {
+    used_ += unpack(record).descriptor.size();
     ++count_;
     return true;
   });
@@ -80,7 +75,7 @@ void Shelf::scan(const wire::ArcName& arc, const BlindedKey& first, const Visito
     const auto record = wire::decode<RecordKey>(key);
     if (!record || record->arc != arc) return false;
     const Held held = unpack(value);
-    return held.descriptors.empty() || visit(record->key, held);
+    return held.descriptor.empty() || visit(record->key, held);
   });
 }
 
@@ -92,15 +87,14 @@ void Shelf::write(std::vector<Item> items, Source source, Written done) {
   flush_soon();
 }
 
-Shelf::ArcMark Shelf::mark(const wire::ArcName& arc) const {
-  const auto found = std::ranges::find(marks_.arcs, arc, &ArcMark::arc);
-  return found == marks_.arcs.end() ? ArcMark{arc} : *found;
+bool Shelf::once_sure(const wire::ArcName& arc) const {
+  return std::ranges::any_of(
+      marks_.arcs, [&](const ArcMark& mark) { return mark.arc == arc && mark.once_sure; });
 }
 
-void Shelf::set_mark(const ArcMark& mark) {
-  if (mark == this->mark(mark.arc)) return;
-  std::erase_if(marks_.arcs, [&](const ArcMark& old) { return old.arc == mark.arc; });
-  marks_.arcs.push_back(mark);
+void Shelf::set_once_sure(const wire::ArcName& arc) {
+  if (once_sure(arc)) return;
+  marks_.arcs.push_back({.arc = arc, .once_sure = true});
   marks_unsaved_ = true;
   flush_soon();
 }
@@ -141,11 +135,11 @@ void Shelf::flush() {
 }
 
 void Shelf::add_expired(Batch& batch) {
-  store_.scan(kDescriptorKeys, [&](ByteSpan key, ByteSpan descriptor) {
+  store_.scan(kDescriptorKeys, [&](ByteSpan key, ByteSpan value) {
     const auto record = wire::decode<RecordKey>(key);
     if (record && record->arc.ring.period >= oldest_) return false;
     batch.changes[copy_of(key)] = std::nullopt;
-    batch.used -= std::min<std::uint64_t>(batch.used, descriptor.size());
+    batch.used -= std::min<std::uint64_t>(batch.used, unpack(value).descriptor.size());
     batch.count -= std::min<std::size_t>(batch.count, 1);
     return batch.changes.size() < kMostErasedAtOnce;
   });
@@ -157,20 +151,20 @@ void Shelf::add_item(Batch& batch, Write& write, Item& item) {
   const auto pending = batch.changes.find(key);
   const auto record = pending == batch.changes.end() ? store_.get(key) : pending->second;
   const Held held = record ? unpack(*record) : Held{};
-  if (!held.lacks(item.revision, item.descriptor)) return;
-  if (item.revision == held.revision) {
-    if (write.source == Source::kService) return;
-    append(item.descriptor, held.descriptors.front());
-  }
+  auto& [precedence, descriptor] = item.held;
+  const bool twin =
+      precedence.revision == held.precedence.revision && descriptor != held.descriptor;
+  if (precedence <= held.precedence || (twin && write.source == Source::kService)) return;
   const std::uint64_t used =
-      batch.used + item.descriptor.size() - std::min<std::uint64_t>(batch.used, held.size());
+      batch.used + descriptor.size() - std::min<std::uint64_t>(batch.used, held.descriptor.size());
   if (write.source == Source::kService && used > limit_ && used > batch.used) {
     write.declined = wire::Declined::kFull;
     return;
   }
   batch.used = used;
   batch.count += record ? 0 : 1;
-  batch.changes[std::move(key)] = std::move(item.descriptor);
+  append(descriptor, wire::encode(precedence.term));
+  batch.changes[std::move(key)] = std::move(descriptor);
 }
 
 void Shelf::finish(const std::optional<std::string>& failure) {

@@ -8,41 +8,24 @@
 
 namespace lh {
 
-// What one directory keeps on its disk: the highest revision under each key, and what it must
-// remember of its arcs. Writes that arrive during one commit share the next, and reads show only
-// what is committed. In memory there are just the marks, and at most kMostWaiting writes.
+// What one directory keeps on its disk: under each key the descriptor that takes precedence, and
+// what it must remember of its arcs. Writes that arrive during one commit share the next, and reads
+// show only what is committed. In memory there are just the marks, and at most kMostWaiting writes.
 class Shelf {
  public:
   static constexpr std::size_t kMostWaiting = 1024;
 
-  struct ArcMark {
-    wire::ArcName arc;
-    // The highest that this seat has answered another at. It never again counts for a lower one.
-    Generation generation = 0;
-    bool once_sure = false;
-    LH_FIELDS(arc, generation, once_sure)
-    bool operator==(const ArcMark&) const = default;
+  // What is kept under one key.
+  struct Held {
+    wire::Precedence precedence;
+    // Empty if there is nothing.
+    Bytes descriptor;
   };
-
   // A descriptor that has been checked.
   struct Item {
     wire::ArcName arc;
     BlindedKey key;
-    Revision revision = 0;
-    Bytes descriptor;
-  };
-  // What is kept under one key. A host that restarts, or shares its key, can sign twins: two
-  // descriptors of one revision. A seat that is sent both in catching up cannot tell which was
-  // acknowledged. So it keeps both and vouches for neither, until the service outbids them.
-  struct Held {
-    // 0 if there is nothing.
-    Revision revision = 0;
-    // At most two.
-    std::vector<Bytes> descriptors;
-
-    std::size_t size() const;
-    // Whether that descriptor, from another seat, would add anything.
-    bool lacks(Revision its_revision, const Bytes& descriptor) const;
+    Held held;
   };
   enum class Source : std::uint8_t { kService, kSeat };
   // Gets nothing once the marks, and each item or one no lower, are on the disk.
@@ -56,12 +39,13 @@ class Shelf {
   void scan(const wire::ArcName& arc, const BlindedKey& first, const Visitor& visit);
   bool readable() const { return store_.readable(); }
 
-  // Only a service is refused for space, and only a seat can add a twin.
+  // Only a service is refused for space, and only a seat can replace a descriptor by its twin.
   void write(std::vector<Item> items, Source source, Written done);
 
-  ArcMark mark(const wire::ArcName& arc) const;
+  // Whether a seat has been sure of the arc with this disk, which tells it from an emptied one.
+  bool once_sure(const wire::ArcName& arc) const;
   // It reaches the disk with the next write.
-  void set_mark(const ArcMark& mark);
+  void set_once_sure(const wire::ArcName& arc);
   // Whether this disk served in that incarnation, one of the last few.
   bool records(Incarnation incarnation) const;
 
@@ -75,6 +59,13 @@ class Shelf {
   const std::optional<std::string>& failure() const { return failure_; }
 
  private:
+  struct ArcMark {
+    wire::ArcName arc;
+    // Release 0.1.0 kept a generation here.
+    std::uint16_t unused = 0;
+    bool once_sure = false;
+    LH_FIELDS(arc, unused, once_sure)
+  };
   struct Marks {
     std::vector<Incarnation> incarnations;
     std::vector<ArcMark> arcs;

@@ -127,13 +127,19 @@ void CheckIn::beat(Contact& contact) {
     links_.probe(peer_of(contact.card), [](bool) {});
     return retry(contact);
   }
-  wire::Beat beat{view_.chain().rank(),
-                  options_.sure_arcs ? options_.sure_arcs() : std::vector<SureArc>()};
-  beat.sure.resize(std::min(beat.sure.size(), kMostSureArcs));
+  wire::Beat beat{view_.chain().rank()};
+  if (options_.seat_requests) beat.requests = options_.seat_requests();
+  beat.requests.resize(std::min(beat.requests.size(), kMostSeatRequests));
   contact.talk->send(wire::encode<wire::CheckInMessage>(beat));
   // On a shared grid, so that one wake-up serves every authority.
   const Time next = scheduler_.now() + kBeatEvery - (scheduler_.now() - started_) % kBeatEvery;
   contact.timer.start_at(next, [this, &contact] { this->beat(contact); });
+}
+
+void CheckIn::hurry() {
+  for (const auto& contact : contacts_) {
+    if (contact->talk) contact->timer.start(0s, [this, &contact = *contact] { beat(contact); });
+  }
 }
 
 void CheckIn::receive(Contact& contact, ByteSpan message) {

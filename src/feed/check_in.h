@@ -6,8 +6,8 @@
 
 namespace lh {
 
-// A relay's standing conversation with every authority: who it is, that it lives, and the arcs of
-// which it is sure. It costs one cell each way, for each authority, every 2 s.
+// A relay's standing conversation with every authority: who it is, that it lives, and the marks
+// that its seats ask for. It costs one cell each way, for each authority, every 2 s.
 class CheckIn {
  public:
   struct Options {
@@ -20,8 +20,7 @@ class CheckIn {
     std::uint64_t bandwidth = 0;
     // A name that the operator's relays share, or empty. Only those who know it can use it.
     std::string family;
-    // In every announced ring, the next period's too.
-    std::function<std::vector<SureArc>()> sure_arcs;
+    std::function<std::vector<SeatRequest>()> seat_requests;
   };
 
   // `links` must have the same key as its identity.
@@ -31,6 +30,9 @@ class CheckIn {
 
   // Go on accepting the old key for a few minutes: clients learn of the new one lazily.
   void set_handshake_key(const DhPublic& key);
+
+  // Beats without waiting, since a service may be waiting for a mark.
+  void hurry();
 
   // Whether the roster has this relay up, with its present incarnation and handshake key.
   bool listed() const;

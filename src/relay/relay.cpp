@@ -34,9 +34,10 @@ Relay::Relay(Loop& loop, const Options& options)
                  .incarnation = incarnation_,
                  .bandwidth = options.bandwidth,
                  .family = options.family,
-                 .sure_arcs = [this] { return directory_.sure_arcs(); }}),
+                 .seat_requests = [this] { return directory_.requests(); }}),
       seen_(roster_.current()),
       subscription_(roster_.subscribe([this] { probe_newly_down(); })) {
+  directory_.on_requests = [this] { check_in_.hurry(); };
   keys_.on_replaced = [this] { check_in_.set_handshake_key(keys_.current()); };
   for (const Endpoint& endpoint : options.listen) links_.listen(endpoint);
 }

@@ -38,8 +38,6 @@ class Calendar {
 
   // How long a member is down before the authorities may remove it.
   Span removal_delay() const { return short_of(1min); }
-  // How long a seat is down before catching up may leave it out.
-  Span long_absence() const { return short_of(5min); }
 
  private:
   Span short_of(Span usual) const { return std::min(usual, length_ / 4); }

@@ -21,6 +21,18 @@ void drop(std::vector<Record>& list, const NodeId& id) {
   std::erase_if(list, [&](const Record& record) { return record.id == id; });
 }
 
+void list_relay(RosterState& state, RelayInfo relay) {
+  const RelayInfo* before = find_by_id(state.relays, relay.id);
+  const bool same = before != nullptr && before->incarnation == relay.incarnation;
+  relay.named = same ? before->named : state.height;
+  put(state.relays, relay);
+}
+
+void change_ring(RosterEdit& edit, Period period, const std::function<Ring(const Ring&)>& change) {
+  const auto ring = std::ranges::find(edit.rings, period, &Ring::period);
+  if (ring != edit.rings.end()) *ring = std::make_shared<Ring>(change(**ring));
+}
+
 void end_draw(RosterEdit& edit, const Digest& seed) {
   if (!edit.state.draw) return;
   for (const Period period : edit.state.draw->periods) {
@@ -28,7 +40,7 @@ void end_draw(RosterEdit& edit, const Digest& seed) {
                       .announced = edit.state.time,
                       .seed = hash("ring seed", {seed.bytes, wire::encode(period)}),
                       .members = edit.state.draw->members,
-                      .epoch = epoch_of(edit.state.height)};
+                      .height = edit.state.height};
     edit.rings.push_back(std::make_shared<Ring>(std::move(record), edit.state.parameters.seats()));
   }
   std::ranges::sort(edit.rings, {}, &Ring::period);
@@ -61,7 +73,7 @@ void RosterEdit::begin_epoch(Epoch epoch, WallTime time) {
 
 void RosterEdit::apply(const wire::Change& change) {
   const Overloaded handlers{
-      [&](const RelayInfo& relay) { put(state.relays, relay); },
+      [&](const RelayInfo& relay) { list_relay(state, relay); },
       [&](const wire::MarkDown& mark) {
         RelayInfo* relay = find_by_id(state.relays, mark.id);
         if (relay != nullptr && relay->up()) relay->down_since = state.time;
@@ -72,8 +84,12 @@ void RosterEdit::apply(const wire::Change& change) {
       },
       [&](const wire::EndDraw& draw) { end_draw(*this, draw.seed); },
       [&](const wire::RemoveMembers& members) {
-        const auto ring = std::ranges::find(rings, members.period, &Ring::period);
-        if (ring != rings.end()) *ring = std::make_shared<Ring>((*ring)->without(members.ids));
+        change_ring(*this, members.period,
+                    [&](const Ring& ring) { return ring.without(members.ids, state.height); });
+      },
+      [&](const wire::MarkSeats& marks) {
+        change_ring(*this, marks.period,
+                    [&](const Ring& ring) { return ring.marked(marks.changes, state.height); });
       },
       [&](const wire::DropRing& old) {
         std::erase_if(rings, [&](const RingPtr& ring) { return ring->period() == old.period; });

@@ -3,6 +3,7 @@
 #include "base/callback.h"
 #include "roster/classes.h"
 #include "roster/network_file.h"
+#include "roster/ring.h"
 #include "wire/stored.h"
 
 namespace lh::format1 {
@@ -194,12 +195,24 @@ auto migrate(const std::vector<Old>& list) {
   return migrated;
 }
 
-lh::RingRecord migrate(const RingRecord& old) {
-  return {.period = old.period,
-          .announced = old.announced,
-          .seed = old.seed,
-          .members = migrate(old.members),
-          .removed = old.removed};
+// An acknowledgement was on k seats only, so any k of the founders' disks include one that has it.
+// A later seat may not have caught up, and so joins, unless the arc could not recover without it.
+lh::RingRecord migrate(const RingRecord& old, const lh::Parameters& parameters) {
+  const Ring ring({.period = old.period,
+                   .announced = old.announced,
+                   .seed = old.seed,
+                   .members = migrate(old.members),
+                   .removed = old.removed},
+                  parameters.seats());
+  std::vector<SeatChange> lifts;
+  for (Arc arc = 0; arc < ring.arcs(); ++arc) {
+    const std::vector<SeatState> seats = ring.states(arc);
+    if (std::ranges::count(seats, SeatMark::kComplete, &SeatState::mark) >= parameters.k) continue;
+    for (std::size_t seat = 0; seat < seats.size(); ++seat) {
+      lifts.push_back({arc, static_cast<std::uint8_t>(seat), SeatMark::kComplete});
+    }
+  }
+  return ring.marked(lifts, 0).record();
 }
 
 lh::RosterState migrate(const RosterState& old) {
@@ -219,7 +232,9 @@ lh::RosterState migrate(const RosterState& old) {
 
 wire::Snapshot migrate(const Snapshot& old) {
   wire::Snapshot snapshot{migrate(old.state)};
-  for (const RingRecord& ring : old.rings) snapshot.rings.push_back(migrate(ring));
+  for (const RingRecord& ring : old.rings) {
+    snapshot.rings.push_back(migrate(ring, snapshot.state.parameters));
+  }
   return snapshot;
 }
 

@@ -38,13 +38,17 @@ Ring::Ring(RingRecord record, std::size_t seats, Kind kind)
     order_.push_back(member);
   }
   removed_.resize(size);
-  generations_.resize(size);
   seats_.resize(size * width_, {kNobody, false});
   for (std::size_t i = 0; i < seats_.size(); ++i) {
     seats_[i] = {successor(static_cast<Arc>(i / width_)), true};
   }
-  for (const Member member : std::exchange(record_.removed, {})) remove(member);
-  digest_ = digest_of(record_);
+  for (const Member member : std::exchange(record_.removed, {})) remove(member, 0);
+  for (const SeatRecord& stored : record_.seats) {
+    Seat* seat = seat_at(stored.arc, stored.seat);
+    if (seat != nullptr)
+      *seat = {seat->member, seat->founding, stored.mark, stored.proven, stored.joined};
+  }
+  write_record();
 }
 
 Arc Ring::arc_of(const BlindedKey& key) const {
@@ -60,7 +64,14 @@ std::vector<NodeId> Ring::seats(Arc arc) const {
   return ids;
 }
 
-Generation Ring::generation(Arc arc) const { return arc < arcs() ? generations_[arc] : 0; }
+std::vector<SeatState> Ring::states(Arc arc) const {
+  std::vector<SeatState> states;
+  for (const Seat& seat : seats_of(arc)) {
+    if (seat.member == kNobody) continue;
+    states.push_back({record_.members[seat.member].id, seat.mark, seat.proven, seat.joined});
+  }
+  return states;
+}
 
 bool Ring::sits_on(const NodeId& id, Arc arc) const { return seat_of(id, arc) != nullptr; }
 
@@ -99,13 +110,32 @@ bool Ring::full() const {
   return !seats_.empty() && std::ranges::find(seats_, kNobody, &Seat::member) == seats_.end();
 }
 
-Ring Ring::without(std::span<const NodeId> ids) const {
+bool Ring::relies_on(const NodeId& id) const {
+  return std::ranges::any_of(seats_, [member = find(id)](const Seat& seat) {
+    return seat.member == member && seat.mark == SeatMark::kComplete;
+  });
+}
+
+Ring Ring::without(std::span<const NodeId> ids, Height height) const {
   Ring smaller = *this;
   for (const NodeId& id : ids) {
-    if (const auto member = find(id)) smaller.remove(*member);
+    if (const auto member = find(id)) smaller.remove(*member, height);
   }
-  smaller.digest_ = digest_of(smaller.record_);
+  smaller.write_record();
   return smaller;
+}
+
+Ring Ring::marked(std::span<const SeatChange> changes, Height height) const {
+  Ring changed = *this;
+  for (const SeatChange& change : changes) {
+    Seat* seat = changed.seat_at(change.arc, change.seat);
+    if (seat == nullptr) continue;
+    seat->mark = change.mark;
+    if (change.mark == SeatMark::kComplete) seat->proven = true;
+    if (change.mark == SeatMark::kJoining) seat->joined = height;
+  }
+  changed.write_record();
+  return changed;
 }
 
 // Removed members are kept, so that nodes which stopped at different heights derive the same ring.
@@ -134,6 +164,10 @@ const Ring::Seat* Ring::seat_of(const NodeId& id, Arc arc) const {
   return nullptr;
 }
 
+Ring::Seat* Ring::seat_at(Arc arc, std::size_t index) {
+  return arc < arcs() && index < width_ ? &seats_[arc * width_ + index] : nullptr;
+}
+
 // The first member from the arc onwards that could join its present holders.
 Ring::Member Ring::successor(Arc arc) const {
   for (std::size_t step = 0; step < arcs(); ++step) {
@@ -148,7 +182,7 @@ Ring::Member Ring::successor(Arc arc) const {
   return kNobody;
 }
 
-void Ring::remove(Member member) {
+void Ring::remove(Member member, Height height) {
   if (member >= removed_.size() || removed_[member]) return;
   removed_[member] = true;
   record_.removed.push_back(member);
@@ -156,9 +190,19 @@ void Ring::remove(Member member) {
     if (seats_[i].member != member) continue;
     const auto arc = static_cast<Arc>(i / width_);
     seats_[i].member = kNobody;
-    seats_[i] = {successor(arc), false};
-    ++generations_[arc];
+    seats_[i] = {successor(arc), false, SeatMark::kJoining, false, height};
   }
+}
+
+void Ring::write_record() {
+  record_.seats.clear();
+  for (std::size_t i = 0; i < seats_.size(); ++i) {
+    const Seat& seat = seats_[i];
+    if (seat.founding && seat.mark == SeatMark::kComplete && seat.joined == 0) continue;
+    record_.seats.push_back({static_cast<Arc>(i / width_), static_cast<std::uint8_t>(i % width_),
+                             seat.mark, seat.proven, seat.joined});
+  }
+  digest_ = digest_of(record_);
 }
 
 }  // namespace lh

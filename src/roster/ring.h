@@ -9,7 +9,18 @@ namespace lh {
 
 bool related(const Kin& a, const Kin& b);
 
-// One period's directories. Immutable; about 90 bytes a member.
+// One seat of one arc.
+struct SeatState {
+  NodeId id;
+  SeatMark mark = SeatMark::kComplete;
+  // It has been complete.
+  bool proven = true;
+  // The height at which it last began to join; 0 if it never had to.
+  Height joined = 0;
+  bool operator==(const SeatState&) const = default;
+};
+
+// One period's directories. Immutable; about 160 bytes a member.
 //
 // A ring only loses members. A removal changes exactly one seat of each arc on which the member
 // sat, and never displaces another holder. An Arc past `arcs()` has no seats, so a number from a
@@ -34,10 +45,11 @@ class Ring {
   Arc arc_of(const BlindedKey& key) const;
   // n of them, in an announced ring.
   std::vector<NodeId> seats(Arc arc) const;
-  Generation generation(Arc arc) const;
+  // In the same order.
+  std::vector<SeatState> states(Arc arc) const;
   bool sits_on(const NodeId& id, Arc arc) const;
   std::vector<Arc> arcs_of(const NodeId& id) const;
-  // The incarnation that the ring names, if `id` has sat on the arc since generation 0.
+  // The incarnation that the ring names, if `id` has sat on the arc from the start.
   std::optional<Incarnation> founding_incarnation(const NodeId& id, Arc arc) const;
 
   // Whether it is a member that has not been removed.
@@ -48,9 +60,14 @@ class Ring {
 
   // Whether every seat is taken.
   bool full() const;
-  // The ring after these removals, in order. A seat that no family can fill stays empty.
-  Ring without(std::span<const NodeId> ids) const;
-  Ring without(const NodeId& id) const { return without(std::span(&id, 1)); }
+  // Whether it holds a complete seat, and so may not be removed.
+  bool relies_on(const NodeId& id) const;
+  // The ring after these removals, in order, at that height. Each new seat is joining. One that no
+  // family can fill stays empty.
+  Ring without(std::span<const NodeId> ids, Height height) const;
+  Ring without(const NodeId& id, Height height) const { return without(std::span(&id, 1), height); }
+  // The ring after these changes at that height.
+  Ring marked(std::span<const SeatChange> changes, Height height) const;
   // The hint-only ring that stands in for a later period.
   Ring derive(Period period) const;
 
@@ -60,13 +77,18 @@ class Ring {
   struct Seat {
     Member member;
     bool founding;
+    SeatMark mark = SeatMark::kComplete;
+    bool proven = true;
+    Height joined = 0;
   };
 
   std::optional<Member> find(const NodeId& id) const;
   std::span<const Seat> seats_of(Arc arc) const;
   const Seat* seat_of(const NodeId& id, Arc arc) const;
   Member successor(Arc arc) const;
-  void remove(Member member);
+  Seat* seat_at(Arc arc, std::size_t index);
+  void remove(Member member, Height height);
+  void write_record();
 
   RingRecord record_;
   std::size_t width_;
@@ -79,7 +101,6 @@ class Ring {
   std::vector<bool> removed_;
   // By arc, `width_` seats each.
   std::vector<Seat> seats_;
-  std::vector<Generation> generations_;
 };
 
 using RingPtr = std::shared_ptr<const Ring>;

@@ -177,6 +177,7 @@ Json Service::status() {
               {"period", published.period ? Json(*published.period) : Json()},
               {"revision", published.revision},
               {"acknowledged_by", Json::array()},
+              {"acknowledgements", Json::array()},
               {"introduction_points", Json::array()},
               {"sessions", sessions_.size()},
               {"joined", reception_.counts().joined},
@@ -185,6 +186,14 @@ Json Service::status() {
               {"ports_down", sessions_.ports_down()}};
   for (const NodeId& id : published.acknowledged_by) {
     status["acknowledged_by"].push_back(to_hex(id.bytes));
+  }
+  for (const Acknowledgement& each : publisher_.acknowledgements()) {
+    Json& shown =
+        status["acknowledgements"].emplace_back(Json{{"period", each.period},
+                                                     {"revision", each.revision},
+                                                     {"digest", to_hex(each.digest.bytes)}});
+    for (const NodeId& id : each.acknowledged_by)
+      shown["acknowledged_by"].push_back(to_hex(id.bytes));
   }
   for (const ListedPoint& point : points_ ? points_->listed() : std::vector<ListedPoint>()) {
     if (points_->working({point}) == 0) continue;

@@ -44,6 +44,12 @@ struct RemoveMember {
   LH_FIELDS(period, id)
   auto operator<=>(const RemoveMember&) const = default;
 };
+struct MarkSeat {
+  Period period{};
+  SeatChange change;
+  LH_FIELDS(period, change)
+  auto operator<=>(const MarkSeat&) const = default;
+};
 struct AnnounceRing {
   Period period{};
   LH_FIELDS(period)
@@ -51,7 +57,7 @@ struct AnnounceRing {
 };
 
 // A change that one authority wants. A Description asks that the relay be listed so, and up.
-using Wish = std::variant<Motion, Description, MarkDown, RemoveMember, AnnounceRing>;
+using Wish = std::variant<Motion, Description, MarkDown, RemoveMember, AnnounceRing, MarkSeat>;
 
 // One authority's view, for one height. An entry is a function of a quorum of these.
 struct Report {

@@ -29,6 +29,11 @@ struct RemoveMembers {
   std::vector<NodeId> ids;
   LH_FIELDS(period, ids)
 };
+struct MarkSeats {
+  Period period{};
+  std::vector<SeatChange> changes;
+  LH_FIELDS(period, changes)
+};
 struct DropRing {
   Period period{};
   LH_FIELDS(period)
@@ -45,7 +50,7 @@ struct SetAdmission {
 
 // A RelayInfo or a Ruling adds or replaces the one with its id.
 using Change = std::variant<RelayInfo, MarkDown, DropRelay, BeginDraw, EndDraw, RemoveMembers,
-                            DropRing, SetAuthorities, Ruling, SetAdmission>;
+                            DropRing, SetAuthorities, Ruling, SetAdmission, MarkSeats>;
 
 // Headers, ballots, certificates and handovers keep one layout in every format, since a handover
 // of any age must still verify.

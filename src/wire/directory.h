@@ -40,13 +40,38 @@ struct ArcName {
   auto operator<=>(const ArcName&) const = default;
 };
 
+// A stretch of an arc's history in which the same seats must acknowledge. Within a generation,
+// marks only take seats out of that set.
+struct Term {
+  Generation generation = 0;
+  // How many seats are behind.
+  std::uint8_t behind = 0;
+  LH_FIELDS(generation, behind)
+  auto operator<=>(const Term&) const = default;
+};
+
+// Orders the descriptors of one key. A host that restarts, or shares its key, can sign twins: two
+// descriptors of one revision. If one was acknowledged, it has the later term.
+struct Precedence {
+  Revision revision = 0;
+  // The last in which a seat that is needed for acknowledgements vouched for it, if one has.
+  std::optional<Term> term;
+  LH_FIELDS(revision, term)
+  auto operator<=>(const Precedence&) const = default;
+};
+
+// A bit for each of an arc's seats, in their order.
+using SeatSet = std::uint16_t;
+
 // Where a directory stands with the arc in question, as it answers.
 struct SeatStanding {
   // Whether it has the period's announced ring.
   bool announced = false;
   Generation generation = 0;
   bool sure = false;
-  LH_FIELDS(announced, generation, sure)
+  // By its time, the next period has begun.
+  bool period_over = false;
+  LH_FIELDS(announced, generation, sure, period_over)
 };
 
 // Answered with Shown.
@@ -55,35 +80,39 @@ struct GetDescriptor {
   BlindedKey key;
   LH_FIELDS(ring, key)
 };
-// The first round of publishing. Answered with Holding or Toll, or with Shown if it lost to
-// another.
+// Answered with Holding or Toll, or with Shown if it lost to another.
 struct PutDescriptor {
   bool derived = false;
   Bytes descriptor;
   std::optional<puzzle::Solution> work;
-  LH_FIELDS(derived, descriptor, work)
+  // The seats that the service could not get to hold it.
+  SeatSet forward_to = 0;
+  LH_FIELDS(derived, descriptor, work, forward_to)
 };
-// The second round. Answered with Holding.
-struct ConfirmDescriptor {
+// Answered with Holding.
+struct AuditDescriptor {
   RingName ring;
   BlindedKey key;
   LH_FIELDS(ring, key)
 };
 // The body of ToDirectory.
-using DirectoryRequest = std::variant<GetDescriptor, PutDescriptor, ConfirmDescriptor>;
+using DirectoryRequest = std::variant<GetDescriptor, PutDescriptor, AuditDescriptor>;
 
 struct Shown {
   SeatStanding standing;
   // Empty if it has none.
   Bytes descriptor;
-  LH_FIELDS(standing, descriptor)
+  std::optional<Term> term;
+  LH_FIELDS(standing, descriptor, term)
 };
 struct Holding {
   SeatStanding standing;
-  Incarnation incarnation;
-  // Of the descriptor that is on its disk; zeros if there is none, or there are twins.
+  // Of the descriptor that is on its disk; zeros if there is none.
   Digest digest;
-  LH_FIELDS(standing, incarnation, digest)
+  std::optional<Term> term;
+  // Those of `forward_to` that it has seen vouch for the descriptor, in that term or a later one.
+  SeatSet forwarded = 0;
+  LH_FIELDS(standing, digest, term, forwarded)
 };
 enum class Declined : std::uint8_t {
   kInvalid,
@@ -108,9 +137,8 @@ inline constexpr std::size_t kMostCatchUpMessage = 2 * kCatchUpPageSize;
 
 struct Listed {
   BlindedKey key;
-  Revision revision = 0;
-  Digest digest;
-  LH_FIELDS(key, revision, digest)
+  Precedence precedence;
+  LH_FIELDS(key, precedence)
 };
 struct PageWanted {
   BlindedKey first;
@@ -121,21 +149,27 @@ struct PageWanted {
 struct CatchUpRequest {
   ArcName arc;
   Generation generation = 0;
-  // Nothing in the second round.
+  // Nothing to ask only where it stands.
   std::optional<PageWanted> page;
   LH_FIELDS(arc, generation, page)
+};
+struct Copied {
+  Bytes descriptor;
+  std::optional<Term> term;
+  LH_FIELDS(descriptor, term)
 };
 // A seat that cannot answer at the asker's generation closes the channel instead.
 struct CatchUpReply {
   SeatStanding standing;
-  Incarnation incarnation;
   bool once_sure = false;
-  // Those that the asker did not list, unless it listed a higher revision.
-  std::vector<Bytes> descriptors;
+  // Those that take precedence over what the asker listed.
+  std::vector<Copied> descriptors;
   // Where the next page starts, if there is one.
   std::optional<BlindedKey> next;
-  LH_FIELDS(standing, incarnation, once_sure, descriptors, next)
+  LH_FIELDS(standing, once_sure, descriptors, next)
 };
+// A descriptor that is forwarded is answered with a DirectoryReply, as if its service had sent it.
+using PeerRequest = std::variant<CatchUpRequest, PutDescriptor>;
 
 }  // namespace wire
 }  // namespace lh

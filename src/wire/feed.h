@@ -58,8 +58,8 @@ struct Enrol {
 
 struct Beat {
   Height height = 0;
-  std::vector<SureArc> sure;
-  LH_FIELDS(height, sure)
+  std::vector<SeatRequest> requests;
+  LH_FIELDS(height, requests)
 };
 
 using CheckInMessage = std::variant<Enrol, Beat>;

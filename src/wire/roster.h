@@ -36,8 +36,8 @@ using Family = Tagged<struct FamilyRole, 12>;
 using SoftwareVersion = ByteArray<3>;
 // The stretch of a ring that ends at the founding member with this rank.
 using Arc = std::uint16_t;
-// How often an arc's seats have changed.
-using Generation = std::uint16_t;
+// Answers count only at one generation of an arc: see roster/generation.h.
+using Generation = Height;
 
 // Fixed when a network is founded. roster/calendar.h derives the times from `period`.
 struct Parameters {
@@ -98,8 +98,10 @@ struct RelayInfo {
   bool directory = false;
   WallTime listed{};
   std::optional<WallTime> down_since;
+  // The height at which the roster took this incarnation. Applying an entry sets it.
+  Height named = 0;
   LH_FIELDS(id, addresses, handshake_key, incarnation, version, weight, kin, colour, relay_class,
-            meeting_point, guard, directory, listed, down_since)
+            meeting_point, guard, directory, listed, down_since, named)
   bool operator==(const RelayInfo&) const = default;
 
   bool up() const { return !down_since; }
@@ -127,6 +129,35 @@ struct RingMember {
   LH_FIELDS(id, incarnation, kin)
 };
 
+enum class SeatMark : std::uint8_t {
+  // Every acknowledgement has reached it.
+  kComplete,
+  // Acknowledgements reach it again, but it may lack earlier ones.
+  kJoining,
+  // Acknowledgements do without it.
+  kBehind,
+  kMaxValue = kBehind,
+};
+
+struct SeatRecord {
+  Arc arc = 0;
+  std::uint8_t seat = 0;
+  SeatMark mark{};
+  // It has been complete.
+  bool proven = false;
+  // The height at which it last began to join.
+  Height joined = 0;
+  LH_FIELDS(arc, seat, mark, proven, joined)
+};
+
+struct SeatChange {
+  Arc arc = 0;
+  std::uint8_t seat = 0;
+  SeatMark mark{};
+  LH_FIELDS(arc, seat, mark)
+  auto operator<=>(const SeatChange&) const = default;
+};
+
 struct RingRecord {
   Period period{};
   WallTime announced{};
@@ -135,9 +166,11 @@ struct RingRecord {
   std::vector<RingMember> members;
   // Indexes into `members`, in the order of removal.
   std::vector<std::uint16_t> removed;
-  // In which it was announced.
-  Epoch epoch = 0;
-  LH_FIELDS(period, announced, seed, members, removed, epoch)
+  // At which it was announced.
+  Height height = 0;
+  // In order, all but the founders that have always been complete.
+  std::vector<SeatRecord> seats;
+  LH_FIELDS(period, announced, seed, members, removed, height, seats)
 };
 
 // An authority's promise of its share of a seed.
@@ -175,12 +208,13 @@ struct RosterState {
   LH_FIELDS(height, time, parameters, authorities, relays, rulings, admission, draw, recovered)
 };
 
-// An arc of which a directory is sure.
-struct SureArc {
+// A mark that a sure seat asks for: kBehind for another seat, or a step back for itself.
+struct SeatRequest {
   Period period{};
-  Arc arc = 0;
-  LH_FIELDS(period, arc)
-  auto operator<=>(const SureArc&) const = default;
+  Generation generation = 0;
+  SeatChange change;
+  LH_FIELDS(period, generation, change)
+  auto operator<=>(const SeatRequest&) const = default;
 };
 
 }  // namespace lh

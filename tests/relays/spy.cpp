@@ -46,7 +46,7 @@ struct Subject {
     return of<wire::IntroRequest>(role.request);
   }
   std::string operator()(const wire::GetDescriptor& get) const { return "look " + hex(get.key); }
-  std::string operator()(const wire::ConfirmDescriptor& ask) const {
+  std::string operator()(const wire::AuditDescriptor& ask) const {
     return "look " + hex(ask.key);
   }
   std::string operator()(const wire::PutDescriptor& put) const {

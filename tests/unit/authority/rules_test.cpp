@@ -7,6 +7,7 @@
 #include "authority/decide.h"
 #include "authority/reports.h"
 #include "roster/classes.h"
+#include "roster/generation.h"
 #include "support/manual_scheduler.h"
 #include "support/test_network.h"
 #include "wire/codec.h"
@@ -45,18 +46,27 @@ class Rules : public testing::Test {
     for (Duration passed{}; passed < span; passed += 1s) {
       clock_.advance(1s);
       for (const auto& [id, description] : relays_) {
-        if (!silent_.contains(id)) census_.beat(id, sure_arcs(id));
+        if (!silent_.contains(id)) census_.beat(id, requests(id));
       }
       const Decision decision = decide(roster(), reports(census_.wishes(motions_)));
       ASSERT_EQ(view_.adopt(network_.extend(decision.time, decision.changes)), Adoption::kAdopted);
     }
   }
-  std::vector<SureArc> sure_arcs(const NodeId& id) const {
-    std::vector<SureArc> sure;
+  // A sure seat asks for the marks of all that are silent, and to be complete if it is joining.
+  std::vector<SeatRequest> requests(const NodeId& id) const {
+    std::vector<SeatRequest> requests;
     for (const RingPtr& ring : unsure_.contains(id) ? std::vector<RingPtr>() : roster().rings()) {
-      for (const Arc arc : ring->arcs_of(id)) sure.push_back({ring->period(), arc});
+      for (const Arc arc : ring->arcs_of(id)) {
+        std::uint8_t index = 0;
+        for (const NodeId& seat : ring->seats(arc)) {
+          const SeatChange change{arc, index++,
+                                  seat == id ? SeatMark::kComplete : SeatMark::kBehind};
+          if (seat == id || silent_.contains(seat))
+            requests.push_back({ring->period(), generation_of(roster(), *ring, arc), change});
+        }
+      }
     }
-    return sure;
+    return requests;
   }
   const Roster& roster() const { return *view_.current(); }
   RingPtr ring() const { return roster().ring(roster().calendar().period_at(view_.now())); }
@@ -179,6 +189,8 @@ TEST_F(Rules, ASilentRelayIsMarkedDownAndARestartedOneIsListedAnew) {
   run(1s);
   RelayInfo expected = before;
   expected.incarnation = relays_[before.id].incarnation;
+  expected.named = roster().find(before.id)->named;
+  EXPECT_GT(expected.named, before.named);
   EXPECT_EQ(*roster().find(before.id), expected);
 }
 
@@ -210,19 +222,39 @@ TEST_F(Rules, MissingOverAThirdMarksNoneForAWhile) {
   EXPECT_EQ(roster().count(Purpose::kAny), 7);
 }
 
-TEST_F(Rules, AMemberIsRemovedAfterAMinuteOnlyIfKOthersAreSure) {
+TEST_F(Rules, AMemberIsRemovedAfterAMinuteOnlyIfKOthersHadItMarkedBehind) {
   found();
   const auto seats = ring()->seats(0);
   silent_ = {seats[0]};
-  run(60s);
-  EXPECT_TRUE(ring()->has(seats[0]));
   unsure_ = {seats[1], seats[2]};
-  run(30s);
-  EXPECT_TRUE(ring()->has(seats[0]));
-  unsure_ = {seats[1]};
-  run(1s);
-  EXPECT_FALSE(ring()->has(seats[0]));
-  EXPECT_EQ(ring()->generation(0), 1);
+  run(90s);
+  EXPECT_EQ(ring()->states(0)[0], SeatState{seats[0]});
+  const wire::RemoveMember removal{ring()->period(), seats[0]};
+  EXPECT_TRUE(decide(roster(), reports({removal})).changes.empty());
+  unsure_ = {};
+  run(2s);
+  ASSERT_FALSE(ring()->has(seats[0]));
+  const SeatState newcomer = ring()->states(0)[0];
+  EXPECT_EQ(newcomer, (SeatState{newcomer.id, SeatMark::kJoining, false, roster().height()}));
+
+  silent_.insert(seats[1]);
+  run(60s);
+  EXPECT_EQ(ring()->states(0)[1], (SeatState{seats[1], SeatMark::kBehind}));
+}
+
+TEST_F(Rules, ARelayThatKeepsRestartingIsNamedLessAndLessOften) {
+  found();
+  wire::Description& relay = relays_[some_relay()];
+  std::set<Height> namings;
+  for (int i = 0; i < 100; ++i) {
+    relay.incarnation = random_.draw<Incarnation>();
+    census_.enrol(relay);
+    run(1s);
+    namings.insert(roster().find(relay.id)->named);
+  }
+  EXPECT_LE(namings.size(), 10U);
+  run(17s);
+  EXPECT_EQ(roster().find(relay.id)->incarnation, relay.incarnation);
 }
 
 TEST_F(PublicRules, NoRemovalLeavesFewerThanNFamilies) {

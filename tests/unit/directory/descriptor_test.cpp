@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <set>
+
+#include "crypto/box.h"
 #include "wire/cell.h"
 #include "wire/codec.h"
 
@@ -48,7 +51,7 @@ TEST_F(DescriptorTest, FitsItsMessages) {
     return wire::encode<wire::DirectoryRequest>(wire::PutDescriptor{false, Bytes(size)}).size();
   };
   const auto shown = [](std::size_t size) {
-    return wire::encode<wire::DirectoryReply>(wire::Shown{{}, Bytes(size)}).size();
+    return wire::encode<wire::DirectoryReply>(wire::Shown{{}, Bytes(size), wire::Term{}}).size();
   };
   EXPECT_LE(put(kSmallDescriptor), kOneCellRequest);
   EXPECT_LE(shown(kSmallDescriptor), kOneCellReply);
@@ -63,6 +66,33 @@ TEST_F(DescriptorTest, IsRefusedWithAnyByteChanged) {
     byte ^= 1;
   }
   EXPECT_TRUE(check(bytes));
+}
+
+// Whoever has a period's blinded secret can certify that key for any period.
+TEST_F(DescriptorTest, IsRefusedForAnotherPeriodEvenUnderTheRightKey) {
+  const Bytes bytes = seal(contents(3));
+  EXPECT_FALSE(check_descriptor(bytes, delegation.certificate.blinded, Period{10}));
+  EXPECT_FALSE(
+      check_descriptor(bytes, delegate(identity, Period{10}, 4h).certificate.blinded, period));
+}
+
+TEST_F(DescriptorTest, OfAPrivateServiceDoesNotShowHowManyClientsItHas) {
+  const auto descriptor = check(seal(contents(1), {{DhKey::generate().public_key()}})).value();
+  Secret address;
+  address.bytes = identity.public_key().bytes;
+  const Secret key =
+      derive(address, "descriptor body",
+             {descriptor.certificate.blinded.bytes, wire::encode(descriptor.revision)});
+  const Bytes body = box::open(key, descriptor.sealed).value();
+  wire::Reader reader(body);
+  HostMark mark;
+  std::uint8_t locked = 0;
+  DhPublic ephemeral;
+  std::vector<ByteArray<32>> entries;
+  ASSERT_TRUE(reader.get(mark) && reader.get(locked) && reader.get(ephemeral) &&
+              reader.get(entries));
+  EXPECT_EQ(std::set(entries.begin(), entries.end()).size(), 6U);
+  for (const auto& entry : entries) EXPECT_GT(std::set(entry.begin(), entry.end()).size(), 16U);
 }
 
 TEST_F(DescriptorTest, CannotBeReadWithoutTheAddress) {

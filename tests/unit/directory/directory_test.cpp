@@ -20,16 +20,6 @@ Bytes put(Scene& scene, const Delegation& delegation, Revision revision,
       false, seal_descriptor({}, delegation, revision, {}, std::nullopt, scene.random), work});
 }
 
-// Another service on the same arc as the scene's.
-Delegation neighbour(Scene& scene) {
-  const Period period = scene.period();
-  for (;;) {
-    auto delegation = delegate(IdentityKey(scene.random.draw<Secret>()), period, 4h);
-    const Arc arc = scene.roster().ring(period)->arc_of(delegation.certificate.blinded);
-    if (arc == scene.arc(period).index) return delegation;
-  }
-}
-
 puzzle::Solution work_for(Scene& scene, const Delegation& service, puzzle::Effort effort) {
   const Digest& seed = scene.roster().ring(scene.period())->seed();
   return puzzle::Solver(toll_challenge(seed, service.certificate.blinded), effort)
@@ -74,14 +64,19 @@ TEST(Directory, DeclinesWhatIsNotItsBusiness) {
 TEST(Directory, WhenFullDeclinesNewServicesButNotOldOnesOrCatchingUp) {
   Scene scene({.storage_limit = 2 * kSmallDescriptor});
   const auto seats = scene.seats();
-  const Delegation first = neighbour(scene);
+  const Delegation first = scene.neighbour(scene.period());
   EXPECT_THAT(ask(scene, seats[0], put(scene, first, 1)), is_held());
-  const Delegation second = neighbour(scene);
+  const Delegation second = scene.neighbour(scene.period());
   EXPECT_THAT(ask(scene, seats[0], put(scene, second, 1, work_for(scene, second, 9))), is_held());
-  EXPECT_THAT(ask(scene, seats[0], put(scene, neighbour(scene), 1)), is(wire::Declined::kFull));
+  EXPECT_THAT(ask(scene, seats[0], put(scene, scene.neighbour(scene.period()), 1)),
+              is(wire::Declined::kFull));
   EXPECT_THAT(ask(scene, seats[0], put(scene, first, 2)), is_held());
 
-  EXPECT_EQ(scene.published().acknowledged_by.size(), 4U);
+  scene.publish();
+  scene.run(20s);
+  EXPECT_EQ(scene.publisher()->status().acknowledged_by.size(), 4U);
+  // It would only refuse again if it rejoined.
+  EXPECT_THAT(scene.seats(SeatMark::kBehind), testing::ElementsAre(seats[0]));
   scene.kill_service();
   scene.restart(seats[0], 0);
   EXPECT_TRUE(scene.directory(seats[0])->lagging());
@@ -92,14 +87,14 @@ TEST(Directory, WhenFullDeclinesNewServicesButNotOldOnesOrCatchingUp) {
 
 TEST(Directory, ChargesWorkForSpaceAsItFills) {
   Scene scene({.storage_limit = 7 * kSmallDescriptor});
-  const Delegation first = neighbour(scene);
-  const Delegation second = neighbour(scene);
+  const Delegation first = scene.neighbour(scene.period());
+  const Delegation second = scene.neighbour(scene.period());
   for (const auto seat : scene.seats()) {
     for (const Delegation& service : {first, second}) {
       EXPECT_THAT(ask(scene, seat, put(scene, service, 1)), is_held());
     }
   }
-  const Delegation third = neighbour(scene);
+  const Delegation third = scene.neighbour(scene.period());
   for (const auto& work :
        {puzzle::Solution{}, work_for(scene, third, 7), work_for(scene, first, 8)}) {
     const auto reply = ask(scene, scene.seats()[0], put(scene, third, 1, work));
@@ -108,7 +103,7 @@ TEST(Directory, ChargesWorkForSpaceAsItFills) {
   EXPECT_THAT(ask(scene, scene.seats()[0], put(scene, first, 2)), is_held());
   scene.publish();
   scene.run(30s);
-  EXPECT_EQ(scene.publisher->status().acknowledged_by.size(), 5U);
+  EXPECT_EQ(scene.publisher()->status().acknowledged_by.size(), 5U);
 }
 
 TEST(Directory, CatchesUpInPagesAndCopiesOnlyWhatIsNew) {
@@ -121,7 +116,8 @@ TEST(Directory, CatchesUpInPagesAndCopiesOnlyWhatIsNew) {
       scene.directory(seats[i])->handle(request, [](const auto&) {});
     scene.run(10ms);
   };
-  while (services.size() < 600) publish(services.emplace_back(neighbour(scene)), 1, 1);
+  while (services.size() < 600)
+    publish(services.emplace_back(scene.neighbour(scene.period())), 1, 1);
   scene.restart(seats[0], 0);
   scene.run(5s);
   EXPECT_TRUE(scene.sure(seats[0], scene.period()));
@@ -129,10 +125,12 @@ TEST(Directory, CatchesUpInPagesAndCopiesOnlyWhatIsNew) {
 
   for (std::size_t i = 0; i < 600; i += 30) publish(services[i], 2, 1);
   std::size_t requests = 0;
-  scene.fate = [&](const World::Message&) { return ++requests, World::Fate{}; };
+  scene.fate = [&](const World::Message& message) {
+    return requests += message.kind == World::Kind::kCatchUp ? 1 : 0, World::Fate{};
+  };
   scene.restart(seats[0], 0);
   scene.run(5s);
-  EXPECT_EQ(requests, 2U * (3 + 1));
+  EXPECT_EQ(requests, 3U);
   const auto descriptors = [&](World::Node seat) {
     auto records = scene.disk(seat).records;
     records.erase(records.begin());
@@ -141,38 +139,85 @@ TEST(Directory, CatchesUpInPagesAndCopiesOnlyWhatIsNew) {
   EXPECT_TRUE(descriptors(seats[0]) == descriptors(seats[1]));
 }
 
-TEST(Directory, AfterAWideOutageWaitsForAllButOneLongAbsentSeat) {
-  Scene scene;
-  scene.published();
-  scene.kill_service();
-  const auto seats = scene.seats();
-  for (const auto seat : seats) scene.crash(seat);
-  scene.kill(seats[0]);
-  for (std::size_t i = 1; i < 5; ++i) scene.restart(seats[i], scene.newest());
-  scene.run_signed(290s);
-  EXPECT_EQ(scene.outcome(scene.fetch()), Scene::Outcome::kNoQuorum);
-  scene.run_signed(20s);
-  EXPECT_EQ(scene.outcome(scene.fetch()), Scene::Outcome::kFound);
-}
-
-TEST(Directory, AnswersCatchingUpOnlyForTheArcsOtherSeats) {
+TEST(Directory, AnswersCatchingUpOnlyForTheArcsOtherSeatsAtItsGeneration) {
   Scene scene;
   const auto seats = scene.seats();
-  const auto answered = [&](const NodeId& asker, const Bytes& request) {
+  const auto answered = [&](const NodeId& asker, const wire::ArcName& arc, Generation generation) {
     bool got = false;
-    scene.directory(seats[0])->handle_peer(asker, request,
-                                           [&](const auto& reply) { got = reply.has_value(); });
+    scene.directory(seats[0])->handle_peer(
+        asker, wire::encode<wire::PeerRequest>(wire::CatchUpRequest{arc, generation}),
+        [&](const auto& reply) { got = reply.has_value(); });
     scene.run(100ms);
     return got;
   };
   const wire::ArcName arc = scene.arc(scene.period());
-  EXPECT_TRUE(answered(scene.id(seats[1]), wire::encode(wire::CatchUpRequest{arc})));
-  EXPECT_FALSE(answered(NodeId{}, wire::encode(wire::CatchUpRequest{arc})));
-  EXPECT_FALSE(answered(scene.id(seats[1]), wire::encode(wire::CatchUpRequest{{arc.ring, 9999}})));
-  EXPECT_FALSE(answered(scene.id(seats[1]), Bytes(7)));
+  const Generation generation = scene.rings(seats[0]).seating(arc)->generation;
+  EXPECT_TRUE(answered(scene.id(seats[1]), arc, generation));
+  EXPECT_FALSE(answered(NodeId{}, arc, generation));
+  EXPECT_FALSE(answered(scene.id(seats[1]), {arc.ring, 9999}, generation));
   // A generation that the roster does not bear out must not put the seat out of action.
-  EXPECT_FALSE(answered(scene.id(seats[1]), wire::encode(wire::CatchUpRequest{arc, 9})));
+  EXPECT_FALSE(answered(scene.id(seats[1]), arc, generation + 9));
   EXPECT_EQ(scene.published().acknowledged_by.size(), 5U);
+}
+
+TEST(Directory, CatchingUpStoresNothingThatIsNotSigned) {
+  Scene scene;
+  scene.published();
+  scene.kill_service();
+  const auto seats = scene.seats();
+  // Every other seat serves a revision that the service never signed.
+  for (const auto seat : seats) {
+    scene.crash(seat);
+    Bytes& record = scene.disk(seat).records.rbegin()->second;
+    auto descriptor = parse_descriptor(ByteSpan(record).first(kSmallDescriptor)).value();
+    ++descriptor.revision;
+    std::ranges::copy(wire::encode(descriptor), record.begin());
+  }
+  scene.disk(seats[0]) = {};
+  for (const auto seat : seats) scene.restart(seat, 0);
+  scene.run(10s);
+  ASSERT_TRUE(scene.sure(seats[1], scene.period()));
+  EXPECT_EQ(scene.directory(seats[0])->shelf().count(), 0U);
+  EXPECT_FALSE(scene.sure(seats[0], scene.period()));
+}
+
+TEST(Directory, WithAFullDiskBecomesSureOfWhatItHas) {
+  Scene scene;
+  scene.published();
+  const auto seat = scene.seats()[0];
+  scene.disk(seat).failing = true;
+  scene.restart(seat, 0);
+  scene.run(2s);
+  EXPECT_TRUE(scene.sure(seat, scene.period()));
+}
+
+TEST(Directory, ServesWhatTheFirstReleaseStoredAheadOfATwin) {
+  Scene scene;
+  scene.published();
+  scene.kill_service();
+  const Period period = scene.period();
+  const auto seal = [&] {
+    return seal_descriptor(scene.identity.public_key(), scene.delegation(period), 2, {}, {},
+                           scene.random);
+  };
+  // It stored no term, and kept a twin in front of the one that it served.
+  const Bytes served = seal();
+  Bytes with_twin = seal();
+  append(with_twin, served);
+  for (const auto seat : scene.seats()) {
+    scene.crash(seat);
+    scene.disk(seat).records.rbegin()->second = seat % 2 == 0 ? served : with_twin;
+  }
+  scene.disk(scene.seats()[0]) = {};
+  for (const auto seat : scene.seats()) scene.restart(seat, 0);
+  ask(scene, scene.seats()[0], put(scene, scene.delegation(period), 2));
+  scene.run(5s);
+  for (const auto seat : scene.seats()) {
+    const wire::GetDescriptor get{{period}, scene.blinded(period)};
+    const auto shown =
+        std::get<wire::Shown>(ask(scene, seat, wire::encode<wire::DirectoryRequest>(get)));
+    EXPECT_TRUE(shown.standing.sure && shown.descriptor == served);
+  }
 }
 
 }  // namespace

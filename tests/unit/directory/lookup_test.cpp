@@ -87,7 +87,7 @@ TEST(Lookup, RefusesForgeriesAndTakesTheHonestAnswer) {
       scene.tamper = [&](World::Node relay, wire::DirectoryReply& reply) {
         const auto seats = scene.seats();
         if (std::count(seats.begin(), seats.begin() + honest, relay) > 0) return;
-        reply = wire::Shown{{true, 0, true}, forged};
+        std::get<wire::Shown>(reply).descriptor = forged;
       };
       const auto& seen = scene.visit();
       EXPECT_EQ(scene.outcome(seen), honest == 0   ? Outcome::kBadDescriptor
@@ -124,12 +124,15 @@ TEST(Lookup, NeverGoesBelowWhatItHasSeen) {
 
 TEST(Lookup, UpdatesARosterWhoseSeatsAreAllGone) {
   Scene scene({.relays = 14});
+  scene.spread = [&] {
+    for (World::Node relay = 0; relay < 14; ++relay) scene.teach(relay, scene.newest());
+  };
   scene.published();
   scene.kill_service();
   for (const auto seat : scene.seats()) {
     scene.crash(seat);
-    scene.remove(seat);
-    for (World::Node relay = 0; relay < 14; ++relay) scene.teach(relay, scene.newest());
+    ASSERT_TRUE(scene.remove(seat));
+    scene.spread();
     scene.run(2s);
   }
   EXPECT_EQ(scene.outcome(scene.fetch()), Outcome::kFound);
@@ -259,6 +262,34 @@ TEST(Lookup, AFetchThatIsStillWaitingTakesUpANewPeriod) {
   EXPECT_LT(seen.took, 3s);
 }
 
+TEST(Lookup, ANewClientFetchesTheNewPeriodThoughItsTimeLags) {
+  Scene scene({.relays = 40, .period = 60s, .into_period = 1s});
+  scene.published();
+  scene.run_signed(26s);
+  const Period coming = next(scene.period());
+  scene.announce(coming);
+  scene.run_signed(scene.calendar().start(coming) - scene.scheduler.wall() - 7s);
+  scene.kill_service();
+  for (const auto& [wait, period] : {std::pair(6s, previous(coming)), std::pair(2s, coming)}) {
+    scene.run(wait);
+    scene.restart_client(scene.newest());
+    const auto& seen = scene.fetch();
+    ASSERT_EQ(scene.outcome(seen), Outcome::kFound);
+    EXPECT_EQ(seen.result->found.period, period);
+  }
+}
+
+TEST(Lookup, ADirectoryCannotMoveAFetchOnByMoreThanAClientMayLag) {
+  Scene scene({.relays = 40, .period = 600s, .into_period = 500s});
+  scene.published();
+  scene.tamper = [](World::Node, wire::DirectoryReply& reply) {
+    if (auto* shown = std::get_if<wire::Shown>(&reply)) shown->standing.period_over = true;
+  };
+  const auto& seen = scene.fetch();
+  ASSERT_EQ(scene.outcome(seen), Outcome::kFound);
+  EXPECT_EQ(seen.result->found.period, scene.period());
+}
+
 TEST(Lookup, AVisitLeavesTheLastPeriodAloneWhenThisOneHasTheDescriptor) {
   Scene scene({.relays = 40, .period = 60s, .into_period = 1s});
   cross_rollover(scene, true);
@@ -321,7 +352,7 @@ TEST(Lookup, FindsHintsAcrossRolloversWithTheAuthoritiesDown) {
     const auto& seen = scene.visit();
     scene.outcome(seen);
     ASSERT_FALSE(seen.hints.empty()) << i;
-    EXPECT_TRUE(scene.publisher->status().findable) << i;
+    EXPECT_TRUE(scene.publisher()->status().findable) << i;
   }
   EXPECT_EQ(scene.outcome(scene.fetch()), Outcome::kNoQuorum);
 

@@ -10,12 +10,12 @@ using testing::HasSubstr;
 
 std::optional<Acknowledgement> publish_now(Scene& scene) {
   std::optional<std::optional<Acknowledgement>> result;
-  scene.publisher->publish_now([&](const auto& acknowledgement) { result = acknowledgement; });
+  scene.publisher()->publish_now([&](const auto& acknowledgement) { result = acknowledgement; });
   while (!result) scene.run(10ms);
   return *result;
 }
 
-TEST(Publisher, TakesTwoRoundsAtEachSeat) {
+TEST(Publisher, TakesOneRequestToEachSeat) {
   Scene scene;
   const auto status = scene.published();
   EXPECT_EQ(status.revision, 1U);
@@ -23,7 +23,7 @@ TEST(Publisher, TakesTwoRoundsAtEachSeat) {
   EXPECT_TRUE(status.findable);
   EXPECT_EQ(status.trouble, "");
   EXPECT_EQ(scene.sent[Kind::kPut], 5U);
-  EXPECT_EQ(scene.sent[Kind::kConfirm], 5U);
+  EXPECT_EQ(scene.sent.size(), 1U);
 
   const auto acknowledgement = publish_now(scene).value();
   EXPECT_EQ(acknowledgement.revision, 2U);
@@ -35,10 +35,12 @@ TEST(Publisher, TakesTwoRoundsAtEachSeat) {
 TEST(Publisher, GoesOnUntilEverySeatHasIt) {
   Scene scene;
   scene.disk(scene.seats()[0]).failing = true;
-  EXPECT_EQ(scene.published().acknowledged_by.size(), 4U);
+  scene.publish();
+  scene.run(5s);
+  EXPECT_EQ(scene.publisher()->status().acknowledged_by.size(), 4U);
   scene.disk(scene.seats()[0]).failing = false;
   scene.run(10s);
-  EXPECT_EQ(scene.publisher->status().acknowledged_by.size(), 5U);
+  EXPECT_EQ(scene.publisher()->status().acknowledged_by.size(), 5U);
 }
 
 TEST(Publisher, SaysWhyItIsNotAcknowledged) {
@@ -46,7 +48,7 @@ TEST(Publisher, SaysWhyItIsNotAcknowledged) {
   scene.published();
   for (std::size_t i = 0; i < 3; ++i) scene.disk(scene.seats()[i]).failing = true;
   EXPECT_FALSE(publish_now(scene));
-  const auto status = scene.publisher->status();
+  const auto status = scene.publisher()->status();
   EXPECT_EQ(status.revision, 1U);
   EXPECT_FALSE(status.findable);
   EXPECT_THAT(status.trouble, HasSubstr("cannot write to its disk"));
@@ -63,10 +65,10 @@ TEST(Publisher, OutbidsItsFormerSelfAndSaysSo) {
 TEST(Publisher, AnAuditAsksEverySeat) {
   Scene scene;
   scene.published();
-  const auto before = scene.sent[Kind::kConfirm];
-  scene.publisher->audit();
+  const auto before = scene.sent[Kind::kAudit];
+  scene.publisher()->audit();
   scene.run(1s);
-  EXPECT_EQ(scene.sent[Kind::kConfirm], before + 5);
+  EXPECT_EQ(scene.sent[Kind::kAudit], before + 5);
 }
 
 TEST(Publisher, SendsANewSeatTheDescriptor) {
@@ -77,9 +79,23 @@ TEST(Publisher, SendsANewSeatTheDescriptor) {
   scene.run(3s);
   // Twice, since it is still catching up the first time.
   EXPECT_EQ(scene.sent[Kind::kPut], 5U + 2);
-  EXPECT_EQ(scene.publisher->status().acknowledged_by.size(), 5U);
+  EXPECT_EQ(scene.publisher()->status().acknowledged_by.size(), 5U);
   EXPECT_EQ(scene.stored(), 6U);
-  EXPECT_EQ(scene.publisher->status().trouble, "");
+  EXPECT_EQ(scene.publisher()->status().trouble, "");
+}
+
+TEST(Publisher, DoesNotShowWhenAnEntryReachedItsHost) {
+  std::array<int, 3> by_third{};
+  for (std::uint64_t seed = 0; seed < 60; ++seed) {
+    Scene scene({.seed = seed, .settling = 5min, .only_service_arcs = true});
+    scene.published();
+    scene.remove(scene.seats()[0]);
+    scene.teach_all();
+    const Time start = scene.scheduler.now();
+    while (scene.sent[Kind::kPut] == 5) scene.run(100ms);
+    ++by_third.at((scene.scheduler.now() - start) / 20100ms);
+  }
+  EXPECT_THAT(by_third, testing::Each(testing::Gt(10)));
 }
 
 TEST(Publisher, LeavesHintsWithSparesWhenEverySeatDies) {
@@ -91,8 +107,8 @@ TEST(Publisher, LeavesHintsWithSparesWhenEverySeatDies) {
     const auto& seen = scene.visit();
     EXPECT_EQ(scene.outcome(seen), LookupResult::Outcome::kNoQuorum);
     EXPECT_EQ(seen.hints.size(), 1U);
-    EXPECT_TRUE(scene.publisher->status().findable);
-    EXPECT_THAT(scene.publisher->status().trouble, HasSubstr("0 of the 3"));
+    EXPECT_TRUE(scene.publisher()->status().findable);
+    EXPECT_THAT(scene.publisher()->status().trouble, HasSubstr("0 of the 3"));
   }
 }
 
@@ -123,8 +139,8 @@ TEST(Publisher, PicksItsOwnMomentBeforeRollover) {
     ASSERT_LT(scene.scheduler.wall(), scene.calendar().publishing_deadline(coming) + 20ms);
     ++by_third.at((scene.scheduler.now() - start) / 5s);
     scene.run_signed(scene.calendar().start(coming) - scene.scheduler.wall());
-    EXPECT_EQ(scene.publisher->status().period, coming);
-    EXPECT_EQ(scene.publisher->status().trouble, "");
+    EXPECT_EQ(scene.publisher()->status().period, coming);
+    EXPECT_EQ(scene.publisher()->status().trouble, "");
     // While they overlap, a change goes to both.
     scene.published();
     EXPECT_EQ(scene.sent[Kind::kPut], 20U);
@@ -137,10 +153,10 @@ TEST(Publisher, DoesNotAuditEachTimeTheNetworkSeemsToComeBack) {
   scene.published();
   scene.sent.clear();
   for (int i = 0; i < 20; ++i) {
-    scene.publisher->retry();
+    scene.publisher()->retry();
     scene.run(1s);
   }
-  EXPECT_EQ(scene.sent[Kind::kConfirm], 1U);
+  EXPECT_EQ(scene.sent[Kind::kAudit], 1U);
 }
 
 // Services on one host, which lets two descriptors out at once.

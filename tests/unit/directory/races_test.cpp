@@ -1,163 +1,246 @@
-// For each rule, a schedule that breaks a promise if and only if that rule is switched off.
-#include <gtest/gtest.h>
+// Schedules that are too rare for the random ones to be relied on. Each breaks a promise if one
+// rule is left out.
+#include <gmock/gmock.h>
 
-#include "world.h"
+#include "story.h"
 
 namespace lh {
 namespace {
 
-using Kind = World::Kind;
-using Node = World::Node;
+using testing::ElementsAre;
 
-// Five seats, a to e, that all hold revision 1.
-class Race {
- public:
-  explicit Race(Rule off) : world({.off = off}) {
-    world.refreshes = false;
-    world.fate = [this](const World::Message& message) {
-      return World::Fate{
-          .held = std::ranges::count(blocked_[message.kind], message.to) > 0 &&
-                  (!only_from_ || message.kind != Kind::kCatchUp || message.from == only_from_)};
-    };
-    publish();
-    EXPECT_EQ(world.acknowledged(world.period()), 1U);
+class Races : public testing::Test, public Story {
+ protected:
+  // They stay sure, and do not get to rejoin.
+  void leave_behind(const Nodes& nodes) {
+    cut_off(nodes);
+    ASSERT_TRUE(publishes());
+    kill_service();
+    block(Kind::kBeat, nodes);
+    cut_off({});
   }
-
-  void block(Kind kind, std::vector<Node> relays, std::optional<Node> only_from = std::nullopt) {
-    blocked_[kind] = std::move(relays);
-    if (kind == Kind::kCatchUp) only_from_ = only_from;
-    world.release();
-    world.run(500ms);
-  }
-  void publish() {
-    world.publish();
-    world.run(3s);
-  }
-  void restart(Node relay, const Disk& disk) {
-    world.crash(relay);
-    world.disk(relay) = disk;
-    world.restart(relay, 0);
-    world.run(500ms);
-  }
-  // Removes `a`, which is never told. Returns the new seat.
-  Node replace_a() {
-    world.remove(a);
-    for (const Node seat : world.seats()) {
-      if (std::ranges::count(seats, seat) == 0) return seat;
-    }
-    return a;
-  }
-  void teach(const std::vector<Node>& nodes) {
-    for (const Node node : nodes) world.teach(node, world.newest());
-    world.run(1s);
-  }
-  void fetch_without(std::vector<Node> relays) {
-    world.kill_service();
-    block(Kind::kGet, std::move(relays));
-    world.fetch();
-    world.run(26s);
-  }
-
-  World world;
-  const std::vector<Node> seats = world.seats();
-  const Node a = seats[0], b = seats[1], c = seats[2], d = seats[3], e = seats[4];
-
- private:
-  std::map<Kind, std::vector<Node>> blocked_;
-  std::optional<Node> only_from_;
 };
 
-void expect_needed(Rule rule, const std::function<void(Race&)>& script) {
-  Race with(Rule::kNoneOff);
-  script(with);
-  EXPECT_EQ(with.world.broken, "");
-  Race without(rule);
-  script(without);
-  EXPECT_EQ(without.world.broken, "a fetch gave revision 1 after 2 was acknowledged");
+TEST_F(Races, AnOldDiskDoesNotCopyASeatThatIsBehind) {
+  const Disk old = disk(a);
+  leave_behind({d, e});
+  block(Kind::kCatchUp, {b, c});
+  block(Kind::kGet, {b, c});
+  restart_with(a, old);
+  settle();
+  EXPECT_EQ(fetched(), 0U);
 }
 
-TEST(Races, AnOldDiskLooksLikeAGoodOne) {
-  expect_needed(Rule::kCatchUpAfterRestart, [](Race& race) {
-    const Disk old = race.world.disk(race.a);
-    race.block(Kind::kPut, {race.d, race.e});
-    race.publish();
-    race.block(Kind::kCatchUp, {race.b, race.c});
-    race.restart(race.a, old);
-    race.fetch_without({race.b, race.c});
-  });
+TEST_F(Races, ASeatThatIsBehindDoesNotCountItsOwnDisk) {
+  const Disk old_a = disk(a), old_b = disk(b);
+  kill_all({d, e});
+  ASSERT_TRUE(publishes());
+  crash(c);
+  restart_with(a, old_a);
+  restart_with(b, old_b);
+  restart_intact({d});
+  settle();
+  EXPECT_FALSE(sure(d, period()));
 }
 
-TEST(Races, AnOldQuorumAcknowledgesAfterANewSeatHasCaughtUp) {
-  expect_needed(Rule::kCatchUpSpreadsRoster, [](Race& race) {
-    race.teach({race.replace_a()});
-    race.block(Kind::kPut, {race.d, race.e});
-    race.publish();
-    race.teach({race.d, race.e, race.world.client});
-    race.fetch_without({race.b, race.c});
-  });
+// The race for which publishing once took a second round.
+TEST_F(Races, ASeatAnswersAndLosesItsDiskBeforeTheOthersAreReached) {
+  uninformed = {service};
+  block(Kind::kPut, {b, c, d, e});
+  publish();
+  run(200ms);
+  restart_with(a, {});
+  settle(2s);
+  ASSERT_TRUE(sure(a, period()));
+  block(Kind::kForward, {a});
+  block(Kind::kPut, {a});
+  settle(3s);
+  EXPECT_EQ(acknowledged(period()), 1U);
+  uninformed = {};
+  block(Kind::kPut, {});
+  settle();
+  EXPECT_EQ(acknowledged(period()), 2U);
 }
 
-TEST(Races, AClientAsksARemovedSeat) {
-  expect_needed(Rule::kFetchMatchesGeneration, [](Race& race) {
-    race.teach({race.replace_a(), race.b, race.c, race.d, race.e, race.world.service});
-    race.block(Kind::kPut, {race.d, race.e});
-    race.publish();
-    race.fetch_without({race.b, race.c});
-  });
+// And the one for which catching up did. The old seats' answers would do for a service that has the
+// old roster, were it not that b counts again only at a later generation.
+TEST_F(Races, ASeatAnswersANewOneAndGoesBackToAnOldDiskAndRoster) {
+  const Disk old = disk(b);
+  uninformed = {a, c, d, e, service};
+  const Node x = replace(a);
+  settle(5s);
+  ASSERT_TRUE(sure(x, period()));
+  uninformed.insert(b);
+  restart_with(b, old);
+  settle(5s);
+  EXPECT_FALSE(publishes());
 }
 
-TEST(Races, EveryHolderComesBackEmptyFromAWideOutage) {
-  expect_needed(Rule::kWideOutageNeedsDisks, [](Race& race) {
-    race.block(Kind::kPut, {race.d, race.e});
-    race.publish();
-    race.world.kill_service();
-    for (const Node seat : race.seats) race.world.crash(seat);
-    for (const Node seat : {race.a, race.b, race.c}) race.restart(seat, {});
-    for (const Node seat : {race.d, race.e}) race.restart(seat, Disk(race.world.disk(seat)));
-    race.world.run(5s);
-    race.fetch_without({});
-  });
+TEST_F(Races, ANewSeatCopiesOnlyThoseThatHaveHeardOfIt) {
+  uninformed = {a, b, c, d, e, service};
+  const Node x = replace(a);
+  settle(5s);
+  EXPECT_FALSE(sure(x, period()));
+  EXPECT_TRUE(publishes());
 }
 
-TEST(Races, ASeatAnswersAndLosesItsDiskBeforeTheOthersAreReached) {
-  expect_needed(Rule::kPublishTwoRounds, [](Race& race) {
-    race.block(Kind::kPut, {race.b, race.c, race.d, race.e});
-    race.publish();
-    race.restart(race.a, {});
-    race.block(Kind::kPut, {race.d, race.e});
-    race.world.run(3s);
-    race.fetch_without({race.b, race.c});
-  });
+TEST_F(Races, ASeatThatGoesBackWaitsForTheRosterToNameIt) {
+  const Disk old = disk(a);
+  leave_behind({d, e});
+  uninformed = {a};
+  block(Kind::kCatchUp, {b, c});
+  block(Kind::kGet, {b, c});
+  authorities_work = false;
+  // By its old roster, d and e are complete.
+  restart_with(a, old);
+  settle();
+  EXPECT_EQ(fetched(), 0U);
 }
 
-TEST(Races, ASeatAnswersANewOneAndGoesBackToAnOldDisk) {
-  expect_needed(Rule::kCatchUpTwoRounds, [](Race& race) {
-    const Disk old = race.world.disk(race.b);
-    const Node x = race.replace_a();
-    race.block(Kind::kCatchUp, {race.c, race.d, race.e}, x);
-    race.teach({race.b, x});
-    race.restart(race.b, old);
-    race.teach({race.d, race.e});
-    race.block(Kind::kCatchUp, {race.c}, x);
-    race.block(Kind::kPut, {race.d, race.e});
-    race.publish();
-    race.teach({race.world.client});
-    race.fetch_without({race.b, race.c});
-  });
+TEST_F(Races, ADiskCountsOnlyOnceTheRosterNamesIt) {
+  const Disk old_a = disk(a), old_b = disk(b), old_c = disk(c);
+  kill_all({d, e});
+  ASSERT_TRUE(publishes());
+  kill_service();
+  // a reads b's old disk, b recovers, and c goes back: there are never k old disks at once.
+  block(Kind::kCatchUp, {c});
+  restart_with(a, old_a);
+  restart_with(b, old_b);
+  settle(2s);
+  fate = [this, usual = fate](const Message& message) {
+    return message.from == a && message.to == c   ? Fate{.held = sure(c, period())}
+           : message.from == a && message.to == b ? Fate{.held = true}
+                                                  : usual(message);
+  };
+  block(Kind::kCatchUp, {});
+  settle(2s);
+  ASSERT_TRUE(sure(b, period()));
+  authorities_work = false;
+  crash(c);
+  disk(c) = old_c;
+  restart(c, newest());
+  release();
+  settle();
+  EXPECT_FALSE(sure(a, period()));
 }
 
-// The roster is stored lazily, so it is the mark beside the descriptors that must remember.
-TEST(Races, ASeatAnswersANewOneAndRestartsWithAnOldRoster) {
-  Race race(Rule::kNoneOff);
-  race.teach({race.replace_a(), race.b, race.d, race.e});
-  for (const Node seat : race.seats) race.world.crash(seat);
-  for (const Node seat : race.seats) race.restart(seat, Disk(race.world.disk(seat)));
-  race.world.run(5s);
-  race.publish();
-  EXPECT_EQ(race.world.acknowledged(race.world.period()), 1U);
-  race.world.teach_all();
-  race.world.run(20s);
-  EXPECT_EQ(race.world.acknowledged(race.world.period()), 2U);
+TEST_F(Races, AClientDoesNotCountSeatsOfAnotherGeneration) {
+  uninformed = {a, client};
+  replace(a);
+  settle();
+  leave_behind({d, e});
+  block(Kind::kGet, {b, c});
+  EXPECT_EQ(fetched(), 0U);
+}
+
+TEST_F(Races, ANewSeatIsNotCompleteWhileOldClientsCanFindAQuorum) {
+  cut_off({a, d, e, client});
+  const Node x = replace(a);
+  settle();
+  ASSERT_TRUE(sure(x, period()));
+  EXPECT_FALSE(publishes());
+  EXPECT_EQ(fetched(), 1U);
+  cut_off({a, e, client});
+  EXPECT_TRUE(publishes());
+}
+
+TEST_F(Races, AJoiningSeatIsNeededForAnAcknowledgement) {
+  leave_behind({e});
+  mark(e, SeatMark::kJoining);
+  settle(2s);
+  block(Kind::kPut, {e});
+  block(Kind::kForward, {e});
+  publish();
+  run(500ms);
+  block(Kind::kBeat, {});
+  settle(2s);
+  EXPECT_EQ(acknowledged(period()), 2U);
+}
+
+TEST_F(Races, ASeatIsLiftedOnlyAtTheGenerationAtWhichItCopied) {
+  leave_behind({e});
+  mark(e, SeatMark::kJoining);
+  settle(2s);
+  uninformed = {e};
+  mark(e, SeatMark::kBehind);
+  block(Kind::kPut, {e});
+  spread();
+  ASSERT_TRUE(publishes());
+  mark(e, SeatMark::kJoining);
+  block(Kind::kBeat, {});
+  settle(5s);
+  EXPECT_THAT(seats(SeatMark::kJoining), ElementsAre(e));
+}
+
+TEST_F(Races, ASeatRejoinsAtANewGeneration) {
+  leave_behind({e});
+  block(Kind::kPut, {e});
+  uninformed = {service};
+  block(Kind::kBeat, {});
+  settle();
+  ASSERT_EQ(seats(SeatMark::kComplete).size(), 5U);
+  EXPECT_FALSE(publishes());
+}
+
+// Seat a is paused while a copy of its folder runs elsewhere, and helps to acknowledge revision 2.
+class RunsTwice : public Races {
+ protected:
+  void displace(const Nodes& unaware) {
+    cut_off(unaware);
+    twin = copy(a);
+    settle(3s);
+    uninformed = {unaware.begin(), unaware.end()};
+    cut_off({a, d, e});
+    ASSERT_TRUE(publishes());
+    ASSERT_THAT(seats(SeatMark::kComplete), ElementsAre(a, b, c));
+    kill_service();
+    route = [](Node relay) { return relay; };
+    block(Kind::kGet, {b, c});
+  }
+
+  Node twin = 0;
+};
+
+TEST_F(RunsTwice, TheOriginalIsNotSureOnceItHearsOfItsCopy) {
+  displace({a});
+  may_take_over = [](Node) { return false; };
+  block(Kind::kBeat, {d, e});
+  uninformed = {};
+  cut_off({});
+  settle();
+  EXPECT_EQ(fetched(), 0U);
+}
+
+TEST_F(RunsTwice, NorWhenItIsNamedAgain) {
+  displace({a});
+  crash(twin);
+  block(Kind::kCatchUp, {b, c});
+  // It sees no roster in between.
+  cut_off({d, e});
+  settle(5s);
+  ASSERT_EQ(holder(a), a);
+  block(Kind::kBeat, {d, e});
+  uninformed = {};
+  cut_off({});
+  settle();
+  EXPECT_EQ(fetched(), 0U);
+  block(Kind::kCatchUp, {});
+  settle();
+  EXPECT_EQ(fetched(), 2U);
+}
+
+TEST_F(RunsTwice, AClientWithItsOldRosterFindsNoQuorum) {
+  displace({a, client});
+  cut_off({a, d, e, client});
+  EXPECT_EQ(fetched(), 0U);
+}
+
+// The second limit in docs/promises.md.
+TEST_F(RunsTwice, AFetchIsOldIfTheClientAndKSeatsHaveHadNoRosterSince) {
+  displace({a, d, e, client});
+  cut_off({a, d, e, client});
+  EXPECT_EQ(fetched(), 1U);
+  EXPECT_GT(counts.cut_off, 0U);
 }
 
 }  // namespace

@@ -19,7 +19,7 @@ class Scene : public World {
   Publisher::Status published() {
     publish();
     run(3s);
-    return publisher->status();
+    return publisher()->status();
   }
   // Runs until the lookup is over.
   Outcome outcome(const Seen& seen) {
@@ -37,7 +37,7 @@ class Scene : public World {
   }
   void kill(Node relay) {
     crash(relay);
-    mark(relay, scheduler.wall());
+    mark_down(relay, scheduler.wall());
     teach_all();
   }
   std::size_t stored() const {

@@ -1,56 +1,91 @@
 #include "schedule.h"
 
+#include "wire/codec.h"
+
 namespace lh {
 namespace {
 
-constexpr auto kPeriod = 240s;
-constexpr int kActions = 100;
+using Kind = World::Kind;
 
-// Half have k = 2, where races are likelier. A third begin near a rollover, with two rings.
-World::Options options_for(std::uint64_t seed, Rule off) {
+constexpr auto kPeriod = 480s;
+constexpr int kActions = 120;
+constexpr int kNeighbours = 9;
+
+// Half have k = 2, where races are likelier. A third begin near a rollover or an announcement.
+World::Options options_for(std::uint64_t seed) {
   const auto k = static_cast<std::uint8_t>(2 + seed % 2);
-  const Duration into_period = seed % 3 == 0 ? 170s + 1s * static_cast<int>(seed % 67) : 1s;
+  const Duration before = 1s * static_cast<int>(1 + seed % 67);
+  const Duration near = (seed % 9 == 0 ? kPeriod / 2 : kPeriod) - before;
   return {.seed = seed,
           .k = k,
           .relays = 2 * std::size_t{k} + 3,
           .period = kPeriod,
-          .into_period = into_period,
-          .off = off,
+          .into_period = seed % 3 == 0 ? near : 1s,
           .only_service_arcs = true};
 }
 
 }  // namespace
 
-Schedule::Schedule(std::uint64_t seed, Rule off) : world_(options_for(seed, off)) {
-  for (const RingPtr& ring : world_.roster().rings()) {
-    Damage& damage = damages_.arcs[ring->period()];
-    damage.seatings.push_back(world_.seats(ring->period()));
-    for (Node relay = 0; relay < world_.options.relays; ++relay) damage.blank.insert(relay);
-  }
+Schedule::Schedule(std::uint64_t seed) : world_(options_for(seed)) {
+  keep_calendar();
+  if (odds(16)) add_neighbours();
   loss_odds_ = 8 << world_.random.below(5);
   fault_odds_ = 3 << world_.random.below(3);
-  ruinous_ = odds(4);
-  uninformed_ = odds(2) ? world_.random() : 0;
-  lag_odds_ = 2 << world_.random.below(3);
+  copying_ = odds(3);
+  two_hosts_ = odds(4);
+  uninformed_ = odds(2) ? world_.random() & world_.random() : 0;
+  lag_odds_ = 2 << world_.random.below(4);
   world_.fate = [this](const World::Message& message) { return fate(message); };
+  world_.spread = [this] { spread_roster(); };
+  world_.route = [this](Node relay) {
+    const Node other = world_.twin_of(world_.holder(relay));
+    return world_.directory(other) != nullptr && odds(2) ? other : world_.holder(relay);
+  };
+  world_.may_take_over = [this](Node process) {
+    return world_.directory(process) != nullptr && afford_loss(world_.relay_of(process), true);
+  };
+}
+
+void Schedule::add_neighbours() {
+  const Period period = world_.period();
+  const DescriptorContents large{.points = std::vector<ListedPoint>(kMostPoints)};
+  while (neighbours_.size() < kNeighbours) {
+    const Delegation& other = neighbours_.emplace_back(world_.neighbour(period));
+    const Bytes put = wire::encode<wire::DirectoryRequest>(
+        wire::PutDescriptor{false, seal_descriptor({}, other, 1, large, {}, world_.random)});
+    for (const Node seat : world_.seats()) world_.directory(seat)->handle(put, [](const auto&) {});
+  }
+  world_.run(100ms);
 }
 
 void Schedule::run() {
   world_.publish();
   world_.run(world_.random.between(0s, 500ms));
-  for (Node relay = 0; relay < world_.options.relays; ++relay)
+  for (Node relay = 0; relay < world_.options.relays; ++relay) {
     snapshots_[relay] = {world_.disk(relay)};
+  }
   for (int i = 0; i < kActions && world_.broken.empty(); ++i) {
     note_recoveries();
-    if (i % 20 == 19) {
-      world_.heartbeat();
+    if (i % 10 == 9 && world_.authorities_work) {
+      keep_calendar();
       spread_roster();
     }
     act();
-    world_.run(world_.random.between(0s, odds(8) ? 2500ms : 300ms));
-    for (const auto& arc : damages_.arcs) world_.check_every_quorum(arc.first);
+    world_.run(world_.random.between(0s, odds(6) ? 4s : 400ms));
+    for (const auto& arc : damages_) world_.check_every_quorum(arc.first);
   }
   if (world_.broken.empty()) calm();
+}
+
+void Schedule::keep_calendar() {
+  const Period coming = next(world_.period());
+  const bool due = world_.scheduler.wall() >= world_.calendar().announcement(coming);
+  const bool enough =
+      world_.roster().count(Purpose::kDirectory) > 2 * std::size_t{world_.options.k};
+  due&& enough && !world_.roster().ring(coming) ? world_.announce(coming) : world_.heartbeat();
+  for (const RingPtr& ring : world_.roster().rings()) {
+    damages_.try_emplace(ring->period(), Damage{{world_.seats(ring->period())}});
+  }
 }
 
 World::Fate Schedule::fate(const World::Message& message) {
@@ -59,8 +94,10 @@ World::Fate Schedule::fate(const World::Message& message) {
   if ((slow_[static_cast<std::size_t>(message.kind)] >> message.to & 1) != 0) {
     (odds(3) ? fate.back : fate.there) = random.between(0s, 12s);
   }
-  fate.request_lost = ((side_ >> message.from ^ side_ >> message.to) & 1) != 0 || odds(loss_odds_);
-  fate.request_lost |= message.kind == World::Kind::kPut && deaf_.contains(message.to);
+  const bool offers = message.kind == Kind::kPut || message.kind == Kind::kForward;
+  fate.request_lost = ((side_ >> message.from ^ side_ >> message.to) & 1) != 0 ||
+                      (offers && deaf_.contains(message.to)) || odds(loss_odds_) ||
+                      (message.kind == Kind::kBeat && forgotten_.contains(message.from));
   fate.reply_lost = odds(loss_odds_);
   if (odds(16)) fate.again_after = random.between(0s, 15s);
   return fate;
@@ -68,14 +105,19 @@ World::Fate Schedule::fate(const World::Message& message) {
 
 // Often one that has been removed, since that may well be alive.
 Schedule::Node Schedule::pick_seat() {
-  const auto& seatings =
-      (odds(2) ? *damages_.arcs.begin() : *damages_.arcs.rbegin()).second.seatings;
+  const auto& seatings = (odds(2) ? *damages_.begin() : *damages_.rbegin()).second.seatings;
   const auto& seats = odds(4) ? seatings[world_.random.below(seatings.size())] : seatings.back();
   return seats[world_.random.below(seats.size())];
 }
 
+Schedule::Node Schedule::pick_process() {
+  const Node holder = world_.holder(pick_seat());
+  const Node other = world_.twin_of(holder);
+  return world_.directory(other) != nullptr && odds(2) ? other : holder;
+}
+
 void Schedule::spread_roster() {
-  for (Node node = 0; node <= world_.client; ++node) spread_to(node);
+  for (Node node = 0; node < world_.nodes(); ++node) spread_to(node);
 }
 
 void Schedule::spread_to(Node node) {
@@ -85,57 +127,84 @@ void Schedule::spread_to(Node node) {
 }
 
 void Schedule::note_recoveries() {
-  for (auto& [period, damage] : damages_.arcs) {
-    const auto sure = [this, period = period](Node relay) { return world_.sure(relay, period); };
-    std::erase_if(damage.blank, sure);
-    std::erase_if(damage.rolled_back, sure);
+  for (auto& [period, damage] : damages_) {
+    const auto sure = [this, period = period](Node relay) {
+      return world_.sure(world_.holder(relay), period);
+    };
+    std::erase_if(damage.lost, sure);
+    std::erase_if(damage.old, sure);
   }
 }
 
-// An old disk cannot be told from a good one. So while there is one, fewer than k of an arc's seats
-// may lack their data or be written off. Without one, a ruinous storm may do any damage.
+// An old disk cannot be told from a good one. So while there is one, fewer than k of an arc's disks
+// may have lost data. Without one, any number may be emptied.
 bool Schedule::afford(const std::function<void(Damages&)>& change) {
   Damages after = damages_;
   change(after);
-  for (const auto& arc : after.arcs) {
-    const Damage& damage = arc.second;
-    const auto lacking = [&](Node relay) {
-      return damage.blank.contains(relay) || damage.rolled_back.contains(relay) ||
-             after.written_off.contains(relay);
-    };
+  for (const auto& [period, damage] : after) {
     for (const auto& seats : damage.seatings) {
-      if ((!ruinous_ || !damage.rolled_back.empty()) &&
-          std::ranges::count_if(seats, lacking) >= world_.options.k) {
-        return false;
-      }
+      const auto among = [&](const std::set<Node>& relays) {
+        return std::ranges::count_if(seats, [&](Node relay) { return relays.contains(relay); });
+      };
+      if (among(damage.old) > 0 && among(damage.lost) >= world_.options.k) return false;
     }
   }
   damages_ = std::move(after);
   return true;
 }
 
+bool Schedule::afford_loss(Node relay, bool old) {
+  return afford([&](Damages& damages) {
+    for (auto& [period, damage] : damages) {
+      damage.lost.insert(relay);
+      damage.old.erase(relay);
+      if (old) damage.old.insert(relay);
+    }
+  });
+}
+
 void Schedule::act() {
   if (odds(fault_odds_)) return break_relay();
-  switch (world_.random.below(8)) {
+  switch (world_.random.below(9)) {
     case 0:
     case 1:
-      // Mostly it lets a revision finish, or few would be acknowledged.
-      if (world_.publisher && !world_.publisher->status().trouble.empty() && !odds(5)) return;
-      if (odds(6)) world_.kill_service();
-      if (!odds(8)) world_.publish();
-      return;
     case 2:
+      return use_host();
     case 3:
       world_.fetch();
       return;
     case 4:
-      world_.visit();
+      odds(2) ? world_.fetch() : world_.visit();
       return;
     case 5:
       return shake_network();
     default:
-      if (const Node relay = pick_seat(); world_.directory(relay) == nullptr) restart(relay);
+      if (const Node holder = world_.holder(pick_seat()); world_.directory(holder) == nullptr) {
+        restart(holder);
+      }
   }
+}
+
+void Schedule::use_host() {
+  const Node host = two_hosts_ && odds(2) ? world_.other_host : world_.service;
+  const Publisher* publisher = world_.publisher(host);
+  // Mostly it lets a revision finish, or few would be acknowledged.
+  if (publisher != nullptr && !publisher->status().trouble.empty() && !odds(6)) return;
+  if (odds(8)) {
+    // It dies with a revision that has reached only some seats, and these then miss its twin.
+    deafen(world_.options.k);
+    world_.publish(host);
+    world_.run(200ms);
+    world_.kill_host(host);
+    std::set<Node> others;
+    for (const Node seat : world_.seats()) {
+      if (!deaf_.contains(seat)) others.insert(seat);
+    }
+    deaf_ = std::move(others);
+  } else if (odds(6)) {
+    world_.kill_host(host);
+  }
+  if (!odds(8)) world_.publish(host);
 }
 
 void Schedule::shake_network() {
@@ -146,149 +215,100 @@ void Schedule::shake_network() {
     return nodes;
   };
   side_ = odds(4) ? some_nodes(2) : 0;
-  for (std::uint64_t& slow : slow_) {
-    slow = some_nodes(2);
-    slow &= some_nodes(odds(2) ? 1 : 0);
-  }
+  for (std::uint64_t& slow : slow_) slow = odds(2) ? some_nodes(2) : 0;
   world_.refreshes = odds(2);
-  if (odds(3)) deafen(odds(4) ? 0 : world_.options.k - 1);
+  world_.authorities_work = !odds(8);
+  if (odds(3)) deafen(odds(3) ? 0 : world_.options.k - 1);
 }
 
 // A revision that only k seats hold is the one most easily lost.
 void Schedule::deafen(std::size_t count) {
-  auto seats = world_.seats(odds(2) ? damages_.arcs.begin()->first : damages_.arcs.rbegin()->first);
+  auto seats = world_.seats(odds(2) ? damages_.begin()->first : damages_.rbegin()->first);
   std::shuffle(seats.begin(), seats.end(), world_.random);
   deaf_ = {seats.begin(), seats.begin() + static_cast<std::ptrdiff_t>(count)};
 }
 
 void Schedule::break_relay() {
-  const Node relay = pick_seat();
-  switch (world_.random.below(12)) {
+  const Node process = pick_process();
+  const Node relay = world_.relay_of(process);
+  switch (world_.random.below(copying_ ? 17 : 15)) {
     case 0:
     case 1:
       return remove(relay);
     case 2:
-      return world_.crash(relay);
+      return world_.crash(process);
     case 3:
-      world_.disk(relay).failing = true;
+      world_.disk(process).failing = true;
       return world_.after(world_.random.between(0s, 10s),
-                          [this, relay] { world_.disk(relay).failing = false; });
+                          [this, process] { world_.disk(process).failing = false; });
     case 4:
       // Rightly or not.
-      if (!afford([&](Damages& damages) { damages.written_off.insert(relay); })) return;
-      world_.mark(relay, world_.scheduler.wall() - (odds(2) ? 0s : kPeriod));
+      world_.mark_down(relay, world_.scheduler.wall() - (odds(2) ? 0s : kPeriod));
       return spread_roster();
     case 5:
     case 6:
-      return snapshots_[relay].push_back({world_.disk(relay).records});
+      // More freely than the authorities would, since safety must not rest on who asks.
+      world_.mark(relay, odds(2) ? SeatMark::kBehind : SeatMark::kJoining);
+      return spread_roster();
     case 7:
+    case 8:
+      return snapshots_[relay].push_back({world_.disk(process).records});
+    case 9:
       // A wide outage.
-      if (!odds(ruinous_ ? 1 : 3)) return;
-      for (const Node seat : world_.seats()) restart(seat);
+      for (const Node seat : world_.seats()) restart(world_.holder(seat));
       return;
+    case 15:
+    case 16:
+      // The original may be paused or cut off, and so hear nothing of it.
+      if (odds(2)) forgotten_.insert(world_.holder(relay));
+      forgotten_.erase(world_.twin_of(world_.holder(relay)));
+      return spread_to(world_.copy(world_.holder(relay)));
     default:
-      return restart(relay);
+      return restart(process);
   }
 }
 
-void Schedule::restart(Node relay) {
+void Schedule::restart(Node process) {
+  const Node relay = world_.relay_of(process);
   const auto& snapshots = snapshots_[relay];
-  const bool old = !snapshots.empty() && odds(2);
-  const auto lose_data = [&](Damages& damages) {
-    for (auto& [period, damage] : damages.arcs) {
-      if (!old) damage.rolled_back.erase(relay);
-      (old ? damage.rolled_back : damage.blank).insert(relay);
-    }
-  };
-  world_.crash(relay);
-  if (!odds(3) && afford(lose_data)) {
-    world_.disk(relay) = old ? snapshots[world_.random.below(snapshots.size())] : Disk{};
+  const bool old = odds(2);
+  world_.crash(process);
+  if (!odds(3) && (process != world_.holder(relay) || afford_loss(relay, old))) {
+    world_.disk(process) = old ? snapshots[world_.random.below(snapshots.size())] : Disk{};
   }
+  forgotten_.erase(process);
   // A relay stores its roster only now and then.
-  world_.restart(relay,
-                 odds(2) ? world_.known(relay) : world_.random.below(world_.known(relay) + 1));
-  spread_to(relay);
+  const std::size_t known = world_.known(process);
+  world_.restart(process, odds(2) ? known : world_.random.below(known + 1));
+  spread_to(process);
 }
 
-// More freely than the authorities would: without asking whether enough other seats are sure.
+// More freely than the authorities would: its relay may be well.
 void Schedule::remove(Node relay) {
   std::map<Period, std::vector<Node>> seats;
   for (const RingPtr& ring : world_.roster().rings()) {
-    if (!ring->has(world_.id(relay))) return;
-    const Ring smaller = ring->without(world_.id(relay));
-    if (!smaller.full()) return;
+    const Ring smaller = ring->without(world_.id(relay), 0);
     for (Node other = 0; other < world_.options.relays; ++other) {
       if (smaller.sits_on(world_.id(other), world_.arc(ring->period()).index)) {
         seats[ring->period()].push_back(other);
       }
     }
   }
+  const Damages before = damages_;
   if (!afford([&](Damages& damages) {
-        for (auto& [period, damage] : damages.arcs) damage.seatings.push_back(seats[period]);
+        for (auto& [period, damage] : damages) damage.seatings.push_back(seats[period]);
       })) {
     return;
   }
-  world_.remove(relay);
-  // A seat that never hears of its removal stays sure, and falls behind.
-  if (odds(2)) {
-    forgotten_.insert(relay);
+  if (!world_.remove(relay)) {
+    damages_ = before;
+  } else if (odds(2)) {
+    // Seats that never hear of a removal stay sure, and fall behind.
     deafen(world_.options.k - 1);
+    forgotten_.insert(relay);
+    if (odds(2)) forgotten_.insert(deaf_.begin(), deaf_.end());
   }
   spread_roster();
-}
-
-bool Schedule::can_recover(Period period) const {
-  const Damage& damage = damages_.arcs.at(period);
-  return std::ranges::count_if(world_.seats(period), [&](Node relay) {
-           return !damage.blank.contains(relay) && !damage.rolled_back.contains(relay);
-         }) >= world_.options.k;
-}
-
-void Schedule::calm() {
-  note_recoveries();
-  world_.fate = [](const World::Message&) { return World::Fate{}; };
-  world_.refreshes = true;
-  if (odds(2)) world_.kill_service();
-  for (Node relay = 0; relay < world_.options.relays; ++relay) {
-    if (world_.directory(relay) == nullptr) world_.restart(relay, world_.newest());
-    if (!world_.roster().up(world_.id(relay))) world_.mark(relay, std::nullopt);
-  }
-  world_.heartbeat();
-  // The client is left to find out for itself.
-  for (Node node = 0; node <= world_.service; ++node) world_.teach(node, world_.newest());
-  world_.run(45s);
-
-  std::erase_if(damages_.arcs, [this](const auto& arc) {
-    return world_.calendar().expiry(arc.first) <= world_.scheduler.wall();
-  });
-  recovered_ =
-      std::ranges::all_of(damages_.arcs, [&](auto& arc) { return can_recover(arc.first); });
-  if (!recovered_) {
-    world_.fetch();
-    return world_.run(26s);
-  }
-  for (const Node relay : world_.seats()) {
-    world_.check(world_.sure(relay, world_.period()), "a seat never caught up");
-  }
-  if (world_.publisher) {
-    const auto status = world_.publisher->status();
-    world_.check(status.trouble.empty() && status.findable, "never published: " + status.trouble);
-  }
-  demand_fetch("with every seat up");
-  world_.kill_service();
-  auto seats = world_.seats();
-  std::shuffle(seats.begin(), seats.end(), world_.random);
-  for (std::size_t i = 1; i < world_.options.k; ++i) world_.crash(seats[i]);
-  demand_fetch("with k-1 seats down");
-}
-
-void Schedule::demand_fetch(const std::string& when) {
-  const World::Seen& seen = world_.fetch();
-  world_.run(3s);
-  world_.check(seen.result && seen.result->outcome != LookupResult::Outcome::kNoQuorum,
-               "a fetch failed " + when);
-  world_.check(!seen.result || !seen.result->later_unknown,
-               "a fetch fell back on the last period " + when);
 }
 
 }  // namespace lh

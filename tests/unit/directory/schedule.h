@@ -9,63 +9,74 @@ namespace lh {
 // One random schedule: a storm of faults, and then a calm in which what is owed must be delivered.
 class Schedule {
  public:
-  Schedule(std::uint64_t seed, Rule off);
+  explicit Schedule(std::uint64_t seed);
 
   void run();
-  const World& world() const { return world_; }
-  // Whether the storm left the arcs able to recover, so that the calm's checks were made.
-  bool recovered() const { return recovered_; }
+  World& world() { return world_; }
+  // Whether a fetch was owed after the storm, and was so with seats still dead.
+  bool owed() const { return owed_; }
+  bool owed_with_seats_dead() const { return owed_with_seats_dead_; }
 
  private:
   using Node = World::Node;
-  // For one of the service's arcs.
+  // For one of the service's arcs. A disk has lost data until its seat is next sure.
   struct Damage {
     // Of every generation so far.
     std::vector<std::vector<Node>> seatings;
-    // Those whose disks have never been sure of it, or are old and do not know it.
-    std::set<Node> blank;
-    std::set<Node> rolled_back;
+    std::set<Node> lost;
+    // Those of them that are old copies, and not empty.
+    std::set<Node> old;
   };
-  struct Damages {
-    std::map<Period, Damage> arcs;
-    std::set<Node> written_off;
-  };
+  using Damages = std::map<Period, Damage>;
 
   bool odds(std::uint64_t one_in) { return world_.random.below(one_in) == 0; }
   World::Fate fate(const World::Message& message);
   Node pick_seat();
+  Node pick_process();
   void spread_roster();
   void spread_to(Node node);
+  void keep_calendar();
   void note_recoveries();
   // Makes the change, unless it would put the arcs past what the design promises to survive.
   bool afford(const std::function<void(Damages&)>& change);
+  bool afford_loss(Node relay, bool old);
+  void add_neighbours();
 
   void act();
+  void use_host();
   void shake_network();
   void deafen(std::size_t count);
   void break_relay();
-  void restart(Node relay);
+  void restart(Node process);
   void remove(Node relay);
+
   void calm();
+  void run_calmly(Duration span);
   bool can_recover(Period period) const;
-  void demand_fetch(const std::string& when);
+  bool demand_fetch(const std::vector<Period>& recoverable, const std::string& when);
+  void demand_publishing();
+  std::vector<Period> recoverable_periods() const;
 
   World world_;
   Damages damages_;
   std::map<Node, std::vector<Disk>> snapshots_;
+  // Other services' descriptors, which make the first arc several pages long.
+  std::vector<Delegation> neighbours_;
   // Bits by node.
   std::uint64_t side_ = 0;
   std::uint64_t uninformed_ = 0;
-  std::array<std::uint64_t, 4> slow_{};
-  // Those that no PutDescriptor reaches.
+  std::array<std::uint64_t, 6> slow_{};
+  // Those that no descriptor reaches but by catching up.
   std::set<Node> deaf_;
   // Those that no roster reaches.
   std::set<Node> forgotten_;
   std::uint64_t loss_odds_ = 0;
   std::uint64_t fault_odds_ = 0;
   std::uint64_t lag_odds_ = 0;
-  bool ruinous_ = false;
-  bool recovered_ = false;
+  bool copying_ = false;
+  bool two_hosts_ = false;
+  bool owed_ = false;
+  bool owed_with_seats_dead_ = false;
 };
 
 }  // namespace lh

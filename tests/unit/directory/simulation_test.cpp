@@ -1,5 +1,5 @@
 // LH_SCHEDULES sets how many random schedules run, LH_FIRST_SEED where they start, and LH_THREADS
-// how many run at once. LH_RULES_OFF=1 also runs them with each rule switched off.
+// how many run at once.
 #include <fmt/core.h>
 #include <gtest/gtest.h>
 
@@ -19,58 +19,73 @@ std::uint64_t setting(const char* name, std::uint64_t usual) {
 
 struct Totals {
   std::size_t schedules = 0;
-  std::size_t acknowledgements = 0;
-  std::size_t fetches = 0;
-  std::size_t recovered = 0;
+  World::Counts counts;
+  std::size_t owed = 0;
+  std::size_t owed_with_seats_dead = 0;
   // By seed.
   std::map<std::uint64_t, std::string> broken;
+
+  void add(std::uint64_t seed, Schedule& schedule) {
+    const World& world = schedule.world();
+    counts.acknowledgements += world.counts.acknowledgements;
+    counts.fetches += world.counts.fetches;
+    counts.marks += world.counts.marks;
+    counts.takeovers += world.counts.takeovers;
+    counts.cut_off += world.counts.cut_off > 0 ? 1 : 0;
+    owed += schedule.owed() ? 1 : 0;
+    owed_with_seats_dead += schedule.owed_with_seats_dead() ? 1 : 0;
+    if (!world.broken.empty()) broken[seed] = world.broken;
+  }
 };
 
-Totals run_schedules(Rule off) {
+Totals run_schedules() {
   Totals totals{setting("LH_SCHEDULES", 100)};
   std::atomic<std::uint64_t> next = setting("LH_FIRST_SEED", 0);
   const std::uint64_t end = next + totals.schedules;
   std::mutex mutex;
   const auto work = [&] {
     for (std::uint64_t seed = next++; seed < end; seed = next++) {
-      Schedule schedule(seed, off);
+      Schedule schedule(seed);
       schedule.run();
       const std::scoped_lock lock(mutex);
-      totals.acknowledgements += schedule.world().acknowledgements;
-      totals.fetches += schedule.world().fetches;
-      totals.recovered += schedule.recovered() ? 1 : 0;
-      if (!schedule.world().broken.empty()) totals.broken[seed] = schedule.world().broken;
+      totals.add(seed, schedule);
     }
   };
   std::vector<std::jthread> threads(setting("LH_THREADS", 2));
   for (std::jthread& thread : threads) thread = std::jthread(work);
   threads.clear();
+  const World::Counts& counts = totals.counts;
   fmt::print(
-      "rule off {}: {} of {} schedules broke a promise; {} acknowledgements, {} fetches, {} "
-      "recoveries\n",
-      static_cast<int>(off), totals.broken.size(), totals.schedules, totals.acknowledgements,
-      totals.fetches, totals.recovered);
+      "{} of {} schedules broke a promise; {} acknowledgements, {} fetches, {} marks, {} "
+      "takeovers; "
+      "{} ended with a fetch owed, {} with seats dead; {} met the limit of a relay that runs "
+      "twice\n",
+      totals.broken.size(), totals.schedules, counts.acknowledgements, counts.fetches, counts.marks,
+      counts.takeovers, totals.owed, totals.owed_with_seats_dead, counts.cut_off);
   return totals;
 }
 
 TEST(Simulation, KeepsThePromises) {
-  const Totals totals = run_schedules(Rule::kNoneOff);
+  const Totals totals = run_schedules();
   for (const auto& [seed, what] : totals.broken) ADD_FAILURE() << "seed " << seed << ": " << what;
   // Promises are easily kept by a directory that does nothing.
-  EXPECT_GT(totals.acknowledgements, totals.schedules);
-  EXPECT_GT(totals.fetches, totals.schedules);
-  EXPECT_GT(totals.recovered, totals.schedules / 4);
+  EXPECT_GT(totals.counts.acknowledgements, totals.schedules);
+  EXPECT_GT(totals.counts.fetches, totals.schedules);
+  EXPECT_GT(totals.counts.marks, totals.schedules);
+  EXPECT_GT(totals.owed_with_seats_dead, totals.schedules / 8);
 }
 
-// This takes thousands of schedules. In races_test.cpp each rule has one that is written out.
-TEST(Simulation, NoticesEachRuleSwitchedOff) {
-  if (setting("LH_RULES_OFF", 0) == 0) {
-    GTEST_SKIP() << "takes minutes: set LH_RULES_OFF=1 and LH_SCHEDULES=3000";
+// scripts/plant shows the same for each rule, by building the directory without it.
+TEST(Simulation, NoticesSeatsThatCallThemselvesSureTooSoon) {
+  for (std::uint64_t seed = 0; seed < 300; ++seed) {
+    Schedule schedule(seed);
+    schedule.world().tamper = [](World::Node, wire::DirectoryReply& reply) {
+      if (auto* shown = std::get_if<wire::Shown>(&reply)) shown->standing.sure = true;
+    };
+    schedule.run();
+    if (schedule.world().broken.starts_with("a fetch")) return;
   }
-  for (const Rule rule : {Rule::kCatchUpAfterRestart, Rule::kCatchUpSpreadsRoster,
-                          Rule::kFetchMatchesGeneration, Rule::kWideOutageNeedsDisks}) {
-    EXPECT_FALSE(run_schedules(rule).broken.empty());
-  }
+  FAIL();
 }
 
 }  // namespace

@@ -268,18 +268,22 @@ TEST(DirectoryServer, CatchesUpOverRealLinksAfterLosingItsDisk) {
     const auto delegation = delegate(IdentityKey(Secret::generate()), record.period, 4h);
     const Bytes put = wire::encode<wire::DirectoryRequest>(
         wire::PutDescriptor{false, seal_descriptor({}, delegation, 1, {}, std::nullopt, random)});
-    servers[1 + i % 2]->handle(put, [&](const Bytes& reply) {
-      held += std::holds_alternative<wire::Holding>(*wire::decode<wire::DirectoryReply>(reply));
-    });
+    for (const int seat : {1, 2})
+      servers[seat]->handle(put, [&](const Bytes& reply) {
+        held += std::holds_alternative<wire::Holding>(*wire::decode<wire::DirectoryReply>(reply));
+      });
   }
-  ASSERT_TRUE(run_until(loop, [&] { return held == 300; }));
+  ASSERT_TRUE(run_until(loop, [&] { return held == 600; }));
 
-  servers[0].emplace(
-      loop, nodes[0].links, view,
-      DirectoryServer::Options{nodes[0].peer.id, random.draw<Incarnation>(), folders[3].path()});
-  EXPECT_TRUE(servers[0]->sure_arcs().empty());
+  const auto incarnation = random.draw<Incarnation>();
+  servers[0].emplace(loop, nodes[0].links, view,
+                     DirectoryServer::Options{nodes[0].peer.id, incarnation, folders[3].path()});
+  EXPECT_EQ(servers[0]->status()["sure_arcs"], 0);
+  state.relays[0].incarnation = incarnation;
+  state.relays[0].named = ++state.height;
+  view.assume(std::make_shared<Roster>(state, view->rings()));
   ASSERT_TRUE(run_until(loop, [&] { return !servers[0]->trouble(); }));
-  EXPECT_EQ(servers[0]->sure_arcs().size(), 3U);
+  EXPECT_EQ(servers[0]->status()["sure_arcs"], 3);
   EXPECT_EQ(servers[0]->status()["descriptors"], 300);
 }
 

@@ -1,111 +1,99 @@
-// Twins are two descriptors of one revision. Here are the ways in which a seat could come to hold
-// the wrong one alone, and so help to acknowledge a revision twice.
-#include "scene.h"
+// Twins are two descriptors of one revision. Only one may be acknowledged, and then only that one
+// may be fetched.
+#include "story.h"
+#include "wire/codec.h"
 
 namespace lh {
 namespace {
 
-using Kind = World::Kind;
-using Node = World::Node;
-
-// Three seats, of which c answers first.
-class Twins : public testing::Test {
+// Revision 2 reaches d and e, and its host dies. Restored, it has another acknowledged by a, b and
+// c.
+class Twins : public testing::Test, public Story {
  protected:
   Twins() {
-    scene_.fate = [this](const World::Message& message) {
-      return World::Fate{
-          .request_lost = message.kind == Kind::kCatchUp
-                              ? !seats_talk_
-                              : std::ranges::count(reach_[message.from], message.to) == 0,
-          .back = message.to == c_ ? 1ms : 50ms};
-    };
+    cut_off({d, e, service});
+    publish();
+    run(100ms);
+    kill_service();
+    stale_d = disk(d);
+    stale_e = disk(e);
+    cut_off({d, e});
+    EXPECT_TRUE(publishes());
+    EXPECT_EQ(rivals, std::vector<Revision>{1});
+    EXPECT_EQ(acknowledged(period()), 2U);
+    kill_service();
+  }
+  // The world checks the bytes.
+  void expect_fetches() {
+    for (int i = 0; i < 5; ++i) EXPECT_EQ(fetched(), 2U);
   }
 
-  void reach(std::vector<Node> seats) { reach_[scene_.service] = std::move(seats); }
-  void restart(Node seat, const Disk& disk) {
-    scene_.crash(seat);
-    scene_.disk(seat) = disk;
-    scene_.restart(seat, 0);
-    scene_.run(1s);
-  }
-  // Revision 2 is acknowledged by a and b. The restarted service hears only from c, which shows it
-  // revision 1, and is given another revision 2.
-  void sign_twins() {
-    reach({a_, b_, c_});
-    scene_.published();
-    reach({a_, b_});
-    ASSERT_EQ(scene_.published().revision, 2U);
-    scene_.kill_service();
-    reach({c_});
-    ASSERT_EQ(scene_.published().revision, 0U);
-    ASSERT_EQ(scene_.rivals, std::vector<Revision>{1});
-  }
-  void expect_both_outbid() {
-    scene_.run(20s);
-    EXPECT_EQ(scene_.publisher->status().revision, 3U);
-  }
-
-  Scene scene_{{.k = 2}};
-  const Node a_ = scene_.seats()[0], b_ = scene_.seats()[1], c_ = scene_.seats()[2];
-  // The seats that each host can reach.
-  std::map<Node, std::vector<Node>> reach_;
-  bool seats_talk_ = true;
+  Disk stale_d, stale_e;
 };
 
-TEST_F(Twins, AnEmptySeatIsSentTheUnacknowledgedOneFirst) {
-  sign_twins();
-  restart(b_, {});
-  reach({b_, c_});
-  expect_both_outbid();
+TEST_F(Twins, TheAcknowledgedOneWinsAgainstSureSeatsThatAreBehind) {
+  authorities_work = false;
+  cut_off({a, b});
+  expect_fetches();
 }
 
-TEST_F(Twins, ASeatThatListsOneIsSentTheOther) {
-  sign_twins();
-  seats_talk_ = false;
-  restart(b_, {});
-  reach({b_, c_});
-  scene_.run(10s);
-  ASSERT_EQ(scene_.directory(b_)->shelf().count(), 1U);
-  seats_talk_ = true;
-  expect_both_outbid();
+TEST_F(Twins, SeatsThatRejoinTakeTheAcknowledgedOne) {
+  cut_off({});
+  settle();
+  for (const Node seat : {a, b, c}) {
+    restart_with(seat, {});
+    settle(3s);
+  }
+  kill_all({a, b});
+  expect_fetches();
+  EXPECT_EQ(directory(d)->shelf().used(), kSmallDescriptor);
 }
 
-TEST_F(Twins, BothOutlastTheFirstHoldersAndAWideOutage) {
-  sign_twins();
-  for (const Node seat : {a_, b_}) restart(seat, {});
-  for (const Node seat : {a_, b_, c_}) scene_.crash(seat);
-  for (const Node seat : {a_, b_, c_}) restart(seat, Disk(scene_.disk(seat)));
-  reach({a_, b_, c_});
-  expect_both_outbid();
-  EXPECT_EQ(scene_.directory(a_)->shelf().used(), kSmallDescriptor);
+TEST_F(Twins, ItWinsAgainstTwoOldDisksAfterAWideOutage) {
+  cut_off({});
+  settle();
+  kill_all({a, b, c, d, e});
+  restart_with(d, stale_d);
+  restart_with(e, stale_e);
+  restart_intact({c});
+  settle();
+  expect_fetches();
+}
+
+TEST_F(Twins, AnEmptySeatThatIsSentTheOtherFirstTakesTheAcknowledgedOne) {
+  block(Kind::kCatchUp, {b, c});
+  restart_with(a, {});
+  settle(2s);
+  const Bytes twin =
+      seal_descriptor(identity.public_key(), delegation(period()), 2, {}, {}, random);
+  directory(a)->handle(wire::encode<wire::DirectoryRequest>(wire::PutDescriptor{false, twin}),
+                       [](const auto&) {});
+  run(100ms);
+  block(Kind::kCatchUp, {});
+  settle(3s);
+  EXPECT_TRUE(sure(a, period()));
+}
+
+TEST_F(Twins, AHostOutbidsATwinThatOnlyItsSeatsPeersCanSee) {
+  cut_off({});
+  settle();
+  const Bytes third =
+      seal_descriptor(identity.public_key(), delegation(period()), 3, {}, {}, random);
+  directory(e)->handle(wire::encode<wire::DirectoryRequest>(wire::PutDescriptor{false, third}),
+                       [](const auto&) {});
+  block(Kind::kPut, {e});
+  EXPECT_TRUE(publishes());
+  EXPECT_EQ(acknowledged(period()), 4U);
+  EXPECT_EQ(seats(SeatMark::kComplete).size(), 5U);
 }
 
 // They begin together, so asking the seats before signing would not have helped.
-TEST_F(Twins, TwoHostsWithOneKeyAreNotBothAcknowledged) {
-  const Node elsewhere = scene_.client;
-  PublisherPool pool(scene_.scheduler, scene_.random, scene_.rings(elsewhere));
-  Publisher other(pool, {scene_.identity.public_key(),
-                         [this](Period period) { return scene_.delegation(period); },
-                         [=, this] { return scene_.courier(elsewhere); }});
-  reach({a_, b_});
-  reach_[elsewhere] = {c_};
-  other.set_contents({});
-  ASSERT_EQ(scene_.published().revision, 1U);
-  restart(b_, {});
-  reach_[elsewhere] = {b_, c_};
-  scene_.run(20s);
-  EXPECT_EQ(other.status().revision, 2U);
-}
-
-TEST_F(Twins, ADeadServiceCanStillBeFetched) {
-  sign_twins();
-  scene_.kill_service();
-  for (const Node seat : {a_, b_, c_}) restart(seat, {});
-  EXPECT_EQ(scene_.directory(c_)->shelf().used(), 2 * kSmallDescriptor);
-  reach_[scene_.client] = {b_, c_};
-  const auto& seen = scene_.fetch();
-  ASSERT_EQ(scene_.outcome(seen), Scene::Outcome::kFound);
-  EXPECT_EQ(seen.result->found.revision, 2U);
+TEST(TwoHosts, AreNotBothAcknowledgedWithOneRevision) {
+  Story story;
+  story.publish(story.other_host);
+  story.publish();
+  story.settle();
+  EXPECT_GT(story.acknowledged(story.period()), 2U);
 }
 
 }  // namespace

@@ -1,8 +1,5 @@
+// The machines, and the service that they serve.
 #include "world.h"
-
-#include <fmt/core.h>
-
-#include <utility>
 
 namespace lh {
 
@@ -10,32 +7,41 @@ World::World(const Options& options)
     : random(options.seed),
       options(options),
       service(options.relays),
-      client(options.relays + 1),
+      other_host(options.relays + 1),
+      client(options.relays + 2),
       identity(random.draw<Secret>()),
-      nodes_(options.relays + 2) {
+      nodes_(2 * options.relays + 3) {
   network_.parameters.k = options.k;
   network_.parameters.period = options.period;
+  network_.parameters.settling = options.settling;
   chain_ = std::make_shared<Chain>(network_);
   scheduler.wall_at_start = calendar().start(period()) +
                             std::chrono::floor<std::chrono::milliseconds>(options.into_period);
-  RosterState state{.parameters = network_.parameters};
+  rosters_.push_back(std::make_shared<Roster>(RosterState{.parameters = network_.parameters}));
+  std::vector<wire::Change> listings;
   for (Node relay = 0; relay < options.relays; ++relay) {
     Machine& machine = nodes_[relay];
-    machine.id = random.draw<NodeId>();
+    nodes_[twin_of(relay)].id = machine.id = random.draw<NodeId>();
     machine.incarnation = random.draw<Incarnation>();
-    state.relays.push_back({.id = machine.id, .directory = true});
+    machine.holder = relay;
     // The first two are one family, so that seats are sometimes not next to each other.
-    if (relay < 2) state.relays.back().kin.subnet4 = 1;
+    listings.emplace_back(RelayInfo{.id = machine.id,
+                                    .incarnation = machine.incarnation,
+                                    .kin = {.subnet4 = relay < 2 ? 1U : 0U},
+                                    .relay_class = RelayClass::kVisible,
+                                    .directory = true});
   }
-  sign(std::move(state), {});
+  sign(listings);
   announce(period());
   if (scheduler.wall() >= calendar().announcement(next(period()))) announce(next(period()));
   rosters_.erase(rosters_.begin(), rosters_.end() - 1);
 
   for (Node relay = 0; relay < options.relays; ++relay) start_relay(relay, 0);
-  start_view(service, 0);
-  start_view(client, 0);
-  pool_ = std::make_unique<PublisherPool>(scheduler, random, rings(service));
+  for (Node node = service; node <= client; ++node) start_view(node, 0);
+  for (const Node host : {service, other_host}) {
+    hosts_[host - service].pool = std::make_unique<PublisherPool>(scheduler, random, rings(host));
+  }
+  tick(1);
   run(100ms);
 }
 
@@ -45,50 +51,6 @@ void World::after(Duration delay, Task task) {
     timers_.erase(timer);
     task();
   });
-}
-
-void World::sign(RosterState state, std::vector<RingPtr> rings) {
-  ++state.height;
-  state.time = scheduler.wall();
-  rosters_.push_back(std::make_shared<Roster>(std::move(state), std::move(rings)));
-}
-
-void World::announce(Period period) {
-  RingRecord record{period, scheduler.wall(), random.draw<Digest>()};
-  for (const RelayInfo& relay : roster().relays()) {
-    if (!relay.up()) continue;
-    record.members.push_back({relay.id, nodes_[node_of(relay.id)].incarnation, relay.kin});
-  }
-  auto rings = roster().rings();
-  rings.push_back(std::make_shared<Ring>(std::move(record), network_.parameters.seats()));
-  sign(roster().state(), std::move(rings));
-}
-
-void World::remove(Node relay) {
-  auto rings = roster().rings();
-  for (RingPtr& ring : rings) {
-    if (ring->has(id(relay))) ring = std::make_shared<Ring>(ring->without(id(relay)));
-  }
-  sign(roster().state(), std::move(rings));
-}
-
-void World::mark(Node relay, std::optional<WallTime> down_since) {
-  RosterState state = roster().state();
-  find_by_id(state.relays, id(relay))->down_since = down_since;
-  sign(std::move(state), roster().rings());
-}
-
-void World::heartbeat() { sign(roster().state(), roster().rings()); }
-
-void World::teach(Node node, std::size_t roster) {
-  Machine& machine = nodes_[node];
-  if (!machine.view || roster <= machine.known) return;
-  machine.known = roster;
-  machine.view->assume(rosters_[roster]);
-}
-
-void World::teach_all() {
-  for (Node node = 0; node < nodes_.size(); ++node) teach(node, newest());
 }
 
 void World::start_view(Node node, std::size_t roster) {
@@ -101,18 +63,20 @@ void World::start_view(Node node, std::size_t roster) {
   });
 }
 
-void World::start_relay(Node relay, std::size_t roster) {
-  start_view(relay, roster);
-  Machine& machine = nodes_[relay];
+void World::start_relay(Node process, std::size_t roster) {
+  start_view(process, roster);
+  Machine& machine = nodes_[process];
   machine.store = std::make_unique<MemoryStore>(scheduler, machine.disk, random.between(1ms, 20ms));
-  machine.peers = courier(relay);
+  machine.peers = courier(process);
   machine.directory = std::make_unique<Directory>(
       scheduler, random, *machine.rings, *machine.store, *machine.peers,
       Directory::Options{machine.id, machine.incarnation, options.storage_limit});
+  machine.directory->on_requests = [this, process] { beat(process); };
+  beat(process);
 }
 
-void World::crash(Node relay) {
-  Machine& machine = nodes_[relay];
+void World::crash(Node process) {
+  Machine& machine = nodes_[process];
   machine.directory.reset();
   machine.peers.reset();
   machine.store.reset();
@@ -120,10 +84,18 @@ void World::crash(Node relay) {
   machine.view.reset();
 }
 
-void World::restart(Node relay, std::size_t roster) {
-  crash(relay);
-  nodes_[relay].incarnation = random.draw<Incarnation>();
-  start_relay(relay, roster);
+void World::restart(Node process, std::size_t roster) {
+  crash(process);
+  nodes_[process].incarnation = random.draw<Incarnation>();
+  start_relay(process, roster);
+}
+
+World::Node World::copy(Node process) {
+  const Node twin = twin_of(process);
+  crash(twin);
+  disk(twin) = {disk(process).records};
+  restart(twin, known(process));
+  return twin;
 }
 
 World::Node World::node_of(const NodeId& id) const {
@@ -135,6 +107,13 @@ const Delegation& World::delegation(Period period) const {
     delegations_[period] = delegate(identity, period, options.period);
   }
   return delegations_[period];
+}
+
+Delegation World::neighbour(Period period) {
+  for (;;) {
+    auto other = delegate(IdentityKey(random.draw<Secret>()), period, options.period);
+    if (roster().ring(period)->arc_of(other.certificate.blinded) == arc(period).index) return other;
+  }
 }
 
 wire::ArcName World::arc(Period period) const {
@@ -149,46 +128,46 @@ std::vector<World::Node> World::seats(Period period) const {
   return seats;
 }
 
-bool World::sure(Node relay, Period period) const {
-  return directory(relay) != nullptr &&
-         std::ranges::count(directory(relay)->sure_arcs(), arc(period)) > 0;
+std::vector<World::Node> World::seats(Period period, SeatMark mark) const {
+  std::vector<Node> seats;
+  for (const SeatState& seat : roster().ring(period)->states(arc(period).index)) {
+    if (seat.mark == mark) seats.push_back(node_of(seat.id));
+  }
+  return seats;
 }
 
-void World::publish() {
+bool World::sure(Node process, Period period) const {
+  return directory(process) != nullptr &&
+         rosters_[known(process)]->find(id(process))->named == roster().find(id(process))->named &&
+         std::ranges::count(directory(process)->sure_arcs(), arc(period)) > 0;
+}
+
+void World::publish(Node host) {
+  note_acknowledgements();
+  auto& [pool, publisher, contents, to_exceed] = hosts_[host - service];
   if (!publisher) {
     publisher = std::make_unique<Publisher>(
-        *pool_, Publisher::Options{identity.public_key(),
-                                   [this](Period period) { return delegation(period); },
-                                   [this] { return courier(service); }});
+        *pool, Publisher::Options{identity.public_key(),
+                                  [this](Period period) { return delegation(period); },
+                                  [this, host] { return courier(host); }});
     publisher->on_rival = [this](const wire::Descriptor& rival) {
       rivals.push_back(rival.revision);
     };
-    publisher->on_status = [this] { take_status(); };
-    last_status_ = {};
-    contents_.mark.start = random();
+    publisher->on_status = [this] { note_acknowledgements(); };
+    contents.mark.start = random();
   }
-  contents_.points = {{id(0), random.draw<wire::IntroToken>()}};
-  publisher->set_contents(contents_);
+  for (const auto& [period, digests] : acknowledged_) to_exceed[period] = acknowledged(period);
+  contents.points = {{id(0), random.draw<wire::IntroToken>()}};
+  publisher->set_contents(contents);
 }
 
-void World::take_status() {
-  const Publisher::Status status = publisher->status();
-  const auto last = std::exchange(last_status_, status);
-  if (status.revision == 0 || (status.period == last.period && status.revision == last.revision)) {
-    return;
-  }
-  ++acknowledgements;
-  Revision& highest = acknowledged_[*status.period];
-  check(status.revision > highest,
-        fmt::format("revision {} was acknowledged after {}", status.revision, highest));
-  highest = std::max(highest, status.revision);
-}
-
-Revision World::acknowledged(Period period) const {
-  return acknowledged_.contains(period) ? acknowledged_.at(period) : 0;
+void World::kill_host(Node host) {
+  note_acknowledgements();
+  hosts_[host - service].publisher.reset();
 }
 
 const World::Seen& World::look_up(LookupRequest request) {
+  note_acknowledgements();
   Seen& seen = seen_.emplace_back();
   const bool ours = request.service == identity.public_key();
   const Period asked = calendar().period_at(rings(client).view().now());
@@ -199,33 +178,10 @@ const World::Seen& World::look_up(LookupRequest request) {
                           start = scheduler.now()](const LookupResult& result) {
     seen.result = result;
     seen.took = scheduler.now() - start;
-    if (ours && !tamper) check_result(result, asked, owed);
+    if (ours) check_result(result, asked, owed, start);
     seen.lookup.reset();
   };
   return seen;
-}
-
-void World::check_result(const LookupResult& result, Period asked,
-                         std::map<Period, Revision> owed) {
-  using Outcome = LookupResult::Outcome;
-  check(result.outcome != Outcome::kBadDescriptor, "a fetch found only bad descriptors");
-  if (result.outcome == Outcome::kNoQuorum) return;
-  ++fetches;
-  const Fetched& found = result.found;
-  const bool current = result.outcome == Outcome::kFound && found.period >= asked;
-  // Whether the flag has a cause is for `Schedule::demand_fetch`, which knows the seats to be well.
-  check(current || result.later_unknown || owed[asked] == 0,
-        "a fetch missed an acknowledged descriptor");
-  const bool last_in_force = calendar().expiry(previous(asked)) > scheduler.wall();
-  check(result.outcome == Outcome::kFound || !last_in_force || owed[previous(asked)] == 0,
-        "a fetch missed the last period's descriptor");
-  check(result.outcome != Outcome::kFound || found.revision >= owed[found.period],
-        fmt::format("a fetch gave revision {} after {} was acknowledged", found.revision,
-                    owed[found.period]));
-}
-
-void World::check(bool kept, const std::string& otherwise) {
-  if (!kept && broken.empty()) broken = otherwise;
 }
 
 }  // namespace lh

@@ -3,6 +3,7 @@
 #include <list>
 #include <map>
 
+#include "authority/seat_marks.h"
 #include "directory/directory.h"
 #include "directory/lookup.h"
 #include "directory/publisher.h"
@@ -11,32 +12,22 @@
 
 namespace lh {
 
-// A rule is switched off by forging messages on the simulated network, so that the state machines
-// behave as if they lacked it. They contain no switches.
-enum class Rule : std::uint8_t {
-  kNoneOff,
-  kCatchUpAfterRestart,
-  kCatchUpSpreadsRoster,
-  kFetchMatchesGeneration,
-  kWideOutageNeedsDisks,
-  kPublishTwoRounds,
-  kCatchUpTwoRounds,
-};
-
-// Relays, one service and one client, all running the production state machines on one scheduler.
-// It plays the authorities itself, and watches the promises.
+// Relays, two hosts of one service and a client, all running the production state machines on one
+// scheduler. One authority signs whatever the production rules for marks and namings grant. The
+// world watches the promises.
 class World {
  public:
-  // Relays are numbered from 0.
+  // Relays are numbered from 0. Then come the two hosts, the client, and a copy of each relay.
   using Node = std::size_t;
-  enum class Kind : std::uint8_t { kGet, kPut, kConfirm, kCatchUp };
+  enum class Kind : std::uint8_t { kGet, kPut, kAudit, kCatchUp, kForward, kBeat };
   struct Message {
     Node from = 0;
+    // For a beat, the same as `from`.
     Node to = 0;
     Kind kind = Kind::kGet;
   };
   struct Fate {
-    // Until `release`.
+    // Until `release`. A beat is lost instead.
     bool held = false;
     bool request_lost = false;
     bool reply_lost = false;
@@ -50,8 +41,8 @@ class World {
     std::size_t relays = 12;
     std::chrono::seconds period = 4h;
     Duration into_period = 1h;
+    std::chrono::seconds settling = 0s;
     std::uint64_t storage_limit = 1 << 24;
-    Rule off = Rule::kNoneOff;
     // Leaves unanswered the catching up of arcs that the service is not on, to save time.
     bool only_service_arcs = false;
   };
@@ -61,26 +52,44 @@ class World {
   void run(Duration span) { scheduler.advance(span); }
   void after(Duration delay, Task task);
 
-  // The authorities.
+  // The authorities. Each of these signs an entry, which reaches a node only when it is taught.
   const Roster& roster() const { return *rosters_.back(); }
   std::size_t newest() const { return rosters_.size() - 1; }
   void announce(Period period);
-  void remove(Node relay);
-  void mark(Node relay, std::optional<WallTime> down_since);
-  void heartbeat();
+  void mark_down(Node relay, std::optional<WallTime> since);
+  // On the service's arcs, unasked, but only if that is lawful.
+  void mark(Node relay, SeatMark mark);
+  // Marks it behind and replaces it. False if an arc of the service's cannot do without it.
+  bool remove(Node relay);
+  void heartbeat() { sign({}); }
   // Gives a node that roster, if it is newer than its own.
   void teach(Node node, std::size_t roster);
   void teach_all();
   std::size_t known(Node node) const { return nodes_[node].known; }
+  // While this is set they also name relays and grant marks, and then call `spread`.
+  bool authorities_work = true;
+  Task spread = [this] { after(20ms, [this] { teach_all(); }); };
+  // Whether the roster may name a process in place of its relay's other one.
+  std::function<bool(Node)> may_take_over = [](Node) { return true; };
 
   // The relays. `restart` keeps the disk as it is, and begins with the given roster.
-  void crash(Node relay);
-  void restart(Node relay, std::size_t roster);
-  Disk& disk(Node relay) { return nodes_[relay].disk; }
+  void crash(Node process);
+  void restart(Node process, std::size_t roster);
+  // Starts the relay's other process, from a copy of this one's folder.
+  Node copy(Node process);
+  Node relay_of(Node process) const { return process > client ? process - client - 1 : process; }
+  Node twin_of(Node process) const {
+    return process > client ? relay_of(process) : process + client + 1;
+  }
+  // The process that the roster named last.
+  Node holder(Node relay) const { return nodes_[relay].holder; }
+  Disk& disk(Node process) { return nodes_[process].disk; }
   // Null while it is crashed.
-  Directory* directory(Node relay) const { return nodes_[relay].directory.get(); }
-  const NodeId& id(Node relay) const { return nodes_[relay].id; }
-  bool sure(Node relay, Period period) const;
+  Directory* directory(Node process) const { return nodes_[process].directory.get(); }
+  const NodeId& id(Node process) const { return nodes_[process].id; }
+  // With the naming that the newest roster has for it.
+  bool sure(Node process, Period period) const;
+  std::size_t nodes() const { return nodes_.size(); }
 
   // The service's place, by the newest roster.
   Period period() const { return calendar().period_at(scheduler.wall()); }
@@ -89,11 +98,20 @@ class World {
   wire::ArcName arc(Period period) const;
   std::vector<Node> seats(Period period) const;
   std::vector<Node> seats() const { return seats(period()); }
+  std::vector<Node> seats(Period period, SeatMark mark) const;
+  std::vector<Node> seats(SeatMark mark) const { return seats(period(), mark); }
   const Delegation& delegation(Period period) const;
+  // Another service on that arc.
+  Delegation neighbour(Period period);
 
-  // Publishes new contents, first starting the service from its key alone if it is dead.
-  void publish();
-  void kill_service() { publisher.reset(); }
+  // Publishes new contents, first starting the host from its key alone if it is dead.
+  void publish() { publish(service); }
+  void publish(Node host);
+  void kill_service() { kill_host(service); }
+  void kill_host(Node host);
+  // Null while it is dead.
+  Publisher* publisher() const { return publisher(service); }
+  Publisher* publisher(Node host) const { return hosts_[host - service].publisher.get(); }
   // The highest so far.
   Revision acknowledged(Period period) const;
 
@@ -113,7 +131,9 @@ class World {
   std::unique_ptr<Courier> courier(Node from);
   RosterRings& rings(Node node) { return *nodes_[node].rings; }
   std::function<Fate(const Message&)> fate = [](const Message&) { return Fate{}; };
-  // May change a reply to the client.
+  // Which process a message for that relay reaches.
+  std::function<Node(Node relay)> route = [this](Node relay) { return holder(relay); };
+  // May change a reply to a host or the client.
   std::function<void(Node relay, wire::DirectoryReply&)> tamper;
   // Sends on the held messages for which `fate` now says otherwise.
   void release();
@@ -126,13 +146,20 @@ class World {
   // Asks every relay at this instant, and checks every fetch that their answers could make up.
   void check_every_quorum(Period period);
   void check(bool kept, const std::string& otherwise);
-  std::size_t acknowledgements = 0;
-  std::size_t fetches = 0;
+  struct Counts {
+    std::size_t acknowledgements = 0;
+    std::size_t fetches = 0;
+    std::size_t marks = 0;
+    std::size_t takeovers = 0;
+    // Old answers within the limit that docs/promises.md gives for a relay that runs twice.
+    std::size_t cut_off = 0;
+  } counts;
 
   ManualScheduler scheduler;
   Random random;
   const Options options;
   const Node service;
+  const Node other_host;
   const Node client;
   const IdentityKey identity;
   std::vector<Revision> rivals;
@@ -149,44 +176,53 @@ class World {
     std::unique_ptr<MemoryStore> store;
     std::unique_ptr<Courier> peers;
     std::unique_ptr<Directory> directory;
+    // The authorities' view of a relay.
+    Node holder = 0;
+    Height taken_over = 0;
+    std::optional<std::pair<Node, Incarnation>> enrolled;
+  };
+  struct Host {
+    std::unique_ptr<PublisherPool> pool;
+    std::unique_ptr<Publisher> publisher;
+    DescriptorContents contents;
+    // What had been acknowledged when its contents last changed.
+    std::map<Period, Revision> to_exceed;
   };
   struct Parcel {
     Message message;
     Bytes request;
     Courier::Answered done;
   };
+  using Acknowledged = std::map<Period, std::map<Revision, Digest>>;
 
   void start_view(Node node, std::size_t roster);
-  void start_relay(Node relay, std::size_t roster);
-  void sign(RosterState state, std::vector<RingPtr> rings);
+  void start_relay(Node process, std::size_t roster);
   Node node_of(const NodeId& id) const;
-  void take_status();
-  void check_result(const LookupResult& result, Period asked, std::map<Period, Revision> owed);
+
+  void sign(const std::vector<wire::Change>& changes);
+  void beat(Node process);
+  void tick(unsigned count);
+  void agree();
+
+  void note_acknowledgements();
+  void check_result(const LookupResult& result, Period asked, Acknowledged owed, Time start);
 
   void send(Parcel parcel);
   void deliver(const Parcel& parcel, const Courier::Answered& reply);
-  void deliver_to_peer(const Parcel& parcel, const Courier::Answered& reply);
-  Bytes forge_reply(const Parcel& parcel, const Bytes& bytes);
-  bool once_sure(Node relay, const wire::ArcName& arc) const;
 
   NetworkFile network_;
   std::shared_ptr<Chain> chain_;
   std::vector<RosterPtr> rosters_;
+  SeatMarker marker_{scheduler};
   mutable std::map<Period, Delegation> delegations_;
   std::list<Timer> timers_;
   std::vector<Parcel> held_;
-  // The last first-round reply between two nodes about a period, to stand in for a second round.
-  std::map<std::tuple<Node, Node, Period>, Bytes> first_round_;
   std::vector<Machine> nodes_;
-  std::map<Period, Revision> acknowledged_;
+  Acknowledged acknowledged_;
+  // When the client last counted a process that its copy had displaced.
+  Time counted_displaced_ = Time::min();
   std::list<Seen> seen_;
-  std::unique_ptr<PublisherPool> pool_;
-  Publisher::Status last_status_;
-  DescriptorContents contents_;
-
- public:
-  // Last, since it uses all the rest. Null while the service is dead.
-  std::unique_ptr<Publisher> publisher;
+  std::array<Host, 2> hosts_;
 };
 
 }  // namespace lh

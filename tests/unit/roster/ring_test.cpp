@@ -2,7 +2,8 @@
 
 #include <set>
 
-#include "roster/roster.h"
+#include "roster/edit.h"
+#include "roster/generation.h"
 #include "support/test_network.h"
 
 namespace lh {
@@ -28,6 +29,8 @@ std::set<NodeId> seat_set(const Ring& ring, Arc arc) {
   const auto seats = ring.seats(arc);
   return {seats.begin(), seats.end()};
 }
+
+Generation generation(const Ring& ring, Arc arc) { return generation_of(Roster({}), ring, arc); }
 
 void expect_no_relatives(const Ring& ring, Arc arc) {
   const auto kin = [&](const NodeId& id) { return find_by_id(ring.record().members, id)->kin; };
@@ -57,12 +60,12 @@ TEST(Ring, ARemovalChangesOneSeatOfItsOwnArcsAndNothingElse) {
     const Ring founded = ring;
     for (int step = 0; step < 12; ++step) {
       const NodeId gone = ring.record().members[random.below(30)].id;
-      const Ring after = ring.without(gone);
+      const Ring after = ring.without(gone, step + 1);
       if (!after.full()) break;
       for (Arc arc = 0; arc < 30; ++arc) {
         auto kept = seat_set(ring, arc);
         const bool sat = kept.erase(gone) == 1;
-        EXPECT_EQ(after.generation(arc), ring.generation(arc) + (sat ? 1 : 0));
+        EXPECT_EQ(generation(after, arc), sat ? step + 1 : generation(ring, arc));
         EXPECT_TRUE(std::ranges::includes(seat_set(after, arc), kept));
         EXPECT_EQ(seat_set(after, arc).size(), kSeats);
         EXPECT_FALSE(after.sits_on(gone, arc));
@@ -78,16 +81,41 @@ TEST(Ring, ARemovalChangesOneSeatOfItsOwnArcsAndNothingElse) {
     EXPECT_EQ(rebuilt.digest(), ring.digest());
     for (Arc arc = 0; arc < 30; ++arc) {
       EXPECT_EQ(rebuilt.seats(arc), ring.seats(arc));
-      EXPECT_EQ(rebuilt.generation(arc), ring.generation(arc));
+      EXPECT_EQ(rebuilt.states(arc), ring.states(arc));
     }
   }
+}
+
+TEST(Ring, TheGenerationRisesWithNamingsAndJoiningButNotWithMarks) {
+  Random random(5);
+  const Ring ring = draw_ring(random, 20);
+  RosterState state;
+  for (const RingMember& member : ring.record().members) state.relays.push_back({.id = member.id});
+  RosterEdit edit(Roster(state, {std::make_shared<Ring>(ring)}));
+  const auto after = [&](const wire::Change& change) {
+    edit.begin_entry({});
+    edit.apply(change);
+    // A newcomer gets only the record.
+    return generation_of(Roster(edit.state), Ring(edit.rings[0]->record(), kSeats), 0);
+  };
+  const auto mark = [&](SeatMark to) { return wire::MarkSeats{ring.period(), {{0, 1, to}}}; };
+  RelayInfo seat{.id = ring.seats(0)[1]};
+  EXPECT_EQ(after(mark(SeatMark::kBehind)), 0U);
+  EXPECT_EQ(after(seat), 0U);
+  seat.incarnation = random.draw<Incarnation>();
+  EXPECT_EQ(after(seat), 3U);
+  EXPECT_EQ(edit.rings[0]->states(0)[1].mark, SeatMark::kBehind);
+  EXPECT_EQ(edit.rings[0]->states(1)[0].mark, SeatMark::kComplete);
+  EXPECT_EQ(after(mark(SeatMark::kJoining)), 4U);
+  EXPECT_EQ(after(mark(SeatMark::kComplete)), 4U);
+  EXPECT_EQ(after(RelayInfo{.id = ring.seats(10)[0], .incarnation = seat.incarnation}), 4U);
 }
 
 TEST(Ring, ADerivedRingIgnoresRemovalsAndMovesKeys) {
   Random random(2);
   const Ring ring = draw_ring(random, 50);
   const Ring derived = ring.derive(Period{12});
-  EXPECT_EQ(derived.digest(), ring.without(ring.seats(0)[0]).derive(Period{12}).digest());
+  EXPECT_EQ(derived.digest(), ring.without(ring.seats(0)[0], 1).derive(Period{12}).digest());
   EXPECT_TRUE(derived.hint_only());
   EXPECT_FALSE(derived.founding_incarnation(derived.seats(0)[0], 0));
   const Ring later = ring.derive(Period{13});

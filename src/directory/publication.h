@@ -19,8 +19,8 @@ struct Acknowledgement {
   std::vector<NodeId> acknowledged_by;
 };
 
-// What the editions of one service share.
-struct EditionContext {
+// What the publications of one service share.
+struct PublicationContext {
   Scheduler& scheduler;
   Random& random;
   RosterRings& rings;
@@ -31,14 +31,15 @@ struct EditionContext {
 
 // Takes one revision of one period's descriptor to its directories, and keeps it there.
 //
-// In the first round, k sure seats at our generation say that they have it on disk. In the second,
-// begun only after that, k of those say so again in the same incarnation. So there was a moment at
-// which k seats all held it, and no seat can catch up afterwards without getting it.
-class Edition {
+// It is acknowledged once every complete and joining seat has vouched for it, at our generation and
+// in our term or a later one. A seat that restarts counts again only at a later generation, and by
+// then has copied seats that have left ours. So one round is enough.
+class Publication {
  public:
-  Edition(const EditionContext& context, Bytes descriptor);
+  Publication(const PublicationContext& context, Bytes descriptor);
 
-  // The roster has changed.
+  // The roster has changed. Once acknowledged it acts on that after a random wait, so that no relay
+  // sees when an entry reached its host.
   void review();
   // Asks again now wherever it was going to later. It also checks on one holder, unless the last
   // call did so lately: an overloaded network seems to come back over and over.
@@ -59,7 +60,9 @@ class Edition {
   // Whether its first try is over, one way or another.
   bool settled() const { return settled_; }
   // Whether it is still waiting for its first k answers.
-  bool setting_out() const { return !settled_ && !grace_ends_ && !second_round_; }
+  bool setting_out() const { return !settled_ && !forward_at_; }
+  // Whether it only lacks time: for its first try, or for a silent seat to be marked.
+  bool under_way() const;
   // Empty while k sure seats are known to hold it, and it is acknowledged.
   std::string trouble() const;
 
@@ -78,14 +81,15 @@ class Edition {
     std::optional<wire::Holding> holding;
     std::optional<wire::Declined> declined;
     puzzle::Effort toll = 0;
-    enum class Second : std::uint8_t { kNone, kAsked, kConfirmed } second = Second::kNone;
   };
 
+  void step_soon();
   void step();
   void follow_roster();
   Time offer_to_seats();
   Time offer_to_spares();
   Time offer(Holder& holder);
+  wire::SeatSet missing();
   Time acknowledge();
   std::vector<Holder*> idle_holders();
   Duration audit_gap() const;
@@ -96,11 +100,13 @@ class Edition {
   void take(Holder& holder, const std::optional<Bytes>& bytes);
   Holder& holder(const NodeId& id);
   bool counts(const Holder& holder) const;
+  bool vouches(const Holder& holder) const;
   bool is_failing(const Holder& holder) const;
   std::size_t votes() const;
-  wire::ConfirmDescriptor confirmation() const { return {seating_.arc.ring, key_}; }
+  wire::PutDescriptor put(wire::SeatSet forward_to = 0) const;
+  wire::AuditDescriptor audit_request() const { return {seating_.arc.ring, key_}; }
 
-  const EditionContext& context_;
+  const PublicationContext& context_;
   const Bytes descriptor_;
   const Digest digest_;
   Revision revision_ = 0;
@@ -109,15 +115,16 @@ class Edition {
   // Seats and spare holders.
   std::list<Holder> holders_;
   std::unique_ptr<TollPayer> payer_;
-  // When waiting for the seats beyond k ends, in the round that is under way.
-  std::optional<Time> grace_ends_;
-  bool second_round_ = false;
+  // Once k seats vouch: when to have them forward it to the rest, and how often they have.
+  std::optional<Time> forward_at_;
+  unsigned forwards_ = 0;
   std::optional<Acknowledgement> acknowledgement_;
   const Time started_;
   bool settled_ = false;
   Time audit_at_ = Time::max();
   Time audit_hurried_at_ = Time::min();
   Timer timer_;
+  Timer review_;
 };
 
 }  // namespace lh

@@ -1,4 +1,4 @@
-#include "directory/edition.h"
+#include "directory/publication.h"
 
 #include <fmt/core.h>
 
@@ -10,9 +10,12 @@
 namespace lh {
 namespace {
 
-// How long each round waits for the seats beyond k.
-constexpr Duration kGrace = 2s;
+// The least that it waits for the seats beyond k.
+constexpr Duration kGrace = 1s;
+// For seats to try a silent one themselves, and then for the mark to be agreed and to come.
+constexpr Duration kUsualMarking = 4s;
 constexpr Duration kLongestFirstTry = 5s;
+constexpr Duration kUsualPublish = 10s;
 // Between tries at one seat, while the descriptor is not acknowledged and after it is.
 constexpr Duration kLongestPause = 8s;
 constexpr Duration kLongestLatePause = 60s;
@@ -38,33 +41,41 @@ std::string_view describe(wire::Declined declined) {
 
 }  // namespace
 
-Edition::Edition(const EditionContext& context, Bytes descriptor)
+Publication::Publication(const PublicationContext& context, Bytes descriptor)
     : context_(context),
       descriptor_(std::move(descriptor)),
       digest_(descriptor_digest(descriptor_)),
       started_(context.scheduler.now()),
-      timer_(context.scheduler) {
+      timer_(context.scheduler),
+      review_(context.scheduler) {
   const auto parsed = parse_descriptor(descriptor_).value_or(wire::Descriptor{});
   revision_ = parsed.revision;
   key_ = parsed.certificate.blinded;
   seating_.arc.ring.period = parsed.certificate.period;
-  review();
+  step_soon();
 }
 
-void Edition::review() {
+void Publication::review() {
+  if (!acknowledgement_) return step_soon();
+  if (review_.running()) return;
+  const Duration longest = std::min<Duration>(context_.rings.view()->parameters().settling, 1min);
+  review_.start(context_.random.between(0s, longest), [this] { step(); });
+}
+
+void Publication::step_soon() {
   timer_.start(0s, [this] { step(); });
 }
 
-void Edition::retry() {
+void Publication::retry() {
   for (Holder& holder : holders_) holder.again_at = {};
   const Time now = context_.scheduler.now();
   if (audit_at_ != Time::max() && now >= audit_hurried_at_ + audit_gap()) {
     audit_at_ = audit_hurried_at_ = now;
   }
-  review();
+  step_soon();
 }
 
-void Edition::step() {
+void Publication::step() {
   follow_roster();
   const Time now = context_.scheduler.now();
   if (now >= audit_at_) audit();
@@ -73,86 +84,92 @@ void Edition::step() {
   wake = std::min({wake, offer_to_seats(), offer_to_spares()});
 
   const bool waiting = std::ranges::any_of(holders_, &Holder::waiting);
-  settled_ |= acknowledgement_ || (!waiting && !grace_ends_) || now >= started_ + kLongestFirstTry;
+  settled_ |= acknowledgement_ || forwards_ > 0 || (!waiting && !forward_at_) ||
+              now >= started_ + kLongestFirstTry;
   if (!settled_) wake = std::min(wake, started_ + kLongestFirstTry);
+  if (under_way()) wake = std::min(wake, started_ + kUsualPublish);
   if (settled_ && audit_at_ == Time::max()) {
     audit_at_ = now + context_.random.between(audit_gap(), 2 * audit_gap());
   }
-  // A seat that awaits the second round keeps its circuit for that.
   for (Holder& holder : holders_) {
-    if (!holder.waiting && (acknowledgement_ || !counts(holder) || (settled_ && !grace_ends_))) {
-      holder.courier.reset();
-    }
+    if (!holder.waiting) holder.courier.reset();
   }
   timer_.start_at(std::min(wake, audit_at_), [this] { step(); });
   on_progress();
 }
 
-void Edition::follow_roster() {
+void Publication::follow_roster() {
   const RosterRings& rings = context_.rings;
   auto current = rings.locate(rings.ring_for(seating_.arc.ring.period), key_);
-  if (!current || (current->arc == seating_.arc && current->generation == seating_.generation &&
-                   current->seats == seating_.seats)) {
-    return;
-  }
-  if (acknowledgement_ && current->arc == seating_.arc) {
-    // The seats that stay still hold it, so only the new ones are sent it.
-    std::erase_if(holders_, [&](const Holder& holder) {
-      return seating_.has(holder.id) != current->has(holder.id);
-    });
-    for (Holder& holder : holders_) {
-      if (holder.holding) holder.holding->standing.generation = current->generation;
-    }
-  } else {
+  if (!current || *current == seating_) return;
+  if (current->arc != seating_.arc || current->seed != seating_.seed) {
     holders_.clear();
     payer_.reset();
-    grace_ends_.reset();
-    second_round_ = false;
+    acknowledgement_.reset();
   }
+  // The seats that stay still hold it, so once it is acknowledged only the new ones are sent it.
+  std::erase_if(holders_, [&](const Holder& holder) {
+    return seating_.has(holder.id) != current->has(holder.id);
+  });
+  for (Holder& holder : holders_) {
+    if (!holder.holding) continue;
+    if (acknowledgement_) holder.holding->standing.generation = current->generation;
+    holder.again_at = {};
+  }
+  if (current->generation != seating_.generation) forward_at_.reset();
   seating_ = std::move(*current);
 }
 
-Edition::Holder& Edition::holder(const NodeId& id) {
+Publication::Holder& Publication::holder(const NodeId& id) {
   const auto found = std::ranges::find(holders_, id, &Holder::id);
   return found != holders_.end() ? *found : holders_.emplace_back(Holder{id});
 }
 
-bool Edition::counts(const Holder& holder) const {
+bool Publication::counts(const Holder& holder) const {
   return holder.holding && seating_.counts(holder.holding->standing) && seating_.has(holder.id);
 }
 
-std::size_t Edition::votes() const {
+bool Publication::vouches(const Holder& holder) const {
+  return counts(holder) && seating_.requires_word_of(holder.id) &&
+         seating_.vouches(*holder.holding);
+}
+
+std::size_t Publication::votes() const {
   return std::ranges::count_if(holders_, [this](const Holder& holder) {
     return counts(holder) && (!acknowledgement_ || !context_.rings.is_down(holder.id));
   });
 }
 
-bool Edition::is_failing(const Holder& holder) const {
-  return context_.rings.is_down(holder.id) || holder.tries > 0 ||
-         (holder.waiting && settled_ && !holder.holding);
+bool Publication::is_failing(const Holder& holder) const {
+  if (context_.rings.is_down(holder.id)) return true;
+  return holder.holding ? !holder.holding->standing.sure && holder.tries > 0
+                        : holder.tries > 0 || (holder.waiting && settled_);
 }
 
-Time Edition::offer_to_seats() {
+Time Publication::offer_to_seats() {
   const RosterRings& rings = context_.rings;
-  const auto live = std::ranges::count_if(seating_.seats,
-                                          [&](const NodeId& seat) { return !rings.is_down(seat); });
+  const auto live = std::ranges::count_if(
+      seating_.seats, [&](const SeatState& seat) { return !rings.is_down(seat.id); });
   Time wake = Time::max();
-  for (const NodeId& seat : seating_.seats) {
-    Holder& one = holder(seat);
-    // A mark may be out of date, so a seat that is needed is tried in spite of it.
-    if (rings.is_down(seat) && std::cmp_greater_equal(live, rings.k()) &&
-        (acknowledgement_ || !settled_)) {
+  for (const SeatState& seat : seating_.seats) {
+    Holder& one = holder(seat.id);
+    const bool required = !acknowledgement_ && seating_.binding && seat.mark != SeatMark::kBehind;
+    // It may have come back since the roster called it down, so it is tried if it is needed.
+    if (rings.is_down(seat.id) && std::cmp_greater_equal(live, rings.k()) &&
+        !(required && settled_)) {
       continue;
     }
-    // An unsure seat is asked a few more times, and then only while its word is needed.
-    const bool needed = !seating_.arc.ring.derived &&
-                        (!acknowledgement_ || votes() < rings.k() || one.tries < kTriesWhileUnsure);
-    if (!one.holding || (needed && !counts(one))) wake = std::min(wake, offer(one));
+    // Once it is acknowledged, an unsure seat is asked a few more times, and then only while fewer
+    // than k are sure.
+    const bool wanted = acknowledgement_ && (votes() < rings.k() || one.tries < kTriesWhileUnsure);
+    if (!one.holding || (required && !vouches(one)) || (wanted && !counts(one))) {
+      wake = std::min(wake, offer(one));
+    }
   }
   return wake;
 }
 
-Time Edition::offer_to_spares() {
+Time Publication::offer_to_spares() {
   const RosterRings& rings = context_.rings;
   const auto failing = std::ranges::count_if(
       holders_, [this](const Holder& one) { return seating_.has(one.id) && is_failing(one); });
@@ -167,65 +184,64 @@ Time Edition::offer_to_spares() {
   return wake;
 }
 
-Time Edition::offer(Holder& holder) {
+Time Publication::offer(Holder& holder) {
   if (holder.waiting) return Time::max();
   if (holder.again_at > context_.scheduler.now()) return holder.again_at;
-  ask(holder, wire::PutDescriptor{seating_.arc.ring.derived, descriptor_,
-                                  payer_ ? payer_->solution() : std::nullopt});
+  ask(holder, put());
   return Time::max();
 }
 
-Time Edition::acknowledge() {
-  const std::size_t k = context_.rings.k();
-  const Time now = context_.scheduler.now();
-  const auto count = [this](Holder::Second second) -> std::size_t {
-    return std::ranges::count(holders_, second, &Holder::second);
-  };
-  const auto grace_is_over = [&] {
-    return now >= (grace_ends_ = grace_ends_.value_or(now + kGrace));
-  };
-  if (acknowledgement_) return Time::max();
+wire::PutDescriptor Publication::put(wire::SeatSet forward_to) const {
+  return {seating_.arc.ring.derived, descriptor_, payer_ ? payer_->solution() : std::nullopt,
+          forward_to};
+}
 
-  if (second_round_) {
-    const bool complete = count(Holder::Second::kAsked) == 0;
-    if (count(Holder::Second::kConfirmed) >= k) {
-      if (!complete && !grace_is_over()) return *grace_ends_;
-      acknowledgement_ = Acknowledgement{seating_.arc.ring.period, revision_, digest_};
-      for (const Holder& one : holders_) {
-        if (one.second == Holder::Second::kConfirmed) {
-          acknowledgement_->acknowledged_by.push_back(one.id);
-        }
-      }
-    } else if (!complete) {
-      return Time::max();
-    }
-    for (Holder& one : holders_) one.second = Holder::Second::kNone;
-    second_round_ = false;
-    grace_ends_.reset();
-    if (acknowledgement_) return Time::max();
+// The seats whose word is needed, and has come neither straight nor through another seat.
+wire::SeatSet Publication::missing() {
+  wire::SeatSet required = 0;
+  wire::SeatSet heard = 0;
+  for (std::size_t index = 0; index < seating_.seats.size(); ++index) {
+    const SeatState& seat = seating_.seats[index];
+    const Holder& one = holder(seat.id);
+    if (seat.mark != SeatMark::kBehind) required |= seat_bit(index);
+    if (vouches(one)) heard |= seat_bit(index) | one.holding->forwarded;
   }
+  return required & ~heard;
+}
 
-  if (votes() < k) {
-    grace_ends_.reset();
+Time Publication::acknowledge() {
+  if (acknowledgement_) return Time::max();
+  const wire::SeatSet lacking = missing();
+  std::vector<NodeId> vouching;
+  for (const Holder& one : holders_) {
+    if (vouches(one)) vouching.push_back(one.id);
+  }
+  if (vouching.size() < context_.rings.k()) return Time::max();
+  if (lacking == 0) {
+    acknowledgement_ = {seating_.arc.ring.period, revision_, digest_, std::move(vouching)};
     return Time::max();
   }
-  const bool all = std::ranges::all_of(seating_.seats, [&](const NodeId& seat) {
-    return counts(holder(seat)) || context_.rings.is_down(seat);
-  });
-  if (!all && !grace_is_over()) return *grace_ends_;
-  second_round_ = true;
-  grace_ends_.reset();
-  for (Holder& one : holders_) {
-    if (!counts(one)) continue;
-    // The answer to a question that is already on its way would not come after the first round.
-    if (one.waiting) one.courier.reset();
-    one.second = Holder::Second::kAsked;
-    ask(one, confirmation());
+
+  const Time now = context_.scheduler.now();
+  if (!forward_at_) {
+    // On a slow network the rest get as long again, unless none of them has been asked.
+    const bool asked = settled_ || std::ranges::any_of(holders_, [](const Holder& one) {
+                         return one.waiting || one.tries > 0;
+                       });
+    forward_at_ = asked ? now + std::clamp(now - started_, kGrace, kUsualMarking) : now;
   }
-  return Time::max();
+  // With the authorities down no mark can come, and a seat is not at fault while its toll is
+  // unpaid.
+  if (now < *forward_at_) return *forward_at_;
+  if (context_.rings.view().stale() || (payer_ && !payer_->solution())) return Time::max();
+  for (Holder& one : holders_) {
+    if (vouches(one) && !one.waiting) ask(one, put(lacking));
+  }
+  forward_at_ = now + doubled(kUsualMarking, forwards_++, kLongestPause);
+  return *forward_at_;
 }
 
-std::vector<Edition::Holder*> Edition::idle_holders() {
+std::vector<Publication::Holder*> Publication::idle_holders() {
   std::vector<Holder*> idle;
   for (Holder& one : holders_) {
     if (one.holding && !one.waiting && !context_.rings.is_down(one.id)) idle.push_back(&one);
@@ -233,23 +249,23 @@ std::vector<Edition::Holder*> Edition::idle_holders() {
   return idle;
 }
 
-void Edition::audit_all() {
-  for (Holder* one : idle_holders()) ask(*one, confirmation());
+void Publication::audit_all() {
+  for (Holder* one : idle_holders()) ask(*one, audit_request());
 }
 
-Duration Edition::audit_gap() const {
+Duration Publication::audit_gap() const {
   return std::max<Duration>(context_.rings.calendar().length(), 4min) / 16;
 }
 
 // Nothing tells a service when its directories lose their disks, or another host takes its place.
-void Edition::audit() {
+void Publication::audit() {
   audit_at_ = Time::max();
   const std::vector<Holder*> idle = idle_holders();
-  if (!idle.empty()) ask(*idle[context_.random.below(idle.size())], confirmation());
+  if (!idle.empty()) ask(*idle[context_.random.below(idle.size())], audit_request());
 }
 
 // A large toll is paid only when two directories ask it, so one alone cannot wear a host out.
-void Edition::pay_tolls() {
+void Publication::pay_tolls() {
   puzzle::Effort effort = 0;
   for (const Holder& one : holders_) {
     const auto asking = std::ranges::count_if(
@@ -264,11 +280,11 @@ void Edition::pay_tolls() {
     for (Holder& one : holders_) {
       if (one.toll > 0) one.again_at = {};
     }
-    review();
+    step_soon();
   };
 }
 
-void Edition::ask(Holder& holder, const wire::DirectoryRequest& request) {
+void Publication::ask(Holder& holder, const wire::DirectoryRequest& request) {
   holder.waiting = true;
   holder.turn.reset();
   Task send = [this, &holder, encoded = wire::encode(request)] {
@@ -277,13 +293,13 @@ void Edition::ask(Holder& holder, const wire::DirectoryRequest& request) {
       take(holder, bytes);
     });
   };
-  // The first try has had its turn as a whole, and a second round follows only on k answers.
-  if (!settled_ || holder.second == Holder::Second::kAsked) return send();
-  holder.turn = std::make_unique<Turnstile::Turn>(context_.repairs, votes() < context_.rings.k(),
-                                                  std::move(send));
+  // The first try has had its turn as a whole.
+  if (!settled_) return send();
+  const bool urgent = !acknowledgement_ || votes() < context_.rings.k();
+  holder.turn = std::make_unique<Turnstile::Turn>(context_.repairs, urgent, std::move(send));
 }
 
-void Edition::take(Holder& holder, const std::optional<Bytes>& bytes) {
+void Publication::take(Holder& holder, const std::optional<Bytes>& bytes) {
   const auto reply = bytes ? wire::decode<wire::DirectoryReply>(*bytes) : std::nullopt;
   const auto* holding = reply ? std::get_if<wire::Holding>(&*reply) : nullptr;
   const auto* declined = reply ? std::get_if<wire::Declined>(&*reply) : nullptr;
@@ -295,25 +311,22 @@ void Edition::take(Holder& holder, const std::optional<Bytes>& bytes) {
   holder.waiting = false;
   holder.turn.reset();
 
-  const bool same = before && holder.holding && before->incarnation == holder.holding->incarnation;
-  if (holder.second == Holder::Second::kAsked) {
-    holder.second = same && counts(holder) ? Holder::Second::kConfirmed : Holder::Second::kNone;
-  }
   // An audit that fails casts doubt on the other holders too.
-  if (before && !holder.holding && !second_round_) audit_at_ = {};
+  if (before && !holder.holding && acknowledgement_) audit_at_ = {};
 
-  const bool done = seating_.has(holder.id) && !seating_.arc.ring.derived
-                        ? counts(holder)
-                        : holder.holding.has_value();
+  const bool required = !acknowledgement_ && seating_.requires_word_of(holder.id);
+  const bool done = !seating_.has(holder.id) || !seating_.binding ? holder.holding.has_value()
+                    : required                                    ? vouches(holder)
+                                                                  : counts(holder);
   holder.tries = done ? 0 : holder.tries + 1;
   holder.again_at = context_.scheduler.now() +
                     pause_after(holder.tries, acknowledgement_ ? kLongestLatePause : kLongestPause,
                                 context_.random);
   if (holder.declined == wire::Declined::kNotResponsible ||
-      (holding != nullptr && context_.rings.is_behind(seating_, holding->standing))) {
+      (holding != nullptr && context_.rings.is_newer(seating_, holding->standing))) {
     context_.rings.refresh();
   }
-  review();
+  step_soon();
 
   const auto* shown = reply ? std::get_if<wire::Shown>(&*reply) : nullptr;
   if (shown == nullptr || shown->descriptor == descriptor_) return;
@@ -321,7 +334,7 @@ void Edition::take(Holder& holder, const std::optional<Bytes>& bytes) {
   if (rival && rival->revision >= revision_) on_outbid(*rival);
 }
 
-std::vector<NodeId> Edition::holders() const {
+std::vector<NodeId> Publication::holders() const {
   std::vector<NodeId> seats;
   for (const Holder& one : holders_) {
     if (counts(one) && !context_.rings.is_down(one.id)) seats.push_back(one.id);
@@ -329,7 +342,7 @@ std::vector<NodeId> Edition::holders() const {
   return seats;
 }
 
-bool Edition::findable() const {
+bool Publication::findable() const {
   const RosterRings& rings = context_.rings;
   const auto holds = [&](const Holder& one) { return one.holding && !rings.is_down(one.id); };
   // k seats that answer without it, or with an older one, would end a visit's search.
@@ -340,15 +353,24 @@ bool Edition::findable() const {
   return std::cmp_less(without, rings.k()) && std::ranges::any_of(holders_, holds);
 }
 
-std::string Edition::trouble() const {
+bool Publication::under_way() const {
+  return !settled_ ||
+         (!acknowledgement_ && forward_at_ && context_.scheduler.now() < started_ + kUsualPublish);
+}
+
+std::string Publication::trouble() const {
   const std::size_t k = context_.rings.k();
   if (acknowledgement_ && votes() >= k) return {};
-  if (!settled_) return "publishing is under way";
+  if (under_way()) return "publishing is under way";
   if (seating_.arc.ring.derived) {
     return "the authorities have announced no ring for this period, so visits go by hints";
   }
-  std::string why = fmt::format("{} of the {} directories needed are sure and hold the descriptor",
-                                std::min(votes(), k), k);
+  if (!seating_.binding) return "the roster has forked, so visits go by hints";
+  std::string why =
+      votes() >= k ? "a directory has not taken the descriptor, and the authorities have not yet "
+                     "marked it behind"
+                   : fmt::format("{} of the {} directories needed are sure and hold the descriptor",
+                                 votes(), k);
   const auto refusing = std::ranges::find_if(
       holders_, [this](const Holder& one) { return one.declined && seating_.has(one.id); });
   if (refusing != holders_.end()) why += fmt::format("; one {}", describe(*refusing->declined));

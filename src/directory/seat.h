@@ -1,0 +1,48 @@
+#pragma once
+
+#include "directory/catch_up.h"
+
+namespace lh {
+
+// This relay's seat on one arc: whether it is sure, and what it wants the authorities to mark.
+class ArcSeat {
+ public:
+  ArcSeat(const SeatContext& context, const wire::ArcName& arc, Incarnation incarnation);
+
+  // The roster may have changed.
+  void review();
+  // Its requests may have changed.
+  Callback<> on_change;
+
+  // It lacks nothing that it helped to acknowledge, nor anything acknowledged before it caught up.
+  // An old disk looks like a good one, and so does one whose copy has run elsewhere. So this holds
+  // only while the roster names this process as it did when it caught up.
+  bool sure() const;
+  // The term in which it vouches for a descriptor that it takes now, if its word is needed.
+  std::optional<wire::Term> term(const Seating& seating) const;
+  Time since() const { return since_; }
+
+  // Those seats failed to take a descriptor from it.
+  void missed(const Seating& seating, wire::SeatSet seats);
+  // Whether it is asking for that seat to be marked behind.
+  bool complains_of(const Seating& seating, std::size_t index) const;
+  // `has_room` is whether the store takes new descriptors.
+  void add_requests(std::vector<SeatRequest>& requests, bool has_room) const;
+
+ private:
+  std::optional<Height> naming() const { return context_.rings.naming(context_.id, incarnation_); }
+  void found();
+
+  const SeatContext& context_;
+  const wire::ArcName arc_;
+  const Incarnation incarnation_;
+  const Time since_;
+  // The naming for which it is sure, and the seed of the ring: a recovery entry draws new ones.
+  std::optional<std::pair<Height, Digest>> sure_for_;
+  std::optional<Generation> copied_at_;
+  std::unique_ptr<CatchUp> catch_up_;
+  // By seat: until when it complains, at that generation.
+  std::vector<std::pair<Generation, Time>> complaints_;
+};
+
+}  // namespace lh

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "base/random.h"
+#include "circuit/courier.h"
+#include "directory/rings.h"
+#include "directory/shelf.h"
+
+namespace lh {
+
+// What the parts of one directory share.
+struct SeatContext {
+  Scheduler& scheduler;
+  Random& random;
+  RosterRings& rings;
+  // Carries PeerRequests to the other seats, as this relay.
+  Courier& peers;
+  Shelf& shelf;
+  NodeId id;
+};
+
+}  // namespace lh

@@ -1,0 +1,190 @@
+// What the directory must get over, and how soon.
+#include <gmock/gmock.h>
+
+#include "story.h"
+
+namespace lh {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+class Outages : public testing::Test, public Story {};
+
+TEST_F(Outages, TwoSeatsThatMissedARevisionGetItFromTheOneHolderLeft) {
+  kill_all({d, e});
+  ASSERT_TRUE(publishes());
+  kill_service();
+  kill_all({a, b});
+  restart_intact({d, e});
+  settle(3s);
+  EXPECT_EQ(fetched(), 2U);
+}
+
+TEST_F(Outages, TwoSeatsDieAndAThirdRestarts) {
+  kill_service();
+  kill_all({d, e});
+  restart_intact({c});
+  settle(3s);
+  EXPECT_EQ(fetched(), 1U);
+}
+
+TEST_F(Outages, EverySeatRestartsButTwo) {
+  kill_service();
+  kill_all({a, b, c, d, e});
+  restart_intact({c, d, e});
+  settle(5s);
+  EXPECT_EQ(fetched(), 1U);
+}
+
+TEST_F(Outages, DowntimeAloneMarksNobody) {
+  kill(d);
+  kill(e);
+  run_signed(50s);
+  EXPECT_EQ(seats(SeatMark::kComplete).size(), 5U);
+  // Those that are to be replaced must be behind first.
+  run_signed(20s);
+  EXPECT_THAT(seats(SeatMark::kBehind), ElementsAre(d, e));
+}
+
+TEST_F(Outages, OldDisksWaitForTheSeatThatHasTheRevisionHoweverLong) {
+  const Disk old_a = disk(a), old_b = disk(b);
+  kill_all({d, e});
+  ASSERT_TRUE(publishes());
+  kill_service();
+  cut_off({c});
+  mark_down(c, scheduler.wall());
+  restart_with(a, old_a);
+  restart_with(b, old_b);
+  restart_intact({d, e});
+  for (int i = 0; i < 40; ++i) {
+    heartbeat();
+    settle();
+  }
+  EXPECT_EQ(fetched(), 0U);
+  cut_off({});
+  settle(5s);
+  EXPECT_EQ(fetched(), 2U);
+}
+
+// The first limit in docs/promises.md.
+TEST_F(Outages, AFetchIsAnErrorIfTheOnlyLiveHolderHasRestarted) {
+  kill_all({d, e});
+  ASSERT_TRUE(publishes());
+  kill_service();
+  kill_all({a, b});
+  restart_intact({c, d, e});
+  settle();
+  EXPECT_EQ(fetched(), 0U);
+  restart_intact({a, b});
+  settle(5s);
+  EXPECT_EQ(fetched(), 2U);
+}
+
+TEST_F(Outages, EmptiedDisksAloneMakeNoQuorum) {
+  kill_service();
+  kill_all({d, e});
+  for (const Node seat : {a, b, c}) restart_with(seat, {});
+  settle();
+  EXPECT_EQ(fetched(), 0U);
+  restart_intact({d});
+  settle(5s);
+  EXPECT_EQ(fetched(), 1U);
+}
+
+TEST_F(Outages, FoundersThatDieBeforeTheyHearOfTheirRingStillRecover) {
+  kill_service();
+  for (Node relay = 0; relay < options.relays; ++relay) crash(relay);
+  announce(next(period()));
+  for (Node relay = 0; relay < options.relays; ++relay) restart(relay, 0);
+  settle();
+  for (const Node seat : seats(next(period()))) EXPECT_TRUE(sure(seat, next(period())));
+}
+
+TEST_F(Outages, WithTwoSeatsSilentAVisitWorksAtOnceAndAnAcknowledgementSoon) {
+  for (const Kind kind : {Kind::kPut, Kind::kForward, Kind::kGet}) block(kind, {d, e});
+  publish();
+  run(1100ms);
+  EXPECT_TRUE(publisher()->status().findable);
+  EXPECT_TRUE(publisher()->status().under_way);
+  run(3s);
+  EXPECT_EQ(publisher()->status().revision, 2U);
+  EXPECT_THAT(publisher()->status().acknowledged_by, ElementsAre(id(a), id(b), id(c)));
+}
+
+TEST_F(Outages, WithTheAuthoritiesDownASilentSeatBlocksOnlyTheAcknowledgement) {
+  authorities_work = false;
+  crash(e);
+  EXPECT_FALSE(publishes());
+  EXPECT_TRUE(publisher()->status().findable);
+  EXPECT_THAT(publisher()->status().trouble, HasSubstr("not yet marked it behind"));
+  EXPECT_EQ(fetched(), 2U);
+  authorities_work = true;
+  settle();
+  EXPECT_EQ(publisher()->status().revision, 2U);
+}
+
+TEST_F(Outages, ASeatThatAnswersOnlyItsPeersIsNeitherWaitedForNorMarked) {
+  block(Kind::kPut, {e});
+  EXPECT_TRUE(publishes());
+  settle();
+  EXPECT_EQ(counts.marks, 0U);
+}
+
+TEST_F(Outages, ASeatThatKeepsRejoiningOnlyToRefuseHoldsUpFewPublications) {
+  block(Kind::kPut, {e});
+  block(Kind::kForward, {e});
+  int slow = 0;
+  for (int i = 0; i < 300; ++i) {
+    const Time start = scheduler.now();
+    ASSERT_TRUE(publishes()) << i;
+    slow += scheduler.now() > start + 1s ? 1 : 0;
+    run_signed(1s);
+  }
+  EXPECT_GE(slow, 3);
+  EXPECT_LE(slow, 8);
+}
+
+TEST_F(Outages, ACrashLoopDoesNotStarveItsArc) {
+  const Height before = roster().height();
+  std::function<void()> loop = [&] {
+    restart_intact({e});
+    after(300ms, loop);
+  };
+  loop();
+  settle(20s);
+  for (int i = 0; i < 20; ++i) {
+    EXPECT_TRUE(publishes());
+    EXPECT_EQ(fetched(), acknowledged(period()));
+    settle(2s);
+  }
+  EXPECT_LT(roster().height(), before + 30);
+}
+
+TEST_F(Outages, ASeatThatWasBehindBecomesCompleteAgain) {
+  cut_off({e});
+  ASSERT_TRUE(publishes());
+  kill_service();
+  EXPECT_THAT(seats(SeatMark::kBehind), ElementsAre(e));
+  cut_off({});
+  settle();
+  EXPECT_EQ(seats(SeatMark::kComplete).size(), 5U);
+}
+
+TEST_F(Outages, AFetchFollowsOneRestartAfterAnother) {
+  kill_service();
+  refreshes = true;
+  uninformed = {client};
+  block(Kind::kGet, {c});
+  crash(d);
+  restart_intact({a});
+  settle(1s);
+  crash(e);
+  const Seen& seen = fetch();
+  settle(2s);
+  restart_intact({e});
+  EXPECT_EQ(outcome(seen), Outcome::kFound);
+}
+
+}  // namespace
+}  // namespace lh

@@ -1,0 +1,135 @@
+// What a schedule is owed once its faults have ended.
+#include "schedule.h"
+#include "wire/codec.h"
+
+namespace lh {
+namespace {
+
+constexpr Duration kOwedAfter = 30s;
+
+}  // namespace
+
+void Schedule::run_calmly(Duration span) {
+  for (; span > 0s; span -= 5s) {
+    keep_calendar();
+    // The client is left to find out for itself.
+    world_.spread();
+    world_.run(std::min<Duration>(span, 5s));
+  }
+}
+
+// It needs k seats that are up, and either one that is sure and complete, or k complete disks of
+// which one has been sure.
+bool Schedule::can_recover(Period period) const {
+  const auto count = [&](const std::vector<Node>& seats, const auto& test) {
+    return std::ranges::count_if(seats, [&](Node relay) {
+      return world_.directory(world_.holder(relay)) != nullptr && test(world_.holder(relay));
+    });
+  };
+  const auto any = [](Node) { return true; };
+  const auto sure = [&](Node process) { return world_.sure(process, period); };
+  const auto once_sure = [&](Node process) {
+    return world_.directory(process)->shelf().once_sure(world_.arc(period));
+  };
+  const auto complete = world_.seats(period, SeatMark::kComplete);
+  return count(world_.seats(period), any) >= world_.options.k &&
+         (count(complete, sure) > 0 ||
+          (count(complete, any) >= world_.options.k && count(complete, once_sure) > 0));
+}
+
+std::vector<Period> Schedule::recoverable_periods() const {
+  std::vector<Period> periods;
+  for (const auto& [period, damage] : damages_) {
+    if (can_recover(period)) periods.push_back(period);
+  }
+  return periods;
+}
+
+// Each period's descriptor is owed by its own seats, whatever has become of the other's.
+bool Schedule::demand_fetch(const std::vector<Period>& recoverable, const std::string& when) {
+  const Period present = world_.period();
+  const bool current = std::ranges::count(recoverable, present) > 0;
+  const Period last = previous(present);
+  const bool last_owed = std::ranges::count(recoverable, last) > 0 &&
+                         world_.acknowledged(last) > 0 &&
+                         world_.calendar().expiry(last) > world_.scheduler.wall() + 30s;
+  const bool current_owed = current && world_.acknowledged(present) > 0;
+  const World::Seen& seen = world_.fetch();
+  for (int i = 0; i < 26 && !seen.result; ++i) run_calmly(1s);
+  if (!current_owed && !last_owed) return false;
+  world_.check(seen.result && seen.result->outcome == LookupResult::Outcome::kFound,
+               "a fetch failed " + when);
+  if (!current_owed || !seen.result) return true;
+  world_.check(seen.result->found.period >= present,
+               "a fetch fell back on the last period " + when);
+  world_.check(seen.took < 3s || world_.period() != present, "a fetch was slow " + when);
+  return true;
+}
+
+void Schedule::calm() {
+  world_.fate = [](const World::Message&) { return World::Fate{}; };
+  world_.refreshes = world_.authorities_work = true;
+  world_.spread = [this] {
+    for (Node node = 0; node < world_.nodes(); ++node) {
+      if (node != world_.client) world_.teach(node, world_.newest());
+    }
+  };
+  world_.kill_host(world_.other_host);
+  if (odds(2)) world_.kill_service();
+  const auto revive = [this](Node relay) {
+    const Node holder = world_.holder(relay);
+    if (world_.directory(holder) == nullptr) world_.restart(holder, world_.known(holder));
+    if (!world_.roster().up(world_.id(relay))) world_.mark_down(relay, std::nullopt);
+  };
+  std::set<Node> dead;
+  for (std::uint64_t i = world_.random.below(2 * world_.options.k); i > 0; --i)
+    dead.insert(pick_seat());
+  for (Node relay = 0; relay < world_.options.relays; ++relay) {
+    world_.crash(world_.twin_of(world_.holder(relay)));
+    world_.disk(world_.holder(relay)).failing = false;
+    dead.contains(relay) ? world_.crash(world_.holder(relay)) : revive(relay);
+  }
+  auto recoverable = recoverable_periods();
+  run_calmly(kOwedAfter);
+  owed_with_seats_dead_ = demand_fetch(recoverable, "after the storm") && !dead.empty();
+
+  for (const Node relay : dead) revive(relay);
+  recoverable = recoverable_periods();
+  run_calmly(kOwedAfter);
+  owed_ = demand_fetch(recoverable, "with every seat up");
+  if (std::ranges::count(recoverable, world_.period()) > 0) demand_publishing();
+}
+
+void Schedule::demand_publishing() {
+  const Period period = world_.period();
+  const auto seats = world_.seats();
+  for (const Node relay : seats) {
+    const Node holder = world_.holder(relay);
+    world_.check(world_.sure(holder, period), "a seat never caught up");
+    for (const Delegation& other : neighbours_) {
+      if (other.certificate.period != period) break;
+      const wire::GetDescriptor get{{period}, other.certificate.blinded};
+      world_.directory(holder)->handle(
+          wire::encode<wire::DirectoryRequest>(get), [this](const Bytes& reply) {
+            world_.check(reply.size() > kLargeDescriptor, "a neighbour's descriptor was lost");
+          });
+    }
+  }
+  world_.run(0s);
+  // A rollover would bring in another arc, and one that rejoins often is made to wait.
+  if (world_.calendar().end(period) < world_.scheduler.wall() + 15s) return;
+  const bool whole = world_.seats(SeatMark::kComplete).size() == seats.size();
+  for (std::size_t i = 1; whole && i < world_.options.k; ++i)
+    world_.crash(world_.holder(pick_seat()));
+  const Revision before = world_.acknowledged(period);
+  world_.publish();
+  world_.publisher()->publish_now([](const auto&) {});
+  run_calmly(10s);
+  world_.check_every_quorum(period);
+  world_.check(world_.acknowledged(period) > before,
+               "not acknowledged in 10 s: " + world_.publisher()->status().trouble);
+  world_.kill_service();
+  demand_fetch({period}, "with the service dead");
+}
+
+}  // namespace lh

@@ -1,0 +1,112 @@
+// The simulated authorities.
+#include "roster/edit.h"
+#include "world.h"
+
+namespace lh {
+
+void World::sign(const std::vector<wire::Change>& changes) {
+  RosterEdit edit(roster());
+  edit.begin_entry(scheduler.wall());
+  for (const wire::Change& change : changes) edit.apply(change);
+  rosters_.push_back(std::make_shared<Roster>(std::move(edit.state), std::move(edit.rings)));
+}
+
+void World::announce(Period period) {
+  sign({wire::BeginDraw{{period}}, wire::EndDraw{random.draw<Digest>()}});
+}
+
+void World::mark_down(Node relay, std::optional<WallTime> since) {
+  RelayInfo line = *roster().find(id(relay));
+  line.down_since = since;
+  sign({line});
+}
+
+void World::mark(Node relay, SeatMark mark) {
+  std::vector<wire::Wish> wishes;
+  for (const RingPtr& ring : roster().rings()) {
+    const std::vector<Node> holders = seats(ring->period());
+    const auto seat =
+        static_cast<std::uint8_t>(std::ranges::find(holders, relay) - holders.begin());
+    wishes.emplace_back(wire::MarkSeat{ring->period(), {arc(ring->period()).index, seat, mark}});
+  }
+  const auto marks = lawful_marks(roster(), wishes);
+  sign({marks.begin(), marks.end()});
+}
+
+bool World::remove(Node relay) {
+  mark(relay, SeatMark::kBehind);
+  std::vector<wire::Change> removals;
+  for (const RingPtr& ring : roster().rings()) {
+    if (std::ranges::count(seats(ring->period(), SeatMark::kComplete), relay) > 0 ||
+        !ring->without(id(relay), 0).full()) {
+      return false;
+    }
+    removals.emplace_back(wire::RemoveMembers{ring->period(), {id(relay)}});
+  }
+  sign(removals);
+  return true;
+}
+
+void World::teach(Node node, std::size_t roster) {
+  Machine& machine = nodes_[node];
+  if (!machine.view || roster <= machine.known) return;
+  machine.known = roster;
+  machine.view->assume(rosters_[roster]);
+}
+
+void World::teach_all() {
+  for (Node node = 0; node < nodes_.size(); ++node) teach(node, newest());
+}
+
+void World::beat(Node process) {
+  const Fate its = fate({process, process, Kind::kBeat});
+  if (its.held || its.request_lost) return;
+  after(its.there, [=, this, incarnation = nodes_[process].incarnation,
+                    requests = directory(process)->requests()] {
+    // A connection ends with its process.
+    if (incarnation != nodes_[process].incarnation) return;
+    nodes_[relay_of(process)].enrolled = {process, incarnation};
+    marker_.hear(roster(), id(process), incarnation, requests);
+  });
+}
+
+void World::tick(unsigned count) {
+  after(250ms, [=, this] { tick(count + 1); });
+  for (Node node = 0; count % 8 == 0 && node < nodes_.size(); ++node) {
+    if (directory(node) != nullptr) beat(node);
+  }
+  if (authorities_work) agree();
+}
+
+void World::agree() {
+  const auto wishes = marker_.wishes(roster());
+  std::vector<wire::Change> changes;
+  for (const wire::MarkSeats& marks : lawful_marks(roster(), wishes)) {
+    counts.marks += marks.changes.size();
+    changes.emplace_back(marks);
+  }
+  for (Node relay = 0; relay < options.relays; ++relay) {
+    Machine& machine = nodes_[relay];
+    if (!machine.enrolled) continue;
+    const auto [process, incarnation] = *machine.enrolled;
+    RelayInfo line = *roster().find(machine.id);
+    if (line.incarnation == incarnation ||
+        !marker_.may_name(roster(), {.id = line.id, .incarnation = incarnation}) ||
+        (process != machine.holder && !may_take_over(process))) {
+      continue;
+    }
+    if (process != machine.holder) {
+      machine.holder = process;
+      machine.taken_over = roster().height() + 1;
+      ++counts.takeovers;
+    }
+    line.incarnation = incarnation;
+    line.down_since.reset();
+    changes.emplace_back(line);
+  }
+  if (changes.empty()) return;
+  sign(changes);
+  spread();
+}
+
+}  // namespace lh
