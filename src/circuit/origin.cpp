@@ -39,9 +39,11 @@ Origin::Origin(Loop& loop, Options options)
       guards_(loop, random_, links_, roster_, pins_, [this] { return spread(); }),
       contexts_{{{loop, links_, workers_}, {loop, links_, workers_}}} {
   const Digest& network = roster_.chain().network();
-  if (!options_.state.empty()) saved_pins_ = Pins::restore(pins_file(), network);
-  pins_ = saved_pins_.value_or(Pins{.network = network});
-  began_without_guards_ = !saved_pins_;
+  if (!options_.state.empty()) pins_file_.emplace(loop, options_.state / "guards");
+  const auto saved = pins_file_ ? Pins::restore(pins_file_->path(), network) : std::nullopt;
+  pins_ = saved.value_or(Pins{.network = network});
+  has_pins_ = saved.has_value();
+  began_without_guards_ = !saved;
   settled_->follow(roster_.chain(), roster_.now());
   const auto review_soon = [this] { loop_.defer(lifetime_.guard([this] { review(); })); };
   const bool host = options_.kind == Kind::kHost;
@@ -98,7 +100,7 @@ Duration Origin::spread() const {
 
 Stem Origin::build(Colour colour, bool to_rendezvous, const RelayInfo* point) {
   const RelayInfo* guard = guards_.current(colour);
-  if (guard == nullptr || pins_unsaved_) return {};
+  if (guard == nullptr) return {};
   CircuitContext& context = of_colour(contexts_, colour);
   const PathPicker picker{.roster = *roster_.current(),
                           .settled = settled(),
@@ -187,25 +189,23 @@ void Origin::settle() {
   if (std::exchange(told_, settled_->current()).lock() != settled_->current()) on_settled_changed();
 }
 
-bool Origin::update_pins() {
-  const Pins::Needs needs{options_.pin_third_hop, std::bind_front(&Origin::can_dial, this)};
-  const bool changed =
-      !roster_.periods().empty() && pins_.update(*roster_.current(), roster_.now(), random_, needs);
-  if (changed || pins_unsaved_) save_pins();
-  return changed;
-}
-
 // A guard that was used but not stored would be drawn afresh at the next start. So new pins wait
-// for the disk, unless there are older ones to go on with.
-void Origin::save_pins() {
-  try {
-    if (!options_.state.empty()) wire::save(pins_file(), pins_);
-    saved_pins_ = pins_;
-  } catch (const Error& error) {
-    log::warning("{}", error.what());
-    if (saved_pins_) pins_ = *saved_pins_;
-  }
-  pins_unsaved_ = !saved_pins_;
+// for the disk, and meanwhile the old ones serve. A review follows any change.
+void Origin::update_pins() {
+  if (saving_pins_ || roster_.periods().empty()) return;
+  const Pins::Needs needs{options_.pin_third_hop, std::bind_front(&Origin::can_dial, this)};
+  Pins next = pins_;
+  if (!next.update(*roster_.current(), roster_.now(), random_, needs)) return;
+  saving_pins_ = true;
+  const auto adopt = [this, next](const std::optional<std::string>& failure) {
+    saving_pins_ = false;
+    if (failure) return;
+    pins_ = next;
+    has_pins_ = true;
+    review();
+  };
+  if (pins_file_) return pins_file_->save(wire::stored_form(next), adopt);
+  loop_.defer(lifetime_.guard([adopt] { adopt(std::nullopt); }));
 }
 
 void Origin::tick() {
@@ -214,10 +214,8 @@ void Origin::tick() {
   last_tick_ = now;
   tick_.start(kTick, [this] { tick(); });
   // The machine may have moved to a network from which only other guards can be dialled.
-  if (std::ranges::any_of(kColours,
-                          [this](Colour colour) { return guards_.none_answers(colour); }) &&
-      update_pins())
-    review();
+  const auto none_answers = [this](Colour colour) { return guards_.none_answers(colour); };
+  if (!has_pins_ || std::ranges::any_of(kColours, none_answers)) update_pins();
   if (!slept) return;
   for (auto* pools : {&stems_, &rendezvous_}) {
     for (StemPool& pool : *pools) pool.review(true);
@@ -265,7 +263,8 @@ std::optional<std::string> Origin::trouble() const {
   if (roster_.periods().empty() || !follower_->answered()) {
     return follower_->trouble().value_or("the network has too few relays to have begun");
   }
-  if (pins_unsaved_) return fmt::format("cannot write {}", pins_file().string());
+  if (!has_pins_ && pins_file_ && pins_file_->failure()) return pins_file_->failure();
+  if (!has_pins_ && saving_pins_) return "it is storing its first guards";
   for (const Colour colour : kColours) {
     if (guards_.none_answers(colour)) {
       return fmt::format("no {} guard answers; check this machine's connection", name_of(colour));

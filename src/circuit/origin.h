@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/disk.h"
 #include "base/json.h"
 #include "circuit/courier.h"
 #include "circuit/guard_watch.h"
@@ -118,11 +119,9 @@ class Origin {
   bool can_dial(const RelayInfo& relay) const;
   std::vector<Peer> guards_in_use() const;
   std::vector<Peer> stored_guards() const;
-  Path pins_file() const { return options_.state / "guards"; }
   void review();
   void settle();
-  bool update_pins();
-  void save_pins();
+  void update_pins();
   void tick();
   void beat(Colour colour);
   void check_quiet_guards(Colour colour, Duration quiet);
@@ -139,8 +138,9 @@ class Origin {
   std::weak_ptr<const Roster> told_;
   Timer settle_{loop_};
   Pins pins_;
-  std::optional<Pins> saved_pins_;
-  bool pins_unsaved_ = false;
+  std::optional<SavedFile> pins_file_;
+  bool has_pins_ = false;
+  bool saving_pins_ = false;
   bool began_without_guards_ = false;
   GuardWatch guards_;
   // One for each colour, so that nothing which one guard does changes what the other sees.

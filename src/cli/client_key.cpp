@@ -3,6 +3,7 @@
 #include "cli/commands.h"
 #include "cli/visiting.h"
 #include "crypto/address.h"
+#include "crypto/client_key_text.h"
 #include "crypto/key_file.h"
 
 namespace lh {
@@ -17,7 +18,7 @@ Command client_key_command() {
             const Path state = arguments["state"].path();
             make_private_folder(state);
             const DhKey key(load_or_create_key(client_key_path(state, service), kClientKeyKind));
-            print_line(to_text(key.public_key()));
+            print_line(format_client_key(key.public_key()));
             return 0;
           }};
 }

@@ -51,7 +51,7 @@ Daemon::Daemon(const Arguments& arguments, std::string role)
   raise_open_file_limit();
   loop_.on_signal(SIGTERM, [this] { stop(); });
   loop_.on_signal(SIGINT, [this] { stop(); });
-  loop_.on_signal(SIGHUP, [this] { reload(); });
+  loop_.on_signal(SIGHUP, [this] { try_reloading([this] { on_reload(); }); });
   trim(kTrimGap);
   log::divert([this](std::string_view line) { log_.write(line); });
 }
@@ -99,9 +99,9 @@ int Daemon::run(const std::function<Json()>& status) {
   return 0;
 }
 
-void Daemon::reload() const {
+void try_reloading(const Task& step) {
   try {
-    on_reload();
+    step();
   } catch (const std::runtime_error& error) {
     log::error("nothing was reloaded: {}", error.what());
   }

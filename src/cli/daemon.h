@@ -10,6 +10,8 @@
 namespace lh {
 
 void raise_open_file_limit();
+// Runs a step of a reload, and logs what that throws.
+void try_reloading(const Task& step);
 
 // What every long-running command shares: the state folder, the loop, signals and the control
 // socket. Check the settings first, so that a mistake leaves nothing behind.
@@ -45,7 +47,6 @@ class Daemon {
   std::function<void(Task stop)> drain;
 
  private:
-  void reload() const;
   void stop();
 
   std::string role_;

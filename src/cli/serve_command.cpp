@@ -1,6 +1,7 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "base/error.h"
 #include "base/log.h"
 #include "cli/commands.h"
 #include "cli/daemon.h"
@@ -69,9 +70,14 @@ int serve(const Arguments& arguments) {
   }
   daemon.on_reload = [&] {
     const std::vector<ServiceConfig> configs = read_services(arguments.reread());
-    host.configure(configs);
-    warn_of_loopback(configs);
-    log::info("reloaded: {} services", configs.size());
+    host.prepare(configs, true, [&host, configs](const auto& failure) {
+      try_reloading([&] {
+        if (failure) throw Error(*failure);
+        host.configure(configs);
+        warn_of_loopback(configs);
+        log::info("reloaded: {} services", configs.size());
+      });
+    });
   };
   daemon.drain = [&](const Task& stop) { host.drain(longest_drain, stop); };
   return daemon.run([&] { return host.status(); });

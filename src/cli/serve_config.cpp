@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "crypto/address.h"
+#include "crypto/client_key_text.h"
 #include "crypto/key_file.h"
 
 namespace lh {
@@ -92,8 +93,8 @@ std::string read_name(const Setting& setting) {
 }
 
 DhPublic read_client_key(const Setting& setting) {
-  const auto key = parse_key<DhPublic>(setting.text());
-  if (!key) setting.fail("a client's public key is 64 hexadecimal digits");
+  const auto key = parse_client_key(setting.text());
+  if (!key) setting.fail(fmt::format("the key {}", kMistypedClientKey));
   return *key;
 }
 

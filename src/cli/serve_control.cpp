@@ -36,6 +36,11 @@ Secret read_secret(const Setting& setting) {
   return secret;
 }
 
+DiskDone once_stored(const Reply& reply, const Task& then) {
+  return
+      [=](const auto& failure) { failure ? reply.fail("failed", *failure) : reply.attempt(then); };
+}
+
 }  // namespace
 
 HostControl::HostControl(Loop& loop, Host& host, ControlServer& server, Path state)
@@ -83,7 +88,11 @@ void HostControl::add(const Json& request, const Reply& reply) {
   const bool ephemeral = given.flag("ephemeral");
   if (const Setting* key = given.find("key")) config.key = read_secret(*key);
   if (ephemeral && !config.key) config.key = Secret::generate();
+  host_.prepare({config}, false,
+                once_stored(reply, [=, this] { finish_adding(config, ephemeral, reply); }));
+}
 
+void HostControl::finish_adding(const ServiceConfig& config, bool ephemeral, const Reply& reply) {
   const std::string& name = config.name;
   const Service& service = host_.add(config);
   Added& added = added_.try_emplace(name, loop_, reply).first->second;
@@ -144,18 +153,21 @@ void HostControl::allow(const Json& request, const Reply& reply) {
   const Setting given = fields(request, {"name", "client", "key"});
   const std::string name = given["name"].word();
   const std::string client = read_name(given["client"]);
-  host_.allow(name, client, read_client_key(given["key"]));
   const auto answer = [reply, client](const std::optional<Acknowledgement>& done) {
     reply.send({{"allowed", client}, {"published", done.has_value()}});
   };
-  Service& service = host_.require(name);
-  service.serving() ? service.publish(answer) : answer(std::nullopt);
+  host_.allow(name, client, read_client_key(given["key"]), once_stored(reply, [=, this] {
+                Service& service = host_.require(name);
+                service.serving() ? service.publish(answer) : answer(std::nullopt);
+              }));
 }
 
 void HostControl::revoke(const Json& request, const Reply& reply) {
   const Setting given = fields(request, {"name", "client"});
-  host_.revoke(given["name"].word(), given["client"].word());
-  reply.send({{"revoked", given["client"].word()}});
+  const std::string client = given["client"].word();
+  host_.revoke(given["name"].word(), client, once_stored(reply, [=] {
+                 reply.send({{"revoked", client}});
+               }));
 }
 
 }  // namespace lh

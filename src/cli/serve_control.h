@@ -31,6 +31,7 @@ class HostControl {
 
   void publish(const Json& request, const Reply& reply);
   void add(const Json& request, const Reply& reply);
+  void finish_adding(const ServiceConfig& config, bool ephemeral, const Reply& reply);
   void remove(const Json& request, const Reply& reply);
   void list(const Json& request, const Reply& reply);
   void allow(const Json& request, const Reply& reply);

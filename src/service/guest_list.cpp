@@ -5,29 +5,62 @@
 #include <set>
 
 #include "base/error.h"
-#include "crypto/key_file.h"
+#include "crypto/client_key_text.h"
+#include "crypto/hash.h"
+#include "crypto/text.h"
 #include "roster/toml.h"
 
 namespace lh {
+namespace {
+
+// Clients' names are saved in lower case, so none is taken for this.
+constexpr std::string_view kChecksumKey = "CHECKSUM";
+constexpr std::size_t kChecksumBytes = 8;
+
+std::string lines_of(const GuestList& guests) {
+  std::string lines;
+  for (const auto& [name, key] : guests) {
+    lines += fmt::format("{} = \"{}\"\n", name, format_client_key(key));
+  }
+  return lines;
+}
+
+std::string checksum(const GuestList& guests) {
+  const Digest digest = hash("client list 2", {bytes_of(lines_of(guests))});
+  return to_hex(ByteSpan(digest.bytes).first(kChecksumBytes));
+}
+
+}  // namespace
 
 std::optional<GuestList> load_guests(const Path& file) {
-  if (!exists(file)) return std::nullopt;
-  const TomlTable table = TomlTable::load(file);
+  const auto content = read_file(file);
+  if (!content) return std::nullopt;
+  if (trimmed(text_of(*content)).empty()) {
+    throw UsageError(
+        fmt::format("{} is empty; restore it from a backup, or delete it to start with no clients",
+                    file.string()));
+  }
+  const TomlTable table = TomlTable::parse(text_of(*content), file.string());
   GuestList guests;
   for (const std::string& written : table.keys()) {
+    if (written == kChecksumKey) continue;
     const std::string name = lower_case(written);
-    const auto key = parse_key<DhPublic>(table.text(written).value_or(""));
+    const auto key = parse_client_key(table.text(written).value_or(""));
     if (!is_service_name(name)) table.fail(written, "must be letters, digits, '-' and '_'");
-    if (!key) table.fail(written, "must be a public key of 64 hexadecimal digits");
+    if (!key) table.fail(written, kMistypedClientKey);
     if (!guests.emplace(name, *key).second) table.fail(written, "is given twice");
+  }
+  if (const auto given = table.text(kChecksumKey); given && *given != checksum(guests)) {
+    table.fail(kChecksumKey,
+               "does not fit, so the list is damaged; restore it from a backup, or delete this "
+               "line if you edited the list yourself");
   }
   return guests;
 }
 
 void save_guests(const Path& file, const GuestList& guests) {
-  std::string text = "# Who may visit. Written by 'lanternhouse service allow' and 'revoke'.\n";
-  for (const auto& [name, key] : guests) text += fmt::format("{} = \"{}\"\n", name, to_text(key));
-  replace_file(file, bytes_of(text));
+  replace_file(file, bytes_of(fmt::format("{} = \"{}\"\n{}", kChecksumKey, checksum(guests),
+                                          lines_of(guests))));
 }
 
 Readers all_clients(const ServiceConfig& config, const GuestList& guests) {

@@ -5,10 +5,11 @@
 namespace lh {
 
 // The clients of a private service that were allowed by name. On disk it is a TOML file with a
-// line `NAME = "PUBLIC KEY"` for each.
+// line `NAME = "PUBLIC KEY"` for each. A CHECKSUM comes first, unless a person or release 0.1.0
+// wrote the file.
 using GuestList = std::map<std::string, DhPublic>;
 
-// Nothing if the file is missing. Throws UsageError, with the line.
+// Nothing if the file is missing. Throws UsageError if it is damaged, or Error.
 std::optional<GuestList> load_guests(const Path& file);
 // Throws Error.
 void save_guests(const Path& file, const GuestList& guests);

@@ -25,6 +25,16 @@ Digest digest_of_usable(const Roster& roster) {
   return hash("usable relays", {ids});
 }
 
+bool has_own_key(const ServiceConfig& config) { return config.key.has_value(); }
+
+// Writes nothing that is there already.
+Identity put_on_disk(const Path& state, const ServiceConfig& config,
+                     const std::optional<Identity>& found) {
+  Identity identity = found ? *found : Identity::create(state, config);
+  if (!has_own_key(config)) identity.note_address(state, config.name);
+  return identity;
+}
+
 std::optional<std::string> complaint_in(const Json& service) {
   if (service.contains("trouble")) return service["trouble"].get<std::string>();
   if (!service["ports_down"].empty()) {
@@ -71,7 +81,7 @@ Host::Host(Loop& loop, const Options& options)
   if (lost_guards_) log::warning("{}", kLostGuards);
 }
 
-std::vector<Host::Stored> Host::load(const std::vector<ServiceConfig>& configs,
+std::vector<Host::Found> Host::check(const std::vector<ServiceConfig>& configs,
                                      bool replacing) const {
   if (draining_) throw Error("the host is stopping");
   std::set<std::string> names;
@@ -81,15 +91,14 @@ std::vector<Host::Stored> Host::load(const std::vector<ServiceConfig>& configs,
     names.insert(name);
     owners.emplace(entry.service->key(), name);
   }
-  std::vector<std::optional<Identity>> found;
-  std::vector<GuestList> guests;
+  std::vector<Found> found;
   for (const ServiceConfig& config : configs) {
     if (!is_service_name(config.name)) throw UsageError("that is not a name for a service");
     if (!names.insert(config.name).second) {
       throw UsageError(fmt::format("there is already a service named '{}'", config.name));
     }
-    guests.push_back(guests_of(config));
-    const auto& identity = found.emplace_back(Identity::find(state_, config, period_length_));
+    const auto identity = Identity::find(state_, config, period_length_);
+    found.push_back({identity, guests_of(config)});
     if (!identity && services_.contains(config.name)) {
       throw UsageError(fmt::format("the key of service '{}' has gone from {}", config.name,
                                    (state_ / "keys").string()));
@@ -99,17 +108,35 @@ std::vector<Host::Stored> Host::load(const std::vector<ServiceConfig>& configs,
                                    owners[identity->key()], config.name));
     }
   }
-  // Only now, so that a mistake leaves no keys behind.
+  return found;
+}
+
+// Keys are made only after the check, so that a mistake leaves none behind.
+std::vector<Host::Stored> Host::load(const std::vector<ServiceConfig>& configs,
+                                     bool replacing) const {
+  std::vector<Found> found = check(configs, replacing);
   std::vector<Stored> stored;
   stored.reserve(configs.size());
   for (std::size_t i = 0; i < configs.size(); ++i) {
-    stored.push_back({found[i] ? *found[i] : Identity::create(state_, configs[i]), guests[i]});
+    stored.push_back({put_on_disk(state_, configs[i], found[i].identity), found[i].guests});
   }
   return stored;
 }
 
+void Host::prepare(const std::vector<ServiceConfig>& configs, bool replacing,
+                   const DiskDone& done) {
+  const Task write = [state = state_, configs, found = check(configs, replacing)] {
+    for (std::size_t i = 0; i < configs.size(); ++i)
+      put_on_disk(state, configs[i], found[i].identity);
+  };
+  if (std::ranges::all_of(configs, has_own_key)) {
+    return origin_.loop().defer(lifetime_.guard([done] { done(std::nullopt); }));
+  }
+  run_on_disk(origin_.loop(), write, lifetime_.guard(done));
+}
+
 GuestList Host::guests_of(const ServiceConfig& config) const {
-  if (config.key) return {};
+  if (has_own_key(config)) return {};
   const Path file = service_file(state_, config.name, ".clients");
   const auto guests = load_guests(file);
   if (!guests) return {};
@@ -144,7 +171,7 @@ Service& Host::add(const ServiceConfig& config) {
 Service& Host::install(const ServiceConfig& config, Stored stored, bool configured) {
   Entry& entry = services_[config.name];
   entry.config = config;
-  entry.guests = std::move(stored.guests);
+  if (entry.saving == 0) entry.guests = std::move(stored.guests);
   entry.configured = configured;
   apply(entry, stored.identity);
   return *entry.service;
@@ -160,7 +187,8 @@ void Host::apply(Entry& entry, const Identity& identity) {
   };
 }
 
-void Host::allow(const std::string& name, const std::string& client, const DhPublic& key) {
+void Host::allow(const std::string& name, const std::string& client, const DhPublic& key,
+                 const DiskDone& done) {
   Entry& host = entry(name);
   if (!host.config.clients) {
     throw UsageError(fmt::format("service '{}' is open to all; set private = true first", name));
@@ -175,28 +203,41 @@ void Host::allow(const std::string& name, const std::string& client, const DhPub
   GuestList guests = host.guests;
   guests[client] = key;
   all_clients(host.config, guests);
-  store(host.config, guests);
-  host.guests = std::move(guests);
-  apply(host, host.service->identity());
+  const bool is_new = std::exchange(host.guests, guests) != guests;
+  store_guests(host, [=, this, &host, alive = host.lifetime.watch()](const auto& failure) {
+    if (alive.expired()) return done("the service was removed meanwhile");
+    if (failure && is_new) host.guests.erase(client);
+    apply(host, host.service->identity());
+    done(failure);
+  });
 }
 
-void Host::revoke(const std::string& name, const std::string& client) {
+void Host::revoke(const std::string& name, const std::string& client, const DiskDone& done) {
   Entry& host = entry(name);
   const auto guest = host.guests.extract(client);
   if (!guest) throw UsageError(fmt::format("service '{}' has no client '{}'", name, client));
   apply(host, host.service->identity());
-  try {
-    store(host.config, host.guests);
-  } catch (const Error& error) {
-    throw Error(fmt::format("revoked only until the next start or reload: {}", error.what()));
-  }
-  if (host.config.clients && std::ranges::count(*host.config.clients, guest.mapped()) > 0) {
-    throw Error("the service's own 'clients' setting still lists that key; remove it there too");
-  }
+  const bool listed =
+      host.config.clients && std::ranges::count(*host.config.clients, guest.mapped()) > 0;
+  store_guests(host, [listed, done](const auto& failure) {
+    if (failure) return done("revoked only until the next start or reload: " + *failure);
+    if (!listed) return done(std::nullopt);
+    done("the service's own 'clients' setting still lists that key; remove it there too");
+  });
 }
 
-void Host::store(const ServiceConfig& config, const GuestList& guests) const {
-  if (!config.key) save_guests(service_file(state_, config.name, ".clients"), guests);
+void Host::store_guests(Entry& entry, const DiskDone& done) {
+  if (has_own_key(entry.config)) {
+    return origin_.loop().defer(lifetime_.guard([done] { done(std::nullopt); }));
+  }
+  ++entry.saving;
+  const Task write = [file = service_file(state_, entry.config.name, ".clients"),
+                      guests = entry.guests] { save_guests(file, guests); };
+  run_on_disk(origin_.loop(), write,
+              lifetime_.guard([&entry, alive = entry.lifetime.watch(), done](const auto& failure) {
+                if (!alive.expired()) --entry.saving;
+                done(failure);
+              }));
 }
 
 void Host::remind() {

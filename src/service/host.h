@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/disk.h"
 #include "service/guest_list.h"
 #include "service/service.h"
 
@@ -21,6 +22,9 @@ class Host {
   // Throws as `configure` does.
   Host(Loop& loop, const Options& options);
 
+  // Does off the loop the writing that `configure` (if `replacing`) or `add` would wait for. Throws
+  // as they do.
+  void prepare(const std::vector<ServiceConfig>& configs, bool replacing, const DiskDone& done);
   // Makes these the configured services, and leaves alone those that were added one by one. A
   // service that keeps its name and key keeps its streams. Missing keys are made. Throws UsageError
   // or Error, and then no service has changed.
@@ -31,9 +35,10 @@ class Host {
   bool remove(const std::string& name);
 
   // Both change the clients of a private service, and store the list unless the service was given
-  // its key. They throw UsageError or Error. A revoked client is shut out even if the disk fails.
-  void allow(const std::string& name, const std::string& client, const DhPublic& key);
-  void revoke(const std::string& name, const std::string& client);
+  // its key. They throw UsageError. A revoked client is shut out at once, even if the disk fails.
+  void allow(const std::string& name, const std::string& client, const DhPublic& key,
+             const DiskDone& done);
+  void revoke(const std::string& name, const std::string& client, const DiskDone& done);
 
   // Null if there is none of that name.
   Service* find(const std::string& name);
@@ -54,20 +59,29 @@ class Host {
   struct Entry {
     ServiceConfig config;
     GuestList guests;
+    // While `guests` is on its way to the disk, a reload must not go back to the file.
+    std::size_t saving = 0;
     bool configured = false;
     std::unique_ptr<Service> service;
+    Lifetime lifetime;
   };
   struct Stored {
     Identity identity;
     GuestList guests;
   };
+  struct Found {
+    // Nothing if its key has yet to be made.
+    std::optional<Identity> identity;
+    GuestList guests;
+  };
 
+  std::vector<Found> check(const std::vector<ServiceConfig>& configs, bool replacing) const;
   std::vector<Stored> load(const std::vector<ServiceConfig>& configs, bool replacing) const;
   GuestList guests_of(const ServiceConfig& config) const;
   Service& install(const ServiceConfig& config, Stored stored, bool configured);
   void apply(Entry& entry, const Identity& identity);
   Entry& entry(const std::string& name);
-  void store(const ServiceConfig& config, const GuestList& guests) const;
+  void store_guests(Entry& entry, const DiskDone& done);
   void remind();
   void await_drained(Time deadline, const Task& done);
 
@@ -85,6 +99,7 @@ class Host {
   bool draining_ = false;
   Timer drain_;
   Timer reminder_;
+  Lifetime lifetime_;
 };
 
 }  // namespace lh

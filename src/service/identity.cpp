@@ -3,9 +3,29 @@
 #include <fmt/core.h>
 
 #include "base/error.h"
+#include "base/log.h"
+#include "crypto/address.h"
 #include "crypto/key_file.h"
 
 namespace lh {
+namespace {
+
+Path address_file(const Path& state, const std::string& name) { return state / "addresses" / name; }
+
+// For a service that has no key.
+void require_new(const Path& state, const std::string& name) {
+  const auto noted = read_file(address_file(state, name));
+  if (!noted) return;
+  const auto parsed = parse_address(text_of(*noted));
+  const auto* key = std::get_if<ServiceKey>(&parsed);
+  throw UsageError(
+      fmt::format("service '{}' had {}, but its key {} is missing; restore that from a backup, or "
+                  "delete {} to get a new address",
+                  name, key != nullptr ? "the address " + format_address(*key) : "an address",
+                  service_file(state, name).string(), address_file(state, name).string()));
+}
+
+}  // namespace
 
 Path service_file(const Path& state, const std::string& name, std::string_view ending) {
   return state / "keys" / (name + std::string(ending));
@@ -36,6 +56,7 @@ std::optional<Identity> Identity::find(const Path& state, const ServiceConfig& c
     const bool offline = identity && identity->signing_;
     return service_file(state, config.name, offline ? ".signing" : ".key").string();
   };
+  if (!identity) require_new(state, config.name);
   const bool second_host = config.precedence != Precedence::kNewcomer;
   if (!identity && (config.address || second_host)) {
     throw UsageError(fmt::format("service '{}' {}, but its key {} is missing", config.name,
@@ -52,7 +73,22 @@ std::optional<Identity> Identity::find(const Path& state, const ServiceConfig& c
 }
 
 Identity Identity::create(const Path& state, const ServiceConfig& config) {
-  return Identity(load_or_create_key(service_file(state, config.name), kServiceKeyKind));
+  const Path file = service_file(state, config.name);
+  if (!load_key(file, kServiceKeyKind)) require_new(state, config.name);
+  return Identity(load_or_create_key(file, kServiceKeyKind));
+}
+
+// A host whose disk is full must still serve.
+void Identity::note_address(const Path& state, const std::string& name) const {
+  const Path file = address_file(state, name);
+  const Bytes line = copy_of(bytes_of(format_address(key()) + "\n"));
+  try {
+    if (read_file(file) == line) return;
+    make_private_folder(file.parent_path());
+    replace_file(file, line);
+  } catch (const Error& error) {
+    log::warning("{}", error.what());
+  }
 }
 
 }  // namespace lh

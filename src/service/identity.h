@@ -16,10 +16,13 @@ Path service_file(const Path& state, const std::string& name, std::string_view e
 class Identity {
  public:
   // From the configuration, or else from the state folder. Nothing if the key has yet to be made.
-  // Throws UsageError if the keys do not fit the configuration or the network.
+  // Throws UsageError if the keys do not fit the configuration or the network, or if they are lost.
   static std::optional<Identity> find(const Path& state, const ServiceConfig& config,
                                       std::chrono::seconds period_length);
+  // Makes the key if it is missing, unless it is lost. Throws UsageError or Error.
   static Identity create(const Path& state, const ServiceConfig& config);
+  // Notes the address outside `keys/`, so that a key which is lost is not silently replaced.
+  void note_address(const Path& state, const std::string& name) const;
 
   const ServiceKey& key() const { return key_ ? key_->public_key() : signing_->service; }
   // Nothing if the host cannot sign for that period.

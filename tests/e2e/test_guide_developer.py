@@ -145,7 +145,7 @@ def test_bad_requests_are_refused_and_change_nothing(lab, network):
         (good | {"clients": ["12"]}, "private = true"),
         (good | {"name": "default"}, "already"),
         (dict(command="remove", name="default"), "configuration"),
-        (dict(command="allow", name="default", client="b", key="12" * 32), "open to all"),
+        (dict(command="allow", name="default", client="b", key="09" + "00" * 31), "open to all"),
         (dict(command="revoke", name="default", client="b"), "no client"),
     ]:
         answer = control.ask(**request)

@@ -176,6 +176,35 @@ def test_signing_keys_warn_run_out_and_are_renewed(lab, network, client, vault, 
     assert [file.name for file in host.state.glob("keys/*")] == ["default.signing"]
 
 
+def test_a_lost_key_is_never_silently_replaced(lab, network):
+    host = lab.host(network, {80: "unix:a"})
+    address = host.address
+    host.stop()
+    shutil.rmtree(host.state / "keys")
+    host.start()
+    eventually(lambda: not host.running() or host.lines())
+    assert not host.running() and host.wait() == 2
+    assert address in host.log.read_text().splitlines()[-1]
+    assert address in run("service", "key", "default", "--state", host.state, status=2).stderr
+    (host.state / "addresses/default").unlink()
+    host.start()
+    assert host.address != address
+
+
+def test_a_mistyped_key_or_a_damaged_list_of_clients_is_refused(lab, network, client):
+    host = lab.host(network, {80: "unix:a"}, "--private")
+    key = run("client", "key", host.address, "--state", client.state).stdout.strip()
+    wrong = key[:9] + f"{int(key[9], 16) ^ 1:x}" + key[10:]
+    allow = ["service", "allow", "--state", host.state, "default", "alice"]
+    assert "mistyped" in run(*allow, wrong, status=2).stderr
+    run(*allow, key)
+    host.stop()
+    file = host.state / "keys/default.clients"
+    file.write_text(file.read_text().replace("alice", "alicd"))
+    host.start()
+    assert host.wait() == 2 and "the list is damaged" in host.log.read_text()
+
+
 def test_keys_that_do_not_fit_stop_the_host(network, vault, address, tmp_path):
     def complaint(*flags, state=vault):
         words = ["serve", "--network", network.file, "--port", "80=unix:a", "--state", state]
@@ -184,6 +213,8 @@ def test_keys_that_do_not_fit_stop_the_host(network, vault, address, tmp_path):
     assert "is a standby, but its key" in complaint("--standby", state=tmp_path / "empty")
     assert "loopback or private" in complaint("--metrics", "0.0.0.0:9452")
     (vault / "keys/default.clients").write_text("")
+    assert "default.clients is empty" in complaint("--private")
+    (vault / "keys/default.clients").write_text("# Nobody yet")
     assert "set private = true" in complaint()
     (vault / "keys/default.clients").write_text('\nalice = "12"')
     assert "default.clients:2" in complaint("--private")

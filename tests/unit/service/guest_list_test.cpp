@@ -1,0 +1,55 @@
+#include "service/guest_list.h"
+
+#include <gtest/gtest.h>
+
+#include <fstream>
+
+#include "base/error.h"
+#include "support/temp_folder.h"
+
+namespace lh {
+namespace {
+
+class GuestListFile : public testing::Test {
+ protected:
+  // Nothing if it is refused.
+  std::optional<GuestList> load(std::string_view content) {
+    std::ofstream(file, std::ios::binary) << content;
+    try {
+      return load_guests(file);
+    } catch (const UsageError& error) {
+      EXPECT_TRUE(std::string_view(error.what()).starts_with(file.string())) << error.what();
+      return std::nullopt;
+    }
+  }
+
+  const TempFolder folder;
+  const Path file = folder / "ssh.clients";
+  const GuestList guests{{"alice", DhKey::generate().public_key()},
+                         {"checksum", DhKey::generate().public_key()}};
+};
+
+TEST_F(GuestListFile, NoFlippedBitAndNoCutChangesWhoIsAllowed) {
+  save_guests(file, guests);
+  const std::string whole(text_of(read_file(file).value()));
+  ASSERT_EQ(load(whole), guests);
+  for (std::size_t at = 0; at < whole.size(); ++at) {
+    EXPECT_EQ(load(whole.substr(0, at)).value_or(guests), guests) << at;
+    for (int bit = 0; bit < 8; ++bit) {
+      std::string flipped = whole;
+      flipped[at] = static_cast<char>(flipped[at] ^ (1 << bit));
+      EXPECT_EQ(load(flipped).value_or(guests), guests) << flipped;
+    }
+  }
+}
+
+TEST_F(GuestListFile, WhatTheFirstReleaseWroteStillOpens) {
+  const std::string head =
+      "# Who may visit. Written by 'lanternhouse service allow' and 'revoke'.\n";
+  EXPECT_EQ(load(head), GuestList());
+  EXPECT_EQ(load(head + "alice = \"" + to_hex(guests.at("alice").bytes) + "\"\n"),
+            GuestList{*guests.begin()});
+}
+
+}  // namespace
+}  // namespace lh
