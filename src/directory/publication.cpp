@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <nlohmann/json.hpp>
 #include <utility>
 
 #include "directory/backoff.h"
@@ -40,6 +41,16 @@ std::string_view describe(wire::Declined declined) {
 }
 
 }  // namespace
+
+Json Acknowledgement::json() const {
+  Json seats = Json::array();
+  for (const NodeId& id : acknowledged_by) seats.push_back(to_hex(id.bytes));
+  return {{"period", period},
+          {"arc", arc},
+          {"revision", revision},
+          {"digest", to_hex(digest.bytes)},
+          {"acknowledged_by", std::move(seats)}};
+}
 
 Publication::Publication(const PublicationContext& context, Bytes descriptor)
     : context_(context),
@@ -218,7 +229,8 @@ Time Publication::acknowledge() {
   }
   if (vouching.size() < context_.rings.k()) return Time::max();
   if (lacking == 0) {
-    acknowledgement_ = {seating_.arc.ring.period, revision_, digest_, std::move(vouching)};
+    acknowledgement_ = {seating_.arc.ring.period, seating_.arc.index, revision_, digest_,
+                        std::move(vouching)};
     return Time::max();
   }
 

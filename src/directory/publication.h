@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "base/json.h"
 #include "base/scheduler.h"
 #include "circuit/courier.h"
 #include "directory/descriptor.h"
@@ -13,10 +14,13 @@ namespace lh {
 
 struct Acknowledgement {
   Period period{};
+  Arc arc = 0;
   Revision revision = 0;
   Digest digest;
   // At least k.
   std::vector<NodeId> acknowledged_by;
+
+  Json json() const;
 };
 
 // What the publications of one service share.

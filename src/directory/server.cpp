@@ -14,18 +14,25 @@ std::size_t file_limit(std::uint64_t storage_limit) {
   return (std::min(storage_limit, kMebibyte << 20) / kMebibyte * 4 + 1024) * kMebibyte;
 }
 
+std::string_view name_of(SeatMark mark) {
+  constexpr std::array kNames{"complete", "joining", "behind"};
+  return kNames[static_cast<std::size_t>(mark)];
+}
+
 }  // namespace
 
 struct DirectoryServer::State {
   State(Loop& loop, Links& links, RosterView& roster, const Options& options)
-      // A relay is sent every entry at once, so it never has to ask.
-      : rings(roster, [] {}),
+      : id(options.id),
+        // A relay is sent every entry at once, so it never has to ask.
+        rings(roster, [] {}),
         store(
             loop.open_store(options.state / "descriptors.lmdb", file_limit(options.storage_limit))),
         peers(loop, links, roster),
         directory(loop, random, rings, *store, peers,
                   {options.id, options.incarnation, options.storage_limit}) {}
 
+  const NodeId id;
   Random random;
   RosterRings rings;
   std::unique_ptr<Store> store;
@@ -63,11 +70,19 @@ std::optional<std::string> DirectoryServer::trouble() const {
 
 Json DirectoryServer::status() const {
   const Directory& directory = state_->directory;
-  return {{"arcs", directory.arc_count()},
-          {"sure_arcs", directory.sure_arcs().size()},
-          {"descriptors", directory.shelf().count()},
-          {"bytes", directory.shelf().used()},
-          {"limit", directory.shelf().limit()}};
+  const auto sure = directory.sure_arcs();
+  Json seats = Json::array();
+  for (const wire::ArcName& arc : state_->rings.arcs_of(state_->id)) {
+    const auto seating = state_->rings.seating(arc);
+    if (!seating) continue;
+    seats.push_back({{"period", arc.ring.period},
+                     {"arc", arc.index},
+                     {"mark", name_of(seating->find(state_->id)->mark)},
+                     {"sure", std::ranges::count(sure, arc) > 0}});
+  }
+  return {{"arcs", directory.arc_count()},     {"sure_arcs", sure.size()},
+          {"seats", std::move(seats)},         {"descriptors", directory.shelf().count()},
+          {"bytes", directory.shelf().used()}, {"limit", directory.shelf().limit()}};
 }
 
 }  // namespace lh

@@ -188,12 +188,7 @@ Json Service::status() {
     status["acknowledged_by"].push_back(to_hex(id.bytes));
   }
   for (const Acknowledgement& each : publisher_.acknowledgements()) {
-    Json& shown =
-        status["acknowledgements"].emplace_back(Json{{"period", each.period},
-                                                     {"revision", each.revision},
-                                                     {"digest", to_hex(each.digest.bytes)}});
-    for (const NodeId& id : each.acknowledged_by)
-      shown["acknowledged_by"].push_back(to_hex(id.bytes));
+    status["acknowledgements"].push_back(each.json());
   }
   for (const ListedPoint& point : points_ ? points_->listed() : std::vector<ListedPoint>()) {
     if (points_->working({point}) == 0) continue;
