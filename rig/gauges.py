@@ -39,6 +39,7 @@ async def keep_measuring(station: Station) -> None:
             for levels, more in zip(nodes.values(), await asyncio.gather(*map(_survey, asked))):
                 levels |= more
         usage: Answer = {key: counters[key] - before[key] for key in counters}
+        usage["lag_ms"], station.lag = round(1000 * station.lag), 0
         if at_s == 0:
             usage["congestion"] = await _congestion(station)
         memory = dict(re.findall(r"(\w+): *(\d+)", Path("/proc/meminfo").read_text()))

@@ -18,6 +18,8 @@ from .station import Station
 from .storm import Storm
 
 HOME = Path("/run/rig")
+HEAD_START = 15
+"""In steps of `nice`. One thread works for all machines, and must not wait behind their nodes."""
 QUIET = 2
 """Seconds with no request under way, after which the rest of the drain is skipped."""
 
@@ -66,7 +68,7 @@ class Local:
     def _boot(self, machine: Machine) -> None:
         number = machine.number
         folders = self.disks[number].folder / "state", HOME / f"{number}.scratch"
-        prefix = self._prefixes.get(machine.group.name, ())
+        prefix = ["nice", "-n", str(HEAD_START), *self._prefixes.get(machine.group.name, ())]
         station = Station(self.run, machine, self.fabric.networks[number], *folders, prefix)
         station.spawn(share.boot(station))
         self._running.append(self._tasks.create_task(station.failure()))
@@ -157,5 +159,6 @@ def reserve_cores(run: Run) -> dict[str, list[str]]:
 
 async def play(run: Run, switch: Path) -> None:
     prefixes = reserve_cores(run)
+    os.nice(-HEAD_START)
     with Fabric(run.scenario, switch, run.seed) as fabric:
         await Local(run, fabric, prefixes).play()

@@ -16,9 +16,11 @@ _INSIDE = "LANTERNHOUSE_RIG_ISOLATED"
 def isolate() -> None:
     """Restarts this program where no other network exists, and no process or mount outlives it."""
     if _INSIDE not in os.environ:
-        words = ["unshare", "--net", "--pid", "--mount-proc", "--kill-child", *sys.orig_argv]
+        # unshare ignores SIGTERM, so it is tied to the life of this process, which does not.
+        words = ["setpriv", "--pdeathsig=KILL", "unshare", "--net", "--pid", "--mount-proc"]
         path = os.environ.get("PATH", os.defpath) + ":/usr/sbin:/sbin"
-        os.execvpe("unshare", words, os.environ | {_INSIDE: "1", "PATH": path})
+        environment = os.environ | {_INSIDE: "1", "PATH": path}
+        sys.exit(subprocess.call([*words, "--kill-child", *sys.orig_argv], env=environment))
     # faketime leaves files in the second, named by process ids, which repeat from run to run.
     for folder in "/run", "/dev/shm":
         subprocess.run(["mount", "-t", "tmpfs", "rig", folder], check=True)

@@ -80,6 +80,8 @@ class Process:
     def kill(self) -> None:
         self.reap()
         if self._child:
+            # It takes CPU to end, and everything else here waits for that.
+            os.setpriority(os.PRIO_PROCESS, self._child.pid, os.nice(0))
             self._child.kill()
             self._child.wait()
         self._child = None

@@ -48,7 +48,7 @@ async def finish(station: Station) -> None:
     if station.run.software.ours:
         for process in list(station.processes.values()):
             await watch.search(process)
-    visitors = station.of_role("client")
+    visitors = [each for each in station.of_role("client") if isinstance(each, crowds.Crowd)]
     for process in visitors:
         process.ends = (0, -signal.SIGTERM)
         process.send(signal.SIGTERM)

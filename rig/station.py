@@ -48,6 +48,8 @@ class Station:
         self.proxy_ports = itertools.count(run.scenario.rig.port + FIRST_PROXY, 2)
         self.pending = 0
         """How many requests are under way."""
+        self.lag = 0.0
+        """The longest that the rig's own loop has been behind in this slice."""
         self._tasks: set[asyncio.Task[None]] = set()
         self._failure: asyncio.Future[None] = asyncio.Future()
         self._stopping = False

@@ -42,7 +42,9 @@ def is_sure(status: Answer) -> bool:
 
 async def _supervise(station: Station) -> None:
     while True:
+        due = time.time() + 1
         await asyncio.sleep(1)
+        station.lag = max(station.lag, time.time() - due)
         crowds.collect(station)
         for process in station.processes.values():
             if process.reap() and not process.ends:

@@ -91,6 +91,7 @@ class Costs:
             "clients_ready_at_0": _total(self._crowds[-self._slices.step], "ready"),
             "services_reachable_at_0": _total(self._crowds[-self._slices.step], "reachable"),
             "longest_crowd_lag_ms": max((each["lag_ms"] for each in crowds), default=0),
+            "longest_rig_lag_ms": max((each["lag_ms"] for each in self._during), default=0),
             "load_average": spread(each["load"] for each in self._during),
         } | ({} if self._shaped else {"used_mib": spread(e["used_mib"] for e in self._during)})
 

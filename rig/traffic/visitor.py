@@ -134,7 +134,7 @@ class Visitor:
         software = self._station.run.software
         assert isinstance(software, Lanternhouse)
         words = [str(software.program), "connect", f"{address}:80", f"--state={self.process.state}"]
-        with theirs:
+        with theirs, self._station.network.entered():
             fd = theirs.fileno()
             return subprocess.Popen(words, stdin=fd, stdout=fd, stderr=subprocess.PIPE)
 
