@@ -102,7 +102,7 @@ class Lanternhouse(Software):
         flags = [f"--config={config}", f"--threads={station.machine.group.host_threads}"]
         doors = {door for traffic in station.run.scenario.traffic for door in traffic.doors}
         if doors & {"socks-early", "get"}:
-            flags += _if_known(self.program, "serve", "--early-data")
+            flags += if_known(self.program, "serve", "--early-data")
         return self._daemon(station, name, "host", ["serve", *flags], clock_error)
 
     async def configure(self, station: "Station", host: str, backends: Mapping[int, int]) -> Path:
@@ -120,7 +120,7 @@ class Lanternhouse(Software):
 
     def client(self, station: "Station", name: str, port: int, clock_error: int = 0) -> Process:
         doors = f"--socks=127.0.0.1:{port}", f"--http=127.0.0.1:{port + 1}"
-        words = ["client", *doors, *_if_known(self.program, "client", "--extended-errors")]
+        words = ["client", *doors, *if_known(self.program, "client", "--extended-errors")]
         return self._daemon(station, name, "client", words, clock_error)
 
     async def address(self, service: int) -> str:
@@ -137,7 +137,7 @@ class Lanternhouse(Software):
 
 
 @cache
-def _if_known(program: Path, command: str, flag: str) -> tuple[str, ...]:
+def if_known(program: Path, command: str, flag: str) -> tuple[str, ...]:
     """Release 0.1.0, which later ones are compared with, does these things unasked."""
     known = subprocess.check_output([program, command, "--help"], text=True).split()
     return (flag,) if flag in known else ()

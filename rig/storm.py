@@ -6,8 +6,8 @@ import random
 import signal
 import sys
 import time
-from collections.abc import Awaitable, Callable, Iterator, Sequence
-from contextlib import ExitStack, contextmanager
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
+from contextlib import ExitStack, asynccontextmanager, contextmanager
 from typing import TYPE_CHECKING
 
 from . import Refused
@@ -26,7 +26,8 @@ if TYPE_CHECKING:
 
 N = 2 * K - 1
 CALM = 4
-SERVICES_AT_A_POWER_CUT = 8
+LAST_WORDS = 8
+"""How many services publish while the whole network loses its power, or its disks."""
 
 
 class Storm:
@@ -149,21 +150,48 @@ class Storm:
         """For every relay and authority, while services publish that will never repair anything."""
         network = [*self._relays, *self._authorities]
         disks = [self._local.disks[each.station.machine.number] for each in network]
-        first = GUESTS + SERVICES_AT_A_POWER_CUT * self._count
-        services = range(first, first + SERVICES_AT_A_POWER_CUT)
-        async with mortal_host(self._any("host").station, services) as host:
-            await host.until(lambda status: status["healthy"], RECOVERY)
-            publishing = host.station.spawn(keep_publishing(host, services, 0.01))
-            await asyncio.sleep(self._random.uniform(0.2, 2))
+        async with self._last_words() as services:
             for process in network:
                 process.send(signal.SIGSTOP)
             for disk in disks:
                 disk.cut_power()
             # Acknowledgements that are already on their way still count.
             await asyncio.sleep(0.2)
-            publishing.cancel()
         with _down(network):
             await asyncio.gather(*(asyncio.to_thread(disk.restore_power) for disk in disks))
+        await self._fetch_afresh(services)
+
+    async def all_old_disks(self) -> None:
+        """More than the promises cover, so the check must fail."""
+        async with self._last_words() as services:
+            copies = [relay.snapshot() for relay in self._relays]
+            await self._acknowledged_anew(services)
+            await self._acknowledged_anew(services)
+        with _down(self._relays):
+            for relay, files in zip(self._relays, copies):
+                relay.restore(files)
+        await self._fetch_afresh(services)
+
+    @asynccontextmanager
+    async def _last_words(self) -> AsyncIterator[range]:
+        """New services publish without pause until the block ends, and then die for good."""
+        first = GUESTS + LAST_WORDS * self._count
+        services = range(first, first + LAST_WORDS)
+        async with mortal_host(self._any("host").station, services) as host:
+            publishing = host.station.spawn(keep_publishing(host, services, 0.01))
+            await self._acknowledged_anew(services)
+            await asyncio.sleep(self._random.uniform(0.2, 2))
+            yield services
+            publishing.cancel()
+
+    async def _acknowledged_anew(self, services: range) -> None:
+        began = time.time()
+        while time.time() < began + 2 * RECOVERY:
+            await asyncio.sleep(0.1)
+            if all(self._run.acknowledged.get(service, 0) > began for service in services):
+                return
+
+    async def _fetch_afresh(self, services: range) -> None:
         await self._recover()
         station = self._any("client").station
         client = self._run.software.client(station, "newcomer", next(station.proxy_ports)).start()
@@ -269,7 +297,7 @@ FAULTS: dict[str, Callable[[Storm], Awaitable[None]]] = {
     for name, method in vars(Storm).items()
     if not name.startswith("_") and name != "blow"
 }
-ONLY_IF_ASKED = ("power_cut",)
+ONLY_IF_ASKED = "power_cut", "all_old_disks"
 
 
 def check_order(scenario: Scenario) -> None:

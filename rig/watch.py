@@ -70,7 +70,7 @@ async def _follow(process: Process) -> None:
         while True:
             asked, run, status = time.time(), process.run, await process.ask("status", STALL)
             now = {"run": run, "healthy": status.get("healthy", False), "sure": is_sure(status)}
-            now |= {key: status.get(key) or None for key in ("id", "trouble", "height", "head")}
+            now |= {key: status.get(key) for key in ("id", "trouble", "height", "head")}
             process.id = status.get("id", process.id)
             if "error" in status or before.get("run") != run:
                 flush()

@@ -1,16 +1,19 @@
-"""The adapter for build/lanternhouse under the current folder."""
+"""The yardstick's adapter for build/lanternhouse under the current folder."""
 
 import functools
 import json
 import re
 import shlex
 import subprocess
+import sys
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
-from .network import ROLES, Endpoint, Network, Role
-from .system import wait_until
+from harness.network import ROLES, Endpoint, Network, Role
+from harness.system import wait_until
+
+from ..software import if_known
 
 PROGRAM = Path("build/lanternhouse").resolve()
 FIRST_HTTP_PORT = 20000
@@ -33,6 +36,8 @@ class Lanternhouse(Network):
     """
 
     directory_count = 4
+    early_data = "--optimistic" in sys.argv
+    """Whether hosts offer it. The yardstick does not tell an adapter."""
 
     def __init__(self, folder: Path, settings: Sequence[str] = ()) -> None:
         super().__init__(folder, settings)
@@ -72,7 +77,8 @@ class Lanternhouse(Network):
         for home, ports in zip(homes, backends):
             table = '[[service]]\nname = "s{0}"\nports = {{ 80 = "127.0.0.1:{0}" }}\n'
             (home / "host.toml").write_text("".join(map(table.format, ports)))
-            self._launch("host", home, ["--config", str(home / "host.toml")])
+            early = if_known(PROGRAM, "serve", "--early-data") if self.early_data else ()
+            self._launch("host", home, ["--config", str(home / "host.toml"), *early])
         return [_await_addresses(home, ports) for home, ports in zip(homes, backends)]
 
     def start_clients(self, socks_ports: Sequence[int]) -> None:

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """Measure every line of the table in docs/performance.md once.
 
 It measures build/lanternhouse under the current folder; with --tor also Tor, and with --baseline
@@ -12,7 +11,6 @@ import argparse
 import json
 import os
 import subprocess
-import sys
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -20,7 +18,11 @@ from pathlib import Path
 from queue import SimpleQueue
 from typing import Any, NamedTuple
 
-MEASURE = Path(__file__).resolve().parent / "yardstick" / "measure"
+from harness.tor import Tor
+
+from .. import ROOT
+
+MEASURE = str(ROOT / "scripts/rig"), "yardstick"
 # A Tor network's warm-up takes over two cores. All seven at once would overload their share.
 STAGGER_SECONDS = {"tor": 15, "lanternhouse": 0}
 SHARES = 3
@@ -78,7 +80,7 @@ class Contender(NamedTuple):
 def measure(network: Contender, scenario: str, cores: list[int], turn: int, seed: int) -> str:
     time.sleep(turn * STAGGER_SECONDS[network.adapter])
     pin = ["taskset", "--cpu-list", ",".join(map(str, cores))]
-    command = [*pin, str(MEASURE), network.adapter, *scenario.split(), f"--seed={seed}"]
+    command = [*pin, *MEASURE, network.adapter, *scenario.split(), f"--seed={seed}"]
     done = subprocess.run(command, capture_output=True, text=True, cwd=network.folder)
     if done.returncode == 0:
         summary = SUMMARIES[scenario](json.loads(done.stdout)["runs"][0])
@@ -97,20 +99,25 @@ def measure_all(networks: list[Contender], cores: list[int], seed: int) -> list[
         network, scenarios = job
         mine = free.get()
         with ThreadPoolExecutor(len(scenarios)) as side_by_side:
-            lines = [side_by_side.submit(measure, network, scenario, mine, turn, seed)
-                     for turn, scenario in enumerate(scenarios)]
+            lines = [
+                side_by_side.submit(measure, network, scenario, mine, turn, seed)
+                for turn, scenario in enumerate(scenarios)
+            ]
         free.put(mine)
         return [line.result() for line in lines]
 
-    jobs = [(network, scenarios) for scenarios in (list(WAITING), ["cost"], ["bulk"])
-            for network in networks]
+    jobs = [
+        (network, scenarios)
+        for scenarios in (list(WAITING), ["cost"], ["bulk"])
+        for network in networks
+    ]
     jobs.sort(key=lambda job: job[0].adapter != "tor")  # The longest first.
     with ThreadPoolExecutor(SHARES) as pool:
         return sorted(line for lines in pool.map(run, jobs) for line in lines)
 
 
 def main() -> int:
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = argparse.ArgumentParser("scripts/rig table", description=__doc__)
     parser.add_argument("--tor", action="store_true")
     parser.add_argument("--baseline", type=Path, metavar="FOLDER", help="a built checkout")
     parser.add_argument("--seed", type=int, default=1)
@@ -125,14 +132,9 @@ def main() -> int:
         if not (network.folder / "build" / "lanternhouse").exists():
             parser.error(f"run scripts/build in {network.folder} first")
     if arguments.tor:  # Once, and not by every run at the same moment.
-        unpack = "from harness.tor import Tor; Tor.prepare()"
-        subprocess.run([sys.executable, "-c", unpack], cwd=MEASURE.parent, check=True)
+        Tor.prepare()
         networks.append(Contender("tor", "tor", Path.cwd()))
 
     lines = measure_all(networks, cores, arguments.seed)
     print("p50/p99 in seconds", *lines, sep="\n")
     return int(any("FAILED" in line for line in lines))
-
-
-if __name__ == "__main__":
-    sys.exit(main())

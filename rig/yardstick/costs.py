@@ -1,24 +1,19 @@
-#!/usr/bin/env python3
 """Short runs for comparing two builds: what visits and bulk data cost, and how they mix.
 
-Run it as root from the folder that holds build/lanternhouse. It uses the yardstick's rig with a
-brief warm-up, so its figures compare with each other and not with the yardstick's.
+Their warm-up is brief, so their figures compare with each other and not with the yardstick's.
 """
 
-import argparse
-import json
+import dataclasses
 import random
-import sys
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-sys.path.insert(0, str(Path(__file__).resolve().parent / "yardstick"))
+from harness import rig, system
+from harness.network import ROLES, Network, Role
+from harness.visits import Visit, outcomes, percentile
 
-from harness import rig, system  # noqa: E402
-from harness.lanternhouse import Lanternhouse  # noqa: E402
-from harness.network import ROLES, Network, Role  # noqa: E402
-from harness.visits import Visit, outcomes, percentile  # noqa: E402
+from .adapter import Lanternhouse
 
 Result = dict[str, Any]
 MIB = 1 << 20
@@ -33,6 +28,12 @@ class UnevenRelays(Lanternhouse):
         index = len(self.pids("relay"))
         speed = 40_000 if index % 10 == 0 else random.Random(index).randint(500, 4000)
         return [*super()._flags(role), f"--bandwidth={speed}kB/s"]
+
+
+def shorten_warm_up(visits: int = 20, rate: int = 5, seconds: int = 1) -> None:
+    """For each client; and then the rest."""
+    rig.WARM_UP_VISITS_PER_CLIENT, rig.WARM_UP_RATE_PER_CLIENT = visits, rate
+    rig.SETTLE_SECONDS = seconds
 
 
 class Meter:
@@ -72,6 +73,7 @@ def speeds(done: list[Visit]) -> list[float]:
 
 def visits(setup: rig.Setup) -> Result:
     """Cold visits at 50 a second, then return visits at 1,000 a second. No delay."""
+    shorten_warm_up()
     with rig.running(setup, "none") as network:
         clients, services = network.populate(clients=25, hosts=10, services_each=2)
         # The brisk warm-up leaves spare stems, which the first visits would get for nothing.
@@ -87,6 +89,7 @@ def visits(setup: rig.Setup) -> Result:
 
 def bulk(setup: rig.Setup) -> Result:
     """Five 400 MiB downloads in turn, then twenty of 100 MiB at once. No delay."""
+    shorten_warm_up()
     with rig.running(setup, "none") as network:
         clients, services = network.populate(clients=10, hosts=10)
         network.say("one")
@@ -108,7 +111,8 @@ def bulk(setup: rig.Setup) -> Result:
 
 def mixed(setup: rig.Setup) -> Result:
     """Small visits, pages and downloads together, over uneven links and uneven relays."""
-    with rig.running(setup, "uniform") as network:
+    shorten_warm_up()
+    with rig.running(dataclasses.replace(setup, adapter=UnevenRelays), "uneven") as network:
         clients, services = network.populate(clients=25, hosts=10, services_each=2)
         meter = Meter(network.network)
         loads = [
@@ -124,23 +128,6 @@ def mixed(setup: rig.Setup) -> Result:
         return result | outcomes(small + pages + downloads)
 
 
-def main() -> None:
-    runs: dict[str, Callable[[rig.Setup], Result]] = {f.__name__: f for f in (visits, bulk, mixed)}
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("run", nargs="+", choices=runs)
-    parser.add_argument("--seed", type=int, default=1, help="for the links' round trips")
-    parser.add_argument("--set", action="append", default=[], help="as for the yardstick")
-    arguments = parser.parse_args()
-    Lanternhouse.prepare()
-    system.isolate()
-    rig.WARM_UP_VISITS_PER_CLIENT, rig.WARM_UP_RATE_PER_CLIENT, rig.SETTLE_SECONDS = 20, 5, 1
-    for name in arguments.run:
-        adapter = UnevenRelays if name == "mixed" else Lanternhouse
-        links: rig.Links | None = "uneven" if name == "mixed" else None
-        setup = rig.Setup(adapter, arguments.set, 40, 0, links, False, arguments.seed, None)
-        text = json.dumps(runs[name](setup))
-        print(json.dumps(json.loads(text, parse_float=lambda number: round(float(number), 3))))
-
-
-if __name__ == "__main__":
-    main()
+SCENARIOS: dict[str, Callable[[rig.Setup], Result]] = {
+    f"quick-{scenario.__name__}": scenario for scenario in (visits, bulk, mixed)
+}

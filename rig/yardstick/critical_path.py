@@ -1,30 +1,24 @@
-#!/usr/bin/env python3
-"""Show where a cold visit's time goes, beyond the delay of its links.
+"""Where a cold visit's time goes, beyond the delay of its links.
 
-Run it as root from the folder that holds build/lanternhouse. It makes visits one at a time on the
-yardstick's rig, and walks back from each first byte through the packets seen on loopback. A node
-is taken to send because of the last packet that it got.
+It makes visits one at a time, and walks back from each first byte through the packets seen on
+loopback. A node is taken to send because of the last packet that it got.
 """
 
-import argparse
 import re
 import socket
 import statistics
 import struct
 import subprocess
-import sys
 import threading
 from bisect import bisect_left
 from collections import Counter
-from pathlib import Path
 from typing import NamedTuple
 
-sys.path.insert(0, str(Path(__file__).resolve().parent / "yardstick"))
+from harness import rig
+from harness.network import ROLES, Network
+from harness.visits import percentile
 
-from harness import rig, system  # noqa: E402
-from harness.lanternhouse import Lanternhouse  # noqa: E402
-from harness.network import ROLES, Network  # noqa: E402
-from harness.visits import percentile  # noqa: E402
+from .costs import shorten_warm_up
 
 ONE_WAY_MS = rig.ROUND_TRIP_MS / 2
 ETH_P_IP, SO_TIMESTAMPNS, SYN = 0x0800, 35, 2
@@ -91,14 +85,9 @@ def relay_of(packet: Packet) -> int:
     return min(packet.source, packet.target) % rig.PROXY_OFFSET
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--optimistic", action="store_true")
-    arguments = parser.parse_args()
-    Lanternhouse.prepare()
-    system.isolate()
-    rig.WARM_UP_VISITS_PER_CLIENT, rig.WARM_UP_RATE_PER_CLIENT, rig.SETTLE_SECONDS = 40, 4, 2
-    setup = rig.Setup(Lanternhouse, [], 40, 0, None, arguments.optimistic, 1, None)
+def critical_path(setup: rig.Setup) -> dict[str, object]:
+    """The microseconds that a cold visit spends in each role, from the packets on loopback."""
+    shorten_warm_up(40, 4, 2)
     with rig.running(setup, "uniform") as network:
         clients, services = network.populate(clients=20, hosts=10)
         packets: list[Packet] = []
@@ -115,10 +104,9 @@ def main() -> None:
     crossings = statistics.mode(path["crossings"] for path in paths)
     paths = [path for path in paths if path["crossings"] == crossings]
     wait = percentile([visit.time_to("first_byte") for visit in done], 50)
-    print(f"first byte {wait:.4f} s; {len(paths)} paths of {crossings} crossings; median µs in")
-    for role in ("proxy", "relay", "host", "client"):
-        print(f"{role} {statistics.median(path[role] for path in paths):.0f}")
+    roles = "proxy", "relay", "host", "client"
+    spent = {role: statistics.median(path[role] for path in paths) for role in roles}
+    return {"first_byte_s": wait, "paths": len(paths), "crossings": crossings, "median_us": spent}
 
 
-if __name__ == "__main__":
-    main()
+SCENARIOS = {"critical-path": critical_path}

@@ -1,4 +1,4 @@
-"""The cases. Each starts a network of its own, with 50 ms links unless it says otherwise."""
+"""What the yardstick leaves out. Links take 50 ms, unless a scenario says otherwise."""
 
 import dataclasses
 import os
@@ -10,11 +10,12 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-from harness.lanternhouse import Lanternhouse, status_of
 from harness.network import Role
 from harness.rig import CpuMeter, Rig, Setup, running
 from harness.system import memory_mib
 from harness.visits import Service, Visit, outcomes, percentile, summary
+
+from .adapter import Lanternhouse, status_of
 
 Result = dict[str, Any]
 KIB = 1 << 10
@@ -120,9 +121,13 @@ def rare(setup: Setup) -> Result:
         return {"share_of_links_open": share, **summary(visits)}
 
 
+class Early(Lanternhouse):
+    early_data = True
+
+
 def again(setup: Setup) -> Result:
     """A true return: the same identity and a cached descriptor, but the session has been closed."""
-    with running(setup, "uniform") as rig:
+    with running(dataclasses.replace(setup, adapter=Early), "uniform") as rig:
         clients, services = rig.populate(clients=3, hosts=4, services_each=SESSIONS_KEPT // 2)
         result = {}
         for name in ("cold", "again", "again_optimistic"):
@@ -199,6 +204,6 @@ def _total(rig: Rig, role: str, *path: str) -> float:
     return sum(_each(rig, role, *path))
 
 
-CASES: dict[str, Callable[[Setup], Result]] = {
+SCENARIOS: dict[str, Callable[[Setup], Result]] = {
     case.__name__: case for case in (upload, page, start, dead, rare, again, mixed)
 }

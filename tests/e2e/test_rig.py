@@ -1,0 +1,261 @@
+"""The rig: scenarios, lines, reports and whole runs. A time is only ever a lower bound here."""
+
+import math
+import socket
+import subprocess
+import threading
+import time
+from collections import Counter
+
+import pytest
+from harness.program import PATIENCE, ROOT
+from harness.scenarios import RIG, needs_namespaces, play, report_of, rig
+
+from rig import BUILD
+from rig.checks.timeline import Timeline
+from rig.fabric import Fabric
+from rig.plan import Plan, local_addresses
+from rig.report.goals import check_goals, judge_goal
+from rig.report.steadiness import recovery
+from rig.report.waits import Outcomes, Requests
+from rig.run import fit_clock
+from rig.scenario import Fault, Goal, Scenario, read_table
+from rig.script import Script
+
+
+def every_case():
+    for file in sorted(ROOT.glob("scenarios/rig/*.toml")):
+        lines = file.read_text().splitlines()
+        cases = {line.split(".")[2].strip("]") for line in lines if line.startswith("[rig.cases.")}
+        yield from (f"{file.stem}:{case}" for case in ["", *sorted(cases)])
+
+
+def test_every_scenario_can_be_planned():
+    for name in ["small", "calm", *every_case()]:
+        scenario = Scenario.of(read_table(name))
+        check_goals(scenario)
+        Script(Plan(scenario), 1)
+
+
+@pytest.mark.parametrize(
+    "setting, message",
+    [
+        ("colour=red", "has no key 'colour'"),
+        ("congestion=reno", "'cubic' or 'bbr'"),
+        ("machines.workers.speed=0.5", "machines.speed"),
+        ("machines.nobody.count=2", "names no entry"),
+        ("machines.workers.hosts=0", "services a host"),
+        ("traffic.visits.rate=fast", "traffic.rate cannot be 'fast'"),
+        ("traffic.visits.to=nowhere", "no group of machines"),
+        ("machines.workers.daemons=true", "cannot come from daemons"),
+        ("faults.kill.count=61", "61 victims"),
+        ("faults.kill.at_s=90", "after the traffic"),
+        ("rig.rules=kindness", "no rule 'kindness'"),
+    ],
+)
+def test_what_cannot_be_honoured_is_refused(setting, message):
+    result = rig("run", "small", "--set", setting)
+    assert result.returncode == 2 and message in result.stderr
+
+
+def test_a_file_from_another_editor_is_read(tmp_path):
+    text = (ROOT / "scenarios/calm.toml").read_text().replace("\n", "\r\n")
+    (tmp_path / "calm.toml").write_text(text, encoding="utf-8-sig")
+    assert read_table(str(tmp_path / "calm.toml")) == read_table("calm")
+
+
+def test_the_machines_shares_add_up():
+    plan = Plan(Scenario.of(read_table("scale")))
+    crowds, chats = plan.of_role("client", ["workers"]), plan.scenario.traffic[2]
+    assert sum(crowd.clients for crowd in crowds) == 1_500_000
+    assert sum(plan.part_of(chats, crowd)[1] for crowd in crowds) == chats.count
+    hosts = plan.of_role("host")
+    assert sorted(each for host in hosts for each in host.services) == list(range(400_013))
+    assert all(plan.host_of(host.services[-1]) is host for host in hosts)
+    assert len({node.endpoint for node in plan.nodes.values() if node.port}) == 3004
+
+
+def test_a_seed_fixes_the_faults_and_the_clock_fits_the_rollover():
+    scenario = Scenario.of(read_table("churn", ["rollover_s=17"]))
+    one, again, other = ([s.describe() for s in Script(Plan(scenario), n).steps] for n in (1, 1, 2))
+    assert one == again != other
+    origin, period = fit_clock(scenario, 1_900_000_000)
+    assert (origin + 17) % period == 0 and 60 <= period <= 62 and origin >= 1_900_000_000
+
+
+def test_what_failed_or_never_ended_waits_for_ever():
+    first = Counter({"started": 100, "first:900000": 50})
+    outcomes = Outcomes([first, Counter({"first:1100000": 48, "timeout": 1})])
+    assert (outcomes.wait(50), outcomes.wait(98), outcomes.wait(99)) == (0.9, 1.1, math.inf)
+    assert outcomes.served == 98 and outcomes.failures == {"timeout": 1, "unfinished": 1}
+
+
+def requests_failing_in(*bad):
+    ends = {at_s: "timeout" if at_s in bad else "first:900000" for at_s in range(0, 60, 10)}
+    counts = [[at_s, "visits\trare", {"started": 1, end: 1}] for at_s, end in ends.items()]
+    counts.append([20, "visits\tcut_off", {"started": 1}])
+    run = {"kind": "network", "origin": 0, "period": 60, "shaped": True, "nodes": {}, "end": 0}
+    timeline = Timeline([run, {"kind": "crowd", "counts": counts, "end": 0}])
+    return Requests(timeline, Scenario.of(read_table("calm")))
+
+
+@pytest.mark.parametrize("bad, seconds", [((), 0), ((20, 30), 20), ((20, 40), math.inf)])
+def test_a_run_that_is_still_failing_has_not_recovered(bad, seconds):
+    assert recovery(requests_failing_in(*bad), "all", 20, 50) == seconds
+
+
+@pytest.mark.parametrize(
+    "goal, met",
+    [
+        (Goal(0.8, group="all", measure="success"), True),
+        (Goal(0.8, group="all", measure="success", each_slice=True), False),
+        (Goal(1, group="rare", measure="success", at_s=30), True),
+        (Goal(None, 2, group="all", measure="p99_s"), False),
+        (Goal(None, 0.1, group="all", measure="share:timeout"), False),
+        (Goal(None, 2, group="popular", measure="p99_s"), False),
+        (Goal(None, 4, value="network.packets"), False),
+        (Goal(None, 5, value="network.packets"), True),
+        (Goal(None, 5, value="network.nothing"), False),
+    ],
+)
+def test_goals(goal, met):
+    assert judge_goal(goal, requests_failing_in(20), {"network": {"packets": 5}})["met"] is met
+
+
+class Wires:
+    """Three machines. The first is the `near` group, and the others are at another site."""
+
+    def __init__(self, lab, near={}, far={}, **top):
+        groups = [{"name": "near"} | near, {"name": "far", "count": 2, "site": "far"} | far]
+        scenario = Scenario.of({"duration_s": 1, "round_trip_ms": 0, "machines": groups} | top)
+        self.fabric = lab.enter_context(Fabric(scenario, BUILD / "tools/switch"))
+        self._lab = lab
+
+    def connect(self, origin, target, seconds=PATIENCE):
+        with self.fabric.networks[target].entered():
+            server = self._lab.enter_context(socket.create_server(("", 0)))
+        with self.fabric.networks[origin].entered():
+            address = local_addresses(3)[target], server.getsockname()[1]
+            ours = self._lab.enter_context(socket.create_connection(address, seconds))
+        return ours, self._lab.enter_context(server.accept()[0])
+
+    def send(self, size):
+        """From the first machine to the second. Returns the seconds that it took."""
+        ours, theirs = self.connect(0, 1)
+        began = time.monotonic()
+        threading.Thread(target=ours.sendall, args=(bytes(size),)).start()
+        assert len(theirs.recv(size, socket.MSG_WAITALL)) == size
+        return time.monotonic() - began
+
+
+@needs_namespaces
+def test_sites_and_lines_add_their_delays(lab):
+    far = [{"sites": ["main", "far"], "round_trip_ms": 300}]
+    wires = Wires(lab, near={"delay_ms": 200}, distances=far)
+    began = time.monotonic()
+    wires.connect(0, 1)
+    assert time.monotonic() - began > 0.49
+    assert [each["connections"] > 0 for each in wires.fabric.take_counts()] == [True, False, False]
+
+
+@needs_namespaces
+@pytest.mark.parametrize(
+    "near, far", [({"up_mbit": 2}, {}), ({}, {"down_mbit": 2}), ({"packets": 170}, {})]
+)
+def test_a_line_holds_its_rate_and_its_queue_drops(lab, near, far):
+    wires = Wires(lab, near | {"queue_ms": 20}, far | {"queue_ms": 20})
+    assert wires.send(250_000) > 0.99
+    assert sum(each["dropped"] for each in wires.fabric.take_counts())
+    assert wires.fabric.networks[0].counter("Tcp", "RetransSegs")
+
+
+@needs_namespaces
+def test_packets_keep_to_the_mtu_and_a_fault_makes_a_line_lose_them(lab):
+    wires = Wires(lab, mtu=600)
+    wires.send(548_000)
+    counts = wires.fabric.take_counts()[0]
+    assert 1000 <= counts["data_packets"] < counts["packets"] and not counts["lost"]
+    with wires.fabric.changed([0], Fault("line", loss=0.05)):
+        wires.send(548_000)
+    counts = wires.fabric.take_counts()[0]
+    assert 0.02 < counts["lost"] / counts["packets"] < 0.09
+
+
+@needs_namespaces
+@pytest.mark.parametrize("congestion", ["cubic", "bbr"])
+def test_both_ends_have_the_congestion_control_that_was_chosen(lab, congestion):
+    if congestion not in open("/proc/sys/net/ipv4/tcp_available_congestion_control").read():
+        pytest.skip(f"this kernel has no {congestion}")
+    for end in Wires(lab, congestion=congestion).connect(0, 1):
+        name = end.getsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, 16)
+        assert name.rstrip(b"\0").decode() == congestion
+
+
+@needs_namespaces
+def test_a_cut_goes_one_way_and_spares_the_others(lab):
+    wires = Wires(lab)
+    ours, theirs = wires.connect(0, 1)
+    with wires.fabric.cut([0], into=False):
+        wires.connect(1, 2)
+        ours.send(b"out")
+        theirs.send(b"in")
+        assert ours.recv(9) == b"in"
+        theirs.settimeout(0.5)
+        pytest.raises(TimeoutError, theirs.recv, 9)
+    theirs.settimeout(PATIENCE)
+    assert theirs.recv(9) == b"out"
+
+
+TINY = """
+duration_s = 20
+warm_up_s = 30
+lead_in_s = 0
+round_trip_ms = 10
+machines = [
+  { name = "relays", count = 2, authorities = 1, relays = 12 },
+  { name = "crowd", hosts = 1, services = 10, clients = 10 },
+  { name = "spare" },
+]
+traffic = [{ kind = "visits", rate = 3, sizes = [1000] }]
+faults = [
+  { kind = "kill", count = 1, at_s = 2, until_s = 4 },
+  { kind = "cut", machines = "spare", at_s = 5, until_s = 17 },
+]
+goals = [{ group = "all", measure = "p50_s", at_most = 0.01 }]
+"""
+
+
+@needs_namespaces
+def test_a_run_here_makes_its_faults_and_misses_an_impossible_goal(tmp_path):
+    (scenario := tmp_path / "tiny.toml").write_text(TINY)
+    report = play(tmp_path, scenario)
+    assert not report["void"] and not report["passed"] and not report["goals"][0]["met"]
+    assert report["faults"]["kill"] == 1 and report["faults"]["cut"] > 5
+    assert report["groups"]["all"]["served"] and report["network"]["data_packets"]
+    assert report["congestion"] == "cubic" and report["promises"]["logs"]["checked"]
+    assert report == report_of("report", tmp_path / "events.jsonl.xz")
+
+
+@needs_namespaces
+def test_separate_machines_make_one_log_and_a_cut_that_nobody_made_voids_it(lab, tmp_path):
+    (scenario := tmp_path / "tiny.toml").write_text(TINY)
+    fabric = lab.enter_context(
+        Fabric(Scenario.of(read_table(scenario.as_posix())), BUILD / "tools/switch")
+    )
+    common = [RIG, "machine", scenario, *local_addresses(4), f"--begin={int(time.time()) + 30}"]
+    machines = []
+    for number, network in enumerate(fabric.networks):
+        own = f"--number={number}", f"--folder={tmp_path}/{number}", f"--state={tmp_path}/s{number}"
+        machines.append(lab.enter_context(subprocess.Popen([*network.prefix, *common, *own])))
+        lab.callback(machines[-1].terminate)
+    assert [machine.wait(2 * PATIENCE) for machine in machines] == [0] * 4
+    report = report_of("report", tmp_path)
+    assert report["void"] == ["the fault 'cut' at 5 s did not happen"]
+    assert report["machines_are"] == "real" and report["groups"]["all"]["served"]
+
+
+@pytest.mark.skipif(not (ROOT / "../shared/yardstick").exists(), reason="needs the yardstick")
+def test_the_yardstick_takes_our_scenarios():
+    result = rig("yardstick", "--help")
+    assert result.returncode == 0, result.stderr
+    assert all(name in result.stdout for name in ("bulk-wan", "upload", "quick-bulk"))
