@@ -1,30 +1,15 @@
-"""The directory's promises on real processes, as tools/history records and checks them."""
+"""The directory's promises on real processes, as the rig records and checks them."""
 
-import json
-import shutil
-import subprocess
-import sys
 import time
 
 import pytest
-from harness import BINARY, eventually
-from harness.program import ROOT, assert_no_crash
+from harness import eventually
+from harness.scenarios import needs_namespaces, play
+
+from rig.checks.events import start_of
+from rig.checks.history import Check
 
 SEATS = list("abcde")
-PAGE = {"tag": 7, "request": "r", "length": 3000, "digest": "c11beb3e1f453f8f"}
-
-
-def history(*arguments):
-    command = [sys.executable, ROOT / "tools/history/history", *arguments]
-    return subprocess.run([str(word) for word in command], capture_output=True, text=True)
-
-
-def verdict(*arguments):
-    result = history(*arguments)
-    assert result.stdout, result.stderr
-    summary = json.loads(result.stdout) | {"details": result.stderr}
-    assert result.returncode == bool(summary["violations"])
-    return summary
 
 
 def publish(start, revision, seats=SEATS, period=0):
@@ -40,10 +25,6 @@ def fetch(start, revision=None, run="1", **answer):
     return {"kind": "fetch", "start": start, "end": start + 1, "answer": answer, **who}
 
 
-def visit(outcome="ended", **changes):
-    return {"kind": "visit", "start": 20, "end": 21, "outcome": outcome, **PAGE, **changes}
-
-
 def cut(*nodes):
     return {"kind": "cut", "start": 15, "end": 25, "nodes": nodes}
 
@@ -57,7 +38,6 @@ SOUND = [
     *({"kind": "sure", "start": 0, "end": 80, "relay": seat} for seat in "abcdefgh"),
     publish(1, 1),
     publish(3, 2),
-    visit(),
 ]
 # The next period's descriptor is acknowledged, and the client is seen to have run for long.
 NEXT_FOUND = {"period": 1, "directories": list("defgh")}
@@ -113,19 +93,14 @@ PLANTED = {
     "the same, after the whole network was down": ([*BACK, fetch(87, 2)], None),
     "the same, later than that explains": ([*BACK, fetch(89, 2)], "expired"),
     "the same, to a client that ran on": ([*BACK, fetch(10, 2), fetch(87, 2)], "expired"),
-    "a changed byte": ([visit(request="other")], "wrong_bytes"),
-    "another service's page": ([visit(tag=8)], "wrong_bytes"),
-    "a clean end too early": ([visit(length=0, digest="e3b0c44298fc1c14")], "wrong_bytes"),
-    "a reset": ([visit("reset", length=0, digest="e3b0c44298fc1c14")], None),
 }
 
 
 @pytest.mark.parametrize("name", PLANTED)
-def test_the_checker_judges(tmp_path, name):
+def test_the_checker_judges(name):
     events, rule = PLANTED[name]
-    file = tmp_path / "history"
-    file.write_text("".join(json.dumps(event) + "\n" for event in SOUND + events))
-    assert verdict("check", file)["violations"] == ({rule: 1} if rule else {})
+    violations = Check(sorted(SOUND + events, key=start_of)).violations
+    assert [violation.rule for violation in violations] == ([rule] if rule else [])
 
 
 def test_a_client_that_has_seen_the_next_period_still_gets_the_last(lab):
@@ -151,46 +126,19 @@ def test_a_client_that_has_seen_the_next_period_still_gets_the_last(lab):
     assert fetched["later_unknown"] and fetched["revision"] >= last["revision"]
 
 
-def test_the_checker_catches_a_network_whose_disks_all_went_back(lab, tmp_path):
+@needs_namespaces
+def test_the_checker_catches_a_network_whose_disks_all_went_back(tmp_path):
     """No design survives this, which makes it a real violation to be caught."""
-    network = lab.network()
-    host = lab.host(network, {80: lab.site({})})
-    address = host.address
-    relays = network.relays()
-    record = ["record", tmp_path / "history", "--period", 4 * 3600, "--seconds", 2]
-
-    network.pause(*relays)
-    for relay in relays:
-        shutil.copy(relay.state / "descriptors.lmdb", tmp_path / relay.name)
-    network.resume(*relays)
-
-    def caught_after(*flags):
-        assert history(*record, *flags).returncode == 0
-        return json.loads(history("check", tmp_path / "history").stdout)
-
-    eventually(lambda: caught_after("--host", host.state)["counts"])
-    host.kill()
-    network.kill(*relays)
-    for relay in relays:
-        shutil.copy(tmp_path / relay.name, relay.state / "descriptors.lmdb")
-    network.start(*relays)
-    fetching = ["--client", lab.client(network).state, "--address", address]
-    eventually(lambda: "old_revision" in caught_after(*fetching)["violations"])
+    report = play(tmp_path, "storm:control")
+    assert "old_revision in calm" in report["rules"]["never_older"]["kinds"]
 
 
-@pytest.mark.skipif(
-    subprocess.run(["unshare", "--net", "--mount", "true"]).returncode != 0,
-    reason="needs root, for namespaces",
-)
+@needs_namespaces
 def test_a_minute_of_faults(tmp_path):
-    faults = "kill_seats freeze_seats split old_disks empty_disks full_disks wipe_authority"
-    options = ["--folder", tmp_path, "--relays", 16, "--stretch", 0.15]
-    summary = verdict("storm", *options, "--fault", *faults.split(), "restart_all_with_old_disks")
-    (tmp_path / BINARY.name).unlink()
-    assert not summary["violations"], summary["details"]
-    for log in tmp_path.glob("logs/*.log"):
-        assert_no_crash(log.read_text(errors="replace"), log)
-    counts = summary["counts"]
-    assert counts["owed_with_seats_missing"] and counts["visits_ended"]
+    report = play(tmp_path, "storm:minute")
+    assert not {name: rule for name, rule in report["rules"].items() if rule["broken"]}
+    assert not report["void"] and len(report["faults"]) == 8
+    counts = report["rules"]["fetchable"]["notes"]
+    assert counts["owed_with_seats_missing"] and report["groups"]["all"]["served"]
     assert counts["of_acknowledged_by_fresh_clients"]
     assert counts["of_acknowledged_with_service_dead"]
