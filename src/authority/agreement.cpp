@@ -228,7 +228,7 @@ bool Agreement::vote_if_ready() {
     const auto& lock = own_.lock;
     const bool free =
         offer && (!lock || lock->entry == offer->entry || offer->backed_in > lock->round);
-    cast(Phase::kPrevote, free ? offer->entry : std::nullopt);
+    cast(Phase::kPrevote, free && host_.timely(offer->value) ? offer->entry : std::nullopt);
   } else if (own_.backed && own_.backed->prevotes.round == round()) {
     cast(Phase::kPrecommit, backed_entry_);
   } else if (quorum_for(round(), Phase::kPrevote, std::nullopt)) {

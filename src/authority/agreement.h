@@ -44,6 +44,8 @@ class Agreement {
     virtual std::optional<Bytes> make_value() = 0;
     // The digest of the entry that a valid value gives. Every honest authority gets the same.
     virtual std::optional<Digest> judge(ByteSpan value) = 0;
+    // Whether this authority's own clock allows the time of a valid value's entry.
+    virtual bool timely(ByteSpan value) = 0;
     // True once it is on disk. Otherwise the vote is cast against, which is always safe.
     virtual bool store(const VoteRecord& record) = 0;
     // False if no proposal can come from that authority now.

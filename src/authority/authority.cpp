@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "authority/address_check.h"
 #include "authority/council.h"
 #include "authority/decide.h"
 #include "authority/mesh.h"
@@ -20,7 +21,6 @@ namespace {
 
 constexpr std::string_view kKeyKind = "authority";
 constexpr std::size_t kMostMotions = 4096;
-constexpr Duration kOutOfTouch = 8s;
 constexpr Duration kStalled = 15s;
 
 Path key_path(const Path& state) { return state / "keys" / "authority.key"; }
@@ -73,18 +73,12 @@ bool has_guard(const Roster& roster, Colour colour) {
 
 }  // namespace
 
-NodeId init_authority(const Path& state) {
+NodeId init_authority(const Path& state, const Secret& seed) {
   make_private_folder(state);
-  if (create_key(key_path(state), kKeyKind, Secret::generate())) {
+  if (create_key(key_path(state), kKeyKind, seed)) {
     wire::save(state / "votes", StoredVotes{});
   }
   return require_key(state).public_key();
-}
-
-void vouch_never_voted(const Path& state) {
-  require_key(state);
-  if (exists(state / "votes")) throw Error("it has its record of votes, so it needs no vouching");
-  wire::save(state / "votes", StoredVotes{});
 }
 
 class Authority::Parts final : Council::World {
@@ -96,17 +90,21 @@ class Authority::Parts final : Council::World {
   const std::vector<wire::Motion>& motions() const { return motions_.motions; }
   Json status() const;
   void vote(const wire::Motion& motion, bool in_favour);
+  std::optional<std::string> obstacle(const wire::Motion& motion);
+  Recovery draft_recovery(bool force) const;
+  RecoveryProgress sign_recovery(Recovery& recovery) { return council_.sign_recovery(recovery); }
 
  private:
   void send(const NodeId& to, ByteSpan message) override { mesh_.send(to, message); }
   bool connected(const NodeId& peer) override { return mesh_.connected(peer); }
   bool store(const VoteRecord& record) override;
-  std::vector<wire::Wish> wishes() override { return census_.wishes(motions_.motions); }
+  std::vector<wire::Wish> wishes() override;
 
   void listen(const Options& options);
   std::vector<Peer> sources();
   void roster_changed();
-  bool in_touch(const Council::Colleague& colleague) const;
+  std::optional<std::string> unreachable(const wire::Motion& motion);
+  bool invited(const NodeId& peer) const;
   std::optional<std::string> trouble() const;
 
   Loop& loop_;
@@ -121,6 +119,7 @@ class Authority::Parts final : Council::World {
   Links links_;
   FeedServer feed_;
   Census census_;
+  AddressCheck addresses_;
   CheckInDesk reception_;
   Mesh mesh_;
   Council council_;
@@ -139,8 +138,9 @@ Authority::Parts::Parts(Loop& loop, const Options& options)
       links_(loop, {.identity = key_, .source = options.source}),
       feed_(loop, links_, view_),
       census_(loop, view_, std::bind_front(&Links::probe_address, &links_)),
+      addresses_(loop, std::bind_front(&Links::probe_address, &links_)),
       reception_(loop, links_, view_, census_),
-      mesh_(loop, links_, view_, id()),
+      mesh_(loop, links_, view_, id(), std::bind_front(&Parts::invited, this)),
       council_(loop, random_, *this, view_, key_,
                restore_votes(state_ / "votes", view_.chain().network())),
       follower_(loop, links_, view_, random_,
@@ -223,23 +223,64 @@ void Authority::Parts::vote(const wire::Motion& motion, bool in_favour) {
   council_.reconsider();
 }
 
-bool Authority::Parts::in_touch(const Council::Colleague& colleague) const {
-  return colleague.heard > loop_.now() - kOutOfTouch;
+std::optional<std::string> Authority::Parts::unreachable(const wire::Motion& motion) {
+  const auto* swap = std::get_if<wire::ReplaceAuthority>(&motion);
+  if (swap == nullptr || !swap->joining || swap->joining->id == id() ||
+      addresses_.answers(*swap->joining)) {
+    return std::nullopt;
+  }
+  return "nothing answers with the card's key at its address";
+}
+
+std::vector<wire::Wish> Authority::Parts::wishes() {
+  std::vector<wire::Motion> motions = motions_.motions;
+  std::erase_if(motions, [this](const auto& motion) { return unreachable(motion).has_value(); });
+  return census_.wishes(motions);
+}
+
+std::optional<std::string> Authority::Parts::obstacle(const wire::Motion& motion) {
+  if (auto why = unreachable(motion)) return why;
+  const auto* swap = std::get_if<wire::ReplaceAuthority>(&motion);
+  return swap != nullptr ? council_.obstacle(*swap) : std::nullopt;
+}
+
+bool Authority::Parts::invited(const NodeId& peer) const {
+  return std::ranges::any_of(motions_.motions, [&](const wire::Motion& motion) {
+    const auto* swap = std::get_if<wire::ReplaceAuthority>(&motion);
+    return swap != nullptr && swap->joining && swap->joining->id == peer;
+  });
+}
+
+Recovery Authority::Parts::draft_recovery(bool force) const {
+  if (council_.voting() && std::chrono::abs(loop_.wall() - view_->time()) < kStalled) {
+    throw Error("the roster is going on, so it needs no recovery");
+  }
+  Recovery recovery = council_.draft_recovery();
+  const std::size_t up = view_->count(Purpose::kAny);
+  const std::size_t heard = reception_.heard();
+  const std::size_t ahead = reception_.ahead().size();
+  if (!force && (2 * heard <= up || ahead > 0)) {
+    throw Error(fmt::format(
+        "a newer entry could be lost: {} of {} relays have been heard, and {} claim a newer one; "
+        "wait a little, or give --force if they are gone or lying",
+        heard, up, ahead));
+  }
+  return recovery;
 }
 
 std::optional<std::string> Authority::Parts::trouble() const {
+  if (auto why = view_.trouble()) return why;
   if (!council_.member()) return "the roster does not name this authority";
   if (disk_trouble_) return "not voting: " + *disk_trouble_;
   const std::size_t all = view_->authorities().size();
   std::size_t heard = 1;
-  for (const auto& [peer, colleague] : council_.colleagues()) heard += in_touch(colleague) ? 1 : 0;
+  for (const auto& [peer, colleague] : council_.colleagues())
+    heard += council_.in_touch(colleague) ? 1 : 0;
   if (heard < quorum_of(all)) {
     return fmt::format("in touch with only {} of {} authorities, and {} are needed", heard, all,
                        quorum_of(all));
   }
-  if (council_.rejoining()) {
-    return "its record of votes is lost, so it votes only once every other authority has answered";
-  }
+  if (auto why = council_.abstention()) return why;
   if (!council_.voting()) return "catching up before it votes";
   if (view_->height() == 0 || loop_.now() > advanced_at_ + kStalled) {
     return "the authorities have agreed on no entry lately";
@@ -258,8 +299,8 @@ Json Authority::Parts::status() const {
   Json others = Json::array();
   for (const auto& [peer, colleague] : council_.colleagues()) {
     others.push_back({{"id", to_text(peer)},
-                      {"in_touch", in_touch(colleague)},
-                      {"voting", in_touch(colleague) && !colleague.rejoining},
+                      {"in_touch", council_.in_touch(colleague)},
+                      {"voting", council_.in_touch(colleague) && !colleague.rejoining},
                       {"height", colleague.height - std::min<Height>(colleague.height, 1)},
                       {"version", format_version(colleague.software)}});
   }
@@ -275,10 +316,13 @@ Json Authority::Parts::status() const {
           {"trouble", why ? Json(*why) : Json()},
           {"id", to_text(id())},
           {"height", roster.height()},
+          {"epoch", epoch_of(roster.height())},
+          {"forked", view_.forked()},
           {"head", to_hex(view_.chain().head().bytes)},
           {"usable", usable},
           {"relays", roster.relays().size()},
           {"relays_up", roster.count(Purpose::kAny)},
+          {"relays_heard", reception_.heard()},
           {"rings", rings},
           {"authorities", others},
           {"motions", motions_.motions.size()},
@@ -295,5 +339,12 @@ const Roster& Authority::roster() const { return parts_->roster(); }
 const std::vector<wire::Motion>& Authority::motions() const { return parts_->motions(); }
 void Authority::support(const wire::Motion& motion) { parts_->vote(motion, true); }
 void Authority::withdraw(const wire::Motion& motion) { parts_->vote(motion, false); }
+std::optional<std::string> Authority::obstacle(const wire::Motion& motion) const {
+  return parts_->obstacle(motion);
+}
+Recovery Authority::draft_recovery(bool force) const { return parts_->draft_recovery(force); }
+RecoveryProgress Authority::sign_recovery(Recovery& recovery) {
+  return parts_->sign_recovery(recovery);
+}
 
 }  // namespace lh

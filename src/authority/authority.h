@@ -1,5 +1,6 @@
 #pragma once
 
+#include "authority/recovery.h"
 #include "base/json.h"
 #include "roster/network_file.h"
 #include "roster/roster.h"
@@ -11,11 +12,7 @@ namespace lh {
 // Makes STATE/keys/authority.key if there is none, and returns the id for the card. With a new key
 // it also records that the key has never voted, so use this to found a network: an authority that
 // has a key and no record must hear from all the others before it votes. Throws Error.
-NodeId init_authority(const Path& state);
-// The operator's word that the key has no vote outstanding. It is the way out when one authority
-// has lost its disk while another is gone for good; if the word is false, this authority is a
-// faulty one. Throws unless there is a key and no record of votes.
-void vouch_never_voted(const Path& state);
+NodeId init_authority(const Path& state, const Secret& seed = Secret::generate());
 
 // The authority daemon: watches relays, agrees on the roster with the others, and serves it.
 class Authority {
@@ -44,6 +41,12 @@ class Authority {
   void support(const wire::Motion& motion);
   void withdraw(const wire::Motion& motion);
   const std::vector<wire::Motion>& motions() const;
+  // Why this authority holds its vote for a motion back, if it does.
+  std::optional<std::string> obstacle(const wire::Motion& motion) const;
+
+  // As RecoverySigner's. Without `force`, it drafts only if it is sure to have the newest head.
+  Recovery draft_recovery(bool force) const;
+  RecoveryProgress sign_recovery(Recovery& recovery);
 
  private:
   class Parts;

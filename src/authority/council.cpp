@@ -1,5 +1,7 @@
 #include "authority/council.h"
 
+#include <fmt/core.h>
+
 #include <utility>
 
 #include "feed/enrolment.h"
@@ -22,6 +24,7 @@ constexpr Duration kRepeatBusy = 1s;
 constexpr Duration kRepeatIdle = 3s;
 // After a restart: time for relays to check in, and show a newer roster than the disk has.
 constexpr Duration kSilence = 3s;
+constexpr Duration kOutOfTouch = 8s;
 
 }  // namespace
 
@@ -41,7 +44,64 @@ Council::Council(Scheduler& scheduler, Random& random, World& world, RosterView&
 }
 
 bool Council::voting() const {
-  return self_ && record_ && record_->height <= height_ && scheduler_.now() >= silent_until_;
+  return self_ && has_record() && !view_.forked() && scheduler_.now() >= silent_until_;
+}
+
+std::optional<std::string> Council::abstention() const {
+  if (rejoining() && rejoin_verdict_ == Rejoin::Verdict::kTooFewRecords) {
+    return "too many authorities have lost their records of votes, so the roster waits for a "
+           "recovery entry; see 'lanternhouse recovery draft --help'";
+  }
+  if (rejoining()) {
+    return "its record of votes is lost, so it votes only once every other authority has "
+           "answered, or it has signed a recovery entry";
+  }
+  if (epoch_of(record_->height) > epoch_of(height_)) {
+    return "it has signed a recovery entry, and votes again once a quorum has";
+  }
+  if (!untimely_) return std::nullopt;
+  return fmt::format(
+      "it votes against entries whose time is over {} s past its clock; set the wrong clocks right",
+      kLongestLead.count());
+}
+
+bool Council::in_touch(const Colleague& colleague) const {
+  return colleague.heard > scheduler_.now() - kOutOfTouch;
+}
+
+bool Council::ready(const NodeId& id) const {
+  if (id == key_.public_key()) return has_record();
+  if (const auto found = colleagues_.find(id); found != colleagues_.end()) {
+    return in_touch(found->second) && !found->second.rejoining;
+  }
+  const auto found = candidates_.find(id);
+  return found != candidates_.end() && found->second > scheduler_.now() - kOutOfTouch;
+}
+
+std::optional<std::string> Council::obstacle(const wire::ReplaceAuthority& swap) const {
+  std::vector<NodeId> after;
+  for (const AuthorityCard& card : view_->authorities()) {
+    if (card.id != swap.leaving) after.push_back(card.id);
+  }
+  if (swap.joining) {
+    if (!ready(swap.joining->id)) {
+      return "the newcomer is not running with this network's roster and its record of votes";
+    }
+    after.push_back(swap.joining->id);
+  }
+  const auto voters = std::ranges::count_if(after, [this](const NodeId& id) { return ready(id); });
+  if (std::cmp_greater_equal(voters, quorum_of(after.size()))) return std::nullopt;
+  return fmt::format("only {} of the {} authorities would be voting, and {} would be needed",
+                     voters, after.size(), quorum_of(after.size()));
+}
+
+Recovery Council::draft_recovery() const {
+  return RecoverySigner(view_, key_, record_, scheduler_.wall()).draft();
+}
+
+RecoveryProgress Council::sign_recovery(Recovery& recovery) {
+  return RecoverySigner(view_, key_, record_, scheduler_.wall())
+      .sign(recovery, std::bind_front(&Council::keep, this));
 }
 
 std::optional<std::size_t> Council::index_of(const NodeId& id) const {
@@ -52,15 +112,16 @@ std::optional<std::size_t> Council::index_of(const NodeId& id) const {
 void Council::follow_chain() {
   if (height_ == view_->height() + 1) return;
   if (height_ != 0) reached_at_ = scheduler_.now();
+  untimely_ = untimely_ && view_->time() > scheduler_.wall() + kLongestLead;
   height_ = view_->height() + 1;
   self_ = index_of(key_.public_key());
   agreement_.reset();
   reports_.emplace(view_.chain());
   std::erase_if(colleagues_, [this](const auto& entry) { return !index_of(entry.first); });
-  if (!self_) return;
   for (const AuthorityCard& card : view_->authorities()) {
     if (card.id != key_.public_key()) colleagues_.try_emplace(card.id);
   }
+  if (!self_) return;
   agreement_.emplace(
       scheduler_, static_cast<Agreement::Host&>(*this), key_,
       Agreement::Seat{view_.chain().network(), height_, view_->authorities(), *self_}, record_);
@@ -73,9 +134,13 @@ void Council::follow_chain() {
 void Council::receive(const NodeId& from, ByteSpan message) {
   follow_chain();
   const auto index = index_of(from);
-  if (!agreement_ || !index || index == self_) return;
+  if (!agreement_ || index == self_) return;
   const auto decoded = wire::decode<wire::AgreementMessage>(message);
   if (!decoded) return;
+  if (!index) {
+    if (const auto* status = std::get_if<wire::Status>(&*decoded)) hear_candidate(from, *status);
+    return;
+  }
   const Overloaded handlers{
       [&](const wire::Status& status) { handle(from, *index, status); },
       [&](const wire::SignedReport& report) {
@@ -97,13 +162,21 @@ void Council::receive(const NodeId& from, ByteSpan message) {
   std::visit(handlers, *decoded);
 }
 
+void Council::hear_candidate(const NodeId& from, const wire::Status& status) {
+  const bool follows = status.rank > 0 && view_.chain().head_at(status.rank) == status.head;
+  if (status.version == kRosterVersion && follows && !status.rejoining) {
+    candidates_[from] = scheduler_.now();
+  }
+}
+
 void Council::handle(const NodeId& from, std::size_t index, const wire::Status& status) {
   const wire::Progress& progress = status.progress;
   if (status.version != kRosterVersion) return;
+  if (view_.chain().has_news_for(status.rank, status.head)) help(from, status);
   if (progress.height == height_ && !agreement_->receive(index, progress)) return;
   // What it says of a later height cannot be checked yet, and will be said again.
   if (!record_ && status.echo == nonce_ && progress.height <= height_) {
-    rejoin_.hear(from, progress);
+    rejoin_.hear(from, progress, !status.rejoining);
     try_rejoin();
   }
   Colleague& colleague = colleagues_[from];
@@ -125,17 +198,16 @@ void Council::handle(const NodeId& from, std::size_t index, const wire::Status& 
     colleague.prompted_height = height_;
     repeat_to(from);
   }
-  if (progress.height < height_) help(from);
 }
 
 // One that is a moment behind will get there by itself.
-void Council::help(const NodeId& peer) {
+void Council::help(const NodeId& peer, const wire::Status& status) {
   Colleague& colleague = colleagues_[peer];
   const Time now = scheduler_.now();
-  const bool moment = colleague.height + 1 == height_ && reached_at_ > now - kTick / 2;
-  if (moment || now < colleague.helped + kTick || colleague.height == 0) return;
+  const bool moment = status.rank + 2 == height_ && reached_at_ > now - kTick / 2;
+  if (moment || now < colleague.helped + kTick) return;
   colleague.helped = now;
-  const wire::CatchUp catch_up{view_.update_from(colleague.height - 1)};
+  const wire::CatchUp catch_up{view_.update_from(status.rank)};
   world_.send(peer, wire::encode<wire::AgreementMessage>(catch_up));
 }
 
@@ -144,29 +216,36 @@ void Council::try_rejoin() {
   std::vector<NodeId> others;
   others.reserve(colleagues_.size());
   for (const auto& [peer, colleague] : colleagues_) others.push_back(peer);
-  const Rejoin::Verdict verdict = rejoin_.verdict(others, agreement_->progress());
-  if (verdict == Rejoin::Verdict::kWait) return;
-  if (verdict == Rejoin::Verdict::kFreeIfLocked) agreement_->assume_lock();
+  rejoin_verdict_ = rejoin_.verdict(others, agreement_->progress());
+  if (rejoin_verdict_ == Rejoin::Verdict::kFreeIfLocked) {
+    agreement_->assume_lock();
+  } else if (rejoin_verdict_ != Rejoin::Verdict::kFree) {
+    return;
+  }
   // Nothing is stored until it votes, so another restart before then starts this over.
   record_ = VoteRecord{};
 }
 
 void Council::send_status(const NodeId& peer) {
-  const wire::Progress progress = agreement_->progress();
+  const wire::Progress progress = agreement_ ? agreement_->progress() : wire::Progress{height_};
   // A colleague that is rejoining may rely on our round only if a restart could not undo it.
-  const bool binding = !record_ || progress.round.value_or(0) == 0 ||
+  const bool binding = !has_record() || progress.round.value_or(0) == 0 ||
                        (record_->height == height_ && record_->round == progress.round);
   const wire::Status status{.software = software_version(),
                             .progress = progress,
-                            .rejoining = rejoining(),
+                            .rank = view_.chain().rank(),
+                            .head = view_.chain().head(),
+                            .rejoining = !has_record(),
                             .nonce = nonce_,
                             .echo = binding ? colleagues_[peer].nonce : wire::Nonce{}};
   world_.send(peer, wire::encode<wire::AgreementMessage>(status));
 }
 
 void Council::repeat_to(const NodeId& peer) {
-  if (!agreement_ || !colleagues_.contains(peer)) return;
+  if (!colleagues_.contains(peer)) return;
+  // One that is not a member says only this, so that the others can tell when to vote it in.
   send_status(peer);
+  if (!agreement_) return;
   if (const wire::SignedReport* own = reports_->from(*self_)) {
     world_.send(peer, wire::encode<wire::AgreementMessage>(*own));
   }
@@ -176,10 +255,10 @@ void Council::repeat_to(const NodeId& peer) {
 void Council::tick() {
   tick_timer_.start(kTick, [this] { tick(); });
   follow_chain();
-  if (!agreement_) return;
   try_rejoin();
   const auto ahead = [this](const auto& entry) { return entry.second.height > height_; };
-  const bool busy = agreement_->begun() || rejoining() || std::ranges::any_of(colleagues_, ahead);
+  const bool busy =
+      agreement_ && (agreement_->begun() || rejoining() || std::ranges::any_of(colleagues_, ahead));
   const Time quiet_since = std::max(repeated_at_, busy ? reached_at_.value_or(Time()) : Time());
   if (scheduler_.now() >= quiet_since + (busy ? kRepeatBusy : kRepeatIdle)) {
     repeated_at_ = scheduler_.now();
@@ -214,13 +293,15 @@ bool Council::entry_due() const {
 
 void Council::report(bool needed) {
   std::vector<wire::Wish> wishes = world_.wishes();
+  std::erase_if(wishes, [this](const wire::Wish& wish) {
+    const auto* swap = std::get_if<wire::ReplaceAuthority>(std::get_if<wire::Motion>(&wish));
+    return swap != nullptr && obstacle(*swap);
+  });
   const wire::SignedReport* sent = reports_->from(*self_);
   const bool wanted = needed || !wishes.empty() || view_->state().draw;
   const bool outdated = sent == nullptr || scheduler_.now() >= reported_at_ + kReportLife;
   if (!(wanted && outdated) && (sent == nullptr || sent->report.wishes == wishes)) return;
-  // Network time never goes back, even if every wall clock does.
-  const WallTime clock = std::max(scheduler_.wall(), view_.now());
-  const auto own = write_report(view_.chain(), key_, *self_, clock, std::move(wishes));
+  const auto own = write_report(view_.chain(), key_, *self_, scheduler_.wall(), std::move(wishes));
   reports_->add_own(own);
   reported_at_ = scheduler_.now();
   reports_changed_ = true;
@@ -247,8 +328,17 @@ std::optional<Digest> Council::judge(ByteSpan value) {
   return entry != nullptr ? std::optional(digest_of(entry->header)) : std::nullopt;
 }
 
-bool Council::store(const VoteRecord& record) {
-  if (!voting() || !world_.store(record)) return false;
+bool Council::timely(ByteSpan value) {
+  const wire::Entry* entry = view_->height() < height_ ? reports_->entry_of(value) : nullptr;
+  if (entry == nullptr) return false;
+  untimely_ = entry->header.time > scheduler_.wall() + kLongestLead;
+  return !untimely_;
+}
+
+bool Council::store(const VoteRecord& record) { return voting() && keep(record); }
+
+bool Council::keep(const VoteRecord& record) {
+  if (!world_.store(record)) return false;
   record_ = record;
   return true;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "authority/agreement.h"
+#include "authority/recovery.h"
 #include "authority/rejoin.h"
 #include "authority/reports.h"
 #include "roster/view.h"
@@ -44,6 +45,7 @@ class Council final : Agreement::Host {
   Council(Scheduler& scheduler, Random& random, World& world, RosterView& view, NodeKey key,
           std::optional<VoteRecord> record);
 
+  // `from` is an authority, or one that the operator has voted to add.
   void receive(const NodeId& from, ByteSpan message);
   // The wishes may have changed. They are also read twice a second.
   void reconsider();
@@ -54,21 +56,35 @@ class Council final : Agreement::Host {
   // Whether it may vote for an entry.
   bool voting() const;
   bool rejoining() const { return !record_; }
+  // Why it votes for no entry, unless that will pass within moments.
+  std::optional<std::string> abstention() const;
+  bool in_touch(const Colleague& colleague) const;
+  // Why it does not yet wish for that change: the roster would stop if it were carried now.
+  std::optional<std::string> obstacle(const wire::ReplaceAuthority& swap) const;
   const std::map<NodeId, Colleague>& colleagues() const { return colleagues_; }
+
+  // As RecoverySigner's.
+  Recovery draft_recovery() const;
+  RecoveryProgress sign_recovery(Recovery& recovery);
 
  private:
   void broadcast(const wire::AgreementMessage& message) override;
   void entered_round() override;
   std::optional<Bytes> make_value() override;
   std::optional<Digest> judge(ByteSpan value) override;
+  bool timely(ByteSpan value) override;
   bool store(const VoteRecord& record) override;
   bool in_touch(std::size_t authority) override;
   void decided(ByteSpan value, const wire::Certificate& certificate) override;
 
   std::optional<std::size_t> index_of(const NodeId& id) const;
+  bool has_record() const { return record_ && record_->height <= height_; }
+  bool keep(const VoteRecord& record);
+  bool ready(const NodeId& id) const;
   void follow_chain();
+  void hear_candidate(const NodeId& from, const wire::Status& status);
   void handle(const NodeId& from, std::size_t index, const wire::Status& status);
-  void help(const NodeId& peer);
+  void help(const NodeId& peer, const wire::Status& status);
   void try_rejoin();
   void send_status(const NodeId& peer);
   void tick();
@@ -83,7 +99,12 @@ class Council final : Agreement::Host {
   const wire::Nonce nonce_;
   std::optional<VoteRecord> record_;
   Rejoin rejoin_;
+  Rejoin::Verdict rejoin_verdict_ = Rejoin::Verdict::kWait;
   Time silent_until_;
+  // Whether the last entry that it judged was too far ahead of its clock.
+  bool untimely_ = false;
+  // When each authority that is not yet a member last showed that it could vote at once.
+  std::map<NodeId, Time> candidates_;
   std::map<NodeId, Colleague> colleagues_;
 
   // For the height being decided.

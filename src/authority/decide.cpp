@@ -108,6 +108,11 @@ class Drafter {
   }
 
   void grant(const wire::Motion& motion) {
+    // Each change of authorities was found to leave a quorum by itself, not along with another.
+    if (std::holds_alternative<wire::ReplaceAuthority>(motion) &&
+        state().authorities != roster_.authorities()) {
+      return;
+    }
     if (auto change = effect(state(), motion)) make(std::move(*change));
   }
   void grant(const wire::Description& relay) {

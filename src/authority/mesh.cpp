@@ -12,11 +12,13 @@ constexpr Duration kLongestQuiet = 4s;
 
 }  // namespace
 
-Mesh::Mesh(Scheduler& scheduler, Links& links, RosterView& view, const NodeId& self)
+Mesh::Mesh(Scheduler& scheduler, Links& links, RosterView& view, const NodeId& self,
+           Invited invited)
     : scheduler_(scheduler),
       links_(links),
       view_(view),
       self_(self),
+      invited_(std::move(invited)),
       subscription_(view.subscribe([this] { match_authorities(); })) {
   links.serve(Topic::kAgreement, [this](auto channel) { accept(std::move(channel)); });
   match_authorities();
@@ -29,14 +31,14 @@ void Mesh::send(const NodeId& to, ByteSpan message) {
 }
 
 void Mesh::match_authorities() {
-  const bool member = find_by_id(view_->authorities(), self_) != nullptr;
   const auto stranger = [&](const auto& entry) {
-    return !member || find_by_id(view_->authorities(), entry.first) == nullptr;
+    return find_by_id(view_->authorities(), entry.first) == nullptr;
   };
   std::erase_if(outgoing_, stranger);
-  std::erase_if(incoming_, stranger);
+  std::erase_if(incoming_,
+                [&](const auto& entry) { return stranger(entry) && !invited_(entry.first); });
   for (const AuthorityCard& card : view_->authorities()) {
-    if (!member || card.id == self_ || outgoing_.contains(card.id)) continue;
+    if (card.id == self_ || outgoing_.contains(card.id)) continue;
     outgoing_.try_emplace(card.id, scheduler_).first->second.timer.start(0s, [this, id = card.id] {
       open(id);
     });
@@ -69,12 +71,14 @@ void Mesh::watch(const NodeId& id) {
 }
 
 void Mesh::accept(std::unique_ptr<Channel> channel) {
-  const auto found = channel->peer() ? outgoing_.find(*channel->peer()) : outgoing_.end();
-  if (found == outgoing_.end()) return;
-  const NodeId id = found->first;
+  if (!channel->peer()) return;
+  const NodeId id = *channel->peer();
+  const auto found = outgoing_.find(id);
+  if (found == outgoing_.end() && !invited_(id)) return;
   auto& talk = incoming_[id] = std::make_unique<Conversation>(std::move(channel), kLongestMessage);
   talk->on_message = [this, id](ByteSpan message) { on_message(id, message); };
   talk->on_closed = [this, id] { incoming_.erase(id); };
+  if (found == outgoing_.end()) return;
   // It is there now, so do not wait out a pause.
   found->second.failures = 0;
   if (!found->second.talk) found->second.timer.start(0s, [this, id] { open(id); });

@@ -9,10 +9,13 @@
 namespace lh {
 
 // Topic::kAgreement: each authority opens one conversation to each other, and only sends on it.
+// So does one that the roster does not name, which the others hear once they have invited it.
 // A message is dropped when there is no conversation or its backlog is long.
 class Mesh {
  public:
-  Mesh(Scheduler& scheduler, Links& links, RosterView& view, const NodeId& self);
+  using Invited = std::function<bool(const NodeId&)>;
+
+  Mesh(Scheduler& scheduler, Links& links, RosterView& view, const NodeId& self, Invited invited);
 
   void send(const NodeId& to, ByteSpan message);
   // Whether that authority has a conversation open to this one.
@@ -40,6 +43,7 @@ class Mesh {
   Links& links_;
   RosterView& view_;
   const NodeId self_;
+  const Invited invited_;
   Random random_;
   std::map<NodeId, Outgoing> outgoing_;
   std::map<NodeId, std::unique_ptr<Conversation>> incoming_;

@@ -64,6 +64,12 @@ void CheckInDesk::dismiss(const NodeId& id) {
   visitors_.erase(id);
 }
 
+std::size_t CheckInDesk::heard() const {
+  return std::ranges::count_if(visitors_, [this](const auto& entry) {
+    return entry.second.height > 0 && view_->up(entry.first);
+  });
+}
+
 std::vector<Peer> CheckInDesk::ahead() const {
   std::vector<Peer> peers;
   for (const auto& [id, visitor] : visitors_) {

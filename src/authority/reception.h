@@ -11,6 +11,8 @@ class CheckInDesk {
  public:
   CheckInDesk(Scheduler& scheduler, Links& links, RosterView& view, Census& census);
 
+  // How many of the relays that the roster has up have told their height.
+  std::size_t heard() const;
   // Relays that claim a newer roster than ours.
   std::vector<Peer> ahead() const;
   // One has just made that claim.

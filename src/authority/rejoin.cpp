@@ -1,12 +1,19 @@
 #include "authority/rejoin.h"
 
 #include <algorithm>
+#include <utility>
+
+#include "roster/network_file.h"
 
 namespace lh {
 
-void Rejoin::hear(const NodeId& from, const wire::Progress& progress) {
+void Rejoin::hear(const NodeId& from, const wire::Progress& progress, bool has_record) {
   const Position position{progress.height, progress.round.value_or(0)};
-  witnesses_.try_emplace(from, Witness{position}).first->second.latest = position;
+  Witness& witness = witnesses_.try_emplace(from, Witness{position}).first->second;
+  // Where it stood before it had a record says nothing of what was signed.
+  if (has_record && !witness.has_record) witness.first = std::max(witness.first, position);
+  witness.latest = position;
+  witness.has_record = has_record;
 }
 
 Rejoin::Verdict Rejoin::verdict(std::span<const NodeId> others, const wire::Progress& own) const {
@@ -18,6 +25,8 @@ Rejoin::Verdict Rejoin::verdict(std::span<const NodeId> others, const wire::Prog
     heard.push_back(witness->second);
     furthest = std::max(furthest, witness->second.first);
   }
+  const auto records = std::ranges::count_if(heard, &Witness::has_record);
+  if (std::cmp_less_equal(records, faults_of(others.size() + 1))) return Verdict::kTooFewRecords;
   if (furthest.height < own.height) return Verdict::kFree;
   // It can have been at most one round ahead of every honest authority.
   const auto clear = [&](const Position& position) {

@@ -9,10 +9,15 @@ namespace lh {
 // Says when an authority that lost its disk may vote for entries again, without any chance of
 // contradicting a vote that it has forgotten, even if another authority lies. Until then it votes
 // only against, which lets rounds end and can never help a fork.
+//
+// It must hear every other authority, and f+1 of them must have their own records: only then is
+// one of those in every quorum that it was ever part of.
 class Rejoin {
  public:
   enum class Verdict {
     kWait,
+    // Unless more records turn up, only a recovery entry lets it vote again.
+    kTooFewRecords,
     // No honest authority had reached this height, so it cannot have precommitted here.
     kFree,
     // It may have precommitted here, but only in rounds that everyone has left and told it about.
@@ -21,7 +26,7 @@ class Rejoin {
   };
 
   // Only what was sent after this authority started, and whose backed value has been checked.
-  void hear(const NodeId& from, const wire::Progress& progress);
+  void hear(const NodeId& from, const wire::Progress& progress, bool has_record);
   // `others` are the other authorities of the height in `own`.
   Verdict verdict(std::span<const NodeId> others, const wire::Progress& own) const;
 
@@ -34,6 +39,7 @@ class Rejoin {
   struct Witness {
     Position first;
     Position latest;
+    bool has_record = false;
   };
 
   std::map<NodeId, Witness> witnesses_;

@@ -7,7 +7,6 @@
 #include "base/error.h"
 #include "cli/ask.h"
 #include "cli/commands.h"
-#include "cli/state_folder.h"
 #include "crypto/key_file.h"
 #include "feed/enrolment.h"
 #include "wire/codec.h"
@@ -144,6 +143,16 @@ Json waiting_motions(const Authority& authority) {
   return list;
 }
 
+Json held_motions(const Authority& authority) {
+  Json list = Json::array();
+  for (const wire::Motion& motion : authority.motions()) {
+    if (const auto why = authority.obstacle(motion)) {
+      list.push_back({{"motion", describe_motion(motion)}, {"why", *why}});
+    }
+  }
+  return list;
+}
+
 void answer_votes(ControlServer& control, Authority& authority) {
   control.handle("vote", [&authority](const Json& request, const Reply& reply) {
     const auto text = request.at("motion").get<std::string>();
@@ -178,21 +187,6 @@ Command authority_vote_command() {
                       state_option("authority"),
                       json_option()},
           .run = run_vote};
-}
-
-Command authority_vouch_command() {
-  return {.name = "authority vouch",
-          .summary =
-              "Let a stopped authority that lost its disk vote again, though another is silent.\n"
-              "It may contradict a vote that it has forgotten, so this is safe only if no other\n"
-              "authority lies. Use it when the silent one is gone for good.",
-          .example = "lanternhouse authority vouch --state ./authority",
-          .options = {state_option("authority")},
-          .run = [](const Arguments& arguments) {
-            const StateFolder state(arguments["state"].path());
-            vouch_never_voted(state.path());
-            return 0;
-          }};
 }
 
 }  // namespace lh

@@ -8,11 +8,15 @@ namespace lh {
 
 // "vote".
 void answer_votes(ControlServer& control, Authority& authority);
+// "draft recovery" and "sign recovery".
+void answer_recovery(ControlServer& control, Authority& authority, const Path& state);
 // "network".
 void answer_network_status(ControlServer& control, const Authority& authority);
 
 // The motions that it has voted for, and that are not yet carried.
 Json waiting_motions(const Authority& authority);
+// Those of them that it holds back for now, and why.
+Json held_motions(const Authority& authority);
 // As 'admit' takes it.
 std::string_view name_of(RelayAdmission admission);
 

@@ -75,11 +75,13 @@ Json network_json(const Authority& authority) {
               {"authorities", authorities_json(authority, status)},
               {"admits", name_of(roster.state().admission)},
               {"waiting", waiting_motions(authority)},
+              {"held", held_motions(authority)},
               {"relays", Json::array()},
               {"versions", Json::object()},
               {"barred", Json::array()},
               {"approved", Json::array()}};
-  for (const char* key : {"height", "usable", "trouble", "rings"}) answer[key] = status[key];
+  for (const char* key : {"height", "epoch", "head", "usable", "trouble", "rings"})
+    answer[key] = status[key];
   answer["restart"] = restart_json(answer["authorities"]);
   for (const RelayInfo& relay : roster.relays()) {
     answer["relays"].push_back(relay_json(relay));
@@ -108,6 +110,10 @@ std::string authority_lines(const Json& answer) {
   }
   for (const Json& motion : answer["waiting"]) {
     text += fmt::format("  This one has voted to: {}\n", motion.get<std::string>());
+  }
+  for (const Json& held : answer["held"]) {
+    text +=
+        fmt::format("  It holds back '{}': {}\n", held.value("motion", ""), held.value("why", ""));
   }
   return text;
 }

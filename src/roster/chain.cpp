@@ -80,7 +80,8 @@ bool diverges(const wire::Fork& fork) {
   const wire::Header& lower = fork.lower.header;
   const wire::Header& higher = fork.higher.header;
   if (epoch_of(lower.height) != epoch_of(higher.height)) return false;
-  if (lower.height == higher.height) return digest_of(lower) != digest_of(higher);
+  if (lower.height == higher.height)
+    return fork.between.empty() && digest_of(lower) != digest_of(higher);
   if (higher.height != lower.height + fork.between.size() + 1) return false;
   Digest ancestor = higher.parent;
   for (auto header = fork.between.rbegin(); header != fork.between.rend(); ++header) {
@@ -118,7 +119,8 @@ bool verify_votes(const std::vector<AuthorityCard>& authorities, const Digest& n
 }
 
 Chain::Chain(const NetworkFile& network)
-    : network_(network.id()),
+    : file_(network),
+      network_(network.id()),
       roster_(
           std::make_shared<Roster>(RosterState{.parameters = network.parameters,
                                                .authorities = network.authorities,
@@ -151,6 +153,9 @@ Adoption Chain::adopt(ByteSpan bytes) {
   const Adoption result = higher ? extend(*update) : Adoption::kInvalid;
   if (!offered && result == Adoption::kInvalid) offered = fork_against(*update);
   if (!offered || !proves(*offered)) return result;
+  // These were not checked, so they could be padding that makes the proof too long to pass on.
+  drop_known_handovers(offered->lower);
+  drop_known_handovers(offered->higher);
   fork_ = std::move(offered);
   return Adoption::kForked;
 }
@@ -160,9 +165,8 @@ Adoption Chain::extend(wire::Update& update) {
   const wire::Header& head = update.head.header;
   const Height before = roster_->height();
   const bool recovers = epoch_of(head.height) > epoch_of(before);
+  drop_known_handovers(update.head);
   std::vector<wire::Handover>& handovers = update.head.handovers;
-  std::erase_if(handovers,
-                [this](const auto& old) { return old.header.height <= last_handover(); });
   const Bytes* snapshot = std::get_if<Bytes>(&update.body);
   const auto news = entries_in(update, before);
   // A snapshot is of another branch if its parent is not ours, or it has a handover that we missed.
@@ -215,6 +219,13 @@ bool Chain::proves(const wire::Fork& fork) const {
 
 Height Chain::last_handover() const {
   return head_.handovers.empty() ? 0 : head_.handovers.back().header.height;
+}
+
+void Chain::drop_known_handovers(wire::SignedHead& head) const {
+  const Height known = last_handover();
+  std::erase_if(head.handovers, [&](const wire::Handover& handover) {
+    return handover.header.height <= known || head.header.height <= known;
+  });
 }
 
 // Keys that were retired here can prove nothing, not even a fork.

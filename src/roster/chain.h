@@ -27,9 +27,11 @@ class Chain {
   explicit Chain(const NetworkFile& network);
 
   const Digest& network() const { return network_; }
+  const NetworkFile& network_file() const { return file_; }
   const RosterPtr& roster() const { return roster_; }
   // The digest of the newest header; at height 0, the network's id.
   const Digest& head() const { return head_digest_; }
+  const wire::SignedHead& signed_head() const { return head_; }
   // What `head` was at that height, unless that has been forgotten.
   std::optional<Digest> head_at(Height height) const;
   bool forked() const { return fork_.has_value(); }
@@ -62,9 +64,11 @@ class Chain {
   std::optional<wire::Fork> fork_against(const wire::Update& update) const;
   bool proves(const wire::Fork& fork) const;
   Height last_handover() const;
+  void drop_known_handovers(wire::SignedHead& head) const;
   RosterPtr follow(const wire::Header& head, std::span<const wire::Entry> entries) const;
   void remember(std::span<const wire::Entry> entries);
 
+  NetworkFile file_;
   Digest network_;
   RosterPtr roster_;
   // With every handover.

@@ -65,8 +65,10 @@ void RosterEdit::begin_entry(WallTime time) {
 }
 
 void RosterEdit::begin_epoch(Epoch epoch, WallTime time) {
+  // From the network file alone, the network is founded anew.
+  if (state.height > 0) state.recovered = time;
   state.height = first_height(epoch);
-  state.recovered = state.time = time;
+  state.time = time;
   state.draw.reset();
   rings.clear();
 }

@@ -119,12 +119,15 @@ struct Status {
   std::uint8_t version = kRosterVersion;
   SoftwareVersion software{};
   Progress progress;
-  // It lost its disk, and votes for nothing yet.
+  // Its chain's.
+  Height rank = 0;
+  Digest head;
+  // It has no record of votes that fits its roster, so it votes for nothing, and is no witness.
   bool rejoining = false;
   // Drawn at each start, and the last one heard from the receiver, which shows that this is fresh.
   Nonce nonce;
   Nonce echo;
-  LH_FIELDS(version, software, progress, rejoining, nonce, echo)
+  LH_FIELDS(version, software, progress, rank, head, rejoining, nonce, echo)
 };
 
 // An encoded Update, for an authority that is behind.

@@ -1,6 +1,5 @@
 """The roster goes on, as one chain, through faults of authorities and relays."""
 
-import pytest
 from harness.program import eventually
 
 
@@ -45,20 +44,6 @@ def test_a_wiped_authority_comes_back_and_its_vote_counts(lab):
     wait_for_one_chain(network.authorities(), before)
     network.kill(other, network.relays()[0])
     wait_for_relays(wiped, 11)
-
-
-@pytest.mark.parametrize("count", [1, 4])
-def test_the_chain_survives_the_loss_of_every_authoritys_disk(lab, count):
-    network = lab.network(relays=12, authorities=count)
-    authorities = network.authorities()
-    before = authorities[0].status()
-    network.kill(*authorities)
-    for authority in authorities:
-        authority.empty_state()
-    network.start(*authorities)
-    wait_for_one_chain(authorities, before["height"] + 1)
-    # A new chain would have drawn the ring again, from another seed.
-    assert authorities[0].status()["rings"][0] == before["rings"][0]
 
 
 def test_a_whole_network_restarts(lab):

@@ -155,10 +155,11 @@ def test_founding_and_replacing_an_authority(lab):
     (third.state / "votes").unlink()
     third.daemon.start()
     third.wait_for_trouble("record of votes is lost")
-    third.daemon.stop()
-    third.follow("Replacing an authority", 2)
-    assert "needs no vouching" in run("authority", "vouch", "--state", third.state, status=1).stderr
-    third.daemon.start()
+    file = third.folder / "recovery.bin"
+    draft = ["recovery", "draft", "--state", third.state, file]
+    eventually(lambda: run(*draft, status=None).returncode == 0, "the relays to be heard")
+    for founder in (third, first, joining):
+        founder.follow("When the roster stops", 1, **{"recovery.bin": file})
     world.relay().wait_until_well()
 
 

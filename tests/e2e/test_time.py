@@ -1,9 +1,10 @@
 """Rollovers and wrong wall clocks."""
 
+import os
 import time
 
 import pytest
-from harness import eventually, wrong_by
+from harness import eventually, run, wrong_by
 
 PAGE = {"/": b"hello"}
 PERIOD = 60
@@ -85,3 +86,26 @@ def test_visits_go_on_across_rollovers_with_every_authority_dead(lab):
     network.start(*authorities)
     visit_until(time.time() + 10, clients, addresses)
     eventually(lambda: "revision" in clients[0].ask("fetch", addresses[0]))
+
+
+def test_two_authorities_with_clocks_two_years_ahead_only_stall_the_roster(lab):
+    network = lab.network(relays=12)
+    host, client = lab.host(network, {80: lab.site(PAGE)}), lab.client(network)
+    before = eventually(lambda: client.ask("fetch", host.address).get("period"))
+    *wrong, right, paused = network.authorities()
+    network.stop(*wrong)
+    # Their two reports are then most of every quorum.
+    network.pause(paused)
+    names = [each.name for each in wrong]
+    run("testnet", "start", network.folder, *names, env=os.environ | wrong_by(730 * DAY))
+    eventually(lambda: right.status()["clock"] or "its clock" in str(right.status()["trouble"]))
+    assert not right.status()["clock"], "network time has left the right clock behind"
+    assert client.get(host.address) == b"hello"
+
+    network.resume(paused)
+    network.stop(*wrong)
+    height = right.status()["height"]
+    network.start(*wrong)
+    eventually(lambda: right.status()["height"] > height, "the roster to go on")
+    assert not right.status()["clock"]
+    assert eventually(lambda: client.ask("fetch", host.address).get("period")) <= before + 1

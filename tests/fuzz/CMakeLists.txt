@@ -7,7 +7,7 @@ file(GLOB sources CONFIGURE_DEPENDS *.cpp
 list(REMOVE_ITEM sources ${src}/relay/relay.cpp ${src}/session/tunnel.cpp)
 foreach(name
     authority/agreement authority/council authority/decide authority/listing authority/rejoin
-    authority/reports circuit/hop_handshake cli/answer cli/config cli/control
+    authority/recovery authority/reports circuit/hop_handshake cli/answer cli/config cli/control
     cli/setting client/dialect client/error_page client/failure client/http_exchange
     client/http_message client/http_proxy client/socks directory/catch_up directory/descriptor
     directory/directory directory/rings directory/shelf

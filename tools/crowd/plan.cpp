@@ -23,7 +23,7 @@ int found(const Arguments& arguments) {
   for (const Setting& own : arguments.all("own")) {
     const Path state = arguments["folder"].path() / ("authority-" + own.word());
     const Secret key = keys.authority(own.number(0, cards.size() - 1));
-    if (create_key(state / "keys" / "authority.key", "authority", key)) vouch_never_voted(state);
+    init_authority(state, key);
   }
   const Parameters parameters =
       test_parameters(arguments["relays"].number(1, kMostRelays), arguments["period"].duration());

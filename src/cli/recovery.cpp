@@ -1,0 +1,126 @@
+// The commands that restart a stopped roster. A recovery entry holds a whole roster, which is too
+// long for a request, so it goes to and from the daemon as a file in its state folder.
+#include <fmt/core.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/error.h"
+#include "cli/ask.h"
+#include "cli/commands.h"
+#include "cli/motions.h"
+#include "wire/stored.h"
+
+namespace lh {
+namespace {
+
+Path exchange_file(const Path& state) { return state / "recovery"; }
+
+Recovery load_recovery(const Path& path) {
+  std::optional<Recovery> recovery;
+  try {
+    recovery = wire::restore<Recovery>(path);
+  } catch (const Error&) {
+    throw UsageError(fmt::format(
+        "{} is not a recovery entry, or was changed on its way; send it as a binary file",
+        path.string()));
+  }
+  if (!recovery) throw UsageError(fmt::format("{} does not exist", path.string()));
+  return std::move(*recovery);
+}
+
+// Asks the daemon, and puts the entry that it leaves in the operator's file.
+int exchange(const Arguments& arguments, const Json& request,
+             const std::function<std::string(const Json&)>& describe) {
+  const Path state = arguments["state"].path();
+  const Json answer = ask(state, request);
+  if (!answer.contains("error")) {
+    wire::save(arguments["file"].path(), load_recovery(exchange_file(state)));
+  }
+  std::filesystem::remove(exchange_file(state));
+  return print_answer(arguments, answer, describe);
+}
+
+std::string describe_parent(const Json& answer) {
+  return fmt::format("Epoch {} goes on from entry {}, with the head\n{}.\n", answer["epoch"].dump(),
+                     answer["height"].dump(), answer.value("head", ""));
+}
+
+int draft(const Arguments& arguments) {
+  const Json request{{"command", "draft recovery"}, {"force", arguments.flag("force")}};
+  return exchange(arguments, request, [](const Json& answer) {
+    return describe_parent(answer) +
+           fmt::format("{} of {} relays were heard. It needs {} signatures, and has none yet.",
+                       answer["relays_heard"].dump(), answer["relays_up"].dump(),
+                       answer["needed"].dump());
+  });
+}
+
+int sign(const Arguments& arguments) {
+  const Recovery recovery = load_recovery(arguments["file"].path());
+  const Path state = arguments["state"].path();
+  if (is_directory(state)) wire::save(exchange_file(state), recovery);
+  return exchange(arguments, {{"command", "sign recovery"}}, [](const Json& answer) {
+    return describe_parent(answer) +
+           fmt::format("It has {} of {} signatures: {}.", answer["signatures"].dump(),
+                       answer["needed"].dump(),
+                       answer["recovered"] ? "the roster is recovered"
+                                           : "send the file to the next operator");
+  });
+}
+
+}  // namespace
+
+void answer_recovery(ControlServer& control, Authority& authority, const Path& state) {
+  const Path file = exchange_file(state);
+  control.handle("draft recovery", [&authority, file](const Json& request, const Reply& reply) {
+    const Recovery recovery = authority.draft_recovery(request.value("force", false));
+    wire::save(file, recovery);
+    const Json status = authority.status();
+    Json answer{{"epoch", recovery.epoch},
+                {"needed", quorum_of(authority.roster().authorities().size())}};
+    for (const char* key : {"height", "head", "relays_heard", "relays_up"}) {
+      answer[key] = status[key];
+    }
+    reply.send(answer);
+  });
+  control.handle("sign recovery", [&authority, file](const Json& /*request*/, const Reply& reply) {
+    Recovery recovery = load_recovery(file);
+    const RecoveryProgress progress = authority.sign_recovery(recovery);
+    wire::save(file, recovery);
+    reply.send({{"epoch", recovery.epoch},
+                {"height", progress.parent_height},
+                {"head", to_hex(progress.parent.bytes)},
+                {"signatures", progress.signatures},
+                {"needed", progress.needed},
+                {"recovered", epoch_of(authority.roster().height()) == recovery.epoch}});
+  });
+}
+
+Command recovery_draft_command() {
+  return {.name = "recovery draft",
+          .summary =
+              "Have a running authority draft an entry that restarts a stopped roster.\n"
+              "It goes on from the newest head that the relays have brought.",
+          .example = "lanternhouse recovery draft --state ./authority recovery.bin",
+          .options = {{"file", "FILE", "Where to write it", Option::kOperand, "", true},
+                      {"force", "", "Even if most relays are silent, or one claims a newer head",
+                       Option::kSwitch},
+                      state_option("authority"),
+                      json_option()},
+          .run = draft};
+}
+
+Command recovery_sign_command() {
+  return {.name = "recovery sign",
+          .summary =
+              "Have a running authority add its signature to a recovery entry.\n"
+              "The signature that makes a quorum restarts the roster.",
+          .example = "lanternhouse recovery sign --state ./authority recovery.bin",
+          .options = {{"file", "FILE", "From 'recovery draft', or from the last to sign",
+                       Option::kOperand, "", true},
+                      state_option("authority"),
+                      json_option()},
+          .run = sign};
+}
+
+}  // namespace lh

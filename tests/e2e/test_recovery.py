@@ -1,0 +1,124 @@
+"""The roster stops rather than forks, and its operators can restart it."""
+
+import json
+import subprocess
+import time
+
+import pytest
+from harness import eventually, run
+from harness.guides import Guide
+
+PAGE = {"/": b"hello"}
+STRANGER = "ab" * 32
+# Longer than the gap between two entries, and a restarted authority's silence.
+QUIET = 12
+
+
+def seen_by(authority):
+    return json.loads(run("network", "status", "--state", authority.state, "--json").stdout)
+
+
+def trouble(node):
+    return node.status().get("trouble") or ""
+
+
+def vote(authorities, *motion):
+    for authority in authorities:
+        run("authority", "vote", "--state", authority.state, *motion)
+
+
+def bar_a_stranger(authorities):
+    vote(authorities, "bar", STRANGER)
+    eventually(lambda: all(seen_by(each)["barred"] for each in authorities), "the ruling")
+
+
+def wait_until_well(*nodes):
+    eventually(lambda: all(node.status()["healthy"] for node in nodes), "all to be well")
+
+
+def assert_stays_at(authorities, height):
+    end = time.monotonic() + QUIET
+    while time.monotonic() < end:
+        assert max(each.status()["height"] for each in authorities) <= height
+        time.sleep(0.5)
+
+
+def recovery(command, authority, file, *flags, status=0):
+    return run("recovery", command, "--state", authority.state, file, *flags, status=status)
+
+
+def recover_by_the_guide(lab, signers):
+    folder = lab.folder("operators")
+
+    def follow(authority, skip):
+        words = {"recovery.bin": f"recovery.bin --state {authority.state}"}
+        guide = Guide("founding.md", folder, words)
+        for _ in range(skip):
+            guide.take("When the roster stops")
+        return guide.run("When the roster stops")
+
+    eventually(lambda: recovery("draft", signers[0], folder / "try", status=None).returncode == 0)
+    assert "has none yet" in follow(signers[0], 0)
+    said = [follow(signer, 1) for signer in signers]
+    assert ["is recovered" in text for text in said] == [False] * (len(signers) - 1) + [True]
+    return folder / "recovery.bin"
+
+
+@pytest.mark.parametrize("count", [1, 4])
+def test_the_chain_survives_the_loss_of_every_authoritys_disk(lab, count):
+    network = lab.network(relays=12, authorities=count)
+    authorities = network.authorities()
+    bar_a_stranger(authorities[:3])
+    network.kill(*authorities)
+    for authority in authorities:
+        authority.empty_state()
+    network.start(*authorities)
+    eventually(lambda: all("too many" in trouble(each) for each in authorities), "the advice")
+    file = recover_by_the_guide(lab, authorities[:3])
+    wait_until_well(*network.nodes())
+    assert seen_by(authorities[-1])["barred"] == [STRANGER]
+
+    file.write_bytes(file.read_bytes().replace(b"\n", b"\r\n"))
+    assert "as a binary file" in recovery("sign", authorities[0], file, status=2).stderr
+
+
+def test_a_vote_for_a_newcomer_waits_until_it_runs(lab):
+    network = lab.network(relays=12)
+    dead, *voters = network.authorities()
+    network.kill(dead)
+    folder = lab.folder("new")
+    address = ["--advertise", f"127.0.0.1:{lab.port()}"]
+    card = folder / "card"
+    card.write_text(run("authority", "init", "--state", folder / "state", *address).stdout)
+    # Either would leave fewer running than the new quorum.
+    vote(voters, "add", card)
+    vote(voters, "remove", voters[0].id)
+    height = voters[1].status()["height"]
+    eventually(lambda: voters[1].status()["height"] > height + 1, "the roster to go on", 45)
+    held = [each["why"] for each in seen_by(voters[1])["held"]]
+    assert "nothing answers" in held[0] and "only 2 of the 3" in held[1]
+    vote(voters, "remove", voters[0].id, "--withdraw")
+
+    new = lab.daemon("authority", "--network", network.file, *address, folder=folder)
+    eventually(lambda: new.status().get("healthy"), "the newcomer to vote")
+    assert seen_by(new)["quorum"].startswith("needs 4 of 5")
+
+
+def test_an_authority_that_cannot_sync_its_vote_casts_none(lab):
+    network = lab.network(relays=12)
+    dead, failing, *others = network.authorities()
+    network.kill(dead)
+    fault = ["-e", "trace=fsync,fdatasync", "-e", "inject=fsync,fdatasync:error=EIO"]
+    tracing = ["-f", "-o", "/dev/null", "-p", str(failing.pid), "-P", f"{failing.state}/votes.draft"]
+    with subprocess.Popen(["strace", *tracing, *fault], stderr=subprocess.PIPE) as strace:
+        try:
+            assert b"attached" in strace.stderr.readline()
+            # It may have voted at the next height already.
+            height = max(each.status()["height"] for each in (failing, *others)) + 1
+            vote([failing, *others], "bar", STRANGER)
+            eventually(lambda: "not voting" in trouble(failing), "the failure", 45)
+            assert_stays_at(others, height)
+            assert not seen_by(others[0])["barred"]
+        finally:
+            strace.terminate()
+    eventually(lambda: seen_by(others[0])["barred"], "the ruling")
