@@ -71,6 +71,7 @@ bool Council::in_touch(const Colleague& colleague) const {
 
 bool Council::ready(const NodeId& id) const {
   if (id == key_.public_key()) return has_record();
+  if (!world_.connected(id)) return false;
   if (const auto found = colleagues_.find(id); found != colleagues_.end()) {
     return in_touch(found->second) && !found->second.rejoining;
   }
@@ -96,11 +97,11 @@ std::optional<std::string> Council::obstacle(const wire::ReplaceAuthority& swap)
 }
 
 Recovery Council::draft_recovery() const {
-  return RecoverySigner(view_, key_, record_, scheduler_.wall()).draft();
+  return RecoverySigner(view_, key_, record_, view_.wall()).draft();
 }
 
 RecoveryProgress Council::sign_recovery(Recovery& recovery) {
-  return RecoverySigner(view_, key_, record_, scheduler_.wall())
+  return RecoverySigner(view_, key_, record_, view_.wall())
       .sign(recovery, std::bind_front(&Council::keep, this));
 }
 
@@ -112,7 +113,7 @@ std::optional<std::size_t> Council::index_of(const NodeId& id) const {
 void Council::follow_chain() {
   if (height_ == view_->height() + 1) return;
   if (height_ != 0) reached_at_ = scheduler_.now();
-  untimely_ = untimely_ && view_->time() > scheduler_.wall() + kLongestLead;
+  untimely_ = untimely_ && view_->time() > view_.wall() + kLongestLead;
   height_ = view_->height() + 1;
   self_ = index_of(key_.public_key());
   agreement_.reset();
@@ -301,7 +302,7 @@ void Council::report(bool needed) {
   const bool wanted = needed || !wishes.empty() || view_->state().draw;
   const bool outdated = sent == nullptr || scheduler_.now() >= reported_at_ + kReportLife;
   if (!(wanted && outdated) && (sent == nullptr || sent->report.wishes == wishes)) return;
-  const auto own = write_report(view_.chain(), key_, *self_, scheduler_.wall(), std::move(wishes));
+  const auto own = write_report(view_.chain(), key_, *self_, view_.wall(), std::move(wishes));
   reports_->add_own(own);
   reported_at_ = scheduler_.now();
   reports_changed_ = true;
@@ -331,7 +332,7 @@ std::optional<Digest> Council::judge(ByteSpan value) {
 bool Council::timely(ByteSpan value) {
   const wire::Entry* entry = view_->height() < height_ ? reports_->entry_of(value) : nullptr;
   if (entry == nullptr) return false;
-  untimely_ = entry->header.time > scheduler_.wall() + kLongestLead;
+  untimely_ = entry->header.time > view_.wall() + kLongestLead;
   return !untimely_;
 }
 

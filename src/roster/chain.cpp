@@ -7,6 +7,9 @@
 namespace lh {
 namespace {
 
+// Headers are kept, stored and sent with a snapshot for this many entries: 37 KB.
+constexpr std::size_t kHeadersKept = 256;
+
 // Entries that outweigh a snapshot are not worth keeping.
 std::size_t most_history(const Roster& roster) {
   constexpr std::size_t kSnapshotBytesForRelay = 200;
@@ -75,6 +78,27 @@ std::span<const wire::Entry> entries_in(const wire::Update& update, Height heigh
   return {std::ranges::find_if(*entries, is_new), entries->end()};
 }
 
+// Those that the update has between that height and its head.
+std::vector<wire::Header> headers_in(const wire::Update& update, Height height) {
+  std::vector<wire::Header> headers = update.ancestors;
+  for (const wire::Entry& entry : entries_in(update, height)) headers.push_back(entry.header);
+  std::erase_if(headers, [&](const wire::Header& header) {
+    return header.height <= height || header.height >= update.head.header.height;
+  });
+  return headers;
+}
+
+// The parent of the first, if each is the parent of the next, and the last that of `head`.
+std::optional<Digest> root_of(std::span<const wire::Header> ancestors, const wire::Header& head) {
+  const wire::Header* child = &head;
+  for (auto header = ancestors.rbegin(); header != ancestors.rend(); child = &*header++) {
+    if (header->height + 1 != child->height || digest_of(*header) != child->parent) {
+      return std::nullopt;
+    }
+  }
+  return child->parent;
+}
+
 // Whether the higher branch has another entry than the lower's head at that head's height.
 bool diverges(const wire::Fork& fork) {
   const wire::Header& lower = fork.lower.header;
@@ -83,12 +107,8 @@ bool diverges(const wire::Fork& fork) {
   if (lower.height == higher.height)
     return fork.between.empty() && digest_of(lower) != digest_of(higher);
   if (higher.height != lower.height + fork.between.size() + 1) return false;
-  Digest ancestor = higher.parent;
-  for (auto header = fork.between.rbegin(); header != fork.between.rend(); ++header) {
-    if (digest_of(*header) != ancestor) return false;
-    ancestor = header->parent;
-  }
-  return ancestor != digest_of(lower);
+  const auto root = root_of(fork.between, higher);
+  return root && root != digest_of(lower);
 }
 
 }  // namespace
@@ -169,10 +189,18 @@ Adoption Chain::extend(wire::Update& update) {
   std::vector<wire::Handover>& handovers = update.head.handovers;
   const Bytes* snapshot = std::get_if<Bytes>(&update.body);
   const auto news = entries_in(update, before);
-  // A snapshot is of another branch if its parent is not ours, or it has a handover that we missed.
-  const bool strays = (head.height == before + 1 && head.parent != head_digest_) ||
-                      (!handovers.empty() && handovers.front().header.height <= before);
-  if (strays && !recovers) return Adoption::kInvalid;
+  const std::vector<wire::Header>& ancestors = update.ancestors;
+  if (ancestors.size() > (snapshot != nullptr ? kHeadersKept : 0) || !root_of(ancestors, head)) {
+    return Adoption::kInvalid;
+  }
+  // A snapshot is of another branch if its ancestors show so, or it has a handover that we missed.
+  const auto strays = [&](const wire::Header& header) {
+    return header.height == before + 1 && header.parent != head_digest_;
+  };
+  if (!recovers && (strays(head) || std::ranges::any_of(ancestors, strays) ||
+                    (!handovers.empty() && handovers.front().header.height <= before))) {
+    return Adoption::kInvalid;
+  }
   RosterPtr result = snapshot != nullptr ? open_snapshot(head, *snapshot) : follow(head, news);
   if (!result || result->height() != head.height) return Adoption::kInvalid;
 
@@ -181,7 +209,9 @@ Adoption Chain::extend(wire::Update& update) {
   fork_.reset();
   if (snapshot != nullptr) {
     history_.clear();
-    history_bytes_ = 0;
+    whole_entries_ = history_bytes_ = 0;
+    for (const wire::Header& header : ancestors) history_.push_back({header});
+    history_.push_back({head});
   }
   remember(news);
   std::ranges::move(handovers, std::back_inserter(head_.handovers));
@@ -196,19 +226,16 @@ std::optional<wire::Fork> Chain::fork_against(const wire::Update& update) const 
   const Height ours = roster_->height();
   const Height theirs = update.head.header.height;
   if (ours == 0) return std::nullopt;
-  wire::Fork fork = theirs > ours ? wire::Fork{head_, update.head} : wire::Fork{update.head, head_};
-  const auto add = [&](const wire::Entry& entry) {
-    const Height height = entry.header.height;
-    if (height > fork.lower.header.height && height < fork.higher.header.height) {
-      fork.between.push_back(entry.header);
-    }
-  };
-  if (theirs > ours) {
-    std::ranges::for_each(entries_in(update, ours), add);
-  } else {
-    std::ranges::for_each(history_, add);
+  if (theirs > ours) return wire::Fork{head_, update.head, headers_in(update, ours)};
+  return wire::Fork{update.head, head_, ancestors_above(theirs)};
+}
+
+std::vector<wire::Header> Chain::ancestors_above(Height height) const {
+  std::vector<wire::Header> headers;
+  for (const auto& [header, changes] : history_) {
+    if (header.height > height && header.height < roster_->height()) headers.push_back(header);
   }
-  return fork;
+  return headers;
 }
 
 bool Chain::proves(const wire::Fork& fork) const {
@@ -279,16 +306,20 @@ void Chain::remember(std::span<const wire::Entry> entries) {
     history_.push_back(entry);
     history_bytes_ += weight_of(entry);
   }
-  while (history_bytes_ > most_history(*roster_)) {
-    history_bytes_ -= weight_of(history_.front());
-    history_.pop_front();
+  for (whole_entries_ += entries.size(); history_bytes_ > most_history(*roster_);
+       --whole_entries_) {
+    wire::Entry& oldest = history_[history_.size() - whole_entries_];
+    history_bytes_ -= weight_of(oldest);
+    oldest.changes = Bytes();
   }
+  while (history_.size() > std::max(whole_entries_, kHeadersKept)) history_.pop_front();
 }
 
 std::optional<Digest> Chain::head_at(Height height) const {
   const Height newest = roster_->height();
   if (height == newest) return head_digest_;
-  if (height > newest || newest - height > history_.size()) return std::nullopt;
+  if (height > newest || newest - height > history_.size() || epoch_of(height) < epoch_of(newest))
+    return std::nullopt;
   return history_[history_.size() - (newest - height)].header.parent;
 }
 
@@ -298,7 +329,8 @@ bool Chain::has_news_for(Height rank, const Digest& head) const {
 }
 
 bool Chain::remembers(Height height) const {
-  return height > 0 && (height >= roster_->height() || head_at(height));
+  return height > 0 &&
+         (height >= roster_->height() || roster_->height() - height <= whole_entries_);
 }
 
 Bytes Chain::update_from(Height rank) const {
@@ -314,6 +346,7 @@ Bytes Chain::update_from(Height rank) const {
     update.body = head_.header.version == kRosterVersion
                       ? snapshot_of(roster_->state(), roster_->rings())
                       : old_snapshot_;
+    update.ancestors = ancestors_above(newest - std::min<Height>(newest, kHeadersKept));
   }
   return wire::encode(update);
 }

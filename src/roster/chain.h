@@ -46,8 +46,7 @@ class Chain {
   // For a peer of that rank. One that is not behind gets only the head, to hold against its own
   // chain. Empty at height 0.
   Bytes update_from(Height rank) const;
-  // Whether that update would be entries, and not a snapshot. Entries show a fork to a peer that
-  // is on another branch, and a snapshot would hide it.
+  // Whether that update would be entries, and not a snapshot.
   bool remembers(Height height) const;
 
   // For authorities: the entry that would come next, and the update that it makes once signed.
@@ -62,6 +61,7 @@ class Chain {
  private:
   Adoption extend(wire::Update& update);
   std::optional<wire::Fork> fork_against(const wire::Update& update) const;
+  std::vector<wire::Header> ancestors_above(Height height) const;
   bool proves(const wire::Fork& fork) const;
   Height last_handover() const;
   void drop_known_handovers(wire::SignedHead& head) const;
@@ -77,7 +77,9 @@ class Chain {
   // While the head is in format 1: the snapshot that it names, which cannot be made again.
   Bytes old_snapshot_;
   std::optional<wire::Fork> fork_;
+  // Up to the head. Only the last `whole_entries_` still have their changes.
   std::deque<wire::Entry> history_;
+  std::size_t whole_entries_ = 0;
   std::size_t history_bytes_ = 0;
 };
 

@@ -37,10 +37,9 @@ class NetworkClock {
   std::vector<WallTime> guesses() const;
   // The wall clock less network time.
   std::chrono::milliseconds error() const { return wall() - now(); }
-
- private:
   WallTime wall() const { return scheduler_.wall() + skew_; }
 
+ private:
   const Scheduler& scheduler_;
   std::chrono::seconds skew_;
   std::optional<Time> anchored_at_;

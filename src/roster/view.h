@@ -31,6 +31,8 @@ class RosterView {
   // `now` has fallen, so periods that had expired may be back. Unlike other callbacks it runs at
   // once, inside `adopt`, so that nothing is answered in between. It must not destroy the view.
   Callback<> on_stepped_back;
+  // This node's wall clock, which may be wrong.
+  WallTime wall() const { return clock_.wall(); }
   // The wall clock less network time.
   Duration clock_error() const { return clock_.error(); }
   // Whether recent entries show that `now` is right.

@@ -137,8 +137,10 @@ struct Update {
   // Either the entries up to and including the head, or an encoded Snapshot in the head's format.
   std::variant<std::vector<Entry>, Bytes> body;
   std::optional<Fork> fork;
-  // The body is last, so that old news costs little to dismiss.
-  LH_FIELDS(fork, head, body)
+  // With a snapshot, which would otherwise hide a fork: the last headers below the head.
+  std::vector<Header> ancestors;
+  // The head comes early, so that old news costs little to dismiss.
+  LH_FIELDS(fork, head, body, ancestors)
 };
 
 }  // namespace lh::wire

@@ -1,13 +1,14 @@
 #include "unit/authority/simulation.h"
 
-#include <fmt/core.h>
-
 #include <list>
 #include <set>
 
 #include "authority/council.h"
+#include "base/error.h"
 #include "support/manual_scheduler.h"
 #include "support/test_network.h"
+#include "unit/authority/ledger.h"
+#include "unit/authority/node.h"
 #include "wire/codec.h"
 
 namespace lh {
@@ -18,97 +19,83 @@ using wire::AgreementMessage;
 constexpr Height kHeightsUnderFaults = 3;
 constexpr Duration kLongestFaults = 40s;
 constexpr Duration kLongestRecovery = 5min;
+// How long operators watch a stopped roster before they act.
+constexpr Duration kOperatorsWait = 30s;
+constexpr std::chrono::seconds kYears = std::chrono::days(730);
 // Each kind of message, with the two phases of a vote apart.
 constexpr std::size_t kKinds = std::variant_size_v<AgreementMessage> + 1;
 
-struct Disk {
-  std::optional<VoteRecord> record = VoteRecord{};
-  Bytes roster;
-};
-
-enum class Flaw { kNone, kLies, kOldDisk, kEmptyDisk };
-
-class Simulation;
-
-// A process. A liar runs two with one key, which tell their own stories.
-struct Node final : Council::World {
-  Node(Simulation& owner, std::size_t authority, Flaw its_flaw)
-      : simulation(owner), index(authority), flaw(its_flaw) {}
-
-  void send(const NodeId& to, ByteSpan message) override;
-  bool connected(const NodeId& peer) override;
-  bool store(const VoteRecord& record) override;
-  std::vector<wire::Wish> wishes() override { return wanted; }
-
-  Simulation& simulation;
-  std::size_t index;
-  Flaw flaw;
-  Disk disk;
-  std::vector<Disk> backups{disk};
-  bool disk_full = false;
-  bool wiped = false;
-  bool twin = false;
-  std::vector<wire::Wish> wanted;
-  std::optional<RosterView> view;
-  RosterView::Subscription subscription;
-  std::optional<Council> council;
-};
-
-class Simulation {
+class Simulation final : Node::Surroundings {
  public:
-  Simulation(std::uint64_t seed, Planted planted)
+  Simulation(std::uint64_t seed, Ordeal ordeal, Planted planted)
       : random_(seed),
+        ordeal_(ordeal),
         planted_(planted),
         network_(random_, random_.below(16) == 0 ? 7 : 4, test_parameters(5)),
-        loss_(size() * size() * kKinds) {
+        newcomer_{random_.draw<NodeId>(), {loopback(99)}},
+        loss_(size() * size() * kKinds),
+        ledger_(network_.file) {
+    ledger_.excuses = {ordeal == Ordeal::kTooManyCopies, ordeal == Ordeal::kTooManyWrongClocks};
     assign_flaws();
-    if (one_in(2)) shunned_ = random_.below(size());
+    if (one_in(ordeal == Ordeal::kLiars ? 2 : 4)) shunned_ = random_.below(size());
     for (Node& node : nodes_) start(node);
   }
 
   Outcome run() {
     const Time end = clock_.now() + kLongestFaults;
-    while (clock_.now() < end && heads_.size() < kHeightsUnderFaults && outcome_.failure.empty()) {
+    const std::size_t heights = kHeightsUnderFaults * (ordeal_ == Ordeal::kLiars ? 1 : 3);
+    while (clock_.now() < end && ledger_.heights() < heights && ledger_.failure.empty()) {
       change_weather();
-      for (int i = 0; i < 10 && heads_.size() < kHeightsUnderFaults; ++i) {
+      for (int i = 0; i < 10 && ledger_.heights() < heights; ++i) {
         clock_.advance(random_.between(10ms, 300ms));
-        if (one_in(12)) disturb(*std::next(nodes_.begin(), random_.below(nodes_.size())));
+        if (one_in(12)) disturb(any_node());
+        if (one_in(10)) add_to_ordeal();
       }
     }
-    if (outcome_.failure.empty() && planted_ == Planted::kNothing) recover();
-    outcome_.heights = heads_.size();
+    if (ledger_.failure.empty() && (planted_ == Planted::kNothing || ordeal_ != Ordeal::kLiars)) {
+      recover();
+    }
+    outcome_.failure = ledger_.failure;
+    outcome_.heights = ledger_.heights();
+    outcome_.forked = ledger_.forked;
+    outcome_.recovered = epoch_of(ledger_.highest()) > 0;
     return outcome_;
   }
 
-  void send(Node& from, const NodeId& to, ByteSpan bytes) {
-    const auto message = wire::decode<AgreementMessage>(bytes).value_or(AgreementMessage());
+  void send(Node& from, const NodeId& to, ByteSpan bytes) override {
+    if (to == newcomer_.id) return;
+    auto message = wire::decode<AgreementMessage>(bytes).value_or(AgreementMessage());
     const std::size_t target = index_of(to);
+    plant(from, message);
     const auto* vote = std::get_if<wire::Vote>(&message);
     if (from.flaw == Flaw::kLies && repented_) {
-      if (!from.twin) post(from.index, target, message);
+      if (!from.twin) post(from.index, from.side, target, message);
       return;
     }
     if (from.flaw == Flaw::kLies) {
       // Its votes are made to order, in `flatter`.
       if (vote == nullptr || !vote->ballot.entry || one_in(4))
-        post(from.index, target, one_in(5) ? twist(message) : message);
+        post(from.index, from.side, target, one_in(5) ? twist(message) : message);
       return;
     }
     if (vote != nullptr && cast_.emplace(from.index, wire::encode(vote->ballot)).second) {
       witness(from, vote->ballot);
       if (!repented_) flatter(from.index, vote->ballot);
     }
-    post(from.index, target, message);
+    post(from.index, from.side, target, message);
     // A disk is most likely to matter just after a vote has left.
     if (!calm_ && vote != nullptr && vote->ballot.entry && restless(from) && one_in(20)) {
       later(0s, [this, &from] { disturb(from); });
     }
   }
 
-  bool connected() { return calm_ || !one_in(30); }
+  bool connected(const NodeId& peer) override {
+    return peer != newcomer_.id ? !dead_.contains(index_of(peer)) && (calm_ || !one_in(30))
+                                : planted_ == Planted::kNewcomerTakenOnTrust;
+  }
 
-  bool store(Node& node, const VoteRecord& record) {
-    if (node.disk_full) return false;
+  bool store(Node& node, const VoteRecord& record) override {
+    if (node.disk_full) return planted_ == Planted::kFailedStoreIgnored;
     node.disk = {record, node.view->update_from(0)};
     if (planted_ == Planted::kLockNotStored) node.disk.record->lock.reset();
     if (node.flaw == Flaw::kOldDisk) node.backups.push_back(node.disk);
@@ -124,33 +111,68 @@ class Simulation {
   bool restless(const Node& node) const {
     return node.flaw != Flaw::kNone || planted_ == Planted::kLockNotStored;
   }
-  void fail(std::string why) {
-    if (outcome_.failure.empty()) outcome_.failure = std::move(why);
+  Node& any_node() { return *std::next(nodes_.begin(), random_.below(nodes_.size())); }
+
+  // Liars, old disks and copies count against the third that may be faulty. One empty disk comes
+  // on top.
+  std::vector<Flaw> draw_flaws() {
+    const std::size_t f = faults_of(size());
+    const std::size_t quorum = quorum_of(size());
+    const auto some = [&](std::size_t least, std::size_t most, Flaw flaw) {
+      return std::vector(least + random_.below(most - least + 1), flaw);
+    };
+    switch (ordeal_) {
+      case Ordeal::kLostDisks:
+        return some(f + 1, size(), Flaw::kEmptyDisk);
+      case Ordeal::kCopies:
+        return some(f, f, Flaw::kCopied);
+      case Ordeal::kTooManyCopies:
+        return some(f + 1, size(), Flaw::kCopied);
+      case Ordeal::kWrongClocks:
+        return planted_ == Planted::kEveryClockAhead ? some(size(), size(), Flaw::kWrongClock)
+                                                     : some(f, quorum - 1, Flaw::kWrongClock);
+      case Ordeal::kTooManyWrongClocks:
+        return some(quorum, size(), Flaw::kWrongClock);
+      case Ordeal::kNewcomer:
+        return some(f, f, Flaw::kDead);
+      case Ordeal::kRashOperators:
+        return {};
+      case Ordeal::kLiars:
+        break;
+    }
+    std::vector<Flaw> flaws;
+    const std::array choices{Flaw::kLies, Flaw::kLies, Flaw::kLies, Flaw::kOldDisk,
+                             Flaw::kEmptyDisk};
+    while (flaws.size() < f) flaws.push_back(choices[random_.below(choices.size())]);
+    if (planted_ == Planted::kTooManyLiars) flaws.assign(f + 1, Flaw::kLies);
+    if (one_in(2)) flaws.push_back(Flaw::kEmptyDisk);
+    return flaws;
   }
 
-  // Liars and old disks count against the third that may be faulty. One empty disk comes on top.
   void assign_flaws() {
-    std::vector<Flaw> flaws;
-    for (std::size_t i = 0; i < faults_of(size()); ++i) {
-      const std::array choices{Flaw::kLies, Flaw::kLies, Flaw::kLies, Flaw::kOldDisk,
-                               Flaw::kEmptyDisk};
-      flaws.push_back(choices[random_.below(choices.size())]);
-    }
-    if (planted_ == Planted::kTooManyLiars) flaws.assign(faults_of(size()) + 1, Flaw::kLies);
-    if (one_in(2)) flaws.push_back(Flaw::kEmptyDisk);
+    std::vector<Flaw> flaws = draw_flaws();
     flaws.resize(size(), Flaw::kNone);
     std::ranges::shuffle(flaws, random_);
     for (std::size_t i = 0; i < size(); ++i) {
-      nodes_.emplace_back(*this, i, flaws[i]);
+      add_node(i, flaws[i]);
+      if (flaws[i] == Flaw::kDead) dead_.insert(i);
       if (flaws[i] != Flaw::kLies) continue;
-      nodes_.emplace_back(*this, i, flaws[i]).twin = true;
+      add_node(i, flaws[i]).twin = true;
       liars_.insert(i);
     }
   }
 
+  Node& add_node(std::size_t index, Flaw flaw) {
+    return nodes_.emplace_back(static_cast<Node::Surroundings&>(*this), index, flaw);
+  }
+
   void start(Node& node) {
-    node.view.emplace(clock_, network_.file);
+    if (node.flaw == Flaw::kDead) return;
+    const bool wrong = node.flaw == Flaw::kWrongClock && !calm_;
+    node.skew = wrong ? (ordeal_ == Ordeal::kWrongClocks && one_in(4) ? -kYears : kYears) : 0s;
+    node.view.emplace(clock_, network_.file, Path(), nullptr, node.skew);
     node.view->adopt(node.disk.roster);
+    node.head = node.view->chain().head();
     node.subscription = node.view->subscribe([this, &node] { arrived(node); });
     node.council.emplace(clock_, random_, node, *node.view, network_.keys[node.index],
                          node.disk.record);
@@ -160,14 +182,16 @@ class Simulation {
   // Authorities mostly want the same things, so that different sets of reports give different
   // entries.
   void arrived(Node& node) {
-    const Height height = (*node.view)->height();
-    const Digest& head = node.view->chain().head();
-    if (height > 0 && heads_.try_emplace(height, head).first->second != head) {
-      fail(fmt::format("two entries were adopted at height {}", height));
-    }
+    const Chain& chain = node.view->chain();
+    ledger_.adopted(chain, std::exchange(node.head, chain.head()), clock_.wall());
     node.wanted.clear();
+    if (ordeal_ == Ordeal::kNewcomer) {
+      node.wanted.emplace_back(wire::ReplaceAuthority{{}, newcomer_});
+      const std::size_t living = std::ranges::find(nodes_, Flaw::kNone, &Node::flaw)->index;
+      node.wanted.emplace_back(wire::ReplaceAuthority{network_.keys[living].public_key()});
+    }
     for (std::uint8_t i = 0; i < 6; ++i) {
-      const NodeId relay{{static_cast<std::uint8_t>(height), i}};
+      const NodeId relay{{static_cast<std::uint8_t>(chain.roster()->height()), i}};
       if (i == 0 || !one_in(4)) node.wanted.emplace_back(wire::BarRelay{relay});
     }
   }
@@ -178,8 +202,7 @@ class Simulation {
       node.disk_full = !node.disk_full;
       return;
     }
-    node.council.reset();
-    node.view.reset();
+    node.stop();
     if (node.flaw == Flaw::kOldDisk) node.disk = node.backups[random_.below(node.backups.size())];
     if (node.flaw == Flaw::kEmptyDisk) {
       node.disk = {planted_ == Planted::kEmptyDiskTrusted ? Disk().record : std::nullopt};
@@ -188,10 +211,71 @@ class Simulation {
     later(random_.between(0s, one_in(4) ? 3s : 50ms), [this, &node] { start(node); });
   }
 
+  void add_to_ordeal() {
+    Node& node = any_node();
+    if (!node.council) return;
+    if (ordeal_ == Ordeal::kCopies || ordeal_ == Ordeal::kTooManyCopies) {
+      if (!std::exchange(copied_, true)) make_copies();
+    } else if (ordeal_ == Ordeal::kLostDisks && one_in(3)) {
+      for (Node& each : nodes_) {
+        if (each.flaw == Flaw::kEmptyDisk) disturb(each);
+      }
+    } else if (ordeal_ == Ordeal::kWrongClocks && one_in(3)) {
+      // To its estimate, that is what a boot clock's jump comes to.
+      RosterState state = (*node.view)->state();
+      state.time = node.view->now() + 24h;
+      if (state.height > 0) node.view->assume(std::make_shared<Roster>(state));
+    } else if (ordeal_ == Ordeal::kRashOperators) {
+      if (drafts_.empty() || one_in(3)) drafts_.push_back(node.council->draft_recovery());
+      Recovery& draft = drafts_[drafts_.size() - 1 - random_.below(std::min(drafts_.size(), 3UL))];
+      for (auto tries = random_.below(2 * size()); tries > 0; --tries) sign(any_node(), draft);
+    }
+  }
+
+  void make_copies() {
+    for (Node& node : nodes_) {
+      if (node.twin) continue;
+      node.side = node.flaw != Flaw::kCopied && one_in(2);
+      if (node.flaw != Flaw::kCopied) continue;
+      Node& copy = add_node(node.index, node.flaw);
+      copy.twin = copy.side = true;
+      copy.disk = one_in(4) ? Disk{std::nullopt} : node.disk;
+      start(copy);
+    }
+  }
+
+  void sign(Node& node, Recovery& draft) {
+    if (!node.council) return;
+    try {
+      node.council->sign_recovery(draft);
+    } catch (const Error&) {
+      return;
+    }
+    witness(node, node.disk.record->votes[1]->ballot);
+  }
+
+  void plant(const Node& from, AgreementMessage& message) {
+    auto* status = std::get_if<wire::Status>(&message);
+    auto* catch_up = std::get_if<wire::CatchUp>(&message);
+    if (status != nullptr && planted_ == Planted::kAnyWitnessCounts) status->rejoining = false;
+    if (catch_up != nullptr && planted_ == Planted::kSnapshotsOnly) {
+      auto update = wire::decode<wire::Update>(from.view->update_from(0)).value();
+      update.fork.reset();
+      update.ancestors.clear();
+      catch_up->update = wire::encode(update);
+    }
+    if (status == nullptr || planted_ != Planted::kNewcomerTakenOnTrust) return;
+    later(0s, [this, index = from.index, bytes = wire::encode(message)] {
+      Node& node = *std::next(nodes_.begin(), static_cast<std::ptrdiff_t>(index));
+      if (node.council) node.council->receive(newcomer_.id, bytes);
+    });
+  }
+
   // Percentages lost, for each sender, receiver and kind of message.
   void change_weather() {
     const std::uint64_t side = one_in(5) ? random_() : 0;
     const bool one_way = one_in(2);
+    apart_ = copied_ && !one_in(4);
     slowest_ = one_in(4) ? 1500ms : 60ms;
     std::array<std::uint64_t, kKinds> harshness{};
     for (auto& level : harshness) level = random_.below(3) * (shunned_ ? 5 : 20);
@@ -211,7 +295,7 @@ class Simulation {
     });
   }
 
-  void post(std::size_t from, std::size_t to, const AgreementMessage& message) {
+  void post(std::size_t from, bool side, std::size_t to, const AgreementMessage& message) {
     const auto* vote = std::get_if<wire::Vote>(&message);
     const bool precommit = vote != nullptr && vote->ballot.phase == wire::Phase::kPrecommit;
     const std::size_t kind = precommit ? kKinds - 1 : message.index();
@@ -221,7 +305,7 @@ class Simulation {
     if (lying && one_in(20)) bytes[random_.below(bytes.size())] ^= random_();
     for (Node& node : nodes_) {
       const auto loss = lying ? 30 : loss_[(from * size() + to) * kKinds + kind];
-      if (node.index != to || random_.below(100) < loss) continue;
+      if (node.index != to || (apart_ && node.side != side) || random_.below(100) < loss) continue;
       do {
         later(random_.between(1ms, one_in(30) ? 4 * slowest_ : slowest_),
               [this, &node, from, bytes] {
@@ -239,7 +323,7 @@ class Simulation {
       // Withholding a precommit leaves a height undecided, though a certificate could be made.
       const bool withheld = ballot.phase == wire::Phase::kPrecommit && (shunned_ || !one_in(3));
       const wire::Vote against{{ballot.height, ballot.round, ballot.phase}};
-      post(liar, target, withheld ? against : wire::Vote{ballot, signature});
+      post(liar, false, target, withheld ? against : wire::Vote{ballot, signature});
     }
   }
 
@@ -266,67 +350,124 @@ class Simulation {
     return message;
   }
 
-  // A fork is two entries that the liars could each get certified, whether or not they ever do.
   void witness(const Node& from, const wire::Ballot& ballot) {
     if (!ballot.entry) return;
     outcome_.late_votes += ballot.round > 0 ? 1 : 0;
     outcome_.votes_after_wipe += from.wiped ? 1 : 0;
-    if (ballot.phase != wire::Phase::kPrecommit) return;
-    auto& voters = precommits_[wire::encode(ballot)];
-    voters.insert(from.index);
-    if (voters.size() + liars_.size() < quorum_of(size())) return;
-    if (certifiable_.try_emplace(ballot.height, *ballot.entry).first->second != *ballot.entry) {
-      fail(fmt::format("two entries can be certified at height {}", ballot.height));
+    const auto& record = from.disk.record;
+    const auto stored =
+        record ? record->votes[static_cast<std::size_t>(ballot.phase)] : std::nullopt;
+    if (!stored || wire::encode(stored->ballot) != wire::encode(ballot)) {
+      ledger_.fail("an authority sent a vote that is not on its disk");
+    }
+    if (ballot.phase == wire::Phase::kPrecommit) {
+      ledger_.precommitted(from.index, ballot, liars_.size());
     }
   }
 
-  // Liars go on lying, unless a wiped disk already makes one fault too many.
-  void recover() {
+  // Liars go on lying, unless a wiped disk already makes one fault too many. Copies stop once they
+  // have had time to meet the originals, and clocks are set right.
+  void calm_down() {
     calm_ = true;
+    apart_ = false;
     shunned_.reset();
     slowest_ = 60ms;
     std::ranges::fill(loss_, 0);
     repented_ = std::ranges::any_of(nodes_, &Node::wiped);
     for (Node& node : nodes_) node.disk_full = false;
-    const Height goal = heads_.size() + 2;
+    clock_.advance(copied_ ? 10s : 3s);
+    for (Node& node : nodes_) {
+      if (node.flaw == Flaw::kCopied && node.twin) {
+        node.stop();
+        node.flaw = Flaw::kDead;
+      } else if (node.skew != 0s) {
+        node.stop();
+        start(node);
+      }
+    }
+  }
+
+  bool needs_operators() const {
+    const auto has_record = [](const Node& node) { return node.disk.record.has_value(); };
+    return ordeal_ == Ordeal::kTooManyWrongClocks || !drafts_.empty() || ledger_.forked ||
+           (ordeal_ == Ordeal::kLostDisks &&
+            std::cmp_less_equal(std::ranges::count_if(nodes_, has_record), faults_of(size())));
+  }
+
+  // As the founders' guide has it: relays bring the newest head, one drafts, and a quorum sign.
+  void call_operators() {
+    std::vector<Node*> running;
+    for (Node& node : nodes_) {
+      if (node.council) running.push_back(&node);
+    }
+    const auto knows = [](const Node* node) { return node->view->forked(); };
+    if (std::ranges::any_of(running, knows) != std::ranges::all_of(running, knows)) {
+      ledger_.fail("the proof of a fork has not reached every authority");
+    }
+    if (!ledger_.forked) {
+      for (Node* node : running) node->view->adopt(ledger_.newest());
+    }
+    std::ranges::shuffle(running, random_);
+    const auto signed_at = [](const Node* node) {
+      return epoch_of(node->disk.record.value_or(VoteRecord{}).height);
+    };
+    Recovery draft = std::ranges::max(running, {}, signed_at)->council->draft_recovery();
+    for (Node* node : running) sign(*node, draft);
+  }
+
+  void recover() {
+    calm_down();
+    const bool excused = needs_operators();
+    Height goal = ledger_.highest() + 2;
     const auto done = [&](const Node& node) {
-      return node.flaw == Flaw::kLies ||
-             (node.council && (*node.view)->height() >= goal && node.council->voting());
+      return node.flaw == Flaw::kLies || node.flaw == Flaw::kDead ||
+             (node.council && (*node.view)->height() >= goal && node.council->voting() &&
+              (*node.view)->time() <= clock_.wall() + 60s &&
+              node.view->now() <= clock_.wall() + 60s);
     };
     const Time end = clock_.now() + kLongestRecovery;
-    while (!std::ranges::all_of(nodes_, done) && outcome_.failure.empty()) {
-      if (clock_.now() > end) fail(fmt::format("stuck short of height {}", goal));
+    Time operators_at = excused ? clock_.now() + kOperatorsWait : Time::max();
+    while (!std::ranges::all_of(nodes_, done) && ledger_.failure.empty()) {
+      if (clock_.now() > end) ledger_.fail(fmt::format("stuck short of height {}", goal));
+      if (clock_.now() > operators_at) {
+        operators_at += kOperatorsWait;
+        call_operators();
+        clock_.advance(0s);
+        goal = ledger_.highest() + 2;
+      }
       clock_.advance(50ms);
     }
   }
 
   ManualScheduler clock_;
   Random random_;
+  Ordeal ordeal_;
   Planted planted_;
   TestNetwork network_;
+  AuthorityCard newcomer_;
   std::list<Node> nodes_;
   std::set<std::size_t> liars_;
   std::vector<std::uint64_t> loss_;
   Duration slowest_ = 60ms;
   // Precommits for an entry neither reach nor leave this one, so that heights take many rounds.
   std::optional<std::size_t> shunned_;
+  std::set<std::size_t> dead_;
+  bool copied_ = false;
+  bool apart_ = false;
+  std::vector<Recovery> drafts_;
   bool calm_ = false;
   bool repented_ = false;
   std::list<Timer> timers_;
 
   std::set<std::pair<std::size_t, Bytes>> cast_;
-  std::map<Bytes, std::set<std::size_t>> precommits_;
-  std::map<Height, Digest> certifiable_;
-  std::map<Height, Digest> heads_;
+  Ledger ledger_;
   Outcome outcome_;
 };
 
-void Node::send(const NodeId& to, ByteSpan message) { simulation.send(*this, to, message); }
-bool Node::connected(const NodeId& /*peer*/) { return simulation.connected(); }
-bool Node::store(const VoteRecord& record) { return simulation.store(*this, record); }
-
 }  // namespace
 
-Outcome simulate(std::uint64_t seed, Planted planted) { return Simulation(seed, planted).run(); }
+Outcome simulate(std::uint64_t seed, Ordeal ordeal, Planted planted) {
+  return Simulation(seed, ordeal, planted).run();
+}
 
 }  // namespace lh

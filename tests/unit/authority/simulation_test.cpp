@@ -12,40 +12,75 @@ std::uint64_t from_environment(const char* name, std::uint64_t otherwise) {
   return text != nullptr ? std::strtoull(text, nullptr, 10) : otherwise;
 }
 
-TEST(Simulation, TheRosterNeverForksAndGoesOn) {
+class Simulation : public testing::TestWithParam<int> {};
+
+TEST_P(Simulation, TheRosterKeepsItsRulesAndGoesOn) {
+  const auto ordeal = static_cast<Ordeal>(GetParam());
   const std::uint64_t first = from_environment("LH_FIRST_SEED", 0);
-  const std::uint64_t schedules = from_environment("LH_SCHEDULES", 80);
+  const std::uint64_t schedules =
+      from_environment("LH_SCHEDULES", ordeal == Ordeal::kLiars ? 80 : 40);
   Outcome total;
+  std::uint64_t forks = 0;
+  std::uint64_t recoveries = 0;
   for (std::uint64_t seed = first; seed < first + schedules; ++seed) {
-    const Outcome outcome = simulate(seed);
+    const Outcome outcome = simulate(seed, ordeal);
     EXPECT_EQ(outcome.failure, "") << "seed " << seed;
     total.heights += outcome.heights;
     total.late_votes += outcome.late_votes;
     total.votes_after_wipe += outcome.votes_after_wipe;
+    forks += outcome.forked ? 1 : 0;
+    recoveries += outcome.recovered ? 1 : 0;
   }
   std::cout << schedules << " schedules, " << total.heights << " entries, " << total.late_votes
-            << " votes after round 0, " << total.votes_after_wipe << " votes after a wipe\n";
+            << " votes after round 0, " << total.votes_after_wipe << " votes after a wipe, "
+            << forks << " forks, " << recoveries << " recoveries\n";
+  if (schedules < 40) return;
   EXPECT_GT(total.late_votes, 0);
+  EXPECT_EQ(forks > 0, ordeal == Ordeal::kTooManyCopies);
+  EXPECT_EQ(recoveries > 0, ordeal == Ordeal::kLostDisks || ordeal == Ordeal::kTooManyCopies ||
+                                ordeal == Ordeal::kTooManyWrongClocks ||
+                                ordeal == Ordeal::kRashOperators);
 }
 
-TEST(Simulation, ASeedGivesOneSchedule) {
-  const Outcome first = simulate(7);
-  const Outcome again = simulate(7);
+INSTANTIATE_TEST_SUITE_P(Ordeals, Simulation,
+                         testing::Range(0, static_cast<int>(Ordeal::kMaxValue) + 1));
+
+TEST(Schedule, ASeedGivesOne) {
+  const Outcome first = simulate(7, Ordeal::kLiars);
+  const Outcome again = simulate(7, Ordeal::kLiars);
   EXPECT_EQ(std::tie(first.heights, first.late_votes), std::tie(again.heights, again.late_votes));
 }
 
-class PlantedBug : public testing::TestWithParam<Planted> {};
+struct Bug {
+  Planted planted;
+  Ordeal ordeal;
+  const char* symptom;
+};
 
-TEST_P(PlantedBug, IsCaughtAsAFork) {
+class PlantedBug : public testing::TestWithParam<Bug> {};
+
+TEST_P(PlantedBug, IsCaught) {
+  const auto& [planted, ordeal, symptom] = GetParam();
   std::uint64_t seed = 0;
-  while (seed < 1000 && !simulate(seed, GetParam()).failure.starts_with("two entries")) ++seed;
+  while (seed < 1000 &&
+         simulate(seed, ordeal, planted).failure.find(symptom) == std::string::npos) {
+    ++seed;
+  }
   std::cout << "caught by seed " << seed << "\n";
   EXPECT_LT(seed, 1000);
 }
 
-INSTANTIATE_TEST_SUITE_P(Simulation, PlantedBug,
-                         testing::Values(Planted::kLockNotStored, Planted::kEmptyDiskTrusted,
-                                         Planted::kTooManyLiars));
+INSTANTIATE_TEST_SUITE_P(
+    Simulation, PlantedBug,
+    testing::Values(Bug{Planted::kLockNotStored, Ordeal::kLiars, "two entries"},
+                    Bug{Planted::kFailedStoreIgnored, Ordeal::kLiars, "not on its disk"},
+                    Bug{Planted::kEmptyDiskTrusted, Ordeal::kLiars, "two entries"},
+                    Bug{Planted::kAnyWitnessCounts, Ordeal::kLostDisks, "two entries"},
+                    Bug{Planted::kTooManyLiars, Ordeal::kLiars, "two entries"},
+                    Bug{Planted::kSnapshotsOnly, Ordeal::kTooManyCopies, "changed branch"},
+                    Bug{Planted::kEveryClockAhead, Ordeal::kWrongClocks, "in the future"},
+                    Bug{Planted::kNewcomerTakenOnTrust, Ordeal::kNewcomer, "stuck"}),
+    [](const auto& bug) { return std::to_string(bug.index); });
 
 }  // namespace
 }  // namespace lh

@@ -52,6 +52,20 @@ TEST_F(Fork, ItIsSeenWhicheverBranchIsLonger) {
   }
 }
 
+TEST_F(Fork, ItIsSeenWhenBothSidesHaveRestartedSince) {
+  grow(left_, 40);
+  grow(right_, 200);
+  const auto restarted = [&](const Chain& before) {
+    Chain chain(left_.file);
+    take(chain, before);
+    return chain;
+  };
+  Chain lower = restarted(left_.chain);
+  Chain higher = restarted(right_.chain);
+  EXPECT_EQ(take(higher, lower), Adoption::kForked);
+  EXPECT_EQ(take(lower, restarted(right_.chain)), Adoption::kForked);
+}
+
 TEST_F(Fork, OneChainIsNeverTakenForTwo) {
   for (int length = 1; length < 8; ++length) {
     const Chain earlier = left_.chain;

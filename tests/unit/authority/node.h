@@ -1,0 +1,56 @@
+#pragma once
+
+#include "authority/council.h"
+
+namespace lh {
+
+struct Disk {
+  std::optional<VoteRecord> record = VoteRecord{};
+  Bytes roster;
+};
+
+enum class Flaw { kNone, kLies, kOldDisk, kEmptyDisk, kCopied, kWrongClock, kDead };
+
+// A simulated authority's process. A liar runs two with one key, which tell their own stories. So
+// does one that was copied, though each of those keeps the rules.
+struct Node final : Council::World {
+  class Surroundings {
+   public:
+    virtual ~Surroundings() = default;
+    virtual void send(Node& from, const NodeId& to, ByteSpan bytes) = 0;
+    virtual bool connected(const NodeId& peer) = 0;
+    virtual bool store(Node& node, const VoteRecord& record) = 0;
+  };
+
+  Node(Surroundings& owner, std::size_t authority, Flaw its_flaw)
+      : surroundings(owner), index(authority), flaw(its_flaw) {}
+
+  void send(const NodeId& to, ByteSpan message) override { surroundings.send(*this, to, message); }
+  bool connected(const NodeId& peer) override { return surroundings.connected(peer); }
+  bool store(const VoteRecord& record) override { return surroundings.store(*this, record); }
+  std::vector<wire::Wish> wishes() override { return wanted; }
+
+  void stop() {
+    council.reset();
+    view.reset();
+  }
+
+  Surroundings& surroundings;
+  std::size_t index;
+  Flaw flaw;
+  Disk disk;
+  std::vector<Disk> backups{disk};
+  bool disk_full = false;
+  bool wiped = false;
+  bool twin = false;
+  // Where copies run, only those on one side of a partition hear each other.
+  bool side = false;
+  std::chrono::seconds skew{};
+  std::vector<wire::Wish> wanted;
+  Digest head;
+  std::optional<RosterView> view;
+  RosterView::Subscription subscription;
+  std::optional<Council> council;
+};
+
+}  // namespace lh
