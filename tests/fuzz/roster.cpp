@@ -1,7 +1,9 @@
 // Roster updates from anyone, and messages from an authority that signs whatever it likes.
 #include "authority/council.h"
 #include "authority/decide.h"
+#include "base/error.h"
 #include "network.h"
+#include "roster/format1.h"
 
 namespace lh::fuzz {
 
@@ -49,7 +51,9 @@ namespace {
 void update(Input input) {
   const Network& network = Network::get();
   Chain chain(network.file);
-  if (chain.adopt(input.rest()) != Adoption::kAdopted) return;
+  chain.adopt(input.rest());
+  require(!chain.forked(), "one branch is no fork");
+  if (chain.roster()->height() == 0) return;
   require(
       chain.head() == network.chain->head() &&
           wire::encode(chain.roster()->state()) == wire::encode(network.chain->roster()->state()),
@@ -63,6 +67,84 @@ std::vector<Script> update_seeds() {
   return {Script().raw(network.chain->update_from(0)),
           Script().raw(blank.seal(entry, network.certify(entry.header)))};
 }
+
+// Three more entries after the first, which differ by their times.
+const Chain& branch(std::size_t which) {
+  static const std::vector<Chain> branches = [] {
+    const Network& network = Network::get();
+    std::vector<Chain> made(2, *network.chain);
+    WallTime time = network.time;
+    for (Chain& chain : made) {
+      while (chain.roster()->height() < 4) {
+        const wire::Entry entry = chain.draft(time += 1s, {});
+        chain.adopt(chain.seal(entry, network.certify(entry.header)));
+      }
+    }
+    return made;
+  }();
+  return branches[which];
+}
+
+// Whatever proof a node takes, it can pass on.
+void proof(Input input) {
+  Chain chain = branch(0);
+  const Adoption result = chain.adopt(input.rest());
+  require(chain.forked() == (result == Adoption::kForked), "a failure changes nothing");
+  if (result == Adoption::kAdopted) {
+    return require(chain.roster()->height() == first_height(1), "only the recovery is newer");
+  }
+  require(chain.head() == branch(0).head(), "no other branch is adopted");
+  Chain newcomer(Network::get().file);
+  require(newcomer.adopt(chain.update_from(0)) ==
+              (chain.forked() ? Adoption::kForked : Adoption::kAdopted),
+          "a newcomer comes to the same");
+}
+
+std::vector<Script> proof_seeds() {
+  const Network& network = Network::get();
+  Chain proved = branch(1);
+  proved.adopt(branch(0).update_from(0));
+  const wire::Header header = proved.draft_recovery(1, network.time);
+  return {Script().raw(branch(1).update_from(0)), Script().raw(branch(1).update_from(2)),
+          Script().raw(proved.update_from(4)),
+          Script().raw(proved.seal_recovery(header, network.certify(header)))};
+}
+
+// The file that one operator sends to the next.
+void recovery(Input input) {
+  const Network& network = Network::get();
+  auto offered = wire::decode_padded<Recovery>(input.rest());
+  if (!offered) return;
+  ManualScheduler clock;
+  RosterView view(clock, network.file, {}, std::make_shared<Chain>(branch(0)));
+  std::optional<VoteRecord> stored;
+  try {
+    RecoverySigner(view, network.keys[0], VoteRecord{}, network.time)
+        .sign(*offered, [&](const VoteRecord& record) { return (stored = record).has_value(); });
+  } catch (const Error&) {
+    return require(!stored, "a refusal signs nothing");
+  }
+  require(stored && epoch_of(stored->height) > 0, "a signature is stored, for a later epoch");
+}
+
+std::vector<Script> recovery_seeds() {
+  const Network& network = Network::get();
+  std::vector<Script> seeds;
+  for (const Chain* parent : {&branch(0), &branch(1)}) {
+    Recovery draft{parent->update_from(0), 1, network.time};
+    seeds.push_back(Script().raw(wire::encode(draft)));
+    draft.votes = network.certify(parent->draft_recovery(1, network.time)).votes;
+    seeds.push_back(Script().raw(wire::encode(draft)));
+  }
+  return seeds;
+}
+
+// A snapshot under a head in format 1 is decoded before its digest is known to be right.
+void old_snapshot(Input input) {
+  require(!format1::open_snapshot(input.rest(), Digest{}), "no snapshot has the digest zero");
+}
+
+std::vector<Script> old_snapshot_seeds() { return {Script().raw(Bytes(55))}; }
 
 // Whatever a quorum signs, a node survives it, and a newcomer who adopts it has the same roster.
 void changes(Input input) {
@@ -108,7 +190,8 @@ void agreement(Input input) {
   Council council(clock, random, world, view, network.keys[0], VoteRecord{});
   for (int steps = 0; steps < 12 && !input.empty(); ++steps) {
     const std::uint8_t code = input.byte();
-    const NodeKey& sender = network.keys[1 + code % 3];
+    const NodeKey stranger(fixed_secret(9));
+    const NodeKey& sender = code == 0xff ? stranger : network.keys[1 + code % 3];
     auto message = wire::decode_padded<wire::AgreementMessage>(input.piece());
     if (!message) continue;
     if (auto* vote = std::get_if<wire::Vote>(&*message)) {
@@ -151,7 +234,7 @@ std::vector<Script> agreement_seeds() {
   const auto from_all = [&](const std::function<wire::AgreementMessage(std::uint8_t)>& make) {
     for (std::uint8_t i = 0; i < 3; ++i) script.bytes({std::uint8_t(i + 60)}).message(make(i + 1));
   };
-  from_all([](std::uint8_t /*from*/) { return wire::Status{.progress = {2, 0}}; });
+  from_all([](std::uint8_t /*from*/) { return wire::Status{.progress = {2, 0}, .rank = 1}; });
   from_all([](std::uint8_t from) { return wire::SignedReport{from, some_report()}; });
   from_all([](std::uint8_t /*from*/) { return wire::Proposal{2, 0, {0}}; });
   from_all([](std::uint8_t /*from*/) { return wire::Vote{{2}}; });
@@ -165,9 +248,9 @@ std::vector<Script> decision_seeds() {
 }  // namespace
 
 std::vector<Part> roster_parts() {
-  return {{update, update_seeds},
-          {changes, change_seeds},
-          {agreement, agreement_seeds},
+  return {{update, update_seeds},     {proof, proof_seeds},
+          {recovery, recovery_seeds}, {old_snapshot, old_snapshot_seeds},
+          {changes, change_seeds},    {agreement, agreement_seeds},
           {decision, decision_seeds}};
 }
 

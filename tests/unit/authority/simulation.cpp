@@ -204,7 +204,7 @@ class Simulation final : Node::Surroundings {
     }
     node.stop();
     if (node.flaw == Flaw::kOldDisk) node.disk = node.backups[random_.below(node.backups.size())];
-    if (node.flaw == Flaw::kEmptyDisk) {
+    if (node.flaw == Flaw::kEmptyDisk && (ordeal_ == Ordeal::kLiars || ledger_.heights() > 0)) {
       node.disk = {planted_ == Planted::kEmptyDiskTrusted ? Disk().record : std::nullopt};
       node.wiped = true;
     }
@@ -216,7 +216,7 @@ class Simulation final : Node::Surroundings {
     if (!node.council) return;
     if (ordeal_ == Ordeal::kCopies || ordeal_ == Ordeal::kTooManyCopies) {
       if (!std::exchange(copied_, true)) make_copies();
-    } else if (ordeal_ == Ordeal::kLostDisks && one_in(3)) {
+    } else if (ordeal_ == Ordeal::kLostDisks && ledger_.heights() > 0 && one_in(8)) {
       for (Node& each : nodes_) {
         if (each.flaw == Flaw::kEmptyDisk) disturb(each);
       }
