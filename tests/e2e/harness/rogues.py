@@ -11,10 +11,10 @@ from .program import BINARY
 ROGUE = BINARY.parent / "tests" / "rogue"
 
 
-class Rogues:
-    """A network whose relays are honest until they are given an order. `first` are given now."""
+class Orders:
+    """What rogue processes are told, and what they record. `first` are given now."""
 
-    def __init__(self, lab: Lab, *flags: object, relays: int = 12, **first: Any) -> None:
+    def __init__(self, lab: Lab, **first: Any) -> None:
         assert ROGUE.exists(), f"{ROGUE} is built by scripts/test"
         self._folder = lab.folder("orders")
         self._read = 0
@@ -22,7 +22,6 @@ class Rogues:
         for name, value in first.items():
             self.order(name, value)
         self._env = {**os.environ, "LH_ROGUE": str(self._folder)}
-        self.network = lab.network(*flags, relays=relays, executable=ROGUE, env=self._env)
 
     def as_rogue(self) -> dict[str, Any]:
         """Options that make a Lab's daemon take orders too."""
@@ -49,3 +48,11 @@ class Rogues:
 
     def _path(self, name: str) -> Path:
         return self._folder / name
+
+
+class Rogues(Orders):
+    """A network whose relays are honest until they are given an order."""
+
+    def __init__(self, lab: Lab, *flags: object, relays: int = 12, **first: Any) -> None:
+        super().__init__(lab, **first)
+        self.network = lab.network(*flags, relays=relays, executable=ROGUE, env=self._env)

@@ -1,0 +1,102 @@
+// What counts against a real host's vanguards and guard, and what does not.
+#include "circuit/origin.h"
+#include "switchboards.h"
+
+namespace lh {
+namespace {
+
+class VanguardsTest : public SwitchboardTest {
+ protected:
+  static constexpr std::size_t kPinnable = 6;
+
+  VanguardsTest() {
+    std::vector<wire::Change> changes;
+    for (const auto& node : nodes_) {
+      RelayInfo relay = draw_relay(random_);
+      relay.id = node->peer.id;
+      relay.addresses = node->peer.addresses;
+      relay.handshake_key = node->keys.current();
+      relay.colour = static_cast<Colour>(changes.size() % 2);
+      relay.guard = changes.size() < kPinnable;
+      if (relay.guard) relay.relay_class = RelayClass::kPinnable;
+      changes.emplace_back(relay);
+    }
+    changes.emplace_back(wire::BeginDraw{{Calendar(Parameters()).period_at(loop_.wall())}});
+    changes.emplace_back(wire::EndDraw{});
+    network_.extend(loop_.wall(), changes);
+    host_.emplace(loop_, Origin::Options{.kind = Origin::Kind::kHost,
+                                         .network = network_.file,
+                                         .chain = std::make_shared<Chain>(network_.chain)});
+    EXPECT_TRUE(run_until(loop_, [&] { return host_->ready_stems(Colour::kAmber) >= 6; }));
+    stem_ = host_->stem(Colour::kAmber);
+  }
+
+  // Of so many stems that are taken at once, those that go through the vanguard of `stem_`.
+  int uses_of_vanguard(int stems = 60) {
+    int uses = 0;
+    for (int i = 0; i < stems; ++i)
+      uses += host_->stem(Colour::kAmber)->path().at(1) == stem_->path()[1] ? 1 : 0;
+    return uses;
+  }
+  Node& node(const NodeId& id) {
+    return **std::ranges::find_if(nodes_, [&](const auto& each) { return each->peer.id == id; });
+  }
+
+  Random random_{1};
+  TestNetwork network_{random_, 1, test_parameters(2, Parameters().period)};
+  std::list<Conversation> ignored_;
+  std::optional<Origin> host_;
+  std::unique_ptr<Circuit> stem_;
+};
+
+TEST_F(VanguardsTest, AStallBeyondAVanguardCostsItNoShare) {
+  stem_->carry_payloads();
+  run_for(loop_, 2 * host_->patience(Colour::kAmber, 2));
+  stem_->suspect();
+  EXPECT_GT(uses_of_vanguard(), 0);
+  run_for(loop_, 1s);
+  EXPECT_GT(uses_of_vanguard(), 0);
+}
+
+TEST_F(VanguardsTest, AVanguardThatIsSilentItselfIsAvoidedUntilItAnswers) {
+  Node& vanguard = node(stem_->path()[1]);
+  vanguard.links.serve(Topic::kCircuit, [this](std::unique_ptr<Channel> channel) {
+    ignored_.emplace_back(std::move(channel), kMostHopMessage);
+  });
+  // No circuit that is cheap to replace is left, so no heartbeat holds a probe open.
+  stem_->carry_payloads();
+  const auto uses_come_to = [&](bool none) {
+    return run_until(
+        loop_,
+        [&] {
+          stem_->suspect();
+          run_for(loop_, 300ms);
+          return (uses_of_vanguard() == 0) == none;
+        },
+        90s);
+  };
+  ASSERT_TRUE(uses_come_to(true));
+  const Switchboard back(loop_, vanguard.links, vanguard.peer.id, vanguard.keys,
+                         [this](const NodeId& id) { return find(id); }, {});
+  EXPECT_TRUE(uses_come_to(false));
+}
+
+TEST_F(VanguardsTest, AGuardIsKeptIfNoVanguardAnswersBehindAStandbyEither) {
+  std::list<Switchboard> stranded;
+  for (std::size_t i = 0; i < kPinnable; ++i) {
+    stranded.emplace_back(
+        loop_, nodes_[i]->links, nodes_[i]->peer.id, nodes_[i]->keys,
+        [](const NodeId& /*next*/) { return std::nullopt; }, Switchboard::Roles{});
+  }
+  const auto standbys_tried = [&] {
+    return std::ranges::count_if(stranded,
+                                 [](const Switchboard& it) { return it.handshakes() > 0; }) >= 3;
+  };
+  uses_of_vanguard();
+  ASSERT_TRUE(run_until(loop_, standbys_tried));
+  run_for(loop_, 1s);
+  EXPECT_EQ(host_->stem(Colour::kAmber)->path().at(0), stem_->path()[0]);
+}
+
+}  // namespace
+}  // namespace lh
