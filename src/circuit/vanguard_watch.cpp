@@ -34,6 +34,10 @@ std::vector<PinPair> VanguardWatch::pairs_behind(const NodeId& guard) const {
   return pairs;
 }
 
+bool VanguardWatch::is_pinned(const PinPair& pair) const {
+  return std::ranges::count(pairs_behind(pair.first), pair) > 0;
+}
+
 bool VanguardWatch::is_silent(const PinPair& pair) const {
   const auto found = probes_.find(pair);
   return found != probes_.end() && found->second.silent;
@@ -47,7 +51,8 @@ bool VanguardWatch::all_silent(const NodeId& guard) const {
 
 void VanguardWatch::check(const PinPair& pair) {
   const Time lately = context_.loop.now() - context_.pace.usual(2);
-  if (context_.vanguards[pair].heard < lately && !is_silent(pair)) ask(pair);
+  // The caller may be the pair's own probe, which `ask` would destroy if the pair is unpinned.
+  if (context_.vanguards[pair].heard < lately && !is_silent(pair) && is_pinned(pair)) ask(pair);
 }
 
 void VanguardWatch::start_heartbeat() {
@@ -85,7 +90,7 @@ void VanguardWatch::ask_all(const NodeId& guard) {
 }
 
 void VanguardWatch::ask(const PinPair& pair) {
-  if (std::ranges::count(pairs_behind(pair.first), pair) == 0) return forget(pair);
+  if (!is_pinned(pair)) return forget(pair);
   Probe& probe = probes_.try_emplace(pair, context_.loop).first->second;
   if (probe.asked) return;
   probe.asked = context_.loop.now();

@@ -43,6 +43,7 @@ class VanguardWatch {
   };
 
   std::vector<PinPair> pairs_behind(const NodeId& guard) const;
+  bool is_pinned(const PinPair& pair) const;
   bool all_silent(const NodeId& guard) const;
   void beat();
   void ask(const PinPair& pair);
