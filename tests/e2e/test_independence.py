@@ -66,7 +66,9 @@ def seen(tmp_path_factory):
         orders = Orders(lab, spy=True)
         network = uneven_network(lab, orders)
         ports = {80: lab.backend(lambda stream: stream.sendall(b"hello"))}
-        addresses = [host.address for host in [lab.host(network, ports, "--source", ip) for ip in HOSTS]]
+        addresses = [
+            host.address for host in [lab.host(network, ports, "--source", ip) for ip in HOSTS]
+        ]
         clients = [lab.client(network, "--source", ip) for ip in CLIENTS]
 
         def visit(number):
@@ -148,20 +150,19 @@ def test_visible_hops_go_by_weight_behind_every_guard_and_vanguard(seen, place):
 
 def test_a_visitor_who_stalls_changes_no_vanguards_share(seen):
     for host in HOSTS:
+        stems = [hop for hop in seen.hops if hop.origin == host and len(hop.path) == 3]
+        # Each guard has its own shares, and a busy machine may bring a standby into use.
+        ((guard, _),) = Counter(hop.path[0] for hop in stems).most_common(1)
         calm, stalled = (
-            Counter(
-                tuple(hop.path[:2])
-                for hop in seen.hops
-                if (hop.origin, hop.phase, len(hop.path)) == (host, phase, 3)
-            )
+            Counter(hop.path[1] for hop in stems if (hop.phase, hop.path[0]) == (phase, guard))
             for phase in ("calm", "stalled")
         )
-        print(*([counts[pins] for pins in calm + stalled] for counts in (calm, stalled)))
+        print(*([counts[pid] for pid in calm + stalled] for counts in (calm, stalled)))
         both = calm + stalled
         squares = sum(
-            (counts[pins] - due) ** 2 / due
+            (counts[pid] - due) ** 2 / due
             for counts in (calm, stalled)
-            for pins in both
-            if (due := both[pins] * counts.total() / both.total())
+            for pid in both
+            if (due := both[pid] * counts.total() / both.total())
         )
         assert chance_of(squares, len(both) - 1) > CHANCE

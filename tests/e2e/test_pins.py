@@ -20,7 +20,7 @@ def hello(lab):
 
 
 def test_a_new_relay_is_used_only_a_fixed_time_after_its_entry(lab):
-    """Were it used as soon as the entry came, the moment would show which relay had brought it."""
+    """If it were used as the entry came, the moment would show which relay had brought that."""
 
     def place():
         return Place(["--advertise", f"127.0.0.1:{lab.port()}"])
@@ -115,20 +115,25 @@ class World:
     def rules(self, *lines):
         """Replaces what the router does with the packets that it forwards."""
         dialled = "set dialled { type ipv4_addr; flags dynamic; }"
-        chain = f"chain pass {{ type filter hook forward priority 0; {''.join(f'{x}; ' for x in lines)}}}"
+        body = "".join(f"{line}; " for line in lines)
+        chain = f"chain pass {{ type filter hook forward priority 0; {body}}}"
         self.nft("-f", "-", input=f"flush ruleset\ntable ip t {{ {dialled}; {chain}; }}\n")
 
     def dialled(self):
         return set(re.findall(r"11\.\d+\.0\.2", self.nft("list", "set", "ip", "t", "dialled")))
 
     def nft(self, *words, **options):
-        return subprocess.check_output([*self.internet.router.prefix, "nft", *words], text=True, **options)
+        return subprocess.check_output(
+            [*self.internet.router.prefix, "nft", *words], text=True, **options
+        )
 
     def stored_guards(self, origin):
         """The addresses of its six guards, which come first in its file."""
         content = (origin.daemon.state / "guards").read_bytes()
         ids = [bytes.fromhex(relay.status()["id"]) for relay in self.network.relays]
-        places = sorted((content.find(each), ip) for each, ip in zip(ids, self.relays) if each in content)
+        places = sorted(
+            (content.find(each), ip) for each, ip in zip(ids, self.relays) if each in content
+        )
         return [ip for _, ip in places[:6]]
 
 

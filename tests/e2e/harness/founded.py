@@ -29,7 +29,9 @@ class Place:
 class Founded:
     """One authority and some relays. It can stand for a Network in `Lab.host` and `Lab.client`."""
 
-    def __init__(self, lab: Lab, authority: Place, relays: Sequence[Place], **settings: str) -> None:
+    def __init__(
+        self, lab: Lab, authority: Place, relays: Sequence[Place], **settings: str
+    ) -> None:
         """`settings` replace lines of the network file, such as settling="20s"."""
         self._lab = lab
         home = lab.folder("authority")
@@ -53,7 +55,9 @@ class Founded:
         return self._lab.daemon("relay", "--network", self.file, *place.flags, **place.options)
 
     def status(self) -> Any:
-        return json.loads(run("network", "status", "--json", "--state", self.authority.state).stdout)
+        return json.loads(
+            run("network", "status", "--json", "--state", self.authority.state).stdout
+        )
 
     def listing(self, relay: Daemon) -> Any:
         """Its line in the roster, or None."""
