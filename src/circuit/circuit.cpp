@@ -202,8 +202,9 @@ void Circuit::receive(CellBody body) {
 
   auto answer = wire::decode<wire::Extended>(message);
   if (answer && answer->tag == 0 && answer->reply) return finish_step(std::move(*answer->reply));
+  const auto alive = lifetime_.watch();
   if (layers_.size() == 1) context_.on_vanguard_suspected({path_[0], path_[1]});
-  close();
+  if (!alive.expired()) close();
 }
 
 void Circuit::send(ByteSpan message) {
