@@ -2,6 +2,7 @@
 
 import asyncio
 import hashlib
+import json
 import os
 import re
 import time
@@ -22,11 +23,14 @@ PATIENCE = 1
 
 async def keep_measuring(station: Station) -> None:
     run = station.run
-    counters = _counters(station.network)
+    # Its own device may be a tunnel, whose packets others would count again.
+    peer = run.plan.machines[station.machine.number - 1].address
+    device = json.loads(await station.output("ip", "-json", "route", "get", peer))[0]["dev"]
+    counters = _counters(station.network, device)
     spent: dict[str, float] = {}
     while True:
         at_s = await run.next_slice()
-        before, counters = counters, _counters(station.network)
+        before, counters = counters, _counters(station.network, device)
         nodes = {}
         for process in station.processes.values():
             with suppress(OSError, IndexError):
@@ -66,16 +70,15 @@ async def _congestion(station: Station) -> Counter[str]:
     return Counter(re.findall(r" (\w+) wscale:", await _sockets(station)))
 
 
-def _counters(network: Network) -> dict[str, float]:
-    """Packets and bytes leave out loopback. TCP's own counts cannot."""
-    rows = [line.split(":") for line in network.read("dev").splitlines()[2:]]
-    devices = [list(map(int, row.split())) for name, row in rows if name.strip() != "lo"]
+def _counters(network: Network, device: str) -> dict[str, float]:
+    """TCP's own counts include what stays on the machine."""
+    row = list(map(int, re.findall(rf"\b{device}:(.*)", network.read("dev"))[0].split()))
     ticks = list(map(int, Path("/proc/stat").read_text().split()[1:9]))
     return {
-        "received": sum(device[1] for device in devices),
-        "bytes": sum(device[8] for device in devices),
-        "packets": sum(device[9] for device in devices),
-        "dropped": sum(device[11] for device in devices),
+        "received": row[1],
+        "bytes": row[8],
+        "packets": row[9],
+        "dropped": row[11],
         "data_packets": network.counter("TcpExt", "TCPOrigDataSent"),
         "repeats": network.counter("Tcp", "RetransSegs"),
         "connections": network.counter("Tcp", "ActiveOpens"),
