@@ -11,8 +11,8 @@ class Rate {
  public:
   explicit Rate(Duration memory) : memory_(in_seconds(memory)) {}
 
-  void count(Time now) {
-    per_second_ = per_second(now) + 1 / memory_;
+  void count(Time now, double events = 1) {
+    per_second_ = per_second(now) + events / memory_;
     updated_ = now;
   }
   double per_second(Time now) const {

@@ -97,6 +97,8 @@ class Channel {
   Window window_;
   // Each cell sent pushes this a little further ahead. Far ahead of now means bulk.
   Time busy_until_;
+  // Since its queue was last empty.
+  std::uint8_t sent_in_a_row_ = 0;
   std::size_t kept_ = 0;
   Time kept_since_;
   Lane* lane_ = nullptr;

@@ -1,12 +1,15 @@
 #include "link/frame_stream.h"
 
 #include <algorithm>
+#include <bit>
+#include <utility>
 
 namespace lh {
 namespace {
 
-// Cells wait in our queues, where quiet ones can pass bulk ones, and not in the kernel's.
-constexpr std::size_t kMostUnsentInKernel = 128 << 10;
+constexpr Duration kBatchTime = 50ms;
+// From here on a larger queue in the kernel saves no more system calls.
+constexpr std::size_t kLargeBatch = 256;
 // Finds peers that vanished while they owed nothing.
 constexpr auto kKeepAlive = 600s;
 
@@ -14,7 +17,7 @@ constexpr auto kKeepAlive = 600s;
 
 FrameStream::FrameStream(std::unique_ptr<Socket> socket, CipherPair ciphers)
     : socket_(std::move(socket)), ciphers_(std::move(ciphers)) {
-  socket_->limit_unsent(kMostUnsentInKernel);
+  count_sent(0, {});
   socket_->keep_alive(kKeepAlive);
 }
 
@@ -41,6 +44,17 @@ std::size_t FrameStream::seal(MutableBytes frame, std::size_t cells) {
   frame[0] = static_cast<std::uint8_t>(cells);
   ciphers_.send.seal(frame.subspan(1, cells * kCellSize), frame.subspan(1, frame_size(cells) - 1));
   return frame_size(cells);
+}
+
+std::size_t FrameStream::batch(Time now) const {
+  const auto cells = static_cast<std::size_t>(sent_.per_second(now) * in_seconds(kBatchTime));
+  return std::bit_floor(std::clamp(cells, kCellsPerFrame, kLargeBatch));
+}
+
+void FrameStream::count_sent(std::size_t cells, Time now) {
+  sent_.count(now, static_cast<double>(cells));
+  const std::size_t next = batch(now);
+  if (std::exchange(limited_for_, next) != next) socket_->limit_unsent(next * kCellSize / 2);
 }
 
 bool FrameStream::write(ByteSpan frames) {

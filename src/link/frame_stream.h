@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/rate.h"
 #include "runtime/loop.h"
 #include "wire/cell.h"
 
@@ -24,6 +25,10 @@ class FrameStream {
 
   // Seals, in place, the `cells` that stand after the first byte of `frame`. Returns its size.
   std::size_t seal(MutableBytes frame, std::size_t cells);
+  // The most cells for the next write. Whatever has been written cannot be passed by a quiet cell,
+  // so this and the kernel's queue are each kept to what the line has lately carried in a moment.
+  std::size_t batch(Time now) const;
+  void count_sent(std::size_t cells, Time now);
   // Keeps what the socket does not take. Not while `blocked`. False on failure.
   [[nodiscard]] bool write(ByteSpan frames);
   [[nodiscard]] bool write_rest();
@@ -38,6 +43,9 @@ class FrameStream {
   CipherPair ciphers_;
   Bytes partial_;
   Bytes unsent_;
+  Rate sent_{250ms};
+  // In cells: the batch that the kernel's queue was last set for.
+  std::size_t limited_for_ = 0;
 };
 
 }  // namespace lh

@@ -93,6 +93,7 @@ class Link final : public Flight::Member, public std::enable_shared_from_this<Li
   void abandon(Channel& channel);
   void notify(Notice notice);
   Duration delay() const;
+  static bool is_quiet(const Channel& channel, Time now);
   void join_lane(Channel& channel);
   static void leave_lane(Channel& channel);
   static void write_header(Channel& channel);

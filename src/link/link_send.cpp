@@ -8,9 +8,11 @@
 namespace lh {
 namespace {
 
-// A channel is quiet while it keeps to 100 cells a second, with bursts of 32.
+// A channel is quiet while it keeps to 100 cells a second, with bursts of 32. On a thin line a
+// download is as slow as that, so a quiet channel must also empty its queue within each burst.
 constexpr Duration kCellCost = 10ms;
-constexpr Duration kQuietBurst = 32 * kCellCost;
+constexpr std::uint8_t kQuietCells = 32;
+constexpr Duration kQuietBurst = kQuietCells * kCellCost;
 // Bulk gets one cell in this many, so that a crowd of quiet channels cannot starve it.
 constexpr int kBulkShare = 8;
 // Behind a crowd of handshakes, one cell in each turn would multiply the wait by the cells held.
@@ -63,10 +65,14 @@ Duration Link::delay() const {
   return links_.loop_.now() - quiet_.front()->lined_up_;
 }
 
+bool Link::is_quiet(const Channel& channel, Time now) {
+  return channel.busy_until_ <= now + kQuietBurst && channel.sent_in_a_row_ < kQuietCells;
+}
+
 void Link::join_lane(Channel& channel) {
   if (channel.lane_ != nullptr || channel.queue_.empty() || channel.credit_ == 0) return;
   channel.lined_up_ = links_.loop_.now();
-  channel.lane_ = channel.busy_until_ > channel.lined_up_ + kQuietBurst ? &bulk_ : &quiet_;
+  channel.lane_ = is_quiet(channel, channel.lined_up_) ? &quiet_ : &bulk_;
   channel.place_ = channel.lane_->insert(channel.lane_->end(), &channel);
   links_.line_up(*this);
 }
@@ -128,7 +134,9 @@ std::optional<Tracer::Label> Link::take_cell(MutableBytes into, Order order, Sen
   links_.lag_.count_cell(bulk);
   const Time now = links_.turn_began_;
   channel.busy_until_ = std::clamp(channel.busy_until_, now, now + 4 * kQuietBurst) + kCellCost;
-  const bool quiet = channel.busy_until_ <= now + kQuietBurst;
+  if (channel.sent_in_a_row_ < kQuietCells) ++channel.sent_in_a_row_;
+  if (channel.queue_.empty()) channel.sent_in_a_row_ = 0;
+  const bool quiet = is_quiet(channel, now);
   if (channel.queue_.empty() || channel.credit_ == 0) {
     leave_lane(channel);
   } else if (bulk || !quiet || now - channel.queue_.front().since < kLongWait) {
@@ -143,6 +151,7 @@ std::optional<Tracer::Label> Link::take_cell(MutableBytes into, Order order, Sen
 
 std::size_t Link::write(std::size_t most, Order order) {
   if (!has_cells()) return 0;
+  most = std::min(most, stream_->batch(links_.turn_began_));
   const MutableBytes buffer = links_.scratch();
   std::size_t used = 0;
   std::size_t total = 0;
@@ -160,6 +169,7 @@ std::size_t Link::write(std::size_t most, Order order) {
     total += count;
   }
   if (total == 0) return 0;
+  stream_->count_sent(total, links_.turn_began_);
   after_write(stream_->write(buffer.first(used)));
   for (const auto& [id, cells] : sent) {
     if (Channel* channel = find(id)) channel->owner_->on_sent(*channel, cells);
