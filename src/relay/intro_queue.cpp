@@ -16,6 +16,7 @@ constexpr Duration kRefusalWait = 10s;
 constexpr Duration kLongestDebt = 15s;
 // Less than a standby waits. A host that wakes looks for one only if it has lost its points.
 constexpr Duration kLongestSilence = 6s;
+constexpr Duration kSlowFor = 10s;
 constexpr std::size_t kMostAccepted = 8192;
 
 // Past this many in the whole relay, only short queues may grow.
@@ -151,12 +152,12 @@ bool IntroQueue::flooded() const {
 bool IntroQueue::crowded() const {
   const Time now = commons_.scheduler.now();
   const bool just_asked = !forwarded_.empty() && now - forwarded_.begin()->second.since < kLively;
-  if (lively() && load_ != wire::Load::kCalm) return true;
+  if (slow() || (lively() && load_ != wire::Load::kCalm)) return true;
   return (lively() || just_asked) && forwarded_.size() + ranks_.size() > window();
 }
 
 void IntroQueue::turn_away(const Caller& caller) {
-  if (lively()) {
+  if (lively() || slow()) {
     tell(caller.hop, price_.turn_away(caller.effort));
   } else {
     tell(caller.hop, wire::IntroGone{});
@@ -245,7 +246,9 @@ void IntroQueue::hear(ByteSpan message) {
   }
   const auto* said = decoded ? std::get_if<wire::Answers>(&*decoded) : nullptr;
   if (said == nullptr || said->credit > wire::kMostCredit) return on_over();
+  const bool late = silence() >= kLively;
   heard_ = commons_.scheduler.now();
+  if (late) slow_until_ = heard_ + kSlowFor;
   absent_ = false;
   credit_ = said->credit;
   load_ = said->load;
@@ -302,7 +305,7 @@ void IntroQueue::tick(Time due) {
     return on_over();
   }
   // The registration stays, since a host behind a long queue would add to it by dialling again.
-  if (silence() >= wire::kHostSilence) abandon();
+  if (silence() >= wire::kHostSilence && !slow()) abandon();
   // If all are held up by the check of their work, nothing else would ask whether the host lives.
   if (!lively() && forwarded_.empty() && ranks_.empty() && !waiting_.empty() &&
       now - waiting_.begin()->second.arrived >= kLively) {

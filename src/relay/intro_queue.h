@@ -24,8 +24,8 @@ struct IntroCommons {
 // One registration at an introduction point: the host's circuit, and the clients that wait for it.
 //
 // Every client that stays gets exactly one outcome, within wire::kLongestIntroduction. Busy is said
-// only while the host has just been heard from, and gone only once it has been silent. An idle one
-// takes about 800 bytes, and each waiting client about 600.
+// only while the host has just been heard from or is known to be slow, and gone only once it has
+// been silent. An idle one takes about 800 bytes, and each waiting client about 600.
 class IntroQueue {
  public:
   static constexpr std::size_t kMostWaiting = 4096;
@@ -70,6 +70,8 @@ class IntroQueue {
   std::size_t window() const;
   std::size_t unused() const { return std::max(window(), forwarded_.size()) - forwarded_.size(); }
   bool lively() const;
+  // An answer has lately come late, so silence is more likely a thin line than a dead host.
+  bool slow() const { return commons_.scheduler.now() < slow_until_; }
   bool full() const { return load_ == wire::Load::kFull && lively(); }
   bool flooded() const;
   bool crowded() const;
@@ -88,6 +90,7 @@ class IntroQueue {
   wire::Load load_ = wire::Load::kCalm;
   const Time registered_;
   Time heard_{};
+  Time slow_until_{};
   bool absent_ = false;
   // When this relay last ran again after a stall.
   Time woke_{};

@@ -122,6 +122,22 @@ TEST_F(IntroPointTest, SaysLongAgoOnlyIfItHasBeenThereToSee) {
   EXPECT_TRUE(long_ago());
 }
 
+TEST_F(IntroPointTest, AHostThatHasAnsweredLateIsBusyUntilItsRegistrationEnds) {
+  const End& host = enrol(3);
+  const End& first = introduce(1);
+  clock_.advance(4s);
+  answer(host, wire::Verdict::kAccepted);
+  EXPECT_EQ(first.replies(), "WG");
+
+  const End& second = introduce(2);
+  clock_.advance(4s);
+  EXPECT_EQ(second.replies(), "W");
+  clock_.advance(1950ms);
+  EXPECT_EQ(second.replies(), "WB");
+  clock_.advance(200ms);
+  EXPECT_EQ(introduce(4).replies(), "G");
+}
+
 TEST_F(IntroPointTest, OnlyTheSecretRegistersAToken) {
   connect(wire::Attend{}).say(wire::Register{Secret::generate(), 0});
   EXPECT_EQ(introduce(1).replies(), "G");
