@@ -72,6 +72,7 @@ void Visit::begin() {
   const auto cached = port_->cached();
   const auto* contents = cached ? std::get_if<DescriptorContents>(&cached->reading) : nullptr;
   if (contents == nullptr || contents->points.empty()) return look_up();
+  returning_ = true;
   adopt(*cached);
 }
 
@@ -293,8 +294,12 @@ void Visit::review() {
   if (spent || hopeless() || elapsed() >= kLongest || (busy_ && elapsed() >= kBusyAfter)) {
     return fail(verdict());
   }
+  // Too little is known to call the service offline.
+  if (returning_ && elapsed() >= kLongestReturn && points_.deserted()) return fail(Fault::kTimeout);
   if (review_timer_.running()) return;
-  review_timer_.start(kOfflineAfter - elapsed() % kOfflineAfter, [this] { review(); });
+  Duration wait = kOfflineAfter - elapsed() % kOfflineAfter;
+  if (elapsed() < kLongestReturn) wait = std::min(wait, kLongestReturn - elapsed());
+  review_timer_.start(wait, [this] { review(); });
 }
 
 Fault Visit::verdict() const {

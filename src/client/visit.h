@@ -51,6 +51,8 @@ class Visit {
   static constexpr Duration kBusyAfter = 7500ms;
   // A host that has lost its guard looks dead until it has moved to another, so wait for that.
   static constexpr Duration kOfflineAfter = 10s;
+  // Doubt earns a service longer than that, but one who has been there before waits only this.
+  static constexpr Duration kLongestReturn = 14s;
   static constexpr int kMostAttempts = 48;
 
   // When each step first finished, counted from the start.
@@ -132,6 +134,8 @@ class Visit {
   // Failed attempts and rounds of hedges.
   int setbacks_ = 0;
   int rounds_ = 0;
+  // It began with a cached descriptor.
+  bool returning_ = false;
   bool rendezvous_failed_ = false;
   // An attempt failed while the network was strained, when a host too is slow to mend its points.
   bool strained_ = false;

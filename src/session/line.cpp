@@ -200,10 +200,13 @@ void Line::close() {
 }
 
 void Line::suspect() {
+  // An answer that comes after all has timed an outage, and not the path.
+  timed_.reset();
   if (current_) current_->carrier->suspect();
 }
 
 void Line::rest() {
+  round_trip_.rest();
   if (!current_) return;
   current_->ciphers.rest();
   current_->carrier->rest();

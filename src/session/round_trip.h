@@ -21,6 +21,9 @@ class RoundTrip {
   // The path has changed, so what is known becomes a guess.
   void forget() { measured_ = false; }
 
+  // The session is idle, so the queues that it stood in say nothing of its next request.
+  void rest() { mean_ = least_, spread_ = {}; }
+
   // Without the time spent in queues.
   Duration least() const { return least_; }
   // An answer that takes longer than this is late.

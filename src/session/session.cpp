@@ -144,6 +144,11 @@ void Session::reset(wire::StreamId id) {
   if (Stream* stream = find(id)) stream->reset();
 }
 
+bool Session::may_resume() {
+  watchdog_.asked_to_resume(scheduler_.now());
+  return !line_.over();
+}
+
 void Session::resume(std::unique_ptr<Carrier> carrier, CipherPair ciphers) {
   if (side_ == Side::kHost) return line_.offer(std::move(carrier), std::move(ciphers));
   if (line_.take_heard()) watchdog_.heard(scheduler_.now());

@@ -54,7 +54,7 @@ class Session final : private Line::Owner, private Stream::Owner {
   bool is_awaited(wire::StreamId id) const;
   bool is_wanted(wire::StreamId id) { return find(id) != nullptr; }
   void dismiss();
-  bool may_resume() const { return !line_.over(); }
+  [[nodiscard]] bool may_resume();
 
  private:
   // A stream that the host has not answered. On a host it outlasts a reset until its owner answers,

@@ -101,7 +101,7 @@ bool HostTunnel::is_awaited(wire::StreamId stream) const { return session_->is_a
 bool HostTunnel::is_wanted(wire::StreamId stream) { return session_->is_wanted(stream); }
 void HostTunnel::dismiss() { session_->dismiss(); }
 
-bool HostTunnel::admits(const HostHandshake& handshake) const {
+bool HostTunnel::admits(const HostHandshake& handshake) {
   return handshake.proves(ticket()) && session_->may_resume();
 }
 

@@ -111,7 +111,7 @@ class HostTunnel final : public Tunnel {
   // send again. A hostile client can stay, so its owner must bound that.
   void dismiss();
   // Whether that hello may resume this session; if not, refuse it with kUnknownSession.
-  [[nodiscard]] bool admits(const HostHandshake& handshake) const;
+  [[nodiscard]] bool admits(const HostHandshake& handshake);
 };
 
 }  // namespace lh

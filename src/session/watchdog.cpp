@@ -12,6 +12,7 @@ namespace {
 constexpr Duration kSlack = 100ms;
 constexpr Duration kLeastPatience = 750ms;
 constexpr Duration kMostPatience = 15s;
+constexpr Duration kFalseAlarmMemory = 20s;
 constexpr Duration kFreshLoss = 1s;
 constexpr Duration kFirstPing = 2s;
 constexpr Duration kSlowestPing = 10s;
@@ -26,6 +27,12 @@ constexpr int kMostDoublings = 3;
 
 }  // namespace
 
+Watchdog::Watchdog(Side side, Time now)
+    : side_(side),
+      first_word_by_(now + kHostWaitsForFirst),
+      quiet_since_(now),
+      sign_of_life_(now) {}
+
 void Watchdog::heard(Time now) {
   quiet_since_ = sign_of_life_ = now;
   ever_heard_ = true;
@@ -33,6 +40,7 @@ void Watchdog::heard(Time now) {
   if (std::exchange(asking_, false)) {
     recovered_ = true;
     false_alarms_ = std::min(false_alarms_ + 1, kMostDoublings);
+    last_false_alarm_ = now;
   }
 }
 
@@ -62,7 +70,7 @@ Watchdog::Action Watchdog::poll(Time now, const Facts& facts) {
 // An idle session outlasts its circuit: its client may not know of the break until it next sends a
 // request, which it has by then confirmed to the application.
 Time Watchdog::host_limit(Time now, const Facts& facts) {
-  if (!ever_heard_) return began_ + kHostWaitsForFirst;
+  if (!ever_heard_) return first_word_by_;
   if (facts.connected || (!facts.has_streams && !facts.owed)) return sign_of_life_ + kHostWaitsIdle;
   if (!lost_since_) lost_since_ = now;
   return *lost_since_ + kHostWaitsForResume;
@@ -72,6 +80,7 @@ Watchdog::Action Watchdog::poll_client(Time now, const Facts& facts) {
   if (std::exchange(recovered_, false)) return Action::kStopAsking;
   if (!facts.has_streams && !facts.owed) return facts.connected ? Action::kWait : Action::kGiveUp;
 
+  if (quiet_since_ >= last_false_alarm_ + kFalseAlarmMemory) false_alarms_ = 0;
   const Duration usual = std::max(facts.longest_round_trip + kSlack, kLeastPatience);
   const Duration patience = doubled(usual, false_alarms_, kMostPatience);
   const bool lost = !facts.connected || (facts.owed && reached(now, quiet_since_ + patience));

@@ -28,7 +28,7 @@ class Watchdog {
   };
   enum class Action { kWait, kPing, kAskForCircuit, kStopAsking, kGiveUp };
 
-  Watchdog(Side side, Time now) : side_(side), began_(now), quiet_since_(now), sign_of_life_(now) {}
+  Watchdog(Side side, Time now);
 
   // An authentic payload has come.
   void heard(Time now);
@@ -38,6 +38,8 @@ class Watchdog {
   void moved(Time now);
   // The application has opened a stream. A new visitor would get a circuit for that, so this does.
   void opened() { free_ask_ = true; }
+  // A hello has asked to resume, so the client is there though it may not have been heard.
+  void asked_to_resume(Time now) { first_word_by_ = now + kResumeWithin; }
   // The search for a circuit has had setbacks, so a new visit would do better than to join it.
   bool long_lost(Time now) const;
 
@@ -52,7 +54,8 @@ class Watchdog {
   bool reached(Time now, Time time);
 
   Side side_;
-  Time began_;
+  // For a host that has not yet heard its client.
+  Time first_word_by_;
   // When the wait for the present answer began, or the last one came.
   Time quiet_since_;
   // When the far side was last heard, or this side last had no need to hear it.
@@ -62,6 +65,7 @@ class Watchdog {
   Allowance<> asks_{kResumeGap, kQuickResumes};
   int pings_ = 0;
   int false_alarms_ = 0;
+  Time last_false_alarm_;
   bool ever_heard_ = false;
   bool was_owed_ = false;
   bool was_busy_ = false;

@@ -150,6 +150,15 @@ TEST_F(VisitTest, InAStrainedNetworkItWaitsLongerForAHostAndAsksLessOften) {
   EXPECT_LT(points_tried.size(), 15U);
 }
 
+TEST_F(VisitTest, AReturnToADeadServiceEndsWithin15SecondsEvenInDoubt) {
+  cached = descriptor(1);
+  strained = true;
+  fate = [](int point, int) { return point == 1 ? Fate::kBreaks : Fate::kGone; };
+  run();
+  EXPECT_EQ(fault(), Fault::kTimeout);
+  EXPECT_LT(took, 14100ms);
+}
+
 TEST_F(VisitTest, ALongDeadServiceIsOfflineOnceEveryPointHasSaidSo) {
   always(Fate::kLongGone);
   run();

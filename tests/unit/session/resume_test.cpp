@@ -90,6 +90,37 @@ TEST(Resume, OldCircuitServesUntilANewOneWins) {
   EXPECT_EQ(world.recoveries, 1);
 }
 
+TEST(Resume, AnOutageThatASessionSatOutDoesNotSlowItsNextRepair) {
+  World world;
+  world.reachable = false;
+  world.circuit->freeze();
+  Talk& first = world.open();
+  for (App* app : {&first.visitor, &first.backend}) app->write(80), app->close_writing();
+  world.clock.advance(4s);
+  world.circuit->thaw();
+  world.clock.advance(2s);
+  ASSERT_TRUE(first.visitor.finished);
+
+  world.circuit->freeze();
+  world.clock.advance(25s);
+  world.open();
+  EXPECT_LT(world.run_until([&] { return world.asks.size() == 2; }), 900ms);
+}
+
+TEST(Resume, HostWaitsForAClientThatItHasOnlyHeardAskToResume) {
+  World world;
+  world.reachable = false;
+  world.circuit->freeze();
+  Talk& talk = world.open();
+  talk.visitor.write(80);
+  world.clock.advance(5s);
+  ASSERT_TRUE(world.host->may_resume());
+  world.clock.advance(30s);
+  world.reachable = true;
+  world.clock.advance(5s);
+  EXPECT_EQ(talk.backend.received, 80U);
+}
+
 TEST(Resume, SlowPhoneWithDeepQueuesRaisesNoAlarm) {
   World world({.one_way = 1200ms, .cell_time = 30ms, .cells = 600});
   Talk& talk = world.open();
