@@ -86,7 +86,10 @@ def print_report(report: Report, brief: bool) -> bool:
     rules = report.get("rules", {}).items()
     complaints += [f"Broken: {name}: {rule['kinds']}" for name, rule in rules if rule["broken"]]
     complaints += [f"Missed: {g['goal']}: {g['seen']}" for g in report["goals"] if not g["met"]]
-    print(*complaints or ["Passed."], sep="\n", file=sys.stderr)
+    complaints = complaints or ["Passed."]
+    if (lag := report["processes"]["longest_rig_lag_ms"]) > 1000:
+        complaints.append(f"The rig itself was up to {lag} ms behind, so the machine was too busy.")
+    print(*complaints, sep="\n", file=sys.stderr)
     return bool(report["passed"])
 
 

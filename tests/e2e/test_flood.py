@@ -1,4 +1,4 @@
-"""A service under the load tool. Rates and waits belong to bench/flood, and are not judged here."""
+"""A service under the load tool. Rates and waits belong to the rig, and are not judged here."""
 
 import json
 import socket
