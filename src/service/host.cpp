@@ -15,7 +15,7 @@ constexpr Duration kDrainPoll = 20ms;
 constexpr Duration kReminderGap = 12h;
 constexpr std::string_view kLostGuards =
     "this host has an old key but had no guards, so it draws new ones, each a fresh chance of a "
-    "hostile one; if the service has run before, stop it and restore the file 'guards' too";
+    "hostile one; if it replaces an earlier host, stop it and restore the file 'guards' too";
 
 Digest digest_of_usable(const Roster& roster) {
   Bytes ids;

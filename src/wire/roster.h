@@ -45,7 +45,7 @@ struct Parameters {
   // An arc has 2k-1 seats.
   std::uint8_t k = 3;
   std::uint16_t first_ring_relays = 12;
-  // From a relay's listing until it may be an introduction or rendezvous point.
+  // From an entry until origins act on its changes to the relays: see SettledRoster.
   std::chrono::seconds settling = 5min;
   // From a relay's listing until it may have a class.
   std::chrono::seconds probation = 24h;

@@ -167,7 +167,7 @@ def test_a_client_resolves_nothing_and_dials_only_the_network(lab, network, tmp_
     port = int(bait.target.rpartition(":")[2])
     (address,) = start_hosts(lab, network, 1)
     log = tmp_path / "trace"
-    strace = ["strace", "-D", "-f", "-e", "trace=%network,openat", "-o", str(log)]
+    strace = ["strace", "-D", "-f", "-e", "trace=%network,openat,write,close", "-o", str(log)]
     # LeakSanitizer cannot run under a tracer.
     client = lab.client(network, prefix=strace, env={"LSAN_OPTIONS": "detect_leaks=0"})
 
@@ -185,7 +185,14 @@ def test_a_client_resolves_nothing_and_dials_only_the_network(lab, network, tmp_
     trace = log.read_text()
     assert destinations(trace)
     assert destinations(trace) <= {node.listen for node in network.nodes()}
-    assert not re.search(r"SOCK_DGRAM|SOCK_RAW|/etc/(resolv.conf|hosts|nsswitch)", trace)
+    # A datagram socket that is connected and at once closed asks for a route, and sends nothing.
+    calls = "".join(re.findall(rf"(?m)^{client.pid} +(.*\n)", trace))
+    calls = re.sub(r" <unfinished ...>\n<... \w+ resumed>", "", calls)
+    asks_for_route = (
+        r"socket\(\S+ SOCK_DGRAM.* = (\d+)\nconnect\(\1, .*\n(?:getsockopt.*\n)?close\(\1\)"
+    )
+    assert trace.count("SOCK_DGRAM") == len(re.findall(asks_for_route, calls))
+    assert not re.search(r"SOCK_RAW|/etc/(resolv.conf|hosts|nsswitch)", trace)
     assert not bait.connections
 
 

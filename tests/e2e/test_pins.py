@@ -45,7 +45,7 @@ def test_a_service_that_never_stays_is_offered_three_rendezvous_points(lab):
     rogues = Rogues(lab, relays=24, spy=True)
     host = lab.host(rogues.network, hello(lab), "--pin-third-hop")
     address, client = host.address, lab.client(rogues.network)
-    # Only this host extends from a fourth hop. It joins, never hears that it has, and refuses the point.
+    # Only this host extends from a fourth hop. It joins, never hears so, and refuses the point.
     where = {"link": 3, "outward": False, "cell": 0}
     rogues.order("tamper", {"deed": "flip", "always": True, **where})
     rogues.events()
