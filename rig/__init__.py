@@ -5,6 +5,8 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[1]
 BUILD = Path(os.environ.get("LANTERNHOUSE", ROOT / "build/lanternhouse")).resolve().parent
+SWITCH = (BUILD if BUILD.is_relative_to(ROOT) else ROOT / "build") / "tools/switch"
+"""This checkout's, whichever build is under test."""
 
 
 class Refused(Exception):

@@ -14,7 +14,7 @@ import time
 from ipaddress import IPv4Address
 from pathlib import Path
 
-from . import BUILD, Refused, local, remote, tor, yardstick
+from . import BUILD, SWITCH, Refused, local, remote, tor, yardstick
 from .checks.events import read_log
 from .log import FILE
 from .namespaces import isolate
@@ -35,7 +35,7 @@ def run_here(options: argparse.Namespace) -> bool:
         raise Refused(f"{options.folder} holds a run already")
     if os.geteuid() != 0:
         raise Refused("making namespaces needs root")
-    _require(BUILD, "tools/switch")
+    _require(SWITCH.parent, SWITCH.name)
     if options.tor:
         tor.prepare(plan)
     else:
@@ -46,7 +46,7 @@ def run_here(options: argparse.Namespace) -> bool:
     earliest = math.ceil(time.time()) + plan.scenario.warm_up_s
     run = _make_run(options, table, plan, script, software, folder, earliest)
     print(f"Time 0 is in {-run.now():.0f} s. The logs go to {folder}", file=sys.stderr)
-    asyncio.run(local.play(run, BUILD / "tools/switch"))
+    asyncio.run(local.play(run))
     run.log.compress()
     report = make_report(read_log([folder]))
     (folder / "report.json").write_text(json.dumps(report) + "\n")
@@ -59,8 +59,8 @@ def run_machine(options: argparse.Namespace) -> bool:
         raise Refused(f"{public[0]} is public, and this is for test networks")
     if not 0 <= options.number < len(plan.machines):
         raise Refused("--number must be a place in the list of addresses, from 0")
-    if any(step.fault.aim or step.kind == "storm" for step in script.steps):
-        raise Refused("a storm or an aimed fault needs all machines in one process")
+    if any(step.fault.aim or step.kind in ("storm", "line") for step in script.steps):
+        raise Refused("a storm, an aimed fault or a change of lines needs one machine")
     if options.begin < time.time() and not (options.folder / FILE).exists():
         raise Refused("--begin must lie ahead")
     _require(options.programs, *PROGRAMS)

@@ -5,9 +5,9 @@ import os
 import subprocess
 from collections.abc import Collection, Iterator
 from contextlib import ExitStack, contextmanager
-from pathlib import Path
 from typing import Any
 
+from . import SWITCH
 from .namespaces import Namespace
 from .plan import local_addresses
 from .scenario import Fault, Group, Scenario
@@ -18,7 +18,7 @@ MACHINES_A_THREAD = 6
 class Fabric(ExitStack):
     """`networks` has a namespace for each machine, in which the others are all that exists."""
 
-    def __init__(self, scenario: Scenario, switch: Path, seed: int = 1) -> None:
+    def __init__(self, scenario: Scenario, seed: int = 1) -> None:
         super().__init__()
         self._scenario = scenario
         self._groups = [group for group in scenario.machines for _ in range(group.count)]
@@ -31,7 +31,7 @@ class Fabric(ExitStack):
         options = f"--ports={len(self._groups)}", f"--threads={max(1, threads)}", f"--seed={seed}"
         with hub.entered():
             # A late switch would pass for a slow network.
-            words = "nice", "-n", "-20", str(switch), *options
+            words = "nice", "-n", "-20", str(SWITCH), *options
             self._switch = subprocess.Popen(words, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
         self.enter_context(self._switch)
         self._apply()

@@ -70,9 +70,11 @@ async def _hold(process: Process, step: Step, copy: Files) -> None:
     process.holds += 1
     if step.kind == "freeze":
         process.freeze()
-    else:
+    elif not step.fault.graceful:
         process.kill()
     _note(process, step)
+    if step.kind == "kill" and step.fault.graceful:
+        await process.terminate()
     if step.fault.disk != "kept":
         await watch.search(process)
     if step.fault.disk == "damaged":

@@ -157,8 +157,8 @@ def reserve_cores(run: Run) -> dict[str, list[str]]:
     return prefixes
 
 
-async def play(run: Run, switch: Path) -> None:
+async def play(run: Run) -> None:
     prefixes = reserve_cores(run)
     os.nice(-HEAD_START)
-    with Fabric(run.scenario, switch, run.seed) as fabric:
+    with Fabric(run.scenario, run.seed) as fabric:
         await Local(run, fabric, prefixes).play()

@@ -86,6 +86,14 @@ class Process:
             self._child.wait()
         self._child = None
 
+    async def terminate(self) -> None:
+        """Asks it to stop, and waits until it has."""
+        usual, self.ends = self.ends, (0,)
+        self.send(signal.SIGTERM)
+        await self.ended()
+        self.reap()
+        self.ends = usual
+
     def reap(self) -> bool:
         """Whether it has just crashed, which goes in the log."""
         if not self._child or (status := self._child.poll()) is None:

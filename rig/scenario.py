@@ -134,6 +134,7 @@ class Fault:
 
     name: str = ""
     random: bool = False
+    graceful: bool = False
     aim: Literal["guard", "point"] | None = None
     times: int = 1
     every_s: float = 0

@@ -2,7 +2,7 @@
 
 import asyncio
 import math
-import signal
+from contextlib import suppress
 
 from . import faults, gauges, watch
 from .plan import Node
@@ -49,12 +49,9 @@ async def finish(station: Station) -> None:
         for process in list(station.processes.values()):
             await watch.search(process)
     visitors = [each for each in station.of_role("client") if isinstance(each, crowds.Crowd)]
-    for process in visitors:
-        process.ends = (0, -signal.SIGTERM)
-        process.send(signal.SIGTERM)
-    waits = [asyncio.create_task(each.ended()) for each in visitors if not each.holds]
-    if waits:
-        await asyncio.wait(waits, timeout=GRACE)
+    with suppress(TimeoutError):
+        async with asyncio.timeout(GRACE):
+            await asyncio.gather(*(each.terminate() for each in visitors if not each.holds))
     crowds.collect(station)
     await station.stop()
     station.recorder.note("finish", load_ends=station.run.origin + station.run.end_s)

@@ -11,7 +11,6 @@ import pytest
 from harness.program import PATIENCE, ROOT
 from harness.scenarios import RIG, needs_namespaces, play, report_of, rig
 
-from rig import BUILD
 from rig.checks.timeline import Timeline
 from rig.fabric import Fabric
 from rig.plan import Plan, local_addresses
@@ -31,7 +30,7 @@ def every_case():
 
 
 def test_every_scenario_can_be_planned():
-    for name in ["small", "calm", *every_case()]:
+    for name in ["small", "calm", "collapse", *every_case()]:
         scenario = Scenario.of(read_table(name))
         check_goals(scenario)
         Script(Plan(scenario), 1)
@@ -128,7 +127,7 @@ class Wires:
     def __init__(self, lab, near={}, far={}, **top):
         groups = [{"name": "near"} | near, {"name": "far", "count": 2, "site": "far"} | far]
         scenario = Scenario.of({"duration_s": 1, "round_trip_ms": 0, "machines": groups} | top)
-        self.fabric = lab.enter_context(Fabric(scenario, BUILD / "tools/switch"))
+        self.fabric = lab.enter_context(Fabric(scenario))
         self._lab = lab
 
     def connect(self, origin, target, seconds=PATIENCE):
@@ -239,9 +238,7 @@ def test_a_run_here_makes_its_faults_and_misses_an_impossible_goal(tmp_path):
 @needs_namespaces
 def test_separate_machines_make_one_log_and_a_cut_that_nobody_made_voids_it(lab, tmp_path):
     (scenario := tmp_path / "tiny.toml").write_text(TINY)
-    fabric = lab.enter_context(
-        Fabric(Scenario.of(read_table(scenario.as_posix())), BUILD / "tools/switch")
-    )
+    fabric = lab.enter_context(Fabric(Scenario.of(read_table(str(scenario)))))
     common = [RIG, "machine", scenario, *local_addresses(4), f"--begin={int(time.time()) + 30}"]
     machines = []
     for number, network in enumerate(fabric.networks):

@@ -1,7 +1,15 @@
 """A host at home: its line to a test network can be cut or made thin, as at a modem."""
 
+from contextlib import ExitStack
+
+import pytest
+
+from rig.fabric import Fabric
+from rig.scenario import Fault, Group, Scenario
+
 from .lab import Lab
-from .machines import Internet
+
+HOME = [1]
 
 
 class HomeLine:
@@ -11,35 +19,28 @@ class HomeLine:
     """
 
     def __init__(self, lab: Lab) -> None:
-        internet = Internet(lab)
-        here, address, _ = internet.machine(v6=False)
-        home, self._home, _ = internet.machine(v6=False)
-        self._router, self.prefix = internet.router, home.prefix
-        # A test network listens on 127.0.0.1, so the other two take that for a distant address.
-        for machine in (here, home, self._router):
-            machine.shell("echo 1 > /proc/sys/net/ipv4/conf/all/route_localnet")
-        # Else the router's queue would take or drop 64 KiB at a time.
+        machines = [Group("here"), Group("home", queue_ms=200)]
+        try:
+            self._fabric = lab.enter_context(Fabric(Scenario(0, machines, round_trip_ms=0)))
+        except PermissionError:
+            pytest.skip("making network namespaces needs root")
+        self._lab = lab
+        self._cut = lab.enter_context(ExitStack())
+        here, home = self._fabric.networks
+        self.prefix = home.prefix
+        # A test network listens on 127.0.0.1, which to the switch is the first machine's address.
         for machine in (here, home):
-            machine.shell("ip link set eth0 gso_max_segs 1")
-        home.shell("ip -4 address flush dev lo")
-        self._router.shell("ip -4 address flush dev lo", f"ip route add 127.0.0.1 via {address}")
+            machine.shell("echo 1 > /proc/sys/net/ipv4/conf/all/route_localnet")
+        home.shell("ip -4 address flush dev lo", "ip route add 127.0.0.1 dev port1 congctl cubic")
         lab.enter_context(here.entered())
 
     def cut(self) -> None:
         """Packets vanish both ways, and neither end is told."""
-        self._rules("add")
+        self._cut.enter_context(self._fabric.cut(HOME))
 
     def mend(self) -> None:
-        self._rules("del")
+        self._cut.close()
 
-    def limit(self, kbit_s: int, queue_ms: int = 200) -> None:
-        for device in ("to1", "to2"):
-            self._router.shell(
-                f"tc qdisc add dev {device} root handle 1: htb default 1",
-                f"tc class add dev {device} parent 1: classid 1:1 htb rate {kbit_s}kbit",
-                f"tc qdisc add dev {device} parent 1:1 bfifo limit {kbit_s * queue_ms // 8}",
-            )
-
-    def _rules(self, verb: str) -> None:
-        for way in ("from", "to"):
-            self._router.shell(f"ip rule {verb} {way} {self._home} blackhole")
+    def limit(self, kbit_s: int) -> None:
+        thin = Fault("line", up_mbit=kbit_s / 1000, down_mbit=kbit_s / 1000)
+        self._lab.enter_context(self._fabric.changed(HOME, thin))
