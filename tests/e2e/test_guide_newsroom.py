@@ -132,7 +132,7 @@ class Newsroom:
         shutil.move(self.state / "keys/tips.key", vault / "keys")
         shutil.copy(self.network.file, vault)
         self.host.signal(signal.SIGHUP)
-        eventually(lambda: "the key of service 'tips' has gone" in self.host.log.read_text())
+        eventually(lambda: "service 'tips' had the address" in self.host.log.read_text())
         assert "tips can be served from" in self.guide.run(section)
         self.guide.run(section)
         self.host.signal(signal.SIGHUP)

@@ -57,6 +57,7 @@ def test_a_host_that_cannot_use_its_disk_is_unwell_and_goes_on(lab, network, cli
     def check():
         return run("status", "--check", "--state", host.state, status=None)
 
+    assert host.address
     eventually(lambda: check().returncode == 0)
     # Its log is cut short too, which must not stop it.
     resource.prlimit(host.pid, resource.RLIMIT_FSIZE, (0, resource.RLIM_INFINITY))
