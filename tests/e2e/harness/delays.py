@@ -39,12 +39,12 @@ class _End(asyncio.Protocol):
         self._delay = delay
         self._target = target
         self._other: asyncio.Transport | None = None
+        self._due = b""
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         assert isinstance(transport, asyncio.Transport)
         self._transport = transport
         if self._target is not None:
-            transport.pause_reading()
             self._dialling = asyncio.ensure_future(self._dial(self._target))
 
     async def _dial(self, target: int) -> None:
@@ -55,15 +55,17 @@ class _End(asyncio.Protocol):
             self._other, _ = await asyncio.get_running_loop().create_connection(
                 lambda: far, "127.0.0.1", target, local_addr=source
             )
-            return self._transport.resume_reading()
+            return self._pass_on(b"")
         self._transport.close()
 
     def data_received(self, data: bytes) -> None:
         asyncio.get_running_loop().call_later(self._delay, self._pass_on, data)
 
     def _pass_on(self, data: bytes) -> None:
+        self._due += data
         if self._other and not self._other.is_closing():
-            self._other.write(data)
+            self._other.write(self._due)
+            self._due = b""
 
     def connection_lost(self, exc: Exception | None) -> None:
         if self._other:
