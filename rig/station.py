@@ -86,7 +86,8 @@ class Station:
         lead_in = self.lead_in(traffic)
         due = max(traffic.at_s - lead_in, self.run.now())
         while rate and (due := due + random.expovariate(rate)) < self.until(traffic):
-            await self.run.sleep_until(due)
+            if due > self.run.now():  # Else a busy loop would start one in each of its turns.
+                await self.run.sleep_until(due)
             if due < self.until(traffic) and traffic.at_s - due <= random.uniform(0, lead_in):
                 self.request(work(self.run.origin + due))
 
