@@ -59,6 +59,7 @@ and what went wrong. Today's figures are under `docs/`.
 | [admission](admission.md) | How a host learns what load it can take |
 | [crowds](crowds.md) | What limits the visits that one host can serve |
 | [standby](standby.md) | Two hosts with one key |
+| [machine-faults](machine-faults.md) | Slow disks, stuck logs, truncated stores, a relay's memory and packets that vanish |
 | [running-a-host](running-a-host.md) | Metrics, allowed clients and offline keys |
 
 ## Commands
