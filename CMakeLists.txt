@@ -29,7 +29,7 @@ layer(authority USES feed)
 layer(relay USES directory)
 layer(service USES directory session)
 layer(client USES directory session http_parser)
-layer(cli USES authority relay service client)
+layer(cli USES authority relay service client resolv)
 
 add_executable(lanternhouse src/main.cpp)
 target_link_libraries(lanternhouse PRIVATE cli)

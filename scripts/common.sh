@@ -48,15 +48,21 @@ need() {
   fi
 }
 
-# Installing these would start them, and again at each boot. The tests need only their programs.
+# Installing these would start them, and again at each boot. The tests need only their programs,
+# or install them from archives/ into a throwaway copy of the system.
 unpack_servers() {
-  [[ ! -d build/servers ]] && command -v apt-get >/dev/null || return 0
+  [[ ! -d build/servers/archives ]] && command -v apt-get >/dev/null || return 0
   local folder package
   folder=$(mktemp -d)
   as_root apt-get -q update >&2 || true
-  (cd "$folder" && apt-get -q download nginx openssh-server >&2)
+  (cd "$folder" && apt-get -q download busybox-static nginx openssh-server >&2)
   for package in "$folder"/*.deb; do dpkg -x "$package" "$folder/servers"; done
+  mkdir -p "$folder/servers/archives/partial"
+  as_root apt-get -qy install --download-only --reinstall --no-install-recommends \
+    -o Dir::Cache::archives="$folder/servers/archives" postfix prosody >&2
+  as_root chown -R "$EUID" "$folder"
   mkdir -p build
+  rm -rf build/servers
   mv "$folder/servers" build/
   rm -r "$folder"
 }

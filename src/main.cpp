@@ -12,6 +12,7 @@ int main(int argc, char** argv) {
       lh::client_command(),
       lh::client_key_command(),
       lh::connect_command(),
+      lh::run_program_command(),
       lh::status_command(),
       lh::publish_command(),
       lh::fetch_command(),

@@ -10,15 +10,10 @@
 
 namespace lh {
 
-Question::Question(SystemLoop& loop, Path state, const Json& request)
-    : loop_(loop), state_(std::move(state)), unsent_(json_line(request) + "\n") {}
-
-Json Question::await(Duration patience) {
-  Timer deadline(loop_);
-  deadline.start(patience, [this] { fail("timeout", "the daemon in {} does not answer"); });
-  socket_ = Socket::connect(loop_, control_socket(state_), [this](auto error) { begin(error); });
-  loop_.run();
-  return Json::parse(received_);
+Question::Question(SystemLoop& loop, Path state, const Json& request, Duration patience)
+    : state_(std::move(state)), unsent_(json_line(request) + "\n"), deadline_(loop) {
+  deadline_.start(patience, [this] { fail("timeout", "the daemon in {} does not answer"); });
+  socket_ = Socket::connect(loop, control_socket(state_), [this](auto error) { begin(error); });
 }
 
 void Question::begin(std::error_code error) {
@@ -43,19 +38,33 @@ void Question::read() {
   while ((got = socket_->read(block)).status == Transfer::kDone) {
     received_ += text_of(ByteSpan(block).first(got.size));
   }
-  if (received_.ends_with('\n')) return loop_.stop();
+  if (received_.ends_with('\n')) {
+    deadline_.stop();
+    return on_answer(Json::parse(received_));
+  }
   if (got.status == Transfer::kWouldBlock) return socket_->when_readable([this] { read(); });
   fail("failed", "the daemon in {} stopped before it answered");
 }
 
 void Question::fail(std::string_view error, const std::string& format) {
-  received_ = json_line(failure(error, fmt::format(fmt::runtime(format), state_.string())));
-  loop_.stop();
+  deadline_.stop();
+  socket_.reset();
+  on_answer(failure(error, fmt::format(fmt::runtime(format), state_.string())));
+}
+
+Json Question::await(SystemLoop& loop) {
+  Json answer;
+  on_answer = [&](Json given) {
+    answer = std::move(given);
+    loop.stop();
+  };
+  loop.run();
+  return answer;
 }
 
 Json ask(const Path& state, const Json& request, Duration patience) {
   SystemLoop loop;
-  return Question(loop, state, request).await(patience);
+  return Question(loop, state, request, patience).await(loop);
 }
 
 int print_answer(const Arguments& arguments, const Json& answer,

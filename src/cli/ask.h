@@ -4,17 +4,18 @@
 #include "cli/command.h"
 #include "runtime/system_loop.h"
 
-// The asking side of the control socket. These block.
+// The asking side of the control socket.
 namespace lh {
 
 // One request to the daemon in `state`. The connection stays open for as long as this exists.
 class Question {
  public:
-  Question(SystemLoop& loop, Path state, const Json& request);
+  Question(SystemLoop& loop, Path state, const Json& request, Duration patience = 60s);
 
-  // Runs the loop, which nothing else may stop, until the answer. That is a failure named
-  // "not_running" if there is no daemon, and "timeout" if it stays silent.
-  Json await(Duration patience = 60s);
+  // A failure named "not_running" if there is no daemon, and "timeout" if it stays silent.
+  Callback<Json> on_answer;
+  // In place of `on_answer`: runs the loop, which nothing else may stop, until then.
+  Json await(SystemLoop& loop);
   // After an answer that was no failure: runs `task` when the daemon goes.
   void when_hung_up(Task task) { socket_->when_broken(std::move(task)); }
 
@@ -24,14 +25,14 @@ class Question {
   void read();
   void fail(std::string_view error, const std::string& format);
 
-  SystemLoop& loop_;
   Path state_;
   std::unique_ptr<Socket> socket_;
   std::string unsent_;
   std::string received_;
+  Timer deadline_;
 };
 
-// Asks, and hangs up.
+// Asks, waits for the answer, and hangs up.
 Json ask(const Path& state, const Json& request, Duration patience = 60s);
 
 // Prints an answer as --json asks, and returns the exit status. Without --json, `describe` gives

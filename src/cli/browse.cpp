@@ -4,7 +4,6 @@
 
 #include <csignal>
 #include <nlohmann/json.hpp>
-#include <thread>
 
 #include "base/error.h"
 #include "base/log.h"
@@ -29,23 +28,33 @@ std::string url_of(const Setting& typed) {
   return has_scheme ? text : "http://" + text;
 }
 
-// With no client running, `own` becomes one that lasts as long as the browser.
-std::unique_ptr<Door> open_door(SystemLoop& loop, const Arguments& arguments,
-                                std::optional<Child>& own) {
-  const Path state = arguments["state"].path();
-  while (true) {
-    if (auto door = Door::open(loop, state, {{"command", "door"}})) return door;
-    if (!own) {
-      const Path network = arguments["network"].path();
-      NetworkFile::load(network);
-      own.emplace(Child::Options{.command = {std::filesystem::read_symlink("/proc/self/exe"),
-                                             "client", "--state", state, "--network", network,
-                                             "--socks=off", "--http=off", "--log-level=warning"}});
+// It ends by itself once no window uses it, so closing the one that started it cuts off no other.
+// Two windows may start one at once, and one may be ending, so a start that fails is tried again.
+class OwnClient {
+ public:
+  explicit OwnClient(const Arguments& arguments) : arguments_(arguments) {}
+
+  void start() {
+    if (process_ && !process_->exit_status()) return;
+    if (process_ && process_->exit_status() != 0 && ++failures_ == kMostFailures) {
+      throw Error("the client could not start");
     }
-    if (own->exit_status()) throw Error("the client could not start");
-    std::this_thread::sleep_for(20ms);
+    const Path network = arguments_["network"].path();
+    NetworkFile::load(network);
+    process_.emplace(Child::Options{
+        .command = {std::filesystem::read_symlink("/proc/self/exe"), "client", "--state",
+                    arguments_["state"].path(), "--network", network, "--socks=off", "--http=off",
+                    "--until-unused", "--log-level=warning"},
+        .kind = Child::Kind::kDetached});
   }
-}
+
+ private:
+  static constexpr int kMostFailures = 3;
+
+  const Arguments& arguments_;
+  std::optional<Child> process_;
+  int failures_ = 0;
+};
 
 // A browser's own chatter names the sites that it is at.
 void silence_errors() { dup2(open("/dev/null", O_WRONLY | O_CLOEXEC), STDERR_FILENO); }
@@ -54,29 +63,31 @@ int run_browse(const Arguments& arguments) {
   const std::string url = url_of(arguments["address"]);
   const Path program = find_browser(arguments.find("browser"));
   SystemLoop loop;
-  std::optional<Child> own_client;
-  std::unique_ptr<Door> door;
+  const auto enclosure = Enclosure::make(Enclosure::Kind::kNetwork);
+  Door door(loop, arguments["state"].path(), Door::Kind::kHttpProxy);
   const auto admit = [&](std::unique_ptr<Socket> socket) {
-    door->admit(pipe_of(std::move(socket)));
+    door.admit(pipe_of(std::move(socket)));
   };
-  const auto enclosure = Enclosure::make(loop, admit);
-  std::optional<Listener> in_the_open;
-  if (!enclosure) {
+  std::unique_ptr<Listener::Port> proxy;
+  if (enclosure) {
+    proxy = enclosure->listen(loop, admit);
+  } else {
     if (!arguments.flag("allow-unconfined")) {
       throw Error(
           "this system allows no namespaces, so the browser cannot be confined, and a flaw in it "
           "could show a site where you are; allow user namespaces, or add --allow-unconfined");
     }
     log::warning("this system allows no namespaces, so only its settings hold the browser in");
-    in_the_open.emplace(loop, any_loopback_port(), admit);
+    proxy = loop.listen(any_loopback_port(), [&](std::unique_ptr<Socket> socket) {
+      if (!socket->stranger()) admit(std::move(socket));
+    });
   }
-  door = open_door(loop, arguments, own_client);
-  door->on_closed = [] { log::error("the client has stopped; close the browser and start again"); };
+  OwnClient own_client(arguments);
+  while (!door.await_client()) own_client.start();
 
   for (const int number : {SIGTERM, SIGINT, SIGHUP}) loop.on_signal(number, [&] { loop.stop(); });
   const Profile profile;
-  Child::Options options =
-      profile.launch(program, enclosure ? enclosure->endpoint() : in_the_open->endpoint(), url);
+  Child::Options options = profile.launch(program, proxy->endpoint(), url);
   options.prepare = [&] {
     if (enclosure) enclosure->enter();
     if (arguments["log-level"].word() != "debug") silence_errors();

@@ -18,15 +18,20 @@ constexpr Duration kTimeToStop = 5s;
 constexpr int kCannotRun = 127;
 
 [[noreturn]] void become(Child::Options& options) {
-  setsid();
+  const bool foreground = options.kind == Child::Kind::kForeground;
+  if (!foreground) setsid();
   sigset_t none;
   sigemptyset(&none);
   pthread_sigmask(SIG_SETMASK, &none, nullptr);
+  // Ignoring it, as we do, would be inherited.
+  std::ignore = std::signal(SIGPIPE, SIG_DFL);
   if (options.prepare) options.prepare();
-  prctl(PR_SET_PDEATHSIG, SIGTERM);
-  const int nothing = open("/dev/null", O_RDWR | O_CLOEXEC);
-  dup2(nothing, STDIN_FILENO);
-  dup2(nothing, STDOUT_FILENO);
+  if (options.kind != Child::Kind::kDetached) prctl(PR_SET_PDEATHSIG, SIGTERM);
+  if (!foreground) {
+    const int nothing = open("/dev/null", O_RDWR | O_CLOEXEC);
+    dup2(nothing, STDIN_FILENO);
+    dup2(nothing, STDOUT_FILENO);
+  }
   for (const auto& [name, value] : options.environment) {
     setenv(name.c_str(), value.c_str(), 1);  // NOLINT(concurrency-mt-unsafe): there is one thread.
   }
@@ -34,28 +39,35 @@ constexpr int kCannotRun = 127;
   argv.reserve(options.command.size());
   for (std::string& word : options.command) argv.push_back(word.data());
   argv.push_back(nullptr);
-  execv(argv[0], argv.data());
-  log::error("cannot run {}: {}", argv[0], std::generic_category().message(errno));
-  _exit(kCannotRun);
+  execvp(argv[0], argv.data());
+  abandon_child("cannot run " + options.command.front(), kCannotRun);
 }
 
 }  // namespace
 
-Child::Child(Options options) : pid_(fork()) {
+void abandon_child(std::string_view what, int status) {
+  log::error("{}: {}", what, std::generic_category().message(errno));
+  _exit(status);
+}
+
+Child::Child(Options options) : kind_(options.kind), pid_(fork()) {
   if (pid_ < 0) throw Error("cannot start a process: " + std::generic_category().message(errno));
   if (pid_ == 0) become(options);
 }
 
 // It is collected last, so that its id cannot go to another process before the signals.
 Child::~Child() {
+  if (kind_ == Kind::kDetached) return;
   constexpr Duration kPause = 10ms;
-  kill(pid_, SIGTERM);
+  signal(SIGTERM);
   for (Duration left = kTimeToStop; left > 0s && !exit_status(); left -= kPause) {
     std::this_thread::sleep_for(kPause);
   }
-  kill(-pid_, SIGKILL);
+  kill(kind_ == Kind::kForeground ? pid_ : -pid_, SIGKILL);
   waitpid(pid_, nullptr, 0);
 }
+
+void Child::signal(int number) const { kill(pid_, number); }
 
 std::optional<int> Child::exit_status() const {
   siginfo_t info{};

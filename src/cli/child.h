@@ -7,16 +7,28 @@
 
 namespace lh {
 
-// A program in a process group of its own, which ends with this object or with this process.
+// In a new process that has not yet run its program: logs the failure, with errno, and ends.
+[[noreturn]] void abandon_child(std::string_view what, int status = 1);
+
+// A program, which ends with this object or with this process.
 class Child {
  public:
+  enum class Kind {
+    // In a process group of its own, with no input or output.
+    kBackground,
+    // In our place: it has our input, output and terminal.
+    kForeground,
+    // As kBackground, but it ends only by itself.
+    kDetached,
+  };
   struct Options {
-    // The first word is a path.
+    // The first word is a path, or is looked for in PATH.
     std::vector<std::string> command;
     // Changes to our own environment.
     std::map<std::string, std::string> environment;
     // Runs in the new process first. The caller must have no other threads.
     Task prepare;
+    Kind kind = Kind::kBackground;
   };
 
   // Throws Error.
@@ -27,8 +39,10 @@ class Child {
 
   // Nothing while it runs. A signal gives 128 plus its number.
   std::optional<int> exit_status() const;
+  void signal(int number) const;
 
  private:
+  Kind kind_;
   int pid_;
 };
 

@@ -16,6 +16,7 @@ Command client_command();
 Command client_key_command();
 Command browse_command();
 Command connect_command();
+Command run_program_command();
 Command fetch_command();
 Command check_command();
 Command status_command();

@@ -1,17 +1,14 @@
 #include <fcntl.h>
-#include <fmt/core.h>
 #include <poll.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
 #include <climits>
 #include <csignal>
-#include <nlohmann/json.hpp>
 
 #include "base/error.h"
-#include "base/log.h"
 #include "cli/commands.h"
-#include "cli/door.h"
+#include "cli/forward.h"
 #include "cli/visiting.h"
 #include "runtime/system_loop.h"
 
@@ -77,41 +74,29 @@ class StandardPipe final : public Pipe {
 };
 
 // A signal kills it, which resets the stream.
-void carry_standard_streams(SystemLoop& loop, Door& door) {
+void carry_standard_streams(SystemLoop& loop, const Path& state, const Destination& destination) {
+  Door door(loop, state, Door::Kind::kStreams);
+  door.require_client();
   door.on_ended = [&](const std::optional<std::string>& why) {
     if (why) throw Error(*why);
     loop.stop();
   };
-  door.admit(std::make_unique<StandardPipe>(loop));
-  loop.run();
-}
-
-void forward_port(SystemLoop& loop, Door& door, const Endpoint& endpoint) {
-  const Listener listener(loop, endpoint,
-                          [&](auto socket) { door.admit(pipe_of(std::move(socket))); });
-  door.on_ended = [](const std::optional<std::string>& why) {
-    if (why) log::warning("{}", *why);
-  };
-  door.on_closed = [] { throw Error("the client has stopped"); };
-  for (const int number : {SIGTERM, SIGINT}) loop.on_signal(number, [&] { loop.stop(); });
-  print_line("listening on " + listener.endpoint().to_string());
+  door.admit(std::make_unique<StandardPipe>(loop), destination);
   loop.run();
 }
 
 int run_connect(const Arguments& arguments) {
-  const Json request = address_request("door", arguments["address"]);
-  if (!request.contains("port")) arguments["address"].fail("add a port, such as :22");
-  std::optional<Endpoint> listen;
-  if (const Setting* given = arguments.find("listen")) listen = application_endpoint(*given);
-
-  SystemLoop loop;
+  const Destination destination = read_destination(arguments["address"]);
   const Path state = arguments["state"].path();
-  const auto door = Door::open(loop, state, request);
-  if (!door) {
-    throw Error(fmt::format("no client is running in {}; start one with 'lanternhouse client'",
-                            state.string()));
+  SystemLoop loop;
+  if (const Setting* listen = arguments.find("listen")) {
+    const Forward forward(loop, state, application_endpoint(*listen), destination);
+    for (const int number : {SIGTERM, SIGINT}) loop.on_signal(number, [&] { loop.stop(); });
+    print_line("listening on " + forward.endpoint().to_string());
+    loop.run();
+  } else {
+    carry_standard_streams(loop, state, destination);
   }
-  listen ? forward_port(loop, *door, *listen) : carry_standard_streams(loop, *door);
   return 0;
 }
 

@@ -1,106 +1,85 @@
 #include "cli/door.h"
 
+#include <fmt/core.h>
+
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
-#include "cli/door_framing.h"
+#include "base/log.h"
+#include "cli/splice.h"
+#include "wire/codec.h"
 
 namespace lh {
 namespace {
 
-constexpr std::size_t kBlock = std::size_t{32} << 10;
 constexpr std::string_view kCut = "the stream was cut before its end, so data may be missing";
+constexpr Duration kAskEvery = 200ms;
+// For a client that is being started, or started again.
+constexpr Duration kLongestWait = 30s;
 
 }  // namespace
 
 class Door::Passage {
  public:
-  Passage(Door& door, std::unique_ptr<Pipe> application)
-      : door_(door), near_(std::move(application)) {}
+  Passage(Door& door, std::unique_ptr<Pipe> application, const Destination& destination)
+      : door_(door),
+        near_(std::move(application)),
+        request_{destination.visitor.service, destination.port, destination.stranger},
+        patience_(door.loop_) {}
 
   void start(std::list<Passage>::iterator place) {
     place_ = place;
-    near_->when_reset([this] { cut(); });
-    dialling_ = Socket::connect(door_.loop_, door_.endpoint_, [this](std::error_code error) {
+    near_->when_reset([this] { end(std::string(kCut)); });
+    patience_.start(kLongestWait, [this] { end("no client is running"); });
+    dial();
+  }
+
+  // If it is still waiting for the door to open.
+  void dial() {
+    if (!door_.endpoint_ || !patience_.running()) return;
+    dialling_ = Socket::connect(door_.loop_, *door_.endpoint_, [this](std::error_code error) {
+      // The client has just stopped, and the door has yet to hear of it.
+      if (error.value() == ECONNREFUSED) return;
       if (error) return end("the client cannot be reached: " + error.message());
-      far_ = pipe_of(std::move(dialling_));
-      if (!door_.forwarding_) return carry();
-      far_->write(bytes_of("\n"));
-      read_verdict();
+      patience_.stop();
+      connected();
     });
   }
 
+  bool sent_all() const { return splice_ && splice_->sent_all(); }
+  void let_go() {
+    if (splice_) splice_->let_go();
+  }
+
  private:
-  struct Flow {
-    Bytes held;
-    bool shut = false;
-    bool ended = false;
-  };
+  // The application's first bytes follow the request at once, and so can travel with the visit.
+  void connected() {
+    const bool streams = door_.kind_ == Kind::kStreams;
+    if (streams) dialling_->write(wire::encode(request_));
+    Splice& splice = splice_.emplace(std::move(near_), pipe_of(std::move(dialling_)),
+                                     streams ? Splice::Inward::kFramed : Splice::Inward::kPlain);
+    splice.on_ended = [this](bool clean) {
+      end(clean ? std::nullopt : std::optional<std::string>(kCut));
+    };
+    streams ? read_verdict(splice) : splice.open();
+  }
 
   // A byte at a time, to leave what follows in the socket.
-  void read_verdict() {
+  void read_verdict(Splice& splice) {
     ByteArray<1> byte{};
     Transfer got;
-    while ((got = far_->read(byte)).status == Transfer::kDone && byte[0] != '\n') {
+    while ((got = splice.far().read(byte)).status == Transfer::kDone && byte[0] != '\n') {
       append(verdict_, byte);
     }
-    if (got.status == Transfer::kWouldBlock) return far_->when_readable([this] { read_verdict(); });
+    if (got.status == Transfer::kWouldBlock) {
+      return splice.far().when_readable([this, &splice] { read_verdict(splice); });
+    }
     if (got.status != Transfer::kDone) return end("the client has stopped");
-    if (verdict_.empty()) return carry();
+    if (verdict_.empty()) return splice.open();
     const Json failure = Json::parse(verdict_);
     end(failure.value("error", "") + ": " + failure.value("message", "") + " " +
         failure.value("advice", ""));
   }
-
-  void carry() {
-    far_->when_reset([this] { far_failed(); });
-    near_->when_writable([this] { pump(*far_, *near_, inward_); });
-    far_->when_writable([this] { pump(*near_, *far_, outward_); });
-  }
-
-  // One block for each turn of the loop, so that no stream starves another.
-  void pump(Pipe& from, Pipe& to, Flow& flow) {
-    const auto again = [this, &from, &to, &flow] { pump(from, to, flow); };
-    const bool framed = door_.forwarding_ && &flow == &inward_;
-    if (flow.held.empty()) {
-      if (framed && deframer_.ended()) shut(to, flow);
-      ByteArray<kBlock> block;
-      const Transfer got = from.read(block);
-      if (got.status == Transfer::kWouldBlock) return from.when_readable(again);
-      if (got.status == Transfer::kFailed) return cut();
-      if (got.status == Transfer::kEnded) return pass_end(to, flow);
-      const ByteSpan bytes = ByteSpan(block).first(got.size);
-      framed ? deframer_.take(bytes, flow.held) : append(flow.held, bytes);
-    }
-    if (flow.held.empty()) return to.when_writable(again);
-    const Transfer sent = to.write(flow.held);
-    if (sent.status == Transfer::kFailed) return &flow == &outward_ ? far_failed() : cut();
-    flow.held.erase(flow.held.begin(), flow.held.begin() + static_cast<std::ptrdiff_t>(sent.size));
-    to.when_writable(again);
-  }
-
-  static void shut(Pipe& to, Flow& flow) {
-    if (!std::exchange(flow.shut, true)) to.shut_down_writing();
-  }
-
-  void pass_end(Pipe& to, Flow& flow) {
-    // A write that met the reset has used it up, and the next read then looks like a clean end.
-    if (far_failed_ && &flow == &inward_) return cut();
-    flow.ended = true;
-    shut(to, flow);
-    if (!inward_.ended || !outward_.ended) return;
-    near_->finish();
-    far_->finish();
-    end(std::nullopt);
-  }
-
-  // What the service sent before the reset is still passed on.
-  void far_failed() {
-    far_failed_ = true;
-    if (inward_.ended) cut();
-  }
-
-  void cut() { end(std::string(kCut)); }
 
   void end(const std::optional<std::string>& why) {
     Door& door = door_;
@@ -111,46 +90,79 @@ class Door::Passage {
   Door& door_;
   std::list<Passage>::iterator place_;
   std::unique_ptr<Pipe> near_;
+  DoorRequest request_;
+  Timer patience_;
   std::unique_ptr<Socket> dialling_;
-  std::unique_ptr<Pipe> far_;
-  Bytes verdict_;
-  DoorDeframer deframer_;
-  Flow inward_;
-  Flow outward_;
   OpenFiles::Lease far_file_ = door_.files_.take();
-  bool far_failed_ = false;
+  Bytes verdict_;
+  std::optional<Splice> splice_;
 };
 
-Door::Door(SystemLoop& loop, const Path& state, const Json& request)
+Door::Door(SystemLoop& loop, Path state, Kind kind)
     : loop_(loop),
+      state_(std::move(state)),
+      kind_(kind),
       files_(loop),
       refusal_(loop),
-      question_(loop, state, request),
-      forwarding_(request.contains("address")) {}
+      retry_(loop) {
+  ask();
+}
 
 Door::~Door() = default;
 
-std::unique_ptr<Door> Door::open(SystemLoop& loop, const Path& state, const Json& request) {
-  std::unique_ptr<Door> door(new Door(loop, state, request));
-  const Json answer = door->question_.await();
-  const std::string error = answer.value("error", "");
-  if (error == "not_running") return nullptr;
-  if (error == "bad_address") throw UsageError(answer.value("message", ""));
-  if (error == "unknown_command") throw UsageError(state.string() + " is not a client's folder");
-  const auto endpoint = Endpoint::parse(answer.value("listen", ""));
-  if (!endpoint) throw Error(answer.value("message", ""));
-  door->endpoint_ = *endpoint;
-  door->question_.when_hung_up([&opened = *door] { opened.on_closed(); });
-  return door;
+void Door::ask() {
+  endpoint_.reset();
+  const Json request{{"command", "door"}, {"streams", kind_ == Kind::kStreams}};
+  question_.emplace(loop_, state_, request).on_answer = [this](const Json& answer) {
+    answered(answer);
+  };
 }
 
-void Door::admit(std::unique_ptr<Pipe> application) {
+void Door::answered(const Json& answer) {
+  const std::string error = answer.value("error", "");
+  if (error == "unknown_command") throw UsageError(state_.string() + " is not a client's folder");
+  endpoint_ = Endpoint::parse(answer.value("listen", ""));
+  if (std::exchange(awaited_, false)) {
+    if (!endpoint_ && error != "not_running") throw Error(answer.value("message", ""));
+    loop_.stop();
+  }
+  if (!endpoint_) return retry_.start(kAskEvery, [this] { ask(); });
+  // Another user may now take its port, so nothing more is sent there.
+  question_->when_hung_up([this] {
+    endpoint_.reset();
+    retry_.start(0s, [this] { ask(); });
+  });
+  for (Passage& passage : passages_) passage.dial();
+}
+
+bool Door::await_client() {
+  awaited_ = true;
+  loop_.run();
+  return endpoint_.has_value();
+}
+
+void Door::require_client() {
+  if (await_client()) return;
+  throw Error(fmt::format("no client is running in {}; start one with 'lanternhouse client'",
+                          state_.string()));
+}
+
+void Door::admit(std::unique_ptr<Pipe> application, const Destination& destination) {
   if (files_.left() < 2) {
     return refusal_.start(0s, [this] { on_ended("the limit of open files is reached"); });
   }
   application->hold(files_.take());
-  const auto passage = passages_.emplace(passages_.end(), *this, std::move(application));
+  const auto passage =
+      passages_.emplace(passages_.end(), *this, std::move(application), destination);
   passage->start(passage);
 }
+
+void warn_unless_clean(const std::optional<std::string>& why) {
+  if (why) log::warning("{}", *why);
+}
+
+bool Door::sent_all() const { return std::ranges::all_of(passages_, &Passage::sent_all); }
+
+void Door::let_go() { std::ranges::for_each(passages_, &Passage::let_go); }
 
 }  // namespace lh

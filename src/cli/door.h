@@ -3,41 +3,70 @@
 #include <list>
 
 #include "cli/ask.h"
-#include "session/pipe.h"
+#include "client/dialect.h"
+#include "runtime/open_files.h"
 
 namespace lh {
 
 // A way into the network for one command: a loopback port that a running client opens, and closes
 // when this is destroyed. Its visits share nothing with any others. It is TCP and not the control
-// socket itself, because only a reset can tell either side that a stream was cut.
-//
-// Without an "address" in the request it is an HTTP proxy. With one, a connection sends one byte,
-// and reads one line: a failure in JSON, or an empty one and then the stream as in door_framing.h.
+// socket itself, because only a reset can tell either side that a stream was cut. While no client
+// runs, it keeps asking for one.
 class Door {
  public:
-  // Runs the loop until the client answers. Nothing if none is running. Throws UsageError or Error.
-  static std::unique_ptr<Door> open(SystemLoop& loop, const Path& state, const Json& request);
+  enum class Kind {
+    kHttpProxy,
+    // A connection sends a DoorRequest, and reads one line: a failure in JSON, or an empty one and
+    // then the stream as cli/door_framing.h has it.
+    kStreams,
+  };
+
+  // Throws UsageError or Error, from the loop, if what answers in `state` opens no door.
+  Door(SystemLoop& loop, Path state, Kind kind);
   ~Door();
 
-  // Joins an application to a stream of its own. Each holds 64 KiB at most.
-  void admit(std::unique_ptr<Pipe> application);
+  // Runs the loop until the next answer. False if no client is running.
+  bool await_client();
+  // The same, but throws Error.
+  void require_client();
+
+  // Joins an application to a stream of its own. `destination` is for kStreams.
+  void admit(std::unique_ptr<Pipe> application, const Destination& destination = {});
+  // Whether the client has all that the applications sent, and the end of each.
+  bool sent_all() const;
+  // After that: lets the client finish their streams without this process.
+  void let_go();
 
   // For each application: nothing after a clean end of both directions, and otherwise why not.
   Callback<const std::optional<std::string>&> on_ended;
-  // The client has stopped.
-  Callback<> on_closed;
 
  private:
   class Passage;
-  Door(SystemLoop& loop, const Path& state, const Json& request);
+  void ask();
+  void answered(const Json& answer);
 
   SystemLoop& loop_;
+  const Path state_;
+  const Kind kind_;
   OpenFiles files_;
   Timer refusal_;
-  Question question_;
-  bool forwarding_;
-  Endpoint endpoint_;
+  Timer retry_;
+  std::optional<Question> question_;
+  // While the door is open.
+  std::optional<Endpoint> endpoint_;
+  bool awaited_ = false;
   std::list<Passage> passages_;
+};
+
+// For Door::on_ended.
+void warn_unless_clean(const std::optional<std::string>& why);
+
+struct DoorRequest {
+  ServiceKey service;
+  std::uint16_t port = 0;
+  // See Socket::stranger.
+  std::optional<UserId> stranger;
+  LH_FIELDS(service, port, stranger)
 };
 
 }  // namespace lh

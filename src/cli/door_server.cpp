@@ -1,22 +1,31 @@
 // The client's side of cli/door.h.
 #include <nlohmann/json.hpp>
 
-#include "base/error.h"
 #include "cli/answer.h"
+#include "cli/door.h"
 #include "cli/door_framing.h"
 #include "cli/visiting.h"
 #include "client/http_proxy.h"
+#include "wire/codec.h"
 
 namespace lh {
 namespace {
 
 class Forwarding final : public Dialect {
  public:
-  explicit Forwarding(const Destination& destination) : destination_(destination) {}
-
   Step read(Bytes& input) override {
-    input.erase(input.begin());
-    return {.destination = destination_};
+    wire::Reader in(input);
+    DoorRequest request;
+    if (!in.get(request)) return {};
+    input = copy_of(in.rest());
+    // Only an address that has been checked may be blinded.
+    const auto checked = destination_of({}, format_address(request.service), request.port);
+    if (const auto* failure = std::get_if<Failure>(&checked)) {
+      return {.reply = refusal(*failure), .refused = true};
+    }
+    Destination destination = std::get<Destination>(checked);
+    destination.stranger = request.stranger;
+    return {.destination = destination};
   }
   Bytes acceptance() const override { return {}; }
   Bytes refusal(const Failure& failure) const override {
@@ -27,24 +36,17 @@ class Forwarding final : public Dialect {
                                std::size_t sent) override {
     return framed_for_door(Dialect::filter(std::move(application), input, sent));
   }
-
- private:
-  Destination destination_;
 };
 
 }  // namespace
 
-void answer_doors(ControlServer& control, Loop& loop, Client& client) {
-  control.handle("door", [&](const Json& request, const Reply& reply) {
+void answer_doors(ControlServer& control, Loop& loop, Client& client,
+                  std::function<void(std::size_t)> on_count) {
+  const auto count = [open = std::make_shared<std::size_t>(),
+                      on_count = std::move(on_count)](int change) { on_count(*open += change); };
+  control.handle("door", [&, count](const Json& request, const Reply& reply) {
     Proxy::MakeDialect dialect = [] { return std::make_unique<HttpProxy>(); };
-    if (request.contains("address")) {
-      const auto service = requested_service(request, reply);
-      if (!service) return;
-      const auto port = requested_port(request);
-      if (!port) throw UsageError("a port is required");
-      const Destination destination{{.service = *service}, *port};
-      dialect = [destination] { return std::make_unique<Forwarding>(destination); };
-    }
+    if (request.value("streams", false)) dialect = [] { return std::make_unique<Forwarding>(); };
     // Its control connection and its listener.
     const auto files = std::make_shared<std::array<OpenFiles::Lease, 2>>(
         std::array{client.files().take(), client.files().take()});
@@ -56,7 +58,8 @@ void answer_doors(ControlServer& control, Loop& loop, Client& client) {
     };
     const auto door =
         std::make_shared<Proxy>(loop, client.files(), any_loopback_port(), dialect, connect);
-    reply.on_hangup([door, files] {});
+    count(1);
+    reply.on_hangup([door, files, count] { count(-1); });
     reply.send({{"listen", door->endpoint().to_string()}});
   });
 }

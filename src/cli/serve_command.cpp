@@ -21,11 +21,8 @@ std::size_t read_threads(const Arguments& arguments) {
   return std::clamp(std::thread::hardware_concurrency(), 1U, kMostUsefulThreads);
 }
 
-// One line, however many services there are.
 void warn_of_loopback(const std::vector<ServiceConfig>& configs) {
-  for (const ServiceConfig& config : configs) {
-    if (const auto warning = loopback_warning(config)) return log::warning("{}", *warning);
-  }
+  if (const auto warning = loopback_warning(configs)) log::warning("{}", *warning);
 }
 
 std::optional<Endpoint> read_metrics_address(const Arguments& arguments) {

@@ -1,6 +1,6 @@
 #include "cli/serve_config.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <set>
 
@@ -13,19 +13,6 @@ namespace lh {
 namespace {
 
 constexpr std::string_view kUnixPrefix = "unix:";
-
-SocketAddress read_backend(const Setting& setting) {
-  const std::string_view text = trimmed(setting.text());
-  if (setting.word().starts_with(kUnixPrefix)) {
-    const std::string_view path = trimmed(text.substr(kUnixPrefix.size()));
-    if (path.empty()) setting.fail("'unix:' needs the path of a socket after it");
-    return setting.part(path).path();
-  }
-  if (text.starts_with('/')) setting.fail("write a Unix socket as unix:PATH");
-  const Endpoint endpoint = setting.endpoint();
-  if (endpoint.port == 0) setting.fail("a backend's port cannot be 0");
-  return endpoint;
-}
 
 // A backend, or a table with one and its options.
 Port read_port(const Setting& setting) {
@@ -109,6 +96,19 @@ ServiceConfig read_service(const Setting& table) {
   return config;
 }
 
+SocketAddress read_backend(const Setting& setting) {
+  const std::string_view text = trimmed(setting.text());
+  if (setting.word().starts_with(kUnixPrefix)) {
+    const std::string_view path = trimmed(text.substr(kUnixPrefix.size()));
+    if (path.empty()) setting.fail("'unix:' needs the path of a socket after it");
+    return setting.part(path).path();
+  }
+  if (text.starts_with('/')) setting.fail("write a Unix socket as unix:PATH");
+  const Endpoint endpoint = setting.endpoint();
+  if (endpoint.port == 0) setting.fail("a backend's port cannot be 0");
+  return endpoint;
+}
+
 Option framed_option() {
   return {"framed", "", "Allow unix: on any port, since its protocol marks where messages end",
           Option::kSwitch};
@@ -117,13 +117,8 @@ Option framed_option() {
 Ports read_port_flags(const Setting& arguments) {
   Ports ports;
   for (const Setting& port : arguments.all("port")) {
-    const std::string_view text = port.text();
-    const std::size_t equals = text.find('=');
-    if (equals == std::string_view::npos) {
-      port.fail("expected PORT=BACKEND, such as 80=127.0.0.1:8080");
-    }
-    add_port(ports, port.part(text.substr(0, equals)), port.part(text.substr(equals + 1)),
-             arguments.flag("framed"));
+    const auto [number, backend] = port.pair("PORT=BACKEND, such as 80=127.0.0.1:8080");
+    add_port(ports, number, backend, arguments.flag("framed"));
   }
   return ports;
 }
@@ -152,16 +147,21 @@ std::vector<ServiceConfig> read_services(const Setting& arguments) {
   return configs;
 }
 
-std::optional<std::string> loopback_warning(const ServiceConfig& config) {
-  for (const auto& [number, port] : config.ports) {
-    const auto* endpoint = std::get_if<Endpoint>(&port.backend);
-    if (endpoint == nullptr || !endpoint->is_loopback() || port.proxy_header) continue;
-    return fmt::format(
-        "visitors to port {} of '{}' will look local to its backend, which may show them its "
-        "admin pages; a Unix socket (unix:PATH) avoids that",
-        number, config.name);
+std::optional<std::string> loopback_warning(std::span<const ServiceConfig> configs) {
+  std::vector<std::string> ports;
+  for (const ServiceConfig& config : configs) {
+    for (const auto& [number, port] : config.ports) {
+      const auto* endpoint = std::get_if<Endpoint>(&port.backend);
+      if (endpoint == nullptr || !endpoint->is_loopback() || port.proxy_header) continue;
+      ports.push_back(fmt::format("port {} of '{}'", number, config.name));
+    }
   }
-  return std::nullopt;
+  if (ports.empty()) return std::nullopt;
+  return fmt::format(
+      "visitors to {} will look local to a backend that is not inside 'lanternhouse run'; it may "
+      "show them its admin pages, or connect out for them and so give this machine away; see "
+      "guides/servers.md in the documentation",
+      fmt::join(ports, ", "));
 }
 
 }  // namespace lh

@@ -12,6 +12,8 @@ std::vector<ServiceConfig> read_services(const Setting& arguments);
 
 // One table with a service's name, ports and the rest. Other members are the caller's to check.
 ServiceConfig read_service(const Setting& table);
+// HOST:PORT or unix:PATH.
+SocketAddress read_backend(const Setting& setting);
 // Each --port PORT=BACKEND.
 Ports read_port_flags(const Setting& arguments);
 Option framed_option();
@@ -19,7 +21,7 @@ Option framed_option();
 std::string read_name(const Setting& setting);
 DhPublic read_client_key(const Setting& setting);
 
-// If a backend would take visitors for local users.
-std::optional<std::string> loopback_warning(const ServiceConfig& config);
+// One line that names every port whose backend may take visitors for local users, if there is one.
+std::optional<std::string> loopback_warning(std::span<const ServiceConfig> configs);
 
 }  // namespace lh

@@ -98,7 +98,7 @@ void HostControl::finish_adding(const ServiceConfig& config, bool ephemeral, con
   Added& added = added_.try_emplace(name, loop_, reply).first->second;
   added.ephemeral = ephemeral;
   added.answer = {{"name", name}, {"address", format_address(service.key())}};
-  if (const auto warning = loopback_warning(config)) added.answer["warning"] = *warning;
+  if (const auto warning = loopback_warning({&config, 1})) added.answer["warning"] = *warning;
   added.limit.start(kLongestAdd, [this, name, &service] {
     end(name, "timeout", "the service was not added: " + service.trouble().value_or("too slow"));
   });

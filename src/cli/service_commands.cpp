@@ -67,7 +67,7 @@ Json add_request(const Arguments& arguments) {
 int add(const Arguments& arguments) {
   SystemLoop loop;
   Question question(loop, arguments["state"].path(), add_request(arguments));
-  const Json answer = question.await();
+  const Json answer = question.await(loop);
   if (answer.contains("warning")) log::warning("{}", answer["warning"].get<std::string>());
   const bool stays = !answer.contains("error") && arguments.flag("ephemeral");
   if (stays) {

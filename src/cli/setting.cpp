@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <netdb.h>
+#include <pwd.h>
 
 #include <algorithm>
 #include <charconv>
@@ -171,6 +172,21 @@ Endpoint Setting::endpoint() const {
   }
   const auto port = static_cast<std::uint16_t>(part(spelt.substr(colon + 1)).number(0, 65535));
   return resolve(*this, host, port);
+}
+
+std::uint32_t Setting::user() const {
+  const std::string typed(trimmed(text()));
+  // NOLINTNEXTLINE(concurrency-mt-unsafe): settings are read before there are threads.
+  if (const passwd* entry = getpwnam(typed.c_str())) return entry->pw_uid;
+  if (typed.find_first_not_of("0123456789") != std::string::npos) fail("there is no such user");
+  return static_cast<std::uint32_t>(number(0, UINT32_MAX - 1));
+}
+
+std::pair<Setting, Setting> Setting::pair(std::string_view form) const {
+  const std::string_view whole = text();
+  const std::size_t equals = whole.find('=');
+  if (equals == std::string_view::npos) fail(fmt::format("expected {}", form));
+  return {part(whole.substr(0, equals)), part(whole.substr(equals + 1))};
 }
 
 Setting Setting::part(std::string_view text) const {

@@ -47,6 +47,11 @@ struct Setting {
   // HOST:PORT. A host name is resolved now, so this blocks. Never give it a visitor's text.
   Endpoint endpoint() const;
 
+  // A user of this machine, by name or number.
+  std::uint32_t user() const;
+  // The two sides of its first '='. `form` is what the failure says to write.
+  std::pair<Setting, Setting> pair(std::string_view form) const;
+
   // Other text that came from the same place, such as one side of "80=127.0.0.1:8080".
   Setting part(std::string_view text) const;
 };

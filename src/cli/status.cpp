@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <nlohmann/json.hpp>
 
@@ -13,20 +14,24 @@ constexpr Duration kStatusPatience = 10s;
 
 Json status_of(const Path& state) { return ask(state, {{"command", "status"}}, kStatusPatience); }
 
-// Without --state, the one daemon that runs in a default folder.
+// Without --state, the one daemon that runs in a default folder, or else in one of the package's.
 Json status_by_default() {
-  std::vector<std::string> running;
-  Json answer;
-  for (const char* role : {"client", "host", "relay", "authority"}) {
-    Json status = status_of(default_state(role));
-    if (status.value("error", "") == "not_running") continue;
-    running.push_back(default_state(role));
-    answer = std::move(status);
-  }
-  if (running.size() > 1) {
+  for (const Path& folder : {default_state(""), Path("/var/lib/lanternhouse")}) {
+    std::vector<std::string> running;
+    Json answer;
+    for (const char* role : {"client", "host", "relay", "authority"}) {
+      // Only its own user and root can ask.
+      if (access((folder / role).c_str(), X_OK) != 0) continue;
+      Json status = status_of(folder / role);
+      if (status.value("error", "") == "not_running") continue;
+      running.push_back(folder / role);
+      answer = std::move(status);
+    }
+    if (running.size() == 1) return answer;
+    if (running.empty()) continue;
     throw UsageError(fmt::format("choose a daemon with --state: {}", fmt::join(running, " or ")));
   }
-  return running.empty() ? status_of(default_state("")) : answer;
+  return status_of(default_state(""));
 }
 
 int show_status(const Arguments& arguments) {
@@ -42,7 +47,8 @@ Command status_command() {
   return {.name = "status",
           .summary = "Show a running daemon's health, and why if it is unwell.",
           .example = "lanternhouse status --state ./host",
-          .options = {{"state", "DIR", "Its state folder (default: the one in use by default)"},
+          .options = {{"state", "DIR",
+                       "Its state folder (default: the one in use, yours or the package's)"},
                       {"check", "", "Exit with 1 if it is unwell", Option::kSwitch},
                       json_option()},
           .run = show_status};

@@ -10,8 +10,9 @@ namespace lh {
 
 void answer_fetches(ControlServer& control, Client& client);
 void answer_checks(ControlServer& control, Client& client);
-// See cli/door.h.
-void answer_doors(ControlServer& control, Loop& loop, Client& client);
+// See cli/door.h. `on_count` is told how many are open, whenever that changes.
+void answer_doors(ControlServer& control, Loop& loop, Client& client,
+                  std::function<void(std::size_t)> on_count);
 
 // {"error", "message", "advice"}, with "retry_after" in seconds when busy.
 Json failure_json(const Failure& failure);

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "client/http_proxy.h"
+#include "wire/codec.h"
 
 namespace lh {
 namespace {
@@ -17,7 +18,8 @@ std::shared_ptr<Workers> make_solver(Loop& loop) {
 }
 
 Client::Client(Loop& loop, const Options& options)
-    : solvers_(options.solvers ? options.solvers : make_solver(loop)),
+    : key_users_(options.key_users),
+      solvers_(options.solvers ? options.solvers : make_solver(loop)),
       budget_(options.budget ? options.budget : std::make_shared<SessionBudget>()),
       files_(loop),
       origin_(loop, options.origin),
@@ -40,6 +42,18 @@ void Client::listen(std::optional<Proxy>& proxy, const std::optional<Endpoint>& 
   if (!endpoint) return;
   proxy.emplace(origin_.loop(), files_, *endpoint, std::move(make_dialect),
                 [this](const Destination& destination) { return connect(destination); });
+}
+
+// Each user has sessions and descriptors of their own, or one could ride on what another's key
+// opened.
+std::unique_ptr<Call> Client::connect(Destination destination) {
+  if (const auto user = destination.stranger) {
+    Visitor& visitor = destination.visitor;
+    visitor.identity = hash("user identity", {wire::encode(*user), visitor.identity.bytes});
+    visitor.keyless = std::ranges::none_of(
+        key_users_, [&](UserId allowed) { return allowed == *user || allowed == kUnknownUser; });
+  }
+  return switchboard_.connect(destination);
 }
 
 std::unique_ptr<Fetch> Client::fetch(const ServiceKey& service) {

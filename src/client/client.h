@@ -23,6 +23,8 @@ class Client {
     Socks::Replies socks_replies = Socks::Replies::kStandard;
     // See Visits::quick_connect.
     bool quick_connect = false;
+    // Who may use its keys for private services, besides its owner. kUnknownUser stands for all.
+    std::vector<UserId> key_users;
     // Threads for puzzles, and memory for streams. A process with many clients gives them the same
     // ones; otherwise the client makes its own.
     std::shared_ptr<Workers> solvers;
@@ -35,9 +37,7 @@ class Client {
   // Once, when it can first take a visit.
   Callback<> on_ready;
 
-  std::unique_ptr<Call> connect(const Destination& destination) {
-    return switchboard_.connect(destination);
-  }
+  std::unique_ptr<Call> connect(Destination destination);
   std::unique_ptr<Fetch> fetch(const ServiceKey& service);
   std::unique_ptr<Check> check(const ServiceKey& service, std::optional<std::uint16_t> port);
   OpenFiles& files() { return files_; }
@@ -48,6 +48,7 @@ class Client {
   void listen(std::optional<Proxy>& proxy, const std::optional<Endpoint>& endpoint,
               Proxy::MakeDialect make_dialect);
 
+  std::vector<UserId> key_users_;
   std::shared_ptr<Workers> solvers_;
   std::shared_ptr<SessionBudget> budget_;
   OpenFiles files_;

@@ -15,12 +15,16 @@ struct Visitor {
   // A digest of the application's credentials; all zero without any.
   Digest identity;
   ServiceKey service;
+  // It may not use the client's keys for private services.
+  bool keyless = false;
   bool operator==(const Visitor&) const = default;
 };
 
 struct Destination {
   Visitor visitor;
   std::uint16_t port = 0;
+  // Who asks, if not the client's owner.
+  std::optional<UserId> stranger;
 };
 
 // Checks a name that an application gave. Nothing is ever resolved.

@@ -14,6 +14,7 @@ class Proxy::Caller {
  public:
   Caller(Proxy& proxy, std::unique_ptr<Socket> socket)
       : proxy_(proxy),
+        stranger_(socket->stranger()),
         socket_(pipe_of(std::move(socket))),
         dialect_(proxy.make_dialect_()),
         deadline_(proxy.loop_) {
@@ -73,7 +74,9 @@ class Proxy::Caller {
     return true;
   }
 
-  void dial(const Destination& destination) {
+  void dial(Destination destination) {
+    // Only the owner may speak for another user.
+    if (stranger_) destination.stranger = stranger_;
     deadline_.stop();
     call_ = proxy_.connect_(destination);
     call_->early_bytes = [this] { return dialect_->early_bytes(input_); };
@@ -118,6 +121,7 @@ class Proxy::Caller {
 
   Proxy& proxy_;
   std::list<Caller>::iterator place_;
+  std::optional<UserId> stranger_;
   std::unique_ptr<Pipe> socket_;
   std::unique_ptr<Dialect> dialect_;
   Bytes input_;

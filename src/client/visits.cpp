@@ -28,7 +28,8 @@ class Visits::Port final : public VisitPort {
         request_{.service = visitor_.service,
                  .port = destination.port,
                  .resume = resume,
-                 .client_key = load_client_key(visits.state_, visitor_.service),
+                 .client_key = visitor_.keyless ? std::nullopt
+                                                : load_client_key(visits.state_, visitor_.service),
                  .early = std::move(early),
                  .offered = visits.offered_to(visitor_, resume.has_value())},
         ticket_(visits.origin_.loop().intake()),

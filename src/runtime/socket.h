@@ -16,6 +16,11 @@ class Loop;
 // TCP, or a Unix socket.
 using SocketAddress = std::variant<Endpoint, Path>;
 
+// A user of this machine.
+using UserId = std::uint32_t;
+// Somebody on another machine, or in another network namespace.
+inline constexpr UserId kUnknownUser = ~UserId{};
+
 struct Transfer {
   enum Status { kDone, kWouldBlock, kEnded, kFailed };
   Status status = kFailed;
@@ -66,6 +71,8 @@ class Socket {
   virtual Progress progress() const = 0;
   // Never log or store it.
   virtual std::optional<Endpoint> remote() const = 0;
+  // Who holds the other end, unless that is this process's own user or root.
+  virtual std::optional<UserId> stranger() const { return std::nullopt; }
 };
 
 // A connection that Loop::dial has begun. That is the dear part of connecting.

@@ -31,8 +31,6 @@ class SystemLoop final : public Loop {
 
   // Takes over a connected socket.
   std::unique_ptr<Socket> adopt(int descriptor);
-  // Takes over a TCP socket that is listening already.
-  std::unique_ptr<Listener::Port> adopt_listener(int descriptor, Listener::Accepted accepted);
 
   // Returns after `stop`, and may then be called again.
   void run();

@@ -1,4 +1,6 @@
 // The kernel's sockets.
+#include "runtime/system_socket.h"
+
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <netinet/in.h>
@@ -12,7 +14,6 @@
 #include <cstring>
 
 #include "base/error.h"
-#include "runtime/system_loop.h"
 
 // The simulation defines this too, where all its stand-ins for curves and randomness need it. So
 // the linker refuses any program that has one of those and a real socket.
@@ -101,6 +102,12 @@ std::optional<Endpoint> ask_endpoint(int (*call)(int, sockaddr*, socklen_t*), in
   return endpoint;
 }
 
+int open_for(const SocketAddress& address) {
+  const auto* endpoint = std::get_if<Endpoint>(&address);
+  if (endpoint == nullptr) return socket(AF_UNIX, kSocketType, 0);
+  return socket(endpoint->is_v4() ? AF_INET : AF_INET6, kSocketType, 0);
+}
+
 Transfer outcome(ssize_t size) {
   if (size > 0) return {Transfer::kDone, static_cast<std::size_t>(size)};
   if (size == 0) return {Transfer::kEnded};
@@ -140,7 +147,11 @@ std::optional<std::error_code> begin(int opened, const SocketAddress& address,
   if (close == Dialling::Close::kWithReset) set_reset_on_close(opened, true);
   if (raw.family() != AF_UNIX) set_option(opened, IPPROTO_TCP, TCP_NODELAY, 1);
   keep_packets_small(opened, address, raw);
-  if (source && !RawAddress(*source).apply(bind, opened)) return last_error();
+  if (source) {
+    // The port is then chosen with the peer in mind, so that one can serve for many peers.
+    set_option(opened, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1);
+    if (!RawAddress(*source).apply(bind, opened)) return last_error();
+  }
   if (raw.apply(::connect, opened)) return std::error_code();
   return errno == EINPROGRESS ? std::nullopt : std::optional(last_error());
 }
@@ -182,21 +193,28 @@ class SystemSocket final : public Socket {
   std::optional<Endpoint> remote() const override {
     return ask_endpoint(getpeername, descriptor());
   }
+  std::optional<UserId> stranger() const override {
+    const auto there = remote();
+    const auto here = ask_endpoint(getsockname, descriptor());
+    const UserId user =
+        here && there ? user_at(*there, *here).value_or(kUnknownUser) : kUnknownUser;
+    return user == 0 || user == geteuid() ? std::nullopt : std::optional(user);
+  }
 
   const Lifetime& lifetime() const { return watch_.lifetime(); }
+  int descriptor() const { return watch_.descriptor(); }
 
  private:
-  int descriptor() const { return watch_.descriptor(); }
   Watch watch_;
 };
 
 class SystemDialling final : public Dialling {
  public:
-  SystemDialling(SystemLoop& loop, const SocketAddress& address, const RawAddress& raw, Close close,
+  SystemDialling(SystemLoop& loop, int descriptor, const SocketAddress& address, Close close,
                  const std::optional<Endpoint>& source)
       : loop_(loop),
-        descriptor_(socket(raw.family(), kSocketType, 0)),
-        outcome_(begin(descriptor_, address, raw, close, source)) {}
+        descriptor_(descriptor),
+        outcome_(begin(descriptor_, address, RawAddress(address), close, source)) {}
   ~SystemDialling() override {
     if (descriptor_ >= 0) close(descriptor_);
   }
@@ -273,7 +291,17 @@ class SystemPort final : public Listener::Port {
 
 std::unique_ptr<Dialling> SystemLoop::dial(const SocketAddress& address, Dialling::Close close,
                                            const std::optional<Endpoint>& source) {
-  return std::make_unique<SystemDialling>(*this, address, RawAddress(address), close, source);
+  return std::make_unique<SystemDialling>(*this, open_for(address), address, close, source);
+}
+
+std::unique_ptr<Dialling> dial_on(SystemLoop& loop, int descriptor, const Endpoint& address,
+                                  const Endpoint& source) {
+  return std::make_unique<SystemDialling>(loop, descriptor, address, Dialling::Close::kWithReset,
+                                          source);
+}
+
+int descriptor_of(const Socket& socket) {
+  return dynamic_cast<const SystemSocket&>(socket).descriptor();
 }
 
 std::unique_ptr<Socket> SystemLoop::adopt(int descriptor) {
@@ -282,8 +310,13 @@ std::unique_ptr<Socket> SystemLoop::adopt(int descriptor) {
 
 std::unique_ptr<Listener::Port> SystemLoop::listen(const SocketAddress& address,
                                                    Listener::Accepted accepted) {
+  return listen_on(*this, open_for(address), address, std::move(accepted));
+}
+
+std::unique_ptr<Listener::Port> listen_on(SystemLoop& loop, int opened,
+                                          const SocketAddress& address,
+                                          Listener::Accepted accepted) {
   const RawAddress raw(address);
-  const int opened = socket(raw.family(), kSocketType, 0);
   const Path* path = std::get_if<Path>(&address);
   if (path != nullptr) {
     unlink(path->c_str());
@@ -300,13 +333,8 @@ std::unique_ptr<Listener::Port> SystemLoop::listen(const SocketAddress& address,
         "cannot listen on {}: {}",
         path != nullptr ? path->string() : std::get<Endpoint>(address).to_string(), cause));
   }
-  return std::make_unique<SystemPort>(*this, opened, std::move(accepted),
+  return std::make_unique<SystemPort>(loop, opened, std::move(accepted),
                                       path != nullptr ? *path : Path());
-}
-
-std::unique_ptr<Listener::Port> SystemLoop::adopt_listener(int descriptor,
-                                                           Listener::Accepted accepted) {
-  return std::make_unique<SystemPort>(*this, descriptor, std::move(accepted));
 }
 
 bool SystemLoop::has_route(const Endpoint& to) const {

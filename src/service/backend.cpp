@@ -41,8 +41,9 @@ bool means_no_room(std::error_code error) {
 }
 
 // A backend must never take a connection that was dropped for a visitor's empty stream.
-std::unique_ptr<Dialling> dial(Loop& loop, const SocketAddress& address) {
-  return loop.dial(address, Dialling::Close::kWithReset, std::nullopt);
+std::unique_ptr<Dialling> dial(Loop& loop, const SocketAddress& address,
+                               const std::optional<Endpoint>& source = std::nullopt) {
+  return loop.dial(address, Dialling::Close::kWithReset, source);
 }
 
 }  // namespace
@@ -109,8 +110,9 @@ void Backend::give_turns(Duration pause) {
 }
 
 BackendDial::BackendDial(std::shared_ptr<Backend> backend, Workers& workers, OpenFiles::Lease file,
-                         bool awaiting)
+                         bool awaiting, const std::optional<Endpoint>& source)
     : backend_(std::move(backend)),
+      source_(source),
       workers_(workers),
       file_(std::move(file)),
       began_(backend_->loop_.now()),
@@ -142,15 +144,16 @@ void BackendDial::review() {
 void BackendDial::take_turn() { is_wanted() ? connect() : on_failed(true); }
 
 void BackendDial::connect() {
-  workers_.compute(
-      [&loop = backend_->loop_, address = backend_->address_] { return dial(loop, address); },
-      lifetime_.guard([this](std::unique_ptr<Dialling> begun) {
-        socket_ = begun->finish([this](std::error_code error) { connected(error); });
-        // TCP drops what it has no room for in silence. The backend never sees such a dial.
-        dialled_ = backend_->loop_.now();
-        const Duration usual = kLeastPatience + 2 * backend_->round_trip_;
-        step_.start(doubled(usual, tries_++ / 2, kMostPatience), [this] { wait(); });
-      }));
+  workers_.compute([&loop = backend_->loop_, address = backend_->address_,
+                    source = source_] { return dial(loop, address, source); },
+                   lifetime_.guard([this](std::unique_ptr<Dialling> begun) {
+                     socket_ = begun->finish([this](std::error_code error) { connected(error); });
+                     // TCP drops what it has no room for in silence. The backend never sees such a
+                     // dial.
+                     dialled_ = backend_->loop_.now();
+                     const Duration usual = kLeastPatience + 2 * backend_->round_trip_;
+                     step_.start(doubled(usual, tries_++ / 2, kMostPatience), [this] { wait(); });
+                   }));
 }
 
 void BackendDial::connected(std::error_code error) {

@@ -63,7 +63,7 @@ class BackendDial {
   // If a visitor is `awaiting` the outcome, it is soon told busy. One that has been told of success
   // waits for as long as the backend takes anyone.
   BackendDial(std::shared_ptr<Backend> backend, Workers& workers, OpenFiles::Lease file,
-              bool awaiting);
+              bool awaiting, const std::optional<Endpoint>& source = std::nullopt);
   BackendDial(const BackendDial&) = delete;
   BackendDial& operator=(const BackendDial&) = delete;
   ~BackendDial();
@@ -83,6 +83,7 @@ class BackendDial {
   void review();
 
   std::shared_ptr<Backend> backend_;
+  std::optional<Endpoint> source_;
   Workers& workers_;
   OpenFiles::Lease file_;
   Time began_;

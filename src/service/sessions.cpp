@@ -1,6 +1,6 @@
 #include "service/sessions.h"
 
-#include "service/proxy_header.h"
+#include "service/alias.h"
 
 namespace lh {
 namespace {
@@ -107,8 +107,12 @@ void Sessions::open(Entry& session, wire::StreamId stream, std::uint16_t port) {
   if (!file) return session.tunnel->refuse(stream, true);
 
   std::string header = offer->second.proxy_header ? proxy_header(session.alias, port) : "";
-  BackendDial& dial = session.dials.add(
-      std::make_unique<BackendDial>(offer->second.backend, workers_, std::move(file), awaited));
+  // A backend believes a PROXY line only from an address that it knows.
+  const auto source = header.empty()
+                          ? loopback_source(session.alias, offer->second.backend->address())
+                          : std::nullopt;
+  BackendDial& dial = session.dials.add(std::make_unique<BackendDial>(
+      offer->second.backend, workers_, std::move(file), awaited, source));
   dial.is_wanted = [&session, stream] { return session.tunnel->is_wanted(stream); };
   dial.on_connected = [&session, &dial, stream,
                        header = std::move(header)](std::unique_ptr<Pipe> pipe) {

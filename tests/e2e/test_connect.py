@@ -83,7 +83,7 @@ def test_an_unclean_end_never_looks_clean(lab, network):
         client.kill()
         with pytest.raises(ConnectionResetError):
             read_all(stream)
-    assert process.wait(PATIENCE) == forwarder.wait(PATIENCE) == 1
+    assert (process.wait(PATIENCE), forwarder.poll()) == (1, None)
     assert b"cut before its end" in process.stderr.read()
 
 

@@ -8,7 +8,7 @@
 #include <list>
 
 #include "runtime/system_loop.h"
-#include "service/proxy_header.h"
+#include "service/alias.h"
 #include "support/temp_folder.h"
 
 namespace lh {

@@ -1,0 +1,24 @@
+#pragma once
+
+#include "cli/enclosure.h"
+
+// What makes an Enclosure look like a machine whose only network is Lanternhouse.
+namespace lh {
+
+// Where a published port's visitors seem to come from. It is not loopback, nor an interface's.
+inline constexpr std::string_view kVisitorsNetwork = "100.64.0.0/10";
+// The address there that ends in the same 22 bits.
+Endpoint visitor_address(std::uint32_t number);
+
+// Sends every DNS question to `name_port` of its loopback, and every connection to one of a
+// Resolver's addresses to `stream_port`. There is no other route. Throws Error.
+void lay_routes(const Enclosure& enclosure, std::uint16_t name_port, std::uint16_t stream_port);
+
+// Hides the daemons that would look a name up for the program, or run something outside for it:
+// /run is empty but for its folders, the system log and `kept`. Throws Error.
+void hide_daemons(const Enclosure& enclosure, std::vector<Path> kept);
+
+// For a child that is inside: gives up what would let root undo that, and becomes `user` if given.
+void drop_privileges(const std::optional<std::string>& user);
+
+}  // namespace lh

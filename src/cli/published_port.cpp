@@ -1,0 +1,98 @@
+#include "cli/published_port.h"
+
+#include <linux/netlink.h>
+#include <poll.h>
+#include <sys/socket.h>
+
+#include "cli/furnishing.h"
+#include "cli/splice.h"
+#include "cli/visiting.h"
+#include "runtime/system_socket.h"
+
+namespace lh {
+namespace {
+
+constexpr Duration kLookEvery = 100ms;
+
+// A Unix socket has no reset. But a host closes one whose other direction is still open only for a
+// broken stream, and otherwise shuts its own direction alone.
+class HostSocket final : public Pipe {
+ public:
+  explicit HostSocket(std::unique_ptr<Socket> socket) : socket_(std::move(socket)) {}
+
+  Transfer read(MutableBytes into) override {
+    const Transfer got = socket_->read(into);
+    pollfd state{descriptor_of(*socket_), 0, 0};
+    const bool cut = got.status == Transfer::kEnded && !shut_ && poll(&state, 1, 0) == 1;
+    return cut ? Transfer{Transfer::kFailed} : got;
+  }
+  Transfer write(ByteSpan bytes) override { return socket_->write(bytes); }
+  void when_readable(Task task) override { socket_->when_readable(std::move(task)); }
+  void when_writable(Task task) override { socket_->when_writable(std::move(task)); }
+  void shut_down_writing() override {
+    shut_ = true;
+    socket_->shut_down_writing();
+  }
+  void when_reset(Task task) override {
+    socket_->when_broken([this, task = std::move(task)] {
+      if (!shut_) task();
+    });
+  }
+  void finish() override {}
+
+ private:
+  std::unique_ptr<Socket> socket_;
+  bool shut_ = false;
+};
+
+}  // namespace
+
+struct PublishedPort::Visit {
+  std::unique_ptr<Pipe> host;
+  std::unique_ptr<Socket> dialling;
+  std::optional<Splice> splice;
+};
+
+PublishedPort::PublishedPort(SystemLoop& loop, const Enclosure& enclosure, std::uint16_t port,
+                             SocketAddress outside)
+    : loop_(loop),
+      enclosure_(enclosure),
+      inside_{any_loopback_port().ip, port},
+      outside_(std::move(outside)) {
+  // So that an address that is taken stops the command before its program starts.
+  listener_.emplace(loop_, outside_, [](auto /*socket*/) {});
+  follow();
+}
+
+PublishedPort::~PublishedPort() = default;
+
+void PublishedPort::follow() {
+  next_look_.start(kLookEvery, [this] { follow(); });
+  if (!is_listening(enclosure_.open_socket(AF_NETLINK, SOCK_DGRAM, NETLINK_SOCK_DIAG), inside_)) {
+    listener_.reset();
+  } else if (!listener_) {
+    listener_.emplace(loop_, outside_, [this](auto socket) { admit(std::move(socket)); });
+  }
+}
+
+void PublishedPort::admit(std::unique_ptr<Socket> socket) {
+  const std::optional<Endpoint> host = socket->remote();
+  const Endpoint source =
+      visitor_address(host ? load<std::uint32_t>(ByteSpan(host->ip).last(4)) : random_());
+  Visit& visit = visits_.add(std::make_unique<Visit>());
+  visit.host = host ? pipe_of(std::move(socket)) : std::make_unique<HostSocket>(std::move(socket));
+  const auto connected = [this, &visit](std::error_code error) {
+    if (error) {
+      visits_.remove(visit);
+      return;
+    }
+    visit.splice.emplace(std::move(visit.host), pipe_of(std::move(visit.dialling)),
+                         Splice::Inward::kPlain);
+    visit.splice->on_ended = [this, &visit](bool /*clean*/) { visits_.remove(visit); };
+    visit.splice->open();
+  };
+  visit.dialling = dial_on(loop_, enclosure_.open_socket(AF_INET, SOCK_STREAM), inside_, source)
+                       ->finish(connected);
+}
+
+}  // namespace lh

@@ -1,0 +1,35 @@
+#pragma once
+
+#include "base/owned.h"
+#include "base/random.h"
+#include "cli/enclosure.h"
+
+namespace lh {
+
+// Lets a host outside reach one port of an Enclosure's loopback. It listens outside only while
+// something does inside, so that the host can tell visitors the truth. They come from
+// kVisitorsNetwork: over TCP from one address for each of the host's, and so for each session, and
+// over a Unix socket from one for each connection.
+class PublishedPort {
+ public:
+  // Throws Error if it cannot listen.
+  PublishedPort(SystemLoop& loop, const Enclosure& enclosure, std::uint16_t port,
+                SocketAddress outside);
+  ~PublishedPort();
+
+ private:
+  struct Visit;
+  void follow();
+  void admit(std::unique_ptr<Socket> socket);
+
+  SystemLoop& loop_;
+  const Enclosure& enclosure_;
+  Endpoint inside_;
+  SocketAddress outside_;
+  Random random_;
+  Owned<Visit> visits_;
+  std::optional<Listener> listener_;
+  Timer next_look_{loop_};
+};
+
+}  // namespace lh

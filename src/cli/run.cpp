@@ -1,0 +1,167 @@
+#include <netinet/in.h>
+// After netinet/in.h, whose definitions it would otherwise repeat.
+#include <linux/netfilter_ipv4.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <list>
+
+#include "base/error.h"
+#include "cli/child.h"
+#include "cli/commands.h"
+#include "cli/daemon.h"
+#include "cli/door.h"
+#include "cli/furnishing.h"
+#include "cli/published_port.h"
+#include "cli/resolver.h"
+#include "cli/serve_config.h"
+#include "crypto/text.h"
+#include "runtime/system_socket.h"
+
+namespace lh {
+namespace {
+
+// For what a program sent just before it ended.
+constexpr Duration kLongestLinger = 60s;
+constexpr Duration kLingerStep = 2ms;
+
+using Publications = std::vector<std::pair<std::uint16_t, SocketAddress>>;
+
+Publications read_publications(const Arguments& arguments) {
+  Publications all;
+  for (const Setting& given : arguments.all("publish")) {
+    const auto [port, outside] = given.pair("PORT=unix:PATH or PORT=127.0.0.1:PORT");
+    const SocketAddress address = read_backend(outside);
+    const auto* endpoint = std::get_if<Endpoint>(&address);
+    if (endpoint != nullptr && !endpoint->is_loopback()) {
+      given.fail("must be a loopback address, or other machines could reach the program");
+    }
+    all.emplace_back(port.number(1, 65535), address);
+  }
+  return all;
+}
+
+std::optional<std::string> read_user(const Arguments& arguments) {
+  const Setting* given = arguments.find("user");
+  if (given == nullptr) return std::nullopt;
+  if (geteuid() != 0) given->fail("only root can run a program as another user");
+  given->user();
+  return std::string(trimmed(given->text()));
+}
+
+std::vector<Path> read_kept(const Arguments& arguments) {
+  std::vector<Path> kept;
+  for (const Setting& given : arguments.all("keep")) {
+    if (!exists(given.path())) given.fail("there is no such file or folder");
+    kept.push_back(canonical(given.path()));
+  }
+  return kept;
+}
+
+// Where the program meant to go, before it was redirected.
+std::optional<Destination> destination_of(const Socket& socket, Resolver& resolver) {
+  sockaddr_in meant{};
+  socklen_t size = sizeof meant;
+  getsockopt(descriptor_of(socket), SOL_IP, SO_ORIGINAL_DST, &meant, &size);
+  const ServiceKey* service = resolver.service_at(ntohl(meant.sin_addr.s_addr));
+  if (service == nullptr) return std::nullopt;
+  return Destination{{.service = *service}, ntohs(meant.sin_port)};
+}
+
+// A terminal sends its own signals to the program too.
+void pass_on_signals(SystemLoop& loop, const std::optional<Child>& program) {
+  for (const int number : {SIGTERM, SIGHUP, SIGUSR1, SIGUSR2, SIGINT, SIGQUIT}) {
+    loop.on_signal(number, [&, number] {
+      if (!program || program->exit_status()) return loop.stop();
+      const bool typed = (number == SIGINT || number == SIGQUIT) &&
+                         std::max(tcgetpgrp(STDIN_FILENO), tcgetpgrp(STDERR_FILENO)) == getpgrp();
+      if (!typed) program->signal(number);
+    });
+  }
+  loop.on_signal(SIGCHLD, [&] {
+    if (program && program->exit_status()) loop.stop();
+  });
+}
+
+// As a kernel goes on sending for a program that has ended.
+void linger(SystemLoop& loop, Door& door) {
+  const Time limit = loop.now() + kLongestLinger;
+  Timer timer(loop);
+  Task look = [&] {
+    if (door.sent_all()) door.let_go();
+    door.sent_all() || loop.now() > limit ? loop.stop() : timer.start(kLingerStep, look);
+  };
+  // The first wait lets the last connections be accepted.
+  timer.start(kLingerStep, look);
+  loop.run();
+}
+
+int run_program(const Arguments& arguments) {
+  Child::Options options{.kind = Child::Kind::kForeground};
+  for (const Setting& word : arguments.all("program")) options.command.push_back(word.text());
+  const Publications publications = read_publications(arguments);
+  const std::optional<std::string> user = read_user(arguments);
+  const std::vector<Path> kept = read_kept(arguments);
+  rlimit inherited{};
+  getrlimit(RLIMIT_NOFILE, &inherited);
+  raise_open_file_limit();
+
+  SystemLoop loop;
+  Door door(loop, arguments["state"].path(), Door::Kind::kStreams);
+  door.require_client();
+  door.on_ended = warn_unless_clean;
+
+  const auto enclosure = Enclosure::make(Enclosure::Kind::kMachine);
+  if (!enclosure) {
+    throw Error("this system allows no namespaces, so the program cannot be confined");
+  }
+  Resolver resolver;
+  const NameServer name_server(loop, enclosure->open_socket(AF_INET, SOCK_DGRAM), resolver);
+  const auto streams = enclosure->listen(loop, [&](std::unique_ptr<Socket> socket) {
+    const auto destination = destination_of(*socket, resolver);
+    auto pipe = pipe_of(std::move(socket));
+    if (destination) door.admit(std::move(pipe), *destination);
+  });
+  lay_routes(*enclosure, name_server.port(), streams->endpoint().port);
+  hide_daemons(*enclosure, kept);
+  std::list<PublishedPort> published;
+  for (const auto& [port, outside] : publications) {
+    published.emplace_back(loop, *enclosure, port, outside);
+  }
+
+  options.prepare = [&] {
+    setrlimit(RLIMIT_NOFILE, &inherited);
+    enclosure->enter();
+    drop_privileges(user);
+  };
+  std::optional<Child> program;
+  pass_on_signals(loop, program);
+  program.emplace(std::move(options));
+  loop.run();
+  linger(loop, door);
+  return program->exit_status().value_or(1);
+}
+
+}  // namespace
+
+Command run_program_command() {
+  return {.name = "run",
+          .summary =
+              "Run a program in a network that has .lantern addresses and nothing else.\n"
+              "It goes through a running client, needs no proxy setting, and exits as the program "
+              "does.",
+          .example =
+              "lanternhouse run -- ssh editor@ADDRESS\n"
+              "lanternhouse run --publish 25=127.0.0.1:2525 -- postfix start-fg",
+          .options = {{"program", "PROGRAM", "The program and its arguments, after --",
+                       Option::kOperands, "", true},
+                      {"publish", "PORT=BACKEND",
+                       "Let a host reach its PORT at 127.0.0.1:PORT or unix:PATH", Option::kList},
+                      {"user", "NAME", "Run it as this user (only for root)"},
+                      {"keep", "PATH", "A socket or folder in /run that it may see", Option::kList},
+                      state_option("client")},
+          .run = run_program};
+}
+
+}  // namespace lh

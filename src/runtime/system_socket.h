@@ -1,0 +1,24 @@
+#pragma once
+
+#include "runtime/system_loop.h"
+
+// For sockets that were opened elsewhere, such as in another network namespace. Each call takes
+// over the descriptor that it is given, which may be -1 for a failure.
+namespace lh {
+
+// As Loop::dial, closing with a reset.
+std::unique_ptr<Dialling> dial_on(SystemLoop& loop, int descriptor, const Endpoint& address,
+                                  const Endpoint& source);
+// As Loop::listen.
+std::unique_ptr<Listener::Port> listen_on(SystemLoop& loop, int opened,
+                                          const SocketAddress& address,
+                                          Listener::Accepted accepted);
+// Asks a NETLINK_SOCK_DIAG socket whether a connection to that address would be taken.
+bool is_listening(int descriptor, const Endpoint& address);
+// The user who holds this machine's TCP socket at `local` that is connected to `remote`.
+std::optional<UserId> user_at(const Endpoint& local, const Endpoint& remote);
+
+// Of a SystemLoop's socket, which keeps it.
+int descriptor_of(const Socket& socket);
+
+}  // namespace lh
