@@ -124,6 +124,34 @@ TEST_F(Races, ADiskCountsOnlyOnceTheRosterNamesIt) {
   EXPECT_FALSE(sure(a, period()));
 }
 
+TEST_F(Races, ASourceThatBecomesSureDoesNotVouchForItsEarlierPages) {
+  for (int later_keys = 0; later_keys < 6;) {
+    const Delegation other = neighbour(period());
+    if (other.certificate.blinded < blinded(period())) continue;
+    store_large(other);
+    ++later_keys;
+  }
+  run(100ms);
+  const Disk old = disk(b);
+  ASSERT_TRUE(publishes());
+  kill_service();
+  int pages = 0;
+  fate = [&, usual = fate](const Message& message) {
+    if (message.kind != Kind::kCatchUp || message.from != a) return usual(message);
+    return Fate{.held = message.to != b || (pages++ > 0 && !sure(b, period()))};
+  };
+  block(Kind::kCatchUp, {c, d, e});
+  restart_with(a, {});
+  restart_with(b, old);
+  settle(6s);
+  ASSERT_EQ(pages, 2);
+  block(Kind::kCatchUp, {});
+  settle(3s);
+  release();
+  settle(3s);
+  EXPECT_TRUE(sure(a, period()));
+}
+
 TEST_F(Races, AClientDoesNotCountSeatsOfAnotherGeneration) {
   uninformed = {a, client};
   replace(a);

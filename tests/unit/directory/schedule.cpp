@@ -1,7 +1,5 @@
 #include "schedule.h"
 
-#include "wire/codec.h"
-
 namespace lh {
 namespace {
 
@@ -47,13 +45,8 @@ Schedule::Schedule(std::uint64_t seed) : world_(options_for(seed)) {
 }
 
 void Schedule::add_neighbours() {
-  const Period period = world_.period();
-  const DescriptorContents large{.points = std::vector<ListedPoint>(kMostPoints)};
   while (neighbours_.size() < kNeighbours) {
-    const Delegation& other = neighbours_.emplace_back(world_.neighbour(period));
-    const Bytes put = wire::encode<wire::DirectoryRequest>(
-        wire::PutDescriptor{false, seal_descriptor({}, other, 1, large, {}, world_.random)});
-    for (const Node seat : world_.seats()) world_.directory(seat)->handle(put, [](const auto&) {});
+    world_.store_large(neighbours_.emplace_back(world_.neighbour(world_.period())));
   }
   world_.run(100ms);
 }

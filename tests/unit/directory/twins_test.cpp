@@ -23,9 +23,17 @@ class Twins : public testing::Test, public Story {
     EXPECT_EQ(acknowledged(period()), 2U);
     kill_service();
   }
-  // The world checks the bytes.
+  // Whichever answer comes last. The world checks the bytes.
   void expect_fetches() {
-    for (int i = 0; i < 5; ++i) EXPECT_EQ(fetched(), 2U);
+    const auto usual = fate;
+    for (const Node slow : {c, d, e}) {
+      fate = [=](const Message& message) {
+        Fate its = usual(message);
+        its.back += message.to == slow ? 50ms : 0ms;
+        return its;
+      };
+      EXPECT_EQ(fetched(), 2U);
+    }
   }
 
   Disk stale_d, stale_e;

@@ -1,6 +1,8 @@
 // The machines, and the service that they serve.
 #include "world.h"
 
+#include "wire/codec.h"
+
 namespace lh {
 
 World::World(const Options& options)
@@ -114,6 +116,13 @@ Delegation World::neighbour(Period period) {
     auto other = delegate(IdentityKey(random.draw<Secret>()), period, options.period);
     if (roster().ring(period)->arc_of(other.certificate.blinded) == arc(period).index) return other;
   }
+}
+
+void World::store_large(const Delegation& other) {
+  const DescriptorContents large{.points = std::vector<ListedPoint>(kMostPoints)};
+  const Bytes put = wire::encode<wire::DirectoryRequest>(
+      wire::PutDescriptor{false, seal_descriptor({}, other, 1, large, {}, random)});
+  for (const Node seat : seats()) directory(seat)->handle(put, [](const auto&) {});
 }
 
 wire::ArcName World::arc(Period period) const {

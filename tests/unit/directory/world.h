@@ -103,6 +103,8 @@ class World {
   const Delegation& delegation(Period period) const;
   // Another service on that arc.
   Delegation neighbour(Period period);
+  // Gives each seat a large descriptor of that service's.
+  void store_large(const Delegation& other);
 
   // Publishes new contents, first starting the host from its key alone if it is dead.
   void publish() { publish(service); }

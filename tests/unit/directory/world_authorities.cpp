@@ -9,6 +9,11 @@ void World::sign(const std::vector<wire::Change>& changes) {
   edit.begin_entry(scheduler.wall());
   for (const wire::Change& change : changes) edit.apply(change);
   rosters_.push_back(std::make_shared<Roster>(std::move(edit.state), std::move(edit.rings)));
+  // Or the arc might never recover, and `Schedule` would excuse that.
+  for (const RingPtr& ring : roster().rings()) {
+    check(seats(ring->period(), SeatMark::kComplete).size() >= options.k,
+          "an arc has fewer than k complete seats");
+  }
 }
 
 void World::announce(Period period) {
