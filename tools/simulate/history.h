@@ -43,6 +43,8 @@ struct AcknowledgementRecord {
   std::uint32_t service = 0;
   Time at;
   Version version;
+  Duration took{};
+  std::size_t seats = 0;
 };
 
 struct FetchRecord {
@@ -64,11 +66,15 @@ struct FloodRecord {
 struct History {
   std::deque<RequestRecord> requests;
   std::vector<AcknowledgementRecord> acknowledgements;
+  std::uint64_t unacknowledged = 0;
   std::vector<FetchRecord> fetches;
   std::deque<FloodRecord> floods;
   // For a relay.
   NodeId id;
+  // Of all its arcs.
   std::vector<Span> sure;
+  std::vector<Span> complete;
+  bool emptied = false;
   std::uint64_t log_lines = 0;
   std::vector<std::string> leaks;
   // When it was dead, frozen or cut off; and from when its requests count apart.

@@ -8,11 +8,13 @@ namespace lh::sim {
 namespace {
 
 constexpr std::size_t kExamples = 5;
-// A client's network time may be behind by this much, or ahead.
-constexpr Duration kTimeLag = 10s;
+// Network time may be behind by this much, or ahead.
+constexpr Duration kTimeLag = 1s;
 constexpr Duration kTimeLead = 1s;
 // A fetch that waits for a quorum is not excused by what expires after this much of it.
 constexpr Duration kFairChance = 5s;
+// From the last fault until an arc that can recover must have.
+constexpr Duration kOwedAfter = 30s;
 // After a fault, circuits may still break because of it.
 constexpr Duration kSettling = 45s;
 constexpr double kLongestFromPoint = 9.5;
@@ -38,12 +40,18 @@ std::string moment(const Cast& cast, Time time) {
   return fmt::format("at {:.3f} s", in_seconds(time - cast.zero));
 }
 
+bool covers(const std::vector<Span>& spans, Time from, Time until) {
+  return std::ranges::any_of(
+      spans, [&](const Span& span) { return span.first <= from && until <= span.second; });
+}
+
 // The two promises about descriptors.
 class DirectoryCheck {
  public:
   explicit DirectoryCheck(const Cast& cast) : cast_(cast), calendar_(cast.network.parameters) {
     for (const Member& member : cast.members) {
       if (member.node.role == Role::kRelay) relays_[member.history.id] = &member.history;
+      if (member.node.role == Role::kAuthority) authorities_.push_back(&member.history);
     }
     for (const Member& member : cast.members) {
       for (const FetchRecord& fetch : member.history.fetches) {
@@ -73,12 +81,32 @@ class DirectoryCheck {
   bool is_well(const NodeId& seat, const FetchRecord& fetch) const {
     const History& relay = *relays_.at(seat);
     return !overlaps(relay.out, fetch.began, fetch.ended) &&
-           std::ranges::any_of(relay.sure, [&](const Span& sure) {
-             return sure.first <= fetch.began && fetch.ended <= sure.second;
-           });
+           covers(relay.sure, fetch.began, fetch.ended);
   }
 
-  // A descriptor is owed while it has not expired, and k of its seats are well throughout.
+  // The authorities and k seats have long been up, with a sure, complete seat or k complete disks.
+  bool must_have_recovered(const std::vector<NodeId>& seats, const FetchRecord& fetch) const {
+    const Time since = fetch.began - kOwedAfter;
+    const auto up = [&](const History* node) { return !overlaps(node->out, since, fetch.ended); };
+    std::size_t live = 0;
+    std::size_t disks = 0;
+    bool intact = false;
+    bool source = false;
+    for (const NodeId& seat : seats) {
+      const History* relay = relays_.at(seat);
+      live += up(relay) ? 1 : 0;
+      if (!up(relay) || !covers(relay->complete, since, fetch.began)) continue;
+      ++disks;
+      intact |= !relay->emptied;
+      source |= covers(relay->sure, since, fetch.began);
+    }
+    const std::size_t k = cast_.network.parameters.k;
+    return std::cmp_greater_equal(std::ranges::count_if(authorities_, up),
+                                  quorum_of(authorities_.size())) &&
+           live >= k && (source || (disks >= k && intact));
+  }
+
+  // A descriptor is owed until it expires, if k of its seats are well throughout or should be.
   void judge_availability(const History& client, const FetchRecord& fetch) {
     const Fault* fault = std::get_if<Fault>(&fetch.answer);
     const bool waited = fault != nullptr && *fault == Fault::kNoQuorum;
@@ -93,7 +121,8 @@ class DirectoryCheck {
       exists = true;
       const auto well =
           std::ranges::count_if(seats, [&](const NodeId& seat) { return is_well(seat, fetch); });
-      if (well >= cast_.network.parameters.k && !overlaps(client.out, fetch.began, fetch.ended)) {
+      if ((well >= cast_.network.parameters.k || must_have_recovered(seats, fetch)) &&
+          !overlaps(client.out, fetch.began, fetch.ended)) {
         owed = period;
       }
     }
@@ -128,6 +157,7 @@ class DirectoryCheck {
   const Cast& cast_;
   const Calendar calendar_;
   std::map<NodeId, const History*> relays_;
+  std::vector<const History*> authorities_;
 };
 
 Finding check_streams(const Cast& cast) {

@@ -83,6 +83,26 @@ Json describe_cpu(const Usage& usage) {
   return cpu;
 }
 
+// Grouped by how many seats acknowledged, since each that is silent must first be marked.
+Json describe_publishes(const Cast& cast) {
+  std::map<std::size_t, std::vector<Duration>> waits;
+  std::uint64_t failed = 0;
+  for (const Member& member : cast.members) {
+    failed += member.history.unacknowledged;
+    for (const auto& record : member.history.acknowledgements) {
+      waits[record.seats].push_back(record.took);
+    }
+  }
+  Json publishes{{"failed", failed}};
+  for (auto& [seats, took] : waits) {
+    std::ranges::sort(took);
+    publishes[fmt::format("by_{}", seats)] = {{"count", took.size()},
+                                              {"p50_s", rounded(in_seconds(took[took.size() / 2]))},
+                                              {"longest_s", rounded(in_seconds(took.back()))}};
+  }
+  return publishes;
+}
+
 std::size_t slices_in(Duration span) { return (span + kSlice - 1ns) / kSlice; }
 
 // Null if it is infinite, or there was no request to measure.
@@ -147,6 +167,7 @@ Json report(const Cast& cast) {
              {"network", describe(usage)},
              {"causes", describe_causes(usage)},
              {"cpu_s", describe_cpu(usage)},
+             {"publishes", describe_publishes(cast)},
              {"floods", Json::object()},
              {"promises", check_promises(cast)},
              {"goals", Json::array()}};

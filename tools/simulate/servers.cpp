@@ -38,20 +38,28 @@ class RelayProgram final : public Program {
         look_(member.node.machine) {
     member.history.id = init_relay(kState);
     if (std::ranges::count(cast.scenario.traffic, Traffic::Kind::kFetches, &Traffic::kind) > 0) {
-      look_.start_at(std::max(cast.ramp_end, member.node.machine.now()), [this] { look(false); });
+      look_.start_at(std::max(cast.ramp_end, member.node.machine.now()),
+                     [this] { look(false, false); });
     }
   }
 
  private:
   // From outside the process, so that looking costs it nothing.
-  void look(bool was_sure) {
+  void look(bool was_sure, bool was_complete) {
     const Acting acting(member_.node);
     const Json directory = relay_.status().at("directory");
     const bool sure = directory.at("arcs") == directory.at("sure_arcs");
+    const bool complete = std::ranges::all_of(
+        directory.at("seats"), [](const Json& seat) { return seat.at("mark") == "complete"; });
+    if (sure) extend(member_.history.sure, was_sure);
+    if (complete) extend(member_.history.complete, was_complete);
+    look_.start(kLookEvery, [=, this] { look(sure, complete); });
+  }
+
+  void extend(std::vector<Span>& spans, bool unbroken) const {
     const Time now = member_.node.machine.now();
-    if (sure && was_sure) member_.history.sure.back().second = now;
-    if (sure && !was_sure) member_.history.sure.emplace_back(now, now);
-    look_.start(kLookEvery, [this, sure] { look(sure); });
+    if (!unbroken) spans.emplace_back(now, now);
+    spans.back().second = now;
   }
 
   Member& member_;
@@ -102,9 +110,12 @@ class HostProgram final : public Program {
     if (due >= cast_.zero + traffic.until) return;
     timer.start_at(due, [=, this, &timer, &service, &traffic] {
       service.publish([=, this](const std::optional<Acknowledgement>& got) {
-        if (!got) return;
-        member_.history.acknowledgements.push_back(
-            {rank, loop_.now(), {got->period, got->revision, got->digest}});
+        if (!got) return void(++member_.history.unacknowledged);
+        member_.history.acknowledgements.push_back({rank,
+                                                    loop_.now(),
+                                                    {got->period, got->revision, got->digest},
+                                                    loop_.now() - due,
+                                                    got->acknowledged_by.size()});
       });
       await_publishing(timer, due, service, rank, traffic);
     });
