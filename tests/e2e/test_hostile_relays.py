@@ -4,7 +4,7 @@ import hashlib
 import itertools
 import os
 import socket
-from concurrent.futures import ThreadPoolExecutor
+import threading
 from types import SimpleNamespace
 
 import pytest
@@ -169,9 +169,23 @@ def test_a_mark_is_noticed_when_relays_do_not_check_their_padding(world):
 
 
 def test_tampering_on_every_new_circuit_ends_in_a_reset(world):
-    tamper(world, "drop", 2, OUT, cell=12, always=True)
-    with ThreadPoolExecutor() as pool:
-        assert list(pool.map(lambda port: transfer(world, port), SENDERS)) == [False, False]
+    """No payload gets through. If a few did on each circuit, the session would crawl on."""
+    ordered, uploads = threading.Event(), []
+    give = world.lab.backend(lambda stream: ordered.wait() and stream.sendall(CONTENT))
+    take = world.lab.backend(lambda stream: uploads.append(read_all(stream)))
+    host = world.lab.host(world.rogues.network, {DOWNLOAD: give, UPLOAD: take})
+    download, upload = (world.client.connect(host.address, port, next(users)) for port in SENDERS)
+    eventually(lambda: give.connections and take.connections)
+    tamper(world, "drop", 2, OUT, cell=1, always=True)
+    ordered.set()
+    upload.sendall(CONTENT)
+    upload.shutdown(socket.SHUT_WR)
+    for stream in (download, upload):
+        with stream, pytest.raises(ConnectionResetError):
+            stream.recv(1)
+    assert not uploads
+    world.rogues.withdraw("tamper")
+    eventually(lambda: "error" not in world.client.ask("check", world.host.address))
 
 
 def test_bad_descriptor_is_told_in_every_way(world):

@@ -2,6 +2,7 @@
 
 import resource
 import socket
+import subprocess
 import threading
 import time
 from collections import Counter
@@ -9,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import pytest
-from harness import SocksError, echo, eventually, read_exactly, run
+from harness import BINARY, PATIENCE, SocksError, echo, eventually, read_exactly, run
 
 FEW_FILES = ["prlimit", "--nofile=128"]
 GENERAL, BUSY = 0x01, 0x06
@@ -85,7 +86,7 @@ def test_2000_connections_at_once_all_open(lab, network):
     # While it is paused they all wait for the same visit.
     host.pause()
     streams = [
-        lab.enter_context(socket.create_connection(("127.0.0.1", client.socks_port), 120))
+        lab.enter_context(socket.create_connection(("127.0.0.1", client.socks_port), PATIENCE))
         for _ in range(2000)
     ]
     for stream in streams:
@@ -112,3 +113,20 @@ def test_a_client_out_of_files_says_so_and_answers_status(lab, network):
     assert client.status()["streams"] == seen["served"]
     streams.pop().close()
     eventually(lambda: outcomes(lab, client, address, [None]) == {"served": 1})
+
+
+def test_a_forward_out_of_files_resets_and_says_why(lab, network, client):
+    target, port = lab.host(network, {7: lab.backend(echo)}).address + ":7", lab.port()
+    words = ["connect", "--state", client.state, target, "--listen", f"127.0.0.1:{port}"]
+    process = subprocess.Popen([*FEW_FILES, BINARY, *words], stdout=-1, stderr=-1)
+    lab.enter_context(process)
+    lab.callback(process.kill)
+    process.stdout.readline()
+    served = 0
+    with pytest.raises(ConnectionError):
+        for served in range(100):
+            stream = lab.enter_context(socket.create_connection(("127.0.0.1", port), PATIENCE))
+            stream.sendall(b"ping")
+            read_exactly(stream, 4)
+    assert served > 32
+    assert any(b"limit of open files" in line for line in process.stderr)

@@ -16,6 +16,7 @@ from pathlib import Path
 
 import pytest
 from harness import PATIENCE, echo, eventually, read_all, read_exactly, resident_mib
+from harness.program import ROOT
 from harness.servers import sshd_command
 
 MB = 1_000_000
@@ -124,7 +125,7 @@ def test_ssh(lab, network, client):
         input=b"".join(blocks(5)),
         capture_output=True,
         timeout=PATIENCE,
-        env={**os.environ, "PYTHONPATH": str(Path(__file__).parent)},
+        env={**os.environ, "PYTHONPATH": f"{Path(__file__).parent}:{ROOT}"},
     )
     assert result.returncode == 0, result.stderr.decode()
     assert digest(blocks(5)).hex() in result.stdout.decode()
