@@ -49,6 +49,8 @@ and what went wrong. Today's figures are under `docs/`.
 | [isolation](isolation.md) | Keeping one client's visits apart |
 | [session-records](session-records.md) | Resuming a session on a new circuit |
 | [session-windows](session-windows.md) | Stream windows, and the memory behind them |
+| [truthful-replies](truthful-replies.md) | When to tell an application that it is connected |
+| [thin-lines](thin-lines.md) | Why a live host on a slow line was called offline |
 | [session-endings](session-endings.md) | Telling silence, a clean end and a reset apart |
 
 ## Hosts

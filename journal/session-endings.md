@@ -89,3 +89,7 @@ byte unread, so an event-driven backend would wait for us while we waited for it
 
 So a clean end is a half-close, and any other is a full close: the backend sees `POLLHUP`, and its writes fail.
 That is weaker than the promise for TCP, and the protocol page says so. HTTP, SSH and TLS notice a cut themselves.
+
+A warning in the manual does not stop a cut upload from being taken as whole, so a host now refuses a Unix backend
+unless its port is 22, 80 or 443, or its operator declares the protocol framed. The limit of six circuits, and confirming
+a stream at once, have since gone too: see [truthful replies](truthful-replies.md).
