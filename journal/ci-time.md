@@ -42,6 +42,24 @@ it. Installing the packages is not counted. The commit before took 11 minutes on
 - **Overlap.** The end-to-end tests mostly wait, so the sanitized build and then the linters run beside
   them at idle priority. That saves time on the clock, not CPU.
 
+## Back to GCC for the sanitizers
+
+A double free that only GCC's code has showed that the compiler to sanitize is the one that builds the release. A
+third build would not fit, so Clang now builds only the fuzzers. CPU seconds, with no precompiled header, at a load of
+50 to 150:
+
+| | `link/links.cpp` | `service/host.cpp` | `session/stream_test.cpp` |
+|---|---|---|---|
+| Clang, `-O1` | 5.8 | 20.9 | 13.8 |
+| GCC, `-O1` | 6.1 | 28.8 | 22.4 |
+| The same, with calls for ASan's checks | 5.9 | 24.3 | 21.8 |
+| GCC, `-Og` | 4.5 | 21.1 | 12.9 |
+| GCC, `-O0` | 5.3 | 21.2 | 13.4 |
+
+So the tests' own files take `-Og`, and the program, whose speed the tests depend on, keeps `-O1`. All at `-O1`,
+the build took 44 CPU-minutes at a load of about 100. Zeroed locals made GCC's sanitizers warn in every use of fmt,
+so only the release has them.
+
 ## What did not
 
 | Tried | Result |

@@ -67,6 +67,33 @@ new hosts were still bidding.
 The 15 s of silence is a choice, not a measurement: it is meant to outlast a live host's change of guard, and
 leave half of the 30 s for a slow publication. A needless takeover costs little, since the standby gives way again.
 
+## A copy that starts beside a running host
+
+Outbidding first was wrong for the commonest second host, a restore drill. Ranks were random, so the copy won
+half the time, and it took visits for some seconds even when it lost.
+
+| Option | Why not |
+|---|---|
+| Every host starts as a standby | A lone restart would wait 15 s |
+| Remember our own `start` on disk, and skip the check for that descriptor | A copy of the whole folder remembers it too |
+| Let the first publication's refusal be the lookup | Seats that lack the descriptor, or the next period's, would take the copy's |
+| Rank by the time of starting | It shows uptime, and trusts two clocks |
+| **Look up and knock while the points are set up; rank next to what was found** | Chosen |
+
+After a restart the old points say "gone" in one round trip, so the check ends about when the new points are
+ready. From starting a host until it prints its address, 9 times each, 24 relays on loopback at a load of 180 to 250:
+
+| Seconds: median, worst | 0.1.0 | Now |
+|---|---|---|
+| After SIGTERM | 0.15, 0.60 | 0.09, 0.13 |
+| After SIGKILL | 0.11, 0.28 | 0.08, 0.14 |
+
+At that load the difference is noise, and links with delay were not measured. After a power cut the points do
+not know, so the host waits its 3 s. Each service's start costs a lookup and three knocks more.
+
+A rank relative to the last one lets `--take-over` move a service there and back any number of times, which a
+flag bit could not. A host that learned nothing ranks low, so the old contest still settles it the right way.
+
 ## Not done
 
 - A first host whose backend is down is still alive, and is not replaced.

@@ -1,6 +1,11 @@
 find_package(GTest REQUIRED)
 find_library(RAPIDCHECK_ARCHIVE librapidcheck.a REQUIRED)
 
+# GCC's sanitizers then compile the tests' own code in half the time.
+if(LH_SANITIZE AND CMAKE_CXX_COMPILER_ID STREQUAL GNU)
+  add_compile_options(-Og)
+endif()
+
 precompile(test_headers <gtest/gtest.h>)
 target_link_libraries(test_headers PRIVATE GTest::gtest)
 

@@ -108,12 +108,12 @@ def test_a_copy_of_a_running_host_stands_by_unless_it_takes_over(lab, network, c
     users = map(str, itertools.count())
     while not service(copy)["standing_by"] and not service(first)["standing_by"]:
         assert answerer(client, address, next(users)) == b"1"
-    assert "stands by" in copy.status()["trouble"] and not copy.lines()
-    eventually(lambda: "--take-over" in copy.log.read_text())
     # It never published, so no visit can have gone to it.
     after = client.ask("fetch", address)
     assert service(copy)["revision"] == 0
     assert after["period"] != before["period"] or after["digest"] == before["digest"]
+    assert "stands by" in copy.status()["trouble"] and not copy.lines()
+    eventually(lambda: "--take-over" in copy.log.read_text())
     copy.stop()
 
     # There and back again.
