@@ -163,6 +163,7 @@ class Process:
         return files
 
     def restore(self, files: Files) -> None:
+        self.station.recorder.note("loss", node=self.name)
         for path in self.files():
             path.unlink()
         for path, content in files.items():
@@ -170,6 +171,7 @@ class Process:
 
     def damage(self) -> None:
         """Changes a byte in every stored descriptor, and in much else."""
+        self.station.recorder.note("loss", node=self.name)
         store = self.state / "descriptors.lmdb"
         content = bytearray(store.read_bytes())
         for place in range(8192 + random.randrange(500), len(content), 500):

@@ -11,6 +11,7 @@ from contextlib import ExitStack, asynccontextmanager, contextmanager
 from typing import TYPE_CHECKING
 
 from . import Refused
+from .checks.seats import OWED_AFTER
 from .checks.timeline import RECOVERY
 from .plan import K
 from .process import Process, kill_together
@@ -26,6 +27,10 @@ if TYPE_CHECKING:
 
 N = 2 * K - 1
 CALM = 4
+MISSED = 8
+"""Seconds in which services get a revision acknowledged without the seats that are down."""
+LONG = OWED_AFTER + 15
+"""Seconds for which seats stay down, when the rest of their arc must recover without them."""
 LAST_WORDS = 8
 """How many services publish while the whole network loses its power, or its disks."""
 
@@ -116,6 +121,46 @@ class Storm:
 
     async def restart_all_with_old_disks(self) -> None:
         await self._roll_back(self._seats(K - 1), [*self._relays, *self._authorities])
+
+    async def lose_holders(self) -> None:
+        """k-1 seats miss a revision, and return just as all but one of its holders die."""
+        seats = self._seats(N)
+        with _down(seats[K:]):
+            await asyncio.sleep(MISSED)
+            kill_together(seats[: K - 1])
+        await asyncio.sleep(LONG)
+        for seat in seats[: K - 1]:
+            seat.start()
+
+    async def restart_beside_dead_seats(self) -> None:
+        seats = self._seats(K)
+        with _down(seats[1:]):
+            await self._outage(seats[:1], 0)
+            await asyncio.sleep(LONG)
+
+    async def restart_all_but_seats(self) -> None:
+        seats = self._seats(self._random.randint(1, K - 1))
+        rest = [each for each in [*self._relays, *self._authorities] if each not in seats]
+        kill_together([*seats, *rest])
+        for process in rest:
+            process.start()
+        await asyncio.sleep(LONG)
+        for seat in seats:
+            seat.start()
+
+    async def old_disks_and_a_frozen_holder(self) -> None:
+        """The other k-1 seats have missed a revision."""
+        seats = self._seats(N)
+        old, holder, missing = seats[: K - 1], seats[K - 1], seats[K:]
+        copies = [seat.snapshot() for seat in old]
+        with _down(missing):
+            await asyncio.sleep(MISSED)
+            holder.freeze()
+            with _down(old):
+                for seat, files in zip(old, copies):
+                    seat.restore(files)
+        await self._hold()
+        holder.send(signal.SIGCONT)
 
     async def kill_authority(self) -> None:
         await self._outage([self._any("authority"), *self._seats(1)])

@@ -40,6 +40,20 @@ def is_sure(status: Answer) -> bool:
     return bool(directory and directory["arcs"] == directory["sure_arcs"])
 
 
+def _seats_of(status: Answer) -> dict[str, list[str]] | None:
+    """For each "PERIOD/ARC" of a relay's, its mark, and "sure" if it is."""
+    if "directory" not in status:
+        return None
+    return {
+        f"{seat['period']}/{seat['arc']}": [seat["mark"], *["sure"] * seat["sure"]]
+        for seat in status["directory"]["seats"]
+    }
+
+
+def _in_both(now: dict[str, list[str]], before: dict[str, list[str]]) -> dict[str, list[str]]:
+    return {arc: [each for each in now[arc] if each in before[arc]] for arc in now if arc in before}
+
+
 async def _supervise(station: Station) -> None:
     while True:
         due = time.time() + 1
@@ -71,6 +85,7 @@ async def _follow(process: Process) -> None:
             asked, run, status = time.time(), process.run, await process.ask("status", STALL)
             now = {"run": run, "healthy": status.get("healthy", False), "sure": is_sure(status)}
             now |= {key: status.get(key) for key in ("id", "trouble", "height", "head")}
+            now["seats"] = _seats_of(status)
             process.id = status.get("id", process.id)
             if "error" in status or before.get("run") != run:
                 flush()
@@ -79,6 +94,8 @@ async def _follow(process: Process) -> None:
                 seen = {key: value for key, value in now.items() if value is not None}
                 seen |= {key: now[key] and before[key] for key in ("healthy", "sure")}
                 seen["trouble"] = now["trouble"] or before["trouble"]
+                if "seats" in seen:
+                    seen["seats"] = _in_both(now["seats"], before["seats"])
                 if seen != span or asked - since > longest:
                     # What has only now become true is known from when it was first answered.
                     gained = any(seen[key] > span.get(key, False) for key in ("healthy", "sure"))

@@ -16,9 +16,19 @@ ELSEWHERE = "failed_fetch", "not_found", "no_recovery", "too_few_acknowledgement
 def _check(timeline: Timeline) -> Check:
     kinds = "network", "publish", "status", "fetch", "death", "recovery"
     events = [event for kind in kinds for event in timeline[kind]]
-    sure = (each for each in timeline["health"] if each["sure"])
-    events += [each | {"kind": "sure", "relay": each["id"]} for each in sure]
+    events += _observations(timeline)
     return Check(sorted([*events, *_cuts(timeline)], key=start_of), timeline.skew)
+
+
+def _observations(timeline: Timeline) -> Iterator[Event]:
+    ids = {name: id for id, name in timeline.names.items()}
+    for each in timeline["health"]:
+        if "id" in each:
+            role = "relay" if "seats" in each else "authority" if "head" in each else None
+            yield each | {"kind": "up", "node": each["id"], "role": role}
+            if (each.get("trouble") or "").startswith("cannot write"):
+                yield each | {"kind": "full", "nodes": [each["id"]]}
+    yield from (each | {"node": ids.get(each["node"])} for each in timeline["loss"])
 
 
 def _cuts(timeline: Timeline) -> Iterator[Event]:

@@ -6,13 +6,12 @@ import time
 from collections import deque
 from collections.abc import Sequence
 
-from ..plan import K, Machine
+from ..plan import Machine
 from ..process import Answer, Process
 from ..scenario import Traffic
 from ..station import Station
 from .services import ABSENT, recent_mortal
 
-ACKNOWLEDGEMENT = "period", "revision", "acknowledged_by"
 MOST_FETCHING_MACHINES = 8
 FORGETFUL, FETCHES_A_LIFE = 12, 12
 ABSENT_SHARE = 0.1
@@ -72,14 +71,15 @@ async def keep_publishing(host: Process, services: Sequence[int], pause: float) 
 
 
 async def _follow_acknowledgements(host: Process, services: Sequence[int]) -> None:
-    shown: dict[int, Answer] = {}
+    """Those for the next period too, which are owed even if the host dies before it."""
+    shown: dict[tuple[int, int], Answer] = {}
     while True:
         start = time.time()
         for status in (await host.ask("status")).get("services", []):
-            service, latest = int(status["name"][1:]), {key: status[key] for key in ACKNOWLEDGEMENT}
-            if service in services and len(latest["acknowledged_by"]) >= K:
-                if shown.get(service) != latest:
-                    shown[service] = latest
+            service = int(status["name"][1:])
+            for latest in status["acknowledgements"] if service in services else []:
+                if shown.get((service, latest["period"])) != latest:
+                    shown[service, latest["period"]] = latest
                     await _note(host, "status", start, service, latest)
         await asyncio.sleep(random.uniform(0.5, 1.5))
 

@@ -72,12 +72,7 @@ void HostControl::publish(const Json& request, const Reply& reply) {
   if (service.standing_by()) throw Error("this host stands by, and leaves publishing to another");
   service.publish([reply](const std::optional<Acknowledgement>& done) {
     if (!done) return reply.fail("no_quorum", "too few directories acknowledged the descriptor");
-    Json directories = Json::array();
-    for (const NodeId& id : done->acknowledged_by) directories.push_back(to_hex(id.bytes));
-    reply.send({{"period", done->period},
-                {"revision", done->revision},
-                {"digest", to_hex(done->digest.bytes)},
-                {"acknowledged_by", directories}});
+    reply.send(done->json());
   });
 }
 

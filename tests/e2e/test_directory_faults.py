@@ -10,10 +10,12 @@ from rig.checks.events import start_of
 from rig.checks.history import Check
 
 SEATS = list("abcde")
+WELL = ["complete", "sure"]
 
 
 def publish(start, revision, seats=SEATS, period=0):
-    answer = dict(period=period, revision=revision, digest=f"d{revision}", acknowledged_by=seats)
+    answer = dict(period=period, arc=7, revision=revision, digest=f"d{revision}")
+    answer["acknowledged_by"] = seats
     return {"kind": "publish", "start": start, "end": start + 1, "address": "x", "answer": answer}
 
 
@@ -33,17 +35,26 @@ def cut_late(*nodes):
     return cut(*nodes) | {"start": 64, "end": 70}
 
 
-SOUND = [
+def up(node, start=0, end=80, run=1, **more):
+    role = "authority" if node in "1234" else "relay"
+    return {"kind": "up", "start": start, "end": end, "node": node, "run": run, "role": role} | more
+
+
+def seated(node):
+    """a to e in the first period, and d to h in the next."""
+    periods = [period for period, seats in enumerate((SEATS, "defgh")) if node in seats]
+    return up(node, seats={f"{period}/7": WELL for period in periods})
+
+
+ACKNOWLEDGED = [
     {"kind": "network", "start": 0, "end": 0, "period": 60, "k": 3},
-    *({"kind": "sure", "start": 0, "end": 80, "relay": seat} for seat in "abcdefgh"),
     publish(1, 1),
     publish(3, 2),
 ]
-# The next period's descriptor is acknowledged, and the client is seen to have run for long.
+SOUND = [*ACKNOWLEDGED, *map(seated, "abcdefgh")]
+# The next period's descriptor is acknowledged ahead of time.
 NEXT_FOUND = {"period": 1, "directories": list("defgh")}
-NEXT = [fetch(10, 2), publish(40, 1, list("defgh"), period=1)]
-# No relay was sure for the 3 s before this one, so a new client's time may be 13 s behind.
-BACK = [{"kind": "sure", "start": 83, "end": 200, "relay": "a"}]
+NEXT = [fetch(10, 2), publish(40, 1, list("defgh"), period=1) | {"kind": "status"}]
 PLANTED = {
     "an old revision": ([fetch(20, 1)], "old_revision"),
     "an old revision while the new one is under way": ([fetch(3.5, 1)], None),
@@ -86,21 +97,62 @@ PLANTED = {
         "old_revision",
     ),
     "the last period's, to a client that has run for long": ([*NEXT, fetch(65, 2)], "failed_fetch"),
-    "the last period's, to a new client": ([*NEXT, fetch(65, 2, run="2")], None),
-    "the same after 10 s": ([*NEXT, fetch(71, 2, run="2")], "failed_fetch"),
+    "the last period's, to a new client": ([*NEXT, fetch(62, 2, run="2")], "failed_fetch"),
+    "the same in the first second": ([*NEXT, fetch(60.5, 2, run="2")], None),
+    "not found, though published ahead": ([*NEXT, fetch(77, error="not_found")], "not_found"),
+    "other bytes than were published ahead": (
+        [*NEXT, fetch(62, 1, **NEXT_FOUND, digest="other")],
+        "other_digest",
+    ),
     "an expired descriptor": ([fetch(10, 2), fetch(77, 2)], "expired"),
-    "the same, to a new client": ([BACK[0] | {"start": 80}, fetch(87, 2)], "expired"),
-    "the same, after the whole network was down": ([*BACK, fetch(87, 2)], None),
-    "the same, later than that explains": ([*BACK, fetch(89, 2)], "expired"),
-    "the same, to a client that ran on": ([*BACK, fetch(10, 2), fetch(87, 2)], "expired"),
+    "the same, to a new client": ([fetch(77, 2)], "expired"),
 }
+
+
+def rules_broken(events):
+    return [violation.rule for violation in Check(sorted(events, key=start_of)).violations]
 
 
 @pytest.mark.parametrize("name", PLANTED)
 def test_the_checker_judges(name):
     events, rule = PLANTED[name]
-    violations = Check(sorted(SOUND + events, key=start_of)).violations
-    assert [violation.rule for violation in violations] == ([rule] if rule else [])
+    assert rules_broken(SOUND + events) == ([rule] if rule else [])
+
+
+def back(nodes, *qualities, start=10):
+    """Seats that have been up since then."""
+    return [up(node, start, seats={"0/7": qualities}) for node in nodes]
+
+
+def lost(*nodes):
+    return [{"kind": "loss", "start": 9, "end": 9, "node": node} for node in nodes]
+
+
+AUTHORITIES = [up(node) for node in "123"] + [up("4", end=5)]
+UNSURE = {
+    "one holder is sure": (back("c", *WELL) + back("de", "behind"), True),
+    "k complete disks": (back("cde", "complete"), True),
+    "the same for under 30 s": (back("cd", "complete") + back("e", "complete", start=16), False),
+    "the same, with a restart": (
+        [*back("cd", "complete"), *(each | {"end": 20} for each in back("e", "complete"))]
+        + [each | {"run": 2} for each in back("e", "complete", start=20)],
+        False,
+    ),
+    "the same, with one cut off lately": ([*back("cde", "complete"), cut("e")], False),
+    "the same, with no quorum of authorities": ([*back("cde", "complete"), cut("1")], False),
+    "the same, with k-1 disks lost": (back("cde", "complete") + lost("c", "d"), True),
+    "the same, with all lost": (back("cde", "complete") + lost("c", "d", "e"), False),
+    "the only holder has restarted": (back("c", "complete") + back("de", "behind"), False),
+    "the one that is sure is behind": (back("cd", "complete") + back("e", "behind", "sure"), False),
+    "k-1 seats are up": (back("cd", *WELL), False),
+}
+
+
+@pytest.mark.parametrize("name", UNSURE)
+def test_the_checker_excuses_unsure_seats_only_if_they_cannot_have_recovered(name):
+    events, owed = UNSURE[name]
+    history = [*ACKNOWLEDGED, *AUTHORITIES, *events, fetch(45, error="no_quorum")]
+    assert rules_broken(history) == ["failed_fetch"] * owed
 
 
 def test_a_client_that_has_seen_the_next_period_still_gets_the_last(lab):

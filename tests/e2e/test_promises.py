@@ -24,6 +24,7 @@ CLIENT, SERVICE, FLOODED, MORTAL = "client-10", "host-8", "host-9", "mortal"
 NODES = {node: int(node.split("-")[1]) for node in [*SEATS, *AUTHORITIES, SERVICE, FLOODED, CLIENT]}
 ORIGIN, PERIOD, LENGTH = 6000, 100, 120
 """The run begins with period 100. All authorities are dead from 100 s."""
+SEATED = {f"{period}/7": ["complete", "sure"] for period in (PERIOD, PERIOD + 1)}
 RULES = verdict.RULES.keys() - {"levels_off"}
 """test_soak.py has the last."""
 
@@ -34,7 +35,7 @@ def event(kind, start, end=None, machine=0, **fields):
 
 
 def answer(revision, period=PERIOD):
-    seats = {"acknowledged_by": SEATS[:3], "directories": SEATS, "later_unknown": False}
+    seats = {"arc": 7, "acknowledged_by": SEATS[:3], "directories": SEATS, "later_unknown": False}
     return {"period": period, "revision": revision, "digest": f"{period}.{revision}"} | seats
 
 
@@ -97,7 +98,8 @@ def good_record():
         for now in range(LENGTH):
             record[f"beat {machine} {now}"] = event("beat", now, machine=machine, deaf_to=[])
     for node in NODES:
-        record[node] = event("health", 1, 2 * LENGTH, node=node, healthy=True, sure=node in SEATS)
+        record[node] = event("health", 1, 2 * LENGTH, node=node, healthy=True, run=1)
+        record[node] |= {"sure": True, "seats": SEATED} if node in SEATS else {"sure": False}
         record[node] |= {"id": node} if node in SEATS + AUTHORITIES else {}
     for node in AUTHORITIES:
         record[node] |= {"height": 7, "head": "h"}
@@ -124,10 +126,13 @@ def untested(changes):
     }
 
 
+RESTARTED = {"start": ORIGIN + 15, "run": 2}
+
+
 def killed(seats):
     """From 13 s to 15 s."""
     changes = {f"kill {seat}": fault(seat, 13, 15) for seat in seats}
-    changes |= {f"back {seat}": good_record()[seat] | {"start": ORIGIN + 15} for seat in seats}
+    changes |= {f"back {seat}": good_record()[seat] | RESTARTED for seat in seats}
     return changes | {seat: {"end": ORIGIN + 13} for seat in seats}
 
 
@@ -142,6 +147,7 @@ LATE_CUT = event("cut", 64, 66, machines=[0, 1, 2], step=-1)
 DEAF = {f"beat 10 {now}": {"deaf_to": list(range(10))} for now in (13, 14)}
 PLANTED = [
     ("fetchable failed_fetch", NO_QUORUM),
+    ("fetchable failed_fetch", {"next fetch": {"answer": answer(2), "run": "new"}}),
     ("fetchable failed_fetch", NO_QUORUM | killed(SEATS[:2])),
     ("fetchable failed_fetch", {"next fetch": {"answer": answer(2) | {"later_unknown": True}}}),
     ("fetchable failed_fetch", {"next fetch": fetch(115, {"error": "no_quorum"}) | LINGERED}),
@@ -266,11 +272,10 @@ def test_a_planted_violation_is_caught(name, changes):
         NO_QUORUM | DEAF,
         NO_QUORUM | {f"beat {machine} 14": {"deaf_to": [10]} for machine in range(10)},
         {"fetch": fetch(12.2, answer(1))},
-        {"next fetch": {"answer": answer(2), "run": "new"}},
         {"honest": refused("busy", end=ORIGIN + 43), "honest backend": None},
         {"late backend": {"ending": "reset", "received": 3}},
     ],
-    ids=["k seats", "deaf", "mute", "concurrent", "new client", "busy", "reset"],
+    ids=["k seats", "deaf", "mute", "concurrent", "busy", "reset"],
 )
 def test_what_the_promises_allow_is_no_violation(changes):
     assert violations(changes) == set()
