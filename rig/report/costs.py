@@ -40,7 +40,7 @@ class Costs:
 
     def network(self, visits: int) -> Table:
         total = {key: _total(self._during, key) for key in COUNTERS}
-        each = {f"{key}_per_visit": round(total[key] / max(1, visits), 1) for key in COUNTERS[:2]}
+        each = {f"{key}_per_visit": _each(total[key], visits) for key in COUNTERS[:2]}
         late = _total(self._during, "late_us") / max(1, _total(self._during, "received"))
         return total | each | ({"switch_late_ms": round(late / 1000, 2)} if self._shaped else {})
 
@@ -81,10 +81,8 @@ class Costs:
         relays = [levels for series in self._series("links").values() for levels in series]
         crowds = [each for at_s in self._slices for each in self._crowds[at_s]]
         return {
-            "cpu_ms_per_visit": {
-                role: round(1000 * s / max(1, visits), 2) for role, s in cpu.items()
-            },
-            "handshakes_per_visit": round(self._rise("handshakes") / max(1, visits), 1),
+            "cpu_ms_per_visit": {role: _each(1000 * s, visits) for role, s in cpu.items()},
+            "handshakes_per_visit": _each(self._rise("handshakes"), visits),
             "resident_mib": {r: spread(s.values()) for r, s in _resident(self._during).items()},
             "late_growth_mib": self._late_growth(),
             "links_per_relay": spread(relays),
@@ -100,7 +98,7 @@ class Costs:
         peers = self._series("peers").values()
         return {
             "joined": self._rise("joined"),
-            "joined_per_served": round(self._rise("joined") / max(1, served), 3),
+            "joined_per_served": _each(self._rise("joined"), served),
             "resumed": self._rise("resumed"),
             "guard_changes": sum(len(set(each)) - 1 for each in self._series("guards").values()),
             "new_peers": sum(len(set().union(*each) - set(each[0])) for each in peers),
@@ -127,6 +125,10 @@ class Costs:
         """Of a count that begins again at each restart."""
         pairs = (pair for each in self._series(key).values() for pair in zip(each, each[1:]))
         return sum(now - before if now >= before else now for before, now in pairs)
+
+
+def _each(total: float, count: int) -> float | None:
+    return round(total / count, 2) if count else None
 
 
 def _total(events: Iterable[Event], key: str) -> Any:
