@@ -91,8 +91,8 @@ class Authority::Parts final : Council::World {
   Json status() const;
   void vote(const wire::Motion& motion, bool in_favour);
   std::optional<std::string> obstacle(const wire::Motion& motion);
-  Recovery draft_recovery(bool force) const;
-  RecoveryProgress sign_recovery(Recovery& recovery) { return council_.sign_recovery(recovery); }
+  Recovery draft_recovery(Bytes parent, bool force);
+  void sign_recovery(Recovery& recovery) { council_.sign_recovery(recovery); }
 
  private:
   void send(const NodeId& to, ByteSpan message) override { mesh_.send(to, message); }
@@ -251,11 +251,11 @@ bool Authority::Parts::invited(const NodeId& peer) const {
   });
 }
 
-Recovery Authority::Parts::draft_recovery(bool force) const {
+Recovery Authority::Parts::draft_recovery(Bytes parent, bool force) {
   if (council_.voting() && std::chrono::abs(loop_.wall() - view_->time()) < kStalled) {
-    throw Error("the roster is going on, so it needs no recovery");
+    throw Error("an entry was signed moments ago, so the roster seems to need no recovery");
   }
-  Recovery recovery = council_.draft_recovery();
+  Recovery recovery = council_.draft_recovery(std::move(parent));
   const std::size_t up = view_->count(Purpose::kAny);
   const std::size_t heard = reception_.heard();
   const std::size_t ahead = reception_.ahead().size();
@@ -342,9 +342,9 @@ void Authority::withdraw(const wire::Motion& motion) { parts_->vote(motion, fals
 std::optional<std::string> Authority::obstacle(const wire::Motion& motion) const {
   return parts_->obstacle(motion);
 }
-Recovery Authority::draft_recovery(bool force) const { return parts_->draft_recovery(force); }
-RecoveryProgress Authority::sign_recovery(Recovery& recovery) {
-  return parts_->sign_recovery(recovery);
+Recovery Authority::draft_recovery(Bytes parent, bool force) {
+  return parts_->draft_recovery(std::move(parent), force);
 }
+void Authority::sign_recovery(Recovery& recovery) { parts_->sign_recovery(recovery); }
 
 }  // namespace lh

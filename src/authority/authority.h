@@ -45,8 +45,8 @@ class Authority {
   std::optional<std::string> obstacle(const wire::Motion& motion) const;
 
   // As RecoverySigner's. Without `force`, it drafts only if it is sure to have the newest head.
-  Recovery draft_recovery(bool force) const;
-  RecoveryProgress sign_recovery(Recovery& recovery);
+  Recovery draft_recovery(Bytes parent, bool force);
+  void sign_recovery(Recovery& recovery);
 
  private:
   class Parts;

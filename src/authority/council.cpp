@@ -96,12 +96,12 @@ std::optional<std::string> Council::obstacle(const wire::ReplaceAuthority& swap)
                      voters, after.size(), quorum_of(after.size()));
 }
 
-Recovery Council::draft_recovery() const {
-  return RecoverySigner(view_, key_, record_, view_.wall()).draft();
+Recovery Council::draft_recovery(Bytes parent) {
+  return RecoverySigner(view_, key_, record_, view_.wall()).draft(std::move(parent));
 }
 
-RecoveryProgress Council::sign_recovery(Recovery& recovery) {
-  return RecoverySigner(view_, key_, record_, view_.wall())
+void Council::sign_recovery(Recovery& recovery) {
+  RecoverySigner(view_, key_, record_, view_.wall())
       .sign(recovery, std::bind_front(&Council::keep, this));
 }
 

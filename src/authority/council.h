@@ -64,8 +64,8 @@ class Council final : Agreement::Host {
   const std::map<NodeId, Colleague>& colleagues() const { return colleagues_; }
 
   // As RecoverySigner's.
-  Recovery draft_recovery() const;
-  RecoveryProgress sign_recovery(Recovery& recovery);
+  Recovery draft_recovery(Bytes parent = {});
+  void sign_recovery(Recovery& recovery);
 
  private:
   void broadcast(const wire::AgreementMessage& message) override;

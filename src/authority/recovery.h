@@ -23,11 +23,15 @@ struct Recovery {
 
 // What one operator is shown.
 struct RecoveryProgress {
+  Epoch epoch = 0;
   Height parent_height = 0;
   Digest parent;
   std::size_t signatures = 0;
   std::size_t needed = 0;
 };
+
+// Throws Error if it is for another network.
+RecoveryProgress progress_of(const Recovery& recovery, const NetworkFile& network);
 
 // One authority's part in a recovery. Each method throws Error, with what to do instead.
 class RecoverySigner {
@@ -39,15 +43,17 @@ class RecoverySigner {
                  WallTime wall)
       : view_(view), key_(key), record_(std::move(record)), wall_(wall) {}
 
-  // On this authority's head, with no signature yet.
-  Recovery draft() const;
+  // With no signature yet. It goes on from `parent`, or if that is empty from this authority's
+  // head.
+  Recovery draft(Bytes parent);
   // Adds this authority's signature, and adopts the entry if that makes a quorum. The signature is
   // a vote: once it is stored, the authority signs nothing more in the old epoch, and has a record
   // for the new one. Signing twice is harmless.
-  RecoveryProgress sign(Recovery& recovery, const Store& store);
+  void sign(Recovery& recovery, const Store& store);
 
  private:
-  void check(const Recovery& recovery, const Chain& parent, const wire::Ballot& ballot);
+  void check_parent(const Recovery& recovery, const Chain& parent);
+  void check_vote(const Recovery& recovery, const Chain& parent, const wire::Ballot& ballot) const;
 
   RosterView& view_;
   const NodeKey& key_;

@@ -9,7 +9,8 @@ namespace lh {
 // "vote".
 void answer_votes(ControlServer& control, Authority& authority);
 // "draft recovery" and "sign recovery".
-void answer_recovery(ControlServer& control, Authority& authority, const Path& state);
+void answer_recovery(ControlServer& control, Authority& authority,
+                     const Authority::Options& options);
 // "network".
 void answer_network_status(ControlServer& control, const Authority& authority);
 

@@ -99,7 +99,7 @@ int run_authority(const Arguments& arguments) {
   Daemon daemon(arguments, "authority");
   Authority authority(daemon.loop(), options);
   answer_votes(daemon.control(), authority);
-  answer_recovery(daemon.control(), authority, options.state);
+  answer_recovery(daemon.control(), authority, options);
   answer_network_status(daemon.control(), authority);
   return daemon.run([&] { return authority.status(); });
 }

@@ -28,10 +28,11 @@ Recovery load_recovery(const Path& path) {
   return std::move(*recovery);
 }
 
-// Asks the daemon, and puts the entry that it leaves in the operator's file.
-int exchange(const Arguments& arguments, const Json& request,
+// Gives the daemon an entry, and puts the one that it leaves in the operator's file.
+int exchange(const Arguments& arguments, const Json& request, const Recovery& recovery,
              const std::function<std::string(const Json&)>& describe) {
   const Path state = arguments["state"].path();
+  if (is_directory(state)) wire::save(exchange_file(state), recovery);
   const Json answer = ask(state, request);
   if (!answer.contains("error")) {
     wire::save(arguments["file"].path(), load_recovery(exchange_file(state)));
@@ -47,7 +48,9 @@ std::string describe_parent(const Json& answer) {
 
 int draft(const Arguments& arguments) {
   const Json request{{"command", "draft recovery"}, {"force", arguments.flag("force")}};
-  return exchange(arguments, request, [](const Json& answer) {
+  const Setting* from = arguments.find("from");
+  const Recovery recovery{from != nullptr ? read_stored_roster(from->path()) : Bytes()};
+  return exchange(arguments, request, recovery, [](const Json& answer) {
     return describe_parent(answer) +
            fmt::format("{} of {} relays were heard. It needs {} signatures, and has none yet.",
                        answer["relays_heard"].dump(), answer["relays_up"].dump(),
@@ -57,9 +60,7 @@ int draft(const Arguments& arguments) {
 
 int sign(const Arguments& arguments) {
   const Recovery recovery = load_recovery(arguments["file"].path());
-  const Path state = arguments["state"].path();
-  if (is_directory(state)) wire::save(exchange_file(state), recovery);
-  return exchange(arguments, {{"command", "sign recovery"}}, [](const Json& answer) {
+  return exchange(arguments, {{"command", "sign recovery"}}, recovery, [](const Json& answer) {
     return describe_parent(answer) +
            fmt::format("It has {} of {} signatures: {}.", answer["signatures"].dump(),
                        answer["needed"].dump(),
@@ -70,29 +71,30 @@ int sign(const Arguments& arguments) {
 
 }  // namespace
 
-void answer_recovery(ControlServer& control, Authority& authority, const Path& state) {
-  const Path file = exchange_file(state);
-  control.handle("draft recovery", [&authority, file](const Json& request, const Reply& reply) {
-    const Recovery recovery = authority.draft_recovery(request.value("force", false));
+void answer_recovery(ControlServer& control, Authority& authority,
+                     const Authority::Options& options) {
+  const Path file = exchange_file(options.state);
+  const auto hand_back = [&authority, file, network = options.network](const Recovery& recovery) {
     wire::save(file, recovery);
+    const RecoveryProgress progress = progress_of(recovery, network);
     const Json status = authority.status();
-    Json answer{{"epoch", recovery.epoch},
-                {"needed", quorum_of(authority.roster().authorities().size())}};
-    for (const char* key : {"height", "head", "relays_heard", "relays_up"}) {
-      answer[key] = status[key];
-    }
-    reply.send(answer);
-  });
-  control.handle("sign recovery", [&authority, file](const Json& /*request*/, const Reply& reply) {
-    Recovery recovery = load_recovery(file);
-    const RecoveryProgress progress = authority.sign_recovery(recovery);
-    wire::save(file, recovery);
-    reply.send({{"epoch", recovery.epoch},
+    return Json{{"epoch", progress.epoch},
                 {"height", progress.parent_height},
                 {"head", to_hex(progress.parent.bytes)},
                 {"signatures", progress.signatures},
                 {"needed", progress.needed},
-                {"recovered", epoch_of(authority.roster().height()) == recovery.epoch}});
+                {"recovered", status["epoch"] == progress.epoch},
+                {"relays_heard", status["relays_heard"]},
+                {"relays_up", status["relays_up"]}};
+  };
+  control.handle("draft recovery", [=, &authority](const Json& request, const Reply& reply) {
+    reply.send(hand_back(
+        authority.draft_recovery(load_recovery(file).parent, request.value("force", false))));
+  });
+  control.handle("sign recovery", [=, &authority](const Json& /*request*/, const Reply& reply) {
+    Recovery recovery = load_recovery(file);
+    authority.sign_recovery(recovery);
+    reply.send(hand_back(recovery));
   });
 }
 
@@ -103,6 +105,8 @@ Command recovery_draft_command() {
               "It goes on from the newest head that the relays have brought.",
           .example = "lanternhouse recovery draft --state ./authority recovery.bin",
           .options = {{"file", "FILE", "Where to write it", Option::kOperand, "", true},
+                      {"from", "ROSTER",
+                       "Go on from this file instead: 'roster' in any node's state folder"},
                       {"force", "", "Even if most relays are silent, or one claims a newer head",
                        Option::kSwitch},
                       state_option("authority"),

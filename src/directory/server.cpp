@@ -42,7 +42,15 @@ struct DirectoryServer::State {
 
 DirectoryServer::DirectoryServer(Loop& loop, Links& links, RosterView& roster,
                                  const Options& options)
-    : state_(std::make_unique<State>(loop, links, roster, options)) {
+    : loop_(loop), links_(links), roster_(roster), options_(options) {
+  restart(options.incarnation);
+}
+
+void DirectoryServer::restart(const Incarnation& incarnation) {
+  options_.incarnation = incarnation;
+  // The store can be open only once.
+  state_.reset();
+  state_ = std::make_unique<State>(loop_, links_, roster_, options_);
   state_->directory.on_requests = [this] { on_requests(); };
   state_->peers.on_request = [this](const NodeId& peer, ByteSpan request, Courier::Answered reply) {
     state_->directory.handle_peer(peer, request, std::move(reply));

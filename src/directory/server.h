@@ -27,6 +27,9 @@ class DirectoryServer {
   DirectoryServer(Loop& loop, Links& links, RosterView& roster, const Options& options);
   ~DirectoryServer();
 
+  // As if the relay had started again: it is unsure of every arc, and owed replies never come.
+  void restart(const Incarnation& incarnation);
+
   // The body of a ToDirectory. `reply` runs once with at most kMostRiding bytes, never inside this
   // call, unless the server is destroyed first. Any request is harmless twice.
   void handle(ByteSpan request, std::function<void(Bytes)> reply);
@@ -42,6 +45,10 @@ class DirectoryServer {
 
  private:
   struct State;
+  Loop& loop_;
+  Links& links_;
+  RosterView& roster_;
+  Options options_;
   std::unique_ptr<State> state_;
 };
 

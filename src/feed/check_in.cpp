@@ -98,6 +98,11 @@ void CheckIn::set_handshake_key(const DhPublic& key) {
   }
 }
 
+void CheckIn::set_incarnation(const Incarnation& incarnation) {
+  options_.incarnation = incarnation;
+  set_handshake_key(DhPublic(enrolment_.description.handshake_key));
+}
+
 void CheckIn::match_authorities() {
   const auto& cards = view_->authorities();
   std::erase_if(contacts_, [&](const auto& contact) {

@@ -30,6 +30,7 @@ class CheckIn {
 
   // Go on accepting the old key for a few minutes: clients learn of the new one lazily.
   void set_handshake_key(const DhPublic& key);
+  void set_incarnation(const Incarnation& incarnation);
 
   // Beats without waiting, since a service may be waiting for a mark.
   void hurry();

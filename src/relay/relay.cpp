@@ -38,6 +38,7 @@ Relay::Relay(Loop& loop, const Options& options)
       seen_(roster_.current()),
       subscription_(roster_.subscribe([this] { probe_newly_down(); })) {
   directory_.on_requests = [this] { check_in_.hurry(); };
+  roster_.on_stepped_back = [this] { reincarnate(); };
   keys_.on_replaced = [this] { check_in_.set_handshake_key(keys_.current()); };
   for (const Endpoint& endpoint : options.listen) links_.listen(endpoint);
 }
@@ -53,6 +54,13 @@ std::optional<Listing> Relay::listing_of(const NodeId& id) const {
                  pinnable && std::ranges::any_of(roster_->rings(), is_member)};
 }
 
+// While its time ran ahead, it may have erased descriptors that have not expired after all.
+void Relay::reincarnate() {
+  incarnation_ = random_.draw<Incarnation>();
+  directory_.restart(incarnation_);
+  check_in_.set_incarnation(incarnation_);
+}
+
 // A probe that fails closes the link, and with it the circuits that wait on a frozen relay.
 void Relay::probe_newly_down() {
   const RosterPtr before = std::exchange(seen_, roster_.current());
@@ -64,12 +72,14 @@ void Relay::probe_newly_down() {
 }
 
 Json Relay::status() const {
-  auto trouble = check_in_.trouble();
+  auto trouble = roster_.trouble();
+  if (!trouble) trouble = check_in_.trouble();
   if (!trouble) trouble = follower_.trouble();
   if (!trouble) trouble = directory_.trouble();
   Json status{{"role", "relay"},
               {"healthy", !trouble},
               {"id", to_hex(id_.bytes)},
+              {"incarnation", to_hex(incarnation_.bytes)},
               {"roster_height", roster_->height()},
               {"listed", check_in_.listed()},
               {"authorities", check_in_.status()},

@@ -37,12 +37,13 @@ class Relay {
 
  private:
   std::optional<Listing> listing_of(const NodeId& id) const;
+  void reincarnate();
   void probe_newly_down();
 
   const NodeKey key_;
   const NodeId id_;
   Random random_;
-  const Incarnation incarnation_;
+  Incarnation incarnation_;
   Links links_;
   RosterView roster_;
   Follower follower_;

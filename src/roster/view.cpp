@@ -37,6 +37,12 @@ std::optional<StoredRoster> restore_roster(const Path& file) {
 
 }  // namespace
 
+Bytes read_stored_roster(const Path& file) {
+  auto stored = restore_roster(file);
+  if (!stored) throw Error(fmt::format("{} does not exist", file.string()));
+  return std::move(stored->update);
+}
+
 RosterView::RosterView(Scheduler& scheduler, const NetworkFile& network, const Path& state,
                        std::shared_ptr<Chain> chain, std::chrono::seconds skew)
     : scheduler_(scheduler),

@@ -6,6 +6,9 @@
 
 namespace lh {
 
+// The encoded wire::Update in any node's `roster` file, unverified. Throws Error.
+Bytes read_stored_roster(const Path& file);
+
 // What one node knows of the network: the newest roster, and the time.
 class RosterView {
  public:

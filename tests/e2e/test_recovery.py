@@ -1,8 +1,10 @@
 """The roster stops rather than forks, and its operators can restart it."""
 
 import json
+import shutil
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import eventually, run
@@ -47,11 +49,12 @@ def recovery(command, authority, file, *flags, status=0):
     return run("recovery", command, "--state", authority.state, file, *flags, status=status)
 
 
-def recover_by_the_guide(lab, signers):
+def recover_by_the_guide(lab, signers, history=None):
     folder = lab.folder("operators")
 
     def follow(authority, skip):
-        words = {"recovery.bin": f"recovery.bin --state {authority.state}"}
+        flags = f" --from {history}" if history and skip == 0 else ""
+        words = {"recovery.bin": f"recovery.bin --state {authority.state}{flags}"}
         guide = Guide("founding.md", folder, words)
         for _ in range(skip):
             guide.take("When the roster stops")
@@ -62,6 +65,95 @@ def recover_by_the_guide(lab, signers):
     said = [follow(signer, 1) for signer in signers]
     assert ["is recovered" in text for text in said] == [False] * (len(signers) - 1) + [True]
     return folder / "recovery.bin"
+
+
+def assert_a_new_revision_is_fetched(host, client):
+    published = eventually(lambda: host.ask("publish").get("revision"), "an acknowledgement")
+    fetched = eventually(lambda: client.ask("fetch", host.address).get("revision"), "a quorum")
+    assert fetched >= published
+
+
+def test_three_empty_disks_wait_for_a_recovery_entry(lab):
+    network = lab.network(relays=12)
+    host, client = lab.host(network, {80: lab.site(PAGE)}), lab.client(network)
+    dead = lab.host(network, {80: lab.site(PAGE)})
+    address = dead.address
+    eventually(lambda: "revision" in dead.ask("publish"), "an acknowledgement")
+    dead.kill()
+    *wiped, stopped = authorities = network.authorities()
+    network.stop(stopped)
+    bar_a_stranger(wiped)
+    network.kill(*wiped)
+    network.pause(*network.relays())
+    for authority in wiped:
+        authority.empty_state()
+    network.start(stopped)
+    behind = stopped.status()["height"]
+    network.start(*wiped)
+    assert_stays_at(authorities, behind)
+    eventually(lambda: all("recovery entry" in trouble(each) for each in wiped), "the advice")
+    early = lab.folder("early") / "file"
+    eventually(lambda: "0 of 12 relays" in recovery("draft", stopped, early, status=1).stderr)
+    recovery("draft", stopped, early, "--force")
+
+    network.resume(*network.relays())
+    eventually(lambda: all(seen_by(each)["barred"] for each in authorities), "the newest head")
+    assert "would lose" in recovery("sign", wiped[0], early, status=1).stderr
+    eventually(lambda: "revision" in client.ask("fetch", address), "the old ring to answer")
+    file = recover_by_the_guide(lab, [stopped, *wiped[:2]])
+
+    wait_until_well(*authorities)
+    assert all(seen_by(each)["barred"] == [STRANGER] for each in authorities)
+    assert "recovered since" in recovery("sign", wiped[2], file, status=1).stderr
+    assert "need no recovery" in recovery("draft", stopped, early, status=1).stderr
+    assert_a_new_revision_is_fetched(host, client)
+    assert client.get(host.address) == b"hello"
+    # It was acknowledged on a ring that is gone, which is no reason to call it not found.
+    assert client.ask("fetch", address).get("error") in (None, "no_quorum")
+
+
+def test_a_fork_stops_fetches_but_not_visits_until_a_recovery_entry(lab):
+    network = lab.network(relays=12)
+    host, client = lab.host(network, {80: lab.site(PAGE)}), lab.client(network)
+    address = host.address
+    *restored, other = authorities = network.authorities()
+    backups = lab.folder("backups")
+    network.stop(*restored)
+    for each in restored:
+        shutil.copytree(each.state, backups / each.name, ignore=shutil.ignore_patterns("*.sock"))
+    network.start(*restored)
+    bar_a_stranger(restored)
+    signed = restored[0].status()["height"]
+    eventually(lambda: network.relays()[0].status()["roster_height"] >= signed)
+
+    # Three old disks are two more faults than the network survives.
+    network.kill(*authorities)
+    network.pause(*network.relays())
+    for each in restored:
+        shutil.rmtree(each.state)
+        shutil.copytree(backups / each.name, each.state)
+    network.start(*restored)
+    eventually(lambda: restored[0].status()["height"] >= signed, "a second branch")
+    network.resume(*network.relays())
+    network.start(other)
+    everyone = [*network.nodes(), host, client]
+    eventually(lambda: all("forked" in trouble(node) for node in everyone), "the proof", 60)
+
+    relay = network.relays()[0]
+    network.kill(*authorities, relay)
+    network.start(relay)
+    assert "forked" in trouble(relay)
+    network.start(*authorities)
+    with ThreadPoolExecutor() as pool:
+        published = pool.submit(host.ask, "publish")
+        fetched = pool.submit(client.ask, "fetch", address)
+        assert lab.client(network).get(address) == b"hello"
+        assert "error" in published.result() and fetched.result()["error"] == "no_quorum"
+
+    recover_by_the_guide(lab, restored, history=relay.state / "roster")
+    wait_until_well(*network.nodes(), host, client)
+    assert all(seen_by(each)["barred"] == [STRANGER] for each in authorities)
+    assert_a_new_revision_is_fetched(host, client)
 
 
 @pytest.mark.parametrize("count", [1, 4])
@@ -109,7 +201,8 @@ def test_an_authority_that_cannot_sync_its_vote_casts_none(lab):
     dead, failing, *others = network.authorities()
     network.kill(dead)
     fault = ["-e", "trace=fsync,fdatasync", "-e", "inject=fsync,fdatasync:error=EIO"]
-    tracing = ["-f", "-o", "/dev/null", "-p", str(failing.pid), "-P", f"{failing.state}/votes.draft"]
+    tracing = ["-f", "-o", "/dev/null", "-p", str(failing.pid)]
+    tracing += ["-P", str(failing.state / "votes.draft")]
     with subprocess.Popen(["strace", *tracing, *fault], stderr=subprocess.PIPE) as strace:
         try:
             assert b"attached" in strace.stderr.readline()

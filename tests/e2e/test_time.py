@@ -5,6 +5,7 @@ import time
 
 import pytest
 from harness import eventually, run, wrong_by
+from harness.clocks import jumping
 
 PAGE = {"/": b"hello"}
 PERIOD = 60
@@ -109,3 +110,37 @@ def test_two_authorities_with_clocks_two_years_ahead_only_stall_the_roster(lab):
     eventually(lambda: right.status()["height"] > height, "the roster to go on")
     assert not right.status()["clock"]
     assert eventually(lambda: client.ask("fetch", host.address).get("period")) <= before + 1
+
+
+def test_nodes_whose_boot_clock_jumped_a_day_work_after_a_reboot(lab):
+    network = lab.network(relays=12)
+    offset = lab.folder("clock") / "offset"
+    clocks = jumping(offset)
+    host = lab.host(network, {80: lab.site(PAGE)}, env=clocks)
+    client = lab.client(network, env=clocks)
+    address = host.address
+    relay = network.relays()[0]
+    network.stop(relay)
+    run("testnet", "start", network.folder, relay.name, env=os.environ | clocks)
+    offset.write_text(f"+{DAY}")
+    nodes = (host, client, relay)
+    eventually(lambda: all("in doubt" in str(node.status()) for node in nodes), "the doubt", 60)
+    assert not host.status()["healthy"]
+
+    # With the authorities paused, each starts from the time that it stored, a day ahead.
+    network.pause(*network.authorities())
+    host.kill()
+    client.kill()
+    network.kill(relay)
+    offset.write_text("+0")
+    network.start(relay)
+    incarnation = relay.status()["incarnation"]
+    host.start()
+    client.start()
+    network.resume(*network.authorities())
+    client.wait_until_ready()
+    assert host.address == address
+    eventually(lambda: client.curl(f"http://{address}/").stdout == b"hello", "a visit")
+    eventually(lambda: all(node.status()["healthy"] for node in nodes), "all to be well")
+    # It may have erased descriptors, so it must not pass for a seat that has lost nothing.
+    assert relay.status()["incarnation"] != incarnation
