@@ -34,6 +34,12 @@ struct Node final : Council::World {
     council.reset();
     view.reset();
   }
+  // To its estimate of network time, that is what an entry from the future would do.
+  void jump_boot_clock(std::chrono::hours jump) {
+    RosterState state = (*view)->state();
+    state.time = view->now() + jump;
+    if (state.height > 0) view->assume(std::make_shared<Roster>(state));
+  }
 
   Surroundings& surroundings;
   std::size_t index;

@@ -7,8 +7,8 @@
 #include "base/error.h"
 #include "support/manual_scheduler.h"
 #include "support/test_network.h"
+#include "unit/authority/flaws.h"
 #include "unit/authority/ledger.h"
-#include "unit/authority/node.h"
 #include "wire/codec.h"
 
 namespace lh {
@@ -37,7 +37,11 @@ class Simulation final : Node::Surroundings {
         ledger_(network_.file) {
     ledger_.excuses = {ordeal == Ordeal::kTooManyCopies, ordeal == Ordeal::kTooManyWrongClocks};
     assign_flaws();
-    if (one_in(ordeal == Ordeal::kLiars ? 2 : 4)) shunned_ = random_.below(size());
+    dies_late_ = ordeal == Ordeal::kNewcomer && one_in(2);
+    if (ordeal != Ordeal::kLostDisks && one_in(ordeal == Ordeal::kLiars ? 2 : 4))
+      shunned_ = random_.below(size());
+    if (ordeal == Ordeal::kLostDisks) choose_hermit();
+    if (ordeal == Ordeal::kNewcomer && !dies_late_) kill_the_doomed();
     for (Node& node : nodes_) start(node);
   }
 
@@ -75,7 +79,7 @@ class Simulation final : Node::Surroundings {
     if (from.flaw == Flaw::kLies) {
       // Its votes are made to order, in `flatter`.
       if (vote == nullptr || !vote->ballot.entry || one_in(4))
-        post(from.index, from.side, target, one_in(5) ? twist(message) : message);
+        post(from.index, from.side, target, one_in(5) ? twist(message, random_) : message);
       return;
     }
     if (vote != nullptr && cast_.emplace(from.index, wire::encode(vote->ballot)).second) {
@@ -113,52 +117,23 @@ class Simulation final : Node::Surroundings {
   }
   Node& any_node() { return *std::next(nodes_.begin(), random_.below(nodes_.size())); }
 
-  // Liars, old disks and copies count against the third that may be faulty. One empty disk comes
-  // on top.
-  std::vector<Flaw> draw_flaws() {
-    const std::size_t f = faults_of(size());
-    const std::size_t quorum = quorum_of(size());
-    const auto some = [&](std::size_t least, std::size_t most, Flaw flaw) {
-      return std::vector(least + random_.below(most - least + 1), flaw);
-    };
-    switch (ordeal_) {
-      case Ordeal::kLostDisks:
-        return some(f + 1, size(), Flaw::kEmptyDisk);
-      case Ordeal::kCopies:
-        return some(f, f, Flaw::kCopied);
-      case Ordeal::kTooManyCopies:
-        return some(f + 1, size(), Flaw::kCopied);
-      case Ordeal::kWrongClocks:
-        return planted_ == Planted::kEveryClockAhead ? some(size(), size(), Flaw::kWrongClock)
-                                                     : some(f, quorum - 1, Flaw::kWrongClock);
-      case Ordeal::kTooManyWrongClocks:
-        return some(quorum, size(), Flaw::kWrongClock);
-      case Ordeal::kNewcomer:
-        return some(f, f, Flaw::kDead);
-      case Ordeal::kRashOperators:
-        return {};
-      case Ordeal::kLiars:
-        break;
-    }
-    std::vector<Flaw> flaws;
-    const std::array choices{Flaw::kLies, Flaw::kLies, Flaw::kLies, Flaw::kOldDisk,
-                             Flaw::kEmptyDisk};
-    while (flaws.size() < f) flaws.push_back(choices[random_.below(choices.size())]);
-    if (planted_ == Planted::kTooManyLiars) flaws.assign(f + 1, Flaw::kLies);
-    if (one_in(2)) flaws.push_back(Flaw::kEmptyDisk);
-    return flaws;
-  }
-
   void assign_flaws() {
-    std::vector<Flaw> flaws = draw_flaws();
+    std::vector<Flaw> flaws = draw_flaws(ordeal_, planted_, size(), random_);
     flaws.resize(size(), Flaw::kNone);
     std::ranges::shuffle(flaws, random_);
     for (std::size_t i = 0; i < size(); ++i) {
       add_node(i, flaws[i]);
-      if (flaws[i] == Flaw::kDead) dead_.insert(i);
       if (flaws[i] != Flaw::kLies) continue;
       add_node(i, flaws[i]).twin = true;
       liars_.insert(i);
+    }
+  }
+
+  void kill_the_doomed() {
+    for (Node& node : nodes_) {
+      if (node.flaw != Flaw::kDead) continue;
+      node.stop();
+      dead_.insert(node.index);
     }
   }
 
@@ -167,7 +142,7 @@ class Simulation final : Node::Surroundings {
   }
 
   void start(Node& node) {
-    if (node.flaw == Flaw::kDead) return;
+    if (dead_.contains(node.index)) return;
     const bool wrong = node.flaw == Flaw::kWrongClock && !calm_;
     node.skew = wrong ? (ordeal_ == Ordeal::kWrongClocks && one_in(4) ? -kYears : kYears) : 0s;
     node.view.emplace(clock_, network_.file, Path(), nullptr, node.skew);
@@ -183,12 +158,15 @@ class Simulation final : Node::Surroundings {
   // entries.
   void arrived(Node& node) {
     const Chain& chain = node.view->chain();
+    const std::size_t known = ledger_.heights();
     ledger_.adopted(chain, std::exchange(node.head, chain.head()), clock_.wall());
+    if (hermit_ && ledger_.heights() > known) lose_disks();
     node.wanted.clear();
     if (ordeal_ == Ordeal::kNewcomer) {
       node.wanted.emplace_back(wire::ReplaceAuthority{{}, newcomer_});
       const std::size_t living = std::ranges::find(nodes_, Flaw::kNone, &Node::flaw)->index;
-      node.wanted.emplace_back(wire::ReplaceAuthority{network_.keys[living].public_key()});
+      if (!dies_late_)
+        node.wanted.emplace_back(wire::ReplaceAuthority{network_.keys[living].public_key()});
     }
     for (std::uint8_t i = 0; i < 6; ++i) {
       const NodeId relay{{static_cast<std::uint8_t>(chain.roster()->height()), i}};
@@ -198,13 +176,16 @@ class Simulation final : Node::Surroundings {
 
   void disturb(Node& node) {
     if (calm_ || !node.council) return;
-    if (one_in(6)) {
+    if (!hermit_ && one_in(6)) {
       node.disk_full = !node.disk_full;
       return;
     }
     node.stop();
     if (node.flaw == Flaw::kOldDisk) node.disk = node.backups[random_.below(node.backups.size())];
-    if (node.flaw == Flaw::kEmptyDisk && (ordeal_ == Ordeal::kLiars || ledger_.heights() > 0)) {
+    if (node.flaw == Flaw::kEmptyDisk && ordeal_ == Ordeal::kLostDisks && one_in(8)) {
+      node.disk.roster.clear();
+    } else if (node.flaw == Flaw::kEmptyDisk &&
+               (ordeal_ == Ordeal::kLiars || ledger_.heights() > 0)) {
       node.disk = {planted_ == Planted::kEmptyDiskTrusted ? Disk().record : std::nullopt};
       node.wiped = true;
     }
@@ -216,20 +197,32 @@ class Simulation final : Node::Surroundings {
     if (!node.council) return;
     if (ordeal_ == Ordeal::kCopies || ordeal_ == Ordeal::kTooManyCopies) {
       if (!std::exchange(copied_, true)) make_copies();
-    } else if (ordeal_ == Ordeal::kLostDisks && ledger_.heights() > 0 && one_in(8)) {
-      for (Node& each : nodes_) {
-        if (each.flaw == Flaw::kEmptyDisk) disturb(each);
-      }
+    } else if (ordeal_ == Ordeal::kLostDisks && one_in(8)) {
+      if (!hermit_) choose_hermit();
     } else if (ordeal_ == Ordeal::kWrongClocks && one_in(3)) {
-      // To its estimate, that is what a boot clock's jump comes to.
-      RosterState state = (*node.view)->state();
-      state.time = node.view->now() + 24h;
-      if (state.height > 0) node.view->assume(std::make_shared<Roster>(state));
+      for (Node& each : nodes_) {
+        if (each.view && !one_in(3)) each.jump_boot_clock(24h);
+      }
     } else if (ordeal_ == Ordeal::kRashOperators) {
       if (drafts_.empty() || one_in(3)) drafts_.push_back(node.council->draft_recovery());
       Recovery& draft = drafts_[drafts_.size() - 1 - random_.below(std::min(drafts_.size(), 3UL))];
       for (auto tries = random_.below(2 * size()); tries > 0; --tries) sign(any_node(), draft);
     }
+  }
+
+  void choose_hermit() {
+    const auto intact = std::ranges::find(nodes_, Flaw::kNone, &Node::flaw);
+    hermit_ = intact != nodes_.end() ? intact->index : random_.below(size());
+  }
+
+  // A quorum that has just signed forgets it, while one authority never knew.
+  void lose_disks() {
+    const Duration spread = one_in(2) ? 0s : 8s;
+    for (Node& node : nodes_) {
+      if (node.flaw != Flaw::kEmptyDisk || node.index == hermit_) continue;
+      later(random_.between(0s, spread), [this, &node] { disturb(node); });
+    }
+    later(random_.between(0s, spread) + 1ms, [this] { hermit_.reset(); });
   }
 
   void make_copies() {
@@ -278,7 +271,7 @@ class Simulation final : Node::Surroundings {
     apart_ = copied_ && !one_in(4);
     slowest_ = one_in(4) ? 1500ms : 60ms;
     std::array<std::uint64_t, kKinds> harshness{};
-    for (auto& level : harshness) level = random_.below(3) * (shunned_ ? 5 : 20);
+    for (auto& level : harshness) level = random_.below(3) * (shunned_ || hermit_ ? 5 : 20);
     for (std::size_t i = 0; i < loss_.size(); ++i) {
       const auto from = (side >> (i / kKinds / size())) & 1;
       const auto to = (side >> (i / kKinds % size())) & 1;
@@ -299,6 +292,7 @@ class Simulation final : Node::Surroundings {
     const auto* vote = std::get_if<wire::Vote>(&message);
     const bool precommit = vote != nullptr && vote->ballot.phase == wire::Phase::kPrecommit;
     const std::size_t kind = precommit ? kKinds - 1 : message.index();
+    if (to == hermit_) return;
     if (precommit && vote->ballot.entry && (from == shunned_ || to == shunned_)) return;
     Bytes bytes = wire::encode(liars_.contains(to) && !repented_ ? unheeded(message) : message);
     const bool lying = liars_.contains(from) && !repented_;
@@ -327,29 +321,6 @@ class Simulation final : Node::Surroundings {
     }
   }
 
-  // Liars take no notice of what is backed, and go on proposing new values.
-  static AgreementMessage unheeded(AgreementMessage message) {
-    if (auto* status = std::get_if<wire::Status>(&message)) status->progress.backed.reset();
-    if (auto* vote = std::get_if<wire::Vote>(&message)) vote->ballot.entry.reset();
-    return message;
-  }
-
-  AgreementMessage twist(AgreementMessage message) {
-    if (auto* status = std::get_if<wire::Status>(&message)) {
-      status->progress = {status->progress.height + 1 - random_.below(3),
-                          one_in(2) ? UINT32_MAX : static_cast<wire::Round>(random_.below(6))};
-    } else if (auto* proposal = std::get_if<wire::Proposal>(&message)) {
-      auto reports = wire::decode<std::vector<wire::SignedReport>>(proposal->value)
-                         .value_or(std::vector<wire::SignedReport>(1));
-      const auto victim = reports.begin() + random_.below(reports.size());
-      if (one_in(3)) victim->report.clock += 24h;
-      if (one_in(2)) reports.erase(victim);
-      proposal->value = wire::encode(reports);
-      if (one_in(2)) proposal->prevotes = wire::Certificate{proposal->round - 1};
-    }
-    return message;
-  }
-
   void witness(const Node& from, const wire::Ballot& ballot) {
     if (!ballot.entry) return;
     outcome_.late_votes += ballot.round > 0 ? 1 : 0;
@@ -371,12 +342,17 @@ class Simulation final : Node::Surroundings {
     calm_ = true;
     apart_ = false;
     shunned_.reset();
+    hermit_.reset();
+    kill_the_doomed();
     slowest_ = 60ms;
     std::ranges::fill(loss_, 0);
     repented_ = std::ranges::any_of(nodes_, &Node::wiped);
     for (Node& node : nodes_) node.disk_full = false;
     clock_.advance(copied_ ? 10s : 3s);
     for (Node& node : nodes_) {
+      // Relays bring the newest head late, or it would save the authorities from themselves.
+      if (ordeal_ == Ordeal::kLostDisks)
+        later(20s, [this, &node] { node.view->adopt(ledger_.newest()); });
       if (node.flaw == Flaw::kCopied && node.twin) {
         node.stop();
         node.flaw = Flaw::kDead;
@@ -451,7 +427,10 @@ class Simulation final : Node::Surroundings {
   Duration slowest_ = 60ms;
   // Precommits for an entry neither reach nor leave this one, so that heights take many rounds.
   std::optional<std::size_t> shunned_;
+  // This one hears nothing.
+  std::optional<std::size_t> hermit_;
   std::set<std::size_t> dead_;
+  bool dies_late_ = false;
   bool copied_ = false;
   bool apart_ = false;
   std::vector<Recovery> drafts_;

@@ -19,7 +19,8 @@ enum class Ordeal {
   kWrongClocks,
   // A quorum's clocks are ahead, so signed time runs away, and operators must bring it back.
   kTooManyWrongClocks,
-  // One is dead, and the rest vote to add one that is not running, and to remove one that is.
+  // They vote to add one that is not running, and f die. If those die first, the rest also vote to
+  // remove one that lives.
   kNewcomer,
   // Operators draft and sign recovery entries for no reason, at any moment, and give some up.
   kRashOperators,
