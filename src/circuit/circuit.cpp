@@ -1,6 +1,7 @@
 #include "circuit/circuit.h"
 
 #include "base/backoff.h"
+#include "circuit/trunk.h"
 #include "wire/codec.h"
 #include "wire/onion.h"
 
@@ -20,7 +21,10 @@ constexpr Duration kGuardWatch = 250ms;
 constexpr int kStrainForLateness = 8;
 
 Cause cause_of(const wire::HopRole& role) {
-  if (std::holds_alternative<wire::Forward>(role)) return Cause::kStem;
+  if (std::holds_alternative<wire::Forward>(role) ||
+      std::holds_alternative<wire::KeepTrunk>(role)) {
+    return Cause::kStem;
+  }
   if (std::holds_alternative<wire::ToDirectory>(role)) return Cause::kDirectory;
   return std::holds_alternative<wire::ToIntroPoint>(role) ? Cause::kIntroduction
                                                           : Cause::kRendezvous;
@@ -40,6 +44,20 @@ Circuit::Circuit(CircuitContext& context, const Peer& guard)
   channel_->set_owner(*this);
 }
 
+Circuit::Circuit(CircuitContext& context, TrunkPath trunks)
+    : Circuit(context, trunks.front()->guard()) {
+  trunks_ = std::move(trunks);
+  path_ = trunks_.back()->path();
+  if (path_.size() >= 2) vanguard_ = &context_.vanguards[{path_[0], path_[1]}];
+}
+
+Circuit::~Circuit() {
+  stop_following();
+  // A closed channel's last cells leave first, so this fork would pass earlier ones and spend their
+  // steps.
+  if (!trunks_.empty()) channel_->abandon();
+}
+
 std::unique_ptr<Circuit> Circuit::failed(CircuitContext& context) {
   return std::make_unique<Circuit>(context, Peer{});
 }
@@ -52,24 +70,41 @@ void Circuit::extend(const NodeId& relay, const DhPublic& key, wire::HopRole rol
   if (steps_.size() == 1 && channel_->peer()) start_step();
 }
 
+// True if it has to wait, in which case it starts the step later or closes.
+bool Circuit::await_trunks() {
+  const auto late =
+      std::ranges::find_if(trunks_, [](const auto& trunk) { return !trunk->ready(); });
+  if (late == trunks_.end()) return false;
+  if (std::ranges::any_of(trunks_, &Trunk::ended)) {
+    abandon();
+    return true;
+  }
+  (*late)->await(lifetime_.guard([this](bool refused) {
+    start_step();
+    if (refused) on_refused();
+  }));
+  return true;
+}
+
 void Circuit::start_step() {
+  if (await_trunks()) return;
   const Step& step = steps_.front();
-  const auto position = static_cast<std::uint8_t>(layers_.size());
-  const bool proved =
-      position == 0 && context_.proofs.holds(path_[0], step.key, channel_->link_transcript());
-  context_.workers.compute([key = step.key, request = wire::HopRequest{position, step.role},
-                            proved] { return HopHandshake::begin(key, request, proved); },
-                           lifetime_.guard([this](std::optional<HopHandshake> handshake) {
-                             if (!handshake) return abandon();
-                             steps_.front().handshake = std::move(handshake);
-                             ask();
-                           }));
+  const auto position = static_cast<std::uint8_t>(path_.size() - steps_.size());
+  auto request = std::make_unique<const wire::HopRequest>(wire::HopRequest{position, step.role});
+  context_.workers.compute(
+      [key = step.key, request = std::move(request)] { return HopHandshake::begin(key, *request); },
+      lifetime_.guard([this](std::optional<HopHandshake> handshake) {
+        if (!handshake) return abandon();
+        steps_.front().handshake = std::move(handshake);
+        ask();
+      }));
 }
 
 void Circuit::ask() {
+  if (await_trunks()) return;
   awaiting_reply_ = true;
   const wire::Create& create = steps_.front().handshake->create;
-  if (!layers_.empty()) {
+  if (trunks_.empty() && !layers_.empty()) {
     trace_handshake(cause_of(steps_.front().role));
     return send(wire::encode(wire::Extend{false, 0, path_[layers_.size()], create}));
   }
@@ -79,9 +114,22 @@ void Circuit::ask() {
   }
   link_was_open_ = context_.links.round_trip(path_[0]).has_value();
   asked_at_ = context_.loop.now();
-  trace_handshake(Cause::kStem);
-  channel_->append_message(wire::encode(create));
-  if (link_was_open_) watch_guard(context_.pace.patience(1));
+  trace_handshake(cause_of(steps_.front().role));
+  channel_->append_message(wire::encode(wrap_in_forks(create)));
+  if (link_was_open_ && trunks_.empty()) watch_guard();
+}
+
+// Each try takes new steps, and so has new layers.
+wire::Opening Circuit::wrap_in_forks(wire::Opening inner) {
+  layers_.clear();
+  for (std::size_t hop = trunks_.size(); hop-- > 0;) {
+    const auto [head, keys] = trunks_[hop]->take_step();
+    const wire::ForkRequest request{path_[hop + 1], std::move(inner)};
+    inner = wire::CircuitFork{
+        head, keys.seal_request(wire::encode_padded(request, wire::fork_padding(hop)))};
+    layers_.insert(layers_.begin(), keys.at_origin());
+  }
+  return inner;
 }
 
 void Circuit::trace_handshake(Cause cause) {
@@ -103,8 +151,8 @@ void Circuit::refused() {
   if (!steps_.front().own_choice()) return close();
   const std::size_t position = layers_.size();
   context_.strain.refused(path_[0], path_[std::min<std::size_t>(position, 1)], context_.loop.now());
-  // A guard ends the channel as it refuses.
-  if (position == 0) channel_ = std::make_unique<Channel>(nullptr, 0, std::nullopt);
+  // The next try is a new fork, on a channel of its own.
+  if (position <= 1) channel_ = std::make_unique<Channel>(nullptr, 0, std::nullopt);
   if (++refusals_ > kMostRefusals || position > 1) {
     abandon();
   } else {
@@ -115,28 +163,49 @@ void Circuit::refused() {
   on_refused();
 }
 
+void Circuit::note_guard_delay(Duration taken) {
+  const Time now = context_.loop.now();
+  context_.pace.note_first_hop(taken - context_.links.quickest(path_[0]).value_or(taken));
+  context_.strain.lag_until(path_[0], context_.pace.lag() > 0s ? now + Pace::kLagLasts : now);
+}
+
+void Circuit::note_round_trip(std::size_t position, Duration taken, Duration own_delay) {
+  const Time now = context_.loop.now();
+  timer_.stop();
+  if (position == 0) {
+    note_guard_delay(taken);
+    const Duration late = taken - context_.pace.calm_patience(1);
+    if (late > 0s) context_.strain.hold(path_[0], now, kStrainForLateness * late);
+    context_.on_guard_timed(path_[0], taken + own_delay);
+  }
+  context_.pace.record(position, taken);
+  if (position == 1) {
+    vanguard_->timed(taken, now);
+    context_.on_vanguard_timed(std::max(taken - context_.pace.usual(1), 0ns));
+  }
+}
+
 void Circuit::finish_step(Bytes reply) {
   timer_.stop();
   const Time now = context_.loop.now();
   const Duration taken = now - asked_at_;
-  if (layers_.empty() && link_was_open_) {
-    context_.pace.note_first_hop(taken - context_.links.quickest(path_[0]).value_or(taken));
-    context_.strain.lag_until(path_[0], context_.pace.lag() > 0s ? now + Pace::kLagLasts : now);
+  if (reply.empty()) {
+    if (layers_.empty() && link_was_open_) note_guard_delay(taken);
+    return refused();
   }
-  if (reply.empty()) return refused();
+  // Only the hop before the new one can pass on its reply.
+  if (layers_.size() + steps_.size() != path_.size()) return close();
   awaiting_reply_ = false;
   finishing_ = true;
-  const Duration late = taken - context_.pace.calm_patience(1);
-  if (layers_.empty() && link_was_open_ && late > 0s) {
-    context_.strain.hold(path_[0], now, kStrainForLateness * late);
+  if (!trunks_.empty() &&
+      taken > context_.pace.calm_patience(static_cast<double>(layers_.size() + 1))) {
+    trunks_.front()->measure();
   }
+  trunks_.clear();
   // The time to open a link is no part of a round trip.
-  if (link_was_open_ || !layers_.empty()) context_.pace.record(layers_.size(), taken);
+  if (link_was_open_ || !layers_.empty())
+    note_round_trip(layers_.size(), taken, asked_at_ - started_at_);
   if (std::exchange(overdue_, false)) context_.hedges.regret(now);
-  if (layers_.size() == 1) {
-    vanguard_->timed(taken, now);
-    context_.on_vanguard_timed(std::max(taken - context_.pace.usual(1), 0ns));
-  }
   context_.workers.compute(
       [initiator = std::move(steps_.front().handshake->initiator), reply = std::move(reply)] {
         return initiator.read(reply);
@@ -145,20 +214,20 @@ void Circuit::finish_step(Bytes reply) {
 }
 
 bool Circuit::is_legal_reply(ByteSpan payload) {
-  const Step& step = steps_.front();
-  if (!layers_.empty()) return !step.forwards() || payload.empty();
-  return context_.proofs.accept(path_[0], step.key, channel_->link_transcript(),
-                                step.handshake->create.key_proved, payload);
+  if (!layers_.empty()) return !steps_.front().forwards() || payload.empty();
+  // Otherwise a thief of the guard's identity key could have the real guard answer, over a second
+  // link.
+  const auto link = channel_->link_transcript();
+  return link && std::ranges::equal(payload, link->bytes);
 }
 
 void Circuit::add_layer(std::optional<noise::Initiator::Finished> finished) {
   if (!finished || !is_legal_reply(finished->payload)) return close();
   finishing_ = false;
-  if (layers_.empty() && link_was_open_) {
-    context_.on_guard_timed(path_[0], context_.loop.now() - started_at_);
-  }
+  if (steps_.front().is_trunk()) on_fork_seed(finished->transport.fork_seed);
   layers_.push_back(std::move(finished->transport.ciphers));
-  if (steps_.size() == 1 && steps_.front().own_choice()) context_.strain.built(path_[0]);
+  if (steps_.size() == 1 && steps_.front().own_choice() && !steps_.front().is_trunk())
+    context_.strain.built(path_[0]);
   steps_.pop_front();
   if (layers_.size() == 2) vanguard_->heard = context_.loop.now();
   const auto alive = lifetime_.watch();
@@ -182,11 +251,22 @@ void Circuit::on_cell(Channel& /*channel*/, CellBody body) {
   std::ranges::copy(body, held_.emplace_back().begin());
 }
 
+// In answer to a fork, an earlier hop may say that the next refused it or was not reached. Its cell
+// has zeros where the next hop's tag would be, and the layers from there on are given up.
+bool Circuit::peel(CellBody body) {
+  for (std::size_t hop = 0; hop < layers_.size(); ++hop) {
+    if (!trunks_.empty() && wire::is_padded(body, kPayloadSize, layer_size(hop))) {
+      layers_.erase(layers_.begin() + static_cast<std::ptrdiff_t>(hop), layers_.end());
+      return true;
+    }
+    if (!wire::peel(layers_[hop].receive, body, hop)) return false;
+  }
+  return true;
+}
+
 void Circuit::receive(CellBody body) {
   channel_->release(1);
-  for (std::size_t hop = 0; hop < layers_.size(); ++hop) {
-    if (!wire::peel(layers_[hop].receive, body, hop)) return close();
-  }
+  if (!peel(body)) return close();
   const std::size_t size = layers_.empty() ? kCellBodySize : kPayloadSize;
   if (!wire::is_padded(body, size, layer_size(layers_.size()))) return close();
   if (layers_.size() >= 2) vanguard_->heard = context_.loop.now();
@@ -242,6 +322,7 @@ void Circuit::on_sent(Channel& /*channel*/, std::size_t /*cells*/) {
 void Circuit::suspect() {
   if (path_.empty()) return;
   overdue_ = awaiting_reply_;
+  if (!trunks_.empty()) trunks_.front()->measure();
   context_.on_guard_suspected(path_[0]);
   if (path_.size() >= 2 && !strained()) context_.on_vanguard_suspected({path_[0], path_[1]});
 }
@@ -249,13 +330,19 @@ void Circuit::suspect() {
 Duration Circuit::patience(std::size_t more_hops) const {
   Duration total{};
   std::size_t round_trips = path_.empty() || context_.links.round_trip(path_[0]) ? 0 : 2;
-  for (std::size_t hop = layers_.size(); hop < path_.size() + more_hops; ++hop) {
+  for (std::size_t hop = 0; hop < path_.size() + more_hops; ++hop) {
+    if (hop < trunks_.size() ? trunks_[hop]->ready() : hop < layers_.size()) continue;
     total += context_.pace.usual(static_cast<double>(hop + 1));
     round_trips += hop + 1;
   }
   const auto count = static_cast<double>(round_trips);
+  const Duration spent =
+      awaiting_reply_ ? std::min(context_.loop.now() - asked_at_,
+                                 context_.pace.usual(static_cast<double>(layers_.size() + 1)))
+                      : 0s;
   return std::max(total + context_.pace.patience(count) - context_.pace.usual(count),
-                  context_.pace.patience(count));
+                  context_.pace.patience(count)) -
+         spent;
 }
 
 void Circuit::follow_guard() {
@@ -286,6 +373,7 @@ void Circuit::close() {
   stop_following();
   timer_.stop();
   held_.clear();
+  trunks_.clear();
   on_closed();
 }
 

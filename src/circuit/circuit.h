@@ -9,11 +9,15 @@
 #include "circuit/vanguard_record.h"
 #include "link/links.h"
 #include "runtime/loop.h"
+#include "wire/fork.h"
 #include "wire/fragments.h"
 
 namespace lh {
 
 class Circuit;
+class Trunk;
+// A trunk for each of a path's first hops, from the guard on.
+using TrunkPath = std::vector<std::shared_ptr<Trunk>>;
 
 // What an origin's circuits of one colour share. It must outlive them.
 struct CircuitContext {
@@ -26,14 +30,13 @@ struct CircuitContext {
   HedgeBudget hedges;
   Strain strain;
   Random random;
-  GuardProofs proofs;
   // See Circuit::follow_guard.
   std::list<Circuit*> followers;
   // Something that was sent through this guard is overdue.
   Callback<const NodeId&> on_guard_suspected;
   // Something that was sent through this vanguard is overdue, or could not reach it.
   Callback<const PinPair&> on_vanguard_suspected;
-  // A circuit has its first hop, that long after it was started on an open link.
+  // A guard has answered, that long after this node set out to ask it on an open link.
   Callback<const NodeId&, Duration> on_guard_timed;
   // A second hop has answered, that much later than first hops do.
   Callback<Duration> on_vanguard_timed;
@@ -44,13 +47,15 @@ struct CircuitContext {
 // the owner must destroy it.
 class Circuit final : Channel::Owner {
  public:
-  // It has no hop until `extend` adds the guard.
+  // A fork, whose first hops take their keys from these trunks. It leaves with the first `extend`.
+  Circuit(CircuitContext& context, TrunkPath trunks);
+  // For a guard's own trunk. It has no hop until `extend` adds the guard.
   Circuit(CircuitContext& context, const Peer& guard);
   // One that has no path, and just closes.
   static std::unique_ptr<Circuit> failed(CircuitContext& context);
   Circuit(const Circuit&) = delete;
   Circuit& operator=(const Circuit&) = delete;
-  ~Circuit() { stop_following(); }
+  ~Circuit();
 
   // Adds a hop, after those that are still being added.
   void extend(const NodeId& relay, const DhPublic& key, wire::HopRole role);
@@ -63,6 +68,8 @@ class Circuit final : Channel::Owner {
 
   // The last hop's handshake has finished, with this reply to the request that rode in it.
   Callback<ByteSpan> on_reply;
+  // Just before that, if the role was KeepTrunk. The handler must not destroy this.
+  Callback<const Secret&> on_fork_seed;
   // Each later message from the last hop.
   Callback<ByteSpan> on_message;
   // It could not be built, or has broken. Nothing follows.
@@ -112,9 +119,17 @@ class Circuit final : Channel::Owner {
   // Closes it, with `on_closed` to follow.
   void abandon();
 
+  // For a trunk's echoes.
+  const Peer& guard() const { return guard_; }
+  // The hop at `position` has answered in that time, after `own_delay` in this node.
+  void note_round_trip(std::size_t position, Duration taken, Duration own_delay);
+  // Suspects the guard, unless `note_round_trip` soon says that it has answered.
+  void watch_guard() { watch_guard(context_.pace.patience(1)); }
+
  private:
   struct Step {
-    bool forwards() const { return std::holds_alternative<wire::Forward>(role); }
+    bool is_trunk() const { return std::holds_alternative<wire::KeepTrunk>(role); }
+    bool forwards() const { return is_trunk() || std::holds_alternative<wire::Forward>(role); }
     // Not named by the other side.
     bool own_choice() const { return forwards() || std::holds_alternative<wire::Await>(role); }
     DhPublic key;
@@ -127,8 +142,12 @@ class Circuit final : Channel::Owner {
   void on_sent(Channel& channel, std::size_t cells) override;
   void on_ended(Channel& channel) override;
   void receive(CellBody body);
+  bool peel(CellBody body);
+  bool await_trunks();
   void start_step();
   void ask();
+  wire::Opening wrap_in_forks(wire::Opening inner);
+  void note_guard_delay(Duration taken);
   void watch_guard(Duration patience);
   void refused();
   void finish_step(Bytes reply);
@@ -142,6 +161,8 @@ class Circuit final : Channel::Owner {
   const Peer guard_;
   std::unique_ptr<Channel> channel_;
   std::vector<NodeId> path_;
+  // Kept until the fork is answered, since a trunk's end would overtake it.
+  TrunkPath trunks_;
   std::vector<CipherPair> layers_;
   std::list<Step> steps_;
   std::optional<std::list<Circuit*>::iterator> following_;

@@ -47,17 +47,12 @@ Origin::Origin(Loop& loop, Options options)
   settled_->follow(roster_.chain(), roster_.now());
   const auto review_soon = [this] { loop_.defer(lifetime_.guard([this] { review(); })); };
   const bool host = options_.kind == Kind::kHost;
-  for (const Colour colour : kColours) {
-    add_pool(stems_, colour, host ? 6 : 3, false);
-    if (host) continue;
-    add_pool(rendezvous_, colour, 2, true);
-    stems_.back().on_restock = [&pool = rendezvous_.back()] { pool.restock(); };
-    rendezvous_.back().on_restock = [&pool = stems_.back()] { pool.restock(); };
-  }
+  for (const Colour colour : kColours) add_pool(colour, host ? 6 : 3);
   for (const Colour colour : kColours) {
     CircuitContext& context = of_colour(contexts_, colour);
     context.on_guard_suspected = [this](const NodeId& guard) { guards_.check(guard); };
-    VanguardWatch& watch = vanguards_.emplace_back(context, colour, guards_, roster_, pins_);
+    VanguardWatch& watch = vanguards_.emplace_back(context, of_colour(trunks_, colour), colour,
+                                                   guards_, roster_, pins_);
     context.on_vanguard_suspected = std::bind_front(&VanguardWatch::check, &watch);
     watch.on_changed = review_soon;
     if (host) watch.start_heartbeat();
@@ -81,15 +76,12 @@ Origin::Origin(Loop& loop, Options options)
   }
 }
 
-void Origin::add_pool(std::list<StemPool>& pools, Colour colour, std::size_t least,
-                      bool to_rendezvous) {
-  StemPool::Source source{
-      .build = [this, colour, to_rendezvous] { return build(colour, to_rendezvous); },
-      .is_sound =
-          [=, this](const Circuit& circuit) { return is_sound(colour, to_rendezvous, circuit); },
-      .is_offline = [this, colour] { return guards_.none_answers(colour); },
-      .spread = [this] { return spread(); }};
-  pools.emplace_back(of_colour(contexts_, colour), random_, least, std::move(source))
+void Origin::add_pool(Colour colour, std::size_t least) {
+  StemPool::Source source{.build = [this, colour] { return build(colour); },
+                          .is_sound = std::bind_front(&Origin::is_sound, this, colour),
+                          .is_offline = [this, colour] { return guards_.none_answers(colour); },
+                          .spread = [this] { return spread(); }};
+  stems_.emplace_back(of_colour(contexts_, colour), random_, least, std::move(source))
       .on_works_changed = [this] { loop_.defer(lifetime_.guard([this] { check_ready(); })); };
 }
 
@@ -98,7 +90,7 @@ Duration Origin::spread() const {
   return options_.kind == Kind::kHost ? 0s : idle_spread(*roster_.current());
 }
 
-Stem Origin::build(Colour colour, bool to_rendezvous, const RelayInfo* point) {
+Stem Origin::build(Colour colour) {
   const RelayInfo* guard = guards_.current(colour);
   if (guard == nullptr) return {};
   CircuitContext& context = of_colour(contexts_, colour);
@@ -114,28 +106,36 @@ Stem Origin::build(Colour colour, bool to_rendezvous, const RelayInfo* point) {
                               [&](const NodeId& id) {
                                 return context.vanguards[{guard->id, id}].delay(loop_.now());
                               }};
-  const RelayPath path = to_rendezvous ? picker.to_rendezvous(*guard, point)
-                                       : picker.stem(*guard, options_.pin_third_hop);
-  if (path.empty()) return {};
+  RelayPath pins = picker.stem(*guard, options_.pin_third_hop);
+  if (pins.empty()) return {};
+  const RelayInfo& middle = *pins.back();
+  pins.pop_back();
   ++stems_started_;
-  Stem stem{std::make_unique<Circuit>(context, peer_of(*guard)), random_.draw<wire::Cookie>()};
-  for (const RelayInfo* const& hop : path) {
-    stem.circuit->extend(hop->id, hop->handshake_key,
-                         to_rendezvous && &hop == &path.back()
-                             ? wire::HopRole(wire::Await{stem.cookie})
-                             : wire::Forward{});
+  // A vanguard must not be able to tell that two visits are one client's. It sees the same guard on
+  // all of a host's circuits anyway.
+  Stem stem;
+  const bool client = options_.kind == Kind::kClient;
+  TrunkPath trunks = of_colour(trunks_, colour).through(client ? RelayPath{guard} : pins);
+  if (client) {
+    stem.trunk = std::make_shared<Trunk>(context, trunks, *pins[1]);
+    trunks.push_back(stem.trunk);
   }
+  stem.circuit = std::make_unique<Circuit>(context, std::move(trunks));
+  stem.circuit->extend(middle.id, middle.handshake_key, wire::Forward{});
   return stem;
 }
 
-bool Origin::is_sound(Colour colour, bool to_rendezvous, const Circuit& circuit) const {
-  const auto& path = circuit.path();
+bool Origin::are_pins_sound(Colour colour, const std::vector<NodeId>& path) const {
   const RelayInfo* guard = guards_.current(colour);
-  const RelayInfo* end = settled().find(path.back());
   return guard != nullptr && guard->id == path[0] && pins_.vanguards.contains(path[1]) &&
-         roster_->up(path[1]) && !of_colour(vanguards_, colour).is_avoided({path[0], path[1]}) &&
-         settled().up(path[2]) && end != nullptr &&
-         usable(*end, to_rendezvous ? Purpose::kMeeting : Purpose::kMiddle);
+         roster_->up(path[1]) && !of_colour(vanguards_, colour).is_avoided({path[0], path[1]});
+}
+
+bool Origin::is_sound(Colour colour, const Circuit& circuit) const {
+  const auto& path = circuit.path();
+  const RelayInfo* end = settled().find(path.back());
+  return are_pins_sound(colour, path) && settled().up(path[2]) && end != nullptr &&
+         usable(*end, Purpose::kMiddle);
 }
 
 // By this machine's own routes, which nobody on the network can change.
@@ -170,8 +170,11 @@ void Origin::review() {
   update_pins();
   follower_->review();
   for (VanguardWatch& watch : vanguards_) watch.review();
-  for (auto* pools : {&stems_, &rendezvous_}) {
-    for (StemPool& pool : *pools) pool.review();
+  for (StemPool& pool : stems_) pool.review();
+  // So that no visit has to wait for a guard's next trunk.
+  for (const Colour colour : kColours) {
+    const RelayInfo* guard = guards_.current(colour);
+    if (guard != nullptr && ready_stems(colour) > 0) of_colour(trunks_, colour).through({guard});
   }
   for (const CircuitContext& context : contexts_) {
     for (Circuit* circuit : context.followers) {
@@ -217,9 +220,7 @@ void Origin::tick() {
   const auto none_answers = [this](Colour colour) { return guards_.none_answers(colour); };
   if (!has_pins_ || std::ranges::any_of(kColours, none_answers)) update_pins();
   if (!slept) return;
-  for (auto* pools : {&stems_, &rendezvous_}) {
-    for (StemPool& pool : *pools) pool.review(true);
-  }
+  for (StemPool& pool : stems_) pool.review(true);
   follower_->refresh();
   for (const Colour colour : kColours) check_quiet_guards(colour, 0s);
 }
@@ -289,17 +290,35 @@ Json Origin::status() const {
   return status;
 }
 
-std::unique_ptr<Circuit> Origin::stem(Colour colour, const NodeId& unwanted_end) {
+Stem Origin::stem(Colour colour, const NodeId& unwanted_end, const NodeId& unwanted_vanguard) {
   of_colour(heartbeats_, colour).last_taken = loop_.now();
   if (guards_.none_answers(colour)) guards_.hurry(colour);
-  Stem taken = of_colour(stems_, colour).take(unwanted_end);
-  if (!taken.circuit) return Circuit::failed(of_colour(contexts_, colour));
+  StemPool& pool = of_colour(stems_, colour);
+  pool.avoid_once(unwanted_vanguard);
+  Stem taken = pool.take(unwanted_end);
+  if (!taken.circuit) return {Circuit::failed(of_colour(contexts_, colour))};
   taken.circuit->follow_guard();
-  return std::move(taken.circuit);
+  return taken;
+}
+
+std::unique_ptr<Circuit> Origin::fork(Colour colour, const std::shared_ptr<Trunk>& trunk,
+                                      wire::HopRole role, const RelayInfo* relay) {
+  if (!trunk || trunk->ended() || !are_pins_sound(colour, trunk->path())) return nullptr;
+  const bool meets = std::holds_alternative<wire::Await>(role);
+  if (relay == nullptr)
+    relay = settled().pick(random_, meets ? Purpose::kMeeting : Purpose::kMiddle);
+  if (relay == nullptr) return nullptr;
+  TrunkPath trunks = of_colour(trunks_, colour).through({guards_.current(colour)});
+  trunks.push_back(trunk);
+  auto circuit = std::make_unique<Circuit>(of_colour(contexts_, colour), std::move(trunks));
+  circuit->extend(relay->id, relay->handshake_key, std::move(role));
+  circuit->follow_guard();
+  return circuit;
 }
 
 std::unique_ptr<Circuit> Origin::connect(Colour colour, const NodeId& last, wire::HopRole request,
-                                         const std::optional<DhPublic>& key) {
+                                         const std::optional<DhPublic>& key,
+                                         const StemSource& stems) {
   const RelayInfo* relay = settled().find(last);
   // A pinnable relay may be this node's guard, and must not learn what it visits or hosts. All of
   // them are refused alike, so naming one tells the other side nothing.
@@ -309,23 +328,12 @@ std::unique_ptr<Circuit> Origin::connect(Colour colour, const NodeId& last, wire
   // These wait in silence, so one frozen vanguard must not take all of a service's points.
   const bool to_point =
       options_.kind == Kind::kHost && std::holds_alternative<wire::ToIntroPoint>(request);
-  if (to_point) of_colour(stems_, colour).avoid_once(last_point_vanguard_);
-  auto circuit = stem(colour, last);
+  auto circuit =
+      stems ? stems(last) : stem(colour, last, to_point ? last_point_vanguard_ : NodeId{}).circuit;
   if (circuit->path().empty()) return circuit;
   if (to_point) last_point_vanguard_ = circuit->path()[1];
   circuit->extend(last, key ? *key : relay->handshake_key, std::move(request));
   return circuit;
-}
-
-Origin::Rendezvous Origin::rendezvous(Colour colour, OfferedPoints& offered) {
-  const RelayInfo* again = offered.again(settled());
-  Stem taken =
-      again != nullptr ? build(colour, true, again) : of_colour(rendezvous_, colour).take();
-  if (!taken.circuit) return {};
-  taken.circuit->follow_guard();
-  const NodeId relay = taken.circuit->last_hop();
-  offered.add(relay);
-  return {std::move(taken.circuit), relay, settled().find(relay)->handshake_key, taken.cookie};
 }
 
 bool Origin::strained(Colour colour) const {
@@ -338,14 +346,10 @@ bool Origin::may_hedge(Colour colour) {
          of_colour(contexts_, colour).hedges.spend(loop_.now());
 }
 
-// A stem for the lookup, one for the introduction, and a rendezvous.
-bool Origin::can_begin_visit(Colour colour) {
-  const bool stems = of_colour(stems_, colour).can_supply(2);
-  return of_colour(rendezvous_, colour).can_supply(1) && stems;
-}
-
-std::unique_ptr<Courier> Origin::courier(Colour colour) {
-  return std::make_unique<StemCourier>(*this, colour);
+std::unique_ptr<Courier> Origin::courier(Colour colour, StemSource stems) {
+  if (!stems)
+    stems = [this, colour](const NodeId& unwanted) { return stem(colour, unwanted).circuit; };
+  return std::make_unique<StemCourier>(*this, colour, std::move(stems));
 }
 
 }  // namespace lh

@@ -4,7 +4,6 @@
 #include "base/json.h"
 #include "circuit/courier.h"
 #include "circuit/guard_watch.h"
-#include "circuit/offered_points.h"
 #include "circuit/stem_pool.h"
 #include "circuit/vanguard_watch.h"
 #include "feed/follower.h"
@@ -57,33 +56,31 @@ class Origin {
   std::optional<std::string> trouble() const;
   // Trouble has ended: at the start, after an outage, or after waking from sleep.
   Callback<> on_ready;
-  // A circuit has its first hop. The time covers every queue in this node and at its guard.
+  // A guard has answered. The time covers every queue in this node and at its guard.
   Callback<Colour, Duration> on_guard_timed;
   // A second hop has answered, that much later than first hops do.
   Callback<Duration> on_vanguard_timed;
   Json status() const;
 
-  // A circuit that lacks only its last hop, and may still be under construction.
-  std::unique_ptr<Circuit> stem(Colour colour, const NodeId& unwanted_end = {});
+  // A circuit that lacks only its last hop, and may still be under construction. If the stock has a
+  // choice, it has neither that end nor that vanguard. One with no path just closes.
+  Stem stem(Colour colour, const NodeId& unwanted_end = {}, const NodeId& unwanted_vanguard = {});
+  // For a client: another circuit through the vanguard of a stem's trunk, to a relay that is drawn
+  // unless it is given. Null if the trunk is no longer of use.
+  std::unique_ptr<Circuit> fork(Colour colour, const std::shared_ptr<Trunk>& trunk,
+                                wire::HopRole role, const RelayInfo* relay = nullptr);
+  // Where the next two take their stems, if not straight from the stock.
+  using StemSource = std::function<std::unique_ptr<Circuit>(const NodeId& unwanted_end)>;
 
   // Extends a stem of that colour to `last`, with the request in its handshake. It returns at once;
   // every failure comes as `on_closed`. There is one attempt and no time limit: see Dial. With the
   // relay's handshake `key`, the roster need not list it.
   std::unique_ptr<Circuit> connect(Colour colour, const NodeId& last, wire::HopRole request,
-                                   const std::optional<DhPublic>& key = std::nullopt);
-
-  // A circuit that waits at a rendezvous point, whose next message is the service's greeting. It
-  // may still be under construction. The circuit is null if no path can be picked.
-  struct Rendezvous {
-    std::unique_ptr<Circuit> circuit;
-    NodeId relay;
-    DhPublic key;
-    wire::Cookie cookie;
-  };
-  Rendezvous rendezvous(Colour colour, OfferedPoints& offered);
+                                   const std::optional<DhPublic>& key = std::nullopt,
+                                   const StemSource& stems = {});
 
   // Asks directories through one stem, and hedges on others.
-  std::unique_ptr<Courier> courier(Colour colour);
+  std::unique_ptr<Courier> courier(Colour colour, StemSource stems = {});
 
   // How long this node should wait, before hedging, for a step that takes `round_trips` link round
   // trips. It is learned from the node's own circuits of that colour.
@@ -94,8 +91,10 @@ class Origin {
   bool strained(Colour colour) const;
   // Whether a hedge may start now. Hedges are capped, and back off under overload.
   [[nodiscard]] bool may_hedge(Colour colour);
-  // Whether a new visit may begin now. After a refusal it must wait until its circuits are ready.
-  [[nodiscard]] bool can_begin_visit(Colour colour);
+  // Whether a new visit may begin now. After a refusal it must wait until a stem is ready.
+  [[nodiscard]] bool can_begin_visit(Colour colour) {
+    return of_colour(stems_, colour).can_supply(1);
+  }
   // Whether a host may take a stem for a point or a directory now. A client always may.
   [[nodiscard]] bool can_spare_stem(Colour colour) {
     return options_.kind == Kind::kClient || of_colour(stems_, colour).can_spare();
@@ -112,10 +111,11 @@ class Origin {
   static auto of_colour(Pair& pair, Colour colour) -> decltype(pair.front()) {
     return colour == Colour::kAmber ? pair.front() : pair.back();
   }
-  void add_pool(std::list<StemPool>& pools, Colour colour, std::size_t least, bool to_rendezvous);
+  void add_pool(Colour colour, std::size_t least);
   Duration spread() const;
-  Stem build(Colour colour, bool to_rendezvous, const RelayInfo* point = nullptr);
-  bool is_sound(Colour colour, bool to_rendezvous, const Circuit& circuit) const;
+  Stem build(Colour colour);
+  bool are_pins_sound(Colour colour, const std::vector<NodeId>& path) const;
+  bool is_sound(Colour colour, const Circuit& circuit) const;
   bool can_dial(const RelayInfo& relay) const;
   std::vector<Peer> guards_in_use() const;
   std::vector<Peer> stored_guards() const;
@@ -145,9 +145,9 @@ class Origin {
   GuardWatch guards_;
   // One for each colour, so that nothing which one guard does changes what the other sees.
   std::array<CircuitContext, 2> contexts_;
+  std::array<SharedTrunks, 2> trunks_{SharedTrunks(contexts_[0]), SharedTrunks(contexts_[1])};
   std::list<VanguardWatch> vanguards_;
   std::list<StemPool> stems_;
-  std::list<StemPool> rendezvous_;
   std::optional<Follower> follower_;
   RosterView::Subscription subscription_;
   bool ready_ = false;

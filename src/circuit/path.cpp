@@ -61,9 +61,4 @@ RelayPath PathPicker::stem(const RelayInfo& guard, bool pin_third_hop) const {
   return if_whole(path);
 }
 
-RelayPath PathPicker::to_rendezvous(const RelayInfo& guard, const RelayInfo* point) const {
-  return if_whole({&guard, pick_vanguard(guard),
-                   point != nullptr ? point : settled.pick(random, Purpose::kMeeting)});
-}
-
 }  // namespace lh

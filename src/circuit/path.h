@@ -27,8 +27,6 @@ struct PathPicker {
 
   // Guard, vanguard, a pinned third hop if asked for, and middle.
   RelayPath stem(const RelayInfo& guard, bool pin_third_hop) const;
-  // Guard, vanguard and rendezvous point, which is drawn unless it is given.
-  RelayPath to_rendezvous(const RelayInfo& guard, const RelayInfo* point = nullptr) const;
 
  private:
   bool is_quicker(const RelayInfo& one, const RelayInfo& other) const;

@@ -12,8 +12,12 @@ constexpr int kMostMisses = 3;
 
 }  // namespace
 
-StemCourier::StemCourier(Origin& origin, Colour colour)
-    : origin_(origin), colour_(colour), hedge_(origin.loop()), await_stem_(origin.loop()) {}
+StemCourier::StemCourier(Origin& origin, Colour colour, Origin::StemSource stems)
+    : origin_(origin),
+      colour_(colour),
+      stems_(std::move(stems)),
+      hedge_(origin.loop()),
+      await_stem_(origin.loop()) {}
 
 void StemCourier::ask(const NodeId& directory, Bytes request, Answered done) {
   // Where stems keep failing, each further question may spend only a few more.
@@ -50,7 +54,7 @@ void StemCourier::add_route() {
   const bool has_end = !routes_.empty() && routes_.front().stem->built();
   const NodeId tried = has_end ? routes_.front().stem->last_hop() : NodeId{};
   const auto route = routes_.emplace(routes_.begin());
-  route->stem = origin_.stem(colour_, tried);
+  route->stem = stems_(tried);
   const auto send_all = [this, route](ByteSpan /*reply*/) {
     for (const auto& [id, question] : questions_) send(*route, id);
   };

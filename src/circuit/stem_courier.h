@@ -10,7 +10,7 @@ namespace lh {
 // that is unanswered goes again by another.
 class StemCourier final : public Courier {
  public:
-  StemCourier(Origin& origin, Colour colour);
+  StemCourier(Origin& origin, Colour colour, Origin::StemSource stems);
 
   void ask(const NodeId& directory, Bytes request, Answered done) override;
 
@@ -46,6 +46,7 @@ class StemCourier final : public Courier {
 
   Origin& origin_;
   const Colour colour_;
+  const Origin::StemSource stems_;
   std::map<std::uint64_t, Question> questions_;
   std::uint64_t next_question_ = 0;
   // The front one takes new questions.

@@ -55,19 +55,15 @@ Stem StemPool::take(const NodeId& unwanted_end) {
   if (ready_.size() <= 1 || is_short() || rest_.running()) {
     hurry();
   } else if (!restock_.running() && ready_.size() + building_.size() <= needed()) {
-    restock_.start(kHeadStart, [this] {
-      restock();
-      on_restock();
-    });
+    restock_.start(kHeadStart, [this] { restock(); });
   }
   // The newest is at the front of `ready_`, and at the back of `building_`.
   for (List* list : {&ready_, &building_}) {
     for (auto entry = list->begin(); entry != list->end();) {
-      const Circuit& circuit = *entry->stem.circuit;
-      if (!source_.is_sound(circuit)) {
+      if (!is_sound(*entry)) {
         entry = list->erase(entry);
         refill();
-      } else if (circuit.last_hop() == unwanted_end) {
+      } else if (entry->stem.circuit->last_hop() == unwanted_end) {
         ++entry;
       } else {
         return hand_over(entry);
@@ -75,6 +71,11 @@ Stem StemPool::take(const NodeId& unwanted_end) {
     }
   }
   return source_.build();
+}
+
+bool StemPool::is_sound(const Entry& entry) const {
+  const auto& [circuit, trunk] = entry.stem;
+  return source_.is_sound(*circuit) && !(trunk && trunk->retired());
 }
 
 bool StemPool::can_supply(std::size_t count) {
@@ -121,8 +122,7 @@ Stem StemPool::hand_over(List::iterator entry) {
 
 void StemPool::review(bool drop_all) {
   for (List* list : {&ready_, &building_, &late_}) {
-    list->remove_if(
-        [&](const Entry& entry) { return drop_all || !source_.is_sound(*entry.stem.circuit); });
+    list->remove_if([&](const Entry& entry) { return drop_all || !is_sound(entry); });
   }
   if (drop_all) set_works(false);
   if (source_.is_offline()) short_until_ = {};
@@ -167,6 +167,7 @@ std::size_t StemPool::needed() const {
   return least_ + static_cast<std::size_t>(1.5 * seconds * demand_.peak_rate(context_.loop.now()));
 }
 
+// Builds what it lacks, and what a few more seconds of steady demand would use.
 void StemPool::restock() {
   const double rate = steady_demand_.per_second(context_.loop.now());
   if (!is_short() && !frugal())
@@ -221,11 +222,12 @@ void StemPool::finished(List::iterator entry) {
     short_until_ = {};
     was_full_ = true;
   }
-  // At a random age, so that an idle node shows no rhythm.
-  entry->timer.start(random_.between(30min, 60min), [this, entry] {
-    ready_.erase(entry);
-    refill();
-  });
+  // At a random age, so that an idle node shows no rhythm. A trunk's own clock comes sooner.
+  entry->timer.start(entry->stem.trunk ? wire::kLongestTrunk : random_.between(30min, 60min),
+                     [this, entry] {
+                       ready_.erase(entry);
+                       refill();
+                     });
   set_works(true);
 }
 

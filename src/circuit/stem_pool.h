@@ -2,17 +2,17 @@
 
 #include "base/allowance.h"
 #include "base/random.h"
-#include "circuit/circuit.h"
+#include "circuit/trunk.h"
 
 namespace lh {
 
 struct Stem {
   std::unique_ptr<Circuit> circuit;
-  // For a circuit that waits at a rendezvous point.
-  wire::Cookie cookie;
+  // A client's: the vanguard's trunk that it came from, which serves nothing else.
+  std::shared_ptr<Trunk> trunk;
 };
 
-// Unused circuits of one kind and colour, as many as recent demand calls for.
+// Unused stems of one colour, as many as recent demand calls for.
 class StemPool {
  public:
   struct Source {
@@ -47,10 +47,6 @@ class StemPool {
   void avoid_once(const NodeId& vanguard);
   // Drops the circuits that are no longer sound, or all of them, and builds others.
   void review(bool drop_all = false);
-  // Builds what it lacks, and what a few more seconds of steady demand would use. It does so by
-  // itself when it runs low, and then tells a pool on the same guard that this is a good time.
-  void restock();
-  Callback<> on_restock;
 
   std::size_t ready() const { return ready_.size(); }
   // Whether its circuits have lately been getting built.
@@ -71,6 +67,8 @@ class StemPool {
   bool in_demand() const;
   bool frugal() const;
   std::size_t needed() const;
+  bool is_sound(const Entry& entry) const;
+  void restock();
   void replace();
   Duration short_rest() const;
   void refill();

@@ -2,6 +2,7 @@
 
 #include "circuit/path.h"
 #include "feed/follower.h"
+#include "wire/codec.h"
 
 namespace lh {
 namespace {
@@ -15,9 +16,10 @@ constexpr Duration kFirstPause = 1s;
 
 }  // namespace
 
-VanguardWatch::VanguardWatch(CircuitContext& context, Colour colour, GuardWatch& guards,
-                             const RosterView& roster, const Pins& pins)
+VanguardWatch::VanguardWatch(CircuitContext& context, SharedTrunks& trunks, Colour colour,
+                             GuardWatch& guards, const RosterView& roster, const Pins& pins)
     : context_(context),
+      trunks_(trunks),
       colour_(colour),
       guards_(guards),
       roster_(roster),
@@ -101,13 +103,11 @@ void VanguardWatch::ask(const PinPair& pair) {
 }
 
 void VanguardWatch::build(const PinPair& pair, Probe& probe) {
-  probe.circuit = std::make_unique<Circuit>(context_, peer_of(*roster_->find(pair.first)));
-  for (const NodeId& hop : {pair.first, pair.second}) {
-    probe.circuit->extend(hop, roster_->find(hop)->handshake_key, wire::Forward{});
-  }
+  probe.circuit = std::make_unique<Circuit>(context_, trunks_.through({roster_->find(pair.first)}));
+  probe.circuit->extend(pair.second, roster_->find(pair.second)->handshake_key, wire::KeepTrunk{});
   probe.circuit->on_reply = [this, pair](ByteSpan /*reply*/) { answered(pair); };
   probe.circuit->on_message = [this, pair, &probe](ByteSpan echo) {
-    if (!echo.empty() || !(probe.asked || probe.silent)) return forget(pair);
+    if (!wire::decode<wire::Echo>(echo) || !(probe.asked || probe.silent)) return forget(pair);
     answered(pair);
   };
   probe.circuit->on_closed = [this, pair] { closed(pair); };

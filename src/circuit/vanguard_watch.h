@@ -1,7 +1,7 @@
 #pragma once
 
-#include "circuit/circuit.h"
 #include "circuit/guard_watch.h"
+#include "circuit/trunk.h"
 
 namespace lh {
 
@@ -13,7 +13,7 @@ namespace lh {
 // Otherwise the fault may be the vanguards', or the whole network's.
 class VanguardWatch {
  public:
-  VanguardWatch(CircuitContext& context, Colour colour, GuardWatch& guards,
+  VanguardWatch(CircuitContext& context, SharedTrunks& trunks, Colour colour, GuardWatch& guards,
                 const RosterView& roster, const Pins& pins);
 
   // Its last probe failed. It is probed again until it answers.
@@ -57,6 +57,7 @@ class VanguardWatch {
   void forget(PinPair pair);
 
   CircuitContext& context_;
+  SharedTrunks& trunks_;
   const Colour colour_;
   GuardWatch& guards_;
   const RosterView& roster_;

@@ -19,7 +19,9 @@ Introducer::Introducer(Origin& origin, Workers& solvers, Request request)
       solvers_(solvers),
       request_(std::move(request)),
       colour_(other(colour_of(request_.service))),
-      rendezvous_(origin.rendezvous(colour_, *request_.offered)),
+      circuits_(request_.circuits ? request_.circuits
+                                  : std::make_shared<VisitCircuits>(origin, colour_)),
+      rendezvous_(circuits_->rendezvous(*request_.offered)),
       pause_(origin.loop()) {
   if (!rendezvous_.circuit) {
     pause_.start(0s, [this] { fail(Setback::kRendezvous); });
@@ -77,8 +79,8 @@ void Introducer::solve(const puzzle::Solver& solver, const wire::PuzzleSeed& see
 void Introducer::send(const std::optional<wire::Work>& work) {
   const wire::Introduce introduce{request_.point.token, work, handshake_->message()};
   stage_ = Stage::kSent;
-  to_point_ = origin_.connect(colour_, request_.point.relay,
-                              wire::ToIntroPoint{wire::encode<wire::IntroRequest>(introduce)});
+  to_point_ = circuits_->connect(request_.point.relay,
+                                 wire::ToIntroPoint{wire::encode<wire::IntroRequest>(introduce)});
   to_point_->on_reply = [this](ByteSpan reply) { hear(reply); };
   to_point_->on_message = [this](ByteSpan message) { hear(message); };
   to_point_->on_closed = [this] { lose_circuit(); };

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "circuit/origin.h"
+#include "circuit/visit_circuits.h"
 #include "client/attempt.h"
 #include "directory/descriptor.h"
 #include "session/early.h"
@@ -23,6 +23,8 @@ class Introducer final : public Attempt {
     std::shared_ptr<EarlyData> early;
     // One for all the attempts of a visit, and of the visits that resume its session.
     std::shared_ptr<OfferedPoints> offered = std::make_shared<OfferedPoints>();
+    // One for all the attempts of a visit, and its lookups. If null, this has its own.
+    std::shared_ptr<VisitCircuits> circuits;
     // Slower, but the service then never finds the rendezvous still under construction.
     bool rendezvous_first = false;
   };
@@ -54,7 +56,8 @@ class Introducer final : public Attempt {
   Workers& solvers_;
   Request request_;
   Colour colour_;
-  Origin::Rendezvous rendezvous_;
+  const std::shared_ptr<VisitCircuits> circuits_;
+  VisitCircuits::Rendezvous rendezvous_;
   std::optional<ClientHandshake> handshake_;
   std::unique_ptr<Circuit> to_point_;
   Stage stage_ = Stage::kQuiet;

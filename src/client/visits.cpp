@@ -31,7 +31,8 @@ class Visits::Port final : public VisitPort {
                  .client_key = visitor_.keyless ? std::nullopt
                                                 : load_client_key(visits.state_, visitor_.service),
                  .early = std::move(early),
-                 .offered = visits.offered_to(visitor_, resume.has_value())},
+                 .offered = visits.offered_to(visitor_, resume.has_value()),
+                 .circuits = std::make_shared<VisitCircuits>(visits.origin_, colour())},
         ticket_(visits.origin_.loop().intake()),
         poll_(visits.origin_.loop()) {}
 
@@ -66,7 +67,8 @@ class Visits::Port final : public VisitPort {
   void look_up(std::function<void(const Fetched&)> on_hint,
                std::function<void(LookupResult::Outcome)> on_done) override {
     lookup_ = visits_.look_up(
-        {.service = visitor_.service, .client_key = request_.client_key, .floor = cached()});
+        {.service = visitor_.service, .client_key = request_.client_key, .floor = cached()},
+        std::bind_front(&VisitCircuits::lookup_stem, request_.circuits));
     lookup_->on_hint = [this, on_hint = std::move(on_hint)](const Fetched& hint) {
       remember(hint);
       on_hint(hint);
@@ -131,12 +133,12 @@ std::unique_ptr<ClientTunnel> Visits::open_session(const ServiceKey& service, Me
                                         origin_.patience(other(colour_of(service)), kToService));
 }
 
-std::unique_ptr<Lookup> Visits::look_up(Lookup::Request request) {
+std::unique_ptr<Lookup> Visits::look_up(Lookup::Request request, Origin::StemSource stems) {
   ++lookups_;
   const Colour colour = other(colour_of(request.service));
   request.patience = origin_.patience(colour, kToDirectory);
   request.may_hedge = [this, colour] { return origin_.may_hedge(colour); };
-  auto courier = origin_.courier(colour);
+  auto courier = origin_.courier(colour, std::move(stems));
   return std::make_unique<Lookup>(origin_.loop(), origin_.random(), rings_, std::move(courier),
                                   std::move(request));
 }

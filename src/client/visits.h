@@ -1,5 +1,6 @@
 #pragma once
 
+#include "circuit/offered_points.h"
 #include "circuit/origin.h"
 #include "client/dialect.h"
 #include "client/lru.h"
@@ -24,7 +25,7 @@ class Visits {
                                std::shared_ptr<EarlyData> early = nullptr);
   std::unique_ptr<ClientTunnel> open_session(const ServiceKey& service, Meeting& meeting);
   // On a stem of its own. The patience is filled in here.
-  std::unique_ptr<Lookup> look_up(Lookup::Request request);
+  std::unique_ptr<Lookup> look_up(Lookup::Request request, Origin::StemSource stems = {});
 
   void count_early_request() { ++early_requests_; }
 

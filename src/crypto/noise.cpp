@@ -46,9 +46,7 @@ DhPublic read_ephemeral(Symmetric& state, ByteSpan& message) {
 }
 
 std::string name_of(const Suite& suite, Pattern pattern) {
-  std::string name = pattern == Pattern::kNn   ? "Noise_NN"
-                     : pattern == Pattern::kNk ? "Noise_NK"
-                                               : "Noise_IK";
+  std::string name = pattern == Pattern::kNk ? "Noise_NK" : "Noise_IK";
   return name.append(suite.hybrid ? "hfs_" : "_").append(suite.algorithms);
 }
 
@@ -63,12 +61,8 @@ Symmetric::Symmetric(const Suite& suite, Pattern pattern, ByteSpan prologue,
     std::ranges::copy(name, hash_.bytes.begin());
   }
   chain_.bytes = hash_.bytes;
-  if (pattern == Pattern::kNn) {
-    Sha256().add(hash_.bytes).add(prologue).add(responder.bytes).finish(hash_.bytes);
-  } else {
-    mix_hash(prologue);
-    mix_hash(responder.bytes);
-  }
+  mix_hash(prologue);
+  mix_hash(responder.bytes);
 }
 
 void Symmetric::mix_hash(ByteSpan data) { Sha256().add(hash_.bytes).add(data).finish(hash_.bytes); }
@@ -101,7 +95,7 @@ std::optional<Bytes> Symmetric::decrypt_and_hash(ByteSpan sealed) {
 
 Transport Symmetric::split() const {
   const auto [first, second] = hkdf(chain_, {});
-  return {{Cipher(first), Cipher(second)}, hash_};
+  return {{Cipher(first), Cipher(second)}, hash_, secret("fork chain")};
 }
 
 Secret Symmetric::secret(std::string_view label) const {
@@ -116,26 +110,17 @@ Initiator::Initiator(const Suite& suite, ByteSpan prologue, const DhPublic& resp
   if (suite.hybrid) kem_ = KemKey::generate();
 }
 
-Initiator Initiator::unauthenticated(ByteSpan prologue, const DhPublic& responder) {
-  return Initiator(Symmetric(kClassical, Pattern::kNn, prologue, responder));
-}
-
-// -> e [, es [, e1] [, s, ss]]
+// -> e, es [, e1] [, s, ss]
 std::optional<Bytes> Initiator::write(ByteSpan payload, const DhKey& ephemeral) {
   if (ephemeral_) return std::nullopt;
   Bytes message = write_ephemeral(state_, ephemeral);
-  if (responder_) {
-    if (!state_.mix_agreement(ephemeral, *responder_)) return std::nullopt;
-    if (kem_) state_.encrypt_and_hash(kem_->public_key().bytes, message);
-    if (own_) {
-      state_.encrypt_and_hash(own_->public_key().bytes, message);
-      if (!state_.mix_agreement(*own_, *responder_)) return std::nullopt;
-    }
-    state_.encrypt_and_hash(payload, message);
-  } else {
-    append(message, payload);
-    state_.mix_hash(payload);
+  if (!state_.mix_agreement(ephemeral, responder_)) return std::nullopt;
+  if (kem_) state_.encrypt_and_hash(kem_->public_key().bytes, message);
+  if (own_) {
+    state_.encrypt_and_hash(own_->public_key().bytes, message);
+    if (!state_.mix_agreement(*own_, responder_)) return std::nullopt;
   }
+  state_.encrypt_and_hash(payload, message);
   ephemeral_ = ephemeral;
   return message;
 }
@@ -146,11 +131,6 @@ std::optional<Responder> Responder::read(const Suite& suite, Pattern pattern, By
   Responder responder(Symmetric(suite, pattern, prologue, own.public_key()));
   Symmetric& state = responder.state_;
   responder.their_ephemeral_ = read_ephemeral(state, message);
-  if (pattern == Pattern::kNn) {
-    state.mix_hash(message);
-    responder.payload_ = copy_of(message);
-    return responder;
-  }
   if (!state.mix_agreement(own, responder.their_ephemeral_)) return std::nullopt;
   if (suite.hybrid) {
     const auto key = read_sealed<KemPublic>(state, message);

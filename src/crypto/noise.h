@@ -5,7 +5,7 @@
 #include "crypto/hash.h"
 #include "crypto/kem.h"
 
-// Noise's NK, IK and NN: two messages, each with a payload. Links, hops and sessions all use this.
+// Noise's NK and IK: two messages, each with a payload. Links, hops and sessions all use this.
 // A copy of a handshake goes on independently of the original.
 namespace lh::noise {
 
@@ -28,21 +28,19 @@ struct Suite {
 inline constexpr Suite kClassical{false, "25519_AESGCM+AESOCB_SHA256"};
 inline constexpr Suite kHybrid{true, "25519+MLKEM768_AESGCM+AESOCB_SHA256"};
 
-// NN proves nothing about the responder and hides nothing of the first payload, so it is only for
-// use inside a channel that does both.
-enum class Pattern { kNk, kIk, kNn };
+enum class Pattern { kNk, kIk };
 
 struct Transport {
   CipherPair ciphers;
   // Names this handshake at both ends. Not secret.
   Digest transcript;
+  // For a ForkChain. It tells nothing of the ciphers' keys.
+  Secret fork_seed;
 };
 
 // The specification's SymmetricState.
 class Symmetric {
  public:
-  // NN does not use the responder's key, but ends its prologue with it, so as to name the
-  // responder.
   Symmetric(const Suite& suite, Pattern pattern, ByteSpan prologue, const DhPublic& responder);
 
   void mix_hash(ByteSpan data);
@@ -68,8 +66,6 @@ class Initiator {
   // IK if `own` is given, otherwise NK.
   Initiator(const Suite& suite, ByteSpan prologue, const DhPublic& responder,
             const DhKey* own = nullptr);
-  // NN.
-  static Initiator unauthenticated(ByteSpan prologue, const DhPublic& responder);
 
   // Call it once. Fails if the responder's key has small order.
   [[nodiscard]] std::optional<Bytes> write(ByteSpan payload,
@@ -82,15 +78,12 @@ class Initiator {
   // A failure changes nothing.
   [[nodiscard]] std::optional<Finished> read(ByteSpan reply) const;
 
-  // A secret that both ends have after the first message, without forward secrecy. Not with NN.
+  // A secret that both ends have after the first message, without forward secrecy.
   Secret early_secret(std::string_view label) const { return state_.secret(label); }
 
  private:
-  explicit Initiator(const Symmetric& state) : state_(state) {}
-
   Symmetric state_;
-  // Nothing with NN.
-  std::optional<DhPublic> responder_;
+  DhPublic responder_;
   std::optional<DhKey> own_;
   std::optional<DhKey> ephemeral_;
   std::optional<KemKey> kem_;
@@ -113,7 +106,7 @@ class Responder {
     Bytes reply;
     Transport transport;
   };
-  // Fails on a key of small order, which only NN has not yet met in `read`.
+  // The keys have passed `read`, so in practice it does not fail.
   [[nodiscard]] std::optional<Finished> write(ByteSpan payload,
                                               const DhKey& ephemeral = DhKey::generate()) const;
 

@@ -59,6 +59,8 @@ class Channel {
   // For a Tracer: why this node sends what it does from now on. Until then, a cell is put down to
   // the one that is being handled, or else to the last that came on this channel.
   Tracer::Label set_cause(Cause cause);
+  // For one that is opened some time after the cell that asked for it.
+  void take_cause_of(const Channel& other) { label_ = other.label_; }
 
   std::size_t queued() const { return queue_.size(); }
   std::size_t credit() const { return credit_; }

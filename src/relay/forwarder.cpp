@@ -1,6 +1,7 @@
 #include "relay/forwarder.h"
 
 #include "wire/codec.h"
+#include "wire/fork.h"
 
 namespace lh {
 namespace {
@@ -25,30 +26,31 @@ bool may_reach(const Listing& next, const wire::Extend& request) {
 Forwarder::Forwarder(Loop& loop, Links& links, const AddressBook& addresses,
                      std::unique_ptr<LastHop> hop)
     : loop_(loop), links_(links), addresses_(addresses), hop_(std::move(hop)) {
-  hop_->on_message = [this](ByteSpan message) { extend(message); };
+  hop_->on_message = [this](ByteSpan message) {
+    const auto request = wire::decode<wire::Extend>(message);
+    request ? extend(*request) : on_closed();
+  };
   hop_->on_closed = [this] { on_closed(); };
 }
 
-void Forwarder::extend(ByteSpan message) {
-  // An origin asks whether its guard still reaches this vanguard.
-  if (message.empty() && hop_->position() == 1 && attempts_.empty()) return hop_->send({});
-  const auto request = wire::decode<wire::Extend>(message);
-  if (!request || for_good_ || ++asked_ > wire::kMostErrands || attempts_.contains(request->tag) ||
-      (!request->errand && !attempts_.empty()) || !may_follow(*request, hop_->position())) {
+void Forwarder::extend(const wire::Extend& request) {
+  if (for_good_ || ++asked_ > wire::kMostErrands || attempts_.contains(request.tag) ||
+      (!request.errand && !attempts_.empty()) || !may_follow(request, hop_->position())) {
     return on_closed();
   }
-  const std::uint8_t tag = request->tag;
-  const auto next = addresses_(request->relay);
-  if (!next || !may_reach(*next, *request))
+  const std::uint8_t tag = request.tag;
+  const auto next = addresses_(request.relay);
+  if (!next || !may_reach(*next, request))
     return hop_->send(wire::encode(wire::Extended{tag, std::nullopt}));
 
-  for_good_ = !request->errand;
-  Attempt& attempt =
-      attempts_.try_emplace(tag, loop_, links_.open(next->peer, Topic::kCircuit)).first->second;
+  for_good_ = !request.errand;
+  auto channel = links_.open(next->peer, Topic::kCircuit);
+  channel->take_cause_of(hop_->channel());
+  Attempt& attempt = attempts_.try_emplace(tag, loop_, std::move(channel)).first->second;
   attempt.next.on_message = [this, tag](ByteSpan reply) { finish(tag, copy_of(reply)); };
   attempt.next.on_closed = [this, tag] { finish(tag, std::nullopt); };
   attempt.limit.start(kExtendLimit, [this, tag] { finish(tag, std::nullopt); });
-  attempt.next.send(wire::encode(request->create));
+  attempt.next.send(wire::encode<wire::Opening>(request.create));
 }
 
 void Forwarder::finish(std::uint8_t tag, std::optional<Bytes> reply) {

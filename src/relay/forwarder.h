@@ -23,8 +23,11 @@ using AddressBook = std::function<std::optional<Listing>(const NodeId&)>;
 // A hop that waits to be told where its circuit goes next, and meanwhile runs errands.
 class Forwarder {
  public:
-  // `hop` has sent its handshake's reply.
+  // `hop` has its keys.
   Forwarder(Loop& loop, Links& links, const AddressBook& addresses, std::unique_ptr<LastHop> hop);
+
+  // What a fork carried, or a message from the origin. It may end in `on_closed` at once.
+  void extend(const wire::Extend& request);
 
   // After either, the owner must destroy this.
   Callback<std::unique_ptr<Bridge>> on_extended;
@@ -40,7 +43,6 @@ class Forwarder {
     Timer limit;
   };
 
-  void extend(ByteSpan message);
   void finish(std::uint8_t tag, std::optional<Bytes> reply);
   void send_held();
 

@@ -8,19 +8,27 @@ LastHop::LastHop(std::unique_ptr<Channel> channel, std::size_t position, noise::
   side_.channel->set_owner(*this);
 }
 
-void LastHop::send(ByteSpan message) {
-  if (const auto handshake = std::move(handshake_)) {
-    auto finished = handshake->write(message);
-    if (!finished) return side_.channel->abandon();
-    side_.ciphers = std::move(finished->transport.ciphers);
-    return side_.channel->append_message(finished->reply);
+LastHop::LastHop(Side side) : side_(std::move(side)) { side_.channel->set_owner(*this); }
+
+std::optional<Secret> LastHop::answer(ByteSpan reply) {
+  auto finished = std::exchange(handshake_, nullptr)->write(reply);
+  if (!finished) {
+    side_.channel->abandon();
+    return std::nullopt;
   }
-  if (side_.channel->queued() > Window::kMost) return side_.channel->abandon();
-  ByteArray<kPayloadSize> piece{};
-  do {
-    wire::write_fragment(message, piece);
-    side_.write(piece);
-  } while (!message.empty());
+  side_.ciphers = std::move(finished->transport.ciphers);
+  side_.channel->append_message(finished->reply);
+  return finished->transport.fork_seed;
+}
+
+void LastHop::send(ByteSpan message) {
+  if (handshake_) {
+    answer(message);
+  } else if (side_.channel->queued() > Window::kMost) {
+    side_.channel->abandon();
+  } else {
+    side_.write_message(message);
+  }
 }
 
 void LastHop::on_cell(Channel& channel, CellBody body) {

@@ -11,8 +11,13 @@ namespace lh {
 class LastHop final : public Hop, Channel::Owner {
  public:
   LastHop(std::unique_ptr<Channel> channel, std::size_t position, noise::Responder handshake);
+  // One that has its keys from a fork.
+  explicit LastHop(Side side);
 
   void send(ByteSpan message) override;
+  // Sends the handshake's reply, as the first `send` does, and gives noise::Transport's fork seed.
+  std::optional<Secret> answer(ByteSpan reply);
+  const Channel& channel() const { return *side_.channel; }
   std::size_t position() const { return side_.position; }
   // Whether the origin has left a message unfinished.
   bool in_message() const { return assembler_.in_message(); }

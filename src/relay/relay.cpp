@@ -86,6 +86,7 @@ Json Relay::status() const {
               {"links", links_.link_count()},
               {"circuits", switchboard_.circuits()},
               {"handshakes", switchboard_.handshakes()},
+              {"forks", switchboard_.forks()},
               {"handshakes_refused", switchboard_.refused()},
               {"queued_bytes", links_.held_bytes()},
               {"introduction_points", intro_point_.registrations()},

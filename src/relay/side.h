@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "link/channel.h"
+#include "wire/fragments.h"
 
 namespace lh {
 
@@ -17,6 +18,14 @@ struct Side {
   // if any other byte is set.
   [[nodiscard]] bool read(CellBody body, std::size_t size);
   void write(ByteSpan content);
+  // To the origin, in fragments.
+  void write_message(ByteSpan message) {
+    ByteArray<kPayloadSize> piece{};
+    do {
+      wire::write_fragment(message, piece);
+      write(piece);
+    } while (!message.empty());
+  }
   void rest() {
     if (ciphers) ciphers->rest();
   }

@@ -5,13 +5,19 @@
 namespace lh {
 namespace {
 
-// No role can be reached on a path shorter than the protocol's.
+// No role can be reached on a path shorter than the protocol's, or but through a trunk's keys for
+// the first two hops.
 bool may_stand_at(std::size_t position, const wire::HopRole& role) {
-  if (std::holds_alternative<wire::Forward>(role)) return position + 1 < kMostHops;
+  if (std::holds_alternative<wire::KeepTrunk>(role)) return position <= 2;
+  if (std::holds_alternative<wire::Forward>(role)) return position >= 2 && position + 1 < kMostHops;
   return position >= (std::holds_alternative<wire::Await>(role) ? 2 : 3) && position < kMostHops;
 }
 
-// For the roles that end a circuit.
+bool ends_path(const wire::HopRole& role) {
+  return !std::holds_alternative<wire::Forward>(role) &&
+         !std::holds_alternative<wire::KeepTrunk>(role);
+}
+
 bool may_end_with(const std::optional<Listing>& self, const wire::HopRole& role) {
   return !self || !self->pinnable ||
          (std::holds_alternative<wire::ToDirectory>(role) && self->in_old_ring);
@@ -27,23 +33,38 @@ Switchboard::Switchboard(Loop& loop, Links& links, const NodeId& self, Handshake
       keys_(keys),
       addresses_(std::move(addresses)),
       roles_(std::move(roles)),
-      waiting_(loop, std::bind_front(&Switchboard::answer, this),
-               [&links] { return links.lag(); }) {
+      waiting_(loop, [&links] { return links.lag(); }) {
   links.share_window([this](const NodeId& id) { return addresses_(id).has_value(); });
-  links.serve(Topic::kCircuit, [this](std::unique_ptr<Channel> channel) {
-    // Anyone can make an identity, so only a listed one shows that a relay came before.
-    const bool after_relay = channel->peer() && addresses_(*channel->peer());
-    waiting_.enter(std::move(channel), after_relay);
-  });
+  links.serve(Topic::kCircuit, std::bind_front(&Switchboard::receive, this));
+}
+
+void Switchboard::receive(std::unique_ptr<Channel> channel) {
+  // Anyone can make an identity, so only a listed one shows that a relay came before.
+  const bool after_relay = channel->peer() && addresses_(*channel->peer());
+  Arrival& arrival = arriving_.add(std::make_unique<Arrival>(trunks_, std::move(channel)));
+  const auto queue = [this, &arrival, after_relay](WaitingRoom::Request request) {
+    auto arrived = arriving_.remove(arrival)->take_channel();
+    // An origin that is no relay is next to its guard and to nobody else.
+    if (after_relay == (request.position > 0))
+      waiting_.enter(std::move(request), std::move(arrived));
+  };
+  arrival.on_closed = [this, &arrival] { arriving_.remove(arrival); };
+  arrival.on_create = [this, queue](wire::Create& create, std::size_t size) {
+    const std::size_t position = create.position;
+    queue({position, size, false, std::bind_front(&Switchboard::answer, this, std::move(create))});
+  };
+  arrival.on_fork = [this, queue](OpenedFork& fork, std::size_t size) {
+    const std::size_t position = fork.position;
+    queue({position, size, true, std::bind_front(&Switchboard::pass_on, this, std::move(fork))});
+  };
 }
 
 void Switchboard::answer(const wire::Create& create, std::unique_ptr<Channel> channel) {
   const DhKey* key = keys_.find(create.key_hint);
   const auto link = channel->link_transcript();
-  if (key == nullptr || !link || (create.key_proved && create.position > 0)) return;
+  if (key == nullptr || !link) return;
   ++handshakes_;
-  const auto pattern = create.key_proved ? noise::Pattern::kNn : noise::Pattern::kNk;
-  auto handshake = noise::Responder::read(wire::hop_suite(create.position), pattern,
+  auto handshake = noise::Responder::read(wire::hop_suite(create.position), noise::Pattern::kNk,
                                           bytes_of(wire::kHopPrologue), *key, create.handshake);
   if (!handshake) return;
   const auto request = wire::decode<wire::HopRequest>(handshake->payload());
@@ -51,16 +72,21 @@ void Switchboard::answer(const wire::Create& create, std::unique_ptr<Channel> ch
       !may_stand_at(create.position, request->role)) {
     return;
   }
-  if (!std::holds_alternative<wire::Forward>(request->role) &&
-      (!may_end_with(addresses_(self_), request->role) ||
-       !keys_.first_use(handshake->their_ephemeral()))) {
+  if (ends_path(request->role) && (!may_end_with(addresses_(self_), request->role) ||
+                                   !keys_.first_use(handshake->their_ephemeral()))) {
     return;
   }
   auto hop =
       std::make_unique<LastHop>(std::move(channel), request->position, std::move(*handshake));
   std::visit(
       Overloaded{
-          [&](const wire::Forward&) { forward(std::move(hop), *link); },
+          [&](const wire::KeepTrunk&) {
+            trunks_.add(std::move(hop), create.position == 0 ? ByteSpan(link->bytes) : ByteSpan());
+          },
+          [&](const wire::Forward&) {
+            hop->send({});
+            forward(std::move(hop));
+          },
           [&](const wire::Await& role) { rendezvous_.await(role, std::move(hop)); },
           [&](const wire::Join& role) { keep(rendezvous_.join(role, std::move(hop))); },
           [&](const wire::ToDirectory& role) { consult_directory(role.request, std::move(hop)); },
@@ -69,16 +95,34 @@ void Switchboard::answer(const wire::Create& create, std::unique_ptr<Channel> ch
       request->role);
 }
 
-void Switchboard::forward(std::unique_ptr<LastHop> hop, const Digest& link) {
-  hop->send(hop->position() == 0 ? ByteSpan(link.bytes) : ByteSpan());
-  Forwarder& forwarder =
-      forwarders_.add(std::make_unique<Forwarder>(loop_, links_, addresses_, std::move(hop)));
-  forwarder.on_closed = [this, &forwarder] { forwarders_.remove(forwarder); };
+void Switchboard::pass_on(const OpenedFork& fork, std::unique_ptr<Channel> channel) {
+  ++forks_;
+  Side near{std::move(channel), fork.keys.at_relay(), fork.position};
+  const auto& [relay, next] = fork.request;
+  if (const auto* create = std::get_if<wire::Create>(&next)) {
+    return forward(std::make_unique<LastHop>(std::move(near))).extend({false, 0, relay, *create});
+  }
+  const auto listing = addresses_(relay);
+  if (!listing) return near.write_message(wire::encode(wire::Extended{}));
+  watch(fork_forwarders_, std::make_unique<ForkForwarder>(
+                              std::move(near), links_.open(listing->peer, Topic::kCircuit),
+                              std::get<wire::CircuitFork>(next)));
+}
+
+Forwarder& Switchboard::forward(std::unique_ptr<LastHop> hop) {
+  return watch(forwarders_, std::make_unique<Forwarder>(loop_, links_, addresses_, std::move(hop)));
+}
+
+template <class Forwarding>
+Forwarding& Switchboard::watch(Owned<Forwarding>& all, std::unique_ptr<Forwarding> added) {
+  Forwarding& forwarder = all.add(std::move(added));
+  forwarder.on_closed = [&all, &forwarder] { all.remove(forwarder); };
   forwarder.on_answered = [this](bool refused) { waiting_.note_neighbour(refused); };
-  forwarder.on_extended = [this, &forwarder](std::unique_ptr<Bridge> bridge) {
+  forwarder.on_extended = [this, &all, &forwarder](std::unique_ptr<Bridge> bridge) {
     keep(std::move(bridge));
-    forwarders_.remove(forwarder);
+    all.remove(forwarder);
   };
+  return forwarder;
 }
 
 void Switchboard::consult_directory(ByteSpan request, std::unique_ptr<LastHop> hop) {

@@ -1,6 +1,8 @@
 #pragma once
 
 #include "base/owned.h"
+#include "relay/arrival.h"
+#include "relay/fork_forwarder.h"
 #include "relay/forwarder.h"
 #include "relay/handshake_keys.h"
 #include "relay/rendezvous_point.h"
@@ -8,7 +10,7 @@
 
 namespace lh {
 
-// Answers each new circuit's handshake, and hands the circuit to the role that it asks for.
+// Answers each new circuit's handshake or fork, and hands the circuit to the role that it asks for.
 class Switchboard {
  public:
   struct Roles {
@@ -20,16 +22,25 @@ class Switchboard {
   Switchboard(Loop& loop, Links& links, const NodeId& self, HandshakeKeys& keys,
               AddressBook addresses, Roles roles);
 
+  // A channel that a peer has opened.
+  void receive(std::unique_ptr<Channel> channel);
+
   std::size_t circuits() const {
-    return forwarders_.size() + bridges_.size() + rendezvous_.waiting();
+    return trunks_.size() + fork_forwarders_.size() + forwarders_.size() + bridges_.size() +
+           rendezvous_.waiting();
   }
 
+  std::size_t trunks() const { return trunks_.size(); }
   std::uint64_t handshakes() const { return handshakes_; }
+  std::uint64_t forks() const { return forks_; }
   std::uint64_t refused() const { return waiting_.refused(); }
 
  private:
   void answer(const wire::Create& create, std::unique_ptr<Channel> channel);
-  void forward(std::unique_ptr<LastHop> hop, const Digest& link);
+  void pass_on(const OpenedFork& fork, std::unique_ptr<Channel> channel);
+  Forwarder& forward(std::unique_ptr<LastHop> hop);
+  template <class Forwarding>
+  Forwarding& watch(Owned<Forwarding>& all, std::unique_ptr<Forwarding> added);
   void consult_directory(ByteSpan request, std::unique_ptr<LastHop> hop);
   void keep(std::unique_ptr<Bridge> bridge);
 
@@ -40,12 +51,16 @@ class Switchboard {
   const AddressBook addresses_;
   const Roles roles_;
   WaitingRoom waiting_;
+  TrunkTable trunks_{loop_, std::bind_front(&WaitingRoom::queue, &waiting_)};
+  Owned<Arrival> arriving_;
+  Owned<ForkForwarder> fork_forwarders_;
   Owned<Forwarder> forwarders_;
   Owned<Bridge> bridges_;
   RendezvousPoint rendezvous_{loop_};
   HashMap<std::uint64_t, std::unique_ptr<LastHop>> errands_;
   std::uint64_t next_errand_ = 0;
   std::uint64_t handshakes_ = 0;
+  std::uint64_t forks_ = 0;
   Lifetime lifetime_;
 };
 

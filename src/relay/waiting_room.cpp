@@ -1,7 +1,5 @@
 #include "relay/waiting_room.h"
 
-#include "wire/codec.h"
-
 namespace lh {
 namespace {
 
@@ -24,6 +22,7 @@ constexpr int kOneInFullNetworkIn = 32;
 constexpr double kFullShare = 0.06;
 constexpr double kAnswersRemembered = 32;
 constexpr Duration kFullFor = 15s;
+constexpr Duration kWaitRemembered = 100ms;
 
 Duration longest_wait(std::size_t position) {
   return WaitingRoom::kLongestWait.at(std::min(position, WaitingRoom::kLongestWait.size() - 1));
@@ -38,67 +37,84 @@ Lane lane_for(std::size_t position, const Channel& channel) {
 
 class WaitingRoom::Guest final : Channel::Owner {
  public:
-  Guest(WaitingRoom& room, wire::Create create, std::unique_ptr<Channel> channel)
+  Guest(WaitingRoom& room, Request request, std::unique_ptr<Channel> channel)
       : room_(room),
-        create_(std::move(create)),
+        admit_(std::move(request.admit)),
         channel_(std::move(channel)),
+        link_(channel_->link()),
+        party_(room.parties_[link_]),
+        came_(room.scheduler_.now()),
         ticket_(room.intake_),
         limit_(room.scheduler_) {
     channel_->set_owner(*this);
-    channel_->keep(create_.handshake.size());
-    std::size_t& seated = room.seated_[channel_->link()];
-    if (seated < kMostFromOneLink) {
-      ++seated;
-      link_ = channel_->link();
-    }
-    ticket_.enter(link_ != nullptr ? lane_for(create_.position, *channel_) : kExcess,
-                  Intake::Ticket::Place::kLast, [this] { admit(); });
-    limit_.start(longest_wait(create_.position), [this] { refuse(); });
+    channel_->keep(request.size);
+    ++party_.guests;
+    if (request.is_fork) place_ = party_.forks.insert(party_.forks.end(), this);
+    const bool seated = party_.seated < kMostFromOneLink;
+    if (seated) ++party_.seated;
+    line_up(seated ? lane_for(request.position, *channel_) : kExcess);
+    limit_.start(longest_wait(request.position), [this] { refuse(); });
   }
   Guest(const Guest&) = delete;
   Guest& operator=(const Guest&) = delete;
   ~Guest() {
-    if (link_ != nullptr && --room_.seated_[link_] == 0) room_.seated_.erase(link_);
+    if (place_) party_.forks.erase(*place_);
+    if (lane_ != kExcess) --party_.seated;
+    if (--party_.guests == 0) room_.parties_.erase(link_);
   }
 
  private:
-  void admit() {
-    const auto self = room_.guests_.remove(*this);
-    channel_->keep(0);
-    room_.admit_(create_, std::move(channel_));
+  void line_up(Lane lane) {
+    lane_ = lane;
+    ticket_.enter(lane, Intake::Ticket::Place::kLast, [this] { take_turn(); });
+  }
+  // A fork gives its turn to an earlier one in a slower lane, and joins that lane.
+  void take_turn() {
+    Guest& first = place_ ? *party_.forks.front() : *this;
+    if (&first != this) line_up(std::exchange(first.lane_, lane_));
+    const auto gone = first.leave();
+    first.channel_->keep(0);
+    first.admit_(std::move(first.channel_));
   }
   void refuse() {
     ++room_.refused_;
     channel_->append_message({});
-    room_.guests_.remove(*this);
+    leave();
+  }
+  std::unique_ptr<Guest> leave() {
+    const Time now = room_.scheduler_.now();
+    room_.waits_.at(lane_) = {now, now - came_};
+    return room_.guests_.remove(*this);
   }
   void on_cell(Channel& channel, CellBody /*illegal*/) override { on_ended(channel); }
   void on_ended(Channel& /*channel*/) override { room_.guests_.remove(*this); }
 
   WaitingRoom& room_;
-  const wire::Create create_;
+  const decltype(Request::admit) admit_;
   std::unique_ptr<Channel> channel_;
-  // Null if it does not count against its link.
-  const Link* link_ = nullptr;
+  const Link* const link_;
+  Party& party_;
+  // Among its party's forks.
+  std::optional<std::list<Guest*>::iterator> place_;
+  Lane lane_ = kExcess;
+  const Time came_;
   Intake::Ticket ticket_;
   Timer limit_;
 };
 
-WaitingRoom::WaitingRoom(Scheduler& scheduler, Admit admit, std::function<Duration()> lag)
+WaitingRoom::WaitingRoom(Scheduler& scheduler, std::function<Duration()> lag)
     : scheduler_(scheduler),
-      admit_(std::move(admit)),
       lag_(std::move(lag)),
-      intake_(scheduler, {kWeights.begin(), kWeights.end()}, kHandshakesInATurn) {}
+      intake_(scheduler, {kWeights.begin(), kWeights.end()}, kHandshakesInATurn),
+      waits_(kWeights.size()) {}
 
 WaitingRoom::~WaitingRoom() = default;
 
-void WaitingRoom::enter(std::unique_ptr<Channel> channel, bool after_relay) {
-  Conversation& talk =
-      arriving_.add(std::make_unique<Conversation>(std::move(channel), kMostHopMessage));
-  talk.on_closed = [this, &talk] { arriving_.remove(talk); };
-  talk.on_message = [this, &talk, after_relay](ByteSpan message) {
-    seat(message, arriving_.remove(talk)->take_channel(), after_relay);
-  };
+Duration WaitingRoom::queue(std::size_t position, const Channel& channel) const {
+  const auto party = parties_.find(channel.link());
+  const bool excess = party != parties_.end() && party->second.seated >= kMostFromOneLink;
+  const Wait& last = waits_.at(excess ? kExcess : lane_for(position, channel));
+  return scheduler_.now() < last.ended + kWaitRemembered ? last.length : 0s;
 }
 
 void WaitingRoom::note_neighbour(bool refused) {
@@ -132,15 +148,12 @@ bool WaitingRoom::backed_up(std::size_t position, const Channel& channel) {
   return sheds(channel.link_delay(), limit, kOneAlwaysIn);
 }
 
-void WaitingRoom::seat(ByteSpan message, std::unique_ptr<Channel> channel, bool after_relay) {
-  auto create = wire::decode<wire::Create>(message);
-  // An origin that is no relay is next to its guard and to nobody else.
-  if (!create || after_relay != (create->position > 0)) return;
-  if (congested(create->position, *channel) || backed_up(create->position, *channel)) {
+void WaitingRoom::enter(Request request, std::unique_ptr<Channel> channel) {
+  if (congested(request.position, *channel) || backed_up(request.position, *channel)) {
     ++refused_;
     return channel->append_message({});
   }
-  guests_.add(std::make_unique<Guest>(*this, std::move(*create), std::move(channel)));
+  guests_.add(std::make_unique<Guest>(*this, std::move(request), std::move(channel)));
 }
 
 }  // namespace lh

@@ -1,18 +1,19 @@
 #pragma once
 
+#include <list>
+
 #include "base/owned.h"
 #include "base/random.h"
-#include "link/conversation.h"
+#include "link/channel.h"
 #include "runtime/intake.h"
-#include "wire/hop.h"
 
 namespace lh {
 
-// Where a new circuit waits for its handshake, which is nearly all that it will cost this relay.
-// Cells on existing circuits go before any handshake, and later hops get more turns than first
-// ones, since work has gone into them. So an overload is turned away at first hops, where nothing
-// has been spent on it. Every Create is passed on or refused within its limit, unless its sender
-// leaves. What waits counts against the links' memory budget.
+// Where a new circuit waits for its handshake or fork, which is nearly all that it will cost this
+// relay. Cells on existing circuits go before any handshake, and later hops get more turns than
+// first ones, since work has gone into them. So an overload is turned away at first hops, where
+// nothing has been spent on it. Every one is passed on or refused within its limit, unless its
+// sender leaves. What waits counts against the links' memory budget.
 class WaitingRoom {
  public:
   // By position. The last is for all later ones too.
@@ -24,13 +25,21 @@ class WaitingRoom {
   // Past this many from one link, the rest get few turns, and do not lengthen the others' wait.
   static constexpr std::size_t kMostFromOneLink = 64;
 
-  using Admit = std::function<void(const wire::Create&, std::unique_ptr<Channel>)>;
-  WaitingRoom(Scheduler& scheduler, Admit admit, std::function<Duration()> lag);
+  WaitingRoom(Scheduler& scheduler, std::function<Duration()> lag);
   ~WaitingRoom();
 
-  // Only a listed relay may ask for a position other than 0.
-  void enter(std::unique_ptr<Channel> channel, bool after_relay);
-  // Another relay has answered a Create that this one passed on.
+  struct Request {
+    std::size_t position = 0;
+    // The bytes that `admit` holds.
+    std::size_t size = 0;
+    // One link's forks are admitted in the order that they came, since the next hop needs that.
+    bool is_fork = false;
+    std::function<void(std::unique_ptr<Channel>)> admit;
+  };
+  void enter(Request request, std::unique_ptr<Channel> channel);
+  // How long the last such request waited, if that was just now.
+  Duration queue(std::size_t position, const Channel& channel) const;
+  // Another relay has answered a request that this one passed on.
   void note_neighbour(bool refused);
   std::uint64_t refused() const { return refused_; }
 
@@ -39,16 +48,24 @@ class WaitingRoom {
   bool sheds(Duration queue, Duration for_all, int one_passes_in);
   bool congested(std::size_t position, const Channel& channel);
   bool backed_up(std::size_t position, const Channel& channel);
-  void seat(ByteSpan message, std::unique_ptr<Channel> channel, bool after_relay);
 
   Scheduler& scheduler_;
-  const Admit admit_;
   const std::function<Duration()> lag_;
   Random random_;
   Intake intake_;
-  // Guests of each link that are not in the lane for its excess.
-  HashMap<const Link*, std::size_t> seated_;
-  Owned<Conversation> arriving_;
+  struct Party {
+    // Those that are not in the lane for a link's excess.
+    std::size_t seated = 0;
+    std::size_t guests = 0;
+    std::list<Guest*> forks;
+  };
+  HashMap<const Link*, Party> parties_;
+  struct Wait {
+    Time ended = Time::min();
+    Duration length{};
+  };
+  // The newest in each lane.
+  std::vector<Wait> waits_;
   Owned<Guest> guests_;
   std::uint64_t refused_ = 0;
   double neighbours_refusing_ = 0;

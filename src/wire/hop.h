@@ -15,7 +15,7 @@ inline const noise::Suite& hop_suite(std::size_t position) {
   return position == 1 ? noise::kHybrid : noise::kClassical;
 }
 
-// The first message on a circuit's channel. The first message back is the handshake's reply, or is
+// Starts a hop with a handshake of its own. The first message back is the handshake's reply, or is
 // empty if the relay has no time for it.
 struct Create {
   // The front of the handshake key in use, since a relay has two while it replaces one.
@@ -23,9 +23,7 @@ struct Create {
   Bytes handshake;
   // As in the HopRequest, so that the relay can tell what is urgent before it spends anything.
   std::uint8_t position = 0;
-  // At position 0: the relay has proved that key on this link, so the handshake is NN and not NK.
-  bool key_proved = false;
-  LH_FIELDS(key_hint, handshake, position, key_proved)
+  LH_FIELDS(key_hint, handshake, position)
 };
 
 inline std::uint32_t key_hint(const DhPublic& key) { return load<std::uint32_t>(key.bytes); }
@@ -52,7 +50,9 @@ struct ToIntroPoint {
   Bytes request;
   LH_FIELDS(request)
 };
-using HopRole = std::variant<Forward, Await, Join, ToDirectory, ToIntroPoint>;
+// A pinned hop: see fork.h.
+struct KeepTrunk {};
+using HopRole = std::variant<Forward, Await, Join, ToDirectory, ToIntroPoint, KeepTrunk>;
 
 // The payload of a hop's handshake.
 struct HopRequest {

@@ -90,6 +90,35 @@ def test_no_relay_is_next_to_both_ends_of_a_visit(lab):
     assert not trace.overlaps()
 
 
+def test_two_visits_by_one_client_share_nothing_past_the_guard(lab):
+    rogues = Rogues(lab, relays=12, spy=True)
+    addresses = start_hosts(lab, rogues.network, 4)
+    client = lab.client(rogues.network, "--source", client_ip(0))
+    events = []
+    # For each hop that the client's requests crossed, its trunk and its keys: the visits they served.
+    served = defaultdict(set)
+    for number in range(24):
+        visit(client, addresses[number % 4], str(number))
+        new = rogues.events()
+        events += new
+        before = {e["next"]: e["hop"] for e in events if "next" in e}
+        arrivals = {e["hop"]: e for e in events if "from" in e}
+        for event in new:
+            path = [event["hop"]] if event.get("subject") else []
+            while path and path[0] in before:
+                path.insert(0, before[path[0]])
+            if path and arrivals[path[0]]["from"].startswith(client_ip(0)):
+                for position, hop in enumerate(path):
+                    for kind in {"hop", "trunk", "key"} & set(arrivals[hop]):
+                        served[position, kind, arrivals[hop][kind]].add(number)
+    shared = {(position, kind) for (position, kind, _), visits in served.items() if len(visits) > 1}
+    # The guard's trunk shows that sharing would be seen.
+    assert shared == {(0, "trunk")}
+    assert sum(key[:2] == (1, "trunk") for key in served) >= 24
+    keys = [e["key"] for e in events if "key" in e]
+    assert len(set(keys)) == len(keys)
+
+
 def test_that_check_fails_when_clients_ignore_colours(lab):
     rogues = Rogues(lab, relays=12, spy=True)
     addresses = start_hosts(lab, rogues.network, 4)

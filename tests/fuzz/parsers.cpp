@@ -8,6 +8,7 @@
 #include "directory/descriptor.h"
 #include "fuzz.h"
 #include "roster/network_clock.h"
+#include "wire/fork.h"
 #include "wire/fragments.h"
 #include "wire/session.h"
 #include "wire/stored.h"
@@ -37,13 +38,14 @@ struct Codecs {
 };
 
 using Messages =
-    Codecs<wire::Create, wire::HopRequest, wire::RendezvousReply, wire::Extend, wire::Extended,
-           wire::IntroRequest, wire::IntroReply, wire::FromHost, wire::ToHost, wire::Descriptor,
-           wire::DirectoryRequest, wire::DirectoryReply, wire::CatchUpRequest, wire::CatchUpReply,
-           wire::Hello, wire::Greeting, wire::Refusal, wire::SessionHeader, wire::Frame,
-           wire::AskForUpdate, wire::UpdatePart, wire::CheckInMessage, wire::CheckInVerdict,
-           wire::Update, wire::Snapshot, std::vector<wire::Change>, wire::AgreementMessage,
-           DescriptorContents, Delegation, Pins, VoteRecord, NetworkClock::Memory>;
+    Codecs<wire::Opening, wire::ForkRequest, wire::Echo, wire::HopRequest, wire::RendezvousReply,
+           wire::Extend, wire::Extended, wire::IntroRequest, wire::IntroReply, wire::FromHost,
+           wire::ToHost, wire::Descriptor, wire::DirectoryRequest, wire::DirectoryReply,
+           wire::CatchUpRequest, wire::CatchUpReply, wire::Hello, wire::Greeting, wire::Refusal,
+           wire::SessionHeader, wire::Frame, wire::AskForUpdate, wire::UpdatePart,
+           wire::CheckInMessage, wire::CheckInVerdict, wire::Update, wire::Snapshot,
+           std::vector<wire::Change>, wire::AgreementMessage, DescriptorContents, Delegation, Pins,
+           VoteRecord, NetworkClock::Memory>;
 
 void fragments(Input input) {
   const std::size_t size = wire::kFragmentHeader + 1 + input.byte() % 16;

@@ -24,6 +24,7 @@ enum Step : std::uint8_t {
   kHangUp,   // A link.
   kTimer,    // The next one fires early.
   kGreet,    // A new connection, that sends these bytes.
+  kFork,     // A fork from a circuit that is a trunk: steps to skip, and its ForkRequest.
   kSteps,
 };
 // Added to a step: the next is taken before the relay has seen this one.
@@ -38,12 +39,15 @@ struct End final : Channel::Owner {
     if (!handshake || assembler.add(body, kMostHopMessage) != wire::Assembler::Result::kWhole)
       return;
     auto finished = std::exchange(handshake, std::nullopt)->initiator.read(assembler.take());
-    if (finished) side.ciphers = std::move(finished->transport.ciphers);
+    if (!finished) return;
+    side.ciphers = std::move(finished->transport.ciphers);
+    chain.emplace(finished->transport.fork_seed, side.position);
   }
   void on_ended(Channel& /*channel*/) override {}
 
   Side side;
   std::optional<HopHandshake> handshake;
+  std::optional<ForkChain> chain;
   wire::Assembler assembler;
   bool stalled = false;
 };
@@ -83,6 +87,7 @@ class Scene {
     if (ends_.empty()) return;
     const auto chosen = ends_.begin() + static_cast<std::ptrdiff_t>(which % ends_.size());
     Side& side = (*chosen)->side;
+    if (step == kFork) return fork(**chosen, input);
     if (step == kSay) say(side, input.piece());
     if (step == kPlain) side.channel->append_message(input.piece());
     if (step == kContent) repeat(side, input);
@@ -116,9 +121,25 @@ class Scene {
     if (!request) return;
     End& end = open(neighbour);
     end.side.position = std::min<std::size_t>(request->position, kMostHops - 1);
-    end.handshake =
-        HopHandshake::begin(keys_.current(), *request, neighbour == 0 && ends_.size() % 2 == 0);
-    end.side.channel->append_message(wire::encode(end.handshake.value().create));
+    end.handshake = HopHandshake::begin(keys_.current(), *request);
+    end.side.channel->append_message(wire::encode<wire::Opening>(end.handshake.value().create));
+  }
+
+  // The second byte chooses a flaw in its head, if any.
+  void fork(End& trunk, Input& input) {
+    if (!trunk.chain) return;
+    ForkChain& chain = *trunk.chain;
+    wire::ForkStep head{chain.position(), chain.id(), chain.next() + input.byte()};
+    const ForkKeys keys = chain.take(head.step, head.salt).value();
+    const std::uint8_t flaw = input.byte();
+    if (flaw == 1) --head.step;
+    if (flaw == 2) head.step += ForkChain::kMostSkipped;
+    if (flaw == 3) ++head.position;
+    End& end = open((chain.position() > 0) != (flaw == 4) ? 1 : 0);
+    end.side.position = chain.position();
+    end.side.ciphers = keys.at_origin();
+    end.side.channel->append_message(
+        wire::encode<wire::Opening>(wire::CircuitFork{head, keys.seal_request(input.piece())}));
   }
 
   static void say(Side& side, ByteSpan message) {
@@ -199,7 +220,7 @@ std::vector<Script> seeds() {
   const Script start = Script().bytes({7});
   const Bytes some{0, 1, 2};
   std::vector<Script> all;
-  for (const std::uint8_t position : {0, 2}) {
+  for (const std::uint8_t position : {2, 3}) {
     for (const bool errand : {false, true}) {
       Script& seed = all.emplace_back(create(start, position, wire::Forward{}));
       seed.bytes({kCell, 1})
@@ -215,9 +236,28 @@ std::vector<Script> seeds() {
       seed.piece(some).bytes({255});
     }
   }
+  for (const std::uint8_t position : {0, 1, 2}) {
+    const auto after = static_cast<std::uint8_t>(position + 1);
+    for (const wire::Opening& next : {wire::Opening(wire::Create{0, Bytes(1300), after}),
+                                      wire::Opening(wire::CircuitFork{{after}, some})}) {
+      Script& seed = all.emplace_back(create(start, position, wire::KeepTrunk{}));
+      seed.bytes({kFork, 0, 1, 0}).message(wire::ForkRequest{{}, next});
+      seed.bytes({kPlain, 2})
+          .piece(some)
+          .bytes({kContent, 1})
+          .piece(some)
+          .bytes({9, kSay, 0})
+          .piece({});
+      seed.bytes({kFork | kHurry, 0, 0, 0}).message(wire::ForkRequest{{}, next});
+      seed.bytes({kFork, 0, 0, 1}).message(wire::ForkRequest{{}, next});
+    }
+  }
   all.push_back(create(create(start, 2, wire::Await{}), 3, wire::Join{{}, some}));
   all.back().bytes({kContent, 0}).piece(some).bytes({9, kClose, 1});
   all.push_back(create(start, 3, wire::ToDirectory{some}).bytes({kGreet, 0}).piece(Bytes(200, 1)));
+  Bytes greeting(1400, 1);
+  greeting[0] = wire::kLinkVersion;
+  all.push_back(Script(start).bytes({kGreet, 0}).piece(greeting));
 
   Script host = create(start, 3, intro(wire::Attend{}));
   host.bytes({kSay, 0}).message<wire::FromHost>(wire::Register{});

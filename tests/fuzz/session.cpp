@@ -121,6 +121,28 @@ void handshakes(Input input) {
           "a made-up handshake message is refused");
 }
 
+// What a visitor could do: any KEM key, inside a genuine first message.
+void kem_keys(Input input) {
+  static const DhKey host(fixed_secret(1));
+  static const DhKey ephemeral(fixed_secret(2));
+  KemPublic key;
+  const ByteSpan bytes = input.rest();
+  std::copy_n(bytes.begin(), std::min(bytes.size(), key.bytes.size()), key.bytes.begin());
+  noise::Symmetric state(noise::kHybrid, noise::Pattern::kNk, {}, host.public_key());
+  Bytes message = copy_of(ephemeral.public_key().bytes);
+  state.mix_hash(message);
+  require(state.mix_agreement(ephemeral, host.public_key()), "the keys agree");
+  state.encrypt_and_hash(key.bytes, message);
+  state.encrypt_and_hash({}, message);
+  const auto read = noise::Responder::read(noise::kHybrid, noise::Pattern::kNk, {}, host, message);
+  require(read.has_value() == is_well_formed(key), "only a malformed key is refused");
+  require(!read || read->write({}), "a message that was read can be answered");
+}
+
+std::vector<Script> kem_key_seeds() {
+  return {Script().raw(KemKey(fixed_secret(1), fixed_secret(2)).public_key().bytes)};
+}
+
 std::vector<Script> handshake_seeds() {
   return {Script().bytes({0}).raw(Bytes(wire::kHelloSize, wire::kSessionVersion)),
           Script().bytes({0}).raw(Bytes(wire::kGreetingSize, 1)),
@@ -130,7 +152,7 @@ std::vector<Script> handshake_seeds() {
 }  // namespace
 
 std::vector<Part> session_parts() {
-  return {{records, record_seeds}, {handshakes, handshake_seeds}};
+  return {{records, record_seeds}, {handshakes, handshake_seeds}, {kem_keys, kem_key_seeds}};
 }
 
 }  // namespace lh::fuzz

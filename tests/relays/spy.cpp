@@ -1,5 +1,5 @@
 // With the order "spy", a relay records enough for a test to trace every circuit. Each hop is named
-// by its handshake's ephemeral key, which the hop before it sees too.
+// by its handshake's ephemeral key or its fork's salt, which the hop before it sees too.
 #include "spy.h"
 
 #include "base/random.h"
@@ -7,6 +7,7 @@
 #include "link/links.h"
 #include "orders.h"
 #include "relay/last_hop.h"
+#include "relay/trunk_table.h"
 #include "wire/codec.h"
 #include "wire/hop.h"
 
@@ -46,9 +47,7 @@ struct Subject {
     return of<wire::IntroRequest>(role.request);
   }
   std::string operator()(const wire::GetDescriptor& get) const { return "look " + hex(get.key); }
-  std::string operator()(const wire::AuditDescriptor& ask) const {
-    return "look " + hex(ask.key);
-  }
+  std::string operator()(const wire::AuditDescriptor& ask) const { return "look " + hex(ask.key); }
   std::string operator()(const wire::PutDescriptor& put) const {
     return "look " + hex(parse_descriptor(put.descriptor).value().certificate.blinded);
   }
@@ -62,6 +61,17 @@ struct Subject {
   NodeId self;
 };
 
+std::string name_of(const wire::Opening& opening) {
+  const auto* fork = std::get_if<wire::CircuitFork>(&opening);
+  const ByteSpan unique =
+      fork != nullptr ? ByteSpan(fork->head.salt.bytes) : std::get<wire::Create>(opening).handshake;
+  return to_hex(unique.first(kNameSize));
+}
+
+std::string sender_of(const Channel& channel) {
+  return channel.link_->stream_->socket().remote().value_or(Endpoint{}).to_string();
+}
+
 Subject subject_at(const Channel& channel) { return {channel.link_->links_.identity_.value().id}; }
 
 }  // namespace
@@ -73,7 +83,7 @@ void overhear(const Side& side, ByteSpan payload) {
   const Bytes message = assembler.take();
   const std::string& hop = name_of(side.channel.get());
   if (const auto extend = wire::decode<wire::Extend>(message)) {
-    record({{"hop", hop}, {"next", to_hex(ByteSpan(extend->create.handshake).first(kNameSize))}});
+    record({{"hop", hop}, {"next", name_of(extend->create)}});
   } else if (auto subject = subject_at(*side.channel).of<wire::FromHost>(message);
              !subject.empty()) {
     record({{"hop", hop}, {"subject", subject}});
@@ -93,10 +103,31 @@ void last_hop(LastHop* self, std::unique_ptr<Channel> channel, std::size_t posit
     assembler_of(channel.get()) = {};
     const auto request = wire::decode<wire::HopRequest>(handshake.payload()).value();
     record({{"hop", hop},
-            {"from", channel->link_->stream_->socket().remote().value_or(Endpoint{}).to_string()},
+            {"from", sender_of(*channel)},
             {"subject", std::visit(subject_at(*channel), request.role)}});
   }
   real_last_hop(self, std::move(channel), position, std::move(handshake));
+}
+
+using Opened = std::optional<wire::ForkRequest>;
+Opened real_open_fork(TrunkTable*, const wire::CircuitFork&, const ForkKeys&,
+                      const Channel&) asm("__real_" LH_OPEN_FORK);
+Opened open_fork(TrunkTable* self, const wire::CircuitFork& fork, const ForkKeys& keys,
+                 const Channel& from) asm("__wrap_" LH_OPEN_FORK);
+
+Opened open_fork(TrunkTable* self, const wire::CircuitFork& fork, const ForkKeys& keys,
+                 const Channel& from) {
+  Opened request = real_open_fork(self, fork, keys, from);
+  if (request && spying()) {
+    const std::string hop = name_of(fork);
+    record({{"hop", hop},
+            {"from", sender_of(from)},
+            {"subject", ""},
+            {"trunk", to_hex(fork.head.trunk.bytes)},
+            {"key", to_hex(keys.out.bytes)}});
+    record({{"hop", hop}, {"next", name_of(request->next)}});
+  }
+  return request;
 }
 
 Colour real_colour_of(const ServiceKey&) asm("__real_" LH_COLOUR_OF);

@@ -57,11 +57,9 @@ TEST_F(PathTest, PathsAreFullLengthWithUnrelatedPinsAndAVisibleEnd) {
   const Roster roster(state_);
   const RelayInfo& guard = *roster.find(amber()[0].id);
   for (int i = 0; i < 1000; ++i) {
-    const std::array paths{picker(roster).stem(guard, false), picker(roster).stem(guard, true),
-                           picker(roster).to_rendezvous(guard)};
+    const std::array paths{picker(roster).stem(guard, false), picker(roster).stem(guard, true)};
     ASSERT_EQ(paths[0].size(), 3U);
     ASSERT_EQ(paths[1].size(), 4U);
-    ASSERT_EQ(paths[2].size(), 3U);
     for (RelayPath path : paths) {
       EXPECT_TRUE(pins_.vanguards.contains(path[1]->id));
       EXPECT_EQ(path.back()->relay_class, RelayClass::kVisible);
@@ -83,7 +81,7 @@ TEST_F(PathTest, TheRelativesOfPinsAreDrawnAsOftenAsAnyVisibleRelay) {
   std::map<NodeId, int> counts;
   for (int i = 0; i < 15'000; ++i) {
     ++counts[picker(roster).stem(guard, true).back()->id];
-    ++counts[picker(roster).to_rendezvous(guard).back()->id];
+    ++counts[picker(roster).stem(guard, false).back()->id];
   }
   EXPECT_EQ(counts.size(), 30U);
   for (const auto& [id, count] : counts) EXPECT_NEAR(count, 1000, 130);

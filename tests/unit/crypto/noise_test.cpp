@@ -153,12 +153,6 @@ TEST(Noise, RefusesKeysOfSmallOrder) {
   }
 }
 
-TEST(Noise, NnRefusesAShortMessageAndAKeyOfSmallOrder) {
-  const DhKey relay = DhKey::generate();
-  EXPECT_FALSE(Responder::read(kClassical, Pattern::kNn, {}, relay, Bytes(31, 9)));
-  EXPECT_FALSE(Responder::read(kClassical, Pattern::kNn, {}, relay, Bytes(32)).value().write({}));
-}
-
 RC_GTEST_PROP(Noise, CarriesAnyPayloads, (const Bytes& out, const Bytes& back)) {
   const DhKey relay = DhKey::generate();
   Initiator initiator(kClassical, {}, relay.public_key());

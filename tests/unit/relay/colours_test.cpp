@@ -88,7 +88,7 @@ TEST_F(ColoursTest, AVisitorWhoStallsCostsTheOtherGuardNoStem) {
   const std::size_t before = host_->ready_stems(Colour::kBlue);
   std::vector<std::unique_ptr<Circuit>> visits;
   while (visits.size() < 6) {
-    visits.push_back(host_->stem(Colour::kAmber));
+    visits.push_back(host_->stem(Colour::kAmber).circuit);
     visits.back()->carry_payloads();
   }
   run_for(loop_, 2 * host_->patience(Colour::kAmber, 1));

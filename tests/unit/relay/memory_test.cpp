@@ -29,14 +29,12 @@ class RelayMemoryTest : public SwitchboardTest {
 
   Watched& open(Connection& connection) {
     auto circuit = std::make_unique<Circuit>(connection.context, relay_->peer);
-    circuit->extend(relay_->peer.id, keys_.current(), wire::Forward{});
+    circuit->extend(relay_->peer.id, keys_.current(), wire::KeepTrunk{});
     return connection.circuits.emplace_back(std::move(circuit));
   }
 
   // One cell, which the relay answers with one.
-  static void ask_for_nobody(const Watched& watched) {
-    watched.circuit->send(wire::encode(wire::Extend{.create = {.position = 1}}));
-  }
+  static void echo(const Watched& watched) { watched.circuit->send({}); }
 
   HandshakeKeys keys_{loop_, folder_ / "keys"};
   std::optional<ListeningNode> relay_;
@@ -61,7 +59,7 @@ TEST_F(RelayMemoryTest, CircuitsThatHaveBeenBusyStayWithinTheBudget) {
     }
     for (const Watched* watched : batch) {
       if (!answers(*watched)) continue;
-      for (std::size_t i = 0; i < kCells; ++i) ask_for_nobody(*watched);
+      for (std::size_t i = 0; i < kCells; ++i) echo(*watched);
     }
     for (Watched* watched : batch) {
       ASSERT_TRUE(
@@ -88,9 +86,8 @@ TEST_F(RelayMemoryTest, AnIdleCircuitEndsAndOneInUseDoesNot) {
   const Watched& idle = open(connection);
   const Watched& used = open(connection);
   ASSERT_TRUE(answers(idle) && answers(used));
-  // The relay allows 64 of these.
   for (int i = 0; i < 60 && !idle.closed; ++i) {
-    ask_for_nobody(used);
+    echo(used);
     run_for(loop_, kLongestIdle / 7);
   }
   EXPECT_TRUE(idle.closed);

@@ -2,7 +2,7 @@
 // for.
 #include <set>
 
-#include "circuit/origin.h"
+#include "circuit/visit_circuits.h"
 #include "switchboards.h"
 
 namespace lh {
@@ -89,9 +89,10 @@ TEST_F(PinnableTest, WithItsKeyAnOriginReachesAPointThatItsRosterLacks) {
 TEST_F(PinnableTest, HoweverManyAttemptsAVisitMakesItNamesThreeRendezvousPoints) {
   start_origin();
   OfferedPoints offered;
+  VisitCircuits circuits(*origin_, Colour::kAmber);
   std::set<NodeId> named;
   for (int attempt = 0; attempt < 48; ++attempt) {
-    Origin::Rendezvous rendezvous = origin_->rendezvous(Colour::kAmber, offered);
+    VisitCircuits::Rendezvous rendezvous = circuits.rendezvous(offered);
     named.insert(rendezvous.relay);
     const Watched watched(std::move(rendezvous.circuit));
     EXPECT_TRUE(watched.circuit->built() || answers(watched));

@@ -7,22 +7,19 @@ namespace {
 
 class RefusalTest : public SwitchboardTest {
  protected:
-  // The relay refuses so many circuits, and then lets a new switchboard answer them.
+  // The relay refuses so many circuits, and then lets its switchboard answer them.
   void refuse(int relay, int times) {
     Node& node = *nodes_[relay];
-    node.links.serve(Topic::kCircuit, [this, &node, times](std::unique_ptr<Channel> channel) {
-      Conversation& talk = refusing_.emplace_back(std::move(channel), kMostHopMessage);
-      talk.on_message = [this, &node, &talk, times](ByteSpan create) {
-        refused_.push_back(copy_of(create));
-        talk.send({});
-        talk.take_channel();
-        if (std::ssize(refused_) != times) return;
-        loop_.defer([this, &node] {
-          relieved_.emplace_back(loop_, node.links, node.peer.id, node.keys,
-                                 std::bind_front(&RefusalTest::find, this), Switchboard::Roles{});
+    node.links.serve(
+        Topic::kCircuit, [this, &node, times](std::unique_ptr<Channel> channel) mutable {
+          if (times-- <= 0) return node.board.receive(std::move(channel));
+          Conversation& talk = refusing_.emplace_back(std::move(channel), kMostHopMessage);
+          talk.on_message = [this, &talk](ByteSpan opening) {
+            refused_.push_back(copy_of(opening));
+            talk.send({});
+            talk.take_channel();
+          };
         });
-      };
-    });
   }
   StemPool::Source stems() {
     return {.build =
@@ -37,12 +34,12 @@ class RefusalTest : public SwitchboardTest {
   std::list<Conversation> refusing_;
   std::vector<Bytes> refused_;
   int builds_ = 0;
-  std::list<Switchboard> relieved_;
 };
 
 TEST_F(RefusalTest, APinnedHopThatRefusesIsAskedAgainWithTheSameHandshakeAndIsNotSuspected) {
   context_.on_vanguard_suspected = [](const PinPair& /*pair*/) { ADD_FAILURE(); };
   for (const int relay : {0, 1}) {
+    drop_trunks();
     refused_.clear();
     refuse(relay, 2);
     Watched stem(build({0, 1, 2}, wire::Forward{}));
@@ -50,6 +47,26 @@ TEST_F(RefusalTest, APinnedHopThatRefusesIsAskedAgainWithTheSameHandshakeAndIsNo
     EXPECT_TRUE(answers(stem));
     ASSERT_EQ(refused_.size(), 2);
     EXPECT_EQ(refused_[0], refused_[1]);
+  }
+}
+
+TEST_F(RefusalTest, AForkThatAPinnedHopRefusesIsSentAgainUnderANewStep) {
+  context_.on_vanguard_suspected = [](const PinPair& /*pair*/) { ADD_FAILURE(); };
+  ASSERT_TRUE(answers(Watched(build({0, 1, 2}, wire::Forward{}))));
+  for (const int relay : {0, 1}) {
+    refused_.clear();
+    refuse(relay, 2);
+    Watched stem(build({0, 1, 2}, wire::Forward{}));
+    std::vector<std::size_t> refusers;
+    stem.circuit->on_refused = [&] { refusers.push_back(stem.circuit->hops()); };
+    EXPECT_TRUE(answers(stem));
+    EXPECT_EQ(refusers, std::vector<std::size_t>(2, relay));
+    const auto step = [this](std::size_t which) {
+      return std::get<wire::CircuitFork>(wire::decode<wire::Opening>(refused_.at(which)).value())
+          .head.step;
+    };
+    EXPECT_EQ(step(1), step(0) + 1);
+    EXPECT_EQ(nodes_[relay]->board.handshakes(), 1);
   }
 }
 
@@ -90,7 +107,7 @@ TEST_F(RefusalTest, ARelayThatTheOtherSideNamedCannotMakeAnOriginBackOff) {
 }
 
 TEST_F(RefusalTest, AGuardThatKeepsAFirstHopWaitingIsCheckedAndStopsHedges) {
-  ASSERT_TRUE(answers(Watched(build({0}, wire::Forward{}))));
+  ASSERT_TRUE(answers(Watched(build({0}, wire::KeepTrunk{}))));
   nodes_[0]->links.serve(Topic::kCircuit, [this](std::unique_ptr<Channel> channel) {
     refusing_.emplace_back(std::move(channel), kMostHopMessage);
   });
@@ -104,6 +121,7 @@ TEST_F(RefusalTest, AGuardThatKeepsAFirstHopWaitingIsCheckedAndStopsHedges) {
 }
 
 TEST_F(RefusalTest, ARefusedPoolRestsUntilAVisitNeedsIt) {
+  ASSERT_TRUE(answers(Watched(build({0, 1, 2}, wire::Forward{}))));
   refuse(0, 3);
   Random random(1);
   StemPool pool(context_, random, 3, stems());
@@ -119,6 +137,7 @@ TEST_F(RefusalTest, ARefusedPoolRestsUntilAVisitNeedsIt) {
 }
 
 TEST_F(RefusalTest, ARefusedPoolSparesOnlyAFewCircuitsForUpkeep) {
+  ASSERT_TRUE(answers(Watched(build({0, 1, 2}, wire::Forward{}))));
   refuse(0, 3);
   Random random(1);
   StemPool pool(context_, random, 3, stems());

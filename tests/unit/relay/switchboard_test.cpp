@@ -28,6 +28,7 @@ TEST_F(SwitchboardTest, JoinedCircuitsCarryPayloadsBothWaysAndLeaveNothing) {
   EXPECT_TRUE(client.payloads == sent && service.payloads == sent);
 
   client.circuit.reset();
+  drop_trunks();
   EXPECT_TRUE(run_until(loop_, [&] { return service.closed && circuits() == 0; }));
 }
 
@@ -56,35 +57,34 @@ TEST_F(SwitchboardTest, AnUnlistedIdentityCannotSkipHops) {
     Conversation talk(links->open(nodes_[0]->peer, Topic::kCircuit), kMostHopMessage);
     bool closed = false;
     talk.on_closed = [&] { closed = true; };
-    talk.send(wire::encode(
+    talk.send(wire::encode<wire::Opening>(
         HopHandshake::begin(nodes_[0]->keys.current(), {3, wire::ToDirectory{}}).value().create));
     ASSERT_TRUE(run_until(loop_, [&] { return closed; }));
     EXPECT_EQ(directory_requests_, links == &stranger.links ? 0 : 1);
   }
 }
 
-TEST_F(SwitchboardTest, OnlyAFirstHopMayGoWithoutProof) {
-  Watched stem(build({0}, wire::Forward{}));
-  ASSERT_TRUE(answers(stem));
-  const auto next = HopHandshake::begin(nodes_[1]->keys.current(), {1, wire::Forward{}}, true);
-  stem.circuit->send(wire::encode(wire::Extend{false, 0, nodes_[1]->peer.id, next.value().create}));
-  ASSERT_TRUE(run_until(loop_, [&] { return !stem.messages.empty(); }));
-  EXPECT_EQ(stem.messages[0], wire::encode(wire::Extended{0, std::nullopt}));
+// So there is no way round the vanguard's hybrid handshake.
+TEST_F(SwitchboardTest, TheFirstTwoHopsForwardOnlyForksAndLaterOnesKeepNoTrunk) {
+  EXPECT_FALSE(answers(Watched(build({0}, wire::Forward{}))));
+  EXPECT_FALSE(answers(Watched(build({0, 1}, wire::Forward{}))));
+  EXPECT_TRUE(answers(Watched(build({0, 1, 2}, wire::KeepTrunk{}))));
+  EXPECT_FALSE(answers(Watched(build({0, 1, 2, 3}, wire::KeepTrunk{}))));
 }
 
 TEST_F(SwitchboardTest, AnOriginCannotClaimALaterPositionToJumpTheQueue) {
-  Watched stem(build({0}, wire::Forward{}));
+  Watched stem(build({0, 1, 2}, wire::Forward{}));
   ASSERT_TRUE(answers(stem));
-  const auto last = HopHandshake::begin(nodes_[1]->keys.current(), {3, wire::Forward{}}).value();
-  stem.circuit->send(wire::encode(wire::Extend{false, 0, nodes_[1]->peer.id, last.create}));
+  const auto last = HopHandshake::begin(nodes_[3]->keys.current(), {4, wire::Join{}}).value();
+  stem.circuit->send(wire::encode(wire::Extend{false, 0, nodes_[3]->peer.id, last.create}));
   ASSERT_TRUE(run_until(loop_, [&] { return stem.closed; }));
-  EXPECT_EQ(nodes_[1]->board.handshakes(), 0);
+  EXPECT_EQ(nodes_[3]->board.handshakes(), 0);
 }
 
 TEST_F(SwitchboardTest, AnotherRelayAtTheGuardsAddressGetsNoFirstHop) {
   Watched watched(
       std::make_unique<Circuit>(context_, Peer{nodes_[0]->peer.id, nodes_[1]->peer.addresses}));
-  watched.circuit->extend(nodes_[0]->peer.id, nodes_[1]->keys.current(), wire::Forward{});
+  watched.circuit->extend(nodes_[0]->peer.id, nodes_[1]->keys.current(), wire::KeepTrunk{});
   EXPECT_FALSE(answers(watched));
 }
 
@@ -104,33 +104,19 @@ TEST_F(SwitchboardTest, AGuardThatLacksTheHandshakeKeyGetsNoCircuit) {
     near->send(reply);
   };
   Watched watched(std::make_unique<Circuit>(context_, impostor.peer));
-  watched.circuit->extend(impostor.peer.id, nodes_[0]->keys.current(), wire::Forward{});
+  watched.circuit->extend(impostor.peer.id, nodes_[0]->keys.current(), wire::KeepTrunk{});
   EXPECT_FALSE(answers(watched));
   EXPECT_TRUE(passed_back);
 }
 
-TEST_F(SwitchboardTest, AGuardProvesEachKeyOnceOnEachLink) {
-  const Peer& guard = nodes_[0]->peer;
-  const DhPublic key = nodes_[0]->keys.current();
-  ASSERT_TRUE(answers(Watched(build({0}, wire::Forward{}))));
-  const auto link = links_.open(guard, Topic::kCircuit)->link_transcript();
-  EXPECT_TRUE(context_.proofs.holds(guard.id, key, link));
-  EXPECT_TRUE(answers(Watched(build({0, 1}, wire::Forward{}))));
-
-  const Digest other_link{{1}};
-  EXPECT_FALSE(context_.proofs.holds(guard.id, nodes_[1]->keys.current(), link));
-  EXPECT_FALSE(context_.proofs.holds(guard.id, key, other_link));
-  EXPECT_FALSE(context_.proofs.accept(guard.id, key, other_link, true, other_link.bytes));
-}
-
 TEST_F(SwitchboardTest, AFirstHopWithAKeyOfSmallOrderIsClosed) {
-  auto first = HopHandshake::begin(nodes_[0]->keys.current(), {0, wire::Forward{}}, true).value();
+  auto first = HopHandshake::begin(nodes_[0]->keys.current(), {0, wire::KeepTrunk{}}).value();
   std::fill_n(first.create.handshake.begin(), sizeof(DhPublic), 0);
   Conversation talk(links_.open(nodes_[0]->peer, Topic::kCircuit), kMostHopMessage);
   bool closed = false;
   talk.on_closed = [&] { closed = true; };
   talk.on_message = [](ByteSpan /*reply*/) { ADD_FAILURE(); };
-  talk.send(wire::encode(first.create));
+  talk.send(wire::encode<wire::Opening>(first.create));
   EXPECT_TRUE(run_until(loop_, [&] { return closed && circuits() == 0; }));
 }
 
@@ -180,20 +166,12 @@ TEST_F(SwitchboardTest, AReplyWaitsForTheLastErrandButNotForLong) {
   EXPECT_EQ(stem.messages.size(), 2);
 }
 
-TEST_F(SwitchboardTest, OnlyAStemsEndRunsErrands) {
-  Watched stem(build({0, 1}, wire::Forward{}));
-  ASSERT_TRUE(answers(stem));
-  const auto next = HopHandshake::begin(nodes_[2]->keys.current(), {2, wire::Forward{}}).value();
-  stem.circuit->send(wire::encode(wire::Extend{true, 0, nodes_[2]->peer.id, next.create}));
-  ASSERT_TRUE(run_until(loop_, [&] { return stem.closed; }));
-  EXPECT_EQ(nodes_[2]->board.handshakes(), 0);
-}
-
 TEST_F(SwitchboardTest, AnIllegalMessageClosesTheCircuit) {
   for (const wire::HopRole& role : {wire::HopRole(wire::Forward{}), wire::HopRole(wire::Await{})}) {
     Watched watched(build({0, 1, 2}, role));
     ASSERT_TRUE(answers(watched));
     watched.circuit->send(Bytes{9});
+    drop_trunks();
     EXPECT_TRUE(run_until(loop_, [&] { return watched.closed && circuits() == 0; }));
   }
 }
@@ -202,6 +180,7 @@ TEST_F(SwitchboardTest, ADeadRelayClosesTheCircuitOnBothSidesOfIt) {
   Watched watched(build({0, 1, 2}, wire::Forward{}));
   ASSERT_TRUE(answers(watched));
   nodes_[1].reset();
+  drop_trunks();
   EXPECT_TRUE(run_until(loop_, [&] { return watched.closed && circuits() == 0; }));
 }
 

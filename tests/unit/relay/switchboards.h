@@ -4,7 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "base/random.h"
-#include "circuit/circuit.h"
+#include "circuit/trunk.h"
 #include "relay/switchboard.h"
 #include "runtime/system_loop.h"
 #include "support/loopback.h"
@@ -74,6 +74,7 @@ class SwitchboardTest : public testing::Test {
   }
 
   std::optional<Listing> find(const NodeId& id) const {
+    if (stranded_) return std::nullopt;
     for (const auto& node : nodes_) {
       if (node && node->peer.id == id)
         return Listing{node->peer, node->pinnable, node->in_old_ring};
@@ -81,9 +82,29 @@ class SwitchboardTest : public testing::Test {
     return std::nullopt;
   }
 
+  RelayInfo info(int node) const {
+    RelayInfo relay;
+    relay.id = nodes_[node]->peer.id;
+    relay.addresses = nodes_[node]->peer.addresses;
+    relay.handshake_key = nodes_[node]->keys.current();
+    return relay;
+  }
+
+  TrunkPath trunks(std::span<const int> pins) {
+    std::list<RelayInfo> relays;
+    std::vector<const RelayInfo*> path;
+    for (const int pin : pins) path.push_back(&relays.emplace_back(info(pin)));
+    return trunks_->through(path);
+  }
+
+  // It forks from shared trunks: three if it has five hops, and otherwise up to two.
   std::unique_ptr<Circuit> build(const std::vector<int>& path, const wire::HopRole& role) {
-    auto circuit = std::make_unique<Circuit>(context_, nodes_[path[0]]->peer);
-    for (const int& hop : path) {
+    const std::size_t pins =
+        path.size() == kMostHops ? 3 : std::min<std::size_t>(path.size() - 1, 2);
+    auto circuit = pins == 0
+                       ? std::make_unique<Circuit>(context_, nodes_[path[0]]->peer)
+                       : std::make_unique<Circuit>(context_, trunks(std::span(path).first(pins)));
+    for (const int& hop : std::span(path).subspan(pins)) {
       circuit->extend(nodes_[hop]->peer.id, nodes_[hop]->keys.current(),
                       &hop == &path.back() ? role : wire::Forward{});
     }
@@ -100,15 +121,19 @@ class SwitchboardTest : public testing::Test {
     for (const auto& node : nodes_) count += node ? node->board.circuits() : 0;
     return count;
   }
+  void drop_trunks() { trunks_.emplace(context_); }
 
   TempFolder folder_;
   SystemLoop loop_;
   std::vector<std::unique_ptr<Node>> nodes_;
+  // No relay knows of any other.
+  bool stranded_ = false;
   int directory_requests_ = 0;
   Callback<std::unique_ptr<Hop>> on_intro_;
   Links links_{loop_, {}};
   Workers workers_{loop_, 2};
   CircuitContext context_{loop_, links_, workers_};
+  std::optional<SharedTrunks> trunks_{context_};
 };
 
 }  // namespace lh

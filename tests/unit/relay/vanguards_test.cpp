@@ -28,14 +28,14 @@ class VanguardsTest : public SwitchboardTest {
                                          .network = network_.file,
                                          .chain = std::make_shared<Chain>(network_.chain)});
     EXPECT_TRUE(run_until(loop_, [&] { return host_->ready_stems(Colour::kAmber) >= 6; }));
-    stem_ = host_->stem(Colour::kAmber);
+    stem_ = host_->stem(Colour::kAmber).circuit;
   }
 
   // Of so many stems that are taken at once, those that go through the vanguard of `stem_`.
   int uses_of_vanguard(int stems = 60) {
     int uses = 0;
     for (int i = 0; i < stems; ++i)
-      uses += host_->stem(Colour::kAmber)->path().at(1) == stem_->path()[1] ? 1 : 0;
+      uses += host_->stem(Colour::kAmber).circuit->path().at(1) == stem_->path()[1] ? 1 : 0;
     return uses;
   }
   Node& node(const NodeId& id) {
@@ -76,26 +76,24 @@ TEST_F(VanguardsTest, AVanguardThatIsSilentItselfIsAvoidedUntilItAnswers) {
         90s);
   };
   ASSERT_TRUE(uses_come_to(true));
-  const Switchboard back(loop_, vanguard.links, vanguard.peer.id, vanguard.keys,
-                         [this](const NodeId& id) { return find(id); }, {});
+  vanguard.links.serve(Topic::kCircuit, std::bind_front(&Switchboard::receive, &vanguard.board));
   EXPECT_TRUE(uses_come_to(false));
 }
 
 TEST_F(VanguardsTest, AGuardIsKeptIfNoVanguardAnswersBehindAStandbyEither) {
-  std::list<Switchboard> stranded;
-  for (std::size_t i = 0; i < kPinnable; ++i) {
-    stranded.emplace_back(
-        loop_, nodes_[i]->links, nodes_[i]->peer.id, nodes_[i]->keys,
-        [](const NodeId& /*next*/) { return std::nullopt; }, Switchboard::Roles{});
-  }
+  stranded_ = true;
+  std::vector<std::uint64_t> before;
+  for (const auto& each : nodes_) before.push_back(each->board.forks());
   const auto standbys_tried = [&] {
-    return std::ranges::count_if(stranded,
-                                 [](const Switchboard& it) { return it.handshakes() > 0; }) >= 3;
+    int guards = 0;
+    for (std::size_t i = 0; i < kPinnable; i += 2)
+      guards += nodes_[i]->board.forks() > before[i] ? 1 : 0;
+    return guards >= 3;
   };
   uses_of_vanguard();
   ASSERT_TRUE(run_until(loop_, standbys_tried));
   run_for(loop_, 1s);
-  EXPECT_EQ(host_->stem(Colour::kAmber)->path().at(0), stem_->path()[0]);
+  EXPECT_EQ(host_->stem(Colour::kAmber).circuit->path().at(0), stem_->path()[0]);
 }
 
 }  // namespace

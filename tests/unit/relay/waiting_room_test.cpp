@@ -3,9 +3,11 @@
 
 #include <gtest/gtest.h>
 
+#include "link/conversation.h"
 #include "runtime/system_loop.h"
 #include "support/loopback.h"
 #include "wire/codec.h"
+#include "wire/hop.h"
 
 namespace lh {
 namespace {
@@ -35,17 +37,31 @@ class WaitingRoomTest : public testing::Test {
     std::size_t refusals = 0;
   };
 
+  using Admit = std::function<void(std::uint32_t name, std::unique_ptr<Channel>)>;
+
   WaitingRoomTest() {
-    relay_.links.serve(Topic::kCircuit, [this](std::unique_ptr<Channel> channel) {
-      ++arrived_;
-      room_.enter(std::move(channel), after_relay_);
+    serve(relay_.links, room_, [this](std::uint32_t name, std::unique_ptr<Channel> /*channel*/) {
+      clock_.spend();
+      order_.push_back(name);
+    });
+  }
+
+  void serve(Links& links, WaitingRoom& room, const Admit& admit) {
+    links.serve(Topic::kCircuit, [this, &room, admit](std::unique_ptr<Channel> channel) {
+      Conversation& talk = arriving_.emplace_back(std::move(channel), 100);
+      talk.on_message = [this, &room, &talk, admit](ByteSpan message) {
+        ++arrived_;
+        const auto create = wire::decode<wire::Create>(message).value();
+        room.enter(
+            {create.position, message.size(), forks_, std::bind_front(admit, create.key_hint)},
+            talk.take_channel());
+      };
     });
   }
 
   // On a link of its own.
   Caller& call(std::size_t count, std::uint8_t position, std::uint32_t name) {
     Caller& caller = callers_.emplace_back(loop_);
-    after_relay_ = position > 0;
     const std::size_t expected = arrived_ + count;
     while (caller.talks.size() < count) {
       Conversation& talk =
@@ -63,16 +79,12 @@ class WaitingRoomTest : public testing::Test {
   ListeningNode relay_{loop_};
   std::vector<std::uint32_t> order_;
   Duration lag_{};
-  WaitingRoom room_{clock_,
-                    [this](const wire::Create& create, std::unique_ptr<Channel> /*channel*/) {
-                      clock_.spend();
-                      order_.push_back(create.key_hint);
-                    },
-                    [this] { return lag_; }};
+  WaitingRoom room_{clock_, [this] { return lag_; }};
+  std::list<Conversation> arriving_;
 
   std::list<Caller> callers_;
   std::size_t arrived_ = 0;
-  bool after_relay_ = false;
+  bool forks_ = false;
 };
 
 TEST_F(WaitingRoomTest, AnOverloadIsRefusedAtFirstHopsAndEachIsTold) {
@@ -119,14 +131,9 @@ TEST_F(WaitingRoomTest, AQueueIntoTheNetworkTurnsAwayFirstHopsFirstAndLastHopsNe
 TEST_F(WaitingRoomTest, ALinkThatWaitsForBandwidthHasItsNewCircuitsRefusedAndOthersDoNot) {
   ListeningNode relay(loop_, {.bandwidth = 20'000});
   std::list<Conversation> replies;
-  WaitingRoom room(
-      loop_,
-      [&](const wire::Create& /*create*/, std::unique_ptr<Channel> channel) {
-        replies.emplace_back(std::move(channel), 100).send(Bytes{1});
-      },
-      [] { return 0s; });
-  relay.links.serve(Topic::kCircuit, [&](std::unique_ptr<Channel> channel) {
-    room.enter(std::move(channel), true);
+  WaitingRoom room(loop_, [] { return 0s; });
+  serve(relay.links, room, [&](std::uint32_t /*name*/, std::unique_ptr<Channel> channel) {
+    replies.emplace_back(std::move(channel), 100).send(Bytes{1});
   });
   const auto refused = [&](Caller& caller, std::size_t count) {
     const std::size_t before = room.refused();
@@ -159,6 +166,35 @@ TEST_F(WaitingRoomTest, ABusyLinkDoesNotQueueBehindACrowd) {
   call(WaitingRoom::kBusyLink + 9, 0, 2);
   clock_.run();
   EXPECT_EQ(admitted(2), 10);  // Those that came once it had so many channels.
+}
+
+// They fall into three lanes: a quiet link's, a busy link's, and that of a link's excess.
+TEST_F(WaitingRoomTest, OneLinksForksAreAdmittedInOrderThoughOtherRequestsAreNot) {
+  constexpr std::uint32_t kCount = 100;
+  for (const bool forks : {false, true}) {
+    forks_ = forks;
+    order_.clear();
+    Caller& caller = callers_.emplace_back(loop_);
+    for (std::uint32_t name = 0; name < kCount; ++name) {
+      caller.talks.emplace_back(caller.links.open(relay_.peer, Topic::kCircuit), 100)
+          .send(wire::encode(wire::Create{name}));
+    }
+    const std::size_t expected = arrived_ + kCount;
+    ASSERT_TRUE(run_until(loop_, [&] { return arrived_ == expected; }));
+    clock_.run();
+    EXPECT_EQ(order_.size(), kCount);
+    EXPECT_EQ(std::ranges::is_sorted(order_), forks);
+  }
+}
+
+TEST_F(WaitingRoomTest, ItKnowsHowLongItsQueueIsUntilThatHasGone) {
+  const Channel any(nullptr, 0, std::nullopt);
+  call(40, 0, 1);
+  clock_.run();
+  EXPECT_EQ(room_.queue(0, any), 39ms);
+  EXPECT_EQ(room_.queue(1, any), 0s);
+  for (int i = 0; i < 100; ++i) clock_.spend();
+  EXPECT_EQ(room_.queue(0, any), 0s);
 }
 
 TEST_F(WaitingRoomTest, NothingIsSpentOnOneWhoLeavesOrSpeaksOutOfTurn) {

@@ -1,0 +1,110 @@
+#include "circuit/trunk.h"
+
+#include "feed/follower.h"
+#include "wire/codec.h"
+
+namespace lh {
+namespace {
+
+// Longer than the hop before waits for an answer.
+constexpr Duration kBuildLimit = 15s;
+// By a random clock, and never by a count of forks, which a visitor could drive and then watch for.
+constexpr Duration kShortestLife = 30min;
+constexpr Duration kLongestLife = wire::kLongestTrunk - 5min;
+
+// The first forks teach what is usual.
+constexpr std::uint64_t kFirstEchoes = 3;
+constexpr std::uint64_t kForksForEcho = 8;
+constexpr Duration kEchoGap = 10ms;
+constexpr std::size_t kMostEchoes = 16;
+
+}  // namespace
+
+Trunk::Trunk(CircuitContext& context, const TrunkPath& before, const RelayInfo& relay)
+    : context_(context),
+      circuit_(before.empty() ? std::make_unique<Circuit>(context, peer_of(relay))
+                              : std::make_unique<Circuit>(context, before)),
+      timer_(context.loop) {
+  circuit_->on_fork_seed = [this](const Secret& seed) {
+    chain_.emplace(seed, static_cast<std::uint8_t>(path().size() - 1));
+  };
+  circuit_->on_reply = [this](ByteSpan /*reply*/) {
+    timer_.start(context_.random.between(kShortestLife, kLongestLife), [this] { retire(); });
+    tell(false);
+  };
+  circuit_->on_message = [this](ByteSpan message) { hear_echo(message); };
+  circuit_->on_refused = [this] { tell(true); };
+  circuit_->on_closed = [this] { end(); };
+  circuit_->extend(relay.id, relay.handshake_key, wire::KeepTrunk{});
+  timer_.start(kBuildLimit, [this] { circuit_->abandon(); });
+}
+
+std::pair<wire::ForkStep, ForkKeys> Trunk::take_step() {
+  ForkChain& chain = chain_.value();
+  const wire::ForkStep head{chain.position(), chain.id(), chain.next(),
+                            context_.random.draw<ForkSalt>()};
+  if (measured_ &&
+      (head.step < kFirstEchoes || head.step % kForksForEcho == 0 || context_.pace.lag() > 0s)) {
+    measure();
+  }
+  return {head, chain.take(head.step, head.salt).value()};
+}
+
+void Trunk::measure() {
+  const Time now = context_.loop.now();
+  if (!ready() || now < next_echo_) return;
+  next_echo_ = now + kEchoGap;
+  // By way of the workers, as a handshake goes, so that their queue counts too.
+  context_.workers.run([] {}, lifetime_.guard([this, now] {
+    if (!ready() || echoes_.size() == kMostEchoes) return;
+    if (echoes_.empty() && path().size() == 1) circuit_->watch_guard();
+    echoes_.push_back({now, context_.loop.now()});
+    circuit_->send({});
+  }));
+}
+
+void Trunk::hear_echo(ByteSpan message) {
+  const auto echo = wire::decode<wire::Echo>(message);
+  if (!echo || echoes_.empty()) return circuit_->abandon();
+  const auto [begun, sent] = echoes_.front();
+  echoes_.pop_front();
+  const Duration taken = context_.loop.now() - sent + std::min<Duration>(echo->queue, 2s);
+  circuit_->note_round_trip(path().size() - 1, taken, sent - begun);
+  if (!echoes_.empty() && path().size() == 1) circuit_->watch_guard();
+}
+
+void Trunk::tell(bool refused) {
+  const auto self = shared_from_this();
+  for (const auto& then : std::exchange(waiting_, {})) then(refused);
+}
+
+void Trunk::retire() {
+  timer_.stop();
+  if (!std::exchange(retired_, true)) on_retired();
+}
+
+void Trunk::end() {
+  const auto self = shared_from_this();
+  ended_ = true;
+  chain_.reset();
+  retire();
+  tell(false);
+}
+
+TrunkPath SharedTrunks::through(const std::vector<const RelayInfo*>& pins) {
+  TrunkPath trunks;
+  std::vector<NodeId> path;
+  for (const RelayInfo* relay : pins) {
+    path.push_back(relay->id);
+    std::shared_ptr<Trunk>& trunk = trunks_[path];
+    if (!trunk) {
+      trunk = std::make_shared<Trunk>(context_, trunks, *relay);
+      trunk->on_retired = [this, path] { trunks_.erase(path); };
+      if (path.size() <= 2) trunk->measure_with_forks();
+    }
+    trunks.push_back(trunk);
+  }
+  return trunks;
+}
+
+}  // namespace lh

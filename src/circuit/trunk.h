@@ -1,0 +1,71 @@
+#pragma once
+
+#include <map>
+
+#include "circuit/circuit.h"
+#include "roster/roster.h"
+
+namespace lh {
+
+// A secret agreed with one pinned hop, from which circuits take their keys for that hop. It is a
+// circuit of its own that ends there, so nothing that happens to its forks touches it.
+class Trunk : public std::enable_shared_from_this<Trunk> {
+ public:
+  // `before` has a trunk for each earlier hop.
+  Trunk(CircuitContext& context, const TrunkPath& before, const RelayInfo& relay);
+
+  const Peer& guard() const { return circuit_->guard(); }
+  const std::vector<NodeId>& path() const { return circuit_->path(); }
+  bool ready() const { return chain_.has_value(); }
+  bool ended() const { return ended_; }
+  // It has ended, or is near its end, so no new circuit should start from it.
+  bool retired() const { return retired_; }
+  Callback<> on_retired;
+
+  // While it is being built. Runs once, when it is ready, has ended or has been refused.
+  void await(std::function<void(bool refused)> then) { waiting_.push_back(std::move(then)); }
+  // Once it is ready. Takes the next step, so the fork must be queued before any other is made.
+  std::pair<wire::ForkStep, ForkKeys> take_step();
+
+  // A fork's reply comes from further on, and says little of this hop's own delay. These send an
+  // echo to learn that: now, or with a share of the forks.
+  void measure();
+  void measure_with_forks() { measured_ = true; }
+
+ private:
+  void hear_echo(ByteSpan message);
+  void tell(bool refused);
+  void retire();
+  void end();
+
+  CircuitContext& context_;
+  const std::unique_ptr<Circuit> circuit_;
+  std::optional<ForkChain> chain_;
+  std::vector<std::function<void(bool)>> waiting_;
+  struct SentEcho {
+    Time begun;
+    Time sent;
+  };
+  std::list<SentEcho> echoes_;
+  Time next_echo_ = Time::min();
+  bool measured_ = false;
+  bool retired_ = false;
+  bool ended_ = false;
+  Timer timer_;
+  Lifetime lifetime_;
+};
+
+// The trunks that all of an origin's circuits of one colour may use.
+class SharedTrunks {
+ public:
+  explicit SharedTrunks(CircuitContext& context) : context_(context) {}
+
+  // One for each of these hops, from the guard on. Those that are missing are started.
+  TrunkPath through(const std::vector<const RelayInfo*>& pins);
+
+ private:
+  CircuitContext& context_;
+  std::map<std::vector<NodeId>, std::shared_ptr<Trunk>> trunks_;
+};
+
+}  // namespace lh

@@ -1,0 +1,85 @@
+#include "circuit/visit_circuits.h"
+
+namespace lh {
+namespace {
+
+// A relay that has just died is found out before the lookup ends, and another is drawn. Few are,
+// since a vanguard could fail each one until it is its own.
+constexpr int kMostForks = 3;
+
+}  // namespace
+
+std::unique_ptr<Circuit> VisitCircuits::take_from_stock(const NodeId& unwanted_end) {
+  Stem stem = origin_.stem(colour_, unwanted_end, trunk_ ? trunk_->path()[1] : NodeId{});
+  trunk_ = std::move(stem.trunk);
+  return std::move(stem.circuit);
+}
+
+std::unique_ptr<Circuit> VisitCircuits::lookup_stem(const NodeId& unwanted_end) {
+  const bool first = !trunk_;
+  auto stem = take_from_stock(unwanted_end);
+  if (first) {
+    fork(stem_);
+    fork(meeting_);
+  }
+  return stem;
+}
+
+void VisitCircuits::fork(Spare& spare, const RelayInfo* relay) {
+  ++spare.forks;
+  spare.cookie = origin_.random().draw<wire::Cookie>();
+  const auto role =
+      &spare == &meeting_ ? wire::HopRole(wire::Await{spare.cookie}) : wire::Forward{};
+  hold(spare, origin_.fork(colour_, trunk_, role, relay));
+}
+
+void VisitCircuits::hold(Spare& spare, std::unique_ptr<Circuit> circuit) {
+  spare.circuit = std::move(circuit);
+  if (!spare.circuit) return;
+  spare.due = origin_.loop().now() + spare.circuit->patience();
+  spare.circuit->on_message = [&spare](ByteSpan /*illegal*/) { spare.circuit.reset(); };
+  spare.circuit->on_closed = [this, &spare] {
+    spare.circuit.reset();
+    if (spare.forks < kMostForks) fork(spare);
+  };
+}
+
+bool VisitCircuits::is_of_use(Spare& spare) const {
+  if (!spare.circuit) return false;
+  Circuit& circuit = *spare.circuit;
+  if (circuit.built() || origin_.loop().now() < spare.due || circuit.strained()) return true;
+  circuit.suspect();
+  spare.circuit.reset();
+  return false;
+}
+
+std::unique_ptr<Circuit> VisitCircuits::hand_over(Spare& spare) {
+  spare.circuit->on_message = nullptr;
+  spare.circuit->on_closed = nullptr;
+  return std::move(spare.circuit);
+}
+
+VisitCircuits::Rendezvous VisitCircuits::rendezvous(OfferedPoints& offered) {
+  const auto listed = [this] { return origin_.settled().find(meeting_.circuit->last_hop()); };
+  if (!is_of_use(stem_)) hold(stem_, take_from_stock({}));
+  const RelayInfo* again = offered.again(origin_.settled());
+  if (again != nullptr || !is_of_use(meeting_) || listed() == nullptr) fork(meeting_, again);
+  if (!meeting_.circuit) {
+    // Its pins are no longer of use, so the next try must not start from it.
+    stem_.circuit.reset();
+    return {};
+  }
+  const RelayInfo& relay = *listed();
+  offered.add(relay.id);
+  return {hand_over(meeting_), relay.id, relay.handshake_key, meeting_.cookie};
+}
+
+std::unique_ptr<Circuit> VisitCircuits::connect(const NodeId& point, wire::HopRole request) {
+  return origin_.connect(
+      colour_, point, std::move(request), std::nullopt, [this](const NodeId& unwanted_end) {
+        const bool fits = stem_.circuit && stem_.circuit->last_hop() != unwanted_end;
+        return fits ? hand_over(stem_) : take_from_stock(unwanted_end);
+      });
+}
+
+}  // namespace lh

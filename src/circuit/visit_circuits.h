@@ -1,0 +1,53 @@
+#pragma once
+
+#include "circuit/offered_points.h"
+#include "circuit/origin.h"
+
+namespace lh {
+
+// The circuits of one visit by a client. Its lookup takes a stem from the stock, and the other two
+// fork from that stem's trunk while the lookup travels. Each further try takes another stem, with
+// another vanguard if it can. No trunk here serves any other visit.
+class VisitCircuits {
+ public:
+  VisitCircuits(Origin& origin, Colour colour) : origin_(origin), colour_(colour) {}
+
+  std::unique_ptr<Circuit> lookup_stem(const NodeId& unwanted_end);
+
+  // A circuit that waits at a rendezvous point, whose next message is the service's greeting. It
+  // may still be under construction. The circuit is null if no path can be picked.
+  struct Rendezvous {
+    std::unique_ptr<Circuit> circuit;
+    NodeId relay;
+    DhPublic key;
+    wire::Cookie cookie;
+  };
+  Rendezvous rendezvous(OfferedPoints& offered);
+  // As Origin::connect.
+  std::unique_ptr<Circuit> connect(const NodeId& point, wire::HopRole request);
+
+ private:
+  // A circuit that is ready, or on its way, for the next attempt.
+  struct Spare {
+    std::unique_ptr<Circuit> circuit;
+    wire::Cookie cookie;
+    // If it is not built by then, it is not worth waiting for.
+    Time due;
+    int forks = 0;
+  };
+
+  std::unique_ptr<Circuit> take_from_stock(const NodeId& unwanted_end);
+  void fork(Spare& spare, const RelayInfo* relay = nullptr);
+  void hold(Spare& spare, std::unique_ptr<Circuit> circuit);
+  bool is_of_use(Spare& spare) const;
+  static std::unique_ptr<Circuit> hand_over(Spare& spare);
+
+  Origin& origin_;
+  const Colour colour_;
+  // That of the newest stem from the stock.
+  std::shared_ptr<Trunk> trunk_;
+  Spare stem_;
+  Spare meeting_;
+};
+
+}  // namespace lh

@@ -1,0 +1,61 @@
+#include "relay/trunk_table.h"
+
+#include "wire/codec.h"
+
+namespace lh {
+
+TrunkTable::Entry::Entry(Scheduler& scheduler, std::unique_ptr<LastHop> end, const Secret& seed)
+    : hop(std::move(end)),
+      chain(seed, static_cast<std::uint8_t>(hop->position())),
+      limit(scheduler) {}
+
+void TrunkTable::add(std::unique_ptr<LastHop> hop, ByteSpan reply) {
+  const auto seed = hop->answer(reply);
+  if (!seed) return;
+  auto made = std::make_unique<Entry>(scheduler_, std::move(hop), *seed);
+  Entry& trunk = *made;
+  const auto end = [this, id = trunk.chain.id()] { trunks_.erase(id); };
+  trunk.hop->on_message = [this, &trunk, end](ByteSpan message) {
+    message.empty() ? echo(trunk) : end();
+  };
+  trunk.hop->on_closed = end;
+  trunk.limit.start(wire::kLongestTrunk, end);
+  trunks_.try_emplace(trunk.chain.id(), std::move(made));
+}
+
+void TrunkTable::echo(Entry& trunk) {
+  LastHop& hop = *trunk.hop;
+  const Duration queue = std::min<Duration>(queue_(hop.position(), hop.channel()), 1min);
+  hop.send(
+      wire::encode(wire::Echo{std::chrono::duration_cast<decltype(wire::Echo::queue)>(queue)}));
+}
+
+// An origin is known only by its link, while two relays may have a second one.
+TrunkTable::Entry* TrunkTable::find(const TrunkId& id, const Channel& from) {
+  const auto found = trunks_.find(id);
+  if (found == trunks_.end()) return nullptr;
+  const LastHop& hop = *found->second->hop;
+  const bool same = hop.position() == 0 ? hop.channel().link() == from.link()
+                                        : hop.channel().peer() == from.peer();
+  return same ? found->second.get() : nullptr;
+}
+
+std::optional<ForkKeys> TrunkTable::take_step(const wire::ForkStep& head, const Channel& from) {
+  Entry* trunk = find(head.trunk, from);
+  if (trunk == nullptr) return std::nullopt;
+  auto keys = head.position == trunk->chain.position() ? trunk->chain.take(head.step, head.salt)
+                                                       : std::nullopt;
+  if (!keys) trunks_.erase(head.trunk);
+  return keys;
+}
+
+std::optional<wire::ForkRequest> TrunkTable::open(const wire::CircuitFork& fork,
+                                                  const ForkKeys& keys, const Channel& from) {
+  const auto plain = keys.open_request(fork.sealed);
+  auto request = plain ? wire::decode_padded<wire::ForkRequest>(*plain) : std::nullopt;
+  if (request && wire::position_of(request->next) == fork.head.position + 1U) return request;
+  if (find(fork.head.trunk, from) != nullptr) trunks_.erase(fork.head.trunk);
+  return std::nullopt;
+}
+
+}  // namespace lh

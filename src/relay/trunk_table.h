@@ -1,0 +1,45 @@
+#pragma once
+
+#include "base/hash_map.h"
+#include "relay/last_hop.h"
+#include "wire/fork.h"
+
+namespace lh {
+
+// The trunks that end at this relay. Each lasts as long as its own channel, and takes forks only
+// from the neighbour that it came by. So nobody further along a circuit can end one.
+class TrunkTable {
+ public:
+  // How long a new circuit at that position, on that channel's link, would wait for its turn.
+  using Queue = std::function<Duration(std::size_t position, const Channel&)>;
+  TrunkTable(Scheduler& scheduler, Queue queue) : scheduler_(scheduler), queue_(std::move(queue)) {}
+
+  // Answers the hop's handshake with `reply`.
+  void add(std::unique_ptr<LastHop> hop, ByteSpan reply);
+
+  // Call it as the fork's first cell arrives, since only those keep their order. A step that is
+  // spent, or too far ahead, ends the trunk.
+  [[nodiscard]] std::optional<ForkKeys> take_step(const wire::ForkStep& head, const Channel& from);
+  // With the keys that `take_step` gave. A failure ends the trunk.
+  [[nodiscard]] std::optional<wire::ForkRequest> open(const wire::CircuitFork& fork,
+                                                      const ForkKeys& keys, const Channel& from);
+
+  std::size_t size() const { return trunks_.size(); }
+
+ private:
+  struct Entry {
+    Entry(Scheduler& scheduler, std::unique_ptr<LastHop> end, const Secret& seed);
+    std::unique_ptr<LastHop> hop;
+    ForkChain chain;
+    Timer limit;
+  };
+
+  Entry* find(const TrunkId& id, const Channel& from);
+  void echo(Entry& trunk);
+
+  Scheduler& scheduler_;
+  const Queue queue_;
+  HashMap<TrunkId, std::unique_ptr<Entry>> trunks_;
+};
+
+}  // namespace lh
