@@ -16,7 +16,9 @@ from .traffic import crowds
 POLL, STALL = 0.4, 2
 LONGEST_SPAN = 2, 10
 """Of a `health` event, in a run with power cuts and in one without. A cut loses the last."""
-BEAT, SILENCE = 0.25, 1.0
+BEAT = 0.25
+SILENCE = 4
+"""In a machine's own beats, so that a stall of the rig does not pass for a cut."""
 MOST_PEERS = 32
 SERVICES_SOUGHT = 40
 
@@ -116,7 +118,7 @@ async def _beat(station: Station) -> None:
     offsets = range(1, len(machines) // 2 + 1, stride)
     numbers = {(own.number + way * step) % len(machines) for step in offsets for way in (1, -1)}
     peers = {machines[number].address: number for number in sorted(numbers)}
-    heard = dict.fromkeys(peers, 0.0)
+    unheard = dict.fromkeys(peers, 0)
     port = station.run.scenario.rig.port + HEARTBEAT
     with station.network.entered():
         beacon = socket.socket(type=socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
@@ -131,10 +133,11 @@ async def _beat(station: Station) -> None:
                     beacon.sendto(b".", (address, port))
             await asyncio.sleep(BEAT)
             now = time.time()
+            unheard = {address: unheard[address] + 1 for address in peers}
             with suppress(BlockingIOError):
                 while True:
-                    heard[beacon.recvfrom(1)[1][0]] = now
-            deaf |= {number for address, number in peers.items() if heard[address] < now - SILENCE}
+                    unheard[beacon.recvfrom(1)[1][0]] = 0
+            deaf |= {number for address, number in peers.items() if unheard[address] > SILENCE}
             if int(now) != int(start):
                 station.recorder.note("beat", start, deaf_to=sorted(deaf))
                 start, deaf = now, set()
