@@ -59,7 +59,7 @@ unpack_servers() {
   for package in "$folder"/*.deb; do dpkg -x "$package" "$folder/servers"; done
   mkdir -p "$folder/servers/archives/partial"
   as_root apt-get -qy install --download-only --reinstall --no-install-recommends \
-    -o Dir::Cache::archives="$folder/servers/archives" postfix prosody >&2
+    -o Dir::Cache::archives="$folder/servers/archives" lua-unbound postfix prosody >&2
   as_root chown -R "$EUID" "$folder"
   mkdir -p build
   rm -rf build/servers

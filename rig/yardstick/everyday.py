@@ -16,6 +16,7 @@ from harness.system import memory_mib
 from harness.visits import Service, Visit, outcomes, percentile, summary
 
 from .adapter import Lanternhouse, status_of
+from .inside import inside
 
 Result = dict[str, Any]
 KIB = 1 << 10
@@ -205,5 +206,5 @@ def _total(rig: Rig, role: str, *path: str) -> float:
 
 
 SCENARIOS: dict[str, Callable[[Setup], Result]] = {
-    case.__name__: case for case in (upload, page, start, dead, rare, again, mixed)
+    case.__name__: case for case in (upload, page, start, dead, rare, again, mixed, inside)
 }

@@ -157,6 +157,28 @@ def test_no_browser_starts_where_it_cannot_be_confined(world, lab):
     assert [file.name for file in folder.iterdir()] == ["chromium"]
 
 
+def test_closing_one_window_cuts_off_no_other(world, lab):
+    guide, home = new_reader(world, lab, world.address)
+    # It stands in for a browser, and fetches the page when it is told to close.
+    body = """for word; do case $word in --proxy-server=*) proxy=${word#*=};; esac; done
+        touch "$0.open"; while [ ! -e "$0.close" ]; do sleep 0.1; done
+        curl -sf --proxy "$proxy" -o "$0.page" $word"""
+    command = [*guide.prefix, *shlex.split(guide.take("In a browser"))]
+    windows = {}
+    for name in ("first", "second"):
+        browser = script(lab.folder(name), "chromium", body)
+        words = [*command, "--browser", browser]
+        windows[browser] = lab.enter_context(subprocess.Popen(words, env=guide.env))
+        lab.callback(windows[browser].kill)
+        eventually(browser.with_suffix(".open").exists, "the window")
+    for browser, window in windows.items():
+        browser.with_suffix(".close").touch()
+        assert window.wait(PATIENCE) == 0
+        assert browser.with_suffix(".page").read_bytes() == b"hello"
+    state = home / ".local/state/lanternhouse/client"
+    eventually(lambda: run("status", "--state", state, status=None).returncode, "the client's end")
+
+
 def test_other_programs(world, lab):
     guide, _ = new_reader(world, lab, world.address)
     section = "From other programs"

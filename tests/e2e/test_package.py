@@ -15,7 +15,7 @@ pytestmark = pytest.mark.skipif(
     not (BINARY.parent / "CPackConfig.cmake").exists() or b"__asan_init" in BINARY.read_bytes(),
     reason="only an ordinary build folder is packaged",
 )
-ROLES = ["relay", "authority", "host"]
+ROLES = ["relay", "authority", "host", "client"]
 
 
 def output(*words, **options):
@@ -86,6 +86,7 @@ def test_each_units_command_signals_readiness_and_keeps_to_its_filter(unpacked, 
     shutil.copytree(unpacked / "share/doc/lanternhouse/examples", etc, dirs_exist_ok=True)
     site = lab.site({"/": b"hello"}, unix=True)
     (etc / "relay.toml").write_text(f'advertise = "127.0.0.1:{lab.port()}"')
+    (etc / "client.toml").write_text(f'socks = "127.0.0.1:{lab.port()}"\nhttp = "off"')
     (etc / "host.toml").write_text(f'[[service]]\nname = "a"\nports = {{ 80 = "{site.target}" }}')
     manager = lab.enter_context(socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM))
     manager.bind("")
@@ -125,7 +126,8 @@ def test_systemd_finds_the_units_sound_and_hardened(unpacked, tmp_path):
         copy = tmp_path / unit.name
         copy.write_text(unit.read_text().replace("ExecStart=", f"ExecStart={unpacked}/bin/"))
         assert unit.name not in output("systemd-analyze", "verify", "--man=no", copy)
-        if unit.parent.name == "system":
+        # A server inside `run` keeps the rights that its own unit would give it.
+        if unit.parent.name == "system" and "@" not in unit.name:
             output("systemd-analyze", "security", "--offline=yes", "--threshold=20", copy)
 
 
