@@ -100,9 +100,6 @@ class Lanternhouse(Software):
     ) -> Process:
         config = await self.configure(station, name, backends)
         flags = [f"--config={config}", f"--threads={station.machine.group.host_threads}"]
-        doors = {door for traffic in station.run.scenario.traffic for door in traffic.doors}
-        if doors & {"socks-early", "get"}:
-            flags += if_known(self.program, "serve", "--early-data")
         return self._daemon(station, name, "host", ["serve", *flags], clock_error)
 
     async def configure(self, station: "Station", host: str, backends: Mapping[int, int]) -> Path:
@@ -111,16 +108,17 @@ class Lanternhouse(Software):
         for service in backends:
             if not (key := station.folder / host / f"keys/s{service}.key").exists():
                 await _output(self.crowd("address", service, f"--key={key}"))
-        entry = '[[service]]\nname = "s{}"\nports.80 = {{ backend = "127.0.0.1:{}", {} }}\n'
+        doors = {door for traffic in station.run.scenario.traffic for door in traffic.doors}
+        more = early_data(self.program) if doors & {"socks-early", "get"} else ""
+        entry = '[[service]]\nname = "s{}"\nports.80 = {{ backend = "127.0.0.1:{}", {} }}\n' + more
         config = station.scratch / f"{host}.toml"
-        config.write_text(
-            "".join(entry.format(*b, "proxy-header = true") for b in backends.items())
-        )
+        entries = (entry.format(*each, "proxy-header = true") for each in backends.items())
+        config.write_text("".join(entries))
         return config
 
     def client(self, station: "Station", name: str, port: int, clock_error: int = 0) -> Process:
         doors = f"--socks=127.0.0.1:{port}", f"--http=127.0.0.1:{port + 1}"
-        words = ["client", *doors, *if_known(self.program, "client", "--extended-errors")]
+        words = ["client", *doors, *_if_known(self.program, "client", "--extended-errors")]
         return self._daemon(station, name, "client", words, clock_error)
 
     async def address(self, service: int) -> str:
@@ -136,8 +134,13 @@ class Lanternhouse(Software):
         return Process(station, name, command, wrong_by(clock_error) if clock_error else None)
 
 
+def early_data(program: Path) -> str:
+    """What a service's table needs, to offer it."""
+    return "early-data = true\n" if _if_known(program, "serve", "--early-data") else ""
+
+
 @cache
-def if_known(program: Path, command: str, flag: str) -> tuple[str, ...]:
+def _if_known(program: Path, command: str, flag: str) -> tuple[str, ...]:
     """Release 0.1.0, which later ones are compared with, does these things unasked."""
     known = subprocess.check_output([program, command, "--help"], text=True).split()
     return (flag,) if flag in known else ()

@@ -13,7 +13,7 @@ from typing import Any
 from harness.network import ROLES, Endpoint, Network, Role
 from harness.system import wait_until
 
-from ..software import if_known
+from ..software import early_data
 
 PROGRAM = Path("build/lanternhouse").resolve()
 FIRST_HTTP_PORT = 20000
@@ -36,8 +36,8 @@ class Lanternhouse(Network):
     """
 
     directory_count = 4
-    early_data = "--optimistic" in sys.argv
-    """Whether hosts offer it. The yardstick does not tell an adapter."""
+    offers_early_data = "--optimistic" in sys.argv
+    """The yardstick does not tell an adapter."""
 
     def __init__(self, folder: Path, settings: Sequence[str] = ()) -> None:
         super().__init__(folder, settings)
@@ -76,9 +76,9 @@ class Lanternhouse(Network):
         homes = [self._new_home("host") for _ in backends]
         for home, ports in zip(homes, backends):
             table = '[[service]]\nname = "s{0}"\nports = {{ 80 = "127.0.0.1:{0}" }}\n'
+            table += early_data(PROGRAM) if self.offers_early_data else ""
             (home / "host.toml").write_text("".join(map(table.format, ports)))
-            early = if_known(PROGRAM, "serve", "--early-data") if self.early_data else ()
-            self._launch("host", home, ["--config", str(home / "host.toml"), *early])
+            self._launch("host", home, ["--config", str(home / "host.toml")])
         return [_await_addresses(home, ports) for home, ports in zip(homes, backends)]
 
     def start_clients(self, socks_ports: Sequence[int]) -> None:

@@ -123,7 +123,7 @@ def rare(setup: Setup) -> Result:
 
 
 class Early(Lanternhouse):
-    early_data = True
+    offers_early_data = True
 
 
 def again(setup: Setup) -> Result:
