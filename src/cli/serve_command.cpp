@@ -93,6 +93,7 @@ Command serve_command() {
                 "A port of the service named 'default'. A backend is HOST:PORT or unix:PATH",
                 Option::kList},
                framed_option(),
+               early_data_option(),
                {"private", "", "Admit only allowed clients to the service named 'default'",
                 Option::kSwitch},
                {"service", "", "A service: its name, ports and address", Option::kFileTable},

@@ -86,7 +86,9 @@ DhPublic read_client_key(const Setting& setting) {
 }
 
 ServiceConfig read_service(const Setting& table) {
-  ServiceConfig config{.name = read_name(table["name"]), .clients = read_clients(table)};
+  ServiceConfig config{.name = read_name(table["name"]),
+                       .clients = read_clients(table),
+                       .early_data = table.flag("early-data")};
   const Setting& ports = table["ports"];
   if (ports.members.empty()) ports.fail(R"(expected a table such as { 80 = "127.0.0.1:8080" })");
   for (const Setting& port : ports.members) {
@@ -114,6 +116,12 @@ Option framed_option() {
           Option::kSwitch};
 }
 
+Option early_data_option() {
+  return {"early-data", "",
+          "Answer sooner, but let a quantum computer read how recorded requests began",
+          Option::kSwitch};
+}
+
 Ports read_port_flags(const Setting& arguments) {
   Ports ports;
   for (const Setting& port : arguments.all("port")) {
@@ -126,16 +134,19 @@ Ports read_port_flags(const Setting& arguments) {
 std::vector<ServiceConfig> read_services(const Setting& arguments) {
   std::vector<ServiceConfig> configs;
   if (const Ports ports = read_port_flags(arguments); !ports.empty()) {
-    configs.push_back({.name = "default", .ports = ports, .clients = read_clients(arguments)});
+    configs.push_back({.name = "default",
+                       .ports = ports,
+                       .clients = read_clients(arguments),
+                       .early_data = arguments.flag("early-data")});
   } else {
-    for (const std::string_view name : {"private", "framed"}) {
+    for (const std::string_view name : {"private", "framed", "early-data"}) {
       if (arguments.flag(name)) arguments[name].fail("goes with --port, or inside a [[service]]");
     }
   }
   std::set<std::string> names;
   if (!configs.empty()) names.insert(configs[0].name);
   for (const Setting& table : arguments.all("service")) {
-    table.allow_only({"name", "ports", "address", "private", "clients", "framed"});
+    table.allow_only({"name", "ports", "address", "private", "clients", "framed", "early-data"});
     const ServiceConfig& config = configs.emplace_back(read_service(table));
     if (!names.insert(config.name).second) table["name"].fail("another service has this name");
   }

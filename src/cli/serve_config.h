@@ -17,6 +17,7 @@ SocketAddress read_backend(const Setting& setting);
 // Each --port PORT=BACKEND.
 Ports read_port_flags(const Setting& arguments);
 Option framed_option();
+Option early_data_option();
 // Of a service or a client.
 std::string read_name(const Setting& setting);
 DhPublic read_client_key(const Setting& setting);

@@ -77,8 +77,8 @@ void HostControl::publish(const Json& request, const Reply& reply) {
 }
 
 void HostControl::add(const Json& request, const Reply& reply) {
-  const Setting given = fields(
-      request, {"name", "ports", "address", "private", "clients", "framed", "key", "ephemeral"});
+  const Setting given = fields(request, {"name", "ports", "address", "private", "clients", "framed",
+                                         "early-data", "key", "ephemeral"});
   ServiceConfig config = read_service(given);
   const bool ephemeral = given.flag("ephemeral");
   if (const Setting* key = given.find("key")) config.key = read_secret(*key);

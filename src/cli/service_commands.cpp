@@ -53,6 +53,7 @@ Json add_request(const Arguments& arguments) {
                {"name", read_name(arguments["name"])},
                {"private", arguments.flag("private")},
                {"framed", arguments.flag("framed")},
+               {"early-data", arguments.flag("early-data")},
                {"ephemeral", arguments.flag("ephemeral")}};
   for (const auto& [number, port] : read_port_flags(arguments)) {
     const Path* path = std::get_if<Path>(&port.backend);
@@ -134,6 +135,7 @@ Command service_add_command() {
                       {"port", "PORT=BACKEND", "A backend is HOST:PORT or unix:PATH", Option::kList,
                        "", true},
                       framed_option(),
+                      early_data_option(),
                       {"key", "FILE", "Use this key, which the host does not store"},
                       {"private", "", "Admit only the clients that are allowed", Option::kSwitch},
                       {"ephemeral", "", "Store nothing, and serve only while this command runs",

@@ -228,6 +228,7 @@ void Follower::move_on(Duration pause) {
 }
 
 std::optional<std::string> Follower::trouble() const {
+  if ((!answered_ || view_.stale()) && links_.version_trouble()) return links_.version_trouble();
   if (refused_) return "the roster on offer is not signed for this network; check network.toml";
   if (view_->height() == 0) {
     return answered_ ? "the authorities have not signed a roster yet"

@@ -35,6 +35,10 @@ struct ServiceConfig {
   // If set, this is the key, and nothing of the service is read from the disk or written to it.
   std::optional<Secret> key;
   Precedence precedence = Precedence::kNewcomer;
+  // A request that is ready at the start is answered three link round trips sooner. Off unless
+  // asked for, since X25519 alone protects those bytes; it suits a site whose requests are no
+  // secret. See journal/hybrid-keys.md.
+  bool early_data = false;
 };
 
 // 1 to 64 small letters, digits, '-' and '_': a name is also part of a file's name.

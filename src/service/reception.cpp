@@ -95,7 +95,7 @@ std::optional<wire::Greeting> Reception::promise(Visit& visit) {
 
 // A visitor that sent early data to a host which is stopping could not go on with the next one.
 std::optional<wire::EarlyStamp> Reception::early_stamp() const {
-  return sessions_.draining() ? std::nullopt : std::optional(claims_.make_stamp());
+  return early_data_ && !sessions_.draining() ? std::optional(claims_.make_stamp()) : std::nullopt;
 }
 
 void Reception::join(Visit& visit, HostHandshake::Accepted accepted) {

@@ -23,6 +23,8 @@ class Reception final : public Receiver {
 
   void receive(Introduction introduction) override;
   std::optional<wire::EarlyStamp> early_stamp() const override;
+  // True if that is a change, of which the points must be told.
+  bool set_early_data(bool wanted) { return std::exchange(early_data_, wanted) != wanted; }
 
   // Someone asks to resume a session that is not here. The handler must not destroy this.
   Callback<const wire::SessionId&> on_unknown_session;
@@ -65,6 +67,7 @@ class Reception final : public Receiver {
   Colour colour_;
   Sessions& sessions_;
   Claims claims_;
+  bool early_data_ = false;
   Owned<Visit> visits_;
   // Those that are being joined, and those joined lately with when each may be forgotten.
   HashSet<Place> places_;

@@ -60,6 +60,7 @@ void Service::configure(const Identity& identity, const ServiceConfig& config) {
   readers_ = config.clients;
   sessions_.set_ports(config.ports);
   sessions_.set_clients(config.clients);
+  if (reception_.set_early_data(config.early_data) && points_) points_->offer_early_keys();
   succession_.set_precedence(config.precedence);
   follow_role();
 }

@@ -2,11 +2,12 @@
 
 import itertools
 import os
+import signal
 import socket
 from types import SimpleNamespace
 
 import pytest
-from harness import Lab, read_all
+from harness import Lab, eventually, read_all
 from harness.program import PATIENCE
 from harness.rogues import Rogues
 from harness.socks import read_exactly
@@ -29,7 +30,8 @@ def world(tmp_path_factory):
             stream.sendall(heard[-1])
 
         backend = lab.backend(mirror)
-        host = lab.host(rogues.network, {7: backend, 80: lab.site({"/": b"hello"})})
+        ports = {7: backend, 80: lab.site({"/": b"hello"})}
+        host = lab.host(rogues.network, ports, "--early-data")
         assert host.address
         client = lab.client(rogues.network)
         yield SimpleNamespace(rogues=rogues, host=host, client=client, backend=backend, heard=heard)
@@ -64,6 +66,25 @@ def test_a_request_arrives_once_and_goes_early_if_it_fits(world, size):
     for _ in range(8):
         assert_arrives_once(world, os.urandom(size))
     assert (sent_early(world) > before) == (size <= 880)
+
+
+def test_a_service_takes_early_data_only_while_it_asks_for_it(world, lab):
+    host = lab.host_many(world.rogues.network, {"default": {7: world.backend}})
+    other = SimpleNamespace(**vars(world) | {"host": host})
+    config = host.state.parent / "host.toml"
+    plain = config.read_text()
+
+    def goes_early():
+        before = sent_early(world)
+        for _ in range(8):
+            assert_arrives_once(other, os.urandom(100))
+        return sent_early(world) > before
+
+    assert not goes_early()
+    for text, early in ((plain + "early-data = true\n", True), (plain, False)):
+        config.write_text(text)
+        host.signal(signal.SIGHUP)
+        eventually(lambda: goes_early() == early)
 
 
 def test_a_closed_port_is_still_refused(world):
