@@ -24,6 +24,11 @@ when it is destroyed. What must be on disk first waits in its own way:
 - An authority still waits on its loop. Holding its messages back until the write ends is not enough: its own
   signature could complete a certificate, and reach relays before the vote was stored. No stream crosses it.
 
+With every sync of every node taking 1.5 s for 100 s, on 12 relays, the slowest of 922 pings took 0.07 s and
+46 new visits all worked. **But the roster gained one entry,** and visits went by hints. A vote blocks an authority
+for 3 to 6 s, which is longer than a round's timers and a link's patience. Mending that needs an `Agreement` that
+can wait for its record without blocking, and is not done.
+
 A host writes every five minutes at best, so its failures would tell of a bad disk late. It now rewrites
 `version` once a minute and when asked for its status, which finds a full, read-only or failing disk alike.
 

@@ -34,7 +34,7 @@ Shelf::Held unpack(ByteSpan record) {
   for (wire::Descriptor descriptor; record.size() >= kSmallDescriptor; descriptor = {}) {
     wire::Reader reader(record);
     if (!reader.get(descriptor)) break;
-    held = {{descriptor.revision, wire::Term{}},
+    held = {wire::Precedence{descriptor.revision, wire::Term{}},
             copy_of(record.first(record.size() - reader.rest().size()))};
     record = reader.rest();
   }

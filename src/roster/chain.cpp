@@ -370,8 +370,8 @@ wire::Header Chain::draft_recovery(Epoch epoch, WallTime time) const {
 Bytes Chain::seal_recovery(const wire::Header& header, const wire::Certificate& certificate) const {
   RosterEdit edit(*roster_);
   edit.begin_epoch(epoch_of(header.height), header.time);
-  return wire::encode(
-      wire::Update{{header, certificate, head_.handovers}, snapshot_of(edit.state, edit.rings)});
+  return wire::encode(wire::Update{wire::SignedHead{header, certificate, head_.handovers},
+                                   snapshot_of(edit.state, edit.rings)});
 }
 
 Bytes Chain::seal(const wire::Entry& entry, const wire::Certificate& certificate) const {

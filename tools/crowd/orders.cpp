@@ -33,7 +33,7 @@ Traffic read_traffic(const Json& json) {
   const double exponent = json.at("zipf");
   for (const Json& block : json.at("to")) {
     traffic.blocks.push_back(
-        {{block.at("service"), block.at("host")}, block.at("services"), block.at("hosts")});
+        {Target{block.at("service"), block.at("host")}, block.at("services"), block.at("hosts")});
     for (std::uint32_t i = 0; i < traffic.blocks.back().services; ++i) {
       weights.push_back(std::pow(weights.size() + 1, -exponent));
     }

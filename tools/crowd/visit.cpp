@@ -76,9 +76,9 @@ Crowd::Crowd(SystemLoop& loop, const Arguments& arguments, const NetworkFile& ne
       keys_(arguments),
       orders_(Orders::load(arguments["orders"].path())),
       gap_(Duration(arguments["ramp"].duration()) / std::max<std::size_t>(1, orders_.clients)),
-      options_{.origin = {.network = network,
-                          .chain = std::make_shared<Chain>(network),
-                          .settled = std::make_shared<SettledRoster>()},
+      options_{.origin = Origin::Options{.network = network,
+                                         .chain = std::make_shared<Chain>(network),
+                                         .settled = std::make_shared<SettledRoster>()},
                .solvers = make_solver(loop),
                .budget = std::make_shared<SessionBudget>()},
       slices_(loop, arguments, [this] {

@@ -56,7 +56,8 @@ Cast::~Cast() {
 
 Member& Cast::add(Machine& machine, std::size_t group, Role role) {
   clients_before_.push_back(members.empty() ? 0 : clients_before_.back() + members.back().clients);
-  return members.emplace_back(Member{fabric.add_node(machine, role), group});
+  Node& node = fabric.add_node(machine, role);
+  return members.emplace_back(Member{node, group});
 }
 
 void Cast::add_group(std::size_t place) {

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <charconv>
 
 #include "roster/toml.h"
@@ -140,14 +141,14 @@ class Reading {
     const MachineGroup& group = made.machines.emplace_back(MachineGroup{
         .name = name,
         .count = count(table, "count", 1, 1, 100'000),
-        .hardware = {.site =
-                         static_cast<std::size_t>(std::ranges::find(sites_, site) - sites_.begin()),
-                     .cores = count(table, "cores", 1, 4, 256),
-                     .speed = number(table, "speed", 0.001, 1000).value_or(1),
-                     .packet_cpu = span(table, "packet_cpu_us", 1us).value_or(0s),
-                     .line = read_line(table),
-                     .longest_queue = span(table, "queue_ms", 1ms).value_or(5s),
-                     .delay = span(table, "delay_ms", 1ms).value_or(0s)},
+        .hardware = Hardware{.site = static_cast<std::size_t>(std::ranges::find(sites_, site) -
+                                                              sites_.begin()),
+                             .cores = count(table, "cores", 1, 4, 256),
+                             .speed = number(table, "speed", 0.001, 1000).value_or(1),
+                             .packet_cpu = span(table, "packet_cpu_us", 1us).value_or(0s),
+                             .line = read_line(table),
+                             .longest_queue = span(table, "queue_ms", 1ms).value_or(5s),
+                             .delay = span(table, "delay_ms", 1ms).value_or(0s)},
         .authorities = count(table, "authorities", 0, 0),
         .relays = count(table, "relays", 0, 0),
         .hosts = count(table, "hosts", 0, 0),

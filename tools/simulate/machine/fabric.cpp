@@ -1,5 +1,6 @@
 #include "machine/fabric.h"
 
+#include <algorithm>
 #include <atomic>
 #include <barrier>
 #include <thread>
