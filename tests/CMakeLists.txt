@@ -43,3 +43,10 @@ set(include_from_session ${CMAKE_CXX_COMPILER} -std=c++20 -xc++ -E /dev/null -o 
 add_test(NAME layer_below COMMAND ${include_from_session} runtime/loop.h COMMAND_EXPAND_LISTS)
 add_test(NAME layer_beside COMMAND ${include_from_session} directory/shelf.h COMMAND_EXPAND_LISTS)
 set_tests_properties(layer_beside PROPERTIES WILL_FAIL ON)
+
+# No stand-in of the simulation can be linked into the product, even with all that it needs.
+add_test(NAME stand_ins_stay_out COMMAND ${CMAKE_CXX_COMPILER} -o /dev/null
+    $<TARGET_OBJECTS:lanternhouse> "$<FILTER:$<TARGET_OBJECTS:simulate>,INCLUDE,curves|/node>"
+    $<TARGET_FILE:cli> $<TARGET_FILE:runtime> COMMAND_EXPAND_LISTS)
+set_tests_properties(stand_ins_stay_out PROPERTIES
+    PASS_REGULAR_EXPRESSION "multiple definition of .lanternhouse_is_real_or_simulated")

@@ -85,8 +85,6 @@ class Dialling {
   Dialling& operator=(const Dialling&) = delete;
   virtual ~Dialling() = default;
 
-  // The process has at least this many other files open.
-  virtual std::size_t files_before() const = 0;
   // Once, on the loop. It goes on as Socket::connect.
   virtual std::unique_ptr<Socket> finish(Socket::Connected done) = 0;
 };

@@ -219,9 +219,6 @@ class SystemDialling final : public Dialling {
     if (descriptor_ >= 0) close(descriptor_);
   }
 
-  // The kernel hands out the lowest free number.
-  std::size_t files_before() const override { return std::max(descriptor_, 0); }
-
   std::unique_ptr<Socket> finish(Socket::Connected done) override {
     const int opened = std::exchange(descriptor_, -1);
     auto made = std::make_unique<SystemSocket>(loop_, opened);

@@ -12,6 +12,8 @@ namespace {
 using Kind = FaultPlan::Kind;
 
 constexpr Duration kRelaysStartWithin = 5s;
+// By then every watched service has published again.
+constexpr Duration kRollBackAfter = 16s;
 
 std::size_t victims(const FaultPlan& fault, std::size_t all) {
   const auto by_share = std::llround(fault.share * static_cast<double>(all));
@@ -176,10 +178,11 @@ void Director::sabotage(FaultPlan::Promise promise) {
   const bool of_hosts = promise == Promise::kStreams || promise == Promise::kReplies;
   for (Member* member : running({}, of_hosts ? Role::kHost : Role::kRelay)) {
     Node& node = member->node;
-    if (promise == Promise::kFetchable) {
-      for (auto& [file, records] : node.stores) records.clear();
+    for (auto& [file, records] : node.stores) {
+      if (promise == Promise::kFetchable) records.clear();
+      if (promise != Promise::kFresh) continue;
+      at(cast_.fabric.now() + kRollBackAfter, [&now = records, old = records] { now = old; });
     }
-    if (promise == Promise::kFresh) node.sabotage.store_lies = true;
     if (promise == Promise::kStreams) node.sabotage.flips_bits = true;
     if (promise == Promise::kLogs) node.sabotage.logs_callers = true;
     if (promise == Promise::kReplies) freeze(*member, true);

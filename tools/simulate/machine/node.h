@@ -13,8 +13,6 @@ class Machine;
 
 // Faults that no real machine has. Each breaks a promise, to show that its check can fail.
 struct Sabotage {
-  // The store says that it has written, and has not.
-  bool store_lies = false;
   // A bit changes in what it writes to a Unix socket.
   bool flips_bits = false;
   bool logs_callers = false;

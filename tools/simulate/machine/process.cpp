@@ -5,7 +5,6 @@
 namespace lh::sim {
 
 Process::Source::~Source() {
-  --process_.open_files_;
   if (place_ != 0) process_.ready_[place_ - process_.first_ready_] = nullptr;
 }
 
@@ -17,6 +16,7 @@ void Process::Source::be_ready() {
 }
 
 Process::~Process() {
+  disk_.reset();
   // What a task holds may use the loop as it is destroyed.
   while (!deferred_.empty()) std::exchange(deferred_, {});
 }
@@ -24,6 +24,11 @@ Process::~Process() {
 void Process::defer(Task task) {
   deferred_.push_back(std::move(task));
   wake();
+}
+
+void Process::on_disk_thread(const Task& work, Task done) {
+  if (!disk_) disk_.emplace(*this, 1);
+  disk_->run(work, std::move(done));
 }
 
 void Process::freeze(bool frozen) {

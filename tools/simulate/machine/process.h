@@ -15,7 +15,7 @@ class Process final : private Tracer, public Loop, private Thread {
   // A socket or a port, which the next turn serves if it says that it is ready.
   class Source {
    public:
-    explicit Source(Process& process) : process_(process) { ++process_.open_files_; }
+    explicit Source(Process& process) : process_(process) {}
     Source(const Source&) = delete;
     Source& operator=(const Source&) = delete;
     virtual ~Source();
@@ -39,6 +39,7 @@ class Process final : private Tracer, public Loop, private Thread {
   Time now() const override { return node_.machine.now(); }
   WallTime wall() const override { return node_.machine.wall(); }
   void defer(Task task) override;
+  void on_disk_thread(const Task& work, Task done) override;
 
   std::unique_ptr<Dialling> dial(const SocketAddress& address, Dialling::Close close,
                                  const std::optional<Endpoint>& source) override;
@@ -51,7 +52,6 @@ class Process final : private Tracer, public Loop, private Thread {
   std::unique_ptr<Store> open_store(const Path& file, std::size_t most_bytes) override;
 
   Node& node() const { return node_; }
-  std::size_t open_files() const { return open_files_; }
   // As SIGSTOP and SIGCONT. The kernel goes on acknowledging for it.
   void freeze(bool frozen);
 
@@ -70,11 +70,11 @@ class Process final : private Tracer, public Loop, private Thread {
   Node& node_;
   bool frozen_ = false;
   bool in_turn_ = false;
-  std::size_t open_files_ = 0;
   // Null for one that has been destroyed since.
   std::deque<Source*> ready_;
   std::uint64_t first_ready_ = 1;
   std::deque<Task> deferred_;
+  std::optional<Workers> disk_;
 };
 
 }  // namespace lh::sim

@@ -90,10 +90,7 @@ class SimulatedSocket final : public Socket, private Process::Source, private Co
 class SimulatedDialling final : public Dialling {
  public:
   SimulatedDialling(Process& process, Connection& connection)
-      : files_before_(process.open_files()),
-        socket_(std::make_unique<SimulatedSocket>(process, connection)) {}
-
-  std::size_t files_before() const override { return files_before_; }
+      : socket_(std::make_unique<SimulatedSocket>(process, connection)) {}
 
   std::unique_ptr<Socket> finish(Socket::Connected done) override {
     socket_->when_writable([&connection = socket_->connection(), done = std::move(done)] {
@@ -103,7 +100,6 @@ class SimulatedDialling final : public Dialling {
   }
 
  private:
-  std::size_t files_before_;
   std::unique_ptr<SimulatedSocket> socket_;
 };
 

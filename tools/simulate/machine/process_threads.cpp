@@ -76,7 +76,7 @@ class SimulatedPool final : public Workers::Pool {
 class SimulatedStore final : public Store {
  public:
   SimulatedStore(Process& process, const Path& file)
-      : node_(process.node()), records_(node_.stores[file.string()]), synced_(process) {}
+      : records_(process.node().stores[file.string()]), synced_(process) {}
 
   void scan(ByteSpan first, const Visitor& visit) override {
     auto at = records_.lower_bound(copy_of(first));
@@ -88,7 +88,7 @@ class SimulatedStore final : public Store {
   void commit(std::vector<Change> changes, Committed done) override {
     synced_.start(2 * cost::kDiskSync,
                   [this, changes = std::move(changes), done = std::move(done)]() mutable {
-                    if (!node_.sabotage.store_lies) apply(changes);
+                    apply(changes);
                     done(std::nullopt);
                   });
   }
@@ -104,7 +104,6 @@ class SimulatedStore final : public Store {
     }
   }
 
-  Node& node_;
   Node::Records& records_;
   Timer synced_;
 };

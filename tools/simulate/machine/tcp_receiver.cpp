@@ -9,7 +9,7 @@ namespace {
 constexpr Duration kAcknowledgementDelay = 40ms;
 // At the start, and after each pause, so that slow start is not held up.
 constexpr std::uint8_t kQuickAcknowledgements = 16;
-// The buffer grows with what its reader takes.
+// The window opens as data comes, as far as a buffer that grows with what its reader takes.
 constexpr std::uint64_t kFirstBuffer = 64 << 10;
 constexpr std::uint64_t kLargestBuffer = 3 << 20;
 
@@ -99,7 +99,8 @@ std::size_t TcpReceiver::read(MutableBytes into) {
 }
 
 std::uint64_t TcpReceiver::room() const {
-  return bytes_read_ + std::min(kFirstBuffer + 2 * bytes_read_, kLargestBuffer);
+  return bytes_read_ + std::min({kFirstBuffer + 2 * bytes_received_,
+                                 2 * (kFirstBuffer + bytes_read_), kLargestBuffer});
 }
 
 bool TcpReceiver::room_is_news() const {

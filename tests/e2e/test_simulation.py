@@ -1,0 +1,107 @@
+"""The simulation, as scripts/simulate runs it."""
+
+import json
+import subprocess
+
+import pytest
+from harness.program import BINARY, ROOT
+
+SCENARIOS = ROOT / "scenarios"
+TINY = """
+duration_s = 30
+warm_up_s = 50
+lead_in_s = 0
+
+[[machines]]
+name = "all"
+count = 4
+authorities = 1
+relays = 24
+hosts = 2
+services = 4
+clients = 200
+
+[[traffic]]
+kind = "visits"
+rate = 2
+
+[[traffic]]
+kind = "fetches"
+rate = 8
+
+[[traffic]]
+kind = "flood"
+rate = 4
+until_s = 12
+"""
+
+
+def simulate(file, *options):
+    words = [BINARY.parent / "tools/simulate", file, *options]
+    return subprocess.run(words, capture_output=True, text=True, timeout=1500)
+
+
+def simulate_tiny(tmp_path, more, *options):
+    (tmp_path / "tiny.toml").write_text(TINY + more)
+    return simulate(tmp_path / "tiny.toml", *options)
+
+
+def test_small_meets_its_goals_and_two_runs_of_a_seed_agree():
+    first = simulate(SCENARIOS / "small.toml", "--seed=7", "--threads=1")
+    assert first.returncode == 0, first.stdout + first.stderr
+    report = json.loads(first.stdout)
+    assert all(promise["checked"] > 0 for promise in report["promises"].values())
+    assert report["network"]["longest_queue_s"] > 0.01, "the packet limit was never felt"
+    assert not any("unknown" in causes for causes in report["causes"].values())
+    assert simulate(SCENARIOS / "small.toml", "--seed=7", "--threads=2").stdout == first.stdout
+
+
+def test_another_seed_is_another_run(tmp_path):
+    runs = [simulate_tiny(tmp_path, "", f"--seed={seed}") for seed in (1, 2)]
+    assert [run.returncode for run in runs] == [0, 0]
+    assert json.loads(runs[0].stdout)["network"] != json.loads(runs[1].stdout)["network"]
+
+
+@pytest.mark.parametrize("promise", ["fetchable", "fresh", "streams", "logs", "replies"])
+def test_each_check_finds_its_promise_broken(tmp_path, promise):
+    # A host that starts again calls its guards anew.
+    restart = '[[faults]]\nkind = "kill"\nrole = "host"\nat_s = 8\nuntil_s = 9\n'
+    sabotage = f'[[faults]]\nkind = "sabotage"\npromise = "{promise}"\nat_s = 5\n'
+    run = simulate_tiny(tmp_path, sabotage + (restart if promise == "logs" else ""))
+    assert run.returncode == 1, run.stderr
+    assert json.loads(run.stdout)["promises"][promise]["broken"] > 0
+
+
+def test_a_missed_goal_fails_the_run(tmp_path):
+    goals = """
+        [[goals]]
+        group = "all"
+        measure = "p99_s"
+        each_slice = true
+        at_most = 0.01
+        [[goals]]
+        value = "network.packets"
+        at_least = 1
+        [[goals]]
+        group = "nobody"
+        measure = "success"
+        at_least = 0
+    """
+    run = simulate_tiny(tmp_path, goals)
+    assert run.returncode == 1, run.stderr
+    assert [goal["met"] for goal in json.loads(run.stdout)["goals"]] == [False, True, False]
+
+
+@pytest.mark.parametrize(
+    "more, named",
+    [
+        ('[[faults]]\nkind = "cut"\nmachines = "nowhere"', "must be one of: all"),
+        ('[[traffic]]\nkind = "visits"\nrate = -1', "'rate' must be a number"),
+        ('[[traffic]]\nkind = "chats"\nrate = 1', "rate"),
+        ('[[machines]]\nname = "x"\nservices = 3', "need a host"),
+    ],
+)
+def test_a_mistake_in_a_scenario_is_named_with_its_line(tmp_path, more, named):
+    run = simulate_tiny(tmp_path, more)
+    assert run.returncode == 2
+    assert "tiny.toml:" in run.stderr and named in run.stderr
