@@ -162,8 +162,9 @@ void drop_privileges(const std::optional<std::string>& user) {
   }
   if (!user) return;
   const passwd* entry = getpwnam(user->c_str());
-  require(entry != nullptr && initgroups(entry->pw_name, entry->pw_gid) == 0 &&
-              setgid(entry->pw_gid) == 0 && setuid(entry->pw_uid) == 0,
+  if (entry == nullptr) abandon_child("cannot find " + *user);
+  require(initgroups(entry->pw_name, entry->pw_gid) == 0 && setgid(entry->pw_gid) == 0 &&
+              setuid(entry->pw_uid) == 0,
           "become " + *user);
   setenv("HOME", entry->pw_dir, 1);
   for (const char* name : {"USER", "LOGNAME"}) setenv(name, entry->pw_name, 1);

@@ -51,7 +51,7 @@ Bytes Resolver::answer(ByteSpan query) {
       ns_parserr(&message, ns_s_qd, 0, &question) != 0) {
     return {};
   }
-  Header header{.id = ns_msg_id(message)};
+  Header header{.id = static_cast<std::uint16_t>(ns_msg_id(message))};
   if (ns_msg_getflag(message, ns_f_rd) != 0) header.flags |= kRecursionDesired;
   // With any subdomain in front, such as the "_xmpp-server._tcp" of a question for SRV records.
   const auto parsed = parse_address(ns_rr_name(question));

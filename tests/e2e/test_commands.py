@@ -198,5 +198,6 @@ def test_a_copy_of_the_binary_needs_only_the_c_library(tmp_path):
     needed = set(re.findall(r"(\S+)\.so\S* =>", subprocess.check_output(["ldd", copy], text=True)))
     if b"__asan_init" in BINARY.read_bytes():
         pytest.skip("a sanitized build links its runtime")
-    assert {"libc"} <= needed <= {"libc", "libm"}
+    # All three are the GNU C library, and come in one package.
+    assert {"libc"} <= needed <= {"libc", "libm", "libresolv"}
     assert subprocess.check_output([copy, "--version"], env={}).startswith(b"lanternhouse ")
