@@ -5,6 +5,7 @@
 #include "link/conversation.h"
 #include "runtime/system_loop.h"
 #include "support/loopback.h"
+#include "wire/link.h"
 
 namespace lh {
 namespace {
@@ -164,19 +165,25 @@ TEST_F(LinksTest, DeliversLastWordsBeforeTheEnd) {
 TEST_F(LinksTest, GarbageClosesOnlyItsOwnLink) {
   Echo echo(loop_);
   for (const std::uint8_t mode : {0, 1, 2}) {
-    bool ended = false;
+    bool sent = false;
     std::unique_ptr<Socket> socket;
     socket = Socket::connect(loop_, echo.peer.addresses[0], [&](std::error_code /*error*/) {
       Bytes garbage = noise_of(3000);
-      garbage[0] = 1;
+      garbage[0] = wire::kLinkVersion;
       garbage[1] = mode;
       socket->write(garbage);
-      socket->when_readable([&] {
-        ByteArray<1> byte{};
-        ended = socket->read(byte).size == 0;
-      });
+      sent = true;
     });
-    EXPECT_TRUE(run_until(loop_, [&] { return ended; }));
+    ASSERT_TRUE(run_until(loop_, [&] { return sent; }));
+    std::size_t answered = 0;
+    EXPECT_TRUE(run_until(loop_, [&] {
+      ByteArray<64> block{};
+      const Transfer got = socket->read(block);
+      answered += got.size;
+      return got.status == Transfer::kEnded || got.status == Transfer::kFailed;
+    }));
+    // A refusal is the version alone.
+    EXPECT_LE(answered, 1U);
   }
   Caller caller(client_, echo.peer);
   caller.send(noise_of(1));

@@ -25,7 +25,7 @@ class SecrecyTest : public SwitchboardTest {
       };
     });
     Circuit circuit(context_, nodes_[1]->peer);
-    circuit.extend(nodes_[1]->peer.id, nodes_[0]->keys.current(), wire::Forward{});
+    circuit.extend(nodes_[1]->peer.id, nodes_[0]->keys.current(), wire::KeepTrunk{});
     EXPECT_TRUE(run_until(loop_, [&] { return !create.empty(); }));
     return create;
   }
