@@ -287,7 +287,8 @@ class Reading {
     goal.measure = required(table, "measure", table.text("measure"));
     if (!goal.measure.starts_with("share:")) {
       choice(table, "measure",
-             {"success", "p50_s", "p99_s", "whole_p50_s", "whole_p99_s", "served_per_s"});
+             {"success", "p50_s", "p95_s", "p99_s", "whole_p50_s", "whole_p95_s", "whole_p99_s",
+              "served_per_s"});
     }
   }
 

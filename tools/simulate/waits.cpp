@@ -81,13 +81,14 @@ Json Waits::group(const std::string& name, std::size_t first, std::size_t end) c
   Json summary{
       {"started", started},
       {"served", waits.size()},
-      {"success", rounded(static_cast<double>(waits.size()) / static_cast<double>(started))},
-      {"p50_s", percentile(waits, started, 50)},
-      {"p99_s", percentile(waits, started, 99)}};
-  if (downloads) {
-    summary["whole_p50_s"] = percentile(wholes, started, 50);
-    summary["whole_p99_s"] = percentile(wholes, started, 99);
-  }
+      {"success", rounded(static_cast<double>(waits.size()) / static_cast<double>(started))}};
+  const auto add_percentiles = [&](const std::string& prefix, std::vector<Duration>& served) {
+    for (const std::size_t percent : {50, 95, 99}) {
+      summary[prefix + std::to_string(percent) + "_s"] = percentile(served, started, percent);
+    }
+  };
+  add_percentiles("p", waits);
+  if (downloads) add_percentiles("whole_p", wholes);
   summary["outcomes"] = outcomes;
   return summary;
 }
