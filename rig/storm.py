@@ -29,8 +29,8 @@ N = 2 * K - 1
 CALM = 4
 MISSED = 8
 """Seconds in which services get a revision acknowledged without the seats that are down."""
-LONG = OWED_AFTER + 15
-"""Seconds for which seats stay down, when the rest of their arc must recover without them."""
+LONG = OWED_AFTER + 35
+"""Seconds for which seats stay down: until a fetch that is owed without them has time to fail."""
 LAST_WORDS = 8
 """How many services publish while the whole network loses its power, or its disks."""
 
