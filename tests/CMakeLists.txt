@@ -23,6 +23,7 @@ endforeach()
 target_compile_definitions(crypto_test PRIVATE LH_VECTORS="${PROJECT_SOURCE_DIR}/../shared/vectors")
 # Seats are marked by the real rules.
 target_link_libraries(directory_test PRIVATE authority)
+target_link_options(directory_test PRIVATE -Wl,--wrap=crypto_sign_verify_detached)
 # Admission is tested against the real introduction point.
 target_link_libraries(service_test PRIVATE relay)
 # And an introduction through real relays.

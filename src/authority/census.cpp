@@ -86,6 +86,7 @@ void Census::hear(Watched& relay) {
 }
 
 void Census::hang_up(const NodeId& id) {
+  seats_.forget(id);
   const auto found = relays_.find(id);
   if (found == relays_.end()) return;
   found->second.hung_up = scheduler_.now();

@@ -67,9 +67,8 @@ std::vector<wire::MarkSeats> lawful_marks(const Roster& roster,
 
 bool SeatMarker::hear(const Roster& roster, const NodeId& id, Incarnation incarnation,
                       std::vector<SeatRequest> requests) {
-  // A later naming raises the generation, and so ends what is kept here.
   const RelayInfo* relay = roster.find(id);
-  if (relay == nullptr || relay->incarnation != incarnation) return false;
+  if (relay == nullptr || relay->incarnation != incarnation) requests.clear();
   std::ranges::sort(requests);
   requests.erase(std::unique(requests.begin(), requests.end()), requests.end());
   std::erase_if(requests, [&](const auto& request) { return !is_in_order(roster, id, request); });

@@ -23,6 +23,8 @@ class SeatMarker {
   // Replaces what that relay asks for. Returns whether that has changed.
   bool hear(const Roster& roster, const NodeId& id, Incarnation incarnation,
             std::vector<SeatRequest> requests);
+  // Its process may have ended. A mark on its word could then leave an arc with too few live seats.
+  void forget(const NodeId& id) { asking_.erase(id); }
   // In ascending order. It must be called every second or so.
   std::vector<wire::Wish> wishes(const Roster& roster);
   // False while the relay must wait for the roster to take that incarnation.

@@ -76,6 +76,15 @@ TEST_F(SeatMarks, RequestsLapseWhenTheirSeatsFallSilent) {
   EXPECT_EQ(agree()[4], kComplete);
 }
 
+TEST_F(SeatMarks, ARequestEndsWithItsProcess) {
+  ask({0, 1, 2}, {4}, kBehind);
+  marker_.forget(ring().seats(0)[0]);
+  EXPECT_EQ(agree()[4], kComplete);
+  ask({0}, {4}, kBehind);
+  ask({1}, {}, kBehind, {{1}});
+  EXPECT_EQ(agree()[4], kComplete);
+}
+
 TEST_F(SeatMarks, NoEntryLeavesFewerThanKCompleteOrSkipsJoining) {
   const auto all = [](SeatMark mark) {
     std::vector<wire::Wish> wishes;

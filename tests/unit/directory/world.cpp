@@ -79,6 +79,7 @@ void World::start_relay(Node process, std::size_t roster) {
 
 void World::crash(Node process) {
   Machine& machine = nodes_[process];
+  if (machine.directory) marker_.forget(machine.id);
   machine.directory.reset();
   machine.peers.reset();
   machine.store.reset();
