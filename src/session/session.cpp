@@ -224,7 +224,8 @@ void Session::deliver() {
 
 void Session::collect() {
   line_.transmit(true);
-  ByteArray<kMostRead> scratch;  // NOLINT(*-member-init): filled before it is read.
+  // Filled before it is read. The compiler would otherwise zero it on every turn.
+  ByteArray<kMostRead> scratch __attribute__((uninitialized));  // NOLINT(*-member-init)
   for (int i = 0; i < kReadsInATurn && !to_collect_.empty() && line_.wants_data(); ++i) {
     const Time now = scheduler_.now();
     const bool quick = now - std::exchange(last_read_, now) < kQuickRead;
