@@ -16,6 +16,11 @@ class Courier {
   virtual ~Courier() = default;
   // A hedge may deliver the request twice, but `done` runs once, unless this is destroyed first.
   virtual void ask(const NodeId& directory, Bytes request, Answered done) = 0;
+  // Straight after `ask`. It is delivered only if that brings no descriptor, or is slow. Otherwise
+  // it may get nothing.
+  virtual void ask_in_reserve(const NodeId& directory, Bytes request, Answered done) {
+    ask(directory, std::move(request), std::move(done));
+  }
 };
 
 }  // namespace lh

@@ -1,6 +1,6 @@
 #include "circuit/stem_courier.h"
 
-#include "wire/codec.h"
+#include "wire/sequence.h"
 
 namespace lh {
 namespace {
@@ -20,6 +20,14 @@ StemCourier::StemCourier(Origin& origin, Colour colour, Origin::StemSource stems
       await_stem_(origin.loop()) {}
 
 void StemCourier::ask(const NodeId& directory, Bytes request, Answered done) {
+  put(directory, std::move(request), std::move(done), false);
+}
+
+void StemCourier::ask_in_reserve(const NodeId& directory, Bytes request, Answered done) {
+  put(directory, std::move(request), std::move(done), true);
+}
+
+void StemCourier::put(const NodeId& directory, Bytes request, Answered done, bool in_reserve) {
   // Where stems keep failing, each further question may spend only a few more.
   routes_tried_ = std::min(routes_tried_, kMostRoutes - 2);
   const std::uint64_t id = next_question_++;
@@ -27,6 +35,7 @@ void StemCourier::ask(const NodeId& directory, Bytes request, Answered done) {
   question.directory = directory;
   question.request = std::move(request);
   question.done = std::move(done);
+  question.in_reserve = in_reserve;
   question.limit.start(kAnswerLimit, [this, id] {
     // Its last relay would have said if the directory were silent, so the stem itself is.
     if (!routes_.empty()) routes_.front().misses = kMostMisses;
@@ -39,7 +48,15 @@ void StemCourier::ask(const NodeId& directory, Bytes request, Answered done) {
   }
   Route& route = routes_.front();
   if (route.stem->built()) send(route, id);
-  if (!hedge_.running()) hedge_.start(route.stem->patience(1), [this] { hedge(); });
+  if (!hedge_.running() || in_reserve) await_answer(route);
+}
+
+// A reserve is asked one round trip after the directory before it.
+void StemCourier::await_answer(const Route& route) {
+  const bool reserves =
+      std::ranges::any_of(questions_, [](const auto& asked) { return asked.second.in_reserve; });
+  const Duration more = origin_.patience(colour_, 5) - origin_.patience(colour_, 4);
+  hedge_.start(route.stem->patience(1) + (reserves ? more : 0s), [this] { hedge(); });
 }
 
 void StemCourier::add_route() {
@@ -61,7 +78,7 @@ void StemCourier::add_route() {
   route->stem->on_reply = send_all;
   route->stem->on_message = [this, route](ByteSpan message) { receive(route, message); };
   route->stem->on_closed = [this, route] { lose(route); };
-  hedge_.start(route->stem->patience(1), [this] { hedge(); });
+  await_answer(*route);
   if (route->stem->built()) send_all({});
 }
 
@@ -74,25 +91,42 @@ void StemCourier::send(Route& route, std::uint64_t question) {
   }
   const auto tag = static_cast<std::uint8_t>(route.tags_used++);
   route.errands.emplace(tag, Errand{question});
+  ++route.beginning;
   origin_.workers().compute(
       [key = directory->handshake_key,
        request = wire::HopRequest{static_cast<std::uint8_t>(route.stem->path().size()),
                                   wire::ToDirectory{asked.request}}] {
         return HopHandshake::begin(key, request);
       },
-      route.lifetime.guard([this, &route, tag, question,
-                            relay = asked.directory](std::optional<HopHandshake> handshake) {
-        if (!handshake) return finish(question, std::nullopt);
-        route.errands.at(tag).initiator = std::move(handshake->initiator);
-        route.stem->trace_handshake(Cause::kDirectory);
-        route.stem->send(
-            wire::encode(wire::Extend{true, tag, relay, std::move(handshake->create)}));
+      route.lifetime.guard([this, &route, tag, question, relay = asked.directory,
+                            in_reserve = asked.in_reserve](std::optional<HopHandshake> handshake) {
+        if (!in_reserve) flush(route);
+        if (handshake) {
+          route.errands.at(tag).initiator = std::move(handshake->initiator);
+          route.stem->trace_handshake(Cause::kDirectory);
+          append(route.outgoing,
+                 wire::encode(wire::Extend{true, tag, relay, std::move(handshake->create)}));
+        }
+        if (--route.beginning == 0) flush(route);
+        if (!handshake) finish(question, std::nullopt);
       }));
 }
 
+void StemCourier::flush(Route& route) {
+  if (!route.outgoing.empty()) route.stem->send(std::exchange(route.outgoing, {}));
+}
+
 void StemCourier::receive(Routes::iterator route, ByteSpan message) {
-  auto answer = wire::decode<wire::Extended>(message);
-  const auto found = answer ? route->errands.find(answer->tag) : route->errands.end();
+  auto answers = wire::decode_sequence<wire::Extended>(message);
+  if (answers.empty()) return lose(route);
+  const auto alive = route->lifetime.watch();
+  for (wire::Extended& answer : answers) {
+    if (!alive.expired()) take_answer(route, std::move(answer));
+  }
+}
+
+void StemCourier::take_answer(Routes::iterator route, wire::Extended answer) {
+  const auto found = route->errands.find(answer.tag);
   if (found == route->errands.end() || !found->second.initiator) return lose(route);
   Errand errand = std::move(route->errands.extract(found).mapped());
 
@@ -100,14 +134,14 @@ void StemCourier::receive(Routes::iterator route, ByteSpan message) {
   routes_.splice(routes_.begin(), routes_, route);
   routes_tried_ = 0;
   hedge_.stop();
-  if (!answer->reply) {
+  if (!answer.reply) {
     ++route->misses;
     origin_.refresh_roster();  // It may have been replaced.
     return finish(errand.question, std::nullopt);
   }
   if (!questions_.contains(errand.question)) return;
   origin_.workers().compute(
-      [initiator = std::move(*errand.initiator), reply = std::move(*answer->reply)] {
+      [initiator = std::move(*errand.initiator), reply = std::move(*answer.reply)] {
         auto finished = initiator.read(reply);
         return finished ? std::optional(std::move(finished->payload)) : std::nullopt;
       },

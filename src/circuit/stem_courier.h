@@ -13,6 +13,7 @@ class StemCourier final : public Courier {
   StemCourier(Origin& origin, Colour colour, Origin::StemSource stems);
 
   void ask(const NodeId& directory, Bytes request, Answered done) override;
+  void ask_in_reserve(const NodeId& directory, Bytes request, Answered done) override;
 
  private:
   struct Question {
@@ -20,6 +21,7 @@ class StemCourier final : public Courier {
     NodeId directory;
     Bytes request;
     Answered done;
+    bool in_reserve = false;
     Timer limit;
   };
   struct Errand {
@@ -33,13 +35,20 @@ class StemCourier final : public Courier {
     std::size_t tags_used = 0;
     // Errands that brought no real answer, since one last did.
     int misses = 0;
+    // The next message, which waits for the handshakes that are still being begun.
+    Bytes outgoing;
+    std::size_t beginning = 0;
     Lifetime lifetime;
   };
   using Routes = std::list<Route>;
 
+  void put(const NodeId& directory, Bytes request, Answered done, bool in_reserve);
   void add_route();
+  void await_answer(const Route& route);
   void send(Route& route, std::uint64_t question);
+  static void flush(Route& route);
   void receive(Routes::iterator route, ByteSpan message);
+  void take_answer(Routes::iterator route, wire::Extended answer);
   void lose(Routes::iterator route);
   void hedge();
   void finish(std::uint64_t question, std::optional<Bytes> answer);

@@ -66,9 +66,13 @@ class Visits::Port final : public VisitPort {
 
   void look_up(std::function<void(const Fetched&)> on_hint,
                std::function<void(LookupResult::Outcome)> on_done) override {
-    lookup_ = visits_.look_up(
-        {.service = visitor_.service, .client_key = request_.client_key, .floor = cached()},
-        std::bind_front(&VisitCircuits::lookup_stem, request_.circuits));
+    // Any later lookup is for a setback, and needs a quorum.
+    const auto purpose = lookup_ || cached() ? Lookup::Purpose::kVisit : Lookup::Purpose::kHint;
+    lookup_ = visits_.look_up({.service = visitor_.service,
+                               .purpose = purpose,
+                               .client_key = request_.client_key,
+                               .floor = cached()},
+                              std::bind_front(&VisitCircuits::lookup_stem, request_.circuits));
     lookup_->on_hint = [this, on_hint = std::move(on_hint)](const Fetched& hint) {
       remember(hint);
       on_hint(hint);
@@ -136,7 +140,8 @@ std::unique_ptr<ClientTunnel> Visits::open_session(const ServiceKey& service, Me
 std::unique_ptr<Lookup> Visits::look_up(Lookup::Request request, Origin::StemSource stems) {
   ++lookups_;
   const Colour colour = other(colour_of(request.service));
-  request.patience = origin_.patience(colour, kToDirectory);
+  const bool reserves = request.purpose == Lookup::Purpose::kHint;
+  request.patience = origin_.patience(colour, kToDirectory + (reserves ? 1 : 0));
   request.may_hedge = [this, colour] { return origin_.may_hedge(colour); };
   auto courier = origin_.courier(colour, std::move(stems));
   return std::make_unique<Lookup>(origin_.loop(), origin_.random(), rings_, std::move(courier),

@@ -53,6 +53,11 @@ Time Search::step() {
                                               : LookupResult::Outcome::kNotFound);
     return Time::max();
   }
+  if (context_.request.purpose == LookupRequest::Purpose::kHint && before.votes > 0 &&
+      has_points()) {
+    end(LookupResult::Outcome::kNoQuorum);
+    return Time::max();
+  }
 
   const Time now = context_.scheduler.now();
   const Time slow = started_ + context_.request.patience;
@@ -110,6 +115,8 @@ std::vector<NodeId> Search::seats_in_turn() const {
 Time Search::ask_seats(Tally tally, bool all) {
   const Time now = context_.scheduler.now();
   Time wake = Time::max();
+  const bool one_first = context_.request.purpose == LookupRequest::Purpose::kHint && !all &&
+                         tally.votes + tally.waiting == 0;
   for (const NodeId& seat : seats_in_turn()) {
     Asked& asked = entry(seat);
     if (asked.waiting || asked.lied || (asked.tries >= kMostTries && !persistent())) continue;
@@ -126,22 +133,22 @@ Time Search::ask_seats(Tally tally, bool all) {
       wake = std::min(wake, asked.again_at);
       continue;
     }
-    ask(asked);
+    ask(asked, one_first && tally.waiting > 0);
     ++tally.waiting;
   }
   return wake;
 }
 
-void Search::ask(Asked& asked) {
+void Search::ask(Asked& asked, bool in_reserve) {
   if (std::exchange(asked.waiting, true)) return;
   ++asked.tries;
-  context_.courier->ask(asked.id,
-                        wire::encode<wire::DirectoryRequest>(wire::GetDescriptor{ring(), key_}),
-                        [this, id = asked.id](const std::optional<Bytes>& bytes) {
-                          take(id, bytes);
-                          const Task on_answer = context_.on_answer;
-                          on_answer();
-                        });
+  std::invoke(in_reserve ? &Courier::ask_in_reserve : &Courier::ask, *context_.courier, asked.id,
+              wire::encode<wire::DirectoryRequest>(wire::GetDescriptor{ring(), key_}),
+              [this, id = asked.id](const std::optional<Bytes>& bytes) {
+                take(id, bytes);
+                const Task on_answer = context_.on_answer;
+                on_answer();
+              });
 }
 
 void Search::take(const NodeId& id, const std::optional<Bytes>& bytes) {
@@ -189,6 +196,11 @@ bool Search::consider(const wire::Shown& shown) {
 const Fetched* Search::floor() const {
   const auto& floor = context_.request.floor;
   return floor && floor->period == ring().period ? &*floor : nullptr;
+}
+
+bool Search::has_points() const {
+  const auto* contents = best_ ? std::get_if<DescriptorContents>(&best_->reading) : nullptr;
+  return contents != nullptr && !contents->points.empty();
 }
 
 const Fetched* Search::hint() const { return best_ ? &*best_ : nullptr; }

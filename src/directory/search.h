@@ -42,6 +42,9 @@ struct LookupRequest {
     kVisit,
     // Asks every seat, in both periods at once, and goes on for as long as a lookup may.
     kFetch,
+    // As kVisit, but it asks one seat with the others in reserve, and ends with kNoQuorum as soon
+    // as a seat counts and there are points to try.
+    kHint,
   };
   ServiceKey service;
   Purpose purpose = Purpose::kVisit;
@@ -110,7 +113,8 @@ class Search {
   std::vector<NodeId> seats_in_turn() const;
   Time ask_seats(Tally tally, bool all);
   Time ask_spares(bool weak, bool troubled);
-  void ask(Asked& asked);
+  void ask(Asked& asked, bool in_reserve = false);
+  bool has_points() const;
   void take(const NodeId& id, const std::optional<Bytes>& bytes);
   [[nodiscard]] bool consider(const wire::Shown& shown);
   const Fetched* floor() const;

@@ -1,13 +1,18 @@
 #include "relay/forwarder.h"
 
-#include "wire/codec.h"
 #include "wire/fork.h"
+#include "wire/sequence.h"
 
 namespace lh {
 namespace {
 
 constexpr Duration kExtendLimit = 10s;
-constexpr Duration kHoldLimit = 40ms;
+// An errand's reply is overdue after one and a half round trips, within these bounds.
+constexpr Duration kLeastWait = 20ms;
+constexpr Duration kLongestWait = 400ms;
+constexpr std::size_t kOneCellMessage = kPayloadSize - wire::kFragmentHeader;
+// Any reply that holds a descriptor is longer.
+constexpr std::size_t kShortReply = kOneCellMessage / 3;
 
 // Errands are for directories. Earlier on a path they would buy many handshakes for the price of
 // one.
@@ -26,46 +31,82 @@ bool may_reach(const Listing& next, const wire::Extend& request) {
 Forwarder::Forwarder(Loop& loop, Links& links, const AddressBook& addresses,
                      std::unique_ptr<LastHop> hop)
     : loop_(loop), links_(links), addresses_(addresses), hop_(std::move(hop)) {
-  hop_->on_message = [this](ByteSpan message) {
-    const auto request = wire::decode<wire::Extend>(message);
-    request ? extend(*request) : on_closed();
-  };
+  hop_->on_message = [this](ByteSpan message) { hear(message); };
   hop_->on_closed = [this] { on_closed(); };
 }
 
-void Forwarder::extend(const wire::Extend& request) {
-  if (for_good_ || ++asked_ > wire::kMostErrands || attempts_.contains(request.tag) ||
-      (!request.errand && !attempts_.empty()) || !may_follow(request, hop_->position())) {
-    return on_closed();
+void Forwarder::hear(ByteSpan message) {
+  auto requests = wire::decode_sequence<wire::Extend>(message);
+  if (requests.size() == 1) return extend(requests.front());
+  if (requests.empty()) return on_closed();
+  begin_reserves();
+  for (wire::Extend& request : requests) {
+    if (!request.errand || !admit(request)) return on_closed();
+    reserves_.push_back(std::move(request));
   }
+  leader_ = reserves_.front().tag;
+  begin(reserves_.front());
+  reserves_.erase(reserves_.begin());
+  const auto leader = attempts_.find(leader_);
+  if (leader == attempts_.end()) return begin_reserves();
+  reserve_.start_at(leader->second.due, [this] { begin_reserves(); });
+}
+
+void Forwarder::extend(const wire::Extend& request) {
+  admit(request) ? begin(request) : on_closed();
+}
+
+bool Forwarder::admit(const wire::Extend& request) {
+  const bool repeated = attempts_.contains(request.tag) ||
+                        std::ranges::count(reserves_, request.tag, &wire::Extend::tag) > 0;
+  return !for_good_ && ++asked_ <= wire::kMostErrands && !repeated &&
+         (request.errand || attempts_.empty()) && may_follow(request, hop_->position());
+}
+
+void Forwarder::begin(const wire::Extend& request) {
   const std::uint8_t tag = request.tag;
   const auto next = addresses_(request.relay);
-  if (!next || !may_reach(*next, request))
-    return hop_->send(wire::encode(wire::Extended{tag, std::nullopt}));
-
+  if (!next || !may_reach(*next, request)) {
+    answer({tag, std::nullopt});
+    return send_answers();
+  }
   for_good_ = !request.errand;
   auto channel = links_.open(next->peer, Topic::kCircuit);
   channel->take_cause_of(hop_->channel());
   Attempt& attempt = attempts_.try_emplace(tag, loop_, std::move(channel)).first->second;
+  const Duration round_trip = links_.round_trip(request.relay).value_or(0s);
+  attempt.due = loop_.now() + std::clamp(round_trip * 3 / 2, kLeastWait, kLongestWait);
   attempt.next.on_message = [this, tag](ByteSpan reply) { finish(tag, copy_of(reply)); };
   attempt.next.on_closed = [this, tag] { finish(tag, std::nullopt); };
   attempt.limit.start(kExtendLimit, [this, tag] { finish(tag, std::nullopt); });
   attempt.next.send(wire::encode<wire::Opening>(request.create));
 }
 
+void Forwarder::begin_reserves() {
+  reserve_.stop();
+  for (const wire::Extend& request : std::exchange(reserves_, {})) begin(request);
+}
+
 void Forwarder::finish(std::uint8_t tag, std::optional<Bytes> reply) {
   if (reply && hop_->position() < 2) on_answered(reply->empty());
-  const bool joins = std::exchange(for_good_, false) && reply && !reply->empty();
+  const bool replied = reply && !reply->empty();
+  const bool is_long = replied && reply->size() > kShortReply;
+  const bool joins = std::exchange(for_good_, false) && replied;
   auto channel = attempts_.extract(tag).mapped().next.take_channel();
-  const bool may_wait = reply && !reply->empty() && std::exchange(answered_, true);
-  held_.push_back(wire::encode(wire::Extended{tag, std::move(reply)}));
-  // A visit goes on with the first reply, and a quorum needs the last. One between can share its
-  // packets.
-  if (may_wait && attempts_.size() == 1 && held_.size() == 1) {
-    return hold_.start(kHoldLimit, [this] { send_held(); });
+  answer({tag, std::move(reply)});
+  if (tag == leader_) {
+    if (!is_long) begin_reserves();
+    reserve_.stop();
+    for (const wire::Extend& spared : std::exchange(reserves_, {})) answer({spared.tag, Bytes()});
   }
-  if (attempts_.empty()) answered_ = false;
-  send_held();
+  // A visit goes on with a descriptor or a failure. Anything else is of use only in a quorum.
+  Time due = Time::min();
+  for (const auto& [other, attempt] : attempts_) due = std::max(due, attempt.due);
+  if (replied && !is_long && due > loop_.now()) {
+    if (!hold_.running()) hold_.start_at(due, [this] { send_answers(); });
+    return;
+  }
+  send_answers();
   if (!joins) return;
   if (hop_->in_message()) return on_closed();
   const std::size_t position = hop_->position() + 1;
@@ -73,9 +114,15 @@ void Forwarder::finish(std::uint8_t tag, std::optional<Bytes> reply) {
       hop_->take_side(), Side{std::move(channel), std::nullopt, position}, layer_size(position)));
 }
 
-void Forwarder::send_held() {
+void Forwarder::answer(const wire::Extended& answer) {
+  const Bytes encoded = wire::encode(answer);
+  if (answers_.size() + encoded.size() > kOneCellMessage) send_answers();
+  append(answers_, encoded);
+}
+
+void Forwarder::send_answers() {
   hold_.stop();
-  for (const Bytes& message : std::exchange(held_, {})) hop_->send(message);
+  if (!answers_.empty()) hop_->send(std::exchange(answers_, {}));
 }
 
 }  // namespace lh

@@ -40,11 +40,18 @@ class Forwarder {
     Attempt(Loop& loop, std::unique_ptr<Channel> channel)
         : next(std::move(channel), kMostHopMessage - 16), limit(loop) {}
     Conversation next;
+    // When its reply is overdue.
+    Time due;
     Timer limit;
   };
 
+  void hear(ByteSpan message);
+  [[nodiscard]] bool admit(const wire::Extend& request);
+  void begin(const wire::Extend& request);
+  void begin_reserves();
   void finish(std::uint8_t tag, std::optional<Bytes> reply);
-  void send_held();
+  void answer(const wire::Extended& answer);
+  void send_answers();
 
   Loop& loop_;
   Links& links_;
@@ -54,10 +61,12 @@ class Forwarder {
   std::size_t asked_ = 0;
   // The one attempt under way is to become part of the circuit.
   bool for_good_ = false;
-  // Of the errands that have run together, one has had its reply.
-  bool answered_ = false;
-  // At most one answer waits here, for the only errand that is still under way.
-  std::vector<Bytes> held_;
+  // Errands that came in one message with `leader_`, and wait to see what it brings.
+  std::vector<wire::Extend> reserves_;
+  std::uint8_t leader_ = 0;
+  Timer reserve_{loop_};
+  // Answers that wait to share a cell.
+  Bytes answers_;
   Timer hold_{loop_};
 };
 

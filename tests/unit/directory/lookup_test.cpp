@@ -29,6 +29,25 @@ TEST(Lookup, AVisitAsksThreeSeatsOnce) {
   EXPECT_EQ(seen.result->found.expires, scene.calendar().end(scene.period()) + 30min);
 }
 
+TEST(Lookup, AHintNeedsOneSeatButAbsenceAQuorum) {
+  Scene scene;
+  const LookupRequest request{scene.identity.public_key(), Lookup::Purpose::kHint};
+  std::size_t answering = 2;
+  scene.fate = [&](const World::Message& message) {
+    const auto seats = scene.seats();
+    return World::Fate{.held = std::count(seats.begin() + answering, seats.end(), message.to) > 0};
+  };
+  EXPECT_EQ(scene.outcome(scene.look_up(request)), Outcome::kNoQuorum);
+  answering = 5;
+  EXPECT_EQ(scene.outcome(scene.look_up(request)), Outcome::kNotFound);
+  scene.published();
+  answering = 1;
+  const auto& seen = scene.look_up(request);
+  EXPECT_EQ(scene.outcome(seen), Outcome::kNoQuorum);
+  EXPECT_EQ(seen.hints.size(), 1U);
+  EXPECT_LE(seen.took, 1020ms);
+}
+
 TEST(Lookup, SkipsSeatsThatAreMarkedDown) {
   Scene scene;
   scene.published();

@@ -1,4 +1,5 @@
 #include "switchboards.h"
+#include "wire/sequence.h"
 
 namespace lh {
 namespace {
@@ -146,24 +147,75 @@ TEST_F(SwitchboardTest, AnErrandCarriesALongRequestAndItsReplayIsRefused) {
   EXPECT_EQ(directory_requests_, 1);
 }
 
-TEST_F(SwitchboardTest, AReplyWaitsForTheLastErrandButNotForLong) {
-  std::list<Conversation> unanswered;
-  nodes_[5]->links.serve(Topic::kCircuit, [&](std::unique_ptr<Channel> channel) {
-    unanswered.emplace_back(std::move(channel), kMostHopMessage);
-  });
-  Watched stem(build({0, 1, 2}, wire::Forward{}));
-  ASSERT_TRUE(answers(stem));
-  for (const std::uint8_t relay : {5, 4, 3}) {
-    const auto handshake =
-        HopHandshake::begin(nodes_[relay]->keys.current(), {3, wire::ToDirectory{}});
-    ASSERT_TRUE(handshake);
-    stem.circuit->send(
-        wire::encode(wire::Extend{true, relay, nodes_[relay]->peer.id, handshake->create}));
+// The directories echo each request.
+class ErrandsTest : public SwitchboardTest {
+ protected:
+  ErrandsTest() {
+    nodes_[5]->links.serve(Topic::kCircuit, [this](std::unique_ptr<Channel> channel) {
+      unanswered_.emplace_back(std::move(channel), kMostHopMessage);
+    });
+    EXPECT_TRUE(answers(stem_));
   }
-  const Time began = loop_.now();
-  ASSERT_TRUE(run_until(loop_, [&] { return stem.messages.size() >= 2; }));
-  EXPECT_GE(loop_.now() - began, 40ms);
-  EXPECT_EQ(stem.messages.size(), 2);
+
+  void send_together(std::initializer_list<std::uint8_t> relays, std::size_t size) {
+    Bytes message;
+    for (const std::uint8_t relay : relays) {
+      const auto handshake =
+          HopHandshake::begin(nodes_[relay]->keys.current(), {3, wire::ToDirectory{Bytes(size)}});
+      append(message, wire::encode(wire::Extend{true, relay, nodes_[relay]->peer.id,
+                                                handshake.value().create}));
+    }
+    stem_.circuit->send(message);
+  }
+
+  // The size of each reply, by its tag.
+  std::map<int, std::size_t> await_answers(std::size_t count) {
+    std::map<int, std::size_t> sizes;
+    EXPECT_TRUE(run_until(loop_, [&] {
+      for (const Bytes& message : stem_.messages) {
+        for (const auto& answer : wire::decode_sequence<wire::Extended>(message))
+          sizes[answer.tag] = answer.reply.value().size();
+      }
+      return sizes.size() == count;
+    }));
+    return sizes;
+  }
+
+  std::list<Conversation> unanswered_;
+  Watched stem_{build({0, 1, 2}, wire::Forward{})};
+};
+
+TEST_F(ErrandsTest, ReservesAreAskedAfterAShortReply) {
+  send_together({3, 4, 6}, 10);
+  for (const auto& [tag, size] : await_answers(3)) EXPECT_GT(size, 10U);
+  EXPECT_EQ(directory_requests_, 3);
+}
+
+// On a loaded machine a reply may be late, and the reserves asked for that.
+TEST_F(ErrandsTest, ReservesAreSparedAfterALongReply) {
+  bool spared = false;
+  for (int tries = 0; tries < 20 && !spared; ++tries) {
+    stem_.messages.clear();
+    directory_requests_ = 0;
+    send_together({3, 4, 6}, 800);
+    const auto sizes = await_answers(3);
+    EXPECT_GT(sizes.at(3), 800U);
+    spared = sizes.at(4) == 0 && sizes.at(6) == 0;
+    EXPECT_EQ(directory_requests_, spared ? 1 : 3);
+  }
+  EXPECT_TRUE(spared);
+  EXPECT_EQ(stem_.messages.size(), 1U);
+}
+
+TEST_F(ErrandsTest, ASilentDirectoryHoldsUpNeitherTheReservesNorTheirReplies) {
+  send_together({5, 4, 3}, 10);
+  EXPECT_FALSE(await_answers(2).contains(5));
+}
+
+TEST_F(ErrandsTest, ARepeatedTagClosesTheCircuit) {
+  send_together({3, 4, 4}, 10);
+  EXPECT_TRUE(run_until(loop_, [&] { return stem_.closed; }));
+  EXPECT_EQ(directory_requests_, 0);
 }
 
 TEST_F(SwitchboardTest, AnIllegalMessageClosesTheCircuit) {

@@ -1,0 +1,17 @@
+#pragma once
+
+#include "wire/codec.h"
+
+namespace lh::wire {
+
+// Values that stand back to back in one message. Empty if any is invalid.
+template <class T>
+[[nodiscard]] std::vector<T> decode_sequence(ByteSpan bytes) {
+  std::vector<T> values;
+  for (Reader reader(bytes); !reader.rest().empty();) {
+    if (!reader.get(values.emplace_back())) return {};
+  }
+  return values;
+}
+
+}  // namespace lh::wire
