@@ -1,5 +1,6 @@
 // Trunks and forks at real relays: from an honest origin, and from one that makes its own forks.
 #include "circuit/visit_circuits.h"
+#include "support/manual_scheduler.h"
 #include "switchboards.h"
 
 namespace lh {
@@ -137,6 +138,21 @@ TEST_F(VanguardForkTest, AForkCannotSkipOrRepeatAPosition) {
   EXPECT_TRUE(ends(vanguard_));
   EXPECT_FALSE(reaches(2, fork(guard_, guard_step_, 2, create(2, 2, wire::Await{}))));
   EXPECT_TRUE(ends(guard_));
+}
+
+TEST(TrunkTable, ErasesATrunkAfterAnHourWhateverItsOriginDoes) {
+  ManualScheduler clock;
+  TrunkTable trunks(clock, [](std::size_t /*position*/, const Channel& /*channel*/) { return 0s; });
+  const DhKey key = DhKey::generate();
+  const Bytes first = noise::Initiator(noise::kClassical, {}, key.public_key()).write({}).value();
+  auto handshake = noise::Responder::read(noise::kClassical, noise::Pattern::kNk, {}, key, first);
+  trunks.add(std::make_unique<LastHop>(std::make_unique<Channel>(nullptr, 0, std::nullopt), 0,
+                                       std::move(handshake.value())),
+             {});
+  clock.advance(59min);
+  EXPECT_EQ(trunks.size(), 1);
+  clock.advance(1min);
+  EXPECT_EQ(trunks.size(), 0);
 }
 
 TEST_F(ForkTest, AVanguardTakesNoClassicalHandshake) {
