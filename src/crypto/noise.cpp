@@ -95,7 +95,7 @@ std::optional<Bytes> Symmetric::decrypt_and_hash(ByteSpan sealed) {
 
 Transport Symmetric::split() const {
   const auto [first, second] = hkdf(chain_, {});
-  return {{Cipher(first), Cipher(second)}, hash_, secret("fork chain")};
+  return {CipherPair{Cipher(first), Cipher(second)}, hash_, secret("fork chain")};
 }
 
 Secret Symmetric::secret(std::string_view label) const {

@@ -83,6 +83,7 @@ TEST_F(VanguardsTest, AVanguardThatIsSilentItselfIsAvoidedUntilItAnswers) {
 TEST_F(VanguardsTest, AGuardIsKeptIfNoVanguardAnswersBehindAStandbyEither) {
   stranded_ = true;
   std::vector<std::uint64_t> before;
+  before.reserve(nodes_.size());
   for (const auto& each : nodes_) before.push_back(each->board.forks());
   const auto standbys_tried = [&] {
     int guards = 0;
