@@ -123,7 +123,10 @@ int create_network(const Arguments& arguments) {
   }
   Parameters parameters;
   parameters.period = arguments["period"].duration();
-  parameters.first_ring_relays = arguments["relays"].number(1, kMostRelays);
+  if (any_public) parameters.first_ring_relays = 2 * kLeastInClass;
+  if (const Setting* relays = arguments.find("relays")) {
+    parameters.first_ring_relays = relays->number(1, kMostRelays);
+  }
   if (!any_public) parameters = test_parameters(parameters.first_ring_relays, parameters.period);
 
   const NetworkFile network = NetworkFile::create(std::move(cards), parameters);
@@ -198,8 +201,8 @@ Command network_create_command() {
       .example = "lanternhouse network create a.card b.card c.card d.card > network.toml",
       .options = {{"cards", "CARD", "What 'authority init' printed", Option::kOperands, "", true},
                   period_option(),
-                  {"relays", "N", "How many relays the network waits for before it opens",
-                   Option::kValue, std::to_string(2 * kLeastInClass)}},
+                  {"relays", "N",
+                   "How many relays it waits for (default: 16, or 12 for a test network)"}},
       .run = create_network};
 }
 

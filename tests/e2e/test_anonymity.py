@@ -220,7 +220,9 @@ def test_a_client_resolves_nothing_and_dials_only_the_network(lab, network, tmp_
     asks_for_route = (
         r"socket\(\S+ SOCK_DGRAM.* = (\d+)\nconnect\(\1, .*\n(?:getsockopt.*\n)?close\(\1\)"
     )
-    assert trace.count("SOCK_DGRAM") == len(re.findall(asks_for_route, calls))
+    # And this kind reaches only the kernel, which says whose application is calling.
+    asks_for_user = re.findall(r"socket\(AF_NETLINK, SOCK_DGRAM\S* NETLINK_SOCK_DIAG\)", calls)
+    assert trace.count("SOCK_DGRAM") == len(re.findall(asks_for_route, calls) + asks_for_user)
     assert not re.search(r"SOCK_RAW|/etc/(resolv.conf|hosts|nsswitch)", trace)
     assert not bait.connections
 
