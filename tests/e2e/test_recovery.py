@@ -1,13 +1,14 @@
 """The roster stops rather than forks, and its operators can restart it."""
 
 import json
+import os
 import shutil
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import eventually, run
+from harness import eventually, run, wrong_by
 from harness.guides import Guide
 
 PAGE = {"/": b"hello"}
@@ -172,6 +173,25 @@ def test_the_chain_survives_the_loss_of_every_authoritys_disk(lab, count):
 
     file.write_bytes(file.read_bytes().replace(b"\n", b"\r\n"))
     assert "as a binary file" in recovery("sign", authorities[0], file, status=2).stderr
+
+
+def test_a_recovery_entry_brings_back_time_that_a_quorum_ran_ahead(lab):
+    network = lab.network(relays=12)
+    host, client = lab.host(network, {80: lab.site(PAGE)}), lab.client(network)
+    address = host.address
+    *wrong, right = authorities = network.authorities()
+    network.stop(*wrong)
+    names = [each.name for each in wrong]
+    run("testnet", "start", network.folder, *names, env=os.environ | wrong_by(730 * 86400))
+    eventually(lambda: all("days behind" in str(each.status()) for each in (right, host, client)))
+    network.stop(*wrong)
+    network.start(*wrong)
+    eventually(lambda: "past its clock" in trouble(right), "the advice")
+    recover_by_the_guide(lab, wrong)
+    wait_until_well(*authorities, *network.relays(), host, client)
+    assert not right.status()["clock"]
+    assert_a_new_revision_is_fetched(host, client)
+    eventually(lambda: client.curl(f"http://{address}/").stdout == b"hello", "a visit")
 
 
 def test_a_vote_for_a_newcomer_waits_until_it_runs(lab):
