@@ -205,7 +205,8 @@ lh::RingRecord migrate(const RingRecord& old, const lh::Parameters& parameters) 
                    .removed = old.removed},
                   parameters.seats());
   std::vector<SeatChange> lifts;
-  for (Arc arc = 0; arc < ring.arcs(); ++arc) {
+  for (std::size_t index = 0; index < ring.arcs(); ++index) {
+    const auto arc = static_cast<Arc>(index);
     const std::vector<SeatState> seats = ring.states(arc);
     if (std::ranges::count(seats, SeatMark::kComplete, &SeatState::mark) >= parameters.k) continue;
     for (std::size_t seat = 0; seat < seats.size(); ++seat) {

@@ -53,7 +53,9 @@ struct Node final : Council::World {
   bool side = false;
   std::chrono::seconds skew{};
   std::vector<wire::Wish> wanted;
+  // As last seen: its head, and the epoch that it knew to have forked.
   Digest head;
+  std::optional<Epoch> knew_of_fork;
   std::optional<RosterView> view;
   RosterView::Subscription subscription;
   std::optional<Council> council;

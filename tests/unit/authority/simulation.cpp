@@ -148,6 +148,7 @@ class Simulation final : Node::Surroundings {
     node.view.emplace(clock_, network_.file, Path(), nullptr, node.skew);
     node.view->adopt(node.disk.roster);
     node.head = node.view->chain().head();
+    node.knew_of_fork.reset();
     node.subscription = node.view->subscribe([this, &node] { arrived(node); });
     node.council.emplace(clock_, random_, node, *node.view, network_.keys[node.index],
                          node.disk.record);
@@ -159,6 +160,11 @@ class Simulation final : Node::Surroundings {
   void arrived(Node& node) {
     const Chain& chain = node.view->chain();
     const std::size_t known = ledger_.heights();
+    if (std::exchange(node.knew_of_fork, chain.forked() ? std::optional(epoch_of(chain.rank()))
+                                                        : std::nullopt) == epoch_of(chain.rank()) &&
+        node.head != chain.head()) {
+      ledger_.fail("an authority adopted an entry though it knew of a fork");
+    }
     ledger_.adopted(chain, std::exchange(node.head, chain.head()), clock_.wall());
     if (hermit_ && ledger_.heights() > known) lose_disks();
     node.wanted.clear();
@@ -239,10 +245,14 @@ class Simulation final : Node::Surroundings {
 
   void sign(Node& node, Recovery& draft) {
     if (!node.council) return;
+    const Height before = (*node.view)->height();
     try {
       node.council->sign_recovery(draft);
     } catch (const Error&) {
       return;
+    }
+    if (!ledger_.forked && progress_of(draft, network_.file).parent_height < before) {
+      ledger_.fail("an authority signed a recovery entry that loses one of its own");
     }
     witness(node, node.disk.record->votes[1]->ballot);
   }
@@ -323,6 +333,9 @@ class Simulation final : Node::Surroundings {
 
   void witness(const Node& from, const wire::Ballot& ballot) {
     if (!ballot.entry) return;
+    if (from.view->forked() && epoch_of(ballot.height) == epoch_of((*from.view)->height())) {
+      ledger_.fail("an authority voted though it knew of a fork");
+    }
     outcome_.late_votes += ballot.round > 0 ? 1 : 0;
     outcome_.votes_after_wipe += from.wiped ? 1 : 0;
     const auto& record = from.disk.record;
@@ -365,7 +378,8 @@ class Simulation final : Node::Surroundings {
 
   bool needs_operators() const {
     const auto has_record = [](const Node& node) { return node.disk.record.has_value(); };
-    return ordeal_ == Ordeal::kTooManyWrongClocks || !drafts_.empty() || ledger_.forked ||
+    return ordeal_ == Ordeal::kTooManyWrongClocks || ordeal_ == Ordeal::kTooManyCopies ||
+           !drafts_.empty() ||
            (ordeal_ == Ordeal::kLostDisks &&
             std::cmp_less_equal(std::ranges::count_if(nodes_, has_record), faults_of(size())));
   }
