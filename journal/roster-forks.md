@@ -78,10 +78,10 @@ It has eight ordeals now. 5,000 schedules of each (`LH_SCHEDULES=5000 build/test
 The real processes found one more. An authority killed just before a vote still counted as in touch for
 8 s, and a removal was carried that left no quorum. Its channel must now be open too.
 
-**The first schedules were too kind.** With random wipes, needing one record too few first forked at seed
-559. Three things made that seed 11: one authority hears nothing, the rest lose their disks just after
-they sign, and relays bring the newest head 20 s late. The last mattered most, since a prompt head hid
-nearly every fork. Each rule was then switched off in the source:
+**The first schedules were too kind.** With random wipes, needing one record too few passed all 40
+schedules of the short form. With one authority that hears nothing, while the rest lose their disks just
+after they sign, it forked at seed 559. With relays that bring the newest head 20 s late, at seed 11: a
+prompt head had hidden nearly every fork. Each rule was then switched off in the source:
 
 | Switched off | Caught by | First seed |
 |---|---|---|
