@@ -1,0 +1,129 @@
+# One simulation of the whole network
+
+The collapse at full size lived in links, circuits and pools. The seeded simulations in `tests/unit` stop short of
+those, so each cure had been judged by a few real runs of seven minutes, whose results at one setting ranged from 2 to 16%.
+No rule could be shown to be needless, and so none was ever removed. [The manual](../docs/simulation.md) has today's figures.
+
+## Where to cut
+
+| Seam | For | Against | |
+|---|---|---|---|
+| Intercept system calls under the real epoll loop | No change to the product | Threads, LMDB and descriptors would all need imitating, for every node | No |
+| Replace `runtime` at link time | No virtual calls | The simulation would have to match private members of each class | No |
+| `Loop` as an interface | Every role took a `Loop&` already, so only the 50 places that make one changed | A virtual call for each read and write | **Chosen** |
+
+Three things are called from deep inside code that has no `Loop`: `random_bytes`, the small-file calls and the log.
+Passing a `Loop` down to `Secret::generate` would have touched nearly every file, and would have left a way for a daemon's
+keys to come from a seed. They are replaced at link time, like the curves, and find their node through one `thread_local`
+of the simulation's. So the runtime is not quite one object, which is the price.
+
+The interface and the labels below cost nothing that can be measured. These are four alternating runs on an idle machine
+of 32 cores, with `bench/costs` as it then was, at 6198336 and with only those two changes on top.
+
+| | Before | After |
+|---|---|---|
+| CPU for a cold visit, ms | 13.8, 14.9, 14.2, 14.9 | 14.5, 13.6, 14.1, 13.8 |
+| For a visit at 1,000 a second, ms | 13.9, 15.8, 14.0, 15.5 | 14.3, 13.7, 14.0, 14.1 |
+| Relays' CPU for one download, s/GB | 10.2, 10.6, 10.2, 10.3 | 10.2, 9.5, 10.4, 10.4 |
+| Its speed, MB/s | 353, 333, 318, 329 | 353, 397, 348, 362 |
+
+## Many threads, and one answer
+
+A profile of 0.1.0 had put the large scenario at 35 to 45 minutes on one core. That was hopeful: it left out the network's
+own model, and the cache misses of a working set of tens of gigabytes. The profile here is flat. At 1,000 relays the
+largest entry was `memcmp`, at 9%, from searches by id; SHA-256 had 4%, and the whole model of TCP and cores about a sixth.
+No local gain could give the factor that was needed.
+
+Machines are 25 ms apart, and nothing that one does within 25 ms can reach another. So they run that far independently,
+on whichever thread is free, and then meet. Three things make the result independent of the threads:
+
+- Each node has its own stream of random numbers, and each machine its own counters. Clients share a roster only within a process.
+- Packets that arrive at one instant are ordered by their sender's number and count.
+- Faults, and anything else that touches two machines, run between steps.
+
+The weakness is a busy computer, where one thread that has lost its core holds up all the others. With a load of 200 on 32 cores,
+six threads at the lowest priority used one or two cores between them.
+
+Forking a warm network for each fault was planned, and left out: warming up is about a quarter of a large run.
+
+| Allocator | CPU at 1,000 relays and 3,000 clients, one thread | With 15,000 clients, two threads |
+|---|---|---|
+| glibc | 53 s | |
+| glibc, huge pages | 45 s | 220 s, 3.7 GiB |
+| mimalloc | 43 s | |
+| **mimalloc, huge pages** | 41 s | 179 s, 4.1 GiB |
+
+Each is one run, side by side on a loaded machine. Of 1.8 GiB in the first column's run, relays' replay memories, reserved at the
+start, were 0.65 GiB, and their four copies of the roster (history, state, file, rings) 0.7 GiB. Relays could share those, but one
+would then learn of an entry when its neighbour did, and the roster's spread is among the things to be simulated.
+
+## Order that depended on addresses
+
+`Links`, `Owned` and a colour's followers were tables keyed by pointer, and were iterated or destroyed in order. An allocator at a fixed
+address would have hidden that, but not with machines moving between threads, and not under a sanitizer. They are now keyed by
+a serial number or kept in lists. Tables with other keys needed no change, since the simulation's hash has no key.
+
+## Time is charged
+
+Measuring each turn with a real clock would follow the product's true cost, and no seed would repeat. So wake-ups, system calls, bytes,
+packets and curve operations have fixed prices. They were set once from the study's figures and by estimate, and not tuned afterwards.
+The known gap is work with no price: a quadratic loop in the product costs the simulation's user time, but its nodes nothing.
+
+## Causes
+
+| Way to attribute a message | Why not |
+|---|---|
+| Let every timer and task inherit the cause that was current when it was made | A heartbeat that a visit once restarted is that visit's for ever. And one flush writes the cells of many causes |
+| Decode packets in the simulation | It would need every key, and a second reader of each format, just as those formats change |
+| Wrap functions at link time, as `rogue` does | It breaks silently when a signature changes, and cannot reach a queued cell |
+
+Instead an origin names the cause of its channel, a byte beside each queued cell carries it, and the simulated TCP takes it across
+beside the data. A relay's cell inherits from the cell being handled, or failing that from the last on its channel, which covers replies
+that waited for a disk or a handshake. No cell of `small` is left unknown. The daemons test one null pointer for each cell.
+
+The first counts, at 1,000 relays, 15,000 clients and 100 visits a second, before hybrid keys and forks. They are per visit.
+
+| Cause | Cells | Packets |
+|---|---|---|
+| Stems, of clients and hosts | 54 | 84 |
+| Lookups | 24 | 43 |
+| Introductions, and keeping points | 26 | 46 |
+| Rendezvous | 18 | 31 |
+| Streams, of 6 kB on average | 67 | 97 |
+| Closing, credit and pings | 28 | 45 |
+| **Relays' check-ins** | 40 | 60 |
+| **Following the roster** | 27 | 41 |
+| New links between relays, and authorities' probes | | 30 |
+| All | 284 | 478 |
+
+So the check-ins and the roster, which no visit needs, were a fifth of all packets there. And 44% of all packets carried no data.
+
+## TCP
+
+The number of packets turns on when Linux acknowledges. A link between relays is mostly idle, and after a pause Linux acknowledges each
+segment at once. It holds an acknowledgement back only on a connection that has lately answered within 40 ms. The model has those two
+rules, and was within 11% of real processes at the first try, with nothing fitted.
+
+Segments are numbered and never cut again, which makes selective acknowledgements a range of integers. Packets never pass each
+other, so RACK needs no allowance for reordering. Undoing a hasty time-out is modelled, since behind a queue of 5 s most are hasty.
+
+A test against arithmetic found one mistake. The receiver's window grew only as its reader read, which is a round trip late, so 150
+segments took five round trips of slow start where Linux takes four.
+
+BBR is not modelled, and a scenario that asks for it is refused. The real collapse was recorded with BBR, and appears with cubic all the same.
+
+## Making the checks fail
+
+Each check is shown to fail by a fault that it is not told of. Two first tries did not fail.
+
+- Stores that said they had written and had not gave no old revision, for a reason that was not traced. Turning the stores back after the
+  acknowledgement does.
+- With every store emptied, 614 fetches of 614 succeeded. There were eight clients, and each kept the last descriptor that it had fetched as a floor.
+  The test now has 200.
+
+## What it found
+
+Its first run with a cut crashed. A probe's circuit that failed at a vanguard told the watch on vanguards, which forgot the probe and
+so destroyed the circuit, which then closed itself. That needs a vanguard to leave the pins while it is being probed.
+The same seed crashed at the same line under a debugger.
+
