@@ -1,5 +1,8 @@
 # Quick paths on uneven links
 
+Stems are no longer dropped for being slow: that [failed a test of independence](hidden-pins.md). The
+choice of vanguard stays.
+
 ## The problem
 
 With lognormal links a cold visit's p99 was 1.85 to 2.07 s, and the goal is 1.6 s. Hedges do not help.
