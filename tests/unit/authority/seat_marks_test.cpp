@@ -88,6 +88,7 @@ TEST_F(SeatMarks, ARequestEndsWithItsProcess) {
 TEST_F(SeatMarks, NoEntryLeavesFewerThanKCompleteOrSkipsJoining) {
   const auto all = [](SeatMark mark) {
     std::vector<wire::Wish> wishes;
+    wishes.reserve(6);
     for (std::uint8_t seat = 0; seat < 6; ++seat)
       wishes.emplace_back(wire::MarkSeat{{}, {0, seat, mark}});
     return wishes;
