@@ -226,6 +226,29 @@ TEST_F(ForkTest, AForkThatIsGivenUpBeforeItLeavesPassesNoEarlierOne) {
   EXPECT_EQ(trunks(std::vector{0, 1}), before);
 }
 
+TEST_F(ForkTest, NorDoesOneThatAGuardGivesUp) {
+  ASSERT_TRUE(answers(Watched(build({0, 1, 2}, wire::Forward{}))));
+  std::list<Conversation> talks;
+  std::vector<std::uint64_t> steps;
+  nodes_[1]->links.serve(Topic::kCircuit, [&](std::unique_ptr<Channel> channel) {
+    talks.emplace_back(std::move(channel), kMostHopMessage).on_message = [&](ByteSpan opening) {
+      steps.push_back(
+          std::get<wire::CircuitFork>(wire::decode<wire::Opening>(opening).value()).head.step);
+    };
+  });
+  const auto pass_on = [this](std::uint64_t step) {
+    return std::make_unique<ForkForwarder>(
+        Side{std::make_unique<Channel>(nullptr, 0, std::nullopt)},
+        nodes_[0]->links.open(nodes_[1]->peer, Topic::kCircuit),
+        wire::CircuitFork{.head = {.step = step}});
+  };
+  const auto first = pass_on(0);
+  pass_on(1).reset();
+  const auto last = pass_on(2);
+  ASSERT_TRUE(run_until(loop_, [&] { return steps.size() >= 2; }));
+  EXPECT_EQ(steps, (std::vector<std::uint64_t>{0, 2}));
+}
+
 TEST_F(ForkTest, NothingPastTheVanguardEndsATrunk) {
   ASSERT_TRUE(answers(Watched(build({0, 1, 2}, wire::Forward{}))));
   const TrunkPath before = trunks(std::vector{0, 1});
