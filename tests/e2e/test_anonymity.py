@@ -95,7 +95,7 @@ def test_two_visits_by_one_client_share_nothing_past_the_guard(lab):
     addresses = start_hosts(lab, rogues.network, 4)
     client = lab.client(rogues.network, "--source", client_ip(0))
     events = []
-    # For each hop that the client's requests crossed, its trunk and its keys: the visits they served.
+    # The visits that each hop, trunk and key on the client's paths has served.
     served = defaultdict(set)
     for number in range(24):
         visit(client, addresses[number % 4], str(number))
