@@ -4,6 +4,8 @@
 [AES-256-OCB from libgcrypt](#ocb-after-the-first-mib) once a key has carried 1 MiB; SHA-256 from OpenSSL's
 direct calls; the curves from libsodium.
 
+[OpenSSL 3.5](hybrid-keys.md) has since replaced libipsec-mb and the undeclared calls.
+
 ## The problem
 
 A relay passes each KiB through the cipher three times: off one link, through the circuit's layer,

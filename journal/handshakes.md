@@ -4,6 +4,8 @@
 libsodium's public call (or, [later](crowds.md#the-last-few-per-cent), OpenSSL's where that is quicker), and the group stays X25519. A host does nine agreements in place of ten. That is a
 few percent of its CPU, and far from the goal. We found nothing more that was safe.
 
+[Forks](forks.md) have since replaced NN, and the undeclared calls [are gone](hybrid-keys.md).
+
 ## The problem
 
 To serve 100,000 visits a minute on one core, a host may spend about 520 µs on each. It spent about 850,
