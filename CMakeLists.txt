@@ -28,7 +28,7 @@ layer(session USES circuit)
 layer(authority USES feed)
 layer(relay USES directory)
 layer(service USES directory session)
-layer(client USES directory session http_parser)
+layer(client USES directory session)
 layer(cli USES authority relay service client resolv)
 
 add_executable(lanternhouse src/main.cpp)

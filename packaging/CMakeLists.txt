@@ -38,7 +38,7 @@ install(FILES systemd/tmpfiles.conf DESTINATION lib/tmpfiles.d RENAME lanternhou
 
 # The notices of all that is compiled in, from the very packages that it came from.
 string(REGEX MATCH "^[0-9]+" gcc_major ${CMAKE_CXX_COMPILER_VERSION})
-set(linked libcli11-dev libfmt-dev libgcrypt20-dev libgpg-error-dev libhttp-parser-dev
+set(linked libcli11-dev libfmt-dev libgcrypt20-dev libgpg-error-dev libboost-dev
            liblmdb-dev libsodium-dev libspdlog-dev libtomlplusplus-dev nlohmann-json3-dev
            libstdc++-${gcc_major}-dev)
 install(FILES ${openssl}/copyright OPTIONAL DESTINATION ${CMAKE_INSTALL_DOCDIR}/licences

@@ -1,7 +1,7 @@
 # Sourced by the other scripts: the Debian packages that each needs, and how to get them.
 
 build_packages=(
-  g++ cmake ninja-build libcli11-dev libfmt-dev libgcrypt20-dev libhttp-parser-dev liblmdb-dev
+  g++ cmake ninja-build libboost-dev libcli11-dev libfmt-dev libgcrypt20-dev liblmdb-dev
   libsodium-dev libspdlog-dev libtomlplusplus-dev nlohmann-json3-dev
 )
 # For scripts/openssl.

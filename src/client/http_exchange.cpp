@@ -11,10 +11,11 @@ namespace {
 using Stage = HttpMessage::Stage;
 
 constexpr std::size_t kMostAtOnce = std::size_t{64} << 10;
+constexpr unsigned kSwitchingProtocols = 101;
 
 // Such as "100 Continue": the real response is still to come.
 bool interim(const HttpMessage& response) {
-  return response.status() / 100 == 1 && response.status() != HTTP_STATUS_SWITCHING_PROTOCOLS;
+  return response.status() / 100 == 1 && response.status() != kSwitchingProtocols;
 }
 
 void drop_front(Bytes& bytes, std::size_t count) {

@@ -1,15 +1,24 @@
+// The one file that includes Boost.Beast, which is slow to compile.
 #include "client/http_message.h"
 
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <boost/beast/http/basic_parser.hpp>
+#include <boost/beast/http/rfc7230.hpp>
+#include <boost/beast/http/status.hpp>
 #include <sstream>
 #include <utility>
+#include <variant>
 
 #include "crypto/text.h"
 
 namespace lh {
 namespace {
+
+namespace http = boost::beast::http;
+using boost::beast::error_code;
+using Text = boost::beast::string_view;
 
 // Programs take this as the client's own word.
 constexpr std::string_view kErrorField = "lanternhouse-error";
@@ -20,99 +29,161 @@ bool stays_here(const std::string& name) {
   return name.starts_with("proxy-") || std::ranges::count(kNames, name) > 0;
 }
 
-}  // namespace
-
-struct HttpMessage::Events {
-  static HttpMessage& of(http_parser* parser) { return *static_cast<HttpMessage*>(parser->data); }
-
-  static int text(http_parser* parser, const char* at, std::size_t size) {
-    of(parser).text_.append(at, size);
-    return 0;
-  }
-  static int name(http_parser* parser, const char* at, std::size_t size) {
-    if (of(parser).stage_ != Stage::kHead) {
-      std::string& trailer = of(parser).trailer_;
-      trailer.append(at, std::min(size, kErrorField.size() + 1 - trailer.size()));
-      return 0;
-    }
-    auto& headers = of(parser).headers_;
-    if (headers.empty() || headers.back().has_value) headers.emplace_back();
-    headers.back().name.append(at, size);
-    // Programs disagree on what "Content-Length :" means.
-    return std::string_view(at, size).find(' ') == std::string_view::npos ? 0 : 1;
-  }
-  static int value(http_parser* parser, const char* at, std::size_t size) {
-    auto& headers = of(parser).headers_;
-    // Trailers pass with the body, so one that must not pass fails the message.
-    if (of(parser).stage_ != Stage::kHead) {
-      return trimmed(lower_case(std::exchange(of(parser).trailer_, {}))) == kErrorField ? 1 : 0;
-    }
-    if (headers.empty()) return 0;
-    headers.back().value.append(at, size);
-    headers.back().has_value = true;
-    return 0;
-  }
-  static int head_done(http_parser* parser) {
-    HttpMessage& message = of(parser);
-    message.stage_ = Stage::kBody;
-    http_parser_pause(parser, 1);
-    const unsigned status = parser->status_code;
-    const bool bodiless = message.kind_ == Kind::kResponseToHead || status == 204 || status == 304;
-    return bodiless ? 1 : 0;
-  }
-  static int all_done(http_parser* parser) {
-    of(parser).stage_ = Stage::kComplete;
-    http_parser_pause(parser, 1);
-    return 0;
-  }
-
-  static constexpr http_parser_settings kSettings{.on_url = text,
-                                                  .on_status = text,
-                                                  .on_header_field = name,
-                                                  .on_header_value = value,
-                                                  .on_headers_complete = head_done,
-                                                  .on_message_complete = all_done};
+struct Header {
+  std::string name;
+  std::string value;
 };
 
-HttpMessage::HttpMessage(Kind kind) : kind_(kind) {
-  http_parser_init(&parser_, kind == Kind::kRequest ? HTTP_REQUEST : HTTP_RESPONSE);
-}
+struct Head {
+  std::string method;
+  std::string text;
+  unsigned status = 0;
+  int version = 0;
+  std::vector<Header> headers;
+};
 
-std::size_t HttpMessage::execute(ByteSpan bytes) {
-  parser_.data = this;
-  const std::size_t used =
-      http_parser_execute(&parser_, &Events::kSettings, text_of(bytes).data(), bytes.size());
-  if (parser_.http_errno == HPE_PAUSED) http_parser_pause(&parser_, 0);
-  if (parser_.http_errno != HPE_OK) stage_ = Stage::kMalformed;
-  return used;
-}
+template <bool IsRequest>
+class Parser final : public http::basic_parser<IsRequest> {
+ public:
+  explicit Parser(Head& head) : head_(head) {
+    this->header_limit(HttpMessage::kLongestHead);
+    this->body_limit(UINT64_MAX);
+  }
 
-std::size_t HttpMessage::take(ByteSpan bytes) {
-  if (bytes.empty() || stage_ > Stage::kBody) return 0;
-  if (stage_ == Stage::kBody) return execute(bytes);
-  std::size_t used = execute(bytes);
-  // The parser pauses just before the head's last line feed.
-  if (stage_ == Stage::kBody && used < bytes.size()) used += execute(bytes.subspan(used, 1));
-  head_size_ += used;
-  if (head_size_ > kLongestHead) stage_ = Stage::kMalformed;
+  const HttpMessage::BodySink* body = nullptr;
+
+ private:
+  void on_request_impl(http::verb /*verb*/, Text method, Text target, int version,
+                       error_code& /*error*/) override {
+    head_ = {.method = std::string(method), .text = std::string(target), .version = version};
+  }
+  void on_response_impl(int status, Text reason, int version, error_code& /*error*/) override {
+    head_ = {
+        .text = std::string(reason), .status = static_cast<unsigned>(status), .version = version};
+  }
+  void on_field_impl(http::field /*field*/, Text name, Text value, error_code& error) override {
+    if (!in_body_) return head_.headers.push_back({std::string(name), std::string(value)});
+    // Trailers pass with the body, so one that must not pass fails the message.
+    if (lower_case(std::string(name)) == kErrorField) error = http::error::bad_field;
+  }
+  void on_header_impl(error_code& error) override {
+    in_body_ = true;
+    const auto coded = [](const Header& it) { return lower_case(it.name) == "transfer-encoding"; };
+    // Such a request has no length on which programs agree.
+    if (IsRequest && !this->chunked() && std::ranges::any_of(head_.headers, coded)) {
+      error = http::error::bad_transfer_encoding;
+    }
+  }
+  std::size_t on_body_impl(Text content, error_code& /*error*/) override {
+    if (*body) (*body)(bytes_of({content.data(), content.size()}));
+    return content.size();
+  }
+  std::size_t on_chunk_body_impl(std::uint64_t /*left*/, Text content, error_code& error) override {
+    return on_body_impl(content, error);
+  }
+  void on_body_init_impl(const boost::optional<std::uint64_t>& /*size*/,
+                         error_code& /*error*/) override {}
+  void on_chunk_header_impl(std::uint64_t /*size*/, Text /*extensions*/,
+                            error_code& /*error*/) override {}
+  void on_finish_impl(error_code& /*error*/) override {}
+
+  Head& head_;
+  bool in_body_ = false;
+};
+
+}  // namespace
+
+struct HttpMessage::State {
+  explicit State(Kind kind) {
+    if (kind != Kind::kRequest)
+      parser.emplace<Parser<false>>(head).skip(kind == Kind::kResponseToHead);
+  }
+
+  // Returns how much the parser used. It leaves a line until it has the whole of it.
+  std::size_t parse(ByteSpan bytes, const BodySink& body) {
+    const auto run = [&](auto& held) {
+      held.body = &body;
+      std::size_t used = 0;
+      error_code error;
+      const Stage before = stage;
+      while (used < bytes.size() && stage == before && !error) {
+        used += held.put(boost::asio::const_buffer(&bytes[used], bytes.size() - used), error);
+        if (held.is_header_done()) stage = held.is_done() ? Stage::kComplete : Stage::kBody;
+      }
+      if (error && error != http::error::need_more) stage = Stage::kMalformed;
+      return used;
+    };
+    return std::visit(run, parser);
+  }
+
+  // Some servers end their lines with a line feed alone.
+  std::size_t take_head_line(ByteSpan bytes) {
+    const std::size_t size = std::min(text_of(bytes).find('\n'), bytes.size() - 1) + 1;
+    append(pending, bytes.first(size));
+    head_size += size;
+    if (head_size > kLongestHead) stage = Stage::kMalformed;
+    if (stage != Stage::kHead || pending.back() != '\n') return size;
+    if (!text_of(pending).ends_with("\r\n")) pending.insert(pending.end() - 1, '\r');
+    pending = copy_of(ByteSpan(pending).subspan(parse(pending, {})));
+    return size;
+  }
+
+  std::size_t take_body(ByteSpan bytes, const BodySink& body) {
+    const std::size_t held = pending.size();
+    if (held > 0) append(pending, bytes);
+    const ByteSpan all = held > 0 ? ByteSpan(pending) : bytes;
+    const std::size_t used = parse(all, body);
+    if (stage != Stage::kBody) return used - std::min(used, held);
+    pending = copy_of(all.subspan(used));
+    if (pending.size() > kLongestHead) stage = Stage::kMalformed;
+    return bytes.size();
+  }
+
+  Head head;
+  std::variant<Parser<true>, Parser<false>> parser{std::in_place_index<0>, head};
+  Stage stage = Stage::kHead;
+  std::size_t head_size = 0;
+  Bytes pending;
+};
+
+HttpMessage::HttpMessage(Kind kind) : state_(std::make_unique<State>(kind)) {}
+HttpMessage::HttpMessage(HttpMessage&& other) noexcept = default;
+HttpMessage& HttpMessage::operator=(HttpMessage&& other) noexcept = default;
+HttpMessage::~HttpMessage() = default;
+
+std::size_t HttpMessage::take(ByteSpan bytes, const BodySink& body) {
+  if (stage() == Stage::kBody) return state_->take_body(bytes, body);
+  std::size_t used = 0;
+  while (used < bytes.size() && stage() == Stage::kHead) {
+    used += state_->take_head_line(bytes.subspan(used));
+  }
   return used;
 }
 
 void HttpMessage::take_end() {
-  if (stage_ == Stage::kBody) execute({});
-  if (stage_ != Stage::kComplete) stage_ = Stage::kMalformed;
+  const auto ends_so = [](const auto& parser) { return parser.need_eof(); };
+  const bool whole = stage() == Stage::kComplete ||
+                     (stage() == Stage::kBody && std::visit(ends_so, state_->parser));
+  state_->stage = whole ? Stage::kComplete : Stage::kMalformed;
 }
 
-std::string_view HttpMessage::method() const {
-  return http_method_str(static_cast<http_method>(parser_.method));
-}
+HttpMessage::Stage HttpMessage::stage() const { return state_->stage; }
+std::string_view HttpMessage::method() const { return state_->head.method; }
+unsigned HttpMessage::status() const { return state_->head.status; }
+const std::string& HttpMessage::text() const { return state_->head.text; }
 
 std::string HttpMessage::version() const {
-  return fmt::format("HTTP/{}.{}", parser_.http_major, parser_.http_minor);
+  return fmt::format("HTTP/{}.{}", state_->head.version / 10, state_->head.version % 10);
+}
+
+std::optional<std::uint64_t> HttpMessage::content_length() const {
+  const auto length =
+      std::visit([](const auto& it) { return it.content_length(); }, state_->parser);
+  return length ? std::optional(*length) : std::nullopt;
 }
 
 std::optional<std::string> HttpMessage::header(std::string_view name) const {
-  for (const Header& header : headers_) {
+  for (const Header& header : state_->head.headers) {
     if (lower_case(header.name) == name) return header.value;
   }
   return std::nullopt;
@@ -120,7 +191,7 @@ std::optional<std::string> HttpMessage::header(std::string_view name) const {
 
 std::set<std::string> HttpMessage::named_in_connection() const {
   std::set<std::string> names;
-  for (const Header& header : headers_) {
+  for (const Header& header : state_->head.headers) {
     if (lower_case(header.name) != "connection") continue;
     std::istringstream list(lower_case(header.value));
     for (std::string name; std::getline(list, name, ',');) names.emplace(trimmed(name));
@@ -134,12 +205,25 @@ std::set<std::string> HttpMessage::named_in_connection() const {
 std::string HttpMessage::forwarded_headers(bool last) const {
   const std::set<std::string> named = named_in_connection();
   std::string lines;
-  for (const Header& header : headers_) {
+  for (const Header& header : state_->head.headers) {
     const std::string name = lower_case(header.name);
     if (!stays_here(name) && !named.contains(name))
       lines += header.name + ": " + header.value + "\r\n";
   }
   return lines + (last ? "Connection: close\r\n\r\n" : "\r\n");
+}
+
+std::string_view reason_phrase(unsigned status) {
+  const Text phrase = http::obsolete_reason(http::int_to_status(status));
+  return {phrase.data(), phrase.size()};
+}
+
+std::optional<std::string> header_parameter(std::string_view value, std::string_view name) {
+  value.remove_prefix(std::min(value.find(';'), value.size()));
+  for (const auto& [key, text] : http::param_list({value.data(), value.size()})) {
+    if (lower_case(std::string(key)) == name) return std::string(text);
+  }
+  return std::nullopt;
 }
 
 }  // namespace lh

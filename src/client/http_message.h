@@ -1,7 +1,7 @@
 #pragma once
 
-#include <http_parser.h>
-
+#include <functional>
+#include <memory>
 #include <set>
 #include <string>
 
@@ -17,21 +17,28 @@ class HttpMessage {
   enum class Kind : std::uint8_t { kRequest, kResponse, kResponseToHead };
   enum class Stage : std::uint8_t { kHead, kBody, kComplete, kMalformed };
 
+  using BodySink = std::function<void(ByteSpan)>;
+
   explicit HttpMessage(Kind kind);
+  HttpMessage(HttpMessage&& other) noexcept;
+  HttpMessage& operator=(HttpMessage&& other) noexcept;
+  ~HttpMessage();
 
   // Returns how many bytes belong to the present stage: all head or all body, with the body's
-  // chunk framing left in. A body with no stated length never completes.
-  std::size_t take(ByteSpan bytes);
+  // chunk framing left in. A body with no stated length never completes. `body` is given its
+  // content, without that framing.
+  std::size_t take(ByteSpan bytes, const BodySink& body = {});
   // No more will come. That completes a body with no stated length, and cuts anything else.
   void take_end();
-  Stage stage() const { return stage_; }
+  Stage stage() const;
 
   // The rest are for after the head.
   std::string_view method() const;
-  unsigned status() const { return parser_.status_code; }
+  unsigned status() const;
   std::string version() const;
   // A request's target, or a response's reason phrase.
-  const std::string& text() const { return text_; }
+  const std::string& text() const;
+  std::optional<std::uint64_t> content_length() const;
   // `name` is in lower case.
   std::optional<std::string> header(std::string_view name) const;
   // The headers to pass on, with "Connection: close" if `last`, and the blank line. Those that
@@ -39,24 +46,15 @@ class HttpMessage {
   std::string forwarded_headers(bool last) const;
 
  private:
-  struct Header {
-    std::string name;
-    std::string value;
-    bool has_value = false;
-  };
-  struct Events;
-
-  std::size_t execute(ByteSpan bytes);
+  struct State;
   std::set<std::string> named_in_connection() const;
 
-  Kind kind_;
-  Stage stage_ = Stage::kHead;
-  http_parser parser_{};
-  std::size_t head_size_ = 0;
-  std::string text_;
-  std::vector<Header> headers_;
-  // The start of the name of the trailer that is being read.
-  std::string trailer_;
+  std::unique_ptr<State> state_;
 };
+
+// Such as "Not Found".
+std::string_view reason_phrase(unsigned status);
+// Of a header such as `form-data; name="file"`. `name` is in lower case.
+std::optional<std::string> header_parameter(std::string_view value, std::string_view name);
 
 }  // namespace lh

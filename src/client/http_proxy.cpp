@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <charconv>
+
 #include "client/error_page.h"
 #include "client/http_exchange.h"
 #include "crypto/text.h"
@@ -31,25 +33,33 @@ Dialect::Step HttpProxy::read(Bytes& input) {
 }
 
 std::optional<std::uint16_t> HttpProxy::read_target() {
-  const std::string& target = request_.text();
-  http_parser_url url{};
-  if (http_parser_parse_url(target.data(), target.size(), tunnelling() ? 1 : 0, &url) != 0) {
+  constexpr std::string_view kScheme = "http://";
+  std::string_view target = request_.text();
+  if (!tunnelling()) {
+    if (lower_case(std::string(target.substr(0, kScheme.size()))) != kScheme) return std::nullopt;
+    target.remove_prefix(kScheme.size());
+  }
+  target = target.substr(0, target.find('#'));
+  std::string_view authority = target.substr(0, target.find_first_of("/?"));
+  const std::string_view path = target.substr(authority.size());
+  authority.remove_prefix(authority.rfind('@') + 1);
+  // The colons of an IPv6 address are no port's.
+  const std::size_t colon =
+      authority.ends_with(']') ? std::string_view::npos : authority.rfind(':');
+  host_ = authority.substr(0, colon);
+  std::uint16_t port = kHttpPort;
+  if (colon != std::string_view::npos) {
+    const char* const end = authority.data() + authority.size();
+    const auto [stop, error] = std::from_chars(authority.data() + colon + 1, end, port);
+    if (error != std::errc() || stop != end) return std::nullopt;
+  }
+  if (host_.empty() || (tunnelling() && (colon == std::string_view::npos || !path.empty()))) {
     return std::nullopt;
   }
-  const auto has = [&](http_parser_url_fields part) { return (url.field_set & (1 << part)) != 0; };
-  const auto field = [&](http_parser_url_fields part) {
-    return has(part) ? target.substr(url.field_data[part].off, url.field_data[part].len) : "";
-  };
-  host_ = field(UF_HOST);
-  if (tunnelling()) return url.port;
-  if (lower_case(field(UF_SCHEMA)) != "http") return std::nullopt;
-
   // The URL names the service, whatever the application's own Host header says.
-  opening_ =
-      fmt::format("{} {}{} {}\r\nHost: {}{}\r\n", request_.method(),
-                  has(UF_PATH) ? field(UF_PATH) : "/", has(UF_QUERY) ? "?" + field(UF_QUERY) : "",
-                  request_.version(), host_, has(UF_PORT) ? ":" + field(UF_PORT) : "");
-  return has(UF_PORT) ? url.port : kHttpPort;
+  opening_ = fmt::format("{} {}{} {}\r\nHost: {}\r\n", request_.method(),
+                         path.starts_with('/') ? "" : "/", path, request_.version(), authority);
+  return port;
 }
 
 Bytes HttpProxy::acceptance() const {

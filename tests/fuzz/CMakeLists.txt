@@ -9,7 +9,7 @@ foreach(name
     authority/agreement authority/council authority/decide authority/listing authority/rejoin
     authority/recovery authority/reports authority/seat_marks circuit/hop_handshake circuit/pins
     cli/answer cli/config cli/control
-    cli/setting client/dialect client/error_page client/failure client/http_exchange
+    cli/setting client/dialect client/error_page client/failure client/html client/http_exchange
     client/http_message client/http_proxy client/socks directory/catch_up directory/descriptor
     directory/directory directory/forwarding directory/seat directory/rings directory/shelf
     directory/toll feed/enrolment cli/command)
@@ -20,7 +20,7 @@ add_executable(fuzz ${sources})
 target_include_directories(fuzz PRIVATE ${src} ${PROJECT_SOURCE_DIR}/tests)
 target_compile_options(fuzz PRIVATE -fsanitize=fuzzer-no-link -fno-access-control)
 target_link_options(fuzz PRIVATE -fsanitize=fuzzer)
-target_link_libraries(fuzz PRIVATE sodium text libcrypto gcrypt lmdb http_parser Threads::Threads)
+target_link_libraries(fuzz PRIVATE sodium text libcrypto gcrypt lmdb Threads::Threads)
 target_precompile_headers(fuzz PRIVATE
   <algorithm> <chrono> <deque> <filesystem> <functional> <list> <map> <memory> <optional> <span>
   <unordered_map> <unordered_set> <variant> <vector>)
