@@ -8,6 +8,7 @@ int main(int argc, char** argv) {
       lh::service_add_command(), lh::service_remove_command(), lh::service_list_command(),
       lh::service_allow_command(), lh::service_revoke_command(),
       lh::service_key_command(), lh::service_sign_command(),
+      lh::share_command(), lh::receive_command(),
       lh::browse_command(),
       lh::client_command(),
       lh::client_key_command(),

@@ -12,6 +12,8 @@ Command service_allow_command();
 Command service_revoke_command();
 Command service_key_command();
 Command service_sign_command();
+Command share_command();
+Command receive_command();
 Command client_command();
 Command client_key_command();
 Command browse_command();

@@ -1,6 +1,9 @@
 // The one file that includes Boost.Beast, which is slow to compile.
 #include "client/http_message.h"
 
+// One of its assertions is wrong for a last chunk that comes in pieces, which a peer can arrange.
+#define BOOST_DISABLE_ASSERTS
+
 #include <fmt/core.h>
 
 #include <algorithm>

@@ -1,0 +1,126 @@
+// `share` and `receive`: a host with one throwaway service, and its web server.
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/error.h"
+#include "cli/commands.h"
+#include "cli/daemon.h"
+#include "crypto/address.h"
+#include "drop/inbox.h"
+#include "drop/server.h"
+#include "drop/shared_files.h"
+#include "service/host.h"
+
+namespace lh {
+namespace {
+
+constexpr std::uint16_t kHttpPort = 80;
+constexpr Duration kRedrawEvery = 250ms;
+// For what has been written but has not yet reached the visitor.
+constexpr Duration kLongestDrain = 2s;
+
+// On a terminal alone. It leaves the cursor at the line's start, so any other line replaces it.
+class ProgressLine {
+ public:
+  ProgressLine(Loop& loop, const drop::Progress& progress) : progress_(progress), timer_(loop) {
+    if (isatty(STDERR_FILENO) != 0) draw();
+  }
+
+ private:
+  void draw() {
+    timer_.start(kRedrawEvery, [this] { draw(); });
+    if (const std::string line = progress_.line(); line != shown_) {
+      terminal_.write("\x1b[K" + (shown_ = line) + "\r");
+    }
+  }
+
+  const drop::Progress& progress_;
+  LineWriter terminal_{STDERR_FILENO};
+  std::string shown_;
+  Timer timer_;
+};
+
+// The key is never stored, so the address ends with the process. The guards are stored, since new
+// ones at each start would soon include a hostile one.
+int serve_site(const Arguments& arguments, const std::string& role, const drop::Progress& progress,
+               const std::function<drop::Server::Site(Daemon&)>& make_site) {
+  Host::Options options;
+  options.network = NetworkFile::load(arguments["network"].path());
+  options.source = read_source(arguments);
+  Daemon daemon(arguments, role);
+  options.state = daemon.state();
+  const Path socket = daemon.state() / "site.sock";
+  const drop::Server server(daemon.loop(), socket, make_site(daemon));
+  Host host(daemon.loop(), options);
+  ServiceConfig service;
+  service.name = role;
+  service.ports[kHttpPort].backend = socket;
+  service.key = Secret::generate();
+  host.add(service);
+  host.on_reachable = [&](const std::string& /*name*/, const ServiceKey& key) {
+    daemon.print(fmt::format("http://{}/", format_address(key)));
+  };
+  const ProgressLine line(daemon.loop(), progress);
+  daemon.drain = [&](const Task& stop) { host.drain(kLongestDrain, stop); };
+  return daemon.run([&] { return host.status(); });
+}
+
+int share(const Arguments& arguments) {
+  std::vector<Path> paths;
+  for (const Setting& path : arguments.all("path")) paths.push_back(path.path());
+  drop::Progress progress;
+  const drop::SharedFiles files(paths, progress);
+  return serve_site(arguments, "share", progress, [&](Daemon& /*daemon*/) { return files; });
+}
+
+int receive(const Arguments& arguments) {
+  const Path folder = arguments["folder"].path();
+  const std::uint64_t most_bytes = arguments["max-size"].size();
+  make_private_folder(folder);
+  if (!is_directory(folder) || access(folder.c_str(), W_OK | X_OK) != 0) {
+    arguments["folder"].fail("must be a folder that you can write to");
+  }
+  drop::Progress progress;
+  return serve_site(arguments, "receive", progress, [&](Daemon& daemon) {
+    const auto print = [&daemon](const Path& path) { daemon.print(path.string()); };
+    return drop::Inbox{folder, most_bytes, progress, print};
+  });
+}
+
+Option own_state(std::string_view role) {
+  Option option = state_option(role);
+  option.help = "Where it keeps its guards; two at once need two folders";
+  return option;
+}
+
+}  // namespace
+
+Command share_command() {
+  return {.name = "share",
+          .summary = "Offer files or folders at a new address until Ctrl-C, and print its URL.",
+          .example = "lanternhouse share report.pdf photos/",
+          .options = {{"path", "PATH", "A file or a folder", Option::kOperands, "", true},
+                      network_option(),
+                      own_state("share"),
+                      source_option()},
+          .run = share};
+}
+
+Command receive_command() {
+  return {
+      .name = "receive",
+      .summary =
+          "Offer an upload page at a new address until Ctrl-C, and print its URL.\n"
+          "It then prints the path of each file that has arrived whole.",
+      .example = "lanternhouse receive ~/inbox",
+      .options = {{"folder", "FOLDER", "Where to store the files", Option::kOperand, "", true},
+                  {"max-size", "SIZE", "The most that one upload may hold", Option::kValue, "20GB"},
+                  network_option(),
+                  own_state("receive"),
+                  source_option()},
+      .run = receive};
+}
+
+}  // namespace lh

@@ -1,0 +1,98 @@
+#include "drop/exchange.h"
+
+#include <fmt/core.h>
+#include <sys/socket.h>
+
+#include <cctype>
+
+#include "client/html.h"
+#include "crypto/text.h"
+
+namespace lh::drop {
+namespace {
+
+using Stage = HttpMessage::Stage;
+
+constexpr std::size_t kBlock = std::size_t{256} << 10;
+
+}  // namespace
+
+Exchange::Exchange(int socket) : socket_(socket), buffer_(kBlock) {
+  while (request_.stage() == Stage::kHead) {
+    const ByteSpan bytes = receive();
+    rest_ = bytes.subspan(request_.take(bytes));
+  }
+  if (request_.stage() != Stage::kMalformed) return;
+  send_page(400, "Bad request", "");
+  throw Cut();
+}
+
+ByteSpan Exchange::receive() {
+  const ssize_t size = recv(socket_, buffer_.data(), buffer_.size(), 0);
+  if (size <= 0) throw Cut();
+  return ByteSpan(buffer_).first(static_cast<std::size_t>(size));
+}
+
+std::string Exchange::path() const {
+  const std::string_view target =
+      std::string_view(request_.text()).substr(0, request_.text().find('?'));
+  std::string decoded;
+  for (std::size_t at = 0; at < target.size(); ++at) {
+    ByteArray<1> byte{};
+    const bool coded = target[at] == '%' && from_hex(target.substr(at + 1, 2), byte);
+    decoded += coded ? static_cast<char>(byte[0]) : target[at];
+    at += coded ? 2 : 0;
+  }
+  return decoded;
+}
+
+void Exchange::read_body(const HttpMessage::BodySink& sink) {
+  if (lower_case(request_.header("expect").value_or("")) == "100-continue") {
+    send(bytes_of("HTTP/1.1 100 Continue\r\n\r\n"));
+  }
+  request_.take(rest_, sink);
+  while (request_.stage() == Stage::kBody) request_.take(receive(), sink);
+  if (request_.stage() != Stage::kComplete) throw Cut();
+}
+
+void Exchange::send_head(unsigned status, std::uint64_t length, std::string_view headers) {
+  send(bytes_of(fmt::format(
+      "HTTP/1.1 {} {}\r\nContent-Length: {}\r\n{}"
+      "Content-Security-Policy: default-src 'none'; style-src 'unsafe-inline'; form-action 'self'; "
+      "frame-ancestors 'none'\r\nX-Content-Type-Options: nosniff\r\nReferrer-Policy: "
+      "no-referrer\r\n"
+      "Cache-Control: no-store\r\nConnection: close\r\n\r\n",
+      status, reason_phrase(status), length, headers)));
+}
+
+void Exchange::send(ByteSpan bytes) const {
+  while (!bytes.empty()) {
+    const ssize_t size = ::send(socket_, bytes.data(), bytes.size(), MSG_NOSIGNAL);
+    if (size <= 0) throw Cut();
+    bytes = bytes.subspan(static_cast<std::size_t>(size));
+  }
+}
+
+void Exchange::send_page(unsigned status, std::string_view title, std::string_view html) {
+  const std::string page = html_page(title, html);
+  send_head(status, page.size(), "Content-Type: text/html; charset=utf-8\r\n");
+  if (request_.method() != "HEAD") send(bytes_of(page));
+}
+
+void Exchange::finish() const {
+  shutdown(socket_, SHUT_WR);
+  Bytes discarded(kBlock);
+  while (recv(socket_, discarded.data(), discarded.size(), 0) > 0) {
+  }
+}
+
+std::string percent_encoded(std::string_view text) {
+  std::string coded;
+  for (const unsigned char letter : text) {
+    const bool plain = std::isalnum(letter) != 0 || letter == '.' || letter == '-' || letter == '_';
+    coded += plain ? std::string(1, static_cast<char>(letter)) : fmt::format("%{:02X}", letter);
+  }
+  return coded;
+}
+
+}  // namespace lh::drop

@@ -1,0 +1,154 @@
+#include "drop/inbox.h"
+
+#include <fmt/core.h>
+
+#include "base/error.h"
+#include "base/log.h"
+#include "client/html.h"
+#include "drop/incoming_file.h"
+#include "drop/multipart.h"
+
+namespace lh::drop {
+namespace {
+
+constexpr std::size_t kMostFiles = 1000;
+// For the boundaries and heads between a form's files.
+constexpr std::uint64_t kMostFraming = kMostFiles * 1024;
+// Strangers must not fill the disk, which the rest of the machine needs.
+constexpr std::uint64_t kSpareBytes = std::uint64_t{256} << 20;
+
+struct Refusal {
+  unsigned status;
+  std::string title;
+  std::string advice;
+};
+
+// The files of one request.
+class Upload {
+ public:
+  explicit Upload(const Inbox& inbox) : inbox_(inbox) {}
+
+  void read(Exchange& exchange) {
+    const HttpMessage& request = exchange.request();
+    const bool form = request.method() == "POST";
+    const std::uint64_t length = request.content_length().value_or(0);
+    check_size(length - (form ? std::min(length, kMostFraming) : 0));
+    check_room(length);
+    Progress::Transfer transfer(inbox_.progress, request.content_length());
+    const auto read_into = [&](const HttpMessage::BodySink& sink) {
+      exchange.read_body([&](ByteSpan bytes) {
+        transfer.advance(bytes.size());
+        sink(bytes);
+      });
+    };
+    if (!form) {
+      begin(exchange.path());
+      read_into([this](ByteSpan bytes) { write(bytes); });
+      return end();
+    }
+    const auto boundary = header_parameter(request.header("content-type").value_or(""), "boundary");
+    if (!boundary) throw malformed();
+    Multipart parts(*boundary);
+    parts.on_begin = [this](const std::optional<std::string>& name) {
+      // A browser sends an empty name if no file was chosen.
+      if (name && !name->empty()) begin(*name);
+    };
+    parts.on_content = [this](ByteSpan bytes) { write(bytes); };
+    parts.on_end = [this] { end(); };
+    read_into([&](ByteSpan bytes) {
+      if (!parts.take(bytes)) throw malformed();
+    });
+    if (!parts.complete()) throw malformed();
+    if (count_ == 0) throw Refusal{400, "No file was chosen", "Go back, and choose one."};
+  }
+
+  // The files that are whole, under the names that were given: another would show what is there.
+  std::string table() const { return rows_.empty() ? "" : "<table>\n" + rows_ + "</table>\n"; }
+  bool in_a_file() const { return file_.has_value(); }
+
+ private:
+  static Refusal malformed() {
+    return {400, "The upload was damaged", "Use the form, or send a file with PUT."};
+  }
+  void check_size(std::uint64_t bytes) const {
+    if (bytes <= inbox_.most_bytes) return;
+    throw Refusal{413, "That is too large",
+                  fmt::format("Send at most {} at a time.", format_size(inbox_.most_bytes))};
+  }
+  void check_room(std::uint64_t bytes) const {
+    const std::uint64_t available = std::filesystem::space(inbox_.folder).available;
+    if (available >= kSpareBytes && bytes <= available - kSpareBytes) return;
+    throw Error("an upload was refused, since the disk is nearly full");
+  }
+
+  void begin(std::string_view name) {
+    if (count_ == kMostFiles) {
+      throw Refusal{413, "Too many files", fmt::format("Send at most {} at a time.", kMostFiles)};
+    }
+    name_ = safe_name(name);
+    file_.emplace(inbox_.folder);
+  }
+  void write(ByteSpan bytes) {
+    check_size(bytes_ += bytes.size());
+    if (!file_) return;
+    check_room(bytes.size());
+    file_->write(bytes);
+  }
+  void end() {
+    if (!file_) return;
+    inbox_.on_received(file_->keep(name_));
+    rows_ += fmt::format("<tr><td>{}<td>{}\n", escaped(name_), format_size(file_->size()));
+    file_.reset();
+    ++count_;
+  }
+
+  const Inbox& inbox_;
+  std::optional<IncomingFile> file_;
+  std::string name_;
+  std::uint64_t bytes_ = 0;
+  std::size_t count_ = 0;
+  std::string rows_;
+};
+
+void receive(const Inbox& inbox, Exchange& exchange) {
+  std::optional<Upload> upload(std::in_place, inbox);
+  std::optional<Refusal> refusal;
+  try {
+    upload->read(exchange);
+  } catch (const Exchange::Cut&) {
+    if (upload->in_a_file()) log::warning("an upload was cut, and its last file is deleted");
+    throw;
+  } catch (const Refusal& why) {
+    refusal = why;
+  } catch (const std::runtime_error& error) {
+    log::warning("{}", error.what());
+    refusal = {507, "The upload could not be stored", "The receiver has no room for it now."};
+  }
+  const std::string kept = upload->table();
+  upload.reset();
+  constexpr std::string_view kBack = "<p><a href=\"/\">Send files</a></p>\n";
+  if (!refusal) return exchange.send_page(200, "Received", kept + std::string(kBack));
+  const std::string fate = paragraph(kept.empty() ? "Nothing was kept." : "Only these were kept:");
+  exchange.send_page(refusal->status, refusal->title,
+                     paragraph(refusal->advice) + fate + kept + std::string(kBack));
+}
+
+}  // namespace
+
+void Inbox::operator()(Exchange& exchange) const {
+  const std::string_view method = exchange.request().method();
+  if (method == "POST" || method == "PUT") return receive(*this, exchange);
+  if (exchange.path() != "/") return exchange.send_page(404, "There is no such page", "");
+  exchange.send_page(
+      200, "Send files",
+      "<form method=\"post\" action=\"/\" enctype=\"multipart/form-data\">\n"
+      "<p><input type=\"file\" name=\"file\" aria-label=\"Files\" multiple required></p>\n"
+      "<p><button>Send</button></p>\n</form>\n" +
+          paragraph(fmt::format("You can send up to {} at a time. Keep this page open until it "
+                                "says that they were received.",
+                                format_size(most_bytes))) +
+          "<footer>The receiver does not learn where you are. But files can hold names, dates and "
+          "places of their own.</footer>\n");
+}
+
+}  // namespace lh::drop

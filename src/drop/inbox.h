@@ -1,0 +1,22 @@
+#pragma once
+
+#include "base/files.h"
+#include "drop/exchange.h"
+#include "drop/progress.h"
+
+namespace lh::drop {
+
+// The site of `receive`: a form at /, which takes a POST, and PUT /NAME. It shows nothing of what
+// the folder holds.
+struct Inbox {
+  Path folder;
+  // Of one request's files together.
+  std::uint64_t most_bytes;
+  Progress& progress;
+  // A file is whole and on the disk. Any thread calls it.
+  std::function<void(const Path&)> on_received;
+
+  void operator()(Exchange& exchange) const;
+};
+
+}  // namespace lh::drop

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "base/files.h"
+
+namespace lh::drop {
+
+// A name that a stranger gave, made fit to store and to print. It is one plain, visible file's: it
+// has no folder, no control or direction mark, and no leading dot or dash.
+std::string safe_name(std::string_view given);
+
+// A file that is being uploaded. Until `keep` it is hidden, under a name that says so, and
+// destroying it deletes it. Everything throws Error if the disk fails.
+class IncomingFile {
+ public:
+  explicit IncomingFile(const Path& folder);
+  IncomingFile(const IncomingFile&) = delete;
+  IncomingFile& operator=(const IncomingFile&) = delete;
+  ~IncomingFile();
+
+  void write(ByteSpan bytes);
+  std::uint64_t size() const { return size_; }
+  // Puts it on the disk as `name`, with a number added if that is taken, and returns where it is.
+  Path keep(const std::string& name);
+
+ private:
+  std::string temporary_;
+  int descriptor_;
+  std::uint64_t size_ = 0;
+};
+
+}  // namespace lh::drop

@@ -1,0 +1,54 @@
+#include "drop/multipart.h"
+
+#include <cstring>
+
+namespace lh::drop {
+
+// The first boundary lacks the line break that belongs to each.
+Multipart::Multipart(std::string_view boundary)
+    : delimiter_("\r\n--" + std::string(boundary)), pending_{'\r', '\n'} {}
+
+bool Multipart::take(ByteSpan bytes) {
+  append(pending_, bytes);
+  ByteSpan rest = pending_;
+  while (const std::size_t used = step(rest)) rest = rest.subspan(used);
+  pending_ = copy_of(rest);
+  return place_ != Place::kMalformed;
+}
+
+std::size_t Multipart::step(ByteSpan bytes) {
+  if (bytes.empty() || place_ >= Place::kAfterAll) return bytes.size();
+  if (place_ == Place::kAfterBoundary) {
+    if (bytes.size() < 2) return 0;
+    const std::string_view next = text_of(bytes.first(2));
+    if (next != "--" && next != "\r\n") {
+      place_ = Place::kMalformed;
+      return bytes.size();
+    }
+    if (head_) on_end();
+    place_ = next == "--" ? Place::kAfterAll : Place::kHead;
+    // A part's head is written as a response's is, less the first line.
+    head_.emplace(HttpMessage::Kind::kResponseToHead).take(bytes_of("HTTP/1.1 200 OK\r\n"));
+    return 2;
+  }
+  if (place_ == Place::kHead && head_) {
+    const std::size_t used = head_->take(bytes);
+    if (head_->stage() == HttpMessage::Stage::kMalformed) place_ = Place::kMalformed;
+    if (head_->stage() != HttpMessage::Stage::kComplete) return used;
+    place_ = Place::kContent;
+    on_begin(header_parameter(head_->header("content-disposition").value_or(""), "filename"));
+    return used;
+  }
+  const auto* const found = static_cast<const std::uint8_t*>(
+      memmem(bytes.data(), bytes.size(), delimiter_.data(), delimiter_.size()));
+  // The end may be the start of a boundary.
+  const std::size_t content = found != nullptr
+                                  ? static_cast<std::size_t>(found - bytes.data())
+                                  : bytes.size() - std::min(bytes.size(), delimiter_.size() - 1);
+  if (place_ == Place::kContent && content > 0) on_content(bytes.first(content));
+  if (found == nullptr) return content;
+  place_ = Place::kAfterBoundary;
+  return content + delimiter_.size();
+}
+
+}  // namespace lh::drop

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "base/callback.h"
+#include "client/http_message.h"
+
+namespace lh::drop {
+
+// Splits a multipart/form-data body (RFC 7578) as it arrives. It holds one part's head at most.
+class Multipart {
+ public:
+  explicit Multipart(std::string_view boundary);
+
+  // False once the body is malformed.
+  [[nodiscard]] bool take(ByteSpan bytes);
+  // Whether the closing boundary has come.
+  bool complete() const { return place_ == Place::kAfterAll; }
+
+  // With the part's file name, if it has one.
+  Callback<const std::optional<std::string>&> on_begin;
+  Callback<ByteSpan> on_content;
+  // Only when a boundary has shown that the part is whole.
+  Callback<> on_end;
+
+ private:
+  enum class Place : std::uint8_t {
+    kBeforeAll,
+    kAfterBoundary,
+    kHead,
+    kContent,
+    kAfterAll,
+    kMalformed
+  };
+
+  // Returns how much it used, which is 0 if it needs more.
+  std::size_t step(ByteSpan bytes);
+
+  const std::string delimiter_;
+  Place place_ = Place::kBeforeAll;
+  std::optional<HttpMessage> head_;
+  Bytes pending_;
+};
+
+}  // namespace lh::drop

@@ -1,0 +1,91 @@
+#include <gtest/gtest.h>
+
+#include "base/random.h"
+#include "drop/incoming_file.h"
+#include "drop/multipart.h"
+#include "support/temp_folder.h"
+
+namespace lh::drop {
+namespace {
+
+struct Form {
+  Form() {
+    parts.on_begin = [this](const auto& name) { seen += "<" + name.value_or("none") + ">"; };
+    parts.on_content = [this](ByteSpan bytes) { seen += text_of(bytes); };
+    parts.on_end = [this] { seen += "</>"; };
+  }
+  Multipart parts{"edge"};
+  std::string seen;
+};
+
+constexpr std::string_view kBody =
+    "--edge\r\nContent-Disposition: form-data; name=\"f\"; filename=\"a; b.txt\"\r\n\r\n"
+    "one\r\n--edg\r\n\r\n--edge\r\ncontent-disposition: form-data; name=\"note\"\r\n\r\n"
+    "\r\n--edge--\r\n";
+
+TEST(Multipart, PartsAreTheSameHoweverTheBodyIsSplit) {
+  for (std::size_t step = 1; step <= kBody.size(); ++step) {
+    Form form;
+    for (std::size_t at = 0; at < kBody.size(); at += step) {
+      ASSERT_TRUE(form.parts.take(bytes_of(kBody.substr(at, step))));
+    }
+    EXPECT_TRUE(form.parts.complete());
+    EXPECT_EQ(form.seen, "<a; b.txt>one\r\n--edg\r\n</><none></>");
+  }
+}
+
+TEST(Multipart, NoPartEndsBeforeItsBoundary) {
+  const std::size_t first_end = kBody.find("content-disposition");
+  for (std::size_t size = 0; size < first_end; ++size) {
+    Form form;
+    ASSERT_TRUE(form.parts.take(bytes_of(kBody.substr(0, size))));
+    EXPECT_EQ(form.seen.find("</>"), std::string::npos);
+  }
+}
+
+TEST(Multipart, DamageNeverEndsAPartThatDidNotBegin) {
+  Random random(1);
+  for (int i = 0; i < 5000; ++i) {
+    Bytes body = copy_of(bytes_of(kBody));
+    for (int j = 0; j < 2; ++j) body[random.below(body.size())] = random();
+    Multipart parts("edge");
+    int open = 0;
+    parts.on_begin = [&](const auto& /*name*/) { EXPECT_EQ(open++, 0); };
+    parts.on_end = [&] { EXPECT_EQ(open--, 1); };
+    const bool sound = parts.take(body);
+    EXPECT_TRUE(!parts.complete() || (sound && open == 0));
+  }
+}
+
+TEST(SafeName, ItIsOnePlainFilesName) {
+  const std::vector<std::pair<std::string, std::string>> cases{
+      {"../../etc/passwd", "passwd"},
+      {"C:\\Users\\me\\résumé 報告.pdf", "résumé 報告.pdf"},
+      {"..", "_.."},
+      {"/", "upload"},
+      {" .bashrc ", "_.bashrc"},
+      {"-rf", "_-rf"},
+      {"a\x1b[2J\nb<i>", "a_[2J_b_i_"},
+      {std::string("a\0b", 3), "a_b"},
+      {"photo\xe2\x80\xaegpj.exe", "photo_gpj.exe"},  // NOLINT(misc-misleading-bidirectional)
+      {"cut\xc3", "cut_"}};
+  for (const auto& [given, safe] : cases) EXPECT_EQ(safe_name(given), safe);
+  const std::string stem(199, 'a');
+  EXPECT_EQ(safe_name(stem + "éé.txt"), stem + ".txt");
+}
+
+TEST(IncomingFile, ItReplacesNothingAndLeavesNothingUnlessKept) {
+  const TempFolder folder;
+  std::filesystem::create_symlink(folder.path() / "elsewhere", folder.path() / "a.txt");
+  for (const char* name : {"a (2).txt", "a (3).txt"}) {
+    IncomingFile file(folder.path());
+    file.write(bytes_of(name));
+    EXPECT_EQ(read_file(file.keep("a.txt")), copy_of(bytes_of(name)));
+    EXPECT_TRUE(exists(folder.path() / name));
+  }
+  IncomingFile(folder.path()).write(bytes_of("cut"));
+  EXPECT_EQ(std::distance(std::filesystem::directory_iterator(folder.path()), {}), 3);
+}
+
+}  // namespace
+}  // namespace lh::drop
