@@ -9,13 +9,14 @@ constexpr std::size_t kVanguardsCompared = 3;
 // A difference in round trips that is too small to act on, and may be a busy processor's.
 constexpr Duration kNegligibleDelay = 10ms;
 
+// Only the family of the hop before counts. A relay can change its own, and would learn that of any
+// earlier hop by falling out of use.
 RelayPath may_follow(const RelayPath& path, const PinnedRelays& from, const Roster& roster) {
   RelayPath choices;
   for (const auto& pin : from.pins) {
     const RelayInfo* relay = roster.find(pin.id);
-    const auto is_related = [&](const RelayInfo* hop) { return same_family(*hop, *relay); };
-    if (relay != nullptr && relay->up() && may_be_pin(*relay) &&
-        std::ranges::none_of(path, is_related)) {
+    if (relay != nullptr && relay->up() && may_be_pin(*relay) && relay->id != path.front()->id &&
+        !same_family(*path.back(), *relay)) {
       choices.push_back(relay);
     }
   }

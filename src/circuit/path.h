@@ -10,7 +10,7 @@ using RelayPath = std::vector<const RelayInfo*>;
 // The vanguards that may follow that guard.
 RelayPath vanguards_behind(const RelayInfo& guard, const Roster& roster, const Pins& pins);
 
-// Picks the hops that are the origin's own choice. No two pins on a path are of one family. A
+// Picks the hops that are the origin's own choice. No pin follows one of its own family. A
 // visible hop is drawn by weight and by nothing else: whatever it avoided, or favoured, would show
 // the pins to someone who counts.
 struct PathPicker {

@@ -64,12 +64,10 @@ TEST_F(PathTest, PathsAreFullLengthWithUnrelatedPinsAndAVisibleEnd) {
       EXPECT_TRUE(pins_.vanguards.contains(path[1]->id));
       EXPECT_EQ(path.back()->relay_class, RelayClass::kVisible);
       path.pop_back();
-      std::set<Family> families;
-      for (const RelayInfo* hop : path) {
-        EXPECT_EQ(hop->relay_class, RelayClass::kPinnable);
-        families.insert(hop->kin.family);
+      for (std::size_t hop = 0; hop < path.size(); ++hop) {
+        EXPECT_EQ(path[hop]->relay_class, RelayClass::kPinnable);
+        EXPECT_TRUE(hop == 0 || (path[hop] != &guard && !same_family(*path[hop], *path[hop - 1])));
       }
-      EXPECT_EQ(families.size(), path.size());
     }
     EXPECT_TRUE(pins_.third_hops.contains(paths[1][2]->id));
   }
@@ -85,6 +83,35 @@ TEST_F(PathTest, TheRelativesOfPinsAreDrawnAsOftenAsAnyVisibleRelay) {
   }
   EXPECT_EQ(counts.size(), 30U);
   for (const auto& [id, count] : counts) EXPECT_NEAR(count, 1000, 130);
+}
+
+// Or it could move from one subnet to the next until it falls out of use.
+TEST_F(PathTest, AThirdHopCannotTellThatItHasMovedToTheGuardsSubnet) {
+  const NodeId guard = amber()[0].id;
+  const NodeId spy = pins_.third_hops.pins[0].id;
+  relay(spy).kin = {};
+  relay(guard).kin.subnet4 = 1;
+  const auto uses = [&](std::uint32_t subnet) {
+    relay(spy).kin.subnet4 = subnet;
+    const Roster roster(state_);
+    Random random(2);
+    const PathPicker usual = picker(roster);
+    const PathPicker seeded{roster, roster, pins_, random, usual.is_silent, usual.delay};
+    int count = 0;
+    for (int i = 0; i < 800; ++i) {
+      count += seeded.stem(*roster.find(guard), true).at(2)->id == spy ? 1 : 0;
+    }
+    return count;
+  };
+  const int elsewhere = uses(2);
+  EXPECT_GT(elsewhere, 50);
+  EXPECT_EQ(uses(1), elsewhere);
+}
+
+TEST_F(PathTest, TheGuardIsNeverItsOwnThirdHop) {
+  const Roster roster(state_);
+  pins_.third_hops.pins = {amber()[0]};
+  EXPECT_TRUE(picker(roster).stem(*roster.find(amber()[0].id), true).empty());
 }
 
 TEST_F(PathTest, SilenceNeverLeadsOutsideTheVanguards) {
