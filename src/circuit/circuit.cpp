@@ -158,7 +158,12 @@ void Circuit::refused() {
   } else {
     const Duration pause =
         doubled(kPauseAfterRefusal, refusals_ - 1, 1s) + context_.pace.extra_pause();
-    timer_.start(context_.random.between(pause / 2, pause), [this] { ask(); });
+    // The refuser may have passed the fork on all the same. A hop beyond its neighbour would then
+    // know the handshake or the cookie again, and so whose circuit this is.
+    timer_.start(context_.random.between(pause / 2, pause), [this, position] {
+      if (path_.size() - steps_.size() <= position + 1) return ask();
+      std::holds_alternative<wire::Await>(steps_.front().role) ? close() : start_step();
+    });
   }
   on_refused();
 }

@@ -1,4 +1,6 @@
 // What an origin does when relays are slow, or have no time for it.
+#include <set>
+
 #include "circuit/stem_pool.h"
 #include "switchboards.h"
 
@@ -67,6 +69,28 @@ TEST_F(RefusalTest, AForkThatAPinnedHopRefusesIsSentAgainUnderANewStep) {
     };
     EXPECT_EQ(step(1), step(0) + 1);
     EXPECT_EQ(nodes_[relay]->board.handshakes(), 1);
+  }
+}
+
+TEST_F(RefusalTest, AGuardThatRefusesAForkAndPassesItOnLeavesNoMarkAtALaterHop) {
+  ASSERT_TRUE(answers(Watched(build({0, 1, 2}, wire::Forward{}))));
+  refuse(2, 1000);
+  for (const wire::HopRole& role : {wire::HopRole(wire::Forward{}), wire::HopRole(wire::Await{})}) {
+    refused_.clear();
+    refuse(0, 1);
+    Watched watched(build({0, 1, 2}, role));
+    std::optional<Conversation> passed_on;
+    watched.circuit->on_refused = [&] {
+      if (passed_on) return;
+      passed_on.emplace(links_.open(nodes_[0]->peer, Topic::kCircuit), kMostHopMessage);
+      passed_on->send(refused_.at(0));
+    };
+    EXPECT_FALSE(answers(watched));
+    // What the guard got, and then what the later hop did. A cookie would be known again.
+    const std::size_t seen = std::holds_alternative<wire::Await>(role) ? 2 : 3;
+    ASSERT_TRUE(run_until(loop_, [&] { return refused_.size() >= seen; }));
+    EXPECT_EQ(refused_.size(), seen);
+    EXPECT_EQ(std::set(refused_.begin(), refused_.end()).size(), seen);
   }
 }
 
