@@ -75,18 +75,17 @@ bool is_well_formed(const KemPublic& key) {
   return true;
 }
 
-std::optional<Encapsulated> encapsulate(const KemPublic& key, const Secret& coins) {
+std::optional<Encapsulated> encapsulate(const KemPublic& key, std::optional<Secret> coins) {
   if (!is_well_formed(key)) return std::nullopt;
   const std::unique_ptr<EVP_PKEY, void (*)(EVP_PKEY*)> theirs(
       EVP_PKEY_new_raw_public_key_ex(nullptr, kName, nullptr, key.bytes.data(), key.bytes.size()),
       EVP_PKEY_free);
   const Context context = context_for(theirs.get());
-  Secret message = coins;
-  const auto drawn = parameter(OSSL_KEM_PARAM_IKME, message.bytes);
+  const auto chosen = parameter(OSSL_KEM_PARAM_IKME, coins ? coins->bytes : MutableBytes());
   Encapsulated result;
   std::size_t ciphertext_size = result.ciphertext.bytes.size();
   std::size_t secret_size = result.secret.bytes.size();
-  require(EVP_PKEY_encapsulate_init(context.get(), drawn.data()) == 1 &&
+  require(EVP_PKEY_encapsulate_init(context.get(), coins ? chosen.data() : nullptr) == 1 &&
           EVP_PKEY_encapsulate(context.get(), result.ciphertext.bytes.data(), &ciphertext_size,
                                result.secret.bytes.data(), &secret_size) == 1);
   return result;

@@ -32,8 +32,8 @@ struct Encapsulated {
   KemCiphertext ciphertext;
   Secret secret;
 };
-// Fails exactly if the key is not well formed.
+// Fails exactly if the key is not well formed. The library allows chosen `coins` only in tests.
 [[nodiscard]] std::optional<Encapsulated> encapsulate(const KemPublic& key,
-                                                      const Secret& coins = Secret::generate());
+                                                      std::optional<Secret> coins = std::nullopt);
 
 }  // namespace lh

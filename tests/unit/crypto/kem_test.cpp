@@ -1,7 +1,9 @@
 #include "crypto/kem.h"
 
 #include <gtest/gtest.h>
+#include <openssl/core_names.h>
 #include <openssl/evp.h>
+#include <openssl/rand.h>
 
 #include "base/random.h"
 #include "crypto/sha256.h"
@@ -55,6 +57,26 @@ TEST(Kem, AChangedOrInventedCiphertextGivesAnotherSecret) {
   }
   EXPECT_NE(key.decapsulate(Random(1).draw<KemCiphertext>()), sent.secret);
   EXPECT_NE(encapsulate(key.public_key()).value().secret, sent.secret);
+}
+
+// The library's manual allows chosen coins only in tests.
+TEST(Kem, TheLibraryDrawsItsOwnCoins) {
+  const KemPublic key = KemKey::generate().public_key();
+  EVP_RAND_CTX* const generator = RAND_get0_public(nullptr);
+  const auto with = [](const char* name, unsigned& value) {
+    return std::array{OSSL_PARAM_construct_uint(name, &value), OSSL_PARAM_construct_end()};
+  };
+  const auto reseedings = [&] {
+    unsigned count = 0;
+    EVP_RAND_CTX_get_params(generator, with(OSSL_DRBG_PARAM_RESEED_COUNTER, count).data());
+    return count;
+  };
+  unsigned each = 1;
+  ASSERT_EQ(EVP_RAND_CTX_set_params(generator, with(OSSL_DRBG_PARAM_RESEED_REQUESTS, each).data()),
+            1);
+  const unsigned before = reseedings();
+  ASSERT_TRUE(encapsulate(key) && encapsulate(key));
+  EXPECT_GT(reseedings(), before);
 }
 
 KemPublic with_number(KemPublic key, std::size_t index, unsigned value) {

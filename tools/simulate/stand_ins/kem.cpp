@@ -35,10 +35,11 @@ Secret KemKey::decapsulate(const KemCiphertext& ciphertext) const {
 
 bool is_well_formed(const KemPublic& /*key*/) { return true; }
 
-std::optional<Encapsulated> encapsulate(const KemPublic& key, const Secret& coins) {
+std::optional<Encapsulated> encapsulate(const KemPublic& key, std::optional<Secret> coins) {
+  if (!coins) coins = Secret::generate();
   sim::charge(sim::cost::kKem);
-  Encapsulated made{.secret = blended(key.bytes, coins.bytes)};
-  std::ranges::copy(coins.bytes, made.ciphertext.bytes.begin());
+  Encapsulated made{.secret = blended(key.bytes, coins->bytes)};
+  std::ranges::copy(coins->bytes, made.ciphertext.bytes.begin());
   return made;
 }
 
