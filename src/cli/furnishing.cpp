@@ -55,13 +55,19 @@ void require(bool done, const std::string& what) {
   if (!done) abandon_child("cannot " + what);
 }
 
-// A program that it runs otherwise has none, unless the user is root.
-void hand_down_capability(unsigned capability) {
+// A program that it runs inherits no others. `mask` is of the first 32 capabilities.
+bool set_inheritable(std::uint32_t mask) {
   __user_cap_header_struct header{.version = _LINUX_CAPABILITY_VERSION_3};
   std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> sets{};
-  syscall(SYS_capget, &header, sets.data());
-  sets.at(CAP_TO_INDEX(capability)).inheritable |= CAP_TO_MASK(capability);
-  require(syscall(SYS_capset, &header, sets.data()) == 0 &&
+  if (syscall(SYS_capget, &header, sets.data()) != 0) return false;
+  sets[0].inheritable = mask;
+  sets[1].inheritable = 0;
+  return syscall(SYS_capset, &header, sets.data()) == 0;
+}
+
+// A program that it runs otherwise has none, unless the user is root.
+void hand_down_capability(unsigned capability) {
+  require(set_inheritable(CAP_TO_MASK(capability)) &&
               prctl(PR_CAP_AMBIENT, PR_CAP_AMBIENT_RAISE, capability, 0, 0) == 0,
           "set up the network");
 }
@@ -160,6 +166,8 @@ void drop_privileges(const std::optional<std::string>& user) {
     // An older kernel lacks some.
     require(prctl(PR_CAPBSET_DROP, capability) == 0 || errno == EINVAL, "drop capabilities");
   }
+  // Root gets these back with its next program, whatever the bounding set says.
+  require(set_inheritable(0), "drop capabilities");
   if (!user) return;
   const passwd* entry = getpwnam(user->c_str());
   if (entry == nullptr) abandon_child("cannot find " + *user);

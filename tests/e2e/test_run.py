@@ -97,6 +97,14 @@ def test_daemons_in_run_are_hidden_and_root_cannot_leave(lab, client):
 
 
 @needs_root
+def test_root_cannot_leave_by_capabilities_that_it_inherits(client):
+    """Some container engines, and a unit's AmbientCapabilities, start a program so."""
+    heir = ["setpriv", "--inh-caps=+sys_admin,+sys_ptrace,+net_admin", BINARY, "run"]
+    words = [*heir, "--state", client.state, "--", "umount", "-l", "/run"]
+    assert "umount:" in subprocess.run(words, capture_output=True, text=True).stderr
+
+
+@needs_root
 def test_it_needs_no_root(lab, network, open_folder):
     address = lab.host(network, {80: lab.site({"/": b"hello"})}).address
     shutil.copy(network.file, open_folder)
