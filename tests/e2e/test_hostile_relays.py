@@ -3,12 +3,13 @@
 import hashlib
 import itertools
 import os
+import queue
 import socket
 import threading
 from types import SimpleNamespace
 
 import pytest
-from harness import Lab, SocksError, eventually, read_all
+from harness import PATIENCE, Lab, SocksError, eventually, read_all, read_exactly
 from harness.rogues import Rogues
 from test_proxy import assert_fails
 
@@ -168,22 +169,44 @@ def test_a_mark_is_noticed_when_relays_do_not_check_their_padding(world):
     assert {(2, OUT), (3, OUT)} <= set(sightings(world))
 
 
+def test_tampering_late_on_every_new_circuit_changes_no_byte(world):
+    tamper(world, "drop", 2, OUT, cell=60, always=True)
+    transfer(world, DOWNLOAD)
+    assert len(sightings(world)) > 1
+
+
 def test_tampering_on_every_new_circuit_ends_in_a_reset(world):
-    """No payload gets through. If a few did on each circuit, the session would crawl on."""
-    ordered, uploads = threading.Event(), []
-    give = world.lab.backend(lambda stream: ordered.wait() and stream.sendall(CONTENT))
-    take = world.lab.backend(lambda stream: uploads.append(read_all(stream)))
-    host = world.lab.host(world.rogues.network, {DOWNLOAD: give, UPLOAD: take})
+    """After a good start no payload gets through. If a few did, the session would crawl on."""
+    ordered, started, endings = threading.Event(), threading.Event(), queue.Queue()
+    start, rest = CONTENT[:10_000], CONTENT[10_000:]
+
+    def give(stream):
+        stream.sendall(start)
+        ordered.wait()
+        stream.sendall(rest)
+
+    def take(stream):
+        assert read_exactly(stream, len(start)) == start
+        started.set()
+        endings.put(ending(stream))
+
+    def ending(stream):
+        try:
+            return stream.recv(1)
+        except ConnectionResetError:
+            return "reset"
+
+    backends = {DOWNLOAD: world.lab.backend(give), UPLOAD: world.lab.backend(take)}
+    host = world.lab.host(world.rogues.network, backends)
     download, upload = (world.client.connect(host.address, port, next(users)) for port in SENDERS)
-    eventually(lambda: give.connections and take.connections)
+    upload.sendall(start)
+    assert read_exactly(download, len(start)) == start and started.wait(PATIENCE)
     tamper(world, "drop", 2, OUT, cell=1, always=True)
     ordered.set()
-    upload.sendall(CONTENT)
+    upload.sendall(rest)
     upload.shutdown(socket.SHUT_WR)
-    for stream in (download, upload):
-        with stream, pytest.raises(ConnectionResetError):
-            stream.recv(1)
-    assert not uploads
+    with download, upload:
+        assert [ending(download), ending(upload), endings.get(timeout=PATIENCE)] == 3 * ["reset"]
     world.rogues.withdraw("tamper")
     eventually(lambda: "error" not in world.client.ask("check", world.host.address))
 

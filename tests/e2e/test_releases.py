@@ -65,6 +65,7 @@ def test_the_network_goes_on_with_its_descriptors_addresses_clients_and_guards(r
     listed = json.loads(run("network", "status", "--json", "--state", state).stdout)["relays"]
     pinnable = {relay["id"] for relay in listed if relay["class"] == "pinnable"}
     names = {relay.name for relay in release.network.relays() if relay.id in pinnable}
+    assert any(names & set(guards) for guards in facts["guards"].values())
     for role, guards in facts["guards"].items():
         eventually(lambda: set(guards) & names <= release.guards(role), f"the {role}'s guards")
         assert pins_in(stored[role], pinnable) <= pins_in(files[role].read_bytes(), pinnable)

@@ -28,8 +28,17 @@ class Ledger {
     if (voters.size() + liars < quorum_of(authorities_)) return;
     if (certifiable_.try_emplace(ballot.height, *ballot.entry).first->second == *ballot.entry)
       return;
+    split = true;
     if (!excuses.forks)
       fail(fmt::format("two entries can be certified at height {}", ballot.height));
+  }
+
+  void prevoted(std::size_t authority, const wire::Ballot& ballot) {
+    auto& voters = prevotes_[wire::encode(ballot)];
+    voters.insert(authority);
+    if (voters.size() < quorum_of(authorities_)) return;
+    const auto backed = backed_.try_emplace({ballot.height, ballot.round}, *ballot.entry).first;
+    split = split || backed->second != *ballot.entry;
   }
 
   // `before` is the head that the same process had until now.
@@ -62,6 +71,8 @@ class Ledger {
   Excuses excuses;
   std::string failure;
   bool forked = false;
+  // Quorums have precommitted two entries at one height, or prevoted two in one round.
+  bool split = false;
 
  private:
   // Within one epoch, and as far as the entries between were seen.
@@ -80,6 +91,8 @@ class Ledger {
   std::size_t authorities_;
   Chain newest_;
   std::map<Bytes, std::set<std::size_t>> precommits_;
+  std::map<Bytes, std::set<std::size_t>> prevotes_;
+  std::map<std::pair<Height, wire::Round>, Digest> backed_;
   std::map<Height, Digest> certifiable_;
   std::map<Height, Digest> heads_;
   std::map<Digest, wire::Header> headers_;

@@ -346,6 +346,8 @@ class Simulation final : Node::Surroundings {
     }
     if (ballot.phase == wire::Phase::kPrecommit) {
       ledger_.precommitted(from.index, ballot, liars_.size());
+    } else {
+      ledger_.prevoted(from.index, ballot);
     }
   }
 
@@ -378,8 +380,7 @@ class Simulation final : Node::Surroundings {
 
   bool needs_operators() const {
     const auto has_record = [](const Node& node) { return node.disk.record.has_value(); };
-    return ordeal_ == Ordeal::kTooManyWrongClocks || ordeal_ == Ordeal::kTooManyCopies ||
-           !drafts_.empty() ||
+    return ordeal_ == Ordeal::kTooManyWrongClocks || !drafts_.empty() ||
            (ordeal_ == Ordeal::kLostDisks &&
             std::cmp_less_equal(std::ranges::count_if(nodes_, has_record), faults_of(size())));
   }
@@ -416,11 +417,11 @@ class Simulation final : Node::Surroundings {
               node.view->now() <= clock_.wall() + 60s);
     };
     const Time end = clock_.now() + kLongestRecovery;
-    Time operators_at = excused ? clock_.now() + kOperatorsWait : Time::max();
+    Time operators_at = clock_.now() + kOperatorsWait;
     while (!std::ranges::all_of(nodes_, done) && ledger_.failure.empty()) {
       if (clock_.now() > end) ledger_.fail(fmt::format("stuck short of height {}", goal));
-      if (clock_.now() > operators_at) {
-        operators_at += kOperatorsWait;
+      if (clock_.now() > operators_at && (excused || (ledger_.excuses.forks && ledger_.split))) {
+        operators_at = clock_.now() + kOperatorsWait;
         call_operators();
         clock_.advance(0s);
         goal = ledger_.highest() + 2;

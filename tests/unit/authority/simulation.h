@@ -14,6 +14,7 @@ enum class Ordeal {
   // Up to f run twice, from a copy of the whole folder or of the key.
   kCopies,
   // More do, so the roster may fork. Every authority must then learn of it, or of a later epoch.
+  // Operators step in only if quorums have signed two entries.
   kTooManyCopies,
   // Fewer than a quorum have clocks that are years wrong, and any boot clock may jump.
   kWrongClocks,

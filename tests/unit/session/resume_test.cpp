@@ -173,13 +173,20 @@ TEST(Resume, APathThatBreaksAgainAndAgainIsMendedAtOnce) {
 TEST(Resume, APeerForcesOneCircuitInEachGapAndOneForEachStream) {
   World world;
   Talk& talk = world.open();
-  const Time began = world.clock.now();
+  // Waiting earns it nothing.
+  world.clock.advance(1h);
   for (int resumes = 0; resumes < 80; ++resumes) {
     world.clock.advance(500ms);
     world.circuit->cut();
     world.run_until([&] { return world.resumes > resumes; });
   }
-  EXPECT_LE(world.asks.size(), 1 + kQuickResumes + (world.clock.now() - began) / kResumeGap);
+  ASSERT_GE(world.asks.size(), 80U);
+  // The threat model's figures, in every span of time. One more is for the stream.
+  for (std::size_t last = 0; last < world.asks.size(); ++last) {
+    for (std::size_t first = 0; first < last; ++first) {
+      ASSERT_LE(last - first + 1, 1 + 12 + (world.asks[last] - world.asks[first]) / 10s);
+    }
+  }
   ASSERT_FALSE(talk.visitor.saw_reset);
 
   // With the allowance spent, a new stream waits no longer than a new visitor would.
