@@ -35,7 +35,7 @@ class Process:
         self.station = station
         self.name = name
         self.role = name.partition("-")[0]
-        self.state = station.folder / name
+        self.state = station.state_of(name)
         self.log = station.run.logs / f"{name}.log"
         self.output = station.scratch / f"{name}.out"
         self.ends = ends

@@ -129,7 +129,7 @@ class Lanternhouse(Software):
     def _daemon(
         self, station: "Station", name: str, role: Role, words: list[str], clock_error: int = 0
     ) -> Process:
-        places = f"--network={station.network_file}", f"--state={station.folder / name}"
+        places = f"--network={station.network_file}", f"--state={station.state_of(name)}"
         command = [self.program, *words, *places, *station.run.scenario.rig.flags.get(role, [])]
         return Process(station, name, command, wrong_by(clock_error) if clock_error else None)
 

@@ -60,6 +60,10 @@ class Station:
     def own(self, nodes: Sequence[Node]) -> list[Node]:
         return [node for node in nodes if node.machine.number == self.machine.number]
 
+    def state_of(self, name: str) -> Path:
+        """A forgetful client is an instrument, so faults of the machine's disk spare it."""
+        return (self.scratch if name.startswith("forgetful") else self.folder) / name
+
     def of_role(self, role: str) -> list[Process]:
         return [process for process in self.processes.values() if process.role == role]
 
