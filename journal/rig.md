@@ -4,7 +4,7 @@
 
 Seven harnesses started networks: the yardstick, the history lab, the outside check, the scale run, the flood's
 spread, the overload benchmark and the tests' lab, which one benchmark borrowed. They had two delay emulators, two checkers of
-the directory, three drivers for many machines and five formats of record, joined by nine `sys.path` edits. Each knew a few faults and a few
+the directory, three drivers for many machines and five formats of record, joined by `sys.path` edits in ten files. Each knew a few faults and a few
 kinds of traffic, and none could be combined with another's. Worse, most delayed bytes in a proxy, where TCP sees
 loopback: no slow start, no loss, no queue. And every figure was taken with BBR, this kernel's default, without saying so.
 
@@ -24,9 +24,9 @@ log. The report and the rules read only that log.
 | `flood` | 522 | 526 |
 | All | 10,599 | 9,247 |
 
-That is less of a cut than we expected: without the yardstick's copy, the total grew by a tenth. The same lines now also hold shaped
+That is less of a cut than we expected: without the yardstick's copy, the total grew by 8%. The same lines now also hold shaped
 packets, a Tor set-up, a parser that refuses what it cannot honour, goals, void runs and a stricter checker. What did fall is the price
-of the next benchmark. `quiet` and `lines`, which are new, are 19 and 41 lines of TOML.
+of the next benchmark. `quiet` and `lines`, which are new, are 19 and 40 lines of TOML.
 
 ## Shaping packets
 
@@ -59,9 +59,9 @@ The outside check had a Python process for each machine, and the storm one for a
 fetches have just named. We kept the second: a machine's share is a coroutine that enters its namespace with `setns`, and on a
 real machine it is the only one. So aimed faults and Tor's founding need no channel between machines.
 
-That has a price, and our first run paid it. At a load average of 66, the outside check's visits began up to 50 s late, and five rules' worth
-of it looked like the product's fault. We guessed at Python's speed. A profile of 118 s showed otherwise: 23 s waiting for killed processes to
-get a CPU to end on, and 36 s in `send`, `connect` and `close`, each of which handed the CPU to the daemon that it woke.
+That has a price, and our first run paid it. At a load average of 66, the outside check's visits began up to 50 s late, and three rules
+blamed the product. We guessed at Python's speed. A profile of 118 s showed otherwise: 23 s waiting for killed processes to
+get a CPU to end on, and 36 s in `send`, `connect` and `close`, which probably handed the CPU to the daemon that it woke.
 
 | Change | Why |
 |---|---|
@@ -77,8 +77,8 @@ If the one thread ever limits a scenario on a quiet machine, the machines with `
 ## One checker
 
 The storm's checker was the stricter on time (1 s of doubt against 2, and exact cuts), so it stayed. The outside check's rules about the
-directory went, but for three that the other lacked: twins among acknowledgements, `not_found` told to a visit, and `genuine`. Every
-planted violation of both is still caught. The storm's rule about wrong bytes gave way to `whole_or_error`, which sees both ends.
+directory went, but for three that the other lacked: twins among acknowledgements, `not_found` told to a visit, and `genuine`. What
+the tests of both planted about the directory is still caught. The storm's rule about wrong bytes gave way to `whole_or_error`, which sees both ends.
 
 ## What changed in the benchmarks
 
@@ -98,7 +98,8 @@ planted violation of both is still caught. The storm's rule about wrong bytes ga
 | `calm`, 20 s, load 29 | p50 0.90 s, p99 0.99 s, 372 packets a visit |
 | `quiet` less `quiet:idle`, 120 s | 195 segments with data for a visit at 90543dc, where an earlier count by other means gave 176. With hybrid keys and no forks, 216 |
 | `lines`, 30 s, load 111 and 172 | Small visits' p50 was 1.8 s, and Tor's 5.0. No visit failed. The machine was too busy for these to count as a comparison |
-| Nine virtual machines of two cores, 50 ms apart, 110 s | One log from nine. It found a cut of 25 s as 25 s, and a power cut, which were made from outside. No promise was broken |
+| Nine virtual machines of two cores, 50 ms apart, 110 s | One log from nine. It found a cut of 25 s as 25 s, and a power cut, which were made from outside. No promise was broken, but four crashes cost 1.5% of the visits |
 
-That last run, like `promises:control` before it, caught clients and hosts dying of a use after free, which was mended the same hour. It also showed that
+That last run, like `promises:control` before it, caught clients dying of SIGSEGV. No run has since a use after free in
+`Circuit::receive` was mended. It also showed that
 summing a machine's devices would count a tunnelled packet several times, so the rig counts only the one that leads to its peers.
