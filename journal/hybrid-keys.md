@@ -56,7 +56,7 @@ or 2.5 CPU minutes, with most algorithms left out.
 |---|---|
 | conda-forge's static OpenSSL | A second package manager, which users do not have |
 | The source in our repository | 53 MB, and fixes would wait for us |
-| A version that is only pinned | Debian withdraws it with the next fix, and every fresh build would then fail. So the pin gives way, aloud, to the signed successor in its series. That branch has not been run |
+| A version that is only pinned | Debian withdraws it with the next fix, and every fresh build would then fail. So the pin gives way, aloud, to the signed successor in its series. We ran that branch with a withdrawn version, and saw a wrong checksum stop the build |
 
 OpenSSL's manual reserves the parameter that supplies an encapsulation's random bytes for tests. We use it anyway:
 it is documented, it keeps one source of randomness, and the published vectors then test the code that ships.
