@@ -31,8 +31,8 @@ bool FrameStream::read(MutableBytes buffer, const std::function<bool(MutableByte
     if (count == 0 || count > kCellsPerFrame) return false;
     if (rest.size() < frame_size(count)) break;
     const MutableBytes sealed = rest.subspan(1, frame_size(count) - 1);
-    const MutableBytes cells = sealed.first(count * kCellSize);
-    if (!ciphers_.receive.open(sealed, cells) || !handle(cells)) return false;
+    const MutableBytes plain = sealed.first(sealed.size() - kTagSize);
+    if (!ciphers_.receive.open(sealed, plain) || !handle(plain)) return false;
     rest = rest.subspan(frame_size(count));
   }
   partial_ = copy_of(rest);
@@ -42,7 +42,8 @@ bool FrameStream::read(MutableBytes buffer, const std::function<bool(MutableByte
 
 std::size_t FrameStream::seal(MutableBytes frame, std::size_t cells) {
   frame[0] = static_cast<std::uint8_t>(cells);
-  ciphers_.send.seal(frame.subspan(1, cells * kCellSize), frame.subspan(1, frame_size(cells) - 1));
+  const MutableBytes sealed = frame.subspan(1, frame_size(cells) - 1);
+  ciphers_.send.seal(sealed.first(sealed.size() - kTagSize), sealed);
   return frame_size(cells);
 }
 

@@ -3,27 +3,32 @@
 #include "base/rate.h"
 #include "runtime/loop.h"
 #include "wire/cell.h"
+#include "wire/link.h"
 
 namespace lh {
 
-// Cells over a socket, in sealed frames: one byte that counts the cells, then the cells and a tag.
-// It works in buffers that all links share, and keeps only what is left over.
+// Cells over a socket, in sealed frames: one byte that counts the cells, then the cells, a trailer
+// for notices, and a tag. It works in buffers that all links share, and keeps only what is left
+// over.
 class FrameStream {
  public:
   static constexpr std::size_t kCellsPerFrame = 16;
+  static constexpr std::size_t kTrailerSize = wire::kNoticesInFrame * wire::kNoticeSize;
   static constexpr std::size_t frame_size(std::size_t cells) {
-    return 1 + cells * kCellSize + kTagSize;
+    return 1 + cells * kCellSize + kTrailerSize + kTagSize;
   }
 
   FrameStream(std::unique_ptr<Socket> socket, CipherPair ciphers);
 
   Socket& socket() { return *socket_; }
 
-  // Reads once into `buffer`, and gives the cells of each whole frame to `handle`, which returns
-  // whether to go on. False if the connection has ended or is corrupt, or `handle` said so.
+  // Reads once into `buffer`, and gives the cells and trailer of each whole frame to `handle`,
+  // which returns whether to go on. False if the connection has ended or is corrupt, or `handle`
+  // said so.
   [[nodiscard]] bool read(MutableBytes buffer, const std::function<bool(MutableBytes)>& handle);
 
-  // Seals, in place, the `cells` that stand after the first byte of `frame`. Returns its size.
+  // Seals, in place, the `cells` and trailer that stand after the first byte of `frame`. Returns
+  // its size.
   std::size_t seal(MutableBytes frame, std::size_t cells);
   // The most cells for the next write. Whatever has been written cannot be passed by a quiet cell,
   // so this and the kernel's queue are each kept to what the line has lately carried in a moment.

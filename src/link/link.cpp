@@ -26,7 +26,8 @@ Link::Link(Links& links, const std::optional<NodeId>& peer)
       dialled_(peer.has_value()),
       silence_(links.loop_),
       last_heard_(links.loop_.now()),
-      next_id_(dialled_ ? 1 : 2) {}
+      next_id_(dialled_ ? 1 : 2),
+      notice_wait_(links.loop_) {}
 
 Link::~Link() {
   while (!channels_.empty()) detach(*channels_.begin()->second);
@@ -86,6 +87,7 @@ void Link::close(Cause cause) {
   if (std::exchange(closed_, true)) return;
   const auto self = shared_from_this();
   silence_.stop();
+  notice_wait_.stop();
   handshake_.reset();
   links_.recycle(last_words_, last_words_.size());
   links_.held_ -= std::exchange(buffered_, 0);
@@ -197,7 +199,8 @@ void Link::list_holders(std::vector<Holder>& holders) {
 
 void Link::count_buffers() {
   if (closed_) return;
-  const std::size_t held = stream_->held() + notices_.size() * sizeof(Notice);
+  // A few notices may wait for ever on a link that is in good order.
+  const std::size_t held = stream_->held() + (notices_due_ ? notices_.size() * sizeof(Notice) : 0);
   if (buffered_ == 0) buffered_since_ = links_.loop_.now();
   links_.held_ += held - std::exchange(buffered_, held);
 }

@@ -92,13 +92,18 @@ class Link final : public Flight::Member, public std::enable_shared_from_this<Li
   void detach(Channel& channel);
   void abandon(Channel& channel);
   void notify(Notice notice);
+  // It leaves with the next frame, whenever that is.
+  void notify_in_passing(Notice notice);
+  void send_notices();
   Duration delay() const;
   static bool is_quiet(const Channel& channel, Time now);
   void join_lane(Channel& channel);
   static void leave_lane(Channel& channel);
   static void write_header(Channel& channel);
   std::optional<Tracer::Label> take_cell(MutableBytes into, Order order, Sent& sent);
-  void take_notices(MutableBytes into);
+  std::size_t fill_frame(MutableBytes frame, std::size_t most, Order order, Sent& sent);
+  Tracer::Label take_notices(MutableBytes cell);
+  void write_notices(MutableBytes into);
   void after_write(bool worked);
   void count_buffers();
 
@@ -150,6 +155,9 @@ class Link final : public Flight::Member, public std::enable_shared_from_this<Li
   // The last cells of closed channels, which leave before the notices that end them.
   CellQueue last_words_;
   std::vector<Notice> notices_;
+  // They may wait no longer for a frame to ride in.
+  bool notices_due_ = false;
+  Timer notice_wait_;
 };
 
 }  // namespace lh

@@ -29,11 +29,11 @@ void Link::read() {
       // Talking does not make what a peer leaves unread any younger.
       if (!stream_->blocked()) buffered_since_ = last_heard_;
     }
-    for (; !cells.empty(); cells = cells.subspan(kCellSize)) {
+    for (; cells.size() >= kCellSize; cells = cells.subspan(kCellSize)) {
       const MutableBytes cell = cells.first(kCellSize);
       if (!(traced ? receive_traced(cell) : receive(cell)) || closed_) return false;
     }
-    return true;
+    return receive_notices(cells) && !closed_;
   });
   if (!fine || notices_.size() > kMostNotices) return close();
   count_buffers();
@@ -121,6 +121,7 @@ bool Link::receive_notice(Notice notice) {
     if (notice.cells == wire::kChannelEnded && !notices_.empty() &&
         notices_.back().channel == notice.channel) {
       notices_.pop_back();
+      notices_due_ &= !notices_.empty();
     }
     return true;
   }

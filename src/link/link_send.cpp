@@ -18,6 +18,8 @@ constexpr int kBulkShare = 8;
 // Behind a crowd of handshakes, one cell in each turn would multiply the wait by the cells held.
 constexpr Duration kLongWait = 50ms;
 constexpr std::size_t kMostLastWords = 2 * Window::kOverdraft;
+// An origin ends a visit's circuits just before its application's first request.
+constexpr Duration kOriginsEndWait = 20ms;
 
 }  // namespace
 
@@ -31,9 +33,14 @@ void Link::enqueue(Channel& channel) {
 
 void Link::release(Channel& channel, std::size_t cells, std::size_t backlog) {
   const Time now = std::max(last_heard_, links_.turn_began_);  // Cheaper than the clock.
+  const bool at_ease = channel.window_.at_ease(now);
   const std::uint32_t grant =
       channel.window_.release(cells, backlog, links_.memory_is_short(), now);
-  if (grant > 0) notify({channel.id_, grant});
+  if (grant == 0) return;
+  // The peer has enough in hand to earn the next grant, which does not wait if this one still does.
+  const bool may_wait = at_ease && notices_.size() < wire::kNoticesInFrame &&
+                        std::ranges::count(notices_, channel.id_, &Notice::channel) == 0;
+  may_wait ? notify_in_passing({channel.id_, grant}) : notify({channel.id_, grant});
 }
 
 void Link::hang_up(Channel& channel) {
@@ -48,15 +55,31 @@ void Link::hang_up(Channel& channel) {
     write_header(channel);
     last_words_.splice(last_words_.end(), channel.queue_, channel.queue_.begin());
   }
-  if (!channel.opens_) notify({channel.id_, wire::kChannelEnded});
+  if (!channel.opens_ && !closed_) {
+    notify_in_passing({channel.id_, wire::kChannelEnded});
+    if (links_.identity_ || !last_words_.empty()) {
+      send_notices();
+    } else if (!notice_wait_.running()) {
+      notice_wait_.start(kOriginsEndWait, [this] { send_notices(); });
+    }
+  }
   detach(channel);
 }
 
 void Link::notify(Notice notice) {
+  notify_in_passing(notice);
+  send_notices();
+}
+
+void Link::send_notices() {
+  notices_due_ = !notices_.empty();
+  links_.line_up(*this);
+}
+
+void Link::notify_in_passing(Notice notice) {
   if (closed_) return;
   if (notices_.empty() && links_.loop_.tracer() != nullptr) label_notices(notice);
   notices_.push_back(notice);
-  links_.line_up(*this);
 }
 
 // A peer that is slow to read has a queue of its own making.
@@ -92,20 +115,27 @@ void Link::write_header(Channel& channel) {
 
 bool Link::has_cells() const {
   return established() && !closed_ && !stream_->blocked() &&
-         !(last_words_.empty() && notices_.empty() && quiet_.empty() && bulk_.empty());
+         !(last_words_.empty() && !notices_due_ && quiet_.empty() && bulk_.empty());
 }
 
-void Link::take_notices(MutableBytes into) {
-  std::fill(into.begin(), into.end(), 0);
-  into[wire::kCommandAt] = static_cast<std::uint8_t>(wire::CellCommand::kNotices);
-  for (into = into.subspan(kCellHeaderSize); !into.empty() && !notices_.empty();
-       into = into.subspan(wire::kNoticeSize)) {
+Tracer::Label Link::take_notices(MutableBytes cell) {
+  std::fill(cell.begin(), cell.end(), 0);
+  cell[wire::kCommandAt] = static_cast<std::uint8_t>(wire::CellCommand::kNotices);
+  write_notices(cell.subspan(kCellHeaderSize));
+  return notices_label_;
+}
+
+void Link::write_notices(MutableBytes into) {
+  for (; !into.empty() && !notices_.empty(); into = into.subspan(wire::kNoticeSize)) {
     // Their order does not matter, since nothing follows a channel's end.
     store(into, notices_.back().channel);
     store(into.subspan(4), notices_.back().cells);
     notices_.pop_back();
   }
-  if (notices_.empty() && notices_.capacity() > 8) notices_.shrink_to_fit();
+  if (!notices_.empty()) return;
+  notices_due_ = false;
+  notice_wait_.stop();
+  if (notices_.capacity() > 8) notices_.shrink_to_fit();
 }
 
 // Nothing if there is no cell to take.
@@ -116,10 +146,7 @@ std::optional<Tracer::Label> Link::take_cell(MutableBytes into, Order order, Sen
     links_.recycle(last_words_, 1);
     return label;
   }
-  if (!notices_.empty()) {
-    take_notices(into);
-    return notices_label_;
-  }
+  if (notices_.size() > wire::kNoticesInFrame) return take_notices(into);
   const bool bulk = order != Order::kQuietOnly && !bulk_.empty() &&
                     (order == Order::kBulkFirst || quiet_.empty() || ++turn_ % kBulkShare == 0);
   Channel::Lane& lane = bulk ? bulk_ : quiet_;
@@ -149,6 +176,24 @@ std::optional<Tracer::Label> Link::take_cell(MutableBytes into, Order order, Sen
   return label;
 }
 
+// Returns how many cells it holds.
+std::size_t Link::fill_frame(MutableBytes frame, std::size_t most, Order order, Sent& sent) {
+  std::size_t count = 0;
+  for (; count < std::min(most, FrameStream::kCellsPerFrame); ++count) {
+    const MutableBytes cell = frame.subspan(1 + count * kCellSize, kCellSize);
+    auto label = take_cell(cell, order, sent);
+    if (!label && count == 0 && notices_due_) label = take_notices(cell);
+    if (!label) break;
+    if (Tracer* tracer = links_.loop_.tracer()) tracer->sending(stream_->socket(), *label);
+  }
+  if (count == 0) return 0;
+  const MutableBytes trailer = frame.subspan(1 + count * kCellSize, FrameStream::kTrailerSize);
+  std::ranges::fill(trailer, 0);
+  // A channel's end must not pass its last cells.
+  if (last_words_.empty()) write_notices(trailer);
+  return count;
+}
+
 std::size_t Link::write(std::size_t most, Order order) {
   if (!has_cells()) return 0;
   most = std::min(most, stream_->batch(links_.turn_began_));
@@ -158,12 +203,7 @@ std::size_t Link::write(std::size_t most, Order order) {
   Sent sent;
   while (total % FrameStream::kCellsPerFrame == 0) {  // Only the last frame is short.
     const MutableBytes frame = buffer.subspan(used);
-    std::size_t count = 0;
-    for (; count < FrameStream::kCellsPerFrame && total + count < most; ++count) {
-      const auto label = take_cell(frame.subspan(1 + count * kCellSize, kCellSize), order, sent);
-      if (!label) break;
-      if (Tracer* tracer = links_.loop_.tracer()) tracer->sending(stream_->socket(), *label);
-    }
+    const std::size_t count = fill_frame(frame, most - total, order, sent);
     if (count == 0) break;
     used += stream_->seal(frame, count);
     total += count;

@@ -26,10 +26,15 @@ class Window {
     return true;
   }
 
+  // Cells come slowly, and the peer can send two more batches with no further credit.
+  bool at_ease(Time now) const {
+    return now >= granted_at_ + kSlowGrant && allowed_ >= kOverdraft + 2 * batch();
+  }
+
   // `cells` have been passed on and `backlog` still wait. Returns the credit to grant, often 0.
   std::uint32_t release(std::size_t cells, std::size_t backlog, bool memory_is_short, Time now) {
     released_ += static_cast<std::uint32_t>(cells);
-    if (released_ < std::max(kLeast / 2, size_ / 32)) return 0;
+    if (released_ < batch()) return 0;
     if (size_ == kMost && released_ < kMost / 4 && now < granted_at_ + kGrantGap) return 0;
     granted_at_ = now;
     std::uint32_t size = size_;
@@ -48,6 +53,9 @@ class Window {
  private:
   // Each grant wakes the peer, so at full speed they are put together.
   static constexpr Duration kGrantGap = 4ms;
+  static constexpr Duration kSlowGrant = 1s;
+
+  std::uint32_t batch() const { return std::max(kLeast / 2, size_ / 32); }
 
   Time granted_at_;
   std::uint32_t size_ = kFirst;

@@ -18,6 +18,9 @@ inline constexpr std::size_t kNoticeSize = 8;
 inline constexpr std::uint32_t kChannelEnded = 0;
 // Stands for a cell of zeros, which is an empty message, and then the channel's end.
 inline constexpr std::uint32_t kChannelRefused = 0xffff'ffff;
+// Every frame ends with room for this many, so that they seldom need a cell. A frame of one cell
+// still fits in one segment.
+inline constexpr std::size_t kNoticesInFrame = 6;
 // With channel 0, an odd number is a ping, and the next even number is its pong.
 inline constexpr std::uint32_t kFirstPing = 1;
 constexpr bool is_ping(std::uint32_t number) { return number % 2 == 1; }

@@ -162,6 +162,28 @@ TEST_F(LinksTest, DeliversLastWordsBeforeTheEnd) {
   EXPECT_TRUE(caller.received == std::vector<Bytes>{words});
 }
 
+TEST_F(LinksTest, ASlowSenderWhoIsNeverAnsweredNeverRunsOutOfCredit) {
+  ListeningNode sink(loop_);
+  std::optional<Conversation> talk;
+  std::size_t received = 0;
+  sink.links.serve(Topic::kCatchUp, [&](std::unique_ptr<Channel> channel) {
+    talk.emplace(std::move(channel), kLongest);
+    talk->on_message = [&](ByteSpan /*message*/) { ++received; };
+  });
+  Links origin(loop_, {});
+  const auto channel = std::make_unique<Hoarder>(origin.open(sink.peer, Topic::kCatchUp));
+  const auto send = [&](std::size_t cells) {
+    const std::size_t wanted = received + cells;
+    while (cells-- > 0) channel->channel->append_message({});
+    ASSERT_TRUE(run_until(loop_, [&] { return received == wanted; }));
+  };
+  send(16);
+  run_for(loop_, 100ms);
+  EXPECT_EQ(channel->channel->credit(), Window::kFirst - 16);
+  EXPECT_EQ(sink.links.held_bytes(), 0U);
+  send(1000);
+}
+
 TEST_F(LinksTest, GarbageClosesOnlyItsOwnLink) {
   Echo echo(loop_);
   for (const std::uint8_t mode : {0, 1, 2}) {
