@@ -9,14 +9,20 @@ constexpr Duration kCalmGap = 400ms;
 constexpr Duration kQuickGap = 160ms;
 // A sample this late is worth following closely.
 constexpr Duration kNoticeable = 30ms;
+// A relay that is seldom asked adds little to any queue, and its pings would outweigh its work.
+constexpr std::size_t kAsksForCalmPing = 8;
 constexpr Duration kSampleLife = 10s;
 
 }  // namespace
 
 bool Lag::draws(Time now) {
-  if (now < drawn_ + (samples_.front().excess > kNoticeable ? kQuickGap : kCalmGap)) return false;
+  ++asks_;
+  const bool calm = samples_.front().excess <= kNoticeable;
+  if (now < drawn_ + (calm ? kCalmGap : kQuickGap)) return false;
   drawn_ = now;
   bulk_lead_ /= 2;
+  if (calm && asks_ < kAsksForCalmPing) return false;
+  asks_ = 0;
   return true;
 }
 

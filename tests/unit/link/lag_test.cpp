@@ -32,5 +32,12 @@ TEST(Lag, PingsSeldomUnlessTheLastPongWasLate) {
   EXPECT_EQ(pings_in_ten_seconds(200ms), 63);
 }
 
+TEST(Lag, ACalmRelayThatIsSeldomAskedPingsForEveryEighth) {
+  Lag lag;
+  int pings = 0;
+  for (Time now = kNow; now < kNow + 80s; now += 1s) pings += lag.draws(now) ? 1 : 0;
+  EXPECT_EQ(pings, 10);
+}
+
 }  // namespace
 }  // namespace lh
