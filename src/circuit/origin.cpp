@@ -15,10 +15,11 @@ namespace lh {
 namespace {
 
 constexpr std::array kColours{Colour::kAmber, Colour::kBlue};
-// A host must notice a silent guard by itself, since its visitors cannot tell it.
+// A host must notice a silent guard by itself, since its visitors cannot tell it. Its vanguards'
+// pulse shows that in 3 s. Pings are quicker, but at a lower rate of visits, in stems a second,
+// they would cost more than the visits do.
 constexpr Duration kBusyHeartbeat = 500ms;
-constexpr Duration kHeartbeat = 5s;
-constexpr Duration kBusyFor = 30s;
+constexpr double kBusyRate = 0.2;
 constexpr Duration kTick = 5s;
 // A tick that comes this late means that the machine slept.
 constexpr Duration kSleep = 30s;
@@ -71,9 +72,6 @@ Origin::Origin(Loop& loop, Options options)
   subscription_ = roster_.subscribe([this] { review(); });
   review_soon();
   tick_.start(kTick, [this] { tick(); });
-  for (const Colour colour : kColours) {
-    if (host) beat(colour);
-  }
 }
 
 void Origin::add_pool(Colour colour, std::size_t least) {
@@ -227,10 +225,12 @@ void Origin::tick() {
 
 void Origin::beat(Colour colour) {
   Heartbeat& heartbeat = of_colour(heartbeats_, colour);
-  const Duration pause =
-      loop_.now() < heartbeat.last_taken + kBusyFor ? kBusyHeartbeat : kHeartbeat;
-  heartbeat.timer.start(random_.between(pause * 3 / 4, pause * 5 / 4), [=, this] { beat(colour); });
-  check_quiet_guards(colour, pause / 2);
+  if (heartbeat.timer.running() || heartbeat.stems_taken.per_second(loop_.now()) < kBusyRate)
+    return;
+  heartbeat.timer.start(random_.between(kBusyHeartbeat * 3 / 4, kBusyHeartbeat * 5 / 4), [=, this] {
+    beat(colour);
+    check_quiet_guards(colour, kBusyHeartbeat / 2);
+  });
 }
 
 void Origin::check_quiet_guards(Colour colour, Duration quiet) {
@@ -291,7 +291,8 @@ Json Origin::status() const {
 }
 
 Stem Origin::stem(Colour colour, const NodeId& unwanted_end, const NodeId& unwanted_vanguard) {
-  of_colour(heartbeats_, colour).last_taken = loop_.now();
+  of_colour(heartbeats_, colour).stems_taken.count(loop_.now());
+  if (options_.kind == Kind::kHost) beat(colour);
   if (guards_.none_answers(colour)) guards_.hurry(colour);
   StemPool& pool = of_colour(stems_, colour);
   pool.avoid_once(unwanted_vanguard);

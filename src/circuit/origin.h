@@ -155,7 +155,7 @@ class Origin {
   // A host's, for each colour: the other colour's guard must not learn when there are visitors.
   struct Heartbeat {
     Timer timer;
-    Time last_taken = Time::min();
+    Rate stems_taken{30s};
   };
   std::array<Heartbeat, 2> heartbeats_{{{Timer(loop_)}, {Timer(loop_)}}};
   Time last_tick_ = loop_.now();

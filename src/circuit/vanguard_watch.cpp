@@ -10,7 +10,7 @@ namespace {
 // Beyond the usual patience, since the guard may have to dial the vanguard.
 constexpr Duration kSlack = 200ms;
 // Leaves time to find a standby and mend the points within 5 s of a cut.
-constexpr Duration kHeartbeat = 2s;
+constexpr Duration kHeartbeat = wire::kLongestPulseGap + 250ms;
 constexpr Duration kIdleLife = 10s;
 constexpr Duration kFirstPause = 1s;
 
@@ -58,20 +58,34 @@ void VanguardWatch::check(const PinPair& pair) {
 }
 
 void VanguardWatch::start_heartbeat() {
-  heartbeat_.start(context_.random.between(kHeartbeat * 3 / 4, kHeartbeat * 5 / 4), [this] {
+  heartbeat_.start(context_.random.between(kHeartbeat / 2, kHeartbeat), [this] {
     start_heartbeat();
     beat();
   });
 }
 
-// Behind each guard that carries introduction circuits, one vanguard that answers is enough.
+// Behind each guard that carries introduction circuits, one vanguard that answers is enough. It
+// beats unasked, which takes half the packets.
 void VanguardWatch::beat() {
   std::set<NodeId> carriers;
   for (const Circuit* circuit : context_.followers) carriers.insert(circuit->path()[0]);
+  std::set<PinPair> kept;
   for (const NodeId& guard : carriers) {
     const std::vector<PinPair> pairs = pairs_behind(guard);
     const auto first = std::ranges::find_if(pairs, [this](auto& pair) { return !is_silent(pair); });
-    if (first != pairs.end()) check(*first);
+    if (first != pairs.end()) kept.insert(*first);
+  }
+  for (auto& [pair, probe] : probes_) {
+    probe.kept = kept.contains(pair);
+    if (probe.pulsing && !probe.kept && !probe.asked && !probe.silent) {
+      probe.circuit.reset();
+      probe.pulsing = false;
+    }
+  }
+  for (const PinPair& pair : kept) {
+    Probe& probe = probes_.try_emplace(pair, context_.loop).first->second;
+    probe.kept = true;
+    if (!probe.pulsing) ask(pair);
   }
 }
 
@@ -103,11 +117,13 @@ void VanguardWatch::ask(const PinPair& pair) {
 }
 
 void VanguardWatch::build(const PinPair& pair, Probe& probe) {
+  probe.pulsing = false;
   probe.circuit = std::make_unique<Circuit>(context_, trunks_.through({roster_->find(pair.first)}));
   probe.circuit->extend(pair.second, roster_->find(pair.second)->handshake_key, wire::KeepTrunk{});
   probe.circuit->on_reply = [this, pair](ByteSpan /*reply*/) { answered(pair); };
   probe.circuit->on_message = [this, pair, &probe](ByteSpan echo) {
-    if (!wire::decode<wire::Echo>(echo) || !(probe.asked || probe.silent)) return forget(pair);
+    if (!wire::decode<wire::Echo>(echo) || !(probe.asked || probe.silent || probe.pulsing))
+      return forget(pair);
     answered(pair);
   };
   probe.circuit->on_closed = [this, pair] { closed(pair); };
@@ -129,6 +145,7 @@ void VanguardWatch::overdue(PinPair pair) {
   // Other cells are coming through, so it is only slow.
   if (context_.vanguards[pair].heard > asked) {
     probe.circuit.reset();
+    probe.pulsing = false;
     return answered(pair);
   }
   if (probe.circuit->strained()) return wait_on();
@@ -146,6 +163,7 @@ void VanguardWatch::overdue(PinPair pair) {
 void VanguardWatch::closed(PinPair pair) {
   Probe& probe = probes_.at(pair);
   const std::size_t hops = std::exchange(probe.circuit, nullptr)->hops();
+  probe.pulsing = false;
   if (!probe.asked) return;
   if (hops == 0 || !context_.links.round_trip(pair.first)) return rest(pair);
   if (hops == 1) return fell_silent(pair);
@@ -180,7 +198,13 @@ void VanguardWatch::rest(const PinPair& pair) {
   probe.ping.renew();
   if (!probe.silent) {
     probe.pause = {};
-    return probe.timer.start(kIdleLife, [this, pair] { forget(pair); });
+    if (!probe.kept || !probe.circuit || !probe.circuit->built()) {
+      return probe.timer.start(kIdleLife, [this, pair] { forget(pair); });
+    }
+    const bool begins = !std::exchange(probe.pulsing, true);
+    if (begins) probe.circuit->send(wire::encode(wire::AskForPulse{}));
+    return probe.timer.start(kHeartbeat + (begins ? context_.pace.usual(2) : 0s),
+                             [this, pair] { ask(pair); });
   }
   probe.pause = std::clamp(2 * probe.pause, kFirstPause, guards_.longest_pause());
   probe.timer.start(context_.random.between(probe.pause / 2, probe.pause), [this, pair] {

@@ -37,6 +37,9 @@ class VanguardWatch {
     // While an answer is awaited.
     std::optional<Time> asked;
     bool silent = false;
+    // It is the heartbeat's; and the vanguard has been asked to send echoes by itself on `circuit`.
+    bool kept = false;
+    bool pulsing = false;
     Duration pause{};
     Timer timer;
     Lifetime ping;

@@ -7,7 +7,8 @@ namespace lh {
 TrunkTable::Entry::Entry(Scheduler& scheduler, std::unique_ptr<LastHop> end, const Secret& seed)
     : hop(std::move(end)),
       chain(seed, static_cast<std::uint8_t>(hop->position())),
-      limit(scheduler) {}
+      limit(scheduler),
+      pulse(scheduler) {}
 
 void TrunkTable::add(std::unique_ptr<LastHop> hop, ByteSpan reply) {
   const auto seed = hop->answer(reply);
@@ -16,7 +17,9 @@ void TrunkTable::add(std::unique_ptr<LastHop> hop, ByteSpan reply) {
   Entry& trunk = *made;
   const auto end = [this, id = trunk.chain.id()] { trunks_.erase(id); };
   trunk.hop->on_message = [this, &trunk, end](ByteSpan message) {
-    message.empty() ? echo(trunk) : end();
+    if (message.empty()) return echo(trunk);
+    const bool asks = std::ranges::equal(message, wire::encode(wire::AskForPulse{}));
+    asks && !trunk.pulse.running() ? pulse(trunk) : end();
   };
   trunk.hop->on_closed = end;
   trunk.limit.start(wire::kLongestTrunk, end);
@@ -28,6 +31,14 @@ void TrunkTable::echo(Entry& trunk) {
   const Duration queue = std::min<Duration>(queue_(hop.position(), hop.channel()), 1min);
   hop.send(
       wire::encode(wire::Echo{std::chrono::duration_cast<decltype(wire::Echo::queue)>(queue)}));
+}
+
+void TrunkTable::pulse(Entry& trunk) {
+  trunk.pulse.start(random_.between(wire::kShortestPulseGap, wire::kLongestPulseGap),
+                    [this, &trunk] {
+                      pulse(trunk);
+                      echo(trunk);
+                    });
 }
 
 // An origin is known only by its link, while two relays may have a second one.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/hash_map.h"
+#include "base/random.h"
 #include "relay/last_hop.h"
 #include "wire/fork.h"
 
@@ -32,13 +33,16 @@ class TrunkTable {
     std::unique_ptr<LastHop> hop;
     ForkChain chain;
     Timer limit;
+    Timer pulse;
   };
 
   Entry* find(const TrunkId& id, const Channel& from);
   void echo(Entry& trunk);
+  void pulse(Entry& trunk);
 
   Scheduler& scheduler_;
   const Queue queue_;
+  Random random_;
   HashMap<TrunkId, std::unique_ptr<Entry>> trunks_;
 };
 

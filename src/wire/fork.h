@@ -43,6 +43,14 @@ struct ForkRequest {
 // Hides from a hop how many forks are inside, and what the circuit is for.
 constexpr std::size_t fork_padding(std::size_t position) { return 768 - 128 * position; }
 
+// On a trunk: from now on, the hop sends an Echo unasked after each such gap.
+struct AskForPulse {
+  std::uint8_t zero = 0;
+  LH_FIELDS(zero)
+};
+inline constexpr Duration kShortestPulseGap = 1750ms;
+inline constexpr Duration kLongestPulseGap = 2250ms;
+
 // The answer to an empty message on a trunk.
 struct Echo {
   // How long a fork would now wait for its turn at this hop.

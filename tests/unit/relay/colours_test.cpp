@@ -10,7 +10,7 @@
 namespace lh {
 namespace {
 
-// Stands before a guard, and counts how often its one caller speaks.
+// Stands before a guard, and counts how often each side speaks.
 class Tap {
  public:
   Tap(Loop& loop, const Endpoint& guard)
@@ -23,6 +23,7 @@ class Tap {
         }) {}
   Endpoint endpoint() const { return listener_.endpoint(); }
   int heard = 0;
+  int said = 0;
 
  private:
   void pass(Socket& from, Socket& to) {
@@ -30,7 +31,7 @@ class Tap {
       ByteArray<16384> buffer{};
       const Transfer got = from.read(buffer);
       if (got.status != Transfer::kDone) return;
-      if (&from == caller_.get()) ++heard;
+      ++(&from == caller_.get() ? heard : said);
       EXPECT_EQ(to.write(ByteSpan(buffer).first(got.size)).size, got.size);
       pass(from, to);
     });
@@ -75,13 +76,27 @@ class ColoursTest : public SwitchboardTest {
   std::optional<Origin> host_;
 };
 
-TEST_F(ColoursTest, AVisitQuickensOnlyItsOwnGuardsHeartbeat) {
-  const auto visit = host_->stem(Colour::kAmber);
+TEST_F(ColoursTest, VisitsQuickenOnlyTheirOwnGuardsHeartbeat) {
+  std::vector<Stem> visits;
+  while (visits.size() < 20) visits.push_back(host_->stem(Colour::kAmber));
   run_for(loop_, 500ms);
   const Time began = loop_.now();
   amber_.heard = blue_.heard = 0;
   ASSERT_TRUE(run_until(loop_, [&] { return amber_.heard >= 10; }));
   EXPECT_LE(blue_.heard, 1 + (loop_.now() - began) / 3750ms);
+}
+
+TEST_F(ColoursTest, AQuietHostListensToItsVanguardAndAsksNothing) {
+  const Stem point = host_->stem(Colour::kAmber);
+  // A late pulse is asked for, which a loaded machine may cause now and then.
+  bool silent = false;
+  run_for(loop_, 3s);
+  for (int tries = 0; tries < 10 && !silent; ++tries) {
+    amber_.heard = amber_.said = blue_.heard = 0;
+    ASSERT_TRUE(run_until(loop_, [&] { return amber_.said >= 3; }));
+    silent = amber_.heard + blue_.heard == 0;
+  }
+  EXPECT_TRUE(silent);
 }
 
 TEST_F(ColoursTest, AVisitorWhoStallsCostsTheOtherGuardNoStem) {
