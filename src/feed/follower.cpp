@@ -70,7 +70,7 @@ std::vector<Peer> Follower::preferred() const {
 
 bool Follower::should_switch() const {
   const std::vector<Peer> wanted = preferred();
-  return !wanted.empty() && std::ranges::find(wanted, source_, &Peer::id) == wanted.end();
+  return !wanted.empty() && std::ranges::find(wanted, source_.id, &Peer::id) == wanted.end();
 }
 
 void Follower::plan() {
@@ -116,16 +116,32 @@ Peer Follower::draw_outsider() {
 void Follower::connect() {
   if (untried_.empty()) plan();
   if (untried_.empty()) return move_on(kStaleRest);
-  const Peer peer = std::move(untried_.back());
+  source_ = std::move(untried_.back());
   untried_.pop_back();
-  source_ = peer.id;
   source_answered_ = false;
   connected_at_ = scheduler_.now();
-  talk_ =
-      std::make_unique<Conversation>(links_.open(peer, Topic::kRoster), wire::kUpdatePartSize + 16);
+  open();
+  ask();
+}
+
+void Follower::open() {
+  standing_ = false;
+  update_ = Bytes();
+  talk_ = std::make_unique<Conversation>(links_.open(source_, Topic::kRoster),
+                                         wire::kUpdatePartSize + 16);
   talk_->on_message = [this](ByteSpan message) { receive(message); };
   talk_->on_closed = [this] { fail(); };
+}
+
+// A standing order cannot be changed.
+void Follower::ask_afresh() {
+  open();
   ask();
+}
+
+Duration Follower::rest() const {
+  const bool lazy = options_.lazy && !view_->rings().empty() && view_.time_confirmed();
+  return lazy ? longest_rest(*view_.current()) : 2ms;
 }
 
 void Follower::ask() {
@@ -135,13 +151,28 @@ void Follower::ask() {
   const Chain& chain = view_.chain();
   // A chain that a load generator shares may be ahead of this view, which still fetches its own.
   const auto own = chain.forked() ? std::nullopt : chain.head_at(view_->height());
-  talk_->send(wire::encode(wire::AskForUpdate{.height = own ? view_->height() : chain.rank(),
-                                              .head = own.value_or(chain.head()),
-                                              .wait = source_answered_}));
+  wire::AskForUpdate request{.height = own ? view_->height() : chain.rank(),
+                             .head = own.value_or(chain.head()),
+                             .wait = source_answered_};
+  // Origins are so many that their asking would be half of what an idle network carries.
+  standing_ =
+      options_.sources && source_answered_ && !view_->rings().empty() && view_.time_confirmed();
+  ordered_rest_ = rest();
+  if (standing_) request.rest.emplace(ordered_rest_ / 1ms);
+  talk_->send(wire::encode(request));
+  rests_until_ = {};
   state_ = State::kAsking;
   asked_at_ = scheduler_.now();
   hurried_ = !source_answered_;
   timer_.start(source_answered_ ? kLongestSilence : kPatience, [this] { fail(); });
+}
+
+void Follower::await_news() {
+  asked_at_ = scheduler_.now();
+  rests_until_ = asked_at_ + ordered_rest_ * 5 / 4;
+  hurried_ = false;
+  timer_.start_at(std::max(rests_until_, asked_at_ + wire::kTimeOnlyWait) + kLongestSilence,
+                  [this] { fail(); });
 }
 
 void Follower::receive(ByteSpan message) {
@@ -178,11 +209,13 @@ void Follower::finish() {
   // A source that had to wait for news and has only old news is behind, or is holding back.
   if (was_waiting && view_.stale()) {
     move_on(result == Adoption::kAdopted ? Duration() : kStaleRest);
+  } else if (standing_ && result == Adoption::kAdopted && view_.time_confirmed() &&
+             !should_switch() && std::chrono::abs(rest() - ordered_rest_) <= rest() / 4) {
+    await_news();
   } else {
-    const bool lazy = options_.lazy && !view_->rings().empty() && view_.time_confirmed();
-    const Duration rest = lazy ? longest_rest(*view_.current()) : 2ms;
+    if (standing_) open();
     state_ = State::kResting;
-    timer_.start(random_.between(rest / 2, rest), [this] { ask(); });
+    timer_.start(random_.between(rest() / 2, rest()), [this] { ask(); });
   }
   on_answer();
 }
@@ -195,9 +228,11 @@ void Follower::refresh() {
   } else if (state_ == State::kAsking && !hurried_) {
     hurried_ = true;
     if (should_switch()) return timer_.start(0s, [this] { start_over(); });
-    const Time deadline =
-        std::min(scheduler_.now() + kHurriedPatience, asked_at_ + kLongestSilence);
-    timer_.start_at(deadline, [this] { fail(); });
+    const Time now = scheduler_.now();
+    if (now + kHurriedPatience / 2 < rests_until_) {
+      return timer_.start_at(std::max(now, asked_at_ + 100ms), [this] { ask_afresh(); });
+    }
+    timer_.start_at(std::min(now + kHurriedPatience, timer_.deadline()), [this] { fail(); });
   }
 }
 
@@ -222,6 +257,7 @@ void Follower::fail() {
 
 void Follower::move_on(Duration pause) {
   talk_.reset();
+  standing_ = false;
   update_ = Bytes();
   state_ = State::kIdle;
   timer_.start(pause, [this] { connect(); });

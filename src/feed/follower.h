@@ -62,7 +62,11 @@ class Follower {
   void plan_for_origin(bool failing);
   Peer draw_outsider();
   void connect();
+  void open();
   void ask();
+  void await_news();
+  void ask_afresh();
+  Duration rest() const;
   void receive(ByteSpan message);
   void finish();
   void start_over();
@@ -76,7 +80,7 @@ class Follower {
   Options options_;
   // The sources still to try in this pass, last first.
   std::vector<Peer> untried_;
-  NodeId source_;
+  Peer source_;
   std::unique_ptr<Conversation> talk_;
   Bytes update_;
   enum class State { kIdle, kResting, kAsking } state_ = State::kIdle;
@@ -85,6 +89,8 @@ class Follower {
   bool answered_ = false;
   bool refused_ = false;
   bool hurried_ = false;
+  // The source sends news without being asked again.
+  bool standing_ = false;
   bool second_opinion_ = false;
   unsigned failures_ = 0;
   // Since the last answer: how many outsiders have been tried, and when the next may be.
@@ -92,6 +98,9 @@ class Follower {
   std::optional<Time> next_outsider_;
   Time connected_at_{};
   Time asked_at_{};
+  Duration ordered_rest_{};
+  // The source may hold back any news until then.
+  Time rests_until_{};
   Timer timer_;
 };
 

@@ -11,18 +11,20 @@ namespace {
 constexpr std::size_t kMostLarge = 8;
 constexpr std::size_t kMostCached = 16;
 constexpr std::size_t kLongestAsk = 64;
-// Lazy followers ask every 20 s, and are answered within 10 s more.
+// Lazy followers are answered at least every 35 s.
 constexpr Duration kLongestIdle = 3min;
 
 }  // namespace
 
 struct FeedServer::Reader {
   Reader(Scheduler& scheduler, std::unique_ptr<Channel> channel)
-      : talk(std::move(channel), kLongestAsk), idle(scheduler) {}
+      : talk(std::move(channel), kLongestAsk), idle(scheduler), rest(scheduler) {}
 
   Conversation talk;
   Timer idle;
-  // Until it is answered.
+  Timer rest;
+  Time answered_at;
+  // Until it is answered. A standing order is then moved on to what was sent.
   std::optional<wire::AskForUpdate> ask;
   // Until its last part is sent.
   Shared update;
@@ -43,7 +45,7 @@ FeedServer::~FeedServer() = default;
 void FeedServer::accept(std::unique_ptr<Channel> channel) {
   const auto reader = readers_.emplace(readers_.end(), scheduler_, std::move(channel));
   reader->talk.on_message = [this, reader](ByteSpan message) { receive(reader, message); };
-  reader->talk.on_drained = [this, reader] { send_part(reader); };
+  reader->talk.on_drained = [this, reader] { reader->update ? send_part(reader) : answer(reader); };
   reader->talk.on_closed = [this, reader] { readers_.erase(reader); };
   reader->idle.start(kLongestIdle, [this, reader] { readers_.erase(reader); });
 }
@@ -60,12 +62,25 @@ void FeedServer::receive(Place reader, ByteSpan message) {
 }
 
 void FeedServer::answer(Place reader) {
-  if (!reader->ask) return;
+  if (!reader->ask || reader->rest.running() || reader->update || reader->talk.backlog() > 0)
+    return;
   const wire::AskForUpdate ask = *reader->ask;
   const Chain& chain = view_.chain();
   const bool news = chain.has_news_for(ask.height, ask.head);
   if (ask.wait && !news) return;
+  const Time now = scheduler_.now();
+  if (ask.rest && ask.wait && now < reader->answered_at + wire::kTimeOnlyWait &&
+      chain.only_time_since(ask.height, ask.head)) {
+    return;
+  }
+  reader->answered_at = now;
   reader->ask.reset();
+  if (ask.rest) {
+    reader->ask = {.height = chain.rank(), .head = chain.head(), .wait = true, .rest = ask.rest};
+    const Duration rest = *ask.rest;
+    reader->rest.start(random_.between(rest, rest * 5 / 4), [this, reader] { answer(reader); });
+    reader->idle.start(kLongestIdle, [this, reader] { readers_.erase(reader); });
+  }
   // One that is ahead gets our head, since only it can tell whether that is in its chain.
   reader->update =
       news || ask.height > chain.rank() ? update_for(ask.height) : std::make_shared<Bytes>();
@@ -74,7 +89,6 @@ void FeedServer::answer(Place reader) {
 }
 
 void FeedServer::send_part(Place reader) {
-  if (!reader->update) return;
   const ByteSpan rest = ByteSpan(*reader->update).subspan(reader->sent);
   const std::size_t size = std::min(rest.size(), wire::kUpdatePartSize);
   reader->talk.send(wire::encode(wire::UpdatePart{copy_of(rest.first(size)), size == rest.size()}));
@@ -109,6 +123,7 @@ void FeedServer::limit_large_updates(const Shared& newest) {
   for (auto reader = readers_.begin(); reader != readers_.end(); ++reader) {
     if (reader->update != oldest) continue;
     reader->update.reset();
+    reader->ask.reset();
     reader->idle.start(0s, [this, reader] { readers_.erase(reader); });
   }
 }

@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "base/random.h"
 #include "link/conversation.h"
 #include "link/links.h"
 #include "roster/view.h"
@@ -33,6 +34,7 @@ class FeedServer {
 
   Scheduler& scheduler_;
   RosterView& view_;
+  Random random_;
   std::list<Reader> readers_;
   // Updates to `cached_rank_`, by the height that they start from; 0 is the snapshot.
   std::map<Height, Shared> cache_;

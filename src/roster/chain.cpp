@@ -333,6 +333,14 @@ bool Chain::remembers(Height height) const {
          (height >= roster_->height() || roster_->height() - height <= whole_entries_);
 }
 
+bool Chain::only_time_since(Height rank, const Digest& head) const {
+  if (fork_ || head_at(rank) != head || roster_->height() - rank > whole_entries_) return false;
+  const Bytes none = wire::encode(std::vector<wire::Change>());
+  return std::all_of(history_.end() - static_cast<std::ptrdiff_t>(roster_->height() - rank),
+                     history_.end(),
+                     [&](const wire::Entry& entry) { return entry.changes == none; });
+}
+
 Bytes Chain::update_from(Height rank) const {
   const Height newest = roster_->height();
   if (newest == 0) return {};

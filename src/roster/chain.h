@@ -43,6 +43,8 @@ class Chain {
   Adoption adopt(ByteSpan bytes);
   // Whether a peer of that rank, with that head, lacks something or is on another branch.
   bool has_news_for(Height rank, const Digest& head) const;
+  // Whether all that such a peer lacks is the time.
+  bool only_time_since(Height rank, const Digest& head) const;
   // For a peer of that rank. One that is not behind gets only the head, to hold against its own
   // chain. Empty at height 0.
   Bytes update_from(Height rank) const;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/time.h"
 #include "wire/roster.h"
 
 // Following the roster (Topic::kRoster), and a relay's check-in (Topic::kCheckIn).
@@ -14,8 +15,14 @@ struct AskForUpdate {
   Digest head;
   // Answer only once there is something newer.
   bool wait = false;
-  LH_FIELDS(version, height, head, wait)
+  // Makes it a standing order: each answer is followed by more, with about this rest between.
+  std::optional<std::chrono::duration<std::uint16_t, std::milli>> rest;
+  LH_FIELDS(version, height, head, wait, rest)
 };
+
+// Under a standing order, entries that only tell the time wait until this long after the last
+// answer.
+inline constexpr Duration kTimeOnlyWait = 20s;
 
 // The parts join to an encoded Update, or to nothing if there is nothing newer.
 struct UpdatePart {

@@ -1,3 +1,5 @@
+#include "wire/feed.h"
+
 #include <gtest/gtest.h>
 
 #include "feed/enrolment.h"
@@ -140,6 +142,26 @@ TEST_F(Feed, AnAskOutOfTurnEndsTheConversation) {
   talk.on_closed = [&] { closed = true; };
   for (int i = 0; i < 2; ++i) talk.send(wire::encode(wire::AskForUpdate{.wait = true}));
   EXPECT_TRUE(run_until(loop_, [&] { return closed; }));
+}
+
+TEST_F(Feed, AStandingOrderBringsEachChangeButNotEachTick) {
+  Source guard(loop_, guard_, network_.file);
+  grow(guard);
+  RosterView view(loop_, network_.file);
+  Conversation talk(links_.open(guard_.peer, Topic::kRoster), wire::kUpdatePartSize + 16);
+  talk.on_message = [&](ByteSpan part) {
+    EXPECT_EQ(view.adopt(wire::decode<wire::UpdatePart>(part).value().bytes), Adoption::kAdopted);
+  };
+  wire::AskForUpdate order{.wait = true};
+  order.rest.emplace(1);
+  talk.send(wire::encode(order));
+  for (Height height = 1; height < 10; height += 2) {
+    ASSERT_TRUE(run_until(loop_, [&] { return view->height() == height; }));
+    grow(guard, 0);
+    run_for(loop_, 50ms);
+    EXPECT_EQ(view->height(), height);
+    grow(guard);
+  }
 }
 
 TEST_F(Feed, OneConnectionCannotTakeEveryPlace) {
