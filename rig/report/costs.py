@@ -88,6 +88,9 @@ class Costs:
             "links_per_relay": spread(relays),
             "clients_ready_at_0": _total(self._crowds[-self._slices.step], "ready"),
             "services_reachable_at_0": _total(self._crowds[-self._slices.step], "reachable"),
+            "last_service_reachable_s": max(
+                (each.get("last_reachable_s", 0) for each in crowds), default=0
+            ),
             "longest_crowd_lag_ms": max((each["lag_ms"] for each in crowds), default=0),
             "longest_rig_lag_ms": max((each["lag_ms"] for each in self._during), default=0),
             "load_average": spread(each["load"] for each in self._during),
