@@ -1,5 +1,7 @@
 #include "schedule.h"
 
+#include <utility>
+
 namespace lh {
 namespace {
 
@@ -183,6 +185,7 @@ void Schedule::use_host() {
   const Publisher* publisher = world_.publisher(host);
   // Mostly it lets a revision finish, or few would be acknowledged.
   if (publisher != nullptr && !publisher->status().trouble.empty() && !odds(6)) return;
+  if (odds(8)) return lose_first_answer(host);
   if (odds(8)) {
     // It dies with a revision that has reached only some seats, and these then miss its twin.
     deafen(world_.options.k);
@@ -198,6 +201,25 @@ void Schedule::use_host() {
     world_.kill_host(host);
   }
   if (!odds(8)) world_.publish(host);
+}
+
+// One seat answers, loses its disk and catches up, and only then do the others get the descriptor.
+// The host hears nothing of the restart.
+void Schedule::lose_first_answer(Node host) {
+  const auto seats = world_.seats();
+  const Node first = seats[world_.random.below(seats.size())];
+  deaf_ = {seats.begin(), seats.end()};
+  deaf_.erase(first);
+  forgotten_.insert(host);
+  const bool refreshed = std::exchange(world_.refreshes, false);
+  world_.publish(host);
+  world_.run(200ms);
+  restart(world_.holder(first));
+  world_.run(1500ms);
+  deaf_ = {first};
+  world_.run(4s);
+  world_.refreshes = refreshed;
+  forgotten_.erase(host);
 }
 
 void Schedule::shake_network() {

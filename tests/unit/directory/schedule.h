@@ -44,6 +44,7 @@ class Schedule {
 
   void act();
   void use_host();
+  void lose_first_answer(Node host);
   void shake_network();
   void deafen(std::size_t count);
   void break_relay();
