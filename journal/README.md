@@ -9,6 +9,8 @@ and what went wrong. Today's figures are under `docs/`.
 |---|---|
 | [cipher-library](cipher-library.md) | Which libraries do the cipher and the handshake |
 | [handshakes](handshakes.md) | Fewer and cheaper key agreements, and what limits them |
+| [hybrid-keys](hybrid-keys.md) | Where ML-KEM goes, and what documented calls cost |
+| [forks](forks.md) | Agreeing with pinned hops once, and why not datagrams |
 | [key-blinding](key-blinding.md) | A new key for each period, and identities kept offline |
 | [puzzle](puzzle.md) | The proof of work: its memory, its stamp and its effort |
 
@@ -37,6 +39,7 @@ and what went wrong. Today's figures are under `docs/`.
 | [roster-rings](roster-rings.md) | Families, the seed and removals on a ring |
 | [network-time](network-time.md) | Signed time, and the cost of following the roster |
 | [directory-quorums](directory-quorums.md) | Never giving an old revision |
+| [complete-seats](complete-seats.md) | Recovering an arc from one seat, in one round, and telling twins apart |
 | [directory-costs](directory-costs.md) | Descriptor sizes, lookups, the store and tolls |
 | [lookup-stems](lookup-stems.md) | One stem for a lookup, against one for each directory |
 
@@ -87,4 +90,5 @@ and what went wrong. Today's figures are under `docs/`.
 | [code-reading](code-reading.md) | Model-written readings of the code, against the protocol and the libraries' manuals |
 | [outside-check](outside-check.md) | Every promise, judged from a record of real daemons under faults |
 | [soak](soak.md) | An hour of churn, and what kept growing |
+| [rig](rig.md) | One harness for real processes in place of seven, and shaped packets |
 | [ci-time](ci-time.md) | Where CI spent its time |

@@ -1,5 +1,8 @@
 # Directory quorums: never an old revision
 
+This is the design of release 0.1.0. [Complete seats](complete-seats.md) replaced its recovery, its second rounds
+and its twins.
+
 ## The problem
 
 The brief promises that an acknowledged descriptor survives k−1 crashed directories, and that a fetch
