@@ -88,6 +88,7 @@ and what went wrong. Today's figures are under `docs/`.
 | [faults](faults.md) | The directory on real processes, under faults |
 | [scale](scale.md) | Thousands of nodes in a process, and what broke |
 | [code-reading](code-reading.md) | Model-written readings of the code, against the protocol and the libraries' manuals |
+| [second-reading](second-reading.md) | Pins, forks, handshakes, `run` and the replaced fault tests, read by one who wrote none of them |
 | [outside-check](outside-check.md) | Every promise, judged from a record of real daemons under faults |
 | [soak](soak.md) | An hour of churn, and what kept growing |
 | [rig](rig.md) | One harness for real processes in place of seven, and shaped packets |

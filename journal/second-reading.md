@@ -1,0 +1,70 @@
+# A second reading: pins, forks, handshakes and `run`
+
+The classes, trunks, hybrid keys and `run` were each tested by whoever wrote them. This is a reading of that code
+by a model that wrote none of it, against the design's fixed rules and the libraries' manuals. It is no audit.
+
+## Found and mended
+
+Each test was seen to fail before its fix.
+
+| Fault | How it showed | Now |
+|---|---|---|
+| **A guard could mark a circuit through an honest vanguard.** It passed a fork on, and said that it had refused it. The origin sent the same `Create` again, so a middle or a rendezvous point saw one ephemeral key twice, which never happens otherwise | `RefusalTest.AGuardThatRefusesAForkAndPassesItOn*`: the later hop got the same bytes twice | A hop beyond the refuser's neighbour gets a new handshake. A rendezvous circuit closes after the pause, since its cookie cannot change |
+| **A pinned third hop could ask for the guard's subnet.** It was passed over when related to the guard, and a relay keeps its class when it moves | `PathTest.AThirdHopCannotTell*`: 103 stems of 800 elsewhere, 0 in the guard's subnet | Only the hop before counts, which it sees anyway |
+| **Root could leave `run`** if `run` had inheritable capabilities. The bounding set does not limit those | `test_root_cannot_leave_by_capabilities_that_it_inherits`: `umount -l /run` worked | They are cleared |
+| ML-KEM's coins were given through `ikme`, which OpenSSL's manual allows only in tests. They were random, so nothing was exposed | `Kem.TheLibraryDrawsItsOwnCoins` | The library draws them |
+
+The first has a price: a guard that honestly refuses a rendezvous circuit now costs a new fork to another relay, or an
+attempt. Keeping the retry and changing only the handshake was rejected, since the cookie marks just the case that
+matters, a guard with a service's rendezvous point. The second lets one declared operator be guard and third hop. One who
+wanted that would not declare it. My first guess was that any relay could claim the guard's family, but that needs its
+secret name. A subnet only needs a rented machine.
+
+## Found, and left in the threat model
+
+| What | Why it stays |
+|---|---|
+| Three rendezvous points do not hide a client's vanguards: each introduction has a new middle. On the mock network, a service that stalls or refuses got 45 to 48 circuits from a visit, and one that says *busy* 44 to 47 | The attempts are what carries a visit through dead relays. Reusing three middles would let one bad middle fail a third of them |
+| Third hops avoid the guards and vanguards, and a visitor sees eight new ones a day. After d draws among n relays, about exp(−d/n) of the others are still in doubt | Drawing without regard is worse: the guard in use cannot be its own third hop, so it alone would never show. Tor lets it, which makes the path short |
+| A host has one limit on joins for both colours, against rule 3 | The limit stands for the host's own processor and line, which both colours share |
+| Inside `run`, `/proc/1/net` shows the machine's addresses | Hiding it takes a PID namespace, and files in `/etc` show them too. The guide says so |
+
+Two more were reasoned, and are too slight for a rule. A middle with no class may become pinnable, and be drawn as a guard
+while an old circuit still crosses it. And a guard that refuses over 256 forks in a row, under a flood, makes the next
+one end the vanguard's trunk. That moves no pin.
+
+## Read, with nothing found
+
+- **Forks.** The schedule is the study's. Each key has its position, step and salt, and a retry takes new steps. A step is
+  taken on arrival, and only from the trunk's own link or neighbour. Spent and skipped steps are overwritten, and hash
+  states are wiped. Only a vanguard's trunk is in a client's stem, and it goes to one visit.
+- **Hybrid handshakes.** The tokens are in the `hfs` draft's order, and the second field under one key has nonce 1. No message
+  names a suite, and a position's suite is fixed. The modulus check runs before the payload is read, so the abort in `accept`
+  cannot be reached. A guard's classical reply carries the hybrid link's transcript.
+- **Dialling.** An origin dials in four places: a circuit's guard, two kinds of probe, and the roster's follower. Only the last
+  can name another relay, before it has guards or after its seclusion.
+- **Keys of a client.** A stranger cannot name another user in a door's request. A socket that is closed, or in another
+  namespace, counts as an unknown user. Each user has sessions and descriptors of their own.
+- **Ends in `run`.** A write that uses up a reset is remembered, and no empty write reaches the framing, where it would be an end.
+
+## The replaced fault tests
+
+| Test | As strict as on 0.1.0? | Done |
+|---|---|---|
+| Tampering on every new circuit | No. No byte came before the reset, and a backend that was never told would have passed | 10 kB arrive first each way, and the backend must see the reset. A second test tampers late on every circuit |
+| Six circuits in ten minutes | No. It bounded a total, so an allowance that grew while idle would have passed. The bound itself is looser on purpose: 12, then one in 10 s | It holds in every span, after an idle hour, with the figures written out |
+| `ResumesAreLimitedAtTheHostToo` | It may go. A resume costs an introduction, as a new session does, so its limit bounded nothing. But the real bound had no test | `ReceptionTest.AHelloForcesThreeCircuitsAtMost*` |
+| `StreamsLeaveTheHostSomeDescriptors` | Yes, in `test_a_host_out_of_files_is_busy`, on real processes | |
+| The authorities' simulation | The old ordeal calls no operators, as before. With too many copies they always came, and so would have hidden any stall | They come only after quorums have precommitted two entries at a height, or prevoted two in a round. 6,000 schedules pass, with 799 forks |
+| Guards after an upgrade | Nearly. A guard that became visible must go, but the check was empty if all did | One that was in use must stay |
+| The directory's rules in the rig | Stricter. The allowances for a new client's time are gone, and seats that stay unsure no longer excuse a fetch | |
+
+I first asked the late tampering to deliver every byte. An upload was reset after 45 s instead, with no wrong byte. That is
+allowed, so the test now takes a download, which must be whole or reset. The likely cause is that a client which resumes sends
+from its last acknowledgement at once, so a circuit that dies at its 60th cell brings the host nothing new.
+
+**A publish in one round is sound.** The second round was to catch a seat that answered, lost its disk, and copied others that
+did not yet have the descriptor. Such a seat now copies at a later generation. Its source answers only at its own generation,
+which never falls while it is sure. So the source's word for the acknowledgement came before the copy, and after its write
+was on the disk. A source that was behind has had to rejoin, which is the same case again. A forwarded word is of the
+forwarder's generation too. What this leaves is the relay that runs twice, which the promises state.
