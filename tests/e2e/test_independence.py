@@ -165,4 +165,5 @@ def test_a_visitor_who_stalls_changes_no_vanguards_share(seen):
             for pid in both
             if (due := both[pid] * counts.total() / both.total())
         )
-        assert chance_of(squares, len(both) - 1) > CHANCE
+        # A guard that is also a vanguard leaves three, of which the quickest is always taken.
+        assert len(both) == 1 or chance_of(squares, len(both) - 1) > CHANCE
