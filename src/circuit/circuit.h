@@ -59,6 +59,11 @@ class Circuit final : Channel::Owner {
 
   // Adds a hop, after those that are still being added.
   void extend(const NodeId& relay, const DhPublic& key, wire::HopRole role);
+  // Inside `on_message`: an errand of the last hop has stayed, with these ciphers.
+  void keep_errand(const NodeId& relay, CipherPair ciphers) {
+    path_.push_back(relay);
+    layers_.push_back(std::move(ciphers));
+  }
   // Every hop's handshake has finished.
   bool built() const { return steps_.empty() && !layers_.empty(); }
   // How many have finished theirs.

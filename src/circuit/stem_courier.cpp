@@ -1,5 +1,6 @@
 #include "circuit/stem_courier.h"
 
+#include "wire/intro.h"
 #include "wire/sequence.h"
 
 namespace lh {
@@ -12,12 +13,19 @@ constexpr int kMostMisses = 3;
 
 }  // namespace
 
-StemCourier::StemCourier(Origin& origin, Colour colour, Origin::StemSource stems)
+StemCourier::StemCourier(Origin& origin, Colour colour, Origin::StemSource stems,
+                         std::shared_ptr<Passenger> passenger)
     : origin_(origin),
       colour_(colour),
       stems_(std::move(stems)),
+      passenger_(std::move(passenger)),
       hedge_(origin.loop()),
       await_stem_(origin.loop()) {}
+
+bool StemCourier::Route::may_end_at_seat() const {
+  return std::ranges::any_of(
+      errands, [](const auto& it) { return it.second.passenger && it.second.initiator; });
+}
 
 void StemCourier::ask(const NodeId& directory, Bytes request, Answered done) {
   put(directory, std::move(request), std::move(done), false);
@@ -43,7 +51,7 @@ void StemCourier::put(const NodeId& directory, Bytes request, Answered done, boo
   });
 
   if (routes_.empty() || routes_.front().tags_used == wire::kMostErrands ||
-      routes_.front().misses >= kMostMisses) {
+      routes_.front().misses >= kMostMisses || routes_.front().may_end_at_seat()) {
     return add_route();
   }
   Route& route = routes_.front();
@@ -86,26 +94,31 @@ void StemCourier::send(Route& route, std::uint64_t question) {
   if (route.tags_used == wire::kMostErrands) return;
   Question& asked = questions_.at(question);
   const RelayInfo* directory = origin_.settled().find(asked.directory);
-  if (directory == nullptr) {
-    return asked.limit.start(0s, [this, question] { finish(question, std::nullopt); });
-  }
+  if (directory == nullptr) return give_up_soon(question);
   const auto tag = static_cast<std::uint8_t>(route.tags_used++);
-  route.errands.emplace(tag, Errand{question});
+  const bool rides = passenger_ && !passenger_->sealed.empty() && !asked.in_reserve &&
+                     asked.directory == passenger_->seat && asked.request == passenger_->question;
+  auto request = std::make_unique<wire::HopRequest>();
+  request->position = static_cast<std::uint8_t>(route.stem->path().size());
+  request->role = wire::ToDirectory{asked.request};
+  if (rides)
+    request->role = wire::ToIntroPoint{
+        wire::encode<wire::IntroRequest>(wire::Ride{asked.request, passenger_->sealed})};
+  route.errands.emplace(
+      tag, Errand{question, std::nullopt, rides ? std::exchange(passenger_, nullptr) : nullptr});
   ++route.beginning;
   origin_.workers().compute(
-      [key = directory->handshake_key,
-       request = wire::HopRequest{static_cast<std::uint8_t>(route.stem->path().size()),
-                                  wire::ToDirectory{asked.request}}] {
-        return HopHandshake::begin(key, request);
+      [key = directory->handshake_key, request = std::move(request)] {
+        return HopHandshake::begin(key, *request);
       },
-      route.lifetime.guard([this, &route, tag, question, relay = asked.directory,
+      route.lifetime.guard([this, &route, tag, question, rides, relay = asked.directory,
                             in_reserve = asked.in_reserve](std::optional<HopHandshake> handshake) {
         if (!in_reserve) flush(route);
         if (handshake) {
           route.errands.at(tag).initiator = std::move(handshake->initiator);
           route.stem->trace_handshake(Cause::kDirectory);
           append(route.outgoing,
-                 wire::encode(wire::Extend{true, tag, relay, std::move(handshake->create)}));
+                 wire::encode(wire::Extend{true, tag, relay, std::move(handshake->create), rides}));
         }
         if (--route.beginning == 0) flush(route);
         if (!handshake) finish(question, std::nullopt);
@@ -139,6 +152,7 @@ void StemCourier::take_answer(Routes::iterator route, wire::Extended answer) {
     origin_.refresh_roster();  // It may have been replaced.
     return finish(errand.question, std::nullopt);
   }
+  if (errand.passenger) return alight(route, errand, *answer.reply);
   if (!questions_.contains(errand.question)) return;
   origin_.workers().compute(
       [initiator = std::move(*errand.initiator), reply = std::move(*answer.reply)] {
@@ -153,15 +167,41 @@ void StemCourier::take_answer(Routes::iterator route, wire::Extended answer) {
       }));
 }
 
+// Not on a worker, since the stem's next cell may need the seat's layer.
+void StemCourier::alight(Routes::iterator route, const Errand& errand, ByteSpan reply) {
+  auto finished = errand.initiator->read(reply);
+  auto both = finished ? wire::decode<wire::RideReply>(finished->payload) : std::nullopt;
+  route->misses = both ? 0 : route->misses + 1;
+  if (reply.size() > wire::kShortReply) {
+    for (const auto& [tag, ended] : route->errands) give_up_soon(ended.question);
+    auto circuit = std::move(route->stem);
+    routes_.erase(route);
+    circuit->on_reply = nullptr;
+    circuit->on_message = nullptr;
+    circuit->on_closed = nullptr;
+    if (both) {
+      circuit->keep_errand(errand.passenger->seat, std::move(finished->transport.ciphers));
+      const auto alive = lifetime_.watch();
+      errand.passenger->on_arrived(both->introduction, std::move(circuit));
+      if (alive.expired()) return;
+    }
+  }
+  finish(errand.question, both ? std::optional(std::move(both->lookup)) : std::nullopt);
+}
+
+void StemCourier::give_up_soon(std::uint64_t question) {
+  const auto asked = questions_.find(question);
+  if (asked != questions_.end())
+    asked->second.limit.start(0s, [this, question] { finish(question, std::nullopt); });
+}
+
 void StemCourier::lose(Routes::iterator route) {
   const bool was_in_use = route == routes_.begin();
   routes_.erase(route);
   if (questions_.empty() || !was_in_use) return;
   if (routes_tried_ < kMostRoutes) return add_route();
   if (!routes_.empty()) return;
-  for (auto& [id, question] : questions_) {
-    question.limit.start(0s, [this, id = id] { finish(id, std::nullopt); });
-  }
+  for (const auto& [id, question] : questions_) give_up_soon(id);
 }
 
 void StemCourier::hedge() {

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "circuit/origin.h"
+#include "circuit/passenger.h"
 
 namespace lh {
 
@@ -10,7 +11,8 @@ namespace lh {
 // that is unanswered goes again by another.
 class StemCourier final : public Courier {
  public:
-  StemCourier(Origin& origin, Colour colour, Origin::StemSource stems);
+  StemCourier(Origin& origin, Colour colour, Origin::StemSource stems,
+              std::shared_ptr<Passenger> passenger = nullptr);
 
   void ask(const NodeId& directory, Bytes request, Answered done) override;
   void ask_in_reserve(const NodeId& directory, Bytes request, Answered done) override;
@@ -28,8 +30,12 @@ class StemCourier final : public Courier {
     std::uint64_t question;
     // Set once it has left.
     std::optional<noise::Initiator> initiator;
+    std::shared_ptr<Passenger> passenger;
   };
   struct Route {
+    // Any further question could then reach that seat, bare of the last relay's layer.
+    bool may_end_at_seat() const;
+
     std::unique_ptr<Circuit> stem;
     std::map<std::uint8_t, Errand> errands;
     std::size_t tags_used = 0;
@@ -49,6 +55,8 @@ class StemCourier final : public Courier {
   static void flush(Route& route);
   void receive(Routes::iterator route, ByteSpan message);
   void take_answer(Routes::iterator route, wire::Extended answer);
+  void alight(Routes::iterator route, const Errand& errand, ByteSpan reply);
+  void give_up_soon(std::uint64_t question);
   void lose(Routes::iterator route);
   void hedge();
   void finish(std::uint64_t question, std::optional<Bytes> answer);
@@ -56,6 +64,8 @@ class StemCourier final : public Courier {
   Origin& origin_;
   const Colour colour_;
   const Origin::StemSource stems_;
+  // Until it has left.
+  std::shared_ptr<Passenger> passenger_;
   std::map<std::uint64_t, Question> questions_;
   std::uint64_t next_question_ = 0;
   // The front one takes new questions.

@@ -15,7 +15,13 @@ std::unique_ptr<Circuit> VisitCircuits::take_from_stock(const NodeId& unwanted_e
   return std::move(stem.circuit);
 }
 
+void VisitCircuits::prepare_ride(const NodeId& seat) {
+  hold(stem_, take_from_stock(seat));
+  riding_ = true;
+}
+
 std::unique_ptr<Circuit> VisitCircuits::lookup_stem(const NodeId& unwanted_end) {
+  if (std::exchange(riding_, false) && stem_.circuit) return hand_over(stem_);
   const bool first = !trunk_;
   auto stem = take_from_stock(unwanted_end);
   if (first) {

@@ -12,6 +12,9 @@ class VisitCircuits {
  public:
   VisitCircuits(Origin& origin, Colour colour) : origin_(origin), colour_(colour) {}
 
+  // Before the first lookup, if a hello is to ride in it to that seat. Its stem then serves as the
+  // introduction's, and only the rendezvous forks from it.
+  void prepare_ride(const NodeId& seat);
   std::unique_ptr<Circuit> lookup_stem(const NodeId& unwanted_end);
 
   // A circuit that waits at a rendezvous point, whose next message is the service's greeting. It
@@ -48,6 +51,8 @@ class VisitCircuits {
   std::shared_ptr<Trunk> trunk_;
   Spare stem_;
   Spare meeting_;
+  // `stem_` is for the lookup.
+  bool riding_ = false;
 };
 
 }  // namespace lh

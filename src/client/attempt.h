@@ -1,6 +1,7 @@
 #pragma once
 
 #include "circuit/circuit.h"
+#include "directory/search.h"
 #include "session/handshake.h"
 #include "wire/intro.h"
 
@@ -43,6 +44,9 @@ class Attempt {
   Callback<const wire::Refusal&> on_refused;
   Callback<Setback> on_failed;
 
+  // For one that rides in a lookup: gives it a descriptor that the lookup found, which names the
+  // key that the service must prove. True if its seat has said that the hello has gone on.
+  virtual bool board(const Fetched& /*descriptor*/) { return false; }
   // Does the work that the point asked for, and introduces again with the same rendezvous.
   virtual void retry(const wire::IntroBusy& busy) = 0;
   // How much later than usual the introduction will leave, because its stem is still being built.

@@ -27,6 +27,7 @@ Client::Client(Loop& loop, const Options& options)
       floors_(kMostFloors),
       switchboard_(visits_) {
   visits_.set_quick_connect(options.quick_connect);
+  visits_.set_hello_in_lookup(options.hello_in_lookup);
   listen(socks_, options.socks,
          [replies = options.socks_replies] { return std::make_unique<Socks>(replies); });
   listen(http_, options.http, [] { return std::make_unique<HttpProxy>(); });

@@ -11,6 +11,8 @@ constexpr std::size_t kTriesInSlice = 64;
 // In link round trips, from the point's first reply.
 constexpr double kPointToGreeting = 4;
 constexpr Duration kTimeToChangeGuard = 2s;
+// Added to the time in a blind hello, which would otherwise show this client's at a minute's edge.
+constexpr Duration kMostBlur = 30s;
 
 }  // namespace
 
@@ -32,6 +34,10 @@ Introducer::Introducer(Origin& origin, Workers& solvers, Request request)
     request_.offered->strike_if_unreached(*rendezvous_.circuit);
     fail(Setback::kRendezvous);
   };
+  if (request_.passenger) {
+    ride();
+    return;
+  }
   const auto begin = [this](ByteSpan /*reply*/) {
     if (seal()) send(std::nullopt);
   };
@@ -40,6 +46,39 @@ Introducer::Introducer(Origin& origin, Workers& solvers, Request request)
   } else {
     begin({});
   }
+}
+
+void Introducer::ride() {
+  const auto blur =
+      std::chrono::floor<std::chrono::milliseconds>(origin_.random().between(0s, kMostBlur));
+  handshake_ = ClientHandshake::start_blind(
+      {request_.service, request_.point.token.bytes},
+      {rendezvous_.relay, rendezvous_.cookie, request_.port, std::nullopt, std::nullopt,
+       wire::minute_of(origin_.roster().now() + blur), rendezvous_.key});
+  stage_ = Stage::kSent;
+  request_.passenger->sealed = handshake_->message();
+  request_.passenger->on_arrived =
+      lifetime_.guard([this](ByteSpan reply, std::unique_ptr<Circuit> circuit) {
+        if (stage_ != Stage::kSent) return;
+        listen(std::move(circuit));
+        hear(reply);
+      });
+  // Without a ride, the lookup would have been the time to find that this point is silent.
+  pause_.start(rendezvous_.circuit->patience(), [this] {
+    if (rendezvous_.circuit->built() || rendezvous_.circuit->strained()) return;
+    rendezvous_.circuit->suspect();
+    fail(Setback::kRendezvous);
+  });
+}
+
+bool Introducer::board(const Fetched& descriptor) {
+  const auto key = link_key(NodeId{descriptor.signer.bytes});
+  if (!key || stage_ == Stage::kQuiet || descriptor.period != request_.period ||
+      descriptor.is_private)
+    return false;
+  handshake_->expect(*key);
+  if (const auto offered = std::exchange(early_key_, std::nullopt)) send_early(*offered);
+  return stage_ != Stage::kSent;
 }
 
 // Every try has a new handshake: the service would take the same one again for a replay.
@@ -79,8 +118,12 @@ void Introducer::solve(const puzzle::Solver& solver, const wire::PuzzleSeed& see
 void Introducer::send(const std::optional<wire::Work>& work) {
   const wire::Introduce introduce{request_.point.token, work, handshake_->message()};
   stage_ = Stage::kSent;
-  to_point_ = circuits_->connect(request_.point.relay,
-                                 wire::ToIntroPoint{wire::encode<wire::IntroRequest>(introduce)});
+  listen(circuits_->connect(request_.point.relay,
+                            wire::ToIntroPoint{wire::encode<wire::IntroRequest>(introduce)}));
+}
+
+void Introducer::listen(std::unique_ptr<Circuit> to_point) {
+  to_point_ = std::move(to_point);
   to_point_->on_reply = [this](ByteSpan reply) { hear(reply); };
   to_point_->on_message = [this](ByteSpan message) { hear(message); };
   to_point_->on_closed = [this] { lose_circuit(); };
@@ -94,7 +137,8 @@ void Introducer::hear(ByteSpan message) {
                           if (stage_ != Stage::kSent) return lose_point();
                           stage_ = Stage::kWaiting;
                           crowded_ = waiting.crowded;
-                          if (waiting.early_key) send_early(*waiting.early_key);
+                          early_key_ = waiting.early_key;
+                          if (early_key_ && !request_.passenger) send_early(*early_key_);
                           on_waiting(waiting.crowded);
                         },
                         [&](wire::IntroAccepted) {
@@ -118,8 +162,11 @@ void Introducer::hear(ByteSpan message) {
 
 void Introducer::send_early(const wire::EarlyKey& key) {
   if (!request_.early || !rendezvous_.circuit->built()) return;
-  if (const auto message = request_.early->seal(*handshake_, key))
-    rendezvous_.circuit->send(*message);
+  const auto message = request_.passenger ? request_.early->seal_blind(*handshake_, key)
+                                          : request_.early->seal(*handshake_, key);
+  if (!message) return;
+  keeper_ = key.keeper;
+  rendezvous_.circuit->send(*message);
 }
 
 void Introducer::hear_refusal(ByteSpan sealed) {
@@ -146,10 +193,16 @@ void Introducer::lose_circuit() {
                [this] { fail(Setback::kUnreachable); });
 }
 
+// Whether it names the one session to which any early data can have gone. A blind hello shares no
+// claim with those before it, and any host with the service's key can answer it.
+bool Introducer::fits_early_data(const wire::Greeting& greeting) const {
+  if (!request_.early || request_.early->sent().empty()) return true;
+  return !request_.early->stale() && (!request_.passenger || keeper_ == greeting.keeper);
+}
+
 void Introducer::meet(ByteSpan greeting) {
   auto established = handshake_ ? handshake_->finish(greeting) : std::nullopt;
-  if (!established || (request_.early && request_.early->stale()))
-    return fail(Setback::kRendezvous);
+  if (!established || !fits_early_data(established->greeting)) return fail(Setback::kRendezvous);
   Meeting meeting{std::move(rendezvous_.circuit), std::move(*established)};
   close();
   on_met(meeting);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "circuit/passenger.h"
 #include "circuit/visit_circuits.h"
 #include "client/attempt.h"
 #include "directory/descriptor.h"
@@ -27,11 +28,14 @@ class Introducer final : public Attempt {
     std::shared_ptr<VisitCircuits> circuits;
     // Slower, but the service then never finds the rendezvous still under construction.
     bool rendezvous_first = false;
+    // If set, the hello is blind and is left here for the lookup to carry. The point has no key.
+    std::shared_ptr<Passenger> passenger;
   };
 
   // Puzzles are solved on `solvers`.
   Introducer(Origin& origin, Workers& solvers, Request request);
 
+  bool board(const Fetched& descriptor) override;
   void retry(const wire::IntroBusy& busy) override;
   Duration handicap() const override;
   void suspect() override;
@@ -40,14 +44,17 @@ class Introducer final : public Attempt {
   // The only replies that are legal in each stage are those that `hear` lets through.
   enum class Stage : std::uint8_t { kSent, kWaiting, kAccepted, kQuiet };
 
+  void ride();
   bool seal();
   void solve(const puzzle::Solver& solver, const wire::PuzzleSeed& seed, Time not_before);
   void send(const std::optional<wire::Work>& work);
+  void listen(std::unique_ptr<Circuit> to_point);
   void hear(ByteSpan message);
   void send_early(const wire::EarlyKey& key);
   void hear_refusal(ByteSpan sealed);
   void lose_point();
   void lose_circuit();
+  bool fits_early_data(const wire::Greeting& greeting) const;
   void meet(ByteSpan greeting);
   void close();
   void fail(Setback setback);
@@ -62,6 +69,10 @@ class Introducer final : public Attempt {
   std::unique_ptr<Circuit> to_point_;
   Stage stage_ = Stage::kQuiet;
   bool crowded_ = false;
+  // A seat's offer waits here until a descriptor says whose signature it needs.
+  std::optional<wire::EarlyKey> early_key_;
+  // Of the key under which this attempt sent early data.
+  std::optional<wire::KeeperId> keeper_;
   Timer pause_;
   Lifetime lifetime_;
 };

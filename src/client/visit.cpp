@@ -71,9 +71,38 @@ void Visit::begin() {
   lookup_timer_.stop();
   const auto cached = port_->cached();
   const auto* contents = cached ? std::get_if<DescriptorContents>(&cached->reading) : nullptr;
+  if (!cached) ride();
   if (contents == nullptr || contents->points.empty()) return look_up();
   returning_ = true;
   adopt(*cached);
+}
+
+// A seat can forge all but a greeting, so nothing else that a ride brings counts towards an error.
+void Visit::ride() {
+  ride_ = port_->ride();
+  if (!ride_) return;
+  const auto drop = [this](const auto& /*why*/) {
+    ride_.reset();
+    if (ride_timer_.running()) go_on_without_ride();
+  };
+  ride_->on_busy = drop;
+  ride_->on_refused = drop;
+  ride_->on_failed = drop;
+  ride_->on_met = [this](Meeting& meeting) { meet(meeting); };
+}
+
+void Visit::go_on_without_ride() {
+  ride_timer_.stop();
+  ++setbacks_;
+  launch();
+  plan();
+}
+
+void Visit::meet(Meeting& meeting) {
+  progress_.met = elapsed();
+  if (!progress_.introduced) progress_.introduced = progress_.met;
+  stop();
+  on_met(meeting);
 }
 
 void Visit::look_up() {
@@ -92,12 +121,21 @@ void Visit::look_again() {
 
 void Visit::adopt(const Fetched& descriptor) {
   if (descriptor_ && !descriptor.newer_than(*descriptor_)) return;
-  descriptor_ = descriptor;
+  const bool first = !std::exchange(descriptor_, descriptor);
   const auto* contents = std::get_if<DescriptorContents>(&descriptor.reading);
   if (contents != nullptr && !progress_.found) progress_.found = elapsed();
   const bool any_new =
       points_.replace(contents != nullptr ? contents->points : std::vector<ListedPoint>{}, random_);
   std::erase_if(tries_, [&](const Try& entry) { return !points_.lists(entry.point); });
+  ride_timer_.stop();
+  if (ride_ && ride_->board(descriptor) && first) {
+    ++progress_.attempts;
+    progress_.introduced = elapsed();
+    return ride_timer_.start(port_->patience(kToGreeting - kToPoint), [this] {
+      ride_->suspect();
+      go_on_without_ride();
+    });
+  }
   if (tries_.empty() || (any_new && setbacks_ > 0)) launch();
   plan();
 }
@@ -147,12 +185,7 @@ void Visit::watch(Try& entry) {
   attempt.on_resent = [this, &entry] { await_point(entry); };
   attempt.on_refused = [this, &entry](const wire::Refusal& refusal) { refused(entry, refusal); };
   attempt.on_failed = [this, &entry](Attempt::Setback setback) { lose(entry, setback); };
-  attempt.on_met = [this](Meeting& meeting) {
-    progress_.met = elapsed();
-    if (!progress_.introduced) progress_.introduced = progress_.met;
-    stop();
-    on_met(meeting);
-  };
+  attempt.on_met = [this](Meeting& meeting) { meet(meeting); };
 }
 
 // The expiry keeps a visit moving when no hedge is allowed.
@@ -319,6 +352,8 @@ void Visit::stop() {
   lookup_timer_.stop();
   attempt_timer_.stop();
   review_timer_.stop();
+  ride_timer_.stop();
+  ride_.reset();
   tries_.clear();
   port_.reset();
 }

@@ -32,6 +32,8 @@ class VisitPort {
 
   // The newest descriptor that this identity has seen, unless it has expired.
   virtual std::optional<Fetched> cached() = 0;
+  // Just before the first lookup: an attempt whose hello will ride in it, or null.
+  virtual std::unique_ptr<Attempt> ride() { return nullptr; }
   // Takes the place of any lookup that is under way. The callbacks are those of Lookup.
   virtual void look_up(std::function<void(const Fetched&)> on_hint,
                        std::function<void(LookupResult::Outcome)> on_done) = 0;
@@ -89,6 +91,9 @@ class Visit {
 
   void queue();
   void begin();
+  void ride();
+  void go_on_without_ride();
+  void meet(Meeting& meeting);
   void look_up();
   void look_again();
   void adopt(const Fetched& descriptor);
@@ -129,6 +134,7 @@ class Visit {
   Time next_lookup_{};
   std::optional<LookupResult::Outcome> last_lookup_;
 
+  std::unique_ptr<Attempt> ride_;
   Points points_;
   std::list<Try> tries_;
   // Failed attempts and rounds of hedges.
@@ -143,6 +149,8 @@ class Visit {
   // How long the service's side last asked for.
   std::optional<Duration> busy_;
 
+  // While it runs, the ride's greeting is expected and nothing else is tried.
+  Timer ride_timer_{scheduler_};
   Timer lookup_timer_;
   Timer attempt_timer_;
   Timer review_timer_;

@@ -4,10 +4,13 @@
 
 #include <nlohmann/json.hpp>
 
+#include "circuit/stem_courier.h"
 #include "client/client_key.h"
 #include "client/introducer.h"
 #include "crypto/address.h"
+#include "directory/point_seats.h"
 #include "roster/view.h"
+#include "wire/codec.h"
 
 namespace lh {
 namespace {
@@ -64,6 +67,23 @@ class Visits::Port final : public VisitPort {
     return visits_.unexpired(visits_.descriptors_.find(visitor_));
   }
 
+  // A client with a key for the service takes it to be private, and shows a seat nothing.
+  std::unique_ptr<Attempt> ride() override {
+    if (!visits_.hello_in_lookup_ || request_.resume || request_.client_key || strained())
+      return nullptr;
+    first_ = visits_.seat_for_ride(visitor_.service);
+    if (!first_) return nullptr;
+    ++visits_.rides_;
+    passenger_ = std::make_shared<Passenger>(
+        Passenger{first_->seat, wire::encode<wire::DirectoryRequest>(first_->get)});
+    request_.circuits->prepare_ride(first_->seat);
+    Introducer::Request request = request_;
+    request.point = {first_->seat, wire::seat_token(first_->seat, first_->get.key)};
+    request.period = first_->get.ring.period;
+    request.passenger = passenger_;
+    return std::make_unique<Introducer>(visits_.origin_, visits_.solvers_, std::move(request));
+  }
+
   void look_up(std::function<void(const Fetched&)> on_hint,
                std::function<void(LookupResult::Outcome)> on_done) override {
     // Any later lookup is for a setback, and needs a quorum.
@@ -71,8 +91,10 @@ class Visits::Port final : public VisitPort {
     lookup_ = visits_.look_up({.service = visitor_.service,
                                .purpose = purpose,
                                .client_key = request_.client_key,
-                               .floor = cached()},
-                              std::bind_front(&VisitCircuits::lookup_stem, request_.circuits));
+                               .floor = cached(),
+                               .first = std::exchange(first_, std::nullopt)},
+                              std::bind_front(&VisitCircuits::lookup_stem, request_.circuits),
+                              std::move(passenger_));
     lookup_->on_hint = [this, on_hint = std::move(on_hint)](const Fetched& hint) {
       remember(hint);
       on_hint(hint);
@@ -106,6 +128,9 @@ class Visits::Port final : public VisitPort {
   Introducer::Request request_;
   Intake::Ticket ticket_;
   Timer poll_;
+  // From `ride` to the lookup that follows.
+  std::optional<Lookup::Request::First> first_;
+  std::shared_ptr<Passenger> passenger_;
   std::unique_ptr<Lookup> lookup_;
 };
 
@@ -137,13 +162,30 @@ std::unique_ptr<ClientTunnel> Visits::open_session(const ServiceKey& service, Me
                                         origin_.patience(other(colour_of(service)), kToService));
 }
 
-std::unique_ptr<Lookup> Visits::look_up(Lookup::Request request, Origin::StemSource stems) {
+std::optional<Lookup::Request::First> Visits::seat_for_ride(const ServiceKey& service) {
+  const RosterView& view = origin_.roster();
+  const auto periods = view.periods();
+  if (periods.empty()) return std::nullopt;
+  const wire::RingName ring = rings_.ring_for(periods.front());
+  const auto key = blind(service, ring.period, view->parameters().period);
+  const auto seating = key ? rings_.locate(ring, *key) : std::nullopt;
+  if (!seating) return std::nullopt;
+  auto seats = point_seats(*seating, *key, origin_.settled());
+  std::erase_if(seats, [&](const NodeId& seat) { return rings_.is_down(seat); });
+  if (seats.empty()) return std::nullopt;
+  return Lookup::Request::First{{ring, *key}, seats[origin_.random().below(seats.size())]};
+}
+
+std::unique_ptr<Lookup> Visits::look_up(Lookup::Request request, Origin::StemSource stems,
+                                        std::shared_ptr<Passenger> passenger) {
   ++lookups_;
   const Colour colour = other(colour_of(request.service));
   const bool reserves = request.purpose == Lookup::Purpose::kHint;
   request.patience = origin_.patience(colour, kToDirectory + (reserves ? 1 : 0));
   request.may_hedge = [this, colour] { return origin_.may_hedge(colour); };
-  auto courier = origin_.courier(colour, std::move(stems));
+  auto courier = passenger ? std::make_unique<StemCourier>(origin_, colour, std::move(stems),
+                                                           std::move(passenger))
+                           : origin_.courier(colour, std::move(stems));
   return std::make_unique<Lookup>(origin_.loop(), origin_.random(), rings_, std::move(courier),
                                   std::move(request));
 }
@@ -167,6 +209,7 @@ Json Visits::status() const {
           {"since_start",
            {{"visits", visits_},
             {"lookups", lookups_},
+            {"rides", rides_},
             {"attempts", attempts_},
             {"early_requests", early_requests_}}}};
 }

@@ -2,6 +2,7 @@
 
 #include "circuit/offered_points.h"
 #include "circuit/origin.h"
+#include "circuit/passenger.h"
 #include "client/dialect.h"
 #include "client/lru.h"
 #include "client/visit.h"
@@ -25,7 +26,8 @@ class Visits {
                                std::shared_ptr<EarlyData> early = nullptr);
   std::unique_ptr<ClientTunnel> open_session(const ServiceKey& service, Meeting& meeting);
   // On a stem of its own. The patience is filled in here.
-  std::unique_ptr<Lookup> look_up(Lookup::Request request, Origin::StemSource stems = {});
+  std::unique_ptr<Lookup> look_up(Lookup::Request request, Origin::StemSource stems = {},
+                                  std::shared_ptr<Passenger> passenger = nullptr);
 
   void count_early_request() { ++early_requests_; }
 
@@ -35,6 +37,8 @@ class Visits {
   // either way. See journal/truthful-replies.md.
   bool quick_connect() const { return quick_connect_; }
   void set_quick_connect(bool on) { quick_connect_ = on; }
+  // See Client::Options.
+  void set_hello_in_lookup(bool on) { hello_in_lookup_ = on; }
 
   Origin& origin() { return origin_; }
   // Whether the client has joined the network. It stays true through later trouble.
@@ -49,6 +53,7 @@ class Visits {
  private:
   class Port;
 
+  std::optional<Lookup::Request::First> seat_for_ride(const ServiceKey& service);
   std::shared_ptr<OfferedPoints> offered_to(const Visitor& visitor, bool resuming);
 
   Origin& origin_;
@@ -60,8 +65,10 @@ class Visits {
   Lru<Visitor, std::shared_ptr<OfferedPoints>> offered_{kMostDescriptors};
   bool ready_ = false;
   bool quick_connect_ = false;
+  bool hello_in_lookup_ = true;
   std::uint64_t visits_ = 0;
   std::uint64_t attempts_ = 0;
+  std::uint64_t rides_ = 0;
   std::uint64_t early_requests_ = 0;
   std::uint64_t lookups_ = 0;
 };

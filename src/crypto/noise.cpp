@@ -10,10 +10,16 @@ namespace {
 
 constexpr std::size_t kKeySize = sizeof(DhPublic::bytes);
 
-std::pair<Secret, Secret> hkdf(const Secret& chain, ByteSpan input) {
-  Hmac keyed(Hmac(chain).add(input).finish());
-  const Secret first = Hmac(keyed).add(ByteArray<1>{1}).finish();
-  return {first, keyed.add(first.bytes).add(ByteArray<1>{2}).finish()};
+template <std::size_t Count>
+std::array<Secret, Count> hkdf(const Secret& chain, ByteSpan input) {
+  const Hmac keyed(Hmac(chain).add(input).finish());
+  std::array<Secret, Count> outputs;
+  for (std::uint8_t i = 0; i < Count; ++i) {
+    Hmac next(keyed);
+    if (i > 0) next.add(outputs[i - 1].bytes);
+    outputs[i] = next.add(ByteArray<1>{static_cast<std::uint8_t>(i + 1)}).finish();
+  }
+  return outputs;
 }
 
 template <class Key = DhPublic>
@@ -35,25 +41,28 @@ std::optional<Key> read_sealed(Symmetric& state, ByteSpan& message) {
 
 // The token "e", sent and received.
 Bytes write_ephemeral(Symmetric& state, const DhKey& ephemeral) {
-  state.mix_hash(ephemeral.public_key().bytes);
+  state.mix_ephemeral(ephemeral.public_key());
   return copy_of(ephemeral.public_key().bytes);
 }
 DhPublic read_ephemeral(Symmetric& state, ByteSpan& message) {
   const DhPublic key = key_at_front(message);
-  state.mix_hash(key.bytes);
+  state.mix_ephemeral(key);
   message = message.subspan(kKeySize);
   return key;
 }
 
 std::string name_of(const Suite& suite, Pattern pattern) {
+  if (pattern == Pattern::kNx) {
+    return std::string(suite.hybrid ? "Noise_NXhfs+psk0_" : "Noise_NXpsk0_")
+        .append(suite.algorithms);
+  }
   std::string name = pattern == Pattern::kNk ? "Noise_NK" : "Noise_IK";
   return name.append(suite.hybrid ? "hfs_" : "_").append(suite.algorithms);
 }
 
 }  // namespace
 
-Symmetric::Symmetric(const Suite& suite, Pattern pattern, ByteSpan prologue,
-                     const DhPublic& responder) {
+Symmetric::Symmetric(const Suite& suite, Pattern pattern, ByteSpan prologue) {
   const std::string name = name_of(suite, pattern);
   if (name.size() > hash_.bytes.size()) {
     Sha256().add(bytes_of(name)).finish(hash_.bytes);
@@ -62,13 +71,38 @@ Symmetric::Symmetric(const Suite& suite, Pattern pattern, ByteSpan prologue,
   }
   chain_.bytes = hash_.bytes;
   mix_hash(prologue);
+}
+
+Symmetric::Symmetric(const Suite& suite, Pattern pattern, ByteSpan prologue,
+                     const DhPublic& responder)
+    : Symmetric(suite, pattern, prologue) {
   mix_hash(responder.bytes);
+}
+
+Symmetric::Symmetric(const Suite& suite, ByteSpan prologue, const Secret& psk)
+    : Symmetric(suite, Pattern::kNx, prologue) {
+  const auto [chain, hashed, key] = hkdf<3>(chain_, psk.bytes);
+  chain_ = chain;
+  mix_hash(hashed.bytes);
+  key_ = key;
+  has_psk_ = true;
+}
+
+// All who share a psk would otherwise seal their first messages under one key and nonce.
+void Symmetric::mix_ephemeral(const DhPublic& key) {
+  mix_hash(key.bytes);
+  if (!has_psk_) return;
+  Secret input;
+  input.bytes = key.bytes;
+  mix_key(input);
 }
 
 void Symmetric::mix_hash(ByteSpan data) { Sha256().add(hash_.bytes).add(data).finish(hash_.bytes); }
 
 void Symmetric::mix_key(const Secret& shared) {
-  std::tie(chain_, key_) = hkdf(chain_, shared.bytes);
+  const auto [chain, key] = hkdf<2>(chain_, shared.bytes);
+  chain_ = chain;
+  key_ = key;
   nonce_ = 0;
 }
 
@@ -94,7 +128,7 @@ std::optional<Bytes> Symmetric::decrypt_and_hash(ByteSpan sealed) {
 }
 
 Transport Symmetric::split() const {
-  const auto [first, second] = hkdf(chain_, {});
+  const auto [first, second] = hkdf<2>(chain_, {});
   return {CipherPair{Cipher(first), Cipher(second)}, hash_, secret("fork chain")};
 }
 
@@ -110,15 +144,21 @@ Initiator::Initiator(const Suite& suite, ByteSpan prologue, const DhPublic& resp
   if (suite.hybrid) kem_ = KemKey::generate();
 }
 
-// -> e, es [, e1] [, s, ss]
+Initiator::Initiator(const Suite& suite, ByteSpan prologue, const Secret& psk)
+    : state_(suite, prologue, psk) {
+  if (suite.hybrid) kem_ = KemKey::generate();
+}
+
+// NK, IK  -> e, es [, e1] [, s, ss]
+// NX      -> psk, e [, e1]
 std::optional<Bytes> Initiator::write(ByteSpan payload, const DhKey& ephemeral) {
   if (ephemeral_) return std::nullopt;
   Bytes message = write_ephemeral(state_, ephemeral);
-  if (!state_.mix_agreement(ephemeral, responder_)) return std::nullopt;
+  if (responder_ && !state_.mix_agreement(ephemeral, *responder_)) return std::nullopt;
   if (kem_) state_.encrypt_and_hash(kem_->public_key().bytes, message);
   if (own_) {
     state_.encrypt_and_hash(own_->public_key().bytes, message);
-    if (!state_.mix_agreement(*own_, responder_)) return std::nullopt;
+    if (!state_.mix_agreement(*own_, *responder_)) return std::nullopt;
   }
   state_.encrypt_and_hash(payload, message);
   ephemeral_ = ephemeral;
@@ -127,28 +167,42 @@ std::optional<Bytes> Initiator::write(ByteSpan payload, const DhKey& ephemeral) 
 
 std::optional<Responder> Responder::read(const Suite& suite, Pattern pattern, ByteSpan prologue,
                                          const DhKey& own, ByteSpan message) {
-  if (message.size() < kKeySize) return std::nullopt;
   Responder responder(Symmetric(suite, pattern, prologue, own.public_key()));
-  Symmetric& state = responder.state_;
-  responder.their_ephemeral_ = read_ephemeral(state, message);
-  if (!state.mix_agreement(own, responder.their_ephemeral_)) return std::nullopt;
-  if (suite.hybrid) {
-    const auto key = read_sealed<KemPublic>(state, message);
-    if (!key || !is_well_formed(*key)) return std::nullopt;
-    responder.their_kem_ = std::make_shared<const KemPublic>(*key);
-  }
-  if (pattern == Pattern::kIk) {
-    const auto key = read_sealed<DhPublic>(state, message);
-    if (!key || !state.mix_agreement(own, *key)) return std::nullopt;
-    responder.their_static_ = key;
-  }
-  auto payload = state.decrypt_and_hash(message);
-  if (!payload) return std::nullopt;
-  responder.payload_ = std::move(*payload);
+  if (pattern == Pattern::kNx || !responder.take(suite, pattern, own, message)) return std::nullopt;
   return responder;
 }
 
-// <- e, ee [, ekem1] [, se]
+std::optional<Responder> Responder::read(const Suite& suite, ByteSpan prologue, const Secret& psk,
+                                         const DhKey& own, ByteSpan message) {
+  Responder responder(Symmetric(suite, prologue, psk));
+  if (!responder.take(suite, Pattern::kNx, own, message)) return std::nullopt;
+  // Done now, so that a key of small order fails here, as it does in the other patterns.
+  const auto agreement = own.agree(responder.their_ephemeral_);
+  if (!agreement) return std::nullopt;
+  responder.own_ = std::make_shared<const Static>(Static{own.public_key(), *agreement});
+  return responder;
+}
+
+bool Responder::take(const Suite& suite, Pattern pattern, const DhKey& own, ByteSpan message) {
+  if (message.size() < kKeySize) return false;
+  their_ephemeral_ = read_ephemeral(state_, message);
+  if (pattern != Pattern::kNx && !state_.mix_agreement(own, their_ephemeral_)) return false;
+  if (suite.hybrid) {
+    const auto key = read_sealed<KemPublic>(state_, message);
+    if (!key || !is_well_formed(*key)) return false;
+    their_kem_ = std::make_shared<const KemPublic>(*key);
+  }
+  if (pattern == Pattern::kIk) {
+    their_static_ = read_sealed<DhPublic>(state_, message);
+    if (!their_static_ || !state_.mix_agreement(own, *their_static_)) return false;
+  }
+  auto payload = state_.decrypt_and_hash(message);
+  if (payload) payload_ = std::move(*payload);
+  return payload.has_value();
+}
+
+// NK, IK  <- e, ee [, ekem1] [, se]
+// NX      <- e, ee [, ekem1], s, es
 std::optional<Responder::Finished> Responder::write(ByteSpan payload,
                                                     const DhKey& ephemeral) const {
   Symmetric state = state_;
@@ -161,6 +215,10 @@ std::optional<Responder::Finished> Responder::write(ByteSpan payload,
     state.mix_key(encapsulated->secret);
   }
   if (their_static_ && !state.mix_agreement(ephemeral, *their_static_)) return std::nullopt;
+  if (own_) {
+    state.encrypt_and_hash(own_->key.bytes, reply);
+    state.mix_key(own_->agreement);
+  }
   state.encrypt_and_hash(payload, reply);
   Transport transport = state.split();
   std::swap(transport.ciphers.send, transport.ciphers.receive);
@@ -178,9 +236,12 @@ std::optional<Initiator::Finished> Initiator::read(ByteSpan reply) const {
     state.mix_key(kem_->decapsulate(*ciphertext));
   }
   if (own_ && !state.mix_agreement(*own_, theirs)) return std::nullopt;
+  const auto responder = responder_ ? responder_ : read_sealed<DhPublic>(state, reply);
+  if (!responder || (!responder_ && !state.mix_agreement(*ephemeral_, *responder)))
+    return std::nullopt;
   auto payload = state.decrypt_and_hash(reply);
   if (!payload) return std::nullopt;
-  return Finished{std::move(*payload), state.split()};
+  return Finished{std::move(*payload), state.split(), *responder};
 }
 
 }  // namespace lh::noise

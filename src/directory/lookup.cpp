@@ -33,7 +33,10 @@ const Search* Lookup::add(const wire::RingName& ring, bool extra) {
     place->extra &= extra;
     return place->search.get();
   }
-  const auto key = blind(context_.request.service, ring.period, rings.view()->parameters().period);
+  const auto& first = context_.request.first;
+  const auto key = first && first->get.ring == ring ? first->get.key
+                                                    : blind(context_.request.service, ring.period,
+                                                            rings.view()->parameters().period);
   auto seating = key ? rings.locate(ring, *key) : std::nullopt;
   if (!seating) return nullptr;
   auto search = std::make_unique<Search>(context_, std::move(*seating), *key);

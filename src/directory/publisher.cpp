@@ -174,6 +174,11 @@ void Publisher::report() {
   }
 }
 
+Revision Publisher::revision(Period period) const {
+  const auto volume = volumes_.find(period);
+  return volume == volumes_.end() ? 0 : volume->second.revision;
+}
+
 std::vector<Acknowledgement> Publisher::acknowledgements() const {
   std::vector<Acknowledgement> all;
   for (const auto& [period, volume] : volumes_) {

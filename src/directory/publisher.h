@@ -49,6 +49,8 @@ class Publisher {
   void audit();
 
   Status status() const;
+  // The last that was sealed for that period, or shown by a directory; 0 if there is none.
+  Revision revision(Period period) const;
   // The last of each period in season, oldest period first.
   std::vector<Acknowledgement> acknowledgements() const;
   // The status has changed.

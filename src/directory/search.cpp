@@ -109,6 +109,9 @@ std::vector<NodeId> Search::seats_in_turn() const {
       if ((seat.mark == SeatMark::kComplete) == complete) ids.push_back(seat.id);
     }
   }
+  if (const auto& first = context_.request.first; first && first->get.ring == ring()) {
+    std::ranges::stable_partition(ids, [&](const NodeId& id) { return id == first->seat; });
+  }
   return ids;
 }
 
@@ -185,6 +188,7 @@ bool Search::consider(const wire::Shown& shown) {
   Fetched fetched{ring().period, descriptor->revision, digest,
                   context_.rings.calendar().expiry(ring().period),
                   read_descriptor(*descriptor, request.service, nullptr)};
+  fetched.signer = descriptor->certificate.signer;
   fetched.is_private = fetched.reading == Reading(Unreadable::kKeyMissing);
   if (fetched.is_private && request.client_key) {
     fetched.reading = read_descriptor(*descriptor, request.service, &*request.client_key);

@@ -17,6 +17,7 @@ struct Fetched {
   // A private service's descriptor is fetched like any other, and then may not be readable.
   Reading reading;
   bool is_private = false;
+  PublicKey<DescriptorRole> signer;
 
   bool newer_than(const Fetched& other) const {
     return std::tie(period, revision) > std::tie(other.period, other.revision);
@@ -52,6 +53,12 @@ struct LookupRequest {
   // The newest that this client has seen. Nothing lower in its period is given as a hint, and a
   // quorum that shows less returns this in its place.
   std::optional<Fetched> floor;
+  // The seat to ask first in that ring, where the service has that key.
+  struct First {
+    wire::GetDescriptor get;
+    NodeId seat;
+  };
+  std::optional<First> first;
   // How long an answer may take before more directories are asked: Origin::patience(4).
   Duration patience = 1s;
   // Origin::may_hedge. In an overload every lookup is slow or fails, and must not grow for that.

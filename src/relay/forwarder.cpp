@@ -11,8 +11,6 @@ constexpr Duration kExtendLimit = 10s;
 constexpr Duration kLeastWait = 20ms;
 constexpr Duration kLongestWait = 400ms;
 constexpr std::size_t kOneCellMessage = kPayloadSize - wire::kFragmentHeader;
-// Any reply that holds a descriptor is longer.
-constexpr std::size_t kShortReply = kOneCellMessage / 3;
 
 // Errands are for directories. Earlier on a path they would buy many handshakes for the price of
 // one.
@@ -23,7 +21,8 @@ bool may_follow(const wire::Extend& request, std::size_t position) {
 // Pins stand at the first three positions. So whatever a descriptor or a hello names, an honest
 // middle takes no circuit back to a relay that may be its guard.
 bool may_reach(const Listing& next, const wire::Extend& request) {
-  return !next.pinnable || request.create.position <= 2 || (request.errand && next.in_old_ring);
+  return !next.pinnable || request.create.position <= 2 ||
+         (request.errand && !request.stays && next.in_old_ring);
 }
 
 }  // namespace
@@ -75,6 +74,7 @@ void Forwarder::begin(const wire::Extend& request) {
   channel->take_cause_of(hop_->channel());
   Attempt& attempt = attempts_.try_emplace(tag, loop_, std::move(channel)).first->second;
   const Duration round_trip = links_.round_trip(request.relay).value_or(0s);
+  attempt.stays = request.stays;
   attempt.due = loop_.now() + std::clamp(round_trip * 3 / 2, kLeastWait, kLongestWait);
   attempt.next.on_message = [this, tag](ByteSpan reply) { finish(tag, copy_of(reply)); };
   attempt.next.on_closed = [this, tag] { finish(tag, std::nullopt); };
@@ -90,11 +90,12 @@ void Forwarder::begin_reserves() {
 void Forwarder::finish(std::uint8_t tag, std::optional<Bytes> reply) {
   if (reply && hop_->position() < 2) on_answered(reply->empty());
   const bool replied = reply && !reply->empty();
-  const bool is_long = replied && reply->size() > kShortReply;
-  const bool joins = std::exchange(for_good_, false) && replied;
+  const bool is_long = replied && reply->size() > wire::kShortReply;
+  const bool joins =
+      (std::exchange(for_good_, false) && replied) || (attempts_.at(tag).stays && is_long);
   auto channel = attempts_.extract(tag).mapped().next.take_channel();
   answer({tag, std::move(reply)});
-  if (tag == leader_) {
+  if (tag == leader_ && !joins) {
     if (!is_long) begin_reserves();
     reserve_.stop();
     for (const wire::Extend& spared : std::exchange(reserves_, {})) answer({spared.tag, Bytes()});

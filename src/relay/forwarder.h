@@ -42,6 +42,7 @@ class Forwarder {
     Conversation next;
     // When its reply is overdue.
     Time due;
+    bool stays = false;
     Timer limit;
   };
 

@@ -10,18 +10,22 @@ constexpr std::size_t kMostArrivals = 4096;
 
 }  // namespace
 
-IntroPoint::IntroPoint(Scheduler& scheduler, Random& random, const NodeId& self, Offload offload)
+IntroPoint::IntroPoint(Scheduler& scheduler, Random& random, const NodeId& self, Offload offload,
+                       SeatPoint::Directory directory)
     : self_(self),
       commons_{scheduler, random,
                [this, offload = std::move(offload)](Task work, Task done) {
                  offload(std::move(work), lifetime_.guard(std::move(done)));
                }},
+      seats_(commons_, self, std::move(directory), kMostRegistrations),
       ended_(scheduler, kMostRegistrations),
       knows_from_(scheduler.now() + wire::kLongAbsence) {}
 
 void IntroPoint::handle(ByteSpan request, std::unique_ptr<Hop> hop) {
   auto decoded = wire::decode<wire::IntroRequest>(request);
   if (!decoded) return;
+  if (auto* ride = std::get_if<wire::Ride>(&*decoded))
+    return seats_.take(std::move(*ride), std::move(hop));
   auto* introduction = std::get_if<wire::Introduce>(&*decoded);
   if (introduction == nullptr) return attend(std::move(hop));
   if (introduction->sealed.size() > wire::kMostSealedIntroduction) return;
@@ -51,6 +55,9 @@ void IntroPoint::attend(std::unique_ptr<Hop> host) {
 
 void IntroPoint::enrol(ByteSpan message, std::unique_ptr<Hop> host) {
   const auto decoded = wire::decode<wire::FromHost>(message);
+  if (const auto* at_seat = decoded ? std::get_if<wire::RegisterAtSeat>(&*decoded) : nullptr) {
+    return seats_.enrol(*at_seat, std::move(host));
+  }
   const auto* registration = decoded ? std::get_if<wire::Register>(&*decoded) : nullptr;
   if (registration == nullptr || registration->credit > wire::kMostCredit) return;
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/expiring.h"
-#include "relay/intro_queue.h"
+#include "relay/seat_point.h"
 
 namespace lh {
 
@@ -14,12 +14,14 @@ class IntroPoint {
   // Many times a relay's share at the target size. Past it, a host's circuit is closed.
   static constexpr std::size_t kMostRegistrations = 20000;
 
-  IntroPoint(Scheduler& scheduler, Random& random, const NodeId& self, Offload offload);
+  IntroPoint(Scheduler& scheduler, Random& random, const NodeId& self, Offload offload,
+             SeatPoint::Directory directory);
 
   // Takes a circuit whose handshake carried wire::ToIntroPoint{request}, and replies to it.
   void handle(ByteSpan request, std::unique_ptr<Hop> hop);
 
   std::size_t registrations() const { return queues_.size(); }
+  SeatPoint::Counts at_seats() const { return seats_.counts(); }
 
  private:
   // A host's circuit, between its handshake and its registration.
@@ -35,6 +37,7 @@ class IntroPoint {
 
   NodeId self_;
   IntroCommons commons_;
+  SeatPoint seats_;
   std::map<std::uint64_t, Arrival> arrivals_;
   std::uint64_t next_arrival_ = 0;
   HashMap<wire::IntroToken, std::unique_ptr<IntroQueue>> queues_;

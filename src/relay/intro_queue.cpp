@@ -51,10 +51,12 @@ void when_left(Hop& client, const Task& task) {
 
 }  // namespace
 
-IntroQueue::IntroQueue(IntroCommons& commons, std::unique_ptr<Hop> host, wire::Credit credit)
+IntroQueue::IntroQueue(IntroCommons& commons, std::unique_ptr<Hop> host, wire::Credit credit,
+                       std::optional<std::uint64_t> revision)
     : commons_(commons),
       host_(std::move(host)),
       credit_(credit),
+      revision_(revision),
       registered_(commons.scheduler.now()),
       price_(commons.scheduler, commons.random),
       batch_(commons.scheduler),
@@ -156,6 +158,10 @@ bool IntroQueue::crowded() const {
   return (lively() || just_asked) && forwarded_.size() + ranks_.size() > window();
 }
 
+bool IntroQueue::is_free() const {
+  return !absent_ && !crowded() && ranks_.size() < unused() && silence() < kLively;
+}
+
 void IntroQueue::turn_away(const Caller& caller) {
   if (lively() || slow()) {
     tell(caller.hop, price_.turn_away(caller.effort));
@@ -242,6 +248,11 @@ void IntroQueue::hear(ByteSpan message) {
   if (const auto* offer = decoded ? std::get_if<wire::EarlyOffer>(&*decoded) : nullptr) {
     early_key_ = offer->key;
     early_key_ends_ = commons_.scheduler.now() + wire::kEarlyKeyLife;
+    return;
+  }
+  if (const auto* serving =
+          decoded && revision_ ? std::get_if<wire::Serving>(&*decoded) : nullptr) {
+    revision_ = serving->revision;
     return;
   }
   const auto* said = decoded ? std::get_if<wire::Answers>(&*decoded) : nullptr;

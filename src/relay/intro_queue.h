@@ -33,11 +33,15 @@ class IntroQueue {
   // How long the word of a host counts as proof that it is alive.
   static constexpr Duration kLively = 1s;
 
-  // Tells the host that it is registered.
-  IntroQueue(IntroCommons& commons, std::unique_ptr<Hop> host, wire::Credit credit);
+  // Tells the host that it is registered. At a seat, `revision` is that of wire::Serving.
+  IntroQueue(IntroCommons& commons, std::unique_ptr<Hop> host, wire::Credit credit,
+             std::optional<std::uint64_t> revision = std::nullopt);
   ~IntroQueue();
 
   void introduce(wire::Introduce introduction, std::unique_ptr<Hop> client);
+  // Whether an introduction would go on at once, to a host that is calm and answering.
+  bool is_free() const;
+  const std::optional<std::uint64_t>& revision() const { return revision_; }
   // Tells every client that the host is gone, and newcomers too until it is heard from.
   void abandon();
 
@@ -87,6 +91,7 @@ class IntroQueue {
   IntroCommons& commons_;
   std::unique_ptr<Hop> host_;
   wire::Credit credit_;
+  std::optional<std::uint64_t> revision_;
   wire::Load load_ = wire::Load::kCalm;
   const Time registered_;
   Time heard_{};

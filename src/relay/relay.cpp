@@ -22,7 +22,8 @@ Relay::Relay(Loop& loop, const Options& options)
       puzzles_(loop, 1),
       intro_point_(
           loop, random_, id_,
-          [this](Task work, Task done) { puzzles_.run(std::move(work), std::move(done)); }),
+          [this](Task work, Task done) { puzzles_.run(std::move(work), std::move(done)); },
+          std::bind_front(&DirectoryServer::handle, &directory_)),
       keys_(loop, options.state / "handshake-keys"),
       switchboard_(loop, links_, id_, keys_, [this](const NodeId& id) { return listing_of(id); },
                    {.directory = std::bind_front(&DirectoryServer::handle, &directory_),
@@ -76,6 +77,7 @@ Json Relay::status() const {
   if (!trouble) trouble = check_in_.trouble();
   if (!trouble) trouble = follower_.trouble();
   if (!trouble) trouble = directory_.trouble();
+  const SeatPoint::Counts at_seats = intro_point_.at_seats();
   Json status{{"role", "relay"},
               {"healthy", !trouble},
               {"id", to_hex(id_.bytes)},
@@ -90,6 +92,10 @@ Json Relay::status() const {
               {"handshakes_refused", switchboard_.refused()},
               {"queued_bytes", links_.held_bytes()},
               {"introduction_points", intro_point_.registrations()},
+              {"seat_points",
+               {{"registrations", at_seats.registrations},
+                {"hellos_passed_on", at_seats.passed_on},
+                {"hellos_declined", at_seats.declined}}},
               {"directory", directory_.status()}};
   if (trouble) status["trouble"] = *trouble;
   if (const auto complaint = roster_.clock_complaint()) status["clock"] = *complaint;

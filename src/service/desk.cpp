@@ -128,7 +128,9 @@ void Desk::speak() {
     });
   }
   outbox_.credit = credit_;
-  const bool behind = scheduler_.now() - queued_ < kBehindFor;
+  // A seat then sends visitors to the other points, before this key has to turn them away.
+  const bool behind =
+      scheduler_.now() - queued_ < kBehindFor || (key_->leeway && key_->replays.nearly_full());
   outbox_.load = pressed() ? wire::Load::kFull : (behind ? wire::Load::kBehind : wire::Load::kCalm);
   circuit_.send(wire::encode<wire::FromHost>(std::exchange(outbox_, {})));
 }

@@ -9,14 +9,25 @@
 
 namespace lh {
 
+// How far the time in a blind hello may be from the host's. Each side is drawn by itself, so that
+// refusals do not show the host's time.
+struct Leeway {
+  std::chrono::milliseconds behind;
+  std::chrono::milliseconds ahead;
+};
+
 // What a descriptor lists for one point, and all that has been accepted under it. It is never
-// stored, so a key cannot outlive its replay memory.
+// stored, so a key cannot outlive its replay memory. At a seat the key is the period's, and hellos
+// expire instead.
 struct PointKey {
   wire::IntroToken token;
   DhKey key;
   HelloMemory replays;
   // The point owns them, since this may be destroyed on another thread.
   std::weak_ptr<const EarlyKeys> early_keys;
+  wire::KeeperId keeper;
+  // Set at a seat, where hellos are blind.
+  std::optional<Leeway> leeway;
 };
 
 class Desk;

@@ -58,7 +58,8 @@ Host::Host(Loop& loop, const Options& options)
       rings_(origin_.roster(), [this] { origin_.refresh_roster(); }),
       publishers_(loop, origin_.random(), rings_),
       admission_(loop),
-      commons_{origin_, publishers_, admission_, DialPace(), SessionCommons(loop)},
+      commons_{origin_,    publishers_,          admission_,
+               DialPace(), SessionCommons(loop), options.points_at_seats},
       drain_(loop),
       reminder_(loop) {
   origin_.on_guard_timed = std::bind_front(&Admission::reached_guard, &admission_);

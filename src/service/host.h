@@ -17,6 +17,8 @@ class Host {
     // For handshakes, besides the loop's.
     std::size_t threads = 0;
     std::vector<ServiceConfig> services;
+    // See Client::Options::hello_in_lookup, which needs it.
+    bool points_at_seats = true;
   };
 
   // Throws as `configure` does.

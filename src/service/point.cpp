@@ -23,18 +23,44 @@ constexpr Duration kLeisurelyPoll = 4s;
 constexpr Duration kUsualDial = 1s;
 // Its own, and one to each directory for the descriptor that lists it.
 constexpr std::size_t kCircuitsForNewPoint = 6;
+// A new client's time can be 45 s behind.
+constexpr Duration kLeastLeeway = 90s;
+constexpr Duration kMostLeeway = 120s;
 
 }  // namespace
 
 Point::Point(const PointContext& context, const NodeId& relay)
     : context_(context),
       relay_(relay),
-      secret_(Secret::generate()),
+      registration_(wire::Register{Secret::generate(), Desk::kCalmCredit}),
       early_keys_(std::make_shared<EarlyKeys>(context.scheduler, context.random)),
-      key_(std::make_shared<PointKey>(PointKey{wire::intro_token(relay, secret_),
-                                               early_keys_->intro_key(),
-                                               HelloMemory(context.replay_limit), early_keys_})),
       timer_(context.scheduler) {
+  begin(wire::intro_token(relay, std::get<wire::Register>(registration_).secret), std::nullopt);
+}
+
+Point::Point(const PointContext& context, const NodeId& relay, const Delegation& delegation,
+             Revision revision)
+    : context_(context),
+      relay_(relay),
+      early_keys_(
+          std::make_shared<EarlyKeys>(context.scheduler, context.random, delegation.signing_seed)),
+      timer_(context.scheduler) {
+  const wire::IntroToken token = wire::seat_token(relay, delegation.certificate.blinded);
+  registration_ =
+      wire::RegisterAtSeat{delegation.certificate,
+                           delegation.signing_key().sign(wire::kSeatRegistrationLabel, token.bytes),
+                           revision, Desk::kCalmCredit};
+  const auto draw = [&] {
+    return std::chrono::floor<std::chrono::milliseconds>(
+        context.random.between(kLeastLeeway, kMostLeeway));
+  };
+  begin(token, Leeway{draw(), draw()});
+}
+
+void Point::begin(const wire::IntroToken& token, std::optional<Leeway> leeway) {
+  key_ = std::make_shared<PointKey>(PointKey{token, early_keys_->intro_key(),
+                                             HelloMemory(context_.replay_limit), early_keys_,
+                                             early_keys_->keeper(), leeway});
   early_keys_->on_replaced = [this] { offer_early_key(); };
   dial_soon();
 }
@@ -49,7 +75,15 @@ void Point::offer_early_key() {
   if (!registered()) return;
   wire::EarlyOffer offer;
   if (const auto stamp = context_.receiver.early_stamp()) offer.key = early_keys_->offer(*stamp);
+  if (!std::exchange(offered_, offer.key.has_value()) && !offered_) return;
   circuit_->send(wire::encode<wire::FromHost>(offer));
+}
+
+void Point::set_revision(Revision revision) {
+  Revision& told = std::get<wire::RegisterAtSeat>(registration_).revision;
+  if (std::exchange(told, revision) == revision) return;
+  // The seat may have refused the lower one.
+  open_ ? circuit_->send(wire::encode<wire::FromHost>(wire::Serving{revision})) : wake();
 }
 
 void Point::dial_soon() {
@@ -63,7 +97,7 @@ void Point::give_turn(Turn turn) {
   if (turn_ == Turn::kNone || turn <= turn_) return;
   turn_ = turn;
   const Time now = context_.scheduler.now();
-  const std::size_t circuits = ever_registered_ ? 1 : kCircuitsForNewPoint;
+  const std::size_t circuits = ever_registered_ || at_seat() ? 1 : kCircuitsForNewPoint;
   timer_.start_at(
       turn == Turn::kUrgent ? context_.pace.urgent(now) : context_.pace.leisurely(now, circuits),
       [this] { dial(); });
@@ -90,7 +124,9 @@ void Point::dial() {
   dialled_at_ = context_.scheduler.now();
   circuit_ = context_.network.dial(relay_);
   circuit_->on_open = [this] {
-    circuit_->send(wire::encode<wire::FromHost>(wire::Register{secret_, Desk::kCalmCredit}));
+    open_ = true;
+    circuit_->send(
+        std::visit([](const auto& it) { return wire::encode<wire::FromHost>(it); }, registration_));
     timer_.start(kRegisterWithin, [this] { lose(); });
   };
   circuit_->on_message = [this](ByteSpan message) { hear(message); };
@@ -126,6 +162,8 @@ void Point::lose() {
   }
   desk_.reset();
   circuit_.reset();
+  open_ = false;
+  offered_ = false;
 
   if (strikes_ < kFailing && !excused) {
     dial_soon();

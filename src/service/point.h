@@ -23,6 +23,9 @@ struct PointContext {
 class Point {
  public:
   Point(const PointContext& context, const NodeId& relay);
+  // At a seat of the delegation's key. No descriptor lists it.
+  Point(const PointContext& context, const NodeId& relay, const Delegation& delegation,
+        Revision revision);
 
   const NodeId& relay() const { return relay_; }
   ListedPoint listing() const { return {relay_, key_->token, key_->key.public_key()}; }
@@ -48,6 +51,9 @@ class Point {
   // Gives the point the present early key, or takes it back if the receiver wants no early data.
   void offer_early_key();
 
+  // At a seat: see wire::Serving.
+  void set_revision(Revision revision);
+
   // Any of the above may have changed.
   Callback<> on_change;
   // That many introductions have come.
@@ -57,6 +63,8 @@ class Point {
   // A circuit that breaks early is one strike, and one that cannot be made is two.
   static constexpr int kFailing = 3;
 
+  void begin(const wire::IntroToken& token, std::optional<Leeway> leeway);
+  bool at_seat() const { return key_->leeway.has_value(); }
   void dial_soon();
   void dial();
   void hear(ByteSpan message);
@@ -64,11 +72,15 @@ class Point {
 
   const PointContext& context_;
   NodeId relay_;
-  Secret secret_;
+  std::variant<wire::Register, wire::RegisterAtSeat> registration_;
   std::shared_ptr<EarlyKeys> early_keys_;
   std::shared_ptr<PointKey> key_;
   std::unique_ptr<PointCircuit> circuit_;
   std::shared_ptr<Desk> desk_;
+  // The registration has left on this circuit.
+  bool open_ = false;
+  // The point holds an early key.
+  bool offered_ = false;
   bool ever_registered_ = false;
   Turn turn_ = Turn::kNone;
   Time dialled_at_{};

@@ -19,8 +19,11 @@ constexpr auto kLateHello = 90s;
 void Reception::receive(Introduction introduction) {
   const auto pattern = sessions_.is_private() ? noise::Pattern::kIk : noise::Pattern::kNk;
   auto read = [context = HandshakeContext{service_, introduction.point->token.bytes},
-               point = introduction.point, pattern, sealed = std::move(introduction.sealed)] {
-    auto handshake = HostHandshake::read(context, point->key, pattern, sealed);
+               point = introduction.point, pattern, claiming = ever_early_,
+               sealed = std::move(introduction.sealed)] {
+    auto handshake = point->leeway
+                         ? HostHandshake::read_blind(context, point->key, sealed, claiming)
+                         : HostHandshake::read(context, point->key, pattern, sealed);
     return handshake ? std::make_shared<const HostHandshake>(std::move(*handshake)) : nullptr;
   };
   Visit& visit = visits_.add(std::make_unique<Visit>(Visit{std::move(introduction)}));
@@ -43,8 +46,9 @@ void Reception::consider(Visit& visit) {
   if (resume && !sessions_.knows(resume->id)) on_unknown_session(resume->id);
   if (const auto reason = objection(*visit.handshake)) return refuse(visit, *reason);
 
-  const auto greeting = promise(visit);
+  auto greeting = promise(visit);
   if (!greeting) return refuse(visit, Reason::kUnknownSession);
+  greeting->keeper = visit.introduction.point->keeper;
 
   places_.insert(visit.place());
   origin_.workers().compute(
@@ -63,7 +67,13 @@ wire::Verdict Reception::judge(const Visit& visit, bool& repeated) {
   // A session that resumes has its room already.
   if (!hello.resume && !sessions_.has_room(hello.port)) return wire::Verdict::kBusy;
   HelloMemory& replays = visit.introduction.point->replays;
-  replays.forget_before(origin_.roster().oldest_unexpired(kLateHello));
+  if (const auto leeway = visit.introduction.point->leeway) {
+    const WallTime now = origin_.roster().now();
+    if (hello.period > wire::minute_of(now + leeway->ahead)) return wire::Verdict::kGone;
+    replays.forget_before(wire::minute_of(now - leeway->behind));
+  } else {
+    replays.forget_before(origin_.roster().oldest_unexpired(kLateHello));
+  }
   const auto finding = replays.remember(visit.handshake->fingerprint(), hello.period);
   repeated = finding == ReplayMemory::Finding::kSeen;
   return finding == ReplayMemory::Finding::kFull ? wire::Verdict::kGone : wire::Verdict::kAccepted;

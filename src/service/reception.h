@@ -24,7 +24,10 @@ class Reception final : public Receiver {
   void receive(Introduction introduction) override;
   std::optional<wire::EarlyStamp> early_stamp() const override;
   // True if that is a change, of which the points must be told.
-  bool set_early_data(bool wanted) { return std::exchange(early_data_, wanted) != wanted; }
+  bool set_early_data(bool wanted) {
+    ever_early_ = ever_early_ || wanted;
+    return std::exchange(early_data_, wanted) != wanted;
+  }
 
   // Someone asks to resume a session that is not here. The handler must not destroy this.
   Callback<const wire::SessionId&> on_unknown_session;
@@ -68,6 +71,8 @@ class Reception final : public Receiver {
   Sessions& sessions_;
   Claims claims_;
   bool early_data_ = false;
+  // A key that was offered may be in use for a while after it is taken back.
+  bool ever_early_ = false;
   Owned<Visit> visits_;
   // Those that are being joined, and those joined lately with when each may be forgotten.
   HashSet<Place> places_;

@@ -51,7 +51,10 @@ Service::Service(HostCommons& commons, const Identity& identity, const ServiceCo
   publisher_.on_rival = [this](const wire::Descriptor& descriptor) {
     if (const auto rival = rivals_.read(descriptor)) succession_.meet(*rival);
   };
-  publisher_.on_status = [this] { check_reachable(); };
+  publisher_.on_status = [this] {
+    keep_seat_points();
+    check_reachable();
+  };
   configure(identity, config);
 }
 
@@ -60,7 +63,10 @@ void Service::configure(const Identity& identity, const ServiceConfig& config) {
   readers_ = config.clients;
   sessions_.set_ports(config.ports);
   sessions_.set_clients(config.clients);
-  if (reception_.set_early_data(config.early_data) && points_) points_->offer_early_keys();
+  if (reception_.set_early_data(config.early_data)) {
+    if (points_) points_->offer_early_keys();
+    if (seat_points_) seat_points_->offer_early_keys();
+  }
   succession_.set_precedence(config.precedence);
   follow_role();
 }
@@ -78,7 +84,22 @@ void Service::log_role(Succession::Role before) const {
   }
 }
 
+PointContext Service::point_context() {
+  return {origin_.loop(), origin_.random(), commons_.admission,
+          commons_.pace,  network_,         reception_};
+}
+
+void Service::keep_seat_points() {
+  if (!commons_.points_at_seats || !serving() || readers_ || sessions_.draining())
+    return seat_points_.reset();
+  if (seat_points_) return seat_points_->follow_publisher();
+  if (!publisher_.status().findable) return;
+  seat_points_.emplace(point_context(), origin_, commons_.publishers.rings(), identity_,
+                       publisher_);
+}
+
 void Service::follow_role() {
+  keep_seat_points();
   if (standing_by()) {
     publisher_.stop();
     found_.clear();
@@ -88,9 +109,7 @@ void Service::follow_role() {
   }
   if (sessions_.draining()) return;
   if (!points_) {
-    points_.emplace(PointContext{origin_.loop(), origin_.random(), commons_.admission,
-                                 commons_.pace, network_, reception_},
-                    most_points(readers_));
+    points_.emplace(point_context(), most_points(readers_));
     points_->on_change = [this] {
       if (succession_.may_look() && !look_.running() && network_.online()) {
         look_.start_at(commons_.pace.urgent(origin_.loop().now()), [this] { succession_.look(); });
@@ -116,6 +135,7 @@ void Service::audit_soon() {
 
 void Service::wake() {
   if (points_) points_->wake();
+  if (seat_points_) seat_points_->wake();
   publisher_.retry();
 }
 
@@ -125,6 +145,7 @@ void Service::publish(std::function<void(std::optional<Acknowledgement>)> done) 
 
 void Service::drain() {
   sessions_.drain();
+  seat_points_.reset();
   if (points_) points_->offer_early_keys();
   publisher_.stop();
 }
@@ -180,6 +201,7 @@ Json Service::status() {
               {"acknowledged_by", Json::array()},
               {"acknowledgements", Json::array()},
               {"introduction_points", Json::array()},
+              {"seat_points", Json::array()},
               {"sessions", sessions_.size()},
               {"joined", reception_.counts().joined},
               {"resumed", reception_.counts().resumed},
@@ -194,6 +216,9 @@ Json Service::status() {
   for (const ListedPoint& point : points_ ? points_->listed() : std::vector<ListedPoint>()) {
     if (points_->working({point}) == 0) continue;
     status["introduction_points"].push_back(to_hex(point.relay.bytes));
+  }
+  for (const NodeId& seat : seat_points_ ? seat_points_->working() : std::vector<NodeId>()) {
+    status["seat_points"].push_back(to_hex(seat.bytes));
   }
   if (const SigningKeys* keys = identity_.signing_keys()) {
     status["signing_keys_expire"] = keys->end().time_since_epoch() / 1s;

@@ -7,6 +7,7 @@
 #include "service/origin_rivals.h"
 #include "service/point_set.h"
 #include "service/reception.h"
+#include "service/seat_points.h"
 
 namespace lh {
 
@@ -17,6 +18,8 @@ struct HostCommons {
   Admission& admission;
   DialPace pace;
   SessionCommons sessions;
+  // See Host::Options.
+  bool points_at_seats = true;
 };
 
 // One address: its points, descriptor and sessions. Destroying it resets its streams.
@@ -57,6 +60,8 @@ class Service {
  private:
   void log_role(Succession::Role before) const;
   void follow_role();
+  PointContext point_context();
+  void keep_seat_points();
   void audit_soon();
   void update_descriptor();
   void check_reachable();
@@ -73,6 +78,8 @@ class Service {
   // Nothing while it stands by.
   std::optional<PointSet> points_;
   Publisher publisher_;
+  // Only while it serves, is public, and has published.
+  std::optional<SeatPoints> seat_points_;
   // The points of the last descriptor that visitors could find.
   std::vector<ListedPoint> found_;
   bool announced_ = false;

@@ -20,6 +20,7 @@ constexpr Duration kShortestTerm = 90s;
 Bytes signed_part(const wire::EarlyKey& key) {
   Bytes bytes = copy_of(key.key.bytes);
   append(bytes, key.stamp.bytes);
+  append(bytes, key.keeper.bytes);
   return bytes;
 }
 
@@ -30,12 +31,16 @@ Bytes mark_of(const wire::ClaimId& claim) {
 
 }  // namespace
 
+// Part of a request would bring no answer any sooner.
+bool EarlyData::take_request() {
+  bytes_ = peek_();
+  if (bytes_.size() > wire::kMostEarlyData) bytes_.clear();
+  return !bytes_.empty();
+}
+
 std::optional<wire::Claim> EarlyData::claim() {
   if (++hellos_ > 1) return stamp_ ? std::optional(wire::Claim{id_, stamp_}) : std::nullopt;
-  bytes_ = peek_();
-  // Part of a request would bring no answer any sooner.
-  if (bytes_.size() > wire::kMostEarlyData) bytes_.clear();
-  if (bytes_.empty()) return std::nullopt;
+  if (!take_request()) return std::nullopt;
   random_bytes(id_.bytes);
   claimed_ = scheduler_.now();
   return wire::Claim{id_};
@@ -54,6 +59,18 @@ std::optional<Bytes> EarlyData::seal(const ClientHandshake& handshake, const wir
   Cipher(*secret).seal(wire::encode_padded(bytes_, kPlainSize),
                        MutableBytes(message).subspan(kMarkSize));
   stamp_ = key.stamp;
+  return message;
+}
+
+std::optional<Bytes> EarlyData::seal_blind(const ClientHandshake& handshake,
+                                           const wire::EarlyKey& key) {
+  const auto id = hellos_ == 0 && take_request() ? handshake.implied_claim() : std::nullopt;
+  if (!id) return std::nullopt;
+  id_ = *id;
+  hellos_ = 1;
+  auto message = seal(handshake, key);
+  // The next hello may still have its turn.
+  if (!message) hellos_ = 0;
   return message;
 }
 
@@ -92,8 +109,12 @@ std::optional<Claims::Entry> Claims::enter(const wire::Claim& claim, const wire:
   return Entry{fresh, true, wanted(fresh) && now >= deaf_until_};
 }
 
-EarlyKeys::EarlyKeys(Scheduler& scheduler, Random& random)
-    : scheduler_(scheduler), random_(random), replace_(scheduler), erase_(scheduler) {
+EarlyKeys::EarlyKeys(Scheduler& scheduler, Random& random, const Secret& signer_seed)
+    : scheduler_(scheduler),
+      random_(random),
+      signer_(signer_seed),
+      replace_(scheduler),
+      erase_(scheduler) {
   replace();
 }
 
@@ -109,7 +130,7 @@ void EarlyKeys::replace() {
 }
 
 wire::EarlyKey EarlyKeys::offer(const wire::EarlyStamp& stamp) const {
-  wire::EarlyKey offer{signer_.public_key(), present_->secret.public_key(), stamp};
+  wire::EarlyKey offer{signer_.public_key(), present_->secret.public_key(), stamp, keeper_};
   offer.signature = signer_.sign(kKeyLabel, signed_part(offer));
   return offer;
 }

@@ -17,19 +17,23 @@ class EarlyData {
  public:
   // `peek` gives what the application has sent so far.
   EarlyData(Scheduler& scheduler, std::function<Bytes()> peek)
-      : scheduler_(scheduler), peek_(std::move(peek)) {}
+      : scheduler_(scheduler), peek_(std::move(peek)), claimed_(scheduler.now()) {}
 
   // Call it once for each hello of the visit, and put the result in.
   std::optional<wire::Claim> claim();
   // The message for the rendezvous point, which must then be sent. Nothing unless this is the only
   // hello so far, it has a claim, and the key is the service's.
   std::optional<Bytes> seal(const ClientHandshake& handshake, const wire::EarlyKey& key);
+  // The same for a blind hello, for which `claim` is not called: nothing if there has been another.
+  std::optional<Bytes> seal_blind(const ClientHandshake& handshake, const wire::EarlyKey& key);
   // What has been sealed, if anything.
   ByteSpan sent() const { return stamp_ ? ByteSpan(bytes_) : ByteSpan(); }
   // The host may have forgotten the claim, so no greeting can be trusted to name its session.
   bool stale() const;
 
  private:
+  [[nodiscard]] bool take_request();
+
   Scheduler& scheduler_;
   std::function<Bytes()> peek_;
   Bytes bytes_;
@@ -72,11 +76,12 @@ class Claims {
 // replaced by the clock alone, so that a visitor learns nothing of other visits from them.
 class EarlyKeys {
  public:
-  EarlyKeys(Scheduler& scheduler, Random& random);
+  EarlyKeys(Scheduler& scheduler, Random& random, const Secret& signer_seed = Secret::generate());
 
   // The key that the descriptor is to list for the point.
   DhKey intro_key() const { return link_key(signer_); }
   wire::EarlyKey offer(const wire::EarlyStamp& stamp) const;
+  const wire::KeeperId& keeper() const { return keeper_; }
   Callback<> on_replaced;
 
   // Whether a circuit's first payload is the early message of the visit with that claim.
@@ -94,7 +99,8 @@ class EarlyKeys {
 
   Scheduler& scheduler_;
   Random& random_;
-  NodeKey signer_{Secret::generate()};
+  NodeKey signer_;
+  const wire::KeeperId keeper_ = random_.draw<wire::KeeperId>();
   std::optional<Key> present_;
   std::optional<Key> former_;
   Timer replace_;

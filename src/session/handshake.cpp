@@ -38,6 +38,37 @@ std::optional<Secret> early_data_secret(const Secret& early_secret,
   return derive(early_secret, kEarlyLabel, {agreed->bytes, early_key.bytes});
 }
 
+Secret blind_key(const HandshakeContext& context) {
+  Secret address;
+  address.bytes = context.service.bytes;
+  return derive(address, "blind hello", {context.token});
+}
+
+// A claim on the wire would let a seat forge a second hello with it, and be given the same ticket.
+wire::ClaimId claim_from(const Secret& early_secret, const Secret& agreed) {
+  const Secret derived = derive(agreed, "blind claim", {early_secret.bytes});
+  wire::ClaimId id;
+  std::copy_n(derived.bytes.begin(), id.bytes.size(), id.bytes.begin());
+  return id;
+}
+
+std::optional<Bytes> write_hello(noise::Initiator& noise, const wire::Hello& hello,
+                                 std::size_t overhead, const DhKey& ephemeral) {
+  const std::size_t size = wire::kHelloSize - 1 - noise::kKemKeyOverhead - overhead;
+  auto message = noise.write(wire::encode_padded(hello, size), ephemeral);
+  if (message) message->insert(message->begin(), wire::kSessionVersion);
+  return message;
+}
+
+wire::Hello hello_for(const ClientHandshake::Request& request) {
+  return {request.rendezvous, request.cookie, request.port,          {},
+          request.claim,      request.period, request.rendezvous_key};
+}
+
+bool is_hello(ByteSpan message) {
+  return message.size() == wire::kHelloSize && message[0] == wire::kSessionVersion;
+}
+
 bool follows(const std::optional<wire::Claim>& claim) { return claim && claim->follows; }
 
 }  // namespace
@@ -56,24 +87,36 @@ std::optional<ClientHandshake> ClientHandshake::start(const HandshakeContext& co
                                                       const DhPublic& intro_key,
                                                       const Request& request, const DhKey* own) {
   const DhKey ephemeral = DhKey::generate();
-  wire::Hello hello{request.rendezvous, request.cookie, request.port,          {},
-                    request.claim,      request.period, request.rendezvous_key};
+  wire::Hello hello = hello_for(request);
   if (const auto& ticket = request.resume) {
     hello.resume = {ticket->id, resume_proof(*ticket, ephemeral.public_key(), intro_key)};
   }
-  const std::size_t overhead =
-      1 + noise::kKemKeyOverhead + (own != nullptr ? noise::kIkOverhead : noise::kNkOverhead);
+  const std::size_t overhead = own != nullptr ? noise::kIkOverhead : noise::kNkOverhead;
   noise::Initiator noise(noise::kHybrid, prologue(context), intro_key, own);
-  auto message = noise.write(wire::encode_padded(hello, wire::kHelloSize - overhead), ephemeral);
+  auto message = write_hello(noise, hello, overhead, ephemeral);
   if (!message) return std::nullopt;
-  message->insert(message->begin(), wire::kSessionVersion);
   return ClientHandshake(std::move(noise), ephemeral, intro_key, std::move(*message), request);
+}
+
+ClientHandshake ClientHandshake::start_blind(const HandshakeContext& context,
+                                             const Request& request) {
+  const DhKey ephemeral = DhKey::generate();
+  noise::Initiator noise(noise::kHybrid, prologue(context), blind_key(context));
+  Bytes message = write_hello(noise, hello_for(request), noise::kNkOverhead, ephemeral).value();
+  // No handshake finishes with a key of zeros, which has small order.
+  return {std::move(noise), ephemeral, DhPublic{}, std::move(message), request};
+}
+
+std::optional<wire::ClaimId> ClientHandshake::implied_claim() const {
+  const auto agreed = ephemeral_.agree(intro_key_);
+  if (!agreed) return std::nullopt;
+  return claim_from(noise_.early_secret(kEarlyLabel), *agreed);
 }
 
 std::optional<Established> ClientHandshake::finish(ByteSpan greeting) const {
   if (greeting.size() != wire::kGreetingSize) return std::nullopt;
   auto finished = noise_.read(greeting);
-  if (!finished) return std::nullopt;
+  if (!finished || finished->their_static != intro_key_) return std::nullopt;
   const auto payload = wire::decode_padded<wire::Greeting>(finished->payload);
   wipe(finished->payload);
   if (!payload || (payload->verdict == wire::Greeted::kResumed) != resuming_) return std::nullopt;
@@ -99,15 +142,28 @@ HostHandshake::HostHandshake(noise::Responder noise, wire::Hello hello, const Dh
 std::optional<HostHandshake> HostHandshake::read(const HandshakeContext& context,
                                                  const DhKey& intro_key, noise::Pattern pattern,
                                                  ByteSpan message) {
-  if (message.size() != wire::kHelloSize || message[0] != wire::kSessionVersion) {
-    return std::nullopt;
-  }
+  if (!is_hello(message)) return std::nullopt;
   auto noise = noise::Responder::read(noise::kHybrid, pattern, prologue(context), intro_key,
                                       message.subspan(1));
   if (!noise) return std::nullopt;
   auto hello = wire::decode_padded<wire::Hello>(noise->payload());
   if (!hello || (hello->resume && hello->claim)) return std::nullopt;
   return HostHandshake(std::move(*noise), std::move(*hello), intro_key.public_key());
+}
+
+std::optional<HostHandshake> HostHandshake::read_blind(const HandshakeContext& context,
+                                                       const DhKey& intro_key, ByteSpan message,
+                                                       bool claiming) {
+  if (!is_hello(message)) return std::nullopt;
+  auto noise = noise::Responder::read(noise::kHybrid, prologue(context), blind_key(context),
+                                      intro_key, message.subspan(1));
+  auto hello = noise ? wire::decode_padded<wire::Hello>(noise->payload()) : std::nullopt;
+  if (!hello || hello->resume || hello->claim || !hello->period) return std::nullopt;
+  if (claiming)
+    hello->claim = {claim_from(noise->early_secret(kEarlyLabel), noise->static_agreement())};
+  HostHandshake handshake(std::move(*noise), std::move(*hello), intro_key.public_key());
+  handshake.blind_ = true;
+  return handshake;
 }
 
 Digest HostHandshake::fingerprint() const {
@@ -135,8 +191,9 @@ wire::Greeting HostHandshake::fresh_greeting(bool port_open) const {
 }
 
 HostHandshake::Accepted HostHandshake::accept(const wire::Greeting& greeting) const {
-  Bytes payload = wire::encode_padded(
-      greeting, wire::kGreetingSize - noise::kReplyOverhead - noise::kKemReplyOverhead);
+  Bytes payload = wire::encode_padded(greeting, wire::kGreetingSize - noise::kReplyOverhead -
+                                                    noise::kKemReplyOverhead -
+                                                    (blind_ ? noise::kStaticKeyOverhead : 0));
   auto finished = noise_.write(payload);
   wipe(payload);
   // An agreement fails with every secret or with none, and the hello's keys have passed one. Its

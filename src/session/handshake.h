@@ -5,6 +5,10 @@
 
 // The end-to-end handshake: hybrid Noise NK, or IK for a private service, to the key that the
 // descriptor gives for an introduction point. These are plain values, which any thread may use.
+//
+// A *blind* hello leaves before the client has a descriptor. It is NX, sealed only under the
+// address and the token, so a seat that knows the address can read and forge it. It therefore holds
+// nothing that gives access to a session, and a refusal of it proves nothing.
 namespace lh {
 
 // What a handshake is bound to, so that it is good at one introduction point of one service.
@@ -41,6 +45,13 @@ class ClientHandshake {
                                                             const Request& request,
                                                             const DhKey* own = nullptr);
 
+  // The request has no `resume` and no `claim`.
+  static ClientHandshake start_blind(const HandshakeContext& context, const Request& request);
+  // For a blind hello: the key that the service must prove. Until then no greeting is accepted.
+  void expect(const DhPublic& intro_key) { intro_key_ = intro_key; }
+  // For a blind hello, after `expect`: the claim that the host takes it to have.
+  std::optional<wire::ClaimId> implied_claim() const;
+
   // For the introduction: kHelloSize bytes.
   const Bytes& message() const { return message_; }
   // Reads the message that the rendezvous point passed on. Its verdict is kResumed exactly when
@@ -73,6 +84,11 @@ class HostHandshake {
                                                          const DhKey& intro_key,
                                                          noise::Pattern pattern, ByteSpan message);
 
+  // With `claiming`, the hello gets a claim that nobody but its sender can work out.
+  [[nodiscard]] static std::optional<HostHandshake> read_blind(const HandshakeContext& context,
+                                                               const DhKey& intro_key,
+                                                               ByteSpan message, bool claiming);
+
   const wire::Hello& hello() const { return hello_; }
   // With kIk: the key to look for among the authorised ones.
   const std::optional<DhPublic>& client_key() const { return noise_.their_static(); }
@@ -103,6 +119,7 @@ class HostHandshake {
   noise::Responder noise_;
   wire::Hello hello_;
   DhPublic intro_key_;
+  bool blind_ = false;
 };
 
 }  // namespace lh

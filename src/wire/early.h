@@ -11,6 +11,10 @@ namespace lh::wire {
 // Looks random, but the run of the service that made it knows it again.
 using EarlyStamp = Tagged<struct EarlyStampRole, 16>;
 
+// Drawn by a host for each of its points. At a seat the point's key outlives the host's process, so
+// only this shows that a greeting comes from the process that can open the early data.
+using KeeperId = Tagged<struct KeeperRole, 8>;
+
 // A host erases an early key this long after making it, at the latest.
 inline constexpr Duration kEarlyKeyLife = 150s;
 
@@ -20,8 +24,9 @@ struct EarlyKey {
   NodeId signer;
   DhPublic key;
   EarlyStamp stamp;
+  KeeperId keeper;
   Signature signature;
-  LH_FIELDS(signer, key, stamp, signature)
+  LH_FIELDS(signer, key, stamp, keeper, signature)
 };
 
 using ClaimId = Tagged<struct ClaimRole, 16>;

@@ -74,7 +74,10 @@ struct Extend {
   std::uint8_t tag = 0;
   NodeId relay;
   Create create;
-  LH_FIELDS(errand, tag, relay, create)
+  // For an errand: if its reply is long, the others end unanswered and its hop stays in the
+  // circuit.
+  bool stays = false;
+  LH_FIELDS(errand, tag, relay, create, stays)
 };
 
 // The one answer to an Extend. The handshake's reply is missing if the relay was not reached, and
@@ -85,6 +88,8 @@ struct Extended {
   LH_FIELDS(tag, reply)
 };
 
+// Any reply that holds a descriptor is longer.
+inline constexpr std::size_t kShortReply = 314;
 inline constexpr std::size_t kMostErrands = 64;
 inline constexpr std::size_t kLongestGreeting = 1536;
 

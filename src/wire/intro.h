@@ -3,6 +3,7 @@
 #include <variant>
 
 #include "base/time.h"
+#include "crypto/blinding.h"
 #include "crypto/puzzle.h"
 #include "wire/early.h"
 
@@ -12,6 +13,9 @@ namespace lh::wire {
 // Names one registration at one relay. A descriptor lists it, and only its host knows the secret.
 using IntroToken = Tagged<struct IntroTokenRole, 16>;
 IntroToken intro_token(const NodeId& relay, const Secret& secret);
+
+// Stands for a token in all that is signed or sealed for a point at a seat.
+IntroToken seat_token(const NodeId& relay, const BlindedKey& key);
 
 // Drawn by the point and replaced often, so that work cannot be saved up.
 using PuzzleSeed = Tagged<struct PuzzleSeedRole, 16>;
@@ -51,8 +55,16 @@ Digest intro_challenge(const IntroToken& token, const PuzzleSeed& seed, ByteSpan
 // From a host. Its reply is empty, and Register follows.
 struct Attend {};
 
+// To a seat: a lookup, and a blind hello for the service that it finds. Answered with RideReply.
+struct Ride {
+  // A DirectoryRequest, which must be GetDescriptor.
+  Bytes lookup;
+  Bytes sealed;
+  LH_FIELDS(lookup, sealed)
+};
+
 // The body of ToIntroPoint.
-using IntroRequest = std::variant<Introduce, Attend>;
+using IntroRequest = std::variant<Introduce, Attend, Ride>;
 
 // To a client. The handshake's reply is IntroBusy, IntroGone or IntroWaiting. IntroWaiting is
 // followed by exactly one of IntroAccepted, IntroBusy and IntroGone, and IntroAccepted perhaps by
@@ -84,6 +96,14 @@ struct IntroRefused {
 };
 using IntroReply = std::variant<IntroWaiting, IntroAccepted, IntroBusy, IntroGone, IntroRefused>;
 
+struct RideReply {
+  // A DirectoryReply.
+  Bytes lookup;
+  // An IntroReply: IntroWaiting, after which all goes as at any point, or IntroGone.
+  Bytes introduction;
+  LH_FIELDS(lookup, introduction)
+};
+
 // A host has up to 2^credit introductions unanswered from one point.
 using Credit = std::uint8_t;
 inline constexpr Credit kMostCredit = 11;
@@ -93,6 +113,26 @@ struct Register {
   Secret secret;
   Credit credit = 0;
   LH_FIELDS(secret, credit)
+};
+
+inline constexpr std::string_view kSeatRegistrationLabel = "seat registration";
+
+// In place of Register, to be sent the hellos that ride in lookups of the certificate's key.
+struct RegisterAtSeat {
+  lh::Certificate certificate;
+  // Of the seat's token, by the certified key.
+  Signature signature;
+  // As in Serving. It does not take the place of a registration with a higher one.
+  std::uint64_t revision = 0;
+  Credit credit = 0;
+  LH_FIELDS(certificate, signature, revision, credit)
+};
+
+// The last revision that this host has sealed. A seat that holds a higher one passes on no hello,
+// since the service may have moved or become private.
+struct Serving {
+  std::uint64_t revision = 0;
+  LH_FIELDS(revision)
 };
 
 enum class Verdict : std::uint8_t { kAccepted, kBusy, kGone, kMaxValue = kGone };
@@ -128,7 +168,7 @@ struct EarlyOffer {
   std::optional<EarlyKey> key;
   LH_FIELDS(key)
 };
-using FromHost = std::variant<Register, Answers, EarlyOffer>;
+using FromHost = std::variant<Register, Answers, EarlyOffer, RegisterAtSeat, Serving>;
 
 struct Registered {};
 

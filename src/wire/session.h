@@ -17,7 +17,7 @@ inline constexpr std::uint8_t kSessionVersion = 2;
 
 // The three handshake messages, as the relays see them. Each has one size whatever it holds.
 inline constexpr std::size_t kHelloSize = 256 + noise::kKemKeyOverhead;
-inline constexpr std::size_t kGreetingSize = 112 + noise::kKemReplyOverhead;
+inline constexpr std::size_t kGreetingSize = 160 + noise::kKemReplyOverhead;
 inline constexpr std::size_t kRefusalSize = 48;
 
 using SessionId = Tagged<struct SessionRole, 16>;
@@ -45,12 +45,17 @@ struct Hello {
   // Never together with `resume`.
   std::optional<Claim> claim;
   // That of the descriptor which listed the point. It tells the host when it may forget the hello.
+  // A blind hello has `minute_of` its network time here, since its key cannot be replaced.
   std::optional<Period> period;
   // The rendezvous point's handshake key. If the host looked it up, a visitor could tell which
   // roster it has, and so which relay serves it the roster.
   DhPublic rendezvous_key;
   LH_FIELDS(rendezvous, cookie, port, resume, claim, period, rendezvous_key)
 };
+
+inline Period minute_of(WallTime time) {
+  return Period{static_cast<std::uint64_t>(time.time_since_epoch() / 1min)};
+}
 
 enum class Greeted : std::uint8_t {
   // The host has kept room for one stream, so the application can be answered now.
@@ -66,7 +71,9 @@ enum class Greeted : std::uint8_t {
 struct Greeting {
   Greeted verdict = Greeted::kPortClosed;
   Ticket ticket;
-  LH_FIELDS(verdict, ticket)
+  // Of the point that the hello came by.
+  KeeperId keeper;
+  LH_FIELDS(verdict, ticket, keeper)
 };
 
 // The service's answer, over the introduction circuit, when it will not come to the rendezvous.

@@ -39,13 +39,13 @@ struct Codecs {
 
 using Messages =
     Codecs<wire::Opening, wire::ForkRequest, wire::Echo, wire::HopRequest, wire::RendezvousReply,
-           wire::Extend, wire::Extended, wire::IntroRequest, wire::IntroReply, wire::FromHost,
-           wire::ToHost, wire::Descriptor, wire::DirectoryRequest, wire::DirectoryReply,
-           wire::CatchUpRequest, wire::CatchUpReply, wire::Hello, wire::Greeting, wire::Refusal,
-           wire::SessionHeader, wire::Frame, wire::AskForUpdate, wire::UpdatePart,
-           wire::CheckInMessage, wire::CheckInVerdict, wire::Update, wire::Snapshot,
-           std::vector<wire::Change>, wire::AgreementMessage, DescriptorContents, Delegation, Pins,
-           VoteRecord, NetworkClock::Memory>;
+           wire::Extend, wire::Extended, wire::IntroRequest, wire::IntroReply, wire::RideReply,
+           wire::FromHost, wire::ToHost, wire::Descriptor, wire::DirectoryRequest,
+           wire::DirectoryReply, wire::CatchUpRequest, wire::CatchUpReply, wire::Hello,
+           wire::Greeting, wire::Refusal, wire::SessionHeader, wire::Frame, wire::AskForUpdate,
+           wire::UpdatePart, wire::CheckInMessage, wire::CheckInVerdict, wire::Update,
+           wire::Snapshot, std::vector<wire::Change>, wire::AgreementMessage, DescriptorContents,
+           Delegation, Pins, VoteRecord, NetworkClock::Memory>;
 
 void fragments(Input input) {
   const std::size_t size = wire::kFragmentHeader + 1 + input.byte() % 16;

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "circuit/hop_handshake.h"
+#include "directory/descriptor.h"
 #include "fuzz.h"
 #include "relay/intro_point.h"
 #include "relay/switchboard.h"
@@ -51,6 +52,19 @@ struct End final : Channel::Owner {
   wire::Assembler assembler;
   bool stalled = false;
 };
+
+const Delegation& delegation() {
+  static const Delegation made = delegate(IdentityKey(fixed_secret(3)), Period{1}, 4h);
+  return made;
+}
+
+// What the directory answers to any lookup that a hello rides in.
+const Bytes& shown() {
+  static Random random(1);
+  static const Bytes made = wire::encode<wire::DirectoryReply>(
+      wire::Shown{.descriptor = seal_descriptor({}, delegation(), 1, {}, std::nullopt, random)});
+  return made;
+}
 
 class Scene {
  public:
@@ -183,9 +197,15 @@ class Scene {
   std::array<Links, 2> neighbours_{Links(loop_, {}), Links(loop_, {})};
   std::deque<std::unique_ptr<End>> ends_;
   Links relay_;
-  IntroPoint intro_point_{loop_, random_, {}, [this](const Task& work, Task done) {
+  IntroPoint intro_point_{loop_,
+                          random_,
+                          {},
+                          [this](const Task& work, Task done) {
                             work();
                             loop_.defer(std::move(done));
+                          },
+                          [this](ByteSpan /*request*/, const std::function<void(Bytes)>& reply) {
+                            loop_.defer([reply] { reply(shown()); });
                           }};
   // Every relay is listed with no address, so the only one in reach is the neighbour.
   Switchboard board_{loop_,
@@ -268,6 +288,22 @@ std::vector<Script> seeds() {
   host.bytes({kSay, 0}).message<wire::FromHost>(
       wire::Answers{1, wire::Load::kCalm, {{0, wire::Verdict::kAccepted}}, {{0, some}}});
   all.push_back(host);
+
+  const Certificate& certificate = delegation().certificate;
+  const Signature signature = delegation().signing_key().sign(
+      wire::kSeatRegistrationLabel, wire::seat_token({}, certificate.blinded).bytes);
+  const wire::Ride ride{
+      wire::encode<wire::DirectoryRequest>(wire::GetDescriptor{{}, certificate.blinded}), some};
+  Script seat = create(start, 3, intro(wire::Attend{}));
+  seat.bytes({kSay, 0}).message<wire::FromHost>(wire::RegisterAtSeat{certificate, signature, 1, 1});
+  seat = create(seat, 3, intro(ride)).bytes({kTimer, 0});
+  seat.bytes({kSay, 0}).message<wire::FromHost>(wire::Serving{0});
+  all.push_back(create(seat, 3, intro(ride)));
+
+  Script middle = create(start, 2, wire::Forward{});
+  middle.bytes({kSay, 0}).message(wire::Extend{true, 0, {}, {.position = 3}, true});
+  middle.bytes({kPlain, 1}).piece(Bytes(wire::kShortReply + 1)).bytes({kContent, 0}).piece(some);
+  all.push_back(middle.bytes({9}));
   return all;
 }
 

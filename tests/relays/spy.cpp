@@ -52,6 +52,12 @@ struct Subject {
     return "look " + hex(parse_descriptor(put.descriptor).value().certificate.blinded);
   }
   std::string operator()(const wire::Introduce& ask) const { return "intro " + hex(ask.token); }
+  std::string operator()(const wire::Ride& ride) const {
+    return of<wire::DirectoryRequest>(ride.lookup);
+  }
+  std::string operator()(const wire::RegisterAtSeat& host) const {
+    return "look " + hex(host.certificate.blinded);
+  }
   std::string operator()(const wire::Register& host) const {
     return "intro " + hex(wire::intro_token(self, host.secret));
   }

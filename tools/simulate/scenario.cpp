@@ -76,7 +76,8 @@ class Reading {
  public:
   explicit Reading(const TomlTable& file) {
     file.allow({"duration_s", "warm_up_s", "lead_in_s", "period_s", "rollover_s", "round_trip_ms",
-                "mtu", "congestion", "distances", "machines", "traffic", "faults", "goals", "rig"});
+                "mtu", "congestion", "hellos", "distances", "machines", "traffic", "faults",
+                "goals", "rig"});
     made.duration = required(file, "duration_s", span(file, "duration_s", 1s, 1));
     made.lead_in = span(file, "lead_in_s", 1s).value_or(30s);
     made.warm_up = span(file, "warm_up_s", 1s).value_or(120s);
@@ -85,6 +86,7 @@ class Reading {
     made.rollover = span(file, "rollover_s", 1s).value_or(made.period / 2);
     made.mtu = count(file, "mtu", 576, 1500, 65535);
     choice(file, "congestion", {"cubic"});
+    made.hello_in_lookup = choice(file, "hellos", {"in-lookup", "separate"}).value_or(0) == 0;
     for (const TomlTable& table : file.tables("machines")) add_machines(table);
     const std::size_t authorities = total({}, &MachineGroup::authorities);
     const std::size_t relays = total({}, &MachineGroup::relays);

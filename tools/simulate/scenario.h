@@ -77,6 +77,7 @@ struct Scenario {
   std::chrono::seconds period{};
   Duration rollover{};
   std::size_t mtu = 1500;
+  bool hello_in_lookup = true;
   // Between any two sites.
   std::vector<std::vector<Duration>> round_trips;
   std::vector<MachineGroup> machines;

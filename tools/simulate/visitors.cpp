@@ -71,6 +71,7 @@ ClientsProgram::ClientsProgram(const Cast& cast, Member& member)
                                          .state = member.clients == 1 ? kState : "",
                                          .chain = std::make_shared<Chain>(cast.network),
                                          .settled = std::make_shared<SettledRoster>()},
+               .hello_in_lookup = cast.scenario.hello_in_lookup,
                .solvers = make_solver(loop_),
                .budget = std::make_shared<SessionBudget>()},
       clients_(member.clients) {

@@ -62,6 +62,8 @@ class MockNetwork {
 
   // Given the point's number, and how many puzzles this attempt has solved.
   std::function<Fate(int point, int paid)> fate = [](int, int) { return Fate::kMeets; };
+  // Of a hello that rides in the lookup, if one does.
+  std::optional<Fate> ride;
   wire::Refusal refusal;
   std::optional<Fetched> cached;
   std::optional<Fetched> published = descriptor(1);
@@ -86,6 +88,8 @@ class MockNetwork {
   std::optional<Failure> failure;
 
  private:
+  static constexpr int kSeat = -1;
+
   class MockAttempt final : public Attempt {
    public:
     MockAttempt(MockNetwork& network, int point)
@@ -102,20 +106,24 @@ class MockNetwork {
         on_resent();
       });
     }
+    bool board(const Fetched& /*descriptor*/) override { return waiting_; }
     Duration handicap() const override { return 0s; }
     void suspect() override { ++network_.suspicions; }
 
    private:
     void send() {
-      timer_.start(4 * kLink, [this, fate = network_.fate(point_, paid_)] {
-        if (fate == Fate::kSilent) return;
-        if (fate == Fate::kBreaks) return on_failed(Setback::kUnreachable);
-        if (fate == Fate::kLongGone) return on_failed(Setback::kLongGone);
-        if (fate == Fate::kGone) return on_failed(Setback::kGone);
-        if (fate == Fate::kBusy) return on_busy({.retry_after = 250ms});
-        if (fate != Fate::kStalls) timer_.start(7 * kLink / 2, [this, fate] { finish(fate); });
-        on_waiting(network_.crowded);
-      });
+      timer_.start(4 * kLink,
+                   [this, fate = point_ == kSeat ? *network_.ride : network_.fate(point_, paid_)] {
+                     if (fate == Fate::kSilent) return;
+                     if (fate == Fate::kBreaks) return on_failed(Setback::kUnreachable);
+                     if (fate == Fate::kLongGone) return on_failed(Setback::kLongGone);
+                     if (fate == Fate::kGone) return on_failed(Setback::kGone);
+                     if (fate == Fate::kBusy) return on_busy({.retry_after = 250ms});
+                     if (fate != Fate::kStalls)
+                       timer_.start(7 * kLink / 2, [this, fate] { finish(fate); });
+                     waiting_ = true;
+                     on_waiting(network_.crowded);
+                   });
     }
     void finish(Fate fate) {
       if (fate == Fate::kRefused) return on_refused(network_.refusal);
@@ -126,6 +134,7 @@ class MockNetwork {
     MockNetwork& network_;
     int point_;
     int paid_ = 0;
+    bool waiting_ = false;
     Timer timer_;
   };
 
@@ -147,6 +156,9 @@ class MockNetwork {
     bool may_hedge() override { return network_.hedging; }
     std::optional<Fetched> cached() override { return network_.cached; }
 
+    std::unique_ptr<Attempt> ride() override {
+      return network_.ride ? std::make_unique<MockAttempt>(network_, kSeat) : nullptr;
+    }
     void look_up(std::function<void(const Fetched&)> on_hint,
                  std::function<void(LookupResult::Outcome)> on_done) override {
       ++network_.lookups;

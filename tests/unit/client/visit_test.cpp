@@ -32,6 +32,45 @@ TEST_F(VisitTest, InCalmItMakesOneLookupAndOneAttempt) {
   EXPECT_EQ(std::tuple(lookups, points_tried.size(), suspicions, alive), std::tuple(1, 1, 0, 0));
 }
 
+TEST_F(VisitTest, AHelloThatRidesSavesTheIntroduction) {
+  ride = Fate::kMeets;
+  run();
+  EXPECT_TRUE(met());
+  EXPECT_EQ(took, kAttempt);
+  EXPECT_EQ(std::tuple(lookups, points_tried.size(), suspicions, alive), std::tuple(1, 0, 0, 0));
+}
+
+TEST(Ride, OneThatItsSeatDoesNotTakeCostsNoTime) {
+  for (const Fate fate :
+       {Fate::kSilent, Fate::kBreaks, Fate::kGone, Fate::kLongGone, Fate::kBusy}) {
+    MockNetwork network;
+    network.ride = fate;
+    network.run();
+    EXPECT_TRUE(network.met());
+    EXPECT_EQ(network.took, kLookup + kAttempt);
+  }
+}
+
+TEST_F(VisitTest, ASeatThatDropsTheHelloIsLeftWithoutAHedge) {
+  hedging = false;
+  ride = Fate::kStalls;
+  run();
+  EXPECT_TRUE(met());
+  EXPECT_EQ(took, kLookup + scaled(kToPoint, 1.75) + kAttempt);
+}
+
+TEST(Ride, NothingThatASeatCanForgeDecidesAnError) {
+  for (const Reason reason :
+       {Reason::kBusy, Reason::kRendezvousFailed, Reason::kKeyRejected, Reason::kUnknownSession}) {
+    MockNetwork network;
+    network.ride = Fate::kRefused;
+    network.refusal.reason = reason;
+    network.fate = [](int, int) { return Fate::kLongGone; };
+    network.run();
+    EXPECT_EQ(network.fault(), Fault::kOffline);
+  }
+}
+
 TEST_F(VisitTest, ACachedDescriptorSavesTheLookup) {
   cached = published;
   run();

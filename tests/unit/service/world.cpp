@@ -114,7 +114,7 @@ World::World(std::uint64_t seed, std::size_t relays) : random(seed) {
   };
   while (relays_.size() < relays) {
     const auto id = random.draw<NodeId>();
-    relays_[id] = std::make_unique<IntroPoint>(clock, random, id, offload);
+    relays_[id] = std::make_unique<IntroPoint>(clock, random, id, offload, nullptr);
   }
 }
 

@@ -1,0 +1,91 @@
+#include "relay/seat_point.h"
+
+#include "directory/descriptor.h"
+#include "wire/codec.h"
+
+namespace lh {
+namespace {
+
+// A client's circuit, whose first reply carries the directory's answer too.
+class RidingHop final : public Hop {
+ public:
+  RidingHop(std::unique_ptr<Hop> hop, Bytes shown)
+      : hop_(std::move(hop)), shown_(std::move(shown)) {
+    hop_->on_message = [this](ByteSpan message) { on_message(message); };
+    hop_->on_closed = [this] { on_closed(); };
+  }
+
+  void send(ByteSpan message) override {
+    auto shown = std::exchange(shown_, std::nullopt);
+    if (!shown) return hop_->send(message);
+    hop_->send(wire::encode(wire::RideReply{std::move(*shown), copy_of(message)}));
+  }
+
+ private:
+  std::unique_ptr<Hop> hop_;
+  std::optional<Bytes> shown_;
+};
+
+// A public service's descriptor is small, and a large one leaves no room for an early key.
+std::optional<Revision> revision_of_small(ByteSpan directory_reply) {
+  const auto reply = wire::decode<wire::DirectoryReply>(directory_reply);
+  const auto* shown = reply ? std::get_if<wire::Shown>(&*reply) : nullptr;
+  if (shown == nullptr || shown->descriptor.size() != kSmallDescriptor) return std::nullopt;
+  const auto descriptor = parse_descriptor(shown->descriptor);
+  return descriptor ? std::optional(descriptor->revision) : std::nullopt;
+}
+
+}  // namespace
+
+void SeatPoint::enrol(const wire::RegisterAtSeat& registration, std::unique_ptr<Hop> host) {
+  const Certificate& certificate = registration.certificate;
+  const BlindedKey key = certificate.blinded;
+  const auto held = queues_.find(key);
+  // A host that does not yet know that it has been replaced must not push its successor out.
+  const bool has_place = held == queues_.end() ? queues_.size() < most_
+                                               : held->second->revision() <= registration.revision;
+  if (!has_place || registration.credit > wire::kMostCredit || !verify(certificate) ||
+      !verify(certificate.signer, wire::kSeatRegistrationLabel, wire::seat_token(self_, key).bytes,
+              registration.signature)) {
+    return;
+  }
+  drop(key);
+  auto queue = std::make_unique<IntroQueue>(commons_, std::move(host), registration.credit,
+                                            registration.revision);
+  queue->on_over = [this, key] { drop(key); };
+  queues_.emplace(key, std::move(queue));
+}
+
+void SeatPoint::drop(BlindedKey key) {
+  if (const auto queue = queues_.extract(key)) queue.mapped()->abandon();
+}
+
+void SeatPoint::take(wire::Ride ride, std::unique_ptr<Hop> client) {
+  const auto request = wire::decode<wire::DirectoryRequest>(ride.lookup);
+  const auto* get = request ? std::get_if<wire::GetDescriptor>(&*request) : nullptr;
+  if (get == nullptr || ride.sealed.size() > wire::kMostSealedIntroduction) return;
+  const std::uint64_t serial = next_serial_++;
+  client->on_closed = [this, serial] { asking_.erase(serial); };
+  asking_.emplace(serial, std::move(client));
+  directory_(ride.lookup, lifetime_.guard([this, serial, key = get->key,
+                                           sealed = std::move(ride.sealed)](Bytes shown) mutable {
+    if (auto asked = asking_.extract(serial))
+      answer(key, std::move(shown), std::move(sealed), std::move(asked.mapped()));
+  }));
+}
+
+void SeatPoint::answer(const BlindedKey& key, Bytes shown, Bytes sealed,
+                       std::unique_ptr<Hop> client) {
+  const auto revision = revision_of_small(shown);
+  const auto held = queues_.find(key);
+  auto hop = std::make_unique<RidingHop>(std::move(client), std::move(shown));
+  if (!revision || held == queues_.end() || held->second->revision() < revision ||
+      !held->second->is_free()) {
+    ++declined_;
+    return hop->send(wire::encode<wire::IntroReply>(wire::IntroGone{}));
+  }
+  ++passed_on_;
+  held->second->introduce({.sealed = std::move(sealed)}, std::move(hop));
+}
+
+}  // namespace lh
