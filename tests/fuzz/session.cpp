@@ -139,6 +139,51 @@ void kem_keys(Input input) {
   require(!read || read->write({}), "a message that was read can be answered");
 }
 
+// What a seat that knows the address could do: any ephemeral key and payload in a blind hello, and
+// any reply to one.
+void blind_hellos(Input input) {
+  static const DhKey host(fixed_secret(1));
+  static const KemKey kem(fixed_secret(1), fixed_secret(2));
+  static const auto client = [] {
+    auto made = ClientHandshake::start_blind({}, {});
+    made.expect(host.public_key());
+    return made;
+  }();
+  const ByteSpan bytes = input.rest();
+  require(!client.finish(bytes) && !HostHandshake::read_blind({}, host, bytes, true),
+          "a made-up handshake message is refused");
+
+  Bytes chosen = copy_of(bytes);
+  chosen.resize(wire::kHelloSize - 1 - noise::kKemKeyOverhead - kTagSize);
+  DhPublic ephemeral;
+  std::copy_n(chosen.begin(), ephemeral.bytes.size(), ephemeral.bytes.begin());
+  const HandshakeContext context;
+  Bytes prologue = copy_of(bytes_of("lanternhouse session"));
+  prologue.push_back(wire::kSessionVersion);
+  prologue.resize(prologue.size() + sizeof(context));
+  noise::Symmetric state(noise::kHybrid, prologue, derive({}, "blind hello", {context.token}));
+  Bytes message{wire::kSessionVersion};
+  append(message, ephemeral.bytes);
+  state.mix_ephemeral(ephemeral);
+  state.encrypt_and_hash(kem.public_key().bytes, message);
+  const ByteSpan payload = ByteSpan(chosen).subspan(ephemeral.bytes.size());
+  state.encrypt_and_hash(payload, message);
+  const auto hello = wire::decode_padded<wire::Hello>(payload);
+  const bool legal =
+      hello && !hello->resume && !hello->claim && hello->period && host.agree(ephemeral);
+  const auto read = HostHandshake::read_blind(context, host, message, true);
+  require(read.has_value() == legal, "only a hello that leads to no other session is read");
+  require(!read || !client.finish(read->accept(read->fresh_greeting(true)).greeting),
+          "it can be answered, and the answer is no other hello's");
+}
+
+std::vector<Script> blind_hello_seeds() {
+  return {Script()
+              .raw(DhKey(fixed_secret(2)).public_key().bytes)
+              .raw(wire::encode(wire::Hello{.period = Period{1}})),
+          Script().raw(Bytes(wire::kGreetingSize, 1))};
+}
+
 std::vector<Script> kem_key_seeds() {
   return {Script().raw(KemKey(fixed_secret(1), fixed_secret(2)).public_key().bytes)};
 }
@@ -152,7 +197,10 @@ std::vector<Script> handshake_seeds() {
 }  // namespace
 
 std::vector<Part> session_parts() {
-  return {{records, record_seeds}, {handshakes, handshake_seeds}, {kem_keys, kem_key_seeds}};
+  return {{records, record_seeds},
+          {handshakes, handshake_seeds},
+          {kem_keys, kem_key_seeds},
+          {blind_hellos, blind_hello_seeds}};
 }
 
 }  // namespace lh::fuzz

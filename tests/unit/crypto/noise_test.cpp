@@ -41,7 +41,7 @@ void expect_vector(Pattern pattern, const Json& vector) {
       responder.write(unhex(messages[1]["payload"]), key_from(vector["resp_ephemeral"])).value();
   EXPECT_EQ(reply, unhex(messages[1]["ciphertext"]));
 
-  auto [payload, near] = initiator.read(reply).value();
+  auto [payload, near, their_static] = initiator.read(reply).value();
   EXPECT_EQ(payload, unhex(messages[1]["payload"]));
   EXPECT_EQ(copy_of(near.transcript.bytes), unhex(vector["handshake_hash"]));
   EXPECT_EQ(near.transcript, far.transcript);
@@ -81,6 +81,27 @@ TEST(Noise, MatchesThePublishedVectors) {
     ++matched;
   }
   EXPECT_EQ(matched, 2);
+}
+
+// The answers are those of dissononce 0.34.3, an independent implementation.
+TEST(Noise, NxWithAPskMatchesAnotherImplementation) {
+  const auto filled = [](std::uint8_t byte) {
+    Secret secret;
+    secret.bytes.fill(byte);
+    return secret;
+  };
+  const DhKey own(filled(4));
+  Initiator initiator(kPublished, bytes_of("test 1"), filled(1));
+  const Bytes first = initiator.write(bytes_of("hello"), DhKey(filled(2))).value();
+  const auto responder = Responder::read(kPublished, bytes_of("test 1"), filled(1), own, first);
+  const Bytes reply = responder.value().write(bytes_of("greeting"), DhKey(filled(3))).value().reply;
+  auto finished = initiator.read(reply).value();
+  EXPECT_EQ(finished.their_static, own.public_key());
+  EXPECT_EQ(to_hex(finished.transport.transcript.bytes),
+            "d3d3be380c0156f1940b7ef5bd08683d6dc0eece4030edf3f9c73a53f64a4d93");
+  Bytes sealed(4 + kTagSize);
+  finished.transport.ciphers.send.seal(bytes_of("data"), sealed);
+  EXPECT_EQ(to_hex(sealed), "41c4ba0d6d25c4535f884cee2df6e0cabedc1d9a");
 }
 
 TEST_P(NoiseTest, AddsItsStatedOverheadAndNamesTheCallerOnlyWithIk) {

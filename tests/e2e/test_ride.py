@@ -1,0 +1,91 @@
+"""A first visit's hello, riding in its lookup to a seat that is also an introduction point."""
+
+import itertools
+import signal
+
+from harness import eventually, run
+from test_proxy import assert_fails
+from test_standby import answerer, host_with, saying, service
+
+users = (f"user{number}" for number in itertools.count())
+
+
+def counts(client):
+    return client.ask("status")["since_start"]
+
+
+def seats(host):
+    return eventually(lambda: len(found := service(host)["seat_points"]) >= 2 and found)
+
+
+def rides(client, address, word=b"1"):
+    """Whether a first visit, which must succeed, needed no introduction but the one that rode."""
+    before = counts(client)
+    assert answerer(client, address, next(users)) == word
+    after = counts(client)
+    return after["rides"] > before["rides"] and after["attempts"] == before["attempts"]
+
+
+def test_a_first_visit_is_introduced_by_one_of_its_seats(lab, network):
+    client, host = lab.client(network), lab.host(network, {80: saying(lab, b"1")})
+    address, points = host.address, seats(host)
+    assert len(points) == 2 and set(points) <= set(client.ask("fetch", address)["directories"])
+
+    def passed_on():
+        return [network.node(seat).status()["seat_points"]["hellos_passed_on"] for seat in points]
+
+    before = passed_on()
+    eventually(lambda: rides(client, address) and all(map(int.__gt__, passed_on(), before)))
+    assert_fails(client, address, 9, "refused")
+
+
+def test_a_private_service_keeps_no_point_at_a_seat_and_its_clients_send_no_hello(lab, network):
+    client, host = lab.client(network), lab.host_many(network, {"default": {80: saying(lab, b"1")}})
+    address = host.address
+    eventually(lambda: rides(client, address))
+    member = lab.client(network)
+    key = run("client", "key", "--state", member.state, address).stdout.strip()
+    config = host.state.parent / "host.toml"
+    config.write_text(config.read_text() + f'private = true\nclients = ["{key}"]\n')
+    host.signal(signal.SIGHUP)
+    eventually(lambda: not service(host)["seat_points"])
+    eventually(lambda: answerer(member, address, next(users)) == b"1")
+    assert counts(member)["rides"] == 0
+    assert_fails(client, address, 80, "key_missing")
+
+
+def test_visits_go_on_when_those_seats_fail_and_the_points_move_to_others(lab):
+    network = lab.network(relays=24)
+    client, host = lab.client(network), lab.host(network, {80: saying(lab, b"1")})
+    address, (frozen, dead) = host.address, seats(host)
+    network.pause(network.node(frozen))
+    network.kill(network.node(dead))
+    for _ in range(6):
+        assert answerer(client, address, next(users)) == b"1"
+    eventually(lambda: not {frozen, dead} & set(seats(host)), seconds=240)
+    eventually(lambda: rides(client, address))
+
+
+def test_hellos_follow_a_service_to_its_next_host(lab, network):
+    client, first = lab.client(network), lab.host(network, {80: saying(lab, b"1")})
+    address = first.address
+    eventually(lambda: rides(client, address))
+    # The seats still hold its registrations.
+    first.pause()
+    second = host_with(lab, network, first.state / "keys", b"2", "--take-over")
+    assert second.address == address
+    rides(client, address, b"2")
+    seats(second)
+    first.resume()
+    for _ in range(10):
+        rides(client, address, b"2")
+    eventually(lambda: rides(client, address, b"2"))
+
+
+def test_points_are_kept_at_each_periods_seats(lab):
+    network = lab.network("--period", "30s")
+    client, host = lab.client(network), lab.host(network, {80: saying(lab, b"1")})
+    address, first = host.address, service(host)["period"]
+    eventually(lambda: service(host)["period"] > first, seconds=90)
+    eventually(lambda: rides(client, address))
+    eventually(lambda: len(service(host)["seat_points"]) == 2, "the old period's to close")
