@@ -72,11 +72,19 @@ class Trace:
         }
 
 
+def stop_riding(client, addresses):
+    """With a key for a service, a client introduces itself at a listed point and not at a seat."""
+    for address in addresses:
+        run("client", "key", "--state", client.state, address)
+
+
 def test_no_relay_is_next_to_both_ends_of_a_visit(lab):
     rogues = Rogues(lab, relays=12, spy=True)
     addresses = start_hosts(lab, rogues.network, max(4, VISITS // 500))
     count = max(6, VISITS // 250)
     clients = [lab.client(rogues.network, "--source", client_ip(n)) for n in range(count)]
+    for client in clients[::2]:
+        stop_riding(client, addresses)
 
     def one(number):
         # Credentials of its own make it a whole visit: lookup, introduction and rendezvous.
@@ -127,11 +135,13 @@ def test_that_check_fails_when_clients_ignore_colours(lab):
     # A client has a host's guard about one time in six, so 80 pass unseen once in two million.
     for number in range(80):
         client = lab.client(rogues.network, "--source", client_ip(number), **rogues.as_rogue())
-        for turn in range(24):
+        for turn in range(48):
+            if turn == 24:
+                stop_riding(client, addresses)
             visit(client, addresses[turn % 4], str(turn))
         client.stop()
         events += rogues.events()
-        if {step for step, *_ in Trace(events).overlaps()} == {"look", "intro", "meet"}:
+        if {step for step, *_ in Trace(events).overlaps()} == {"look", "intro", "ride", "meet"}:
             return
     pytest.fail("no overlap was found")
 

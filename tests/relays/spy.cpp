@@ -10,6 +10,7 @@
 #include "relay/trunk_table.h"
 #include "wire/codec.h"
 #include "wire/hop.h"
+#include "wire/sequence.h"
 
 namespace lh::rogue {
 namespace {
@@ -53,10 +54,11 @@ struct Subject {
   }
   std::string operator()(const wire::Introduce& ask) const { return "intro " + hex(ask.token); }
   std::string operator()(const wire::Ride& ride) const {
-    return of<wire::DirectoryRequest>(ride.lookup);
+    const auto request = wire::decode<wire::DirectoryRequest>(ride.lookup).value();
+    return "ride " + hex(std::get<wire::GetDescriptor>(request).key);
   }
   std::string operator()(const wire::RegisterAtSeat& host) const {
-    return "look " + hex(host.certificate.blinded);
+    return "ride " + hex(host.certificate.blinded);
   }
   std::string operator()(const wire::Register& host) const {
     return "intro " + hex(wire::intro_token(self, host.secret));
@@ -88,12 +90,11 @@ void overhear(const Side& side, ByteSpan payload) {
   if (assembler.add(payload, kMostHopMessage) != wire::Assembler::Result::kWhole) return;
   const Bytes message = assembler.take();
   const std::string& hop = name_of(side.channel.get());
-  if (const auto extend = wire::decode<wire::Extend>(message)) {
-    record({{"hop", hop}, {"next", name_of(extend->create)}});
-  } else if (auto subject = subject_at(*side.channel).of<wire::FromHost>(message);
-             !subject.empty()) {
-    record({{"hop", hop}, {"subject", subject}});
+  for (const wire::Extend& extend : wire::decode_sequence<wire::Extend>(message)) {
+    record({{"hop", hop}, {"next", name_of(extend.create)}});
   }
+  const std::string subject = subject_at(*side.channel).of<wire::FromHost>(message);
+  if (!subject.empty()) record({{"hop", hop}, {"subject", subject}});
 }
 
 void real_last_hop(LastHop*, std::unique_ptr<Channel>, std::size_t,

@@ -23,7 +23,8 @@ class RideTest : public SwitchboardTest {
     introducer_->on_failed = [this](Attempt::Setback /*why*/) { met_ = false; };
     introducer_->on_accepted = [this] { accepted_ = true; };
     // One more hop than the rendezvous needs, so that this is built by the seat's answer.
-    ASSERT_TRUE(answers(Watched(origin_->connect(Colour::kAmber, passenger_->seat, wire::ToDirectory{}))));
+    ASSERT_TRUE(
+        answers(Watched(origin_->connect(Colour::kAmber, passenger_->seat, wire::ToDirectory{}))));
     const auto stems = [this](const NodeId& /*unwanted*/) {
       ++stems_;
       return origin_->stem(Colour::kAmber).circuit;

@@ -33,9 +33,9 @@ class DeskTest : public testing::Test, Receiver, PointCircuit {
   // When the point's clock read 0.
   Time began_ = clock_.now();
   Admission admission_{clock_};
-  std::shared_ptr<Desk> desk_ =
-      std::make_shared<Desk>(clock_, admission_, static_cast<Receiver&>(*this),
-                             static_cast<PointCircuit&>(*this), std::make_shared<PointKey>(PointKey{{}, DhKey::generate(), HelloMemory(3)}));
+  std::shared_ptr<Desk> desk_ = std::make_shared<Desk>(
+      clock_, admission_, static_cast<Receiver&>(*this), static_cast<PointCircuit&>(*this),
+      std::make_shared<PointKey>(PointKey{{}, DhKey::generate(), HelloMemory(3)}));
   std::vector<Introduction> received_;
   std::size_t messages_ = 0;
 };

@@ -44,5 +44,40 @@ TEST(ReplayedHello, IsNotActedOnAgain) {
   }
 }
 
+// Its key is the period's, so the time in it is what bounds the memory.
+TEST(ReplayedHello, ABlindOneIsActedOnOnceAndOnlyNearItsTime) {
+  SystemLoop loop;
+  Random random(1);
+  const TestNetwork network(random, 1, Parameters());
+  Origin origin(loop, {.kind = Origin::Kind::kHost, .network = network.file});
+  SessionCommons commons(loop);
+  Sessions sessions(loop, origin.workers(), random, commons);
+  const auto service = random.draw<ServiceKey>();
+  Reception reception(origin, service, sessions);
+  const auto point = std::make_shared<PointKey>(
+      PointKey{.key = DhKey::generate(), .replays = HelloMemory(100), .leeway = Leeway{90s, 90s}});
+
+  const auto hello = [&](std::chrono::minutes ahead) {
+    const ClientHandshake::Request request{
+        .cookie = random.draw<wire::Cookie>(),
+        .port = 80,
+        .period = wire::minute_of(origin.roster().now() + ahead)};
+    return ClientHandshake::start_blind({service}, request).message();
+  };
+  const Bytes first = hello(0min);
+  std::uint64_t taken = 0;
+  for (const auto& [sealed, fresh] : {std::pair(first, true),
+                                      {first, false},
+                                      {hello(-4min), false},
+                                      {hello(4min), false},
+                                      {hello(1min), true}}) {
+    reception.receive({.point = point, .sealed = sealed, .deadline = loop.now() + 100ms});
+    taken += fresh ? 1 : 0;
+    ASSERT_TRUE(run_until(loop, [&] { return reception.counts().refused >= taken; }));
+    run_for(loop, 200ms);
+    EXPECT_EQ(reception.counts().refused, taken);
+  }
+}
+
 }  // namespace
 }  // namespace lh
