@@ -48,8 +48,11 @@ TEST(ReplayedHello, IsNotActedOnAgain) {
 TEST(ReplayedHello, ABlindOneIsActedOnOnceAndOnlyNearItsTime) {
   SystemLoop loop;
   Random random(1);
-  const TestNetwork network(random, 1, Parameters());
-  Origin origin(loop, {.kind = Origin::Kind::kHost, .network = network.file});
+  TestNetwork network(random, 1, Parameters());
+  network.extend(loop.wall(), {});
+  Origin origin(loop, {.kind = Origin::Kind::kHost,
+                       .network = network.file,
+                       .chain = std::make_shared<Chain>(network.chain)});
   SessionCommons commons(loop);
   Sessions sessions(loop, origin.workers(), random, commons);
   const auto service = random.draw<ServiceKey>();
