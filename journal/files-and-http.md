@@ -38,3 +38,21 @@ who shares daily a hostile guard within months.
 
 Chromium, with scripts off, sent 5.2 GB through a test network in 31 s on a machine under a load of 38.
 The file arrived unchanged, and `receive` held 11 MiB.
+
+## Other programs
+
+**Secure contexts.** Neither browser can be told to trust a whole top-level name: Chromium refuses a
+wildcard there, and Firefox takes exact hosts, with a special case for `.onion` alone. Serving HTTPS from
+the proxy under a throwaway authority would cover every site, but puts a TLS server in the client. So
+`browse` vouches for the one site that it was asked to open.
+
+**torsocks** knows only `.onion`. For any other name it asks the proxy to resolve it, and then connects
+to the answer. So the SOCKS port gives out the same made-up addresses as `run`, from a table for each local
+user. The first attempt failed: torsocks 2.4 sends that address back as a *name*, in dotted text.
+
+**A proxy on a Unix socket** cannot reset its application, so a cut download would look whole. It takes the
+rule of Unix backends: ports 22, 80 and 443, unless told that the protocol is framed.
+
+**Who is calling.** Asking the host who holds a source address would need no change to a backend's
+protocol, but those addresses have 24 random bits, and a collision would name the wrong client. So the key
+goes in the stream, ahead of anything that a visitor can write.

@@ -121,7 +121,7 @@ Command browse_command() {
                    .help = "The site's .lantern address, or a URL there",
                    .kind = Option::kOperand,
                    .required = true},
-                  {"browser", "PROGRAM", "Chromium or Firefox (default: the first that is found)"},
+                  {"browser", "PROGRAM", "Firefox or Chromium (default: the first that is found)"},
                   {"allow-unconfined", "", "Go on even if the system cannot confine the browser",
                    Option::kSwitch},
                   network_option(),

@@ -4,15 +4,20 @@
 #include <unistd.h>
 
 #include <cstdlib>
+#include <nlohmann/json.hpp>
 #include <sstream>
 
 #include "base/error.h"
 #include "base/log.h"
+#include "cli/answer.h"
+#include "crypto/address.h"
+#include "crypto/text.h"
 
 namespace lh {
 namespace {
 
-constexpr std::array kUsualNames{"chromium", "chromium-browser", "firefox-esr", "firefox"};
+// Firefox comes first, since it tells sites less about the machine.
+constexpr std::array kUsualNames{"firefox-esr", "firefox", "chromium", "chromium-browser"};
 
 constexpr std::array kChromiumFlags{
     // Even localhost goes to the proxy, and no name is ever looked up.
@@ -105,12 +110,30 @@ bool named(const Path& program, std::string_view part) {
   return program.filename().string().find(part) != std::string::npos;
 }
 
-std::vector<std::string> chromium_flags(const Path& profile, const Endpoint& proxy) {
+// Neither browser can be told to trust all of .lantern as it does HTTPS, so each is told of one
+// site.
+struct Site {
+  std::string host;
+  std::string address;
+};
+
+Site site_of(const std::string& url) {
+  const std::string_view rest = std::string_view(url).substr(url.find("//") + 2);
+  const std::string host = lower_case(std::string(rest.substr(0, rest.find_first_of(":/?#"))));
+  return {host, format_address(require_address(host))};
+}
+
+std::vector<std::string> chromium_flags(const Path& profile, const Endpoint& proxy,
+                                        const Site& site) {
   make_private_folder(profile / "Default");
-  replace_file(profile / "Default" / "Preferences", bytes_of(kChromiumSettings));
+  Json settings = Json::parse(kChromiumSettings);
+  settings["selectfile"]["last_directory"] = variable("HOME");
+  replace_file(profile / "Default" / "Preferences", bytes_of(json_line(settings)));
   std::vector<std::string> flags(kChromiumFlags.begin(), kChromiumFlags.end());
   flags.push_back("--user-data-dir=" + profile.string());
   flags.push_back("--proxy-server=http://" + proxy.to_string());
+  flags.push_back(
+      fmt::format("--unsafely-treat-insecure-origin-as-secure=http://{0},*.{0}", site.address));
   // It refuses to start as root otherwise.
   if (geteuid() == 0) {
     log::warning("Chromium has no sandbox when root runs it; browse as an ordinary user");
@@ -119,7 +142,8 @@ std::vector<std::string> chromium_flags(const Path& profile, const Endpoint& pro
   return flags;
 }
 
-std::vector<std::string> firefox_flags(const Path& profile, const Endpoint& proxy) {
+std::vector<std::string> firefox_flags(const Path& profile, const Endpoint& proxy,
+                                       const Site& site) {
   std::string text;
   const auto set = [&](std::string_view name, const auto& value) {
     text += fmt::format("user_pref(\"{}\", {});\n", name, value);
@@ -127,6 +151,8 @@ std::vector<std::string> firefox_flags(const Path& profile, const Endpoint& prox
   for (const auto& [name, value] : kFirefoxSettings) set(name, value);
   set("network.proxy.http_port", proxy.port);
   set("network.proxy.ssl_port", proxy.port);
+  set("dom.securecontext.allowlist", json_line(fmt::format("{},{}", site.host, site.address)));
+  set("dom.input.fallbackUploadDir", json_line(variable("HOME")));
   make_private_folder(profile);
   replace_file(profile / "user.js", bytes_of(text));
   return {"--no-remote", "--profile", profile};
@@ -167,7 +193,7 @@ Profile::~Profile() {
 Child::Options Profile::launch(const Path& browser, const Endpoint& proxy,
                                const std::string& url) const {
   const auto flags = named(browser, "firefox") ? firefox_flags : chromium_flags;
-  Child::Options options{.command = flags(folder_ / "profile", proxy)};
+  Child::Options options{.command = flags(folder_ / "profile", proxy, site_of(url))};
   options.command.insert(options.command.begin(), browser);
   options.command.push_back(url);
   // Browsers also write outside their profiles: crash reports, certificates and recent files.

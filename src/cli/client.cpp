@@ -2,10 +2,13 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/log.h"
 #include "cli/commands.h"
 #include "cli/daemon.h"
 #include "cli/forward.h"
+#include "cli/serve_config.h"
 #include "cli/visiting.h"
+#include "client/http_proxy.h"
 
 namespace lh {
 namespace {
@@ -14,9 +17,35 @@ constexpr std::string_view kOff = "off";
 constexpr std::size_t kLargeRoster = 200;
 constexpr Duration kLongestUnused = 60s;
 
+bool is_unix(const Setting& setting) { return setting.word().starts_with("unix:"); }
+
 std::optional<Endpoint> listening_at(const Setting& setting) {
-  if (setting.word() == kOff) return std::nullopt;
+  if (setting.word() == kOff || is_unix(setting)) return std::nullopt;
   return application_endpoint(setting);
+}
+
+// A Unix socket cannot be reset, so it takes only the ports whose protocols notice a cut.
+template <class Plain>
+class FramedOnly final : public Plain {
+ public:
+  using Plain::Plain;
+
+  Dialect::Step read(Bytes& input) override {
+    Dialect::Step step = Plain::read(input);
+    if (!step.destination || is_framed_port(step.destination->port)) return step;
+    Failure failure{Fault::kRefused};
+    failure.detail =
+        "A proxy on a Unix socket reaches only ports 22, 80 and 443, without --framed.";
+    log::warning("{}", failure.detail);
+    append(step.reply, this->refusal(failure));
+    return {.reply = step.reply, .refused = true};
+  }
+};
+
+template <class Plain, class... Options>
+Proxy::MakeDialect unix_dialect(bool framed, Options... options) {
+  if (framed) return [=] { return std::make_unique<Plain>(options...); };
+  return [=] { return std::make_unique<FramedOnly<Plain>>(options...); };
 }
 
 int run_client(const Arguments& arguments) {
@@ -35,6 +64,14 @@ int run_client(const Arguments& arguments) {
     const auto [local, target] = forward.pair("HOST:PORT=ADDRESS:PORT");
     routes.emplace_back(application_endpoint(local), read_destination(target));
   }
+  const bool framed = arguments.flag("framed");
+  std::vector<std::tuple<std::string, Path, Proxy::MakeDialect>> unix_proxies;
+  for (const auto& [name, dialect] :
+       {std::pair("socks", unix_dialect<Socks>(framed, options.socks_replies)),
+        std::pair("http", unix_dialect<HttpProxy>(framed))}) {
+    if (!is_unix(arguments[name])) continue;
+    unix_proxies.emplace_back(name, std::get<Path>(read_socket(arguments[name])), dialect);
+  }
   const bool ends_unused = arguments.flag("until-unused");
   Daemon daemon(arguments, "client");
   options.origin.state = daemon.state();
@@ -48,6 +85,12 @@ int run_client(const Arguments& arguments) {
   answer_doors(daemon.control(), daemon.loop(), client, [&](std::size_t open) {
     ends_unused&& open == 0 ? unused.start(0s, stop) : unused.stop();
   });
+  std::list<Proxy> proxies;
+  for (const auto& [name, path, dialect] : unix_proxies) {
+    proxies.emplace_back(daemon.loop(), client.files(), path, dialect,
+                         std::bind_front(&Client::connect, &client));
+  }
+  answer_keys(daemon.control(), daemon.loop(), daemon.state());
   std::list<Forward> forwards;
   for (const auto& [local, destination] : routes) {
     forwards.emplace_back(daemon.loop(), daemon.state(), local, destination);
@@ -56,7 +99,11 @@ int run_client(const Arguments& arguments) {
   const auto trimming = client.roster().subscribe([&] {
     if (client.roster()->relays().size() >= kLargeRoster) daemon.trim();
   });
-  return daemon.run([&] { return client.status(); });
+  return daemon.run([&] {
+    Json status = client.status();
+    for (const auto& [name, path, dialect] : unix_proxies) status[name] = "unix:" + path.string();
+    return status;
+  });
 }
 
 }  // namespace
@@ -73,16 +120,17 @@ Command client_command() {
            state_option("client"),
            {.name = "socks",
             .placeholder = "HOST:PORT",
-            .help = "Where to offer SOCKS5, or 'off'",
+            .help = "Where to offer SOCKS, or unix:PATH, or 'off'",
             .fallback = "127.0.0.1:9450"},
            {.name = "http",
             .placeholder = "HOST:PORT",
-            .help = "Where to offer the HTTP proxy, or 'off'",
+            .help = "Where to offer the HTTP proxy, or unix:PATH, or 'off'",
             .fallback = "127.0.0.1:9451"},
            {"extended-errors", "",
             "Give SOCKS replies F0 to F8, which some libraries take for success", Option::kSwitch},
            {"quick-connect", "",
             "On an open session, report success before the service has answered", Option::kSwitch},
+           framed_option(),
            {"forward", "HOST:PORT=ADDRESS:PORT", "Lead a local port to a service", Option::kList},
            {"keys-for", "USER",
             "Another user who may use its keys for private services, or 'anyone'", Option::kList},

@@ -1,5 +1,8 @@
 #include "client/client_key.h"
 
+#include <nlohmann/json.hpp>
+
+#include "base/disk.h"
 #include "cli/commands.h"
 #include "cli/visiting.h"
 #include "crypto/address.h"
@@ -7,6 +10,27 @@
 #include "crypto/key_file.h"
 
 namespace lh {
+namespace {
+
+std::string public_half(const Path& state, const ServiceKey& service) {
+  const DhKey key(load_or_create_key(client_key_path(state, service), kClientKeyKind));
+  return format_client_key(key.public_key());
+}
+
+}  // namespace
+
+void answer_keys(ControlServer& control, Loop& loop, const Path& state) {
+  control.handle("key", [&loop, state](const Json& request, const Reply& reply) {
+    const auto service = requested_service(request, reply);
+    if (!service) return;
+    const auto key = std::make_shared<std::string>();
+    run_on_disk(
+        loop, [=] { *key = public_half(state, *service); },
+        [=](const auto& failure) {
+          failure ? reply.fail("failed", *failure) : reply.send({{"key", *key}});
+        });
+  });
+}
 
 Command client_key_command() {
   return {.name = "client key",
@@ -17,8 +41,7 @@ Command client_key_command() {
             const ServiceKey service = require_address(arguments["address"].text());
             const Path state = arguments["state"].path();
             make_private_folder(state);
-            const DhKey key(load_or_create_key(client_key_path(state, service), kClientKeyKind));
-            print_line(format_client_key(key.public_key()));
+            print_line(public_half(state, service));
             return 0;
           }};
 }

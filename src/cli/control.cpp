@@ -12,6 +12,9 @@ namespace {
 
 constexpr std::size_t kLongestRequest = std::size_t{64} << 10;
 constexpr std::size_t kMostConnections = 1024;
+constexpr std::size_t kMostWaiting = 64;
+// Of events that a connection has not read. It is then closed, so that it cannot miss one unawares.
+constexpr std::size_t kMostUnread = std::size_t{1} << 20;
 constexpr int kDeepestRequest = 16;
 
 // Nesting is limited because copying or printing a value recurses.
@@ -34,37 +37,73 @@ class ControlConnection : public std::enable_shared_from_this<ControlConnection>
     resume();
   }
 
-  void answer(const Json& value) {
-    ++answered_;
-    output_ = json_line(value) + "\n";
-    resume();
+  void answer(std::uint64_t number, Json value) {
+    auto request = waiting_.extract(number);
+    if (!request.mapped().id.is_null()) value["id"] = request.mapped().id;
+    // The work may be what is calling.
+    done_.push_back(std::move(request.mapped()));
+    say(value);
   }
 
   // Answers before it has read a request, and then hangs up.
   void refuse(std::string_view error, std::string_view message) {
     last_ = true;
     input_.clear();
-    answer(failure(error, message));
+    say(failure(error, message));
+  }
+
+  bool listens() const { return listens_; }
+  void announce(const Json& event) {
+    if (!listens_) return;
+    if (output_.size() < kMostUnread) return say(event);
+    listens_ = false;
+    refuse("usage", "too many events were left unread");
   }
 
  private:
   friend class Reply;
+  struct Request {
+    Json id;
+    std::vector<std::shared_ptr<void>> work;
+  };
+
+  void say(const Json& value) {
+    output_ += json_line(value) + "\n";
+    resume();
+  }
 
   void resume() {
     next_.start({}, [this] { step(); });
   }
 
   void step() {
-    work_.clear();
+    done_.clear();
     if (!output_.empty()) return write();
+    const bool in_order = !waiting_.empty() && waiting_.rbegin()->second.id.is_null();
+    if (in_order || waiting_.size() >= kMostWaiting) return;
     if (const std::size_t newline = input_.find('\n'); newline != std::string::npos) {
       const std::string line = input_.substr(0, newline);
       input_.erase(0, newline + 1);
-      return server_.dispatch(line, Reply(weak_from_this(), answered_));
+      resume();
+      return take(line);
     }
-    if (last_) return end();
+    if (last_) return waiting_.empty() ? end() : void();
     if (input_.size() > kLongestRequest) return refuse("usage", "the request is over 64 KiB");
     read();
+  }
+
+  void take(std::string_view line) {
+    const std::uint64_t number = ++taken_;
+    Json& id = waiting_[number].id;
+    const Reply reply(weak_from_this(), number);
+    reply.attempt([&] {
+      Json request = parse_request(line);
+      if (request.contains("id")) id = request["id"];
+      request.erase("id");
+      if (request["command"] != "events") return server_.dispatch(request, reply);
+      listens_ = true;
+      reply.send({{"events", true}});
+    });
   }
 
   void write() {
@@ -99,20 +138,22 @@ class ControlConnection : public std::enable_shared_from_this<ControlConnection>
   Timer next_;
   std::string input_;
   std::string output_;
-  std::uint64_t answered_ = 0;
+  std::uint64_t taken_ = 0;
+  std::map<std::uint64_t, Request> waiting_;
+  std::vector<Request> done_;
+  bool listens_ = false;
   // Nothing more will be read.
   bool last_ = false;
-  std::vector<std::shared_ptr<void>> work_;
   std::vector<Task> hangup_tasks_;
 };
 
 std::shared_ptr<ControlConnection> Reply::waiting() const {
   auto connection = connection_.lock();
-  return connection && connection->answered_ == request_ ? connection : nullptr;
+  return connection && connection->waiting_.contains(request_) ? connection : nullptr;
 }
 
 void Reply::send(const Json& answer) const {
-  if (const auto connection = waiting()) connection->answer(answer);
+  if (const auto connection = waiting()) connection->answer(request_, answer);
 }
 
 void Reply::fail(std::string_view error, std::string_view message) const {
@@ -132,7 +173,9 @@ void Reply::attempt(const Task& work) const {
 }
 
 void Reply::hold(std::shared_ptr<void> work) const {
-  if (const auto connection = waiting()) connection->work_.push_back(std::move(work));
+  if (const auto connection = waiting()) {
+    connection->waiting_[request_].work.push_back(std::move(work));
+  }
 }
 
 void Reply::on_hangup(Task task) const {
@@ -165,17 +208,22 @@ void ControlServer::accept(std::unique_ptr<Socket> socket) {
   connections_[connection.get()] = connection;
 }
 
-void ControlServer::dispatch(std::string_view line, const Reply& reply) const {
-  reply.attempt([&] {
-    const Json request = parse_request(line);
-    const auto command = request.at("command").get<std::string>();
-    const auto handler = handlers_.find(command);
-    if (handler == handlers_.end()) {
-      return reply.fail("unknown_command",
-                        fmt::format("the daemon in that state folder does not take '{}'", command));
-    }
-    handler->second(request, reply);
-  });
+void ControlServer::announce(const Json& event) {
+  for (const auto& [key, connection] : connections_) connection->announce(event);
+}
+
+bool ControlServer::has_listeners() const {
+  return std::ranges::any_of(connections_, [](const auto& it) { return it.second->listens(); });
+}
+
+void ControlServer::dispatch(const Json& request, const Reply& reply) const {
+  const auto command = request.at("command").get<std::string>();
+  const auto handler = handlers_.find(command);
+  if (handler == handlers_.end()) {
+    return reply.fail("unknown_command",
+                      fmt::format("the daemon in that state folder does not take '{}'", command));
+  }
+  handler->second(request, reply);
 }
 
 }  // namespace lh

@@ -6,8 +6,8 @@
 #include "runtime/loop.h"
 
 // The control socket. A request is one line of JSON, {"command": NAME, ...}, and gets one line in
-// answer. A connection's requests are taken one at a time, so each holds at most one request of
-// 64 KiB and one answer.
+// answer. One with an "id" gets that back, and holds up no later request; one without is answered
+// before the next is read. A connection holds 64 requests of 64 KiB at most.
 namespace lh {
 
 class ControlConnection;
@@ -45,13 +45,16 @@ class ControlServer {
   ControlServer(Loop& loop, const Path& socket);
 
   void handle(const std::string& command, Handler handler);
+  // Sends a line to each connection that has asked for "events".
+  void announce(const Json& event);
+  bool has_listeners() const;
   // Ends every connection and drops the handlers, before what they refer to is destroyed.
   void close();
 
  private:
   friend class ControlConnection;
   void accept(std::unique_ptr<Socket> socket);
-  void dispatch(std::string_view line, const Reply& reply) const;
+  void dispatch(const Json& request, const Reply& reply) const;
 
   Loop& loop_;
   std::map<std::string, Handler> handlers_;

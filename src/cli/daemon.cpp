@@ -26,6 +26,7 @@ void raise_open_file_limit() {
 namespace {
 
 constexpr Duration kTrimGap = 20s;
+constexpr Duration kAnnounceEvery = 500ms;
 
 // See sd_notify(3). A name that begins with @ is an abstract socket's.
 void tell_service_manager(std::string_view news) {
@@ -85,6 +86,7 @@ int Daemon::run(const std::function<Json()>& status) {
     const Task answer = [this, reply] { reply.send(this->status()); };
     disk_ ? disk_->refresh(answer) : answer();
   });
+  announce_changes();
   log::info("Lanternhouse {} {} started", LH_VERSION, role_);
   // Its ports are open. Health must not hold up a boot, since it rests on other machines.
   tell_service_manager("READY=1");
@@ -105,6 +107,30 @@ void try_reloading(const Task& step) {
   } catch (const std::runtime_error& error) {
     log::error("nothing was reloaded: {}", error.what());
   }
+}
+
+// Events are the changes in `status`, so the two can never disagree.
+void Daemon::announce_changes() {
+  next_announcement_.start(kAnnounceEvery, [this] { announce_changes(); });
+  if (!control_.has_listeners()) return announced_.clear();
+  const Json now = status();
+  std::map<std::string, Json> events;
+  events[""] = {{"event", now.value("healthy", false) ? "healthy" : "unhealthy"}};
+  for (const Json& service : now.value("services", Json::array())) {
+    events[service["name"]] = {
+        {"event", service["reachable"] == true ? "reachable" : "unreachable"},
+        {"name", service["name"]},
+        {"address", service["address"]}};
+  }
+  for (auto& [subject, event] : announced_) {
+    if (events.contains(subject)) continue;
+    event["event"] = "removed";
+    control_.announce(event);
+  }
+  for (const auto& [subject, event] : events) {
+    if (announced_[subject] != event) control_.announce(event);
+  }
+  announced_ = std::move(events);
 }
 
 void Daemon::stop() {

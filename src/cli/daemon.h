@@ -1,5 +1,7 @@
 #pragma once
 
+#include <nlohmann/json.hpp>
+
 #include "cli/command.h"
 #include "cli/control.h"
 #include "cli/disk_probe.h"
@@ -48,6 +50,7 @@ class Daemon {
 
  private:
   void stop();
+  void announce_changes();
 
   std::string role_;
   LineWriter output_;
@@ -57,6 +60,9 @@ class Daemon {
   ControlServer control_;
   std::optional<DiskProbe> disk_;
   std::function<Json()> role_status_;
+  // What was last announced, by its subject.
+  std::map<std::string, Json> announced_;
+  Timer next_announcement_{loop_};
   Timer trim_{loop_};
 };
 

@@ -14,8 +14,8 @@
 #include <fstream>
 
 #include "cli/child.h"
-#include "cli/resolver.h"
 #include "cli/visiting.h"
+#include "client/address_book.h"
 #include "crypto/text.h"
 
 // All that is not public here runs in a child with one thread, which ends at its first failure.
@@ -129,7 +129,7 @@ Endpoint visitor_address(std::uint32_t number) {
 
 void lay_routes(const Enclosure& enclosure, std::uint16_t name_port, std::uint16_t stream_port) {
   const std::string script = fmt::format(
-      kRoutes, fmt::arg("names", Resolver::kNetwork), fmt::arg("visitors", kVisitorsNetwork),
+      kRoutes, fmt::arg("names", AddressBook::kNetwork), fmt::arg("visitors", kVisitorsNetwork),
       fmt::arg("name_port", name_port), fmt::arg("stream_port", stream_port));
   enclosure.administer([&] {
     hand_down_capability(CAP_NET_ADMIN);

@@ -10,8 +10,8 @@ inline constexpr std::string_view kVisitorsNetwork = "100.64.0.0/10";
 // The address there that ends in the same 22 bits.
 Endpoint visitor_address(std::uint32_t number);
 
-// Sends every DNS question to `name_port` of its loopback, and every connection to one of a
-// Resolver's addresses to `stream_port`. There is no other route. Throws Error.
+// Sends every DNS question to `name_port` of its loopback, and every connection to one of an
+// AddressBook's addresses to `stream_port`. There is no other route. Throws Error.
 void lay_routes(const Enclosure& enclosure, std::uint16_t name_port, std::uint16_t stream_port);
 
 // Hides the daemons that would look a name up for the program, or run something outside for it:

@@ -13,8 +13,8 @@
 #include "cli/daemon.h"
 #include "cli/door.h"
 #include "cli/furnishing.h"
+#include "cli/name_server.h"
 #include "cli/published_port.h"
-#include "cli/resolver.h"
 #include "cli/serve_config.h"
 #include "crypto/text.h"
 #include "runtime/system_socket.h"
@@ -32,7 +32,7 @@ Publications read_publications(const Arguments& arguments) {
   Publications all;
   for (const Setting& given : arguments.all("publish")) {
     const auto [port, outside] = given.pair("PORT=unix:PATH or PORT=127.0.0.1:PORT");
-    const SocketAddress address = read_backend(outside);
+    const SocketAddress address = read_socket(outside);
     const auto* endpoint = std::get_if<Endpoint>(&address);
     if (endpoint != nullptr && !endpoint->is_loopback()) {
       given.fail("must be a loopback address, or other machines could reach the program");
@@ -60,11 +60,11 @@ std::vector<Path> read_kept(const Arguments& arguments) {
 }
 
 // Where the program meant to go, before it was redirected.
-std::optional<Destination> destination_of(const Socket& socket, Resolver& resolver) {
+std::optional<Destination> destination_of(const Socket& socket, AddressBook& book) {
   sockaddr_in meant{};
   socklen_t size = sizeof meant;
   getsockopt(descriptor_of(socket), SOL_IP, SO_ORIGINAL_DST, &meant, &size);
-  const ServiceKey* service = resolver.service_at(ntohl(meant.sin_addr.s_addr));
+  const ServiceKey* service = book.service_at(ntohl(meant.sin_addr.s_addr));
   if (service == nullptr) return std::nullopt;
   return Destination{{.service = *service}, ntohs(meant.sin_port)};
 }
@@ -116,10 +116,10 @@ int run_program(const Arguments& arguments) {
   if (!enclosure) {
     throw Error("this system allows no namespaces, so the program cannot be confined");
   }
-  Resolver resolver;
-  const NameServer name_server(loop, enclosure->open_socket(AF_INET, SOCK_DGRAM), resolver);
+  AddressBook book;
+  const NameServer name_server(loop, enclosure->open_socket(AF_INET, SOCK_DGRAM), book);
   const auto streams = enclosure->listen(loop, [&](std::unique_ptr<Socket> socket) {
-    const auto destination = destination_of(*socket, resolver);
+    const auto destination = destination_of(*socket, book);
     auto pipe = pipe_of(std::move(socket));
     if (destination) door.admit(std::move(pipe), *destination);
   });

@@ -16,13 +16,18 @@ constexpr std::string_view kUnixPrefix = "unix:";
 
 // A backend, or a table with one and its options.
 Port read_port(const Setting& setting) {
-  if (setting.value) return {read_backend(setting)};
-  setting.allow_only({"backend", "proxy-header", "framed"});
-  return {read_backend(setting["backend"]), setting.flag("proxy-header")};
+  if (!setting.value) setting.allow_only({"backend", "proxy-header", "client-header", "framed"});
+  const Setting& backend = setting.value ? setting : setting["backend"];
+  Port port;
+  if (!backend.word().starts_with(kUnixPrefix) && !backend.word().starts_with('/')) {
+    port.name = backend.host_name();
+  }
+  if (!port.name) port.backend = read_socket(backend);
+  if (port.name && port.name->port == 0) backend.fail("a backend's port cannot be 0");
+  port.proxy_header = setting.flag("proxy-header");
+  port.client_header = setting.flag("client-header");
+  return port;
 }
-
-// SSH, HTTP and TLS say where each message ends.
-bool is_framed_port(std::uint16_t number) { return number == 22 || number == 80 || number == 443; }
 
 void add_port(Ports& ports, const Setting& number, const Setting& given, bool all_framed) {
   const auto virtual_port = static_cast<std::uint16_t>(number.number(1, 65535));
@@ -98,7 +103,7 @@ ServiceConfig read_service(const Setting& table) {
   return config;
 }
 
-SocketAddress read_backend(const Setting& setting) {
+SocketAddress read_socket(const Setting& setting) {
   const std::string_view text = trimmed(setting.text());
   if (setting.word().starts_with(kUnixPrefix)) {
     const std::string_view path = trimmed(text.substr(kUnixPrefix.size()));
@@ -110,6 +115,8 @@ SocketAddress read_backend(const Setting& setting) {
   if (endpoint.port == 0) setting.fail("a backend's port cannot be 0");
   return endpoint;
 }
+
+bool is_framed_port(std::uint16_t number) { return number == 22 || number == 80 || number == 443; }
 
 Option framed_option() {
   return {"framed", "", "Allow unix: on any port, since its protocol marks where messages end",
@@ -163,7 +170,9 @@ std::optional<std::string> loopback_warning(std::span<const ServiceConfig> confi
   for (const ServiceConfig& config : configs) {
     for (const auto& [number, port] : config.ports) {
       const auto* endpoint = std::get_if<Endpoint>(&port.backend);
-      if (endpoint == nullptr || !endpoint->is_loopback() || port.proxy_header) continue;
+      const bool local = port.name ? port.name->host == "localhost"
+                                   : endpoint != nullptr && endpoint->is_loopback();
+      if (!local || port.proxy_header) continue;
       ports.push_back(fmt::format("port {} of '{}'", number, config.name));
     }
   }

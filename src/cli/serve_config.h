@@ -13,7 +13,9 @@ std::vector<ServiceConfig> read_services(const Setting& arguments);
 // One table with a service's name, ports and the rest. Other members are the caller's to check.
 ServiceConfig read_service(const Setting& table);
 // HOST:PORT or unix:PATH.
-SocketAddress read_backend(const Setting& setting);
+SocketAddress read_socket(const Setting& setting);
+// SSH, HTTP and TLS say where each message ends.
+bool is_framed_port(std::uint16_t number);
 // Each --port PORT=BACKEND.
 Ports read_port_flags(const Setting& arguments);
 Option framed_option();

@@ -58,7 +58,9 @@ Json add_request(const Arguments& arguments) {
   for (const auto& [number, port] : read_port_flags(arguments)) {
     const Path* path = std::get_if<Path>(&port.backend);
     request["ports"][std::to_string(number)] =
-        path != nullptr ? "unix:" + path->string() : std::get<Endpoint>(port.backend).to_string();
+        port.name         ? fmt::format("{}:{}", port.name->host, port.name->port)
+        : path != nullptr ? "unix:" + path->string()
+                          : std::get<Endpoint>(port.backend).to_string();
   }
   if (const Setting* key = arguments.find("key"))
     request["key"] = to_hex(require_key(key->path()).bytes);

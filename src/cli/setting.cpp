@@ -1,7 +1,6 @@
 #include "cli/setting.h"
 
 #include <fmt/format.h>
-#include <netdb.h>
 #include <pwd.h>
 
 #include <algorithm>
@@ -34,27 +33,6 @@ std::optional<std::int64_t> quantity(std::string_view text, const Units& units) 
 Units byte_units() {
   return {{"", 1},    {"b", 1},    {"k", 1e3},      {"kb", 1e3},     {"m", 1e6},     {"mb", 1e6},
           {"g", 1e9}, {"gb", 1e9}, {"kib", 0x1p10}, {"mib", 0x1p20}, {"gib", 0x1p30}};
-}
-
-// The first address of a name, IPv4 if it has one.
-Endpoint resolve(const Setting& setting, const std::string& host, std::uint16_t port) {
-  const addrinfo hints{.ai_socktype = SOCK_STREAM};
-  addrinfo* found = nullptr;
-  if (const int code = getaddrinfo(host.c_str(), nullptr, &hints, &found); code != 0) {
-    setting.fail_for_now(fmt::format("cannot resolve '{}': {}", host, gai_strerror(code)));
-  }
-  const std::unique_ptr<addrinfo, void (*)(addrinfo*)> owner(found, freeaddrinfo);
-  const addrinfo* best = found;
-  for (const addrinfo* each = found->ai_next; each != nullptr; each = each->ai_next) {
-    if (best->ai_family != AF_INET && each->ai_family == AF_INET) best = each;
-  }
-  std::array<char, NI_MAXHOST> ip{};
-  getnameinfo(best->ai_addr, best->ai_addrlen, ip.data(), ip.size(), nullptr, 0, NI_NUMERICHOST);
-  const auto endpoint =
-      Endpoint::parse(best->ai_family == AF_INET ? fmt::format("{}:{}", ip.data(), port)
-                                                 : fmt::format("[{}]:{}", ip.data(), port));
-  if (!endpoint) setting.fail(fmt::format("'{}' has no usable address", host));
-  return *endpoint;
 }
 
 std::string complaint(const std::string& origin, std::string_view why) {
@@ -156,8 +134,17 @@ Path Setting::path() const {
 }
 
 Endpoint Setting::endpoint() const {
+  if (const auto literal = Endpoint::parse(word())) return *literal;
+  try {
+    return resolve(host_name().value_or(HostName())).front();
+  } catch (const Error& error) {
+    fail_for_now(error.what());
+  }
+}
+
+std::optional<HostName> Setting::host_name() const {
   const std::string spelt = word();
-  if (const auto literal = Endpoint::parse(spelt)) return *literal;
+  if (Endpoint::parse(spelt)) return std::nullopt;
 
   const std::size_t colon = spelt.rfind(':');
   const std::string host = spelt.substr(0, colon);
@@ -171,7 +158,7 @@ Endpoint Setting::endpoint() const {
     fail("a .lantern address cannot be used here");
   }
   const auto port = static_cast<std::uint16_t>(part(spelt.substr(colon + 1)).number(0, 65535));
-  return resolve(*this, host, port);
+  return HostName{host, port};
 }
 
 std::uint32_t Setting::user() const {

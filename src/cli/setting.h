@@ -3,6 +3,7 @@
 #include "base/endpoint.h"
 #include "base/files.h"
 #include "base/time.h"
+#include "runtime/names.h"
 
 namespace lh {
 
@@ -46,6 +47,8 @@ struct Setting {
   Path path() const;
   // HOST:PORT. A host name is resolved now, so this blocks. Never give it a visitor's text.
   Endpoint endpoint() const;
+  // The same, unresolved. Nothing if it is an IP address.
+  std::optional<HostName> host_name() const;
 
   // A user of this machine, by name or number.
   std::uint32_t user() const;

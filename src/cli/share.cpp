@@ -71,8 +71,9 @@ int share(const Arguments& arguments) {
   std::vector<Path> paths;
   for (const Setting& path : arguments.all("path")) paths.push_back(path.path());
   drop::Progress progress;
-  const drop::SharedFiles files(paths, progress);
-  return serve_site(arguments, "share", progress, [&](Daemon& /*daemon*/) { return files; });
+  drop::SharedFiles files(paths, progress);
+  return serve_site(arguments, "share", progress,
+                    [&](Daemon& /*daemon*/) { return std::move(files); });
 }
 
 int receive(const Arguments& arguments) {

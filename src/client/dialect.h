@@ -2,6 +2,7 @@
 
 #include <variant>
 
+#include "client/address_book.h"
 #include "client/failure.h"
 #include "crypto/hash.h"
 #include "crypto/signing.h"
@@ -42,11 +43,13 @@ class Dialect {
     Bytes reply;
     // Set when the handshake is complete.
     std::optional<Destination> destination;
-    // The reply is a refusal, after which the connection ends.
+    // The connection ends after this reply, which is most often a refusal.
     bool refused = false;
   };
 
   virtual ~Dialect() = default;
+  // The first call. The book is that of the application's user, and outlives this.
+  virtual void use(AddressBook& /*book*/) {}
   // Takes what it can from the front of `input`. What is left at the end is for the service.
   virtual Step read(Bytes& input) = 0;
   virtual Bytes acceptance() const = 0;

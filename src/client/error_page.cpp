@@ -61,4 +61,15 @@ std::string bad_request_response() {
   return response_head(kInfo, "", body.size()) + body;
 }
 
+std::string wrong_port_response() {
+  constexpr FaultInfo kInfo{
+      .name = "bad_request", .http_status = 400, .title = "This port is a SOCKS proxy"};
+  const std::string body =
+      page(kInfo, "",
+           paragraph("Your program spoke HTTP to it. Set it as a SOCKS5 proxy, with names resolved "
+                     "by the proxy (socks5h://), or use the HTTP proxy's port, which is usually "
+                     "9451. 'lanternhouse status' shows both."));
+  return response_head(kInfo, "", body.size()) + body;
+}
+
 }  // namespace lh

@@ -11,5 +11,7 @@ std::string error_response(const Failure& failure, std::string_view method, std:
 
 // The same for something that is not a request to a proxy.
 std::string bad_request_response();
+// And for HTTP that was sent to the SOCKS port.
+std::string wrong_port_response();
 
 }  // namespace lh

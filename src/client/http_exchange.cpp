@@ -8,6 +8,7 @@
 namespace lh {
 namespace {
 
+using Next = HttpMessage::Next;
 using Stage = HttpMessage::Stage;
 
 constexpr std::size_t kMostAtOnce = std::size_t{64} << 10;
@@ -46,6 +47,7 @@ Transfer HttpExchange::read(MutableBytes into) {
     return {Transfer::kDone, size};
   }
   const Transfer got = application_->read(into);
+  if (websocket_) return got;
   if (got.status == Transfer::kEnded && request_.stage() != Stage::kComplete) {
     return {Transfer::kFailed};
   }
@@ -66,7 +68,7 @@ Transfer HttpExchange::write(ByteSpan bytes) {
     if (put.status != Transfer::kDone) return put;
     drop_front(to_application_, put.size);
   }
-  if (response_.stage() == Stage::kComplete) shut_down_writing();
+  if (response_.stage() == Stage::kComplete && !websocket_) shut_down_writing();
   const std::size_t size = std::min(taken_, bytes.size());
   taken_ -= size;
   return {Transfer::kDone, size};
@@ -79,16 +81,21 @@ void HttpExchange::translate(ByteSpan rest) {
     if (!in_head) {
       append(to_application_, rest.first(used));
     } else if (response_.stage() != Stage::kHead) {
+      websocket_ = response_.status() == kSwitchingProtocols && response_.is_websocket() &&
+                   request_.is_websocket();
+      const Next next = websocket_           ? Next::kWebSocket
+                        : interim(response_) ? Next::kResponse
+                                             : Next::kClose;
       append(to_application_,
              bytes_of(fmt::format("{} {} {}\r\n{}", response_.version(), response_.status(),
-                                  response_.text(),
-                                  response_.forwarded_headers(!interim(response_)))));
+                                  response_.text(), response_.forwarded_headers(next))));
     }
     rest = rest.subspan(used);
     if (response_.stage() == Stage::kComplete && interim(response_)) {
       response_ = HttpMessage(response_kind_);
     }
   }
+  if (websocket_) append(to_application_, rest);
 }
 
 void HttpExchange::shut_down_writing() {

@@ -10,7 +10,8 @@ namespace lh {
 // A browser reuses its connection to a proxy for any site. Were the rest of it simply joined to the
 // stream, a service that ignored "Connection: close" would get the next request, with another
 // site's cookies, and could answer in that site's name. So both messages are framed here, and all
-// that follows either is dropped. A message that ends before it is whole resets the stream. It
+// that follows either is dropped. A message that ends before it is whole resets the stream. Only a
+// WebSocket that both sides ask for goes on, since no browser reuses that connection. It
 // holds one head, or 64 KiB of a body.
 class HttpExchange final : public Pipe {
  public:
@@ -38,6 +39,7 @@ class HttpExchange final : public Pipe {
   // is, so that a stream cannot finish cleanly with some of it left here.
   Bytes to_application_;
   std::size_t taken_ = 0;
+  bool websocket_ = false;
   bool shut_ = false;
   Task on_reset_;
 };

@@ -205,7 +205,12 @@ std::set<std::string> HttpMessage::named_in_connection() const {
   return names;
 }
 
-std::string HttpMessage::forwarded_headers(bool last) const {
+bool HttpMessage::is_websocket() const {
+  return lower_case(header("upgrade").value_or("")) == "websocket" &&
+         named_in_connection().contains("upgrade");
+}
+
+std::string HttpMessage::forwarded_headers(Next next) const {
   const std::set<std::string> named = named_in_connection();
   std::string lines;
   for (const Header& header : state_->head.headers) {
@@ -213,7 +218,9 @@ std::string HttpMessage::forwarded_headers(bool last) const {
     if (!stays_here(name) && !named.contains(name))
       lines += header.name + ": " + header.value + "\r\n";
   }
-  return lines + (last ? "Connection: close\r\n\r\n" : "\r\n");
+  if (next == Next::kClose) lines += "Connection: close\r\n";
+  if (next == Next::kWebSocket) lines += "Connection: Upgrade\r\nUpgrade: websocket\r\n";
+  return lines + "\r\n";
 }
 
 std::string_view reason_phrase(unsigned status) {

@@ -41,9 +41,13 @@ class HttpMessage {
   std::optional<std::uint64_t> content_length() const;
   // `name` is in lower case.
   std::optional<std::string> header(std::string_view name) const;
-  // The headers to pass on, with "Connection: close" if `last`, and the blank line. Those that
-  // concern one connection or the proxy are left out, and so are Host and Lanternhouse-Error.
-  std::string forwarded_headers(bool last) const;
+  // Whether it asks for a WebSocket, or agrees to one.
+  bool is_websocket() const;
+  // What a message that is passed on says of its connection.
+  enum class Next : std::uint8_t { kResponse, kClose, kWebSocket };
+  // The headers to pass on, and the blank line. Those that concern one connection or the proxy are
+  // left out, and so are Host and Lanternhouse-Error.
+  std::string forwarded_headers(Next next) const;
 
  private:
   struct State;

@@ -33,11 +33,11 @@ Dialect::Step HttpProxy::read(Bytes& input) {
 }
 
 std::optional<std::uint16_t> HttpProxy::read_target() {
-  constexpr std::string_view kScheme = "http://";
   std::string_view target = request_.text();
   if (!tunnelling()) {
-    if (lower_case(std::string(target.substr(0, kScheme.size()))) != kScheme) return std::nullopt;
-    target.remove_prefix(kScheme.size());
+    const std::string scheme = lower_case(std::string(target.substr(0, target.find("//") + 2)));
+    if (scheme != "http://" && scheme != "ws://") return std::nullopt;
+    target.remove_prefix(scheme.size());
   }
   target = target.substr(0, target.find('#'));
   std::string_view authority = target.substr(0, target.find_first_of("/?"));
@@ -60,6 +60,12 @@ std::optional<std::uint16_t> HttpProxy::read_target() {
   opening_ = fmt::format("{} {}{} {}\r\nHost: {}\r\n", request_.method(),
                          path.starts_with('/') ? "" : "/", path, request_.version(), authority);
   return port;
+}
+
+std::string HttpProxy::head() const {
+  using Next = HttpMessage::Next;
+  return opening_ +
+         request_.forwarded_headers(request_.is_websocket() ? Next::kWebSocket : Next::kClose);
 }
 
 Bytes HttpProxy::acceptance() const {

@@ -5,10 +5,10 @@
 
 namespace lh {
 
-// The server's side of an HTTP proxy: CONNECT, and plain requests for an http:// URL. It adds no
-// header but Host and "Connection: close". Any Proxy-Authorization is accepted: it only says which
-// visits to keep apart, and is never passed on.
-class HttpProxy final : public Dialect {
+// The server's side of an HTTP proxy: CONNECT, and plain requests for an http:// or ws:// URL. It
+// adds no header but Host and "Connection: close". Any Proxy-Authorization is accepted: it only
+// says which visits to keep apart, and is never passed on.
+class HttpProxy : public Dialect {
  public:
   Step read(Bytes& input) override;
   Bytes acceptance() const override;
@@ -20,7 +20,7 @@ class HttpProxy final : public Dialect {
 
  private:
   bool tunnelling() const { return request_.method() == "CONNECT"; }
-  std::string head() const { return opening_ + request_.forwarded_headers(true); }
+  std::string head() const;
   // Fills in what follows, and returns the port. Nothing if the target is not one for a proxy.
   std::optional<std::uint16_t> read_target();
 

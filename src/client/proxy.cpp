@@ -19,6 +19,7 @@ class Proxy::Caller {
         dialect_(proxy.make_dialect_()),
         deadline_(proxy.loop_) {
     socket_->hold(proxy.files_.lend());
+    dialect_->use(proxy.books_[stranger_]);
   }
 
   void start(std::list<Caller>::iterator place) {
@@ -131,13 +132,13 @@ class Proxy::Caller {
   Lifetime lifetime_;
 };
 
-Proxy::Proxy(Loop& loop, OpenFiles& files, const Endpoint& endpoint, MakeDialect make_dialect,
+Proxy::Proxy(Loop& loop, OpenFiles& files, const SocketAddress& address, MakeDialect make_dialect,
              Connect connect)
     : loop_(loop),
       files_(files),
       make_dialect_(std::move(make_dialect)),
       connect_(std::move(connect)),
-      listener_(loop, endpoint, [this](auto socket) { accept(std::move(socket)); }) {}
+      listener_(loop, address, [this](auto socket) { accept(std::move(socket)); }) {}
 
 Proxy::~Proxy() = default;
 

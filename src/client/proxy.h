@@ -1,6 +1,7 @@
 #pragma once
 
 #include <list>
+#include <map>
 
 #include "client/call.h"
 #include "runtime/open_files.h"
@@ -18,7 +19,7 @@ class Proxy {
   using Connect = std::function<std::unique_ptr<Call>(const Destination&)>;
 
   // `files` must outlive it. Throws Error if it cannot listen.
-  Proxy(Loop& loop, OpenFiles& files, const Endpoint& endpoint, MakeDialect make_dialect,
+  Proxy(Loop& loop, OpenFiles& files, const SocketAddress& address, MakeDialect make_dialect,
         Connect connect);
   ~Proxy();
 
@@ -32,6 +33,7 @@ class Proxy {
   OpenFiles& files_;
   MakeDialect make_dialect_;
   Connect connect_;
+  std::map<std::optional<UserId>, AddressBook> books_;
   std::list<Caller> callers_;
   Listener listener_;
 };

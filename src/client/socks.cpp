@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "client/error_page.h"
+#include "crypto/address.h"
+
 namespace lh {
 namespace {
 
@@ -16,8 +19,27 @@ constexpr std::uint8_t kName = 3;
 constexpr std::uint8_t kSucceeded = 0;
 constexpr std::uint8_t kGeneralFailure = 1;
 constexpr std::uint8_t kCommandNotSupported = 7;
+constexpr std::uint8_t kResolve = 0xf0;
+constexpr std::uint8_t kOldVersion = 4;
+constexpr std::uint8_t kOldGranted = 0x5a;
+constexpr std::uint8_t kOldRejected = 0x5b;
 
-Bytes reply_with(std::uint8_t code) { return {kVersion, code, 0, kIpv4, 0, 0, 0, 0, 0, 0}; }
+Bytes reply_with(std::uint8_t code, std::uint32_t address = 0) {
+  Bytes reply{kVersion, code, 0, kIpv4, 0, 0, 0, 0, 0, 0};
+  store(MutableBytes(reply).subspan(4), address);
+  return reply;
+}
+
+Bytes old_reply_with(std::uint8_t code) { return {0, code, 0, 0, 0, 0, 0, 0}; }
+
+// One of SOCKS4's ends with a zero.
+bool get_ended(wire::Reader& in, ByteSpan& field) {
+  const std::size_t size = text_of(in.rest()).find('\0');
+  if (size == std::string_view::npos) return false;
+  field = in.rest().first(size);
+  in = wire::Reader(in.rest().subspan(size + 1));
+  return true;
+}
 
 bool refuse(Dialect::Step& step, const Bytes& reply) {
   append(step.reply, reply);
@@ -40,9 +62,10 @@ Dialect::Step Socks::read(Bytes& input) {
   Step step;
   while (!step.refused && !step.destination) {
     wire::Reader in(input);
-    const bool whole = stage_ == Stage::kMethods ? read_methods(in, step)
-                       : stage_ == Stage::kLogin ? read_login(in, step)
-                                                 : read_request(in, step);
+    const bool whole = stage_ == Stage::kMethods    ? read_methods(in, step)
+                       : stage_ == Stage::kVersion4 ? read_version4(in, step)
+                       : stage_ == Stage::kLogin    ? read_login(in, step)
+                                                    : read_request(in, step);
     if (!whole) break;
     input = copy_of(in.rest());
   }
@@ -52,6 +75,13 @@ Dialect::Step Socks::read(Bytes& input) {
 bool Socks::read_methods(wire::Reader& in, Step& step) {
   std::uint8_t version = 0;
   if (!in.get(version)) return false;
+  if (version == kOldVersion) {
+    stage_ = Stage::kVersion4;
+    return true;
+  }
+  // The first letter of an HTTP method.
+  if (version >= 'A' && version <= 'Z')
+    return refuse(step, copy_of(bytes_of(wrong_port_response())));
   if (version != kVersion) return refuse(step, {kVersion, kNoMethod});
   ByteSpan methods;
   if (!get_counted(in, methods)) return false;
@@ -82,12 +112,53 @@ bool Socks::read_request(wire::Reader& in, Step& step) {
   if (!in.get(head)) return false;
   const auto [version, command, reserved, address_type] = head;
   if (version != kVersion) return refuse(step, reply_with(kGeneralFailure));
-  if (command != kConnect) return refuse(step, reply_with(kCommandNotSupported));
+  const bool resolving = command == kResolve && book_ != nullptr;
+  if (command != kConnect && !resolving) return refuse(step, reply_with(kCommandNotSupported));
+  std::uint16_t port = 0;
+  if (address_type == kIpv4 && !resolving) {
+    std::uint32_t address = 0;
+    if (!in.get(address) || !in.get(port)) return false;
+    return aim(step, name_at(address), port);
+  }
   if (address_type != kName) return refuse(step, refusal({Fault::kNotLantern}));
   ByteSpan name;
-  std::uint16_t port = 0;
   if (!get_counted(in, name) || !in.get(port)) return false;
-  const auto destination = destination_of(identity_, text_of(name), port);
+  // torsocks sends an address as text.
+  const auto number = Endpoint::parse(std::string(text_of(name)) + ":0");
+  if (number && number->is_v4() && !resolving) {
+    return aim(step, name_at(load<std::uint32_t>(ByteSpan(number->ip).last(4))), port);
+  }
+  aim(step, text_of(name), port);
+  if (!resolving || !step.destination) return true;
+  const std::uint32_t address = book_->address_of(step.destination->visitor.service);
+  step.destination.reset();
+  return refuse(step, reply_with(kSucceeded, address));
+}
+
+bool Socks::read_version4(wire::Reader& in, Step& step) {
+  std::uint8_t command = 0;
+  std::uint16_t port = 0;
+  std::uint32_t address = 0;
+  ByteSpan user;
+  ByteSpan name;
+  if (!in.get(command) || !in.get(port) || !in.get(address) || !get_ended(in, user)) return false;
+  // 0.0.0.x says that a name follows.
+  if (command != kConnect || address == 0 || address > UINT8_MAX) {
+    return refuse(step, refusal({Fault::kNotLantern}));
+  }
+  if (!get_ended(in, name)) return false;
+  if (!user.empty()) identity_ = hash("socks identity", {user});
+  return aim(step, text_of(name), port);
+}
+
+// Empty unless RESOLVE gave out that address.
+std::string Socks::name_at(std::uint32_t address) const {
+  const ServiceKey* service = book_ != nullptr ? book_->service_at(address) : nullptr;
+  return service != nullptr ? format_address(*service) : "";
+}
+
+bool Socks::aim(Step& step, std::string_view name, std::uint16_t port) const {
+  const auto destination = destination_of(identity_, name, port);
   if (const auto* failure = std::get_if<Failure>(&destination)) {
     return refuse(step, refusal(*failure));
   }
@@ -95,9 +166,12 @@ bool Socks::read_request(wire::Reader& in, Step& step) {
   return true;
 }
 
-Bytes Socks::acceptance() const { return reply_with(kSucceeded); }
+Bytes Socks::acceptance() const {
+  return stage_ == Stage::kVersion4 ? old_reply_with(kOldGranted) : reply_with(kSucceeded);
+}
 
 Bytes Socks::refusal(const Failure& failure) const {
+  if (stage_ == Stage::kVersion4) return old_reply_with(kOldRejected);
   const FaultInfo& info = describe(failure.fault);
   return reply_with(replies_ == Replies::kExtended ? info.extended_socks_reply : info.socks_reply);
 }

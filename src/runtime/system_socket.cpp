@@ -196,8 +196,9 @@ class SystemSocket final : public Socket {
   std::optional<UserId> stranger() const override {
     const auto there = remote();
     const auto here = ask_endpoint(getsockname, descriptor());
-    const UserId user =
-        here && there ? user_at(*there, *here).value_or(kUnknownUser) : kUnknownUser;
+    // Only its owner can open one of our Unix sockets.
+    if (!here) return std::nullopt;
+    const UserId user = there ? user_at(*there, *here).value_or(kUnknownUser) : kUnknownUser;
     return user == 0 || user == geteuid() ? std::nullopt : std::optional(user);
   }
 

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/backoff.h"
+#include "service/alias.h"
 
 namespace lh {
 namespace {
@@ -48,8 +49,8 @@ std::unique_ptr<Dialling> dial(Loop& loop, const SocketAddress& address,
 
 }  // namespace
 
-Backend::Backend(Loop& loop, SocketAddress address)
-    : loop_(loop), address_(std::move(address)), next_probe_(loop) {
+Backend::Backend(Loop& loop, SocketAddress address, std::optional<HostName> name)
+    : loop_(loop), address_(std::move(address)), name_(std::move(name)), next_probe_(loop) {
   probe();
 }
 
@@ -60,7 +61,10 @@ bool Backend::is_up() {
 
 void Backend::look() {
   looks_.spend(loop_.now());
-  const bool seen = loop_.seen_listening(address_);
+  const auto is_seen = [this](const SocketAddress& it) { return loop_.seen_listening(it); };
+  const auto named = std::ranges::find_if(named_, is_seen);
+  if (named != named_.end()) address_ = *named;
+  const bool seen = name_ ? named != named_.end() : is_seen(address_);
   if (seen) {
     unseen_ = false;
     set_up(true);
@@ -70,14 +74,43 @@ void Backend::look() {
 }
 
 void Backend::probe() {
-  look();
-  if (up_ && !unseen_) return;
   // A probe that hangs is given up by the next.
   next_probe_.start(kProbeGap, [this] { probe(); });
+  if (!name_) return try_address();
+  // An address that says nothing for that long is as good as down.
+  probe_moves_ = 0;
+  if (probe_) move_on(address_, probe_moves_);
+  if (!named_.empty()) try_address();
+  if (lookup_) return;
+  lookup_.emplace(loop_, *name_).on_done = [this](std::vector<Endpoint> found) {
+    lookup_.reset();
+    if (found.empty() || std::ranges::is_permutation(found, named_)) return;
+    named_ = std::move(found);
+    address_ = named_.front();
+    probe_moves_ = 0;
+    try_address();
+  };
+}
+
+void Backend::try_address() {
+  look();
+  if (up_ && !unseen_) return next_probe_.stop();
   probe_ = dial(loop_, address_)->finish([this](std::error_code error) {
     probe_.reset();
+    if (means_down(error) && move_on(address_, probe_moves_)) return try_address();
+    probe_moves_ = 0;
     learn(error);
   });
+}
+
+bool Backend::move_on(const SocketAddress& failed, std::size_t& moves) {
+  if (++moves >= named_.size()) return false;
+  // Another dial may have moved on already.
+  if (address_ != failed) return true;
+  const auto at = std::ranges::find(named_, std::get<Endpoint>(failed)) - named_.begin();
+  address_ = named_[(at + 1) % named_.size()];
+  unseen_ = true;
+  return true;
 }
 
 void Backend::learn(std::error_code outcome) {
@@ -110,9 +143,9 @@ void Backend::give_turns(Duration pause) {
 }
 
 BackendDial::BackendDial(std::shared_ptr<Backend> backend, Workers& workers, OpenFiles::Lease file,
-                         bool awaiting, const std::optional<Endpoint>& source)
+                         bool awaiting, const std::optional<ByteArray<16>>& alias)
     : backend_(std::move(backend)),
-      source_(source),
+      alias_(alias),
       workers_(workers),
       file_(std::move(file)),
       began_(backend_->loop_.now()),
@@ -144,21 +177,24 @@ void BackendDial::review() {
 void BackendDial::take_turn() { is_wanted() ? connect() : on_failed(true); }
 
 void BackendDial::connect() {
-  workers_.compute([&loop = backend_->loop_, address = backend_->address_,
-                    source = source_] { return dial(loop, address, source); },
-                   lifetime_.guard([this](std::unique_ptr<Dialling> begun) {
-                     socket_ = begun->finish([this](std::error_code error) { connected(error); });
-                     // TCP drops what it has no room for in silence. The backend never sees such a
-                     // dial.
-                     dialled_ = backend_->loop_.now();
-                     const Duration usual = kLeastPatience + 2 * backend_->round_trip_;
-                     step_.start(doubled(usual, tries_++ / 2, kMostPatience), [this] { wait(); });
-                   }));
+  address_ = backend_->address_;
+  const auto source = alias_ ? loopback_source(*alias_, address_) : std::nullopt;
+  workers_.compute(
+      [&loop = backend_->loop_, address = address_, source] { return dial(loop, address, source); },
+      lifetime_.guard([this](std::unique_ptr<Dialling> begun) {
+        socket_ = begun->finish([this](std::error_code error) { connected(error); });
+        // TCP drops what it has no room for in silence. The backend never sees such a
+        // dial.
+        dialled_ = backend_->loop_.now();
+        const Duration usual = kLeastPatience + 2 * backend_->round_trip_;
+        step_.start(doubled(usual, tries_++ / 2, kMostPatience), [this] { wait(); });
+      }));
 }
 
 void BackendDial::connected(std::error_code error) {
   step_.stop();
   if (means_no_room(error)) return wait();
+  if (means_down(error) && backend_->move_on(address_, moves_)) return connect();
   backend_->learn(error);
   if (error) return on_failed(false);
   backend_->last_taken_ = backend_->loop_.now();

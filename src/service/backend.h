@@ -4,6 +4,7 @@
 
 #include "base/allowance.h"
 #include "runtime/loop.h"
+#include "runtime/names.h"
 #include "session/pipe.h"
 
 namespace lh {
@@ -20,9 +21,10 @@ class BackendDial;
 // the same moments, ever further apart, and few would get in each time.
 class Backend {
  public:
-  Backend(Loop& loop, SocketAddress address);
+  // With a name, it is at whichever of that name's addresses answers, and is looked up again while
+  // none does.
+  Backend(Loop& loop, SocketAddress address, std::optional<HostName> name = std::nullopt);
 
-  const SocketAddress& address() const { return address_; }
   // It never waits.
   bool is_up();
   bool has_queue() const { return !queue_.empty(); }
@@ -35,13 +37,20 @@ class Backend {
 
   void look();
   void probe();
+  void try_address();
+  // False if it has no other, or has been round them all.
+  bool move_on(const SocketAddress& failed, std::size_t& moves);
   void learn(std::error_code outcome);
   void set_up(bool up);
   void give_turns(Duration pause);
 
   Loop& loop_;
   SocketAddress address_;
-  bool up_ = true;
+  std::optional<HostName> name_;
+  std::vector<Endpoint> named_;
+  std::optional<NameLookup> lookup_;
+  std::size_t probe_moves_ = 0;
+  bool up_ = !name_;
   // The kernel has not shown it since it came up, so its silence means nothing.
   bool unseen_ = true;
   // Each visit gets a look of its own, until they come faster than this.
@@ -63,7 +72,7 @@ class BackendDial {
   // If a visitor is `awaiting` the outcome, it is soon told busy. One that has been told of success
   // waits for as long as the backend takes anyone.
   BackendDial(std::shared_ptr<Backend> backend, Workers& workers, OpenFiles::Lease file,
-              bool awaiting, const std::optional<Endpoint>& source = std::nullopt);
+              bool awaiting, const std::optional<ByteArray<16>>& alias = std::nullopt);
   BackendDial(const BackendDial&) = delete;
   BackendDial& operator=(const BackendDial&) = delete;
   ~BackendDial();
@@ -83,7 +92,10 @@ class BackendDial {
   void review();
 
   std::shared_ptr<Backend> backend_;
-  std::optional<Endpoint> source_;
+  // See loopback_source.
+  std::optional<ByteArray<16>> alias_;
+  SocketAddress address_;
+  std::size_t moves_ = 0;
   Workers& workers_;
   OpenFiles::Lease file_;
   Time began_;

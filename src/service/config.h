@@ -4,6 +4,7 @@
 
 #include "directory/descriptor.h"
 #include "runtime/loop.h"
+#include "runtime/names.h"
 
 namespace lh {
 
@@ -11,6 +12,10 @@ struct Port {
   SocketAddress backend;
   // Start each connection with a PROXY line, whose source is a random name for the session.
   bool proxy_header = false;
+  // And then with a line that gives the key of the client, if the service is private.
+  bool client_header = false;
+  // If set, it stands in for `backend`.
+  std::optional<HostName> name;
 };
 using Ports = std::map<std::uint16_t, Port>;
 

@@ -1,5 +1,6 @@
 #include "service/sessions.h"
 
+#include "crypto/client_key_text.h"
 #include "service/alias.h"
 
 namespace lh {
@@ -17,10 +18,10 @@ void Sessions::set_ports(const Ports& ports) {
   std::erase_if(offers_, [&](const auto& offer) { return !ports.contains(offer.first); });
   for (const auto& [number, port] : ports) {
     Offer& offer = offers_[number];
-    offer.proxy_header = port.proxy_header;
-    if (!offer.backend || offer.backend->address() != port.backend) {
-      offer.backend = std::make_shared<Backend>(loop_, port.backend);
+    if (!offer.backend || offer.port.backend != port.backend || offer.port.name != port.name) {
+      offer.backend = std::make_shared<Backend>(loop_, port.backend, port.name);
     }
+    offer.port = port;
   }
 }
 
@@ -106,13 +107,16 @@ void Sessions::open(Entry& session, wire::StreamId stream, std::uint16_t port) {
   OpenFiles::Lease file = commons_.room.take();
   if (!file) return session.tunnel->refuse(stream, true);
 
-  std::string header = offer->second.proxy_header ? proxy_header(session.alias, port) : "";
+  const Port& settings = offer->second.port;
+  std::string header = settings.proxy_header ? proxy_header(session.alias, port) : "";
+  if (settings.client_header) {
+    header +=
+        fmt::format("CLIENT {}\r\n", session.client ? format_client_key(*session.client) : "-");
+  }
   // A backend believes a PROXY line only from an address that it knows.
-  const auto source = header.empty()
-                          ? loopback_source(session.alias, offer->second.backend->address())
-                          : std::nullopt;
+  const auto alias = settings.proxy_header ? std::nullopt : std::optional(session.alias);
   BackendDial& dial = session.dials.add(std::make_unique<BackendDial>(
-      offer->second.backend, workers_, std::move(file), awaited, source));
+      offer->second.backend, workers_, std::move(file), awaited, alias));
   dial.is_wanted = [&session, stream] { return session.tunnel->is_wanted(stream); };
   dial.on_connected = [&session, &dial, stream,
                        header = std::move(header)](std::unique_ptr<Pipe> pipe) {

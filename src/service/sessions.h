@@ -83,7 +83,7 @@ class Sessions {
 
   struct Offer {
     std::shared_ptr<Backend> backend;
-    bool proxy_header = false;
+    Port port;
   };
   using IdleList = std::list<std::pair<Time, wire::SessionId>>;
   struct Entry {

@@ -39,7 +39,11 @@ if (window.RTCPeerConnection) {
 }
 await Promise.race([Promise.allSettled(tries), new Promise(end => setTimeout(end, 20000))]);
 await new Promise(end => setTimeout(end, 3000));
-const body = JSON.stringify([document.cookie, candidates, new Date().getTimezoneOffset()]);
+const before = document.cookie;
+document.cookie = "safe=1; Secure";
+const worker = await navigator.serviceWorker?.register("/worker.js").catch(() => null);
+const secure = [!!crypto.subtle, document.cookie == "safe=1", !!worker];
+const body = JSON.stringify([before, candidates, new Date().getTimezoneOffset(), secure]);
 document.cookie = "seen=before; max-age=9999";
 fetch("/report", {method: "POST", body});
 </script>"""
@@ -57,6 +61,7 @@ def world(tmp_path_factory):
         machine, address, _ = internet.machine(v6=False)
         network = lab.network(relays=12, authorities=1, prefix=machine.prefix)
         pages = {"/": b"hello", "/tips": PAGE.replace("ROUTER", address[:-1] + "1").encode()}
+        pages["/worker.js"] = b""
         host = lab.host(network, {80: lab.site(pages, unix=True)}, prefix=machine.prefix)
 
         def leaks():
@@ -132,7 +137,7 @@ def test_a_page_finds_no_other_route(world, lab, name):
     for prefix in ((), NO_NAMESPACES):
         report, log = report_of(world, lab, browser, prefix)
         assert ("allows no namespaces" in log) == bool(prefix)
-        assert report == b'["",[],0]' and world.leaks() == before
+        assert report == b'["",[],0,[true,true,true]]' and world.leaks() == before
 
 
 def test_the_namespace_holds_a_browser_that_lost_its_settings(world, lab):

@@ -89,7 +89,6 @@ def test_a_relay_outlives_a_store_that_is_truncated_under_it(lab):
     [
         "client --source 192.0.2.1",
         "serve --source 192.0.2.1 --port 80=unix:a",
-        "serve --port 80=backend.invalid:80",
         "relay --listen relay.invalid:9400",
     ],
 )

@@ -9,7 +9,7 @@ foreach(name
     authority/agreement authority/council authority/decide authority/listing authority/rejoin
     authority/recovery authority/reports authority/seat_marks circuit/hop_handshake circuit/pins
     cli/answer cli/config cli/control
-    cli/setting client/dialect client/error_page client/failure client/html client/http_exchange
+    cli/setting client/address_book client/dialect client/error_page client/failure client/html client/http_exchange
     client/http_message client/http_proxy client/socks directory/catch_up directory/descriptor
     directory/directory directory/forwarding directory/seat directory/rings directory/shelf
     directory/toll feed/enrolment cli/command)

@@ -78,6 +78,8 @@ class Site:
             def answer(self, code: int, body: bytes) -> None:
                 self.send_response_only(code)
                 self.send_header("Content-Length", str(len(body)))
+                if self.path.endswith(".js"):
+                    self.send_header("Content-Type", "text/javascript")
                 self.end_headers()
                 self.wfile.write(body)
 

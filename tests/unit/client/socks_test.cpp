@@ -65,7 +65,7 @@ TEST(Socks, RefusesAllButLanternAddresses) {
 TEST(Socks, RefusesOtherCommandsVersionsAndMethods) {
   EXPECT_EQ(refusal_code("\5\2\0\3"s), 7);
   EXPECT_EQ(refusal_code("\5\3\0\3"s), 7);
-  EXPECT_EQ(hear("\4\1\0\120"s).reply, "\5\377");
+  EXPECT_EQ(hear("\6\1\0\120"s).reply, "\5\377");
   EXPECT_EQ(hear("\5\1\1").reply, "\5\377");
   EXPECT_EQ(hear("\5\0"s).reply, "\5\377");
 }

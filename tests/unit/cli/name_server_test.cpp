@@ -1,11 +1,11 @@
-#include "cli/resolver.h"
+#include "cli/name_server.h"
 
 #include <arpa/nameser.h>
 #include <gtest/gtest.h>
 #include <resolv.h>
 
 #include "base/random.h"
-#include "crypto/signing.h"
+#include "crypto/address.h"
 
 namespace lh {
 namespace {
@@ -18,8 +18,8 @@ Bytes question(const std::string& name, int type = ns_t_a) {
 }
 
 // The reply's code, and its address or 0.
-std::pair<int, std::uint32_t> ask(Resolver& resolver, const Bytes& query) {
-  const Bytes reply = resolver.answer(query);
+std::pair<int, std::uint32_t> ask(AddressBook& book, const Bytes& query) {
+  const Bytes reply = answer_dns(query, book);
   ns_msg message{};
   ns_rr record{};
   EXPECT_EQ(ns_initparse(reply.data(), static_cast<int>(reply.size()), &message), 0);
@@ -29,37 +29,37 @@ std::pair<int, std::uint32_t> ask(Resolver& resolver, const Bytes& query) {
 
 ServiceKey new_service() { return IdentityKey(Secret::generate()).public_key(); }
 
-TEST(Resolver, AServiceHasOneAddressUnderEveryNameAndNoOtherRecord) {
-  Resolver resolver;
+TEST(NameServer, AServiceHasOneAddressUnderEveryNameAndNoOtherRecord) {
+  AddressBook book;
   const ServiceKey service = new_service();
   const std::string name = format_address(service);
-  const auto [code, address] = ask(resolver, question(name));
+  const auto [code, address] = ask(book, question(name));
   ASSERT_EQ(code, ns_r_noerror);
-  ASSERT_NE(resolver.service_at(address), nullptr);
-  EXPECT_EQ(*resolver.service_at(address), service);
-  EXPECT_EQ(ask(resolver, question("WWW." + name)).second, address);
-  EXPECT_NE(ask(resolver, question(format_address(new_service()))).second, address);
+  ASSERT_NE(book.service_at(address), nullptr);
+  EXPECT_EQ(*book.service_at(address), service);
+  EXPECT_EQ(ask(book, question("WWW." + name)).second, address);
+  EXPECT_NE(ask(book, question(format_address(new_service()))).second, address);
   for (const int type : {ns_t_mx, ns_t_aaaa, ns_t_srv}) {
-    EXPECT_EQ(ask(resolver, question("_a._tcp." + name, type)), std::pair(int{ns_r_noerror}, 0U));
+    EXPECT_EQ(ask(book, question("_a._tcp." + name, type)), std::pair(int{ns_r_noerror}, 0U));
   }
   for (const std::string& other : {name + ".example.org", name.substr(1), std::string("org")}) {
-    EXPECT_EQ(ask(resolver, question(other)), std::pair(int{ns_r_nxdomain}, 0U));
+    EXPECT_EQ(ask(book, question(other)), std::pair(int{ns_r_nxdomain}, 0U));
   }
 }
 
-TEST(Resolver, DamagedQuestionsGetAShortReplyOrNone) {
-  Resolver resolver;
+TEST(NameServer, DamagedQuestionsGetAShortReplyOrNone) {
+  AddressBook book;
   Random random(1);
   const Bytes whole = question(format_address(new_service()));
   for (std::size_t size = 0; size < whole.size(); ++size) {
-    EXPECT_TRUE(resolver.answer(ByteSpan(whole).first(size)).empty());
+    EXPECT_TRUE(answer_dns(ByteSpan(whole).first(size), book).empty());
   }
   for (int i = 0; i < 20'000; ++i) {
     Bytes query = whole;
     for (int j = 0; j < 2; ++j) query[random.below(query.size())] = random();
-    EXPECT_LE(resolver.answer(query).size(), whole.size() + 16);
+    EXPECT_LE(answer_dns(query, book).size(), whole.size() + 16);
   }
-  EXPECT_TRUE(resolver.answer(resolver.answer(whole)).empty()) << "a reply is no question";
+  EXPECT_TRUE(answer_dns(answer_dns(whole, book), book).empty()) << "a reply is no question";
 }
 
 }  // namespace

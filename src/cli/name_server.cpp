@@ -1,4 +1,4 @@
-#include "cli/resolver.h"
+#include "cli/name_server.h"
 
 #include <arpa/nameser.h>
 #include <netinet/in.h>
@@ -6,14 +6,12 @@
 #include <sys/socket.h>
 
 #include "base/error.h"
+#include "crypto/address.h"
 #include "wire/codec.h"
 
 namespace lh {
 namespace {
 
-// The same as Resolver::kNetwork.
-constexpr std::uint32_t kFirstAddress = 0x0ac00000;
-constexpr std::uint32_t kAddresses = 1U << 22U;
 constexpr std::uint32_t kSecondsToLive = 300;
 constexpr std::size_t kLongestQuery = 4096;
 
@@ -43,7 +41,7 @@ struct AddressRecord {
 
 }  // namespace
 
-Bytes Resolver::answer(ByteSpan query) {
+Bytes answer_dns(ByteSpan query, AddressBook& book) {
   ns_msg message{};
   ns_rr question{};
   if (ns_initparse(query.data(), static_cast<int>(query.size()), &message) != 0 ||
@@ -65,31 +63,12 @@ Bytes Resolver::answer(ByteSpan query) {
   Bytes reply = wire::encode(header);
   const ByteSpan rest = query.subspan(NS_HFIXEDSZ);
   append(reply, rest.first(dn_skipname(rest.data(), ns_msg_end(message)) + NS_QFIXEDSZ));
-  if (found) append(reply, wire::encode(AddressRecord{address_of(*service)}));
+  if (found) append(reply, wire::encode(AddressRecord{book.address_of(*service)}));
   return reply;
 }
 
-// Both tables are used together, so they forget the same address.
-const ServiceKey* Resolver::service_at(std::uint32_t address) {
-  const ServiceKey* service = services_.find(address);
-  if (service != nullptr) addresses_.find(*service);
-  return service;
-}
-
-std::uint32_t Resolver::address_of(const ServiceKey& service) {
-  if (const std::uint32_t* known = addresses_.find(service)) {
-    services_.find(*known);
-    return *known;
-  }
-  const auto next = [this] { return kFirstAddress + 1 + (given_++ % (kAddresses - 2)); };
-  std::uint32_t address = next();
-  while (service_at(address) != nullptr) address = next();
-  services_.put(address, service);
-  return addresses_.put(service, address);
-}
-
-NameServer::NameServer(SystemLoop& loop, int descriptor, Resolver& resolver)
-    : watch_(loop, descriptor), resolver_(resolver) {
+NameServer::NameServer(SystemLoop& loop, int descriptor, AddressBook& book)
+    : watch_(loop, descriptor), book_(book) {
   sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
   socklen_t size = sizeof address;
   auto* const raw = reinterpret_cast<sockaddr*>(&address);
@@ -108,7 +87,7 @@ void NameServer::serve() {
   auto* const raw = reinterpret_cast<sockaddr*>(&asker);
   const ssize_t got = recvfrom(watch_.descriptor(), query.data(), query.size(), 0, raw, &size);
   if (got <= 0) return;
-  const Bytes reply = resolver_.answer(ByteSpan(query).first(static_cast<std::size_t>(got)));
+  const Bytes reply = answer_dns(ByteSpan(query).first(static_cast<std::size_t>(got)), book_);
   if (!reply.empty()) sendto(watch_.descriptor(), reply.data(), reply.size(), 0, raw, size);
 }
 
