@@ -16,13 +16,13 @@ constexpr Duration kSampleLife = 10s;
 }  // namespace
 
 bool Lag::draws(Time now) {
-  ++asks_;
+  if (asks_to_skip_ > 0) --asks_to_skip_;
   const bool calm = samples_.front().excess <= kNoticeable;
   if (now < drawn_ + (calm ? kCalmGap : kQuickGap)) return false;
   drawn_ = now;
   bulk_lead_ /= 2;
-  if (calm && asks_ < kAsksForCalmPing) return false;
-  asks_ = 0;
+  if (calm && asks_to_skip_ > 0) return false;
+  asks_to_skip_ = kAsksForCalmPing;
   return true;
 }
 

@@ -31,8 +31,7 @@ class Lag {
   // The newest first.
   std::array<Sample, 4> samples_{};
   Time drawn_;
-  // Since the last ping.
-  std::size_t asks_ = 0;
+  std::size_t asks_to_skip_ = 0;
   // Cells in bulk less other cells. It fades with each draw.
   std::int64_t bulk_lead_ = 0;
 };
