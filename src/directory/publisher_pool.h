@@ -14,8 +14,11 @@ class PublisherPool {
       : scheduler_(scheduler),
         random_(random),
         rings_(rings),
-        first_tries_(scheduler, most_at_once),
-        repairs_(scheduler, 2 * most_at_once) {}
+        first_tries_(scheduler, [=, this] { return most_at_once * (is_calm() ? kCalmFactor : 1); }),
+        repairs_(scheduler, [=] { return 2 * most_at_once; }) {}
+
+  // While nothing queues or is refused, more descriptors may set out together.
+  std::function<bool()> is_calm = [] { return false; };
 
   Scheduler& scheduler() const { return scheduler_; }
   Random& random() const { return random_; }
@@ -30,6 +33,8 @@ class PublisherPool {
   Time& next_slice() { return next_slice_; }
 
  private:
+  static constexpr std::size_t kCalmFactor = 16;
+
   Scheduler& scheduler_;
   Random& random_;
   RosterRings& rings_;

@@ -22,7 +22,7 @@ Turnstile::Turn::~Turn() {
 }
 
 void Turnstile::admit_soon() {
-  if (waiting_.empty() || under_way_ >= most_at_once_ || admit_.running()) return;
+  if (waiting_.empty() || under_way_ >= most_at_once_() || admit_.running()) return;
   admit_.start(0s, [this] {
     if (waiting_.empty()) return;
     Turn& turn = *waiting_.front();

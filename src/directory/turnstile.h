@@ -10,8 +10,8 @@ namespace lh {
 // slowly. It must outlive its turns.
 class Turnstile {
  public:
-  Turnstile(Scheduler& scheduler, std::size_t most_at_once)
-      : most_at_once_(most_at_once), admit_(scheduler) {}
+  Turnstile(Scheduler& scheduler, std::function<std::size_t()> most_at_once)
+      : most_at_once_(std::move(most_at_once)), admit_(scheduler) {}
 
   // A place in the queue, and then among those under way, until it is destroyed.
   class Turn {
@@ -34,7 +34,7 @@ class Turnstile {
  private:
   void admit_soon();
 
-  const std::size_t most_at_once_;
+  const std::function<std::size_t()> most_at_once_;
   std::size_t under_way_ = 0;
   std::uint64_t begun_ = 0;
   std::list<Turn*> waiting_;

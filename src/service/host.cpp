@@ -62,6 +62,9 @@ Host::Host(Loop& loop, const Options& options)
                DialPace(), SessionCommons(loop), options.points_at_seats},
       drain_(loop),
       reminder_(loop) {
+  publishers_.is_calm = [this] {
+    return !origin_.strained(Colour::kAmber) && !origin_.strained(Colour::kBlue);
+  };
   origin_.on_guard_timed = std::bind_front(&Admission::reached_guard, &admission_);
   origin_.on_vanguard_timed = std::bind_front(&Admission::reached_vanguard, &admission_);
   origin_.on_ready = [this] {
@@ -87,15 +90,16 @@ std::vector<Host::Found> Host::check(const std::vector<ServiceConfig>& configs,
   if (draining_) throw Error("the host is stopping");
   std::set<std::string> names;
   std::map<ServiceKey, std::string> owners;
-  for (const auto& [name, entry] : services_) {
-    if (replacing && entry.configured) continue;
-    names.insert(name);
-    owners.emplace(entry.service->key(), name);
-  }
+  const auto stays = [&](const Entry& entry) { return !replacing || !entry.configured; };
+  const auto claim = [&](const ServiceKey& key, const std::string& name) {
+    if (owners.emplace(key, name).second) return;
+    throw UsageError(fmt::format("services '{}' and '{}' have the same key", owners[key], name));
+  };
   std::vector<Found> found;
   for (const ServiceConfig& config : configs) {
     if (!is_service_name(config.name)) throw UsageError("that is not a name for a service");
-    if (!names.insert(config.name).second) {
+    const auto held = services_.find(config.name);
+    if (!names.insert(config.name).second || (held != services_.end() && stays(held->second))) {
       throw UsageError(fmt::format("there is already a service named '{}'", config.name));
     }
     const auto identity = Identity::find(state_, config, period_length_);
@@ -104,10 +108,10 @@ std::vector<Host::Found> Host::check(const std::vector<ServiceConfig>& configs,
       throw UsageError(fmt::format("the key of service '{}' has gone from {}", config.name,
                                    (state_ / "keys").string()));
     }
-    if (identity && !owners.emplace(identity->key(), config.name).second) {
-      throw UsageError(fmt::format("services '{}' and '{}' have the same key",
-                                   owners[identity->key()], config.name));
-    }
+    if (identity) claim(identity->key(), config.name);
+  }
+  for (const auto& [name, entry] : services_) {
+    if (stays(entry) && owners.contains(entry.service->key())) claim(entry.service->key(), name);
   }
   return found;
 }

@@ -98,13 +98,14 @@ void Point::give_turn(Turn turn) {
   turn_ = turn;
   const Time now = context_.scheduler.now();
   const std::size_t circuits = ever_registered_ || at_seat() ? 1 : kCircuitsForNewPoint;
-  timer_.start_at(
-      turn == Turn::kUrgent ? context_.pace.urgent(now) : context_.pace.leisurely(now, circuits),
-      [this] { dial(); });
+  timer_.start_at(turn == Turn::kStarting ? context_.pace.starting(now)
+                  : turn == Turn::kUrgent ? context_.pace.urgent(now)
+                                          : context_.pace.leisurely(now, circuits),
+                  [this] { dial(); });
 }
 
 bool Point::hopeful() const {
-  return registered() || turn_ == Turn::kUrgent ||
+  return registered() || turn_ >= Turn::kUrgent ||
          (circuit_ && context_.scheduler.now() < dialled_at_ + kUsualDial);
 }
 
@@ -114,14 +115,18 @@ void Point::dial() {
     return timer_.start(context_.random.between(kStrainPause / 2, kStrainPause),
                         [this] { dial(); });
   }
+  const Time now = context_.scheduler.now();
+  if (turn_ == Turn::kStarting && context_.network.strained() && !context_.pace.try_urgent(now)) {
+    return timer_.start_at(context_.pace.starting(now), [this] { dial(); });
+  }
   if (!context_.network.can_dial()) {
-    const Duration pause = turn_ == Turn::kUrgent ? kUrgentPoll : kLeisurelyPoll;
+    const Duration pause = turn_ >= Turn::kUrgent ? kUrgentPoll : kLeisurelyPoll;
     return timer_.start(context_.random.between(pause / 2, pause), [this] { dial(); });
   }
   put_off_ = 0;
   turn_ = Turn::kNone;
   if (!context_.network.online()) return dial_soon();
-  dialled_at_ = context_.scheduler.now();
+  dialled_at_ = now;
   circuit_ = context_.network.dial(relay_);
   circuit_->on_open = [this] {
     open_ = true;

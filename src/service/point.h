@@ -39,7 +39,7 @@ class Point {
   bool pressed() const { return desk_ && desk_->pressed(); }
 
   // A point that needs a circuit says so by `on_change`, and dials once it is given a turn.
-  enum class Turn : std::uint8_t { kNone, kWanted, kLeisurely, kUrgent };
+  enum class Turn : std::uint8_t { kNone, kWanted, kLeisurely, kUrgent, kStarting };
   Turn turn() const { return turn_; }
   // It does nothing unless the point is waiting, and for a later turn than this.
   void give_turn(Turn turn);

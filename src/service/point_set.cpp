@@ -129,11 +129,12 @@ void PointSet::add(const NodeId& relay, Time ends) {
 // One working point is enough for a quiet service, so only that one is urgent.
 void PointSet::give_turns() {
   using Turn = Point::Turn;
+  const Turn prompt = listed_.empty() ? Turn::kStarting : Turn::kUrgent;
   const bool all = listed_.empty() || popularity_.per_second(context_.scheduler.now()) >= kPopular;
   // Points that are listed already come first in the list, and need no new descriptor.
   bool hopeful = std::ranges::any_of(points_, [](const Entry& it) { return it.point.hopeful(); });
   for (Entry& entry : points_) {
-    entry.point.give_turn(all || !hopeful ? Turn::kUrgent : Turn::kLeisurely);
+    entry.point.give_turn(all || !hopeful ? prompt : Turn::kLeisurely);
     hopeful = hopeful || entry.point.hopeful();
   }
   for (Entry& entry : retired_) entry.point.give_turn(all ? Turn::kUrgent : Turn::kLeisurely);
