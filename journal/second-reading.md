@@ -20,12 +20,34 @@ matters, a guard with a service's rendezvous point. The second lets one declared
 wanted that would not declare it. My first guess was that any relay could claim the guard's family, but that needs its
 secret name. A subnet only needs a rented machine.
 
+### Later pins named the guard by elimination
+
+The classes made visible hops independent of the pins. But a middle sees the pin before it, and vanguards and third hops
+avoided the guards, or fell back on any but the one in use. So the relay that never came was the guard, as on 0.1.0, only slower.
+Relays still in doubt after 89 days of watching, as the mean of 20 hosts (`PathTest.MonthsOfWatching*`, equal weights):
+
+| Pinnable relays | Vanguards, before | Now | Third hops, before | Now |
+|---|---|---|---|---|
+| 8, with which a network opens | 1.35 | 4.15 | **1** | 4.15 |
+| 16 | 6.35 | 8.15 | **1** | 8.75 |
+| 60 | 38 | 41 | 6.15 | 31 |
+
+| Option | Verdict |
+|---|---|
+| Say so in the threat model | My first choice, until I worked out the small networks. The newsroom guide pins a third hop |
+| Draw later pins with no regard to the guards | Worse. The guard in use cannot stand twice on a path, so it alone never shows |
+| Let it stand twice, as Tor does | The path is then short, and one relay sees the address and the middle |
+| Later pins from a secret half, and guards from anywhere | A new guard that was seen before is missed from then on |
+| **A secret split: guards from one half, later pins from the other** | Chosen. A visitor gains one bit |
+
+Each origin has its own split, so load still goes by weight, though less exactly among few relays. Guards from 0.1.0 may lie in
+the shown half; they are passed over, and look like the hidden ones. In a network of 8, the four third hops are the vanguards.
+
 ## Found, and left in the threat model
 
 | What | Why it stays |
 |---|---|
 | Three rendezvous points do not hide a client's vanguards: each introduction has a new middle. On the mock network, a service that stalls or refuses got 45 to 48 circuits from a visit, and one that says *busy* 44 to 47 | The attempts are what carries a visit through dead relays. Reusing three middles would let one bad middle fail a third of them |
-| Third hops avoid the guards and vanguards, and a visitor sees eight new ones a day. After d draws among n relays, about exp(−d/n) of the others are still in doubt | Drawing without regard is worse: the guard in use cannot be its own third hop, so it alone would never show. Tor lets it, which makes the path short |
 | A host has one limit on joins for both colours, against rule 3 | The limit stands for the host's own processor and line, which both colours share |
 | Inside `run`, `/proc/1/net` shows the machine's addresses | Hiding it takes a PID namespace, and files in `/etc` show them too. The guide says so |
 

@@ -8,9 +8,11 @@ namespace lh {
 namespace {
 
 using std::chrono::days;
+using std::chrono::hours;
 
 // A relay that is down for less than this keeps its place.
 constexpr std::chrono::hours kGrace{1};
+constexpr std::size_t kVanguards = 4;
 
 // As release 0.1.0 stored them.
 struct FirstFormat {
@@ -35,6 +37,51 @@ struct FirstFormat {
   List third_hops;
   LH_FIELDS(guards, vanguards, third_hops)
 };
+
+std::uint64_t rank_of(const Pins& pins, const RelayInfo& relay) {
+  return load<std::uint64_t>(derive(pins.split.value(), "pin rank", {relay.id.bytes}).bytes);
+}
+
+bool in_shown_half(const Pins& pins, const RelayInfo& relay) {
+  return rank_of(pins, relay) > UINT64_MAX / 2;
+}
+
+bool is_guard(const Pins& pins, const RelayInfo& relay) {
+  return pins.guards[0].contains(relay.id) || pins.guards[1].contains(relay.id);
+}
+
+bool is_shown(const Pins& pins, const RelayInfo& relay) {
+  return in_shown_half(pins, relay) && !is_guard(pins, relay);
+}
+
+// In a small network the shown half may lack enough unrelated relays. These make up for it, and are
+// the same each time, so that the rest stay hidden.
+std::vector<NodeId> stand_ins(const Pins& pins, const Roster& roster) {
+  std::vector<const RelayInfo*> unrelated;
+  const auto enough_with = [&](const RelayInfo& relay) {
+    const auto is_related = [&](const RelayInfo* other) { return same_family(relay, *other); };
+    if (std::ranges::none_of(unrelated, is_related)) unrelated.push_back(&relay);
+    return unrelated.size() == kVanguards;
+  };
+  std::vector<const RelayInfo*> others;
+  for (const RelayInfo& relay : roster.relays()) {
+    if (!usable(relay, Purpose::kGuard)) continue;
+    if (!is_shown(pins, relay)) {
+      others.push_back(&relay);
+    } else if (enough_with(relay)) {
+      return {};
+    }
+  }
+  std::ranges::sort(others, std::greater(), [&](const RelayInfo* relay) {
+    return std::pair(!is_guard(pins, *relay), rank_of(pins, *relay));
+  });
+  std::vector<NodeId> ids;
+  for (const RelayInfo* relay : others) {
+    ids.push_back(relay->id);
+    if (enough_with(*relay)) break;
+  }
+  return ids;
+}
 
 }  // namespace
 
@@ -73,7 +120,7 @@ bool PinnedRelays::update(const Roster& roster, WallTime now, Random& random, co
                                     return listed(pin) != nullptr &&
                                            same_family(relay, *listed(pin));
                                   }) &&
-             rules.in_reach(relay);
+             rules.in_reach(relay) && rules.may_draw(relay);
     };
     const RelayInfo* relay = roster.pick(random, Purpose::kGuard, [&](const RelayInfo& candidate) {
       return is_new(candidate) && !(rules.spare && rules.spare(candidate));
@@ -112,24 +159,32 @@ bool PinnedRelays::update(const Roster& roster, WallTime now, Random& random, co
 
 bool Pins::update(const Roster& roster, WallTime now, Random& random, const Needs& needs) {
   bool changed = false;
+  if (!split) split = random.draw<Secret>();
+  const auto spare = [this](const RelayInfo& relay) { return in_shown_half(*this, relay); };
   for (const Colour colour : {Colour::kAmber, Colour::kBlue}) {
     const auto fits = [colour](const RelayInfo& relay) { return relay.colour == colour; };
     changed |=
         guards.at(static_cast<std::size_t>(colour))
-            .update(roster, now, random, {3, days(90), days(120), fits, nullptr, needs.can_dial});
+            .update(roster, now, random, {3, days(90), days(120), fits, spare, needs.can_dial});
   }
   const auto any = [](const RelayInfo& /*relay*/) { return true; };
   // No path could use one relay in two places.
   const auto is_pinned = [this](const RelayInfo& relay) {
-    return guards[0].contains(relay.id) || guards[1].contains(relay.id) ||
-           vanguards.contains(relay.id);
+    return is_guard(*this, relay) || vanguards.contains(relay.id);
+  };
+  std::optional<std::vector<NodeId>> extra;
+  const auto may_show = [&](const RelayInfo& relay) {
+    if (is_shown(*this, relay)) return true;
+    if (!extra) extra = stand_ins(*this, roster);
+    return std::ranges::count(*extra, relay.id) > 0;
+  };
+  const auto refill = [&](PinnedRelays& list, std::size_t count, hours shortest, hours longest) {
+    changed |= list.update(roster, now, random,
+                           {count, shortest, longest, any, is_pinned, any, std::cref(may_show)});
   };
   // Behind a third hop, the way to a vanguard is mostly to be drawn as one, so draws are rarer.
-  const auto [shortest, longest] =
-      needs.third_hop ? std::pair(days(30), days(60)) : std::pair(days(7), days(21));
-  changed |= vanguards.update(roster, now, random, {4, shortest, longest, any, is_pinned});
-  if (needs.third_hop)
-    changed |= third_hops.update(roster, now, random, {8, 1h, 48h, any, is_pinned});
+  refill(vanguards, kVanguards, days(needs.third_hop ? 30 : 7), days(needs.third_hop ? 60 : 21));
+  if (needs.third_hop) refill(third_hops, 8, 1h, 48h);
   return changed;
 }
 

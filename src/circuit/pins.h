@@ -32,6 +32,7 @@ struct PinnedRelays {
     // Which can be used from this machine at present. Only those are drawn, but the others keep
     // their places, since the machine may move back.
     Roster::Filter in_reach = [](const RelayInfo& /*relay*/) { return true; };
+    Roster::Filter may_draw = [](const RelayInfo& /*relay*/) { return true; };
   };
 
   // A relay that is not up may be replaced this often, with this many replacements saved up.
@@ -48,6 +49,10 @@ struct PinnedRelays {
 };
 
 // All that an origin keeps on disk.
+//
+// A visitor with one middle sees vanguards or third hops come and go, and can strike each off its
+// list of possible guards. So a secret splits the relays in two, for good. Guards come from the
+// hidden half, and later pins from the shown one.
 struct Pins {
   static constexpr std::string_view kFormat = "guards 2";
   struct Needs {
@@ -68,7 +73,9 @@ struct Pins {
   PinnedRelays vanguards;
   PinnedRelays third_hops;
   Digest network;
-  LH_FIELDS(guards, vanguards, third_hops, network)
+  // Drawn by the first `update`, and stored with the first pin that it decides.
+  std::optional<Secret> split;
+  LH_FIELDS(guards, vanguards, third_hops, network, split)
 };
 
 }  // namespace lh

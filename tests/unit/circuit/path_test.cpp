@@ -108,6 +108,42 @@ TEST_F(PathTest, AThirdHopCannotTellThatItHasMovedToTheGuardsSubnet) {
   EXPECT_EQ(uses(1), elsewhere);
 }
 
+// A visitor with one middle sees the relay before it, and strikes that off its list of guards.
+TEST_F(PathTest, MonthsOfWatchingLaterPinsLeaveAboutHalfOfAllRelaysInDoubt) {
+  const std::vector<RelayInfo> all = state_.relays;
+  for (const std::size_t pinnable : {8, 16, 60}) {
+    state_.relays.assign(all.begin(), all.begin() + static_cast<std::ptrdiff_t>(pinnable * 3 / 2));
+    for (RelayInfo& relay : state_.relays) relay.kin = {};
+    const Roster roster(state_);
+    for (const bool third_hop : {false, true}) {
+      constexpr int kHosts = 20;
+      std::size_t in_doubt = 0;
+      for (int host = 0; host < kHosts; ++host) {
+        pins_ = {};
+        std::set<NodeId> seen;
+        for (WallTime now = kStart; now < kStart + 89 * 24h; now += 24h) {
+          pins_.update(roster, now, random_, {.third_hop = third_hop});
+          for (int visit = 0; visit < 20; ++visit) {
+            const RelayPath path = picker(roster).stem(*roster.find(amber()[0].id), third_hop);
+            seen.insert(path.at(path.size() - 2)->id);
+          }
+        }
+        in_doubt += pinnable - seen.size();
+      }
+      EXPECT_GE(in_doubt, 0.44 * pinnable * kHosts) << pinnable << " " << third_hop;
+    }
+  }
+}
+
+TEST_F(PathTest, ANewGuardIsNotOneThatVisitorsHaveSeenAndWouldMiss) {
+  std::set<NodeId> seen;
+  for (WallTime now = kStart; now < kStart + 1000 * 24h; now += 24h) {
+    update(now);
+    for (const auto& pin : pins_.third_hops.pins) seen.insert(pin.id);
+    for (const auto& pin : amber()) ASSERT_FALSE(seen.contains(pin.id));
+  }
+}
+
 TEST_F(PathTest, TheGuardIsNeverItsOwnThirdHop) {
   const Roster roster(state_);
   pins_.third_hops.pins = {amber()[0]};
