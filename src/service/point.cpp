@@ -23,9 +23,6 @@ constexpr Duration kLeisurelyPoll = 4s;
 constexpr Duration kUsualDial = 1s;
 // Its own, and one to each directory for the descriptor that lists it.
 constexpr std::size_t kCircuitsForNewPoint = 6;
-// A new client's time can be 45 s behind.
-constexpr Duration kLeastLeeway = 90s;
-constexpr Duration kMostLeeway = 120s;
 
 }  // namespace
 

@@ -22,6 +22,10 @@ struct PointContext {
 // breaks, which needs no new descriptor: at once the first time, and then ever more slowly.
 class Point {
  public:
+  // Of a Leeway's sides. A new client's time can be 45 s behind.
+  static constexpr Duration kLeastLeeway = 90s;
+  static constexpr Duration kMostLeeway = 120s;
+
   Point(const PointContext& context, const NodeId& relay);
   // At a seat of the delegation's key. No descriptor lists it.
   Point(const PointContext& context, const NodeId& relay, const Delegation& delegation,

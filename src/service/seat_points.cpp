@@ -10,14 +10,14 @@ constexpr Duration kLongestReviewGap = 1min;
 }  // namespace
 
 SeatPoints::SeatPoints(const PointContext& context, Origin& origin, const RosterRings& rings,
-                       const Identity& identity, const Publisher& publisher)
+                       const Identity& identity, const Publisher& publisher, Time not_before)
     : context_(context),
       origin_(origin),
       rings_(rings),
       identity_(identity),
       publisher_(publisher),
       review_(context.scheduler) {
-  review_.start(0s, [this] { review(); });
+  review_.start_at(not_before, [this] { review(); });
 }
 
 // Only the clock calls this, so nobody else can choose the moment.
@@ -51,9 +51,14 @@ void SeatPoints::seat(Period period, PeriodPoints& held) {
                            : std::nullopt;
   const auto seats =
       seating ? point_seats(*seating, key, origin_.settled()) : std::vector<NodeId>();
-  std::erase_if(held.points,
-                [&](const auto& at) { return std::ranges::count(seats, at.first) == 0; });
+  std::erase_if(held.points, [&](const auto& at) {
+    if (std::ranges::count(seats, at.first) > 0) return false;
+    held.free_at[at.first] = context_.scheduler.now() + kHelloLife;
+    return true;
+  });
+  std::erase_if(held.free_at, [&](const auto& at) { return at.second <= context_.scheduler.now(); });
   for (const NodeId& relay : seats) {
+    if (held.free_at.contains(relay)) continue;
     Point& point =
         held.points
             .try_emplace(relay, context_, relay, held.delegation, publisher_.revision(period))

@@ -16,9 +16,13 @@ namespace lh {
 // Nothing in them links two periods, or shows when the host learned of a new seat.
 class SeatPoints {
  public:
-  // All must outlive it.
+  // A blind hello that one point has accepted is good at the next with that key and seat for this
+  // long, and the next has no memory of it.
+  static constexpr Duration kHelloLife = 2 * Point::kMostLeeway + 1min;
+
+  // All must outlive it. It opens no point before `not_before`.
   SeatPoints(const PointContext& context, Origin& origin, const RosterRings& rings,
-             const Identity& identity, const Publisher& publisher);
+             const Identity& identity, const Publisher& publisher, Time not_before);
 
   // The publisher's status has changed.
   void follow_publisher();
@@ -34,6 +38,8 @@ class SeatPoints {
     WallTime opens;
     WallTime closes;
     std::map<NodeId, Point> points;
+    // When each seat that has had a point may have another.
+    std::map<NodeId, Time> free_at;
   };
 
   void review();

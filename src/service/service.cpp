@@ -43,12 +43,14 @@ Service::Service(HostCommons& commons, const Identity& identity, const ServiceCo
       audit_turn_(origin_.loop()) {
   succession_.on_role = [this](Succession::Role before) {
     log_role(before);
+    if (before != Succession::Role::kLooking) close_seat_points();
     follow_role();
   };
   reception_.on_unknown_session = [this](const wire::SessionId& id) {
     if (rivals_.is_contest(id)) audit_soon();
   };
   publisher_.on_rival = [this](const wire::Descriptor& descriptor) {
+    close_seat_points();
     if (const auto rival = rivals_.read(descriptor)) succession_.meet(*rival);
   };
   publisher_.on_status = [this] {
@@ -90,12 +92,20 @@ PointContext Service::point_context() {
 }
 
 void Service::keep_seat_points() {
-  if (!commons_.points_at_seats || !serving() || readers_ || sessions_.draining())
-    return seat_points_.reset();
+  if (!commons_.points_at_seats || !serving() || readers_ || sessions_.draining()) {
+    if (seat_points_) close_seat_points();
+    return;
+  }
   if (seat_points_) return seat_points_->follow_publisher();
   if (!publisher_.status().findable) return;
   seat_points_.emplace(point_context(), origin_, commons_.publishers.rings(), identity_,
-                       publisher_);
+                       publisher_, seats_free_at_);
+}
+
+void Service::close_seat_points() {
+  seat_points_.reset();
+  const Duration spread = origin_.random().between(0s, 1min);
+  seats_free_at_ = origin_.loop().now() + SeatPoints::kHelloLife + spread;
 }
 
 void Service::follow_role() {

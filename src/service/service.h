@@ -62,6 +62,7 @@ class Service {
   void follow_role();
   PointContext point_context();
   void keep_seat_points();
+  void close_seat_points();
   void audit_soon();
   void update_descriptor();
   void check_reachable();
@@ -80,6 +81,8 @@ class Service {
   Publisher publisher_;
   // Only while it serves, is public, and has published.
   std::optional<SeatPoints> seat_points_;
+  // Until then a hello may be about that earlier points, here or at another host, have accepted.
+  Time seats_free_at_{};
   // The points of the last descriptor that visitors could find.
   std::vector<ListedPoint> found_;
   bool announced_ = false;

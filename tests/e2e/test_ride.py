@@ -66,7 +66,7 @@ def test_visits_go_on_when_those_seats_fail_and_the_points_move_to_others(lab):
     eventually(lambda: rides(client, address))
 
 
-def test_hellos_follow_a_service_to_its_next_host(lab, network):
+def test_no_hello_goes_to_a_host_that_has_been_replaced_nor_yet_to_the_next(lab, network):
     client, first = lab.client(network), lab.host(network, {80: saying(lab, b"1")})
     address = first.address
     eventually(lambda: rides(client, address))
@@ -74,12 +74,12 @@ def test_hellos_follow_a_service_to_its_next_host(lab, network):
     first.pause()
     second = host_with(lab, network, first.state / "keys", b"2", "--take-over")
     assert second.address == address
-    rides(client, address, b"2")
-    seats(second)
+    assert not rides(client, address, b"2")
     first.resume()
-    for _ in range(10):
-        rides(client, address, b"2")
-    eventually(lambda: rides(client, address, b"2"))
+    for _ in range(20):
+        assert not rides(client, address, b"2")
+    # A seat could replay to it what the first has accepted, so it leaves them alone for a while.
+    assert not service(second)["seat_points"]
 
 
 def test_points_are_kept_at_each_periods_seats(lab):
@@ -89,3 +89,13 @@ def test_points_are_kept_at_each_periods_seats(lab):
     eventually(lambda: service(host)["period"] > first, seconds=90)
     eventually(lambda: rides(client, address))
     eventually(lambda: len(service(host)["seat_points"]) == 2, "the old period's to close")
+
+
+def test_either_end_can_keep_the_hello_separate(lab, network):
+    ports = {80: saying(lab, b"1")}
+    usual, apart = lab.host(network, ports), lab.host(network, ports, "--separate-hello")
+    client, wary = lab.client(network), lab.client(network, "--separate-hello")
+    assert apart.address
+    eventually(lambda: rides(client, usual.address))
+    assert not rides(client, apart.address) and not service(apart)["seat_points"]
+    assert not rides(wary, usual.address) and counts(wary)["rides"] == 0
