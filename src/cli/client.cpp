@@ -55,6 +55,7 @@ int run_client(const Arguments& arguments) {
       .socks = listening_at(arguments["socks"]),
       .http = listening_at(arguments["http"])};
   if (arguments.flag("extended-errors")) options.socks_replies = Socks::Replies::kExtended;
+  options.hello_in_lookup = !arguments.flag("separate-hello");
   options.quick_connect = arguments.flag("quick-connect");
   for (const Setting& user : arguments.all("keys-for")) {
     options.key_users.push_back(user.word() == "anyone" ? kUnknownUser : user.user());
@@ -131,6 +132,8 @@ Command client_command() {
            {"quick-connect", "",
             "On an open session, report success before the service has answered", Option::kSwitch},
            framed_option(),
+           {"separate-hello", "", "Send no hello with a lookup; first visits take longer",
+            Option::kSwitch},
            {"forward", "HOST:PORT=ADDRESS:PORT", "Lead a local port to a service", Option::kList},
            {"keys-for", "USER",
             "Another user who may use its keys for private services, or 'anyone'", Option::kList},

@@ -42,6 +42,7 @@ int serve(const Arguments& arguments) {
   Host::Options options;
   options.source = read_source(arguments);
   options.pin_third_hop = arguments.flag("pin-third-hop");
+  options.points_at_seats = !arguments.flag("separate-hello");
   options.threads = read_threads(arguments) - 1;
   options.services = read_services(arguments);
   options.network = NetworkFile::load(arguments["network"].path());
@@ -107,6 +108,9 @@ Command serve_command() {
                {"drain", "TIME", "How long streams may go on after SIGTERM", Option::kValue, "5s"},
                {"threads", "N", "Threads to use (default: one for each core, up to 6)"},
                source_option(),
+               {"separate-hello", "",
+                "Keep no introduction points at directories; first visits take longer",
+                Option::kSwitch},
                {"pin-third-hop", "", "Make circuits a hop longer, and the guard harder to discover",
                 Option::kSwitch}},
           .run = serve};

@@ -25,8 +25,8 @@ class Client {
     bool quick_connect = false;
     // A first visit's hello rides in its lookup, which saves 4 of 18.5 round trips. Off, every
     // hello goes to a listed point: no seat learns a rendezvous point or a port, and hosts need
-    // keep no points at seats. Turn it off where that matters more than the wait. See
-    // journal/ride.md.
+    // keep no points at seats. Turn it off (--separate-hello) where that matters more than the
+    // wait. See journal/ride.md.
     bool hello_in_lookup = true;
     // Who may use its keys for private services, besides its owner. kUnknownUser stands for all.
     std::vector<UserId> key_users;

@@ -56,7 +56,8 @@ void SeatPoints::seat(Period period, PeriodPoints& held) {
     held.free_at[at.first] = context_.scheduler.now() + kHelloLife;
     return true;
   });
-  std::erase_if(held.free_at, [&](const auto& at) { return at.second <= context_.scheduler.now(); });
+  std::erase_if(held.free_at,
+                [&](const auto& at) { return at.second <= context_.scheduler.now(); });
   for (const NodeId& relay : seats) {
     if (held.free_at.contains(relay)) continue;
     Point& point =

@@ -98,8 +98,8 @@ void Service::keep_seat_points() {
   }
   if (seat_points_) return seat_points_->follow_publisher();
   if (!publisher_.status().findable) return;
-  seat_points_.emplace(point_context(), origin_, commons_.publishers.rings(), identity_,
-                       publisher_, seats_free_at_);
+  seat_points_.emplace(point_context(), origin_, commons_.publishers.rings(), identity_, publisher_,
+                       seats_free_at_);
 }
 
 void Service::close_seat_points() {

@@ -99,3 +99,15 @@ def test_either_end_can_keep_the_hello_separate(lab, network):
     eventually(lambda: rides(client, usual.address))
     assert not rides(client, apart.address) and not service(apart)["seat_points"]
     assert not rides(wary, usual.address) and counts(wary)["rides"] == 0
+
+
+def test_a_restarted_host_takes_no_hello_that_it_may_have_accepted_before(lab, network):
+    client, host = lab.client(network), lab.host(network, {80: saying(lab, b"1")})
+    address = host.address
+    eventually(lambda: rides(client, address))
+    host.kill()
+    host.start()
+    eventually(lambda: service(host)["reachable"])
+    for _ in range(20):
+        assert not rides(client, address)
+    assert not service(host)["seat_points"]
