@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/lru.h"
+#include "crypto/hash.h"
 #include "crypto/signing.h"
 
 namespace lh {
@@ -12,15 +13,25 @@ class AddressBook {
  public:
   static constexpr std::string_view kNetwork = "10.192.0.0/10";
 
-  std::uint32_t address_of(const ServiceKey& service);
-  // Null if it did not give out that address, or has forgotten it.
-  const ServiceKey* service_at(std::uint32_t address);
+  std::uint32_t address_of(const ServiceKey& service, const Digest& identity = {});
+  // Null if it did not give that address to that identity, or has forgotten it. The numbers are
+  // easily guessed, and must not show one identity what another visits.
+  const ServiceKey* service_at(std::uint32_t address, const Digest& identity = {});
 
  private:
   static constexpr std::size_t kMostServices = std::size_t{1} << 16;
 
-  Lru<ServiceKey, std::uint32_t> addresses_{kMostServices};
-  Lru<std::uint32_t, ServiceKey> services_{kMostServices};
+  struct Entry {
+    Digest key() const { return hash("address book", {service.bytes, identity.bytes}); }
+
+    ServiceKey service;
+    Digest identity;
+  };
+
+  const Entry* entry_at(std::uint32_t address);
+
+  Lru<Digest, std::uint32_t> addresses_{kMostServices};
+  Lru<std::uint32_t, Entry> services_{kMostServices};
   std::uint32_t given_ = 0;
 };
 

@@ -130,7 +130,7 @@ bool Socks::read_request(wire::Reader& in, Step& step) {
   }
   aim(step, text_of(name), port);
   if (!resolving || !step.destination) return true;
-  const std::uint32_t address = book_->address_of(step.destination->visitor.service);
+  const std::uint32_t address = book_->address_of(step.destination->visitor.service, identity_);
   step.destination.reset();
   return refuse(step, reply_with(kSucceeded, address));
 }
@@ -153,7 +153,7 @@ bool Socks::read_version4(wire::Reader& in, Step& step) {
 
 // Empty unless RESOLVE gave out that address.
 std::string Socks::name_at(std::uint32_t address) const {
-  const ServiceKey* service = book_ != nullptr ? book_->service_at(address) : nullptr;
+  const ServiceKey* service = book_ != nullptr ? book_->service_at(address, identity_) : nullptr;
   return service != nullptr ? format_address(*service) : "";
 }
 

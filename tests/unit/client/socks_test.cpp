@@ -41,6 +41,22 @@ TEST(Socks, KeepsEarlyBytesHoweverTheHandshakeIsSplit) {
   }
 }
 
+// Or a page could try the first few numbers, and so reach what its visitor's other programs have.
+TEST(Socks, AResolvedAddressLeadsNowhereForAnotherIdentity) {
+  AddressBook book;
+  const auto say = [&](const std::string& text) {
+    Socks socks;
+    socks.use(book);
+    return feed(socks, text, 4096);
+  };
+  const std::string resolve = "\5\360\0\3"s + counted(some_address()) + "\0\0"s;
+  const std::string connect =
+      "\5\1\0\1"s + say(login("a", "b") + resolve).reply.substr(8, 4) + "\1\273";
+  EXPECT_TRUE(say(login("a", "b") + connect).destination);
+  EXPECT_FALSE(say(login("c", "d") + connect).destination);
+  EXPECT_FALSE(say(kAnonymous + connect).destination);
+}
+
 TEST(Socks, EachPairOfCredentialsIsItsOwnIdentity) {
   const auto identity = [](const std::string& opening) {
     return hear(opening + request(some_address())).destination.value().visitor.identity;
