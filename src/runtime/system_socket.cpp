@@ -102,6 +102,14 @@ std::optional<Endpoint> ask_endpoint(int (*call)(int, sockaddr*, socklen_t*), in
   return endpoint;
 }
 
+// Of a Unix socket.
+UserId peer_user(int descriptor) {
+  ucred peer{};
+  socklen_t size = sizeof peer;
+  const bool known = getsockopt(descriptor, SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0;
+  return known ? peer.uid : kUnknownUser;
+}
+
 int open_for(const SocketAddress& address) {
   const auto* endpoint = std::get_if<Endpoint>(&address);
   if (endpoint == nullptr) return socket(AF_UNIX, kSocketType, 0);
@@ -196,9 +204,9 @@ class SystemSocket final : public Socket {
   std::optional<UserId> stranger() const override {
     const auto there = remote();
     const auto here = ask_endpoint(getsockname, descriptor());
-    // Only its owner can open one of our Unix sockets.
-    if (!here) return std::nullopt;
-    const UserId user = there ? user_at(*there, *here).value_or(kUnknownUser) : kUnknownUser;
+    const UserId user = !here   ? peer_user(descriptor())
+                        : there ? user_at(*there, *here).value_or(kUnknownUser)
+                                : kUnknownUser;
     return user == 0 || user == geteuid() ? std::nullopt : std::optional(user);
   }
 

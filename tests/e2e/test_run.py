@@ -265,7 +265,7 @@ def test_forwards_wait_for_a_client_and_outlive_it(lab, network):
 
 
 @needs_root
-def test_only_those_whom_the_owner_allows_use_its_keys(lab, network):
+def test_only_those_whom_the_owner_allows_use_its_keys(lab, network, open_folder):
     config = lab.folder("config") / "host.toml"
     site = lab.site({"/": b"secret"}).target
     config.write_text(f'[[service]]\nname = "default"\nprivate = true\nports.80 = "{site}"')
@@ -297,3 +297,14 @@ def test_only_those_whom_the_owner_allows_use_its_keys(lab, network):
     client.wait_until_ready()
     assert pages(*NOBODY) == [b"secret"] * 4
     assert pages("setpriv", "--reuid=1") == [b""] * 4
+
+    # A Unix socket that its owner has opened to others gives them no more.
+    client.stop()
+    socks = open_folder / "socks"
+    flags = ["--network", network.file, f"--socks=unix:{socks}", "--http=off"]
+    eventually(lab.daemon("client", *flags, folder=client.state.parent).lines, "the client")
+    socks.chmod(0o666)
+    curl = ["curl", "-qsf", "--noproxy", "", "-x", f"socks5h://localhost{socks}", host.address]
+    eventually(lambda: subprocess.run(curl, capture_output=True).stdout == b"secret")
+    refused = subprocess.run([*NOBODY, *curl], capture_output=True)
+    assert (refused.returncode, refused.stdout) == (97, b"")
