@@ -12,6 +12,8 @@ Each test was seen to fail before its fix.
 | **A guard could mark a circuit through an honest vanguard.** It passed a fork on, and said that it had refused it. The origin sent the same `Create` again, so a middle or a rendezvous point saw one ephemeral key twice, which never happens otherwise | `RefusalTest.AGuardThatRefusesAForkAndPassesItOn*`: the later hop got the same bytes twice | A hop beyond the refuser's neighbour gets a new handshake. A rendezvous circuit closes after the pause, since its cookie cannot change |
 | **A pinned third hop could ask for the guard's subnet.** It was passed over when related to the guard, and a relay keeps its class when it moves | `PathTest.AThirdHopCannotTell*`: 103 stems of 800 elsewhere, 0 in the guard's subnet | Only the hop before counts, which it sees anyway |
 | **Root could leave `run`** if `run` had inheritable capabilities. The bounding set does not limit those | `test_root_cannot_leave_by_capabilities_that_it_inherits`: `umount -l /run` worked | They are cleared |
+| **One SOCKS identity could reach what another had resolved.** `RESOLVE` numbered services from 10.192.0.1 for a whole user, so a page could try those, and link two identities at its own service | `Socks.AResolvedAddressLeadsNowhere*` | A number is good only for the credentials that got it |
+| A proxy on a Unix socket took every caller for its owner, so opening the file to others lent them the keys | `test_only_those_whom_the_owner_allows_use_its_keys` | It asks the kernel who called |
 | ML-KEM's coins were given through `ikme`, which OpenSSL's manual allows only in tests. They were random, so nothing was exposed | `Kem.TheLibraryDrawsItsOwnCoins` | The library draws them |
 
 The first has a price: a guard that honestly refuses a rendezvous circuit now costs a new fork to another relay, or an
@@ -48,7 +50,7 @@ the shown half; they are passed over, and look like the hidden ones. In a networ
 | What | Why it stays |
 |---|---|
 | Three rendezvous points do not hide a client's vanguards: each introduction has a new middle. On the mock network, a service that stalls or refuses got 45 to 48 circuits from a visit, and one that says *busy* 44 to 47 | The attempts are what carries a visit through dead relays. Reusing three middles would let one bad middle fail a third of them |
-| A host has one limit on joins for both colours, against rule 3 | The limit stands for the host's own processor and line, which both colours share |
+| A host has one limit on joins, and one on publications, for both colours, against rule 3 | They stand for the host's own processor and line, which both colours share |
 | Inside `run`, `/proc/1/net` shows the machine's addresses | Hiding it takes a PID namespace, and files in `/etc` show them too. The guide says so |
 
 Two more were reasoned, and are too slight for a rule. A middle with no class may become pinnable, and be drawn as a guard
@@ -68,6 +70,21 @@ one end the vanguard's trunk. That moves no pin.
 - **Keys of a client.** A stranger cannot name another user in a door's request. A socket that is closed, or in another
   namespace, counts as an unknown user. Each user has sessions and descriptors of their own.
 - **Ends in `run`.** A write that uses up a reset is remembered, and no empty write reaches the framing, where it would be an end.
+
+## The hello that rides, and the diet
+
+The ride was read before it reached the main line, and again after its author had mended these. They were found by reading, and not run.
+
+| Fault | Now |
+|---|---|
+| **Early data could reach two backends.** A seat point's key is the period's, so two processes of one service can both read a hello. With a rendezvous point's help, one got the early request, while the client took the other's greeting and sent it again | The greeting names the process whose early key was used |
+| One drawn leeway served both edges of a hello's life, so their mean was the host's exact time | Two are drawn |
+| A question that crossed the seat's reply reached the seat without the middle's layer | None follows a ride until it is answered |
+
+Its Noise is right: the ephemeral key goes into the cipher's key, as a pre-shared key requires, and no greeting is taken until a descriptor has named the static key.
+
+The diet was read as far as notices in a frame's trailer, the vanguard's pulse, standing orders for the roster, and quicker starts. Notices stay on
+one link, a channel's end cannot pass its last cells, and a pulse goes from a vanguard to the origin only. None of those touches a stream's end.
 
 ## The replaced fault tests
 
