@@ -3,7 +3,9 @@ include(GNUInstallDirs)
 set(made ${CMAKE_CURRENT_BINARY_DIR})
 
 install(TARGETS lanternhouse)
-install(DIRECTORY ../docs/ TYPE DOC)
+# Laid out as in the source, so that their links work.
+install(DIRECTORY ../docs ../examples ../journal TYPE DOC USE_SOURCE_PERMISSIONS)
+install(FILES ../README.md ../CHANGELOG.md TYPE DOC)
 install(DIRECTORY examples/ DESTINATION ${CMAKE_INSTALL_DOCDIR}/examples)
 
 # The program writes these itself, with "~" in its defaults for the builder's home.
@@ -13,24 +15,29 @@ install(CODE "
       COMMAND \"${CMAKE_COMMAND}\" -E env --unset=XDG_STATE_HOME --unset=XDG_CONFIG_HOME HOME=~
               \"$<TARGET_FILE:lanternhouse>\" --\${what}
       OUTPUT_FILE \"${made}/\${what}\" COMMAND_ERROR_IS_FATAL ANY)
-  endforeach()")
-install(FILES ${made}/manual DESTINATION ${CMAKE_INSTALL_MANDIR}/man1 RENAME lanternhouse.1)
+  endforeach()
+  execute_process(COMMAND gzip -9nf \"${made}/manual\" COMMAND_ERROR_IS_FATAL ANY)
+  execute_process(COMMAND gzip -9nc \"${PROJECT_SOURCE_DIR}/CHANGELOG.md\"
+                  OUTPUT_FILE \"${made}/changelog.gz\" COMMAND_ERROR_IS_FATAL ANY)")
+install(FILES ${made}/changelog.gz TYPE DOC)
+install(FILES ${made}/manual.gz DESTINATION ${CMAKE_INSTALL_MANDIR}/man1 RENAME lanternhouse.1.gz)
 install(FILES ${made}/completion DESTINATION share/bash-completion/completions RENAME lanternhouse)
 
 # Not configure_file, which would take systemd's own @ signs for variables.
-function(system_unit role command reload)
+function(system_unit role command reload ports)
   file(READ systemd/daemon.service.in text)
-  foreach(name role command reload)
+  foreach(name role command reload ports)
     string(REPLACE @${name}@ "${${name}}" text "${text}")
   endforeach()
   file(WRITE ${made}/lanternhouse-${role}.service "${text}")
   install(FILES ${made}/lanternhouse-${role}.service DESTINATION lib/systemd/system)
 endfunction()
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS systemd/daemon.service.in)
-system_unit(relay relay "")
-system_unit(client client "")
-system_unit(authority authority "")
-system_unit(host serve "ExecReload=kill -HUP $MAINPID")
+# Port 443 is the one that a blocking network is most likely to let through.
+system_unit(relay relay "" CAP_NET_BIND_SERVICE)
+system_unit(client client "" "")
+system_unit(authority authority "" CAP_NET_BIND_SERVICE)
+system_unit(host serve "ExecReload=lanternhouse reload --state /var/lib/lanternhouse/host" "")
 install(FILES systemd/lanternhouse-client.service DESTINATION lib/systemd/user)
 install(FILES systemd/lanternhouse-run@.service DESTINATION lib/systemd/system)
 install(FILES systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME lanternhouse.conf)

@@ -15,6 +15,7 @@ int main(int argc, char** argv) {
       lh::connect_command(),
       lh::run_program_command(),
       lh::status_command(),
+      lh::reload_command(),
       lh::publish_command(),
       lh::fetch_command(),
       lh::check_command(),

@@ -89,6 +89,14 @@ class Authority::Parts final : Council::World {
   const Roster& roster() const { return *view_.current(); }
   const std::vector<wire::Motion>& motions() const { return motions_.motions; }
   Json status() const;
+  std::vector<wire::Motion> motions_of(const NodeId& authority) const {
+    const auto colleague = council_.colleagues().find(authority);
+    if (colleague == council_.colleagues().end()) return {};
+    std::vector<wire::Motion> motions = colleague->second.motions;
+    std::erase_if(motions, [this](const auto& it) { return !applicable(view_->state(), it); });
+    return motions;
+  }
+  std::string contact_of(const NodeId& relay) const { return reception_.contact_of(relay); }
   void vote(const wire::Motion& motion, bool in_favour);
   std::optional<std::string> obstacle(const wire::Motion& motion);
   Recovery draft_recovery(Bytes parent, bool force);
@@ -115,6 +123,7 @@ class Authority::Parts final : Council::World {
   std::optional<std::string> disk_trouble_;
   RosterView view_;
   Height logged_height_;
+  std::vector<AuthorityCard> logged_authorities_ = view_->authorities();
   Time advanced_at_;
   Links links_;
   FeedServer feed_;
@@ -196,6 +205,15 @@ void Authority::Parts::roster_changed() {
   advanced_at_ = loop_.now();
   log::debug("entry {}: {} relays up, {} rings", view_->height(), view_->count(Purpose::kAny),
              view_->rings().size());
+  const auto before = std::exchange(logged_authorities_, view_->authorities());
+  const auto tell = [](const auto& these, const auto& not_those, std::string_view what) {
+    for (const AuthorityCard& card : these) {
+      if (find_by_id(not_those, card.id) == nullptr)
+        log::warning("authority {} {}", to_text(card.id), what);
+    }
+  };
+  tell(before, logged_authorities_, "has been voted out");
+  tell(logged_authorities_, before, "has been voted in");
   const auto carried = [this](const auto& motion) { return !applicable(view_->state(), motion); };
   if (std::erase_if(motions_.motions, carried) == 0) return;
   try {
@@ -337,6 +355,10 @@ const NodeId& Authority::id() const { return parts_->id(); }
 Json Authority::status() const { return parts_->status(); }
 const Roster& Authority::roster() const { return parts_->roster(); }
 const std::vector<wire::Motion>& Authority::motions() const { return parts_->motions(); }
+std::vector<wire::Motion> Authority::motions_of(const NodeId& authority) const {
+  return parts_->motions_of(authority);
+}
+std::string Authority::contact_of(const NodeId& relay) const { return parts_->contact_of(relay); }
 void Authority::support(const wire::Motion& motion) { parts_->vote(motion, true); }
 void Authority::withdraw(const wire::Motion& motion) { parts_->vote(motion, false); }
 std::optional<std::string> Authority::obstacle(const wire::Motion& motion) const {

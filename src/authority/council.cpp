@@ -146,6 +146,11 @@ void Council::receive(const NodeId& from, ByteSpan message) {
       [&](const wire::Status& status) { handle(from, *index, status); },
       [&](const wire::SignedReport& report) {
         if (report.authority != *index || !reports_->add(report)) return;
+        auto& motions = colleagues_[from].motions;
+        motions.clear();
+        for (const wire::Wish& wish : report.report.wishes) {
+          if (const auto* motion = std::get_if<wire::Motion>(&wish)) motions.push_back(*motion);
+        }
         reports_changed_ = true;
         reconsider();
       },

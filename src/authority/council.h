@@ -39,6 +39,8 @@ class Council final : Agreement::Host {
     Time helped{};
     Time prompted{};
     Height prompted_height = 0;
+    // In its last report.
+    std::vector<wire::Motion> motions;
   };
 
   // `record` is nothing if the disk has none.

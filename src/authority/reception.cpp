@@ -38,6 +38,8 @@ bool CheckInDesk::receive(const NodeId& id, ByteSpan message) {
   if (const auto* enrolment = std::get_if<wire::Enrol>(&*decoded)) {
     const wire::Description& description = enrolment->description;
     if (description.id != id || description.addresses.size() > 4) return false;
+    if (!is_contact(text_of(enrolment->contact))) return false;
+    visitor.contact = text_of(enrolment->contact);
     visitor.enrolled = verify(*enrolment, view_.chain().network());
     // Only addresses that the census has judged may ever be dialled.
     visitor.height = 0;
@@ -62,6 +64,11 @@ bool CheckInDesk::receive(const NodeId& id, ByteSpan message) {
 void CheckInDesk::dismiss(const NodeId& id) {
   census_.hang_up(id);
   visitors_.erase(id);
+}
+
+std::string CheckInDesk::contact_of(const NodeId& id) const {
+  const auto visitor = visitors_.find(id);
+  return visitor != visitors_.end() ? visitor->second.contact : "";
 }
 
 std::size_t CheckInDesk::heard() const {

@@ -15,6 +15,8 @@ class CheckInDesk {
   std::size_t heard() const;
   // Relays that claim a newer roster than ours.
   std::vector<Peer> ahead() const;
+  // Empty unless that relay is checking in, and gave one.
+  std::string contact_of(const NodeId& id) const;
   // One has just made that claim.
   Callback<> on_ahead;
 
@@ -26,6 +28,7 @@ class CheckInDesk {
     std::optional<bool> enrolled;
     Height height = 0;
     std::vector<Endpoint> addresses;
+    std::string contact;
   };
 
   void accept(std::unique_ptr<Channel> channel);

@@ -22,6 +22,7 @@ Command run_program_command();
 Command fetch_command();
 Command check_command();
 Command status_command();
+Command reload_command();
 Command publish_command();
 
 Command relay_command();

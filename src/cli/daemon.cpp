@@ -10,6 +10,7 @@
 #include <nlohmann/json.hpp>
 #include <utility>
 
+#include "base/error.h"
 #include "base/log.h"
 #include "cli/process.h"
 #include "runtime/system_loop.h"
@@ -27,6 +28,20 @@ namespace {
 
 constexpr Duration kTrimGap = 20s;
 constexpr Duration kAnnounceEvery = 500ms;
+constexpr Duration kLookEvery = 5s;
+
+// No file is named, since a client's are named after services.
+void warn_of_open_keys(const Path& state) {
+  using std::filesystem::perms;
+  std::error_code ignored;
+  for (const auto& key : std::filesystem::directory_iterator(state / "keys", ignored)) {
+    if ((key.status(ignored).permissions() & (perms::group_read | perms::others_read)) ==
+        perms::none)
+      continue;
+    return log::warning("other users may be able to read a key; run: chmod -R go= {}",
+                        state.string());
+  }
+}
 
 // See sd_notify(3). A name that begins with @ is an abstract socket's.
 void tell_service_manager(std::string_view news) {
@@ -52,7 +67,7 @@ Daemon::Daemon(const Arguments& arguments, std::string role)
   raise_open_file_limit();
   loop_.on_signal(SIGTERM, [this] { stop(); });
   loop_.on_signal(SIGINT, [this] { stop(); });
-  loop_.on_signal(SIGHUP, [this] { try_reloading([this] { on_reload(); }); });
+  loop_.on_signal(SIGHUP, [this] { try_reloading([](const auto& /*failure*/) {}); });
   trim(kTrimGap);
   log::divert([this](std::string_view line) { log_.write(line); });
 }
@@ -86,7 +101,14 @@ int Daemon::run(const std::function<Json()>& status) {
     const Task answer = [this, reply] { reply.send(this->status()); };
     disk_ ? disk_->refresh(answer) : answer();
   });
+  control_.handle("reload", [this](const Json& /*request*/, const Reply& reply) {
+    try_reloading([reply](const auto& failure) {
+      failure ? reply.fail("failed", *failure) : reply.send({{"reloaded", true}});
+    });
+  });
   announce_changes();
+  if (troubles) log_troubles();
+  warn_of_open_keys(state_.path());
   log::info("Lanternhouse {} {} started", LH_VERSION, role_);
   // Its ports are open. Health must not hold up a boot, since it rests on other machines.
   tell_service_manager("READY=1");
@@ -101,11 +123,35 @@ int Daemon::run(const std::function<Json()>& status) {
   return 0;
 }
 
-void try_reloading(const Task& step) {
+void Daemon::try_reloading(const DiskDone& done) const {
+  const DiskDone ended = [done](const std::optional<std::string>& failure) {
+    if (failure) log::error("nothing was reloaded: {}", *failure);
+    done(failure);
+  };
   try {
-    step();
+    if (!reload) throw Error("only a host rereads its file; restart this daemon instead");
+    reload(ended);
   } catch (const std::runtime_error& error) {
-    log::error("nothing was reloaded: {}", error.what());
+    ended(error.what());
+  }
+}
+
+std::set<std::string> Daemon::trouble_in_status() const {
+  const Json trouble = status().value("trouble", Json());
+  if (!trouble.is_string()) return {};
+  return {trouble.get<std::string>()};
+}
+
+void Daemon::log_troubles() {
+  next_look_.start(kLookEvery, [this] { log_troubles(); });
+  std::map<std::string, bool> now;
+  for (const std::string& trouble : troubles()) {
+    const auto before = troubles_.extract(trouble);
+    if (before && !before.mapped()) log::warning("{}", trouble);
+    now[trouble] = !before.empty();
+  }
+  for (const auto& [trouble, logged] : std::exchange(troubles_, now)) {
+    if (logged) log::info("no longer so: {}", trouble);
   }
 }
 

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <nlohmann/json.hpp>
+#include <set>
 
+#include "base/disk.h"
 #include "cli/command.h"
 #include "cli/control.h"
 #include "cli/disk_probe.h"
@@ -12,8 +14,6 @@
 namespace lh {
 
 void raise_open_file_limit();
-// Runs a step of a reload, and logs what that throws.
-void try_reloading(const Task& step);
 
 // What every long-running command shares: the state folder, the loop, signals and the control
 // socket. Check the settings first, so that a mistake leaves nothing behind.
@@ -42,15 +42,21 @@ class Daemon {
   // Gives free heap back to the system, after `delay` and then at intervals.
   void trim(Duration delay = {});
 
-  // SIGHUP. If it throws, the cause is logged and the daemon goes on.
-  Callback<> on_reload;
+  // On SIGHUP and the request "reload". If it fails or throws, the daemon goes on as it was.
+  std::function<void(const DiskDone&)> reload;
+  // What is wrong now. Each is logged once it has lasted a few seconds, and again when it ends.
+  std::function<std::set<std::string>()> troubles;
+  // For `troubles`: the one that `status` gives.
+  std::set<std::string> trouble_in_status() const;
   // If set, the first SIGTERM or SIGINT calls this in place of stopping, and it calls `stop` within
   // a bounded time. A second signal stops at once.
   std::function<void(Task stop)> drain;
 
  private:
   void stop();
+  void try_reloading(const DiskDone& done) const;
   void announce_changes();
+  void log_troubles();
 
   std::string role_;
   LineWriter output_;
@@ -63,6 +69,9 @@ class Daemon {
   // What was last announced, by its subject.
   std::map<std::string, Json> announced_;
   Timer next_announcement_{loop_};
+  // And whether each has been logged.
+  std::map<std::string, bool> troubles_;
+  Timer next_look_{loop_};
   Timer trim_{loop_};
 };
 

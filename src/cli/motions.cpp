@@ -74,33 +74,6 @@ wire::Motion read_motion(const Words& words) {
   words[0].fail("there is no such motion; see 'lanternhouse authority vote --help'");
 }
 
-std::string describe_motion(const wire::Motion& motion) {
-  const auto about = [](std::string_view verb, const NodeId& id) {
-    return fmt::format("{} {}", verb, to_text(id));
-  };
-  const Overloaded words{
-      [&](const wire::ReplaceAuthority& swap) {
-        std::string text =
-            swap.leaving ? about(swap.joining ? "replace" : "remove", *swap.leaving) : "add";
-        if (!swap.joining) return text;
-        text += " " + to_text(swap.joining->id);
-        for (const Endpoint& address : swap.joining->addresses) text += " " + address.to_string();
-        return text;
-      },
-      [&](const wire::BarRelay& bar) { return about(bar.barred ? "bar" : "unbar", bar.id); },
-      [&](const wire::ApproveRelay& it) {
-        return about(it.approved ? "approve" : "unapprove", it.id);
-      },
-      [&](const wire::SetFamily& set) {
-        return set.family ? about("family", set.id) + " " + to_hex(set.family->bytes)
-                          : about("unfamily", set.id);
-      },
-      [](const wire::SetAdmission& set) {
-        return fmt::format("admit {}", name_of(set.admission));
-      }};
-  return std::visit(words, motion);
-}
-
 // Completes a motion from the roster, and refuses the slips that would stop the network.
 void check_against(const Roster& roster, wire::Motion& motion) {
   if (auto* swap = std::get_if<wire::ReplaceAuthority>(&motion)) {
@@ -135,6 +108,33 @@ int run_vote(const Arguments& arguments) {
 
 std::string_view name_of(RelayAdmission admission) {
   return kAdmissions.at(static_cast<std::size_t>(admission));
+}
+
+std::string describe_motion(const wire::Motion& motion) {
+  const auto about = [](std::string_view verb, const NodeId& id) {
+    return fmt::format("{} {}", verb, to_text(id));
+  };
+  const Overloaded words{
+      [&](const wire::ReplaceAuthority& swap) {
+        std::string text =
+            swap.leaving ? about(swap.joining ? "replace" : "remove", *swap.leaving) : "add";
+        if (!swap.joining) return text;
+        text += " " + to_text(swap.joining->id);
+        for (const Endpoint& address : swap.joining->addresses) text += " " + address.to_string();
+        return text;
+      },
+      [&](const wire::BarRelay& bar) { return about(bar.barred ? "bar" : "unbar", bar.id); },
+      [&](const wire::ApproveRelay& it) {
+        return about(it.approved ? "approve" : "unapprove", it.id);
+      },
+      [&](const wire::SetFamily& set) {
+        return set.family ? about("family", set.id) + " " + to_hex(set.family->bytes)
+                          : about("unfamily", set.id);
+      },
+      [](const wire::SetAdmission& set) {
+        return fmt::format("admit {}", name_of(set.admission));
+      }};
+  return std::visit(words, motion);
 }
 
 Json waiting_motions(const Authority& authority) {

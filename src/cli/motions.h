@@ -18,6 +18,8 @@ void answer_network_status(ControlServer& control, const Authority& authority);
 Json waiting_motions(const Authority& authority);
 // Those of them that it holds back for now, and why.
 Json held_motions(const Authority& authority);
+// As 'authority vote' takes it.
+std::string describe_motion(const wire::Motion& motion);
 // As 'admit' takes it.
 std::string_view name_of(RelayAdmission admission);
 

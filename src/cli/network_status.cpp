@@ -29,12 +29,16 @@ Json authorities_json(const Authority& authority, const Json& status) {
     Json row{{"id", to_text(card.id)},
              {"addresses", addresses_json(card.addresses)},
              {"this", self},
+             {"waiting", Json::array()},
              {"in_touch", self},
              {"voting", self && status["healthy"]},
              {"height", self ? roster.height() : 0},
              {"version", self ? LH_VERSION : ""}};
     for (const Json& other : status["authorities"]) {
       if (other["id"] == row["id"]) row.update(other);
+    }
+    for (const wire::Motion& motion : authority.motions_of(card.id)) {
+      row["waiting"].push_back(describe_motion(motion));
     }
     if (row["height"].get<Height>() + kMostBehind < roster.height()) row["voting"] = false;
     list.push_back(row);
@@ -85,6 +89,7 @@ Json network_json(const Authority& authority) {
   answer["restart"] = restart_json(answer["authorities"]);
   for (const RelayInfo& relay : roster.relays()) {
     answer["relays"].push_back(relay_json(relay));
+    answer["relays"].back()["contact"] = authority.contact_of(relay.id);
     const std::string version = format_version(relay.version);
     if (relay.up()) answer["versions"][version] = answer["versions"].value(version, 0) + 1;
   }
@@ -107,6 +112,9 @@ std::string authority_lines(const Json& answer) {
                         row["voting"] ? "voting" : (heard ? "NOT VOTING" : "SILENT"),
                         heard ? row.value("version", "") : "", joined(row["addresses"]),
                         row["this"] ? "  (this one)" : "");
+    for (const Json& motion : row["waiting"]) {
+      text += fmt::format("    has voted to: {}\n", motion.get<std::string>());
+    }
   }
   for (const Json& motion : answer["waiting"]) {
     text += fmt::format("  This one has voted to: {}\n", motion.get<std::string>());
@@ -135,6 +143,8 @@ std::string relay_lines(const Json& answer, bool each) {
                         row["up"] ? "up" : "DOWN", row.value("version", ""),
                         row.value("colour", ""), joined(row["addresses"]), joined(row["roles"]),
                         family.empty() ? "" : "  family " + family);
+    if (const std::string contact = row["contact"]; !contact.empty())
+      text += "    " + contact + "\n";
   }
   return text;
 }

@@ -4,10 +4,13 @@
 #include <nlohmann/json.hpp>
 
 #include "authority/authority.h"
+#include "base/log.h"
 #include "cli/commands.h"
 #include "cli/daemon.h"
+#include "cli/metrics.h"
 #include "cli/motions.h"
 #include "crypto/key_file.h"
+#include "feed/enrolment.h"
 #include "relay/relay.h"
 #include "roster/classes.h"
 
@@ -16,6 +19,10 @@ namespace {
 
 constexpr std::uint64_t kLeastBandwidth = 10'000;
 constexpr std::uint64_t kLeastMemory = std::uint64_t{8} << 20;
+// A relay receives as much as it sends, and TCP adds up to a tenth.
+constexpr std::uint64_t kQuotaForRate =
+    std::chrono::seconds(std::chrono::days(31)).count() * 22 / 10;
+constexpr Duration kResolveEvery = 10s;
 
 bool is_wildcard(const Endpoint& endpoint) {
   return all_zero(ByteSpan(endpoint.ip).last(endpoint.is_v4() ? 4 : 16));
@@ -56,17 +63,33 @@ std::vector<Endpoint> listening(const Arguments& arguments) {
   return result;
 }
 
-Relay::Options relay_options(const Arguments& arguments) {
+std::vector<Setting> addresses_of_relay(const Arguments& arguments) {
   std::vector<Setting> addresses = arguments.all("advertise");
   if (addresses.empty()) addresses = arguments.all("listen");
   if (addresses.empty()) arguments.fail("--advertise or --listen is required");
+  return addresses;
+}
 
+Relay::Options relay_options(const Arguments& arguments) {
+  const std::vector<Setting> addresses = addresses_of_relay(arguments);
   Relay::Options options;
   options.advertise = advertised(addresses);
   options.listen = listening(arguments);
   if (const Setting* bandwidth = arguments.find("bandwidth")) {
     options.bandwidth = bandwidth->rate();
     if (options.bandwidth < kLeastBandwidth) bandwidth->fail("must be at least 10kB/s");
+  }
+  // A steady rate, and not a stop when it is spent: a guard that vanished would drive its users
+  // off.
+  if (const Setting* quota = arguments.find("quota")) {
+    const std::uint64_t rate = quota->size() / kQuotaForRate;
+    if (rate < kLeastBandwidth) quota->fail("must be at least 60GB");
+    if (options.bandwidth == 0 || rate < options.bandwidth) options.bandwidth = rate;
+  }
+  if (const Setting* contact = arguments.find("contact")) {
+    options.contact = trimmed(contact->text());
+    if (!is_contact(options.contact))
+      contact->fail("must be at most 100 characters of plain ASCII");
   }
   if (const Setting* family = arguments.find("family")) options.family = family->word();
   if (const Setting* memory = arguments.find("memory")) {
@@ -84,11 +107,61 @@ Relay::Options relay_options(const Arguments& arguments) {
   return options;
 }
 
+// Keeps one of a relay's addresses at what its name says, as for a home line with dynamic DNS.
+class NameFollower {
+ public:
+  NameFollower(Loop& loop, HostName name, Relay& relay, Endpoint address)
+      : loop_(loop), name_(std::move(name)), relay_(relay), address_(address) {
+    wait();
+  }
+
+ private:
+  void wait() {
+    next_.start(kResolveEvery, [this] {
+      lookup_.emplace(loop_, name_).on_done = [this](std::vector<Endpoint> all) {
+        take(std::move(all));
+      };
+    });
+  }
+  void take(std::vector<Endpoint> all) {
+    wait();
+    std::erase_if(all, [&](const Endpoint& it) { return it.is_v4() != address_.is_v4(); });
+    if (all.empty() || std::ranges::count(all, address_) > 0) return;
+    log::info("{} has moved to {}", name_.host, all.front().to_string());
+    relay_.move(std::exchange(address_, all.front()), all.front());
+  }
+
+  Loop& loop_;
+  HostName name_;
+  Relay& relay_;
+  Endpoint address_;
+  std::optional<NameLookup> lookup_;
+  Timer next_{loop_};
+};
+
+int run_node(Daemon& daemon, const std::optional<Endpoint>& metrics_address,
+             std::string (*page)(const Json&), const std::function<Json()>& status) {
+  std::optional<MetricsServer> metrics;
+  if (metrics_address) {
+    metrics.emplace(daemon.loop(), *metrics_address, [&] { return page(daemon.status()); });
+  }
+  daemon.troubles = [&] { return daemon.trouble_in_status(); };
+  return daemon.run(status);
+}
+
 int run_relay(const Arguments& arguments) {
   const Relay::Options options = relay_options(arguments);
+  const auto metrics_address = read_metrics_address(arguments);
   Daemon daemon(arguments, "relay");
   Relay relay(daemon.loop(), options);
-  return daemon.run([&] { return relay.status(); });
+  std::list<NameFollower> followers;
+  for (std::size_t i = 0; const Setting& address : addresses_of_relay(arguments)) {
+    if (const auto name = address.host_name()) {
+      followers.emplace_back(daemon.loop(), *name, relay, options.advertise[i]);
+    }
+    ++i;
+  }
+  return run_node(daemon, metrics_address, relay_metrics, [&] { return relay.status(); });
 }
 
 int run_authority(const Arguments& arguments) {
@@ -96,12 +169,13 @@ int run_authority(const Arguments& arguments) {
   options.listen = listening(arguments);
   options.state = arguments["state"].path();
   options.network = NetworkFile::load(arguments["network"].path());
+  const auto metrics_address = read_metrics_address(arguments);
   Daemon daemon(arguments, "authority");
   Authority authority(daemon.loop(), options);
   answer_votes(daemon.control(), authority);
   answer_recovery(daemon.control(), authority, options);
   answer_network_status(daemon.control(), authority);
-  return daemon.run([&] { return authority.status(); });
+  return run_node(daemon, metrics_address, authority_metrics, [&] { return authority.status(); });
 }
 
 void print_file(std::string_view text) { print_line(trimmed(text)); }
@@ -157,6 +231,9 @@ Command relay_command() {
                {"listen", "HOST:PORT",
                 "Where to listen (default: the advertised port, on every address)", Option::kList},
                {"bandwidth", "RATE", "The most to send, such as 10MB/s or 80Mbit/s"},
+               {"quota", "SIZE", "The most to send and receive in a month, spread evenly"},
+               {"contact", "TEXT", "How the authorities' operators can reach you"},
+               metrics_option(),
                {"family", "NAME", "A secret name shared by all the relays of one operator"},
                {"memory", "SIZE", "The most for circuits and their queues (default: 256MiB)"},
                {"storage", "SIZE", "The most descriptors to keep on disk, such as 1GiB"}},
@@ -176,7 +253,8 @@ Command authority_command() {
                        Option::kList},
                       {"advertise", "HOST:PORT",
                        "Sets only the default for --listen: others dial what its card says",
-                       Option::kList}},
+                       Option::kList},
+                      metrics_option()},
           .run = run_authority};
 }
 

@@ -5,9 +5,9 @@
 #include "base/log.h"
 #include "cli/commands.h"
 #include "cli/daemon.h"
+#include "cli/metrics.h"
 #include "cli/serve_config.h"
 #include "cli/serve_control.h"
-#include "cli/serve_metrics.h"
 
 namespace lh {
 namespace {
@@ -25,17 +25,19 @@ void warn_of_loopback(const std::vector<ServiceConfig>& configs) {
   if (const auto warning = loopback_warning(configs)) log::warning("{}", *warning);
 }
 
-std::optional<Endpoint> read_metrics_address(const Arguments& arguments) {
-  const Setting* given = arguments.find("metrics");
-  if (given == nullptr) return std::nullopt;
-  const Endpoint address = given->endpoint();
-  const bool everywhere =
-      std::ranges::all_of(ByteSpan(address.ip).last(address.is_v4() ? 4 : 16), std::logical_not());
-  // Whoever could read them could match a visit of their own to this machine.
-  if (address.is_public() || everywhere) {
-    given->fail("must be a loopback or private address, since metrics can give a host away");
+// An ephemeral service's name stays out of the log.
+std::set<std::string> troubles_of(const Json& status, const HostControl& control) {
+  std::set<std::string> troubles;
+  for (const Json& service : status["services"]) {
+    const std::string name = service["name"];
+    const std::string subject =
+        control.is_ephemeral(name) ? "an ephemeral service" : "service '" + name + "'";
+    for (const Json& port : service["ports_down"]) {
+      troubles.insert(fmt::format("{}: the backend of port {} is down", subject, port.dump()));
+    }
+    if (service.contains("trouble")) troubles.insert(subject + ": " + service.value("trouble", ""));
   }
-  return address;
+  return troubles;
 }
 
 int serve(const Arguments& arguments) {
@@ -66,15 +68,19 @@ int serve(const Arguments& arguments) {
                           [&](const std::string& name) { return !control.is_ephemeral(name); });
     });
   }
-  daemon.on_reload = [&] {
+  daemon.troubles = [&] { return troubles_of(daemon.status(), control); };
+  daemon.reload = [&](const DiskDone& done) {
     const std::vector<ServiceConfig> configs = read_services(arguments.reread());
-    host.prepare(configs, true, [&host, configs](const auto& failure) {
-      try_reloading([&] {
-        if (failure) throw Error(*failure);
+    host.prepare(configs, true, [&host, configs, done](const auto& failure) {
+      if (failure) return done(failure);
+      try {
         host.configure(configs);
-        warn_of_loopback(configs);
-        log::info("reloaded: {} services", configs.size());
-      });
+      } catch (const std::runtime_error& error) {
+        return done(error.what());
+      }
+      warn_of_loopback(configs);
+      log::info("reloaded: {} services", configs.size());
+      done(std::nullopt);
     });
   };
   daemon.drain = [&](const Task& stop) { host.drain(longest_drain, stop); };
@@ -104,7 +110,7 @@ Command serve_command() {
                {"take-over", "",
                 "Serve even if another host with the same keys does, and have that one stand by",
                 Option::kSwitch},
-               {"metrics", "HOST:PORT", "Offer Prometheus metrics at /metrics there"},
+               metrics_option(),
                {"drain", "TIME", "How long streams may go on after SIGTERM", Option::kValue, "5s"},
                {"threads", "N", "Threads to use (default: one for each core, up to 6)"},
                source_option(),

@@ -54,6 +54,16 @@ Command status_command() {
           .run = show_status};
 }
 
+Command reload_command() {
+  return {.name = "reload",
+          .summary = "Have a running host reread its file, and fail if it cannot.",
+          .example = "lanternhouse reload --state ./host",
+          .options = {state_option("host"), json_option()},
+          .run = [](const Arguments& arguments) {
+            return print_answer(arguments, ask(arguments["state"].path(), {{"command", "reload"}}));
+          }};
+}
+
 Command publish_command() {
   return {.name = "publish",
           .summary = "Have a running host publish a new revision of a service's descriptor.",

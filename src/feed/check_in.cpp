@@ -93,6 +93,7 @@ void CheckIn::set_handshake_key(const DhPublic& key) {
                       .version = software_version(),
                       .bandwidth = static_cast<std::uint32_t>(kilobytes)},
                      options_.family);
+  enrolment_.contact = copy_of(bytes_of(options_.contact));
   for (const auto& contact : contacts_) {
     if (contact->talk) contact->talk->send(wire::encode<wire::CheckInMessage>(enrolment_));
   }
@@ -100,6 +101,11 @@ void CheckIn::set_handshake_key(const DhPublic& key) {
 
 void CheckIn::set_incarnation(const Incarnation& incarnation) {
   options_.incarnation = incarnation;
+  set_handshake_key(DhPublic(enrolment_.description.handshake_key));
+}
+
+void CheckIn::move(const Endpoint& from, const Endpoint& to) {
+  std::ranges::replace(options_.addresses, from, to);
   set_handshake_key(DhPublic(enrolment_.description.handshake_key));
 }
 

@@ -20,6 +20,7 @@ class CheckIn {
     std::uint64_t bandwidth = 0;
     // A name that the operator's relays share, or empty. Only those who know it can use it.
     std::string family;
+    std::string contact;
     std::function<std::vector<SeatRequest>()> seat_requests;
   };
 
@@ -31,6 +32,7 @@ class CheckIn {
   // Go on accepting the old key for a few minutes: clients learn of the new one lazily.
   void set_handshake_key(const DhPublic& key);
   void set_incarnation(const Incarnation& incarnation);
+  void move(const Endpoint& from, const Endpoint& to);
 
   // Beats without waiting, since a service may be waiting for a mark.
   void hurry();

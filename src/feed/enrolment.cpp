@@ -57,8 +57,13 @@ wire::Enrol enrol(const NodeKey& key, const Digest& network, wire::Description d
   return enrolment;
 }
 
+bool is_contact(std::string_view text) {
+  return text.size() <= 100 &&
+         std::ranges::all_of(text, [](char c) { return c >= ' ' && c <= '~'; });
+}
+
 bool verify(const wire::Enrol& enrolment, const Digest& network) {
-  const auto& [version, description, signature, proof] = enrolment;
+  const auto& [version, description, signature, proof, contact] = enrolment;
   const Digest digest = signed_part(network, description);
   if (version != kRosterVersion || !verify(description.id, "enrolment", digest.bytes, signature)) {
     return false;

@@ -18,5 +18,7 @@ wire::Enrol enrol(const NodeKey& key, const Digest& network, wire::Description d
                   std::string_view family);
 // Whether the relay signed it for this network, and knows the name of the family that it claims.
 [[nodiscard]] bool verify(const wire::Enrol& enrolment, const Digest& network);
+// Short, and safe to print on a terminal.
+bool is_contact(std::string_view text);
 
 }  // namespace lh

@@ -24,6 +24,7 @@ void Link::read() {
   const bool traced = links_.loop_.tracer() != nullptr;
   bool first = true;
   const bool fine = stream_->read(links_.scratch(), [&](MutableBytes cells) {
+    links_.traffic_.received += cells.size();
     if (std::exchange(first, false)) {
       heard();
       // Talking does not make what a peer leaves unread any younger.

@@ -74,6 +74,12 @@ class Links {
   // If dials fail because peers speak another version of the protocol, a sentence that says so.
   const std::optional<std::string>& version_trouble() const { return versions_.trouble(); }
 
+  // Bytes of frames on all links, since the start.
+  struct Traffic {
+    std::uint64_t sent = 0;
+    std::uint64_t received = 0;
+  };
+  const Traffic& traffic() const { return traffic_; }
   std::size_t link_count() const { return links_.size(); }
   std::size_t channel_count() const { return channel_count_; }
   std::size_t held_bytes() const { return held_; }
@@ -122,6 +128,7 @@ class Links {
   std::size_t most_links_;
 
   CellQueue spare_cells_;
+  Traffic traffic_;
   std::size_t held_ = 0;
   std::size_t channel_count_ = 0;
   // The channels whose owners may hold expanded keys, in the order in which they woke.

@@ -35,6 +35,7 @@ Relay::Relay(Loop& loop, const Options& options)
                  .incarnation = incarnation_,
                  .bandwidth = options.bandwidth,
                  .family = options.family,
+                 .contact = options.contact,
                  .seat_requests = [this] { return directory_.requests(); }}),
       seen_(roster_.current()),
       subscription_(roster_.subscribe([this] { probe_newly_down(); })) {
@@ -91,6 +92,8 @@ Json Relay::status() const {
               {"forks", switchboard_.forks()},
               {"handshakes_refused", switchboard_.refused()},
               {"queued_bytes", links_.held_bytes()},
+              {"sent_bytes", links_.traffic().sent},
+              {"received_bytes", links_.traffic().received},
               {"introduction_points", intro_point_.registrations()},
               {"seat_points",
                {{"registrations", at_seats.registrations},

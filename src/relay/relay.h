@@ -25,6 +25,7 @@ class Relay {
     // Bytes a second; 0 for no limit.
     std::uint64_t bandwidth = 0;
     std::string family;
+    std::string contact;
     // Bytes for circuits and their queued cells.
     std::size_t memory = std::size_t{256} << 20;
     // Bytes of descriptors.
@@ -34,6 +35,8 @@ class Relay {
   Relay(Loop& loop, const Options& options);
 
   Json status() const;
+  // Advertises another address in place of one.
+  void move(const Endpoint& from, const Endpoint& to) { check_in_.move(from, to); }
 
  private:
   std::optional<Listing> listing_of(const NodeId& id) const;

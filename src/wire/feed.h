@@ -60,7 +60,9 @@ struct Enrol {
   Description description;
   Signature signature;
   std::optional<FamilyProof> family;
-  LH_FIELDS(version, description, signature, family)
+  // For the authorities' operators alone. It is not in the roster.
+  Bytes contact;
+  LH_FIELDS(version, description, signature, family, contact)
 };
 
 struct Beat {

@@ -150,7 +150,7 @@ def test_installing_in_a_throwaway_root_makes_users_and_enables_nothing(deb, tmp
 
 
 def test_the_manual_and_completion_cover_every_command_and_flag(unpacked):
-    page = output("man", "--warnings", "-l", unpacked / "share/man/man1/lanternhouse.1")
+    page = output("man", "--warnings", "-l", unpacked / "share/man/man1/lanternhouse.1.gz")
     assert "warning:" not in page and "~/.config/lanternhouse" in page
 
     def complete(line):

@@ -1,4 +1,4 @@
-#include "cli/serve_metrics.h"
+#include "cli/metrics.h"
 
 #include <fmt/core.h>
 
@@ -13,7 +13,8 @@ constexpr std::size_t kMostScrapes = 16;
 constexpr Duration kLongestScrape = 10s;
 
 struct Metric {
-  // Of the status. A list gives its length, and a truth 0 or 1.
+  // Of the status, as a JSON pointer less its first slash. A list gives its length, and a truth 0
+  // or 1.
   const char* field;
   std::string_view name;
   std::string_view help;
@@ -39,14 +40,39 @@ constexpr auto kOfService = std::to_array<Metric>({
     {"signing_keys_expire", "service_signing_keys_expiry_timestamp_seconds", "When they run out"},
 });
 
+constexpr auto kOfRelay = std::to_array<Metric>({
+    {"healthy", "healthy", "1 if status reports no trouble"},
+    {"listed", "relay_listed", "1 if the roster has it up"},
+    {"roster_height", "roster_height", "The newest entry that it has"},
+    {"links", "relay_links", "Open connections"},
+    {"circuits", "relay_circuits", "Open circuits"},
+    {"handshakes", "relay_handshakes_total", "Hops agreed"},
+    {"handshakes_refused", "relay_handshakes_refused_total", "Hops refused under load"},
+    {"queued_bytes", "relay_queued_bytes", "Waiting to be sent"},
+    {"sent_bytes", "relay_sent_bytes_total", "Sent on links, without TCP's headers"},
+    {"received_bytes", "relay_received_bytes_total", "Received on links, without TCP's headers"},
+    {"introduction_points", "relay_introduction_points", "Services that are registered here"},
+    {"directory/descriptors", "relay_descriptors", "Descriptors that it holds"},
+});
+
+constexpr auto kOfAuthority = std::to_array<Metric>({
+    {"healthy", "healthy", "1 if status reports no trouble"},
+    {"usable", "network_usable", "1 if the network has a ring and guards of both colours"},
+    {"height", "roster_height", "The newest entry that it has"},
+    {"relays", "network_relays", "Relays that are listed"},
+    {"relays_up", "network_relays_up", "Of those, relays that are up"},
+    {"motions", "authority_votes_waiting", "Its own votes that are not yet carried"},
+});
+
 std::string heading(const Metric& metric) {
   return fmt::format("# HELP lanternhouse_{0} {1}.\n# TYPE lanternhouse_{0} {2}\n", metric.name,
                      metric.help, metric.name.ends_with("_total") ? "counter" : "gauge");
 }
 
 std::string sample(const Metric& metric, const Json& status, std::string_view labels) {
-  const auto value = status.find(metric.field);
-  if (value == status.end()) return {};
+  const Json::json_pointer field(std::string("/") + metric.field);
+  if (!status.contains(field)) return {};
+  const Json* value = &status[field];
   const std::uint64_t number = value->is_array()     ? value->size()
                                : value->is_boolean() ? std::uint64_t{value->get<bool>()}
                                                      : value->get<std::uint64_t>();
@@ -60,11 +86,35 @@ std::string response(std::string_view status, std::string_view body) {
       status, body.size(), body);
 }
 
+std::string page_of(std::span<const Metric> metrics, const Json& status) {
+  std::string page;
+  for (const Metric& metric : metrics) page += heading(metric) + sample(metric, status, "");
+  return page;
+}
+
 }  // namespace
 
+Option metrics_option() {
+  return {"metrics", "HOST:PORT", "Offer Prometheus metrics at /metrics there"};
+}
+
+std::optional<Endpoint> read_metrics_address(const Arguments& arguments) {
+  const Setting* given = arguments.find("metrics");
+  if (given == nullptr) return std::nullopt;
+  const Endpoint address = given->endpoint();
+  const bool everywhere = all_zero(ByteSpan(address.ip).last(address.is_v4() ? 4 : 16));
+  // Whoever could read them could match a visit of their own to this machine.
+  if (address.is_public() || everywhere) {
+    given->fail("must be a loopback or private address, since metrics can give a host away");
+  }
+  return address;
+}
+
+std::string relay_metrics(const Json& status) { return page_of(kOfRelay, status); }
+std::string authority_metrics(const Json& status) { return page_of(kOfAuthority, status); }
+
 std::string host_metrics(const Json& status, const std::function<bool(const std::string&)>& named) {
-  std::string page;
-  for (const Metric& metric : kOfHost) page += heading(metric) + sample(metric, status, "");
+  std::string page = page_of(kOfHost, status);
   for (const Metric& metric : kOfService) {
     page += heading(metric);
     for (const Json& service : status["services"]) {
