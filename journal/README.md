@@ -87,6 +87,7 @@ and what went wrong. Today's figures are under `docs/`.
 | [hostile-tests](hostile-tests.md) | Rogue relays and fuzzers, and what they found |
 | [faults](faults.md) | The directory on real processes, under faults |
 | [scale](scale.md) | Thousands of nodes in a process, and what broke |
+| [simulation](simulation.md) | The whole network from a seed: where to cut, many threads, causes, and how true it is |
 | [code-reading](code-reading.md) | Model-written readings of the code, against the protocol and the libraries' manuals |
 | [second-reading](second-reading.md) | Pins, forks, handshakes, `run` and the replaced fault tests, read by one who wrote none of them |
 | [outside-check](outside-check.md) | Every promise, judged from a record of real daemons under faults |

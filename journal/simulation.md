@@ -49,13 +49,30 @@ Forking a warm network for each fault was planned, and left out: warming up is a
 | Allocator | CPU at 1,000 relays and 3,000 clients, one thread | With 15,000 clients, two threads |
 |---|---|---|
 | glibc | 53 s | |
-| glibc, huge pages | 45 s | 220 s, 3.7 GiB |
+| **glibc, huge pages** | 45 s | 220 s, 3.7 GiB |
 | mimalloc | 43 s | |
-| **mimalloc, huge pages** | 41 s | 179 s, 4.1 GiB |
+| mimalloc, huge pages | 41 s | 179 s, 4.1 GiB |
 
-Each is one run, side by side on a loaded machine. Of 1.8 GiB in the first column's run, relays' replay memories, reserved at the
-start, were 0.65 GiB, and their four copies of the roster (history, state, file, rings) 0.7 GiB. Relays could share those, but one
-would then learn of an entry when its neighbour did, and the roster's spread is among the things to be simulated.
+Each is one run, side by side on a loaded machine. mimalloc was chosen first, on the guess that time would be the limit.
+
+## Memory was the limit
+
+The first run of `large` took 3 minutes on 32 threads and 5.7 on 12, with the same report, and **43.5 GiB**. Relays had 9.6 of those
+before any client came. Starting the clients and services took 21 more, and the traffic 13, as relays came to have links to most others.
+Four times the clients, services and visits, for 30 s of traffic, took 91 GiB. So 150,000 clients with their services and
+all that relays hold for them are 17 GiB.
+
+A sample of the heap showed a long tail of the product's own channels, circuits and links, and these. Their gains are
+calculated from that sample and from the table above, and were measured only together.
+
+| Change | Gain | Price |
+|---|---|---|
+| A machine's relays share one verified roster | 4 GiB | One may see an entry before it is sent it. `calm` gave the same waits and packets with it and without. It is a key in the scenario, and off by default |
+| A stored file shares its end with an earlier one | 1.4 GiB | None |
+| An empty queue in TCP is one pointer | 0.7 GiB | An allocation when it fills |
+| glibc's allocator again | A tenth | A fifth more CPU |
+
+Relays' replay memories are reserved at the start, and hold 1.9 GiB of zeros. That is the product's choice, and was left.
 
 ## Order that depended on addresses
 
@@ -111,6 +128,26 @@ A test against arithmetic found one mistake. The receiver's window grew only as 
 segments took five round trips of slow start where Linux takes four.
 
 BBR is not modelled, and a scenario that asks for it is refused. The real collapse was recorded with BBR, and appears with cubic all the same.
+
+On slow lines with 0.5% loss the packets, the repeats and a megabyte's time agree within 2%, but a small page's first byte is a quarter of a
+second too quick. The cause was not found. The first comparison was made with a load of over 100, and the gap was put down to that,
+wrongly: it stayed on an idle machine.
+
+## The collapse
+
+The simulation was also built on c8a729a, whose links, circuits and overload rules are nearly those of 0.1.0, to compare with the real runs
+of that time. Nothing was adjusted. Calm traffic came to about 850 packets a second for each machine, where the real runs had about 900.
+
+| Packets a second | | Success in the worst 10 s | In the last 10 s | Owed fetches that failed |
+|---|---|---|---|---|
+| No limit | Real | 100% | 100% | 0 |
+| | Seeds 1, 2 | 100, 99.8% | 100% | 0 |
+| 1,900 | Real | 91, 85, 99% | 98, 100, 99% | 0 |
+| | Seeds 1, 2, 3 | 80, 87, 28% | 100, 99.7, 97% | 5, 0, 14 |
+| 1,600 | Real | 2, 16% | 54, 86% | 163, 58 |
+| | Seeds 1, 2 | 0, 0.3% | 16, 45% | 158, 139 |
+
+It is harsher than they were. Seed 2 at 1,600 began to fail before its cut, as one real repeat had.
 
 ## Making the checks fail
 

@@ -9,7 +9,7 @@ build_packages+=(debian-archive-keyring dpkg-dev make perl)
 demo_packages=(curl python3)
 test_packages=(
   libnss-wrapper libpcre2-8-0 libwrap0 openssh-client python3-prometheus-client
-  libgmock-dev libgtest-dev libmimalloc-dev librapidcheck-dev python3-pytest python3-pytest-xdist
+  libgmock-dev libgtest-dev librapidcheck-dev python3-pytest python3-pytest-xdist
   chromium curl dpkg-dev faketime file firefox-esr iproute2 man-db nftables strace systemd
   python3-websockets torsocks util-linux
 )

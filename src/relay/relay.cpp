@@ -15,7 +15,7 @@ Relay::Relay(Loop& loop, const Options& options)
       id_(key_.public_key()),
       incarnation_(random_.draw<Incarnation>()),
       links_(loop, {.identity = key_, .bandwidth = options.bandwidth, .memory = options.memory}),
-      roster_(loop, options.network, options.state),
+      roster_(loop, options.network, options.state, options.chain),
       follower_(loop, links_, roster_, random_, {.self = id_}),
       feed_(loop, links_, roster_),
       directory_(loop, links_, roster_, {id_, incarnation_, options.state, options.storage}),

@@ -30,6 +30,8 @@ class Relay {
     std::size_t memory = std::size_t{256} << 20;
     // Bytes of descriptors.
     std::uint64_t storage = DirectoryServer::kDefaultStorage;
+    // See RosterView.
+    std::shared_ptr<Chain> chain;
   };
 
   Relay(Loop& loop, const Options& options);

@@ -9,9 +9,5 @@ target_precompile_headers(simulate REUSE_FROM standard_headers)
 
 add_executable(simulate_tool main.cpp)
 target_link_libraries(simulate_tool PRIVATE simulate)
-if(NOT LH_SANITIZE)
-  # It saves a fifth of the time. A sanitizer brings its own allocator.
-  target_link_libraries(simulate_tool PRIVATE -Wl,--no-as-needed mimalloc)
-endif()
 set_target_properties(simulate_tool PROPERTIES OUTPUT_NAME simulate
                       RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tools)

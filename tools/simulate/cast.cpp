@@ -43,6 +43,7 @@ Cast::Cast(Scenario given, std::uint64_t seed)
     add(beside.node.machine, beside.group, Role::kClient).flood = place;
   }
   found_network();
+  share_rosters();
 }
 
 Cast::~Cast() {
@@ -105,6 +106,19 @@ void Cast::found_network() {
   const Acting acting(members.front().node);
   const auto founders = static_cast<std::size_t>(std::ceil(kFounders * relays));
   network = NetworkFile::create(cards, test_parameters(founders, scenario.period));
+}
+
+void Cast::share_rosters() {
+  std::map<std::uint32_t, std::shared_ptr<Chain>> by_machine;
+  for (Member& member : members) {
+    if (member.node.role != Role::kRelay || !scenario.machines[member.group].relays_share_roster) {
+      continue;
+    }
+    const Acting acting(member.node);
+    auto& chain = by_machine[member.node.machine.number()];
+    if (!chain) chain = std::make_shared<Chain>(network);
+    member.chain = chain;
+  }
 }
 
 std::pair<std::uint32_t, std::uint32_t> Cast::ranks(Among among) const {

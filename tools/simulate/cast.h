@@ -3,7 +3,7 @@
 #include "history.h"
 #include "machine/fabric.h"
 #include "machine/process.h"
-#include "roster/network_file.h"
+#include "roster/chain.h"
 #include "scenario.h"
 
 namespace lh::sim {
@@ -25,6 +25,10 @@ struct Member {
   std::vector<std::uint32_t> services;
   std::size_t clients = 0;
   std::optional<std::size_t> flood;
+  // For a relay's first process, if its machine's relays share a roster. That saves 1.4 MiB each
+  // among 3,000, but one may then see an entry before it is sent it, so it is off unless memory is
+  // short. See journal/simulation.md.
+  std::shared_ptr<Chain> chain;
   History history;
   std::unique_ptr<Process> process;
   std::unique_ptr<Program> program;
@@ -71,6 +75,7 @@ class Cast {
  private:
   void add_group(std::size_t place);
   void found_network();
+  void share_rosters();
   std::size_t clients_before(const Member& member, Among among) const;
   std::size_t clients(Among among) const;
 

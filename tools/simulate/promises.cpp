@@ -210,8 +210,8 @@ Finding check_logs(const Cast& cast) {
     };
     finding.judge("", relay.history.log_lines - relay.history.leaks.size());
     for (const std::string& line : relay.history.leaks) judge(true, "its log: " + line);
-    for (const auto& [name, content] : relay.node.files) {
-      judge(holds_origin(cast, text_of(content)), name);
+    for (const auto& [name, file] : relay.node.files) {
+      judge(holds_origin(cast, text_of(file.content())), name);
     }
     for (const auto& [name, records] : relay.node.stores) {
       const auto leaks = [&](const auto& record) {

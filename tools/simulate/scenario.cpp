@@ -132,6 +132,7 @@ class Reading {
                  "services",
                  "clients",
                  "relay_mbit",
+                 "relays_share_roster",
                  "clients_per_process",
                  "host_threads",
                  "wrong_clocks"});
@@ -157,6 +158,7 @@ class Reading {
         .services = count(table, "services", 0, 0),
         .clients = count(table, "clients", 0, 0),
         .relay_mbit = number(table, "relay_mbit", 0.001, 1e6).value_or(0),
+        .relays_share_roster = table.flag("relays_share_roster").value_or(false),
         .clients_per_process = count(table, "clients_per_process", 1, 4000),
         .host_threads = count(table, "host_threads", 1, 1, 64),
         .wrong_clocks = number(table, "wrong_clocks", 0, 1).value_or(0.2)});

@@ -17,6 +17,7 @@ struct MachineGroup {
   std::size_t services = 0;
   std::size_t clients = 0;
   double relay_mbit = 0;
+  bool relays_share_roster = false;
   std::size_t clients_per_process = 4000;
   std::size_t host_threads = 1;
   double wrong_clocks = 0.2;

@@ -34,7 +34,8 @@ class RelayProgram final : public Program {
                                  .listen = {member.node.address(Cast::kNodePort)},
                                  .advertise = {member.node.address(Cast::kNodePort)},
                                  .bandwidth = static_cast<std::uint64_t>(
-                                     cast.scenario.machines[member.group].relay_mbit * 1e6 / 8)}),
+                                     cast.scenario.machines[member.group].relay_mbit * 1e6 / 8),
+                                 .chain = std::move(member.chain)}),
         look_(member.node.machine) {
     member.history.id = init_relay(kState);
     if (std::ranges::count(cast.scenario.traffic, Traffic::Kind::kFetches, &Traffic::kind) > 0) {

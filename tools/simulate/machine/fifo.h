@@ -1,34 +1,49 @@
 #pragma once
 
+#include <memory>
 #include <span>
 #include <vector>
 
 namespace lh::sim {
 
-// A queue in one piece, that holds no memory while it is empty. Millions of them mostly are.
+// A queue in one piece, that is only a null pointer while it is empty. Millions of them mostly are.
 template <class T>
 class Fifo {
  public:
-  bool empty() const { return items_.empty(); }
-  std::size_t size() const { return items_.size() - first_; }
-  T& front() { return items_[first_]; }
-  std::span<T> all() { return std::span(items_).subspan(first_); }
+  bool empty() const { return !held_; }
+  std::size_t size() const { return held_ ? held_->items.size() - held_->first : 0; }
+  T& front() { return held_->items[held_->first]; }
+  std::span<T> all() {
+    return held_ ? std::span(held_->items).subspan(held_->first) : std::span<T>();
+  }
 
-  void push(T item) { items_.push_back(std::move(item)); }
-  void append(std::span<const T> more) { items_.insert(items_.end(), more.begin(), more.end()); }
+  void push(T item) { items().push_back(std::move(item)); }
+  void append(std::span<const T> more) {
+    if (!more.empty()) items().insert(items().end(), more.begin(), more.end());
+  }
   void pop(std::size_t count = 1) {
-    first_ += count;
-    if (first_ == items_.size()) {
-      *this = {};
-    } else if (2 * first_ > items_.size()) {
-      items_.erase(items_.begin(), items_.begin() + static_cast<std::ptrdiff_t>(first_));
-      first_ = 0;
+    auto& [items, first] = *held_;
+    first += count;
+    if (first == items.size()) {
+      held_.reset();
+    } else if (2 * first > items.size()) {
+      items.erase(items.begin(), items.begin() + static_cast<std::ptrdiff_t>(first));
+      first = 0;
     }
   }
 
  private:
-  std::vector<T> items_;
-  std::size_t first_ = 0;
+  struct Held {
+    std::vector<T> items;
+    std::size_t first = 0;
+  };
+
+  std::vector<T>& items() {
+    if (!held_) held_ = std::make_unique<Held>();
+    return held_->items;
+  }
+
+  std::unique_ptr<Held> held_;
 };
 
 }  // namespace lh::sim

@@ -3,6 +3,7 @@
 #include <mutex>
 
 #include "machine/dice.h"
+#include "machine/file.h"
 #include "machine/meter.h"
 #include "machine/processor.h"
 #include "machine/stack.h"
@@ -46,6 +47,7 @@ class Machine final : public Scheduler {
   Fabric& fabric() const { return fabric_; }
   Processor& processor() { return processor_; }
   Stack& stack() { return stack_; }
+  File::Shared& last_large_file() { return last_large_file_; }
   Usage& usage() { return meter_.at(now_); }
   const Meter& meter() const { return meter_; }
 
@@ -84,6 +86,7 @@ class Machine final : public Scheduler {
   Meter meter_;
   Processor processor_;
   Stack stack_;
+  File::Shared last_large_file_;
   int cuts_ = 0;
   std::uint64_t sent_ = 0;
   Time up_free_at_;

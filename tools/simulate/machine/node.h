@@ -5,6 +5,7 @@
 #include "base/endpoint.h"
 #include "base/log.h"
 #include "machine/dice.h"
+#include "machine/file.h"
 #include "machine/meter.h"
 
 namespace lh::sim {
@@ -26,7 +27,7 @@ struct Node {
   std::uint32_t number = 0;
   Role role = Role::kRelay;
   Dice dice;
-  std::map<std::string, Bytes> files;
+  std::map<std::string, File> files;
   std::map<std::string, Records> stores;
   // While it is off, nothing that it writes reaches its disk or a socket.
   bool on = true;

@@ -10,7 +10,7 @@ namespace lh {
 std::optional<Bytes> read_file(const Path& path) {
   const auto& files = sim::Acting::node().files;
   const auto found = files.find(path.string());
-  return found != files.end() ? std::optional(found->second) : std::nullopt;
+  return found != files.end() ? std::optional(found->second.content()) : std::nullopt;
 }
 
 void make_private_folder(const Path& /*path*/) {}
@@ -22,7 +22,8 @@ void remove_file(const Path& path) {
 
 void replace_file(const Path& path, ByteSpan content) {
   sim::Node& node = sim::Acting::node();
-  if (node.on) node.files[path.string()] = copy_of(content);
+  if (node.on)
+    node.files.insert_or_assign(path.string(), sim::File(content, node.machine.last_large_file()));
   // The file is synced, and then its folder.
   node.machine.processor().block(2 * sim::cost::kDiskSync);
 }
