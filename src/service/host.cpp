@@ -58,11 +58,11 @@ Host::Host(Loop& loop, const Options& options)
       rings_(origin_.roster(), [this] { origin_.refresh_roster(); }),
       publishers_(loop, origin_.random(), rings_),
       admission_(loop),
-      commons_{origin_,    publishers_,          admission_,
-               DialPace(), SessionCommons(loop), options.points_at_seats},
+      commons_{origin_,        publishers_,          admission_,
+               DialPace(loop), SessionCommons(loop), options.points_at_seats},
       drain_(loop),
       reminder_(loop) {
-  publishers_.is_calm = [this] {
+  commons_.pace.is_calm = publishers_.is_calm = [this] {
     return !origin_.strained(Colour::kAmber) && !origin_.strained(Colour::kBlue);
   };
   origin_.on_guard_timed = std::bind_front(&Admission::reached_guard, &admission_);

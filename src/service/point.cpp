@@ -95,7 +95,7 @@ void Point::give_turn(Turn turn) {
   turn_ = turn;
   const Time now = context_.scheduler.now();
   const std::size_t circuits = ever_registered_ || at_seat() ? 1 : kCircuitsForNewPoint;
-  timer_.start_at(turn == Turn::kStarting ? context_.pace.starting(now)
+  timer_.start_at(turn == Turn::kStarting ? now
                   : turn == Turn::kUrgent ? context_.pace.urgent(now)
                                           : context_.pace.leisurely(now, circuits),
                   [this] { dial(); });
@@ -112,10 +112,6 @@ void Point::dial() {
     return timer_.start(context_.random.between(kStrainPause / 2, kStrainPause),
                         [this] { dial(); });
   }
-  const Time now = context_.scheduler.now();
-  if (turn_ == Turn::kStarting && context_.network.strained() && !context_.pace.try_urgent(now)) {
-    return timer_.start_at(context_.pace.starting(now), [this] { dial(); });
-  }
   if (!context_.network.can_dial()) {
     const Duration pause = turn_ >= Turn::kUrgent ? kUrgentPoll : kLeisurelyPoll;
     return timer_.start(context_.random.between(pause / 2, pause), [this] { dial(); });
@@ -123,7 +119,7 @@ void Point::dial() {
   put_off_ = 0;
   turn_ = Turn::kNone;
   if (!context_.network.online()) return dial_soon();
-  dialled_at_ = now;
+  dialled_at_ = context_.scheduler.now();
   circuit_ = context_.network.dial(relay_);
   circuit_->on_open = [this] {
     open_ = true;

@@ -13,6 +13,7 @@ constexpr Duration kRetiredFor = 10min;
 
 // How long a descriptor waits for points that are on their way, to save a revision.
 constexpr Duration kGather = 1s;
+constexpr Duration kLongestStart = 10s;
 constexpr Duration kCalmReview = 1min;
 constexpr Duration kShortReview = 1s;
 constexpr std::size_t kMostShunned = 8;
@@ -29,7 +30,10 @@ constexpr Duration kCalmFor = 30min;
 
 PointSet::PointSet(const PointContext& context, std::size_t most)
     : context_(context), most_(most), review_(context.scheduler), gather_(context.scheduler) {
-  review_soon();
+  start_.emplace(context.pace.starts(), false, [this] {
+    begun_ = context_.scheduler.now();
+    review_soon();
+  });
 }
 
 void PointSet::review_soon() {
@@ -60,7 +64,10 @@ std::size_t PointSet::working(const std::vector<ListedPoint>& listed) const {
 }
 
 void PointSet::review() {
+  if (!begun_) return;
   const Time now = context_.scheduler.now();
+  if (!context_.network.online()) begun_ = now;
+  if (now >= *begun_ + kLongestStart) start_.reset();
   retired_.remove_if([&](const Entry& entry) {
     return now >= entry.ends || entry.point.failing() || entry.point.spent();
   });
@@ -129,7 +136,7 @@ void PointSet::add(const NodeId& relay, Time ends) {
 // One working point is enough for a quiet service, so only that one is urgent.
 void PointSet::give_turns() {
   using Turn = Point::Turn;
-  const Turn prompt = listed_.empty() ? Turn::kStarting : Turn::kUrgent;
+  const Turn prompt = start_ ? Turn::kStarting : Turn::kUrgent;
   const bool all = listed_.empty() || popularity_.per_second(context_.scheduler.now()) >= kPopular;
   // Points that are listed already come first in the list, and need no new descriptor.
   bool hopeful = std::ranges::any_of(points_, [](const Entry& it) { return it.point.hopeful(); });
@@ -154,6 +161,7 @@ void PointSet::announce(bool waited) {
   } else if (waited || ready.size() == points_.size()) {
     gather_.stop();
     listed_ = std::move(ready);
+    start_.reset();
   } else if (!gather_.running()) {
     gather_.start(kGather, [this] { announce(true); });
   }

@@ -72,6 +72,9 @@ class PointSet {
   Time load_began_{};
   Time load_seen_{};
 
+  // Until its first points are listed, or have had their time.
+  std::optional<Turnstile::Turn> start_;
+  std::optional<Time> begun_;
   Timer review_;
   Timer gather_;
 };

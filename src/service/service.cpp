@@ -122,8 +122,7 @@ void Service::follow_role() {
     points_.emplace(point_context(), most_points(readers_));
     points_->on_change = [this] {
       if (succession_.may_look() && !look_.running() && network_.online()) {
-        look_.start_at(commons_.pace.starting(origin_.loop().now()),
-                       [this] { succession_.look(); });
+        look_.start(0s, [this] { succession_.look(); });
       }
       // A standby may have taken over meanwhile.
       const bool cut_off = !found_.empty() && points_->working(points_->listed()) == 0;

@@ -93,7 +93,7 @@ class World final : public PointNetwork {
   ManualScheduler clock;
   Random random;
   Admission admission{clock};
-  DialPace pace;
+  DialPace pace{clock};
 
   // What a join costs of the host's scarcest resource, which serves one at a time.
   Duration join_cost = 500us;
