@@ -45,18 +45,32 @@ install(FILES systemd/tmpfiles.conf DESTINATION lib/tmpfiles.d RENAME lanternhou
 
 # The notices of all that is compiled in, from the very packages that it came from.
 string(REGEX MATCH "^[0-9]+" gcc_major ${CMAKE_CXX_COMPILER_VERSION})
-set(linked libcli11-dev libfmt-dev libgcrypt20-dev libgpg-error-dev libboost-dev
-           liblmdb-dev libsodium-dev libspdlog-dev libtomlplusplus-dev nlohmann-json3-dev
-           libstdc++-${gcc_major}-dev)
+set(linked libboost-dev=BSL-1.0 libcli11-dev=BSD-3-Clause libfmt-dev=MIT
+           libgcrypt20-dev=LGPL-2.1-or-later libgpg-error-dev=LGPL-2.1-or-later liblmdb-dev=OLDAP-2.8
+           libsodium-dev=ISC libspdlog-dev=MIT libtomlplusplus-dev=MIT nlohmann-json3-dev=MIT
+           libstdc++-${gcc_major}-dev=GPL-3.0-or-later-WITH-GCC-exception-3.1)
 install(FILES ${openssl}/copyright OPTIONAL DESTINATION ${CMAKE_INSTALL_DOCDIR}/licences
         RENAME openssl)
-foreach(package ${linked})
+set(libraries "")
+if(EXISTS ${openssl}/version)
+  file(STRINGS ${openssl}/version version)
+  string(APPEND libraries "  openssl ${version}: Apache-2.0\n")
+endif()
+foreach(entry ${linked})
+  string(REPLACE "=" ";" entry ${entry})
+  list(POP_FRONT entry package)
+  execute_process(COMMAND dpkg-query -W "-f=\${Version}" ${package} OUTPUT_VARIABLE version
+                  ERROR_QUIET)
+  string(APPEND libraries "  ${package} ${version}: ${entry}\n")
   install(FILES /usr/share/doc/${package}/copyright OPTIONAL
           DESTINATION ${CMAKE_INSTALL_DOCDIR}/licences RENAME ${package})
 endforeach()
+configure_file(debian/copyright.in copyright @ONLY)
+install(FILES ${made}/copyright TYPE DOC)
 
 set(CPACK_GENERATOR DEB)
-set(CPACK_PACKAGE_CONTACT "Lanternhouse maintainers")
+set(CPACK_PACKAGE_CONTACT "Lanternhouse maintainers <maintainers@lanternhouse.example>" CACHE STRING
+    "Who packaged it; the default address reaches nobody")
 set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "onion-routed network for hidden services")
 set(CPACK_DEBIAN_PACKAGE_DESCRIPTION
     "One program is the client, the service host, the relay and the authority.")
@@ -64,8 +78,9 @@ set(CPACK_STRIP_FILES ON)
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION net)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
-set(CPACK_DEBIAN_PACKAGE_DEPENDS "iproute2, nftables, procps, systemd | systemd-sysusers, systemd | systemd-tmpfiles")
-set(CPACK_DEBIAN_PACKAGE_SUGGESTS "chromium | firefox-esr")
+set(CPACK_DEBIAN_PACKAGE_DEPENDS 
+    "iproute2, nftables, procps, systemd | systemd-sysusers, systemd | systemd-tmpfiles")
+set(CPACK_DEBIAN_PACKAGE_SUGGESTS "firefox-esr | chromium")
 set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/debian/postinst
                                        ${CMAKE_CURRENT_SOURCE_DIR}/debian/prerm)

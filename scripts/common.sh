@@ -11,7 +11,7 @@ test_packages=(
   libnss-wrapper libpcre2-8-0 libwrap0 openssh-client python3-prometheus-client
   libgmock-dev libgtest-dev librapidcheck-dev python3-pytest python3-pytest-xdist
   chromium curl dpkg-dev faketime file firefox-esr iproute2 man-db nftables strace systemd
-  python3-websockets torsocks util-linux
+  lintian python3-websockets torsocks util-linux
 )
 sanitizer_packages=(clang-22 libclang-rt-22-dev llvm-22)
 # This clang-tidy skips system headers, where Debian's default one spends most of its time.

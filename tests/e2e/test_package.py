@@ -124,7 +124,9 @@ def test_each_units_command_signals_readiness_and_keeps_to_its_filter(unpacked, 
 def test_systemd_finds_the_units_sound_and_hardened(unpacked, tmp_path):
     for unit in unpacked.glob("lib/systemd/*/*.service"):
         copy = tmp_path / unit.name
-        copy.write_text(unit.read_text().replace("ExecStart=", f"ExecStart={unpacked}/bin/"))
+        program = f"={unpacked}/bin/lanternhouse "
+        copy.write_text(unit.read_text().replace("=lanternhouse ", program))
+        assert setting(unit, "MemorySwapMax") == ["0"]
         assert unit.name not in output("systemd-analyze", "verify", "--man=no", copy)
         # A server inside `run` keeps the rights that its own unit would give it.
         if unit.parent.name == "system" and "@" not in unit.name:
@@ -175,3 +177,14 @@ def test_every_library_that_is_compiled_in_has_its_notice(unpacked):
     packages = output("bash", "-c", 'source "$0"; echo "${build_packages[@]}"', common).split()
     libraries = {name for name in packages if name.endswith("-dev")} - {"dpkg-dev"}
     assert libraries | {"openssl"} <= notices
+    listed = (unpacked / "share/doc/lanternhouse/copyright").read_text()
+    assert all(re.search(rf"{re.escape(name)} \S*\d\S*: \w", listed) for name in notices)
+
+
+def test_lintian_finds_no_error_and_the_docs_have_no_dead_link(deb, unpacked):
+    output("lintian", "--fail-on", "error", deb)
+    pages = list(unpacked.glob("share/doc/lanternhouse/**/*.md"))
+    assert len(pages) > 20
+    for page in pages:
+        for link in re.findall(r"\]\((?!https?:)([^)#\s]+)", page.read_text()):
+            assert (page.parent / link).exists(), f"{page.name} links to {link}"

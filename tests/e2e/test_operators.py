@@ -1,0 +1,102 @@
+"""What the people who run relays, authorities and hosts can see and set."""
+
+import json
+import shutil
+from urllib.request import urlopen
+
+from harness import echo, eventually, run
+from prometheus_client.parser import text_string_to_metric_families
+
+
+def metrics(port):
+    page = urlopen(f"http://127.0.0.1:{port}/metrics").read().decode()
+    families = text_string_to_metric_families(page)
+    return {sample.name: sample.value for family in families for sample in family.samples}
+
+
+def network_status(authority):
+    return json.loads(run("network", "status", "--json", "--state", authority.state).stdout)
+
+
+def logs(daemon, words):
+    eventually(lambda: words in daemon.log.read_text(), f"'{words}' in the log")
+
+
+def test_a_relay_at_home(lab):
+    network = lab.network(relays=12, authorities=1)
+    (authority,) = network.authorities()
+    hosts = lab.folder("etc") / "hosts"
+    hosts.write_text("127.0.0.2 home.test\n")
+    own_hosts = ["unshare", "-Urm", "sh", "-ec", f'mount --bind {hosts} /etc/hosts; exec "$@"', "-"]
+    port, scrape = lab.port(), lab.port()
+    flags = [f"--advertise=home.test:{port}", f"--metrics=127.0.0.1:{scrape}", "--quota=590GB"]
+    flags += ["--contact= me at example ", "--network", network.file]
+    relay = lab.daemon("relay", *flags, prefix=own_hosts)
+    identity = eventually(lambda: relay.status().get("id"))
+
+    def listing():
+        return {each["id"]: each for each in network_status(authority)["relays"]}.get(identity, {})
+
+    first = eventually(listing, "its listing")
+    assert (first["addresses"], first["contact"]) == ([f"127.0.0.2:{port}"], "me at example")
+    # In kB/s, each way, for 31 days.
+    assert 0.85 * 590e6 < first["weight"] * 2 * 31 * 86400 < 0.95 * 590e6
+    hosts.write_text("127.0.0.3 home.test\n")
+    eventually(lambda: listing()["addresses"] == [f"127.0.0.3:{port}"], "its new address")
+    eventually(lambda: metrics(scrape)["lanternhouse_relay_listed"], "it to be listed")
+    for way in ("sent", "received"):
+        assert 1000 < metrics(scrape)[f"lanternhouse_relay_{way}_bytes_total"] < 10**8
+
+    run("authority", "vote", "--state", authority.state, "bar", identity)
+    logs(relay, "warning: the authorities have barred this relay")
+    run("authority", "vote", "--state", authority.state, "unbar", identity)
+    logs(relay, "no longer so: the authorities have barred")
+    for wrong in ("--quota=1GB", "--contact=\x1b[2J", "--metrics=0.0.0.0:9"):
+        run("relay", "--network", network.file, "--listen=127.0.0.1:9", wrong, status=2)
+
+
+def test_founders_see_each_others_votes_and_who_was_voted_out(lab):
+    network = lab.network(relays=12, authorities=5)
+    first, second, *others, last = network.authorities()
+    network.stop(first)
+    folder, scrape = lab.folder("first"), lab.port()
+    shutil.copytree(first.state, folder / "state")
+    flags = [f"--listen={first.listen}", f"--metrics=127.0.0.1:{scrape}"]
+    watcher = lab.daemon("authority", "--network", network.file, *flags, folder=folder)
+    eventually(lambda: watcher.status().get("healthy"), "it to vote")
+    assert metrics(scrape)["lanternhouse_network_relays"] == 12
+
+    def waiting():
+        return {each["id"]: each["waiting"] for each in network_status(watcher)["authorities"]}
+
+    run("authority", "vote", "--state", second.state, "remove", last.id)
+    eventually(lambda: waiting()[second.id] == [f"remove {last.id}"], "its vote to be seen")
+    text = run("network", "status", "--state", watcher.state).stdout
+    assert f"has voted to: remove {last.id}" in text
+    for authority in (watcher, *others):
+        run("authority", "vote", "--state", authority.state, "remove", last.id)
+    logs(watcher, f"authority {last.id} has been voted out")
+    assert not any(waiting().values())
+
+
+def test_a_host_logs_a_dead_backend_and_an_open_key_and_a_bad_reload_fails(lab, network):
+    backend = lab.backend(echo)
+    host = lab.host_many(network, {"tips": {7: backend}})
+    host.address_of("tips")
+    backend.stop()
+    logs(host, "warning: service 'tips': the backend of port 7 is down")
+    backend.start()
+    logs(host, "no longer so: service 'tips': the backend of port 7 is down")
+
+    run("reload", "--state", host.state)
+    config = host.state.parent / "host.toml"
+    good = config.read_text()
+    config.write_text(good + "prots = 1\n")
+    assert "prots" in run("reload", "--state", host.state, status=1).stderr
+    config.write_text(good)
+
+    assert "read a key" not in host.log.read_text()
+    host.stop()
+    (host.state / "keys/tips.key").chmod(0o644)
+    host.start()
+    logs(host, "other users may be able to read a key")
