@@ -37,6 +37,7 @@ constexpr auto kOfService = std::to_array<Metric>({
     {"joined", "service_joined_total", "Visitors met at a rendezvous"},
     {"resumed", "service_resumed_total", "Of those, sessions that went on over a new circuit"},
     {"refused", "service_refused_total", "Introductions answered with a refusal"},
+    {"busy", "service_busy_total", "Tries that its points have told busy"},
     {"signing_keys_expire", "service_signing_keys_expiry_timestamp_seconds", "When they run out"},
 });
 

@@ -164,6 +164,7 @@ bool IntroQueue::is_free() const {
 
 void IntroQueue::turn_away(const Caller& caller) {
   if (lively() || slow()) {
+    if (turned_away_ < UINT16_MAX) ++turned_away_;
     tell(caller.hop, price_.turn_away(caller.effort));
   } else {
     tell(caller.hop, wire::IntroGone{});
@@ -227,6 +228,7 @@ void IntroQueue::forward() {
   std::size_t count = std::min(ranks_.size(), unused());
   wire::Introductions batch{static_cast<std::uint16_t>(ranks_.size() - count),
                             static_cast<std::uint32_t>((forwarded_at_ - registered_) / 1ms)};
+  batch.turned_away = std::exchange(turned_away_, 0);
   while (count-- > 0) {
     Caller caller = take(ranks_.begin()->second);
     const std::uint32_t number = next_number_++;

@@ -115,6 +115,7 @@ class IntroQueue {
   std::map<std::uint32_t, Caller> accepted_;
   std::uint64_t next_serial_ = 0;
   std::uint32_t next_number_ = 0;
+  std::uint16_t turned_away_ = 0;
   std::size_t verifying_ = 0;
 
   Time forwarded_at_{};

@@ -74,6 +74,7 @@ bool Desk::take(wire::Introductions batch) {
   unanswered_ += batch.forwarded.size();
   // The point may not yet have heard of a lower credit.
   if (batch.forwarded.empty() || unanswered_ > std::size_t{1} << highest_credit_) return false;
+  if (batch.turned_away > 0) receiver_.note_busy(batch.turned_away);
   waiting_at_point_ = batch.waiting;
   earned_ = std::min(earned_ + batch.forwarded.size() + batch.waiting, kMostEarned);
   const Time sent = scheduler_.now() - time_on_the_way(batch.clock_ms);

@@ -150,6 +150,13 @@ void Reception::arrive(Visit& visit, std::unique_ptr<Circuit> circuit, ByteSpan 
   }
 }
 
+void Reception::note_busy(std::size_t visitors) {
+  counts_.busy += visitors;
+  busy_rate_.count(origin_.loop().now(), static_cast<double>(visitors));
+}
+
+bool Reception::overloaded() const { return busy_rate_.per_second(origin_.loop().now()) >= 0.5; }
+
 void Reception::refuse(Visit& visit, Reason reason) {
   ++counts_.refused;
   visit.introduction.refuse(visit.handshake->refuse({.reason = reason}));

@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "base/rate.h"
 #include "circuit/dial.h"
 #include "service/desk.h"
 #include "service/sessions.h"
@@ -37,8 +38,11 @@ class Reception final : public Receiver {
     // Of those joined.
     std::uint64_t resumed = 0;
     std::uint64_t refused = 0;
+    std::uint64_t busy = 0;
   };
   const Counts& counts() const { return counts_; }
+  void note_busy(std::size_t visitors) override;
+  bool overloaded() const;
 
  private:
   struct Place {
@@ -79,6 +83,7 @@ class Reception final : public Receiver {
   std::list<std::pair<Time, Place>> joined_;
   Timer forget_;
   Counts counts_;
+  Rate busy_rate_{10s};
   Lifetime lifetime_;
 };
 

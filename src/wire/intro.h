@@ -187,7 +187,9 @@ struct Introductions {
   // Since the point sent Registered, by which the host can tell how long this was on its way.
   std::uint32_t clock_ms = 0;
   std::vector<Forwarded> forwarded;
-  LH_FIELDS(waiting, clock_ms, forwarded)
+  // Told busy since the last of these, for the host's operator.
+  std::uint16_t turned_away = 0;
+  LH_FIELDS(waiting, clock_ms, forwarded, turned_away)
 };
 using ToHost = std::variant<Registered, Introductions>;
 
