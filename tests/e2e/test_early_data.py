@@ -4,6 +4,7 @@ import itertools
 import os
 import signal
 import socket
+from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
 import pytest
@@ -37,9 +38,9 @@ def world(tmp_path_factory):
         yield SimpleNamespace(rogues=rogues, host=host, client=client, backend=backend, heard=heard)
 
 
-def ask(world, request, port=7):
+def ask(world, request, port=7, user=None):
     """The reply's code and the answer, for a request sent with the SOCKS request."""
-    user, name = next(users), world.host.address.encode()
+    user, name = user or next(users), world.host.address.encode()
     login = b"\x05\x01\x02\x01" + bytes([len(user)]) + user + b"\x01x"
     connect = b"\x05\x01\x00\x03" + bytes([len(name)]) + name + port.to_bytes(2, "big")
     with socket.create_connection(("127.0.0.1", world.client.socks_port), PATIENCE) as stream:
@@ -109,6 +110,26 @@ def test_a_session_is_resumed_though_its_host_never_heard_of_the_join(world):
     world.rogues.order("tamper", JOIN_REPLY)
     assert_arrives_once(world, os.urandom(100), patient)
     assert not world.rogues.pending("tamper")
+
+
+def test_a_request_that_may_have_arrived_is_not_sent_to_a_restarted_host(world, lab):
+    network = world.rogues.network
+    host, client = lab.host(network, {7: world.backend}), lab.client(network)
+    own = SimpleNamespace(host=host, client=client)
+    assert ask(own, b"first", user=b"same") == (0, b"first")
+    eventually(lambda: client.status()["streams"] == 0)
+    host.pause()
+    with ThreadPoolExecutor() as pool:
+        answer = pool.submit(ask, own, b"at most once", user=b"same")
+        eventually(lambda: client.status()["streams"] or answer.done(), "the request to leave")
+        # So the client finds the new host, and not a service that is offline.
+        client.pause()
+        host.kill()
+        host.start()
+        assert host.address
+        client.resume()
+        assert answer.result()[0] != 0
+    assert b"at most once" not in world.heard
 
 
 def test_the_http_proxy_sends_a_get_early_but_not_a_post(world):

@@ -236,6 +236,18 @@ def test_each_session_has_its_own_address_at_a_loopback_backend(lab, network, cl
     assert not any(source.startswith(b"127.0.") for source in sources)
 
 
+@needs_root
+def test_each_user_has_a_session_of_their_own(lab, network, client):
+    def tell_source(stream):
+        stream.recv(1000)
+        stream.sendall(b"HTTP/1.0 200 OK\r\n\r\n" + stream.getpeername()[0].encode())
+
+    url = f"http://{lab.host(network, {80: lab.backend(tell_source)}).address}/"
+    curl = ["curl", "-qsf", "--noproxy", "", "--proxy", f"socks5h://127.0.0.1:{client.socks_port}"]
+    sources = [subprocess.check_output(["setpriv", f"--reuid={n}", *curl, url]) for n in "1120"]
+    assert sources[0] == sources[1] and len(set(sources)) == 3
+
+
 def start_forward(lab, client, *words):
     folder = lab.folder("connect")
     (folder / "state").symlink_to(client.state)

@@ -40,6 +40,16 @@ def test_a_client_keeps_no_record_of_what_it_visits(lab, network, tmp_path):
     assert files_holding(forms, host.state.parent)
 
 
+def test_a_damaged_key_is_reported_without_its_address(lab, network):
+    address = lab.host(network, {80: lab.site({"/": b"hello"})}).address
+    client = lab.client(network)
+    run("client", "key", address, "--state", client.state)
+    (client.state / f"keys/{address}.key").write_text("damaged")
+    assert client.get(address) == b"hello"
+    eventually(lambda: "is damaged" in client.log.read_text(), "the warning")
+    assert not any(form in client.log.read_bytes() for form in address_forms(address))
+
+
 def test_a_session_that_moves_keeps_to_the_visitors_colour(lab):
     rogues = Rogues(lab, relays=12, spy=True)
     network = rogues.network

@@ -8,7 +8,8 @@
 namespace lh {
 
 // Time that moves only when a test says so, jumping from one deadline to the next.
-class ManualScheduler : public Scheduler {
+template <class SomeScheduler>
+class ManualTime : public SomeScheduler {
  public:
   Time now() const override { return now_; }
   WallTime wall() const override {
@@ -24,10 +25,10 @@ class ManualScheduler : public Scheduler {
         deferred_.pop_front();
         task();
       }
-      const auto next = next_deadline();
+      const auto next = this->next_deadline();
       if (!next || *next > end) break;
       now_ = std::max(now_, *next);
-      fire_one(now_);
+      this->fire_one(now_);
     }
     now_ = end;
   }
@@ -42,5 +43,7 @@ class ManualScheduler : public Scheduler {
   Time now_ = kStart;
   std::deque<Task> deferred_;
 };
+
+using ManualScheduler = ManualTime<Scheduler>;
 
 }  // namespace lh

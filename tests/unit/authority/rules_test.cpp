@@ -383,6 +383,16 @@ TEST_F(Rules, MotionsBarApproveAndSetFamilies) {
   EXPECT_FALSE(applicable(roster().state(), motions_[1]));
 }
 
+TEST_F(Rules, ABarTakesEffectWhileSilenceMarksNobodyDown) {
+  found();
+  for (const RelayInfo& relay : roster().relays()) silent_.insert(relay.id);
+  run(30s);
+  motions_ = {wire::BarRelay{some_relay(0)}};
+  run(3s);
+  EXPECT_FALSE(roster().up(some_relay(0)));
+  EXPECT_TRUE(roster().up(some_relay(1)));
+}
+
 TEST_F(Rules, AnAuthorityIsReplacedByMotion) {
   const NodeId leaving = network_.keys[3].public_key();
   const AuthorityCard joining{random_.draw<NodeId>(), {loopback(7)}};

@@ -389,5 +389,16 @@ TEST(Lookup, FindsHintsAcrossRolloversWithTheAuthoritiesDown) {
   EXPECT_EQ(scene.outcome(scene.fetch()), Outcome::kFound);
 }
 
+TEST(Lookup, ARingThatWasDrawnAnewCannotCallAServiceNotFound) {
+  Scene scene;
+  EXPECT_EQ(scene.outcome(scene.fetch()), Scene::Outcome::kNotFound);
+  scene.recover();
+  scene.announce(scene.period());
+  scene.teach_all();
+  scene.run_signed(10s);
+  for (const auto seat : scene.seats()) ASSERT_TRUE(scene.sure(seat, scene.period()));
+  EXPECT_EQ(scene.outcome(scene.fetch()), Scene::Outcome::kNoQuorum);
+}
+
 }  // namespace
 }  // namespace lh

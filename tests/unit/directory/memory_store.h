@@ -10,6 +10,7 @@ namespace lh {
 struct Disk {
   std::map<Bytes, Bytes> records;
   bool failing = false;
+  bool unreadable = false;
 };
 
 // A commit reaches the disk after `delay`, and is reported after as long again. Destroying the
@@ -21,9 +22,9 @@ class MemoryStore final : public Store {
 
   void scan(ByteSpan first, const Visitor& visit) override {
     auto at = visible_.lower_bound(copy_of(first));
-    while (at != visible_.end() && visit(at->first, at->second)) ++at;
+    while (readable() && at != visible_.end() && visit(at->first, at->second)) ++at;
   }
-  bool readable() const override { return true; }
+  bool readable() const override { return !disk_.unreadable; }
 
   void commit(std::vector<Change> changes, Committed done) override {
     timer_.start(delay_, [this, changes = std::move(changes), done = std::move(done)] {

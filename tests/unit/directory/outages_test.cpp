@@ -186,5 +186,23 @@ TEST_F(Outages, AFetchFollowsOneRestartAfterAnother) {
   EXPECT_EQ(outcome(seen), Outcome::kFound);
 }
 
+TEST_F(Outages, SeatsThatCannotReadTheirStoresMakeNoQuorum) {
+  kill_service();
+  for (const Node seat : {a, b, c}) disk(seat).unreadable = true;
+  EXPECT_EQ(outcome(fetch()), Outcome::kNoQuorum);
+  disk(c).unreadable = false;
+  EXPECT_EQ(fetched(), 1U);
+}
+
+TEST_F(Outages, ASeatIsUnsureUntilItHasStoredWhatItCopied) {
+  kill_service();
+  restart_with(a, {.failing = true});
+  settle();
+  EXPECT_FALSE(sure(a, period()));
+  disk(a).failing = false;
+  settle();
+  EXPECT_TRUE(sure(a, period()));
+}
+
 }  // namespace
 }  // namespace lh

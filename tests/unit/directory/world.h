@@ -61,6 +61,8 @@ class World {
   void mark(Node relay, SeatMark mark);
   // Marks it behind and replaces it. False if an arc of the service's cannot do without it.
   bool remove(Node relay);
+  // A recovery entry, which drops every ring.
+  void recover();
   void heartbeat() { sign({}); }
   // Gives a node that roster, if it is newer than its own.
   void teach(Node node, std::size_t roster);

@@ -20,6 +20,12 @@ void World::announce(Period period) {
   sign({wire::BeginDraw{{period}}, wire::EndDraw{random.draw<Digest>()}});
 }
 
+void World::recover() {
+  RosterEdit edit(roster());
+  edit.begin_epoch(epoch_of(roster().height()) + 1, scheduler.wall());
+  rosters_.push_back(std::make_shared<Roster>(std::move(edit.state), std::move(edit.rings)));
+}
+
 void World::mark_down(Node relay, std::optional<WallTime> since) {
   RelayInfo line = *roster().find(id(relay));
   line.down_since = since;

@@ -9,6 +9,7 @@
 
 #include "base/error.h"
 #include "runtime/system_loop.h"
+#include "support/run_loop.h"
 #include "support/temp_folder.h"
 
 namespace lh {
@@ -35,6 +36,19 @@ TEST(Socket, RefusesANameThatDoesNotFit) {
   loop.run_ready();
   EXPECT_EQ(outcome, std::errc::filename_too_long);
   EXPECT_THROW(Listener(loop, path, [](auto /*accepted*/) {}), Error);
+}
+
+// Any user could otherwise send a request, hang up, and have it made with the owner's keys.
+TEST(Socket, TakesACallerThatHasHungUpForAnUnknownUser) {
+  SystemLoop loop;
+  std::unique_ptr<Socket> accepted;
+  const Listener listener(loop, any_loopback_port(),
+                          [&](auto socket) { accepted = std::move(socket); });
+  auto caller = Socket::connect(loop, listener.endpoint(), [](std::error_code /*error*/) {});
+  ASSERT_TRUE(run_until(loop, [&] { return accepted != nullptr; }));
+  EXPECT_EQ(accepted->stranger(), std::nullopt);
+  caller.reset();
+  EXPECT_EQ(accepted->stranger(), kUnknownUser);
 }
 
 // `run_ready` would never return if the loop kept reporting what nobody waits for.

@@ -34,5 +34,26 @@ TEST(Sessions, ThoseThatMakeRoomGetTimeToLeaveButOnlySoMany) {
   EXPECT_EQ(sessions.size(), Sessions::kMostIdle + Sessions::kMostLeaving);
 }
 
+TEST(Sessions, AClientThatIsRevokedWhileItJoinsGetsNone) {
+  SystemLoop loop;
+  Workers workers(loop, 0);
+  Random random(1);
+  SessionCommons commons(loop);
+  Sessions sessions(loop, workers, random, commons);
+  const auto kept = random.draw<DhPublic>();
+  const auto revoked = random.draw<DhPublic>();
+  const auto greet = [&](const DhPublic& client) {
+    const auto id = random.draw<wire::SessionId>();
+    sessions.expect({{wire::Greeted::kPortClosed, {id}}, client});
+    return id;
+  };
+  sessions.set_clients(std::vector{kept, revoked});
+  const wire::SessionId of_kept = greet(kept);
+  const wire::SessionId of_revoked = greet(revoked);
+  sessions.set_clients(std::vector{kept});
+  EXPECT_NE(sessions.find(of_kept), nullptr);
+  EXPECT_EQ(sessions.find(of_revoked), nullptr);
+}
+
 }  // namespace
 }  // namespace lh
