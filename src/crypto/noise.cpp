@@ -14,7 +14,7 @@ template <std::size_t Count>
 std::array<Secret, Count> hkdf(const Secret& chain, ByteSpan input) {
   const Hmac keyed(Hmac(chain).add(input).finish());
   std::array<Secret, Count> outputs;
-  for (std::uint8_t i = 0; i < Count; ++i) {
+  for (std::size_t i = 0; i < Count; ++i) {
     Hmac next(keyed);
     if (i > 0) next.add(outputs[i - 1].bytes);
     outputs[i] = next.add(ByteArray<1>{static_cast<std::uint8_t>(i + 1)}).finish();

@@ -110,7 +110,7 @@ std::vector<NodeId> Search::seats_in_turn() const {
     }
   }
   if (const auto& first = context_.request.first; first && first->get.ring == ring()) {
-    std::ranges::stable_partition(ids, [&](const NodeId& id) { return id == first->seat; });
+    if (std::erase(ids, first->seat) > 0) ids.insert(ids.begin(), first->seat);
   }
   return ids;
 }

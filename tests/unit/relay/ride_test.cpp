@@ -41,7 +41,7 @@ class RideTest : public SwitchboardTest {
       seat_->send(wire::encode<wire::IntroReply>(wire::IntroAccepted{}));
     };
     std::optional<Bytes> answer;
-    courier_->ask(passenger_->seat, {}, [&](auto bytes) { answer = bytes; });
+    courier_->ask(passenger_->seat, {}, [&](auto bytes) { answer = std::move(bytes); });
     ASSERT_TRUE(run_until(loop_, [&] { return answer.has_value(); }));
     EXPECT_EQ(answer->size(), shown);
   }
@@ -85,7 +85,7 @@ TEST_F(RideTest, AStemThatBringsNoneGoesOnAskingDirectories) {
   look_up(10);
   EXPECT_FALSE(board());
   std::optional<Bytes> answer;
-  courier_->ask(passenger_->seat, {7}, [&](auto bytes) { answer = bytes; });
+  courier_->ask(passenger_->seat, {7}, [&](auto bytes) { answer = std::move(bytes); });
   EXPECT_TRUE(run_until(loop_, [&] { return answer == Bytes{7}; }));
   EXPECT_EQ(stems_, 1);
 }
