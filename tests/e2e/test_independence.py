@@ -128,7 +128,7 @@ def test_no_relay_is_both_a_pin_and_a_visible_hop(seen):
     ends = [hop for hop in seen.hops if hop.role]
     own = sum(hop.path[-1] == hop.path[0] for hop in ends)
     print(f"{len(pins)} pins, {len(visible)} visible; {own} of {len(ends)} ended at their guard")
-    assert {hop.role for hop in ends} == {"look", "intro", "meet"}
+    assert {hop.role for hop in ends} == {"look", "intro", "ride", "meet"}
     assert sum(hop.role == "meet" for hop in ends) >= 2 * VISITS
     assert not pins & visible
 

@@ -50,7 +50,14 @@ def test_a_host_out_of_files_is_busy(lab, network, apart):
     client, streams = lab.client(network), []
     seen = outcomes(lab, client, host.address, visitors(140, apart), streams)
     assert set(seen) == {"served", BUSY} and seen["served"] > 64, seen
-    assert outcomes(lab, client, host.address, [None, "late"]) == {BUSY: 2}
+    # A visit that met the host twice leaves room reserved, which is free again after 10 s.
+    for number in range(4):
+        time.sleep(10)
+        late = outcomes(lab, client, host.address, [None, f"late{number}"] * 4, streams)
+        if "served" not in late:
+            break
+        assert set(late) <= {"served", BUSY}, late
+    assert late == {BUSY: 8}
     assert client.ask("check", f"{host.address}:7")["error"] == "busy"
     assert host.log.read_text().count("limit of 128 open files") >= 1
     assert host.status()["services"][0]["reachable"]
