@@ -130,8 +130,7 @@ segments took five round trips of slow start where Linux takes four.
 BBR is not modelled, and a scenario that asks for it is refused. The real collapse was recorded with BBR, and appears with cubic all the same.
 
 On slow lines with 0.5% loss the packets, the repeats and a megabyte's time agree within 2%, but a small page's first byte is a quarter of a
-second too quick. The cause was not found. The first comparison was made with a load of over 100, and the gap was put down to that,
-wrongly: it stayed on an idle machine.
+second too quick. The gap was first put down to a loaded machine, and then to loss, both wrongly: see [the first frame](#the-first-frame).
 
 ## The collapse
 
@@ -164,3 +163,20 @@ Its first run with a cut crashed. A probe's circuit that failed at a vanguard to
 so destroyed the circuit, which then closed itself. That needs a vanguard to leave the pins while it is being probed.
 The same seed crashed at the same line under a debugger.
 
+### The first frame
+
+Real processes had a calm p95 of 1.3 s, and the simulation's was near its median. A bare socket on the rig behaved just as the model does: after a pause, ten
+segments leave at once and the rest a round trip later. Visits for pages of several sizes then showed one step in both, a little apart.
+
+| Median first byte, s, for a page of | 9 kB | 10 kB | 11 kB | 12 kB | 20 kB |
+|---|---|---|---|---|---|
+| Real | 0.74 | 1.05 | 1.05 | 1.03 | 1.06 |
+| Simulated | 0.73 | 0.73 | 0.73 | 1.03 | 1.08 |
+| Real, with a short first frame | 0.75 | 0.75 | 0.75 | 0.75 | 0.75 |
+| Simulated, with it | 0.73 | 0.73 | 0.73 | 0.73 | 0.73 |
+
+A frame of up to 16 cells is one sealed message. If it does not fit in those ten segments, none of it can be passed on for a round trip, and that
+happens again on each of seven links. The traffic's 10 kB page lay between the two steps. Why the real step comes two cells earlier was not traced.
+
+So the first frame of each write now has at most four cells, which costs 65 bytes for a longer write. By itself, on seed 1, that took the p99 of `calm` from
+1.08 to 0.75 s. In `lossy` it took the p50 from 0.91 to 0.79 s and the p99 from 1.45 to 1.22, for 4% more packets. No other size was tried.

@@ -20,6 +20,9 @@ constexpr Duration kLongWait = 50ms;
 constexpr std::size_t kMostLastWords = 2 * Window::kOverdraft;
 // An origin ends a visit's circuits just before its application's first request.
 constexpr Duration kOriginsEndWait = 20ms;
+// A frame is of no use until it is whole, and a full one is more than TCP sends at once after a
+// pause. So a page's first byte would wait a round trip on every link.
+constexpr std::size_t kCellsInFirstFrame = 4;
 
 }  // namespace
 
@@ -201,12 +204,13 @@ std::size_t Link::write(std::size_t most, Order order) {
   std::size_t used = 0;
   std::size_t total = 0;
   Sent sent;
-  while (total % FrameStream::kCellsPerFrame == 0) {  // Only the last frame is short.
+  for (std::size_t room = kCellsInFirstFrame;; room = FrameStream::kCellsPerFrame) {
     const MutableBytes frame = buffer.subspan(used);
-    const std::size_t count = fill_frame(frame, most - total, order, sent);
+    const std::size_t count = fill_frame(frame, std::min(room, most - total), order, sent);
     if (count == 0) break;
     used += stream_->seal(frame, count);
     total += count;
+    if (count < room) break;
   }
   if (total == 0) return 0;
   stream_->count_sent(total, links_.turn_began_);

@@ -8,7 +8,8 @@ namespace {
 
 // System calls cost more than ciphers, so bulk moves in large batches.
 constexpr std::size_t kBatchCells = 256;
-constexpr std::size_t kBufferSize = kBatchCells / FrameStream::kCellsPerFrame *
+// With one frame more, since the first is short.
+constexpr std::size_t kBufferSize = (kBatchCells / FrameStream::kCellsPerFrame + 1) *
                                     FrameStream::frame_size(FrameStream::kCellsPerFrame);
 // Under a bandwidth limit: how much may be saved up, and how often links are served.
 constexpr Duration kBurst = 50ms;
