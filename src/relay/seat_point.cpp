@@ -6,24 +6,45 @@
 namespace lh {
 namespace {
 
+// A visitor who meets the service leaves before this, and is spared the word that it was accepted.
+constexpr Duration kAcceptedWaits = wire::kLongestIntroduction - wire::kHostOverdue;
+
 // A client's circuit, whose first reply carries the directory's answer too.
 class RidingHop final : public Hop {
  public:
-  RidingHop(std::unique_ptr<Hop> hop, Bytes shown)
-      : hop_(std::move(hop)), shown_(std::move(shown)) {
+  RidingHop(Scheduler& scheduler, std::unique_ptr<Hop> hop, Bytes shown)
+      : hop_(std::move(hop)), shown_(std::move(shown)), hold_(scheduler) {
     hop_->on_message = [this](ByteSpan message) { on_message(message); };
-    hop_->on_closed = [this] { on_closed(); };
+    hop_->on_closed = [this] {
+      hold_.stop();
+      on_closed();
+    };
   }
+  RidingHop(const RidingHop&) = delete;
+  RidingHop& operator=(const RidingHop&) = delete;
+  ~RidingHop() override { release(); }
 
   void send(ByteSpan message) override {
-    auto shown = std::exchange(shown_, std::nullopt);
-    if (!shown) return hop_->send(message);
-    hop_->send(wire::encode(wire::RideReply{std::move(*shown), copy_of(message)}));
+    if (auto shown = std::exchange(shown_, std::nullopt)) {
+      return hop_->send(wire::encode(wire::RideReply{std::move(*shown), copy_of(message)}));
+    }
+    if (std::ranges::equal(message, accepted())) {
+      return hold_.start(kAcceptedWaits, [this] { hop_->send(accepted()); });
+    }
+    release();
+    hop_->send(message);
   }
 
  private:
+  static Bytes accepted() { return wire::encode<wire::IntroReply>(wire::IntroAccepted{}); }
+  void release() {
+    if (hold_.running()) hop_->send(accepted());
+    hold_.stop();
+  }
+
   std::unique_ptr<Hop> hop_;
   std::optional<Bytes> shown_;
+  Timer hold_;
 };
 
 // A public service's descriptor is small, and a large one leaves no room for an early key.
@@ -78,7 +99,7 @@ void SeatPoint::answer(const BlindedKey& key, Bytes shown, Bytes sealed,
                        std::unique_ptr<Hop> client) {
   const auto revision = revision_of_small(shown);
   const auto held = queues_.find(key);
-  auto hop = std::make_unique<RidingHop>(std::move(client), std::move(shown));
+  auto hop = std::make_unique<RidingHop>(commons_.scheduler, std::move(client), std::move(shown));
   if (!revision || held == queues_.end() || held->second->revision() < revision ||
       !held->second->is_free()) {
     ++declined_;

@@ -48,6 +48,21 @@ TEST_F(SeatPointTest, AHelloGoesOnAndHasOneOutcome) {
   EXPECT_EQ(client.replies(), "WA");
 }
 
+TEST_F(SeatPointTest, AcceptedWaitsForASecondOrARefusal) {
+  const End& host = attend();
+  const End& client = ride();
+  answer(host, wire::Verdict::kAccepted);
+  EXPECT_EQ(client.replies(), "W");
+  host.say(wire::Answers{.refusals = {{0, {1}}}});
+  clock_.advance(20s);
+  EXPECT_EQ(client.replies(), "WAR");
+
+  const End& last = ride();
+  answer(host, wire::Verdict::kAccepted);
+  host.hop->on_closed();
+  EXPECT_EQ(last.replies(), "WA");
+}
+
 TEST_F(SeatPointTest, WithNoHostTheLookupIsStillAnswered) { EXPECT_EQ(ride().replies(), "G"); }
 
 TEST_F(SeatPointTest, OnlyTheCertifiedKeyRegistersAndOnlyWhereItSigned) {
