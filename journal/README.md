@@ -11,6 +11,7 @@ and what went wrong. Today's figures are under `docs/`.
 | [handshakes](handshakes.md) | Fewer and cheaper key agreements, and what limits them |
 | [hybrid-keys](hybrid-keys.md) | Where ML-KEM goes, and what documented calls cost |
 | [forks](forks.md) | Agreeing with pinned hops once, and why not datagrams |
+| [ride](ride.md) | The hello in the lookup, and what a seat could do with it |
 | [key-blinding](key-blinding.md) | A new key for each period, and identities kept offline |
 | [puzzle](puzzle.md) | The proof of work: its memory, its stamp and its effort |
 
