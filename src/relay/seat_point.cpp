@@ -22,6 +22,7 @@ class RidingHop final : public Hop {
   }
   RidingHop(const RidingHop&) = delete;
   RidingHop& operator=(const RidingHop&) = delete;
+  // NOLINTNEXTLINE(bugprone-exception-escape): only a failed allocation, which ends the process.
   ~RidingHop() override { release(); }
 
   void send(ByteSpan message) override {
