@@ -1,16 +1,17 @@
+#include "cli/access_settings.h"
 #include "cli/commands.h"
 
 int main(int argc, char** argv) {
   // In the order that --help lists them.
   // clang-format off
   const std::vector<lh::Command> commands{
-      lh::serve_command(),
+      lh::with_access_options(lh::serve_command()),
       lh::service_add_command(), lh::service_remove_command(), lh::service_list_command(),
       lh::service_allow_command(), lh::service_revoke_command(),
       lh::service_key_command(), lh::service_sign_command(),
-      lh::share_command(), lh::receive_command(),
+      lh::with_access_options(lh::share_command()), lh::with_access_options(lh::receive_command()),
       lh::browse_command(),
-      lh::client_command(),
+      lh::with_access_options(lh::client_command()),
       lh::client_key_command(),
       lh::connect_command(),
       lh::run_program_command(),
@@ -20,12 +21,14 @@ int main(int argc, char** argv) {
       lh::fetch_command(),
       lh::check_command(),
       lh::relay_command(),
+      lh::bridge_command(),
       lh::authority_command(),
       lh::authority_init_command(),
       lh::authority_vote_command(),
       lh::recovery_draft_command(),
       lh::recovery_sign_command(),
       lh::network_create_command(),
+      lh::network_fallbacks_command(),
       lh::network_status_command(),
       lh::testnet_up_command(),
       lh::testnet_status_command(),

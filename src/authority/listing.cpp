@@ -18,15 +18,8 @@ std::uint32_t weight_of(const Parameters& parameters, std::uint32_t bandwidth) {
 
 Kin kin_of(const RosterState& state, const wire::Description& relay) {
   const Ruling* ruling = find_by_id(state.rulings, relay.id);
-  Kin kin{ruling != nullptr && ruling->family ? *ruling->family : relay.family};
-  if (state.parameters.shared_subnets) return kin;
-  for (const Endpoint& address : relay.addresses) {
-    if (address.is_v4()) {
-      kin.subnet4 = 0x10000U + load<std::uint16_t>(ByteSpan(address.ip).last(4));
-    } else {
-      kin.subnet6 = load<std::uint32_t>(address.ip);
-    }
-  }
+  Kin kin = subnets_of(relay.addresses, state.parameters);
+  kin.family = ruling != nullptr && ruling->family ? *ruling->family : relay.family;
   return kin;
 }
 

@@ -2,6 +2,8 @@
 
 #include "base/log.h"
 #include "feed/follower.h"
+#include "roster/bridge_colour.h"
+#include "roster/kin.h"
 
 namespace lh {
 namespace {
@@ -11,13 +13,36 @@ constexpr Duration kLongestWantedPause = 10s;
 }  // namespace
 
 GuardWatch::GuardWatch(Scheduler& scheduler, Random& random, Links& links, const RosterView& roster,
-                       const Pins& pins, std::function<Duration()> spread)
+                       const Pins& pins, std::function<Duration()> spread,
+                       const std::vector<Route::Bridge>& bridges)
     : scheduler_(scheduler),
       random_(random),
       links_(links),
       roster_(roster),
       pins_(pins),
-      spread_(std::move(spread)) {}
+      spread_(std::move(spread)) {
+  for (const auto& [id, address] : bridges) {
+    const Colour colour = colour_of_bridge(id);
+    bridges_[id] = {.id = id,
+                    .addresses = {address},
+                    .handshake_key = link_key(id).value(),
+                    .kin = subnets_of({address}, roster->parameters()),
+                    .colour = colour,
+                    .relay_class = RelayClass::kPinnable};
+    bridge_pins_.at(static_cast<std::size_t>(colour)).pins.push_back({id, {}, {address}});
+  }
+}
+
+const PinnedRelays& GuardWatch::pinned(Colour colour) const {
+  return uses_bridges() ? bridge_pins_.at(static_cast<std::size_t>(colour))
+                        : pins_.guards_of(colour);
+}
+
+const RelayInfo* GuardWatch::find(const NodeId& guard) const {
+  if (!uses_bridges()) return roster_->find(guard);
+  const auto found = bridges_.find(guard);
+  return found != bridges_.end() ? &found->second : nullptr;
+}
 
 bool GuardWatch::failed(const NodeId& guard) const {
   const auto found = health_.find(guard);
@@ -35,8 +60,8 @@ const RelayInfo* GuardWatch::best(Colour colour, const Silent& silent) const {
   const auto flaws = [&](const RelayInfo& relay) {
     return (silent(relay.id) ? 2 : 0) + (relay.up() ? 0 : 1);
   };
-  for (const auto& pin : pins_.guards_of(colour).pins) {
-    const RelayInfo* relay = roster_->find(pin.id);
+  for (const auto& pin : pinned(colour).pins) {
+    const RelayInfo* relay = find(pin.id);
     if (relay == nullptr || relay->colour != colour || !may_be_pin(*relay)) continue;
     if (flaws(*relay) == 0) return relay;
     if (best == nullptr || flaws(*relay) < flaws(*best)) best = relay;
@@ -57,8 +82,8 @@ bool GuardWatch::none_answers(Colour colour) const {
 }
 
 bool GuardWatch::stood_in_for(const NodeId& guard) const {
-  const RelayInfo* relay = roster_->find(guard);
-  if (relay == nullptr || !pins_.guards_of(relay->colour).contains(guard)) return true;
+  const RelayInfo* relay = find(guard);
+  if (relay == nullptr || !pinned(relay->colour).contains(guard)) return true;
   return failed(guard) && !none_answers(relay->colour);
 }
 
@@ -68,7 +93,7 @@ void GuardWatch::check(const NodeId& guard) {
 }
 
 void GuardWatch::hurry(Colour colour) {
-  for (const auto& pin : pins_.guards_of(colour).pins) {
+  for (const auto& pin : pinned(colour).pins) {
     const auto found = health_.find(pin.id);
     if (found == health_.end() || found->second.pause <= kLongestWantedPause) continue;
     found->second.pause = kLongestWantedPause / 4;
@@ -85,8 +110,8 @@ void GuardWatch::set_cut_off(const NodeId& guard, bool cut_off) {
 Duration GuardWatch::longest_pause() const { return std::max(spread_(), kLongestWantedPause); }
 
 void GuardWatch::probe(const NodeId& guard) {
-  const RelayInfo* relay = roster_->find(guard);
-  if (relay == nullptr || !pins_.guards_of(relay->colour).contains(guard)) {
+  const RelayInfo* relay = find(guard);
+  if (relay == nullptr || !pinned(relay->colour).contains(guard)) {
     health_.erase(guard);
     return;
   }
@@ -115,7 +140,7 @@ void GuardWatch::probe(const NodeId& guard) {
 }
 
 bool GuardWatch::any_overdue(Colour colour) const {
-  return std::ranges::any_of(pins_.guards_of(colour).pins, [this](const auto& pin) {
+  return std::ranges::any_of(pinned(colour).pins, [this](const auto& pin) {
     const auto found = health_.find(pin.id);
     return found != health_.end() && found->second.overdue && !found->second.failed;
   });
@@ -129,7 +154,7 @@ void GuardWatch::try_standby(Colour colour) {
 }
 
 void GuardWatch::outrun(Colour colour) {
-  for (const auto& pin : pins_.guards_of(colour).pins) {
+  for (const auto& pin : pinned(colour).pins) {
     const auto found = health_.find(pin.id);
     if (found != health_.end() && found->second.overdue) set_failed(found->second, true);
   }

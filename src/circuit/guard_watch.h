@@ -15,7 +15,14 @@ class GuardWatch {
  public:
   // Tries of a guard that has failed grow up to 10 s apart, or up to `spread` if that is more.
   GuardWatch(Scheduler& scheduler, Random& random, Links& links, const RosterView& roster,
-             const Pins& pins, std::function<Duration()> spread);
+             const Pins& pins, std::function<Duration()> spread,
+             const std::vector<Route::Bridge>& bridges = {});
+
+  // The stored guards or, if there are bridges, those in their place.
+  const PinnedRelays& pinned(Colour colour) const;
+  // Null if it is not listed, or is not one of the bridges.
+  const RelayInfo* find(const NodeId& guard) const;
+  bool uses_bridges() const { return !bridges_.empty(); }
 
   // While none answers, the first. Null if the roster lists none of them.
   const RelayInfo* current(Colour colour) const;
@@ -61,6 +68,8 @@ class GuardWatch {
   const RosterView& roster_;
   const Pins& pins_;
   const std::function<Duration()> spread_;
+  std::map<NodeId, RelayInfo> bridges_;
+  std::array<PinnedRelays, 2> bridge_pins_;
   // Only guards that are being probed or have failed.
   std::map<NodeId, Health> health_;
   std::set<NodeId> cut_off_;

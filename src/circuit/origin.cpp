@@ -33,11 +33,14 @@ constexpr Duration kClientSeclusion = 3min;
 Origin::Origin(Loop& loop, Options options)
     : loop_(loop),
       options_(std::move(options)),
-      links_(loop, {.source = options_.source, .memory = std::size_t{1} << 30}),
+      links_(loop,
+             {.source = options_.source, .memory = std::size_t{1} << 30, .route = options_.route}),
       workers_(loop, options_.threads, Workers::Use::kWhenBusy),
       roster_(loop, options_.network, options_.state, options_.chain, options_.clock_skew),
       settled_(options_.settled ? options_.settled : std::make_shared<SettledRoster>()),
-      guards_(loop, random_, links_, roster_, pins_, [this] { return spread(); }),
+      guards_(
+          loop, random_, links_, roster_, pins_, [this] { return spread(); },
+          options_.route != nullptr ? options_.route->bridges() : std::vector<Route::Bridge>()),
       contexts_{{{loop, links_, workers_}, {loop, links_, workers_}}} {
   const Digest& network = roster_.chain().network();
   if (!options_.state.empty()) pins_file_.emplace(loop, options_.state / "guards");
@@ -67,7 +70,8 @@ Origin::Origin(Loop& loop, Options options)
                     Follower::Options{.lazy = !host,
                                       .sources = [this] { return guards_in_use(); },
                                       .reserves = [this] { return stored_guards(); },
-                                      .seclusion = host ? kHostSeclusion : kClientSeclusion});
+                                      .seclusion = host ? kHostSeclusion : kClientSeclusion,
+                                      .fallbacks = options_.network.fallbacks});
   follower_->on_answer = [this] { check_ready(); };
   subscription_ = roster_.subscribe([this] { review(); });
   review_soon();
@@ -136,10 +140,13 @@ bool Origin::is_sound(Colour colour, const Circuit& circuit) const {
          usable(*end, Purpose::kMiddle);
 }
 
-// By this machine's own routes, which nobody on the network can change.
+// By this machine's own settings and routes, which nobody on the network can change.
 bool Origin::can_dial(const RelayInfo& relay) const {
   return links_.round_trip(relay.id) ||
-         std::ranges::any_of(relay.addresses, [this](const Endpoint& address) {
+         std::ranges::any_of(relay.addresses, [&](const Endpoint& address) {
+           const Route* route = options_.route;
+           if (route != nullptr && !route->allows(relay.id, address)) return false;
+           if (route != nullptr && !route->is_direct()) return true;
            return (!options_.source || options_.source->is_v4() == address.is_v4()) &&
                   loop_.has_route(address);
          });
@@ -155,8 +162,8 @@ std::vector<Peer> Origin::guards_in_use() const {
 
 std::vector<Peer> Origin::stored_guards() const {
   std::vector<Peer> peers;
-  for (const PinnedRelays& guards : pins_.guards) {
-    for (const PinnedRelays::Pin& pin : guards.pins) {
+  for (const Colour colour : kColours) {
+    for (const PinnedRelays::Pin& pin : guards_.pinned(colour).pins) {
       if (!pin.addresses.empty()) peers.push_back(peer_of(pin));
     }
   }
@@ -217,6 +224,10 @@ void Origin::tick() {
   // The machine may have moved to a network from which only other guards can be dialled.
   const auto none_answers = [this](Colour colour) { return guards_.none_answers(colour); };
   if (!has_pins_ || std::ranges::any_of(kColours, none_answers)) update_pins();
+  // With no roster there are no circuits, whose delay would show that a bridge is silent.
+  if (guards_.uses_bridges() && !follower_->answered()) {
+    for (const Colour colour : kColours) check_quiet_guards(colour, 0s);
+  }
   if (!slept) return;
   for (StemPool& pool : stems_) pool.review(true);
   follower_->refresh();
@@ -240,7 +251,7 @@ void Origin::check_quiet_guards(Colour colour, Duration quiet) {
   for (const Circuit* circuit : of_colour(contexts_, colour).followers)
     watched.insert(circuit->path()[0]);
   for (const NodeId& guard : watched) {
-    if (pins_.guards_of(colour).contains(guard) &&
+    if (guards_.pinned(colour).contains(guard) &&
         links_.quiet_for(guard).value_or(Duration::max()) > quiet) {
       guards_.check(guard);
     }
@@ -261,18 +272,26 @@ void Origin::check_ready() {
 }
 
 std::optional<std::string> Origin::trouble() const {
-  if (roster_.periods().empty() || !follower_->answered()) {
+  if (!follower_->answered())
+    return with_advice(follower_->trouble().value_or("no guard has answered"));
+  if (roster_.periods().empty()) {
     return follower_->trouble().value_or("the network has too few relays to have begun");
   }
   if (!has_pins_ && pins_file_ && pins_file_->failure()) return pins_file_->failure();
   if (!has_pins_ && saving_pins_) return "it is storing its first guards";
   for (const Colour colour : kColours) {
     if (guards_.none_answers(colour)) {
-      return fmt::format("no {} guard answers; check this machine's connection", name_of(colour));
+      return with_advice(
+          fmt::format("no {} guard answers; check this machine's connection", name_of(colour)));
     }
     if (!of_colour(stems_, colour).works()) return "no circuit could be built yet";
   }
   return std::nullopt;
+}
+
+std::string Origin::with_advice(const std::string& trouble) const {
+  if (options_.route == nullptr || links_.version_trouble()) return trouble;
+  return trouble + "; " + options_.route->advice();
 }
 
 Json Origin::status() const {

@@ -30,6 +30,8 @@ class Origin {
     std::chrono::seconds clock_skew{};
     // To be shared by those that share a `chain`.
     std::shared_ptr<SettledRoster> settled;
+    // Without one it dials anyone, directly.
+    Route* route = nullptr;
   };
 
   Origin(Loop& loop, Options options);
@@ -117,6 +119,7 @@ class Origin {
   bool are_pins_sound(Colour colour, const std::vector<NodeId>& path) const;
   bool is_sound(Colour colour, const Circuit& circuit) const;
   bool can_dial(const RelayInfo& relay) const;
+  std::string with_advice(const std::string& trouble) const;
   std::vector<Peer> guards_in_use() const;
   std::vector<Peer> stored_guards() const;
   void review();

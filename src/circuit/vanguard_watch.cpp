@@ -28,8 +28,8 @@ VanguardWatch::VanguardWatch(CircuitContext& context, SharedTrunks& trunks, Colo
 
 std::vector<PinPair> VanguardWatch::pairs_behind(const NodeId& guard) const {
   std::vector<PinPair> pairs;
-  const RelayInfo* relay = roster_->find(guard);
-  if (relay == nullptr || !pins_.guards_of(colour_).contains(guard)) return pairs;
+  const RelayInfo* relay = guards_.find(guard);
+  if (relay == nullptr || !guards_.pinned(colour_).contains(guard)) return pairs;
   for (const RelayInfo* vanguard : vanguards_behind(*relay, *roster_.current(), pins_)) {
     pairs.emplace_back(guard, vanguard->id);
   }
@@ -94,7 +94,7 @@ void VanguardWatch::review() {
   const auto is_deaf = [this](const auto& pin) {
     return all_silent(pin.id) && !guards_.is_cut_off(pin.id);
   };
-  if (std::ranges::none_of(pins_.guards_of(colour_).pins, is_deaf)) return;
+  if (std::ranges::none_of(guards_.pinned(colour_).pins, is_deaf)) return;
   const auto may_hear = [this](const NodeId& guard) { return !all_silent(guard); };
   if (const RelayInfo* standby = guards_.standby(colour_, may_hear)) ask_all(standby->id);
 }
@@ -118,7 +118,7 @@ void VanguardWatch::ask(const PinPair& pair) {
 
 void VanguardWatch::build(const PinPair& pair, Probe& probe) {
   probe.pulsing = false;
-  probe.circuit = std::make_unique<Circuit>(context_, trunks_.through({roster_->find(pair.first)}));
+  probe.circuit = std::make_unique<Circuit>(context_, trunks_.through({guards_.find(pair.first)}));
   probe.circuit->extend(pair.second, roster_->find(pair.second)->handshake_key, wire::KeepTrunk{});
   probe.circuit->on_reply = [this, pair](ByteSpan /*reply*/) { answered(pair); };
   probe.circuit->on_message = [this, pair, &probe](ByteSpan echo) {
@@ -155,7 +155,7 @@ void VanguardWatch::overdue(PinPair pair) {
     return fell_silent(pair);
   // The guard itself may be what is silent. If it is not, the vanguard gets a little longer.
   guards_.check(guard);
-  const RelayInfo* relay = roster_->find(guard);
+  const RelayInfo* relay = guards_.find(guard);
   if (relay == nullptr) return forget(pair);
   context_.links.probe(peer_of(*relay), probe.ping.guard([wait_on](bool /*alive*/) { wait_on(); }));
 }
@@ -176,7 +176,7 @@ void VanguardWatch::closed(PinPair pair) {
 void VanguardWatch::answered(PinPair pair) {
   const bool was_silent = std::exchange(probes_.at(pair).silent, false);
   rest(pair);
-  for (const auto& pin : pins_.guards_of(colour_).pins) {
+  for (const auto& pin : guards_.pinned(colour_).pins) {
     if (pin.id == pair.first || all_silent(pin.id))
       guards_.set_cut_off(pin.id, pin.id != pair.first);
   }

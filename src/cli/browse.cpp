@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "base/log.h"
+#include "cli/access.h"
 #include "cli/browser.h"
 #include "cli/commands.h"
 #include "cli/door.h"
@@ -38,6 +39,11 @@ class OwnClient {
     if (process_ && !process_->exit_status()) return;
     if (process_ && process_->exit_status() != 0 && ++failures_ == kMostFailures) {
       throw Error("the client could not start");
+    }
+    if (Access::was_indirect(arguments_["state"].path())) {
+      throw Error(
+          "this client last had a proxy or bridges, and a new one would dial directly; "
+          "start 'lanternhouse client' with its settings first");
     }
     const Path network = arguments_["network"].path();
     NetworkFile::load(network);

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/log.h"
+#include "cli/access.h"
 #include "cli/commands.h"
 #include "cli/daemon.h"
 #include "cli/forward.h"
@@ -49,9 +50,10 @@ Proxy::MakeDialect unix_dialect(bool framed, Options... options) {
 }
 
 int run_client(const Arguments& arguments) {
+  const AccessSettings settings = read_access(arguments);
   Client::Options options{
       .origin = Origin::Options{.network = NetworkFile::load(arguments["network"].path()),
-                                .source = read_source(arguments)},
+                                .source = settings.source},
       .socks = listening_at(arguments["socks"]),
       .http = listening_at(arguments["http"])};
   if (arguments.flag("extended-errors")) options.socks_replies = Socks::Replies::kExtended;
@@ -76,6 +78,8 @@ int run_client(const Arguments& arguments) {
   const bool ends_unused = arguments.flag("until-unused");
   Daemon daemon(arguments, "client");
   options.origin.state = daemon.state();
+  Access access(daemon.loop(), daemon.state(), settings);
+  options.origin.route = &access;
   Client client(daemon.loop(), options);
   client.on_ready = [&] { daemon.print("ready"); };
   answer_fetches(daemon.control(), client);

@@ -26,12 +26,14 @@ Command reload_command();
 Command publish_command();
 
 Command relay_command();
+Command bridge_command();
 Command authority_command();
 Command authority_init_command();
 Command authority_vote_command();
 Command recovery_draft_command();
 Command recovery_sign_command();
 Command network_create_command();
+Command network_fallbacks_command();
 Command network_status_command();
 Command testnet_up_command();
 Command testnet_status_command();

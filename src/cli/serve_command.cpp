@@ -3,6 +3,7 @@
 
 #include "base/error.h"
 #include "base/log.h"
+#include "cli/access.h"
 #include "cli/commands.h"
 #include "cli/daemon.h"
 #include "cli/metrics.h"
@@ -42,7 +43,8 @@ std::set<std::string> troubles_of(const Json& status, const HostControl& control
 
 int serve(const Arguments& arguments) {
   Host::Options options;
-  options.source = read_source(arguments);
+  const AccessSettings settings = read_access(arguments);
+  options.source = settings.source;
   options.pin_third_hop = arguments.flag("pin-third-hop");
   options.points_at_seats = !arguments.flag("separate-hello");
   options.threads = read_threads(arguments) - 1;
@@ -54,6 +56,8 @@ int serve(const Arguments& arguments) {
   Daemon daemon(arguments, "host");
   daemon.watch_disk();
   options.state = daemon.state();
+  Access access(daemon.loop(), daemon.state(), settings);
+  options.route = &access;
   Host host(daemon.loop(), options);
   warn_of_loopback(std::exchange(options.services, {}));
   HostControl control(daemon.loop(), host, daemon.control(), daemon.state());

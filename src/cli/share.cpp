@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
+#include "cli/access.h"
 #include "cli/commands.h"
 #include "cli/daemon.h"
 #include "crypto/address.h"
@@ -48,9 +49,12 @@ int serve_site(const Arguments& arguments, const std::string& role, const drop::
                const std::function<drop::Server::Site(Daemon&)>& make_site) {
   Host::Options options;
   options.network = NetworkFile::load(arguments["network"].path());
-  options.source = read_source(arguments);
+  const AccessSettings settings = read_access(arguments);
+  options.source = settings.source;
   Daemon daemon(arguments, role);
   options.state = daemon.state();
+  Access access(daemon.loop(), daemon.state(), settings);
+  options.route = &access;
   const Path socket = daemon.state() / "site.sock";
   const drop::Server server(daemon.loop(), socket, make_site(daemon));
   Host host(daemon.loop(), options);

@@ -27,7 +27,9 @@ constexpr std::array<FaultInfo, static_cast<std::size_t>(Fault::kMaxValue) + 1> 
      "This is not a valid .lantern address.",
      "Copy the address again. It has 56 letters and digits before .lantern."},
     {"timeout", 0x03, 0xf7, 504, "No answer came in time", "The visit got no answer in time.",
-     "Check your internet connection, and try again."},
+     "Check your internet connection, and try again. If no site opens, 'lanternhouse status' says "
+     "why. A network that blocks connections needs one of the settings reachable-ports, "
+     "upstream-proxy and bridge."},
     {"busy", 0x06, 0xf8, 503, "The site is busy",
      "The service has more visitors than it can take at the moment.",
      "Wait a little, and try again."},

@@ -26,15 +26,20 @@ constexpr Duration kRestForEachPairOfRelays = 250us;
 constexpr Duration kLongestRest = 20s;
 constexpr int kRestsInSpread = 6;
 constexpr int kFallbackRelays = 3;
+// Of the network file's, before the authorities. In an old file all of them may be gone.
+constexpr std::size_t kFallbacksInPass = 8;
 // Each try of an outsider may fall on the moment when an outage ends, so they are far apart.
 constexpr int kOutsidersInSeclusion = 12;
 // A relay's users have their network time from it. If it stayed with one authority, that one could
 // set them all late by a figure of its choosing, and so tell whose users they are.
 constexpr Duration kLongestStay = 10s;
 
-std::vector<Peer> shuffled_authorities(const Roster& roster, Random& random) {
+std::vector<Peer> shuffled(const std::vector<AuthorityCard>& cards, const Links& links,
+                           Random& random) {
   std::vector<Peer> peers;
-  for (const AuthorityCard& card : roster.authorities()) peers.push_back(peer_of(card));
+  for (const AuthorityCard& card : cards) {
+    if (links.may_dial(peer_of(card))) peers.push_back(peer_of(card));
+  }
   std::ranges::shuffle(peers, random);
   return peers;
 }
@@ -81,7 +86,9 @@ void Follower::plan() {
 }
 
 void Follower::plan_for_relay(bool failing) {
-  untried_ = shuffled_authorities(*view_.current(), random_);
+  untried_ = authorities();
+  if (failing && view_->height() == 0)
+    std::ranges::move(some_fallbacks(), std::back_inserter(untried_));
   for (int i = 0; (failing || view_.stale()) && i < kFallbackRelays; ++i) {
     if (const RelayInfo* relay = view_->pick(random_, Purpose::kAny)) {
       untried_.push_back(peer_of(*relay));
@@ -93,7 +100,8 @@ void Follower::plan_for_origin(bool failing) {
   untried_ = preferred();
   if (untried_.empty()) untried_ = options_.reserves();
   if (untried_.empty()) {
-    untried_ = shuffled_authorities(*view_.current(), random_);
+    untried_ = some_fallbacks();
+    std::ranges::move(authorities(), std::back_inserter(untried_));
     return;
   }
   const Time now = scheduler_.now();
@@ -108,9 +116,24 @@ void Follower::plan_for_origin(bool failing) {
 
 Peer Follower::draw_outsider() {
   const bool relays_turn = outsiders_++ % (kFallbackRelays + 1) < kFallbackRelays;
-  const RelayInfo* relay = relays_turn ? view_->pick(random_, Purpose::kGuard) : nullptr;
-  return relay != nullptr ? peer_of(*relay)
-                          : shuffled_authorities(*view_.current(), random_).front();
+  const auto may_dial = [this](const RelayInfo& relay) { return links_.may_dial(peer_of(relay)); };
+  const std::vector<Peer> last_resort = authorities();
+  if (relays_turn || last_resort.empty()) {
+    if (const RelayInfo* relay = view_->pick(random_, Purpose::kGuard, may_dial))
+      return peer_of(*relay);
+    if (const std::vector<Peer> listed = some_fallbacks(); !listed.empty()) return listed.front();
+  }
+  return last_resort.empty() ? Peer() : last_resort.front();
+}
+
+std::vector<Peer> Follower::some_fallbacks() {
+  std::vector<Peer> peers = shuffled(options_.fallbacks, links_, random_);
+  if (peers.size() > kFallbacksInPass) peers.resize(kFallbacksInPass);
+  return peers;
+}
+
+std::vector<Peer> Follower::authorities() {
+  return shuffled(view_->authorities(), links_, random_);
 }
 
 void Follower::connect() {
@@ -268,7 +291,7 @@ std::optional<std::string> Follower::trouble() const {
   if (refused_) return "the roster on offer is not signed for this network; check network.toml";
   if (view_->height() == 0) {
     return answered_ ? "the authorities have not signed a roster yet"
-                     : "no authority has answered; check the connection and network.toml";
+                     : "no authority or relay has answered; check the connection and network.toml";
   }
   if (!view_.stale()) return std::nullopt;
   return fmt::format("the newest roster is {:.0f} s old: {}",

@@ -38,6 +38,9 @@ class Follower {
     Duration seclusion{};
     // Never asked.
     std::optional<NodeId> self;
+    // The network file's. An origin with no guards prefers them to the authorities, and a relay
+    // turns to them when those fail.
+    std::vector<AuthorityCard> fallbacks;
   };
 
   Follower(Scheduler& scheduler, Links& links, RosterView& view, Random& random, Options options);
@@ -61,6 +64,8 @@ class Follower {
   void plan_for_relay(bool failing);
   void plan_for_origin(bool failing);
   Peer draw_outsider();
+  std::vector<Peer> some_fallbacks();
+  std::vector<Peer> authorities();
   void connect();
   void open();
   void ask();

@@ -41,23 +41,27 @@ void Link::dial(std::vector<Endpoint> addresses) {
   };
   asked_at_ = links_.loop_.now();
   silence_.start(stretched(kDialLimit), [failed] { failed(Cause::kSilent); });
-  handshake_ = std::make_unique<LinkHandshake>(
-      links_.loop_, links_.identity_ ? &*links_.identity_ : nullptr, *peer_, address,
-      links_.options_.source, [this, failed](std::optional<LinkHandshake::Result> result) {
-        if (!result) {
-          links_.versions_.dial_failed(handshake_->peer_version(), links_.loop_.now());
-          return failed(Cause::kEnded);
-        }
-        links_.versions_.dial_worked();
-        links_.silent_.erase(*peer_);
-        links_.named_.emplace(*peer_, this);
-        if (links_.identity_) links_.dialled_.push_back(weak_from_this());
-        start(std::move(*result));
-        take_round_trip((links_.loop_.now() - asked_at_) / 2);  // TCP's handshake, then ours.
-        // The peer learns from our first frame that the handshake was no replay.
-        if (links_.identity_ && !has_cells()) notify({0, wire::kIdlePong});
-        heard();
-      });
+  const auto done = [this, failed](std::optional<LinkHandshake::Result> result) {
+    if (!result) {
+      links_.versions_.dial_failed(handshake_->peer_version(), links_.loop_.now());
+      return failed(Cause::kEnded);
+    }
+    links_.versions_.dial_worked();
+    links_.silent_.erase(*peer_);
+    links_.named_.emplace(*peer_, this);
+    if (links_.identity_) links_.dialled_.push_back(weak_from_this());
+    start(std::move(*result));
+    take_round_trip((links_.loop_.now() - asked_at_) / 2);  // TCP's handshake, then ours.
+    // The peer learns from our first frame that the handshake was no replay.
+    if (links_.identity_ && !has_cells()) notify({0, wire::kIdlePong});
+    heard();
+  };
+  const LinkIdentity* own = links_.identity_ ? &*links_.identity_ : nullptr;
+  const Links::Options& options = links_.options_;
+  handshake_ = options.route != nullptr
+                   ? std::make_unique<LinkHandshake>(*options.route, own, *peer_, address, done)
+                   : std::make_unique<LinkHandshake>(links_.loop_, own, *peer_, address,
+                                                     options.source, done);
 }
 
 void Link::accept(std::unique_ptr<Socket> socket) {

@@ -30,6 +30,15 @@ LinkHandshake::LinkHandshake(Loop& loop, const LinkIdentity* own, const NodeId& 
       [this, peer](std::error_code error) { error ? finish(std::nullopt) : greet(peer); }, source);
 }
 
+LinkHandshake::LinkHandshake(Route& route, const LinkIdentity* own, const NodeId& peer,
+                             const Endpoint& address, Done done)
+    : own_(own), done_(std::move(done)) {
+  opening_ = route.open(peer, address, [this, peer](std::unique_ptr<Socket> socket) {
+    socket_ = std::move(socket);
+    socket_ ? greet(peer) : finish(std::nullopt);
+  });
+}
+
 LinkHandshake::LinkHandshake(const LinkIdentity& own, std::unique_ptr<Socket> socket, Done done)
     : own_(&own), done_(std::move(done)), socket_(std::move(socket)) {
   socket_->when_readable([this] { receive(kPrefixSize, [this] { read_greeting(); }); });

@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "crypto/noise.h"
+#include "link/route.h"
 #include "runtime/loop.h"
 
 namespace lh {
@@ -30,6 +31,9 @@ class LinkHandshake {
   // Dials `peer`, anonymously if `own` is null.
   LinkHandshake(Loop& loop, const LinkIdentity* own, const NodeId& peer, const Endpoint& address,
                 const std::optional<Endpoint>& source, Done done);
+  // The same by a route.
+  LinkHandshake(Route& route, const LinkIdentity* own, const NodeId& peer, const Endpoint& address,
+                Done done);
   // Answers a connection.
   LinkHandshake(const LinkIdentity& own, std::unique_ptr<Socket> socket, Done done);
 
@@ -50,6 +54,7 @@ class LinkHandshake {
 
   const LinkIdentity* own_;
   Done done_;
+  Route::Opening opening_;
   std::unique_ptr<Socket> socket_;
   Bytes received_;
   std::optional<std::uint8_t> peer_version_;

@@ -98,12 +98,21 @@ Link* Links::add_link(const std::optional<NodeId>& peer) {
   return link.get();
 }
 
+std::vector<Endpoint> Links::allowed_addresses(const Peer& peer) const {
+  std::vector<Endpoint> addresses = peer.addresses;
+  std::erase_if(addresses, [&](const Endpoint& address) {
+    return options_.route != nullptr && !options_.route->allows(peer.id, address);
+  });
+  return addresses;
+}
+
 Link* Links::link_to(const Peer& peer) {
   if (const auto found = by_peer_.find(peer.id); found != by_peer_.end()) return found->second;
-  Link* link = peer.addresses.empty() ? nullptr : add_link(peer.id);
+  const std::vector<Endpoint> addresses = allowed_addresses(peer);
+  Link* link = addresses.empty() ? nullptr : add_link(peer.id);
   if (link == nullptr) return nullptr;
   by_peer_.emplace(peer.id, link);
-  link->dial(peer.addresses);
+  link->dial(addresses);
   return link;
 }
 

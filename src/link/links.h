@@ -8,6 +8,7 @@
 #include "base/random.h"
 #include "link/lag.h"
 #include "link/link.h"
+#include "link/route.h"
 #include "link/version_watch.h"
 #include "wire/cell.h"
 
@@ -35,6 +36,8 @@ class Links {
     // A circuit that a peer opened ends when it has carried no cell for this long, or a seventh
     // longer. An origin keeps an unused one for an hour at most.
     Duration longest_idle = 70min;
+    // If set, it makes every connection, and says which may be made.
+    Route* route = nullptr;
   };
 
   // Channels.
@@ -52,6 +55,8 @@ class Links {
   // Takes the channels that peers open for `topic`. Others are closed.
   void serve(Topic topic, std::function<void(std::unique_ptr<Channel>)> accept);
 
+  // Whether the route allows any of its addresses.
+  bool may_dial(const Peer& peer) const { return !allowed_addresses(peer).empty(); }
   // Usable at once. It closes if the peer cannot be reached, or is not who it should be.
   std::unique_ptr<Channel> open(const Peer& peer, Topic topic);
 
@@ -90,6 +95,7 @@ class Links {
   using Acceptor = std::function<void(std::unique_ptr<Channel>)>;
 
   Link* add_link(const std::optional<NodeId>& peer);
+  std::vector<Endpoint> allowed_addresses(const Peer& peer) const;
   Link* link_to(const Peer& peer);
   const Link* established_link(const NodeId& id) const;
   void admit(std::unique_ptr<Socket> socket);

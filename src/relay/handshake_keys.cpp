@@ -45,6 +45,13 @@ HandshakeKeys::HandshakeKeys(Scheduler& scheduler, Path file)
   age();
 }
 
+HandshakeKeys::HandshakeKeys(Scheduler& scheduler, const DhKey& lasting)
+    : scheduler_(scheduler),
+      file_(scheduler, {}),
+      current_(lasting),
+      seen_(kSeenPerHalf),
+      seen_before_(kSeenPerHalf) {}
+
 void HandshakeKeys::age() {
   timer_.start(1min, [this] { age(); });
   // A clock that is set back ages the key too.

@@ -11,6 +11,8 @@ namespace lh {
 class HandshakeKeys {
  public:
   HandshakeKeys(Scheduler& scheduler, Path file);
+  // One key for good, for a bridge. A first hop's request holds no secret.
+  HandshakeKeys(Scheduler& scheduler, const DhKey& lasting);
 
   const DhPublic& current() const { return current_->public_key(); }
   const DhKey* find(std::uint32_t hint) const;

@@ -38,15 +38,23 @@ Switchboard::Switchboard(Loop& loop, Links& links, const NodeId& self, Handshake
   links.serve(Topic::kCircuit, std::bind_front(&Switchboard::receive, this));
 }
 
+// An origin is next to its guard and to nobody else. Anyone can make an identity, so an unlisted
+// one is at best a bridge, and comes only to a vanguard.
+bool Switchboard::may_arrive(const std::optional<NodeId>& from, std::size_t position) const {
+  const bool listed = from && addresses_(*from);
+  if (position == 0) return !listed;
+  if (roles_.first_hop_only || !from) return false;
+  if (listed) return true;
+  const auto self = addresses_(self_);
+  return position == 1 && self && self->pinnable;
+}
+
 void Switchboard::receive(std::unique_ptr<Channel> channel) {
-  // Anyone can make an identity, so only a listed one shows that a relay came before.
-  const bool after_relay = channel->peer() && addresses_(*channel->peer());
+  const std::optional<NodeId> from = channel->peer();
   Arrival& arrival = arriving_.add(std::make_unique<Arrival>(trunks_, std::move(channel)));
-  const auto queue = [this, &arrival, after_relay](WaitingRoom::Request request) {
+  const auto queue = [this, &arrival, from](WaitingRoom::Request request) {
     auto arrived = arriving_.remove(arrival)->take_channel();
-    // An origin that is no relay is next to its guard and to nobody else.
-    if (after_relay == (request.position > 0))
-      waiting_.enter(std::move(request), std::move(arrived));
+    if (may_arrive(from, request.position)) waiting_.enter(std::move(request), std::move(arrived));
   };
   arrival.on_closed = [this, &arrival] { arriving_.remove(arrival); };
   arrival.on_create = [this, queue](wire::Create& create, std::size_t size) {

@@ -16,6 +16,8 @@ class Switchboard {
   struct Roles {
     std::function<void(ByteSpan request, std::function<void(Bytes)> reply)> directory;
     std::function<void(ByteSpan request, std::unique_ptr<Hop>)> intro_point;
+    // For a bridge, which needs neither of those.
+    bool first_hop_only = false;
   };
 
   // Serves Topic::kCircuit.
@@ -36,6 +38,7 @@ class Switchboard {
   std::uint64_t refused() const { return waiting_.refused(); }
 
  private:
+  bool may_arrive(const std::optional<NodeId>& from, std::size_t position) const;
   void answer(const wire::Create& create, std::unique_ptr<Channel> channel);
   void pass_on(const OpenedFork& fork, std::unique_ptr<Channel> channel);
   Forwarder& forward(std::unique_ptr<LastHop> hop);

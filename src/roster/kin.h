@@ -16,4 +16,18 @@ inline std::array<std::optional<KinKey>, kKinKeys> keys_of(const Kin& kin) {
           unless_zero({{}, 0, kin.subnet6})};
 }
 
+// With no family.
+inline Kin subnets_of(const std::vector<Endpoint>& addresses, const Parameters& parameters) {
+  Kin kin;
+  if (parameters.shared_subnets) return kin;
+  for (const Endpoint& address : addresses) {
+    if (address.is_v4()) {
+      kin.subnet4 = 0x10000U + load<std::uint16_t>(ByteSpan(address.ip).last(4));
+    } else {
+      kin.subnet6 = load<std::uint32_t>(address.ip);
+    }
+  }
+  return kin;
+}
+
 }  // namespace lh

@@ -19,7 +19,7 @@ void require(bool condition, const std::string& why) {
 AuthorityCard read_card(const TomlTable& table) {
   table.allow({"id", "addresses"});
   const auto id = parse_key<NodeId>(table.text("id").value_or(""));
-  if (!id || !link_key(*id)) table.fail("id", "must be an authority's key: 64 hexadecimal digits");
+  if (!id || !link_key(*id)) table.fail("id", "must be a key: 64 hexadecimal digits");
   AuthorityCard card{*id};
   for (const std::string& text : table.texts("addresses")) {
     const auto address = Endpoint::parse(trimmed(text));
@@ -46,17 +46,43 @@ Parameters read_parameters(const TomlTable& file) {
   return read;
 }
 
+std::vector<AuthorityCard> read_fallbacks(const TomlTable& file, const Parameters& parameters) {
+  std::vector<AuthorityCard> cards;
+  for (const TomlTable& table : file.tables("fallback")) {
+    if (cards.size() == NetworkFile::kMostFallbacks) {
+      file.fail("fallback", fmt::format("may be given {} times at most", cards.size()));
+    }
+    const auto& addresses = cards.emplace_back(read_card(table)).addresses;
+    const auto is_good = [&](const Endpoint& address) { return dialable(address, parameters); };
+    if (addresses.size() > 2 || !std::ranges::all_of(addresses, is_good)) {
+      table.fail("addresses", "must be one or two public addresses, with their ports");
+    }
+  }
+  return cards;
+}
+
+std::string format_table(std::string_view name, const AuthorityCard& card) {
+  std::string addresses;
+  for (const Endpoint& address : card.addresses) {
+    addresses += fmt::format("{}\"{}\"", addresses.empty() ? "" : ", ", address.to_string());
+  }
+  return fmt::format("[[{}]]\nid = \"{}\"\naddresses = [{}]\n", name, to_text(card.id), addresses);
+}
+
 NetworkFile read_network(const TomlTable& file, const std::string& name) {
   if (file.integer("version", 1, INT32_MAX) != format1::kVersion) {
     file.fail("version", "must be 1: this is not a network file, or is from a newer release");
   }
   file.allow({"version", "period", "k", "first_ring_relays", "settling", "probation", "most_weight",
-              "private_addresses", "shared_subnets", "authority"});
+              "private_addresses", "shared_subnets", "authority", "fallback"});
   std::vector<AuthorityCard> cards;
   for (const TomlTable& table : file.tables("authority")) cards.push_back(read_card(table));
   const Parameters parameters = read_parameters(file);
+  std::vector<AuthorityCard> fallbacks = read_fallbacks(file, parameters);
   try {
-    return NetworkFile::create(std::move(cards), parameters);
+    NetworkFile network = NetworkFile::create(std::move(cards), parameters);
+    network.fallbacks = std::move(fallbacks);
+    return network;
   } catch (const UsageError& error) {
     throw UsageError(fmt::format("{}: {}", name, error.what()));
   }
@@ -92,13 +118,7 @@ Parameters test_parameters(std::size_t relays, std::chrono::seconds period) {
           .shared_subnets = true};
 }
 
-std::string format_card(const AuthorityCard& card) {
-  std::string addresses;
-  for (const Endpoint& address : card.addresses) {
-    addresses += fmt::format("{}\"{}\"", addresses.empty() ? "" : ", ", address.to_string());
-  }
-  return fmt::format("[[authority]]\nid = \"{}\"\naddresses = [{}]\n", to_text(card.id), addresses);
-}
+std::string format_card(const AuthorityCard& card) { return format_table("authority", card); }
 
 AuthorityCard load_card(const Path& path) {
   const TomlTable file = TomlTable::load(path);
@@ -155,6 +175,9 @@ std::string NetworkFile::to_toml() const {
       format_duration(all.settling), format_duration(all.probation), all.most_weight,
       all.private_addresses, all.shared_subnets);
   for (const AuthorityCard& card : authorities) text += "\n" + format_card(card);
+  if (!fallbacks.empty())
+    text += "\n# The fingerprint does not cover these, so they may be renewed.";
+  for (const AuthorityCard& card : fallbacks) text += "\n" + format_table("fallback", card);
   return text;
 }
 

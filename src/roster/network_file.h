@@ -36,6 +36,10 @@ struct NetworkFile {
   // In order of id.
   std::vector<AuthorityCard> authorities;
   Parameters parameters;
+  // Pinnable relays that a node with no roster can ask for one. They are no part of the id, since
+  // what they send is verified.
+  std::vector<AuthorityCard> fallbacks;
+  static constexpr std::size_t kMostFallbacks = 256;
 
   // Each throws UsageError for a network that could not work.
   static NetworkFile create(std::vector<AuthorityCard> cards, const Parameters& parameters);

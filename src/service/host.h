@@ -19,6 +19,7 @@ class Host {
     std::vector<ServiceConfig> services;
     // See Client::Options::hello_in_lookup, which needs it.
     bool points_at_seats = true;
+    Route* route = nullptr;
   };
 
   // Throws as `configure` does.

@@ -52,6 +52,27 @@ TEST_F(SwitchboardTest, RefusesPathsThatAreTooShortOrTooLong) {
   EXPECT_TRUE(answers(Watched(build({0, 1, 2, 3}, wire::ToDirectory{}))));
 }
 
+TEST_F(SwitchboardTest, ABridgeComesOnlyToAPinnableRelayAndOnlyAsItsFirstHop) {
+  ListeningNode bridge(loop_);
+  Links anonymous(loop_, {});
+  const auto is_answered = [&](Links& from, std::uint8_t position) {
+    Conversation talk(from.open(nodes_[0]->peer, Topic::kCircuit), kMostHopMessage);
+    std::optional<bool> answered;
+    talk.on_closed = [&] { answered = false; };
+    talk.on_message = [&](ByteSpan /*reply*/) { answered = true; };
+    const wire::HopRequest request{position, wire::KeepTrunk{}};
+    talk.send(wire::encode<wire::Opening>(
+        HopHandshake::begin(nodes_[0]->keys.current(), request).value().create));
+    EXPECT_TRUE(run_until(loop_, [&] { return answered.has_value(); }));
+    return answered.value_or(false);
+  };
+  EXPECT_FALSE(is_answered(bridge.links, 1));
+  nodes_[0]->pinnable = true;
+  EXPECT_TRUE(is_answered(bridge.links, 1));
+  EXPECT_FALSE(is_answered(bridge.links, 2));
+  EXPECT_FALSE(is_answered(anonymous, 1));
+}
+
 TEST_F(SwitchboardTest, AnUnlistedIdentityCannotSkipHops) {
   ListeningNode stranger(loop_);
   for (Links* links : {&stranger.links, &nodes_[1]->links}) {

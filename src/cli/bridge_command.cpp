@@ -1,0 +1,85 @@
+#include <fmt/core.h>
+
+#include <nlohmann/json.hpp>
+
+#include "cli/commands.h"
+#include "cli/daemon.h"
+#include "cli/transport.h"
+#include "crypto/key_file.h"
+#include "relay/bridge_relay.h"
+
+namespace lh {
+namespace {
+
+constexpr std::uint64_t kLeastBandwidth = 10'000;
+
+Colour read_colour(const Setting& setting) {
+  for (const Colour colour : {Colour::kAmber, Colour::kBlue}) {
+    if (setting.word() == name_of(colour)) return colour;
+  }
+  setting.fail("must be amber or blue");
+}
+
+std::string read_listen(const Arguments& arguments, const Endpoint& advertised) {
+  if (const Setting* listen = arguments.find("listen")) return listen->endpoint().to_string();
+  return fmt::format("{}:{}", advertised.is_v4() ? "0.0.0.0" : "[::]", advertised.port);
+}
+
+int run_bridge(const Arguments& arguments) {
+  BridgeRelay::Options options{.network = NetworkFile::load(arguments["network"].path()),
+                               .state = arguments["state"].path(),
+                               .colour = read_colour(arguments["colour"])};
+  if (const Setting* bandwidth = arguments.find("bandwidth")) {
+    options.bandwidth = bandwidth->rate();
+    if (options.bandwidth < kLeastBandwidth) bandwidth->fail("must be at least 10kB/s");
+  }
+  const Endpoint advertised = arguments["advertise"].endpoint();
+  if (!dialable(advertised, options.network.parameters)) {
+    arguments["advertise"].fail("give this machine's public address, and a port");
+  }
+  const std::string method = read_method_name(arguments["transport"]);
+  Transport::Options front{read_transport_program(arguments), options.state, {method}};
+  front.settings = {{"SERVER_TRANSPORTS", method},
+                    {"SERVER_BINDADDR", method + "-" + read_listen(arguments, advertised)},
+                    // Without one, the transport never tells the bridge a user's address.
+                    {"EXTENDED_SERVER_PORT", ""}};
+
+  Daemon daemon(arguments, "bridge");
+  const BridgeRelay bridge(daemon.loop(), options);
+  front.settings["ORPORT"] = bridge.endpoint().to_string();
+  const Transport transport(daemon.loop(), front);
+  const std::string line(
+      trimmed(fmt::format("{} {} {} {} {}", method, advertised.to_string(), name_of(options.colour),
+                          to_text(bridge.id()), transport.method(method)->arguments)));
+  daemon.print(line);
+  return daemon.run([&] {
+    Json status = bridge.status();
+    status["line"] = line;
+    if (const auto trouble = transport.trouble())
+      status.update({{"healthy", false}, {"trouble", *trouble}});
+    return status;
+  });
+}
+
+}  // namespace
+
+Command bridge_command() {
+  return {
+      .name = "bridge",
+      .summary = "Run an unlisted way into the network, and print the line that its users need.",
+      .example = "lanternhouse bridge --colour amber --advertise bridge.example.org:443",
+      .options = {network_option(),
+                  state_option("bridge"),
+                  {"colour", "COLOUR", "amber or blue; users need one of each", Option::kValue, "",
+                   true},
+                  {"advertise", "HOST:PORT", "What its users dial", Option::kValue, "", true},
+                  {"listen", "HOST:PORT",
+                   "Where to listen (default: the advertised port, on every address)"},
+                  {"bandwidth", "RATE", "The most to send, such as 10MB/s or 80Mbit/s"},
+                  {"transport", "NAME", "Which of the program's transports to offer",
+                   Option::kValue, "obfs4"},
+                  transport_program_option()},
+      .run = run_bridge};
+}
+
+}  // namespace lh
