@@ -26,6 +26,7 @@ and what went wrong. Today's figures are under `docs/`.
 | [flow-control](flow-control.md) | Credit on each hop, against one window from end to end |
 | [paths-and-guards](paths-and-guards.md) | Guards, vanguards and colours |
 | [hidden-pins](hidden-pins.md) | Keeping strangers from finding or steering them, and the cures that failed |
+| [getting-in](getting-in.md) | Fallback relays, ports, proxies and bridges |
 | [quick-paths](quick-paths.md) | Choosing quick paths on uneven links, and the price |
 | [congestion](congestion.md) | Why a network with full links collapsed, and what keeps it up |
 | [shared-window](shared-window.md) | How TCP's repeats kept a large network down, and one window across links |
