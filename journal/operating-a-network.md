@@ -29,3 +29,20 @@ authorities that upgrade themselves overnight would stop together.
 No systemd ran where this was built. In its place the test runs each `ExecStart` under strace, through
 a visit, and checks the calls and address families against the unit's lists. The mount and `/proc`
 restrictions are checked only by `systemd-analyze verify`, and by reading the code for paths.
+
+## What an operator sees and sets
+
+**A host that looked healthy while 86% of its visitors were told busy.** Points refuse on a host's behalf, so
+the host never knew. Each batch of introductions now carries how many were turned away since the last. A
+point could lie about that, so the number only reaches `status`, and steers nothing.
+
+**Logging.** Each trouble was to get a log line where it arises. But `status` already words them all, so a
+daemon looks at its own status every 5 s, and logs what it finds twice running. That leaves out what passes
+by itself at a start, and the log cannot disagree with `status`.
+
+**The monthly quota** is a steady rate. Tor's relays run at full speed and then sleep, which needs a stored
+count, and takes a guard away from its users every month, each time for a new draw. The price is that a small
+quota makes a slow relay: 500 GB is 85 kB/s, which is too slow for a guard.
+
+**A changed address** is followed by name. The authorities could tell a relay where it seems to be, but then
+one that is reached through a tunnel would advertise the wrong end.

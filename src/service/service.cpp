@@ -216,6 +216,7 @@ Json Service::status() {
               {"joined", reception_.counts().joined},
               {"resumed", reception_.counts().resumed},
               {"refused", reception_.counts().refused},
+              {"busy", reception_.counts().busy},
               {"ports_down", sessions_.ports_down()}};
   for (const NodeId& id : published.acknowledged_by) {
     status["acknowledged_by"].push_back(to_hex(id.bytes));
@@ -237,6 +238,8 @@ Json Service::status() {
   const bool waiting_its_turn = succession_.is_standby() && !serving() && succession_.hears_rival();
   if (!waiting_its_turn && (why || !(published.trouble.empty() || published.under_way))) {
     status["trouble"] = why.value_or(published.trouble);
+  } else if (reception_.overloaded()) {
+    status["trouble"] = "it is overloaded, and visitors are being told that it is busy";
   }
   return status;
 }

@@ -72,6 +72,8 @@ def test_a_full_service_is_busy_until_it_freezes(lab, network):
     assert_fails(client, address, 80, "busy")
     ledger = during.ledger()
     assert ledger["balanced"] and ledger["busy"] == ledger["sent"] > ledger["paid"] > 0
+    status = host.status()
+    assert "overloaded" in status["trouble"] and status["services"][0]["busy"] > 0
 
     host.pause()
     # For a second, a point takes the host's last word as proof that it is alive.
