@@ -86,6 +86,9 @@ Its Noise is right: the ephemeral key goes into the cipher's key, as a pre-share
 The diet was read as far as notices in a frame's trailer, the vanguard's pulse, standing orders for the roster, and quicker starts. Notices stay on
 one link, a channel's end cannot pass its last cells, and a pulse goes from a vanguard to the origin only. None of those touches a stream's end.
 
+Bridges and fallback relays came later, and only their part in the paths, the follower and the switchboard was read. Fallback relays are
+pinnable, and an unlisted neighbour gets no further than a vanguard. The transports and upstream proxies were not read.
+
 ## The replaced fault tests
 
 | Test | As strict as on 0.1.0? | Done |
@@ -93,7 +96,7 @@ one link, a channel's end cannot pass its last cells, and a pulse goes from a va
 | Tampering on every new circuit | No. No byte came before the reset, and a backend that was never told would have passed | 10 kB arrive first each way, and the backend must see the reset. A second test tampers late on every circuit |
 | Six circuits in ten minutes | No. It bounded a total, so an allowance that grew while idle would have passed. The bound itself is looser on purpose: 12, then one in 10 s | It holds in every span, after an idle hour, with the figures written out |
 | `ResumesAreLimitedAtTheHostToo` | It may go. A resume costs an introduction, as a new session does, so its limit bounded nothing. But the real bound had no test | `ReceptionTest.AHelloForcesThreeCircuitsAtMost*` |
-| `StreamsLeaveTheHostSomeDescriptors` | Yes, in `test_a_host_out_of_files_is_busy`, on real processes | |
+| `StreamsLeaveTheHostSomeDescriptors` | Yes, in `test_a_host_out_of_files_is_busy`, on real processes. That now waits for reserved room to lapse, but still allows only *served* or *busy*, and must end with all busy | |
 | The authorities' simulation | The old ordeal calls no operators, as before. With too many copies they always came, and so would have hidden any stall | They come only after quorums have precommitted two entries at a height, or prevoted two in a round. 6,000 schedules pass, with 799 forks |
 | Guards after an upgrade | Nearly. A guard that became visible must go, but the check was empty if all did | One that was in use must stay |
 | The directory's rules in the rig | Stricter. The allowances for a new client's time are gone, and seats that stay unsure no longer excuse a fetch | |
