@@ -99,7 +99,8 @@ void Follower::plan_for_relay(bool failing) {
 void Follower::plan_for_origin(bool failing) {
   untried_ = preferred();
   if (untried_.empty()) untried_ = options_.reserves();
-  if (untried_.empty()) {
+  planned_without_guards_ = untried_.empty();
+  if (planned_without_guards_) {
     untried_ = some_fallbacks();
     std::ranges::move(authorities(), std::back_inserter(untried_));
     return;
@@ -137,6 +138,7 @@ std::vector<Peer> Follower::authorities() {
 }
 
 void Follower::connect() {
+  if (planned_without_guards_ && !preferred().empty()) untried_.clear();
   if (untried_.empty()) plan();
   if (untried_.empty()) return move_on(kStaleRest);
   source_ = std::move(untried_.back());

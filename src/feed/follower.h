@@ -85,6 +85,7 @@ class Follower {
   Options options_;
   // The sources still to try in this pass, last first.
   std::vector<Peer> untried_;
+  bool planned_without_guards_ = false;
   Peer source_;
   std::unique_ptr<Conversation> talk_;
   Bytes update_;
