@@ -28,6 +28,10 @@ We do not guess the open ports from failures. A network that chose which dials f
 - **Eight, then the authorities.** A dropped dial costs 4 s. All 64 first would cost over four minutes with a stale file.
   With three, and half the list gone, one first start in eight would reach an authority; with eight, one in 256.
 
+A review after the first tests found a breach of the rule that a node with guards asks nobody else. While the authorities
+are down every roster looks old, so a first start asks a second source. If that one was dead it went on down its list, though
+it had drawn guards meanwhile. The list is now dropped as soon as there are guards. No test forces that order of events.
+
 ## Bridges
 
 **How a vanguard accepts one.** A relay took a later position only from a listed relay.
@@ -55,6 +59,11 @@ have asked the same dead bridges for ever, so until it has an answer it probes t
 
 **The transport** is started before the node dials, and waited for. Otherwise the first dials would fail, and show the user to
 every standby bridge. It is started again with `posix_spawn`, since by then the process has threads.
+
+## Proxies
+
+The tests use Debian's microsocks and Tinyproxy, and not a mock. That paid at once: Tinyproxy answers a wrong password
+with 401, where we had expected only 407, so `status` gave a bare number.
 
 ## The error page
 

@@ -35,6 +35,7 @@ endfunction()
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS systemd/daemon.service.in)
 # Port 443 is the one that a blocking network is most likely to let through.
 system_unit(relay relay "" CAP_NET_BIND_SERVICE)
+system_unit(bridge bridge "" CAP_NET_BIND_SERVICE)
 system_unit(client client "" "")
 system_unit(authority authority "" CAP_NET_BIND_SERVICE)
 system_unit(host serve "ExecReload=lanternhouse reload --state /var/lib/lanternhouse/host" "")

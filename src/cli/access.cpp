@@ -66,7 +66,7 @@ Route::Opening Access::open_bridge(const BridgeLine& bridge, Opened opened) {
   const Transport::Method* method = transport_.value().method(bridge.method);
   if (method == nullptr) {
     auto refusal = std::make_shared<Timer>(loop_);
-    refusal->start(0s, [opened] { opened(nullptr); });
+    refusal->start(0s, [opened = std::move(opened)] { opened(nullptr); });
     return refusal;
   }
   constexpr std::size_t kSplit = UpstreamProxy::kLongestCredential;
@@ -77,7 +77,7 @@ Route::Opening Access::open_bridge(const BridgeLine& bridge, Opened opened) {
       .password = arguments.size() > kSplit ? arguments.substr(kSplit) : std::string(1, '\0')};
   return std::make_shared<ProxyDial>(
       loop_, local, bridge.address, std::nullopt,
-      [opened](std::unique_ptr<Socket> socket, const std::string& /*failure*/) {
+      [opened = std::move(opened)](std::unique_ptr<Socket> socket, const std::string& /*failure*/) {
         opened(std::move(socket));
       });
 }

@@ -27,15 +27,7 @@ void read_ports(const Setting& setting, AccessSettings& access) {
 }
 
 std::string read_credential(const Setting& setting, std::string_view text) {
-  std::string plain;
-  for (std::size_t at = 0; at < text.size(); ++at) {
-    ByteArray<1> byte{static_cast<std::uint8_t>(text[at])};
-    if (text[at] == '%') {
-      if (!from_hex(text.substr(at + 1, 2), byte)) setting.fail("write a percent sign as %25");
-      at += 2;
-    }
-    plain += text_of(byte);
-  }
+  std::string plain = drop::percent_decoded(text);
   if (plain.size() > UpstreamProxy::kLongestCredential)
     setting.fail("a user name or a password has at most 255 bytes");
   return plain;

@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "cli/bandwidth.h"
 #include "cli/commands.h"
 #include "cli/daemon.h"
 #include "cli/transport.h"
@@ -10,8 +11,6 @@
 
 namespace lh {
 namespace {
-
-constexpr std::uint64_t kLeastBandwidth = 10'000;
 
 Colour read_colour(const Setting& setting) {
   for (const Colour colour : {Colour::kAmber, Colour::kBlue}) {
@@ -29,16 +28,13 @@ int run_bridge(const Arguments& arguments) {
   BridgeRelay::Options options{.network = NetworkFile::load(arguments["network"].path()),
                                .state = arguments["state"].path(),
                                .colour = read_colour(arguments["colour"])};
-  if (const Setting* bandwidth = arguments.find("bandwidth")) {
-    options.bandwidth = bandwidth->rate();
-    if (options.bandwidth < kLeastBandwidth) bandwidth->fail("must be at least 10kB/s");
-  }
+  options.bandwidth = read_bandwidth(arguments);
   const Endpoint advertised = arguments["advertise"].endpoint();
   if (!dialable(advertised, options.network.parameters)) {
     arguments["advertise"].fail("give this machine's public address, and a port");
   }
   const std::string method = read_method_name(arguments["transport"]);
-  Transport::Options front{read_transport_program(arguments), options.state, {method}};
+  Transport::Options front{read_transport_program(arguments), options.state, std::vector{method}};
   front.settings = {{"SERVER_TRANSPORTS", method},
                     {"SERVER_BINDADDR", method + "-" + read_listen(arguments, advertised)},
                     // Without one, the transport never tells the bridge a user's address.

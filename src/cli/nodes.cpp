@@ -5,6 +5,7 @@
 
 #include "authority/authority.h"
 #include "base/log.h"
+#include "cli/bandwidth.h"
 #include "cli/commands.h"
 #include "cli/daemon.h"
 #include "cli/metrics.h"
@@ -17,7 +18,6 @@
 namespace lh {
 namespace {
 
-constexpr std::uint64_t kLeastBandwidth = 10'000;
 constexpr std::uint64_t kLeastMemory = std::uint64_t{8} << 20;
 // A relay receives as much as it sends, and TCP adds up to a tenth.
 constexpr std::uint64_t kQuotaForRate =
@@ -75,10 +75,7 @@ Relay::Options relay_options(const Arguments& arguments) {
   Relay::Options options;
   options.advertise = advertised(addresses);
   options.listen = listening(arguments);
-  if (const Setting* bandwidth = arguments.find("bandwidth")) {
-    options.bandwidth = bandwidth->rate();
-    if (options.bandwidth < kLeastBandwidth) bandwidth->fail("must be at least 10kB/s");
-  }
+  options.bandwidth = read_bandwidth(arguments);
   // A steady rate, and not a stop when it is spent: a guard that vanished would drive its users
   // off.
   if (const Setting* quota = arguments.find("quota")) {

@@ -19,7 +19,7 @@ Json status_by_default() {
   for (const Path& folder : {default_state(""), Path("/var/lib/lanternhouse")}) {
     std::vector<std::string> running;
     Json answer;
-    for (const char* role : {"client", "host", "relay", "authority"}) {
+    for (const char* role : {"client", "host", "relay", "bridge", "authority"}) {
       // Only its own user and root can ask.
       if (access((folder / role).c_str(), X_OK) != 0) continue;
       Json status = status_of(folder / role);

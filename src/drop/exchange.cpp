@@ -34,16 +34,7 @@ ByteSpan Exchange::receive() {
 }
 
 std::string Exchange::path() const {
-  const std::string_view target =
-      std::string_view(request_.text()).substr(0, request_.text().find('?'));
-  std::string decoded;
-  for (std::size_t at = 0; at < target.size(); ++at) {
-    ByteArray<1> byte{};
-    const bool coded = target[at] == '%' && from_hex(target.substr(at + 1, 2), byte);
-    decoded += coded ? static_cast<char>(byte[0]) : target[at];
-    at += coded ? 2 : 0;
-  }
-  return decoded;
+  return percent_decoded(std::string_view(request_.text()).substr(0, request_.text().find('?')));
 }
 
 void Exchange::read_body(const HttpMessage::BodySink& sink) {
@@ -84,6 +75,17 @@ void Exchange::finish() const {
   Bytes discarded(kBlock);
   while (recv(socket_, discarded.data(), discarded.size(), 0) > 0) {
   }
+}
+
+std::string percent_decoded(std::string_view text) {
+  std::string decoded;
+  for (std::size_t at = 0; at < text.size(); ++at) {
+    ByteArray<1> byte{};
+    const bool coded = text[at] == '%' && from_hex(text.substr(at + 1, 2), byte);
+    decoded += coded ? static_cast<char>(byte[0]) : text[at];
+    at += coded ? 2 : 0;
+  }
+  return decoded;
 }
 
 std::string percent_encoded(std::string_view text) {

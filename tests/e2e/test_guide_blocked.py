@@ -250,7 +250,7 @@ def test_bridges_get_past_a_firewall_that_drops_every_listed_address(lab, world)
         ("--reachable-ports=443,x", "not a whole number"),
         ("--reachable-ports=9-1", "lower port"),
         ("--upstream-proxy=me:hush@127.0.0.1:1080", "give socks5://"),
-        ("--upstream-proxy=http://me:hush%@127.0.0.1:1080", "percent sign"),
+        (f"--upstream-proxy=http://me:{'hush' * 64}@127.0.0.1:1080", "at most 255 bytes"),
         ("--upstream-proxy=http://me:hush@127.0.0.1", "HOST:PORT"),
         ("--bridge=obfs4 192.0.2.1:443", "give the line"),
         (f"--bridge=obfs4 192.0.2.1:443 {'A' * 40} cert=x iat-mode=0", "not a Lanternhouse bridge"),

@@ -15,7 +15,7 @@ pytestmark = pytest.mark.skipif(
     not (BINARY.parent / "CPackConfig.cmake").exists() or b"__asan_init" in BINARY.read_bytes(),
     reason="only an ordinary build folder is packaged",
 )
-ROLES = ["relay", "authority", "host", "client"]
+ROLES = ["relay", "authority", "host", "client", "bridge"]
 
 
 def output(*words, **options):
@@ -86,6 +86,7 @@ def test_each_units_command_signals_readiness_and_keeps_to_its_filter(unpacked, 
     shutil.copytree(unpacked / "share/doc/lanternhouse/examples", etc, dirs_exist_ok=True)
     site = lab.site({"/": b"hello"}, unix=True)
     (etc / "relay.toml").write_text(f'advertise = "127.0.0.1:{lab.port()}"')
+    (etc / "bridge.toml").write_text(f'advertise = "127.0.0.1:{lab.port()}"\ncolour = "blue"')
     (etc / "client.toml").write_text(f'socks = "127.0.0.1:{lab.port()}"\nhttp = "off"')
     (etc / "host.toml").write_text(f'[[service]]\nname = "a"\nports = {{ 80 = "{site.target}" }}')
     manager = lab.enter_context(socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM))
