@@ -50,7 +50,7 @@ class Storm:
     async def blow(self) -> None:
         run = self._run
         with run.recorder.during("storm", step=self._step.number, complete=False) as storm:
-            while not run.seats:
+            while not (run.seats and all(relay.id for relay in self._relays)):
                 await asyncio.sleep(0.1)
             # The traffic goes on until the last fault is over, and no longer.
             until, run.end_s = min(self._step.until_s, run.end_s), math.inf

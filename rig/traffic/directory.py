@@ -88,8 +88,9 @@ async def _note(host: Process, kind: str, start: float, service: int, answer: An
     end, run = time.time(), host.station.run
     address = await run.software.address(service)
     host.station.recorder.note(kind, start, end=end, address=address, answer=answer)
-    if "error" not in answer:
-        run.acknowledged[service] = end
+    # Only a publish is known to have been signed after it began, however late its answer is read.
+    if kind == "publish" and "error" not in answer:
+        run.acknowledged[service] = start
 
 
 async def _publish_throughout(
