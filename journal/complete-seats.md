@@ -150,7 +150,7 @@ frozen or emptied. It failed `never_crashes`, by a flaw of its own: it started a
 
 The second, with 65 s, **failed 22 of 35,265 owed fetches**, and had the same flaw. All 22 began in one stretch of 7 s, with the authorities
 dead, and were for a period that expired 6 to 13 s later. Other work had taken the load to 320: just before, as few as 2 of the 24 relays
-answered `status` within 2 s throughout a 10 s slice, and fetches then took 16 s at the median. The same fault had passed three times earlier. That points to
+answered `status` within 2 s throughout a 10 s slice, and fetches then took 16 s at the median. The same fault had passed three times earlier, and a replay of it after the restart that it had followed passed again at a load of 165. That points to
 starvation and not to the rules, but it is not proof, and the checker was not changed to excuse it. The storm is still owed a run on a quiet machine.
 
 ## Costs
