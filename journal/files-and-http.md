@@ -44,7 +44,9 @@ The file arrived unchanged, and `receive` held 11 MiB.
 **Secure contexts.** Neither browser can be told to trust a whole top-level name: Chromium refuses a
 wildcard there, and Firefox takes exact hosts, with a special case for `.onion` alone. Serving HTTPS from
 the proxy under a throwaway authority would cover every site, but puts a TLS server in the client. So
-`browse` vouches for the one site that it was asked to open.
+`browse` vouches for the one site that it was asked to open. That made Firefox fetch the site's images over HTTPS,
+where nothing listens. The test of secure contexts passed all the same, and only a page of 60 images showed it.
+It also warned that each form was insecure, which only a look at a real window showed.
 
 **torsocks** knows only `.onion`. For any other name it asks the proxy to resolve it, and then connects
 to the answer. So the SOCKS port gives out the same made-up addresses as `run`, from a table for each local

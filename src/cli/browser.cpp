@@ -59,7 +59,7 @@ constexpr std::string_view kChromiumSettings = R"({
               "default_content_setting_values": {"geolocation": 2, "notifications": 2}}
 })";
 
-constexpr std::array<std::pair<std::string_view, std::string_view>, 29> kFirefoxSettings{{
+constexpr std::array<std::pair<std::string_view, std::string_view>, 31> kFirefoxSettings{{
     {"network.proxy.type", "1"},
     {"network.proxy.http", R"("127.0.0.1")"},
     {"network.proxy.ssl", R"("127.0.0.1")"},
@@ -82,6 +82,9 @@ constexpr std::array<std::pair<std::string_view, std::string_view>, 29> kFirefox
     {"dom.security.https_first", "false"},
     {"dom.security.https_first_pbm", "false"},
     {"dom.security.https_first_schemeless", "false"},
+    // Or else, on a site that it trusts, it asks for images over HTTPS and calls each form unsafe.
+    {"security.mixed_content.upgrade_display_content", "false"},
+    {"security.warn_submit_secure_to_insecure", "false"},
     {"browser.privatebrowsing.autostart", "true"},
     {"privacy.resistFingerprinting", "true"},
     {"webgl.disabled", "true"},

@@ -1,5 +1,6 @@
 """docs/guides/visiting.md, in real browsers, on a machine whose every packet is counted."""
 
+import base64
 import shlex
 import shutil
 import subprocess
@@ -42,7 +43,9 @@ await new Promise(end => setTimeout(end, 3000));
 const before = document.cookie;
 document.cookie = "safe=1; Secure";
 const worker = await navigator.serviceWorker?.register("/worker.js").catch(() => null);
-const secure = [!!crypto.subtle, document.cookie == "safe=1", !!worker];
+const image = Object.assign(new Image(), {src: "/dot.gif"});
+const shown = await image.decode().then(() => true, () => false);
+const secure = [!!crypto.subtle, document.cookie == "safe=1", !!worker, shown];
 const body = JSON.stringify([before, candidates, new Date().getTimezoneOffset(), secure]);
 document.cookie = "seen=before; max-age=9999";
 fetch("/report", {method: "POST", body});
@@ -62,6 +65,7 @@ def world(tmp_path_factory):
         network = lab.network(relays=12, authorities=1, prefix=machine.prefix)
         pages = {"/": b"hello", "/tips": PAGE.replace("ROUTER", address[:-1] + "1").encode()}
         pages["/worker.js"] = b""
+        pages["/dot.gif"] = base64.b64decode("R0lGODlhAQABAIAAAAAAAP///ywAAAAAAQABAAACAUwAOw==")
         host = lab.host(network, {80: lab.site(pages, unix=True)}, prefix=machine.prefix)
 
         def leaks():
@@ -137,7 +141,7 @@ def test_a_page_finds_no_other_route(world, lab, name):
     for prefix in ((), NO_NAMESPACES):
         report, log = report_of(world, lab, browser, prefix)
         assert ("allows no namespaces" in log) == bool(prefix)
-        assert report == b'["",[],0,[true,true,true]]' and world.leaks() == before
+        assert report == b'["",[],0,[true,true,true,true]]' and world.leaks() == before
 
 
 def test_the_namespace_holds_a_browser_that_lost_its_settings(world, lab):
