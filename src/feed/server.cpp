@@ -23,7 +23,8 @@ struct FeedServer::Reader {
   Conversation talk;
   Timer idle;
   Timer rest;
-  Time answered_at;
+  // Under a standing order, but for its first answer: when news of the time alone is next due.
+  Time time_due = Time::min();
   // Until it is answered. A standing order is then moved on to what was sent.
   std::optional<wire::AskForUpdate> ask;
   // Until its last part is sent.
@@ -69,14 +70,13 @@ void FeedServer::answer(Place reader) {
   const bool news = chain.has_news_for(ask.height, ask.head);
   if (ask.wait && !news) return;
   const Time now = scheduler_.now();
-  if (ask.rest && ask.wait && now < reader->answered_at + wire::kTimeOnlyWait &&
-      chain.only_time_since(ask.height, ask.head)) {
+  if (now < reader->time_due && chain.only_time_since(ask.height, ask.head)) {
     return;
   }
-  reader->answered_at = now;
   reader->ask.reset();
   if (ask.rest) {
     reader->ask = {.height = chain.rank(), .head = chain.head(), .wait = true, .rest = ask.rest};
+    reader->time_due = now + wire::kTimeOnlyWait;
     const Duration rest = *ask.rest;
     reader->rest.start(random_.between(rest, rest * 5 / 4), [this, reader] { answer(reader); });
     reader->idle.start(kLongestIdle, [this, reader] { readers_.erase(reader); });

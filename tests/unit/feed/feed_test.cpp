@@ -164,6 +164,22 @@ TEST_F(Feed, AStandingOrderBringsEachChangeButNotEachTick) {
   }
 }
 
+// Otherwise the follower would give its guard up before the tick came, and so on for ever.
+TEST_F(Feed, TheFirstTickAfterAStandingOrderDoesNotWait) {
+  Source guard(loop_, guard_, network_.file);
+  grow(guard);
+  Conversation talk(links_.open(guard_.peer, Topic::kRoster), wire::kUpdatePartSize + 16);
+  int answers = 0;
+  talk.on_message = [&](ByteSpan /*part*/) { ++answers; };
+  talk.send(wire::encode(wire::AskForUpdate{}));
+  ASSERT_TRUE(run_until(loop_, [&] { return answers == 1; }));
+  wire::AskForUpdate order{.height = 1, .head = network_.chain.head(), .wait = true};
+  order.rest.emplace(1);
+  talk.send(wire::encode(order));
+  grow(guard, 0);
+  EXPECT_TRUE(run_until(loop_, [&] { return answers == 2; }));
+}
+
 TEST_F(Feed, OneConnectionCannotTakeEveryPlace) {
   Source guard(loop_, guard_, network_.file);
   grow(guard);
