@@ -41,7 +41,7 @@ A network namespace does not hide Unix sockets that have a path. nscd, systemd-r
 would each look a name up outside. A list of sockets to hide misses the next such daemon, and one that
 starts later, so `/run` is emptied and the operator lists what to keep.
 
-The helper that mounted those was named `bind`, and its arguments were in `std`. So the call went to
+The function that mounted those was named `bind`, and its arguments were in `std`. So the call went to
 `std::bind`, which compiled and did nothing. Names still resolved, through the redirect, and only the test
 of `--keep` noticed. The tests now read the mounted files too.
 

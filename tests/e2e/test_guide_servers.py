@@ -17,8 +17,8 @@ ARCHIVES = ROOT / "build/servers/archives"
 # Each machine's changes to the system stay in memory, and end with its processes.
 THROWAWAY_SYSTEM = """
 for part in etc usr var; do
-  mkdir -p {top}/$part {top}/work/$part
-  mount -t overlay overlay -o lowerdir=/$part,upperdir={top}/$part,workdir={top}/work/$part /$part
+  mkdir -p {top}/$part {top}/w/$part
+  mount -t overlay overlay -o lowerdir=/$part,upperdir={top}/$part,workdir={top}/w/$part /$part
 done
 mount -t tmpfs -o mode=755 tmpfs /run
 hostname real-name.example.org
