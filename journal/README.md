@@ -10,6 +10,7 @@ and what went wrong. Today's figures are under `docs/`.
 | [cipher-library](cipher-library.md) | Which libraries do the cipher and the handshake |
 | [handshakes](handshakes.md) | Fewer and cheaper key agreements, and what limits them |
 | [hybrid-keys](hybrid-keys.md) | Where ML-KEM goes, and what documented calls cost |
+| [diet](diet.md) | Every message of a visit and of an idle hour, which went, and the floors |
 | [forks](forks.md) | Agreeing with pinned hops once, and why not datagrams |
 | [ride](ride.md) | The hello in the lookup, and what a seat could do with it |
 | [key-blinding](key-blinding.md) | A new key for each period, and identities kept offline |
