@@ -4,12 +4,13 @@ set(src ${PROJECT_SOURCE_DIR}/src)
 file(GLOB sources CONFIGURE_DEPENDS *.cpp
   ${src}/base/*.cpp ${src}/crypto/*.cpp ${src}/wire/*.cpp ${src}/roster/*.cpp ${src}/link/*.cpp
   ${src}/relay/*.cpp ${src}/runtime/*.cpp ${src}/session/*.cpp)
-list(REMOVE_ITEM sources ${src}/relay/relay.cpp ${src}/session/tunnel.cpp)
+list(REMOVE_ITEM sources ${src}/relay/bridge_relay.cpp ${src}/relay/relay.cpp ${src}/session/tunnel.cpp)
 foreach(name
     authority/agreement authority/council authority/decide authority/listing authority/rejoin
     authority/recovery authority/reports authority/seat_marks circuit/hop_handshake circuit/pins
     cli/answer cli/config cli/control
-    cli/setting client/address_book client/dialect client/error_page client/failure client/html client/http_exchange
+    cli/setting client/address_book client/dialect client/error_page client/failure
+    client/html client/http_exchange
     client/http_message client/http_proxy client/socks directory/catch_up directory/descriptor
     directory/directory directory/forwarding directory/seat directory/rings directory/shelf
     directory/toll feed/enrolment cli/command)

@@ -57,7 +57,8 @@ void requests(Input input) {
       done(copy_of(input.piece()));
     }
   }
-  clock.advance(1s);
+  // A seat that passes a descriptor on waits 2 s for its peers.
+  clock.advance(3s);
   require(owed == 0, "every request is answered");
 }
 
