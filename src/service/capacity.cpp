@@ -116,6 +116,9 @@ void Capacity::review(Time now) {
     // A loop with no idle time starts only a few in each turn, and so shows no delay.
     if (round_->lacked_time && !round_->cleared && !round_->held_back) slowed_ = now;
     const bool clear = strain < 0.4;
+    const auto unexcused = [](const Gauge& gauge) { return gauge.timed() && gauge.excused == 0s; };
+    if (clear && std::any_of(gauges_.begin(), gauges_.end() - 1, unexcused))
+      proven_ = std::max(proven_, static_cast<double>(round_->most_running));
     // Other people's queues come and go, so one better round does not end the experiment.
     if (retreat_ && (clear || limit_ >= retreat_->running)) retreat_.reset();
     if (round_->held_back && !strained) {
@@ -142,8 +145,10 @@ void Capacity::estimate_join() {
       busier->quickest + std::max(vanguards.samples > 0 ? vanguards.quickest : 0s, link) + 2 * link;
 }
 
-// A queue that the load had made would have shrunk at least as much as the load has.
+// A queue that the load had made would have shrunk at least as much as the load has. But a modem's
+// stays full for as long as the load is more than its line carries, so that must be ruled out.
 bool Capacity::outlasts_cuts(double strain) const {
+  if (limit() > kLeast && 2 * limit_ > proven_) return false;
   const double share = std::min(limit_ / retreat_->running, limit() <= kLeast ? 0.5 : 1);
   return share <= 0.5 && strain > 1.5 * share * retreat_->strain;
 }

@@ -89,6 +89,8 @@ class Capacity {
   void estimate_join();
 
   double limit_ = 128;
+  // The most that have run in a round whose first hops were quick, with nothing excused.
+  double proven_ = 0;
   // For each colour's guard, and then for the vanguards.
   std::array<Gauge, 3> gauges_{Gauge{60ms}, Gauge{60ms}, Gauge{200ms}};
   // What a join on a ready stem would lately have taken.
