@@ -63,7 +63,7 @@ Four times the clients, services and visits, for 30 s of traffic, took 91 GiB. S
 all that relays hold for them are 17 GiB.
 
 A sample of the heap showed a long tail of the product's own channels, circuits and links, and these. Their gains are
-calculated from that sample and from the table above, and were measured only together.
+calculated from that sample and from the table above, and were measured only together, along with other changes to the product: 32.3 GiB.
 
 | Change | Gain | Price |
 |---|---|---|
@@ -129,8 +129,8 @@ segments took five round trips of slow start where Linux takes four.
 
 BBR is not modelled, and a scenario that asks for it is refused. The real collapse was recorded with BBR, and appears with cubic all the same.
 
-On slow lines with 0.5% loss the packets, the repeats and a megabyte's time agree within 2%, but a small page's first byte is a quarter of a
-second too quick. The gap was first put down to a loaded machine, and then to loss, both wrongly: see [the first frame](#the-first-frame).
+At e32b7d2 an idle machine put the calm p50 5% low, the p99 7% low and the packets 10% high. With 0.5% loss on slow lines, the packets, the
+repeats and a megabyte's time agreed within 2%, but a small page's first byte was a quarter of a second too quick. The gap was first put down to a loaded machine, and then to loss, both wrongly: see [the first frame](#the-first-frame).
 
 ## The collapse
 
