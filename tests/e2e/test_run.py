@@ -132,8 +132,10 @@ def test_it_ends_as_its_program_does(lab, client, tmp_path):
     done = inside(client, "sh", "-c", "cat; pwd; exit 7", input="in ", cwd=tmp_path, status=7)
     assert done.stdout == f"in {tmp_path}\n"
     inside(client, "no-such-program", status=127)
+    # A job in a shell's background inherits an ignored SIGINT.
+    sleeper = ["env", "--default-signal", "sh", "-c", "echo; exec sleep 1000"]
     for number in (signal.SIGTERM, signal.SIGINT):
-        process = start(lab, client, "--", "sh", "-c", "echo; exec sleep 1000")
+        process = start(lab, client, "--", *sleeper)
         process.stdout.readline()
         process.send_signal(number)
         assert process.wait(PATIENCE) == 128 + number
