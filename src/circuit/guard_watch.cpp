@@ -9,9 +9,6 @@ namespace lh {
 namespace {
 
 constexpr Duration kLongestWantedPause = 10s;
-// Cells can trickle through a queue that is so long that a host's points take it for gone.
-constexpr Duration kLatestPong = 1500ms;
-constexpr Duration kPauseWhileLate = 250ms;
 
 }  // namespace
 
@@ -92,12 +89,7 @@ bool GuardWatch::stood_in_for(const NodeId& guard) const {
 
 void GuardWatch::check(const NodeId& guard) {
   const auto quiet = links_.quiet_for(guard);
-  const bool just_heard = quiet && quiet < links_.round_trip(guard);
-  if (!health_.contains(guard) && (!just_heard || is_late(guard))) probe(guard);
-}
-
-bool GuardWatch::is_late(const NodeId& guard) const {
-  return links_.unanswered_for(guard) > kLatestPong;
+  if (!health_.contains(guard) && !(quiet && quiet < links_.round_trip(guard))) probe(guard);
 }
 
 void GuardWatch::hurry(Colour colour) {
@@ -127,16 +119,11 @@ void GuardWatch::probe(const NodeId& guard) {
   health.probing = true;
   const Colour colour = relay->colour;
   const auto round_trip = links_.round_trip(guard);
-  const auto race = [this, &health, colour] {
+  health.timer.start(round_trip ? 500ms + 4 * *round_trip : 2s, [this, &health, colour] {
     health.overdue = !health.failed;
     if (health.overdue) try_standby(colour);
-  };
-  health.timer.start(round_trip ? 500ms + 4 * *round_trip : 2s, race);
-  links_.probe(peer_of(*relay), lifetime_.guard([this, guard, colour, &health, race](bool alive) {
-    if (alive && is_late(guard)) {
-      health.timer.start(kPauseWhileLate, [this, guard] { probe(guard); });
-      return race();
-    }
+  });
+  links_.probe(peer_of(*relay), lifetime_.guard([this, guard, colour, &health](bool alive) {
     set_failed(health, !alive);
     if (alive) {
       health_.erase(guard);

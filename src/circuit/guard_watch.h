@@ -56,7 +56,6 @@ class GuardWatch {
   bool failed(const NodeId& guard) const;
   template <class Silent>
   const RelayInfo* best(Colour colour, const Silent& silent) const;
-  bool is_late(const NodeId& guard) const;
   bool any_overdue(Colour colour) const;
   void probe(const NodeId& guard);
   void try_standby(Colour colour);

@@ -54,10 +54,6 @@ class Link final : public Flight::Member, public std::enable_shared_from_this<Li
   void list_holders(std::vector<Holder>& holders);
   bool unused() const { return channels_.empty() && probes_.empty(); }
   Time last_heard() const { return last_heard_; }
-  // When the ping that still has no pong was first sent.
-  std::optional<Time> unanswered_since() const {
-    return timing_ ? std::optional(asked_at_) : std::nullopt;
-  }
 
  private:
   friend class Channel;

@@ -79,12 +79,6 @@ std::optional<Duration> Links::quiet_for(const NodeId& id) const {
   return link != nullptr ? std::optional(loop_.now() - link->last_heard()) : std::nullopt;
 }
 
-Duration Links::unanswered_for(const NodeId& id) const {
-  const Link* link = established_link(id);
-  const auto since = link != nullptr ? link->unanswered_since() : std::nullopt;
-  return since ? loop_.now() - *since : 0s;
-}
-
 Duration Links::lag() {
   // A ping would only join the line.
   if (!dialled_.empty() && flight_.wait() == 0s && lag_.draws(loop_.now())) {

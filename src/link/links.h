@@ -71,8 +71,6 @@ class Links {
   std::optional<Duration> quickest(const NodeId& id) const;
   // How long ago anything came from a peer, if there is an open link to it.
   std::optional<Duration> quiet_for(const NodeId& id) const;
-  // How long a ping has waited for its pong, whatever else has come meanwhile; 0 if none waits.
-  Duration unanswered_for(const NodeId& id) const;
 
   // See Lag, or the wait for the window if that is longer; 0 while most cells are bulk. It is
   // measured only while somebody keeps asking.
