@@ -57,7 +57,7 @@ and what went wrong. Today's figures are under `docs/`.
 | [session-records](session-records.md) | Resuming a session on a new circuit |
 | [session-windows](session-windows.md) | Stream windows, and the memory behind them |
 | [truthful-replies](truthful-replies.md) | When to tell an application that it is connected |
-| [thin-lines](thin-lines.md) | Why a live host on a slow line was called offline |
+| [thin-lines](thin-lines.md) | Why a live host was called offline: its own slow line, a slow guard, and a flood |
 | [session-endings](session-endings.md) | Telling silence, a clean end and a reset apart |
 
 ## Hosts
