@@ -23,7 +23,6 @@ Connection::Connection(Stack& stack, ConnectionId id, ConnectionId peer, Label l
       peer_(peer),
       peer_node_(peer_node),
       sender_(stack.segment_size(peer.machine), label),
-      timer_(stack.clock()),
       label_(label) {}
 
 void Connection::dial(std::uint64_t port, std::uint32_t own_node) {
@@ -44,7 +43,7 @@ void Connection::send_greeting() {
     return proceed();
   }
   send(state_ == State::kDialling ? Kind::kSyn : Kind::kSynAck, {.repeat = greetings_ > 0});
-  timer_.start(1s * (1 << greetings_++), [this] { send_greeting(); });
+  timer().start(1s * (1 << greetings_++), [this] { send_greeting(); });
 }
 
 void Connection::receive(Packet& packet) {
@@ -79,7 +78,7 @@ void Connection::receive(Packet& packet) {
 
 bool Connection::open(const Packet& packet) {
   if (greetings_ == 1) sender_.round_trip().add(last_heard_ - last_sent_);
-  timer_.stop();
+  timer_.reset();
   peer_ = packet.from;
   return std::exchange(state_, State::kOpen) == State::kDialling || stack_.offer(*this);
 }
@@ -107,13 +106,18 @@ void Connection::proceed() {
     }
     const Time deadline = std::min(sender_.deadline(), receiver_.deadline());
     if (deadline == Time::max()) {
-      timer_.stop();
-    } else if (deadline < timer_.deadline()) {
-      timer_.start_at(deadline, [this] { expire(); });
+      timer_.reset();
+    } else if (deadline < timer().deadline()) {
+      timer().start_at(deadline, [this] { expire(); });
     }
   }
   const bool done = state_ != State::kOpen || (sender_.finished() && receiver_.ended());
   if (closed_ && done) stack_.forget(*this);
+}
+
+Timer& Connection::timer() {
+  if (!timer_) timer_ = std::make_unique<Timer>(stack_.clock());
+  return *timer_;
 }
 
 void Connection::expire() {
@@ -147,7 +151,7 @@ void Connection::fail(int error) {
   closed_ = closed_ || owner_ == nullptr;
   state_ = State::kOver;
   error_ = error;
-  timer_.stop();
+  timer_.reset();
   if (owner_ != nullptr) owner_->on_change();
 }
 

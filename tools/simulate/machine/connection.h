@@ -65,6 +65,7 @@ class Connection {
   void send(Packet::Kind kind, TcpSender::Sending sending = {});
   // Sends what may leave, sets the timer, and destroys this if it is done with.
   void proceed();
+  Timer& timer();
   void expire();
   void fail(int error);
 
@@ -79,7 +80,8 @@ class Connection {
   TcpReceiver receiver_;
   Time last_sent_;
   Time last_heard_;
-  Timer timer_;
+  // Null while it is idle, as most of millions are.
+  std::unique_ptr<Timer> timer_;
   int error_ = 0;
   const Label label_;
   State state_ = State::kDialling;

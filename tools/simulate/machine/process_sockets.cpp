@@ -57,13 +57,19 @@ class SimulatedSocket final : public Socket, private Process::Source, private Co
   }
 
   void when(Kind kind, Task task) {
-    tasks_.at(kind) = std::move(task);
+    task_for(kind) = std::move(task);
     if (is_due(kind)) be_ready();
   }
 
+  Task& task_for(Kind kind) {
+    if (kind == kReadable) return reader_;
+    if (!others_) others_ = std::make_unique<std::array<Task, 2>>();
+    return others_->at(kind - kWritable);
+  }
+
   bool is_due(Kind kind) const {
-    if (!tasks_.at(kind)) return false;
-    if (kind == kReadable) return connection_.readable();
+    if (kind == kReadable) return reader_ && connection_.readable();
+    if (!others_ || !others_->at(kind - kWritable)) return false;
     return kind == kWritable ? connection_.writable() : connection_.broken();
   }
 
@@ -76,7 +82,8 @@ class SimulatedSocket final : public Socket, private Process::Source, private Co
     for (int tries = 0; tries < 3; ++tries) {
       last_served_ = static_cast<Kind>((last_served_ + 1) % 3);
       if (!is_due(last_served_)) continue;
-      const Task task = std::exchange(tasks_.at(last_served_), nullptr);
+      const Task task = std::exchange(task_for(last_served_), nullptr);
+      if (others_ && !others_->front() && !others_->back()) others_.reset();
       on_change();
       return task();
     }
@@ -84,7 +91,9 @@ class SimulatedSocket final : public Socket, private Process::Source, private Co
 
   Connection& connection_;
   Kind last_served_ = kBroken;
-  std::array<Task, 3> tasks_;
+  Task reader_;
+  // Null in the millions of sockets that only wait to read.
+  std::unique_ptr<std::array<Task, 2>> others_;
 };
 
 class SimulatedDialling final : public Dialling {
