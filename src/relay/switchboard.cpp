@@ -54,7 +54,10 @@ void Switchboard::receive(std::unique_ptr<Channel> channel) {
   Arrival& arrival = arriving_.add(std::make_unique<Arrival>(trunks_, std::move(channel)));
   const auto queue = [this, &arrival, from](WaitingRoom::Request request) {
     auto arrived = arriving_.remove(arrival)->take_channel();
-    if (may_arrive(from, request.position)) waiting_.enter(std::move(request), std::move(arrived));
+    if (!may_arrive(from, request.position)) return;
+    // Anyone can pose as a bridge, so its circuits wait as first hops do.
+    if (!from || !addresses_(*from)) request.position = 0;
+    waiting_.enter(std::move(request), std::move(arrived));
   };
   arrival.on_closed = [this, &arrival] { arriving_.remove(arrival); };
   arrival.on_create = [this, queue](wire::Create& create, std::size_t size) {

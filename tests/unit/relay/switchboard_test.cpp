@@ -73,6 +73,35 @@ TEST_F(SwitchboardTest, ABridgeComesOnlyToAPinnableRelayAndOnlyAsItsFirstHop) {
   EXPECT_FALSE(is_answered(anonymous, 1));
 }
 
+TEST_F(SwitchboardTest, AStrangerGainsNoTurnsByPosingAsABridge) {
+  constexpr int kEach = 40;
+  nodes_[0]->pinnable = true;
+  ListeningNode stranger(loop_);
+  std::list<Conversation> talks;
+  int strangers_served = 0;
+  int neighbours_told = 0;
+  const auto ask = [&](Links& from, int count, const std::function<void(ByteSpan)>& told) {
+    const auto begun = HopHandshake::begin(nodes_[0]->keys.current(), {1, wire::KeepTrunk{}});
+    for (int i = 0; i < count; ++i) {
+      talks.emplace_back(from.open(nodes_[0]->peer, Topic::kCircuit), kMostHopMessage);
+      talks.back().on_message = told;
+      talks.back().send(wire::encode<wire::Opening>(begun.value().create));
+    }
+  };
+  int warm = 0;
+  for (Links* links : {&stranger.links, &nodes_[1]->links}) {
+    ask(*links, 1, [&](ByteSpan /*reply*/) { ++warm; });
+  }
+  ASSERT_TRUE(run_until(loop_, [&] { return warm == 2; }));
+
+  ask(stranger.links, kEach, [&](ByteSpan reply) {
+    strangers_served += !reply.empty() && neighbours_told < kEach ? 1 : 0;
+  });
+  ask(nodes_[1]->links, kEach, [&](ByteSpan /*reply*/) { ++neighbours_told; });
+  ASSERT_TRUE(run_until(loop_, [&] { return neighbours_told == kEach; }));
+  EXPECT_LT(strangers_served, kEach * 3 / 4);
+}
+
 TEST_F(SwitchboardTest, AnUnlistedIdentityCannotSkipHops) {
   ListeningNode stranger(loop_);
   for (Links* links : {&stranger.links, &nodes_[1]->links}) {
