@@ -76,8 +76,12 @@ int share(const Arguments& arguments) {
   for (const Setting& path : arguments.all("path")) paths.push_back(path.path());
   drop::Progress progress;
   drop::SharedFiles files(paths, progress);
-  return serve_site(arguments, "share", progress,
-                    [&](Daemon& /*daemon*/) { return std::move(files); });
+  return serve_site(arguments, "share", progress, [&](Daemon& daemon) {
+    if (files.shows(daemon.state())) {
+      arguments["state"].fail("must be outside what is shared, or visitors could read your guards");
+    }
+    return std::move(files);
+  });
 }
 
 int receive(const Arguments& arguments) {

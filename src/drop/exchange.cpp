@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 #include <sys/socket.h>
+#include <unistd.h>
 
 #include <cctype>
 
@@ -27,8 +28,9 @@ Exchange::Exchange(int socket) : socket_(socket), buffer_(kBlock) {
   throw Cut();
 }
 
+// On a socket with a time limit, a wait ends with EINTR whenever the process is paused.
 ByteSpan Exchange::receive() {
-  const ssize_t size = recv(socket_, buffer_.data(), buffer_.size(), 0);
+  const ssize_t size = TEMP_FAILURE_RETRY(recv(socket_, buffer_.data(), buffer_.size(), 0));
   if (size <= 0) throw Cut();
   return ByteSpan(buffer_).first(static_cast<std::size_t>(size));
 }
@@ -58,7 +60,8 @@ void Exchange::send_head(unsigned status, std::uint64_t length, std::string_view
 
 void Exchange::send(ByteSpan bytes) const {
   while (!bytes.empty()) {
-    const ssize_t size = ::send(socket_, bytes.data(), bytes.size(), MSG_NOSIGNAL);
+    const ssize_t size =
+        TEMP_FAILURE_RETRY(::send(socket_, bytes.data(), bytes.size(), MSG_NOSIGNAL));
     if (size <= 0) throw Cut();
     bytes = bytes.subspan(static_cast<std::size_t>(size));
   }
@@ -73,7 +76,7 @@ void Exchange::send_page(unsigned status, std::string_view title, std::string_vi
 void Exchange::finish() const {
   shutdown(socket_, SHUT_WR);
   Bytes discarded(kBlock);
-  while (recv(socket_, discarded.data(), discarded.size(), 0) > 0) {
+  while (TEMP_FAILURE_RETRY(recv(socket_, discarded.data(), discarded.size(), 0)) > 0) {
   }
 }
 

@@ -1,6 +1,7 @@
 #include "drop/inbox.h"
 
 #include <fmt/core.h>
+#include <sys/statvfs.h>
 
 #include "base/error.h"
 #include "base/log.h"
@@ -16,6 +17,10 @@ constexpr std::size_t kMostFiles = 1000;
 constexpr std::uint64_t kMostFraming = kMostFiles * 1024;
 // Strangers must not fill the disk, which the rest of the machine needs.
 constexpr std::uint64_t kSpareBytes = std::uint64_t{256} << 20;
+// Nor its table of files, which empty ones would.
+constexpr std::uint64_t kSpareFiles = 4096;
+// RFC 2046's. Each piece of a body costs as much work as the boundary is long.
+constexpr std::size_t kLongestBoundary = 70;
 
 struct Refusal {
   unsigned status;
@@ -32,6 +37,7 @@ class Upload {
     const HttpMessage& request = exchange.request();
     const bool form = request.method() == "POST";
     const std::uint64_t length = request.content_length().value_or(0);
+    check_whole(request);
     check_size(length - (form ? std::min(length, kMostFraming) : 0));
     check_room(length);
     Progress::Transfer transfer(inbox_.progress, request.content_length());
@@ -47,7 +53,7 @@ class Upload {
       return end();
     }
     const auto boundary = header_parameter(request.header("content-type").value_or(""), "boundary");
-    if (!boundary) throw malformed();
+    if (!boundary || boundary->size() > kLongestBoundary) throw malformed();
     Multipart parts(*boundary);
     parts.on_begin = [this](const std::optional<std::string>& name) {
       // A browser sends an empty name if no file was chosen.
@@ -70,14 +76,31 @@ class Upload {
   static Refusal malformed() {
     return {400, "The upload was damaged", "Use the form, or send a file with PUT."};
   }
+  // Either would be stored as if it were the whole file.
+  static void check_whole(const HttpMessage& request) {
+    const auto length = request.content_length();
+    if (!length && !request.header("transfer-encoding")) {
+      throw Refusal{411, "The upload has no length", "Send it with Content-Length."};
+    }
+    const auto range = request.header("content-range");
+    if (range && !(length && range == fmt::format("bytes 0-{}/{}", *length - 1, *length))) {
+      throw Refusal{400, "An upload cannot be resumed", "Send the whole file again."};
+    }
+  }
   void check_size(std::uint64_t bytes) const {
     if (bytes <= inbox_.most_bytes) return;
     throw Refusal{413, "That is too large",
                   fmt::format("Send at most {} at a time.", format_size(inbox_.most_bytes))};
   }
   void check_room(std::uint64_t bytes) const {
-    const std::uint64_t available = std::filesystem::space(inbox_.folder).available;
-    if (available >= kSpareBytes && bytes <= available - kSpareBytes) return;
+    struct statvfs disk {};
+    if (statvfs(inbox_.folder.c_str(), &disk) != 0) {
+      throw Error("cannot store an upload: " + std::generic_category().message(errno));
+    }
+    const std::uint64_t available = std::uint64_t{disk.f_bavail} * disk.f_frsize;
+    // Some file systems have no such table, and count none.
+    const bool has_files = disk.f_files == 0 || disk.f_favail >= kSpareFiles;
+    if (has_files && available >= kSpareBytes && bytes <= available - kSpareBytes) return;
     throw Error("an upload was refused, since the disk is nearly full");
   }
 

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <charconv>
 #include <fstream>
 
@@ -80,6 +81,12 @@ std::optional<Path> SharedFiles::find(const Path& asked) const {
     }
   }
   return found;
+}
+
+bool SharedFiles::shows(const Path& path) const {
+  return std::ranges::any_of(roots_, [this, real = canonical(path)](const auto& root) {
+    return find(real.lexically_relative(root.second.parent_path())) == real;
+  });
 }
 
 void SharedFiles::operator()(Exchange& exchange) const {

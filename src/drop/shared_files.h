@@ -16,6 +16,8 @@ class SharedFiles {
   SharedFiles(const std::vector<Path>& paths, Progress& progress);
 
   void operator()(Exchange& exchange) const;
+  // Whether a visitor could open it. It must exist.
+  bool shows(const Path& path) const;
 
  private:
   using Entries = std::map<std::string, Path>;

@@ -6,12 +6,14 @@ import re
 import select
 import shlex
 import shutil
+from pathlib import Path
 from urllib.parse import quote, urlsplit
 
 import pytest
 from harness import PATIENCE, Daemon, eventually, read_all, run
 from harness.chromium import Chromium
 from harness.guides import Guide
+from harness.scenarios import needs_namespaces
 
 ODD_NAME = "<b>é & \"x\" #1?.txt"
 
@@ -104,6 +106,71 @@ def test_receiving(lab, network, client):
             stream.sendall(head + b" HTTP/1.1\r\n" + fields + b"\r\n\r\n" + form)
             eventually(lambda: list(inbox.glob(".incomplete-*")), "the upload to begin")
         eventually(lambda: sorted(os.listdir(inbox)) == names, "the cut upload to go")
+
+
+def test_a_share_does_not_offer_its_own_guards(lab, network):
+    folder = lab.folder("files")
+    for state in (".", "state", "deep/state"):
+        words = ["share", ".", "--network", network.file, "--state", state]
+        assert "read your guards" in run(*words, cwd=folder, status=2).stderr
+
+
+@pytest.mark.parametrize(
+    "fields, status",
+    [
+        (b"PUT /x HTTP/1.1\r\nContent-Range: bytes 4-7/8\r\nContent-Length: 4", 400),
+        (b"PUT /x HTTP/1.1\r\nContent-Range: bytes 0-3/8\r\nContent-Length: 4", 400),
+        (b"PUT /x HTTP/1.1\r\nContent-Range: bytes 0-3/4\r\nContent-Length: 4", 200),
+        (b"PUT /x HTTP/1.0", 411),
+    ],
+)
+def test_part_of_a_file_is_not_kept_as_the_whole(lab, network, client, fields, status):
+    inbox = lab.folder("inbox")
+    _, address = start(lab, network, inbox, "receive", ".")
+    with client.connect(address) as stream:
+        stream.sendall(fields + b"\r\n\r\nhalf")
+        assert read_all(stream).startswith(b"HTTP/1.1 %d" % status)
+    assert os.listdir(inbox) == (["x"] if status == 200 else [])
+
+
+def test_a_forms_boundary_has_70_bytes_at_most(lab, network, client):
+    _, address = start(lab, network, lab.folder("inbox"), "receive", ".")
+    for size, status in ((70, 200), (71, 400)):
+        edge = "e" * size
+        form = f'--{edge}\r\nContent-Disposition: form-data; filename="x"\r\n\r\nx\r\n--{edge}--'
+        kind = f"Content-Type: multipart/form-data; boundary={edge}"
+        assert status_of(client, address, "/", "-H", kind, "--data-binary", form) == status
+
+
+@needs_namespaces
+def test_empty_files_cannot_use_up_the_disks_table(lab, network, client):
+    inbox = lab.folder("inbox")
+    mount = f'mount -t tmpfs -o size=1g,nr_inodes=4100 tmpfs {inbox} && exec "$@"'
+    prefix = ["unshare", "--mount", "sh", "-c", mount, "sh"]
+    arguments = ["receive", inbox, "--network", network.file]
+    daemon = lab.own(Daemon(lab.folder("site"), arguments, prefix))
+    address = urlsplit(eventually(daemon.lines)[0]).hostname
+    empty = ["-X", "PUT", "--data-binary", ""]
+    assert [status_of(client, address, "/x", *empty) for _ in range(6)] == [200] * 4 + [507] * 2
+
+
+def test_an_upload_outlasts_a_pause(lab, network, client):
+    inbox = lab.folder("inbox")
+    daemon, address = start(lab, network, inbox, "receive", ".")
+
+    def states():
+        threads = Path(f"/proc/{daemon.pid}/task").iterdir()
+        return {(each / "stat").read_text().rsplit(")")[-1].split()[0] for each in threads}
+
+    with client.connect(address) as stream:
+        stream.sendall(b"PUT /x HTTP/1.1\r\nContent-Length: 8\r\n\r\nhalf")
+        eventually(lambda: [file.stat().st_size for file in inbox.iterdir()] == [4], "one half")
+        daemon.pause()
+        eventually(lambda: states() == {"T"}, "the pause")
+        daemon.resume()
+        stream.sendall(b"more")
+        assert b"Received" in read_all(stream)
+    assert (inbox / "x").read_bytes() == b"halfmore"
 
 
 def test_a_terminal_shows_progress(lab, network, client):
