@@ -43,6 +43,7 @@ it had drawn guards meanwhile. The list is now dropped as soon as there are guar
 | **A pinnable relay takes position 1 from any proven identity** | One rule | Anyone can skip their own guard, and with it the guard's admission |
 
 We took the last, as Tor does. Whoever skips a guard harms only their own cover, and could do so already by running a relay.
+The guard's admission did matter, so [such circuits wait as first hops](second-reading.md#bridges-proxies-and-files).
 Later positions still need a listed neighbour, so no visible relay can be reached directly.
 
 **Colour.** If a line merely stated it, an operator could give one bridge to a host as amber and to its visitors as

@@ -86,8 +86,37 @@ Its Noise is right: the ephemeral key goes into the cipher's key, as a pre-share
 The diet was read as far as notices in a frame's trailer, the vanguard's pulse, standing orders for the roster, and quicker starts. Notices stay on
 one link, a channel's end cannot pass its last cells, and a pulse goes from a vanguard to the origin only. None of those touches a stream's end.
 
-Bridges and fallback relays came later, and only their part in the paths, the follower and the switchboard was read. Fallback relays are
-pinnable, and an unlisted neighbour gets no further than a vanguard. The transports and upstream proxies were not read.
+## Bridges, proxies and files
+
+These came last: the ways in from a network that blocks, `share` and `receive`, and the HTTP parser's wrapper. Each test was seen to
+fail before its fix.
+
+| Fault | How it showed | Now |
+|---|---|---|
+| **A stranger could take the middle hops' turns.** Any identity may claim position 1 at a pinnable relay, and position picked the lane: 16 turns to a first hop's 2, and shared with visits that guards had let in | `SwitchboardTest.AStrangerGainsNoTurns*`: 40 of a stranger's 40 handshakes were served before a listed neighbour's 40 were done | 4 are. An unlisted neighbour waits as a first hop |
+| **`share . --state state` offered its own guards** to every visitor | `test_a_share_does_not_offer_its_own_guards` | It does not start |
+| **Part of a file was stored as the whole,** if it came with `Content-Range`, as from `curl -C 4 -T`. A body with no length became an empty file. Both were "Received" | `test_part_of_a_file_is_not_kept_as_the_whole` | 400 and 411 |
+| Empty files could use up a disk's inodes, since only bytes were counted | `test_empty_files_cannot_use_up_the_disks_table` | 4,096 are spared |
+| A form's boundary could have 64 KiB, which was copied and searched for each chunk of one byte | `test_a_forms_boundary_has_70_bytes_at_most` | 70, as in RFC 2046 |
+| Pausing the process cut its transfers, since a socket with a time limit then gives `EINTR` | `test_an_upload_outlasts_a_pause` | The call is made again |
+
+The first has a price, which was not measured: in an overload a bridge's users are refused as first hops twice, at the bridge and at the
+vanguard. A lane of their own would be open to the same strangers.
+
+Left in the threat model and the guide: a bridge asks any relay for the roster while the authorities fail, the settings are not stored,
+one visitor can hold all 128 connections, a 507 tells how much of the disk is free, and a resumed download does not notice a changed file.
+Too slight for those: a transport that is started again has no time limit for getting ready, and the time that an upload takes
+to be named grows with the copies of that name.
+
+Nothing was found in these:
+
+- **Dialling.** A link is dialled in one place, which takes the route, and a route with a proxy or bridges has no direct branch. The one name
+  that the settings resolve is the proxy's. A transport that does not confirm the proxy is refused at each start.
+- **Paths.** A bridge takes only position 0 and passes on only to pinnable relays. Its colour is checked against its key, and a path is as long as without it.
+- **Bounds.** A SOCKS reply has 262 bytes at most, an HTTP reply 64 KiB, a transport's line 32 KiB, a bridge's arguments 510 bytes, and a file 256 fallbacks.
+- **Files.** Each part of a shared path is checked without following links, and no upload replaces a file. Threads share only the progress
+  counts, the log, the output and the loop's queue, each under a lock.
+- **The HTTP proxy.** It goes on past one response only if both sides asked for a WebSocket and the status is 101.
 
 ## The replaced fault tests
 
