@@ -105,3 +105,12 @@ def test_a_mistake_in_a_scenario_is_named_with_its_line(tmp_path, more, named):
     run = simulate_tiny(tmp_path, more)
     assert run.returncode == 2
     assert "tiny.toml:" in run.stderr and named in run.stderr
+
+
+def test_the_first_byte_of_a_long_page_does_not_wait_for_the_rest_of_its_frame(tmp_path):
+    def median_wait(size):
+        visits = TINY.split("[[traffic]]")[0] + '[[traffic]]\nkind = "visits"\nrate = 2\n'
+        (tmp_path / "pages.toml").write_text(visits + f"sizes = [{size}]\nweights = [1]\n")
+        return json.loads(simulate(tmp_path / "pages.toml").stdout)["groups"]["all"]["p50_s"]
+
+    assert median_wait(20000) < median_wait(1000) + 0.05
