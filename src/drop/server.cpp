@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <sys/socket.h>
 
+#include <system_error>
+
 #include "base/log.h"
 #include "runtime/system_socket.h"
 
@@ -44,10 +46,15 @@ void Server::accept(std::unique_ptr<Socket> socket) {
     connection->thread.join();
     connections_.erase(connection);
   });
-  connection->thread = std::thread([this, descriptor, ended] {
-    serve(descriptor);
-    loop_.defer(ended);
-  });
+  try {
+    connection->thread = std::thread([this, descriptor, ended] {
+      serve(descriptor);
+      loop_.defer(ended);
+    });
+  } catch (const std::system_error&) {  // The user's limit on threads.
+    connection->socket->write(bytes_of(kFull));
+    connections_.erase(connection);
+  }
 }
 
 void Server::serve(int socket) const {
