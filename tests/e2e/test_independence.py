@@ -158,6 +158,7 @@ def test_a_visitor_who_stalls_changes_no_vanguards_share(seen):
             for phase in ("calm", "stalled")
         )
         print(*([counts[pid] for pid in calm + stalled] for counts in (calm, stalled)))
+        assert calm and stalled
         both = calm + stalled
         squares = sum(
             (counts[pid] - due) ** 2 / due

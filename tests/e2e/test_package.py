@@ -129,8 +129,8 @@ def test_systemd_finds_the_units_sound_and_hardened(unpacked, tmp_path):
         copy.write_text(unit.read_text().replace("=lanternhouse ", program))
         assert setting(unit, "MemorySwapMax") == ["0"]
         assert unit.name not in output("systemd-analyze", "verify", "--man=no", copy)
-        # A server inside `run` keeps the rights that its own unit would give it.
-        if unit.parent.name == "system" and "@" not in unit.name:
+        # What an arbitrary server needs is not known, so its unit is not hardened.
+        if unit.parent.name == "system" and unit.name != "lanternhouse-run@.service":
             output("systemd-analyze", "security", "--offline=yes", "--threshold=20", copy)
 
 

@@ -80,10 +80,9 @@ TEST_F(ColoursTest, VisitsQuickenOnlyTheirOwnGuardsHeartbeat) {
   std::vector<Stem> visits;
   while (visits.size() < 20) visits.push_back(host_->stem(Colour::kAmber));
   run_for(loop_, 500ms);
-  const Time began = loop_.now();
   amber_.heard = blue_.heard = 0;
   ASSERT_TRUE(run_until(loop_, [&] { return amber_.heard >= 10; }));
-  EXPECT_LE(blue_.heard, 1 + (loop_.now() - began) / 3750ms);
+  EXPECT_LE(blue_.heard, 1);
 }
 
 TEST_F(ColoursTest, AQuietHostListensToItsVanguardAndAsksNothing) {
