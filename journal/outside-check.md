@@ -90,10 +90,33 @@ lost a guard in `kill`, but the flooded host logged no such loss. We did not run
 | 57bfe26 | Namespaces | 2, `control` | 4,688 | As planted: `fetchable` 153 times, `never_not_found` 161, `never_older` 9 |
 | d383c3b | 24 machines | 3, with `mixed` | 30,122 | `busy_not_silent`, for 4 of 19,931 introductions |
 | 8398fcd | 24 machines | 3, with `mixed` | 29,417 | None |
+| be9ea05 | 24 machines | 1 | 31,673 | None |
+| 2b61494 and 71f2cd3 | 24 machines | 2 | 31,919 | `recovers`, for 3 s |
 
 In the saturated run the flood's median wait was 4 to 7.6 s, where it is usually about 0.1 s, and 560
 introductions passed the tool's 12 s. The record cannot say whether the relays or the tool were late, or
 whether a reply ever came. We kept the rule as it is, and [traced it later](admission.md#where-silent-introductions-died).
+
+## The check on the rig
+
+Its first two whole runs as a [scenario of the rig](rig.md#first-runs) shared a starved machine, and broke five rules. On 24 machines of its own, with no
+rule or limit changed, none of those failures came back. What their logs say:
+
+| Broken | What the record shows | Verdict |
+|---|---|---|
+| `reachable`, `recovers`, and nearly all of `always_told` | The load average was over 200 in the first run's calm start, and rose from 112 to 551 in the second's calm end. There all daemons together got 4 to 24 s of CPU in each 10 | Starvation |
+| `busy_not_silent` in `kill` | In the second run the machine became full just then, and the daemons got 15 to 36 s in each 10, against 74 in the first flood, which passed. The host also lost a guard | Probably starvation. To tell, we simulated the scene with 48 seeds. The host lost a guard in 22, no introduction was silent, and all 10,057 honest visits were served |
+| The first run's one `late_reset` | The host was frozen from 507 to 517 s, and reset the stream as it woke | The rule is stricter than the promise, which excepts a frozen daemon. We left it so |
+| One owed fetch | It ended after 27.5 s in a wave of `mixed`, at a load of 80. Its client said for over 30 s that it could build no circuit, while its other fetches ended slowly | Not traced |
+
+Reading for that last one showed a way in which it could last. A stem pool counts only the stems that finish while it holds them. After eight
+failures, a demand that takes each stem unfinished leaves it marked as failing, and building 16 at a time. On real machines a lasting client said so for 5 s at most.
+
+**The second run found a new fault.** A host had just begun to report itself overloaded while visitors are told busy. It judged that by a rate which
+fades over 10 s, and a flood of 340 busy replies a second took 65 s to fade. The rule saw only the 3 s between the two floods, since the faults
+that followed excused the rest.
+
+Looking into a slow guard led to [a flood on a thin line](thin-lines.md#a-flood-on-a-thin-line), which this check lacks, and which did break a main promise.
 
 ## What it does not show
 

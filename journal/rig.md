@@ -98,7 +98,7 @@ the tests of both planted about the directory is still caught. The storm's rule 
 | `calm`, 20 s, load 29 | p50 0.90 s, p99 0.99 s, 372 packets a visit |
 | `quiet` less `quiet:idle`, 120 s | 195 segments with data for a visit at 90543dc, where an earlier count by other means gave 176. With hybrid keys and no forks, 216 |
 | `lines`, 30 s, load 111 and 172 | Small visits' p50 was 1.8 s, and Tor's 5.0. No visit failed. The machine was too busy for these to count as a comparison |
-| `promises`, whole, twice, at loads of up to 254 and 405 | Every fault happened and every rule was tested, and **neither run passed**. The rig was up to 4 and 10 s behind. Both broke the rules about waits, recovery and the flood's replies, and the second failed one owed fetch of 23,070. The causes were not traced, so it needs a run on a quiet machine |
+| `promises`, whole, twice, at loads of up to 254 and 405 | Every fault happened and every rule was tested, and **neither run passed**. The rig was up to 4 and 10 s behind. Both broke the rules about waits, recovery and the flood's replies, and the second failed one owed fetch of 23,070. [Runs on real machines](outside-check.md#the-check-on-the-rig) did not repeat these |
 | A host's guard held to 20 kB/s for 13 s, during a download | 21 of 83 visits were told `offline`, and 2 `busy` |
 | Nine virtual machines of two cores, 50 ms apart, 110 s | One log from nine. It found a cut of 25 s as 25 s, and a power cut, which were made from outside. No promise was broken, but four crashes cost 1.5% of the visits |
 
