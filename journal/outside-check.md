@@ -114,7 +114,8 @@ failures, a demand that takes each stem unfinished leaves it marked as failing, 
 
 **The second run found a new fault.** A host had just begun to report itself overloaded while visitors are told busy. It judged that by a rate which
 fades over 10 s, and a flood of 340 busy replies a second took 65 s to fade. The rule saw only the 3 s between the two floods, since the faults
-that followed excused the rest.
+that followed excused the rest. It now also needs a busy reply in the last 2 s. In one run of `promises:short` on one machine, which passed, the host was
+well 1.4 s after the flood. The rule allows a flooded host only about 2 s, where the promise allows 45, so it may yet fail on that margin.
 
 Looking into a slow guard led to [a flood on a thin line](thin-lines.md#a-flood-on-a-thin-line), which this check lacks, and which did break a main promise.
 

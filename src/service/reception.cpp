@@ -13,6 +13,8 @@ constexpr int kJoinAttempts = 3;
 constexpr Duration kRememberPlace = 8s;
 // A visit may begin just before its descriptor expires, by a network time that lags a little.
 constexpr auto kLateHello = 90s;
+// A service is overloaded while visitors are told busy at least this often.
+constexpr Duration kBusyGap = 2s;
 
 }  // namespace
 
@@ -153,9 +155,14 @@ void Reception::arrive(Visit& visit, std::unique_ptr<Circuit> circuit, ByteSpan 
 void Reception::note_busy(std::size_t visitors) {
   counts_.busy += visitors;
   busy_rate_.count(origin_.loop().now(), static_cast<double>(visitors));
+  if (visitors > 0) last_busy_ = origin_.loop().now();
 }
 
-bool Reception::overloaded() const { return busy_rate_.per_second(origin_.loop().now()) >= 0.5; }
+// The rate alone would take over a minute to fade after a flood.
+bool Reception::overloaded() const {
+  const Time now = origin_.loop().now();
+  return now < last_busy_ + kBusyGap && busy_rate_.per_second(now) * in_seconds(kBusyGap) >= 1;
+}
 
 void Reception::refuse(Visit& visit, Reason reason) {
   ++counts_.refused;

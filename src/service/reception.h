@@ -84,6 +84,7 @@ class Reception final : public Receiver {
   Timer forget_;
   Counts counts_;
   Rate busy_rate_{10s};
+  Time last_busy_ = Time::min();
   Lifetime lifetime_;
 };
 

@@ -69,11 +69,13 @@ def test_a_full_service_is_busy_until_it_freezes(lab, network):
 
     eventually(lambda: flood("--duration=1s").ledger()["served"] == 0, "the backend to fill")
     during = flood("--duration=6s", "--solvers=1")
+    eventually(lambda: "overloaded" in host.status().get("trouble", ""), "status to say so")
     assert_fails(client, address, 80, "busy")
     ledger = during.ledger()
     assert ledger["balanced"] and ledger["busy"] == ledger["sent"] > ledger["paid"] > 0
+    time.sleep(5)
     status = host.status()
-    assert "overloaded" in status["trouble"] and status["services"][0]["busy"] > 0
+    assert "overloaded" not in status.get("trouble", "") and status["services"][0]["busy"] > 0
 
     host.pause()
     # For a second, a point takes the host's last word as proof that it is alive.
