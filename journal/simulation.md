@@ -64,6 +64,7 @@ all that relays hold for them are 17 GiB.
 
 A sample of the heap showed a long tail of the product's own channels, circuits and links, and these. Their gains are
 calculated from that sample and from the table above, and were measured only together, along with other changes to the product: 32.3 GiB.
+With a hundred bytes less for each idle socket it took 31.8 GiB. That run had 8 threads and not 32, which may be part of the gain.
 
 | Change | Gain | Price |
 |---|---|---|
