@@ -151,7 +151,24 @@ frozen or emptied. It failed `never_crashes`, by a flaw of its own: it started a
 The second, with 65 s, **failed 22 of 35,265 owed fetches**, and had the same flaw. All 22 began in one stretch of 7 s, with the authorities
 dead, and were for a period that expired 6 to 13 s later. Other work had taken the load to 320: just before, as few as 2 of the 24 relays
 answered `status` within 2 s throughout a 10 s slice, and fetches then took 16 s at the median. The same fault had passed three times earlier, and a replay of it after the restart that it had followed passed again at a load of 165. That points to
-starvation and not to the rules, but it is not proof, and the checker was not changed to excuse it. The storm is still owed a run on a quiet machine.
+starvation and not to the rules, but it is not proof, and the checker was not changed to excuse it.
+The same seed then passed at 2b61494 with a median load of 18: none of 38,469 owed fetches failed. The two earlier runs were:
+
+| 30 minutes | `--seed 41`, with 45 s in place of 65 | `--seed 42`, at ad96bf3 |
+|---|---|---|
+| Load average: median; highest | 139; 301 | 84; 1,130 |
+| Faults, of all 24 kinds | 55 | 55 |
+| Old revisions, other bytes, `not_found`, arcs that did not recover | 0 | 0 |
+| Owed fetches that failed | 0 | **22** |
+| Acknowledged publishes | 11,726 | 17,975 |
+| Fetches of an acknowledged, unexpired descriptor | 38,106 | 40,183 |
+| Of those: by a restarted client; with the service dead | 17,014; 12,259 | 17,700; 14,017 |
+| Of those: owed; owed with a seat out | 29,204; 12,755 | 35,265; 14,782 |
+| Visits that got their page; that did not | 17,560; 372 | 17,692; 232 |
+
+The 22 began within 7 s of each other, and 6 to 13 s before their descriptors expired. The machine was then so
+overloaded that a fetch's median was 16 s, and the rig itself fell up to 10 s behind. Both runs also broke `never_crashes`, since the rig then started clients with no
+state on a disk that it had filled.
 
 ## Costs
 
