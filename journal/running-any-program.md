@@ -73,4 +73,5 @@ curl in turns.
 | The same with no delay | 20.4 ms | 22.5 ms |
 | One stream | 105 MB/s | 104 MB/s |
 
-`run` is quicker on real links because its request does not wait for a reply.
+`run` was quicker on real links, which we put down to its request not waiting for a reply. That lead was gone in
+[later runs](../docs/performance.md#from-inside-run) on a quiet machine, with the hello in the lookup.
