@@ -3,18 +3,11 @@
 #include <fmt/core.h>
 #include <sodium.h>
 
+#include "client/socks5.h"
+
 namespace lh {
 namespace {
 
-// RFC 1928 and RFC 1929.
-constexpr std::uint8_t kSocksVersion = 5;
-constexpr std::uint8_t kLoginVersion = 1;
-constexpr std::uint8_t kNoLogin = 0;
-constexpr std::uint8_t kPasswordLogin = 2;
-constexpr std::uint8_t kConnect = 1;
-constexpr std::uint8_t kIpv4 = 1;
-constexpr std::uint8_t kName = 3;
-constexpr std::uint8_t kIpv6 = 4;
 // Tinyproxy gives the first for a wrong password.
 constexpr unsigned kUnauthorised = 401;
 constexpr unsigned kProxyLoginRequired = 407;
@@ -42,17 +35,17 @@ ProxyDial::ProxyDial(Loop& loop, UpstreamProxy proxy, const Endpoint& target,
 }
 
 void ProxyDial::greet_socks() {
-  Bytes greeting{kSocksVersion, 1, kNoLogin};
-  if (!proxy_.user.empty()) greeting = {kSocksVersion, 2, kNoLogin, kPasswordLogin};
+  Bytes greeting{socks5::kVersion, 1, socks5::kNoLogin};
+  if (!proxy_.user.empty()) greeting = {socks5::kVersion, 2, socks5::kNoLogin, socks5::kPassword};
   exchange(greeting, 2, [this] {
-    if (reply_[0] != kSocksVersion) return fail("does not speak SOCKS5");
-    if (reply_[1] == kNoLogin) return ask_socks();
-    reply_[1] == kPasswordLogin && !proxy_.user.empty() ? log_in() : fail(kLoginRefused);
+    if (reply_[0] != socks5::kVersion) return fail("does not speak SOCKS5");
+    if (reply_[1] == socks5::kNoLogin) return ask_socks();
+    reply_[1] == socks5::kPassword && !proxy_.user.empty() ? log_in() : fail(kLoginRefused);
   });
 }
 
 void ProxyDial::log_in() {
-  Bytes login{kLoginVersion};
+  Bytes login{socks5::kLoginVersion};
   for (const std::string& field : {proxy_.user, proxy_.password}) {
     login.push_back(static_cast<std::uint8_t>(field.size()));
     append(login, bytes_of(field));
@@ -61,7 +54,8 @@ void ProxyDial::log_in() {
 }
 
 void ProxyDial::ask_socks() {
-  Bytes request{kSocksVersion, kConnect, 0, target_.is_v4() ? kIpv4 : kIpv6};
+  Bytes request{socks5::kVersion, socks5::kConnect, 0,
+                target_.is_v4() ? socks5::kIpv4 : socks5::kIpv6};
   append(request, ByteSpan(target_.ip).last(target_.is_v4() ? 4 : 16));
   ByteArray<2> port{};
   store(port, target_.port);
@@ -73,8 +67,9 @@ void ProxyDial::ask_socks() {
 void ProxyDial::read_socks_reply() {
   const std::uint8_t type = reply_[3];
   if (reply_[1] != 0) return fail(fmt::format("refused a connection, with code {}", reply_[1]));
-  if (type != kIpv4 && type != kIpv6 && type != kName) return fail("does not speak SOCKS5");
-  const std::size_t rest = type == kName ? reply_[4] : (type == kIpv4 ? 3 : 15);
+  if (type != socks5::kIpv4 && type != socks5::kIpv6 && type != socks5::kName)
+    return fail("does not speak SOCKS5");
+  const std::size_t rest = type == socks5::kName ? reply_[4] : (type == socks5::kIpv4 ? 3 : 15);
   receive(reply_.size() + rest + 2, [this] { succeed(); });
 }
 

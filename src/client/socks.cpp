@@ -3,19 +3,13 @@
 #include <algorithm>
 
 #include "client/error_page.h"
+#include "client/socks5.h"
 #include "crypto/address.h"
 
 namespace lh {
 namespace {
 
-constexpr std::uint8_t kVersion = 5;
-constexpr std::uint8_t kLoginVersion = 1;
-constexpr std::uint8_t kNoLogin = 0;
-constexpr std::uint8_t kPassword = 2;
 constexpr std::uint8_t kNoMethod = 0xff;
-constexpr std::uint8_t kConnect = 1;
-constexpr std::uint8_t kIpv4 = 1;
-constexpr std::uint8_t kName = 3;
 constexpr std::uint8_t kSucceeded = 0;
 constexpr std::uint8_t kGeneralFailure = 1;
 constexpr std::uint8_t kCommandNotSupported = 7;
@@ -25,7 +19,7 @@ constexpr std::uint8_t kOldGranted = 0x5a;
 constexpr std::uint8_t kOldRejected = 0x5b;
 
 Bytes reply_with(std::uint8_t code, std::uint32_t address = 0) {
-  Bytes reply{kVersion, code, 0, kIpv4, 0, 0, 0, 0, 0, 0};
+  Bytes reply{socks5::kVersion, code, 0, socks5::kIpv4, 0, 0, 0, 0, 0, 0};
   store(MutableBytes(reply).subspan(4), address);
   return reply;
 }
@@ -82,27 +76,28 @@ bool Socks::read_methods(wire::Reader& in, Step& step) {
   // The first letter of an HTTP method.
   if (version >= 'A' && version <= 'Z')
     return refuse(step, copy_of(bytes_of(wrong_port_response())));
-  if (version != kVersion) return refuse(step, {kVersion, kNoMethod});
+  if (version != socks5::kVersion) return refuse(step, {socks5::kVersion, kNoMethod});
   ByteSpan methods;
   if (!get_counted(in, methods)) return false;
   const auto offered = [&](std::uint8_t method) { return std::ranges::count(methods, method) > 0; };
   // An application that offers both has credentials, and counts on them to keep it apart.
-  const std::uint8_t method = offered(kPassword) ? kPassword : kNoLogin;
-  if (!offered(method)) return refuse(step, {kVersion, kNoMethod});
-  append(step.reply, Bytes{kVersion, method});
-  stage_ = method == kPassword ? Stage::kLogin : Stage::kRequest;
+  const std::uint8_t method = offered(socks5::kPassword) ? socks5::kPassword : socks5::kNoLogin;
+  if (!offered(method)) return refuse(step, {socks5::kVersion, kNoMethod});
+  append(step.reply, Bytes{socks5::kVersion, method});
+  stage_ = method == socks5::kPassword ? Stage::kLogin : Stage::kRequest;
   return true;
 }
 
 bool Socks::read_login(wire::Reader& in, Step& step) {
   std::uint8_t version = 0;
   if (!in.get(version)) return false;
-  if (version != kLoginVersion) return refuse(step, {kLoginVersion, kGeneralFailure});
+  if (version != socks5::kLoginVersion)
+    return refuse(step, {socks5::kLoginVersion, kGeneralFailure});
   ByteSpan user;
   ByteSpan password;
   if (!get_counted(in, user) || !get_counted(in, password)) return false;
   identity_ = hash("socks identity", {user, password});
-  append(step.reply, Bytes{kLoginVersion, kSucceeded});
+  append(step.reply, Bytes{socks5::kLoginVersion, kSucceeded});
   stage_ = Stage::kRequest;
   return true;
 }
@@ -111,16 +106,17 @@ bool Socks::read_request(wire::Reader& in, Step& step) {
   ByteArray<4> head{};
   if (!in.get(head)) return false;
   const auto [version, command, reserved, address_type] = head;
-  if (version != kVersion) return refuse(step, reply_with(kGeneralFailure));
+  if (version != socks5::kVersion) return refuse(step, reply_with(kGeneralFailure));
   const bool resolving = command == kResolve && book_ != nullptr;
-  if (command != kConnect && !resolving) return refuse(step, reply_with(kCommandNotSupported));
+  if (command != socks5::kConnect && !resolving)
+    return refuse(step, reply_with(kCommandNotSupported));
   std::uint16_t port = 0;
-  if (address_type == kIpv4 && !resolving) {
+  if (address_type == socks5::kIpv4 && !resolving) {
     std::uint32_t address = 0;
     if (!in.get(address) || !in.get(port)) return false;
     return aim(step, name_at(address), port);
   }
-  if (address_type != kName) return refuse(step, refusal({Fault::kNotLantern}));
+  if (address_type != socks5::kName) return refuse(step, refusal({Fault::kNotLantern}));
   ByteSpan name;
   if (!get_counted(in, name) || !in.get(port)) return false;
   // torsocks sends an address as text.
@@ -143,7 +139,7 @@ bool Socks::read_version4(wire::Reader& in, Step& step) {
   ByteSpan name;
   if (!in.get(command) || !in.get(port) || !in.get(address) || !get_ended(in, user)) return false;
   // 0.0.0.x says that a name follows.
-  if (command != kConnect || address == 0 || address > UINT8_MAX) {
+  if (command != socks5::kConnect || address == 0 || address > UINT8_MAX) {
     return refuse(step, refusal({Fault::kNotLantern}));
   }
   if (!get_ended(in, name)) return false;
