@@ -3,6 +3,7 @@
 from .backends import Backend, Site, echo
 from .clocks import wrong_by
 from .daemons import Client, Daemon, Host
+from .known import known_issue, promised
 from .lab import Lab
 from .program import BINARY, PATIENCE, ask, eventually, resident_mib, run
 from .socks import SocksError, read_all, read_exactly
@@ -23,6 +24,8 @@ __all__ = [
     "ask",
     "echo",
     "eventually",
+    "known_issue",
+    "promised",
     "read_all",
     "read_exactly",
     "resident_mib",
