@@ -13,7 +13,7 @@ test_packages=(
   chromium curl dpkg-dev faketime file firefox-esr iproute2 man-db nftables strace systemd
   lintian python3-websockets torsocks util-linux
 )
-test_packages+=(microsocks obfs4proxy tinyproxy-bin)
+test_packages+=(bindfs microsocks obfs4proxy tinyproxy-bin)
 sanitizer_packages=(clang-22 libclang-rt-22-dev llvm-22)
 # This clang-tidy skips system headers, where Debian's default one spends most of its time.
 lint_packages=(libbenchmark-dev nettle-dev clang-format clang-tidy-22 flake8 git mypy)

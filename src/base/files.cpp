@@ -10,6 +10,7 @@
 #include <system_error>
 
 #include "base/error.h"
+#include "base/file_descriptor.h"
 
 namespace lh {
 namespace {
@@ -19,19 +20,9 @@ namespace {
                           std::generic_category().message(code)));
 }
 
-struct File {
-  explicit File(int opened) : fd(opened) {}
-  File(const File&) = delete;
-  File& operator=(const File&) = delete;
-  ~File() {
-    if (fd >= 0) close(fd);
-  }
-  const int fd;
-};
-
 void sync_parent(const Path& path) {
-  const File folder(open(absolute(path).parent_path().c_str(), O_RDONLY | O_CLOEXEC));
-  if (folder.fd < 0 || fsync(folder.fd) != 0) fail("sync the folder of", path);
+  const FileDescriptor folder(open(absolute(path).parent_path().c_str(), O_RDONLY | O_CLOEXEC));
+  if (!folder || fsync(folder.get()) != 0) fail("sync the folder of", path);
 }
 
 // A key is only as safe from a power cut as every folder above it, so each new one is synced.
@@ -53,11 +44,12 @@ bool write_all(int fd, ByteSpan content) {
   return fsync(fd) == 0;
 }
 
-bool put_in_place(const File& file, const std::string& draft, const Path& path, ByteSpan content,
-                  unsigned rename_flags) {
-  if (file.fd < 0) fail("write", path);
-  if (!write_all(file.fd, content) ||
-      renameat2(AT_FDCWD, draft.c_str(), AT_FDCWD, path.c_str(), rename_flags) != 0) {
+bool put_in_place(const FileDescriptor& file, const std::string& draft, const Path& path,
+                  ByteSpan content, bool replacing) {
+  if (!file) fail("write", path);
+  if (!write_all(file.get(), content) ||
+      !(replacing ? rename(draft.c_str(), path.c_str()) == 0
+                  : rename_new(AT_FDCWD, draft.c_str(), AT_FDCWD, path.c_str()))) {
     const int code = errno;
     unlink(draft.c_str());
     if (code == EEXIST) return false;
@@ -70,12 +62,12 @@ bool put_in_place(const File& file, const std::string& draft, const Path& path, 
 }  // namespace
 
 std::optional<Bytes> read_file(const Path& path) {
-  const File file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  if (file.fd < 0 && errno == ENOENT) return std::nullopt;
-  if (file.fd < 0) fail("read", path);
+  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file && errno == ENOENT) return std::nullopt;
+  if (!file) fail("read", path);
   Bytes content;
   for (ByteArray<16384> block{};;) {
-    const ssize_t size = read(file.fd, block.data(), block.size());
+    const ssize_t size = read(file.get(), block.data(), block.size());
     if (size < 0) fail("read", path);
     if (size == 0) return content;
     append(content, ByteSpan(block).first(size));
@@ -92,14 +84,14 @@ void remove_file(const Path& path) {
 void replace_file(const Path& path, ByteSpan content) {
   const std::string draft = path.string() + ".draft";
   unlink(draft.c_str());
-  const File file(open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
-  put_in_place(file, draft, path, content, 0);
+  const FileDescriptor file(open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+  put_in_place(file, draft, path, content, true);
 }
 
 bool create_file(const Path& path, ByteSpan content) {
   std::string draft = path.string() + ".XXXXXX";
-  const File file(mkostemp(draft.data(), O_CLOEXEC));
-  return put_in_place(file, draft, path, content, RENAME_NOREPLACE);
+  const FileDescriptor file(mkostemp(draft.data(), O_CLOEXEC));
+  return put_in_place(file, draft, path, content, false);
 }
 
 }  // namespace lh

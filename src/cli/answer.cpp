@@ -65,7 +65,8 @@ std::string readable(const Json& value) {
 }
 
 void report_failure(const Json& failure, bool json) {
-  if (json) print_line(json_line(failure));
+  // The exit status tells of the failure even if neither line can be written.
+  if (json) static_cast<void>(std::fputs((json_line(failure) + "\n").c_str(), stdout));
   const std::string line =
       fmt::format("lanternhouse: {}\n", printable(failure.value("message", "")));
   static_cast<void>(std::fputs(line.c_str(), stderr));

@@ -58,10 +58,11 @@ Arguments::Arguments(std::vector<Option> options, Setting flags)
 }
 
 void print_line(std::string_view line) {
-  // A daemon goes on when nobody reads its output.
   const std::string whole = fmt::format("{}\n", line);
-  static_cast<void>(std::fwrite(whole.data(), 1, whole.size(), stdout));
-  static_cast<void>(std::fflush(stdout));
+  if (std::fwrite(whole.data(), 1, whole.size(), stdout) < whole.size() ||
+      std::fflush(stdout) != 0) {
+    throw Error("cannot write the output: " + std::generic_category().message(errno));
+  }
 }
 
 Path default_state(std::string_view role) {

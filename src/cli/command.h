@@ -62,7 +62,7 @@ int run_command(const std::vector<Command>& commands, std::vector<std::string> w
 // The same for a program that is one command.
 int run_only_command(const Command& command, int argc, char** argv);
 
-// Writes a line to standard output at once.
+// Writes a line to standard output at once. Throws Error if it cannot.
 void print_line(std::string_view line);
 
 // Where the daemons of one role ("relay", "authority", "host" or "client") keep their state.

@@ -67,7 +67,7 @@ Daemon::Daemon(const Arguments& arguments, std::string role)
   raise_open_file_limit();
   loop_.on_signal(SIGTERM, [this] { stop(); });
   loop_.on_signal(SIGINT, [this] { stop(); });
-  loop_.on_signal(SIGHUP, [this] { try_reloading([](const auto& /*failure*/) {}); });
+  loop_.on_signal(SIGHUP, [this] { on_hang_up_(); });
   trim(kTrimGap);
   log::divert([this](std::string_view line) { log_.write(line); });
 }
@@ -77,6 +77,14 @@ Daemon::~Daemon() { log::divert(nullptr); }
 void Daemon::print(std::string_view line) { output_.write(fmt::format("{}\n", line)); }
 
 void Daemon::watch_disk() { disk_.emplace(loop_, state_.rewrite_version()); }
+
+void Daemon::end_with_terminal() {
+  struct sigaction inherited {};
+  sigaction(SIGHUP, nullptr, &inherited);
+  on_hang_up_ = [this, ignored = inherited.sa_handler == SIG_IGN] {
+    if (!ignored) stop();
+  };
+}
 
 Json Daemon::status() const {
   Json answer{{"role", role_}, {"version", LH_VERSION}};
@@ -107,7 +115,7 @@ int Daemon::run(const std::function<Json()>& status) {
     });
   });
   announce_changes();
-  if (troubles) log_troubles();
+  log_troubles();
   warn_of_open_keys(state_.path());
   log::info("Lanternhouse {} {} started", LH_VERSION, role_);
   // Its ports are open. Health must not hold up a boot, since it rests on other machines.

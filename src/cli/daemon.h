@@ -33,6 +33,8 @@ class Daemon {
   void print(std::string_view line);
   // From now on `status` also tries the disk, for a daemon that seldom writes of its own accord.
   void watch_disk();
+  // From now on SIGHUP stops it, as any command in a terminal that is closed, unless under nohup.
+  void end_with_terminal();
   // What `status` answers, with the disk as it last was. Only while `run` lasts.
   Json status() const;
 
@@ -44,21 +46,22 @@ class Daemon {
 
   // On SIGHUP and the request "reload". If it fails or throws, the daemon goes on as it was.
   std::function<void(const DiskDone&)> reload;
-  // What is wrong now. Each is logged once it has lasted a few seconds, and again when it ends.
-  std::function<std::set<std::string>()> troubles;
-  // For `troubles`: the one that `status` gives.
-  std::set<std::string> trouble_in_status() const;
+  // What is wrong now: by default, the trouble that `status` gives. Each is logged once it has
+  // lasted a few seconds, and again when it ends.
+  std::function<std::set<std::string>()> troubles = [this] { return trouble_in_status(); };
   // If set, the first SIGTERM or SIGINT calls this in place of stopping, and it calls `stop` within
   // a bounded time. A second signal stops at once.
   std::function<void(Task stop)> drain;
 
  private:
   void stop();
+  std::set<std::string> trouble_in_status() const;
   void try_reloading(const DiskDone& done) const;
   void announce_changes();
   void log_troubles();
 
   std::string role_;
+  Task on_hang_up_ = [this] { try_reloading([](const auto& /*failure*/) {}); };
   LineWriter output_;
   LineWriter log_;
   SystemLoop loop_;

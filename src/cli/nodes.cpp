@@ -142,7 +142,6 @@ int run_node(Daemon& daemon, const std::optional<Endpoint>& metrics_address,
   if (metrics_address) {
     metrics.emplace(daemon.loop(), *metrics_address, [&] { return page(daemon.status()); });
   }
-  daemon.troubles = [&] { return daemon.trouble_in_status(); };
   return daemon.run(status);
 }
 

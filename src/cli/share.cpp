@@ -52,15 +52,15 @@ int serve_site(const Arguments& arguments, const std::string& role, const drop::
   const AccessSettings settings = read_access(arguments);
   options.source = settings.source;
   Daemon daemon(arguments, role);
+  daemon.end_with_terminal();
   options.state = daemon.state();
   Access access(daemon.loop(), daemon.state(), settings);
   options.route = &access;
-  const Path socket = daemon.state() / "site.sock";
-  const drop::Server server(daemon.loop(), socket, make_site(daemon));
+  drop::Server server(daemon.loop(), make_site(daemon));
   Host host(daemon.loop(), options);
   ServiceConfig service;
   service.name = role;
-  service.ports[kHttpPort].backend = socket;
+  service.ports[kHttpPort].built_in = [&server] { return server.connect(); };
   service.key = Secret::generate();
   host.add(service);
   host.on_reachable = [&](const std::string& /*name*/, const ServiceKey& key) {
@@ -80,7 +80,7 @@ int share(const Arguments& arguments) {
     if (files.shows(daemon.state())) {
       arguments["state"].fail("must be outside what is shared, or visitors could read your guards");
     }
-    return std::move(files);
+    return std::ref(files);
   });
 }
 
@@ -88,8 +88,8 @@ int receive(const Arguments& arguments) {
   const Path folder = arguments["folder"].path();
   const std::uint64_t most_bytes = arguments["max-size"].size();
   make_private_folder(folder);
-  if (!is_directory(folder) || access(folder.c_str(), W_OK | X_OK) != 0) {
-    arguments["folder"].fail("must be a folder that you can write to");
+  if (!is_directory(folder) || access(folder.c_str(), R_OK | W_OK | X_OK) != 0) {
+    arguments["folder"].fail("must be a folder that you can read and write");
   }
   drop::Progress progress;
   return serve_site(arguments, "receive", progress, [&](Daemon& daemon) {

@@ -40,20 +40,22 @@ Transfer HttpExchange::read(MutableBytes into) {
   if (request_.stage() == Stage::kMalformed || response_.stage() == Stage::kMalformed) {
     return {Transfer::kFailed};
   }
-  if (!to_service_.empty()) {
-    const std::size_t size = std::min(into.size(), to_service_.size());
-    std::copy_n(to_service_.begin(), size, into.begin());
-    drop_front(to_service_, size);
-    return {Transfer::kDone, size};
-  }
+  if (to_service_.size() > request_.unjudged()) return pass_on(into);
   const Transfer got = application_->read(into);
   if (websocket_) return got;
   if (got.status == Transfer::kEnded && request_.stage() != Stage::kComplete) {
     return {Transfer::kFailed};
   }
   if (got.status != Transfer::kDone) return got;
-  const std::size_t size = request_.take(into.first(got.size));
+  append(to_service_, into.first(request_.take(into.first(got.size))));
   if (request_.stage() == Stage::kMalformed) return {Transfer::kFailed};
+  return pass_on(into);
+}
+
+Transfer HttpExchange::pass_on(MutableBytes into) {
+  const std::size_t size = std::min(into.size(), to_service_.size() - request_.unjudged());
+  std::copy_n(to_service_.begin(), size, into.begin());
+  drop_front(to_service_, size);
   return {size == 0 ? Transfer::kWouldBlock : Transfer::kDone, size};
 }
 
@@ -63,8 +65,8 @@ Transfer HttpExchange::write(ByteSpan bytes) {
     translate(bytes.first(taken_));
   }
   if (response_.stage() == Stage::kMalformed) return {Transfer::kFailed};
-  while (!to_application_.empty()) {
-    const Transfer put = application_->write(to_application_);
+  while (const std::size_t judged = to_application_.size() - response_.unjudged()) {
+    const Transfer put = application_->write(ByteSpan(to_application_).first(judged));
     if (put.status != Transfer::kDone) return put;
     drop_front(to_application_, put.size);
   }

@@ -28,6 +28,7 @@ class HttpExchange final : public Pipe {
   void finish() override;
 
  private:
+  Transfer pass_on(MutableBytes into);
   void translate(ByteSpan rest);
 
   std::unique_ptr<Pipe> application_;

@@ -8,7 +8,6 @@
 
 #include <algorithm>
 #include <boost/beast/http/basic_parser.hpp>
-#include <boost/beast/http/rfc7230.hpp>
 #include <boost/beast/http/status.hpp>
 #include <sstream>
 #include <utility>
@@ -127,6 +126,10 @@ struct HttpMessage::State {
     if (head_size > kLongestHead) stage = Stage::kMalformed;
     if (stage != Stage::kHead || pending.back() != '\n') return size;
     if (!text_of(pending).ends_with("\r\n")) pending.insert(pending.end() - 1, '\r');
+    // And some leave out the space before an empty reason.
+    const bool bare =
+        pending.size() == sizeof "HTTP/1.1 200\r\n" - 1 && text_of(pending).starts_with("HTTP/");
+    if (bare) pending.insert(pending.end() - 2, ' ');
     pending = copy_of(ByteSpan(pending).subspan(parse(pending, {})));
     return size;
   }
@@ -161,6 +164,12 @@ std::size_t HttpMessage::take(ByteSpan bytes, const BodySink& body) {
     used += state_->take_head_line(bytes.subspan(used));
   }
   return used;
+}
+
+// The line break after a chunk may pass: programs wait for it before they use the chunk.
+std::size_t HttpMessage::unjudged() const {
+  const std::size_t size = stage() == Stage::kBody ? state_->pending.size() : 0;
+  return size - std::min<std::size_t>(size, 2);
 }
 
 void HttpMessage::take_end() {
@@ -226,14 +235,6 @@ std::string HttpMessage::forwarded_headers(Next next) const {
 std::string_view reason_phrase(unsigned status) {
   const Text phrase = http::obsolete_reason(http::int_to_status(status));
   return {phrase.data(), phrase.size()};
-}
-
-std::optional<std::string> header_parameter(std::string_view value, std::string_view name) {
-  value.remove_prefix(std::min(value.find(';'), value.size()));
-  for (const auto& [key, text] : http::param_list({value.data(), value.size()})) {
-    if (lower_case(std::string(key)) == name) return std::string(text);
-  }
-  return std::nullopt;
 }
 
 }  // namespace lh

@@ -28,6 +28,8 @@ class HttpMessage {
   // chunk framing left in. A body with no stated length never completes. `body` is given its
   // content, without that framing.
   std::size_t take(ByteSpan bytes, const BodySink& body = {});
+  // How many of the last bytes taken are a line that has yet to be judged, such as a trailer.
+  std::size_t unjudged() const;
   // No more will come. That completes a body with no stated length, and cuts anything else.
   void take_end();
   Stage stage() const;
@@ -58,7 +60,5 @@ class HttpMessage {
 
 // Such as "Not Found".
 std::string_view reason_phrase(unsigned status);
-// Of a header such as `form-data; name="file"`. `name` is in lower case.
-std::optional<std::string> header_parameter(std::string_view value, std::string_view name);
 
 }  // namespace lh

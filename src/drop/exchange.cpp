@@ -18,21 +18,31 @@ constexpr std::size_t kBlock = std::size_t{256} << 10;
 
 }  // namespace
 
-Exchange::Exchange(int socket) : socket_(socket), buffer_(kBlock) {
+Exchange::Exchange(int socket, Ending& ending, const std::atomic<bool>& full)
+    : socket_(socket), ending_(ending), full_(full), buffer_(kBlock) {}
+
+bool Exchange::read_head() {
   while (request_.stage() == Stage::kHead) {
     const ByteSpan bytes = receive();
     rest_ = bytes.subspan(request_.take(bytes));
   }
-  if (request_.stage() != Stage::kMalformed) return;
+  if (request_.stage() != Stage::kMalformed) return true;
   send_page(400, "Bad request", "");
-  throw Cut();
+  return false;
 }
 
 // On a socket with a time limit, a wait ends with EINTR whenever the process is paused.
+std::size_t Exchange::patiently(const std::function<ssize_t()>& transfer) const {
+  for (;;) {
+    const ssize_t size = TEMP_FAILURE_RETRY(transfer());
+    if (size > 0) return static_cast<std::size_t>(size);
+    if (size == 0 || errno != EAGAIN || full_) throw Cut();
+  }
+}
+
 ByteSpan Exchange::receive() {
-  const ssize_t size = TEMP_FAILURE_RETRY(recv(socket_, buffer_.data(), buffer_.size(), 0));
-  if (size <= 0) throw Cut();
-  return ByteSpan(buffer_).first(static_cast<std::size_t>(size));
+  return ByteSpan(buffer_).first(
+      patiently([this] { return recv(socket_, buffer_.data(), buffer_.size(), 0); }));
 }
 
 std::string Exchange::path() const {
@@ -60,10 +70,8 @@ void Exchange::send_head(unsigned status, std::uint64_t length, std::string_view
 
 void Exchange::send(ByteSpan bytes) const {
   while (!bytes.empty()) {
-    const ssize_t size =
-        TEMP_FAILURE_RETRY(::send(socket_, bytes.data(), bytes.size(), MSG_NOSIGNAL));
-    if (size <= 0) throw Cut();
-    bytes = bytes.subspan(static_cast<std::size_t>(size));
+    bytes = bytes.subspan(
+        patiently([&] { return ::send(socket_, bytes.data(), bytes.size(), MSG_NOSIGNAL); }));
   }
 }
 
@@ -71,13 +79,6 @@ void Exchange::send_page(unsigned status, std::string_view title, std::string_vi
   const std::string page = html_page(title, html);
   send_head(status, page.size(), "Content-Type: text/html; charset=utf-8\r\n");
   if (request_.method() != "HEAD") send(bytes_of(page));
-}
-
-void Exchange::finish() const {
-  shutdown(socket_, SHUT_WR);
-  Bytes discarded(kBlock);
-  while (TEMP_FAILURE_RETRY(recv(socket_, discarded.data(), discarded.size(), 0)) > 0) {
-  }
 }
 
 std::string percent_decoded(std::string_view text) {

@@ -1,18 +1,21 @@
 #pragma once
 
 #include "client/http_message.h"
+#include "drop/ending.h"
 
 namespace lh::drop {
 
 // One request and its response, on a blocking socket that it does not own. Whatever meets a broken
-// connection, a malformed request or a long silence throws Cut.
+// connection or a malformed body throws Cut. So does the socket's time limit, while the server is
+// `full`.
 class Exchange {
  public:
   struct Cut : std::exception {};
 
-  // Reads the request's head.
-  explicit Exchange(int socket);
+  Exchange(int socket, Ending& ending, const std::atomic<bool>& full);
 
+  // False if it was malformed, and has been answered.
+  bool read_head();
   const HttpMessage& request() const { return request_; }
   // The target without its query, with percent signs decoded.
   std::string path() const;
@@ -23,13 +26,16 @@ class Exchange {
   void send_head(unsigned status, std::uint64_t length, std::string_view headers);
   void send(ByteSpan bytes) const;
   void send_page(unsigned status, std::string_view title, std::string_view html);
-  // Waits for the visitor to close, since closing first could overtake the response.
-  void finish() const;
+  // Learns whether the whole response reached the visitor.
+  void when_over(std::function<void(bool)> task) { ending_.on_over = std::move(task); }
 
  private:
   ByteSpan receive();
+  std::size_t patiently(const std::function<ssize_t()>& transfer) const;
 
   int socket_;
+  Ending& ending_;
+  const std::atomic<bool>& full_;
   HttpMessage request_{HttpMessage::Kind::kRequest};
   Bytes buffer_;
   // What followed the head.

@@ -1,13 +1,13 @@
 #include "drop/inbox.h"
 
 #include <fmt/core.h>
-#include <sys/statvfs.h>
 
-#include "base/error.h"
 #include "base/log.h"
 #include "client/html.h"
+#include "crypto/text.h"
 #include "drop/incoming_file.h"
 #include "drop/multipart.h"
+#include "drop/part_head.h"
 
 namespace lh::drop {
 namespace {
@@ -15,10 +15,6 @@ namespace {
 constexpr std::size_t kMostFiles = 1000;
 // For the boundaries and heads between a form's files.
 constexpr std::uint64_t kMostFraming = kMostFiles * 1024;
-// Strangers must not fill the disk, which the rest of the machine needs.
-constexpr std::uint64_t kSpareBytes = std::uint64_t{256} << 20;
-// Nor its table of files, which empty ones would.
-constexpr std::uint64_t kSpareFiles = 4096;
 // RFC 2046's. Each piece of a body costs as much work as the boundary is long.
 constexpr std::size_t kLongestBoundary = 70;
 
@@ -28,6 +24,23 @@ struct Refusal {
   std::string advice;
 };
 
+std::string lower_header(const HttpMessage& message, std::string_view name,
+                         std::string_view usual = "") {
+  return lower_case(message.header(name).value_or(std::string(usual)));
+}
+
+// Coded bytes would be stored as if they were the file.
+void check_plain(const HttpMessage& message) {
+  const std::string coding = lower_header(message, "content-transfer-encoding", "binary");
+  if ((coding == "binary" || coding == "8bit" || coding == "7bit") &&
+      lower_header(message, "content-encoding", "identity") == "identity" &&
+      lower_header(message, "transfer-encoding", "chunked") == "chunked") {
+    return;
+  }
+  throw Refusal{415, "The upload is encoded",
+                "Send the file's own bytes, with no compression or other coding."};
+}
+
 // The files of one request.
 class Upload {
  public:
@@ -35,11 +48,12 @@ class Upload {
 
   void read(Exchange& exchange) {
     const HttpMessage& request = exchange.request();
-    const bool form = request.method() == "POST";
+    const bool form = request.method() == "POST" ||
+                      lower_header(request, "content-type").starts_with("multipart/form-data");
     const std::uint64_t length = request.content_length().value_or(0);
     check_whole(request);
     check_size(length - (form ? std::min(length, kMostFraming) : 0));
-    check_room(length);
+    check_plain(request);
     Progress::Transfer transfer(inbox_.progress, request.content_length());
     const auto read_into = [&](const HttpMessage::BodySink& sink) {
       exchange.read_body([&](ByteSpan bytes) {
@@ -55,10 +69,7 @@ class Upload {
     const auto boundary = header_parameter(request.header("content-type").value_or(""), "boundary");
     if (!boundary || boundary->size() > kLongestBoundary) throw malformed();
     Multipart parts(*boundary);
-    parts.on_begin = [this](const std::optional<std::string>& name) {
-      // A browser sends an empty name if no file was chosen.
-      if (name && !name->empty()) begin(*name);
-    };
+    parts.on_begin = [this](const HttpMessage& head) { begin_part(head); };
     parts.on_content = [this](ByteSpan bytes) { write(bytes); };
     parts.on_end = [this] { end(); };
     read_into([&](ByteSpan bytes) {
@@ -92,18 +103,16 @@ class Upload {
     throw Refusal{413, "That is too large",
                   fmt::format("Send at most {} at a time.", format_size(inbox_.most_bytes))};
   }
-  void check_room(std::uint64_t bytes) const {
-    struct statvfs disk {};
-    if (statvfs(inbox_.folder.c_str(), &disk) != 0) {
-      throw Error("cannot store an upload: " + std::generic_category().message(errno));
-    }
-    const std::uint64_t available = std::uint64_t{disk.f_bavail} * disk.f_frsize;
-    // Some file systems have no such table, and count none.
-    const bool has_files = disk.f_files == 0 || disk.f_favail >= kSpareFiles;
-    if (has_files && available >= kSpareBytes && bytes <= available - kSpareBytes) return;
-    throw Error("an upload was refused, since the disk is nearly full");
-  }
 
+  void begin_part(const HttpMessage& head) {
+    check_plain(head);
+    const std::string disposition = head.header("content-disposition").value_or("");
+    if (const std::string name = file_name_in(disposition); !name.empty()) return begin(name);
+    if (lower_header(head, "content-type").starts_with("multipart/")) {
+      throw Refusal{415, "The form has a form inside it", "Send each file as a field of its own."};
+    }
+    field_ = header_parameter(disposition, "name").value_or("");
+  }
   void begin(std::string_view name) {
     if (count_ == kMostFiles) {
       throw Refusal{413, "Too many files", fmt::format("Send at most {} at a time.", kMostFiles)};
@@ -113,9 +122,10 @@ class Upload {
   }
   void write(ByteSpan bytes) {
     check_size(bytes_ += bytes.size());
-    if (!file_) return;
-    check_room(bytes.size());
-    file_->write(bytes);
+    // A part that names no file is kept only if it has content: browsers send an empty one when
+    // no file was chosen.
+    if (!file_) begin(field_);
+    if (file_) file_->write(bytes);
   }
   void end() {
     if (!file_) return;
@@ -128,6 +138,7 @@ class Upload {
   const Inbox& inbox_;
   std::optional<IncomingFile> file_;
   std::string name_;
+  std::string field_;
   std::uint64_t bytes_ = 0;
   std::size_t count_ = 0;
   std::string rows_;
@@ -143,9 +154,12 @@ void receive(const Inbox& inbox, Exchange& exchange) {
     throw;
   } catch (const Refusal& why) {
     refusal = why;
-  } catch (const std::runtime_error& error) {
+  } catch (const DiskFull& error) {
     log::warning("{}", error.what());
     refusal = {507, "The upload could not be stored", "The receiver has no room for it now."};
+  } catch (const std::runtime_error& error) {
+    log::warning("{}", error.what());
+    refusal = {500, "The upload could not be stored", "The receiver cannot write to its folder."};
   }
   const std::string kept = upload->table();
   upload.reset();
@@ -161,6 +175,12 @@ void receive(const Inbox& inbox, Exchange& exchange) {
 void Inbox::operator()(Exchange& exchange) const {
   const std::string_view method = exchange.request().method();
   if (method == "POST" || method == "PUT") return receive(*this, exchange);
+  const bool has_body = exchange.request().stage() != HttpMessage::Stage::kComplete;
+  if (has_body || (method != "GET" && method != "HEAD")) {
+    return exchange.send_page(
+        501, "That is no way to send a file",
+        paragraph("Nothing was kept. Use the form, or send a file with PUT."));
+  }
   if (exchange.path() != "/") return exchange.send_page(404, "There is no such page", "");
   exchange.send_page(
       200, "Send files",

@@ -2,12 +2,12 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
-#include <unistd.h>
+#include <sys/statvfs.h>
 
 #include <clocale>
 #include <cuchar>
 
-#include "base/error.h"
+#include "crypto/secret.h"
 #include "crypto/text.h"
 
 namespace lh::drop {
@@ -16,9 +16,23 @@ namespace {
 // Of a file system's 255, leaving room for a number.
 constexpr std::size_t kLongestName = 200;
 constexpr std::size_t kLongestExtension = 16;
+// Strangers must not fill the disk, which the rest of the machine needs.
+constexpr std::uint64_t kSpareBytes = std::uint64_t{256} << 20;
+// Nor its table of files, which empty ones would.
+constexpr std::uint64_t kSpareFiles = 4096;
+constexpr char32_t kLastLetter = 0x10ffff;
 
-[[noreturn]] void fail(std::string_view what) {
-  throw Error(fmt::format("cannot {} an upload: {}", what, std::generic_category().message(errno)));
+[[noreturn]] void fail(std::string_view what, int code = errno) {
+  const std::string message =
+      fmt::format("cannot {} an upload: {}", what, std::generic_category().message(code));
+  if (code == ENOSPC || code == EDQUOT || code == EFBIG) throw DiskFull(message);
+  throw Error(message);
+}
+
+FileDescriptor open_folder(const Path& path) {
+  FileDescriptor folder(open(path.c_str(), O_DIRECTORY | O_CLOEXEC));
+  if (!folder) fail("open the folder for");
+  return folder;
 }
 
 // These reorder or hide text, so that "gpj.exe" can be shown as "exe.jpg".
@@ -30,7 +44,7 @@ bool is_direction_mark(char32_t letter) {
 bool is_fit(char32_t letter) {
   const bool control = letter < 0x20 || (letter >= 0x7f && letter < 0xa0);
   // The file systems of memory sticks refuse these.
-  return !control && !is_direction_mark(letter) &&
+  return !control && letter <= kLastLetter && !is_direction_mark(letter) &&
          std::u32string_view(U"<>:\"|?*").find(letter) == std::u32string_view::npos;
 }
 
@@ -63,6 +77,7 @@ std::pair<std::string_view, std::string_view> split_extension(std::string_view n
 }  // namespace
 
 std::string safe_name(std::string_view given) {
+  given = given.substr(0, given.find_last_not_of("/\\") + 1);
   const auto [stem, extension] =
       split_extension(trimmed(given.substr(given.find_last_of("/\\") + 1)));
   const std::string name = cleaned(stem, kLongestName) + cleaned(extension, kLongestExtension);
@@ -71,42 +86,55 @@ std::string safe_name(std::string_view given) {
 }
 
 IncomingFile::IncomingFile(const Path& folder)
-    : temporary_(folder / ".incomplete-XXXXXX"),
-      descriptor_(mkostemp(temporary_.data(), O_CLOEXEC)) {
-  if (descriptor_ < 0) fail("begin");
+    : path_(folder),
+      folder_(open_folder(folder)),
+      temporary_(".incomplete-" + to_hex(ByteSpan(Secret::generate().bytes).first(8))) {
+  check_room(0, kSpareFiles);
+  file_ = FileDescriptor(
+      openat(folder_.get(), temporary_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+  if (!file_) fail("begin");
 }
 
 IncomingFile::~IncomingFile() {
-  if (!temporary_.empty()) unlink(temporary_.c_str());
-  close(descriptor_);
+  if (!temporary_.empty()) unlinkat(folder_.get(), temporary_.c_str(), 0);
+}
+
+// Only for bytes that have come: refusing a stated length would let anyone measure the disk.
+void IncomingFile::check_room(std::size_t bytes, std::uint64_t files) const {
+  struct statvfs disk {};
+  if (fstatvfs(folder_.get(), &disk) != 0) fail("store");
+  // Some file systems have no table of files, and count none.
+  const bool has_files = disk.f_files == 0 || disk.f_favail >= files;
+  if (has_files && std::uint64_t{disk.f_bavail} * disk.f_frsize >= kSpareBytes + bytes) return;
+  throw DiskFull("an upload was refused, since the disk is nearly full");
 }
 
 void IncomingFile::write(ByteSpan bytes) {
+  check_room(bytes.size(), 0);
   size_ += bytes.size();
   while (!bytes.empty()) {
-    const ssize_t size = ::write(descriptor_, bytes.data(), bytes.size());
+    const ssize_t size = ::write(file_.get(), bytes.data(), bytes.size());
     if (size <= 0) fail("write");
     bytes = bytes.subspan(static_cast<std::size_t>(size));
   }
 }
 
 Path IncomingFile::keep(const std::string& name) {
-  if (fsync(descriptor_) != 0) fail("write");
-  const Path folder = Path(temporary_).parent_path();
+  if (fsync(file_.get()) != 0) fail("write");
+  // Whichever folder has the path by now, so that the path that is returned is true.
+  const FileDescriptor folder = open_folder(path_);
   const auto [stem, extension] = split_extension(name);
-  Path path = folder / name;
-  for (int copy = 2;
-       renameat2(AT_FDCWD, temporary_.c_str(), AT_FDCWD, path.c_str(), RENAME_NOREPLACE) != 0;
+  std::string kept = name;
+  for (int copy = 2; !rename_new(folder_.get(), temporary_.c_str(), folder.get(), kept.c_str());
        ++copy) {
     if (errno != EEXIST) fail("name");
-    path = folder / fmt::format("{} ({}){}", stem, copy, extension);
+    kept = fmt::format("{} ({}){}", stem, copy, extension);
   }
   temporary_.clear();
-  const int entries = open(folder.c_str(), O_DIRECTORY | O_CLOEXEC);
-  const bool synced = fsync(entries) == 0;
-  close(entries);
-  if (!synced) fail("store");
-  return path;
+  if (fsync(folder.get()) == 0) return path_ / kept;
+  const int code = errno;
+  unlinkat(folder.get(), kept.c_str(), 0);
+  fail("store", code);
 }
 
 }  // namespace lh::drop

@@ -1,5 +1,7 @@
 #pragma once
 
+#include "base/error.h"
+#include "base/file_descriptor.h"
 #include "base/files.h"
 
 namespace lh::drop {
@@ -8,8 +10,12 @@ namespace lh::drop {
 // has no folder, no control or direction mark, and no leading dot or dash.
 std::string safe_name(std::string_view given);
 
+struct DiskFull : Error {
+  using Error::Error;
+};
+
 // A file that is being uploaded. Until `keep` it is hidden, under a name that says so, and
-// destroying it deletes it. Everything throws Error if the disk fails.
+// destroying it deletes it. Everything throws DiskFull, or Error if the disk fails.
 class IncomingFile {
  public:
   explicit IncomingFile(const Path& folder);
@@ -23,8 +29,13 @@ class IncomingFile {
   Path keep(const std::string& name);
 
  private:
+  void check_room(std::size_t bytes, std::uint64_t files) const;
+
+  Path path_;
+  // The folder may be renamed while the file is in it.
+  FileDescriptor folder_;
   std::string temporary_;
-  int descriptor_;
+  FileDescriptor file_;
   std::uint64_t size_ = 0;
 };
 

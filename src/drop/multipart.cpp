@@ -1,5 +1,6 @@
 #include "drop/multipart.h"
 
+#include <algorithm>
 #include <cstring>
 
 namespace lh::drop {
@@ -31,13 +32,14 @@ std::size_t Multipart::step(ByteSpan bytes) {
     head_.emplace(HttpMessage::Kind::kResponseToHead).take(bytes_of("HTTP/1.1 200 OK\r\n"));
     return 2;
   }
-  if (place_ == Place::kHead && head_) {
-    const std::size_t used = head_->take(bytes);
-    if (head_->stage() == HttpMessage::Stage::kMalformed) place_ = Place::kMalformed;
-    if (head_->stage() != HttpMessage::Stage::kComplete) return used;
-    place_ = Place::kContent;
-    on_begin(header_parameter(head_->header("content-disposition").value_or(""), "filename"));
-    return used;
+  if (place_ == Place::kHead && head_) return take_head_line(*head_, bytes);
+  if (place_ == Place::kAfterHead) {
+    // An empty part may share its blank line with the boundary that follows.
+    const std::string_view boundary = std::string_view(delimiter_).substr(2);
+    if (bytes.size() < boundary.size()) return 0;
+    const bool empty = text_of(bytes).starts_with(boundary);
+    place_ = empty ? Place::kAfterBoundary : Place::kContent;
+    if (empty) return boundary.size();
   }
   const auto* const found = static_cast<const std::uint8_t*>(
       memmem(bytes.data(), bytes.size(), delimiter_.data(), delimiter_.size()));
@@ -49,6 +51,21 @@ std::size_t Multipart::step(ByteSpan bytes) {
   if (found == nullptr) return content;
   place_ = Place::kAfterBoundary;
   return content + delimiter_.size();
+}
+
+// Browsers leave control characters in a file's name, though HTTP allows none in a head.
+std::size_t Multipart::take_head_line(HttpMessage& head, ByteSpan bytes) {
+  Bytes line = copy_of(bytes.first(std::min(text_of(bytes).find('\n'), bytes.size() - 1) + 1));
+  const auto is_control = [](std::uint8_t it) {
+    return it == 0x7f || (it < ' ' && it != '\t' && it != '\r' && it != '\n');
+  };
+  std::ranges::replace_if(line, is_control, '_');
+  const std::size_t used = head.take(line);
+  if (head.stage() == HttpMessage::Stage::kMalformed) place_ = Place::kMalformed;
+  if (head.stage() != HttpMessage::Stage::kComplete) return used;
+  place_ = Place::kAfterHead;
+  on_begin(head);
+  return used;
 }
 
 }  // namespace lh::drop

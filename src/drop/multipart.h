@@ -15,8 +15,8 @@ class Multipart {
   // Whether the closing boundary has come.
   bool complete() const { return place_ == Place::kAfterAll; }
 
-  // With the part's file name, if it has one.
-  Callback<const std::optional<std::string>&> on_begin;
+  // With the part's head.
+  Callback<const HttpMessage&> on_begin;
   Callback<ByteSpan> on_content;
   // Only when a boundary has shown that the part is whole.
   Callback<> on_end;
@@ -26,6 +26,7 @@ class Multipart {
     kBeforeAll,
     kAfterBoundary,
     kHead,
+    kAfterHead,
     kContent,
     kAfterAll,
     kMalformed
@@ -33,6 +34,7 @@ class Multipart {
 
   // Returns how much it used, which is 0 if it needs more.
   std::size_t step(ByteSpan bytes);
+  std::size_t take_head_line(HttpMessage& head, ByteSpan bytes);
 
   const std::string delimiter_;
   Place place_ = Place::kBeforeAll;

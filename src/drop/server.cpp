@@ -6,12 +6,11 @@
 #include <system_error>
 
 #include "base/log.h"
-#include "runtime/system_socket.h"
 
 namespace lh::drop {
 namespace {
 
-// Longer than a session takes to find a new path.
+// While the server is full. Longer than a session takes to find a new path.
 constexpr timeval kLongestSilence{.tv_sec = 120};
 constexpr std::string_view kFull =
     "HTTP/1.1 503 Service Unavailable\r\nRetry-After: 10\r\nContent-Type: text/plain\r\n"
@@ -19,49 +18,56 @@ constexpr std::string_view kFull =
 
 }  // namespace
 
-Server::Server(SystemLoop& loop, const Path& socket, Site site)
-    : loop_(loop),
-      site_(std::move(site)),
-      listener_(loop, socket, [this](auto accepted) { accept(std::move(accepted)); }) {}
-
 Server::~Server() {
-  for (const Connection& connection : connections_) {
-    shutdown(descriptor_of(*connection.socket), SHUT_RDWR);
-  }
+  for (const Connection& connection : connections_) shutdown(connection.socket.get(), SHUT_RDWR);
   for (Connection& connection : connections_) connection.thread.join();
 }
 
-void Server::accept(std::unique_ptr<Socket> socket) {
-  if (connections_.size() >= kMostConnections) {
-    socket->write(bytes_of(kFull));
-    return;
+std::unique_ptr<Pipe> Server::connect() {
+  std::array<int, 2> ends{};
+  if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0, ends.data()) != 0) {
+    return nullptr;
   }
-  const int descriptor = descriptor_of(*socket);
+  FileDescriptor socket(ends[0]);
+  const auto ending = std::make_shared<Ending>();
+  if (!start(socket, ending)) {
+    ending->answered = write(socket.get(), kFull.data(), kFull.size()) == std::ssize(kFull);
+  }
+  return pipe_to_site(loop_.adopt(ends[1]), ending);
+}
+
+bool Server::start(FileDescriptor& socket, const std::shared_ptr<Ending>& ending) {
+  if (full_) return false;
+  const int descriptor = socket.get();
   fcntl(descriptor, F_SETFL, 0);
   for (const int option : {SO_RCVTIMEO, SO_SNDTIMEO}) {
     setsockopt(descriptor, SOL_SOCKET, option, &kLongestSilence, sizeof kLongestSilence);
   }
-  const auto connection = connections_.insert(connections_.end(), {std::move(socket)});
+  const auto connection = connections_.emplace(connections_.end());
   const Task ended = lifetime_.guard([this, connection] {
     connection->thread.join();
     connections_.erase(connection);
+    full_ = false;
   });
   try {
-    connection->thread = std::thread([this, descriptor, ended] {
-      serve(descriptor);
+    connection->thread = std::thread([this, descriptor, ending, ended] {
+      serve(descriptor, *ending);
       loop_.defer(ended);
     });
   } catch (const std::system_error&) {  // The user's limit on threads.
-    connection->socket->write(bytes_of(kFull));
     connections_.erase(connection);
+    return false;
   }
+  connection->socket = std::move(socket);
+  full_ = connections_.size() >= kMostConnections;
+  return true;
 }
 
-void Server::serve(int socket) const {
+void Server::serve(int socket, Ending& ending) const {
   try {
-    Exchange exchange(socket);
-    site_(exchange);
-    exchange.finish();
+    Exchange exchange(socket, ending, full_);
+    if (exchange.read_head()) site_(exchange);
+    ending.answered = true;
   } catch (const Exchange::Cut&) {
     log::debug("a visitor's connection was cut");
   } catch (const std::runtime_error& error) {

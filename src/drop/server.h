@@ -3,36 +3,39 @@
 #include <list>
 #include <thread>
 
+#include "base/file_descriptor.h"
 #include "drop/exchange.h"
-#include "runtime/system_loop.h"
 
 namespace lh::drop {
 
-// A web server on a Unix socket, with a thread for each connection, so that a slow disk holds up no
-// circuit. Destroying it cuts every connection, and waits for the threads.
+// A web server for the streams of this process's host, with a thread for each, so that a slow disk
+// holds up no circuit. Destroying it cuts every connection, and waits for the threads.
 class Server {
  public:
   static constexpr std::size_t kMostConnections = 128;
   // Runs on many threads at once.
   using Site = std::function<void(Exchange&)>;
 
-  // Throws Error.
-  Server(SystemLoop& loop, const Path& socket, Site site);
+  Server(SystemLoop& loop, Site site) : loop_(loop), site_(std::move(site)) {}
   ~Server();
+
+  // Null if the process has no file to spare.
+  std::unique_ptr<Pipe> connect();
 
  private:
   struct Connection {
-    std::unique_ptr<Socket> socket;
+    FileDescriptor socket;
     std::thread thread;
   };
-  void accept(std::unique_ptr<Socket> socket);
-  void serve(int socket) const;
+  // Takes the socket, unless it returns false for lack of room.
+  bool start(FileDescriptor& socket, const std::shared_ptr<Ending>& ending);
+  void serve(int socket, Ending& ending) const;
 
   SystemLoop& loop_;
   const Site site_;
   std::list<Connection> connections_;
+  std::atomic<bool> full_ = false;
   Lifetime lifetime_;
-  Listener listener_;
 };
 
 }  // namespace lh::drop

@@ -1,13 +1,15 @@
 #include "drop/shared_files.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
-#include <unistd.h>
+#include <linux/openat2.h>
+#include <sys/syscall.h>
 
 #include <algorithm>
 #include <charconv>
-#include <fstream>
 
 #include "base/error.h"
+#include "base/file_descriptor.h"
 #include "base/log.h"
 #include "client/html.h"
 #include "drop/incoming_file.h"
@@ -15,29 +17,33 @@
 namespace lh::drop {
 namespace {
 
-namespace fs = std::filesystem;
-
 constexpr std::size_t kBlock = std::size_t{256} << 10;
 
-bool is_shown(const Path& path) {
-  std::error_code ignored;
-  const fs::file_status status = symlink_status(path, ignored);
-  return (is_regular_file(status) || is_directory(status)) &&
-         !path.filename().string().starts_with('.');
+// Without its first slash, and with no empty part.
+Path tidied(const Path& asked) {
+  Path path;
+  for (const Path& part : asked.relative_path()) {
+    if (!part.empty()) path /= part;
+  }
+  return path;
 }
 
-void send_list(Exchange& exchange, std::string_view title, const std::string& base,
-               const std::map<std::string, Path>& entries) {
-  std::string rows;
-  for (const auto& [name, path] : entries) {
-    std::error_code error;
-    const std::uint64_t size = file_size(path, error);
-    const std::string_view slash = error ? "/" : "";
-    rows += fmt::format("<tr><td><a href=\"{}/{}\">{}{}</a><td>{}\n", base, percent_encoded(name),
-                        escaped(name), slash, error ? "" : format_size(size));
+// It follows no link, wherever in the path, and does not wait for a pipe's writer.
+FileDescriptor open_plainly(const Path& path) {
+  const open_how how{.flags = O_RDONLY | O_NONBLOCK | O_NOCTTY | O_CLOEXEC,
+                     .resolve = RESOLVE_NO_SYMLINKS};
+  return FileDescriptor(
+      static_cast<int>(syscall(SYS_openat2, AT_FDCWD, path.c_str(), &how, sizeof how)));
+}
+
+std::vector<std::string> names_in(const FileDescriptor& folder) {
+  std::vector<std::string> names;
+  const Path opened = fmt::format("/proc/self/fd/{}", folder.get());
+  for (const Path& path : std::filesystem::directory_iterator(opened)) {
+    names.push_back(path.filename());
   }
-  exchange.send_page(200, title,
-                     rows.empty() ? paragraph("It is empty.") : "<table>\n" + rows + "</table>\n");
+  std::ranges::sort(names);
+  return names;
 }
 
 // Where a download that was cut goes on. Any other range gets the whole file, as HTTP allows.
@@ -52,6 +58,11 @@ std::uint64_t resume_at(const HttpMessage& request) {
 
 }  // namespace
 
+struct SharedFiles::Opened {
+  FileDescriptor file;
+  struct stat facts;
+};
+
 SharedFiles::SharedFiles(const std::vector<Path>& paths, Progress& progress) : progress_(progress) {
   for (const Path& given : paths) {
     if (access(given.c_str(), R_OK) != 0) {
@@ -59,86 +70,121 @@ SharedFiles::SharedFiles(const std::vector<Path>& paths, Progress& progress) : p
                                    std::generic_category().message(errno)));
     }
     const Path path = canonical(given);
-    if (!(is_regular_file(path) || is_directory(path)) || !path.has_filename()) {
-      throw UsageError(given.string() + " is not a file or a folder that can be shared");
+    Path name = tidied(given).filename();
+    if (name == "." || name == "..") name = path.filename();
+    if (!roots_.emplace(name, path).second) {
+      throw UsageError("two of those are named " + name.string());
     }
-    if (!roots_.emplace(path.filename(), path).second) {
-      throw UsageError("two of those are named " + path.filename().string());
+    if (!path.has_filename() || !find(name)) {
+      throw UsageError(given.string() + " is not a file or a folder that can be shared");
     }
   }
 }
 
-std::optional<Path> SharedFiles::find(const Path& asked) const {
-  std::optional<Path> found;
-  for (const Path& part : asked.relative_path()) {
-    if (part.empty()) continue;
-    if (found) {
-      if (!is_shown(*found /= part)) return std::nullopt;
-    } else if (const auto root = roots_.find(part); root != roots_.end()) {
-      found = root->second;
-    } else {
-      return std::nullopt;
-    }
+// Only what was opened is judged, since a path can lead elsewhere a moment later.
+std::optional<SharedFiles::Opened> SharedFiles::find(const Path& asked) const {
+  const auto root = asked.empty() ? roots_.end() : roots_.find(*asked.begin());
+  if (root == roots_.end()) return std::nullopt;
+  Path path = root->second;
+  for (auto part = std::next(asked.begin()); part != asked.end(); ++part) {
+    if (part->string().starts_with('.')) return std::nullopt;
+    path /= *part;
   }
-  return found;
+  Opened opened{open_plainly(path), {}};
+  if (!opened.file && (errno == EMFILE || errno == ENFILE || errno == ENOSYS)) {
+    throw Error("cannot open a shared file: " + std::generic_category().message(errno));
+  }
+  if (!opened.file || fstat(opened.file.get(), &opened.facts) != 0) return std::nullopt;
+  if (!S_ISREG(opened.facts.st_mode) && !S_ISDIR(opened.facts.st_mode)) return std::nullopt;
+  return opened;
 }
 
 bool SharedFiles::shows(const Path& path) const {
   return std::ranges::any_of(roots_, [this, real = canonical(path)](const auto& root) {
-    return find(real.lexically_relative(root.second.parent_path())) == real;
+    return real == root.second || find(root.first / real.lexically_relative(root.second));
   });
 }
 
-void SharedFiles::operator()(Exchange& exchange) const {
+void SharedFiles::operator()(Exchange& exchange) {
   const std::string_view method = exchange.request().method();
-  const std::string asked = exchange.path();
-  const bool reads = (method == "GET" || method == "HEAD") && asked.find('\0') == std::string::npos;
-  if (reads && asked == "/") return send_list(exchange, "Shared files", "", roots_);
-  const auto found = reads ? find(asked) : std::nullopt;
-  if (!found || access(found->c_str(), R_OK) != 0) {
+  const std::string text = exchange.path();
+  const Path asked = tidied(text);
+  const bool reads = (method == "GET" || method == "HEAD") && text.find('\0') == std::string::npos;
+  if (reads && asked.empty()) {
+    std::vector<std::string> names;
+    names.reserve(roots_.size());
+    for (const auto& [name, path] : roots_) names.push_back(name);
+    return send_list(exchange, "Shared files", asked, names);
+  }
+  const auto opened = reads ? find(asked) : std::nullopt;
+  if (!opened) {
     return exchange.send_page(404, "There is no such file",
                               "<p><a href=\"/\">Shared files</a></p>\n");
   }
-  if (!is_directory(*found)) return send_file(exchange, *found);
-  Entries entries;
-  for (const Path& path : fs::directory_iterator(*found)) {
-    if (is_shown(path)) entries.emplace(path.filename(), path);
-  }
+  if (!S_ISDIR(opened->facts.st_mode)) return send_file(exchange, asked, *opened);
+  send_list(exchange, asked.filename().string(), asked, names_in(opened->file));
+}
+
+void SharedFiles::send_list(Exchange& exchange, std::string_view title, const Path& folder,
+                            const std::vector<std::string>& names) const {
   std::string base;
-  for (const Path& part : Path(asked).relative_path()) {
-    if (!part.empty()) base += "/" + percent_encoded(part.string());
+  for (const Path& part : folder) base += "/" + percent_encoded(part.string());
+  std::string rows;
+  for (const std::string& name : names) {
+    const auto opened = find(folder / name);
+    if (!opened) continue;
+    const bool plain = S_ISREG(opened->facts.st_mode);
+    rows += fmt::format("<tr><td><a href=\"{}/{}\">{}{}</a><td>{}\n", base, percent_encoded(name),
+                        escaped(name), plain ? "" : "/",
+                        plain ? format_size(opened->facts.st_size) : "");
   }
-  send_list(exchange, found->filename().string(), base, entries);
+  exchange.send_page(200, title,
+                     rows.empty() ? paragraph("It is empty.") : "<table>\n" + rows + "</table>\n");
 }
 
 // Always as a download, so that no shared page runs under this address.
-void SharedFiles::send_file(Exchange& exchange, const Path& path) const {
-  std::ifstream file(path, std::ios::binary);
-  const std::uint64_t size = file_size(path);
-  const std::uint64_t first = resume_at(exchange.request());
+void SharedFiles::send_file(Exchange& exchange, const Path& asked, const Opened& opened) {
+  const auto size = static_cast<std::uint64_t>(opened.facts.st_size);
+  const std::string tag = versions_.tag_of(opened.facts);
+  const auto held = exchange.request().header("if-range");
+  const std::uint64_t first = held && held != tag ? 0 : resume_at(exchange.request());
+  // curl and wget do not say which version they hold, and wget would join a whole file to its part.
+  if (first > 0 && !held && !versions_.only_sent(asked, tag)) {
+    return exchange.send_page(412, "This download cannot be resumed",
+                              paragraph("The file may have changed. Download all of it again."));
+  }
   if (first > 0 && first >= size) {
     return exchange.send_head(416, 0, fmt::format("Content-Range: bytes */{}\r\n", size));
   }
-  const std::string name = path.filename();
   std::string headers = fmt::format(
-      "Content-Type: application/octet-stream\r\nAccept-Ranges: bytes\r\n"
+      "Content-Type: application/octet-stream\r\nAccept-Ranges: bytes\r\nETag: {}\r\n"
       "Content-Disposition: attachment; filename*=UTF-8''{}\r\n",
-      percent_encoded(name));
+      tag, percent_encoded(asked.filename().string()));
   if (first > 0) headers += fmt::format("Content-Range: bytes {}-{}/{}\r\n", first, size - 1, size);
   exchange.send_head(first > 0 ? 206 : 200, size - first, headers);
   if (exchange.request().method() == "HEAD") return;
 
-  Progress::Transfer transfer(progress_, size - first);
-  file.seekg(static_cast<std::streamoff>(first));
-  std::string block;
-  for (std::uint64_t left = size - first; left > 0; left -= block.size()) {
-    block.resize(std::min<std::uint64_t>(left, kBlock));
-    // The response then falls short of its length, so it does not look whole.
-    if (!file.read(block.data(), std::ssize(block))) throw Error("cannot read " + safe_name(name));
-    exchange.send(bytes_of(block));
-    transfer.advance(block.size());
+  versions_.note_sent(asked, tag);
+  const std::string name = safe_name(asked.filename().string());
+  const auto transfer = std::make_shared<Progress::Transfer>(progress_, size - first);
+  exchange.when_over([transfer, name, sent = format_size(size - first)](bool arrived) {
+    if (arrived) return log::info("sent {} ({})", name, sent);
+    log::warning("a download of {} was cut before the visitor was known to have it all", name);
+  });
+  await_next_tick(opened.facts);
+  Bytes block(std::min<std::uint64_t>(size - first, kBlock));
+  for (std::uint64_t at = first; at < size;) {
+    const ssize_t got = pread(opened.file.get(), block.data(), std::min(block.size(), size - at),
+                              static_cast<off_t>(at));
+    // Before the block leaves, so that even a cut download holds one version only.
+    if (!is_unchanged(opened.file.get(), opened.facts)) {
+      throw Error(name + " changed while it was being sent");
+    }
+    if (got <= 0) throw Error("cannot read " + name);
+    exchange.send(ByteSpan(block).first(got));
+    transfer->advance(got);
+    at += got;
   }
-  log::info("sent {} ({})", safe_name(name), format_size(size - first));
 }
 
 }  // namespace lh::drop

@@ -54,8 +54,11 @@ Backend::Backend(Loop& loop, SocketAddress address, std::optional<HostName> name
   probe();
 }
 
+Backend::Backend(Loop& loop, std::function<std::unique_ptr<Pipe>()> built_in)
+    : loop_(loop), built_in_(std::move(built_in)), next_probe_(loop) {}
+
 bool Backend::is_up() {
-  if (looks_.left(loop_.now()) > 0) look();
+  if (!built_in_ && looks_.left(loop_.now()) > 0) look();
   return up_;
 }
 
@@ -177,6 +180,7 @@ void BackendDial::review() {
 void BackendDial::take_turn() { is_wanted() ? connect() : on_failed(true); }
 
 void BackendDial::connect() {
+  if (backend_->built_in_) return step_.start(0s, [this] { hand_over(backend_->built_in_()); });
   address_ = backend_->address_;
   const auto source = alias_ ? loopback_source(*alias_, address_) : std::nullopt;
   workers_.compute(
@@ -200,7 +204,11 @@ void BackendDial::connected(std::error_code error) {
   backend_->last_taken_ = backend_->loop_.now();
   backend_->round_trip_ = backend_->last_taken_ - dialled_;
   if (place_) backend_->window_ = std::min(backend_->window_ + 1, kMostWindow);
-  auto pipe = pipe_of(std::move(socket_));
+  hand_over(pipe_of(std::move(socket_)));
+}
+
+void BackendDial::hand_over(std::unique_ptr<Pipe> pipe) {
+  if (!pipe) return on_failed(true);
   pipe->hold(std::move(file_));
   on_connected(std::move(pipe));
 }

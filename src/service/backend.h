@@ -24,6 +24,8 @@ class Backend {
   // With a name, it is at whichever of that name's addresses answers, and is looked up again while
   // none does.
   Backend(Loop& loop, SocketAddress address, std::optional<HostName> name = std::nullopt);
+  // A server in this process, which is always up.
+  Backend(Loop& loop, std::function<std::unique_ptr<Pipe>()> built_in);
 
   // It never waits.
   bool is_up();
@@ -47,6 +49,7 @@ class Backend {
   Loop& loop_;
   SocketAddress address_;
   std::optional<HostName> name_;
+  std::function<std::unique_ptr<Pipe>()> built_in_;
   std::vector<Endpoint> named_;
   std::optional<NameLookup> lookup_;
   std::size_t probe_moves_ = 0;
@@ -88,6 +91,7 @@ class BackendDial {
   void take_turn();
   void connect();
   void connected(std::error_code error);
+  void hand_over(std::unique_ptr<Pipe> pipe);
   void wait();
   void review();
 

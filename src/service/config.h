@@ -5,6 +5,7 @@
 #include "directory/descriptor.h"
 #include "runtime/loop.h"
 #include "runtime/names.h"
+#include "session/pipe.h"
 
 namespace lh {
 
@@ -16,6 +17,8 @@ struct Port {
   bool client_header = false;
   // If set, it stands in for `backend`.
   std::optional<HostName> name;
+  // So does this, for a server in this process. It gives null if it has no room.
+  std::function<std::unique_ptr<Pipe>()> built_in;
 };
 using Ports = std::map<std::uint16_t, Port>;
 

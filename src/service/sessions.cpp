@@ -18,7 +18,10 @@ void Sessions::set_ports(const Ports& ports) {
   std::erase_if(offers_, [&](const auto& offer) { return !ports.contains(offer.first); });
   for (const auto& [number, port] : ports) {
     Offer& offer = offers_[number];
-    if (!offer.backend || offer.port.backend != port.backend || offer.port.name != port.name) {
+    if (port.built_in) {
+      offer.backend = std::make_shared<Backend>(loop_, port.built_in);
+    } else if (!offer.backend || offer.port.backend != port.backend ||
+               offer.port.name != port.name) {
       offer.backend = std::make_shared<Backend>(loop_, port.backend, port.name);
     }
     offer.port = port;

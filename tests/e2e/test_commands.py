@@ -88,6 +88,13 @@ def test_a_mistake_gets_one_line_that_names_it(words, cause, tmp_path):
     assert not [path for path in tmp_path.rglob("*") if path.is_file()]
 
 
+@pytest.mark.parametrize("words", ["authority init --advertise 127.0.0.1:1", "service key tips"])
+def test_output_that_is_lost_fails_the_command(words, tmp_path):
+    full = ["sh", "-c", 'exec "$@" >/dev/full', "sh"]
+    result = run(*words.split(), "--state", tmp_path / "state", prefix=full, status=1)
+    assert "cannot write the output: No space left" in result.stderr
+
+
 @pytest.mark.parametrize(
     "content, cause",
     [

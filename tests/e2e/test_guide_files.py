@@ -12,30 +12,17 @@ from urllib.parse import quote, urlsplit
 import pytest
 from harness import PATIENCE, Daemon, eventually, read_all, run
 from harness.chromium import Chromium
+from harness.drops import start, status_of
 from harness.guides import Guide
 from harness.scenarios import needs_namespaces
 
 ODD_NAME = "<b>é & \"x\" #1?.txt"
 
 
-def start(lab, network, folder, *words, **options):
-    prefix = ["env", "-C", str(folder)]
-    arguments = [*words, "--network", network.file]
-    daemon = lab.own(Daemon(lab.folder("site"), arguments, prefix, **options))
-    url = eventually(daemon.lines, "the URL")[0]
-    assert re.fullmatch(r"http://\w{56}\.lantern/", url)
-    return daemon, urlsplit(url).hostname
-
-
 def visitor(lab, client, address):
     folder = lab.folder("visitor")
     words = {"ADDRESS": address, "run --": f"run --state {client.state} --"}
     return Guide("files.md", folder, words), folder
-
-
-def status_of(client, address, path, *options):
-    words = ["--path-as-is", "-o", "/dev/null", "-w", "%{http_code}", *options]
-    return int(client.curl(f"http://{address}{path}", *words).stdout)
 
 
 @pytest.fixture
@@ -56,7 +43,7 @@ def test_sharing(lab, network, client, shared):
     guide, home = visitor(lab, client, address)
     guide.take("Sharing")
     report = (folder / "report.pdf").read_bytes()
-    (home / "report.pdf").write_bytes(report[:1000])
+    (home / "report.pdf").write_bytes(client.get(address, "/report.pdf")[:1000])
     guide.run("Sharing")
     assert (home / "report.pdf").read_bytes() == report
     assert client.get(address, "/photos/old/" + quote(ODD_NAME)).decode().endswith(ODD_NAME)

@@ -138,6 +138,28 @@ TEST(HttpProxy, AServiceCannotSpeakForTheClient) {
   EXPECT_TRUE(exchange(head("GET"), chunked + "Lanternhouse-Errors: 0\r\n\r\n").shut);
 }
 
+TEST(HttpProxy, NoPartOfATrailerPassesBeforeItIsJudged) {
+  const std::string chunked = "Transfer-Encoding: chunked\r\n";
+  for (const std::string end : {"\r\n\n", "\r\n\r\n"}) {
+    const std::string body = "2\r\nhi\r\n0\r\nLanternhouse-Error: busy" + end;
+    const std::string response =
+        std::string("HTTP/1.1 200 OK\r\n").append(chunked + "\r\n").append(body);
+    for (const std::size_t piece : {1, 7, 4096}) {
+      EXPECT_THAT(exchange_in(piece, head("GET"), response).to_application, Not(HasSubstr("busy")));
+      EXPECT_THAT(exchange_in(piece, head("POST", chunked) + body, "").to_service,
+                  Not(HasSubstr("busy")));
+    }
+  }
+  EXPECT_THAT(
+      exchange(head("GET"), "HTTP/1.1 200 OK\r\n" + chunked + "\r\n2\r\nhi\r\n").to_application,
+      EndsWith("hi\r\n"));
+}
+
+TEST(HttpProxy, AStatusNeedsNoSpaceAfterIt) {
+  EXPECT_EQ(exchange(head("GET"), "HTTP/1.1 200\r\n\r\nhi").to_application,
+            "HTTP/1.1 200 \r\nConnection: close\r\n\r\nhi");
+}
+
 TEST(HttpProxy, ARequestThatIsCutShortFailsTheStream) {
   EXPECT_TRUE(exchange(head("POST", "Content-Length: 4\r\n") + "bod").failed);
 }

@@ -3,6 +3,7 @@
 #include "base/random.h"
 #include "drop/incoming_file.h"
 #include "drop/multipart.h"
+#include "drop/part_head.h"
 #include "support/temp_folder.h"
 
 namespace lh::drop {
@@ -10,7 +11,9 @@ namespace {
 
 struct Form {
   Form() {
-    parts.on_begin = [this](const auto& name) { seen += "<" + name.value_or("none") + ">"; };
+    parts.on_begin = [this](const HttpMessage& head) {
+      seen += "<" + file_name_in(head.header("content-disposition").value_or("")) + ">";
+    };
     parts.on_content = [this](ByteSpan bytes) { seen += text_of(bytes); };
     parts.on_end = [this] { seen += "</>"; };
   }
@@ -23,15 +26,40 @@ constexpr std::string_view kBody =
     "one\r\n--edg\r\n\r\n--edge\r\ncontent-disposition: form-data; name=\"note\"\r\n\r\n"
     "\r\n--edge--\r\n";
 
+std::string seen_of(std::string_view body, std::size_t step) {
+  Form form;
+  for (std::size_t at = 0; at < body.size(); at += step) {
+    EXPECT_TRUE(form.parts.take(bytes_of(body.substr(at, step))));
+  }
+  EXPECT_TRUE(form.parts.complete());
+  return form.seen;
+}
+
 TEST(Multipart, PartsAreTheSameHoweverTheBodyIsSplit) {
   for (std::size_t step = 1; step <= kBody.size(); ++step) {
-    Form form;
-    for (std::size_t at = 0; at < kBody.size(); at += step) {
-      ASSERT_TRUE(form.parts.take(bytes_of(kBody.substr(at, step))));
-    }
-    EXPECT_TRUE(form.parts.complete());
-    EXPECT_EQ(form.seen, "<a; b.txt>one\r\n--edg\r\n</><none></>");
+    EXPECT_EQ(seen_of(kBody, step), "<a; b.txt>one\r\n--edg\r\n</><></>");
   }
+}
+
+TEST(Multipart, AnEmptyPartMayShareItsBlankLineWithTheBoundary) {
+  constexpr std::string_view kTight =
+      "--edge\r\nContent-Disposition: form-data; filename=a\r\n\r\n"
+      "--edge\r\nContent-Disposition: form-data; filename=b\r\n\r\n--e\r\n--edge--";
+  for (std::size_t step = 1; step <= kTight.size(); ++step) {
+    EXPECT_EQ(seen_of(kTight, step), "<a></><b>--e</>");
+  }
+}
+
+TEST(Multipart, AFilesNameIsReadAsSendersWriteIt) {
+  const std::vector<std::pair<std::string, std::string>> cases{
+      {R"(name="f"; filename="notes\")", R"(notes\)"},
+      {R"(filename="C:\a\b.txt" ; size=1)", R"(C:\a\b.txt)"},
+      {R"(filename="say \"x\".txt")", R"(say "x".txt)"},
+      {R"(name="; filename=a"; FILENAME = é.pdf)", "é.pdf"},
+      {"name=file[]; bare; filename=a", "a"},
+      {"filename=e; filename*=utf-8'fr'%C3%A9's", "é's"},
+      {"name=f", ""}};
+  for (const auto& [given, name] : cases) EXPECT_EQ(file_name_in("form-data; " + given), name);
 }
 
 TEST(Multipart, NoPartEndsBeforeItsBoundary) {
@@ -68,6 +96,8 @@ TEST(SafeName, ItIsOnePlainFilesName) {
       {"a\x1b[2J\nb<i>", "a_[2J_b_i_"},
       {std::string("a\0b", 3), "a_b"},
       {"photo\xe2\x80\xaegpj.exe", "photo_gpj.exe"},  // NOLINT(misc-misleading-bidirectional)
+      {"notes\\", "notes"},
+      {"a\xf4\x90\x80\x80.txt", "a_.txt"},
       {"cut\xc3", "cut_"}};
   for (const auto& [given, safe] : cases) EXPECT_EQ(safe_name(given), safe);
   const std::string stem(199, 'a');

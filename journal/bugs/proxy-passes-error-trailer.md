@@ -1,0 +1,18 @@
+# A service could pass `Lanternhouse-Error` as a trailer
+
+**Found by** the model tester for connectors.
+
+**How it showed.** With the trailer ended by a bare line feed, curl showed the field and exited 0.
+
+**Cause.** The proxy passed on bytes that Beast had not yet parsed. Beast looks at trailers only once they are
+whole.
+
+**Fix.** `HttpMessage::unjudged` counts those bytes, and the proxy holds them back in both directions.
+
+**Considered, and wrong guesses.** Holding back all that is unparsed, as the note says, also holds the line
+break after each chunk until the next. Programs that wait for it would get a stream of events one late. So
+those two bytes pass.
+
+**Cost.** Request bodies are copied once more.
+
+**Test.** `HttpProxy.NoPartOfATrailerPassesBeforeItIsJudged`.

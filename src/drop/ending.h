@@ -1,0 +1,33 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+
+#include "runtime/system_loop.h"
+#include "session/pipe.h"
+
+namespace lh::drop {
+
+// What the socket between a visitor's stream and its thread cannot carry: whether an end was clean.
+// Both hold it.
+struct Ending {
+  Ending() = default;
+  Ending(const Ending&) = delete;
+  Ending& operator=(const Ending&) = delete;
+  ~Ending() {
+    if (on_over) on_over(arrived);
+  }
+
+  // The thread has written the whole response.
+  std::atomic<bool> answered = false;
+  // And the visitor has it.
+  std::atomic<bool> arrived = false;
+  // On either thread.
+  std::function<void(bool arrived)> on_over;
+};
+
+// The stream's end of that socket. It resets the stream if the thread leaves before it has
+// answered.
+std::unique_ptr<Pipe> pipe_to_site(std::unique_ptr<Socket> socket, std::shared_ptr<Ending> ending);
+
+}  // namespace lh::drop
