@@ -6,7 +6,6 @@
 
 #include "base/error.h"
 #include "base/log.h"
-#include "cli/splice.h"
 #include "wire/codec.h"
 
 namespace lh {
@@ -25,7 +24,10 @@ class Door::Passage {
       : door_(door),
         near_(std::move(application)),
         request_{destination.visitor.service, destination.port, destination.stranger},
-        patience_(door.loop_) {}
+        patience_(door.loop_) {
+    ++door_.unopened_;
+  }
+  ~Passage() { count_as_opened(); }
 
   void start(std::list<Passage>::iterator place) {
     place_ = place;
@@ -46,22 +48,29 @@ class Door::Passage {
     });
   }
 
-  bool sent_all() const { return splice_ && splice_->sent_all(); }
-  void let_go() {
-    if (splice_) splice_->let_go();
+  Sending wind_up() {
+    return opened_ ? splice_->wind_up(Splice::From::kNear) : Sending::kAwaitsReader;
   }
 
  private:
+  void count_as_opened() {
+    if (!std::exchange(opened_, true)) --door_.unopened_;
+  }
+  void open(Splice& splice) {
+    count_as_opened();
+    splice.open();
+  }
+
   // The application's first bytes follow the request at once, and so can travel with the visit.
   void connected() {
     const bool streams = door_.kind_ == Kind::kStreams;
     if (streams) dialling_->write(wire::encode(request_));
-    Splice& splice = splice_.emplace(std::move(near_), pipe_of(std::move(dialling_)),
+    Splice& splice = splice_.emplace(door_.loop_, std::move(near_), pipe_of(std::move(dialling_)),
                                      streams ? Splice::Inward::kFramed : Splice::Inward::kPlain);
     splice.on_ended = [this](bool clean) {
       end(clean ? std::nullopt : std::optional<std::string>(kCut));
     };
-    streams ? read_verdict(splice) : splice.open();
+    streams ? read_verdict(splice) : open(splice);
   }
 
   // A byte at a time, to leave what follows in the socket.
@@ -75,7 +84,7 @@ class Door::Passage {
       return splice.far().when_readable([this, &splice] { read_verdict(splice); });
     }
     if (got.status != Transfer::kDone) return end("the client has stopped");
-    if (verdict_.empty()) return splice.open();
+    if (verdict_.empty()) return open(splice);
     const Json failure = Json::parse(verdict_);
     end(failure.value("error", "") + ": " + failure.value("message", "") + " " +
         failure.value("advice", ""));
@@ -83,6 +92,7 @@ class Door::Passage {
 
   void end(const std::optional<std::string>& why) {
     Door& door = door_;
+    if (why && (!splice_ || splice_->unanswered())) ++door.lost_;
     door.passages_.erase(place_);
     door.on_ended(why);
   }
@@ -96,13 +106,14 @@ class Door::Passage {
   OpenFiles::Lease far_file_ = door_.files_.take();
   Bytes verdict_;
   std::optional<Splice> splice_;
+  bool opened_ = false;
 };
 
 Door::Door(SystemLoop& loop, Path state, Kind kind)
     : loop_(loop),
       state_(std::move(state)),
       kind_(kind),
-      files_(loop),
+      files_(loop.files()),
       refusal_(loop),
       retry_(loop) {
   ask();
@@ -112,7 +123,7 @@ Door::~Door() = default;
 
 void Door::ask() {
   endpoint_.reset();
-  const Json request{{"command", "door"}, {"streams", kind_ == Kind::kStreams}};
+  const Json request{{"command", "door"}, {"streams", kind_ == Kind::kStreams}, {"receipts", true}};
   question_.emplace(loop_, state_, request).on_answer = [this](const Json& answer) {
     answered(answer);
   };
@@ -148,7 +159,8 @@ void Door::require_client() {
 }
 
 void Door::admit(std::unique_ptr<Pipe> application, const Destination& destination) {
-  if (files_.left() < 2) {
+  // The client may be this process, and then each passage is about to take a third file.
+  if (files_.left() < 3 + unopened_) {
     return refusal_.start(0s, [this] { on_ended("the limit of open files is reached"); });
   }
   application->hold(files_.take());
@@ -161,8 +173,10 @@ void warn_unless_clean(const std::optional<std::string>& why) {
   if (why) log::warning("{}", *why);
 }
 
-bool Door::sent_all() const { return std::ranges::all_of(passages_, &Passage::sent_all); }
-
-void Door::let_go() { std::ranges::for_each(passages_, &Passage::let_go); }
+Sending Door::wind_up() {
+  Sending all = Sending::kDelivered;
+  for (Passage& passage : passages_) all = std::max(all, passage.wind_up());
+  return all;
+}
 
 }  // namespace lh

@@ -3,8 +3,8 @@
 #include <list>
 
 #include "cli/ask.h"
+#include "cli/splice.h"
 #include "client/dialect.h"
-#include "runtime/open_files.h"
 
 namespace lh {
 
@@ -32,10 +32,10 @@ class Door {
 
   // Joins an application to a stream of its own. `destination` is for kStreams.
   void admit(std::unique_ptr<Pipe> application, const Destination& destination = {});
-  // Whether the client has all that the applications sent, and the end of each.
-  bool sent_all() const;
-  // After that: lets the client finish their streams without this process.
-  void let_go();
+  // For when the applications have ended: see Splice::wind_up.
+  Sending wind_up();
+  // How many streams have been cut that were Splice::unanswered.
+  std::size_t lost() const { return lost_; }
 
   // For each application: nothing after a clean end of both directions, and otherwise why not.
   Callback<const std::optional<std::string>&> on_ended;
@@ -48,13 +48,16 @@ class Door {
   SystemLoop& loop_;
   const Path state_;
   const Kind kind_;
-  OpenFiles files_;
+  OpenFiles& files_;
   Timer refusal_;
   Timer retry_;
   std::optional<Question> question_;
   // While the door is open.
   std::optional<Endpoint> endpoint_;
   bool awaited_ = false;
+  std::size_t lost_ = 0;
+  // Passages that the client has yet to answer.
+  std::size_t unopened_ = 0;
   std::list<Passage> passages_;
 };
 

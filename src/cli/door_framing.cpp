@@ -8,60 +8,96 @@ namespace {
 
 using Length = std::uint32_t;
 
+constexpr Length kEnd = 0;
+constexpr Length kReceipt = ~Length{};
+
 class Framer final : public Pipe {
  public:
-  explicit Framer(std::unique_ptr<Pipe> socket) : socket_(std::move(socket)) {
+  Framer(std::unique_ptr<Pipe> socket, bool receipts)
+      : socket_(std::move(socket)), receipts_(receipts) {
     socket_->write(bytes_of("\n"));
   }
 
-  Transfer read(MutableBytes into) override { return socket_->read(into); }
+  Transfer read(MutableBytes into) override {
+    const Transfer got = socket_->read(into);
+    return failed_ && got.status == Transfer::kEnded ? Transfer{Transfer::kFailed} : got;
+  }
   Transfer write(ByteSpan bytes) override {
-    if (left_ == 0) begin_piece(bytes.size());
-    if (const Transfer put = write_header(); put.status != Transfer::kDone) return put;
+    if (left_ == 0) add_length(static_cast<Length>(left_ = bytes.size()));
+    if (const Transfer put = write_lengths(); put.status != Transfer::kDone) return put;
     const Transfer put = socket_->write(bytes.first(std::min(bytes.size(), left_)));
     left_ -= put.size;
+    if (receipt_due_) write_marks();
     return put;
   }
   void when_readable(Task task) override { socket_->when_readable(std::move(task)); }
-  void when_writable(Task task) override { socket_->when_writable(std::move(task)); }
+  void when_writable(Task task) override {
+    writer_ = std::move(task);
+    await_room();
+  }
   void shut_down_writing() override {
-    begin_piece(0);
-    write_end();
+    add_length(kEnd);
+    write_marks();
   }
   void when_reset(Task task) override { socket_->when_reset(std::move(task)); }
   bool wants_receipt() const override { return true; }
-  // The socket's end stands for the service's too, if that has found no room yet.
-  void finish() override { socket_->finish(); }
+  void take_receipt() override {
+    receipt_due_ = receipts_;
+    write_marks();
+  }
+  // The socket's end stands for the marks that have found no room yet.
+  void finish() override {
+    lengths_.clear();
+    socket_->shut_down_writing();
+    socket_->finish();
+  }
+  Delivery delivery() const override { return socket_->delivery(); }
+  void when_settled(Task task) override { socket_->when_settled(std::move(task)); }
 
  private:
-  void begin_piece(std::size_t size) {
-    left_ = size;
-    header_.resize(sizeof(Length));
-    store(MutableBytes(header_), static_cast<Length>(size));
+  void add_length(Length length) {
+    lengths_.resize(lengths_.size() + sizeof length);
+    store(MutableBytes(lengths_).last(sizeof length), length);
   }
-  Transfer write_header() {
-    while (!header_.empty()) {
-      const Transfer put = socket_->write(header_);
+  Transfer write_lengths() {
+    while (!lengths_.empty()) {
+      const Transfer put = socket_->write(lengths_);
       if (put.status != Transfer::kDone) return put;
-      header_.erase(header_.begin(), header_.begin() + static_cast<std::ptrdiff_t>(put.size));
+      lengths_.erase(lengths_.begin(), lengths_.begin() + static_cast<std::ptrdiff_t>(put.size));
     }
     return {Transfer::kDone};
   }
-  void write_end() {
-    if (write_header().status != Transfer::kWouldBlock) return;
-    socket_->when_writable([this] { write_end(); });
+  // They go between pieces.
+  void write_marks() {
+    if (left_ > 0) return;
+    if (std::exchange(receipt_due_, false)) add_length(kReceipt);
+    const Transfer::Status status = write_lengths().status;
+    if (status == Transfer::kWouldBlock) await_room();
+    failed_ |= status == Transfer::kFailed;
+  }
+  void await_room() {
+    socket_->when_writable([this] {
+      write_marks();
+      if (const Task writer = std::exchange(writer_, nullptr)) writer();
+    });
   }
 
   std::unique_ptr<Pipe> socket_;
-  Bytes header_;
-  // Of the piece that the header announces.
+  const bool receipts_;
+  bool receipt_due_ = false;
+  // The write of a mark has used up a reset, after which a read finds a plain end.
+  bool failed_ = false;
+  // Still to be written.
+  Bytes lengths_;
+  // Of the piece that the last length announces.
   std::size_t left_ = 0;
+  Task writer_;
 };
 
 }  // namespace
 
-std::unique_ptr<Pipe> framed_for_door(std::unique_ptr<Pipe> socket) {
-  return std::make_unique<Framer>(std::move(socket));
+std::unique_ptr<Pipe> framed_for_door(std::unique_ptr<Pipe> socket, bool receipts) {
+  return std::make_unique<Framer>(std::move(socket), receipts);
 }
 
 void DoorDeframer::take(ByteSpan bytes, Bytes& into) {
@@ -73,8 +109,10 @@ void DoorDeframer::take(ByteSpan bytes, Bytes& into) {
     if (left_ > 0) {
       left_ -= part.size();
     } else if (header_.size() == sizeof(Length)) {
-      left_ = load<Length>(std::exchange(header_, {}));
-      ended_ = left_ == 0;
+      const auto length = load<Length>(std::exchange(header_, {}));
+      ended_ |= length == kEnd;
+      has_receipt_ |= length == kReceipt;
+      left_ = length == kReceipt ? 0 : length;
     }
   }
 }

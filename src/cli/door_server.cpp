@@ -13,6 +13,8 @@ namespace {
 
 class Forwarding final : public Dialect {
  public:
+  explicit Forwarding(bool receipts) : receipts_(receipts) {}
+
   Step read(Bytes& input) override {
     wire::Reader in(input);
     DoorRequest request;
@@ -34,8 +36,11 @@ class Forwarding final : public Dialect {
   std::size_t common_prefix() const override { return 0; }
   std::unique_ptr<Pipe> filter(std::unique_ptr<Pipe> application, Bytes& input,
                                std::size_t sent) override {
-    return framed_for_door(Dialect::filter(std::move(application), input, sent));
+    return framed_for_door(Dialect::filter(std::move(application), input, sent), receipts_);
   }
+
+ private:
+  bool receipts_;
 };
 
 }  // namespace
@@ -46,7 +51,11 @@ void answer_doors(ControlServer& control, Loop& loop, Client& client,
                       on_count = std::move(on_count)](int change) { on_count(*open += change); };
   control.handle("door", [&, count](const Json& request, const Reply& reply) {
     Proxy::MakeDialect dialect = [] { return std::make_unique<HttpProxy>(); };
-    if (request.value("streams", false)) dialect = [] { return std::make_unique<Forwarding>(); };
+    if (request.value("streams", false)) {
+      dialect = [receipts = request.value("receipts", false)] {
+        return std::make_unique<Forwarding>(receipts);
+      };
+    }
     // Its control connection and its listener.
     const auto files = std::make_shared<std::array<OpenFiles::Lease, 2>>(
         std::array{client.files().take(), client.files().take()});

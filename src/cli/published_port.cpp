@@ -4,8 +4,8 @@
 #include <poll.h>
 #include <sys/socket.h>
 
+#include "base/log.h"
 #include "cli/furnishing.h"
-#include "cli/splice.h"
 #include "cli/visiting.h"
 #include "runtime/system_socket.h"
 
@@ -48,6 +48,7 @@ class HostSocket final : public Pipe {
 }  // namespace
 
 struct PublishedPort::Visit {
+  std::array<OpenFiles::Lease, 2> files;
   std::unique_ptr<Pipe> host;
   std::unique_ptr<Socket> dialling;
   std::optional<Splice> splice;
@@ -66,6 +67,14 @@ PublishedPort::PublishedPort(SystemLoop& loop, const Enclosure& enclosure, std::
 
 PublishedPort::~PublishedPort() = default;
 
+Sending PublishedPort::wind_up() {
+  Sending all = Sending::kDelivered;
+  for (Visit& visit : visits_) {
+    if (visit.splice) all = std::max(all, visit.splice->wind_up(Splice::From::kFar));
+  }
+  return all;
+}
+
 void PublishedPort::follow() {
   next_look_.start(kLookEvery, [this] { follow(); });
   if (!is_listening(enclosure_.open_socket(AF_NETLINK, SOCK_DGRAM, NETLINK_SOCK_DIAG), inside_)) {
@@ -76,19 +85,26 @@ void PublishedPort::follow() {
 }
 
 void PublishedPort::admit(std::unique_ptr<Socket> socket) {
+  OpenFiles& files = loop_.files();
+  if (files.left() < 2) {
+    log::warning("a visitor is turned away, since the limit of open files is reached");
+    return socket->reset_on_close(true);
+  }
   const std::optional<Endpoint> host = socket->remote();
   const Endpoint source =
       visitor_address(host ? load<std::uint32_t>(ByteSpan(host->ip).last(4)) : random_());
-  Visit& visit = visits_.add(std::make_unique<Visit>());
+  const auto place = visits_.emplace(visits_.end());
+  Visit& visit = *place;
+  visit.files = {files.take(), files.take()};
   visit.host = host ? pipe_of(std::move(socket)) : std::make_unique<HostSocket>(std::move(socket));
-  const auto connected = [this, &visit](std::error_code error) {
+  const auto connected = [this, place, &visit](std::error_code error) {
     if (error) {
-      visits_.remove(visit);
+      visits_.erase(place);
       return;
     }
-    visit.splice.emplace(std::move(visit.host), pipe_of(std::move(visit.dialling)),
+    visit.splice.emplace(loop_, std::move(visit.host), pipe_of(std::move(visit.dialling)),
                          Splice::Inward::kPlain);
-    visit.splice->on_ended = [this, &visit](bool /*clean*/) { visits_.remove(visit); };
+    visit.splice->on_ended = [this, place](bool /*clean*/) { visits_.erase(place); };
     visit.splice->open();
   };
   visit.dialling = dial_on(loop_, enclosure_.open_socket(AF_INET, SOCK_STREAM), inside_, source)

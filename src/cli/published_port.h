@@ -1,8 +1,10 @@
 #pragma once
 
-#include "base/owned.h"
+#include <list>
+
 #include "base/random.h"
 #include "cli/enclosure.h"
+#include "cli/splice.h"
 
 namespace lh {
 
@@ -17,6 +19,9 @@ class PublishedPort {
                 SocketAddress outside);
   ~PublishedPort();
 
+  // For when the program has ended: see Splice::wind_up.
+  Sending wind_up();
+
  private:
   struct Visit;
   void follow();
@@ -27,7 +32,7 @@ class PublishedPort {
   Endpoint inside_;
   SocketAddress outside_;
   Random random_;
-  Owned<Visit> visits_;
+  std::list<Visit> visits_;
   std::optional<Listener> listener_;
   Timer next_look_{loop_};
 };

@@ -7,7 +7,9 @@
 #include <csignal>
 #include <list>
 
+#include "base/backoff.h"
 #include "base/error.h"
+#include "base/log.h"
 #include "cli/child.h"
 #include "cli/commands.h"
 #include "cli/daemon.h"
@@ -22,9 +24,10 @@
 namespace lh {
 namespace {
 
-// For what a program sent just before it ended.
-constexpr Duration kLongestLinger = 60s;
-constexpr Duration kLingerStep = 2ms;
+// For a quiet connection that something which the program left behind keeps open.
+constexpr Duration kLongestQuiet = 60s;
+constexpr Duration kFirstLook = 2ms;
+constexpr Duration kSlowestLook = 50ms;
 
 using Publications = std::vector<std::pair<std::uint16_t, SocketAddress>>;
 
@@ -84,17 +87,31 @@ void pass_on_signals(SystemLoop& loop, const std::optional<Child>& program) {
   });
 }
 
-// As a kernel goes on sending for a program that has ended.
-void linger(SystemLoop& loop, Door& door) {
-  const Time limit = loop.now() + kLongestLinger;
+// As a kernel goes on sending for a program that has ended, however slow the reader. A signal ends
+// the wait. False if something may have been lost that the program could not know of.
+bool linger(SystemLoop& loop, Door& door, std::list<PublishedPort>& published) {
+  const std::size_t lost_before = door.lost();
+  Sending sending = Sending::kAwaitsReader;
+  Time last_busy = loop.now();
+  std::int64_t looks = 0;
   Timer timer(loop);
   Task look = [&] {
-    if (door.sent_all()) door.let_go();
-    door.sent_all() || loop.now() > limit ? loop.stop() : timer.start(kLingerStep, look);
+    sending = door.wind_up();
+    for (PublishedPort& port : published) sending = std::max(sending, port.wind_up());
+    if (sending == Sending::kAwaitsReader) last_busy = loop.now();
+    if (sending == Sending::kDelivered || loop.now() > last_busy + kLongestQuiet)
+      return loop.stop();
+    timer.start(doubled(kFirstLook, looks++ / 8, kSlowestLook), look);
   };
   // The first wait lets the last connections be accepted.
-  timer.start(kLingerStep, look);
+  timer.start(kFirstLook, look);
   loop.run();
+  if (sending == Sending::kAwaitsWriter) {
+    log::warning("connections that outlived the program were reset");
+  }
+  const bool delivered = sending != Sending::kAwaitsReader && door.lost() == lost_before;
+  if (!delivered) log::warning("the program has ended, and not all that it sent was delivered");
+  return delivered;
 }
 
 int run_program(const Arguments& arguments) {
@@ -139,8 +156,9 @@ int run_program(const Arguments& arguments) {
   pass_on_signals(loop, program);
   program.emplace(std::move(options));
   loop.run();
-  linger(loop, door);
-  return program->exit_status().value_or(1);
+  const bool delivered = linger(loop, door, published);
+  const int status = program->exit_status().value_or(1);
+  return status == 0 && !delivered ? 1 : status;
 }
 
 }  // namespace

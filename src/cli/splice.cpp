@@ -9,10 +9,14 @@ constexpr std::size_t kBlock = std::size_t{64} << 10;
 
 }  // namespace
 
-Splice::Splice(std::unique_ptr<Pipe> near, std::unique_ptr<Pipe> far, Inward inward)
-    : near_(std::move(near)), far_(std::move(far)) {
+Splice::Splice(Scheduler& scheduler, std::unique_ptr<Pipe> near, std::unique_ptr<Pipe> far,
+               Inward inward)
+    : near_(std::move(near)), far_(std::move(far)), patience_(scheduler) {
   if (inward == Inward::kFramed) deframer_.emplace();
-  near_->when_reset([this] { on_ended(false); });
+  near_->when_reset([this] {
+    // A socket that was closed long ago answers our end with a reset. Reading tells if it was cut.
+    if (!inward_.shut || near_->delivery() != Delivery::kDone) on_ended(false);
+  });
   far_->when_writable([this] { pump(*near_, *far_, outward_); });
 }
 
@@ -20,33 +24,53 @@ void Splice::open() {
   open_ = true;
   far_->when_reset([this] { far_failed(); });
   near_->when_writable([this] { pump(*far_, *near_, inward_); });
+  if (far_failed_) await_last_reads();
   if (outward_.drained) pass_end(*far_, outward_);
+}
+
+Sending Splice::wind_up(From side) {
+  const bool outward = side == From::kNear;
+  const Flow& flow = outward ? outward_ : inward_;
+  Pipe& to = outward ? *far_ : *near_;
+  if (flow.awaits_writer) return Sending::kAwaitsWriter;
+  const bool delivered = outward && deframer_ ? has_receipt() : to.delivery() == Delivery::kDone;
+  if (!flow.ended || !delivered) return Sending::kAwaitsReader;
+  to.finish();
+  return Sending::kDelivered;
 }
 
 // One block for each turn of the loop, so that no stream starves another.
 void Splice::pump(Pipe& from, Pipe& to, Flow& flow) {
   const auto again = [this, &from, &to, &flow] { pump(from, to, flow); };
-  const bool framed = deframer_ && &flow == &inward_;
+  const bool inward = &flow == &inward_;
+  const bool framed = deframer_ && inward;
   if (flow.held.empty()) {
     if (framed && deframer_->ended() && !std::exchange(flow.shut, true)) to.shut_down_writing();
     ByteArray<kBlock> block;
     const Transfer got = from.read(block);
-    if (got.status == Transfer::kWouldBlock) return from.when_readable(again);
-    if (got.status == Transfer::kFailed) return on_ended(false);
+    flow.awaits_writer = got.status == Transfer::kWouldBlock;
+    if (flow.awaits_writer) return from.when_readable(again);
+    if (got.status == Transfer::kFailed) return inward ? pass_reset() : on_ended(false);
     if (got.status == Transfer::kEnded) return pass_end(to, flow);
     const ByteSpan bytes = ByteSpan(block).first(got.size);
     framed ? deframer_->take(bytes, flow.held) : append(flow.held, bytes);
   }
   if (flow.held.empty()) return to.when_writable(again);
+  flow.used = true;
   const Transfer sent = to.write(flow.held);
-  if (sent.status == Transfer::kFailed) return &flow == &outward_ ? far_failed() : on_ended(false);
+  if (sent.status == Transfer::kFailed) {
+    if (inward) return on_ended(false);
+    await_last_reads();
+    return far_failed();
+  }
+  if (inward && sent.size > 0 && patience_.running()) await_last_reads();
   flow.held.erase(flow.held.begin(), flow.held.begin() + static_cast<std::ptrdiff_t>(sent.size));
   to.when_writable(again);
 }
 
 void Splice::pass_end(Pipe& to, Flow& flow) {
   // A write that met the reset has used it up, and the next read then looks like a clean end.
-  if (far_failed_ && &flow == &inward_) return on_ended(false);
+  if (far_failed_ && &flow == &inward_) return pass_reset();
   flow.drained = true;
   // A client takes an end that comes before its answer for a hang-up.
   if (!open_) return;
@@ -55,6 +79,15 @@ void Splice::pass_end(Pipe& to, Flow& flow) {
   if (!inward_.ended || !outward_.ended) return;
   near_->finish();
   far_->finish();
+  settle();
+}
+
+void Splice::settle() {
+  for (Pipe* pipe : {near_.get(), far_.get()}) {
+    const Delivery delivery = pipe->delivery();
+    if (delivery == Delivery::kPending) return pipe->when_settled([this] { settle(); });
+    if (delivery == Delivery::kLost) return on_ended(false);
+  }
   on_ended(true);
 }
 
@@ -62,6 +95,18 @@ void Splice::pass_end(Pipe& to, Flow& flow) {
 void Splice::far_failed() {
   far_failed_ = true;
   if (inward_.ended) on_ended(false);
+}
+
+// An application that only reads finds the reset in its turn, but one that writes may never read.
+void Splice::await_last_reads() {
+  if (open_) patience_.start(kLastBytesPatience, [this] { on_ended(false); });
+}
+
+// A reset discards what the kernel has not yet sent, so it waits for that, unless that would pass
+// on a clean end.
+void Splice::pass_reset() {
+  if (inward_.shut || near_->delivery() != Delivery::kPending) return on_ended(false);
+  near_->when_settled([this] { on_ended(false); });
 }
 
 }  // namespace lh

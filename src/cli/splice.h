@@ -4,38 +4,50 @@
 
 namespace lh {
 
+// How far one direction has got. Of several, the greatest is the one to wait for.
+enum class Sending { kDelivered, kAwaitsWriter, kAwaitsReader };
+
 // Copies both ways between two pipes, holding 128 KiB at most. Destroying it resets both, unless
 // they have ended cleanly.
 class Splice {
  public:
   enum class Inward { kPlain, kFramed };
+  enum class From { kNear, kFar };
 
   // It starts copying outward, from `near` to `far`, all but the end.
-  Splice(std::unique_ptr<Pipe> near, std::unique_ptr<Pipe> far, Inward inward);
+  Splice(Scheduler& scheduler, std::unique_ptr<Pipe> near, std::unique_ptr<Pipe> far,
+         Inward inward);
 
   // Until `open`, the owner may read from it.
   Pipe& far() { return *far_; }
   // Starts copying inward too.
   void open();
-  // Whether `far` has been given all that `near` will send, and its end.
-  bool sent_all() const { return outward_.ended; }
-  // After that: lets `far` close without a reset.
-  void let_go() { far_->finish(); }
+  // For when the program at that side has ended. Once all that it sent is delivered, with its end,
+  // the other side will be closed without a reset.
+  Sending wind_up(From side);
+  // Whether `near` has sent bytes of which it has had no sign, neither a receipt nor an answer.
+  bool unanswered() const { return outward_.used && !inward_.used && !has_receipt(); }
 
-  // Once. Whether both directions ended cleanly.
+  // Once. Whether both directions ended cleanly, and each side has every byte.
   Callback<bool> on_ended;
 
  private:
   struct Flow {
     Bytes held;
+    bool used = false;
+    bool awaits_writer = false;
     bool drained = false;
     bool shut = false;
     bool ended = false;
   };
 
+  bool has_receipt() const { return deframer_ && (deframer_->has_receipt() || inward_.ended); }
   void pump(Pipe& from, Pipe& to, Flow& flow);
   void pass_end(Pipe& to, Flow& flow);
+  void settle();
   void far_failed();
+  void await_last_reads();
+  void pass_reset();
 
   std::unique_ptr<Pipe> near_;
   std::unique_ptr<Pipe> far_;
@@ -44,6 +56,7 @@ class Splice {
   Flow outward_;
   bool open_ = false;
   bool far_failed_ = false;
+  Timer patience_;
 };
 
 }  // namespace lh

@@ -21,7 +21,7 @@ Client::Client(Loop& loop, const Options& options)
     : key_users_(options.key_users),
       solvers_(options.solvers ? options.solvers : make_solver(loop)),
       budget_(options.budget ? options.budget : std::make_shared<SessionBudget>()),
-      files_(loop),
+      files_(loop.files()),
       origin_(loop, options.origin),
       visits_(origin_, *solvers_, *budget_, options.origin.state),
       floors_(kMostFloors),

@@ -56,7 +56,7 @@ class Client {
   std::vector<UserId> key_users_;
   std::shared_ptr<Workers> solvers_;
   std::shared_ptr<SessionBudget> budget_;
-  OpenFiles files_;
+  OpenFiles& files_;
   Origin origin_;
   Visits visits_;
   FetchFloors floors_;

@@ -4,6 +4,7 @@
 
 #include "base/scheduler.h"
 #include "runtime/intake.h"
+#include "runtime/open_files.h"
 #include "runtime/socket.h"
 #include "runtime/store.h"
 #include "runtime/workers.h"
@@ -34,6 +35,7 @@ class Loop : public Scheduler {
   virtual bool has_route(const Endpoint& to) const = 0;
   // How many sockets and files the process may have open.
   virtual std::size_t open_file_limit() const = 0;
+  OpenFiles& files() { return files_; }
 
   // See Workers.
   virtual std::unique_ptr<Workers::Pool> start_threads(std::size_t count, Workers::Use use) = 0;
@@ -56,6 +58,7 @@ class Loop : public Scheduler {
  private:
   Tracer* const tracer_;
   Intake intake_{*this, {1, 1, 1}, 1};
+  OpenFiles files_{*this};
 };
 
 }  // namespace lh

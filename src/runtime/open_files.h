@@ -1,10 +1,11 @@
 #pragma once
 
 #include <algorithm>
-
-#include "runtime/loop.h"
+#include <memory>
 
 namespace lh {
+
+class Loop;
 
 // Shares out a process's limit of open files, so that applications' connections never take the last
 // ones. Those are needed to reach guards, to answer `status`, and to tell a connection that it
@@ -14,7 +15,8 @@ class OpenFiles {
   // Stands for one file for as long as it lives. Move it: a copy would count as another.
   using Lease = std::shared_ptr<void>;
 
-  explicit OpenFiles(const Loop& loop) : loop_(loop) {}
+  OpenFiles(const OpenFiles&) = delete;
+  OpenFiles& operator=(const OpenFiles&) = delete;
 
   // How many more streams there is room for.
   std::size_t left() const { return less(usable() - usable() / 8, count(streams_)); }
@@ -25,12 +27,16 @@ class OpenFiles {
   Lease lend() { return lent_; }
 
  private:
+  // A second count would take the whole limit for its own, so there is only Loop::files.
+  friend class Loop;
+  explicit OpenFiles(const Loop& loop) : loop_(loop) {}
+
   // The process's own: standard streams, listeners, guards, the state folder and control sockets.
   static constexpr std::size_t kOwn = 32;
 
   static std::size_t less(std::size_t all, std::size_t some) { return all - std::min(all, some); }
   static std::size_t count(const Lease& token) { return token.use_count() - 1; }
-  std::size_t usable() const { return less(loop_.open_file_limit(), kOwn); }
+  std::size_t usable() const;
 
   const Loop& loop_;
   Lease streams_ = std::make_shared<char>();

@@ -28,6 +28,9 @@ struct Transfer {
   std::size_t size = 0;
 };
 
+// Whether the system at the other end has all that was written, and the end if that was given.
+enum class Delivery { kPending, kDone, kLost };
+
 // A connected stream that never blocks. It holds no buffer, so an idle one costs next to nothing.
 class Socket {
  public:
@@ -57,6 +60,12 @@ class Socket {
   virtual void when_broken(Task task) = 0;
   // Tells those two apart, until the next read or write.
   virtual bool was_reset() const = 0;
+
+  // A write gives bytes only to this machine's kernel. Report no success before kDone, and do not
+  // close before it: the kernel soon gives up on a closed socket whose reader has paused.
+  virtual Delivery delivery() const = 0;
+  // Once that is no longer kPending, which has no time limit while the other end is up.
+  virtual void when_settled(Task task) = 0;
 
   // Ends this direction cleanly.
   virtual void shut_down_writing() = 0;

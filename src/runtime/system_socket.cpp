@@ -3,9 +3,11 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <linux/sockios.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/un.h>
@@ -13,6 +15,7 @@
 
 #include <cstring>
 
+#include "base/backoff.h"
 #include "base/error.h"
 
 // The simulation defines this too, where all its stand-ins for curves and randomness need it. So
@@ -27,6 +30,9 @@ constexpr int kAcceptsPerTurn = 64;
 constexpr int kEthernetMtu = 1500;
 // IPv6's least packet of 1,280 bytes, less its header and TCP's.
 constexpr int kSafeSegment = 1220;
+// The kernel has no event for an acknowledgement, so it is asked, ever more seldom.
+constexpr Duration kFirstLook = 1ms;
+constexpr Duration kSlowestLook = 250ms;
 
 std::error_code last_error() { return {errno, std::generic_category()}; }
 
@@ -166,7 +172,7 @@ std::optional<std::error_code> begin(int opened, const SocketAddress& address,
 
 class SystemSocket final : public Socket {
  public:
-  SystemSocket(SystemLoop& loop, int descriptor) : watch_(loop, descriptor) {}
+  SystemSocket(SystemLoop& loop, int descriptor) : watch_(loop, descriptor), next_look_(loop) {}
 
   Transfer read(MutableBytes into) override {
     return outcome(recv(descriptor(), into.data(), into.size(), MSG_DONTWAIT));
@@ -183,7 +189,22 @@ class SystemSocket final : public Socket {
     return poll(&state, 1, 0) == 1 && (state.revents & POLLERR) != 0;
   }
 
-  void shut_down_writing() override { shutdown(descriptor(), SHUT_WR); }
+  Delivery delivery() const override {
+    tcp_info info{};
+    socklen_t size = sizeof info;
+    if (getsockopt(descriptor(), IPPROTO_TCP, TCP_INFO, &info, &size) != 0) {
+      // A write to a Unix socket goes straight into the reader's queue.
+      return was_reset() ? Delivery::kLost : Delivery::kDone;
+    }
+    int owed = 0;
+    ioctl(descriptor(), SIOCOUTQ, &owed);
+    if (info.tcpi_state != TCP_CLOSE) return owed == 0 ? Delivery::kDone : Delivery::kPending;
+    // The end counts as a byte. A peer that closed long ago answers it with a reset.
+    return owed <= (sent_end_ ? 1 : 0) ? Delivery::kDone : Delivery::kLost;
+  }
+  void when_settled(Task task) override { look(0, std::move(task)); }
+
+  void shut_down_writing() override { sent_end_ |= shutdown(descriptor(), SHUT_WR) == 0; }
   void reset_on_close(bool on) override { set_reset_on_close(descriptor(), on); }
   void limit_unsent(std::size_t bytes) override {
     set_option(descriptor(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, static_cast<int>(bytes));
@@ -214,7 +235,16 @@ class SystemSocket final : public Socket {
   int descriptor() const { return watch_.descriptor(); }
 
  private:
+  void look(std::int64_t looks, Task task) {
+    next_look_.start(doubled(kFirstLook, looks, kSlowestLook),
+                     [this, looks, task = std::move(task)] {
+                       delivery() == Delivery::kPending ? look(looks + 1, task) : task();
+                     });
+  }
+
   Watch watch_;
+  Timer next_look_;
+  bool sent_end_ = false;
 };
 
 class SystemDialling final : public Dialling {

@@ -11,7 +11,8 @@ constexpr std::size_t kMostReserved = 65536;
 
 }  // namespace
 
-StreamRoom::StreamRoom(Loop& loop) : loop_(loop), files_(loop), reserved_(loop, kMostReserved) {}
+StreamRoom::StreamRoom(Loop& loop)
+    : loop_(loop), files_(loop.files()), reserved_(loop, kMostReserved) {}
 
 bool StreamRoom::any_left() {
   if (files_.left() > 0) return true;

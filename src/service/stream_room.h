@@ -2,7 +2,7 @@
 
 #include "base/allowance.h"
 #include "base/expiring.h"
-#include "runtime/open_files.h"
+#include "runtime/loop.h"
 #include "wire/session.h"
 
 namespace lh {
@@ -25,7 +25,7 @@ class StreamRoom {
 
  private:
   Loop& loop_;
-  OpenFiles files_;
+  OpenFiles& files_;
   Expiring<wire::SessionId, OpenFiles::Lease> reserved_;
   Allowance<> warnings_{1min, 1};
 };

@@ -100,8 +100,10 @@ bool Session::take_answer(wire::StreamId id, OpenOutcome outcome) {
 
 bool Session::take_reset(wire::StreamId id) {
   // A host says Opened before it delivers a byte.
+  const bool confirmed = side_ == Side::kClient && !requests_.contains(id);
   if (side_ == Side::kClient) answer(id, OpenOutcome::kDeclined);
-  if (Stream* stream = find(id)) stream->take_reset();
+  // A backend may answer and close with the request unread, which resets the connection.
+  if (Stream* stream = find(id)) confirmed ? stream->reset_after_delivery() : stream->take_reset();
   return id < wire::StreamId{opened_};
 }
 

@@ -51,6 +51,8 @@ class Line {
   void send_data(wire::StreamId stream, ByteSpan data);
   // Sends what the circuit will take. With `more` to come, a record that has room stays.
   void transmit(bool more = false);
+  // Whether more data may be queued.
+  bool has_room() const { return outbox_.has_room(); }
   // Whether more data would leave at once.
   bool wants_data();
 

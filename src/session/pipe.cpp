@@ -19,7 +19,8 @@ class SocketPipe final : public Pipe {
   void when_writable(Task task) override { socket_->when_writable(std::move(task)); }
   void shut_down_writing() override { socket_->shut_down_writing(); }
   void finish() override { socket_->reset_on_close(false); }
-  bool was_reset() const override { return socket_->was_reset(); }
+  Delivery delivery() const override { return socket_->delivery(); }
+  void when_settled(Task task) override { socket_->when_settled(std::move(task)); }
 
   void when_reset(Task task) override {
     socket_->when_broken([this, task = std::move(task)] {

@@ -1,8 +1,11 @@
 #pragma once
 
-#include "runtime/open_files.h"
+#include "runtime/loop.h"
 
 namespace lh {
+
+// What came before a reset is passed on ahead of it, unless its reader takes nothing for this long.
+inline constexpr Duration kLastBytesPatience = 2s;
 
 // An application's end of a stream: a socket, a filter in front of one, or a test's model.
 // Destroying it resets it, unless `finish` came first.
@@ -23,14 +26,17 @@ class Pipe {
   // Once the application has reset it, even with data unread. Never after a clean close. A
   // filter also calls it inside `shut_down_writing`, if the end has cut a message short.
   virtual void when_reset(Task task) = 0;
-  // Both directions have ended cleanly.
+  // Both directions have ended cleanly. Keep it until its `delivery` has settled.
   virtual void finish() = 0;
 
-  // Whether `when_reset` is about to run.
-  virtual bool was_reset() const { return false; }
-  // If so, `finish` waits until the far application has been given every byte. A plain socket has
-  // no way to hear of that.
+  // As on a Socket. A pipe that has no buffer of its own is never pending.
+  virtual Delivery delivery() const { return Delivery::kDone; }
+  virtual void when_settled(Task task) { when_writable(std::move(task)); }
+
+  // If so, `finish` waits for `take_receipt`, which says that the far application has been given
+  // every byte. A plain socket has no way to hear of that.
   virtual bool wants_receipt() const { return false; }
+  virtual void take_receipt() {}
 
   // Keeps that, in place of any other, until the pipe is destroyed.
   void hold(OpenFiles::Lease file) { file_ = std::move(file); }

@@ -1,5 +1,6 @@
 #include "session/session.h"
 
+#include <algorithm>
 #include <limits>
 
 namespace lh::session {
@@ -77,7 +78,7 @@ Stream& Session::add_stream(Request request) {
   busy_ = true;
   requests_.emplace(id, std::move(request));
   Stream::Owner& owner = *this;
-  return streams_.try_emplace(id, id, owner, line_, budget_).first->second;
+  return streams_.try_emplace(id, id, owner, scheduler_, line_, budget_).first->second;
 }
 
 bool Session::accepts_streams() const {
@@ -175,10 +176,13 @@ void Session::end() {
   ended_ = true;
   line_.close();
   timer_.stop();
-  while (!requests_.empty()) answer(requests_.begin()->first, OpenOutcome::kLost);
   for (auto& [id, stream] : streams_) {
-    if (!stream.over() && !stream.complete()) stream.take_reset();
+    if (stream.over() || stream.outlives_line()) continue;
+    // One that has just been confirmed still owes its application the reply.
+    const bool confirming = side_ == Side::kClient && answered_.contains(id);
+    confirming ? stream.reset_after_delivery() : stream.take_reset();
   }
+  while (!requests_.empty()) answer(requests_.begin()->first, OpenOutcome::kLost);
 }
 
 void Session::wake() {
@@ -247,10 +251,13 @@ void Session::watch() {
   using Action = Watchdog::Action;
   const Time now = scheduler_.now();
   if (line_.take_heard()) watchdog_.heard(now);
+  // The far side may be idle, and so silent, while a slow reader takes a stream's last bytes.
+  const bool has_streams =
+      std::ranges::any_of(streams_, [](const auto& entry) { return entry.second.needs_line(); });
   for (;;) {
-    const Action action =
-        watchdog_.poll(now, {line_.connected(), !streams_.empty(), line_.owed_an_answer(),
-                             line_.round_trip().longest()});
+    const Action action = watchdog_.poll(
+        now,
+        {line_.connected(), has_streams, line_.owed_an_answer(), line_.round_trip().longest()});
     if (action == Action::kWait) break;
     if (action == Action::kGiveUp || line_.over()) return end();
     if (action == Action::kPing) line_.send(wire::frame::Ping{});

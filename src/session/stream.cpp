@@ -2,11 +2,17 @@
 
 namespace lh::session {
 
-Stream::Stream(wire::StreamId id, Owner& owner, Line& line, SessionBudget& budget)
-    : id_(id), owner_(owner), line_(line), inbox_(budget, [this] {
-        evicted_ = true;
-        want_delivery();
-      }) {}
+Stream::Stream(wire::StreamId id, Owner& owner, Scheduler& scheduler, Line& line,
+               SessionBudget& budget)
+    : id_(id),
+      owner_(owner),
+      line_(line),
+      inbox_(budget,
+             [this] {
+               evicted_ = true;
+               want_delivery();
+             }),
+      patience_(scheduler) {}
 
 void Stream::want_delivery() {
   if (!std::exchange(delivery_wanted_, true)) owner_.wants_to_deliver(id_);
@@ -28,7 +34,8 @@ void Stream::attach(std::unique_ptr<Pipe> pipe, ByteSpan to_pipe) {
 void Stream::send_early(ByteSpan data) {
   if (data.size() > credit_) return reset();
   credit_ -= data.size();
-  line_.send_data(id_, data);
+  if (cut_) return;
+  unsent_.empty() && line_.has_room() ? line_.send_data(id_, data) : append(unsent_, data);
 }
 
 bool Stream::take_data(ByteSpan data) {
@@ -45,8 +52,10 @@ bool Stream::take_fin(bool wants_receipt) {
 }
 
 bool Stream::take_receipt() {
+  if (!std::exchange(awaits_receipt_, false)) return false;
+  pipe_->take_receipt();
   want_delivery();
-  return std::exchange(awaits_receipt_, false);
+  return true;
 }
 
 bool Stream::take_credit(std::uint32_t bytes) {
@@ -61,23 +70,31 @@ void Stream::take_reset() {
   want_delivery();
 }
 
+void Stream::reset_after_delivery() {
+  cut_ = true;
+  want_delivery();
+}
+
 void Stream::reset() {
-  if (!std::exchange(over_, true)) line_.send(wire::frame::Reset{id_});
+  if (!std::exchange(over_, true) && !cut_) line_.send(wire::frame::Reset{id_});
   want_delivery();
 }
 
 void Stream::pipe_failed() {
   failed_ = true;
   inbox_.clear();
-  if (sent_fin_) return reset();
+  if (sent_fin_ || cut_) return reset();
   want_collection();
 }
 
-void Stream::write_out() {
+// Whether the pipe took anything.
+bool Stream::write_out() {
+  bool moved = false;
   while (!inbox_.empty() && !pipe_full_) {
     const Transfer written = pipe_->write(inbox_.front());
     if (written.status == Transfer::kDone) {
       inbox_.consume(written.size);
+      moved = true;
     } else if (written.status == Transfer::kWouldBlock) {
       pipe_full_ = true;
       pipe_->when_writable([this] {
@@ -88,29 +105,44 @@ void Stream::write_out() {
       pipe_failed();
     }
   }
+  return moved;
+}
+
+Delivery Stream::watch_delivery() {
+  const Delivery delivery = pipe_->delivery();
+  if (delivery == Delivery::kPending) pipe_->when_settled([this] { want_delivery(); });
+  return delivery;
+}
+
+// A reset discards what the kernel has not yet sent, so it waits for that too.
+void Stream::deliver_last_bytes() {
+  if (write_out() || !patience_.running()) patience_.start(kLastBytesPatience, [this] { reset(); });
+  if (failed_ || (inbox_.empty() && watch_delivery() != Delivery::kPending)) over_ = true;
 }
 
 void Stream::deliver(Time now) {
   delivery_wanted_ = false;
   if (evicted_ && !over_) reset();
   if (over_ || !pipe_) return;
+  if (cut_) return deliver_last_bytes();
   write_out();
   if (failed_) return;
   if (!got_fin_) {
     const std::uint32_t credit = inbox_.grant(now, line_.round_trip().least());
     if (credit > 0) line_.send(wire::frame::Credit{id_, credit}, kBusyAckDelay);
   } else if (inbox_.empty() && !std::exchange(shut_down_, true)) {
-    // A write to an application that has gone succeeds once, and only then brings a reset.
-    if (owes_receipt_ && pipe_->was_reset()) return pipe_failed();
-    if (owes_receipt_) line_.send(wire::frame::Receipt{id_});
     pipe_->shut_down_writing();
   }
-  finish_if_done();
+  settle();
 }
 
 void Stream::collect(MutableBytes scratch) {
   collection_wanted_ = false;
-  if (over_ || sent_fin_) return;
+  if (over_ || sent_fin_ || cut_) return;
+  if (!unsent_.empty()) {
+    line_.send_data(id_, std::exchange(unsent_, {}));
+    return want_collection();
+  }
   if (credit_ == 0) {
     if (failed_) reset();
     return;
@@ -129,14 +161,20 @@ void Stream::collect(MutableBytes scratch) {
     sent_fin_ = true;
     awaits_receipt_ = pipe_->wants_receipt();
     line_.send(wire::frame::Fin{id_, awaits_receipt_});
-    finish_if_done();
+    settle();
   }
 }
 
-void Stream::finish_if_done() {
-  if (!sent_fin_ || !shut_down_ || awaits_receipt_) return;
-  pipe_->finish();
-  over_ = true;
+// The receipt and the close both wait until the application's system has every byte.
+void Stream::settle() {
+  if (!shut_down_ || failed_) return;
+  if (complete() && !std::exchange(finished_, true)) pipe_->finish();
+  if (!owes_receipt_ && !finished_) return;
+  const Delivery delivery = watch_delivery();
+  if (delivery == Delivery::kLost) return pipe_failed();
+  if (delivery == Delivery::kPending) return;
+  if (std::exchange(owes_receipt_, false)) line_.send(wire::frame::Receipt{id_});
+  over_ = finished_;
 }
 
 }  // namespace lh::session

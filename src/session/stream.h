@@ -20,11 +20,11 @@ class Stream {
     ~Owner() = default;
   };
 
-  Stream(wire::StreamId id, Owner& owner, Line& line, SessionBudget& budget);
+  Stream(wire::StreamId id, Owner& owner, Scheduler& scheduler, Line& line, SessionBudget& budget);
 
   void attach(std::unique_ptr<Pipe> pipe, ByteSpan to_pipe);
   bool attached() const { return pipe_ != nullptr; }
-  // Bytes that were read before it was attached.
+  // Bytes that were read before it was attached. If the line has no room, they wait for their turn.
   void send_early(ByteSpan data);
 
   // From the far side. False if that breaks the protocol.
@@ -34,6 +34,8 @@ class Stream {
   [[nodiscard]] bool take_credit(std::uint32_t bytes);
   // Hands over what the pipe will take at once, and ends without a word to the far side.
   void take_reset();
+  // The same, but only once it is attached and the pipe has taken all that came, or has stalled.
+  void reset_after_delivery();
 
   // Writes to the pipe, and gives credit for that.
   void deliver(Time now);
@@ -41,23 +43,31 @@ class Stream {
   void collect(MutableBytes scratch);
   void reset();
 
-  // Both directions have passed their clean end, so it no longer needs the line.
-  bool complete() const { return sent_fin_ && got_fin_ && !awaits_receipt_; }
+  // False once the far side has nothing more to say or to hear.
+  bool needs_line() const { return !cut_ && (!complete() || owes_receipt_); }
+  // Whether what it holds is still to be written out if the session ends.
+  bool outlives_line() const { return cut_ || complete(); }
   // Destroy it. That resets the pipe, unless it ended cleanly.
   bool over() const { return over_; }
 
  private:
   void want_delivery();
   void want_collection(bool was_quiet = false);
-  void write_out();
+  bool complete() const { return sent_fin_ && got_fin_ && !awaits_receipt_; }
+  bool write_out();
   void pipe_failed();
-  void finish_if_done();
+  Delivery watch_delivery();
+  void deliver_last_bytes();
+  void settle();
 
   wire::StreamId id_;
   Owner& owner_;
   Line& line_;
   std::unique_ptr<Pipe> pipe_;
   Inbox inbox_;
+  // Early bytes that found no room. They have had their credit.
+  Bytes unsent_;
+  Timer patience_;
   std::size_t credit_ = kBaseWindow;
   bool sent_fin_ = false;
   bool got_fin_ = false;
@@ -67,6 +77,9 @@ class Stream {
   // The application has reset it. What it wrote before is still passed on, but never as a clean
   // end: once a write has taken the error, a read reports a plain end of file.
   bool failed_ = false;
+  // The far side has reset it.
+  bool cut_ = false;
+  bool finished_ = false;
   bool evicted_ = false;
   bool over_ = false;
   bool pipe_full_ = false;

@@ -34,6 +34,13 @@ class App {
     written += size;
     notify(readable_);
   }
+  // Writes that much, which is read before there is a stream.
+  Bytes hand_over(std::size_t size) {
+    written += size;
+    Bytes bytes(size);
+    for (MutableBytes rest = bytes; !rest.empty();) rest = rest.subspan(give(rest).size);
+    return bytes;
+  }
   void close_writing() {
     closed_ |= !crashed_;
     notify(readable_);

@@ -77,6 +77,23 @@ TEST_F(SocketPipe, NoticingAResetLeavesTheErrorForTheRead) {
   EXPECT_EQ(pipe->read(buffer).status, Transfer::kFailed);
 }
 
+TEST_F(SocketPipe, BytesAreDeliveredOnlyWhenTheOtherSystemHasThem) {
+  for (const bool reads : {true, false}) {
+    connect_tcp();
+    Bytes block(64 << 10);
+    while (pipe->write(block).status == Transfer::kDone) {
+    }
+    pipe->shut_down_writing();
+    EXPECT_EQ(pipe->delivery(), Delivery::kPending);
+    while (reads && app->read(block).status != Transfer::kEnded) {
+    }
+    app.reset();
+    pipe->when_settled([this] { loop.stop(); });
+    loop.run();
+    EXPECT_EQ(pipe->delivery(), reads ? Delivery::kDone : Delivery::kLost);
+  }
+}
+
 TEST_F(SocketPipe, UnixCloseWithDataUnreadIsNoReset) {
   connect_unix();
   app->write(bytes_of("page"));

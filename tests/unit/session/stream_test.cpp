@@ -105,6 +105,46 @@ TEST(Streams, WithAReceiptACleanEndMeansThatTheBackendHasEveryByte) {
   }
 }
 
+TEST(Streams, AnAnswerIsDeliveredAheadOfItsResetUnlessTheReaderStalls) {
+  for (const bool stalls : {false, true}) {
+    World world;
+    Talk& talk = world.open(true);
+    talk.visitor.read_only(0);
+    talk.backend.write(100'000);
+    talk.backend.crash();
+    for (int i = 0; i < 10; ++i) {
+      world.clock.advance(1s);
+      if (!stalls) talk.visitor.read_only(10'000);
+    }
+    world.clock.advance(1s);
+    EXPECT_EQ(talk.visitor.received, stalls ? 0U : 100'000U);
+    EXPECT_TRUE(talk.visitor.saw_reset);
+    EXPECT_THAT(world.faults, IsEmpty());
+  }
+}
+
+TEST(Streams, EarlyBytesOfEveryStreamWaitForRoom) {
+  World world;
+  for (std::size_t i = 0; i < kMostClientStreams; ++i) world.open(true, 32 << 10).visitor.write(10);
+  world.clock.advance(10s);
+  for (const Talk& talk : world.talks) EXPECT_EQ(talk.backend.received, (32U << 10) + 10);
+  EXPECT_THAT(world.faults, IsEmpty());
+}
+
+TEST(Streams, ASlowBackendWithAStreamsLastBytesEndsNoSession) {
+  World world;
+  Talk& talk = world.open();
+  talk.backend.read_only(0);
+  talk.backend.close_writing();
+  talk.visitor.write(1000);
+  talk.visitor.close_writing();
+  world.clock.advance(2min);
+  EXPECT_TRUE(world.client && world.client->accepts_streams());
+  talk.backend.read_only(kEndless);
+  world.clock.advance(1s);
+  EXPECT_TRUE(talk.backend.finished);
+}
+
 TEST(Streams, OpenThatWasGivenUpIsNotReported) {
   World world;
   Talk& talk = world.open(true);

@@ -58,7 +58,7 @@ class World {
   }
 
   // With `wait`, the application is attached only when the host has confirmed.
-  Talk& open(bool wait = false) {
+  Talk& open(bool wait = false, std::size_t early = 0) {
     const auto port = static_cast<std::uint16_t>(talks.size());
     Talk& talk = talks.emplace_back(Talk{new_app(), new_app()});
     talk.visitor.peer = &talk.backend;
@@ -68,7 +68,7 @@ class World {
       talk.outcome = outcome;
       if (outcome == OpenOutcome::kConfirmed) client->attach(id, wrap(talk.visitor.connect()));
     };
-    client->open(port, {}, wait ? done : nullptr);
+    client->open(port, talk.visitor.hand_over(early), wait ? done : nullptr);
     if (!wait) client->attach(id, wrap(talk.visitor.connect()));
     return talk;
   }

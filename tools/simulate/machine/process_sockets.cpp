@@ -35,6 +35,9 @@ class SimulatedSocket final : public Socket, private Process::Source, private Co
   void when_writable(Task task) override { when(kWritable, std::move(task)); }
   void when_broken(Task task) override { when(kBroken, std::move(task)); }
   bool was_reset() const override { return connection_.error() != 0; }
+  // The model's stack goes on sending for a closed socket, however long that takes.
+  Delivery delivery() const override { return was_reset() ? Delivery::kLost : Delivery::kDone; }
+  void when_settled(Task task) override { when_writable(std::move(task)); }
 
   void shut_down_writing() override { connection_.shut_down_writing(); }
   void reset_on_close(bool on) override { connection_.reset_on_close = on; }

@@ -1,0 +1,209 @@
+"""Success, a receipt or a clean end means that the other side has every byte."""
+
+import os
+import resource
+import socket
+import struct
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
+
+import pytest
+from harness import BINARY, PATIENCE, SocksError, echo, eventually, read_all, read_exactly
+from harness.clocks import jumping
+
+# More than a small receive buffer takes, and less than the sender's kernel does.
+TAIL = b"t" * 60_000
+# For something wrong to happen. A slow machine only makes that less likely.
+A_WHILE = 1.5
+
+
+def command(lab, client, name, *words, **options):
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
+    line = [str(word) for word in (BINARY, name, "--state", client.state, *words)]
+    process = lab.enter_context(subprocess.Popen(line, **pipes | options))
+    lab.callback(process.kill)
+    return process
+
+
+def forward(lab, client, target):
+    port = lab.port()
+    command(lab, client, "connect", target, "--listen", f"127.0.0.1:{port}").stdout.readline()
+    return port
+
+
+def narrow_socket(lab):
+    stream = lab.enter_context(socket.socket())
+    stream.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+    stream.settimeout(PATIENCE)
+    return stream
+
+
+def narrow_listener(lab):
+    listener = narrow_socket(lab)
+    listener.bind(("127.0.0.1", lab.port()))
+    listener.listen()
+    return listener, "{}:{}".format(*listener.getsockname())
+
+
+def socks_request(address, port):
+    return b"\5\1\0\5\1\0\3" + bytes([len(address)]) + address.encode() + port.to_bytes(2, "big")
+
+
+SOCKS_REPLIES = 12
+
+
+def sender_is_open(reader):
+    """Whether a process holds the other end. If none does, the kernel soon drops what it owes."""
+    ends = [f":{end[1]:04X}" for end in (reader.getpeername(), reader.getsockname())]
+    rows = [line.split() for line in Path("/proc/net/tcp").read_text().splitlines()[1:]]
+    return any([row[1][-5:], row[2][-5:]] == ends and row[9] != "0" for row in rows)
+
+
+def read_to_any_end(stream):
+    received = b""
+    with suppress(ConnectionError):
+        while more := stream.recv(1 << 16):
+            received += more
+    return received
+
+
+@pytest.mark.parametrize("reads", [True, False])
+def test_connect_waits_until_the_backend_has_its_input(lab, network, client, reads):
+    listener, target = narrow_listener(lab)
+    process = command(lab, client, "connect", lab.host(network, {7: target}).address + ":7")
+    with listener.accept()[0] as stream:
+        stream.shutdown(socket.SHUT_WR)
+        process.stdin.write(TAIL)
+        process.stdin.close()
+        stream.recv(1, socket.MSG_PEEK)
+        time.sleep(A_WHILE)
+        assert process.poll() is None and sender_is_open(stream)
+        assert not reads or read_all(stream) == TAIL
+    assert process.wait(PATIENCE) == (0 if reads else 1)
+
+
+@pytest.mark.parametrize("way", ["socks", "forward"])
+def test_a_paused_reader_keeps_its_sender(lab, network, client, way):
+    address = lab.host(network, {7: lab.backend(lambda stream: stream.sendall(TAIL))}).address
+    stream = narrow_socket(lab)
+    if way == "socks":
+        stream.connect(("127.0.0.1", client.socks_port))
+        stream.sendall(socks_request(address, 7))
+        read_exactly(stream, SOCKS_REPLIES)
+    else:
+        stream.connect(("127.0.0.1", forward(lab, client, f"{address}:7")))
+    stream.shutdown(socket.SHUT_WR)
+    stream.recv(1, socket.MSG_PEEK)
+    time.sleep(A_WHILE)
+    assert eventually(lambda: sender_is_open(stream), seconds=5)
+    assert read_all(stream) == TAIL
+
+
+SEND_AND_END = (
+    "import signal, socket, sys; signal.signal(signal.SIGTERM, signal.SIG_IGN);"
+    "s = socket.create_connection((sys.argv[1], 7));"
+    "s.sendall(b'x' * int(sys.argv[2])); s.close(); print()"
+)
+
+
+@pytest.mark.parametrize("fate", ["read", "dropped", "interrupted"])
+def test_run_waits_for_a_slow_backend_and_tells_of_a_loss(lab, network, client, tmp_path, fate):
+    listener, target = narrow_listener(lab)
+    address = lab.host(network, {7: target}).address
+    clock, size = tmp_path / "clock", 500_000
+    program = ["/usr/bin/python3", "-uc", SEND_AND_END, address, size]
+    settings = os.environ | jumping(clock)
+    process = command(lab, client, "run", "--", "env", "-i", *program, env=settings)
+    with listener.accept()[0] as stream:
+        process.stdout.readline()
+        time.sleep(A_WHILE)
+        clock.write_text("+600")
+        time.sleep(A_WHILE)
+        assert process.poll() is None
+        if fate == "read":
+            assert read_all(stream) == b"x" * size
+        if fate == "interrupted":
+            eventually(lambda: process.terminate() or process.poll() is not None, "its end")
+        if fate != "dropped":
+            # The backend has not ended its own direction, and need not.
+            process.wait(PATIENCE)
+    assert process.wait(PATIENCE) == (0 if fate == "read" else 1)
+    assert (b"not all that it sent" in process.stderr.read()) == (fate != "read")
+
+
+ANSWER_AND_END = (
+    "import socket; listener = socket.create_server(('', 7)); print();"
+    "s = listener.accept()[0]; s.sendall(b'x' * 2_000_000); s.close()"
+)
+
+
+def test_a_published_server_may_answer_and_end(lab, client):
+    port = lab.port()
+    program = ["/usr/bin/python3", "-uc", ANSWER_AND_END]
+    process = command(lab, client, "run", "--publish", f"7=127.0.0.1:{port}", "--", *program)
+    process.stdout.readline()
+    stream = narrow_socket(lab)
+    eventually(lambda: stream.connect_ex(("127.0.0.1", port)) == 0, "the published port")
+    time.sleep(A_WHILE)
+    assert len(read_all(stream)) == 2_000_000
+    assert process.wait(PATIENCE) == 0
+
+
+@pytest.mark.parametrize("way", ["socks", "http", "forward"])
+def test_an_answer_that_a_reset_follows_is_delivered(lab, network, client, way):
+    answer = b"HTTP/1.1 503 Busy\r\nContent-Length: 4\r\n\r\nbusy"
+
+    def answer_unread(stream):
+        stream.recv(1, socket.MSG_PEEK)
+        stream.sendall(answer)
+        stream.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+
+    address = lab.host(network, {80: lab.backend(answer_unread)}).address
+    request = f"GET http://{address}/ HTTP/1.1\r\n\r\n".encode()
+    ports = {"socks": client.socks_port, "http": client.http_port}
+    port = ports.get(way) or forward(lab, client, f"{address}:80")
+    for _ in range(50):
+        with socket.create_connection(("127.0.0.1", port), PATIENCE) as stream:
+            stream.sendall((socks_request(address, 80) if way == "socks" else b"") + request)
+            assert read_to_any_end(stream).endswith(b"\r\n\r\nbusy")
+
+
+def test_a_writer_that_is_blocked_on_a_forward_is_reset(lab, network, client):
+    def pour(stream):
+        while True:
+            stream.sendall(bytes(1 << 16))
+
+    host = lab.host(network, {7: lab.backend(pour)})
+    port = forward(lab, client, f"{host.address}:7")
+    with socket.create_connection(("127.0.0.1", port), A_WHILE) as stream:
+        eventually(lambda: host.status()["services"][0]["sessions"], "the visit")
+        with suppress(TimeoutError):
+            pour(stream)
+        host.kill()
+        host.start()
+        stream.settimeout(PATIENCE)
+        with pytest.raises(ConnectionError):
+            pour(stream)
+
+
+def test_a_forward_leaves_files_for_the_rest_of_its_client(lab, network):
+    address, port = lab.host(network, {7: lab.backend(echo)}).address, lab.port()
+    client = lab.client(network, f"--forward=127.0.0.1:{port}={address}:7", "--extended-errors")
+    resource.prlimit(client.pid, resource.RLIMIT_NOFILE, (256, 256))
+
+    def is_served(_):
+        with suppress(ConnectionError):
+            stream = lab.enter_context(socket.create_connection(("127.0.0.1", port), PATIENCE))
+            stream.sendall(b"x")
+            return read_exactly(stream, 1) == b"x"
+        return False
+
+    with ThreadPoolExecutor(50) as pool:
+        served = sum(pool.map(is_served, range(200)))
+    assert 40 < served < 70 and client.status()["streams"] == served
+    with pytest.raises(SocksError):
+        for _ in range(60):
+            lab.enter_context(client.connect(address, 7))
