@@ -60,15 +60,6 @@ bool crowded(const RosterState& state, const wire::Description& relay) {
 
 }  // namespace
 
-std::optional<Standing> ruled_out(const RosterState& state, const NodeId& id) {
-  const Ruling* ruling = find_by_id(state.rulings, id);
-  if (ruling != nullptr && ruling->barred) return Standing::kBarred;
-  if (state.admission == RelayAdmission::kApprovedOnly && !approved(state, id)) {
-    return Standing::kNotApproved;
-  }
-  return std::nullopt;
-}
-
 std::optional<Standing> refusal(const RosterState& state, const wire::Description& relay) {
   const auto& addresses = relay.addresses;
   const auto allowed = [&](const Endpoint& address) { return dialable(address, state.parameters); };

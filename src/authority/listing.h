@@ -1,13 +1,10 @@
 #pragma once
 
-#include "roster/roster.h"
-#include "wire/feed.h"
+#include "roster/rulings.h"
 
 // The rules for a relay's line in the roster.
 namespace lh {
 
-// Why a vote of the authorities keeps it out, if one does.
-std::optional<wire::Standing> ruled_out(const RosterState& state, const NodeId& id);
 // Why it may not be listed as it describes itself, if it may not.
 std::optional<wire::Standing> refusal(const RosterState& state, const wire::Description& relay);
 

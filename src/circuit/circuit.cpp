@@ -52,7 +52,7 @@ Circuit::Circuit(CircuitContext& context, TrunkPath trunks)
 }
 
 Circuit::~Circuit() {
-  stop_following();
+  enlist(nullptr);
   // A closed channel's last cells leave first, so this fork would pass earlier ones and spend their
   // steps.
   if (!trunks_.empty()) channel_->abandon();
@@ -350,12 +350,11 @@ Duration Circuit::patience(std::size_t more_hops) const {
          spent;
 }
 
-void Circuit::follow_guard() {
-  if (!following_) following_ = context_.followers.insert(context_.followers.end(), this);
-}
-
-void Circuit::stop_following() {
-  if (const auto place = std::exchange(following_, std::nullopt)) context_.followers.erase(*place);
+void Circuit::enlist(std::list<Circuit*>* list) {
+  if (list == list_) return;
+  if (list_ != nullptr) list_->erase(place_);
+  list_ = list;
+  if (list != nullptr) place_ = list->insert(list->end(), this);
 }
 
 void Circuit::abandon() {
@@ -375,7 +374,7 @@ void Circuit::close() {
   channel_->abandon();
   channel_ = std::make_unique<Channel>(nullptr, 0, std::nullopt);
   lifetime_.renew();
-  stop_following();
+  enlist(nullptr);
   timer_.stop();
   held_.clear();
   trunks_.clear();

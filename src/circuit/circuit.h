@@ -32,6 +32,8 @@ struct CircuitContext {
   Random random;
   // See Circuit::follow_guard.
   std::list<Circuit*> followers;
+  // Those that carry payloads.
+  std::list<Circuit*> carriers;
   // Something that was sent through this guard is overdue.
   Callback<const NodeId&> on_guard_suspected;
   // Something that was sent through this vanguard is overdue, or could not reach it.
@@ -94,7 +96,7 @@ class Circuit final : Channel::Owner {
   void carry_payloads() {
     carries_payloads_ = true;
     channel_->set_cause(Cause::kStream);
-    stop_following();
+    enlist(&context_.carriers);
   }
   // The payload may be changed in place.
   Callback<MutableBytes> on_payload;
@@ -120,7 +122,7 @@ class Circuit final : Channel::Owner {
   NodeId last_hop() const { return path_.empty() ? NodeId{} : path_.back(); }
   // Until it carries payloads it is cheap to replace. So it closes as soon as a standby takes over
   // from its guard, and not only when the link is given up.
-  void follow_guard();
+  void follow_guard() { enlist(carries_payloads_ ? &context_.carriers : &context_.followers); }
   // Closes it, with `on_closed` to follow.
   void abandon();
 
@@ -159,7 +161,8 @@ class Circuit final : Channel::Owner {
   bool is_legal_reply(ByteSpan payload);
   void add_layer(std::optional<noise::Initiator::Finished> finished);
   void catch_up();
-  void stop_following();
+  // Leaves the list that it is on, for that one or for none.
+  void enlist(std::list<Circuit*>* list);
   void close();
 
   CircuitContext& context_;
@@ -170,7 +173,8 @@ class Circuit final : Channel::Owner {
   TrunkPath trunks_;
   std::vector<CipherPair> layers_;
   std::list<Step> steps_;
-  std::optional<std::list<Circuit*>::iterator> following_;
+  std::list<Circuit*>* list_ = nullptr;
+  std::list<Circuit*>::iterator place_;
   const Time started_at_;
   // When the last request left.
   Time asked_at_;

@@ -4,6 +4,7 @@
 #include "feed/follower.h"
 #include "roster/bridge_colour.h"
 #include "roster/kin.h"
+#include "roster/rulings.h"
 
 namespace lh {
 namespace {
@@ -63,6 +64,7 @@ const RelayInfo* GuardWatch::best(Colour colour, const Silent& silent) const {
   for (const auto& pin : pinned(colour).pins) {
     const RelayInfo* relay = find(pin.id);
     if (relay == nullptr || relay->colour != colour || !may_be_pin(*relay)) continue;
+    if (is_banned(*roster_.current(), pin.id)) continue;
     if (flaws(*relay) == 0) return relay;
     if (best == nullptr || flaws(*relay) < flaws(*best)) best = relay;
   }

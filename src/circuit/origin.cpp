@@ -8,7 +8,9 @@
 #include "base/error.h"
 #include "base/log.h"
 #include "circuit/path.h"
+#include "circuit/pins_file.h"
 #include "circuit/stem_courier.h"
+#include "roster/rulings.h"
 #include "wire/stored.h"
 
 namespace lh {
@@ -28,6 +30,37 @@ constexpr Duration kSleep = 30s;
 constexpr Duration kHostSeclusion = 2h;
 constexpr Duration kClientSeclusion = 3min;
 
+// Whoever hands out routes could pick a guard by leaving a route to no other. So an IP version
+// counts only if there is a route to at least half of the pinnable relays that have it.
+class Routes {
+ public:
+  Routes(const Loop& loop, RosterPtr roster) : loop_(loop), roster_(std::move(roster)) {}
+
+  bool lead_to(const Endpoint& address) const {
+    if (!loop_.has_route(address)) return false;
+    std::optional<bool>& wide = address.is_v4() ? v4_ : v6_;
+    if (!wide) wide = are_wide(address.is_v4());
+    return *wide;
+  }
+
+ private:
+  bool are_wide(bool v4) const {
+    int balance = 0;
+    for (const RelayInfo& relay : roster_->relays()) {
+      if (!usable(relay, Purpose::kGuard)) continue;
+      for (const Endpoint& address : relay.addresses) {
+        if (address.is_v4() == v4) balance += loop_.has_route(address) ? 1 : -1;
+      }
+    }
+    return balance >= 0;
+  }
+
+  const Loop& loop_;
+  const RosterPtr roster_;
+  mutable std::optional<bool> v4_;
+  mutable std::optional<bool> v6_;
+};
+
 }  // namespace
 
 Origin::Origin(Loop& loop, Options options)
@@ -43,16 +76,18 @@ Origin::Origin(Loop& loop, Options options)
           options_.route != nullptr ? options_.route->bridges() : std::vector<Route::Bridge>()),
       contexts_{{{loop, links_, workers_}, {loop, links_, workers_}}} {
   const Digest& network = roster_.chain().network();
-  if (!options_.state.empty()) pins_file_.emplace(loop, options_.state / "guards");
-  const auto saved = pins_file_ ? Pins::restore(pins_file_->path(), network) : std::nullopt;
+  if (!options_.state.empty()) pins_file_.emplace(loop, pins_path(options_.state, roster_));
+  const auto saved = pins_file_ ? restore_pins(pins_file_->path(), network) : std::nullopt;
   pins_ = saved.value_or(Pins{.network = network});
   has_pins_ = saved.has_value();
   began_without_guards_ = !saved;
   settled_->follow(roster_.chain(), roster_.now());
   const auto review_soon = [this] { loop_.defer(lifetime_.guard([this] { review(); })); };
   const bool host = options_.kind == Kind::kHost;
+  const Duration seclusion = host ? kHostSeclusion : kClientSeclusion;
   for (const Colour colour : kColours) add_pool(colour, host ? 6 : 3);
   for (const Colour colour : kColours) {
+    seclusions_.emplace_back(loop, random_, seclusion);
     CircuitContext& context = of_colour(contexts_, colour);
     context.on_guard_suspected = [this](const NodeId& guard) { guards_.check(guard); };
     VanguardWatch& watch = vanguards_.emplace_back(context, of_colour(trunks_, colour), colour,
@@ -66,12 +101,14 @@ Origin::Origin(Loop& loop, Options options)
     context.on_vanguard_timed = [this](Duration further) { on_vanguard_timed(further); };
   }
   guards_.on_changed = review_soon;
-  follower_.emplace(loop, links_, roster_, random_,
-                    Follower::Options{.lazy = !host,
-                                      .sources = [this] { return guards_in_use(); },
-                                      .reserves = [this] { return stored_guards(); },
-                                      .seclusion = host ? kHostSeclusion : kClientSeclusion,
-                                      .fallbacks = options_.network.fallbacks});
+  follower_.emplace(
+      loop, links_, roster_, random_,
+      Follower::Options{.lazy = !host,
+                        .sources = [this] { return guards_in_use(); },
+                        .reserves = [this] { return stored_guards(); },
+                        .seclusion = seclusion,
+                        .seclusion_file = pins_file_ ? options_.state / "seclusion" : Path(),
+                        .fallbacks = options_.network.fallbacks});
   follower_->on_answer = [this] { check_ready(); };
   subscription_ = roster_.subscribe([this] { review(); });
   review_soon();
@@ -140,16 +177,25 @@ bool Origin::is_sound(Colour colour, const Circuit& circuit) const {
          usable(*end, Purpose::kMiddle);
 }
 
-// By this machine's own settings and routes, which nobody on the network can change.
-bool Origin::can_dial(const RelayInfo& relay) const {
-  return links_.round_trip(relay.id) ||
-         std::ranges::any_of(relay.addresses, [&](const Endpoint& address) {
-           const Route* route = options_.route;
-           if (route != nullptr && !route->allows(relay.id, address)) return false;
-           if (route != nullptr && !route->is_direct()) return true;
-           return (!options_.source || options_.source->is_v4() == address.is_v4()) &&
-                  loop_.has_route(address);
-         });
+Pins::Needs Origin::needs() const {
+  const Route* route = options_.route;
+  const bool direct = route == nullptr || route->is_direct();
+  const auto allowed = [=, this](const RelayInfo& relay, const Endpoint& address) {
+    return (route == nullptr || route->allows(relay.id, address)) &&
+           (!direct || !options_.source || options_.source->is_v4() == address.is_v4());
+  };
+  const auto may_dial = [=](const RelayInfo& relay) {
+    return std::ranges::any_of(relay.addresses, std::bind_front(allowed, std::cref(relay)));
+  };
+  const auto can_dial = [=, routes = Routes(loop_, roster_.current())](const RelayInfo& relay) {
+    return std::ranges::any_of(relay.addresses, [&](const Endpoint& address) {
+      return allowed(relay, address) && (!direct || routes.lead_to(address));
+    });
+  };
+  return {options_.pin_third_hop,
+          may_dial,
+          can_dial,
+          {seclusions_.front().over(), seclusions_.back().over()}};
 }
 
 std::vector<Peer> Origin::guards_in_use() const {
@@ -164,7 +210,12 @@ std::vector<Peer> Origin::stored_guards() const {
   std::vector<Peer> peers;
   for (const Colour colour : kColours) {
     for (const PinnedRelays::Pin& pin : guards_.pinned(colour).pins) {
-      if (!pin.addresses.empty()) peers.push_back(peer_of(pin));
+      if (is_banned(*roster_.current(), pin.id)) continue;
+      if (!pin.addresses.empty()) {
+        peers.push_back(peer_of(pin));
+      } else if (const RelayInfo* relay = roster_->find(pin.id)) {
+        peers.push_back(peer_of(*relay));
+      }
     }
   }
   return peers;
@@ -186,7 +237,25 @@ void Origin::review() {
       if (guards_.stood_in_for(circuit->path()[0])) circuit->abandon();
     }
   }
+  leave_banned_relays();
   check_ready();
+}
+
+// Sessions too, which resume on another path. A relay that is only marked down keeps what it
+// carries, since the mark may be wrong.
+void Origin::leave_banned_relays() {
+  decltype(banned_) banned{banned_relays(*roster_.current()), banned_relays(settled())};
+  if (std::exchange(banned_, banned) == banned) return;
+  for (const CircuitContext& context : contexts_) {
+    for (const auto* list : {&context.followers, &context.carriers}) {
+      for (Circuit* circuit : *list) {
+        const std::vector<NodeId>& path = circuit->path();
+        for (std::size_t hop = 0; hop < path.size(); ++hop) {
+          if (std::ranges::binary_search(banned.at(hop < 2 ? 0 : 1), path[hop])) circuit->abandon();
+        }
+      }
+    }
+  }
 }
 
 void Origin::settle() {
@@ -201,9 +270,10 @@ void Origin::settle() {
 // for the disk, and meanwhile the old ones serve. A review follows any change.
 void Origin::update_pins() {
   if (saving_pins_ || roster_.periods().empty()) return;
-  const Pins::Needs needs{options_.pin_third_hop, std::bind_front(&Origin::can_dial, this)};
+  // Classes worked out from a roster of release 0.1.0 hold only if it is the last that was signed.
+  if (has_pins_ && roster_.chain().signed_head().header.version != kRosterVersion) return;
   Pins next = pins_;
-  if (!next.update(*roster_.current(), roster_.now(), random_, needs)) return;
+  if (!next.update(*roster_.current(), random_, needs())) return;
   saving_pins_ = true;
   const auto adopt = [this, next](const std::optional<std::string>& failure) {
     saving_pins_ = false;
@@ -223,6 +293,9 @@ void Origin::tick() {
   tick_.start(kTick, [this] { tick(); });
   // The machine may have moved to a network from which only other guards can be dialled.
   const auto none_answers = [this](Colour colour) { return guards_.none_answers(colour); };
+  for (const Colour colour : kColours) {
+    of_colour(seclusions_, colour).set_failing(none_answers(colour));
+  }
   if (!has_pins_ || std::ranges::any_of(kColours, none_answers)) update_pins();
   // With no roster there are no circuits, whose delay would show that a bridge is silent.
   if (guards_.uses_bridges() && !follower_->answered()) {

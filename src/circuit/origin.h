@@ -118,7 +118,8 @@ class Origin {
   Stem build(Colour colour);
   bool are_pins_sound(Colour colour, const std::vector<NodeId>& path) const;
   bool is_sound(Colour colour, const Circuit& circuit) const;
-  bool can_dial(const RelayInfo& relay) const;
+  Pins::Needs needs() const;
+  void leave_banned_relays();
   std::string with_advice(const std::string& trouble) const;
   std::vector<Peer> guards_in_use() const;
   std::vector<Peer> stored_guards() const;
@@ -152,6 +153,10 @@ class Origin {
   std::list<VanguardWatch> vanguards_;
   std::list<StemPool> stems_;
   std::optional<Follower> follower_;
+  // For each colour, since one's guards may have a route while the other's have none.
+  std::list<Seclusion> seclusions_;
+  // The relays that circuits were last taken off, by the newest roster and by the settled one.
+  std::array<std::vector<NodeId>, 2> banned_;
   RosterView::Subscription subscription_;
   bool ready_ = false;
   std::uint64_t stems_started_ = 0;

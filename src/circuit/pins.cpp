@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "wire/stored.h"
+#include "roster/rulings.h"
 
 namespace lh {
 namespace {
@@ -14,28 +14,18 @@ using std::chrono::hours;
 constexpr std::chrono::hours kGrace{1};
 constexpr std::size_t kVanguards = 4;
 
-// As release 0.1.0 stored them.
-struct FirstFormat {
-  static constexpr std::string_view kFormat = "guards 1";
-  struct Pin {
-    NodeId id;
-    WallTime expires;
-    LH_FIELDS(id, expires)
-  };
-  struct List {
-    PinnedRelays migrated() const {
-      PinnedRelays list{.replacements = replacements};
-      for (const Pin& pin : pins) list.pins.push_back({pin.id, pin.expires});
-      return list;
-    }
-    std::vector<Pin> pins;
-    Allowance<WallTime> replacements = PinnedRelays().replacements;
-    LH_FIELDS(pins, replacements)
-  };
-  std::array<List, 2> guards;
-  List vanguards;
-  List third_hops;
-  LH_FIELDS(guards, vanguards, third_hops)
+// Relays of which no two are related.
+class Unrelated {
+ public:
+  // Leaves it out if it has a relative here.
+  void offer(const RelayInfo& relay) {
+    const auto is_related = [&](const RelayInfo* other) { return same_family(relay, *other); };
+    if (std::ranges::none_of(relays_, is_related)) relays_.push_back(&relay);
+  }
+  std::size_t size() const { return relays_.size(); }
+
+ private:
+  std::vector<const RelayInfo*> relays_;
 };
 
 std::uint64_t rank_of(const Pins& pins, const RelayInfo& relay) {
@@ -57,10 +47,9 @@ bool is_shown(const Pins& pins, const RelayInfo& relay) {
 // In a small network the shown half may lack enough unrelated relays. These make up for it, and are
 // the same each time, so that the rest stay hidden.
 std::vector<NodeId> stand_ins(const Pins& pins, const Roster& roster) {
-  std::vector<const RelayInfo*> unrelated;
+  Unrelated unrelated;
   const auto enough_with = [&](const RelayInfo& relay) {
-    const auto is_related = [&](const RelayInfo* other) { return same_family(relay, *other); };
-    if (std::ranges::none_of(unrelated, is_related)) unrelated.push_back(&relay);
+    unrelated.offer(relay);
     return unrelated.size() == kVanguards;
   };
   std::vector<const RelayInfo*> others;
@@ -85,28 +74,24 @@ std::vector<NodeId> stand_ins(const Pins& pins, const Roster& roster) {
 
 }  // namespace
 
-std::optional<Pins> Pins::restore(const Path& file, const Digest& network) {
-  if (const auto old = wire::restore_if_in_format<FirstFormat>(file)) {
-    return Pins{{old->guards[0].migrated(), old->guards[1].migrated()},
-                old->vanguards.migrated(),
-                old->third_hops.migrated(),
-                network};
-  }
-  auto pins = wire::restore<Pins>(file);
-  return pins && pins->network == network ? pins : std::nullopt;
-}
-
 bool PinnedRelays::contains(const NodeId& id) const {
   return std::ranges::find(pins, id, &Pin::id) != pins.end();
 }
 
-bool PinnedRelays::update(const Roster& roster, WallTime now, Random& random, const Rules& rules) {
+bool PinnedRelays::update(const Roster& roster, Random& random, const Rules& rules) {
+  const WallTime now = roster.time();
   const auto listed = [&](const Pin& pin) {
     const RelayInfo* relay = roster.find(pin.id);
-    return relay != nullptr && may_be_pin(*relay) && rules.fits(*relay) ? relay : nullptr;
+    const bool fit = relay != nullptr && may_be_pin(*relay) && rules.fits(*relay);
+    return fit && !is_banned(roster, pin.id) ? relay : nullptr;
   };
-  const auto is_usable = [&](const Pin& pin) {
-    return listed(pin) != nullptr && listed(pin)->up() && rules.in_reach(*listed(pin));
+  const auto too_few = [&] {
+    Unrelated usable;
+    for (const Pin& pin : pins) {
+      const RelayInfo* relay = listed(pin);
+      if (relay != nullptr && relay->up() && rules.in_reach(*relay)) usable.offer(*relay);
+    }
+    return usable.size() < rules.least_usable;
   };
   const auto is_lost = [&](const Pin& pin) {
     const RelayInfo* relay = listed(pin);
@@ -114,7 +99,7 @@ bool PinnedRelays::update(const Roster& roster, WallTime now, Random& random, co
   };
   const auto add = [&] {
     const auto is_new = [&](const RelayInfo& relay) {
-      return rules.fits(relay) &&
+      return rules.fits(relay) && !is_banned(roster, relay.id) && !contains(relay.id) &&
              std::ranges::none_of(pins,
                                   [&](const Pin& pin) {
                                     return listed(pin) != nullptr &&
@@ -135,12 +120,18 @@ bool PinnedRelays::update(const Roster& roster, WallTime now, Random& random, co
   bool changed = std::erase_if(pins, [&](const Pin& pin) { return pin.expires < now; }) > 0;
   while (pins.size() < rules.count && add()) changed = true;
 
+  // Release 0.2.0 stored such a debt if it replaced a pin while its clock was ahead.
+  if (replacements.wait(now) > kReplacementCost) {
+    replacements = PinnedRelays().replacements;
+    replacements.spend(now, kMostSaved);
+    changed = true;
+  }
   while (replacements.left(now) > 0) {
     const auto lost = std::ranges::find_if(pins, is_lost) - pins.begin();
     const bool replace = lost < std::ssize(pins);
     if (replace && pins.size() > rules.count) {
       pins.erase(pins.begin() + lost);
-    } else if ((replace || std::ranges::none_of(pins, is_usable)) && add()) {
+    } else if (((replace && replacements.left(now) > 1) || too_few()) && add()) {
       replacements.spend(now);
       if (replace) pins.erase(pins.begin() + lost);
     } else {
@@ -157,15 +148,17 @@ bool PinnedRelays::update(const Roster& roster, WallTime now, Random& random, co
   return changed;
 }
 
-bool Pins::update(const Roster& roster, WallTime now, Random& random, const Needs& needs) {
+bool Pins::update(const Roster& roster, Random& random, const Needs& needs) {
+  if (roster.height() < height) return false;
   bool changed = false;
   if (!split) split = random.draw<Secret>();
   const auto spare = [this](const RelayInfo& relay) { return in_shown_half(*this, relay); };
   for (const Colour colour : {Colour::kAmber, Colour::kBlue}) {
     const auto fits = [colour](const RelayInfo& relay) { return relay.colour == colour; };
-    changed |=
-        guards.at(static_cast<std::size_t>(colour))
-            .update(roster, now, random, {3, days(90), days(120), fits, spare, needs.can_dial});
+    const auto index = static_cast<std::size_t>(colour);
+    const Roster::Filter& in_reach = needs.given_up.at(index) ? needs.can_dial : needs.may_dial;
+    changed |= guards.at(index).update(
+        roster, random, {3, 1, days(90), days(120), fits, spare, in_reach, needs.can_dial});
   }
   const auto any = [](const RelayInfo& /*relay*/) { return true; };
   // No path could use one relay in two places.
@@ -178,13 +171,18 @@ bool Pins::update(const Roster& roster, WallTime now, Random& random, const Need
     if (!extra) extra = stand_ins(*this, roster);
     return std::ranges::count(*extra, relay.id) > 0;
   };
-  const auto refill = [&](PinnedRelays& list, std::size_t count, hours shortest, hours longest) {
-    changed |= list.update(roster, now, random,
-                           {count, shortest, longest, any, is_pinned, any, std::cref(may_show)});
+  const auto refill = [&](PinnedRelays& list, std::size_t count, std::size_t least, hours shortest,
+                          hours longest) {
+    changed |=
+        list.update(roster, random,
+                    {count, least, shortest, longest, any, is_pinned, any, std::cref(may_show)});
   };
-  // Behind a third hop, the way to a vanguard is mostly to be drawn as one, so draws are rarer.
-  refill(vanguards, kVanguards, days(needs.third_hop ? 30 : 7), days(needs.third_hop ? 60 : 21));
-  if (needs.third_hop) refill(third_hops, 8, 1h, 48h);
+  // Each earlier hop may rule one out. Which one it does must not count, or a draw would point at
+  // the guard. Behind a third hop, the way to a vanguard is mostly to be drawn as one, so draws are
+  // rarer.
+  refill(vanguards, kVanguards, 2, days(needs.third_hop ? 30 : 7), days(needs.third_hop ? 60 : 21));
+  if (needs.third_hop) refill(third_hops, 8, 3, 1h, 48h);
+  if (changed) height = roster.height();
   return changed;
 }
 

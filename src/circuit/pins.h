@@ -1,7 +1,6 @@
 #pragma once
 
 #include "base/allowance.h"
-#include "base/files.h"
 #include "roster/roster.h"
 
 namespace lh {
@@ -11,9 +10,9 @@ inline bool may_be_pin(const RelayInfo& relay) {
   return relay.relay_class == RelayClass::kPinnable || relay.guard;
 }
 
-// A few relays that hold one place in every path, best first. Only age and the signed roster change
-// them, never a failure seen from here, and the roster only at a limited rate. So nobody can walk a
-// node towards a hostile relay by knocking out the ones that it has.
+// A few relays that hold one place in every path, best first. Only the signed roster and its time
+// change them, never a failure or a clock here, and the roster only at a limited rate. So nobody
+// can walk a node towards a hostile relay by knocking out the ones that it has.
 struct PinnedRelays {
   struct Pin {
     NodeId id;
@@ -24,23 +23,26 @@ struct PinnedRelays {
   };
   struct Rules {
     std::size_t count;
+    // With fewer unrelated ones usable there may be no path, whichever pins come before.
+    std::size_t least_usable;
     std::chrono::hours shortest_life;
     std::chrono::hours longest_life;
     // Which pinnable relays may be in the list at all, and which are better left out of it.
     Roster::Filter fits;
     Roster::Filter spare;
-    // Which can be used from this machine at present. Only those are drawn, but the others keep
-    // their places, since the machine may move back.
+    // Which count as usable from this machine. The others keep their places, since it may move
+    // back.
     Roster::Filter in_reach = [](const RelayInfo& /*relay*/) { return true; };
     Roster::Filter may_draw = [](const RelayInfo& /*relay*/) { return true; };
   };
 
-  // A relay that is not up may be replaced this often, with this many replacements saved up.
+  // A relay that is not up may be replaced this often, with this many replacements saved up. The
+  // last is kept for a list that has too few usable pins.
   static constexpr std::chrono::hours kReplacementCost{4};
   static constexpr int kMostSaved = 6;
 
   // Returns whether anything changed.
-  bool update(const Roster& roster, WallTime now, Random& random, const Rules& rules);
+  bool update(const Roster& roster, Random& random, const Rules& rules);
   bool contains(const NodeId& id) const;
 
   std::vector<Pin> pins;
@@ -54,17 +56,21 @@ struct PinnedRelays {
 // list of possible guards. So a secret splits the relays in two, for good. Guards come from the
 // hidden half, and later pins from the shown one.
 struct Pins {
-  static constexpr std::string_view kFormat = "guards 2";
+  static constexpr std::string_view kFormat = "guards 3";
   struct Needs {
     // A third hop is pinned, and vanguards last longer.
     bool third_hop = false;
+    // By the user's settings.
+    Roster::Filter may_dial = [](const RelayInfo& /*relay*/) { return true; };
+    // By those and the machine's routes. Only such guards are drawn.
     Roster::Filter can_dial = [](const RelayInfo& /*relay*/) { return true; };
+    // For each colour, whether its guards have failed for a whole Seclusion. Until then a missing
+    // route is an outage like any other, and adds no guard.
+    std::array<bool, 2> given_up{};
   };
 
-  // Nothing if the file is missing, or was written for another network. Throws Error.
-  static std::optional<Pins> restore(const Path& file, const Digest& network);
-
-  bool update(const Roster& roster, WallTime now, Random& random, const Needs& needs);
+  // A roster that is older than the one behind the last change says nothing.
+  bool update(const Roster& roster, Random& random, const Needs& needs);
   const PinnedRelays& guards_of(Colour colour) const {
     return guards.at(static_cast<std::size_t>(colour));
   }
@@ -75,7 +81,9 @@ struct Pins {
   Digest network;
   // Drawn by the first `update`, and stored with the first pin that it decides.
   std::optional<Secret> split;
-  LH_FIELDS(guards, vanguards, third_hops, network, split)
+  // Of the roster by which they last changed.
+  Height height = 0;
+  LH_FIELDS(guards, vanguards, third_hops, network, split, height)
 };
 
 }  // namespace lh

@@ -28,8 +28,6 @@ constexpr int kRestsInSpread = 6;
 constexpr int kFallbackRelays = 3;
 // Of the network file's, before the authorities. In an old file all of them may be gone.
 constexpr std::size_t kFallbacksInPass = 8;
-// Each try of an outsider may fall on the moment when an outage ends, so they are far apart.
-constexpr int kOutsidersInSeclusion = 12;
 // A relay's users have their network time from it. If it stayed with one authority, that one could
 // set them all late by a figure of its choosing, and so tell whose users they are.
 constexpr Duration kLongestStay = 10s;
@@ -65,6 +63,7 @@ Follower::Follower(Scheduler& scheduler, Links& links, RosterView& view, Random&
       view_(view),
       random_(random),
       options_(std::move(options)),
+      seclusion_(scheduler, random, options_.seclusion, options_.seclusion_file),
       timer_(scheduler) {
   timer_.start(0s, [this] { connect(); });
 }
@@ -105,11 +104,10 @@ void Follower::plan_for_origin(bool failing) {
     std::ranges::move(authorities(), std::back_inserter(untried_));
     return;
   }
-  const Time now = scheduler_.now();
-  if (!failing || (next_outsider_ && now < *next_outsider_)) return;
-  const Duration wait = random_.between(options_.seclusion, 2 * options_.seclusion);
-  if (!std::exchange(next_outsider_, now + wait)) return;
-  next_outsider_ = now + wait / kOutsidersInSeclusion;
+  if (!failing) return;
+  seclusion_.set_failing(true);
+  if (!seclusion_.over() || scheduler_.now() < next_outsider_) return;
+  next_outsider_ = scheduler_.now() + seclusion_.draw_gap();
   // Straight after every guard has failed once more, which shows that the outage is not over.
   if (std::vector<Peer> all = options_.reserves(); !all.empty()) untried_ = std::move(all);
   untried_.push_back(draw_outsider());
@@ -223,7 +221,7 @@ void Follower::finish() {
   answered_ = pass_answered_ = true;
   refused_ = false;
   failures_ = 0;
-  next_outsider_.reset();
+  seclusion_.set_failing(false);
   if (std::exchange(outsiders_, 0) > 0) untried_.clear();
   // If the wall clock says that this source is old, one other gets the chance to show it.
   const bool doubtful = view_->height() > 0 && view_.clock_error() > 1min;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "feed/seclusion.h"
 #include "link/conversation.h"
 #include "link/links.h"
 #include "roster/view.h"
@@ -36,6 +37,8 @@ class Follower {
     // one to two times `seclusion`: then a pinnable relay now and then, and an authority last.
     std::function<std::vector<Peer>()> reserves = [] { return std::vector<Peer>(); };
     Duration seclusion{};
+    // Where that wait is kept over a restart, if anywhere.
+    Path seclusion_file;
     // Never asked.
     std::optional<NodeId> self;
     // The network file's. An origin with no guards prefers them to the authorities, and a relay
@@ -54,6 +57,7 @@ class Follower {
   bool answered() const { return answered_; }
   // A source has answered, with or without news.
   Callback<> on_answer;
+  Seclusion& seclusion() { return seclusion_; }
   // Why the roster is missing or may be out of date.
   std::optional<std::string> trouble() const;
 
@@ -83,6 +87,7 @@ class Follower {
   RosterView& view_;
   Random& random_;
   Options options_;
+  Seclusion seclusion_;
   // The sources still to try in this pass, last first.
   std::vector<Peer> untried_;
   bool planned_without_guards_ = false;
@@ -101,7 +106,7 @@ class Follower {
   unsigned failures_ = 0;
   // Since the last answer: how many outsiders have been tried, and when the next may be.
   unsigned outsiders_ = 0;
-  std::optional<Time> next_outsider_;
+  Time next_outsider_ = Time::min();
   Time connected_at_{};
   Time asked_at_{};
   Duration ordered_rest_{};

@@ -68,6 +68,7 @@ void RosterView::restore() {
     if (!stored) return;
     if (chain_->adopt(stored->update) == Adoption::kInvalid) {
       log::warning("{} belongs to another network, and will be replaced", file_->path().string());
+      found_other_network_ = true;
       return;
     }
     roster_ = chain_->roster();
@@ -127,8 +128,14 @@ bool RosterView::in_season(Period period) const {
 }
 
 Period RosterView::oldest_unexpired(std::chrono::seconds ago) const {
+  return oldest_at(roster_->time() - ago);
+}
+
+Period RosterView::oldest_by_estimate() const { return oldest_at(now()); }
+
+Period RosterView::oldest_at(WallTime time) const {
   const Calendar calendar = roster_->calendar();
-  return roster_->height() == 0 ? Period{} : calendar.period_at(now() - ago - calendar.allowance());
+  return roster_->height() == 0 ? Period{} : calendar.period_at(time - calendar.allowance());
 }
 
 RingPtr RosterView::ring(Period period) const {
@@ -240,7 +247,7 @@ void RosterView::write_soon() {
 // So is the time when a period expires, or a crash would bring that period back.
 // So are a fork and a recovery, or a restart would undo them.
 RosterView::Milestones RosterView::milestones() const {
-  return {newest_ring(*roster_), oldest_unexpired(), epoch_of(chain_->rank()), forked()};
+  return {newest_ring(*roster_), oldest_by_estimate(), epoch_of(chain_->rank()), forked()};
 }
 
 void RosterView::tick() {

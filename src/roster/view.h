@@ -26,6 +26,8 @@ class RosterView {
   const RosterPtr& current() const { return roster_; }
   const Roster* operator->() const { return roster_.get(); }
   const Chain& chain() const { return *chain_; }
+  // Whether STATE/roster was another network's at the start.
+  bool found_other_network() const { return found_other_network_; }
   // `changed` runs soon after the roster, `forked`, `periods` or `publishing_periods` changes.
   [[nodiscard]] Subscription subscribe(Task changed);
 
@@ -49,8 +51,11 @@ class RosterView {
   std::vector<Period> publishing_periods() const;
   // Whether a directory should hold descriptors for it: not expired, nor over a period ahead.
   bool in_season(Period period) const;
-  // By network time alone, as it was `ago`.
+  // By the newest signed time, less `ago`. A clock that jumps cannot move it, so it may be used for
+  // what cannot be undone. It stands still while the authorities are down.
   Period oldest_unexpired(std::chrono::seconds ago = {}) const;
+  // The same by network time, which may be ahead.
+  Period oldest_by_estimate() const;
   // The announced ring, or else `derived_ring`.
   RingPtr ring(Period period) const;
   // The hint-only ring derived from the last one announced before `period`. Null if there is none
@@ -102,6 +107,7 @@ class RosterView {
   void announce();
   void tick();
   std::vector<WallTime> times() const;
+  Period oldest_at(WallTime time) const;
   bool has_ring(Period period) const;
   const Ring* base_for(Period period) const;
 
@@ -115,6 +121,7 @@ class RosterView {
   std::pair<std::vector<Period>, std::vector<Period>> periods_in_use_;
   bool changed_ = false;
   bool fork_noted_ = false;
+  bool found_other_network_ = false;
   Height stored_rank_ = 0;
   // Of the roster that is on the disk, or on its way there.
   std::optional<Milestones> written_;

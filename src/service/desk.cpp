@@ -28,6 +28,8 @@ constexpr std::size_t kBeatPrice = 8;
 constexpr std::size_t kMostEarned = kBeatPrice * (wire::kHostOverdue / kBeatGap);
 // A delay on the way that lasts is forgotten at this pace, since it may be the clocks' doing.
 constexpr int kForgetting = 20;
+// No registration outlives a delay this long, so one of the two clocks has jumped.
+constexpr Duration kClockJump = 30s;
 
 }  // namespace
 
@@ -66,6 +68,7 @@ Duration Desk::time_on_the_way(std::uint32_t clock_ms) {
   const Time now = scheduler_.now();
   const Time shown = now - std::chrono::milliseconds(clock_ms);
   epoch_ += (now - std::exchange(timed_, now)) / kForgetting;
+  if (shown - epoch_ > kClockJump) epoch_ = shown;
   epoch_ = std::clamp(epoch_, shown - wire::kHostOverdue, shown);
   return shown - epoch_;
 }

@@ -23,7 +23,16 @@ ReplayMemory::Finding HelloMemory::remember(const Digest& fingerprint,
   }
   Period last = period.value_or(kForGood);
   if (last < oldest_ || full()) return ReplayMemory::Finding::kFull;
-  if (periods_.size() >= kMostPeriods && !periods_.contains(last)) last = kForGood;
+  if (periods_.size() >= kMostPeriods) {
+    // Keeping a hello for longer is always safe, so it shares a table with a later period.
+    if (const auto later = periods_.lower_bound(last); later != periods_.end()) {
+      last = later->first;
+    } else {
+      auto newest = periods_.extract(std::prev(later));
+      newest.key() = last;
+      periods_.insert(std::move(newest));
+    }
+  }
   return periods_.try_emplace(last, limit_).first->second.remember(fingerprint);
 }
 

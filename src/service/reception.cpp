@@ -72,7 +72,9 @@ wire::Verdict Reception::judge(const Visit& visit, bool& repeated) {
   if (const auto leeway = visit.introduction.point->leeway) {
     const WallTime now = origin_.roster().now();
     if (hello.period > wire::minute_of(now + leeway->ahead)) return wire::Verdict::kGone;
-    replays.forget_before(wire::minute_of(now - leeway->behind));
+    if (hello.period < wire::minute_of(now - leeway->behind)) return wire::Verdict::kGone;
+    // The floor never falls, so a clock that has jumped must not raise it.
+    replays.forget_before(wire::minute_of(origin_.roster()->time() - leeway->behind));
   } else {
     replays.forget_before(origin_.roster().oldest_unexpired(kLateHello));
   }

@@ -1,5 +1,6 @@
 """Strangers can neither find nor steer a node's pins, and a node keeps to its guards."""
 
+import itertools
 import re
 import subprocess
 import time
@@ -8,6 +9,7 @@ from types import SimpleNamespace
 
 import pytest
 from harness import Lab, SocksError, eventually, read_all
+from harness.clocks import jumping
 from harness.founded import Founded, Place
 from harness.machines import Internet
 from harness.rogues import Rogues
@@ -103,10 +105,10 @@ class World:
             relay.start()
             eventually(lambda: relay.status().get("healthy"))
 
-    def origin(self, kind, **versions):
+    def origin(self, kind, env=None, **versions):
         machine, ip, _ = self.internet.machine(**versions)
         if kind == "client":
-            daemon = self.lab.client(self.network, prefix=machine.prefix)
+            daemon = self.lab.client(self.network, prefix=machine.prefix, env=env)
         else:
             site = self.lab.site({"/": b"hello"}, unix=True)
             daemon = self.lab.host(self.network, {80: site}, prefix=machine.prefix)
@@ -206,16 +208,29 @@ def test_machines_with_only_ipv6_work_and_a_move_there_draws_no_more_than_it_mus
         assert visits(client, eventually(lambda: host.daemon.lines(), seconds=60)[0].split()[1])
         host.daemon.stop()
 
-    hosts = [world.origin("host") for _ in range(4)]
+    # A host would first wait for hours, so clients move.
+    address = world.origin("host").daemon.address
+    clock = world.lab.folder("clock") / "offset"
+    env = jumping(clock) | {"FAKETIME_NO_CACHE": "1"}
+    clients = [world.origin("client", env) for _ in range(4)]
     has_v6 = {ip for line, ip in lines_of(world, world.relays) if len(line["addresses"]) == 2}
-    before = [host.daemon.address and world.stored_guards(host) for host in hosts]
-    sizes = [len((host.daemon.state / "guards").read_bytes()) for host in hosts]
-    for host in hosts:
-        host.machine.shell("ip -4 address flush dev eth0")
-    for host, guards, size in zip(hosts, before, sizes):
-        eventually(lambda: host.daemon.status()["healthy"] and visits(client, host.daemon.address))
+    before = [world.stored_guards(client) for client in clients]
+    for client in clients:
+        client.machine.shell("ip -4 address flush dev eth0")
+    offsets = itertools.count(10, 10)
+
+    def have_waited():
+        clock.with_suffix(".new").write_text(f"+{next(offsets)}")
+        clock.with_suffix(".new").replace(clock)
+        return all([client.daemon.status()["healthy"] for client in clients])
+
+    for _ in range(40):
+        have_waited()
+    eventually(have_waited, "the clients' seclusion to end")
+    for client, guards in zip(clients, before):
+        eventually(lambda: client.daemon.status()["healthy"] and visits(client, address))
         needed = sum(not has_v6 & set(colour) for colour in (guards[:3], guards[3:]))
-        assert count_pins(world, host) <= 10 + needed
+        assert count_pins(world, client) <= 10 + needed
 
 
 def count_pins(world, origin):

@@ -26,7 +26,10 @@ class PathTest : public testing::Test {
     update(kStart);
   }
 
-  bool update(WallTime now) { return pins_.update(Roster(state_), now, random_, needs_); }
+  bool update(WallTime now) {
+    state_.time = now;
+    return pins_.update(Roster(state_), random_, needs_);
+  }
   PathPicker picker(const Roster& roster) {
     return {roster,
             roster,
@@ -122,7 +125,8 @@ TEST_F(PathTest, MonthsOfWatchingLaterPinsLeaveAboutHalfOfAllRelaysInDoubt) {
         pins_ = {};
         std::set<NodeId> seen;
         for (WallTime now = kStart; now < kStart + 89 * 24h; now += 24h) {
-          pins_.update(roster, now, random_, {.third_hop = third_hop});
+          needs_.third_hop = third_hop;
+          update(now);
           for (int visit = 0; visit < 20; ++visit) {
             const RelayPath path = picker(roster).stem(*roster.find(amber()[0].id), third_hop);
             seen.insert(path.at(path.size() - 2)->id);
@@ -234,6 +238,70 @@ TEST_F(PathTest, OnlyAPinThatHasBecomeVisibleIsReplaced) {
   EXPECT_NE(amber()[2].id, before[0]);
 }
 
+// A guard could serve an old one, and a crash leaves one on the disk.
+TEST_F(PathTest, ARosterFromBeforeAPinWasListedDoesNotReplaceIt) {
+  pins_ = {};
+  state_.height = 20;
+  update(kStart);
+  const NodeId first = amber()[0].id;
+  std::erase_if(state_.relays, [&](const RelayInfo& relay) { return relay.id == first; });
+  state_.height = 19;
+  EXPECT_FALSE(update(kStart - 10s));
+  state_.height = 21;
+  EXPECT_TRUE(update(kStart + 10s));
+}
+
+TEST_F(PathTest, ABarredPinIsReplacedAtOnce) {
+  const NodeId first = amber()[0].id;
+  relay(first).down_since = kStart;
+  state_.rulings.push_back({.id = first, .barred = true});
+  update(kStart);
+  EXPECT_FALSE(pins_.guards_of(Colour::kAmber).contains(first));
+  EXPECT_EQ(amber().size(), 3U);
+}
+
+TEST_F(PathTest, ADebtFromAClockThatWasAheadBlocksNothingForLong) {
+  pins_.guards[0].replacements.spend(kStart + 1000 * 24h);
+  for (const NodeId& id : amber_ids()) relay(id).down_since = kStart;
+  update(kStart);
+  update(kStart + PinnedRelays::kReplacementCost);
+  EXPECT_TRUE(relay(amber().back().id).up());
+}
+
+TEST_F(PathTest, APathIsLeftWhenTheLastLivePinsAreTheGuardAndItsVanguard) {
+  const PinnedRelays::Pin guard = amber()[0];
+  const auto leave_only = [&](PinnedRelays& list, const PinnedRelays::Pin& kept) {
+    for (const auto& pin : list.pins) relay(pin.id).down_since = kStart;
+    list.pins[0] = kept;
+    update(kStart);
+  };
+  leave_only(pins_.vanguards, guard);
+  ASSERT_EQ(pins_.vanguards.pins.size(), 5U);
+  const PinnedRelays::Pin vanguard = pins_.vanguards.pins.back();
+  pins_.third_hops.pins.resize(7);
+  for (const auto& pin : pins_.third_hops.pins) relay(pin.id).down_since = kStart;
+  relay(vanguard.id).down_since.reset();
+  std::erase_if(pins_.third_hops.pins, [&](const auto& pin) { return pin.id == vanguard.id; });
+  pins_.third_hops.pins.push_back(guard);
+  pins_.third_hops.pins.push_back(vanguard);
+  update(kStart);
+  const Roster roster(state_);
+  EXPECT_EQ(picker(roster).stem(*roster.find(guard.id), true).size(), 4U);
+}
+
+TEST_F(PathTest, StandbysThatLeaveDoNotTakeTheLastReplacement) {
+  const auto drop = [&](NodeId id) {
+    std::erase_if(state_.relays, [&](const RelayInfo& relay) { return relay.id == id; });
+  };
+  for (int i = 0; i < PinnedRelays::kMostSaved; ++i) {
+    drop(amber().back().id);
+    update(kStart);
+  }
+  for (const NodeId& id : amber_ids()) drop(id);
+  update(kStart);
+  EXPECT_TRUE(Roster(state_).up(amber().back().id));
+}
+
 TEST_F(PathTest, AChangeOfNetworkDrawsOneGuardOfAColourAndOnlyOnce) {
   const std::vector<NodeId> at_home = amber_ids();
   const auto anywhere = needs_.can_dial;
@@ -244,6 +312,8 @@ TEST_F(PathTest, AChangeOfNetworkDrawsOneGuardOfAColourAndOnlyOnce) {
   EXPECT_FALSE(update(kStart));
 
   needs_.can_dial = elsewhere;
+  EXPECT_FALSE(update(kStart));
+  needs_.given_up = {true, true};
   EXPECT_TRUE(update(kStart));
   std::vector<NodeId> away = amber_ids();
   for (int move = 0; move < 10; ++move) {

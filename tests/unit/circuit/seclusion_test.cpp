@@ -1,57 +1,14 @@
 // Whom an origin dials when nothing answers, on a clock that the test moves.
 #include <gtest/gtest.h>
 
-#include <set>
-
 #include "circuit/origin.h"
-#include "support/manual_scheduler.h"
+#include "circuit/pins_file.h"
+#include "support/cut_off_loop.h"
 #include "support/temp_folder.h"
 #include "support/test_network.h"
 
 namespace lh {
 namespace {
-
-// A machine whose packets all vanish. It opens no socket.
-class CutOffLoop final : public ManualTime<Loop> {
- public:
-  std::unique_ptr<Dialling> dial(const SocketAddress& address, Dialling::Close /*close*/,
-                                 const std::optional<Endpoint>& /*source*/) override {
-    dialled.insert(std::get<Endpoint>(address));
-    return std::make_unique<Unanswered>();
-  }
-  std::unique_ptr<Listener::Port> listen(const SocketAddress& /*address*/,
-                                         Listener::Accepted /*accepted*/) override {
-    return nullptr;
-  }
-  bool seen_listening(const SocketAddress& /*address*/) override { return false; }
-  bool has_route(const Endpoint& /*to*/) const override { return true; }
-  std::size_t open_file_limit() const override { return 1024; }
-  std::unique_ptr<Workers::Pool> start_threads(std::size_t /*count*/,
-                                               Workers::Use /*use*/) override {
-    return std::make_unique<NoThreads>(*this);
-  }
-  std::unique_ptr<Store> open_store(const Path& /*file*/, std::size_t /*most_bytes*/) override {
-    return nullptr;
-  }
-
-  std::set<Endpoint> dialled;
-
- private:
-  struct Unanswered final : Dialling {
-    std::unique_ptr<Socket> finish(Socket::Connected /*done*/) override { return nullptr; }
-  };
-  struct NoThreads final : Workers::Pool {
-    explicit NoThreads(Loop& owner) : loop(owner) {}
-    void submit(std::unique_ptr<Workers::Job> job) override {
-      job->work();
-      finish_later(std::move(job));
-    }
-    void finish_later(std::unique_ptr<Workers::Job> job) override {
-      loop.defer([held = std::shared_ptr(std::move(job))] { held->finish(); });
-    }
-    Loop& loop;
-  };
-};
 
 class SeclusionTest : public testing::Test {
  protected:
@@ -70,16 +27,20 @@ class SeclusionTest : public testing::Test {
     make_private_folder(state_);
   }
   void start(Origin::Kind kind) {
+    origin_.reset();
     origin_.emplace(loop_, Origin::Options{.kind = kind,
                                            .network = network_.file,
                                            .state = state_,
+                                           .pin_third_hop = kind == Origin::Kind::kHost,
                                            .chain = std::make_shared<Chain>(network_.chain)});
   }
+  Pins stored() const { return restore_pins(state_ / "guards", network_.chain.network()).value(); }
+  Bytes stored_bytes() const { return read_file(state_ / "guards").value(); }
   // Over that span, how many addresses it dials that are not those of its stored guards.
   std::size_t others_dialled_in(Duration span) {
     loop_.dialled.clear();
     loop_.advance(span);
-    const Pins pins = Pins::restore(state_ / "guards", network_.chain.network()).value();
+    const Pins pins = stored();
     for (const PinnedRelays& guards : pins.guards) {
       for (const auto& pin : guards.pins) loop_.dialled.erase(pin.addresses.at(0));
     }
@@ -106,6 +67,58 @@ TEST_F(SeclusionTest, AClientKeepsToItsGuardsForThreeMinutes) {
   loop_.advance(1s);
   EXPECT_EQ(others_dialled_in(179s), 0);
   EXPECT_GT(others_dialled_in(10min), 0);
+}
+
+TEST_F(SeclusionTest, ASleepOfMonthsChangesNoPinAndEndsNoSeclusion) {
+  start(Origin::Kind::kHost);
+  loop_.advance(1s);
+  origin_->roster().adopt(
+      network_.extend(loop_.wall(), {wire::MarkDown{stored().guards[0].pins[0].id}}));
+  loop_.advance(1min);
+  const Bytes before = stored_bytes();
+  for (const Duration sleep : {2h, 48h, 200 * 24h}) {
+    loop_.stall(sleep);
+    EXPECT_EQ(others_dialled_in(5min), 0);
+    EXPECT_EQ(stored_bytes(), before);
+  }
+}
+
+TEST_F(SeclusionTest, RestartsKeepTheTimeSpentTryingAndAddNone) {
+  start(Origin::Kind::kClient);
+  std::size_t others = 0;
+  for (int run = 0; run < 12; ++run) {
+    others += others_dialled_in(50s);
+    EXPECT_TRUE(run >= 3 || others == 0);
+    origin_.reset();
+    loop_.advance(24h);
+    start(Origin::Kind::kClient);
+  }
+  EXPECT_GT(others, 0);
+}
+
+TEST_F(SeclusionTest, AMissingRouteAddsAGuardOnlyAfterTheSeclusion) {
+  start(Origin::Kind::kHost);
+  loop_.advance(1s);
+  const Pins pins = stored();
+  const Bytes before = stored_bytes();
+  for (const PinnedRelays& guards : pins.guards) {
+    for (const auto& pin : guards.pins) loop_.unrouted.insert(pin.addresses.at(0));
+  }
+  start(Origin::Kind::kHost);
+  EXPECT_EQ(others_dialled_in(119min), 0);
+  EXPECT_EQ(stored_bytes(), before);
+  loop_.advance(123min);
+  for (const PinnedRelays& guards : stored().guards) EXPECT_EQ(guards.pins.size(), 4U);
+}
+
+TEST_F(SeclusionTest, WhoeverHandsOutRoutesCannotPickTheGuards) {
+  for (std::uint16_t port = 1010; port < 1100; ++port) loop_.unrouted.insert(loopback(port));
+  start(Origin::Kind::kHost);
+  loop_.advance(1min);
+  for (const PinnedRelays& guards : stored().guards) EXPECT_TRUE(guards.pins.empty());
+  loop_.unrouted.clear();
+  loop_.advance(1min);
+  for (const PinnedRelays& guards : stored().guards) EXPECT_EQ(guards.pins.size(), 3U);
 }
 
 TEST_F(SeclusionTest, NoGuardIsDialledUntilItIsStored) {

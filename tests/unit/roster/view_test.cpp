@@ -187,6 +187,8 @@ TEST_F(View, TimeThatABootClockRanAheadFallsAtTheNextEntry) {
   clock_.stall(24h);
   clock_.wall_at_start -= 24h;
   EXPECT_THAT(view_->trouble().value_or(""), HasSubstr("in doubt"));
+  EXPECT_LE(view_->oldest_unexpired(), kFirst);
+  EXPECT_GT(view_->oldest_by_estimate(), kFirst);
   entry_after(1s);
   EXPECT_EQ(view_->now(), true_time());
   EXPECT_THAT(view_->periods(), ElementsAre(kFirst));

@@ -68,6 +68,15 @@ TEST_F(DeskTest, APointsClockThatDriftsOrJumpsDoesNoLastingHarm) {
   }
 }
 
+TEST_F(DeskTest, AJumpOfTheHostsOwnClockMakesNobodyBusy) {
+  for (const Duration jump : {1min, 10min, 360min}) {
+    clock_.stall(jump);
+    began_ += jump;
+    EXPECT_TRUE(forward(0s, 0s));
+    EXPECT_FALSE(received_.back().crowded());
+  }
+}
+
 TEST_F(DeskTest, OnlyALoadedHostSpeaksUnaskedAndNotForLong) {
   forward(0s, 0s);
   clock_.advance(1min);

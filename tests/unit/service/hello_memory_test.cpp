@@ -33,6 +33,15 @@ TEST(HelloMemory, TheLimitIsForAllPeriodsTogether) {
   EXPECT_EQ(memory.remember(digest(2999), Period{2999}), Finding::kSeen);
 }
 
+TEST(HelloMemory, WhatCameWhileSignedTimeStoodStillIsForgottenAfterwards) {
+  HelloMemory memory(100);
+  for (std::uint64_t minute = 0; minute < 100; ++minute) {
+    ASSERT_EQ(memory.remember(digest(minute), Period{minute}), Finding::kNew);
+  }
+  memory.forget_before(Period{100});
+  EXPECT_FALSE(memory.nearly_full());
+}
+
 TEST(HelloMemory, NoHelloIsNewTwiceWhateverItNamesAndWhateverTheClockDoes) {
   Random random(1);
   HelloMemory memory(1 << 20);

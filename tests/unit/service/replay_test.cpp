@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "service/reception.h"
+#include "support/cut_off_loop.h"
 #include "support/run_loop.h"
 #include "support/test_network.h"
 
@@ -79,6 +80,44 @@ TEST(ReplayedHello, ABlindOneIsActedOnOnceAndOnlyNearItsTime) {
     ASSERT_TRUE(run_until(loop, [&] { return reception.counts().refused >= taken; }));
     run_for(loop, 200ms);
     EXPECT_EQ(reception.counts().refused, taken);
+  }
+}
+
+TEST(ReplayedHello, OneThatIsReadWhileTheBootClockIsAheadShutsNoLaterOneOut) {
+  for (const bool blind : {false, true}) {
+    CutOffLoop loop;
+    Random random(1);
+    TestNetwork network(random, 1, Parameters());
+    Origin origin(loop, {.kind = Origin::Kind::kHost, .network = network.file});
+    origin.roster().adopt(network.extend(loop.wall(), {}));
+    SessionCommons commons(loop);
+    Sessions sessions(loop, origin.workers(), random, commons);
+    const auto service = random.draw<ServiceKey>();
+    Reception reception(origin, service, sessions);
+    const auto point = std::make_shared<PointKey>(
+        PointKey{.key = DhKey::generate(),
+                 .replays = HelloMemory(100),
+                 .leeway = blind ? std::optional(Leeway{90s, 90s}) : std::nullopt});
+    const auto is_acted_on = [&] {
+      const ClientHandshake::Request request{
+          .cookie = random.draw<wire::Cookie>(),
+          .port = 80,
+          .period =
+              blind ? wire::minute_of(loop.wall()) : Calendar(Parameters()).period_at(loop.wall())};
+      const Bytes sealed =
+          blind ? ClientHandshake::start_blind({service}, request).message()
+                : ClientHandshake::start({service}, point->key.public_key(), request)->message();
+      const std::uint64_t before = reception.counts().refused;
+      reception.receive({.point = point, .sealed = sealed, .deadline = loop.now() + 100ms});
+      loop.advance(1s);
+      return reception.counts().refused > before;
+    };
+    ASSERT_TRUE(is_acted_on());
+    loop.stall(6h);
+    loop.wall_at_start -= 6h;
+    is_acted_on();
+    origin.roster().adopt(network.extend(loop.wall(), {}));
+    EXPECT_TRUE(is_acted_on()) << blind;
   }
 }
 
