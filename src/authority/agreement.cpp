@@ -149,9 +149,9 @@ bool Agreement::quorum_has_voted(Phase phase) const {
 }
 
 void Agreement::advance() {
-  for (gather(); !decided_; gather()) {
+  for (gather(); !decided_ && !storing_; gather()) {
     if (const auto later = round_to_join()) enter(*later);
-    if (!begun_) return;
+    if (!begun_ || storing_) return;
     propose();
     if (!vote_if_ready()) return start_timers();
   }
@@ -201,8 +201,8 @@ void Agreement::enter(Round number) {
   std::erase_if(logs_, [&](const auto& log) { return log.first + kWindow < number; });
   for (Timer* timer : {&propose_timer_, &prevote_timer_, &precommit_timer_}) timer->stop();
   // An authority that lost its disk relies on the rounds that the others report.
-  if (number > 0) host_.store(own_);
-  host_.entered_round();
+  if (number == 0) return host_.entered_round();
+  store(own_, [this](bool /*stored*/) { host_.entered_round(); });
 }
 
 void Agreement::propose() {
@@ -228,7 +228,9 @@ bool Agreement::vote_if_ready() {
     const auto& lock = own_.lock;
     const bool free =
         offer && (!lock || lock->entry == offer->entry || offer->backed_in > lock->round);
-    cast(Phase::kPrevote, free && host_.timely(offer->value) ? offer->entry : std::nullopt);
+    cast(Phase::kPrevote, free && host_.timely(offer->value, offer->backed_in.has_value())
+                              ? offer->entry
+                              : std::nullopt);
   } else if (own_.backed && own_.backed->prevotes.round == round()) {
     cast(Phase::kPrecommit, backed_entry_);
   } else if (quorum_for(round(), Phase::kPrevote, std::nullopt)) {
@@ -240,30 +242,40 @@ bool Agreement::vote_if_ready() {
 }
 
 void Agreement::cast(Phase phase, const std::optional<Digest>& entry) {
-  const auto index = static_cast<std::size_t>(phase);
   const wire::Vote against{{seat_.height, round(), phase}};
+  if (!entry) return send(against);
   wire::Vote vote = against;
-  if (entry) {
-    vote.ballot.entry = entry;
-    vote.signature = sign_ballot(key_, seat_.network, vote.ballot);
-    VoteRecord record = own_;
-    record.votes[index] = vote;
-    if (phase == Phase::kPrecommit) record.lock = {round(), *entry};
-    if (host_.store(record)) {
-      own_ = std::move(record);
-    } else {
-      vote = against;
-    }
-  }
+  vote.ballot.entry = entry;
+  vote.signature = sign_ballot(key_, seat_.network, vote.ballot);
+  VoteRecord record = own_;
+  record.votes[static_cast<std::size_t>(phase)] = vote;
+  if (phase == Phase::kPrecommit) record.lock = {round(), *entry};
+  store(record, [this, vote, against, lock = record.lock](bool stored) {
+    if (stored) own_.lock = lock;
+    send(stored ? vote : against);
+  });
+}
+
+void Agreement::send(const wire::Vote& vote) {
+  const auto index = static_cast<std::size_t>(vote.ballot.phase);
   own_.votes[index] = logs_[round()].votes[index][seat_.self] = vote;
   host_.broadcast(vote);
+}
+
+void Agreement::store(const VoteRecord& record, const Stored& then) {
+  storing_ = true;
+  host_.store(record, lifetime_.guard([this, then](bool stored) {
+    storing_ = false;
+    then(stored);
+    advance();
+  }));
 }
 
 void Agreement::start_timers() {
   const auto give_up = [this](Timer& timer, Duration first, Phase phase) {
     if (timer.running() || voted(phase)) return;
     timer.start(timeout(first, round()), [this, phase] {
-      if (decided_ || voted(phase)) return;
+      if (decided_ || storing_ || voted(phase)) return;
       cast(phase, std::nullopt);
       advance();
     });
@@ -274,7 +286,7 @@ void Agreement::start_timers() {
   }
   if (precommit_timer_.running() || !quorum_has_voted(Phase::kPrecommit)) return;
   precommit_timer_.start(timeout(300ms, round()), [this] {
-    if (decided_) return;
+    if (decided_ || storing_) return;
     enter(round() + 1);
     advance();
   });

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/callback.h"
 #include "base/scheduler.h"
 #include "roster/chain.h"
 #include "wire/agreement.h"
@@ -33,6 +34,7 @@ struct VoteRecord {
 // `messages`. It holds votes for five rounds at most.
 class Agreement {
  public:
+  using Stored = std::function<void(bool)>;
   // None of these may destroy the Agreement, or call it.
   class Host {
    public:
@@ -44,10 +46,11 @@ class Agreement {
     virtual std::optional<Bytes> make_value() = 0;
     // The digest of the entry that a valid value gives. Every honest authority gets the same.
     virtual std::optional<Digest> judge(ByteSpan value) = 0;
-    // Whether this authority's own clock allows the time of a valid value's entry.
-    virtual bool timely(ByteSpan value) = 0;
-    // True once it is on disk. Otherwise the vote is cast against, which is always safe.
-    virtual bool store(const VoteRecord& record) = 0;
+    // Whether this authority's own clock allows the time of a valid value's entry. One that a
+    // quorum has `backed` may be old by now.
+    virtual bool timely(ByteSpan value, bool backed) = 0;
+    // Gives true once it is on disk. Otherwise the vote is cast against, which is always safe.
+    virtual void store(const VoteRecord& record, Stored done) = 0;
     // False if no proposal can come from that authority now.
     virtual bool in_touch(std::size_t authority) = 0;
     virtual void decided(ByteSpan value, const wire::Certificate& certificate) = 0;
@@ -112,6 +115,8 @@ class Agreement {
   void propose();
   bool vote_if_ready();
   void cast(Phase phase, const std::optional<Digest>& entry);
+  void send(const wire::Vote& vote);
+  void store(const VoteRecord& record, const Stored& then);
   void start_timers();
 
   Host& host_;
@@ -126,9 +131,12 @@ class Agreement {
   std::vector<std::optional<Round>> rounds_;
   bool begun_ = false;
   bool decided_ = false;
+  // Meanwhile it listens, but casts no vote and enters no round.
+  bool storing_ = false;
   Timer propose_timer_;
   Timer prevote_timer_;
   Timer precommit_timer_;
+  Lifetime lifetime_;
 };
 
 }  // namespace lh

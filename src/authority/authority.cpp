@@ -1,6 +1,7 @@
 #include "authority/authority.h"
 
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "authority/address_check.h"
 #include "authority/council.h"
@@ -36,10 +37,18 @@ NodeKey require_key(const Path& state) {
 
 struct StoredVotes {
   static constexpr std::string_view kFormat = "votes 1";
-  // Zeros for a key that has never voted anywhere.
+  // Before 0.3.0, zeros stood for a key that had never voted anywhere.
   Digest network;
   VoteRecord record;
   LH_FIELDS(network, record)
+};
+
+// In place of the record, until the first vote. It names the key, since an older one may be
+// restored over it.
+struct UnusedKey {
+  static constexpr std::string_view kFormat = "unused-key 1";
+  NodeId id;
+  LH_FIELDS(id)
 };
 
 struct StoredMotions {
@@ -54,8 +63,11 @@ StoredMotions restore_motions(const Path& path, const Parameters& parameters) {
 }
 
 // A record that cannot be trusted is the same as none: the authority rejoins with care.
-std::optional<VoteRecord> restore_votes(const Path& path, const Digest& network) {
+std::optional<VoteRecord> restore_votes(const Path& path, const Digest& network, const NodeId& id) {
   try {
+    if (const auto unused = wire::restore_if_in_format<UnusedKey>(path)) {
+      return unused->id == id ? std::optional(VoteRecord{}) : std::nullopt;
+    }
     const auto stored = wire::restore<StoredVotes>(path);
     if (stored && (stored->network == network || stored->network == Digest{}))
       return stored->record;
@@ -76,7 +88,7 @@ bool has_guard(const Roster& roster, Colour colour) {
 NodeId init_authority(const Path& state, const Secret& seed) {
   make_private_folder(state);
   if (create_key(key_path(state), kKeyKind, seed)) {
-    wire::save(state / "votes", StoredVotes{});
+    wire::save(state / "votes", UnusedKey{NodeKey(seed).public_key()});
   }
   return require_key(state).public_key();
 }
@@ -105,10 +117,19 @@ class Authority::Parts final : Council::World {
  private:
   void send(const NodeId& to, ByteSpan message) override { mesh_.send(to, message); }
   bool connected(const NodeId& peer) override { return mesh_.connected(peer); }
-  bool store(const VoteRecord& record) override;
+  bool store_now(const VoteRecord& record) override;
+  void store(const VoteRecord& record, Agreement::Stored done) override;
   std::vector<wire::Wish> wishes() override;
 
+  Bytes stored_form(const VoteRecord& record) const {
+    return wire::stored_form(StoredVotes{view_.chain().network(), record});
+  }
+  bool note_stored(bool with_roster);
+  void save_motions(const StoredMotions& motions);
+  bool is_usable(bool stalled) const;
   void listen(const Options& options);
+  void listen_as(const AuthorityCard& card);
+  void listen_at(const Endpoint& address);
   std::vector<Peer> sources();
   void roster_changed();
   std::optional<std::string> unreachable(const wire::Motion& motion);
@@ -118,8 +139,14 @@ class Authority::Parts final : Council::World {
   Loop& loop_;
   const Path state_;
   const NodeKey key_;
+  // With no addresses given, it listens wherever the roster says that it does.
+  const bool follows_card_;
+  std::set<Endpoint> listening_;
   Random random_;
   StoredMotions motions_;
+  // After a failed write the file may hold either list.
+  bool motions_unsaved_ = false;
+  SavedFile votes_{loop_, state_ / "votes"};
   std::optional<std::string> disk_trouble_;
   RosterView view_;
   Height logged_height_;
@@ -140,6 +167,7 @@ Authority::Parts::Parts(Loop& loop, const Options& options)
     : loop_(loop),
       state_(options.state),
       key_(require_key(state_)),
+      follows_card_(options.listen.empty()),
       motions_(restore_motions(state_ / "motions", options.network.parameters)),
       view_(loop, options.network, state_),
       logged_height_(view_->height()),
@@ -151,7 +179,7 @@ Authority::Parts::Parts(Loop& loop, const Options& options)
       reception_(loop, links_, view_, census_),
       mesh_(loop, links_, view_, id(), std::bind_front(&Parts::invited, this)),
       council_(loop, random_, *this, view_, key_,
-               restore_votes(state_ / "votes", view_.chain().network())),
+               restore_votes(state_ / "votes", view_.chain().network(), id())),
       follower_(loop, links_, view_, random_,
                 {.sources = [this] { return sources(); }, .self = id()}),
       subscription_(view_.subscribe([this] { roster_changed(); })) {
@@ -165,19 +193,28 @@ Authority::Parts::Parts(Loop& loop, const Options& options)
 }
 
 void Authority::Parts::listen(const Options& options) {
-  std::vector<Endpoint> endpoints = options.listen;
+  for (const Endpoint& endpoint : options.listen) listen_at(endpoint);
+  if (!follows_card_) return;
   const AuthorityCard* card = find_by_id(view_->authorities(), id());
-  if (endpoints.empty() && card == nullptr) {
+  // A founder that has been voted out still gives new nodes the roster.
+  if (card == nullptr) card = find_by_id(options.network.authorities, id());
+  if (card == nullptr) {
     throw UsageError("the network does not name this authority's key yet, so give --listen");
   }
-  for (Endpoint address : endpoints.empty() ? card->addresses : std::vector<Endpoint>()) {
+  listen_as(*card);
+}
+
+void Authority::Parts::listen_as(const AuthorityCard& card) {
+  for (Endpoint address : card.addresses) {
     if (!address.is_loopback())
       std::fill(address.ip.end() - (address.is_v4() ? 4 : 16), address.ip.end(), 0);
-    endpoints.push_back(address);
+    if (!listening_.contains(address)) listen_at(address);
   }
-  for (const Endpoint& endpoint : endpoints) {
-    log::info("listening on {}", links_.listen(endpoint).to_string());
-  }
+}
+
+void Authority::Parts::listen_at(const Endpoint& address) {
+  log::info("listening on {}", links_.listen(address).to_string());
+  listening_.insert(address);
 }
 
 // Relays keep the roster too, so it survives the loss of every authority's disk. With none ahead,
@@ -188,16 +225,33 @@ std::vector<Peer> Authority::Parts::sources() {
   return peers;
 }
 
-bool Authority::Parts::store(const VoteRecord& record) {
-  try {
-    if (!view_.store()) throw Error("the roster cannot be stored");
-    wire::save(state_ / "votes", StoredVotes{view_.chain().network(), record});
-    disk_trouble_.reset();
-  } catch (const Error& error) {
-    if (!disk_trouble_) log::error("not voting: {}", error.what());
-    disk_trouble_ = error.what();
-  }
-  return !disk_trouble_;
+bool Authority::Parts::store_now(const VoteRecord& record) {
+  if (!view_.store()) return note_stored(false);
+  static_cast<void>(votes_.save_now(stored_form(record)));
+  return note_stored(true);
+}
+
+// A record that reaches the disk without its roster is safe: it holds back votes until the roster
+// has caught up.
+void Authority::Parts::store(const VoteRecord& record, Agreement::Stored done) {
+  view_.store_soon();
+  votes_.save(stored_form(record),
+              [this, done = std::move(done), rank = view_.chain().rank()](const auto& /*failure*/) {
+                done(note_stored(view_.stored_rank() >= rank));
+              });
+}
+
+bool Authority::Parts::note_stored(bool with_roster) {
+  const auto failure = with_roster ? votes_.failure() : "the roster cannot be stored";
+  if (failure && !disk_trouble_) log::error("not voting: {}", *failure);
+  disk_trouble_ = failure;
+  return !failure;
+}
+
+void Authority::Parts::save_motions(const StoredMotions& motions) {
+  motions_unsaved_ = true;
+  wire::save(state_ / "motions", motions);
+  motions_unsaved_ = false;
 }
 
 void Authority::Parts::roster_changed() {
@@ -215,9 +269,10 @@ void Authority::Parts::roster_changed() {
   tell(before, logged_authorities_, "has been voted out");
   tell(logged_authorities_, before, "has been voted in");
   const auto carried = [this](const auto& motion) { return !applicable(view_->state(), motion); };
-  if (std::erase_if(motions_.motions, carried) == 0) return;
+  const AuthorityCard* card = find_by_id(logged_authorities_, id());
   try {
-    wire::save(state_ / "motions", motions_);
+    if (std::erase_if(motions_.motions, carried) > 0 || motions_unsaved_) save_motions(motions_);
+    if (follows_card_ && card != nullptr) listen_as(*card);
   } catch (const Error& error) {
     log::warning("{}", error.what());
   }
@@ -236,15 +291,17 @@ void Authority::Parts::vote(const wire::Motion& motion, bool in_favour) {
       NetworkFile::create({*swap->joining}, view_->parameters());
     changed.motions.push_back(motion);
   }
-  wire::save(state_ / "motions", changed);
+  save_motions(changed);
   motions_ = std::move(changed);
   council_.reconsider();
 }
 
 std::optional<std::string> Authority::Parts::unreachable(const wire::Motion& motion) {
   const auto* swap = std::get_if<wire::ReplaceAuthority>(&motion);
-  if (swap == nullptr || !swap->joining || swap->joining->id == id() ||
-      addresses_.answers(*swap->joining)) {
+  if (swap == nullptr || !swap->joining) return std::nullopt;
+  // A machine behind NAT may not reach its own address, so others check it where there are any.
+  const bool left_to_others = swap->joining->id == id() && view_->authorities().size() > 1;
+  if (left_to_others || addresses_.answers(*swap->joining)) {
     return std::nullopt;
   }
   return "nothing answers with the card's key at its address";
@@ -270,7 +327,8 @@ bool Authority::Parts::invited(const NodeId& peer) const {
 }
 
 Recovery Authority::Parts::draft_recovery(Bytes parent, bool force) {
-  if (council_.voting() && std::chrono::abs(loop_.wall() - view_->time()) < kStalled) {
+  const WallTime now = view_.time_confirmed() ? view_.now() : loop_.wall();
+  if (council_.voting() && std::chrono::abs(now - view_->time()) < kStalled) {
     throw Error("an entry was signed moments ago, so the roster seems to need no recovery");
   }
   Recovery recovery = council_.draft_recovery(std::move(parent));
@@ -309,16 +367,26 @@ std::optional<std::string> Authority::Parts::trouble() const {
   return std::nullopt;
 }
 
+// While the roster is `stalled`, visits go by a derived ring.
+bool Authority::Parts::is_usable(bool stalled) const {
+  const Roster& roster = *view_.current();
+  const Period period = roster.calendar().period_at(view_.now());
+  const RingPtr ring = stalled ? view_.ring(period) : roster.ring(period);
+  const auto serves = [&](const RelayInfo& relay) { return relay.up() && ring->has(relay.id); };
+  return ring &&
+         std::cmp_greater_equal(std::ranges::count_if(roster.relays(), serves),
+                                roster.parameters().k) &&
+         has_guard(roster, Colour::kAmber) && has_guard(roster, Colour::kBlue);
+}
+
 Json Authority::Parts::status() const {
   const auto why = trouble();
   const Roster& roster = *view_.current();
-  const bool usable = roster.ring(roster.calendar().period_at(view_.now())) &&
-                      has_guard(roster, Colour::kAmber) && has_guard(roster, Colour::kBlue);
   Json others = Json::array();
   for (const auto& [peer, colleague] : council_.colleagues()) {
     others.push_back({{"id", to_text(peer)},
                       {"in_touch", council_.in_touch(colleague)},
-                      {"voting", council_.in_touch(colleague) && !colleague.rejoining},
+                      {"voting", council_.ready(peer)},
                       {"height", colleague.height - std::min<Height>(colleague.height, 1)},
                       {"version", format_version(colleague.software)}});
   }
@@ -337,7 +405,7 @@ Json Authority::Parts::status() const {
           {"epoch", epoch_of(roster.height())},
           {"forked", view_.forked()},
           {"head", to_hex(view_.chain().head().bytes)},
-          {"usable", usable},
+          {"usable", is_usable(why.has_value())},
           {"relays", roster.relays().size()},
           {"relays_up", roster.count(Purpose::kAny)},
           {"relays_heard", reception_.heard()},

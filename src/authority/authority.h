@@ -32,7 +32,7 @@ class Authority {
 
   const NodeId& id() const;
   // Has "healthy", "trouble", "height", "relays_up" and "usable": whether the present period has a
-  // ring and both colours have a guard.
+  // ring with k members up, and both colours have a guard.
   Json status() const;
   // Good until the loop next runs.
   const Roster& roster() const;

@@ -23,6 +23,10 @@ constexpr Duration kMissedAfterBeat = 2 * kBeatEvery;
 constexpr Duration kLatenessRemembered = 30s;
 constexpr Duration kDeadAfterSlowBeat = 16s;
 constexpr Duration kDeadAfterSlowHangUp = 6s;
+// Longer than a slow network's limits, and soon enough for hosts to be back within 45 s.
+constexpr Duration kDoubtOfAMinority = 20s;
+constexpr double kAThird = 1.0 / 3;
+constexpr Duration kLongestDoubt = 10min;
 constexpr std::size_t kMostProbes = 512;
 constexpr Duration kProbeEvery = 3min;
 
@@ -41,12 +45,13 @@ void keep_some(std::vector<wire::Wish>& wishes, std::size_t most, const Digest& 
 }
 
 // Only relays with a role count, or strangers could stop all marks by falling silent together.
-bool holds_for_a_third(const Roster& roster, const Roster::Filter& holds) {
+double share_of(const Roster& roster, const Roster::Filter& holds) {
   const auto counts = [&](const RelayInfo& relay) {
     return relay.up() && has_role(relay) && holds(relay);
   };
-  return std::cmp_greater(3 * std::ranges::count_if(roster.relays(), counts),
-                          roster.count(Purpose::kGuard) + roster.count(Purpose::kDirectory));
+  const std::size_t all = roster.count(Purpose::kGuard) + roster.count(Purpose::kDirectory);
+  return static_cast<double>(std::ranges::count_if(roster.relays(), counts)) /
+         static_cast<double>(std::max<std::size_t>(all, 1));
 }
 
 }  // namespace
@@ -165,7 +170,8 @@ void Census::count_missing() {
   const auto missed = [this](const RelayInfo& relay) {
     return silent(relay.id, kMissedAfterBeat, 0s);
   };
-  if (!holds_for_a_third(*view_.current(), missed)) {
+  missing_ = share_of(*view_.current(), missed);
+  if (missing_ <= kAThird) {
     missing_since_.reset();
   } else if (!missing_since_) {
     missing_since_ = scheduler_.now();
@@ -178,13 +184,14 @@ void Census::count_late() {
     const Watched* relay = find(listed.id);
     return relay != nullptr && scheduler_.now() < relay->late_at + kLatenessRemembered;
   };
-  slow_ = holds_for_a_third(*view_.current(), late);
+  slow_ = share_of(*view_.current(), late) > kAThird;
 }
 
 // If a quorum of authorities, in touch with each other, miss the same relays for this long, then
-// those relays are gone.
+// those relays are gone. If they still hear most, it is not they who are cut off.
 bool Census::doubts_itself() const {
-  const auto longest = std::min<Duration>(10min, view_->parameters().period);
+  const auto longest = std::min<Duration>(missing_ < 0.5 ? kDoubtOfAMinority : kLongestDoubt,
+                                          view_->parameters().period);
   return missing_since_ && scheduler_.now() < *missing_since_ + longest;
 }
 

@@ -70,6 +70,8 @@ class Census {
   std::map<NodeId, Watched> relays_;
   SeatMarker seats_;
   std::size_t probes_ = 0;
+  // The share of the relays with a role that it misses, and since when that is over a third.
+  double missing_ = 0;
   std::optional<Time> missing_since_;
   bool slow_ = false;
   Lifetime lifetime_;

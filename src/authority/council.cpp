@@ -25,12 +25,14 @@ constexpr Duration kRepeatIdle = 3s;
 // After a restart: time for relays to check in, and show a newer roster than the disk has.
 constexpr Duration kSilence = 3s;
 constexpr Duration kOutOfTouch = 8s;
+constexpr Duration kHungDisk = 30s;
 
 }  // namespace
 
 Council::Council(Scheduler& scheduler, Random& random, World& world, RosterView& view, NodeKey key,
                  std::optional<VoteRecord> record)
     : scheduler_(scheduler),
+      random_(random),
       world_(world),
       view_(view),
       key_(std::move(key)),
@@ -56,13 +58,17 @@ std::optional<std::string> Council::abstention() const {
     return "its record of votes is lost, so it votes only once every other authority has "
            "answered, or it has signed a recovery entry";
   }
-  if (epoch_of(record_->height) > epoch_of(height_)) {
-    return "it has signed a recovery entry, and votes again once a quorum has";
+  if (signed_recovery()) {
+    return "it has signed a recovery entry, and votes again once a quorum has, or once the roster "
+           "has gone on without it";
   }
+  if (store_failed_) return "not voting: its disk refuses";
+  if (storing_since_ && scheduler_.now() > *storing_since_ + kHungDisk)
+    return "not voting: its disk does not keep up";
   if (!untimely_) return std::nullopt;
   return fmt::format(
-      "it votes against entries whose time is over {} s past its clock; set the wrong clocks right",
-      kLongestLead.count());
+      "it votes against entries whose time is over {} s {} its clock; set the wrong clocks right",
+      kLongestLead.count(), untimely_ > 0s ? "past" : "behind");
 }
 
 bool Council::in_touch(const Colleague& colleague) const {
@@ -70,30 +76,38 @@ bool Council::in_touch(const Colleague& colleague) const {
 }
 
 bool Council::ready(const NodeId& id) const {
-  if (id == key_.public_key()) return has_record();
-  if (!world_.connected(id)) return false;
-  if (const auto found = colleagues_.find(id); found != colleagues_.end()) {
-    return in_touch(found->second) && !found->second.rejoining;
-  }
-  const auto found = candidates_.find(id);
-  return found != candidates_.end() && found->second > scheduler_.now() - kOutOfTouch;
+  if (id == key_.public_key()) return fit();
+  const auto found = colleagues_.find(id);
+  return found != colleagues_.end() && world_.connected(id) && in_touch(found->second) &&
+         found->second.fit;
 }
 
 std::optional<std::string> Council::obstacle(const wire::ReplaceAuthority& swap) const {
-  std::vector<NodeId> after;
+  std::size_t after = 0;
+  std::size_t voters = 0;
   for (const AuthorityCard& card : view_->authorities()) {
-    if (card.id != swap.leaving) after.push_back(card.id);
+    if (card.id == swap.leaving) continue;
+    ++after;
+    voters += ready(card.id) ? 1 : 0;
   }
   if (swap.joining) {
-    if (!ready(swap.joining->id)) {
-      return "the newcomer is not running with this network's roster and its record of votes";
+    const NodeId& id = swap.joining->id;
+    const auto found = candidates_.find(id);
+    const bool follows = found != candidates_.end() && world_.connected(id) &&
+                         found->second.heard > scheduler_.now() - kOutOfTouch;
+    if (!follows && !ready(id)) return "the newcomer is not running with this network's roster";
+    // Such a one gets its vote as after a lost disk, which takes the word of all the others.
+    if (follows && !found->second.has_record &&
+        (voters < after || voters <= faults_of(after + 1))) {
+      return "the newcomer has no record of votes, so it needs its whole state folder, or other "
+             "authorities that stay and are all voting";
     }
-    after.push_back(swap.joining->id);
+    ++after;
+    ++voters;
   }
-  const auto voters = std::ranges::count_if(after, [this](const NodeId& id) { return ready(id); });
-  if (std::cmp_greater_equal(voters, quorum_of(after.size()))) return std::nullopt;
+  if (voters >= quorum_of(after)) return std::nullopt;
   return fmt::format("only {} of the {} authorities would be voting, and {} would be needed",
-                     voters, after.size(), quorum_of(after.size()));
+                     voters, after, quorum_of(after));
 }
 
 Recovery Council::draft_recovery(Bytes parent) {
@@ -113,7 +127,7 @@ std::optional<std::size_t> Council::index_of(const NodeId& id) const {
 void Council::follow_chain() {
   if (height_ == view_->height() + 1) return;
   if (height_ != 0) reached_at_ = scheduler_.now();
-  untimely_ = untimely_ && view_->time() > view_.wall() + kLongestLead;
+  if (std::chrono::abs(view_->time() - view_.wall()) <= kLongestLead) untimely_.reset();
   height_ = view_->height() + 1;
   self_ = index_of(key_.public_key());
   agreement_.reset();
@@ -170,18 +184,18 @@ void Council::receive(const NodeId& from, ByteSpan message) {
 
 void Council::hear_candidate(const NodeId& from, const wire::Status& status) {
   const bool follows = status.rank > 0 && view_.chain().head_at(status.rank) == status.head;
-  if (status.version == kRosterVersion && follows && !status.rejoining) {
-    candidates_[from] = scheduler_.now();
+  if (status.version == wire::kAgreementVersion && follows) {
+    candidates_[from] = {scheduler_.now(), !status.rejoining};
   }
 }
 
 void Council::handle(const NodeId& from, std::size_t index, const wire::Status& status) {
   const wire::Progress& progress = status.progress;
-  if (status.version != kRosterVersion) return;
+  if (status.version != wire::kAgreementVersion) return;
   if (view_.chain().has_news_for(status.rank, status.head)) help(from, status);
   if (progress.height == height_ && !agreement_->receive(index, progress)) return;
   // What it says of a later height cannot be checked yet, and will be said again.
-  if (!record_ && status.echo == nonce_ && progress.height <= height_) {
+  if ((!record_ || signed_recovery()) && status.echo == nonce_ && progress.height <= height_) {
     rejoin_.hear(from, progress, !status.rejoining);
     try_rejoin();
   }
@@ -196,6 +210,7 @@ void Council::handle(const NodeId& from, std::size_t index, const wire::Status& 
   colleague.round = progress.round;
   colleague.software = status.software;
   colleague.rejoining = status.rejoining;
+  colleague.fit = status.fit;
   colleague.nonce = status.nonce;
   // Paced, or two processes with one key would prompt us, and we them, without end.
   if (missed &&
@@ -218,10 +233,14 @@ void Council::help(const NodeId& peer, const wire::Status& status) {
 }
 
 void Council::try_rejoin() {
-  if (record_ || !agreement_ || scheduler_.now() < silent_until_) return;
+  if ((record_ && !signed_recovery()) || !agreement_ || scheduler_.now() < silent_until_) return;
   std::vector<NodeId> others;
   others.reserve(colleagues_.size());
   for (const auto& [peer, colleague] : colleagues_) others.push_back(peer);
+  if (record_) {
+    if (rejoin_.outlives_drafts(others, view_->height())) record_ = VoteRecord{};
+    return;
+  }
   rejoin_verdict_ = rejoin_.verdict(others, agreement_->progress());
   if (rejoin_verdict_ == Rejoin::Verdict::kFreeIfLocked) {
     agreement_->assume_lock();
@@ -242,6 +261,7 @@ void Council::send_status(const NodeId& peer) {
                             .rank = view_.chain().rank(),
                             .head = view_.chain().head(),
                             .rejoining = !has_record(),
+                            .fit = fit(),
                             .nonce = nonce_,
                             .echo = binding ? colleagues_[peer].nonce : wire::Nonce{}};
   world_.send(peer, wire::encode<wire::AgreementMessage>(status));
@@ -334,18 +354,36 @@ std::optional<Digest> Council::judge(ByteSpan value) {
   return entry != nullptr ? std::optional(digest_of(entry->header)) : std::nullopt;
 }
 
-bool Council::timely(ByteSpan value) {
+bool Council::timely(ByteSpan value, bool backed) {
   const wire::Entry* entry = view_->height() < height_ ? reports_->entry_of(value) : nullptr;
   if (entry == nullptr) return false;
-  untimely_ = entry->header.time > view_.wall() + kLongestLead;
-  return !untimely_;
+  const Duration lead = entry->header.time - view_.wall();
+  const bool near = lead <= kLongestLead && (backed || lead >= -kLongestLead);
+  untimely_ = near ? std::nullopt : std::optional(lead);
+  return near;
 }
 
-bool Council::store(const VoteRecord& record) { return voting() && keep(record); }
+void Council::store(const VoteRecord& record, Agreement::Stored done) {
+  if (!voting()) return scheduler_.defer([done] { done(false); });
+  storing_since_ = storing_since_.value_or(scheduler_.now());
+  world_.store(record, lifetime_.guard([this, record, done, number = ++stores_](bool stored) {
+    if (number != stores_) return done(false);
+    storing_since_.reset();
+    store_failed_ = !stored;
+    if (stored) record_ = record;
+    done(stored && voting());
+  }));
+}
 
 bool Council::keep(const VoteRecord& record) {
-  if (!world_.store(record)) return false;
+  ++stores_;
+  storing_since_.reset();
+  store_failed_ = !world_.store_now(record);
+  if (store_failed_) return false;
   record_ = record;
+  // Only what the others say from now on can show that the roster has left the draft behind.
+  nonce_ = random_.draw<wire::Nonce>();
+  rejoin_ = {};
   return true;
 }
 

@@ -22,7 +22,9 @@ class Council final : Agreement::Host {
     // False if messages cannot be coming from there.
     virtual bool connected(const NodeId& peer) = 0;
     // True once the record and the view's roster are both on disk.
-    virtual bool store(const VoteRecord& record) = 0;
+    virtual bool store_now(const VoteRecord& record) = 0;
+    // The same without waiting. Of several records, the last to be given stays on the disk.
+    virtual void store(const VoteRecord& record, Agreement::Stored done) = 0;
     // In ascending order, at most wire::kMostWishes.
     virtual std::vector<wire::Wish> wishes() = 0;
   };
@@ -34,6 +36,7 @@ class Council final : Agreement::Host {
     std::optional<wire::Round> round;
     SoftwareVersion software{};
     bool rejoining = false;
+    bool fit = false;
     wire::Nonce nonce;
     // When we last sent it entries, and when and at what height we last repeated on its prompting.
     Time helped{};
@@ -61,6 +64,8 @@ class Council final : Agreement::Host {
   // Why it votes for no entry, unless that will pass within moments.
   std::optional<std::string> abstention() const;
   bool in_touch(const Colleague& colleague) const;
+  // Whether the roster can count on that authority's vote now.
+  bool ready(const NodeId& id) const;
   // Why it does not yet wish for that change: the roster would stop if it were carried now.
   std::optional<std::string> obstacle(const wire::ReplaceAuthority& swap) const;
   const std::map<NodeId, Colleague>& colleagues() const { return colleagues_; }
@@ -74,15 +79,16 @@ class Council final : Agreement::Host {
   void entered_round() override;
   std::optional<Bytes> make_value() override;
   std::optional<Digest> judge(ByteSpan value) override;
-  bool timely(ByteSpan value) override;
-  bool store(const VoteRecord& record) override;
+  bool timely(ByteSpan value, bool backed) override;
+  void store(const VoteRecord& record, Agreement::Stored done) override;
   bool in_touch(std::size_t authority) override;
   void decided(ByteSpan value, const wire::Certificate& certificate) override;
 
   std::optional<std::size_t> index_of(const NodeId& id) const;
   bool has_record() const { return record_ && record_->height <= height_; }
+  bool signed_recovery() const { return record_ && epoch_of(record_->height) > epoch_of(height_); }
+  bool fit() const { return voting() && !abstention(); }
   bool keep(const VoteRecord& record);
-  bool ready(const NodeId& id) const;
   void follow_chain();
   void hear_candidate(const NodeId& from, const wire::Status& status);
   void handle(const NodeId& from, std::size_t index, const wire::Status& status);
@@ -95,18 +101,27 @@ class Council final : Agreement::Host {
   void report(bool needed);
 
   Scheduler& scheduler_;
+  Random& random_;
   World& world_;
   RosterView& view_;
   const NodeKey key_;
-  const wire::Nonce nonce_;
+  wire::Nonce nonce_;
   std::optional<VoteRecord> record_;
   Rejoin rejoin_;
   Rejoin::Verdict rejoin_verdict_ = Rejoin::Verdict::kWait;
   Time silent_until_;
-  // Whether the last entry that it judged was too far ahead of its clock.
-  bool untimely_ = false;
-  // When each authority that is not yet a member last showed that it could vote at once.
-  std::map<NodeId, Time> candidates_;
+  // How far the last entry that it judged was from its clock, if that was too far.
+  std::optional<Duration> untimely_;
+  // Counts the records that were given to the disk. Only the last may back a vote.
+  std::uint64_t stores_ = 0;
+  std::optional<Time> storing_since_;
+  bool store_failed_ = false;
+  // Authorities that are not yet members, as they last showed that they follow this roster.
+  struct Candidate {
+    Time heard;
+    bool has_record = false;
+  };
+  std::map<NodeId, Candidate> candidates_;
   std::map<NodeId, Colleague> colleagues_;
 
   // For the height being decided.
@@ -122,6 +137,7 @@ class Council final : Agreement::Host {
   Timer tick_timer_;
   Timer think_timer_;
   RosterView::Subscription subscription_;
+  Lifetime lifetime_;
 };
 
 }  // namespace lh

@@ -166,6 +166,11 @@ class Drafter {
         }
       } else if (ruled_out(state(), relay.id)) {
         make(wire::MarkDown{relay.id});
+      } else if (relay.listed > state().time) {
+        // A recovery entry has set the time back, so its probation would last as much longer.
+        RelayInfo line = relay;
+        line.listed = state().time;
+        due.emplace_back(line);
       } else if (opened_ && awaits_role(state(), relay)) {
         if (!classifier) classifier.emplace(state());
         if (RelayInfo placed = classifier->place(relay); placed != relay) due.emplace_back(placed);

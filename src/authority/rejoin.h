@@ -29,6 +29,12 @@ class Rejoin {
   void hear(const NodeId& from, const wire::Progress& progress, bool has_record);
   // `others` are the other authorities of the height in `own`.
   Verdict verdict(std::span<const NodeId> others, const wire::Progress& own) const;
+  // Whether no recovery entry that it had signed before it heard the others can still be completed,
+  // given an entry at `height`. Two entries past a draft's parent, a quorum has stored an entry
+  // that the draft would lose, and so refuses it.
+  bool outlives_drafts(std::span<const NodeId> others, Height height) const {
+    return height > 0 && verdict(others, {height - 1}) == Verdict::kFree;
+  }
 
  private:
   struct Position {

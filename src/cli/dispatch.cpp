@@ -22,6 +22,8 @@ namespace {
 void prepare_process() {
   if (sodium_init() < 0) throw Error("cannot start libsodium");
   static_cast<void>(std::signal(SIGPIPE, SIG_IGN));
+  // A supervisor may pass it on ignored, and then no child could be waited for.
+  static_cast<void>(std::signal(SIGCHLD, SIG_DFL));
   // A file size limit is a full disk by another name.
   static_cast<void>(std::signal(SIGXFSZ, SIG_IGN));
   // A core dump would hold keys. The limit alone does not stop one that is piped to a program.

@@ -58,7 +58,8 @@ constexpr auto kOfRelay = std::to_array<Metric>({
 
 constexpr auto kOfAuthority = std::to_array<Metric>({
     {"healthy", "healthy", "1 if status reports no trouble"},
-    {"usable", "network_usable", "1 if the network has a ring and guards of both colours"},
+    {"usable", "network_usable",
+     "1 if the network has live directories and guards of both colours"},
     {"height", "roster_height", "The newest entry that it has"},
     {"relays", "network_relays", "Relays that are listed"},
     {"relays_up", "network_relays_up", "Of those, relays that are up"},
@@ -115,7 +116,9 @@ std::string relay_metrics(const Json& status) { return page_of(kOfRelay, status)
 std::string authority_metrics(const Json& status) { return page_of(kOfAuthority, status); }
 
 std::string host_metrics(const Json& status, const std::function<bool(const std::string&)>& named) {
-  std::string page = page_of(kOfHost, status);
+  Json whole = status;
+  if (status.contains("warning")) whole["healthy"] = false;
+  std::string page = page_of(kOfHost, whole);
   for (const Metric& metric : kOfService) {
     page += heading(metric);
     for (const Json& service : status["services"]) {

@@ -74,8 +74,36 @@ wire::Motion read_motion(const Words& words) {
   words[0].fail("there is no such motion; see 'lanternhouse authority vote --help'");
 }
 
-// Completes a motion from the roster, and refuses the slips that would stop the network.
-void check_against(const Roster& roster, wire::Motion& motion) {
+// Refuses the slip that would stop the network.
+void check_approved_suffice(const Roster& roster, const wire::Motion& motion) {
+  if (motion != wire::Motion(wire::SetAdmission{RelayAdmission::kApprovedOnly}) ||
+      roster.rings().empty())
+    return;
+  const auto approved = [&](const Roster::Filter& holds) -> std::size_t {
+    return std::ranges::count_if(roster.relays(), [&](const RelayInfo& relay) {
+      const Ruling* ruling = find_by_id(roster.state().rulings, relay.id);
+      return ruling != nullptr && ruling->approved && relay.up() && holds(relay);
+    });
+  };
+  const auto require = [&](std::size_t least, std::string_view what, const Roster::Filter& holds) {
+    if (approved(holds) >= least) return;
+    throw Error(fmt::format("that would leave {} {}; approve at least {} first", approved(holds),
+                            what, least));
+  };
+  require(roster.parameters().first_ring_relays, "relays",
+          [](const auto& /*any*/) { return true; });
+  for (const Colour colour : {Colour::kAmber, Colour::kBlue}) {
+    require(1, fmt::format("{} guards", name_of(colour)),
+            [&](const RelayInfo& relay) { return relay.guard && relay.colour == colour; });
+  }
+  for (const RingPtr& ring : roster.rings()) {
+    require(roster.parameters().seats(), "directories",
+            [&](const RelayInfo& relay) { return ring->has(relay.id); });
+  }
+}
+
+// Completes a motion from the roster.
+void complete(const Roster& roster, wire::Motion& motion) {
   if (auto* swap = std::get_if<wire::ReplaceAuthority>(&motion)) {
     const auto sits = [&](const NodeId& id) {
       return find_by_id(roster.authorities(), id) != nullptr;
@@ -85,15 +113,6 @@ void check_against(const Roster& roster, wire::Motion& motion) {
     if (swap->leaving && !sits(*swap->leaving)) {
       throw Error("no authority has that id; it may have been voted out already");
     }
-  }
-  if (motion != wire::Motion(wire::SetAdmission{RelayAdmission::kApprovedOnly})) return;
-  const auto approved = std::ranges::count_if(roster.state().rulings, [&](const Ruling& ruling) {
-    return ruling.approved && roster.up(ruling.id);
-  });
-  if (const auto least = roster.parameters().first_ring_relays;
-      !roster.rings().empty() && approved < least) {
-    throw Error(
-        fmt::format("that would leave {} relays; approve at least {} first", approved, least));
   }
 }
 
@@ -160,8 +179,9 @@ void answer_votes(ControlServer& control, Authority& authority) {
     auto motion = from_hex(text, bytes) ? wire::decode<wire::Motion>(bytes) : std::nullopt;
     if (!motion) throw UsageError("that is not a motion");
     const std::size_t all = authority.roster().authorities().size();
-    check_against(authority.roster(), *motion);
+    complete(authority.roster(), *motion);
     if (!request.value("withdraw", false)) {
+      check_approved_suffice(authority.roster(), *motion);
       authority.support(*motion);
     } else if (std::ranges::count(authority.motions(), *motion) > 0) {
       authority.withdraw(*motion);

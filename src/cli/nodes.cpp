@@ -37,12 +37,19 @@ std::vector<Endpoint> endpoints(const std::vector<Setting>& settings) {
   return result;
 }
 
+// A name may give a better address later, so a service manager should try again.
+[[noreturn]] void refuse_address(const Setting& setting, std::string_view why) {
+  if (setting.host_name()) setting.fail_for_now(why);
+  setting.fail(why);
+}
+
 // What others are told to dial: one address, or one of each IP version.
 std::vector<Endpoint> advertised(const std::vector<Setting>& settings) {
   std::vector<Endpoint> result = endpoints(settings);
   for (std::size_t i = 0; i < result.size(); ++i) {
     if (is_wildcard(result[i])) {
-      settings[i].fail(
+      refuse_address(
+          settings[i],
           fmt::format("others cannot dial {}; give this machine's address in --advertise",
                       result[i].to_string()));
     }
@@ -98,7 +105,8 @@ Relay::Options relay_options(const Arguments& arguments) {
   options.network = NetworkFile::load(arguments["network"].path());
   for (std::size_t i = 0; i < addresses.size(); ++i) {
     if (!options.network.parameters.private_addresses && !options.advertise[i].is_public()) {
-      addresses[i].fail("this network takes only public addresses; give one in --advertise");
+      refuse_address(addresses[i],
+                     "this network takes only public addresses; give one in --advertise");
     }
   }
   return options;
@@ -122,7 +130,8 @@ class NameFollower {
   }
   void take(std::vector<Endpoint> all) {
     wait();
-    std::erase_if(all, [&](const Endpoint& it) { return it.is_v4() != address_.is_v4(); });
+    std::erase_if(
+        all, [&](const Endpoint& it) { return it.is_v4() != address_.is_v4() || is_wildcard(it); });
     if (all.empty() || std::ranges::count(all, address_) > 0) return;
     log::info("{} has moved to {}", name_.host, all.front().to_string());
     relay_.move(std::exchange(address_, all.front()), all.front());
@@ -149,6 +158,7 @@ int run_relay(const Arguments& arguments) {
   const Relay::Options options = relay_options(arguments);
   const auto metrics_address = read_metrics_address(arguments);
   Daemon daemon(arguments, "relay");
+  daemon.watch_disk();
   Relay relay(daemon.loop(), options);
   std::list<NameFollower> followers;
   for (std::size_t i = 0; const Setting& address : addresses_of_relay(arguments)) {

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
+#include "base/log.h"
 #include "cli/ask.h"
 #include "cli/commands.h"
 #include "cli/motions.h"
@@ -16,16 +17,16 @@ namespace {
 Path exchange_file(const Path& state) { return state / "recovery"; }
 
 Recovery load_recovery(const Path& path) {
-  std::optional<Recovery> recovery;
+  // First by itself, so that a file that cannot be read is not called damaged.
+  if (!read_file(path)) throw UsageError(fmt::format("{} does not exist", path.string()));
   try {
-    recovery = wire::restore<Recovery>(path);
-  } catch (const Error&) {
-    throw UsageError(fmt::format(
-        "{} is not a recovery entry, or was changed on its way; send it as a binary file",
-        path.string()));
+    if (auto recovery = wire::restore<Recovery>(path)) return std::move(*recovery);
+  } catch (const Error& error) {
+    log::debug("{}", error.what());
   }
-  if (!recovery) throw UsageError(fmt::format("{} does not exist", path.string()));
-  return std::move(*recovery);
+  throw UsageError(
+      fmt::format("{} is not a recovery entry, or was changed on its way; send it as a binary file",
+                  path.string()));
 }
 
 // Gives the daemon an entry, and puts the one that it leaves in the operator's file.

@@ -31,8 +31,9 @@ std::optional<std::int64_t> quantity(std::string_view text, const Units& units) 
 }
 
 Units byte_units() {
-  return {{"", 1},    {"b", 1},    {"k", 1e3},      {"kb", 1e3},     {"m", 1e6},     {"mb", 1e6},
-          {"g", 1e9}, {"gb", 1e9}, {"kib", 0x1p10}, {"mib", 0x1p20}, {"gib", 0x1p30}};
+  return {{"", 1},         {"b", 1},    {"k", 1e3},   {"kb", 1e3},     {"m", 1e6},
+          {"mb", 1e6},     {"g", 1e9},  {"gb", 1e9},  {"kib", 0x1p10}, {"mib", 0x1p20},
+          {"gib", 0x1p30}, {"t", 1e12}, {"tb", 1e12}, {"tib", 0x1p40}};
 }
 
 std::string complaint(const std::string& origin, std::string_view why) {
@@ -118,6 +119,10 @@ std::uint64_t Setting::size() const {
 std::uint64_t Setting::rate() const {
   std::string spelt = word();
   if (spelt.ends_with("/s")) spelt.resize(spelt.size() - 2);
+  // Whoever mixes cases means B for bytes and b for bits.
+  const auto has = [this](std::string_view unit) { return text().find(unit) != std::string::npos; };
+  if (has("Bps")) spelt.resize(spelt.rfind("ps"));
+  if (spelt.ends_with('b') && (has("Kb") || has("Mb") || has("Gb"))) spelt += "it";
   Units units = byte_units();
   units.insert({{"kbit", 1e3 / 8}, {"mbit", 1e6 / 8}, {"gbit", 1e9 / 8}});
   units.insert({{"kbps", 1e3 / 8}, {"mbps", 1e6 / 8}, {"gbps", 1e9 / 8}});

@@ -90,6 +90,11 @@ std::optional<std::string> not_ready(const Path& state, bool usable) {
   const Json status = ask(state, {{"command", "status"}}, 2s);
   if (status.contains("error")) return status["message"].get<std::string>();
   if (!usable || (status["healthy"] == true && status.value("usable", true))) return std::nullopt;
+  // A relay that the authorities keep out has no part to do.
+  for (const Json& authority : status.value("authorities", Json::array())) {
+    const std::string says = authority.value("says", "");
+    if (says == "barred" || says == "not_approved") return std::nullopt;
+  }
   const Json trouble = status.value("trouble", Json());
   return trouble.is_string() ? trouble.get<std::string>() : "the first ring is not yet announced";
 }

@@ -76,6 +76,7 @@ void Relay::probe_newly_down() {
 
 Json Relay::status() const {
   auto trouble = roster_.trouble();
+  if (!trouble && roster_->height() == 0) trouble = links_.version_trouble();
   if (!trouble) trouble = check_in_.trouble();
   if (!trouble) trouble = follower_.trouble();
   if (!trouble) trouble = directory_.trouble();

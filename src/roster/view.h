@@ -86,6 +86,11 @@ class RosterView {
   // Returns once the roster is on disk, or false if the disk refuses. It is also stored with
   // each new ring, every few minutes, and on destruction.
   [[nodiscard]] bool store();
+  // The same without waiting. It shows in `stored_rank` before any later write has ended.
+  void store_soon() {
+    if (chain_->rank() != stored_rank_) write_soon();
+  }
+  Height stored_rank() const { return stored_rank_; }
 
   // For simulations: takes a roster on trust. `update_from` does not know of it.
   void assume(RosterPtr roster);

@@ -7,6 +7,7 @@
 // passed on to a third party is signed.
 namespace lh::wire {
 
+inline constexpr std::uint8_t kAgreementVersion = 3;
 inline constexpr std::size_t kMostWishes = 512;
 
 // Motions are what an authority's operator votes for. This one adds, removes or replaces an
@@ -116,7 +117,7 @@ struct Progress {
 };
 
 struct Status {
-  std::uint8_t version = kRosterVersion;
+  std::uint8_t version = kAgreementVersion;
   SoftwareVersion software{};
   Progress progress;
   // Its chain's.
@@ -124,10 +125,12 @@ struct Status {
   Digest head;
   // It has no record of votes that fits its roster, so it votes for nothing, and is no witness.
   bool rejoining = false;
+  // Nothing keeps it from voting for a good entry: not its record, its disk or its clock.
+  bool fit = false;
   // Drawn at each start, and the last one heard from the receiver, which shows that this is fresh.
   Nonce nonce;
   Nonce echo;
-  LH_FIELDS(version, software, progress, rank, head, rejoining, nonce, echo)
+  LH_FIELDS(version, software, progress, rank, head, rejoining, fit, nonce, echo)
 };
 
 // An encoded Update, for an authority that is behind.

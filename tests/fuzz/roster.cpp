@@ -175,17 +175,23 @@ std::vector<Script> change_seeds() {
 }
 
 struct Silence final : Council::World {
+  explicit Silence(Scheduler& clock) : scheduler(clock) {}
   void send(const NodeId& /*to*/, ByteSpan /*message*/) override {}
   bool connected(const NodeId& /*peer*/) override { return true; }
-  bool store(const VoteRecord& /*record*/) override { return true; }
+  bool store_now(const VoteRecord& /*record*/) override { return true; }
+  void store(const VoteRecord& /*record*/, Agreement::Stored done) override {
+    scheduler.defer([done] { done(true); });
+  }
   std::vector<wire::Wish> wishes() override { return {}; }
+
+  Scheduler& scheduler;
 };
 
 void agreement(Input input) {
   const Network& network = Network::get();
   ManualScheduler clock;
   Random random(1);
-  Silence world;
+  Silence world(clock);
   RosterView view(clock, network.file, {}, std::make_shared<Chain>(*network.chain));
   Council council(clock, random, world, view, network.keys[0], VoteRecord{});
   for (int steps = 0; steps < 12 && !input.empty(); ++steps) {

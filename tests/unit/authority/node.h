@@ -20,6 +20,7 @@ struct Node final : Council::World {
     virtual void send(Node& from, const NodeId& to, ByteSpan bytes) = 0;
     virtual bool connected(const NodeId& peer) = 0;
     virtual bool store(Node& node, const VoteRecord& record) = 0;
+    virtual void after_a_sync(Task task) = 0;
   };
 
   Node(Surroundings& owner, std::size_t authority, Flaw its_flaw)
@@ -27,7 +28,10 @@ struct Node final : Council::World {
 
   void send(const NodeId& to, ByteSpan message) override { surroundings.send(*this, to, message); }
   bool connected(const NodeId& peer) override { return surroundings.connected(peer); }
-  bool store(const VoteRecord& record) override { return surroundings.store(*this, record); }
+  bool store_now(const VoteRecord& record) override { return surroundings.store(*this, record); }
+  void store(const VoteRecord& record, Agreement::Stored done) override {
+    surroundings.after_a_sync([done, stored = store_now(record)] { done(stored); });
+  }
   std::vector<wire::Wish> wishes() override { return wanted; }
 
   void stop() {

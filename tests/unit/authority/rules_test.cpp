@@ -212,14 +212,35 @@ TEST_F(Rules, WhenManyRelaysAreSlowOnlyALongSilenceGetsAMark) {
   EXPECT_EQ(stall(0, 7s), 9);
 }
 
-TEST_F(Rules, MissingOverAThirdMarksNoneForAWhile) {
+TEST_F(Rules, MissingOverAThirdButHearingMostDelaysMarksBySeconds) {
   found();
   for (std::size_t i = 0; i < 5; ++i) silent_.insert(some_relay(i));
+  run(20s);
+  EXPECT_TRUE(census_.doubts_itself());
+  EXPECT_EQ(roster().count(Purpose::kAny), 12);
+  run(6s);
+  EXPECT_EQ(roster().count(Purpose::kAny), 7);
+}
+
+TEST_F(PublicRules, ProbationStartsAgainWhenTheTimeHasBeenSetBack) {
+  found_apart();
+  const NodeId late = join(at(99)).id;
+  run(5s);
+  RosterState state = roster().state();
+  std::ranges::find(state.relays, late, &RelayInfo::id)->listed += std::chrono::days(365);
+  const Decision decision = decide(Roster(state), reports({}));
+  ASSERT_EQ(decision.changes.size(), 1);
+  EXPECT_EQ(std::get<RelayInfo>(decision.changes[0]).listed, decision.time);
+}
+
+TEST_F(Rules, MissingHalfMarksNoneForAWhile) {
+  found();
+  for (std::size_t i = 0; i < 6; ++i) silent_.insert(some_relay(i));
   run(9min);
   EXPECT_TRUE(census_.doubts_itself());
   EXPECT_EQ(roster().count(Purpose::kAny), 12);
   run(2min);
-  EXPECT_EQ(roster().count(Purpose::kAny), 7);
+  EXPECT_EQ(roster().count(Purpose::kAny), 6);
 }
 
 TEST_F(Rules, AMemberIsRemovedAfterAMinuteOnlyIfKOthersHadItMarkedBehind) {

@@ -34,6 +34,7 @@ class Simulation final : Node::Surroundings {
         network_(random_, random_.below(16) == 0 ? 7 : 4, test_parameters(5)),
         newcomer_{random_.draw<NodeId>(), {loopback(99)}},
         loss_(size() * size() * kKinds),
+        slow_disks_(seed % 4 == 3),
         ledger_(network_.file) {
     ledger_.excuses = {ordeal == Ordeal::kTooManyCopies, ordeal == Ordeal::kTooManyWrongClocks};
     assign_flaws();
@@ -104,6 +105,10 @@ class Simulation final : Node::Surroundings {
     if (planted_ == Planted::kLockNotStored) node.disk.record->lock.reset();
     if (node.flaw == Flaw::kOldDisk) node.backups.push_back(node.disk);
     return true;
+  }
+
+  void after_a_sync(Task task) override {
+    later(slow_disks_ ? random_.between(0s, one_in(10) ? 2s : 50ms) : 0s, std::move(task));
   }
 
  private:
@@ -445,6 +450,7 @@ class Simulation final : Node::Surroundings {
   // This one hears nothing.
   std::optional<std::size_t> hermit_;
   std::set<std::size_t> dead_;
+  bool slow_disks_;
   bool dies_late_ = false;
   bool copied_ = false;
   bool apart_ = false;

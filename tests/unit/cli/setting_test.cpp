@@ -18,6 +18,9 @@ TEST(Setting, ReadsQuantitiesAsPeopleTypeThem) {
   EXPECT_EQ(given("10MB/s").rate(), 10'000'000U);
   EXPECT_EQ(given("80 Mbit/s").rate(), 10'000'000U);
   EXPECT_EQ(given("80Mbps").rate(), 10'000'000U);
+  EXPECT_EQ(given("80Mb/s").rate(), 10'000'000U);
+  EXPECT_EQ(given("10MBps").rate(), 10'000'000U);
+  EXPECT_EQ(given("1TB").size(), 1'000'000'000'000U);
   EXPECT_EQ(given("10M").duration(), 10min);
 }
 

@@ -1,0 +1,13 @@
+# `lanternhouse_healthy` was 1 beside a warning
+
+**Found by** the model tester for operators.
+
+**How it showed.** A host that had lost its guards warned in `status`, and the metric was 1.
+
+**Cause.** The metric copied `healthy`, which leaves out the host's own warning.
+
+**Fix.** The metric counts it, as its description says. `status --check` still passes, since the host works.
+
+**Cost.** The metric stays 0 until that host is restarted.
+
+**Test.** `test_node_health.py::test_the_healthy_metric_counts_a_warning`.

@@ -1,0 +1,51 @@
+"""What relays and hosts say of themselves is true, however they are started."""
+
+from harness import eventually, run
+from harness.scenarios import needs_namespaces
+from test_machine_faults import delay_syncs
+from test_operators import metrics
+
+
+def test_a_relay_started_with_sigchld_ignored_opens_its_store(lab):
+    network = lab.network(relays=12, authorities=1)
+    host = lab.host(network, {80: lab.site({})})
+    assert host.address
+    seat = network.node(eventually(lambda: host.ask("publish").get("acknowledged_by"))[0])
+    network.stop(seat)
+    folder = lab.folder("relay")
+    (folder / "state").symlink_to(seat.state)
+    flags = ["--network", network.file, "--listen", seat.listen]
+    lab.daemon("relay", *flags, folder=folder, prefix=["env", "--ignore-signal=CHLD"])
+    eventually(lambda: seat.id in host.ask("publish").get("acknowledged_by", []), "its word")
+
+
+def test_a_relay_with_a_hung_disk_is_unwell(lab):
+    network = lab.network(relays=12, authorities=1)
+    flags = ["--network", network.file, "--listen", f"127.0.0.1:{lab.port()}"]
+    relay = lab.daemon("relay", *flags)
+    eventually(lambda: relay.status().get("healthy"), "health")
+    delay_syncs(lab, [relay.pid], 600)
+    eventually(lambda: "stopped answering" in relay.status().get("trouble", ""), "the trouble")
+
+
+def test_the_healthy_metric_counts_a_warning(lab, network):
+    port = lab.port()
+    host = lab.host(network, {80: lab.site({})}, "--metrics", f"127.0.0.1:{port}")
+    assert host.address
+    eventually(lambda: metrics(port)["lanternhouse_healthy"] == 1)
+    host.stop()
+    (host.state / "guards").unlink()
+    host.start()
+    assert host.address and host.status()["warning"]
+    eventually(lambda: host.status()["healthy"])
+    assert metrics(port)["lanternhouse_healthy"] == 0
+
+
+@needs_namespaces
+def test_a_name_that_gives_no_usable_address_may_be_tried_again(lab, network):
+    hosts = lab.folder("names") / "hosts"
+    hosts.write_text("0.0.0.0 relay.example\n")
+    names = ["unshare", "-m", "sh", "-c", f'mount --bind {hosts} /etc/hosts && exec "$@"', "sh"]
+    words = ["relay", "--network", network.file, "--state", lab.folder("relay"), "--advertise"]
+    assert "cannot dial" in run(*words, "relay.example:9", prefix=names, status=1).stderr
+    run(*words, "0.0.0.0:9", status=2)
