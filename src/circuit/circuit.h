@@ -36,6 +36,10 @@ struct CircuitContext {
   std::list<Circuit*> carriers;
   // Something that was sent through this guard is overdue.
   Callback<const NodeId&> on_guard_suspected;
+  // This guard is there, and has turned a trunk down: see Trunk::rejected.
+  Callback<const NodeId&> on_guard_rejected;
+  // A middle has answered, whether its stem was still in stock or had been taken.
+  Callback<> on_stem_built;
   // Something that was sent through this vanguard is overdue, or could not reach it.
   Callback<const PinPair&> on_vanguard_suspected;
   // A guard has answered, that long after this node set out to ask it on an open link.

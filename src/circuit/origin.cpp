@@ -93,6 +93,7 @@ Origin::Origin(Loop& loop, Options options)
     VanguardWatch& watch = vanguards_.emplace_back(context, of_colour(trunks_, colour), colour,
                                                    guards_, roster_, pins_);
     context.on_vanguard_suspected = std::bind_front(&VanguardWatch::check, &watch);
+    context.on_guard_rejected = std::bind_front(&VanguardWatch::ask_all, &watch);
     watch.on_changed = review_soon;
     if (host) watch.start_heartbeat();
     context.on_guard_timed = [this, colour](const NodeId& /*guard*/, Duration elapsed) {
@@ -106,10 +107,13 @@ Origin::Origin(Loop& loop, Options options)
       Follower::Options{.lazy = !host,
                         .sources = [this] { return guards_in_use(); },
                         .reserves = [this] { return stored_guards(); },
-                        .seclusion = seclusion,
+                        .seclusion = options_.new_addresses ? kClientSeclusion : seclusion,
                         .seclusion_file = pins_file_ ? options_.state / "seclusion" : Path(),
                         .fallbacks = options_.network.fallbacks});
-  follower_->on_answer = [this] { check_ready(); };
+  follower_->on_answer = [this, seclusion] {
+    follower_->seclusion().set_least(seclusion);
+    check_ready();
+  };
   subscription_ = roster_.subscribe([this] { review(); });
   review_soon();
   tick_.start(kTick, [this] { tick(); });

@@ -32,6 +32,9 @@ class Origin {
     std::shared_ptr<SettledRoster> settled;
     // Without one it dials anyone, directly.
     Route* route = nullptr;
+    // For a host whose addresses are all made for this run. Until it has heard from the network
+    // nobody knows them, so nobody can watch them appear, and it waits no longer than a client.
+    bool new_addresses = false;
   };
 
   Origin(Loop& loop, Options options);

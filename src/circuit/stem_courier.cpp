@@ -108,14 +108,15 @@ void StemCourier::send(Route& route, std::uint64_t question) {
       tag, Errand{question, std::nullopt, rides ? std::exchange(passenger_, nullptr) : nullptr});
   ++route.beginning;
   origin_.workers().compute(
-      [key = directory->handshake_key, request = std::move(request)] {
+      [key = asked.key.value_or(directory->handshake_key), request = std::move(request)] {
         return HopHandshake::begin(key, *request);
       },
       route.lifetime.guard([this, &route, tag, question, rides, relay = asked.directory,
-                            in_reserve = asked.in_reserve](std::optional<HopHandshake> handshake) {
+                            in_reserve = asked.in_reserve, noticed = asked.key.has_value()](std::optional<HopHandshake> handshake) {
         if (!in_reserve) flush(route);
         if (handshake) {
           route.errands.at(tag).initiator = std::move(handshake->initiator);
+          if (!noticed) route.errands.at(tag).asked = wire::KeyNotice::name_of(handshake->create);
           route.stem->trace_handshake(Cause::kDirectory);
           append(route.outgoing,
                  wire::encode(wire::Extend{true, tag, relay, std::move(handshake->create), rides}));
@@ -152,6 +153,7 @@ void StemCourier::take_answer(Routes::iterator route, wire::Extended answer) {
     origin_.refresh_roster();  // It may have been replaced.
     return finish(errand.question, std::nullopt);
   }
+  if (follow_notice(*route, errand, *answer.reply)) return;
   if (errand.passenger) return alight(route, errand, *answer.reply);
   if (!questions_.contains(errand.question)) return;
   origin_.workers().compute(
@@ -165,6 +167,25 @@ void StemCourier::take_answer(Routes::iterator route, wire::Extended answer) {
         if (!alive.expired()) route->misses = payload ? 0 : route->misses + 1;
         finish(question, std::move(payload));
       }));
+}
+
+// A seat that has lost its key counts again long before the settled roster has the new one. Taking
+// that from the newest roster would show the seat when this node got the entry.
+bool StemCourier::follow_notice(Route& route, const Errand& errand, ByteSpan reply) {
+  const auto found = questions_.find(errand.question);
+  if (found == questions_.end() || !errand.asked) return false;
+  Question& question = found->second;
+  const auto key = wire::KeyNotice::open(reply, question.directory, *errand.asked);
+  if (!key) return false;
+  question.key = key;
+  question.in_reserve = false;
+  if (route.may_end_at_seat() || route.tags_used == wire::kMostErrands) {
+    add_route();
+  } else {
+    send(route, errand.question);
+    await_answer(route);
+  }
+  return true;
 }
 
 // Not on a worker, since the stem's next cell may need the seat's layer.

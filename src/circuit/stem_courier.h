@@ -4,6 +4,7 @@
 
 #include "circuit/origin.h"
 #include "circuit/passenger.h"
+#include "wire/key_notice.h"
 
 namespace lh {
 
@@ -24,6 +25,8 @@ class StemCourier final : public Courier {
     Bytes request;
     Answered done;
     bool in_reserve = false;
+    // From a wire::KeyNotice, in place of the roster's.
+    std::optional<DhPublic> key;
     Timer limit;
   };
   struct Errand {
@@ -31,6 +34,8 @@ class StemCourier final : public Courier {
     // Set once it has left.
     std::optional<noise::Initiator> initiator;
     std::shared_ptr<Passenger> passenger;
+    // Set if it went under the roster's key, so that a notice may answer it.
+    std::optional<wire::KeyNotice::Asked> asked;
   };
   struct Route {
     // Any further question could then reach that seat, bare of the last relay's layer.
@@ -55,6 +60,7 @@ class StemCourier final : public Courier {
   static void flush(Route& route);
   void receive(Routes::iterator route, ByteSpan message);
   void take_answer(Routes::iterator route, wire::Extended answer);
+  bool follow_notice(Route& route, const Errand& errand, ByteSpan reply);
   void alight(Routes::iterator route, const Errand& errand, ByteSpan reply);
   void give_up_soon(std::uint64_t question);
   void lose(Routes::iterator route);

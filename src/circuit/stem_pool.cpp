@@ -46,7 +46,13 @@ StemPool::StemPool(CircuitContext& context, Random& random, std::size_t least, S
       empty_(context.loop),
       restock_(context.loop),
       rest_(context.loop),
-      ticket_(context.loop.intake()) {}
+      ticket_(context.loop.intake()) {
+  // Under demand every stem is taken before it is finished.
+  context.on_stem_built = lifetime_.guard([this] {
+    failures_ = 0;
+    set_works(true);
+  });
+}
 
 Stem StemPool::take(const NodeId& unwanted_end) {
   demand_.record(context_.loop.now());

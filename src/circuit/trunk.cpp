@@ -33,10 +33,14 @@ Trunk::Trunk(CircuitContext& context, const TrunkPath& before, const RelayInfo& 
     tell(false);
   };
   circuit_->on_message = [this](ByteSpan message) { hear_echo(message); };
-  circuit_->on_refused = [this] { tell(true); };
+  circuit_->on_refused = [this] {
+ slow_ = true;
+ tell(true); };
   circuit_->on_closed = [this] { end(); };
   circuit_->extend(relay.id, relay.handshake_key, wire::KeepTrunk{});
-  timer_.start(kBuildLimit, [this] { circuit_->abandon(); });
+  timer_.start(kBuildLimit, [this] {
+ slow_ = true;
+ circuit_->abandon(); });
 }
 
 std::pair<wire::ForkStep, ForkKeys> Trunk::take_step() {
@@ -86,9 +90,11 @@ void Trunk::retire() {
 void Trunk::end() {
   const auto self = shared_from_this();
   ended_ = true;
+  rejected_ = path().size() == 1 && !ready() && !slow_ && context_.links.round_trip(path()[0]);
   chain_.reset();
   retire();
   tell(false);
+  if (rejected_) context_.on_guard_rejected(path()[0]);
 }
 
 TrunkPath SharedTrunks::through(const std::vector<const RelayInfo*>& pins) {

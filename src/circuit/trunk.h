@@ -18,6 +18,9 @@ class Trunk : public std::enable_shared_from_this<Trunk> {
   const std::vector<NodeId>& path() const { return circuit_->path(); }
   bool ready() const { return chain_.has_value(); }
   bool ended() const { return ended_; }
+  // A guard's: it closed the channel on a live link, and neither answered nor pleaded overload. So
+  // it lacks the key that the roster lists for it.
+  bool rejected() const { return rejected_; }
   // It has ended, or is near its end, so no new circuit should start from it.
   bool retired() const { return retired_; }
   Callback<> on_retired;
@@ -51,6 +54,9 @@ class Trunk : public std::enable_shared_from_this<Trunk> {
   bool measured_ = false;
   bool retired_ = false;
   bool ended_ = false;
+  // It was refused, or has run out of time.
+  bool slow_ = false;
+  bool rejected_ = false;
   Timer timer_;
   Lifetime lifetime_;
 };

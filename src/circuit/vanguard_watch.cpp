@@ -118,7 +118,8 @@ void VanguardWatch::ask(const PinPair& pair) {
 
 void VanguardWatch::build(const PinPair& pair, Probe& probe) {
   probe.pulsing = false;
-  probe.circuit = std::make_unique<Circuit>(context_, trunks_.through({guards_.find(pair.first)}));
+  probe.trunk = trunks_.through({guards_.find(pair.first)}).front();
+  probe.circuit = std::make_unique<Circuit>(context_, TrunkPath{probe.trunk});
   probe.circuit->extend(pair.second, roster_->find(pair.second)->handshake_key, wire::KeepTrunk{});
   probe.circuit->on_reply = [this, pair](ByteSpan /*reply*/) { answered(pair); };
   probe.circuit->on_message = [this, pair, &probe](ByteSpan echo) {
@@ -165,6 +166,7 @@ void VanguardWatch::closed(PinPair pair) {
   const std::size_t hops = std::exchange(probe.circuit, nullptr)->hops();
   probe.pulsing = false;
   if (!probe.asked) return;
+  if (probe.trunk && probe.trunk->rejected()) return fell_silent(pair);
   if (hops == 0 || !context_.links.round_trip(pair.first)) return rest(pair);
   if (hops == 1) return fell_silent(pair);
   // A circuit that has worked may end for many reasons.
@@ -195,6 +197,7 @@ void VanguardWatch::fell_silent(PinPair pair) {
 void VanguardWatch::rest(const PinPair& pair) {
   Probe& probe = probes_.at(pair);
   probe.asked.reset();
+  probe.trunk.reset();
   probe.ping.renew();
   if (!probe.silent) {
     probe.pause = {};

@@ -22,6 +22,8 @@ class VanguardWatch {
   bool is_avoided(const PinPair& pair) const { return is_silent(pair) && !all_silent(pair.first); }
   // Probes it, unless something has just come through it.
   void check(const PinPair& pair);
+  // Probes every vanguard behind it that is not known to be silent.
+  void ask_all(const NodeId& guard);
   // For a host, whose visitors cannot tell it that they do not get through.
   void start_heartbeat();
   // The guards or the pins may have changed.
@@ -34,7 +36,8 @@ class VanguardWatch {
     explicit Probe(Scheduler& scheduler) : timer(scheduler) {}
     // Kept for a while after it has answered, since an echo on it costs no handshake.
     std::unique_ptr<Circuit> circuit;
-    // While an answer is awaited.
+    // While an answer is awaited: the guard's, and since when.
+    std::shared_ptr<Trunk> trunk;
     std::optional<Time> asked;
     bool silent = false;
     // It is the heartbeat's; and the vanguard has been asked to send echoes by itself on `circuit`.
@@ -50,7 +53,6 @@ class VanguardWatch {
   bool all_silent(const NodeId& guard) const;
   void beat();
   void ask(const PinPair& pair);
-  void ask_all(const NodeId& guard);
   void build(const PinPair& pair, Probe& probe);
   void overdue(PinPair pair);
   void closed(PinPair pair);

@@ -289,6 +289,14 @@ void Follower::move_on(Duration pause) {
 std::optional<std::string> Follower::trouble() const {
   if ((!answered_ || view_.stale()) && links_.version_trouble()) return links_.version_trouble();
   if (refused_) return "the roster on offer is not signed for this network; check network.toml";
+  if (const auto left = seclusion_.left(); left && (!answered_ || view_.stale())) {
+    const auto minutes = std::chrono::ceil<std::chrono::minutes>(*left).count();
+    return "no guard answers: either the connection is down, or they have all left the network; " +
+           (minutes == 0 ? "it now asks another relay from time to time"
+                         : fmt::format("to keep this machine's address from other relays, it asks "
+                                       "one only after {} min more",
+                                       minutes));
+  }
   if (view_->height() == 0) {
     return answered_ ? "the authorities have not signed a roster yet"
                      : "no authority or relay has answered; check the connection and network.toml";

@@ -47,12 +47,6 @@ void Seclusion::set_failing(bool failing) {
   if (!timer_.running()) count();
 }
 
-void Seclusion::set_least(Duration least) {
-  if (std::exchange(least_, least) == least || !left_) return;
-  set_failing(false);
-  set_failing(true);
-}
-
 Duration Seclusion::draw_gap() { return random_.between(least_, 2 * least_) / kGapsInWait; }
 
 void Seclusion::count() {

@@ -15,8 +15,8 @@ class Seclusion {
 
   // The wait runs while this is true, and is forgotten when it is false.
   void set_failing(bool failing);
-  // A wait of another length begins afresh.
-  void set_least(Duration least);
+  // For the waits that begin from now on.
+  void set_least(Duration least) { least_ = least; }
 
   bool over() const { return left_ == 0s; }
   // Nothing while all is well.

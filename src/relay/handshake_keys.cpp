@@ -10,6 +10,8 @@ namespace {
 
 constexpr Duration kLife = 24h;
 constexpr Duration kOverlap = 1h;
+// For the roster or the disk. Visits go on for as long without the authorities.
+constexpr Duration kLongestWait = std::chrono::weeks(1);
 constexpr std::size_t kSeenPerHalf = 1 << 15;
 
 struct StoredKeys {
@@ -28,9 +30,10 @@ ReplayMemory empty_half() {
 
 }  // namespace
 
-HandshakeKeys::HandshakeKeys(Scheduler& scheduler, Path file)
+HandshakeKeys::HandshakeKeys(Scheduler& scheduler, Path file, IsListed is_listed)
     : scheduler_(scheduler),
       file_(scheduler, std::move(file)),
+      is_listed_(std::move(is_listed)),
       seen_(empty_half()),
       seen_before_(empty_half()) {
   try {
@@ -41,6 +44,10 @@ HandshakeKeys::HandshakeKeys(Scheduler& scheduler, Path file)
     }
   } catch (const Error& error) {
     log::warning("making a new handshake key: {}", error.what());
+  }
+  if (!current_) {
+    adopt(DhKey::generate(), scheduler_.wall());
+    save();
   }
   age();
 }
@@ -54,28 +61,45 @@ HandshakeKeys::HandshakeKeys(Scheduler& scheduler, const DhKey& lasting)
 
 void HandshakeKeys::age() {
   timer_.start(1min, [this] { age(); });
+  if (replacing_) return;
   // A clock that is set back ages the key too.
   const Duration age = std::chrono::abs(scheduler_.wall() - made_);
-  if (!current_ || age >= kLife) {
-    previous_ = std::exchange(current_, DhKey::generate());
-    made_ = scheduler_.wall();
-    save();
-    on_replaced();
-  } else if (previous_ && age >= kOverlap) {
-    previous_.reset();
-    save();
-  }
+  const Time now = scheduler_.now();
+  listed_since_ = is_listed_(current()) ? listed_since_.value_or(now) : std::optional<Time>();
+  const bool overdue = age >= kLongestWait;
+  const bool erases = previous_ && (overdue || now >= listed_since_.value_or(now) + kOverlap);
+  if (erases) previous_.reset();
+  if (overdue || (age >= kLife && listed_since_ && !previous_)) return replace(overdue);
+  if (erases || file_.failure()) save();
 }
 
-void HandshakeKeys::save() {
-  const StoredKeys keys{made_, current_->secret(),
-                        previous_ ? std::optional(previous_->secret()) : std::nullopt};
-  file_.save(wire::stored_form(keys), [this](const auto& failure) {
+// A key that was listed but not stored would be lost in a restart, so a new one waits for the disk.
+void HandshakeKeys::replace(bool overdue) {
+  const DhKey key = DhKey::generate();
+  const StoredKeys keys{scheduler_.wall(), key.secret(), current_.value().secret()};
+  replacing_ = true;
+  file_.save(wire::stored_form(keys), [this, key, made = keys.made, overdue](const auto& failure) {
+    replacing_ = false;
+    if (failure && !overdue) return;
+    adopt(key, made);
     if (!failure) return;
-    // Keys in memory serve as well, but an old one must not stay on disk.
+    // Keys in memory serve as well, but an old one must not stay on disk for ever.
     run_on_disk(
         scheduler_, [path = file_.path()] { remove_file(path); }, [](const auto&) {});
   });
+}
+
+void HandshakeKeys::adopt(const DhKey& key, WallTime made) {
+  previous_ = std::exchange(current_, key);
+  made_ = made;
+  listed_since_.reset();
+  on_replaced();
+}
+
+void HandshakeKeys::save() {
+  file_.save(wire::stored_form(
+      StoredKeys{made_, current_.value().secret(),
+                 previous_ ? std::optional(previous_->secret()) : std::nullopt}));
 }
 
 const DhKey* HandshakeKeys::find(std::uint32_t hint) const {

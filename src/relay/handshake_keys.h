@@ -7,10 +7,13 @@
 namespace lh {
 
 // The keys under which origins send a hop's first message. A request that rides in that message is
-// only as secret as the key, so each is replaced after a day and erased an hour later.
+// only as secret as the key, so each is replaced after a day. Origins know only the key that the
+// roster lists, so the old one is erased an hour after the new one is listed, or after a week.
 class HandshakeKeys {
  public:
-  HandshakeKeys(Scheduler& scheduler, Path file);
+  using IsListed = std::function<bool(const DhPublic&)>;
+
+  HandshakeKeys(Scheduler& scheduler, Path file, IsListed is_listed);
   // One key for good, for a bridge. A first hop's request holds no secret.
   HandshakeKeys(Scheduler& scheduler, const DhKey& lasting);
 
@@ -23,13 +26,19 @@ class HandshakeKeys {
 
  private:
   void age();
+  void replace(bool overdue);
+  void adopt(const DhKey& key, WallTime made);
   void save();
 
   Scheduler& scheduler_;
   SavedFile file_;
+  IsListed is_listed_;
   std::optional<DhKey> current_;
   std::optional<DhKey> previous_;
   WallTime made_;
+  // Since when this run has seen the current key in the roster.
+  std::optional<Time> listed_since_;
+  bool replacing_ = false;
   Timer timer_{scheduler_};
   ReplayMemory seen_;
   ReplayMemory seen_before_;

@@ -25,10 +25,15 @@ Relay::Relay(Loop& loop, const Options& options)
           loop, random_, id_,
           [this](Task work, Task done) { puzzles_.run(std::move(work), std::move(done)); },
           std::bind_front(&DirectoryServer::handle, &directory_)),
-      keys_(loop, options.state / "handshake-keys"),
+      keys_(loop, options.state / "handshake-keys",
+            [this](const DhPublic& key) {
+              const RelayInfo* listed = roster_->find(id_);
+              return listed != nullptr && listed->handshake_key == key;
+            }),
       switchboard_(loop, links_, id_, keys_, [this](const NodeId& id) { return listing_of(id); },
                    {.directory = std::bind_front(&DirectoryServer::handle, &directory_),
-                    .intro_point = std::bind_front(&IntroPoint::handle, &intro_point_)}),
+                    .intro_point = std::bind_front(&IntroPoint::handle, &intro_point_),
+.identity = key_}),
       check_in_(loop, links_, roster_, follower_,
                 {.key = key_,
                  .addresses = options.advertise,

@@ -1,6 +1,7 @@
 #include "relay/switchboard.h"
 
 #include "wire/codec.h"
+#include "wire/key_notice.h"
 
 namespace lh {
 namespace {
@@ -73,6 +74,10 @@ void Switchboard::receive(std::unique_ptr<Channel> channel) {
 void Switchboard::answer(const wire::Create& create, std::unique_ptr<Channel> channel) {
   const DhKey* key = keys_.find(create.key_hint);
   const auto link = channel->link_transcript();
+  if (key == nullptr && create.position >= 3 && roles_.identity) {
+    return channel->append_message(wire::encode(wire::KeyNotice::make(
+        *roles_.identity, wire::KeyNotice::name_of(create), keys_.current())));
+  }
   if (key == nullptr || !link) return;
   ++handshakes_;
   auto handshake = noise::Responder::read(wire::hop_suite(create.position), noise::Pattern::kNk,

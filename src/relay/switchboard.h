@@ -18,6 +18,8 @@ class Switchboard {
     std::function<void(ByteSpan request, std::unique_ptr<Hop>)> intro_point;
     // For a bridge, which needs neither of those.
     bool first_hop_only = false;
+    // Signs each wire::KeyNotice. Without it none is sent.
+    std::optional<NodeKey> identity;
   };
 
   // Serves Topic::kCircuit.

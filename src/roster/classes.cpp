@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "roster/roster.h"
+
 namespace lh {
 namespace {
 
@@ -17,16 +19,41 @@ unsigned group_of(const RelayInfo& relay) {
   return relay.relay_class == RelayClass::kVisible ? kVisible : static_cast<unsigned>(relay.colour);
 }
 
-// A network of slow relays still needs guards, and takes its fastest.
-std::uint32_t least_guard_weight(const RosterState& state) {
-  std::vector<std::uint32_t> weights;
-  for (const RelayInfo& relay : state.relays) {
-    if (relay.up()) weights.push_back(relay.weight);
+// The relays that are up, fastest first.
+std::vector<RelayInfo> fastest(const RosterState& state) {
+  std::vector<RelayInfo> relays;
+  std::ranges::copy_if(state.relays, std::back_inserter(relays), &RelayInfo::up);
+  std::ranges::stable_sort(relays, std::greater(), &RelayInfo::weight);
+  return relays;
+}
+
+// The first of them that have no relative before them, `most` at most.
+std::vector<RelayInfo> unrelated(const std::vector<RelayInfo>& relays, std::size_t most) {
+  std::vector<RelayInfo> found;
+  for (const RelayInfo& relay : relays) {
+    if (found.size() == most) break;
+    if (std::ranges::none_of(found, std::bind_front(same_family, std::cref(relay)))) {
+      found.push_back(relay);
+    }
   }
-  if (weights.empty()) return 0;
-  const auto last = weights.begin() + std::min<std::ptrdiff_t>(kLeastInClass, ssize(weights)) - 1;
-  std::ranges::nth_element(weights, last, std::greater());
-  return std::min(*last, kLeastGuardWeight);
+  return found;
+}
+
+// A network of slow relays still needs guards, and takes its fastest.
+std::uint32_t least_guard_weight(const std::vector<RelayInfo>& fastest) {
+  if (fastest.empty()) return 0;
+  return std::min(fastest[std::min(kLeastInClass, fastest.size()) - 1].weight, kLeastGuardWeight);
+}
+
+std::uint32_t least_guard_weight(const RosterState& state) {
+  return least_guard_weight(unrelated(fastest(state), kLeastInClass));
+}
+
+void give_role(RelayInfo& relay, unsigned group) {
+  relay.guard = group != kVisible;
+  relay.meeting_point = relay.directory = !relay.guard;
+  relay.relay_class = relay.guard ? RelayClass::kPinnable : RelayClass::kVisible;
+  if (relay.guard) relay.colour = static_cast<Colour>(group);
 }
 
 // The first relays fill each class by number, and the later ones balance it by weight.
@@ -34,10 +61,54 @@ void lightest_first(std::vector<RelayInfo>& relays) {
   std::ranges::stable_sort(relays, {}, &RelayInfo::weight);
 }
 
+void place_seasoned(RosterState& state, std::uint32_t least_guard_weight) {
+  std::vector<RelayInfo> seasoned;
+  for (RelayInfo& relay : state.relays) {
+    const bool past_probation = relay.directory;
+    relay.meeting_point = relay.guard = relay.directory = false;
+    if (past_probation) seasoned.push_back(relay);
+  }
+  lightest_first(seasoned);
+  Classifier classifier(state, least_guard_weight);
+  for (const RelayInfo& relay : seasoned) {
+    *find_by_id(state.relays, relay.id) = classifier.place(relay, Classifier::Colouring::kKept);
+  }
+}
+
+bool has_guard(const RosterState& state, Colour colour) {
+  return std::ranges::any_of(
+      state.relays, [&](const RelayInfo& relay) { return relay.guard && relay.colour == colour; });
+}
+
+// A ring's seats and the two colours take more families than a small network has. One relay then
+// leaves its visible relatives, if the rest still fill a ring.
+void find_guard(RosterState& state, Colour colour, const RosterState& before) {
+  std::vector<RelayInfo> relays = fastest(state);
+  std::ranges::stable_partition(relays,
+                                [&](const RelayInfo& relay) { return relay.colour == colour; });
+  for (const RelayInfo& relay : relays) {
+    const auto clashes = [&](const RelayInfo& other) {
+      return other.guard && same_family(relay, other);
+    };
+    if (!find_by_id(before.relays, relay.id)->directory || std::ranges::any_of(relays, clashes)) {
+      continue;
+    }
+    std::vector<RelayInfo> rest;
+    std::ranges::copy_if(relays, std::back_inserter(rest), [&](const RelayInfo& other) {
+      return other.directory && other.id != relay.id;
+    });
+    const std::size_t seats = state.parameters.seats();
+    if (unrelated(rest, seats).size() < seats) continue;
+    return give_role(*find_by_id(state.relays, relay.id), static_cast<unsigned>(colour));
+  }
+}
+
 }  // namespace
 
-Classifier::Classifier(const RosterState& state)
-    : parameters_(state.parameters), least_guard_weight_(least_guard_weight(state)) {
+Classifier::Classifier(const RosterState& state) : Classifier(state, least_guard_weight(state)) {}
+
+Classifier::Classifier(const RosterState& state, std::uint32_t least_guard_weight)
+    : parameters_(state.parameters), least_guard_weight_(least_guard_weight) {
   for (const RelayInfo& relay : state.relays) {
     if (has_role(relay)) add(relay);
   }
@@ -52,11 +123,7 @@ RelayInfo Classifier::place(RelayInfo relay, Colouring colouring) {
   if (relay.weight < least_guard_weight_) allowed &= bit(kVisible);
   if (allowed == 0) return relay;
 
-  const Group group = neediest(allowed);
-  relay.guard = group != kVisible;
-  relay.meeting_point = relay.directory = !relay.guard;
-  relay.relay_class = relay.guard ? RelayClass::kPinnable : RelayClass::kVisible;
-  if (relay.guard) relay.colour = static_cast<Colour>(group);
+  give_role(relay, neediest(allowed));
   add(relay);
   return relay;
 }
@@ -125,17 +192,20 @@ std::vector<RelayInfo> founders(const RosterState& state) {
 }
 
 void introduce_classes(RosterState& state) {
-  std::vector<RelayInfo> seasoned;
-  for (RelayInfo& relay : state.relays) {
-    const bool past_probation = relay.directory;
-    relay.meeting_point = relay.guard = relay.directory = false;
-    if (past_probation) seasoned.push_back(relay);
+  const RosterState before = state;
+  // As in release 0.2.0, whose result every network that worked has built on.
+  place_seasoned(state, least_guard_weight(fastest(state)));
+  if (has_guard(state, Colour::kAmber) && has_guard(state, Colour::kBlue)) return;
+
+  // Relays that were upgraded before the authorities are marked down, and will be back.
+  state = before;
+  for (RelayInfo& relay : state.relays) relay.down_since.reset();
+  place_seasoned(state, least_guard_weight(state));
+  for (const Colour colour : {Colour::kAmber, Colour::kBlue}) {
+    if (!has_guard(state, colour)) find_guard(state, colour, before);
   }
-  lightest_first(seasoned);
-  Classifier classifier(state);
-  for (const RelayInfo& relay : seasoned) {
-    *std::ranges::lower_bound(state.relays, relay.id, {}, &RelayInfo::id) =
-        classifier.place(relay, Classifier::Colouring::kKept);
+  for (RelayInfo& relay : state.relays) {
+    relay.down_since = find_by_id(before.relays, relay.id)->down_since;
   }
 }
 

@@ -18,6 +18,7 @@ class Classifier {
   enum class Colouring { kFree, kKept };
 
   explicit Classifier(const RosterState& state);
+  Classifier(const RosterState& state, std::uint32_t least_guard_weight);
 
   // For a relay with no role. One that has a class keeps it and its colour. It is returned as it
   // is if its relatives or its speed leave it no place.
@@ -51,6 +52,7 @@ bool has_opened(const RosterState& state);
 // The relays that are up, with their classes, or none if they are too few to open the network.
 std::vector<RelayInfo> founders(const RosterState& state);
 // For a roster from before the classes. Relays past probation get one, and keep their colour.
+// If that leaves a colour with no guard, a relay may change its colour or part from its relatives.
 void introduce_classes(RosterState& state);
 
 }  // namespace lh

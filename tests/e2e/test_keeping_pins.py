@@ -1,10 +1,14 @@
 """Pins change on the roster's signed word, and on nothing else."""
 
 import json
+import os
 import socket
 
+import pytest
 from harness import eventually, run
 from harness.backends import echo
+from harness.clocks import jumping
+from harness.founded import Founded, Place
 
 
 def test_a_start_on_another_network_leaves_the_first_ones_guards(lab, network):
@@ -68,3 +72,61 @@ def test_a_barred_guard_carries_no_points_and_no_streams(lab):
             eventually(lambda: not any(i in (node.state / "guards").read_bytes() for i in ids))
         eventually(lambda: "error" not in client.ask("check", f"{address}:80"), "new points")
         eventually(passes_no_barred_relay, "traffic to leave the barred relays")
+
+
+@pytest.mark.parametrize("side", ["host", "client"])
+def test_standbys_take_over_from_guards_that_lost_their_handshake_keys(lab, side):
+    network = lab.network(relays=24, authorities=1)
+    sources = {"host": "127.203.7.4", "client": "127.203.7.5"}
+    host = lab.host(network, {80: lab.backend(echo)}, "--source", sources["host"])
+    address, client = host.address, lab.client(network, "--source", sources["client"])
+    node = host if side == "host" else client
+    stored = (node.state / "guards").read_bytes()
+    guards = [network.node(name) for name in network.neighbours(sources[side])]
+    network.kill(*network.authorities())
+    # It must find them back and answering pings, or it would leave them for being silent.
+    node.stop()
+    network.kill(*guards)
+    for guard in guards:
+        (guard.state / "handshake-keys").unlink()
+    network.start(*guards)
+    node.start()
+    client.wait_until_ready()
+    eventually(lambda: "error" not in client.ask("check", f"{address}:80"), "a visit")
+    assert (node.state / "guards").read_bytes() == stored
+
+
+def test_visits_go_on_for_days_with_the_authorities_dead(lab):
+    clock = lab.folder("clock") / "offset"
+    env = jumping(clock) | {"FAKETIME_NO_CACHE": "1"}
+    network = lab.network(relays=12, authorities=1, env=os.environ | env)
+    host = lab.host(network, {80: lab.site({"/": b"hello"})}, env=env)
+    address, client, relays = host.address, lab.client(network, env=env), network.relays()
+    network.kill(*network.authorities())
+    for hours in (24.5, 26, 6 * 24):
+        clock.with_suffix(".new").write_text(f"+{int(hours * 3600)}")
+        clock.with_suffix(".new").replace(clock)
+        # A request wakes a node, which then finds its timers due.
+        for node in (*relays, host, client):
+            node.status()
+        visit = (f"http://{address}/", "--proxy-user", f"{hours}:x")
+        eventually(lambda: client.curl(*visit).stdout == b"hello", f"a visit after {hours} h", 90)
+
+
+def test_seats_that_lost_their_keys_can_be_asked_before_the_roster_has_settled(lab):
+    def place():
+        return Place([f"--advertise=127.0.0.1:{lab.port()}"])
+
+    network = Founded(lab, place(), [place() for _ in range(24)], settling="5m")
+    host = lab.host(network, {80: lab.backend(echo)})
+    address, client = host.address, lab.client(network)
+    acknowledged = eventually(lambda: host.ask("publish").get("acknowledged_by"))
+    seats = [relay for relay in network.relays if relay.status()["id"] in acknowledged]
+    for seat in seats:
+        seat.stop()
+        (seat.state / "handshake-keys").unlink()
+    for seat in seats:
+        seat.start()
+    # The settled roster has the new keys only after a minute.
+    eventually(lambda: "revision" in client.ask("fetch", address), "a fetch", 45)
+    eventually(lambda: "revision" in host.ask("publish"), "an acknowledgement")

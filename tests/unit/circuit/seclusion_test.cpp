@@ -26,13 +26,14 @@ class SeclusionTest : public testing::Test {
     network_.extend(loop_.wall(), changes);
     make_private_folder(state_);
   }
-  void start(Origin::Kind kind) {
+  void start(Origin::Kind kind, bool new_addresses = false) {
     origin_.reset();
     origin_.emplace(loop_, Origin::Options{.kind = kind,
                                            .network = network_.file,
                                            .state = state_,
                                            .pin_third_hop = kind == Origin::Kind::kHost,
-                                           .chain = std::make_shared<Chain>(network_.chain)});
+                                           .chain = std::make_shared<Chain>(network_.chain),
+.new_addresses = new_addresses});
   }
   Pins stored() const { return restore_pins(state_ / "guards", network_.chain.network()).value(); }
   Bytes stored_bytes() const { return read_file(state_ / "guards").value(); }
@@ -66,6 +67,14 @@ TEST_F(SeclusionTest, AClientKeepsToItsGuardsForThreeMinutes) {
   start(Origin::Kind::kClient);
   loop_.advance(1s);
   EXPECT_EQ(others_dialled_in(179s), 0);
+  EXPECT_GT(others_dialled_in(10min), 0);
+}
+
+TEST_F(SeclusionTest, AHostThatNobodyKnowsOfYetWaitsAsAClientDoesAndSaysSo) {
+  start(Origin::Kind::kHost, true);
+  loop_.advance(1s);
+  EXPECT_EQ(others_dialled_in(179s), 0);
+  EXPECT_NE(origin_->trouble().value_or("").find("min more"), std::string::npos);
   EXPECT_GT(others_dialled_in(10min), 0);
 }
 

@@ -3,6 +3,7 @@
 
 #include "circuit/origin.h"
 #include "switchboards.h"
+#include "wire/key_notice.h"
 
 namespace lh {
 namespace {
@@ -38,6 +39,19 @@ TEST_P(CourierTest, AStemThatBringsOnlyUselessAnswersIsReplaced) {
 }
 
 INSTANTIATE_TEST_SUITE_P(RefusedOrGarbled, CourierTest, testing::Values(Bytes(), Bytes(48, 9)));
+
+TEST(KeyNotice, CountsOnlyFromThatRelayAndForThatCreate) {
+  Random random(1);
+  const NodeKey relay = draw_key(random);
+  const DhPublic key = DhKey::generate().public_key();
+  const Bytes notice = wire::encode(wire::KeyNotice::make(relay, {1}, key));
+  EXPECT_EQ(wire::KeyNotice::open(notice, relay.public_key(), {1}), key);
+  EXPECT_FALSE(wire::KeyNotice::open(notice, relay.public_key(), {2}));
+  EXPECT_FALSE(wire::KeyNotice::open(notice, draw_key(random).public_key(), {1}));
+  Bytes forged = notice;
+  forged[0] ^= 1;
+  EXPECT_FALSE(wire::KeyNotice::open(forged, relay.public_key(), {1}));
+}
 
 }  // namespace
 }  // namespace lh

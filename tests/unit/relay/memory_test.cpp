@@ -36,7 +36,7 @@ class RelayMemoryTest : public SwitchboardTest {
   // One cell, which the relay answers with one.
   static void echo(const Watched& watched) { watched.circuit->send({}); }
 
-  HandshakeKeys keys_{loop_, folder_ / "keys"};
+  HandshakeKeys keys_{loop_, folder_ / "keys", [](const DhPublic& /*key*/) { return true; }};
   std::optional<ListeningNode> relay_;
   std::optional<Switchboard> board_;
 };

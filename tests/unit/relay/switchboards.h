@@ -33,7 +33,7 @@ class SwitchboardTest : public testing::Test {
   struct Node : ListeningNode {
     Node(SwitchboardTest& test, const Path& key_file)
         : ListeningNode(test.loop_),
-          keys(test.loop_, key_file),
+          keys(test.loop_, key_file, [](const DhPublic& /*key*/) { return true; }),
           board(test.loop_, links, peer.id, keys, std::bind_front(&SwitchboardTest::find, &test),
                 {.directory =
                      [&test](ByteSpan request, const std::function<void(Bytes)>& reply) {

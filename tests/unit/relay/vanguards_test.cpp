@@ -80,6 +80,29 @@ TEST_F(VanguardsTest, AVanguardThatIsSilentItselfIsAvoidedUntilItAnswers) {
   EXPECT_TRUE(uses_come_to(false));
 }
 
+TEST_F(VanguardsTest, DemandThatTakesEveryStemUnfinishedStillShowsThatTheyGetBuilt) {
+  Links links(loop_, {});
+  Workers workers(loop_, 0);
+  CircuitContext context{loop_, links, workers};
+  SharedTrunks trunks(context);
+  const std::array path{info(0), info(1), info(7)};
+  bool offline = true;
+  const auto build = [&] {
+    if (offline) return Stem{Circuit::failed(context)};
+    Stem stem{std::make_unique<Circuit>(context, trunks.through({&path[0], &path[1]}))};
+    stem.circuit->extend(path[2].id, path[2].handshake_key, wire::Forward{});
+    return stem;
+  };
+  StemPool pool(context, random_, 0,
+                {.build = build, .is_sound = [](const Circuit& /*circuit*/) { return true; }});
+  ASSERT_FALSE(pool.works());
+  offline = false;
+  const Watched taken(build().circuit);
+  offline = true;
+  ASSERT_TRUE(run_until(loop_, [&] { return taken.reply.has_value(); }));
+  EXPECT_TRUE(pool.works());
+}
+
 TEST_F(VanguardsTest, AGuardIsKeptIfNoVanguardAnswersBehindAStandbyEither) {
   stranded_ = true;
   std::vector<std::uint64_t> before;

@@ -126,6 +126,57 @@ TEST_F(Classes, AnOlderRosterKeepsItsColoursAndItsNewcomersWait) {
   }
 }
 
+class OlderRosters : public Classes {
+ protected:
+  RelayInfo& seasoned(int family, std::uint32_t weight = kUsual) {
+    RelayInfo& relay = join(weight, {.family = {{static_cast<std::uint8_t>(family)}}});
+    relay.colour = static_cast<Colour>(random_.below(2));
+    relay.meeting_point = relay.guard = relay.directory = true;
+    return relay;
+  }
+  // Unrelated guards of both colours, and a family for every seat.
+  bool works_after_the_upgrade() {
+    introduce_classes(state_);
+    std::array<const RelayInfo*, 2> guards{};
+    RingRecord ring;
+    for (const RelayInfo& relay : state_.relays) {
+      if (relay.guard) guards.at(static_cast<std::size_t>(relay.colour)) = &relay;
+      if (relay.directory) ring.members.push_back({.id = relay.id, .kin = relay.kin});
+    }
+    const bool works = guards[0] != nullptr && guards[1] != nullptr &&
+                       !same_family(*guards[0], *guards[1]) &&
+                       Ring(ring, state_.parameters.seats()).full();
+    state_.relays.clear();
+    return works;
+  }
+};
+
+TEST_F(OlderRosters, FewFamiliesStillGiveBothColoursAndARing) {
+  for (int families = 5; families <= 12; ++families) {
+    for (int trial = 0; trial < 20; ++trial) {
+      for (int i = 0; i < 12; ++i) seasoned(1 + i % families);
+      ASSERT_TRUE(works_after_the_upgrade()) << families;
+    }
+  }
+}
+
+TEST_F(OlderRosters, OneFastFamilyDoesNotTakeAllThePins) {
+  for (int i = 0; i < 16; ++i) seasoned(0, 800);
+  for (int i = 0; i < 8; ++i) seasoned(1, 10'000);
+  EXPECT_TRUE(works_after_the_upgrade());
+}
+
+TEST_F(OlderRosters, RelaysThatWereUpgradedFirstAreNotAllVisible) {
+  for (int i = 0; i < 16; ++i) seasoned(0).down_since = state_.time;
+  EXPECT_TRUE(works_after_the_upgrade());
+}
+
+TEST_F(Classes, OneFastFamilyDoesNotKeepANetworkFromOpening) {
+  for (int i = 0; i < 24; ++i) join(800);
+  for (int i = 0; i < 8; ++i) join(10'000, {.family = {{1}}});
+  EXPECT_TRUE(open_with(32));
+}
+
 TEST_F(Classes, RelaysWithNoClassAreAFifthOfTheMiddlesUnlessAllAreAdmitted) {
   ASSERT_TRUE(open_with(24));
   for (int i = 0; i < 200; ++i) join(12'500);
