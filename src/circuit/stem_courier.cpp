@@ -112,7 +112,8 @@ void StemCourier::send(Route& route, std::uint64_t question) {
         return HopHandshake::begin(key, *request);
       },
       route.lifetime.guard([this, &route, tag, question, rides, relay = asked.directory,
-                            in_reserve = asked.in_reserve, noticed = asked.key.has_value()](std::optional<HopHandshake> handshake) {
+                            in_reserve = asked.in_reserve, noticed = asked.key.has_value()](
+                               std::optional<HopHandshake> handshake) {
         if (!in_reserve) flush(route);
         if (handshake) {
           route.errands.at(tag).initiator = std::move(handshake->initiator);

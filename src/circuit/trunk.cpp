@@ -34,13 +34,15 @@ Trunk::Trunk(CircuitContext& context, const TrunkPath& before, const RelayInfo& 
   };
   circuit_->on_message = [this](ByteSpan message) { hear_echo(message); };
   circuit_->on_refused = [this] {
- slow_ = true;
- tell(true); };
+    slow_ = true;
+    tell(true);
+  };
   circuit_->on_closed = [this] { end(); };
   circuit_->extend(relay.id, relay.handshake_key, wire::KeepTrunk{});
   timer_.start(kBuildLimit, [this] {
- slow_ = true;
- circuit_->abandon(); });
+    slow_ = true;
+    circuit_->abandon();
+  });
 }
 
 std::pair<wire::ForkStep, ForkKeys> Trunk::take_step() {

@@ -97,9 +97,9 @@ void HandshakeKeys::adopt(const DhKey& key, WallTime made) {
 }
 
 void HandshakeKeys::save() {
-  file_.save(wire::stored_form(
-      StoredKeys{made_, current_.value().secret(),
-                 previous_ ? std::optional(previous_->secret()) : std::nullopt}));
+  file_.save(
+      wire::stored_form(StoredKeys{made_, current_.value().secret(),
+                                   previous_ ? std::optional(previous_->secret()) : std::nullopt}));
 }
 
 const DhKey* HandshakeKeys::find(std::uint32_t hint) const {

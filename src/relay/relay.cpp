@@ -33,7 +33,7 @@ Relay::Relay(Loop& loop, const Options& options)
       switchboard_(loop, links_, id_, keys_, [this](const NodeId& id) { return listing_of(id); },
                    {.directory = std::bind_front(&DirectoryServer::handle, &directory_),
                     .intro_point = std::bind_front(&IntroPoint::handle, &intro_point_),
-.identity = key_}),
+                    .identity = key_}),
       check_in_(loop, links_, roster_, follower_,
                 {.key = key_,
                  .addresses = options.advertise,

@@ -224,7 +224,8 @@ class Scene {
 
 void cells(Input input) {
   static SystemLoop loop;
-  static HandshakeKeys keys(loop, scratch() / "handshake-keys", [](const DhPublic& /*key*/) { return true; });
+  static HandshakeKeys keys(loop, scratch() / "handshake-keys",
+                            [](const DhPublic& /*key*/) { return true; });
   Scene(loop, keys, std::size_t{32} << 10 << input.byte() % 8).run(input);
   settle(loop);
 }

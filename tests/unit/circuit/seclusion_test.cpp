@@ -33,7 +33,7 @@ class SeclusionTest : public testing::Test {
                                            .state = state_,
                                            .pin_third_hop = kind == Origin::Kind::kHost,
                                            .chain = std::make_shared<Chain>(network_.chain),
-.new_addresses = new_addresses});
+                                           .new_addresses = new_addresses});
   }
   Pins stored() const { return restore_pins(state_ / "guards", network_.chain.network()).value(); }
   Bytes stored_bytes() const { return read_file(state_ / "guards").value(); }
