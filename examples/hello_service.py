@@ -24,6 +24,7 @@ def main(state: str) -> None:
             "command": "add",
             "name": f"hello-{os.getpid()}",
             "ports": {"80": f"unix:{folder}/web.sock"},
+            "framed": True,  # An HTTP request states its length, so a cut one is noticed.
             "ephemeral": True,  # It lasts as long as `control` stays open.
         }
         control.connect(f"{state}/control.sock")

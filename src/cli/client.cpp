@@ -25,30 +25,6 @@ std::optional<Endpoint> listening_at(const Setting& setting) {
   return application_endpoint(setting);
 }
 
-// A Unix socket cannot be reset, so it takes only the ports whose protocols notice a cut.
-template <class Plain>
-class FramedOnly final : public Plain {
- public:
-  using Plain::Plain;
-
-  Dialect::Step read(Bytes& input) override {
-    Dialect::Step step = Plain::read(input);
-    if (!step.destination || is_framed_port(step.destination->port)) return step;
-    Failure failure{Fault::kRefused};
-    failure.detail =
-        "A proxy on a Unix socket reaches only ports 22, 80 and 443, without --framed.";
-    log::warning("{}", failure.detail);
-    append(step.reply, this->refusal(failure));
-    return {.reply = step.reply, .refused = true};
-  }
-};
-
-template <class Plain, class... Options>
-Proxy::MakeDialect unix_dialect(bool framed, Options... options) {
-  if (framed) return [=] { return std::make_unique<Plain>(options...); };
-  return [=] { return std::make_unique<FramedOnly<Plain>>(options...); };
-}
-
 int run_client(const Arguments& arguments) {
   const AccessSettings settings = read_access(arguments);
   Client::Options options{
@@ -67,12 +43,16 @@ int run_client(const Arguments& arguments) {
     const auto [local, target] = forward.pair("HOST:PORT=ADDRESS:PORT");
     routes.emplace_back(application_endpoint(local), read_destination(target));
   }
-  const bool framed = arguments.flag("framed");
   std::vector<std::tuple<std::string, Path, Proxy::MakeDialect>> unix_proxies;
-  for (const auto& [name, dialect] :
-       {std::pair("socks", unix_dialect<Socks>(framed, options.socks_replies)),
-        std::pair("http", unix_dialect<HttpProxy>(framed))}) {
+  const Proxy::MakeDialect socks = [replies = options.socks_replies] { return std::make_unique<Socks>(replies); };
+  const Proxy::MakeDialect http = [] { return std::make_unique<HttpProxy>(); };
+  for (const auto& [name, dialect] : {std::pair("socks", socks), std::pair("http", http)}) {
     if (!is_unix(arguments[name])) continue;
+    if (!arguments.flag("framed")) {
+      arguments[name].fail(
+          "an application on a Unix socket cannot tell a cut download from a whole one; listen on "
+          "a port, or set framed = true (--framed) if all that uses it marks where messages end");
+    }
     unix_proxies.emplace_back(name, std::get<Path>(read_socket(arguments[name])), dialect);
   }
   const bool ends_unused = arguments.flag("until-unused");

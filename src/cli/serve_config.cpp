@@ -33,7 +33,7 @@ void add_port(Ports& ports, const Setting& number, const Setting& given, bool al
   const auto virtual_port = static_cast<std::uint16_t>(number.number(1, 65535));
   const Port port = read_port(given);
   // A Unix socket cannot be reset, so its backend reads a plain end of file when a stream is cut.
-  if (std::holds_alternative<Path>(port.backend) && !is_framed_port(virtual_port) && !all_framed &&
+  if (std::holds_alternative<Path>(port.backend) && !all_framed &&
       !given.flag("framed")) {
     given.fail(fmt::format(
         "a backend on a Unix socket cannot tell a cut upload from a whole one; give port {} a TCP "
@@ -116,10 +116,8 @@ SocketAddress read_socket(const Setting& setting) {
   return endpoint;
 }
 
-bool is_framed_port(std::uint16_t number) { return number == 22 || number == 80 || number == 443; }
-
 Option framed_option() {
-  return {"framed", "", "Allow unix: on any port, since its protocol marks where messages end",
+  return {"framed", "", "Allow unix:, since the protocol in use marks where messages end",
           Option::kSwitch};
 }
 

@@ -14,8 +14,6 @@ std::vector<ServiceConfig> read_services(const Setting& arguments);
 ServiceConfig read_service(const Setting& table);
 // HOST:PORT or unix:PATH.
 SocketAddress read_socket(const Setting& setting);
-// SSH, HTTP and TLS say where each message ends.
-bool is_framed_port(std::uint16_t number);
 // Each --port PORT=BACKEND.
 Ports read_port_flags(const Setting& arguments);
 Option framed_option();

@@ -104,7 +104,7 @@ def test_an_ephemeral_service_leaves_no_trace_and_ends_with_its_connection(lab, 
 def test_a_connection_ends_only_its_own_service(lab, network):
     host = empty_host(lab, network)
     first, second = Control(host), Control(host)
-    request = dict(command="add", name="a", ports={80: "unix:a"}, ephemeral=True)
+    request = dict(command="add", name="a", ports={80: "unix:a"}, framed=True, ephemeral=True)
     assert "address" in first.ask(**request)
     assert "already" in second.ask(**request)["message"]
     assert "removed" in second.ask(command="remove", name="A")
@@ -115,12 +115,12 @@ def test_a_connection_ends_only_its_own_service(lab, network):
 
 def test_the_command_keeps_a_name_s_address_or_takes_a_key(lab, network, tmp_path):
     host = empty_host(lab, network)
-    first = service(host, "add", "a", "--port", "80=unix:a").stdout
+    first = service(host, "add", "a", "--port=80=unix:a", "--framed").stdout
     service(host, "remove", "a")
-    assert service(host, "add", "a", "--port", "80=unix:a").stdout == first
+    assert service(host, "add", "a", "--port=80=unix:a", "--framed").stdout == first
 
     address = run("service", "key", "b", "--state", tmp_path / "vault").stdout
-    flags = ["--port", "80=unix:a", "--key", tmp_path / "vault/keys/b.key", "--ephemeral"]
+    flags = ["--port=80=unix:a", "--framed", "--key", tmp_path / "vault/keys/b.key", "--ephemeral"]
     command = [BINARY, "service", "add", "b", "--state", host.state, *flags]
     with running(*command, stdout=subprocess.PIPE) as adder:
         assert adder.stdout.readline().decode() == f"b {address}"
@@ -134,7 +134,7 @@ def test_bad_requests_are_refused_and_change_nothing(lab, network):
     host = lab.host(network, {80: "unix:a"})
     assert host.address
     control = Control(host)
-    good = dict(command="add", name="a", ports={80: "unix:a"})
+    good = dict(command="add", name="a", ports={80: "unix:a"}, framed=True)
     for request, complaint in [
         (good | {"ephemral": True}, "ephemral: unknown key"),
         (good | {"name": "../a"}, "a name is"),
@@ -158,7 +158,7 @@ def test_add_does_not_answer_before_the_service_is_reachable(lab):
     network.down()
     host = empty_host(lab, network)
     waiting = Control(host)
-    waiting.send(command="add", name="a", ports={80: "unix:a"})
+    waiting.send(command="add", name="a", ports={80: "unix:a"}, framed=True)
     eventually(lambda: names(host))
     service(host, "remove", "a")
     assert "before it was reachable" in waiting.answer()["message"]

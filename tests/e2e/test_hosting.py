@@ -35,9 +35,9 @@ def reply_to(client, address, port=80, user=None):
         ('name = "../a"\nports = { 80 = "127.0.0.1:1" }', "a name is"),
         ('name = "a"\nports = { 0 = "127.0.0.1:1" }', "65535"),
         ('name = "a"\nports = { 80 = "/run/a.sock" }', "unix:PATH"),
-        ('name = "a"\nports = { 80 = "unix:a" }\naddress = "a.lantern"', "host.toml:4"),
-        ('name = "a"\nports = { 80 = "unix:a" }\nclients = ["00"]', "private = true"),
-        ('name = "a"\nports = { 25 = "unix:a" }', "framed = true"),
+        ('name = "a"\nports = { 80 = "127.0.0.1:1" }\naddress = "a.lantern"', "host.toml:4"),
+        ('name = "a"\nports = { 80 = "127.0.0.1:1" }\nclients = ["00"]', "private = true"),
+        *((f'name = "a"\nports.{port} = "unix:a"', "framed = true") for port in (22, 25, 80, 443)),
         ('name = "a"\nports.25 = { backend = "unix:a", framed = false }', "framed = true"),
     ],
 )
@@ -69,7 +69,7 @@ def test_a_unix_backend_needs_a_protocol_that_notices_a_cut(lab, network, client
 def test_a_named_address_needs_its_own_key(lab, network, tmp_path):
     address = lab.host(network, {80: "unix:a"}).address
     config = tmp_path / "host.toml"
-    config.write_text(f'[[service]]\nname="a"\nports={{80="unix:a"}}\naddress="{address}"\n')
+    config.write_text(f'[[service]]\nname="a"\nports.80="127.0.0.1:1"\naddress="{address}"\n')
     flags = ["--network", network.file, "--config", config, "--state", tmp_path / "state"]
     assert "missing" in run("serve", *flags, status=2).stderr
     assert not (tmp_path / "state/keys/a.key").exists()

@@ -88,7 +88,7 @@ def test_a_relay_outlives_a_store_that_is_truncated_under_it(lab):
     "words",
     [
         "client --source 192.0.2.1",
-        "serve --source 192.0.2.1 --port 80=unix:a",
+        "serve --source 192.0.2.1 --port 80=unix:a --framed",
         "relay --listen relay.invalid:9400",
     ],
 )
@@ -105,7 +105,7 @@ def test_a_file_system_error_fails_one_request_and_not_the_host(lab, network):
     for ending in (".clients", ".signing", ".key"):
         loop = host.state / "keys" / f"wiki{ending}"
         loop.symlink_to(loop.name)
-        words = ["service", "add", "wiki", "--state", host.state, "--port", "80=unix:a"]
+        words = ["service", "add", "wiki", "--state", host.state, "--port=80=unix:a", "--framed"]
         failed = run(*words, status=None)
         assert failed.returncode != 0 and loop.name in failed.stderr
         loop.unlink()
@@ -172,7 +172,7 @@ def test_streams_go_on_while_every_sync_takes_seconds(lab):
     relays = network.relays()
     trace = delay_syncs(lab, [each.pid for each in (*relays, host, client)], seconds)
 
-    words = ["service", "add", "wiki", "--state", host.state, "--port", "80=unix:a"]
+    words = ["service", "add", "wiki", "--state", host.state, "--port=80=unix:a", "--framed"]
     adding = lab.enter_context(subprocess.Popen([BINARY, *words]))
     lab.callback(adding.kill)
     wanted = [f"{each.state}/roster.draft" for each in (*relays, host)]

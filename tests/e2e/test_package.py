@@ -88,7 +88,8 @@ def test_each_units_command_signals_readiness_and_keeps_to_its_filter(unpacked, 
     (etc / "relay.toml").write_text(f'advertise = "127.0.0.1:{lab.port()}"')
     (etc / "bridge.toml").write_text(f'advertise = "127.0.0.1:{lab.port()}"\ncolour = "blue"')
     (etc / "client.toml").write_text(f'socks = "127.0.0.1:{lab.port()}"\nhttp = "off"')
-    (etc / "host.toml").write_text(f'[[service]]\nname = "a"\nports = {{ 80 = "{site.target}" }}')
+    ports = f'framed = true\nports = {{ 80 = "{site.target}" }}'
+    (etc / "host.toml").write_text(f'[[service]]\nname = "a"\n{ports}')
     manager = lab.enter_context(socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM))
     manager.bind("")
     manager.settimeout(PATIENCE)

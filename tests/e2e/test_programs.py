@@ -32,12 +32,15 @@ def test_socks4a_torsocks_and_http_at_the_wrong_port(lab, network, client, tmp_p
     assert b"This port is a SOCKS proxy" in curl("--proxy", f"http://{proxy}", url).stdout
 
 
-def test_proxies_on_unix_sockets_take_only_protocols_that_notice_a_cut(lab, network):
+def test_proxies_on_unix_sockets_need_protocols_that_notice_a_cut(lab, network):
     site = lab.site({"/": b"hello"})
     address = lab.host(network, {80: site, 81: site}).address
     folder = Path(lab.enter_context(tempfile.TemporaryDirectory()))
     flags = [f"--{name}=unix:{folder}/{name}" for name in ("socks", "http")]
-    client = lab.daemon("client", "--network", network.file, *flags)
+    for flag in flags:
+        words = ["client", "--network", network.file, "--state", lab.folder("client"), flag]
+        assert "--framed" in run(*words, status=2).stderr
+    client = lab.daemon("client", "--network", network.file, *flags, "--framed")
 
     def pages(port):
         eventually(client.lines, "the client")
@@ -48,12 +51,8 @@ def test_proxies_on_unix_sockets_take_only_protocols_that_notice_a_cut(lab, netw
         ]
         return [curl("--fail", *way, url).stdout for way in ways]
 
-    assert pages(80) == [b"hello"] * 2 and pages(81) == [b""] * 2
+    assert pages(80) == pages(81) == [b"hello"] * 2
     assert client.status()["socks"] == f"unix:{folder}/socks"
-    client.stop()
-    client.command.append("--framed")
-    client.start()
-    assert pages(81) == [b"hello"] * 2
 
 
 WEBSOCKET_SERVER = """

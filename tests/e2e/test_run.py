@@ -315,7 +315,7 @@ def test_only_those_whom_the_owner_allows_use_its_keys(lab, network, open_folder
     # A Unix socket that its owner has opened to others gives them no more.
     client.stop()
     socks = open_folder / "socks"
-    flags = ["--network", network.file, f"--socks=unix:{socks}", "--http=off"]
+    flags = ["--network", network.file, f"--socks=unix:{socks}", "--framed", "--http=off"]
     eventually(lab.daemon("client", *flags, folder=client.state.parent).lines, "the client")
     socks.chmod(0o666)
     curl = ["curl", "-qsf", "--noproxy", "", "-x", f"socks5h://localhost{socks}", host.address]

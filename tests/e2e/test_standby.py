@@ -17,7 +17,8 @@ def host_with(lab, network, keys, word, *flags, **more):
     folder = lab.folder("host")
     shutil.copytree(keys, folder / "state/keys")
     port = f"--port=80={saying(lab, word).target}"
-    return lab.own(Host(folder, ["serve", "--network", network.file, port, *flags], **more))
+    words = ["serve", "--network", network.file, port, "--framed", *flags]
+    return lab.own(Host(folder, words, **more))
 
 
 def service(host):
@@ -207,7 +208,8 @@ def test_a_mistyped_key_or_a_damaged_list_of_clients_is_refused(lab, network, cl
 
 def test_keys_that_do_not_fit_stop_the_host(network, vault, address, tmp_path):
     def complaint(*flags, state=vault):
-        words = ["serve", "--network", network.file, "--port", "80=unix:a", "--state", state]
+        words = ["serve", "--network", network.file, "--port=80=unix:a", "--framed"]
+        words += ["--state", state]
         return run(*words, *flags, status=2).stderr
 
     assert "is a standby, but its key" in complaint("--standby", state=tmp_path / "empty")

@@ -70,6 +70,8 @@ class Lab(ExitStack):
     def host(self, network: Network, ports: Ports, *flags: object, **more: Any) -> Host:
         """One service. Reading `address` waits until it is reachable."""
         pairs = [f"--port={port}={_target(backend)}" for port, backend in ports.items()]
+        if _any_unix(ports) and "--framed" not in flags:
+            pairs.append("--framed")
         arguments = ["serve", "--network", network.file, *pairs, *flags]
         return self.own(Host(self.folder("host"), arguments, **more))
 
@@ -100,6 +102,11 @@ def _target(backend: Backend | str) -> str:
     return backend if isinstance(backend, str) else backend.target
 
 
+def _any_unix(ports: Ports) -> bool:
+    return any(_target(backend).startswith("unix:") for backend in ports.values())
+
+
 def _service_table(name: str, ports: Ports) -> str:
     pairs = ", ".join(f"{port} = {json.dumps(_target(to))}" for port, to in ports.items())
-    return f"[[service]]\nname = {json.dumps(name)}\nports = {{ {pairs} }}\n"
+    framed = "framed = true\n" if _any_unix(ports) else ""
+    return f"[[service]]\nname = {json.dumps(name)}\n{framed}ports = {{ {pairs} }}\n"

@@ -54,7 +54,7 @@ class Release:
 
     def host(self) -> Host:
         """`open` has its identity key. `private` has signing keys, and a list of clients."""
-        ports = f'ports.80 = "{self._lab.backend(echo, unix=True).target}"'
+        ports = f'framed = true\nports.80 = "{self._lab.backend(echo, unix=True).target}"'
         config = self._lab.folder("config") / "host.toml"
         config.write_text(
             f'[[service]]\nname = "open"\n{ports}\n'
