@@ -7,6 +7,8 @@ namespace {
 
 // A little longer than a visit, whose own verdict says more.
 constexpr Duration kLongestCall = Visit::kLongest + 5s;
+// For one that waits on a session, which has no verdict of its own.
+constexpr Duration kLongestOpen = Visit::kLongest - 1s;
 // A service that keeps ending its sessions must not be able to force visits without end.
 constexpr int kMostContactsForCall = 3;
 
@@ -14,11 +16,20 @@ constexpr int kMostContactsForCall = 3;
 
 std::unique_ptr<Call> Calls::connect(const Destination& destination) {
   std::unique_ptr<Call> call(new Call(visits_.origin().loop(), destination));
-  call->deadline_.start(kLongestCall, [this, &call = *call] {
-    call.fail({Fault::kTimeout, visits_.trouble()});
+  call->deadline_.start(kLongestOpen, [this, &call = *call] {
+    if (!call.unserved()) return give_up(call);
+    call.deadline_.start(kLongestCall - kLongestOpen, [this, &call] { give_up(call); });
   });
   place(*call);
   return call;
+}
+
+// On a session that is alive, the request or its answer is behind a transfer. Busy invites another
+// try, so it is not for a call whose bytes may yet be delivered.
+void Calls::give_up(Call& call) {
+  const bool behind = !call.unserved() && call.sent_early_ == 0 && call.contact_->takes_calls();
+  call.fail(behind ? busy_failure(visits_.origin().random())
+                   : Failure{Fault::kTimeout, visits_.trouble()});
 }
 
 void Calls::place(Call& call) {

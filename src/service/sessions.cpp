@@ -56,13 +56,15 @@ std::vector<std::uint16_t> Sessions::ports_down() {
 bool Sessions::has_room(std::uint16_t port) const {
   const auto offer = offers_.find(port);
   if (offer != offers_.end() && offer->second.backend->backed_up()) return false;
-  if (offer != offers_.end() && !commons_.room.any_left()) return false;
+  if (offer != offers_.end() && !room_.any_left()) return false;
   const bool can_swap = !idle_.empty() && loop_.now() - idle_.front().first >= kLeastIdle;
   return commons_.count < kFullHost || sessions_.size() < kFewSessions || can_swap;
 }
 
 bool Sessions::can_promise(std::uint16_t port) const {
-  return !offers_.at(port).backend->has_queue() && commons_.room.can_reserve();
+  // A promised stream may send a whole window before it can be asked to hold back.
+  if (budget_.is_short()) return false;
+  return !offers_.at(port).backend->has_queue() && room_.can_reserve();
 }
 
 void Sessions::expect(const Promise& promise) {
@@ -85,7 +87,7 @@ HostTunnel* Sessions::begin(const Promise& promise) {
   ++commons_.count;
   session.client = client;
   random_.fill(session.alias);
-  session.tunnel = std::make_unique<HostTunnel>(loop_, commons_.budget, greeting);
+  session.tunnel = std::make_unique<HostTunnel>(loop_, budget_, greeting);
   session.tunnel->on_open = [this, &session](wire::StreamId stream, std::uint16_t wanted) {
     open(session, stream, wanted);
   };
@@ -107,7 +109,7 @@ void Sessions::open(Entry& session, wire::StreamId stream, std::uint16_t port) {
   move(session, nullptr);
   const bool awaited = session.tunnel->is_awaited(stream);
   if (!awaited) commons_.room.release(session.tunnel->ticket().id);
-  OpenFiles::Lease file = commons_.room.take();
+  OpenFiles::Lease file = room_.take();
   if (!file) return session.tunnel->refuse(stream, true);
 
   const Port& settings = offer->second.port;

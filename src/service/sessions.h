@@ -42,6 +42,8 @@ class Sessions {
         workers_(workers),
         random_(random),
         commons_(commons),
+        budget_(&commons.budget),
+        room_(commons.room),
         promises_(loop, kMostPromises) {}
   ~Sessions() { commons_.count -= sessions_.size(); }
 
@@ -107,6 +109,8 @@ class Sessions {
   Workers& workers_;
   Random& random_;
   SessionCommons& commons_;
+  SessionBudget budget_;
+  StreamRoom::Part room_;
   std::map<std::uint16_t, Offer> offers_;
   Readers clients_;
   Expiring<wire::SessionId, Promise> promises_;

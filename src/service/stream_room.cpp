@@ -8,19 +8,32 @@ namespace {
 // A join, and the way there and back.
 constexpr Duration kReservedFor = 10s;
 constexpr std::size_t kMostReserved = 65536;
+constexpr std::size_t kStreamsForEachKept = 8;
 
 }  // namespace
 
 StreamRoom::StreamRoom(Loop& loop)
     : loop_(loop), files_(loop.files()), reserved_(loop, kMostReserved) {}
 
-bool StreamRoom::any_left() {
-  if (files_.left() > 0) return true;
-  if (warnings_.try_spend(loop_.now())) {
+std::size_t StreamRoom::Part::left() const {
+  const auto streams = static_cast<std::size_t>(streams_.use_count() - 1);
+  const std::size_t kept = room_.parts_ > 1 ? streams / kStreamsForEachKept : 0;
+  const std::size_t all = room_.files_.left();
+  return all - std::min(all, kept);
+}
+
+bool StreamRoom::Part::any_left() const {
+  if (left() > 0) return true;
+  if (room_.warnings_.try_spend(room_.loop_.now())) {
     log::warning("visitors are told busy, since the limit of {} open files is reached; raise it",
-                 loop_.open_file_limit());
+                 room_.loop_.open_file_limit());
   }
   return false;
+}
+
+OpenFiles::Lease StreamRoom::Part::take() {
+  if (!any_left()) return nullptr;
+  return std::make_shared<std::array<OpenFiles::Lease, 2>>(std::array{room_.files_.take(), streams_});
 }
 
 void StreamRoom::reserve(const wire::SessionId& session) {

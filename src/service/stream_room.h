@@ -13,13 +13,29 @@ class StreamRoom {
  public:
   explicit StreamRoom(Loop& loop);
 
-  // Beyond what is reserved. If there is none, that is logged.
-  bool any_left();
-  // Null unless there is any left.
-  OpenFiles::Lease take() { return any_left() ? files_.take() : nullptr; }
+  // One service's use of it. A service that has many streams leaves the last files to the others.
+  class Part {
+   public:
+    explicit Part(StreamRoom& room) : room_(room) { ++room_.parts_; }
+    Part(const Part&) = delete;
+    Part& operator=(const Part&) = delete;
+    ~Part() { --room_.parts_; }
 
-  // Visitors who never speak can so hold no more than half of the room, and only for seconds.
-  bool can_reserve() const { return reserved_.size() + 1 < files_.left(); }
+    // Beyond what is reserved. If there is none, that is logged.
+    bool any_left() const;
+    // Null unless there is any left.
+    OpenFiles::Lease take();
+    // Visitors who never speak can so hold no more than half of the room, and only for seconds.
+    bool can_reserve() const { return room_.reserved_.size() + 1 < left(); }
+
+   private:
+    std::size_t left() const;
+
+    StreamRoom& room_;
+    // Each of its streams has a copy.
+    OpenFiles::Lease streams_ = std::make_shared<char>();
+  };
+
   void reserve(const wire::SessionId& session);
   void release(const wire::SessionId& session) { reserved_.take(session); }
 
@@ -27,6 +43,7 @@ class StreamRoom {
   Loop& loop_;
   OpenFiles& files_;
   Expiring<wire::SessionId, OpenFiles::Lease> reserved_;
+  std::size_t parts_ = 0;
   Allowance<> warnings_{1min, 1};
 };
 

@@ -4,9 +4,24 @@
 
 namespace lh {
 
+SessionBudget::SessionBudget(SessionBudget* parent)
+    : parent_(parent),
+      whole_(parent->whole_),
+      place_(parent->parts_.insert(parent->parts_.end(), this)),
+      limit_(parent->limit_) {}
+
+SessionBudget::~SessionBudget() {
+  if (parent_ != nullptr) parent_->parts_.erase(place_);
+}
+
+SessionBudget::Share& SessionBudget::victim() {
+  if (!holders_.empty()) return *holders_.front();
+  return (*std::ranges::max_element(parts_, {}, &SessionBudget::held_))->victim();
+}
+
 std::size_t SessionBudget::window(std::size_t wanted) const {
   const std::size_t half = limit_ / 2;
-  const std::size_t fair = (half - std::min(half, held_)) / 4;
+  const std::size_t fair = (half - std::min(half, whole_.held_)) / 4;
   return std::clamp(std::min(wanted, fair), kBaseWindow, kMostWindow);
 }
 
@@ -17,9 +32,9 @@ void SessionBudget::Share::hold(std::size_t bytes) {
     old_ = bytes;
   }
   held_ += bytes;
-  budget_.held_ += bytes;
-  while (budget_.held_ > budget_.limit_) {
-    Share& stuck = *budget_.holders_.front();
+  for (SessionBudget* part = &budget_; part != nullptr; part = part->parent_) part->held_ += bytes;
+  while (budget_.whole_.held_ > budget_.limit_) {
+    Share& stuck = budget_.whole_.victim();
     stuck.release(stuck.held_);
     stuck.evict_();
   }
@@ -28,7 +43,7 @@ void SessionBudget::Share::hold(std::size_t bytes) {
 void SessionBudget::Share::release(std::size_t bytes) {
   if (bytes == 0) return;
   held_ -= bytes;
-  budget_.held_ -= bytes;
+  for (SessionBudget* part = &budget_; part != nullptr; part = part->parent_) part->held_ -= bytes;
   old_ -= std::min(old_, bytes);
   if (held_ == 0) {
     budget_.holders_.erase(place_);

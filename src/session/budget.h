@@ -9,18 +9,27 @@ namespace lh {
 
 // What any stream may have unread, and any session unacknowledged, without asking.
 inline constexpr std::size_t kBaseWindow = (1024 + 64) << 10;
+// What a sender leaves unused of a stream's credit, once its receiver is short of memory.
+inline constexpr std::size_t kHeldBack = kBaseWindow - (128 << 10);
 inline constexpr std::size_t kMostWindow = 24 << 20;
 
 // The memory for buffered stream data, shared by the sessions of one thread, which it must outlive.
 // Windows are not set aside, since nearly all stay empty. They grow only while half the budget is
-// free, and if too many fill even so, the buffers with the oldest data go.
+// free, and shrink when it is not. If too many fill even so, the part that holds most loses its
+// oldest data, so that one service or session cannot push out another's.
 class SessionBudget {
  public:
   explicit SessionBudget(std::size_t limit = std::size_t{512} << 20) : limit_(limit) {}
+  // One service's or one session's part of that.
+  explicit SessionBudget(SessionBudget* parent);
   SessionBudget(const SessionBudget&) = delete;
   SessionBudget& operator=(const SessionBudget&) = delete;
+  ~SessionBudget();
 
   std::size_t held() const { return held_; }
+  // These are about the whole. The gap between them keeps windows from swinging.
+  bool is_short() const { return whole_.held_ > limit_ / 2; }
+  bool is_ample() const { return whole_.held_ < limit_ / 4; }
   // As near to `wanted` as one buffer may have now, and at least kBaseWindow.
   std::size_t window(std::size_t wanted) const;
 
@@ -49,7 +58,14 @@ class SessionBudget {
   };
 
  private:
+  Share& victim();
+
+  SessionBudget* const parent_ = nullptr;
+  SessionBudget& whole_ = *this;
+  std::list<SessionBudget*> parts_;
+  std::list<SessionBudget*>::iterator place_;
   std::size_t limit_;
+  // With its parts.
   std::size_t held_ = 0;
   // Those that hold anything. The front has gone longest without turning over, which a trickle
   // of reads or acknowledgements does not hide.

@@ -56,8 +56,14 @@ void Inbox::clear() {
   share_.release(share_.held());
 }
 
+bool Inbox::starts_holding_back() {
+  return share_.budget().is_short() && !std::exchange(held_back_, true);
+}
+
 std::uint32_t Inbox::grant(Time now, Duration round_trip) {
-  if (read_since_grant_ < kLeastGrant) return 0;
+  const SessionBudget& budget = share_.budget();
+  const bool narrow = held_back_ && !budget.is_ample();
+  if (read_since_grant_ < (held_back_ ? kLeastGrant / 4 : kLeastGrant)) return 0;
   const Duration round = std::max(round_trip, kShortestRound);
   if (now - round_began_ >= round) {
     read_last_round_ = now - round_began_ < 2 * round ? read_this_round_ : 0;
@@ -67,8 +73,9 @@ std::uint32_t Inbox::grant(Time now, Duration round_trip) {
   read_this_round_ += std::exchange(read_since_grant_, 0);
 
   const std::size_t promised = credit_ + share_.held() - local_;
+  const std::size_t usual = budget.window(4 * std::max(read_this_round_, read_last_round_));
   const std::size_t window =
-      share_.budget().window(4 * std::max(read_this_round_, read_last_round_));
+      narrow ? kBaseWindow : std::min(usual + (held_back_ ? kHeldBack : 0), kMostWindow);
   const std::size_t more = window - std::min(window, promised);
   credit_ += more;
   return static_cast<std::uint32_t>(more);

@@ -24,6 +24,8 @@ class Inbox {
   void consume(std::size_t size);
   void clear();
 
+  // True once, when the far side is to be asked to leave kHeldBack of its credit unused.
+  bool starts_holding_back();
   // The credit to give now, if it is enough to be worth a frame.
   std::uint32_t grant(Time now, Duration round_trip);
 
@@ -38,6 +40,7 @@ class Inbox {
   std::size_t read_this_round_ = 0;
   std::size_t read_last_round_ = 0;
   Time round_began_;
+  bool held_back_ = false;
   SessionBudget::Share share_;
 };
 

@@ -10,6 +10,10 @@ using Kind = wire::SessionHeader::Kind;
 // An acknowledgement wakes every relay on the path. The least window holds twice this and more.
 constexpr std::uint32_t kRecordsForEachAck = 512;
 constexpr std::size_t kMostOffered = 8;
+// A burst may be what breaks the path, and it leaves before the far side has said what it already
+// has. So if circuits follow each other this closely, each starts with a few records.
+constexpr Duration kShortLived = 30s;
+constexpr std::size_t kFirstFlight = 8;
 
 // For counts that wrap.
 bool before(std::uint32_t first, std::uint32_t second) {
@@ -70,6 +74,10 @@ void Line::use(std::unique_ptr<Leg> leg) {
   outbox_.rewind();
   timed_.reset();
   round_trip_.forget();
+  window_.forget_flight();
+  const Time now = scheduler_.now();
+  const auto previous = std::exchange(last_move_, now);
+  slow_start_ = previous && now - *previous < kShortLived ? std::optional(kFirstFlight) : std::nullopt;
   due_ = true;
 }
 
@@ -105,17 +113,30 @@ void Line::receive(Leg& leg, MutableBytes payload) {
   owner_.wake();
 }
 
+bool Line::acknowledge(std::uint32_t received) {
+  const std::size_t held = outbox_.size();
+  const std::size_t in_flight = outbox_.in_flight();
+  if (!outbox_.acknowledge(received)) return false;
+  const Time now = scheduler_.now();
+  if (timed_ && before(timed_->number, received)) {
+    round_trip_.add(now - timed_->sent);
+    timed_.reset();
+  }
+  // The rest came by an earlier circuit.
+  const std::size_t freed = std::min(held - outbox_.size(), in_flight);
+  if (freed == 0) return true;
+  if (slow_start_) *slow_start_ += freed;
+  window_.acknowledged(now, freed * wire::kRecordSize, round_trip_.least());
+  return true;
+}
+
 bool Line::accept(const wire::SessionHeader& header, ByteSpan frames) {
   if (header.kind == Kind::kGoodbye) {
     // Nothing reads `frames` after this, and no goodbye goes back.
     current_.reset();
     return false;
   }
-  if (header.epoch != epoch_ || !outbox_.acknowledge(header.received)) return false;
-  if (timed_ && before(timed_->number, header.received)) {
-    round_trip_.add(scheduler_.now() - timed_->sent);
-    timed_.reset();
-  }
+  if (header.epoch != epoch_ || !acknowledge(header.received)) return false;
   if (header.kind == Kind::kAck) return header.number == 0 && all_zero(frames);
 
   if (++unanswered_ == 1) send_within(kAckDelay);
@@ -151,16 +172,26 @@ void Line::send_within(Duration delay) {
   });
 }
 
+bool Line::has_room() const {
+  return outbox_.has_room() && outbox_.size() * wire::kRecordSize < window_.size();
+}
+
 bool Line::wants_data() {
-  return current_ && !over() && outbox_.has_room() && outbox_.next(false) == nullptr &&
+  return current_ && !over() && has_room() && outbox_.next(false) == nullptr &&
          current_->carrier->writable();
 }
 
 void Line::transmit(bool more) {
   if (!current_ || over()) return;
+  send_queued(more);
+  if (!more) window_.sent(scheduler_.now(), outbox_.in_flight() * wire::kRecordSize);
+}
+
+void Line::send_queued(bool more) {
   const bool everything = due_ && !more;
   while (Outbox::Record* record = outbox_.next(everything)) {
     if (!current_->carrier->writable()) return;
+    if (slow_start_ && outbox_.in_flight() >= *slow_start_) break;
     if (!timed_) timed_ = Timed{outbox_.next_number(), scheduler_.now()};
     emit(Kind::kRecord, *record);
     outbox_.mark_sent();
@@ -171,7 +202,7 @@ void Line::transmit(bool more) {
     Outbox::Record nothing;
     emit(Kind::kAck, nothing);
   }
-  due_ = false;
+  due_ = outbox_.next(true) != nullptr;
   delay_.stop();
 }
 
@@ -202,6 +233,7 @@ void Line::close() {
 void Line::suspect() {
   // An answer that comes after all has timed an outage, and not the path.
   timed_.reset();
+  window_.forget_flight();
   if (current_) current_->carrier->suspect();
 }
 

@@ -5,6 +5,7 @@
 #include "session/carrier.h"
 #include "session/outbox.h"
 #include "session/round_trip.h"
+#include "session/send_window.h"
 
 namespace lh::session {
 
@@ -52,12 +53,14 @@ class Line {
   // Sends what the circuit will take. With `more` to come, a record that has room stays.
   void transmit(bool more = false);
   // Whether more data may be queued.
-  bool has_room() const { return outbox_.has_room(); }
+  bool has_room() const;
   // Whether more data would leave at once.
   bool wants_data();
 
   // Says goodbye and frees everything.
   void close();
+  // Closes the circuit, and says nothing.
+  void hang_up() { current_.reset(); }
   void suspect();
   // Frees what only a busy line needs.
   void rest();
@@ -85,8 +88,10 @@ class Line {
   void drop(const Leg& leg);
   bool follow(const Leg& leg, std::uint32_t epoch);
   void receive(Leg& leg, MutableBytes payload);
+  bool acknowledge(std::uint32_t received);
   bool accept(const wire::SessionHeader& header, ByteSpan frames);
   void send_within(Duration delay);
+  void send_queued(bool more);
   void emit(wire::SessionHeader::Kind kind, Outbox::Record& record);
 
   Scheduler& scheduler_;
@@ -107,6 +112,10 @@ class Line {
   Timer delay_;
   std::optional<Timed> timed_;
   RoundTrip round_trip_;
+  SendWindow window_;
+  std::optional<Time> last_move_;
+  // Set on a circuit that soon follows another: how many records it may have in flight.
+  std::optional<std::size_t> slow_start_;
 };
 
 }  // namespace lh::session

@@ -34,6 +34,9 @@ class Outbox {
   [[nodiscard]] bool acknowledge(std::uint32_t count);
 
   bool empty() const { return count_ == 0; }
+  // In records: all that it holds, and those of them that have left on this circuit.
+  std::size_t size() const { return count_; }
+  std::size_t in_flight() const { return next_number_ - first_number_; }
   bool has_room() const { return share_.held() < window_; }
   // Records were lost to the budget, or the far side makes it grow and acknowledges nothing.
   bool failed() const { return failed_; }

@@ -20,8 +20,8 @@ constexpr Duration kOpenDelay = 1ms;
 Session::Session(Side side, Scheduler& scheduler, SessionBudget& budget, Duration round_trip)
     : side_(side),
       scheduler_(scheduler),
-      budget_(budget),
-      line_(scheduler, budget, *this, round_trip),
+      budget_(&budget),
+      line_(scheduler, budget_, *this, round_trip),
       watchdog_(side, scheduler.now()),
       timer_(scheduler) {}
 
@@ -94,6 +94,8 @@ wire::StreamId Session::open(std::uint16_t port, ByteSpan already_read, OpenDone
   watchdog_.opened();
   line_.send(wire::frame::Open{id, port, awaited}, awaited ? 0ms : kOpenDelay);
   stream.send_early(already_read);
+  // An early request's record holds nothing more, and such a stream is attached at once.
+  if (awaited) stream.mind_budget();
   return id;
 }
 
@@ -260,6 +262,7 @@ void Session::watch() {
         {line_.connected(), has_streams, line_.owed_an_answer(), line_.round_trip().longest()});
     if (action == Action::kWait) break;
     if (action == Action::kGiveUp || line_.over()) return end();
+    if (action == Action::kHangUp) line_.hang_up();
     if (action == Action::kPing) line_.send(wire::frame::Ping{});
     if (action == Action::kStopAsking) later([this] { on_recovered(); });
     if (action == Action::kAskForCircuit) {

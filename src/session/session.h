@@ -95,7 +95,7 @@ class Session final : private Line::Owner, private Stream::Owner {
 
   Side side_;
   Scheduler& scheduler_;
-  SessionBudget& budget_;
+  SessionBudget budget_;
   Line line_;
   Watchdog watchdog_;
   Timer timer_;

@@ -27,6 +27,7 @@ void Stream::attach(std::unique_ptr<Pipe> pipe, ByteSpan to_pipe) {
   pipe_ = std::move(pipe);
   pipe_->when_reset([this] { pipe_failed(); });
   inbox_.add_in_front(to_pipe);
+  mind_budget();
   want_delivery();
   want_collection(true);
 }
@@ -38,10 +39,15 @@ void Stream::send_early(ByteSpan data) {
   unsent_.empty() && line_.has_room() ? line_.send_data(id_, data) : append(unsent_, data);
 }
 
+void Stream::mind_budget() {
+  if (!got_fin_ && !cut_ && inbox_.starts_holding_back()) line_.send(wire::frame::Credit{id_, 0});
+}
+
 bool Stream::take_data(ByteSpan data) {
   if (got_fin_) return false;
   if (failed_ || evicted_) return true;
   if (!pipe_full_) want_delivery();
+  if (pipe_) mind_budget();
   return inbox_.add(data);
 }
 
@@ -59,7 +65,8 @@ bool Stream::take_receipt() {
 }
 
 bool Stream::take_credit(std::uint32_t bytes) {
-  if (credit_ == 0) want_collection();
+  if (usable_credit() == 0) want_collection();
+  if (bytes == 0) held_back_ = kHeldBack;
   credit_ += bytes;
   return credit_ <= kMostWindow;
 }
@@ -143,11 +150,11 @@ void Stream::collect(MutableBytes scratch) {
     line_.send_data(id_, std::exchange(unsent_, {}));
     return want_collection();
   }
-  if (credit_ == 0) {
+  if (usable_credit() == 0) {
     if (failed_) reset();
     return;
   }
-  const Transfer read = pipe_->read(scratch.first(std::min(scratch.size(), credit_)));
+  const Transfer read = pipe_->read(scratch.first(std::min(scratch.size(), usable_credit())));
   if (read.status == Transfer::kDone) {
     credit_ -= read.size;
     line_.send_data(id_, scratch.first(read.size));

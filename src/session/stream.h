@@ -27,6 +27,9 @@ class Stream {
   // Bytes that were read before it was attached. If the line has no room, they wait for their turn.
   void send_early(ByteSpan data);
 
+  // Asks the far side to hold back, if memory is short. Not before a host has said Opened.
+  void mind_budget();
+
   // From the far side. False if that breaks the protocol.
   [[nodiscard]] bool take_data(ByteSpan data);
   [[nodiscard]] bool take_fin(bool wants_receipt);
@@ -54,6 +57,7 @@ class Stream {
   void want_delivery();
   void want_collection(bool was_quiet = false);
   bool complete() const { return sent_fin_ && got_fin_ && !awaits_receipt_; }
+  std::size_t usable_credit() const { return credit_ - std::min(credit_, held_back_); }
   bool write_out();
   void pipe_failed();
   Delivery watch_delivery();
@@ -69,6 +73,7 @@ class Stream {
   Bytes unsent_;
   Timer patience_;
   std::size_t credit_ = kBaseWindow;
+  std::size_t held_back_ = 0;
   bool sent_fin_ = false;
   bool got_fin_ = false;
   bool shut_down_ = false;

@@ -19,7 +19,10 @@ constexpr Duration kSlowestPing = 10s;
 // With streams open, both ends give up after this much silence.
 constexpr Duration kLongestSilence = 58s;
 
-constexpr Duration kHostWaitsForFirst = 15s;
+// A client that has not spoken soon loses its circuit. It may have confirmed a stream by then, or be
+// about to send one, so its session stays for as long as it would try to resume that.
+constexpr Duration kHostKeepsUnusedCircuit = 15s;
+constexpr Duration kHostWaitsForFirst = kHostKeepsUnusedCircuit + kResumeWithin;
 constexpr Duration kHostWaitsForResume = kResumeWithin + 5s;
 constexpr Duration kHostWaitsIdle = 15min;
 
@@ -29,6 +32,7 @@ constexpr int kMostDoublings = 3;
 
 Watchdog::Watchdog(Side side, Time now)
     : side_(side),
+      hang_up_at_(now + kHostKeepsUnusedCircuit),
       first_word_by_(now + kHostWaitsForFirst),
       quiet_since_(now),
       sign_of_life_(now) {}
@@ -64,6 +68,7 @@ Watchdog::Action Watchdog::poll(Time now, const Facts& facts) {
   if (busy && reached(now, sign_of_life_ + kLongestSilence)) return Action::kGiveUp;
 
   if (side_ == Side::kClient) return poll_client(now, facts);
+  if (!ever_heard_ && facts.connected && reached(now, hang_up_at_)) return Action::kHangUp;
   return reached(now, host_limit(now, facts)) ? Action::kGiveUp : Action::kWait;
 }
 

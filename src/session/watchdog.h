@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 
 #include "base/allowance.h"
@@ -26,7 +27,7 @@ class Watchdog {
     // See RoundTrip::longest.
     Duration longest_round_trip{};
   };
-  enum class Action { kWait, kPing, kAskForCircuit, kStopAsking, kGiveUp };
+  enum class Action { kWait, kPing, kAskForCircuit, kStopAsking, kHangUp, kGiveUp };
 
   Watchdog(Side side, Time now);
 
@@ -39,7 +40,7 @@ class Watchdog {
   // The application has opened a stream. A new visitor would get a circuit for that, so this does.
   void opened() { free_ask_ = true; }
   // A hello has asked to resume, so the client is there though it may not have been heard.
-  void asked_to_resume(Time now) { first_word_by_ = now + kResumeWithin; }
+  void asked_to_resume(Time now) { first_word_by_ = std::max(first_word_by_, now + kResumeWithin); }
   // The search for a circuit has had setbacks, so a new visit would do better than to join it.
   bool long_lost(Time now) const;
 
@@ -55,6 +56,7 @@ class Watchdog {
 
   Side side_;
   // For a host that has not yet heard its client.
+  Time hang_up_at_;
   Time first_word_by_;
   // When the wait for the present answer began, or the last one came.
   Time quiet_since_;

@@ -227,7 +227,53 @@ TEST(Resume, IdleSessionEndsWithItsCircuitOnlyAtTheClient) {
 TEST(Resume, HostForgetsAClientThatNeverSpeaks) {
   World world;
   world.clock.advance(16s);
-  EXPECT_FALSE(world.host || world.client);
+  EXPECT_FALSE(world.client);
+  world.clock.advance(45s);
+  EXPECT_FALSE(world.host);
+}
+
+TEST(Resume, AFirstRequestIsServedWheneverItComes) {
+  for (Duration wait = 14700ms; wait < 15300ms; wait += 25ms) {
+    World world;
+    world.clock.advance(wait);
+    if (!world.client) continue;
+    Talk& talk = world.open();
+    talk.visitor.write(80);
+    world.clock.advance(5s);
+    EXPECT_EQ(talk.backend.received, 80U);
+  }
+}
+
+TEST(Resume, AFirstStreamOutlivesAnOutageAsOthersDo) {
+  World world;
+  world.reachable = false;
+  world.circuit->freeze();
+  Talk& talk = world.open();
+  talk.visitor.write(80);
+  world.clock.advance(40s);
+  world.reachable = true;
+  world.clock.advance(5s);
+  EXPECT_EQ(talk.backend.received, 80U);
+}
+
+TEST(Resume, TransfersGoForwardThoughEveryCircuitDiesEarly) {
+  for (const bool upload : {true, false}) {
+    World world;
+    Talk& talk = world.open();
+    world.clock.advance(1s);
+    App& writer = upload ? talk.visitor : talk.backend;
+    writer.write(400'000);
+    const auto done = [&] {
+      // A relay loses the sixtieth cell, and the far end then closes the circuit.
+      auto& cells = world.circuit->cells_from(upload ? 0 : 1);
+      const std::size_t arrived = world.circuit->sent_by(upload ? 0 : 1) - cells.size();
+      if (arrived < 60 && arrived + cells.size() >= 60) cells[59 - arrived].payload.fill(0);
+      return writer.peer->received == writer.written;
+    };
+    EXPECT_LT(world.run_until(done), 60s);
+    EXPECT_GT(world.resumes, 5);
+    EXPECT_THAT(world.faults, IsEmpty());
+  }
 }
 
 TEST(Resume, LateFirstCellOfAnAbandonedCircuitDoesNotWin) {

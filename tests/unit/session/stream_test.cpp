@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <ranges>
+
 #include "world.h"
 
 namespace lh::sim {
@@ -288,7 +290,7 @@ TEST(Windows, IdleStreamsThatWereFastSlowNobody) {
 
 TEST(Windows, PastTheBudgetTheOldestDataGoesFirst) {
   World world({}, 1, 8 * kMiB);
-  for (int i = 0; i < 12; ++i) {
+  for (int i = 0; i < 45; ++i) {
     Talk& talk = world.open();
     talk.visitor.read_only(0);
     talk.backend.write(kEndless);
@@ -300,8 +302,65 @@ TEST(Windows, PastTheBudgetTheOldestDataGoesFirst) {
   EXPECT_FALSE(world.talks[0].visitor.saw_reset);
   // A trickle does not protect it.
   EXPECT_TRUE(world.talks[1].visitor.saw_reset && world.talks[1].backend.saw_reset);
-  EXPECT_FALSE(world.talks[11].visitor.saw_reset);
+  EXPECT_FALSE(world.talks.back().visitor.saw_reset);
   EXPECT_THAT(world.faults, IsEmpty());
+}
+
+TEST(Windows, SteadyReadersAreSlowedAndNotReset) {
+  // Their first windows come to twice the budget.
+  World world({}, 1, 64 * kMiB);
+  for (int i = 0; i < 120; ++i) {
+    Talk& talk = world.open();
+    talk.visitor.read_only(0);
+    talk.backend.write(kEndless);
+  }
+  for (int second = 0; second < 150; ++second) {
+    world.clock.advance(1s);
+    for (Talk& talk : world.talks) talk.visitor.read_only(10'000);
+  }
+  for (const Talk& talk : world.talks) EXPECT_GT(talk.visitor.received, 1'400'000U);
+
+  // With memory to spare again, a window grows as before.
+  for (Talk& talk : world.talks | std::views::drop(1)) talk.visitor.crash();
+  App& last = world.talks[0].visitor;
+  last.read_only(kEndless);
+  EXPECT_LT(world.run_until([&] { return last.received > 20 * kMiB; }), 5s);
+  EXPECT_THAT(world.faults, IsEmpty());
+}
+
+TEST(Windows, PastTheBudgetTheServiceAndSessionThatHoldMostPay) {
+  SessionBudget host(1000);
+  SessionBudget quiet(&host);
+  SessionBudget flooded(&host);
+  SessionBudget large(&quiet);
+  SessionBudget small(&flooded);
+  std::string evicted;
+  SessionBudget::Share oldest(large, [&] { evicted += "L"; });
+  SessionBudget::Share older(small, [&] { evicted += "S"; });
+  oldest.hold(300);
+  older.hold(50);
+  std::deque<SessionBudget> sessions;
+  std::deque<SessionBudget::Share> shares;
+  for (int i = 0; i < 9; ++i) {
+    shares.emplace_back(sessions.emplace_back(&flooded), [&] { evicted += "x"; }).hold(100);
+  }
+  EXPECT_EQ(evicted, "xxx");
+  EXPECT_EQ(host.held(), 950U);
+}
+
+TEST(Windows, ATransferKeepsOnlySecondsQueuedAheadOfAThinLine) {
+  // 256 kbit/s, behind relays that would queue minutes of it.
+  World world({.one_way = 175ms, .cell_time = 30ms});
+  for (int i = 0; i < 3; ++i) world.open().visitor.write(kEndless);
+  world.clock.advance(45s);
+  for (int i = 0; i < 10; ++i) {
+    Talk& second = world.open(true);
+    EXPECT_LT(world.run_until([&] { return second.outcome.has_value(); }), 5s);
+    world.clock.advance(5s);
+  }
+  const std::size_t sent = world.circuit->sent_by(0);
+  world.clock.advance(30s);
+  EXPECT_GT(world.circuit->sent_by(0) - sent, 900U);
 }
 
 TEST(Windows, ChatPassesBulkOnASlowCircuit) {
