@@ -1,11 +1,11 @@
 #include "cli/published_port.h"
 
 #include <linux/netlink.h>
-#include <poll.h>
 #include <sys/socket.h>
 
 #include "base/log.h"
 #include "cli/furnishing.h"
+#include "cli/host_pipe.h"
 #include "cli/visiting.h"
 #include "runtime/system_socket.h"
 
@@ -14,42 +14,11 @@ namespace {
 
 constexpr Duration kLookEvery = 100ms;
 
-// A Unix socket has no reset. But a host closes one whose other direction is still open only for a
-// broken stream, and otherwise shuts its own direction alone.
-class HostSocket final : public Pipe {
- public:
-  explicit HostSocket(std::unique_ptr<Socket> socket) : socket_(std::move(socket)) {}
-
-  Transfer read(MutableBytes into) override {
-    const Transfer got = socket_->read(into);
-    pollfd state{descriptor_of(*socket_), 0, 0};
-    const bool cut = got.status == Transfer::kEnded && !shut_ && poll(&state, 1, 0) == 1;
-    return cut ? Transfer{Transfer::kFailed} : got;
-  }
-  Transfer write(ByteSpan bytes) override { return socket_->write(bytes); }
-  void when_readable(Task task) override { socket_->when_readable(std::move(task)); }
-  void when_writable(Task task) override { socket_->when_writable(std::move(task)); }
-  void shut_down_writing() override {
-    shut_ = true;
-    socket_->shut_down_writing();
-  }
-  void when_reset(Task task) override {
-    socket_->when_broken([this, task = std::move(task)] {
-      if (!shut_) task();
-    });
-  }
-  void finish() override {}
-
- private:
-  std::unique_ptr<Socket> socket_;
-  bool shut_ = false;
-};
-
 }  // namespace
 
 struct PublishedPort::Visit {
   std::array<OpenFiles::Lease, 2> files;
-  std::unique_ptr<Pipe> host;
+  std::unique_ptr<Socket> host;
   std::unique_ptr<Socket> dialling;
   std::optional<Splice> splice;
 };
@@ -96,14 +65,16 @@ void PublishedPort::admit(std::unique_ptr<Socket> socket) {
   const auto place = visits_.emplace(visits_.end());
   Visit& visit = *place;
   visit.files = {files.take(), files.take()};
-  visit.host = host ? pipe_of(std::move(socket)) : std::make_unique<HostSocket>(std::move(socket));
+  visit.host = std::move(socket);
+  visit.host->reset_on_close(true);
   const auto connected = [this, place, &visit](std::error_code error) {
     if (error) {
       visits_.erase(place);
       return;
     }
-    visit.splice.emplace(loop_, std::move(visit.host), pipe_of(std::move(visit.dialling)),
-                         Splice::Inward::kPlain);
+    auto program = pipe_of(std::move(visit.dialling));
+    auto outside = host_pipe(std::move(visit.host), *program);
+    visit.splice.emplace(loop_, std::move(outside), std::move(program), Splice::Inward::kPlain);
     visit.splice->on_ended = [this, place](bool /*clean*/) { visits_.erase(place); };
     visit.splice->open();
   };

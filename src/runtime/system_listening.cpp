@@ -80,6 +80,11 @@ std::optional<UserId> user_at(const Endpoint& local, const Endpoint& remote) {
   return found->idiag_uid;
 }
 
+std::size_t unread_at(const Endpoint& local, const Endpoint& remote) {
+  const auto found = find_socket(open_diagnostics(), local, remote);
+  return found && found->idiag_state != TCP_LISTEN ? found->idiag_rqueue : 0;
+}
+
 bool SystemLoop::seen_listening(const SocketAddress& address) {
   // A listener on every address would be taken for a backend on another machine.
   const auto* endpoint = std::get_if<Endpoint>(&address);

@@ -192,16 +192,20 @@ class SystemSocket final : public Socket {
   Delivery delivery() const override {
     tcp_info info{};
     socklen_t size = sizeof info;
-    if (getsockopt(descriptor(), IPPROTO_TCP, TCP_INFO, &info, &size) != 0) {
-      // A write to a Unix socket goes straight into the reader's queue.
-      return was_reset() ? Delivery::kLost : Delivery::kDone;
-    }
+    const bool tcp = getsockopt(descriptor(), IPPROTO_TCP, TCP_INFO, &info, &size) == 0;
     int owed = 0;
     ioctl(descriptor(), SIOCOUTQ, &owed);
-    if (info.tcpi_state != TCP_CLOSE) return owed == 0 ? Delivery::kDone : Delivery::kPending;
+    // A write to a Unix socket goes straight into the reader's queue, and is owed until it is read.
+    if (!tcp && was_reset()) return Delivery::kLost;
+    if (!tcp) return awaits_reading_ && owed > 0 ? Delivery::kPending : Delivery::kDone;
+    if (info.tcpi_state != TCP_CLOSE) {
+      return owed > 0 || peer_has_unread() ? Delivery::kPending : Delivery::kDone;
+    }
+    if (awaits_reading_ && !sent_end_) return Delivery::kLost;
     // The end counts as a byte. A peer that closed long ago answers it with a reset.
     return owed <= (sent_end_ ? 1 : 0) ? Delivery::kDone : Delivery::kLost;
   }
+  void await_reading() override { awaits_reading_ = true; }
   void when_settled(Task task) override { look(0, std::move(task)); }
 
   void shut_down_writing() override { sent_end_ |= shutdown(descriptor(), SHUT_WR) == 0; }
@@ -235,6 +239,13 @@ class SystemSocket final : public Socket {
   int descriptor() const { return watch_.descriptor(); }
 
  private:
+  bool peer_has_unread() const {
+    if (!awaits_reading_ || sent_end_) return false;
+    const auto there = remote();
+    const auto here = ask_endpoint(getsockname, descriptor());
+    // If it has gone, it has just sent a reset.
+    return !here || !there || unread_at(*there, *here) > 0 || was_reset();
+  }
   void look(std::int64_t looks, Task task) {
     next_look_.start(doubled(kFirstLook, looks, kSlowestLook),
                      [this, looks, task = std::move(task)] {
@@ -245,6 +256,7 @@ class SystemSocket final : public Socket {
   Watch watch_;
   Timer next_look_;
   bool sent_end_ = false;
+  bool awaits_reading_ = false;
 };
 
 class SystemDialling final : public Dialling {

@@ -18,6 +18,9 @@ bool is_listening(int descriptor, const Endpoint& address);
 // The user who holds this machine's TCP socket at `local` that is connected to `remote`.
 std::optional<UserId> user_at(const Endpoint& local, const Endpoint& remote);
 
+// What that socket has received and its holder has not read. Zero if there is none.
+std::size_t unread_at(const Endpoint& local, const Endpoint& remote);
+
 // Of a SystemLoop's socket, which keeps it.
 int descriptor_of(const Socket& socket);
 

@@ -137,8 +137,8 @@ void Stream::deliver(Time now) {
   if (!got_fin_) {
     const std::uint32_t credit = inbox_.grant(now, line_.round_trip().least());
     if (credit > 0) line_.send(wire::frame::Credit{id_, credit}, kBusyAckDelay);
-  } else if (inbox_.empty() && !std::exchange(shut_down_, true)) {
-    pipe_->shut_down_writing();
+  } else if (inbox_.empty() && !shut_down_) {
+    pass_end();
   }
   settle();
 }
@@ -170,6 +170,19 @@ void Stream::collect(MutableBytes scratch) {
     line_.send(wire::frame::Fin{id_, awaits_receipt_});
     settle();
   }
+}
+
+// With a receipt owed, the end waits for the bytes before it. Once both directions had ended, an
+// application that dropped them could no longer say so.
+void Stream::pass_end() {
+  if (owes_receipt_) {
+    pipe_->await_reading();
+    const Delivery delivery = watch_delivery();
+    if (delivery == Delivery::kLost) return pipe_failed();
+    if (delivery == Delivery::kPending) return;
+  }
+  shut_down_ = true;
+  pipe_->shut_down_writing();
 }
 
 // The receipt and the close both wait until the application's system has every byte.

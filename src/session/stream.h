@@ -62,6 +62,7 @@ class Stream {
   void pipe_failed();
   Delivery watch_delivery();
   void deliver_last_bytes();
+  void pass_end();
   void settle();
 
   wire::StreamId id_;

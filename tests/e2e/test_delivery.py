@@ -5,6 +5,7 @@ import resource
 import socket
 import struct
 import subprocess
+import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -150,6 +151,56 @@ def test_a_published_server_may_answer_and_end(lab, client):
     time.sleep(A_WHILE)
     assert len(read_all(stream)) == 2_000_000
     assert process.wait(PATIENCE) == 0
+
+
+RECEIVE_ONLY = """
+import socket, sys
+listener = socket.create_server(("", 7))
+print()
+for order in sys.stdin:
+    stream = listener.accept()[0]
+    stream.shutdown(socket.SHUT_WR)
+    if order == "read\\n":
+        print(sum(map(len, iter(lambda: stream.recv(1 << 16), b""))))
+    stream.close()
+    print("closed")
+"""
+
+
+@pytest.mark.parametrize("unix", [False, True])
+def test_a_receipt_covers_the_program_behind_a_published_port(lab, network, client, unix):
+    folder = lab.enter_context(tempfile.TemporaryDirectory())
+    outside = f"unix:{folder}/socket" if unix else f"127.0.0.1:{lab.port()}"
+    program = ["/usr/bin/python3", "-uc", RECEIVE_ONLY]
+    server = command(lab, client, "run", "--publish", f"7={outside}", "--", *program, bufsize=0)
+    server.stdout.readline()
+    target = lab.host(network, {7: outside}).address + ":7"
+    eventually(lambda: "error" not in client.ask("check", target), "the published port")
+
+    def status(order, data):
+        server.stdin.write(order)
+        visitor = command(lab, client, "connect", target)
+        assert visitor.stdout.read() == b""
+        if order != b"read\n":
+            assert server.stdout.readline() == b"closed\n"
+        with suppress(BrokenPipeError), visitor.stdin:
+            visitor.stdin.write(data)
+        return visitor.wait(PATIENCE)
+
+    assert [status(b"close\n", b"a record") for _ in range(10)] == [1] * 10
+    assert status(b"read\n", bytes(3_000_000)) == 0 and server.stdout.readline() == b"3000000\n"
+
+
+def test_connect_fails_if_a_local_backend_leaves_its_input_unread(lab, network, client):
+    def glance(stream):
+        stream.shutdown(socket.SHUT_WR)
+        stream.recv(1, socket.MSG_PEEK)
+        time.sleep(A_WHILE)
+
+    target = lab.host(network, {7: lab.backend(glance)}).address + ":7"
+    process = command(lab, client, "connect", target)
+    process.communicate(b"a record", PATIENCE)
+    assert process.returncode == 1
 
 
 @pytest.mark.parametrize("way", ["socks", "http", "forward"])

@@ -169,9 +169,10 @@ def test_a_mark_is_noticed_when_relays_do_not_check_their_padding(world):
     assert {(2, OUT), (3, OUT)} <= set(sightings(world))
 
 
-def test_tampering_late_on_every_new_circuit_changes_no_byte(world):
+@pytest.mark.parametrize("port", [DOWNLOAD, UPLOAD])
+def test_tampering_late_on_every_new_circuit_changes_no_byte(world, port):
     tamper(world, "drop", 2, OUT, cell=60, always=True)
-    transfer(world, DOWNLOAD)
+    assert transfer(world, port)
     assert len(sightings(world)) > 1
 
 

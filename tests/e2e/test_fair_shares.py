@@ -1,0 +1,58 @@
+"""No transfer, visitor or service takes all of what it shares with others."""
+
+import resource
+import socket
+import threading
+import time
+from contextlib import suppress
+
+from harness import SocksError, echo, eventually, read_exactly
+from harness.home_line import HomeLine
+
+BUSY = 6
+
+
+def test_a_service_with_many_streams_leaves_files_for_the_others(lab, network, client):
+    backend = lab.backend(echo)
+    host = lab.host_many(network, {"crowded": {7: backend}, "quiet": {7: backend}})
+    crowded, quiet = host.address_of("crowded"), host.address_of("quiet")
+    resource.prlimit(host.pid, resource.RLIMIT_NOFILE, (200, 200))
+
+    def reply(address):
+        try:
+            stream = lab.enter_context(client.connect(address, 7))
+        except SocksError as error:
+            return error.code
+        stream.sendall(b"x")
+        return read_exactly(stream, 1)
+
+    assert {reply(crowded) for _ in range(200)} == {b"x", BUSY}
+    assert [reply(quiet) for _ in range(5)] == [b"x"] * 5
+
+
+def test_an_upload_over_a_thin_line_leaves_its_visitor_an_answer(lab):
+    line = HomeLine(lab)
+    network, received = lab.network(relays=12, authorities=1), []
+
+    def swallow(stream):
+        while data := stream.recv(1 << 16):
+            received.append(len(data))
+
+    def pour(stream):
+        with suppress(OSError):
+            while True:
+                stream.sendall(bytes(1 << 16))
+
+    ports = {7: lab.backend(echo, unix=True), 9: lab.backend(swallow, unix=True)}
+    address = lab.host(network, ports, prefix=line.prefix).address
+    client = lab.client(network)
+    upload = lab.enter_context(client.connect(address, 9))
+    lab.callback(upload.shutdown, socket.SHUT_RDWR)
+    line.limit(256)
+    threading.Thread(target=pour, args=[upload], daemon=True).start()
+    eventually(lambda: received, "the upload")
+    time.sleep(1)
+    try:
+        client.connect(address, 7).close()
+    except SocksError as error:
+        assert error.code == BUSY
