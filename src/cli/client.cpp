@@ -44,7 +44,9 @@ int run_client(const Arguments& arguments) {
     routes.emplace_back(application_endpoint(local), read_destination(target));
   }
   std::vector<std::tuple<std::string, Path, Proxy::MakeDialect>> unix_proxies;
-  const Proxy::MakeDialect socks = [replies = options.socks_replies] { return std::make_unique<Socks>(replies); };
+  const Proxy::MakeDialect socks = [replies = options.socks_replies] {
+    return std::make_unique<Socks>(replies);
+  };
   const Proxy::MakeDialect http = [] { return std::make_unique<HttpProxy>(); };
   for (const auto& [name, dialect] : {std::pair("socks", socks), std::pair("http", http)}) {
     if (!is_unix(arguments[name])) continue;

@@ -1,6 +1,6 @@
 #include <fcntl.h>
 #include <poll.h>
-#include <sys/socket.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <climits>
@@ -54,10 +54,13 @@ class StandardPipe final : public Pipe {
   }
 
   void shut_down_writing() override {
-    out_->shut_down_writing();
+    // That ends the socket for all who share it, so it is only for one that input keeps open.
+    if (one_socket_) in_->shut_down_writing();
     out_.reset();
     close(STDOUT_FILENO);
   }
+  Delivery delivery() const override { return one_socket_ ? in_->delivery() : Delivery::kDone; }
+  void when_settled(Task task) override { in_->when_settled(std::move(task)); }
   void when_reset(Task /*task*/) override {}
   void finish() override {}
 
@@ -67,6 +70,14 @@ class StandardPipe final : public Pipe {
     return poll(&state, 1, 0) == 1;
   }
 
+  static bool is_one_socket() {
+    struct stat in {};
+    struct stat out {};
+    return fstat(STDIN_FILENO, &in) == 0 && fstat(STDOUT_FILENO, &out) == 0 &&
+           S_ISSOCK(in.st_mode) && in.st_dev == out.st_dev && in.st_ino == out.st_ino;
+  }
+
+  const bool one_socket_ = is_one_socket();
   std::unique_ptr<Socket> in_;
   std::unique_ptr<Socket> out_;
   Timer in_soon_;
@@ -88,8 +99,14 @@ void carry_standard_streams(SystemLoop& loop, const Path& state, const Destinati
 int run_connect(const Arguments& arguments) {
   const Destination destination = read_destination(arguments["address"]);
   const Path state = arguments["state"].path();
+  const Setting* listen = arguments.find("listen");
+  if (listen == nullptr) {
+    // The loop's own files would take their numbers.
+    if (fcntl(STDIN_FILENO, F_GETFD) < 0) throw Error("standard input is closed");
+    if (fcntl(STDOUT_FILENO, F_GETFD) < 0) throw Error("standard output is closed");
+  }
   SystemLoop loop;
-  if (const Setting* listen = arguments.find("listen")) {
+  if (listen != nullptr) {
     const Forward forward(loop, state, application_endpoint(*listen), destination);
     for (const int number : {SIGTERM, SIGINT}) loop.on_signal(number, [&] { loop.stop(); });
     print_line("listening on " + forward.endpoint().to_string());

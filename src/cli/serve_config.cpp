@@ -33,8 +33,7 @@ void add_port(Ports& ports, const Setting& number, const Setting& given, bool al
   const auto virtual_port = static_cast<std::uint16_t>(number.number(1, 65535));
   const Port port = read_port(given);
   // A Unix socket cannot be reset, so its backend reads a plain end of file when a stream is cut.
-  if (std::holds_alternative<Path>(port.backend) && !all_framed &&
-      !given.flag("framed")) {
+  if (std::holds_alternative<Path>(port.backend) && !all_framed && !given.flag("framed")) {
     given.fail(fmt::format(
         "a backend on a Unix socket cannot tell a cut upload from a whole one; give port {} a TCP "
         "backend, or set framed = true (--framed) if its protocol marks where each message ends",

@@ -132,7 +132,8 @@ int sign(const Arguments& arguments) {
 Command service_add_command() {
   return {.name = "service add",
           .summary = "Add a service to a running host, and print its address once it is reachable.",
-          .example = "lanternhouse service add --state ./host wiki --port 80=unix:/run/wiki.sock --framed",
+          .example =
+              "lanternhouse service add --state ./host wiki --port 80=unix:/run/wiki.sock --framed",
           .options = {name_operand(),
                       {"port", "PORT=BACKEND", "A backend is HOST:PORT or unix:PATH", Option::kList,
                        "", true},

@@ -33,7 +33,8 @@ bool StreamRoom::Part::any_left() const {
 
 OpenFiles::Lease StreamRoom::Part::take() {
   if (!any_left()) return nullptr;
-  return std::make_shared<std::array<OpenFiles::Lease, 2>>(std::array{room_.files_.take(), streams_});
+  return std::make_shared<std::array<OpenFiles::Lease, 2>>(
+      std::array{room_.files_.take(), streams_});
 }
 
 void StreamRoom::reserve(const wire::SessionId& session) {

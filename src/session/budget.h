@@ -27,9 +27,8 @@ class SessionBudget {
   ~SessionBudget();
 
   std::size_t held() const { return held_; }
-  // These are about the whole. The gap between them keeps windows from swinging.
+  // Of the whole.
   bool is_short() const { return whole_.held_ > limit_ / 2; }
-  bool is_ample() const { return whole_.held_ < limit_ / 4; }
   // As near to `wanted` as one buffer may have now, and at least kBaseWindow.
   std::size_t window(std::size_t wanted) const;
 

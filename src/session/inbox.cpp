@@ -61,8 +61,6 @@ bool Inbox::starts_holding_back() {
 }
 
 std::uint32_t Inbox::grant(Time now, Duration round_trip) {
-  const SessionBudget& budget = share_.budget();
-  const bool narrow = held_back_ && !budget.is_ample();
   if (read_since_grant_ < (held_back_ ? kLeastGrant / 4 : kLeastGrant)) return 0;
   const Duration round = std::max(round_trip, kShortestRound);
   if (now - round_began_ >= round) {
@@ -73,9 +71,13 @@ std::uint32_t Inbox::grant(Time now, Duration round_trip) {
   read_this_round_ += std::exchange(read_since_grant_, 0);
 
   const std::size_t promised = credit_ + share_.held() - local_;
-  const std::size_t usual = budget.window(4 * std::max(read_this_round_, read_last_round_));
-  const std::size_t window =
-      narrow ? kBaseWindow : std::min(usual + (held_back_ ? kHeldBack : 0), kMostWindow);
+  const std::size_t wanted = 4 * std::max(read_this_round_, read_last_round_);
+  std::size_t window = share_.budget().window(wanted);
+  if (held_back_) {
+    // It gets no more than its reader has earned, or all slow readers would swell at once.
+    const std::size_t earned = share_.budget().is_short() ? 0 : std::min(wanted, window);
+    window = std::clamp(kHeldBack + earned, kBaseWindow, kMostWindow);
+  }
   const std::size_t more = window - std::min(window, promised);
   credit_ += more;
   return static_cast<std::uint32_t>(more);

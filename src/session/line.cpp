@@ -77,7 +77,8 @@ void Line::use(std::unique_ptr<Leg> leg) {
   window_.forget_flight();
   const Time now = scheduler_.now();
   const auto previous = std::exchange(last_move_, now);
-  slow_start_ = previous && now - *previous < kShortLived ? std::optional(kFirstFlight) : std::nullopt;
+  slow_start_ =
+      previous && now - *previous < kShortLived ? std::optional(kFirstFlight) : std::nullopt;
   due_ = true;
 }
 

@@ -24,8 +24,8 @@ void SendWindow::acknowledged(Time now, std::size_t bytes, Duration round_trip) 
   delivered_ += bytes;
   const Duration allowed = round_trip + kLongestQueue;
   const Duration span = std::max({now - since_, round_trip, kShortestSpan});
-  const auto fitting =
-      static_cast<std::size_t>(static_cast<double>(delivered_) * in_seconds(allowed) / in_seconds(span));
+  const auto fitting = static_cast<std::size_t>(static_cast<double>(delivered_) *
+                                                in_seconds(allowed) / in_seconds(span));
   // A small flight that is late has met a pause, and not a queue of its own making.
   const bool queued = span > allowed && flight_ > kLeastWindow;
   size_ = std::max(fitting, queued ? kLeastWindow : size_);

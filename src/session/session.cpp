@@ -178,6 +178,8 @@ void Session::end() {
   ended_ = true;
   line_.close();
   timer_.stop();
+  // A paused reader may put off `on_ended` for as long as it likes.
+  if (watchdog_.stop_asking()) later([this] { on_recovered(); });
   for (auto& [id, stream] : streams_) {
     if (stream.over() || stream.outlives_line()) continue;
     // One that has just been confirmed still owes its application the reply.

@@ -73,7 +73,7 @@ class ClientTunnel final : public Tunnel {
   // to `resume`, or until `on_recovered` or `on_ended`; on kUnknownSession, `abort`. The session
   // bounds how often this comes.
   Callback<> on_needs_circuit;
-  // The old circuit has spoken after all, so drop those attempts.
+  // The old circuit has spoken after all, or the session is over, so drop those attempts.
   Callback<> on_recovered;
 
   // False once it is draining, over or full, or has been a second without a circuit: start another

@@ -19,8 +19,8 @@ constexpr Duration kSlowestPing = 10s;
 // With streams open, both ends give up after this much silence.
 constexpr Duration kLongestSilence = 58s;
 
-// A client that has not spoken soon loses its circuit. It may have confirmed a stream by then, or be
-// about to send one, so its session stays for as long as it would try to resume that.
+// A client that has not spoken soon loses its circuit. It may have confirmed a stream by then, or
+// be about to send one, so its session stays for as long as it would try to resume that.
 constexpr Duration kHostKeepsUnusedCircuit = 15s;
 constexpr Duration kHostWaitsForFirst = kHostKeepsUnusedCircuit + kResumeWithin;
 constexpr Duration kHostWaitsForResume = kResumeWithin + 5s;
@@ -68,7 +68,7 @@ Watchdog::Action Watchdog::poll(Time now, const Facts& facts) {
   if (busy && reached(now, sign_of_life_ + kLongestSilence)) return Action::kGiveUp;
 
   if (side_ == Side::kClient) return poll_client(now, facts);
-  if (!ever_heard_ && facts.connected && reached(now, hang_up_at_)) return Action::kHangUp;
+  if (!ever_heard_ && reached(now, hang_up_at_) && facts.connected) return Action::kHangUp;
   return reached(now, host_limit(now, facts)) ? Action::kGiveUp : Action::kWait;
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <utility>
 
 #include "base/allowance.h"
 
@@ -43,6 +44,9 @@ class Watchdog {
   void asked_to_resume(Time now) { first_word_by_ = std::max(first_word_by_, now + kResumeWithin); }
   // The search for a circuit has had setbacks, so a new visit would do better than to join it.
   bool long_lost(Time now) const;
+
+  // For a session that has ended. Whether the client was still looking for a circuit.
+  bool stop_asking() { return std::exchange(asking_, false); }
 
   // Call it again after any action but kWait, and then when facts change or at `deadline`.
   Action poll(Time now, const Facts& facts);

@@ -135,6 +135,21 @@ def test_run_waits_for_a_slow_backend_and_tells_of_a_loss(lab, network, client, 
     assert (b"not all that it sent" in process.stderr.read()) == (fate != "read")
 
 
+def test_a_backend_that_half_closes_gets_all_that_run_sent(lab, network):
+    """The client ends with `run`, so it cannot be left to finish the upload."""
+    listener, target = narrow_listener(lab)
+    address = lab.host(network, {7: target}).address
+    client = lab.client(network, "--until-unused")
+    program = ["/usr/bin/python3", "-uc", SEND_AND_END, address, 1_300_000]
+    process = command(lab, client, "run", "--", *program)
+    with listener.accept()[0] as stream:
+        time.sleep(A_WHILE)
+        stream.shutdown(socket.SHUT_WR)
+        time.sleep(A_WHILE)
+        assert len(read_all(stream)) == 1_300_000
+    assert (process.wait(PATIENCE), process.stderr.read(), client.wait()) == (0, b"", 0)
+
+
 ANSWER_AND_END = (
     "import socket; listener = socket.create_server(('', 7)); print();"
     "s = listener.accept()[0]; s.sendall(b'x' * 2_000_000); s.close()"
@@ -174,8 +189,10 @@ def test_a_receipt_covers_the_program_behind_a_published_port(lab, network, clie
     program = ["/usr/bin/python3", "-uc", RECEIVE_ONLY]
     server = command(lab, client, "run", "--publish", f"7={outside}", "--", *program, bufsize=0)
     server.stdout.readline()
+    # A host dials a backend that it finds down, and the program would take that for a visitor.
+    listening = outside[5:] if unix else f":{int(outside.split(':')[1]):04X} 00000000:0000 0A"
+    eventually(lambda: listening in Path("/proc/net", "unix" if unix else "tcp").read_text())
     target = lab.host(network, {7: outside}).address + ":7"
-    eventually(lambda: "error" not in client.ask("check", target), "the published port")
 
     def status(order, data):
         server.stdin.write(order)
@@ -220,6 +237,30 @@ def test_an_answer_that_a_reset_follows_is_delivered(lab, network, client, way):
         with socket.create_connection(("127.0.0.1", port), PATIENCE) as stream:
             stream.sendall((socks_request(address, 80) if way == "socks" else b"") + request)
             assert read_to_any_end(stream).endswith(b"\r\n\r\nbusy")
+
+
+@pytest.mark.parametrize("input_too", [False, True])
+def test_connect_ends_a_socket_only_if_it_is_its_input_too(lab, network, client, input_too):
+    target = lab.host(network, {7: lab.backend(lambda s: s.sendall(b"hello"))}).address + ":7"
+    mine, shared = map(lab.enter_context, socket.socketpair())
+    mine.settimeout(PATIENCE)
+    stdin = shared if input_too else subprocess.DEVNULL
+    process = command(lab, client, "connect", target, stdin=stdin, stdout=shared)
+    if not input_too:
+        assert process.wait(PATIENCE) == 0
+        shared.sendall(b" again")
+        shared.close()
+    assert read_all(mine) == (b"hello" if input_too else b"hello again")
+    mine.close()
+    assert process.wait(PATIENCE) == 0
+
+
+@pytest.mark.parametrize("closed, name", [(0, b"input"), (1, b"output")])
+def test_connect_names_a_standard_stream_that_is_closed(lab, network, client, closed, name):
+    target = lab.host(network, {7: lab.backend(echo)}).address + ":7"
+    words = ["sh", "-c", f'exec "$@" {closed}>&-', "sh", BINARY, "connect", "--state", client.state]
+    done = subprocess.run([*words, target], input=b"hi", capture_output=True, timeout=PATIENCE)
+    assert done.returncode == 1 and name + b" is closed" in done.stderr
 
 
 def test_a_writer_that_is_blocked_on_a_forward_is_reset(lab, network, client):

@@ -232,6 +232,25 @@ TEST(Resume, HostForgetsAClientThatNeverSpeaks) {
   EXPECT_FALSE(world.host);
 }
 
+TEST(Resume, AnEndedSessionSeeksNoCircuitWhileItsReaderPauses) {
+  World world;
+  Talk& unread = world.open();
+  unread.visitor.read_only(0);
+  unread.visitor.close_writing();
+  unread.backend.write(1000);
+  unread.backend.close_writing();
+  world.open();
+  world.clock.advance(1s);
+  world.reachable = false;
+  world.circuit->cut();
+  world.clock.advance(1min);
+  EXPECT_EQ(world.asks.size(), 1U);
+  EXPECT_EQ(world.recoveries, 1);
+  unread.visitor.read_only(kEndless);
+  world.clock.advance(1s);
+  EXPECT_TRUE(unread.visitor.finished);
+}
+
 TEST(Resume, AFirstRequestIsServedWheneverItComes) {
   for (Duration wait = 14700ms; wait < 15300ms; wait += 25ms) {
     World world;

@@ -290,10 +290,13 @@ TEST(Windows, IdleStreamsThatWereFastSlowNobody) {
 
 TEST(Windows, PastTheBudgetTheOldestDataGoesFirst) {
   World world({}, 1, 8 * kMiB);
-  for (int i = 0; i < 45; ++i) {
-    Talk& talk = world.open();
-    talk.visitor.read_only(0);
-    talk.backend.write(kEndless);
+  for (int i = 0; i < 12; ++i) {
+    // Past half the budget, each holds an eighth as much.
+    for (int streams = i < 4 ? 1 : 10; streams > 0; --streams) {
+      Talk& talk = world.open();
+      talk.visitor.read_only(0);
+      talk.backend.write(kEndless);
+    }
     world.talks[0].visitor.read_only(kMiB);
     if (i > 0) world.talks[1].visitor.read_only(100);
     world.clock.advance(1s);
@@ -318,7 +321,7 @@ TEST(Windows, SteadyReadersAreSlowedAndNotReset) {
     world.clock.advance(1s);
     for (Talk& talk : world.talks) talk.visitor.read_only(10'000);
   }
-  for (const Talk& talk : world.talks) EXPECT_GT(talk.visitor.received, 1'400'000U);
+  for (const Talk& talk : world.talks) ASSERT_GT(talk.visitor.received, 1'400'000U);
 
   // With memory to spare again, a window grows as before.
   for (Talk& talk : world.talks | std::views::drop(1)) talk.visitor.crash();

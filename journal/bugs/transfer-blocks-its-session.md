@@ -1,0 +1,23 @@
+# One transfer over a thin line made its visitor's other connections time out
+
+**Found by** the model tester for streams.
+
+**How it showed.** At 256 kbit/s a second connection got `timeout` after 35 s, while a stranger connected in 2
+s.
+
+**Cause.** Nothing bounded the data in flight but the streams' windows, of 1,088 KiB each. That is 43 s in the
+relays' queues, and an Open waits behind it.
+
+**Fix.** `SendWindow` holds a session to what its path delivers in a round trip and 2 s. The first window
+leaves before anything can be timed, so a call that has waited 29 s on a live session is told `busy`, or
+`timeout` if bytes of its own have left.
+
+**Considered, and wrong guesses.** A smaller first window would cost every page of a megabyte a round trip,
+and a thinner line would defeat it again. A new session for a call that waits would let a service force
+circuits.
+
+**Cost.** A session's first transfer can still hold up its other streams for one window. After a pause of over
+2 s in a large transfer, the window takes a round trip or two to grow again.
+
+**Test.** `Windows.ATransferKeepsOnlySecondsQueuedAheadOfAThinLine` and
+`test_fair_shares.py::test_an_upload_over_a_thin_line_leaves_its_visitor_an_answer`.
