@@ -10,6 +10,7 @@
 
 import os
 import signal
+import threading
 
 import pytest
 
@@ -23,7 +24,9 @@ def surroundings(tmp_path_factory):
     """Keep the user's own folders out of reach, and clean up on SIGTERM as on Ctrl-C."""
     for variable in ("XDG_STATE_HOME", "XDG_CONFIG_HOME"):
         os.environ[variable] = str(tmp_path_factory.mktemp("xdg"))
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    # Now and then a parallel worker is started on another thread, which may set no handler.
+    if threading.current_thread() is threading.main_thread():
+        signal.signal(signal.SIGTERM, signal.default_int_handler)
 
 
 @pytest.fixture
