@@ -394,7 +394,7 @@ Json Authority::Parts::status() const {
   for (const RingPtr& ring : roster.rings()) {
     rings.push_back({{"period", static_cast<std::uint64_t>(ring->period())},
                      {"seed", to_hex(ring->seed().bytes)},
-                     {"members", ring->record().members.size()},
+                     {"members", ring->members()},
                      {"removed", ring->record().removed.size()}});
   }
   const auto clock = view_.clock_complaint();

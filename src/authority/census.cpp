@@ -216,7 +216,8 @@ std::vector<wire::Wish> Census::wishes(std::span<const wire::Motion> motions) {
   }
   std::vector<wire::Wish> first(motions.begin(), motions.end());
   keep_some(first, wire::kMostWishes / 2, view_.chain().head());
-  wish_rings(first);
+  // The missing would be founders, and an arc that is founded with k of them never recovers.
+  if (!doubts_itself()) wish_rings(first);
   keep_some(wishes, wire::kMostWishes - first.size(), view_.chain().head());
   wishes.insert(wishes.end(), first.begin(), first.end());
   std::ranges::sort(wishes);

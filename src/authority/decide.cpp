@@ -126,8 +126,11 @@ class Drafter {
   void grant(const wire::RemoveMember& member) {
     const RelayInfo* relay = find_by_id(state().relays, member.id);
     const RingPtr from = ring(member.period);
-    if (from && from->has(member.id) && !from->relies_on(member.id) && relay != nullptr &&
-        relay->down_since && state().time - *relay->down_since >= calendar_.removal_delay()) {
+    const bool long_down = relay != nullptr && relay->down_since &&
+                           state().time - *relay->down_since >= calendar_.removal_delay();
+    // One that is up has said that it cannot store.
+    if (from && from->has(member.id) && !from->relies_on(member.id) &&
+        (long_down || roster_.up(member.id))) {
       removals_[member.period].push_back(member.id);
     }
   }
@@ -137,7 +140,7 @@ class Drafter {
     if (due && !ring(wish.period)) periods_.push_back(wish.period);
   }
 
-  // Only as many as leave a family for every seat.
+  // Only as many as leave a family for every seat. A ring that can spare none is topped up first.
   void remove_members() {
     for (auto& [period, ids] : removals_) {
       const RingPtr from = ring(period);
@@ -145,7 +148,12 @@ class Drafter {
       if (!from->without(ids, 0).full()) {
         const auto spare = [&](const NodeId& id) { return from->without(id, 0).full(); };
         const auto first = std::ranges::find_if(ids, spare);
-        if (first == ids.end()) continue;
+        if (first == ids.end()) {
+          const bool can_grow =
+              from->topped_up(edit_.directories(), {}).members() > from->members();
+          if (can_grow) periods_.push_back(period);
+          continue;
+        }
         ids = {*first};
       }
       make(wire::RemoveMembers{period, ids});

@@ -1,5 +1,6 @@
 #include "authority/seat_marks.h"
 
+#include <set>
 #include <utility>
 
 #include "base/backoff.h"
@@ -19,16 +20,16 @@ constexpr Duration kFirstRejoinWait = 3s;
 constexpr Duration kLongestRejoinWait = 5min;
 constexpr Duration kRejoinsRemembered = 10min;
 
-bool is_step(SeatMark from, SeatMark to) {
+bool is_step(const SeatState& from, SeatMark to) {
   switch (to) {
     case SeatMark::kComplete:
-      return from == SeatMark::kJoining;
+      return from.awaits_lift();
     case SeatMark::kJoining:
-      return from == SeatMark::kBehind;
+      return from.mark == SeatMark::kBehind;
     case SeatMark::kBehind:
       break;
   }
-  return from != SeatMark::kBehind;
+  return from.mark != SeatMark::kBehind;
 }
 
 // Whether the asker has a seat there, and asks at the present generation for a step that it may.
@@ -37,9 +38,46 @@ bool is_in_order(const Roster& roster, const NodeId& asker, const SeatRequest& r
   const RingPtr ring = roster.ring(request.period);
   if (!ring || !ring->sits_on(asker, arc)) return false;
   const std::vector<SeatState> seats = ring->states(arc);
-  return index < seats.size() && is_step(seats[index].mark, mark) &&
-         (seats[index].id == asker) == (mark != SeatMark::kBehind) &&
+  if (index >= seats.size()) return false;
+  const bool own = seats[index].id == asker;
+  const bool step = is_step(seats[index], mark);
+  return (mark == SeatMark::kBehind ? own || step : own && step) &&
          request.generation == generation_of(roster, *ring, arc);
+}
+
+// Whether an acknowledgement can rest on it.
+bool is_pillar(const SeatState& seat) { return seat.mark == SeatMark::kComplete && seat.proven; }
+
+// An arc with fewer than k seats that can store has nobody to ask for marks. So a member that says
+// that it cannot is replaced on its own word. They go one at a time, and each from all its arcs at
+// once: were several marked on only some of theirs, none could be removed.
+void wish_replacement(const Roster& roster, const Ring& ring, const std::set<NodeId>& unable,
+                      std::vector<wire::Wish>& wishes) {
+  const std::ptrdiff_t k = roster.parameters().k;
+  const auto able = [&](const SeatState& seat) {
+    return roster.up(seat.id) && !unable.contains(seat.id);
+  };
+  for (const NodeId& id : unable) {
+    const auto stays = [&](const SeatState& seat) {
+      return seat.id != id && is_pillar(seat) && roster.up(seat.id);
+    };
+    bool blocks = false;
+    bool needed = false;
+    std::vector<wire::Wish> steps;
+    for (const Arc arc : ring.arcs_of(id)) {
+      const std::vector<SeatState> seats = ring.states(arc);
+      const auto own = std::ranges::find(seats, id, &SeatState::id);
+      blocks |= std::ranges::count_if(seats, able) < k;
+      needed |= own->proven && std::ranges::count_if(seats, stays) < k;
+      if (own->mark != SeatMark::kComplete) continue;
+      const auto index = static_cast<std::uint8_t>(own - seats.begin());
+      steps.emplace_back(wire::MarkSeat{ring.period(), {arc, index, SeatMark::kBehind}});
+    }
+    if (!blocks || needed) continue;
+    if (steps.empty()) steps.emplace_back(wire::RemoveMember{ring.period(), id});
+    wishes.insert(wishes.end(), steps.begin(), steps.end());
+    return;
+  }
 }
 
 }  // namespace
@@ -54,8 +92,8 @@ std::vector<wire::MarkSeats> lawful_marks(const Roster& roster,
     if (!ring) continue;
     const auto [arc, index, to] = mark->change;
     const std::vector<SeatState> seats = ring->states(arc);
-    if (index >= seats.size() || !is_step(seats[index].mark, to)) continue;
-    if (seats[index].mark == SeatMark::kComplete) {
+    if (index >= seats.size() || !is_step(seats[index], to)) continue;
+    if (seats[index].mark == SeatMark::kComplete && to == SeatMark::kBehind) {
       const auto complete = std::ranges::count(seats, SeatMark::kComplete, &SeatState::mark);
       if (complete - ++taken_out[{mark->period, arc}] < roster.parameters().k) continue;
     }
@@ -85,26 +123,34 @@ std::vector<wire::Wish> SeatMarker::wishes(const Roster& roster) {
     return scheduler_.now() >= entry.second.heard + kRequestLife;
   });
   std::map<ArcKey, Askers> arcs;
+  std::map<Period, std::set<NodeId>> unable;
   for (const auto& [id, asking] : asking_) {
     for (const SeatRequest& request : asking.requests) {
       if (!is_in_order(roster, id, request)) continue;
-      arcs[{request.period, request.change.arc}].emplace(request.change, id);
+      const auto [arc, index, mark] = request.change;
+      if (mark == SeatMark::kBehind && roster.ring(request.period)->seats(arc)[index] == id) {
+        unable[request.period].insert(id);
+      } else {
+        arcs[{request.period, arc}].emplace(request.change, id);
+      }
     }
   }
   std::vector<wire::Wish> wishes;
   for (const auto& [arc, askers] : arcs) wish_marks(roster, arc, askers, wishes);
+  for (const auto& [period, ids] : unable)
+    wish_replacement(roster, *roster.ring(period), ids, wishes);
   return wishes;
 }
 
-// A mark is granted on the word of k seats that stay complete, so the arc is left with seats that
-// are alive, and not just with k.
+// A mark is granted on the word of k proven seats that stay complete, so the arc is left with seats
+// that are alive and can acknowledge, and not just with k.
 void SeatMarker::wish_marks(const Roster& roster, const ArcKey& arc, const Askers& askers,
                             std::vector<wire::Wish>& wishes) {
   const std::vector<SeatState> seats = roster.ring(arc.first)->states(arc.second);
   const std::ptrdiff_t k = roster.parameters().k;
   std::vector<NodeId> complete;
   for (const SeatState& seat : seats) {
-    if (seat.mark == SeatMark::kComplete) complete.push_back(seat.id);
+    if (is_pillar(seat)) complete.push_back(seat.id);
   }
   const bool needed =
       std::ranges::count_if(complete, [&](const NodeId& id) { return roster.up(id); }) < k;

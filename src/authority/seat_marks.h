@@ -9,8 +9,8 @@
 namespace lh {
 
 // The changes that follow from the granted wishes for marks. A seat goes from complete or joining
-// to behind, from behind to joining, and from joining to complete. An arc keeps k complete seats,
-// so any k of its seats include one.
+// to behind, from behind to joining, and from joining or unproven to complete. An arc keeps k
+// complete seats, so any k of its seats include one.
 std::vector<wire::MarkSeats> lawful_marks(const Roster& roster,
                                           std::span<const wire::Wish> granted);
 
@@ -25,7 +25,7 @@ class SeatMarker {
             std::vector<SeatRequest> requests);
   // Its process may have ended. A mark on its word could then leave an arc with too few live seats.
   void forget(const NodeId& id) { asking_.erase(id); }
-  // In ascending order. It must be called every second or so.
+  // Marks, and removals of members that cannot store. It must be called every second or so.
   std::vector<wire::Wish> wishes(const Roster& roster);
   // False while the relay must wait for the roster to take that incarnation.
   bool may_name(const Roster& roster, const wire::Description& relay);

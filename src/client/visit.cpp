@@ -108,7 +108,7 @@ void Visit::meet(Meeting& meeting) {
 void Visit::look_up() {
   looking_ = true;
   ++lookups_;
-  port_->look_up([this](const Fetched& hint) { adopt(hint); },
+  port_->look_up([this](const Fetched& hint) { take_hint(hint); },
                  [this](Outcome outcome) { looked_up(outcome); });
 }
 
@@ -119,8 +119,13 @@ void Visit::look_again() {
   lookup_timer_.start_at(next_lookup_, [this] { look_up(); });
 }
 
+void Visit::take_hint(const Fetched& hint) {
+  passed_over_.reset();
+  if (!descriptor_ || hint.newer_than(*descriptor_)) return adopt(hint);
+  if (hint.digest != descriptor_->digest) passed_over_ = hint;
+}
+
 void Visit::adopt(const Fetched& descriptor) {
-  if (descriptor_ && !descriptor.newer_than(*descriptor_)) return;
   const bool first = !std::exchange(descriptor_, descriptor);
   const auto* contents = std::get_if<DescriptorContents>(&descriptor.reading);
   if (contents != nullptr && !progress_.found) progress_.found = elapsed();
@@ -144,6 +149,9 @@ void Visit::looked_up(Outcome outcome) {
   looking_ = false;
   last_lookup_ = outcome;
   next_lookup_ = scheduler_.now() + doubled(kLookupGap, lookups_, kLongestLookupGap);
+  // A higher revision may never have been acknowledged, and its host may have counted again since.
+  const auto lower = std::exchange(passed_over_, std::nullopt);
+  if (lower && (outcome == Outcome::kFound || points_.all_down())) adopt(*lower);
   const bool readable =
       descriptor_ && std::holds_alternative<DescriptorContents>(descriptor_->reading);
   if (!readable && outcome != Outcome::kNoQuorum) return fail(verdict());

@@ -96,6 +96,7 @@ class Visit {
   void meet(Meeting& meeting);
   void look_up();
   void look_again();
+  void take_hint(const Fetched& hint);
   void adopt(const Fetched& descriptor);
   void looked_up(LookupResult::Outcome outcome);
 
@@ -129,6 +130,8 @@ class Visit {
   Progress progress_;
 
   std::optional<Fetched> descriptor_;
+  // The best that the lookup under way has found, unless that is the descriptor in use.
+  std::optional<Fetched> passed_over_;
   int lookups_ = 0;
   bool looking_ = false;
   Time next_lookup_{};

@@ -91,7 +91,6 @@ class Visits::Port final : public VisitPort {
     lookup_ = visits_.look_up({.service = visitor_.service,
                                .purpose = purpose,
                                .client_key = request_.client_key,
-                               .floor = cached(),
                                .first = std::exchange(first_, std::nullopt)},
                               std::bind_front(&VisitCircuits::lookup_stem, request_.circuits),
                               std::move(passenger_));
@@ -99,7 +98,11 @@ class Visits::Port final : public VisitPort {
       remember(hint);
       on_hint(hint);
     };
-    lookup_->on_done = [on_done = std::move(on_done)](const LookupResult& result) {
+    lookup_->on_done = [this, on_done = std::move(on_done)](const LookupResult& result) {
+      // What was cached may never have been acknowledged, or be of a period that has not begun.
+      if (result.outcome == LookupResult::Outcome::kFound && !result.later_unknown) {
+        visits_.descriptors_.put(visitor_, result.found);
+      }
       on_done(result.outcome);
     };
   }

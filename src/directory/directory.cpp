@@ -30,7 +30,9 @@ Directory::Directory(Scheduler& scheduler, Random& random, RosterRings& rings, S
 void Directory::review() {
   review_.start(kReviewInterval, [this] { review(); });
   const RosterRings& rings = context_.rings;
-  shelf_.tidy(rings.view().oldest_unexpired());
+  // A clock can jump. So only signed time erases what may have been acknowledged, while hints must
+  // also go when nothing is signed.
+  shelf_.tidy(rings.view().oldest_unexpired(), rings.view().oldest_by_estimate());
 
   const auto arcs = rings.arcs_of(context_.id);
   std::erase_if(seats_,
@@ -52,7 +54,9 @@ void Directory::review_requests() {
 
 std::vector<SeatRequest> Directory::requests() const {
   std::vector<SeatRequest> requests;
-  for (const auto& [arc, seat] : seats_) seat.add_requests(requests, !full() && !shelf_.failure());
+  for (const auto& [arc, seat] : seats_) {
+    seat.add_requests(requests, !full() && !shelf_.failure(), shelf_.failing_since());
+  }
   std::ranges::sort(requests);
   return requests;
 }

@@ -108,6 +108,11 @@ void Lookup::step() {
     const Fetched* hint = part.search->hint();
     if (hint != nullptr && (newest == nullptr || hint->newer_than(*newest))) newest = hint;
   }
+  // Of twins, the first that was seen need not be the one that was acknowledged.
+  if (outcome && outcome->outcome == Outcome::kFound && newest != nullptr &&
+      !newest->newer_than(outcome->found) && newest->digest != outcome->found.digest) {
+    newest = &outcome->found;
+  }
   if (outcome) {
     done_ = true;
     timer_.stop();

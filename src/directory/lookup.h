@@ -14,7 +14,8 @@ class Lookup {
   Lookup(Scheduler& scheduler, Random& random, RosterRings& rings, std::unique_ptr<Courier> courier,
          Request request);
 
-  // The first valid descriptor (which may be the floor itself), and each newer one.
+  // The first valid descriptor (which may be the floor itself), each newer one, and the result's
+  // if that is a twin of the last.
   Callback<const Fetched&> on_hint;
   // Once, after any hint, within 12 s (a fetch, 25 s). With kNoQuorum the hints are still worth
   // trying.

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <bitset>
 #include <nlohmann/json.hpp>
 #include <utility>
 
@@ -157,6 +158,12 @@ bool Publication::is_failing(const Holder& holder) const {
                         : holder.tries > 0 || (holder.waiting && settled_);
 }
 
+bool Publication::short_of_seats() const {
+  const auto failing = std::ranges::count_if(
+      holders_, [this](const Holder& one) { return seating_.has(one.id) && is_failing(one); });
+  return seating_.seats.size() - failing < context_.rings.k();
+}
+
 Time Publication::offer_to_seats() {
   const RosterRings& rings = context_.rings;
   const auto live = std::ranges::count_if(
@@ -182,9 +189,7 @@ Time Publication::offer_to_seats() {
 
 Time Publication::offer_to_spares() {
   const RosterRings& rings = context_.rings;
-  const auto failing = std::ranges::count_if(
-      holders_, [this](const Holder& one) { return seating_.has(one.id) && is_failing(one); });
-  if (seating_.seats.size() - failing >= rings.k()) return Time::max();
+  if (!short_of_seats()) return Time::max();
   Time wake = Time::max();
   std::size_t hopeful = 0;
   for (const NodeId& spare : rings.spares(seating_.arc)) {
@@ -207,17 +212,33 @@ wire::PutDescriptor Publication::put(wire::SeatSet forward_to) const {
           forward_to};
 }
 
-// The seats whose word is needed, and has come neither straight nor through another seat.
-wire::SeatSet Publication::missing() {
-  wire::SeatSet required = 0;
+// The seats whose word has come, straight or through another seat.
+wire::SeatSet Publication::heard() const {
   wire::SeatSet heard = 0;
+  for (const Holder& one : holders_) {
+    if (!vouches(one)) continue;
+    heard |= seat_bit(seating_.find(one.id) - seating_.seats.data()) | one.holding->forwarded;
+  }
+  return heard;
+}
+
+wire::SeatSet Publication::missing() const {
+  wire::SeatSet required = 0;
   for (std::size_t index = 0; index < seating_.seats.size(); ++index) {
     const SeatState& seat = seating_.seats[index];
-    const Holder& one = holder(seat.id);
     if (seat.mark != SeatMark::kBehind) required |= seat_bit(index);
-    if (vouches(one)) heard |= seat_bit(index) | one.holding->forwarded;
   }
-  return required & ~heard;
+  return required & ~heard();
+}
+
+// A process whose copy has taken over may still answer clients that have an old roster. They find
+// no quorum once k proven seats have left their generation.
+bool Publication::enough_proven() const {
+  wire::SeatSet proven = 0;
+  for (std::size_t index = 0; index < seating_.seats.size(); ++index) {
+    if (seating_.seats[index].proven) proven |= seat_bit(index);
+  }
+  return std::bitset<16>(proven & heard()).count() >= context_.rings.k();
 }
 
 Time Publication::acknowledge() {
@@ -229,6 +250,7 @@ Time Publication::acknowledge() {
   }
   if (vouching.size() < context_.rings.k()) return Time::max();
   if (lacking == 0) {
+    if (!enough_proven()) return Time::max();
     acknowledgement_ = {seating_.arc.ring.period, seating_.arc.index, revision_, digest_,
                         std::move(vouching)};
     return Time::max();
@@ -276,13 +298,16 @@ void Publication::audit() {
   if (!idle.empty()) ask(*idle[context_.random.below(idle.size())], audit_request());
 }
 
-// A large toll is paid only when two directories ask it, so one alone cannot wear a host out.
+// A large toll is paid only when two directories ask it, or there are not k seats without the one
+// that does. So one alone cannot wear a host out.
 void Publication::pay_tolls() {
+  const bool needed = !acknowledgement_ && short_of_seats();
   puzzle::Effort effort = 0;
   for (const Holder& one : holders_) {
     const auto asking = std::ranges::count_if(
         holders_, [&](const Holder& other) { return other.toll >= one.toll; });
-    if (one.toll <= (asking > 1 ? kHighestToll : kSmallToll)) effort = std::max(effort, one.toll);
+    const bool fair = asking > 1 || (needed && seating_.has(one.id));
+    if (one.toll <= (fair ? kHighestToll : kSmallToll)) effort = std::max(effort, one.toll);
   }
   if (effort <= (payer_ ? payer_->effort() : 0)) return;
   payer_ = std::make_unique<TollPayer>(context_.scheduler, context_.next_slice,
@@ -378,6 +403,10 @@ std::string Publication::trouble() const {
     return "the authorities have announced no ring for this period, so visits go by hints";
   }
   if (!seating_.binding) return "the roster has forked, so visits go by hints";
+  if (!acknowledgement_ && votes() >= k && !enough_proven()) {
+    return "a directory is new or has moved to a new address, and too few of the others are known "
+           "to have heard of it, so visits go by hints";
+  }
   std::string why =
       votes() >= k ? "a directory has not taken the descriptor, and the authorities have not yet "
                      "marked it behind"

@@ -93,7 +93,9 @@ class Publication {
   Time offer_to_seats();
   Time offer_to_spares();
   Time offer(Holder& holder);
-  wire::SeatSet missing();
+  wire::SeatSet heard() const;
+  wire::SeatSet missing() const;
+  bool enough_proven() const;
   Time acknowledge();
   std::vector<Holder*> idle_holders();
   Duration audit_gap() const;
@@ -106,6 +108,7 @@ class Publication {
   bool counts(const Holder& holder) const;
   bool vouches(const Holder& holder) const;
   bool is_failing(const Holder& holder) const;
+  bool short_of_seats() const;
   std::size_t votes() const;
   wire::PutDescriptor put(wire::SeatSet forward_to = 0) const;
   wire::AuditDescriptor audit_request() const { return {seating_.arc.ring, key_}; }

@@ -88,18 +88,26 @@ void Publisher::review() {
   const auto in_use = view.periods();
   for (const Period period : due) {
     const auto [at, added] = volumes_.try_emplace(period, context_.scheduler);
-    if (!added) continue;
-    const Duration window = context_.rings.calendar().publishing_deadline(period) - view.now();
-    if (window <= 0s || std::ranges::count(in_use, period) > 0) {
-      queue(period, at->second);
-    } else {
-      at->second.wait.start(context_.random.between(0s, window),
-                            [this, at = at] { queue(at->first, at->second); });
-    }
+    if (added || at->second.moment)
+      plan(period, at->second, std::ranges::count(in_use, period) > 0);
   }
 }
 
+// Network time lags after a restart or a pause, until an entry comes. So the wall clock may bring
+// the deadline forward, and a moment that proves to be past the deadline is drawn again.
+void Publisher::plan(Period period, Volume& volume, bool in_use) {
+  const RosterView& view = context_.rings.view();
+  const WallTime latest = view.time_confirmed() ? view.now() : std::max(view.now(), view.wall());
+  const Duration window = context_.rings.calendar().publishing_deadline(period) - latest;
+  if (window <= 0s || in_use) return queue(period, volume);
+  const Time now = context_.scheduler.now();
+  if (volume.moment && *volume.moment <= now + window) return;
+  volume.moment = now + context_.random.between(0s, window);
+  volume.wait.start_at(*volume.moment, [this, period, &volume] { queue(period, volume); });
+}
+
 void Publisher::queue(Period period, Volume& volume) {
+  if (std::exchange(volume.moment, std::nullopt)) volume.wait.stop();
   volume.publication.reset();
   const bool urgent = !waiters_.empty();
   if (volume.turn && !urgent && volume.queued) return;

@@ -69,6 +69,8 @@ class Publisher {
     unsigned bids = 0;
     bool has_key = true;
     bool queued = false;
+    // While it waits for its moment to be published ahead.
+    std::optional<Time> moment;
     // It waits for its moment, a key or the next bid; then for its turn; then it has a publication.
     Timer wait;
     std::unique_ptr<Turnstile::Turn> turn;
@@ -81,6 +83,7 @@ class Publisher {
   };
 
   void review();
+  void plan(Period period, Volume& volume, bool in_use);
   void revise();
   void queue(Period period, Volume& volume);
   void begin(Period period, Volume& volume);

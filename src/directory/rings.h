@@ -10,7 +10,7 @@ struct Seating {
   wire::ArcName arc;
   Generation generation = 0;
   std::vector<SeatState> seats;
-  // Of the ring. A recovery entry draws another for the same period.
+  // Of the ring. Another branch of the roster may have drawn another for the same period.
   Digest seed;
   // Whether any seat can count: not in a derived ring, nor while the roster has forked.
   bool binding = false;

@@ -47,10 +47,11 @@ Time Search::step() {
   if (auto current = rings.locate(ring(), key_)) seating_ = std::move(*current);
   const Tally before = tally();
   if (before.votes >= rings.k()) {
-    const bool found = hint() != nullptr || floor() != nullptr;
-    end(found                                 ? LookupResult::Outcome::kFound
-        : rings.view().redrawn(ring().period) ? LookupResult::Outcome::kNoQuorum
-                                              : LookupResult::Outcome::kNotFound);
+    const bool found = hint() != nullptr || shown_below_floor_;
+    const bool may_be_lost = floor() != nullptr || rings.view().redrawn(ring().period);
+    end(found         ? LookupResult::Outcome::kFound
+        : may_be_lost ? LookupResult::Outcome::kNoQuorum
+                      : LookupResult::Outcome::kNotFound);
     return Time::max();
   }
   if (context_.request.purpose == LookupRequest::Purpose::kHint && before.votes > 0 &&
@@ -180,7 +181,10 @@ bool Search::consider(const wire::Shown& shown) {
   const auto descriptor =
       known ? parse_descriptor(bytes) : check_descriptor(bytes, key_, ring().period);
   if (!descriptor) return false;
-  if (floor() != nullptr && descriptor->revision < floor()->revision) return true;
+  if (floor() != nullptr && descriptor->revision < floor()->revision) {
+    shown_below_floor_ = true;
+    return true;
+  }
   const wire::Precedence precedence{descriptor->revision, shown.term};
   if (precedence <= precedence_) return true;
   precedence_ = precedence;
@@ -189,6 +193,7 @@ bool Search::consider(const wire::Shown& shown) {
                   context_.rings.calendar().expiry(ring().period),
                   read_descriptor(*descriptor, request.service, nullptr)};
   fetched.signer = descriptor->certificate.signer;
+  fetched.announced = !ring().derived;
   fetched.is_private = fetched.reading == Reading(Unreadable::kKeyMissing);
   if (fetched.is_private && request.client_key) {
     fetched.reading = read_descriptor(*descriptor, request.service, &*request.client_key);

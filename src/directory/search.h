@@ -18,9 +18,12 @@ struct Fetched {
   Reading reading;
   bool is_private = false;
   PublicKey<DescriptorRole> signer;
+  // Not from a derived ring. A host moves to a late ring at once, and may count from 1 again there.
+  bool announced = true;
 
   bool newer_than(const Fetched& other) const {
-    return std::tie(period, revision) > std::tie(other.period, other.revision);
+    return std::tie(period, announced, revision) >
+           std::tie(other.period, other.announced, other.revision);
   }
 };
 
@@ -50,8 +53,8 @@ struct LookupRequest {
   ServiceKey service;
   Purpose purpose = Purpose::kVisit;
   std::optional<DhKey> client_key;
-  // The newest that this client has seen. Nothing lower in its period is given as a hint, and a
-  // quorum that shows less returns this in its place.
+  // The newest that a fetch has returned. Nothing lower in its period is given as a hint, a quorum
+  // that shows less returns this in its place, and one that shows nothing is no quorum.
   std::optional<Fetched> floor;
   // The seat to ask first in that ring, where the service has that key.
   struct First {
@@ -136,6 +139,7 @@ class Search {
   // The one that takes precedence so far.
   std::optional<Fetched> best_;
   wire::Precedence precedence_;
+  bool shown_below_floor_ = false;
   // When it may next ask for a hedge.
   Time hedge_at_;
   // Our generation when the roster was last refreshed.

@@ -1,5 +1,7 @@
 #include "directory/seat.h"
 
+#include <utility>
+
 namespace lh {
 namespace {
 
@@ -15,24 +17,32 @@ ArcSeat::ArcSeat(const SeatContext& context, const wire::ArcName& arc, Incarnati
       since_(context.scheduler.now()),
       complaints_(2 * context.rings.k() - 1) {}
 
+std::optional<ArcSeat::Basis> ArcSeat::basis() const {
+  const RosterView& view = context_.rings.view();
+  const RingPtr ring = view->ring(arc_.ring.period);
+  const auto naming = context_.rings.naming(context_.id, incarnation_);
+  if (!naming || !ring || !ring->sits_on(context_.id, arc_.index)) return std::nullopt;
+  return Basis{*naming, epoch_of(view->height()), ring->seed()};
+}
+
 bool ArcSeat::sure() const {
-  const RingPtr ring = context_.rings.view()->ring(arc_.ring.period);
-  return sure_for_ && sure_for_->first == naming() && ring && sure_for_->second == ring->seed() &&
-         ring->sits_on(context_.id, arc_.index) && context_.shelf.readable() &&
+  return sure_for_ && sure_for_ == basis() && context_.shelf.readable() &&
          !context_.rings.view().forked();
 }
 
 void ArcSeat::review() {
   found();
-  const auto named = naming();
+  const auto present = basis();
   const auto seating = context_.rings.seating(arc_);
-  if (!named || !seating || !seating->binding || !seating->has(context_.id) ||
-      (sure() && !seating->is(context_.id, SeatMark::kJoining))) {
+  if (!present || !seating || !seating->binding ||
+      (sure() && !seating->find(context_.id)->awaits_lift())) {
     return catch_up_.reset();
   }
   if (catch_up_ && catch_up_->seating() == *seating) return;
-  catch_up_ = std::make_unique<CatchUp>(context_, *seating, copied_at_ == seating->generation);
-  catch_up_->on_progress = [this, sure_for = std::pair(*named, seating->seed)] {
+  const bool copied = copied_at_ == seating->generation ||
+                      (sure() && seating->is(context_.id, SeatMark::kComplete));
+  catch_up_ = std::make_unique<CatchUp>(context_, *seating, copied);
+  catch_up_->on_progress = [this, sure_for = *present] {
     sure_for_ = sure_for;
     copied_at_ = catch_up_->seating().generation;
     context_.shelf.set_once_sure(arc_);
@@ -45,9 +55,11 @@ void ArcSeat::found() {
   const RingPtr ring = context_.rings.view()->ring(arc_.ring.period);
   const auto founder = ring ? ring->founding_incarnation(context_.id, arc_.index) : std::nullopt;
   if (!founder) return;
-  const auto named = naming();
-  const bool unbroken = named && *named <= ring->record().height;
-  if (unbroken) sure_for_ = {*named, ring->seed()};
+  const auto present = basis();
+  const Height announced = ring->record().height;
+  const bool unbroken =
+      present && present->naming <= announced && present->epoch == epoch_of(announced);
+  if (unbroken) sure_for_ = present;
   if (unbroken || context_.shelf.records(*founder)) context_.shelf.set_once_sure(arc_);
 }
 
@@ -71,21 +83,34 @@ bool ArcSeat::complains_of(const Seating& seating, std::size_t index) const {
   return generation == seating.generation && context_.scheduler.now() < until;
 }
 
-void ArcSeat::add_requests(std::vector<SeatRequest>& requests, bool has_room) const {
-  const auto seating = context_.rings.seating(arc_);
-  if (!seating || !sure()) return;
+void ArcSeat::add_requests(std::vector<SeatRequest>& requests, bool has_room,
+                           std::optional<Time> failing_since) const {
+  const RosterRings& rings = context_.rings;
+  const auto seating = rings.seating(arc_);
+  if (!seating) return;
+  const bool is_sure = sure();
   const bool complete = seating->is(context_.id, SeatMark::kComplete);
   const bool caught_up =
       catch_up_ && catch_up_->done() && catch_up_->seating().generation == seating->generation;
+  // It takes k complete seats to have the dead ones marked, and so replaced.
+  const auto live = std::ranges::count_if(seating->seats, [&](const SeatState& seat) {
+    return seat.mark == SeatMark::kComplete && !rings.is_down(seat.id);
+  });
+  const bool rejoins = has_room || std::cmp_less(live, rings.k());
+  const bool gives_up =
+      failing_since && context_.scheduler.now() >=
+                           std::max(*failing_since, since_) + rings.calendar().removal_delay();
   for (std::size_t index = 0; index < seating->seats.size(); ++index) {
     const SeatState& seat = seating->seats[index];
     const auto request = [&](SeatMark mark) {
       const SeatChange change{arc_.index, static_cast<std::uint8_t>(index), mark};
       requests.push_back({arc_.ring.period, seating->generation, change});
     };
+    if (seat.id == context_.id && gives_up) request(SeatMark::kBehind);
+    if (!is_sure) continue;
     if (seat.id == context_.id) {
-      if (seat.mark == SeatMark::kBehind && has_room) request(SeatMark::kJoining);
-      if (seat.mark == SeatMark::kJoining && caught_up) request(SeatMark::kComplete);
+      if (seat.mark == SeatMark::kBehind && rejoins) request(SeatMark::kJoining);
+      if (seat.awaits_lift() && caught_up) request(SeatMark::kComplete);
     } else if (complete && seat.mark != SeatMark::kBehind &&
                (complains_of(*seating, index) || context_.rings.is_long_down(seat.id))) {
       request(SeatMark::kBehind);

@@ -26,19 +26,30 @@ class ArcSeat {
   void missed(const Seating& seating, wire::SeatSet seats);
   // Whether it is asking for that seat to be marked behind.
   bool complains_of(const Seating& seating, std::size_t index) const;
-  // `has_room` is whether the store takes new descriptors.
-  void add_requests(std::vector<SeatRequest>& requests, bool has_room) const;
+  // `has_room` is whether the store takes new descriptors, and `failing_since` from when it has
+  // taken no write at all.
+  void add_requests(std::vector<SeatRequest>& requests, bool has_room,
+                    std::optional<Time> failing_since) const;
 
  private:
-  std::optional<Height> naming() const { return context_.rings.naming(context_.id, incarnation_); }
+  // What it is sure for. A recovery entry may leave out entries that gave the arc other marks, or
+  // its period another ring.
+  struct Basis {
+    Height naming = 0;
+    Epoch epoch = 0;
+    Digest seed;
+    bool operator==(const Basis&) const = default;
+  };
+
+  // Nothing unless the roster names this process, and has the ring.
+  std::optional<Basis> basis() const;
   void found();
 
   const SeatContext& context_;
   const wire::ArcName arc_;
   const Incarnation incarnation_;
   const Time since_;
-  // The naming for which it is sure, and the seed of the ring: a recovery entry draws new ones.
-  std::optional<std::pair<Height, Digest>> sure_for_;
+  std::optional<Basis> sure_for_;
   std::optional<Generation> copied_at_;
   std::unique_ptr<CatchUp> catch_up_;
   // By seat: until when it complains, at that generation.

@@ -103,9 +103,10 @@ bool Shelf::records(Incarnation incarnation) const {
   return std::ranges::find(marks_.incarnations, incarnation) != marks_.incarnations.end();
 }
 
-void Shelf::tidy(Period oldest) {
-  if (oldest > oldest_) {
+void Shelf::tidy(Period oldest, Period oldest_derived) {
+  if (oldest != oldest_ || oldest_derived != oldest_derived_) {
     oldest_ = oldest;
+    oldest_derived_ = oldest_derived;
     may_have_expired_ = true;
     std::erase_if(marks_.arcs, [&](const ArcMark& mark) { return mark.arc.ring.period < oldest; });
   }
@@ -135,14 +136,23 @@ void Shelf::flush() {
 }
 
 void Shelf::add_expired(Batch& batch) {
-  store_.scan(kDescriptorKeys, [&](ByteSpan key, ByteSpan value) {
+  std::optional<Bytes> from = copy_of(kDescriptorKeys);
+  const auto erase = [&](ByteSpan key, ByteSpan value) {
     const auto record = wire::decode<RecordKey>(key);
-    if (record && record->arc.ring.period >= oldest_) return false;
+    if (record && record->arc.ring.period >= oldest_) {
+      const auto [period, derived] = record->arc.ring;
+      if (period >= oldest_derived_) return false;
+      if (!derived) {
+        from = record_key({{period, true}}, {});
+        return false;
+      }
+    }
     batch.changes[copy_of(key)] = std::nullopt;
     batch.used -= std::min<std::uint64_t>(batch.used, unpack(value).descriptor.size());
     batch.count -= std::min<std::size_t>(batch.count, 1);
     return batch.changes.size() < kMostErasedAtOnce;
-  });
+  };
+  while (const auto first = std::exchange(from, std::nullopt)) store_.scan(*first, erase);
   may_have_expired_ = batch.changes.size() == kMostErasedAtOnce;
 }
 
@@ -179,6 +189,8 @@ void Shelf::finish(const std::optional<std::string>& failure) {
     used_ = batch.used;
     count_ = batch.count;
   }
+  if (!failure || !failure_)
+    failing_since_ = failure ? std::optional(scheduler_.now()) : std::nullopt;
   failure_ = failure;
   // After a failure only a new write or `tidy` tries again, so that a full disk is not spun on.
   if (!waiting_.empty() || (!failure && (marks_unsaved_ || may_have_expired_))) flush_soon();

@@ -49,14 +49,17 @@ class Shelf {
   // Whether this disk served in that incarnation, one of the last few.
   bool records(Incarnation incarnation) const;
 
-  // Erases the periods before `oldest`, and tries again to save marks that could not be saved.
-  void tidy(Period oldest);
+  // Erases the periods before `oldest`, and the derived rings before `oldest_derived`. It also
+  // tries again to save marks that could not be saved.
+  void tidy(Period oldest, Period oldest_derived);
 
   std::uint64_t used() const { return used_; }
   std::uint64_t limit() const { return limit_; }
   std::size_t count() const { return count_; }
   // Why the last commit failed, if it did.
   const std::optional<std::string>& failure() const { return failure_; }
+  // When the first of the failures in a row came.
+  std::optional<Time> failing_since() const { return failing_since_; }
 
  private:
   struct ArcMark {
@@ -100,8 +103,10 @@ class Shelf {
   Marks marks_;
   bool marks_unsaved_ = true;
   Period oldest_{};
+  Period oldest_derived_{};
   bool may_have_expired_ = false;
   std::optional<std::string> failure_;
+  std::optional<Time> failing_since_;
   std::vector<Write> waiting_;
   std::optional<Batch> committing_;
   Timer flush_;

@@ -2,6 +2,7 @@
 
 #include "roster/edit.h"
 #include "roster/format1.h"
+#include "roster/format2.h"
 #include "wire/codec.h"
 
 namespace lh {
@@ -31,12 +32,13 @@ bool certified(const std::vector<AuthorityCard>& authorities, const Digest& netw
                const wire::Header& header, const wire::Certificate& certificate) {
   const wire::Ballot ballot{header.height, certificate.round, wire::Phase::kPrecommit,
                             digest_of(header)};
-  return (header.version == kRosterVersion || header.version == format1::kVersion) &&
+  return header.version >= format1::kVersion && header.version <= kRosterVersion &&
          verify_votes(authorities, network, ballot, certificate.votes);
 }
 
 std::optional<wire::Snapshot> decode_snapshot(const wire::Header& head, ByteSpan bytes) {
   if (head.version == format1::kVersion) return format1::open_snapshot(bytes, head.result);
+  if (head.version == format2::kVersion) return format2::open_snapshot(bytes, head.result);
   auto snapshot = wire::decode<wire::Snapshot>(bytes);
   if (!snapshot) return std::nullopt;
   std::vector<Digest> digests;

@@ -21,11 +21,18 @@ void drop(std::vector<Record>& list, const NodeId& id) {
   std::erase_if(list, [&](const Record& record) { return record.id == id; });
 }
 
-void list_relay(RosterState& state, RelayInfo relay) {
-  const RelayInfo* before = find_by_id(state.relays, relay.id);
+// A new process at the same address has taken the old one's place. At another address it may be a
+// copy, while the old one runs on and answers clients that have an old roster.
+void list_relay(RosterEdit& edit, RelayInfo relay) {
+  const RelayInfo* before = find_by_id(edit.state.relays, relay.id);
   const bool same = before != nullptr && before->incarnation == relay.incarnation;
-  relay.named = same ? before->named : state.height;
-  put(state.relays, relay);
+  const bool moved = before != nullptr && !same && !before->addresses.empty() &&
+                     std::ranges::count(relay.addresses, before->addresses.front()) == 0;
+  for (RingPtr& ring : edit.rings) {
+    if (moved && ring->has(relay.id)) ring = std::make_shared<Ring>(ring->moved(relay.id));
+  }
+  relay.named = same ? before->named : edit.state.height;
+  put(edit.state.relays, relay);
 }
 
 void change_ring(RosterEdit& edit, Period period, const std::function<Ring(const Ring&)>& change) {
@@ -36,9 +43,15 @@ void change_ring(RosterEdit& edit, Period period, const std::function<Ring(const
 void end_draw(RosterEdit& edit, const Digest& seed) {
   if (!edit.state.draw) return;
   for (const Period period : edit.state.draw->periods) {
+    const Digest own_seed = hash("ring seed", {seed.bytes, wire::encode(period)});
+    const auto ring = std::ranges::find(edit.rings, period, &Ring::period);
+    if (ring != edit.rings.end()) {
+      *ring = std::make_shared<Ring>((*ring)->topped_up(edit.state.draw->members, own_seed));
+      continue;
+    }
     RingRecord record{.period = period,
                       .announced = edit.state.time,
-                      .seed = hash("ring seed", {seed.bytes, wire::encode(period)}),
+                      .seed = own_seed,
                       .members = edit.state.draw->members,
                       .height = edit.state.height};
     edit.rings.push_back(std::make_shared<Ring>(std::move(record), edit.state.parameters.seats()));
@@ -67,15 +80,16 @@ void RosterEdit::begin_entry(WallTime time) {
 void RosterEdit::begin_epoch(Epoch epoch, WallTime time) {
   // From the network file alone, the network is founded anew.
   if (state.height > 0) state.recovered = time;
+  // Directories erase by signed time, so after a time in the future they have nothing left.
+  if (time < state.time) rings.clear();
   state.height = first_height(epoch);
   state.time = time;
   state.draw.reset();
-  rings.clear();
 }
 
 void RosterEdit::apply(const wire::Change& change) {
   const Overloaded handlers{
-      [&](const RelayInfo& relay) { list_relay(state, relay); },
+      [&](const RelayInfo& relay) { list_relay(*this, relay); },
       [&](const wire::MarkDown& mark) {
         RelayInfo* relay = find_by_id(state.relays, mark.id);
         if (relay != nullptr && relay->up()) relay->down_since = state.time;

@@ -4,7 +4,7 @@ namespace lh {
 
 Generation generation_of(const Roster& roster, const Ring& ring, Arc arc) {
   if (ring.hint_only()) return 0;
-  Generation generation = ring.record().height;
+  Generation generation = std::max(ring.record().height, first_height(epoch_of(roster.height())));
   for (const SeatState& seat : ring.states(arc)) {
     const RelayInfo* relay = roster.find(seat.id);
     generation = std::max({generation, seat.joined, relay != nullptr ? relay->named : 0});

@@ -26,22 +26,12 @@ Digest digest_of(const RingRecord& record) { return hash("ring", {wire::encode(r
 Ring::Ring(RingRecord record, std::size_t seats, Kind kind)
     : record_(std::move(record)), width_(seats), kind_(kind) {
   std::ranges::sort(record_.members, {}, &RingMember::id);
-  const std::size_t size = record_.members.size();
-  std::vector<std::pair<std::uint64_t, Member>> placed;
-  placed.reserve(size);
-  for (std::size_t i = 0; i < size; ++i) {
-    placed.emplace_back(position("ring member", seed(), record_.members[i].id.bytes), i);
-  }
-  std::ranges::sort(placed);
-  for (const auto& [where, member] : placed) {
-    positions_.push_back(where);
-    order_.push_back(member);
-  }
-  removed_.resize(size);
-  seats_.resize(size * width_, {kNobody, false});
+  add_circle(seed(), record_.members);
+  seats_.resize(arcs() * width_, {kNobody, false});
   for (std::size_t i = 0; i < seats_.size(); ++i) {
     seats_[i] = {successor(static_cast<Arc>(i / width_)), true};
   }
+  for (const TopUp& top_up : record_.top_ups) add_circle(top_up.seed, top_up.members);
   for (const Member member : std::exchange(record_.removed, {})) remove(member, 0);
   for (const SeatRecord& stored : record_.seats) {
     Seat* seat = seat_at(stored.arc, stored.seat);
@@ -51,15 +41,55 @@ Ring::Ring(RingRecord record, std::size_t seats, Kind kind)
   write_record();
 }
 
+void Ring::add_circle(const Digest& seed, std::span<const RingMember> members) {
+  std::vector<std::pair<std::uint64_t, Member>> placed;
+  placed.reserve(members.size());
+  for (const RingMember& member : members) {
+    placed.emplace_back(position("ring member", seed, member.id.bytes), removed_.size());
+    removed_.push_back(false);
+  }
+  std::ranges::sort(placed);
+  Circle& circle = circles_.emplace_back();
+  for (const auto& [where, member] : placed) {
+    circle.positions.push_back(where);
+    circle.order.push_back(member);
+  }
+}
+
+std::size_t Ring::Circle::rank_at(std::uint64_t position) const {
+  const auto at = std::ranges::lower_bound(positions, position);
+  return at == positions.end() ? 0 : at - positions.begin();
+}
+
+const RingMember& Ring::member_at(std::size_t index) const {
+  const std::vector<RingMember>* members = &record_.members;
+  for (auto top_up = record_.top_ups.begin(); index >= members->size(); ++top_up) {
+    index -= members->size();
+    members = &top_up->members;
+  }
+  return (*members)[index];
+}
+
+template <class Test>
+Ring::Member Ring::first_from(Arc arc, const Test& test) const {
+  for (const Circle& circle : circles_) {
+    const std::size_t first = circle.rank_at(circles_.front().positions[arc]);
+    for (std::size_t step = 0; step < circle.order.size(); ++step) {
+      const Member member = circle.order[(first + step) % circle.order.size()];
+      if (!removed_[member] && test(member)) return member;
+    }
+  }
+  return kNobody;
+}
+
 Arc Ring::arc_of(const BlindedKey& key) const {
-  const auto at = std::ranges::lower_bound(positions_, position("ring key", seed(), key.bytes));
-  return at == positions_.end() ? Arc{0} : static_cast<Arc>(at - positions_.begin());
+  return static_cast<Arc>(circles_.front().rank_at(position("ring key", seed(), key.bytes)));
 }
 
 std::vector<NodeId> Ring::seats(Arc arc) const {
   std::vector<NodeId> ids;
   for (const Seat& seat : seats_of(arc)) {
-    if (seat.member != kNobody) ids.push_back(record_.members[seat.member].id);
+    if (seat.member != kNobody) ids.push_back(member_at(seat.member).id);
   }
   return ids;
 }
@@ -68,7 +98,7 @@ std::vector<SeatState> Ring::states(Arc arc) const {
   std::vector<SeatState> states;
   for (const Seat& seat : seats_of(arc)) {
     if (seat.member == kNobody) continue;
-    states.push_back({record_.members[seat.member].id, seat.mark, seat.proven, seat.joined});
+    states.push_back({member_at(seat.member).id, seat.mark, seat.proven, seat.joined});
   }
   return states;
 }
@@ -87,7 +117,7 @@ std::vector<Arc> Ring::arcs_of(const NodeId& id) const {
 std::optional<Incarnation> Ring::founding_incarnation(const NodeId& id, Arc arc) const {
   const Seat* seat = seat_of(id, arc);
   if (seat == nullptr || !seat->founding || hint_only()) return std::nullopt;
-  return record_.members[seat->member].incarnation;
+  return member_at(seat->member).incarnation;
 }
 
 bool Ring::has(const NodeId& id) const {
@@ -98,11 +128,12 @@ bool Ring::has(const NodeId& id) const {
 std::vector<NodeId> Ring::following(Arc arc, std::size_t count,
                                     const std::function<bool(const NodeId&)>& accept) const {
   std::vector<NodeId> ids;
-  for (std::size_t step = 0; arc < arcs() && step < arcs() && ids.size() < count; ++step) {
-    const Member member = order_[(arc + step) % arcs()];
-    const NodeId& id = record_.members[member].id;
-    if (!removed_[member] && !sits_on(id, arc) && accept(id)) ids.push_back(id);
-  }
+  if (arc >= arcs() || count == 0) return ids;
+  first_from(arc, [&](Member member) {
+    const NodeId& id = member_at(member).id;
+    if (!sits_on(id, arc) && accept(id)) ids.push_back(id);
+    return ids.size() == count;
+  });
   return ids;
 }
 
@@ -138,7 +169,27 @@ Ring Ring::marked(std::span<const SeatChange> changes, Height height) const {
   return changed;
 }
 
-// Removed members are kept, so that nodes which stopped at different heights derive the same ring.
+Ring Ring::moved(const NodeId& id) const {
+  Ring changed = *this;
+  const auto member = find(id);
+  for (Seat& seat : changed.seats_) {
+    if (seat.member == member) seat.proven = false;
+  }
+  changed.write_record();
+  return changed;
+}
+
+Ring Ring::topped_up(std::vector<RingMember> directories, const Digest& seed) const {
+  std::erase_if(directories, [this](const RingMember& directory) { return has(directory.id); });
+  if (directories.empty() || members() + directories.size() > kMostRelays) return *this;
+  Ring larger = *this;
+  larger.add_circle(seed, directories);
+  larger.record_.top_ups.push_back({seed, std::move(directories)});
+  larger.write_record();
+  return larger;
+}
+
+// It has the founders, so that nodes which stopped at different heights derive the same ring.
 Ring Ring::derive(Period period) const {
   return {{.period = period,
            .announced = record_.announced,
@@ -149,8 +200,17 @@ Ring Ring::derive(Period period) const {
 }
 
 std::optional<Ring::Member> Ring::find(const NodeId& id) const {
-  const RingMember* found = find_by_id(record_.members, id);
-  return found != nullptr ? std::optional<Member>(found - record_.members.data()) : std::nullopt;
+  std::optional<Member> latest;
+  std::size_t before = 0;
+  const auto search = [&](const std::vector<RingMember>& members) {
+    if (const RingMember* found = find_by_id(members, id)) {
+      latest = static_cast<Member>(before + (found - members.data()));
+    }
+    before += members.size();
+  };
+  search(record_.members);
+  for (const TopUp& top_up : record_.top_ups) search(top_up.members);
+  return latest;
 }
 
 std::span<const Ring::Seat> Ring::seats_of(Arc arc) const {
@@ -159,7 +219,7 @@ std::span<const Ring::Seat> Ring::seats_of(Arc arc) const {
 
 const Ring::Seat* Ring::seat_of(const NodeId& id, Arc arc) const {
   for (const Seat& seat : seats_of(arc)) {
-    if (seat.member != kNobody && record_.members[seat.member].id == id) return &seat;
+    if (seat.member != kNobody && member_at(seat.member).id == id) return &seat;
   }
   return nullptr;
 }
@@ -170,16 +230,12 @@ Ring::Seat* Ring::seat_at(Arc arc, std::size_t index) {
 
 // The first member from the arc onwards that could join its present holders.
 Ring::Member Ring::successor(Arc arc) const {
-  for (std::size_t step = 0; step < arcs(); ++step) {
-    const Member member = order_[(arc + step) % arcs()];
-    const auto clashes = [&](const Seat& seat) {
+  return first_from(arc, [&](Member member) {
+    return std::ranges::none_of(seats_of(arc), [&](const Seat& seat) {
       return seat.member == member ||
-             (seat.member != kNobody &&
-              related(record_.members[seat.member].kin, record_.members[member].kin));
-    };
-    if (!removed_[member] && std::ranges::none_of(seats_of(arc), clashes)) return member;
-  }
-  return kNobody;
+             (seat.member != kNobody && related(member_at(seat.member).kin, member_at(member).kin));
+    });
+  });
 }
 
 void Ring::remove(Member member, Height height) {
@@ -198,7 +254,8 @@ void Ring::write_record() {
   record_.seats.clear();
   for (std::size_t i = 0; i < seats_.size(); ++i) {
     const Seat& seat = seats_[i];
-    if (seat.founding && seat.mark == SeatMark::kComplete && seat.joined == 0) continue;
+    if (seat.founding && seat.mark == SeatMark::kComplete && seat.proven && seat.joined == 0)
+      continue;
     record_.seats.push_back({static_cast<Arc>(i / width_), static_cast<std::uint8_t>(i % width_),
                              seat.mark, seat.proven, seat.joined});
   }

@@ -6,7 +6,7 @@
 namespace lh::wire {
 
 // The first byte in each direction of a connection. It stands for all that a link carries.
-inline constexpr std::uint8_t kLinkVersion = 2;
+inline constexpr std::uint8_t kLinkVersion = 3;
 
 enum class CellCommand : std::uint8_t { kOpen = 1, kData = 2, kNotices = 3 };
 inline constexpr std::size_t kCommandAt = 4;

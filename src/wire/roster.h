@@ -12,7 +12,7 @@
 // What the roster holds, and the signed chain that carries it. See docs/protocol/roster.md.
 namespace lh {
 
-inline constexpr std::uint8_t kRosterVersion = 2;
+inline constexpr std::uint8_t kRosterVersion = 3;
 inline constexpr std::size_t kMostRelays = 8192;
 inline constexpr std::size_t kMostAuthorities = 16;
 // The longest encoded wire::Update.
@@ -143,7 +143,7 @@ struct SeatRecord {
   Arc arc = 0;
   std::uint8_t seat = 0;
   SeatMark mark{};
-  // It has been complete.
+  // It has been complete, and its relay has not moved since.
   bool proven = false;
   // The height at which it last began to join.
   Height joined = 0;
@@ -158,19 +158,28 @@ struct SeatChange {
   auto operator<=>(const SeatChange&) const = default;
 };
 
+// Directories that a later draw added to a ring, to succeed members that leave.
+struct TopUp {
+  Digest seed;
+  // In order of id. One that was removed before may be among them.
+  std::vector<RingMember> members;
+  LH_FIELDS(seed, members)
+};
+
 struct RingRecord {
   Period period{};
   WallTime announced{};
   Digest seed;
-  // In order of id.
+  // The founders, in order of id.
   std::vector<RingMember> members;
-  // Indexes into `members`, in the order of removal.
+  // Indexes into `members` and then those of `top_ups`, in the order of removal.
   std::vector<std::uint16_t> removed;
   // At which it was announced.
   Height height = 0;
   // In order, all but the founders that have always been complete.
   std::vector<SeatRecord> seats;
-  LH_FIELDS(period, announced, seed, members, removed, height, seats)
+  std::vector<TopUp> top_ups;
+  LH_FIELDS(period, announced, seed, members, removed, height, seats, top_ups)
 };
 
 // An authority's promise of its share of a seed.
@@ -180,7 +189,7 @@ struct Commitment {
   LH_FIELDS(authority, digest)
 };
 
-// Rings whose members are fixed, and whose seed is not yet known.
+// Rings, or top-ups of rings, whose members are fixed and whose seed is not yet known.
 struct Draw {
   Height height = 0;
   std::vector<Period> periods;
@@ -208,7 +217,8 @@ struct RosterState {
   LH_FIELDS(height, time, parameters, authorities, relays, rulings, admission, draw, recovered)
 };
 
-// A mark that a sure seat asks for: kBehind for another seat, or a step back for itself.
+// A mark that a sure seat asks for: kBehind for another seat, or a step back for itself. kBehind
+// for itself says that it has long been unable to store.
 struct SeatRequest {
   Period period{};
   Generation generation = 0;

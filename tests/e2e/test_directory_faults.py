@@ -1,9 +1,8 @@
 """The directory's promises on real processes, as the rig records and checks them."""
 
-import time
-
 import pytest
 from harness import eventually
+from harness.arcs import SteppedClocks, period_ending_in
 from harness.scenarios import needs_namespaces, play
 
 from rig.checks.events import start_of
@@ -156,16 +155,14 @@ def test_the_checker_excuses_unsure_seats_only_if_they_cannot_have_recovered(nam
 
 
 def test_a_client_that_has_seen_the_next_period_still_gets_the_last(lab):
-    now = int(time.time())
-    period = next(length for length in range(600, 86400) if 25 <= -now % length <= 30)
+    clocks = SteppedClocks(lab)
+    period = period_ending_in(900)
     network = lab.network("--period", f"{period}s", relays=24)
     host = lab.host(network, {80: lab.site({})})
     client = lab.client(network)
     address = host.address
     last = client.ask("fetch", address)
-    if last["period"] > now // period:
-        pytest.skip("the network took until after the rollover to start")
-    time.sleep(max(0, (last["period"] + 1) * period - time.time()))
+    clocks.step((last["period"] + 1) * period + 1 - clocks.now(), network)
     eventually(lambda: client.ask("fetch", address).get("period") == last["period"] + 1)
     present = client.ask("fetch", address)
     assert not present["later_unknown"]

@@ -79,7 +79,7 @@ def test_three_empty_disks_wait_for_a_recovery_entry(lab):
     host, client = lab.host(network, {80: lab.site(PAGE)}), lab.client(network)
     dead = lab.host(network, {80: lab.site(PAGE)})
     address = dead.address
-    eventually(lambda: "revision" in dead.ask("publish"), "an acknowledgement")
+    owed = eventually(lambda: dead.ask("publish").get("revision"), "an acknowledgement")
     dead.kill()
     *wiped, stopped = authorities = network.authorities()
     network.stop(stopped)
@@ -109,8 +109,7 @@ def test_three_empty_disks_wait_for_a_recovery_entry(lab):
     assert "need no recovery" in recovery("draft", stopped, early, status=1).stderr
     assert_a_new_revision_is_fetched(host, client)
     assert client.get(host.address) == b"hello"
-    # It was acknowledged on a ring that is gone, which is no reason to call it not found.
-    assert client.ask("fetch", address).get("error") in (None, "no_quorum")
+    assert lab.client(network).ask("fetch", address).get("revision", 0) >= owed
 
 
 def test_a_fork_stops_fetches_but_not_visits_until_a_recovery_entry(lab):

@@ -1,7 +1,6 @@
 """Outages that an arc must get over, with its service dead. The seats are called a to e."""
 
 import os
-import resource
 import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -9,72 +8,9 @@ from contextlib import suppress
 from subprocess import TimeoutExpired
 
 import pytest
-from harness import eventually, run
-
-OWED_AFTER = 30
-
-
-class Arc:
-    def __init__(self, lab, *flags, **size):
-        self.lab = lab
-        self.network = lab.network(*flags, **size)
-        self.host = lab.host(self.network, {80: lab.site({"/": b"hello"})})
-        self.address = self.host.address
-        self.client = lab.client(self.network)
-        self.publish()
-        self.seats = [self.network.node(seat) for seat in self.fetch()["directories"]]
-
-    def publish(self):
-        self.acknowledged = self.host.ask("publish")
-        assert "error" not in self.acknowledged
-        return self.acknowledged
-
-    def end_service(self):
-        """A host also publishes by itself, when it loses an introduction point."""
-        self.publish()
-        self.host.kill()
-
-    def fetch(self):
-        return self.client.ask("fetch", self.address)
-
-    def is_acknowledged(self, fetched):
-        """Whether it is the acknowledged descriptor or a later one. Less fails the test."""
-        if "error" in fetched:
-            assert fetched["error"] in ("no_quorum", "timeout"), fetched
-            return False
-        got, owed = ((each["period"], each["revision"]) for each in (fetched, self.acknowledged))
-        assert got > owed or fetched["digest"] == self.acknowledged["digest"], (got, owed)
-        return True
-
-    def expect_descriptor(self):
-        """A fetch that begins 30 s from now must get it."""
-        owed = time.monotonic() + OWED_AFTER
-        while True:
-            began = time.monotonic()
-            if self.is_acknowledged(fetched := self.fetch()):
-                return
-            assert began < owed, fetched
-
-    def refuse_writes(self, *seats, refuse=True):
-        """They stay up and sure, but can store nothing."""
-        limit = 0 if refuse else resource.RLIM_INFINITY
-        for seat in seats:
-            pid = self.network.node(seat.name).pid
-            resource.prlimit(pid, resource.RLIMIT_FSIZE, (limit, resource.RLIM_INFINITY))
-
-    def copy_state(self, seat):
-        """It must be paused."""
-        folder = self.lab.folder("copy")
-        shutil.copytree(seat.state, folder / "state", ignore=shutil.ignore_patterns("*.sock"))
-        return folder
-
-
-def period_with(elapsed=None, left=None):
-    """A period's length, chosen so that about that many seconds of it have passed, or are left."""
-    now = int(time.time())
-    if left is None:
-        return min(range(160, 240), key=lambda length: (now - elapsed) % length)
-    return next(length for length in range(600, 86400) if left - 5 <= -now % length <= left)
+from harness import Client, eventually, known_issue, promised, run, wrong_by
+from harness.arcs import REMOVAL_DELAY, Arc, SteppedClocks, period_ending_in
+from harness.clocks import jumping
 
 
 def test_two_seats_that_were_down_get_the_descriptor_from_its_one_live_holder(lab):
@@ -108,8 +44,8 @@ def test_everything_restarts_but_some_seats(lab, dead):
 
 
 def test_old_disks_wait_for_the_frozen_seat_that_has_the_revision(lab):
-    period = period_with(elapsed=0)
-    arc = Arc(lab, "--period", f"{period}s")
+    clocks = SteppedClocks(lab)
+    arc = Arc(lab, "--period", f"{period_ending_in(10000)}s")
     a, b, c, d, e = arc.seats
     arc.network.pause(a, b)
     backups = [arc.copy_state(seat) for seat in (a, b)]
@@ -123,12 +59,10 @@ def test_old_disks_wait_for_the_frozen_seat_that_has_the_revision(lab):
     arc.network.start(a, b, d, e)
 
     # Past the time after which a seat that is down may be replaced.
-    until = time.monotonic() + period / 4 + 12
-    while time.monotonic() < until:
-        assert not arc.is_acknowledged(arc.fetch())
+    arc.wait_until_down(c)
+    clocks.step(REMOVAL_DELAY + 12, arc.network, but=c)
+    assert not arc.is_acknowledged(arc.fetch())
     arc.network.resume(c)
-    if time.time() + 2 * OWED_AFTER > (arc.acknowledged["period"] + 1.25) * period:
-        pytest.skip("the machine is so slow that the descriptor is about to expire")
     arc.expect_descriptor()
 
 
@@ -157,21 +91,22 @@ def test_a_revision_that_was_signed_twice_is_fetched_as_it_was_acknowledged(lab)
 
 
 def test_a_new_client_fetches_the_new_period_just_after_a_rollover(lab):
-    period = period_with(left=25)
-    arc = Arc(lab, "--period", f"{period}s")
+    clocks = SteppedClocks(lab)
+    period = period_ending_in(900)
     coming = int(time.time()) // period + 1
-    if coming * period - time.time() > 25:
-        pytest.skip("the network took until after the rollover to start")
+    arc = Arc(lab, "--period", f"{period}s")
+    eventually(lambda: len(arc.host.status()["services"][0]["acknowledgements"]) == 2)
+    clocks.step(coming * period - 20 - clocks.now(), arc.network)
     # The newest entry, whose time a new client takes, is then from a few seconds before.
-    time.sleep(max(0, coming * period - 6 - time.time()))
+    time.sleep(max(0, coming * period - 6 - clocks.now()))
     bystander = next(relay for relay in arc.network.relays() if relay not in arc.seats)
     arc.network.kill(bystander)
-    time.sleep(max(0, coming * period - 3 - time.time()))
+    time.sleep(max(0, coming * period - 3 - clocks.now()))
     arc.network.kill(*arc.network.authorities()[:2])
-    time.sleep(max(0, coming * period - time.time()))
+    time.sleep(max(0, coming * period - clocks.now()))
     client = lab.client(arc.network)
     # Network time is up to a second behind.
-    time.sleep(max(0, coming * period + 1.2 - time.time()))
+    time.sleep(max(0, coming * period + 1.2 - clocks.now()))
     assert client.ask("fetch", arc.address)["period"] == coming
 
 
@@ -237,3 +172,148 @@ def test_a_rolling_restart_of_every_relay_fails_no_fetch(lab):
             time.sleep(0.1)
         restarting.result()
     assert fetches >= len(relays) // 2
+
+
+def test_a_copy_of_a_relay_helps_to_acknowledge_nothing_while_its_original_has_a_quorum(lab):
+    arc = Arc(lab, relays=24)
+    a, b, c, d, e = arc.seats
+    arc.network.pause(a, d, e)
+    listen = f"127.0.0.1:{lab.port()}"
+    copy = lab.daemon(
+        "relay", "--network", arc.network.file, "--listen", listen, folder=arc.copy_state(a)
+    )
+    eventually(lambda: (arc.seat_of(copy) or {}).get("sure"), "the copy to catch up")
+    # The three that are paused would give the last revision to a client with their roster.
+    assert "error" in arc.host.ask("publish")
+    arc.network.resume(d)
+    eventually(lambda: "error" not in arc.host.ask("publish"), "an acknowledgement")
+    arc.network.kill(a, e)
+
+
+def test_seats_whose_clocks_jumped_past_the_expiry_keep_the_descriptor(lab):
+    arc = Arc(lab)
+    arc.end_service()
+    jumpers = arc.seats[:3]
+    arc.network.stop(*jumpers)
+    offset = lab.folder("clock") / "offset"
+    names = [seat.name for seat in jumpers]
+    run("testnet", "start", arc.network.folder, *names, env=os.environ | jumping(offset))
+    eventually(lambda: all(seat.status()["healthy"] for seat in jumpers))
+    offset.write_text("+86400")
+    eventually(lambda: all(seat.status()["directory"]["arcs"] == 0 for seat in jumpers))
+    arc.network.kill(*arc.seats[3:])
+    arc.network.stop(*jumpers)
+    arc.network.start(*jumpers)
+    arc.client = lab.client(arc.network)
+    arc.expect_descriptor()
+
+
+def test_a_visitor_gets_past_a_revision_that_was_never_acknowledged(lab):
+    arc = Arc(lab)
+    a, *others = arc.seats
+    arc.refuse_writes(*others)
+    while arc.fetch().get("revision", 0) < arc.acknowledged["revision"] + 20:
+        with arc.host.control() as control:
+            control.sendall(b'{"command": "publish"}\n')
+            time.sleep(0.05)
+    arc.host.kill()
+    # A visit to the dead host looks until it has the highest revision.
+    assert arc.client.curl(f"http://{arc.address}/").returncode != 0
+    arc.network.kill(a)
+    arc.refuse_writes(*others, refuse=False)
+    arc.host.start()
+    assert arc.host.address == arc.address
+    eventually(lambda: "error" not in arc.host.ask("publish"), "an acknowledgement")
+    assert arc.client.get(arc.address) == b"hello"
+
+
+def test_seats_that_were_replaced_during_a_reboot_succeed_others(lab):
+    clocks = SteppedClocks(lab)
+    arc = Arc(lab, "--period", f"{period_ending_in(10000)}s", relays=12)
+    arc.end_service()
+    # Six directories can spare only one.
+    for seat in arc.seats[:2]:
+        arc.network.kill(seat)
+        arc.wait_until_down(seat)
+        clocks.step(REMOVAL_DELAY, arc.network)
+        eventually(lambda: seat.id not in arc.fetch().get("directories", [seat.id]), "a successor")
+        arc.network.start(seat)
+        arc.wait_until_complete()
+    assert arc.seats[0].id in arc.fetch()["directories"]
+    arc.expect_descriptor()
+
+
+def test_an_arc_with_three_seats_that_cannot_write_gets_another(lab):
+    clocks = SteppedClocks(lab)
+    arc = Arc(lab, "--period", f"{period_ending_in(10000)}s")
+    arc.refuse_writes(*arc.seats[:3])
+    with suppress(TimeoutExpired):
+        run("publish", "--state", arc.host.state, timeout=3)
+    eventually(lambda: all("cannot write" in str(seat.status()) for seat in arc.seats[:3]))
+    clocks.step(REMOVAL_DELAY, arc.network)
+    eventually(lambda: "error" not in arc.host.ask("publish"), "an acknowledgement")
+    arc.refuse_writes(*arc.seats[:3], refuse=False)
+
+
+@known_issue
+def test_the_only_live_holder_of_a_revision_restarts(lab):
+    arc = Arc(lab)
+    a, b, c, d, e = arc.seats
+    arc.network.kill(d, e)
+    arc.end_service()
+    arc.network.kill(a, b, c)
+    arc.network.start(c, d, e)
+    with promised():
+        assert arc.is_acknowledged(arc.fetch())
+
+
+@known_issue
+def test_with_the_authorities_down_two_seats_die_and_a_third_restarts(lab):
+    arc = Arc(lab)
+    arc.end_service()
+    arc.network.kill(*arc.network.authorities(), *arc.seats[2:])
+    arc.network.start(arc.seats[2])
+    with promised():
+        assert arc.is_acknowledged(arc.fetch())
+
+
+@known_issue
+def test_with_the_authorities_and_a_seat_down_a_revision_is_acknowledged(lab):
+    arc = Arc(lab)
+    arc.network.kill(*arc.network.authorities(), arc.seats[0])
+    with promised():
+        arc.publish()
+
+
+@known_issue
+def test_an_arc_that_loses_three_seats_at_once_gets_others(lab):
+    clocks = SteppedClocks(lab)
+    arc = Arc(lab, "--period", f"{period_ending_in(10000)}s")
+    arc.network.kill(*arc.seats[:3])
+    arc.wait_until_down(*arc.seats[:3])
+    clocks.step(REMOVAL_DELAY, arc.network)
+    with promised():
+        arc.publish()
+
+
+def test_a_visitor_whose_clock_was_in_the_next_period_follows_a_restart(lab):
+    network = lab.network("--period", f"{period_ending_in(900)}s")
+    host = lab.host(network, {80: lab.site({"/": b"hello"})})
+    address = host.address
+    eventually(lambda: len(host.status()["services"][0]["acknowledgements"]) == 2)
+    present = host.ask("publish")["period"]
+    client = lab.client(network)
+    client.stop()
+    # With no new entry, it must go by its wall clock too.
+    network.pause(*network.authorities())
+    command = ["client", "--network", network.file]
+    port = lab.port(2)
+    client = lab.own(Client(client.state.parent, command, port, env=wrong_by(1800)))
+    client.wait_until_ready()
+    host.kill()
+    assert client.curl(f"http://{address}/").returncode != 0
+    network.resume(*network.authorities())
+    eventually(lambda: client.ask("fetch", address).get("period") == present, "the right time")
+    host.start()
+    assert host.address == address
+    assert client.get(address) == b"hello"

@@ -10,16 +10,16 @@ def test_a_relay_answers_an_older_caller_with_its_own_version_and_logs_it(lab):
     relay = lab.network().relays()[0]
     with socket.create_connection(("127.0.0.1", relay.port), PATIENCE) as stream:
         stream.sendall(b"\x01\x00")
-        assert read_all(stream) == b"\x02"
-    said = "a caller speaks version 1 of the protocol and this node speaks 2: upgrade it"
+        assert read_all(stream) == b"\x03"
+    said = "a caller speaks version 1 of the protocol and this node speaks 3: upgrade it"
     eventually(lambda: said in relay.log.read_text())
 
 
 @pytest.mark.parametrize(
     "reply, said",
     [
-        (b"", "as version 1 (release 0.1.0) does, and this node speaks 2"),
-        (b"\x03", "speaks version 3 of the protocol and this node speaks 2: upgrade this node"),
+        (b"", "as version 1 (release 0.1.0) does, and this node speaks 3"),
+        (b"\x04", "speaks version 4 of the protocol and this node speaks 3: upgrade this node"),
     ],
     ids=["older", "newer"],
 )

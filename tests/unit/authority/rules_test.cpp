@@ -278,6 +278,55 @@ TEST_F(Rules, ARelayThatKeepsRestartingIsNamedLessAndLessOften) {
   EXPECT_EQ(roster().find(relay.id)->incarnation, relay.incarnation);
 }
 
+TEST_F(Rules, ARingOutlivesAllItsFoundersIfOtherDirectoriesCome) {
+  found();
+  const RingPtr first = ring();
+  while (roster().count(Purpose::kDirectory) < 12) {
+    join();
+    run(1s);
+  }
+  for (const RingMember& founder : first->record().members) {
+    silent_.insert(founder.id);
+    run(70s);
+    EXPECT_FALSE(roster().ring(first->period())->has(founder.id));
+  }
+  const RingPtr last = roster().ring(first->period());
+  EXPECT_TRUE(last->full());
+  EXPECT_EQ(last->record().top_ups.size(), 1U);
+  const Ring rebuilt(last->record(), 5);
+  for (std::size_t arc = 0; arc < last->arcs(); ++arc) {
+    EXPECT_EQ(rebuilt.states(static_cast<Arc>(arc)), last->states(static_cast<Arc>(arc)));
+  }
+}
+
+TEST_F(Rules, AMemberThatWasRemovedAndIsBackSucceedsAnother) {
+  found();
+  const Period period = ring()->period();
+  const auto members = ring()->record().members;
+  for (const RingMember& member : {members[0], members[1], members[0]}) {
+    silent_ = {member.id};
+    run(75s);
+    EXPECT_FALSE(roster().ring(period)->has(member.id));
+    EXPECT_TRUE(roster().ring(period)->full());
+    silent_ = {};
+    run(5s);
+  }
+  EXPECT_EQ(roster().ring(period)->arcs_of(members[1].id).size(), members.size());
+}
+
+TEST_F(Rules, NoRingIsFoundedOnRelaysThatHaveAllFallenSilentAtOnce) {
+  found(24);
+  const Period coming = next(roster().rings().back()->period());
+  run(roster().calendar().announcement(coming) - clock_.wall() - 10s);
+  while (silent_.size() < 2) silent_.insert(roster().pick(random_, Purpose::kDirectory)->id);
+  while (silent_.size() < 9) silent_.insert(roster().pick(random_, Purpose::kGuard)->id);
+  run(1min);
+  ASSERT_TRUE(roster().ring(coming));
+  for (const RingMember& member : roster().ring(coming)->record().members) {
+    EXPECT_FALSE(silent_.contains(member.id));
+  }
+}
+
 TEST_F(PublicRules, NoRemovalLeavesFewerThanNFamilies) {
   found_apart();
   for (std::size_t i = 0; i < 4; ++i) {

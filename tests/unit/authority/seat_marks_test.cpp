@@ -112,5 +112,17 @@ TEST_F(SeatMarks, OnlyASeatItselfCanAskToRejoinAndItWaitsLongerEachTime) {
   }
 }
 
+TEST_F(SeatMarks, ASeatThatCannotStoreIsReplacedOnItsOwnWordOnlyIfItsArcIsStuck) {
+  ask({0}, {0}, kBehind);
+  ask({1}, {1}, kBehind);
+  EXPECT_TRUE(marker_.wishes(*roster_).empty());
+  ask({2}, {2}, kBehind);
+  const auto marks = agree();
+  ASSERT_EQ(std::ranges::count(marks, kBehind), 1);
+  const NodeId first = ring().seats(0)[std::ranges::find(marks, kBehind) - marks.begin()];
+  EXPECT_FALSE(ring().relies_on(first));
+  EXPECT_EQ(marker_.wishes(*roster_), (std::vector<wire::Wish>{wire::RemoveMember{{}, first}}));
+}
+
 }  // namespace
 }  // namespace lh

@@ -29,7 +29,9 @@ class MockNetwork {
   static Fetched descriptor(Revision revision, std::uint8_t first = 1) {
     DescriptorContents contents;
     for (std::uint8_t i = 0; i < 3; ++i) contents.points.emplace_back().token.bytes[0] = first + i;
-    return {.revision = revision, .reading = contents};
+    return {.revision = revision,
+            .digest = {{static_cast<std::uint8_t>(revision), first}},
+            .reading = contents};
   }
 
   explicit MockNetwork(std::uint64_t seed = 1) : random(seed) {}
@@ -69,6 +71,8 @@ class MockNetwork {
   std::optional<Fetched> published = descriptor(1);
   // When nothing is published.
   LookupResult::Outcome absence = LookupResult::Outcome::kNotFound;
+  // When something is.
+  LookupResult::Outcome presence = LookupResult::Outcome::kFound;
   bool ready = true;
   bool overloaded = false;
   bool strained = false;
@@ -164,7 +168,7 @@ class MockNetwork {
       ++network_.lookups;
       const auto found = network_.published;
       if (found) hint_.start(4 * kLink, [on_hint, found] { on_hint(*found); });
-      const auto outcome = found ? LookupResult::Outcome::kFound : network_.absence;
+      const auto outcome = found ? network_.presence : network_.absence;
       done_.start(4 * kLink, [on_done, outcome] { on_done(outcome); });
     }
     std::unique_ptr<Attempt> introduce(const ListedPoint& point,

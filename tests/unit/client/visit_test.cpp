@@ -147,13 +147,29 @@ TEST_F(VisitTest, AStaleCachedDescriptorIsGotPast) {
   }
 }
 
-TEST_F(VisitTest, ALowerRevisionIsNeverUsed) {
+TEST_F(VisitTest, ACachedRevisionThatLeadsNowhereGivesWayToALowerOneOrATwin) {
+  for (const Outcome outcome : {Outcome::kFound, Outcome::kNoQuorum}) {
+    for (const Revision revision : {4, 5}) {
+      MockNetwork network;
+      network.cached = descriptor(5);
+      network.published = descriptor(revision, 10);
+      network.presence = outcome;
+      network.fate = [](int point, int) { return point < 10 ? Fate::kGone : Fate::kMeets; };
+      network.run();
+      EXPECT_TRUE(network.met());
+    }
+  }
+}
+
+TEST_F(VisitTest, WithNoQuorumALowerRevisionIsNotUsedWhileAPointMayWork) {
   cached = descriptor(5);
   published = descriptor(4, 10);
-  fate = [](int point, int) { return point < 10 ? Fate::kGone : Fate::kMeets; };
+  presence = Outcome::kNoQuorum;
+  first(Fate::kBreaks);
   run();
+  EXPECT_TRUE(met());
   EXPECT_GT(lookups, 0);
-  EXPECT_EQ(fault(), Fault::kOffline);
+  EXPECT_LT(std::ranges::max(points_tried), 10);
 }
 
 TEST_F(VisitTest, ItWaitsForAServiceThatIsMovingToNewPoints) {

@@ -220,5 +220,32 @@ TEST(Directory, ServesWhatTheFirstReleaseStoredAheadOfATwin) {
   }
 }
 
+TEST(Directory, AFullSeatRejoinsWhenItIsNeededToHaveTheDeadMarked) {
+  Scene scene({.storage_limit = kSmallDescriptor, .only_service_arcs = true});
+  ASSERT_EQ(scene.published().revision, 1U);
+  const auto seats = scene.seats();
+  scene.mark(seats[0], SeatMark::kBehind);
+  scene.run_signed(20s);
+  ASSERT_EQ(scene.seats(SeatMark::kBehind).size(), 1U);
+  scene.kill(seats[1]);
+  scene.kill(seats[2]);
+  scene.publish();
+  scene.run_signed(10s);
+  EXPECT_EQ(scene.publisher()->status().revision, 2U);
+}
+
+TEST(Directory, OnlySignedTimeErasesWhatWasAcknowledgedButHintsExpireWithoutIt) {
+  Scene scene({.period = 60s, .into_period = 1s});
+  ASSERT_EQ(scene.published().revision, 1U);
+  scene.run(2min);
+  scene.kill_service();
+  ASSERT_GT(scene.stored(), 5U);
+  scene.run(3min);
+  EXPECT_EQ(scene.stored(), 5U);
+  scene.run_signed(5s);
+  scene.run(1s);
+  EXPECT_EQ(scene.stored(), 0U);
+}
+
 }  // namespace
 }  // namespace lh

@@ -389,15 +389,35 @@ TEST(Lookup, FindsHintsAcrossRolloversWithTheAuthoritiesDown) {
   EXPECT_EQ(scene.outcome(scene.fetch()), Outcome::kFound);
 }
 
-TEST(Lookup, ARingThatWasDrawnAnewCannotCallAServiceNotFound) {
+TEST(Lookup, ARingFromBeforeARecoveryCannotCallAServiceNotFound) {
   Scene scene;
   EXPECT_EQ(scene.outcome(scene.fetch()), Scene::Outcome::kNotFound);
-  scene.recover();
-  scene.announce(scene.period());
+  scene.recover(scene.newest());
   scene.teach_all();
   scene.run_signed(10s);
   for (const auto seat : scene.seats()) ASSERT_TRUE(scene.sure(seat, scene.period()));
   EXPECT_EQ(scene.outcome(scene.fetch()), Scene::Outcome::kNoQuorum);
+}
+
+TEST(Lookup, AFetchDoesNotGiveWhatItRemembersIfTheSeatsHaveNothing) {
+  Scene scene;
+  const auto& seen = scene.look_up({.service = scene.identity.public_key(),
+                                    .purpose = Lookup::Purpose::kFetch,
+                                    .floor = Fetched{scene.period(), 7}});
+  EXPECT_EQ(scene.outcome(seen), Outcome::kNoQuorum);
+}
+
+TEST(Lookup, ALateRingsDescriptorOutranksAHigherRevisionOnTheDerivedOne) {
+  Scene scene({.relays = 40, .period = 600s, .into_period = 290s});
+  scene.run(400s);
+  for (int i = 0; i < 3; ++i) scene.published();
+  scene.kill_service();
+  scene.announce(scene.period());
+  scene.teach_all();
+  ASSERT_EQ(scene.published().revision, 1U);
+  const auto& seen = scene.visit();
+  ASSERT_EQ(scene.outcome(seen), Outcome::kFound);
+  EXPECT_EQ(seen.hints.back().digest, seen.result->found.digest);
 }
 
 }  // namespace

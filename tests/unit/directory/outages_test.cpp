@@ -204,5 +204,29 @@ TEST_F(Outages, ASeatIsUnsureUntilItHasStoredWhatItCopied) {
   EXPECT_TRUE(sure(a, period()));
 }
 
+TEST_F(Outages, ARecoveryEntryLosesNoDescriptor) {
+  kill_service();
+  kill_all({d, e});
+  recover(newest());
+  settle();
+  EXPECT_EQ(fetched(), 1U);
+  EXPECT_TRUE(publishes());
+}
+
+TEST_F(Outages, NorDoesOneThatLeavesOutTheMarksUnderWhichItWasAcknowledged) {
+  const std::size_t unmarked = newest();
+  cut_off({d, e});
+  ASSERT_TRUE(publishes());
+  kill_service();
+  kill_all({a, b});
+  cut_off({c});
+  recover(unmarked);
+  settle();
+  EXPECT_FALSE(sure(d, period()));
+  cut_off({});
+  settle();
+  EXPECT_EQ(fetched(), 2U);
+}
+
 }  // namespace
 }  // namespace lh

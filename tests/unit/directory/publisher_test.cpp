@@ -1,12 +1,36 @@
 #include <gmock/gmock.h>
 
 #include "scene.h"
+#include "wire/codec.h"
 
 namespace lh {
 namespace {
 
 using Kind = World::Kind;
 using testing::HasSubstr;
+
+// Answers for one seat as if it were five eighths full, until it is offered work.
+class TollGate final : public Courier {
+ public:
+  TollGate(Scene& scene, World::Node seat, bool& paid)
+      : scene_(scene), seat_(scene.id(seat)), paid_(paid), usual_(scene.courier(scene.service)) {}
+
+  void ask(const NodeId& directory, Bytes request, Answered done) override {
+    const auto decoded = wire::decode<wire::DirectoryRequest>(request).value();
+    const auto* put = std::get_if<wire::PutDescriptor>(&decoded);
+    paid_ |= put != nullptr && put->work;
+    if (directory != seat_ || paid_) return usual_->ask(directory, request, std::move(done));
+    scene_.after(20ms, lifetime_.guard(
+                           [done] { done(wire::encode<wire::DirectoryReply>(wire::Toll{11})); }));
+  }
+
+ private:
+  Scene& scene_;
+  const NodeId seat_;
+  bool& paid_;
+  std::unique_ptr<Courier> usual_;
+  Lifetime lifetime_;
+};
 
 std::optional<Acknowledgement> publish_now(Scene& scene) {
   std::optional<std::optional<Acknowledgement>> result;
@@ -201,6 +225,40 @@ TEST(PublisherPool, RetriesDoNotPileUpOnANetworkThatIsTooSlowToAnswer) {
   scene.run_signed(20s);
   for (const Publisher& publisher : host.publishers) {
     EXPECT_EQ(publisher.status().acknowledged_by.size(), 5U);
+  }
+}
+
+TEST(Publisher, IsInTimeForRolloversAfterBeingOffWithTheAuthoritiesDown) {
+  for (std::uint64_t seed = 0; seed < 5; ++seed) {
+    Scene scene({.seed = seed, .period = 60s, .into_period = 1s});
+    scene.run(300s);
+    scene.reboot_host(scene.newest());
+    scene.publish();
+    for (int rollover = 0; rollover < 3; ++rollover) {
+      scene.run(scene.calendar().end(scene.period()) - scene.scheduler.wall() - 1s);
+      EXPECT_EQ(scene.publisher()->revision(next(scene.period())), 1U) << seed;
+      scene.run(2s);
+    }
+  }
+}
+
+TEST(Publisher, PaysOneSeatsLargeTollOnlyIfItCannotDoWithoutThatSeat) {
+  for (const bool needed : {false, true}) {
+    Scene scene({.only_service_arcs = true});
+    const auto seats = scene.seats();
+    if (needed) {
+      scene.kill(seats[1]);
+      scene.kill(seats[2]);
+    }
+    bool paid = false;
+    const auto courier = [&] { return std::make_unique<TollGate>(scene, seats[0], paid); };
+    PublisherPool pool(scene.scheduler, scene.random, scene.rings(scene.service));
+    Publisher publisher(pool, {scene.identity.public_key(),
+                               [&](Period period) { return scene.delegation(period); }, courier});
+    publisher.set_contents({});
+    scene.run_signed(20s);
+    EXPECT_EQ(publisher.status().revision, 1U);
+    EXPECT_EQ(paid, needed);
   }
 }
 

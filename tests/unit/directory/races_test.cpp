@@ -263,12 +263,42 @@ TEST_F(RunsTwice, AClientWithItsOldRosterFindsNoQuorum) {
   EXPECT_EQ(fetched(), 0U);
 }
 
+TEST_F(RunsTwice, ACopyHelpsToAcknowledgeNothingWhileItsOriginalHasAQuorum) {
+  cut_off({a, d, e, client});
+  copy(a);
+  settle();
+  EXPECT_FALSE(publishes());
+  EXPECT_THAT(publisher()->status().trouble, testing::HasSubstr("moved to a new address"));
+  cut_off({a, e, client});
+  EXPECT_TRUE(publishes());
+  route = [](Node relay) { return relay; };
+  EXPECT_EQ(fetched(), 0U);
+}
+
+TEST_F(RunsTwice, ARelayThatHasMovedCountsInFullOnceTheOthersHaveHeard) {
+  crash(a);
+  copy(a);
+  settle();
+  kill_all({d, e});
+  EXPECT_TRUE(publishes());
+}
+
 // The second limit in docs/promises.md.
-TEST_F(RunsTwice, AFetchIsOldIfTheClientAndKSeatsHaveHadNoRosterSince) {
+TEST_F(RunsTwice, AFetchCanBeOldIfTheCopyTookOverTheAddressToo) {
+  address = [usual = address, this](Node process) { return usual(relay_of(process)); };
   displace({a, d, e, client});
   cut_off({a, d, e, client});
   EXPECT_EQ(fetched(), 1U);
-  EXPECT_GT(counts.cut_off, 0U);
+  EXPECT_EQ(std::exchange(broken, ""), "k sure seats lack what was acknowledged");
+}
+
+TEST_F(RunsTwice, ACopyIsNotOneOfTheKWhenTheOtherSeatsAreBehindAlready) {
+  cut_off({d, e});
+  ASSERT_TRUE(publishes());
+  cut_off({a, d, e, client});
+  copy(a);
+  settle();
+  EXPECT_FALSE(publishes());
 }
 
 }  // namespace

@@ -300,6 +300,8 @@ void Schedule::restart(Node process) {
 
 // More freely than the authorities would: its relay may be well.
 void Schedule::remove(Node relay) {
+  // Those that were removed before may then come back.
+  if (odds(3)) world_.top_up(damages_.begin()->first);
   std::map<Period, std::vector<Node>> seats;
   for (const RingPtr& ring : world_.roster().rings()) {
     const Ring smaller = ring->without(world_.id(relay), 0);

@@ -16,6 +16,8 @@ class Schedule {
   // Whether a fetch was owed after the storm, and was so with seats still dead.
   bool owed() const { return owed_; }
   bool owed_with_seats_dead() const { return owed_with_seats_dead_; }
+  // Whether so many relays had moved that the arc could safely acknowledge nothing more.
+  bool held_up() const { return held_up_; }
 
  private:
   using Node = World::Node;
@@ -77,6 +79,7 @@ class Schedule {
   bool copying_ = false;
   bool two_hosts_ = false;
   bool owed_ = false;
+  bool held_up_ = false;
   bool owed_with_seats_dead_ = false;
 };
 

@@ -118,6 +118,10 @@ void Schedule::demand_publishing() {
   world_.run(0s);
   // A rollover would bring in another arc, and one that rejoins often is made to wait.
   if (world_.calendar().end(period) < world_.scheduler.wall() + 15s) return;
+  const auto states = world_.roster().ring(period)->states(world_.arc(period).index);
+  const auto proven = std::ranges::count(states, true, &SeatState::proven);
+  held_up_ = proven < world_.options.k;
+  if (held_up_) return world_.check(world_.counts.takeovers > 0, "too few seats are proven");
   const bool whole = world_.seats(SeatMark::kComplete).size() == seats.size();
   for (std::size_t i = 1; whole && i < world_.options.k; ++i)
     world_.crash(world_.holder(pick_seat()));

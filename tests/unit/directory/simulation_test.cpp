@@ -22,6 +22,7 @@ struct Totals {
   World::Counts counts;
   std::size_t owed = 0;
   std::size_t owed_with_seats_dead = 0;
+  std::size_t held_up = 0;
   // By seed.
   std::map<std::uint64_t, std::string> broken;
 
@@ -31,7 +32,7 @@ struct Totals {
     counts.fetches += world.counts.fetches;
     counts.marks += world.counts.marks;
     counts.takeovers += world.counts.takeovers;
-    counts.cut_off += world.counts.cut_off > 0 ? 1 : 0;
+    held_up += schedule.held_up() ? 1 : 0;
     owed += schedule.owed() ? 1 : 0;
     owed_with_seats_dead += schedule.owed_with_seats_dead() ? 1 : 0;
     if (!world.broken.empty()) broken[seed] = world.broken;
@@ -58,10 +59,9 @@ Totals run_schedules() {
   fmt::print(
       "{} of {} schedules broke a promise; {} acknowledgements, {} fetches, {} marks, {} "
       "takeovers; "
-      "{} ended with a fetch owed, {} with seats dead; {} met the limit of a relay that runs "
-      "twice\n",
+      "{} ended with a fetch owed, {} with seats dead; {} ended with fewer than k seats proven\n",
       totals.broken.size(), totals.schedules, counts.acknowledgements, counts.fetches, counts.marks,
-      counts.takeovers, totals.owed, totals.owed_with_seats_dead, counts.cut_off);
+      counts.takeovers, totals.owed, totals.owed_with_seats_dead, totals.held_up);
   return totals;
 }
 

@@ -28,6 +28,7 @@ World::World(const Options& options)
     machine.holder = relay;
     // The first two are one family, so that seats are sometimes not next to each other.
     listings.emplace_back(RelayInfo{.id = machine.id,
+                                    .addresses = {address(relay)},
                                     .incarnation = machine.incarnation,
                                     .kin = {.subnet4 = relay < 2 ? 1U : 0U},
                                     .relay_class = RelayClass::kVisible,
@@ -171,6 +172,12 @@ void World::publish(Node host) {
   publisher->set_contents(contents);
 }
 
+void World::reboot_host(std::size_t roster) {
+  hosts_[0].pool.reset();
+  start_view(service, roster);
+  hosts_[0].pool = std::make_unique<PublisherPool>(scheduler, random, rings(service));
+}
+
 void World::kill_host(Node host) {
   note_acknowledgements();
   hosts_[host - service].publisher.reset();
@@ -188,7 +195,7 @@ const World::Seen& World::look_up(LookupRequest request) {
                           start = scheduler.now()](const LookupResult& result) {
     seen.result = result;
     seen.took = scheduler.now() - start;
-    if (ours) check_result(result, asked, owed, start);
+    if (ours) check_result(result, asked, owed);
     seen.lookup.reset();
   };
   return seen;

@@ -61,8 +61,10 @@ class World {
   void mark(Node relay, SeatMark mark);
   // Marks it behind and replaces it. False if an arc of the service's cannot do without it.
   bool remove(Node relay);
-  // A recovery entry, which drops every ring.
-  void recover();
+  // Lets a later draw add the directories that the ring lacks.
+  void top_up(Period period) { announce(period); }
+  // A recovery entry on that roster. It leaves out those after.
+  void recover(std::size_t parent);
   void heartbeat() { sign({}); }
   // Gives a node that roster, if it is newer than its own.
   void teach(Node node, std::size_t roster);
@@ -73,6 +75,11 @@ class World {
   Task spread = [this] { after(20ms, [this] { teach_all(); }); };
   // Whether the roster may name a process in place of its relay's other one.
   std::function<bool(Node)> may_take_over = [](Node) { return true; };
+
+  // A copy runs on another machine than its original.
+  std::function<Endpoint(Node)> address = [](Node process) {
+    return Endpoint{.port = static_cast<std::uint16_t>(process)};
+  };
 
   // The relays. `restart` keeps the disk as it is, and begins with the given roster.
   void crash(Node process);
@@ -111,6 +118,8 @@ class World {
   // Publishes new contents, first starting the host from its key alone if it is dead.
   void publish() { publish(service); }
   void publish(Node host);
+  // With the network time of that roster, as after being switched off since. It must be dead.
+  void reboot_host(std::size_t roster);
   void kill_service() { kill_host(service); }
   void kill_host(Node host);
   // Null while it is dead.
@@ -155,8 +164,6 @@ class World {
     std::size_t fetches = 0;
     std::size_t marks = 0;
     std::size_t takeovers = 0;
-    // Old answers within the limit that docs/promises.md gives for a relay that runs twice.
-    std::size_t cut_off = 0;
   } counts;
 
   ManualScheduler scheduler;
@@ -182,7 +189,6 @@ class World {
     std::unique_ptr<Directory> directory;
     // The authorities' view of a relay.
     Node holder = 0;
-    Height taken_over = 0;
     std::optional<std::pair<Node, Incarnation>> enrolled;
   };
   struct Host {
@@ -209,7 +215,7 @@ class World {
   void agree();
 
   void note_acknowledgements();
-  void check_result(const LookupResult& result, Period asked, Acknowledged owed, Time start);
+  void check_result(const LookupResult& result, Period asked, Acknowledged owed);
 
   void send(Parcel parcel);
   void deliver(const Parcel& parcel, const Courier::Answered& reply);
@@ -223,8 +229,6 @@ class World {
   std::vector<Parcel> held_;
   std::vector<Machine> nodes_;
   Acknowledged acknowledged_;
-  // When the client last counted a process that its copy had displaced.
-  Time counted_displaced_ = Time::min();
   std::list<Seen> seen_;
   std::array<Host, 2> hosts_;
 };

@@ -20,8 +20,8 @@ void World::announce(Period period) {
   sign({wire::BeginDraw{{period}}, wire::EndDraw{random.draw<Digest>()}});
 }
 
-void World::recover() {
-  RosterEdit edit(roster());
+void World::recover(std::size_t parent) {
+  RosterEdit edit(*rosters_[parent]);
   edit.begin_epoch(epoch_of(roster().height()) + 1, scheduler.wall());
   rosters_.push_back(std::make_shared<Roster>(std::move(edit.state), std::move(edit.rings)));
 }
@@ -108,9 +108,9 @@ void World::agree() {
     }
     if (process != machine.holder) {
       machine.holder = process;
-      machine.taken_over = roster().height() + 1;
       ++counts.takeovers;
     }
+    line.addresses = {address(process)};
     line.incarnation = incarnation;
     line.down_since.reset();
     changes.emplace_back(line);

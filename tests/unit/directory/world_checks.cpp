@@ -37,29 +37,25 @@ void World::note_acknowledgements() {
   }
 }
 
-void World::check_result(const LookupResult& result, Period asked, Acknowledged owed, Time start) {
+void World::check_result(const LookupResult& result, Period asked, Acknowledged owed) {
   using Outcome = LookupResult::Outcome;
   check(result.outcome != Outcome::kBadDescriptor || tamper, "a fetch found only bad descriptors");
   if (result.outcome != Outcome::kFound && result.outcome != Outcome::kNotFound) return;
   ++counts.fetches;
-  const auto promise = [&](bool kept, const std::string& otherwise) {
-    if (kept || counted_displaced_ < start) return check(kept, otherwise);
-    ++counts.cut_off;
-  };
   const Fetched& found = result.found;
   const bool current = result.outcome == Outcome::kFound && found.period >= asked;
   // Whether the flag has a cause is for `Schedule::demand_fetch`, which knows what is owed.
-  promise(current || result.later_unknown || !owed.contains(asked),
-          "a fetch missed an acknowledged descriptor");
+  check(current || result.later_unknown || !owed.contains(asked),
+        "a fetch missed an acknowledged descriptor");
   const bool last_in_force = calendar().expiry(previous(asked)) > scheduler.wall();
-  promise(result.outcome == Outcome::kFound || !last_in_force || !owed.contains(previous(asked)),
-          "a fetch missed the last period's descriptor");
+  check(result.outcome == Outcome::kFound || !last_in_force || !owed.contains(previous(asked)),
+        "a fetch missed the last period's descriptor");
   if (result.outcome != Outcome::kFound || !owed.contains(found.period)) return;
   const auto& [revision, digest] = *owed[found.period].rbegin();
-  promise(
+  check(
       found.revision >= revision,
       fmt::format("a fetch gave revision {} after {} was acknowledged", found.revision, revision));
-  promise(found.revision != revision || found.digest == digest, "a fetch gave other bytes");
+  check(found.revision != revision || found.digest == digest, "a fetch gave other bytes");
 }
 
 void World::check_every_quorum(Period period) {
@@ -92,17 +88,14 @@ void World::check_every_quorum(Period period) {
     check(!relied_on.contains(node), "a sure and complete seat lacks what was acknowledged");
     // A client may have any roster that was ever signed.
     std::set<Node> quorum;
-    std::set<Node> displaced;
     for (const auto& [other, shown] : answers) {
       const Generation generation = shown.standing.generation;
       if (generation != worst.standing.generation || precedence_of(shown) > precedence_of(worst)) {
         continue;
       }
-      const Node relay = relay_of(other);
-      (nodes_[relay].taken_over > generation ? displaced : quorum).insert(relay);
+      quorum.insert(relay_of(other));
     }
     check(quorum.size() < options.k, "k sure seats lack what was acknowledged");
-    counts.cut_off += quorum.size() + displaced.size() >= options.k ? 1 : 0;
   }
 }
 

@@ -67,12 +67,6 @@ void World::deliver(const Parcel& parcel, const Courier::Answered& reply) {
     return to->handle_peer(id(message.from), parcel.request, reply);
   to->handle(parcel.request, [=, this](const Bytes& bytes) {
     auto answer = wire::decode<wire::DirectoryReply>(bytes).value();
-    const auto* shown = std::get_if<wire::Shown>(&answer);
-    const Height taken_over = nodes_[relay_of(message.to)].taken_over;
-    if (message.from == client && shown != nullptr && shown->standing.sure &&
-        shown->standing.generation < taken_over && rosters_[known(client)]->height() < taken_over) {
-      counted_displaced_ = scheduler.now();
-    }
     if (tamper) tamper(message.to, answer);
     reply(wire::encode(answer));
   });

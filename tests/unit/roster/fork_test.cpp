@@ -113,13 +113,15 @@ TEST_F(Fork, NothingIsAdoptedUntilARecoveryWhichOutranksAnyHeight) {
     EXPECT_EQ(take(node_, branch->chain), Adoption::kNothingNew);
   }
   const Bytes old_proof = node_.update_from(0);
+  const std::size_t rings = chosen.chain.roster()->rings().size();
+  ASSERT_GT(rings, 0U);
   chosen.recover(1, time_);
   grow(chosen, 2);
   for (Chain* node : {&node_, &left_.chain, &right_.chain}) {
     EXPECT_EQ(take(*node, chosen.chain), Adoption::kAdopted);
     EXPECT_EQ(node->adopt(old_proof), Adoption::kNothingNew);
     EXPECT_FALSE(node->forked());
-    EXPECT_TRUE(node->roster()->rings().empty());
+    EXPECT_EQ(node->roster()->rings().size(), rings);
   }
 }
 

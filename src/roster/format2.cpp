@@ -1,0 +1,43 @@
+#include "roster/format2.h"
+
+#include "roster/edit.h"
+#include "wire/codec.h"
+
+namespace lh::format2 {
+namespace {
+
+// Frozen: the layout of release 0.2.0.
+struct RingRecord {
+  Period period{};
+  WallTime announced{};
+  Digest seed;
+  std::vector<RingMember> members;
+  std::vector<std::uint16_t> removed;
+  Height height = 0;
+  std::vector<SeatRecord> seats;
+  LH_FIELDS(period, announced, seed, members, removed, height, seats)
+};
+
+struct Snapshot {
+  RosterState state;
+  std::vector<RingRecord> rings;
+  LH_FIELDS(state, rings)
+};
+
+}  // namespace
+
+std::optional<wire::Snapshot> open_snapshot(ByteSpan snapshot, const Digest& result) {
+  const auto old = wire::decode<Snapshot>(snapshot);
+  if (!old) return std::nullopt;
+  wire::Snapshot migrated{old->state};
+  std::vector<Digest> digests;
+  for (const RingRecord& ring : old->rings) {
+    digests.push_back(hash("ring", {wire::encode(ring)}));
+    migrated.rings.push_back({ring.period, ring.announced, ring.seed, ring.members, ring.removed,
+                              ring.height, ring.seats});
+  }
+  if (digest_of(old->state, digests) != result) return std::nullopt;
+  return migrated;
+}
+
+}  // namespace lh::format2

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <optional>
+
+#include "wire/chain.h"
+
+// Reads the rosters that release 0.2.0 signed. They differ only in that a ring has no top-ups.
+namespace lh::format2 {
+
+inline constexpr std::uint8_t kVersion = 2;
+
+// The migrated roster. Nothing unless `snapshot` has the digest `result`.
+std::optional<wire::Snapshot> open_snapshot(ByteSpan snapshot, const Digest& result);
+
+}  // namespace lh::format2
