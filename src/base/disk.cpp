@@ -10,6 +10,8 @@
 namespace lh {
 namespace {
 
+constexpr Duration kRetryGap = 2s;
+
 std::optional<std::string> failure_of(const Task& work) {
   try {
     work();
@@ -33,10 +35,23 @@ void run_on_disk(Scheduler& scheduler, Task work, DiskDone done) {
                            [failure, done = std::move(done)] { done(*failure); });
 }
 
+DiskDone within(Scheduler& scheduler, Duration limit, DiskDone done) {
+  const auto timer = std::make_shared<Timer>(scheduler);
+  timer->start(limit, [done] { done(std::string(kDiskHung)); });
+  return [timer, done = std::move(done)](const std::optional<std::string>& failure) {
+    if (!timer->running()) return;
+    timer->stop();
+    done(failure);
+  };
+}
+
 // Holds only the newest content, so a slow disk skips the ones between.
 class SavedFile::Slot {
  public:
   explicit Slot(Path path) : path_(std::move(path)) {}
+  Slot(const Slot&) = delete;
+  Slot& operator=(const Slot&) = delete;
+  ~Slot() { erase(content_); }
 
   const Path& path() const { return path_; }
 
@@ -47,10 +62,11 @@ class SavedFile::Slot {
   }
 
   // With nothing new to write, it gives the last write's failure.
-  std::optional<std::string> write() {
+  std::optional<std::string> write(bool keep_if_failed) {
     const std::lock_guard lock(writing_);
     std::optional<Bytes> content = take();
     if (content) failure_ = failure_of([&] { replace_file(path_, *content); });
+    if (failure_ && keep_if_failed) put_back(content);
     erase(content);
     return failure_;
   }
@@ -59,6 +75,11 @@ class SavedFile::Slot {
   std::optional<Bytes> take() {
     const std::lock_guard lock(filling_);
     return std::exchange(content_, std::nullopt);
+  }
+
+  void put_back(std::optional<Bytes>& content) {
+    const std::lock_guard lock(filling_);
+    if (!content_) content_.swap(content);
   }
 
   const Path path_;
@@ -71,25 +92,33 @@ class SavedFile::Slot {
 SavedFile::SavedFile(Scheduler& scheduler, Path path)
     : scheduler_(scheduler), slot_(std::make_shared<Slot>(std::move(path))) {}
 
-SavedFile::~SavedFile() { note(slot_->write()); }
+SavedFile::~SavedFile() { note(slot_->write(false)); }
 
 const Path& SavedFile::path() const { return slot_->path(); }
 
 void SavedFile::save(Bytes content, DiskDone done) {
   slot_->fill(std::move(content));
-  const Task write = [slot = slot_] {
-    if (const auto failure = slot->write()) throw Error(*failure);
+  write(std::move(done));
+}
+
+void SavedFile::write(DiskDone done) {
+  retry_.stop();
+  ++writes_;
+  const Task work = [slot = slot_] {
+    if (const auto failure = slot->write(true)) throw Error(*failure);
   };
-  run_on_disk(scheduler_, write,
+  run_on_disk(scheduler_, work,
               lifetime_.guard([this, done = std::move(done)](const auto& failure) {
                 note(failure);
+                if (--writes_ == 0 && failure) retry_.start(kRetryGap, [this] { write({}); });
                 if (done) done(failure);
               }));
 }
 
 bool SavedFile::save_now(Bytes content) {
   slot_->fill(std::move(content));
-  note(slot_->write());
+  retry_.stop();
+  note(slot_->write(false));
   return !failure_;
 }
 

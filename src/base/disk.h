@@ -13,7 +13,12 @@ using DiskDone = std::function<void(const std::optional<std::string>& failure)>;
 // Runs `work` on the disk's thread. A std::runtime_error that it throws becomes the failure.
 void run_on_disk(Scheduler& scheduler, Task work, DiskDone done);
 
-// A file that is replaced whole, again and again. It logs the first of a run of failures.
+inline constexpr std::string_view kDiskHung = "the disk has stopped answering";
+// Passes the outcome on to `done`, or else kDiskHung after `limit`, and then never the outcome.
+DiskDone within(Scheduler& scheduler, Duration limit, DiskDone done);
+
+// A file that is replaced whole, again and again. A failed write may have left the old content or
+// the new, so it is repeated until it works. It logs the first of a run of failures.
 class SavedFile {
  public:
   SavedFile(Scheduler& scheduler, Path path);
@@ -23,18 +28,23 @@ class SavedFile {
   const Path& path() const;
   // `done` runs once this content or a later one is on the disk, or has failed to get there.
   void save(Bytes content, DiskDone done = {});
-  // Waits for the disk. False if it refuses.
+  // Waits for the disk. False if it refuses, and then it is for the caller to try again.
   [[nodiscard]] bool save_now(Bytes content);
   // Of the last write to end.
   const std::optional<std::string>& failure() const { return failure_; }
+  // Whether the file is known to hold what it was last given.
+  bool settled() const { return writes_ == 0 && !failure_; }
 
  private:
   class Slot;
+  void write(DiskDone done);
   void note(const std::optional<std::string>& failure);
 
   Scheduler& scheduler_;
   const std::shared_ptr<Slot> slot_;
   std::optional<std::string> failure_;
+  std::size_t writes_ = 0;
+  Timer retry_{scheduler_};
   Lifetime lifetime_;
 };
 

@@ -9,11 +9,12 @@ namespace lh {
 // The route that a user's settings ask for. It must outlive the client or host that uses it.
 class Access final : public Route {
  public:
-  // Throws Error.
+  // Notes in the folder which kinds of setting it has. Throws Error, or UsageError if one that was
+  // noted is missing.
   Access(Loop& loop, const Path& state, AccessSettings settings);
 
-  // Whether the last daemon in that folder had a proxy or bridges. One that is started for the user
-  // has neither, and must not take its place.
+  // Whether the last daemon in that folder had any such setting. One that is started for the user
+  // has none, and must not take its place.
   static bool was_indirect(const Path& state);
 
   bool allows(const NodeId& id, const Endpoint& address) const override;

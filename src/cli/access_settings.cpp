@@ -117,12 +117,16 @@ Command with_access_options(Command command) {
        {"upstream-proxy", "URL", "Dial only through socks5://HOST:PORT or http://HOST:PORT"},
        {"bridge", "LINE", "Enter only through bridges; give at least one of each colour",
         Option::kList},
-       transport_program_option()});
+       transport_program_option(),
+       {"forget-route", "",
+        "Go without a proxy, bridges, ports or source that this folder has used",
+        Option::kSwitch}});
   return command;
 }
 
 AccessSettings read_access(const Arguments& arguments) {
-  AccessSettings access{.source = read_source(arguments)};
+  AccessSettings access{.source = read_source(arguments),
+                        .forget_route = arguments.flag("forget-route")};
   for (const Setting& ports : arguments.all("reachable-ports")) read_ports(ports, access);
   if (const Setting* proxy = arguments.find("upstream-proxy")) access.proxy = read_proxy(*proxy);
   read_bridges(arguments, access);

@@ -25,6 +25,8 @@ struct AccessSettings {
   std::optional<UpstreamProxy> proxy;
   std::vector<BridgeLine> bridges;
   std::vector<std::string> transport_program;
+  // The operator means to go without some of these, which the state folder has used.
+  bool forget_route = false;
 };
 
 // The command, with the options that `read_access` needs besides --source.

@@ -42,7 +42,8 @@ class OwnClient {
     }
     if (Access::was_indirect(arguments_["state"].path())) {
       throw Error(
-          "this client last had a proxy or bridges, and a new one would dial directly; "
+          "this client last had a proxy, bridges, a list of ports or a source, and a new one would "
+          "dial directly; "
           "start 'lanternhouse client' with its settings first");
     }
     const Path network = arguments_["network"].path();

@@ -51,13 +51,14 @@ int run_check(const Arguments& arguments) {
 }  // namespace
 
 void answer_checks(ControlServer& control, Client& client) {
-  control.handle("check", [&client](const Json& request, const Reply& reply) {
+  const auto on_check = [&client](const Json& request, const Reply& reply) {
     const auto service = requested_service(request, reply);
     if (!service) return;
     auto check = client.check(*service, requested_port(request));
     check->on_done = [reply](const Check::Report& report) { reply.send(report_json(report)); };
     reply.hold(std::move(check));
-  });
+  };
+  control.handle("check", {"address", "port"}, on_check);
 }
 
 Command check_command() {

@@ -20,7 +20,7 @@ std::string public_half(const Path& state, const ServiceKey& service) {
 }  // namespace
 
 void answer_keys(ControlServer& control, Loop& loop, const Path& state) {
-  control.handle("key", [&loop, state](const Json& request, const Reply& reply) {
+  const auto on_key = [&loop, state](const Json& request, const Reply& reply) {
     const auto service = requested_service(request, reply);
     if (!service) return;
     const auto key = std::make_shared<std::string>();
@@ -29,7 +29,8 @@ void answer_keys(ControlServer& control, Loop& loop, const Path& state) {
         [=](const auto& failure) {
           failure ? reply.fail("failed", *failure) : reply.send({{"key", *key}});
         });
-  });
+  };
+  control.handle("key", {"address"}, on_key);
 }
 
 Command client_key_command() {

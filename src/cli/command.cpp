@@ -32,6 +32,13 @@ Setting checked_config(const Setting& flags, const std::vector<Option>& options)
   return config;
 }
 
+std::vector<std::string> values_of(const Option& option, const Setting& arguments) {
+  if (option.kind == Option::kSwitch) return {arguments.flag(option.name) ? "true" : "false"};
+  std::vector<std::string> values;
+  for (const Setting& value : arguments.all(option.name)) values.push_back(value.text());
+  return values;
+}
+
 }  // namespace
 
 std::string Option::label() const {
@@ -55,6 +62,18 @@ Arguments::Arguments(std::vector<Option> options, Setting flags)
     if (given.empty() && option.required) fail(fmt::format("{} is required", option.label()));
     members.insert(members.end(), given.begin(), given.end());
   }
+}
+
+Arguments Arguments::reread(const std::vector<std::string_view>& changeable) const {
+  Arguments now(options_, flags_);
+  for (const Option& option : options_) {
+    if (std::ranges::count(changeable, option.name) > 0) continue;
+    if (values_of(option, now) == values_of(option, *this)) continue;
+    const std::vector<Setting> given = now.all(option.name);
+    (given.empty() ? now : given.front())
+        .fail(fmt::format("'{}' has changed, which takes a restart", option.name));
+  }
+  return now;
 }
 
 void print_line(std::string_view line) {

@@ -1,6 +1,6 @@
 #include "cli/control.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
 
@@ -25,6 +25,16 @@ Json parse_request(std::string_view line) {
   });
   if (!request.contains("command")) throw UsageError(R"(a request is {"command": NAME, ...})");
   return request;
+}
+
+void allow_only(const Json& request, const std::vector<std::string>& fields) {
+  for (const auto& field : request.items()) {
+    if (field.key() == "command" || std::ranges::count(fields, field.key()) > 0) continue;
+    throw UsageError(fields.empty()
+                         ? fmt::format("{}: unknown key; this request takes none", field.key())
+                         : fmt::format("{}: unknown key; the keys here are {}", field.key(),
+                                       fmt::join(fields, ", ")));
+  }
 }
 
 }  // namespace
@@ -52,6 +62,7 @@ class ControlConnection : public std::enable_shared_from_this<ControlConnection>
     say(failure(error, message));
   }
 
+  bool awaits(std::uint64_t number) const { return waiting_.contains(number); }
   bool listens() const { return listens_; }
   void announce(const Json& event) {
     if (!listens_) return;
@@ -101,6 +112,7 @@ class ControlConnection : public std::enable_shared_from_this<ControlConnection>
       if (request.contains("id")) id = request["id"];
       request.erase("id");
       if (request["command"] != "events") return server_.dispatch(request, reply);
+      allow_only(request, {});
       listens_ = true;
       reply.send({{"events", true}});
     });
@@ -147,14 +159,33 @@ class ControlConnection : public std::enable_shared_from_this<ControlConnection>
   std::vector<Task> hangup_tasks_;
 };
 
-std::shared_ptr<ControlConnection> Reply::waiting() const {
-  auto connection = connection_.lock();
-  return connection && connection->waiting_.contains(request_) ? connection : nullptr;
-}
+struct Reply::Debt {
+  Debt(std::weak_ptr<ControlConnection> connection, std::uint64_t number)
+      : asker(std::move(connection)), request(number) {}
+  Debt(const Debt&) = delete;
+  Debt& operator=(const Debt&) = delete;
+  // NOLINTNEXTLINE(bugprone-exception-escape): only for lack of memory.
+  ~Debt() { pay(otherwise); }
 
-void Reply::send(const Json& answer) const {
-  if (const auto connection = waiting()) connection->answer(request_, answer);
-}
+  std::shared_ptr<ControlConnection> waiting() const {
+    auto connection = asker.lock();
+    return connection && connection->awaits(request) ? connection : nullptr;
+  }
+  void pay(const Json& answer) const {
+    if (const auto connection = waiting()) connection->answer(request, answer);
+  }
+
+  std::weak_ptr<ControlConnection> asker;
+  std::uint64_t request;
+  Json otherwise = failure("failed", "what the request was waiting for has been removed");
+};
+
+Reply::Reply(std::weak_ptr<ControlConnection> connection, std::uint64_t request)
+    : debt_(std::make_shared<Debt>(std::move(connection), request)) {}
+
+void Reply::send(const Json& answer) const { debt_->pay(answer); }
+
+void Reply::otherwise(const Json& answer) const { debt_->otherwise = answer; }
 
 void Reply::fail(std::string_view error, std::string_view message) const {
   send(failure(error, message));
@@ -173,13 +204,13 @@ void Reply::attempt(const Task& work) const {
 }
 
 void Reply::hold(std::shared_ptr<void> work) const {
-  if (const auto connection = waiting()) {
-    connection->waiting_[request_].work.push_back(std::move(work));
+  if (const auto connection = debt_->waiting()) {
+    connection->waiting_[debt_->request].work.push_back(std::move(work));
   }
 }
 
 void Reply::on_hangup(Task task) const {
-  if (const auto connection = connection_.lock()) {
+  if (const auto connection = debt_->asker.lock()) {
     connection->hangup_tasks_.push_back(std::move(task));
   } else {
     task();
@@ -190,8 +221,9 @@ ControlServer::ControlServer(Loop& loop, const Path& socket) : loop_(loop) {
   listener_.emplace(loop, socket, [this](auto accepted) { accept(std::move(accepted)); });
 }
 
-void ControlServer::handle(const std::string& command, Handler handler) {
-  handlers_[command] = std::move(handler);
+void ControlServer::handle(const std::string& command, std::vector<std::string> fields,
+                           Handler handler) {
+  handlers_[command] = {std::move(fields), std::move(handler)};
 }
 
 void ControlServer::close() {
@@ -223,7 +255,8 @@ void ControlServer::dispatch(const Json& request, const Reply& reply) const {
     return reply.fail("unknown_command",
                       fmt::format("the daemon in that state folder does not take '{}'", command));
   }
-  handler->second(request, reply);
+  allow_only(request, handler->second.fields);
+  handler->second.handler(request, reply);
 }
 
 }  // namespace lh

@@ -13,15 +13,17 @@ namespace lh {
 class ControlConnection;
 
 // The way back to whoever asked. It may be copied and kept. Once the request is answered, or its
-// connection has ended, `send`, `fail` and `hold` do nothing.
+// connection has ended, `send`, `fail` and `hold` do nothing. A request whose last Reply is
+// destroyed fails, so that whatever ends answers those that wait for it.
 class Reply {
  public:
-  Reply(std::weak_ptr<ControlConnection> connection, std::uint64_t request)
-      : connection_(std::move(connection)), request_(request) {}
+  Reply(std::weak_ptr<ControlConnection> connection, std::uint64_t request);
 
   // An answer with an "error" (and a "message") is a failure.
   void send(const Json& answer) const;
   void fail(std::string_view error, std::string_view message) const;
+  // The answer to give, in place of a failure, if the last Reply is destroyed.
+  void otherwise(const Json& answer) const;
   // Runs `work` now, and fails the request with whatever that throws.
   void attempt(const Task& work) const;
 
@@ -31,10 +33,8 @@ class Reply {
   void on_hangup(Task task) const;
 
  private:
-  std::shared_ptr<ControlConnection> waiting() const;
-
-  std::weak_ptr<ControlConnection> connection_;
-  std::uint64_t request_;
+  struct Debt;
+  std::shared_ptr<Debt> debt_;
 };
 
 class ControlServer {
@@ -44,7 +44,8 @@ class ControlServer {
 
   ControlServer(Loop& loop, const Path& socket);
 
-  void handle(const std::string& command, Handler handler);
+  // A request with any field but these, "command" and "id" is refused.
+  void handle(const std::string& command, std::vector<std::string> fields, Handler handler);
   // Sends a line to each connection that has asked for "events".
   void announce(const Json& event);
   bool has_listeners() const;
@@ -56,8 +57,13 @@ class ControlServer {
   void accept(std::unique_ptr<Socket> socket);
   void dispatch(const Json& request, const Reply& reply) const;
 
+  struct Known {
+    std::vector<std::string> fields;
+    Handler handler;
+  };
+
   Loop& loop_;
-  std::map<std::string, Handler> handlers_;
+  std::map<std::string, Known> handlers_;
   std::map<const ControlConnection*, std::shared_ptr<ControlConnection>> connections_;
   std::optional<Listener> listener_;
 };

@@ -69,6 +69,8 @@ Daemon::Daemon(const Arguments& arguments, std::string role)
   loop_.on_signal(SIGINT, [this] { stop(); });
   loop_.on_signal(SIGHUP, [this] { on_hang_up_(); });
   trim(kTrimGap);
+  // Starts the disk's thread, which the limit on processes may not allow later.
+  loop_.on_disk_thread([] {}, [] {});
   log::divert([this](std::string_view line) { log_.write(line); });
 }
 
@@ -105,16 +107,21 @@ void Daemon::trim(Duration delay) {
 
 int Daemon::run(const std::function<Json()>& status) {
   role_status_ = status;
-  control_.handle("status", [this](const Json& /*request*/, const Reply& reply) {
-    const Task answer = [this, reply] { reply.send(this->status()); };
+  control_.handle("status", {}, [this](const Json& /*request*/, const Reply& reply) {
+    const Task answer = [this, reply] {
+      const Json now = this->status();
+      reply.send(now);
+      // A change is one from what a listener may have seen, however soon it comes.
+      if (control_.has_listeners()) announce_changes(now);
+    };
     disk_ ? disk_->refresh(answer) : answer();
   });
-  control_.handle("reload", [this](const Json& /*request*/, const Reply& reply) {
+  control_.handle("reload", {}, [this](const Json& /*request*/, const Reply& reply) {
     try_reloading([reply](const auto& failure) {
       failure ? reply.fail("failed", *failure) : reply.send({{"reloaded", true}});
     });
   });
-  announce_changes();
+  watch_for_changes();
   log_troubles();
   warn_of_open_keys(state_.path());
   log::info("Lanternhouse {} {} started", LH_VERSION, role_);
@@ -163,11 +170,18 @@ void Daemon::log_troubles() {
   }
 }
 
+void Daemon::watch_for_changes() {
+  next_announcement_.start(kAnnounceEvery, [this] { watch_for_changes(); });
+  control_.has_listeners() ? announce_changes(status()) : announced_.clear();
+}
+
+void Daemon::announce_removal(const std::string& name, const std::string& address) {
+  announced_.erase(name);
+  control_.announce({{"event", "removed"}, {"name", name}, {"address", address}});
+}
+
 // Events are the changes in `status`, so the two can never disagree.
-void Daemon::announce_changes() {
-  next_announcement_.start(kAnnounceEvery, [this] { announce_changes(); });
-  if (!control_.has_listeners()) return announced_.clear();
-  const Json now = status();
+void Daemon::announce_changes(const Json& now) {
   std::map<std::string, Json> events;
   events[""] = {{"event", now.value("healthy", false) ? "healthy" : "unhealthy"}};
   for (const Json& service : now.value("services", Json::array())) {
@@ -175,11 +189,6 @@ void Daemon::announce_changes() {
         {"event", service["reachable"] == true ? "reachable" : "unreachable"},
         {"name", service["name"]},
         {"address", service["address"]}};
-  }
-  for (auto& [subject, event] : announced_) {
-    if (events.contains(subject)) continue;
-    event["event"] = "removed";
-    control_.announce(event);
   }
   for (const auto& [subject, event] : events) {
     if (announced_[subject] != event) control_.announce(event);

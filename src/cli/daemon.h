@@ -41,6 +41,9 @@ class Daemon {
   // Answers `status` until SIGTERM or SIGINT, and returns the exit status.
   int run(const std::function<Json()>& status);
 
+  // The event for a service that has left `status`. A look now and then could miss that.
+  void announce_removal(const std::string& name, const std::string& address);
+
   // Gives free heap back to the system, after `delay` and then at intervals.
   void trim(Duration delay = {});
 
@@ -57,7 +60,8 @@ class Daemon {
   void stop();
   std::set<std::string> trouble_in_status() const;
   void try_reloading(const DiskDone& done) const;
-  void announce_changes();
+  void watch_for_changes();
+  void announce_changes(const Json& now);
   void log_troubles();
 
   std::string role_;

@@ -49,7 +49,7 @@ void answer_doors(ControlServer& control, Loop& loop, Client& client,
                   std::function<void(std::size_t)> on_count) {
   const auto count = [open = std::make_shared<std::size_t>(),
                       on_count = std::move(on_count)](int change) { on_count(*open += change); };
-  control.handle("door", [&, count](const Json& request, const Reply& reply) {
+  const auto on_door = [&, count](const Json& request, const Reply& reply) {
     Proxy::MakeDialect dialect = [] { return std::make_unique<HttpProxy>(); };
     if (request.value("streams", false)) {
       dialect = [receipts = request.value("receipts", false)] {
@@ -70,7 +70,8 @@ void answer_doors(ControlServer& control, Loop& loop, Client& client,
     count(1);
     reply.on_hangup([door, files, count] { count(-1); });
     reply.send({{"listen", door->endpoint().to_string()}});
-  });
+  };
+  control.handle("door", {"streams", "receipts"}, on_door);
 }
 
 }  // namespace lh

@@ -23,14 +23,15 @@ Json result_json(const LookupResult& result) {
 }  // namespace
 
 void answer_fetches(ControlServer& control, Client& client) {
-  control.handle("fetch", [&client](const Json& request, const Reply& reply) {
+  const auto on_fetch = [&client](const Json& request, const Reply& reply) {
     const auto service = requested_service(request, reply);
     if (!service) return;
     auto fetch = client.fetch(*service);
     fetch->on_found = [reply](const LookupResult& result) { reply.send(result_json(result)); };
     fetch->on_failed = [reply](const Failure& failure) { reply.send(failure_json(failure)); };
     reply.hold(std::move(fetch));
-  });
+  };
+  control.handle("fetch", {"address", "port"}, on_fetch);
 }
 
 Command fetch_command() {

@@ -173,7 +173,7 @@ Json held_motions(const Authority& authority) {
 }
 
 void answer_votes(ControlServer& control, Authority& authority) {
-  control.handle("vote", [&authority](const Json& request, const Reply& reply) {
+  const auto on_vote = [&authority](const Json& request, const Reply& reply) {
     const auto text = request.at("motion").get<std::string>();
     Bytes bytes(text.size() / 2);
     auto motion = from_hex(text, bytes) ? wire::decode<wire::Motion>(bytes) : std::nullopt;
@@ -189,7 +189,8 @@ void answer_votes(ControlServer& control, Authority& authority) {
       throw Error("this authority has no such vote waiting");
     }
     reply.send({{"votes_needed", quorum_of(all)}, {"waiting", waiting_motions(authority)}});
-  });
+  };
+  control.handle("vote", {"motion", "withdraw"}, on_vote);
 }
 
 Command authority_vote_command() {

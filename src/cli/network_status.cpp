@@ -166,7 +166,7 @@ std::string network_text(const Json& answer, bool each_relay) {
 }  // namespace
 
 void answer_network_status(ControlServer& control, const Authority& authority) {
-  control.handle("network", [&authority](const Json& /*request*/, const Reply& reply) {
+  control.handle("network", {}, [&authority](const Json& /*request*/, const Reply& reply) {
     reply.send(network_json(authority));
   });
 }

@@ -88,15 +88,17 @@ void answer_recovery(ControlServer& control, Authority& authority,
                 {"relays_heard", status["relays_heard"]},
                 {"relays_up", status["relays_up"]}};
   };
-  control.handle("draft recovery", [=, &authority](const Json& request, const Reply& reply) {
+  const auto on_draft = [=, &authority](const Json& request, const Reply& reply) {
     reply.send(hand_back(
         authority.draft_recovery(load_recovery(file).parent, request.value("force", false))));
-  });
-  control.handle("sign recovery", [=, &authority](const Json& /*request*/, const Reply& reply) {
+  };
+  control.handle("draft recovery", {"force"}, on_draft);
+  const auto on_sign = [=, &authority](const Json& /*request*/, const Reply& reply) {
     Recovery recovery = load_recovery(file);
     authority.sign_recovery(recovery);
     reply.send(hand_back(recovery));
-  });
+  };
+  control.handle("sign recovery", {}, on_sign);
 }
 
 Command recovery_draft_command() {

@@ -22,6 +22,19 @@ std::size_t read_threads(const Arguments& arguments) {
   return std::clamp(std::thread::hardware_concurrency(), 1U, kMostUsefulThreads);
 }
 
+// What a running host can change.
+struct Reloadable {
+  explicit Reloadable(const Arguments& arguments)
+      : services(read_services(arguments)), drain(arguments["drain"].duration()) {}
+  static std::vector<std::string_view> options() {
+    return {"port",  "framed",  "early-data", "private", "service",
+            "empty", "standby", "take-over",  "drain"};
+  }
+
+  std::vector<ServiceConfig> services;
+  Duration drain;
+};
+
 void warn_of_loopback(const std::vector<ServiceConfig>& configs) {
   if (const auto warning = loopback_warning(configs)) log::warning("{}", *warning);
 }
@@ -48,9 +61,10 @@ int serve(const Arguments& arguments) {
   options.pin_third_hop = arguments.flag("pin-third-hop");
   options.points_at_seats = !arguments.flag("separate-hello");
   options.threads = read_threads(arguments) - 1;
-  options.services = read_services(arguments);
+  Reloadable given(arguments);
+  options.services = std::move(given.services);
   options.network = NetworkFile::load(arguments["network"].path());
-  const Duration longest_drain = arguments["drain"].duration();
+  Duration longest_drain = given.drain;
   const auto metrics_address = read_metrics_address(arguments);
 
   Daemon daemon(arguments, "host");
@@ -65,6 +79,9 @@ int serve(const Arguments& arguments) {
   host.on_reachable = [&](const std::string& name, const ServiceKey& key) {
     if (!control.reached(name)) daemon.print(name + " " + format_address(key));
   };
+  host.on_removed = [&](const std::string& name, const ServiceKey& key) {
+    daemon.announce_removal(name, format_address(key));
+  };
   std::optional<MetricsServer> metrics;
   if (metrics_address) {
     metrics.emplace(daemon.loop(), *metrics_address, [&] {
@@ -74,16 +91,21 @@ int serve(const Arguments& arguments) {
   }
   daemon.troubles = [&] { return troubles_of(daemon.status(), control); };
   daemon.reload = [&](const DiskDone& done) {
-    const std::vector<ServiceConfig> configs = read_services(arguments.reread());
-    host.prepare(configs, true, [&host, configs, done](const auto& failure) {
+    const Arguments now = arguments.reread(Reloadable::options());
+    if (NetworkFile::load(now["network"].path()).id() != options.network.id()) {
+      now["network"].fail("this is now another network's file; restart to change networks");
+    }
+    const Reloadable next(now);
+    host.prepare(next.services, true, [&host, &longest_drain, next, done](const auto& failure) {
       if (failure) return done(failure);
       try {
-        host.configure(configs);
+        host.configure(next.services);
       } catch (const std::runtime_error& error) {
         return done(error.what());
       }
-      warn_of_loopback(configs);
-      log::info("reloaded: {} services", configs.size());
+      longest_drain = next.drain;
+      warn_of_loopback(next.services);
+      log::info("reloaded: {} services", next.services.size());
       done(std::nullopt);
     });
   };

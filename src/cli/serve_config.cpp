@@ -8,6 +8,7 @@
 #include "crypto/address.h"
 #include "crypto/client_key_text.h"
 #include "crypto/key_file.h"
+#include "service/alias.h"
 
 namespace lh {
 namespace {
@@ -23,6 +24,9 @@ Port read_port(const Setting& setting) {
     port.name = backend.host_name();
   }
   if (!port.name) port.backend = read_socket(backend);
+  if (auto* endpoint = std::get_if<Endpoint>(&port.backend); endpoint != nullptr && !port.name) {
+    *endpoint = as_dialled(*endpoint);
+  }
   if (port.name && port.name->port == 0) backend.fail("a backend's port cannot be 0");
   port.proxy_header = setting.flag("proxy-header");
   port.client_header = setting.flag("client-header");

@@ -37,33 +37,37 @@ Secret read_secret(const Setting& setting) {
 }
 
 DiskDone once_stored(const Reply& reply, const Task& then) {
-  return
-      [=](const auto& failure) { failure ? reply.fail("failed", *failure) : reply.attempt(then); };
+  return [=](const auto& failure) {
+    if (!failure) return reply.attempt(then);
+    reply.fail(*failure == kDiskHung ? "timeout" : "failed", *failure);
+  };
 }
 
 }  // namespace
 
 HostControl::HostControl(Loop& loop, Host& host, ControlServer& server, Path state)
     : loop_(loop), host_(host), state_(std::move(state)) {
-  server.handle("publish", std::bind_front(&HostControl::publish, this));
-  server.handle("add", std::bind_front(&HostControl::add, this));
-  server.handle("remove", std::bind_front(&HostControl::remove, this));
-  server.handle("list", std::bind_front(&HostControl::list, this));
-  server.handle("allow", std::bind_front(&HostControl::allow, this));
-  server.handle("revoke", std::bind_front(&HostControl::revoke, this));
+  server.handle("publish", {"name"}, std::bind_front(&HostControl::publish, this));
+  server.handle("add",
+                {"name", "ports", "address", "private", "clients", "framed", "early-data", "key",
+                 "ephemeral"},
+                std::bind_front(&HostControl::add, this));
+  server.handle("remove", {"name"}, std::bind_front(&HostControl::remove, this));
+  server.handle("list", {}, [this](const Json& /*request*/, const Reply& reply) { list(reply); });
+  server.handle("allow", {"name", "client", "key"}, std::bind_front(&HostControl::allow, this));
+  server.handle("revoke", {"name", "client"}, std::bind_front(&HostControl::revoke, this));
 }
 
-Setting HostControl::fields(const Json& request, const std::vector<std::string_view>& known) const {
+Setting HostControl::fields(const Json& request) const {
   Setting root{.folder = state_};
   for (const auto& field : request.items()) {
     if (field.key() != "command") add_member(root, field.key(), field.value());
   }
-  root.allow_only(known);
   return root;
 }
 
 void HostControl::publish(const Json& request, const Reply& reply) {
-  const Setting given = fields(request, {"name"});
+  const Setting given = fields(request);
   const std::vector<std::string> names = host_.names();
   if (given.members.empty() && names.size() != 1) {
     throw UsageError(fmt::format("name one of this host's {} services", names.size()));
@@ -77,24 +81,26 @@ void HostControl::publish(const Json& request, const Reply& reply) {
 }
 
 void HostControl::add(const Json& request, const Reply& reply) {
-  const Setting given = fields(request, {"name", "ports", "address", "private", "clients", "framed",
-                                         "early-data", "key", "ephemeral"});
+  const Setting given = fields(request);
   ServiceConfig config = read_service(given);
   const bool ephemeral = given.flag("ephemeral");
   if (const Setting* key = given.find("key")) config.key = read_secret(*key);
   if (ephemeral && !config.key) config.key = Secret::generate();
-  host_.prepare({config}, false,
-                once_stored(reply, [=, this] { finish_adding(config, ephemeral, reply); }));
+  const Time deadline = loop_.now() + kLongestAdd;
+  host_.prepare({config}, false, once_stored(reply, [=, this] {
+                  finish_adding(config, ephemeral, deadline, reply);
+                }));
 }
 
-void HostControl::finish_adding(const ServiceConfig& config, bool ephemeral, const Reply& reply) {
+void HostControl::finish_adding(const ServiceConfig& config, bool ephemeral, Time deadline,
+                                const Reply& reply) {
   const std::string& name = config.name;
   const Service& service = host_.add(config);
   Added& added = added_.try_emplace(name, loop_, reply).first->second;
   added.ephemeral = ephemeral;
   added.answer = {{"name", name}, {"address", format_address(service.key())}};
   if (const auto warning = loopback_warning({&config, 1})) added.answer["warning"] = *warning;
-  added.limit.start(kLongestAdd, [this, name, &service] {
+  added.limit.start_at(deadline, [this, name, &service] {
     end(name, "timeout", "the service was not added: " + service.trouble().value_or("too slow"));
   });
   if (!ephemeral) return;
@@ -121,7 +127,7 @@ void HostControl::end(const std::string& name, std::string_view error, std::stri
 }
 
 void HostControl::remove(const Json& request, const Reply& reply) {
-  const std::string name = fields(request, {"name"})["name"].word();
+  const std::string name = fields(request)["name"].word();
   host_.require(name);
   if (!added_.contains(name)) {
     throw UsageError("that service is in the host's configuration; remove it there, and reload");
@@ -130,8 +136,7 @@ void HostControl::remove(const Json& request, const Reply& reply) {
   reply.send({{"removed", name}});
 }
 
-void HostControl::list(const Json& request, const Reply& reply) {
-  fields(request, {});
+void HostControl::list(const Reply& reply) {
   Json services = Json::array();
   for (const std::string& name : host_.names()) {
     const Service& service = host_.require(name);
@@ -145,20 +150,22 @@ void HostControl::list(const Json& request, const Reply& reply) {
 }
 
 void HostControl::allow(const Json& request, const Reply& reply) {
-  const Setting given = fields(request, {"name", "client", "key"});
+  const Setting given = fields(request);
   const std::string name = given["name"].word();
   const std::string client = read_name(given["client"]);
   const auto answer = [reply, client](const std::optional<Acknowledgement>& done) {
     reply.send({{"allowed", client}, {"published", done.has_value()}});
   };
   host_.allow(name, client, read_client_key(given["key"]), once_stored(reply, [=, this] {
-                Service& service = host_.require(name);
-                service.serving() ? service.publish(answer) : answer(std::nullopt);
+                // The client stays on the list, even if the service is removed.
+                reply.otherwise({{"allowed", client}, {"published", false}});
+                Service* service = host_.find(name);
+                if (service != nullptr && !service->standing_by()) service->publish(answer);
               }));
 }
 
 void HostControl::revoke(const Json& request, const Reply& reply) {
-  const Setting given = fields(request, {"name", "client"});
+  const Setting given = fields(request);
   const std::string client = given["client"].word();
   host_.revoke(given["name"].word(), client, once_stored(reply, [=] {
                  reply.send({{"revoked", client}});

@@ -31,12 +31,13 @@ class HostControl {
 
   void publish(const Json& request, const Reply& reply);
   void add(const Json& request, const Reply& reply);
-  void finish_adding(const ServiceConfig& config, bool ephemeral, const Reply& reply);
+  void finish_adding(const ServiceConfig& config, bool ephemeral, Time deadline,
+                     const Reply& reply);
   void remove(const Json& request, const Reply& reply);
-  void list(const Json& request, const Reply& reply);
+  void list(const Reply& reply);
   void allow(const Json& request, const Reply& reply);
   void revoke(const Json& request, const Reply& reply);
-  Setting fields(const Json& request, const std::vector<std::string_view>& known) const;
+  Setting fields(const Json& request) const;
   void end(const std::string& name, std::string_view error, std::string_view why);
 
   Loop& loop_;

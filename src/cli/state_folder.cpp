@@ -5,6 +5,7 @@
 #include <sys/file.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <thread>
 
 #include "base/error.h"
@@ -39,11 +40,14 @@ FolderLock::~FolderLock() { close(descriptor_); }
 StateFolder::StateFolder(Path path) : path_(std::move(path)), lock_(path_, kDyingTime) {
   const Path file = path_ / "version";
   const std::optional<Bytes> version = read_file(file);
-  if (!version) {
+  // A crash can leave a file empty, or full of zeros. Each other file names its own format.
+  if (!version || std::ranges::all_of(*version, [](std::uint8_t byte) { return byte <= ' '; })) {
     rewrite_version()();
   } else if (text_of(*version) != kVersion) {
     throw Error(
-        fmt::format("{} is damaged, or from a later version of Lanternhouse", file.string()));
+        fmt::format("{} is damaged, or from a later version of Lanternhouse; delete it only if no "
+                    "later version has used this folder",
+                    file.string()));
   }
 }
 

@@ -40,8 +40,13 @@ NameLookup::NameLookup(Scheduler& scheduler, const HostName& name) : next_look_(
     }
   });
   result_ = task.get_future();
-  std::thread(std::move(task)).detach();
-  next_look_.start(1ms, [this] { look(); });
+  try {
+    std::thread(std::move(task)).detach();
+    next_look_.start(1ms, [this] { look(); });
+  } catch (const std::system_error&) {
+    // The user is at its limit of processes.
+    next_look_.start(0s, [this] { on_done({}); });
+  }
 }
 
 void NameLookup::look() {

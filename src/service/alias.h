@@ -2,10 +2,21 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+
 #include "runtime/socket.h"
 
 // Two ways to tell a backend which session a connection belongs to, by the session's random alias.
 namespace lh {
+
+// Where a dial to that address goes: the kernel takes 0.0.0.0 and :: for loopback.
+inline Endpoint as_dialled(Endpoint backend) {
+  const auto host = std::span(backend.ip).last(backend.is_v4() ? 4 : 16);
+  if (std::ranges::any_of(host, std::identity())) return backend;
+  if (backend.is_v4()) host.front() = 127;
+  host.back() = 1;
+  return backend;
+}
 
 // An address in 127.0.0.0/8 to dial from, if the backend is there. It is never in 127.0.0.0/16,
 // which servers trust more often.

@@ -79,17 +79,22 @@ void Backend::look() {
 void Backend::probe() {
   // A probe that hangs is given up by the next.
   next_probe_.start(kProbeGap, [this] { probe(); });
+  if (probe_) {
+    refusing_ = false;
+    hear_nothing();
+  }
   if (!name_) return try_address();
-  // An address that says nothing for that long is as good as down.
   probe_moves_ = 0;
   if (probe_) move_on(address_, probe_moves_);
   if (!named_.empty()) try_address();
   if (lookup_) return;
   lookup_.emplace(loop_, *name_).on_done = [this](std::vector<Endpoint> found) {
     lookup_.reset();
+    std::ranges::transform(found, found.begin(), as_dialled);
     if (found.empty() || std::ranges::is_permutation(found, named_)) return;
     named_ = std::move(found);
     address_ = named_.front();
+    unseen_ = true;
     probe_moves_ = 0;
     try_address();
   };
@@ -117,19 +122,32 @@ bool Backend::move_on(const SocketAddress& failed, std::size_t& moves) {
 }
 
 void Backend::learn(std::error_code outcome) {
-  if (means_down(outcome)) return set_up(false);
-  if (outcome) return;
+  if (outcome && !means_down(outcome)) return;
+  silent_since_.reset();
+  refusing_ =
+      outcome == std::errc::connection_refused || outcome == std::errc::no_such_file_or_directory;
+  if (outcome) return set_up(false);
   unseen_ = unseen_ || !up_;
   set_up(true);
 }
 
+// It may only have a full backlog, so it stays up for as long as a visitor would wait.
+void Backend::hear_nothing() {
+  if (!silent_since_) silent_since_ = loop_.now();
+  if (unseen_ && loop_.now() - *silent_since_ >= kLongestStall) up_ = false;
+  probe_soon();
+}
+
 void Backend::set_up(bool up) {
   up_ = up;
-  if (up) {
-    next_probe_.stop();
-  } else if (!next_probe_.running()) {
-    next_probe_.start(kProbeGap, [this] { probe(); });
-  }
+  if (!up) return probe_soon();
+  silent_since_.reset();
+  probe_.reset();
+  next_probe_.stop();
+}
+
+void Backend::probe_soon() {
+  if (!next_probe_.running()) next_probe_.start(kProbeGap, [this] { probe(); });
 }
 
 bool Backend::backed_up() const {
@@ -191,16 +209,19 @@ void BackendDial::connect() {
         // dial.
         dialled_ = backend_->loop_.now();
         const Duration usual = kLeastPatience + 2 * backend_->round_trip_;
-        step_.start(doubled(usual, tries_++ / 2, kMostPatience), [this] { wait(); });
+        step_.start(doubled(usual, tries_++ / 2, kMostPatience), [this] { time_out(); });
       }));
 }
 
 void BackendDial::connected(std::error_code error) {
   step_.stop();
   if (means_no_room(error)) return wait();
-  if (means_down(error) && backend_->move_on(address_, moves_)) return connect();
+  if (means_down(error) &&
+      (backend_->move_on(address_, moves_) || address_ != backend_->address_)) {
+    return connect();
+  }
   backend_->learn(error);
-  if (error) return on_failed(false);
+  if (error) return on_failed(!means_down(error));
   backend_->last_taken_ = backend_->loop_.now();
   backend_->round_trip_ = backend_->last_taken_ - dialled_;
   if (place_) backend_->window_ = std::min(backend_->window_ + 1, kMostWindow);
@@ -211,6 +232,12 @@ void BackendDial::hand_over(std::unique_ptr<Pipe> pipe) {
   if (!pipe) return on_failed(true);
   pipe->hold(std::move(file_));
   on_connected(std::move(pipe));
+}
+
+void BackendDial::time_out() {
+  backend_->hear_nothing();
+  if (!backend_->up_ && !backend_->refusing_) return on_failed(false);
+  wait();
 }
 
 void BackendDial::wait() {

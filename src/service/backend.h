@@ -15,7 +15,8 @@ class BackendDial;
 //
 // A local one is watched through the kernel, so it gets no connection but its visitors'. One that
 // the kernel cannot see is taken to be as the last connection found it. While a backend is down it
-// is dialled every few seconds, which it can notice only once.
+// is dialled every few seconds, which it can notice only once. So is one that has fallen silent,
+// until it answers; after a minute that counts as down.
 //
 // Dials that find its backlog full wait in a queue here. The kernel would send them all again at
 // the same moments, ever further apart, and few would get in each time.
@@ -29,6 +30,10 @@ class Backend {
 
   // It never waits.
   bool is_up();
+  // Also if it refused the last dial, and only another can show whether it is back.
+  bool is_worth_dialling() { return is_up() || (unseen_ && refusing_); }
+  // Whether a dial is sure to be taken at once, as far as is known.
+  bool is_ready() const { return up_ && !has_queue(); }
   bool has_queue() const { return !queue_.empty(); }
   // Whether the queue is so slow that new visitors should be turned away.
   bool backed_up() const;
@@ -43,7 +48,9 @@ class Backend {
   // False if it has no other, or has been round them all.
   bool move_on(const SocketAddress& failed, std::size_t& moves);
   void learn(std::error_code outcome);
+  void hear_nothing();
   void set_up(bool up);
+  void probe_soon();
   void give_turns(Duration pause);
 
   Loop& loop_;
@@ -56,6 +63,9 @@ class Backend {
   bool up_ = !name_;
   // The kernel has not shown it since it came up, so its silence means nothing.
   bool unseen_ = true;
+  bool refusing_ = false;
+  // Since when no dial has been answered in any way.
+  std::optional<Time> silent_since_;
   // Each visit gets a look of its own, until they come faster than this.
   Allowance<> looks_{10ms, 20};
   Queue queue_;
@@ -92,6 +102,7 @@ class BackendDial {
   void connect();
   void connected(std::error_code error);
   void hand_over(std::unique_ptr<Pipe> pipe);
+  void time_out();
   void wait();
   void review();
 

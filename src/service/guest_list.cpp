@@ -58,9 +58,9 @@ std::optional<GuestList> load_guests(const Path& file) {
   return guests;
 }
 
-void save_guests(const Path& file, const GuestList& guests) {
-  replace_file(file, bytes_of(fmt::format("{} = \"{}\"\n{}", kChecksumKey, checksum(guests),
-                                          lines_of(guests))));
+Bytes stored_form(const GuestList& guests) {
+  return copy_of(
+      bytes_of(fmt::format("{} = \"{}\"\n{}", kChecksumKey, checksum(guests), lines_of(guests))));
 }
 
 Readers all_clients(const ServiceConfig& config, const GuestList& guests) {

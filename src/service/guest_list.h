@@ -11,8 +11,8 @@ using GuestList = std::map<std::string, DhPublic>;
 
 // Nothing if the file is missing. Throws UsageError if it is damaged, or Error.
 std::optional<GuestList> load_guests(const Path& file);
-// Throws Error.
-void save_guests(const Path& file, const GuestList& guests);
+// What that file holds.
+Bytes stored_form(const GuestList& guests);
 
 // Those that the configuration lists, and the guests. Throws UsageError if there are too many.
 Readers all_clients(const ServiceConfig& config, const GuestList& guests);

@@ -13,6 +13,10 @@ namespace {
 
 constexpr Duration kDrainPoll = 20ms;
 constexpr Duration kReminderGap = 12h;
+constexpr Duration kLongestWrite = 30s;
+constexpr Duration kPulseGap = 1s;
+// A pulse that is this late shows that the process was frozen, or the machine asleep.
+constexpr Duration kLongStall = 4s;
 constexpr std::string_view kLostGuards =
     "this host has an old key but had no guards, so it draws new ones, each a fresh chance of a "
     "hostile one; if it replaces an earlier host, stop it and restore the file 'guards' too";
@@ -62,7 +66,8 @@ Host::Host(Loop& loop, const Options& options)
       commons_{origin_,        publishers_,          admission_,
                DialPace(loop), SessionCommons(loop), options.points_at_seats},
       drain_(loop),
-      reminder_(loop) {
+      reminder_(loop),
+      pulse_(loop) {
   commons_.pace.is_calm = publishers_.is_calm = [this] {
     return !origin_.strained(Colour::kAmber) && !origin_.strained(Colour::kBlue);
   };
@@ -77,75 +82,104 @@ Host::Host(Loop& loop, const Options& options)
     if (std::exchange(relays_up_, relays) == relays) return;
     for (auto& [name, entry] : services_) entry.service->roster_changed();
   };
-  const auto has_stored_key = [this](const ServiceConfig& config) {
-    return !config.key && Identity::find(state_, config, period_length_);
-  };
-  lost_guards_ =
-      origin_.began_without_guards() && std::ranges::any_of(options.services, has_stored_key);
   configure(options.services);
-  if (lost_guards_) log::warning("{}", kLostGuards);
+  take_pulse();
+}
+
+void Host::take_pulse() {
+  pulse_.start(kPulseGap, [this, late = origin_.loop().now() + kPulseGap + kLongStall] {
+    take_pulse();
+    if (origin_.loop().now() < late) return;
+    for (auto& [name, entry] : services_) entry.service->was_absent();
+  });
 }
 
 std::vector<Host::Found> Host::check(const std::vector<ServiceConfig>& configs,
                                      bool replacing) const {
   if (draining_) throw Error("the host is stopping");
   std::set<std::string> names;
-  std::map<ServiceKey, std::string> owners;
-  const auto stays = [&](const Entry& entry) { return !replacing || !entry.configured; };
-  const auto claim = [&](const ServiceKey& key, const std::string& name) {
-    if (owners.emplace(key, name).second) return;
-    throw UsageError(fmt::format("services '{}' and '{}' have the same key", owners[key], name));
-  };
   std::vector<Found> found;
   for (const ServiceConfig& config : configs) {
     if (!is_service_name(config.name)) throw UsageError("that is not a name for a service");
     const auto held = services_.find(config.name);
-    if (!names.insert(config.name).second || (held != services_.end() && stays(held->second))) {
+    const bool taken = held != services_.end() && !(replacing && held->second.configured);
+    if (!names.insert(config.name).second || taken) {
       throw UsageError(fmt::format("there is already a service named '{}'", config.name));
     }
-    const auto identity = Identity::find(state_, config, period_length_);
-    found.push_back({identity, guests_of(config)});
-    if (!identity && services_.contains(config.name)) {
-      throw UsageError(fmt::format("the key of service '{}' has gone from {}", config.name,
-                                   (state_ / "keys").string()));
-    }
-    if (identity) claim(identity->key(), config.name);
+    found.push_back(read(config, replacing));
   }
+  std::map<ServiceKey, std::string> owners;
   for (const auto& [name, entry] : services_) {
-    if (stays(entry) && owners.contains(entry.service->key())) claim(entry.service->key(), name);
+    if (!replacing || (!entry.configured && has_own_key(entry.config))) {
+      owners.emplace(entry.service->key(), name);
+    } else if (!entry.configured) {
+      found.push_back(read(entry.config, false));
+    }
+  }
+  for (const Found& one : found) {
+    if (!one.identity || owners.emplace(one.identity->key(), one.config.name).second) continue;
+    throw UsageError(fmt::format("services '{}' and '{}' have the same key", one.config.name,
+                                 owners[one.identity->key()]));
   }
   return found;
 }
 
-// Keys are made only after the check, so that a mistake leaves none behind.
-std::vector<Host::Stored> Host::load(const std::vector<ServiceConfig>& configs,
-                                     bool replacing) const {
-  std::vector<Found> found = check(configs, replacing);
-  std::vector<Stored> stored;
-  stored.reserve(configs.size());
-  for (std::size_t i = 0; i < configs.size(); ++i) {
-    stored.push_back({put_on_disk(state_, configs[i], found[i].identity), found[i].guests});
+Host::Found Host::read(const ServiceConfig& config, bool configured) const {
+  Found found{config, configured, Identity::find(state_, config, period_length_),
+              read_guests(config)};
+  const auto held = services_.find(config.name);
+  if (held == services_.end()) return found;
+  const Service& running = *held->second.service;
+  const bool same = found.identity && found.identity->key() == running.key();
+  if (!found.identity || (!same && !configured)) {
+    throw UsageError(fmt::format("the key of service '{}' has gone from {}", config.name,
+                                 (state_ / "keys").string()));
   }
-  return stored;
+  const WallTime now = running.network_time();
+  if (same && running.identity().can_sign_at(now) && !found.identity->can_sign_at(now)) {
+    const SigningKeys& keys = *found.identity->signing_keys();
+    throw UsageError(fmt::format(
+        "{} holds keys for {} to {}, and none for now; put the old file back, and check the clock "
+        "where these were made",
+        service_file(state_, config.name, ".signing").string(), format_utc(keys.start()),
+        format_utc(keys.end())));
+  }
+  return found;
+}
+
+void Host::note_new_keys(const std::vector<Found>& found) {
+  for (const Found& one : found) {
+    if (!one.identity) made_.insert(one.config.name);
+  }
+}
+
+// Keys are made only after the check, so that a mistake leaves none behind.
+std::vector<Host::Found> Host::load(const std::vector<ServiceConfig>& configs, bool replacing) {
+  std::vector<Found> found = check(configs, replacing);
+  note_new_keys(found);
+  for (Found& one : found) one.identity = put_on_disk(state_, one.config, one.identity);
+  return found;
 }
 
 void Host::prepare(const std::vector<ServiceConfig>& configs, bool replacing,
                    const DiskDone& done) {
-  const Task write = [state = state_, configs, found = check(configs, replacing)] {
-    for (std::size_t i = 0; i < configs.size(); ++i)
-      put_on_disk(state, configs[i], found[i].identity);
-  };
-  if (std::ranges::all_of(configs, has_own_key)) {
+  const std::vector<Found> found = check(configs, replacing);
+  if (std::ranges::all_of(found, has_own_key, &Found::config)) {
     return origin_.loop().defer(lifetime_.guard([done] { done(std::nullopt); }));
   }
-  run_on_disk(origin_.loop(), write, lifetime_.guard(done));
+  note_new_keys(found);
+  const Task write = [state = state_, found] {
+    for (const Found& one : found) put_on_disk(state, one.config, one.identity);
+  };
+  run_on_disk(origin_.loop(), write, within(origin_.loop(), kLongestWrite, lifetime_.guard(done)));
 }
 
-GuestList Host::guests_of(const ServiceConfig& config) const {
+GuestList Host::read_guests(const ServiceConfig& config) const {
   if (has_own_key(config)) return {};
   const Path file = service_file(state_, config.name, ".clients");
   const auto guests = load_guests(file);
-  if (!guests) return {};
+  const auto held = guest_files_.find(config.name);
+  if (!guests && (held == guest_files_.end() || held->second->settled())) return {};
   // One lost line must not open a service to everyone.
   if (!config.clients) {
     throw UsageError(
@@ -153,39 +187,52 @@ GuestList Host::guests_of(const ServiceConfig& config) const {
                     "delete {} to open it to all",
                     config.name, file.string()));
   }
-  all_clients(config, *guests);
-  return *guests;
+  GuestList list = guests.value_or(GuestList());
+  all_clients(config, list);
+  return list;
 }
 
 void Host::configure(const std::vector<ServiceConfig>& configs) {
-  std::vector<Stored> stored = load(configs, true);
+  std::vector<Found> found = load(configs, true);
   std::set<std::pair<std::string, ServiceKey>> kept;
-  for (std::size_t i = 0; i < configs.size(); ++i) {
-    kept.emplace(configs[i].name, stored[i].identity.key());
+  for (const Found& one : found) kept.emplace(one.config.name, one.identity->key());
+  for (const std::string& name : names()) {
+    const Entry& held = entry(name);
+    if (held.configured && !kept.contains({name, held.service->key()})) remove(name);
   }
-  std::erase_if(services_, [&](const auto& named) {
-    return named.second.configured && !kept.contains({named.first, named.second.service->key()});
-  });
-  for (std::size_t i = 0; i < configs.size(); ++i) install(configs[i], std::move(stored[i]), true);
+  for (Found& one : found) install(std::move(one));
   remind();
 }
 
 Service& Host::add(const ServiceConfig& config) {
-  return install(config, std::move(load({config}, false).front()), false);
+  return install(std::move(load({config}, false).front()));
 }
 
-Service& Host::install(const ServiceConfig& config, Stored stored, bool configured) {
-  Entry& entry = services_[config.name];
-  entry.config = config;
-  if (entry.saving == 0) entry.guests = std::move(stored.guests);
-  entry.configured = configured;
-  apply(entry, stored.identity);
+Service& Host::install(Found found) {
+  const std::string name = found.config.name;
+  const bool stored = !has_own_key(found.config);
+  Entry& entry = services_[name];
+  entry.config = std::move(found.config);
+  entry.configured = found.configured;
+  if (stored && !guest_files_.contains(name)) {
+    guest_files_[name] =
+        std::make_shared<Guests>(origin_.loop(), service_file(state_, name, ".clients"));
+  }
+  entry.guests =
+      stored ? guest_files_.at(name) : std::make_shared<Guests>(origin_.loop(), std::nullopt);
+  entry.guests->adopt(std::move(found.guests));
+  entry.guests->on_change = [this, &entry] { apply(entry, entry.service->identity()); };
+  apply(entry, *found.identity);
+  if (stored && origin_.began_without_guards() && !made_.contains(name) &&
+      !std::exchange(lost_guards_, true)) {
+    log::warning("{}", kLostGuards);
+  }
   return *entry.service;
 }
 
 void Host::apply(Entry& entry, const Identity& identity) {
   ServiceConfig whole = entry.config;
-  whole.clients = all_clients(entry.config, entry.guests);
+  whole.clients = all_clients(entry.config, entry.guests->allowed());
   if (entry.service) return entry.service->configure(identity, whole);
   entry.service = std::make_unique<Service>(commons_, identity, whole);
   entry.service->on_reachable = [this, name = whole.name, key = identity.key()] {
@@ -195,55 +242,24 @@ void Host::apply(Entry& entry, const Identity& identity) {
 
 void Host::allow(const std::string& name, const std::string& client, const DhPublic& key,
                  const DiskDone& done) {
-  Entry& host = entry(name);
+  const Entry& host = entry(name);
   if (!host.config.clients) {
     throw UsageError(fmt::format("service '{}' is open to all; set private = true first", name));
   }
-  // Either slip would leave a key that revoking this name does not shut out.
-  for (const auto& [other, held] : host.guests) {
-    if ((other == client) != (held == key)) {
-      throw UsageError(fmt::format("client '{}' has {}; revoke it first", other,
-                                   held == key ? "that key" : "another key"));
-    }
-  }
-  GuestList guests = host.guests;
+  GuestList guests = host.guests->wanted();
   guests[client] = key;
   all_clients(host.config, guests);
-  const bool is_new = std::exchange(host.guests, guests) != guests;
-  store_guests(host, [=, this, &host, alive = host.lifetime.watch()](const auto& failure) {
-    if (alive.expired()) return done("the service was removed meanwhile");
-    if (failure && is_new) host.guests.erase(client);
-    apply(host, host.service->identity());
-    done(failure);
-  });
+  host.guests->allow(client, key, done);
 }
 
 void Host::revoke(const std::string& name, const std::string& client, const DiskDone& done) {
-  Entry& host = entry(name);
-  const auto guest = host.guests.extract(client);
-  if (!guest) throw UsageError(fmt::format("service '{}' has no client '{}'", name, client));
-  apply(host, host.service->identity());
-  const bool listed =
-      host.config.clients && std::ranges::count(*host.config.clients, guest.mapped()) > 0;
-  store_guests(host, [listed, done](const auto& failure) {
-    if (failure) return done("revoked only until the next start or reload: " + *failure);
-    if (!listed) return done(std::nullopt);
+  const Entry& host = entry(name);
+  const auto listed = std::make_shared<bool>();
+  const DhPublic key = host.guests->revoke(client, [listed, done](const auto& failure) {
+    if (failure || !*listed) return done(failure);
     done("the service's own 'clients' setting still lists that key; remove it there too");
   });
-}
-
-void Host::store_guests(Entry& entry, const DiskDone& done) {
-  if (has_own_key(entry.config)) {
-    return origin_.loop().defer(lifetime_.guard([done] { done(std::nullopt); }));
-  }
-  ++entry.saving;
-  const Task write = [file = service_file(state_, entry.config.name, ".clients"),
-                      guests = entry.guests] { save_guests(file, guests); };
-  run_on_disk(origin_.loop(), write,
-              lifetime_.guard([&entry, alive = entry.lifetime.watch(), done](const auto& failure) {
-                if (!alive.expired()) --entry.saving;
-                done(failure);
-              }));
+  *listed = host.config.clients && std::ranges::count(*host.config.clients, key) > 0;
 }
 
 void Host::remind() {
@@ -261,7 +277,16 @@ Host::Entry& Host::entry(const std::string& name) {
   return found->second;
 }
 
-bool Host::remove(const std::string& name) { return services_.erase(name) > 0; }
+bool Host::remove(const std::string& name) {
+  const auto gone = services_.extract(name);
+  if (!gone) return false;
+  gone.mapped().guests->on_change = nullptr;
+  if (!has_own_key(gone.mapped().config) && gone.mapped().guests->settled()) {
+    guest_files_.erase(gone.key());
+  }
+  on_removed(gone.key(), gone.mapped().service->key());
+  return true;
+}
 
 Service* Host::find(const std::string& name) {
   const auto entry = services_.find(name);
@@ -283,7 +308,12 @@ void Host::drain(Duration longest, const Task& done) {
 
 void Host::await_drained(Time deadline, const Task& done) {
   drain_.start(kDrainPoll, [this, deadline, done] {
-    if (commons_.sessions.count == 0 || origin_.loop().now() >= deadline) return done();
+    const auto has_visitors = [](const auto& named) {
+      return named.second.service->has_visitors();
+    };
+    if (std::ranges::none_of(services_, has_visitors) || origin_.loop().now() >= deadline) {
+      return done();
+    }
     await_drained(deadline, done);
   });
 }
@@ -291,12 +321,15 @@ void Host::await_drained(Time deadline, const Task& done) {
 Json Host::status() const {
   std::optional<std::string> trouble = origin_.roster().trouble();
   if (!trouble) trouble = origin_.trouble();
+  for (const auto& [name, guests] : guest_files_) {
+    if (const auto why = guests->trouble()) trouble = fmt::format("service '{}': {}", name, *why);
+  }
   Json services = Json::array();
   for (const auto& [name, entry] : services_) {
     Json status{{"name", name}};
     status.update(entry.service->status());
     status["private"] = entry.config.clients.has_value();
-    for (const auto& [client, key] : entry.guests) status["clients"].push_back(client);
+    for (const auto& [client, key] : entry.guests->allowed()) status["clients"].push_back(client);
     if (const auto complaint = trouble ? std::nullopt : complaint_in(status)) {
       trouble = fmt::format("service '{}': {}", name, *complaint);
     }

@@ -1,7 +1,8 @@
 #pragma once
 
-#include "base/disk.h"
-#include "service/guest_list.h"
+#include <set>
+
+#include "service/guests.h"
 #include "service/service.h"
 
 namespace lh {
@@ -26,11 +27,11 @@ class Host {
   Host(Loop& loop, const Options& options);
 
   // Does off the loop the writing that `configure` (if `replacing`) or `add` would wait for. Throws
-  // as they do.
+  // as they do. A disk that hangs gives kDiskHung.
   void prepare(const std::vector<ServiceConfig>& configs, bool replacing, const DiskDone& done);
-  // Makes these the configured services, and leaves alone those that were added one by one. A
-  // service that keeps its name and key keeps its streams. Missing keys are made. Throws UsageError
-  // or Error, and then no service has changed.
+  // Makes these the configured services, and reads the files of those that were added one by one
+  // again. A service that keeps its name and key keeps its streams. Missing keys are made. Throws
+  // UsageError or Error, and then no service has changed.
   void configure(const std::vector<ServiceConfig>& configs);
   // Throws in the same way, and if the name or the key is in use.
   Service& add(const ServiceConfig& config);
@@ -38,7 +39,7 @@ class Host {
   bool remove(const std::string& name);
 
   // Both change the clients of a private service, and store the list unless the service was given
-  // its key. They throw UsageError. A revoked client is shut out at once, even if the disk fails.
+  // its key. They throw UsageError. See Guests.
   void allow(const std::string& name, const std::string& client, const DhPublic& key,
              const DiskDone& done);
   void revoke(const std::string& name, const std::string& client, const DiskDone& done);
@@ -57,34 +58,34 @@ class Host {
 
   // A visit to that service would now work, for the first time.
   Callback<const std::string&, const ServiceKey&> on_reachable;
+  // It comes inside the call that removes the service.
+  Callback<const std::string&, const ServiceKey&> on_removed;
 
  private:
   struct Entry {
     ServiceConfig config;
-    GuestList guests;
-    // While `guests` is on its way to the disk, a reload must not go back to the file.
-    std::size_t saving = 0;
+    std::shared_ptr<Guests> guests;
     bool configured = false;
     std::unique_ptr<Service> service;
-    Lifetime lifetime;
   };
-  struct Stored {
-    Identity identity;
-    GuestList guests;
-  };
+  // A service, and what the disk has of it.
   struct Found {
+    ServiceConfig config;
+    bool configured = false;
     // Nothing if its key has yet to be made.
     std::optional<Identity> identity;
     GuestList guests;
   };
 
   std::vector<Found> check(const std::vector<ServiceConfig>& configs, bool replacing) const;
-  std::vector<Stored> load(const std::vector<ServiceConfig>& configs, bool replacing) const;
-  GuestList guests_of(const ServiceConfig& config) const;
-  Service& install(const ServiceConfig& config, Stored stored, bool configured);
+  Found read(const ServiceConfig& config, bool configured) const;
+  std::vector<Found> load(const std::vector<ServiceConfig>& configs, bool replacing);
+  void note_new_keys(const std::vector<Found>& found);
+  GuestList read_guests(const ServiceConfig& config) const;
+  Service& install(Found found);
   void apply(Entry& entry, const Identity& identity);
   Entry& entry(const std::string& name);
-  void store_guests(Entry& entry, const DiskDone& done);
+  void take_pulse();
   void remind();
   void await_drained(Time deadline, const Task& done);
 
@@ -96,12 +97,17 @@ class Host {
   Admission admission_;
   HostCommons commons_;
   std::map<std::string, Entry> services_;
+  // Those that have a file, by service. One outlasts its service until it has settled.
+  std::map<std::string, std::shared_ptr<Guests>> guest_files_;
+  // The services whose keys were made since the start.
+  std::set<std::string> made_;
   // The relays that could be introduction points, as of the last roster.
   Digest relays_up_;
   bool lost_guards_ = false;
   bool draining_ = false;
   Timer drain_;
   Timer reminder_;
+  Timer pulse_;
   Lifetime lifetime_;
 };
 

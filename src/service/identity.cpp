@@ -12,17 +12,19 @@ namespace {
 
 Path address_file(const Path& state, const std::string& name) { return state / "addresses" / name; }
 
-// For a service that has no key.
-void require_new(const Path& state, const std::string& name) {
+// `found` is what `file` holds, if anything.
+void require_noted(const Path& state, const std::string& name, const Path& file,
+                   const std::optional<Identity>& found) {
   const auto noted = read_file(address_file(state, name));
   if (!noted) return;
   const auto parsed = parse_address(text_of(*noted));
   const auto* key = std::get_if<ServiceKey>(&parsed);
-  throw UsageError(
-      fmt::format("service '{}' had {}, but its key {} is missing; restore that from a backup, or "
-                  "delete {} to get a new address",
-                  name, key != nullptr ? "the address " + format_address(*key) : "an address",
-                  service_file(state, name).string(), address_file(state, name).string()));
+  if (found && (key == nullptr || *key == found->key())) return;
+  throw UsageError(fmt::format(
+      "service '{}' had {}, but its key {} is {}; restore that from a backup, or delete {} to get "
+      "a new address",
+      name, key != nullptr ? "the address " + format_address(*key) : "an address", file.string(),
+      found ? "another's" : "missing", address_file(state, name).string()));
 }
 
 }  // namespace
@@ -56,7 +58,10 @@ std::optional<Identity> Identity::find(const Path& state, const ServiceConfig& c
     const bool offline = identity && identity->signing_;
     return service_file(state, config.name, offline ? ".signing" : ".key").string();
   };
-  if (!identity) require_new(state, config.name);
+  // An address in the configuration is the operator's word, and outranks the note.
+  if (!identity || (!config.key && !config.address)) {
+    require_noted(state, config.name, file(), identity);
+  }
   const bool second_host = config.precedence != Precedence::kNewcomer;
   if (!identity && (config.address || second_host)) {
     throw UsageError(fmt::format("service '{}' {}, but its key {} is missing", config.name,
@@ -74,7 +79,8 @@ std::optional<Identity> Identity::find(const Path& state, const ServiceConfig& c
 
 Identity Identity::create(const Path& state, const ServiceConfig& config) {
   const Path file = service_file(state, config.name);
-  if (!load_key(file, kServiceKeyKind)) require_new(state, config.name);
+  const auto seed = load_key(file, kServiceKeyKind);
+  require_noted(state, config.name, file, seed ? std::optional(Identity(*seed)) : std::nullopt);
   return Identity(load_or_create_key(file, kServiceKeyKind));
 }
 

@@ -16,7 +16,8 @@ Path service_file(const Path& state, const std::string& name, std::string_view e
 class Identity {
  public:
   // From the configuration, or else from the state folder. Nothing if the key has yet to be made.
-  // Throws UsageError if the keys do not fit the configuration or the network, or if they are lost.
+  // Throws UsageError if the keys do not fit the configuration or the network, or if they are lost
+  // or are not those of the address that was noted.
   static std::optional<Identity> find(const Path& state, const ServiceConfig& config,
                                       std::chrono::seconds period_length);
   // Makes the key if it is missing, unless it is lost. Throws UsageError or Error.
@@ -28,6 +29,9 @@ class Identity {
   // Nothing if the host cannot sign for that period.
   std::optional<Delegation> delegation(Period period, std::chrono::seconds period_length) const {
     return key_ ? delegate(*key_, period, period_length) : signing_->find(period);
+  }
+  bool can_sign_at(WallTime time) const {
+    return key_ || (signing_->start() <= time && time < signing_->end());
   }
   // Null if the host has the identity key.
   const SigningKeys* signing_keys() const { return signing_.get(); }

@@ -56,6 +56,25 @@ void PointSet::set_most(std::size_t most) {
   review_soon();
 }
 
+void PointSet::set_frozen(bool frozen) {
+  if (std::exchange(frozen_, frozen) && !frozen) review_soon();
+}
+
+void PointSet::renew() {
+  for (Entries* entries : {&points_, &retired_}) {
+    for (Entry& entry : *entries) entry.disclosed = true;
+  }
+  review_soon();
+}
+
+void PointSet::note_published() {
+  const auto is_listed = [this](const Entry& entry) {
+    return entry.disclosed && std::ranges::count(listed_, entry.point.listing()) > 0;
+  };
+  if (std::ranges::any_of(points_, is_listed) || std::ranges::any_of(retired_, is_listed)) return;
+  retired_.remove_if([](const Entry& entry) { return entry.disclosed; });
+}
+
 std::size_t PointSet::working(const std::vector<ListedPoint>& listed) const {
   const auto works = [&](const Entry& entry) {
     return entry.point.registered() && std::ranges::count(listed, entry.point.listing()) > 0;
@@ -72,7 +91,7 @@ void PointSet::review() {
     return now >= entry.ends || entry.point.failing() || entry.point.spent();
   });
   wanted_ = now - load_seen_ >= kCalmFor ? kUsualPoints : std::min(wanted_, most_);
-  if (context_.network.online()) {
+  if (context_.network.online() && !frozen_) {
     replace_failed();
     retire_worn();
     fill();
@@ -99,7 +118,7 @@ void PointSet::retire_worn() {
     const auto entry = next++;
     if (points_.size() > wanted_ || context_.scheduler.now() >= entry->ends) {
       retire(entry);
-    } else if (entry->point.worn()) {
+    } else if (entry->point.worn() || entry->disclosed) {
       // At the same relay, or a flood would be a way to force new ones.
       add(entry->point.relay(), entry->ends);
       retire(entry);

@@ -28,6 +28,12 @@ class PointSet {
   void wake();
   void offer_early_keys();
   void set_most(std::size_t most);
+  // While no descriptor can name new points, it keeps those that it has, even if they fail.
+  void set_frozen(bool frozen);
+  // Someone who knows the present tokens and keys may no longer visit, so each is replaced.
+  void renew();
+  // Visitors can find what is `listed` now, so those that were renewed can close.
+  void note_published();
 
   // What the descriptor should say. Empty until the first point is registered.
   const std::vector<ListedPoint>& listed() const { return listed_; }
@@ -44,6 +50,7 @@ class PointSet {
     Point point;
     // When it is due to be retired or, once it is, to be closed.
     Time ends;
+    bool disclosed = false;
   };
   using Entries = std::list<Entry>;
 
@@ -60,6 +67,7 @@ class PointSet {
   PointContext context_;
   std::size_t most_;
   std::size_t wanted_ = kUsualPoints;
+  bool frozen_ = false;
   Entries points_;
   Entries retired_;
   std::vector<ListedPoint> listed_;

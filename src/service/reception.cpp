@@ -15,6 +15,7 @@ constexpr Duration kRememberPlace = 8s;
 constexpr auto kLateHello = 90s;
 // A service is overloaded while visitors are told busy at least this often.
 constexpr Duration kBusyGap = 2s;
+constexpr auto kBusyPause = 1s;
 
 }  // namespace
 
@@ -63,7 +64,7 @@ wire::Verdict Reception::judge(const Visit& visit, bool& repeated) {
   if (!visit.handshake) return wire::Verdict::kGone;
   const wire::Hello& hello = visit.handshake->hello();
   // Even a refusal would keep a standby from taking over.
-  if (sessions_.draining() && (!hello.resume || !sessions_.knows(hello.resume->id))) {
+  if (sessions_.closed() && (!hello.resume || !sessions_.knows(hello.resume->id))) {
     return wire::Verdict::kGone;
   }
   // A session that resumes has its room already.
@@ -88,6 +89,9 @@ std::optional<Reason> Reception::objection(const HostHandshake& handshake) {
   if (const auto& resume = handshake.hello().resume) {
     HostTunnel* tunnel = sessions_.find(resume->id);
     if (tunnel == nullptr || !tunnel->admits(handshake)) return Reason::kUnknownSession;
+  } else if (sessions_.backed_up(handshake.hello().port)) {
+    // Not a verdict of busy, after which the points would turn away visitors to every port.
+    return Reason::kBusy;
   }
   return std::nullopt;
 }
@@ -107,9 +111,9 @@ std::optional<wire::Greeting> Reception::promise(Visit& visit) {
   return entry->greeting;
 }
 
-// A visitor that sent early data to a host which is stopping could not go on with the next one.
+// A visitor that sent early data to a host which is winding down could not go on with the next one.
 std::optional<wire::EarlyStamp> Reception::early_stamp() const {
-  return early_data_ && !sessions_.draining() ? std::optional(claims_.make_stamp()) : std::nullopt;
+  return early_data_ && !sessions_.closed() ? std::optional(claims_.make_stamp()) : std::nullopt;
 }
 
 void Reception::join(Visit& visit, HostHandshake::Accepted accepted) {
@@ -168,7 +172,12 @@ bool Reception::overloaded() const {
 
 void Reception::refuse(Visit& visit, Reason reason) {
   ++counts_.refused;
-  visit.introduction.refuse(visit.handshake->refuse({.reason = reason}));
+  wire::Refusal refusal{.reason = reason};
+  if (reason == Reason::kBusy) {
+    refusal.retry_after = kBusyPause;
+    note_busy(1);
+  }
+  visit.introduction.refuse(visit.handshake->refuse(refusal));
   visits_.remove(visit);
 }
 

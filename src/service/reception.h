@@ -33,6 +33,9 @@ class Reception final : public Receiver {
   // Someone asks to resume a session that is not here. The handler must not destroy this.
   Callback<const wire::SessionId&> on_unknown_session;
 
+  // Whether a greeting may be on its way for a session that has not begun.
+  bool joining() const { return places_.size() > joined_.size(); }
+
   struct Counts {
     std::uint64_t joined = 0;
     // Of those joined.

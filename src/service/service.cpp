@@ -11,6 +11,15 @@ namespace {
 constexpr std::size_t kMostPrivatePoints = 4;
 // Lets a rival's last bid land.
 constexpr Duration kAuditDelay = 2s;
+// Longer than it takes to replace a guard, and shorter than a standby waits.
+constexpr Duration kLongAbsence = 10s;
+
+// Whether anyone who could read the descriptor no longer may.
+bool shuts_out(const Readers& before, const Readers& now) {
+  return now && (!before || std::ranges::any_of(*before, [&](const DhPublic& key) {
+           return std::ranges::count(*now, key) == 0;
+         }));
+}
 
 std::size_t most_points(const Readers& readers) {
   return readers ? kMostPrivatePoints : kSmallPoints;
@@ -43,9 +52,10 @@ Service::Service(HostCommons& commons, const Identity& identity, const ServiceCo
       audit_turn_(origin_.loop()) {
   succession_.on_role = [this](Succession::Role before) {
     log_role(before);
-    if (before != Succession::Role::kLooking) close_seat_points();
+    if (before != Succession::Role::kLooking && !looking()) close_seat_points();
     follow_role();
   };
+  sessions_.on_empty = [this] { release_points(); };
   reception_.on_unknown_session = [this](const wire::SessionId& id) {
     if (rivals_.is_contest(id)) audit_soon();
   };
@@ -62,7 +72,9 @@ Service::Service(HostCommons& commons, const Identity& identity, const ServiceCo
 
 void Service::configure(const Identity& identity, const ServiceConfig& config) {
   identity_ = identity;
-  readers_ = config.clients;
+  if (shuts_out(std::exchange(readers_, config.clients), config.clients) && points_) {
+    points_->renew();
+  }
   sessions_.set_ports(config.ports);
   sessions_.set_clients(config.clients);
   if (reception_.set_early_data(config.early_data)) {
@@ -81,7 +93,7 @@ void Service::log_role(Succession::Role before) const {
         "makes it serve instead");
   } else if (serving()) {
     log::warning("taking over a service: no other host with its key answers");
-  } else if (before == Succession::Role::kServing) {
+  } else if (before == Succession::Role::kServing && standing_by()) {
     log::warning("giving up a service to another host that has the same key");
   }
 }
@@ -92,12 +104,12 @@ PointContext Service::point_context() {
 }
 
 void Service::keep_seat_points() {
-  if (!commons_.points_at_seats || !serving() || readers_ || sessions_.draining()) {
+  if (!commons_.points_at_seats || winding_down() || readers_) {
     if (seat_points_) close_seat_points();
     return;
   }
   if (seat_points_) return seat_points_->follow_publisher();
-  if (!publisher_.status().findable) return;
+  if (!serving() || !publisher_.status().findable) return;
   seat_points_.emplace(point_context(), origin_, commons_.publishers.rings(), identity_, publisher_,
                        seats_free_at_);
 }
@@ -110,33 +122,63 @@ void Service::close_seat_points() {
 
 void Service::follow_role() {
   keep_seat_points();
-  if (standing_by()) {
+  const bool was_closed = sessions_.closed();
+  sessions_.set_closed(stopping_ || !serving());
+  if (points_) points_->set_frozen(winding_down());
+  if (sessions_.closed() != was_closed) {
+    if (points_) points_->offer_early_keys();
+    if (seat_points_) seat_points_->offer_early_keys();
+  }
+  if (winding_down()) {
     publisher_.stop();
     found_.clear();
-    // Visitors who hold our old descriptor must look again. Open streams go on.
-    if (succession_.role() == Succession::Role::kStandingBy) points_.reset();
-    return;
+    return release_points();
   }
-  if (sessions_.draining()) return;
   if (!points_) {
     points_.emplace(point_context(), most_points(readers_));
-    points_->on_change = [this] {
-      if (succession_.may_look() && !look_.running() && network_.online()) {
-        look_.start(0s, [this] { succession_.look(); });
-      }
-      // A standby may have taken over meanwhile.
-      const bool cut_off = !found_.empty() && points_->working(points_->listed()) == 0;
-      if (std::exchange(cut_off_, cut_off) && !cut_off && !audit_turn_.running()) {
-        const std::size_t seats = origin_.roster()->parameters().seats();
-        audit_turn_.start_at(commons_.pace.leisurely(origin_.loop().now(), seats),
-                             [this] { audit_soon(); });
-      }
-      update_descriptor();
-      check_reachable();
-    };
+    points_->on_change = [this] { follow_points(); };
   }
   points_->set_most(most_points(readers_));
   update_descriptor();
+}
+
+void Service::follow_points() {
+  const Time now = origin_.loop().now();
+  if (!found_.empty() && points_->working(points_->listed()) == 0) {
+    if (!cut_off_) cut_off_ = now;
+  } else if (const auto since = std::exchange(cut_off_, std::nullopt)) {
+    // A host that is short of circuits mends its points first, and leaves the rest to the audit.
+    if (audit_in_turn() <= now + kAuditDelay && now - *since >= kLongAbsence) was_absent();
+  }
+  if (succession_.may_look() && !look_.running() && network_.online()) {
+    look_.start(0s, [this] { succession_.look(); });
+  }
+  update_descriptor();
+  check_reachable();
+}
+
+// Visitors who hold its old descriptor are then sent away by the points themselves.
+void Service::release_points() {
+  if (!points_ || succession_.role() != Succession::Role::kStandingBy) return;
+  release_.start(0s, [this] {
+    if (succession_.role() == Succession::Role::kStandingBy && sessions() == 0) points_.reset();
+  });
+}
+
+void Service::was_absent() {
+  if (!serving() || stopping_) return;
+  audit_in_turn();
+  succession_.look_again();
+}
+
+// A standby may have taken over, whose descriptor must be outbid.
+Time Service::audit_in_turn() {
+  if (!audit_turn_.running()) {
+    const std::size_t seats = origin_.roster()->parameters().seats();
+    audit_turn_.start_at(commons_.pace.leisurely(origin_.loop().now(), seats),
+                         [this] { audit_soon(); });
+  }
+  return audit_turn_.deadline();
 }
 
 void Service::audit_soon() {
@@ -154,27 +196,28 @@ void Service::publish(std::function<void(std::optional<Acknowledgement>)> done) 
 }
 
 void Service::drain() {
-  sessions_.drain();
-  seat_points_.reset();
-  if (points_) points_->offer_early_keys();
-  publisher_.stop();
+  stopping_ = true;
+  follow_role();
 }
 
 void Service::update_descriptor() {
-  if (!serving() || points_->listed().empty() || sessions_.draining()) return;
+  if (!serving() || points_->listed().empty() || stopping_) return;
   publisher_.set_contents({succession_.mark(), points_->listed()}, readers_);
 }
 
 void Service::check_reachable() {
-  if (!serving() || sessions_.draining()) return;
-  if (publisher_.status().findable) found_ = points_->listed();
+  if (!serving() || stopping_) return;
+  if (publisher_.status().findable) {
+    found_ = points_->listed();
+    points_->note_published();
+  }
   if (announced_ || trouble()) return;
   announced_ = true;
   on_reachable();
 }
 
 std::optional<std::string> Service::trouble() const {
-  if (sessions_.draining()) return "it is stopping";
+  if (stopping_) return "it is stopping";
   if (standing_by()) {
     if (succession_.hears_rival())
       return "another host with the same key is serving it, so this one stands by";
@@ -193,11 +236,14 @@ std::optional<std::string> Service::trouble() const {
          (published.trouble.empty() ? "" : ": " + published.trouble);
 }
 
+WallTime Service::network_time() const {
+  const RosterView& roster = origin_.roster();
+  return roster.time_confirmed() ? roster.now() : origin_.loop().wall();
+}
+
 std::optional<std::string> Service::warning() const {
   const SigningKeys* keys = identity_.signing_keys();
-  if (keys == nullptr) return std::nullopt;
-  const RosterView& roster = origin_.roster();
-  return keys->warning(roster.time_confirmed() ? roster.now() : origin_.loop().wall());
+  return keys != nullptr ? keys->warning(network_time()) : std::nullopt;
 }
 
 Json Service::status() {
@@ -224,7 +270,9 @@ Json Service::status() {
   for (const Acknowledgement& each : publisher_.acknowledgements()) {
     status["acknowledgements"].push_back(each.json());
   }
-  for (const ListedPoint& point : points_ ? points_->listed() : std::vector<ListedPoint>()) {
+  // Points that are kept only for resuming introduce nobody.
+  const bool has_points = points_ && succession_.role() != Succession::Role::kStandingBy;
+  for (const ListedPoint& point : has_points ? points_->listed() : std::vector<ListedPoint>()) {
     if (points_->working({point}) == 0) continue;
     status["introduction_points"].push_back(to_hex(point.relay.bytes));
   }

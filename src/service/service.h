@@ -41,11 +41,17 @@ class Service {
   }
   // The host's network is back.
   void wake();
+  // The host has been frozen or cut off, so another may have taken over.
+  void was_absent();
   // `done` gets nothing if the new revision is not acknowledged in time.
   void publish(std::function<void(std::optional<Acknowledgement>)> done);
-  // Publishes no more and takes no new sessions. Those it has may still resume.
+  // Winds down for good, as it does for as long as it stands by: it publishes no more and takes no
+  // new streams, and keeps its points so that those it has can resume.
   void drain();
   std::size_t sessions() const { return sessions_.size(); }
+  bool has_visitors() const { return sessions() > 0 || reception_.joining(); }
+  // The machine's, until the network has confirmed its own.
+  WallTime network_time() const;
 
   // Why a visit would not reach it now. Nothing if one would.
   std::optional<std::string> trouble() const;
@@ -59,10 +65,15 @@ class Service {
 
  private:
   void log_role(Succession::Role before) const;
+  bool looking() const { return succession_.role() == Succession::Role::kLooking; }
+  bool winding_down() const { return stopping_ || standing_by(); }
   void follow_role();
+  void follow_points();
+  void release_points();
   PointContext point_context();
   void keep_seat_points();
   void close_seat_points();
+  Time audit_in_turn();
   void audit_soon();
   void update_descriptor();
   void check_reachable();
@@ -76,7 +87,7 @@ class Service {
   Sessions sessions_;
   Reception reception_;
   OriginNetwork network_;
-  // Nothing while it stands by.
+  // Nothing once it stands by and has no visitor left.
   std::optional<PointSet> points_;
   Publisher publisher_;
   // Only while it serves, is public, and has published.
@@ -86,7 +97,10 @@ class Service {
   // The points of the last descriptor that visitors could find.
   std::vector<ListedPoint> found_;
   bool announced_ = false;
-  bool cut_off_ = false;
+  bool stopping_ = false;
+  // Since when none of its points has worked.
+  std::optional<Time> cut_off_;
+  Timer release_{origin_.loop()};
   Timer look_;
   Timer audit_;
   Timer audit_turn_;

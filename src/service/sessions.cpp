@@ -42,21 +42,23 @@ bool Sessions::allows(const std::optional<DhPublic>& client) const {
 
 bool Sessions::port_open(std::uint16_t port) {
   const auto offer = offers_.find(port);
-  return offer != offers_.end() && offer->second.backend->is_up();
+  return offer != offers_.end() && offer->second.backend->is_worth_dialling();
 }
 
 std::vector<std::uint16_t> Sessions::ports_down() {
   std::vector<std::uint16_t> down;
   for (const auto& [port, offer] : offers_) {
-    if (!port_open(port)) down.push_back(port);
+    if (!offer.backend->is_up()) down.push_back(port);
   }
   return down;
 }
 
+bool Sessions::backed_up(std::uint16_t port) const {
+  return offers_.contains(port) && offers_.at(port).backend->backed_up();
+}
+
 bool Sessions::has_room(std::uint16_t port) const {
-  const auto offer = offers_.find(port);
-  if (offer != offers_.end() && offer->second.backend->backed_up()) return false;
-  if (offer != offers_.end() && !room_.any_left()) return false;
+  if (offers_.contains(port) && !room_.any_left()) return false;
   const bool can_swap = !idle_.empty() && loop_.now() - idle_.front().first >= kLeastIdle;
   return commons_.count < kFullHost || sessions_.size() < kFewSessions || can_swap;
 }
@@ -64,7 +66,7 @@ bool Sessions::has_room(std::uint16_t port) const {
 bool Sessions::can_promise(std::uint16_t port) const {
   // A promised stream may send a whole window before it can be asked to hold back.
   if (budget_.is_short()) return false;
-  return !offers_.at(port).backend->has_queue() && room_.can_reserve();
+  return offers_.at(port).backend->is_ready() && room_.can_reserve();
 }
 
 void Sessions::expect(const Promise& promise) {
@@ -80,7 +82,7 @@ void Sessions::withdraw(const wire::SessionId& id) {
 
 HostTunnel* Sessions::begin(const Promise& promise) {
   const auto& [greeting, client] = promise;
-  if (draining_ || !allows(client)) return nullptr;
+  if (!allows(client)) return nullptr;
   make_room();
 
   Entry& session = sessions_[greeting.ticket.id];
@@ -94,6 +96,7 @@ HostTunnel* Sessions::begin(const Promise& promise) {
   session.tunnel->on_idle = [this, &session] { move(session, &idle_); };
   session.tunnel->on_ended = [this, &session] { remove(session.tunnel->ticket().id); };
   move(session, &idle_);
+  if (closed_) close(session);
   return session.tunnel.get();
 }
 
@@ -104,10 +107,12 @@ HostTunnel* Sessions::find(const wire::SessionId& id) {
 }
 
 void Sessions::open(Entry& session, wire::StreamId stream, std::uint16_t port) {
+  const bool awaited = session.tunnel->is_awaited(stream);
+  // The client then takes it to a new session, with any bytes that it has sent.
+  if (awaited && session.closing) return session.tunnel->reset(stream);
   const auto offer = offers_.find(port);
   if (offer == offers_.end()) return session.tunnel->refuse(stream);
   move(session, nullptr);
-  const bool awaited = session.tunnel->is_awaited(stream);
   if (!awaited) commons_.room.release(session.tunnel->ticket().id);
   OpenFiles::Lease file = room_.take();
   if (!file) return session.tunnel->refuse(stream, true);
@@ -145,6 +150,7 @@ void Sessions::remove(wire::SessionId id) {
   move(session.mapped(), nullptr);
   commons_.room.release(id);
   --commons_.count;
+  if (sessions_.empty()) on_empty();
 }
 
 void Sessions::make_room() {
@@ -161,9 +167,20 @@ void Sessions::make_room() {
   }
 }
 
-void Sessions::drain() {
-  draining_ = true;
-  for (auto& [id, session] : sessions_) session.tunnel->drain();
+void Sessions::set_closed(bool closed) {
+  if (std::exchange(closed_, closed) || !closed) return;
+  for (auto& [id, session] : sessions_) close(session);
+}
+
+// A client that has not left when its request could have come is not waited for.
+void Sessions::close(Entry& session) {
+  session.closing = true;
+  session.tunnel->dismiss();
+  last_call_.start(kLeastIdle, [this] {
+    for (auto& [id, each] : sessions_) {
+      if (each.closing) each.tunnel->drain();
+    }
+  });
 }
 
 }  // namespace lh

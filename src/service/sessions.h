@@ -54,12 +54,14 @@ class Sessions {
   bool is_private() const { return clients_.has_value(); }
   bool allows(const std::optional<DhPublic>& client) const;
 
-  // Whether the port is offered, and its backend is up.
+  // Whether the port is offered, and its backend may be up.
   bool port_open(std::uint16_t port);
-  // Those that are offered, and not open.
+  // Those that are offered, and whose backend is down.
   std::vector<std::uint16_t> ports_down();
-  // Whether a new session for that port could be served.
+  // Whether the host has room for a new session for that port.
   bool has_room(std::uint16_t port) const;
+  // Whether that port's backend is so far behind that new visitors should be turned away.
+  bool backed_up(std::uint16_t port) const;
   // Whether its first stream is sure to be, so that the greeting may say so.
   bool can_promise(std::uint16_t port) const;
 
@@ -74,9 +76,13 @@ class Sessions {
   HostTunnel* find(const wire::SessionId& id);
   std::size_t size() const { return sessions_.size(); }
 
-  // Each session ends when its streams have.
-  void drain();
-  bool draining() const { return draining_; }
+  // Closing sends each session's client elsewhere for new streams, and ends the session once its
+  // streams have. One that a client has already confirmed to its application is still served.
+  void set_closed(bool closed);
+  bool closed() const { return closed_; }
+
+  // The last session has ended. The handler must not destroy this.
+  Callback<> on_empty;
 
  private:
   // Longer than a client tries to resume.
@@ -97,6 +103,7 @@ class Sessions {
     IdleList* list = nullptr;
     IdleList::iterator place;
     Owned<BackendDial> dials;
+    bool closing = false;
   };
 
   HostTunnel* begin(const Promise& promise);
@@ -104,6 +111,7 @@ class Sessions {
   void move(Entry& session, IdleList* list);
   void remove(wire::SessionId id);
   void make_room();
+  void close(Entry& session);
 
   Loop& loop_;
   Workers& workers_;
@@ -117,7 +125,8 @@ class Sessions {
   HashMap<wire::SessionId, Entry> sessions_;
   IdleList idle_;
   IdleList leaving_;
-  bool draining_ = false;
+  bool closed_ = false;
+  Timer last_call_{loop_};
 };
 
 }  // namespace lh

@@ -17,6 +17,8 @@ constexpr Duration kLongestRound = 3500ms;
 // for a live host to replace a guard or all its points.
 constexpr int kMostSilentRounds = 4;
 constexpr Duration kCalmLookupGap = 20s;
+// Time to outbid a dead host's descriptors for each period.
+constexpr Duration kRememberSilence = 20s;
 
 bool ranks_as_standby(const Rival& rival) { return rival.contents.mark.host < kPreferred; }
 
@@ -50,8 +52,30 @@ void Succession::set_precedence(Precedence precedence) {
   if (takes_over || (before == Precedence::kStandby && !hears_rival())) begin(Role::kServing);
 }
 
+void Succession::look_again() {
+  if (role_ == Role::kServing) turn_to(Role::kLooking);
+}
+
+void Succession::wait_for_rival() {
+  timer_.start(port_.patience(), [this] {
+    // It will be told to look once it is back.
+    if (role_ == Role::kLooking && ranked_ && !port_.online()) return;
+    give_up_on_rival();
+  });
+}
+
+void Succession::give_up_on_rival() {
+  timer_.stop();
+  if (rival_) {
+    silent_ = rival_->contents.mark;
+    silent_until_ = scheduler_.now() + kRememberSilence;
+  }
+  if (role_ != Role::kServing) turn_to(Role::kServing);
+}
+
 void Succession::look() {
-  timer_.start(port_.patience(), [this] { turn_to(Role::kServing); });
+  looked_up_ = false;
+  wait_for_rival();
   port_.look_up([this](std::optional<Rival> rival) { found(std::move(rival)); },
                 [this] {
                   looked_up_ = true;
@@ -60,11 +84,12 @@ void Succession::look() {
 }
 
 // After a restart the old points say at once that their host has gone. One of them may be dead.
+bool Succession::is_silent() const {
+  return knocks_.size() == 0 || 2 * gone_.size() > rival_->contents.points.size();
+}
+
 void Succession::end_look_if_sure() {
-  if (role_ != Role::kLooking || !looked_up_) return;
-  if (knocks_.size() == 0 || 2 * gone_.size() > rival_->contents.points.size()) {
-    turn_to(Role::kServing);
-  }
+  if (role_ == Role::kLooking && looked_up_ && is_silent()) give_up_on_rival();
 }
 
 void Succession::turn_to(Role role) {
@@ -77,7 +102,10 @@ void Succession::begin(Role role) {
   role_ = role;
   silent_rounds_ = 0;
   heard_ = listed_ = role == Role::kYielding;
-  if (role != Role::kServing) return timer_.start(kShortestRound, [this] { round(); });
+  if (role == Role::kYielding || role == Role::kStandingBy) {
+    return timer_.start(kShortestRound, [this] { round(); });
+  }
+  ranked_ = true;
   timer_.stop();
   aim_at(std::nullopt);
 }
@@ -95,7 +123,10 @@ void Succession::meet(const Rival& rival) {
   if (role_ != Role::kServing || rival.contents.mark.start == start_) return;
   aim_at(rival);
   if (knocks_.size() > 0) return;
+  gone_.clear();
   for (const ListedPoint& point : rival.contents.points) knock(point, true);
+  const bool known_silent = rival.contents.mark == silent_ && scheduler_.now() < silent_until_;
+  if (rival.contents.mark.host > mark().host && !known_silent && may_publish()) wait_for_rival();
 }
 
 void Succession::round() {
@@ -105,7 +136,7 @@ void Succession::round() {
     heard_ = false;
     return;
   }
-  if (++silent_rounds_ > kMostSilentRounds) return turn_to(Role::kServing);
+  if (++silent_rounds_ > kMostSilentRounds) return give_up_on_rival();
   // A round after the lookup, whose first hint may not have been its last.
   if (role_ == Role::kYielding && !listed_) {
     role_ = Role::kStandingBy;
@@ -127,19 +158,23 @@ void Succession::found(std::optional<Rival> rival) {
   listed_ = rival && rival->contents.mark.start == start_;
   if (listed_) return;
   const bool looking = role_ == Role::kLooking;
-  if (looking && (!rival || ranks_as_standby(*rival))) {
+  const bool returning = looking && ranked_;
+  if (returning && (!rival || rival->contents.mark.host <= mark().host)) {
+    return aim_at(std::nullopt);
+  }
+  if (looking && !returning && (!rival || ranks_as_standby(*rival))) {
     rank_ = kMiddleRanks + random_.below(kBand);
     return aim_at(std::nullopt);
   }
   const bool is_news = rival && (!rival_ || rival->contents != rival_->contents);
   aim_at(std::move(rival));
   if (!is_news) return;
-  const bool takes_over = looking && precedence_ == Precedence::kTakeOver;
-  if (role_ != Role::kYielding) rank_beside(*rival_, takes_over);
+  const bool takes_over = looking && !returning && precedence_ == Precedence::kTakeOver;
+  if (role_ != Role::kYielding && !returning) rank_beside(*rival_, takes_over);
   if (takes_over) return;
   if (looking) {
     gone_.clear();
-    timer_.start(port_.patience(), [this] { turn_to(Role::kServing); });
+    wait_for_rival();
   }
   // Without waiting for a round, which might be the last.
   for (const ListedPoint& point : rival_->contents.points) knock(point, false);
@@ -154,11 +189,13 @@ void Succession::knock(const ListedPoint& point, bool contest) {
 }
 
 void Succession::hear(const NodeId& point, Knock::Answer answer) {
+  if (answer == Knock::Answer::kGone) gone_.insert(point);
   if (role_ == Role::kServing) {
-    if (answer != Knock::Answer::kAlive || rival_->contents.mark.host <= mark().host) return;
-    return turn_to(Role::kYielding);
+    if (rival_->contents.mark.host <= mark().host) return;
+    if (answer == Knock::Answer::kAlive) return turn_to(Role::kYielding);
+    if (is_silent()) give_up_on_rival();
+    return;
   }
-  if (answer == Knock::Answer::kGone && role_ == Role::kLooking) gone_.insert(point);
   if (answer == Knock::Answer::kBusy) busy_.insert(point);
   // A flooded host cannot answer, and moving the flood here would not help. One point may lie.
   const bool flooded =

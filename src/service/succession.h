@@ -50,6 +50,7 @@ class RivalPort {
 // It gives way only to a host of higher rank that has just proved to be alive, so no old descriptor
 // and no relay can take a lone host off the air. Ranks are a total order, so of two live hosts
 // exactly one gives way. It takes over when the one that it watches has been silent for 15 s or so.
+// One that has been away looks again before it serves, since another may have taken over.
 // A host that starts ranks itself just below the last one to publish, or just above to take over.
 class Succession {
  public:
@@ -57,7 +58,7 @@ class Succession {
     // It sets up its points, and publishes nothing until it knows that no other host is serving.
     kLooking,
     kServing,
-    // It publishes no more, but keeps its points while the directories may still list them.
+    // It stands by, but the directories may still list its descriptor.
     kYielding,
     kStandingBy,
   };
@@ -75,11 +76,15 @@ class Succession {
   bool may_look() const { return role_ == Role::kLooking && !timer_.running(); }
   // Waits for the directories, and then for the host that they name, each within `patience`.
   void look();
+  // Takes a serving host back to kLooking, with the rank that it has.
+  void look_again();
   // A standby that is promoted serves at once, unless it hears a rival and is not to take over.
   // Does not call `on_role`.
   void set_precedence(Precedence precedence);
-  // A directory held that host's descriptor, which the publisher is outbidding.
+  // A directory held that host's descriptor.
   void meet(const Rival& rival);
+  // False while a host of higher rank has been met, and may yet prove to be alive.
+  bool may_publish() const { return role_ == Role::kServing && !timer_.running(); }
 
   // The role has changed from this one.
   Callback<Role> on_role;
@@ -89,7 +94,10 @@ class Succession {
   void begin(Role role);
   void turn_to(Role role);
   void rank_beside(const Rival& rival, bool above);
+  void wait_for_rival();
   void end_look_if_sure();
+  bool is_silent() const;
+  void give_up_on_rival();
   void round();
   void found(std::optional<Rival> rival);
   void knock(const ListedPoint& point, bool contest);
@@ -105,6 +113,11 @@ class Succession {
   std::uint64_t rank_;
   Role role_ = Role::kLooking;
   bool looked_up_ = false;
+  // It has served, so its rank is known to others.
+  bool ranked_ = false;
+  // The last host that was knocked at in vain, whose descriptors are outbid at once until then.
+  HostMark silent_;
+  Time silent_until_{};
 
   std::optional<Rival> rival_;
   // All are for `rival_`. Each ends within 15 s, so there are a few for each point at most.

@@ -75,15 +75,10 @@ def test_no_hello_goes_to_a_host_that_has_been_replaced_nor_yet_to_the_next(lab,
     second = host_with(lab, network, first.state / "keys", b"2", "--take-over")
     assert second.address == address
     assert not rides(client, address, b"2")
-    taken_at = service(second)["revision"]
     first.resume()
 
-    # Until the first has heard that the second lives, it may outbid it and so serve again. Only
-    # then may a visit reach it.
     def visit_and_see_it_give_way():
-        word = answerer(client, address, next(users))
-        assert word in (b"1", b"2")
-        assert word == b"2" or client.ask("fetch", address)["revision"] > taken_at
+        assert not rides(client, address, b"2")
         return service(first)["standing_by"] and not service(first)["introduction_points"]
 
     eventually(visit_and_see_it_give_way)

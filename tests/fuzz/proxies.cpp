@@ -47,7 +47,8 @@ void dialect(Input input) {
 void control(Input input) {
   static SystemLoop loop;
   ControlServer server(loop, scratch() / "control");
-  server.handle("echo", [](const Json& request, const Reply& reply) { reply.send(request); });
+  server.handle("echo", {"x"},
+                [](const Json& request, const Reply& reply) { reply.send(request); });
   const auto [ours, theirs] = socket_pair();
   server.accept(loop.adopt(theirs));
   const auto socket = loop.adopt(ours);

@@ -45,7 +45,7 @@ class Control : public testing::Test {
 
 TEST_F(Control, ALateAnswerArrivesWholeAndOnlyTheFirstCounts) {
   const std::string large(3'000'000, 'a');
-  server.handle("slow", [&](const Json& /*request*/, const Reply& reply) {
+  server.handle("slow", {}, [&](const Json& /*request*/, const Reply& reply) {
     const auto timer = std::make_shared<Timer>(loop);
     reply.hold(timer);
     timer->start(20ms, [&large, reply] {
@@ -59,8 +59,8 @@ TEST_F(Control, ALateAnswerArrivesWholeAndOnlyTheFirstCounts) {
 TEST_F(Control, HangingUpCancelsTheWork) {
   std::weak_ptr<void> watched;
   bool hung_up = false;
-  server.handle("never", [&](const Json& /*request*/, const Reply& reply) {
-    const auto work = std::make_shared<int>();
+  server.handle("never", {}, [&](const Json& /*request*/, const Reply& reply) {
+    const auto work = std::make_shared<Reply>(reply);
     watched = work;
     reply.hold(work);
     reply.on_hangup([&] { hung_up = true; });
@@ -72,8 +72,19 @@ TEST_F(Control, HangingUpCancelsTheWork) {
 }
 
 TEST_F(Control, AHandlerThatThrowsGivesAFailure) {
-  server.handle("bad", [](const Json& /*request*/, const Reply& /*reply*/) { throw Error("why"); });
+  server.handle("bad", {},
+                [](const Json& /*request*/, const Reply& /*reply*/) { throw Error("why"); });
   EXPECT_EQ(ask_for("bad"), failure("failed", "why"));
+}
+
+TEST_F(Control, ARequestThatNothingWillAnswerFails) {
+  std::optional<Reply> kept;
+  Timer end(loop);
+  server.handle("dropped", {}, [&](const Json& /*request*/, const Reply& reply) {
+    kept = reply;
+    end.start(20ms, [&] { kept.reset(); });
+  });
+  EXPECT_EQ(ask_for("dropped")["error"], "failed");
 }
 
 TEST(Readable, NestsAndKeepsTextHarmless) {

@@ -64,5 +64,15 @@ TEST_F(SavedFileTest, EverySaveThatAFailedWriteStoodForFails) {
   EXPECT_FALSE(file.failure());
 }
 
+TEST_F(SavedFileTest, AFailedWriteIsRepeatedUntilItWorks) {
+  SavedFile file(loop, folder / "missing" / "file");
+  file.save(bytes("kept"));
+  ASSERT_TRUE(run_until(loop, [&] { return file.failure().has_value(); }));
+  EXPECT_FALSE(file.settled());
+  make_private_folder(folder / "missing");
+  ASSERT_TRUE(run_until(loop, [&] { return file.settled(); }));
+  EXPECT_EQ(read_file(file.path()), bytes("kept"));
+}
+
 }  // namespace
 }  // namespace lh

@@ -30,7 +30,7 @@ class GuestListFile : public testing::Test {
 };
 
 TEST_F(GuestListFile, NoFlippedBitAndNoCutChangesWhoIsAllowed) {
-  save_guests(file, guests);
+  replace_file(file, stored_form(guests));
   const std::string whole(text_of(read_file(file).value()));
   ASSERT_EQ(load(whole), guests);
   for (std::size_t at = 0; at < whole.size(); ++at) {

@@ -189,6 +189,51 @@ TEST_F(Successions, AHostThatCouldNotAskServesAndGivesWayLater) {
   EXPECT_EQ(role_after(copy, 1s), Role::kYielding);
 }
 
+TEST_F(Successions, AHigherRankIsOutbidOnlyOnceItHasFailedToAnswer) {
+  Succession& host = lone_host();
+  host.meet(rival(kLowest));
+  EXPECT_TRUE(host.may_publish());
+  answers.assign(3, Answer::kNone);
+  host.meet(rival(kHighest));
+  scheduler.advance(2900ms);
+  EXPECT_FALSE(host.may_publish());
+  scheduler.advance(200ms);
+  EXPECT_TRUE(host.may_publish());
+
+  scheduler.advance(1min);
+  answers = {Answer::kGone, Answer::kNone, Answer::kGone};
+  host.meet(rival(kHighest));
+  EXPECT_FALSE(host.may_publish());
+  scheduler.advance(500ms);
+  EXPECT_TRUE(host.may_publish());
+}
+
+TEST_F(Successions, ARestartOutbidsTheHostThatItFoundGoneAtOnce) {
+  answers.assign(3, Answer::kGone);
+  Succession& host = start();
+  ASSERT_EQ(role_after(host, 800ms), Role::kServing);
+  host.meet(*listed);
+  EXPECT_TRUE(host.may_publish());
+}
+
+TEST_F(Successions, AHostThatWasAwayKeepsItsRankAndTakesNothingBack) {
+  listed.reset();
+  Succession& host = start(Precedence::kTakeOver);
+  ASSERT_EQ(role_after(host, 300ms), Role::kServing);
+  const HostMark mark = host.mark();
+  const auto role_on_finding = [&](const HostMark& found) {
+    listed = rival(found);
+    host.look_again();
+    EXPECT_FALSE(host.may_publish());
+    host.look();
+    return role_after(host, 800ms);
+  };
+  EXPECT_EQ(role_on_finding(mark), Role::kServing);
+  EXPECT_EQ(role_on_finding(kLowest), Role::kServing);
+  EXPECT_EQ(host.mark(), mark);
+  EXPECT_EQ(role_on_finding(kHighest), Role::kStandingBy);
+}
+
 TEST_F(Successions, AHostThatReturnsDisplacesItsStandby) {
   listed = rival(kLowest);
   EXPECT_EQ(role_after(start(), 300ms), Role::kServing);

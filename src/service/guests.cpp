@@ -1,0 +1,100 @@
+#include "service/guests.h"
+
+#include <fmt/core.h>
+
+#include "base/error.h"
+
+namespace lh {
+namespace {
+
+// Two of these, or one and a publication, fit in the time that a command waits for its answer.
+constexpr Duration kLongestWrite = 25s;
+
+constexpr std::string_view kUnsaved =
+    "the host goes on trying to store the list, and is unhealthy until it has; a restart before "
+    "then may let the client in";
+
+}  // namespace
+
+Guests::Guests(Scheduler& scheduler, const std::optional<Path>& file) : scheduler_(scheduler) {
+  if (file) file_.emplace(scheduler, *file);
+}
+
+GuestList Guests::wanted() const {
+  GuestList all = allowed_;
+  all.insert(joining_.begin(), joining_.end());
+  return all;
+}
+
+std::optional<std::string> Guests::trouble() const {
+  if (!file_ || !file_->failure()) return std::nullopt;
+  return "its list of clients is not stored, so a restart could let in one that was shut out: " +
+         *file_->failure();
+}
+
+void Guests::adopt(GuestList read) {
+  if (!file_) return;
+  allowed_ = std::move(read);
+  if (settled()) return;
+  std::erase_if(allowed_, [this](const auto& guest) {
+    return joining_.contains(guest.first) || leaving_.contains(guest.first);
+  });
+  save([](const auto& /*failure*/) {});
+}
+
+void Guests::allow(const std::string& client, const DhPublic& key, const DiskDone& done) {
+  // Either slip would leave a key that revoking this name does not shut out.
+  for (const auto& [other, held] : wanted()) {
+    if ((other == client) != (held == key)) {
+      throw UsageError(fmt::format("client '{}' has {}; revoke it first", other,
+                                   held == key ? "that key" : "another key"));
+    }
+  }
+  if (allowed_.contains(client)) {
+    return scheduler_.defer(lifetime_.guard([done] { done(std::nullopt); }));
+  }
+  joining_[client] = key;
+  save([=, this](const auto& failure) {
+    const auto is_in = [&](const GuestList& list) {
+      return list.contains(client) && list.at(client) == key;
+    };
+    if (is_in(allowed_)) return done(std::nullopt);
+    if (!is_in(joining_)) return done(failure.value_or("the client was revoked meanwhile"));
+    if (failure) return give_up(client, *failure, done);
+    allowed_.insert(joining_.extract(client));
+    leaving_.erase(client);
+    on_change();
+    done(std::nullopt);
+  });
+}
+
+// The write that failed may still have put the client in the file.
+void Guests::give_up(const std::string& client, const std::string& why, const DiskDone& done) {
+  leaving_[client] = joining_.extract(client).mapped();
+  save([why, done](const auto& failure) {
+    done(failure ? fmt::format("not allowed: {}; {}", why, kUnsaved) : "not allowed: " + why);
+  });
+}
+
+DhPublic Guests::revoke(const std::string& client, const DiskDone& done) {
+  for (GuestList* list : {&allowed_, &joining_}) {
+    if (const auto guest = list->extract(client)) leaving_[client] = guest.mapped();
+  }
+  if (!leaving_.contains(client)) {
+    throw UsageError(fmt::format("the service has no client '{}'", client));
+  }
+  on_change();
+  save([=, this](const auto& failure) {
+    if (failure) return done(fmt::format("revoked only in memory: {}; {}", *failure, kUnsaved));
+    if (settled()) leaving_.erase(client);
+    done(std::nullopt);
+  });
+  return leaving_.at(client);
+}
+
+void Guests::save(const DiskDone& done) {
+  if (!file_) return scheduler_.defer(lifetime_.guard([done] { done(std::nullopt); }));
+  file_->save(stored_form(wanted()), within(scheduler_, kLongestWrite, lifetime_.guard(done)));
+}
+
+}  // namespace lh

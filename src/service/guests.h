@@ -1,0 +1,48 @@
+#pragma once
+
+#include "base/disk.h"
+#include "service/guest_list.h"
+
+namespace lh {
+
+// One service's GuestList, and the file that keeps it. A client is let in only once it is on the
+// disk, and is shut out before it is off it. After a failed write the file is written again until
+// it matches, and meanwhile cannot bring back a client.
+class Guests {
+ public:
+  // With no file, nothing is stored.
+  Guests(Scheduler& scheduler, const std::optional<Path>& file);
+
+  // Those that are let in now.
+  const GuestList& allowed() const { return allowed_; }
+  // With those that will be, once they are stored.
+  GuestList wanted() const;
+  // Whether the file has caught up with every change.
+  bool settled() const { return !file_ || file_->settled(); }
+  std::optional<std::string> trouble() const;
+
+  // The file has just been read, and may have been edited. Does not call `on_change`.
+  void adopt(GuestList read);
+  // Throws UsageError if the name or the key is another's.
+  void allow(const std::string& client, const DhPublic& key, const DiskDone& done);
+  // Returns its key. It can be repeated until it has succeeded. Throws UsageError for a stranger.
+  DhPublic revoke(const std::string& client, const DiskDone& done);
+
+  // `allowed` has changed. Inside `revoke`, this comes at once.
+  Callback<> on_change;
+
+ private:
+  void save(const DiskDone& done);
+  void give_up(const std::string& client, const std::string& why, const DiskDone& done);
+
+  Scheduler& scheduler_;
+  GuestList allowed_;
+  // On their way to the disk.
+  GuestList joining_;
+  // Shut out, but nobody has yet been told that the file agrees.
+  GuestList leaving_;
+  std::optional<SavedFile> file_;
+  Lifetime lifetime_;
+};
+
+}  // namespace lh

@@ -1,0 +1,152 @@
+"""What `allow`, `revoke` and `reload` report is what holds, whatever the disk does."""
+
+import resource
+import subprocess
+from contextlib import contextmanager
+
+import pytest
+from harness import eventually, run
+from harness.valves import Valve
+from test_guide_developer import Control, empty_host
+from test_standby import answerer, saying, service
+
+PORTS = {"ports": {"80": "unix:a"}, "framed": True}
+
+
+class Private:
+    """A private service, and one client with a key for it."""
+
+    def __init__(self, lab, network, client, added=False, flags=()):
+        self.client = client
+        self.port = [f"--port=80={saying(lab, b'1').target}", "--framed"]
+        if added:
+            self.host = empty_host(lab, network, *flags)
+            self.address = self.add()
+        else:
+            self.host = lab.host(network, {}, *self.port, "--private", *flags)
+            self.address = self.host.address
+        self.key = run("client", "key", self.address, "--state", client.state).stdout.strip()
+        self.file = self.host.state / "keys/default.clients"
+
+    def command(self, *words, status=0):
+        return run(*words, "--state", self.host.state, status=status)
+
+    def add(self):
+        return self.command("service", "add", "default", *self.port, "--private").stdout.split()[1]
+
+    def allow(self, status=0):
+        return self.command("service", "allow", "default", "alice", self.key, status=status)
+
+    def revoke(self, status=0):
+        return self.command("service", "revoke", "default", "alice", status=status)
+
+    def admits(self):
+        return answerer(self.client, self.address, None) == b"1"
+
+    @contextmanager
+    def full_disk(self):
+        resource.prlimit(self.host.pid, resource.RLIMIT_FSIZE, (0, resource.RLIM_INFINITY))
+        yield
+        resource.prlimit(self.host.pid, resource.RLIMIT_FSIZE, (resource.RLIM_INFINITY,) * 2)
+
+
+@contextmanager
+def faulty_syncs(pid, fault, *more):
+    command = ["strace", "-f", "-o", "/dev/null", "-p", pid, f"--inject=fsync:{fault}", *more]
+    with subprocess.Popen([str(word) for word in command], stderr=subprocess.PIPE) as strace:
+        try:
+            if b"attached" not in strace.stderr.readline():
+                pytest.skip("tracing a daemon needs root")
+            yield
+        finally:
+            strace.terminate()
+
+
+def test_a_revocation_that_met_a_full_disk_holds_and_is_stored_later(lab, network, client):
+    private = Private(lab, network, client)
+    private.allow()
+    assert private.admits()
+    with private.full_disk():
+        assert "only in memory" in private.revoke(status=1).stderr
+        private.command("reload")
+        assert not private.admits() and not private.host.status()["healthy"]
+        private.revoke(status=1)
+    eventually(lambda: "alice" not in private.file.read_text(), "the list to be stored")
+    private.revoke()
+    eventually(lambda: private.host.status()["healthy"])
+
+
+def test_a_revocation_that_is_not_stored_outlasts_its_service(lab, network, client):
+    private = Private(lab, network, client, added=True)
+    private.allow()
+    with private.full_disk():
+        private.revoke(status=1)
+        private.command("service", "remove", "default")
+        private.add()
+        assert not private.admits()
+
+
+def test_an_allow_that_fails_after_its_rename_lets_nobody_in(lab, network, client):
+    private = Private(lab, network, client)
+    with faulty_syncs(private.host.pid, "error=EIO", "-P", private.file.parent):
+        private.allow(status=1)
+        assert "alice" not in private.file.read_text()
+        assert "not stored" in private.host.status()["trouble"]
+    private.revoke()
+    private.command("reload")
+    assert not private.admits()
+
+
+def test_a_reload_reads_the_list_of_a_service_that_was_added(lab, network, client):
+    private = Private(lab, network, client, added=True)
+    private.allow()
+    assert private.admits()
+    private.file.write_text("# Nobody\n")
+    private.command("reload")
+    assert not private.admits()
+    private.file.write_text("alice = 1\n")
+    assert "default.clients:1" in private.command("reload", status=1).stderr
+
+
+def test_requests_are_answered_when_their_service_is_removed(lab, network, client):
+    valve = Valve(lab)
+    private = Private(lab, network, client, added=True, flags=valve.flags)
+    publishing, allowing = Control(private.host), Control(private.host)
+    valve.hold()
+    publishing.send(command="publish", name="default")
+    allowing.send(command="allow", name="default", client="alice", key=private.key)
+    eventually(lambda: service(private.host).get("clients"))
+    private.command("service", "remove", "default")
+    assert publishing.answer()["error"]
+    assert allowing.answer() == {"allowed": "alice", "published": False}
+    assert "alice" in private.file.read_text()
+
+
+def test_a_revoked_client_no_longer_reaches_the_host(lab, network, client):
+    private, other = Private(lab, network, client), lab.client(network)
+    key = run("client", "key", private.address, "--state", other.state).stdout.strip()
+    private.command("service", "allow", "default", "bob", key)
+    private.allow()
+    users = [f"user{number}" for number in range(2)]
+    assert private.admits() and answerer(other, private.address, users[0]) == b"1"
+    private.revoke()
+
+    def is_unheard():
+        before = service(private.host)["refused"]
+        return not private.admits() and service(private.host)["refused"] == before
+
+    eventually(is_unheard, seconds=30)
+    assert all(is_unheard() for _ in range(5))
+    assert [answerer(other, private.address, user) for user in users] == [b"1", b"1"]
+
+
+def test_an_add_that_timed_out_on_the_disk_serves_nothing(lab, network):
+    host = empty_host(lab, network)
+    control = Control(host)
+    # The tracer lets the sync go when it ends.
+    with faulty_syncs(host.pid, "delay_enter=100s", "-P", host.state / "keys"):
+        answer = control.ask(command="add", name="wiki", **PORTS)
+        assert answer["error"] == "timeout"
+    # This waits for the same disk.
+    assert control.ask(command="add", name="blog", **PORTS)["address"]
+    assert [each["name"] for each in control.ask(command="list")["services"]] == ["blog"]

@@ -1,0 +1,109 @@
+"""A host that stops or stands by takes no new connection, and loses none that it has."""
+
+import signal
+import time
+
+import pytest
+from harness import echo, eventually, read_exactly, run
+from harness.valves import Valve
+from test_standby import answerer, host_with, service
+
+
+def first_host(lab, network, *flags):
+    vault = lab.folder("vault")
+    run("service", "key", "default", "--state", vault)
+    return host_with(lab, network, vault / "keys", b"1", *flags)
+
+
+def replace(lab, network, first, *flags):
+    second = host_with(lab, network, first.state / "keys", b"2", *flags)
+    assert second.address == first.address
+    return second
+
+
+def has_given_way(host):
+    return service(host)["standing_by"] and not service(host)["introduction_points"]
+
+
+def open_stream(lab, client, address, user):
+    stream = lab.enter_context(client.connect(address, user=user))
+    assert stream.recv(1) == b"1"
+    return stream
+
+
+def assert_alive(stream):
+    stream.sendall(b"still here")
+    assert read_exactly(stream, 10) == b"still here"
+
+
+@pytest.mark.parametrize("old, new", [([], ["--take-over"]), (["--standby"], [])])
+def test_a_host_that_stands_by_takes_no_returning_visitor(lab, network, client, old, new):
+    first = first_host(lab, network, *old)
+    assert answerer(client, first.address, "idle") == b"1"
+    stream = open_stream(lab, client, first.address, "busy")
+    replace(lab, network, first, *new)
+    eventually(lambda: service(first)["standing_by"])
+    assert [answerer(client, first.address, user) for user in ("idle", "busy")] == [b"2", b"2"]
+    assert_alive(stream)
+    stream.close()
+    eventually(lambda: not service(first)["sessions"], "its last session to end")
+
+
+def test_a_draining_host_keeps_the_points_that_its_streams_need(lab):
+    network, valve = lab.network(authorities=1), Valve(lab)
+    client, host = lab.client(network, *valve.flags), first_host(lab, network, "--drain", "10m")
+    stream = open_stream(lab, client, host.address, "user")
+    points = eventually(lambda: len(all := service(host)["introduction_points"]) == 3 and all)
+    host.signal(signal.SIGTERM)
+    eventually(lambda: "stopping" in service(host).get("trouble", ""))
+    for point in points:
+        network.stop(network.node(point))
+        time.sleep(1)
+        network.start(network.node(point))
+        assert_alive(stream)
+    valve.break_links()
+    assert_alive(stream)
+    stream.close()
+    assert host.wait() == 0
+
+
+def test_a_stopping_host_serves_a_stream_that_it_has_confirmed(lab, network):
+    valve = Valve(lab)
+    client = lab.client(network, *valve.flags)
+    host = lab.host(network, {80: lab.backend(echo)}, "--drain", "10m")
+    address = host.address
+    valve.delay = 0.15
+    with client.connect(address) as stream:
+        host.signal(signal.SIGTERM)
+        assert_alive(stream)
+    assert host.wait() == 0
+
+
+def test_a_host_that_wakes_to_find_itself_replaced_takes_no_visit(lab, network, client):
+    first = first_host(lab, network)
+    address = first.address
+    earlier = [f"earlier{number}" for number in range(5)]
+    assert {answerer(client, address, user) for user in earlier} == {b"1"}
+    first.pause()
+    second = host_with(lab, network, first.state / "keys", b"2", "--take-over")
+    assert second.address == address
+    time.sleep(6)
+    before = client.ask("fetch", address)
+    first.resume()
+    # It is awake once it answers.
+    assert not service(first)["reachable"]
+    assert {answerer(client, address, user) for user in earlier} == {b"2"}
+    eventually(lambda: has_given_way(first))
+    after = client.ask("fetch", address)
+    assert after["period"] != before["period"] or after["digest"] == before["digest"]
+
+
+def test_a_lone_host_that_wakes_serves_again(lab, network, client):
+    host = first_host(lab, network)
+    stream = open_stream(lab, client, host.address, "user")
+    host.pause()
+    time.sleep(6)
+    host.resume()
+    assert_alive(stream)
+    assert answerer(client, host.address, "user") == b"1"
+    assert "taking over" not in host.log.read_text()
