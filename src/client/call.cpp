@@ -5,7 +5,7 @@
 namespace lh {
 
 Call::Call(Scheduler& scheduler, const Destination& destination)
-    : destination_(destination), deadline_(scheduler) {}
+    : destination_(destination), made_(scheduler.now()), deadline_(scheduler) {}
 
 Call::~Call() {
   if (contact_ != nullptr) contact_->remove(*this);

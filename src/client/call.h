@@ -9,7 +9,7 @@ class Contact;
 class Calls;
 
 // One application's request for a stream, until it is attached. Destroying it before then gives it
-// up, and stops the visit if nobody else waits for it. Exactly one callback comes within 35 s.
+// up, and stops the visit if nobody else waits for it. Exactly one callback comes within 30 s.
 class Call {
  public:
   ~Call();
@@ -35,6 +35,7 @@ class Call {
   bool unserved() const { return !stream_; }
 
   Destination destination_;
+  Time made_;
   Contact* contact_ = nullptr;
   std::optional<wire::StreamId> stream_;
   std::size_t sent_early_ = 0;

@@ -6,7 +6,7 @@ namespace lh {
 namespace {
 
 // A little longer than a visit, whose own verdict says more.
-constexpr Duration kLongestCall = Visit::kLongest + 5s;
+constexpr Duration kLongestCall = Visit::kLongest + 20ms;
 // For one that waits on a session, which has no verdict of its own.
 constexpr Duration kLongestOpen = Visit::kLongest - 1s;
 // A service that keeps ending its sessions must not be able to force visits without end.

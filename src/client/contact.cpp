@@ -7,6 +7,9 @@ namespace {
 
 // Between visits that fail to resume. The session itself decides when to give up.
 constexpr Duration kResumePause = 1s;
+// After this the host may have been replaced unnoticed. A request that left with its Open could not
+// then be sent to the new one.
+constexpr Duration kTrustedFor = 10s;
 
 }  // namespace
 
@@ -38,7 +41,8 @@ void Contact::add(Call& call) {
     over_ = true;
     settle_soon();
     // Here that means that the host cannot tell whether the early data was delivered.
-    fail_calls(failure.fault == Fault::kRefused ? Failure{Fault::kRendezvousFailed} : failure);
+    fail_calls(failure.fault == Fault::kRefused ? Failure{Fault::kRendezvousFailed} : failure,
+               visit_->evidence_since());
   };
 }
 
@@ -64,6 +68,7 @@ void Contact::attach(Call& call, std::unique_ptr<Pipe> pipe, ByteSpan to_socket,
 void Contact::met(Meeting& meeting) {
   const wire::Greeted verdict = meeting.established.greeting.verdict;
   const std::uint16_t port = meeting.established.port;
+  heard_ = now();
   tunnel_ = visits_.open_session(visitor_.service, meeting);
   tunnel_->on_idle = [this] { settle_soon(); };
   tunnel_->on_needs_circuit = [this] { resume(); };
@@ -76,11 +81,8 @@ void Contact::met(Meeting& meeting) {
   settle_soon();
   const auto early = std::move(early_);
   if (verdict == wire::Greeted::kPortOpen) return open_promised(port, early->sent());
-  if (verdict == wire::Greeted::kPortCrowded) return;
-  const auto for_port = [&](const Call* call) { return call->destination_.port == port; };
-  for (auto call = calls_.end(); (call = std::ranges::find_if(calls_, for_port)) != calls_.end();) {
-    (*call)->fail({Fault::kRefused});
-  }
+  // Other calls may be newer than the greeting, and ask for themselves.
+  if (verdict != wire::Greeted::kPortCrowded && first_ != nullptr) first_->fail({Fault::kRefused});
 }
 
 // The greeting promises one stream, which goes to the call that started the visit.
@@ -110,13 +112,14 @@ void Contact::resume() {
 }
 
 void Contact::resume_failed(const Failure& failure) {
+  const Time asked = visit_->evidence_since();
   visit_.reset();
   // The host has restarted, or has shut this client out: a new visit will tell which.
   if (failure.fault == Fault::kRefused || failure.fault == Fault::kKeyRejected) {
     return tunnel_->abort();
   }
   retry_.start(kResumePause, [this] { resume(); });
-  fail_calls(failure);
+  fail_calls(failure, asked);
 }
 
 void Contact::stop_resuming() {
@@ -152,7 +155,8 @@ void Contact::serve(Call& call) {
   if (!tunnel_->accepts_streams()) return strand(call);
   const std::uint16_t port = call.destination_.port;
   if (visits_.quick_connect() && open_port_ == port && !resuming_) return confirm(call);
-  const Bytes request = call.early_bytes ? call.early_bytes() : Bytes();
+  const bool trusted = !resuming_ && now() - heard_ < kTrustedFor;
+  const Bytes request = trusted && call.early_bytes ? call.early_bytes() : Bytes();
   call.sent_early_ = request.size();
   call.stream_ =
       tunnel_->open(port, request, [this, &call](OpenOutcome outcome) { opened(call, outcome); });
@@ -161,6 +165,7 @@ void Contact::serve(Call& call) {
 void Contact::opened(Call& call, OpenOutcome outcome) {
   open_port_.reset();
   if (outcome == OpenOutcome::kConfirmed) {
+    heard_ = now();
     open_port_ = call.destination_.port;
     return confirm(call);
   }
@@ -185,10 +190,12 @@ void Contact::strand(Call& call) {
   on_stranded(call);
 }
 
-void Contact::fail_calls(const Failure& failure) {
+void Contact::fail_calls(const Failure& failure, Time asked) {
+  const auto owed = [&](const Call* call) { return call->made_ <= asked; };
   // Those that a callback adds have not had their turn.
-  for (std::size_t left = calls_.size(); left > 0 && !calls_.empty(); --left) {
-    calls_.front()->fail(failure);
+  for (auto left = std::ranges::count_if(calls_, owed); left > 0; --left) {
+    const auto call = std::ranges::find_if(calls_, owed);
+    if (call != calls_.end()) (*call)->fail(failure);
   }
 }
 

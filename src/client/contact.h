@@ -46,7 +46,9 @@ class Contact {
   void opened(Call& call, OpenOutcome outcome);
   void confirm(Call& call);
   void strand(Call& call);
-  void fail_calls(const Failure& failure);
+  // Those that came later than `asked` are left, since the service may have changed in between.
+  void fail_calls(const Failure& failure, Time asked);
+  Time now() const { return visits_.origin().loop().now(); }
 
   Visits& visits_;
   Visitor visitor_;
@@ -58,6 +60,8 @@ class Contact {
   std::shared_ptr<EarlyData> early_;
   // The port that the host last said was open.
   std::optional<std::uint16_t> open_port_;
+  // When the host last greeted, or confirmed an Open.
+  Time heard_{};
   std::size_t calls_taken_ = 0;
   bool resuming_ = false;
   bool over_ = false;

@@ -62,11 +62,11 @@ void Points::take(const ListedPoint& point) {
   }
 }
 
-void Points::give_back(const ListedPoint& point, News news, Time now) {
+void Points::give_back(const ListedPoint& point, News news, Time asked, Time now) {
   Point* known = find(point);
   if (known == nullptr) return;
   --known->under_way;
-  if (news != News::kNone) known->news = news;
+  if (news != News::kNone) std::tie(known->news, known->asked) = std::pair(news, asked);
   // Tries that fail together count as one.
   if (known->rests_until <= now || known->failures == 0) ++known->failures;
   known->rests_until = std::max(known->rests_until, now + rest_after(news, known->failures));
@@ -74,6 +74,11 @@ void Points::give_back(const ListedPoint& point, News news, Time now) {
 
 void Points::mark_alive(const ListedPoint& point) {
   if (Point* known = find(point)) known->news = News::kAlive;
+}
+
+void Points::mark_registered(const ListedPoint& point) {
+  Point* known = find(point);
+  if (known != nullptr && known->news >= News::kUnreachable) known->news = News::kNone;
 }
 
 void Points::rest_all(Time until) {
@@ -89,6 +94,20 @@ bool Points::all_down() const { return all_at_least(News::kUnreachable); }
 
 bool Points::all_at_least(News news) const {
   return std::ranges::all_of(points_, [&](const Point& point) { return point.news >= news; });
+}
+
+bool Points::all_down_since(Time time) const {
+  return std::ranges::all_of(points_, [&](const Point& point) {
+    return point.news >= News::kGone || (point.news == News::kUnreachable && point.asked >= time);
+  });
+}
+
+Time Points::oldest_bad_news() const {
+  Time oldest = Time::max();
+  for (const Point& point : points_) {
+    if (point.news >= News::kUnreachable) oldest = std::min(oldest, point.asked);
+  }
+  return oldest;
 }
 
 bool Points::deserted() const {

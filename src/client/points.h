@@ -20,8 +20,10 @@ class Points {
   const ListedPoint* best(Time now, bool only_free) const;
   void take(const ListedPoint& point);
   // Ends a try that failed. A point that keeps failing rests for longer each time.
-  void give_back(const ListedPoint& point, News news, Time now);
+  void give_back(const ListedPoint& point, News news, Time asked, Time now);
   void mark_alive(const ListedPoint& point);
+  // It has taken an introduction, so it has the service's registration, whatever it said before.
+  void mark_registered(const ListedPoint& point);
   void rest_all(Time until);
   // When the first of them stops resting.
   std::optional<Time> next_wake() const;
@@ -32,11 +34,18 @@ class Points {
   bool deserted() const;
   // Whether the last news of each is at least that bad.
   bool all_at_least(News news) const;
+  // Whether each has said that the service is gone, or could not be reached by a try begun since
+  // then.
+  bool all_down_since(Time time) const;
+  // When the oldest try began whose bad news still stands.
+  Time oldest_bad_news() const;
 
  private:
   struct Point {
     ListedPoint listed;
     News news = News::kNone;
+    // When the try that brought the news began.
+    Time asked{};
     int under_way = 0;
     int tries = 0;
     int failures = 0;

@@ -108,6 +108,7 @@ void Visit::meet(Meeting& meeting) {
 void Visit::look_up() {
   looking_ = true;
   ++lookups_;
+  lookup_began_ = scheduler_.now();
   port_->look_up([this](const Fetched& hint) { take_hint(hint); },
                  [this](Outcome outcome) { looked_up(outcome); });
 }
@@ -148,6 +149,9 @@ void Visit::adopt(const Fetched& descriptor) {
 void Visit::looked_up(Outcome outcome) {
   looking_ = false;
   last_lookup_ = outcome;
+  evidence_since_ = lookup_began_;
+  quorum_since_ = quorum_since_.value_or(scheduler_.now());
+  if (outcome == Outcome::kNoQuorum) quorum_since_.reset();
   next_lookup_ = scheduler_.now() + doubled(kLookupGap, lookups_, kLongestLookupGap);
   // A higher revision may never have been acknowledged, and its host may have counted again since.
   const auto lower = std::exchange(passed_over_, std::nullopt);
@@ -219,6 +223,7 @@ void Visit::await_greeting(Try& entry, bool crowded) {
   if (entry.payments == 0)
     entry.due = entry.sent + (busy_ || crowded ? patience + kPatienceWhenBusy : patience);
   entry.reached_point = true;
+  points_.mark_registered(entry.point);
   entry.suspected = false;
   // The service's refusal, if it comes to that, needs time for the way back.
   entry.expiry.start(wire::kLongestJoin + std::min(patience, kLongestWayBack), [this, &entry] {
@@ -263,7 +268,7 @@ void Visit::lose(Try& entry, Attempt::Setback setback) {
 }
 
 void Visit::replace(Try& entry, Points::News news) {
-  points_.give_back(entry.point, news, scheduler_.now());
+  points_.give_back(entry.point, news, entry.sent, scheduler_.now());
   std::erase_if(tries_, [&](const Try& other) { return &other == &entry; });
   ++setbacks_;
   strained_ = strained_ || (news >= Points::News::kUnreachable && port_->strained());
@@ -347,12 +352,14 @@ Fault Visit::verdict() const {
   if (busy_) return Fault::kBusy;
   const bool overloaded = port_->overloaded();
   // Without a point's word or a quorum's, the fault could as well be in this client's own links.
-  const bool quorum = last_lookup_ && last_lookup_ != Outcome::kNoQuorum;
-  if (!descriptor_ && !quorum && overloaded) return Fault::kOverloaded;
+  if (!descriptor_ && !quorum_since_ && overloaded) return Fault::kOverloaded;
   if (!descriptor_) return last_lookup_ ? fault_of(*last_lookup_) : Fault::kTimeout;
   if (const auto* why = std::get_if<Unreadable>(&descriptor_->reading)) return fault_of(*why);
   if (overloaded && !points_.all_at_least(Points::News::kGone)) return Fault::kOverloaded;
-  if (points_.deserted() || (points_.all_down() && quorum)) return Fault::kOffline;
+  if (quorum_since_ && points_.all_down_since(*quorum_since_)) return Fault::kOffline;
+  // The service has left these points, and nobody could say whether it has others.
+  if (last_lookup_ == Outcome::kNoQuorum && points_.all_at_least(Points::News::kGone))
+    return Fault::kNoQuorum;
   return rendezvous_failed_ ? Fault::kRendezvousFailed : Fault::kTimeout;
 }
 
@@ -369,6 +376,10 @@ void Visit::stop() {
 void Visit::fail(Fault fault) {
   Failure failure = fault == Fault::kBusy ? busy_failure(random_, *busy_) : Failure{fault};
   failure.trouble = port_->trouble();
+  if (fault == Fault::kOffline)
+    evidence_since_ = std::max(started_, std::min(evidence_since_, points_.oldest_bad_news()));
+  // These tell of a state that lasts, and asking again would only add to it.
+  if (fault == Fault::kBusy || fault == Fault::kOverloaded) evidence_since_ = scheduler_.now();
   stop();
   on_failed(failure);
 }

@@ -72,6 +72,8 @@ class Visit {
   // kRefused means that the service does not know the session that was to be resumed.
   Callback<const Failure&> on_failed;
 
+  // Of a failure: no question that it rests on was asked before this.
+  Time evidence_since() const { return evidence_since_; }
   const Progress& progress() const { return progress_; }
 
  private:
@@ -136,6 +138,11 @@ class Visit {
   bool looking_ = false;
   Time next_lookup_{};
   std::optional<LookupResult::Outcome> last_lookup_;
+  // When the lookup under way began, and when the last one that has ended did.
+  Time lookup_began_{};
+  Time evidence_since_ = started_;
+  // Since when every lookup has ended with a quorum, which shows that this client's own line works.
+  std::optional<Time> quorum_since_;
 
   std::unique_ptr<Attempt> ride_;
   Points points_;

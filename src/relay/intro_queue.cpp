@@ -163,7 +163,7 @@ bool IntroQueue::is_free() const {
 }
 
 void IntroQueue::turn_away(const Caller& caller) {
-  if (lively() || slow()) {
+  if (lively() || (slow() && commons_.scheduler.now() - heard_ < kLongestSilence)) {
     if (turned_away_ < UINT16_MAX) ++turned_away_;
     tell(caller.hop, price_.turn_away(caller.effort));
   } else {

@@ -243,6 +243,40 @@ TEST_F(VisitTest, PointsThatCannotBeReachedAreWeakEvidence) {
   EXPECT_TRUE(met());
 }
 
+TEST_F(VisitTest, PointsThatFailedInTheClientsOwnOutageDoNotMakeAServiceOffline) {
+  for (Duration back = 26s; back < 30s; back += 100ms) {
+    MockNetwork network;
+    network.cached = std::exchange(network.published, std::nullopt);
+    network.absence = Outcome::kNoQuorum;
+    bool cut = true;
+    network.fate = [&](int, int) { return cut ? Fate::kSilent : Fate::kMeets; };
+    network.after(back, [&] {
+      cut = false;
+      network.published = network.cached;
+    });
+    network.run();
+    EXPECT_NE(network.fault(), Fault::kOffline);
+  }
+}
+
+TEST_F(VisitTest, WithNoQuorumAServiceThatHasLeftItsOldPointsIsNotCalledOffline) {
+  cached = std::exchange(published, std::nullopt);
+  absence = Outcome::kNoQuorum;
+  always(Fate::kGone);
+  run();
+  EXPECT_NE(fault(), Fault::kOffline);
+  EXPECT_LT(took, 15s);
+}
+
+TEST_F(VisitTest, ItIsNotOfflineWhileAnIntroductionWaitsAtAPoint) {
+  crowded = true;
+  always(Fate::kGone);
+  after(7s, [this] { always(Fate::kStalls); });
+  after(11s, [this] { always(Fate::kMeets); });
+  run();
+  EXPECT_TRUE(met());
+}
+
 TEST_F(VisitTest, NoDescriptorIsToldAfterOneLookup) {
   published.reset();
   run();

@@ -40,6 +40,17 @@ TEST_F(IntroPointTest, AHostThatHasAnsweredLateIsBusyUntilItsRegistrationEnds) {
   EXPECT_EQ(introduce(4).replies(), "G");
 }
 
+TEST_F(IntroPointTest, ASlowHostThatHasSinceFallenSilentIsNotCalledBusy) {
+  const End& host = enrol(3);
+  introduce(1);
+  clock_.advance(2s);
+  answer(host, wire::Verdict::kAccepted);
+  clock_.advance(3s);
+  const End& late = introduce(2);
+  clock_.advance(6s);
+  EXPECT_EQ(late.replies(), "WG");
+}
+
 TEST_F(IntroPointTest, OnlyTheSecretRegistersAToken) {
   connect(wire::Attend{}).say(wire::Register{Secret::generate(), 0});
   EXPECT_EQ(introduce(1).replies(), "G");

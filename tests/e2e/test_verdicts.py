@@ -1,0 +1,74 @@
+"""A visit's error rests on evidence that is newer than the connection."""
+
+import shutil
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+
+from harness import echo, eventually, known_issue, promised
+from harness.clocks import jumping
+from harness.home_line import HomeLine
+from test_outages import OFFLINE, visit
+
+
+def test_a_connection_made_after_the_host_is_back_is_served(lab, network):
+    host, client = lab.host(network, {80: lab.backend(echo)}), lab.client(network)
+    address, users = host.address, [f"user{i}" for i in range(60)]
+    host.kill()
+    with ThreadPoolExecutor(2 * len(users)) as pool:
+        # Their verdicts fall due from 10 to 13 s on, and the host returns among them.
+        for user in users:
+            pool.submit(visit, client, address, user)
+            time.sleep(0.05)
+        time.sleep(8)
+        host.start()
+        assert host.address
+        assert set(pool.map(lambda user: visit(client, address, user), users)) == {"served"}
+
+
+def test_a_returning_visitor_is_served_by_the_host_that_replaced_a_silent_one(lab):
+    line = HomeLine(lab)
+    network = lab.network(authorities=1)
+    first = lab.host(network, {80: lab.site({"/": b"first"}, unix=True)}, prefix=line.prefix)
+    client, url = lab.client(network), f"http://{first.address}/"
+    assert client.curl(url, http=True).stdout == b"first"
+    eventually(lambda: client.status()["idle_sessions"] == 1, "the session to rest")
+    # A stream's last acknowledgements would find the loss out.
+    time.sleep(2)
+    left = time.monotonic()
+    line.cut()
+    first.kill()
+    folder = lab.folder("second")
+    shutil.copytree(first.state / "keys", folder / "state/keys")
+    port = f"--port=80={lab.site({'/': b'second'}).target}"
+    second = lab.daemon("serve", "--network", network.file, port, "--take-over", folder=folder)
+    eventually(lambda: second.lines() and time.monotonic() > left + 12, "the take-over")
+    assert client.curl(url, http=True).stdout == b"second"
+
+
+def test_a_connection_on_an_open_session_has_its_error_by_30_seconds(lab):
+    network, clock = lab.network(relays=12, authorities=1), lab.folder("clock") / "offset"
+    host = lab.host(network, {80: lab.backend(echo)})
+    client = lab.client(network, env=jumping(clock))
+    lab.enter_context(client.connect(host.address))
+    network.pause(*network.nodes())
+    with ThreadPoolExecutor() as pool, ExitStack() as paused:
+        paused.callback(network.resume, *network.nodes())
+        outcome = pool.submit(visit, client, host.address)
+        eventually(lambda: client.status()["streams"] == 2, "the Open")
+        clock.write_text("+30")
+        # It reads the offset once a second, and runs its timers before it answers.
+        time.sleep(1.5)
+        client.status()
+    assert outcome.result() != "served"
+
+
+@known_issue
+def test_a_visit_to_a_dead_host_costs_at_most_five_good_ones(lab, network):
+    host, client = lab.host(network, {80: lab.backend(echo)}), lab.client(network)
+    address = host.address
+    host.kill()
+    assert visit(client, address) == OFFLINE
+    attempts = client.status()["since_start"]["attempts"]
+    with promised():
+        assert attempts <= 5
