@@ -49,7 +49,7 @@ def test_a_returning_visitor_is_served_by_the_host_that_replaced_a_silent_one(la
 def test_a_connection_on_an_open_session_has_its_error_by_30_seconds(lab):
     network, clock = lab.network(relays=12, authorities=1), lab.folder("clock") / "offset"
     host = lab.host(network, {80: lab.backend(echo)})
-    client = lab.client(network, env=jumping(clock))
+    client = lab.client(network, env=jumping(clock) | {"FAKETIME_NO_CACHE": "1"})
     lab.enter_context(client.connect(host.address))
     network.pause(*network.nodes())
     with ThreadPoolExecutor() as pool, ExitStack() as paused:
@@ -57,8 +57,8 @@ def test_a_connection_on_an_open_session_has_its_error_by_30_seconds(lab):
         outcome = pool.submit(visit, client, host.address)
         eventually(lambda: client.status()["streams"] == 2, "the Open")
         clock.write_text("+30")
-        # It reads the offset once a second, and runs its timers before it answers.
-        time.sleep(1.5)
+        # Each answer takes a turn of its loop, which runs the timers that are due.
+        client.status()
         client.status()
     assert outcome.result() != "served"
 
