@@ -2,6 +2,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/error.h"
+#include "base/log.h"
 #include "cli/bandwidth.h"
 #include "cli/commands.h"
 #include "cli/daemon.h"
@@ -24,6 +26,19 @@ std::string read_listen(const Arguments& arguments, const Endpoint& advertised) 
   return fmt::format("{}:{}", advertised.is_v4() ? "0.0.0.0" : "[::]", advertised.port);
 }
 
+// Releases up to 0.2.0 kept the transport's key outside keys/. It is copied and not renamed, since
+// keys/ may be on another disk, and a move that was interrupted goes on at the next start.
+void move_transport_files(const Path& from, const Path& to) {
+  if (!is_directory(from)) return;
+  for (const auto& entry : std::filesystem::recursive_directory_iterator(from)) {
+    if (!entry.is_regular_file()) continue;
+    const Path file = to / entry.path().lexically_relative(from);
+    make_private_folder(file.parent_path());
+    std::ignore = create_file(file, read_file(entry).value());
+  }
+  remove_all(from);
+}
+
 int run_bridge(const Arguments& arguments) {
   BridgeRelay::Options options{.network = NetworkFile::load(arguments["network"].path()),
                                .state = arguments["state"].path(),
@@ -34,19 +49,29 @@ int run_bridge(const Arguments& arguments) {
     arguments["advertise"].fail("give this machine's public address, and a port");
   }
   const std::string method = read_method_name(arguments["transport"]);
-  Transport::Options front{read_transport_program(arguments), options.state, std::vector{method}};
+  // The line that users have names the transport's key too.
+  const Path transport_folder = options.state / "keys" / "transport";
+  Transport::Options front{read_transport_program(arguments), transport_folder.parent_path(), std::vector{method}};
   front.settings = {{"SERVER_TRANSPORTS", method},
                     {"SERVER_BINDADDR", method + "-" + read_listen(arguments, advertised)},
                     // Without one, the transport never tells the bridge a user's address.
                     {"EXTENDED_SERVER_PORT", ""}};
 
   Daemon daemon(arguments, "bridge");
+  const bool had_key = exists(options.state / "keys" / "node.key");
   const BridgeRelay bridge(daemon.loop(), options);
+  move_transport_files(options.state / "transport", transport_folder);
+  if (had_key && !exists(transport_folder)) {
+    log::warning("{} is missing, so the bridge's old line may no longer work",
+                 transport_folder.string());
+  }
   front.settings["ORPORT"] = bridge.endpoint().to_string();
   const Transport transport(daemon.loop(), front);
+  const Transport::Method* offered = transport.method(method);
+  if (offered == nullptr) throw Error("the transport program has ended");
   const std::string line(
       trimmed(fmt::format("{} {} {} {} {}", method, advertised.to_string(), name_of(options.colour),
-                          to_text(bridge.id()), transport.method(method)->arguments)));
+                          to_text(bridge.id()), offered->arguments)));
   daemon.print(line);
   return daemon.run([&] {
     Json status = bridge.status();

@@ -86,17 +86,16 @@ int run_browse(const Arguments& arguments) {
     }
     log::warning("this system allows no namespaces, so only its settings hold the browser in");
     proxy = loop.listen(any_loopback_port(), [&](std::unique_ptr<Socket> socket) {
-      if (!socket->stranger()) admit(std::move(socket));
+      if (is_owner_or_root(socket->user())) admit(std::move(socket));
     });
   }
   OwnClient own_client(arguments);
   while (!door.await_client()) own_client.start();
 
-  for (const int number : {SIGTERM, SIGINT, SIGHUP}) loop.on_signal(number, [&] { loop.stop(); });
-  const Profile profile;
+  for (const int number : {SIGTERM, SIGINT, SIGHUP, SIGQUIT}) loop.on_signal(number, [&] { loop.stop(); });
+  const Profile profile(enclosure.get());
   Child::Options options = profile.launch(program, proxy->endpoint(), url);
   options.prepare = [&] {
-    if (enclosure) enclosure->enter();
     if (arguments["log-level"].word() != "debug") silence_errors();
   };
   std::optional<Child> browser;

@@ -1,6 +1,9 @@
 #include "cli/browser.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/mount.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <cstdlib>
@@ -133,7 +136,6 @@ std::vector<std::string> chromium_flags(const Path& profile, const Endpoint& pro
   settings["selectfile"]["last_directory"] = variable("HOME");
   replace_file(profile / "Default" / "Preferences", bytes_of(json_line(settings)));
   std::vector<std::string> flags(kChromiumFlags.begin(), kChromiumFlags.end());
-  flags.push_back("--user-data-dir=" + profile.string());
   flags.push_back("--proxy-server=http://" + proxy.to_string());
   flags.push_back(
       fmt::format("--unsafely-treat-insecure-origin-as-secure=http://{0},*.{0}", site.address));
@@ -158,7 +160,37 @@ std::vector<std::string> firefox_flags(const Path& profile, const Endpoint& prox
   set("dom.input.fallbackUploadDir", json_line(variable("HOME")));
   make_private_folder(profile);
   replace_file(profile / "user.js", bytes_of(text));
-  return {"--no-remote", "--profile", profile};
+  return {"--no-remote"};
+}
+
+constexpr std::string_view kFolderPrefix = "lanternhouse-";
+
+Path make_profile_folder() {
+  const Path memory = std::filesystem::absolute(variable("XDG_RUNTIME_DIR", "/dev/shm"));
+  std::string name = memory / fmt::format("{}XXXXXX", kFolderPrefix);
+  if (mkdtemp(name.data()) == nullptr) {
+    throw Error(fmt::format("cannot make a profile in {}: {}", memory.string(),
+                            std::generic_category().message(errno)));
+  }
+  return name;
+}
+
+// A folder is locked before anything is put in it.
+void remove_abandoned_profiles(const Path& memory) {
+  std::error_code ignored;
+  for (const Path& folder : std::filesystem::directory_iterator(memory, ignored)) {
+    struct stat info {};
+    const bool own = lstat(folder.c_str(), &info) == 0 && S_ISDIR(info.st_mode) &&
+                     info.st_uid == geteuid() &&
+                     folder.filename().string().starts_with(kFolderPrefix);
+    if (!own || !is_directory(folder / "profile", ignored)) continue;
+    try {
+      const FolderLock unused(folder, 0s);
+      remove_all(folder, ignored);
+    } catch (const Error&) {
+      log::debug("another window's profile is in use");
+    }
+  }
 }
 
 }  // namespace
@@ -178,14 +210,18 @@ Path find_browser(const Setting* chosen) {
   return *program;
 }
 
-Profile::Profile() {
-  const Path memory = variable("XDG_RUNTIME_DIR", "/dev/shm");
-  std::string name = memory / "lanternhouse-XXXXXX";
-  if (mkdtemp(name.data()) == nullptr) {
-    throw Error(fmt::format("cannot make a profile in {}: {}", memory.string(),
-                            std::generic_category().message(errno)));
+Profile::Profile(const Enclosure* enclosure)
+    : enclosure_(enclosure), folder_(make_profile_folder()), lock_(folder_, 0s) {
+  remove_abandoned_profiles(folder_.parent_path());
+  if (enclosure == nullptr) {
+    handle_ = FileDescriptor(open(folder_.c_str(), O_PATH | O_CLOEXEC));
+    return;
   }
-  folder_ = name;
+  enclosure->administer([this] {
+    require_in_child(mount("tmpfs", folder_.c_str(), "tmpfs", MS_NOSUID | MS_NODEV, "mode=700") == 0,
+                     "mount " + folder_.string());
+  });
+  handle_ = enclosure->open_folder(folder_);
 }
 
 Profile::~Profile() {
@@ -195,14 +231,21 @@ Profile::~Profile() {
 
 Child::Options Profile::launch(const Path& browser, const Endpoint& proxy,
                                const std::string& url) const {
-  const auto flags = named(browser, "firefox") ? firefox_flags : chromium_flags;
-  Child::Options options{.command = flags(folder_ / "profile", proxy, site_of(url))};
+  const bool firefox = named(browser, "firefox");
+  const auto flags = firefox ? firefox_flags : chromium_flags;
+  const Path settings = fmt::format("/proc/self/fd/{}/profile", handle_.get());
+  const std::string profile = folder_ / "profile";
+  Child::Options options{.command = flags(settings, proxy, site_of(url)), .enclosure = enclosure_};
   options.command.insert(options.command.begin(), browser);
+  if (firefox) options.command.emplace_back("--profile");
+  options.command.push_back(firefox ? profile : "--user-data-dir=" + profile);
   options.command.push_back(url);
   // Browsers also write outside their profiles: crash reports, certificates and recent files.
   options.environment = {{"TZ", "UTC"},
                          {"LANGUAGE", "en_US"},
                          {"LC_ALL", "C.UTF-8"},
+                         // Firefox looks up the machine's own name, whatever its settings.
+                         {"RES_OPTIONS", "attempts:0"},
                          {"XAUTHORITY", variable("XAUTHORITY", variable("HOME") + "/.Xauthority")}};
   for (const char* name :
        {"HOME", "TMPDIR", "XDG_CONFIG_HOME", "XDG_CACHE_HOME", "XDG_DATA_HOME", "XDG_STATE_HOME"}) {

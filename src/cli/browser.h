@@ -1,18 +1,22 @@
 #pragma once
 
 #include "cli/child.h"
+#include "cli/enclosure.h"
 #include "cli/setting.h"
+#include "cli/state_folder.h"
 
 namespace lh {
 
 // The Chromium or Firefox that `chosen` names, or else the first in $PATH. Throws UsageError.
 Path find_browser(const Setting* chosen);
 
-// A browser's home folder, in memory, which is removed with this object.
+// A browser's home folder, in memory, which is removed with this object. In an Enclosure it is a
+// file system that nothing outside holds, so it goes even if this process is killed. Without one,
+// the next Profile removes what such a process left.
 class Profile {
  public:
-  // Throws Error.
-  Profile();
+  // `enclosure` may be null. Throws Error.
+  explicit Profile(const Enclosure* enclosure);
   Profile(const Profile&) = delete;
   Profile& operator=(const Profile&) = delete;
   ~Profile();
@@ -21,7 +25,11 @@ class Profile {
   Child::Options launch(const Path& browser, const Endpoint& proxy, const std::string& url) const;
 
  private:
+  const Enclosure* enclosure_;
   Path folder_;
+  FolderLock lock_;
+  // The folder as the browser sees it.
+  FileDescriptor handle_;
 };
 
 }  // namespace lh

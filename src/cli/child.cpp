@@ -10,6 +10,7 @@
 
 #include "base/error.h"
 #include "base/log.h"
+#include "cli/enclosure.h"
 
 namespace lh {
 namespace {
@@ -50,7 +51,11 @@ void abandon_child(std::string_view what, int status) {
   _exit(status);
 }
 
-Child::Child(Options options) : kind_(options.kind), pid_(fork()) {
+void require_in_child(bool done, const std::string& what) {
+  if (!done) abandon_child("cannot " + what);
+}
+
+Child::Child(Options options) : kind_(options.kind), pid_(options.enclosure != nullptr ? options.enclosure->fork() : fork()) {
   if (pid_ < 0) throw Error("cannot start a process: " + std::generic_category().message(errno));
   if (pid_ == 0) become(options);
 }
@@ -68,6 +73,8 @@ Child::~Child() {
 }
 
 void Child::signal(int number) const { kill(pid_, number); }
+
+bool Child::shares_our_group() const { return getpgid(pid_) == getpgrp(); }
 
 std::optional<int> Child::exit_status() const {
   siginfo_t info{};

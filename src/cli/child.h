@@ -7,8 +7,12 @@
 
 namespace lh {
 
+class Enclosure;
+
 // In a new process that has not yet run its program: logs the failure, with errno, and ends.
 [[noreturn]] void abandon_child(std::string_view what, int status = 1);
+// Does so unless `done`, saying that it cannot do `what`.
+void require_in_child(bool done, const std::string& what);
 
 // A program, which ends with this object or with this process.
 class Child {
@@ -26,6 +30,8 @@ class Child {
     std::vector<std::string> command;
     // Changes to our own environment.
     std::map<std::string, std::string> environment;
+    // Where it is to run, if not beside us.
+    const Enclosure* enclosure = nullptr;
     // Runs in the new process first. The caller must have no other threads.
     Task prepare;
     Kind kind = Kind::kBackground;
@@ -40,6 +46,8 @@ class Child {
   // Nothing while it runs. A signal gives 128 plus its number.
   std::optional<int> exit_status() const;
   void signal(int number) const;
+  // Then a terminal sends it the signals that it sends us.
+  bool shares_our_group() const;
 
  private:
   Kind kind_;

@@ -66,6 +66,7 @@ int run_client(const Arguments& arguments) {
   client.on_ready = [&] { daemon.print("ready"); };
   answer_fetches(daemon.control(), client);
   answer_checks(daemon.control(), client);
+  answer_address_numbers(daemon.control(), client);
   const Task stop = [&] { daemon.loop().stop(); };
   Timer unused(daemon.loop());
   if (ends_unused) unused.start(kLongestUnused, stop);
@@ -75,7 +76,7 @@ int run_client(const Arguments& arguments) {
   std::list<Proxy> proxies;
   for (const auto& [name, path, dialect] : unix_proxies) {
     proxies.emplace_back(daemon.loop(), client.files(), path, dialect,
-                         std::bind_front(&Client::connect, &client));
+                         std::bind_front(&Client::connect, &client), client.proxy_options());
   }
   answer_keys(daemon.control(), daemon.loop(), daemon.state());
   std::list<Forward> forwards;

@@ -4,6 +4,7 @@
 
 #include "base/disk.h"
 #include "cli/commands.h"
+#include "cli/folder_owner.h"
 #include "cli/visiting.h"
 #include "crypto/address.h"
 #include "crypto/client_key_text.h"
@@ -41,6 +42,7 @@ Command client_key_command() {
           .run = [](const Arguments& arguments) {
             const ServiceKey service = require_address(arguments["address"].text());
             const Path state = arguments["state"].path();
+            write_as_owner_of(state);
             make_private_folder(state);
             print_line(public_half(state, service));
             return 0;

@@ -23,7 +23,7 @@ class Door::Passage {
   Passage(Door& door, std::unique_ptr<Pipe> application, const Destination& destination)
       : door_(door),
         near_(std::move(application)),
-        request_{destination.visitor.service, destination.port, destination.stranger},
+        request_{destination.visitor.service, destination.port, destination.user},
         patience_(door.loop_) {
     ++door_.unopened_;
   }

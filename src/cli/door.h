@@ -9,7 +9,8 @@
 namespace lh {
 
 // A way into the network for one command: a loopback port that a running client opens, and closes
-// when this is destroyed. Its visits share nothing with any others. It is TCP and not the control
+// when this is destroyed. Only the client's owner and root can use it, and its visits share
+// nothing with any others. It is TCP and not the control
 // socket itself, because only a reset can tell either side that a stream was cut. While no client
 // runs, it keeps asking for one.
 class Door {
@@ -67,9 +68,9 @@ void warn_unless_clean(const std::optional<std::string>& why);
 struct DoorRequest {
   ServiceKey service;
   std::uint16_t port = 0;
-  // See Socket::stranger.
-  std::optional<UserId> stranger;
-  LH_FIELDS(service, port, stranger)
+  // Whose visit it is, if not the sender's.
+  std::optional<UserId> user;
+  LH_FIELDS(service, port, user)
 };
 
 }  // namespace lh

@@ -26,12 +26,18 @@ class Forwarding final : public Dialect {
       return {.reply = refusal(*failure), .refused = true};
     }
     Destination destination = std::get<Destination>(checked);
-    destination.stranger = request.stranger;
+    destination.user = user_ = request.user;
     return {.destination = destination};
   }
   Bytes acceptance() const override { return {}; }
   Bytes refusal(const Failure& failure) const override {
-    return copy_of(bytes_of(json_line(failure_json(failure)) + "\n"));
+    Json answer = failure_json(failure);
+    if (failure.fault == Fault::kKeyMissing && user_ == kGoneUser) {
+      answer["advice"] =
+          "The caller closed its connection before its user was known, so it got no keys. Have it "
+          "wait for the end, or use 'lanternhouse run'.";
+    }
+    return copy_of(bytes_of(json_line(answer) + "\n"));
   }
   std::size_t common_prefix() const override { return 0; }
   std::unique_ptr<Pipe> filter(std::unique_ptr<Pipe> application, Bytes& input,
@@ -41,6 +47,7 @@ class Forwarding final : public Dialect {
 
  private:
   bool receipts_;
+  std::optional<UserId> user_;
 };
 
 }  // namespace
@@ -66,7 +73,7 @@ void answer_doors(ControlServer& control, Loop& loop, Client& client,
       return client.connect(destination);
     };
     const auto door =
-        std::make_shared<Proxy>(loop, client.files(), any_loopback_port(), dialect, connect);
+        std::make_shared<Proxy>(loop, client.files(), any_loopback_port(), dialect, connect, Proxy::Options{.is_private = true});
     count(1);
     reply.on_hangup([door, files, count] { count(-1); });
     reply.send({{"listen", door->endpoint().to_string()}});

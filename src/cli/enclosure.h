@@ -1,17 +1,22 @@
 #pragma once
 
+#include "base/file_descriptor.h"
 #include "runtime/system_loop.h"
 
 namespace lh {
 
 // A network namespace with no interface but its own loopback, in which this process can have
 // sockets while it stays outside. A program inside can reach only those, whatever its settings, and
-// Unix sockets that have a path. The process must have one thread.
+// Unix sockets that have a path. It has mounts and a user namespace of its own, so it has no power
+// over any process outside. All that runs inside ends with this object, or with this process. The
+// process must have one thread.
 class Enclosure {
  public:
   enum class Kind {
     kNetwork,
-    // With mounts and a host name of its own too. For root it keeps every user, as servers need.
+    // With a host name of its own too. For root it keeps every user, as servers need, and the
+    // machine's process ids, or `postfix reload` from outside would signal the wrong process. Other
+    // users can have a /proc of their own only with process ids of their own.
     kMachine,
   };
 
@@ -23,21 +28,29 @@ class Enclosure {
   int open_socket(int family, int type, int protocol = 0) const;
   // On a free port of its loopback. Throws Error.
   std::unique_ptr<Listener::Port> listen(SystemLoop& loop, Listener::Accepted accepted) const;
-  // Moves the calling process inside, or ends it. For a child, before it runs its program.
-  void enter() const;
+  // A folder as it is seen inside, from which to look paths up.
+  FileDescriptor open_folder(const Path& folder) const;
+  // As fork(2), but the child is inside. Throws Error.
+  int fork() const;
   // Runs `task` in a process inside that has every capability there. Throws Error if that
   // process fails.
   void administer(const Task& task) const;
+  // Sends SIGTERM to all that runs inside, and SIGKILL five seconds later. It does not wait. No
+  // socket can be opened afterwards.
+  void end_programs() const;
 
  private:
-  Enclosure(int namespaces, int keeper, int channel)
-      : namespaces_(namespaces), keeper_(keeper), channel_(channel) {}
+  Enclosure(int namespaces, int keeper, FileDescriptor channel);
+  int fork_into(int namespaces) const;
+  void enter(int namespaces) const;
 
   // CLONE_NEW flags.
   int namespaces_;
   // A process that stays inside, and makes sockets when it is asked on `channel_`.
   int keeper_;
-  int channel_;
+  FileDescriptor channel_;
+  // Its folder in /proc, as it found that itself: /proc may number processes otherwise than we do.
+  FileDescriptor keeper_folder_;
 };
 
 }  // namespace lh

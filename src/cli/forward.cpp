@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "cli/visiting.h"
+#include "runtime/system_socket.h"
 
 namespace lh {
 
@@ -23,11 +24,11 @@ Forward::Forward(SystemLoop& loop, const Path& state, const Endpoint& local,
                  const Destination& target)
     : destination_(target),
       door_(loop, state, Door::Kind::kStreams),
-      listener_(loop, local, [this](std::unique_ptr<Socket> socket) {
+      listener_(listen_for_users(loop, local, [this](std::unique_ptr<Socket> socket, UserId user) {
         Destination destination = destination_;
-        destination.stranger = socket->stranger();
+        destination.user = user;
         door_.admit(pipe_of(std::move(socket)), destination);
-      }) {
+      })) {
   door_.on_ended = warn_unless_clean;
 }
 

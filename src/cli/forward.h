@@ -10,12 +10,12 @@ class Forward {
  public:
   // Throws Error if it cannot listen.
   Forward(SystemLoop& loop, const Path& state, const Endpoint& local, const Destination& target);
-  Endpoint endpoint() const { return listener_.endpoint(); }
+  Endpoint endpoint() const { return listener_->endpoint(); }
 
  private:
   Destination destination_;
   Door door_;
-  Listener listener_;
+  std::unique_ptr<Listener::Port> listener_;
 };
 
 // The service and port that a person typed. Throws UsageError.

@@ -14,11 +14,13 @@ Endpoint visitor_address(std::uint32_t number);
 // AddressBook's addresses to `stream_port`. There is no other route. Throws Error.
 void lay_routes(const Enclosure& enclosure, std::uint16_t name_port, std::uint16_t stream_port);
 
-// Hides the daemons that would look a name up for the program, or run something outside for it:
-// /run is empty but for its folders, the system log and `kept`. Throws Error.
-void hide_daemons(const Enclosure& enclosure, std::vector<Path> kept);
+// Who made a connection that came to `stream_port`, even if they have closed it since.
+UserId user_inside(const Socket& redirected);
 
-// For a child that is inside: gives up what would let root undo that, and becomes `user` if given.
+// For a child that is inside: takes the machine's name and address out of its environment.
+void forget_machine();
+// For a child that is inside: gives up what would let root undo its routes and mounts, and becomes
+// `user` if given.
 void drop_privileges(const std::optional<std::string>& user);
 
 }  // namespace lh

@@ -14,6 +14,7 @@ namespace {
 
 constexpr std::uint32_t kSecondsToLive = 300;
 constexpr std::size_t kLongestQuery = 4096;
+constexpr std::size_t kMostWaiting = 1024;
 
 // A reply, which is authoritative, from a server that would recurse.
 constexpr std::uint16_t kReplyFlags = 0x8480;
@@ -41,13 +42,13 @@ struct AddressRecord {
 
 }  // namespace
 
-Bytes answer_dns(ByteSpan query, AddressBook& book) {
+std::optional<Bytes> answer_dns(ByteSpan query, AddressBook& book) {
   ns_msg message{};
   ns_rr question{};
   if (ns_initparse(query.data(), static_cast<int>(query.size()), &message) != 0 ||
       ns_msg_getflag(message, ns_f_qr) != 0 || ns_msg_getflag(message, ns_f_opcode) != ns_o_query ||
       ns_parserr(&message, ns_s_qd, 0, &question) != 0) {
-    return {};
+    return Bytes();
   }
   Header header{.id = static_cast<std::uint16_t>(ns_msg_id(message))};
   if (ns_msg_getflag(message, ns_f_rd) != 0) header.flags |= kRecursionDesired;
@@ -59,11 +60,13 @@ Bytes answer_dns(ByteSpan query, AddressBook& book) {
   const bool found =
       service != nullptr && ns_rr_type(question) == ns_t_a && ns_rr_class(question) == ns_c_in;
   header.answers = found ? 1 : 0;
+  const auto address = found ? book.address_of(*service) : std::nullopt;
+  if (found && !address) return std::nullopt;
 
   Bytes reply = wire::encode(header);
   const ByteSpan rest = query.subspan(NS_HFIXEDSZ);
   append(reply, rest.first(dn_skipname(rest.data(), ns_msg_end(message)) + NS_QFIXEDSZ));
-  if (found) append(reply, wire::encode(AddressRecord{book.address_of(*service)}));
+  if (address) append(reply, wire::encode(AddressRecord{*address}));
   return reply;
 }
 
@@ -87,8 +90,23 @@ void NameServer::serve() {
   auto* const raw = reinterpret_cast<sockaddr*>(&asker);
   const ssize_t got = recvfrom(watch_.descriptor(), query.data(), query.size(), 0, raw, &size);
   if (got <= 0) return;
-  const Bytes reply = answer_dns(ByteSpan(query).first(static_cast<std::size_t>(got)), book_);
-  if (!reply.empty()) sendto(watch_.descriptor(), reply.data(), reply.size(), 0, raw, size);
+  Query asked{copy_of(ByteSpan(query).first(static_cast<std::size_t>(got))), asker};
+  if (answer(asked)) return;
+  if (waiting_.size() == kMostWaiting) waiting_.pop_front();
+  waiting_.push_back(std::move(asked));
+}
+
+bool NameServer::answer(const Query& query) {
+  const std::optional<Bytes> reply = answer_dns(query.message, book_);
+  if (reply && !reply->empty()) {
+    sendto(watch_.descriptor(), reply->data(), reply->size(), 0,
+           reinterpret_cast<const sockaddr*>(&query.asker), sizeof query.asker);
+  }
+  return reply.has_value();
+}
+
+void NameServer::answer_waiting() {
+  waiting_.remove_if([this](const Query& query) { return answer(query); });
 }
 
 }  // namespace lh

@@ -8,6 +8,7 @@
 #include "cli/bandwidth.h"
 #include "cli/commands.h"
 #include "cli/daemon.h"
+#include "cli/folder_owner.h"
 #include "cli/metrics.h"
 #include "cli/motions.h"
 #include "crypto/key_file.h"
@@ -188,6 +189,7 @@ void print_file(std::string_view text) { print_line(trimmed(text)); }
 
 int make_card(const Arguments& arguments) {
   AuthorityCard card{.addresses = advertised(arguments.all("advertise"))};
+  write_as_owner_of(arguments["state"].path());
   const StateFolder state(arguments["state"].path());
   card.id = init_authority(state.path());
   print_file(format_card(card));

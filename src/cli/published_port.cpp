@@ -3,6 +3,7 @@
 #include <linux/netlink.h>
 #include <sys/socket.h>
 
+#include "base/error.h"
 #include "base/log.h"
 #include "cli/furnishing.h"
 #include "cli/host_pipe.h"
@@ -24,13 +25,12 @@ struct PublishedPort::Visit {
 };
 
 PublishedPort::PublishedPort(SystemLoop& loop, const Enclosure& enclosure, std::uint16_t port,
-                             SocketAddress outside)
+                             const SocketAddress& outside)
     : loop_(loop),
       enclosure_(enclosure),
       inside_{any_loopback_port().ip, port},
-      outside_(std::move(outside)) {
-  // So that an address that is taken stops the command before its program starts.
-  listener_.emplace(loop_, outside_, [](auto /*socket*/) {});
+      diagnostics_(enclosure.open_socket(AF_NETLINK, SOCK_DGRAM, NETLINK_SOCK_DIAG)),
+      listener_(hold_port(loop, outside, [this](auto socket) { admit(std::move(socket)); })) {
   follow();
 }
 
@@ -46,10 +46,12 @@ Sending PublishedPort::wind_up() {
 
 void PublishedPort::follow() {
   next_look_.start(kLookEvery, [this] { follow(); });
-  if (!is_listening(enclosure_.open_socket(AF_NETLINK, SOCK_DGRAM, NETLINK_SOCK_DIAG), inside_)) {
-    listener_.reset();
-  } else if (!listener_) {
-    listener_.emplace(loop_, outside_, [this](auto socket) { admit(std::move(socket)); });
+  if (!is_listening(diagnostics_.get(), inside_)) return listener_->stop_listening();
+  try {
+    listener_->listen_again();
+    warned_ = false;
+  } catch (const Error& error) {
+    if (!std::exchange(warned_, true)) log::warning("{}", error.what());
   }
 }
 

@@ -5,18 +5,20 @@
 #include "base/random.h"
 #include "cli/enclosure.h"
 #include "cli/splice.h"
+#include "runtime/system_socket.h"
 
 namespace lh {
 
 // Lets a host outside reach one port of an Enclosure's loopback. It listens outside only while
-// something does inside, so that the host can tell visitors the truth. They come from
+// something does inside, so that the host can tell visitors the truth. It holds the address all the
+// time, so that no other user can take them. They come from
 // kVisitorsNetwork: over TCP from one address for each of the host's, and so for each session, and
 // over a Unix socket from one for each connection.
 class PublishedPort {
  public:
   // Throws Error if it cannot listen.
   PublishedPort(SystemLoop& loop, const Enclosure& enclosure, std::uint16_t port,
-                SocketAddress outside);
+                const SocketAddress& outside);
   ~PublishedPort();
 
   // For when the program has ended: see Splice::wind_up.
@@ -30,10 +32,12 @@ class PublishedPort {
   SystemLoop& loop_;
   const Enclosure& enclosure_;
   Endpoint inside_;
-  SocketAddress outside_;
   Random random_;
   std::list<Visit> visits_;
-  std::optional<Listener> listener_;
+  // Asks what listens inside. It is opened once, since files may run out.
+  FileDescriptor diagnostics_;
+  std::unique_ptr<HeldPort> listener_;
+  bool warned_ = false;
   Timer next_look_{loop_};
 };
 

@@ -10,12 +10,14 @@
 #include "base/backoff.h"
 #include "base/error.h"
 #include "base/log.h"
+#include "cli/borrowed_numbers.h"
 #include "cli/child.h"
 #include "cli/commands.h"
 #include "cli/daemon.h"
 #include "cli/door.h"
 #include "cli/furnishing.h"
 #include "cli/name_server.h"
+#include "cli/private_mounts.h"
 #include "cli/published_port.h"
 #include "cli/serve_config.h"
 #include "crypto/text.h"
@@ -69,16 +71,17 @@ std::optional<Destination> destination_of(const Socket& socket, AddressBook& boo
   getsockopt(descriptor_of(socket), SOL_IP, SO_ORIGINAL_DST, &meant, &size);
   const ServiceKey* service = book.service_at(ntohl(meant.sin_addr.s_addr));
   if (service == nullptr) return std::nullopt;
-  return Destination{{.service = *service}, ntohs(meant.sin_port)};
+  return Destination{{.service = *service}, ntohs(meant.sin_port), user_inside(socket)};
 }
 
 // A terminal sends its own signals to the program too.
-void pass_on_signals(SystemLoop& loop, const std::optional<Child>& program) {
+void pass_on_signals(SystemLoop& loop, const std::optional<Child>& program, bool& told_to_stop) {
   for (const int number : {SIGTERM, SIGHUP, SIGUSR1, SIGUSR2, SIGINT, SIGQUIT}) {
     loop.on_signal(number, [&, number] {
       if (!program || program->exit_status()) return loop.stop();
-      const bool typed = (number == SIGINT || number == SIGQUIT) &&
-                         std::max(tcgetpgrp(STDIN_FILENO), tcgetpgrp(STDERR_FILENO)) == getpgrp();
+      told_to_stop |= number == SIGTERM;
+      const bool typed = (number == SIGINT || number == SIGQUIT) && loop.signal_is_kernels() &&
+                         program->shares_our_group();
       if (!typed) program->signal(number);
     });
   }
@@ -133,29 +136,35 @@ int run_program(const Arguments& arguments) {
   if (!enclosure) {
     throw Error("this system allows no namespaces, so the program cannot be confined");
   }
-  AddressBook book;
-  const NameServer name_server(loop, enclosure->open_socket(AF_INET, SOCK_DGRAM), book);
+  BorrowedNumbers numbers(loop, arguments["state"].path());
+  AddressBook book([&] { return numbers.next(); });
+  NameServer name_server(loop, enclosure->open_socket(AF_INET, SOCK_DGRAM), book);
+  numbers.on_more = [&] { name_server.answer_waiting(); };
   const auto streams = enclosure->listen(loop, [&](std::unique_ptr<Socket> socket) {
     const auto destination = destination_of(*socket, book);
     auto pipe = pipe_of(std::move(socket));
     if (destination) door.admit(std::move(pipe), *destination);
   });
   lay_routes(*enclosure, name_server.port(), streams->endpoint().port);
-  hide_daemons(*enclosure, kept);
+  PrivateMounts mounts(loop, *enclosure, kept);
   std::list<PublishedPort> published;
   for (const auto& [port, outside] : publications) {
     published.emplace_back(loop, *enclosure, port, outside);
   }
 
+  options.enclosure = enclosure.get();
   options.prepare = [&] {
     setrlimit(RLIMIT_NOFILE, &inherited);
-    enclosure->enter();
+    forget_machine();
     drop_privileges(user);
   };
   std::optional<Child> program;
-  pass_on_signals(loop, program);
+  bool told_to_stop = false;
+  pass_on_signals(loop, program, told_to_stop);
   program.emplace(std::move(options));
   loop.run();
+  // The program may have been only a wrapper. Otherwise what it left behind may finish sending.
+  if (told_to_stop) enclosure->end_programs();
   const bool delivered = linger(loop, door, published);
   const int status = program->exit_status().value_or(1);
   return status == 0 && !delivered ? 1 : status;

@@ -8,6 +8,7 @@
 #include "base/log.h"
 #include "cli/ask.h"
 #include "cli/commands.h"
+#include "cli/folder_owner.h"
 #include "cli/serve_config.h"
 #include "crypto/address.h"
 #include "crypto/key_file.h"
@@ -109,6 +110,7 @@ int make_key(const Arguments& arguments) {
     print_line(format_address(signing->service));
     return 0;
   }
+  write_as_owner_of(state);
   make_private_folder(state);
   print_line(format_address(Identity::create(state, {.name = name}).key()));
   return 0;

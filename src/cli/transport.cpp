@@ -19,6 +19,7 @@ namespace {
 
 constexpr std::string_view kPrefix = "TOR_PT_";
 constexpr Duration kLongestStart = 30s;
+constexpr std::string_view kTooSlow = "did not get ready in time";
 constexpr Duration kWatchEvery = 1s;
 constexpr std::size_t kLongestLine = 16 << 10;
 
@@ -79,11 +80,16 @@ class Transport::Process {
     pollfd wanted{.fd = socket_, .events = POLLIN};
     poll(&wanted, 1, static_cast<int>(longest / 1ms));
   }
+  bool has_ended() const {
+    siginfo_t info{};
+    waitid(P_PID, static_cast<id_t>(pid_), &info, WEXITED | WNOHANG | WNOWAIT);
+    return info.si_pid != 0;
+  }
   // Some of what it has written, which may be nothing. Throws Error once it has ended.
   std::string read() const {
     std::string text(kLongestLine, '\0');
     const ssize_t size = recv(socket_, text.data(), text.size(), MSG_DONTWAIT);
-    if (size == 0 || (size < 0 && errno != EAGAIN)) throw Error("has ended");
+    if (size == 0 || (size < 0 && (errno != EAGAIN || has_ended()))) throw Error("has ended");
     text.resize(std::max<ssize_t>(size, 0));
     return text;
   }
@@ -103,7 +109,7 @@ Transport::Transport(Scheduler& scheduler, Options options)
     start();
     const auto deadline = std::chrono::steady_clock::now() + kLongestStart;
     while (!ready_) {
-      if (std::chrono::steady_clock::now() > deadline) throw Error("did not get ready in time");
+      if (std::chrono::steady_clock::now() > deadline) throw Error(std::string(kTooSlow));
       process_->await_output(kWatchEvery);
       read_output();
     }
@@ -131,6 +137,7 @@ void Transport::start() {
   output_.clear();
   methods_.clear();
   uses_proxy_ = false;
+  waited_ = {};
   process_ = std::make_unique<Process>(options_.command, std::move(environment));
 }
 
@@ -138,6 +145,7 @@ void Transport::watch() {
   timer_.start(kWatchEvery, [this] { watch(); });
   try {
     process_ ? read_output() : start();
+    if (!ready_ && (waited_ += kWatchEvery) > kLongestStart) throw Error(std::string(kTooSlow));
   } catch (const Error& error) {
     process_.reset();
     failure_ = error.what();
@@ -176,8 +184,9 @@ void Transport::read_line(const std::string& line) {
   ready_ = true;
 }
 
+// Once it has ended, another user may have its port, and must not be told of a bridge.
 const Transport::Method* Transport::method(const std::string& name) const {
-  return ready_ ? &methods_.at(name) : nullptr;
+  return ready_ && !process_->has_ended() ? &methods_.at(name) : nullptr;
 }
 
 std::optional<std::string> Transport::trouble() const {

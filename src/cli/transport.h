@@ -14,7 +14,7 @@ class Transport {
  public:
   struct Options {
     std::vector<std::string> command;
-    // The daemon's state folder.
+    // It stores things in a folder `transport` there.
     Path state;
     // The methods that it must offer, such as "obfs4".
     std::vector<std::string> methods;
@@ -51,6 +51,8 @@ class Transport {
   std::map<std::string, Method> methods_;
   bool uses_proxy_ = false;
   bool ready_ = false;
+  // How long it has had to get ready.
+  Duration waited_{};
   std::string failure_ = "is starting";
   Timer timer_;
 };

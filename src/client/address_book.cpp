@@ -21,17 +21,19 @@ const ServiceKey* AddressBook::service_at(std::uint32_t address, const Digest& i
   return entry != nullptr && entry->identity == identity ? &entry->service : nullptr;
 }
 
-std::uint32_t AddressBook::address_of(const ServiceKey& service, const Digest& identity) {
+std::optional<std::uint32_t> AddressBook::address_of(const ServiceKey& service, const Digest& identity) {
   const Entry entry{service, identity};
   if (const std::uint32_t* known = addresses_.find(entry.key())) {
     services_.find(*known);
     return *known;
   }
-  const auto next = [this] { return kFirstAddress + 1 + (given_++ % (kAddresses - 2)); };
-  std::uint32_t address = next();
-  while (entry_at(address) != nullptr) address = next();
-  services_.put(address, entry);
-  return addresses_.put(entry.key(), address);
+  while (const auto number = next_number_()) {
+    const std::uint32_t address = kFirstAddress + 1 + (*number % (kAddresses - 2));
+    if (entry_at(address) != nullptr) continue;
+    services_.put(address, entry);
+    return addresses_.put(entry.key(), address);
+  }
+  return std::nullopt;
 }
 
 }  // namespace lh

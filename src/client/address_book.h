@@ -1,5 +1,8 @@
 #pragma once
 
+#include <functional>
+#include <optional>
+
 #include "client/lru.h"
 #include "crypto/hash.h"
 #include "crypto/signing.h"
@@ -7,13 +10,19 @@
 namespace lh {
 
 // Made-up IPv4 addresses, for programs that must have one before they connect. It holds 65,536
-// services, and forgets the one used longest ago. That one's number then leads nowhere, and not to
-// another service, for the next four million.
+// services, and forgets the one used longest ago. An address that it has forgotten, or that another
+// book gave, leads nowhere, since its number is not given again. See AddressNumbers.
 class AddressBook {
  public:
   static constexpr std::string_view kNetwork = "10.192.0.0/10";
 
-  std::uint32_t address_of(const ServiceKey& service, const Digest& identity = {});
+  // Gives a number that has not been used, or nothing if there is none to be had.
+  using NextNumber = std::function<std::optional<std::uint32_t>()>;
+
+  explicit AddressBook(NextNumber next_number) : next_number_(std::move(next_number)) {}
+
+  // Nothing if that needs a number, and there is none.
+  std::optional<std::uint32_t> address_of(const ServiceKey& service, const Digest& identity = {});
   // Null if it did not give that address to that identity, or has forgotten it. The numbers are
   // easily guessed, and must not show one identity what another visits.
   const ServiceKey* service_at(std::uint32_t address, const Digest& identity = {});
@@ -32,7 +41,7 @@ class AddressBook {
 
   Lru<Digest, std::uint32_t> addresses_{kMostServices};
   Lru<std::uint32_t, Entry> services_{kMostServices};
-  std::uint32_t given_ = 0;
+  NextNumber next_number_;
 };
 
 }  // namespace lh

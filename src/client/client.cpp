@@ -25,7 +25,8 @@ Client::Client(Loop& loop, const Options& options)
       origin_(loop, options.origin),
       visits_(origin_, *solvers_, *budget_, options.origin.state),
       floors_(kMostFloors),
-      switchboard_(visits_) {
+      switchboard_(visits_),
+      address_numbers_(options.origin.state) {
   visits_.set_quick_connect(options.quick_connect);
   visits_.set_hello_in_lookup(options.hello_in_lookup);
   listen(socks_, options.socks,
@@ -42,17 +43,24 @@ void Client::listen(std::optional<Proxy>& proxy, const std::optional<Endpoint>& 
                     Proxy::MakeDialect make_dialect) {
   if (!endpoint) return;
   proxy.emplace(origin_.loop(), files_, *endpoint, std::move(make_dialect),
-                [this](const Destination& destination) { return connect(destination); });
+                [this](const Destination& destination) { return connect(destination); }, proxy_options());
+}
+
+Proxy::Options Client::proxy_options() {
+  return {.next_number = [this] { return address_numbers_.next(); }};
 }
 
 // Each user has sessions and descriptors of their own, or one could ride on what another's key
 // opened.
 std::unique_ptr<Call> Client::connect(Destination destination) {
-  if (const auto user = destination.stranger) {
+  if (const auto user = destination.user; user && *user != own_user()) {
     Visitor& visitor = destination.visitor;
-    visitor.identity = hash("user identity", {wire::encode(*user), visitor.identity.bytes});
-    visitor.keyless = std::ranges::none_of(
-        key_users_, [&](UserId allowed) { return allowed == *user || allowed == kUnknownUser; });
+    // Two who are gone may have been two users.
+    const Bytes name = *user == kGoneUser ? wire::encode(Random()()) : wire::encode(*user);
+    visitor.identity = hash("user identity", {name, visitor.identity.bytes});
+    visitor.keyless = *user != 0 && std::ranges::none_of(key_users_, [&](UserId allowed) {
+      return allowed == *user || allowed == kUnknownUser;
+    });
   }
   return switchboard_.connect(destination);
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/address_numbers.h"
 #include "client/calls.h"
 #include "client/check.h"
 #include "client/fetch.h"
@@ -28,7 +29,7 @@ class Client {
     // keep no points at seats. Turn it off (--separate-hello) where that matters more than the
     // wait. See journal/ride.md.
     bool hello_in_lookup = true;
-    // Who may use its keys for private services, besides its owner. kUnknownUser stands for all.
+    // Who may use its keys for private services, besides its owner and root. kUnknownUser stands for all.
     std::vector<UserId> key_users;
     // Threads for puzzles, and memory for streams. A process with many clients gives them the same
     // ones; otherwise the client makes its own.
@@ -46,6 +47,9 @@ class Client {
   std::unique_ptr<Fetch> fetch(const ServiceKey& service);
   std::unique_ptr<Check> check(const ServiceKey& service, std::optional<std::uint16_t> port);
   OpenFiles& files() { return files_; }
+  AddressNumbers& address_numbers() { return address_numbers_; }
+  // For a proxy that is open to every user.
+  Proxy::Options proxy_options();
   RosterView& roster() { return origin_.roster(); }
   Json status() const;
 
@@ -61,6 +65,7 @@ class Client {
   Visits visits_;
   FetchFloors floors_;
   Calls switchboard_;
+  AddressNumbers address_numbers_;
   std::optional<Proxy> socks_;
   std::optional<Proxy> http_;
 };

@@ -24,8 +24,8 @@ struct Visitor {
 struct Destination {
   Visitor visitor;
   std::uint16_t port = 0;
-  // Who asks, if not the client's owner.
-  std::optional<UserId> stranger;
+  // Who asks, if not the client itself.
+  std::optional<UserId> user;
 };
 
 // Checks a name that an application gave. Nothing is ever resolved.

@@ -12,14 +12,14 @@ constexpr Duration kLinger = 5s;
 
 class Proxy::Caller {
  public:
-  Caller(Proxy& proxy, std::unique_ptr<Socket> socket)
+  Caller(Proxy& proxy, std::unique_ptr<Socket> socket, std::optional<UserId> user)
       : proxy_(proxy),
-        stranger_(socket->stranger()),
+        user_(user),
         socket_(pipe_of(std::move(socket))),
         dialect_(proxy.make_dialect_()),
         deadline_(proxy.loop_) {
     socket_->hold(proxy.files_.lend());
-    dialect_->use(proxy.books_[stranger_]);
+    dialect_->use(proxy.books_.try_emplace(user, proxy.options_.next_number).first->second);
   }
 
   void start(std::list<Caller>::iterator place) {
@@ -76,8 +76,7 @@ class Proxy::Caller {
   }
 
   void dial(Destination destination) {
-    // Only the owner may speak for another user.
-    if (stranger_) destination.stranger = stranger_;
+    if (!destination.user || !proxy_.options_.is_private) destination.user = user_;
     deadline_.stop();
     call_ = proxy_.connect_(destination);
     call_->early_bytes = [this] { return dialect_->early_bytes(input_); };
@@ -122,7 +121,7 @@ class Proxy::Caller {
 
   Proxy& proxy_;
   std::list<Caller>::iterator place_;
-  std::optional<UserId> stranger_;
+  std::optional<UserId> user_;
   std::unique_ptr<Pipe> socket_;
   std::unique_ptr<Dialect> dialect_;
   Bytes input_;
@@ -133,23 +132,26 @@ class Proxy::Caller {
 };
 
 Proxy::Proxy(Loop& loop, OpenFiles& files, const SocketAddress& address, MakeDialect make_dialect,
-             Connect connect)
+             Connect connect, Options options)
     : loop_(loop),
       files_(files),
       make_dialect_(std::move(make_dialect)),
       connect_(std::move(connect)),
+      options_(std::move(options)),
       listener_(loop, address, [this](auto socket) { accept(std::move(socket)); }) {}
 
 Proxy::~Proxy() = default;
 
 void Proxy::accept(std::unique_ptr<Socket> socket) {
+  const std::optional<UserId> user = socket->user();
+  if (options_.is_private && !is_owner_or_root(user)) return socket->reset_on_close(true);
   if (callers_.size() >= kMostCallers || !files_.can_lend()) {
     // Connections that say nothing must not lock out those that would.
     const auto oldest = std::ranges::find(callers_, false, &Caller::waiting);
     if (oldest == callers_.end()) return socket->reset_on_close(true);
     callers_.erase(oldest);
   }
-  const auto caller = callers_.emplace(callers_.end(), *this, std::move(socket));
+  const auto caller = callers_.emplace(callers_.end(), *this, std::move(socket), user);
   caller->start(caller);
 }
 

@@ -18,9 +18,16 @@ class Proxy {
   using MakeDialect = std::function<std::unique_ptr<Dialect>()>;
   using Connect = std::function<std::unique_ptr<Call>(const Destination&)>;
 
+  struct Options {
+    // For RESOLVE.
+    AddressBook::NextNumber next_number;
+    // It resets every user but its owner and root, and takes their word for who is asking.
+    bool is_private = false;
+  };
+
   // `files` must outlive it. Throws Error if it cannot listen.
   Proxy(Loop& loop, OpenFiles& files, const SocketAddress& address, MakeDialect make_dialect,
-        Connect connect);
+        Connect connect, Options options);
   ~Proxy();
 
   Endpoint endpoint() const { return listener_.endpoint(); }
@@ -33,6 +40,7 @@ class Proxy {
   OpenFiles& files_;
   MakeDialect make_dialect_;
   Connect connect_;
+  Options options_;
   std::map<std::optional<UserId>, AddressBook> books_;
   std::list<Caller> callers_;
   Listener listener_;

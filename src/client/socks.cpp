@@ -126,9 +126,9 @@ bool Socks::read_request(wire::Reader& in, Step& step) {
   }
   aim(step, text_of(name), port);
   if (!resolving || !step.destination) return true;
-  const std::uint32_t address = book_->address_of(step.destination->visitor.service, identity_);
+  const auto address = book_->address_of(step.destination->visitor.service, identity_);
   step.destination.reset();
-  return refuse(step, reply_with(kSucceeded, address));
+  return refuse(step, address ? reply_with(kSucceeded, *address) : reply_with(kGeneralFailure));
 }
 
 bool Socks::read_version4(wire::Reader& in, Step& step) {

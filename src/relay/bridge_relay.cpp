@@ -21,11 +21,13 @@ Colour colour_of_key(const Secret& secret) {
 
 NodeKey bridge_key(const Path& state, Colour colour) {
   const Path file = state / "keys" / "node.key";
-  std::optional<Secret> secret;
-  while (!(secret = load_key(file, "bridge"))) {
-    const Secret drawn = Secret::generate();
-    if (colour_of_key(drawn) == colour) std::ignore = create_key(file, "bridge", drawn);
+  if (!load_key(file, "bridge")) {
+    Secret drawn = Secret::generate();
+    while (colour_of_key(drawn) != colour) drawn = Secret::generate();
+    std::ignore = create_key(file, "bridge", drawn);
   }
+  const std::optional<Secret> secret = load_key(file, "bridge");
+  if (!secret) throw Error(file.string() + " is a link to a file that does not exist");
   if (colour_of_key(*secret) != colour) {
     throw UsageError(fmt::format("the bridge in {} is {}, and a bridge keeps its colour",
                                  state.string(), name_of(other(colour))));

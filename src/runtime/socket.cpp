@@ -1,8 +1,16 @@
 #include "runtime/socket.h"
 
+#include <unistd.h>
+
 #include "runtime/loop.h"
 
 namespace lh {
+
+UserId own_user() { return geteuid(); }
+
+bool is_owner_or_root(std::optional<UserId> user) {
+  return !user || *user == 0 || *user == own_user();
+}
 
 std::unique_ptr<Socket> Socket::connect(Loop& loop, const SocketAddress& address, Connected done,
                                         const std::optional<Endpoint>& source) {

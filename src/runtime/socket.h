@@ -20,6 +20,13 @@ using SocketAddress = std::variant<Endpoint, Path>;
 using UserId = std::uint32_t;
 // Somebody on another machine, or in another network namespace.
 inline constexpr UserId kUnknownUser = ~UserId{};
+// Somebody on this machine whom the kernel does not name, since they have closed their socket.
+inline constexpr UserId kGoneUser = kUnknownUser - 1;
+
+// This process's.
+UserId own_user();
+// Nothing stands for this process's own user.
+bool is_owner_or_root(std::optional<UserId> user);
 
 struct Transfer {
   enum Status { kDone, kWouldBlock, kEnded, kFailed };
@@ -83,8 +90,8 @@ class Socket {
   virtual Progress progress() const = 0;
   // Never log or store it.
   virtual std::optional<Endpoint> remote() const = 0;
-  // Who holds the other end, unless that is this process's own user or root.
-  virtual std::optional<UserId> stranger() const { return std::nullopt; }
+  // Who holds the other end. Nothing on a machine that has no users.
+  virtual std::optional<UserId> user() const { return std::nullopt; }
 };
 
 // A connection that Loop::dial has begun. That is the dear part of connecting.
@@ -112,8 +119,8 @@ class Listener {
     virtual Endpoint endpoint() const = 0;
   };
 
-  // Throws Error. A Unix socket replaces any file at its path, is open to its owner alone, and is
-  // removed afterwards.
+  // Throws Error. A Unix socket replaces only a socket that nobody holds, is open to its owner
+  // alone, and is removed afterwards.
   Listener(Loop& loop, const SocketAddress& address, Accepted accepted);
 
   // For TCP: the address bound, with the port that was chosen for 0.

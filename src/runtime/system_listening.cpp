@@ -1,6 +1,7 @@
 // Asks the kernel about the sockets of other processes.
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <linux/filter.h>
 #include <linux/inet_diag.h>
 #include <linux/netlink.h>
 #include <linux/sock_diag.h>
@@ -17,9 +18,10 @@
 namespace lh {
 namespace {
 
-int open_diagnostics() { return socket(AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC, NETLINK_SOCK_DIAG); }
+constexpr int kLoopbackInterface = 1;
+constexpr int kSocketType = SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC;
 
-// The TCP socket at `local` that would get a packet from `remote`. It closes `kernel`.
+// The TCP socket at `local` that would get a packet from `remote`.
 std::optional<inet_diag_msg> find_socket(int kernel, const Endpoint& local,
                                          const Endpoint& remote) {
   struct {
@@ -34,6 +36,7 @@ std::optional<inet_diag_msg> find_socket(int kernel, const Endpoint& local,
   inet_diag_sockid& id = request.body.id;
   id.idiag_sport = htons(local.port);
   id.idiag_dport = htons(remote.port);
+  id.idiag_if = kLoopbackInterface;  // Or one that is bound to that interface is not found.
   id.idiag_cookie[0] = id.idiag_cookie[1] = INET_DIAG_NOCOOKIE;
   const std::size_t size = local.is_v4() ? 4 : 16;
   std::memcpy(id.idiag_src, ByteSpan(local.ip).last(size).data(), size);
@@ -45,12 +48,61 @@ std::optional<inet_diag_msg> find_socket(int kernel, const Endpoint& local,
   } reply{};
   const bool answered = send(kernel, &request, sizeof request, 0) > 0 &&
                         recv(kernel, &reply, sizeof reply, MSG_DONTWAIT) == sizeof reply;
-  close(kernel);
   if (!answered || reply.header.nlmsg_type != SOCK_DIAG_BY_FAMILY) return std::nullopt;
   return reply.body;
 }
 
-bool listening(const Endpoint& endpoint) { return is_listening(open_diagnostics(), endpoint); }
+// In our own network namespace.
+std::optional<inet_diag_msg> find_socket(const Endpoint& local, const Endpoint& remote) {
+  const int kernel = socket(AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC, NETLINK_SOCK_DIAG);
+  const auto found = find_socket(kernel, local, remote);
+  close(kernel);
+  return found;
+}
+
+// The kernel forgets whose a closed socket was as soon as its FIN is acknowledged. This drops every
+// FIN to a listener's connections, until `let_end`. The sender repeats it after 200 ms.
+void hold_back_ends(int listener) {
+  constexpr std::uint32_t kFlagsOffset = 13;
+  std::array<sock_filter, 4> program{{{BPF_LD | BPF_B | BPF_ABS, 0, 0, kFlagsOffset},
+                                      {BPF_JMP | BPF_JSET | BPF_K, 0, 1, TH_FIN},
+                                      {BPF_RET | BPF_K, 0, 0, 0},
+                                      {BPF_RET | BPF_K, 0, 0, UINT32_MAX}}};
+  const sock_fprog filter{program.size(), program.data()};
+  setsockopt(listener, SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof filter);
+}
+
+void let_end(const Socket& accepted) {
+  const int unused = 0;
+  setsockopt(descriptor_of(accepted), SOL_SOCKET, SO_DETACH_FILTER, &unused, sizeof unused);
+}
+
+// Of a socket whose FIN is held back. It is true only if `names_closed_sockets`.
+std::optional<UserId> closer_at(const Endpoint& local, const Endpoint& remote) {
+  const auto found = find_socket(local, remote);
+  if (!found || found->idiag_state != TCP_FIN_WAIT1) return std::nullopt;
+  return found->idiag_uid;
+}
+
+// Older kernels show every closed socket as root's. So this closes one that is not, and looks.
+bool names_closed_sockets(SystemLoop& loop) {
+  const int listener = socket(AF_INET, kSocketType, 0);
+  hold_back_ends(listener);
+  const auto port = listen_on(loop, listener, *Endpoint::parse("127.0.0.1:0"), [](auto) {});
+  Endpoint caller = port->endpoint();
+  sockaddr_in raw{AF_INET, htons(caller.port), {htonl(INADDR_LOOPBACK)}};
+  socklen_t size = sizeof raw;
+  auto* const address = reinterpret_cast<sockaddr*>(&raw);
+  const UserId user = std::max<UserId>(own_user(), 1);
+  const int probe = socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0);
+  const bool made = fchown(probe, user, -1) == 0 && connect(probe, address, size) == 0 &&
+                    getsockname(probe, address, &size) == 0;
+  close(probe);
+  caller.port = ntohs(raw.sin_port);
+  return made && closer_at(caller, port->endpoint()) == user;
+}
+
+bool listening(const Endpoint& endpoint) { return find_socket(endpoint, {}).has_value(); }
 
 // A datagram socket fails to connect to a live stream socket with an error of its own.
 bool listening(const Path& path) {
@@ -69,12 +121,31 @@ bool listening(const Path& path) {
 
 }  // namespace
 
-bool is_listening(int descriptor, const Endpoint& address) {
-  return find_socket(descriptor, address, {}).has_value();
+std::unique_ptr<Listener::Port> listen_for_users(
+    SystemLoop& loop, const Endpoint& address,
+    std::function<void(std::unique_ptr<Socket>, UserId)> accepted) {
+  static const bool kCanHold = names_closed_sockets(loop);
+  const int opened = socket(address.is_v4() ? AF_INET : AF_INET6, kSocketType, 0);
+  if (kCanHold) hold_back_ends(opened);
+  return listen_on(loop, opened, address, [accepted = std::move(accepted)](auto socket) {
+    UserId user = socket->user().value_or(kGoneUser);
+    if (user == kGoneUser && kCanHold) {
+      const auto there = socket->remote();
+      if (there) user = closer_at(*there, own_end_of(*socket)).value_or(kGoneUser);
+      // It gives up repeating its FIN after a minute or two, and only a probe then finds it gone.
+      socket->keep_alive(60s);
+    }
+    let_end(*socket);
+    accepted(std::move(socket), user);
+  });
+}
+
+bool is_listening(int diagnostics, const Endpoint& address) {
+  return find_socket(diagnostics, address, {}).has_value();
 }
 
 std::optional<UserId> user_at(const Endpoint& local, const Endpoint& remote) {
-  const auto found = find_socket(open_diagnostics(), local, remote);
+  const auto found = find_socket(local, remote);
   // One that has been closed has no file, and may be shown as root's.
   if (!found || found->idiag_state == TCP_LISTEN || found->idiag_inode == 0) return std::nullopt;
   return found->idiag_uid;

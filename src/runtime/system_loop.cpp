@@ -45,11 +45,11 @@ int look(int epoll, std::vector<epoll_event>& events, int milliseconds) {
 }
 
 // For a descriptor that gives a record for each event.
-void on_each_record(Watch& watch, Task task) {
+void on_each_record(Watch& watch, std::function<void(const signalfd_siginfo&)> task) {
   watch.when(Watch::kReadable, [&watch, task = std::move(task)] {
     on_each_record(watch, task);
     signalfd_siginfo record{};
-    if (read(watch.descriptor(), &record, sizeof record) > 0) task();
+    if (read(watch.descriptor(), &record, sizeof record) > 0) task(record);
   });
 }
 
@@ -63,6 +63,7 @@ struct SystemLoop::State {
   // The first is the bell that other threads ring, and the rest are signals.
   std::list<Watch> records;
   int bell = -1;
+  bool signal_is_kernels = false;
   std::atomic<bool> stopped = false;
   std::deque<Task> round;
   std::optional<Workers> disk;
@@ -74,7 +75,7 @@ struct SystemLoop::State {
 
 SystemLoop::SystemLoop() : state_(std::make_unique<State>()) {
   state_->bell = opened(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
-  on_each_record(state_->records.emplace_back(*this, state_->bell), [] {});
+  on_each_record(state_->records.emplace_back(*this, state_->bell), [](const auto& /*count*/) {});
 }
 
 SystemLoop::~SystemLoop() {
@@ -141,8 +142,14 @@ void SystemLoop::on_signal(int number, Task task) {
   sigaddset(&set, number);
   pthread_sigmask(SIG_BLOCK, &set, nullptr);
   const int descriptor = opened(signalfd(-1, &set, SFD_CLOEXEC | SFD_NONBLOCK));
-  on_each_record(state_->records.emplace_back(*this, descriptor), std::move(task));
+  on_each_record(state_->records.emplace_back(*this, descriptor),
+                 [this, task = std::move(task)](const signalfd_siginfo& record) {
+                   state_->signal_is_kernels = record.ssi_code == SI_KERNEL;
+                   task();
+                 });
 }
+
+bool SystemLoop::signal_is_kernels() const { return state_->signal_is_kernels; }
 
 int SystemLoop::sleep_milliseconds() {
   const auto deadline = next_deadline();

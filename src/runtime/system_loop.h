@@ -40,6 +40,8 @@ class SystemLoop final : public Loop {
   // Runs `task` on the loop each time the process gets that signal. Call it once for a signal, and
   // before starting any thread but those of Workers. The signal stays blocked for good.
   void on_signal(int number, Task task);
+  // During such a task: whether the kernel sent the signal, as it does for Ctrl-C, and no process.
+  bool signal_is_kernels() const;
 
  private:
   friend class Watch;

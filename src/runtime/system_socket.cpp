@@ -17,6 +17,7 @@
 
 #include "base/backoff.h"
 #include "base/error.h"
+#include "base/random.h"
 
 // The simulation defines this too, where all its stand-ins for curves and randomness need it. So
 // the linker refuses any program that has one of those and a real socket.
@@ -226,13 +227,13 @@ class SystemSocket final : public Socket {
   std::optional<Endpoint> remote() const override {
     return ask_endpoint(getpeername, descriptor());
   }
-  std::optional<UserId> stranger() const override {
-    const auto there = remote();
+  std::optional<UserId> user() const override {
     const auto here = ask_endpoint(getsockname, descriptor());
-    const UserId user = !here   ? peer_user(descriptor())
-                        : there ? user_at(*there, *here).value_or(kUnknownUser)
-                                : kUnknownUser;
-    return user == 0 || user == geteuid() ? std::nullopt : std::optional(user);
+    if (!here) return peer_user(descriptor());
+    const auto there = remote();
+    if (!there) return kGoneUser;
+    const bool local = there->is_loopback() || there->ip == here->ip;
+    return user_at(*there, *here).value_or(local ? kGoneUser : kUnknownUser);
   }
 
   const Lifetime& lifetime() const { return watch_.lifetime(); }
@@ -293,32 +294,115 @@ class SystemDialling final : public Dialling {
   std::optional<std::error_code> outcome_;
 };
 
-class SystemPort final : public Listener::Port {
+// What a process that was killed leaves behind. A datagram socket asks without being accepted.
+bool is_dead_socket(const Path& path) {
+  std::error_code ignored;
+  if (!is_socket(symlink_status(path, ignored))) return false;
+  const int asker = socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0);
+  const bool dead = !RawAddress(path).apply(::connect, asker) && errno == ECONNREFUSED;
+  close(asker);
+  return dead;
+}
+
+bool bind_and_listen(int opened, const SocketAddress& address) {
+  if (opened < 0) return false;
+  const RawAddress raw(address);
+  if (raw.family() == AF_UNIX) {
+    fchmod(opened, S_IRUSR | S_IWUSR);  // Linux gives the file this mode from the start.
+  } else {
+    set_option(opened, SOL_SOCKET, SO_REUSEADDR, 1);
+    set_option(opened, IPPROTO_TCP, TCP_NODELAY, 1);  // Accepted sockets inherit it.
+    if (raw.family() == AF_INET6) set_option(opened, IPPROTO_IPV6, IPV6_V6ONLY, 1);
+  }
+  return raw.apply(bind, opened) && ::listen(opened, SOMAXCONN) == 0;
+}
+
+[[noreturn]] void fail_to_listen(const SocketAddress& address, std::error_code cause) {
+  const Path* path = std::get_if<Path>(&address);
+  std::error_code ignored;
+  const bool file = path != nullptr && cause.value() == EADDRINUSE &&
+                    !is_socket(symlink_status(*path, ignored));
+  throw Error(
+      fmt::format("cannot listen on {}: {}",
+                  path != nullptr ? path->string() : std::get<Endpoint>(address).to_string(),
+                  file ? "it exists, and is not a socket" : cause.message()));
+}
+
+class SystemPort final : public HeldPort {
  public:
-  // `path` is removed afterwards.
-  SystemPort(SystemLoop& loop, int descriptor, Listener::Accepted accepted, Path path = {})
-      : loop_(loop), watch_(loop, descriptor), path_(std::move(path)) {
+  SystemPort(SystemLoop& loop, int descriptor, const SocketAddress& address,
+             Listener::Accepted accepted)
+      : loop_(loop), watch_(std::in_place, loop, descriptor) {
+    if (const Path* path = std::get_if<Path>(&address)) path_ = *path;
     accepted_ = std::move(accepted);
+    if (!remove_dead_socket() || !bind_and_listen(descriptor, address)) fail_to_listen(address, last_error());
     wait();
   }
   ~SystemPort() override {
-    if (!path_.empty()) unlink(path_.c_str());
+    watch_.reset();
+    remove_dead_socket();
   }
 
   Endpoint endpoint() const override {
-    return ask_endpoint(getsockname, watch_.descriptor()).value_or(Endpoint{});
+    return ask_endpoint(getsockname, watch_ ? watch_->descriptor() : -1).value_or(Endpoint{});
+  }
+
+  // A Unix socket leaves its file. A TCP socket stays bound, and stops sharing its port.
+  void stop_listening() override {
+    if (!std::exchange(listening_, false)) return;
+    pause_.stop();
+    if (!path_.empty()) return watch_.reset();
+    set_option(watch_->descriptor(), SOL_SOCKET, SO_REUSEADDR, 0);
+    shutdown(watch_->descriptor(), SHUT_RDWR);
+  }
+
+  void listen_again() override {
+    if (listening_) return;
+    path_.empty() ? reopen_port() : replace_socket_file();
+    listening_ = true;
+    wait();
   }
 
  private:
+  // False if there is one, and it stays.
+  bool remove_dead_socket() const {
+    return path_.empty() || !is_dead_socket(path_) || unlink(path_.c_str()) == 0;
+  }
+
+  void reopen_port() {
+    set_option(watch_->descriptor(), SOL_SOCKET, SO_REUSEADDR, 1);
+    if (::listen(watch_->descriptor(), SOMAXCONN) == 0) return;
+    const std::error_code cause = last_error();
+    set_option(watch_->descriptor(), SOL_SOCKET, SO_REUSEADDR, 0);
+    fail_to_listen(endpoint(), cause);
+  }
+
+  // By renaming, so that the name is never free.
+  void replace_socket_file() {
+    std::error_code ignored;
+    if (exists(symlink_status(path_, ignored)) && !is_dead_socket(path_)) {
+      fail_to_listen(path_, std::make_error_code(std::errc::address_in_use));
+    }
+    const Path draft = path_.parent_path() / fmt::format(".{:x}", Random()());
+    watch_.emplace(loop_, socket(AF_UNIX, kSocketType, 0));
+    if (bind_and_listen(watch_->descriptor(), draft) && rename(draft.c_str(), path_.c_str()) == 0) {
+      return;
+    }
+    const std::error_code cause = last_error();
+    unlink(draft.c_str());
+    fail_to_listen(path_, cause);
+  }
+
   void wait() {
-    watch_.when(Watch::kReadable, [this] { accept_some(); });
+    watch_->when(Watch::kReadable, [this] { accept_some(); });
   }
 
   void accept_some() {
-    const auto alive = watch_.lifetime().watch();
+    if (!listening_) return;
+    const auto alive = watch_->lifetime().watch();
     for (int count = 0; count < kAcceptsPerTurn; ++count) {
       const int opened =
-          accept4(watch_.descriptor(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC);
+          accept4(watch_->descriptor(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC);
       if (opened < 0 && errno == EAGAIN) break;
       if (opened < 0 && errno == ECONNABORTED) continue;
       if (opened < 0) return pause_.start(100ms, [this] { accept_some(); });
@@ -331,8 +415,10 @@ class SystemPort final : public Listener::Port {
   SystemLoop& loop_;
   Timer pause_{loop_};
   Callback<std::unique_ptr<Socket>> accepted_;
-  Watch watch_;
+  std::optional<Watch> watch_;
+  // Empty for TCP.
   Path path_;
+  bool listening_ = true;
 };
 
 }  // namespace
@@ -352,37 +438,27 @@ int descriptor_of(const Socket& socket) {
   return dynamic_cast<const SystemSocket&>(socket).descriptor();
 }
 
+Endpoint own_end_of(const Socket& socket) {
+  return ask_endpoint(getsockname, descriptor_of(socket)).value_or(Endpoint{});
+}
+
 std::unique_ptr<Socket> SystemLoop::adopt(int descriptor) {
   return std::make_unique<SystemSocket>(*this, descriptor);
 }
 
 std::unique_ptr<Listener::Port> SystemLoop::listen(const SocketAddress& address,
                                                    Listener::Accepted accepted) {
-  return listen_on(*this, open_for(address), address, std::move(accepted));
+  return hold_port(*this, address, std::move(accepted));
 }
 
-std::unique_ptr<Listener::Port> listen_on(SystemLoop& loop, int opened,
-                                          const SocketAddress& address,
-                                          Listener::Accepted accepted) {
-  const RawAddress raw(address);
-  const Path* path = std::get_if<Path>(&address);
-  if (path != nullptr) {
-    unlink(path->c_str());
-    fchmod(opened, S_IRUSR | S_IWUSR);  // Linux gives the file this mode from the start.
-  } else {
-    set_option(opened, SOL_SOCKET, SO_REUSEADDR, 1);
-    set_option(opened, IPPROTO_TCP, TCP_NODELAY, 1);  // Accepted sockets inherit it.
-    if (raw.family() == AF_INET6) set_option(opened, IPPROTO_IPV6, IPV6_V6ONLY, 1);
-  }
-  if (opened < 0 || !raw.apply(bind, opened) || ::listen(opened, SOMAXCONN) != 0) {
-    const std::string cause = last_error().message();
-    if (opened >= 0) close(opened);
-    throw Error(fmt::format(
-        "cannot listen on {}: {}",
-        path != nullptr ? path->string() : std::get<Endpoint>(address).to_string(), cause));
-  }
-  return std::make_unique<SystemPort>(loop, opened, std::move(accepted),
-                                      path != nullptr ? *path : Path());
+std::unique_ptr<HeldPort> hold_port(SystemLoop& loop, const SocketAddress& address,
+                                    Listener::Accepted accepted) {
+  return listen_on(loop, open_for(address), address, std::move(accepted));
+}
+
+std::unique_ptr<HeldPort> listen_on(SystemLoop& loop, int opened, const SocketAddress& address,
+                                    Listener::Accepted accepted) {
+  return std::make_unique<SystemPort>(loop, opened, address, std::move(accepted));
 }
 
 bool SystemLoop::has_route(const Endpoint& to) const {

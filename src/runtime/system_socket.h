@@ -9,12 +9,27 @@ namespace lh {
 // As Loop::dial, closing with a reset.
 std::unique_ptr<Dialling> dial_on(SystemLoop& loop, int descriptor, const Endpoint& address,
                                   const Endpoint& source);
+// A listener that can refuse callers for a while, and keep other users from taking its address.
+class HeldPort : public Listener::Port {
+ public:
+  virtual void stop_listening() = 0;
+  // Throws Error.
+  virtual void listen_again() = 0;
+};
+
 // As Loop::listen.
-std::unique_ptr<Listener::Port> listen_on(SystemLoop& loop, int opened,
-                                          const SocketAddress& address,
-                                          Listener::Accepted accepted);
-// Asks a NETLINK_SOCK_DIAG socket whether a connection to that address would be taken.
-bool is_listening(int descriptor, const Endpoint& address);
+std::unique_ptr<HeldPort> hold_port(SystemLoop& loop, const SocketAddress& address,
+                                    Listener::Accepted accepted);
+std::unique_ptr<HeldPort> listen_on(SystemLoop& loop, int opened, const SocketAddress& address,
+                                    Listener::Accepted accepted);
+// As Loop::listen, for callers who may write and close before they are accepted. Where the kernel
+// allows, it still knows their user.
+std::unique_ptr<Listener::Port> listen_for_users(
+    SystemLoop& loop, const Endpoint& address,
+    std::function<void(std::unique_ptr<Socket>, UserId)> accepted);
+// Asks a NETLINK_SOCK_DIAG socket, which it leaves open, whether a connection to that address would
+// be taken.
+bool is_listening(int diagnostics, const Endpoint& address);
 // The user who holds this machine's TCP socket at `local` that is connected to `remote`.
 std::optional<UserId> user_at(const Endpoint& local, const Endpoint& remote);
 
@@ -23,5 +38,6 @@ std::size_t unread_at(const Endpoint& local, const Endpoint& remote);
 
 // Of a SystemLoop's socket, which keeps it.
 int descriptor_of(const Socket& socket);
+Endpoint own_end_of(const Socket& socket);
 
 }  // namespace lh

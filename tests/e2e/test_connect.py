@@ -146,3 +146,6 @@ def test_mistakes_get_one_line(lab, network, client, tmp_path):
     ]:
         result = run("connect", "--state", state, target, status=status, input="")
         assert words in result.stderr and result.stderr.count("\n") == 1 and not result.stdout
+    for command in ("check", "fetch"):
+        result = run(command, "--state", client.state, host.address[1:], status=2)
+        assert "not a valid .lantern address" in result.stderr

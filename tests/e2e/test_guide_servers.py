@@ -48,7 +48,8 @@ for unit in sys.argv[3:] if sys.argv[1:3] == ["enable", "--now"] else []:
     words = shlex.split(setting["ExecStart"].replace("%i", instance))
     log = open("{folder}/" + unit + ".log", "a")
     user = setting.get("User")
-    subprocess.Popen(words, user=user, group=user, cwd="/", stdin=-3, stdout=log, stderr=log)
+    made = subprocess.Popen(words, user=user, group=user, cwd="/", stdin=-3, stdout=log, stderr=log)
+    open("{folder}/" + unit + ".pid", "w").write(str(made.pid))
     status = ["lanternhouse", "status", "--state", words[-1]]
     while subprocess.run(status, capture_output=True).returncode:
         time.sleep(0.1)
@@ -109,6 +110,13 @@ class Clinic:
     def write(self, section):
         text = self.guide.take(section)
         (self.root / text.split()[1].lstrip("/")).write_text(text)
+
+    def pid_of(self, server):
+        return (self.folder / f"lanternhouse-run@{server}.pid").read_text()
+
+    def answers(self, port):
+        check = f"lanternhouse check --state /var/lib/lanternhouse/client {self.address}:{port}"
+        return bool(self.shell(f"{check} >/dev/null && echo ok || true"))
 
     def mailbox(self):
         return self.shell("cat /var/mail/* 2>/dev/null || true")
@@ -195,8 +203,7 @@ def test_two_clinics_exchange_mail_and_chat_and_nothing_leaves(lab):
         clinic.guide.run("Chat")
     for clinic in clinics:
         for port in (25, 5222, 5269):
-            check = f"lanternhouse check --state /var/lib/lanternhouse/client {clinic.address}"
-            eventually(lambda: clinic.shell(f"{check}:{port} >/dev/null && echo ok || true"))
+            eventually(lambda: clinic.answers(port), f"port {port}")
     assert "healthy: yes" in first.shell(
         "setpriv --reuid lanternhouse-host env HOME=/nonexistent lanternhouse status --check"
     )
@@ -224,6 +231,23 @@ def test_two_clinics_exchange_mail_and_chat_and_nothing_leaves(lab):
     eventually(lambda: "Host or domain name not found" in first.mailbox(), "the bounce")
     eventually(lambda: "Network is unreachable" in first.shell("mailq"), "the failed delivery")
     assert seen.read_text() == "listening\n"
+
+    # The unit's reload and Postfix's own both reach its master.
+    for port, reload in ((2601, f"kill -HUP {first.pid_of('postfix')}"), (2602, "postfix reload")):
+        first.shell(f"postconf -M '{port}/inet={port} inet n - y - - smtpd'; {reload}")
+        sockets = "cat /proc/$(tr -d ' ' < /var/spool/postfix/pid/master.pid)/net/tcp"
+        eventually(lambda: f":{port:04X} " in first.shell(sockets), "Postfix to reload")
+
+    # Both servers stop with their units, and come back after what a reboot does to /run.
+    for server in ("postfix", "prosody"):
+        second.shell(f"kill {second.pid_of(server)}")
+        program = f"readlink /proc/{second.pid_of(server)}/exe || true"
+        eventually(lambda: not second.shell(program), f"{server} to stop")
+    second.shell("mount -t tmpfs -o mode=755 tmpfs /run; systemd-tmpfiles --create --prefix=/run")
+    second.shell("systemctl enable --now lanternhouse-run@postfix lanternhouse-run@prosody")
+    for port in (25, 5222):
+        eventually(lambda: second.answers(port), f"port {port} after a restart")
+    Chatter(lab, second)
 
     # The mocks do see what a program outside sends.
     first.shell(f"{sys.executable} -c \"import socket as s; s.create_connection(('a.org', 25))\"")

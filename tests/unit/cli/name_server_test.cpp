@@ -19,7 +19,7 @@ Bytes question(const std::string& name, int type = ns_t_a) {
 
 // The reply's code, and its address or 0.
 std::pair<int, std::uint32_t> ask(AddressBook& book, const Bytes& query) {
-  const Bytes reply = answer_dns(query, book);
+  const Bytes reply = answer_dns(query, book).value();
   ns_msg message{};
   ns_rr record{};
   EXPECT_EQ(ns_initparse(reply.data(), static_cast<int>(reply.size()), &message), 0);
@@ -30,7 +30,7 @@ std::pair<int, std::uint32_t> ask(AddressBook& book, const Bytes& query) {
 ServiceKey new_service() { return IdentityKey(Secret::generate()).public_key(); }
 
 TEST(NameServer, AServiceHasOneAddressUnderEveryNameAndNoOtherRecord) {
-  AddressBook book;
+  AddressBook book([number = 0U]() mutable { return number++; });
   const ServiceKey service = new_service();
   const std::string name = format_address(service);
   const auto [code, address] = ask(book, question(name));
@@ -48,18 +48,18 @@ TEST(NameServer, AServiceHasOneAddressUnderEveryNameAndNoOtherRecord) {
 }
 
 TEST(NameServer, DamagedQuestionsGetAShortReplyOrNone) {
-  AddressBook book;
+  AddressBook book([number = 0U]() mutable { return number++; });
   Random random(1);
   const Bytes whole = question(format_address(new_service()));
   for (std::size_t size = 0; size < whole.size(); ++size) {
-    EXPECT_TRUE(answer_dns(ByteSpan(whole).first(size), book).empty());
+    EXPECT_TRUE(answer_dns(ByteSpan(whole).first(size), book).value().empty());
   }
   for (int i = 0; i < 20'000; ++i) {
     Bytes query = whole;
     for (int j = 0; j < 2; ++j) query[random.below(query.size())] = random();
-    EXPECT_LE(answer_dns(query, book).size(), whole.size() + 16);
+    EXPECT_LE(answer_dns(query, book).value().size(), whole.size() + 16);
   }
-  EXPECT_TRUE(answer_dns(answer_dns(whole, book), book).empty()) << "a reply is no question";
+  EXPECT_TRUE(answer_dns(answer_dns(whole, book).value(), book).value().empty()) << "a reply is no question";
 }
 
 }  // namespace

@@ -43,7 +43,7 @@ TEST(Socks, KeepsEarlyBytesHoweverTheHandshakeIsSplit) {
 
 // Or a page could try the first few numbers, and so reach what its visitor's other programs have.
 TEST(Socks, AResolvedAddressLeadsNowhereForAnotherIdentity) {
-  AddressBook book;
+  AddressBook book([] { return 0U; });
   const auto say = [&](const std::string& text) {
     Socks socks;
     socks.use(book);

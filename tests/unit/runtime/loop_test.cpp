@@ -46,9 +46,9 @@ TEST(Socket, TakesACallerThatHasHungUpForAnUnknownUser) {
                           [&](auto socket) { accepted = std::move(socket); });
   auto caller = Socket::connect(loop, listener.endpoint(), [](std::error_code /*error*/) {});
   ASSERT_TRUE(run_until(loop, [&] { return accepted != nullptr; }));
-  EXPECT_EQ(accepted->stranger(), std::nullopt);
+  EXPECT_EQ(accepted->user(), own_user());
   caller.reset();
-  EXPECT_EQ(accepted->stranger(), kUnknownUser);
+  EXPECT_EQ(accepted->user(), kGoneUser);
 }
 
 // `run_ready` would never return if the loop kept reporting what nobody waits for.

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "base/files.h"
+
+namespace lh {
+
+// For a command that writes keys. If root runs it on another user's state folder, the files that
+// this thread makes from now on are that user's, so that their daemon can read them.
+void write_as_owner_of(const Path& state);
+
+}  // namespace lh

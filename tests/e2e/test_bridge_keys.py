@@ -1,0 +1,54 @@
+"""A bridge's line lasts as long as its `keys/`."""
+
+import shutil
+
+import pytest
+from harness import eventually, run
+
+
+@pytest.fixture
+def bridge(lab, network):
+    flags = ["--network", network.file, "--colour=amber", f"--advertise=127.0.0.1:{lab.port()}"]
+    bridge = lab.daemon("bridge", *flags)
+    bridge.line = eventually(bridge.lines, "the bridge's line")
+    bridge.stop()
+    return bridge
+
+
+def line_after_restart(bridge):
+    bridge.start()
+    line = eventually(bridge.lines, "the bridge's line")
+    bridge.stop()
+    return line
+
+
+def keep_only_keys(state):
+    shutil.move(state / "keys", state.parent)
+    shutil.rmtree(state)
+    state.mkdir(0o700)
+    shutil.move(state.parent / "keys", state)
+
+
+def test_a_bridge_restored_from_its_keys_has_the_same_line(bridge):
+    keep_only_keys(bridge.state)
+    assert line_after_restart(bridge) == bridge.line
+
+
+def test_the_transport_folder_of_an_earlier_release_moves_into_the_keys(bridge):
+    shutil.move(bridge.state / "keys/transport", bridge.state)
+    assert line_after_restart(bridge) == bridge.line
+    assert not (bridge.state / "transport").exists()
+    keep_only_keys(bridge.state)
+    assert line_after_restart(bridge) == bridge.line
+    assert "old line" not in bridge.log.read_text()
+    shutil.rmtree(bridge.state / "keys/transport")
+    assert line_after_restart(bridge) != bridge.line
+    assert "old line may no longer work" in bridge.log.read_text()
+
+
+def test_a_key_that_is_a_dangling_link_stops_a_bridge(bridge):
+    key = bridge.state / "keys/node.key"
+    key.unlink()
+    key.symlink_to("unmounted")
+    said = run(*bridge.command[1:], status=1, timeout=60).stderr
+    assert f"{key} is a link to a file that does not exist" in said

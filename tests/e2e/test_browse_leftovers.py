@@ -1,0 +1,73 @@
+"""What `browse` leaves behind, and what its browser looks up."""
+
+import shutil
+import signal
+import subprocess
+import tempfile
+from pathlib import Path
+
+import pytest
+from harness import BINARY, PATIENCE, eventually, run
+from harness.enclosed import needs_root
+
+NO_NAMESPACES = ["unshare", "-Ur", "sh", "-c"]
+NO_NAMESPACES += ['echo 0 > /proc/sys/user/max_user_namespaces; exec "$0" "$@"']
+
+
+@pytest.fixture(scope="module")
+def address(shared_lab, network):
+    return shared_lab.host(network, {80: shared_lab.site({"/": b"hello"})}).address
+
+
+@pytest.mark.parametrize("confined", [True, False])
+@pytest.mark.parametrize("number", [signal.SIGQUIT, signal.SIGKILL])
+def test_a_window_that_is_killed_leaves_no_history(lab, client, address, number, confined):
+    memory = lab.folder("memory")
+
+    def open_window():
+        browser = lab.folder("bin") / "chromium"
+        browser.write_text('#!/bin/sh\necho "$@" > "$HOME/history"; touch "$0.open"; exec sleep 999')
+        browser.chmod(0o755)
+        words = ["env", f"XDG_RUNTIME_DIR={memory}", *NO_NAMESPACES * (not confined), BINARY]
+        words += ["browse", address, "--state", client.state, "--browser", browser]
+        window = lab.enter_context(subprocess.Popen([*words, "--allow-unconfined"]))
+        lab.callback(window.kill)
+        eventually(browser.with_suffix(".open").exists, "the window")
+        return window
+
+    def histories():
+        return len(list(memory.rglob("history")))
+
+    killed, other = open_window(), open_window()
+    killed.send_signal(number)
+    killed.wait(PATIENCE)
+    if not confined and number == signal.SIGKILL:
+        later = open_window()
+        later.terminate()
+        later.wait(PATIENCE)
+    assert histories() == (not confined), "only the open window's may be seen"
+    other.terminate()
+    assert other.wait(PATIENCE) == 0 and histories() == 0
+
+
+@needs_root
+def test_an_unconfined_firefox_does_not_look_up_the_machines_name(lab, client, address):
+    if not shutil.which("firefox-esr"):
+        pytest.skip("firefox-esr is not installed")
+    folder = lab.folder("bin")
+    # In a network of its own it reaches no proxy, and each packet that it sends is counted.
+    browser = folder / "firefox-esr"
+    browser.write_text(f"""#!/bin/sh
+        exec unshare -nmu sh -c '
+          ip link set lo up; hostname unlisted; mount --bind /dev/null /etc/resolv.conf
+          firefox-esr --headless "$@" &
+          until [ -L "$HOME/profile/lock" ]; do sleep 0.1; done
+          grep ^Udp: /proc/net/snmp > {folder}/counters; kill -9 $!' sh "$@"
+    """)
+    browser.chmod(0o755)
+    memory = Path(lab.enter_context(tempfile.TemporaryDirectory()))
+    prefix = ["env", f"XDG_RUNTIME_DIR={memory}", *NO_NAMESPACES]
+    flags = ["--state", client.state, "--browser", browser, "--allow-unconfined"]
+    run("browse", address, *flags, prefix=prefix)
+    counters = dict(zip(*map(str.split, (folder / "counters").read_text().splitlines())))
+    assert counters["OutDatagrams"] == "0"

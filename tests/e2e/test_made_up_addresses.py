@@ -1,0 +1,66 @@
+"""An address from RESOLVE, or from `run`, leads to the service that it was given for or nowhere."""
+
+import socket
+
+import pytest
+from harness import PATIENCE, SocksError, read_all, read_exactly
+from harness.enclosed import Talk, inside, python
+
+
+@pytest.fixture(scope="module")
+def services(shared_lab, network):
+    lab = shared_lab
+    ports = {name: {80: lab.backend(lambda s, name=name: s.sendall(name.encode()))} for name in "ab"}
+    host = lab.host_many(network, ports)
+    return host.address_of("a"), host.address_of("b")
+
+
+def resolve(client, name):
+    with socket.create_connection(("127.0.0.1", client.socks_port), PATIENCE) as stream:
+        stream.sendall(b"\5\1\0\5\xf0\0\3" + bytes([len(name)]) + name.encode() + b"\0\0")
+        reply = read_exactly(stream, 12)
+    if reply[3]:
+        raise SocksError(reply[3])
+    return socket.inet_ntoa(reply[6:10])
+
+
+def test_an_address_leads_nowhere_after_a_restart_or_at_another_client(lab, network, services):
+    first, second = services
+    client, other = lab.client(network), lab.client(network)
+    address = resolve(client, first)
+    assert read_all(client.connect(address)) == b"a"
+    client.kill()
+    client.start()
+    client.wait_until_ready()
+    for proxy in (client, other):
+        assert read_all(proxy.connect(resolve(proxy, second))) == b"b"
+        with pytest.raises(SocksError):
+            proxy.connect(address)
+
+
+def test_no_run_gives_an_address_that_another_or_the_proxy_gave(client, services):
+    script = "import socket, sys; print(socket.gethostbyname(sys.argv[1]))"
+    given = [inside(client, "--", *python(script, name)).strip() for name in services * 2]
+    given += [resolve(client, name) for name in services]
+    assert len(set(given)) == len(given)
+
+
+def test_a_look_up_inside_run_waits_for_a_client(lab, network, services):
+    client = lab.client(network)
+    patient = ["env", "RES_OPTIONS=timeout:30 attempts:5"]
+    script = "import socket; print(); print(socket.gethostbyname(input()))"
+    program = Talk(lab, client, "--", *patient, *python(script))
+    program.hear()
+    client.kill()
+    print(services[0], file=program.process.stdin, flush=True)
+    client.start()
+    assert program.hear().startswith("10.")
+
+
+def test_a_number_that_cannot_be_stored_is_not_given(lab, network, services):
+    client = lab.client(network)
+    (client.state / "address-numbers").mkdir()
+    with pytest.raises(SocksError):
+        resolve(client, services[0])
+    (client.state / "address-numbers").rmdir()
+    assert read_all(client.connect(resolve(client, services[0]))) == b"a"

@@ -1,0 +1,48 @@
+"""A `unix:` listener replaces only a socket on which nobody listens."""
+
+import socket
+
+import pytest
+from harness import eventually, run
+from harness.enclosed import needs_root, open_folder
+
+
+@pytest.mark.parametrize("option", ["--socks", "--http", "--publish"])
+def test_a_file_or_a_live_socket_is_left_alone(lab, network, client, option):
+    folder = open_folder(lab)
+    (folder / "file").write_text("the only copy")
+    (folder / "link").symlink_to("file")
+    live = lab.enter_context(socket.create_server(str(folder / "live"), family=socket.AF_UNIX))
+    for name in ("file", "link", "live"):
+        if option == "--publish":
+            words = ["run", "--state", client.state, f"--publish=25=unix:{folder / name}", "true"]
+        else:
+            places = {"--socks": "off", "--http": "off", option: f"unix:{folder / name}"}
+            words = ["client", "--network", network.file, "--state", lab.folder("state")]
+            words += [f"{flag}={place}" for flag, place in places.items()]
+        assert f"cannot listen on {folder / name}" in run(*words, status=1, timeout=60).stderr
+    assert (folder / "link").read_text() == "the only copy"
+    with socket.socket(socket.AF_UNIX) as caller:
+        caller.connect(str(folder / "live"))
+        live.accept()[0].close()
+
+
+def test_a_dead_socket_is_replaced_and_only_its_own_is_removed(lab, network):
+    path = open_folder(lab) / "socks"
+    socket.create_server(str(path), family=socket.AF_UNIX).close()
+    client = lab.daemon("client", "--network", network.file, f"--socks=unix:{path}", "--http=off")
+    eventually(client.lines, "the client")
+    path.unlink()
+    path.write_text("somebody else's")
+    client.stop()
+    assert path.read_text() == "somebody else's"
+
+
+@needs_root
+def test_a_dead_socket_on_a_read_only_disk_is_not_called_in_use(lab, client):
+    folder = open_folder(lab)
+    socket.create_server(str(folder / "dead"), family=socket.AF_UNIX).close()
+    script = f'mount --bind -o ro {folder} {folder}; exec "$@"'
+    prefix = ["unshare", "--mount", "sh", "-ec", script, "sh"]
+    words = ["run", "--state", client.state, f"--publish=25=unix:{folder}/dead", "true"]
+    assert "Read-only file system" in run(*words, prefix=prefix, status=1).stderr
