@@ -7,6 +7,8 @@
 #include <fstream>
 #include <thread>
 
+#include "support/manual_scheduler.h"
+
 namespace lh {
 namespace {
 
