@@ -92,7 +92,8 @@ int run_browse(const Arguments& arguments) {
   OwnClient own_client(arguments);
   while (!door.await_client()) own_client.start();
 
-  for (const int number : {SIGTERM, SIGINT, SIGHUP, SIGQUIT}) loop.on_signal(number, [&] { loop.stop(); });
+  for (const int number : {SIGTERM, SIGINT, SIGHUP, SIGQUIT})
+    loop.on_signal(number, [&] { loop.stop(); });
   const Profile profile(enclosure.get());
   Child::Options options = profile.launch(program, proxy->endpoint(), url);
   options.prepare = [&] {

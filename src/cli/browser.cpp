@@ -218,8 +218,9 @@ Profile::Profile(const Enclosure* enclosure)
     return;
   }
   enclosure->administer([this] {
-    require_in_child(mount("tmpfs", folder_.c_str(), "tmpfs", MS_NOSUID | MS_NODEV, "mode=700") == 0,
-                     "mount " + folder_.string());
+    require_in_child(
+        mount("tmpfs", folder_.c_str(), "tmpfs", MS_NOSUID | MS_NODEV, "mode=700") == 0,
+        "mount " + folder_.string());
   });
   handle_ = enclosure->open_folder(folder_);
 }

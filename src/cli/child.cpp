@@ -55,7 +55,8 @@ void require_in_child(bool done, const std::string& what) {
   if (!done) abandon_child("cannot " + what);
 }
 
-Child::Child(Options options) : kind_(options.kind), pid_(options.enclosure != nullptr ? options.enclosure->fork() : fork()) {
+Child::Child(Options options)
+    : kind_(options.kind), pid_(options.enclosure != nullptr ? options.enclosure->fork() : fork()) {
   if (pid_ < 0) throw Error("cannot start a process: " + std::generic_category().message(errno));
   if (pid_ == 0) become(options);
 }

@@ -72,8 +72,8 @@ void answer_doors(ControlServer& control, Loop& loop, Client& client,
       identity = hash("door identity", {own.bytes, identity.bytes});
       return client.connect(destination);
     };
-    const auto door =
-        std::make_shared<Proxy>(loop, client.files(), any_loopback_port(), dialect, connect, Proxy::Options{.is_private = true});
+    const auto door = std::make_shared<Proxy>(loop, client.files(), any_loopback_port(), dialect,
+                                              connect, Proxy::Options{.is_private = true});
     count(1);
     reply.on_hangup([door, files, count] { count(-1); });
     reply.send({{"listen", door->endpoint().to_string()}});

@@ -115,7 +115,8 @@ bool signal_neighbours(int number) {
     // The folder stands for the process, whose id may go to another at any moment.
     const FileDescriptor process(open(entry.path().c_str(), O_DIRECTORY | O_NOFOLLOW));
     struct stat network {};
-    if (fstatat(process.get(), "ns/net", &network, 0) != 0 || network.st_ino != own.st_ino) continue;
+    if (fstatat(process.get(), "ns/net", &network, 0) != 0 || network.st_ino != own.st_ino)
+      continue;
     if (syscall(SYS_pidfd_send_signal, process.get(), number, nullptr, 0) == 0) found = true;
   }
   return found;
@@ -195,7 +196,8 @@ std::unique_ptr<Listener::Port> Enclosure::listen(SystemLoop& loop,
 
 FileDescriptor Enclosure::open_folder(const Path& folder) const {
   const Path path = "root" / folder.relative_path();
-  return FileDescriptor(openat(keeper_folder_.get(), path.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
+  return FileDescriptor(
+      openat(keeper_folder_.get(), path.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
 }
 
 void Enclosure::enter(int namespaces) const {

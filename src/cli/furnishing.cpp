@@ -9,7 +9,6 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
-
 #include "cli/child.h"
 #include "cli/visiting.h"
 #include "client/address_book.h"
@@ -63,7 +62,8 @@ std::string note_user() {
 }
 
 // They hold the machine's name or address.
-constexpr std::array kTellingVariables{"HOSTNAME", "HOST", "LOCALDOMAIN", "SESSION_MANAGER", "SSH_CLIENT", "SSH_CONNECTION"};
+constexpr std::array kTellingVariables{"HOSTNAME",        "HOST",       "LOCALDOMAIN",
+                                       "SESSION_MANAGER", "SSH_CLIENT", "SSH_CONNECTION"};
 // With these, root could leave the namespaces or uncover what they hide.
 constexpr std::array kWaysOut{CAP_SYS_ADMIN, CAP_NET_ADMIN,       CAP_SYS_PTRACE, CAP_SYS_MODULE,
                               CAP_SYS_RAWIO, CAP_DAC_READ_SEARCH, CAP_BPF};
@@ -81,8 +81,8 @@ bool set_inheritable(std::uint32_t mask) {
 // A program that it runs otherwise has none, unless the user is root.
 void hand_down_capability(unsigned capability) {
   require_in_child(set_inheritable(CAP_TO_MASK(capability)) &&
-              prctl(PR_CAP_AMBIENT, PR_CAP_AMBIENT_RAISE, capability, 0, 0) == 0,
-          "set up the network");
+                       prctl(PR_CAP_AMBIENT, PR_CAP_AMBIENT_RAISE, capability, 0, 0) == 0,
+                   "set up the network");
 }
 
 }  // namespace
@@ -96,9 +96,10 @@ Endpoint visitor_address(std::uint32_t number) {
 }
 
 void lay_routes(const Enclosure& enclosure, std::uint16_t name_port, std::uint16_t stream_port) {
-  const std::string script = fmt::format(
-      kRoutes, fmt::arg("names", AddressBook::kNetwork), fmt::arg("visitors", kVisitorsNetwork),
-      fmt::arg("name_port", name_port), fmt::arg("stream_port", stream_port), fmt::arg("note_user", note_user()));
+  const std::string script =
+      fmt::format(kRoutes, fmt::arg("names", AddressBook::kNetwork),
+                  fmt::arg("visitors", kVisitorsNetwork), fmt::arg("name_port", name_port),
+                  fmt::arg("stream_port", stream_port), fmt::arg("note_user", note_user()));
   enclosure.administer([&] {
     hand_down_capability(CAP_NET_ADMIN);
     setenv("PATH", "/usr/sbin:/usr/bin:/sbin:/bin", 1);
@@ -121,7 +122,8 @@ void forget_machine() {
 void drop_privileges(const std::optional<std::string>& user) {
   for (const int capability : kWaysOut) {
     // An older kernel lacks some.
-    require_in_child(prctl(PR_CAPBSET_DROP, capability) == 0 || errno == EINVAL, "drop capabilities");
+    require_in_child(prctl(PR_CAPBSET_DROP, capability) == 0 || errno == EINVAL,
+                     "drop capabilities");
   }
   // Root gets these back with its next program, whatever the bounding set says.
   require_in_child(set_inheritable(0), "drop capabilities");
@@ -129,8 +131,8 @@ void drop_privileges(const std::optional<std::string>& user) {
   const passwd* entry = getpwnam(user->c_str());
   if (entry == nullptr) abandon_child("cannot find " + *user);
   require_in_child(initgroups(entry->pw_name, entry->pw_gid) == 0 && setgid(entry->pw_gid) == 0 &&
-              setuid(entry->pw_uid) == 0,
-          "become " + *user);
+                       setuid(entry->pw_uid) == 0,
+                   "become " + *user);
   setenv("HOME", entry->pw_dir, 1);
   for (const char* name : {"USER", "LOGNAME"}) setenv(name, entry->pw_name, 1);
 }

@@ -50,11 +50,13 @@ Path substitute_for(const std::string& name) { return "/run/lanternhouse-" + nam
 // A daemon or the program may have put a link there, to be shown something else.
 FileDescriptor open_without_links(int folder, const Path& path) {
   const open_how how{.flags = O_PATH, .resolve = RESOLVE_NO_SYMLINKS};
-  return FileDescriptor(static_cast<int>(syscall(SYS_openat2, folder, path.c_str(), &how, sizeof how)));
+  return FileDescriptor(
+      static_cast<int>(syscall(SYS_openat2, folder, path.c_str(), &how, sizeof how)));
 }
 
 FileDescriptor copy_of_mounts(const FileDescriptor& source) {
-  return FileDescriptor(open_tree(source.get(), "", OPEN_TREE_CLONE | AT_RECURSIVE | AT_EMPTY_PATH));
+  return FileDescriptor(
+      open_tree(source.get(), "", OPEN_TREE_CLONE | AT_RECURSIVE | AT_EMPTY_PATH));
 }
 
 // If `target` is a link, this covers the link itself.
@@ -70,9 +72,9 @@ void replace_proc_and_sys() {
   // Programs read their limits there.
   const FileDescriptor limits = copy_of_mounts(open_without_links(AT_FDCWD, "/sys/fs"));
   if (!limits && !fs::exists("/sys/class")) return;
-  require_in_child(
-      mount("sysfs", "/sys", "sysfs", kFlags | MS_RDONLY, nullptr) == 0 && attach(limits, "/sys/fs"),
-      "mount /sys");
+  require_in_child(mount("sysfs", "/sys", "sysfs", kFlags | MS_RDONLY, nullptr) == 0 &&
+                       attach(limits, "/sys/fs"),
+                   "mount /sys");
 }
 
 // Servers expect the folders that were made for them at boot.

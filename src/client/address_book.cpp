@@ -21,7 +21,8 @@ const ServiceKey* AddressBook::service_at(std::uint32_t address, const Digest& i
   return entry != nullptr && entry->identity == identity ? &entry->service : nullptr;
 }
 
-std::optional<std::uint32_t> AddressBook::address_of(const ServiceKey& service, const Digest& identity) {
+std::optional<std::uint32_t> AddressBook::address_of(const ServiceKey& service,
+                                                     const Digest& identity) {
   const Entry entry{service, identity};
   if (const std::uint32_t* known = addresses_.find(entry.key())) {
     services_.find(*known);

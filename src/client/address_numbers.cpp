@@ -20,7 +20,8 @@ constexpr std::uint32_t kLongestSkip = 1024;
 std::uint32_t AddressNumbers::first_number() const {
   Random random;
   const std::optional<Bytes> stored = read_file(file_);
-  if (!stored || stored->size() != sizeof(std::uint32_t)) return static_cast<std::uint32_t>(random());
+  if (!stored || stored->size() != sizeof(std::uint32_t))
+    return static_cast<std::uint32_t>(random());
   return load<std::uint32_t>(*stored) + static_cast<std::uint32_t>(random.below(kLongestSkip));
 }
 

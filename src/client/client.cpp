@@ -42,8 +42,9 @@ Client::Client(Loop& loop, const Options& options)
 void Client::listen(std::optional<Proxy>& proxy, const std::optional<Endpoint>& endpoint,
                     Proxy::MakeDialect make_dialect) {
   if (!endpoint) return;
-  proxy.emplace(origin_.loop(), files_, *endpoint, std::move(make_dialect),
-                [this](const Destination& destination) { return connect(destination); }, proxy_options());
+  proxy.emplace(
+      origin_.loop(), files_, *endpoint, std::move(make_dialect),
+      [this](const Destination& destination) { return connect(destination); }, proxy_options());
 }
 
 Proxy::Options Client::proxy_options() {

@@ -29,7 +29,8 @@ class Client {
     // keep no points at seats. Turn it off (--separate-hello) where that matters more than the
     // wait. See journal/ride.md.
     bool hello_in_lookup = true;
-    // Who may use its keys for private services, besides its owner and root. kUnknownUser stands for all.
+    // Who may use its keys for private services, besides its owner and root. kUnknownUser stands
+    // for all.
     std::vector<UserId> key_users;
     // Threads for puzzles, and memory for streams. A process with many clients gives them the same
     // ones; otherwise the client makes its own.

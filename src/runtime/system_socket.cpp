@@ -48,6 +48,7 @@ class RawAddress {
   explicit RawAddress(const SocketAddress& address) {
     std::visit([this](const auto& held) { this->fill(held); }, address);
   }
+  explicit RawAddress(const Path& path) { fill(path); }
   RawAddress(const RawAddress&) = delete;
   RawAddress& operator=(const RawAddress&) = delete;
   ~RawAddress() {
@@ -320,8 +321,8 @@ bool bind_and_listen(int opened, const SocketAddress& address) {
 [[noreturn]] void fail_to_listen(const SocketAddress& address, std::error_code cause) {
   const Path* path = std::get_if<Path>(&address);
   std::error_code ignored;
-  const bool file = path != nullptr && cause.value() == EADDRINUSE &&
-                    !is_socket(symlink_status(*path, ignored));
+  const bool file =
+      path != nullptr && cause.value() == EADDRINUSE && !is_socket(symlink_status(*path, ignored));
   throw Error(
       fmt::format("cannot listen on {}: {}",
                   path != nullptr ? path->string() : std::get<Endpoint>(address).to_string(),
@@ -335,7 +336,8 @@ class SystemPort final : public HeldPort {
       : loop_(loop), watch_(std::in_place, loop, descriptor) {
     if (const Path* path = std::get_if<Path>(&address)) path_ = *path;
     accepted_ = std::move(accepted);
-    if (!remove_dead_socket() || !bind_and_listen(descriptor, address)) fail_to_listen(address, last_error());
+    if (!remove_dead_socket() || !bind_and_listen(descriptor, address))
+      fail_to_listen(address, last_error());
     wait();
   }
   ~SystemPort() override {

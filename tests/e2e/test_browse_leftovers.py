@@ -26,7 +26,7 @@ def test_a_window_that_is_killed_leaves_no_history(lab, client, address, number,
 
     def open_window():
         browser = lab.folder("bin") / "chromium"
-        browser.write_text('#!/bin/sh\necho "$@" > "$HOME/history"; touch "$0.open"; exec sleep 999')
+        browser.write_text('#!/bin/sh\necho "$@" > ~/history; touch "$0.open"; exec sleep 999')
         browser.chmod(0o755)
         words = ["env", f"XDG_RUNTIME_DIR={memory}", *NO_NAMESPACES * (not confined), BINARY]
         words += ["browse", address, "--state", client.state, "--browser", browser]

@@ -35,13 +35,14 @@ def private_service(lab, network, client, handler, prefix=()):
 def forward(lab, client, target, prefix=()):
     folder, port = lab.folder("connect"), lab.port()
     (folder / "state").symlink_to(client.state)
-    daemon = lab.daemon("connect", target, f"--listen=127.0.0.1:{port}", folder=folder, prefix=prefix)
+    listen = f"--listen=127.0.0.1:{port}"
+    daemon = lab.daemon("connect", target, listen, folder=folder, prefix=prefix)
     eventually(daemon.lines, "the forward to listen")
     return daemon, port
 
 
 def send_and_close(port, text, prefix=()):
-    subprocess.run([*prefix, "bash", "-c", f"echo {text} > /dev/tcp/127.0.0.1/{port}"], check=True)
+    subprocess.check_call([*prefix, "bash", "-c", f"echo {text} > /dev/tcp/127.0.0.1/{port}"])
 
 
 def tell_source(stream):
@@ -133,7 +134,7 @@ def test_a_door_is_closed_to_other_users(client, streams):
         import socket, sys
         try:
             stream = socket.create_connection(("127.0.0.1", int(sys.argv[1])))
-            stream.sendall(b"GET http://example.org/ HTTP/1.1\\r\\n".ljust(34, b"a") + b"\\0\\r\\n\\r\\n")
+            stream.sendall(b"not a request".ljust(34) + b"\\0\\r\\n\\r\\n")
             print(bool(stream.recv(1)))
         except OSError:
             print(False)
@@ -227,3 +228,10 @@ def test_a_forward_knows_who_closed_where_the_kernel_does_not_say(lab, network):
     assert ANN not in map(int, heard.queue)
     with promised():
         assert list(map(int, heard.queue)) == [OWNER]
+
+
+@needs_root
+def test_a_socket_that_is_bound_to_the_loopback_device_keeps_its_user(lab, network, client):
+    page = b"HTTP/1.0 200 OK\r\n\r\nsecret"
+    address = private_service(lab, network, client, lambda s: s.recv(9999) and s.sendall(page))
+    assert client.get(address, "/", "--interface", "lo") == b"secret"

@@ -10,8 +10,8 @@ from harness.enclosed import Talk, inside, python
 @pytest.fixture(scope="module")
 def services(shared_lab, network):
     lab = shared_lab
-    ports = {name: {80: lab.backend(lambda s, name=name: s.sendall(name.encode()))} for name in "ab"}
-    host = lab.host_many(network, ports)
+    first, second = lab.backend(lambda s: s.sendall(b"a")), lab.backend(lambda s: s.sendall(b"b"))
+    host = lab.host_many(network, {"a": {80: first}, "b": {80: second}})
     return host.address_of("a"), host.address_of("b")
 
 

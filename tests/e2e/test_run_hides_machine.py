@@ -37,7 +37,8 @@ class Machine:
     def __init__(self, lab):
         setup = "umask 022" + MACHINE.format(top=lab.folder("top"))
         pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
-        holder = lab.enter_context(subprocess.Popen(["unshare", "-mu", "sh", "-ec", setup], **pipes))
+        words = ["unshare", "-mu", "sh", "-ec", setup]
+        holder = lab.enter_context(subprocess.Popen(words, **pipes))
         lab.callback(holder.kill)
         assert holder.stdout.readline()
         self.root = Path(f"/proc/{holder.pid}/root")

@@ -59,7 +59,8 @@ TEST(NameServer, DamagedQuestionsGetAShortReplyOrNone) {
     for (int j = 0; j < 2; ++j) query[random.below(query.size())] = random();
     EXPECT_LE(answer_dns(query, book).value().size(), whole.size() + 16);
   }
-  EXPECT_TRUE(answer_dns(answer_dns(whole, book).value(), book).value().empty()) << "a reply is no question";
+  EXPECT_TRUE(answer_dns(answer_dns(whole, book).value(), book).value().empty())
+      << "a reply is no question";
 }
 
 }  // namespace
