@@ -152,7 +152,7 @@ std::optional<UserId> user_at(const Endpoint& local, const Endpoint& remote) {
 }
 
 std::size_t unread_at(const Endpoint& local, const Endpoint& remote) {
-  const auto found = find_socket(open_diagnostics(), local, remote);
+  const auto found = find_socket(local, remote);
   return found && found->idiag_state != TCP_LISTEN ? found->idiag_rqueue : 0;
 }
 

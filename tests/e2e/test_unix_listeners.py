@@ -18,7 +18,7 @@ def test_a_file_or_a_live_socket_is_left_alone(lab, network, client, option):
             words = ["run", "--state", client.state, f"--publish=25=unix:{folder / name}", "true"]
         else:
             places = {"--socks": "off", "--http": "off", option: f"unix:{folder / name}"}
-            words = ["client", "--network", network.file, "--state", lab.folder("state")]
+            words = ["client", "--framed", "--network", network.file, "--state", lab.folder("c")]
             words += [f"{flag}={place}" for flag, place in places.items()]
         assert f"cannot listen on {folder / name}" in run(*words, status=1, timeout=60).stderr
     assert (folder / "link").read_text() == "the only copy"
@@ -30,7 +30,8 @@ def test_a_file_or_a_live_socket_is_left_alone(lab, network, client, option):
 def test_a_dead_socket_is_replaced_and_only_its_own_is_removed(lab, network):
     path = open_folder(lab) / "socks"
     socket.create_server(str(path), family=socket.AF_UNIX).close()
-    client = lab.daemon("client", "--network", network.file, f"--socks=unix:{path}", "--http=off")
+    flags = ["--network", network.file, f"--socks=unix:{path}", "--http=off", "--framed"]
+    client = lab.daemon("client", *flags)
     eventually(client.lines, "the client")
     path.unlink()
     path.write_text("somebody else's")
