@@ -45,7 +45,7 @@ void BorrowedNumbers::answered(const Json& answer) {
 }
 
 void answer_address_numbers(ControlServer& control, Client& client) {
-  control.handle("address-numbers", [&client](const Json& request, const Reply& reply) {
+  control.handle("address-numbers", {"count"}, [&client](const Json& request, const Reply& reply) {
     const Json count = request.value("count", Json());
     if (!count.is_number_unsigned() || count < 1 || count > BorrowedNumbers::kMostAtOnce) {
       throw UsageError(
