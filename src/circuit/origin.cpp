@@ -393,7 +393,7 @@ Stem Origin::stem(Colour colour, const NodeId& unwanted_end, const NodeId& unwan
   StemPool& pool = of_colour(stems_, colour);
   pool.avoid_once(unwanted_vanguard);
   Stem taken = pool.take(unwanted_end);
-  if (!taken.circuit) return {Circuit::failed(of_colour(contexts_, colour))};
+  if (!taken.circuit) return {no_circuit(colour)};
   taken.circuit->follow_guard();
   return taken;
 }
@@ -420,7 +420,7 @@ std::unique_ptr<Circuit> Origin::connect(Colour colour, const NodeId& last, wire
   // A pinnable relay may be this node's guard, and must not learn what it visits or hosts. All of
   // them are refused alike, so naming one tells the other side nothing.
   if (relay != nullptr ? relay->relay_class == RelayClass::kPinnable : !key) {
-    return Circuit::failed(of_colour(contexts_, colour));
+    return no_circuit(colour);
   }
   // These wait in silence, so one frozen vanguard must not take all of a service's points.
   const bool to_point =

@@ -74,6 +74,10 @@ class Origin {
   // unless it is given. Null if the trunk is no longer of use.
   std::unique_ptr<Circuit> fork(Colour colour, const std::shared_ptr<Trunk>& trunk,
                                 wire::HopRole role, const RelayInfo* relay = nullptr);
+  // One that has no path, and just closes.
+  std::unique_ptr<Circuit> no_circuit(Colour colour) {
+    return Circuit::failed(of_colour(contexts_, colour));
+  }
   // Where the next two take their stems, if not straight from the stock.
   using StemSource = std::function<std::unique_ptr<Circuit>(const NodeId& unwanted_end)>;
 

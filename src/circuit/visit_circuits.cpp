@@ -12,6 +12,14 @@ constexpr int kMostForks = 3;
 std::unique_ptr<Circuit> VisitCircuits::take_from_stock(const NodeId& unwanted_end) {
   Stem stem = origin_.stem(colour_, unwanted_end, trunk_ ? trunk_->path()[1] : NodeId{});
   trunk_ = std::move(stem.trunk);
+  if (!trunk_) return std::move(stem.circuit);
+  OfferedRelays& middles = offered_->middles;
+  // The stem's own middle then carries nothing, and only its trunk is used.
+  if (const RelayInfo* again = middles.again(origin_.settled(), unwanted_end)) {
+    stem.circuit = origin_.fork(colour_, trunk_, wire::Forward{}, again);
+    if (!stem.circuit) return origin_.no_circuit(colour_);
+  }
+  middles.add(stem.circuit->last_hop());
   return std::move(stem.circuit);
 }
 
@@ -34,9 +42,12 @@ std::unique_ptr<Circuit> VisitCircuits::lookup_stem(const NodeId& unwanted_end) 
 void VisitCircuits::fork(Spare& spare, const RelayInfo* relay) {
   ++spare.forks;
   spare.cookie = origin_.random().draw<wire::Cookie>();
-  const auto role =
-      &spare == &meeting_ ? wire::HopRole(wire::Await{spare.cookie}) : wire::Forward{};
-  hold(spare, origin_.fork(colour_, trunk_, role, relay));
+  if (&spare == &meeting_) {
+    return hold(spare, origin_.fork(colour_, trunk_, wire::Await{spare.cookie}, relay));
+  }
+  OfferedRelays& middles = offered_->middles;
+  hold(spare, origin_.fork(colour_, trunk_, wire::Forward{}, middles.again(origin_.settled())));
+  if (spare.circuit) middles.add(spare.circuit->last_hop());
 }
 
 void VisitCircuits::hold(Spare& spare, std::unique_ptr<Circuit> circuit) {
@@ -45,6 +56,7 @@ void VisitCircuits::hold(Spare& spare, std::unique_ptr<Circuit> circuit) {
   spare.due = origin_.loop().now() + spare.circuit->patience();
   spare.circuit->on_message = [&spare](ByteSpan /*illegal*/) { spare.circuit.reset(); };
   spare.circuit->on_closed = [this, &spare] {
+    if (&spare == &stem_) lost_connection(*spare.circuit);
     spare.circuit.reset();
     if (spare.forks < kMostForks) fork(spare);
   };
@@ -65,7 +77,8 @@ std::unique_ptr<Circuit> VisitCircuits::hand_over(Spare& spare) {
   return std::move(spare.circuit);
 }
 
-VisitCircuits::Rendezvous VisitCircuits::rendezvous(OfferedPoints& offered) {
+VisitCircuits::Rendezvous VisitCircuits::rendezvous() {
+  OfferedRelays& offered = offered_->points;
   const auto listed = [this] { return origin_.settled().find(meeting_.circuit->last_hop()); };
   if (!is_of_use(stem_)) hold(stem_, take_from_stock({}));
   const RelayInfo* again = offered.again(origin_.settled());

@@ -1,16 +1,19 @@
 #pragma once
 
-#include "circuit/offered_points.h"
+#include "circuit/offered_relays.h"
 #include "circuit/origin.h"
 
 namespace lh {
 
 // The circuits of one visit by a client. Its lookup takes a stem from the stock, and the other two
 // fork from that stem's trunk while the lookup travels. Each further try takes another stem, with
-// another vanguard if it can. No trunk here serves any other visit.
+// another vanguard if it can, until the visit has shown enough middles: see OfferedRelays. No trunk
+// here serves any other visit.
 class VisitCircuits {
  public:
-  VisitCircuits(Origin& origin, Colour colour) : origin_(origin), colour_(colour) {}
+  VisitCircuits(Origin& origin, Colour colour,
+                std::shared_ptr<Offered> offered = std::make_shared<Offered>())
+      : origin_(origin), colour_(colour), offered_(std::move(offered)) {}
 
   // Before the first lookup, if a hello is to ride in it to that seat. Its stem then serves as the
   // introduction's, and only the rendezvous forks from it.
@@ -25,7 +28,10 @@ class VisitCircuits {
     DhPublic key;
     wire::Cookie cookie;
   };
-  Rendezvous rendezvous(OfferedPoints& offered);
+  Rendezvous rendezvous();
+  // A circuit from `rendezvous` or from `connect` has closed.
+  void lost_rendezvous(const Circuit& circuit) { offered_->points.strike_if_unreached(circuit); }
+  void lost_connection(const Circuit& circuit) { offered_->middles.strike_if_unreached(circuit); }
   // As Origin::connect.
   std::unique_ptr<Circuit> connect(const NodeId& point, wire::HopRole request);
 
@@ -47,6 +53,7 @@ class VisitCircuits {
 
   Origin& origin_;
   const Colour colour_;
+  const std::shared_ptr<Offered> offered_;
   // That of the newest stem from the stock.
   std::shared_ptr<Trunk> trunk_;
   Spare stem_;

@@ -23,7 +23,7 @@ Introducer::Introducer(Origin& origin, Workers& solvers, Request request)
       colour_(other(colour_of(request_.service))),
       circuits_(request_.circuits ? request_.circuits
                                   : std::make_shared<VisitCircuits>(origin, colour_)),
-      rendezvous_(circuits_->rendezvous(*request_.offered)),
+      rendezvous_(circuits_->rendezvous()),
       pause_(origin.loop()) {
   if (!rendezvous_.circuit) {
     pause_.start(0s, [this] { fail(Setback::kRendezvous); });
@@ -31,7 +31,7 @@ Introducer::Introducer(Origin& origin, Workers& solvers, Request request)
   }
   rendezvous_.circuit->on_message = [this](ByteSpan greeting) { meet(greeting); };
   rendezvous_.circuit->on_closed = [this] {
-    request_.offered->strike_if_unreached(*rendezvous_.circuit);
+    circuits_->lost_rendezvous(*rendezvous_.circuit);
     fail(Setback::kRendezvous);
   };
   if (request_.passenger) {
@@ -126,7 +126,10 @@ void Introducer::listen(std::unique_ptr<Circuit> to_point) {
   to_point_ = std::move(to_point);
   to_point_->on_reply = [this](ByteSpan reply) { hear(reply); };
   to_point_->on_message = [this](ByteSpan message) { hear(message); };
-  to_point_->on_closed = [this] { lose_circuit(); };
+  to_point_->on_closed = [this] {
+    circuits_->lost_connection(*to_point_);
+    lose_circuit();
+  };
 }
 
 void Introducer::hear(ByteSpan message) {

@@ -22,8 +22,6 @@ class Introducer final : public Attempt {
     std::optional<DhKey> client_key;
     // One for all the attempts of a visit, or null.
     std::shared_ptr<EarlyData> early;
-    // One for all the attempts of a visit, and of the visits that resume its session.
-    std::shared_ptr<OfferedPoints> offered = std::make_shared<OfferedPoints>();
     // One for all the attempts of a visit, and its lookups. If null, this has its own.
     std::shared_ptr<VisitCircuits> circuits;
     // Slower, but the service then never finds the rendezvous still under construction.

@@ -34,8 +34,7 @@ class Visits::Port final : public VisitPort {
                  .client_key = visitor_.keyless ? std::nullopt
                                                 : load_client_key(visits.state_, visitor_.service),
                  .early = std::move(early),
-                 .offered = visits.offered_to(visitor_, resume.has_value()),
-                 .circuits = std::make_shared<VisitCircuits>(visits.origin_, colour())},
+                 .circuits = std::make_shared<VisitCircuits>(visits.origin_, colour(), visits.offered_to(visitor_, resume.has_value()))},
         ticket_(visits.origin_.loop().intake()),
         poll_(visits.origin_.loop()) {}
 
@@ -154,9 +153,9 @@ std::unique_ptr<Visit> Visits::start(const Destination& destination,
 }
 
 // A service that breaks its session again and again is offered no more than one that refuses.
-std::shared_ptr<OfferedPoints> Visits::offered_to(const Visitor& visitor, bool resuming) {
+std::shared_ptr<Offered> Visits::offered_to(const Visitor& visitor, bool resuming) {
   const auto* known = resuming ? offered_.find(visitor) : nullptr;
-  return known != nullptr ? *known : offered_.put(visitor, std::make_shared<OfferedPoints>());
+  return known != nullptr ? *known : offered_.put(visitor, std::make_shared<Offered>());
 }
 
 std::unique_ptr<ClientTunnel> Visits::open_session(const ServiceKey& service, Meeting& meeting) {

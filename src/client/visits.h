@@ -1,6 +1,6 @@
 #pragma once
 
-#include "circuit/offered_points.h"
+#include "circuit/offered_relays.h"
 #include "circuit/origin.h"
 #include "circuit/passenger.h"
 #include "client/dialect.h"
@@ -54,7 +54,7 @@ class Visits {
   class Port;
 
   std::optional<Lookup::Request::First> seat_for_ride(const ServiceKey& service);
-  std::shared_ptr<OfferedPoints> offered_to(const Visitor& visitor, bool resuming);
+  std::shared_ptr<Offered> offered_to(const Visitor& visitor, bool resuming);
 
   Origin& origin_;
   Workers& solvers_;
@@ -62,7 +62,7 @@ class Visits {
   Path state_;
   RosterRings rings_;
   Lru<Visitor, Fetched> descriptors_{kMostDescriptors};
-  Lru<Visitor, std::shared_ptr<OfferedPoints>> offered_{kMostDescriptors};
+  Lru<Visitor, std::shared_ptr<Offered>> offered_{kMostDescriptors};
   bool ready_ = false;
   bool quick_connect_ = false;
   bool hello_in_lookup_ = true;

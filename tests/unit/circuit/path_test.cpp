@@ -302,6 +302,32 @@ TEST_F(PathTest, StandbysThatLeaveDoNotTakeTheLastReplacement) {
   EXPECT_TRUE(Roster(state_).up(amber().back().id));
 }
 
+TEST_F(PathTest, WeeksOfFivePercentChurnAnHourSeldomLeaveAHostWithoutAPath) {
+  constexpr int kStepsInHour = 4;
+  constexpr int kSteps = 14 * 24 * kStepsInHour;
+  constexpr int kHosts = 5;
+  needs_.third_hop = false;
+  int without = 0;
+  for (int host = 0; host < kHosts; ++host) {
+    pins_ = {};
+    for (int step = 0; step < kSteps; ++step) {
+      for (RelayInfo& relay : state_.relays) {
+        if (random_.below(std::uint64_t{20} * kStepsInHour) == 0) relay.id = random_.draw<NodeId>();
+      }
+      update(kStart + step * 15min);
+      const Roster roster(state_);
+      const auto leads_on = [&](const PinnedRelays::Pin& pin) {
+        const RelayInfo* guard = roster.find(pin.id);
+        return guard != nullptr && !vanguards_behind(*guard, roster, pins_).empty();
+      };
+      for (const auto& guards : pins_.guards) {
+        without += std::ranges::none_of(guards.pins, leads_on) ? 1 : 0;
+      }
+    }
+  }
+  EXPECT_LE(without, 2 * kHosts * kSteps / 1000);
+}
+
 TEST_F(PathTest, AChangeOfNetworkDrawsOneGuardOfAColourAndOnlyOnce) {
   const std::vector<NodeId> at_home = amber_ids();
   const auto anywhere = needs_.can_dial;

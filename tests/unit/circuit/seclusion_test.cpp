@@ -3,6 +3,7 @@
 
 #include "circuit/origin.h"
 #include "circuit/pins_file.h"
+#include "circuit/visit_circuits.h"
 #include "support/cut_off_loop.h"
 #include "support/temp_folder.h"
 #include "support/test_network.h"
@@ -128,6 +129,26 @@ TEST_F(SeclusionTest, WhoeverHandsOutRoutesCannotPickTheGuards) {
   loop_.unrouted.clear();
   loop_.advance(1min);
   for (const PinnedRelays& guards : stored().guards) EXPECT_EQ(guards.pins.size(), 3U);
+}
+
+using VisitCircuitsTest = SeclusionTest;
+
+TEST_F(VisitCircuitsTest, AServiceThatKeepsAVisitAndItsResumesTryingIsShownFiveMiddles) {
+  start(Origin::Kind::kClient);
+  loop_.advance(1ms);
+  const auto offered = std::make_shared<Offered>();
+  const NodeId point = origin_->settled().pick(random_, Purpose::kMeeting)->id;
+  std::set<NodeId> middles;
+  for (int resume = 0; resume < 4; ++resume) {
+    VisitCircuits circuits(*origin_, Colour::kAmber, offered);
+    middles.insert(circuits.lookup_stem({})->path().at(2));
+    for (int attempt = 0; attempt < 12; ++attempt) {
+      ASSERT_TRUE(circuits.rendezvous().circuit);
+      middles.insert(circuits.connect(point, wire::ToIntroPoint{})->path().at(2));
+    }
+  }
+  EXPECT_LE(middles.size(), 5U);
+  EXPECT_GE(middles.size(), 4U);
 }
 
 TEST_F(SeclusionTest, NoGuardIsDialledUntilItIsStored) {

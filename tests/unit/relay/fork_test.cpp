@@ -326,13 +326,12 @@ TEST_F(ForkTest, AVisitsThreeCircuitsShareAVanguardAndItsHedgeTakesAnother) {
   for (int visit = 0; visit < kVisits; ++visit) {
     ASSERT_TRUE(run_until(loop_, [&] { return origin.ready_stems(Colour::kAmber) >= 3; }));
     VisitCircuits circuits(origin, Colour::kAmber);
-    OfferedPoints offered;
     const auto lookup = circuits.lookup_stem({});
-    const auto meeting = circuits.rendezvous(offered).circuit;
+    const auto meeting = circuits.rendezvous().circuit;
     const auto introduction = circuits.connect(nodes_.back()->peer.id, wire::ToIntroPoint{});
     EXPECT_EQ(meeting->path()[1], lookup->path()[1]);
     EXPECT_EQ(introduction->path()[1], lookup->path()[1]);
-    others += circuits.rendezvous(offered).circuit->path()[1] != lookup->path()[1] ? 1 : 0;
+    others += circuits.rendezvous().circuit->path()[1] != lookup->path()[1] ? 1 : 0;
   }
   // Unless the whole stock has the one vanguard.
   EXPECT_GT(others, kVisits / 2);

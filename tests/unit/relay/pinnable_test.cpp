@@ -88,16 +88,15 @@ TEST_F(PinnableTest, WithItsKeyAnOriginReachesAPointThatItsRosterLacks) {
 
 TEST_F(PinnableTest, HoweverManyAttemptsAVisitMakesItNamesThreeRendezvousPoints) {
   start_origin();
-  OfferedPoints offered;
   VisitCircuits circuits(*origin_, Colour::kAmber);
   std::set<NodeId> named;
   for (int attempt = 0; attempt < 48; ++attempt) {
-    VisitCircuits::Rendezvous rendezvous = circuits.rendezvous(offered);
+    VisitCircuits::Rendezvous rendezvous = circuits.rendezvous();
     named.insert(rendezvous.relay);
     const Watched watched(std::move(rendezvous.circuit));
     EXPECT_TRUE(watched.circuit->built() || answers(watched));
   }
-  EXPECT_EQ(named.size(), OfferedPoints::kMost);
+  EXPECT_EQ(named.size(), 3U);
 }
 
 }  // namespace

@@ -1,0 +1,150 @@
+"""Nodes whose pins have left the network, and what others can learn of a node's guards."""
+
+import itertools
+import json
+import re
+import select
+import socket
+import subprocess
+import time
+from types import SimpleNamespace
+
+from harness import eventually, run
+from harness.clocks import jumping
+from harness.known import known_issue, promised
+
+PAGE = {"/": b"hello"}
+
+
+def pins_of(node, relays):
+    """In the order of its file: three guards of each colour, and then the vanguards."""
+    content = (node.state / "guards").read_bytes()
+    found = sorted(
+        (match.start(), relay.name)
+        for relay in relays
+        for match in re.finditer(re.escape(bytes.fromhex(relay.id)), content)
+    )
+    return [next(relay for relay in relays if relay.name == name) for _, name in found]
+
+
+def lose_guards_while_off(network, node):
+    node.stop()
+    guards = pins_of(node, network.relays())[:6]
+    network.stop(*guards)
+    authority = network.authorities()[0]
+    eventually(lambda: authority.status()["relays_up"] == len(network.relays()) - 6)
+    node.start()
+
+
+def test_a_share_whose_guards_have_left_is_back_in_minutes_and_says_what_it_waits_for(lab):
+    network = lab.network(relays=36, authorities=1)
+    folder = lab.folder("files")
+    (folder / "report").write_text("text")
+    clock = lab.folder("clock") / "offset"
+    env = jumping(clock) | {"FAKETIME_NO_CACHE": "1"}
+    share = lab.daemon("share", folder / "report", "--network", network.file, env=env)
+    eventually(share.lines, "its first address")
+    lose_guards_while_off(network, share)
+    eventually(lambda: re.search(r"after [3-6] min more", share.status().get("trouble", "")))
+    # At most 40 minutes in all, where a host would wait for two hours.
+    offsets = itertools.chain(range(10, 2400, 10), itertools.repeat(2400))
+
+    def has_heard():
+        clock.with_suffix(".new").write_text(f"+{next(offsets)}")
+        clock.with_suffix(".new").replace(clock)
+        return "no guard answers" not in share.status().get("trouble", "")
+
+    eventually(has_heard, "another relay's answer", 120)
+    eventually(share.lines, "its address")
+
+
+@known_issue
+def test_a_client_whose_guards_have_left_starts_as_soon_as_a_new_one(lab):
+    network = lab.network(relays=36, authorities=1)
+    client = lab.client(network)
+    lose_guards_while_off(network, client)
+    lab.client(network)
+    with promised():
+        eventually(lambda: "ready" in client.lines(), "the client to be ready", 10)
+
+
+@known_issue
+def test_a_host_outlasts_the_loss_of_nine_guards_of_a_colour(lab):
+    """With 60% of the relays replaced an hour, as many leave in about ten hours."""
+    network = lab.network(relays=48, authorities=1)
+    host = lab.host(network, {80: lab.site(PAGE)})
+    assert host.address
+    relays, authority = network.relays(), network.authorities()[0]
+    listed = run("network", "status", "--json", "--state", authority.state).stdout
+    amber = {line["id"] for line in json.loads(listed)["relays"] if line["colour"] == "amber"}
+    gone = []
+
+    def live_guards():
+        pins = pins_of(host, relays)
+        guards = itertools.takewhile(lambda relay: relay.id in amber, pins)
+        return [guard for guard in guards if guard not in gone]
+
+    while len(gone) < 9:
+        gone += eventually(live_guards, "a new guard")
+        network.stop(*gone)
+        eventually(lambda: authority.status()["relays_up"] == 48 - len(gone))
+    assert lab.host(network, {80: lab.site(PAGE)}).address
+    with promised():
+        eventually(live_guards, "a new guard", 5)
+
+
+@known_issue
+def test_a_fallback_that_was_slipped_into_the_network_file_is_not_dialled(lab, network):
+    port = lab.port()
+    edited = lab.folder("edited") / "network.toml"
+    card = f'[[fallback]]\nid = "{network.relays()[0].id}"\naddresses = ["127.0.0.1:{port}"]\n'
+    edited.write_text(f"{network.file.read_text()}\n{card}")
+    with socket.create_server(("127.0.0.1", port)) as listener:
+        client = lab.client(SimpleNamespace(file=edited), wait=False)
+        eventually(lambda: not client.running() or "ready" in client.lines())
+        with promised():
+            assert not select.select([listener], [], [], 0)[0]
+
+
+def bytes_sent(source):
+    """By the port of each relay that has a link from that address."""
+    command = ["ss", "-HtniO", "state", "established", "src", source]
+    rows = subprocess.check_output(command, text=True).splitlines()
+    return {
+        int(row.split()[3].rpartition(":")[2]): int(re.search(r"bytes_sent:(\d+)", row)[1])
+        for row in rows
+    }
+
+
+@known_issue
+def test_a_directory_cannot_make_a_client_call_on_its_guard_of_the_other_colour(lab):
+    network = lab.network(relays=24, authorities=1)
+    source, site = "127.203.7.6", lab.site(PAGE)
+    host = lab.host_many(network, {f"s{n}": {80: site} for n in range(24)})
+    addresses = [host.address_of(f"s{n}") for n in range(24)]
+    client = lab.client(network, "--source", source)
+    pins = pins_of(client, network.relays())
+    amber, blue = pins[0].port, pins[3].port
+
+    def sent_during(work):
+        before = bytes_sent(source)
+        work()
+        after = bytes_sent(source)
+        return after[amber] - before[amber], after[blue] - before[blue]
+
+    def seats_behind_blue(address):
+        found = {}
+        to_amber, to_blue = sent_during(lambda: found.update(client.ask("fetch", address)))
+        return to_blue > to_amber and (address, found["directories"])
+
+    address, seats = next(filter(None, map(seats_behind_blue, addresses)))
+    height = client.status()["roster_height"]
+    eventually(lambda: client.status()["roster_height"] > height, "an entry")
+    network.pause(*network.authorities())
+    time.sleep(2)
+    idle, _ = sent_during(lambda: time.sleep(3))
+    network.kill(network.node(seats[0]))
+    busy, _ = sent_during(lambda: (client.ask("fetch", address), time.sleep(3)))
+    network.resume(*network.authorities())
+    with promised():
+        assert busy <= idle
