@@ -3,12 +3,14 @@
 import json
 import os
 import socket
+from pathlib import Path
 
 import pytest
 from harness import eventually, run
 from harness.backends import echo
 from harness.clocks import jumping
 from harness.founded import Founded, Place
+from harness.release import Release
 
 
 def test_a_start_on_another_network_leaves_the_first_ones_guards(lab, network):
@@ -130,3 +132,20 @@ def test_seats_that_lost_their_keys_can_be_asked_before_the_roster_has_settled(l
     # The settled roster has the new keys only after a minute.
     eventually(lambda: "revision" in client.ask("fetch", address), "a fetch", 45)
     eventually(lambda: "revision" in host.ask("publish"), "an acknowledgement")
+
+
+def test_no_pin_changes_until_the_upgraded_authorities_have_signed(lab):
+    """Until then a node cannot know that its roster is the one that they will migrate."""
+    release = Release(lab)
+    release.unpack(Path(__file__).parent / "releases" / "0.1.0.tar.xz")
+    file = release.folder / "client" / "state" / "guards"
+    stored = file.read_bytes()
+    client = release.client()
+    eventually(lambda: client.status().get("trouble"), "the client to find no guard")
+    client.stop()
+    assert file.read_bytes() == stored
+
+    release.up()
+    client.start()
+    client.wait_until_ready()
+    eventually(lambda: file.read_bytes() != stored, "its pins to follow the signed classes")

@@ -1,0 +1,24 @@
+# A node whose guards left while it was off is slow to get back
+
+**Found by** the model tester for use in the field.
+
+**How it showed.** After three days away a client took 327 s, and `share` would have taken hours. Each restart began
+the wait again, and `status` blamed the connection.
+
+**Cause.** A node keeps to its stored guards for a random time before it asks anyone else. `share` and `receive` had
+a host's time.
+
+**Open.** The file `seclusion` keeps what is left of the wait over a restart, and `status` says what it waits for
+and how long. `share` and `receive` wait as a client does until they first hear from the network. That narrows the
+rule for hosts, whose reason is that an outsider could see a known address come back just as this machine calls.
+Their address is new at each start, and is printed only later. **They and a client still wait 3 to 6 minutes, and
+`serve` 2 to 4 hours.**
+
+**Considered, and wrong guesses.** Counting the stored roster's age would let a wrong clock or stalled authorities
+cancel the wait. A node cannot tell guards that have left from guards that are blocked, without asking someone.
+
+**Cost.** A new file in the state folder, written only in an outage.
+
+**Test.** `SeclusionTest.RestartsKeepTheTimeSpentTryingAndAddNone`,
+`test_without_pins.py::test_a_share_whose_guards_have_left_is_back_in_minutes_and_says_what_it_waits_for`. Expected
+to fail: `::test_a_client_whose_guards_have_left_starts_as_soon_as_a_new_one`.
