@@ -10,6 +10,7 @@
 #include "circuit/path.h"
 #include "circuit/pins_file.h"
 #include "circuit/stem_courier.h"
+#include "roster/format1.h"
 #include "roster/rulings.h"
 #include "wire/stored.h"
 
@@ -275,7 +276,7 @@ void Origin::settle() {
 void Origin::update_pins() {
   if (saving_pins_ || roster_.periods().empty()) return;
   // Classes worked out from a roster of release 0.1.0 hold only if it is the last that was signed.
-  if (has_pins_ && roster_.chain().signed_head().header.version != kRosterVersion) return;
+  if (has_pins_ && roster_.chain().signed_head().header.version == format1::kVersion) return;
   Pins next = pins_;
   if (!next.update(*roster_.current(), random_, needs())) return;
   saving_pins_ = true;

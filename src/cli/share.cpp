@@ -48,6 +48,7 @@ class ProgressLine {
 int serve_site(const Arguments& arguments, const std::string& role, const drop::Progress& progress,
                const std::function<drop::Server::Site(Daemon&)>& make_site) {
   Host::Options options;
+  options.new_addresses = true;
   options.network = NetworkFile::load(arguments["network"].path());
   const AccessSettings settings = read_access(arguments);
   options.source = settings.source;

@@ -34,7 +34,8 @@ class Visits::Port final : public VisitPort {
                  .client_key = visitor_.keyless ? std::nullopt
                                                 : load_client_key(visits.state_, visitor_.service),
                  .early = std::move(early),
-                 .circuits = std::make_shared<VisitCircuits>(visits.origin_, colour(), visits.offered_to(visitor_, resume.has_value()))},
+                 .circuits = std::make_shared<VisitCircuits>(
+                     visits.origin_, colour(), visits.offered_to(visitor_, resume.has_value()))},
         ticket_(visits.origin_.loop().intake()),
         poll_(visits.origin_.loop()) {}
 

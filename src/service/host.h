@@ -15,6 +15,8 @@ class Host {
     Path state;
     std::optional<Endpoint> source;
     bool pin_third_hop = false;
+    // See Origin::Options.
+    bool new_addresses = false;
     // For handshakes, besides the loop's.
     std::size_t threads = 0;
     std::vector<ServiceConfig> services;

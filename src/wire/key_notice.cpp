@@ -9,9 +9,9 @@ namespace {
 
 constexpr std::string_view kLabel = "key notice";
 
-Bytes signed_part(const KeyNotice::Asked& asked, const DhPublic& key) {
-  Bytes message = copy_of(asked);
-  append(message, key.bytes);
+ByteArray<64> signed_part(const KeyNotice::Asked& asked, const DhPublic& key) {
+  ByteArray<64> message{};
+  std::ranges::copy(key.bytes, std::ranges::copy(asked, message.begin()).out);
   return message;
 }
 

@@ -219,16 +219,19 @@ def test_machines_with_only_ipv6_work_and_a_move_there_draws_no_more_than_it_mus
         client.machine.shell("ip -4 address flush dev eth0")
     offsets = itertools.count(10, 10)
 
-    def have_waited():
-        clock.with_suffix(".new").write_text(f"+{next(offsets)}")
-        clock.with_suffix(".new").replace(clock)
-        return all([client.daemon.status()["healthy"] for client in clients])
+    def wait_a_minute():
+        # In steps too short to pass for a sleep. A request wakes each client to its timers.
+        for _ in range(6):
+            clock.with_suffix(".new").write_text(f"+{next(offsets)}")
+            clock.with_suffix(".new").replace(clock)
+            for client in clients:
+                client.daemon.status()
 
-    for _ in range(40):
-        have_waited()
-    eventually(have_waited, "the clients' seclusion to end")
+    for _ in range(8):
+        wait_a_minute()
     for client, guards in zip(clients, before):
-        eventually(lambda: client.daemon.status()["healthy"] and visits(client, address))
+        eventually(lambda: visits(client, address) or wait_a_minute())
+        eventually(lambda: all(client.daemon.status()["ready_stems"].values()), "both colours")
         needed = sum(not has_v6 & set(colour) for colour in (guards[:3], guards[3:]))
         assert count_pins(world, client) <= 10 + needed
 
