@@ -245,7 +245,7 @@ void Census::wish_removals(const RelayInfo& relay, std::vector<wire::Wish>& wish
   if (!relay.down_since || view_.now() < *relay.down_since + calendar.removal_delay()) return;
   for (const RingPtr& ring : view_->rings()) {
     if (!ring->has(relay.id) || view_.now() >= calendar.expiry(ring->period())) continue;
-    if (dead(relay.id) && !ring->relies_on(relay.id)) {
+    if (dead(relay.id) && (!ring->relies_on(relay.id) || ring->can_relieve(relay.id))) {
       wishes.emplace_back(wire::RemoveMember{ring->period(), relay.id});
     }
   }

@@ -91,6 +91,7 @@ class Drafter {
     }
     drop_rings();
     remove_members();
+    replace_seats();
     review_relays();
     begin_draw();
     return {state().time, std::move(changes_)};
@@ -129,9 +130,11 @@ class Drafter {
     const bool long_down = relay != nullptr && relay->down_since &&
                            state().time - *relay->down_since >= calendar_.removal_delay();
     // One that is up has said that it cannot store.
-    if (from && from->has(member.id) && !from->relies_on(member.id) &&
-        (long_down || roster_.up(member.id))) {
+    if (!from || !from->has(member.id) || !(long_down || roster_.up(member.id))) return;
+    if (!from->relies_on(member.id)) {
       removals_[member.period].push_back(member.id);
+    } else if (from->can_relieve(member.id)) {
+      reliefs_.push_back({member.period, member.id});
     }
   }
   void grant(const wire::AnnounceRing& wish) {
@@ -149,15 +152,27 @@ class Drafter {
         const auto spare = [&](const NodeId& id) { return from->without(id, 0).full(); };
         const auto first = std::ranges::find_if(ids, spare);
         if (first == ids.end()) {
-          const bool can_grow =
-              from->topped_up(edit_.directories(), {}).members() > from->members();
-          if (can_grow) periods_.push_back(period);
+          top_up(*from);
           continue;
         }
         ids = {*first};
       }
       make(wire::RemoveMembers{period, ids});
     }
+  }
+
+  // An arc that has lost k seats keeps them, which must not stop the repair of its neighbours.
+  void replace_seats() {
+    for (const wire::ReplaceSeats& relief : reliefs_) {
+      const RingPtr from = ring(relief.period);
+      if (!from) continue;
+      edit_.relieved(*from, relief.id).digest() != from->digest() ? make(relief) : top_up(*from);
+    }
+  }
+
+  void top_up(const Ring& ring) {
+    const bool can_grow = ring.topped_up(edit_.directories(), {}).members() > ring.members();
+    if (can_grow && std::ranges::count(periods_, ring.period()) == 0) periods_.push_back(ring.period());
   }
 
   void review_relays() {
@@ -236,6 +251,7 @@ class Drafter {
   const bool opened_ = has_opened(roster_.state());
   std::vector<wire::Change> changes_;
   std::map<Period, std::vector<NodeId>> removals_;
+  std::vector<wire::ReplaceSeats> reliefs_;
   std::vector<Period> periods_;
 };
 

@@ -103,6 +103,9 @@ void RosterEdit::apply(const wire::Change& change) {
         change_ring(*this, members.period,
                     [&](const Ring& ring) { return ring.without(members.ids, state.height); });
       },
+      [&](const wire::ReplaceSeats& seats) {
+        change_ring(*this, seats.period, [&](const Ring& ring) { return relieved(ring, seats.id); });
+      },
       [&](const wire::MarkSeats& marks) {
         change_ring(*this, marks.period,
                     [&](const Ring& ring) { return ring.marked(marks.changes, state.height); });
@@ -128,6 +131,13 @@ std::vector<RingMember> RosterEdit::directories() const {
     }
   }
   return members;
+}
+
+Ring RosterEdit::relieved(const Ring& ring, const NodeId& id) const {
+  return ring.relieved(id, state.height, [this](const NodeId& other) {
+    const RelayInfo* relay = find_by_id(state.relays, other);
+    return relay != nullptr && relay->up();
+  });
 }
 
 Digest RosterEdit::digest() const {

@@ -6,7 +6,17 @@
 namespace lh::format2 {
 namespace {
 
-// Frozen: the layout of release 0.2.0.
+// Frozen: these are the layouts of release 0.2.0.
+
+struct SeatRecord {
+  Arc arc = 0;
+  std::uint8_t seat = 0;
+  SeatMark mark{};
+  bool proven = false;
+  Height joined = 0;
+  LH_FIELDS(arc, seat, mark, proven, joined)
+};
+
 struct RingRecord {
   Period period{};
   WallTime announced{};
@@ -34,7 +44,10 @@ std::optional<wire::Snapshot> open_snapshot(ByteSpan snapshot, const Digest& res
   for (const RingRecord& ring : old->rings) {
     digests.push_back(hash("ring", {wire::encode(ring)}));
     migrated.rings.push_back({ring.period, ring.announced, ring.seed, ring.members, ring.removed,
-                              ring.height, ring.seats});
+                              ring.height});
+    for (const SeatRecord& seat : ring.seats) {
+      migrated.rings.back().seats.push_back({seat.arc, seat.seat, seat.mark, seat.proven, seat.joined});
+    }
   }
   if (digest_of(old->state, digests) != result) return std::nullopt;
   return migrated;

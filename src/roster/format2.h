@@ -4,7 +4,7 @@
 
 #include "wire/chain.h"
 
-// Reads the rosters that release 0.2.0 signed. They differ only in that a ring has no top-ups.
+// Reads the rosters that release 0.2.0 signed. Their rings have no top-ups, and name no holders.
 namespace lh::format2 {
 
 inline constexpr std::uint8_t kVersion = 2;

@@ -35,8 +35,10 @@ Ring::Ring(RingRecord record, std::size_t seats, Kind kind)
   for (const Member member : std::exchange(record_.removed, {})) remove(member, 0);
   for (const SeatRecord& stored : record_.seats) {
     Seat* seat = seat_at(stored.arc, stored.seat);
-    if (seat != nullptr)
-      *seat = {seat->member, seat->founding, stored.mark, stored.proven, stored.joined};
+    if (seat == nullptr) continue;
+    const Member holder = stored.holder.value_or(seat->member);
+    *seat = {holder < members() ? holder : kNobody, seat->founding && holder == seat->member,
+             stored.mark, stored.proven, stored.joined};
   }
   write_record();
 }
@@ -126,7 +128,7 @@ bool Ring::has(const NodeId& id) const {
 }
 
 std::vector<NodeId> Ring::following(Arc arc, std::size_t count,
-                                    const std::function<bool(const NodeId&)>& accept) const {
+                                    const Accept& accept) const {
   std::vector<NodeId> ids;
   if (arc >= arcs() || count == 0) return ids;
   first_from(arc, [&](Member member) {
@@ -154,6 +156,27 @@ Ring Ring::without(std::span<const NodeId> ids, Height height) const {
   }
   smaller.write_record();
   return smaller;
+}
+
+bool Ring::can_relieve(const NodeId& id) const {
+  return std::ranges::any_of(seats_, [member = find(id)](const Seat& seat) {
+    return seat.member == member && seat.mark != SeatMark::kComplete;
+  });
+}
+
+Ring Ring::relieved(const NodeId& id, Height height, const Accept& accept) const {
+  Ring changed = *this;
+  const auto member = find(id);
+  for (std::size_t i = 0; i < seats_.size(); ++i) {
+    if (seats_[i].member != member || seats_[i].mark == SeatMark::kComplete) continue;
+    changed.seats_[i].member = kNobody;
+    const Member heir = changed.successor(static_cast<Arc>(i / width_), [&](const NodeId& other) {
+      return other != id && accept(other);
+    });
+    changed.seats_[i] = heir != kNobody ? newcomer(heir, height) : seats_[i];
+  }
+  changed.write_record();
+  return changed;
 }
 
 Ring Ring::marked(std::span<const SeatChange> changes, Height height) const {
@@ -229,13 +252,18 @@ Ring::Seat* Ring::seat_at(Arc arc, std::size_t index) {
 }
 
 // The first member from the arc onwards that could join its present holders.
-Ring::Member Ring::successor(Arc arc) const {
+Ring::Member Ring::successor(Arc arc, const Accept& accept) const {
   return first_from(arc, [&](Member member) {
+    if (accept && !accept(member_at(member).id)) return false;
     return std::ranges::none_of(seats_of(arc), [&](const Seat& seat) {
       return seat.member == member ||
              (seat.member != kNobody && related(member_at(seat.member).kin, member_at(member).kin));
     });
   });
+}
+
+Ring::Seat Ring::newcomer(Member member, Height height) {
+  return {member, false, SeatMark::kJoining, false, height};
 }
 
 void Ring::remove(Member member, Height height) {
@@ -246,7 +274,7 @@ void Ring::remove(Member member, Height height) {
     if (seats_[i].member != member) continue;
     const auto arc = static_cast<Arc>(i / width_);
     seats_[i].member = kNobody;
-    seats_[i] = {successor(arc), false, SeatMark::kJoining, false, height};
+    seats_[i] = newcomer(successor(arc), height);
   }
 }
 
@@ -257,7 +285,7 @@ void Ring::write_record() {
     if (seat.founding && seat.mark == SeatMark::kComplete && seat.proven && seat.joined == 0)
       continue;
     record_.seats.push_back({static_cast<Arc>(i / width_), static_cast<std::uint8_t>(i % width_),
-                             seat.mark, seat.proven, seat.joined});
+                             seat.mark, seat.proven, seat.joined, seat.member});
   }
   digest_ = digest_of(record_);
 }

@@ -33,6 +33,7 @@ struct SeatState {
 class Ring {
  public:
   enum class Kind { kAnnounced, kDerived };
+  using Accept = std::function<bool(const NodeId&)>;
 
   // `seats` is n. To make one in a test: Ring({.period = p, .members = members}, 5).
   Ring(RingRecord record, std::size_t seats, Kind kind = Kind::kAnnounced);
@@ -63,7 +64,7 @@ class Ring {
   bool has(const NodeId& id) const;
   // The first `count` members from the arc onwards that hold none of its seats and pass `accept`.
   std::vector<NodeId> following(Arc arc, std::size_t count,
-                                const std::function<bool(const NodeId&)>& accept) const;
+                                const Accept& accept) const;
 
   // Whether every seat is taken.
   bool full() const;
@@ -73,6 +74,11 @@ class Ring {
   // family can fill stays empty.
   Ring without(std::span<const NodeId> ids, Height height) const;
   Ring without(const NodeId& id, Height height) const { return without(std::span(&id, 1), height); }
+  // Whether it holds a seat that is not complete.
+  bool can_relieve(const NodeId& id) const;
+  // The ring after such seats have gone to successors that pass `accept`, where there are any. It is
+  // for a member that cannot be removed, since another arc relies on it.
+  Ring relieved(const NodeId& id, Height height, const Accept& accept) const;
   // The ring after these changes at that height.
   Ring marked(std::span<const SeatChange> changes, Height height) const;
   // The ring once the relay has been named at a new address: none of its seats is proven.
@@ -112,8 +118,9 @@ class Ring {
   std::optional<Member> find(const NodeId& id) const;
   std::span<const Seat> seats_of(Arc arc) const;
   const Seat* seat_of(const NodeId& id, Arc arc) const;
-  Member successor(Arc arc) const;
+  Member successor(Arc arc, const Accept& accept = {}) const;
   Seat* seat_at(Arc arc, std::size_t index);
+  static Seat newcomer(Member member, Height height);
   void remove(Member member, Height height);
   void write_record();
 

@@ -29,6 +29,12 @@ struct RemoveMembers {
   std::vector<NodeId> ids;
   LH_FIELDS(period, ids)
 };
+// Gives those of a member's seats that are not complete to members that are up.
+struct ReplaceSeats {
+  Period period{};
+  NodeId id;
+  LH_FIELDS(period, id)
+};
 struct MarkSeats {
   Period period{};
   std::vector<SeatChange> changes;
@@ -50,7 +56,7 @@ struct SetAdmission {
 
 // A RelayInfo or a Ruling adds or replaces the one with its id.
 using Change = std::variant<RelayInfo, MarkDown, DropRelay, BeginDraw, EndDraw, RemoveMembers,
-                            DropRing, SetAuthorities, Ruling, SetAdmission, MarkSeats>;
+                            DropRing, SetAuthorities, Ruling, SetAdmission, MarkSeats, ReplaceSeats>;
 
 // Headers, ballots, certificates and handovers keep one layout in every format, since a handover
 // of any age must still verify.

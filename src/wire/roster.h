@@ -147,7 +147,9 @@ struct SeatRecord {
   bool proven = false;
   // The height at which it last began to join.
   Height joined = 0;
-  LH_FIELDS(arc, seat, mark, proven, joined)
+  // The member that holds it. Absent only in a migrated record, where the removals say that.
+  std::optional<std::uint16_t> holder;
+  LH_FIELDS(arc, seat, mark, proven, joined, holder)
 };
 
 struct SeatChange {

@@ -314,6 +314,26 @@ TEST_F(Rules, AMemberThatWasRemovedAndIsBackSucceedsAnother) {
   EXPECT_EQ(roster().ring(period)->arcs_of(members[1].id).size(), members.size());
 }
 
+TEST_F(Rules, AnArcThatHasLostKSeatsDoesNotStopTheRepairOfOthers) {
+  found(24);
+  const RingPtr first = ring();
+  const auto stuck = first->seats(0);
+  silent_ = {stuck[0], stuck[2], stuck[4]};
+  run(80s);
+  const Ring last(roster().ring(first->period())->record(), 5);
+  EXPECT_EQ(last.states(0), first->states(0));
+  const auto dead_on = [this](const Ring& ring, std::size_t arc) {
+    return std::ranges::count_if(ring.seats(static_cast<Arc>(arc)),
+                                 [this](const NodeId& id) { return silent_.contains(id); });
+  };
+  for (std::size_t arc = 0; arc < last.arcs(); ++arc) {
+    EXPECT_EQ(dead_on(last, arc), dead_on(*first, arc) < 3 ? 0 : 3) << arc;
+  }
+  const Digest settled = last.digest();
+  run(70s);
+  EXPECT_EQ(roster().ring(first->period())->digest(), settled);
+}
+
 TEST_F(Rules, NoRingIsFoundedOnRelaysThatHaveAllFallenSilentAtOnce) {
   found(24);
   const Period coming = next(roster().rings().back()->period());
