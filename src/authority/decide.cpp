@@ -172,7 +172,8 @@ class Drafter {
 
   void top_up(const Ring& ring) {
     const bool can_grow = ring.topped_up(edit_.directories(), {}).members() > ring.members();
-    if (can_grow && std::ranges::count(periods_, ring.period()) == 0) periods_.push_back(ring.period());
+    if (can_grow && std::ranges::count(periods_, ring.period()) == 0)
+      periods_.push_back(ring.period());
   }
 
   void review_relays() {

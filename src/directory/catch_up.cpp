@@ -120,17 +120,22 @@ void CatchUp::end_copy(Peer& peer, std::optional<Word> word) {
 }
 
 // Every acknowledgement reached all the complete seats. An empty disk has never been sure, and of
-// any k disks one has lost nothing.
+// any k disks one has lost nothing. After a recovery the marks may be out of date, so no complete
+// seat that is up is left out.
 bool CatchUp::enough() const {
   const bool own_counts = seating_.is(context_.id, SeatMark::kComplete);
   std::size_t disks = own_counts ? 1 : 0;
   bool once_sure = own_counts && context_.shelf.once_sure(seating_.arc);
+  bool all_read = true;
   for (const Peer& peer : peers_) {
+    all_read &=
+        peer.copy || peer.seat.mark != SeatMark::kComplete || context_.rings.is_down(peer.seat.id);
     if (!peer.copy) continue;
     if (peer.copy->sure) return true;
     ++disks;
     once_sure |= peer.copy->once_sure;
   }
+  if (!all_read && context_.rings.predates_recovery(seating_.arc.ring)) return false;
   return disks >= context_.rings.k() && once_sure;
 }
 

@@ -55,6 +55,11 @@ bool RosterRings::may_be_spare(const wire::ArcName& arc, const NodeId& relay) co
                      ring->following(arc.index, 3 * view_->parameters().seats(), live), relay) > 0;
 }
 
+bool RosterRings::predates_recovery(const wire::RingName& name) const {
+  const RingPtr ring = find(name);
+  return ring && epoch_of(ring->record().height) < epoch_of(view_->height());
+}
+
 bool RosterRings::is_long_down(const NodeId& relay) const {
   const RelayInfo* listed = view_->find(relay);
   // By signed time: with the authorities away, a relay that came back would still be marked down.

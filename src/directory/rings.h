@@ -77,6 +77,9 @@ class RosterRings {
   // Whether a node with a slightly different roster might take the relay for one of those.
   bool may_be_spare(const wire::ArcName& arc, const NodeId& relay) const;
 
+  // Whether the ring is from before a recovery entry, which may have left out changes to its seats.
+  bool predates_recovery(const wire::RingName& name) const;
+
   bool is_down(const NodeId& relay) const { return !view_->up(relay); }
   // For so long that its seats should go to others.
   bool is_long_down(const NodeId& relay) const;

@@ -104,7 +104,8 @@ void RosterEdit::apply(const wire::Change& change) {
                     [&](const Ring& ring) { return ring.without(members.ids, state.height); });
       },
       [&](const wire::ReplaceSeats& seats) {
-        change_ring(*this, seats.period, [&](const Ring& ring) { return relieved(ring, seats.id); });
+        change_ring(*this, seats.period,
+                    [&](const Ring& ring) { return relieved(ring, seats.id); });
       },
       [&](const wire::MarkSeats& marks) {
         change_ring(*this, marks.period,

@@ -43,10 +43,11 @@ std::optional<wire::Snapshot> open_snapshot(ByteSpan snapshot, const Digest& res
   std::vector<Digest> digests;
   for (const RingRecord& ring : old->rings) {
     digests.push_back(hash("ring", {wire::encode(ring)}));
-    migrated.rings.push_back({ring.period, ring.announced, ring.seed, ring.members, ring.removed,
-                              ring.height});
+    migrated.rings.push_back(
+        {ring.period, ring.announced, ring.seed, ring.members, ring.removed, ring.height});
     for (const SeatRecord& seat : ring.seats) {
-      migrated.rings.back().seats.push_back({seat.arc, seat.seat, seat.mark, seat.proven, seat.joined});
+      migrated.rings.back().seats.push_back(
+          {seat.arc, seat.seat, seat.mark, seat.proven, seat.joined});
     }
   }
   if (digest_of(old->state, digests) != result) return std::nullopt;

@@ -127,8 +127,7 @@ bool Ring::has(const NodeId& id) const {
   return member && !removed_[*member];
 }
 
-std::vector<NodeId> Ring::following(Arc arc, std::size_t count,
-                                    const Accept& accept) const {
+std::vector<NodeId> Ring::following(Arc arc, std::size_t count, const Accept& accept) const {
   std::vector<NodeId> ids;
   if (arc >= arcs() || count == 0) return ids;
   first_from(arc, [&](Member member) {

@@ -63,8 +63,7 @@ class Ring {
   // Whether it is a member that has not been removed.
   bool has(const NodeId& id) const;
   // The first `count` members from the arc onwards that hold none of its seats and pass `accept`.
-  std::vector<NodeId> following(Arc arc, std::size_t count,
-                                const Accept& accept) const;
+  std::vector<NodeId> following(Arc arc, std::size_t count, const Accept& accept) const;
 
   // Whether every seat is taken.
   bool full() const;
@@ -76,8 +75,8 @@ class Ring {
   Ring without(const NodeId& id, Height height) const { return without(std::span(&id, 1), height); }
   // Whether it holds a seat that is not complete.
   bool can_relieve(const NodeId& id) const;
-  // The ring after such seats have gone to successors that pass `accept`, where there are any. It is
-  // for a member that cannot be removed, since another arc relies on it.
+  // The ring after such seats have gone to successors that pass `accept`, where there are any. It
+  // is for a member that cannot be removed, since another arc relies on it.
   Ring relieved(const NodeId& id, Height height, const Accept& accept) const;
   // The ring after these changes at that height.
   Ring marked(std::span<const SeatChange> changes, Height height) const;

@@ -55,8 +55,9 @@ struct SetAdmission {
 };
 
 // A RelayInfo or a Ruling adds or replaces the one with its id.
-using Change = std::variant<RelayInfo, MarkDown, DropRelay, BeginDraw, EndDraw, RemoveMembers,
-                            DropRing, SetAuthorities, Ruling, SetAdmission, MarkSeats, ReplaceSeats>;
+using Change =
+    std::variant<RelayInfo, MarkDown, DropRelay, BeginDraw, EndDraw, RemoveMembers, DropRing,
+                 SetAuthorities, Ruling, SetAdmission, MarkSeats, ReplaceSeats>;
 
 // Headers, ballots, certificates and handovers keep one layout in every format, since a handover
 // of any age must still verify.

@@ -166,9 +166,9 @@ std::vector<Script> change_seeds() {
   const Network& network = Network::get();
   std::vector<Script> seeds{Script().raw(wire::encode(network.founding))};
   for (const wire::Change& change : std::vector<wire::Change>{
-           wire::MarkDown{}, wire::DropRelay{}, wire::ReplaceSeats{network.period}, wire::RemoveMembers{network.period, {{}}},
-           wire::DropRing{network.period}, wire::SetAuthorities{network.file.authorities},
-           Ruling{}}) {
+           wire::MarkDown{}, wire::DropRelay{}, wire::ReplaceSeats{network.period},
+           wire::RemoveMembers{network.period, {{}}}, wire::DropRing{network.period},
+           wire::SetAuthorities{network.file.authorities}, Ruling{}}) {
     seeds.push_back(Script().raw(wire::encode(std::vector{change})));
   }
   return seeds;

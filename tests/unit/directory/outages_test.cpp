@@ -206,7 +206,8 @@ TEST_F(Outages, ASeatIsUnsureUntilItHasStoredWhatItCopied) {
 
 TEST_F(Outages, ARecoveryEntryLosesNoDescriptor) {
   kill_service();
-  kill_all({d, e});
+  kill(d);
+  kill(e);
   recover(newest());
   settle();
   EXPECT_EQ(fetched(), 1U);
@@ -221,9 +222,28 @@ TEST_F(Outages, NorDoesOneThatLeavesOutTheMarksUnderWhichItWasAcknowledged) {
   kill_all({a, b});
   cut_off({c});
   recover(unmarked);
+  for (const Node dead : {a, b}) mark_down(dead, scheduler.wall());
   settle();
   EXPECT_FALSE(sure(d, period()));
   cut_off({});
+  settle();
+  EXPECT_EQ(fetched(), 2U);
+}
+
+TEST_F(Outages, NorDoesOneThatLeavesOutAReplacementToo) {
+  const std::size_t founded = newest();
+  replace(a);
+  settle();
+  cut_off({d, e});
+  ASSERT_TRUE(publishes());
+  kill_service();
+  block(Kind::kCatchUp, {b, c});
+  block(Kind::kGet, {b, c});
+  recover(founded);
+  cut_off({});
+  settle();
+  EXPECT_EQ(fetched(), 0U);
+  block(Kind::kCatchUp, {});
   settle();
   EXPECT_EQ(fetched(), 2U);
 }

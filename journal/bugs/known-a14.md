@@ -1,0 +1,37 @@
+# Arcs that acknowledge nothing (one case fixed, two open)
+
+**Found by** a reading of the rules for complete seats, and shown on real processes by the model tester for the directory.
+
+**How it showed.** Publishing gave `no_quorum` in three cases: with the authorities and one seat dead; with three
+seats gone for good; and with three seats that could not write.
+
+**Cause.** An acknowledgement needs every seat that is not marked behind, and a mark needs the authorities and k
+seats that took the descriptor.
+
+**Fix.** For the third case. A seat whose writes have all failed for the removal delay tells the authorities. If one
+of its arcs has fewer than k seats that can store, it is marked on its own word and replaced. It still answers, so
+its successor can hear from k proven seats. Members go one at a time, each from all its arcs at once.
+
+**Why it stays open.** In the other two, an acknowledgement would allow an old fetch.
+
+- *Three seats gone.* Suppose that d, e and three new seats acknowledge revision 3. They cannot know that a, b and c
+  are dead, and not cut off with a client. That client sees three sure seats and silence from the rest, exactly as
+  when the authorities, d and e have crashed. It is owed an answer then, so it gives revision 2. Leases would close
+  this, but fetches would then stop with the authorities.
+- *The authorities and one seat dead.* Suppose that a to d acknowledge revision 3 while e is cut off. Then c and d
+  crash, a and b start from old copies, and e and the authorities return. Nobody alive knows that e missed anything.
+  It looks the same as when two seats crash and two restart, where a and b must copy e and serve. Here they would
+  serve revision 2.
+
+**What was tried.** Replacing every seat that cannot write was dropped. In a small ring it would come back in the
+next top-up, and disturb its arcs once a minute.
+
+**What is left.** Seats that are at their storage limit are not replaced, or a flood could move seats.
+
+**Cost.** The third case takes a minute to mend. In the others, visits go by hints until the seats or the
+authorities return, or the ring ends.
+
+**Test.** `test_seats.py::test_an_arc_with_three_seats_that_cannot_write_gets_another`,
+`SeatMarks.ASeatThatCannotStore*`. Expected to fail:
+`test_seats.py::test_with_the_authorities_and_a_seat_down_a_revision_is_acknowledged` and
+`test_an_arc_that_loses_three_seats_at_once_gets_others`.

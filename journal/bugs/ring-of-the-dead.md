@@ -1,0 +1,18 @@
+# A ring was founded on relays that had already crashed
+
+**Found by** the model tester who followed leads in the core.
+
+**How it showed.** 14 of 36 relays crashed shortly before a draw. In the next period, 9 of 12 services could not
+publish.
+
+**Cause.** An authority that doubts its own connection marks nobody down, but still asked for the ring. An arc that
+is founded with k dead seats [never recovers](known-a14.md).
+
+**Fix.** It asks for no ring while in doubt. When the doubt ends, the marks come before the draw.
+
+**What is left.** Relays that crash in the last few seconds before a draw are still founders, as if they had crashed
+just after it.
+
+**Cost.** A ring can be late by as long as the doubt lasts. With the default period there are two hours to spare.
+
+**Test.** `Rules.NoRingIsFoundedOnRelays*`.
