@@ -8,12 +8,12 @@ removed it at exit.
 **Cause.** Every Unix listener unlinked its path before binding, and again at the end.
 
 **Fix.** Both places now remove only a socket that refuses a datagram connection, which means that nobody holds
-it. That covers proxies, published ports and control sockets.
+it. That covers proxies and published ports. A daemon still clears its own
+`control.sock`, under the folder's lock.
 
 **Considered, and wrong guesses.** `listening(Path)` looked like the test, but it is also false when files have
 run out or permission is lacking.
 
-**Cost.** A file that somebody has put at `control.sock`, or a dead socket that belongs to another user, now
-stops a daemon until it is removed.
+**Cost.** A dead socket that belongs to another user must be removed by hand.
 
 **Test.** `test_unix_listeners.py`.

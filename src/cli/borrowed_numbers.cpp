@@ -11,6 +11,15 @@ namespace {
 
 constexpr Duration kAskEvery = 200ms;
 
+// The request owns `timer`.
+void lend(AddressNumbers& numbers, std::uint32_t count, const Reply& reply, Timer& timer) {
+  reply.attempt([&] {
+    if (const auto first = numbers.take(count)) return reply.send({{"first", *first}});
+    timer.start(AddressNumbers::kAskEvery,
+                [&numbers, count, reply, &timer] { lend(numbers, count, reply, timer); });
+  });
+}
+
 }  // namespace
 
 std::optional<std::uint32_t> BorrowedNumbers::next() {
@@ -44,14 +53,16 @@ void BorrowedNumbers::answered(const Json& answer) {
   on_more();
 }
 
-void answer_address_numbers(ControlServer& control, Client& client) {
-  control.handle("address-numbers", {"count"}, [&client](const Json& request, const Reply& reply) {
+void answer_address_numbers(ControlServer& control, Loop& loop, Client& client) {
+  control.handle("address-numbers", {"count"}, [&](const Json& request, const Reply& reply) {
     const Json count = request.value("count", Json());
     if (!count.is_number_unsigned() || count < 1 || count > BorrowedNumbers::kMostAtOnce) {
       throw UsageError(
           fmt::format("the count must be a number from 1 to {}", BorrowedNumbers::kMostAtOnce));
     }
-    reply.send({{"first", client.address_numbers().take(count.get<std::uint32_t>())}});
+    const auto timer = std::make_shared<Timer>(loop);
+    reply.hold(timer);
+    lend(client.address_numbers(), count.get<std::uint32_t>(), reply, *timer);
   });
 }
 

@@ -62,11 +62,13 @@ int run_client(const Arguments& arguments) {
   options.origin.state = daemon.state();
   Access access(daemon.loop(), daemon.state(), settings);
   options.origin.route = &access;
+  KeyReader keys(daemon.loop(), daemon.state());
+  options.key_reader = &keys;
   Client client(daemon.loop(), options);
   client.on_ready = [&] { daemon.print("ready"); };
   answer_fetches(daemon.control(), client);
   answer_checks(daemon.control(), client);
-  answer_address_numbers(daemon.control(), client);
+  answer_address_numbers(daemon.control(), daemon.loop(), client);
   const Task stop = [&] { daemon.loop().stop(); };
   Timer unused(daemon.loop());
   if (ends_unused) unused.start(kLongestUnused, stop);

@@ -218,6 +218,9 @@ void Reply::on_hangup(Task task) const {
 }
 
 ControlServer::ControlServer(Loop& loop, const Path& socket) : loop_(loop) {
+  // Its folder is locked, so whatever is there is left over, perhaps from a backup or another user.
+  std::error_code ignored;
+  std::filesystem::remove(socket, ignored);
   listener_.emplace(loop, socket, [this](auto accepted) { accept(std::move(accepted)); });
 }
 

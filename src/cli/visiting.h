@@ -11,7 +11,7 @@ namespace lh {
 void answer_fetches(ControlServer& control, Client& client);
 void answer_checks(ControlServer& control, Client& client);
 // See cli/borrowed_numbers.h.
-void answer_address_numbers(ControlServer& control, Client& client);
+void answer_address_numbers(ControlServer& control, Loop& loop, Client& client);
 // "key".
 void answer_keys(ControlServer& control, Loop& loop, const Path& state);
 // See cli/door.h. `on_count` is told how many are open, whenever that changes.

@@ -16,12 +16,12 @@ class AddressBook {
  public:
   static constexpr std::string_view kNetwork = "10.192.0.0/10";
 
-  // Gives a number that has not been used, or nothing if there is none to be had.
+  // Gives a number that has not been used, or nothing if there is none yet. It may throw Error.
   using NextNumber = std::function<std::optional<std::uint32_t>()>;
 
   explicit AddressBook(NextNumber next_number) : next_number_(std::move(next_number)) {}
 
-  // Nothing if that needs a number, and there is none.
+  // Nothing if that needs a number, and there is none yet.
   std::optional<std::uint32_t> address_of(const ServiceKey& service, const Digest& identity = {});
   // Null if it did not give that address to that identity, or has forgotten it. The numbers are
   // easily guessed, and must not show one identity what another visits.

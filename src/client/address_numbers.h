@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/files.h"
+#include "base/scheduler.h"
 
 namespace lh {
 
@@ -11,21 +12,32 @@ namespace lh {
 // clients are unlikely to give the same.
 class AddressNumbers {
  public:
-  explicit AddressNumbers(const Path& state) : file_(state / "address-numbers") {}
+  // How often to ask while it waits for the disk.
+  static constexpr Duration kAskEvery = 5ms;
 
-  // The first of `count` numbers in a row. It may wait for the disk. Throws Error.
-  std::uint32_t take(std::uint32_t count);
-  // For AddressBook. It logs a failure.
-  std::optional<std::uint32_t> next();
+  AddressNumbers(Scheduler& scheduler, const Path& state)
+      : scheduler_(scheduler), file_(state / "address-numbers") {}
+
+  // The first of `count` numbers in a row, or nothing while it waits for the disk. Throws Error if
+  // the disk has refused, and tries again at the next call.
+  std::optional<std::uint32_t> take(std::uint32_t count);
 
  private:
-  std::uint32_t first_number() const;
+  struct Range {
+    std::uint32_t next = 0;
+    std::uint32_t end = 0;
+  };
 
+  void reserve(std::uint32_t count);
+
+  Scheduler& scheduler_;
   Path file_;
-  std::optional<std::uint32_t> next_;
-  // How many, from there on, the file counts as given.
-  std::uint32_t reserved_ = 0;
-  bool failing_ = false;
+  // What the file counts as given, and has not been. Nothing before the first write.
+  std::optional<Range> spare_;
+  bool writing_ = false;
+  bool warned_ = false;
+  std::optional<std::string> failure_;
+  Lifetime lifetime_;
 };
 
 }  // namespace lh

@@ -26,8 +26,9 @@ Client::Client(Loop& loop, const Options& options)
       visits_(origin_, *solvers_, *budget_, options.origin.state),
       floors_(kMostFloors),
       switchboard_(visits_),
-      address_numbers_(options.origin.state) {
+      address_numbers_(loop, options.origin.state) {
   visits_.set_quick_connect(options.quick_connect);
+  visits_.set_key_reader(options.key_reader);
   visits_.set_hello_in_lookup(options.hello_in_lookup);
   listen(socks_, options.socks,
          [replies = options.socks_replies] { return std::make_unique<Socks>(replies); });
@@ -48,7 +49,7 @@ void Client::listen(std::optional<Proxy>& proxy, const std::optional<Endpoint>& 
 }
 
 Proxy::Options Client::proxy_options() {
-  return {.next_number = [this] { return address_numbers_.next(); }};
+  return {.next_number = [this] { return address_numbers_.take(1); }};
 }
 
 // Each user has sessions and descriptors of their own, or one could ride on what another's key

@@ -32,6 +32,9 @@ class Client {
     // Who may use its keys for private services, besides its owner and root. kUnknownUser stands
     // for all.
     std::vector<UserId> key_users;
+    // It must outlive the client. Without one, each visit reads its key on the loop, which saves a
+    // thread for each of a process's many clients.
+    KeyReader* key_reader = nullptr;
     // Threads for puzzles, and memory for streams. A process with many clients gives them the same
     // ones; otherwise the client makes its own.
     std::shared_ptr<Workers> solvers;

@@ -10,16 +10,17 @@ Path client_key_path(const Path& state, const ServiceKey& service) {
   return state / "keys" / (format_address(service) + ".key");
 }
 
-std::optional<DhKey> load_client_key(const Path& state, const ServiceKey& service) {
-  if (state.empty()) return std::nullopt;
+KeyReading load_client_key(const Path& state, const ServiceKey& service) {
+  if (state.empty()) return {};
   try {
     const auto secret = load_key(client_key_path(state, service), kClientKeyKind);
-    if (secret) return DhKey(*secret);
+    if (secret) return {DhKey(*secret)};
   } catch (const std::runtime_error&) {
     // The cause names the file, and the file names the service.
     log::warning("a key file in {} is damaged or unreadable", (state / "keys").string());
+    return {.failed = true};
   }
-  return std::nullopt;
+  return {};
 }
 
 }  // namespace lh

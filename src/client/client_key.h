@@ -11,7 +11,13 @@ inline constexpr std::string_view kClientKeyKind = "client";
 // STATE/keys/ADDRESS.key, with the address in lower case and ending in ".lantern".
 Path client_key_path(const Path& state, const ServiceKey& service);
 
-// Read afresh for each visit, so a new key needs no restart. A damaged file counts as none.
-std::optional<DhKey> load_client_key(const Path& state, const ServiceKey& service);
+struct KeyReading {
+  std::optional<DhKey> key;
+  // The file is damaged or unreadable, which has been logged.
+  bool failed = false;
+};
+
+// It waits for the disk.
+KeyReading load_client_key(const Path& state, const ServiceKey& service);
 
 }  // namespace lh

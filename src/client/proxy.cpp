@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "client/address_numbers.h"
+
 namespace lh {
 namespace {
 
@@ -17,7 +19,8 @@ class Proxy::Caller {
         user_(user),
         socket_(pipe_of(std::move(socket))),
         dialect_(proxy.make_dialect_()),
-        deadline_(proxy.loop_) {
+        deadline_(proxy.loop_),
+        again_(proxy.loop_) {
     socket_->hold(proxy.files_.lend());
     dialect_->use(proxy.books_.try_emplace(user, proxy.options_.next_number).first->second);
   }
@@ -63,6 +66,12 @@ class Proxy::Caller {
     }
     if (!send(step.reply)) {
       leave();
+      return false;
+    }
+    if (step.again) {
+      again_.start(AddressNumbers::kAskEvery, [this] {
+        if (negotiate()) read();
+      });
       return false;
     }
     if (!step.destination) return true;
@@ -128,6 +137,7 @@ class Proxy::Caller {
   std::size_t reply_sent_ = 0;
   std::unique_ptr<Call> call_;
   Timer deadline_;
+  Timer again_;
   Lifetime lifetime_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/error.h"
 #include "client/error_page.h"
 #include "client/socks5.h"
 #include "crypto/address.h"
@@ -126,9 +127,17 @@ bool Socks::read_request(wire::Reader& in, Step& step) {
   }
   aim(step, text_of(name), port);
   if (!resolving || !step.destination) return true;
-  const auto address = book_->address_of(step.destination->visitor.service, identity_);
-  step.destination.reset();
-  return refuse(step, address ? reply_with(kSucceeded, *address) : reply_with(kGeneralFailure));
+  return resolve(step, std::exchange(step.destination, std::nullopt)->visitor.service);
+}
+
+bool Socks::resolve(Step& step, const ServiceKey& service) {
+  try {
+    const auto address = book_->address_of(service, identity_);
+    step.again = !address;
+    return address && refuse(step, reply_with(kSucceeded, *address));
+  } catch (const Error&) {
+    return refuse(step, reply_with(kGeneralFailure));
+  }
 }
 
 bool Socks::read_version4(wire::Reader& in, Step& step) {

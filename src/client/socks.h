@@ -28,6 +28,8 @@ class Socks : public Dialect {
   bool read_login(wire::Reader& in, Step& step);
   bool read_request(wire::Reader& in, Step& step);
   bool read_version4(wire::Reader& in, Step& step);
+  // False while it has to wait.
+  bool resolve(Step& step, const ServiceKey& service);
   std::string name_at(std::uint32_t address) const;
   bool aim(Step& step, std::string_view name, std::uint16_t port) const;
 

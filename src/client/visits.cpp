@@ -5,7 +5,6 @@
 #include <nlohmann/json.hpp>
 
 #include "circuit/stem_courier.h"
-#include "client/client_key.h"
 #include "client/introducer.h"
 #include "crypto/address.h"
 #include "directory/point_seats.h"
@@ -31,8 +30,8 @@ class Visits::Port final : public VisitPort {
         request_{.service = visitor_.service,
                  .port = destination.port,
                  .resume = resume,
-                 .client_key = visitor_.keyless ? std::nullopt
-                                                : load_client_key(visits.state_, visitor_.service),
+                 .client_key = visitor_.keyless || visits.keys_ != nullptr ? std::nullopt
+                                                : load_client_key(visits.state_, visitor_.service).key,
                  .early = std::move(early),
                  .circuits = std::make_shared<VisitCircuits>(
                      visits.origin_, colour(), visits.offered_to(visitor_, resume.has_value()))},
@@ -53,6 +52,13 @@ class Visits::Port final : public VisitPort {
 
   // The newest goes first, so that in an overload those that are served have not waited.
   void await_turn(Task begin) override {
+    if (visits_.keys_ != nullptr && !visitor_.keyless && !std::exchange(asked_for_key_, true)) {
+      const auto found = [this, begin = std::move(begin)](const std::optional<DhKey>& key) {
+        request_.client_key = key;
+        await_turn(begin);
+      };
+      return visits_.keys_->find(visitor_.service, lifetime_.guard(found));
+    }
     // A session that resumes is work under way, which newer visits must not bury.
     if (request_.resume) {
       return ticket_.enter(Loop::kResumes, Intake::Ticket::Place::kLast, std::move(begin));
@@ -135,6 +141,8 @@ class Visits::Port final : public VisitPort {
   std::optional<Lookup::Request::First> first_;
   std::shared_ptr<Passenger> passenger_;
   std::unique_ptr<Lookup> lookup_;
+  bool asked_for_key_ = false;
+  Lifetime lifetime_;
 };
 
 Visits::Visits(Origin& origin, Workers& solvers, SessionBudget& budget, Path state)

@@ -4,6 +4,7 @@
 #include "circuit/origin.h"
 #include "circuit/passenger.h"
 #include "client/dialect.h"
+#include "client/key_reader.h"
 #include "client/lru.h"
 #include "client/visit.h"
 #include "session/tunnel.h"
@@ -39,6 +40,7 @@ class Visits {
   void set_quick_connect(bool on) { quick_connect_ = on; }
   // See Client::Options.
   void set_hello_in_lookup(bool on) { hello_in_lookup_ = on; }
+  void set_key_reader(KeyReader* keys) { keys_ = keys; }
 
   Origin& origin() { return origin_; }
   // Whether the client has joined the network. It stays true through later trouble.
@@ -60,6 +62,7 @@ class Visits {
   Workers& solvers_;
   SessionBudget& budget_;
   Path state_;
+  KeyReader* keys_ = nullptr;
   RosterRings rings_;
   Lru<Visitor, Fetched> descriptors_{kMostDescriptors};
   Lru<Visitor, std::shared_ptr<Offered>> offered_{kMostDescriptors};

@@ -84,6 +84,7 @@ Host::Host(Loop& loop, const Options& options)
     for (auto& [name, entry] : services_) entry.service->roster_changed();
   };
   configure(options.services);
+  Identity::forget_keyless_addresses(state_);
   take_pulse();
 }
 
@@ -284,6 +285,14 @@ bool Host::remove(const std::string& name) {
   gone.mapped().guests->on_change = nullptr;
   if (!has_own_key(gone.mapped().config) && gone.mapped().guests->settled()) {
     guest_files_.erase(gone.key());
+  }
+  if (!has_own_key(gone.mapped().config)) {
+    const Task forget = [state = state_, name = gone.key(), key = gone.mapped().service->key()] {
+      Identity::forget_address(state, name, key);
+    };
+    run_on_disk(origin_.loop(), forget, [](const std::optional<std::string>& failure) {
+      if (failure) log::warning("{}", *failure);
+    });
   }
   on_removed(gone.key(), gone.mapped().service->key());
   return true;

@@ -12,6 +12,17 @@ namespace {
 
 Path address_file(const Path& state, const std::string& name) { return state / "addresses" / name; }
 
+Bytes note_of(const ServiceKey& service) {
+  return copy_of(bytes_of(format_address(service) + "\n"));
+}
+
+// In place, which a full disk allows.
+void empty_note(const Path& file) {
+  std::error_code error;
+  resize_file(file, 0, error);
+  if (error) log::warning("cannot empty {}: {}", file.string(), error.message());
+}
+
 // `found` is what `file` holds, if anything.
 void require_noted(const Path& state, const std::string& name, const Path& file,
                    const std::optional<Identity>& found) {
@@ -84,10 +95,26 @@ Identity Identity::create(const Path& state, const ServiceConfig& config) {
   return Identity(load_or_create_key(file, kServiceKeyKind));
 }
 
+void Identity::forget_address(const Path& state, const std::string& name,
+                              const ServiceKey& service) {
+  const Path file = address_file(state, name);
+  if (read_file(file) == note_of(service)) empty_note(file);
+}
+
+void Identity::forget_keyless_addresses(const Path& state) {
+  std::error_code ignored;
+  for (const Path& note : std::filesystem::directory_iterator(address_file(state, ""), ignored)) {
+    const auto has = [&](std::string_view ending) {
+      return exists(symlink_status(service_file(state, note.filename(), ending), ignored));
+    };
+    if (!has(".key") && !has(".signing") && !is_empty(note, ignored)) empty_note(note);
+  }
+}
+
 // A host whose disk is full must still serve.
 void Identity::note_address(const Path& state, const std::string& name) const {
   const Path file = address_file(state, name);
-  const Bytes line = copy_of(bytes_of(format_address(key()) + "\n"));
+  const Bytes line = note_of(key());
   try {
     if (read_file(file) == line) return;
     make_private_folder(file.parent_path());

@@ -24,6 +24,11 @@ class Identity {
   static Identity create(const Path& state, const ServiceConfig& config);
   // Notes the address outside `keys/`, so that a key which is lost is not silently replaced.
   void note_address(const Path& state, const std::string& name) const;
+  // Empties the note if it names `service`, so that erasing the key leaves no trace of the address.
+  // The empty note still shows that the name has had one.
+  static void forget_address(const Path& state, const std::string& name, const ServiceKey& service);
+  // Does so for each service that has no key.
+  static void forget_keyless_addresses(const Path& state);
 
   const ServiceKey& key() const { return key_ ? key_->public_key() : signing_->service; }
   // Nothing if the host cannot sign for that period.

@@ -1,0 +1,13 @@
+# A socket that was bound to a device lost its user's keys
+
+**Found by** the model tester for privacy, and shown by a model tester for clients.
+
+**How it showed.** The client's own user got `key_missing` with `curl --interface lo`.
+
+**Cause.** The question to the kernel named no interface, and so matched no socket that is bound to one.
+
+**Fix.** It names the loopback interface, which matches unbound sockets too.
+
+**Cost.** None. A socket that is bound to another device is still not found, and gets no keys.
+
+**Test.** `test_local_users.py::test_a_socket_that_is_bound_to_the_loopback_device_keeps_its_user`.
