@@ -30,8 +30,9 @@ class Visits::Port final : public VisitPort {
         request_{.service = visitor_.service,
                  .port = destination.port,
                  .resume = resume,
-                 .client_key = visitor_.keyless || visits.keys_ != nullptr ? std::nullopt
-                                                : load_client_key(visits.state_, visitor_.service).key,
+                 .client_key = visitor_.keyless || visits.keys_ != nullptr
+                                   ? std::nullopt
+                                   : load_client_key(visits.state_, visitor_.service).key,
                  .early = std::move(early),
                  .circuits = std::make_shared<VisitCircuits>(
                      visits.origin_, colour(), visits.offered_to(visitor_, resume.has_value()))},

@@ -95,8 +95,8 @@ bool names_closed_sockets(SystemLoop& loop) {
   auto* const address = reinterpret_cast<sockaddr*>(&raw);
   const UserId user = std::max<UserId>(own_user(), 1);
   const int probe = socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0);
-  const bool made = (user == own_user() || fchown(probe, user, -1) == 0) && connect(probe, address, size) == 0 &&
-                    getsockname(probe, address, &size) == 0;
+  const bool made = (user == own_user() || fchown(probe, user, -1) == 0) &&
+                    connect(probe, address, size) == 0 && getsockname(probe, address, &size) == 0;
   close(probe);
   caller.port = ntohs(raw.sin_port);
   return made && closer_at(caller, port->endpoint()) == user;

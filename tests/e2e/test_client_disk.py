@@ -1,12 +1,13 @@
 """A client whose disk hangs goes on with its streams, and makes new visits."""
 
 import os
+import shutil
 import signal
 import socket
 import subprocess
 
+import pytest
 from harness import PATIENCE, Client, echo, eventually, read_exactly, run
-from harness.enclosed import needs_root
 
 
 def echoes(stream):
@@ -14,7 +15,9 @@ def echoes(stream):
     return read_exactly(stream, 4) == b"ping"
 
 
-@needs_root
+@pytest.mark.skipif(
+    not (shutil.which("bindfs") and os.path.exists("/dev/fuse")), reason="it needs bindfs"
+)
 def test_visits_and_streams_go_on_while_the_disk_hangs(lab, network):
     backend = lab.backend(echo)
     public, private = lab.host(network, {7: backend}), lab.host(network, {7: backend}, "--private")
