@@ -9,6 +9,7 @@
 
 **Fix.** [It waits for them too](run-gives-up-silently.md), until the host has each answer and its end.
 
-**Cost.** `run` lasts as long as its slowest visitor.
+**Cost.** `run` lasts as long as its slowest visitor. One who takes nothing for 60 s is reset, and `run` says
+so. My first version had no such limit, so a visitor could have kept a crashed server from being restarted.
 
 **Test.** `test_delivery.py::test_a_published_server_may_answer_and_end`.

@@ -16,6 +16,9 @@ once the program has them.
 protocol that ends its answer by closing. Always leaving one byte unread makes the socket readable for ever.
 Handing the program's socket to the host would be exact, but works only over `unix:`, and the host would have
 to know that its backend is `run`.
+After the fix the tester's script still cut some downloads of 3 MB. I blamed the door's socket, but the orphan was
+the script's own backend, which closed with more unsent than the path holds. With that kept open, 0 of 20
+streams are cut, and 7 of 20 without the fix.
 
 **Cost.** After a published program has ended its own direction, an upload goes 64 KiB at a time. If it stalls
 with bytes owed, the visitor sees that end late.

@@ -14,6 +14,8 @@ namespace lh {
 namespace {
 
 constexpr Duration kLookEvery = 100ms;
+// Or any visitor could keep a server that has ended from being started again.
+constexpr Duration kLongestStall = 60s;
 
 }  // namespace
 
@@ -22,6 +24,9 @@ struct PublishedPort::Visit {
   std::unique_ptr<Socket> host;
   std::unique_ptr<Socket> dialling;
   std::optional<Splice> splice;
+  // Once the program has ended: how far its answer had got, and since when.
+  std::optional<std::uint64_t> taken;
+  Time stalled_since;
 };
 
 PublishedPort::PublishedPort(SystemLoop& loop, const Enclosure& enclosure, std::uint16_t port,
@@ -38,9 +43,18 @@ PublishedPort::~PublishedPort() = default;
 
 Sending PublishedPort::wind_up() {
   Sending all = Sending::kDelivered;
-  for (Visit& visit : visits_) {
-    if (visit.splice) all = std::max(all, visit.splice->wind_up(Splice::From::kFar));
-  }
+  std::erase_if(visits_, [&](Visit& visit) {
+    if (!visit.splice) return false;
+    const Sending sending = visit.splice->wind_up(Splice::From::kFar);
+    const std::uint64_t taken = visit.splice->taken_inward();
+    if (std::exchange(visit.taken, taken) != taken || sending != Sending::kAwaitsReader) {
+      visit.stalled_since = loop_.now();
+    }
+    const bool stalled = loop_.now() - visit.stalled_since > kLongestStall;
+    if (!stalled) all = std::max(all, sending);
+    dropped_any_ |= stalled;
+    return stalled;
+  });
   return all;
 }
 

@@ -22,7 +22,9 @@ class PublishedPort {
   ~PublishedPort();
 
   // For when the program has ended: see Splice::wind_up.
+  // It drops a visitor who stops reading.
   Sending wind_up();
+  bool dropped_any() const { return dropped_any_; }
 
  private:
   struct Visit;
@@ -34,6 +36,7 @@ class PublishedPort {
   Endpoint inside_;
   Random random_;
   std::list<Visit> visits_;
+  bool dropped_any_ = false;
   // Asks what listens inside. It is opened once, since files may run out.
   FileDescriptor diagnostics_;
   std::unique_ptr<HeldPort> listener_;

@@ -85,8 +85,9 @@ void pass_on_signals(SystemLoop& loop, const std::optional<Child>& program, bool
       if (!typed) program->signal(number);
     });
   }
-  loop.on_signal(SIGCHLD, [&] {
-    if (program && program->exit_status()) loop.stop();
+  // Only once, since other children may end while its last bytes are delivered.
+  loop.on_signal(SIGCHLD, [&, ended = std::make_shared<bool>()] {
+    if (program && program->exit_status() && !std::exchange(*ended, true)) loop.stop();
   });
 }
 
@@ -112,7 +113,7 @@ bool linger(SystemLoop& loop, Door& door, std::list<PublishedPort>& published) {
   if (sending == Sending::kAwaitsWriter) {
     log::warning("connections that outlived the program were reset");
   }
-  const bool delivered = sending != Sending::kAwaitsReader && door.lost() == lost_before;
+  const bool delivered = sending != Sending::kAwaitsReader && door.lost() == lost_before && std::ranges::none_of(published, &PublishedPort::dropped_any);
   if (!delivered) log::warning("the program has ended, and not all that it sent was delivered");
   return delivered;
 }

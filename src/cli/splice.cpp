@@ -54,9 +54,9 @@ void Splice::pump(Pipe& from, Pipe& to, Flow& flow) {
     if (got.status == Transfer::kEnded) return pass_end(to, flow);
     const ByteSpan bytes = ByteSpan(block).first(got.size);
     framed ? deframer_->take(bytes, flow.held) : append(flow.held, bytes);
+    flow.taken += flow.held.size();
   }
   if (flow.held.empty()) return to.when_writable(again);
-  flow.used = true;
   const Transfer sent = to.write(flow.held);
   if (sent.status == Transfer::kFailed) {
     if (inward) return on_ended(false);

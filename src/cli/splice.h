@@ -26,7 +26,9 @@ class Splice {
   // the other side will be closed without a reset.
   Sending wind_up(From side);
   // Whether `near` has sent bytes of which it has had no sign, neither a receipt nor an answer.
-  bool unanswered() const { return outward_.used && !inward_.used && !has_receipt(); }
+  bool unanswered() const { return outward_.taken > 0 && inward_.taken == 0 && !has_receipt(); }
+  // How many bytes have been taken from `far` to be passed on.
+  std::uint64_t taken_inward() const { return inward_.taken; }
 
   // Once. Whether both directions ended cleanly, and each side has every byte.
   Callback<bool> on_ended;
@@ -34,7 +36,7 @@ class Splice {
  private:
   struct Flow {
     Bytes held;
-    bool used = false;
+    std::uint64_t taken = 0;
     bool awaits_writer = false;
     bool drained = false;
     bool shut = false;

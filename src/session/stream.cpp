@@ -25,7 +25,8 @@ void Stream::want_collection(bool was_quiet) {
 
 void Stream::attach(std::unique_ptr<Pipe> pipe, ByteSpan to_pipe) {
   pipe_ = std::move(pipe);
-  pipe_->when_reset([this] { pipe_failed(); });
+  // After a clean end only a loss counts: a socket that was closed long ago answers our end so.
+  pipe_->when_reset([this] { finished_ ? want_delivery() : pipe_failed(); });
   inbox_.add_in_front(to_pipe);
   mind_budget();
   want_delivery();

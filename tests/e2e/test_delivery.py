@@ -1,5 +1,6 @@
 """Success, a receipt or a clean end means that the other side has every byte."""
 
+import itertools
 import os
 import resource
 import socket
@@ -152,20 +153,33 @@ def test_a_backend_that_half_closes_gets_all_that_run_sent(lab, network):
 
 ANSWER_AND_END = (
     "import socket; listener = socket.create_server(('', 7)); print();"
-    "s = listener.accept()[0]; s.sendall(b'x' * 2_000_000); s.close()"
+    "s = listener.accept()[0]; s.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1 << 20);"
+    "s.sendall(b'x' * 1_000_000); s.close()"
 )
 
 
-def test_a_published_server_may_answer_and_end(lab, client):
-    port = lab.port()
-    program = ["/usr/bin/python3", "-uc", ANSWER_AND_END]
-    process = command(lab, client, "run", "--publish", f"7=127.0.0.1:{port}", "--", *program)
+@pytest.mark.parametrize("reads", [True, False])
+def test_a_published_server_may_answer_and_end(lab, client, tmp_path, reads):
+    port, clock = lab.port(), tmp_path / "clock"
+    words = ["--publish", f"7=127.0.0.1:{port}", "--", "env", "-i", "/usr/bin/python3", "-uc"]
+    process = command(lab, client, "run", *words, ANSWER_AND_END, env=os.environ | jumping(clock))
     process.stdout.readline()
     stream = narrow_socket(lab)
     eventually(lambda: stream.connect_ex(("127.0.0.1", port)) == 0, "the published port")
     time.sleep(A_WHILE)
-    assert len(read_all(stream)) == 2_000_000
-    assert process.wait(PATIENCE) == 0
+    if reads:
+        assert len(read_all(stream)) == 1_000_000
+        assert process.wait(PATIENCE) == 0
+        return
+    for minutes in itertools.count(2, 2):
+        assert minutes < 200, "a visitor who reads nothing holds `run` for ever"
+        clock.write_text(f"+{60 * minutes}")
+        with suppress(subprocess.TimeoutExpired):
+            assert process.wait(A_WHILE) == 1
+            break
+    assert b"not all that it sent" in process.stderr.read()
+    with pytest.raises(ConnectionResetError):
+        read_all(stream)
 
 
 RECEIVE_ONLY = """
