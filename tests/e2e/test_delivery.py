@@ -199,13 +199,16 @@ for order in sys.stdin:
 @pytest.mark.parametrize("unix", [False, True])
 def test_a_receipt_covers_the_program_behind_a_published_port(lab, network, client, unix):
     folder = lab.enter_context(tempfile.TemporaryDirectory())
-    outside = f"unix:{folder}/socket" if unix else f"127.0.0.1:{lab.port()}"
+    place = f"{folder}/socket" if unix else ("127.0.0.1", lab.port())
+    outside = f"unix:{place}" if unix else f"127.0.0.1:{place[1]}"
     program = ["/usr/bin/python3", "-uc", RECEIVE_ONLY]
     server = command(lab, client, "run", "--publish", f"7={outside}", "--", *program, bufsize=0)
     server.stdout.readline()
     # A host dials a backend that it finds down, and the program would take that for a visitor.
-    listening = outside[5:] if unix else f":{int(outside.split(':')[1]):04X} 00000000:0000 0A"
-    eventually(lambda: listening in Path("/proc/net", "unix" if unix else "tcp").read_text())
+    first = lab.enter_context(socket.socket(socket.AF_UNIX if unix else socket.AF_INET))
+    eventually(lambda: first.connect_ex(place) == 0, "the published port")
+    server.stdin.write(b"close\n")
+    assert server.stdout.readline() == b"closed\n"
     target = lab.host(network, {7: outside}).address + ":7"
 
     def status(order, data):

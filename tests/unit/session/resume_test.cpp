@@ -277,7 +277,8 @@ TEST(Resume, AFirstStreamOutlivesAnOutageAsOthersDo) {
 
 TEST(Resume, TransfersGoForwardThoughEveryCircuitDiesEarly) {
   for (const bool upload : {true, false}) {
-    World world;
+    // So fast that a burst arrives all at once, before any of it is acknowledged.
+    World world({.cell_time = 100ns});
     Talk& talk = world.open();
     world.clock.advance(1s);
     App& writer = upload ? talk.visitor : talk.backend;
