@@ -113,7 +113,8 @@ bool linger(SystemLoop& loop, Door& door, std::list<PublishedPort>& published) {
   if (sending == Sending::kAwaitsWriter) {
     log::warning("connections that outlived the program were reset");
   }
-  const bool delivered = sending != Sending::kAwaitsReader && door.lost() == lost_before && std::ranges::none_of(published, &PublishedPort::dropped_any);
+  const bool delivered = sending != Sending::kAwaitsReader && door.lost() == lost_before &&
+                         std::ranges::none_of(published, &PublishedPort::dropped_any);
   if (!delivered) log::warning("the program has ended, and not all that it sent was delivered");
   return delivered;
 }

@@ -45,6 +45,7 @@ def narrow_socket(lab):
 
 def narrow_listener(lab):
     listener = narrow_socket(lab)
+    listener.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
     listener.bind(("127.0.0.1", lab.port()))
     listener.listen()
     return listener, "{}:{}".format(*listener.getsockname())
