@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kLongestPublish = 20s;
 constexpr Duration kKeyRetry = 5s;
+constexpr Duration kHeldRetry = 100ms;
 // Two hosts that keep outbidding each other slow down to this.
 constexpr Duration kLongestBidPause = 60s;
 constexpr unsigned kPromptBids = 3;
@@ -118,6 +119,12 @@ void Publisher::queue(Period period, Volume& volume) {
 
 void Publisher::begin(Period period, Volume& volume) {
   volume.queued = false;
+  if (!options_.may_revise()) {
+    volume.turn.reset();
+    volume.publication.reset();
+    report_soon();
+    return volume.wait.start(kHeldRetry, [this, period, &volume] { queue(period, volume); });
+  }
   const auto delegation = options_.delegation(period);
   volume.has_key = delegation.has_value();
   report_soon();

@@ -18,6 +18,8 @@ class Publisher {
     std::function<std::optional<Delegation>(Period)> delegation;
     // A new one at each call: Origin::courier(colour_of(service)).
     std::function<std::unique_ptr<Courier>()> courier;
+    // While it says no, no new revision is made; it is asked again shortly.
+    std::function<bool()> may_revise = [] { return true; };
   };
 
   // Of the current period.

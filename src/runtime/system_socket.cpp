@@ -177,7 +177,8 @@ class SystemSocket final : public Socket {
   SystemSocket(SystemLoop& loop, int descriptor) : watch_(loop, descriptor), next_look_(loop) {}
 
   Transfer read(MutableBytes into) override {
-    return outcome(recv(descriptor(), into.data(), into.size(), MSG_DONTWAIT));
+    const Transfer got = outcome(recv(descriptor(), into.data(), into.size(), MSG_DONTWAIT));
+    return got.status == Transfer::kEnded && born_reset_ ? Transfer{Transfer::kFailed} : got;
   }
   Transfer write(ByteSpan bytes) override {
     return outcome(send(descriptor(), bytes.data(), bytes.size(), MSG_DONTWAIT | MSG_NOSIGNAL));
@@ -188,7 +189,16 @@ class SystemSocket final : public Socket {
   bool was_reset() const override {
     // Not SO_ERROR, which clears the error, so that the next read would report a clean end.
     pollfd state{descriptor(), 0, 0};
-    return poll(&state, 1, 0) == 1 && (state.revents & POLLERR) != 0;
+    return born_reset_ || (poll(&state, 1, 0) == 1 && (state.revents & POLLERR) != 0);
+  }
+  // A peer may accept, send and reset before this is asked. That dial has worked, and since asking
+  // clears the error, the reset is remembered here.
+  std::error_code take_dial_error() {
+    int code = 0;
+    socklen_t size = sizeof code;
+    if (getsockopt(descriptor(), SOL_SOCKET, SO_ERROR, &code, &size) != 0) code = errno;
+    born_reset_ = code == ECONNRESET || code == EPIPE;
+    return {born_reset_ ? 0 : code, std::generic_category()};
   }
 
   Delivery delivery() const override {
@@ -258,6 +268,7 @@ class SystemSocket final : public Socket {
   Watch watch_;
   Timer next_look_;
   bool sent_end_ = false;
+  bool born_reset_ = false;
   bool awaits_reading_ = false;
 };
 
@@ -279,12 +290,8 @@ class SystemDialling final : public Dialling {
       loop_.defer(made->lifetime().guard([done = std::move(done), error] { done(*error); }));
       return made;
     }
-    made->when_writable([opened, done = std::move(done)] {
-      int code = 0;
-      socklen_t size = sizeof code;
-      if (getsockopt(opened, SOL_SOCKET, SO_ERROR, &code, &size) != 0) code = errno;
-      done({code, std::generic_category()});
-    });
+    made->when_writable(
+        [&socket = *made, done = std::move(done)] { done(socket.take_dial_error()); });
     return made;
   }
 

@@ -25,14 +25,15 @@ std::size_t most_points(const Readers& readers) {
   return readers ? kMostPrivatePoints : kSmallPoints;
 }
 
-Publisher::Options publishing(Origin& origin, const Identity& identity) {
+Publisher::Options publishing(Origin& origin, const Identity& identity, const Succession& succession) {
   return {
       .service = identity.key(),
       .delegation =
           [&origin, &identity](Period period) {
             return identity.delegation(period, origin.roster()->parameters().period);
           },
-      .courier = [&origin, colour = colour_of(identity.key())] { return origin.courier(colour); }};
+      .courier = [&origin, colour = colour_of(identity.key())] { return origin.courier(colour); },
+.may_revise = [&succession] { return succession.may_publish(); }};
 }
 
 }  // namespace
@@ -46,7 +47,7 @@ Service::Service(HostCommons& commons, const Identity& identity, const ServiceCo
       sessions_(origin_.loop(), origin_.workers(), origin_.random(), commons.sessions),
       reception_(origin_, identity.key(), sessions_),
       network_(origin_, colour_of(identity.key())),
-      publisher_(commons.publishers, publishing(origin_, identity_)),
+      publisher_(commons.publishers, publishing(origin_, identity_, succession_)),
       look_(origin_.loop()),
       audit_(origin_.loop()),
       audit_turn_(origin_.loop()) {

@@ -178,6 +178,20 @@ def test_a_misspelt_withdrawal_casts_no_vote(lab):
         assert "withdrew" in json.loads(lines.readline()).get("message", "")
 
 
+def test_events_report_a_removal_though_the_name_is_used_again(lab, network):
+    host = empty_host(lab, network)
+    operator = Control(host)
+    address = operator.ask(command="add", name="wiki", ephemeral=True, **PORTS)["address"]
+    with host.control() as watcher, watcher.makefile() as lines:
+        watcher.sendall(b'{"command": "events"}\n')
+        while json.loads(lines.readline()).get("address") != address:
+            pass
+        operator.ask(command="remove", name="wiki")
+        operator.ask(command="add", name="wiki", ephemeral=True, **PORTS)
+        first = next(event for event in map(json.loads, lines) if "name" in event)
+    assert first == {"event": "removed", "name": "wiki", "address": address}
+
+
 def test_events_report_a_removal_however_soon_it_comes(lab, network):
     host = empty_host(lab, network)
     operator = Control(host)

@@ -1,6 +1,7 @@
 #include "service/backend.h"
 
 #include <gtest/gtest.h>
+#include <netinet/in.h>
 #include <sys/socket.h>
 #include <sys/un.h>
 #include <unistd.h>
@@ -72,6 +73,36 @@ TEST_F(BackendTest, AConnectionThatNoStreamTookEndsInAReset) {
   ASSERT_EQ(accepted.size(), 1);
   ByteArray<1> byte{};
   EXPECT_EQ(accepted[0]->read(byte).status, Transfer::kFailed);
+}
+
+TEST_F(BackendTest, OneThatAcceptsAndResetsAtOnceHasConnected) {
+  const int server = socket(AF_INET, SOCK_STREAM, 0);
+  sockaddr_in raw{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  socklen_t size = sizeof raw;
+  ASSERT_EQ(bind(server, reinterpret_cast<const sockaddr*>(&raw), size), 0);
+  ASSERT_EQ(::listen(server, 1), 0);
+  ASSERT_EQ(getsockname(server, reinterpret_cast<sockaddr*>(&raw), &size), 0);
+  Endpoint address = Endpoint::parse("127.0.0.1:0").value();
+  address.port = ntohs(raw.sin_port);
+
+  // With no threads the dial begins at once, and is looked at only when the loop runs.
+  Workers none(loop_, 0);
+  BackendDial dial(std::make_shared<Backend>(loop_, address), none, nullptr, true);
+  const int accepted = accept(server, nullptr, nullptr);
+  const linger at_once{.l_onoff = 1, .l_linger = 0};
+  setsockopt(accepted, SOL_SOCKET, SO_LINGER, &at_once, sizeof at_once);
+  ASSERT_EQ(write(accepted, "421", 3), 3);
+  close(accepted);
+  std::unique_ptr<Pipe> pipe;
+  dial.on_connected = [&](std::unique_ptr<Pipe> made) { pipe = std::move(made), loop_.stop(); };
+  dial.on_failed = [&](bool /*busy*/) { loop_.stop(); };
+  loop_.run();
+  close(server);
+
+  ASSERT_NE(pipe, nullptr);
+  ByteArray<8> bytes{};
+  EXPECT_EQ(pipe->read(bytes).size, 3);
+  EXPECT_EQ(pipe->read(bytes).status, Transfer::kFailed);
 }
 
 TEST_F(BackendTest, AUnixServerIsWatchedWithoutConnecting) {
