@@ -69,6 +69,7 @@ void Contact::met(Meeting& meeting) {
   const wire::Greeted verdict = meeting.established.greeting.verdict;
   const std::uint16_t port = meeting.established.port;
   heard_ = now();
+  home_ = visit_->descriptor();
   tunnel_ = visits_.open_session(visitor_.service, meeting);
   tunnel_->on_idle = [this] { settle_soon(); };
   tunnel_->on_needs_circuit = [this] { resume(); };
@@ -103,8 +104,11 @@ void Contact::open_promised(std::uint16_t port, ByteSpan sent) {
 void Contact::resume() {
   resuming_ = true;
   retry_.stop();
-  visit_ = visits_.start({visitor_}, tunnel_->ticket());
+  // A successor does not know the session, which says nothing of a host that has given way to it.
+  visit_ = visits_.start({visitor_}, tunnel_->ticket(), nullptr,
+                         tunnel_->dismissed() ? home_ : std::nullopt);
   visit_->on_met = [this](Meeting& meeting) {
+    home_ = visit_->descriptor();
     stop_resuming();
     tunnel_->resume(std::move(meeting.circuit), std::move(meeting.established));
   };

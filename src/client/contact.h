@@ -54,6 +54,8 @@ class Contact {
   Visitor visitor_;
   std::unique_ptr<Visit> visit_;
   std::unique_ptr<ClientTunnel> tunnel_;
+  // The descriptor by which it last met its host.
+  std::optional<Fetched> home_;
   std::list<Call*> calls_;
   // Until the visit ends.
   Call* first_ = nullptr;

@@ -19,14 +19,21 @@ constexpr double kToDirectory = 4;
 constexpr double kToService = 7;
 constexpr Duration kStemPoll = 100ms;
 
+// Tells one run of one host from any other.
+std::optional<std::uint64_t> start_of(const Fetched& descriptor) {
+  const auto* contents = std::get_if<DescriptorContents>(&descriptor.reading);
+  return contents != nullptr ? std::optional(contents->mark.start) : std::nullopt;
+}
+
 }  // namespace
 
 class Visits::Port final : public VisitPort {
  public:
   Port(Visits& visits, const Destination& destination, const std::optional<wire::Ticket>& resume,
-       std::shared_ptr<EarlyData> early)
+       std::shared_ptr<EarlyData> early, std::optional<Fetched> home)
       : visits_(visits),
         visitor_(destination.visitor),
+        home_(std::move(home)),
         request_{.service = visitor_.service,
                  .port = destination.port,
                  .resume = resume,
@@ -71,7 +78,8 @@ class Visits::Port final : public VisitPort {
   }
 
   std::optional<Fetched> cached() override {
-    return visits_.unexpired(visits_.descriptors_.find(visitor_));
+    const auto known = remembered();
+    return known && leads_home(*known) ? known : home_;
   }
 
   // A client with a key for the service takes it to be private, and shows a seat nothing.
@@ -103,7 +111,7 @@ class Visits::Port final : public VisitPort {
                               std::move(passenger_));
     lookup_->on_hint = [this, on_hint = std::move(on_hint)](const Fetched& hint) {
       remember(hint);
-      on_hint(hint);
+      if (leads_home(hint)) on_hint(hint);
     };
     lookup_->on_done = [this, on_done = std::move(on_done)](const LookupResult& result) {
       // What was cached may never have been acknowledged, or be of a period that has not begun.
@@ -119,6 +127,10 @@ class Visits::Port final : public VisitPort {
     Introducer::Request request = request_;
     request.point = point;
     request.period = listed_in.period;
+    // A host takes no hello that names a period which is over.
+    if (home_ && !visits_.unexpired(&listed_in)) {
+      for (const Period period : visits_.origin_.roster().periods()) request.period = period;
+    }
     // The service may have been opened to all since the key was made.
     if (!listed_in.is_private) request.client_key.reset();
     return std::make_unique<Introducer>(visits_.origin_, visits_.solvers_, std::move(request));
@@ -127,14 +139,22 @@ class Visits::Port final : public VisitPort {
  private:
   Colour colour() const { return other(colour_of(visitor_.service)); }
 
+  std::optional<Fetched> remembered() {
+    return visits_.unexpired(visits_.descriptors_.find(visitor_));
+  }
+  bool leads_home(const Fetched& descriptor) const {
+    return !home_ || start_of(descriptor) == start_of(*home_);
+  }
+
   // The same revision replaces itself, since a key that reads it may have been added.
   void remember(const Fetched& hint) {
-    const auto known = cached();
+    const auto known = remembered();
     if (!known || !known->newer_than(hint)) visits_.descriptors_.put(visitor_, hint);
   }
 
   Visits& visits_;
   Visitor visitor_;
+  std::optional<Fetched> home_;
   Introducer::Request request_;
   Intake::Ticket ticket_;
   Timer poll_;
@@ -155,11 +175,11 @@ Visits::Visits(Origin& origin, Workers& solvers, SessionBudget& budget, Path sta
 
 std::unique_ptr<Visit> Visits::start(const Destination& destination,
                                      const std::optional<wire::Ticket>& resume,
-                                     std::shared_ptr<EarlyData> early) {
+                                     std::shared_ptr<EarlyData> early, std::optional<Fetched> home) {
   ++visits_;
   return std::make_unique<Visit>(
       origin_.loop(), origin_.random(),
-      std::make_unique<Port>(*this, destination, resume, std::move(early)));
+      std::make_unique<Port>(*this, destination, resume, std::move(early), std::move(home)));
 }
 
 // A service that breaks its session again and again is offered no more than one that refuses.

@@ -54,6 +54,7 @@ class Session final : private Line::Owner, private Stream::Owner {
   bool is_awaited(wire::StreamId id) const;
   bool is_wanted(wire::StreamId id) { return find(id) != nullptr; }
   void dismiss();
+  bool dismissed() const { return dismissed_; }
   [[nodiscard]] bool may_resume();
 
  private:

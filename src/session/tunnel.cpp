@@ -76,6 +76,8 @@ ClientTunnel::ClientTunnel(Scheduler& scheduler, SessionBudget& budget,
 
 bool ClientTunnel::accepts_streams() const { return session_->accepts_streams(); }
 
+bool ClientTunnel::dismissed() const { return session_->dismissed(); }
+
 wire::StreamId ClientTunnel::open(std::uint16_t port, ByteSpan already_read, OpenDone done) {
   return session_->open(port, already_read, std::move(done));
 }

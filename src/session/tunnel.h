@@ -79,6 +79,8 @@ class ClientTunnel final : public Tunnel {
   // False once it is draining, over or full, or has been a second without a circuit: start another
   // session. A stream that is opened within that second leaves when a circuit comes.
   bool accepts_streams() const;
+  // The host has sent Drain: it may be leaving the address to another, and still be up.
+  bool dismissed() const;
   // Only while it `accepts_streams`. `already_read` is at most 64 KiB, and leaves with the request.
   // Call `attach` before, or inside, a `done` that reports kConfirmed. After `reset` it never runs.
   wire::StreamId open(std::uint16_t port, ByteSpan already_read = {}, OpenDone done = {});

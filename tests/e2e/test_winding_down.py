@@ -49,6 +49,28 @@ def test_a_host_that_stands_by_takes_no_returning_visitor(lab, network, client, 
     eventually(lambda: not service(first)["sessions"], "its last session to end")
 
 
+def test_a_host_that_has_given_way_keeps_its_streams_through_a_broken_path(lab, network):
+    valve = Valve(lab)
+    client, first = lab.client(network, *valve.flags), first_host(lab, network)
+    stream = open_stream(lab, client, first.address, "user")
+    replace(lab, network, first, "--take-over")
+    eventually(lambda: has_given_way(first))
+    # The client now holds the second host's descriptor.
+    assert answerer(client, first.address, "user") == b"2"
+    valve.break_links()
+    assert_alive(stream)
+    assert service(first)["resumed"]
+
+
+def test_a_stream_that_outlasts_the_drain_is_reset_by_its_host(lab, network):
+    client, host = lab.client(network), first_host(lab, network, "--drain", "1s")
+    stream = open_stream(lab, client, host.address, "user")
+    host.stop()
+    with pytest.raises(ConnectionResetError):
+        stream.recv(1)
+    assert client.status()["since_start"]["visits"] == 1, "it tried to resume"
+
+
 def test_a_draining_host_keeps_the_points_that_its_streams_need(lab):
     network, valve = lab.network(authorities=1), Valve(lab)
     client, host = lab.client(network, *valve.flags), first_host(lab, network, "--drain", "10m")
