@@ -129,7 +129,8 @@ class Visits::Port final : public VisitPort {
     request.period = listed_in.period;
     // A host takes no hello that names a period which is over.
     if (home_ && !visits_.unexpired(&listed_in)) {
-      for (const Period period : visits_.origin_.roster().periods()) request.period = period;
+      const RosterView& view = visits_.origin_.roster();
+      request.period = view->calendar().period_at(view.now());
     }
     // The service may have been opened to all since the key was made.
     if (!listed_in.is_private) request.client_key.reset();

@@ -12,6 +12,8 @@ namespace lh {
 namespace {
 
 constexpr Duration kDrainPoll = 20ms;
+// For goodbyes to leave. A client that gets none tries to resume for 45 s.
+constexpr Duration kLastWords = 250ms;
 constexpr Duration kReminderGap = 12h;
 constexpr Duration kLongestWrite = 30s;
 constexpr Duration kPulseGap = 1s;
@@ -321,10 +323,10 @@ void Host::await_drained(Time deadline, const Task& done) {
     const auto has_visitors = [](const auto& named) {
       return named.second.service->has_visitors();
     };
-    if (std::ranges::none_of(services_, has_visitors) || origin_.loop().now() >= deadline) {
-      return done();
-    }
-    await_drained(deadline, done);
+    if (std::ranges::none_of(services_, has_visitors)) return done();
+    if (origin_.loop().now() < deadline) return await_drained(deadline, done);
+    for (auto& [name, entry] : services_) entry.service->abort();
+    drain_.start(kLastWords, done);
   });
 }
 

@@ -48,6 +48,7 @@ class Service {
   // Winds down for good, as it does for as long as it stands by: it publishes no more and takes no
   // new streams, and keeps its points so that those it has can resume.
   void drain();
+  void abort() { sessions_.abort(); }
   std::size_t sessions() const { return sessions_.size(); }
   bool has_visitors() const { return sessions() > 0 || reception_.joining(); }
   // The machine's, until the network has confirmed its own.

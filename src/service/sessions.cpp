@@ -172,13 +172,17 @@ void Sessions::set_closed(bool closed) {
   for (auto& [id, session] : sessions_) close(session);
 }
 
+void Sessions::abort() {
+  for (auto& [id, session] : sessions_) session.tunnel->abort();
+}
+
 // A client that has not left when its request could have come is not waited for.
 void Sessions::close(Entry& session) {
   session.closing = true;
   session.tunnel->dismiss();
   last_call_.start(kLeastIdle, [this] {
     for (auto& [id, each] : sessions_) {
-      if (each.closing) each.tunnel->drain();
+      if (each.closing) each.list != nullptr ? each.tunnel->abort() : each.tunnel->drain();
     }
   });
 }

@@ -80,6 +80,8 @@ class Sessions {
   // streams have. One that a client has already confirmed to its application is still served.
   void set_closed(bool closed);
   bool closed() const { return closed_; }
+  // Resets every stream, and tells the clients.
+  void abort();
 
   // The last session has ended. The handler must not destroy this.
   Callback<> on_empty;
