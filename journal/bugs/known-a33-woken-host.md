@@ -13,7 +13,7 @@ rank. And no host outbids a higher rank until its knocks have failed (`Successio
 **Tried, or wrongly guessed.** Holding back the bid is not enough alone: a host that revises twice passes its
 successor's revision without being shown it, and cached descriptors need no bid at all.
 
-**Cost.** A lone host turns visitors away for one lookup after such an absence, 3 s at most on a quick line,
+**Cost.** A lone host turns visitors away for one lookup after such an absence, 6 s at most on a quick line,
 and its visitors make new sessions. After an outage of its line, a host with many services looks again only
 for the first twenty or so; the others can serve a visitor who holds their old descriptor until their audit's
 turn.

@@ -176,7 +176,8 @@ Visits::Visits(Origin& origin, Workers& solvers, SessionBudget& budget, Path sta
 
 std::unique_ptr<Visit> Visits::start(const Destination& destination,
                                      const std::optional<wire::Ticket>& resume,
-                                     std::shared_ptr<EarlyData> early, std::optional<Fetched> home) {
+                                     std::shared_ptr<EarlyData> early,
+                                     std::optional<Fetched> home) {
   ++visits_;
   return std::make_unique<Visit>(
       origin_.loop(), origin_.random(),

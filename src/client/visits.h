@@ -26,7 +26,7 @@ class Visits {
   std::unique_ptr<Visit> start(const Destination& destination,
                                const std::optional<wire::Ticket>& resume = std::nullopt,
                                std::shared_ptr<EarlyData> early = nullptr,
- std::optional<Fetched> home = std::nullopt);
+                               std::optional<Fetched> home = std::nullopt);
   std::unique_ptr<ClientTunnel> open_session(const ServiceKey& service, Meeting& meeting);
   // On a stem of its own. The patience is filled in here.
   std::unique_ptr<Lookup> look_up(Lookup::Request request, Origin::StemSource stems = {},

@@ -183,7 +183,8 @@ GuestList Host::read_guests(const ServiceConfig& config) const {
   const Path file = service_file(state_, config.name, ".clients");
   const auto guests = load_guests(file);
   const auto held = guest_files_.find(config.name);
-  if (!guests && (held == guest_files_.end() || held->second->settled())) return {};
+  const bool unsettled = held != guest_files_.end() && !held->second->settled();
+  if (!guests && !unsettled) return {};
   // One lost line must not open a service to everyone.
   if (!config.clients) {
     throw UsageError(
@@ -192,7 +193,9 @@ GuestList Host::read_guests(const ServiceConfig& config) const {
                     config.name, file.string()));
   }
   GuestList list = guests.value_or(GuestList());
-  all_clients(config, list);
+  GuestList most = list;
+  if (unsettled) most.merge(held->second->wanted());
+  all_clients(config, most);
   return list;
 }
 

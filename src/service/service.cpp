@@ -25,7 +25,8 @@ std::size_t most_points(const Readers& readers) {
   return readers ? kMostPrivatePoints : kSmallPoints;
 }
 
-Publisher::Options publishing(Origin& origin, const Identity& identity, const Succession& succession) {
+Publisher::Options publishing(Origin& origin, const Identity& identity,
+                              const Succession& succession) {
   return {
       .service = identity.key(),
       .delegation =
@@ -33,7 +34,7 @@ Publisher::Options publishing(Origin& origin, const Identity& identity, const Su
             return identity.delegation(period, origin.roster()->parameters().period);
           },
       .courier = [&origin, colour = colour_of(identity.key())] { return origin.courier(colour); },
-.may_revise = [&succession] { return succession.may_publish(); }};
+      .may_revise = [&succession] { return succession.may_publish(); }};
 }
 
 }  // namespace

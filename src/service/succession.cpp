@@ -57,9 +57,11 @@ void Succession::look_again() {
 }
 
 void Succession::wait_for_rival() {
-  timer_.start(port_.patience(), [this] {
+  const bool returning = role_ == Role::kLooking && ranked_;
+  // After an absence its links may have to be made again.
+  timer_.start((returning ? 2 : 1) * port_.patience(), [this, returning] {
     // It will be told to look once it is back.
-    if (role_ == Role::kLooking && ranked_ && !port_.online()) return;
+    if (returning && !port_.online()) return;
     give_up_on_rival();
   });
 }
