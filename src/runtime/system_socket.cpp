@@ -386,13 +386,13 @@ class SystemPort final : public HeldPort {
     fail_to_listen(endpoint(), cause);
   }
 
-  // By renaming, so that the name is never free.
+  // By renaming, so that the name is never free. Tools such as ss go on showing the draft's.
   void replace_socket_file() {
     std::error_code ignored;
     if (exists(symlink_status(path_, ignored)) && !is_dead_socket(path_)) {
       fail_to_listen(path_, std::make_error_code(std::errc::address_in_use));
     }
-    const Path draft = path_.parent_path() / fmt::format(".{:x}", Random()());
+    const Path draft = fmt::format("{}.{:08x}", path_.string(), Random()() & UINT32_MAX);
     watch_.emplace(loop_, socket(AF_UNIX, kSocketType, 0));
     if (bind_and_listen(watch_->descriptor(), draft) && rename(draft.c_str(), path_.c_str()) == 0) {
       return;
