@@ -92,6 +92,10 @@ class Circuit final : Channel::Owner {
   // After `on_reply`. At most kMostHopMessage bytes.
   void send(ByteSpan message);
 
+  // For both, see Channel.
+  void send_first() { channel_->send_first(); }
+  bool backed_up() const { return channel_->backed_up(); }
+
   // For a Tracer: what is sent next carries a handshake, for that cause.
   void trace_handshake(Cause cause);
 

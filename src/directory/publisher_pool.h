@@ -5,17 +5,17 @@
 
 namespace lh {
 
-// What a host's publishers share. It paces them, so that thousands of services do not all ask for
+// What a host's publishers of one colour share. It paces them, so that thousands of services do not all ask for
 // circuits at once, however slow the network is. It must outlive them.
 class PublisherPool {
  public:
   PublisherPool(Scheduler& scheduler, Random& random, RosterRings& rings,
-                std::size_t most_at_once = 32)
+                std::size_t fewest_at_once = 4)
       : scheduler_(scheduler),
         random_(random),
         rings_(rings),
-        first_tries_(scheduler, [=, this] { return most_at_once * (is_calm() ? kCalmFactor : 1); }),
-        repairs_(scheduler, [=] { return 2 * most_at_once; }) {}
+        first_tries_(scheduler, fewest_at_once, kMostFirstTries, [this] { return is_calm(); }),
+        repairs_(scheduler, 2 * fewest_at_once, kMostRepairs, [this] { return is_calm(); }) {}
 
   // While nothing queues or is refused, more descriptors may set out together.
   std::function<bool()> is_calm = [] { return false; };
@@ -33,7 +33,8 @@ class PublisherPool {
   Time& next_slice() { return next_slice_; }
 
  private:
-  static constexpr std::size_t kCalmFactor = 16;
+  static constexpr std::size_t kMostFirstTries = 512;
+  static constexpr std::size_t kMostRepairs = 64;
 
   Scheduler& scheduler_;
   Random& random_;

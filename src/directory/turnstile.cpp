@@ -1,5 +1,6 @@
 #include "directory/turnstile.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace lh {
@@ -16,13 +17,23 @@ Turnstile::Turn::~Turn() {
   if (place_) {
     turnstile_.waiting_.erase(*place_);
   } else {
-    --turnstile_.under_way_;
-    turnstile_.admit_soon();
+    turnstile_.leave();
   }
 }
 
+void Turnstile::leave() {
+  --under_way_;
+  if (waiting_.empty()) {
+    // Places that are not in use would let the next burst in all at once.
+    places_ = std::min(places_, fewest_ + 2 * under_way_);
+    return;
+  }
+  places_ = std::clamp(is_calm_() ? places_ + 1 : places_ - 1, fewest_, most_);
+  admit_soon();
+}
+
 void Turnstile::admit_soon() {
-  if (waiting_.empty() || under_way_ >= most_at_once_() || admit_.running()) return;
+  if (waiting_.empty() || under_way_ >= places_ || admit_.running()) return;
   admit_.start(0s, [this] {
     if (waiting_.empty()) return;
     Turn& turn = *waiting_.front();

@@ -7,11 +7,13 @@
 namespace lh {
 
 // Lets only so many jobs be under way at once, so that they start more slowly when they end more
-// slowly. It must outlive its turns.
+// slowly. While jobs wait, each one that ends in a calm network adds a place, as in TCP's slow
+// start, and each that ends in a strained one takes a place away. It must outlive its turns.
 class Turnstile {
  public:
-  Turnstile(Scheduler& scheduler, std::function<std::size_t()> most_at_once)
-      : most_at_once_(std::move(most_at_once)), admit_(scheduler) {}
+  Turnstile(Scheduler& scheduler, std::size_t fewest, std::size_t most,
+            std::function<bool()> is_calm)
+      : fewest_(fewest), most_(most), is_calm_(std::move(is_calm)), admit_(scheduler) {}
 
   // A place in the queue, and then among those under way, until it is destroyed.
   class Turn {
@@ -33,8 +35,12 @@ class Turnstile {
 
  private:
   void admit_soon();
+  void leave();
 
-  const std::function<std::size_t()> most_at_once_;
+  const std::size_t fewest_;
+  const std::size_t most_;
+  const std::function<bool()> is_calm_;
+  std::size_t places_ = fewest_;
   std::size_t under_way_ = 0;
   std::uint64_t begun_ = 0;
   std::list<Turn*> waiting_;

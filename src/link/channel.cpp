@@ -45,6 +45,8 @@ std::size_t Channel::company() const { return link_ != nullptr ? link_->channels
 
 Duration Channel::link_delay() const { return link_ != nullptr ? link_->delay() : 0s; }
 
+bool Channel::backed_up() const { return link_ != nullptr && link_->backed_up(); }
+
 std::optional<Digest> Channel::link_transcript() const {
   if (link_ == nullptr || !link_->established()) return std::nullopt;
   return link_->transcript();

@@ -56,6 +56,9 @@ class Channel {
   // The owner keeps this many bytes of an unfinished message, which count against the budget.
   void keep(std::size_t bytes);
 
+  // From now on, while it is quiet, its cells leave before those of other channels.
+  void send_first() { sends_first_ = true; }
+
   // For a Tracer: why this node sends what it does from now on. Until then, a cell is put down to
   // the one that is being handled, or else to the last that came on this channel.
   Tracer::Label set_cause(Cause cause);
@@ -75,6 +78,8 @@ class Channel {
   std::size_t company() const;
   // How long the first of its link's quiet channels has waited for the bandwidth limit.
   Duration link_delay() const;
+  // Its link's socket takes no more, and a crowd of quiet channels waits for it.
+  bool backed_up() const;
 
   // Closes it now, dropping what is queued. The owner gets `on_ended` later, as if the peer had.
   void abandon();
@@ -93,6 +98,7 @@ class Channel {
   std::optional<Topic> opens_;
   Tracer::Label label_{};
   bool has_cause_ = false;
+  bool sends_first_ = false;
   std::optional<NodeId> peer_;
   CellQueue queue_;
   std::uint32_t credit_ = Window::kFirst;

@@ -45,6 +45,7 @@ class Link final : public Flight::Member, public std::enable_shared_from_this<Li
   enum class Order : std::uint8_t { kQuietFirst, kQuietOnly, kBulkFirst };
   std::size_t write(std::size_t most, Order order);
   bool has_cells() const;
+  bool backed_up() const;
 
   // Something that holds memory, and how to be rid of it.
   struct Holder {
@@ -97,6 +98,7 @@ class Link final : public Flight::Member, public std::enable_shared_from_this<Li
   void send_notices();
   Duration delay() const;
   static bool is_quiet(const Channel& channel, Time now);
+  Channel::Lane& lane_for(const Channel& channel, Time now);
   void join_lane(Channel& channel);
   static void leave_lane(Channel& channel);
   static void write_header(Channel& channel);
@@ -149,6 +151,7 @@ class Link final : public Flight::Member, public std::enable_shared_from_this<Li
   // The channels on which the peer follows the roster, among some that have ended.
   std::array<std::uint32_t, 4> following_{};
   std::uint32_t next_id_;
+  Channel::Lane first_;
   Channel::Lane quiet_;
   Channel::Lane bulk_;
   std::uint8_t turn_ = 0;

@@ -1,4 +1,4 @@
-// Which cell a link sends next: notices, then quiet channels, then bulk ones in turn.
+// Which cell a link sends next: notices, those that go first, other quiet channels, then bulk ones.
 #include <algorithm>
 
 #include "link/link.h"
@@ -17,6 +17,7 @@ constexpr Duration kQuietBurst = kQuietCells * kCellCost;
 constexpr int kBulkShare = 8;
 // Behind a crowd of handshakes, one cell in each turn would multiply the wait by the cells held.
 constexpr Duration kLongWait = 50ms;
+constexpr std::size_t kCrowd = 8;
 constexpr std::size_t kMostLastWords = 2 * Window::kOverdraft;
 // An origin ends a visit's circuits just before its application's first request.
 constexpr Duration kOriginsEndWait = 20ms;
@@ -95,10 +96,15 @@ bool Link::is_quiet(const Channel& channel, Time now) {
   return channel.busy_until_ <= now + kQuietBurst && channel.sent_in_a_row_ < kQuietCells;
 }
 
+Channel::Lane& Link::lane_for(const Channel& channel, Time now) {
+  if (!is_quiet(channel, now)) return bulk_;
+  return channel.sends_first_ ? first_ : quiet_;
+}
+
 void Link::join_lane(Channel& channel) {
   if (channel.lane_ != nullptr || channel.queue_.empty() || channel.credit_ == 0) return;
   channel.lined_up_ = links_.loop_.now();
-  channel.lane_ = is_quiet(channel, channel.lined_up_) ? &quiet_ : &bulk_;
+  channel.lane_ = &lane_for(channel, channel.lined_up_);
   channel.place_ = channel.lane_->insert(channel.lane_->end(), &channel);
   links_.line_up(*this);
 }
@@ -118,7 +124,11 @@ void Link::write_header(Channel& channel) {
 
 bool Link::has_cells() const {
   return established() && !closed_ && !stream_->blocked() &&
-         !(last_words_.empty() && !notices_due_ && quiet_.empty() && bulk_.empty());
+         !(last_words_.empty() && !notices_due_ && first_.empty() && quiet_.empty() && bulk_.empty());
+}
+
+bool Link::backed_up() const {
+  return established() && stream_->blocked() && first_.size() + quiet_.size() >= kCrowd;
 }
 
 Tracer::Label Link::take_notices(MutableBytes cell) {
@@ -150,9 +160,10 @@ std::optional<Tracer::Label> Link::take_cell(MutableBytes into, Order order, Sen
     return label;
   }
   if (notices_.size() > wire::kNoticesInFrame) return take_notices(into);
+  Channel::Lane& prompt = first_.empty() ? quiet_ : first_;
   const bool bulk = order != Order::kQuietOnly && !bulk_.empty() &&
-                    (order == Order::kBulkFirst || quiet_.empty() || ++turn_ % kBulkShare == 0);
-  Channel::Lane& lane = bulk ? bulk_ : quiet_;
+                    (order == Order::kBulkFirst || prompt.empty() || ++turn_ % kBulkShare == 0);
+  Channel::Lane& lane = bulk ? bulk_ : prompt;
   if (lane.empty()) return std::nullopt;
 
   Channel& channel = *lane.front();
@@ -171,7 +182,7 @@ std::optional<Tracer::Label> Link::take_cell(MutableBytes into, Order order, Sen
     leave_lane(channel);
   } else if (bulk || !quiet || now - channel.queue_.front().since < kLongWait) {
     channel.lined_up_ = now;
-    channel.lane_ = quiet ? &quiet_ : &bulk_;
+    channel.lane_ = &lane_for(channel, now);
     channel.lane_->splice(channel.lane_->end(), lane, channel.place_);
   }
   if (sent.empty() || sent.back().first != channel.id_) sent.emplace_back(channel.id_, 0);

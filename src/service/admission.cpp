@@ -1,5 +1,8 @@
 #include "service/admission.h"
 
+#include <algorithm>
+#include <utility>
+
 namespace lh {
 namespace {
 
@@ -23,6 +26,7 @@ Admission::Slot::~Slot() {
 }
 
 Admission::Lane::~Lane() {
+  set_owing(false);
   if (!entries_.empty()) admission_.rota_.erase(place_);
 }
 
@@ -49,6 +53,10 @@ bool Admission::Lane::saturated() const {
   return admission_.capacity_.saturated(admission_.scheduler_.now());
 }
 
+void Admission::Lane::set_owing(bool owing) {
+  if (std::exchange(owing_, owing) != owing) owing ? ++admission_.owing_ : --admission_.owing_;
+}
+
 void Admission::Lane::shed() {
   while (delay() >= kLongestWait) run(earliest(), nullptr);
 }
@@ -67,15 +75,19 @@ void Admission::start_soon() {
 
 void Admission::start() {
   const auto may_start = [this] { return !rota_.empty() && running() < limit(); };
-  for (std::size_t started = 0; started < kMostStartsAtOnce && may_start(); ++started) {
-    Lane& lane = *rota_.front();
-    rota_.splice(rota_.end(), rota_, rota_.begin());
+  std::size_t started = 0;
+  for (; started < kMostStartsAtOnce && may_start(); ++started) {
+    const auto next = std::ranges::find_if(rota_, [](Lane* it) { return !it->backed_up_(); });
+    if (next == rota_.end()) break;
+    Lane& lane = **next;
+    rota_.splice(rota_.end(), rota_, next);
     lane.run(lane.entries_.begin(), std::make_unique<Slot>(*this));
   }
   Backlog backlog = rota_.empty() ? Backlog::kCleared : Backlog::kHeldBack;
   if (may_start()) {
     backlog = Backlog::kNoTime;
-    start_soon();
+    // Lanes that are backed up are looked at again by the next tick.
+    if (started == kMostStartsAtOnce) start_soon();
   }
   capacity_.used(scheduler_.now(), running(), backlog);
 }

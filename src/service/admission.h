@@ -36,7 +36,9 @@ class Admission {
 
   class Lane {
    public:
-    explicit Lane(Admission& admission) : admission_(admission) {}
+    // Nothing is started while `backed_up` says that a join could not leave the host.
+    Lane(Admission& admission, std::function<bool()> backed_up)
+        : admission_(admission), backed_up_(std::move(backed_up)) {}
     Lane(const Lane&) = delete;
     Lane& operator=(const Lane&) = delete;
     ~Lane();
@@ -46,6 +48,10 @@ class Admission {
     Duration delay() const;
     // Whether the host has found that it can take no more.
     bool saturated() const;
+    // Its point waits for an answer, or no longer does.
+    void set_owing(bool owing);
+    // How many of the host's points wait for one.
+    std::size_t owing_lanes() const { return admission_.owing_; }
 
    private:
     friend class Admission;
@@ -59,6 +65,8 @@ class Admission {
     void run(Entries::const_iterator entry, std::unique_ptr<Slot> slot);
 
     Admission& admission_;
+    const std::function<bool()> backed_up_;
+    bool owing_ = false;
     Entries entries_;
     // In the rota exactly while it has entries.
     std::list<Lane*>::iterator place_;
@@ -87,6 +95,7 @@ class Admission {
   // When each began.
   std::map<std::uint64_t, Time> running_;
   std::uint64_t next_serial_ = 0;
+  std::size_t owing_ = 0;
   Timer start_;
   Timer tick_;
 };

@@ -8,6 +8,15 @@ namespace {
 
 // No visit waits for an answer, so under load many share a cell.
 constexpr Duration kBatchGap = 20ms;
+// Each point's answers need a cell of their own, so those of hundreds would fill a thin line. Then
+// "busy" waits longer for each further point, and meanwhile the point turns others away by itself.
+constexpr std::size_t kFewPoints = 16;
+constexpr Duration kGapForPoint = 40ms;
+// A point allows a longer silence to a host that has lately answered it late.
+constexpr Duration kLongestSilence = wire::kHostSilence / 2;
+constexpr Duration kLongestSilenceIfSlow = 4s;
+constexpr Duration kLate = 1250ms;
+constexpr Duration kSlowFor = 5s;
 constexpr std::size_t kMostAnswers = 512;
 constexpr std::size_t kMostRefusals = 32;
 static_assert(kMostAnswers * 5 + kMostRefusals * (wire::kMostSealedRefusal + 6) + 16 <=
@@ -57,7 +66,7 @@ Desk::Desk(Scheduler& scheduler, Admission& admission, Receiver& receiver, Point
       receiver_(receiver),
       circuit_(circuit),
       key_(std::move(key)),
-      lane_(admission),
+      lane_(admission, [&circuit] { return circuit.backed_up(); }),
       epoch_(scheduler.now()),
       timed_(epoch_),
       send_(scheduler),
@@ -78,6 +87,8 @@ bool Desk::take(wire::Introductions batch) {
   // The point may not yet have heard of a lower credit.
   if (batch.forwarded.empty() || unanswered_ > std::size_t{1} << highest_credit_) return false;
   if (batch.turned_away > 0) receiver_.note_busy(batch.turned_away);
+  if (!silent_since_) silent_since_ = scheduler_.now();
+  lane_.set_owing(true);
   waiting_at_point_ = batch.waiting;
   earned_ = std::min(earned_ + batch.forwarded.size() + batch.waiting, kMostEarned);
   const Time sent = scheduler_.now() - time_on_the_way(batch.clock_ms);
@@ -106,15 +117,25 @@ void Desk::answer(std::uint32_t number, wire::Verdict verdict) {
   --unanswered_;
   if (verdict == wire::Verdict::kBusy) shed_ = scheduler_.now();
   outbox_.answers.push_back({number, verdict});
-  send_soon();
+  send_soon(verdict == wire::Verdict::kBusy);
 }
 
-void Desk::send_soon() {
+Duration Desk::busy_gap() const {
+  const auto many = static_cast<int>(std::max(lane_.owing_lanes(), kFewPoints) - kFewPoints);
+  return many * kGapForPoint;
+}
+
+void Desk::send_soon(bool may_wait) {
   if (outbox_.answers.size() >= kMostAnswers || outbox_.refusals.size() >= kMostRefusals) {
     return send();
   }
-  if (send_.running()) return;
-  send_.start_at(std::max(scheduler_.now(), sent_ + kBatchGap), [this] { send(); });
+  const Time now = scheduler_.now();
+  Time due = std::max(now, sent_ + kBatchGap);
+  if (may_wait && silent_since_) {
+    const Duration longest = now < slow_until_ ? kLongestSilenceIfSlow : kLongestSilence;
+    due = std::max(due, *silent_since_ + std::min(busy_gap(), longest));
+  }
+  if (due < send_.deadline()) send_.start_at(due, [this] { send(); });
 }
 
 void Desk::send() {
@@ -125,7 +146,11 @@ void Desk::send() {
 }
 
 void Desk::speak() {
-  if (earned_ >= kBeatPrice) {
+  const Time now = scheduler_.now();
+  if (silent_since_ && now - *silent_since_ >= kLate) slow_until_ = now + kSlowFor;
+  silent_since_ = unanswered_ > 0 ? std::optional(now) : std::nullopt;
+  lane_.set_owing(unanswered_ > 0);
+  if (earned_ >= kBeatPrice && busy_gap() <= kBeatGap) {
     beat_.start(kBeatGap, [this] {
       earned_ -= kBeatPrice;
       speak();
@@ -134,7 +159,7 @@ void Desk::speak() {
   outbox_.credit = credit_;
   // A seat then sends visitors to the other points, before this key has to turn them away.
   const bool behind =
-      scheduler_.now() - queued_ < kBehindFor || (key_->leeway && key_->replays.nearly_full());
+      now - queued_ < kBehindFor || (key_->leeway && key_->replays.nearly_full());
   outbox_.load = pressed() ? wire::Load::kFull : (behind ? wire::Load::kBehind : wire::Load::kCalm);
   circuit_.send(wire::encode<wire::FromHost>(std::exchange(outbox_, {})));
 }

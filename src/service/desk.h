@@ -84,7 +84,8 @@ class Desk : public std::enable_shared_from_this<Desk> {
   friend struct Introduction;
   void answer(std::uint32_t number, wire::Verdict verdict);
   Duration time_on_the_way(std::uint32_t clock_ms);
-  void send_soon();
+  Duration busy_gap() const;
+  void send_soon(bool may_wait = false);
   void send();
   void speak();
   void review_credit();
@@ -111,6 +112,10 @@ class Desk : public std::enable_shared_from_this<Desk> {
 
   wire::Answers outbox_;
   Time sent_{};
+  // Since when the point has been owed an answer and has heard nothing.
+  std::optional<Time> silent_since_;
+  // Until then the point knows this host to be slow.
+  Time slow_until_{};
   Timer send_;
   std::size_t earned_ = 0;
   Timer beat_;

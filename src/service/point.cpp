@@ -17,9 +17,7 @@ constexpr Duration kStrainPause = 20s;
 constexpr int kMostPutOff = 8;
 // A slow line is strained for good, and must still be rid of a relay that will not have it.
 constexpr Duration kLongestExcuse = 10min;
-// While circuits are scarce, those who ask most often get them.
-constexpr Duration kUrgentPoll = 400ms;
-constexpr Duration kLeisurelyPoll = 4s;
+constexpr Duration kWaitForStem = 400ms;
 constexpr Duration kUsualDial = 1s;
 // Its own, and one to each directory for the descriptor that lists it.
 constexpr std::size_t kCircuitsForNewPoint = 6;
@@ -64,7 +62,7 @@ void Point::begin(const wire::IntroToken& token, std::optional<Leeway> leeway) {
 
 void Point::wake() {
   // What failed as the network went was not the relay's doing.
-  if (!registered()) strikes_ = 0;
+  if (!registered()) strikes_ = failed_dials_ = 0;
   if (!circuit_ && turn_ == Turn::kNone) dial_soon();
 }
 
@@ -93,32 +91,48 @@ void Point::dial_soon() {
 void Point::give_turn(Turn turn) {
   if (turn_ == Turn::kNone || turn <= turn_) return;
   turn_ = turn;
-  const Time now = context_.scheduler.now();
+  if (turn >= Turn::kUrgent) return line_up();
   const std::size_t circuits = ever_registered_ || at_seat() ? 1 : kCircuitsForNewPoint;
-  timer_.start_at(turn == Turn::kStarting ? now
-                  : turn == Turn::kUrgent ? context_.pace.urgent(now)
-                                          : context_.pace.leisurely(now, circuits),
-                  [this] { dial(); });
+  timer_.start_at(context_.pace.leisurely(context_.scheduler.now(), circuits),
+                  [this] { line_up(); });
 }
 
+// Behind a strained guard, a dial to another point would only wait in the same queue.
 bool Point::hopeful() const {
   return registered() || turn_ >= Turn::kUrgent ||
-         (circuit_ && context_.scheduler.now() < dialled_at_ + kUsualDial);
+         (circuit_ &&
+          (context_.scheduler.now() < dialled_at_ + kUsualDial || context_.network.strained()));
 }
 
-void Point::dial() {
+void Point::line_up() {
   if (turn_ == Turn::kLeisurely && !ever_registered_ && context_.network.strained() &&
       put_off_++ < kMostPutOff) {
     return timer_.start(context_.random.between(kStrainPause / 2, kStrainPause),
-                        [this] { dial(); });
+                        [this] { line_up(); });
   }
+  timer_.stop();
+  place_.emplace(context_.pace.dials(), turn_ == Turn::kUrgent, [this] { dial(); });
+}
+
+// A dial that is slow while the guard is calm waits for a relay further on, which must not be able
+// to hold up the host's other dials.
+void Point::review_place() {
+  place_review_.start(kUsualDial,
+                      [this] { context_.network.strained() ? review_place() : place_.reset(); });
+}
+
+void Point::dial() {
   if (!context_.network.can_dial()) {
-    const Duration pause = turn_ >= Turn::kUrgent ? kUrgentPoll : kLeisurelyPoll;
-    return timer_.start(context_.random.between(pause / 2, pause), [this] { dial(); });
+    return timer_.start(context_.random.between(kWaitForStem / 2, kWaitForStem),
+                        [this] { dial(); });
   }
   put_off_ = 0;
   turn_ = Turn::kNone;
-  if (!context_.network.online()) return dial_soon();
+  if (!context_.network.online()) {
+    place_.reset();
+    return dial_soon();
+  }
+  review_place();
   dialled_at_ = context_.scheduler.now();
   circuit_ = context_.network.dial(relay_);
   circuit_->on_open = [this] {
@@ -140,6 +154,9 @@ void Point::hear(ByteSpan message) {
     return desk_->take(std::move(*batch)) ? on_introductions(count) : lose();
   }
   timer_.stop();
+  place_review_.stop();
+  place_.reset();
+  failed_dials_ = 0;
   desk_ = std::make_shared<Desk>(context_.scheduler, context_.admission, context_.receiver,
                                  *circuit_, key_);
   offer_early_key();
@@ -158,6 +175,9 @@ void Point::lose() {
     // One that has never worked is not worth a second try while there are others.
     strikes_ += registered() ? 1 : (ever_registered_ ? 2 : kFailing);
   }
+  if (!registered()) ++failed_dials_;
+  place_review_.stop();
+  place_.reset();
   desk_.reset();
   circuit_.reset();
   open_ = false;
@@ -166,8 +186,9 @@ void Point::lose() {
   if (strikes_ < kFailing && !excused) {
     dial_soon();
   } else {
+    const int doublings = (excused ? std::max(strikes_, failed_dials_) : strikes_) / 2;
     const Duration pause =
-        std::max(doubled(250ms, strikes_ / 2, kLongestPause), excused ? kOfflinePause : 0s);
+        std::max(doubled(250ms, doublings, kLongestPause), excused ? kOfflinePause : 0s);
     timer_.start(context_.random.between(pause / 2, pause), [this] { dial_soon(); });
   }
   on_change();

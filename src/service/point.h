@@ -70,7 +70,9 @@ class Point {
   void begin(const wire::IntroToken& token, std::optional<Leeway> leeway);
   bool at_seat() const { return key_->leeway.has_value(); }
   void dial_soon();
+  void line_up();
   void dial();
+  void review_place();
   void hear(ByteSpan message);
   void lose();
 
@@ -92,6 +94,11 @@ class Point {
   Time excused_until_ = Time::max();
   int put_off_ = 0;
   int strikes_ = 0;
+  // Since it was last registered, whether or not they were excused.
+  int failed_dials_ = 0;
+  // In DialPace::dials.
+  std::optional<Turnstile::Turn> place_;
+  Timer place_review_{context_.scheduler};
   Timer timer_;
 };
 

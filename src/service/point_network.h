@@ -11,6 +11,8 @@ class PointCircuit {
   virtual ~PointCircuit() = default;
   // After `on_open`.
   virtual void send(ByteSpan message) = 0;
+  // Whether its link has a queue already, in which a join would only wait.
+  virtual bool backed_up() const { return false; }
 
   // The point has answered wire::Attend.
   Callback<> on_open;
