@@ -16,7 +16,7 @@ constexpr Duration kLongestSilence = 15s;
 constexpr Duration kSurprise = 200ms;
 constexpr Duration kLagging = 40ms;
 constexpr std::uint32_t kPingNumbers = 1 << 30;
-constexpr std::uint32_t kLastId = 0xffff'fff0;
+static_assert(kPingNumbers < ProxyWindow::kFirstPing);
 
 }  // namespace
 
@@ -33,6 +33,14 @@ Link::~Link() {
   while (!channels_.empty()) detach(*channels_.begin()->second);
 }
 
+// In a congested network a dial needs longer than usual, and one that is given up and begun again
+// has cost a dozen packets for nothing. A node that hears nobody may be cut off instead, and then a
+// fresh dial finds its way back sooner.
+Duration Link::dial_limit() const {
+  const bool connected = links_.loop_.now() < links_.last_heard_ + kLongestSilence;
+  return connected && links_.silent_.contains(*peer_) ? kLongestSilence : stretched(kDialLimit);
+}
+
 void Link::dial(std::vector<Endpoint> addresses) {
   const Endpoint address = addresses.front();
   addresses.erase(addresses.begin());
@@ -40,7 +48,7 @@ void Link::dial(std::vector<Endpoint> addresses) {
     addresses.empty() ? close(cause) : dial(addresses);
   };
   asked_at_ = links_.loop_.now();
-  silence_.start(stretched(kDialLimit), [failed] { failed(Cause::kSilent); });
+  silence_.start(dial_limit(), [failed] { failed(Cause::kSilent); });
   const auto done = [this, failed](std::optional<LinkHandshake::Result> result) {
     if (!result) {
       links_.versions_.dial_failed(handshake_->peer_version(), links_.loop_.now());
@@ -62,6 +70,7 @@ void Link::dial(std::vector<Endpoint> addresses) {
                    ? std::make_unique<LinkHandshake>(*options.route, own, *peer_, address, done)
                    : std::make_unique<LinkHandshake>(links_.loop_, own, *peer_, address,
                                                      options.source, done);
+  handshake_->on_sent = std::bind_front(&Links::count_handshake, &links_);
 }
 
 void Link::accept(std::unique_ptr<Socket> socket) {
@@ -77,10 +86,23 @@ void Link::accept(std::unique_ptr<Socket> socket) {
     start(std::move(*result));
   };
   handshake_ = std::make_unique<LinkHandshake>(*links_.identity_, std::move(socket), done);
+  handshake_->on_sent = std::bind_front(&Links::count_handshake, &links_);
+  handshake_->await_turn = [this](const Task& answer) {
+    const auto wait = links_.turn_to_answer();
+    if (wait == 0s) return answer();
+    silence_.start(wait.value_or(0s), [=, this] {
+      if (!wait) return close();
+      silence_.start(kAcceptLimit, [this] { close(); });
+      answer();
+    });
+  };
 }
 
 void Link::start(LinkHandshake::Result result) {
   stream_ = std::make_unique<FrameStream>(std::move(result.socket), std::move(result.ciphers));
+  const Links::Options& options = links_.options_;
+  if (dialled_ ? options.route != nullptr && !options.route->is_direct() : options.behind_proxy)
+    proxy_window_ = std::make_unique<ProxyWindow>();
   transcript_ = result.transcript;
   handshake_.reset();
   await_cells();
@@ -104,7 +126,9 @@ void Link::close(Cause cause) {
   for (const auto& done : std::exchange(probes_, {})) done(false);
 }
 
-bool Link::can_open() const { return next_id_ < kLastId && channels_.size() < Links::kMostPerLink; }
+bool Link::has_ids_left() const { return next_id_ < links_.options_.channel_ids; }
+
+bool Link::can_open() const { return has_ids_left() && channels_.size() < Links::kMostPerLink; }
 
 std::unique_ptr<Channel> Link::open(Topic topic) {
   auto channel = std::make_unique<Channel>(this, next_id_, topic);
@@ -171,7 +195,7 @@ void Link::ping() {
 }
 
 void Link::heard() {
-  last_heard_ = links_.loop_.now();
+  links_.last_heard_ = last_heard_ = links_.loop_.now();
   silence_.stop();
   pinged_ = false;
   if (claimed_) {

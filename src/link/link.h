@@ -5,6 +5,7 @@
 #include "link/flight.h"
 #include "link/frame_stream.h"
 #include "link/link_handshake.h"
+#include "link/proxy_window.h"
 #include "wire/link.h"
 
 namespace lh {
@@ -30,6 +31,7 @@ class Link final : public Flight::Member, public std::enable_shared_from_this<Li
   bool established() const { return stream_ != nullptr; }
   // Of its handshake. Zeros until it is established.
   const Digest& transcript() const { return transcript_; }
+  bool has_ids_left() const;
   bool can_open() const;
   std::unique_ptr<Channel> open(Topic topic);
   void probe(std::function<void(bool)> done);
@@ -67,6 +69,7 @@ class Link final : public Flight::Member, public std::enable_shared_from_this<Li
   };
   using Sent = std::vector<std::pair<std::uint32_t, std::size_t>>;
 
+  Duration dial_limit() const;
   void start(LinkHandshake::Result result);
   void await_answer();
   void time_round_trip();
@@ -98,6 +101,7 @@ class Link final : public Flight::Member, public std::enable_shared_from_this<Li
   void send_notices();
   Duration delay() const;
   static bool is_quiet(const Channel& channel, Time now);
+  bool window_is_full() const { return proxy_window_ && proxy_window_->full(); }
   Channel::Lane& lane_for(const Channel& channel, Time now);
   void join_lane(Channel& channel);
   static void leave_lane(Channel& channel);
@@ -132,6 +136,8 @@ class Link final : public Flight::Member, public std::enable_shared_from_this<Li
 
   std::unique_ptr<LinkHandshake> handshake_;
   std::unique_ptr<FrameStream> stream_;
+  // Null unless the socket ends at a proxy.
+  std::unique_ptr<ProxyWindow> proxy_window_;
   Digest transcript_;
   std::optional<NodeId> claimed_;
   std::size_t buffered_ = 0;

@@ -77,11 +77,16 @@ void LinkHandshake::read_greeting() {
   if (peer_version_ != wire::kLinkVersion) return refuse();
   if (received_[1] == kNamed) {
     receive(kPrefixSize + noise::kKemKeyOverhead + noise::kIkOverhead + sizeof(NodeId),
-            [this] { answer(noise::Pattern::kIk); });
+            [this] { answer_in_turn(noise::Pattern::kIk); });
   } else {
     receive(kPrefixSize + noise::kKemKeyOverhead + noise::kNkOverhead,
-            [this] { answer(noise::Pattern::kNk); });
+            [this] { answer_in_turn(noise::Pattern::kNk); });
   }
+}
+
+void LinkHandshake::answer_in_turn(noise::Pattern pattern) {
+  // The answer may destroy this.
+  std::exchange(await_turn, nullptr)([this, pattern] { answer(pattern); });
 }
 
 void LinkHandshake::answer(noise::Pattern pattern) {
@@ -117,7 +122,10 @@ void LinkHandshake::refuse() {
 }
 
 // A new connection always has room for one small message.
-bool LinkHandshake::send(ByteSpan bytes) { return socket_->write(bytes).size == bytes.size(); }
+bool LinkHandshake::send(ByteSpan bytes) {
+  on_sent(bytes.size());
+  return socket_->write(bytes).size == bytes.size();
+}
 
 void LinkHandshake::finish(std::optional<Result> result) {
   socket_.reset();

@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "base/callback.h"
 #include "crypto/noise.h"
 #include "link/route.h"
 #include "runtime/loop.h"
@@ -41,10 +42,16 @@ class LinkHandshake {
   static constexpr std::uint8_t kHungUp = 0;
   std::optional<std::uint8_t> peer_version() const { return peer_version_; }
 
+  // That many bytes have left.
+  Callback<std::size_t> on_sent;
+  // Runs the task when a whole greeting may be answered, unless this has been destroyed by then.
+  std::function<void(const Task&)> await_turn = [](const Task& answer) { answer(); };
+
  private:
   void greet(const NodeId& peer);
   void read_reply(const noise::Initiator& initiator);
   void read_greeting();
+  void answer_in_turn(noise::Pattern pattern);
   void answer(noise::Pattern pattern);
   // Runs `then` once `size` bytes in all have arrived.
   void receive(std::size_t size, const Task& then);

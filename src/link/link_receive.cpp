@@ -103,6 +103,7 @@ bool Link::receive_notice(Notice notice) {
   if (notice.channel == 0) {
     if (notice.cells == wire::kNoPing) return false;
     if (wire::is_ping(notice.cells)) notify({0, wire::pong_for(notice.cells)});
+    if (proxy_window_ && proxy_window_->hear(notice.cells, last_heard_)) links_.line_up(*this);
     // A pong that was read before its ping was made is a peer's guess.
     if (notice.cells == wire::pong_for(ping_) && last_heard_ >= asked_at_ &&
         std::exchange(timing_, false)) {

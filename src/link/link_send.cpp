@@ -123,12 +123,14 @@ void Link::write_header(Channel& channel) {
 }
 
 bool Link::has_cells() const {
-  return established() && !closed_ && !stream_->blocked() &&
-         !(last_words_.empty() && !notices_due_ && first_.empty() && quiet_.empty() && bulk_.empty());
+  if (!established() || closed_ || stream_->blocked()) return false;
+  const bool waiting = !first_.empty() || !quiet_.empty() || !bulk_.empty();
+  return !last_words_.empty() || notices_due_ || (waiting && !window_is_full());
 }
 
 bool Link::backed_up() const {
-  return established() && stream_->blocked() && first_.size() + quiet_.size() >= kCrowd;
+  return established() && (stream_->blocked() || window_is_full()) &&
+         first_.size() + quiet_.size() >= kCrowd;
 }
 
 Tracer::Label Link::take_notices(MutableBytes cell) {
@@ -160,6 +162,7 @@ std::optional<Tracer::Label> Link::take_cell(MutableBytes into, Order order, Sen
     return label;
   }
   if (notices_.size() > wire::kNoticesInFrame) return take_notices(into);
+  if (window_is_full()) return std::nullopt;
   Channel::Lane& prompt = first_.empty() ? quiet_ : first_;
   const bool bulk = order != Order::kQuietOnly && !bulk_.empty() &&
                     (order == Order::kBulkFirst || prompt.empty() || ++turn_ % kBulkShare == 0);
@@ -174,6 +177,10 @@ std::optional<Tracer::Label> Link::take_cell(MutableBytes into, Order order, Sen
   --channel.credit_;
   links_.lag_.count_cell(bulk);
   const Time now = links_.turn_began_;
+  if (const auto ping = proxy_window_ ? proxy_window_->send(now) : std::nullopt) {
+    notify_in_passing({0, *ping});
+    notices_due_ = true;
+  }
   channel.busy_until_ = std::clamp(channel.busy_until_, now, now + 4 * kQuietBurst) + kCellCost;
   if (channel.sent_in_a_row_ < kQuietCells) ++channel.sent_in_a_row_;
   if (channel.queue_.empty()) channel.sent_in_a_row_ = 0;

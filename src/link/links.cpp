@@ -107,7 +107,10 @@ std::vector<Endpoint> Links::allowed_addresses(const Peer& peer) const {
 }
 
 Link* Links::link_to(const Peer& peer) {
-  if (const auto found = by_peer_.find(peer.id); found != by_peer_.end()) return found->second;
+  if (const auto found = by_peer_.find(peer.id); found != by_peer_.end()) {
+    if (found->second->has_ids_left()) return found->second;
+    by_peer_.erase(found);  // Its channels go on.
+  }
   const std::vector<Endpoint> addresses = allowed_addresses(peer);
   Link* link = addresses.empty() ? nullptr : add_link(peer.id);
   if (link == nullptr) return nullptr;

@@ -38,6 +38,10 @@ class Links {
     Duration longest_idle = 70min;
     // If set, it makes every connection, and says which may be made.
     Route* route = nullptr;
+    // The connections that it accepts come from a proxy on this machine.
+    bool behind_proxy = false;
+    // A link that has used the ids up to this one gives way to a new link.
+    std::uint32_t channel_ids = 0xffff'fff0;
   };
 
   // Channels.
@@ -79,7 +83,7 @@ class Links {
   // If dials fail because peers speak another version of the protocol, a sentence that says so.
   const std::optional<std::string>& version_trouble() const { return versions_.trouble(); }
 
-  // Bytes of frames on all links, since the start.
+  // Bytes of frames, and of the handshakes sent, on all links, since the start.
   struct Traffic {
     std::uint64_t sent = 0;
     std::uint64_t received = 0;
@@ -111,6 +115,9 @@ class Links {
   bool may_send(Link& link);
   void join_line(Link& link);
   void flush();
+  void count_handshake(std::size_t bytes);
+  // How long the answer to a greeting must wait. Nothing if its sender would have given up.
+  std::optional<Duration> turn_to_answer();
   std::size_t write_round(std::size_t most, std::size_t each, Link::Order order);
   static MutableBytes scratch();
 
@@ -151,6 +158,8 @@ class Links {
   std::unordered_multimap<NodeId, Link*, KeyedHash> named_;
   // Peers whose last link ended in silence, and when.
   HashMap<NodeId, Time> silent_;
+  // On any link.
+  Time last_heard_ = Time::min();
   // Links from each public network address, by its keyed hash.
   HashMap<std::size_t, std::size_t> by_origin_;
 
@@ -168,6 +177,10 @@ class Links {
   // The cells that may be sent, under a bandwidth limit.
   static std::optional<Allowance<>> allowance_for(std::uint64_t bandwidth);
   std::optional<Allowance<>> allowance_ = allowance_for(options_.bandwidth);
+  static std::optional<Allowance<>> answers_for(std::uint64_t bandwidth);
+  std::optional<Allowance<>> answers_ = answers_for(options_.bandwidth);
+  // Of handshakes: what has yet to add up to a cell.
+  std::size_t unspent_bytes_ = 0;
   Timer pace_{loop_};
   Timer tidy_{loop_};
   Timer sweep_{loop_};

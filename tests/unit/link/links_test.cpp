@@ -252,6 +252,48 @@ TEST_F(LinksTest, BandwidthIsALimitAndQuietChannelsPassBulkOnes) {
   EXPECT_GE(in_seconds(loop_.now() - start), 600.0 * kCellSize / kRate - 0.1);
 }
 
+TEST_F(LinksTest, AnswersToGreetingsAreCountedAndKeepToTheBandwidth) {
+  constexpr std::size_t kRate = 50'000;
+  constexpr std::size_t kDials = 40;
+  constexpr std::size_t kAnswerSize = 1100;
+  Echo echo(loop_, {.bandwidth = kRate});
+  const Time start = loop_.now();
+  std::list<Links> clients;
+  while (clients.size() < kDials) {
+    Links& links = clients.emplace_back(loop_, Links::Options{});
+    std::ignore = links.open(echo.peer, Topic::kCatchUp);
+  }
+  const auto linked = [&](const Links& links) { return links.round_trip(echo.peer.id).has_value(); };
+  ASSERT_TRUE(run_until(loop_, [&] { return std::ranges::count_if(clients, linked) >= 30; }));
+  EXPECT_GE(in_seconds(loop_.now() - start), 30.0 * kAnswerSize / kRate);
+  EXPECT_GE(echo.links.traffic().sent, 30 * kAnswerSize);
+}
+
+TEST_F(LinksTest, ALinkThatHasUsedItsChannelIdsIsReplacedAndKeepsItsChannels) {
+  Echo echo(loop_);
+  Links links(loop_, {.channel_ids = 8});
+  std::list<Caller> callers;
+  while (callers.size() < 10) {
+    callers.emplace_back(links, echo.peer);
+    for (Caller& caller : callers) {
+      caller.received.clear();
+      caller.send({});
+      ASSERT_TRUE(run_until(loop_, [&] { return caller.closed || !caller.received.empty(); }));
+      ASSERT_FALSE(caller.closed);
+    }
+  }
+  EXPECT_EQ(links.link_count(), 3U);
+}
+
+TEST_F(LinksTest, ALinkBehindAProxyCarriesMoreThanItsWindow) {
+  Echo echo(loop_, {.behind_proxy = true});
+  Caller caller(client_, echo.peer);
+  const Bytes message = noise_of(3'000'000);
+  caller.send(message);
+  ASSERT_TRUE(run_until(loop_, [&] { return !caller.received.empty(); }));
+  EXPECT_TRUE(caller.received.front() == message);
+}
+
 // Quiet channels that keep a queue standing, as handshakes do at a relay that is at its limit.
 struct Crowd {
   Crowd(Links& links, const Peer& peer, std::size_t size) {
