@@ -1,0 +1,71 @@
+"""Hosts and networks that are offered more than their lines carry, in the seeded simulation."""
+
+import json
+import subprocess
+
+import pytest
+from harness.program import BINARY
+
+
+def simulate(tmp_path, scenario, seed=1):
+    file = tmp_path / "scenario.toml"
+    file.write_text(scenario)
+    words = [BINARY.parent / "tools/simulate", file, f"--seed={seed}"]
+    result = subprocess.run(words, capture_output=True, text=True, timeout=1500)
+    assert result.stdout, result.stderr
+    return json.loads(result.stdout)
+
+
+def one_host(line, duration_s, more):
+    return f"""
+        duration_s = {duration_s}
+        warm_up_s = 45
+        lead_in_s = 3
+        machines = [
+          {{ name = "authority", authorities = 1 }},
+          {{ name = "relays", count = 24, relays = 24 }},
+          {{ name = "host", hosts = 1, queue_ms = 200, {line} }},
+          {{ name = "clients", clients = 200, wrong_clocks = 0 }},
+        ]
+        {more}
+    """
+
+
+def visits(rate, **more):
+    times = "".join(f", {key} = {json.dumps(value)}" for key, value in more.items())
+    return f'{{ kind = "visits", rate = {rate}, sizes = [1000], weights = [1]{times} }}'
+
+
+def thin(up_mbit):
+    return f'{{ kind = "line", machines = "host", up_mbit = {up_mbit}, down_mbit = 8, at_s = 0 }}'
+
+
+def test_300_services_on_a_thin_line_come_back_after_an_outage(tmp_path):
+    cut = '{ kind = "cut", machines = "host", at_s = 5, until_s = 25, apart = false }'
+    more = f"traffic = [{visits(3, at_s=70)}]\nfaults = [{thin(1)}, {cut}]"
+    seen = simulate(tmp_path, one_host("services = 300", 90, more))["groups"]["all"]
+    assert seen["served"] == seen["started"] > 30, seen
+
+
+def test_300_services_start_on_a_thin_line(tmp_path):
+    line = "services = 300, up_mbit = 1, down_mbit = 8"
+    seen = simulate(tmp_path, one_host(line, 200, f"traffic = [{visits(2, at_s=180)}]"))
+    assert seen["groups"]["all"]["served"] == seen["groups"]["all"]["started"] > 20, seen["groups"]
+
+
+def test_a_crowd_over_many_services_is_served_or_told_busy(tmp_path):
+    more = f"traffic = [{visits(40, at_s=2)}]\nfaults = [{thin(1)}]"
+    seen = simulate(tmp_path, one_host("services = 50", 12, more))["groups"]["all"]
+    assert set(seen["outcomes"]) == {"busy"} and seen["served"] > 50, seen
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+def test_a_flooded_host_on_a_thin_line_answers_each_introduction_once(tmp_path, seed):
+    flood = '{ kind = "flood", from = "clients", rate = 200, count = 8 }'
+    line = "services = 1, up_mbit = 0.5, down_mbit = 8"
+    report = simulate(tmp_path, one_host(line, 25, f"traffic = [{visits(1)}, {flood}]"), seed)
+    ledger = report["floods"]["flood"]
+    assert report["promises"]["replies"]["broken"] == 0, report["promises"]
+    assert ledger["balanced"] and ledger["served"] > 100, ledger
+    assert ledger["gone"] + ledger["repeated"]["gone"] == 0, ledger
+    assert set(report["groups"]["all"]["outcomes"]) <= {"busy"}
