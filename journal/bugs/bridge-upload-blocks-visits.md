@@ -7,4 +7,4 @@ the same, with the queue at the bridge.
 
 **Cause, fix and cost** are those of [the bridged host](bridged-host-offline-in-download.md). A bridge keeps the window for its direction.
 
-**Test.** `ProxyWindowTest.*`, `test_thin_bridges.py`.
+**Test.** `ProxyWindowTest.*`, `test_guide_blocked.py::test_behind_bridges_a_download_on_a_thin_line_keeps_nobody_out`.

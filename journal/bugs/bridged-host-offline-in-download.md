@@ -12,4 +12,4 @@ the cells show what has arrived and how late. The peer answers them as any ping,
 
 **Cost.** One pong for each 8 cells on a thin line, and far fewer on a fast one. From the pings a guard can tell that a user has a proxy.
 
-**Test.** `ProxyWindowTest.*`, `test_thin_bridges.py`.
+**Test.** `ProxyWindowTest.*`, `test_guide_blocked.py::test_behind_bridges_a_download_on_a_thin_line_keeps_nobody_out`.

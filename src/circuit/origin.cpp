@@ -345,11 +345,20 @@ void Origin::hurry() {
 }
 
 void Origin::check_ready() {
+  for (const Colour colour : kColours) {
+    const bool ready = !trouble(colour);
+    if (!std::exchange(of_colour(colours_ready_, colour), ready) && ready) on_colour_ready(colour);
+  }
   const bool ready = !trouble();
   if (!std::exchange(ready_, ready) && ready) on_ready();
 }
 
 std::optional<std::string> Origin::trouble() const {
+  const auto amber = trouble(Colour::kAmber);
+  return amber ? amber : trouble(Colour::kBlue);
+}
+
+std::optional<std::string> Origin::trouble(Colour colour) const {
   if (!follower_->answered())
     return with_advice(follower_->trouble().value_or("no guard has answered"));
   if (roster_.periods().empty()) {
@@ -357,13 +366,11 @@ std::optional<std::string> Origin::trouble() const {
   }
   if (!has_pins_ && pins_file_ && pins_file_->failure()) return pins_file_->failure();
   if (!has_pins_ && saving_pins_) return "it is storing its first guards";
-  for (const Colour colour : kColours) {
-    if (guards_.none_answers(colour)) {
-      return with_advice(
-          fmt::format("no {} guard answers; check this machine's connection", name_of(colour)));
-    }
-    if (!of_colour(stems_, colour).works()) return "no circuit could be built yet";
+  if (guards_.none_answers(colour)) {
+    return with_advice(
+        fmt::format("no {} guard answers; check this machine's connection", name_of(colour)));
   }
+  if (!of_colour(stems_, colour).works()) return "no circuit could be built yet";
   return std::nullopt;
 }
 

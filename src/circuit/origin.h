@@ -59,8 +59,11 @@ class Origin {
   void hurry();
   // Whether it has a roster and a stem of each colour that it needs; if not, why not.
   std::optional<std::string> trouble() const;
+  // The same, for one colour alone.
+  std::optional<std::string> trouble(Colour colour) const;
   // Trouble has ended: at the start, after an outage, or after waking from sleep.
   Callback<> on_ready;
+  Callback<Colour> on_colour_ready;
   // A guard has answered. The time covers every queue in this node and at its guard.
   Callback<Colour, Duration> on_guard_timed;
   // A second hop has answered, that much later than first hops do.
@@ -166,6 +169,7 @@ class Origin {
   std::array<std::vector<NodeId>, 2> banned_;
   RosterView::Subscription subscription_;
   bool ready_ = false;
+  std::array<bool, 2> colours_ready_{};
   std::uint64_t stems_started_ = 0;
   // A host's, for each colour: the other colour's guard must not learn when there are visitors.
   struct Heartbeat {

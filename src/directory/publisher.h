@@ -45,7 +45,7 @@ class Publisher {
   void stop();
   // Publishes a new revision now. `done` gets nothing if it is not acknowledged within 20 s.
   void publish_now(std::function<void(std::optional<Acknowledgement>)> done);
-  // The network is back (Origin::on_ready): try again without waiting.
+  // The network is back (Origin::on_colour_ready): try again without waiting.
   void retry();
   // Another host may have published: ask every directory what it holds.
   void audit();

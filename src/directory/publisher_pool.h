@@ -5,8 +5,8 @@
 
 namespace lh {
 
-// What a host's publishers of one colour share. It paces them, so that thousands of services do not all ask for
-// circuits at once, however slow the network is. It must outlive them.
+// What a host's publishers of one colour share. It paces them, so that thousands of services do not
+// all ask for circuits at once, however slow the network is. It must outlive them.
 class PublisherPool {
  public:
   PublisherPool(Scheduler& scheduler, Random& random, RosterRings& rings,

@@ -38,7 +38,10 @@ NodeKey bridge_key(const Path& state, Colour colour) {
 BridgeRelay::BridgeRelay(Loop& loop, const Options& options)
     : key_(bridge_key(options.state, options.colour)),
       id_(key_.public_key()),
-      links_(loop, {.identity = key_, .bandwidth = options.bandwidth, .memory = kMemory}),
+      links_(loop, {.identity = key_,
+                    .bandwidth = options.bandwidth,
+                    .memory = kMemory,
+                    .behind_proxy = true}),
       roster_(loop, options.network, options.state),
       follower_(loop, links_, roster_, random_, {.fallbacks = options.network.fallbacks}),
       feed_(loop, links_, roster_),

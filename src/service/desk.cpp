@@ -86,7 +86,9 @@ bool Desk::take(wire::Introductions batch) {
   unanswered_ += batch.forwarded.size();
   // The point may not yet have heard of a lower credit.
   if (batch.forwarded.empty() || unanswered_ > std::size_t{1} << highest_credit_) return false;
-  if (batch.turned_away > 0) receiver_.note_busy(batch.turned_away);
+  // A point gives its count only with the next introduction, however long that takes to come.
+  const bool lately = scheduler_.now() - std::max(timed_, sent_) <= kPressedFor;
+  if (batch.turned_away > 0) receiver_.note_busy(batch.turned_away, lately);
   if (!silent_since_) silent_since_ = scheduler_.now();
   lane_.set_owing(true);
   waiting_at_point_ = batch.waiting;
@@ -158,8 +160,7 @@ void Desk::speak() {
   }
   outbox_.credit = credit_;
   // A seat then sends visitors to the other points, before this key has to turn them away.
-  const bool behind =
-      now - queued_ < kBehindFor || (key_->leeway && key_->replays.nearly_full());
+  const bool behind = now - queued_ < kBehindFor || (key_->leeway && key_->replays.nearly_full());
   outbox_.load = pressed() ? wire::Load::kFull : (behind ? wire::Load::kBehind : wire::Load::kCalm);
   circuit_.send(wire::encode<wire::FromHost>(std::exchange(outbox_, {})));
 }

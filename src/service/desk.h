@@ -56,8 +56,8 @@ class Receiver {
   virtual ~Receiver() = default;
   // Answering kBusy says that the service has no room of its own, and lowers the credit.
   virtual void receive(Introduction introduction) = 0;
-  // A point has told that many visitors that the service is busy.
-  virtual void note_busy(std::size_t /*visitors*/) {}
+  // A point has told that many visitors that the service is busy, maybe long ago.
+  virtual void note_busy(std::size_t /*visitors*/, bool /*lately*/) {}
   // For a new early key. Nothing if no early data is wanted.
   virtual std::optional<wire::EarlyStamp> early_stamp() const = 0;
 };

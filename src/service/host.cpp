@@ -64,20 +64,18 @@ Host::Host(Loop& loop, const Options& options)
                      .route = options.route,
                      .new_addresses = options.new_addresses}),
       rings_(origin_.roster(), [this] { origin_.refresh_roster(); }),
-      publishers_(loop, origin_.random(), rings_),
+      upkeep_{{{origin_, rings_, Colour::kAmber}, {origin_, rings_, Colour::kBlue}}},
       admission_(loop),
-      commons_{origin_,        publishers_,          admission_,
-               DialPace(loop), SessionCommons(loop), options.points_at_seats},
+      commons_{origin_, upkeep_, admission_, SessionCommons(loop), options.points_at_seats},
       drain_(loop),
       reminder_(loop),
       pulse_(loop) {
-  commons_.pace.is_calm = publishers_.is_calm = [this] {
-    return !origin_.strained(Colour::kAmber) && !origin_.strained(Colour::kBlue);
-  };
   origin_.on_guard_timed = std::bind_front(&Admission::reached_guard, &admission_);
   origin_.on_vanguard_timed = std::bind_front(&Admission::reached_vanguard, &admission_);
-  origin_.on_ready = [this] {
-    for (auto& [name, entry] : services_) entry.service->wake();
+  origin_.on_colour_ready = [this](Colour colour) {
+    for (auto& [name, entry] : services_) {
+      if (colour_of(entry.service->key()) == colour) entry.service->wake();
+    }
   };
   origin_.on_settled_changed = [this] {
     // Most entries change nothing, and thousands of services need not hear of those.

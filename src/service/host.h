@@ -56,7 +56,9 @@ class Host {
   void drain(Duration longest, const Task& done);
   Json status() const;
   // Of all services, since the start.
-  std::uint64_t descriptors_published() const { return publishers_.begun(); }
+  std::uint64_t descriptors_published() const {
+    return upkeep_.front().publishers.begun() + upkeep_.back().publishers.begun();
+  }
 
   // A visit to that service would now work, for the first time.
   Callback<const std::string&, const ServiceKey&> on_reachable;
@@ -95,7 +97,7 @@ class Host {
   std::chrono::seconds period_length_;
   Origin origin_;
   RosterRings rings_;
-  PublisherPool publishers_;
+  std::array<Upkeep, 2> upkeep_;
   Admission admission_;
   HostCommons commons_;
   std::map<std::string, Entry> services_;

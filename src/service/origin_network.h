@@ -10,7 +10,7 @@ class OriginNetwork final : public PointNetwork {
  public:
   OriginNetwork(Origin& origin, Colour colour) : origin_(origin), colour_(colour) {}
 
-  bool online() const override { return !origin_.trouble(); }
+  bool online() const override { return !origin_.trouble(colour_); }
   bool strained() const override { return origin_.strained(colour_); }
   bool can_dial() override { return origin_.can_spare_stem(colour_); }
   std::optional<NodeId> pick(const std::vector<NodeId>& taken) override;

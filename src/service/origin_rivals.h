@@ -17,7 +17,7 @@ class OriginRivals final : public RivalPort {
   OriginRivals(Origin& origin, RosterRings& rings, const Identity& identity)
       : origin_(origin), rings_(rings), identity_(identity) {}
 
-  bool online() const override { return !origin_.trouble(); }
+  bool online() const override { return !origin_.trouble(colour_of(identity_.key())); }
   Duration patience() const override;
   void look_up(std::function<void(std::optional<Rival>)> found, Task ended) override;
   std::unique_ptr<Knock> knock(const ListedPoint& point, bool is_private, bool contest) override;

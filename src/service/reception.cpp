@@ -158,8 +158,9 @@ void Reception::arrive(Visit& visit, std::unique_ptr<Circuit> circuit, ByteSpan 
   }
 }
 
-void Reception::note_busy(std::size_t visitors) {
+void Reception::note_busy(std::size_t visitors, bool lately) {
   counts_.busy += visitors;
+  if (!lately) return;
   busy_rate_.count(origin_.loop().now(), static_cast<double>(visitors));
   if (visitors > 0) last_busy_ = origin_.loop().now();
 }
@@ -175,7 +176,7 @@ void Reception::refuse(Visit& visit, Reason reason) {
   wire::Refusal refusal{.reason = reason};
   if (reason == Reason::kBusy) {
     refusal.retry_after = kBusyPause;
-    note_busy(1);
+    note_busy(1, true);
   }
   visit.introduction.refuse(visit.handshake->refuse(refusal));
   visits_.remove(visit);

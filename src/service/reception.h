@@ -44,7 +44,7 @@ class Reception final : public Receiver {
     std::uint64_t busy = 0;
   };
   const Counts& counts() const { return counts_; }
-  void note_busy(std::size_t visitors) override;
+  void note_busy(std::size_t visitors, bool lately) override;
   bool overloaded() const;
 
  private:

@@ -43,12 +43,12 @@ Service::Service(HostCommons& commons, const Identity& identity, const ServiceCo
     : commons_(commons),
       origin_(commons.origin),
       identity_(identity),
-      rivals_(origin_, commons.publishers.rings(), identity_),
+      rivals_(origin_, upkeep_.publishers.rings(), identity_),
       succession_(origin_.loop(), origin_.random(), rivals_, config.precedence),
       sessions_(origin_.loop(), origin_.workers(), origin_.random(), commons.sessions),
       reception_(origin_, identity.key(), sessions_),
       network_(origin_, colour_of(identity.key())),
-      publisher_(commons.publishers, publishing(origin_, identity_, succession_)),
+      publisher_(upkeep_.publishers, publishing(origin_, identity_, succession_)),
       look_(origin_.loop()),
       audit_(origin_.loop()),
       audit_turn_(origin_.loop()) {
@@ -102,7 +102,7 @@ void Service::log_role(Succession::Role before) const {
 
 PointContext Service::point_context() {
   return {origin_.loop(), origin_.random(), commons_.admission,
-          commons_.pace,  network_,         reception_};
+          upkeep_.pace,  network_,         reception_};
 }
 
 void Service::keep_seat_points() {
@@ -112,7 +112,7 @@ void Service::keep_seat_points() {
   }
   if (seat_points_) return seat_points_->follow_publisher();
   if (!serving() || !publisher_.status().findable) return;
-  seat_points_.emplace(point_context(), origin_, commons_.publishers.rings(), identity_, publisher_,
+  seat_points_.emplace(point_context(), origin_, upkeep_.publishers.rings(), identity_, publisher_,
                        seats_free_at_);
 }
 
@@ -177,7 +177,7 @@ void Service::was_absent() {
 Time Service::audit_in_turn() {
   if (!audit_turn_.running()) {
     const std::size_t seats = origin_.roster()->parameters().seats();
-    audit_turn_.start_at(commons_.pace.leisurely(origin_.loop().now(), seats),
+    audit_turn_.start_at(upkeep_.pace.leisurely(origin_.loop().now(), seats),
                          [this] { audit_soon(); });
   }
   return audit_turn_.deadline();

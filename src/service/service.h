@@ -11,12 +11,22 @@
 
 namespace lh {
 
+// Paces the upkeep of a host's services of one colour, by what that colour's guard alone shows.
+struct Upkeep {
+  Upkeep(Origin& origin, RosterRings& rings, Colour colour)
+      : publishers(origin.loop(), origin.random(), rings), pace(origin.loop()) {
+    pace.is_calm = publishers.is_calm = [&origin, colour] { return !origin.strained(colour); };
+  }
+  PublisherPool publishers;
+  DialPace pace;
+};
+
 // All that a host's services share. Beyond guards and unused stems, it only divides up the machine.
 struct HostCommons {
   Origin& origin;
-  PublisherPool& publishers;
+  // By colour.
+  std::array<Upkeep, 2>& upkeep;
   Admission& admission;
-  DialPace pace;
   SessionCommons sessions;
   // See Host::Options.
   bool points_at_seats = true;
@@ -82,6 +92,7 @@ class Service {
   HostCommons& commons_;
   Origin& origin_;
   Identity identity_;
+  Upkeep& upkeep_ = commons_.upkeep.at(static_cast<std::size_t>(colour_of(key())));
   Readers readers_;
   OriginRivals rivals_;
   Succession succession_;

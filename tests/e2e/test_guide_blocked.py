@@ -5,8 +5,10 @@ import re
 import shlex
 import signal
 import subprocess
+import threading
 import time
 import tomllib
+from contextlib import suppress
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -242,6 +244,53 @@ def test_bridges_get_past_a_firewall_that_drops_every_listed_address(lab, world)
     for program, why in (("missing-program", "cannot be run"), ("true", "has ended")):
         words = [*flags, "--state", lab.folder("state"), "--transport-program", program]
         assert why in run("client", "--network", world.file, *words, status=1).stderr
+
+
+@pytest.mark.parametrize("thin_end", ["host", "client"])
+def test_behind_bridges_a_download_on_a_thin_line_keeps_nobody_out(lab, world, thin_end):
+    def serve(stream):
+        if stream.recv(1) == b"p":
+            return stream.sendall(b"p")
+        while True:
+            stream.sendall(bytes(1 << 16))
+
+    bridges = [f"--bridge={start_bridge(lab, world, colour).line}" for colour in world.guards]
+    home, ip, _ = world.internet.machine()
+    away, _, _ = world.internet.machine()
+    ends = {"host": ([], away), "client": ([], away), thin_end: (bridges, home)}
+    (host_flags, hosts), (client_flags, clients) = ends["host"], ends["client"]
+    host = lab.host(world, {80: lab.backend(serve, unix=True)}, *host_flags, prefix=hosts.prefix)
+    client, address = lab.client(world, *client_flags, prefix=clients.prefix), host.address
+    towards_home = (world.internet.router, "to" + ip.split(".")[1])
+    sender, device = (home, "eth0") if thin_end == "host" else towards_home
+    sender.shell(
+        f"ip link set {device} gso_max_segs 1",
+        f"tc qdisc add dev {device} root handle 1: htb default 1",
+        f"tc class add dev {device} parent 1: classid 1:1 htb rate 512kbit",
+        f"tc qdisc add dev {device} parent 1:1 bfifo limit 30000",
+    )
+    received = [0]
+
+    def download(stream):
+        with suppress(OSError):
+            stream.sendall(b"d")
+            while part := stream.recv(1 << 16):
+                received[0] += len(part)
+
+    with clients.entered():
+        stream = lab.enter_context(client.connect(address, 80, "download"))
+        threading.Thread(target=download, args=[stream], daemon=True).start()
+        eventually(lambda: received[0] > 500_000, "the download to be under way")
+        # How much of the download each answer had to wait behind.
+        overtaken = []
+        for number in range(3):
+            with client.connect(address, 80, str(number)) as visit:
+                before = received[0]
+                visit.sendall(b"p")
+                assert visit.recv(1) == b"p"
+                overtaken.append(received[0] - before)
+    host.kill()
+    assert min(overtaken) < 150_000, overtaken
 
 
 @pytest.mark.parametrize(

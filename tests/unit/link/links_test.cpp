@@ -263,7 +263,9 @@ TEST_F(LinksTest, AnswersToGreetingsAreCountedAndKeepToTheBandwidth) {
     Links& links = clients.emplace_back(loop_, Links::Options{});
     std::ignore = links.open(echo.peer, Topic::kCatchUp);
   }
-  const auto linked = [&](const Links& links) { return links.round_trip(echo.peer.id).has_value(); };
+  const auto linked = [&](const Links& links) {
+    return links.round_trip(echo.peer.id).has_value();
+  };
   ASSERT_TRUE(run_until(loop_, [&] { return std::ranges::count_if(clients, linked) >= 30; }));
   EXPECT_GE(in_seconds(loop_.now() - start), 30.0 * kAnswerSize / kRate);
   EXPECT_GE(echo.links.traffic().sent, 30 * kAnswerSize);

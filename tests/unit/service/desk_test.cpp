@@ -16,6 +16,9 @@ class DeskTest : public testing::Test, Receiver, PointCircuit {
     received_.push_back(std::move(introduction));
   }
   std::optional<wire::EarlyStamp> early_stamp() const override { return std::nullopt; }
+  void note_busy(std::size_t visitors, bool lately) override {
+    (lately ? busy_lately_ : busy_earlier_) += visitors;
+  }
   void send(ByteSpan /*message*/) override { ++messages_; }
 
   // Whether the host starts on it.
@@ -38,6 +41,8 @@ class DeskTest : public testing::Test, Receiver, PointCircuit {
       std::make_shared<PointKey>(PointKey{{}, DhKey::generate(), HelloMemory(3)}));
   std::vector<Introduction> received_;
   std::size_t messages_ = 0;
+  std::size_t busy_lately_ = 0;
+  std::size_t busy_earlier_ = 0;
 };
 
 TEST_F(DeskTest, TheTimeForAJoinCountsFromThePoint) {
@@ -75,6 +80,16 @@ TEST_F(DeskTest, AJumpOfTheHostsOwnClockMakesNobodyBusy) {
     EXPECT_TRUE(forward(0s, 0s));
     EXPECT_FALSE(received_.back().crowded());
   }
+}
+
+TEST_F(DeskTest, ThoseTurnedAwayBeforeALullAreNoSignOfOverload) {
+  for (const Duration lull : {1s, 60s}) {
+    forward(0s, 0s);
+    clock_.advance(lull);
+    ASSERT_TRUE(desk_->take({.forwarded = std::vector<wire::Forwarded>(1), .turned_away = 7}));
+  }
+  EXPECT_EQ(busy_lately_, 7U);
+  EXPECT_EQ(busy_earlier_, 7U);
 }
 
 TEST_F(DeskTest, OnlyALoadedHostSpeaksUnaskedAndNotForLong) {
