@@ -4,7 +4,8 @@ import json
 import subprocess
 
 import pytest
-from harness.program import BINARY
+from harness.known import known_issue, promised
+from harness.program import BINARY, ROOT
 
 
 def simulate(tmp_path, scenario, seed=1):
@@ -69,3 +70,13 @@ def test_a_flooded_host_on_a_thin_line_answers_each_introduction_once(tmp_path, 
     assert ledger["balanced"] and ledger["served"] > 100, ledger
     assert ledger["gone"] + ledger["repeated"]["gone"] == 0, ledger
     assert set(report["groups"]["all"]["outcomes"]) <= {"busy"}
+
+
+@known_issue
+def test_a_network_short_of_packets_recovers_from_a_cut(tmp_path):
+    report = simulate(tmp_path, (ROOT / "scenarios/collapse-small.toml").read_text())
+    late = [each["groups"]["all"] for each in report["slices"] if each["at_s"] >= 90]
+    started, served = (sum(each[count] for each in late) for count in ("started", "served"))
+    assert started > 300
+    with promised():
+        assert served >= 0.99 * started

@@ -395,6 +395,29 @@ TEST_F(LinksTest, ADialThatWaitedOutAStallDoesNotSetTheRoundTrip) {
   }));
 }
 
+TEST_F(LinksTest, ADialThatFollowsASilenceIsGivenLonger) {
+  SystemLoop own_loop;
+  const Echo late(own_loop);
+  const Echo live(loop_);
+  std::optional<bool> alive;
+  const auto probe = [&](const Peer& peer) {
+    alive.reset();
+    client_.probe(peer, [&](bool answered) { alive = answered; });
+  };
+  for (const Echo* echo : {&late, &live}) {
+    probe(echo->peer);
+    ASSERT_TRUE(run_until(loop_, [&] { return alive.has_value(); }));
+    ASSERT_EQ(alive, echo == &live);
+  }
+  probe(late.peer);
+  run_for(loop_, 5s);
+  ASSERT_TRUE(run_until(loop_, [&] {
+    run_for(own_loop, 1ms);
+    return alive.has_value();
+  }));
+  EXPECT_EQ(alive, true);
+}
+
 TEST_F(LinksTest, TwoPongsThatComeTogetherGiveOneRoundTrip) {
   SystemLoop own_loop;
   const Echo stalled(own_loop);
