@@ -9,8 +9,7 @@ s.
 relays' queues, and an Open waits behind it.
 
 **Fix.** `SendWindow` holds a session to what its path delivers in a round trip and 2 s. The first window
-leaves before anything can be timed, so a call that has waited 29 s on a live session is told `busy`, or
-`timeout` if bytes of its own have left.
+leaves before anything can be timed, so a call that has waited 29 s on a live session is told `busy`.
 
 **Considered, and wrong guesses.** A smaller first window would cost every page of a megabyte a round trip,
 and a thinner line would defeat it again. A new session for a call that waits would let a service force

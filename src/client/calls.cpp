@@ -24,10 +24,9 @@ std::unique_ptr<Call> Calls::connect(const Destination& destination) {
   return call;
 }
 
-// On a session that is alive, the request or its answer is behind a transfer. Busy invites another
-// try, so it is not for a call whose bytes may yet be delivered.
+// On a session that is alive, the request or its answer is behind a transfer.
 void Calls::give_up(Call& call) {
-  const bool behind = !call.unserved() && call.sent_early_ == 0 && call.contact_->takes_calls();
+  const bool behind = !call.unserved() && call.contact_->takes_calls();
   call.fail(behind ? busy_failure(visits_.origin().random())
                    : Failure{Fault::kTimeout, visits_.trouble()});
 }

@@ -4,6 +4,7 @@ import resource
 import socket
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 from harness import SocksError, echo, eventually, read_exactly
@@ -43,7 +44,7 @@ def test_an_upload_over_a_thin_line_leaves_its_visitor_an_answer(lab):
             while True:
                 stream.sendall(bytes(1 << 16))
 
-    ports = {7: lab.backend(echo, unix=True), 9: lab.backend(swallow, unix=True)}
+    ports = {80: lab.site({"/": b"hi"}, unix=True), 9: lab.backend(swallow, unix=True)}
     address = lab.host(network, ports, prefix=line.prefix).address
     client = lab.client(network)
     upload = lab.enter_context(client.connect(address, 9))
@@ -52,7 +53,11 @@ def test_an_upload_over_a_thin_line_leaves_its_visitor_an_answer(lab):
     threading.Thread(target=pour, args=[upload], daemon=True).start()
     eventually(lambda: received, "the upload")
     time.sleep(1)
-    try:
-        client.connect(address, 7).close()
-    except SocksError as error:
-        assert error.code == BUSY
+    with ThreadPoolExecutor() as pool:
+        # Its request leaves before it is confirmed.
+        page = pool.submit(client.curl, f"http://{address}/", "-w", " %{http_code}", http=True)
+        try:
+            client.connect(address, 80).close()
+        except SocksError as error:
+            assert error.code == BUSY
+        assert page.result().stdout[-3:] in (b"200", b"503")
