@@ -15,10 +15,10 @@ successor's revision without being shown it, and cached descriptors need no bid 
 
 **Cost.** A lone host turns visitors away for one lookup after such an absence, 6 s at most on a quick line,
 and its visitors make new sessions. After an outage of its line, a host with many services looks again only
-for the first twenty or so; the others can serve a visitor who holds their old descriptor until their audit's
-turn.
+for the first twenty or so; the others can serve a visitor who holds their old descriptor until their publisher is shown
+the successor's. With 60 services, all had given way a few seconds after the line came back.
 
-**Test.** `test_winding_down.py::test_a_host_that_wakes_to_find_itself_replaced_takes_no_visit`, `Successions`
-in `succession_test.cpp`, and
+**Test.** `test_winding_down.py::test_a_host_that_wakes_to_find_itself_replaced_takes_no_visit` and
+`::test_a_host_that_was_cut_off_and_replaced_outbids_nobody`, `Successions` in `succession_test.cpp`, and
 `test_ride.py::test_no_hello_goes_to_a_host_that_has_been_replaced_nor_yet_to_the_next`, which is strict
 again.

@@ -1,10 +1,11 @@
 """A host that stops or stands by takes no new connection, and loses none that it has."""
 
+import select
 import signal
 import time
 
 import pytest
-from harness import echo, eventually, read_exactly, run
+from harness import echo, eventually, known_issue, promised, read_exactly, run
 from harness.valves import Valve
 from test_standby import answerer, host_with, service
 
@@ -130,3 +131,44 @@ def test_a_lone_host_that_wakes_serves_again(lab, network, client):
     assert_alive(stream)
     assert answerer(client, host.address, "user") == b"1"
     assert "taking over" not in host.log.read_text()
+
+
+def test_a_host_that_was_cut_off_and_replaced_outbids_nobody(lab, network, client):
+    valve = Valve(lab)
+    first = first_host(lab, network, *valve.flags)
+    assert answerer(client, first.address, "earlier") == b"1"
+    valve.hold()
+    valve.break_links()
+    second = replace(lab, network, first, "--take-over")
+    eventually(lambda: second.status()["healthy"] and service(second)["revision"])
+    before = client.ask("fetch", first.address)
+    time.sleep(11)
+    valve.release()
+    eventually(lambda: has_given_way(first))
+    after = client.ask("fetch", first.address)
+    assert after["period"] != before["period"] or after["digest"] == before["digest"]
+    assert answerer(client, first.address, "earlier") == b"2"
+
+
+@known_issue
+def test_a_stream_older_than_its_hosts_points_outlives_a_take_over_and_a_broken_path(lab, network):
+    valve = Valve(lab)
+    client, first = lab.client(network, *valve.flags), first_host(lab, network, "--private")
+    for name, state in (("alice", client.state), ("bob", lab.folder("bob"))):
+        key = run("client", "key", first.address, "--state", state).stdout.strip()
+        run("service", "allow", "--state", first.state, "default", name, key)
+    stream = open_stream(lab, client, first.address, None)
+    # This renews every point, as a day would.
+    before = service(first)["revision"]
+    run("service", "revoke", "--state", first.state, "default", "bob")
+    eventually(lambda: service(first)["revision"] > before)
+    time.sleep(2)
+    run("publish", "--state", first.state)
+    replace(lab, network, first, "--private", "--take-over")
+    eventually(lambda: has_given_way(first))
+    assert_alive(stream)
+    valve.break_links()
+    stream.sendall(b"?")
+    with promised():
+        assert select.select([stream], [], [], 20)[0], "the stream has not resumed"
+    assert stream.recv(1) == b"?"
