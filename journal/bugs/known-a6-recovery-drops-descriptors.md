@@ -19,8 +19,9 @@ replaced one seat and marked two.
 
 **What is left.** If the lost entries also replaced seats, or a disk was lost as well, and every complete seat that
 has the last revision is down, a fetch can be old. It takes a fork, or a recovery that does not go on from the
-newest head. A recovery that turns time back still drops the rings, since the directories have erased them by the
-signed time.
+newest head. Dropping the rings gave an error there, unless someone replayed a descriptor.
+`Outages.AFetchCanBeOldIfARecovery*` shows it. A recovery that turns time back still drops the rings, since the
+directories have erased them by the signed time.
 
 **Cost.** Fetches and acknowledgements pause while the seats catch up. An arc with fewer than k complete seats up
 stays stopped until they return or its ring ends, where a new ring used to mend it.

@@ -248,5 +248,22 @@ TEST_F(Outages, NorDoesOneThatLeavesOutAReplacementToo) {
   EXPECT_EQ(fetched(), 2U);
 }
 
+// A limit in docs/promises.md.
+TEST_F(Outages, AFetchCanBeOldIfARecoveryLeavesOutAReplacementAndTheHoldersAreDown) {
+  const std::size_t founded = newest();
+  replace(a);
+  settle();
+  cut_off({d, e});
+  ASSERT_TRUE(publishes());
+  kill_service();
+  kill_all({b, c});
+  recover(founded);
+  for (const Node dead : {b, c}) mark_down(dead, scheduler.wall());
+  cut_off({});
+  settle();
+  EXPECT_EQ(fetched(), 1U);
+  EXPECT_NE(std::exchange(broken, ""), "");
+}
+
 }  // namespace
 }  // namespace lh
