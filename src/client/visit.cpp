@@ -378,6 +378,8 @@ void Visit::fail(Fault fault) {
   failure.trouble = port_->trouble();
   if (fault == Fault::kOffline)
     evidence_since_ = std::max(started_, std::min(evidence_since_, points_.oldest_bad_news()));
+  // A service that answers is not looked up again, so the last attempt is the newest evidence.
+  if (fault == Fault::kRendezvousFailed) evidence_since_ = std::max(evidence_since_, launched_);
   // These tell of a state that lasts, and asking again would only add to it.
   if (fault == Fault::kBusy || fault == Fault::kOverloaded) evidence_since_ = scheduler_.now();
   stop();
