@@ -16,9 +16,13 @@ starts a second. A dial that is slow behind a calm guard gives up its place, so 
 Two things were shared between the colours, and are now kept for each: the turnstiles with their signal of strain, and whether the
 host is online, which had let one colour's outage stop, and then wake, the other's repairs.
 
+With at least 8 places for all work, every service was back in 30 s, but second points and audits then kept the line full for
+another minute, and 9 visits of 20 were told busy. Work that nobody waits for now goes down to one place.
+
 **Considered.** "Small unless calm, and then large" was the plan. But a guard is calm until the burst has been let in. The wait for a
 scarce stem stays, since it is what lets joins go first; only those that hold a place now poll for it.
 
 **Cost.** A large host on a fast line needs a few more rounds to start: 8, 16, 32 services and so on, where 128 went at once.
 
-**Test.** `test_past_capacity.py::test_300_services_on_a_thin_line_come_back_after_an_outage`, `test_300_services_start_on_a_thin_line`.
+**Test.** `test_past_capacity.py::test_300_services_on_a_thin_line_come_back_after_an_outage`, `test_300_services_start_on_a_thin_line`,
+`test_slow_relays.py::test_one_colours_outage_does_not_stop_the_other_colours_repairs`.

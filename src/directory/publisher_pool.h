@@ -14,8 +14,8 @@ class PublisherPool {
       : scheduler_(scheduler),
         random_(random),
         rings_(rings),
-        first_tries_(scheduler, fewest_at_once, kMostFirstTries, [this] { return is_calm(); }),
-        repairs_(scheduler, 2 * fewest_at_once, kMostRepairs, [this] { return is_calm(); }) {}
+        first_tries_(scheduler, {fewest_at_once, kMostFirstTries}, [this] { return is_calm(); }),
+        repairs_(scheduler, {2 * fewest_at_once, kMostRepairs, 1}, [this] { return is_calm(); }) {}
 
   // While nothing queues or is refused, more descriptors may set out together.
   std::function<bool()> is_calm = [] { return false; };

@@ -7,15 +7,15 @@ namespace lh {
 
 Turnstile::Turn::Turn(Turnstile& turnstile, bool urgent, Task begin)
     : turnstile_(turnstile),
+      line_(urgent ? turnstile.urgent_ : turnstile.waiting_),
       begin_(std::move(begin)),
-      place_(turnstile.waiting_.insert(
-          urgent ? turnstile.waiting_.begin() : turnstile.waiting_.end(), this)) {
+      place_(line_.insert(line_.end(), this)) {
   turnstile_.admit_soon();
 }
 
 Turnstile::Turn::~Turn() {
   if (place_) {
-    turnstile_.waiting_.erase(*place_);
+    line_.erase(*place_);
   } else {
     turnstile_.leave();
   }
@@ -23,21 +23,26 @@ Turnstile::Turn::~Turn() {
 
 void Turnstile::leave() {
   --under_way_;
-  if (waiting_.empty()) {
+  if (urgent_.empty() && waiting_.empty()) {
     // Places that are not in use would let the next burst in all at once.
-    places_ = std::min(places_, fewest_ + 2 * under_way_);
+    places_ = std::min(places_ + 1, limits_.first + 2 * under_way_);
     return;
   }
-  places_ = std::clamp(is_calm_() ? places_ + 1 : places_ - 1, fewest_, most_);
+  places_ = std::clamp(is_calm_() ? places_ + 1 : places_ - 1, limits_.fewest, limits_.most);
   admit_soon();
 }
 
+bool Turnstile::may_admit() const {
+  if (!urgent_.empty()) return under_way_ < std::max(places_, limits_.first);
+  return !waiting_.empty() && under_way_ < places_;
+}
+
 void Turnstile::admit_soon() {
-  if (waiting_.empty() || under_way_ >= places_ || admit_.running()) return;
+  if (!may_admit() || admit_.running()) return;
   admit_.start(0s, [this] {
-    if (waiting_.empty()) return;
-    Turn& turn = *waiting_.front();
-    waiting_.pop_front();
+    if (!may_admit()) return;
+    Turn& turn = *(urgent_.empty() ? waiting_ : urgent_).front();
+    turn.line_.pop_front();
     turn.place_.reset();
     ++under_way_;
     ++begun_;

@@ -11,14 +11,20 @@ namespace lh {
 // start, and each that ends in a strained one takes a place away. It must outlive its turns.
 class Turnstile {
  public:
-  Turnstile(Scheduler& scheduler, std::size_t fewest, std::size_t most,
-            std::function<bool()> is_calm)
-      : fewest_(fewest), most_(most), is_calm_(std::move(is_calm)), admit_(scheduler) {}
+  struct Places {
+    // At the start, and always for urgent jobs.
+    std::size_t first;
+    std::size_t most;
+    std::size_t fewest = first;
+  };
+
+  Turnstile(Scheduler& scheduler, Places limits, std::function<bool()> is_calm)
+      : limits_(limits), is_calm_(std::move(is_calm)), admit_(scheduler) {}
 
   // A place in the queue, and then among those under way, until it is destroyed.
   class Turn {
    public:
-    // An urgent one goes ahead of all that wait.
+    // An urgent one goes ahead of all that are not.
     Turn(Turnstile& turnstile, bool urgent, Task begin);
     Turn(const Turn&) = delete;
     Turn& operator=(const Turn&) = delete;
@@ -27,6 +33,7 @@ class Turnstile {
    private:
     friend class Turnstile;
     Turnstile& turnstile_;
+    std::list<Turn*>& line_;
     Task begin_;
     std::optional<std::list<Turn*>::iterator> place_;
   };
@@ -34,15 +41,16 @@ class Turnstile {
   std::uint64_t begun() const { return begun_; }
 
  private:
+  bool may_admit() const;
   void admit_soon();
   void leave();
 
-  const std::size_t fewest_;
-  const std::size_t most_;
+  const Places limits_;
   const std::function<bool()> is_calm_;
-  std::size_t places_ = fewest_;
+  std::size_t places_ = limits_.first;
   std::size_t under_way_ = 0;
   std::uint64_t begun_ = 0;
+  std::list<Turn*> urgent_;
   std::list<Turn*> waiting_;
   Timer admit_;
 };

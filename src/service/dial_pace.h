@@ -12,14 +12,15 @@ namespace lh {
 class DialPace {
  public:
   explicit DialPace(Scheduler& scheduler)
-      : starts_(scheduler, kFewest, kMost, [this] { return is_calm(); }),
-        dials_(scheduler, kFewest, kMost, [this] { return is_calm(); }) {}
+      : starts_(scheduler, {kFirst, kMost}, [this] { return is_calm(); }),
+        dials_(scheduler, {kFirst, kMost, 1}, [this] { return is_calm(); }) {}
 
   // Nothing queues or is refused at that guard.
   std::function<bool()> is_calm = [] { return false; };
   // A turn is one new service on its way to its first points.
   Turnstile& starts() { return starts_; }
-  // A turn is one point, from its dial until it is registered.
+  // A turn is one point, from its dial until it is registered. Those that nobody waits for
+  // must leave a thin line to visitors, so they may go down to one at a time.
   Turnstile& dials() { return dials_; }
 
   // A time, `now` or later, for that many circuits which nobody waits for.
@@ -31,7 +32,7 @@ class DialPace {
 
  private:
   // About a second of the thinnest line.
-  static constexpr std::size_t kFewest = 8;
+  static constexpr std::size_t kFirst = 8;
   static constexpr std::size_t kMost = 1024;
 
   Turnstile starts_;

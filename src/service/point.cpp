@@ -111,7 +111,7 @@ void Point::line_up() {
                         [this] { line_up(); });
   }
   timer_.stop();
-  place_.emplace(context_.pace.dials(), turn_ == Turn::kUrgent, [this] { dial(); });
+  place_.emplace(context_.pace.dials(), turn_ >= Turn::kUrgent, [this] { dial(); });
 }
 
 // A dial that is slow while the guard is calm waits for a relay further on, which must not be able

@@ -1,0 +1,16 @@
+# A busy seat passed its monthly quota
+
+**Open.** No fix was tried.
+
+**Found by** the model tester for the core.
+
+**How it showed.** A relay with `--quota 60GB` was a seat of a service with 40 first visits a second. It sent 10 kB/s and received 52 to 74,
+which is about three times its quota.
+
+**Cause,** by reading. The quota becomes a limit on sending, on the premise that a relay receives as much as it sends. A seat is sent requests
+faster than it may answer them, and nothing paces what comes in.
+
+**What a fix needs.** Counting what is received against the limit would silence the relay and stop nothing. It must read more slowly too, and
+then pings wait behind requests, so that neighbours close its links.
+
+**Test.** `test_slow_relays.py::test_a_busy_seat_keeps_to_its_quota`, which is expected to fail.
