@@ -1,12 +1,12 @@
 # The collapse, on 80 relays
 
-**Open**, but for one of its causes.
+**Open.**
 
 **Found by** the run at full size ([scale](../scale.md#the-whole-target)), and in this small form by the model tester for overload.
 
 **How it showed.** 80 relays and 1,500 clients on ten machines, each of which can send 750 packets a second, where calm traffic is 350 to 420.
 After a cut of one machine no visit was served. The simulation falls over even before the cut, at a burst of roster entries to clients.
-All that follows is from the simulation, mostly from one seed.
+Unless it says otherwise, what follows is from the simulation, mostly from one seed.
 
 **Causes.** There are at least three loops.
 
@@ -17,8 +17,10 @@ All that follows is from the simulation, mostly from one seed.
 3. Upkeep that no refusal covers: clients change guards and drop their stems, and order the roster afresh. With visits ended at the first
    refusal, clients' stems were still the largest cause of packets.
 
-**Fix, for the first.** A dial that follows a silence gets 15 s, unless the node hears nobody at all. With the load cut at 45 s, seed 1 began 5,851
-connections in place of 20,746, and served 58 of the last 78 visits in place of 1. Seed 2 still served none.
+**What was changed.** It eases the first loop, and does not end it. A dial that follows a silence gets 15 s, unless the node hears nobody at all. With the load cut at 45 s, seed 1 began 5,851
+connections in place of 20,746, and served 58 of the last 78 visits in place of 1. Seed 2 still served none. On real processes, in one run, nothing was served
+from 20 s on, and 134,613 connections were begun, against 159,800 before. Our guess is that clients in a deep collapse hear nobody, and so keep the short limit.
+Without that exception a node would come back from its own outage up to 8 s later.
 
 **Tried, and not kept.** Each row is seed 1, with about 2,000 visits.
 
@@ -40,4 +42,4 @@ connections in place of 20,746, and served 58 of the last 78 visits in place of 
 **Cost.** A peer that comes back while it is being dialled may be found up to 8 s later.
 
 **Test.** `test_past_capacity.py::test_a_network_short_of_packets_recovers_from_a_cut`, which is expected to fail.
-`LinksTest.ADialThatFollowsASilenceIsGivenLonger` shows the part that is fixed.
+`LinksTest.ADialThatFollowsASilenceIsGivenLonger` shows the longer dial.

@@ -23,6 +23,8 @@ another minute, and 9 visits of 20 were told busy. Work that nobody waits for no
 scarce stem stays, since it is what lets joins go first; only those that hold a place now poll for it.
 
 **Cost.** A large host on a fast line needs a few more rounds to start: 8, 16, 32 services and so on, where 128 went at once.
+When the line was made thin 3 s after a start on a fast one, two runs of six had an early visit that was not served; in the one that we looked at it was `busy`. We did not trace it. Our guess is that
+the pool of stems, still sized by the start's demand, backs the link up.
 
 **Test.** `test_past_capacity.py::test_300_services_on_a_thin_line_come_back_after_an_outage`, `test_300_services_start_on_a_thin_line`,
 `test_slow_relays.py::test_one_colours_outage_does_not_stop_the_other_colours_repairs`.

@@ -1,6 +1,6 @@
 # Behind a slow guard, a live host was `offline`
 
-**Open**, though rarer.
+**Open.**
 
 **Found by** the fault tests ([thin lines](../thin-lines.md#when-the-thin-line-is-the-guards)), and again by the model tester for overload.
 
@@ -10,8 +10,9 @@
 of such a line, and the host may have 8 under way however late its echoes are. A point says gone after 3 s of silence, and ends the
 registration after 6. From then on it truly has no host, and the dial to mend that joins the same queue.
 
-**What helped.** [Bounded dials](many-services-never-return.md), and a client that withholds `offline` while an attempt waits. Three runs of
-four then had only pages and `busy`. The fourth had 69 `offline` and 2 resets.
+**Wrong guess.** After [bounded dials](many-services-never-return.md), and with a client that withholds `offline` while an attempt waits, three
+runs of four had only pages and `busy`, which looked like most of a cure. But a late pong can move the host to a standby. With the standbys out of reach,
+five runs of five told 40 to 89 visits of 90 `offline`.
 
 **Not tried.** Fewer joins while echoes are very late. By our estimate, the first second's joins and stock of stems already make over 6 s
 of queue, before any echo is back. Leaving the guard lets a visitor move the host, and a point that calls a silent host busy blocks a standby.

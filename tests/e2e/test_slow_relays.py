@@ -48,19 +48,23 @@ def test_a_host_behind_a_slow_guard_serves_or_is_busy(lab):
     machine = Machine(lab)
     lab.enter_context(machine.entered())
     network = lab.network(authorities=1)
-    host, client = lab.host(network, {80: lab.backend(echo)}), lab.client(network)
+    host = lab.host(network, {80: lab.backend(echo)}, "--source", "127.0.0.2")
+    client = lab.client(network)
     assert steady_visits(client, host.address, 20, 2) == {"served": 40}
     relays = {relay.port: relay for relay in network.relays()}
     _, port = max((got, peer) for _, peer, got in connections(host.pid) if peer in relays)
     own = {port, *(end for end, _, _ in connections(relays[port].pid))}
     machine.shell(
+        # Or a late pong would now and then move the host to a standby.
+        "nft 'add table ip t; add chain ip t c { type filter hook output priority 0; }'",
+        "nft add rule ip t c ip saddr 127.0.0.2 tcp flags == syn drop",
         "ip link set lo mtu 1500 gso_max_segs 1",
         "tc qdisc add dev lo root handle 1: htb",
         "tc class add dev lo parent 1: classid 1:1 htb rate 160kbit burst 3000",
         "tc qdisc add dev lo parent 1:1 bfifo limit 20000",
         *(f"tc filter add dev lo parent 1: u32 match ip sport {p} 0xffff flowid 1:1" for p in own),
     )
-    seen = steady_visits(client, host.address, 10, 10)
+    seen = steady_visits(client, host.address, 6, 15)
     host.kill()
     with promised():
         assert set(seen) <= {"served", BUSY}, seen
