@@ -1,6 +1,7 @@
 """What the README and the changelog say of the program is so."""
 
 import re
+from pathlib import Path
 
 from harness import run
 from harness.program import ROOT
@@ -9,3 +10,13 @@ from harness.program import ROOT
 def test_the_program_has_the_changelogs_newest_version():
     newest = re.search(r"^## (\S+)", (ROOT / "CHANGELOG.md").read_text(), re.M)[1]
     assert run("--version").stdout.split() == ["lanternhouse", newest]
+
+
+def test_the_readmes_known_issues_are_the_tests_that_are_expected_to_fail():
+    section = (ROOT / "README.md").read_text().split("## Known issues")[1].split("\n## ")[0]
+    marked = {
+        f"{file.name}::{name}"
+        for file in Path(__file__).parent.glob("test_*.py")
+        for name in re.findall(r"^@known_issue\n(?:(?!def ).*\n)*def (\w+)", file.read_text(), re.M)
+    }
+    assert set(re.findall(r"`(test_\w+\.py::\w+)`", section)) == marked
