@@ -3,6 +3,8 @@
 Each file is one design decision or one check: the problem, the options, their numbers at the time,
 and what went wrong. Today's figures are under `docs/`.
 
+[bugs/](bugs/) has a file for each bug: who found it, its cause, the fix, what that costs, and its test.
+
 ## Cryptography
 
 | File | Subject |

@@ -58,7 +58,11 @@ bool Sessions::backed_up(std::uint16_t port) const {
 }
 
 bool Sessions::has_room(std::uint16_t port) const {
-  if (offers_.contains(port) && !room_.any_left()) return false;
+  // With no port that keeps up, the points may as well turn visitors away themselves.
+  const auto stalled = [](const auto& offer) { return offer.second.backend->backed_up(); };
+  if (offers_.contains(port) && (!room_.any_left() || std::ranges::all_of(offers_, stalled))) {
+    return false;
+  }
   const bool can_swap = !idle_.empty() && loop_.now() - idle_.front().first >= kLeastIdle;
   return commons_.count < kFullHost || sessions_.size() < kFewSessions || can_swap;
 }

@@ -317,3 +317,19 @@ def test_a_visitor_whose_clock_was_in_the_next_period_follows_a_restart(lab):
     host.start()
     assert host.address == address
     assert client.get(address) == b"hello"
+
+
+@known_issue
+def test_seats_that_all_come_back_from_old_copies_give_no_old_revision(lab):
+    arc = Arc(lab)
+    arc.network.pause(*arc.seats)
+    backups = [arc.copy_state(seat) for seat in arc.seats]
+    arc.network.resume(*arc.seats)
+    arc.end_service()
+    arc.network.kill(*arc.seats)
+    for seat, backup in zip(arc.seats, backups):
+        shutil.copytree(backup / "state", seat.state, dirs_exist_ok=True)
+    arc.network.start(*arc.seats)
+    fetched = eventually(lambda: arc.fetch().get("revision"), "a quorum")
+    with promised():
+        assert fetched >= arc.acknowledged["revision"]

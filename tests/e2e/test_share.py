@@ -6,7 +6,7 @@ import signal
 import threading
 
 import pytest
-from harness import Daemon, eventually, read_all, read_exactly
+from harness import Daemon, eventually, known_issue, promised, read_all, read_exactly
 from harness.drops import start, status_of
 
 # More than all the buffers between the two ends hold.
@@ -167,3 +167,14 @@ def test_a_start_with_the_network_down_is_logged(lab, folder):
         daemons.append(lab.own(Daemon(lab.folder("site"), arguments)))
     for daemon in daemons:
         eventually(lambda: daemon.status().get("trouble", "?") in daemon.log.read_text())
+
+
+@known_issue
+def test_one_visitor_cannot_take_every_connection(lab, network, client, folder):
+    (folder / "report").write_text("text")
+    _, address = start(lab, network, folder, "share", "report")
+    assert status_of(client, address, "/report") == 200
+    for _ in range(200):
+        lab.enter_context(client.connect(address, user="greedy")).sendall(b"GET")
+    with promised():
+        assert status_of(client, address, "/report") == 200

@@ -1,5 +1,6 @@
 // What the directory must get over, and how soon.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "story.h"
 
@@ -248,7 +249,7 @@ TEST_F(Outages, NorDoesOneThatLeavesOutAReplacementToo) {
   EXPECT_EQ(fetched(), 2U);
 }
 
-// A limit in docs/promises.md.
+// A known issue: the promise is expected to fail.
 TEST_F(Outages, AFetchCanBeOldIfARecoveryLeavesOutAReplacementAndTheHoldersAreDown) {
   const std::size_t founded = newest();
   replace(a);
@@ -261,7 +262,8 @@ TEST_F(Outages, AFetchCanBeOldIfARecoveryLeavesOutAReplacementAndTheHoldersAreDo
   for (const Node dead : {b, c}) mark_down(dead, scheduler.wall());
   cut_off({});
   settle();
-  EXPECT_EQ(fetched(), 1U);
+  const auto revision = fetched();
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(revision, 1U), "revision");
   EXPECT_NE(std::exchange(broken, ""), "");
 }
 
