@@ -17,3 +17,6 @@ run out or permission is lacking.
 **Cost.** A dead socket that belongs to another user must be removed by hand.
 
 **Test.** `test_unix_listeners.py`.
+
+**Wrong at first.** A listener also dialled its own path as it closed, to see whether the file was dead. The test that a
+client dials only the network caught that. It now compares inodes.

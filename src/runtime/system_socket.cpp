@@ -312,6 +312,12 @@ bool is_dead_socket(const Path& path) {
   return dead;
 }
 
+// Zero if there is no such file.
+ino_t inode_at(const Path& path) {
+  struct stat facts {};
+  return !path.empty() && lstat(path.c_str(), &facts) == 0 ? facts.st_ino : 0;
+}
+
 bool bind_and_listen(int opened, const SocketAddress& address) {
   if (opened < 0) return false;
   const RawAddress raw(address);
@@ -345,11 +351,16 @@ class SystemPort final : public HeldPort {
     accepted_ = std::move(accepted);
     if (!remove_dead_socket() || !bind_and_listen(descriptor, address))
       fail_to_listen(address, last_error());
+    inode_ = inode_at(path_);
     wait();
   }
+  // Another process may have put its own socket there since.
   ~SystemPort() override {
-    watch_.reset();
-    remove_dead_socket();
+    if (!listening_) {
+      remove_dead_socket();
+    } else if (!path_.empty() && inode_at(path_) == inode_) {
+      unlink(path_.c_str());
+    }
   }
 
   Endpoint endpoint() const override {
@@ -368,6 +379,7 @@ class SystemPort final : public HeldPort {
   void listen_again() override {
     if (listening_) return;
     path_.empty() ? reopen_port() : replace_socket_file();
+    inode_ = inode_at(path_);
     listening_ = true;
     wait();
   }
@@ -427,6 +439,7 @@ class SystemPort final : public HeldPort {
   std::optional<Watch> watch_;
   // Empty for TCP.
   Path path_;
+  ino_t inode_ = 0;
   bool listening_ = true;
 };
 
