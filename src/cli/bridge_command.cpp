@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "base/log.h"
+#include "base/random.h"
 #include "cli/bandwidth.h"
 #include "cli/commands.h"
 #include "cli/daemon.h"
@@ -29,12 +30,20 @@ std::string read_listen(const Arguments& arguments, const Endpoint& advertised) 
 // Releases up to 0.2.0 kept the transport's key outside keys/. It is copied and not renamed, since
 // keys/ may be on another disk, and a move that was interrupted goes on at the next start.
 void move_transport_files(const Path& from, const Path& to) {
-  if (!is_directory(from)) return;
+  std::error_code ignored;
+  if (!is_directory(from) || equivalent(from, to, ignored)) return;
   for (const auto& entry : std::filesystem::recursive_directory_iterator(from)) {
     if (!entry.is_regular_file()) continue;
     const Path file = to / entry.path().lexically_relative(from);
     make_private_folder(file.parent_path());
-    std::ignore = create_file(file, read_file(entry).value());
+    const Bytes content = read_file(entry).value();
+    // One that is there already was most likely made while the real one awaited its restoring.
+    if (const auto present = read_file(file); present && *present != content) {
+      const Path aside = fmt::format("{}.replaced-{:016x}", file.string(), Random()());
+      replace_file(aside, *present);
+      log::warning("{} takes the place of what is now {}", entry.path().string(), aside.string());
+    }
+    replace_file(file, content);
   }
   remove_all(from);
 }

@@ -172,7 +172,8 @@ Path make_profile_folder() {
     throw Error(fmt::format("cannot make a profile in {}: {}", memory.string(),
                             std::generic_category().message(errno)));
   }
-  return name;
+  // An absolute link on the way would lead out of the enclosure's mounts.
+  return std::filesystem::canonical(name);
 }
 
 // A folder is locked before anything is put in it.

@@ -44,6 +44,11 @@ constexpr int kCannotRun = 127;
   abandon_child("cannot run " + options.command.front(), kCannotRun);
 }
 
+FileDescriptor terminal_in_hand() {
+  FileDescriptor terminal(open("/dev/tty", O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  return tcgetpgrp(terminal.get()) == getpgrp() ? std::move(terminal) : FileDescriptor();
+}
+
 }  // namespace
 
 void abandon_child(std::string_view what, int status) {
@@ -56,7 +61,9 @@ void require_in_child(bool done, const std::string& what) {
 }
 
 Child::Child(Options options)
-    : kind_(options.kind), pid_(options.enclosure != nullptr ? options.enclosure->fork() : fork()) {
+    : kind_(options.kind),
+      terminal_(kind_ == Kind::kForeground ? terminal_in_hand() : FileDescriptor()),
+      pid_(options.enclosure != nullptr ? options.enclosure->fork() : fork()) {
   if (pid_ < 0) throw Error("cannot start a process: " + std::generic_category().message(errno));
   if (pid_ == 0) become(options);
 }
@@ -76,6 +83,15 @@ Child::~Child() {
 void Child::signal(int number) const { kill(pid_, number); }
 
 bool Child::shares_our_group() const { return getpgid(pid_) == getpgrp(); }
+
+void Child::take_back_terminal() const {
+  const int holder = tcgetpgrp(terminal_.get());
+  if (holder <= 0 || (holder != pid_ && (kill(-holder, 0) == 0 || errno != ESRCH))) return;
+  // Or asking from the background would stop us.
+  const auto before = std::signal(SIGTTOU, SIG_IGN);
+  tcsetpgrp(terminal_.get(), getpgrp());
+  std::ignore = std::signal(SIGTTOU, before);
+}
 
 std::optional<int> Child::exit_status() const {
   siginfo_t info{};

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/file_descriptor.h"
 #include "base/files.h"
 #include "runtime/loop.h"
 
@@ -48,9 +49,14 @@ class Child {
   void signal(int number) const;
   // Then a terminal sends it the signals that it sends us.
   bool shares_our_group() const;
+  // Once it has ended. A shell with process ids of its own cannot name our group, and so cannot
+  // give back the terminal that it took.
+  void take_back_terminal() const;
 
  private:
   Kind kind_;
+  // Only if we were in its foreground.
+  FileDescriptor terminal_;
   int pid_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <linux/nsfs.h>
 #include <net/if.h>
 #include <sched.h>
 #include <sys/ioctl.h>
@@ -103,6 +104,12 @@ bool map_every_user(const FileDescriptor& process) {
   });
 }
 
+// The root of a mere user namespace does not, and may mount no /proc for them.
+bool rules_process_ids() {
+  const FileDescriptor ids(open("/proc/self/ns/pid", O_CLOEXEC));
+  return geteuid() == 0 && FileDescriptor(ioctl(ids.get(), NS_GET_USERNS));
+}
+
 // Signals the other processes in the caller's network namespace. False if there is none.
 bool signal_neighbours(int number) {
   std::error_code error;
@@ -158,7 +165,7 @@ void end_neighbours() {
 std::unique_ptr<Enclosure> Enclosure::make(Kind kind) {
   const bool every_user = kind == Kind::kMachine && geteuid() == 0;
   int namespaces = CLONE_NEWUSER | CLONE_NEWNET | CLONE_NEWNS;
-  if (kind == Kind::kMachine) namespaces |= CLONE_NEWUTS | (every_user ? 0 : CLONE_NEWPID);
+  if (kind == Kind::kMachine) namespaces |= CLONE_NEWUTS | (rules_process_ids() ? 0 : CLONE_NEWPID);
   std::array<int, 2> channel{};
   if (socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, channel.data()) != 0) return nullptr;
   const int keeper = clone_process(namespaces);
@@ -236,7 +243,9 @@ int Enclosure::fork() const {
   const Path here = std::filesystem::current_path(ignored);
   const int child = fork_into(namespaces_);
   // Joining other mounts moves a process to their root.
-  if (child == 0 && chdir(here.c_str()) != 0) abandon_child("cannot enter " + here.string());
+  if (child == 0 && chdir(here.c_str()) != 0 && (namespaces_ & CLONE_NEWUTS) != 0) {
+    abandon_child("cannot enter " + here.string());
+  }
   return child;
 }
 

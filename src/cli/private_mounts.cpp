@@ -5,6 +5,7 @@
 #include <linux/openat2.h>
 #include <sys/mount.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -64,17 +65,29 @@ bool attach(const FileDescriptor& mounts, const Path& target) {
   return move_mount(mounts.get(), "", AT_FDCWD, target.c_str(), MOVE_MOUNT_F_EMPTY_PATH) == 0;
 }
 
+// A user namespace may mount /proc or /sys only if it keeps access times as the machine's does.
+std::uint64_t flags_to_replace(const char* folder) {
+  struct statvfs info {};
+  statvfs(folder, &info);
+  std::uint64_t flags = MS_NOSUID | MS_NODEV | MS_NOEXEC;
+  if ((info.f_flag & ST_NOATIME) != 0) flags |= MS_NOATIME;
+  if ((info.f_flag & ST_NODIRATIME) != 0) flags |= MS_NODIRATIME;
+  if ((info.f_flag & (ST_NOATIME | ST_RELATIME)) == 0) flags |= MS_STRICTATIME;
+  return flags;
+}
+
 // The machine's own show its addresses, and lead to the /run of each process outside.
 void replace_proc_and_sys() {
-  constexpr unsigned kFlags = MS_NOSUID | MS_NODEV | MS_NOEXEC;
-  require_in_child(mount("proc", "/proc", "proc", kFlags, "hidepid=ptraceable") == 0,
-                   "mount /proc");
+  require_in_child(
+      mount("proc", "/proc", "proc", flags_to_replace("/proc"), "hidepid=ptraceable") == 0,
+      "mount /proc (is something mounted over a part of it?)");
   // Programs read their limits there.
   const FileDescriptor limits = copy_of_mounts(open_without_links(AT_FDCWD, "/sys/fs"));
   if (!limits && !fs::exists("/sys/class")) return;
-  require_in_child(mount("sysfs", "/sys", "sysfs", kFlags | MS_RDONLY, nullptr) == 0 &&
-                       attach(limits, "/sys/fs"),
-                   "mount /sys");
+  require_in_child(
+      mount("sysfs", "/sys", "sysfs", flags_to_replace("/sys") | MS_RDONLY, nullptr) == 0 &&
+          attach(limits, "/sys/fs"),
+      "mount /sys (is something mounted over a part of it?)");
 }
 
 // Servers expect the folders that were made for them at boot.

@@ -165,6 +165,7 @@ int run_program(const Arguments& arguments) {
   pass_on_signals(loop, program, told_to_stop);
   program.emplace(std::move(options));
   loop.run();
+  program->take_back_terminal();
   // The program may have been only a wrapper. Otherwise what it left behind may finish sending.
   if (told_to_stop) enclosure->end_programs();
   const bool delivered = linger(loop, door, published);

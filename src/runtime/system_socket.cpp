@@ -404,7 +404,10 @@ class SystemPort final : public HeldPort {
     if (exists(symlink_status(path_, ignored)) && !is_dead_socket(path_)) {
       fail_to_listen(path_, std::make_error_code(std::errc::address_in_use));
     }
-    const Path draft = fmt::format("{}.{:08x}", path_.string(), Random()() & UINT32_MAX);
+    constexpr std::size_t kLongestStem = 64;  // So that the draft's name fits in an address.
+    const std::string stem = path_.filename().string().substr(0, kLongestStem);
+    const Path draft =
+        path_.parent_path() / fmt::format("{}.{:08x}", stem, Random()() & UINT32_MAX);
     watch_.emplace(loop_, socket(AF_UNIX, kSocketType, 0));
     if (bind_and_listen(watch_->descriptor(), draft) && rename(draft.c_str(), path_.c_str()) == 0) {
       return;

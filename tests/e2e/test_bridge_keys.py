@@ -46,6 +46,21 @@ def test_the_transport_folder_of_an_earlier_release_moves_into_the_keys(bridge):
     assert "old line may no longer work" in bridge.log.read_text()
 
 
+def test_a_transport_folder_that_is_restored_late_is_used_and_no_key_is_lost(lab, bridge):
+    backup = shutil.move(bridge.state / "keys/transport", lab.folder("backup"))
+    assert line_after_restart(bridge) != bridge.line
+    interim = (bridge.state / "keys/transport/obfs4_state.json").read_bytes()
+    shutil.move(backup, bridge.state)
+    assert line_after_restart(bridge) == bridge.line
+    assert interim in [file.read_bytes() for file in bridge.state.glob("keys/transport/*")]
+
+
+def test_a_transport_folder_that_is_linked_into_the_keys_stays(bridge):
+    shutil.move(bridge.state / "keys/transport", bridge.state)
+    (bridge.state / "keys/transport").symlink_to("../transport")
+    assert line_after_restart(bridge) == bridge.line
+
+
 def test_a_key_that_is_a_dangling_link_stops_a_bridge(bridge):
     key = bridge.state / "keys/node.key"
     key.unlink()

@@ -4,7 +4,7 @@ import socket
 
 import pytest
 from harness import eventually, run
-from harness.enclosed import needs_root, open_folder
+from harness.enclosed import Talk, needs_root, open_folder, python
 
 
 @pytest.mark.parametrize("option", ["--socks", "--http", "--publish"])
@@ -47,3 +47,18 @@ def test_a_dead_socket_on_a_read_only_disk_is_not_called_in_use(lab, client):
     prefix = ["unshare", "--mount", "sh", "-ec", script, "sh"]
     words = ["run", "--state", client.state, f"--publish=25=unix:{folder}/dead", "true"]
     assert "Read-only file system" in run(*words, prefix=prefix, status=1).stderr
+
+
+def test_a_port_is_published_at_the_longest_path_that_fits_an_address(lab, client):
+    path = f"{open_folder(lab)}/".ljust(107, "s")
+    script = """
+        import socket, time
+        print("started")
+        time.sleep(1)  # The port closes until there is a server, and must open again.
+        server = socket.create_server(("127.0.0.1", 80))
+        input()
+    """
+    program = Talk(lab, client, f"--publish=80=unix:{path}", "--", *python(script))
+    assert program.hear() == "started"
+    with socket.socket(socket.AF_UNIX) as caller:
+        eventually(lambda: caller.connect_ex(path) == 0, "the published port")
