@@ -1,4 +1,4 @@
-# Link handshakes passed a relay's bandwidth limit
+# Open: link handshakes pass a relay's bandwidth limit
 
 **Found by** the model tester for the core.
 
@@ -6,9 +6,15 @@
 
 **Cause.** A handshake writes straight to its socket. Only frames were counted, and spent the allowance.
 
-**Fix.** Handshakes are counted and spend it too. Answers to greetings wait for a turn, and get half of the limit at most, so that a crowd
-of dials cannot starve open links. The turn is taken for a whole greeting, so a bare connection uses none.
+**Fix.** They are counted now. They still keep to no limit.
 
-**Cost.** A relay with a limit accepts one link a second for each 2.4 kB/s of it, and closes those that would wait over 3 s.
+**Considered, and wrong guesses.** Answers waited for a turn, within half of the limit, and that passed the
+script. A second tester then sent 1,200 junk greetings a second to a guard with 1 MB/s. They used up the
+turns, and its host went to a standby. Taking a turn only for a valid greeting would not help, since anyone
+can make one. A stranger who can move a guard is worse than the bug, so the turns were taken out again. Turns
+for each source address are left to try.
 
-**Test.** `LinksTest.AnswersToGreetingsAreCountedAndKeepToTheBandwidth`.
+**Cost.** None.
+
+**Test.** `LinksTest.AnswersToGreetingsAreCountedAndACrowdOfThemShutsNobodyOut`.
+`test_slow_relays.py::test_answers_to_greetings_keep_to_the_bandwidth` is expected to fail.

@@ -36,6 +36,8 @@ struct CircuitContext {
   std::list<Circuit*> carriers;
   // Something that was sent through this guard is overdue.
   Callback<const NodeId&> on_guard_suspected;
+  // False while the roster is the stored one, whose handshake keys may have been erased since.
+  std::function<bool()> has_listed_keys = [] { return true; };
   // This guard is there, and has turned a trunk down: see Trunk::rejected.
   Callback<const NodeId&> on_guard_rejected;
   // A middle has answered, whether its stem was still in stock or had been taken.

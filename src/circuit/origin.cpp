@@ -32,23 +32,23 @@ constexpr Duration kHostSeclusion = 2h;
 constexpr Duration kClientSeclusion = 3min;
 
 // Whoever hands out routes could pick a guard by leaving a route to no other. So an IP version
-// counts only if there is a route to at least half of the pinnable relays that have it.
+// counts only if there is a route to at least half of the colour's relays that have it.
 class Routes {
  public:
   Routes(const Loop& loop, RosterPtr roster) : loop_(loop), roster_(std::move(roster)) {}
 
-  bool lead_to(const Endpoint& address) const {
+  bool lead_to(Colour colour, const Endpoint& address) const {
     if (!loop_.has_route(address)) return false;
-    std::optional<bool>& wide = address.is_v4() ? v4_ : v6_;
-    if (!wide) wide = are_wide(address.is_v4());
+    std::optional<bool>& wide = (address.is_v4() ? v4_ : v6_).at(static_cast<std::size_t>(colour));
+    if (!wide) wide = are_wide(colour, address.is_v4());
     return *wide;
   }
 
  private:
-  bool are_wide(bool v4) const {
+  bool are_wide(Colour colour, bool v4) const {
     int balance = 0;
     for (const RelayInfo& relay : roster_->relays()) {
-      if (!usable(relay, Purpose::kGuard)) continue;
+      if (!usable(relay, Purpose::kGuard) || relay.colour != colour) continue;
       for (const Endpoint& address : relay.addresses) {
         if (address.is_v4() == v4) balance += loop_.has_route(address) ? 1 : -1;
       }
@@ -58,8 +58,8 @@ class Routes {
 
   const Loop& loop_;
   const RosterPtr roster_;
-  mutable std::optional<bool> v4_;
-  mutable std::optional<bool> v6_;
+  mutable std::array<std::optional<bool>, 2> v4_;
+  mutable std::array<std::optional<bool>, 2> v6_;
 };
 
 }  // namespace
@@ -94,6 +94,7 @@ Origin::Origin(Loop& loop, Options options)
     VanguardWatch& watch = vanguards_.emplace_back(context, of_colour(trunks_, colour), colour,
                                                    guards_, roster_, pins_);
     context.on_vanguard_suspected = std::bind_front(&VanguardWatch::check, &watch);
+    context.has_listed_keys = [this] { return follower_ && follower_->answered(); };
     context.on_guard_rejected = std::bind_front(&VanguardWatch::ask_all, &watch);
     watch.on_changed = review_soon;
     if (host) watch.start_heartbeat();
@@ -194,7 +195,7 @@ Pins::Needs Origin::needs() const {
   };
   const auto can_dial = [=, routes = Routes(loop_, roster_.current())](const RelayInfo& relay) {
     return std::ranges::any_of(relay.addresses, [&](const Endpoint& address) {
-      return allowed(relay, address) && (!direct || routes.lead_to(address));
+      return allowed(relay, address) && (!direct || routes.lead_to(relay.colour, address));
     });
   };
   return {options_.pin_third_hop,

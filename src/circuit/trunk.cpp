@@ -38,6 +38,7 @@ Trunk::Trunk(CircuitContext& context, const TrunkPath& before, const RelayInfo& 
     tell(true);
   };
   circuit_->on_closed = [this] { end(); };
+  listed_key_ = context_.has_listed_keys();
   circuit_->extend(relay.id, relay.handshake_key, wire::KeepTrunk{});
   timer_.start(kBuildLimit, [this] {
     slow_ = true;
@@ -92,7 +93,7 @@ void Trunk::retire() {
 void Trunk::end() {
   const auto self = shared_from_this();
   ended_ = true;
-  rejected_ = path().size() == 1 && !ready() && !slow_ && context_.links.round_trip(path()[0]);
+  rejected_ = path().size() == 1 && !ready() && !slow_ && listed_key_ && context_.links.round_trip(path()[0]);
   chain_.reset();
   retire();
   tell(false);

@@ -56,6 +56,7 @@ class Trunk : public std::enable_shared_from_this<Trunk> {
   bool ended_ = false;
   // It was refused, or has run out of time.
   bool slow_ = false;
+  bool listed_key_ = false;
   bool rejected_ = false;
   Timer timer_;
   Lifetime lifetime_;

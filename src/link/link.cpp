@@ -87,15 +87,6 @@ void Link::accept(std::unique_ptr<Socket> socket) {
   };
   handshake_ = std::make_unique<LinkHandshake>(*links_.identity_, std::move(socket), done);
   handshake_->on_sent = std::bind_front(&Links::count_handshake, &links_);
-  handshake_->await_turn = [this](const Task& answer) {
-    const auto wait = links_.turn_to_answer();
-    if (wait == 0s) return answer();
-    silence_.start(wait.value_or(0s), [=, this] {
-      if (!wait) return close();
-      silence_.start(kAcceptLimit, [this] { close(); });
-      answer();
-    });
-  };
 }
 
 void Link::start(LinkHandshake::Result result) {

@@ -77,16 +77,11 @@ void LinkHandshake::read_greeting() {
   if (peer_version_ != wire::kLinkVersion) return refuse();
   if (received_[1] == kNamed) {
     receive(kPrefixSize + noise::kKemKeyOverhead + noise::kIkOverhead + sizeof(NodeId),
-            [this] { answer_in_turn(noise::Pattern::kIk); });
+            [this] { answer(noise::Pattern::kIk); });
   } else {
     receive(kPrefixSize + noise::kKemKeyOverhead + noise::kNkOverhead,
-            [this] { answer_in_turn(noise::Pattern::kNk); });
+            [this] { answer(noise::Pattern::kNk); });
   }
-}
-
-void LinkHandshake::answer_in_turn(noise::Pattern pattern) {
-  // The answer may destroy this.
-  std::exchange(await_turn, nullptr)([this, pattern] { answer(pattern); });
 }
 
 void LinkHandshake::answer(noise::Pattern pattern) {

@@ -44,14 +44,11 @@ class LinkHandshake {
 
   // That many bytes have left.
   Callback<std::size_t> on_sent;
-  // Runs the task when a whole greeting may be answered, unless this has been destroyed by then.
-  std::function<void(const Task&)> await_turn = [](const Task& answer) { answer(); };
 
  private:
   void greet(const NodeId& peer);
   void read_reply(const noise::Initiator& initiator);
   void read_greeting();
-  void answer_in_turn(noise::Pattern pattern);
   void answer(noise::Pattern pattern);
   // Runs `then` once `size` bytes in all have arrived.
   void receive(std::size_t size, const Task& then);

@@ -115,9 +115,8 @@ class Links {
   bool may_send(Link& link);
   void join_line(Link& link);
   void flush();
-  void count_handshake(std::size_t bytes);
-  // How long the answer to a greeting must wait. Nothing if its sender would have given up.
-  std::optional<Duration> turn_to_answer();
+  // They keep to no limit: one that strangers could use up would shut a guard's users out.
+  void count_handshake(std::size_t bytes) { traffic_.sent += bytes; }
   std::size_t write_round(std::size_t most, std::size_t each, Link::Order order);
   static MutableBytes scratch();
 
@@ -177,10 +176,6 @@ class Links {
   // The cells that may be sent, under a bandwidth limit.
   static std::optional<Allowance<>> allowance_for(std::uint64_t bandwidth);
   std::optional<Allowance<>> allowance_ = allowance_for(options_.bandwidth);
-  static std::optional<Allowance<>> answers_for(std::uint64_t bandwidth);
-  std::optional<Allowance<>> answers_ = answers_for(options_.bandwidth);
-  // Of handshakes: what has yet to add up to a cell.
-  std::size_t unspent_bytes_ = 0;
   Timer pace_{loop_};
   Timer tidy_{loop_};
   Timer sweep_{loop_};

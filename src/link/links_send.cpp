@@ -15,10 +15,6 @@ constexpr std::size_t kBufferSize = (kBatchCells / FrameStream::kCellsPerFrame +
 constexpr Duration kBurst = 50ms;
 constexpr Duration kTick = 4ms;
 constexpr std::size_t kLimitedCellsPerTurn = 8;
-// Under a limit, answers to greetings get half of it at most, so that open links keep the rest.
-constexpr std::size_t kAnswerSize = 1200;
-constexpr std::int64_t kAnswersAtOnce = 8;
-constexpr Duration kLongestWaitToAnswer = 3s;
 
 }  // namespace
 
@@ -68,27 +64,6 @@ std::optional<Allowance<>> Links::allowance_for(std::uint64_t bandwidth) {
   if (bandwidth == 0) return std::nullopt;
   const Duration each = Duration(1s) * FrameStream::frame_size(1) / bandwidth + 1ns;
   return Allowance(each, std::max<std::int64_t>(kBurst / each, 4));
-}
-
-std::optional<Allowance<>> Links::answers_for(std::uint64_t bandwidth) {
-  if (bandwidth == 0) return std::nullopt;
-  const Duration each = Duration(2s) * kAnswerSize / bandwidth + 1ns;
-  return Allowance(each, std::max<std::int64_t>(kBurst / each, kAnswersAtOnce));
-}
-
-std::optional<Duration> Links::turn_to_answer() {
-  if (!answers_) return 0s;
-  const Duration wait = answers_->wait(loop_.now());
-  if (wait > kLongestWaitToAnswer) return std::nullopt;
-  answers_->spend(loop_.now());
-  return wait;
-}
-
-void Links::count_handshake(std::size_t bytes) {
-  traffic_.sent += bytes;
-  unspent_bytes_ += bytes;
-  if (allowance_) allowance_->spend(loop_.now(), unspent_bytes_ / FrameStream::frame_size(1));
-  unspent_bytes_ %= FrameStream::frame_size(1);
 }
 
 void Links::flush() {

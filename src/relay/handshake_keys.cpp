@@ -15,6 +15,15 @@ constexpr Duration kLongestWait = std::chrono::weeks(1);
 constexpr std::size_t kSeenPerHalf = 1 << 15;
 
 struct StoredKeys {
+  static constexpr std::string_view kFormat = "handshake-keys 2";
+  WallTime made;
+  Secret current;
+  std::optional<Secret> previous;
+  std::optional<WallTime> listed_since;
+  LH_FIELDS(made, current, previous, listed_since)
+};
+
+struct StoredKeys1 {
   static constexpr std::string_view kFormat = "handshake-keys 1";
   WallTime made;
   Secret current;
@@ -37,11 +46,7 @@ HandshakeKeys::HandshakeKeys(Scheduler& scheduler, Path file, IsListed is_listed
       seen_(empty_half()),
       seen_before_(empty_half()) {
   try {
-    if (const auto stored = wire::restore<StoredKeys>(file_.path())) {
-      made_ = stored->made;
-      current_.emplace(stored->current);
-      if (stored->previous) previous_.emplace(*stored->previous);
-    }
+    restore();
   } catch (const Error& error) {
     log::warning("making a new handshake key: {}", error.what());
   }
@@ -59,18 +64,30 @@ HandshakeKeys::HandshakeKeys(Scheduler& scheduler, const DhKey& lasting)
       seen_(kSeenPerHalf),
       seen_before_(kSeenPerHalf) {}
 
+void HandshakeKeys::restore() {
+  const auto old = wire::restore_if_in_format<StoredKeys1>(file_.path());
+  const auto stored = old ? StoredKeys{old->made, old->current, old->previous} : wire::restore<StoredKeys>(file_.path());
+  if (!stored) return;
+  made_ = stored->made;
+  current_.emplace(stored->current);
+  if (stored->previous) previous_.emplace(*stored->previous);
+  listed_since_ = stored->listed_since;
+}
+
 void HandshakeKeys::age() {
   timer_.start(1min, [this] { age(); });
   if (replacing_) return;
   // A clock that is set back ages the key too.
   const Duration age = std::chrono::abs(scheduler_.wall() - made_);
-  const Time now = scheduler_.now();
-  listed_since_ = is_listed_(current()) ? listed_since_.value_or(now) : std::optional<Time>();
+  const bool listed = is_listed_(current());
+  const bool newly_listed = listed && previous_ && !listed_since_;
+  if (newly_listed) listed_since_ = scheduler_.wall();
   const bool overdue = age >= kLongestWait;
-  const bool erases = previous_ && (overdue || now >= listed_since_.value_or(now) + kOverlap);
+  const bool outlived = listed && listed_since_ && std::chrono::abs(scheduler_.wall() - *listed_since_) >= kOverlap;
+  const bool erases = previous_ && (overdue || outlived);
   if (erases) previous_.reset();
-  if (overdue || (age >= kLife && listed_since_ && !previous_)) return replace(overdue);
-  if (erases || file_.failure()) save();
+  if (overdue || (age >= kLife && listed && !previous_)) return replace(overdue);
+  if (erases || newly_listed || file_.failure()) save();
 }
 
 // A key that was listed but not stored would be lost in a restart, so a new one waits for the disk.
@@ -99,7 +116,7 @@ void HandshakeKeys::adopt(const DhKey& key, WallTime made) {
 void HandshakeKeys::save() {
   file_.save(
       wire::stored_form(StoredKeys{made_, current_.value().secret(),
-                                   previous_ ? std::optional(previous_->secret()) : std::nullopt}));
+                                   previous_ ? std::optional(previous_->secret()) : std::nullopt, listed_since_}));
 }
 
 const DhKey* HandshakeKeys::find(std::uint32_t hint) const {

@@ -25,6 +25,7 @@ class HandshakeKeys {
   Callback<> on_replaced;
 
  private:
+  void restore();
   void age();
   void replace(bool overdue);
   void adopt(const DhKey& key, WallTime made);
@@ -36,8 +37,8 @@ class HandshakeKeys {
   std::optional<DhKey> current_;
   std::optional<DhKey> previous_;
   WallTime made_;
-  // Since when this run has seen the current key in the roster.
-  std::optional<Time> listed_since_;
+  // When it first saw the current key in the roster, if it has an old one to erase.
+  std::optional<WallTime> listed_since_;
   bool replacing_ = false;
   Timer timer_{scheduler_};
   ReplayMemory seen_;

@@ -149,3 +149,24 @@ def test_no_pin_changes_until_the_upgraded_authorities_have_signed(lab):
     client.start()
     client.wait_until_ready()
     eventually(lambda: file.read_bytes() != stored, "its pins to follow the signed classes")
+
+
+def test_keys_that_changed_while_a_client_was_off_move_no_guard(lab):
+    network, source = lab.network(relays=24, authorities=1), "127.203.7.6"
+    client = lab.client(network, "--source", source)
+    names = network.neighbours(source)
+    guards = [network.node(name) for name in names]
+    for late in guards:
+        client.stop()
+        network.kill(*guards)
+        for guard in guards:
+            (guard.state / "handshake-keys").unlink()
+        network.start(*guards)
+        eventually(lambda: all(guard.status()["healthy"] for guard in guards), "their new keys")
+        # One of the two brings the roster. Until then the client tries the other's old key.
+        network.pause(late)
+        client.start()
+        eventually(lambda: network.neighbours(source) >= names, "its dials")
+        network.resume(late)
+        client.wait_until_ready()
+        assert network.neighbours(source) == names

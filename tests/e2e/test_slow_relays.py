@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+import socket
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
@@ -113,3 +114,21 @@ def test_a_busy_seat_keeps_to_its_quota(lab):
     after, ended = carried()
     with promised():
         assert (after - before) / (ended - began) * 31 * 86400 < 66e9
+
+
+@known_issue
+def test_answers_to_greetings_keep_to_the_bandwidth(lab):
+    network = lab.network(relays=12, authorities=1)
+    greetings, port = [], lab.port()
+    decoy = lab.backend(lambda stream: greetings.append(stream.recv(4096)))
+    flags = ["--listen", f"127.0.0.1:{port}", "--advertise", decoy.target, "--bandwidth", "10kB/s"]
+    relay = lab.daemon("relay", "--network", network.file, *flags)
+    eventually(lambda: greetings, "the authority to dial it")
+    began, sent = time.monotonic(), 0
+    for _ in range(300):
+        with socket.create_connection(("127.0.0.1", port)) as stream:
+            stream.sendall(greetings[0])
+            sent += len(stream.recv(4096))
+    assert 0 < sent <= relay.status()["sent_bytes"]
+    with promised():
+        assert sent < 10_000 * (time.monotonic() - began + 2)

@@ -131,6 +131,17 @@ TEST_F(SeclusionTest, WhoeverHandsOutRoutesCannotPickTheGuards) {
   for (const PinnedRelays& guards : stored().guards) EXPECT_EQ(guards.pins.size(), 3U);
 }
 
+TEST_F(SeclusionTest, NorThoseOfOneColour) {
+  int left = 3;
+  for (const RelayInfo& relay : network_.chain.roster()->relays()) {
+    const bool blue = relay.guard && relay.colour == Colour::kBlue;
+    if (blue && left-- <= 0) loop_.unrouted.insert(relay.addresses.at(0));
+  }
+  start(Origin::Kind::kHost);
+  loop_.advance(1min);
+  EXPECT_TRUE(stored().guards.at(static_cast<std::size_t>(Colour::kBlue)).pins.empty());
+}
+
 using VisitCircuitsTest = SeclusionTest;
 
 TEST_F(VisitCircuitsTest, AServiceThatKeepsAVisitAndItsResumesTryingIsShownFiveMiddles) {

@@ -252,12 +252,11 @@ TEST_F(LinksTest, BandwidthIsALimitAndQuietChannelsPassBulkOnes) {
   EXPECT_GE(in_seconds(loop_.now() - start), 600.0 * kCellSize / kRate - 0.1);
 }
 
-TEST_F(LinksTest, AnswersToGreetingsAreCountedAndKeepToTheBandwidth) {
-  constexpr std::size_t kRate = 50'000;
+TEST_F(LinksTest, AnswersToGreetingsAreCountedAndACrowdOfThemShutsNobodyOut) {
+  constexpr std::size_t kRate = 10'000;
   constexpr std::size_t kDials = 40;
   constexpr std::size_t kAnswerSize = 1100;
   Echo echo(loop_, {.bandwidth = kRate});
-  const Time start = loop_.now();
   std::list<Links> clients;
   while (clients.size() < kDials) {
     Links& links = clients.emplace_back(loop_, Links::Options{});
@@ -266,9 +265,8 @@ TEST_F(LinksTest, AnswersToGreetingsAreCountedAndKeepToTheBandwidth) {
   const auto linked = [&](const Links& links) {
     return links.round_trip(echo.peer.id).has_value();
   };
-  ASSERT_TRUE(run_until(loop_, [&] { return std::ranges::count_if(clients, linked) >= 30; }));
-  EXPECT_GE(in_seconds(loop_.now() - start), 30.0 * kAnswerSize / kRate);
-  EXPECT_GE(echo.links.traffic().sent, 30 * kAnswerSize);
+  ASSERT_TRUE(run_until(loop_, [&] { return std::ranges::all_of(clients, linked); }));
+  EXPECT_GE(echo.links.traffic().sent, kDials * kAnswerSize);
 }
 
 TEST_F(LinksTest, ALinkThatHasUsedItsChannelIdsIsReplacedAndKeepsItsChannels) {

@@ -53,6 +53,15 @@ TEST_F(HandshakeKeysTest, SurviveARestartAreReplacedDailyAndThenErased) {
   EXPECT_FALSE(first_is_on_disk());
 }
 
+TEST_F(HandshakeKeysTest, RestartsDoNotPutOffTheErasure) {
+  run(24h + 2min, true);
+  for (int times = 0; times < 2; ++times) {
+    restart();
+    run(40min, true);
+  }
+  EXPECT_FALSE(first_is_on_disk());
+}
+
 TEST_F(HandshakeKeysTest, TheListedOneLastsAWeekWithoutTheAuthoritiesAndNoLonger) {
   run(24h - 5min, true);
   for (int day = 0; day < 7; ++day) {

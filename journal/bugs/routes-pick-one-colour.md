@@ -1,0 +1,15 @@
+# Routes could pick the guard of one colour
+
+**Found by** a model tester who tried the fixes.
+
+**How it showed.** With routes to every relay but the blue guards, and to one of those, new clients all chose
+that one.
+
+**Cause.** The fix of [route-blip-draws-guard](route-blip-draws-guard.md) asked for routes to half of all
+pinnable relays. The other colour supplied them.
+
+**Fix.** Each colour is counted by itself.
+
+**Cost.** None.
+
+**Test.** `SeclusionTest.NorThoseOfOneColour`.
