@@ -13,3 +13,5 @@ pinnable relays. The other colour supplied them.
 **Cost.** None.
 
 **Test.** `SeclusionTest.NorThoseOfOneColour`.
+
+The tester's script now stops in its set-up, since no client takes a guard of that colour. The count is still by relays, and not by weight.

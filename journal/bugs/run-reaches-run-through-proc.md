@@ -22,3 +22,7 @@ masks parts of `/proc` or `/sys` may refuse the mounts, and then `run` does not 
 
 **Test.** `test_run_hides_machine.py::test_no_process_outside_can_be_seen_or_gone_through`,
 `test_it_works_where_proc_numbers_processes_otherwise`.
+
+**Worse than it was thought.** `test_it_works_where_proc_numbers_processes_otherwise` was run once on 0.2.0, as root, to see it
+fail. That `run` entered the machine's own namespaces in place of its enclosure's. It covered `/run` and `resolv.conf`, set the
+host name, and redirected all DNS, and nobody noticed for an hour. Run that test on 0.2.0 only on a throwaway machine.

@@ -109,6 +109,12 @@ Origin::Origin(Loop& loop, Options options)
       Follower::Options{.lazy = !host,
                         .sources = [this] { return guards_in_use(); },
                         .reserves = [this] { return stored_guards(); },
+                        .has_guards =
+                            [this] {
+                              return std::ranges::any_of(pins_.guards, [](const PinnedRelays& it) {
+                                return !it.pins.empty();
+                              });
+                            },
                         .seclusion = options_.new_addresses ? kClientSeclusion : seclusion,
                         .seclusion_file = pins_file_ ? options_.state / "seclusion" : Path(),
                         .fallbacks = options_.network.fallbacks});

@@ -93,7 +93,8 @@ void Trunk::retire() {
 void Trunk::end() {
   const auto self = shared_from_this();
   ended_ = true;
-  rejected_ = path().size() == 1 && !ready() && !slow_ && listed_key_ && context_.links.round_trip(path()[0]);
+  rejected_ = path().size() == 1 && !ready() && !slow_ && listed_key_ &&
+              context_.links.round_trip(path()[0]);
   chain_.reset();
   retire();
   tell(false);

@@ -75,7 +75,7 @@ class Upload {
     read_into([&](ByteSpan bytes) {
       if (!parts.take(bytes)) throw malformed();
     });
-    if (!parts.complete()) throw malformed();
+    if (!parts.take_end()) throw malformed();
     if (count_ == 0) throw Refusal{400, "No file was chosen", "Go back, and choose one."};
   }
 

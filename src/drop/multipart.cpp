@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "crypto/text.h"
+
 namespace lh::drop {
 
 // The first boundary lacks the line break that belongs to each.
@@ -17,7 +19,15 @@ bool Multipart::take(ByteSpan bytes) {
   return place_ != Place::kMalformed;
 }
 
+bool Multipart::take_end() {
+  if (place_ != Place::kAfterAll) return false;
+  if (head_) on_end();
+  return true;
+}
+
 std::size_t Multipart::step(ByteSpan bytes) {
+  // Anything after the closing boundary shows that it was part of a file.
+  if (place_ == Place::kAfterAll && !trimmed(text_of(bytes)).empty()) place_ = Place::kMalformed;
   if (bytes.empty() || place_ >= Place::kAfterAll) return bytes.size();
   if (place_ == Place::kAfterBoundary) {
     if (bytes.size() < 2) return 0;
@@ -26,8 +36,9 @@ std::size_t Multipart::step(ByteSpan bytes) {
       place_ = Place::kMalformed;
       return bytes.size();
     }
-    if (head_) on_end();
     place_ = next == "--" ? Place::kAfterAll : Place::kHead;
+    if (place_ == Place::kAfterAll) return 2;
+    if (head_) on_end();
     // A part's head is written as a response's is, less the first line.
     head_.emplace(HttpMessage::Kind::kResponseToHead).take(bytes_of("HTTP/1.1 200 OK\r\n"));
     return 2;

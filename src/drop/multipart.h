@@ -12,8 +12,8 @@ class Multipart {
 
   // False once the body is malformed.
   [[nodiscard]] bool take(ByteSpan bytes);
-  // Whether the closing boundary has come.
-  bool complete() const { return place_ == Place::kAfterAll; }
+  // No more will come. False unless the body ended with the closing boundary.
+  [[nodiscard]] bool take_end();
 
   // With the part's head.
   Callback<const HttpMessage&> on_begin;

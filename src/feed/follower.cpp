@@ -98,13 +98,13 @@ void Follower::plan_for_relay(bool failing) {
 void Follower::plan_for_origin(bool failing) {
   untried_ = preferred();
   if (untried_.empty()) untried_ = options_.reserves();
-  planned_without_guards_ = untried_.empty();
+  planned_without_guards_ = untried_.empty() && !options_.has_guards();
   if (planned_without_guards_) {
     untried_ = some_fallbacks();
     std::ranges::move(authorities(), std::back_inserter(untried_));
     return;
   }
-  if (!failing) return;
+  if (!failing && !untried_.empty()) return;
   seclusion_.set_failing(true);
   if (!seclusion_.over() || scheduler_.now() < next_outsider_) return;
   next_outsider_ = scheduler_.now() + seclusion_.draw_gap();

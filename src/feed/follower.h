@@ -36,6 +36,8 @@ class Follower {
     // All its stored guards. While there are any, nobody else is asked until they have failed for
     // one to two times `seclusion`: then a pinnable relay now and then, and an authority last.
     std::function<std::vector<Peer>()> reserves = [] { return std::vector<Peer>(); };
+    // Whether it has stored any, even if none may be dialled.
+    std::function<bool()> has_guards = [] { return false; };
     Duration seclusion{};
     // Where that wait is kept over a restart, if anywhere.
     Path seclusion_file;

@@ -66,7 +66,8 @@ HandshakeKeys::HandshakeKeys(Scheduler& scheduler, const DhKey& lasting)
 
 void HandshakeKeys::restore() {
   const auto old = wire::restore_if_in_format<StoredKeys1>(file_.path());
-  const auto stored = old ? StoredKeys{old->made, old->current, old->previous} : wire::restore<StoredKeys>(file_.path());
+  const auto stored = old ? StoredKeys{old->made, old->current, old->previous}
+                          : wire::restore<StoredKeys>(file_.path());
   if (!stored) return;
   made_ = stored->made;
   current_.emplace(stored->current);
@@ -83,7 +84,8 @@ void HandshakeKeys::age() {
   const bool newly_listed = listed && previous_ && !listed_since_;
   if (newly_listed) listed_since_ = scheduler_.wall();
   const bool overdue = age >= kLongestWait;
-  const bool outlived = listed && listed_since_ && std::chrono::abs(scheduler_.wall() - *listed_since_) >= kOverlap;
+  const bool outlived =
+      listed && listed_since_ && std::chrono::abs(scheduler_.wall() - *listed_since_) >= kOverlap;
   const bool erases = previous_ && (overdue || outlived);
   if (erases) previous_.reset();
   if (overdue || (age >= kLife && listed && !previous_)) return replace(overdue);
@@ -114,9 +116,9 @@ void HandshakeKeys::adopt(const DhKey& key, WallTime made) {
 }
 
 void HandshakeKeys::save() {
-  file_.save(
-      wire::stored_form(StoredKeys{made_, current_.value().secret(),
-                                   previous_ ? std::optional(previous_->secret()) : std::nullopt, listed_since_}));
+  file_.save(wire::stored_form(
+      StoredKeys{made_, current_.value().secret(),
+                 previous_ ? std::optional(previous_->secret()) : std::nullopt, listed_since_}));
 }
 
 const DhKey* HandshakeKeys::find(std::uint32_t hint) const {

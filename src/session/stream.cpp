@@ -12,7 +12,8 @@ Stream::Stream(wire::StreamId id, Owner& owner, Scheduler& scheduler, Line& line
                evicted_ = true;
                want_delivery();
              }),
-      patience_(scheduler) {}
+      patience_(scheduler),
+      end_timer_(scheduler) {}
 
 void Stream::want_delivery() {
   if (!std::exchange(delivery_wanted_, true)) owner_.wants_to_deliver(id_);
@@ -174,13 +175,20 @@ void Stream::collect(MutableBytes scratch) {
 }
 
 // With a receipt owed, the end waits for the bytes before it. Once both directions had ended, an
-// application that dropped them could no longer say so.
+// application that dropped them could no longer say so. But one that has not ended its own
+// direction may be waiting for this end before it reads.
 void Stream::pass_end() {
   if (owes_receipt_) {
     pipe_->await_reading();
     const Delivery delivery = watch_delivery();
     if (delivery == Delivery::kLost) return pipe_failed();
-    if (delivery == Delivery::kPending) return;
+    if (delivery == Delivery::kPending && (sent_fin_ || !end_overdue_)) {
+      if (end_timer_.running() || end_overdue_) return;
+      return end_timer_.start(kLastBytesPatience, [this] {
+        end_overdue_ = true;
+        want_delivery();
+      });
+    }
   }
   shut_down_ = true;
   pipe_->shut_down_writing();

@@ -73,6 +73,8 @@ class Stream {
   // Early bytes that found no room. They have had their credit.
   Bytes unsent_;
   Timer patience_;
+  Timer end_timer_;
+  bool end_overdue_ = false;
   std::size_t credit_ = kBaseWindow;
   std::size_t held_back_ = 0;
   bool sent_fin_ = false;

@@ -3,9 +3,11 @@
 import itertools
 import os
 import resource
+import select
 import socket
 import struct
 import subprocess
+import sys
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -15,6 +17,7 @@ from pathlib import Path
 import pytest
 from harness import BINARY, PATIENCE, SocksError, echo, eventually, read_all, read_exactly
 from harness.clocks import jumping
+from harness.known import known_issue, promised
 
 # More than a small receive buffer takes, and less than the sender's kernel does.
 TAIL = b"t" * 60_000
@@ -317,3 +320,38 @@ def test_a_forward_leaves_files_for_the_rest_of_its_client(lab, network):
     with pytest.raises(SocksError):
         for _ in range(60):
             lab.enter_context(client.connect(address, 7))
+
+
+def test_a_backend_that_reads_only_after_the_end_is_given_it(lab, network, client):
+    def count(stream):
+        ended = select.poll()
+        ended.register(stream, select.POLLRDHUP)
+        ended.poll(1000 * PATIENCE)
+        stream.sendall(b"%d" % len(read_all(stream)))
+
+    target = lab.host(network, {7: lab.backend(count)}).address + ":7"
+    process = command(lab, client, "connect", target)
+    assert process.communicate(b"a record", PATIENCE / 2)[0] == b"8" and process.returncode == 0
+
+
+@known_issue
+def test_connect_fails_if_a_published_server_leaves_its_input_unread(lab, network, client):
+    server = """
+import socket, time
+listener = socket.create_server(("127.0.0.1", 25))
+print("up", flush=True)
+while stream := listener.accept()[0]:
+    stream.shutdown(socket.SHUT_WR)
+    time.sleep(1.5)
+    stream.close()
+"""
+    port = lab.port()
+    publish = ["--publish", f"25=127.0.0.1:{port}", "--", sys.executable, "-c", server]
+    if command(lab, client, "run", *publish).stdout.readline() != b"up\n":
+        pytest.skip("this machine allows no namespaces")
+    host = lab.host(network, {25: f"127.0.0.1:{port}"})
+    eventually(lambda: "error" not in client.ask("check", f"{host.address}:25"), "the port")
+    process = command(lab, client, "connect", f"{host.address}:25")
+    process.communicate(b"a record", PATIENCE)
+    with promised():
+        assert process.returncode == 1

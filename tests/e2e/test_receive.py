@@ -53,6 +53,11 @@ def test_an_empty_file_does_not_swallow_the_next(client, inbox, address):
         assert take(inbox) == {"empty": "", "tip": "the tip"}
 
 
+def test_a_file_that_holds_the_closing_boundary_is_not_kept_in_part(client, inbox, address):
+    assert status_of(client, address, "/", *form('filename="a"\r\n\r\none\r\n--e--two\r\n')) == 400
+    assert take(inbox) == {}
+
+
 def test_names_in_a_form_are_made_harmless(client, inbox, address):
     names = ("tip\x01.txt", "C:\\Users\\Sender\\report.pdf")
     parts = [f'filename="{name}"\r\n\r\nx\r\n' for name in names]

@@ -4,6 +4,7 @@ import os
 import re
 import signal
 import threading
+from contextlib import suppress
 
 import pytest
 from harness import Daemon, eventually, known_issue, promised, read_all, read_exactly
@@ -178,3 +179,15 @@ def test_one_visitor_cannot_take_every_connection(lab, network, client, folder):
         lab.enter_context(client.connect(address, user="greedy")).sendall(b"GET")
     with promised():
         assert status_of(client, address, "/report") == 200
+
+
+@known_issue
+def test_a_download_outlasts_the_renaming_of_its_file(lab, network, client, folder):
+    (folder / "report").write_bytes(bytes(LARGE))
+    _, address = start(lab, network, folder, "share", "report")
+    received = b""
+    with begin(client, address, "report") as stream, suppress(ConnectionResetError):
+        (folder / "report").rename(folder / "old")
+        received = read_all(stream)
+    with promised():
+        assert len(received) == LARGE

@@ -108,7 +108,8 @@ class Simulation final : Node::Surroundings {
   }
 
   void after_a_sync(Task task) override {
-    later(slow_disks_ ? random_.between(0s, one_in(10) ? 2s : 50ms) : 0s, std::move(task));
+    if (!slow_disks_) return clock_.defer(std::move(task));
+    later(random_.between(0s, one_in(10) ? 2s : 50ms), std::move(task));
   }
 
  private:

@@ -142,6 +142,25 @@ TEST_F(SeclusionTest, NorThoseOfOneColour) {
   EXPECT_TRUE(stored().guards.at(static_cast<std::size_t>(Colour::kBlue)).pins.empty());
 }
 
+TEST_F(SeclusionTest, AHostWhoseGuardsAreAllBarredDialsNoAuthority) {
+  start(Origin::Kind::kHost);
+  for (int round = 0; round < 6; ++round) {
+    loop_.advance(5s);
+    std::vector<wire::Change> bars;
+    for (const PinnedRelays& guards : stored().guards) {
+      for (const auto& pin : guards.pins) {
+        bars.emplace_back(Ruling{.id = pin.id, .barred = true});
+        if (network_.chain.roster()->up(pin.id)) bars.emplace_back(wire::MarkDown{pin.id});
+      }
+    }
+    network_.extend(loop_.wall(), bars);
+    start(Origin::Kind::kHost);
+  }
+  loop_.advance(5s);
+  start(Origin::Kind::kHost);
+  EXPECT_EQ(others_dialled_in(10min), 0U);
+}
+
 using VisitCircuitsTest = SeclusionTest;
 
 TEST_F(VisitCircuitsTest, AServiceThatKeepsAVisitAndItsResumesTryingIsShownFiveMiddles) {

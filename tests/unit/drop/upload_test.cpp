@@ -31,7 +31,7 @@ std::string seen_of(std::string_view body, std::size_t step) {
   for (std::size_t at = 0; at < body.size(); at += step) {
     EXPECT_TRUE(form.parts.take(bytes_of(body.substr(at, step))));
   }
-  EXPECT_TRUE(form.parts.complete());
+  EXPECT_TRUE(form.parts.take_end());
   return form.seen;
 }
 
@@ -81,7 +81,7 @@ TEST(Multipart, DamageNeverEndsAPartThatDidNotBegin) {
     parts.on_begin = [&](const auto& /*name*/) { EXPECT_EQ(open++, 0); };
     parts.on_end = [&] { EXPECT_EQ(open--, 1); };
     const bool sound = parts.take(body);
-    EXPECT_TRUE(!parts.complete() || (sound && open == 0));
+    EXPECT_TRUE(!parts.take_end() || (sound && open == 0));
   }
 }
 
