@@ -2,6 +2,7 @@
 
 import itertools
 import os
+import queue
 import resource
 import select
 import socket
@@ -355,3 +356,24 @@ while stream := listener.accept()[0]:
     process.communicate(b"a record", PATIENCE)
     with promised():
         assert process.returncode == 1
+
+
+@known_issue
+def test_run_fails_if_a_greeting_cuts_the_upload_of_a_program_that_has_ended(lab, network, client):
+    sizes = queue.Queue()
+
+    def greet_and_store(stream):
+        stream.sendall(b"220 hello\n")
+        size = len(stream.recv(1))
+        time.sleep(A_WHILE)
+        with suppress(ConnectionResetError):
+            size += len(read_all(stream))
+        sizes.put(size)
+
+    address = lab.host(network, {25: lab.backend(greet_and_store)}).address
+    send = f"import socket; socket.create_connection(('{address}', 25)).sendall(bytes(10**6))"
+    process = command(lab, client, "run", "--", sys.executable, "-c", send)
+    if b"cannot be confined" in process.communicate(timeout=PATIENCE)[1]:
+        pytest.skip("this machine allows no namespaces")
+    with promised():
+        assert process.returncode != 0 or sizes.get(timeout=PATIENCE) == 10**6

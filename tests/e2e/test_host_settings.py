@@ -204,3 +204,12 @@ def test_events_report_a_removal_however_soon_it_comes(lab, network):
             watcher.sendall(b'{"command": "list"}\n')
             events = list(iter(lambda: json.loads(lines.readline()), {"services": []}))
         assert {"event": "removed", "name": "wiki", "address": address} in events
+
+
+def test_forget_route_can_be_struck_from_the_file_of_a_running_host(lab, network):
+    config = lab.folder("config") / "host.toml"
+    config.write_text("empty = true\nforget-route = true\n")
+    host = lab.daemon("serve", "--network", network.file, "--config", config)
+    eventually(lambda: host.status().get("healthy"))
+    config.write_text("empty = true\n")
+    assert host.ask("reload") == {"reloaded": True}

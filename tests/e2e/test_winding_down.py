@@ -172,3 +172,20 @@ def test_a_stream_older_than_its_hosts_points_outlives_a_take_over_and_a_broken_
     with promised():
         assert select.select([stream], [], [], 20)[0], "the stream has not resumed"
     assert stream.recv(1) == b"?"
+
+
+@known_issue
+def test_a_restart_resets_the_streams_of_a_host_that_was_once_frozen(lab, network):
+    host, client = lab.host(network, {7: lab.backend(echo)}), lab.client(network)
+    stream = lab.enter_context(client.connect(host.address, 7))
+    host.pause()
+    time.sleep(6)
+    host.resume()
+    stream.sendall(b"p")
+    assert stream.recv(1) == b"p"
+    time.sleep(2)
+    host.kill()
+    host.start()
+    assert host.address
+    with promised():
+        assert select.select([stream], [], [], 15)[0]
