@@ -9,7 +9,9 @@ mostly ends in a reset too, where it used to end cleanly.
 **Cause.** The greeting meets a closed socket, as it would over plain TCP, and the splice passes the reset on.
 `run` counts a stream as lost only if the service never sent a byte.
 
-**Fix.** Not attempted. The splice could drop what comes for a program that has closed, and go on delivering.
+**Fix.** The short message is mended: once a sender has ended cleanly, its reset waits for the receipt, for 5 s at most. The long one
+is not. Its own kernel drops what is unsent, so all that `run` could do is exit 1, and it cannot tell that from a download that
+the program gave up.
 
 **Cost.** None.
 

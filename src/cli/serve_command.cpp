@@ -28,7 +28,7 @@ struct Reloadable {
       : services(read_services(arguments)), drain(arguments["drain"].duration()) {}
   static std::vector<std::string_view> options() {
     return {"port",  "framed",  "early-data", "private", "service",
-            "empty", "standby", "take-over",  "drain", "forget-route"};
+            "empty", "standby", "take-over",  "drain",   "forget-route"};
   }
 
   std::vector<ServiceConfig> services;

@@ -6,6 +6,7 @@ namespace lh {
 namespace {
 
 constexpr std::size_t kBlock = std::size_t{64} << 10;
+constexpr Duration kReceiptPatience = 5s;
 
 }  // namespace
 
@@ -15,7 +16,7 @@ Splice::Splice(Scheduler& scheduler, std::unique_ptr<Pipe> near, std::unique_ptr
   if (inward == Inward::kFramed) deframer_.emplace();
   near_->when_reset([this] {
     // A socket that was closed long ago answers our end with a reset. Reading tells if it was cut.
-    if (!inward_.shut || near_->delivery() != Delivery::kDone) on_ended(false);
+    if (!inward_.shut || near_->delivery() != Delivery::kDone) near_failed();
   });
   far_->when_writable([this] { pump(*near_, *far_, outward_); });
 }
@@ -43,6 +44,7 @@ Sending Splice::wind_up(From side) {
 void Splice::pump(Pipe& from, Pipe& to, Flow& flow) {
   const auto again = [this, &from, &to, &flow] { pump(from, to, flow); };
   const bool inward = &flow == &inward_;
+  if (inward && near_failed_) return await_receipt();
   const bool framed = deframer_ && inward;
   if (flow.held.empty()) {
     if (framed && deframer_->ended() && !std::exchange(flow.shut, true)) to.shut_down_writing();
@@ -59,7 +61,7 @@ void Splice::pump(Pipe& from, Pipe& to, Flow& flow) {
   if (flow.held.empty()) return to.when_writable(again);
   const Transfer sent = to.write(flow.held);
   if (sent.status == Transfer::kFailed) {
-    if (inward) return on_ended(false);
+    if (inward) return near_failed();
     await_last_reads();
     return far_failed();
   }
@@ -89,6 +91,24 @@ void Splice::settle() {
     if (delivery == Delivery::kLost) return on_ended(false);
   }
   on_ended(true);
+}
+
+// An application that wrote and closed answers whatever comes with a reset. That must not overtake
+// its message.
+void Splice::near_failed() {
+  if (!deframer_ || !outward_.ended || has_receipt()) return on_ended(false);
+  if (std::exchange(near_failed_, true)) return;
+  patience_.start(kReceiptPatience, [this] { on_ended(false); });
+  await_receipt();
+}
+
+void Splice::await_receipt() {
+  ByteArray<kBlock> block;
+  const Transfer got = far_->read(block);
+  Bytes dropped;
+  if (deframer_) deframer_->take(ByteSpan(block).first(got.size), dropped);
+  if (got.status >= Transfer::kEnded || has_receipt()) return on_ended(false);
+  far_->when_readable([this] { await_receipt(); });
 }
 
 // What came before the reset is still passed on.

@@ -47,6 +47,8 @@ class Splice {
   void pump(Pipe& from, Pipe& to, Flow& flow);
   void pass_end(Pipe& to, Flow& flow);
   void settle();
+  void near_failed();
+  void await_receipt();
   void far_failed();
   void await_last_reads();
   void pass_reset();
@@ -57,6 +59,7 @@ class Splice {
   Flow inward_;
   Flow outward_;
   bool open_ = false;
+  bool near_failed_ = false;
   bool far_failed_ = false;
   Timer patience_;
 };

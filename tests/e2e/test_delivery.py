@@ -358,6 +358,24 @@ while stream := listener.accept()[0]:
         assert process.returncode == 1
 
 
+def test_a_greeting_does_not_cut_the_message_of_a_sender_that_has_closed(lab, network, client):
+    heard = queue.Queue()
+
+    def greet_late(stream):
+        if stream.recv(1, socket.MSG_PEEK):
+            stream.sendall(b"220 hello\n")
+            time.sleep(0.5)
+            try:
+                heard.put(read_all(stream))
+            except ConnectionResetError as error:
+                heard.put(error)
+
+    port = forward(lab, client, lab.host(network, {25: lab.backend(greet_late)}).address + ":25")
+    with socket.create_connection(("127.0.0.1", port)) as stream:
+        stream.send(b"a record", socket.MSG_MORE)
+    assert heard.get(timeout=PATIENCE) == b"a record"
+
+
 @known_issue
 def test_run_fails_if_a_greeting_cuts_the_upload_of_a_program_that_has_ended(lab, network, client):
     sizes = queue.Queue()
