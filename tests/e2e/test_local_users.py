@@ -4,6 +4,7 @@ import os
 import queue
 import socket
 import subprocess
+import time
 
 import pytest
 from harness import PATIENCE, eventually, read_all, run
@@ -32,8 +33,8 @@ def private_service(lab, network, client, handler, prefix=()):
     return host.address
 
 
-def forward(lab, client, target, prefix=()):
-    folder, port = lab.folder("connect"), lab.port()
+def forward(lab, client, target, prefix=(), folder=None):
+    folder, port = folder or lab.folder("connect"), lab.port()
     (folder / "state").symlink_to(client.state)
     listen = f"--listen=127.0.0.1:{port}"
     daemon = lab.daemon("connect", target, listen, folder=folder, prefix=prefix)
@@ -210,21 +211,28 @@ def test_keys_that_root_makes_in_a_users_folder_are_that_users(lab, network):
 
 @needs_root
 @known_issue
-def test_a_forward_knows_who_closed_where_the_kernel_does_not_say(lab, network):
-    """Root without CAP_CHOWN cannot try the kernel out, and so acts as on an older one."""
+@pytest.mark.parametrize("runner", ["root", "owner"])
+def test_a_forward_knows_who_closed_where_the_kernel_does_not_say(lab, network, runner):
+    """Root without CAP_CHOWN cannot try the kernel out, and so acts as on an older one.
+
+    Some kernels let no ordinary user attach the filter that holds back a caller's end.
+    """
     client, prefix = client_of(lab, network, OWNER)
     heard = queue.Queue()
     address = private_service(lab, network, client, lambda s: heard.put(read_all(s)), prefix)
-    daemon, port = forward(lab, client, f"{address}:80", ["setpriv", "--bounding-set=-chown"])
+    runs_as = prefix if runner == "owner" else ["setpriv", "--bounding-set=-chown"]
+    daemon, port = forward(lab, client, f"{address}:80", runs_as, open_folder(lab))
     daemon.pause()
     for user in (ANN, OWNER):
         send_and_close(port, user, as_user(user))
+    time.sleep(0.5)  # Until the kernel has acknowledged their ends.
     daemon.resume()
 
-    def refused():
-        return daemon.log.read_text().count("before its user was known")
+    def logged(text):
+        return daemon.log.read_text().count(text)
 
-    eventually(lambda: heard.qsize() + refused() == 2, "each message's outcome")
+    eventually(lambda: heard.qsize() + logged("key_missing") == 2, "each message's outcome")
+    assert heard.queue or logged("before its user was known") == 2
     assert ANN not in map(int, heard.queue)
     with promised():
         assert list(map(int, heard.queue)) == [OWNER]
