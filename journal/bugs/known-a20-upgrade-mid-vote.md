@@ -15,3 +15,5 @@ for this alone. The way out is to start them once more as 0.1.0, or to sign a re
 
 **Test.** `test_council.py::test_the_roster_goes_on_after_an_upgrade_from_0_1_0_in_the_middle_of_a_vote`,
 which is expected to fail. Its state was recorded from 0.1.0, with slowed syncs.
+
+The roster's format changed again in 0.3.0, and a model tester showed the same stall on an upgrade from 0.2.0.

@@ -153,7 +153,7 @@ void Daemon::try_reloading(const DiskDone& done) const {
 
 std::set<std::string> Daemon::trouble_in_status() const {
   const Json trouble = status().value("trouble", Json());
-  if (!trouble.is_string() || trouble == "") return {};
+  if (!trouble.is_string() || trouble.get<std::string>().empty()) return {};
   return {trouble.get<std::string>()};
 }
 

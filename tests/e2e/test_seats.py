@@ -333,3 +333,16 @@ def test_seats_that_all_come_back_from_old_copies_give_no_old_revision(lab):
     fetched = eventually(lambda: arc.fetch().get("revision"), "a quorum")
     with promised():
         assert fetched >= arc.acknowledged["revision"]
+
+
+@known_issue
+def test_an_arc_whose_seats_move_to_new_ports_goes_on_acknowledging(lab):
+    arc = Arc(lab)
+    arc.network.stop(*arc.seats[:3])
+    moved = []
+    for seat in arc.seats[:3]:
+        flags = ["--network", arc.network.file, "--listen", f"127.0.0.1:{lab.port()}"]
+        moved.append(lab.daemon("relay", *flags, folder=arc.copy_state(seat)))
+    eventually(lambda: all((arc.seat_of(each) or {}).get("sure") for each in moved), "the moves")
+    with promised():
+        arc.publish()

@@ -2,7 +2,7 @@
 #include <fstream>
 
 #include "authority/agreement.h"
-#include "circuit/pins.h"
+#include "circuit/pins_file.h"
 #include "cli/setting.h"
 #include "crypto/key_file.h"
 #include "directory/descriptor.h"
@@ -95,7 +95,7 @@ void files(Input input) {
   std::ofstream(path) << text_of(input.rest());
   refuses_cleanly([&] {
     if (kind == 0) load_key(path, "relay");
-    if (kind == 1) Pins::restore(path, {});
+    if (kind == 1) restore_pins(path, {});
     if (kind == 2) load_card(path);
     if (kind == 3) read_config(path);
     if (kind != 4) return;
