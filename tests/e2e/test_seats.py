@@ -61,7 +61,10 @@ def test_old_disks_wait_for_the_frozen_seat_that_has_the_revision(lab):
     # Past the time after which a seat that is down may be replaced.
     arc.wait_until_down(c)
     clocks.step(REMOVAL_DELAY + 12, arc.network, but=c)
-    assert not arc.is_acknowledged(arc.fetch())
+    authority = arc.network.authorities()[0]
+    last = authority.status()["height"] + 2
+    while authority.status()["height"] <= last:
+        assert not arc.is_acknowledged(arc.fetch())
     arc.network.resume(c)
     arc.expect_descriptor()
 

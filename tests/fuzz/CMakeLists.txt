@@ -8,7 +8,7 @@ list(REMOVE_ITEM sources ${src}/relay/bridge_relay.cpp ${src}/relay/relay.cpp ${
 foreach(name
     authority/agreement authority/council authority/decide authority/listing authority/rejoin
     authority/recovery authority/reports authority/seat_marks circuit/hop_handshake circuit/pins
-    cli/answer cli/config cli/control
+    circuit/pins_file cli/answer cli/config cli/control
     cli/setting client/address_book client/dialect client/error_page client/failure
     client/html client/http_exchange
     client/http_message client/http_proxy client/socks directory/catch_up directory/descriptor
