@@ -1,0 +1,23 @@
+# What the fixes of 0.3.0 cost a visit
+
+Each file in [bugs/](bugs/) gives its own fix's cost. This is their sum on a healthy network.
+
+**Method.** The yardstick's `cold`, `cost`, `bulk` and `bulk-wan`, with 40 relays and seed 1, side by side on 8 cores each of a 32-core
+AMD EPYC that ran nothing else. 0.2.0 (9da2193) and the fixes took turns, three runs each. `cold` was cut to its warm-up and its 360 first
+visits, so a return at 50 ms was not measured.
+
+## After the first batch (556b98e)
+
+| Measure | 0.2.0 | With the fixes |
+|---|---|---|
+| First byte of a first visit, 50 ms links, p50, s | 0.735, 0.735, 0.734 | 0.734, 0.735, 0.734 |
+| The same, p99, s | 0.739, 0.740, 0.736 | 0.736, 0.737, 0.739 |
+| CPU of all nodes for a first visit, ms | 10.5, 10.3, 9.9 | 9.4, 11.6, 10.5 |
+| For a return, ms | 10.9, 11.2, 10.9 | 10.9, 12.0, 11.4 |
+| One stream, no delay, MB/s | 352, 352, 322 | 347, 296, 346 |
+| One stream of 50 MiB, 50 ms links, MB/s | 27.4, 27.9, 28.6 | 27.9, 28.4, 27.5 |
+| Last byte of 1 MiB at 50 ms, worst of 20, s | 1.41, 1.41, 1.35 | 1.40, 1.40, 1.50 |
+| Failed visits, of 7,210 a run | 0, 0, 0 | 0, 0, 0 |
+
+Every pair of ranges overlaps, so three runs can neither show nor rule out a few percent of CPU. The second run of the fixes is the worst in CPU
+and in speed without delay. It also waited longest for its virtual CPUs, which may be why, and it is counted.
