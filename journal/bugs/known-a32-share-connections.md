@@ -1,15 +1,17 @@
-# Open: one visitor can take every connection of `share` or `receive`
+# One visitor could take every connection of `share` or `receive`
 
 **Found by** a model's reading of the code (a32).
 
-**How it showed.** With 128 connections open and silent, another visitor gets 503.
+**How it showed.** With 128 connections open and silent, another visitor got 503.
 
-**Cause.** The server counts connections, and knows nothing of sessions. It resets silent ones after two
-minutes when it is full, but a visitor can open more.
+**Cause.** The server counted connections, and knew nothing of sessions.
 
-**Fix.** Not attempted. A share for each session would help only against a careless visitor, since sessions
-cost nothing.
+**Fix.** A session gets another connection only while it holds fewer than are free.
 
-**Cost.** None.
+**Still open.** Eight sessions can take them all. Sessions cannot be linked, by design, so one visitor with many looks
+just like many visitors. Making room by resetting the slow would cut honest readers who pause.
 
-**Test.** `test_share.py::test_one_visitor_cannot_take_every_connection`, which is expected to fail.
+**Cost.** One session has 64 connections at most, and fewer in a crowd.
+
+**Test.** `test_share.py::test_one_visitor_cannot_take_every_connection`, and the expected failure
+`test_a_visitor_with_many_sessions_cannot_take_every_connection`.

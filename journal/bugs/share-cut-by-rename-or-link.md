@@ -1,16 +1,19 @@
-# Open: renaming or linking a shared file resets its download
+# Renaming or linking a shared file reset its download
 
 **Found by** a model tester who tried the fixes.
 
 **How it showed.** No byte changed, but the download was reset, and its resume got 412.
 
-**Cause.** The fix of [share-rewritten-in-place](share-rewritten-in-place.md) watches the time of change,
+**Cause.** The fix of [share-rewritten-in-place](share-rewritten-in-place.md) watched the time of change,
 which a rename or a new link also moves.
 
-**Fix.** None yet. Ignoring that time would miss a rewrite that restores the time of modification. Hashing
-what was sent, and reading it again after such a change, would tell the two apart. The old bug gave wrong
-data, so its fix stays.
+**Fix.** `Version` keeps a digest of each block that was read. When only the time of change has moved, it reads those
+again, and the version and its ETag stay if they match. That also replaces the exception for a file that lost a link,
+which let a rewrite through.
 
-**Cost.** None.
+**Considered.** Ignoring that time would miss a rewrite that restores the time of modification.
 
-**Test.** `test_share.py::test_a_download_outlasts_the_renaming_of_its_file`, which is expected to fail.
+**Cost.** Each block is hashed as it is sent, and about 80 bytes are kept for each 256 KiB.
+
+**Test.** `test_share.py::test_a_download_outlasts_the_renaming_of_its_file`,
+`test_only_its_bytes_tell_a_new_link_from_a_rewrite`, `test_a_rewrite_that_puts_back_the_date_resets_a_download`.

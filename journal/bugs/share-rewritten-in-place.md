@@ -14,7 +14,7 @@ kernel stamps files by a coarse clock, a download first waits until the last cha
 **Considered, and wrong guesses.** The note checks once, before the last block. The visitor would then hold a
 mixed part, and could resume from it.
 
-**Cost.** A `chmod` during a download also cuts it. A writer that has the file mapped is stamped only at its
-first write to a page, and FAT's stamps move every 2 s: changes within those go unseen.
+**Cost.** Stamps alone were both [too strict](share-cut-by-rename-or-link.md) and
+[too lax](share-mapped-write-unseen.md), so the bytes are now compared too.
 
 **Test.** `test_share.py::test_a_file_that_is_overwritten_resets_its_download`.

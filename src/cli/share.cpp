@@ -61,7 +61,7 @@ int serve_site(const Arguments& arguments, const std::string& role, const drop::
   Host host(daemon.loop(), options);
   ServiceConfig service;
   service.name = role;
-  service.ports[kHttpPort].built_in = [&server] { return server.connect(); };
+  service.ports[kHttpPort].built_in = std::bind_front(&drop::Server::connect, &server);
   service.key = Secret::generate();
   host.add(service);
   host.on_reachable = [&](const std::string& /*name*/, const ServiceKey& key) {

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <system_error>
 
 #include "base/log.h"
@@ -23,21 +24,23 @@ Server::~Server() {
   for (Connection& connection : connections_) connection.thread.join();
 }
 
-std::unique_ptr<Pipe> Server::connect() {
+std::unique_ptr<Pipe> Server::connect(const Session& session) {
   std::array<int, 2> ends{};
   if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0, ends.data()) != 0) {
     return nullptr;
   }
   FileDescriptor socket(ends[0]);
   const auto ending = std::make_shared<Ending>();
-  if (!start(socket, ending)) {
+  if (!start(session, socket, ending)) {
     ending->answered = write(socket.get(), kFull.data(), kFull.size()) == std::ssize(kFull);
   }
   return pipe_to_site(loop_.adopt(ends[1]), ending);
 }
 
-bool Server::start(FileDescriptor& socket, const std::shared_ptr<Ending>& ending) {
-  if (full_) return false;
+bool Server::start(const Session& session, FileDescriptor& socket,
+                   const std::shared_ptr<Ending>& ending) {
+  const std::size_t held = std::ranges::count(connections_, session, &Connection::session);
+  if (held >= kMostConnections - connections_.size()) return false;
   const int descriptor = socket.get();
   fcntl(descriptor, F_SETFL, 0);
   for (const int option : {SO_RCVTIMEO, SO_SNDTIMEO}) {
@@ -58,6 +61,7 @@ bool Server::start(FileDescriptor& socket, const std::shared_ptr<Ending>& ending
     connections_.erase(connection);
     return false;
   }
+  connection->session = session;
   connection->socket = std::move(socket);
   full_ = connections_.size() >= kMostConnections;
   return true;

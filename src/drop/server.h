@@ -13,22 +13,25 @@ namespace lh::drop {
 class Server {
  public:
   static constexpr std::size_t kMostConnections = 128;
+  using Session = ByteArray<16>;
   // Runs on many threads at once.
   using Site = std::function<void(Exchange&)>;
 
   Server(SystemLoop& loop, Site site) : loop_(loop), site_(std::move(site)) {}
   ~Server();
 
-  // Null if the process has no file to spare.
-  std::unique_ptr<Pipe> connect();
+  // Null if the process has no file to spare. A session gets another connection only while it holds
+  // fewer than are free, so that it cannot take them all.
+  std::unique_ptr<Pipe> connect(const Session& session);
 
  private:
   struct Connection {
+    Session session{};
     FileDescriptor socket;
     std::thread thread;
   };
   // Takes the socket, unless it returns false for lack of room.
-  bool start(FileDescriptor& socket, const std::shared_ptr<Ending>& ending);
+  bool start(const Session& session, FileDescriptor& socket, const std::shared_ptr<Ending>& ending);
   void serve(int socket, Ending& ending) const;
 
   SystemLoop& loop_;

@@ -17,8 +17,6 @@
 namespace lh::drop {
 namespace {
 
-constexpr std::size_t kBlock = std::size_t{256} << 10;
-
 // Without its first slash, and with no empty part.
 Path tidied(const Path& asked) {
   Path path;
@@ -144,8 +142,9 @@ void SharedFiles::send_list(Exchange& exchange, std::string_view title, const Pa
 
 // Always as a download, so that no shared page runs under this address.
 void SharedFiles::send_file(Exchange& exchange, const Path& asked, const Opened& opened) {
-  const auto size = static_cast<std::uint64_t>(opened.facts.st_size);
-  const std::string tag = versions_.tag_of(opened.facts);
+  const auto version = versions_.of(asked, opened.file.get(), opened.facts);
+  const std::uint64_t size = version->size();
+  const std::string& tag = version->tag();
   const auto held = exchange.request().header("if-range");
   const std::uint64_t first = held && held != tag ? 0 : resume_at(exchange.request());
   // curl and wget do not say which version they hold, and wget would join a whole file to its part.
@@ -171,19 +170,14 @@ void SharedFiles::send_file(Exchange& exchange, const Path& asked, const Opened&
     if (arrived) return log::info("sent {} ({})", name, sent);
     log::warning("a download of {} was cut before the visitor was known to have it all", name);
   });
-  await_next_tick(opened.facts);
-  Bytes block(std::min<std::uint64_t>(size - first, kBlock));
+  Bytes buffer;
   for (std::uint64_t at = first; at < size;) {
-    const ssize_t got = pread(opened.file.get(), block.data(), std::min(block.size(), size - at),
-                              static_cast<off_t>(at));
-    // Before the block leaves, so that even a cut download holds one version only.
-    if (!is_unchanged(opened.file.get(), opened.facts)) {
-      throw Error(name + " changed while it was being sent");
-    }
-    if (got <= 0) throw Error("cannot read " + name);
-    exchange.send(ByteSpan(block).first(got));
-    transfer->advance(got);
-    at += got;
+    const auto block = version->read(opened.file.get(), at, buffer);
+    if (!block) throw Error(name + " changed while it was being sent");
+    if (block->empty()) throw Error("cannot read " + name);
+    exchange.send(*block);
+    transfer->advance(block->size());
+    at += block->size();
   }
 }
 

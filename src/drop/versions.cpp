@@ -1,12 +1,13 @@
 #include "drop/versions.h"
 
 #include <fmt/core.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <chrono>
 #include <thread>
 
-#include "crypto/hash.h"
+#include "base/random.h"
 
 namespace lh::drop {
 namespace {
@@ -18,28 +19,80 @@ std::chrono::nanoseconds since_epoch(const timespec& time) {
   return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
 }
 
+// Until any further write would give the file another time of change.
+std::chrono::nanoseconds until_next_tick(const struct stat& file) {
+  const auto age = std::chrono::system_clock::now().time_since_epoch() - since_epoch(file.st_ctim);
+  // A stamp from the future is of a clock that was set back.
+  return age < -kLongestTick ? 0ns : kLongestTick - age;
+}
+
+// In all but the time of change.
+bool looks_alike(const struct stat& one, const struct stat& other) {
+  return one.st_dev == other.st_dev && one.st_ino == other.st_ino && one.st_size == other.st_size &&
+         since_epoch(one.st_mtim) == since_epoch(other.st_mtim);
+}
+
+// Empty unless all of it was read.
+ByteSpan read_block(int file, std::uint64_t file_size, std::uint64_t start, Bytes& buffer) {
+  buffer.resize(std::min<std::uint64_t>(Version::kBlock, file_size - start));
+  for (std::size_t done = 0; done < buffer.size();) {
+    const ssize_t got =
+        pread(file, &buffer[done], buffer.size() - done, static_cast<off_t>(start + done));
+    if (got <= 0) return {};
+    done += got;
+  }
+  return buffer;
+}
+
+Digest digest_of(ByteSpan block) { return hash("share block", {block}); }
+
 }  // namespace
 
-bool is_unchanged(int file, const struct stat& before) {
+Version::Version(const struct stat& facts)
+    : tag_(fmt::format("\"{}\"", to_hex(Random().draw<Digest>().bytes))),
+      size_(facts.st_size),
+      facts_(facts) {}
+
+bool Version::is_in(int file) {
+  const std::lock_guard lock(mutex_);
+  return check(file, false);
+}
+
+std::optional<ByteSpan> Version::read(int file, std::uint64_t at, Bytes& buffer) {
+  const std::lock_guard lock(mutex_);
+  if (blocks_.empty()) std::this_thread::sleep_for(until_next_tick(facts_));
+  const std::uint64_t start = at - (at % kBlock);
+  const ByteSpan block = read_block(file, size_, start, buffer);
+  if (block.empty()) return check(file, false) ? std::optional(block) : std::nullopt;
+  const Digest digest = digest_of(block);
+  outdated_ |= blocks_.try_emplace(start, digest).first->second != digest;
+  if (!check(file, start + block.size() == size_)) return std::nullopt;
+  return block.subspan(at - start);
+}
+
+bool Version::check(int file, bool read_again) {
   struct stat now {};
-  if (fstat(file, &now) != 0) return false;
-  // A file that is replaced by another loses a link and is stamped, but keeps its bytes.
-  const bool unlinked = now.st_nlink < before.st_nlink;
-  return now.st_size == before.st_size && since_epoch(now.st_mtim) == since_epoch(before.st_mtim) &&
-         (unlinked || since_epoch(now.st_ctim) == since_epoch(before.st_ctim));
+  if (outdated_ || fstat(file, &now) != 0 || !looks_alike(now, facts_)) return false;
+  if (!read_again && since_epoch(now.st_ctim) == since_epoch(facts_.st_ctim)) return true;
+  if (until_next_tick(now) <= 0ns) facts_ = now;
+  Bytes buffer;
+  outdated_ = std::ranges::any_of(blocks_, [&](const auto& block) {
+    return digest_of(read_block(file, size_, block.first, buffer)) != block.second;
+  });
+  return !outdated_;
 }
 
-void await_next_tick(const struct stat& file) {
-  const auto age = std::chrono::system_clock::now().time_since_epoch() - since_epoch(file.st_ctim);
-  std::this_thread::sleep_for(std::min(kLongestTick, kLongestTick - age));
-}
-
-std::string Versions::tag_of(const struct stat& file) const {
-  const std::string facts =
-      fmt::format("{} {} {} {} {}", file.st_dev, file.st_ino, file.st_size,
-                  since_epoch(file.st_mtim).count(), since_epoch(file.st_ctim).count());
-  const Digest digest = hash("share version", {key_.bytes, bytes_of(facts)});
-  return fmt::format("\"{}\"", to_hex(ByteSpan(digest.bytes).first(16)));
+std::shared_ptr<Version> Versions::of(const std::string& path, int file, const struct stat& facts) {
+  std::unique_lock lock(mutex_);
+  std::shared_ptr<Version>& latest = latest_[path];
+  // Checking can be slow, and another download may bring a version meanwhile.
+  for (std::shared_ptr<Version> tried; tried != latest;) {
+    tried = latest;
+    lock.unlock();
+    if (tried->is_in(file)) return tried;
+    lock.lock();
+  }
+  return latest = std::make_shared<Version>(facts);
 }
 
 void Versions::note_sent(const std::string& path, const std::string& tag) {

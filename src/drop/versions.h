@@ -3,30 +3,59 @@
 #include <sys/stat.h>
 
 #include <map>
+#include <memory>
 #include <mutex>
+#include <optional>
 #include <string>
 
-#include "crypto/secret.h"
+#include "crypto/hash.h"
 
 namespace lh::drop {
 
-// Whether an open file still holds what it held at `before`.
-bool is_unchanged(int file, const struct stat& before);
-// Waits until any further write would give the file another time of change.
-void await_next_tick(const struct stat& file);
+// What a file held when visitors were sent it. Any thread may use it.
+//
+// A rename, a link or a chmod stamps a file just as a rewrite that puts back its date does, and a
+// write through a mapping may not stamp it at all. So this keeps a digest of each block that has
+// been read, and reads them all again after such a stamp, and before it gives out the last block.
+class Version {
+ public:
+  static constexpr std::size_t kBlock = std::size_t{256} << 10;
+
+  explicit Version(const struct stat& facts);
+
+  // An ETag. It is random, since a file's dates are no visitor's business.
+  const std::string& tag() const { return tag_; }
+  std::uint64_t size() const { return size_; }
+  // Whether an open file is this version, as far as its stamps call for a look.
+  bool is_in(int file);
+  // The bytes from `at` to the end of their block, in `buffer`. Nothing if the file is no longer
+  // this version, and none if it cannot be read.
+  std::optional<ByteSpan> read(int file, std::uint64_t at, Bytes& buffer);
+
+ private:
+  bool check(int file, bool read_again);
+
+  const std::string tag_;
+  const std::uint64_t size_;
+  std::mutex mutex_;
+  struct stat facts_;
+  bool outdated_ = false;
+  // By where each begins.
+  std::map<std::uint64_t, Digest> blocks_;
+};
 
 // Which versions of each shared file visitors have been sent. Any thread may use it.
 class Versions {
  public:
-  // An ETag. It is keyed, since a file's dates are no visitor's business.
-  std::string tag_of(const struct stat& file) const;
+  // The version of an open file, whose `facts` are those of a moment ago.
+  std::shared_ptr<Version> of(const std::string& path, int file, const struct stat& facts);
   void note_sent(const std::string& path, const std::string& tag);
   // Whether any part of that file that a visitor has from here is of this version.
   bool only_sent(const std::string& path, const std::string& tag) const;
 
  private:
-  const Secret key_ = Secret::generate();
   mutable std::mutex mutex_;
+  std::map<std::string, std::shared_ptr<Version>> latest_;
   // Empty once there have been two.
   std::map<std::string, std::string> sent_;
 };

@@ -54,7 +54,7 @@ Backend::Backend(Loop& loop, SocketAddress address, std::optional<HostName> name
   probe();
 }
 
-Backend::Backend(Loop& loop, std::function<std::unique_ptr<Pipe>()> built_in)
+Backend::Backend(Loop& loop, std::function<std::unique_ptr<Pipe>(const ByteArray<16>&)> built_in)
     : loop_(loop), built_in_(std::move(built_in)), next_probe_(loop) {}
 
 bool Backend::is_up() {
@@ -198,7 +198,10 @@ void BackendDial::review() {
 void BackendDial::take_turn() { is_wanted() ? connect() : on_failed(true); }
 
 void BackendDial::connect() {
-  if (backend_->built_in_) return step_.start(0s, [this] { hand_over(backend_->built_in_()); });
+  if (backend_->built_in_) {
+    return step_.start(
+        0s, [this] { hand_over(backend_->built_in_(alias_.value_or(ByteArray<16>{}))); });
+  }
   address_ = backend_->address_;
   const auto source = alias_ ? loopback_source(*alias_, address_) : std::nullopt;
   workers_.compute(

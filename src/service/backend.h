@@ -26,7 +26,7 @@ class Backend {
   // none does.
   Backend(Loop& loop, SocketAddress address, std::optional<HostName> name = std::nullopt);
   // A server in this process, which is always up.
-  Backend(Loop& loop, std::function<std::unique_ptr<Pipe>()> built_in);
+  Backend(Loop& loop, std::function<std::unique_ptr<Pipe>(const ByteArray<16>&)> built_in);
 
   // It never waits.
   bool is_up();
@@ -56,7 +56,7 @@ class Backend {
   Loop& loop_;
   SocketAddress address_;
   std::optional<HostName> name_;
-  std::function<std::unique_ptr<Pipe>()> built_in_;
+  std::function<std::unique_ptr<Pipe>(const ByteArray<16>&)> built_in_;
   std::vector<Endpoint> named_;
   std::optional<NameLookup> lookup_;
   std::size_t probe_moves_ = 0;

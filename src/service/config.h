@@ -17,8 +17,9 @@ struct Port {
   bool client_header = false;
   // If set, it stands in for `backend`.
   std::optional<HostName> name;
-  // So does this, for a server in this process. It gives null if it has no room.
-  std::function<std::unique_ptr<Pipe>()> built_in;
+  // So does this, for a server in this process. It is told the session's alias, and gives null if
+  // it has no room.
+  std::function<std::unique_ptr<Pipe>(const ByteArray<16>&)> built_in;
 };
 using Ports = std::map<std::uint16_t, Port>;
 

@@ -1,8 +1,10 @@
 """`share` sends one version of a file that it was asked to share, or an error."""
 
+import mmap
 import os
 import re
 import signal
+import socket
 import threading
 from contextlib import suppress
 
@@ -170,24 +172,97 @@ def test_a_start_with_the_network_down_is_logged(lab, folder):
         eventually(lambda: daemon.status().get("trouble", "?") in daemon.log.read_text())
 
 
-@known_issue
-def test_one_visitor_cannot_take_every_connection(lab, network, client, folder):
+def status_beside(lab, network, client, folder, greedy_users):
+    """What a visitor gets while each of those holds a connection."""
     (folder / "report").write_text("text")
     _, address = start(lab, network, folder, "share", "report")
     assert status_of(client, address, "/report") == 200
-    for _ in range(200):
-        lab.enter_context(client.connect(address, user="greedy")).sendall(b"GET")
-    with promised():
-        assert status_of(client, address, "/report") == 200
+    for user in greedy_users:
+        lab.enter_context(client.connect(address, user=user)).sendall(b"GET")
+    return status_of(client, address, "/report")
+
+
+def test_one_visitor_cannot_take_every_connection(lab, network, client, folder):
+    assert status_beside(lab, network, client, folder, ["greedy"] * 200) == 200
 
 
 @known_issue
+def test_a_visitor_with_many_sessions_cannot_take_every_connection(lab, network, client, folder):
+    status = status_beside(lab, network, client, folder, [f"greedy{n // 10}" for n in range(200)])
+    with promised():
+        assert status == 200
+
+
+@known_issue
+def test_a_file_is_not_called_sent_while_a_forward_holds_it(lab, network, folder):
+    (folder / "report").write_bytes(bytes(150_000))
+    daemon, address = start(lab, network, folder, "share", "report")
+    port = lab.port()
+    lab.client(network, f"--forward=127.0.0.1:{port}={address}:80")
+    with socket.socket() as stream:
+        stream.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+        stream.connect(("127.0.0.1", port))
+        stream.sendall(b"GET /report HTTP/1.1\r\n\r\n")
+        stream.shutdown(socket.SHUT_WR)
+        with suppress(AssertionError):
+            eventually(lambda: "sent report" in daemon.log.read_text(), seconds=20)
+    eventually(lambda: "report" in daemon.log.read_text(), "the download's end")
+    with promised():
+        assert "sent report" not in daemon.log.read_text()
+
+
 def test_a_download_outlasts_the_renaming_of_its_file(lab, network, client, folder):
     (folder / "report").write_bytes(bytes(LARGE))
     _, address = start(lab, network, folder, "share", "report")
-    received = b""
-    with begin(client, address, "report") as stream, suppress(ConnectionResetError):
+    with begin(client, address, "report") as stream:
         (folder / "report").rename(folder / "old")
-        received = read_all(stream)
-    with promised():
-        assert len(received) == LARGE
+        assert len(read_all(stream)) == LARGE
+
+
+@pytest.mark.parametrize("rewritten", [False, True])
+def test_only_its_bytes_tell_a_new_link_from_a_rewrite(lab, network, client, folder, rewritten):
+    file, copy = folder / "report", folder / "copy"
+    file.write_text("old old")
+    _, address = start(lab, network, folder, "share", "report")
+    assert client.get(address, "/report") == b"old old"
+    before = file.stat()
+    os.link(file, folder / "backup")
+    if rewritten:
+        file.write_text("new new")
+        os.utime(file, ns=(before.st_atime_ns, before.st_mtime_ns))
+    copy.write_text("old")
+    done = client.curl(f"http://{address}/report", "--fail", "-C", "-", "-o", copy)
+    assert (done.returncode != 0) == rewritten
+    assert copy.read_text() == ("old" if rewritten else "old old")
+
+
+def test_a_rewrite_that_puts_back_the_date_resets_a_download(lab, network, client, folder):
+    file = folder / "report"
+    file.write_bytes(b"a" * LARGE)
+    daemon, address = start(lab, network, folder, "share", "report")
+    before = file.stat()
+    with begin(client, address, "report") as stream, file.open("r+b", buffering=0) as opened:
+        assert read_exactly(stream, 1) == b"a"
+        daemon.pause()
+        for place in (0, LARGE - 1):
+            os.pwrite(opened.fileno(), b"b", place)
+        os.utime(file, ns=(before.st_atime_ns, before.st_mtime_ns))
+        file.unlink()
+        daemon.resume()
+        with pytest.raises(ConnectionResetError):
+            read_all(stream)
+
+
+def test_a_write_through_a_mapping_resets_a_download(lab, network, client, folder):
+    """The kernel stamps the file only at the first write to each page."""
+    file = lab.enter_context((folder / "report").open("w+b"))
+    file.truncate(LARGE)
+    view = lab.enter_context(mmap.mmap(file.fileno(), LARGE))
+    view[0] = view[-1] = 1
+    _, address = start(lab, network, folder, "share", "report")
+    with begin(client, address, "report") as stream:
+        assert read_exactly(stream, 1) == b"\1"
+        view[0] = view[-1] = 2
+        with pytest.raises(ConnectionResetError):
+            read_all(stream)
+    assert status_of(client, address, "/report", "-H", "Range: bytes=1-") == 412

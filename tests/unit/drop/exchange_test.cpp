@@ -53,7 +53,7 @@ TEST(Server, OnlyAWholeResponseEndsCleanly) {
       exchange.send(bytes_of("half"));
       if (cut) throw Exchange::Cut();
     });
-    const auto pipe = server.connect();
+    const auto pipe = server.connect({});
     ASSERT_EQ(pipe->write(bytes_of("GET / HTTP/1.1\r\n\r\n")).status, Transfer::kDone);
     Transfer got{Transfer::kDone};
     for (ByteArray<8> block{}; got.status < Transfer::kEnded; loop.run_ready())

@@ -1,0 +1,15 @@
+# A file that was changed through a mapping was sent half old and half new
+
+**Found by** a model tester for clients.
+
+**How it showed.** 12 MB of the old file and 48 of the new came as a whole 200.
+
+**Cause.** `share` trusted the file's times, which a write to a page that is already dirty does not move.
+
+**Fix.** Before the last block leaves, every block that was sent of this version is read again and
+[compared](share-cut-by-rename-or-link.md). If all match, the file held them all at one moment.
+
+**Cost.** A file is read and hashed twice, and its downloads pause meanwhile. A visitor can cause that by asking for its
+last byte. The part that a reset download leaves may be mixed, but cannot be resumed.
+
+**Test.** `test_share.py::test_a_write_through_a_mapping_resets_a_download`.
