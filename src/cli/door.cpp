@@ -93,6 +93,7 @@ class Door::Passage {
   void end(const std::optional<std::string>& why) {
     Door& door = door_;
     if (why && (!splice_ || splice_->unanswered())) ++door.lost_;
+    door.any_abandoned_ |= splice_ && splice_->abandoned();
     door.passages_.erase(place_);
     door.on_ended(why);
   }

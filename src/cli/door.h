@@ -37,6 +37,8 @@ class Door {
   Sending wind_up();
   // How many streams have been cut that were Splice::unanswered.
   std::size_t lost() const { return lost_; }
+  // Whether any was Splice::abandoned.
+  bool any_abandoned() const { return any_abandoned_; }
 
   // For each application: nothing after a clean end of both directions, and otherwise why not.
   Callback<const std::optional<std::string>&> on_ended;
@@ -57,6 +59,7 @@ class Door {
   std::optional<Endpoint> endpoint_;
   bool awaited_ = false;
   std::size_t lost_ = 0;
+  bool any_abandoned_ = false;
   // Passages that the client has yet to answer.
   std::size_t unopened_ = 0;
   std::list<Passage> passages_;

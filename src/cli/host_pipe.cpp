@@ -8,14 +8,21 @@
 namespace lh {
 namespace {
 
+// Of what a program writes after its host has gone. More would mean that it may never read.
+constexpr std::size_t kMostDiscarded = std::size_t{256} << 10;
+
 class HostPipe final : public Pipe {
  public:
-  HostPipe(std::unique_ptr<Socket> socket, Pipe& program)
+  HostPipe(Scheduler& scheduler, std::unique_ptr<Socket> socket, Pipe& program)
       : descriptor_(descriptor_of(*socket)),
         is_unix_(!socket->remote()),
         socket_(*socket),
         pipe_(pipe_of(std::move(socket))),
-        program_(program) {}
+        program_(program),
+        patience_(scheduler),
+        soon_(scheduler) {
+    program_.await_reading();
+  }
 
   // A splice reads again only when it has written all of its last read.
   Transfer read(MutableBytes into) override {
@@ -25,21 +32,44 @@ class HostPipe final : public Pipe {
     if (handover_ == Delivery::kPending) return {Transfer::kWouldBlock};
     const Transfer got = ending_ ? peek(into) : pipe_->read(into);
     all_written_ = got.status != Transfer::kDone;
-    return got.status == Transfer::kEnded && hung_up() ? Transfer{Transfer::kFailed} : got;
+    if (got.status < Transfer::kEnded) return got;
+    // A write that met the reset has used it up, and the next read then looks like a clean end.
+    const bool cut =
+        got.status == Transfer::kFailed || (!held_end_ && (write_failed_ || hung_up()));
+    if (cut && shut_) return {Transfer::kFailed};
+    if (!cut && holds_end()) return {Transfer::kWouldBlock};
+    reading_over_ = true;
+    if (cut || gone_) host_gone();
+    return cut ? Transfer{Transfer::kWouldBlock} : got;
   }
-  Transfer write(ByteSpan bytes) override { return pipe_->write(bytes); }
+  Transfer write(ByteSpan bytes) override {
+    if (!gone_) {
+      const Transfer put = pipe_->write(bytes);
+      if (put.status != Transfer::kFailed) return put;
+      write_failed_ = true;
+      host_gone();
+    }
+    discarded_ += bytes.size();
+    return discarded_ > kMostDiscarded ? Transfer{Transfer::kFailed}
+                                       : Transfer{Transfer::kDone, bytes.size()};
+  }
   void when_readable(Task task) override {
-    if (handover_ != Delivery::kPending) return pipe_->when_readable(std::move(task));
+    if (reading_over_) return;
+    if (handover_ != Delivery::kPending && !patience_.running()) {
+      return pipe_->when_readable(std::move(task));
+    }
     waiter_ = std::move(task);
   }
   void when_writable(Task task) override { pipe_->when_writable(std::move(task)); }
   void shut_down_writing() override {
+    if (gone_) return;
     ending_ = true;
     if (all_written_) catch_up();
   }
   void when_reset(Task task) override {
-    socket_.when_broken([this, task = std::move(task)] {
-      if (socket_.was_reset() || hung_up()) task();
+    on_reset_ = std::move(task);
+    socket_.when_broken([this] {
+      if (socket_.was_reset() || hung_up()) shut_ ? pass_reset() : host_gone();
     });
   }
   void finish() override {
@@ -47,6 +77,7 @@ class HostPipe final : public Pipe {
     if (shut_) pipe_->finish();
   }
   Delivery delivery() const override {
+    if (gone_) return Delivery::kLost;
     if (!ending_ || shut_) return pipe_->delivery();
     return handover_ == Delivery::kLost ? Delivery::kLost : Delivery::kPending;
   }
@@ -63,13 +94,43 @@ class HostPipe final : public Pipe {
     return is_unix_ && !shut_ && poll(&state, 1, 0) == 1;
   }
 
+  // Once both directions have ended, a program that drops its input can no longer say so. But one
+  // that has not ended its own direction may be waiting for the host's end before it reads.
+  bool holds_end() {
+    if (std::exchange(held_end_, true) || ending_ || gone_ ||
+        program_.delivery() != Delivery::kPending) {
+      patience_.stop();
+      return false;
+    }
+    patience_.start(kLastBytesPatience, [this] { wake(); });
+    program_.when_settled(lifetime_.guard([this] { wake(); }));
+    return true;
+  }
+
+  // It never calls back at once.
+  void host_gone() {
+    gone_ = true;
+    ending_ = false;
+    handover_ = Delivery::kDone;
+    if (!reading_over_) return soon_.start(0s, [this] { wake(); });
+    program_.when_settled(lifetime_.guard([this] { pass_reset(); }));
+  }
+
+  void pass_reset() {
+    if (const Task task = std::exchange(on_reset_, nullptr)) task();
+  }
+
+  void wake() {
+    if (const Task waiter = std::exchange(waiter_, nullptr)) waiter();
+  }
+
   void catch_up() {
     handover_ = program_.delivery();
     if (handover_ == Delivery::kPending) {
       program_.when_settled(lifetime_.guard([this] {
-        if (!all_written_) return;
+        if (!all_written_ || gone_) return;
         catch_up();
-        if (const Task waiter = std::exchange(waiter_, nullptr)) waiter();
+        wake();
       }));
     }
     if (handover_ != Delivery::kDone) return;
@@ -92,6 +153,14 @@ class HostPipe final : public Pipe {
   std::unique_ptr<Pipe> pipe_;
   Pipe& program_;
   bool all_written_ = true;
+  bool held_end_ = false;
+  bool reading_over_ = false;
+  bool gone_ = false;
+  bool write_failed_ = false;
+  std::size_t discarded_ = 0;
+  Task on_reset_;
+  Timer patience_;
+  Timer soon_;
   // The program has ended its direction, and whether the host has been told.
   bool ending_ = false;
   bool shut_ = false;
@@ -105,8 +174,9 @@ class HostPipe final : public Pipe {
 
 }  // namespace
 
-std::unique_ptr<Pipe> host_pipe(std::unique_ptr<Socket> socket, Pipe& program) {
-  return std::make_unique<HostPipe>(std::move(socket), program);
+std::unique_ptr<Pipe> host_pipe(Scheduler& scheduler, std::unique_ptr<Socket> socket,
+                                Pipe& program) {
+  return std::make_unique<HostPipe>(scheduler, std::move(socket), program);
 }
 
 }  // namespace lh

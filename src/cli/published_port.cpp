@@ -89,12 +89,13 @@ void PublishedPort::admit(std::unique_ptr<Socket> socket) {
       return;
     }
     auto program = pipe_of(std::move(visit.dialling));
-    auto outside = host_pipe(std::move(visit.host), *program);
+    auto outside = host_pipe(loop_, std::move(visit.host), *program);
     visit.splice.emplace(loop_, std::move(outside), std::move(program), Splice::Inward::kPlain);
     visit.splice->on_ended = [this, place](bool /*clean*/) { visits_.erase(place); };
     visit.splice->open();
   };
-  visit.dialling = dial_on(loop_, enclosure_.open_socket(AF_INET, SOCK_STREAM), inside_, source)
+  visit.dialling = dial_on(loop_, enclosure_.open_socket(AF_INET, SOCK_STREAM), inside_, source,
+                           diagnostics_.get())
                        ->finish(connected);
 }
 

@@ -35,10 +35,10 @@ class PublishedPort {
   const Enclosure& enclosure_;
   Endpoint inside_;
   Random random_;
+  // Asks about the sockets inside. It is opened once, since files may run out.
+  FileDescriptor diagnostics_;
   std::list<Visit> visits_;
   bool dropped_any_ = false;
-  // Asks what listens inside. It is opened once, since files may run out.
-  FileDescriptor diagnostics_;
   std::unique_ptr<HeldPort> listener_;
   bool warned_ = false;
   Timer next_look_{loop_};

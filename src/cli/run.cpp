@@ -114,6 +114,7 @@ bool linger(SystemLoop& loop, Door& door, std::list<PublishedPort>& published) {
     log::warning("connections that outlived the program were reset");
   }
   const bool delivered = sending != Sending::kAwaitsReader && door.lost() == lost_before &&
+                         !door.any_abandoned() &&
                          std::ranges::none_of(published, &PublishedPort::dropped_any);
   if (!delivered) log::warning("the program has ended, and not all that it sent was delivered");
   return delivered;

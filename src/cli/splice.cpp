@@ -7,6 +7,9 @@ namespace {
 
 constexpr std::size_t kBlock = std::size_t{64} << 10;
 constexpr Duration kReceiptPatience = 5s;
+// Many protocols sign off with a few bytes that nobody waits for, which brings a reset from either
+// side. What a kernel drops unsent at such a close is never behind so few.
+constexpr std::uint64_t kLongestFarewell = 4096;
 
 }  // namespace
 
@@ -33,6 +36,7 @@ Sending Splice::wind_up(From side) {
   const bool outward = side == From::kNear;
   const Flow& flow = outward ? outward_ : inward_;
   Pipe& to = outward ? *far_ : *near_;
+  if (near_failed_) return Sending::kAwaitsReader;
   if (flow.awaits_writer) return Sending::kAwaitsWriter;
   const bool delivered = outward && deframer_ ? has_receipt() : to.delivery() == Delivery::kDone;
   if (!flow.ended || !delivered) return Sending::kAwaitsReader;
@@ -40,11 +44,19 @@ Sending Splice::wind_up(From side) {
   return Sending::kDelivered;
 }
 
+bool Splice::unanswered() const {
+  // For a near side that reset, `abandoned` tells.
+  if (has_receipt() || (near_failed_ && !outward_.ended)) return false;
+  const std::uint64_t since_answer = outward_.taken - answered_;
+  if (answered_ > 0 && deframer_ && deframer_->ended()) return since_answer > kLongestFarewell;
+  return since_answer > 0 || !outward_.held.empty();
+}
+
 // One block for each turn of the loop, so that no stream starves another.
 void Splice::pump(Pipe& from, Pipe& to, Flow& flow) {
   const auto again = [this, &from, &to, &flow] { pump(from, to, flow); };
   const bool inward = &flow == &inward_;
-  if (inward && near_failed_) return await_receipt();
+  if (near_failed_) return inward ? await_receipt() : void();
   const bool framed = deframer_ && inward;
   if (flow.held.empty()) {
     if (framed && deframer_->ended() && !std::exchange(flow.shut, true)) to.shut_down_writing();
@@ -52,7 +64,7 @@ void Splice::pump(Pipe& from, Pipe& to, Flow& flow) {
     const Transfer got = from.read(block);
     flow.awaits_writer = got.status == Transfer::kWouldBlock;
     if (flow.awaits_writer) return from.when_readable(again);
-    if (got.status == Transfer::kFailed) return inward ? pass_reset() : on_ended(false);
+    if (got.status == Transfer::kFailed) return inward ? pass_reset() : near_failed();
     if (got.status == Transfer::kEnded) return pass_end(to, flow);
     const ByteSpan bytes = ByteSpan(block).first(got.size);
     framed ? deframer_->take(bytes, flow.held) : append(flow.held, bytes);
@@ -65,7 +77,10 @@ void Splice::pump(Pipe& from, Pipe& to, Flow& flow) {
     await_last_reads();
     return far_failed();
   }
-  if (inward && sent.size > 0 && patience_.running()) await_last_reads();
+  if (inward && sent.size > 0) {
+    if (!outward_.drained) answered_ = outward_.taken;
+    if (patience_.running()) await_last_reads();
+  }
   flow.held.erase(flow.held.begin(), flow.held.begin() + static_cast<std::ptrdiff_t>(sent.size));
   to.when_writable(again);
 }
@@ -96,10 +111,29 @@ void Splice::settle() {
 // An application that wrote and closed answers whatever comes with a reset. That must not overtake
 // its message.
 void Splice::near_failed() {
-  if (!deframer_ || !outward_.ended || has_receipt()) return on_ended(false);
+  if (!deframer_ || !open_ || has_receipt()) return on_ended(false);
   if (std::exchange(near_failed_, true)) return;
-  patience_.start(kReceiptPatience, [this] { on_ended(false); });
+  if (!outward_.ended) return pass_last_bytes();
+  patience_.start(kReceiptPatience, [this] { abandon(); });
   await_receipt();
+}
+
+// There is no receipt without an end, so this waits only until the client has taken them.
+void Splice::pass_last_bytes() {
+  ByteArray<kBlock> block;
+  const std::size_t size = near_->read(block).size;
+  outward_.taken += size;
+  Bytes& held = outward_.held;
+  append(held, ByteSpan(block).first(size));
+  if (outward_.taken - answered_ > kLongestFarewell) return abandon();
+  if (!held.empty()) {
+    const Transfer sent = far_->write(held);
+    if (sent.status != Transfer::kFailed && sent.size < held.size()) return abandon();
+  }
+  far_->await_reading();
+  if (far_->delivery() != Delivery::kPending) return on_ended(false);
+  patience_.start(kLastBytesPatience, [this] { abandon(); });
+  far_->when_settled([this] { on_ended(false); });
 }
 
 void Splice::await_receipt() {
@@ -107,8 +141,15 @@ void Splice::await_receipt() {
   const Transfer got = far_->read(block);
   Bytes dropped;
   if (deframer_) deframer_->take(ByteSpan(block).first(got.size), dropped);
-  if (got.status >= Transfer::kEnded || has_receipt()) return on_ended(false);
-  far_->when_readable([this] { await_receipt(); });
+  if (got.status < Transfer::kEnded && !has_receipt()) {
+    return far_->when_readable([this] { await_receipt(); });
+  }
+  got.status != Transfer::kEnded&& unanswered() ? abandon() : on_ended(false);
+}
+
+void Splice::abandon() {
+  abandoned_ = true;
+  on_ended(false);
 }
 
 // What came before the reset is still passed on.

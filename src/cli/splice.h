@@ -26,7 +26,9 @@ class Splice {
   // the other side will be closed without a reset.
   Sending wind_up(From side);
   // Whether `near` has sent bytes of which it has had no sign, neither a receipt nor an answer.
-  bool unanswered() const { return outward_.taken > 0 && inward_.taken == 0 && !has_receipt(); }
+  bool unanswered() const;
+  // Whether `near` went away before its message had arrived, and so cannot hear that it was cut.
+  bool abandoned() const { return abandoned_; }
   // How many bytes have been taken from `far` to be passed on.
   std::uint64_t taken_inward() const { return inward_.taken; }
 
@@ -48,7 +50,9 @@ class Splice {
   void pass_end(Pipe& to, Flow& flow);
   void settle();
   void near_failed();
+  void pass_last_bytes();
   void await_receipt();
+  void abandon();
   void far_failed();
   void await_last_reads();
   void pass_reset();
@@ -58,7 +62,10 @@ class Splice {
   std::optional<DoorDeframer> deframer_;
   Flow inward_;
   Flow outward_;
+  // How much had been taken outward when `near` was last sent something that may be an answer.
+  std::uint64_t answered_ = 0;
   bool open_ = false;
+  bool abandoned_ = false;
   bool near_failed_ = false;
   bool far_failed_ = false;
   Timer patience_;

@@ -151,8 +151,10 @@ std::optional<UserId> user_at(const Endpoint& local, const Endpoint& remote) {
   return found->idiag_uid;
 }
 
-std::size_t unread_at(const Endpoint& local, const Endpoint& remote) {
-  const auto found = find_socket(local, remote);
+std::size_t unread_at(std::optional<int> diagnostics, const Endpoint& local,
+                      const Endpoint& remote) {
+  const auto found =
+      diagnostics ? find_socket(*diagnostics, local, remote) : find_socket(local, remote);
   return found && found->idiag_state != TCP_LISTEN ? found->idiag_rqueue : 0;
 }
 

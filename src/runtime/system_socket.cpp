@@ -174,7 +174,8 @@ std::optional<std::error_code> begin(int opened, const SocketAddress& address,
 
 class SystemSocket final : public Socket {
  public:
-  SystemSocket(SystemLoop& loop, int descriptor) : watch_(loop, descriptor), next_look_(loop) {}
+  SystemSocket(SystemLoop& loop, int descriptor, std::optional<int> diagnostics = std::nullopt)
+      : watch_(loop, descriptor), next_look_(loop), diagnostics_(diagnostics) {}
 
   Transfer read(MutableBytes into) override {
     const Transfer got = outcome(recv(descriptor(), into.data(), into.size(), MSG_DONTWAIT));
@@ -256,7 +257,7 @@ class SystemSocket final : public Socket {
     const auto there = remote();
     const auto here = ask_endpoint(getsockname, descriptor());
     // If it has gone, it has just sent a reset.
-    return !here || !there || unread_at(*there, *here) > 0 || was_reset();
+    return !here || !there || unread_at(diagnostics_, *there, *here) > 0 || was_reset();
   }
   void look(std::int64_t looks, Task task) {
     next_look_.start(doubled(kFirstLook, looks, kSlowestLook),
@@ -267,6 +268,7 @@ class SystemSocket final : public Socket {
 
   Watch watch_;
   Timer next_look_;
+  std::optional<int> diagnostics_;
   bool sent_end_ = false;
   bool born_reset_ = false;
   bool awaits_reading_ = false;
@@ -275,9 +277,11 @@ class SystemSocket final : public Socket {
 class SystemDialling final : public Dialling {
  public:
   SystemDialling(SystemLoop& loop, int descriptor, const SocketAddress& address, Close close,
-                 const std::optional<Endpoint>& source)
+                 const std::optional<Endpoint>& source,
+                 std::optional<int> diagnostics = std::nullopt)
       : loop_(loop),
         descriptor_(descriptor),
+        diagnostics_(diagnostics),
         outcome_(begin(descriptor_, address, RawAddress(address), close, source)) {}
   ~SystemDialling() override {
     if (descriptor_ >= 0) close(descriptor_);
@@ -285,7 +289,7 @@ class SystemDialling final : public Dialling {
 
   std::unique_ptr<Socket> finish(Socket::Connected done) override {
     const int opened = std::exchange(descriptor_, -1);
-    auto made = std::make_unique<SystemSocket>(loop_, opened);
+    auto made = std::make_unique<SystemSocket>(loop_, opened, diagnostics_);
     if (const auto error = outcome_) {
       loop_.defer(made->lifetime().guard([done = std::move(done), error] { done(*error); }));
       return made;
@@ -298,6 +302,7 @@ class SystemDialling final : public Dialling {
  private:
   SystemLoop& loop_;
   int descriptor_;
+  std::optional<int> diagnostics_;
   // Empty while the kernel is still at it.
   std::optional<std::error_code> outcome_;
 };
@@ -454,9 +459,9 @@ std::unique_ptr<Dialling> SystemLoop::dial(const SocketAddress& address, Diallin
 }
 
 std::unique_ptr<Dialling> dial_on(SystemLoop& loop, int descriptor, const Endpoint& address,
-                                  const Endpoint& source) {
+                                  const Endpoint& source, int diagnostics) {
   return std::make_unique<SystemDialling>(loop, descriptor, address, Dialling::Close::kWithReset,
-                                          source);
+                                          source, diagnostics);
 }
 
 int descriptor_of(const Socket& socket) {

@@ -6,9 +6,10 @@
 // over the descriptor that it is given, which may be -1 for a failure.
 namespace lh {
 
-// As Loop::dial, closing with a reset.
+// As Loop::dial, closing with a reset. `diagnostics` is a NETLINK_SOCK_DIAG socket of the same
+// namespace, which stays the caller's and must outlive the connection.
 std::unique_ptr<Dialling> dial_on(SystemLoop& loop, int descriptor, const Endpoint& address,
-                                  const Endpoint& source);
+                                  const Endpoint& source, int diagnostics);
 // A listener that can refuse callers for a while, and keep other users from taking its address.
 class HeldPort : public Listener::Port {
  public:
@@ -33,8 +34,10 @@ bool is_listening(int diagnostics, const Endpoint& address);
 // The user who holds this machine's TCP socket at `local` that is connected to `remote`.
 std::optional<UserId> user_at(const Endpoint& local, const Endpoint& remote);
 
-// What that socket has received and its holder has not read. Zero if there is none.
-std::size_t unread_at(const Endpoint& local, const Endpoint& remote);
+// What that socket has received and its holder has not read. Zero if there is none. Without
+// `diagnostics` it looks in our own namespace.
+std::size_t unread_at(std::optional<int> diagnostics, const Endpoint& local,
+                      const Endpoint& remote);
 
 // Of a SystemLoop's socket, which keeps it.
 int descriptor_of(const Socket& socket);

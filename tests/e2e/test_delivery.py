@@ -18,7 +18,6 @@ from pathlib import Path
 import pytest
 from harness import BINARY, PATIENCE, SocksError, echo, eventually, read_all, read_exactly
 from harness.clocks import jumping
-from harness.known import known_issue, promised
 
 # More than a small receive buffer takes, and less than the sender's kernel does.
 TAIL = b"t" * 60_000
@@ -114,6 +113,57 @@ SEND_AND_END = (
     "s = socket.create_connection((sys.argv[1], 7));"
     "s.sendall(b'x' * int(sys.argv[2])); s.close(); print()"
 )
+
+
+def test_run_tells_of_an_upload_that_is_lost_after_a_greeting(lab, network, client):
+    listener, target = narrow_listener(lab)
+    address = lab.host(network, {7: target}).address
+    script = SEND_AND_END.replace("s.sendall", "s.recv(1); s.sendall")
+    process = command(lab, client, "run", "--", sys.executable, "-uc", script, address, 300_000)
+    with listener.accept()[0] as stream:
+        stream.sendall(b"!")
+        process.stdout.readline()
+        time.sleep(A_WHILE)
+    assert process.wait(PATIENCE) == 1
+
+
+@pytest.mark.parametrize("unix", [False, True])
+def test_a_published_server_gets_what_came_before_its_host_went(lab, client, unix):
+    """The host may have given a receipt for it."""
+    server = """
+import socket
+listener = socket.socket()
+listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+listener.bind(("", 7))
+listener.listen()
+print()
+stream, size = listener.accept()[0], 0
+stream.sendall(b"!")
+input()
+try:
+    while more := stream.recv(1 << 16):
+        size += len(more)
+    print(size, "clean")
+except ConnectionResetError:
+    print(size, "reset")
+"""
+    folder = lab.enter_context(tempfile.TemporaryDirectory())
+    place = f"{folder}/socket" if unix else ("127.0.0.1", lab.port())
+    outside = f"unix:{place}" if unix else f"127.0.0.1:{place[1]}"
+    words = ["--publish", f"7={outside}", "--", sys.executable, "-uc", server]
+    process = command(lab, client, "run", *words)
+    process.stdout.readline()
+    with socket.socket(socket.AF_UNIX if unix else socket.AF_INET) as host:
+        eventually(lambda: host.connect_ex(place) == 0, "the published port")
+        assert host.recv(1) == b"!"
+        host.sendall(TAIL)
+        host.shutdown(socket.SHUT_WR)
+        time.sleep(A_WHILE)
+        host.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    time.sleep(A_WHILE)
+    size, end = process.communicate(b"\n", PATIENCE)[0].split()
+    # A Unix socket cannot show afterwards whether it was ended or cut.
+    assert int(size) == len(TAIL) and (unix or end == b"clean")
 
 
 @pytest.mark.parametrize("fate", ["read", "dropped", "interrupted"])
@@ -335,27 +385,29 @@ def test_a_backend_that_reads_only_after_the_end_is_given_it(lab, network, clien
     assert process.communicate(b"a record", PATIENCE / 2)[0] == b"8" and process.returncode == 0
 
 
-@known_issue
-def test_connect_fails_if_a_published_server_leaves_its_input_unread(lab, network, client):
+@pytest.mark.parametrize("ends", ["at once", "after the input"])
+def test_connect_fails_if_a_published_server_leaves_its_input_unread(lab, network, client, ends):
     server = """
-import socket, time
+import contextlib, socket, sys, time
 listener = socket.create_server(("127.0.0.1", 25))
 print("up", flush=True)
 while stream := listener.accept()[0]:
-    stream.shutdown(socket.SHUT_WR)
-    time.sleep(1.5)
-    stream.close()
+    with stream, contextlib.suppress(OSError):
+        if sys.argv[1] != "at once":
+            stream.recv(1, socket.MSG_PEEK)
+            time.sleep(0.1)
+        stream.shutdown(socket.SHUT_WR)
+        time.sleep(1.5)
 """
     port = lab.port()
-    publish = ["--publish", f"25=127.0.0.1:{port}", "--", sys.executable, "-c", server]
+    publish = ["--publish", f"25=127.0.0.1:{port}", "--", sys.executable, "-c", server, ends]
     if command(lab, client, "run", *publish).stdout.readline() != b"up\n":
         pytest.skip("this machine allows no namespaces")
     host = lab.host(network, {25: f"127.0.0.1:{port}"})
     eventually(lambda: "error" not in client.ask("check", f"{host.address}:25"), "the port")
     process = command(lab, client, "connect", f"{host.address}:25")
     process.communicate(b"a record", PATIENCE)
-    with promised():
-        assert process.returncode == 1
+    assert process.returncode == 1
 
 
 def test_a_greeting_does_not_cut_the_message_of_a_sender_that_has_closed(lab, network, client):
@@ -376,22 +428,47 @@ def test_a_greeting_does_not_cut_the_message_of_a_sender_that_has_closed(lab, ne
     assert heard.get(timeout=PATIENCE) == b"a record"
 
 
-@known_issue
-def test_run_fails_if_a_greeting_cuts_the_upload_of_a_program_that_has_ended(lab, network, client):
+@pytest.mark.parametrize("greeted", [False, True])
+@pytest.mark.parametrize("size", [100, 200_000, 10**6])
+def test_run_fails_if_a_greeting_cuts_the_upload_of_a_program_that_has_ended(
+    lab, network, client, size, greeted
+):
     sizes = queue.Queue()
 
     def greet_and_store(stream):
         stream.sendall(b"220 hello\n")
-        size = len(stream.recv(1))
         time.sleep(A_WHILE)
-        with suppress(ConnectionResetError):
-            size += len(read_all(stream))
-        sizes.put(size)
+        sizes.put(len(read_to_any_end(stream)))
 
     address = lab.host(network, {25: lab.backend(greet_and_store)}).address
-    send = f"import socket; socket.create_connection(('{address}', 25)).sendall(bytes(10**6))"
+    send = f"""
+import socket
+with socket.create_connection(("{address}", 25)) as stream:
+    if {greeted}:
+        stream.recv(1, socket.MSG_PEEK)
+    stream.sendall(bytes({size}))
+"""
     process = command(lab, client, "run", "--", sys.executable, "-c", send)
     if b"cannot be confined" in process.communicate(timeout=PATIENCE)[1]:
         pytest.skip("this machine allows no namespaces")
-    with promised():
-        assert process.returncode != 0 or sizes.get(timeout=PATIENCE) == 10**6
+    assert process.returncode != 0 or sizes.get(timeout=PATIENCE) == size
+
+
+@pytest.mark.parametrize("farewell", [b"", b"bye"])
+def test_run_succeeds_if_its_program_gives_up_a_download(lab, network, client, farewell):
+    def pour(stream):
+        read_exactly(stream, 100_000)
+        with suppress(ConnectionError):
+            while True:
+                stream.sendall(bytes(1 << 16))
+
+    address = lab.host(network, {80: lab.backend(pour)}).address
+    fetch = f"""
+import socket
+with socket.create_connection(("{address}", 80)) as stream:
+    stream.sendall(bytes(100_000))
+    stream.recv(1)
+    stream.sendall({farewell})
+"""
+    process = command(lab, client, "run", "--", sys.executable, "-c", fetch)
+    assert process.wait(PATIENCE) == 0
