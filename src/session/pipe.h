@@ -4,7 +4,7 @@
 
 namespace lh {
 
-// What came before a reset is passed on ahead of it, unless its reader takes nothing for this long.
+// How long an end or a reset waits for the bytes before it, where their reader may never read.
 inline constexpr Duration kLastBytesPatience = 2s;
 
 // An application's end of a stream: a socket, a filter in front of one, or a test's model.

@@ -78,7 +78,8 @@ Stream& Session::add_stream(Request request) {
   busy_ = true;
   requests_.emplace(id, std::move(request));
   Stream::Owner& owner = *this;
-  return streams_.try_emplace(id, id, owner, scheduler_, line_, budget_).first->second;
+  return streams_.try_emplace(id, id, owner, scheduler_, line_, budget_, side_ == Side::kHost)
+      .first->second;
 }
 
 bool Session::accepts_streams() const {

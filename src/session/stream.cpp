@@ -1,12 +1,20 @@
 #include "session/stream.h"
 
 namespace lh::session {
+namespace {
+
+// An answer is passed on ahead of its reset unless it stands still for this long. Credit and the
+// kernel both show a reader's progress only in steps of 128 KiB or more.
+constexpr Duration kAnswerPatience = 10s;
+
+}  // namespace
 
 Stream::Stream(wire::StreamId id, Owner& owner, Scheduler& scheduler, Line& line,
-               SessionBudget& budget)
+               SessionBudget& budget, bool of_host)
     : id_(id),
       owner_(owner),
       line_(line),
+      of_host_(of_host),
       inbox_(budget,
              [this] {
                evicted_ = true;
@@ -125,7 +133,7 @@ Delivery Stream::watch_delivery() {
 
 // A reset discards what the kernel has not yet sent, so it waits for that too.
 void Stream::deliver_last_bytes() {
-  if (write_out() || !patience_.running()) patience_.start(kLastBytesPatience, [this] { reset(); });
+  if (write_out() || !patience_.running()) patience_.start(kAnswerPatience, [this] { reset(); });
   if (failed_ || (inbox_.empty() && watch_delivery() != Delivery::kPending)) over_ = true;
 }
 
@@ -153,9 +161,11 @@ void Stream::collect(MutableBytes scratch) {
     return want_collection();
   }
   if (usable_credit() == 0) {
-    if (failed_) reset();
+    if (failed_ && !of_host_) return reset();
+    if (failed_ && !patience_.running()) patience_.start(kAnswerPatience, [this] { reset(); });
     return;
   }
+  patience_.stop();
   const Transfer read = pipe_->read(scratch.first(std::min(scratch.size(), usable_credit())));
   if (read.status == Transfer::kDone) {
     credit_ -= read.size;

@@ -20,7 +20,9 @@ class Stream {
     ~Owner() = default;
   };
 
-  Stream(wire::StreamId id, Owner& owner, Scheduler& scheduler, Line& line, SessionBudget& budget);
+  // What a host's backend wrote before it reset is passed on even if that must wait for credit.
+  Stream(wire::StreamId id, Owner& owner, Scheduler& scheduler, Line& line, SessionBudget& budget,
+         bool of_host);
 
   void attach(std::unique_ptr<Pipe> pipe, ByteSpan to_pipe);
   bool attached() const { return pipe_ != nullptr; }
@@ -68,6 +70,7 @@ class Stream {
   wire::StreamId id_;
   Owner& owner_;
   Line& line_;
+  const bool of_host_;
   std::unique_ptr<Pipe> pipe_;
   Inbox inbox_;
   // Early bytes that found no room. They have had their credit.
