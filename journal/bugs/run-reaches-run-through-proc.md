@@ -18,7 +18,7 @@ to files, and root's `postfix reload` from outside would then signal whichever p
 
 **Cost.** `run` needs Linux 5.8, and user namespaces for root too. Root inside can no longer make devices, raise
 hard limits or see other users' processes. Another user's program has process ids of its own. A container that
-masks parts of `/proc` or `/sys` may refuse the mounts, and then `run` does not start.
+masks parts of `/proc` or `/sys` may [refuse the mounts](run-refused-by-proc-mount.md).
 
 **Test.** `test_run_hides_machine.py::test_no_process_outside_can_be_seen_or_gone_through`,
 `test_it_works_where_proc_numbers_processes_otherwise`.

@@ -12,13 +12,13 @@ process ids, and only if nothing of the old one is hidden.
 **Fix.** `/proc` and `/sys` copy the rule for access times. A root that does not rule the process ids gets its
 own, as other users do.
 
-**Still open.** Where a part is covered, as in some containers, `run` does not start. Its message now points at
-the cause.
+Where a part is covered, as in some containers, the kernel gives no new one. `run` then hides the old one under an empty
+folder, and shows only `cpuinfo`, `meminfo` and `sys`, or for `/sys` only `fs` and the CPUs.
 
-**Considered.** Going on with the machine's `/proc` would show the machine's addresses to the program.
+**Considered.** Going on with the machine's `/proc` would show the machine's addresses to the program. Linux 7.3 refuses
+one with `subset=pid` too.
 
-**Cost.** None.
+**Cost.** There the program has no `/proc/self`, and so no `/dev/fd` or `/dev/stdin`. `run` warns of that.
 
 **Test.** `test_enclosure_surroundings.py::test_run_works_however_proc_and_sys_keep_access_times`,
-`test_run_works_for_the_root_of_a_user_namespace`, and the expected failure
-`test_run_works_where_a_part_of_proc_is_covered`.
+`test_run_works_for_the_root_of_a_user_namespace`, `test_run_works_where_a_part_of_proc_is_covered`.

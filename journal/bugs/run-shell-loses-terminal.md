@@ -14,7 +14,9 @@ one, `run` takes it back.
 **Still open.** `dash` still reports its failed attempt, and exits with 2.
 
 **Considered.** A process group inside would satisfy `dash`, but would take the terminal from the rest of a
-pipeline, as in `run ... | less`.
+pipeline, as in `run ... | less`, and Ctrl-C from a calling script. The caller's own group can have no number inside, since a
+group is numbered only in its founder's namespaces. And without process ids of its own, an ordinary user gets no `/proc`
+but the machine's, which shows its addresses.
 
 **Cost.** None.
 

@@ -110,14 +110,15 @@ bool rules_process_ids() {
   return geteuid() == 0 && FileDescriptor(ioctl(ids.get(), NS_GET_USERNS));
 }
 
-// Signals the other processes in the caller's network namespace. False if there is none.
+// Signals the other processes in the caller's network namespace. False if there is none. The
+// working folder must be a /proc.
 bool signal_neighbours(int number) {
   std::error_code error;
-  const Path self = std::filesystem::read_symlink("/proc/self", error);
+  const Path self = std::filesystem::read_symlink("self", error);
   struct stat own {};
-  if (error || stat("/proc/self/ns/net", &own) != 0) return false;
+  if (error || stat("self/ns/net", &own) != 0) return false;
   bool found = false;
-  for (const auto& entry : std::filesystem::directory_iterator("/proc", error)) {
+  for (const auto& entry : std::filesystem::directory_iterator(".", error)) {
     if (entry.path().filename() == self) continue;
     // The folder stands for the process, whose id may go to another at any moment.
     const FileDescriptor process(open(entry.path().c_str(), O_DIRECTORY | O_NOFOLLOW));
@@ -149,6 +150,8 @@ void end_neighbours() {
   dup2(channel, STDIN_FILENO);
   closefrom(STDIN_FILENO + 1);
   prctl(PR_SET_DUMPABLE, 1);  // Otherwise its files in /proc are root's. It holds no keys.
+  // /proc may be hidden later.
+  if (chdir("/proc") != 0) _exit(1);
   ifreq loopback{.ifr_ifrn = {"lo"}, .ifr_ifru = {.ifru_flags = IFF_UP}};
   if (ioctl(socket(AF_INET, SOCK_DGRAM, 0), SIOCSIFFLAGS, &loopback) != 0) _exit(1);
   send_descriptor(STDIN_FILENO, FileDescriptor(open("/proc/self", O_DIRECTORY)).get());

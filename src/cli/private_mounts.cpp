@@ -40,10 +40,20 @@ std::string name_sources() {
 
 // Files of /etc, and what the program reads in their place.
 std::map<std::string, std::string> substitutes() {
-  return {{"hostname", fmt::format("{}\n", kHostName)},
-          {"hosts", "127.0.0.1 localhost\n::1 localhost ip6-localhost ip6-loopback\n"},
-          {"nsswitch.conf", name_sources()},
-          {"resolv.conf", "nameserver 127.0.0.1\n"}};
+  std::map<std::string, std::string> files{
+      {"hostname", fmt::format("{}\n", kHostName)},
+      {"hosts", "127.0.0.1 localhost\n::1 localhost ip6-localhost ip6-loopback\n"},
+      {"nsswitch.conf", name_sources()},
+      {"resolv.conf", "nameserver 127.0.0.1\n"}};
+  if (geteuid() == 0) return files;
+  // For other users root's files seem to be nobody's inside, and ssh refuses to include such a one.
+  std::error_code ignored;
+  for (const Path& path : fs::directory_iterator("/etc/ssh/ssh_config.d", ignored)) {
+    if (std::ifstream file(path); file && is_regular_file(path, ignored)) {
+      files[path.lexically_relative("/etc")].assign(std::istreambuf_iterator(file), {});
+    }
+  }
+  return files;
 }
 
 Path substitute_for(const std::string& name) { return "/run/lanternhouse-" + name; }
@@ -76,18 +86,45 @@ std::uint64_t flags_to_replace(const char* folder) {
   return flags;
 }
 
-// The machine's own show its addresses, and lead to the /run of each process outside.
+void make_file(const Path& file, const std::string& text) {
+  std::error_code ignored;
+  create_directories(file.parent_path(), ignored);
+  require_in_child((std::ofstream(file) << text << std::flush).good(), "write " + file.string());
+}
+
+// Covers `top` with an empty folder, in which only `parts` of it are still seen.
+void hide_all_but(const Path& top, const std::vector<Path>& parts) {
+  std::map<Path, FileDescriptor> kept;
+  for (const Path& part : parts) {
+    kept[top / part] = copy_of_mounts(open_without_links(AT_FDCWD, top / part));
+  }
+  const std::string what = "hide " + top.string();
+  require_in_child(mount("tmpfs", top.c_str(), "tmpfs", MS_NOSUID | MS_NODEV, "mode=555") == 0,
+                   what);
+  for (const auto& [path, mounts] : kept) {
+    struct stat info {};
+    if (fstat(mounts.get(), &info) != 0) continue;
+    std::error_code ignored;
+    S_ISDIR(info.st_mode) ? static_cast<void>(create_directories(path, ignored))
+                          : make_file(path, "");
+    require_in_child(attach(mounts, path), what);
+  }
+}
+
+// The machine's own show its addresses, and lead to the /run of each process outside. The kernel
+// gives no new one where a mount covers a part of the old, as in many containers.
 void replace_proc_and_sys() {
-  require_in_child(
-      mount("proc", "/proc", "proc", flags_to_replace("/proc"), "hidepid=ptraceable") == 0,
-      "mount /proc (is something mounted over a part of it?)");
+  if (mount("proc", "/proc", "proc", flags_to_replace("/proc"), "hidepid=ptraceable") != 0) {
+    log::warning("no /proc can be mounted here, so the program has no /proc/self or /dev/fd");
+    hide_all_but("/proc", {"cpuinfo", "meminfo", "sys"});
+  }
   // Programs read their limits there.
   const FileDescriptor limits = copy_of_mounts(open_without_links(AT_FDCWD, "/sys/fs"));
   if (!limits && !fs::exists("/sys/class")) return;
-  require_in_child(
-      mount("sysfs", "/sys", "sysfs", flags_to_replace("/sys") | MS_RDONLY, nullptr) == 0 &&
-          attach(limits, "/sys/fs"),
-      "mount /sys (is something mounted over a part of it?)");
+  if (mount("sysfs", "/sys", "sysfs", flags_to_replace("/sys") | MS_RDONLY, nullptr) != 0) {
+    return hide_all_but("/sys", {"fs", "devices/system/cpu"});
+  }
+  require_in_child(attach(limits, "/sys/fs"), "mount /sys/fs");
 }
 
 // Servers expect the folders that were made for them at boot.
@@ -107,12 +144,6 @@ void empty_run_folder() {
     // Only root has other users here.
     std::ignore = chown(path.c_str(), info.st_uid, info.st_gid);
   }
-}
-
-void make_file(const Path& file, const std::string& text) {
-  std::error_code ignored;
-  create_directories(file.parent_path(), ignored);
-  require_in_child((std::ofstream(file) << text << std::flush).good(), "write " + file.string());
 }
 
 }  // namespace

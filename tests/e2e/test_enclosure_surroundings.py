@@ -47,14 +47,21 @@ def test_run_works_for_the_root_of_a_user_namespace(owners_client):
     assert inside(client, "--", "hostname", prefix=prefix) == "localhost\n"
 
 
-@known_issue
-def test_run_works_where_a_part_of_proc_is_covered(lab, owners_client):
+@pytest.mark.parametrize("as_root", [False, True])
+def test_run_works_where_a_part_of_proc_is_covered(lab, owners_client, address, as_root):
     client, user = owners_client
-    prefix = [*after("mount --bind /dev/null /proc/meminfo; echo covered"), *user]
-    program = Talk(lab, client, "--", "hostname", prefix=prefix)
-    assert program.hear() == "covered"
-    with promised():
-        assert program.hear() == "localhost"
+    covers = "mount --bind /dev/null /proc/meminfo; mount -t tmpfs tmpfs /sys/class/mem"
+    prefix = [*after(covers), *([] if as_root else user)]
+    script = f"""
+        hostname; curl -qs --noproxy '*' http://{address}/; echo
+        cat /proc/sys/kernel/hostname
+        echo $(find /proc/ /sys/ -maxdepth 3 -name fib_trie -o -path '/sys/class/net/*')
+        sh -c 'trap "echo ended; exit" TERM; echo left; while sleep 0.1; do :; done; echo ended' &
+        read line
+    """
+    program = Talk(lab, client, "--", "sh", "-c", script, prefix=prefix)
+    assert [program.hear() for _ in range(5)] == ["localhost", "hello", "localhost", "", "left"]
+    assert program.ask() == "ended"
 
 
 def test_only_browse_starts_from_a_folder_that_is_closed(lab, owners_client, address):

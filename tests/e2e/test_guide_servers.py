@@ -39,6 +39,7 @@ install -m 644 {network} /etc/lanternhouse/
 install -m 755 {systemctl} /usr/local/bin/systemctl
 """
 # It stands in for systemd: `enable --now` runs the packaged unit's command as the unit's user.
+# A server also gets its unit's capabilities, and the folders that ProtectSystem=full protects.
 SYSTEMCTL = """#!/usr/bin/python3
 import re, shlex, subprocess, sys, time
 for unit in sys.argv[3:] if sys.argv[1:3] == ["enable", "--now"] else []:
@@ -46,11 +47,16 @@ for unit in sys.argv[3:] if sys.argv[1:3] == ["enable", "--now"] else []:
     text = open(("{units}/" + name + "@" if at else "{made}/" + name) + ".service").read()
     setting = dict(re.findall(r"^(\\w+)=(.*)", text.replace("\\\\\\n", ""), re.M))
     words = shlex.split(setting["ExecStart"].replace("%i", instance))
+    status = ["lanternhouse", "status", "--state", words[-1]]
+    if at:
+        kept = "".join(",+" + name.lower() for name in re.findall(r"CAP_(\\w+)", text))
+        protect = 'for top in /etc /usr; do mount --rbind -o ro $top $top; done; exec "$@"'
+        bounded = ["setpriv", "--bounding-set=-all" + kept, *words]
+        words = ["unshare", "--mount", "--ipc", "sh", "-ec", protect, "sh", *bounded]
     log = open("{folder}/" + unit + ".log", "a")
     user = setting.get("User")
     made = subprocess.Popen(words, user=user, group=user, cwd="/", stdin=-3, stdout=log, stderr=log)
     open("{folder}/" + unit + ".pid", "w").write(str(made.pid))
-    status = ["lanternhouse", "status", "--state", words[-1]]
     while subprocess.run(status, capture_output=True).returncode:
         time.sleep(0.1)
 """

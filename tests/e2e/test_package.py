@@ -10,6 +10,7 @@ from pathlib import Path
 
 import pytest
 from harness import BINARY, PATIENCE, ask, eventually, run
+from harness.enclosed import inside, needs_root
 
 pytestmark = pytest.mark.skipif(
     not (BINARY.parent / "CPackConfig.cmake").exists() or b"__asan_init" in BINARY.read_bytes(),
@@ -130,9 +131,26 @@ def test_systemd_finds_the_units_sound_and_hardened(unpacked, tmp_path):
         copy.write_text(unit.read_text().replace("=lanternhouse ", program))
         assert setting(unit, "MemorySwapMax") == ["0"]
         assert unit.name not in output("systemd-analyze", "verify", "--man=no", copy)
-        # What an arbitrary server needs is not known, so its unit is not hardened.
-        if unit.parent.name == "system" and unit.name != "lanternhouse-run@.service":
-            output("systemd-analyze", "security", "--offline=yes", "--threshold=20", copy)
+        # `run` makes namespaces, and its server may need root.
+        most = 60 if unit.name == "lanternhouse-run@.service" else 20
+        if unit.parent.name == "system":
+            output("systemd-analyze", "security", "--offline=yes", f"--threshold={most}", copy)
+
+
+@needs_root
+def test_run_keeps_to_its_units_filter_and_capabilities(unpacked, lab, client, tmp_path):
+    unit = unpacked / "lib/systemd/system/lanternhouse-run@.service"
+    kept = " ".join(setting(unit, "CapabilityBoundingSet")).lower().replace("cap_", ",+").split()
+    prefix = ["strace", "-f", "-qq", "-o", tmp_path / "trace"]
+    prefix += ["setpriv", "--bounding-set=-all" + "".join(kept)]
+    words = ["--user", "nobody", "--publish", f"25=127.0.0.1:{lab.port()}", "--", "id", "-un"]
+    assert inside(client, *words, prefix=prefix) == "nobody\n"
+    trace = (tmp_path / "trace").read_text()
+    calls = set(re.findall(r"^\d+ +(\w+)\(", trace, re.M))
+    denied = setting(unit, "SystemCallFilter")[0].lstrip("~").split()
+    assert "setns" in calls and not any(calls & calls_in(group) for group in denied)
+    families = set(re.findall(r" socket\((\w+)", trace))
+    assert families <= set(setting(unit, "RestrictAddressFamilies")[0].split())
 
 
 def test_installing_in_a_throwaway_root_makes_users_and_enables_nothing(deb, tmp_path):

@@ -84,6 +84,7 @@ def test_no_process_outside_can_be_seen_or_gone_through(lab, start):
     shell = start("--", *SHELL)
     owner = f"[ $(id -u) = 0 ] && set -- {' '.join(as_user(OWNER))}; \"$@\""
     assert "daemon" not in shell.ask(f"{owner} cat /proc/{outside.pid}/root/run/secret")
+    assert shell.ask("cat /proc/[0-9]*/cwd/[0-9]*/net/fib_trie 2>/dev/null") == ""
     own = shell.ask("cat /proc/self/net/fib_trie | sort -u | cksum")
     assert shell.ask("cat /proc/[0-9]*/net/fib_trie 2>/dev/null | sort -u | cksum") == own
     assert shell.ask("ls /sys/class/net | grep -v 0$") == "lo"
@@ -111,6 +112,13 @@ def test_what_is_kept_follows_its_daemon_through_a_restart(lab, start, kept):
         daemon.close()
         daemon = start_daemon()
         eventually(lambda: program.ask() == "0", "the new socket")
+
+
+def test_ssh_accepts_the_machines_settings(start):
+    """It refuses to include a file that is neither root's nor the user's."""
+    start.machine.shell("cd /etc; mkdir -p ssh/ssh_config.d; echo Port 2 > ssh/ssh_config.d/a.conf")
+    look = "cd /etc/ssh/ssh_config.d; test -O a.conf && cat a.conf"
+    assert start("--", *SHELL).ask(look) == "Port 2"
 
 
 def processes_in(network_namespace):
