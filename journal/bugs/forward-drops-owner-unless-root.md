@@ -12,6 +12,17 @@ forward lost none.
 filter. That kernel refuses `SO_ATTACH_FILTER` on a TCP socket to a user without privilege. The fix's test ran the
 forward as root.
 
-**Considered.** Taking an unknown caller for the owner would give the owner's keys to every local user.
+**Tried.** The kernel names a closed socket's user until its FIN is acknowledged, which is 40 ms later, and the forward
+asks in that time. As an ordinary user on 7.3, none of these gave a user after that:
+
+| Way | Outcome |
+|---|---|
+| The smallest `SO_RCVBUF` and `TCP_WINDOW_CLAMP`, so that the FIN cannot leave | The least window still takes a short message and its FIN |
+| `TCP_DEFER_ACCEPT`, or `TCP_QUICKACK` off | The FIN is acknowledged as soon |
+| The diagnostics' notices of destroyed sockets, which queue during a stall | They name no user |
+
+So the owner's message and a stranger's look alike, and taking an unknown caller for the owner would give the owner's
+keys to every local user. Nor can the sender be told: the kernel completes its `connect`, `write` and `close` before the forward runs.
+`connect` and `run` do not have the bug, and neither does a sender that waits for the end.
 
 **Test.** `test_local_users.py::test_a_forward_knows_who_closed_where_the_kernel_does_not_say`, an expected failure.

@@ -6,7 +6,7 @@
 
 **Cause.** Units were put in lower case.
 
-**Fix.** `Kb`, `Mb` and `Gb` are bits in a rate, and `Bps` is bytes. Units all in one case keep their meaning.
+**Fix.** `kb`, `Kb`, `Mb`, `Gb` and `Kib` to `Gib` are bits in a rate, and `Bps` is bytes. Other units all in one case keep their meaning.
 Sizes take `TB` and `TiB`.
 
 **Cost.** A file that meant bytes by `Mb/s`, or bits by `MBps`, must be corrected.

@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/error.h"
 #include "cli/answer.h"
 #include "cli/state_folder.h"
 #include "runtime/system_loop.h"
@@ -76,8 +77,12 @@ int print_answer(const Arguments& arguments, const Json& answer,
   }
   if (json) {
     print_line(json_line(answer));
-  } else {
+    return 0;
+  }
+  try {
     print_line(describe ? describe(answer) : readable(answer));
+  } catch (const Json::exception&) {
+    throw Error("the daemon answers as another release does; --json shows what it said");
   }
   return 0;
 }

@@ -106,20 +106,20 @@ std::string joined(const Json& texts) {
 
 std::string authority_lines(const Json& answer) {
   std::string text = fmt::format("Authorities: {}\n", answer.value("quorum", ""));
-  for (const Json& row : answer["authorities"]) {
-    const bool heard = row["in_touch"];
+  for (const Json& row : answer.at("authorities")) {
+    const bool heard = row.at("in_touch");
     text += fmt::format("  {}  {:<10} {:<7} {}{}\n", row.value("id", ""),
-                        row["voting"] ? "voting" : (heard ? "NOT VOTING" : "SILENT"),
-                        heard ? row.value("version", "") : "", joined(row["addresses"]),
-                        row["this"] ? "  (this one)" : "");
-    for (const Json& motion : row["waiting"]) {
+                        row.at("voting") ? "voting" : (heard ? "NOT VOTING" : "SILENT"),
+                        heard ? row.value("version", "") : "", joined(row.at("addresses")),
+                        row.at("this") ? "  (this one)" : "");
+    for (const Json& motion : row.at("waiting")) {
       text += fmt::format("    has voted to: {}\n", motion.get<std::string>());
     }
   }
-  for (const Json& motion : answer["waiting"]) {
+  for (const Json& motion : answer.at("waiting")) {
     text += fmt::format("  This one has voted to: {}\n", motion.get<std::string>());
   }
-  for (const Json& held : answer["held"]) {
+  for (const Json& held : answer.at("held")) {
     text +=
         fmt::format("  It holds back '{}': {}\n", held.value("motion", ""), held.value("why", ""));
   }
@@ -127,40 +127,41 @@ std::string authority_lines(const Json& answer) {
 }
 
 std::string relay_lines(const Json& answer, bool each) {
-  const Json& relays = answer["relays"];
+  const Json& relays = answer.at("relays");
   const auto up = std::count_if(relays.begin(), relays.end(),
-                                [](const Json& row) { return row["up"] == true; });
-  std::string text =
-      fmt::format("Relays: {} of {} up, {} barred, {} approved; admits {}\n", up, relays.size(),
-                  answer["barred"].size(), answer["approved"].size(), answer.value("admits", ""));
-  for (const auto& item : answer["versions"].items()) {
+                                [](const Json& row) { return row.at("up") == true; });
+  std::string text = fmt::format("Relays: {} of {} up, {} barred, {} approved; admits {}\n", up,
+                                 relays.size(), answer.at("barred").size(),
+                                 answer.at("approved").size(), answer.value("admits", ""));
+  for (const auto& item : answer.at("versions").items()) {
     text += fmt::format("  version {}: {}\n", item.key(), item.value().get<int>());
   }
   if (!each) return text;
   for (const Json& row : relays) {
-    const std::string family = row["family"];
+    const std::string family = row.at("family");
     text += fmt::format("  {}  {:<4} {:<7} {:<5} {}  {}{}\n", row.value("id", ""),
-                        row["up"] ? "up" : "DOWN", row.value("version", ""),
-                        row.value("colour", ""), joined(row["addresses"]), joined(row["roles"]),
-                        family.empty() ? "" : "  family " + family);
-    if (const std::string contact = row["contact"]; !contact.empty())
+                        row.at("up") ? "up" : "DOWN", row.value("version", ""),
+                        row.value("colour", ""), joined(row.at("addresses")),
+                        joined(row.at("roles")), family.empty() ? "" : "  family " + family);
+    if (const std::string contact = row.at("contact"); !contact.empty())
       text += "    " + contact + "\n";
   }
   return text;
 }
 
 std::string network_text(const Json& answer, bool each_relay) {
-  std::string text = fmt::format("Roster: entry {}, {}\n", answer.value("height", Height{}),
-                                 answer["usable"] ? "usable" : "NOT USABLE: it needs more relays");
-  if (answer["trouble"].is_string()) text += "Trouble: " + answer.value("trouble", "") + "\n";
+  std::string text =
+      fmt::format("Roster: entry {}, {}\n", answer.value("height", Height{}),
+                  answer.at("usable") ? "usable" : "NOT USABLE: it needs more relays");
+  if (answer.at("trouble").is_string()) text += "Trouble: " + answer.value("trouble", "") + "\n";
   text += authority_lines(answer) + relay_lines(answer, each_relay);
-  for (const Json& ring : answer["rings"]) {
-    text += fmt::format("Ring for period {}: {} members, {} removed\n", ring["period"].dump(),
-                        ring["members"].dump(), ring["removed"].dump());
+  for (const Json& ring : answer.at("rings")) {
+    text += fmt::format("Ring for period {}: {} members, {} removed\n", ring.at("period").dump(),
+                        ring.at("members").dump(), ring.at("removed").dump());
   }
-  const Json& restart = answer["restart"];
+  const Json& restart = answer.at("restart");
   return text + fmt::format("Restarting this authority now is {}: {}.",
-                            restart["safe"] ? "safe" : "NOT SAFE", restart.value("why", ""));
+                            restart.at("safe") ? "safe" : "NOT SAFE", restart.value("why", ""));
 }
 
 }  // namespace

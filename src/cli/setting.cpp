@@ -119,12 +119,14 @@ std::uint64_t Setting::size() const {
 std::uint64_t Setting::rate() const {
   std::string spelt = word();
   if (spelt.ends_with("/s")) spelt.resize(spelt.size() - 2);
-  // Whoever mixes cases means B for bytes and b for bits.
+  // Whoever mixes cases means B for bytes and b for bits, and kb is the standard kilobit.
   const auto has = [this](std::string_view unit) { return text().find(unit) != std::string::npos; };
   if (has("Bps")) spelt.resize(spelt.rfind("ps"));
-  if (spelt.ends_with('b') && (has("Kb") || has("Mb") || has("Gb"))) spelt += "it";
+  constexpr std::array kBits{"kb", "Kb", "Mb", "Gb", "Kib", "Mib", "Gib"};
+  if (spelt.ends_with('b') && std::ranges::any_of(kBits, has)) spelt += "it";
   Units units = byte_units();
   units.insert({{"kbit", 1e3 / 8}, {"mbit", 1e6 / 8}, {"gbit", 1e9 / 8}});
+  units.insert({{"kibit", 0x1p7}, {"mibit", 0x1p17}, {"gibit", 0x1p27}});
   units.insert({{"kbps", 1e3 / 8}, {"mbps", 1e6 / 8}, {"gbps", 1e9 / 8}});
   const auto count = quantity(spelt, units);
   if (!count) fail(fmt::format("'{}' is not a rate, such as 10MB/s or 80Mbit/s", text()));

@@ -45,7 +45,10 @@ std::optional<GuestList> load_guests(const Path& file) {
   for (const std::string& written : table.keys()) {
     if (written == kChecksumKey) continue;
     const std::string name = lower_case(written);
-    const auto key = parse_client_key(table.text(written).value_or(""));
+    const std::string text = table.text(written).value_or("");
+    // The first release stored mistyped keys too. They let nobody in, and must stop no host.
+    const auto unchecked = table.text(kChecksumKey) ? std::nullopt : parse_hex<DhPublic>(text);
+    const auto key = unchecked ? unchecked : parse_client_key(text);
     if (!is_service_name(name)) table.fail(written, "must be letters, digits, '-' and '_'");
     if (!key) table.fail(written, kMistypedClientKey);
     if (!guests.emplace(name, *key).second) table.fail(written, "is given twice");

@@ -8,6 +8,8 @@ import shutil
 import signal
 import socket
 import subprocess
+import tempfile
+import threading
 from contextlib import suppress
 
 import pytest
@@ -168,6 +170,20 @@ def test_a_taken_port_is_named(relay, network_file, tmp_path):
     listen = f"127.0.0.1:{relay.port}"
     flags = ["--network", network_file, "--state", tmp_path / "second", "--listen", listen]
     assert listen in refusal("relay", *flags, status=1)
+
+
+def test_a_status_of_another_release_is_no_crash(lab):
+    state = lab.enter_context(tempfile.TemporaryDirectory())
+    path = f"{state}/control.sock"
+    listener = lab.enter_context(socket.create_server(path, family=socket.AF_UNIX))
+
+    def answer():
+        with listener.accept()[0] as stream:
+            stream.recv(1 << 16)
+            stream.sendall(b'{"height": 1}\n')
+
+    threading.Thread(target=answer, daemon=True).start()
+    assert "another release" in refusal("network", "status", "--state", state, status=1)
 
 
 def test_the_control_socket_answers_each_line_in_order(relay):

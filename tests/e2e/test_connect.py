@@ -134,6 +134,20 @@ def test_each_command_has_a_session_of_its_own(lab, network):
     eventually(lambda: client.status()["active_sessions"] == 2, "two sessions")
 
 
+def test_a_forward_and_run_log_the_error_of_a_visit_that_they_reset(lab, network, client):
+    address = lab.host(network, {7: lab.backend(echo)}).address
+    port = lab.port()
+    words = ["--state", client.state, f"{address}:8", f"--listen=127.0.0.1:{port}"]
+    forward = lab.enter_context(subprocess.Popen([BINARY, "connect", *words], stdout=-1, stderr=-1))
+    lab.callback(forward.kill)
+    forward.stdout.readline()
+    with pytest.raises(ConnectionResetError):
+        socket.create_connection(("127.0.0.1", port), PATIENCE).recv(1)
+    assert b"refused: " in forward.stderr.readline()
+    visit = ["bash", "-c", f"cat < /dev/tcp/{address}/8"]
+    assert "refused: " in run("run", "--state", client.state, "--", *visit, status=1).stderr
+
+
 def test_mistakes_get_one_line(lab, network, client, tmp_path):
     host = lab.host(network, {7: lab.backend(echo)})
     for state, target, status, words in [

@@ -19,6 +19,8 @@ TEST(Setting, ReadsQuantitiesAsPeopleTypeThem) {
   EXPECT_EQ(given("80 Mbit/s").rate(), 10'000'000U);
   EXPECT_EQ(given("80Mbps").rate(), 10'000'000U);
   EXPECT_EQ(given("80Mb/s").rate(), 10'000'000U);
+  EXPECT_EQ(given("8000kb/s").rate(), 1'000'000U);
+  EXPECT_EQ(given("8Mib/s").rate(), 1U << 20U);
   EXPECT_EQ(given("10MBps").rate(), 10'000'000U);
   EXPECT_EQ(given("1TB").size(), 1'000'000'000'000U);
   EXPECT_EQ(given("10M").duration(), 10min);

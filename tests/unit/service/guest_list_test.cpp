@@ -49,6 +49,9 @@ TEST_F(GuestListFile, WhatTheFirstReleaseWroteStillOpens) {
   EXPECT_EQ(load(head), GuestList());
   EXPECT_EQ(load(head + "alice = \"" + to_hex(guests.at("alice").bytes) + "\"\n"),
             GuestList{*guests.begin()});
+  const GuestList mistyped{{"bob", DhPublic{}}};
+  EXPECT_EQ(load(head + "bob = \"" + to_hex(DhPublic{}.bytes) + "\"\n"), mistyped);
+  EXPECT_EQ(load(text_of(stored_form(mistyped))), mistyped);
 }
 
 }  // namespace
