@@ -16,7 +16,6 @@ is open" delays every visitor after a power cut. "Distrust a successor of higher
 frozen host that has been taken over.
 
 **Cost.** If such a host is killed, its streams are reset when the 45 s for resuming are over, and not as soon
-as its successor answers. A session so old that the host had since replaced all its points still cannot be
-resumed after a take-over.
+as its successor answers. A session older than the host's points needed [a second fix](old-stream-lost-after-take-over.md).
 
 **Test.** `test_winding_down.py::test_a_host_that_has_given_way_keeps_its_streams_through_a_broken_path`.

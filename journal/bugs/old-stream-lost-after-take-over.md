@@ -1,15 +1,16 @@
-# Open: a stream older than its host's points cannot resume after a take-over
+# A stream older than its host's points could not resume after a take-over
 
 **Found by** the model that fixed [given-way-host-loses-streams](given-way-host-loses-streams.md), as what that
-fix leaves.
+fix left.
 
-**How it shows.** A stream is open. Its host replaces all its points, as it does within a day, or when a client is
-revoked. Another host then takes over. At the next broken path the stream hangs, and is reset after 45 s.
+**How it showed.** A stream was open. Its host replaced all its points, as it does within a day, or when a client is
+revoked. Another host then took over. At the next broken path the stream hung, and was reset after 45 s.
 
-**Cause.** The client knows only the points that it met the host by, and the directories now hold the successor's.
+**Cause.** The client knew only the points that it had met the host by, and the directories now held the successor's.
 
-**A fix that is left to try.** The host could send its present points with Drain, which changes the wire. Having
-the client look the descriptor up when Drain comes is too late: the successor has published by then.
+**Fix.** A host that stops serving sends each session its present points, in WayBack. Having the client look the descriptor up
+when Drain comes would be too late: the successor has published by then.
 
-**Test.** `test_winding_down.py::test_a_stream_older_than_its_hosts_points_outlives_a_take_over_and_a_broken_path`,
-which is expected to fail.
+**Cost.** The wire changes.
+
+**Test.** `test_winding_down.py::test_a_stream_older_than_its_hosts_points_outlives_a_take_over_and_a_broken_path`.

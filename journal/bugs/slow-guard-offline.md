@@ -1,22 +1,27 @@
 # Behind a slow guard, a live host was `offline`
 
-**Open.**
-
 **Found by** the fault tests ([thin lines](../thin-lines.md#when-the-thin-line-is-the-guards)), and again by the model tester for overload.
 
-**How it showed.** With the host's guard at 20 kB/s and 6 visits a second, 83 of 120 were told `offline`.
+**How it showed.** With the host's guard at 20 kB/s and 6 visits a second, 83 of 120 were told `offline`, and a stream was reset.
 
-**Cause.** The queue is the guard's, where the host can neither see it nor put its answers first. One join and its stem take about a second
-of such a line, and the host may have 8 under way however late its echoes are. A point says gone after 3 s of silence, and ends the
-registration after 6. From then on it truly has no host, and the dial to mend that joins the same queue.
+**Cause.** There were three.
 
-**Wrong guess.** After [bounded dials](many-services-never-return.md), and with a client that withholds `offline` while an attempt waits, three
-runs of four had only pages and `busy`, which looked like most of a cure. But a late pong can move the host to a standby. With the standbys out of reach,
-five runs of five told 40 to 89 visits of 90 `offline`.
+- A point said gone after 3 s of silence, and ended the registration after 6. The dial to mend that joined the same queue.
+- The queue was mostly hellos. Each point sent 32 before any answer, of two cells each, and the guard passed about five cells a second to the host.
+- A join reached its rendezvous point, but the reply stood in that queue. At 7 s the host closed the circuit on which the visitor had
+  already confirmed a stream, and no resume got through in 45 s.
 
-**Not tried.** Fewer joins while echoes are very late. By our estimate, the first second's joins and stock of stems already make over 6 s
-of queue, before any echo is back. Leaving the guard lets a visitor move the host, and a point that calls a silent host busy blocks a standby.
-A cure probably needs a third answer, "registered but unheard", and a registration that outlasts the silence. That changes the wire, and
-how a woken host learns that it was away.
+**Fix.** A point has a third answer, *unheard*, which is neither `busy` nor grounds for `offline`, and which a standby takes as silence. The
+registration lasts 30 s. The point tells the host of a silence of 6 s, since the end of its registrations was how a host learned that it had been away.
+A point forwards two at a time to a host that is late, and takes its first round trip from the registration. Behind a strained guard, a host keeps
+a join that has left for 30 s after its refusal. No guard is left.
 
-**Test.** `test_slow_relays.py::test_a_host_behind_a_slow_guard_serves_or_is_busy`, which is expected to fail.
+**Tried, or wrongly guessed.** We had blamed the host's joins for the queue; the guard's own log of waits showed the hellos. With *unheard* alone nobody was told
+`offline`, but 8 runs of 13 reset a stream. A smaller window that still grew with the rate of answers changed little, since late answers come in bursts.
+Keeping joins for 15 s was too short while the queue was over 20 s.
+
+**Cost.** The wire changes. A host that is frozen or has lost its power is `timeout` after 14 or 20 s, where it was `offline` after 10, until its points let it go.
+Three tests of frozen hosts now expect that. Behind such a guard only 2 to 8 visits of 120 are served, and the rest are `busy`.
+
+**Test.** `test_slow_relays.py::test_a_host_behind_a_slow_guard_serves_or_is_busy`, `IntroPointTest.ASilentHostIsUnheardUntilItsRegistrationEnds`,
+`IntroPointTest.AddsNothingToTheQueueOfAHostThatIsLate` and `VisitTest.AHostThatOnePointStillHoldsIsNeitherOfflineNorBusy`.

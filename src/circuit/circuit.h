@@ -97,6 +97,10 @@ class Circuit final : Channel::Owner {
   // For both, see Channel.
   void send_first() { channel_->send_first(); }
   bool backed_up() const { return channel_->backed_up(); }
+  // The request for its last hop has left this node, and only the reply is missing.
+  bool awaits_last_reply() const {
+    return steps_.size() == 1 && (finishing_ || (awaiting_reply_ && channel_->queued() == 0));
+  }
 
   // For a Tracer: what is sent next carries a handshake, for that cause.
   void trace_handshake(Cause cause);

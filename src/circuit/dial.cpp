@@ -1,6 +1,11 @@
 #include "circuit/dial.h"
 
 namespace lh {
+namespace {
+
+constexpr Duration kGrace = 30s;
+
+}  // namespace
 
 Dial::Dial(Origin& origin, Colour colour, const NodeId& last, wire::HopRole request, int attempts,
            Duration limit, const std::optional<DhPublic>& key)
@@ -41,12 +46,24 @@ void Dial::attempt() {
 
 void Dial::wait(Duration patience) {
   timer_.start_at(std::min(origin_.loop().now() + patience, deadline_), [this] {
-    if (origin_.loop().now() >= deadline_) circuits_.clear();
+    if (origin_.loop().now() >= deadline_) return pass_deadline();
     if (circuits_.empty()) return on_failed();
     circuits_.back()->suspect();
     if (attempts_left_ == 0) return wait(deadline_ - origin_.loop().now());
     origin_.may_hedge(colour_) ? attempt() : wait(origin_.patience(colour_, 4));
   });
+}
+
+void Dial::pass_deadline() {
+  const Task overdue = std::exchange(on_overdue, nullptr);
+  circuits_.remove_if([&](const auto& circuit) {
+    return !overdue || !circuit->awaits_last_reply() || !circuit->strained();
+  });
+  if (circuits_.empty()) return on_failed();
+  attempts_left_ = 0;
+  deadline_ += kGrace;
+  timer_.start_at(deadline_, [this] { pass_deadline(); });
+  overdue();
 }
 
 void Dial::fail_if_over() {

@@ -17,6 +17,9 @@ class Dial {
   Callback<std::unique_ptr<Circuit>, ByteSpan> on_reply;
   // No attempt is left, or the limit has passed.
   Callback<> on_failed;
+  // The limit has passed, but a reply may be in the guard's queue. An owner that sets this is given
+  // time for it, and then one of the two above. The handler must not destroy this.
+  Task on_overdue;
 
   // Whether the request may have arrived by an attempt that brought no reply.
   bool in_doubt() const { return unanswered_ > 0; }
@@ -24,6 +27,7 @@ class Dial {
  private:
   void attempt();
   void wait(Duration patience);
+  void pass_deadline();
   void fail_if_over();
 
   Origin& origin_;
@@ -33,7 +37,7 @@ class Dial {
   const wire::HopRole request_;
   int attempts_left_;
   int unanswered_ = 0;
-  const Time deadline_;
+  Time deadline_;
   std::list<std::unique_ptr<Circuit>> circuits_;
   Timer timer_;
   Lifetime lifetime_;

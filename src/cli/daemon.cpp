@@ -198,11 +198,8 @@ void Daemon::announce_changes(const Json& now) {
 
 void Daemon::stop() {
   tell_service_manager("STOPPING=1");
-  if (const auto begin = std::exchange(drain, nullptr)) {
-    begin([this] { loop_.stop(); });
-  } else {
-    loop_.stop();
-  }
+  if (!drain || ++stop_signals_ > 2) return loop_.stop();
+  drain(stop_signals_ == 2, [this] { loop_.stop(); });
 }
 
 }  // namespace lh

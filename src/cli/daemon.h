@@ -52,9 +52,9 @@ class Daemon {
   // What is wrong now: by default, the trouble that `status` gives. Each is logged once it has
   // lasted a few seconds, and again when it ends.
   std::function<std::set<std::string>()> troubles = [this] { return trouble_in_status(); };
-  // If set, the first SIGTERM or SIGINT calls this in place of stopping, and it calls `stop` within
-  // a bounded time. A second signal stops at once.
-  std::function<void(Task stop)> drain;
+  // If set, SIGTERM or SIGINT calls this in place of stopping, and it calls `stop` within a bounded
+  // time. At a second signal it is `hurried`, and only says its goodbyes. A third stops at once.
+  std::function<void(bool hurried, Task stop)> drain;
 
  private:
   void stop();
@@ -65,6 +65,7 @@ class Daemon {
   void log_troubles();
 
   std::string role_;
+  int stop_signals_ = 0;
   Task on_hang_up_ = [this] { try_reloading([](const auto& /*failure*/) {}); };
   LineWriter output_;
   LineWriter log_;

@@ -109,7 +109,9 @@ int serve(const Arguments& arguments) {
       done(std::nullopt);
     });
   };
-  daemon.drain = [&](const Task& stop) { host.drain(longest_drain, stop); };
+  daemon.drain = [&](bool hurried, const Task& stop) {
+    host.drain(hurried ? 0s : longest_drain, stop);
+  };
   return daemon.run([&] { return host.status(); });
 }
 

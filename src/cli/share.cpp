@@ -68,7 +68,9 @@ int serve_site(const Arguments& arguments, const std::string& role, const drop::
     daemon.print(fmt::format("http://{}/", format_address(key)));
   };
   const ProgressLine line(daemon.loop(), progress);
-  daemon.drain = [&](const Task& stop) { host.drain(kLongestDrain, stop); };
+  daemon.drain = [&](bool hurried, const Task& stop) {
+    host.drain(hurried ? 0s : kLongestDrain, stop);
+  };
   return daemon.run([&] { return host.status(); });
 }
 

@@ -20,7 +20,9 @@ class Attempt {
   enum class Setback : std::uint8_t {
     // The circuit to the point failed, or the point broke the protocol.
     kUnreachable,
-    // The point has no living service behind it.
+    // The service is registered at the point, which hears nothing from it.
+    kUnheard,
+    // The point has no service behind it.
     kGone,
     // And has had none for so long that it is not about to come back.
     kLongGone,

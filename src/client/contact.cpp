@@ -101,12 +101,21 @@ void Contact::open_promised(std::uint16_t port, ByteSpan sent) {
   confirm(*first_);
 }
 
+// A successor does not know the session, which says nothing of a host that has given way to it.
+std::optional<Fetched> Contact::way_back() const {
+  const wire::frame::WayBack& way = tunnel_->way_back();
+  std::optional<Fetched> home = home_;
+  auto* contents = home ? std::get_if<DescriptorContents>(&home->reading) : nullptr;
+  if (contents == nullptr || way.points.empty()) return std::nullopt;
+  contents->points = way.points;
+  home->is_private = way.is_private;
+  return home;
+}
+
 void Contact::resume() {
   resuming_ = true;
   retry_.stop();
-  // A successor does not know the session, which says nothing of a host that has given way to it.
-  visit_ = visits_.start({visitor_}, tunnel_->ticket(), nullptr,
-                         tunnel_->dismissed() ? home_ : std::nullopt);
+  visit_ = visits_.start({visitor_}, tunnel_->ticket(), nullptr, way_back());
   visit_->on_met = [this](Meeting& meeting) {
     home_ = visit_->descriptor();
     stop_resuming();

@@ -38,6 +38,7 @@ class Contact {
   void met(Meeting& meeting);
   void open_promised(std::uint16_t port, ByteSpan sent);
   void resume();
+  std::optional<Fetched> way_back() const;
   void resume_failed(const Failure& failure);
   void stop_resuming();
   void settle_soon();

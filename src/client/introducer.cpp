@@ -159,6 +159,10 @@ void Introducer::hear(ByteSpan message) {
                           if (!undecided) return lose_point();
                           fail(gone.long_ago ? Setback::kLongGone : Setback::kGone);
                         },
+                        [&](wire::IntroUnheard) {
+                          if (!undecided) return lose_point();
+                          fail(Setback::kUnheard);
+                        },
                         [&](const wire::IntroRefused& refused) { hear_refusal(refused.sealed); }},
              *reply);
 }

@@ -14,7 +14,8 @@ constexpr Duration kLongestRest = 2s;
 
 Duration rest_after(Points::News news, int failures) {
   const int doubled = 1 << std::min(failures - 1, 8);
-  if (news >= Points::News::kGone) return std::min(kRestAfterGone * doubled, kLongestRest);
+  if (news >= Points::News::kGone || news == Points::News::kUnheard)
+    return std::min(kRestAfterGone * doubled, kLongestRest);
   return std::min(kRestAfterBreak * (doubled - 1), kLongestRest);
 }
 
@@ -78,7 +79,7 @@ void Points::mark_alive(const ListedPoint& point) {
 
 void Points::mark_registered(const ListedPoint& point) {
   Point* known = find(point);
-  if (known != nullptr && known->news >= News::kUnreachable) known->news = News::kNone;
+  if (known != nullptr && known->news >= News::kUnheard) known->news = News::kNone;
 }
 
 void Points::rest_all(Time until) {
@@ -90,7 +91,11 @@ std::optional<Time> Points::next_wake() const {
   return std::ranges::min_element(points_, {}, &Point::rests_until)->rests_until;
 }
 
-bool Points::all_down() const { return all_at_least(News::kUnreachable); }
+bool Points::all_down() const { return all_at_least(News::kUnheard); }
+
+bool Points::any_unheard() const {
+  return std::ranges::count(points_, News::kUnheard, &Point::news) > 0;
+}
 
 bool Points::all_at_least(News news) const {
   return std::ranges::all_of(points_, [&](const Point& point) { return point.news >= news; });
@@ -112,7 +117,7 @@ Time Points::oldest_bad_news() const {
 
 bool Points::deserted() const {
   const auto gone = [](const Point& point) { return point.news >= News::kGone; };
-  return all_down() && (points_.empty() || std::ranges::any_of(points_, gone));
+  return all_down() && (points_.empty() || any_unheard() || std::ranges::any_of(points_, gone));
 }
 
 }  // namespace lh

@@ -8,7 +8,7 @@ namespace lh {
 // What one visit has learned of a service's introduction points, and so which to try next.
 class Points {
  public:
-  enum class News : std::uint8_t { kNone, kAlive, kUnreachable, kGone, kLongGone };
+  enum class News : std::uint8_t { kNone, kAlive, kUnheard, kUnreachable, kGone, kLongGone };
 
   // Takes a descriptor's list, and keeps what is known of those that stay. True if any is new.
   bool replace(const std::vector<ListedPoint>& listed, Random& random);
@@ -30,8 +30,10 @@ class Points {
 
   // Whether the last news of each is bad. True of an empty list.
   bool all_down() const;
-  // Whether, besides, a point has itself said that the service is gone, or none is listed.
+  // Whether, besides, a point has itself said that the service is gone or unheard, or none is
+  // listed.
   bool deserted() const;
+  bool any_unheard() const;
   // Whether the last news of each is at least that bad.
   bool all_at_least(News news) const;
   // Whether each has said that the service is gone, or could not be reached by a try begun since

@@ -263,6 +263,7 @@ void Visit::lose(Try& entry, Attempt::Setback setback) {
   }
   if (setback == Attempt::Setback::kUnreachable) return replace(entry, Points::News::kUnreachable);
   busy_.reset();
+  if (setback == Attempt::Setback::kUnheard) return replace(entry, Points::News::kUnheard);
   replace(entry,
           setback == Attempt::Setback::kGone ? Points::News::kGone : Points::News::kLongGone);
 }
@@ -271,7 +272,7 @@ void Visit::replace(Try& entry, Points::News news) {
   points_.give_back(entry.point, news, entry.sent, scheduler_.now());
   std::erase_if(tries_, [&](const Try& other) { return &other == &entry; });
   ++setbacks_;
-  strained_ = strained_ || (news >= Points::News::kUnreachable && port_->strained());
+  strained_ = strained_ || (news >= Points::News::kUnheard && port_->strained());
   launch();
   // A service that has just answered has no need of a newer descriptor.
   if (news != Points::News::kAlive) look_again();
@@ -376,6 +377,9 @@ void Visit::stop() {
 void Visit::fail(Fault fault) {
   Failure failure = fault == Fault::kBusy ? busy_failure(random_, *busy_) : Failure{fault};
   failure.trouble = port_->trouble();
+  if (fault == Fault::kTimeout && points_.any_unheard())
+    failure.detail =
+        "The service is not answering its introduction points: it may be down or slow.";
   if (fault == Fault::kOffline)
     evidence_since_ = std::max(started_, std::min(evidence_since_, points_.oldest_bad_news()));
   // A service that answers is not looked up again, so the last attempt is the newest evidence.

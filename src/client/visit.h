@@ -44,7 +44,8 @@ class VisitPort {
 // From an address to a meeting with its service: see docs/protocol/visit.md. It starts by itself,
 // ends in exactly one callback within kLongest, and is cancelled by destroying it.
 //
-// It reports busy only if a point or the service said so, and no point has since said "gone".
+// It reports busy only if a point or the service said so, and no point has since said "gone" or
+// "unheard". It never reports offline while a point holds the service's registration.
 // Whatever the service and its points do, it makes at most kMostAttempts rendezvous.
 class Visit {
  public:

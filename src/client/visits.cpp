@@ -77,10 +77,7 @@ class Visits::Port final : public VisitPort {
     });
   }
 
-  std::optional<Fetched> cached() override {
-    const auto known = remembered();
-    return known && leads_home(*known) ? known : home_;
-  }
+  std::optional<Fetched> cached() override { return home_ ? home_ : remembered(); }
 
   // A client with a key for the service takes it to be private, and shows a seat nothing.
   std::unique_ptr<Attempt> ride() override {

@@ -19,13 +19,7 @@ inline constexpr std::size_t kSmallPoints = 7;
 inline constexpr std::size_t kMostPoints = 16;
 inline constexpr std::size_t kMostAuthorisedClients = 192;
 
-struct ListedPoint {
-  NodeId relay;
-  wire::IntroToken token;
-  DhPublic key;
-  LH_FIELDS(relay, token, key)
-  bool operator==(const ListedPoint&) const = default;
-};
+using wire::ListedPoint;
 
 // Lets hosts with the same key tell whose descriptor they see. Visitors can read it, so it is
 // random and differs between the services of one host.

@@ -45,7 +45,9 @@ void IntroPoint::attend(std::unique_ptr<Hop> host) {
   const Task forget = [this, serial] { arrivals_.erase(serial); };
   host->on_closed = forget;
   host->on_message = [this, serial](ByteSpan message) {
-    enrol(message, std::move(arrivals_.extract(serial).mapped().hop));
+    const auto arrival = arrivals_.extract(serial);
+    enrol(message, std::move(arrival.mapped().hop),
+          commons_.scheduler.now() - arrival.mapped().since);
   };
   host->send({});
   Arrival& arrival = arrivals_.try_emplace(serial, commons_.scheduler).first->second;
@@ -53,7 +55,7 @@ void IntroPoint::attend(std::unique_ptr<Hop> host) {
   arrival.limit.start(kRegisterWithin, forget);
 }
 
-void IntroPoint::enrol(ByteSpan message, std::unique_ptr<Hop> host) {
+void IntroPoint::enrol(ByteSpan message, std::unique_ptr<Hop> host, Duration round_trip) {
   const auto decoded = wire::decode<wire::FromHost>(message);
   if (const auto* at_seat = decoded ? std::get_if<wire::RegisterAtSeat>(&*decoded) : nullptr) {
     return seats_.enrol(*at_seat, std::move(host));
@@ -65,6 +67,7 @@ void IntroPoint::enrol(ByteSpan message, std::unique_ptr<Hop> host) {
   drop(token);
   if (queues_.size() >= kMostRegistrations) return;
   auto queue = std::make_unique<IntroQueue>(commons_, std::move(host), registration->credit);
+  queue->note_round_trip(round_trip);
   queue->on_over = [this, token] { drop(token); };
   queues_.emplace(token, std::move(queue));
 }

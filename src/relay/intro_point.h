@@ -26,13 +26,14 @@ class IntroPoint {
  private:
   // A host's circuit, between its handshake and its registration.
   struct Arrival {
-    explicit Arrival(Scheduler& scheduler) : limit(scheduler) {}
+    explicit Arrival(Scheduler& scheduler) : since(scheduler.now()), limit(scheduler) {}
     std::unique_ptr<Hop> hop;
+    Time since;
     Timer limit;
   };
 
   void attend(std::unique_ptr<Hop> host);
-  void enrol(ByteSpan message, std::unique_ptr<Hop> host);
+  void enrol(ByteSpan message, std::unique_ptr<Hop> host, Duration round_trip);
   void drop(wire::IntroToken token);
 
   NodeId self_;

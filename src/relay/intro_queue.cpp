@@ -12,9 +12,10 @@ constexpr Duration kBatchGap = 4ms;
 constexpr std::size_t kMostInMessage = kMostHopMessage / (wire::kMostSealedIntroduction + 12);
 // Longer than a host tries to reach a rendezvous point.
 constexpr Duration kRefusalWait = 10s;
-// A circuit that has owed one answer for this long is no use, whatever else comes on it.
-constexpr Duration kLongestDebt = 15s;
-// Less than a standby waits. A host that wakes looks for one only if it has lost its points.
+// A circuit that has owed one answer for this long is no use, whatever else comes on it. Ending it
+// sooner would make a host behind a long queue add to that queue by dialling again.
+constexpr Duration kLongestDebt = wire::kLongAbsence;
+// Less than a standby waits. A host looks for one only if none of its points has heard it.
 constexpr Duration kLongestSilence = 6s;
 constexpr Duration kSlowFor = 10s;
 constexpr std::size_t kMostAccepted = 8192;
@@ -37,6 +38,8 @@ constexpr double kFloodExcess = 1.1;
 // A host cannot see what is queued on the way to it, so its credit may be far more than its circuit
 // carries. Beyond the first few, only as many leave as would be answered with this much delay.
 constexpr std::size_t kUnpaced = 32;
+// While its answers are late. A hello is two cells, so 32 from each point can be half a minute.
+constexpr std::size_t kUnpacedIfLate = 2;
 constexpr Duration kForwardedDelay = 300ms;
 
 void tell(const std::unique_ptr<Hop>& client, const wire::IntroReply& reply) {
@@ -68,14 +71,13 @@ IntroQueue::IntroQueue(IntroCommons& commons, std::unique_ptr<Hop> host, wire::C
 
 IntroQueue::~IntroQueue() { commons_.waiting -= waiting_.size(); }
 
-void IntroQueue::abandon() {
-  absent_ = true;
-  while (!waiting_.empty()) tell(take(waiting_.begin()->first).hop, wire::IntroGone{});
-  for (auto& [number, caller] : forwarded_) tell(std::exchange(caller.hop, {}), wire::IntroGone{});
+void IntroQueue::answer_all(const wire::IntroReply& outcome) {
+  while (!waiting_.empty()) tell(take(waiting_.begin()->first).hop, outcome);
+  for (auto& [number, caller] : forwarded_) tell(std::exchange(caller.hop, {}), outcome);
 }
 
 void IntroQueue::introduce(wire::Introduce introduction, std::unique_ptr<Hop> client) {
-  if (absent_) return tell(client, wire::IntroGone{});
+  if (absent_) return tell(client, wire::IntroUnheard{});
   const std::uint64_t serial = next_serial_++;
   when_left(*client, [this, serial] { take(serial); });
   const Time now = commons_.scheduler.now();
@@ -138,9 +140,13 @@ IntroQueue::Caller IntroQueue::take(std::uint64_t serial) {
 bool IntroQueue::lively() const { return commons_.scheduler.now() - heard_ < kLively; }
 
 std::size_t IntroQueue::window() const {
-  const double answered = answer_rate_.per_second(commons_.scheduler.now()) *
-                          in_seconds(quickest_answer_ + kForwardedDelay);
-  return std::min(std::size_t{1} << credit_, kUnpaced + static_cast<std::size_t>(answered));
+  const Duration expected = quickest_answer_ + kForwardedDelay;
+  const double answered = answer_rate_.per_second(commons_.scheduler.now()) * in_seconds(expected);
+  std::size_t paced = (slow() ? kUnpacedIfLate : kUnpaced) + static_cast<std::size_t>(answered);
+  // Answers that have stood in a queue come in bursts, and their rate says nothing.
+  if (last_answer_ >= wire::kHostSilence || silence() >= std::min(expected, kLively))
+    paced = kUnpacedIfLate;
+  return std::min(std::size_t{1} << credit_, paced);
 }
 
 // A backlog alone is no flood. If newcomers fit, making them pay would only change their order.
@@ -167,7 +173,7 @@ void IntroQueue::turn_away(const Caller& caller) {
     if (turned_away_ < UINT16_MAX) ++turned_away_;
     tell(caller.hop, price_.turn_away(caller.effort));
   } else {
-    tell(caller.hop, wire::IntroGone{});
+    tell(caller.hop, wire::IntroUnheard{});
   }
 }
 
@@ -263,6 +269,7 @@ void IntroQueue::hear(ByteSpan message) {
   heard_ = commons_.scheduler.now();
   if (late) slow_until_ = heard_ + kSlowFor;
   absent_ = false;
+  if (std::exchange(warned_, false)) host_->send(wire::encode<wire::ToHost>(wire::Hearing{true}));
   credit_ = said->credit;
   load_ = said->load;
   for (const wire::Answer& answer : said->answers) {
@@ -284,7 +291,9 @@ bool IntroQueue::settle(const wire::Answer& answer) {
   if (!entry) return false;
   Caller& caller = entry.mapped();
   answer_rate_.count(heard_);
-  quickest_answer_ = std::min(quickest_answer_, heard_ - caller.since);
+  last_answer_ = heard_ - caller.since;
+  note_round_trip(last_answer_);
+  if (last_answer_ >= wire::kHostSilence) slow_until_ = heard_ + kSlowFor;
   if (answer.verdict == wire::Verdict::kBusy) turn_away(caller);
   if (answer.verdict == wire::Verdict::kGone) tell(caller.hop, wire::IntroGone{});
   if (answer.verdict != wire::Verdict::kAccepted) return true;
@@ -313,12 +322,14 @@ Duration IntroQueue::silence() const {
 void IntroQueue::tick(Time due) {
   const Time now = commons_.scheduler.now();
   if (now - due >= kLively) woke_ = now;
-  if (silence() >= kLongestSilence ||
-      (!forwarded_.empty() && now - forwarded_.begin()->second.since >= kLongestDebt)) {
+  if (!forwarded_.empty() && now - forwarded_.begin()->second.since >= kLongestDebt)
     return on_over();
+  if (!absent_ && silence() >= (slow() ? kLongestSilence : wire::kHostSilence)) {
+    absent_ = true;
+    answer_all(wire::IntroUnheard{});
   }
-  // The registration stays, since a host behind a long queue would add to it by dialling again.
-  if (silence() >= wire::kHostSilence && !slow()) abandon();
+  if (silence() >= kLongestSilence && !std::exchange(warned_, true))
+    host_->send(wire::encode<wire::ToHost>(wire::Hearing{false}));
   // If all are held up by the check of their work, nothing else would ask whether the host lives.
   if (!lively() && forwarded_.empty() && ranks_.empty() && !waiting_.empty() &&
       now - waiting_.begin()->second.arrived >= kLively) {

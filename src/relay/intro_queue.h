@@ -24,8 +24,9 @@ struct IntroCommons {
 // One registration at an introduction point: the host's circuit, and the clients that wait for it.
 //
 // Every client that stays gets exactly one outcome, within wire::kLongestIntroduction. Busy is said
-// only while the host has just been heard from or is known to be slow, and gone only once it has
-// been silent. An idle one takes about 800 bytes, and each waiting client about 600.
+// only while the host has just been heard from or is known to be slow, unheard only once it
+// has been silent, and gone only on its own word or when the registration ends. An idle one takes
+// about 800 bytes, and each waiting client about 600.
 class IntroQueue {
  public:
   static constexpr std::size_t kMostWaiting = 4096;
@@ -38,14 +39,16 @@ class IntroQueue {
              std::optional<std::uint64_t> revision = std::nullopt);
   ~IntroQueue();
 
+  // The host has answered something in that time.
+  void note_round_trip(Duration taken) { quickest_answer_ = std::min(quickest_answer_, taken); }
   void introduce(wire::Introduce introduction, std::unique_ptr<Hop> client);
   // Whether an introduction would go on at once, to a host that is calm and answering.
   bool is_free() const;
   const std::optional<std::uint64_t>& revision() const { return revision_; }
-  // Tells every client that the host is gone, and newcomers too until it is heard from.
-  void abandon();
+  // Tells every client that the host is gone.
+  void abandon() { answer_all(wire::IntroGone{}); }
 
-  // The host's circuit has closed, or the host has broken the protocol or stayed silent.
+  // The host's circuit has closed, or the host has broken the protocol or left an answer owing.
   Callback<> on_over;
 
  private:
@@ -67,6 +70,7 @@ class IntroQueue {
   void enqueue(std::uint64_t serial, puzzle::Effort effort);
   Caller take(std::uint64_t serial);
   void turn_away(const Caller& caller);
+  void answer_all(const wire::IntroReply& outcome);
   Time too_early(Duration longest_wait) const;
   void shed();
   void shed_forwarded();
@@ -96,7 +100,10 @@ class IntroQueue {
   const Time registered_;
   Time heard_{};
   Time slow_until_{};
+  // Until the host speaks, newcomers are told at once that it is unheard.
   bool absent_ = false;
+  // And the host has been sent word of that.
+  bool warned_ = false;
   // When this relay last ran again after a stall.
   Time woke_{};
   std::optional<wire::EarlyKey> early_key_;
@@ -105,6 +112,7 @@ class IntroQueue {
   Rate accepted_rate_{500ms};
   Rate answer_rate_{250ms};
   Duration quickest_answer_ = wire::kHostSilence;
+  Duration last_answer_{};
   IntroPrice price_;
 
   // By arrival. Those whose work is being verified are not yet in `ranks_`.

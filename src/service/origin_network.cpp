@@ -20,7 +20,7 @@ class DialledCircuit final : public PointCircuit {
     dial_->on_reply = [this](std::unique_ptr<Circuit> circuit, ByteSpan reply) {
       if (!reply.empty()) return;
       circuit_ = std::move(circuit);
-      // A point that hears nothing takes the host for gone, so answers must not wait behind joins.
+      // A point that hears nothing turns visitors away, so answers must not wait behind joins.
       circuit_->send_first();
       circuit_->on_message = [this](ByteSpan message) { on_message(message); };
       circuit_->on_closed = [this] { on_closed(); };

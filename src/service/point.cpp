@@ -147,9 +147,12 @@ void Point::dial() {
 
 void Point::hear(ByteSpan message) {
   auto decoded = wire::decode<wire::ToHost>(message);
-  auto* batch = decoded ? std::get_if<wire::Introductions>(&*decoded) : nullptr;
-  if (!decoded || (batch != nullptr) != registered()) return lose();
-  if (batch != nullptr) {
+  if (!decoded || std::holds_alternative<wire::Registered>(*decoded) == registered()) return lose();
+  if (const auto* hearing = std::get_if<wire::Hearing>(&*decoded)) {
+    heard_ = hearing->heard;
+    return on_change();
+  }
+  if (auto* batch = std::get_if<wire::Introductions>(&*decoded)) {
     const std::size_t count = batch->forwarded.size();
     return desk_->take(std::move(*batch)) ? on_introductions(count) : lose();
   }
@@ -160,7 +163,7 @@ void Point::hear(ByteSpan message) {
   desk_ = std::make_shared<Desk>(context_.scheduler, context_.admission, context_.receiver,
                                  *circuit_, key_);
   offer_early_key();
-  ever_registered_ = true;
+  ever_registered_ = heard_ = true;
   registered_at_ = context_.scheduler.now();
   on_change();
 }

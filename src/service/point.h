@@ -34,6 +34,8 @@ class Point {
   const NodeId& relay() const { return relay_; }
   ListedPoint listing() const { return {relay_, key_->token, key_->key.public_key()}; }
   bool registered() const { return desk_ != nullptr; }
+  // Registered, and the relay has not said that it cannot hear the host.
+  bool working() const { return registered() && heard_; }
   bool ever_registered() const { return ever_registered_; }
   // The relay cannot be reached, or keeps dropping the registration.
   bool failing() const { return !registered() && strikes_ >= kFailing; }
@@ -88,6 +90,7 @@ class Point {
   // The point holds an early key.
   bool offered_ = false;
   bool ever_registered_ = false;
+  bool heard_ = true;
   Turn turn_ = Turn::kNone;
   Time dialled_at_{};
   Time registered_at_{};

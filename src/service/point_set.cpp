@@ -77,7 +77,7 @@ void PointSet::note_published() {
 
 std::size_t PointSet::working(const std::vector<ListedPoint>& listed) const {
   const auto works = [&](const Entry& entry) {
-    return entry.point.registered() && std::ranges::count(listed, entry.point.listing()) > 0;
+    return entry.point.working() && std::ranges::count(listed, entry.point.listing()) > 0;
   };
   return std::ranges::count_if(points_, works) + std::ranges::count_if(retired_, works);
 }

@@ -126,14 +126,24 @@ void Reception::join(Visit& visit, HostHandshake::Accepted accepted) {
   visit.dial->on_reply = [this, &visit](std::unique_ptr<Circuit> circuit, ByteSpan reply) {
     arrive(visit, std::move(circuit), reply);
   };
+  // The client may have had the greeting and confirmed a stream, which needs this circuit. If it
+  // has not, the refusal makes it close the rendezvous.
+  visit.dial->on_overdue = [this, &visit] {
+    visit.introduction.slot.reset();
+    send_refusal(visit, why_unjoined(visit));
+  };
   visit.dial->on_failed = [this, &visit] {
     places_.erase(visit.place());
     if (!visit.dial->in_doubt() && !visit.handshake->hello().claim) {
       sessions_.withdraw(visit.established->greeting.ticket.id);
     }
-    const bool late = origin_.loop().now() >= visit.introduction.deadline;
-    refuse(visit, late && visit.introduction.crowded() ? Reason::kBusy : Reason::kRendezvousFailed);
+    refuse(visit, why_unjoined(visit));
   };
+}
+
+Reason Reception::why_unjoined(const Visit& visit) const {
+  const bool late = origin_.loop().now() >= visit.introduction.deadline;
+  return late && visit.introduction.crowded() ? Reason::kBusy : Reason::kRendezvousFailed;
 }
 
 void Reception::arrive(Visit& visit, std::unique_ptr<Circuit> circuit, ByteSpan reply) {
@@ -172,6 +182,12 @@ bool Reception::overloaded() const {
 }
 
 void Reception::refuse(Visit& visit, Reason reason) {
+  send_refusal(visit, reason);
+  visits_.remove(visit);
+}
+
+void Reception::send_refusal(Visit& visit, Reason reason) {
+  if (std::exchange(visit.refused, true)) return;
   ++counts_.refused;
   wire::Refusal refusal{.reason = reason};
   if (reason == Reason::kBusy) {
@@ -179,7 +195,6 @@ void Reception::refuse(Visit& visit, Reason reason) {
     note_busy(1, true);
   }
   visit.introduction.refuse(visit.handshake->refuse(refusal));
-  visits_.remove(visit);
 }
 
 void Reception::forget_places() {

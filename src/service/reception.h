@@ -59,6 +59,7 @@ class Reception final : public Receiver {
     std::optional<Established> established;
     std::unique_ptr<Dial> dial;
     bool takes_early = false;
+    bool refused = false;
 
     Place place() const { return {handshake->hello().rendezvous, handshake->hello().cookie}; }
   };
@@ -69,7 +70,9 @@ class Reception final : public Receiver {
   std::optional<wire::Greeting> promise(Visit& visit);
   void join(Visit& visit, HostHandshake::Accepted accepted);
   void arrive(Visit& visit, std::unique_ptr<Circuit> circuit, ByteSpan reply);
+  wire::Refusal::Reason why_unjoined(const Visit& visit) const;
   void refuse(Visit& visit, wire::Refusal::Reason reason);
+  void send_refusal(Visit& visit, wire::Refusal::Reason reason);
   void forget_places();
 
   Origin& origin_;

@@ -124,6 +124,7 @@ void Service::close_seat_points() {
 void Service::follow_role() {
   keep_seat_points();
   const bool was_closed = sessions_.closed();
+  show_way_back();
   sessions_.set_closed(stopping_ || !serving());
   if (points_) points_->set_frozen(winding_down());
   if (sessions_.closed() != was_closed) {
@@ -143,7 +144,13 @@ void Service::follow_role() {
   update_descriptor();
 }
 
+void Service::show_way_back() {
+  const bool leaving = points_ && (stopping_ || !serving());
+  sessions_.set_way_back(leaving ? points_->listed() : std::vector<ListedPoint>());
+}
+
 void Service::follow_points() {
+  show_way_back();
   const Time now = origin_.loop().now();
   if (!found_.empty() && points_->working(points_->listed()) == 0) {
     if (!cut_off_) cut_off_ = now;

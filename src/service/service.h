@@ -80,6 +80,7 @@ class Service {
   bool winding_down() const { return stopping_ || standing_by(); }
   void follow_role();
   void follow_points();
+  void show_way_back();
   void release_points();
   PointContext point_context();
   void keep_seat_points();

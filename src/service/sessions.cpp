@@ -100,6 +100,7 @@ HostTunnel* Sessions::begin(const Promise& promise) {
   session.tunnel->on_idle = [this, &session] { move(session, &idle_); };
   session.tunnel->on_ended = [this, &session] { remove(session.tunnel->ticket().id); };
   move(session, &idle_);
+  if (!way_back_.points.empty()) session.tunnel->show_way_back(way_back_);
   if (closed_) close(session);
   return session.tunnel.get();
 }
@@ -174,6 +175,13 @@ void Sessions::make_room() {
 void Sessions::set_closed(bool closed) {
   if (std::exchange(closed_, closed) || !closed) return;
   for (auto& [id, session] : sessions_) close(session);
+}
+
+void Sessions::set_way_back(std::vector<wire::ListedPoint> points) {
+  const bool needs_key = !points.empty() && is_private();
+  const wire::frame::WayBack way{std::move(points), needs_key};
+  if (std::exchange(way_back_, way) == way) return;
+  for (auto& [id, session] : sessions_) session.tunnel->show_way_back(way);
 }
 
 void Sessions::abort() {

@@ -80,6 +80,9 @@ class Sessions {
   // streams have. One that a client has already confirmed to its application is still served.
   void set_closed(bool closed);
   bool closed() const { return closed_; }
+  // Tells every session, now or as it begins, by which points to resume. With none, a client goes
+  // by the directories, and so learns at once of a restart.
+  void set_way_back(std::vector<wire::ListedPoint> points);
   // Resets every stream, and tells the clients.
   void abort();
 
@@ -128,6 +131,7 @@ class Sessions {
   IdleList idle_;
   IdleList leaving_;
   bool closed_ = false;
+  wire::frame::WayBack way_back_;
   Timer last_call_{loop_};
 };
 

@@ -69,6 +69,10 @@ bool Session::take(const wire::Frame& next, ByteSpan& rest) {
                take_answer(no.stream, no.busy ? OpenOutcome::kBusy : OpenOutcome::kRefused);
       },
       [&](frame::Drain) { return client && !std::exchange(dismissed_, true); },
+      [&](const frame::WayBack& way) {
+        way_back_ = way;
+        return client;
+      },
   };
   return std::visit(handlers, next);
 }

@@ -45,6 +45,7 @@ class Session final : private Line::Owner, private Stream::Owner {
   wire::StreamId open_early(std::uint16_t port, ByteSpan sent);
   void count_as_moved() { line_.count_as_moved(); }
   bool accepts_streams() const;
+  const wire::frame::WayBack& way_back() const { return way_back_; }
 
   // For a host.
   void start(std::unique_ptr<Carrier> carrier, CipherPair ciphers);
@@ -54,7 +55,7 @@ class Session final : private Line::Owner, private Stream::Owner {
   bool is_awaited(wire::StreamId id) const;
   bool is_wanted(wire::StreamId id) { return find(id) != nullptr; }
   void dismiss();
-  bool dismissed() const { return dismissed_; }
+  void show_way_back(const wire::frame::WayBack& way) { line_.send(way); }
   [[nodiscard]] bool may_resume();
 
  private:
@@ -111,6 +112,7 @@ class Session final : private Line::Owner, private Stream::Owner {
   std::list<wire::StreamId> to_collect_;
   std::size_t read_size_ = 0;
   Time last_read_;
+  wire::frame::WayBack way_back_;
 
   bool awake_ = false;
   bool busy_ = false;

@@ -76,7 +76,7 @@ ClientTunnel::ClientTunnel(Scheduler& scheduler, SessionBudget& budget,
 
 bool ClientTunnel::accepts_streams() const { return session_->accepts_streams(); }
 
-bool ClientTunnel::dismissed() const { return session_->dismissed(); }
+const wire::frame::WayBack& ClientTunnel::way_back() const { return session_->way_back(); }
 
 wire::StreamId ClientTunnel::open(std::uint16_t port, ByteSpan already_read, OpenDone done) {
   return session_->open(port, already_read, std::move(done));
@@ -102,6 +102,7 @@ void HostTunnel::refuse(wire::StreamId stream, bool busy) { session_->refuse(str
 bool HostTunnel::is_awaited(wire::StreamId stream) const { return session_->is_awaited(stream); }
 bool HostTunnel::is_wanted(wire::StreamId stream) { return session_->is_wanted(stream); }
 void HostTunnel::dismiss() { session_->dismiss(); }
+void HostTunnel::show_way_back(const wire::frame::WayBack& way) { session_->show_way_back(way); }
 
 bool HostTunnel::admits(const HostHandshake& handshake) {
   return handshake.proves(ticket()) && session_->may_resume();

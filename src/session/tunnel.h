@@ -79,8 +79,8 @@ class ClientTunnel final : public Tunnel {
   // False once it is draining, over or full, or has been a second without a circuit: start another
   // session. A stream that is opened within that second leaves when a circuit comes.
   bool accepts_streams() const;
-  // The host has sent Drain: it may be leaving the address to another, and still be up.
-  bool dismissed() const;
+  // It has points while the host may be leaving the address to another, and still be up.
+  const wire::frame::WayBack& way_back() const;
   // Only while it `accepts_streams`. `already_read` is at most 64 KiB, and leaves with the request.
   // Call `attach` before, or inside, a `done` that reports kConfirmed. After `reset` it never runs.
   wire::StreamId open(std::uint16_t port, ByteSpan already_read = {}, OpenDone done = {});
@@ -112,6 +112,7 @@ class HostTunnel final : public Tunnel {
   // Asks the client to leave. It still serves a request that crosses this, which the client cannot
   // send again. A hostile client can stay, so its owner must bound that.
   void dismiss();
+  void show_way_back(const wire::frame::WayBack& way);
   // Whether that hello may resume this session; if not, refuse it with kUnknownSession.
   [[nodiscard]] bool admits(const HostHandshake& handshake);
 };

@@ -4,6 +4,7 @@
 
 #include "base/time.h"
 #include "crypto/blinding.h"
+#include "crypto/dh.h"
 #include "crypto/puzzle.h"
 #include "wire/early.h"
 
@@ -14,6 +15,14 @@ namespace lh::wire {
 using IntroToken = Tagged<struct IntroTokenRole, 16>;
 IntroToken intro_token(const NodeId& relay, const Secret& secret);
 
+struct ListedPoint {
+  NodeId relay;
+  IntroToken token;
+  DhPublic key;
+  LH_FIELDS(relay, token, key)
+  bool operator==(const ListedPoint&) const = default;
+};
+
 // Stands for a token in all that is signed or sealed for a point at a seat.
 IntroToken seat_token(const NodeId& relay, const BlindedKey& key);
 
@@ -22,7 +31,7 @@ using PuzzleSeed = Tagged<struct PuzzleSeedRole, 16>;
 
 inline constexpr std::size_t kMostSealedIntroduction = 1536;
 inline constexpr std::size_t kMostSealedRefusal = 128;
-// A point takes a host that owes it an answer, and says nothing for this long, as gone.
+// A point calls a host unheard that owes it an answer, and says nothing for this long.
 inline constexpr Duration kHostSilence = 3s;
 // No introduction waits longer than this at a point for its outcome.
 inline constexpr Duration kLongestIntroduction = 6s;
@@ -66,9 +75,9 @@ struct Ride {
 // The body of ToIntroPoint.
 using IntroRequest = std::variant<Introduce, Attend, Ride>;
 
-// To a client. The handshake's reply is IntroBusy, IntroGone or IntroWaiting. IntroWaiting is
-// followed by exactly one of IntroAccepted, IntroBusy and IntroGone, and IntroAccepted perhaps by
-// IntroRefused.
+// To a client. The outcomes are IntroAccepted, IntroBusy, IntroGone and IntroUnheard. The
+// handshake's reply is one of the last three, or IntroWaiting, which is followed by exactly one
+// outcome. IntroRefused may follow IntroAccepted.
 struct IntroWaiting {
   std::optional<EarlyKey> early_key;
   // The service is at work on a queue. A second introduction would only lengthen it.
@@ -94,7 +103,10 @@ struct IntroRefused {
   Bytes sealed;
   LH_FIELDS(sealed)
 };
-using IntroReply = std::variant<IntroWaiting, IntroAccepted, IntroBusy, IntroGone, IntroRefused>;
+// The host is registered but silent. It may be dead, or behind a long queue.
+struct IntroUnheard {};
+using IntroReply =
+    std::variant<IntroWaiting, IntroAccepted, IntroBusy, IntroGone, IntroRefused, IntroUnheard>;
 
 struct RideReply {
   // A DirectoryReply.
@@ -191,6 +203,12 @@ struct Introductions {
   std::uint16_t turned_away = 0;
   LH_FIELDS(waiting, clock_ms, forwarded, turned_away)
 };
-using ToHost = std::variant<Registered, Introductions>;
+
+// The host has been silent for so long that a standby may take over, or has now been heard again.
+struct Hearing {
+  bool heard = false;
+  LH_FIELDS(heard)
+};
+using ToHost = std::variant<Registered, Introductions, Hearing>;
 
 }  // namespace lh::wire

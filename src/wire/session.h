@@ -8,6 +8,7 @@
 #include "wire/cell.h"
 #include "wire/early.h"
 #include "wire/hop.h"
+#include "wire/intro.h"
 
 // What a client and a service say to each other, end to end. See docs/protocol/session.md.
 namespace lh::wire {
@@ -162,12 +163,20 @@ struct Receipt {
 struct Ping {};
 // The client is to open no more streams, and to say goodbye after its last.
 struct Drain {};
+// The directories may lead to another host, so the client is to resume by these points. An empty
+// list takes that back.
+struct WayBack {
+  std::vector<ListedPoint> points;
+  bool is_private = false;
+  LH_FIELDS(points, is_private)
+  bool operator==(const WayBack&) const = default;
+};
 
 }  // namespace frame
 
 using Frame = std::variant<frame::Padding, frame::Data, frame::Open, frame::Opened, frame::Refused,
                            frame::Credit, frame::Fin, frame::Reset, frame::Receipt, frame::Ping,
-                           frame::Drain>;
+                           frame::Drain, frame::WayBack>;
 
 inline constexpr std::size_t kDataHeaderSize = 7;
 

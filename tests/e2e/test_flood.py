@@ -81,7 +81,7 @@ def test_a_full_service_is_busy_until_it_freezes(lab, network):
     # For a second, a point takes the host's last word as proof that it is alive.
     time.sleep(2)
     during = flood("--duration=6s")
-    assert_fails(client, address, 80, "offline")
+    assert_fails(client, address, 80, "timeout")
     ledger = during.ledger()
     assert not ledger["balanced"] and ledger["gone"] == ledger["sent"] > 0
     assert ledger["repeated"]["gone"] >= ledger["sent"]

@@ -228,11 +228,11 @@ def test_a_key_moved_to_an_empty_folder_outbids_its_old_descriptor(lab, network,
     assert client.ask("fetch", address)["revision"] > revision
 
 
-def test_a_frozen_host_is_offline_and_comes_back(lab, network, client):
+def test_a_frozen_host_times_out_and_comes_back(lab, network, client):
     host = lab.host(network, {80: lab.backend(echo)})
     address = host.address
     host.pause()
-    assert reply_to(client, address) == 0x04
+    assert reply_to(client, address) == 0x03
     host.resume()
     eventually(lambda: reply_to(client, address) == 0)
 

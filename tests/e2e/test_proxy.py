@@ -257,14 +257,15 @@ def test_an_error_page_says_nothing_of_this_machine(lab, network):
     assert b"offline" in page.result().stdout and b"clock" not in page.result().stdout
 
 
-@pytest.mark.parametrize("fault", ["kill", "pause"])
-def test_a_lost_host_is_offline_and_is_found_again(lab, network, fault):
+# A silent host may only be slow, so it is not called offline while its points hold it.
+@pytest.mark.parametrize("fault, error", [("kill", "offline"), ("pause", "timeout")])
+def test_a_lost_host_is_offline_and_is_found_again(lab, network, fault, error):
     client = lab.client(network)
     host = lab.host(network, {80: lab.site(PAGES)})
     name = host.address
     assert client.ask("fetch", name)["revision"] >= 1
     getattr(host, fault)()
-    assert_fails(client, name, 80, "offline")
+    assert_fails(client, name, 80, error)
     if fault == "pause":
         host.kill()
     host.start()

@@ -5,7 +5,7 @@ import signal
 import time
 
 import pytest
-from harness import echo, eventually, known_issue, promised, read_exactly, run
+from harness import echo, eventually, read_exactly, run
 from harness.valves import Valve
 from test_standby import answerer, host_with, service
 
@@ -150,7 +150,6 @@ def test_a_host_that_was_cut_off_and_replaced_outbids_nobody(lab, network, clien
     assert answerer(client, first.address, "earlier") == b"2"
 
 
-@known_issue
 def test_a_stream_older_than_its_hosts_points_outlives_a_take_over_and_a_broken_path(lab, network):
     valve = Valve(lab)
     client, first = lab.client(network, *valve.flags), first_host(lab, network, "--private")
@@ -169,12 +168,10 @@ def test_a_stream_older_than_its_hosts_points_outlives_a_take_over_and_a_broken_
     assert_alive(stream)
     valve.break_links()
     stream.sendall(b"?")
-    with promised():
-        assert select.select([stream], [], [], 20)[0], "the stream has not resumed"
+    assert select.select([stream], [], [], 20)[0], "the stream has not resumed"
     assert stream.recv(1) == b"?"
 
 
-@known_issue
 def test_a_restart_resets_the_streams_of_a_host_that_was_once_frozen(lab, network):
     host, client = lab.host(network, {7: lab.backend(echo)}), lab.client(network)
     stream = lab.enter_context(client.connect(host.address, 7))
@@ -187,5 +184,18 @@ def test_a_restart_resets_the_streams_of_a_host_that_was_once_frozen(lab, networ
     host.kill()
     host.start()
     assert host.address
-    with promised():
-        assert select.select([stream], [], [], 15)[0]
+    assert select.select([stream], [], [], 15)[0]
+    with pytest.raises(ConnectionResetError):
+        stream.recv(1)
+
+
+def test_a_second_signal_resets_the_streams_that_were_draining(lab, network):
+    client, host = lab.client(network), first_host(lab, network, "--drain", "10m")
+    stream = open_stream(lab, client, host.address, "user")
+    host.signal(signal.SIGTERM)
+    eventually(lambda: "stopping" in service(host).get("trouble", ""))
+    assert_alive(stream)
+    host.stop()
+    assert select.select([stream], [], [], 15)[0]
+    with pytest.raises(ConnectionResetError):
+        stream.recv(1)

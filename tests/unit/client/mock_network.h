@@ -23,6 +23,7 @@ class MockNetwork {
     kLongGone,
     kBusy,
     kRefused,
+    kUnheard,
   };
 
   // With points numbered `first`, `first` + 1 and `first` + 2.
@@ -121,6 +122,7 @@ class MockNetwork {
                      if (fate == Fate::kSilent) return;
                      if (fate == Fate::kBreaks) return on_failed(Setback::kUnreachable);
                      if (fate == Fate::kLongGone) return on_failed(Setback::kLongGone);
+                     if (fate == Fate::kUnheard) return on_failed(Setback::kUnheard);
                      if (fate == Fate::kGone) return on_failed(Setback::kGone);
                      if (fate == Fate::kBusy) return on_busy({.retry_after = 250ms});
                      if (fate != Fate::kStalls)

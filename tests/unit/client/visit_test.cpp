@@ -277,6 +277,31 @@ TEST_F(VisitTest, ItIsNotOfflineWhileAnIntroductionWaitsAtAPoint) {
   EXPECT_TRUE(met());
 }
 
+TEST_F(VisitTest, AHostThatOnePointStillHoldsIsNeitherOfflineNorBusy) {
+  always(Fate::kBusy);
+  after(2s, [this] {
+    fate = [](int point, int) { return point == 1 ? Fate::kUnheard : Fate::kGone; };
+  });
+  run();
+  EXPECT_EQ(fault(), Fault::kTimeout);
+  EXPECT_EQ(took, 2 * Visit::kOfflineAfter);
+}
+
+TEST_F(VisitTest, AnUnheardHostIsWaitedFor) {
+  always(Fate::kUnheard);
+  after(15s, [this] { always(Fate::kMeets); });
+  run();
+  EXPECT_TRUE(met());
+}
+
+TEST_F(VisitTest, AReturnToAnUnheardHostEndsWithin15Seconds) {
+  cached = descriptor(1);
+  always(Fate::kUnheard);
+  run();
+  EXPECT_EQ(fault(), Fault::kTimeout);
+  EXPECT_LT(took, 14100ms);
+}
+
 TEST_F(VisitTest, NoDescriptorIsToldAfterOneLookup) {
   published.reset();
   run();

@@ -15,11 +15,11 @@ struct End {
   Hop* hop = nullptr;
   std::vector<Bytes> heard;
 
-  // One letter for each reply to a client: Waiting, Accepted, Busy, Gone, Refused.
+  // One letter for each reply to a client: Waiting, Accepted, Busy, Gone, Refused, Unheard.
   std::string replies() const {
     std::string letters;
     for (const Bytes& reply : heard) {
-      letters += "WABGR"[wire::decode<wire::IntroReply>(reply).value().index()];
+      letters += "WABGRU"[wire::decode<wire::IntroReply>(reply).value().index()];
     }
     return letters;
   }
@@ -63,8 +63,19 @@ class IntroPointTest : public testing::Test {
   static std::vector<std::pair<int, int>> forwarded(const End& host) {
     std::vector<std::pair<int, int>> all;
     for (const Bytes& message : std::span(host.heard).subspan(2)) {
-      const auto batch = std::get<wire::Introductions>(wire::decode<wire::ToHost>(message).value());
-      for (const auto& one : batch.forwarded) all.emplace_back(one.sealed.at(0), one.effort);
+      const auto decoded = wire::decode<wire::ToHost>(message).value();
+      if (std::holds_alternative<wire::Hearing>(decoded)) continue;
+      for (const auto& one : std::get<wire::Introductions>(decoded).forwarded)
+        all.emplace_back(one.sealed.at(0), one.effort);
+    }
+    return all;
+  }
+  // What the host has been told of whether it is heard.
+  static std::vector<bool> hearings(const End& host) {
+    std::vector<bool> all;
+    for (const Bytes& message : std::span(host.heard).subspan(2)) {
+      const auto decoded = wire::decode<wire::ToHost>(message).value();
+      if (const auto* hearing = std::get_if<wire::Hearing>(&decoded)) all.push_back(hearing->heard);
     }
     return all;
   }

@@ -24,12 +24,12 @@ TEST_F(IntroPointTest, SaysLongAgoOnlyIfItHasBeenThereToSee) {
   EXPECT_TRUE(long_ago());
 }
 
-TEST_F(IntroPointTest, AHostThatHasAnsweredLateIsBusyUntilItsRegistrationEnds) {
+TEST_F(IntroPointTest, AHostThatHasAnsweredLateIsBusyForSixSecondsOfSilence) {
   const End& host = enrol(3);
   const End& first = introduce(1);
   clock_.advance(4s);
   answer(host, wire::Verdict::kAccepted);
-  EXPECT_EQ(first.replies(), "WG");
+  EXPECT_EQ(first.replies(), "WU");
 
   const End& second = introduce(2);
   clock_.advance(4s);
@@ -37,7 +37,7 @@ TEST_F(IntroPointTest, AHostThatHasAnsweredLateIsBusyUntilItsRegistrationEnds) {
   clock_.advance(1950ms);
   EXPECT_EQ(second.replies(), "WB");
   clock_.advance(200ms);
-  EXPECT_EQ(introduce(4).replies(), "G");
+  EXPECT_EQ(introduce(4).replies(), "U");
 }
 
 TEST_F(IntroPointTest, ASlowHostThatHasSinceFallenSilentIsNotCalledBusy) {
@@ -48,7 +48,7 @@ TEST_F(IntroPointTest, ASlowHostThatHasSinceFallenSilentIsNotCalledBusy) {
   clock_.advance(3s);
   const End& late = introduce(2);
   clock_.advance(6s);
-  EXPECT_EQ(late.replies(), "WG");
+  EXPECT_EQ(late.replies(), "WU");
 }
 
 TEST_F(IntroPointTest, OnlyTheSecretRegistersAToken) {
@@ -108,19 +108,35 @@ TEST_F(IntroPointTest, WorkCannotBeSavedUp) {
   EXPECT_EQ(forwarded(host).back(), std::pair(2, 0));
 }
 
-TEST_F(IntroPointTest, ASilentHostIsGoneForEveryone) {
+TEST_F(IntroPointTest, ASilentHostIsUnheardUntilItsRegistrationEnds) {
   const End& host = enrol();
   const End& first = introduce(1);
   const End& second = introduce(2);
   clock_.advance(wire::kHostSilence - 200ms);
   EXPECT_EQ(second.replies(), "W");
   clock_.advance(400ms);
-  EXPECT_EQ(first.replies(), "WG");
-  EXPECT_EQ(second.replies(), "WG");
-  EXPECT_EQ(introduce(3).replies(), "G");
-  clock_.advance(3s);
+  EXPECT_EQ(first.replies(), "WU");
+  EXPECT_EQ(second.replies(), "WU");
+  clock_.advance(wire::kLongAbsence - 4s);
+  EXPECT_EQ(introduce(3).replies(), "U");
+  clock_.advance(1s);
   EXPECT_EQ(host.hop, nullptr);
   EXPECT_EQ(point_.registrations(), 0U);
+  EXPECT_EQ(introduce(4).replies(), "G");
+}
+
+TEST_F(IntroPointTest, AHostIsToldOfASilenceInWhichAStandbyMayTakeOver) {
+  const End& host = enrol();
+  introduce(1);
+  clock_.advance(5s);
+  EXPECT_TRUE(hearings(host).empty());
+  clock_.advance(15s);
+  EXPECT_EQ(hearings(host), std::vector{false});
+  answer(host, wire::Verdict::kBusy);
+  const End& next = introduce(2);
+  answer(host, wire::Verdict::kAccepted);
+  EXPECT_EQ(hearings(host), (std::vector{false, true}));
+  EXPECT_EQ(next.replies(), "WA");
 }
 
 TEST_F(IntroPointTest, AHostThatSpeaksAgainNeedNotRegisterAgain) {
@@ -131,7 +147,7 @@ TEST_F(IntroPointTest, AHostThatSpeaksAgainNeedNotRegisterAgain) {
   answer(host, wire::Verdict::kAccepted);
   const End& second = introduce(2);
   answer(host, wire::Verdict::kAccepted);
-  EXPECT_EQ(first.replies(), "WG");
+  EXPECT_EQ(first.replies(), "WU");
   EXPECT_EQ(second.replies(), "WA");
 }
 
@@ -156,7 +172,7 @@ TEST_F(IntroPointTest, AHostThatSpeaksButIsLateIsBusyAndKeepsItsRegistration) {
 TEST_F(IntroPointTest, AHostThatSpeaksAndNeverAnswersLosesItsRegistration) {
   const End& host = enrol();
   introduce(1);
-  keep_talking(host, 16s);
+  keep_talking(host, wire::kLongAbsence + 1s);
   EXPECT_EQ(host.hop, nullptr);
 }
 
@@ -165,7 +181,7 @@ TEST_F(IntroPointTest, AHostThatHasStoppedSpeakingIsNotCalledBusyWhenTimeRunsOut
   const End& client = introduce(1);
   keep_talking(host, 4s);
   clock_.advance(wire::kLongestIntroduction - 4s);
-  EXPECT_EQ(client.replies(), "WG");
+  EXPECT_EQ(client.replies(), "WU");
 }
 
 TEST_F(IntroPointTest, AStallOfThePointIsNotTheHostsSilence) {
@@ -200,6 +216,18 @@ TEST_F(IntroPointTest, ForwardsNoFasterThanTheHostAnswersWhateverItsCredit) {
   }
   // It answers 50 a second of the 200 that come.
   EXPECT_LT(forwarded(host).size() - next, 60U);
+}
+
+TEST_F(IntroPointTest, AddsNothingToTheQueueOfAHostThatIsLate) {
+  const End& host = enrol(5);
+  introduce(1);
+  introduce(2);
+  clock_.advance(IntroQueue::kLively);
+  for (int i = 0; i < 30; ++i) introduce(3);
+  EXPECT_EQ(forwarded(host).size(), 2U);
+  host.say(wire::Answers{.credit = 5, .answers = {{0}}});
+  clock_.advance(5ms);
+  EXPECT_LT(forwarded(host).size(), 10U);
 }
 
 TEST_F(IntroPointTest, ANewCircuitTakesOverARegistration) {

@@ -233,7 +233,7 @@ TEST_P(AdmissionTest, AHostWhoseIntroductionsAreHeldUpOnTheWayIsBusyAndNeverGone
   EXPECT_EQ(service_.joins, flood_.accepted);
 }
 
-TEST_P(AdmissionTest, AFrozenHostIsGoneAndNeverBusy) {
+TEST_P(AdmissionTest, AFrozenHostIsUnheardAndNeverBusy) {
   world_.host_frozen = true;
   world_.offer(service_, flood_, kFlood, 1000, 6s);
   world_.clock.advance(12s);

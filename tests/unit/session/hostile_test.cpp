@@ -107,6 +107,7 @@ TEST(Hostile, IllegalFramesEndTheSession) {
     frames.insert(frames.begin(), frame::Opened{kFirst});
     EXPECT_TRUE(ends(Side::kClient, frames)) << i;
   }
+  EXPECT_TRUE(ends(Side::kHost, {frame::WayBack{}}));
   EXPECT_TRUE(ends(Side::kClient, {frame::Data{kFirst, 1}}));
   EXPECT_TRUE(ends(Side::kClient, {frame::Open{wire::StreamId{1}, 80}}));
 }
