@@ -9,6 +9,7 @@ set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1")
 if(LH_SANITIZE)
   add_compile_options(-O1 -fsanitize=${LH_SANITIZE} -fno-sanitize-recover=all -fno-omit-frame-pointer)
   add_link_options(-fsanitize=${LH_SANITIZE})
+  add_compile_definitions(LH_SANITIZED)
   set(CMAKE_CXX_FLAGS_RELEASE "-g1")
   if(CMAKE_CXX_COMPILER_ID STREQUAL GNU)
     # Its sanitizers lead that warning astray.

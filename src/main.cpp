@@ -29,6 +29,7 @@ int main(int argc, char** argv) {
       lh::recovery_sign_command(),
       lh::network_create_command(),
       lh::network_fallbacks_command(),
+      lh::network_fingerprint_command(),
       lh::network_status_command(),
       lh::testnet_up_command(),
       lh::testnet_status_command(),

@@ -15,7 +15,7 @@ that the name had an address, so a lost key is not replaced in silence. `receive
 space.
 
 **Considered, and wrong guesses.** A hash in place of the address would let whoever seizes the disk confirm a
-guess, and addresses are public. Secrets in freed memory are not mended. For the unit, see
+guess, and addresses are public. For the unit, see
 [a38-run-unit](a38-run-unit.md).
 
 **Cost.** A wrong key that is restored for a removed service is not noticed. Whoever erases the key of a

@@ -94,37 +94,66 @@ Origin::Origin(Loop& loop, Options options)
     VanguardWatch& watch = vanguards_.emplace_back(context, of_colour(trunks_, colour), colour,
                                                    guards_, roster_, pins_);
     context.on_vanguard_suspected = std::bind_front(&VanguardWatch::check, &watch);
-    context.has_listed_keys = [this] { return follower_ && follower_->answered(); };
+    context.has_listed_keys = [this] { return has_heard(); };
     context.on_guard_rejected = std::bind_front(&VanguardWatch::ask_all, &watch);
     watch.on_changed = review_soon;
     if (host) watch.start_heartbeat();
     context.on_guard_timed = [this, colour](const NodeId& /*guard*/, Duration elapsed) {
       on_guard_timed(colour, elapsed);
     };
-    context.on_vanguard_timed = [this](Duration further) { on_vanguard_timed(further); };
+    context.on_vanguard_timed = [this, colour](Duration further) {
+      on_vanguard_timed(colour, further);
+    };
   }
   guards_.on_changed = review_soon;
-  follower_.emplace(
-      loop, links_, roster_, random_,
-      Follower::Options{.lazy = !host,
-                        .sources = [this] { return guards_in_use(); },
-                        .reserves = [this] { return stored_guards(); },
-                        .has_guards =
-                            [this] {
-                              return std::ranges::any_of(pins_.guards, [](const PinnedRelays& it) {
-                                return !it.pins.empty();
-                              });
-                            },
-                        .seclusion = options_.new_addresses ? kClientSeclusion : seclusion,
-                        .seclusion_file = pins_file_ ? options_.state / "seclusion" : Path(),
-                        .fallbacks = options_.network.fallbacks});
-  follower_->on_answer = [this, seclusion] {
-    follower_->seclusion().set_least(seclusion);
-    check_ready();
-  };
+  follow_roster(seclusion);
   subscription_ = roster_.subscribe([this] { review(); });
   review_soon();
   tick_.start(kTick, [this] { tick(); });
+}
+
+// A host follows a guard of each colour at all times. So neither guard can set its time late or
+// hold back an entry, and neither sees the host turn to it when the other fails.
+void Origin::follow_roster(Duration seclusion) {
+  const bool host = options_.kind == Kind::kHost;
+  const std::vector amber{Colour::kAmber};
+  const std::vector blue{Colour::kBlue};
+  const std::vector both{Colour::kAmber, Colour::kBlue};
+  const auto in_use = [this](const std::vector<Colour>& colours) {
+    return std::bind_front(&Origin::guards_in_use, this, colours);
+  };
+  const auto stored = [this](const std::vector<Colour>& colours) {
+    return std::bind_front(&Origin::stored_guards, this, colours);
+  };
+  const auto has_guards = [this, both] {
+    return !stored_guards(both).empty() ||
+           std::ranges::any_of(pins_.guards, [](const auto& list) { return !list.pins.empty(); });
+  };
+  followers_.emplace_back(
+      loop_, links_, roster_, random_,
+      Follower::Options{.lazy = !host,
+                        .sources = in_use(host ? amber : both),
+                        .reserves = stored(host ? amber : both),
+                        .has_guards = has_guards,
+                        .seclusion = options_.new_addresses ? kClientSeclusion : seclusion,
+                        .seclusion_file = pins_file_ ? options_.state / "seclusion" : Path(),
+                        .covered = [this, host] { return host && followers_.back().served(); },
+                        .fallbacks = options_.network.fallbacks});
+  if (host) {
+    followers_.emplace_back(
+        loop_, links_, roster_, random_,
+        Follower::Options{.sources = in_use(blue), .reserves = stored(blue), .only_guards = true});
+  }
+  for (Follower& follower : followers_) {
+    follower.on_answer = [this, seclusion] {
+      followers_.front().seclusion().set_least(seclusion);
+      followers_.front().seclusion().set_failing(false);
+      check_ready();
+    };
+  }
+  for (const Colour colour : kColours) {
+    lookup_rosters_.emplace_back(loop_, links_, random_, roster_, in_use({colour}), options_.chain);
+  }
 }
 
 void Origin::add_pool(Colour colour, std::size_t least) {
@@ -210,17 +239,17 @@ Pins::Needs Origin::needs() const {
           {seclusions_.front().over(), seclusions_.back().over()}};
 }
 
-std::vector<Peer> Origin::guards_in_use() const {
+std::vector<Peer> Origin::guards_in_use(const std::vector<Colour>& colours) const {
   std::vector<Peer> peers;
-  for (const Colour colour : kColours) {
+  for (const Colour colour : colours) {
     if (const RelayInfo* guard = guards_.current(colour)) peers.push_back(peer_of(*guard));
   }
   return peers;
 }
 
-std::vector<Peer> Origin::stored_guards() const {
+std::vector<Peer> Origin::stored_guards(const std::vector<Colour>& colours) const {
   std::vector<Peer> peers;
-  for (const Colour colour : kColours) {
+  for (const Colour colour : colours) {
     for (const PinnedRelays::Pin& pin : guards_.pinned(colour).pins) {
       if (is_banned(*roster_.current(), pin.id)) continue;
       if (!pin.addresses.empty()) {
@@ -236,7 +265,7 @@ std::vector<Peer> Origin::stored_guards() const {
 void Origin::review() {
   settle();
   update_pins();
-  follower_->review();
+  for (Follower& follower : followers_) follower.review();
   for (VanguardWatch& watch : vanguards_) watch.review();
   for (StemPool& pool : stems_) pool.review();
   // So that no visit has to wait for a guard's next trunk.
@@ -310,12 +339,12 @@ void Origin::tick() {
   }
   if (!has_pins_ || std::ranges::any_of(kColours, none_answers)) update_pins();
   // With no roster there are no circuits, whose delay would show that a bridge is silent.
-  if (guards_.uses_bridges() && !follower_->answered()) {
+  if (guards_.uses_bridges() && !has_heard()) {
     for (const Colour colour : kColours) check_quiet_guards(colour, 0s);
   }
   if (!slept) return;
   for (StemPool& pool : stems_) pool.review(true);
-  follower_->refresh();
+  std::ranges::for_each(followers_, &Follower::refresh);
   for (const Colour colour : kColours) check_quiet_guards(colour, 0s);
 }
 
@@ -344,7 +373,7 @@ void Origin::check_quiet_guards(Colour colour, Duration quiet) {
 }
 
 void Origin::hurry() {
-  if (!follower_->answered()) follower_->refresh();
+  if (!has_heard()) std::ranges::for_each(followers_, &Follower::refresh);
   for (const Colour colour : kColours) {
     if (guards_.none_answers(colour)) guards_.hurry(colour);
     if (StemPool& pool = of_colour(stems_, colour); !pool.works()) pool.hurry();
@@ -366,10 +395,10 @@ std::optional<std::string> Origin::trouble() const {
 }
 
 std::optional<std::string> Origin::trouble(Colour colour) const {
-  if (!follower_->answered())
-    return with_advice(follower_->trouble().value_or("no guard has answered"));
+  if (!has_heard())
+    return with_advice(followers_.front().trouble().value_or("no guard has answered"));
   if (roster_.periods().empty()) {
-    return follower_->trouble().value_or("the network has too few relays to have begun");
+    return followers_.front().trouble().value_or("the network has too few relays to have begun");
   }
   if (!has_pins_ && pins_file_ && pins_file_->failure()) return pins_file_->failure();
   if (!has_pins_ && saving_pins_) return "it is storing its first guards";

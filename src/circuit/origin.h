@@ -4,6 +4,7 @@
 #include "base/json.h"
 #include "circuit/courier.h"
 #include "circuit/guard_watch.h"
+#include "circuit/lookup_roster.h"
 #include "circuit/stem_pool.h"
 #include "circuit/vanguard_watch.h"
 #include "feed/follower.h"
@@ -49,10 +50,12 @@ class Origin {
   Callback<> on_settled_changed;
   // Whether it started with no stored guards, and so draws new ones.
   bool began_without_guards() const { return began_without_guards_; }
-  // Fetches newer roster entries now, because a directory has shown that there are some.
-  // A host is sent each as it comes, and a visitor must not be able to send it to its other guard.
-  void refresh_roster() {
-    if (options_.kind == Kind::kClient) follower_->refresh();
+  // For lookups behind that colour's guard. It may be ahead of `roster`. Do not keep it.
+  RosterView& lookup_roster(Colour colour) { return of_colour(lookup_rosters_, colour).view(); }
+  // Fetches newer entries for that now, because a directory has shown that there may be some.
+  // A host is sent each as it comes.
+  void refresh_roster(Colour colour) {
+    if (options_.kind == Kind::kClient) of_colour(lookup_rosters_, colour).refresh();
   }
 
   // A visit is waiting for it to be ready, so it ends any long pause between tries.
@@ -67,7 +70,7 @@ class Origin {
   // A guard has answered. The time covers every queue in this node and at its guard.
   Callback<Colour, Duration> on_guard_timed;
   // A second hop has answered, that much later than first hops do.
-  Callback<Duration> on_vanguard_timed;
+  Callback<Colour, Duration> on_vanguard_timed;
   Json status() const;
 
   // A circuit that lacks only its last hop, and may still be under construction. If the stock has a
@@ -131,8 +134,10 @@ class Origin {
   Pins::Needs needs() const;
   void leave_banned_relays();
   std::string with_advice(const std::string& trouble) const;
-  std::vector<Peer> guards_in_use() const;
-  std::vector<Peer> stored_guards() const;
+  void follow_roster(Duration seclusion);
+  bool has_heard() const { return std::ranges::any_of(followers_, &Follower::answered); }
+  std::vector<Peer> guards_in_use(const std::vector<Colour>& colours) const;
+  std::vector<Peer> stored_guards(const std::vector<Colour>& colours) const;
   void review();
   void settle();
   void update_pins();
@@ -162,7 +167,9 @@ class Origin {
   std::array<SharedTrunks, 2> trunks_{SharedTrunks(contexts_[0]), SharedTrunks(contexts_[1])};
   std::list<VanguardWatch> vanguards_;
   std::list<StemPool> stems_;
-  std::optional<Follower> follower_;
+  // Only the first may ask anyone but a guard.
+  std::list<Follower> followers_;
+  std::list<LookupRoster> lookup_rosters_;
   // For each colour, since one's guards may have a route while the other's have none.
   std::list<Seclusion> seclusions_;
   // The relays that circuits were last taken off, by the newest roster and by the settled one.

@@ -151,7 +151,7 @@ void StemCourier::take_answer(Routes::iterator route, wire::Extended answer) {
   hedge_.stop();
   if (!answer.reply) {
     ++route->misses;
-    origin_.refresh_roster();  // It may have been replaced.
+    origin_.refresh_roster(colour_);  // It may have been replaced.
     return finish(errand.question, std::nullopt);
   }
   if (follow_notice(*route, errand, *answer.reply)) return;

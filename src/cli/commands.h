@@ -34,6 +34,7 @@ Command recovery_draft_command();
 Command recovery_sign_command();
 Command network_create_command();
 Command network_fallbacks_command();
+Command network_fingerprint_command();
 Command network_status_command();
 Command testnet_up_command();
 Command testnet_status_command();

@@ -48,7 +48,20 @@ int add_fallbacks(const Arguments& arguments) {
   return 0;
 }
 
+int print_fingerprint(const Arguments& arguments) {
+  print_line(NetworkFile::load(arguments["network"].path()).fingerprint());
+  return 0;
+}
+
 }  // namespace
+
+Command network_fingerprint_command() {
+  return {.name = "network fingerprint",
+          .summary = "Print a network file's fingerprint, to compare with the one you were told.",
+          .example = "lanternhouse network fingerprint --network network.toml",
+          .options = {network_option()},
+          .run = print_fingerprint};
+}
 
 Command network_fallbacks_command() {
   Option state = state_option("authority");
@@ -57,7 +70,7 @@ Command network_fallbacks_command() {
       .name = "network fallbacks",
       .summary =
           "Print the network's file with relays that a first start can ask for the roster.\n"
-          "Its fingerprint stays the same.",
+          "It is the same network, and the file has a new fingerprint.",
       .example =
           "lanternhouse network fallbacks --network network.toml --state ./authority > new.toml",
       .options = {network_option(),

@@ -25,6 +25,11 @@ std::optional<std::uint64_t> start_of(const Fetched& descriptor) {
   return contents != nullptr ? std::optional(contents->mark.start) : std::nullopt;
 }
 
+RosterRings rings_behind(Origin& origin, Colour colour) {
+  return {[&origin, colour]() -> RosterView& { return origin.lookup_roster(colour); },
+          [&origin, colour] { origin.refresh_roster(colour); }};
+}
+
 }  // namespace
 
 class Visits::Port final : public VisitPort {
@@ -165,11 +170,7 @@ class Visits::Port final : public VisitPort {
 };
 
 Visits::Visits(Origin& origin, Workers& solvers, SessionBudget& budget, Path state)
-    : origin_(origin),
-      solvers_(solvers),
-      budget_(budget),
-      state_(std::move(state)),
-      rings_(origin.roster(), [&origin] { origin.refresh_roster(); }) {}
+    : origin_(origin), solvers_(solvers), budget_(budget), state_(std::move(state)) {}
 
 std::unique_ptr<Visit> Visits::start(const Destination& destination,
                                      const std::optional<wire::Ticket>& resume,
@@ -194,15 +195,16 @@ std::unique_ptr<ClientTunnel> Visits::open_session(const ServiceKey& service, Me
 }
 
 std::optional<Lookup::Request::First> Visits::seat_for_ride(const ServiceKey& service) {
-  const RosterView& view = origin_.roster();
+  const RosterRings rings = rings_behind(origin_, other(colour_of(service)));
+  const RosterView& view = rings.view();
   const auto periods = view.periods();
   if (periods.empty()) return std::nullopt;
-  const wire::RingName ring = rings_.ring_for(periods.front());
+  const wire::RingName ring = rings.ring_for(periods.front());
   const auto key = blind(service, ring.period, view->parameters().period);
-  const auto seating = key ? rings_.locate(ring, *key) : std::nullopt;
+  const auto seating = key ? rings.locate(ring, *key) : std::nullopt;
   if (!seating) return std::nullopt;
   auto seats = point_seats(*seating, *key, origin_.settled());
-  std::erase_if(seats, [&](const NodeId& seat) { return rings_.is_down(seat); });
+  std::erase_if(seats, [&](const NodeId& seat) { return rings.is_down(seat); });
   if (seats.empty()) return std::nullopt;
   return Lookup::Request::First{{ring, *key}, seats[origin_.random().below(seats.size())]};
 }
@@ -217,8 +219,8 @@ std::unique_ptr<Lookup> Visits::look_up(Lookup::Request request, Origin::StemSou
   auto courier = passenger ? std::make_unique<StemCourier>(origin_, colour, std::move(stems),
                                                            std::move(passenger))
                            : origin_.courier(colour, std::move(stems));
-  return std::make_unique<Lookup>(origin_.loop(), origin_.random(), rings_, std::move(courier),
-                                  std::move(request));
+  return std::make_unique<Lookup>(origin_.loop(), origin_.random(), rings_behind(origin_, colour),
+                                  std::move(courier), std::move(request));
 }
 
 std::string Visits::trouble() {

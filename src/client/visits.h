@@ -65,7 +65,6 @@ class Visits {
   SessionBudget& budget_;
   Path state_;
   KeyReader* keys_ = nullptr;
-  RosterRings rings_;
   Lru<Visitor, Fetched> descriptors_{kMostDescriptors};
   Lru<Visitor, std::shared_ptr<Offered>> offered_{kMostDescriptors};
   bool ready_ = false;

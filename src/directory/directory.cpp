@@ -136,6 +136,9 @@ void Directory::handle_peer(const NodeId& peer, ByteSpan request, Courier::Answe
 
 wire::DirectoryReply Directory::show(const wire::RingName& ring, const BlindedKey& key) {
   const auto seating = place(ring, key);
+  const Period present = context_.rings.calendar().period_at(context_.rings.view().now());
+  if (!seating && ring.period < present && !context_.rings.in_season(ring.period))
+    return wire::Expired{present};
   if (!seating) return wire::Declined::kNotResponsible;
   // Read first: a failed read makes the seat unsure.
   Shelf::Held held = shelf_.find(seating->arc, key);

@@ -14,9 +14,10 @@ using Outcome = LookupResult::Outcome;
 
 }  // namespace
 
-Lookup::Lookup(Scheduler& scheduler, Random& random, RosterRings& rings,
+Lookup::Lookup(Scheduler& scheduler, Random& random, RosterRings rings,
                std::unique_ptr<Courier> courier, Request request)
-    : context_{scheduler,         random, rings, std::move(courier), std::move(request),
+    : rings_(std::move(rings)),
+      context_{scheduler,         random, rings_, std::move(courier), std::move(request),
                [this] { step(); }},
       deadline_(scheduler.now() +
                 (context_.request.purpose == Purpose::kFetch ? kLongestFetch : kLongestLookup)),
@@ -50,7 +51,7 @@ void Lookup::retire() {
     // A ring may be announced while its stand-in is being searched.
     if (ring.derived && !rings.ring_for(ring.period).derived) part.extra = true;
     // Directories answer nothing about a period once it has expired, and nothing of it is owed.
-    if (part.search->result() || rings.view().in_season(ring.period)) continue;
+    if (part.search->result() || rings.in_season(ring.period)) continue;
     part.search->give_up();
     part.extra = true;
   }
@@ -83,6 +84,13 @@ void Lookup::cover(Period period) {
   }
 }
 
+// With no new entries, a node that was switched off has only its wall clock to say for how long.
+void Lookup::heed_directories() {
+  if (supposed_ || rings_.view().time_confirmed()) return;
+  for (const Part& part : parts_) supposed_ = std::max(supposed_, part.search->present_period());
+  if (supposed_) rings_.suppose(*supposed_);
+}
+
 void Lookup::step() {
   if (done_) return;
   const Time now = context_.scheduler.now();
@@ -92,6 +100,8 @@ void Lookup::step() {
     // Each time, since a new roster can move network time on by several periods.
     retire();
     for (const Period period : context_.rings.view().periods()) cover(period);
+    heed_directories();
+    if (supposed_) cover(*supposed_);
     if (parts_.size() == stepped) break;
     for (const Part& part : parts_) {
       if (now >= deadline_) part.search->give_up();

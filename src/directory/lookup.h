@@ -11,7 +11,7 @@ class Lookup {
   using Request = LookupRequest;
   using Purpose = LookupRequest::Purpose;
 
-  Lookup(Scheduler& scheduler, Random& random, RosterRings& rings, std::unique_ptr<Courier> courier,
+  Lookup(Scheduler& scheduler, Random& random, RosterRings rings, std::unique_ptr<Courier> courier,
          Request request);
 
   // The first valid descriptor (which may be the floor itself), each newer one, and the result's
@@ -33,9 +33,13 @@ class Lookup {
   void retire();
   // Searches wherever the descriptor may be, if that period is the present one.
   void cover(Period period);
+  void heed_directories();
   void step();
   std::optional<LookupResult> result() const;
 
+  RosterRings rings_;
+  // The present period by the word of directories, if this node's time lags.
+  std::optional<Period> supposed_;
   SearchContext context_;
   const Time deadline_;
   // Newest period first.

@@ -5,8 +5,8 @@
 namespace lh {
 
 RingPtr RosterRings::find(const wire::RingName& name) const {
-  if (!view_.in_season(name.period)) return nullptr;
-  return name.derived ? view_.derived_ring(name.period) : view_->ring(name.period);
+  if (!in_season(name.period)) return nullptr;
+  return name.derived ? view().derived_ring(name.period) : view()->ring(name.period);
 }
 
 std::optional<Seating> RosterRings::locate(const wire::RingName& ring,
@@ -18,8 +18,8 @@ std::optional<Seating> RosterRings::locate(const wire::RingName& ring,
 std::optional<Seating> RosterRings::seating(const wire::ArcName& arc) const {
   const RingPtr ring = find(arc.ring);
   if (!ring || arc.index >= ring->arcs()) return std::nullopt;
-  return Seating{arc, generation_of(*view_.current(), *ring, arc.index), ring->states(arc.index),
-                 ring->seed(), !arc.ring.derived && !view_.forked()};
+  return Seating{arc, generation_of(*view().current(), *ring, arc.index), ring->states(arc.index),
+                 ring->seed(), !arc.ring.derived && !view().forked()};
 }
 
 Digest RosterRings::seed(const wire::RingName& name) const {
@@ -29,42 +29,42 @@ Digest RosterRings::seed(const wire::RingName& name) const {
 
 std::vector<wire::ArcName> RosterRings::arcs_of(const NodeId& relay) const {
   std::vector<wire::ArcName> arcs;
-  for (const RingPtr& ring : view_->rings()) {
+  for (const RingPtr& ring : view()->rings()) {
     // A ring that is early by this node's time counts too: its founders must not miss it.
-    if (calendar().expiry(ring->period()) <= view_.now()) continue;
+    if (calendar().expiry(ring->period()) <= view().now()) continue;
     for (const Arc arc : ring->arcs_of(relay)) arcs.push_back({{ring->period()}, arc});
   }
   return arcs;
 }
 
 std::optional<Height> RosterRings::naming(const NodeId& relay, Incarnation incarnation) const {
-  const RelayInfo* listed = view_->find(relay);
+  const RelayInfo* listed = view()->find(relay);
   if (listed == nullptr || listed->incarnation != incarnation) return std::nullopt;
   return listed->named;
 }
 
 std::vector<NodeId> RosterRings::spares(const wire::ArcName& arc) const {
   const RingPtr ring = find(arc.ring);
-  return ring ? view_->spares(*ring, arc.index) : std::vector<NodeId>{};
+  return ring ? view()->spares(*ring, arc.index) : std::vector<NodeId>{};
 }
 
 bool RosterRings::may_be_spare(const wire::ArcName& arc, const NodeId& relay) const {
   const RingPtr ring = find(arc.ring);
   const auto live = [&](const NodeId& id) { return id == relay || !is_down(id); };
   return ring && std::ranges::count(
-                     ring->following(arc.index, 3 * view_->parameters().seats(), live), relay) > 0;
+                     ring->following(arc.index, 3 * view()->parameters().seats(), live), relay) > 0;
 }
 
 bool RosterRings::predates_recovery(const wire::RingName& name) const {
   const RingPtr ring = find(name);
-  return ring && epoch_of(ring->record().height) < epoch_of(view_->height());
+  return ring && epoch_of(ring->record().height) < epoch_of(view()->height());
 }
 
 bool RosterRings::is_long_down(const NodeId& relay) const {
-  const RelayInfo* listed = view_->find(relay);
+  const RelayInfo* listed = view()->find(relay);
   // By signed time: with the authorities away, a relay that came back would still be marked down.
   return listed == nullptr ||
-         (listed->down_since && view_->time() - *listed->down_since >= calendar().removal_delay());
+         (listed->down_since && view()->time() - *listed->down_since >= calendar().removal_delay());
 }
 
 bool RosterRings::is_newer(const Seating& ours, const wire::SeatStanding& theirs) const {

@@ -49,18 +49,28 @@ constexpr wire::SeatSet seat_bit(std::size_t index) {
   return static_cast<wire::SeatSet>(1U << index);
 }
 
-// The roster as the directory's state machines see it. One for each daemon.
+// The roster as the directory's state machines see it.
 class RosterRings {
  public:
   // `refresh` fetches newer roster entries now: Origin::refresh_roster.
-  RosterRings(RosterView& view, Task refresh) : view_(view), refresh_(std::move(refresh)) {}
+  RosterRings(std::function<RosterView&()> view, Task refresh)
+      : view_(std::move(view)), refresh_(std::move(refresh)) {}
+  RosterRings(RosterView& view, Task refresh)
+      : RosterRings([&view]() -> RosterView& { return view; }, std::move(refresh)) {}
 
-  RosterView& view() const { return view_; }
-  std::size_t k() const { return view_->parameters().k; }
-  Calendar calendar() const { return view_->calendar(); }
+  RosterView& view() const { return view_(); }
+  std::size_t k() const { return view()->parameters().k; }
+  Calendar calendar() const { return view()->calendar(); }
+
+  // RosterView::in_season, or else the period that is supposed or the one before it.
+  bool in_season(Period period) const {
+    return view().in_season(period) || period == supposed_ || next(period) == supposed_;
+  }
+  // Directories say that it is this period now. Nobody signed that, so it is for one lookup's copy.
+  void suppose(Period period) { supposed_ = period; }
 
   // The announced ring if there is one, and otherwise the derived one.
-  wire::RingName ring_for(Period period) const { return {period, view_->ring(period) == nullptr}; }
+  wire::RingName ring_for(Period period) const { return {period, view()->ring(period) == nullptr}; }
   // Whether this node has that ring, and it is in season. If not, the next two give nothing.
   bool has(const wire::RingName& ring) const { return find(ring) != nullptr; }
   std::optional<Seating> locate(const wire::RingName& ring, const BlindedKey& key) const;
@@ -80,7 +90,7 @@ class RosterRings {
   // Whether the ring is from before a recovery entry, which may have left out changes to its seats.
   bool predates_recovery(const wire::RingName& name) const;
 
-  bool is_down(const NodeId& relay) const { return !view_->up(relay); }
+  bool is_down(const NodeId& relay) const { return !view()->up(relay); }
   // For so long that its seats should go to others.
   bool is_long_down(const NodeId& relay) const;
 
@@ -91,8 +101,9 @@ class RosterRings {
  private:
   RingPtr find(const wire::RingName& name) const;
 
-  RosterView& view_;
+  const std::function<RosterView&()> view_;
   const Task refresh_;
+  std::optional<Period> supposed_;
 };
 
 }  // namespace lh

@@ -161,6 +161,9 @@ void Search::take(const NodeId& id, const std::optional<Bytes>& bytes) {
   asked.again_at =
       context_.scheduler.now() + pause_after(asked.tries, kLongestPause, context_.random);
   const auto reply = bytes ? wire::decode<wire::DirectoryReply>(*bytes) : std::nullopt;
+  if (const auto* expired = reply ? std::get_if<wire::Expired>(&*reply) : nullptr) {
+    if (expired->present > ring().period) asked.present = expired->present;
+  }
   const auto* shown = reply ? std::get_if<wire::Shown>(&*reply) : nullptr;
   if (result_ || shown == nullptr) return;
   if (shown->descriptor.empty() || consider(*shown)) {
@@ -217,6 +220,15 @@ const Fetched* Search::hint() const { return best_ ? &*best_ : nullptr; }
 bool Search::period_over() const {
   return std::ranges::any_of(
       asked_, [](const Asked& asked) { return asked.standing && asked.standing->period_over; });
+}
+
+std::optional<Period> Search::present_period() const {
+  std::vector<std::optional<Period>> named;
+  named.reserve(asked_.size());
+  for (const Asked& asked : asked_) named.push_back(asked.present);
+  std::ranges::sort(named, std::greater());
+  const std::size_t k = context_.rings.k();
+  return named.size() >= k ? named[k - 1] : std::nullopt;
 }
 
 void Search::give_up() {

@@ -98,6 +98,8 @@ class Search {
   bool desperate() const { return desperate_; }
   // A directory has said that the ring's period is over.
   bool period_over() const;
+  // If k directories have said that it has expired: the latest period that k say has begun.
+  std::optional<Period> present_period() const;
 
  private:
   struct Asked {
@@ -109,6 +111,7 @@ class Search {
     Time again_at;
     // Of its last valid answer.
     std::optional<wire::SeatStanding> standing;
+    std::optional<Period> present;
   };
   struct Tally {
     std::size_t votes = 0;

@@ -73,8 +73,12 @@ std::vector<Peer> Follower::preferred() const {
 }
 
 bool Follower::should_switch() const {
-  const std::vector<Peer> wanted = preferred();
-  return !wanted.empty() && std::ranges::find(wanted, source_.id, &Peer::id) == wanted.end();
+  std::vector<Peer> wanted = preferred();
+  if (wanted.empty()) {
+    if (!keeps_to_guards()) return false;
+    wanted = options_.reserves();
+  }
+  return std::ranges::find(wanted, source_.id, &Peer::id) == wanted.end();
 }
 
 void Follower::plan() {
@@ -98,7 +102,8 @@ void Follower::plan_for_relay(bool failing) {
 void Follower::plan_for_origin(bool failing) {
   untried_ = preferred();
   if (untried_.empty()) untried_ = options_.reserves();
-  planned_without_guards_ = untried_.empty() && !options_.has_guards();
+  planned_without_guards_ = untried_.empty() && !options_.has_guards() && !keeps_to_guards();
+  if (keeps_to_guards()) return seclusion_.set_failing(false);
   if (planned_without_guards_) {
     untried_ = some_fallbacks();
     std::ranges::move(authorities(), std::back_inserter(untried_));
@@ -137,6 +142,8 @@ std::vector<Peer> Follower::authorities() {
 
 void Follower::connect() {
   if (planned_without_guards_ && !preferred().empty()) untried_.clear();
+  if (keeps_to_guards() && (std::exchange(outsiders_, 0) > 0 || planned_without_guards_))
+    untried_.clear();
   if (untried_.empty()) plan();
   if (untried_.empty()) return move_on(kStaleRest);
   source_ = std::move(untried_.back());
@@ -232,7 +239,7 @@ void Follower::finish() {
   // A source that had to wait for news and has only old news is behind, or is holding back.
   if (was_waiting && view_.stale()) {
     move_on(result == Adoption::kAdopted ? Duration() : kStaleRest);
-  } else if (standing_ && result == Adoption::kAdopted && view_.time_confirmed() &&
+  } else if (standing_ && result != Adoption::kForked && view_.time_confirmed() &&
              !should_switch() && std::chrono::abs(rest() - ordered_rest_) <= rest() / 4) {
     await_news();
   } else {
@@ -261,6 +268,7 @@ void Follower::refresh() {
 
 void Follower::review() {
   if (state_ == State::kAsking && should_switch()) refresh();
+  if (state_ == State::kIdle && options_.only_guards && source_.id == NodeId{}) refresh();
 }
 
 void Follower::start_over() {

@@ -41,6 +41,10 @@ class Follower {
     Duration seclusion{};
     // Where that wait is kept over a restart, if anywhere.
     Path seclusion_file;
+    // Asks nobody but `sources` and `reserves`, however long they fail.
+    bool only_guards = false;
+    // Whether another follower of the view is being served. Then only guards are asked.
+    std::function<bool()> covered = [] { return false; };
     // Never asked.
     std::optional<NodeId> self;
     // The network file's. An origin with no guards prefers them to the authorities, and a relay
@@ -53,10 +57,12 @@ class Follower {
   // There is reason to think that newer entries exist, or the sources have changed. Cheap to call
   // often.
   void refresh();
-  // Stops waiting on a source that is no longer one of `sources`, and otherwise sends nothing.
+  // Stops waiting on a source that is no longer one of `sources`, or for its first guard.
   void review();
   // Whether a source has answered since the start. Until then a stored roster may be very old.
   bool answered() const { return answered_; }
+  // Whether one has answered since all last failed.
+  bool served() const { return answered_ && failures_ == 0; }
   // A source has answered, with or without news.
   Callback<> on_answer;
   Seclusion& seclusion() { return seclusion_; }
@@ -65,6 +71,7 @@ class Follower {
 
  private:
   std::vector<Peer> preferred() const;
+  bool keeps_to_guards() const { return options_.only_guards || options_.covered(); }
   bool should_switch() const;
   void plan();
   void plan_for_relay(bool failing);

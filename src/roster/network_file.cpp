@@ -5,9 +5,11 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "base/log.h"
 #include "crypto/key_file.h"
 #include "roster/format1.h"
 #include "roster/toml.h"
+#include "wire/codec.h"
 
 namespace lh {
 namespace {
@@ -67,6 +69,13 @@ std::string format_table(std::string_view name, const AuthorityCard& card) {
     addresses += fmt::format("{}\"{}\"", addresses.empty() ? "" : ", ", address.to_string());
   }
   return fmt::format("[[{}]]\nid = \"{}\"\naddresses = [{}]\n", name, to_text(card.id), addresses);
+}
+
+std::string heading(const NetworkFile& network) {
+  return fmt::format(
+      "# A Lanternhouse network. Changing any value makes it another network.\n"
+      "# Fingerprint: {}\n",
+      network.fingerprint());
 }
 
 NetworkFile read_network(const TomlTable& file, const std::string& name) {
@@ -157,26 +166,35 @@ bool dialable(const Endpoint& address, const Parameters& parameters) {
 }
 
 NetworkFile NetworkFile::load(const Path& path) {
-  return read_network(TomlTable::load(path), path.string());
+  return parse(TomlTable::read(path), path.string());
 }
 
 NetworkFile NetworkFile::parse(std::string_view text, const std::string& name) {
-  return read_network(TomlTable::parse(text, name), name);
+  NetworkFile network = read_network(TomlTable::parse(text, name), name);
+  std::string lines(text);
+  std::erase(lines, '\r');
+  if (!network.fallbacks.empty() && !lines.starts_with(heading(network))) {
+    log::warning(
+        "ignoring the fallback relays in {}, since its fingerprint does not cover them; get a new "
+        "file, or make one with 'lanternhouse network fallbacks'",
+        name);
+    network.fallbacks.clear();
+  }
+  return network;
 }
 
 std::string NetworkFile::to_toml() const {
   const Parameters& all = parameters;
-  std::string text = fmt::format(
-      "# A Lanternhouse network. Changing any value makes it another network.\n"
-      "# Fingerprint: {}\n"
+  std::string text = heading(*this);
+  text += fmt::format(
       "version = {}\nperiod = \"{}\"\nk = {}\nfirst_ring_relays = {}\nsettling = \"{}\"\n"
       "probation = \"{}\"\nmost_weight = {}\nprivate_addresses = {}\nshared_subnets = {}\n",
-      fingerprint(), format1::kVersion, format_duration(all.period), all.k, all.first_ring_relays,
+      format1::kVersion, format_duration(all.period), all.k, all.first_ring_relays,
       format_duration(all.settling), format_duration(all.probation), all.most_weight,
       all.private_addresses, all.shared_subnets);
   for (const AuthorityCard& card : authorities) text += "\n" + format_card(card);
   if (!fallbacks.empty())
-    text += "\n# The fingerprint does not cover these, so they may be renewed.";
+    text += "\n# Renewing these changes the fingerprint, but not the network.";
   for (const AuthorityCard& card : fallbacks) text += "\n" + format_table("fallback", card);
   return text;
 }
@@ -184,7 +202,9 @@ std::string NetworkFile::to_toml() const {
 Digest NetworkFile::id() const { return format1::network_id(authorities, parameters); }
 
 std::string NetworkFile::fingerprint() const {
-  const std::string digits = to_hex(id().bytes);
+  const Digest whole =
+      fallbacks.empty() ? id() : hash("network file", {id().bytes, wire::encode(fallbacks)});
+  const std::string digits = to_hex(whole.bytes);
   std::string groups = digits.substr(0, 8);
   for (std::size_t at = 8; at < digits.size(); at += 8) groups += " " + digits.substr(at, 8);
   return groups;

@@ -36,12 +36,13 @@ struct NetworkFile {
   // In order of id.
   std::vector<AuthorityCard> authorities;
   Parameters parameters;
-  // Pinnable relays that a node with no roster can ask for one. They are no part of the id, since
-  // what they send is verified.
+  // Pinnable relays that a node with no roster can ask for one. They are no part of the id, so
+  // they can be renewed. Each learns the address of whoever asks, so the fingerprint covers them.
   std::vector<AuthorityCard> fallbacks;
   static constexpr std::size_t kMostFallbacks = 256;
 
-  // Each throws UsageError for a network that could not work.
+  // Each throws UsageError for a network that could not work. A file's fallbacks are left out
+  // unless it begins with the fingerprint that covers them.
   static NetworkFile create(std::vector<AuthorityCard> cards, const Parameters& parameters);
   static NetworkFile load(const Path& path);
   static NetworkFile parse(std::string_view text, const std::string& name);
@@ -49,7 +50,7 @@ struct NetworkFile {
   std::string to_toml() const;
   // Names the network. Every signature of an authority covers it.
   Digest id() const;
-  // The id as people compare it, in groups of hexadecimal digits.
+  // What people compare, in groups of hexadecimal digits. With no fallbacks it is the id.
   std::string fingerprint() const;
 };
 

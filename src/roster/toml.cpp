@@ -84,7 +84,7 @@ struct TomlTable::Node {
   std::string file;
 };
 
-TomlTable TomlTable::load(const Path& path) {
+std::string TomlTable::read(const Path& path) {
   std::error_code ignored;
   if (is_regular_file(path, ignored) && file_size(path, ignored) > kLongestFile) {
     throw UsageError(fmt::format("{} is over 64 MiB, too large for a TOML file", path.string()));
@@ -96,7 +96,7 @@ TomlTable TomlTable::load(const Path& path) {
     throw UsageError(error.what());
   }
   if (!content) throw UsageError(fmt::format("{} does not exist", path.string()));
-  return parse(text_of(*content), path.string());
+  return std::string(text_of(*content));
 }
 
 TomlTable TomlTable::parse(std::string_view text, const std::string& name) {

@@ -16,7 +16,9 @@ std::string format_duration(std::chrono::seconds span);
 // A getter returns nothing for a missing key, and throws for a value of the wrong type.
 class TomlTable {
  public:
-  static TomlTable load(const Path& path);
+  static TomlTable load(const Path& path) { return parse(read(path), path.string()); }
+  // The file's text, unparsed.
+  static std::string read(const Path& path);
   // `name` stands for the file in errors.
   static TomlTable parse(std::string_view text, const std::string& name);
 

@@ -59,6 +59,14 @@ RosterView::RosterView(Scheduler& scheduler, const NetworkFile& network, const P
   }
 }
 
+RosterView::RosterView(const RosterView& other, std::shared_ptr<Chain> chain)
+    : scheduler_(other.scheduler_),
+      chain_(chain ? std::move(chain) : std::make_shared<Chain>(*other.chain_)),
+      roster_(other.roster_),
+      clock_(other.clock_),
+      fork_noted_(other.fork_noted_),
+      tick_timer_(scheduler_) {}
+
 RosterView::~RosterView() { static_cast<void>(write_now()); }
 
 // A roster can be fetched again, so a bad file is no reason to refuse to start.

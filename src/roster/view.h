@@ -20,6 +20,8 @@ class RosterView {
   // and each a wall clock that is wrong by its own `skew`.
   RosterView(Scheduler& scheduler, const NetworkFile& network, const Path& state = {},
              std::shared_ptr<Chain> chain = nullptr, std::chrono::seconds skew = {});
+  // Starts from where `other` is, and stores nothing. Without a `chain` it copies the other's.
+  RosterView(const RosterView& other, std::shared_ptr<Chain> chain);
   ~RosterView();
 
   // Never null: before the first entry it has height 0, and no relays.

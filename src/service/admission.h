@@ -77,9 +77,7 @@ class Admission {
 
   // See Capacity.
   void reached_vanguard(Duration further) { capacity_.reached_vanguard(scheduler_.now(), further); }
-  void reached_guard(Colour colour, Duration elapsed) {
-    capacity_.reached_guard(colour, scheduler_.now(), elapsed);
-  }
+  void reached_guard(Duration elapsed) { capacity_.reached_guard(scheduler_.now(), elapsed); }
 
   std::size_t limit() const { return capacity_.limit(); }
   std::size_t running() const { return running_.size(); }

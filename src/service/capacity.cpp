@@ -70,9 +70,7 @@ void Capacity::record(Gauge& gauge, Time now, Duration elapsed) {
   if (now - elapsed >= drained_) gauge.record(now, elapsed);
 }
 
-void Capacity::reached_guard(Colour colour, Time now, Duration elapsed) {
-  record(gauges_[colour == Colour::kAmber ? 0 : 1], now, elapsed);
-}
+void Capacity::reached_guard(Time now, Duration elapsed) { record(gauges_.front(), now, elapsed); }
 
 void Capacity::reached_vanguard(Time now, Duration further) {
   record(gauges_.back(), now, further);
@@ -116,8 +114,7 @@ void Capacity::review(Time now) {
     // A loop with no idle time starts only a few in each turn, and so shows no delay.
     if (round_->lacked_time && !round_->cleared && !round_->held_back) slowed_ = now;
     const bool clear = strain < 0.4;
-    const auto unexcused = [](const Gauge& gauge) { return gauge.timed() && gauge.excused == 0s; };
-    if (clear && std::any_of(gauges_.begin(), gauges_.end() - 1, unexcused))
+    if (clear && gauges_.front().timed() && gauges_.front().excused == 0s)
       proven_ = std::max(proven_, static_cast<double>(round_->most_running));
     // Other people's queues come and go, so one better round does not end the experiment.
     if (retreat_ && (clear || limit_ >= retreat_->running)) retreat_.reset();
@@ -136,13 +133,11 @@ void Capacity::review(Time now) {
 
 // Four link round trips, and each queue once.
 void Capacity::estimate_join() {
-  const auto busier = std::max_element(gauges_.begin(), gauges_.end() - 1,
-                                       [](auto& a, auto& b) { return a.samples < b.samples; });
-  if (busier->samples == 0) return;
-  const Gauge& vanguards = gauges_.back();
-  const Duration link = std::max(vanguards.usual.value_or(0s), *busier->usual);
+  const auto& [guard, vanguards] = gauges_;
+  if (guard.samples == 0) return;
+  const Duration link = std::max(vanguards.usual.value_or(0s), *guard.usual);
   join_ =
-      busier->quickest + std::max(vanguards.samples > 0 ? vanguards.quickest : 0s, link) + 2 * link;
+      guard.quickest + std::max(vanguards.samples > 0 ? vanguards.quickest : 0s, link) + 2 * link;
 }
 
 // A queue that the load had made would have shrunk at least as much as the load has. But a modem's

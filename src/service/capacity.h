@@ -6,15 +6,15 @@
 
 #include "base/rate.h"
 #include "base/time.h"
-#include "crypto/address.h"
 
 namespace lh {
 
-// How many visits a host may be setting up at once, learned from how long its stems take, which no
-// visitor can delay. The host's CPU, its link and its guard all lie on a circuit's first hop, and
-// the only other relays that carry all its circuits are on the second. So the limit rises until
-// even the quickest such hop of a round is slow. Keeping those queues short is what leaves room for
-// streams and publishing. A delay that does not yield to a cut is excused, as not the host's doing.
+// How many visits a host may be setting up at once behind one guard, learned from how long its
+// stems take, which no visitor can delay. The host's CPU, its link and its guard all lie on a
+// circuit's first hop, and the only other relays that carry all its circuits are on the second. So
+// the limit rises until even the quickest such hop of a round is slow. Keeping those queues short
+// is what leaves room for streams and publishing. A delay that does not yield to a cut is excused,
+// as not the host's doing.
 class Capacity {
  public:
   static constexpr std::size_t kLeast = 8;
@@ -27,7 +27,7 @@ class Capacity {
   Duration longest_hold() const;
 
   // A circuit has its first hop, that long after it was started.
-  void reached_guard(Colour colour, Time now, Duration elapsed);
+  void reached_guard(Time now, Duration elapsed);
   // Its second hop took that much longer than a first.
   void reached_vanguard(Time now, Duration further);
   // An introduction has come, whether or not it can be started.
@@ -91,8 +91,8 @@ class Capacity {
   double limit_ = 128;
   // The most that have run in a round whose first hops were quick, with nothing excused.
   double proven_ = 0;
-  // For each colour's guard, and then for the vanguards.
-  std::array<Gauge, 3> gauges_{Gauge{60ms}, Gauge{60ms}, Gauge{200ms}};
+  // For the guard, and then for the vanguards.
+  std::array<Gauge, 2> gauges_{Gauge{60ms}, Gauge{200ms}};
   // What a join on a ready stem would lately have taken.
   Duration join_ = 200ms;
   std::optional<Round> round_;

@@ -63,15 +63,18 @@ Host::Host(Loop& loop, const Options& options)
                      .threads = options.threads,
                      .route = options.route,
                      .new_addresses = options.new_addresses}),
-      rings_(origin_.roster(), [this] { origin_.refresh_roster(); }),
+      rings_(origin_.roster(), [] {}),
       upkeep_{{{origin_, rings_, Colour::kAmber}, {origin_, rings_, Colour::kBlue}}},
-      admission_(loop),
-      commons_{origin_, upkeep_, admission_, SessionCommons(loop), options.points_at_seats},
+      commons_{origin_, upkeep_, SessionCommons(loop), options.points_at_seats},
       drain_(loop),
       reminder_(loop),
       pulse_(loop) {
-  origin_.on_guard_timed = std::bind_front(&Admission::reached_guard, &admission_);
-  origin_.on_vanguard_timed = std::bind_front(&Admission::reached_vanguard, &admission_);
+  origin_.on_guard_timed = [this](Colour colour, Duration elapsed) {
+    upkeep_.at(static_cast<std::size_t>(colour)).admission.reached_guard(elapsed);
+  };
+  origin_.on_vanguard_timed = [this](Colour colour, Duration further) {
+    upkeep_.at(static_cast<std::size_t>(colour)).admission.reached_vanguard(further);
+  };
   origin_.on_colour_ready = [this](Colour colour) {
     for (auto& [name, entry] : services_) {
       if (colour_of(entry.service->key()) == colour) entry.service->wake();
@@ -83,6 +86,13 @@ Host::Host(Loop& loop, const Options& options)
     if (std::exchange(relays_up_, relays) == relays) return;
     for (auto& [name, entry] : services_) entry.service->roster_changed();
   };
+  // A point's key refuses every period that signed time has once passed, lest a hello be replayed.
+  signed_time_ = origin_.roster()->time();
+  subscription_ = origin_.roster().subscribe([this] {
+    const WallTime time = origin_.roster()->time();
+    if (std::exchange(signed_time_, time) <= time) return;
+    for (auto& [name, entry] : services_) entry.service->renew_points();
+  });
   configure(options.services);
   Identity::forget_keyless_addresses(state_);
   take_pulse();
@@ -352,8 +362,9 @@ Json Host::status() const {
   if (trouble) status["trouble"] = *trouble;
   if (lost_guards_) status["warning"] = kLostGuards;
   status["services"] = std::move(services);
-  status["joining"] = admission_.running();
-  status["most_joining"] = admission_.limit();
+  const auto& [amber, blue] = upkeep_;
+  status["joining"] = amber.admission.running() + blue.admission.running();
+  status["most_joining"] = amber.admission.limit() + blue.admission.limit();
   status["network"] = origin_.status();
   return status;
 }

@@ -98,7 +98,6 @@ class Host {
   Origin origin_;
   RosterRings rings_;
   std::array<Upkeep, 2> upkeep_;
-  Admission admission_;
   HostCommons commons_;
   std::map<std::string, Entry> services_;
   // Those that have a file, by service. One outlasts its service until it has settled.
@@ -107,6 +106,8 @@ class Host {
   std::set<std::string> made_;
   // The relays that could be introduction points, as of the last roster.
   Digest relays_up_;
+  WallTime signed_time_{};
+  RosterView::Subscription subscription_;
   bool lost_guards_ = false;
   bool draining_ = false;
   Timer drain_;

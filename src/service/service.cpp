@@ -101,7 +101,7 @@ void Service::log_role(Succession::Role before) const {
 }
 
 PointContext Service::point_context() {
-  return {origin_.loop(), origin_.random(), commons_.admission, upkeep_.pace, network_, reception_};
+  return {origin_.loop(), origin_.random(), upkeep_.admission, upkeep_.pace, network_, reception_};
 }
 
 void Service::keep_seat_points() {

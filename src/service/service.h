@@ -11,14 +11,18 @@
 
 namespace lh {
 
-// Paces the upkeep of a host's services of one colour, by what that colour's guard alone shows.
+// Paces the joins and upkeep of a host's services of one colour, by what that colour's guard alone
+// shows.
 struct Upkeep {
   Upkeep(Origin& origin, RosterRings& rings, Colour colour)
-      : publishers(origin.loop(), origin.random(), rings), pace(origin.loop()) {
+      : publishers(origin.loop(), origin.random(), rings),
+        pace(origin.loop()),
+        admission(origin.loop()) {
     pace.is_calm = publishers.is_calm = [&origin, colour] { return !origin.strained(colour); };
   }
   PublisherPool publishers;
   DialPace pace;
+  Admission admission;
 };
 
 // All that a host's services share. Beyond guards and unused stems, it only divides up the machine.
@@ -26,7 +30,6 @@ struct HostCommons {
   Origin& origin;
   // By colour.
   std::array<Upkeep, 2>& upkeep;
-  Admission& admission;
   SessionCommons sessions;
   // See Host::Options.
   bool points_at_seats = true;
@@ -41,6 +44,9 @@ class Service {
   const Identity& identity() const { return identity_; }
   // For the same key. Only the streams of clients that are no longer allowed are touched.
   void configure(const Identity& identity, const ServiceConfig& config);
+  void renew_points() {
+    if (points_) points_->renew();
+  }
   void roster_changed() {
     if (points_) points_->review_soon();
   }

@@ -128,7 +128,12 @@ struct Toll {
   puzzle::Effort effort = 0;
   LH_FIELDS(effort)
 };
-using DirectoryReply = std::variant<Shown, Holding, Declined, Toll>;
+// For a GetDescriptor whose period has expired by its time.
+struct Expired {
+  Period present{};
+  LH_FIELDS(present)
+};
+using DirectoryReply = std::variant<Shown, Holding, Declined, Toll, Expired>;
 
 // Between seats, one request and one reply on each channel of Topic::kCatchUp.
 inline constexpr std::size_t kMostListed = 256;

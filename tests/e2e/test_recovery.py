@@ -183,6 +183,15 @@ def test_a_recovery_entry_brings_back_time_that_a_quorum_ran_ahead(lab):
     names = [each.name for each in wrong]
     run("testnet", "start", network.folder, *names, env=os.environ | wrong_by(730 * 86400))
     eventually(lambda: all("days behind" in str(each.status()) for each in (right, host, client)))
+    # Its hellos go to the listed points, each of which then forgets the periods before.
+    wary = lab.client(network, "--separate-hello")
+
+    def visit():
+        return wary.curl(f"http://{address}/", "--proxy-user", f"{time.time()}:x").stdout
+
+    eventually(lambda: visit() == b"hello", "a visit while time is ahead")
+    for _ in range(20):
+        visit()
     network.stop(*wrong)
     network.start(*wrong)
     eventually(lambda: "past its clock" in trouble(right), "the advice")
@@ -191,6 +200,8 @@ def test_a_recovery_entry_brings_back_time_that_a_quorum_ran_ahead(lab):
     assert not right.status()["clock"]
     assert_a_new_revision_is_fetched(host, client)
     eventually(lambda: client.curl(f"http://{address}/").stdout == b"hello", "a visit")
+    wait_until_well(wary)
+    eventually(lambda: visit() == b"hello", "a visit by a listed point")
 
 
 def test_a_vote_for_a_newcomer_waits_until_it_runs(lab):

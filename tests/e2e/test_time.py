@@ -4,7 +4,7 @@ import os
 import time
 
 import pytest
-from harness import eventually, run, wrong_by
+from harness import eventually, known_issue, promised, run, wrong_by
 from harness.clocks import jumping
 
 PAGE = {"/": b"hello"}
@@ -144,3 +144,34 @@ def test_nodes_whose_boot_clock_jumped_a_day_work_after_a_reboot(lab):
     eventually(lambda: all(node.status()["healthy"] for node in nodes), "all to be well")
     # It may have erased descriptors, so it must not pass for a seat that has lost nothing.
     assert relay.status()["incarnation"] != incarnation
+
+
+def outage_of_several_periods(lab, away):
+    """The authorities die, and what `away` gives is switched off until its period has expired."""
+    network = lab.network("--period", "12s", relays=12, authorities=1)
+    host, client = lab.host(network, {80: lab.site(PAGE)}), lab.client(network)
+    address = host.address
+    assert client.get(address) == b"hello"
+    node = away(host, client)
+    node.stop()
+    words = ["--network", network.file, "--state", node.state]
+    network.file.write_text(run("network", "fallbacks", *words).stdout)
+    network.kill(*network.authorities())
+    time.sleep(30)
+    node.env |= wrong_by(-DAY)
+    node.start()
+    return network, client, address
+
+
+def test_clients_with_clocks_set_back_find_a_service_while_the_authorities_are_down(lab):
+    network, restarted, address = outage_of_several_periods(lab, lambda host, client: client)
+    restarted.wait_until_ready()
+    for client in (restarted, lab.client(network, env=wrong_by(-DAY))):
+        assert client.get(address) == b"hello"
+
+
+@known_issue
+def test_a_host_whose_clock_was_set_back_is_found_while_the_authorities_are_down(lab):
+    _, client, address = outage_of_several_periods(lab, lambda host, client: host)
+    with promised():
+        eventually(lambda: client.curl(f"http://{address}/").stdout == b"hello", "a visit", 10)

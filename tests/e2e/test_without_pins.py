@@ -93,7 +93,6 @@ def test_a_host_outlasts_the_loss_of_nine_guards_of_a_colour(lab):
         eventually(live_guards, "a new guard", 5)
 
 
-@known_issue
 def test_a_fallback_that_was_slipped_into_the_network_file_is_not_dialled(lab, network):
     port = lab.port()
     edited = lab.folder("edited") / "network.toml"
@@ -101,9 +100,31 @@ def test_a_fallback_that_was_slipped_into_the_network_file_is_not_dialled(lab, n
     edited.write_text(f"{network.file.read_text()}\n{card}")
     with socket.create_server(("127.0.0.1", port)) as listener:
         client = lab.client(SimpleNamespace(file=edited), wait=False)
-        eventually(lambda: not client.running() or "ready" in client.lines())
-        with promised():
-            assert not select.select([listener], [], [], 0)[0]
+        eventually(lambda: "ready" in client.lines())
+        assert not select.select([listener], [], [], 0)[0]
+
+
+def test_the_fingerprint_covers_the_fallbacks(lab, network):
+    def fingerprint(text):
+        file = lab.folder("file") / "network.toml"
+        file.write_bytes(text.encode())
+        said = run("network", "fingerprint", "--network", file)
+        return said.stdout.strip(), "ignoring the fallback relays" in said.stderr
+
+    def listing(count):
+        options = ["--network", network.file, "--state", client.state, "--count", str(count)]
+        return run("network", "fallbacks", *options).stdout
+
+    client = lab.client(network)
+    client.stop()
+    bare, _ = fingerprint(network.file.read_text())
+    two, three = listing(2), listing(3)
+    stated = re.search(r"# Fingerprint: (.*)", two)[1]
+    assert fingerprint(two) == fingerprint(two.replace("\n", "\r\n")) == (stated, False)
+    assert len({bare, stated, fingerprint(three)[0]}) == 3
+    moved = re.sub(r':\d+"\]\n*$', ':9"]\n', two)
+    as_in_0_2_0 = two.replace(stated, bare)
+    assert fingerprint(moved) == fingerprint(as_in_0_2_0) == (bare, True)
 
 
 def bytes_sent(source):
@@ -116,7 +137,6 @@ def bytes_sent(source):
     }
 
 
-@known_issue
 def test_a_directory_cannot_make_a_client_call_on_its_guard_of_the_other_colour(lab):
     network = lab.network(relays=24, authorities=1)
     source, site = "127.203.7.6", lab.site(PAGE)
@@ -144,7 +164,44 @@ def test_a_directory_cannot_make_a_client_call_on_its_guard_of_the_other_colour(
     time.sleep(2)
     idle, _ = sent_during(lambda: time.sleep(3))
     network.kill(network.node(seats[0]))
-    busy, _ = sent_during(lambda: (client.ask("fetch", address), time.sleep(3)))
-    network.resume(*network.authorities())
+    lab.callback(network.resume, *network.authorities())
+
+    def is_quiet():
+        busy, _ = sent_during(lambda: (client.ask("fetch", address), time.sleep(3)))
+        return busy <= idle
+
+    # The guard's own upkeep may fall into one of these, but a request for news falls into each.
+    assert any(is_quiet() for _ in range(3))
+
+
+@known_issue
+def test_a_client_outlasts_a_split_that_takes_its_guards_of_a_colour(lab):
+    network = lab.network(relays=24, authorities=1)
+    client = lab.client(network)
+    # As in a split, the roster goes on listing them.
+    network.pause(*network.authorities())
+    lab.callback(network.resume, *network.authorities())
+    network.kill(*pins_of(client, network.relays())[:3])
+
+    def lacks_amber():
+        return "no amber guard answers" in client.status().get("trouble", "")
+
+    eventually(lacks_amber, "the loss to show")
     with promised():
-        assert busy <= idle
+        eventually(lambda: not lacks_amber(), "another way in", 5)
+
+
+@known_issue
+def test_a_clients_guard_does_not_see_the_other_colours_fail(lab):
+    network = lab.network(relays=24, authorities=1)
+    source = "127.203.7.7"
+    client = lab.client(network, "--source", source)
+    pins = pins_of(client, network.relays())
+    network.pause(*network.authorities())
+    lab.callback(network.resume, *network.authorities())
+    time.sleep(2)
+    before = bytes_sent(source)[pins[3].port]
+    network.kill(*pins[:3])
+    time.sleep(2)
+    with promised():
+        assert bytes_sent(source)[pins[3].port] == before

@@ -30,14 +30,14 @@ class Daemon:
         self.log = folder / "log"
         self.command = [str(word) for word in (*prefix, BINARY, *arguments, "--state", self.state)]
         self._stdout = folder / "stdout"
-        self._env = {**os.environ, **(env or {})}
+        self.env = {**os.environ, **(env or {})}
         self.start()
 
     def start(self) -> None:
         """Start it, or start it again with the same state. This does not wait."""
         with self._stdout.open("wb") as stdout, self.log.open("ab") as log:
             self._process = subprocess.Popen(
-                self.command, stdin=subprocess.DEVNULL, stdout=stdout, stderr=log, env=self._env
+                self.command, stdin=subprocess.DEVNULL, stdout=stdout, stderr=log, env=self.env
             )
         self.pid = self._process.pid
         self._collected = False

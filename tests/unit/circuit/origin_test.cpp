@@ -52,6 +52,9 @@ class OriginTest : public testing::Test {
   bool follows_amber() {
     return run_until(loop_, [&] { return amber_.server.followers() == 1; });
   }
+  bool follows_both() {
+    return follows_amber() && run_until(loop_, [&] { return blue_.server.followers() == 1; });
+  }
 
   SystemLoop loop_;
   Random random_{1};
@@ -64,11 +67,36 @@ class OriginTest : public testing::Test {
 };
 
 TEST_F(OriginTest, AVisitorCannotMakeAHostCallOnItsOtherGuard) {
-  ASSERT_TRUE(follows_amber());
-  run_for(loop_, 300ms);
+  ASSERT_TRUE(follows_both());
   const auto join = host_->connect(Colour::kAmber, random_.draw<NodeId>(), wire::Join{});
+  host_->refresh_roster(Colour::kAmber);
   EXPECT_FALSE(run_until(
-      loop_, [&] { return blue_.server.followers() > 0; }, 3s));
+      loop_, [&] { return blue_.server.followers() != 1; }, 3s));
+}
+
+TEST_F(OriginTest, NeitherGuardCanHoldBackAHostsRoster) {
+  ASSERT_TRUE(follows_both());
+  for (const auto& [quick, slow] : {std::pair(&blue_, &amber_), std::pair(&amber_, &blue_)}) {
+    const Bytes update = network_.extend(loop_.wall(), {draw_relay(random_)});
+    quick->view.adopt(update);
+    ASSERT_TRUE(
+        run_until(loop_, [&] { return host_->roster()->height() == quick->view->height(); }));
+    slow->view.adopt(update);
+  }
+}
+
+TEST_F(OriginTest, NewsForALookupComesThroughItsOwnGuardAndStaysBehindIt) {
+  host_.reset();
+  Origin client(loop_, {.network = network_.file, .state = state_});
+  client.roster().adopt(network_.chain.update_from(0));
+  ASSERT_TRUE(follows_amber());
+  const Height before = client.roster()->height();
+  blue_.view.adopt(network_.extend(loop_.wall(), {draw_relay(random_)}));
+  client.refresh_roster(Colour::kBlue);
+  ASSERT_TRUE(
+      run_until(loop_, [&] { return client.lookup_roster(Colour::kBlue)->height() > before; }));
+  EXPECT_EQ(client.roster()->height(), before);
+  EXPECT_EQ(client.lookup_roster(Colour::kAmber)->height(), before);
 }
 
 TEST_F(OriginTest, WithNoNetworkItLeavesTheDiallingToItsGuardProbes) {

@@ -1,5 +1,6 @@
 #include "circuit/path.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <set>
@@ -326,6 +327,20 @@ TEST_F(PathTest, WeeksOfFivePercentChurnAnHourSeldomLeaveAHostWithoutAPath) {
     }
   }
   EXPECT_LE(without, 2 * kHosts * kSteps / 1000);
+}
+
+// A known issue: the promise is expected to fail. Vanguards that lasted their seven days or more
+// would be eight at most in a week, and each one drawn is a chance for an attacker.
+TEST_F(PathTest, ChurnCanDrawNewVanguardsEveryDay) {
+  std::set<NodeId> seen;
+  for (int hour = 0; hour < 7 * 24; ++hour) {
+    for (RelayInfo& relay : state_.relays) {
+      if (random_.below(20) == 0) relay.id = random_.draw<NodeId>();
+    }
+    update(kStart + hour * 1h);
+    for (const auto& pin : pins_.vanguards.pins) seen.insert(pin.id);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(seen.size(), 8U), "seen");
 }
 
 TEST_F(PathTest, AChangeOfNetworkDrawsOneGuardOfAColourAndOnlyOnce) {

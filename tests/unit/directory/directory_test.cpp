@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "scene.h"
 #include "wire/codec.h"
@@ -59,6 +60,20 @@ TEST(Directory, DeclinesWhatIsNotItsBusiness) {
     EXPECT_THAT(ask(scene, seat, put(scene, scene.delegation(other), 1)),
                 is(wire::Declined::kNotResponsible));
   }
+}
+
+// A known issue: the promise is expected to fail.
+TEST(Directory, JunkThatPaysItsTollCanKeepAServiceOut) {
+  Scene scene({.storage_limit = 2 * kSmallDescriptor});
+  for (int i = 0; i < 2; ++i) {
+    const Delegation junk = scene.neighbour(scene.period());
+    const Bytes offer = put(scene, junk, 1, work_for(scene, junk, 9));
+    for (const auto seat : scene.seats()) EXPECT_THAT(ask(scene, seat, offer), is_held());
+  }
+  scene.publish();
+  scene.run(20s);
+  const std::size_t holders = scene.publisher()->status().acknowledged_by.size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(holders, 3U), "holders");
 }
 
 TEST(Directory, WhenFullDeclinesNewServicesButNotOldOnesOrCatchingUp) {

@@ -309,6 +309,24 @@ TEST(Lookup, ADirectoryCannotMoveAFetchOnByMoreThanAClientMayLag) {
   EXPECT_EQ(seen.result->found.period, scene.period());
 }
 
+TEST(Lookup, DirectoriesCannotSendAClientThatKnowsTheTimeToAnotherPeriod) {
+  Scene scene({.relays = 40, .period = 600s, .into_period = 1s});
+  scene.published();
+  scene.run_signed(200s);
+  ASSERT_EQ(scene.outcome(scene.visit()), Outcome::kFound);
+  scene.tamper = [](World::Node, wire::DirectoryReply& reply) { reply = wire::Declined::kBusy; };
+  const auto questions = [&] {
+    scene.sent.clear();
+    EXPECT_EQ(scene.outcome(scene.visit()), Outcome::kNoQuorum);
+    return scene.sent[Kind::kGet];
+  };
+  const auto usual = questions();
+  scene.tamper = [&](World::Node, wire::DirectoryReply& reply) {
+    reply = wire::Expired{next(next(scene.period()))};
+  };
+  EXPECT_EQ(questions(), usual);
+}
+
 TEST(Lookup, AVisitLeavesTheLastPeriodAloneWhenThisOneHasTheDescriptor) {
   Scene scene({.relays = 40, .period = 60s, .into_period = 1s});
   cross_rollover(scene, true);

@@ -70,7 +70,8 @@ class ColoursTest : public SwitchboardTest {
   Random random_{1};
   TestNetwork network_{random_, 1, test_parameters(2, Parameters().period)};
   RosterView view_{loop_, network_.file};
-  FeedServer feed_{loop_, nodes_[0]->links, view_};
+  FeedServer amber_feed_{loop_, nodes_[0]->links, view_};
+  FeedServer blue_feed_{loop_, nodes_[1]->links, view_};
   Tap amber_{loop_, nodes_[0]->peer.addresses[0]};
   Tap blue_{loop_, nodes_[1]->peer.addresses[0]};
   std::optional<Origin> host_;

@@ -1,5 +1,6 @@
 #include "roster/classes.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "roster/roster.h"
@@ -196,6 +197,15 @@ TEST_F(Classes, NoFamilyOrSubnetHasOverATenthOfALargeClass) {
   EXPECT_NEAR(share(Purpose::kMiddle, [](auto& r) { return r.kin.family != Family{}; }), 0.1, 0.01);
   EXPECT_NEAR(share(Purpose::kMiddle, [](auto& r) { return r.kin.subnet4 == 5000; }), 0.1, 0.01);
   EXPECT_NEAR(share(Purpose::kMiddle, [](auto& r) { return r.kin.subnet6 == 7; }), 0.1, 0.01);
+}
+
+// A known issue: the promise is expected to fail.
+TEST_F(Classes, AnOperatorWhoHidesInManySubnetsCanPassATenth) {
+  state_.admission = RelayAdmission::kAll;
+  ASSERT_TRUE(open_with(90));
+  for (int i = 0; i < 10; ++i) join(12'500);
+  const double taken = share(Purpose::kMiddle, [](auto& r) { return r.weight == 12'500; });
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(taken, 0.11), "taken");
 }
 
 TEST_F(Classes, AFamilyOfGuardsIsCappedWithinItsColour) {

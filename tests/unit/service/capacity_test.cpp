@@ -11,7 +11,7 @@ class CapacityTest : public testing::Test {
  protected:
   using FirstHop = std::function<Duration(std::size_t running)>;
 
-  CapacityTest() { capacity_.reached_guard(Colour::kAmber, now_, 50ms); }
+  CapacityTest() { capacity_.reached_guard(now_, 50ms); }
 
   // A flood keeps every slot in use, and after a cut 40 joins end in a second. Returns the highest
   // limit.
@@ -21,7 +21,7 @@ class CapacityTest : public testing::Test {
       for (int i = 0; i < 5; ++i) capacity_.arrived(now_);
       running_ = std::max(capacity_.limit(), running_ - 1);
       capacity_.used(now_, running_, Capacity::Backlog::kHeldBack);
-      capacity_.reached_guard(Colour::kAmber, now_, first_hop(running_));
+      capacity_.reached_guard(now_, first_hop(running_));
       capacity_.review(now_);
       highest = std::max(highest, capacity_.limit());
     }

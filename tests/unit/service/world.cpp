@@ -87,8 +87,7 @@ void FakeService::receive(Introduction introduction) {
   world.machine_free = std::max(world.machine_free, now) + world.join_cost;
   const Duration stall = introduction.sealed[0] == kStalls ? 7s : 0s;
   const Duration first_hop = world.machine_free - now + kOneWay / 2 + world.guard_delay;
-  world.after(first_hop,
-              [this, first_hop] { world.admission.reached_guard(Colour::kAmber, first_hop); });
+  world.after(first_hop, [this, first_hop] { world.admission.reached_guard(first_hop); });
   world.relays_free = std::max(world.relays_free, world.machine_free) + world.relay_cost;
   const Duration further = world.relays_free - world.machine_free + kOneWay / 2 + world.relay_delay;
   world.after(first_hop + further, [this, further] { world.admission.reached_vanguard(further); });

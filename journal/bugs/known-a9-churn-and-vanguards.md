@@ -1,0 +1,14 @@
+# Churn undoes vanguards
+
+**Found by** a model, with `tools/vanguards/odds` (a9).
+
+**How it showed.** If 5% of relays leave each hour, an attacker with 5% of the weight is a vanguard in a median of 1.1 days, not 17.
+
+**Cause.** A vanguard that has left is replaced, and each draw is a chance.
+
+**Open.** Drawing only long-lived relays makes it worse under that churn. Any relay is as likely to leave as any other, so an old one
+lasts no longer and the draws are as many. But only 30% of honest relays are a day old and 9% two days, while an attacker's all stay:
+each further day of age that is asked for more than trebles its odds. Fewer draws are no cure either: four vanguards lose
+nearly five a day, so a host that drew fewer would be offline. Only relays that stay up help, and the authorities can approve those alone.
+
+**Test.** Expected to fail: `PathTest.ChurnCanDrawNewVanguardsEveryDay`.
