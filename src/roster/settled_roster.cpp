@@ -16,6 +16,9 @@ void SettledRoster::follow(const Chain& chain, WallTime now) {
       pending_.push_back({newest->time(), newest});
     }
   }
+  // A recovery entry has set time back, so what was signed before it would not be due for long.
+  const auto is_ahead = [&](const Pending& it) { return it.signed_at > newest->time(); };
+  if (std::ranges::any_of(pending_, is_ahead)) pending_ = {{newest->time(), newest}};
   height_ = newest->height();
   head_ = chain.head();
   time_ = newest->time();

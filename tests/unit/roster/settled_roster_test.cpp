@@ -58,6 +58,19 @@ TEST_F(SettledRosterTest, EachChangeComesAFixedTimeAfterItsOwnEntryHoweverLateTh
   }
 }
 
+TEST_F(SettledRosterTest, GoesOnAfterARecoveryEntrySetsTimeBack) {
+  for (const auto ahead : {24h + 0s, 24h + 10s}) {
+    network_.extend(kStart + ahead, {draw_relay(random_)});
+    at(kStart + ahead);
+  }
+  network_.recover(1, kStart + 5min);
+  at(kStart + 5min);
+  const RelayInfo newcomer = draw_relay(random_);
+  network_.extend(kStart + 6min, {newcomer});
+  EXPECT_FALSE(at(kStart + 6min).up(newcomer.id));
+  EXPECT_TRUE(at(kStart + 6min + kDelay).up(newcomer.id));
+}
+
 TEST_F(SettledRosterTest, ASnapshotIsNoWayRoundTheDelayUnlessTheNodeHasBeenAway) {
   network_.extend(kStart + 10s, {wire::MarkDown{old_.id}});
   Chain by_snapshot(network_.file);
