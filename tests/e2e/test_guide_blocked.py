@@ -259,12 +259,13 @@ def test_behind_bridges_a_download_on_a_thin_line_keeps_nobody_out(lab, world, t
     away, _, _ = world.internet.machine()
     ends = {"host": ([], away), "client": ([], away), thin_end: (bridges, home)}
     (host_flags, hosts), (client_flags, clients) = ends["host"], ends["client"]
-    host = lab.host(world, {80: lab.backend(serve, unix=True)}, *host_flags, prefix=hosts.prefix)
-    client, address = lab.client(world, *client_flags, prefix=clients.prefix), host.address
     towards_home = (world.internet.router, "to" + ip.split(".")[1])
     sender, device = (home, "eth0") if thin_end == "host" else towards_home
+    # A socket reads this as it connects. One that batches more than the queue holds sends nothing.
+    sender.shell(f"ip link set {device} gso_max_segs 1")
+    host = lab.host(world, {80: lab.backend(serve, unix=True)}, *host_flags, prefix=hosts.prefix)
+    client, address = lab.client(world, *client_flags, prefix=clients.prefix), host.address
     sender.shell(
-        f"ip link set {device} gso_max_segs 1",
         f"tc qdisc add dev {device} root handle 1: htb default 1",
         f"tc class add dev {device} parent 1: classid 1:1 htb rate 512kbit",
         f"tc qdisc add dev {device} parent 1:1 bfifo limit 30000",
