@@ -60,8 +60,9 @@ int run_bridge(const Arguments& arguments) {
   const std::string method = read_method_name(arguments["transport"]);
   // The line that users have names the transport's key too.
   const Path transport_folder = options.state / "keys" / "transport";
-  Transport::Options front{read_transport_program(arguments), transport_folder.parent_path(),
+  Transport::Options front{read_transport_program(arguments), options.state / "keys" / "in-use",
                            std::vector{method}};
+  front.originals = transport_folder;
   front.settings = {{"SERVER_TRANSPORTS", method},
                     {"SERVER_BINDADDR", method + "-" + read_listen(arguments, advertised)},
                     // Without one, the transport never tells the bridge a user's address.

@@ -39,6 +39,21 @@ std::string arguments_in(std::string_view word) {
   return spaced;
 }
 
+// It writes only the files that differ. Throws Error.
+void copy_files(const Path& from, const Path& to) try {
+  make_private_folder(to);
+  if (!exists(from)) return;
+  for (const auto& entry : std::filesystem::recursive_directory_iterator(from)) {
+    const auto content = entry.is_regular_file() ? read_file(entry) : std::nullopt;
+    const Path file = to / entry.path().lexically_relative(from);
+    if (!content || read_file(file) == content) continue;
+    make_private_folder(file.parent_path());
+    replace_file(file, *content);
+  }
+} catch (const std::runtime_error& error) {
+  throw Error(fmt::format("cannot have its files copied: {}", error.what()));
+}
+
 }  // namespace
 
 // One socket is both its input, whose end tells it to stop, and its output. Unlike a Child, it can
@@ -123,14 +138,18 @@ Transport::Transport(Scheduler& scheduler, Options options)
 Transport::~Transport() = default;
 
 void Transport::start() {
+  if (options_.originals) {
+    std::error_code ignored;
+    remove_all(folder(), ignored);
+    copy_files(*options_.originals, folder());
+  }
   std::vector<std::string> environment;
   for (char** entry = environ; *entry != nullptr; ++entry) {
     if (!std::string_view(*entry).starts_with(kPrefix)) environment.emplace_back(*entry);
   }
   auto settings = options_.settings;
-  settings.insert({{"MANAGED_TRANSPORT_VER", "1"},
-                   {"STATE_LOCATION", options_.state / "transport"},
-                   {"EXIT_ON_STDIN_CLOSE", "1"}});
+  settings.insert(
+      {{"MANAGED_TRANSPORT_VER", "1"}, {"STATE_LOCATION", folder()}, {"EXIT_ON_STDIN_CLOSE", "1"}});
   for (const auto& [name, value] : settings) {
     environment.push_back(fmt::format("{}{}={}", kPrefix, name, value));
   }
@@ -181,6 +200,7 @@ void Transport::read_line(const std::string& line) {
   for (const std::string& name : options_.methods) {
     if (!methods_.contains(name)) throw Error("does not offer " + name);
   }
+  if (options_.originals) copy_files(folder(), *options_.originals);
   ready_ = true;
 }
 

@@ -20,6 +20,9 @@ class Transport {
     std::vector<std::string> methods;
     // Variables without their prefix TOR_PT_. With PROXY, it must confirm that it will use that.
     std::map<std::string, std::string> settings;
+    // If set, each start gets a fresh copy of this folder, and what the program has stored when it
+    // is ready is saved here. obfs4proxy rewrites its key in place at every start.
+    std::optional<Path> originals;
   };
   struct Method {
     // Where a client speaks SOCKS5 to it, or where a server listens.
@@ -40,6 +43,7 @@ class Transport {
  private:
   class Process;
 
+  Path folder() const { return options_.state / "transport"; }
   void start();
   void watch();
   void read_output();

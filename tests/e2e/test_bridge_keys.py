@@ -61,6 +61,15 @@ def test_a_transport_folder_that_is_linked_into_the_keys_stays(bridge):
     assert line_after_restart(bridge) == bridge.line
 
 
+def test_a_transport_that_dies_as_it_rewrites_its_key_loses_nothing(lab, bridge):
+    program = lab.folder("transport") / "cut"
+    program.write_text('#!/bin/sh\n: > "$TOR_PT_STATE_LOCATION/obfs4_state.json"\n')
+    program.chmod(0o755)
+    said = run(*bridge.command[1:], "--transport-program", program, status=1).stderr
+    assert "has ended" in said
+    assert line_after_restart(bridge) == bridge.line
+
+
 def test_a_key_that_is_a_dangling_link_stops_a_bridge(bridge):
     key = bridge.state / "keys/node.key"
     key.unlink()
