@@ -12,6 +12,9 @@ namespace lh {
 namespace {
 
 constexpr std::string_view kCut = "the stream was cut before its end, so data may be missing";
+constexpr std::string_view kOutOfReach =
+    "the client is in another network namespace; inside 'lanternhouse run', connect to the address "
+    "directly";
 constexpr Duration kAskEvery = 200ms;
 // For a client that is being started, or started again.
 constexpr Duration kLongestWait = 30s;
@@ -32,7 +35,9 @@ class Door::Passage {
   void start(std::list<Passage>::iterator place) {
     place_ = place;
     near_->when_reset([this] { end(std::string(kCut)); });
-    patience_.start(kLongestWait, [this] { end("no client is running"); });
+    patience_.start(kLongestWait, [this] {
+      end(door_.endpoint_ ? std::string(kOutOfReach) : "no client is running");
+    });
     dial();
   }
 
@@ -136,6 +141,7 @@ void Door::answered(const Json& answer) {
   endpoint_ = Endpoint::parse(answer.value("listen", ""));
   if (std::exchange(awaited_, false)) {
     if (!endpoint_ && error != "not_running") throw Error(answer.value("message", ""));
+    if (endpoint_ && !loop_.seen_listening(*endpoint_)) throw Error(std::string(kOutOfReach));
     loop_.stop();
   }
   if (!endpoint_) return retry_.start(kAskEvery, [this] { ask(); });

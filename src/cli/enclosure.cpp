@@ -98,7 +98,11 @@ bool map_every_user(const FileDescriptor& process) {
     std::ifstream own(Path("/proc/self") / name);
     std::string map;
     for (std::uint32_t first = 0, outer = 0, count = 0; own >> first >> outer >> count;) {
-      map += fmt::format("{0} {0} {1}\n", first, count);
+      // pam_loginuid takes a map of one whole line for the machine's own, and then fails each
+      // login.
+      if (first == 0) map += "0 0 1\n";
+      const std::uint32_t skipped = first == 0 ? 1 : 0;
+      if (count > skipped) map += fmt::format("{0} {0} {1}\n", first + skipped, count - skipped);
     }
     return put(process, name, map);
   });

@@ -14,14 +14,24 @@ namespace lh {
 namespace {
 
 constexpr Duration kLookEvery = 100ms;
+constexpr Duration kLookForRoomEvery = 5ms;
 // Or any visitor could keep a server that has ended from being started again.
 constexpr Duration kLongestStall = 60s;
+
+// After its end, a reset is reported as EPIPE, and the host may have given a receipt.
+bool take_reset_before_end(const Socket& socket) {
+  int error = 0;
+  socklen_t size = sizeof error;
+  getsockopt(descriptor_of(socket), SOL_SOCKET, SO_ERROR, &error, &size);
+  return error == ECONNRESET;
+}
 
 }  // namespace
 
 struct PublishedPort::Visit {
   std::array<OpenFiles::Lease, 2> files;
   std::unique_ptr<Socket> host;
+  Endpoint source;
   std::unique_ptr<Socket> dialling;
   std::optional<Splice> splice;
   // Once the program has ended: how far its answer had got, and since when.
@@ -44,7 +54,6 @@ PublishedPort::~PublishedPort() = default;
 Sending PublishedPort::wind_up() {
   Sending all = Sending::kDelivered;
   std::erase_if(visits_, [&](Visit& visit) {
-    if (!visit.splice) return false;
     const Sending sending = visit.splice->wind_up(Splice::From::kFar);
     const std::uint64_t taken = visit.splice->taken_inward();
     if (std::exchange(visit.taken, taken) != taken || sending != Sending::kAwaitsReader) {
@@ -76,27 +85,45 @@ void PublishedPort::admit(std::unique_ptr<Socket> socket) {
     return socket->reset_on_close(true);
   }
   const std::optional<Endpoint> host = socket->remote();
-  const Endpoint source =
+  Visit& visit = waiting_.emplace_back();
+  visit.source =
       visitor_address(host ? load<std::uint32_t>(ByteSpan(host->ip).last(4)) : random_());
-  const auto place = visits_.emplace(visits_.end());
-  Visit& visit = *place;
   visit.files = {files.take(), files.take()};
   visit.host = std::move(socket);
   visit.host->reset_on_close(true);
-  const auto connected = [this, place, &visit](std::error_code error) {
-    if (error) {
-      visits_.erase(place);
-      return;
-    }
-    auto program = pipe_of(std::move(visit.dialling));
-    auto outside = host_pipe(loop_, std::move(visit.host), *program);
-    visit.splice.emplace(loop_, std::move(outside), std::move(program), Splice::Inward::kPlain);
-    visit.splice->on_ended = [this, place](bool /*clean*/) { visits_.erase(place); };
-    visit.splice->open();
-  };
-  visit.dialling = dial_on(loop_, enclosure_.open_socket(AF_INET, SOCK_STREAM), inside_, source,
-                           diagnostics_.get())
-                       ->finish(connected);
+  visit.host->when_broken([this, place = std::prev(waiting_.end())] {
+    if (!place->dialling && take_reset_before_end(*place->host)) waiting_.erase(place);
+  });
+  dial_next();
+}
+
+// One at a time. If handshakes overlap while the backlog fills, the kernel completes some for the
+// caller alone, and the program never hears of them.
+void PublishedPort::dial_next() {
+  if (waiting_.empty() || waiting_.front().dialling) return;
+  if (is_backlog_full(diagnostics_.get(), inside_)) {
+    return next_dial_.start(kLookForRoomEvery, [this] { dial_next(); });
+  }
+  Visit& visit = waiting_.front();
+  visit.dialling = dial_on(loop_, enclosure_.open_socket(AF_INET, SOCK_STREAM), inside_,
+                           visit.source, diagnostics_.get())
+                       ->finish([this](std::error_code error) { join(error); });
+}
+
+void PublishedPort::join(std::error_code error) {
+  const auto place = waiting_.begin();
+  if (error) {
+    waiting_.erase(place);
+    return dial_next();
+  }
+  visits_.splice(visits_.end(), waiting_, place);
+  auto program = pipe_of(std::move(place->dialling));
+  auto outside = host_pipe(loop_, std::move(place->host), *program);
+  Splice& splice =
+      place->splice.emplace(loop_, std::move(outside), std::move(program), Splice::Inward::kPlain);
+  splice.on_ended = [this, place](bool /*clean*/) { visits_.erase(place); };
+  splice.open();
+  dial_next();
 }
 
 }  // namespace lh

@@ -30,6 +30,8 @@ class PublishedPort {
   struct Visit;
   void follow();
   void admit(std::unique_ptr<Socket> socket);
+  void dial_next();
+  void join(std::error_code error);
 
   SystemLoop& loop_;
   const Enclosure& enclosure_;
@@ -37,11 +39,14 @@ class PublishedPort {
   Random random_;
   // Asks about the sockets inside. It is opened once, since files may run out.
   FileDescriptor diagnostics_;
+  // Only the first may be dialling.
+  std::list<Visit> waiting_;
   std::list<Visit> visits_;
   bool dropped_any_ = false;
   std::unique_ptr<HeldPort> listener_;
   bool warned_ = false;
   Timer next_look_{loop_};
+  Timer next_dial_{loop_};
 };
 
 }  // namespace lh

@@ -144,6 +144,11 @@ bool is_listening(int diagnostics, const Endpoint& address) {
   return find_socket(diagnostics, address, {}).has_value();
 }
 
+bool is_backlog_full(int diagnostics, const Endpoint& address) {
+  const auto found = find_socket(diagnostics, address, {});
+  return found && found->idiag_rqueue > found->idiag_wqueue;
+}
+
 std::optional<UserId> user_at(const Endpoint& local, const Endpoint& remote) {
   const auto found = find_socket(local, remote);
   // One that has been closed has no file, and may be shown as root's.

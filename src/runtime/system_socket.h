@@ -31,6 +31,8 @@ std::unique_ptr<Listener::Port> listen_for_users(
 // Asks a NETLINK_SOCK_DIAG socket, which it leaves open, whether a connection to that address would
 // be taken.
 bool is_listening(int diagnostics, const Endpoint& address);
+// Whether that listener has all the connections waiting that it allows.
+bool is_backlog_full(int diagnostics, const Endpoint& address);
 // The user who holds this machine's TCP socket at `local` that is connected to `remote`.
 std::optional<UserId> user_at(const Endpoint& local, const Endpoint& remote);
 

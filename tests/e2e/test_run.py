@@ -5,6 +5,7 @@ import queue
 import shutil
 import signal
 import socket
+import struct
 import subprocess
 import tempfile
 import textwrap
@@ -322,3 +323,53 @@ def test_only_those_whom_the_owner_allows_use_its_keys(lab, network, open_folder
     eventually(lambda: subprocess.run(curl, capture_output=True).stdout == b"secret")
     refused = subprocess.run([*NOBODY, *curl], capture_output=True)
     assert (refused.returncode, refused.stdout) == (97, b"")
+
+
+def test_a_burst_waits_for_room_in_a_published_servers_backlog(lab, client):
+    server = """
+import socket, time
+listener = socket.create_server(("127.0.0.1", 25), backlog=1)
+print("listening")
+while True:
+    with listener.accept()[0] as stream:
+        time.sleep(0.02)
+        stream.sendall(b"220")
+"""
+    place = ("127.0.0.1", lab.port())
+    program = start(lab, client, "--publish", f"25=127.0.0.1:{place[1]}", "--", *python(server))
+    assert program.stdout.readline() == "listening\n"
+    first = lab.enter_context(socket.socket())
+    eventually(lambda: first.connect_ex(place) == 0, "the published port")
+    visitors = [lab.enter_context(socket.create_connection(place, PATIENCE)) for _ in range(60)]
+    assert [read_all(visitor) for visitor in visitors] == [b"220"] * 60
+
+
+def test_connect_inside_run_says_why_it_cannot_work(lab, network, client):
+    target = lab.host(network, {7: lab.backend(lambda stream: None)}).address + ":7"
+    state = ["--state", client.state]
+    done = run("run", *state, "--", BINARY, "connect", *state, target, status=1, input="")
+    assert "another network namespace" in done.stderr
+
+
+def test_a_waiting_visitor_is_forgotten_only_if_it_was_cut(lab, client):
+    server = """
+import socket, time
+listener = socket.create_server(("127.0.0.1", 25), backlog=0)
+filler = socket.create_connection(("127.0.0.1", 25))
+print("listening")
+input()
+time.sleep(2)  # For `run` to see the resets.
+listener.accept()
+print(listener.accept()[0].recv(99))
+"""
+    place = ("127.0.0.1", lab.port())
+    program = start(lab, client, "--publish", f"25=127.0.0.1:{place[1]}", "--", *python(server))
+    assert program.stdout.readline() == "listening\n"
+    for message in (b"cut", b"whole"):
+        with socket.socket() as host:
+            eventually(lambda: host.connect_ex(place) == 0, "the published port")
+            host.sendall(message)
+            if message == b"whole":
+                host.shutdown(socket.SHUT_WR)
+            host.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    assert program.communicate("\n", PATIENCE)[0] == "b'whole'\n"

@@ -121,6 +121,11 @@ def test_ssh_accepts_the_machines_settings(start):
     assert start("--", *SHELL).ask(look) == "Port 2"
 
 
+def test_pam_can_tell_that_it_is_in_a_user_namespace(client):
+    """pam_loginuid excuses what the kernel refuses there only if the map is not the machine's."""
+    assert inside(client, "--", "head", "-1", "/proc/self/uid_map").split() == ["0", "0", "1"]
+
+
 def processes_in(network_namespace):
     found = []
     for link in Path("/proc").glob("[0-9]*/ns/net"):
