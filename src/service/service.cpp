@@ -218,6 +218,7 @@ void Service::check_reachable() {
   if (publisher_.status().findable) {
     found_ = points_->listed();
     points_->note_published();
+    succession_.note_published();
   }
   if (announced_ || trouble()) return;
   announced_ = true;

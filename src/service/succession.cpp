@@ -19,6 +19,9 @@ constexpr int kMostSilentRounds = 4;
 constexpr Duration kCalmLookupGap = 20s;
 // Time to outbid a dead host's descriptors for each period.
 constexpr Duration kRememberSilence = 20s;
+// A contested host has checked the directories and given way within the first pause, which doubles.
+constexpr Duration kContestPause = 5s;
+constexpr int kMostContests = 5;
 
 bool ranks_as_standby(const Rival& rival) { return rival.contents.mark.host < kPreferred; }
 
@@ -86,8 +89,25 @@ void Succession::look() {
 }
 
 // After a restart the old points say at once that their host has gone. One of them may be dead.
-bool Succession::is_silent() const {
-  return knocks_.size() == 0 || 2 * gone_.size() > rival_->contents.points.size();
+bool Succession::most_say_gone() const {
+  return rival_ && 2 * gone_.size() > rival_->contents.points.size();
+}
+
+bool Succession::is_silent() const { return knocks_.size() == 0 || most_say_gone(); }
+
+void Succession::note_published() {
+  if (predecessor_ && !contest_.running()) contest_predecessor(0);
+}
+
+// A clash of revisions would tell it too, but this host's may have passed its own without one.
+void Succession::contest_predecessor(int round) {
+  const bool aimed = rival_ && rival_->contents.mark == predecessor_->contents.mark;
+  if (round == kMostContests || (aimed && most_say_gone())) return predecessor_.reset();
+  contest_.start(kContestPause * (1 << round), [this, round] { contest_predecessor(round + 1); });
+  if (knocks_.size() > 0) return;
+  if (!aimed) aim_at(predecessor_);
+  gone_.clear();
+  for (const ListedPoint& point : rival_->contents.points) knock(point, true);
 }
 
 void Succession::end_look_if_sure() {
@@ -101,6 +121,9 @@ void Succession::turn_to(Role role) {
 }
 
 void Succession::begin(Role role) {
+  const bool restarted = role_ == Role::kLooking && most_say_gone();
+  predecessor_ = role == Role::kServing && !restarted ? rival_ : std::nullopt;
+  contest_.stop();
   role_ = role;
   silent_rounds_ = 0;
   heard_ = listed_ = role == Role::kYielding;
@@ -156,7 +179,10 @@ void Succession::round() {
 }
 
 void Succession::found(std::optional<Rival> rival) {
-  if (role_ == Role::kServing) return;
+  if (role_ == Role::kServing) {
+    if (rival && rival->contents.mark.start != start_) predecessor_ = std::move(rival);
+    return;
+  }
   listed_ = rival && rival->contents.mark.start == start_;
   if (listed_) return;
   const bool looking = role_ == Role::kLooking;

@@ -83,6 +83,8 @@ class Succession {
   void set_precedence(Precedence precedence);
   // A directory held that host's descriptor.
   void meet(const Rival& rival);
+  // Visitors can find this host's descriptor, so the host that it replaced can be sent to look.
+  void note_published();
   // False while a host of higher rank has been met, and may yet prove to be alive.
   bool may_publish() const { return role_ == Role::kServing && !timer_.running(); }
 
@@ -96,7 +98,9 @@ class Succession {
   void rank_beside(const Rival& rival, bool above);
   void wait_for_rival();
   void end_look_if_sure();
+  bool most_say_gone() const;
   bool is_silent() const;
+  void contest_predecessor(int round);
   void give_up_on_rival();
   void round();
   void found(std::optional<Rival> rival);
@@ -130,6 +134,10 @@ class Succession {
   bool listed_ = false;
   Time next_lookup_{};
   Timer timer_;
+
+  // The host that served before this one, and may not know that it has been replaced.
+  std::optional<Rival> predecessor_;
+  Timer contest_{scheduler_};
 };
 
 }  // namespace lh

@@ -199,3 +199,16 @@ def test_a_second_signal_resets_the_streams_that_were_draining(lab, network):
     assert select.select([stream], [], [], 15)[0]
     with pytest.raises(ConnectionResetError):
         stream.recv(1)
+
+
+def test_a_host_that_takes_a_service_back_by_reload_is_the_only_one_to_serve(lab, network, client):
+    config = lab.folder("config") / "host.toml"
+    config.write_text("")
+    first = first_host(lab, network, "--config", config)
+    second = replace(lab, network, first, "--take-over")
+    eventually(lambda: has_given_way(first))
+    assert answerer(client, first.address, "returning") == b"2"
+    config.write_text("take-over = true")
+    run("reload", "--state", first.state)
+    eventually(lambda: has_given_way(second), "the second host to give way")
+    assert answerer(client, first.address, "returning") == b"1"

@@ -92,6 +92,28 @@ TEST_F(Successions, OneWorkingPointIsEnoughAndCalmWatchingIsCheap) {
   EXPECT_EQ(role_after(host, 1h), Role::kStandingBy);
 }
 
+TEST_F(Successions, AHostThatTakesOverContestsUntilTheLastOneHasGone) {
+  listed = rival({std::uint64_t{3} << 62, 1});
+  Succession& host = start(Precedence::kTakeOver);
+  EXPECT_EQ(role_after(host, 1min), Role::kServing);
+  EXPECT_EQ(contests, 0);
+  host.note_published();
+  EXPECT_EQ(role_after(host, 1s), Role::kServing);
+  EXPECT_EQ(contests, 3);
+  answers.assign(3, Answer::kGone);
+  EXPECT_EQ(role_after(host, 1h), Role::kServing);
+  host.note_published();
+  EXPECT_EQ(contests, 6);
+}
+
+TEST_F(Successions, ARestartedHostDoesNotContestItsLastRun) {
+  answers.assign(3, Answer::kGone);
+  Succession& host = start();
+  EXPECT_EQ(role_after(host, 1s), Role::kServing);
+  host.note_published();
+  EXPECT_EQ(contests, 0);
+}
+
 TEST_F(Successions, BusyCountsOnlyFromMostPoints) {
   answers = {Answer::kBusy, Answer::kBusy, Answer::kNone};
   const Succession host(scheduler, random, *this, Precedence::kStandby);
