@@ -1,4 +1,4 @@
-# Open: a vote that was carried in an authority's absence counts again
+# A vote that was carried in an authority's absence counted again
 
 **Found by** a model tester of the operator's tools, on 0.2.0.
 
@@ -8,10 +8,10 @@ vote was waiting again, so two more could carry it.
 **Cause.** A vote is dropped when the roster shows it carried. An authority that catches up sees only the last
 state.
 
-**Fix.** None yet. The roster would have to say at what height each ruling last changed, and the vote at what
-height it was cast, which changes two formats. Dropping votes at every restart would break R10.
+**Fix.** The roster keeps the height at which each of the last 4,096 motions was carried, and `motions` the height up to which its
+votes have been checked against that. A height in each ruling would not do, since a ruling that says nothing is dropped. Dropping votes at every
+restart would lose those that still wait.
 
-**Cost.** Until then, look at `network status` after an absence, and withdraw such votes.
+**Cost.** 16 bytes of roster for each motion, up to 64 KiB, and format 3 of `motions`. An authority that misses 4,096 motions drops all its votes.
 
-**Test.** `test_council.py::test_a_vote_that_was_carried_in_its_absence_does_not_count_again`, which is
-expected to fail.
+**Test.** `test_council.py::test_a_vote_that_was_carried_in_its_absence_does_not_count_again`, in which another vote stays.

@@ -7,9 +7,13 @@ later release. No entry came.
 
 **Cause.** They are locked on an entry in format 1, which no later release can build.
 
-**Fix.** None was made. One of them may have put the certificate together and given it to a relay, so dropping
-the lock can fork. Finishing the old entry would need 0.1.0's rules for drafting and its state's layout, kept
-for this alone. The way out is to start them once more as 0.1.0, or to sign a recovery entry.
+**Fix.** None was made. Dropping the lock is unsafe, since two histories look alike. In the first a quorum precommit, and
+all are killed. In the second one of them also puts the certificate together and gives it to a relay, which is then cut off, before it is killed too. The
+disks are the same, and in the second a new entry at that height is a fork. Finishing the old entry would need each old release's rules for
+drafting and its layouts, kept for this alone.
+
+The changelog gives an order that avoids it: stop the authorities just after an entry, when the next is 8 s away. The way out is a recovery entry,
+which keeps the descriptors.
 
 **Cost.** The roster stops until then.
 

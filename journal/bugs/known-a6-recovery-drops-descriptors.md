@@ -8,24 +8,32 @@ but five of a dead host's six descriptors could not be fetched.
 **Cause.** The entry dropped every ring, because entries that it leaves out may have marked seats differently.
 
 **Fix.** It keeps the rings, raises every generation, and leaves no seat sure. With no sure seat to copy, the first
-to catch up reads every complete seat that is up, and k at least. Any k of the same five seats include one that took
-the last acknowledgement, whatever marks were lost. Those k have also left the old epoch, so no host or client that
-is still in it finds a quorum.
+to catch up reads k complete disks that were sure before. Any k of the same five seats include one that took the last
+acknowledgement, whatever marks were lost. Those k have also left the old epoch, so no host or client that is still
+in it finds a quorum.
+
+The lost entries may have replaced seats too. But a newcomer counts only once k proven seats have answered it, and each
+now first stores that it has seen it. Any k disks of seats that are not known to be replaced therefore include one that
+knows of the next replacement, if there is one. So a disk does not count if any that was read says that its seat went
+to another.
 
 **What was tried.** Keeping the rings for hints only, as was once weighed, would have stopped both fetches and
 acknowledgements for six hours. Keeping them with their seats sure is unsafe: a seat that a lost entry marked behind
 would be copied as complete. The first version to land read any k disks, which misses a revision if a lost entry
-replaced one seat and marked two.
+replaced one seat and marked two. The second read every complete seat that was up. It gave an old revision when the
+holders were down, and [waited for ever](recovery-waits-for-damaged-seat.md) for a seat that could not be read. Reading
+all five would not do either, since all five may have been replaced.
 
-**What is left.** If the lost entries also replaced seats, or a disk was lost as well, and every complete seat that
-has the last revision is down, a fetch can be old. It takes a fork, or a recovery that does not go on from the
-newest head. Dropping the rings gave an error there, unless someone replayed a descriptor.
-`Outages.AFetchCanBeOldIfARecovery*` shows it. A recovery that turns time back still drops the rings, since the
-directories have erased them by the signed time.
+**What is left.** An old copy of a disk, or one that could store nothing, has forgotten what it saw. Take two histories.
+In the first, a and b crash, c restarts, and a recovery leaves out nothing: revision 1 is owed. In the second d and e are
+marked unawares, and a, b and c acknowledge revision 2. Then a and b crash, c starts from an old copy, and the recovery leaves out the
+marks. Every live node is in the same state, so no rule can give the first its fetch and deny the second.
+A recovery that turns time back still drops the rings, since the directories have erased them by the signed time.
 
-**Cost.** Fetches and acknowledgements pause while the seats catch up. An arc with fewer than k complete seats up
-stays stopped until they return or its ring ends, where a new ring used to mend it.
+**Cost.** Fetches and acknowledgements pause while the seats catch up. An arc with fewer than k such disks up
+stays stopped until they return or its ring ends, where a new ring used to mend it. Each replacement costs its seats one write.
 
-**Test.** `test_recovery.py::test_three_empty_disks_wait_for_a_recovery_entry`,
-`Outages.ARecoveryEntryLosesNoDescriptor`, `Outages.NorDoesOneThatLeavesOut*`. One line of
+**Test.** `test_recovery.py::test_three_empty_disks_wait_for_a_recovery_entry`, `Outages.ARecoveryEntryLosesNoDescriptor`,
+`Outages.NorDoesOneThatLeavesOut*`, `Outages.AFetchFailsIfARecovery*`, `Outages.AndIf*`, `Recoveries.*`. One line of
 `Fork.NothingIsAdoptedUntil*` demanded that the rings be gone, and now that they stay.
+`Outages.AFetchCanBeOldIfARecovery*` shows what is left, and is expected to fail.

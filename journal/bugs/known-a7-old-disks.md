@@ -8,8 +8,13 @@ revision before it.
 **Cause.** A seat cannot tell an old copy of its disk from one that only lost power, and k complete disks are
 enough to catch up.
 
-**Fix.** Not attempted. Something outside the seats would have to remember each write, and the roster cannot
-take one entry for each publish. Restoring only `keys/` is safe, since an empty disk is known to be empty.
+**Fix.** None is possible without a witness outside the seats. Take two histories. In the first, revision 1 is acknowledged,
+the host dies, and all five seats lose power and restart: revision 1 is owed. In the second the disks are copied at that moment, revision 2 is
+acknowledged, the host dies, and all five start from the copies. Only the seats and the host ever heard of revision 2, so every live node is in
+the same state. Refusing both would lose every descriptor at each wide power cut, and the roster cannot take an entry for each publish.
+
+A [farewell](moved-seats-never-acknowledge.md) that the roster has passed does show that a copy is old, but a disk that lost power before its
+first write looks the same, and a copy of a running relay has none. Restoring only `keys/` is safe, since an empty disk is known to be empty.
 
 **Cost.** None.
 

@@ -8,6 +8,7 @@
 #include "authority/decide.h"
 #include "authority/mesh.h"
 #include "authority/reception.h"
+#include "authority/signposts.h"
 #include "base/error.h"
 #include "base/log.h"
 #include "crypto/key_file.h"
@@ -52,6 +53,15 @@ struct UnusedKey {
 };
 
 struct StoredMotions {
+  static constexpr std::string_view kFormat = "motions 3";
+  std::vector<wire::Motion> motions;
+  // Up to this height, none had been carried since its vote was cast.
+  Height checked = 0;
+  LH_FIELDS(motions, checked)
+};
+
+// Release 0.2.0's.
+struct StoredMotions2 {
   static constexpr std::string_view kFormat = "motions 2";
   std::vector<wire::Motion> motions;
   LH_FIELDS(motions)
@@ -59,6 +69,7 @@ struct StoredMotions {
 
 StoredMotions restore_motions(const Path& path, const Parameters& parameters) {
   if (auto old = format1::restore_motions(path, parameters)) return {std::move(*old)};
+  if (auto old = wire::restore_if_in_format<StoredMotions2>(path)) return {std::move(old->motions)};
   return wire::restore<StoredMotions>(path).value_or(StoredMotions{});
 }
 
@@ -75,12 +86,6 @@ std::optional<VoteRecord> restore_votes(const Path& path, const Digest& network,
     log::warning("ignoring the record of votes: {}", error.what());
   }
   return std::nullopt;
-}
-
-bool has_guard(const Roster& roster, Colour colour) {
-  return std::ranges::any_of(roster.relays(), [&](const RelayInfo& relay) {
-    return usable(relay, Purpose::kGuard) && relay.colour == colour;
-  });
 }
 
 }  // namespace
@@ -126,6 +131,7 @@ class Authority::Parts final : Council::World {
   }
   bool note_stored(bool with_roster);
   void save_motions(const StoredMotions& motions);
+  void drop_carried_motions();
   bool is_usable(bool stalled) const;
   void listen(const Options& options);
   void listen_as(const AuthorityCard& card);
@@ -158,6 +164,7 @@ class Authority::Parts final : Council::World {
   AddressCheck addresses_;
   CheckInDesk reception_;
   Mesh mesh_;
+  Signposts signposts_;
   Council council_;
   Follower follower_;
   RosterView::Subscription subscription_;
@@ -178,17 +185,23 @@ Authority::Parts::Parts(Loop& loop, const Options& options)
       addresses_(loop, std::bind_front(&Links::probe_address, &links_)),
       reception_(loop, links_, view_, census_),
       mesh_(loop, links_, view_, id(), std::bind_front(&Parts::invited, this)),
+      signposts_(loop, links_, view_, id()),
       council_(loop, random_, *this, view_, key_,
                restore_votes(state_ / "votes", view_.chain().network(), id())),
       follower_(loop, links_, view_, random_,
-                {.sources = [this] { return sources(); }, .self = id()}),
+                {.sources = [this] { return sources(); },
+                 .self = id(),
+                 .fallbacks = options.network.fallbacks}),
       subscription_(view_.subscribe([this] { roster_changed(); })) {
   census_.on_change = [this] { council_.reconsider(); };
   reception_.on_ahead = [this] { follower_.refresh(); };
   mesh_.on_message = [this](const NodeId& from, ByteSpan message) {
     council_.receive(from, message);
   };
+  signposts_.on_source = [this] { follower_.refresh(); };
+  mesh_.on_stranger = [this](auto channel) { signposts_.accept(std::move(channel)); };
   mesh_.on_opened = [this](const NodeId& peer) { council_.repeat_to(peer); };
+  drop_carried_motions();
   listen(options);
 }
 
@@ -221,6 +234,7 @@ void Authority::Parts::listen_at(const Endpoint& address) {
 // the follower asks the other authorities.
 std::vector<Peer> Authority::Parts::sources() {
   std::vector<Peer> peers = reception_.ahead();
+  std::ranges::copy(signposts_.sources(), std::back_inserter(peers));
   std::ranges::shuffle(peers, random_);
   return peers;
 }
@@ -254,6 +268,18 @@ void Authority::Parts::save_motions(const StoredMotions& motions) {
   motions_unsaved_ = false;
 }
 
+// One that was carried and undone in this authority's absence would apply again.
+void Authority::Parts::drop_carried_motions() {
+  const RosterState& state = view_->state();
+  const bool news = !state.carried.empty() && state.carried.back().height > motions_.checked;
+  if (!news || motions_.motions.empty()) return;
+  std::erase_if(motions_.motions, [&](const wire::Motion& motion) {
+    return may_have_been_carried(state, motion, motions_.checked);
+  });
+  motions_.checked = state.height;
+  motions_unsaved_ = true;
+}
+
 void Authority::Parts::roster_changed() {
   if (std::exchange(logged_height_, view_->height()) == view_->height()) return;
   advanced_at_ = loop_.now();
@@ -268,10 +294,11 @@ void Authority::Parts::roster_changed() {
   };
   tell(before, logged_authorities_, "has been voted out");
   tell(logged_authorities_, before, "has been voted in");
-  const auto carried = [this](const auto& motion) { return !applicable(view_->state(), motion); };
+  drop_carried_motions();
+  const auto moot = [this](const auto& motion) { return !applicable(view_->state(), motion); };
   const AuthorityCard* card = find_by_id(logged_authorities_, id());
   try {
-    if (std::erase_if(motions_.motions, carried) > 0 || motions_unsaved_) save_motions(motions_);
+    if (std::erase_if(motions_.motions, moot) > 0 || motions_unsaved_) save_motions(motions_);
     if (follows_card_ && card != nullptr) listen_as(*card);
   } catch (const Error& error) {
     log::warning("{}", error.what());
@@ -279,7 +306,8 @@ void Authority::Parts::roster_changed() {
 }
 
 void Authority::Parts::vote(const wire::Motion& motion, bool in_favour) {
-  StoredMotions changed = motions_;
+  drop_carried_motions();
+  StoredMotions changed{motions_.motions, std::max(motions_.checked, view_->height())};
   std::erase(changed.motions, motion);
   if (in_favour) {
     if (!applicable(view_->state(), motion)) {
@@ -372,11 +400,19 @@ bool Authority::Parts::is_usable(bool stalled) const {
   const Roster& roster = *view_.current();
   const Period period = roster.calendar().period_at(view_.now());
   const RingPtr ring = stalled ? view_.ring(period) : roster.ring(period);
-  const auto serves = [&](const RelayInfo& relay) { return relay.up() && ring->has(relay.id); };
+  const auto alive = [&](const RelayInfo& relay) {
+    return relay.up() && !census_.in_doubt(relay.id);
+  };
+  const auto serves = [&](const RelayInfo& relay) { return alive(relay) && ring->has(relay.id); };
+  const auto has_guard = [&](Colour colour) {
+    return std::ranges::any_of(roster.relays(), [&](const RelayInfo& relay) {
+      return usable(relay, Purpose::kGuard) && relay.colour == colour && alive(relay);
+    });
+  };
   return ring &&
          std::cmp_greater_equal(std::ranges::count_if(roster.relays(), serves),
                                 roster.parameters().k) &&
-         has_guard(roster, Colour::kAmber) && has_guard(roster, Colour::kBlue);
+         has_guard(Colour::kAmber) && has_guard(Colour::kBlue);
 }
 
 Json Authority::Parts::status() const {
@@ -384,7 +420,13 @@ Json Authority::Parts::status() const {
   const Roster& roster = *view_.current();
   Json others = Json::array();
   for (const auto& [peer, colleague] : council_.colleagues()) {
+    Json hears = Json::array();
+    for (std::size_t index = 0; index < roster.authorities().size(); ++index) {
+      if ((colleague.hears >> index & 1) != 0)
+        hears.push_back(to_text(roster.authorities()[index].id));
+    }
     others.push_back({{"id", to_text(peer)},
+                      {"hears", hears},
                       {"in_touch", council_.in_touch(colleague)},
                       {"voting", council_.ready(peer)},
                       {"height", colleague.height - std::min<Height>(colleague.height, 1)},
@@ -401,6 +443,7 @@ Json Authority::Parts::status() const {
   return {{"healthy", !why},
           {"trouble", why ? Json(*why) : Json()},
           {"id", to_text(id())},
+          {"voting", council_.ready(id())},
           {"height", roster.height()},
           {"epoch", epoch_of(roster.height())},
           {"forked", view_.forked()},

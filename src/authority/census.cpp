@@ -195,6 +195,8 @@ bool Census::doubts_itself() const {
   return missing_since_ && scheduler_.now() < *missing_since_ + longest;
 }
 
+bool Census::in_doubt(const NodeId& id) const { return doubts_itself() && dead(id); }
+
 std::vector<wire::Wish> Census::wishes(std::span<const wire::Motion> motions) {
   std::erase_if(relays_, [this](const auto& entry) {
     return entry.second.hung_up && !view_->up(entry.first);

@@ -30,6 +30,8 @@ class Census {
   std::vector<wire::Wish> wishes(std::span<const wire::Motion> motions);
   // Whether it misses over a third of the relays, and so marks none down.
   bool doubts_itself() const;
+  // Whether it misses that relay, though it marks none down for now.
+  bool in_doubt(const NodeId& id) const;
   // The wishes may have changed.
   Callback<> on_change;
 

@@ -77,9 +77,17 @@ bool Council::in_touch(const Colleague& colleague) const {
 
 bool Council::ready(const NodeId& id) const {
   if (id == key_.public_key()) return fit();
+  return hears(id) && colleagues_.at(id).fit;
+}
+
+bool Council::hears(const NodeId& id) const {
   const auto found = colleagues_.find(id);
-  return found != colleagues_.end() && world_.connected(id) && in_touch(found->second) &&
-         found->second.fit;
+  return found != colleagues_.end() && world_.connected(id) && in_touch(found->second);
+}
+
+// It has no vote to store or entry to judge yet, so it goes by the entries that it follows.
+bool Council::fit_to_join() const {
+  return !view_.store_failed() && std::chrono::abs(view_->time() - view_.wall()) <= kLongestLead;
 }
 
 std::optional<std::string> Council::obstacle(const wire::ReplaceAuthority& swap) const {
@@ -96,6 +104,8 @@ std::optional<std::string> Council::obstacle(const wire::ReplaceAuthority& swap)
     const bool follows = found != candidates_.end() && world_.connected(id) &&
                          found->second.heard > scheduler_.now() - kOutOfTouch;
     if (!follows && !ready(id)) return "the newcomer is not running with this network's roster";
+    if (follows && !found->second.fit && !ready(id))
+      return "the newcomer could not vote: its clock is wrong, or its disk refuses";
     // Such a one gets its vote as after a lost disk, which takes the word of all the others.
     if (follows && !found->second.has_record &&
         (voters < after || voters <= faults_of(after + 1))) {
@@ -136,7 +146,7 @@ void Council::follow_chain() {
   for (const AuthorityCard& card : view_->authorities()) {
     if (card.id != key_.public_key()) colleagues_.try_emplace(card.id);
   }
-  if (!self_) return;
+  if (!self_) return view_.store_soon();
   agreement_.emplace(
       scheduler_, static_cast<Agreement::Host&>(*this), key_,
       Agreement::Seat{view_.chain().network(), height_, view_->authorities(), *self_}, record_);
@@ -178,6 +188,7 @@ void Council::receive(const NodeId& from, ByteSpan message) {
         view_.adopt(catch_up.update);
         follow_chain();
       },
+      [](const AuthorityCard& /*known already*/) {},
   };
   std::visit(handlers, *decoded);
 }
@@ -185,7 +196,7 @@ void Council::receive(const NodeId& from, ByteSpan message) {
 void Council::hear_candidate(const NodeId& from, const wire::Status& status) {
   const bool follows = status.rank > 0 && view_.chain().head_at(status.rank) == status.head;
   if (status.version == wire::kAgreementVersion && follows) {
-    candidates_[from] = {scheduler_.now(), !status.rejoining};
+    candidates_[from] = {scheduler_.now(), !status.rejoining, status.fit};
   }
 }
 
@@ -211,6 +222,7 @@ void Council::handle(const NodeId& from, std::size_t index, const wire::Status& 
   colleague.software = status.software;
   colleague.rejoining = status.rejoining;
   colleague.fit = status.fit;
+  colleague.hears = status.hears;
   colleague.nonce = status.nonce;
   // Paced, or two processes with one key would prompt us, and we them, without end.
   if (missed &&
@@ -256,12 +268,17 @@ void Council::send_status(const NodeId& peer) {
   // A colleague that is rejoining may rely on our round only if a restart could not undo it.
   const bool binding = !has_record() || progress.round.value_or(0) == 0 ||
                        (record_->height == height_ && record_->round == progress.round);
+  std::uint16_t heard = 0;
+  for (std::size_t index = 0; index < view_->authorities().size(); ++index) {
+    if (hears(view_->authorities()[index].id)) heard |= 1U << index;
+  }
   const wire::Status status{.software = software_version(),
                             .progress = progress,
                             .rank = view_.chain().rank(),
                             .head = view_.chain().head(),
                             .rejoining = !has_record(),
-                            .fit = fit(),
+                            .fit = self_ ? fit() : fit_to_join(),
+                            .hears = heard,
                             .nonce = nonce_,
                             .echo = binding ? colleagues_[peer].nonce : wire::Nonce{}};
   world_.send(peer, wire::encode<wire::AgreementMessage>(status));

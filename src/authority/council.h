@@ -37,6 +37,7 @@ class Council final : Agreement::Host {
     SoftwareVersion software{};
     bool rejoining = false;
     bool fit = false;
+    std::uint16_t hears = 0;
     wire::Nonce nonce;
     // When we last sent it entries, and when and at what height we last repeated on its prompting.
     Time helped{};
@@ -88,6 +89,8 @@ class Council final : Agreement::Host {
   bool has_record() const { return record_ && record_->height <= height_; }
   bool signed_recovery() const { return record_ && epoch_of(record_->height) > epoch_of(height_); }
   bool fit() const { return voting() && !abstention(); }
+  bool fit_to_join() const;
+  bool hears(const NodeId& id) const;
   bool keep(const VoteRecord& record);
   void follow_chain();
   void hear_candidate(const NodeId& from, const wire::Status& status);
@@ -120,6 +123,7 @@ class Council final : Agreement::Host {
   struct Candidate {
     Time heard;
     bool has_record = false;
+    bool fit = false;
   };
   std::map<NodeId, Candidate> candidates_;
   std::map<NodeId, Colleague> colleagues_;

@@ -74,6 +74,13 @@ std::optional<wire::Change> effect(const RosterState& state, const wire::Motion&
   return std::visit(handlers, motion);
 }
 
+MotionId id_of(const wire::Motion& motion) {
+  MotionId id;
+  std::copy_n(hash("motion", {wire::encode(motion)}).bytes.begin(), id.bytes.size(),
+              id.bytes.begin());
+  return id;
+}
+
 // Builds one entry. Each step sees the changes before it.
 class Drafter {
  public:
@@ -114,10 +121,14 @@ class Drafter {
         state().authorities != roster_.authorities()) {
       return;
     }
-    if (auto change = effect(state(), motion)) make(std::move(*change));
+    auto change = effect(state(), motion);
+    if (!change) return;
+    make(std::move(*change));
+    make(id_of(motion));
   }
   void grant(const wire::Description& relay) {
     if (refusal(state(), relay) || listed_as(state(), relay)) return;
+    if (succeeds(state(), relay)) make(wire::Succession{relay.id, relay.incarnation});
     make(listing(state(), relay));
   }
   void grant(const wire::MarkDown& mark) {
@@ -262,6 +273,13 @@ Decision decide(const Roster& roster, Reports reports) { return Drafter(roster, 
 
 bool applicable(const RosterState& state, const wire::Motion& motion) {
   return effect(state, motion).has_value();
+}
+
+bool may_have_been_carried(const RosterState& state, const wire::Motion& motion, Height since) {
+  const auto later = std::ranges::upper_bound(state.carried, since, {}, &Carried::height);
+  const std::span news(later, state.carried.end());
+  return news.size() >= kMostCarried ||
+         (!news.empty() && std::ranges::count(news, id_of(motion), &Carried::motion) > 0);
 }
 
 bool may_draw(const RosterState& state) {

@@ -19,6 +19,8 @@ Decision decide(const Roster& roster, std::span<const wire::SignedReport> report
 
 // Whether a motion would change anything.
 bool applicable(const RosterState& state, const wire::Motion& motion);
+// Whether it was carried above that height, or so many others were that nobody can tell.
+bool may_have_been_carried(const RosterState& state, const wire::Motion& motion, Height since);
 // Whether a draw may begin: none is open, or the open one has failed to find its seed.
 bool may_draw(const RosterState& state);
 Digest commitment_to(const NodeId& authority, const Digest& share);

@@ -79,6 +79,11 @@ bool listed_as(const RosterState& state, const wire::Description& relay) {
          listed->weight == weight_of(state.parameters, relay.bandwidth);
 }
 
+bool succeeds(const RosterState& state, const wire::Description& relay) {
+  const RelayInfo* listed = find_by_id(state.relays, relay.id);
+  return listed != nullptr && listed->incarnation == relay.predecessor;
+}
+
 RelayInfo listing(const RosterState& state, const wire::Description& relay) {
   RelayInfo line{.id = relay.id,
                  .addresses = relay.addresses,

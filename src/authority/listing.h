@@ -10,6 +10,8 @@ std::optional<wire::Standing> refusal(const RosterState& state, const wire::Desc
 
 // Whether it is up in the roster just as it describes itself.
 bool listed_as(const RosterState& state, const wire::Description& relay);
+// Whether the incarnation that is listed has ended, and left it its disk.
+bool succeeds(const RosterState& state, const wire::Description& relay);
 // Its new line. A relay that is listed keeps its class, its colour and its age.
 RelayInfo listing(const RosterState& state, const wire::Description& relay);
 // Whether it has no role, and has earned one.

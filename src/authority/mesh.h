@@ -24,6 +24,8 @@ class Mesh {
   Callback<const NodeId&, ByteSpan> on_message;
   // A new conversation to that authority has been opened.
   Callback<const NodeId&> on_opened;
+  // From one that is neither an authority nor invited.
+  std::function<void(std::unique_ptr<Channel>)> on_stranger;
 
  private:
   struct Outgoing {

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
+#include <utility>
 
 #include "cli/ask.h"
 #include "cli/commands.h"
@@ -31,7 +32,7 @@ Json authorities_json(const Authority& authority, const Json& status) {
              {"this", self},
              {"waiting", Json::array()},
              {"in_touch", self},
-             {"voting", self && status["healthy"]},
+             {"voting", self && status["voting"]},
              {"height", self ? roster.height() : 0},
              {"version", self ? LH_VERSION : ""}};
     for (const Json& other : status["authorities"]) {
@@ -66,8 +67,20 @@ Json relay_json(const RelayInfo& relay) {
 // It is safe if the others can go on agreeing without this one.
 Json restart_json(const Json& authorities) {
   const std::size_t needed = quorum_of(authorities.size());
-  std::size_t others = 0;
-  for (const Json& row : authorities) others += row["voting"] && !row["this"] ? 1 : 0;
+  std::vector<Json> voters;
+  std::ranges::copy_if(authorities, std::back_inserter(voters),
+                       [](const Json& row) { return row["voting"] && !row["this"]; });
+  const auto hears_enough = [&](const Json& row) {
+    const Json& hears = row["hears"];
+    const auto heard = [&](const Json& other) {
+      return other["id"] == row["id"] ||
+             std::find(hears.begin(), hears.end(), other["id"]) != hears.end();
+    };
+    return std::cmp_greater_equal(std::ranges::count_if(voters, heard), needed);
+  };
+  const std::size_t others = voters.size();
+  if (others >= needed && std::cmp_less(std::ranges::count_if(voters, hears_enough), needed))
+    return {{"safe", false}, {"why", "some of the others do not hear each other"}};
   return {{"safe", others >= needed},
           {"why", fmt::format("{} others are voting, and the roster needs {}", others, needed)}};
 }

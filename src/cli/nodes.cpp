@@ -161,6 +161,7 @@ int run_relay(const Arguments& arguments) {
   Daemon daemon(arguments, "relay");
   daemon.watch_disk();
   Relay relay(daemon.loop(), options);
+  daemon.drain = [&](bool hurried, const Task& stop) { hurried ? stop() : relay.leave(stop); };
   std::list<NameFollower> followers;
   for (std::size_t i = 0; const Setting& address : addresses_of_relay(arguments)) {
     if (const auto name = address.host_name()) {
@@ -244,7 +245,7 @@ Command relay_command() {
                metrics_option(),
                {"family", "NAME", "A secret name shared by all the relays of one operator"},
                {"memory", "SIZE", "The most for circuits and their queues (default: 256MiB)"},
-               {"storage", "SIZE", "The most descriptors to keep on disk, such as 1GiB"}},
+               {"storage", "SIZE", "Refuse new descriptors past this, such as 1GiB"}},
           .run = run_relay};
 }
 

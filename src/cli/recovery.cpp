@@ -2,12 +2,14 @@
 // long for a request, so it goes to and from the daemon as a file in its state folder.
 #include <fmt/core.h>
 
+#include <future>
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
 #include "base/log.h"
 #include "cli/ask.h"
 #include "cli/commands.h"
+#include "cli/folder_owner.h"
 #include "cli/motions.h"
 #include "wire/stored.h"
 
@@ -33,7 +35,12 @@ Recovery load_recovery(const Path& path) {
 int exchange(const Arguments& arguments, const Json& request, const Recovery& recovery,
              const std::function<std::string(const Json&)>& describe) {
   const Path state = arguments["state"].path();
-  if (is_directory(state)) wire::save(exchange_file(state), recovery);
+  // In a thread of its own, since the operator's file is not written as the daemon's user.
+  const auto hand_over = [&] {
+    write_as_owner_of(state);
+    wire::save(exchange_file(state), recovery);
+  };
+  if (is_directory(state)) std::async(std::launch::async, hand_over).get();
   const Json answer = ask(state, request);
   if (!answer.contains("error")) {
     wire::save(arguments["file"].path(), load_recovery(exchange_file(state)));

@@ -1,5 +1,8 @@
 #include "directory/catch_up.h"
 
+#include <bit>
+#include <utility>
+
 #include "directory/backoff.h"
 #include "directory/descriptor.h"
 #include "wire/codec.h"
@@ -11,7 +14,19 @@ constexpr Duration kLongestPause = 3s;
 // One source is enough, so the next is asked only when the last has failed or taken this long.
 constexpr Duration kSourcePatience = 1s;
 
+constexpr unsigned kTriesAwaited = 4;
+
 }  // namespace
+
+wire::SeatSet superseded_seats(const Shelf& shelf, const Seating& seating) {
+  wire::SeatSet seats = 0;
+  for (const Shelf::Joiner& joiner : shelf.joiners()) {
+    if (joiner.arc != seating.arc || joiner.seat >= seating.seats.size()) continue;
+    const SeatState& seat = seating.seats[joiner.seat];
+    if (joiner.id != seat.id || joiner.height > seat.joined) seats |= seat_bit(joiner.seat);
+  }
+  return seats;
+}
 
 CatchUp::CatchUp(const SeatContext& context, Seating seating, bool copied)
     : context_(context), seating_(std::move(seating)), copied_(copied), timer_(context.scheduler) {
@@ -74,7 +89,8 @@ void CatchUp::ask_page(Peer& peer, const BlindedKey& first, std::optional<Word> 
       return end_copy(peer, std::nullopt);
     }
     // A peer that becomes sure later does not vouch for the pages that it sent before.
-    const Word first_word = word.value_or(Word{reply->standing.sure, reply->once_sure});
+    const Word first_word =
+        word.value_or(Word{reply->standing.sure, reply->once_sure, reply->superseded});
     take_page(peer, std::move(*reply), first_word);
   });
 }
@@ -120,23 +136,45 @@ void CatchUp::end_copy(Peer& peer, std::optional<Word> word) {
 }
 
 // Every acknowledgement reached all the complete seats. An empty disk has never been sure, and of
-// any k disks one has lost nothing. After a recovery the marks may be out of date, so no complete
-// seat that is up is left out.
+// any k disks one has lost nothing.
 bool CatchUp::enough() const {
   const bool own_counts = seating_.is(context_.id, SeatMark::kComplete);
   std::size_t disks = own_counts ? 1 : 0;
   bool once_sure = own_counts && context_.shelf.once_sure(seating_.arc);
-  bool all_read = true;
   for (const Peer& peer : peers_) {
-    all_read &=
-        peer.copy || peer.seat.mark != SeatMark::kComplete || context_.rings.is_down(peer.seat.id);
     if (!peer.copy) continue;
     if (peer.copy->sure) return true;
     ++disks;
     once_sure |= peer.copy->once_sure;
   }
-  if (!all_read && context_.rings.predates_recovery(seating_.arc.ring)) return false;
+  if (context_.rings.predates_recovery(seating_.arc.ring)) return enough_after_recovery();
   return disks >= context_.rings.k() && once_sure;
+}
+
+// Entries that were left out may have marked any of these seats behind, so an acknowledgement is
+// only known to have reached k, and an emptied disk cannot count. They may also have given seats to
+// others. But k seats had to hear of each newcomer, so one of any k others knows of it.
+bool CatchUp::enough_after_recovery() const {
+  const Word own{.once_sure = context_.shelf.once_sure(seating_.arc),
+                 .superseded = superseded_seats(context_.shelf, seating_)};
+  unsigned whole = 0;
+  unsigned superseded = own.superseded;
+  for (std::size_t index = 0; index < seating_.seats.size(); ++index) {
+    const SeatState& seat = seating_.seats[index];
+    if (seat.mark != SeatMark::kComplete) continue;
+    const auto peer = std::ranges::find(peers_, seat, &Peer::seat);
+    const std::optional<Word> word = peer != peers_.end() ? peer->copy : own;
+    if (!word) continue;
+    if (word->once_sure) whole |= seat_bit(index);
+    superseded |= word->superseded;
+  }
+  // One of those may be an old copy, so the other seats that are up get their turn.
+  const auto awaited = [this](const Peer& peer) {
+    return peer.seat.mark == SeatMark::kComplete && !peer.copy && peer.tries < kTriesAwaited &&
+           !context_.rings.is_down(peer.seat.id);
+  };
+  return std::cmp_greater_equal(std::popcount(whole & ~superseded), context_.rings.k()) &&
+         std::ranges::none_of(peers_, awaited);
 }
 
 void CatchUp::finish_copying() {

@@ -6,6 +6,9 @@
 
 namespace lh {
 
+// The seats that the disk knows to have had a later holder than the roster shows, or another one.
+wire::SeatSet superseded_seats(const Shelf& shelf, const Seating& seating);
+
 // Brings one seat up to date with one arc, by one roster's marks and at its generation. It copies
 // one complete seat that is sure. Failing that, it copies k complete seats' disks, of which at most
 // k-1 may have lost data. It goes on until it succeeds.
@@ -30,6 +33,7 @@ class CatchUp {
   struct Word {
     bool sure = false;
     bool once_sure = false;
+    wire::SeatSet superseded = 0;
   };
   struct Peer {
     Peer(Scheduler& scheduler, const SeatState& state) : seat(state), retry(scheduler) {}
@@ -50,6 +54,7 @@ class CatchUp {
   std::optional<std::vector<Shelf::Item>> check(std::vector<wire::Copied> descriptors);
   void end_copy(Peer& peer, std::optional<Word> word);
   bool enough() const;
+  bool enough_after_recovery() const;
   void finish_copying();
   void notify_proven();
   void notify(Peer& peer);

@@ -28,6 +28,7 @@ Directory::Directory(Scheduler& scheduler, Random& random, RosterRings& rings, S
 }
 
 void Directory::review() {
+  if (left_) return;
   review_.start(kReviewInterval, [this] { review(); });
   const RosterRings& rings = context_.rings;
   // A clock can jump. So only signed time erases what may have been acknowledged, while hints must
@@ -43,6 +44,23 @@ void Directory::review() {
     seat.review();
   }
   review_requests();
+}
+
+void Directory::leave(const Task& done) {
+  Shelf::Farewell farewell{incarnation_};
+  for (const auto& [arc, seat] : seats_) farewell.seats.push_back(seat.legacy());
+  left_ = true;
+  seats_.clear();
+  // The roster may still name its predecessor, whose farewell then serves the next process too.
+  if (context_.rings.naming(context_.id, incarnation_) && shelf_.readable()) {
+    shelf_.set_farewell(std::move(farewell));
+  }
+  shelf_.write({}, Shelf::Source::kSeat, [done](const auto& /*declined*/) { done(); });
+}
+
+std::optional<Incarnation> Directory::predecessor() const {
+  const auto& farewell = shelf_.inherited();
+  return farewell ? std::optional(farewell->incarnation) : std::nullopt;
 }
 
 void Directory::review_requests() {
@@ -227,12 +245,15 @@ void Directory::forward(const Seating& seating, wire::PutDescriptor offer, wire:
 // A disk counts only while the roster names this process: it may be an old one, or have a copy.
 std::optional<Bytes> Directory::page(const NodeId& peer, const wire::CatchUpRequest& request) {
   const auto seating = context_.rings.seating(request.arc);
-  if (!seating || !seating->binding || !seating->has(peer) || !seating->has(context_.id) ||
+  if (left_ || !seating || !seating->binding || !seating->has(peer) || !seating->has(context_.id) ||
       seating->generation != request.generation ||
       !context_.rings.naming(context_.id, incarnation_)) {
     return std::nullopt;
   }
   wire::CatchUpReply reply{standing(*seating), shelf_.once_sure(request.arc)};
+  // This answer helps a newcomer to stand in for an old seat, which no recovery may then hide.
+  if (!seating->find(peer)->proven && shelf_.saving_joiners()) return std::nullopt;
+  reply.superseded = superseded_seats(shelf_, *seating);
   if (!request.page) return wire::encode(reply);
   const auto& held = request.page->held;
   auto listed = held.begin();

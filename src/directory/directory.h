@@ -32,6 +32,12 @@ class Directory {
   // There is a new one among them.
   Callback<> on_requests;
 
+  // For a clean stop. It counts for nothing from now on, and then stores its farewell, with which
+  // the next process on this disk goes on as after a pause.
+  void leave(const Task& done);
+  // The incarnation whose farewell the disk had.
+  std::optional<Incarnation> predecessor() const;
+
   std::vector<wire::ArcName> sure_arcs() const;
   std::size_t arc_count() const { return seats_.size(); }
   // Whether it is still catching up after its start, or has long been unsure of a new seat.
@@ -70,6 +76,7 @@ class Directory {
   std::list<Forwarding> forwardings_;
   std::vector<SeatRequest> requested_;
   const Time started_;
+  bool left_ = false;
   RosterView::Subscription subscription_;
   Timer review_;
   Timer review_requests_;

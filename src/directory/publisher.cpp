@@ -82,6 +82,8 @@ void Publisher::review() {
   const auto due = view.publishing_periods();
   std::erase_if(volumes_, [&](const auto& held) { return !view.in_season(held.first); });
   for (auto& [period, volume] : volumes_) {
+    if (volume.publication && volume.revision <= context_.rings.revision_base(period))
+      queue(period, volume);
     if (volume.publication) volume.publication->review();
   }
   report_soon();
@@ -132,6 +134,7 @@ void Publisher::begin(Period period, Volume& volume) {
     volume.turn.reset();
     return volume.wait.start(kKeyRetry, [this, period, &volume] { queue(period, volume); });
   }
+  volume.revision = std::max(volume.revision, context_.rings.revision_base(period));
   volume.publication = std::make_unique<Publication>(
       context_, seal_descriptor(options_.service, *delegation, ++volume.revision, *contents_,
                                 readers_, context_.random));

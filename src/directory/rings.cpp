@@ -60,6 +60,11 @@ bool RosterRings::predates_recovery(const wire::RingName& name) const {
   return ring && epoch_of(ring->record().height) < epoch_of(view()->height());
 }
 
+Revision RosterRings::revision_base(Period period) const {
+  const bool fresh = view().redrawn(period) && has({period}) && !predates_recovery({period});
+  return fresh ? first_height(epoch_of(view()->height())) : 0;
+}
+
 bool RosterRings::is_long_down(const NodeId& relay) const {
   const RelayInfo* listed = view()->find(relay);
   // By signed time: with the authorities away, a relay that came back would still be marked down.

@@ -15,7 +15,14 @@ ArcSeat::ArcSeat(const SeatContext& context, const wire::ArcName& arc, Incarnati
       arc_(arc),
       incarnation_(incarnation),
       since_(context.scheduler.now()),
-      complaints_(2 * context.rings.k() - 1) {}
+      complaints_(2 * context.rings.k() - 1) {
+  const auto& farewell = context.shelf.inherited();
+  if (!farewell) return;
+  const auto legacy = std::ranges::find(farewell->seats, arc, &Shelf::Legacy::arc);
+  if (legacy == farewell->seats.end()) return;
+  sure_for_ = legacy->sure_for;
+  copied_at_ = legacy->copied_at;
+}
 
 std::optional<ArcSeat::Basis> ArcSeat::basis() const {
   const RosterView& view = context_.rings.view();
@@ -34,6 +41,7 @@ void ArcSeat::review() {
   found();
   const auto present = basis();
   const auto seating = context_.rings.seating(arc_);
+  if (seating) note_joiners(*seating);
   if (!present || !seating || !seating->binding ||
       (sure() && !seating->find(context_.id)->awaits_lift())) {
     return catch_up_.reset();
@@ -48,6 +56,16 @@ void ArcSeat::review() {
     context_.shelf.set_once_sure(arc_);
     on_change();
   };
+}
+
+// Only those of this epoch: what the disk saw of an earlier one may be of another branch.
+void ArcSeat::note_joiners(const Seating& seating) {
+  const Height epoch_began = first_height(epoch_of(context_.rings.view()->height()));
+  for (std::size_t index = 0; index < seating.seats.size(); ++index) {
+    const SeatState& seat = seating.seats[index];
+    if (seat.joined <= epoch_began) continue;
+    context_.shelf.note_joiner({arc_, static_cast<std::uint8_t>(index), seat.id, seat.joined});
+  }
 }
 
 // Nothing of a ring can have been stored before it was announced.

@@ -16,11 +16,12 @@ class ArcSeat {
 
   // It lacks nothing that it helped to acknowledge, nor anything acknowledged before it caught up.
   // An old disk looks like a good one, and so does one whose copy has run elsewhere. So this holds
-  // only while the roster names this process as it did when it caught up.
+  // only while the roster names this process, with the naming under which the disk caught up.
   bool sure() const;
   // The term in which it vouches for a descriptor that it takes now, if its word is needed.
   std::optional<wire::Term> term(const Seating& seating) const;
   Time since() const { return since_; }
+  Shelf::Legacy legacy() const { return {arc_, sure_for_, copied_at_}; }
 
   // Those seats failed to take a descriptor from it.
   void missed(const Seating& seating, wire::SeatSet seats);
@@ -32,18 +33,12 @@ class ArcSeat {
                     std::optional<Time> failing_since) const;
 
  private:
-  // What it is sure for. A recovery entry may leave out entries that gave the arc other marks, or
-  // its period another ring.
-  struct Basis {
-    Height naming = 0;
-    Epoch epoch = 0;
-    Digest seed;
-    bool operator==(const Basis&) const = default;
-  };
+  using Basis = Shelf::Basis;
 
   // Nothing unless the roster names this process, and has the ring.
   std::optional<Basis> basis() const;
   void found();
+  void note_joiners(const Seating& seating);
 
   const SeatContext& context_;
   const wire::ArcName arc_;

@@ -8,6 +8,8 @@
 namespace lh {
 namespace {
 
+constexpr Duration kLongestLeave = 3s;
+
 // LMDB's pages are about half full at worst, and catching up may take a store past its limit.
 std::size_t file_limit(std::uint64_t storage_limit) {
   constexpr std::uint64_t kMebibyte = std::uint64_t{1} << 20;
@@ -58,6 +60,17 @@ void DirectoryServer::restart(const Incarnation& incarnation) {
 }
 
 DirectoryServer::~DirectoryServer() = default;
+
+void DirectoryServer::leave(const Task& done) {
+  leaving_.start(kLongestLeave, done);
+  state_->directory.leave([this, done] {
+    if (leaving_.running()) leaving_.start(0s, done);
+  });
+}
+
+std::optional<Incarnation> DirectoryServer::predecessor() const {
+  return state_->directory.predecessor();
+}
 
 void DirectoryServer::handle(ByteSpan request, std::function<void(Bytes)> reply) {
   state_->directory.handle(request, std::move(reply));

@@ -27,8 +27,12 @@ class DirectoryServer {
   DirectoryServer(Loop& loop, Links& links, RosterView& roster, const Options& options);
   ~DirectoryServer();
 
-  // As if the relay had started again: it is unsure of every arc, and owed replies never come.
+  // As if the relay had started again: owed replies never come.
   void restart(const Incarnation& incarnation);
+
+  // See Directory. `done` comes within a few seconds, even if the disk hangs.
+  void leave(const Task& done);
+  std::optional<Incarnation> predecessor() const;
 
   // The body of a ToDirectory. `reply` runs once with at most kMostRiding bytes, never inside this
   // call, unless the server is destroyed first. Any request is harmless twice.
@@ -50,6 +54,7 @@ class DirectoryServer {
   RosterView& roster_;
   Options options_;
   std::unique_ptr<State> state_;
+  Timer leaving_{loop_};
 };
 
 }  // namespace lh

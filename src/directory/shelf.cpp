@@ -13,6 +13,8 @@ constexpr std::size_t kMostErasedAtOnce = 4096;
 
 // The marks come first, and then the descriptors, oldest period first.
 constexpr ByteArray<1> kMarksKey{0};
+constexpr ByteArray<2> kJoinersKey{0, 1};
+constexpr ByteArray<2> kFarewellKey{0, 2};
 constexpr ByteArray<1> kDescriptorKeys{1};
 
 struct RecordKey {
@@ -24,6 +26,12 @@ struct RecordKey {
 
 Bytes record_key(const wire::ArcName& arc, const BlindedKey& key) {
   return wire::encode(RecordKey{.arc = arc, .key = key});
+}
+
+template <class Value>
+std::optional<Value> stored(Store& store, ByteSpan key) {
+  const auto bytes = store.get(key);
+  return bytes ? wire::decode<Value>(*bytes) : std::nullopt;
 }
 
 // A record is a descriptor, which was checked before it was stored, and then its term. Release
@@ -46,10 +54,13 @@ Shelf::Held unpack(ByteSpan record) {
 }  // namespace
 
 Shelf::Shelf(Scheduler& scheduler, Store& store, std::uint64_t limit, Incarnation incarnation)
-    : scheduler_(scheduler), store_(store), limit_(limit), flush_(scheduler) {
-  if (const auto saved = store_.get(kMarksKey)) {
-    marks_ = wire::decode<Marks>(*saved).value_or(Marks{});
-  }
+    : scheduler_(scheduler),
+      store_(store),
+      limit_(limit),
+      marks_(stored<Marks>(store, kMarksKey).value_or(Marks{})),
+      joiners_(stored<std::vector<Joiner>>(store, kJoinersKey).value_or(std::vector<Joiner>{})),
+      inherited_(stored<Farewell>(store, kFarewellKey)),
+      flush_(scheduler) {
   auto& incarnations = marks_.incarnations;
   incarnations.insert(incarnations.begin(), incarnation);
   incarnations.resize(std::min(incarnations.size(), kIncarnationsKept));
@@ -103,12 +114,23 @@ bool Shelf::records(Incarnation incarnation) const {
   return std::ranges::find(marks_.incarnations, incarnation) != marks_.incarnations.end();
 }
 
+void Shelf::note_joiner(const Joiner& joiner) {
+  const auto known = std::ranges::find_if(
+      joiners_, [&](const Joiner& it) { return it.arc == joiner.arc && it.seat == joiner.seat; });
+  if (known != joiners_.end() && known->height >= joiner.height) return;
+  (known != joiners_.end() ? *known : joiners_.emplace_back()) = joiner;
+  ++joiners_noted_;
+  marks_unsaved_ = true;
+  flush_soon();
+}
+
 void Shelf::tidy(Period oldest, Period oldest_derived) {
   if (oldest != oldest_ || oldest_derived != oldest_derived_) {
     oldest_ = oldest;
     oldest_derived_ = oldest_derived;
     may_have_expired_ = true;
     std::erase_if(marks_.arcs, [&](const ArcMark& mark) { return mark.arc.ring.period < oldest; });
+    std::erase_if(joiners_, [&](const Joiner& it) { return it.arc.ring.period < oldest; });
   }
   if (may_have_expired_ || marks_unsaved_) flush_soon();
 }
@@ -118,7 +140,8 @@ void Shelf::flush_soon() {
 }
 
 void Shelf::flush() {
-  Batch& batch = committing_.emplace(Batch{{}, std::exchange(waiting_, {}), used_, count_});
+  Batch& batch =
+      committing_.emplace(Batch{{}, std::exchange(waiting_, {}), used_, count_, joiners_noted_});
   if (may_have_expired_) add_expired(batch);
   for (Write& write : batch.writes) {
     for (Item& item : write.items) add_item(batch, write, item);
@@ -126,6 +149,10 @@ void Shelf::flush() {
   }
   if (std::exchange(marks_unsaved_, false)) {
     batch.changes[copy_of(kMarksKey)] = wire::encode(marks_);
+    batch.changes[copy_of(kJoinersKey)] = wire::encode(joiners_);
+  }
+  if (const auto farewell = std::exchange(farewell_, std::nullopt)) {
+    batch.changes[copy_of(kFarewellKey)] = wire::encode(*farewell);
   }
   if (batch.changes.empty() && store_.readable()) return finish(std::nullopt);
   std::vector<Store::Change> changes;
@@ -189,6 +216,7 @@ void Shelf::finish(const std::optional<std::string>& failure) {
     used_ = batch.used;
     count_ = batch.count;
   }
+  if (!failure) joiners_saved_ = batch.joiners_noted;
   if (!failure || !failure_)
     failing_since_ = failure ? std::optional(scheduler_.now()) : std::nullopt;
   failure_ = failure;

@@ -27,6 +27,37 @@ class Shelf {
     BlindedKey key;
     Held held;
   };
+  // The last to begin joining in one seat, of those that this disk has heard of.
+  struct Joiner {
+    wire::ArcName arc;
+    std::uint8_t seat = 0;
+    NodeId id;
+    Height height = 0;
+    LH_FIELDS(arc, seat, id, height)
+  };
+  // What a seat is sure for. A recovery entry may leave out entries that gave the arc other marks,
+  // or its period another ring.
+  struct Basis {
+    Height naming = 0;
+    Epoch epoch = 0;
+    Digest seed;
+    LH_FIELDS(naming, epoch, seed)
+    bool operator==(const Basis&) const = default;
+  };
+  // What a seat knew of itself.
+  struct Legacy {
+    wire::ArcName arc;
+    std::optional<Basis> sure_for;
+    std::optional<Generation> copied_at;
+    LH_FIELDS(arc, sure_for, copied_at)
+  };
+  // That incarnation has ended, and a disk with this has all that it stored. This stays true of any
+  // copy, however old: only the roster can say whether another has been named since.
+  struct Farewell {
+    Incarnation incarnation;
+    std::vector<Legacy> seats;
+    LH_FIELDS(incarnation, seats)
+  };
   enum class Source : std::uint8_t { kService, kSeat };
   // Gets nothing once the marks, and each item or one no lower, are on the disk.
   using Written = std::function<void(std::optional<wire::Declined>)>;
@@ -48,6 +79,17 @@ class Shelf {
   void set_once_sure(const wire::ArcName& arc);
   // Whether this disk served in that incarnation, one of the last few.
   bool records(Incarnation incarnation) const;
+
+  const std::vector<Joiner>& joiners() const { return joiners_; }
+  // It is kept unless a later one is known in that seat.
+  void note_joiner(const Joiner& joiner);
+  // Whether one is on its way to a disk that takes writes.
+  bool saving_joiners() const { return joiners_saved_ != joiners_noted_ && !failure_; }
+
+  // The farewell that the disk had at the start.
+  const std::optional<Farewell>& inherited() const { return inherited_; }
+  // It reaches the disk with the next write, if that succeeds.
+  void set_farewell(Farewell farewell) { farewell_ = std::move(farewell); }
 
   // Erases the periods before `oldest`, and the derived rings before `oldest_derived`. It also
   // tries again to save marks that could not be saved.
@@ -86,6 +128,7 @@ class Shelf {
     std::vector<Write> writes;
     std::uint64_t used = 0;
     std::size_t count = 0;
+    std::uint64_t joiners_noted = 0;
   };
 
   void recount();
@@ -102,6 +145,12 @@ class Shelf {
   std::size_t count_ = 0;
   Marks marks_;
   bool marks_unsaved_ = true;
+  std::vector<Joiner> joiners_;
+  // Counts of the changes to those.
+  std::uint64_t joiners_noted_ = 0;
+  std::uint64_t joiners_saved_ = 0;
+  std::optional<Farewell> inherited_;
+  std::optional<Farewell> farewell_;
   Period oldest_{};
   Period oldest_derived_{};
   bool may_have_expired_ = false;

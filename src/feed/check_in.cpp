@@ -91,7 +91,8 @@ void CheckIn::set_handshake_key(const DhPublic& key) {
                       .handshake_key = key,
                       .incarnation = options_.incarnation,
                       .version = software_version(),
-                      .bandwidth = static_cast<std::uint32_t>(kilobytes)},
+                      .bandwidth = static_cast<std::uint32_t>(kilobytes),
+                      .predecessor = options_.predecessor},
                      options_.family);
   enrolment_.contact = copy_of(bytes_of(options_.contact));
   for (const auto& contact : contacts_) {
@@ -99,7 +100,9 @@ void CheckIn::set_handshake_key(const DhPublic& key) {
   }
 }
 
-void CheckIn::set_incarnation(const Incarnation& incarnation) {
+void CheckIn::set_incarnation(const Incarnation& incarnation,
+                              const std::optional<Incarnation>& predecessor) {
+  options_.predecessor = predecessor;
   options_.incarnation = incarnation;
   set_handshake_key(DhPublic(enrolment_.description.handshake_key));
 }

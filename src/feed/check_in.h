@@ -16,6 +16,8 @@ class CheckIn {
     std::vector<Endpoint> addresses;
     DhPublic handshake_key;
     Incarnation incarnation;
+    // See wire::Description.
+    std::optional<Incarnation> predecessor;
     // Bytes a second; 0 to declare none.
     std::uint64_t bandwidth = 0;
     // A name that the operator's relays share, or empty. Only those who know it can use it.
@@ -31,7 +33,8 @@ class CheckIn {
 
   // Go on accepting the old key for a few minutes: clients learn of the new one lazily.
   void set_handshake_key(const DhPublic& key);
-  void set_incarnation(const Incarnation& incarnation);
+  void set_incarnation(const Incarnation& incarnation,
+                       const std::optional<Incarnation>& predecessor);
   void move(const Endpoint& from, const Endpoint& to);
 
   // Beats without waiting, since a service may be waiting for a mark.

@@ -39,6 +39,7 @@ Relay::Relay(Loop& loop, const Options& options)
                  .addresses = options.advertise,
                  .handshake_key = keys_.current(),
                  .incarnation = incarnation_,
+                 .predecessor = directory_.predecessor(),
                  .bandwidth = options.bandwidth,
                  .family = options.family,
                  .contact = options.contact,
@@ -66,7 +67,7 @@ std::optional<Listing> Relay::listing_of(const NodeId& id) const {
 void Relay::reincarnate() {
   incarnation_ = random_.draw<Incarnation>();
   directory_.restart(incarnation_);
-  check_in_.set_incarnation(incarnation_);
+  check_in_.set_incarnation(incarnation_, directory_.predecessor());
 }
 
 // A probe that fails closes the link, and with it the circuits that wait on a frozen relay.

@@ -39,6 +39,8 @@ class Relay {
   Json status() const;
   // Advertises another address in place of one.
   void move(const Endpoint& from, const Endpoint& to) { check_in_.move(from, to); }
+  // Before a clean stop. See DirectoryServer::leave.
+  void leave(const Task& done) { directory_.leave(done); }
 
  private:
   std::optional<Listing> listing_of(const NodeId& id) const;

@@ -35,6 +35,12 @@ void list_relay(RosterEdit& edit, RelayInfo relay) {
   put(edit.state.relays, relay);
 }
 
+void note_carried(RosterState& state, const MotionId& motion) {
+  std::erase_if(state.carried, [&](const Carried& it) { return it.motion == motion; });
+  if (state.carried.size() >= kMostCarried) state.carried.erase(state.carried.begin());
+  state.carried.push_back({motion, state.height});
+}
+
 void change_ring(RosterEdit& edit, Period period, const std::function<Ring(const Ring&)>& change) {
   const auto ring = std::ranges::find(edit.rings, period, &Ring::period);
   if (ring != edit.rings.end()) *ring = std::make_shared<Ring>(change(**ring));
@@ -94,6 +100,11 @@ void RosterEdit::apply(const wire::Change& change) {
         RelayInfo* relay = find_by_id(state.relays, mark.id);
         if (relay != nullptr && relay->up()) relay->down_since = state.time;
       },
+      [&](const wire::Succession& succession) {
+        RelayInfo* relay = find_by_id(state.relays, succession.id);
+        if (relay != nullptr) relay->incarnation = succession.heir;
+      },
+      [&](const MotionId& motion) { note_carried(state, motion); },
       [&](const wire::DropRelay& relay) { drop(state.relays, relay.id); },
       [&](const wire::BeginDraw& draw) {
         state.draw = Draw{state.height, draw.periods, draw.commitments, directories()};

@@ -1,6 +1,5 @@
 #include "roster/format2.h"
 
-#include "roster/edit.h"
 #include "wire/codec.h"
 
 namespace lh::format2 {
@@ -28,6 +27,19 @@ struct RingRecord {
   LH_FIELDS(period, announced, seed, members, removed, height, seats)
 };
 
+struct RosterState {
+  Height height = 0;
+  WallTime time{};
+  Parameters parameters;
+  std::vector<AuthorityCard> authorities;
+  std::vector<RelayInfo> relays;
+  std::vector<Ruling> rulings;
+  RelayAdmission admission{};
+  std::optional<Draw> draw;
+  std::optional<WallTime> recovered;
+  LH_FIELDS(height, time, parameters, authorities, relays, rulings, admission, draw, recovered)
+};
+
 struct Snapshot {
   RosterState state;
   std::vector<RingRecord> rings;
@@ -39,10 +51,13 @@ struct Snapshot {
 std::optional<wire::Snapshot> open_snapshot(ByteSpan snapshot, const Digest& result) {
   const auto old = wire::decode<Snapshot>(snapshot);
   if (!old) return std::nullopt;
-  wire::Snapshot migrated{old->state};
-  std::vector<Digest> digests;
+  const RosterState& state = old->state;
+  wire::Snapshot migrated{{state.height, state.time, state.parameters, state.authorities,
+                           state.relays, state.rulings, state.admission, state.draw,
+                           state.recovered}};
+  Bytes digests;
   for (const RingRecord& ring : old->rings) {
-    digests.push_back(hash("ring", {wire::encode(ring)}));
+    append(digests, hash("ring", {wire::encode(ring)}).bytes);
     migrated.rings.push_back(
         {ring.period, ring.announced, ring.seed, ring.members, ring.removed, ring.height});
     for (const SeatRecord& seat : ring.seats) {
@@ -50,7 +65,7 @@ std::optional<wire::Snapshot> open_snapshot(ByteSpan snapshot, const Digest& res
           {seat.arc, seat.seat, seat.mark, seat.proven, seat.joined});
     }
   }
-  if (digest_of(old->state, digests) != result) return std::nullopt;
+  if (hash("roster", {wire::encode(state), digests}) != result) return std::nullopt;
   return migrated;
 }
 

@@ -93,6 +93,7 @@ class RosterView {
     if (chain_->rank() != stored_rank_) write_soon();
   }
   Height stored_rank() const { return stored_rank_; }
+  bool store_failed() const { return file_ && file_->failure(); }
 
   // For simulations: takes a roster on trust. `update_from` does not know of it.
   void assume(RosterPtr roster);

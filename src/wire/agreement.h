@@ -126,11 +126,14 @@ struct Status {
   // It has no record of votes that fits its roster, so it votes for nothing, and is no witness.
   bool rejoining = false;
   // Nothing keeps it from voting for a good entry: not its record, its disk or its clock.
+  // One that is not yet a member speaks of its disk and its clock.
   bool fit = false;
+  // The authorities that it hears, with the lowest bit for the first.
+  std::uint16_t hears = 0;
   // Drawn at each start, and the last one heard from the receiver, which shows that this is fresh.
   Nonce nonce;
   Nonce echo;
-  LH_FIELDS(version, software, progress, rank, head, rejoining, fit, nonce, echo)
+  LH_FIELDS(version, software, progress, rank, head, rejoining, fit, hears, nonce, echo)
 };
 
 // An encoded Update, for an authority that is behind.
@@ -139,6 +142,7 @@ struct CatchUp {
   LH_FIELDS(update)
 };
 
-using AgreementMessage = std::variant<Status, SignedReport, Proposal, Vote, CatchUp>;
+// A card goes only to a founder that has been voted out: see authority/signposts.h.
+using AgreementMessage = std::variant<Status, SignedReport, Proposal, Vote, CatchUp, AuthorityCard>;
 
 }  // namespace lh::wire

@@ -10,6 +10,12 @@ struct MarkDown {
   LH_FIELDS(id)
   auto operator<=>(const MarkDown&) const = default;
 };
+// The relay's listed incarnation has ended, and this one takes over its naming with its disk.
+struct Succession {
+  NodeId id;
+  Incarnation heir;
+  LH_FIELDS(id, heir)
+};
 struct DropRelay {
   NodeId id;
   LH_FIELDS(id)
@@ -54,10 +60,11 @@ struct SetAdmission {
   auto operator<=>(const SetAdmission&) const = default;
 };
 
-// A RelayInfo or a Ruling adds or replaces the one with its id.
-using Change =
-    std::variant<RelayInfo, MarkDown, DropRelay, BeginDraw, EndDraw, RemoveMembers, DropRing,
-                 SetAuthorities, Ruling, SetAdmission, MarkSeats, ReplaceSeats>;
+// A RelayInfo or a Ruling adds or replaces the one with its id. A MotionId says that it was
+// carried.
+using Change = std::variant<RelayInfo, MarkDown, DropRelay, BeginDraw, EndDraw, RemoveMembers,
+                            DropRing, SetAuthorities, Ruling, SetAdmission, MarkSeats, ReplaceSeats,
+                            Succession, MotionId>;
 
 // Headers, ballots, certificates and handovers keep one layout in every format, since a handover
 // of any age must still verify.

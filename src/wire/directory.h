@@ -171,7 +171,9 @@ struct CatchUpReply {
   std::vector<Copied> descriptors;
   // Where the next page starts, if there is one.
   std::optional<BlindedKey> next;
-  LH_FIELDS(standing, once_sure, descriptors, next)
+  // The seats that it has seen go to others, in entries that a recovery entry left out.
+  SeatSet superseded = 0;
+  LH_FIELDS(standing, once_sure, descriptors, next, superseded)
 };
 // A descriptor that is forwarded is answered with a DirectoryReply, as if its service had sent it.
 using PeerRequest = std::variant<CatchUpRequest, PutDescriptor>;

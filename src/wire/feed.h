@@ -41,7 +41,9 @@ struct Description {
   // In kB/s; 0 if it declares none.
   std::uint32_t bandwidth = 0;
   Family family;
-  LH_FIELDS(id, addresses, handshake_key, incarnation, version, bandwidth, family)
+  // An incarnation that has ended, and whose last disk this one has.
+  std::optional<Incarnation> predecessor;
+  LH_FIELDS(id, addresses, handshake_key, incarnation, version, bandwidth, family, predecessor)
   auto operator<=>(const Description&) const = default;
 };
 

@@ -15,6 +15,7 @@ namespace lh {
 inline constexpr std::uint8_t kRosterVersion = 3;
 inline constexpr std::size_t kMostRelays = 8192;
 inline constexpr std::size_t kMostAuthorities = 16;
+inline constexpr std::size_t kMostCarried = 4096;
 // The longest encoded wire::Update.
 inline constexpr std::size_t kLongestUpdate = std::size_t{6} << 20;
 
@@ -98,7 +99,8 @@ struct RelayInfo {
   bool directory = false;
   WallTime listed{};
   std::optional<WallTime> down_since;
-  // The height at which the roster took this incarnation. Applying an entry sets it.
+  // The height at which the roster took this incarnation, or the first of those that it has
+  // succeeded. Applying an entry sets it.
   Height named = 0;
   LH_FIELDS(id, addresses, handshake_key, incarnation, version, weight, kin, colour, relay_class,
             meeting_point, guard, directory, listed, down_since, named)
@@ -203,6 +205,16 @@ struct Draw {
 // Which relays the authorities list.
 enum class RelayAdmission : std::uint8_t { kCapped, kApprovedOnly, kAll, kMaxValue = kAll };
 
+// The start of a motion's digest.
+using MotionId = Tagged<struct MotionRole, 8>;
+
+// When a motion was last carried.
+struct Carried {
+  MotionId motion;
+  Height height = 0;
+  LH_FIELDS(motion, height)
+};
+
 // All of a roster but its rings.
 struct RosterState {
   Height height = 0;
@@ -216,7 +228,10 @@ struct RosterState {
   std::optional<Draw> draw;
   // The time of the last recovery entry.
   std::optional<WallTime> recovered;
-  LH_FIELDS(height, time, parameters, authorities, relays, rulings, admission, draw, recovered)
+  // The last kMostCarried, oldest first, for authorities that were away.
+  std::vector<Carried> carried;
+  LH_FIELDS(height, time, parameters, authorities, relays, rulings, admission, draw, recovered,
+            carried)
 };
 
 // A mark that a sure seat asks for: kBehind for another seat, or a step back for itself. kBehind

@@ -3,11 +3,14 @@
 import os
 import resource
 import shutil
+import subprocess
 import time
 from pathlib import Path
 
 import pytest
 from harness import eventually, known_issue, promised, run, wrong_by
+from harness.enclosed import needs_root, open_folder, program_as
+from harness.machines import Internet
 from harness.release import Release
 from test_machine_faults import delay_syncs
 from test_recovery import assert_stays_at, recovery, seen_by, trouble, vote, wait_until_well
@@ -230,19 +233,18 @@ def test_a_draft_that_cannot_be_read_is_not_called_damaged(lab, network):
     assert "Is a directory" in said
 
 
-@known_issue
 def test_a_vote_that_was_carried_in_its_absence_does_not_count_again(lab):
     network = lab.network(relays=12)
     away, *others = network.authorities()
     vote([away], "bar", "ab" * 32)
+    vote([away], "bar", "cd" * 32)
     network.stop(away)
     for motion, barred in (("bar", ["ab" * 32]), ("unbar", [])):
         vote(others, motion, "ab" * 32)
         eventually(lambda: all(seen_by(each)["barred"] == barred for each in others), "the ruling")
     network.start(away)
     wait_until_well(away)
-    with promised():
-        assert seen_by(away)["waiting"] == []
+    assert len(seen_by(away)["waiting"]) == 1 and "cd" * 4 in seen_by(away)["waiting"][0]
 
 
 @known_issue
@@ -266,3 +268,84 @@ def test_the_roster_goes_on_after_an_upgrade_from_0_1_0_in_the_middle_of_a_vote(
     assert height(authorities[0]) == release.facts["height"]
     with promised():
         await_entries(authorities[0], 1, seconds=25)
+
+
+def test_a_retired_founder_with_only_its_key_lets_new_nodes_in(lab):
+    network = lab.network(relays=12, authorities=1)
+    (founder,) = network.authorities()
+    folder, command = newcomer(lab, network)
+    heir = lab.daemon(*command, folder=folder)
+    vote([founder], "replace", founder.id, folder / "card")
+    eventually(lambda: heir.status().get("healthy"), "the heir to vote")
+    eventually(lambda: founder.status()["relays_heard"] == 0, "the relays to leave it")
+    network.stop(founder)
+    founder.empty_state()
+    network.start(founder)
+    eventually(lambda: height(founder) > 0, "it to get the roster")
+    lab.client(network)
+
+
+@pytest.mark.parametrize("fault", ["clock", "disk"])
+def test_a_newcomer_that_could_not_vote_is_not_voted_in(lab, fault):
+    network = lab.network(relays=12, authorities=1)
+    (founder,) = network.authorities()
+    folder, command = newcomer(lab, network)
+    new = lab.daemon(*command, folder=folder, env=wrong_by(300 if fault == "clock" else 0))
+    eventually(lambda: new.status().get("height"), "it to follow")
+    if fault == "disk":
+        resource.prlimit(new.pid, resource.RLIMIT_FSIZE, (0, resource.RLIM_INFINITY))
+        for relay in network.relays()[:3]:
+            vote([founder], "approve", relay.id)
+            await_entries(new, 1)
+    vote([founder], "add", folder / "card")
+    eventually(lambda: "could not vote" in str(seen_by(founder)["held"]), "the vote to be held")
+    assert len(seen_by(founder)["authorities"]) == 1
+
+
+def test_a_network_whose_relays_all_die_at_once_is_not_usable(lab):
+    network = lab.network(relays=12, authorities=1)
+    (authority,) = network.authorities()
+    network.kill(*network.relays())
+    eventually(lambda: not seen_by(authority)["usable"], "it to say so")
+    assert authority.status()["relays_up"] > 0
+    assert seen_by(authority)["authorities"][0]["voting"]
+
+
+@needs_root
+def test_root_can_hand_a_recovery_entry_to_another_users_authority(lab):
+    network = lab.network(relays=12, authorities=1)
+    (authority,) = network.authorities()
+    network.stop(authority)
+    home = open_folder(lab)
+    shutil.copytree(authority.state / "keys", home / "state/keys")
+    shutil.copy(network.file, home)
+    subprocess.run(["chown", "-R", "4001:4001", home], check=True)
+    prefix = program_as(4001, home)
+    lost = lab.daemon(
+        "authority", "--network", home / network.file.name, folder=home, prefix=prefix
+    )
+    eventually(lambda: lost.status().get("relays_heard") == 12, "the relays to bring the roster")
+    file = lab.folder("operator") / "draft"
+    eventually(lambda: recovery("draft", lost, file, status=None).returncode == 0, "a draft")
+    assert "is recovered" in recovery("sign", lost, file).stdout
+
+
+def test_a_restart_is_not_safe_while_two_others_cannot_talk(lab):
+    internet = Internet(lab)
+    places = [(*internet.machine(v6=False)[:2], lab.folder("authority")) for _ in range(4)]
+    for _, address, home in places:
+        (home / "card").write_text(card_of(home / "state", f"{address}:9400"))
+    file = lab.folder("founders") / "network.toml"
+    file.write_text(run("network", "create", *(home / "card" for *_, home in places)).stdout)
+    (parted, _, _), (_, other, _) = places[:2]
+    parted.shell(f"ip route add prohibit {other}")
+    authorities = [
+        lab.daemon("authority", "--network", file, folder=home, prefix=machine.prefix)
+        for machine, _, home in places
+    ]
+    watcher = authorities[-1]
+    eventually(lambda: watcher.status().get("height"), "an entry")
+    eventually(lambda: all(row["voting"] for row in seen_by(watcher)["authorities"]), "all to vote")
+    assert not seen_by(watcher)["restart"]["safe"]
+    parted.shell(f"ip route del prohibit {other}")
+    eventually(lambda: seen_by(watcher)["restart"]["safe"], "the two to hear each other")

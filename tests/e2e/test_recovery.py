@@ -178,6 +178,8 @@ def test_a_recovery_entry_brings_back_time_that_a_quorum_ran_ahead(lab):
     network = lab.network(relays=12)
     host, client = lab.host(network, {80: lab.site(PAGE)}), lab.client(network)
     address = host.address
+    for _ in range(6):
+        owed = eventually(lambda: host.ask("publish").get("revision"), "an acknowledgement")
     *wrong, right = authorities = network.authorities()
     network.stop(*wrong)
     names = [each.name for each in wrong]
@@ -198,6 +200,7 @@ def test_a_recovery_entry_brings_back_time_that_a_quorum_ran_ahead(lab):
     recover_by_the_guide(lab, wrong)
     wait_until_well(*authorities, *network.relays(), host, client)
     assert not right.status()["clock"]
+    assert eventually(lambda: client.ask("fetch", address).get("revision"), "a quorum") >= owed
     assert_a_new_revision_is_fetched(host, client)
     eventually(lambda: client.curl(f"http://{address}/").stdout == b"hello", "a visit")
     wait_until_well(wary)

@@ -338,7 +338,6 @@ def test_seats_that_all_come_back_from_old_copies_give_no_old_revision(lab):
         assert fetched >= arc.acknowledged["revision"]
 
 
-@known_issue
 def test_an_arc_whose_seats_move_to_new_ports_goes_on_acknowledging(lab):
     arc = Arc(lab)
     arc.network.stop(*arc.seats[:3])
@@ -347,5 +346,15 @@ def test_an_arc_whose_seats_move_to_new_ports_goes_on_acknowledging(lab):
         flags = ["--network", arc.network.file, "--listen", f"127.0.0.1:{lab.port()}"]
         moved.append(lab.daemon("relay", *flags, folder=arc.copy_state(seat)))
     eventually(lambda: all((arc.seat_of(each) or {}).get("sure") for each in moved), "the moves")
-    with promised():
-        arc.publish()
+    arc.publish()
+
+
+def test_the_only_live_holder_of_a_revision_is_stopped_and_started(lab):
+    arc = Arc(lab)
+    a, b, c, d, e = arc.seats
+    arc.network.kill(d, e)
+    arc.end_service()
+    arc.network.kill(a, b)
+    arc.network.stop(c)
+    arc.network.start(c, d, e)
+    arc.expect_descriptor()

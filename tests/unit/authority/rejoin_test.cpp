@@ -1,5 +1,6 @@
 #include "authority/rejoin.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace lh {
@@ -23,6 +24,16 @@ TEST_F(Rejoining, TwoRecordsAreNotEnoughWhileTheThirdIsSilent) {
   EXPECT_EQ(at(6), Verdict::kWait);
   rejoin_.hear(others_[2], {5}, false);
   EXPECT_EQ(at(6), Verdict::kFree);
+}
+
+// A known issue: the promise is expected to fail.
+TEST_F(Rejoining, TwoEmptyDisksBesideALiarCanVoteTwice) {
+  // This one, the second and the third signed entry 6. The second denies it.
+  rejoin_.hear(others_[0], {5}, true);
+  rejoin_.hear(others_[1], {5}, true);
+  rejoin_.hear(others_[2], {5}, false);
+  const Verdict verdict = at(6);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(verdict, Verdict::kFree), "verdict");
 }
 
 TEST_F(Rejoining, AWitnessCountsFromWhereItFirstHadItsRecord) {

@@ -3,6 +3,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "story.h"
+#include "wire/codec.h"
 
 namespace lh {
 namespace {
@@ -249,8 +250,7 @@ TEST_F(Outages, NorDoesOneThatLeavesOutAReplacementToo) {
   EXPECT_EQ(fetched(), 2U);
 }
 
-// A known issue: the promise is expected to fail.
-TEST_F(Outages, AFetchCanBeOldIfARecoveryLeavesOutAReplacementAndTheHoldersAreDown) {
+TEST_F(Outages, AFetchFailsIfARecoveryLeavesOutAReplacementAndTheHoldersAreDown) {
   const std::size_t founded = newest();
   replace(a);
   settle();
@@ -260,8 +260,179 @@ TEST_F(Outages, AFetchCanBeOldIfARecoveryLeavesOutAReplacementAndTheHoldersAreDo
   kill_all({b, c});
   recover(founded);
   for (const Node dead : {b, c}) mark_down(dead, scheduler.wall());
+  restart_intact({a, d, e});
   cut_off({});
   settle();
+  EXPECT_EQ(fetched(), 0U);
+  restart_intact({b});
+  settle();
+  EXPECT_EQ(fetched(), 2U);
+}
+
+TEST_F(Outages, AndIfEverySeatThatItKnowsHadBeenReplaced) {
+  const std::size_t founded = newest();
+  for (const Node seat : {a, b, c, d, e}) {
+    replace(seat);
+    settle();
+  }
+  ASSERT_TRUE(publishes());
+  kill_service();
+  kill_all(seats());
+  recover(founded);
+  settle();
+  EXPECT_EQ(fetched(), 0U);
+}
+
+TEST_F(Outages, AndIfItLeavesOutMarksAndTheLiveHolderHasLostItsDisk) {
+  const std::size_t unmarked = newest();
+  cut_off({d, e});
+  ASSERT_TRUE(publishes());
+  kill_service();
+  kill_all({a, b, c});
+  recover(unmarked);
+  for (const Node dead : {a, b}) mark_down(dead, scheduler.wall());
+  restart_with(c, {});
+  cut_off({});
+  settle();
+  EXPECT_EQ(fetched(), 0U);
+}
+
+// A known issue: the promise is expected to fail.
+TEST_F(Outages, AFetchCanBeOldIfARecoveryLeavesOutMarksAndTheLiveHolderHasAnOldDisk) {
+  const std::size_t unmarked = newest();
+  const Disk old = disk(c);
+  cut_off({d, e});
+  ASSERT_TRUE(publishes());
+  kill_service();
+  kill_all({a, b, c});
+  recover(unmarked);
+  for (const Node dead : {a, b}) mark_down(dead, scheduler.wall());
+  restart_with(c, old);
+  cut_off({});
+  settle();
+  const auto revision = fetched();
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(revision, 1U), "revision");
+  EXPECT_NE(std::exchange(broken, ""), "");
+}
+
+TEST_F(Outages, AReplacementThatARecoveryKeepsCostsNothing) {
+  replace(a);
+  settle();
+  ASSERT_TRUE(publishes());
+  kill_service();
+  kill(b);
+  kill(c);
+  recover(newest());
+  settle();
+  EXPECT_EQ(fetched(), 2U);
+}
+
+TEST_F(Outages, ASeatThatCannotBeReadDoesNotHoldUpARecovery) {
+  kill_service();
+  disk(e).unreadable = true;
+  recover(newest());
+  settle();
+  EXPECT_EQ(fetched(), 1U);
+}
+
+TEST_F(Outages, ARingThatIsDrawnAgainGivesNoOldRevision) {
+  const std::size_t undrawn = newest();
+  const Period coming = next(period());
+  announce(coming);
+  run_signed(calendar().start(coming) - scheduler.wall() + 1min);
+  ASSERT_TRUE(publishes());
+  kill_service();
+  recover(undrawn);
+  announce(coming);
+  run_signed(10s);
+  const Bytes replay = wire::encode<wire::DirectoryRequest>(wire::PutDescriptor{
+      false, seal_descriptor(identity.public_key(), delegation(coming), 1, {}, {}, random)});
+  for (const Node seat : seats()) directory(seat)->handle(replay, [](const auto&) {});
+  run(1s);
+  const Seen& seen = fetch();
+  EXPECT_TRUE(outcome(seen) == Outcome::kNoQuorum || seen.result->later_unknown);
+  EXPECT_TRUE(publishes());
+  EXPECT_EQ(fetched(), acknowledged(coming));
+}
+
+TEST(Recoveries, GiveNoOldRevisionWhateverTheyLeaveOut) {
+  std::size_t found = 0;
+  for (std::uint64_t seed = 0; seed < 40; ++seed) {
+    Story story;
+    Random random(seed);
+    const auto some = [&](std::size_t count) {
+      auto seats = story.seats();
+      std::ranges::shuffle(seats, random);
+      seats.resize(count);
+      return seats;
+    };
+    const std::size_t founded = story.newest();
+    for (int i = 0; i < 3; ++i) {
+      if (random.below(3) > 0) story.remove(some(1).front());
+      story.cut_off(some(random.below(2)));
+      story.settle(3s);
+      story.cut_off(some(random.below(3)));
+      story.publishes();
+    }
+    story.kill_service();
+    story.recover(founded + random.below(story.newest() - founded + 1));
+    for (const World::Node seat : some(random.below(2))) story.restart_with(seat, {});
+    for (const World::Node seat : some(random.below(3))) story.kill(seat);
+    story.cut_off({});
+    story.settle();
+    found += story.fetched() > 0 ? 1 : 0;
+    EXPECT_EQ(story.broken, "") << seed;
+  }
+  EXPECT_GT(found, 10U);
+}
+
+TEST_F(Outages, TheOnlyLiveHolderServesAfterACleanRestart) {
+  kill_all({d, e});
+  ASSERT_TRUE(publishes());
+  kill_service();
+  kill_all({a, b});
+  stop(c);
+  restart_intact({c, d, e});
+  settle();
+  EXPECT_EQ(fetched(), 2U);
+}
+
+TEST_F(Outages, AFarewellIsWorthNothingOnceAnotherHasBeenNamed) {
+  stop(c);
+  const Disk old = disk(c);
+  restart_intact({c});
+  kill_all({d, e});
+  settle();
+  ASSERT_TRUE(publishes());
+  kill_service();
+  kill_all({a, b});
+  restart_with(c, old);
+  restart_intact({d, e});
+  settle();
+  EXPECT_EQ(fetched(), 0U);
+}
+
+TEST_F(Outages, ASeatCountsForNothingOnceItHasBegunToLeave) {
+  kill_service();
+  kill_all({d, e});
+  directory(c)->leave([] {});
+  settle();
+  EXPECT_EQ(fetched(), 0U);
+}
+
+// A known issue: the promise is expected to fail.
+TEST_F(Outages, AFetchCanBeOldIfASeatLies) {
+  const Disk old = disk(c);
+  cut_off({d, e});
+  ASSERT_TRUE(publishes());
+  kill_service();
+  kill_all({a, b});
+  // With the farewell of its last run, it passes off an old disk as the one that it had.
+  stop(c);
+  for (const auto& [key, value] : old.records) disk(c).records[key] = value;
+  restart_intact({c});
+  cut_off({});
+  run_signed(10s);
   const auto revision = fetched();
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(revision, 1U), "revision");
   EXPECT_NE(std::exchange(broken, ""), "");

@@ -284,6 +284,33 @@ TEST_F(RunsTwice, ARelayThatHasMovedCountsInFullOnceTheOthersHaveHeard) {
   EXPECT_TRUE(publishes());
 }
 
+TEST_F(RunsTwice, RelaysThatStopCleanlyMayAllMoveAtOnce) {
+  for (const Node seat : {a, b, c, d, e}) stop(seat);
+  for (const Node seat : {a, b, c, d, e}) copy(seat);
+  settle();
+  EXPECT_TRUE(publishes());
+}
+
+// A known issue: the promise is expected to fail.
+TEST_F(RunsTwice, AnArcCanStopAcknowledgingIfThreeSeatsCrashAndMove) {
+  kill_all({a, b, c});
+  for (const Node seat : {a, b, c}) copy(seat);
+  settle();
+  const bool acknowledged = publishes();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(acknowledged), "acknowledged");
+}
+
+TEST_F(RunsTwice, OnlyTheFirstCopyOfAStoppedRelayIsItsHeir) {
+  stop(a);
+  const Disk stopped = disk(a);
+  restart_intact({a});
+  settle();
+  cut_off({a, d, e, client});
+  restart_with(twin_of(a), stopped);
+  settle();
+  EXPECT_FALSE(publishes());
+}
+
 // A known issue: the promise is expected to fail.
 TEST_F(RunsTwice, AFetchCanBeOldIfTheCopyTookOverTheAddressToo) {
   address = [usual = address, this](Node process) { return usual(relay_of(process)); };

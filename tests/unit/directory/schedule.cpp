@@ -26,7 +26,8 @@ World::Options options_for(std::uint64_t seed) {
 
 }  // namespace
 
-Schedule::Schedule(std::uint64_t seed) : world_(options_for(seed)) {
+Schedule::Schedule(std::uint64_t seed, bool stopping)
+    : world_(options_for(seed)), stopping_(stopping) {
   keep_calendar();
   if (odds(16)) add_neighbours();
   loss_odds_ = 8 << world_.random.below(5);
@@ -159,6 +160,11 @@ bool Schedule::afford_loss(Node relay, bool old) {
 }
 
 void Schedule::act() {
+  if (stopping_ && odds(8)) {
+    if (!odds(4)) return stop_and_start(pick_seat());
+    for (const Node seat : world_.seats()) stop_and_start(seat);
+    return;
+  }
   if (odds(fault_odds_)) return break_relay();
   switch (world_.random.below(9)) {
     case 0:
@@ -295,6 +301,25 @@ void Schedule::restart(Node process) {
   // A relay stores its roster only now and then.
   const std::size_t known = world_.known(process);
   world_.restart(process, odds(2) ? known : world_.random.below(known + 1));
+  spread_to(process);
+}
+
+// On the same machine or another. The folder that it leaves may be restored later, or start too.
+void Schedule::stop_and_start(Node relay) {
+  const Node process = world_.holder(relay);
+  if (world_.directory(process) == nullptr) return;
+  // One that has not heard of its naming leaves no farewell.
+  if (!world_.sure(process, damages_.begin()->first) && !odds(16)) return;
+  world_.stop(process);
+  snapshots_[relay].push_back({world_.disk(process).records});
+  const bool moves = odds(2);
+  if (moves) {
+    forgotten_.erase(world_.twin_of(process));
+    spread_to(world_.copy(process));
+  }
+  if (moves && !(copying_ && odds(2))) return;
+  forgotten_.erase(process);
+  world_.restart(process, world_.random.below(world_.known(process) + 1));
   spread_to(process);
 }
 

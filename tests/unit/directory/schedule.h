@@ -9,7 +9,8 @@ namespace lh {
 // One random schedule: a storm of faults, and then a calm in which what is owed must be delivered.
 class Schedule {
  public:
-  explicit Schedule(std::uint64_t seed);
+  // With `stopping`, relays also stop cleanly, and move to other machines.
+  explicit Schedule(std::uint64_t seed, bool stopping = false);
 
   void run();
   World& world() { return world_; }
@@ -51,6 +52,7 @@ class Schedule {
   void deafen(std::size_t count);
   void break_relay();
   void restart(Node process);
+  void stop_and_start(Node relay);
   void remove(Node relay);
 
   void calm();
@@ -61,6 +63,7 @@ class Schedule {
   std::vector<Period> recoverable_periods() const;
 
   World world_;
+  const bool stopping_;
   Damages damages_;
   std::map<Node, std::vector<Disk>> snapshots_;
   // Other services' descriptors, which make the first arc several pages long.

@@ -121,7 +121,10 @@ void Schedule::demand_publishing() {
   const auto states = world_.roster().ring(period)->states(world_.arc(period).index);
   const auto proven = std::ranges::count(states, true, &SeatState::proven);
   held_up_ = proven < world_.options.k;
-  if (held_up_) return world_.check(world_.counts.takeovers > 0, "too few seats are proven");
+  // Only a copy that took over with no farewell, whose original may still run, excuses that.
+  const auto displaced = [this](Node relay) { return world_.displaced.contains(relay); };
+  if (held_up_)
+    return world_.check(std::ranges::any_of(seats, displaced), "too few seats are proven");
   const bool whole = world_.seats(SeatMark::kComplete).size() == seats.size();
   for (std::size_t i = 1; whole && i < world_.options.k; ++i)
     world_.crash(world_.holder(pick_seat()));

@@ -32,6 +32,7 @@ struct Totals {
     counts.fetches += world.counts.fetches;
     counts.marks += world.counts.marks;
     counts.takeovers += world.counts.takeovers;
+    counts.successions += world.counts.successions;
     held_up += schedule.held_up() ? 1 : 0;
     owed += schedule.owed() ? 1 : 0;
     owed_with_seats_dead += schedule.owed_with_seats_dead() ? 1 : 0;
@@ -39,14 +40,14 @@ struct Totals {
   }
 };
 
-Totals run_schedules() {
+Totals run_schedules(bool stopping) {
   Totals totals{setting("LH_SCHEDULES", 100)};
   std::atomic<std::uint64_t> next = setting("LH_FIRST_SEED", 0);
   const std::uint64_t end = next + totals.schedules;
   std::mutex mutex;
   const auto work = [&] {
     for (std::uint64_t seed = next++; seed < end; seed = next++) {
-      Schedule schedule(seed);
+      Schedule schedule(seed, stopping);
       schedule.run();
       const std::scoped_lock lock(mutex);
       totals.add(seed, schedule);
@@ -66,13 +67,20 @@ Totals run_schedules() {
 }
 
 TEST(Simulation, KeepsThePromises) {
-  const Totals totals = run_schedules();
+  const Totals totals = run_schedules(false);
   for (const auto& [seed, what] : totals.broken) ADD_FAILURE() << "seed " << seed << ": " << what;
   // Promises are easily kept by a directory that does nothing.
   EXPECT_GT(totals.counts.acknowledgements, totals.schedules);
   EXPECT_GT(totals.counts.fetches, totals.schedules);
   EXPECT_GT(totals.counts.marks, totals.schedules);
   EXPECT_GT(totals.owed_with_seats_dead, totals.schedules / 8);
+}
+
+TEST(Simulation, KeepsThePromisesAsRelaysStopAndMove) {
+  const Totals totals = run_schedules(true);
+  for (const auto& [seed, what] : totals.broken) ADD_FAILURE() << "seed " << seed << ": " << what;
+  EXPECT_GT(totals.counts.acknowledgements, totals.schedules);
+  EXPECT_GT(totals.counts.successions, totals.schedules);
 }
 
 // scripts/plant shows the same for each rule, by building the directory without it.

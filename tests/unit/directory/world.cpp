@@ -88,6 +88,14 @@ void World::crash(Node process) {
   machine.view.reset();
 }
 
+void World::stop(Node process) {
+  if (directory(process) == nullptr) return;
+  bool left = false;
+  directory(process)->leave([&] { left = true; });
+  while (!left) run(10ms);
+  crash(process);
+}
+
 void World::restart(Node process, std::size_t roster) {
   crash(process);
   nodes_[process].incarnation = random.draw<Incarnation>();

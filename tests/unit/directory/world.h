@@ -2,6 +2,7 @@
 
 #include <list>
 #include <map>
+#include <set>
 
 #include "authority/seat_marks.h"
 #include "directory/directory.h"
@@ -84,6 +85,8 @@ class World {
   // The relays. `restart` keeps the disk as it is, and begins with the given roster.
   void crash(Node process);
   void restart(Node process, std::size_t roster);
+  // As by SIGTERM.
+  void stop(Node process);
   // Starts the relay's other process, from a copy of this one's folder.
   Node copy(Node process);
   Node relay_of(Node process) const { return process > client ? process - client - 1 : process; }
@@ -163,8 +166,12 @@ class World {
     std::size_t acknowledgements = 0;
     std::size_t fetches = 0;
     std::size_t marks = 0;
+    // Those with no farewell from the process that they displaced.
     std::size_t takeovers = 0;
+    std::size_t successions = 0;
   } counts;
+  // The relays that such takeovers befell.
+  std::set<Node> displaced;
 
   ManualScheduler scheduler;
   Random random;
@@ -189,7 +196,7 @@ class World {
     std::unique_ptr<Directory> directory;
     // The authorities' view of a relay.
     Node holder = 0;
-    std::optional<std::pair<Node, Incarnation>> enrolled;
+    std::optional<std::pair<Node, wire::Description>> enrolled;
   };
   struct Host {
     std::unique_ptr<PublisherPool> pool;

@@ -1,4 +1,5 @@
 // The simulated authorities.
+#include "authority/listing.h"
 #include "roster/edit.h"
 #include "world.h"
 
@@ -73,10 +74,12 @@ void World::beat(Node process) {
   const Fate its = fate({process, process, Kind::kBeat});
   if (its.held || its.request_lost) return;
   after(its.there, [=, this, incarnation = nodes_[process].incarnation,
+                    predecessor = directory(process)->predecessor(),
                     requests = directory(process)->requests()] {
     // A connection ends with its process.
     if (incarnation != nodes_[process].incarnation) return;
-    nodes_[relay_of(process)].enrolled = {process, incarnation};
+    nodes_[relay_of(process)].enrolled = {
+        process, {.id = id(process), .incarnation = incarnation, .predecessor = predecessor}};
     marker_.hear(roster(), id(process), incarnation, requests);
   });
 }
@@ -99,17 +102,21 @@ void World::agree() {
   for (Node relay = 0; relay < options.relays; ++relay) {
     Machine& machine = nodes_[relay];
     if (!machine.enrolled) continue;
-    const auto [process, incarnation] = *machine.enrolled;
+    const auto& [process, description] = *machine.enrolled;
+    const Incarnation incarnation = description.incarnation;
     RelayInfo line = *roster().find(machine.id);
-    if (line.incarnation == incarnation ||
-        !marker_.may_name(roster(), {.id = line.id, .incarnation = incarnation}) ||
+    if (line.incarnation == incarnation || !marker_.may_name(roster(), description) ||
         (process != machine.holder && !may_take_over(process))) {
       continue;
     }
-    if (process != machine.holder) {
-      machine.holder = process;
+    if (succeeds(roster().state(), description)) {
+      changes.emplace_back(wire::Succession{line.id, incarnation});
+      ++counts.successions;
+    } else if (process != machine.holder) {
       ++counts.takeovers;
+      displaced.insert(relay);
     }
+    machine.holder = process;
     line.addresses = {address(process)};
     line.incarnation = incarnation;
     line.down_since.reset();

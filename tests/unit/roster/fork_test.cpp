@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "support/test_network.h"
@@ -64,6 +65,17 @@ TEST_F(Fork, ItIsSeenWhenBothSidesHaveRestartedSince) {
   Chain higher = restarted(right_.chain);
   EXPECT_EQ(take(higher, lower), Adoption::kForked);
   EXPECT_EQ(take(lower, restarted(right_.chain)), Adoption::kForked);
+}
+
+// A known issue: the promise is expected to fail.
+TEST_F(Fork, ItCanPassUnseenIfOneBranchIsFarLonger) {
+  grow(left_, 2);
+  for (int i = 0; i < 300; ++i) right_.extend(time_ += 1s, {});
+  take(node_, left_.chain);
+  Chain restarted(left_.file);
+  take(restarted, right_.chain);
+  const Adoption adoption = take(node_, restarted);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(adoption, Adoption::kForked), "adoption");
 }
 
 TEST_F(Fork, OneChainIsNeverTakenForTwo) {

@@ -1,0 +1,15 @@
+# Open: a lying seat can make a fetch old
+
+**Found by** a model's reading of the design (a28).
+
+**How it showed.** In the directory's simulation, d and e missed revision 2, and a and b crashed. Then c showed revision 1 as a sure seat, and the fetch gave it.
+
+**Cause.** Two quorums of k in 2k−1 seats may share just one. The promises are for seats that fail but do not lie.
+
+**Fix.** None is possible with five seats of which two may be out. The client, d and e see the same as if revision 2 had never been
+published, where revision 1 is owed. A seventh seat and quorums of five would outlast one liar, but need other rings. The same holds for a seat that withholds
+a descriptor, or vouches falsely for another. No seat can forge one, and a visit is confirmed by the service itself.
+
+**Cost.** None.
+
+**Test.** `Outages.AFetchCanBeOldIfASeatLies`, which is expected to fail.

@@ -1,0 +1,62 @@
+#include "authority/signposts.h"
+
+#include "feed/follower.h"
+#include "wire/agreement.h"
+#include "wire/codec.h"
+
+namespace lh {
+namespace {
+
+constexpr Duration kCallEvery = 10s;
+constexpr std::size_t kLongestCard = 256;
+constexpr std::size_t kMostCallers = 4 * kMostAuthorities;
+
+}  // namespace
+
+Signposts::Signposts(Scheduler& scheduler, Links& links, RosterView& view, const NodeId& self)
+    : scheduler_(scheduler), links_(links), view_(view), self_(self), timer_(scheduler) {
+  timer_.start(kCallEvery, [this] { tick(); });
+}
+
+void Signposts::tick() {
+  timer_.start(kCallEvery, [this] { tick(); });
+  std::erase_if(callers_, [this](const auto& entry) {
+    return scheduler_.now() > entry.second.came + kCallEvery;
+  });
+  calls_.clear();
+  const AuthorityCard* own = find_by_id(view_->authorities(), self_);
+  if (own == nullptr) return;
+  for (const AuthorityCard& founder : view_.chain().network_file().authorities) {
+    if (find_by_id(view_->authorities(), founder.id) != nullptr) continue;
+    calls_.push_back(
+        std::make_unique<Conversation>(links_.open(peer_of(founder), Topic::kAgreement), 0));
+    calls_.back()->send(wire::encode<wire::AgreementMessage>(*own));
+  }
+}
+
+void Signposts::accept(std::unique_ptr<Channel> channel) {
+  const auto id = channel->peer();
+  if (!id || (view_->height() > 0 && !view_.stale()) || callers_.size() >= kMostCallers) return;
+  Caller& caller = callers_[*id] = {
+      std::make_unique<Conversation>(std::move(channel), kLongestCard), scheduler_.now()};
+  caller.talk->on_message = [this, id = *id](ByteSpan message) { take(id, message); };
+}
+
+void Signposts::take(const NodeId& id, ByteSpan message) {
+  const auto decoded = wire::decode<wire::AgreementMessage>(message);
+  const auto* card = decoded ? std::get_if<AuthorityCard>(&*decoded) : nullptr;
+  const auto allowed = [this](const Endpoint& it) { return dialable(it, view_->parameters()); };
+  if (card == nullptr || card->id != id || !std::ranges::all_of(card->addresses, allowed)) return;
+  callers_.at(id).card = *card;
+  on_source();
+}
+
+std::vector<Peer> Signposts::sources() const {
+  std::vector<Peer> peers;
+  for (const auto& [id, caller] : callers_) {
+    if (caller.card) peers.push_back(peer_of(*caller.card));
+  }
+  return peers;
+}
+
+}  // namespace lh

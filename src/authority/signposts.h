@@ -1,0 +1,43 @@
+#pragma once
+
+#include <map>
+
+#include "link/conversation.h"
+#include "link/links.h"
+#include "roster/view.h"
+
+namespace lh {
+
+// New nodes know only the founders, so one that has been voted out still serves the roster. If it
+// loses its own, it knows nobody who has one. So each sitting authority keeps sending its card to
+// those founders. A card is only a hint of whom to ask: the roster proves itself.
+class Signposts {
+ public:
+  Signposts(Scheduler& scheduler, Links& links, RosterView& view, const NodeId& self);
+
+  void accept(std::unique_ptr<Channel> channel);
+  // Those whose cards came lately, while this authority had no fresh roster.
+  std::vector<Peer> sources() const;
+  // There is a new one.
+  Callback<> on_source;
+
+ private:
+  struct Caller {
+    std::unique_ptr<Conversation> talk;
+    Time came;
+    std::optional<AuthorityCard> card;
+  };
+
+  void tick();
+  void take(const NodeId& id, ByteSpan message);
+
+  Scheduler& scheduler_;
+  Links& links_;
+  RosterView& view_;
+  const NodeId self_;
+  std::vector<std::unique_ptr<Conversation>> calls_;
+  std::map<NodeId, Caller> callers_;
+  Timer timer_;
+};
+
+}  // namespace lh
