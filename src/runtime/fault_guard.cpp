@@ -1,6 +1,7 @@
 #include "runtime/fault_guard.h"
 
 #include <pthread.h>
+#include <ucontext.h>
 
 #include <array>
 #include <csetjmp>
@@ -16,9 +17,13 @@ constexpr std::array kFaults{SIGBUS, SIGSEGV};
 thread_local sigjmp_buf* way_out = nullptr;
 std::array<struct sigaction, kFaults.size()> usual_actions;
 
-void on_fault(int number, siginfo_t* cause, void* /*registers*/) {
+void on_fault(int number, siginfo_t* cause, void* interrupted) {
   const bool sent = cause->si_code <= 0;
-  if (way_out != nullptr && !sent) escape();
+  if (way_out != nullptr && !sent) {
+    // A jump skips the return that would unblock the next fault.
+    pthread_sigmask(SIG_SETMASK, &static_cast<ucontext_t*>(interrupted)->uc_sigmask, nullptr);
+    escape();
+  }
   // On return the instruction runs again, and faults as if this had never been here.
   sigaction(number, &usual_actions.at(number == kFaults[0] ? 0 : 1), nullptr);
   if (sent) static_cast<void>(raise(number));
@@ -27,7 +32,7 @@ void on_fault(int number, siginfo_t* cause, void* /*registers*/) {
 bool handle_faults() {
   struct sigaction action {};
   action.sa_sigaction = on_fault;
-  action.sa_flags = SA_SIGINFO | SA_NODEFER | SA_ONSTACK;
+  action.sa_flags = SA_SIGINFO | SA_ONSTACK;
   for (std::size_t i = 0; i < kFaults.size(); ++i) {
     sigaction(kFaults.at(i), &action, &usual_actions.at(i));
   }
