@@ -9,7 +9,11 @@
 **Fix.** Before the last block leaves, every block that was sent of this version is read again and
 [compared](share-cut-by-rename-or-link.md). If all match, the file held them all at one moment.
 
-**Cost.** A file is read and hashed twice, and its downloads pause meanwhile. A visitor can cause that by asking for its
-last byte. The part that a reset download leaves may be mixed, but cannot be resumed.
+**What failed.** At first that pass held the version's lock. A tester's requests for the last byte then stopped every download of
+the file, and SIGTERM. Now one pass at a time runs beside the downloads, serves all who asked before it, and ends with its connection.
 
-**Test.** `test_share.py::test_a_write_through_a_mapping_resets_a_download`.
+**Cost.** A file is read and hashed twice, so a download pauses before its end, for two passes at most. A visitor can keep a core
+busy by asking for the last byte. The part that a reset download leaves may be mixed, but cannot be resumed.
+
+**Test.** `test_share.py::test_a_write_through_a_mapping_resets_a_download`,
+`Versions.TheCheckBeforeALastBlockHoldsUpNoOtherDownloadAndCanBeEnded`.

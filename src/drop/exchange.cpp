@@ -1,6 +1,7 @@
 #include "drop/exchange.h"
 
 #include <fmt/core.h>
+#include <poll.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
@@ -73,6 +74,11 @@ void Exchange::send(ByteSpan bytes) const {
     bytes = bytes.subspan(
         patiently([&] { return ::send(socket_, bytes.data(), bytes.size(), MSG_NOSIGNAL); }));
   }
+}
+
+void Exchange::require_visitor() const {
+  pollfd state{socket_, 0, 0};
+  if (poll(&state, 1, 0) == 1) throw Cut();
 }
 
 void Exchange::send_page(unsigned status, std::string_view title, std::string_view html) {

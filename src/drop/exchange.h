@@ -26,6 +26,8 @@ class Exchange {
   void send_head(unsigned status, std::uint64_t length, std::string_view headers);
   void send(ByteSpan bytes) const;
   void send_page(unsigned status, std::string_view title, std::string_view html);
+  // Throws Cut if the connection is gone.
+  void require_visitor() const;
   // Learns whether the whole response reached the visitor.
   void when_over(std::function<void(bool)> task) { ending_.on_over = std::move(task); }
 

@@ -142,7 +142,8 @@ void SharedFiles::send_list(Exchange& exchange, std::string_view title, const Pa
 
 // Always as a download, so that no shared page runs under this address.
 void SharedFiles::send_file(Exchange& exchange, const Path& asked, const Opened& opened) {
-  const auto version = versions_.of(asked, opened.file.get(), opened.facts);
+  const Version::Pace pace = [&exchange] { exchange.require_visitor(); };
+  const auto version = versions_.of(asked, opened.file.get(), opened.facts, pace);
   const std::uint64_t size = version->size();
   const std::string& tag = version->tag();
   const auto held = exchange.request().header("if-range");
@@ -172,7 +173,7 @@ void SharedFiles::send_file(Exchange& exchange, const Path& asked, const Opened&
   });
   Bytes buffer;
   for (std::uint64_t at = first; at < size;) {
-    const auto block = version->read(opened.file.get(), at, buffer);
+    const auto block = version->read(opened.file.get(), at, buffer, pace);
     if (!block) throw Error(name + " changed while it was being sent");
     if (block->empty()) throw Error("cannot read " + name);
     exchange.send(*block);

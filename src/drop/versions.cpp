@@ -53,43 +53,65 @@ Version::Version(const struct stat& facts)
       size_(facts.st_size),
       facts_(facts) {}
 
-bool Version::is_in(int file) {
-  const std::lock_guard lock(mutex_);
-  return check(file, false);
+bool Version::is_in(int file, const Pace& pace) {
+  return check(std::unique_lock(mutex_), file, false, pace);
 }
 
-std::optional<ByteSpan> Version::read(int file, std::uint64_t at, Bytes& buffer) {
-  const std::lock_guard lock(mutex_);
+std::optional<ByteSpan> Version::read(int file, std::uint64_t at, Bytes& buffer, const Pace& pace) {
+  std::unique_lock lock(mutex_);
   if (blocks_.empty()) std::this_thread::sleep_for(until_next_tick(facts_));
   const std::uint64_t start = at - (at % kBlock);
   const ByteSpan block = read_block(file, size_, start, buffer);
-  if (block.empty()) return check(file, false) ? std::optional(block) : std::nullopt;
-  const Digest digest = digest_of(block);
-  outdated_ |= blocks_.try_emplace(start, digest).first->second != digest;
-  if (!check(file, start + block.size() == size_)) return std::nullopt;
-  return block.subspan(at - start);
+  if (!block.empty()) {
+    const Digest digest = digest_of(block);
+    outdated_ |= blocks_.try_emplace(start, digest).first->second != digest;
+  }
+  if (!check(std::move(lock), file, start + block.size() == size_, pace)) return std::nullopt;
+  return block.empty() ? block : block.subspan(at - start);
 }
 
-bool Version::check(int file, bool read_again) {
+bool Version::check(std::unique_lock<std::mutex> lock, int file, bool read_again,
+                    const Pace& pace) {
   struct stat now {};
   if (outdated_ || fstat(file, &now) != 0 || !looks_alike(now, facts_)) return false;
   if (!read_again && since_epoch(now.st_ctim) == since_epoch(facts_.st_ctim)) return true;
-  if (until_next_tick(now) <= 0ns) facts_ = now;
-  Bytes buffer;
-  outdated_ = std::ranges::any_of(blocks_, [&](const auto& block) {
-    return digest_of(read_block(file, size_, block.first, buffer)) != block.second;
-  });
+  const std::uint64_t too_early = passes_begun_;
+  lock.unlock();
+  const std::lock_guard turn(pass_mutex_);
+  if (last_pass_ <= too_early) compare_blocks(file, pace);
+  lock.lock();
   return !outdated_;
 }
 
-std::shared_ptr<Version> Versions::of(const std::string& path, int file, const struct stat& facts) {
+void Version::compare_blocks(int file, const Pace& pace) {
+  pace();
+  std::unique_lock lock(mutex_);
+  const std::uint64_t pass = ++passes_begun_;
+  const auto blocks = blocks_;
+  struct stat now {};
+  const bool lasting =
+      fstat(file, &now) == 0 && looks_alike(now, facts_) && until_next_tick(now) <= 0ns;
+  lock.unlock();
+  Bytes buffer;
+  const bool changed = std::ranges::any_of(blocks, [&](const auto& block) {
+    pace();
+    return digest_of(read_block(file, size_, block.first, buffer)) != block.second;
+  });
+  lock.lock();
+  outdated_ |= changed;
+  if (lasting) facts_ = now;
+  last_pass_ = pass;
+}
+
+std::shared_ptr<Version> Versions::of(const std::string& path, int file, const struct stat& facts,
+                                      const Version::Pace& pace) {
   std::unique_lock lock(mutex_);
   std::shared_ptr<Version>& latest = latest_[path];
   // Checking can be slow, and another download may bring a version meanwhile.
   for (std::shared_ptr<Version> tried; tried != latest;) {
     tried = latest;
     lock.unlock();
-    if (tried->is_in(file)) return tried;
+    if (tried->is_in(file, pace)) return tried;
     lock.lock();
   }
   return latest = std::make_shared<Version>(facts);

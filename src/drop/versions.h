@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -20,6 +21,8 @@ namespace lh::drop {
 class Version {
  public:
   static constexpr std::size_t kBlock = std::size_t{256} << 10;
+  // Called between the blocks of a long check, which it ends by throwing.
+  using Pace = std::function<void()>;
 
   explicit Version(const struct stat& facts);
 
@@ -27,17 +30,23 @@ class Version {
   const std::string& tag() const { return tag_; }
   std::uint64_t size() const { return size_; }
   // Whether an open file is this version, as far as its stamps call for a look.
-  bool is_in(int file);
+  bool is_in(int file, const Pace& pace);
   // The bytes from `at` to the end of their block, in `buffer`. Nothing if the file is no longer
   // this version, and none if it cannot be read.
-  std::optional<ByteSpan> read(int file, std::uint64_t at, Bytes& buffer);
+  std::optional<ByteSpan> read(int file, std::uint64_t at, Bytes& buffer, const Pace& pace);
 
  private:
-  bool check(int file, bool read_again);
+  bool check(std::unique_lock<std::mutex> lock, int file, bool read_again, const Pace& pace);
+  void compare_blocks(int file, const Pace& pace);
 
   const std::string tag_;
   const std::uint64_t size_;
+  // One pass runs at a time, beside the downloads, and serves all who asked before it began.
+  std::mutex pass_mutex_;
+  std::uint64_t last_pass_ = 0;
+  // For all that follows.
   std::mutex mutex_;
+  std::uint64_t passes_begun_ = 0;
   struct stat facts_;
   bool outdated_ = false;
   // By where each begins.
@@ -48,7 +57,8 @@ class Version {
 class Versions {
  public:
   // The version of an open file, whose `facts` are those of a moment ago.
-  std::shared_ptr<Version> of(const std::string& path, int file, const struct stat& facts);
+  std::shared_ptr<Version> of(const std::string& path, int file, const struct stat& facts,
+                              const Version::Pace& pace);
   void note_sent(const std::string& path, const std::string& tag);
   // Whether any part of that file that a visitor has from here is of this version.
   bool only_sent(const std::string& path, const std::string& tag) const;
