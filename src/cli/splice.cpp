@@ -47,9 +47,14 @@ Sending Splice::wind_up(From side) {
 bool Splice::unanswered() const {
   // For a near side that reset, `abandoned` tells.
   if (has_receipt() || (near_failed_ && !outward_.ended)) return false;
-  const std::uint64_t since_answer = outward_.taken - answered_;
-  if (answered_ > 0 && deframer_ && deframer_->ended()) return since_answer > kLongestFarewell;
-  return since_answer > 0 || !outward_.held.empty();
+  if (answered_ == 0) return outward_.taken > 0;
+  return std::max(outward_.taken - answered_, outward_.held.size()) > kLongestFarewell;
+}
+
+// A few bytes that are the first to follow a long upload may be a greeting that crossed it.
+bool Splice::may_be_answer() const {
+  return !outward_.drained &&
+         (answered_ > 0 || outward_.taken <= kLongestFarewell || inward_.taken > kLongestFarewell);
 }
 
 // One block for each turn of the loop, so that no stream starves another.
@@ -78,7 +83,7 @@ void Splice::pump(Pipe& from, Pipe& to, Flow& flow) {
     return far_failed();
   }
   if (inward && sent.size > 0) {
-    if (!outward_.drained) answered_ = outward_.taken;
+    if (may_be_answer()) answered_ = outward_.taken;
     if (patience_.running()) await_last_reads();
   }
   flow.held.erase(flow.held.begin(), flow.held.begin() + static_cast<std::ptrdiff_t>(sent.size));
@@ -114,7 +119,7 @@ void Splice::near_failed() {
   if (!deframer_ || !open_ || has_receipt()) return on_ended(false);
   if (std::exchange(near_failed_, true)) return;
   if (!outward_.ended) return pass_last_bytes();
-  patience_.start(kReceiptPatience, [this] { abandon(); });
+  patience_.start(kReceiptPatience, [this] { unanswered() ? abandon() : on_ended(false); });
   await_receipt();
 }
 

@@ -46,6 +46,7 @@ class Splice {
   };
 
   bool has_receipt() const { return deframer_ && (deframer_->has_receipt() || inward_.ended); }
+  bool may_be_answer() const;
   void pump(Pipe& from, Pipe& to, Flow& flow);
   void pass_end(Pipe& to, Flow& flow);
   void settle();

@@ -18,6 +18,7 @@ from pathlib import Path
 import pytest
 from harness import BINARY, PATIENCE, SocksError, echo, eventually, read_all, read_exactly
 from harness.clocks import jumping
+from harness.known import known_issue, promised
 
 # More than a small receive buffer takes, and less than the sender's kernel does.
 TAIL = b"t" * 60_000
@@ -388,16 +389,18 @@ def test_a_backend_that_reads_only_after_the_end_is_given_it(lab, network, clien
 @pytest.mark.parametrize("ends", ["at once", "after the input"])
 def test_connect_fails_if_a_published_server_leaves_its_input_unread(lab, network, client, ends):
     server = """
-import contextlib, socket, sys, time
+import contextlib, socket, sys, threading, time
 listener = socket.create_server(("127.0.0.1", 25))
 print("up", flush=True)
-while stream := listener.accept()[0]:
+def serve(stream):
     with stream, contextlib.suppress(OSError):
         if sys.argv[1] != "at once":
             stream.recv(1, socket.MSG_PEEK)
             time.sleep(0.1)
         stream.shutdown(socket.SHUT_WR)
         time.sleep(1.5)
+while True:
+    threading.Thread(target=serve, args=[listener.accept()[0]]).start()
 """
     port = lab.port()
     publish = ["--publish", f"25=127.0.0.1:{port}", "--", sys.executable, "-c", server, ends]
@@ -467,8 +470,53 @@ def test_run_succeeds_if_its_program_gives_up_a_download(lab, network, client, f
 import socket
 with socket.create_connection(("{address}", 80)) as stream:
     stream.sendall(bytes(100_000))
-    stream.recv(1)
+    stream.recv(10_000, socket.MSG_WAITALL)
     stream.sendall({farewell})
 """
     process = command(lab, client, "run", "--", sys.executable, "-c", fetch)
     assert process.wait(PATIENCE) == 0
+
+
+def test_run_succeeds_if_its_programs_farewell_meets_a_reset(lab, network, client):
+    def hang_up_unread(stream):
+        stream.sendall(stream.recv(1))
+        stream.recv(1, socket.MSG_PEEK)
+        time.sleep(0.5)
+
+    address = lab.host(network, {7: lab.backend(hang_up_unread)}).address
+    script = SEND_AND_END.replace("s.sendall", "s.send(b'?'); s.recv(1); s.sendall")
+    process = command(lab, client, "run", "--", sys.executable, "-uc", script, address, 30)
+    assert process.wait(PATIENCE) == 0
+
+
+def status_of_a_crossed_upload(lab, network, client, first):
+    """The service reads none of the upload, and speaks when all of it has left the program."""
+    listener, target = narrow_listener(lab)
+    address = lab.host(network, {7: target}).address
+    script = f"""
+import socket
+with socket.create_connection(("{address}", 7)) as stream:
+    stream.sendall({first})
+    stream.recv({len(first)})
+    stream.sendall(bytes(200_000))
+    print()
+    stream.recv(1, socket.MSG_PEEK)
+"""
+    process = command(lab, client, "run", "--", sys.executable, "-uc", script)
+    with listener.accept()[0] as stream:
+        stream.sendall(read_exactly(stream, len(first)))
+        process.stdout.readline()
+        time.sleep(A_WHILE)
+        stream.sendall(b"220 hello\n")
+        return process.wait(PATIENCE)
+
+
+def test_run_fails_if_a_late_greeting_cuts_an_upload(lab, network, client):
+    assert status_of_a_crossed_upload(lab, network, client, b"") == 1
+
+
+@known_issue
+def test_run_fails_if_a_second_answer_cuts_an_upload(lab, network, client):
+    status = status_of_a_crossed_upload(lab, network, client, b"?")
+    with promised():
+        assert status == 1
