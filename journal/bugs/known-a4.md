@@ -1,4 +1,4 @@
-# A restarted last holder cannot serve its descriptor (open)
+# A restarted last holder could not serve its descriptor (open after a power cut)
 
 **Found by** the directory's simulation, and shown on real processes by the model tester for the directory.
 
@@ -9,7 +9,14 @@ third restarts.
 **Cause.** A restarted seat cannot tell its disk from an old copy, and the directory promises no old revision with
 up to k−1 of those.
 
-**Why it stays open.** In each case two histories leave every live node in the same state. The first is owed
+**Fix.** Something outside the disk now vouches for it. After a clean stop that is the roster, with a
+[farewell](moved-seats-never-acknowledge.md). After a crash it is a memo in the machine's memory, which names the last commit and
+is written before that commit is reported. The memo is locked, so its writer is dead and it has one heir. That heir goes on as after a pause, even
+with the authorities down, but only with a roster as new as the last that changed its arcs. The random schedules run both, with old disks,
+old rosters and copies.
+
+**Why the rest stays open.** A power cut leaves neither. Nor may a farewell count before the authorities have named its heir, since an old copy
+has one too. In each case two histories leave every live node in the same state. The first is owed
 revision 2. In the second that answer is old, and only one disk has gone back.
 
 - *The last holder.* With d and e behind, a, b and c acknowledge revision 2. First history: a and b crash, and c
@@ -24,15 +31,16 @@ revision 2. In the second that answer is old, and only one disk has gone back.
 
 So the error is the only safe answer, unless something outside the state folder vouches for the disk.
 
-**What was tried.** Three ways were worked through, and none was built.
+**What was tried.** Two other ways were worked through, and neither was built.
 
 - A second entry before the first acknowledgement under new marks, like Ceph's `up_thru`. The askers can die just
   after that entry instead, so the race moves and is no shorter.
 - Recording each acknowledgement with the authorities. It would settle the first and third cases, but takes an
   agreement for each publish of 400,000 services.
-- A counter of commits in memory that outlives the process, such as a file in `/run`. It could vouch for the disk
-  after a crash of the process alone, but not after a reboot or a power cut. The relay would also have to resume its
-  incarnation and its exact roster from it. A mistake there gives an old revision, so it needs a model first.
 
-**Test.** Expected to fail: `test_seats.py::test_the_only_live_holder_of_a_revision_restarts` and
-`test_with_the_authorities_down_two_seats_die_and_a_third_restarts`.
+**Cost.** Each commit writes one more record and a small file in memory. A relay that is killed and never started again leaves that file until the
+next boot. Restoring `/dev/shm` along with an old state folder would defeat it, as reverting a running virtual machine always could.
+
+**Test.** `test_seats.py::test_the_only_live_holder_of_a_revision_restarts`, `..._is_stopped_and_started`,
+`test_with_the_authorities_down_two_seats_die_and_a_third_restarts`, `Outages.TheOnlyLiveHolder*` and those after it,
+`Simulation.KeepsThePromisesAsRelaysStopAndMove`. The two tests that end in `loses_power` are expected to fail.

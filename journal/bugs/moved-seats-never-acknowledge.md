@@ -12,7 +12,7 @@ so it is unproven, and only k proven seats can change that.
 names that incarnation, the next takes over its naming, and stays proven. Of two copies of a stopped relay only the first
 can do so. The farewell is in the descriptor store, so it never travels without the data that it vouches for.
 
-**What is left.** Seats that crash, or bring only their keys, show nothing. If k do so and move, the other seats and the authorities see
+**What is left.** Seats that crash and go to another machine, or bring only their keys, show nothing. If k do so and move, the other seats and the authorities see
 just what they would if the k originals were running behind a partition, with a client. That client is owed its fetch, so
 no later revision can be acknowledged. The simulation now excuses a publish only where one of the arc's own seats was displaced with no farewell.
 

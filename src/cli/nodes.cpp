@@ -15,6 +15,7 @@
 #include "feed/enrolment.h"
 #include "relay/relay.h"
 #include "roster/classes.h"
+#include "runtime/shared_memo.h"
 
 namespace lh {
 namespace {
@@ -102,6 +103,7 @@ Relay::Options relay_options(const Arguments& arguments) {
     if (options.memory < kLeastMemory) memory->fail("must be at least 8MiB");
   }
   if (const Setting* storage = arguments.find("storage")) options.storage = storage->size();
+  options.open_memo = open_shared_memo;
   options.state = arguments["state"].path();
   options.network = NetworkFile::load(arguments["network"].path());
   for (std::size_t i = 0; i < addresses.size(); ++i) {

@@ -17,13 +17,14 @@ constexpr std::size_t kMostForwardings = 16;
 
 Directory::Directory(Scheduler& scheduler, Random& random, RosterRings& rings, Store& store,
                      Courier& peers, const Options& options)
-    : incarnation_(options.incarnation),
-      shelf_(scheduler, store, options.storage_limit, options.incarnation),
+    : shelf_(scheduler, store, options.storage_limit, options.incarnation),
+      lineage_(rings, shelf_, options.memo, options.id, options.incarnation),
       context_{scheduler, random, rings, peers, shelf_, options.id},
       started_(scheduler.now()),
       subscription_(rings.view().subscribe([this] { review(); })),
       review_(scheduler),
       review_requests_(scheduler) {
+  shelf_.on_stamp = [this] { lineage_.note(legacies()); };
   review();
 }
 
@@ -39,31 +40,34 @@ void Directory::review() {
   std::erase_if(seats_,
                 [&](const auto& seat) { return std::ranges::count(arcs, seat.first) == 0; });
   for (const wire::ArcName& arc : arcs) {
-    ArcSeat& seat = seats_.try_emplace(arc, context_, arc, incarnation_).first->second;
+    ArcSeat& seat = seats_.try_emplace(arc, context_, arc, lineage_).first->second;
     seat.on_change = [this] { review_requests(); };
     seat.review();
   }
   review_requests();
 }
 
+Lineage::Legacies Directory::legacies() const {
+  Lineage::Legacies all;
+  all.reserve(seats_.size());
+  for (const auto& [arc, seat] : seats_) all.push_back(seat.legacy());
+  return all;
+}
+
 void Directory::leave(const Task& done) {
-  Shelf::Farewell farewell{incarnation_};
-  for (const auto& [arc, seat] : seats_) farewell.seats.push_back(seat.legacy());
+  lineage_.leave(legacies());
   left_ = true;
   seats_.clear();
-  // The roster may still name its predecessor, whose farewell then serves the next process too.
-  if (context_.rings.naming(context_.id, incarnation_) && shelf_.readable()) {
-    shelf_.set_farewell(std::move(farewell));
-  }
   shelf_.write({}, Shelf::Source::kSeat, [done](const auto& /*declined*/) { done(); });
 }
 
 std::optional<Incarnation> Directory::predecessor() const {
-  const auto& farewell = shelf_.inherited();
+  const auto& farewell = lineage_.inherited();
   return farewell ? std::optional(farewell->incarnation) : std::nullopt;
 }
 
 void Directory::review_requests() {
+  lineage_.note(legacies());
   review_requests_.start(0s, [this] {
     const auto before = std::exchange(requested_, requests());
     if (!std::ranges::includes(before, requested_)) on_requests();
@@ -104,6 +108,7 @@ ArcSeat* Directory::seat(const wire::ArcName& arc) {
 }
 
 wire::SeatStanding Directory::standing(const Seating& seating) {
+  if (lineage_.outdated()) lineage_.note(legacies());
   const RosterRings& rings = context_.rings;
   const Period period = seating.arc.ring.period;
   const ArcSeat* own = seat(seating.arc);
@@ -246,8 +251,7 @@ void Directory::forward(const Seating& seating, wire::PutDescriptor offer, wire:
 std::optional<Bytes> Directory::page(const NodeId& peer, const wire::CatchUpRequest& request) {
   const auto seating = context_.rings.seating(request.arc);
   if (left_ || !seating || !seating->binding || !seating->has(peer) || !seating->has(context_.id) ||
-      seating->generation != request.generation ||
-      !context_.rings.naming(context_.id, incarnation_)) {
+      seating->generation != request.generation || !lineage_.naming()) {
     return std::nullopt;
   }
   wire::CatchUpReply reply{standing(*seating), shelf_.once_sure(request.arc)};

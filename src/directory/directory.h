@@ -16,6 +16,8 @@ class Directory {
     NodeId id;
     Incarnation incarnation;
     std::uint64_t storage_limit = 0;
+    // Lets the next process go on after a crash. It may be null.
+    Memo* memo = nullptr;
   };
 
   // `peers` carries PeerRequests straight to other seats.
@@ -35,7 +37,7 @@ class Directory {
   // For a clean stop. It counts for nothing from now on, and then stores its farewell, with which
   // the next process on this disk goes on as after a pause.
   void leave(const Task& done);
-  // The incarnation whose farewell the disk had.
+  // An incarnation that has ended, and whose last disk this is.
   std::optional<Incarnation> predecessor() const;
 
   std::vector<wire::ArcName> sure_arcs() const;
@@ -52,6 +54,7 @@ class Directory {
 
   void review();
   void review_requests();
+  Lineage::Legacies legacies() const;
   ArcSeat* seat(const wire::ArcName& arc);
 
   wire::SeatStanding standing(const Seating& seating);
@@ -69,8 +72,8 @@ class Directory {
                const Reply& reply);
   std::optional<Bytes> page(const NodeId& peer, const wire::CatchUpRequest& request);
 
-  const Incarnation incarnation_;
   Shelf shelf_;
+  Lineage lineage_;
   const SeatContext context_;
   std::map<wire::ArcName, ArcSeat> seats_;
   std::list<Forwarding> forwardings_;

@@ -10,13 +10,13 @@ constexpr Duration kComplaintLife = 10s;
 
 }  // namespace
 
-ArcSeat::ArcSeat(const SeatContext& context, const wire::ArcName& arc, Incarnation incarnation)
+ArcSeat::ArcSeat(const SeatContext& context, const wire::ArcName& arc, const Lineage& lineage)
     : context_(context),
       arc_(arc),
-      incarnation_(incarnation),
+      lineage_(lineage),
       since_(context.scheduler.now()),
       complaints_(2 * context.rings.k() - 1) {
-  const auto& farewell = context.shelf.inherited();
+  const auto& farewell = lineage.inherited();
   if (!farewell) return;
   const auto legacy = std::ranges::find(farewell->seats, arc, &Shelf::Legacy::arc);
   if (legacy == farewell->seats.end()) return;
@@ -27,7 +27,7 @@ ArcSeat::ArcSeat(const SeatContext& context, const wire::ArcName& arc, Incarnati
 std::optional<ArcSeat::Basis> ArcSeat::basis() const {
   const RosterView& view = context_.rings.view();
   const RingPtr ring = view->ring(arc_.ring.period);
-  const auto naming = context_.rings.naming(context_.id, incarnation_);
+  const auto naming = lineage_.naming();
   if (!naming || !ring || !ring->sits_on(context_.id, arc_.index)) return std::nullopt;
   return Basis{*naming, epoch_of(view->height()), ring->seed()};
 }

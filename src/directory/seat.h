@@ -1,13 +1,14 @@
 #pragma once
 
 #include "directory/catch_up.h"
+#include "directory/lineage.h"
 
 namespace lh {
 
 // This relay's seat on one arc: whether it is sure, and what it wants the authorities to mark.
 class ArcSeat {
  public:
-  ArcSeat(const SeatContext& context, const wire::ArcName& arc, Incarnation incarnation);
+  ArcSeat(const SeatContext& context, const wire::ArcName& arc, const Lineage& lineage);
 
   // The roster may have changed.
   void review();
@@ -42,7 +43,7 @@ class ArcSeat {
 
   const SeatContext& context_;
   const wire::ArcName arc_;
-  const Incarnation incarnation_;
+  const Lineage& lineage_;
   const Time since_;
   std::optional<Basis> sure_for_;
   std::optional<Generation> copied_at_;

@@ -24,7 +24,7 @@ std::string_view name_of(SeatMark mark) {
 }  // namespace
 
 struct DirectoryServer::State {
-  State(Loop& loop, Links& links, RosterView& roster, const Options& options)
+  State(Loop& loop, Links& links, RosterView& roster, const Options& options, Memo* memo)
       : id(options.id),
         // A relay is sent every entry at once, so it never has to ask.
         rings(roster, [] {}),
@@ -32,7 +32,7 @@ struct DirectoryServer::State {
             loop.open_store(options.state / "descriptors.lmdb", file_limit(options.storage_limit))),
         peers(loop, links, roster),
         directory(loop, random, rings, *store, peers,
-                  {options.id, options.incarnation, options.storage_limit}) {}
+                  {options.id, options.incarnation, options.storage_limit, memo}) {}
 
   const NodeId id;
   Random random;
@@ -44,15 +44,25 @@ struct DirectoryServer::State {
 
 DirectoryServer::DirectoryServer(Loop& loop, Links& links, RosterView& roster,
                                  const Options& options)
-    : loop_(loop), links_(links), roster_(roster), options_(options) {
-  restart(options.incarnation);
+    : loop_(loop),
+      links_(links),
+      roster_(roster),
+      options_(options),
+      memo_(options.open_memo ? options.open_memo("lanternhouse-" + to_hex(options.id.bytes))
+                              : nullptr) {
+  start();
 }
 
 void DirectoryServer::restart(const Incarnation& incarnation) {
   options_.incarnation = incarnation;
   // The store can be open only once.
   state_.reset();
-  state_ = std::make_unique<State>(loop_, links_, roster_, options_);
+  if (memo_) memo_->write({});
+  start();
+}
+
+void DirectoryServer::start() {
+  state_ = std::make_unique<State>(loop_, links_, roster_, options_, memo_.get());
   state_->directory.on_requests = [this] { on_requests(); };
   state_->peers.on_request = [this](const NodeId& peer, ByteSpan request, Courier::Answered reply) {
     state_->directory.handle_peer(peer, request, std::move(reply));

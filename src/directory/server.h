@@ -4,6 +4,7 @@
 #include "base/json.h"
 #include "link/links.h"
 #include "roster/view.h"
+#include "runtime/memo.h"
 
 namespace lh {
 
@@ -21,13 +22,15 @@ class DirectoryServer {
     Path state;
     // Bytes of descriptors, past which it refuses new services.
     std::uint64_t storage_limit = kDefaultStorage;
+    // With no memo, each crash is as a power cut.
+    OpenMemo open_memo;
   };
 
   // Serves Topic::kCatchUp. A damaged store or a full disk shows in `trouble`, and does not throw.
   DirectoryServer(Loop& loop, Links& links, RosterView& roster, const Options& options);
   ~DirectoryServer();
 
-  // As if the relay had started again: owed replies never come.
+  // As if its machine had started again: owed replies never come.
   void restart(const Incarnation& incarnation);
 
   // See Directory. `done` comes within a few seconds, even if the disk hangs.
@@ -49,10 +52,13 @@ class DirectoryServer {
 
  private:
   struct State;
+  void start();
+
   Loop& loop_;
   Links& links_;
   RosterView& roster_;
   Options options_;
+  const std::unique_ptr<Memo> memo_;
   std::unique_ptr<State> state_;
   Timer leaving_{loop_};
 };

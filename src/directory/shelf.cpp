@@ -15,6 +15,7 @@ constexpr std::size_t kMostErasedAtOnce = 4096;
 constexpr ByteArray<1> kMarksKey{0};
 constexpr ByteArray<2> kJoinersKey{0, 1};
 constexpr ByteArray<2> kFarewellKey{0, 2};
+constexpr ByteArray<2> kStampsKey{0, 3};
 constexpr ByteArray<1> kDescriptorKeys{1};
 
 struct RecordKey {
@@ -59,7 +60,9 @@ Shelf::Shelf(Scheduler& scheduler, Store& store, std::uint64_t limit, Incarnatio
       limit_(limit),
       marks_(stored<Marks>(store, kMarksKey).value_or(Marks{})),
       joiners_(stored<std::vector<Joiner>>(store, kJoinersKey).value_or(std::vector<Joiner>{})),
-      inherited_(stored<Farewell>(store, kFarewellKey)),
+      began_(stored<Stamps>(store, kStampsKey).value_or(Stamps{})),
+      stamp_(began_.last),
+      next_stamp_{incarnation},
       flush_(scheduler) {
   auto& incarnations = marks_.incarnations;
   incarnations.insert(incarnations.begin(), incarnation);
@@ -114,6 +117,8 @@ bool Shelf::records(Incarnation incarnation) const {
   return std::ranges::find(marks_.incarnations, incarnation) != marks_.incarnations.end();
 }
 
+std::optional<Shelf::Farewell> Shelf::farewell() { return stored<Farewell>(store_, kFarewellKey); }
+
 void Shelf::note_joiner(const Joiner& joiner) {
   const auto known = std::ranges::find_if(
       joiners_, [&](const Joiner& it) { return it.arc == joiner.arc && it.seat == joiner.seat; });
@@ -155,6 +160,9 @@ void Shelf::flush() {
     batch.changes[copy_of(kFarewellKey)] = wire::encode(*farewell);
   }
   if (batch.changes.empty() && store_.readable()) return finish(std::nullopt);
+  ++next_stamp_.number;
+  batch.stamp = next_stamp_;
+  batch.changes[copy_of(kStampsKey)] = wire::encode(Stamps{batch.stamp, stamp_});
   std::vector<Store::Change> changes;
   changes.reserve(batch.changes.size());
   for (auto& [key, value] : batch.changes) changes.push_back({key, std::move(value)});
@@ -222,6 +230,10 @@ void Shelf::finish(const std::optional<std::string>& failure) {
   failure_ = failure;
   // After a failure only a new write or `tidy` tries again, so that a full disk is not spun on.
   if (!waiting_.empty() || (!failure && (marks_unsaved_ || may_have_expired_))) flush_soon();
+  if (!failure && batch.stamp) {
+    stamp_ = batch.stamp;
+    on_stamp();
+  }
   const auto alive = lifetime_.watch();
   for (const Write& write : batch.writes) {
     write.done(failure ? wire::Declined::kDiskFailed : write.declined);

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/callback.h"
 #include "base/scheduler.h"
 #include "runtime/store.h"
 #include "wire/directory.h"
@@ -58,6 +59,13 @@ class Shelf {
     std::vector<Legacy> seats;
     LH_FIELDS(incarnation, seats)
   };
+  // Names one commit.
+  struct Stamp {
+    Incarnation writer;
+    std::uint64_t number = 0;
+    LH_FIELDS(writer, number)
+    bool operator==(const Stamp&) const = default;
+  };
   enum class Source : std::uint8_t { kService, kSeat };
   // Gets nothing once the marks, and each item or one no lower, are on the disk.
   using Written = std::function<void(std::optional<wire::Declined>)>;
@@ -86,8 +94,15 @@ class Shelf {
   // Whether one is on its way to a disk that takes writes.
   bool saving_joiners() const { return joiners_saved_ != joiners_noted_ && !failure_; }
 
-  // The farewell that the disk had at the start.
-  const std::optional<Farewell>& inherited() const { return inherited_; }
+  // Of the last commit that succeeded.
+  const std::optional<Stamp>& stamp() const { return stamp_; }
+  // There is a new one. It runs before any of that commit's writes is reported.
+  Callback<> on_stamp;
+  // Whether the disk, at the start, was as that commit or the next had left it.
+  bool began_at(const Stamp& stamp) const { return stamp == began_.last || stamp == began_.before; }
+
+  // The one that the disk has.
+  std::optional<Farewell> farewell();
   // It reaches the disk with the next write, if that succeeds.
   void set_farewell(Farewell farewell) { farewell_ = std::move(farewell); }
 
@@ -116,6 +131,11 @@ class Shelf {
     std::vector<ArcMark> arcs;
     LH_FIELDS(incarnations, arcs)
   };
+  struct Stamps {
+    std::optional<Stamp> last;
+    std::optional<Stamp> before;
+    LH_FIELDS(last, before)
+  };
   struct Write {
     std::vector<Item> items;
     Source source = Source::kService;
@@ -129,6 +149,7 @@ class Shelf {
     std::uint64_t used = 0;
     std::size_t count = 0;
     std::uint64_t joiners_noted = 0;
+    std::optional<Stamp> stamp;
   };
 
   void recount();
@@ -149,7 +170,9 @@ class Shelf {
   // Counts of the changes to those.
   std::uint64_t joiners_noted_ = 0;
   std::uint64_t joiners_saved_ = 0;
-  std::optional<Farewell> inherited_;
+  const Stamps began_;
+  std::optional<Stamp> stamp_;
+  Stamp next_stamp_;
   std::optional<Farewell> farewell_;
   Period oldest_{};
   Period oldest_derived_{};

@@ -19,7 +19,8 @@ Relay::Relay(Loop& loop, const Options& options)
       follower_(loop, links_, roster_, random_,
                 {.self = id_, .fallbacks = options.network.fallbacks}),
       feed_(loop, links_, roster_),
-      directory_(loop, links_, roster_, {id_, incarnation_, options.state, options.storage}),
+      directory_(loop, links_, roster_,
+                 {id_, incarnation_, options.state, options.storage, options.open_memo}),
       puzzles_(loop, 1),
       intro_point_(
           loop, random_, id_,

@@ -32,6 +32,8 @@ class Relay {
     std::uint64_t storage = DirectoryServer::kDefaultStorage;
     // See RosterView.
     std::shared_ptr<Chain> chain;
+    // See DirectoryServer.
+    OpenMemo open_memo;
   };
 
   Relay(Loop& loop, const Options& options);

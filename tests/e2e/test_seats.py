@@ -28,6 +28,7 @@ def test_two_seats_die_and_a_third_restarts(lab):
     arc = Arc(lab)
     arc.end_service()
     arc.network.kill(*arc.seats[2:])
+    arc.lose_memory(arc.seats[2])
     arc.network.start(arc.seats[2])
     arc.expect_descriptor()
 
@@ -38,6 +39,7 @@ def test_everything_restarts_but_some_seats(lab, dead):
     arc.end_service()
     nodes = arc.network.nodes()
     arc.network.kill(*nodes)
+    arc.lose_memory(*arc.network.relays())
     gone = {seat.name for seat in arc.seats[:dead]}
     arc.network.start(*(node for node in nodes if node.name not in gone))
     arc.expect_descriptor()
@@ -258,26 +260,48 @@ def test_an_arc_with_three_seats_that_cannot_write_gets_another(lab):
     arc.refuse_writes(*arc.seats[:3], refuse=False)
 
 
-@known_issue
-def test_the_only_live_holder_of_a_revision_restarts(lab):
+def restart_and_fetch(arc, seat, *others, boot):
+    if boot:
+        arc.lose_memory(seat)
+    arc.network.start(seat, *others)
+    if not boot:
+        return arc.expect_descriptor()
+    with promised():
+        assert arc.is_acknowledged(arc.fetch())
+
+
+def last_holder_restarts(lab, boot):
     arc = Arc(lab)
     a, b, c, d, e = arc.seats
     arc.network.kill(d, e)
     arc.end_service()
     arc.network.kill(a, b, c)
-    arc.network.start(c, d, e)
-    with promised():
-        assert arc.is_acknowledged(arc.fetch())
+    restart_and_fetch(arc, c, d, e, boot=boot)
 
 
-@known_issue
-def test_with_the_authorities_down_two_seats_die_and_a_third_restarts(lab):
+def third_seat_restarts_with_the_authorities_down(lab, boot):
     arc = Arc(lab)
     arc.end_service()
     arc.network.kill(*arc.network.authorities(), *arc.seats[2:])
-    arc.network.start(arc.seats[2])
-    with promised():
-        assert arc.is_acknowledged(arc.fetch())
+    restart_and_fetch(arc, arc.seats[2], boot=boot)
+
+
+def test_the_only_live_holder_of_a_revision_restarts(lab):
+    last_holder_restarts(lab, boot=False)
+
+
+@known_issue
+def test_the_only_live_holder_of_a_revision_loses_power(lab):
+    last_holder_restarts(lab, boot=True)
+
+
+def test_with_the_authorities_down_two_seats_die_and_a_third_restarts(lab):
+    third_seat_restarts_with_the_authorities_down(lab, boot=False)
+
+
+@known_issue
+def test_with_the_authorities_down_two_seats_die_and_a_third_loses_power(lab):
+    third_seat_restarts_with_the_authorities_down(lab, boot=True)
 
 
 @known_issue

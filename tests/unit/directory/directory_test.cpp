@@ -148,7 +148,7 @@ TEST(Directory, CatchesUpInPagesAndCopiesOnlyWhatIsNew) {
   EXPECT_EQ(requests, 3U);
   const auto descriptors = [&](World::Node seat) {
     auto records = scene.disk(seat).records;
-    records.erase(records.begin());
+    std::erase_if(records, [](const auto& record) { return record.first.front() == 0; });
     return records;
   };
   EXPECT_TRUE(descriptors(seats[0]) == descriptors(seats[1]));

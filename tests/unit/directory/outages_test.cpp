@@ -397,6 +397,58 @@ TEST_F(Outages, TheOnlyLiveHolderServesAfterACleanRestart) {
   EXPECT_EQ(fetched(), 2U);
 }
 
+TEST_F(Outages, OrAfterACrashOfItsProcess) {
+  kill_all({d, e});
+  ASSERT_TRUE(publishes());
+  kill_service();
+  kill_all({a, b});
+  restart_intact({d, e});
+  for (int i = 0; i < 3; ++i) {
+    relaunch(c, 0);
+    settle();
+    EXPECT_EQ(fetched(), 2U);
+  }
+}
+
+TEST_F(Outages, ButNotWithAnOldDisk) {
+  kill_all({d, e});
+  const Disk old = disk(c);
+  ASSERT_TRUE(publishes());
+  kill_service();
+  kill_all({a, b, c});
+  disk(c) = old;
+  relaunch(c, 0);
+  restart_intact({d, e});
+  settle();
+  EXPECT_EQ(fetched(), 0U);
+}
+
+TEST_F(Outages, ACrashedSeatGoesOnWithoutTheAuthorities) {
+  authorities_work = false;
+  for (const Node seat : seats()) relaunch(seat, 0);
+  ASSERT_TRUE(publishes());
+  kill_all({d, e});
+  relaunch(c, 0);
+  EXPECT_EQ(fetched(), 2U);
+}
+
+TEST_F(Outages, ButNotAtAGenerationThatItHadLeft) {
+  const std::size_t before = newest();
+  replace(a);
+  settle();
+  cut_off({b});
+  relaunch(b, before);
+  EXPECT_THAT(directory(b)->sure_arcs(), testing::Not(testing::Contains(arc(period()))));
+}
+
+TEST_F(Outages, NorDoesOneThatHasOnlyAFarewell) {
+  stop(c);
+  cut_off({c});
+  relaunch(c, newest());
+  settle();
+  EXPECT_FALSE(sure(c, period()));
+}
+
 TEST_F(Outages, AFarewellIsWorthNothingOnceAnotherHasBeenNamed) {
   stop(c);
   const Disk old = disk(c);

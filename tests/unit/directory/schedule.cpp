@@ -291,6 +291,8 @@ void Schedule::break_relay() {
 
 void Schedule::restart(Node process) {
   const Node relay = world_.relay_of(process);
+  // Its heir has started elsewhere.
+  if (stopping_ && !copying_ && world_.directory(world_.twin_of(process)) != nullptr) return;
   const auto& snapshots = snapshots_[relay];
   const bool old = odds(2);
   world_.crash(process);
@@ -300,7 +302,8 @@ void Schedule::restart(Node process) {
   forgotten_.erase(process);
   // A relay stores its roster only now and then.
   const std::size_t known = world_.known(process);
-  world_.restart(process, odds(2) ? known : world_.random.below(known + 1));
+  const std::size_t stored = odds(2) ? known : world_.random.below(known + 1);
+  stopping_ && !odds(3) ? world_.relaunch(process, stored) : world_.restart(process, stored);
   spread_to(process);
 }
 
@@ -310,6 +313,10 @@ void Schedule::stop_and_start(Node relay) {
   if (world_.directory(process) == nullptr) return;
   // One that has not heard of its naming leaves no farewell.
   if (!world_.sure(process, damages_.begin()->first) && !odds(16)) return;
+  if (odds(3)) {
+    forgotten_.insert(process);
+    return world_.relaunch(process, world_.random.below(world_.known(process) + 1));
+  }
   world_.stop(process);
   snapshots_[relay].push_back({world_.disk(process).records});
   const bool moves = odds(2);

@@ -9,7 +9,7 @@ namespace lh {
 // One random schedule: a storm of faults, and then a calm in which what is owed must be delivered.
 class Schedule {
  public:
-  // With `stopping`, relays also stop cleanly, and move to other machines.
+  // With `stopping`, relays also stop cleanly, move to other machines, and restart with no boot.
   explicit Schedule(std::uint64_t seed, bool stopping = false);
 
   void run();

@@ -73,7 +73,7 @@ void World::start_relay(Node process, std::size_t roster) {
   machine.peers = courier(process);
   machine.directory = std::make_unique<Directory>(
       scheduler, random, *machine.rings, *machine.store, *machine.peers,
-      Directory::Options{machine.id, machine.incarnation, options.storage_limit});
+      Directory::Options{machine.id, machine.incarnation, options.storage_limit, &machine.memo});
   machine.directory->on_requests = [this, process] { beat(process); };
   beat(process);
 }
@@ -97,6 +97,11 @@ void World::stop(Node process) {
 }
 
 void World::restart(Node process, std::size_t roster) {
+  nodes_[process].memo.bytes.clear();
+  relaunch(process, roster);
+}
+
+void World::relaunch(Node process, std::size_t roster) {
   crash(process);
   nodes_[process].incarnation = random.draw<Incarnation>();
   start_relay(process, roster);

@@ -85,6 +85,8 @@ class World {
   // The relays. `restart` keeps the disk as it is, and begins with the given roster.
   void crash(Node process);
   void restart(Node process, std::size_t roster);
+  // The same with no boot, so that the machine keeps its memo.
+  void relaunch(Node process, std::size_t roster);
   // As by SIGTERM.
   void stop(Node process);
   // Starts the relay's other process, from a copy of this one's folder.
@@ -188,6 +190,7 @@ class World {
     NodeId id;
     Incarnation incarnation;
     Disk disk;
+    PlainMemo memo;
     std::size_t known = 0;
     std::unique_ptr<RosterView> view;
     std::unique_ptr<RosterRings> rings;
