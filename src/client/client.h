@@ -24,11 +24,10 @@ class Client {
     Socks::Replies socks_replies = Socks::Replies::kStandard;
     // See Visits::quick_connect.
     bool quick_connect = false;
-    // A first visit's hello rides in its lookup, which saves 4 of 18.5 round trips. Off, every
-    // hello goes to a listed point: no seat learns a rendezvous point or a port, and hosts need
-    // keep no points at seats. Turn it off (--separate-hello) where that matters more than the
-    // wait. See journal/ride.md.
-    bool hello_in_lookup = true;
+    // A first visit's hello rides in its lookup, which saves 4 of 18.5 round trips. The seat then
+    // learns that the service is public and, if it knows the address, the rendezvous point and
+    // port.
+    bool hello_in_lookup = false;
     // Who may use its keys for private services, besides its owner and root. kUnknownUser stands
     // for all.
     std::vector<UserId> key_users;

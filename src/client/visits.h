@@ -69,7 +69,7 @@ class Visits {
   Lru<Visitor, std::shared_ptr<Offered>> offered_{kMostDescriptors};
   bool ready_ = false;
   bool quick_connect_ = false;
-  bool hello_in_lookup_ = true;
+  bool hello_in_lookup_ = false;
   std::uint64_t visits_ = 0;
   std::uint64_t attempts_ = 0;
   std::uint64_t rides_ = 0;

@@ -21,7 +21,7 @@ class Host {
     std::size_t threads = 0;
     std::vector<ServiceConfig> services;
     // See Client::Options::hello_in_lookup, which needs it.
-    bool points_at_seats = true;
+    bool points_at_seats = false;
     Route* route = nullptr;
   };
 

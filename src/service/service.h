@@ -32,7 +32,7 @@ struct HostCommons {
   std::array<Upkeep, 2>& upkeep;
   SessionCommons sessions;
   // See Host::Options.
-  bool points_at_seats = true;
+  bool points_at_seats = false;
 };
 
 // One address: its points, descriptor and sessions. Destroying it resets its streams.

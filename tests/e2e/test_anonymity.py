@@ -15,6 +15,8 @@ import pytest
 from harness import SocksError, eventually, read_all, run
 from harness.rogues import Rogues
 
+# So that both ways of introducing are seen.
+RIDE = "--separate-hello=false"
 VISITS = int(os.environ.get("LH_VISITS", 240))
 
 
@@ -28,7 +30,7 @@ def host_ip(number):
 
 def start_hosts(lab, network, count):
     backend = lab.backend(lambda stream: stream.sendall(b"hello"))
-    hosts = [lab.host(network, {80: backend}, "--source", host_ip(n)) for n in range(count)]
+    hosts = [lab.host(network, {80: backend}, RIDE, "--source", host_ip(n)) for n in range(count)]
     return [host.address for host in hosts]
 
 
@@ -82,7 +84,7 @@ def test_no_relay_is_next_to_both_ends_of_a_visit(lab):
     rogues = Rogues(lab, relays=12, spy=True)
     addresses = start_hosts(lab, rogues.network, max(4, VISITS // 500))
     count = max(6, VISITS // 250)
-    clients = [lab.client(rogues.network, "--source", client_ip(n)) for n in range(count)]
+    clients = [lab.client(rogues.network, RIDE, "--source", client_ip(n)) for n in range(count)]
     for client in clients[::2]:
         stop_riding(client, addresses)
 
@@ -101,7 +103,7 @@ def test_no_relay_is_next_to_both_ends_of_a_visit(lab):
 def test_two_visits_by_one_client_share_nothing_past_the_guard(lab):
     rogues = Rogues(lab, relays=12, spy=True)
     addresses = start_hosts(lab, rogues.network, 4)
-    client = lab.client(rogues.network, "--source", client_ip(0))
+    client = lab.client(rogues.network, RIDE, "--source", client_ip(0))
     events = []
     # The visits that each hop, trunk and key on the client's paths has served.
     served = defaultdict(set)
@@ -134,7 +136,9 @@ def test_that_check_fails_when_clients_ignore_colours(lab):
     events = []
     # A client has a host's guard about one time in six, so 80 pass unseen once in two million.
     for number in range(80):
-        client = lab.client(rogues.network, "--source", client_ip(number), **rogues.as_rogue())
+        client = lab.client(
+            rogues.network, RIDE, "--source", client_ip(number), **rogues.as_rogue()
+        )
         for turn in range(48):
             if turn == 24:
                 stop_riding(client, addresses)

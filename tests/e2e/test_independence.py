@@ -66,10 +66,11 @@ def seen(tmp_path_factory):
         orders = Orders(lab, spy=True)
         network = uneven_network(lab, orders)
         ports = {80: lab.backend(lambda stream: stream.sendall(b"hello"))}
-        addresses = [
-            host.address for host in [lab.host(network, ports, "--source", ip) for ip in HOSTS]
-        ]
-        clients = [lab.client(network, "--source", ip) for ip in CLIENTS]
+        # So that every kind of last hop is seen.
+        flags = ["--separate-hello=false", "--source"]
+        hosts = [lab.host(network, ports, *flags, ip) for ip in HOSTS]
+        addresses = [host.address for host in hosts]
+        clients = [lab.client(network, *flags, ip) for ip in CLIENTS]
 
         def visit(number):
             address = addresses[number // 2 % 2]

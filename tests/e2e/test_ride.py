@@ -7,6 +7,7 @@ from harness import eventually, run
 from test_proxy import assert_fails
 from test_standby import answerer, host_with, saying, service
 
+RIDE = "--separate-hello=false"
 users = (f"user{number}" for number in itertools.count())
 
 
@@ -27,7 +28,7 @@ def rides(client, address, word=b"1"):
 
 
 def test_a_first_visit_is_introduced_by_one_of_its_seats(lab, network):
-    client, host = lab.client(network), lab.host(network, {80: saying(lab, b"1")})
+    client, host = lab.client(network, RIDE), lab.host(network, {80: saying(lab, b"1")}, RIDE)
     address, points = host.address, seats(host)
     assert len(points) == 2 and set(points) <= set(client.ask("fetch", address)["directories"])
 
@@ -40,10 +41,11 @@ def test_a_first_visit_is_introduced_by_one_of_its_seats(lab, network):
 
 
 def test_a_private_service_keeps_no_point_at_a_seat_and_its_clients_send_no_hello(lab, network):
-    client, host = lab.client(network), lab.host_many(network, {"default": {80: saying(lab, b"1")}})
+    client = lab.client(network, RIDE)
+    host = lab.host_many(network, {"default": {80: saying(lab, b"1")}}, RIDE)
     address = host.address
     eventually(lambda: rides(client, address))
-    member = lab.client(network)
+    member = lab.client(network, RIDE)
     key = run("client", "key", "--state", member.state, address).stdout.strip()
     config = host.state.parent / "host.toml"
     config.write_text(config.read_text() + f'private = true\nclients = ["{key}"]\n')
@@ -56,7 +58,7 @@ def test_a_private_service_keeps_no_point_at_a_seat_and_its_clients_send_no_hell
 
 def test_visits_go_on_when_those_seats_fail_and_the_points_move_to_others(lab):
     network = lab.network(relays=24)
-    client, host = lab.client(network), lab.host(network, {80: saying(lab, b"1")})
+    client, host = lab.client(network, RIDE), lab.host(network, {80: saying(lab, b"1")}, RIDE)
     address, (frozen, dead) = host.address, seats(host)
     network.pause(network.node(frozen))
     network.kill(network.node(dead))
@@ -67,12 +69,12 @@ def test_visits_go_on_when_those_seats_fail_and_the_points_move_to_others(lab):
 
 
 def test_no_hello_goes_to_a_host_that_has_been_replaced_nor_yet_to_the_next(lab, network):
-    client, first = lab.client(network), lab.host(network, {80: saying(lab, b"1")})
+    client, first = lab.client(network, RIDE), lab.host(network, {80: saying(lab, b"1")}, RIDE)
     address = first.address
     eventually(lambda: rides(client, address))
     # The seats still hold its registrations.
     first.pause()
-    second = host_with(lab, network, first.state / "keys", b"2", "--take-over")
+    second = host_with(lab, network, first.state / "keys", b"2", "--take-over", RIDE)
     assert second.address == address
     assert not rides(client, address, b"2")
     first.resume()
@@ -90,25 +92,25 @@ def test_no_hello_goes_to_a_host_that_has_been_replaced_nor_yet_to_the_next(lab,
 
 def test_points_are_kept_at_each_periods_seats(lab):
     network = lab.network("--period", "30s")
-    client, host = lab.client(network), lab.host(network, {80: saying(lab, b"1")})
+    client, host = lab.client(network, RIDE), lab.host(network, {80: saying(lab, b"1")}, RIDE)
     address, first = host.address, service(host)["period"]
     eventually(lambda: service(host)["period"] > first, seconds=90)
     eventually(lambda: rides(client, address))
     eventually(lambda: len(service(host)["seat_points"]) == 2, "the old period's to close")
 
 
-def test_either_end_can_keep_the_hello_separate(lab, network):
+def test_no_seat_is_shown_a_hello_or_a_host_unless_both_ends_ask(lab, network):
     ports = {80: saying(lab, b"1")}
-    usual, apart = lab.host(network, ports), lab.host(network, ports, "--separate-hello")
-    client, wary = lab.client(network), lab.client(network, "--separate-hello")
-    assert apart.address
-    eventually(lambda: rides(client, usual.address))
-    assert not rides(client, apart.address) and not service(apart)["seat_points"]
-    assert not rides(wary, usual.address) and counts(wary)["rides"] == 0
+    riding, usual = lab.host(network, ports, RIDE), lab.host(network, ports)
+    rider, client = lab.client(network, RIDE), lab.client(network)
+    assert usual.address
+    eventually(lambda: rides(rider, riding.address))
+    assert not rides(rider, usual.address) and not service(usual)["seat_points"]
+    assert not rides(client, riding.address) and counts(client)["rides"] == 0
 
 
 def test_a_restarted_host_takes_no_hello_that_it_may_have_accepted_before(lab, network):
-    client, host = lab.client(network), lab.host(network, {80: saying(lab, b"1")})
+    client, host = lab.client(network, RIDE), lab.host(network, {80: saying(lab, b"1")}, RIDE)
     address = host.address
     eventually(lambda: rides(client, address))
     host.kill()

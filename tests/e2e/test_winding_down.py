@@ -205,6 +205,7 @@ def test_a_host_that_takes_a_service_back_by_reload_is_the_only_one_to_serve(lab
     config = lab.folder("config") / "host.toml"
     config.write_text("")
     first = first_host(lab, network, "--config", config)
+    assert first.address
     second = replace(lab, network, first, "--take-over")
     eventually(lambda: has_given_way(first))
     assert answerer(client, first.address, "returning") == b"2"
