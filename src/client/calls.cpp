@@ -5,10 +5,12 @@
 namespace lh {
 namespace {
 
-// A little longer than a visit, whose own verdict says more.
+// Both are a little longer than a visit's, whose own verdict says more.
+constexpr Duration kLongestReturn = Visit::kLongestReturn + 250ms;
 constexpr Duration kLongestCall = Visit::kLongest + 20ms;
 // For one that waits on a session, which has no verdict of its own.
 constexpr Duration kLongestOpen = Visit::kLongest - 1s;
+constexpr Duration kReviewGap = 500ms;
 // A service that keeps ending its sessions must not be able to force visits without end.
 constexpr int kMostContactsForCall = 3;
 
@@ -16,12 +18,19 @@ constexpr int kMostContactsForCall = 3;
 
 std::unique_ptr<Call> Calls::connect(const Destination& destination) {
   std::unique_ptr<Call> call(new Call(visits_.origin().loop(), destination));
-  call->deadline_.start(kLongestOpen, [this, &call = *call] {
-    if (!call.unserved()) return give_up(call);
-    call.deadline_.start(kLongestCall - kLongestOpen, [this, &call] { give_up(call); });
-  });
+  call->deadline_.start(kLongestReturn, [this, &call = *call] { review(call); });
   place(*call);
   return call;
+}
+
+// A call may outlast the visit that it joined, so it keeps its own time.
+void Calls::review(Call& call) {
+  if (call.contact_ != nullptr && call.contact_->returned_in_vain())
+    return call.fail({Fault::kTimeout, visits_.trouble()});
+  const Time now = visits_.origin().loop().now();
+  const Time limit = call.made_ + (call.unserved() ? kLongestCall : kLongestOpen);
+  if (now >= limit) return give_up(call);
+  call.deadline_.start_at(std::min(now + kReviewGap, limit), [this, &call] { review(call); });
 }
 
 // On a session that is alive, the request or its answer is behind a transfer.

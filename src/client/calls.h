@@ -37,6 +37,7 @@ class Calls {
     Entries* home = nullptr;
   };
 
+  void review(Call& call);
   void give_up(Call& call);
   void place(Call& call);
   Entries::iterator open_contact(const Visitor& visitor);

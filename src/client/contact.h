@@ -27,6 +27,7 @@ class Contact {
   // Whether more than one call has come.
   bool reused() const { return calls_taken_ > 1; }
   bool visiting() const { return visit_ != nullptr; }
+  bool returned_in_vain() const { return visit_ && visit_->returned_in_vain(); }
   std::size_t streams() const { return tunnel_ ? tunnel_->streams() : 0; }
 
   void add(Call& call);

@@ -151,9 +151,7 @@ void Introducer::hear(ByteSpan message) {
                         },
                         [&](const wire::IntroBusy& busy) {
                           if (!undecided) return lose_point();
-                          stage_ = Stage::kQuiet;
-                          to_point_.reset();
-                          on_busy(busy);
+                          hear_busy(busy);
                         },
                         [&](wire::IntroGone gone) {
                           if (!undecided) return lose_point();
@@ -174,6 +172,16 @@ void Introducer::send_early(const wire::EarlyKey& key) {
   if (!message) return;
   keeper_ = key.keeper;
   rendezvous_.circuit->send(*message);
+}
+
+void Introducer::hear_busy(const wire::IntroBusy& busy) {
+  if (busy.overdue) {
+    close();
+    return on_refused({.reason = wire::Refusal::Reason::kBusy});
+  }
+  stage_ = Stage::kQuiet;
+  to_point_.reset();
+  on_busy(busy);
 }
 
 void Introducer::hear_refusal(ByteSpan sealed) {

@@ -49,6 +49,7 @@ class Introducer final : public Attempt {
   void listen(std::unique_ptr<Circuit> to_point);
   void hear(ByteSpan message);
   void send_early(const wire::EarlyKey& key);
+  void hear_busy(const wire::IntroBusy& busy);
   void hear_refusal(ByteSpan sealed);
   void lose_point();
   void lose_circuit();

@@ -342,7 +342,7 @@ void Visit::review() {
     return fail(verdict());
   }
   // Too little is known to call the service offline.
-  if (returning_ && elapsed() >= kLongestReturn && points_.deserted()) return fail(Fault::kTimeout);
+  if (elapsed() >= kLongestReturn && returned_in_vain()) return fail(Fault::kTimeout);
   if (review_timer_.running()) return;
   Duration wait = kOfflineAfter - elapsed() % kOfflineAfter;
   if (elapsed() < kLongestReturn) wait = std::min(wait, kLongestReturn - elapsed());

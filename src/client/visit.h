@@ -75,6 +75,8 @@ class Visit {
 
   // Of a failure: no question that it rests on was asked before this.
   Time evidence_since() const { return evidence_since_; }
+  // It has been there before, and now no point leads to the service.
+  bool returned_in_vain() const { return returning_ && points_.deserted(); }
   const Progress& progress() const { return progress_; }
   // The one whose points it last tried.
   const std::optional<Fetched>& descriptor() const { return descriptor_; }

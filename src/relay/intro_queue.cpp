@@ -168,10 +168,12 @@ bool IntroQueue::is_free() const {
   return !absent_ && !crowded() && ranks_.size() < unused() && silence() < kLively;
 }
 
-void IntroQueue::turn_away(const Caller& caller) {
+void IntroQueue::turn_away(const Caller& caller, bool overdue) {
   if (lively() || (slow() && commons_.scheduler.now() - heard_ < kLongestSilence)) {
     if (turned_away_ < UINT16_MAX) ++turned_away_;
-    tell(caller.hop, price_.turn_away(caller.effort));
+    wire::IntroBusy busy = price_.turn_away(caller.effort);
+    busy.overdue = overdue;
+    tell(caller.hop, busy);
   } else {
     tell(caller.hop, wire::IntroUnheard{});
   }
@@ -218,7 +220,7 @@ void IntroQueue::shed_forwarded() {
   const Time stale = too_early(wire::kHostOverdue);
   for (auto& [number, caller] : forwarded_) {
     if (caller.arrived > stale || !caller.hop) continue;
-    turn_away(caller);
+    turn_away(caller, true);
     caller.hop.reset();
   }
 }

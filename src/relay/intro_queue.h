@@ -69,7 +69,7 @@ class IntroQueue {
                             const wire::Work& work);
   void enqueue(std::uint64_t serial, puzzle::Effort effort);
   Caller take(std::uint64_t serial);
-  void turn_away(const Caller& caller);
+  void turn_away(const Caller& caller, bool overdue = false);
   void answer_all(const wire::IntroReply& outcome);
   Time too_early(Duration longest_wait) const;
   void shed();

@@ -91,7 +91,9 @@ struct IntroBusy {
   puzzle::Effort effort = 0;
   // The least pause before that try, with the time spent on the puzzle counted in.
   std::chrono::milliseconds retry_after{};
-  LH_FIELDS(seed, effort, retry_after)
+  // The host has the introduction and may yet join, so the client must leave that rendezvous.
+  bool overdue = false;
+  LH_FIELDS(seed, effort, retry_after, overdue)
 };
 struct IntroGone {
   // The point has had no such registration for kLongAbsence.

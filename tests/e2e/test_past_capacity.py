@@ -73,6 +73,17 @@ def test_a_flooded_host_on_a_thin_line_answers_each_introduction_once(tmp_path, 
 
 
 @known_issue
+def test_a_flood_that_fills_the_relays_leaves_nobody_unanswered_or_starved(tmp_path):
+    flood = '{ kind = "flood", from = "clients", rate = 200, count = 8 }'
+    scenario = one_host("services = 1", 12, f"traffic = [{visits(10)}, {flood}]")
+    report = simulate(tmp_path, scenario.replace("relays = 24", "relays = 24, relay_mbit = 4"))
+    ledger, honest = report["floods"]["flood"], report["groups"]["all"]
+    assert ledger["served"] and not ledger["surplus"], ledger
+    with promised():
+        assert ledger["silent"] == 0 and honest["served"] == honest["started"], (ledger, honest)
+
+
+@known_issue
 def test_a_network_short_of_packets_recovers_from_a_cut(tmp_path):
     report = simulate(tmp_path, (ROOT / "scenarios/collapse-small.toml").read_text())
     late = [each["groups"]["all"] for each in report["slices"] if each["at_s"] >= 90]

@@ -1,6 +1,8 @@
 """A visit's error rests on evidence that is newer than the connection."""
 
+import select
 import shutil
+import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
@@ -61,6 +63,29 @@ def test_a_connection_on_an_open_session_has_its_error_by_30_seconds(lab):
         client.status()
         client.status()
     assert outcome.result() != "served"
+
+
+def test_a_connection_that_outlasts_the_visit_it_joined_keeps_its_own_time(lab, network):
+    host, clock = lab.host(network, {80: lab.backend(echo)}), lab.folder("clock") / "offset"
+    client = lab.client(network, env=jumping(clock) | {"FAKETIME_NO_CACHE": "1"})
+    request = f"CONNECT {host.address}:80 HTTP/1.1\r\n\r\n".encode()
+    host.pause()
+
+    def call():
+        stream = lab.enter_context(socket.create_connection(("127.0.0.1", client.http_port)))
+        stream.sendall(request)
+        return stream
+
+    call()
+    eventually(lambda: client.status()["since_start"]["lookups"] > 5, "the points to give up")
+    late = call()
+    client.status()
+    client.status()
+    # The visit is over, and the next one would take 14 s more.
+    clock.write_text("+20")
+    answered = select.select([late], [], [], 8)[0]
+    host.kill()
+    assert answered and not late.recv(100).startswith(b"HTTP/1.1 200")
 
 
 @known_issue

@@ -162,6 +162,7 @@ TEST_F(IntroPointTest, AHostThatSpeaksButIsLateIsBusyAndKeepsItsRegistration) {
   const End& newcomer = introduce(3);
   keep_talking(host, 1s);
   EXPECT_EQ(overdue.replies(), "WB");
+  EXPECT_TRUE(overdue.busy().overdue);
   ASSERT_NE(host.hop, nullptr);
   answer(host, wire::Verdict::kBusy);
   answer(host, wire::Verdict::kAccepted);
