@@ -191,7 +191,9 @@ void Succession::found(std::optional<Rival> rival) {
     return aim_at(std::nullopt);
   }
   if (looking && !returning && (!rival || ranks_as_standby(*rival))) {
-    rank_ = kMiddleRanks + random_.below(kBand);
+    // Another may be starting at this moment, and finding none too.
+    const std::uint64_t lead = precedence_ == Precedence::kTakeOver ? kBand : 0;
+    rank_ = kMiddleRanks + lead + random_.below(kBand);
     return aim_at(std::nullopt);
   }
   const bool is_news = rival && (!rival_ || rival->contents != rival_->contents);

@@ -106,6 +106,16 @@ TEST_F(Successions, AHostThatTakesOverContestsUntilTheLastOneHasGone) {
   EXPECT_EQ(contests, 6);
 }
 
+TEST_F(Successions, OfTwoThatStartTogetherTheOneToTakeOverRanksHigher) {
+  listed.reset();
+  for (int trial = 0; trial < 20; ++trial) {
+    const Succession& plain = lone_host();
+    const Succession& taker = start(Precedence::kTakeOver);
+    EXPECT_EQ(role_after(taker, 300ms), Role::kServing);
+    EXPECT_GT(taker.mark().host, plain.mark().host);
+  }
+}
+
 TEST_F(Successions, ARestartedHostDoesNotContestItsLastRun) {
   answers.assign(3, Answer::kGone);
   Succession& host = start();
