@@ -1,4 +1,4 @@
-# Behind a slow guard, a live host was `offline`
+# Mostly fixed: behind a slow guard, a live host was `offline`
 
 **Found by** the fault tests ([thin lines](../thin-lines.md#when-the-thin-line-is-the-guards)), and again by the model tester for overload.
 
@@ -20,8 +20,11 @@ a join that has left for 30 s after its refusal. No guard is left.
 `offline`, but 8 runs of 13 reset a stream. A smaller window that still grew with the rate of answers changed little, since late answers come in bursts.
 Keeping joins for 15 s was too short while the queue was over 20 s.
 
+**What is left.** In 14 runs of 120 visits after the fix, none was `offline`, and one stream was reset, on a loaded machine. That reset was not traced. Before the last
+change to the window, one run in about 40 told 4 visits `offline`, probably because the guard had lost its links to the vanguards, and with them the registrations.
+
 **Cost.** The wire changes. A host that is frozen or has lost its power is `timeout` after 14 or 20 s, where it was `offline` after 10, until its points let it go.
 Three tests of frozen hosts now expect that. Behind such a guard only 2 to 8 visits of 120 are served, and the rest are `busy`.
 
-**Test.** `test_slow_relays.py::test_a_host_behind_a_slow_guard_serves_or_is_busy`, `IntroPointTest.ASilentHostIsUnheardUntilItsRegistrationEnds`,
+**Test.** `test_slow_relays.py::test_a_host_behind_a_slow_guard_serves_or_is_busy` requires that over five in six are served or `busy`, and is expected to fail now and then on the rest. Also `IntroPointTest.ASilentHostIsUnheardUntilItsRegistrationEnds`,
 `IntroPointTest.AddsNothingToTheQueueOfAHostThatIsLate` and `VisitTest.AHostThatOnePointStillHoldsIsNeitherOfflineNorBusy`.
