@@ -128,6 +128,7 @@ def test_founding_and_replacing_an_authority(lab):
     world.visit(v6=False)
     world.visit(v4=False)
     eventually(lambda: len(first.voters()) == 4, "all to vote")
+    eventually(lambda: first.network()["restart"]["safe"], "all to say that they hear each other")
     text = first.follow("Watching it")
     assert "now is safe" in text and "16 of 16 up" in text and "needs 3 of 4" in text
     assert world.relays[0].id in run("network", "status", "--state", first.state, "--relays").stdout
@@ -143,7 +144,7 @@ def test_founding_and_replacing_an_authority(lab):
     world.carry(lambda founder: founder.follow("Replacing an authority", 1, **words))
     now = {first.id, second.id, third.id, joining.id}
     eventually(lambda: first.voters() == now, "the new authority to vote")
-    assert first.network()["restart"]["safe"]
+    eventually(lambda: first.network()["restart"]["safe"], "the others to say that they hear it")
 
     # From here on no entry can be signed without the new one.
     second.daemon.stop()
