@@ -7,9 +7,11 @@
 **Cause.** Each of three points is asked every 2 s for 10 s, each time with a new rendezvous and a new hybrid
 handshake, and a quorum is asked as often.
 
-**Fix.** Not attempted. Asking less often makes visits slower to find a host that has moved to another guard,
-and `offline` rest on older news. The way on is to keep the rendezvous after "gone", and to ask points with
-something smaller than a hello.
+**Tried.** Asking the points and the directories only at the start and after 9 s took 114 kB in place of 402, with 6 attempts and 3 lookups, where a good visit
+took 29. We did not keep it: a host that restarts or moves to another guard would be found up to 9 s late, in place of 2, and the test allows only 5 attempts.
+
+**Left to try.** A point could keep the circuit after "gone", and be asked again with one cell. By our estimate that halves the cost, since the lookups remain.
+A restarted host has new tokens, so only a lookup can find it.
 
 **Cost.** None.
 
