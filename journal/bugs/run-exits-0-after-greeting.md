@@ -7,18 +7,19 @@ and then a reset. `run` warned, and exited 0. So it did if the program had read 
 
 **Cause.** `run` counted a stream as lost only if the service had never sent a byte, and only after the program's exit.
 
-**Fix.** A splice notes how much it had passed on when the last answer came. A few bytes that are the first to follow a
-long upload are no answer. What follows an answer, if over 4 KiB, is lost unless a receipt comes. If the program's side resets with over 4 KiB unanswered, that counts whenever it happens, since the program
+**Fix.** A splice notes how much it had passed on when the last answer came. One short reply to a
+long upload is no answer if it is left unread. What follows an answer, if over 4 KiB, is lost unless a receipt comes. If the program's side resets with over 4 KiB unanswered, that counts whenever it happens, since the program
 cannot hear of it. A shorter rest is handed to the client ahead of the reset. After a clean end the reset waits 5 s for the receipt.
 
 **Considered.** Counting every reset would fail each `curl | head`, and TLS and SSH, which sign off with a few bytes
 and close without reading. Turning the reset into an end, to get a receipt, would make an aborted upload look whole.
 
 **What failed.** Forgiving a farewell only after the service's clean end made `run -- psql` exit 1: PostgreSQL hangs up with TLS's
-farewell unread, which is a reset.
+farewell unread, which is a reset. Counting every receipt that took 5 s failed `curl | head` on a thin line, and doubting every short reply
+failed a `POST` whose answer's body was left unread.
 
 **Cost.** The upload is still cut, as over plain TCP. A program that aborts a large upload on purpose makes `run`
-exit 1, and so does one that leaves a short answer to it unread.
+exit 1, and so does one that leaves a part of a short, single reply to it unread.
 
 **Still open.** Once the service has answered, two losses go unseen, as over TCP: a last message of up to 4 KiB, and an upload that a
 later answer crosses. `run` sees the same bytes and the same reset when `psql` signs off, or a download is given up.

@@ -21,7 +21,7 @@ class HostPipe final : public Pipe {
         program_(program),
         patience_(scheduler),
         soon_(scheduler) {
-    program_.await_reading();
+    program_.await_reading(true);
   }
 
   // A splice reads again only when it has written all of its last read.
@@ -113,6 +113,8 @@ class HostPipe final : public Pipe {
     ending_ = false;
     handover_ = Delivery::kDone;
     if (!reading_over_) return soon_.start(0s, [this] { wake(); });
+    // What the program's socket has can still be read after a reset.
+    program_.await_reading(false);
     program_.when_settled(lifetime_.guard([this] { pass_reset(); }));
   }
 

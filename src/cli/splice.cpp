@@ -47,14 +47,15 @@ Sending Splice::wind_up(From side) {
 bool Splice::unanswered() const {
   // For a near side that reset, `abandoned` tells.
   if (has_receipt() || (near_failed_ && !outward_.ended)) return false;
-  if (answered_ == 0) return outward_.taken > 0;
+  if (answered_ == 0 || was_only_greeted()) return outward_.taken > 0;
   return std::max(outward_.taken - answered_, outward_.held.size()) > kLongestFarewell;
 }
 
-// A few bytes that are the first to follow a long upload may be a greeting that crossed it.
-bool Splice::may_be_answer() const {
-  return !outward_.drained &&
-         (answered_ > 0 || outward_.taken <= kLongestFarewell || inward_.taken > kLongestFarewell);
+// If one short reply is all that followed a long upload, and the application went away with it
+// unread, it may be a greeting that crossed the upload.
+bool Splice::was_only_greeted() const {
+  return near_failed_ && replies_ == 1 && inward_.taken <= kLongestFarewell &&
+         answered_ > kLongestFarewell && answered_ == outward_.taken;
 }
 
 // One block for each turn of the loop, so that no stream starves another.
@@ -83,7 +84,10 @@ void Splice::pump(Pipe& from, Pipe& to, Flow& flow) {
     return far_failed();
   }
   if (inward && sent.size > 0) {
-    if (may_be_answer()) answered_ = outward_.taken;
+    if (!outward_.drained) {
+      answered_ = outward_.taken;
+      ++replies_;
+    }
     if (patience_.running()) await_last_reads();
   }
   flow.held.erase(flow.held.begin(), flow.held.begin() + static_cast<std::ptrdiff_t>(sent.size));
@@ -130,12 +134,12 @@ void Splice::pass_last_bytes() {
   outward_.taken += size;
   Bytes& held = outward_.held;
   append(held, ByteSpan(block).first(size));
-  if (outward_.taken - answered_ > kLongestFarewell) return abandon();
+  if (outward_.taken - answered_ > kLongestFarewell || was_only_greeted()) return abandon();
   if (!held.empty()) {
     const Transfer sent = far_->write(held);
     if (sent.status != Transfer::kFailed && sent.size < held.size()) return abandon();
   }
-  far_->await_reading();
+  far_->await_reading(true);
   if (far_->delivery() != Delivery::kPending) return on_ended(false);
   patience_.start(kLastBytesPatience, [this] { abandon(); });
   far_->when_settled([this] { on_ended(false); });

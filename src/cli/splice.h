@@ -46,7 +46,7 @@ class Splice {
   };
 
   bool has_receipt() const { return deframer_ && (deframer_->has_receipt() || inward_.ended); }
-  bool may_be_answer() const;
+  bool was_only_greeted() const;
   void pump(Pipe& from, Pipe& to, Flow& flow);
   void pass_end(Pipe& to, Flow& flow);
   void settle();
@@ -65,6 +65,7 @@ class Splice {
   Flow outward_;
   // How much had been taken outward when `near` was last sent something that may be an answer.
   std::uint64_t answered_ = 0;
+  std::uint64_t replies_ = 0;
   bool open_ = false;
   bool abandoned_ = false;
   bool near_failed_ = false;

@@ -73,9 +73,9 @@ class Socket {
   virtual Delivery delivery() const = 0;
   // Once that is no longer kPending, which has no time limit while the other end is up.
   virtual void when_settled(Task task) = 0;
-  // From now on `delivery` also waits until a peer on this machine has read everything. Over TCP
+  // While on, `delivery` also waits until a peer on this machine has read everything. Over TCP
   // that can be seen only until both directions have ended.
-  virtual void await_reading() {}
+  virtual void await_reading(bool /*on*/) {}
 
   // Ends this direction cleanly.
   virtual void shut_down_writing() = 0;

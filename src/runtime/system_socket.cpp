@@ -218,7 +218,7 @@ class SystemSocket final : public Socket {
     // The end counts as a byte. A peer that closed long ago answers it with a reset.
     return owed <= (sent_end_ ? 1 : 0) ? Delivery::kDone : Delivery::kLost;
   }
-  void await_reading() override { awaits_reading_ = true; }
+  void await_reading(bool on) override { awaits_reading_ = on; }
   void when_settled(Task task) override { look(0, std::move(task)); }
 
   void shut_down_writing() override { sent_end_ |= shutdown(descriptor(), SHUT_WR) == 0; }

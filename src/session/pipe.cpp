@@ -20,7 +20,7 @@ class SocketPipe final : public Pipe {
   void shut_down_writing() override { socket_->shut_down_writing(); }
   void finish() override { socket_->reset_on_close(false); }
   Delivery delivery() const override { return socket_->delivery(); }
-  void await_reading() override { socket_->await_reading(); }
+  void await_reading(bool on) override { socket_->await_reading(on); }
   void when_settled(Task task) override { socket_->when_settled(std::move(task)); }
 
   void when_reset(Task task) override {

@@ -32,7 +32,7 @@ class Pipe {
   // As on a Socket. A pipe that has no buffer of its own is never pending.
   virtual Delivery delivery() const { return Delivery::kDone; }
   virtual void when_settled(Task task) { when_writable(std::move(task)); }
-  virtual void await_reading() {}
+  virtual void await_reading(bool /*on*/) {}
 
   // If so, `finish` waits for `take_receipt`, which says that the far application has been given
   // every byte. A plain socket has no way to hear of that.

@@ -189,7 +189,7 @@ void Stream::collect(MutableBytes scratch) {
 // direction may be waiting for this end before it reads.
 void Stream::pass_end() {
   if (owes_receipt_) {
-    pipe_->await_reading();
+    pipe_->await_reading(true);
     const Delivery delivery = watch_delivery();
     if (delivery == Delivery::kLost) return pipe_failed();
     if (delivery == Delivery::kPending && (sent_fin_ || !end_overdue_)) {

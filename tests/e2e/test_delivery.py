@@ -432,7 +432,7 @@ def test_a_greeting_does_not_cut_the_message_of_a_sender_that_has_closed(lab, ne
 
 
 @pytest.mark.parametrize("greeted", [False, True])
-@pytest.mark.parametrize("size", [100, 200_000, 10**6])
+@pytest.mark.parametrize("size", [100, 250_000, 10**6])
 def test_run_fails_if_a_greeting_cuts_the_upload_of_a_program_that_has_ended(
     lab, network, client, size, greeted
 ):
@@ -498,7 +498,7 @@ import socket
 with socket.create_connection(("{address}", 7)) as stream:
     stream.sendall({first})
     stream.recv({len(first)})
-    stream.sendall(bytes(200_000))
+    stream.sendall(bytes(250_000))
     print()
     stream.recv(1, socket.MSG_PEEK)
 """
@@ -520,3 +520,47 @@ def test_run_fails_if_a_second_answer_cuts_an_upload(lab, network, client):
     status = status_of_a_crossed_upload(lab, network, client, b"?")
     with promised():
         assert status == 1
+
+
+@pytest.mark.parametrize("then", ["leaves the rest", "signs off"])
+def test_run_succeeds_if_its_program_has_read_a_short_answer(lab, network, client, then):
+    listener, target = narrow_listener(lab)
+    address = lab.host(network, {7: target}).address
+    script = f"""
+import socket
+with socket.create_connection(("{address}", 7)) as stream:
+    stream.sendall(bytes(100_000))
+    stream.recv(1)
+    print()
+    stream.send(b"QUIT") if "{then}" == "signs off" else stream.recv(1, socket.MSG_PEEK)
+"""
+    process = command(lab, client, "run", "--", sys.executable, "-uc", script)
+    with listener.accept()[0] as stream:
+        read_exactly(stream, 100_000)
+        stream.sendall(b"OK" if then == "signs off" else b"!")
+        process.stdout.readline()
+        if then == "leaves the rest":
+            stream.sendall(b"stored")
+        assert process.wait(PATIENCE) == 0
+
+
+def test_a_published_server_that_does_not_read_hears_of_a_reset(lab, client):
+    server = """
+import select, socket
+listener = socket.create_server(("", 7))
+print()
+stream = listener.accept()[0]
+stream.sendall(stream.recv(1, socket.MSG_PEEK))
+broken = select.poll()
+broken.register(stream, 0)
+broken.poll()
+"""
+    place = ("127.0.0.1", lab.port())
+    words = ["--publish", f"7=127.0.0.1:{place[1]}", "--", sys.executable, "-uc", server]
+    process = command(lab, client, "run", *words)
+    process.stdout.readline()
+    with socket.socket() as host:
+        eventually(lambda: host.connect_ex(place) == 0, "the published port")
+        host.sendall(b"!")
+        host.recv(1, socket.MSG_PEEK)
+    assert process.wait(PATIENCE) == 0
