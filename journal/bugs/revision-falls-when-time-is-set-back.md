@@ -15,3 +15,6 @@ the lost ring.
 
 **Test.** `Outages.ARingThatIsDrawnAgainGivesNoOldRevision`,
 `test_recovery.py::test_a_recovery_entry_brings_back_time_that_a_quorum_ran_ahead`.
+
+**The first fix** covered only the periods that were due at the recovery. A model tester who tried it showed the same fall in the later
+ones that the wrong clock had visited. So every ring of a later epoch has the base: `Outages.RevisionsOnALaterEpochsRings*`.

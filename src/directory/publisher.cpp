@@ -82,6 +82,7 @@ void Publisher::review() {
   const auto due = view.publishing_periods();
   std::erase_if(volumes_, [&](const auto& held) { return !view.in_season(held.first); });
   for (auto& [period, volume] : volumes_) {
+    // Any ring of a later epoch may have had a forerunner, while time ran ahead.
     if (volume.publication && volume.revision <= context_.rings.revision_base(period))
       queue(period, volume);
     if (volume.publication) volume.publication->review();

@@ -61,7 +61,7 @@ bool RosterRings::predates_recovery(const wire::RingName& name) const {
 }
 
 Revision RosterRings::revision_base(Period period) const {
-  const bool fresh = view().redrawn(period) && has({period}) && !predates_recovery({period});
+  const bool fresh = has({period}) && !predates_recovery({period});
   return fresh ? first_height(epoch_of(view()->height())) : 0;
 }
 

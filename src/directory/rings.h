@@ -89,8 +89,8 @@ class RosterRings {
 
   // Whether the ring is from before a recovery entry, which may have left out changes to its seats.
   bool predates_recovery(const wire::RingName& name) const;
-  // On a ring that a recovery entry had drawn again, revisions begin above this, which is more than
-  // the lost ring can have acknowledged. Otherwise it is 0.
+  // On a ring drawn since the last recovery entry, revisions begin above this, which is more than
+  // a lost ring can have acknowledged. Otherwise it is 0.
   Revision revision_base(Period period) const;
 
   bool is_down(const NodeId& relay) const { return !view()->up(relay); }

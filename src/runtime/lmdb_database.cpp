@@ -97,7 +97,10 @@ bool LmdbDatabase::still_whole() {
 int LmdbDatabase::renew() {
   mdb_txn_abort(std::exchange(snapshot_, nullptr));
   if (!still_whole()) return MDB_CORRUPTED;
-  return guarded([&] { return mdb_txn_begin(env_, nullptr, MDB_RDONLY, &snapshot_); });
+  const int code = guarded([&] { return mdb_txn_begin(env_, nullptr, MDB_RDONLY, &snapshot_); });
+  if (code != 0) return code;
+  const std::size_t id = mdb_txn_id(snapshot_);
+  return id < last_commit_.exchange(id) ? MDB_CORRUPTED : 0;
 }
 
 int LmdbDatabase::scan(ByteSpan first, const Store::Visitor& visit) {
@@ -127,6 +130,9 @@ int LmdbDatabase::write(const std::vector<Store::Change>& changes) {
   MDB_txn* transaction = nullptr;
   int code = guarded([&] { return mdb_txn_begin(env_, nullptr, 0, &transaction); });
   if (code != 0) return code;
+  // An old copy that was written over the file has the same size, and passes every checksum.
+  const std::size_t id = mdb_txn_id(transaction);
+  if (id <= last_commit_) code = MDB_CORRUPTED;
   // Erasing takes free pages too, so a map that was allowed to fill could never be emptied.
   const std::size_t most = std::max(in_use(transaction), map_size_ / 4 * 3);
   for (auto change = changes.begin(); code == 0 && change != changes.end(); ++change) {

@@ -40,6 +40,7 @@ class LmdbDatabase {
   MDB_txn* snapshot_ = nullptr;
   // The largest that the file has been seen to be.
   std::atomic<std::size_t> file_size_ = 0;
+  std::atomic<std::size_t> last_commit_ = 0;
 };
 
 }  // namespace lh

@@ -355,6 +355,33 @@ TEST_F(Outages, ARingThatIsDrawnAgainGivesNoOldRevision) {
   EXPECT_EQ(fetched(), acknowledged(coming));
 }
 
+TEST_F(Outages, RevisionsOnALaterEpochsRingsExceedAnyOfTheEpochBefore) {
+  recover(newest());
+  run_signed(calendar().announcement(next(period())) - scheduler.wall() + 1min);
+  const Period coming = next(period());
+  announce(coming);
+  run_signed(calendar().start(coming) - scheduler.wall() + 1min);
+  EXPECT_GT(fetched(), first_height(1));
+}
+
+// A known issue: the promise is expected to fail.
+TEST_F(Outages, AFetchCanFailAfterAnUpgradeThatFollowsARecovery) {
+  kill_service();
+  const Period coming = next(period());
+  run_signed(calendar().start(coming) - scheduler.wall() + 1min);
+  recover(newest());
+  announce(coming);
+  run_signed(10s);
+  // Release 0.2.0 numbered from 1 on such a ring.
+  const Bytes put = wire::encode<wire::DirectoryRequest>(wire::PutDescriptor{
+      false, seal_descriptor(identity.public_key(), delegation(coming), 1, {}, {}, random)});
+  for (const Node seat : seats()) directory(seat)->handle(put, [](const auto&) {});
+  run(1s);
+  const Seen& seen = fetch();
+  const bool found = outcome(seen) == Outcome::kFound && seen.result->found.period == coming;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(found), "found");
+}
+
 TEST(Recoveries, GiveNoOldRevisionWhateverTheyLeaveOut) {
   std::size_t found = 0;
   for (std::uint64_t seed = 0; seed < 40; ++seed) {

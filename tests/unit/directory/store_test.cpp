@@ -11,6 +11,7 @@
 
 #include "directory/descriptor.h"
 #include "directory/server.h"
+#include "runtime/lmdb_database.h"
 #include "runtime/lmdb_store.h"
 #include "runtime/system_loop.h"
 #include "support/loopback.h"
@@ -285,6 +286,22 @@ TEST(DirectoryServer, CatchesUpOverRealLinksAfterLosingItsDisk) {
   ASSERT_TRUE(run_until(loop, [&] { return !servers[0]->trouble(); }));
   EXPECT_EQ(servers[0]->status()["sure_arcs"], 3);
   EXPECT_EQ(servers[0]->status()["descriptors"], 300);
+}
+
+TEST(LmdbRollBack, AnOldCopyWrittenOverTheFileTakesNoCommit) {
+  const TempFolder folder;
+  const Path file = folder.path() / "store";
+  LmdbDatabase database;
+  ASSERT_EQ(database.open(file, 1 << 20, 0), 0);
+  const auto commit = [&](std::uint8_t value) {
+    const int code = database.write({{Bytes{1}, Bytes{value}}});
+    return code != 0 ? code : database.renew();
+  };
+  for (std::uint8_t value = 0; value < 20; ++value) ASSERT_EQ(commit(value), 0);
+  const Bytes old = read_file(file).value();
+  ASSERT_EQ(commit(20), 0);
+  std::fstream(file, std::ios::in | std::ios::out | std::ios::binary) << text_of(old);
+  EXPECT_EQ(commit(21), MDB_CORRUPTED);
 }
 
 }  // namespace
