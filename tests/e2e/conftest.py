@@ -10,6 +10,7 @@
 
 import os
 import signal
+import tempfile
 import threading
 
 import pytest
@@ -27,6 +28,9 @@ def surroundings(tmp_path_factory):
     # Now and then a parallel worker is started on another thread, which may set no handler.
     if threading.current_thread() is threading.main_thread():
         signal.signal(signal.SIGTERM, signal.default_int_handler)
+    # Each relay that is killed leaves its memo there.
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as os.environ["RUNTIME_DIRECTORY"]:
+        yield
 
 
 @pytest.fixture

@@ -28,7 +28,6 @@ def test_two_seats_die_and_a_third_restarts(lab):
     arc = Arc(lab)
     arc.end_service()
     arc.network.kill(*arc.seats[2:])
-    arc.lose_memory(arc.seats[2])
     arc.network.start(arc.seats[2])
     arc.expect_descriptor()
 
@@ -39,7 +38,6 @@ def test_everything_restarts_but_some_seats(lab, dead):
     arc.end_service()
     nodes = arc.network.nodes()
     arc.network.kill(*nodes)
-    arc.lose_memory(*arc.network.relays())
     gone = {seat.name for seat in arc.seats[:dead]}
     arc.network.start(*(node for node in nodes if node.name not in gone))
     arc.expect_descriptor()
@@ -261,8 +259,6 @@ def test_an_arc_with_three_seats_that_cannot_write_gets_another(lab):
 
 
 def restart_and_fetch(arc, seat, *others, boot):
-    if boot:
-        arc.lose_memory(seat)
     arc.network.start(seat, *others)
     if not boot:
         return arc.expect_descriptor()
@@ -275,14 +271,14 @@ def last_holder_restarts(lab, boot):
     a, b, c, d, e = arc.seats
     arc.network.kill(d, e)
     arc.end_service()
-    arc.network.kill(a, b, c)
+    (arc.network.kill if boot else arc.network.crash)(a, b, c)
     restart_and_fetch(arc, c, d, e, boot=boot)
 
 
 def third_seat_restarts_with_the_authorities_down(lab, boot):
     arc = Arc(lab)
     arc.end_service()
-    arc.network.kill(*arc.network.authorities(), *arc.seats[2:])
+    (arc.network.kill if boot else arc.network.crash)(*arc.network.authorities(), *arc.seats[2:])
     restart_and_fetch(arc, arc.seats[2], boot=boot)
 
 

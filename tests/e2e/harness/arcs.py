@@ -126,12 +126,6 @@ class Arc:
             assert pid
             resource.prlimit(pid, resource.RLIMIT_FSIZE, (limit, resource.RLIM_INFINITY))
 
-    def lose_memory(self, *relays: Node) -> None:
-        """As a power cut would. They must be dead."""
-        folder = Path(os.environ.get("RUNTIME_DIRECTORY", "/dev/shm"))
-        for relay in relays:
-            (folder / f"lanternhouse-{relay.id}").unlink(missing_ok=True)
-
     def copy_state(self, seat: Node) -> Path:
         """It must be paused."""
         folder = self.lab.folder("copy")
