@@ -240,7 +240,9 @@ def test_a_vote_that_was_carried_in_its_absence_does_not_count_again(lab):
     vote([away], "bar", "cd" * 32)
     network.stop(away)
     for motion, barred in (("bar", ["ab" * 32]), ("unbar", [])):
-        vote(others, motion, "ab" * 32)
+        for each in others:
+            # The last may find it carried, with the absent one's vote.
+            run("authority", "vote", "--state", each.state, motion, "ab" * 32, status=None)
         eventually(lambda: all(seen_by(each)["barred"] == barred for each in others), "the ruling")
     network.start(away)
     wait_until_well(away)

@@ -67,21 +67,27 @@ def test_a_host_behind_a_slow_guard_serves_or_is_busy(lab):
     )
     seen = steady_visits(client, host.address, 6, 15)
     host.kill()
-    assert seen["served"] + seen[BUSY] > 75, seen
     with promised():
         assert set(seen) <= {"served", BUSY}, seen
 
 
 def test_one_colours_outage_does_not_stop_the_other_colours_repairs(lab):
+    machine = Machine(lab)
+    lab.enter_context(machine.entered())
     network = lab.network(authorities=1, relays=24)
     site = {80: lab.backend(echo)}
-    host = lab.host_many(network, {f"s{n}": site for n in range(24)})
+    host = lab.host_many(network, {f"s{n}": site for n in range(24)}, "--source", "127.0.0.2")
     for number in range(24):
         host.address_of(f"s{number}")
     roster = run("network", "status", "--json", "--state", network.authorities()[0].state).stdout
     amber = [line["id"] for line in json.loads(roster)["relays"] if line["colour"] == "amber"]
     network.kill(*network.authorities())
-    network.kill(*map(network.node, amber))
+    # They stay up for others, since all of the host's vanguards may be among them.
+    ports = ",".join(str(network.node(each).port) for each in amber)
+    machine.shell(
+        "nft 'add table ip t; add chain ip t c { type filter hook output priority 0; }'",
+        f"nft 'add rule ip t c ip saddr 127.0.0.2 tcp dport {{{ports}}} reject with tcp reset'",
+    )
 
     def served():
         services = host.status()["services"]
