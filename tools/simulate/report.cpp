@@ -173,7 +173,9 @@ Json report(const Cast& cast) {
              {"goals", Json::array()}};
   for (std::size_t slice = 0; slice < slices; ++slice) {
     Json entry{{"at_s", kSlice * slice / 1s}, {"groups", waits.groups(slice, slice + 1)}};
-    entry.update(describe(usage_of(cast, slice, slice + 1)));
+    const Usage used = usage_of(cast, slice, slice + 1);
+    entry.update(describe(used));
+    entry["causes"] = describe_causes(used);
     whole["slices"].push_back(std::move(entry));
   }
   if (waits.visits() > 0) {
