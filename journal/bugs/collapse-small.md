@@ -1,45 +1,66 @@
-# The collapse, on 80 relays
+# The collapse after a cut
 
-**Open.**
+**Eased, and open.** `collapse-small` now recovers, though not on every seed within 45 s. `collapse` comes through the cut, but not always through the return.
 
-**Found by** the run at full size ([scale](../scale.md#the-whole-target)), and in this small form by the model tester for overload.
+**Found by** the run at full size ([scale](../scale.md#the-whole-target)), and in its small form by the model tester for overload.
 
 **How it showed.** 80 relays and 1,500 clients on ten machines, each of which can send 750 packets a second, where calm traffic is 350 to 420.
-After a cut of one machine no visit was served. The simulation falls over even before the cut, at a burst of roster entries to clients.
-Unless it says otherwise, what follows is from the simulation, mostly from one seed.
+After a cut of one machine no visit was served. The simulation fell over even before the cut, at a burst of roster entries to clients.
 
-**Causes.** There are at least three loops.
+**Causes, and what was changed.** With no limit on packets, the cut cost 350,000 more, where 30,000 are spare in each 10 s. Few were for a visit
+that could succeed. Once the lines were full, each refusal and each late answer made more.
 
-1. A dial had 4 s for two round trips. Past a second of queue at each end, every dial cost a dozen packets and failed, and each client
-   dialled its six guards for ever. That alone kept the queues full after the load had fallen by three quarters.
-2. A visit in a congested network costs two or three times its calm packets, and is refused part of the way. With no redials at all,
-   the usual 30 visits a second keep the lines full, and few are served.
-3. Upkeep that no refusal covers: clients change guards and drop their stems, and order the roster afresh. With visits ended at the first
-   refusal, clients' stems were still the largest cause of packets.
-
-**What was changed.** It eases the first loop, and does not end it. A dial that follows a silence gets 15 s, unless the node hears nobody at all. With the load cut at 45 s, seed 1 began 5,851
-connections in place of 20,746, and served 58 of the last 78 visits in place of 1. Seed 2 still served none. On real processes, in one run, nothing was served
-from 20 s on, and 134,613 connections were begun, against 159,800 before. Our guess is that clients in a deep collapse hear nobody, and so keep the short limit.
-Without that exception a node would come back from its own outage up to 8 s later.
-
-**Tried, and not kept.** Each row is seed 1, with about 2,000 visits.
-
-| Change | Served |
+| Cause | Change |
 |---|---|
-| None | 4 |
-| Idle clients pause for up to 120 s | 34 |
-| That, and roster entries spread over 20 s | 394, nearly all before the cut |
-| Every limit on a link's silence at 15 to 30 s | 78 |
-| All of those, a patient follower and no hurry for a standby | 566, with 1,096 connections |
-| Long dials, and a visit ends at the first refusal | 132 |
-| Long dials, and idle clients rebuild no stems | 250 |
-| Nearly all together, and a visit ends on lag too | 658, and 145 of 150 at 100 s |
+| Each entry went to every client at once | Rests are 20 s from 80 relays on, and news waits a random part of one |
+| 9,000 unused stems, a third of which broke and were built again, and again at the return | A client in a large network keeps one of each colour, and replaces it at leisure |
+| Hosts mended every point, and audited every seat, within seconds | A quiet service's first point is mended at once, and the rest within 5 minutes, behind a calm guard |
+| Whatever was refused took another stem: 2,900 in 10 s, against 300 in calm | A refusal pauses all of a client's circuits of that colour, and it builds no stock meanwhile |
+| Refused visits tried for 30 s, so hundreds were always under way | They fail as `overloaded` from 8.5 s |
+| Many clients saw no lag on their own link, and hedged | A guard that refuses for lag says so in its echoes. Asking every seat counts as a hedge |
+| Live guards were left for standbys, with all their circuits | In a large network a guard gets 2 s more |
+| Pings and echoes were a tenth of all packets | A link waits 1 s before its ping, and fewer of both are sent under lag |
+| A dial had 4 s for two round trips, and was begun again for ever | One that follows a silence gets 15 s, unless the node hears nobody at all |
 
-**Wrong guess.** That links closed for their own queue's silence were the whole of it. They make the collapse deeper, and outlast its load.
+A full network also refuses first hops from 20 ms of lag, in place of 40, and a visit rides in its lookup under strain too, which is cheaper.
 
-**What is left to try.** Admit a visit once, at its guard, and then refuse none of its circuits; put upkeep under the same admission.
+**Results.** Real processes were run once, on six cores. These runs had longer pauses for a follower whose sources have all failed. Those kept a client that
+restarts often from ending its seclusion, so they are as before. Seeds 1, 2 and 7 of `collapse-small` then served 99.0, 99.2 and 90.4% from 90 s.
 
-**Cost.** A peer that comes back while it is being dialled may be found up to 8 s later.
+| `collapse-small` | Served, % | From 90 s, % |
+|---|---|---|
+| Before: simulation, seeds 1 and 2 | 0.6, 0.1 | 2, 0 |
+| Simulation, seeds 1 to 8 | 62 to 82 | 100 on five; 99.6, **97.7, 90.8** |
+| Real processes | 81 | 100 |
 
-**Test.** `test_past_capacity.py::test_a_network_short_of_packets_recovers_from_a_cut`, which is expected to fail.
-`LinksTest.ADialThatFollowsASilenceIsGivenLonger` shows the longer dial.
+| `collapse`, simulation | Served, % | Worst 10 s, % | Last 10 s, % | Owed fetches that failed |
+|---|---|---|---|---|
+| Before, seed 1 | 71 | 14 | 97 | 16 of 680 |
+| Seed 1 | 97.8 | 79 | **79, and falling** | **1** of 654 |
+| Seed 2 | 99.95 | 98 | 100 | 0 |
+
+**What each is worth.** On a draft that served 99.5% from 90 s, over four seeds, with one change undone: three stems, 78%; short rests, 79%;
+no word of lag in echoes, 97%; pings at 300 ms, 97%; no grace for guards, 96%. On later drafts: prompt audits, 96%; visits that try for 30 s, 88%.
+Differences under 3 points are within the noise of seeds.
+
+**Tried, and not kept.**
+
+- The unreleased design with slots at the guard, one retry policy and lazy repair. It served 14 to 16% of `collapse-small` on three seeds.
+  It did serve 99.9% of `collapse`, on one seed, with no owed fetch lost.
+- Admitting a link for 5 s at its guard, with no refusals further on. Nothing then protected a machine of visible relays, and it was no better.
+- No shared window: nothing is served, even when nearly all visits are refused.
+- Fewer attempts for a visit, late ends of circuits, and a longer wait for a ride: no gain on `collapse-small`.
+
+**What is left.** On seed 1 of `collapse` the machine that returns is offered half as much again as it can send, by its host's publishing, its relays' dials and its
+clients. Its queue stays at 5 s, and visits through it are retried until other machines fill too. A draft with three quick attempts for a visit, in place of 24,
+served 99% in the last 10 s with no owed fetch lost. That was one run, and it differed in other ways too. Try that first, and then pacing a host that comes back.
+The sparing rules go by the number of relays, so a network of under 48 with as many clients for each is not covered.
+
+**Cost.** From about 50 relays on, a client's hedge may have to build its stem, and a frozen guard is left up to 2 s later. A quiet service may have one
+working point for 5 minutes, and visits that cannot ride meanwhile take four round trips more. A dead neighbour is found 0.2 s later.
+A peer that comes back while it is being dialled may be found up to 8 s later.
+
+**Test.** `test_past_capacity.py::test_a_network_short_of_packets_recovers_from_a_cut` demands half of the late visits, and is expected to miss 99%.
+`RefusalTest.AGuardsRefusalPausesAllOfAClientsCircuits`, `RefusalTest.InALargeNetworkAClientKeepsOneAndEvenThatWaits`,
+`VisitTest.OneThatIsStillBeingRefusedGivesUpEarly`, `WaitingRoomTest.OneThatHasRefusedForLagTellsItsUsersOfAQueue`,
+`PointSetTest.InALargeNetworkOnlyTheFirstPointIsMendedAtOnce` and `LinksTest.ADialThatFollowsASilenceIsGivenLonger` show single rules.

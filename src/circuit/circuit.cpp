@@ -16,6 +16,7 @@ constexpr std::size_t kQueuedAhead = 16;
 
 constexpr int kMostRefusals = 5;
 constexpr Duration kPauseAfterRefusal = 100ms;
+constexpr Duration kLongestPauseForAll = 3s;
 constexpr Duration kGuardWatch = 250ms;
 // A late first hop strains for this many times as long as it was late.
 constexpr int kStrainForLateness = 8;
@@ -102,6 +103,11 @@ void Circuit::start_step() {
 
 void Circuit::ask() {
   if (await_trunks()) return;
+  // A later hop finishes work that has been paid for.
+  const bool starts = !trunks_.empty() || layers_.empty();
+  if (const Time until = context_.strain.paused_until(); starts && context_.loop.now() < until) {
+    return timer_.start_at(until, [this] { ask(); });
+  }
   awaiting_reply_ = true;
   const wire::Create& create = steps_.front().handshake->create;
   if (trunks_.empty() && !layers_.empty()) {
@@ -151,6 +157,7 @@ void Circuit::refused() {
   if (!steps_.front().own_choice()) return close();
   const std::size_t position = layers_.size();
   context_.strain.refused(path_[0], path_[std::min<std::size_t>(position, 1)], context_.loop.now());
+  if (context_.yields && strained()) pause_all();
   // The next try is a new fork, on a channel of its own.
   if (position <= 1) channel_ = std::make_unique<Channel>(nullptr, 0, std::nullopt);
   if (++refusals_ > kMostRefusals || position > 1) {
@@ -166,6 +173,15 @@ void Circuit::refused() {
     });
   }
   on_refused();
+}
+
+// Each circuit's own pause bounds nothing, since whatever gives one up takes another.
+void Circuit::pause_all() {
+  const Time now = context_.loop.now();
+  if (now < context_.strain.paused_until()) return;
+  const Time until = now + context_.random.between(kLongestPauseForAll / 2, kLongestPauseForAll);
+  context_.strain.pause_until(until);
+  context_.strain.hold(path_[0], until, 1s);
 }
 
 void Circuit::note_guard_delay(Duration taken) {

@@ -29,6 +29,9 @@ struct CircuitContext {
   std::map<PinPair, VanguardRecord> vanguards;
   HedgeBudget hedges;
   Strain strain;
+  // Whether it gives way in a congestion, with pauses and few echoes. A host does not, since its
+  // joins are for visits that have come most of the way.
+  bool yields = false;
   Random random;
   // See Circuit::follow_guard.
   std::list<Circuit*> followers;
@@ -171,6 +174,7 @@ class Circuit final : Channel::Owner {
   void note_guard_delay(Duration taken);
   void watch_guard(Duration patience);
   void refused();
+  void pause_all();
   void finish_step(Bytes reply);
   bool is_legal_reply(ByteSpan payload);
   void add_layer(std::optional<noise::Initiator::Finished> finished);

@@ -10,6 +10,10 @@ namespace lh {
 namespace {
 
 constexpr Duration kLongestWantedPause = 10s;
+// When a large network loses relays, the repairs make live guards late too. To leave those would
+// move thousands of circuits, so a guard gets this part of the spread longer, up to a limit.
+constexpr int kGracesInSpread = 20;
+constexpr Duration kLongestGrace = 2s;
 
 }  // namespace
 
@@ -121,10 +125,13 @@ void GuardWatch::probe(const NodeId& guard) {
   health.probing = true;
   const Colour colour = relay->colour;
   const auto round_trip = links_.round_trip(guard);
-  health.timer.start(round_trip ? 500ms + 4 * *round_trip : 2s, [this, &health, colour] {
-    health.overdue = !health.failed;
-    if (health.overdue) try_standby(colour);
-  });
+  const Duration usual = round_trip ? 500ms + 4 * *round_trip : 2s;
+  health.timer.start(
+      usual + std::min(idle_spread(*roster_.current()) / kGracesInSpread, kLongestGrace),
+      [this, &health, colour] {
+        health.overdue = !health.failed;
+        if (health.overdue) try_standby(colour);
+      });
   links_.probe(peer_of(*relay), lifetime_.guard([this, guard, colour, &health](bool alive) {
     set_failed(health, !alive);
     if (alive) {

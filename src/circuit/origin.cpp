@@ -23,6 +23,8 @@ constexpr std::array kColours{Colour::kAmber, Colour::kBlue};
 // they would cost more than the visits do.
 constexpr Duration kBusyHeartbeat = 500ms;
 constexpr double kBusyRate = 0.2;
+// Behind a queue every step is overdue, and a ping for each would be a tenth of all packets.
+constexpr Duration kQuietBehindQueue = 3s;
 constexpr Duration kTick = 5s;
 // A tick that comes this late means that the machine slept.
 constexpr Duration kSleep = 30s;
@@ -90,7 +92,11 @@ Origin::Origin(Loop& loop, Options options)
   for (const Colour colour : kColours) {
     seclusions_.emplace_back(loop, random_, seclusion);
     CircuitContext& context = of_colour(contexts_, colour);
-    context.on_guard_suspected = [this](const NodeId& guard) { guards_.check(guard); };
+    context.yields = !host;
+    context.on_guard_suspected = [this, &context](const NodeId& guard) {
+      const Duration quiet = links_.quiet_for(guard).value_or(Duration::max());
+      if (context.pace.lag() == 0s || quiet >= kQuietBehindQueue) guards_.check(guard);
+    };
     VanguardWatch& watch = vanguards_.emplace_back(context, of_colour(trunks_, colour), colour,
                                                    guards_, roster_, pins_);
     context.on_vanguard_suspected = std::bind_front(&VanguardWatch::check, &watch);

@@ -106,16 +106,20 @@ class Origin {
   bool strained(Colour colour) const;
   // Whether a hedge may start now. Hedges are capped, and back off under overload.
   [[nodiscard]] bool may_hedge(Colour colour);
-  // Whether a new visit may begin now. After a refusal it must wait until a stem is ready.
+  // Whether a new visit may begin now. After a refusal it must wait.
   [[nodiscard]] bool can_begin_visit(Colour colour) {
-    return of_colour(stems_, colour).can_supply(1);
+    return loop_.now() >= of_colour(contexts_, colour).strain.paused_until() &&
+           of_colour(stems_, colour).can_supply(1);
   }
   // Whether a host may take a stem for a point or a directory now. A client always may.
   [[nodiscard]] bool can_spare_stem(Colour colour) {
     return options_.kind == Kind::kClient || of_colour(stems_, colour).can_spare();
   }
   // Whether relays have just refused its stems, and it has not yet made up for them.
-  bool overloaded(Colour colour) const { return of_colour(stems_, colour).is_short(); }
+  bool overloaded(Colour colour) const {
+    return of_colour(stems_, colour).is_short() ||
+           of_colour(contexts_, colour).strain.overloaded(loop_.now());
+  }
 
   std::uint64_t stems_started() const { return stems_started_; }
   // Stems that are ready now.

@@ -17,7 +17,12 @@ constexpr int kFailuresTolerated = 8;
 constexpr double kIdleRate = 0.5;
 // A second: more than a few visits' worth.
 constexpr double kSteadyRate = 2;
+// A second: more than a few visits take when all their tries fail.
+constexpr double kBusyRate = 10;
 constexpr Duration kLongestLeisure = 5min;
+// With this spread, clients are so many that replacing their stock after a loss of relays would
+// take more packets than all visits do in a minute.
+constexpr Duration kCrowdedSpread = 15s;
 // Circuits that are built together share packets, so a busy pool lays in a stock. It is small,
 // because an older circuit is likelier to cross a relay that has since failed.
 constexpr double kStockSeconds = 4;
@@ -85,7 +90,7 @@ bool StemPool::is_sound(const Entry& entry) const {
 }
 
 bool StemPool::can_supply(std::size_t count) {
-  if (!is_short() || ready_.size() >= count) return true;
+  if (!is_short() || sparing() || ready_.size() >= count) return true;
   hurry();
   return false;
 }
@@ -147,9 +152,10 @@ void StemPool::replace() {
     if (timer.running() || most == 0s) return;
     timer.start(random_.between(0s, most), [this] { refill_when_free(); });
   };
-  if (was_full_ && idle() && held < least_) {
+  if (was_full_ && (idle() || (sparing() && !in_demand())) && held < least_) {
     put_off(leisure_, kLongestLeisure);
-    if (held == 0 && !ticket_.waiting()) put_off(empty_, source_.spread());
+    if (held == 0 && !ticket_.waiting())
+      put_off(empty_, sparing() ? source_.spread() * 5 / 2 : source_.spread());
   }
   refill_when_free();
 }
@@ -164,8 +170,18 @@ bool StemPool::frugal() const {
   return context_.pace.lag() > 0s && steady_demand_.per_second(context_.loop.now()) < kSteadyRate;
 }
 
+bool StemPool::sparing() const {
+  return source_.spread() >= kCrowdedSpread &&
+         steady_demand_.per_second(context_.loop.now()) < kBusyRate;
+}
+
 // Enough for the peak rate while replacements are built, and half as many again.
 std::size_t StemPool::needed() const {
+  if (sparing()) {
+    const bool congested =
+        frugal() || is_short() || context_.strain.overloaded(context_.loop.now());
+    return empty_.running() || (works_ && congested) ? 0 : 1;
+  }
   if (empty_.running() && idle()) return 0;
   if ((leisure_.running() || refusals_ > 0) && idle() && !in_demand()) return 1;
   if (frugal()) return least_;
@@ -176,7 +192,7 @@ std::size_t StemPool::needed() const {
 // Builds what it lacks, and what a few more seconds of steady demand would use.
 void StemPool::restock() {
   const double rate = steady_demand_.per_second(context_.loop.now());
-  if (!is_short() && !frugal())
+  if (!is_short() && !frugal() && !sparing())
     stock_ = static_cast<std::size_t>(std::min(kStockSeconds * rate, kMostStock));
   refill();
 }
@@ -224,7 +240,7 @@ void StemPool::finished(List::iterator entry) {
   const auto older = std::ranges::find_if(
       ready_, [&](const Entry& other) { return other.number < entry->number; });
   ready_.splice(older, *std::exchange(entry->list, &ready_), entry);
-  if (ready_.size() >= least_) {
+  if (ready_.size() >= (sparing() ? 1 : least_)) {
     short_until_ = {};
     was_full_ = true;
   }

@@ -66,6 +66,8 @@ class StemPool {
   bool idle() const;
   bool in_demand() const;
   bool frugal() const;
+  // A client that seldom visits, in a large network, keeps one stem, and none in a congestion.
+  bool sparing() const;
   std::size_t needed() const;
   bool is_sound(const Entry& entry) const;
   void restock();

@@ -16,6 +16,7 @@ constexpr Duration kLongestLife = wire::kLongestTrunk - 5min;
 constexpr std::uint64_t kFirstEchoes = 3;
 constexpr std::uint64_t kForksForEcho = 8;
 constexpr Duration kEchoGap = 10ms;
+constexpr Duration kEchoGapInLag = 2s;
 constexpr std::size_t kMostEchoes = 16;
 
 }  // namespace
@@ -60,7 +61,7 @@ std::pair<wire::ForkStep, ForkKeys> Trunk::take_step() {
 void Trunk::measure() {
   const Time now = context_.loop.now();
   if (!ready() || now < next_echo_) return;
-  next_echo_ = now + kEchoGap;
+  next_echo_ = now + (context_.yields && context_.pace.lag() > 0s ? kEchoGapInLag : kEchoGap);
   // By way of the workers, as a handshake goes, so that their queue counts too.
   context_.workers.run([] {}, lifetime_.guard([this, now] {
     if (!ready() || echoes_.size() == kMostEchoes) return;

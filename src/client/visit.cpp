@@ -341,11 +341,15 @@ void Visit::review() {
   if (spent || hopeless() || elapsed() >= kLongest || (busy_ && elapsed() >= kBusyAfter)) {
     return fail(verdict());
   }
+  // Visits that kept trying for their whole time would be most of the load.
+  if (elapsed() >= kOverloadedAfter && port_->overloaded()) return fail(Fault::kOverloaded);
   // Too little is known to call the service offline.
   if (elapsed() >= kLongestReturn && returned_in_vain()) return fail(Fault::kTimeout);
   if (review_timer_.running()) return;
   Duration wait = kOfflineAfter - elapsed() % kOfflineAfter;
-  if (elapsed() < kLongestReturn) wait = std::min(wait, kLongestReturn - elapsed());
+  for (const Duration limit : {kOverloadedAfter, kLongestReturn}) {
+    if (elapsed() < limit) wait = std::min(wait, limit - elapsed());
+  }
   review_timer_.start(wait, [this] { review(); });
 }
 

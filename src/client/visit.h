@@ -51,6 +51,8 @@ class Visit {
  public:
   static constexpr Duration kLongest = 30s;
   static constexpr Duration kLongestWaitForTurn = 8s;
+  // Later than that, so that a visit which is told at 8 s is known to have sent nothing.
+  static constexpr Duration kOverloadedAfter = 8500ms;
   static constexpr Duration kBusyAfter = 7500ms;
   // A host that has lost its guard looks dead until it has moved to another, so wait for that.
   static constexpr Duration kOfflineAfter = 10s;

@@ -86,8 +86,7 @@ class Visits::Port final : public VisitPort {
 
   // A client with a key for the service takes it to be private, and shows a seat nothing.
   std::unique_ptr<Attempt> ride() override {
-    if (!visits_.hello_in_lookup_ || request_.resume || request_.client_key || strained())
-      return nullptr;
+    if (!visits_.hello_in_lookup_ || request_.resume || request_.client_key) return nullptr;
     first_ = visits_.seat_for_ride(visitor_.service);
     if (!first_) return nullptr;
     ++visits_.rides_;

@@ -10,6 +10,8 @@ namespace {
 
 constexpr unsigned kMostTries = 4;
 constexpr Duration kLongestPause = 3s;
+// Asking every seat is a hedge, which in a congested network only joins the same queues.
+constexpr Duration kWaitWithoutHedge = 3s;
 // How often to look whether a refresh has brought the newer roster, and for how long.
 constexpr Duration kRosterPoll = 50ms;
 constexpr Duration kRosterWait = 8s;
@@ -69,8 +71,10 @@ Time Search::step() {
   const auto live = std::ranges::count_if(
       seating_.seats, [&](const SeatState& seat) { return !rings.is_down(seat.id); });
   const bool weak = std::cmp_less(live, rings.k());
-  Time wake = ask_seats(before, context_.request.purpose == LookupRequest::Purpose::kFetch ||
-                                    before.setbacks > 0 || weak || now >= slow);
+  const Time overdue = slow + kWaitWithoutHedge;
+  widened_ = widened_ || context_.request.purpose == LookupRequest::Purpose::kFetch ||
+             now >= overdue || (now >= slow && context_.request.may_hedge());
+  Time wake = ask_seats(before, widened_ || before.setbacks > 0 || weak);
   const bool troubled = before.setbacks >= rings.k() || (now >= very_slow && hint() == nullptr);
   const Time next_hedge = ask_spares(weak, troubled);
   // Seats that cannot be reached may be so because they were replaced long ago.
@@ -85,6 +89,7 @@ Time Search::step() {
     give_up();
     return Time::max();
   }
+  if (!widened_) wake = std::min(wake, overdue);
   return std::min(wake, now >= very_slow ? next_hedge : now < slow ? slow : very_slow);
 }
 

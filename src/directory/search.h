@@ -147,6 +147,8 @@ class Search {
   Time hedge_at_;
   // Our generation when the roster was last refreshed.
   std::optional<Generation> refreshed_at_;
+  // Every seat is asked, and not only k.
+  bool widened_ = false;
   bool desperate_ = false;
   std::optional<LookupResult> result_;
 };

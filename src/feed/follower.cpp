@@ -20,11 +20,12 @@ constexpr Duration kLongestAnswer = 3min;
 constexpr Duration kHurriedPatience = 2s;
 // Between sources that have only old entries, as all do while the authorities are down.
 constexpr Duration kStaleRest = 5s;
-// A rest shorter than the gap between entries has a guard answer all its clients at one moment. So
-// rests reach their longest by 300 relays, while a small network still hears of each loss at once.
-constexpr Duration kRestForEachPairOfRelays = 250us;
+// After a loss entries come every second or two, and sending each to every client would fill the
+// lines. So rests grow steeply with the network, while a small one still hears of a loss at once.
+constexpr double kRelaysForLongestRest = 80;
 constexpr Duration kLongestRest = 20s;
 constexpr int kRestsInSpread = 6;
+constexpr Duration kPauseForEachPairOfRelays = 1500us;
 constexpr int kFallbackRelays = 3;
 // Of the network file's, before the authorities. In an old file all of them may be gone.
 constexpr std::size_t kFallbacksInPass = 8;
@@ -43,8 +44,16 @@ std::vector<Peer> shuffled(const std::vector<AuthorityCard>& cards, const Links&
 }
 
 Duration longest_rest(const Roster& roster) {
+  const double size =
+      std::min(static_cast<double>(roster.relays().size()) / kRelaysForLongestRest, 1.0);
+  return scaled(kLongestRest, size * size * size * size);
+}
+
+// After every source has failed. It grows more slowly than the rest, since a client that is often
+// restarted must still get to the end of its seclusion.
+Duration longest_pause(const Roster& roster) {
   const auto relays = std::ssize(roster.relays());
-  return std::min(kRestForEachPairOfRelays * relays * relays, kLongestRest);
+  return std::min<Duration>(kPauseForEachPairOfRelays * relays * relays, 2min);
 }
 
 }  // namespace
@@ -190,7 +199,7 @@ void Follower::ask() {
   ordered_rest_ = rest();
   if (standing_) request.rest.emplace(ordered_rest_ / 1ms);
   talk_->send(wire::encode(request));
-  rests_until_ = {};
+  held_back_ = false;
   state_ = State::kAsking;
   asked_at_ = scheduler_.now();
   hurried_ = !source_answered_;
@@ -199,9 +208,9 @@ void Follower::ask() {
 
 void Follower::await_news() {
   asked_at_ = scheduler_.now();
-  rests_until_ = asked_at_ + ordered_rest_ * 5 / 4;
+  held_back_ = ordered_rest_ > kHurriedPatience / 2;
   hurried_ = false;
-  timer_.start_at(std::max(rests_until_, asked_at_ + wire::kTimeOnlyWait) + kLongestSilence,
+  timer_.start_at(asked_at_ + wire::kTimeOnlyWait + ordered_rest_ + kLongestSilence,
                   [this] { fail(); });
 }
 
@@ -259,7 +268,7 @@ void Follower::refresh() {
     hurried_ = true;
     if (should_switch()) return timer_.start(0s, [this] { start_over(); });
     const Time now = scheduler_.now();
-    if (now + kHurriedPatience / 2 < rests_until_) {
+    if (held_back_) {
       return timer_.start_at(std::max(now, asked_at_ + 100ms), [this] { ask_afresh(); });
     }
     timer_.start_at(std::min(now + kHurriedPatience, timer_.deadline()), [this] { fail(); });
@@ -280,7 +289,7 @@ void Follower::fail() {
   // The rest of this pass was planned before it had guards.
   if (source_answered_ && should_switch()) return start_over();
   if (!untried_.empty()) return move_on(0s);
-  const Duration spread = options_.lazy ? idle_spread(*view_.current()) : 0s;
+  const Duration spread = options_.lazy ? longest_pause(*view_.current()) : 0s;
   const Duration least = spread / kFirstPauseInSpread;
   move_on(std::max(retry_delay(failures_++, random_, std::max(spread, kLongestRetryDelay)),
                    random_.between(least / 2, least)));

@@ -119,8 +119,8 @@ class Follower {
   Time connected_at_{};
   Time asked_at_{};
   Duration ordered_rest_{};
-  // The source may hold back any news until then.
-  Time rests_until_{};
+  // The source may be holding news back for longer than `refresh` would wait.
+  bool held_back_ = false;
   Timer timer_;
 };
 

@@ -129,7 +129,15 @@ void FeedServer::limit_large_updates(const Shared& newest) {
 }
 
 void FeedServer::roster_changed() {
-  for (auto reader = readers_.begin(); reader != readers_.end(); ++reader) answer(reader);
+  for (auto reader = readers_.begin(); reader != readers_.end(); ++reader) {
+    // Those whose rest is over would otherwise all be answered at one moment.
+    const bool standing = reader->ask && reader->ask->rest && reader->time_due != Time::min();
+    if (standing && !reader->rest.running()) {
+      reader->rest.start(random_.between(0s, Duration(*reader->ask->rest)),
+                         [this, reader] { answer(reader); });
+    }
+    answer(reader);
+  }
 }
 
 }  // namespace lh

@@ -13,6 +13,9 @@ constexpr Duration kAcceptLimit = 10s;
 constexpr Duration kRelaysWait = 2500ms;
 constexpr Duration kOriginsWait = 10s;
 constexpr Duration kLongestSilence = 15s;
+// Before a ping for a late answer. Any sooner, and a brief queue sets off a ping on every link.
+// Half of it counts towards the wait for the pong.
+constexpr Duration kAnswerWait = 1s;
 constexpr Duration kSurprise = 200ms;
 constexpr Duration kLagging = 40ms;
 constexpr std::uint32_t kPingNumbers = 1 << 30;
@@ -137,8 +140,8 @@ void Link::probe(std::function<void(bool)> done) {
 
 void Link::await_answer() {
   if (silence_.running()) return;
-  silence_.start(std::max<Duration>(300ms, 3 * round_trip_) + stretched(lagging() ? 1s : 0s),
-                 [this] { ping(); });
+  silence_.start(std::max(kAnswerWait, 3 * round_trip_) + stretched(lagging() ? 1s : 0s),
+                 [this] { ping(kAnswerWait / 2); });
 }
 
 void Link::time_round_trip() {
@@ -174,15 +177,16 @@ Duration Link::stretched(Duration limit) const {
   return std::min(limit + 4 * links_.known_lag(), kLongestSilence);
 }
 
-void Link::ping() {
+void Link::ping(Duration waited) {
   pinged_ = true;
   time_round_trip();
-  silence_.start(stretched((links_.identity_ ? kRelaysWait : kOriginsWait) + 4 * round_trip_),
-                 [this] {
-                   const auto self = shared_from_this();
-                   read();  // It may be this process that was stopped.
-                   if (pinged_) close(Cause::kSilent);
-                 });
+  silence_.start(
+      stretched((links_.identity_ ? kRelaysWait : kOriginsWait) - waited + 4 * round_trip_),
+      [this] {
+        const auto self = shared_from_this();
+        read();  // It may be this process that was stopped.
+        if (pinged_) close(Cause::kSilent);
+      });
 }
 
 void Link::heard() {

@@ -77,7 +77,7 @@ class Link final : public Flight::Member, public std::enable_shared_from_this<Li
   void sample_lag();
   bool lagging() const;
   Duration stretched(Duration limit) const;
-  void ping();
+  void ping(Duration waited = 0s);
   void heard();
 
   void await_cells();

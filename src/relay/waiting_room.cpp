@@ -16,13 +16,16 @@ constexpr std::array<std::size_t, 5> kWeights{12, 16, 2, 2, 1};
 constexpr std::array<Duration, 4> kMostLag{Duration::max(), 800ms, 1600ms, 1600ms};
 // When others are full too, queues must stay well short of what makes origins hedge and retry. And
 // the few that pass must be so few that asking again and again does not get everyone in.
-constexpr Duration kMostLagInFullNetwork = 160ms;
+constexpr Duration kMostLagInFullNetwork = 80ms;
 constexpr int kOneInFullNetworkIn = 32;
 // The network is full for a while after this share of about so many answers were refusals.
 constexpr double kFullShare = 0.06;
 constexpr double kAnswersRemembered = 32;
 constexpr Duration kFullFor = 15s;
 constexpr Duration kWaitRemembered = 100ms;
+// An origin's own link is one of many on its paths, and seldom shows that they are congested. So a
+// relay that has refused for its lag tells its users of a queue, and they stop hedging.
+constexpr Duration kQueueOfCongestion = 150ms;
 
 Duration longest_wait(std::size_t position) {
   return WaitingRoom::kLongestWait.at(std::min(position, WaitingRoom::kLongestWait.size() - 1));
@@ -114,7 +117,9 @@ Duration WaitingRoom::queue(std::size_t position, const Channel& channel) const 
   const auto party = parties_.find(channel.link());
   const bool excess = party != parties_.end() && party->second.seated >= kMostFromOneLink;
   const Wait& last = waits_.at(excess ? kExcess : lane_for(position, channel));
-  return scheduler_.now() < last.ended + kWaitRemembered ? last.length : 0s;
+  const Time now = scheduler_.now();
+  return std::max<Duration>(now < last.ended + kWaitRemembered ? last.length : 0s,
+                            position == 0 && now < congested_until_ ? kQueueOfCongestion : 0s);
 }
 
 void WaitingRoom::note_neighbour(bool refused) {
@@ -149,7 +154,9 @@ bool WaitingRoom::backed_up(std::size_t position, const Channel& channel) {
 }
 
 void WaitingRoom::enter(Request request, std::unique_ptr<Channel> channel) {
-  if (congested(request.position, *channel) || backed_up(request.position, *channel)) {
+  const bool lagging = congested(request.position, *channel);
+  if (lagging) congested_until_ = scheduler_.now() + kFullFor;
+  if (lagging || backed_up(request.position, *channel)) {
     ++refused_;
     return channel->append_message({});
   }

@@ -37,7 +37,7 @@ class WaitingRoom {
     std::function<void(std::unique_ptr<Channel>)> admit;
   };
   void enter(Request request, std::unique_ptr<Channel> channel);
-  // How long the last such request waited, if that was just now.
+  // How long the last such request waited, if that was just now. Never short in a congestion.
   Duration queue(std::size_t position, const Channel& channel) const;
   // Another relay has answered a request that this one passed on.
   void note_neighbour(bool refused);
@@ -70,6 +70,7 @@ class WaitingRoom {
   std::uint64_t refused_ = 0;
   double neighbours_refusing_ = 0;
   Time network_full_until_;
+  Time congested_until_;
 };
 
 }  // namespace lh

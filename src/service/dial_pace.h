@@ -7,7 +7,7 @@ namespace lh {
 
 // Spaces out a host's dials through its guard of one colour. When relays fail, thousands of
 // services need circuits at once, and so do those of every other host. What a visitor is waiting
-// for goes as quickly as the way to the guard allows. The rest is spread over about a minute, so
+// for goes as quickly as the way to the guard allows. The rest is spread over some minutes, so
 // that the repairs do not overload the relays that are left.
 class DialPace {
  public:
@@ -17,6 +17,8 @@ class DialPace {
 
   // Nothing queues or is refused at that guard.
   std::function<bool()> is_calm = [] { return false; };
+  // Over how long the points are mended that no visitor waits for. It grows with the network.
+  std::function<Duration()> spread = [] { return 0s; };
   // A turn is one new service on its way to its first points.
   Turnstile& starts() { return starts_; }
   // A turn is one point, from its dial until it is registered. Those that nobody waits for

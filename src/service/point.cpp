@@ -11,7 +11,7 @@ constexpr Duration kRegisterWithin = 5s;
 constexpr Duration kSteady = 30s;
 constexpr Duration kLongestPause = 30s;
 constexpr Duration kOfflinePause = 2s;
-// A new point that nobody waits for is put off this long, and this often, while the network is
+// A point that nobody waits for is put off this long, and this often, while the network is
 // strained.
 constexpr Duration kStrainPause = 20s;
 constexpr int kMostPutOff = 8;
@@ -88,12 +88,13 @@ void Point::dial_soon() {
   on_change();
 }
 
-void Point::give_turn(Turn turn) {
+void Point::give_turn(Turn turn, Duration spread) {
   if (turn_ == Turn::kNone || turn <= turn_) return;
   turn_ = turn;
   if (turn >= Turn::kUrgent) return line_up();
   const std::size_t circuits = ever_registered_ || at_seat() ? 1 : kCircuitsForNewPoint;
-  timer_.start_at(context_.pace.leisurely(context_.scheduler.now(), circuits),
+  timer_.start_at(context_.pace.leisurely(context_.scheduler.now(), circuits) +
+                      context_.random.between(0s, spread),
                   [this] { line_up(); });
 }
 
@@ -105,7 +106,9 @@ bool Point::hopeful() const {
 }
 
 void Point::line_up() {
-  if (turn_ == Turn::kLeisurely && !ever_registered_ && context_.network.strained() &&
+  // One that has worked, and whose dials now fail, has pauses of its own.
+  const bool fresh = !ever_registered_ || failed_dials_ == 0;
+  if (turn_ == Turn::kLeisurely && fresh && context_.network.strained() &&
       put_off_++ < kMostPutOff) {
     return timer_.start(context_.random.between(kStrainPause / 2, kStrainPause),
                         [this] { line_up(); });

@@ -48,7 +48,7 @@ class Point {
   enum class Turn : std::uint8_t { kNone, kWanted, kLeisurely, kUrgent, kStarting };
   Turn turn() const { return turn_; }
   // It does nothing unless the point is waiting, and for a later turn than this.
-  void give_turn(Turn turn);
+  void give_turn(Turn turn, Duration spread = 0s);
   // Registered, or likely to be in a moment.
   bool hopeful() const;
 

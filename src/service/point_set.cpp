@@ -159,11 +159,15 @@ void PointSet::give_turns() {
   const bool all = listed_.empty() || popularity_.per_second(context_.scheduler.now()) >= kPopular;
   // Points that are listed already come first in the list, and need no new descriptor.
   bool hopeful = std::ranges::any_of(points_, [](const Entry& it) { return it.point.hopeful(); });
+  // A client that has been shut out must soon know of no point.
+  const Duration spread =
+      std::ranges::any_of(retired_, &Entry::disclosed) ? 0s : context_.pace.spread();
   for (Entry& entry : points_) {
-    entry.point.give_turn(all || !hopeful ? prompt : Turn::kLeisurely);
+    entry.point.give_turn(all || !hopeful ? prompt : Turn::kLeisurely, spread);
     hopeful = hopeful || entry.point.hopeful();
   }
-  for (Entry& entry : retired_) entry.point.give_turn(all ? Turn::kUrgent : Turn::kLeisurely);
+  for (Entry& entry : retired_)
+    entry.point.give_turn(all ? Turn::kUrgent : Turn::kLeisurely, spread);
 }
 
 void PointSet::announce(bool waited) {

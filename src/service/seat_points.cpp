@@ -64,7 +64,10 @@ void SeatPoints::seat(Period period, PeriodPoints& held) {
         held.points
             .try_emplace(relay, context_, relay, held.delegation, publisher_.revision(period))
             .first->second;
-    point.on_change = [&point] { point.give_turn(Point::Turn::kLeisurely); };
+    point.on_change = [this, &point] {
+      point.give_turn(Point::Turn::kLeisurely,
+                      point.ever_registered() ? context_.pace.spread() : 0s);
+    };
     point.on_change();
     point.set_revision(publisher_.revision(period));
   }

@@ -155,8 +155,14 @@ void Service::follow_points() {
   if (!found_.empty() && points_->working(points_->listed()) == 0) {
     if (!cut_off_) cut_off_ = now;
   } else if (const auto since = std::exchange(cut_off_, std::nullopt)) {
-    // A host that is short of circuits mends its points first, and leaves the rest to the audit.
-    if (audit_in_turn() <= now + kAuditDelay && now - *since >= kLongAbsence) was_absent();
+    if (now - *since >= kLongAbsence) {
+      // A host that is short of circuits mends its points first, and leaves the rest to the audit.
+      if (audit_in_turn() <= now + kAuditDelay) was_absent();
+    } else if (!late_audit_.running()) {
+      // No standby has taken over so soon, and every host that lost a guard is auditing too.
+      late_audit_.start(origin_.random().between(0s, upkeep_.pace.spread()),
+                        [this] { audit_in_turn(); });
+    }
   }
   if (succession_.may_look() && !look_.running() && network_.online()) {
     look_.start(0s, [this] { succession_.look(); });

@@ -19,6 +19,7 @@ struct Upkeep {
         pace(origin.loop()),
         admission(origin.loop()) {
     pace.is_calm = publishers.is_calm = [&origin, colour] { return !origin.strained(colour); };
+    pace.spread = [&origin] { return idle_spread(origin.settled()) * 5 / 2; };
   }
   PublisherPool publishers;
   DialPace pace;
@@ -123,6 +124,7 @@ class Service {
   Timer look_;
   Timer audit_;
   Timer audit_turn_;
+  Timer late_audit_{origin_.loop()};
 };
 
 }  // namespace lh

@@ -71,6 +71,14 @@ TEST(Ride, NothingThatASeatCanForgeDecidesAnError) {
   }
 }
 
+TEST_F(VisitTest, OneThatIsStillBeingRefusedGivesUpEarly) {
+  overloaded = true;
+  always(Fate::kSilent);
+  run();
+  EXPECT_EQ(fault(), Fault::kOverloaded);
+  EXPECT_EQ(took, Visit::kOverloadedAfter);
+}
+
 TEST_F(VisitTest, ACachedDescriptorSavesTheLookup) {
   cached = published;
   run();

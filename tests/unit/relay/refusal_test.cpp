@@ -203,19 +203,32 @@ TEST_F(RefusalTest, AnIdlePoolThatLostEverythingBuildsOneUntilItIsUsed) {
   EXPECT_TRUE(run_until(loop_, [&] { return pool.ready() >= 3; }));
 }
 
-TEST_F(RefusalTest, InALargeNetworkEvenThatOneWaits) {
+TEST_F(RefusalTest, InALargeNetworkAClientKeepsOneAndEvenThatWaits) {
   Random random(1);
   StemPool::Source source = stems();
   source.spread = [] { return Duration(10'000h); };
   StemPool pool(context_, random, 3, source);
   pool.review();
-  ASSERT_TRUE(run_until(loop_, [&] { return pool.ready() >= 3; }));
+  ASSERT_TRUE(run_until(loop_, [&] { return pool.ready() == 1; }));
   pool.review(true);
   run_for(loop_, 200ms);
+  EXPECT_EQ(builds_, 1);
   EXPECT_EQ(pool.ready(), 0);
   EXPECT_TRUE(pool.works());
   pool.take();
-  EXPECT_TRUE(run_until(loop_, [&] { return pool.ready() >= 3; }));
+  EXPECT_TRUE(run_until(loop_, [&] { return pool.ready() == 1; }));
+}
+
+TEST_F(RefusalTest, AGuardsRefusalPausesAllOfAClientsCircuits) {
+  context_.yields = true;
+  ASSERT_TRUE(answers(Watched(build({0, 1, 2}, wire::Forward{}))));
+  refuse(0, 1);
+  const Time began = loop_.now();
+  const Watched first(build({0, 1, 2}, wire::Forward{}));
+  ASSERT_TRUE(run_until(loop_, [&] { return context_.strain.paused_until() > began; }));
+  EXPECT_TRUE(answers(Watched(build({0, 1, 2}, wire::Forward{}))));
+  EXPECT_GE(loop_.now() - began, 1500ms);
+  EXPECT_TRUE(answers(first));
 }
 
 }  // namespace

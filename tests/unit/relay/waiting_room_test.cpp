@@ -117,10 +117,10 @@ TEST_F(WaitingRoomTest, AQueueIntoTheNetworkTurnsAwayFirstHopsFirstAndLastHopsNe
   };
   EXPECT_EQ(offer(400ms, 0), 400);
   network_full = true;
-  EXPECT_EQ(offer(40ms, 0), 400);
+  EXPECT_EQ(offer(20ms, 0), 400);
   EXPECT_EQ(offer(200ms, 1), 400);
   EXPECT_EQ(offer(5s, 3), 400);
-  const std::size_t some = offer(100ms, 0);
+  const std::size_t some = offer(50ms, 0);
   const std::size_t few = offer(5s, 0);
   EXPECT_TRUE(some > 140 && some < 270) << some;
   EXPECT_TRUE(few > 0 && few < 40) << few;
@@ -195,6 +195,17 @@ TEST_F(WaitingRoomTest, ItKnowsHowLongItsQueueIsUntilThatHasGone) {
   EXPECT_EQ(room_.queue(1, any), 0s);
   for (int i = 0; i < 100; ++i) clock_.spend();
   EXPECT_EQ(room_.queue(0, any), 0s);
+}
+
+TEST_F(WaitingRoomTest, OneThatHasRefusedForLagTellsItsUsersOfAQueue) {
+  const Channel any(nullptr, 0, std::nullopt);
+  lag_ = 5s;
+  call(20, 1, 1);
+  clock_.run();
+  lag_ = 0s;
+  for (int i = 0; i < 200; ++i) clock_.spend();
+  EXPECT_EQ(room_.queue(0, any), 150ms);
+  EXPECT_EQ(room_.queue(1, any), 0s);
 }
 
 TEST_F(WaitingRoomTest, NothingIsSpentOnOneWhoLeavesOrSpeaksOutOfTurn) {

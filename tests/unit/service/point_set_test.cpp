@@ -35,6 +35,16 @@ TEST_F(PointSetTest, ABrokenCircuitNeedsNoNewDescriptor) {
   EXPECT_EQ(service_.revisions, 1U);
 }
 
+TEST_F(PointSetTest, InALargeNetworkOnlyTheFirstPointIsMendedAtOnce) {
+  world_.pace.spread = [] { return Duration(5min); };
+  world_.clock.advance(1min);
+  cut_all();
+  world_.clock.advance(1s);
+  EXPECT_EQ(working(), 1U);
+  world_.clock.advance(301s);
+  EXPECT_EQ(working(), 3U);
+}
+
 TEST_F(PointSetTest, ALargeHostMendsOnePointOfEachServiceFirst) {
   std::vector<FakeService*> quiet;
   quiet.reserve(500);
