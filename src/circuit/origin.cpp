@@ -75,7 +75,8 @@ Origin::Origin(Loop& loop, Options options)
       roster_(loop, options_.network, options_.state, options_.chain, options_.clock_skew),
       settled_(options_.settled ? options_.settled : std::make_shared<SettledRoster>()),
       guards_(
-          loop, random_, links_, roster_, pins_, [this] { return spread(); },
+          loop, random_, links_, roster_, pins_,
+          [this] { return options_.kind == Kind::kHost ? 0s : longest_pause(*roster_.current()); },
           options_.route != nullptr ? options_.route->bridges() : std::vector<Route::Bridge>()),
       contexts_{{{loop, links_, workers_}, {loop, links_, workers_}}} {
   const Digest& network = roster_.chain().network();

@@ -49,13 +49,6 @@ Duration longest_rest(const Roster& roster) {
   return scaled(kLongestRest, size * size * size * size);
 }
 
-// After every source has failed. It grows more slowly than the rest, since a client that is often
-// restarted must still get to the end of its seclusion.
-Duration longest_pause(const Roster& roster) {
-  const auto relays = std::ssize(roster.relays());
-  return std::min<Duration>(kPauseForEachPairOfRelays * relays * relays, 2min);
-}
-
 }  // namespace
 
 Duration retry_delay(unsigned failures, Random& random, Duration longest) {
@@ -64,6 +57,11 @@ Duration retry_delay(unsigned failures, Random& random, Duration longest) {
 }
 
 Duration idle_spread(const Roster& roster) { return kRestsInSpread * longest_rest(roster); }
+
+Duration longest_pause(const Roster& roster) {
+  const auto relays = std::ssize(roster.relays());
+  return std::min<Duration>(kPauseForEachPairOfRelays * relays * relays, 2min);
+}
 
 Follower::Follower(Scheduler& scheduler, Links& links, RosterView& view, Random& random,
                    Options options)

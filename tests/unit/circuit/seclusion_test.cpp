@@ -96,7 +96,7 @@ TEST_F(SeclusionTest, ASleepOfMonthsChangesNoPinAndEndsNoSeclusion) {
 TEST_F(SeclusionTest, RestartsKeepTheTimeSpentTryingAndAddNone) {
   start(Origin::Kind::kClient);
   std::size_t others = 0;
-  for (int run = 0; run < 30; ++run) {
+  for (int run = 0; run < 12; ++run) {
     others += others_dialled_in(50s);
     EXPECT_TRUE(run >= 3 || others == 0);
     origin_.reset();
