@@ -1,6 +1,6 @@
 # The collapse after a cut
 
-**Eased, and open.** `collapse-small` now recovers, though not on every seed within 45 s. `collapse` comes through the cut, but not always through the return.
+**Eased, and open.** `collapse-small` now recovers, though not on every seed within 45 s. `collapse` recovers in the simulation.
 
 **Found by** the run at full size ([scale](../scale.md#the-whole-target)), and in its small form by the model tester for overload.
 
@@ -24,7 +24,7 @@ that could succeed. Once the lines were full, each refusal and each late answer 
 
 A full network also refuses first hops from 20 ms of lag, in place of 40, and a visit rides in its lookup under strain too, which is cheaper.
 
-**Results.** Real processes were run once, on six cores. These runs had longer pauses for a follower whose sources have all failed. Those kept a client that
+**Results of a first version,** in which hellos still rode in lookups. Real processes were run once, on six cores. These runs had longer pauses for a follower whose sources have all failed. Those kept a client that
 restarts often from ending its seclusion, so they are as before. Seeds 1, 2 and 7 of `collapse-small` then served 99.0, 99.2 and 90.4% from 90 s.
 
 | `collapse-small` | Served, % | From 90 s, % |
@@ -39,6 +39,17 @@ restarts often from ending its seclusion, so they are as before. Seeds 1, 2 and 
 | Seed 1 | 97.8 | 79 | **79, and falling** | **1** of 654 |
 | Seed 2 | 99.95 | 98 | 100 | 0 |
 
+That version also lengthened a client's pauses between tries of a failed guard. A client that was restarted every 50 s then asked nobody else after its
+seclusion, in 34 runs of a test's 200. The test was first given more restarts, which hid that. A shorter grace for guards did not mend it, and the old
+pauses did: none of 300 failed.
+
+**Results with the old pauses,** in the simulation only.
+
+| Scenario | Served, % | Late |
+|---|---|---|
+| `collapse-small`, seeds 1 to 8 | 63 to 80 | From 90 s: 89.5, 98.2, 97.3, 99.4, 99.8, 97.5, 91.9 and 100%. The goal is 99 |
+| `collapse`, seeds 1 to 3 | 99.7, 99.8, 99.98 | The worst 10 s served 97, 97 and 100%. No owed fetch failed, of about 650 each |
+
 **What each is worth.** On a draft that served 99.5% from 90 s, over four seeds, with one change undone: three stems, 78%; short rests, 79%;
 no word of lag in echoes, 97%; pings at 300 ms, 97%; no grace for guards, 96%. On later drafts: prompt audits, 96%; visits that try for 30 s, 88%.
 Differences under 3 points are within the noise of seeds.
@@ -51,7 +62,7 @@ Differences under 3 points are within the noise of seeds.
 - No shared window: nothing is served, even when nearly all visits are refused.
 - Fewer attempts for a visit, late ends of circuits, and a longer wait for a ride: no gain on `collapse-small`.
 
-**What is left.** On seed 1 of `collapse` the machine that returns is offered half as much again as it can send, by its host's publishing, its relays' dials and its
+**What is left.** On seed 1 of `collapse`, in the first version, the machine that returns is offered half as much again as it can send, by its host's publishing, its relays' dials and its
 clients. Its queue stays at 5 s, and visits through it are retried until other machines fill too. A draft with three quick attempts for a visit, in place of 24,
 served 99% in the last 10 s with no owed fetch lost. That was one run, and it differed in other ways too. Try that first, and then pacing a host that comes back.
 The sparing rules go by the number of relays, so a network of under 48 with as many clients for each is not covered.

@@ -67,14 +67,13 @@ bool HedgeBudget::spend(Time now) {
   return true;
 }
 
-void Demand::record(Time now) {
+void Demand::record(Time now, Duration to_build) {
   rate_.count(now);
   peak_ = std::max(peak_rate(now), rate_.per_second(now));
+  peak_use_ = std::max(peak_use(now), rate_.per_second(now) * in_seconds(to_build));
   last_ = now;
 }
 
-double Demand::peak_rate(Time now) const {
-  return peak_ * std::exp(-in_seconds(now - last_) / kPeakSeconds);
-}
+double Demand::fading(Time now) const { return std::exp(-in_seconds(now - last_) / kPeakSeconds); }
 
 }  // namespace lh

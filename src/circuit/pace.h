@@ -68,13 +68,20 @@ class HedgeBudget {
 // How many ready circuits recent demand calls for.
 class Demand {
  public:
-  void record(Time now);
+  // One was taken, and its replacement will take that long.
+  void record(Time now, Duration to_build);
   // The highest recent rate, a second.
-  double peak_rate(Time now) const;
+  double peak_rate(Time now) const { return peak_ * fading(now); }
+  // The most that were lately taken while one was built. An old rate times today's time would
+  // grow with any queue, which building them would lengthen.
+  double peak_use(Time now) const { return peak_use_ * fading(now); }
 
  private:
+  double fading(Time now) const;
+
   Rate rate_{500ms};
   double peak_ = 0;
+  double peak_use_ = 0;
   Time last_;
 };
 

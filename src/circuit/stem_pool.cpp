@@ -60,7 +60,8 @@ StemPool::StemPool(CircuitContext& context, Random& random, std::size_t least, S
 }
 
 Stem StemPool::take(const NodeId& unwanted_end) {
-  demand_.record(context_.loop.now());
+  demand_.record(context_.loop.now(),
+                 std::clamp<Duration>(context_.pace.usual(kStemRoundTrips), 50ms, 500ms));
   steady_demand_.count(context_.loop.now());
   context_.hedges.earn();
   if (ready_.size() <= 1 || is_short() || rest_.running()) {
@@ -185,8 +186,7 @@ std::size_t StemPool::needed() const {
   if (empty_.running() && idle()) return 0;
   if ((leisure_.running() || refusals_ > 0) && idle() && !in_demand()) return 1;
   if (frugal()) return least_;
-  const double seconds = std::clamp(in_seconds(context_.pace.usual(kStemRoundTrips)), 0.05, 0.5);
-  return least_ + static_cast<std::size_t>(1.5 * seconds * demand_.peak_rate(context_.loop.now()));
+  return least_ + static_cast<std::size_t>(1.5 * demand_.peak_use(context_.loop.now()));
 }
 
 // Builds what it lacks, and what a few more seconds of steady demand would use.

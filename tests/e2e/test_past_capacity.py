@@ -84,6 +84,18 @@ def test_a_flood_that_fills_the_relays_leaves_nobody_unanswered_or_starved(tmp_p
 
 
 @known_issue
+def test_a_flood_that_fills_the_relays_fails_no_owed_fetch(tmp_path):
+    flood = '{ kind = "flood", from = "clients", rate = 200, count = 8 }'
+    fetches = '{ kind = "fetches", rate = 5, count = 4 }'
+    scenario = one_host("services = 8", 12, f"traffic = [{fetches}, {flood}]")
+    report = simulate(tmp_path, scenario.replace("relays = 24", "relays = 24, relay_mbit = 1"))
+    owed = report["promises"]["fetchable"]
+    assert owed["checked"] > 30, owed
+    with promised():
+        assert owed["broken"] == 0, owed
+
+
+@known_issue
 def test_a_network_short_of_packets_recovers_from_a_cut(tmp_path):
     report = simulate(tmp_path, (ROOT / "scenarios/collapse-small.toml").read_text(), 7)
     late = [each["groups"]["all"] for each in report["slices"] if each["at_s"] >= 90]

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "runtime/system_loop.h"
+#include "support/cut_off_loop.h"
 #include "support/loopback.h"
 
 namespace lh {
@@ -70,6 +71,37 @@ TEST(StemPool, BuildsInBatchesOnlyUnderSteadyDemand) {
   }
   EXPECT_LT(batches, 35);
   EXPECT_LT(pool.ready(), 32U);
+}
+
+// How many stems a pool starts once they are slow to build, after a burst with that round trip.
+std::size_t started_after_burst(Duration round_trip) {
+  CutOffLoop loop;
+  Links links(loop, {});
+  Workers workers(loop, 0);
+  CircuitContext context{loop, links, workers};
+  Random random(1);
+  const Peer guard{random.draw<NodeId>(), {Endpoint{.port = 1}}};
+  std::size_t started = 0;
+  StemPool pool(context, random, 3,
+                {.build =
+                     [&] {
+                       ++started;
+                       return Stem{std::make_unique<Circuit>(context, guard)};
+                     },
+                 .is_sound = [](const Circuit& /*circuit*/) { return true; }});
+  context.pace.record(0, round_trip);
+  context.pace.record(1, round_trip);
+  for (int i = 0; i < 200; ++i) pool.take();
+  for (int i = 0; i < 100; ++i) context.pace.record(0, 2s);
+  started = 0;
+  loop.advance(100ms);
+  return started;
+}
+
+TEST(StemPool, DoesNotGrowWithTheQueueThatItsOwnStemsStandIn) {
+  const std::size_t far_away = started_after_burst(2s);
+  EXPECT_GT(far_away, 200U);
+  EXPECT_LT(started_after_burst(1ms), far_away / 5);
 }
 
 }  // namespace
