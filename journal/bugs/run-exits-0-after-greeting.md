@@ -19,7 +19,8 @@ farewell unread, which is a reset. Counting every receipt that took 5 s failed `
 failed a `POST` whose answer's body was left unread.
 
 **Cost.** The upload is still cut, as over plain TCP. A program that aborts a large upload on purpose makes `run`
-exit 1, and so does one that leaves a part of a short, single reply to it unread.
+exit 1, and so does one that leaves a part of a short, single reply to it unread. The test of an abandoned download read one byte, and met that in 4 runs
+of 30 under load. It now reads 10,000, and the one byte is the expected failure `test_run_succeeds_if_its_program_gives_up_a_download_at_its_first_byte`.
 
 **Still open.** Once the service has answered, two losses go unseen, as over TCP: a last message of up to 4 KiB, and an upload that a
 later answer crosses. `run` sees the same bytes and the same reset when `psql` signs off, or a download is given up.

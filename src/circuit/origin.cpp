@@ -113,6 +113,10 @@ Origin::Origin(Loop& loop, Options options)
     };
   }
   guards_.on_changed = review_soon;
+  // After its own outage, a client's roster may be too old to wait out a pause of minutes.
+  guards_.on_back = [this, host] {
+    if (!host && !followers_.front().served()) followers_.front().refresh();
+  };
   follow_roster(seclusion);
   subscription_ = roster_.subscribe([this] { review(); });
   review_soon();

@@ -152,7 +152,10 @@ void Follower::connect() {
   if (keeps_to_guards() && (std::exchange(outsiders_, 0) > 0 || planned_without_guards_))
     untried_.clear();
   if (untried_.empty()) plan();
-  if (untried_.empty()) return move_on(kStaleRest);
+  if (untried_.empty()) {
+    failures_ = std::max(failures_, 1U);
+    return move_on(kStaleRest);
+  }
   source_ = std::move(untried_.back());
   untried_.pop_back();
   source_answered_ = false;

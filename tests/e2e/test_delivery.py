@@ -477,6 +477,26 @@ with socket.create_connection(("{address}", 80)) as stream:
     assert process.wait(PATIENCE) == 0
 
 
+@known_issue
+def test_run_succeeds_if_its_program_gives_up_a_download_at_its_first_byte(lab, network, client):
+    def begin(stream):
+        read_exactly(stream, 100_000)
+        stream.sendall(bytes(100))
+        with suppress(ConnectionError):
+            stream.recv(1)
+
+    address = lab.host(network, {80: lab.backend(begin)}).address
+    fetch = f"""
+import socket
+with socket.create_connection(("{address}", 80)) as stream:
+    stream.sendall(bytes(100_000))
+    stream.recv(1)
+"""
+    status = command(lab, client, "run", "--", sys.executable, "-c", fetch).wait(PATIENCE)
+    with promised():
+        assert status == 0
+
+
 def test_run_succeeds_if_its_programs_farewell_meets_a_reset(lab, network, client):
     def hang_up_unread(stream):
         stream.sendall(stream.recv(1))

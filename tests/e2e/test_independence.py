@@ -66,11 +66,12 @@ def seen(tmp_path_factory):
         orders = Orders(lab, spy=True)
         network = uneven_network(lab, orders)
         ports = {80: lab.backend(lambda stream: stream.sendall(b"hello"))}
-        # So that every kind of last hop is seen.
+        # All but one client ride, so that every kind of last hop is seen.
         flags = ["--separate-hello=false", "--source"]
         hosts = [lab.host(network, ports, *flags, ip) for ip in HOSTS]
         addresses = [host.address for host in hosts]
-        clients = [lab.client(network, *flags, ip) for ip in CLIENTS]
+        clients = [lab.client(network, *flags, ip) for ip in CLIENTS[1:]]
+        clients.insert(0, lab.client(network, "--source", CLIENTS[0]))
 
         def visit(number):
             address = addresses[number // 2 % 2]

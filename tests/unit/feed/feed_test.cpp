@@ -120,6 +120,19 @@ TEST_F(Feed, AfterItsSeclusionAnOriginAsksPinnableRelaysBeforeAnAuthority) {
   EXPECT_TRUE(calls.ends_with("ggrgrgrga")) << calls;
 }
 
+TEST_F(Feed, AFollowerWithNoGuardLeftIsNotServed) {
+  Source guard(loop_, guard_, network_.file);
+  grow(guard);
+  guards_ = {guard_.peer};
+  view_.emplace(loop_, network_.file);
+  follower_.emplace(loop_, links_, *view_, random_,
+                    Follower::Options{.sources = [this] { return guards_; }, .only_guards = true});
+  ASSERT_TRUE(run_until(loop_, [&] { return follower_->served(); }));
+  guards_.clear();
+  grow(guard);
+  EXPECT_TRUE(run_until(loop_, [&] { return !follower_->served(); }));
+}
+
 TEST_F(Feed, FailingGuardsSendNobodyToTheAuthorities) {
   std::size_t calls = 0;
   authority_.links.serve(Topic::kRoster, [&](std::unique_ptr<Channel> /*channel*/) { ++calls; });

@@ -1,0 +1,17 @@
+# After its own outage, a client kept an old roster for up to two minutes
+
+**Found by** a model tester who tried the fixes.
+
+**How it showed.** With 290 relays, clients lost their line for three minutes, while most directories gave way to new ones. Afterwards 16 of 20 had visits
+fail, three of them 45 s later. Small networks hid it, since their pauses are short.
+
+**Cause.** Since [known-a25-roster-requests](known-a25-roster-requests.md), a failed lookup no longer ends the follower's pause, and nothing else did.
+
+**Fix.** A failed guard that answers a ping again ends the pause, if no source has answered since all last failed. The far side can cause neither.
+
+The same tester read that a host's blue follower, left with no guard, still counted as served. The host would then never have asked another relay, however
+long its amber guards were gone. It now counts as failing.
+
+**Cost.** When a client's line returns, its amber guard may be asked just after its blue guard has answered.
+
+**Test.** `OriginTest.AGuardThatAnswersAgainEndsAClientsPauseInFollowing`, `Feed.AFollowerWithNoGuardLeftIsNotServed`.
