@@ -43,12 +43,14 @@ That version also lengthened a client's pauses between tries of a failed guard. 
 seclusion, in 34 runs of a test's 200. The test was first given more restarts, which hid that. A shorter grace for guards did not mend it, and the old
 pauses did: none of 300 failed.
 
-**Results with the old pauses,** in the simulation only.
+**Results with the old pauses,** at eaa1f68, in the simulation only.
 
 | Scenario | Served, % | Late |
 |---|---|---|
 | `collapse-small`, seeds 1 to 8 | 63 to 80 | From 90 s: 89.5, 98.2, 97.3, 99.4, 99.8, 97.5, 91.9 and 100%. The goal is 99 |
 | `collapse`, seeds 1 to 3 | 99.7, 99.8, 99.98 | The worst 10 s served 97, 97 and 100%. No owed fetch failed, of about 650 each |
+
+With the two fixes that followed, to stem pools and to the follower, `collapse-small` served 98.4, 97.7, 98.2, 100, 100, 98.4, 90.6 and 100% from 90 s.
 
 **What each is worth.** On a draft that served 99.5% from 90 s, over four seeds, with one change undone: three stems, 78%; short rests, 79%;
 no word of lag in echoes, 97%; pings at 300 ms, 97%; no grace for guards, 96%. On later drafts: prompt audits, 96%; visits that try for 30 s, 88%.

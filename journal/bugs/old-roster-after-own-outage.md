@@ -7,11 +7,14 @@ fail, three of them 45 s later. Small networks hid it, since their pauses are sh
 
 **Cause.** Since [known-a25-roster-requests](known-a25-roster-requests.md), a failed lookup no longer ends the follower's pause, and nothing else did.
 
-**Fix.** A failed guard that answers a ping again ends the pause, if no source has answered since all last failed. The far side can cause neither.
+**Fix.** A guard that answers a circuit ends the pause, if no source has answered since all last failed. None of 20 clients then had a visit fail.
+
+**What failed.** Ending it when a failed guard answers a ping. 13 of 30 clients still had their first visits fail, probably because an idle one never
+finds its guards failed.
 
 The same tester read that a host's blue follower, left with no guard, still counted as served. The host would then never have asked another relay, however
 long its amber guards were gone. It now counts as failing.
 
 **Cost.** When a client's line returns, its amber guard may be asked just after its blue guard has answered.
 
-**Test.** `OriginTest.AGuardThatAnswersAgainEndsAClientsPauseInFollowing`, `Feed.AFollowerWithNoGuardLeftIsNotServed`.
+**Test.** `SwitchboardTest.AGuardThatAnswersEndsAClientsPauseInFollowing`, `Feed.AFollowerWithNoGuardLeftIsNotServed`.

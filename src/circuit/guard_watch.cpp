@@ -133,7 +133,6 @@ void GuardWatch::probe(const NodeId& guard) {
         if (health.overdue) try_standby(colour);
       });
   links_.probe(peer_of(*relay), lifetime_.guard([this, guard, colour, &health](bool alive) {
-    if (alive && health.failed) on_back();
     set_failed(health, !alive);
     if (alive) {
       health_.erase(guard);

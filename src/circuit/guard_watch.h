@@ -42,8 +42,6 @@ class GuardWatch {
   Duration longest_pause() const;
 
   Callback<> on_changed;
-  // One that had failed has answered a ping.
-  Callback<> on_back;
 
  private:
   struct Health {

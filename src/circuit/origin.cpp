@@ -105,7 +105,9 @@ Origin::Origin(Loop& loop, Options options)
     context.on_guard_rejected = std::bind_front(&VanguardWatch::ask_all, &watch);
     watch.on_changed = review_soon;
     if (host) watch.start_heartbeat();
-    context.on_guard_timed = [this, colour](const NodeId& /*guard*/, Duration elapsed) {
+    context.on_guard_timed = [this, colour, host](const NodeId& /*guard*/, Duration elapsed) {
+      // After its own outage, a client's roster may be too old to wait out a pause of minutes.
+      if (!host && !followers_.front().served()) followers_.front().refresh();
       on_guard_timed(colour, elapsed);
     };
     context.on_vanguard_timed = [this, colour](Duration further) {
@@ -113,10 +115,6 @@ Origin::Origin(Loop& loop, Options options)
     };
   }
   guards_.on_changed = review_soon;
-  // After its own outage, a client's roster may be too old to wait out a pause of minutes.
-  guards_.on_back = [this, host] {
-    if (!host && !followers_.front().served()) followers_.front().refresh();
-  };
   follow_roster(seclusion);
   subscription_ = roster_.subscribe([this] { review(); });
   review_soon();

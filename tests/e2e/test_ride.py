@@ -4,6 +4,7 @@ import itertools
 import signal
 
 from harness import eventually, run
+from harness.arcs import period_ending_in
 from test_proxy import assert_fails
 from test_standby import answerer, host_with, saying, service
 
@@ -13,6 +14,11 @@ users = (f"user{number}" for number in itertools.count())
 
 def counts(client):
     return client.ask("status")["since_start"]
+
+
+def far_from_rollover(lab):
+    """Near one, a host has points at the seats of two periods."""
+    return lab.network("--period", f"{period_ending_in(10000)}s", relays=24)
 
 
 def seats(host):
@@ -27,7 +33,8 @@ def rides(client, address, word=b"1"):
     return after["rides"] > before["rides"] and after["attempts"] == before["attempts"]
 
 
-def test_a_first_visit_is_introduced_by_one_of_its_seats(lab, network):
+def test_a_first_visit_is_introduced_by_one_of_its_seats(lab):
+    network = far_from_rollover(lab)
     client, host = lab.client(network, RIDE), lab.host(network, {80: saying(lab, b"1")}, RIDE)
     address, points = host.address, seats(host)
     assert len(points) == 2 and set(points) <= set(client.ask("fetch", address)["directories"])
@@ -57,7 +64,7 @@ def test_a_private_service_keeps_no_point_at_a_seat_and_its_clients_send_no_hell
 
 
 def test_visits_go_on_when_those_seats_fail_and_the_points_move_to_others(lab):
-    network = lab.network(relays=24)
+    network = far_from_rollover(lab)
     client, host = lab.client(network, RIDE), lab.host(network, {80: saying(lab, b"1")}, RIDE)
     address, (frozen, dead) = host.address, seats(host)
     network.pause(network.node(frozen))

@@ -12,7 +12,8 @@ foreach(name
     cli/setting client/address_book client/dialect client/error_page client/failure
     client/html client/http_exchange
     client/http_message client/http_proxy client/socks directory/catch_up directory/descriptor
-    directory/directory directory/forwarding directory/seat directory/rings directory/shelf
+    directory/directory directory/forwarding directory/lineage directory/seat directory/rings
+    directory/shelf
     directory/toll feed/enrolment cli/command)
   list(APPEND sources ${src}/${name}.cpp)
 endforeach()

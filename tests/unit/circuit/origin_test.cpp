@@ -125,37 +125,6 @@ TEST_F(OriginTest, WithNoNetworkItLeavesTheDiallingToItsGuardProbes) {
   EXPECT_LT(calls, 40);
 }
 
-TEST_F(OriginTest, AGuardThatAnswersAgainEndsAClientsPauseInFollowing) {
-  host_.reset();
-  const Listener dead_end(loop_, any_loopback_port(), [](auto /*socket*/) {});
-  std::vector<wire::Change> away;
-  std::vector<wire::Change> back;
-  for (const Source* source : {&amber_, &blue_}) {
-    RelayInfo moved = *network_.chain.roster()->find(source->peer.id);
-    back.emplace_back(moved);
-    moved.addresses = {dead_end.endpoint()};
-    away.emplace_back(moved);
-  }
-  // With so many relays, its first pause is at least 7.5 s.
-  while (away.size() < 300) {
-    RelayInfo relay = draw_relay(random_);
-    relay.guard = false;
-    away.emplace_back(relay);
-  }
-  announce(away);
-  Origin client(loop_,
-                {.network = network_.file, .chain = std::make_shared<Chain>(network_.chain)});
-  run_for(loop_, 1500ms);
-  const Height before = client.roster()->height();
-  announce(back);
-  client.roster().adopt(network_.chain.update_from(before));
-  const auto follows = [&] {
-    client.stem(Colour::kAmber);
-    return amber_.server.followers() == 1;
-  };
-  EXPECT_TRUE(run_until(loop_, follows, 5s));
-}
-
 TEST_F(OriginTest, OutlivesAStateFolderThatCanBeNeitherWrittenNorRead) {
   ASSERT_TRUE(follows_amber());
   rename(state_, folder_ / "moved");

@@ -126,5 +126,33 @@ TEST_F(ColoursTest, AGuardThatAnswersLateMakesOnlyItsOwnColourPatient) {
   EXPECT_EQ(host_->patience(Colour::kBlue, 8), blue);
 }
 
+TEST_F(SwitchboardTest, AGuardThatAnswersEndsAClientsPauseInFollowing) {
+  Random random(1);
+  TestNetwork network(random, 1, test_parameters(2, Parameters().period));
+  list_nodes(network, random);
+  // With so many relays, its first pause is at least 7.5 s.
+  std::vector<wire::Change> absent;
+  while (absent.size() < 300) {
+    RelayInfo relay = draw_relay(random);
+    relay.guard = false;
+    relay.down_since = loop_.wall();
+    absent.emplace_back(relay);
+  }
+  network.extend(loop_.wall(), absent);
+  int asked = 0;
+  for (const auto& node : nodes_) {
+    node->links.serve(Topic::kRoster, [&](auto /*channel*/) { ++asked; });
+  }
+  Origin client(loop_, {.network = network.file, .chain = std::make_shared<Chain>(network.chain)});
+  ASSERT_TRUE(run_until(loop_, [&] { return asked >= 2; }));
+  run_for(loop_, 1500ms);
+  const int before = asked;
+  const auto asks_again = [&] {
+    client.stem(Colour::kAmber);
+    return asked > before;
+  };
+  EXPECT_TRUE(run_until(loop_, asks_again, 5s));
+}
+
 }  // namespace
 }  // namespace lh
