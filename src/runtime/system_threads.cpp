@@ -5,6 +5,7 @@
 #include <condition_variable>
 #include <csignal>
 #include <deque>
+#include <latch>
 #include <thread>
 #include <vector>
 
@@ -21,7 +22,8 @@ class SystemPool final : public Workers::Pool {
  public:
   using Job = Workers::Job;
 
-  SystemPool(Loop& loop, std::size_t count, Workers::Use use) : loop_(loop), use_(use) {
+  SystemPool(Loop& loop, std::size_t count, Workers::Use use)
+      : loop_(loop), use_(use), started_(static_cast<std::ptrdiff_t>(count)) {
     // Signals are for the loop, and a thread is born with its parent's mask.
     sigset_t all;
     sigset_t before;
@@ -31,6 +33,8 @@ class SystemPool final : public Workers::Pool {
       threads_.emplace_back([this](const std::stop_token& stop) { serve(stop); });
     }
     pthread_sigmask(SIG_SETMASK, &before, nullptr);
+    // The caller may fork next, and a starting thread takes locks of AddressSanitizer's allocator.
+    started_.wait();
   }
   ~SystemPool() override {
     for (std::jthread& thread : threads_) thread.request_stop();
@@ -54,6 +58,7 @@ class SystemPool final : public Workers::Pool {
  private:
   void serve(const std::stop_token& stop) {
     if (use_ == Workers::Use::kBackground) setpriority(PRIO_PROCESS, gettid(), PRIO_MAX - 1);
+    started_.count_down();
     std::unique_lock lock(mutex_);
     while (queued_.wait(lock, stop, [this] { return !jobs_.empty(); }) && !stop.stop_requested()) {
       std::unique_ptr<Job> job = std::move(jobs_.front());
@@ -93,6 +98,7 @@ class SystemPool final : public Workers::Pool {
 
   Loop& loop_;
   const Workers::Use use_;
+  std::latch started_;
   Lifetime lifetime_;
   std::mutex mutex_;
   std::condition_variable_any queued_;

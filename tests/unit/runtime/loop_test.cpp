@@ -1,4 +1,5 @@
 #include <gtest/gtest.h>
+#include <sys/resource.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
@@ -168,6 +169,23 @@ TEST(Workers, LeaveWorkToTheLoopOnlyIfAskedAndUntilItIsBusy) {
   const std::vector<bool> mixed = ran_on_loop(Workers::Use::kWhenBusy);
   EXPECT_TRUE(mixed.front());
   EXPECT_FALSE(mixed.back());
+}
+
+// A relay forks just after it starts threads. Under AddressSanitizer, one that is still starting
+// can leave the child a locked allocator.
+TEST(Workers, HaveStartedWhenTheirConstructorReturns) {
+  constexpr int kThreads = 16;
+  const auto lowered = [] {
+    return std::ranges::count_if(
+        std::filesystem::directory_iterator("/proc/self/task"), [](const auto& task) {
+          return getpriority(PRIO_PROCESS, std::stoi(task.path().filename())) == PRIO_MAX - 1;
+        });
+  };
+  SystemLoop loop;
+  for (int round = 0; round < 20; ++round) {
+    const Workers workers(loop, kThreads, Workers::Use::kBackground);
+    ASSERT_GE(lowered(), kThreads);
+  }
 }
 
 }  // namespace
