@@ -15,7 +15,7 @@ that could succeed. Once the lines were full, each refusal and each late answer 
 | Each entry went to every client at once | Rests are 20 s from 80 relays on, and news waits a random part of one |
 | 9,000 unused stems, a third of which broke and were built again, and again at the return | A client in a large network keeps one of each colour, and replaces it at leisure |
 | Hosts mended every point, and audited every seat, within seconds | A quiet service's first point is mended at once, and the rest within 5 minutes, behind a calm guard |
-| Whatever was refused took another stem: 2,900 in 10 s, against 300 in calm | A refusal pauses all of a client's circuits of that colour, and it builds no stock meanwhile |
+| Whatever was refused took another stem: 2,900 in 10 s, against 300 in calm | [Its guard's](later-hop-pauses-client.md) refusal pauses all of a client's circuits of that colour, and it builds no stock meanwhile |
 | Refused visits tried for 30 s, so hundreds were always under way | They fail as `overloaded` from 8.5 s |
 | Many clients saw no lag on their own link, and hedged | A guard that refuses for lag says so in its echoes. Asking every seat counts as a hedge |
 | Live guards were left for standbys, with all their circuits | In a large network a guard gets 2 s more |

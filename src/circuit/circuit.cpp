@@ -156,8 +156,11 @@ void Circuit::refused() {
   awaiting_reply_ = false;
   if (!steps_.front().own_choice()) return close();
   const std::size_t position = layers_.size();
-  context_.strain.refused(path_[0], path_[std::min<std::size_t>(position, 1)], context_.loop.now());
-  if (context_.yields && strained()) pause_all();
+  if (refusal_is_shared()) {
+    context_.strain.refused(path_[0], path_[std::min<std::size_t>(position, 1)],
+                            context_.loop.now());
+    if (context_.yields) pause_all();
+  }
   // The next try is a new fork, on a channel of its own.
   if (position <= 1) channel_ = std::make_unique<Channel>(nullptr, 0, std::nullopt);
   if (++refusals_ > kMostRefusals || position > 1) {

@@ -133,6 +133,9 @@ class Circuit final : Channel::Owner {
   bool strained() const {
     return !path_.empty() && context_.strain.behind(path_[0], context_.loop.now());
   }
+  // Inside `on_refused`: whether other circuits may be held back for it. At a client only the guard
+  // has that say, or a later hop could delay one visit and look for the delay in another.
+  bool refusal_is_shared() const { return !context_.yields || layers_.empty(); }
   // How long the handshakes that are left should take at most, with `more_hops` after them.
   Duration patience(std::size_t more_hops = 0) const;
   Time started_at() const { return started_at_; }

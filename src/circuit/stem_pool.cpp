@@ -279,6 +279,7 @@ void StemPool::failed(List::iterator entry) {
 
 void StemPool::refused(List::iterator entry) {
   if (!entry->stem.circuit->strained()) return failed(entry);
+  if (!entry->stem.circuit->refusal_is_shared()) return;
   entry->list->erase(entry);
   short_until_ = context_.loop.now() + kShortFor;
   refused_at_ = context_.loop.now();

@@ -231,5 +231,55 @@ TEST_F(RefusalTest, AGuardsRefusalPausesAllOfAClientsCircuits) {
   EXPECT_TRUE(answers(first));
 }
 
+TEST_F(RefusalTest, NoLaterHopsRefusalHoldsUpAClientsOtherCircuits) {
+  context_.yields = true;
+  refuse(2, 1000);
+  refuse(3, 1000);
+  const NodeId& guard = nodes_[0]->peer.id;
+  for (const auto& [vanguard, role] : std::vector<std::pair<int, wire::HopRole>>{
+           {1, wire::Forward{}}, {1, wire::Await{}}, {3, wire::Forward{}}}) {
+    ASSERT_TRUE(answers(Watched(build({0, 1, 4}, wire::Forward{}))));
+    Watched watched(build({0, vanguard, 2}, role));
+    bool refused = false;
+    watched.circuit->on_refused = [&] { refused = true; };
+    ASSERT_TRUE(run_until(loop_, [&] {
+      context_.strain.hold(guard, loop_.now(), 1h);
+      return refused;
+    }));
+    EXPECT_EQ(context_.strain.paused_until(), Time::min());
+  }
+}
+
+TEST_F(RefusalTest, NorDoTwoOfThemStopItsHedges) {
+  context_.yields = true;
+  refuse(2, 1000);
+  for (const int vanguard : {1, 3}) {
+    ASSERT_TRUE(answers(Watched(build({0, vanguard, 4}, wire::Forward{}))));
+  }
+  // On a loaded machine the guard itself may be late now and then.
+  bool calm = false;
+  for (int tries = 0; tries < 20 && !calm; ++tries) {
+    context_.strain = {};
+    for (const int vanguard : {1, 3}) {
+      EXPECT_FALSE(answers(Watched(build({0, vanguard, 2}, wire::Forward{}))));
+    }
+    calm = !strained();
+  }
+  EXPECT_TRUE(calm);
+}
+
+TEST_F(RefusalTest, NorDoesOneMakeItsPoolShort) {
+  context_.yields = true;
+  refuse(2, 1000);
+  Random random(1);
+  StemPool pool(context_, random, 3, stems());
+  pool.review();
+  ASSERT_TRUE(run_until(loop_, [&] {
+    context_.strain.hold(nodes_[0]->peer.id, loop_.now(), 1h);
+    return builds_ > 3 || pool.is_short();
+  }));
+  EXPECT_FALSE(pool.is_short());
+}
+
 }  // namespace
 }  // namespace lh
