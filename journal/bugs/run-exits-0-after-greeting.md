@@ -1,30 +1,50 @@
-# `run` exited 0 though a greeting cut its program's upload
+# `run` exited 0 though an upload or a last message was lost
 
-**Found by** a model tester who tried the fixes, and one for clients.
+**Found by** a model tester who tried the fixes, and two for clients.
 
 **How it showed.** A program wrote 1 MB and exited without reading the backend's greeting. A tenth arrived,
-and then a reset. `run` warned, and exited 0. So it did if the program had read the greeting, and the host was stopped.
+and then a reset. `run` warned, and exited 0. So it did if a later answer crossed the upload, if a last message of up to 4 KiB
+was lost, if the loss came before the program's exit, or if a child held the socket for a minute. And it exited 1 if an upload
+had arrived and a short reply was left partly unread.
 
-**Cause.** `run` counted a stream as lost only if the service had never sent a byte, and only after the program's exit.
+**Cause.** Only a clean end could ask for a receipt. For all other endings `run` guessed: an answer stood for a receipt, and up to 4 KiB
+for a farewell.
 
-**Fix.** A splice notes how much it had passed on when the last answer came. One short reply to a
-long upload is no answer if it is left unread. What follows an answer, if over 4 KiB, is lost unless a receipt comes. If the program's side resets with over 4 KiB unanswered, that counts whenever it happens, since the program
-cannot hear of it. A shorter rest is handed to the client ahead of the reset. After a clean end the reset waits 5 s for the receipt.
+**Fix.** One rule, in `ProgramStreams`: a connection is lost if it ends without a receipt for every byte that the program wrote, unless the
+program still has it open, and so is told. It rests on these facts:
 
-**Considered.** Counting every reset would fail each `curl | head`, and TLS and SSH, which sign off with a few bytes
-and close without reading. Turning the reset into an end, to get a receipt, would make an aborted upload look whole.
+| Fact | From |
+|---|---|
+| The backend has read so far | A Receipt. The new Question frame asks for one before a program's reset is passed on |
+| What the program wrote, also what its kernel dropped at the close | The kernel's notice of each destroyed socket in the enclosure |
+| The program can be told | The socket diagnostics show that its socket has a file |
+| The program ended cleanly before its reset | A write's error, `EPIPE` or `ECONNRESET`, which the socket now remembers |
 
-**What failed.** Forgiving a farewell only after the service's clean end made `run -- psql` exit 1: PostgreSQL hangs up with TLS's
-farewell unread, which is a reset. Counting every receipt that took 5 s failed `curl | head` on a thin line, and doubting every short reply
-failed a `POST` whose answer's body was left unread.
+A program that has closed answers a greeting with a reset. The splice then drops what comes, and still delivers the upload.
+A door is framed both ways, to carry questions and receipts.
 
-**Cost.** The upload is still cut, as over plain TCP. A program that aborts a large upload on purpose makes `run`
-exit 1, and so does one that leaves a part of a short, single reply to it unread. The test of an abandoned download read one byte, and met that in 4 runs
-of 30 under load. It now reads 10,000, and the one byte is the expected failure `test_run_succeeds_if_its_program_gives_up_a_download_at_its_first_byte`.
+**Two histories that look alike.** The program reads an answer, writes `QUIT`, closes and exits.
 
-**Still open.** Once the service has answered, two losses go unseen, as over TCP: a last message of up to 4 KiB, and an upload that a
-later answer crosses. `run` sees the same bytes and the same reset when `psql` signs off, or a download is given up.
+1. The backend reads `QUIT`, and closes with `SO_LINGER` 0 before its host has looked.
+2. The backend closes with `QUIT` unread.
 
-**Test.** `test_delivery.py::test_run_fails_if_a_greeting_cuts_the_upload_of_a_program_that_has_ended`,
-`test_run_tells_of_an_upload_that_is_lost_after_a_greeting`, `test_run_succeeds_if_its_program_gives_up_a_download`,
-`test_run_succeeds_if_its_programs_farewell_meets_a_reset`, and the expected failure `test_run_fails_if_a_second_answer_cuts_an_upload`.
+Its host sees all bytes acknowledged and then a reset, and the backend's socket is gone. `run` exits 1 for both.
+
+That alone would fail every `run -- psql`: PostgreSQL reads Terminate and hangs up with TLS's closing alert unread. The alert holds no data, and
+its record's header shows it. So an alert that the close follows within 200 ms is kept back until all before it has a receipt, and needs none itself.
+TLS 1.3 labels it as two bytes of data. A program that sends just two bytes in its last record, and closes with no alert, is taken for one that sent the alert.
+
+**What failed.** Forgiving a farewell only after the service's clean end failed `psql`. Doubting each short reply failed a `POST` whose answer's body
+was left unread. The notice of a socket closed with `SO_LINGER` 0 has no counts, so such a program is taken to give up what it had not sent.
+
+**Considered.** Turning a program's reset into an end would get a receipt, but make an aborted upload look whole. A host could learn what
+a local backend left unread from the same notices, but only by taking one for every TCP socket on its machine.
+
+**Cost.** A new frame. A door works only with a client of its own release. `run` ends a round trip later after TLS or a reset, and on a thin line
+up to 30 s later after a download that was given up. A TLS 1.3 record of two bytes, or an alert with no close behind it, waits 200 ms.
+`run` exits 1 if a service ignores a farewell in plain text, or in the first history above.
+
+**Test.** In `test_delivery.py`, all from `test_run_fails_if_a_greeting_cuts_the_upload_of_a_program_that_has_ended` to
+`test_run_succeeds_if_its_program_has_read_a_short_answer`. The first history is the expected failure
+`test_run_succeeds_if_a_service_reads_its_last_message_and_resets`. Three tests had asked for status 0 with a plain farewell unread. They now
+have an alert, or a service that reads, and `test_run_fails_if_a_service_leaves_its_last_message_unread` has their old case.

@@ -26,6 +26,7 @@ class StandardPipe final : public Pipe {
         out_soon_(loop) {}
 
   Transfer read(MutableBytes into) override {
+    if (failed_) return {Transfer::kFailed};
     if (!ready(STDIN_FILENO, POLLIN)) return {Transfer::kWouldBlock};
     const ssize_t size = ::read(STDIN_FILENO, into.data(), into.size());
     if (size > 0) return {Transfer::kDone, static_cast<std::size_t>(size)};
@@ -37,7 +38,8 @@ class StandardPipe final : public Pipe {
     while (done < bytes.size() && ready(STDOUT_FILENO, POLLOUT)) {
       const std::size_t most = std::min<std::size_t>(bytes.size() - done, PIPE_BUF);
       const ssize_t size = ::write(STDOUT_FILENO, &bytes[done], most);
-      if (size <= 0) return {Transfer::kFailed};
+      failed_ = size <= 0;
+      if (failed_) return {Transfer::kFailed};
       done += static_cast<std::size_t>(size);
     }
     return {done > 0 ? Transfer::kDone : Transfer::kWouldBlock, done};
@@ -78,6 +80,7 @@ class StandardPipe final : public Pipe {
   }
 
   const bool one_socket_ = is_one_socket();
+  bool failed_ = false;
   std::unique_ptr<Socket> in_;
   std::unique_ptr<Socket> out_;
   Timer in_soon_;

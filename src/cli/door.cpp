@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "base/log.h"
+#include "cli/door_pipe.h"
 #include "wire/codec.h"
 
 namespace lh {
@@ -70,23 +71,26 @@ class Door::Passage {
   void connected() {
     const bool streams = door_.kind_ == Kind::kStreams;
     if (streams) dialling_->write(wire::encode(request_));
-    Splice& splice = splice_.emplace(door_.loop_, std::move(near_), pipe_of(std::move(dialling_)),
-                                     streams ? Splice::Inward::kFramed : Splice::Inward::kPlain);
+    auto far = pipe_of(std::move(dialling_));
+    Pipe& socket = *far;
+    if (streams) far = door_pipe(door_.loop_, std::move(far), DoorSide::kDoor);
+    Splice& splice = splice_.emplace(door_.loop_, std::move(near_), std::move(far),
+                                     streams ? Splice::Far::kDoorPipe : Splice::Far::kPlain);
     splice.on_ended = [this](bool clean) {
       end(clean ? std::nullopt : std::optional<std::string>(kCut));
     };
-    streams ? read_verdict(splice) : open(splice);
+    streams ? read_verdict(socket, splice) : open(splice);
   }
 
   // A byte at a time, to leave what follows in the socket.
-  void read_verdict(Splice& splice) {
+  void read_verdict(Pipe& socket, Splice& splice) {
     ByteArray<1> byte{};
     Transfer got;
-    while ((got = splice.far().read(byte)).status == Transfer::kDone && byte[0] != '\n') {
+    while ((got = socket.read(byte)).status == Transfer::kDone && byte[0] != '\n') {
       append(verdict_, byte);
     }
     if (got.status == Transfer::kWouldBlock) {
-      return splice.far().when_readable([this, &splice] { read_verdict(splice); });
+      return socket.when_readable([this, &socket, &splice] { read_verdict(socket, splice); });
     }
     if (got.status != Transfer::kDone) return end("the client has stopped");
     if (verdict_.empty()) return open(splice);
@@ -97,8 +101,6 @@ class Door::Passage {
 
   void end(const std::optional<std::string>& why) {
     Door& door = door_;
-    if (why && (!splice_ || splice_->unanswered())) ++door.lost_;
-    door.any_abandoned_ |= splice_ && splice_->abandoned();
     door.passages_.erase(place_);
     door.on_ended(why);
   }
@@ -129,7 +131,7 @@ Door::~Door() = default;
 
 void Door::ask() {
   endpoint_.reset();
-  const Json request{{"command", "door"}, {"streams", kind_ == Kind::kStreams}, {"receipts", true}};
+  const Json request{{"command", "door"}, {"streams", kind_ == Kind::kStreams}, {"framing", kDoorFraming}};
   question_.emplace(loop_, state_, request).on_answer = [this](const Json& answer) {
     answered(answer);
   };
@@ -139,6 +141,9 @@ void Door::answered(const Json& answer) {
   const std::string error = answer.value("error", "");
   if (error == "unknown_command") throw UsageError(state_.string() + " is not a client's folder");
   endpoint_ = Endpoint::parse(answer.value("listen", ""));
+  if (endpoint_ && answer.value("framing", 0) != kDoorFraming) {
+    throw Error("the client is of another release; start it again");
+  }
   if (std::exchange(awaited_, false)) {
     if (!endpoint_ && error != "not_running") throw Error(answer.value("message", ""));
     if (endpoint_ && !loop_.seen_listening(*endpoint_)) throw Error(std::string(kOutOfReach));

@@ -18,7 +18,7 @@ class Door {
   enum class Kind {
     kHttpProxy,
     // A connection sends a DoorRequest, and reads one line: a failure in JSON, or an empty one and
-    // then the stream as cli/door_framing.h has it.
+    // then the stream as cli/door_pipe.h has it.
     kStreams,
   };
 
@@ -35,10 +35,6 @@ class Door {
   void admit(std::unique_ptr<Pipe> application, const Destination& destination = {});
   // For when the applications have ended: see Splice::wind_up.
   Sending wind_up();
-  // How many streams have been cut that were Splice::unanswered.
-  std::size_t lost() const { return lost_; }
-  // Whether any was Splice::abandoned.
-  bool any_abandoned() const { return any_abandoned_; }
 
   // For each application: nothing after a clean end of both directions, and otherwise why not.
   Callback<const std::optional<std::string>&> on_ended;
@@ -58,8 +54,6 @@ class Door {
   // While the door is open.
   std::optional<Endpoint> endpoint_;
   bool awaited_ = false;
-  std::size_t lost_ = 0;
-  bool any_abandoned_ = false;
   // Passages that the client has yet to answer.
   std::size_t unopened_ = 0;
   std::list<Passage> passages_;

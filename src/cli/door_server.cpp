@@ -3,7 +3,7 @@
 
 #include "cli/answer.h"
 #include "cli/door.h"
-#include "cli/door_framing.h"
+#include "cli/door_pipe.h"
 #include "cli/visiting.h"
 #include "client/http_proxy.h"
 #include "wire/codec.h"
@@ -13,7 +13,7 @@ namespace {
 
 class Forwarding final : public Dialect {
  public:
-  explicit Forwarding(bool receipts) : receipts_(receipts) {}
+  explicit Forwarding(Scheduler& scheduler) : scheduler_(scheduler) {}
 
   Step read(Bytes& input) override {
     wire::Reader in(input);
@@ -40,13 +40,22 @@ class Forwarding final : public Dialect {
     return copy_of(bytes_of(json_line(answer) + "\n"));
   }
   std::size_t common_prefix() const override { return 0; }
+  Bytes early_bytes(const Bytes& input) const override {
+    Bytes bytes = input;
+    bytes.resize(DoorDeframer().take(bytes));
+    return bytes;
+  }
   std::unique_ptr<Pipe> filter(std::unique_ptr<Pipe> application, Bytes& input,
                                std::size_t sent) override {
-    return framed_for_door(Dialect::filter(std::move(application), input, sent), receipts_);
+    DoorDeframer so_far;
+    input.resize(so_far.take(input));
+    application->write(bytes_of("\n"));
+    return door_pipe(scheduler_, Dialect::filter(std::move(application), input, sent),
+                     DoorSide::kClient, std::move(so_far));
   }
 
  private:
-  bool receipts_;
+  Scheduler& scheduler_;
   std::optional<UserId> user_;
 };
 
@@ -59,9 +68,10 @@ void answer_doors(ControlServer& control, Loop& loop, Client& client,
   const auto on_door = [&, count](const Json& request, const Reply& reply) {
     Proxy::MakeDialect dialect = [] { return std::make_unique<HttpProxy>(); };
     if (request.value("streams", false)) {
-      dialect = [receipts = request.value("receipts", false)] {
-        return std::make_unique<Forwarding>(receipts);
-      };
+      if (request.value("framing", 0) != kDoorFraming) {
+        return reply.fail("usage", "the client is of another release; start both again");
+      }
+      dialect = [&loop] { return std::make_unique<Forwarding>(loop); };
     }
     // Its control connection and its listener.
     const auto files = std::make_shared<std::array<OpenFiles::Lease, 2>>(
@@ -76,9 +86,9 @@ void answer_doors(ControlServer& control, Loop& loop, Client& client,
                                               connect, Proxy::Options{.is_private = true});
     count(1);
     reply.on_hangup([door, files, count] { count(-1); });
-    reply.send({{"listen", door->endpoint().to_string()}});
+    reply.send({{"listen", door->endpoint().to_string()}, {"framing", kDoorFraming}});
   };
-  control.handle("door", {"streams", "receipts"}, on_door);
+  control.handle("door", {"streams", "framing"}, on_door);
 }
 
 }  // namespace lh

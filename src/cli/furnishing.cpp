@@ -21,7 +21,8 @@ namespace {
 
 // A server may have its own copy of resolv.conf, as Postfix has, so any name server's address
 // works. getaddrinfo with AI_ADDRCONFIG finds nothing on a machine that has only 127.0.0.1, so it
-// also has the dummy address of RFC 7600.
+// also has the dummy address of RFC 7600. By default the kernel forgets a half-closed connection's
+// redirection after a quiet minute.
 constexpr std::string_view kRoutes = R"(
 ip -batch - <<END
 address add 192.0.0.8/32 dev lo
@@ -49,6 +50,9 @@ table ip lanternhouse {{
 END
 echo 0 > /proc/sys/net/ipv4/ip_unprivileged_port_start
 echo 1 > /proc/sys/net/ipv4/tcp_fwmark_accept
+for state in established fin_wait close_wait last_ack unacknowledged max_retrans; do
+  echo 432000 > /proc/sys/net/netfilter/nf_conntrack_tcp_timeout_$state
+done
 )";
 
 // Rules that mark a connection with the complement of its user's id, so that no mark means

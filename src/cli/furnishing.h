@@ -5,6 +5,9 @@
 // What makes an Enclosure look like a machine whose only network is Lanternhouse.
 namespace lh {
 
+// A redirected connection must carry a packet this often, or the kernel may forget where it leads.
+inline constexpr std::chrono::seconds kRedirectionRefresh = 8h;
+
 // Where a published port's visitors seem to come from. It is not loopback, nor an interface's.
 inline constexpr std::string_view kVisitorsNetwork = "100.64.0.0/10";
 // The address there that ends in the same 22 bits.

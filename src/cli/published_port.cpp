@@ -120,7 +120,7 @@ void PublishedPort::join(std::error_code error) {
   auto program = pipe_of(std::move(place->dialling));
   auto outside = host_pipe(loop_, std::move(place->host), *program);
   Splice& splice =
-      place->splice.emplace(loop_, std::move(outside), std::move(program), Splice::Inward::kPlain);
+      place->splice.emplace(loop_, std::move(outside), std::move(program), Splice::Far::kPlain);
   splice.on_ended = [this, place](bool /*clean*/) { visits_.erase(place); };
   splice.open();
   dial_next();

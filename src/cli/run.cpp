@@ -18,8 +18,10 @@
 #include "cli/furnishing.h"
 #include "cli/name_server.h"
 #include "cli/private_mounts.h"
+#include "cli/program_streams.h"
 #include "cli/published_port.h"
 #include "cli/serve_config.h"
+#include "cli/visiting.h"
 #include "crypto/text.h"
 #include "runtime/system_socket.h"
 
@@ -65,13 +67,13 @@ std::vector<Path> read_kept(const Arguments& arguments) {
 }
 
 // Where the program meant to go, before it was redirected.
-std::optional<Destination> destination_of(const Socket& socket, AddressBook& book) {
-  sockaddr_in meant{};
-  socklen_t size = sizeof meant;
-  getsockopt(descriptor_of(socket), SOL_IP, SO_ORIGINAL_DST, &meant, &size);
-  const ServiceKey* service = book.service_at(ntohl(meant.sin_addr.s_addr));
-  if (service == nullptr) return std::nullopt;
-  return Destination{{.service = *service}, ntohs(meant.sin_port), user_inside(socket)};
+Endpoint meant_by(const Socket& socket) {
+  sockaddr_in raw{};
+  socklen_t size = sizeof raw;
+  getsockopt(descriptor_of(socket), SOL_IP, SO_ORIGINAL_DST, &raw, &size);
+  Endpoint meant{any_loopback_port().ip, ntohs(raw.sin_port)};
+  store(MutableBytes(meant.ip).last(4), ntohl(raw.sin_addr.s_addr));
+  return meant;
 }
 
 // A terminal sends its own signals to the program too.
@@ -92,9 +94,10 @@ void pass_on_signals(SystemLoop& loop, const std::optional<Child>& program, bool
 }
 
 // As a kernel goes on sending for a program that has ended, however slow the reader. A signal ends
-// the wait. False if something may have been lost that the program could not know of.
-bool linger(SystemLoop& loop, Door& door, std::list<PublishedPort>& published) {
-  const std::size_t lost_before = door.lost();
+// the wait. False if it was cut short, or a visitor was dropped.
+bool linger(SystemLoop& loop, Door& door, ProgramStreams& streams, std::list<PublishedPort>& published) {
+  streams.program_ended();
+  bool cut_off = false;
   Sending sending = Sending::kAwaitsReader;
   Time last_busy = loop.now();
   std::int64_t looks = 0;
@@ -102,22 +105,24 @@ bool linger(SystemLoop& loop, Door& door, std::list<PublishedPort>& published) {
   Task look = [&] {
     sending = door.wind_up();
     for (PublishedPort& port : published) sending = std::max(sending, port.wind_up());
-    if (sending == Sending::kAwaitsReader) last_busy = loop.now();
-    if (sending == Sending::kDelivered || loop.now() > last_busy + kLongestQuiet)
+    if (sending == Sending::kAwaitsReader) {
+      last_busy = loop.now();
+    } else if (sending == Sending::kDelivered || cut_off) {
       return loop.stop();
+    } else if (loop.now() > last_busy + kLongestQuiet) {
+      cut_off = true;
+      streams.cut_off();
+    }
     timer.start(doubled(kFirstLook, looks++ / 8, kSlowestLook), look);
   };
   // The first wait lets the last connections be accepted.
   timer.start(kFirstLook, look);
   loop.run();
-  if (sending == Sending::kAwaitsWriter) {
+  if (cut_off || sending == Sending::kAwaitsWriter) {
     log::warning("connections that outlived the program were reset");
   }
-  const bool delivered = sending != Sending::kAwaitsReader && door.lost() == lost_before &&
-                         !door.any_abandoned() &&
-                         std::ranges::none_of(published, &PublishedPort::dropped_any);
-  if (!delivered) log::warning("the program has ended, and not all that it sent was delivered");
-  return delivered;
+  return sending != Sending::kAwaitsReader &&
+         std::ranges::none_of(published, &PublishedPort::dropped_any);
 }
 
 int run_program(const Arguments& arguments) {
@@ -131,6 +136,8 @@ int run_program(const Arguments& arguments) {
   raise_open_file_limit();
 
   SystemLoop loop;
+  // It must outlive the door, which holds its pipes.
+  std::optional<ProgramStreams> streams;
   Door door(loop, arguments["state"].path(), Door::Kind::kStreams);
   door.require_client();
   door.on_ended = warn_unless_clean;
@@ -139,16 +146,19 @@ int run_program(const Arguments& arguments) {
   if (!enclosure) {
     throw Error("this system allows no namespaces, so the program cannot be confined");
   }
+  streams.emplace(loop, *enclosure);
   BorrowedNumbers numbers(loop, arguments["state"].path());
   AddressBook book([&] { return numbers.next(); });
   NameServer name_server(loop, enclosure->open_socket(AF_INET, SOCK_DGRAM), book);
   numbers.on_more = [&] { name_server.answer_waiting(); };
-  const auto streams = enclosure->listen(loop, [&](std::unique_ptr<Socket> socket) {
-    const auto destination = destination_of(*socket, book);
-    auto pipe = pipe_of(std::move(socket));
-    if (destination) door.admit(std::move(pipe), *destination);
+  const auto listener = enclosure->listen(loop, [&](std::unique_ptr<Socket> socket) {
+    const Endpoint meant = meant_by(*socket);
+    const ServiceKey* service = book.service_at(load<std::uint32_t>(ByteSpan(meant.ip).last(4)));
+    const UserId user = user_inside(*socket);
+    auto pipe = streams->watch(std::move(socket), meant);
+    if (service != nullptr) door.admit(std::move(pipe), {{.service = *service}, meant.port, user});
   });
-  lay_routes(*enclosure, name_server.port(), streams->endpoint().port);
+  lay_routes(*enclosure, name_server.port(), listener->endpoint().port);
   PrivateMounts mounts(loop, *enclosure, kept);
   std::list<PublishedPort> published;
   for (const auto& [port, outside] : publications) {
@@ -169,7 +179,10 @@ int run_program(const Arguments& arguments) {
   program->take_back_terminal();
   // The program may have been only a wrapper. Otherwise what it left behind may finish sending.
   if (told_to_stop) enclosure->end_programs();
-  const bool delivered = linger(loop, door, published);
+  // A server that is told to stop has not failed because of what was logged long ago.
+  const std::size_t past = told_to_stop ? streams->lost() : 0;
+  const bool delivered = linger(loop, door, *streams, published) && streams->all_confirmed() && streams->lost() == past;
+  if (!delivered) log::warning("the program has ended, and not all that it sent was delivered");
   const int status = program->exit_status().value_or(1);
   return status == 0 && !delivered ? 1 : status;
 }

@@ -60,6 +60,10 @@ std::optional<inet_diag_msg> find_socket(const Endpoint& local, const Endpoint& 
   return found;
 }
 
+bool has_file(const inet_diag_msg& connection) {
+  return connection.idiag_state != TCP_LISTEN && connection.idiag_inode != 0;
+}
+
 // The kernel forgets whose a closed socket was as soon as its FIN is acknowledged. This drops every
 // FIN to a listener's connections, until `let_end`. The sender repeats it after 200 ms.
 void hold_back_ends(int listener) {
@@ -151,9 +155,13 @@ bool is_backlog_full(int diagnostics, const Endpoint& address) {
 
 std::optional<UserId> user_at(const Endpoint& local, const Endpoint& remote) {
   const auto found = find_socket(local, remote);
-  // One that has been closed has no file, and may be shown as root's.
-  if (!found || found->idiag_state == TCP_LISTEN || found->idiag_inode == 0) return std::nullopt;
-  return found->idiag_uid;
+  // One that has been closed may be shown as root's.
+  return found && has_file(*found) ? std::optional(found->idiag_uid) : std::nullopt;
+}
+
+bool is_held(int diagnostics, const Endpoint& local, const Endpoint& remote) {
+  const auto found = find_socket(diagnostics, local, remote);
+  return found && has_file(*found);
 }
 
 std::size_t unread_at(std::optional<int> diagnostics, const Endpoint& local,

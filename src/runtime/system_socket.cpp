@@ -179,10 +179,13 @@ class SystemSocket final : public Socket {
 
   Transfer read(MutableBytes into) override {
     const Transfer got = outcome(recv(descriptor(), into.data(), into.size(), MSG_DONTWAIT));
-    return got.status == Transfer::kEnded && born_reset_ ? Transfer{Transfer::kFailed} : got;
+    return got.status == Transfer::kEnded && (born_reset_ || cut_) ? Transfer{Transfer::kFailed} : got;
   }
   Transfer write(ByteSpan bytes) override {
-    return outcome(send(descriptor(), bytes.data(), bytes.size(), MSG_DONTWAIT | MSG_NOSIGNAL));
+    const Transfer put = outcome(send(descriptor(), bytes.data(), bytes.size(), MSG_DONTWAIT | MSG_NOSIGNAL));
+    // After the peer's end the error is EPIPE.
+    cut_ |= put.status == Transfer::kFailed && errno != EPIPE;
+    return put;
   }
   void when_readable(Task task) override { watch_.when(Watch::kReadable, std::move(task)); }
   void when_writable(Task task) override { watch_.when(Watch::kWritable, std::move(task)); }
@@ -271,6 +274,8 @@ class SystemSocket final : public Socket {
   std::optional<int> diagnostics_;
   bool sent_end_ = false;
   bool born_reset_ = false;
+  // A write has used up the error, after which the kernel shows a reader a clean end.
+  bool cut_ = false;
   bool awaits_reading_ = false;
 };
 
@@ -470,6 +475,15 @@ int descriptor_of(const Socket& socket) {
 
 Endpoint own_end_of(const Socket& socket) {
   return ask_endpoint(getsockname, descriptor_of(socket)).value_or(Endpoint{});
+}
+
+// Not getpeername, which fails after a reset.
+Endpoint caller_of(const Socket& socket) {
+  const auto ask = [](int descriptor, sockaddr* raw, socklen_t* size) {
+    *size = sizeof(sockaddr_in);
+    return getsockopt(descriptor, SOL_SOCKET, SO_PEERNAME, raw, size);
+  };
+  return ask_endpoint(ask, descriptor_of(socket)).value_or(Endpoint{});
 }
 
 std::unique_ptr<Socket> SystemLoop::adopt(int descriptor) {

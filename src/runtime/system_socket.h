@@ -36,6 +36,9 @@ bool is_backlog_full(int diagnostics, const Endpoint& address);
 // The user who holds this machine's TCP socket at `local` that is connected to `remote`.
 std::optional<UserId> user_at(const Endpoint& local, const Endpoint& remote);
 
+// Whether a process still has that socket open, in the namespace of `diagnostics`.
+bool is_held(int diagnostics, const Endpoint& local, const Endpoint& remote);
+
 // What that socket has received and its holder has not read. Zero if there is none. Without
 // `diagnostics` it looks in our own namespace.
 std::size_t unread_at(std::optional<int> diagnostics, const Endpoint& local,
@@ -44,5 +47,7 @@ std::size_t unread_at(std::optional<int> diagnostics, const Endpoint& local,
 // Of a SystemLoop's socket, which keeps it.
 int descriptor_of(const Socket& socket);
 Endpoint own_end_of(const Socket& socket);
+// For IPv4.
+Endpoint caller_of(const Socket& socket);
 
 }  // namespace lh

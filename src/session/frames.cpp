@@ -60,6 +60,10 @@ bool Session::take(const wire::Frame& next, ByteSpan& rest) {
       [&](frame::Receipt receipt) {
         return with_stream(receipt.stream, [](Stream& stream) { return stream.take_receipt(); });
       },
+      [&](frame::Question question) {
+        return !client &&
+               with_stream(question.stream, [](Stream& stream) { return stream.take_question(); });
+      },
       [&](frame::Reset reset) { return take_reset(reset.stream); },
       [&](frame::Open open) { return !client && take_open(open); },
       [&](frame::Ping) { return !client; },

@@ -63,13 +63,18 @@ bool Stream::take_data(ByteSpan data) {
 
 bool Stream::take_fin(bool wants_receipt) {
   want_delivery();
-  owes_receipt_ = wants_receipt;
-  return !std::exchange(got_fin_, true);
+  return !std::exchange(owes_receipt_, wants_receipt) && !std::exchange(got_fin_, true);
+}
+
+bool Stream::take_question() {
+  want_delivery();
+  return !got_fin_ && !std::exchange(owes_receipt_, true);
 }
 
 bool Stream::take_receipt() {
   if (!std::exchange(awaits_receipt_, false)) return false;
   pipe_->take_receipt();
+  want_collection();
   want_delivery();
   return true;
 }
@@ -147,6 +152,7 @@ void Stream::deliver(Time now) {
   if (!got_fin_) {
     const std::uint32_t credit = inbox_.grant(now, line_.round_trip().least());
     if (credit > 0) line_.send(wire::frame::Credit{id_, credit}, kBusyAckDelay);
+    if (owes_receipt_ && inbox_.empty()) answer_question();
   } else if (inbox_.empty() && !shut_down_) {
     pass_end();
   }
@@ -160,7 +166,7 @@ void Stream::collect(MutableBytes scratch) {
     line_.send_data(id_, std::exchange(unsent_, {}));
     return want_collection();
   }
-  if (usable_credit() == 0) {
+  if (usable_credit() == 0 || awaits_receipt_) {
     if (failed_ && !of_host_) return reset();
     if (failed_ && !patience_.running()) patience_.start(kAnswerPatience, [this] { reset(); });
     return;
@@ -176,12 +182,24 @@ void Stream::collect(MutableBytes scratch) {
     reset();
   } else if (read.status == Transfer::kWouldBlock) {
     pipe_->when_readable([this] { want_collection(true); });
+    awaits_receipt_ = pipe_->take_question();
+    if (awaits_receipt_) line_.send(wire::frame::Question{id_});
   } else {
     sent_fin_ = true;
     awaits_receipt_ = pipe_->wants_receipt();
     line_.send(wire::frame::Fin{id_, awaits_receipt_});
     settle();
   }
+}
+
+void Stream::answer_question() {
+  pipe_->await_reading(true);
+  const Delivery delivery = watch_delivery();
+  if (delivery == Delivery::kLost) return pipe_failed();
+  if (delivery == Delivery::kPending) return;
+  pipe_->await_reading(false);
+  owes_receipt_ = false;
+  line_.send(wire::frame::Receipt{id_});
 }
 
 // With a receipt owed, the end waits for the bytes before it. Once both directions had ended, an

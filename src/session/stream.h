@@ -35,6 +35,7 @@ class Stream {
   // From the far side. False if that breaks the protocol.
   [[nodiscard]] bool take_data(ByteSpan data);
   [[nodiscard]] bool take_fin(bool wants_receipt);
+  [[nodiscard]] bool take_question();
   [[nodiscard]] bool take_receipt();
   [[nodiscard]] bool take_credit(std::uint32_t bytes);
   // Hands over what the pipe will take at once, and ends without a word to the far side.
@@ -64,6 +65,7 @@ class Stream {
   void pipe_failed();
   Delivery watch_delivery();
   void deliver_last_bytes();
+  void answer_question();
   void pass_end();
   void settle();
 

@@ -154,7 +154,12 @@ struct Reset {
   StreamId stream{};
   LH_FIELDS(stream)
 };
-// Every byte before the other side's Fin has been written to the application.
+// Asks for a Receipt without ending the client's direction.
+struct Question {
+  StreamId stream{};
+  LH_FIELDS(stream)
+};
+// The application has every byte before the other side's Fin or Question.
 struct Receipt {
   StreamId stream{};
   LH_FIELDS(stream)
@@ -176,7 +181,7 @@ struct WayBack {
 
 using Frame = std::variant<frame::Padding, frame::Data, frame::Open, frame::Opened, frame::Refused,
                            frame::Credit, frame::Fin, frame::Reset, frame::Receipt, frame::Ping,
-                           frame::Drain, frame::WayBack>;
+                           frame::Drain, frame::WayBack, frame::Question>;
 
 inline constexpr std::size_t kDataHeaderSize = 7;
 

@@ -432,7 +432,7 @@ def test_a_greeting_does_not_cut_the_message_of_a_sender_that_has_closed(lab, ne
 
 
 @pytest.mark.parametrize("greeted", [False, True])
-@pytest.mark.parametrize("size", [100, 250_000, 10**6])
+@pytest.mark.parametrize("size", [100, 200_000, 10**6])
 def test_run_fails_if_a_greeting_cuts_the_upload_of_a_program_that_has_ended(
     lab, network, client, size, greeted
 ):
@@ -457,7 +457,11 @@ with socket.create_connection(("{address}", 25)) as stream:
     assert process.returncode != 0 or sizes.get(timeout=PATIENCE) == size
 
 
-@pytest.mark.parametrize("farewell", [b"", b"bye"])
+# As TLS 1.3 and TLS 1.2 close.
+ALERTS = [b"\x17\3\3\0\x13" + b"a" * 19, b"\x15\3\3\0\x1a" + b"a" * 26]
+
+
+@pytest.mark.parametrize("farewell", [b"", ALERTS[0]], ids=["nothing", "alert"])
 def test_run_succeeds_if_its_program_gives_up_a_download(lab, network, client, farewell):
     def pour(stream):
         read_exactly(stream, 100_000)
@@ -477,7 +481,6 @@ with socket.create_connection(("{address}", 80)) as stream:
     assert process.wait(PATIENCE) == 0
 
 
-@known_issue
 def test_run_succeeds_if_its_program_gives_up_a_download_at_its_first_byte(lab, network, client):
     def begin(stream):
         read_exactly(stream, 100_000)
@@ -492,25 +495,196 @@ with socket.create_connection(("{address}", 80)) as stream:
     stream.sendall(bytes(100_000))
     stream.recv(1)
 """
-    status = command(lab, client, "run", "--", sys.executable, "-c", fetch).wait(PATIENCE)
+    assert command(lab, client, "run", "--", sys.executable, "-c", fetch).wait(PATIENCE) == 0
+
+
+def status_after_an_answer(lab, network, client, last, then, ending="close()"):
+    """The program asks, reads the answer, writes `last` and ends. `then` is the service's part."""
+    listener, target = narrow_listener(lab)
+    host = lab.host(network, {7: target})
+    script = f"""
+import socket, struct
+stream = socket.create_connection(("{host.address}", 7))
+stream.send(b"?")
+stream.recv(1)
+input()
+stream.sendall({last})
+abort = lambda: stream.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+close = lambda: None
+{ending}
+stream.close()
+print()
+"""
+    process = command(lab, client, "run", "--", sys.executable, "-uc", script, bufsize=0)
+    with listener.accept()[0] as stream:
+        stream.sendall(stream.recv(1))
+        process.stdin.write(b"\n")
+        process.stdout.readline()
+        then(stream, host)
+    return process.wait(PATIENCE)
+
+
+def hang_up_unread(stream, _):
+    stream.recv(1, socket.MSG_PEEK)
+    time.sleep(0.5)
+
+
+@pytest.mark.parametrize("ending", ["close()", "abort()"])
+@pytest.mark.parametrize("last", [b"a record", b"a record" + ALERTS[0]], ids=["plain", "tls"])
+def test_run_fails_if_a_service_leaves_its_last_message_unread(lab, network, client, last, ending):
+    assert status_after_an_answer(lab, network, client, last, hang_up_unread, ending) == 1
+
+
+def test_run_fails_if_the_host_goes_before_its_last_message_is_read(lab, network, client):
+    def stop(_, host):
+        host.kill()
+        host.start()
+
+    assert status_after_an_answer(lab, network, client, b"a record", stop) == 1
+
+
+@pytest.mark.parametrize("ending", ["close()", "abort()"])
+@pytest.mark.parametrize("alert", ALERTS, ids=["1.3", "1.2"])
+def test_run_succeeds_if_a_service_hangs_up_before_the_alert(lab, network, client, alert, ending):
+    """As PostgreSQL does."""
+
+    def take_quit(stream, _):
+        assert read_exactly(stream, 4) == b"QUIT"
+
+    assert status_after_an_answer(lab, network, client, b"QUIT" + alert, take_quit, ending) == 0
+
+
+@pytest.mark.parametrize("last", [b"QUIT", b"QUIT" + ALERTS[0]], ids=["plain", "tls"])
+def test_a_service_gets_all_that_precedes_a_programs_reset(lab, network, client, last):
+    def take_all_late(stream, _):
+        time.sleep(A_WHILE)
+        assert read_exactly(stream, len(last)) == last
+        with pytest.raises(ConnectionResetError):
+            stream.recv(1)
+
+    assert status_after_an_answer(lab, network, client, last, take_all_late, "abort()") == 0
+
+
+@known_issue
+def test_run_succeeds_if_a_service_reads_its_last_message_and_resets(lab, network, client):
+    def take_and_reset(stream, host):
+        stream.recv(1, socket.MSG_PEEK)
+        time.sleep(0.5)
+        host.pause()
+        assert read_exactly(stream, 4) == b"QUIT"
+        stream.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        stream.close()
+        host.resume()
+
+    status = status_after_an_answer(lab, network, client, b"QUIT", take_and_reset)
     with promised():
         assert status == 0
 
 
-def test_run_succeeds_if_its_programs_farewell_meets_a_reset(lab, network, client):
-    def hang_up_unread(stream):
-        stream.sendall(stream.recv(1))
+def test_what_only_looks_like_an_alert_is_passed_on(lab, network, client):
+    address = lab.host(network, {7: lab.backend(echo)}).address
+    script = f"""
+import socket
+with socket.create_connection(("{address}", 7)) as stream:
+    for text in [{ALERTS[0]}, b"before" + {ALERTS[1]}]:
+        stream.sendall(text)
+        assert stream.recv(len(text), socket.MSG_WAITALL) == text
+"""
+    assert command(lab, client, "run", "--", sys.executable, "-c", script).wait(PATIENCE) == 0
+
+
+def test_run_fails_if_its_programs_kernel_drops_what_it_had_not_sent(lab, network, client):
+    """All that `run` is given arrives."""
+    heard = queue.Queue()
+
+    def greet_and_store(stream):
+        stream.sendall(b"220 hello\n")
+        heard.put(read_to_any_end(stream))
+
+    address = lab.host(network, {25: lab.backend(greet_and_store)}).address
+    script = f"""
+import socket
+with socket.create_connection(("{address}", 25)) as stream:
+    stream.sendall(b"sent")
+    stream.recv(1, socket.MSG_PEEK)
+    stream.send(b"held", socket.MSG_MORE)
+"""
+    status = command(lab, client, "run", "--", sys.executable, "-c", script).wait(PATIENCE)
+    assert (status, heard.get(timeout=PATIENCE)) in [(1, b"sent"), (0, b"sentheld")]
+
+
+@pytest.mark.parametrize("closed", [True, False])
+def test_a_loss_before_the_programs_end_counts_unless_it_is_told(lab, network, client, closed):
+    listener, target = narrow_listener(lab)
+    address = lab.host(network, {7: target}).address
+    script = f"""
+import socket
+stream = socket.create_connection(("{address}", 7))
+stream.sendall(b"a record")
+if {closed}:
+    stream.close()
+print()
+input()
+"""
+    process = command(lab, client, "run", "--", sys.executable, "-uc", script)
+    with listener.accept()[0] as stream:
+        process.stdout.readline()
+        hang_up_unread(stream, None)
+    assert b"was cut" in process.stderr.readline()
+    process.communicate(b"\n", PATIENCE)
+    assert process.returncode == (1 if closed else 0)
+
+
+@pytest.mark.parametrize("reads", [True, False])
+def test_run_waits_for_an_upload_whose_socket_a_child_holds(lab, network, client, tmp_path, reads):
+    listener, target = narrow_listener(lab)
+    address, clock = lab.host(network, {7: target}).address, tmp_path / "clock"
+    script = f"exec 3<>/dev/tcp/{address}/7; sleep 999 >&- & head -c 60000 /dev/zero >&3; echo"
+    words = ["--", "env", "-i", "bash", "-c", script]
+    process = command(lab, client, "run", *words, env=os.environ | jumping(clock))
+    with listener.accept()[0] as stream:
+        process.stdout.readline()
         stream.recv(1, socket.MSG_PEEK)
-        time.sleep(0.5)
+        time.sleep(A_WHILE)
+        clock.write_text("+600")
+        time.sleep(A_WHILE)
+        assert process.poll() is None
+        if reads:
+            read_exactly(stream, 60_000)
+            for minutes in range(12, 200, 2):
+                with suppress(subprocess.TimeoutExpired):
+                    process.wait(A_WHILE)
+                    break
+                clock.write_text(f"+{60 * minutes}")
+    assert process.wait(PATIENCE) == (0 if reads else 1)
 
-    address = lab.host(network, {7: lab.backend(hang_up_unread)}).address
-    script = SEND_AND_END.replace("s.sendall", "s.send(b'?'); s.recv(1); s.sendall")
-    process = command(lab, client, "run", "--", sys.executable, "-uc", script, address, 30)
-    assert process.wait(PATIENCE) == 0
+
+def test_a_half_closed_connection_inside_run_outlasts_a_quiet_minute(lab, network, client):
+    """The kernel's tracking of connections has a clock of its own."""
+    listener, target = narrow_listener(lab)
+    address = lab.host(network, {7: target}).address
+    script = f"""
+import socket
+asking = socket.create_connection(("{address}", 7), {PATIENCE})
+asking.shutdown(socket.SHUT_WR)
+input()
+idle = socket.create_connection(("{address}", 7))
+print(idle.recv(1), asking.recv(1))
+"""
+    process = command(lab, client, "run", "--", sys.executable, "-uc", script, bufsize=0)
+    with listener.accept()[0] as asking:
+        process.stdin.write(b"\n")
+        with listener.accept()[0] as idle:
+            idle.shutdown(socket.SHUT_WR)
+            time.sleep(63)
+            asking.sendall(b"!")
+            assert process.stdout.readline() == b"b'' b'!'\n"
+            idle.settimeout(PATIENCE)
+            assert idle.recv(1) == b""
 
 
-def status_of_a_crossed_upload(lab, network, client, first):
-    """The service reads none of the upload, and speaks when all of it has left the program."""
+def status_of_a_crossed_upload(lab, network, client, first, reads=False):
+    """The service has read none of the upload, and speaks when all of it has left the program."""
     listener, target = narrow_listener(lab)
     address = lab.host(network, {7: target}).address
     script = f"""
@@ -518,7 +692,7 @@ import socket
 with socket.create_connection(("{address}", 7)) as stream:
     stream.sendall({first})
     stream.recv({len(first)})
-    stream.sendall(bytes(250_000))
+    stream.sendall(bytes(200_000))
     print()
     stream.recv(1, socket.MSG_PEEK)
 """
@@ -528,18 +702,23 @@ with socket.create_connection(("{address}", 7)) as stream:
         process.stdout.readline()
         time.sleep(A_WHILE)
         stream.sendall(b"220 hello\n")
-        return process.wait(PATIENCE)
+        time.sleep(A_WHILE)
+        if reads:
+            read_exactly(stream, 200_000)
+            return process.wait(PATIENCE)
+    return process.wait(PATIENCE)
 
 
 def test_run_fails_if_a_late_greeting_cuts_an_upload(lab, network, client):
     assert status_of_a_crossed_upload(lab, network, client, b"") == 1
 
 
-@known_issue
 def test_run_fails_if_a_second_answer_cuts_an_upload(lab, network, client):
-    status = status_of_a_crossed_upload(lab, network, client, b"?")
-    with promised():
-        assert status == 1
+    assert status_of_a_crossed_upload(lab, network, client, b"?") == 1
+
+
+def test_an_upload_that_an_answer_crosses_is_still_delivered(lab, network, client):
+    assert status_of_a_crossed_upload(lab, network, client, b"?", reads=True) == 0
 
 
 @pytest.mark.parametrize("then", ["leaves the rest", "signs off"])
@@ -561,6 +740,8 @@ with socket.create_connection(("{address}", 7)) as stream:
         process.stdout.readline()
         if then == "leaves the rest":
             stream.sendall(b"stored")
+        else:
+            assert read_exactly(stream, 4) == b"QUIT"
         assert process.wait(PATIENCE) == 0
 
 

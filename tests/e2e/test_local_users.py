@@ -1,5 +1,6 @@
 """Each local user gets their own keys and sessions, by every way into a client."""
 
+import json
 import os
 import queue
 import socket
@@ -141,9 +142,9 @@ def test_a_door_is_closed_to_other_users(client, streams):
             print(False)
     """
     with client.control() as control:
-        request = f'{{"command": "door", "streams": {str(streams).lower()}}}\n'
+        request = f'{{"command": "door", "streams": {str(streams).lower()}, "framing": 2}}\n'
         control.sendall(request.encode())
-        port = control.makefile().readline().split(":")[-1].split('"')[0]
+        port = json.loads(control.makefile().readline())["listen"].split(":")[-1]
         words = python(script, port)
         answered = [subprocess.check_output([*as_user(n), *words], text=True) for n in (0, ANN)]
     assert answered == ["True\n", "False\n"]

@@ -193,8 +193,8 @@ def test_a_visitor_with_many_sessions_cannot_take_every_connection(lab, network,
         assert status == 200
 
 
-@known_issue
-def test_a_file_is_not_called_sent_while_a_forward_holds_it(lab, network, folder):
+@pytest.mark.parametrize("reads", [False, True])
+def test_a_file_is_not_called_sent_while_a_forward_holds_it(lab, network, folder, reads):
     (folder / "report").write_bytes(bytes(150_000))
     daemon, address = start(lab, network, folder, "share", "report")
     port = lab.port()
@@ -204,11 +204,13 @@ def test_a_file_is_not_called_sent_while_a_forward_holds_it(lab, network, folder
         stream.connect(("127.0.0.1", port))
         stream.sendall(b"GET /report HTTP/1.1\r\n\r\n")
         stream.shutdown(socket.SHUT_WR)
+        stream.recv(1, socket.MSG_PEEK)
         with suppress(AssertionError):
-            eventually(lambda: "sent report" in daemon.log.read_text(), seconds=20)
-    eventually(lambda: "report" in daemon.log.read_text(), "the download's end")
-    with promised():
+            eventually(lambda: "sent report" in daemon.log.read_text(), seconds=5)
         assert "sent report" not in daemon.log.read_text()
+        assert not reads or read_all(stream).endswith(bytes(150_000))
+    eventually(lambda: "report" in daemon.log.read_text(), "the download's end")
+    assert ("sent report" in daemon.log.read_text()) == reads
 
 
 def test_a_download_outlasts_the_renaming_of_its_file(lab, network, client, folder):

@@ -28,6 +28,7 @@ class App {
   bool saw_reset = false;
   bool finished = false;
   bool wants_receipt = false;
+  int receipts = 0;
 
   void write(std::size_t size) {
     if (closed_ || crashed_) return;
@@ -40,6 +41,10 @@ class App {
     Bytes bytes(size);
     for (MutableBytes rest = bytes; !rest.empty();) rest = rest.subspan(give(rest).size);
     return bytes;
+  }
+  void ask() {
+    asks_ = true;
+    notify(readable_);
   }
   void close_writing() {
     closed_ |= !crashed_;
@@ -75,6 +80,8 @@ class App {
     void when_reset(Task task) override { app.reset_ = std::move(task); }
     void shut_down_writing() override { app.take_end(); }
     bool wants_receipt() const override { return app.wants_receipt; }
+    bool take_question() override { return std::exchange(app.asks_, false); }
+    void take_receipt() override { ++app.receipts; }
     void finish() override {
       app.take_end();
       if (!app.closed_ || app.taken != app.written) app.faults_.emplace_back("finished early");
@@ -129,6 +136,7 @@ class App {
   std::size_t salt_;
   std::vector<std::string>& faults_;
   std::size_t appetite_ = kEndless;
+  bool asks_ = false;
   bool closed_ = false;
   bool crashed_ = false;
   bool error_pending_ = false;

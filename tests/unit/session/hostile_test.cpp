@@ -98,6 +98,9 @@ TEST(Hostile, IllegalFramesEndTheSession) {
       {frame::Fin{kFirst}, frame::Fin{kFirst}},
       {frame::Fin{kFirst}, frame::Data{kFirst, 1}},
       {frame::Receipt{kFirst}},
+      {frame::Question{kFirst}, frame::Question{kFirst}},
+      {frame::Question{kFirst}, frame::Fin{kFirst}},
+      {frame::Fin{kFirst}, frame::Question{kFirst}},
       {frame::Padding{}, frame::Ping{}},
       {frame::Drain{}, frame::Drain{}},
   };
@@ -108,6 +111,7 @@ TEST(Hostile, IllegalFramesEndTheSession) {
     EXPECT_TRUE(ends(Side::kClient, frames)) << i;
   }
   EXPECT_TRUE(ends(Side::kHost, {frame::WayBack{}}));
+  EXPECT_TRUE(ends(Side::kClient, {frame::Opened{kFirst}, frame::Question{kFirst}}));
   EXPECT_TRUE(ends(Side::kClient, {frame::Data{kFirst, 1}}));
   EXPECT_TRUE(ends(Side::kClient, {frame::Open{wire::StreamId{1}, 80}}));
 }

@@ -107,6 +107,28 @@ TEST(Streams, WithAReceiptACleanEndMeansThatTheBackendHasEveryByte) {
   }
 }
 
+TEST(Streams, AQuestionIsAnsweredOnceTheBackendHasEveryByteAndTheStreamGoesOn) {
+  World world;
+  Talk& talk = world.open();
+  talk.visitor.wants_receipt = true;
+  talk.backend.read_only(59'999);
+  talk.visitor.write(60'000);
+  talk.visitor.ask();
+  world.clock.advance(5s);
+  talk.visitor.write(24);
+  talk.visitor.close_writing();
+  world.clock.advance(5s);
+  EXPECT_EQ(talk.visitor.receipts, 0);
+  talk.backend.read_only(1);
+  world.clock.advance(5s);
+  EXPECT_EQ(talk.visitor.receipts, 1);
+  talk.backend.read_only(24);
+  world.clock.advance(5s);
+  EXPECT_EQ(talk.visitor.receipts, 2);
+  EXPECT_TRUE(talk.backend.saw_end);
+  EXPECT_THAT(world.faults, IsEmpty());
+}
+
 TEST(Streams, AnAnswerIsDeliveredAheadOfItsResetUnlessTheReaderStalls) {
   for (const bool stalls : {false, true}) {
     World world;

@@ -1,0 +1,251 @@
+#include "cli/program_streams.h"
+
+#include <netinet/in.h>
+// After netinet/in.h, whose definitions they would otherwise repeat.
+#include <linux/inet_diag.h>
+#include <linux/rtnetlink.h>
+#include <linux/sock_diag.h>
+#include <linux/tcp.h>
+
+#include <cstring>
+
+#include "base/error.h"
+#include "cli/furnishing.h"
+#include "runtime/system_socket.h"
+
+namespace lh {
+namespace {
+
+// From an alert to the close that shows it to be the last.
+constexpr Duration kClosePatience = 200ms;
+constexpr Duration kNoticePatience = 5s;
+constexpr int kRoomForNotices = 4 << 20;
+
+// The size of the TLS alert record with which those bytes end, or zero. TLS 1.3 labels it as data,
+// but with the size of just two bytes.
+std::size_t final_alert(ByteSpan bytes) {
+  constexpr std::size_t kHeader = 5;
+  constexpr std::size_t kLongest = 80;
+  constexpr std::size_t kDisguised = 19;
+  constexpr std::uint8_t kAlert = 21;
+  constexpr std::uint8_t kData = 23;
+  for (std::size_t size = kHeader + 2; size <= std::min(bytes.size(), kHeader + kLongest); ++size) {
+    const ByteSpan record = bytes.last(size);
+    if (record[1] != 3 || record[2] > 3 || record[3] != 0 || record[4] != size - kHeader) continue;
+    if (record[0] == kAlert || (record[0] == kData && record[4] == kDisguised)) return size;
+  }
+  return 0;
+}
+
+// All that the socket was given, whether or not it sent it.
+std::optional<std::uint64_t> bytes_written(ByteSpan attributes) {
+  for (rtattr head{}; attributes.size() >= sizeof head;) {
+    std::memcpy(&head, attributes.data(), sizeof head);
+    if (head.rta_len < sizeof head || head.rta_len > attributes.size()) break;
+    if (head.rta_type == INET_DIAG_INFO) {
+      tcp_info info{};
+      std::memcpy(&info, attributes.subspan(sizeof head).data(),
+                  std::min(sizeof info, head.rta_len - sizeof head));
+      return info.tcpi_bytes_sent - info.tcpi_bytes_retrans + info.tcpi_notsent_bytes;
+    }
+    attributes =
+        attributes.subspan(std::min<std::size_t>(RTA_ALIGN(head.rta_len), attributes.size()));
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+class ProgramStreams::ProgramPipe final : public Pipe {
+ public:
+  ProgramPipe(ProgramStreams& streams, std::unique_ptr<Socket> socket, const Endpoint& meant)
+      : streams_(streams),
+        caller_(caller_of(*socket)),
+        meant_(meant),
+        socket_(pipe_of(std::move(socket))),
+        patience_(streams.loop_),
+        soon_(streams.loop_),
+        place_(streams.pipes_.emplace(key(), this)) {}
+  ~ProgramPipe() override {
+    streams_.pipes_.erase(place_);
+    if (is_confirmed()) return;
+    const bool told = !streams_.program_ended_ && is_held(streams_.diagnostics_.get(), caller_, meant_);
+    if (!told) ++streams_.lost_;
+  }
+
+  Transfer read(MutableBytes into) override {
+    if (!ending_) {
+      const Transfer got = read_past_alert(into);
+      if (got.status >= Transfer::kEnded) {
+        begin_ending(got.status);
+        if (got.status == Transfer::kFailed) note_reset();
+      } else if (got.status == Transfer::kWouldBlock && streams_.cut_off_) {
+        begin_ending(Transfer::kFailed);
+        written_ = 0;
+      } else if (got.status == Transfer::kDone || alert_.empty() || patience_.running()) {
+        return got;
+      }
+    }
+    if (awaits_receipt_ || awaits_notice()) return {Transfer::kWouldBlock};
+    if (alert_.empty()) return {ending_.value_or(Transfer::kFailed)};
+    // Unless the close came next, it may have been data.
+    if (!ending_) unconfirmed_ = true;
+    std::ranges::copy(alert_, into.begin());
+    return {Transfer::kDone, std::exchange(alert_, {}).size()};
+  }
+  Transfer write(ByteSpan bytes) override { return socket_->write(bytes); }
+  void when_readable(Task task) override {
+    reader_ = std::move(task);
+    if (!ending_) socket_->when_readable([this] { wake(); });
+  }
+  void when_writable(Task task) override { socket_->when_writable(std::move(task)); }
+  void shut_down_writing() override { socket_->shut_down_writing(); }
+  void when_reset(Task task) override {
+    on_reset_ = std::move(task);
+    socket_->when_reset([this] { on_reset_(); });
+  }
+  void finish() override { socket_->finish(); }
+  Delivery delivery() const override { return socket_->delivery(); }
+  void when_settled(Task task) override { socket_->when_settled(std::move(task)); }
+
+  bool wants_receipt() const override { return unconfirmed_; }
+  bool take_question() override { return std::exchange(asks_, false); }
+  void take_receipt() override {
+    unconfirmed_ = awaits_receipt_ = false;
+    wake_soon();
+  }
+
+  // A program that closes with SO_LINGER 0 gives up what it has not sent, and so owes nothing more.
+  void take_notice(std::uint64_t written) {
+    written_ = written;
+    if (ending_) wake_soon();
+  }
+  void wake_soon() {
+    streams_.loop_.defer(lifetime_.guard([this] { wake(); }));
+  }
+
+ private:
+  Key key() const {
+    return {caller_.port, load<std::uint32_t>(ByteSpan(meant_.ip).last(4)), meant_.port};
+  }
+
+  // A service may hang up as soon as it has read what precedes an alert. With the alert unread that
+  // would be a reset, which gives no receipt. So an alert at the end is kept back.
+  Transfer read_past_alert(MutableBytes into) {
+    const Transfer got = socket_->read(into.subspan(alert_.size()));
+    if (got.status != Transfer::kDone) return got;
+    taken_ += got.size;
+    std::ranges::copy(alert_, into.begin());
+    const ByteSpan bytes = into.first(alert_.size() + got.size);
+    alert_ = copy_of(bytes.last(final_alert(bytes)));
+    if (!alert_.empty()) patience_.start(kClosePatience, [this] { wake(); });
+    if (alert_.size() == bytes.size()) return {Transfer::kWouldBlock};
+    unconfirmed_ = true;
+    return {Transfer::kDone, bytes.size() - alert_.size()};
+  }
+
+  // A clean end asks for a receipt by itself, but too late for an alert. A reset asks for none.
+  void begin_ending(Transfer::Status ending) {
+    ending_ = ending;
+    asks_ = awaits_receipt_ = unconfirmed_ && (ending == Transfer::kFailed || !alert_.empty());
+    patience_.stop();
+  }
+  // The read has used it up.
+  void note_reset() {
+    patience_.start(kNoticePatience, [this] { wake(); });
+    soon_.start(0s, [this] { on_reset_(); });
+  }
+
+  // A socket that is closed with bytes unread, or gets more, drops what it has not yet sent.
+  bool awaits_notice() const {
+    return ending_ == Transfer::kFailed && !written_ && patience_.running();
+  }
+
+  bool is_confirmed() {
+    if (!ending_) {
+      ByteArray<128> rest{};
+      const Transfer got = socket_->read(rest);
+      if (got.size != final_alert(ByteSpan(rest).first(got.size))) return false;
+      taken_ += got.size;
+      if (got.status == Transfer::kFailed) ending_ = got.status;
+    }
+    return !unconfirmed_ && (ending_ != Transfer::kFailed || (written_ && *written_ <= taken_));
+  }
+
+  void wake() {
+    if (const Task reader = std::exchange(reader_, nullptr)) reader();
+  }
+
+  ProgramStreams& streams_;
+  const Endpoint caller_;
+  const Endpoint meant_;
+  std::unique_ptr<Pipe> socket_;
+  std::uint64_t taken_ = 0;
+  std::optional<std::uint64_t> written_;
+  Bytes alert_;
+  // How the socket's reading ended.
+  std::optional<Transfer::Status> ending_;
+  bool unconfirmed_ = false;
+  bool asks_ = false;
+  bool awaits_receipt_ = false;
+  Task reader_;
+  Callback<> on_reset_;
+  Timer patience_;
+  Timer soon_;
+  const decltype(pipes_)::iterator place_;
+  Lifetime lifetime_;
+};
+
+ProgramStreams::ProgramStreams(SystemLoop& loop, const Enclosure& enclosure)
+    : loop_(loop),
+      diagnostics_(enclosure.open_socket(AF_NETLINK, SOCK_DGRAM, NETLINK_SOCK_DIAG)),
+      notices_(loop.adopt(enclosure.open_socket(AF_NETLINK, SOCK_DGRAM, NETLINK_SOCK_DIAG))) {
+  const int notices = descriptor_of(*notices_);
+  setsockopt(notices, SOL_SOCKET, SO_RCVBUF, &kRoomForNotices, sizeof kRoomForNotices);
+  const sockaddr_nl groups{.nl_family = AF_NETLINK,
+                           .nl_groups = (1U << (SKNLGRP_INET_TCP_DESTROY - 1U)) |
+                                        (1U << (SKNLGRP_INET6_TCP_DESTROY - 1U))};
+  if (bind(notices, reinterpret_cast<const sockaddr*>(&groups), sizeof groups) != 0) {
+    throw Error("cannot watch the program's sockets: " + std::generic_category().message(errno));
+  }
+  read_notices();
+}
+
+std::unique_ptr<Pipe> ProgramStreams::watch(std::unique_ptr<Socket> socket, const Endpoint& meant) {
+  socket->keep_alive(kRedirectionRefresh);
+  return std::make_unique<ProgramPipe>(*this, std::move(socket), meant);
+}
+
+bool ProgramStreams::all_confirmed() const {
+  return std::ranges::none_of(pipes_, [](const auto& entry) { return entry.second->wants_receipt(); });
+}
+
+void ProgramStreams::cut_off() {
+  cut_off_ = true;
+  for (const auto& [key, pipe] : pipes_) pipe->wake_soon();
+}
+
+void ProgramStreams::read_notices() {
+  notices_->when_readable([this] { read_notices(); });
+  struct {
+    nlmsghdr header;
+    inet_diag_msg socket;
+  } head{};
+  ByteArray<1024> notice{};
+  for (Transfer got; (got = notices_->read(notice)).size > sizeof head;) {
+    std::memcpy(&head, notice.data(), sizeof head);
+    const inet_diag_sockid& id = head.socket.id;
+    const std::uint32_t address = id.idiag_dst[head.socket.idiag_family == AF_INET ? 0 : 3];
+    // SO_LINGER 0 wipes a socket's counts and the port that it dialled.
+    const bool given_up = id.idiag_dport == 0;
+    Key key{ntohs(id.idiag_sport), ntohl(address), ntohs(id.idiag_dport)};
+    const auto first = pipes_.lower_bound(key);
+    if (given_up) std::get<2>(key) = UINT16_MAX;
+    const auto last = pipes_.upper_bound(key);
+    const auto written = bytes_written(ByteSpan(notice).first(got.size).subspan(sizeof head));
+    // An older one with that key has had its own notice.
+    if (first != last && written) std::prev(last)->second->take_notice(given_up ? 0 : *written);
+  }
+}
+
+}  // namespace lh
