@@ -131,7 +131,8 @@ Door::~Door() = default;
 
 void Door::ask() {
   endpoint_.reset();
-  const Json request{{"command", "door"}, {"streams", kind_ == Kind::kStreams}, {"framing", kDoorFraming}};
+  const Json request{
+      {"command", "door"}, {"streams", kind_ == Kind::kStreams}, {"framing", kDoorFraming}};
   question_.emplace(loop_, state_, request).on_answer = [this](const Json& answer) {
     answered(answer);
   };

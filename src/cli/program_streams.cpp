@@ -69,7 +69,8 @@ class ProgramStreams::ProgramPipe final : public Pipe {
   ~ProgramPipe() override {
     streams_.pipes_.erase(place_);
     if (is_confirmed()) return;
-    const bool told = !streams_.program_ended_ && is_held(streams_.diagnostics_.get(), caller_, meant_);
+    const bool told =
+        !streams_.program_ended_ && is_held(streams_.diagnostics_.get(), caller_, meant_);
     if (!told) ++streams_.lost_;
   }
 
@@ -217,7 +218,8 @@ std::unique_ptr<Pipe> ProgramStreams::watch(std::unique_ptr<Socket> socket, cons
 }
 
 bool ProgramStreams::all_confirmed() const {
-  return std::ranges::none_of(pipes_, [](const auto& entry) { return entry.second->wants_receipt(); });
+  return std::ranges::none_of(pipes_,
+                              [](const auto& entry) { return entry.second->wants_receipt(); });
 }
 
 void ProgramStreams::cut_off() {

@@ -95,7 +95,8 @@ void pass_on_signals(SystemLoop& loop, const std::optional<Child>& program, bool
 
 // As a kernel goes on sending for a program that has ended, however slow the reader. A signal ends
 // the wait. False if it was cut short, or a visitor was dropped.
-bool linger(SystemLoop& loop, Door& door, ProgramStreams& streams, std::list<PublishedPort>& published) {
+bool linger(SystemLoop& loop, Door& door, ProgramStreams& streams,
+            std::list<PublishedPort>& published) {
   streams.program_ended();
   bool cut_off = false;
   Sending sending = Sending::kAwaitsReader;
@@ -181,7 +182,8 @@ int run_program(const Arguments& arguments) {
   if (told_to_stop) enclosure->end_programs();
   // A server that is told to stop has not failed because of what was logged long ago.
   const std::size_t past = told_to_stop ? streams->lost() : 0;
-  const bool delivered = linger(loop, door, *streams, published) && streams->all_confirmed() && streams->lost() == past;
+  const bool delivered = linger(loop, door, *streams, published) && streams->all_confirmed() &&
+                         streams->lost() == past;
   if (!delivered) log::warning("the program has ended, and not all that it sent was delivered");
   const int status = program->exit_status().value_or(1);
   return status == 0 && !delivered ? 1 : status;

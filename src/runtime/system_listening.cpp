@@ -13,13 +13,13 @@
 
 #include <cstring>
 
+#include "runtime/raw_address.h"
 #include "runtime/system_socket.h"
 
 namespace lh {
 namespace {
 
 constexpr int kLoopbackInterface = 1;
-constexpr int kSocketType = SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC;
 
 // The TCP socket at `local` that would get a packet from `remote`.
 std::optional<inet_diag_msg> find_socket(int kernel, const Endpoint& local,
@@ -129,7 +129,7 @@ std::unique_ptr<Listener::Port> listen_for_users(
     SystemLoop& loop, const Endpoint& address,
     std::function<void(std::unique_ptr<Socket>, UserId)> accepted) {
   static const bool kCanHold = names_closed_sockets(loop);
-  const int opened = socket(address.is_v4() ? AF_INET : AF_INET6, kSocketType, 0);
+  const int opened = open_for(address);
   if (kCanHold) hold_back_ends(opened);
   return listen_on(loop, opened, address, [accepted = std::move(accepted)](auto socket) {
     UserId user = socket->user().value_or(kGoneUser);

@@ -1,23 +1,16 @@
-// The kernel's sockets.
+// The kernel's connections, and how they are dialled.
 #include "runtime/system_socket.h"
 
-#include <fcntl.h>
-#include <fmt/core.h>
 #include <linux/sockios.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <poll.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
-#include <sys/stat.h>
-#include <sys/un.h>
 #include <unistd.h>
 
-#include <cstring>
-
 #include "base/backoff.h"
-#include "base/error.h"
-#include "base/random.h"
+#include "runtime/raw_address.h"
 
 // The simulation defines this too, where all its stand-ins for curves and randomness need it. So
 // the linker refuses any program that has one of those and a real socket.
@@ -26,8 +19,6 @@ extern "C" const char lanternhouse_is_real_or_simulated = 'r';
 namespace lh {
 namespace {
 
-constexpr int kSocketType = SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC;
-constexpr int kAcceptsPerTurn = 64;
 constexpr int kEthernetMtu = 1500;
 // IPv6's least packet of 1,280 bytes, less its header and TCP's.
 constexpr int kSafeSegment = 1220;
@@ -35,93 +26,12 @@ constexpr int kSafeSegment = 1220;
 constexpr Duration kFirstLook = 1ms;
 constexpr Duration kSlowestLook = 250ms;
 
-std::error_code last_error() { return {errno, std::generic_category()}; }
-
-template <class Value>
-void set_option(int descriptor, int level, int name, const Value& value) {
-  setsockopt(descriptor, level, name, &value, sizeof value);
-}
-
-// An address in the kernel's form.
-class RawAddress {
- public:
-  explicit RawAddress(const SocketAddress& address) {
-    std::visit([this](const auto& held) { this->fill(held); }, address);
-  }
-  explicit RawAddress(const Path& path) { fill(path); }
-  RawAddress(const RawAddress&) = delete;
-  RawAddress& operator=(const RawAddress&) = delete;
-  ~RawAddress() {
-    if (folder_ >= 0) close(folder_);
-  }
-
-  int family() const { return storage_.ss_family; }
-  bool apply(int (*call)(int, const sockaddr*, socklen_t), int descriptor) const {
-    if (size_ == 0) errno = ENAMETOOLONG;
-    return size_ > 0 && call(descriptor, reinterpret_cast<const sockaddr*>(&storage_), size_) == 0;
-  }
-
- private:
-  template <class Raw>
-  void set(const Raw& raw) {
-    std::memcpy(&storage_, &raw, sizeof raw);
-    size_ = sizeof raw;
-  }
-  void fill(const Endpoint& endpoint) {
-    if (endpoint.is_v4()) {
-      sockaddr_in raw{.sin_family = AF_INET, .sin_port = htons(endpoint.port)};
-      std::memcpy(&raw.sin_addr, &endpoint.ip[12], sizeof raw.sin_addr);
-      return set(raw);
-    }
-    sockaddr_in6 raw{.sin6_family = AF_INET6, .sin6_port = htons(endpoint.port)};
-    std::memcpy(&raw.sin6_addr, endpoint.ip.data(), sizeof raw.sin6_addr);
-    set(raw);
-  }
-  void fill(const Path& path) {
-    sockaddr_un raw{.sun_family = AF_UNIX};
-    std::string name = path.string();
-    if (name.size() >= sizeof raw.sun_path) {  // Reach a deep folder through its descriptor.
-      folder_ = open(path.parent_path().c_str(), O_PATH | O_CLOEXEC);
-      name = fmt::format("/proc/self/fd/{}/{}", folder_, path.filename().string());
-    }
-    if (name.copy(raw.sun_path, sizeof raw.sun_path) < sizeof raw.sun_path) set(raw);
-  }
-
-  sockaddr_storage storage_{.ss_family = AF_UNIX};
-  socklen_t size_ = 0;
-  int folder_ = -1;
-};
-
-std::optional<Endpoint> ask_endpoint(int (*call)(int, sockaddr*, socklen_t*), int descriptor) {
-  sockaddr_in6 raw{};
-  socklen_t size = sizeof raw;
-  if (call(descriptor, reinterpret_cast<sockaddr*>(&raw), &size) != 0) return std::nullopt;
-  Endpoint endpoint{.port = ntohs(raw.sin6_port)};
-  if (raw.sin6_family == AF_INET6) {
-    std::memcpy(endpoint.ip.data(), &raw.sin6_addr, endpoint.ip.size());
-  } else if (raw.sin6_family == AF_INET) {
-    sockaddr_in v4{};
-    std::memcpy(&v4, &raw, sizeof v4);
-    endpoint.ip[10] = endpoint.ip[11] = 0xff;
-    std::memcpy(&endpoint.ip[12], &v4.sin_addr, sizeof v4.sin_addr);
-  } else {
-    return std::nullopt;
-  }
-  return endpoint;
-}
-
 // Of a Unix socket.
 UserId peer_user(int descriptor) {
   ucred peer{};
   socklen_t size = sizeof peer;
   const bool known = getsockopt(descriptor, SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0;
   return known ? peer.uid : kUnknownUser;
-}
-
-int open_for(const SocketAddress& address) {
-  const auto* endpoint = std::get_if<Endpoint>(&address);
-  if (endpoint == nullptr) return socket(AF_UNIX, kSocketType, 0);
-  return socket(endpoint->is_v4() ? AF_INET : AF_INET6, kSocketType, 0);
 }
 
 Transfer outcome(ssize_t size) {
@@ -179,10 +89,12 @@ class SystemSocket final : public Socket {
 
   Transfer read(MutableBytes into) override {
     const Transfer got = outcome(recv(descriptor(), into.data(), into.size(), MSG_DONTWAIT));
-    return got.status == Transfer::kEnded && (born_reset_ || cut_) ? Transfer{Transfer::kFailed} : got;
+    return got.status == Transfer::kEnded && (born_reset_ || cut_) ? Transfer{Transfer::kFailed}
+                                                                   : got;
   }
   Transfer write(ByteSpan bytes) override {
-    const Transfer put = outcome(send(descriptor(), bytes.data(), bytes.size(), MSG_DONTWAIT | MSG_NOSIGNAL));
+    const Transfer put =
+        outcome(send(descriptor(), bytes.data(), bytes.size(), MSG_DONTWAIT | MSG_NOSIGNAL));
     // After the peer's end the error is EPIPE.
     cut_ |= put.status == Transfer::kFailed && errno != EPIPE;
     return put;
@@ -312,150 +224,6 @@ class SystemDialling final : public Dialling {
   std::optional<std::error_code> outcome_;
 };
 
-// What a process that was killed leaves behind. A datagram socket asks without being accepted.
-bool is_dead_socket(const Path& path) {
-  std::error_code ignored;
-  if (!is_socket(symlink_status(path, ignored))) return false;
-  const int asker = socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0);
-  const bool dead = !RawAddress(path).apply(::connect, asker) && errno == ECONNREFUSED;
-  close(asker);
-  return dead;
-}
-
-// Zero if there is no such file.
-ino_t inode_at(const Path& path) {
-  struct stat facts {};
-  return !path.empty() && lstat(path.c_str(), &facts) == 0 ? facts.st_ino : 0;
-}
-
-bool bind_and_listen(int opened, const SocketAddress& address) {
-  if (opened < 0) return false;
-  const RawAddress raw(address);
-  if (raw.family() == AF_UNIX) {
-    fchmod(opened, S_IRUSR | S_IWUSR);  // Linux gives the file this mode from the start.
-  } else {
-    set_option(opened, SOL_SOCKET, SO_REUSEADDR, 1);
-    set_option(opened, IPPROTO_TCP, TCP_NODELAY, 1);  // Accepted sockets inherit it.
-    if (raw.family() == AF_INET6) set_option(opened, IPPROTO_IPV6, IPV6_V6ONLY, 1);
-  }
-  return raw.apply(bind, opened) && ::listen(opened, SOMAXCONN) == 0;
-}
-
-[[noreturn]] void fail_to_listen(const SocketAddress& address, std::error_code cause) {
-  const Path* path = std::get_if<Path>(&address);
-  std::error_code ignored;
-  const bool file =
-      path != nullptr && cause.value() == EADDRINUSE && !is_socket(symlink_status(*path, ignored));
-  throw Error(
-      fmt::format("cannot listen on {}: {}",
-                  path != nullptr ? path->string() : std::get<Endpoint>(address).to_string(),
-                  file ? "it exists, and is not a socket" : cause.message()));
-}
-
-class SystemPort final : public HeldPort {
- public:
-  SystemPort(SystemLoop& loop, int descriptor, const SocketAddress& address,
-             Listener::Accepted accepted)
-      : loop_(loop), watch_(std::in_place, loop, descriptor) {
-    if (const Path* path = std::get_if<Path>(&address)) path_ = *path;
-    accepted_ = std::move(accepted);
-    if (!remove_dead_socket() || !bind_and_listen(descriptor, address))
-      fail_to_listen(address, last_error());
-    inode_ = inode_at(path_);
-    wait();
-  }
-  // Another process may have put its own socket there since.
-  ~SystemPort() override {
-    if (!listening_) {
-      remove_dead_socket();
-    } else if (!path_.empty() && inode_at(path_) == inode_) {
-      unlink(path_.c_str());
-    }
-  }
-
-  Endpoint endpoint() const override {
-    return ask_endpoint(getsockname, watch_ ? watch_->descriptor() : -1).value_or(Endpoint{});
-  }
-
-  // A Unix socket leaves its file. A TCP socket stays bound, and stops sharing its port.
-  void stop_listening() override {
-    if (!std::exchange(listening_, false)) return;
-    pause_.stop();
-    if (!path_.empty()) return watch_.reset();
-    set_option(watch_->descriptor(), SOL_SOCKET, SO_REUSEADDR, 0);
-    shutdown(watch_->descriptor(), SHUT_RDWR);
-  }
-
-  void listen_again() override {
-    if (listening_) return;
-    path_.empty() ? reopen_port() : replace_socket_file();
-    inode_ = inode_at(path_);
-    listening_ = true;
-    wait();
-  }
-
- private:
-  // False if there is one, and it stays.
-  bool remove_dead_socket() const {
-    return path_.empty() || !is_dead_socket(path_) || unlink(path_.c_str()) == 0;
-  }
-
-  void reopen_port() {
-    set_option(watch_->descriptor(), SOL_SOCKET, SO_REUSEADDR, 1);
-    if (::listen(watch_->descriptor(), SOMAXCONN) == 0) return;
-    const std::error_code cause = last_error();
-    set_option(watch_->descriptor(), SOL_SOCKET, SO_REUSEADDR, 0);
-    fail_to_listen(endpoint(), cause);
-  }
-
-  // By renaming, so that the name is never free. Tools such as ss go on showing the draft's.
-  void replace_socket_file() {
-    std::error_code ignored;
-    if (exists(symlink_status(path_, ignored)) && !is_dead_socket(path_)) {
-      fail_to_listen(path_, std::make_error_code(std::errc::address_in_use));
-    }
-    constexpr std::size_t kLongestStem = 64;  // So that the draft's name fits in an address.
-    const std::string stem = path_.filename().string().substr(0, kLongestStem);
-    const Path draft =
-        path_.parent_path() / fmt::format("{}.{:08x}", stem, Random()() & UINT32_MAX);
-    watch_.emplace(loop_, socket(AF_UNIX, kSocketType, 0));
-    if (bind_and_listen(watch_->descriptor(), draft) && rename(draft.c_str(), path_.c_str()) == 0) {
-      return;
-    }
-    const std::error_code cause = last_error();
-    unlink(draft.c_str());
-    fail_to_listen(path_, cause);
-  }
-
-  void wait() {
-    watch_->when(Watch::kReadable, [this] { accept_some(); });
-  }
-
-  void accept_some() {
-    if (!listening_) return;
-    const auto alive = watch_->lifetime().watch();
-    for (int count = 0; count < kAcceptsPerTurn; ++count) {
-      const int opened =
-          accept4(watch_->descriptor(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC);
-      if (opened < 0 && errno == EAGAIN) break;
-      if (opened < 0 && errno == ECONNABORTED) continue;
-      if (opened < 0) return pause_.start(100ms, [this] { accept_some(); });
-      accepted_(loop_.adopt(opened));
-      if (alive.expired()) return;
-    }
-    wait();
-  }
-
-  SystemLoop& loop_;
-  Timer pause_{loop_};
-  Callback<std::unique_ptr<Socket>> accepted_;
-  std::optional<Watch> watch_;
-  // Empty for TCP.
-  Path path_;
-  ino_t inode_ = 0;
-  bool listening_ = true;
-};
-
 }  // namespace
 
 std::unique_ptr<Dialling> SystemLoop::dial(const SocketAddress& address, Dialling::Close close,
@@ -488,21 +256,6 @@ Endpoint caller_of(const Socket& socket) {
 
 std::unique_ptr<Socket> SystemLoop::adopt(int descriptor) {
   return std::make_unique<SystemSocket>(*this, descriptor);
-}
-
-std::unique_ptr<Listener::Port> SystemLoop::listen(const SocketAddress& address,
-                                                   Listener::Accepted accepted) {
-  return hold_port(*this, address, std::move(accepted));
-}
-
-std::unique_ptr<HeldPort> hold_port(SystemLoop& loop, const SocketAddress& address,
-                                    Listener::Accepted accepted) {
-  return listen_on(loop, open_for(address), address, std::move(accepted));
-}
-
-std::unique_ptr<HeldPort> listen_on(SystemLoop& loop, int opened, const SocketAddress& address,
-                                    Listener::Accepted accepted) {
-  return std::make_unique<SystemPort>(loop, opened, address, std::move(accepted));
 }
 
 bool SystemLoop::has_route(const Endpoint& to) const {

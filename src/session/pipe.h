@@ -37,7 +37,8 @@ class Pipe {
   // If so, `finish` waits for `take_receipt`, which says that the far application has been given
   // every byte. A plain socket has no way to hear of that.
   virtual bool wants_receipt() const { return false; }
-  // Ask when a read has given nothing. True once, if it wants a receipt for what it has given so far.
+  // Ask when a read has given nothing. True once, if it wants a receipt for what it has given so
+  // far.
   virtual bool take_question() { return false; }
   virtual void take_receipt() {}
 
