@@ -14,9 +14,7 @@ reopens its order because an entry was known already. Each colour has its own `A
 **Cost.** A host's roster traffic doubles, and after a long absence it fetches two snapshots. `most_joining` is the
 sum of two limits.
 
-**Open.** A client still follows one guard at a time. There are four clients for each service, so a second order would
-about double what guards send when idle, and a client on a thin line would start half as fast. Nothing that the far side
-does can cause the move: it takes a guard that stalls.
+A client did the same [later](colours-share-a-follower.md).
 
 **Test.** `OriginTest.NeitherGuardCanHoldBackAHostsRoster`. The limits on joins have no test of their own: `Capacity`
-no longer knows of colours. Expected to fail: `test_without_pins.py::test_a_clients_guard_does_not_see_the_other_colours_fail`.
+no longer knows of colours.

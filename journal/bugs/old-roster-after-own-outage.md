@@ -15,6 +15,6 @@ finds its guards failed.
 The same tester read that a host's blue follower, left with no guard, still counted as served. The host would then never have asked another relay, however
 long its amber guards were gone. It now counts as failing.
 
-**Cost.** When a client's line returns, its amber guard may be asked just after its blue guard has answered.
+**Cost.** At first a blue guard's answer prompted a request to the amber one. [That is mended](colours-share-a-follower.md).
 
-**Test.** `SwitchboardTest.AGuardThatAnswersEndsAClientsPauseInFollowing`, `Feed.AFollowerWithNoGuardLeftIsNotServed`.
+**Test.** `SwitchboardTest.AGuardThatAnswersEndsAClientsPauseInFollowingItAndNoOther`, `Feed.AFollowerWithNoGuardLeftIsNotServed`.

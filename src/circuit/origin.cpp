@@ -9,6 +9,7 @@
 #include "base/log.h"
 #include "circuit/path.h"
 #include "circuit/pins_file.h"
+#include "circuit/reach.h"
 #include "circuit/stem_courier.h"
 #include "roster/format1.h"
 #include "roster/rulings.h"
@@ -33,36 +34,9 @@ constexpr Duration kSleep = 30s;
 constexpr Duration kHostSeclusion = 2h;
 constexpr Duration kClientSeclusion = 3min;
 
-// Whoever hands out routes could pick a guard by leaving a route to no other. So an IP version
-// counts only if there is a route to at least half of the colour's relays that have it.
-class Routes {
- public:
-  Routes(const Loop& loop, RosterPtr roster) : loop_(loop), roster_(std::move(roster)) {}
-
-  bool lead_to(Colour colour, const Endpoint& address) const {
-    if (!loop_.has_route(address)) return false;
-    std::optional<bool>& wide = (address.is_v4() ? v4_ : v6_).at(static_cast<std::size_t>(colour));
-    if (!wide) wide = are_wide(colour, address.is_v4());
-    return *wide;
-  }
-
- private:
-  bool are_wide(Colour colour, bool v4) const {
-    int balance = 0;
-    for (const RelayInfo& relay : roster_->relays()) {
-      if (!usable(relay, Purpose::kGuard) || relay.colour != colour) continue;
-      for (const Endpoint& address : relay.addresses) {
-        if (address.is_v4() == v4) balance += loop_.has_route(address) ? 1 : -1;
-      }
-    }
-    return balance >= 0;
-  }
-
-  const Loop& loop_;
-  const RosterPtr roster_;
-  mutable std::array<std::optional<bool>, 2> v4_;
-  mutable std::array<std::optional<bool>, 2> v6_;
-};
+Duration seclusion_of(Origin::Kind kind) {
+  return kind == Origin::Kind::kHost ? kHostSeclusion : kClientSeclusion;
+}
 
 }  // namespace
 
@@ -78,7 +52,15 @@ Origin::Origin(Loop& loop, Options options)
           loop, random_, links_, roster_, pins_,
           [this] { return options_.kind == Kind::kHost ? 0s : longest_pause(*roster_.current()); },
           options_.route != nullptr ? options_.route->bridges() : std::vector<Route::Bridge>()),
-      contexts_{{{loop, links_, workers_}, {loop, links_, workers_}}} {
+      contexts_{{{loop, links_, workers_}, {loop, links_, workers_}}},
+      feeds_(loop, links_, random_, roster_, guards_, pins_,
+             {.lazy = options_.kind == Kind::kClient,
+              .first_seclusion =
+                  options_.new_addresses ? kClientSeclusion : seclusion_of(options_.kind),
+              .seclusion = seclusion_of(options_.kind),
+              .seclusion_file = options_.state.empty() ? Path() : options_.state / "seclusion",
+              .fallbacks = options_.network.fallbacks,
+              .chain = options_.chain}) {
   const Digest& network = roster_.chain().network();
   if (!options_.state.empty()) pins_file_.emplace(loop, pins_path(options_.state, roster_));
   const auto saved = pins_file_ ? restore_pins(pins_file_->path(), network) : std::nullopt;
@@ -88,10 +70,9 @@ Origin::Origin(Loop& loop, Options options)
   settled_->follow(roster_.chain(), roster_.now());
   const auto review_soon = [this] { loop_.defer(lifetime_.guard([this] { review(); })); };
   const bool host = options_.kind == Kind::kHost;
-  const Duration seclusion = host ? kHostSeclusion : kClientSeclusion;
   for (const Colour colour : kColours) add_pool(colour, host ? 6 : 3);
   for (const Colour colour : kColours) {
-    seclusions_.emplace_back(loop, random_, seclusion);
+    seclusions_.emplace_back(loop, random_, seclusion_of(options_.kind));
     CircuitContext& context = of_colour(contexts_, colour);
     context.yields = !host;
     context.on_guard_suspected = [this, &context](const NodeId& guard) {
@@ -101,13 +82,13 @@ Origin::Origin(Loop& loop, Options options)
     VanguardWatch& watch = vanguards_.emplace_back(context, of_colour(trunks_, colour), colour,
                                                    guards_, roster_, pins_);
     context.on_vanguard_suspected = std::bind_front(&VanguardWatch::check, &watch);
-    context.has_listed_keys = [this] { return has_heard(); };
+    context.has_listed_keys = [this] { return feeds_.has_heard(); };
     context.on_guard_rejected = std::bind_front(&VanguardWatch::ask_all, &watch);
     watch.on_changed = review_soon;
     if (host) watch.start_heartbeat();
     context.on_guard_timed = [this, colour, host](const NodeId& /*guard*/, Duration elapsed) {
       // After its own outage, a client's roster may be too old to wait out a pause of minutes.
-      if (!host && !followers_.front().served()) followers_.front().refresh();
+      if (!host) feeds_.end_pause(colour);
       on_guard_timed(colour, elapsed);
     };
     context.on_vanguard_timed = [this, colour](Duration further) {
@@ -115,54 +96,10 @@ Origin::Origin(Loop& loop, Options options)
     };
   }
   guards_.on_changed = review_soon;
-  follow_roster(seclusion);
+  feeds_.on_answer = [this] { check_ready(); };
   subscription_ = roster_.subscribe([this] { review(); });
   review_soon();
   tick_.start(kTick, [this] { tick(); });
-}
-
-// A host follows a guard of each colour at all times. So neither guard can set its time late or
-// hold back an entry, and neither sees the host turn to it when the other fails.
-void Origin::follow_roster(Duration seclusion) {
-  const bool host = options_.kind == Kind::kHost;
-  const std::vector amber{Colour::kAmber};
-  const std::vector blue{Colour::kBlue};
-  const std::vector both{Colour::kAmber, Colour::kBlue};
-  const auto in_use = [this](const std::vector<Colour>& colours) {
-    return std::bind_front(&Origin::guards_in_use, this, colours);
-  };
-  const auto stored = [this](const std::vector<Colour>& colours) {
-    return std::bind_front(&Origin::stored_guards, this, colours);
-  };
-  const auto has_guards = [this, both] {
-    return !stored_guards(both).empty() ||
-           std::ranges::any_of(pins_.guards, [](const auto& list) { return !list.pins.empty(); });
-  };
-  followers_.emplace_back(
-      loop_, links_, roster_, random_,
-      Follower::Options{.lazy = !host,
-                        .sources = in_use(host ? amber : both),
-                        .reserves = stored(host ? amber : both),
-                        .has_guards = has_guards,
-                        .seclusion = options_.new_addresses ? kClientSeclusion : seclusion,
-                        .seclusion_file = pins_file_ ? options_.state / "seclusion" : Path(),
-                        .covered = [this, host] { return host && followers_.back().served(); },
-                        .fallbacks = options_.network.fallbacks});
-  if (host) {
-    followers_.emplace_back(
-        loop_, links_, roster_, random_,
-        Follower::Options{.sources = in_use(blue), .reserves = stored(blue), .only_guards = true});
-  }
-  for (Follower& follower : followers_) {
-    follower.on_answer = [this, seclusion] {
-      followers_.front().seclusion().set_least(seclusion);
-      followers_.front().seclusion().set_failing(false);
-      check_ready();
-    };
-  }
-  for (const Colour colour : kColours) {
-    lookup_rosters_.emplace_back(loop_, links_, random_, roster_, in_use({colour}), options_.chain);
-  }
 }
 
 void Origin::add_pool(Colour colour, std::size_t least) {
@@ -228,53 +165,17 @@ bool Origin::is_sound(Colour colour, const Circuit& circuit) const {
 }
 
 Pins::Needs Origin::needs() const {
-  const Route* route = options_.route;
-  const bool direct = route == nullptr || route->is_direct();
-  const auto allowed = [=, this](const RelayInfo& relay, const Endpoint& address) {
-    return (route == nullptr || route->allows(relay.id, address)) &&
-           (!direct || !options_.source || options_.source->is_v4() == address.is_v4());
-  };
-  const auto may_dial = [=](const RelayInfo& relay) {
-    return std::ranges::any_of(relay.addresses, std::bind_front(allowed, std::cref(relay)));
-  };
-  const auto can_dial = [=, routes = Routes(loop_, roster_.current())](const RelayInfo& relay) {
-    return std::ranges::any_of(relay.addresses, [&](const Endpoint& address) {
-      return allowed(relay, address) && (!direct || routes.lead_to(relay.colour, address));
-    });
-  };
+  const Reach reach(loop_, roster_.current(), options_.route, options_.source);
   return {options_.pin_third_hop,
-          may_dial,
-          can_dial,
+          reach.may_dial,
+          reach.can_dial,
           {seclusions_.front().over(), seclusions_.back().over()}};
-}
-
-std::vector<Peer> Origin::guards_in_use(const std::vector<Colour>& colours) const {
-  std::vector<Peer> peers;
-  for (const Colour colour : colours) {
-    if (const RelayInfo* guard = guards_.current(colour)) peers.push_back(peer_of(*guard));
-  }
-  return peers;
-}
-
-std::vector<Peer> Origin::stored_guards(const std::vector<Colour>& colours) const {
-  std::vector<Peer> peers;
-  for (const Colour colour : colours) {
-    for (const PinnedRelays::Pin& pin : guards_.pinned(colour).pins) {
-      if (is_banned(*roster_.current(), pin.id)) continue;
-      if (!pin.addresses.empty()) {
-        peers.push_back(peer_of(pin));
-      } else if (const RelayInfo* relay = roster_->find(pin.id)) {
-        peers.push_back(peer_of(*relay));
-      }
-    }
-  }
-  return peers;
 }
 
 void Origin::review() {
   settle();
   update_pins();
-  for (Follower& follower : followers_) follower.review();
+  feeds_.review();
   for (VanguardWatch& watch : vanguards_) watch.review();
   for (StemPool& pool : stems_) pool.review();
   // So that no visit has to wait for a guard's next trunk.
@@ -348,12 +249,12 @@ void Origin::tick() {
   }
   if (!has_pins_ || std::ranges::any_of(kColours, none_answers)) update_pins();
   // With no roster there are no circuits, whose delay would show that a bridge is silent.
-  if (guards_.uses_bridges() && !has_heard()) {
+  if (guards_.uses_bridges() && !feeds_.has_heard()) {
     for (const Colour colour : kColours) check_quiet_guards(colour, 0s);
   }
   if (!slept) return;
   for (StemPool& pool : stems_) pool.review(true);
-  std::ranges::for_each(followers_, &Follower::refresh);
+  feeds_.refresh();
   for (const Colour colour : kColours) check_quiet_guards(colour, 0s);
 }
 
@@ -382,7 +283,7 @@ void Origin::check_quiet_guards(Colour colour, Duration quiet) {
 }
 
 void Origin::hurry() {
-  if (!has_heard()) std::ranges::for_each(followers_, &Follower::refresh);
+  if (!feeds_.has_heard()) feeds_.refresh();
   for (const Colour colour : kColours) {
     if (guards_.none_answers(colour)) guards_.hurry(colour);
     if (StemPool& pool = of_colour(stems_, colour); !pool.works()) pool.hurry();
@@ -404,10 +305,9 @@ std::optional<std::string> Origin::trouble() const {
 }
 
 std::optional<std::string> Origin::trouble(Colour colour) const {
-  if (!has_heard())
-    return with_advice(followers_.front().trouble().value_or("no guard has answered"));
+  if (!feeds_.has_heard()) return with_advice(feeds_.trouble().value_or("no guard has answered"));
   if (roster_.periods().empty()) {
-    return followers_.front().trouble().value_or("the network has too few relays to have begun");
+    return feeds_.trouble().value_or("the network has too few relays to have begun");
   }
   if (!has_pins_ && pins_file_ && pins_file_->failure()) return pins_file_->failure();
   if (!has_pins_ && saving_pins_) return "it is storing its first guards";

@@ -3,11 +3,9 @@
 #include "base/disk.h"
 #include "base/json.h"
 #include "circuit/courier.h"
-#include "circuit/guard_watch.h"
-#include "circuit/lookup_roster.h"
+#include "circuit/guard_feeds.h"
 #include "circuit/stem_pool.h"
 #include "circuit/vanguard_watch.h"
-#include "feed/follower.h"
 #include "roster/settled_roster.h"
 
 namespace lh {
@@ -51,11 +49,11 @@ class Origin {
   // Whether it started with no stored guards, and so draws new ones.
   bool began_without_guards() const { return began_without_guards_; }
   // For lookups behind that colour's guard. It may be ahead of `roster`. Do not keep it.
-  RosterView& lookup_roster(Colour colour) { return of_colour(lookup_rosters_, colour).view(); }
+  RosterView& lookup_roster(Colour colour) { return feeds_.for_lookups(colour).view(); }
   // Fetches newer entries for that now, because a directory has shown that there may be some.
   // A host is sent each as it comes.
   void refresh_roster(Colour colour) {
-    if (options_.kind == Kind::kClient) of_colour(lookup_rosters_, colour).refresh();
+    if (options_.kind == Kind::kClient) feeds_.for_lookups(colour).refresh();
   }
 
   // A visit is waiting for it to be ready, so it ends any long pause between tries.
@@ -138,10 +136,6 @@ class Origin {
   Pins::Needs needs() const;
   void leave_banned_relays();
   std::string with_advice(const std::string& trouble) const;
-  void follow_roster(Duration seclusion);
-  bool has_heard() const { return std::ranges::any_of(followers_, &Follower::answered); }
-  std::vector<Peer> guards_in_use(const std::vector<Colour>& colours) const;
-  std::vector<Peer> stored_guards(const std::vector<Colour>& colours) const;
   void review();
   void settle();
   void update_pins();
@@ -171,9 +165,7 @@ class Origin {
   std::array<SharedTrunks, 2> trunks_{SharedTrunks(contexts_[0]), SharedTrunks(contexts_[1])};
   std::list<VanguardWatch> vanguards_;
   std::list<StemPool> stems_;
-  // Only the first may ask anyone but a guard.
-  std::list<Follower> followers_;
-  std::list<LookupRoster> lookup_rosters_;
+  GuardFeeds feeds_;
   // For each colour, since one's guards may have a route while the other's have none.
   std::list<Seclusion> seclusions_;
   // The relays that circuits were last taken off, by the newest roster and by the settled one.

@@ -121,7 +121,7 @@ void Follower::plan_for_origin(bool failing) {
   if (!seclusion_.over() || scheduler_.now() < next_outsider_) return;
   next_outsider_ = scheduler_.now() + seclusion_.draw_gap();
   // Straight after every guard has failed once more, which shows that the outage is not over.
-  if (std::vector<Peer> all = options_.reserves(); !all.empty()) untried_ = std::move(all);
+  if (std::vector<Peer> all = options_.all_guards(); !all.empty()) untried_ = std::move(all);
   untried_.push_back(draw_outsider());
 }
 

@@ -36,9 +36,11 @@ class Follower {
     // A client's or a host's guards in use, best first. Unset, for a relay: the authorities in
     // turn, and other relays when those fail.
     std::function<std::vector<Peer>()> sources;
-    // All its stored guards. While there are any, nobody else is asked until they have failed for
+    // Its stored guards. While there are any, nobody else is asked until they have failed for
     // one to two times `seclusion`: then a pinnable relay now and then, and an authority last.
     std::function<std::vector<Peer>()> reserves = [] { return std::vector<Peer>(); };
+    // Those and any other follower's, which are all tried once more before each outsider.
+    std::function<std::vector<Peer>()> all_guards = reserves;
     // Whether it has stored any, even if none may be dialled.
     std::function<bool()> has_guards = [] { return false; };
     Duration seclusion{};

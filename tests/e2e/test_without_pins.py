@@ -137,6 +137,18 @@ def bytes_sent(source):
     }
 
 
+def silence_the_roster(lab, network, client):
+    """For the next half minute, the client has no reason of its own to ask a guard for it."""
+    state = network.authorities()[0].state
+    run("authority", "vote", "bar", "11" * 32, "--state", state)
+    status = ("network", "status", "--json", "--state", state)
+    eventually(lambda: json.loads(run(*status).stdout)["barred"], "the vote to count")
+    height = network.authorities()[0].status()["height"]
+    network.pause(*network.authorities())
+    lab.callback(network.resume, *network.authorities())
+    eventually(lambda: client.status()["roster_height"] >= height, "the entry")
+
+
 def test_a_directory_cannot_make_a_client_call_on_its_guard_of_the_other_colour(lab):
     network = lab.network(relays=24, authorities=1)
     source, site = "127.203.7.6", lab.site(PAGE)
@@ -152,26 +164,26 @@ def test_a_directory_cannot_make_a_client_call_on_its_guard_of_the_other_colour(
         after = bytes_sent(source)
         return after[amber] - before[amber], after[blue] - before[blue]
 
-    def seats_behind_blue(address):
+    def seats_and_colour(address):
         found = {}
         to_amber, to_blue = sent_during(lambda: found.update(client.ask("fetch", address)))
-        return to_blue > to_amber and (address, found["directories"])
+        return address, set(found["directories"]), to_blue > to_amber
 
-    address, seats = next(filter(None, map(seats_behind_blue, addresses)))
-    height = client.status()["roster_height"]
-    eventually(lambda: client.status()["roster_height"] > height, "an entry")
-    network.pause(*network.authorities())
-    time.sleep(2)
-    idle, _ = sent_during(lambda: time.sleep(3))
-    network.kill(network.node(seats[0]))
-    lab.callback(network.resume, *network.authorities())
-
-    def is_quiet():
-        busy, _ = sent_during(lambda: (client.ask("fetch", address), time.sleep(3)))
-        return busy <= idle
-
-    # The guard's own upkeep may fall into one of these, but a request for news falls into each.
-    assert any(is_quiet() for _ in range(3))
+    known = [seats_and_colour(address) for address in addresses]
+    address, seat, unharmed = next(
+        (address, seat, other)
+        for address, seats, is_blue in known
+        for other, its_seats, other_is_blue in known
+        if is_blue and not other_is_blue
+        for seat in seats - its_seats
+    )
+    silence_the_roster(lab, network, client)
+    network.kill(network.node(seat))
+    # An amber stem may have ended there. This has it replaced now, and any probe is gone in 10 s.
+    client.ask("fetch", unharmed)
+    time.sleep(12)
+    to_amber, to_blue = sent_during(lambda: (client.ask("fetch", address), time.sleep(3)))
+    assert to_amber == 0 < to_blue
 
 
 @known_issue
@@ -191,17 +203,15 @@ def test_a_client_outlasts_a_split_that_takes_its_guards_of_a_colour(lab):
         eventually(lambda: not lacks_amber(), "another way in", 5)
 
 
-@known_issue
 def test_a_clients_guard_does_not_see_the_other_colours_fail(lab):
     network = lab.network(relays=24, authorities=1)
     source = "127.203.7.7"
     client = lab.client(network, "--source", source)
     pins = pins_of(client, network.relays())
-    network.pause(*network.authorities())
-    lab.callback(network.resume, *network.authorities())
+    silence_the_roster(lab, network, client)
     time.sleep(2)
     before = bytes_sent(source)[pins[3].port]
     network.kill(*pins[:3])
+    eventually(lambda: "no amber guard answers" in client.status().get("trouble", ""))
     time.sleep(2)
-    with promised():
-        assert bytes_sent(source)[pins[3].port] == before
+    assert bytes_sent(source)[pins[3].port] == before

@@ -55,6 +55,16 @@ class OriginTest : public testing::Test {
   bool follows_both() {
     return follows_amber() && run_until(loop_, [&] { return blue_.server.followers() == 1; });
   }
+  void expect_news_from_either(Origin& origin) {
+    ASSERT_TRUE(follows_both());
+    for (const auto& [quick, slow] : {std::pair(&blue_, &amber_), std::pair(&amber_, &blue_)}) {
+      const Bytes update = network_.extend(loop_.wall(), {draw_relay(random_)});
+      quick->view.adopt(update);
+      ASSERT_TRUE(
+          run_until(loop_, [&] { return origin.roster()->height() == quick->view->height(); }));
+      slow->view.adopt(update);
+    }
+  }
 
   SystemLoop loop_;
   Random random_{1};
@@ -66,30 +76,33 @@ class OriginTest : public testing::Test {
   std::optional<Origin> host_;
 };
 
-TEST_F(OriginTest, AVisitorCannotMakeAHostCallOnItsOtherGuard) {
-  ASSERT_TRUE(follows_both());
-  const auto join = host_->connect(Colour::kAmber, random_.draw<NodeId>(), wire::Join{});
-  host_->refresh_roster(Colour::kAmber);
-  EXPECT_FALSE(run_until(
-      loop_, [&] { return blue_.server.followers() != 1; }, 3s));
-}
+TEST_F(OriginTest, NeitherGuardCanHoldBackAHostsRoster) { expect_news_from_either(*host_); }
 
-TEST_F(OriginTest, NeitherGuardCanHoldBackAHostsRoster) {
-  ASSERT_TRUE(follows_both());
-  for (const auto& [quick, slow] : {std::pair(&blue_, &amber_), std::pair(&amber_, &blue_)}) {
-    const Bytes update = network_.extend(loop_.wall(), {draw_relay(random_)});
-    quick->view.adopt(update);
-    ASSERT_TRUE(
-        run_until(loop_, [&] { return host_->roster()->height() == quick->view->height(); }));
-    slow->view.adopt(update);
-  }
+TEST_F(OriginTest, NeitherGuardCanHoldBackAClientsRoster) {
+  host_.reset();
+  ASSERT_TRUE(
+      run_until(loop_, [&] { return amber_.server.followers() + blue_.server.followers() == 0; }));
+  Origin client(loop_, {.network = network_.file,
+                        .state = state_,
+                        .chain = std::make_shared<Chain>(network_.chain)});
+  expect_news_from_either(client);
 }
 
 TEST_F(OriginTest, NewsForALookupComesThroughItsOwnGuardAndStaysBehindIt) {
   host_.reset();
+  // With so many relays, a client rests for at least 10 s after each guard's first answer.
+  std::vector<wire::Change> more;
+  while (more.size() < 80) {
+    RelayInfo relay = draw_relay(random_);
+    relay.guard = false;
+    more.emplace_back(relay);
+  }
+  announce(more);
+  run_for(loop_, 200ms);
   Origin client(loop_, {.network = network_.file, .state = state_});
   client.roster().adopt(network_.chain.update_from(0));
-  ASSERT_TRUE(follows_amber());
+  ASSERT_TRUE(follows_both());
+  run_for(loop_, 200ms);
   const Height before = client.roster()->height();
   blue_.view.adopt(network_.extend(loop_.wall(), {draw_relay(random_)}));
   client.refresh_roster(Colour::kBlue);

@@ -6,6 +6,7 @@
 #include "feed/server.h"
 #include "support/test_network.h"
 #include "switchboards.h"
+#include "wire/feed.h"
 
 namespace lh {
 namespace {
@@ -86,6 +87,28 @@ TEST_F(ColoursTest, VisitsQuickenOnlyTheirOwnGuardsHeartbeat) {
   EXPECT_LE(blue_.heard, 1);
 }
 
+TEST_F(ColoursTest, AVisitorCannotMakeAHostCallOnItsOtherGuard) {
+  // Until this is over, the host has no reason of its own to ask a guard for the roster.
+  const Time quiet_until = loop_.now() + wire::kTimeOnlyWait;
+  RelayInfo news = draw_relay(random_);
+  news.guard = false;
+  news.down_since = loop_.wall();
+  view_.adopt(network_.extend(loop_.wall(), {news}));
+  ASSERT_TRUE(run_until(loop_, [&] { return host_->roster()->height() == 2; }));
+  run_for(loop_, 500ms);
+
+  amber_.heard = blue_.heard = 0;
+  const DhPublic key = DhKey::generate().public_key();
+  const auto unlisted = host_->connect(Colour::kAmber, random_.draw<NodeId>(), wire::Join{}, key);
+  const auto unknown = host_->connect(Colour::kAmber, random_.draw<NodeId>(), wire::Join{});
+  const auto other_guard = host_->connect(Colour::kAmber, nodes_[1]->peer.id, wire::Join{}, key);
+  unlisted->suspect();
+  host_->refresh_roster(Colour::kAmber);
+  run_for(loop_, 3s);
+  EXPECT_GT(amber_.heard, 0);
+  EXPECT_TRUE(blue_.heard == 0 || loop_.now() > quiet_until);
+}
+
 TEST_F(ColoursTest, AQuietHostListensToItsVanguardAndAsksNothing) {
   const Stem point = host_->stem(Colour::kAmber);
   // A late pulse is asked for, which a loaded machine may cause now and then.
@@ -126,7 +149,7 @@ TEST_F(ColoursTest, AGuardThatAnswersLateMakesOnlyItsOwnColourPatient) {
   EXPECT_EQ(host_->patience(Colour::kBlue, 8), blue);
 }
 
-TEST_F(SwitchboardTest, AGuardThatAnswersEndsAClientsPauseInFollowing) {
+TEST_F(SwitchboardTest, AGuardThatAnswersEndsAClientsPauseInFollowingItAndNoOther) {
   Random random(1);
   TestNetwork network(random, 1, test_parameters(2, Parameters().period));
   list_nodes(network, random);
@@ -139,19 +162,31 @@ TEST_F(SwitchboardTest, AGuardThatAnswersEndsAClientsPauseInFollowing) {
     absent.emplace_back(relay);
   }
   network.extend(loop_.wall(), absent);
-  int asked = 0;
+  const auto colour_of = [&](const Node& node) {
+    return network.chain.roster()->find(node.peer.id)->colour;
+  };
+  std::map<Colour, std::vector<Time>> asked;
   for (const auto& node : nodes_) {
-    node->links.serve(Topic::kRoster, [&](auto /*channel*/) { ++asked; });
+    node->links.serve(Topic::kRoster, [&, colour = colour_of(*node)](auto /*channel*/) {
+      asked[colour].push_back(loop_.now());
+    });
   }
   Origin client(loop_, {.network = network.file, .chain = std::make_shared<Chain>(network.chain)});
-  ASSERT_TRUE(run_until(loop_, [&] { return asked >= 2; }));
+  const auto& amber = asked[Colour::kAmber];
+  const auto& blue = asked[Colour::kBlue];
+  ASSERT_TRUE(run_until(loop_, [&] {
+    return !amber.empty() && !blue.empty() && client.ready_stems(Colour::kAmber) > 0 &&
+           client.ready_stems(Colour::kBlue) > 0;
+  }));
   run_for(loop_, 1500ms);
-  const int before = asked;
+  const std::size_t amber_before = amber.size();
+  const std::size_t blue_before = blue.size();
   const auto asks_again = [&] {
-    client.stem(Colour::kAmber);
-    return asked > before;
+    client.stem(Colour::kBlue);
+    return blue.size() > blue_before;
   };
   EXPECT_TRUE(run_until(loop_, asks_again, 5s));
+  EXPECT_TRUE(amber.size() == amber_before || amber[amber_before] > amber[amber_before - 1] + 7s);
 }
 
 }  // namespace
