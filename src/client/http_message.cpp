@@ -70,9 +70,12 @@ class Parser final : public http::basic_parser<IsRequest> {
   }
   void on_header_impl(error_code& error) override {
     in_body_ = true;
-    const auto coded = [](const Header& it) { return lower_case(it.name) == "transfer-encoding"; };
-    // Such a request has no length on which programs agree.
-    if (IsRequest && !this->chunked() && std::ranges::any_of(head_.headers, coded)) {
+    // Such a message has no length on which programs agree.
+    const auto disputed = [](const Header& it) {
+      return lower_case(it.name) == "transfer-encoding" &&
+             (IsRequest || lower_case(it.value).find("chunked") != std::string::npos);
+    };
+    if (!this->chunked() && std::ranges::any_of(head_.headers, disputed)) {
       error = http::error::bad_transfer_encoding;
     }
   }
@@ -85,8 +88,10 @@ class Parser final : public http::basic_parser<IsRequest> {
   }
   void on_body_init_impl(const boost::optional<std::uint64_t>& /*size*/,
                          error_code& /*error*/) override {}
-  void on_chunk_header_impl(std::uint64_t /*size*/, Text /*extensions*/,
-                            error_code& /*error*/) override {}
+  // Beast allows a line break between quotes, where other programs end the line.
+  void on_chunk_header_impl(std::uint64_t /*size*/, Text extensions, error_code& error) override {
+    if (extensions.find_first_of("\r\n") != Text::npos) error = http::error::bad_chunk_extension;
+  }
   void on_finish_impl(error_code& /*error*/) override {}
 
   Head& head_;

@@ -155,6 +155,19 @@ TEST(HttpProxy, NoPartOfATrailerPassesBeforeItIsJudged) {
       EndsWith("hi\r\n"));
 }
 
+TEST(HttpProxy, NoTrailerPassesInFramingThatProgramsReadDifferently) {
+  for (const std::string rest :
+       {"\r\n\r\n2\r\nhi\r\n0;a=\"\nLanternhouse-Error: busy\nX: \"\r\n\r\n",
+        "\r\n\r\n2;a=\"\nhi\n0\nLanternhouse-Error: busy\n\n\"\r\nhi\r\n0\r\n\r\n",
+        ", identity\r\n\r\n0\r\nLanternhouse-Error: busy\r\n\r\n",
+        "\r\nTransfer-Encoding: identity\r\n\r\n0\r\nLanternhouse-Error: busy\r\n\r\n"}) {
+    const std::string response = "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked" + rest;
+    for (const std::size_t piece : {1, 7, 4096}) {
+      EXPECT_THAT(exchange_in(piece, head("GET"), response).to_application, Not(HasSubstr("busy")));
+    }
+  }
+}
+
 TEST(HttpProxy, AStatusNeedsNoSpaceAfterIt) {
   EXPECT_EQ(exchange(head("GET"), "HTTP/1.1 200\r\n\r\nhi").to_application,
             "HTTP/1.1 200 \r\nConnection: close\r\n\r\nhi");
