@@ -10,10 +10,10 @@
 [compared](share-cut-by-rename-or-link.md). If all match, the file held them all at one moment.
 
 **What failed.** At first that pass held the version's lock. A tester's requests for the last byte then stopped every download of
-the file, and SIGTERM. Now one pass at a time runs beside the downloads, serves all who asked before it, and ends with its connection.
+the file, and SIGTERM. Now one pass at a time runs beside the downloads, serves all who asked before it, and stops with its connection.
 
-**Cost.** A file is read and hashed twice, so a download pauses before its end, for two passes at most. A visitor can keep a core
-busy by asking for the last byte. The part that a reset download leaves may be mixed, but cannot be resumed.
+**Cost.** A file is read and hashed twice, so its first download pauses before its end, for two passes at most.
+The part that a reset download leaves may be mixed, but cannot be resumed.
 
 **Test.** `test_share.py::test_a_write_through_a_mapping_resets_a_download`,
 `Versions.TheCheckBeforeALastBlockHoldsUpNoOtherDownloadAndCanBeEnded`.

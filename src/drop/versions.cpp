@@ -70,37 +70,46 @@ std::optional<ByteSpan> Version::read(int file, std::uint64_t at, Bytes& buffer,
   return block.empty() ? block : block.subspan(at - start);
 }
 
-bool Version::check(std::unique_lock<std::mutex> lock, int file, bool read_again,
-                    const Pace& pace) {
+bool Version::check(std::unique_lock<std::mutex> lock, int file, bool is_last, const Pace& pace) {
   struct stat now {};
   if (outdated_ || fstat(file, &now) != 0 || !looks_alike(now, facts_)) return false;
-  if (!read_again && since_epoch(now.st_ctim) == since_epoch(facts_.st_ctim)) return true;
+  const std::size_t needed = is_last ? blocks_.size() : 0;
   const std::uint64_t too_early = passes_begun_;
-  lock.unlock();
-  const std::lock_guard turn(pass_mutex_);
-  if (last_pass_ <= too_early) compare_blocks(file, pace);
-  lock.lock();
+  const auto is_checked = [&] {
+    return outdated_ || last_pass_ > too_early ||
+           (compared_ >= needed && since_epoch(now.st_ctim) == since_epoch(facts_.st_ctim));
+  };
+  while (!is_checked()) {
+    lock.unlock();
+    const std::lock_guard turn(pass_mutex_);
+    lock.lock();
+    if (!is_checked()) compare_blocks(lock, file, pace);
+  }
   return !outdated_;
 }
 
-void Version::compare_blocks(int file, const Pace& pace) {
-  pace();
-  std::unique_lock lock(mutex_);
-  const std::uint64_t pass = ++passes_begun_;
-  const auto blocks = blocks_;
-  struct stat now {};
-  const bool lasting =
-      fstat(file, &now) == 0 && looks_alike(now, facts_) && until_next_tick(now) <= 0ns;
+void Version::compare_blocks(std::unique_lock<std::mutex>& lock, int file, const Pace& pace) {
+  if (!pass_) {
+    pass_ = {.number = ++passes_begun_, .size = blocks_.size(), .left = blocks_};
+    struct stat now {};
+    const bool lasting =
+        fstat(file, &now) == 0 && looks_alike(now, facts_) && until_next_tick(now) <= 0ns;
+    pass_->facts = lasting ? now : facts_;
+  }
   lock.unlock();
   Bytes buffer;
-  const bool changed = std::ranges::any_of(blocks, [&](const auto& block) {
+  bool changed = false;
+  for (auto& left = pass_->left; !left.empty() && !changed; left.erase(left.begin())) {
     pace();
-    return digest_of(read_block(file, size_, block.first, buffer)) != block.second;
-  });
+    const auto& [start, digest] = *left.begin();
+    changed = digest_of(read_block(file, size_, start, buffer)) != digest;
+  }
   lock.lock();
   outdated_ |= changed;
-  if (lasting) facts_ = now;
-  last_pass_ = pass;
+  facts_ = pass_->facts;
+  compared_ = pass_->size;
+  last_pass_ = pass_->number;
+  pass_.reset();
 }
 
 std::shared_ptr<Version> Versions::of(const std::string& path, int file, const struct stat& facts,

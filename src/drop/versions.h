@@ -17,7 +17,8 @@ namespace lh::drop {
 //
 // A rename, a link or a chmod stamps a file just as a rewrite that puts back its date does, and a
 // write through a mapping may not stamp it at all. So this keeps a digest of each block that has
-// been read, and reads them all again after such a stamp, and before it gives out the last block.
+// been read, and reads them all again after such a stamp, and before it gives out the last block,
+// unless it has done so since the newest digest.
 class Version {
  public:
   static constexpr std::size_t kBlock = std::size_t{256} << 10;
@@ -36,21 +37,33 @@ class Version {
   std::optional<ByteSpan> read(int file, std::uint64_t at, Bytes& buffer, const Pace& pace);
 
  private:
-  bool check(std::unique_lock<std::mutex> lock, int file, bool read_again, const Pace& pace);
-  void compare_blocks(int file, const Pace& pace);
+  using Digests = std::map<std::uint64_t, Digest>;
+  struct Pass {
+    std::uint64_t number = 0;
+    std::size_t size = 0;
+    Digests left;
+    struct stat facts {};
+  };
+
+  bool check(std::unique_lock<std::mutex> lock, int file, bool is_last, const Pace& pace);
+  void compare_blocks(std::unique_lock<std::mutex>& lock, int file, const Pace& pace);
 
   const std::string tag_;
   const std::uint64_t size_;
-  // One pass runs at a time, beside the downloads, and serves all who asked before it began.
+  // One pass runs at a time, beside the downloads, and serves all who asked before it began. If
+  // its download ends, the next goes on with it.
   std::mutex pass_mutex_;
-  std::uint64_t last_pass_ = 0;
+  std::optional<Pass> pass_;
   // For all that follows.
   std::mutex mutex_;
   std::uint64_t passes_begun_ = 0;
+  std::uint64_t last_pass_ = 0;
+  // How many of the blocks the file is known to have held at one moment.
+  std::size_t compared_ = 0;
   struct stat facts_;
   bool outdated_ = false;
   // By where each begins.
-  std::map<std::uint64_t, Digest> blocks_;
+  Digests blocks_;
 };
 
 // Which versions of each shared file visitors have been sent. Any thread may use it.

@@ -37,5 +37,31 @@ TEST(Versions, TheCheckBeforeALastBlockHoldsUpNoOtherDownloadAndCanBeEnded) {
   EXPECT_TRUE(read(Version::kBlock, [] {}));
 }
 
+TEST(Versions, ADownloadThatGivesUpDuringTheCheckGetsFurtherEachTime) {
+  constexpr int kBlocks = 6;
+  const TempFolder folder;
+  replace_file(folder / "file", Bytes(kBlocks * Version::kBlock));
+  const FileDescriptor file(open((folder / "file").c_str(), O_RDONLY | O_CLOEXEC));
+  struct stat facts {};
+  ASSERT_EQ(fstat(file.get(), &facts), 0);
+  Version version(facts);
+  const auto gets = [&](int block) {
+    Bytes buffer;
+    int steps = 0;
+    const auto give_up = [&] {
+      if (++steps > 2) throw std::runtime_error("gone");
+    };
+    try {
+      return version.read(file.get(), block * Version::kBlock, buffer, give_up).has_value();
+    } catch (const std::runtime_error&) {
+      return false;
+    }
+  };
+  for (int block = 0; block < kBlocks - 1; ++block) ASSERT_TRUE(gets(block));
+  EXPECT_FALSE(gets(kBlocks - 1));
+  EXPECT_FALSE(gets(kBlocks - 1));
+  EXPECT_TRUE(gets(kBlocks - 1));
+}
+
 }  // namespace
 }  // namespace lh::drop
