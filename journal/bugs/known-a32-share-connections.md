@@ -6,12 +6,14 @@
 
 **Cause.** The server counted connections, and knew nothing of sessions.
 
-**Fix.** A session gets another connection only while it holds fewer than are free.
+**Fix.** Each of 128 sessions has a first connection of its own. They share 128 more, and a session gets another only while it holds fewer than are free.
 
-**Still open.** Eight sessions can take them all. Sessions cannot be linked, by design, so one visitor with many looks
-just like many visitors. Making room by resetting the slow would cut honest readers who pause.
+**What failed.** With one pool and that last rule alone, eight sessions could take it all.
 
-**Cost.** One session has 64 connections at most, and fewer in a crowd.
+**Still open.** One visitor can open 128 sessions. Sessions cannot be linked, by design, so that looks
+just like 128 visitors. Making room by resetting the slow would cut honest readers who pause.
 
-**Test.** `test_share.py::test_one_visitor_cannot_take_every_connection`, and the expected failure
+**Cost.** One session has 65 connections at most, and fewer in a crowd. The server may have 255 threads.
+
+**Test.** `test_share.py::test_one_visitor_cannot_take_every_connection`, `test_twenty_sessions_cannot_take_every_connection`, and the expected failure
 `test_a_visitor_with_many_sessions_cannot_take_every_connection`.

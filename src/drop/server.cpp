@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <sys/socket.h>
 
-#include <algorithm>
 #include <system_error>
 
 #include "base/log.h"
@@ -39,8 +38,11 @@ std::unique_ptr<Pipe> Server::connect(const Session& session) {
 
 bool Server::start(const Session& session, FileDescriptor& socket,
                    const std::shared_ptr<Ending>& ending) {
-  const std::size_t held = std::ranges::count(connections_, session, &Connection::session);
-  if (held >= kMostConnections - connections_.size()) return false;
+  const auto own = held_.find(session);
+  if (own == held_.end() ? held_.size() >= kMostSessions
+                         : own->second >= kMostFurther - further()) {
+    return false;
+  }
   const int descriptor = socket.get();
   fcntl(descriptor, F_SETFL, 0);
   for (const int option : {SO_RCVTIMEO, SO_SNDTIMEO}) {
@@ -49,8 +51,9 @@ bool Server::start(const Session& session, FileDescriptor& socket,
   const auto connection = connections_.emplace(connections_.end());
   const Task ended = lifetime_.guard([this, connection] {
     connection->thread.join();
+    if (--held_[connection->session] == 0) held_.erase(connection->session);
     connections_.erase(connection);
-    full_ = false;
+    note_fullness();
   });
   try {
     connection->thread = std::thread([this, descriptor, ending, ended] {
@@ -63,8 +66,13 @@ bool Server::start(const Session& session, FileDescriptor& socket,
   }
   connection->session = session;
   connection->socket = std::move(socket);
-  full_ = connections_.size() >= kMostConnections;
+  ++held_[session];
+  note_fullness();
   return true;
+}
+
+void Server::note_fullness() {
+  full_ = held_.size() >= kMostSessions || further() + 1 >= kMostFurther;
 }
 
 void Server::serve(int socket, Ending& ending) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <list>
+#include <map>
 #include <thread>
 
 #include "base/file_descriptor.h"
@@ -12,7 +13,10 @@ namespace lh::drop {
 // holds up no circuit. Destroying it cuts every connection, and waits for the threads.
 class Server {
  public:
-  static constexpr std::size_t kMostConnections = 128;
+  // Each has a first connection of its own.
+  static constexpr std::size_t kMostSessions = 128;
+  // The rest, which they share.
+  static constexpr std::size_t kMostFurther = 128;
   using Session = ByteArray<16>;
   // Runs on many threads at once.
   using Site = std::function<void(Exchange&)>;
@@ -20,8 +24,8 @@ class Server {
   Server(SystemLoop& loop, Site site) : loop_(loop), site_(std::move(site)) {}
   ~Server();
 
-  // Null if the process has no file to spare. A session gets another connection only while it holds
-  // fewer than are free, so that it cannot take them all.
+  // Null if the process has no file to spare. A session gets a further connection only while it
+  // holds fewer than are free, so that it cannot take them all.
   std::unique_ptr<Pipe> connect(const Session& session);
 
  private:
@@ -32,11 +36,15 @@ class Server {
   };
   // Takes the socket, unless it returns false for lack of room.
   bool start(const Session& session, FileDescriptor& socket, const std::shared_ptr<Ending>& ending);
+  std::size_t further() const { return connections_.size() - held_.size(); }
+  void note_fullness();
   void serve(int socket, Ending& ending) const;
 
   SystemLoop& loop_;
   const Site site_;
   std::list<Connection> connections_;
+  // How many of those each session has.
+  std::map<Session, std::size_t> held_;
   std::atomic<bool> full_ = false;
   Lifetime lifetime_;
 };

@@ -647,7 +647,7 @@ def test_run_waits_for_an_upload_whose_socket_a_child_holds(lab, network, client
         stream.recv(1, socket.MSG_PEEK)
         time.sleep(A_WHILE)
         clock.write_text("+600")
-        time.sleep(A_WHILE)
+        time.sleep(2 * A_WHILE)
         assert process.poll() is None
         if reads:
             read_exactly(stream, 60_000)

@@ -186,9 +186,14 @@ def test_one_visitor_cannot_take_every_connection(lab, network, client, folder):
     assert status_beside(lab, network, client, folder, ["greedy"] * 200) == 200
 
 
+def test_twenty_sessions_cannot_take_every_connection(lab, network, client, folder):
+    users = [f"greedy{n // 15}" for n in range(300)]
+    assert status_beside(lab, network, client, folder, users) == 200
+
+
 @known_issue
 def test_a_visitor_with_many_sessions_cannot_take_every_connection(lab, network, client, folder):
-    status = status_beside(lab, network, client, folder, [f"greedy{n // 10}" for n in range(200)])
+    status = status_beside(lab, network, client, folder, [f"greedy{n}" for n in range(130)])
     with promised():
         assert status == 200
 
