@@ -14,6 +14,8 @@
 namespace lh {
 namespace {
 
+constexpr std::string_view kFingerprintLabel = "# Fingerprint:";
+
 void require(bool condition, const std::string& why) {
   if (!condition) throw UsageError(why);
 }
@@ -73,9 +75,16 @@ std::string format_table(std::string_view name, const AuthorityCard& card) {
 
 std::string heading(const NetworkFile& network) {
   return fmt::format(
-      "# A Lanternhouse network. Changing any value makes it another network.\n"
-      "# Fingerprint: {}\n",
-      network.fingerprint());
+      "# A Lanternhouse network. Changing any value makes it another network.\n{} {}\n",
+      kFingerprintLabel, network.fingerprint());
+}
+
+// Only the first counts, since that is the one that a reader compares.
+std::string_view stated_fingerprint(std::string_view text) {
+  const std::size_t label = text.find(kFingerprintLabel);
+  if (label == std::string_view::npos) return {};
+  text.remove_prefix(label + kFingerprintLabel.size());
+  return trimmed(text.substr(0, text.find('\n')));
 }
 
 NetworkFile read_network(const TomlTable& file, const std::string& name) {
@@ -171,9 +180,7 @@ NetworkFile NetworkFile::load(const Path& path) {
 
 NetworkFile NetworkFile::parse(std::string_view text, const std::string& name) {
   NetworkFile network = read_network(TomlTable::parse(text, name), name);
-  std::string lines(text);
-  std::erase(lines, '\r');
-  if (!network.fallbacks.empty() && !lines.starts_with(heading(network))) {
+  if (!network.fallbacks.empty() && stated_fingerprint(text) != network.fingerprint()) {
     log::warning(
         "ignoring the fallback relays in {}, since its fingerprint does not cover them; get a new "
         "file, or make one with 'lanternhouse network fallbacks'",

@@ -7,6 +7,7 @@ import select
 import socket
 import subprocess
 import time
+from textwrap import indent
 from types import SimpleNamespace
 
 from harness import eventually, run
@@ -121,6 +122,8 @@ def test_the_fingerprint_covers_the_fallbacks(lab, network):
     two, three = listing(2), listing(3)
     stated = re.search(r"# Fingerprint: (.*)", two)[1]
     assert fingerprint(two) == fingerprint(two.replace("\n", "\r\n")) == (stated, False)
+    for saved in ("\ufeff" + two, "\n" + two, two.replace("\n", " \n"), indent(two, "  ")):
+        assert fingerprint(saved) == (stated, False)
     assert len({bare, stated, fingerprint(three)[0]}) == 3
     moved = re.sub(r':\d+"\]\n*$', ':9"]\n', two)
     as_in_0_2_0 = two.replace(stated, bare)
