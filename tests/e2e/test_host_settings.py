@@ -103,6 +103,17 @@ def test_another_services_key_is_not_taken_for_the_lost_one(lab, network):
     assert (host.state / "addresses/default").read_text().strip() == address
 
 
+def test_no_key_is_made_beside_one_whose_name_has_capitals(lab, network):
+    vault, host = lab.folder("vault"), empty_host(lab, network)
+    run("service", "key", "default", "--state", vault)
+    (keys := host.state / "keys").mkdir(0o700)
+    sign(vault, network, keys, "40d")
+    (keys / "default.signing").rename(keys / "Default.signing")
+    said = run("service", "add", "Default", "--port=80=127.0.0.1:9", "--state", host.state, status=1).stderr
+    assert "Default.signing to default.signing" in said
+    assert not (keys / "default.key").exists()
+
+
 @pytest.mark.parametrize("added", [False, True])
 def test_a_reload_takes_new_signing_keys_only_if_they_work_now(lab, network, added):
     vault = lab.folder("vault")
