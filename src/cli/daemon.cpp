@@ -8,6 +8,7 @@
 
 #include <csignal>
 #include <nlohmann/json.hpp>
+#include <regex>
 #include <utility>
 
 #include "base/error.h"
@@ -41,6 +42,12 @@ void warn_of_open_keys(const Path& state) {
     return log::warning("other users may be able to read a key; run: chmod -R go= {}",
                         state.string());
   }
+}
+
+// A trouble is still the same one while its seconds or minutes count on.
+std::string without_times(const std::string& trouble) {
+  static const std::regex kTime(R"(\d+ (s|min)\b)");
+  return std::regex_replace(trouble, kTime, "");
 }
 
 // See sd_notify(3). A name that begins with @ is an abstract socket's.
@@ -159,14 +166,17 @@ std::set<std::string> Daemon::trouble_in_status() const {
 
 void Daemon::log_troubles() {
   next_look_.start(kLookEvery, [this] { log_troubles(); });
-  std::map<std::string, bool> now;
+  std::map<std::string, std::optional<std::string>> now;
   for (const std::string& trouble : troubles()) {
-    const auto before = troubles_.extract(trouble);
-    if (before && !before.mapped()) log::warning("{}", trouble);
-    now[trouble] = !before.empty();
+    const std::string kind = without_times(trouble);
+    auto& logged = now[kind];
+    const auto before = troubles_.extract(kind);
+    if (!before) continue;
+    if (!before.mapped()) log::warning("{}", trouble);
+    logged = before.mapped().value_or(trouble);
   }
-  for (const auto& [trouble, logged] : std::exchange(troubles_, now)) {
-    if (logged) log::info("no longer so: {}", trouble);
+  for (const auto& [kind, logged] : std::exchange(troubles_, now)) {
+    if (logged) log::info("no longer so: {}", *logged);
   }
 }
 

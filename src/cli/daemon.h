@@ -77,8 +77,8 @@ class Daemon {
   // What was last announced, by its subject.
   std::map<std::string, Json> announced_;
   Timer next_announcement_{loop_};
-  // And whether each has been logged.
-  std::map<std::string, bool> troubles_;
+  // Those of the last look, and the words in which each was logged, if it has been.
+  std::map<std::string, std::optional<std::string>> troubles_;
   Timer next_look_{loop_};
   Timer trim_{loop_};
 };

@@ -141,6 +141,7 @@ void Transport::start() {
   if (options_.originals) {
     std::error_code ignored;
     remove_all(folder(), ignored);
+    make_private_folder(options_.state);
     copy_files(*options_.originals, folder());
   }
   std::vector<std::string> environment;

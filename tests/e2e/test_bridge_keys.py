@@ -29,6 +29,11 @@ def keep_only_keys(state):
     shutil.move(state.parent / "keys", state)
 
 
+def test_a_new_bridge_keeps_its_keys_from_other_users(bridge):
+    assert not [path for path in (bridge.state / "keys").iterdir() if path.stat().st_mode & 0o77]
+    assert "other users" not in bridge.log.read_text()
+
+
 def test_a_bridge_restored_from_its_keys_has_the_same_line(bridge):
     keep_only_keys(bridge.state)
     assert line_after_restart(bridge) == bridge.line

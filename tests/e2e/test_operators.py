@@ -100,3 +100,13 @@ def test_a_host_logs_a_dead_backend_and_an_open_key_and_a_bad_reload_fails(lab, 
     (host.state / "keys/tips.key").chmod(0o644)
     host.start()
     logs(host, "other users may be able to read a key")
+
+
+def test_a_trouble_that_counts_seconds_is_logged_once(lab):
+    network = lab.network(relays=12, authorities=1)
+    relay = network.relays()[0]
+    network.pause(*network.authorities())
+    eventually(lambda: not relay.status()["healthy"], "its roster to be stale", seconds=90)
+    logs(relay, "warning: the newest roster is")
+    network.resume(*network.authorities())
+    logs(relay, "no longer so: the newest roster is")
