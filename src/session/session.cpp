@@ -265,6 +265,7 @@ void Session::watch() {
         {line_.connected(), has_streams, line_.owed_an_answer(), line_.round_trip().longest()});
     if (action == Action::kWait) break;
     if (action == Action::kGiveUp || line_.over()) return end();
+    if (action == Action::kDismiss) dismiss();
     if (action == Action::kHangUp) line_.hang_up();
     if (action == Action::kPing) line_.send(wire::frame::Ping{});
     if (action == Action::kStopAsking) later([this] { on_recovered(); });

@@ -22,6 +22,8 @@ constexpr Duration kLongestSilence = 58s;
 // A client that has not spoken soon loses its circuit. It may have confirmed a stream by then, or
 // be about to send one, so its session stays for as long as it would try to resume that.
 constexpr Duration kHostKeepsUnusedCircuit = 15s;
+// Just before, it is asked to leave, since only it knows that it has sent nothing.
+constexpr Duration kLastCall = 1s;
 constexpr Duration kHostWaitsForFirst = kHostKeepsUnusedCircuit + kResumeWithin;
 constexpr Duration kHostWaitsForResume = kResumeWithin + 5s;
 constexpr Duration kHostWaitsIdle = 15min;
@@ -68,7 +70,10 @@ Watchdog::Action Watchdog::poll(Time now, const Facts& facts) {
   if (busy && reached(now, sign_of_life_ + kLongestSilence)) return Action::kGiveUp;
 
   if (side_ == Side::kClient) return poll_client(now, facts);
-  if (!ever_heard_ && reached(now, hang_up_at_) && facts.connected) return Action::kHangUp;
+  if (!ever_heard_ && reached(now, hang_up_at_ - kLastCall) && facts.connected) {
+    if (!busy && !std::exchange(dismissed_, true)) return Action::kDismiss;
+    if (reached(now, hang_up_at_)) return Action::kHangUp;
+  }
   return reached(now, host_limit(now, facts)) ? Action::kGiveUp : Action::kWait;
 }
 

@@ -28,7 +28,7 @@ class Watchdog {
     // See RoundTrip::longest.
     Duration longest_round_trip{};
   };
-  enum class Action { kWait, kPing, kAskForCircuit, kStopAsking, kHangUp, kGiveUp };
+  enum class Action { kWait, kPing, kAskForCircuit, kStopAsking, kDismiss, kHangUp, kGiveUp };
 
   Watchdog(Side side, Time now);
 
@@ -73,6 +73,7 @@ class Watchdog {
   int false_alarms_ = 0;
   Time last_false_alarm_;
   bool ever_heard_ = false;
+  bool dismissed_ = false;
   bool was_owed_ = false;
   bool was_busy_ = false;
   bool free_ask_ = false;

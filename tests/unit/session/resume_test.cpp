@@ -227,7 +227,17 @@ TEST(Resume, IdleSessionEndsWithItsCircuitOnlyAtTheClient) {
 TEST(Resume, HostForgetsAClientThatNeverSpeaks) {
   World world;
   world.clock.advance(16s);
+  EXPECT_FALSE(world.host || world.client);
+}
+
+// It may have confirmed a stream, which it would try to resume.
+TEST(Resume, HostKeepsNoCircuitForAClientThatDoesNotAnswerAndForgetsItAfterAMinute) {
+  World world;
+  world.clock.advance(14001ms);
+  world.circuit->cells_from(1).clear();
+  world.clock.advance(2s);
   EXPECT_FALSE(world.client);
+  EXPECT_TRUE(world.host);
   world.clock.advance(45s);
   EXPECT_FALSE(world.host);
 }
@@ -252,7 +262,7 @@ TEST(Resume, AnEndedSessionSeeksNoCircuitWhileItsReaderPauses) {
 }
 
 TEST(Resume, AFirstRequestIsServedWheneverItComes) {
-  for (Duration wait = 14700ms; wait < 15300ms; wait += 25ms) {
+  for (Duration wait = 13700ms; wait < 15300ms; wait += 25ms) {
     World world;
     world.clock.advance(wait);
     if (!world.client) continue;
