@@ -1,6 +1,7 @@
 #include "service/origin_network.h"
 
 #include "circuit/dial.h"
+#include "roster/rulings.h"
 #include "wire/codec.h"
 #include "wire/intro.h"
 
@@ -37,6 +38,19 @@ class DialledCircuit final : public PointCircuit {
   std::unique_ptr<Circuit> circuit_;
 };
 
+class RefusedCircuit final : public PointCircuit {
+ public:
+  explicit RefusedCircuit(Scheduler& scheduler) : timer_(scheduler) {
+    timer_.start(0s, [this] { on_closed(); });
+  }
+
+  void send(ByteSpan /*message*/) override {}
+  bool backed_up() const override { return false; }
+
+ private:
+  Timer timer_;
+};
+
 }  // namespace
 
 std::optional<NodeId> OriginNetwork::pick(const std::vector<NodeId>& taken) {
@@ -53,6 +67,8 @@ std::optional<NodeId> OriginNetwork::pick(const std::vector<NodeId>& taken) {
 }
 
 std::unique_ptr<PointCircuit> OriginNetwork::dial(const NodeId& relay) {
+  // A point may outlast its relay's bar: at a seat, retired or frozen.
+  if (is_banned(origin_.settled(), relay)) return std::make_unique<RefusedCircuit>(origin_.loop());
   return std::make_unique<DialledCircuit>(origin_, colour_, relay);
 }
 

@@ -2,6 +2,7 @@
 
 import itertools
 import signal
+import time
 
 from harness import eventually, run
 from harness.arcs import period_ending_in
@@ -126,3 +127,18 @@ def test_a_restarted_host_takes_no_hello_that_it_may_have_accepted_before(lab, n
     for _ in range(20):
         assert not rides(client, address)
     assert not service(host)["seat_points"]
+
+
+def test_a_host_leaves_a_barred_seat_at_once(lab):
+    network = lab.network("--period", f"{period_ending_in(10000)}s", relays=24, authorities=1)
+    host = lab.host(network, {80: saying(lab, b"1")}, RIDE)
+    assert host.address
+    barred = seats(host)[0]
+    run("authority", "vote", "bar", barred, "--state", network.authorities()[0].state)
+    relay = network.node(barred)
+    eventually(lambda: barred not in service(host)["seat_points"], "it to leave")
+    # The point lasts until its next review, and must not register again.
+    for _ in range(30):
+        time.sleep(0.1)
+        assert barred not in service(host)["seat_points"]
+    eventually(lambda: relay.status()["seat_points"]["registrations"] == 0)
