@@ -74,9 +74,12 @@ void HostControl::publish(const Json& request, const Reply& reply) {
   }
   Service& service = host_.require(given.members.empty() ? names.front() : given["name"].word());
   if (service.standing_by()) throw Error("this host stands by, and leaves publishing to another");
-  service.publish([reply](const std::optional<Acknowledgement>& done) {
-    if (!done) return reply.fail("no_quorum", "too few directories acknowledged the descriptor");
-    reply.send(done->json());
+  service.publish([reply, &service](const std::optional<Acknowledgement>& done) {
+    if (done) return reply.send(done->json());
+    if (const auto why = service.why_not_publishing()) {
+      return reply.fail("failed", "the service was not published: " + *why);
+    }
+    reply.fail("no_quorum", "too few directories acknowledged the descriptor");
   });
 }
 

@@ -342,6 +342,7 @@ void Publication::take(Holder& holder, const std::optional<Bytes>& bytes) {
   const auto* declined = reply ? std::get_if<wire::Declined>(&*reply) : nullptr;
   const auto before = std::exchange(holder.holding, std::nullopt);
   if (holding != nullptr && holding->digest == digest_) holder.holding = *holding;
+  landed_ |= holder.holding.has_value();
   holder.declined = declined != nullptr ? std::optional(*declined) : std::nullopt;
   const auto* toll = reply ? std::get_if<wire::Toll>(&*reply) : nullptr;
   holder.toll = toll != nullptr ? toll->effort : 0;

@@ -59,6 +59,8 @@ class Publication {
   const std::optional<Acknowledgement>& acknowledgement() const { return acknowledgement_; }
   // The sure seats that are known to hold it, and are not marked down.
   std::vector<NodeId> holders() const;
+  // Whether any directory is known to have held it.
+  bool has_landed() const { return landed_; }
   // Whether a directory that a visit would ask is known to hold it.
   bool findable() const;
   // Whether its first try is over, one way or another.
@@ -127,6 +129,7 @@ class Publication {
   unsigned forwards_ = 0;
   std::optional<Acknowledgement> acknowledgement_;
   const Time started_;
+  bool landed_ = false;
   bool settled_ = false;
   Time audit_at_ = Time::max();
   Time audit_hurried_at_ = Time::min();

@@ -135,10 +135,11 @@ void Publisher::begin(Period period, Volume& volume) {
     volume.turn.reset();
     return volume.wait.start(kKeyRetry, [this, period, &volume] { queue(period, volume); });
   }
-  volume.revision = std::max(volume.revision, context_.rings.revision_base(period));
+  const Revision next = std::max(volume.held, context_.rings.revision_base(period)) + 1;
+  volume.twin = std::exchange(volume.revision, next) == next;
   volume.publication = std::make_unique<Publication>(
-      context_, seal_descriptor(options_.service, *delegation, ++volume.revision, *contents_,
-                                readers_, context_.random));
+      context_,
+      seal_descriptor(options_.service, *delegation, next, *contents_, readers_, context_.random));
   volume.publication->on_progress = [this, &volume] { take_progress(volume); };
   volume.publication->on_outbid = [this, period, &volume](const wire::Descriptor& rival) {
     outbid(period, volume, rival);
@@ -148,9 +149,10 @@ void Publisher::begin(Period period, Volume& volume) {
 void Publisher::outbid(Period period, Volume& volume, const wire::Descriptor& rival) {
   // Only a stolen signing key could have used up the numbers, and nothing can beat it.
   if (rival.revision > std::numeric_limits<Revision>::max() / 2) return;
-  volume.revision = rival.revision;
+  const bool own = volume.twin && rival.revision == volume.revision;
+  volume.held = volume.revision = rival.revision;
   on_rival(rival);
-  if (++volume.bids <= kPromptBids) return begin(period, volume);
+  if (own || ++volume.bids <= kPromptBids) return begin(period, volume);
   volume.turn.reset();
   volume.publication.reset();
   volume.wait.start(pause_after(volume.bids - kPromptBids, kLongestBidPause, context_.random),
@@ -161,6 +163,7 @@ void Publisher::outbid(Period period, Volume& volume, const wire::Descriptor& ri
 void Publisher::take_progress(Volume& volume) {
   const Publication& publication = *volume.publication;
   if (!publication.setting_out()) volume.turn.reset();
+  if (publication.has_landed()) volume.held = volume.revision;
   if (publication.acknowledgement()) {
     volume.acknowledged = publication.acknowledgement();
     volume.bids = 0;

@@ -11,7 +11,7 @@ constexpr int kAttempts = 2;
 constexpr double kToDirectory = 4;
 constexpr double kToRival = 8;
 constexpr Duration kLeastPatience = 3s;
-constexpr std::size_t kMostContestIds = 8;
+constexpr std::size_t kMostPeriods = 8;
 
 class DialledKnock final : public Knock {
  public:
@@ -77,21 +77,26 @@ std::optional<DhKey> OriginRivals::reader(Period period) const {
 }
 
 // Secret, so that a visitor cannot make a host build circuits to its directories.
-std::optional<wire::SessionId> OriginRivals::contest_id(Period period) {
-  if (const auto known = contest_ids_.find(period); known != contest_ids_.end())
-    return known->second;
+const OriginRivals::KnockIds* OriginRivals::knock_ids(Period period) {
+  if (const auto known = knock_ids_.find(period); known != knock_ids_.end()) return &known->second;
   const auto key = reader(period);
-  if (!key) return std::nullopt;
-  if (contest_ids_.size() == kMostContestIds) contest_ids_.erase(contest_ids_.begin());
-  wire::SessionId& id = contest_ids_[period];
-  std::copy_n(derive(key->secret(), "contest", {}).bytes.begin(), id.bytes.size(),
-              id.bytes.begin());
-  return id;
+  if (!key) return nullptr;
+  if (knock_ids_.size() == kMostPeriods) knock_ids_.erase(knock_ids_.begin());
+  const auto id_for = [&](std::string_view label) {
+    wire::SessionId id;
+    std::copy_n(derive(key->secret(), label, {}).bytes.begin(), id.bytes.size(), id.bytes.begin());
+    return id;
+  };
+  return &(knock_ids_[period] = {id_for("knock"), id_for("contest")});
 }
 
-bool OriginRivals::is_contest(const wire::SessionId& id) {
-  return std::ranges::any_of(origin_.roster().publishing_periods(),
-                             [&](Period period) { return contest_id(period) == id; });
+std::optional<OriginRivals::Knocked> OriginRivals::recognise(const wire::SessionId& id) {
+  for (const Period period : origin_.roster().publishing_periods()) {
+    const KnockIds* ids = knock_ids(period);
+    if (ids != nullptr && (id == ids->plain || id == ids->contest))
+      return Knocked{id == ids->contest};
+  }
+  return std::nullopt;
 }
 
 std::optional<Rival> OriginRivals::read(const wire::Descriptor& descriptor) const {
@@ -129,8 +134,10 @@ void OriginRivals::look_up(std::function<void(std::optional<Rival>)> found, Task
 std::unique_ptr<Knock> OriginRivals::knock(const ListedPoint& point, bool is_private,
                                            bool contest) {
   const std::vector<Period> periods = origin_.roster().periods();
-  const auto id = contest && !periods.empty() ? contest_id(periods.front()) : std::nullopt;
-  const wire::Ticket ticket{id.value_or(origin_.random().draw<wire::SessionId>())};
+  const KnockIds* ids = periods.empty() ? nullptr : knock_ids(periods.front());
+  const wire::Ticket ticket{ids == nullptr ? origin_.random().draw<wire::SessionId>()
+                            : contest      ? ids->contest
+                                           : ids->plain};
   const auto period = periods.empty() ? std::nullopt : std::optional(periods.back());
   const auto stranger = is_private ? std::optional(DhKey::generate()) : std::nullopt;
   return std::make_unique<DialledKnock>(

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <map>
+
 #include "circuit/origin.h"
 #include "directory/lookup.h"
 #include "service/identity.h"
-#include "service/succession.h"
+#include "service/rival.h"
 #include "wire/session.h"
 
 namespace lh {
@@ -24,11 +26,20 @@ class OriginRivals final : public RivalPort {
 
   // For a descriptor whose signature has been checked.
   std::optional<Rival> read(const wire::Descriptor& descriptor) const;
-  // Whether a hello that asks to resume this session is another host's contest.
-  bool is_contest(const wire::SessionId& id);
+  struct Knocked {
+    bool contests = false;
+  };
+  // Nothing unless a hello that asks to resume this session is another host's knock.
+  std::optional<Knocked> recognise(const wire::SessionId& id);
 
  private:
-  std::optional<wire::SessionId> contest_id(Period period);
+  struct KnockIds {
+    wire::SessionId plain;
+    wire::SessionId contest;
+  };
+
+  // Null without a signing key for that period.
+  const KnockIds* knock_ids(Period period);
   std::optional<DhKey> reader(Period period) const;
 
   Origin& origin_;
@@ -36,7 +47,7 @@ class OriginRivals final : public RivalPort {
   const Identity& identity_;
   std::unique_ptr<Lookup> lookup_;
   // For the few periods around the present, so that no hello costs a blinding.
-  std::map<Period, wire::SessionId> contest_ids_;
+  std::map<Period, KnockIds> knock_ids_;
 };
 
 }  // namespace lh

@@ -41,12 +41,15 @@ void Reception::consider(Visit& visit) {
   bool repeated = false;
   const wire::Verdict verdict = judge(visit, repeated);
   visit.introduction.answer(verdict);
+  // Even when the answer is gone: a host that is looking may serve again a moment later.
+  if (visit.handshake && !repeated) {
+    const auto& resume = visit.handshake->hello().resume;
+    if (resume && !sessions_.knows(resume->id)) on_unknown_session(resume->id);
+  }
   if (verdict != wire::Verdict::kAccepted || repeated || places_.contains(visit.place())) {
     visits_.remove(visit);
     return;
   }
-  const auto& resume = visit.handshake->hello().resume;
-  if (resume && !sessions_.knows(resume->id)) on_unknown_session(resume->id);
   if (const auto reason = objection(*visit.handshake)) return refuse(visit, *reason);
 
   auto greeting = promise(visit);

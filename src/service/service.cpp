@@ -13,6 +13,9 @@ constexpr std::size_t kMostPrivatePoints = 4;
 constexpr Duration kAuditDelay = 2s;
 // Longer than it takes to replace a guard, and shorter than a standby waits.
 constexpr Duration kLongAbsence = 10s;
+// From longer than a standby's round, up to about the gap between routine audits.
+constexpr Duration kShortestQuiet = 8s;
+constexpr Duration kLongestQuiet = 15min;
 
 // Whether anyone who could read the descriptor no longer may.
 bool shuts_out(const Readers& before, const Readers& now) {
@@ -59,11 +62,16 @@ Service::Service(HostCommons& commons, const Identity& identity, const ServiceCo
   };
   sessions_.on_empty = [this] { release_points(); };
   reception_.on_unknown_session = [this](const wire::SessionId& id) {
-    if (rivals_.is_contest(id)) audit_soon();
+    const auto knocked = rivals_.recognise(id);
+    if (!knocked) return;
+    if (knocked->contests) audit_soon();
+    audit_after_quiet(kShortestQuiet);
   };
   publisher_.on_rival = [this](const wire::Descriptor& descriptor) {
+    const auto rival = rivals_.read(descriptor);
+    if (rival && rival->contents.mark.start == succession_.mark().start) return;
     close_seat_points();
-    if (const auto rival = rivals_.read(descriptor)) succession_.meet(*rival);
+    if (rival) succession_.meet(*rival);
   };
   publisher_.on_status = [this] {
     keep_seat_points();
@@ -199,6 +207,14 @@ void Service::audit_soon() {
   if (!audit_.running()) audit_.start(kAuditDelay, [this] { publisher_.audit(); });
 }
 
+// A host that has stopped knocking may have taken over, and then died before it could contest.
+void Service::audit_after_quiet(Duration gap) {
+  quiet_.start(gap, [this, gap] {
+    publisher_.audit();
+    if (2 * gap <= kLongestQuiet) audit_after_quiet(2 * gap);
+  });
+}
+
 void Service::wake() {
   if (points_) points_->wake();
   if (seat_points_) seat_points_->wake();
@@ -214,8 +230,12 @@ void Service::drain() {
   follow_role();
 }
 
+std::optional<std::string> Service::why_not_publishing() const {
+  return has_descriptor() ? std::nullopt : trouble();
+}
+
 void Service::update_descriptor() {
-  if (!serving() || points_->listed().empty() || stopping_) return;
+  if (!has_descriptor()) return;
   publisher_.set_contents({succession_.mark(), points_->listed()}, readers_);
 }
 

@@ -8,6 +8,7 @@
 #include "service/point_set.h"
 #include "service/reception.h"
 #include "service/seat_points.h"
+#include "service/succession.h"
 
 namespace lh {
 
@@ -62,6 +63,8 @@ class Service {
   void was_absent();
   // `done` gets nothing if the new revision is not acknowledged in time.
   void publish(std::function<void(std::optional<Acknowledgement>)> done);
+  // Why it has no descriptor to publish, if it has none.
+  std::optional<std::string> why_not_publishing() const;
   // Winds down for good, as it does for as long as it stands by: it publishes no more and takes no
   // new streams, and keeps its points so that those it has can resume.
   void drain();
@@ -85,6 +88,7 @@ class Service {
   void log_role(Succession::Role before) const;
   bool looking() const { return succession_.role() == Succession::Role::kLooking; }
   bool winding_down() const { return stopping_ || standing_by(); }
+  bool has_descriptor() const { return serving() && !stopping_ && !points_->listed().empty(); }
   void follow_role();
   void follow_points();
   void show_way_back();
@@ -94,6 +98,7 @@ class Service {
   void close_seat_points();
   Time audit_in_turn();
   void audit_soon();
+  void audit_after_quiet(Duration gap);
   void update_descriptor();
   void check_reachable();
 
@@ -125,6 +130,7 @@ class Service {
   Timer audit_;
   Timer audit_turn_;
   Timer late_audit_{origin_.loop()};
+  Timer quiet_{origin_.loop()};
 };
 
 }  // namespace lh

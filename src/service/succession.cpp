@@ -17,11 +17,8 @@ constexpr Duration kLongestRound = 3500ms;
 // for a live host to replace a guard or all its points.
 constexpr int kMostSilentRounds = 4;
 constexpr Duration kCalmLookupGap = 20s;
-// Time to outbid a dead host's descriptors for each period.
-constexpr Duration kRememberSilence = 20s;
-// A contested host has checked the directories and given way within the first pause, which doubles.
-constexpr Duration kContestPause = 5s;
-constexpr int kMostContests = 5;
+// Time to outbid a host's descriptors for each period.
+constexpr Duration kRememberPassing = 20s;
 
 bool ranks_as_standby(const Rival& rival) { return rival.contents.mark.host < kPreferred; }
 
@@ -65,17 +62,18 @@ void Succession::wait_for_rival() {
   timer_.start((returning ? 2 : 1) * port_.patience(), [this, returning] {
     // It will be told to look once it is back.
     if (returning && !port_.online()) return;
-    give_up_on_rival();
+    pass_rival();
   });
 }
 
-void Succession::give_up_on_rival() {
+void Succession::pass_rival() {
   timer_.stop();
   if (rival_) {
-    silent_ = rival_->contents.mark;
-    silent_until_ = scheduler_.now() + kRememberSilence;
+    passed_ = rival_->contents.mark;
+    passed_until_ = scheduler_.now() + kRememberPassing;
   }
-  if (role_ != Role::kServing) turn_to(Role::kServing);
+  if (role_ != Role::kServing) return turn_to(Role::kServing);
+  displace(*rival_, most_say_gone());
 }
 
 void Succession::look() {
@@ -96,22 +94,26 @@ bool Succession::most_say_gone() const {
 bool Succession::is_silent() const { return knocks_.size() == 0 || most_say_gone(); }
 
 void Succession::note_published() {
-  if (predecessor_ && !contest_.running()) contest_predecessor(0);
+  // Only a live host could displace that descriptor.
+  passed_until_ = {};
+  for (auto& [start, contest] : contests_) contest.begin();
 }
 
-// A clash of revisions would tell it too, but this host's may have passed its own without one.
-void Succession::contest_predecessor(int round) {
-  const bool aimed = rival_ && rival_->contents.mark == predecessor_->contents.mark;
-  if (round == kMostContests || (aimed && most_say_gone())) return predecessor_.reset();
-  contest_.start(kContestPause * (1 << round), [this, round] { contest_predecessor(round + 1); });
-  if (knocks_.size() > 0) return;
-  if (!aimed) aim_at(predecessor_);
-  gone_.clear();
-  for (const ListedPoint& point : rival_->contents.points) knock(point, true);
+void Succession::displace(const Rival& rival, bool said_gone) {
+  const std::uint64_t start = rival.contents.mark.start;
+  contests_.erase(start);
+  Contest& contest =
+      contests_.try_emplace(start, scheduler_, port_, rival, said_gone).first->second;
+  contest.on_end = [this, start](bool alive) {
+    const Rival ended = contests_.extract(start).mapped().rival();
+    if (!alive || role_ != Role::kServing || ended.contents.mark.host <= mark().host) return;
+    aim_at(ended);
+    turn_to(Role::kYielding);
+  };
 }
 
 void Succession::end_look_if_sure() {
-  if (role_ == Role::kLooking && looked_up_ && is_silent()) give_up_on_rival();
+  if (role_ == Role::kLooking && looked_up_ && is_silent()) pass_rival();
 }
 
 void Succession::turn_to(Role role) {
@@ -121,18 +123,21 @@ void Succession::turn_to(Role role) {
 }
 
 void Succession::begin(Role role) {
-  const bool restarted = role_ == Role::kLooking && most_say_gone();
-  predecessor_ = role == Role::kServing && !restarted ? rival_ : std::nullopt;
-  contest_.stop();
+  if (role == Role::kServing && rival_) displace(*rival_, most_say_gone());
+  const auto met = std::exchange(met_, std::nullopt);
   role_ = role;
   silent_rounds_ = 0;
   heard_ = listed_ = role == Role::kYielding;
   if (role == Role::kYielding || role == Role::kStandingBy) {
+    // The host that it leaves the address to may know nothing of those that this one displaced.
+    if (rival_) contests_.erase(rival_->contents.mark.start);
+    note_published();
     return timer_.start(kShortestRound, [this] { round(); });
   }
   ranked_ = true;
   timer_.stop();
   aim_at(std::nullopt);
+  if (met) meet(*met);
 }
 
 void Succession::aim_at(std::optional<Rival> rival) {
@@ -145,13 +150,19 @@ void Succession::aim_at(std::optional<Rival> rival) {
 }
 
 void Succession::meet(const Rival& rival) {
-  if (role_ != Role::kServing || rival.contents.mark.start == start_) return;
+  const HostMark& theirs = rival.contents.mark;
+  if (theirs.start == start_) return;
+  if (role_ == Role::kLooking) met_ = rival;
+  if (role_ != Role::kServing) return;
+  const bool passed = theirs == passed_ && scheduler_.now() < passed_until_;
+  const auto held = contests_.find(theirs.start);
+  displace(rival, passed && held != contests_.end() && held->second.said_gone());
+  if (passed) return;
   aim_at(rival);
+  if (may_publish()) wait_for_rival();
   if (knocks_.size() > 0) return;
   gone_.clear();
-  for (const ListedPoint& point : rival.contents.points) knock(point, true);
-  const bool known_silent = rival.contents.mark == silent_ && scheduler_.now() < silent_until_;
-  if (rival.contents.mark.host > mark().host && !known_silent && may_publish()) wait_for_rival();
+  for (const ListedPoint& point : rival.contents.points) knock(point, false);
 }
 
 void Succession::round() {
@@ -161,7 +172,7 @@ void Succession::round() {
     heard_ = false;
     return;
   }
-  if (++silent_rounds_ > kMostSilentRounds) return give_up_on_rival();
+  if (++silent_rounds_ > kMostSilentRounds) return pass_rival();
   // A round after the lookup, whose first hint may not have been its last.
   if (role_ == Role::kYielding && !listed_) {
     role_ = Role::kStandingBy;
@@ -180,7 +191,7 @@ void Succession::round() {
 
 void Succession::found(std::optional<Rival> rival) {
   if (role_ == Role::kServing) {
-    if (rival && rival->contents.mark.start != start_) predecessor_ = std::move(rival);
+    if (rival && rival->contents.mark.start != start_) displace(*rival, false);
     return;
   }
   listed_ = rival && rival->contents.mark.start == start_;
@@ -201,7 +212,11 @@ void Succession::found(std::optional<Rival> rival) {
   if (!is_news) return;
   const bool takes_over = looking && !returning && precedence_ == Precedence::kTakeOver;
   if (role_ != Role::kYielding && !returning) rank_beside(*rival_, takes_over);
-  if (takes_over) return;
+  if (takes_over) {
+    // It knocks when the publisher meets that descriptor.
+    displace(*rival_, false);
+    return aim_at(std::nullopt);
+  }
   if (looking) {
     gone_.clear();
     wait_for_rival();
@@ -221,9 +236,9 @@ void Succession::knock(const ListedPoint& point, bool contest) {
 void Succession::hear(const NodeId& point, Knock::Answer answer) {
   if (answer == Knock::Answer::kGone) gone_.insert(point);
   if (role_ == Role::kServing) {
-    if (rival_->contents.mark.host <= mark().host) return;
-    if (answer == Knock::Answer::kAlive) return turn_to(Role::kYielding);
-    if (is_silent()) give_up_on_rival();
+    const bool alive = answer == Knock::Answer::kAlive;
+    if (alive && rival_->contents.mark.host > mark().host) return turn_to(Role::kYielding);
+    if (!may_publish() && (alive || is_silent())) pass_rival();
     return;
   }
   if (answer == Knock::Answer::kBusy) busy_.insert(point);
@@ -234,6 +249,7 @@ void Succession::hear(const NodeId& point, Knock::Answer answer) {
   const bool was_looking = role_ == Role::kLooking;
   if (was_looking) begin(Role::kStandingBy);
   busy_.clear();
+  gone_.clear();
   silent_rounds_ = 0;
   heard_ = true;
   if (was_looking) on_role(Role::kLooking);

@@ -1,49 +1,12 @@
 #pragma once
 
+#include <map>
 #include <set>
 
-#include "base/owned.h"
-#include "base/scheduler.h"
-#include "directory/descriptor.h"
 #include "service/config.h"
+#include "service/contest.h"
 
 namespace lh {
-
-// A host with this service's key, as a descriptor shows it.
-struct Rival {
-  DescriptorContents contents;
-  bool is_private = false;
-};
-
-// One question to a rival, through one of its introduction points. Destroying it ends it.
-class Knock {
- public:
-  enum class Answer : std::uint8_t {
-    // Sealed by the rival, for this knock alone.
-    kAlive,
-    // Both are the point's word only.
-    kBusy,
-    kGone,
-    kNone,
-  };
-  virtual ~Knock() = default;
-  Callback<Answer> on_answer;
-};
-
-// The network, as a Succession sees it.
-class RivalPort {
- public:
-  virtual ~RivalPort() = default;
-  // While the host itself is cut off, a rival's silence means nothing.
-  virtual bool online() const = 0;
-  // How long a lookup or a knock should take at most.
-  virtual Duration patience() const = 0;
-  // Does nothing while the last is under way. `found` gets each newer descriptor, or nothing if a
-  // quorum has none, and is not called if the directories cannot say. `ended` follows.
-  virtual void look_up(std::function<void(std::optional<Rival>)> found, Task ended) = 0;
-  // A knock that contests also has the rival check whose descriptor the directories hold.
-  virtual std::unique_ptr<Knock> knock(const ListedPoint& point, bool is_private, bool contest) = 0;
-};
 
 // Decides whether this host is the one that serves an address, among all that have its key.
 //
@@ -52,6 +15,10 @@ class RivalPort {
 // exactly one gives way. It takes over when the one that it watches has been silent for 15 s or so.
 // One that has been away looks again before it serves, since another may have taken over.
 // A host that starts ranks itself just below the last one to publish, or just above to take over.
+//
+// No host is displaced unawares. The publisher is shown each descriptor that it is about to outbid.
+// Its host is knocked at first, so that it keeps checking even if this one then dies, and is
+// contested afterwards.
 class Succession {
  public:
   enum class Role : std::uint8_t {
@@ -81,11 +48,11 @@ class Succession {
   // A standby that is promoted serves at once, unless it hears a rival and is not to take over.
   // Does not call `on_role`.
   void set_precedence(Precedence precedence);
-  // A directory held that host's descriptor.
+  // A directory held that host's descriptor, which the publisher will outbid once it may.
   void meet(const Rival& rival);
-  // Visitors can find this host's descriptor, so the host that it replaced can be sent to look.
+  // Visitors can find this host's descriptor, so the hosts that it displaced can be sent to look.
   void note_published();
-  // False while a host of higher rank has been met, and may yet prove to be alive.
+  // False while a host that has been met may yet answer.
   bool may_publish() const { return role_ == Role::kServing && !timer_.running(); }
 
   // The role has changed from this one.
@@ -100,8 +67,8 @@ class Succession {
   void end_look_if_sure();
   bool most_say_gone() const;
   bool is_silent() const;
-  void contest_predecessor(int round);
-  void give_up_on_rival();
+  void displace(const Rival& rival, bool said_gone);
+  void pass_rival();
   void round();
   void found(std::optional<Rival> rival);
   void knock(const ListedPoint& point, bool contest);
@@ -119,9 +86,11 @@ class Succession {
   bool looked_up_ = false;
   // It has served, so its rank is known to others.
   bool ranked_ = false;
-  // The last host that was knocked at in vain, whose descriptors are outbid at once until then.
-  HostMark silent_;
-  Time silent_until_{};
+  // The last host that was knocked at and passed, whose descriptors are outbid at once until then.
+  HostMark passed_;
+  Time passed_until_{};
+  // Met while this host was looking.
+  std::optional<Rival> met_;
 
   std::optional<Rival> rival_;
   // All are for `rival_`. Each ends within 15 s, so there are a few for each point at most.
@@ -135,9 +104,8 @@ class Succession {
   Time next_lookup_{};
   Timer timer_;
 
-  // The host that served before this one, and may not know that it has been replaced.
-  std::optional<Rival> predecessor_;
-  Timer contest_{scheduler_};
+  // With each host that may not know that it has been displaced, by its `start`.
+  std::map<std::uint64_t, Contest> contests_;
 };
 
 }  // namespace lh

@@ -139,6 +139,16 @@ def test_a_lone_host_that_restarts_does_not_stand_by(lab, network, client, vault
     assert "taking over" not in host.log.read_text()
 
 
+def test_publish_says_why_a_host_is_not_publishing(lab, network, client, vault, address):
+    host = host_with(lab, network, vault / "keys", b"1", "--drain", "10m")
+    stream = lab.enter_context(client.connect(host.address))
+    assert stream.recv(1) == b"1"
+    host.signal(signal.SIGTERM)
+    eventually(lambda: "stopping" in service(host).get("trouble", ""))
+    answer = host.ask("publish")
+    assert answer["error"] == "failed" and "stopping" in answer["message"]
+
+
 def test_a_standby_does_not_wait_for_a_draining_host(lab, network, client, vault, address):
     first = host_with(lab, network, vault / "keys", b"1", "--drain", "10m")
     stream = lab.enter_context(client.connect(first.address))

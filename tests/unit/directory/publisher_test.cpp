@@ -86,6 +86,37 @@ TEST(Publisher, OutbidsItsFormerSelfAndSaysSo) {
   EXPECT_EQ(scene.rivals, std::vector<Revision>{3});
 }
 
+TEST(Publisher, PassesNoRivalsRevisionUnseen) {
+  Scene scene;
+  scene.published();
+  scene.fate = [&](const World::Message& message) {
+    return World::Fate{.request_lost = message.from == scene.other_host};
+  };
+  for (int lost = 0; lost < 3; ++lost) {
+    scene.publish(scene.other_host);
+    scene.run(1s);
+  }
+  scene.fate = [](const World::Message&) { return World::Fate{}; };
+  scene.publish(scene.other_host);
+  scene.run(3s);
+  EXPECT_EQ(scene.rivals, std::vector<Revision>{1});
+  EXPECT_EQ(scene.publisher(scene.other_host)->status().revision, 2U);
+}
+
+TEST(Publisher, DoesNotPauseForItsOwnTwins) {
+  Scene scene;
+  scene.published();
+  scene.authorities_work = false;
+  scene.crash(scene.seats().front());
+  for (int round = 0; round < 10; ++round) {
+    scene.publish();
+    scene.run(5ms);
+    scene.publish();
+    scene.run(200ms);
+    EXPECT_EQ(scene.publisher()->revision(scene.period()), 3U + 2 * round);
+  }
+}
+
 TEST(Publisher, AnAuditAsksEverySeat) {
   Scene scene;
   scene.published();

@@ -8,14 +8,10 @@
 #include <thread>
 
 #include "schedule.h"
+#include "support/setting.h"
 
 namespace lh {
 namespace {
-
-std::uint64_t setting(const char* name, std::uint64_t usual) {
-  const char* text = std::getenv(name);  // NOLINT(concurrency-mt-unsafe): nothing sets one.
-  return text != nullptr ? std::stoull(text) : usual;
-}
 
 struct Totals {
   std::size_t schedules = 0;

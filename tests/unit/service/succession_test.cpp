@@ -92,18 +92,46 @@ TEST_F(Successions, OneWorkingPointIsEnoughAndCalmWatchingIsCheap) {
   EXPECT_EQ(role_after(host, 1h), Role::kStandingBy);
 }
 
-TEST_F(Successions, AHostThatTakesOverContestsUntilTheLastOneHasGone) {
+TEST_F(Successions, AHostThatTakesOverContestsUntilTheLastOneAnswers) {
   listed = rival({std::uint64_t{3} << 62, 1});
   Succession& host = start(Precedence::kTakeOver);
   EXPECT_EQ(role_after(host, 1min), Role::kServing);
   EXPECT_EQ(contests, 0);
+  answers.assign(3, Answer::kNone);
   host.note_published();
   EXPECT_EQ(role_after(host, 1s), Role::kServing);
   EXPECT_EQ(contests, 3);
-  answers.assign(3, Answer::kGone);
+  connected = false;
+  scheduler.advance(1h);
+  EXPECT_EQ(contests, 3);
+  connected = true;
+  answers.assign(3, Answer::kAlive);
   EXPECT_EQ(role_after(host, 1h), Role::kServing);
   host.note_published();
+  scheduler.advance(1h);
   EXPECT_EQ(contests, 6);
+}
+
+TEST_F(Successions, EveryHostThatWasDisplacedIsContestedEvenAfterGivingWay) {
+  Succession& host = lone_host();
+  for (const std::uint64_t start : {2, 3}) {
+    host.meet(rival({0, start}));
+    scheduler.advance(1s);
+  }
+  host.meet(rival(kHighest));
+  EXPECT_EQ(role_after(host, 2s), Role::kYielding);
+  EXPECT_EQ(contests, 6);
+}
+
+TEST_F(Successions, AHostThatIsMetWhileLookingIsNotOutbidUnasked) {
+  Succession& host = lone_host();
+  host.look_again();
+  host.meet(rival(kHighest));
+  listed = rival(host.mark());
+  host.look();
+  EXPECT_EQ(role_after(host, 300ms), Role::kServing);
+  EXPECT_FALSE(host.may_publish());
+  EXPECT_EQ(role_after(host, 500ms), Role::kYielding);
 }
 
 TEST_F(Successions, OfTwoThatStartTogetherTheOneToTakeOverRanksHigher) {
@@ -116,12 +144,27 @@ TEST_F(Successions, OfTwoThatStartTogetherTheOneToTakeOverRanksHigher) {
   }
 }
 
-TEST_F(Successions, ARestartedHostDoesNotContestItsLastRun) {
+TEST_F(Successions, ARestartedHostAsksOnceMoreWhetherItsLastRunHasGone) {
+  answers.assign(3, Answer::kGone);
+  Succession& host = start();
+  EXPECT_EQ(role_after(host, 1s), Role::kServing);
+  host.meet(*listed);
+  host.note_published();
+  scheduler.advance(10s);
+  EXPECT_EQ(contests, 0);
+  scheduler.advance(1h);
+  EXPECT_EQ(plain_knocks, 3);
+  EXPECT_EQ(contests, 3);
+}
+
+TEST_F(Successions, AHostThatWasOnlyChangingItsGuardGetsItsAddressBack) {
   answers.assign(3, Answer::kGone);
   Succession& host = start();
   EXPECT_EQ(role_after(host, 1s), Role::kServing);
   host.note_published();
-  EXPECT_EQ(contests, 0);
+  scheduler.advance(9s);
+  answers.assign(3, Answer::kAlive);
+  EXPECT_EQ(role_after(host, 7s), Role::kYielding);
 }
 
 TEST_F(Successions, BusyCountsOnlyFromMostPoints) {
@@ -156,7 +199,7 @@ TEST_F(Successions, AHostGivesWayOnlyToProofOfAHigherOne) {
   answers = {Answer::kBusy, Answer::kBusy, Answer::kNone};
   host.meet(rival(kHighest));
   EXPECT_EQ(role_after(host, 1min), Role::kServing);
-  EXPECT_EQ(contests, 6);
+  EXPECT_EQ(plain_knocks, 6);
   answers[2] = Answer::kAlive;
   host.meet(rival(kHighest));
   EXPECT_EQ(role_after(host, 1min), Role::kStandingBy);
@@ -221,9 +264,11 @@ TEST_F(Successions, AHostThatCouldNotAskServesAndGivesWayLater) {
   EXPECT_EQ(role_after(copy, 1s), Role::kYielding);
 }
 
-TEST_F(Successions, AHigherRankIsOutbidOnlyOnceItHasFailedToAnswer) {
+TEST_F(Successions, ALowerRankIsOutbidOnceItAnswersAndAHigherOnceItHasFailedTo) {
   Succession& host = lone_host();
   host.meet(rival(kLowest));
+  EXPECT_FALSE(host.may_publish());
+  scheduler.advance(500ms);
   EXPECT_TRUE(host.may_publish());
   answers.assign(3, Answer::kNone);
   host.meet(rival(kHighest));
@@ -240,12 +285,15 @@ TEST_F(Successions, AHigherRankIsOutbidOnlyOnceItHasFailedToAnswer) {
   EXPECT_TRUE(host.may_publish());
 }
 
-TEST_F(Successions, ARestartOutbidsTheHostThatItFoundGoneAtOnce) {
+TEST_F(Successions, ARestartOutbidsTheHostThatItFoundGoneAtOnceButNotTwice) {
   answers.assign(3, Answer::kGone);
   Succession& host = start();
   ASSERT_EQ(role_after(host, 800ms), Role::kServing);
   host.meet(*listed);
   EXPECT_TRUE(host.may_publish());
+  host.note_published();
+  host.meet(*listed);
+  EXPECT_FALSE(host.may_publish());
 }
 
 TEST_F(Successions, AHostThatWasAwayKeepsItsRankAndTakesNothingBack) {

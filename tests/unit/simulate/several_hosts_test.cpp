@@ -1,0 +1,260 @@
+// Hosts with the same keys, under random faults. LH_SCHEDULES sets how many schedules run, and
+// LH_FIRST_SEED where they start.
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include "client/client.h"
+#include "director.h"
+#include "running.h"
+#include "service/host.h"
+#include "support/setting.h"
+
+namespace lh::sim {
+namespace {
+
+// Each key is contested apart from the others, with its own ranks, points and seats.
+constexpr std::size_t kKeys = 6;
+constexpr int kFaults = 10;
+// The 30 s in which a standby takes over, after the 30 s in which a host is back from a cut.
+constexpr Duration kSettling = 60s;
+constexpr Duration kWatched = 20s;
+
+constexpr std::string_view kNetwork = R"(
+duration_s = 600
+warm_up_s = 30
+lead_in_s = 0
+[[machines]]
+name = "network"
+count = 4
+authorities = 1
+relays = 24
+[[machines]]
+name = "near"
+count = 2
+[[machines]]
+name = "far"
+count = 2
+delay_ms = 150
+)";
+
+class Schedule {
+ public:
+  explicit Schedule(std::uint64_t seed)
+      : cast_(Scenario::parse(kNetwork, "network"), seed), dice_(seed, 1U << 20) {
+    cast_.fabric.run_until(cast_.zero);
+    const Acting acting(cast_.members.front().node);
+    while (keys_.size() < kKeys) keys_.push_back(Secret::generate());
+    for (std::size_t i = 2 + dice_.below(3); i-- > 0;) {
+      hosts_.push_back(&cast_.add(*cast_.machines[1 + i % 2][i / 2], 1 + i % 2, Role::kHost));
+    }
+  }
+
+  void strike() {
+    for (Member* host : hosts_) {
+      start(*host, precedence());
+      pause();
+    }
+    for (int fault = 0; fault < kFaults; ++fault) {
+      strike(*hosts_[dice_.below(hosts_.size())]);
+      pause();
+    }
+    run_for(std::max(faults_end_ - cast_.fabric.now(), 0ns));
+    if (std::ranges::none_of(hosts_, [](const Member* host) { return !!host->process; })) {
+      start(*hosts_.front(), precedence());
+    }
+  }
+
+  // The second host dies as soon as a descriptor of its own can be found.
+  void displace_and_die(Precedence first, Precedence second) {
+    start(*hosts_[1], first);
+    run_for(30s);
+    start(*hosts_[0], second);
+    const auto is_found = [this](const std::string& name) {
+      const Acting acting(hosts_[0]->node);
+      return inside<Host>(*hosts_[0]).require(name).status()["revision"] > 0;
+    };
+    run_for(10ms);
+    while (std::ranges::none_of(inside<Host>(*hosts_[0]).names(), is_found)) run_for(10ms);
+    kill(*hosts_[0]);
+  }
+
+  // What is wrong, if anything.
+  std::string settle() {
+    run_for(kSettling);
+    std::vector<std::vector<Member*>> first(kKeys);
+    for (std::size_t key = 0; key < kKeys; ++key) first[key] = serving(key);
+    for (Duration watched{}; watched < kWatched; watched += 1s) {
+      run_for(1s);
+      for (std::size_t key = 0; key < kKeys; ++key) {
+        const auto now = serving(key);
+        if (now.size() != 1) return fmt::format("{} hosts serve key {}", now.size(), key);
+        if (now != first[key]) return fmt::format("key {} has not settled", key);
+      }
+    }
+    return check_descriptors();
+  }
+
+  std::string story;
+
+ private:
+  static std::string name_of(std::size_t key) { return fmt::format("s{}", key); }
+
+  void run_for(Duration span) { cast_.fabric.run_until(cast_.fabric.now() + span); }
+  // Faults meet each other, and the moment at which a standby takes over.
+  void pause() {
+    constexpr std::array<Duration, 4> kLongest{100ms, 3s, 18s, 30s};
+    run_for(dice_.between(0s, kLongest[dice_.below(kLongest.size())]));
+  }
+  Precedence precedence() { return static_cast<Precedence>(dice_.below(3)); }
+  void tell(const Member& member, std::string_view what) {
+    story += fmt::format("{:7.2f} {}: {}\n", in_seconds(member.node.machine.now() - cast_.zero),
+                         member.node.number, what);
+  }
+
+  std::vector<ServiceConfig> configs(Precedence precedence) const {
+    std::vector<ServiceConfig> all;
+    all.reserve(kKeys);
+    for (const Secret& key : keys_) {
+      all.push_back({.name = name_of(all.size()), .key = key, .precedence = precedence});
+    }
+    return all;
+  }
+
+  void start(Member& host, Precedence precedence) {
+    constexpr std::array kNames{"starts", "starts as a standby", "starts, to take over"};
+    tell(host, kNames[static_cast<std::size_t>(precedence)]);
+    host.node.on_log = [this, &host](log::Level level, std::string_view line) {
+      if (level == log::Level::kWarning) tell(host, fmt::format("  {}", line));
+    };
+    launch<Host>(host,
+                 {.network = cast_.network, .state = kState, .services = configs(precedence)});
+  }
+
+  void kill(Member& member) {
+    tell(member, "is killed");
+    const Acting acting(member.node);
+    member.node.on = false;
+    member.program.reset();
+    member.process.reset();
+  }
+
+  void for_a_while(const Member& member, std::string_view what, Task end) {
+    const Duration span = dice_.between(0s, dice_.below(2) == 0 ? 8s : 30s);
+    tell(member, fmt::format("{} for {:.2f} s", what, in_seconds(span)));
+    faults_end_ = std::max(faults_end_, cast_.fabric.now() + span + 1ms);
+    timers_.emplace_back(cast_.fabric).start(span, std::move(end));
+  }
+
+  void freeze(Member& member) {
+    member.process->freeze(true);
+    for_a_while(member, "is frozen", [&member] {
+      if (member.process) member.process->freeze(false);
+    });
+  }
+
+  void cut(Member& host) {
+    host.node.machine.cut();
+    for_a_while(host, "is cut off", [&host] { host.node.machine.mend(); });
+  }
+
+  void strike(Member& host) {
+    if (!host.process) return start(host, precedence());
+    switch (dice_.below(8)) {
+      case 0:
+        return kill(host);
+      case 1:
+        kill(host);
+        pause();
+        return start(host, precedence());
+      case 2:
+        return freeze(host);
+      case 3:
+        return cut(host);
+      case 4:
+        cut(host);
+        return kill(host);
+      case 5:
+        tell(host, "is reloaded");
+        return host.process->defer(
+            [&host, all = configs(precedence())] { inside<Host>(host).configure(all); });
+      case 6:
+        tell(host, "publishes twice");
+        return host.process->defer([&host] {
+          for (std::size_t i = 0; i < 2 * kKeys; ++i) {
+            inside<Host>(host).require(name_of(i / 2)).publish([](const auto& /*acknowledged*/) {});
+          }
+        });
+      default:
+        // It may be a guard, a point or a seat.
+        return freeze(cast_.members[1 + dice_.below(24)]);
+    }
+  }
+
+  std::vector<Member*> serving(std::size_t key) const {
+    std::vector<Member*> found;
+    std::ranges::copy_if(hosts_, std::back_inserter(found), [&](const Member* host) {
+      return host->process && inside<Host>(*host).require(name_of(key)).serving();
+    });
+    return found;
+  }
+
+  // Whether visitors are sent to the host that serves.
+  std::string check_descriptors() {
+    Member& member = cast_.add(*cast_.machines[0][0], 0, Role::kClient);
+    launch<Client>(member, {.origin = {.network = cast_.network, .state = kState}});
+    std::vector<std::unique_ptr<Fetch>> fetches;
+    std::vector<std::string> digests(kKeys);
+    member.process->defer([&] {
+      Client& client = inside<Client>(member);
+      for (std::size_t key = 0; key < kKeys; ++key) {
+        fetches.push_back(client.fetch(IdentityKey(keys_[key]).public_key()));
+        fetches.back()->on_failed = [](const Failure& /*failure*/) {};
+        fetches.back()->on_found = [&, key](const LookupResult& result) {
+          digests[key] = to_hex(result.found.digest.bytes);
+        };
+      }
+    });
+    run_for(5s);
+    const Acting acting(member.node);
+    fetches.clear();
+    for (std::size_t key = 0; key < kKeys; ++key) {
+      const Json status = inside<Host>(*serving(key).at(0)).require(name_of(key)).status();
+      if (!status["reachable"] || status["acknowledgements"].empty() ||
+          status["acknowledgements"][0]["digest"] != digests[key]) {
+        return fmt::format("key {} is not found at its host: {}", key, status.dump());
+      }
+    }
+    return "";
+  }
+
+  Cast cast_;
+  Director director_{cast_, false};
+  Dice dice_;
+  std::vector<Secret> keys_;
+  std::vector<Member*> hosts_;
+  std::list<Timer> timers_;
+  Time faults_end_{};
+};
+
+TEST(SeveralHosts, ExactlyOneServesSoonAfterFaultsEnd) {
+  const std::uint64_t first = setting("LH_FIRST_SEED", 0);
+  for (std::uint64_t seed = first; seed < first + setting("LH_SCHEDULES", 3); ++seed) {
+    Schedule schedule(seed);
+    schedule.strike();
+    const std::string wrong = schedule.settle();
+    EXPECT_EQ(wrong, "") << "Seed " << seed << ":\n" << schedule.story;
+  }
+}
+
+TEST(SeveralHosts, AHostIsFoundAgainIfTheOneThatDisplacedItDiesAtOnce) {
+  for (const auto& [first, second] : {std::pair(Precedence::kNewcomer, Precedence::kTakeOver),
+                                      std::pair(Precedence::kStandby, Precedence::kNewcomer)}) {
+    Schedule schedule(1);
+    schedule.displace_and_die(first, second);
+    const std::string wrong = schedule.settle();
+    EXPECT_EQ(wrong, "") << schedule.story;
+  }
+}
+
+}  // namespace
+}  // namespace lh::sim
