@@ -16,5 +16,4 @@ sum of two limits.
 
 A client did the same [later](colours-share-a-follower.md).
 
-**Test.** `OriginTest.NeitherGuardCanHoldBackAHostsRoster`. The limits on joins have no test of their own: `Capacity`
-no longer knows of colours.
+**Test.** `OriginTest.NeitherGuardCanHoldBackAHostsRoster`. `ColourLimits.DelayBehindOneGuardLowersOnlyThatColoursLimitOnJoins`.

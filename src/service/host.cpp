@@ -364,7 +364,7 @@ Json Host::status() const {
   status["services"] = std::move(services);
   const auto& [amber, blue] = upkeep_;
   status["joining"] = amber.admission.running() + blue.admission.running();
-  status["most_joining"] = amber.admission.limit() + blue.admission.limit();
+  status["most_joining"] = most_joining(Colour::kAmber) + most_joining(Colour::kBlue);
   status["network"] = origin_.status();
   return status;
 }
