@@ -46,7 +46,7 @@ Relay::Relay(Loop& loop, const Options& options)
                  .contact = options.contact,
                  .seat_requests = [this] { return directory_.requests(); }}),
       seen_(roster_.current()),
-      subscription_(roster_.subscribe([this] { probe_newly_down(); })) {
+      subscription_(roster_.subscribe([this] { probe_down_or_restarted(); })) {
   directory_.on_requests = [this] { check_in_.hurry(); };
   roster_.on_stepped_back = [this] { reincarnate(); };
   keys_.on_replaced = [this] { check_in_.set_handshake_key(keys_.current()); };
@@ -71,11 +71,14 @@ void Relay::reincarnate() {
   check_in_.set_incarnation(incarnation_, directory_.predecessor());
 }
 
-// A probe that fails closes the link, and with it the circuits that wait on a frozen relay.
-void Relay::probe_newly_down() {
+// A probe that fails closes the link, and with it the circuits that wait on a frozen relay. A
+// machine that was reset told nobody, and may have come back too soon to be marked down.
+void Relay::probe_down_or_restarted() {
   const RosterPtr before = std::exchange(seen_, roster_.current());
   for (const RelayInfo& relay : seen_->relays()) {
-    if (!relay.up() && before->up(relay.id) && links_.round_trip(relay.id)) {
+    if (!links_.round_trip(relay.id)) continue;
+    const RelayInfo* was = before->find(relay.id);
+    if (was != nullptr && ((was->up() && !relay.up()) || was->incarnation != relay.incarnation)) {
       links_.probe(peer_of(relay), [](bool /*alive*/) {});
     }
   }

@@ -47,7 +47,7 @@ class Relay {
  private:
   std::optional<Listing> listing_of(const NodeId& id) const;
   void reincarnate();
-  void probe_newly_down();
+  void probe_down_or_restarted();
 
   const NodeKey key_;
   const NodeId id_;

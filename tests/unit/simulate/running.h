@@ -20,6 +20,13 @@ void launch(Member& member, const typename Inside::Options& options) {
   });
 }
 
+inline void kill(Member& member) {
+  const Acting acting(member.node);
+  member.node.on = false;
+  member.program.reset();
+  member.process.reset();
+}
+
 template <class Inside>
 Inside& inside(const Member& member) {
   return dynamic_cast<Running<Inside>&>(*member.program).inside;

@@ -132,10 +132,7 @@ class Schedule {
 
   void kill(Member& member) {
     tell(member, "is killed");
-    const Acting acting(member.node);
-    member.node.on = false;
-    member.program.reset();
-    member.process.reset();
+    sim::kill(member);
   }
 
   void for_a_while(const Member& member, std::string_view what, Task end) {

@@ -89,6 +89,12 @@ void Stack::forget(const Connection& connection) {
   slots_[free_slots_.back()].connection.reset();
 }
 
+void Stack::lose_power() {
+  for (const Slot& slot : slots_) {
+    if (slot.connection) forget(*slot.connection);
+  }
+}
+
 void Stack::tidy() {
   tidy_.start(kTidyEvery, [this] { tidy(); });
   for (const Slot& slot : slots_) {

@@ -27,6 +27,8 @@ class Stack {
   bool listening(std::uint64_t port) const { return acceptors_.contains(port); }
   Connection& dial(const Node& from, const Node& to, std::uint64_t port);
   void receive(Packet& packet);
+  // Forgets every connection, and tells no peer. No process may be left on the machine.
+  void lose_power();
 
   // For connections.
   Scheduler& clock() const;

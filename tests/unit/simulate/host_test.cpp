@@ -1,0 +1,121 @@
+#include "service/host.h"
+
+#include <gtest/gtest.h>
+
+#include "client/client.h"
+#include "director.h"
+#include "programs.h"
+#include "running.h"
+#include "support/setting.h"
+
+namespace lh::sim {
+namespace {
+
+constexpr std::string_view kNetwork = R"(
+duration_s = 600
+warm_up_s = 30
+lead_in_s = 0
+[[machines]]
+name = "network"
+count = 25
+authorities = 1
+relays = 24
+[[machines]]
+name = "host"
+delay_ms = 400
+[[machines]]
+name = "client"
+)";
+
+// A host with one service of each colour, named after it. Each node has its own machine.
+struct OneHost : testing::Test {
+  OneHost() {
+    const Acting acting(host.node);
+    Host::Options options{.network = cast.network, .state = kState};
+    while (services.size() < 2) {
+      const Secret seed = Secret::generate();
+      const ServiceKey key = IdentityKey(seed).public_key();
+      if (!services.emplace(colour_of(key), key).second) continue;
+      options.services.push_back({.name = std::string(name_of(colour_of(key))), .key = seed});
+    }
+    launch<Host>(host, options);
+    launch<Client>(client, {.origin = {.network = cast.network, .state = kState}});
+    run_for(40s);
+  }
+  ~OneHost() override {
+    const Acting acting(client.node);
+    visits.clear();
+  }
+
+  // Once the network is open, or the director would give it a program.
+  Member& add(std::size_t group, Role role) {
+    cast.fabric.run_until(cast.zero);
+    return cast.add(*cast.machines[group][0], group, role);
+  }
+  void run_for(Duration span) { cast.fabric.run_until(cast.fabric.now() + span); }
+  void visit(Colour colour) {
+    client.process->defer([this, colour] {
+      visits.push_back(inside<Client>(client).check(services.at(colour), std::nullopt));
+      visits.back()->on_done = [this](const Check::Report& report) { served += !report.failure; };
+    });
+  }
+  std::vector<Member*> points(Colour colour) {
+    const Acting acting(host.node);
+    const std::set<std::string> ids =
+        inside<Host>(host).require(std::string(name_of(colour))).status()["introduction_points"];
+    std::vector<Member*> found;
+    for (Member& member : cast.members) {
+      if (ids.contains(to_hex(member.history.id.bytes))) found.push_back(&member);
+    }
+    return found;
+  }
+
+  Cast cast{Scenario::parse(kNetwork, "network"), setting("LH_FIRST_SEED", 1)};
+  Director director{cast, false};
+  Member& host = add(1, Role::kHost);
+  Member& client = add(2, Role::kClient);
+  std::map<Colour, ServiceKey> services;
+  std::vector<std::unique_ptr<Check>> visits;
+  int served = 0;
+};
+
+TEST_F(OneHost, ItMendsPointsWhoseMachinesWereResetTooBrieflyToBeMarkedDown) {
+  const std::vector<Member*> relays = points(Colour::kAmber);
+  ASSERT_EQ(relays.size(), 3U);
+  for (Member* relay : relays) {
+    relay->node.machine.cut();
+    kill(*relay);
+    relay->node.machine.stack().lose_power();
+  }
+  run_for(1s);
+  for (Member* relay : relays) {
+    relay->node.machine.mend();
+    relay->node.on = true;
+    relay->process = std::make_unique<Process>(relay->node);
+    relay->process->defer([this, relay] { relay->program = start_relay(cast, *relay); });
+  }
+  run_for(45s);
+  visit(Colour::kAmber);
+  run_for(5s);
+  EXPECT_EQ(served, 1);
+}
+
+struct ColourLimits : OneHost, testing::WithParamInterface<Colour> {};
+
+TEST_P(ColourLimits, WhatOneGuardShowsMovesOnlyThatColoursLimitOnJoins) {
+  const Colour crowded = GetParam();
+  const Colour other = crowded == Colour::kAmber ? Colour::kBlue : Colour::kAmber;
+  const Host& running = inside<Host>(host);
+  const std::size_t first = running.most_joining(crowded);
+  for (int visitor = 0; visitor < 3000 && running.most_joining(crowded) == first; ++visitor) {
+    visit(crowded);
+    run_for(3ms);
+  }
+  EXPECT_NE(running.most_joining(crowded), first);
+  EXPECT_EQ(running.most_joining(other), first);
+}
+
+INSTANTIATE_TEST_SUITE_P(Each, ColourLimits, testing::Values(Colour::kAmber, Colour::kBlue));
+
+}  // namespace
+}  // namespace lh::sim
