@@ -73,7 +73,7 @@ void Succession::pass_rival() {
     passed_until_ = scheduler_.now() + kRememberPassing;
   }
   if (role_ != Role::kServing) return turn_to(Role::kServing);
-  displace(*rival_, most_say_gone());
+  displace(*rival_, all_say_gone());
 }
 
 void Succession::look() {
@@ -86,12 +86,10 @@ void Succession::look() {
                 });
 }
 
-// After a restart the old points say at once that their host has gone. One of them may be dead.
-bool Succession::most_say_gone() const {
-  return rival_ && 2 * gone_.size() > rival_->contents.points.size();
+// A quiet host may for minutes keep only one of its listed points, so a majority shows nothing.
+bool Succession::all_say_gone() const {
+  return rival_ && gone_.size() >= rival_->contents.points.size();
 }
-
-bool Succession::is_silent() const { return knocks_.size() == 0 || most_say_gone(); }
 
 void Succession::note_published() {
   // Only a live host could displace that descriptor.
@@ -113,7 +111,7 @@ void Succession::displace(const Rival& rival, bool said_gone) {
 }
 
 void Succession::end_look_if_sure() {
-  if (role_ == Role::kLooking && looked_up_ && is_silent()) pass_rival();
+  if (role_ == Role::kLooking && looked_up_ && knocks_.size() == 0) pass_rival();
 }
 
 void Succession::turn_to(Role role) {
@@ -123,7 +121,7 @@ void Succession::turn_to(Role role) {
 }
 
 void Succession::begin(Role role) {
-  if (role == Role::kServing && rival_) displace(*rival_, most_say_gone());
+  if (role == Role::kServing && rival_) displace(*rival_, all_say_gone());
   const auto met = std::exchange(met_, std::nullopt);
   role_ = role;
   silent_rounds_ = 0;
@@ -238,7 +236,7 @@ void Succession::hear(const NodeId& point, Knock::Answer answer) {
   if (role_ == Role::kServing) {
     const bool alive = answer == Knock::Answer::kAlive;
     if (alive && rival_->contents.mark.host > mark().host) return turn_to(Role::kYielding);
-    if (!may_publish() && (alive || is_silent())) pass_rival();
+    if (!may_publish() && (alive || knocks_.size() == 0)) pass_rival();
     return;
   }
   if (answer == Knock::Answer::kBusy) busy_.insert(point);

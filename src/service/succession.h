@@ -65,8 +65,7 @@ class Succession {
   void rank_beside(const Rival& rival, bool above);
   void wait_for_rival();
   void end_look_if_sure();
-  bool most_say_gone() const;
-  bool is_silent() const;
+  bool all_say_gone() const;
   void displace(const Rival& rival, bool said_gone);
   void pass_rival();
   void round();

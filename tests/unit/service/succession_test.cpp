@@ -15,8 +15,8 @@ using Answer = Knock::Answer;
 // One host's surroundings: a directory with one descriptor, and the three points that it lists.
 struct Successions : testing::Test, RivalPort {
   struct DelayedKnock final : Knock {
-    DelayedKnock(Scheduler& scheduler, Answer answer) : timer(scheduler) {
-      timer.start(answer == Answer::kNone ? 10s : 500ms, [this, answer] { on_answer(answer); });
+    DelayedKnock(Scheduler& scheduler, Answer answer, Duration delay) : timer(scheduler) {
+      timer.start(delay, [this, answer] { on_answer(answer); });
     }
     Timer timer;
   };
@@ -33,7 +33,9 @@ struct Successions : testing::Test, RivalPort {
   std::unique_ptr<Knock> knock(const ListedPoint& point, bool /*is_private*/,
                                bool contest) override {
     ++(contest ? contests : plain_knocks);
-    return std::make_unique<DelayedKnock>(scheduler, answers.at(point.relay.bytes[0]));
+    const Answer answer = answers.at(point.relay.bytes[0]);
+    const Duration delay = answer == Answer::kAlive ? life_takes : 500ms;
+    return std::make_unique<DelayedKnock>(scheduler, answer, answer == Answer::kNone ? 10s : delay);
   }
 
   static Rival rival(HostMark mark) {
@@ -64,6 +66,7 @@ struct Successions : testing::Test, RivalPort {
   bool connected = true;
   std::optional<Rival> listed = rival(kHighest);
   std::vector<Answer> answers{3, Answer::kAlive};
+  Duration life_takes = 500ms;
   bool directories_answer = true;
   std::list<Succession> hosts;
   int contests = 0;
@@ -236,13 +239,29 @@ TEST_F(Successions, ACopyOfALiveHostNeverServesAndRanksBelowIt) {
   }
 }
 
-TEST_F(Successions, ARestartWaitsOnlyForMostOfItsOldPoints) {
-  answers = {Answer::kGone, Answer::kNone, Answer::kGone};
+TEST_F(Successions, ARestartWaitsForEachOfItsOldPointsButNotLong) {
+  answers.assign(3, Answer::kGone);
   EXPECT_EQ(role_after(start(), 800ms), Role::kServing);
+  answers[1] = Answer::kNone;
+  EXPECT_EQ(role_after(start(), 3300ms), Role::kServing);
   answers.assign(3, Answer::kNone);
   EXPECT_EQ(role_after(start(), 3300ms), Role::kServing);
   answers = {Answer::kGone, Answer::kNone, Answer::kAlive};
   EXPECT_EQ(role_after(start(), 800ms), Role::kStandingBy);
+}
+
+TEST_F(Successions, AHostWithOnePointLeftIsNotTakenForDead) {
+  answers = {Answer::kGone, Answer::kGone, Answer::kAlive};
+  life_takes = 2s;
+  Succession& copy = start();
+  copy.on_role = [&](Role /*before*/) { EXPECT_EQ(copy.role(), Role::kStandingBy); };
+  EXPECT_EQ(role_after(copy, 3s), Role::kStandingBy);
+
+  Succession& lower = lone_host();
+  lower.meet(rival(kHighest));
+  scheduler.advance(1900ms);
+  EXPECT_FALSE(lower.may_publish());
+  EXPECT_EQ(role_after(lower, 200ms), Role::kYielding);
 }
 
 TEST_F(Successions, EachHostThatTakesOverOutranksTheLast) {
@@ -278,7 +297,7 @@ TEST_F(Successions, ALowerRankIsOutbidOnceItAnswersAndAHigherOnceItHasFailedTo) 
   EXPECT_TRUE(host.may_publish());
 
   scheduler.advance(1min);
-  answers = {Answer::kGone, Answer::kNone, Answer::kGone};
+  answers.assign(3, Answer::kGone);
   host.meet(rival(kHighest));
   EXPECT_FALSE(host.may_publish());
   scheduler.advance(500ms);
