@@ -128,7 +128,8 @@ def busy_not_silent(timeline: Timeline) -> Finding:
     turned_away = 0
     for flood in timeline["flood"]:
         got = flood["answer"]
-        outcomes = {key: got.get(key, 0) for key in ("served", "busy", "gone", "refused", "lost")}
+        ends = "served", "busy", "gone", "unheard", "refused", "lost"
+        outcomes = {key: got.get(key, 0) for key in ends}
         # The tool sends an introduction again when it ends in any other way.
         calm = timeline.is_calm(*span(flood))
         repeated = sum(got.get("repeated", {}).values())

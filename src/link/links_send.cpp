@@ -74,14 +74,12 @@ void Links::flush() {
     write_round(SIZE_MAX, kBatchCells, Link::Order::kQuietFirst);
   } else {
     const std::size_t most = allowance_->left(turn_began_);
-    // Quiet channels on every link go first, but leave a share for bulk.
+    // Quiet channels on every link go first, but leave a share for bulk. Links take turns, or one
+    // that is never empty would keep the others from even answering a ping.
     const std::size_t quiet_share = most - most / 8;
     std::size_t sent = 0;
     for (std::size_t before = SIZE_MAX; std::exchange(before, sent) != sent;) {
-      for (std::size_t i = 0; i < line_.size() && sent < quiet_share; ++i) {
-        sent += line_[i]->write(std::min(kLimitedCellsPerTurn, quiet_share - sent),
-                                Link::Order::kQuietOnly);
-      }
+      sent += write_round(quiet_share - sent, kLimitedCellsPerTurn, Link::Order::kQuietOnly);
     }
     while (sent < most && !line_.empty()) {
       const std::size_t fair = (most - sent) / line_.size();

@@ -28,7 +28,7 @@ class Flood:
         assert_no_crash(errors, "flood")
         ledger = json.loads(output)
         assert self.process.returncode == (0 if ledger["balanced"] else 1)
-        outcomes = ["served", "busy", "gone", "refused", "lost", "silent"]
+        outcomes = ["served", "busy", "gone", "unheard", "refused", "lost", "overloaded", "silent"]
         assert ledger["sent"] == sum(ledger[outcome] for outcome in outcomes)
         return ledger
 
@@ -83,8 +83,8 @@ def test_a_full_service_is_busy_until_it_freezes(lab, network):
     during = flood("--duration=6s")
     assert_fails(client, address, 80, "timeout")
     ledger = during.ledger()
-    assert not ledger["balanced"] and ledger["gone"] == ledger["sent"] > 0
-    assert ledger["repeated"]["gone"] >= ledger["sent"]
+    assert not ledger["balanced"] and ledger["unheard"] == ledger["sent"] > 0
+    assert ledger["repeated"]["unheard"] >= ledger["sent"] and ledger["repeated"]["gone"] == 0
     host.kill()
 
 

@@ -68,22 +68,30 @@ def test_a_flooded_host_on_a_thin_line_answers_each_introduction_once(tmp_path, 
     ledger = report["floods"]["flood"]
     assert report["promises"]["replies"]["broken"] == 0, report["promises"]
     assert ledger["balanced"] and ledger["served"] > 100, ledger
-    assert ledger["gone"] + ledger["repeated"]["gone"] == 0, ledger
+    assert ledger["repeated"]["gone"] + ledger["repeated"]["unheard"] == 0, ledger
     assert set(report["groups"]["all"]["outcomes"]) <= {"busy"}
 
 
-@known_issue
 def test_a_flood_that_fills_the_relays_leaves_nobody_unanswered_or_starved(tmp_path):
     flood = '{ kind = "flood", from = "clients", rate = 200, count = 8 }'
     scenario = one_host("services = 1", 12, f"traffic = [{visits(10)}, {flood}]")
     report = simulate(tmp_path, scenario.replace("relays = 24", "relays = 24, relay_mbit = 4"))
     ledger, honest = report["floods"]["flood"], report["groups"]["all"]
     assert ledger["served"] and not ledger["surplus"], ledger
+    assert ledger["silent"] == 0 and honest["served"] == honest["started"], (ledger, honest)
+
+
+@known_issue
+def test_a_flood_from_many_clients_starves_nobody(tmp_path):
+    flood = '{ kind = "flood", from = "clients", rate = 200, count = 100 }'
+    scenario = one_host("services = 1", 12, f"traffic = [{visits(10)}, {flood}]")
+    report = simulate(tmp_path, scenario.replace("relays = 24", "relays = 24, relay_mbit = 2"))
+    ledger, honest = report["floods"]["flood"], report["groups"]["all"]
+    assert honest["served"] > honest["started"] / 2 and not ledger["surplus"], (ledger, honest)
     with promised():
         assert ledger["silent"] == 0 and honest["served"] == honest["started"], (ledger, honest)
 
 
-@known_issue
 def test_a_flood_that_fills_the_relays_fails_no_owed_fetch(tmp_path):
     flood = '{ kind = "flood", from = "clients", rate = 200, count = 8 }'
     fetches = '{ kind = "fetches", rate = 5, count = 4 }'
@@ -91,8 +99,7 @@ def test_a_flood_that_fills_the_relays_fails_no_owed_fetch(tmp_path):
     report = simulate(tmp_path, scenario.replace("relays = 24", "relays = 24, relay_mbit = 1"))
     owed = report["promises"]["fetchable"]
     assert owed["checked"] > 30, owed
-    with promised():
-        assert owed["broken"] == 0, owed
+    assert owed["broken"] == 0, owed
 
 
 @known_issue

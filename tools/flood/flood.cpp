@@ -5,6 +5,7 @@
 #include "base/backoff.h"
 #include "base/error.h"
 #include "base/log.h"
+#include "crypto/address.h"
 
 namespace lh::flood {
 namespace {
@@ -127,6 +128,7 @@ void Flood::fire() {
 void Flood::introduce(Shot& shot) {
   auto origin = origins_.begin();
   std::advance(origin, origin->random().below(origins_.size()));
+  shot.origin = &*origin;
   shot.introducer = std::make_unique<Introducer>(*origin, solvers_,
                                                  Introducer::Request{.service = options_.service,
                                                                      .point = shot.target->point,
@@ -157,6 +159,7 @@ void Flood::fail(Shot& shot, Attempt::Setback setback) {
   if (setback == Setback::kRendezvous) return repeat_or_finish(shot, Outcome::kRendezvousLost);
   if (++shot.target->failures >= kFailuresBeforeRest)
     shot.target->resting_until = loop_.now() + kRest;
+  if (setback == Setback::kUnheard) return repeat_or_finish(shot, Outcome::kUnheard);
   if (setback != Setback::kUnreachable) return repeat_or_finish(shot, Outcome::kGone);
   repeat_or_finish(shot, shot.reached_point ? Outcome::kPointLost : Outcome::kPointUnreached);
 }
@@ -173,7 +176,7 @@ void Flood::repeat_or_finish(Shot& shot, Outcome outcome) {
   shot.limit.start(doubled(kRepeatPause, shot.repeats++, kRest), [this, &shot] {
     shot.target = next_target();
     introduce(shot);
-    shot.limit.start(kGiveUpAfter, [this, &shot] { finish(shot, Outcome::kSilent); });
+    watch(shot);
   });
 }
 
@@ -182,8 +185,17 @@ void Flood::leave(Shot& shot) {
   shot.sent = loop_.now();
   shot.repeats = 0;
   shot.reached_point.reset();
-  shot.limit.start(kGiveUpAfter, [this, &shot] { finish(shot, Outcome::kSilent); });
+  watch(shot);
   ledger_.open(shot.effort);
+}
+
+void Flood::watch(Shot& shot) {
+  shot.limit.start(Visit::kOverloadedAfter, [this, &shot] {
+    if (!shot.reached_point && shot.origin->overloaded(other(colour_of(options_.service))))
+      return finish(shot, Outcome::kOverloaded);
+    shot.limit.start(kGiveUpAfter - Visit::kOverloadedAfter,
+                     [this, &shot] { finish(shot, Outcome::kSilent); });
+  });
 }
 
 void Flood::stop_preparing(Shot& shot) {

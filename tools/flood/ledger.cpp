@@ -45,6 +45,8 @@ Json Ledger::summary() const {
           {"served", count(Outcome::kServed)},
           {"busy", count(Outcome::kBusy)},
           {"gone", count(Outcome::kGone)},
+          {"unheard", count(Outcome::kUnheard)},
+          {"overloaded", count(Outcome::kOverloaded)},
           {"refused", count(Outcome::kRefused)},
           {"lost", count(Outcome::kPointUnreached) + count(Outcome::kPointLost) +
                        count(Outcome::kRendezvousLost)},
@@ -53,6 +55,7 @@ Json Ledger::summary() const {
           {"longest_from_point_s", in_seconds(longest_from_point_)},
           {"repeated",
            {{"gone", repeats(Outcome::kGone)},
+            {"unheard", repeats(Outcome::kUnheard)},
             {"refused", repeats(Outcome::kRefused)},
             {"point_unreached", repeats(Outcome::kPointUnreached)},
             {"point_lost", repeats(Outcome::kPointLost)},

@@ -16,6 +16,8 @@ enum class Outcome : std::uint8_t {
   kBusy,
   // The point said that it has no such service.
   kGone,
+  // The point has the service's registration, and hears nothing from it.
+  kUnheard,
   // The service sent a sealed refusal.
   kRefused,
   // The circuit to the point could not be built, or closed before the point had replied.
@@ -24,6 +26,8 @@ enum class Outcome : std::uint8_t {
   kPointLost,
   // The circuit to the rendezvous could not be built, or closed.
   kRendezvousLost,
+  // It had reached no point when a visit would have failed so, and its guard was refusing it.
+  kOverloaded,
   kSilent,
   kMaxValue = kSilent,
 };

@@ -319,6 +319,21 @@ TEST_F(LinksTest, AQuietChannelWaitsOnceBehindACrowdAndNotOnceForEachCell) {
   EXPECT_LT(crowd.replies, 600U);
 }
 
+TEST_F(LinksTest, UnderALimitACrowdOnOneLinkLeavesOtherLinksTheirTurns) {
+  Echo echo(loop_, {.bandwidth = 20'000});
+  Links other(loop_, {});
+  Caller chat(other, echo.peer);
+  chat.send(noise_of(10));
+  ASSERT_TRUE(run_until(loop_, [&] { return chat.received.size() == 1; }));
+  const Crowd crowd(client_, echo.peer, 100);
+  ASSERT_TRUE(run_until(loop_, [&] { return crowd.replies > 10; }));
+
+  const std::size_t before = crowd.replies;
+  chat.send(noise_of(10));
+  run_until(loop_, [&] { return chat.received.size() == 2 || crowd.replies > before + 50; });
+  EXPECT_EQ(chat.received.size(), 2);
+}
+
 TEST_F(LinksTest, BulkKeepsItsShareOfALimitThatQuietChannelsWouldFill) {
   Echo echo(loop_, {.bandwidth = 4'000'000});
   const Crowd crowd(client_, echo.peer, 200);
