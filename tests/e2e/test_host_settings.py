@@ -109,7 +109,8 @@ def test_no_key_is_made_beside_one_whose_name_has_capitals(lab, network):
     (keys := host.state / "keys").mkdir(0o700)
     sign(vault, network, keys, "40d")
     (keys / "default.signing").rename(keys / "Default.signing")
-    said = run("service", "add", "Default", "--port=80=127.0.0.1:9", "--state", host.state, status=1).stderr
+    flags = ["--port=80=127.0.0.1:9", "--state", host.state]
+    said = run("service", "add", "Default", *flags, status=1).stderr
     assert "Default.signing to default.signing" in said
     assert not (keys / "default.key").exists()
 
