@@ -7,7 +7,7 @@ and drew new guards.
 
 **Cause.** Another network's `guards` was taken for none, and overwritten.
 
-**Fix.** A second network's pins go in `guards-` and the start of its fingerprint. A file from 0.1.0 names no
+**Fix.** The pins of a network that is [not in use](backup-has-other-guards.md) go in `guards-` and the start of its fingerprint. A file from 0.1.0 names no
 network, so if the roster beside it is another network's the start is refused. An emptied `guards` now gets a
 message that says what to do.
 

@@ -49,8 +49,12 @@ void GuardFeeds::review() {
   blue_.review();
 }
 
+void GuardFeeds::hurry(Colour colour) {
+  if (!has_heard()) follower_of(has_guards() ? colour : Colour::kAmber).refresh();
+}
+
 void GuardFeeds::end_pause(Colour colour) {
-  Follower& follower = colour == Colour::kAmber ? amber_ : blue_;
+  Follower& follower = follower_of(colour);
   if (!follower.served()) follower.refresh();
 }
 
@@ -78,9 +82,14 @@ std::vector<Peer> GuardFeeds::all_stored() const {
   return peers;
 }
 
+// Release 0.1.0 stored no addresses. With no roster either, no wait could bring such a guard back.
 bool GuardFeeds::has_guards() const {
-  return !all_stored().empty() ||
-         std::ranges::any_of(pins_.guards, [](const auto& list) { return !list.pins.empty(); });
+  const auto can_be_found = [this](const PinnedRelays::Pin& pin) {
+    return !pin.addresses.empty() || roster_->height() > 0;
+  };
+  return !all_stored().empty() || std::ranges::any_of(pins_.guards, [&](const PinnedRelays& list) {
+    return std::ranges::any_of(list.pins, can_be_found);
+  });
 }
 
 }  // namespace lh

@@ -26,6 +26,10 @@ class GuardFeeds {
 
   // Whether any source has answered since the start.
   bool has_heard() const { return amber_.answered() || blue_.answered(); }
+  // The same, for one colour's guards alone. The first roster of all counts as amber's.
+  bool has_heard(Colour colour) const {
+    return (colour == Colour::kAmber ? amber_ : blue_).answered();
+  }
   Callback<> on_answer;
   std::optional<std::string> trouble() const { return amber_.trouble(); }
   LookupRoster& for_lookups(Colour colour) {
@@ -35,10 +39,13 @@ class GuardFeeds {
   // For both, see Follower.
   void refresh();
   void review();
+  // A visit behind that colour is waiting for the first answer.
+  void hurry(Colour colour);
   // That colour's guard has answered a circuit, so if it was failing it is worth asking again now.
   void end_pause(Colour colour);
 
  private:
+  Follower& follower_of(Colour colour) { return colour == Colour::kAmber ? amber_ : blue_; }
   std::vector<Peer> in_use(Colour colour) const;
   std::vector<Peer> stored(Colour colour) const;
   std::vector<Peer> all_stored() const;

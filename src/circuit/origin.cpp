@@ -62,7 +62,7 @@ Origin::Origin(Loop& loop, Options options)
               .fallbacks = options_.network.fallbacks,
               .chain = options_.chain}) {
   const Digest& network = roster_.chain().network();
-  if (!options_.state.empty()) pins_file_.emplace(loop, pins_path(options_.state, roster_));
+  if (!options_.state.empty()) pins_file_.emplace(loop, claim_pins_file(options_.state, roster_));
   const auto saved = pins_file_ ? restore_pins(pins_file_->path(), network) : std::nullopt;
   pins_ = saved.value_or(Pins{.network = network});
   has_pins_ = saved.has_value();
@@ -82,7 +82,8 @@ Origin::Origin(Loop& loop, Options options)
     VanguardWatch& watch = vanguards_.emplace_back(context, of_colour(trunks_, colour), colour,
                                                    guards_, roster_, pins_);
     context.on_vanguard_suspected = std::bind_front(&VanguardWatch::check, &watch);
-    context.has_listed_keys = [this] { return feeds_.has_heard(); };
+    // The other colour's guard could pass an old roster off as the newest.
+    context.has_listed_keys = [this, colour] { return feeds_.has_heard(colour); };
     context.on_guard_rejected = std::bind_front(&VanguardWatch::ask_all, &watch);
     watch.on_changed = review_soon;
     if (host) watch.start_heartbeat();
@@ -282,12 +283,10 @@ void Origin::check_quiet_guards(Colour colour, Duration quiet) {
   }
 }
 
-void Origin::hurry() {
-  if (!feeds_.has_heard()) feeds_.refresh();
-  for (const Colour colour : kColours) {
-    if (guards_.none_answers(colour)) guards_.hurry(colour);
-    if (StemPool& pool = of_colour(stems_, colour); !pool.works()) pool.hurry();
-  }
+void Origin::hurry(Colour colour) {
+  feeds_.hurry(colour);
+  if (guards_.none_answers(colour)) guards_.hurry(colour);
+  if (StemPool& pool = of_colour(stems_, colour); !pool.works()) pool.hurry();
 }
 
 void Origin::check_ready() {

@@ -56,8 +56,8 @@ class Origin {
     if (options_.kind == Kind::kClient) feeds_.for_lookups(colour).refresh();
   }
 
-  // A visit is waiting for it to be ready, so it ends any long pause between tries.
-  void hurry();
+  // A visit is waiting for that colour to be ready, so it ends any long pause between tries.
+  void hurry(Colour colour);
   // Whether it has a roster and a stem of each colour that it needs; if not, why not.
   std::optional<std::string> trouble() const;
   // The same, for one colour alone.

@@ -43,21 +43,33 @@ struct SecondFormat {
   LH_FIELDS(guards, vanguards, third_hops, network, split)
 };
 
+// Does nothing if it is missing. A crash may leave both.
+void move_file(const Path& from, const Path& to) {
+  const auto content = read_file(from);
+  if (!content) return;
+  replace_file(to, *content);
+  remove_file(from);
+}
+
 }  // namespace
 
-Path pins_path(const Path& state, const RosterView& view) {
+Path claim_pins_file(const Path& state, const RosterView& view) {
   const Digest& network = view.chain().network();
-  Path first = state / "guards";
-  Path own = state / ("guards-" + to_hex(network.bytes).substr(0, 16));
-  if (read_file(own)) return own;
+  Path file = state / "guards";
+  const auto aside = [&](const Digest& owner) {
+    return state / ("guards-" + to_hex(owner.bytes).substr(0, 16));
+  };
   // Only the roster beside it shows whose such a file is, and that would now be replaced.
-  if (view.found_other_network() && wire::stored_in_format(first, FirstFormat::kFormat)) {
+  if (view.found_other_network() && wire::stored_in_format(file, FirstFormat::kFormat)) {
     throw Error(fmt::format(
         "{} holds the guards of another network; give that network's file, or another --state",
         state.string()));
   }
-  const auto stored = restore_pins(first, network);
-  return !stored || stored->network == network ? first : own;
+  const auto stored = restore_pins(file, network);
+  if (stored && stored->network == network) return file;
+  if (stored) move_file(file, aside(stored->network));
+  move_file(aside(network), file);
+  return file;
 }
 
 std::optional<Pins> restore_pins(const Path& file, const Digest& network) {

@@ -5,9 +5,9 @@
 
 namespace lh {
 
-// Where a state folder keeps the pins for the view's network. The first network has `guards`, and
-// any other a file of its own, so a start with the wrong network file loses nothing. Throws Error.
-Path pins_path(const Path& state, const RosterView& view);
+// Gives the file `guards`, which is the one that people back up, to the view's network. Another
+// network's pins are set aside, so a start with the wrong network file loses nothing. Throws Error.
+Path claim_pins_file(const Path& state, const RosterView& view);
 // Nothing if the file is missing. The first format names no network, and gets this one. Throws
 // Error.
 std::optional<Pins> restore_pins(const Path& file, const Digest& network);

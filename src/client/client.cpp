@@ -33,9 +33,9 @@ Client::Client(Loop& loop, const Options& options)
   listen(socks_, options.socks,
          [replies = options.socks_replies] { return std::make_unique<Socks>(replies); });
   listen(http_, options.http, [] { return std::make_unique<HttpProxy>(); });
+  origin_.on_colour_ready = [this](Colour colour) { visits_.mark_ready(colour); };
   origin_.on_ready = [this] {
     origin_.on_ready = nullptr;
-    visits_.mark_ready();
     on_ready();
   };
 }

@@ -21,7 +21,7 @@ void Fetch::look_up() {
   if (visits_.origin().loop().now() > last_start_) {
     return on_failed({Fault::kTimeout, visits_.trouble()});
   }
-  if (!visits_.ready()) return timer_.start(kReadyPoll, [this] { look_up(); });
+  if (!visits_.ready(service_)) return timer_.start(kReadyPoll, [this] { look_up(); });
   lookup_ =
       visits_.look_up({.service = service_, .purpose = Lookup::Purpose::kFetch, .floor = floor()});
   lookup_->on_done = [this](const LookupResult& result) { finish(result); };

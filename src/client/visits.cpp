@@ -52,8 +52,8 @@ class Visits::Port final : public VisitPort {
         poll_(visits.origin_.loop()) {}
 
   bool ready() override {
-    if (!visits_.ready()) visits_.origin_.hurry();
-    return visits_.ready();
+    if (!visits_.ready(visitor_.service)) visits_.origin_.hurry(colour());
+    return visits_.ready(visitor_.service);
   }
   std::string trouble() override { return visits_.trouble(); }
   Duration patience(double round_trips) override {
@@ -220,6 +220,10 @@ std::unique_ptr<Lookup> Visits::look_up(Lookup::Request request, Origin::StemSou
                            : origin_.courier(colour, std::move(stems));
   return std::make_unique<Lookup>(origin_.loop(), origin_.random(), rings_behind(origin_, colour),
                                   std::move(courier), std::move(request));
+}
+
+bool Visits::ready(const ServiceKey& service) const {
+  return ready_.at(static_cast<std::size_t>(other(colour_of(service))));
 }
 
 std::string Visits::trouble() {

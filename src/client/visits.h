@@ -45,9 +45,10 @@ class Visits {
   void set_key_reader(KeyReader* keys) { keys_ = keys; }
 
   Origin& origin() { return origin_; }
-  // Whether the client has joined the network. It stays true through later trouble.
-  bool ready() const { return ready_; }
-  void mark_ready() { ready_ = true; }
+  // Whether the client has joined the network behind the guard that visits to this service take.
+  // It stays true through later trouble.
+  bool ready(const ServiceKey& service) const;
+  void mark_ready(Colour colour) { ready_.at(static_cast<std::size_t>(colour)) = true; }
   // What is wrong at this end, in whole sentences. Usually nothing.
   std::string trouble();
   // Nothing if it is null, or its time is over by network time.
@@ -67,7 +68,7 @@ class Visits {
   KeyReader* keys_ = nullptr;
   Lru<Visitor, Fetched> descriptors_{kMostDescriptors};
   Lru<Visitor, std::shared_ptr<Offered>> offered_{kMostDescriptors};
-  bool ready_ = false;
+  std::array<bool, 2> ready_{};
   bool quick_connect_ = false;
   bool hello_in_lookup_ = false;
   std::uint64_t visits_ = 0;

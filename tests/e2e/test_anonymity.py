@@ -15,9 +15,13 @@ import pytest
 from harness import SocksError, eventually, read_all, run
 from harness.rogues import Rogues
 
-# So that both ways of introducing are seen.
-RIDE = "--separate-hello=false"
 VISITS = int(os.environ.get("LH_VISITS", 240))
+
+
+@pytest.fixture(params=[[], ["--separate-hello=false"]], ids=["by default", "riding"])
+def hello(request):
+    """The flags for each way of introducing."""
+    return request.param
 
 
 def client_ip(number):
@@ -28,9 +32,9 @@ def host_ip(number):
     return f"127.202.88.{number + 101}"
 
 
-def start_hosts(lab, network, count):
+def start_hosts(lab, network, count, *flags):
     backend = lab.backend(lambda stream: stream.sendall(b"hello"))
-    hosts = [lab.host(network, {80: backend}, RIDE, "--source", host_ip(n)) for n in range(count)]
+    hosts = [lab.host(network, {80: backend}, *flags, "--source", host_ip(n)) for n in range(count)]
     return [host.address for host in hosts]
 
 
@@ -80,13 +84,11 @@ def stop_riding(client, addresses):
         run("client", "key", "--state", client.state, address)
 
 
-def test_no_relay_is_next_to_both_ends_of_a_visit(lab):
+def test_no_relay_is_next_to_both_ends_of_a_visit(lab, hello):
     rogues = Rogues(lab, relays=12, spy=True)
-    addresses = start_hosts(lab, rogues.network, max(4, VISITS // 500))
+    addresses = start_hosts(lab, rogues.network, max(4, VISITS // 500), *hello)
     count = max(6, VISITS // 250)
-    clients = [lab.client(rogues.network, RIDE, "--source", client_ip(n)) for n in range(count)]
-    for client in clients[::2]:
-        stop_riding(client, addresses)
+    clients = [lab.client(rogues.network, *hello, "--source", client_ip(n)) for n in range(count)]
 
     def one(number):
         # Credentials of its own make it a whole visit: lookup, introduction and rendezvous.
@@ -100,10 +102,10 @@ def test_no_relay_is_next_to_both_ends_of_a_visit(lab):
     assert not trace.overlaps()
 
 
-def test_two_visits_by_one_client_share_nothing_past_the_guard(lab):
+def test_two_visits_by_one_client_share_nothing_past_the_guard(lab, hello):
     rogues = Rogues(lab, relays=12, spy=True)
-    addresses = start_hosts(lab, rogues.network, 4)
-    client = lab.client(rogues.network, RIDE, "--source", client_ip(0))
+    addresses = start_hosts(lab, rogues.network, 4, *hello)
+    client = lab.client(rogues.network, *hello, "--source", client_ip(0))
     events = []
     # The visits that each hop, trunk and key on the client's paths has served.
     served = defaultdict(set)
@@ -131,13 +133,15 @@ def test_two_visits_by_one_client_share_nothing_past_the_guard(lab):
 
 def test_that_check_fails_when_clients_ignore_colours(lab):
     rogues = Rogues(lab, relays=12, spy=True)
-    addresses = start_hosts(lab, rogues.network, 4)
+    # So that both ways of introducing are seen.
+    ride = "--separate-hello=false"
+    addresses = start_hosts(lab, rogues.network, 4, ride)
     rogues.order("colour-blind")
     events = []
     # A client has a host's guard about one time in six, so 80 pass unseen once in two million.
     for number in range(80):
         client = lab.client(
-            rogues.network, RIDE, "--source", client_ip(number), **rogues.as_rogue()
+            rogues.network, ride, "--source", client_ip(number), **rogues.as_rogue()
         )
         for turn in range(48):
             if turn == 24:

@@ -66,12 +66,11 @@ def seen(tmp_path_factory):
         orders = Orders(lab, spy=True)
         network = uneven_network(lab, orders)
         ports = {80: lab.backend(lambda stream: stream.sendall(b"hello"))}
-        # All but one client ride, so that every kind of last hop is seen.
-        flags = ["--separate-hello=false", "--source"]
-        hosts = [lab.host(network, ports, *flags, ip) for ip in HOSTS]
+        # The second client's hellos to the second host ride, so every kind of last hop is seen.
+        flags = [["--source"], ["--separate-hello=false", "--source"]]
+        hosts = [lab.host(network, ports, *each, ip) for each, ip in zip(flags, HOSTS)]
         addresses = [host.address for host in hosts]
-        clients = [lab.client(network, *flags, ip) for ip in CLIENTS[1:]]
-        clients.insert(0, lab.client(network, "--source", CLIENTS[0]))
+        clients = [lab.client(network, *each, ip) for each, ip in zip(flags, CLIENTS)]
 
         def visit(number):
             address = addresses[number // 2 % 2]

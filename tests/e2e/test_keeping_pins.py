@@ -11,6 +11,7 @@ from harness.backends import echo
 from harness.clocks import jumping
 from harness.founded import Founded, Place
 from harness.release import Release
+from test_releases import pins_in
 
 
 def test_a_start_on_another_network_leaves_the_first_ones_guards(lab, network):
@@ -25,9 +26,11 @@ def test_a_start_on_another_network_leaves_the_first_ones_guards(lab, network):
         client.command[place] = str(each.file)
         client.start()
         client.wait_until_ready()
-        assert (client.state / "guards").read_bytes() == stored
-        seen.append([file.read_bytes() for file in client.state.glob("guards-*")])
-    assert len(seen[0]) == 1 and seen.count(seen[0]) == 4
+        (aside,) = client.state.glob("guards-*")
+        seen.append(((client.state / "guards").read_bytes(), aside.read_bytes()))
+    # The file that the guides say to back up is always for the network in use.
+    others = seen[0][0]
+    assert others != stored and seen == [(others, stored), (stored, others)] * 2
     assert network.neighbours(source) == guards
 
 
@@ -149,6 +152,20 @@ def test_no_pin_changes_until_the_upgraded_authorities_have_signed(lab):
     client.start()
     client.wait_until_ready()
     eventually(lambda: file.read_bytes() != stored, "its pins to follow the signed classes")
+
+
+def test_guards_of_release_0_1_0_are_found_again_without_a_roster(lab):
+    release = Release(lab)
+    release.unpack(Path(__file__).parent / "releases" / "0.1.0.tar.xz")
+    state = release.folder / "client" / "state"
+    (state / "roster").unlink()
+    stored = (state / "guards").read_bytes()
+    release.up()
+    release.client().wait_until_ready()
+    status = ("network", "status", "--json", "--state", release.network.authorities()[0].state)
+    listed = json.loads(run(*status).stdout)["relays"]
+    pinnable = {relay["id"] for relay in listed if relay["class"] == "pinnable"}
+    assert set() < pins_in(stored, pinnable) <= pins_in((state / "guards").read_bytes(), pinnable)
 
 
 def test_keys_that_changed_while_a_client_was_off_move_no_guard(lab):

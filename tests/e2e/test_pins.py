@@ -5,6 +5,7 @@ import re
 import subprocess
 import time
 from contextlib import suppress
+from collections import Counter
 from types import SimpleNamespace
 
 import pytest
@@ -212,9 +213,21 @@ def test_machines_with_only_ipv6_work_and_a_move_there_draws_no_more_than_it_mus
     address = world.origin("host").daemon.address
     clock = world.lab.folder("clock") / "offset"
     env = jumping(clock) | {"FAKETIME_NO_CACHE": "1"}
-    clients = [world.origin("client", env) for _ in range(4)]
     has_v6 = {ip for line, ip in lines_of(world, world.relays) if len(line["addresses"]) == 2}
-    before = [world.stored_guards(client) for client in clients]
+
+    def draws_needed(client):
+        guards = world.stored_guards(client)
+        return sum(not has_v6 & set(colour) for colour in (guards[:3], guards[3:]))
+
+    # One that has a guard of each colour with IPv6, and one that has not.
+    chosen = {}
+    while len(chosen) < 2:
+        client = world.origin("client", env)
+        if chosen.setdefault(draws_needed(client) > 0, client) is not client:
+            client.daemon.stop()
+    clients = list(chosen.values())
+    needs = [draws_needed(client) for client in clients]
+    before = [pins_of(world, client) for client in clients]
     for client in clients:
         client.machine.shell("ip -4 address flush dev eth0")
     offsets = itertools.count(10, 10)
@@ -227,18 +240,23 @@ def test_machines_with_only_ipv6_work_and_a_move_there_draws_no_more_than_it_mus
             for client in clients:
                 client.daemon.status()
 
-    for _ in range(8):
+    wait_a_minute()
+    eventually(lambda: visits(chosen[False], address), "a visit through the old guards")
+    assert [pins_of(world, client) for client in clients] == before
+
+    for _ in range(7):
         wait_a_minute()
-    for client, guards in zip(clients, before):
+    for client, pins, needed in zip(clients, before, needs):
         eventually(lambda: visits(client, address) or wait_a_minute())
         eventually(lambda: all(client.daemon.status()["ready_stems"].values()), "both colours")
-        needed = sum(not has_v6 & set(colour) for colour in (guards[:3], guards[3:]))
-        assert count_pins(world, client) <= 10 + needed
+        after = pins_of(world, client)
+        assert after >= pins and after.total() == pins.total() + needed
 
 
-def count_pins(world, origin):
+def pins_of(world, origin):
     content = (origin.daemon.state / "guards").read_bytes()
-    return sum(content.count(bytes.fromhex(r.status()["id"])) for r in world.network.relays)
+    ids = [bytes.fromhex(relay.status()["id"]) for relay in world.network.relays]
+    return Counter({each: content.count(each) for each in ids})
 
 
 def lines_of(world, ips):

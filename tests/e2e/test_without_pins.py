@@ -206,6 +206,29 @@ def test_a_client_outlasts_a_split_that_takes_its_guards_of_a_colour(lab):
         eventually(lambda: not lacks_amber(), "another way in", 5)
 
 
+def test_guards_of_one_colour_cannot_hold_back_a_clients_first_visits_through_the_other(lab):
+    network = lab.network(relays=24, authorities=1)
+    source, site = "127.203.7.8", lab.site(PAGE)
+    host = lab.host_many(network, {f"s{n}": {80: site} for n in range(24)})
+    client = lab.client(network, "--source", source)
+    pins = pins_of(client, network.relays())
+
+    def is_behind_blue(address):
+        before = bytes_sent(source)
+        client.ask("fetch", address)
+        sent = {port: count - before.get(port, 0) for port, count in bytes_sent(source).items()}
+        return sent[pins[3].port] > 2 * sent[pins[0].port]
+
+    address = next(filter(is_behind_blue, (host.address_of(f"s{n}") for n in range(24))))
+    client.stop()
+    network.pause(*network.authorities())
+    lab.callback(network.resume, *network.authorities())
+    network.kill(*pins[:3])
+    client.start()
+    eventually(lambda: "no amber guard answers" in client.status().get("trouble", ""))
+    assert "revision" in client.ask("fetch", address)
+
+
 def test_a_clients_guard_does_not_see_the_other_colours_fail(lab):
     network = lab.network(relays=24, authorities=1)
     source = "127.203.7.7"

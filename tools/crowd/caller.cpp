@@ -24,7 +24,7 @@ class Revisitor final : public Caller {
         sweep_(loop) {
     origin_.on_ready = [this] {
       origin_.on_ready = nullptr;
-      visits_.mark_ready();
+      for (const Colour colour : {Colour::kAmber, Colour::kBlue}) visits_.mark_ready(colour);
       on_ready();
     };
     sweep();

@@ -20,7 +20,7 @@ TEST(Visits, NewerOnesKeepAVisitWaitingButNotASessionThatResumes) {
   Origin origin(loop, {.network = network.file});
   SessionBudget budget;
   Visits visits(origin, origin.workers(), budget, folder / "client");
-  visits.mark_ready();
+  for (const Colour colour : {Colour::kAmber, Colour::kBlue}) visits.mark_ready(colour);
   const auto begun = [&] { return visits.status()["since_start"]["lookups"].get<int>(); };
 
   const Destination site{{.service = IdentityKey(Secret::generate()).public_key()}};

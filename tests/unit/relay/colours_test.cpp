@@ -189,5 +189,35 @@ TEST_F(SwitchboardTest, AGuardThatAnswersEndsAClientsPauseInFollowingItAndNoOthe
   EXPECT_TRUE(amber.size() == amber_before || amber[amber_before] > amber[amber_before - 1] + 7s);
 }
 
+TEST_F(SwitchboardTest, AGuardThatGivesAnOldRosterMovesNoGuardOfTheOtherColour) {
+  Random random(1);
+  TestNetwork network(random, 1, test_parameters(2, Parameters().period));
+  list_nodes(network, random);
+  RosterView old(loop_, network.file);
+  old.adopt(network.chain.update_from(0));
+  std::list<FeedServer> blue_feeds;
+  std::map<NodeId, int> trunks;
+  for (const auto& node : nodes_) {
+    if (old->find(node->peer.id)->colour == Colour::kBlue) {
+      blue_feeds.emplace_back(loop_, node->links, old);
+      continue;
+    }
+    // As a relay does that has since changed its handshake key.
+    node->links.serve(Topic::kCircuit, [&, &node = *node](std::unique_ptr<Channel> channel) {
+      const auto from = channel->peer();
+      if (from && find(*from)) return node.board.receive(std::move(channel));
+      ++trunks[node.peer.id];
+    });
+  }
+  Origin client(loop_, {.network = network.file, .chain = std::make_shared<Chain>(network.chain)});
+  ASSERT_TRUE(run_until(loop_, [&] { return !client.trouble(Colour::kBlue); }));
+  std::vector<Stem> visits;
+  while (visits.size() < 10) {
+    visits.push_back(client.stem(Colour::kAmber));
+    run_for(loop_, 100ms);
+  }
+  EXPECT_EQ(trunks.size(), 1U);
+}
+
 }  // namespace
 }  // namespace lh
