@@ -16,6 +16,8 @@ Their address is new at each start, and is printed only later. **They and a clie
 
 **Considered, and wrong guesses.** Counting the stored roster's age would let a wrong clock or stalled authorities
 cancel the wait. A node cannot tell guards that have left from guards that are blocked, without asking someone.
+A reset or a stranger's answer at the old address is no proof, since whoever runs the line can forge either. The signed word that they left can come only from
+an outsider, and a vanguard must not see the address either. So any shorter wait is also how soon that attacker can have the node show itself.
 
 **Cost.** A new file in the state folder, written only in an outage.
 

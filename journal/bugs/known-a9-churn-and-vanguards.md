@@ -11,4 +11,8 @@ lasts no longer and the draws are as many. But only 30% of honest relays are a d
 each further day of age that is asked for more than trebles its odds. Fewer draws are no cure either: four vanguards lose
 nearly five a day, so a host that drew fewer would be offline. Only relays that stay up help, and the authorities can approve those alone.
 
+That is so for any mix of lifetimes. Let relay *i* have weight *wᵢ*, and last for *tᵢ* on average once it is pinned. In the long run one place draws
+an attacker of weight *a* at the rate *a* / Σ *wᵢtᵢ*, summed over the relays that may be drawn. A least age takes honest relays out of that sum and leaves *a*,
+so it can only raise the rate: a pin that leaves early is replaced until one stays, and that already favours the long-lived. All that it costs the attacker is one wait, as probation does.
+
 **Test.** Expected to fail: `PathTest.ChurnCanDrawNewVanguardsEveryDay`.

@@ -1,12 +1,28 @@
 #include "roster/settled_roster.h"
 
 #include "roster/edit.h"
+#include "roster/rulings.h"
 #include "wire/codec.h"
 
 namespace lh {
+namespace {
+
+// A visit needs two visible relays. With fewer, those that are marked down are the only hope, and
+// may have been back for as long as the delay.
+RosterPtr with_a_way_through(const RosterPtr& roster) {
+  if (roster->count(Purpose::kMeeting) >= 2) return roster;
+  RosterState state = roster->state();
+  for (RelayInfo& relay : state.relays) {
+    if (relay.meeting_point && !is_banned(*roster, relay.id)) relay.down_since.reset();
+  }
+  return std::make_shared<Roster>(std::move(state));
+}
+
+}  // namespace
 
 void SettledRoster::follow(const Chain& chain, WallTime now) {
   const RosterPtr& newest = chain.roster();
+  const RosterPtr before = roster_;
   if (chain.head() != head_ && !note_entries(chain)) {
     // After so long a silence nobody could time its end, and the old relays may all be gone.
     if (height_ == 0 || newest->time() - time_ > 2 * kLongestDelay) {
@@ -23,6 +39,7 @@ void SettledRoster::follow(const Chain& chain, WallTime now) {
   head_ = chain.head();
   time_ = newest->time();
   apply_due(now);
+  if (roster_ != before) shown_ = with_a_way_through(roster_);
 }
 
 // Entry by entry, since the way in which they were batched shows a delay too.

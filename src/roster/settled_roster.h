@@ -19,7 +19,7 @@ class SettledRoster {
   // Notes what is new in the chain, and applies what is due by `now`, which is network time.
   void follow(const Chain& chain, WallTime now);
   // Ask it about relays only: its rings, height and time mean nothing.
-  const RosterPtr& current() const { return roster_; }
+  const RosterPtr& current() const { return shown_; }
   std::optional<WallTime> next_change() const;
 
  private:
@@ -36,6 +36,8 @@ class SettledRoster {
   void apply_due(WallTime now);
 
   RosterPtr roster_ = std::make_shared<Roster>(RosterState{});
+  // The same, unless it leaves no way to visit.
+  RosterPtr shown_ = roster_;
   std::deque<Pending> pending_;
   // Of the newest entry that has been noted.
   Height height_ = 0;

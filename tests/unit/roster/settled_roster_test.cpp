@@ -58,6 +58,21 @@ TEST_F(SettledRosterTest, EachChangeComesAFixedTimeAfterItsOwnEntryHoweverLateTh
   }
 }
 
+TEST_F(SettledRosterTest, WithNoWayToVisitItOffersTheRelaysThatAreDownButNotBarred) {
+  std::vector<NodeId> visible;
+  for (const RelayInfo& relay : network_.chain.roster()->relays()) {
+    if (usable(relay, Purpose::kMeeting)) visible.push_back(relay.id);
+  }
+  std::vector<wire::Change> marks{Ruling{.id = visible.back(), .barred = true}};
+  for (const NodeId& id : std::span(visible).subspan(2)) marks.emplace_back(wire::MarkDown{id});
+  network_.extend(kStart + 1s, marks);
+  at(kStart + 1s);
+  network_.extend(kStart + 2s, {wire::MarkDown{visible.front()}});
+  EXPECT_EQ(at(kStart + kDelay + 1s).count(Purpose::kMeeting), 2U);
+  EXPECT_EQ(at(kStart + kDelay + 2s).count(Purpose::kMeeting), visible.size() - 1);
+  EXPECT_FALSE(settled_.current()->up(visible.back()));
+}
+
 TEST_F(SettledRosterTest, GoesOnAfterARecoveryEntrySetsTimeBack) {
   for (const auto ahead : {24h + 0s, 24h + 10s}) {
     network_.extend(kStart + ahead, {draw_relay(random_)});
