@@ -8,8 +8,8 @@ watched only for a hang-up.
 **Cause.** The fix of [connect-exits-0-undelivered](connect-exits-0-undelivered.md) passed the end on only
 once a local backend had read everything.
 
-**Fix.** The end waits 2 s at most, unless the backend has ended its own direction. The receipt still waits
-for the reading.
+**Fix.** The end waits 2 s at most, unless the backend has ended its own direction. The receipt [still waits
+for the reading](publish-queue-gives-receipts.md).
 
 **Considered, and wrong guesses.** Passing the end at once would race with a backend that half-closes as it
 accepts.

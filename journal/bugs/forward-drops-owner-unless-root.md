@@ -20,6 +20,11 @@ asks in that time. As an ordinary user on 7.3, none of these gave a user after t
 | The smallest `SO_RCVBUF` and `TCP_WINDOW_CLAMP`, so that the FIN cannot leave | The least window still takes a short message and its FIN |
 | `TCP_DEFER_ACCEPT`, or `TCP_QUICKACK` off | The FIN is acknowledged as soon |
 | The diagnostics' notices of destroyed sockets, which queue during a stall | They name no user |
+| `TCP_TX_DELAY`, or the least `SO_MAX_PACING_RATE` | Neither delays an acknowledgement on loopback |
+| The least `TCP_MAXSEG` with the least window | A short message and its FIN still pass |
+
+A backlog that is kept full does hold a caller in `connect`, with its user in view. But the forward is not told of it and would have to poll, each
+connection then takes 1.03 s, and a stall while the backlog is open loses the next caller as before.
 
 So the owner's message and a stranger's look alike, and taking an unknown caller for the owner would give the owner's
 keys to every local user. Nor can the sender be told: the kernel completes its `connect`, `write` and `close` before the forward runs.

@@ -1,8 +1,10 @@
 #include "cli/host_pipe.h"
 
 #include <poll.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
+#include "base/backoff.h"
 #include "runtime/system_socket.h"
 
 namespace lh {
@@ -10,6 +12,8 @@ namespace {
 
 // Of what a program writes after its host has gone. More would mean that it may never read.
 constexpr std::size_t kMostDiscarded = std::size_t{256} << 10;
+constexpr Duration kFirstLook = 1ms;
+constexpr Duration kSlowestLook = 250ms;
 
 class HostPipe final : public Pipe {
  public:
@@ -20,7 +24,8 @@ class HostPipe final : public Pipe {
         pipe_(pipe_of(std::move(socket))),
         program_(program),
         patience_(scheduler),
-        soon_(scheduler) {
+        soon_(scheduler),
+        next_look_(scheduler) {
     program_.await_reading(true);
   }
 
@@ -30,7 +35,7 @@ class HostPipe final : public Pipe {
     if (ending_) catch_up();
     if (handover_ == Delivery::kLost) return {Transfer::kFailed};
     if (handover_ == Delivery::kPending) return {Transfer::kWouldBlock};
-    const Transfer got = ending_ ? peek(into) : pipe_->read(into);
+    const Transfer got = ending_ ? peek(into) : read_but_last(into);
     all_written_ = got.status != Transfer::kDone;
     if (got.status < Transfer::kEnded) return got;
     // A write that met the reset has used it up, and the next read then looks like a clean end.
@@ -43,6 +48,7 @@ class HostPipe final : public Pipe {
     return cut ? Transfer{Transfer::kWouldBlock} : got;
   }
   Transfer write(ByteSpan bytes) override {
+    if (next_look_.running()) look(0);
     if (!gone_) {
       const Transfer put = pipe_->write(bytes);
       if (put.status != Transfer::kFailed) return put;
@@ -55,7 +61,7 @@ class HostPipe final : public Pipe {
   }
   void when_readable(Task task) override {
     if (reading_over_) return;
-    if (handover_ != Delivery::kPending && !patience_.running()) {
+    if (handover_ != Delivery::kPending && !patience_.running() && peeked_ == 0) {
       return pipe_->when_readable(std::move(task));
     }
     waiter_ = std::move(task);
@@ -136,10 +142,40 @@ class HostPipe final : public Pipe {
       }));
     }
     if (handover_ != Delivery::kDone) return;
-    Bytes passed_on(std::exchange(peeked_, 0));
-    if (!passed_on.empty()) pipe_->read(passed_on);
+    drop_peeked();
     if (!std::exchange(shut_, true)) pipe_->shut_down_writing();
     if (finished_) pipe_->finish();
+  }
+
+  // The last byte stays in the socket until more comes, or the program has read everything.
+  Transfer read_but_last(MutableBytes into) {
+    pollfd state{descriptor_, POLLRDHUP, 0};
+    int waiting = 0;
+    if (peeked_ > 0 && !gone_ && poll(&state, 1, 0) >= 0 && (state.revents & ~POLLRDHUP) == 0 &&
+        ioctl(descriptor_, FIONREAD, &waiting) == 0 && waiting == 1 &&
+        program_.delivery() != Delivery::kDone) {
+      if (!next_look_.running()) look(0);
+      return {state.revents == 0 ? Transfer::kWouldBlock : Transfer::kEnded};
+    }
+    next_look_.stop();
+    drop_peeked();
+    const Transfer got = peek(into);
+    if (got.size > 1) peeked_ -= pipe_->read(into.first(got.size - 1)).size;
+    return got;
+  }
+
+  // With that byte left, the socket is always readable, so nothing tells of more.
+  void look(std::int64_t looks) {
+    next_look_.start(doubled(kFirstLook, looks, kSlowestLook), [this, looks] {
+      if (!ending_ && program_.delivery() == Delivery::kDone) drop_peeked();
+      if (!ending_ && peeked_ > 0) look(looks + 1);
+      if (!patience_.running()) wake();
+    });
+  }
+
+  void drop_peeked() {
+    Bytes passed_on(std::exchange(peeked_, 0));
+    if (!passed_on.empty()) pipe_->read(passed_on);
   }
 
   Transfer peek(MutableBytes into) {
@@ -163,6 +199,7 @@ class HostPipe final : public Pipe {
   Task on_reset_;
   Timer patience_;
   Timer soon_;
+  Timer next_look_;
   // The program has ended its direction, and whether the host has been told.
   bool ending_ = false;
   bool shut_ = false;

@@ -6,11 +6,9 @@ namespace lh {
 
 // A host's connection to a published port, for a Splice that joins it to `program`.
 //
-// A host gives a receipt once its backend has read every byte, and the visitor takes that for
-// success when it also has the backend's end. So this passes on the program's end only when the
-// program has read all that was read here, and after that leaves bytes unread until it has read
-// those too. A receipt can still be for bytes that wait here, so a host's reset is passed on only
-// behind them.
+// A host gives a receipt once its backend has read every byte. So this leaves a byte unread until
+// the program has read all that was passed on. A host cannot see that once both directions have
+// ended, so the program's end waits too. A host's reset is passed on only behind its bytes.
 std::unique_ptr<Pipe> host_pipe(Scheduler& scheduler, std::unique_ptr<Socket> socket,
                                 Pipe& program);
 

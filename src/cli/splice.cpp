@@ -38,6 +38,8 @@ void Splice::open() {
 
 Sending Splice::wind_up(From side) {
   const Flow& flow = side == From::kNear ? outward_ : inward_;
+  // Only an alert, which the service may never read, stands before the end.
+  if (flow.asked && !flow.from.wants_receipt() && !patience_.running()) await_receipt();
   if (near_failed_ || flow.asked) return Sending::kAwaitsReader;
   if (flow.to.delivery() != Delivery::kDone) return Sending::kAwaitsReader;
   if (!flow.ended) return flow.awaits_writer ? Sending::kAwaitsWriter : Sending::kAwaitsReader;

@@ -129,14 +129,17 @@ class SystemSocket final : public Socket {
     if (info.tcpi_state != TCP_CLOSE) {
       return owed > 0 || peer_has_unread() ? Delivery::kPending : Delivery::kDone;
     }
-    if (awaits_reading_ && !sent_end_) return Delivery::kLost;
+    if (awaits_reading_ && (!sent_end_ || (ended_early_ && was_reset()))) return Delivery::kLost;
     // The end counts as a byte. A peer that closed long ago answers it with a reset.
     return owed <= (sent_end_ ? 1 : 0) ? Delivery::kDone : Delivery::kLost;
   }
   void await_reading(bool on) override { awaits_reading_ = on; }
   void when_settled(Task task) override { look(0, std::move(task)); }
 
-  void shut_down_writing() override { sent_end_ |= shutdown(descriptor(), SHUT_WR) == 0; }
+  void shut_down_writing() override {
+    ended_early_ = awaits_reading_ && delivery() == Delivery::kPending;
+    sent_end_ |= shutdown(descriptor(), SHUT_WR) == 0;
+  }
   void reset_on_close(bool on) override { set_reset_on_close(descriptor(), on); }
   void limit_unsent(std::size_t bytes) override {
     set_option(descriptor(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, static_cast<int>(bytes));
@@ -168,11 +171,12 @@ class SystemSocket final : public Socket {
 
  private:
   bool peer_has_unread() const {
-    if (!awaits_reading_ || sent_end_) return false;
+    if (!awaits_reading_ || (sent_end_ && !ended_early_)) return false;
     const auto there = remote();
     const auto here = ask_endpoint(getsockname, descriptor());
     // If it has gone, it has just sent a reset.
-    return !here || !there || unread_at(diagnostics_, *there, *here) > 0 || was_reset();
+    return !here || !there || unread_at(diagnostics_, *there, *here) > (sent_end_ ? 1U : 0U) ||
+           was_reset();
   }
   void look(std::int64_t looks, Task task) {
     next_look_.start(doubled(kFirstLook, looks, kSlowestLook),
@@ -185,6 +189,8 @@ class SystemSocket final : public Socket {
   Timer next_look_;
   std::optional<int> diagnostics_;
   bool sent_end_ = false;
+  // Before the peer had read everything.
+  bool ended_early_ = false;
   bool born_reset_ = false;
   // A write has used up the error, after which the kernel shows a reader a clean end.
   bool cut_ = false;

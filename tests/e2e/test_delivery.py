@@ -281,6 +281,89 @@ def test_a_receipt_covers_the_program_behind_a_published_port(lab, network, clie
     assert status(b"read\n", bytes(3_000_000)) == 0 and server.stdout.readline() == b"3000000\n"
 
 
+# Longer than an end waits for the bytes before it.
+PAST_THE_END = 3
+
+
+@pytest.mark.parametrize("reads", [True, False])
+def test_a_receipt_waits_for_a_backend_that_has_been_given_the_end(lab, network, client, reads):
+    listener, target = narrow_listener(lab)
+    address = lab.host(network, {7: target}).address
+    process = command(lab, client, "run", "--", sys.executable, "-uc", SEND_AND_END, address, 8)
+    with listener.accept()[0] as stream:
+        process.stdout.readline()
+        time.sleep(PAST_THE_END)
+        assert process.poll() is None
+        if reads:
+            assert read_exactly(stream, 8) and process.wait(PATIENCE) == 0
+    assert process.wait(PATIENCE) == (0 if reads else 1)
+
+
+@pytest.mark.parametrize("unix", [False, True])
+@pytest.mark.parametrize("reads", [True, False])
+def test_run_gets_no_receipt_until_a_published_server_has_read(lab, network, client, unix, reads):
+    """Some wait in the server's backlog, and the rest in the queue before it."""
+    server = """
+import socket
+listener, streams = socket.create_server(("", 7), backlog=2), []
+print()
+if input() == "read":
+    while True:
+        streams.append(listener.accept()[0])
+        try:
+            streams[-1].recv(8)
+        except ConnectionError:
+            pass
+"""
+    folder = lab.enter_context(tempfile.TemporaryDirectory())
+    place = f"{folder}/socket" if unix else ("127.0.0.1", lab.port())
+    outside = f"unix:{place}" if unix else f"127.0.0.1:{place[1]}"
+    words = ["--publish", f"7={outside}", "--", sys.executable, "-uc", server]
+    published = command(lab, client, "run", *words, bufsize=0)
+    published.stdout.readline()
+    with socket.socket(socket.AF_UNIX if unix else socket.AF_INET) as first:
+        eventually(lambda: first.connect_ex(place) == 0, "the published port")
+    words = ["--", sys.executable, "-uc", SEND_AND_END, lab.host(network, {7: outside}).address, 8]
+    senders = [command(lab, client, "run", *words) for _ in range(4)]
+    for sender in senders:
+        sender.stdout.readline()
+    time.sleep(2 * PAST_THE_END)
+    assert [sender.poll() for sender in senders] == [None] * 4
+    published.stdin.write(b"read\n" if reads else b"stop\n")
+    assert [sender.wait(PATIENCE) for sender in senders] == [0 if reads else 1] * 4
+
+
+@known_issue
+def test_an_ended_published_server_waits_for_a_steady_reader(lab, network, client, tmp_path):
+    server = """
+import contextlib, socket
+listener = socket.create_server(("", 7))
+print()
+while not (stream := listener.accept()[0]).recv(1):
+    pass
+stream.settimeout(2)
+with contextlib.suppress(TimeoutError):
+    while True:
+        stream.send(bytes(1 << 16))
+print()
+"""
+    port, clock = lab.port(), tmp_path / "clock"
+    words = ["--publish", f"7=127.0.0.1:{port}", "--", "env", "-i", "/usr/bin/python3", "-uc"]
+    process = command(lab, client, "run", *words, server, env=os.environ | jumping(clock))
+    process.stdout.readline()
+    with socket.socket() as first:
+        eventually(lambda: first.connect_ex(("127.0.0.1", port)) == 0, "the published port")
+    with client.connect(lab.host(network, {7: f"127.0.0.1:{port}"}).address, 7) as stream:
+        stream.sendall(b"?")
+        process.stdout.readline()
+        with promised():
+            for seconds in range(20, 120, 20):
+                read_exactly(stream, 1000)
+                clock.write_text(f"+{seconds}")
+                time.sleep(A_WHILE)
+            assert not select.select([process.stderr], [], [], A_WHILE)[0]
+
+
 def test_connect_fails_if_a_local_backend_leaves_its_input_unread(lab, network, client):
     def glance(stream):
         stream.shutdown(socket.SHUT_WR)
@@ -552,6 +635,14 @@ def test_run_succeeds_if_a_service_hangs_up_before_the_alert(lab, network, clien
         assert read_exactly(stream, 4) == b"QUIT"
 
     assert status_after_an_answer(lab, network, client, b"QUIT" + alert, take_quit, ending) == 0
+
+
+def test_run_does_not_wait_for_a_service_to_read_the_alert(lab, network, client):
+    def take_quit_and_stay(stream, _):
+        assert read_exactly(lab.enter_context(stream.dup()), 4) == b"QUIT"
+
+    last = b"QUIT" + ALERTS[0]
+    assert status_after_an_answer(lab, network, client, last, take_quit_and_stay) == 0
 
 
 @pytest.mark.parametrize("last", [b"QUIT", b"QUIT" + ALERTS[0]], ids=["plain", "tls"])
