@@ -33,7 +33,8 @@ GuardWatch::GuardWatch(Scheduler& scheduler, Random& random, Links& links, const
                     .handshake_key = link_key(id).value(),
                     .kin = subnets_of({address}, roster->parameters()),
                     .colour = colour,
-                    .relay_class = RelayClass::kPinnable};
+                    .relay_class = RelayClass::kPinnable,
+                    .guard = true};
     bridge_pins_.at(static_cast<std::size_t>(colour)).pins.push_back({id, {}, {address}});
   }
 }
@@ -67,7 +68,7 @@ const RelayInfo* GuardWatch::best(Colour colour, const Silent& silent) const {
   };
   for (const auto& pin : pinned(colour).pins) {
     const RelayInfo* relay = find(pin.id);
-    if (relay == nullptr || relay->colour != colour || !may_be_pin(*relay)) continue;
+    if (relay == nullptr || relay->colour != colour || !relay->guard) continue;
     if (is_banned(*roster_.current(), pin.id)) continue;
     if (flaws(*relay) == 0) return relay;
     if (best == nullptr || flaws(*relay) < flaws(*best)) best = relay;
@@ -89,7 +90,7 @@ bool GuardWatch::none_answers(Colour colour) const {
 
 bool GuardWatch::stood_in_for(const NodeId& guard) const {
   const RelayInfo* relay = find(guard);
-  if (relay == nullptr || !pinned(relay->colour).contains(guard)) return true;
+  if (relay == nullptr || !relay->guard || !pinned(relay->colour).contains(guard)) return true;
   return failed(guard) && !none_answers(relay->colour);
 }
 

@@ -29,7 +29,7 @@ class GuardWatch {
   // The best that has not failed and passes `accept`, or null.
   const RelayInfo* standby(Colour colour, const std::function<bool(const NodeId&)>& accept) const;
   bool none_answers(Colour colour) const;
-  // It has failed, and another of its colour has not; or it is no longer pinned, and so unwatched.
+  // It has failed, and another of its colour has not; or it is no longer a pinned guard.
   bool stood_in_for(const NodeId& guard) const;
   // Pings it, unless it has just been heard.
   void check(const NodeId& guard);

@@ -154,8 +154,10 @@ Stem Origin::build(Colour colour) {
 
 bool Origin::are_pins_sound(Colour colour, const std::vector<NodeId>& path) const {
   const RelayInfo* guard = guards_.current(colour);
+  const RelayInfo* vanguard = roster_->find(path[1]);
   return guard != nullptr && guard->id == path[0] && pins_.vanguards.contains(path[1]) &&
-         roster_->up(path[1]) && !of_colour(vanguards_, colour).is_avoided({path[0], path[1]});
+         vanguard != nullptr && usable(*vanguard, Purpose::kGuard) &&
+         !of_colour(vanguards_, colour).is_avoided({path[0], path[1]});
 }
 
 bool Origin::is_sound(Colour colour, const Circuit& circuit) const {

@@ -15,7 +15,7 @@ RelayPath may_follow(const RelayPath& path, const PinnedRelays& from, const Rost
   RelayPath choices;
   for (const auto& pin : from.pins) {
     const RelayInfo* relay = roster.find(pin.id);
-    if (relay != nullptr && relay->up() && may_be_pin(*relay) && relay->id != path.front()->id &&
+    if (relay != nullptr && usable(*relay, Purpose::kGuard) && relay->id != path.front()->id &&
         !same_family(*path.back(), *relay)) {
       choices.push_back(relay);
     }

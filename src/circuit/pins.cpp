@@ -14,6 +14,12 @@ using std::chrono::hours;
 constexpr std::chrono::hours kGrace{1};
 constexpr std::size_t kVanguards = 4;
 
+// One that has lost only its role may get it back, and so keeps its place unused. On a roster from
+// before the classes, a guard has no class.
+bool keeps_place(const RelayInfo& relay) {
+  return relay.relay_class == RelayClass::kPinnable || relay.guard;
+}
+
 // Relays of which no two are related.
 class Unrelated {
  public:
@@ -82,16 +88,17 @@ bool PinnedRelays::update(const Roster& roster, Random& random, const Rules& rul
   const WallTime now = roster.time();
   const auto listed = [&](const Pin& pin) {
     const RelayInfo* relay = roster.find(pin.id);
-    const bool fit = relay != nullptr && may_be_pin(*relay) && rules.fits(*relay);
+    const bool fit = relay != nullptr && keeps_place(*relay) && rules.fits(*relay);
     return fit && !is_banned(roster, pin.id) ? relay : nullptr;
   };
   const auto too_few = [&] {
-    Unrelated usable;
+    Unrelated in_use;
     for (const Pin& pin : pins) {
       const RelayInfo* relay = listed(pin);
-      if (relay != nullptr && relay->up() && rules.in_reach(*relay)) usable.offer(*relay);
+      if (relay != nullptr && usable(*relay, Purpose::kGuard) && rules.in_reach(*relay))
+        in_use.offer(*relay);
     }
-    return usable.size() < rules.least_usable;
+    return in_use.size() < rules.least_usable;
   };
   const auto is_lost = [&](const Pin& pin) {
     const RelayInfo* relay = listed(pin);

@@ -5,11 +5,6 @@
 
 namespace lh {
 
-// Whether a stored pin may still be used. On a roster from before the classes, a guard has none.
-inline bool may_be_pin(const RelayInfo& relay) {
-  return relay.relay_class == RelayClass::kPinnable || relay.guard;
-}
-
 // A few relays that hold one place in every path, best first. Only the signed roster and its time
 // change them, never a failure or a clock here, and the roster only at a limited rate. So nobody
 // can walk a node towards a hostile relay by knocking out the ones that it has.

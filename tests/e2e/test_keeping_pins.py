@@ -12,6 +12,7 @@ from harness.clocks import jumping
 from harness.founded import Founded, Place
 from harness.release import Release
 from test_releases import pins_in
+from test_without_pins import pins_of
 
 
 def test_a_start_on_another_network_leaves_the_first_ones_guards(lab, network):
@@ -77,6 +78,30 @@ def test_a_barred_guard_carries_no_points_and_no_streams(lab):
             eventually(lambda: not any(i in (node.state / "guards").read_bytes() for i in ids))
         eventually(lambda: "error" not in client.ask("check", f"{address}:80"), "new points")
         eventually(passes_no_barred_relay, "traffic to leave the barred relays")
+
+
+def test_guards_that_are_voted_into_one_family_do_not_serve_both_colours(lab):
+    network, source = lab.network(relays=24, authorities=1), "127.203.7.9"
+    client = lab.client(network, "--source", source)
+    first, second = pins_of(client, network.relays())[:6:3]
+    stored, state = (client.state / "guards").read_bytes(), network.authorities()[0].state
+
+    def listing(relay):
+        listed = json.loads(run("network", "status", "--json", "--state", state).stdout)["relays"]
+        return next(line for line in listed if line["id"] == relay.id)
+
+    old = listing(first)["family"]
+    run("authority", "vote", "family", first.id, "one operator", "--state", state)
+    eventually(lambda: (line := listing(first))["family"] != old and line["roles"], "its role")
+    run("authority", "vote", "family", second.id, "one operator", "--state", state)
+    eventually(lambda: not listing(second)["roles"], "the second to lose its role")
+    height = network.authorities()[0].status()["height"]
+    eventually(lambda: client.status()["roster_height"] >= height)
+    client.stop()
+    client.start()
+    client.wait_until_ready()
+    assert {first.name, second.name} & network.neighbours(source) == {first.name}
+    assert (client.state / "guards").read_bytes() == stored
 
 
 @pytest.mark.parametrize("side", ["host", "client"])

@@ -290,6 +290,21 @@ TEST_F(PathTest, APathIsLeftWhenTheLastLivePinsAreTheGuardAndItsVanguard) {
   EXPECT_EQ(picker(roster).stem(*roster.find(guard.id), true).size(), 4U);
 }
 
+TEST_F(PathTest, APinWithoutItsRoleKeepsItsPlaceAndIsNotUsed) {
+  const std::vector<NodeId> before = amber_ids();
+  const NodeId vanguard = pins_.vanguards.pins[0].id;
+  relay(vanguard).guard = relay(before[1]).guard = false;
+  EXPECT_FALSE(update(kStart + 1min));
+  const Roster roster(state_);
+  for (int i = 0; i < 100; ++i) {
+    EXPECT_NE(picker(roster).stem(*roster.find(before[0]), false).at(1)->id, vanguard);
+  }
+
+  relay(before[0]).guard = relay(before[2]).guard = false;
+  update(kStart + 2min);
+  EXPECT_EQ(amber().size(), 4U);
+}
+
 TEST_F(PathTest, StandbysThatLeaveDoNotTakeTheLastReplacement) {
   const auto drop = [&](NodeId id) {
     std::erase_if(state_.relays, [&](const RelayInfo& relay) { return relay.id == id; });
