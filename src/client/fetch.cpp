@@ -4,6 +4,7 @@ namespace lh {
 namespace {
 
 constexpr Duration kReadyPoll = 200ms;
+// It waits for the client to be ready only so long.
 constexpr Duration kLatestStart = 15s;
 
 }  // namespace
@@ -12,18 +13,19 @@ Fetch::Fetch(Visits& visits, FetchFloors& floors, const ServiceKey& service)
     : visits_(visits),
       floors_(floors),
       service_(service),
-      last_start_(visits.origin().loop().now() + kLatestStart),
+      began_(visits.origin().loop().now()),
       timer_(visits.origin().loop()) {
   timer_.start(0s, [this] { look_up(); });
 }
 
 void Fetch::look_up() {
-  if (visits_.origin().loop().now() > last_start_) {
-    return on_failed({Fault::kTimeout, visits_.trouble()});
-  }
+  const Duration waited = visits_.origin().loop().now() - began_;
+  if (waited > kLatestStart) return on_failed({Fault::kTimeout, visits_.trouble()});
   if (!visits_.ready(service_)) return timer_.start(kReadyPoll, [this] { look_up(); });
-  lookup_ =
-      visits_.look_up({.service = service_, .purpose = Lookup::Purpose::kFetch, .floor = floor()});
+  lookup_ = visits_.look_up({.service = service_,
+                             .purpose = Lookup::Purpose::kFetch,
+                             .floor = floor(),
+                             .waited = waited});
   lookup_->on_done = [this](const LookupResult& result) { finish(result); };
 }
 

@@ -28,8 +28,7 @@ class Fetch {
   Visits& visits_;
   FetchFloors& floors_;
   ServiceKey service_;
-  // It waits for the client to be ready only until then.
-  Time last_start_;
+  Time began_;
   std::unique_ptr<Lookup> lookup_;
   Timer timer_;
 };

@@ -19,7 +19,7 @@ Lookup::Lookup(Scheduler& scheduler, Random& random, RosterRings rings,
     : rings_(std::move(rings)),
       context_{scheduler,         random, rings_, std::move(courier), std::move(request),
                [this] { step(); }},
-      deadline_(scheduler.now() +
+      deadline_(scheduler.now() - context_.request.waited +
                 (context_.request.purpose == Purpose::kFetch ? kLongestFetch : kLongestLookup)),
       timer_(scheduler) {
   timer_.start(0s, [this] { step(); });

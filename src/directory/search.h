@@ -66,6 +66,8 @@ struct LookupRequest {
   Duration patience = 1s;
   // Origin::may_hedge. In an overload every lookup is slow or fails, and must not grow for that.
   std::function<bool()> may_hedge = [] { return true; };
+  // How long its caller has waited already, which counts towards its time.
+  Duration waited{};
 };
 
 // What the searches of one lookup share.
