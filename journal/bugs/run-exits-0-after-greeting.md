@@ -17,7 +17,7 @@ program still has it open, and so is told. It rests on these facts:
 |---|---|
 | The backend has read so far | A Receipt. The new Question frame asks for one before a program's reset is passed on |
 | What the program wrote, also what its kernel dropped at the close | The kernel's notice of each destroyed socket in the enclosure |
-| The program can be told | The socket diagnostics show that its socket has a file |
+| The program can be told | The socket diagnostics show that its socket has a file, and it has not been given the service's end, which hides a reset from a reader |
 | The program ended cleanly before its reset | A write's error, `EPIPE` or `ECONNRESET`, which the socket now remembers |
 
 A program that has closed answers a greeting with a reset. The splice then drops what comes, and still delivers the upload.
@@ -31,18 +31,21 @@ A door is framed both ways, to carry questions and receipts.
 Its host sees all bytes acknowledged and then a reset, and the backend's socket is gone. `run` exits 1 for both.
 
 That alone would fail every `run -- psql`: PostgreSQL reads Terminate and hangs up with TLS's closing alert unread. The alert holds no data, and
-its record's header shows it. So an alert that the close follows within 200 ms is kept back until all before it has a receipt, and needs none itself.
+its record's header shows it. So an alert that nothing follows within 200 ms is kept back until all before it has a receipt, and needs none itself.
 TLS 1.3 labels it as two bytes of data. A program that sends just two bytes in its last record, and closes with no alert, is taken for one that sent the alert.
 
 **What failed.** Forgiving a farewell only after the service's clean end failed `psql`. Doubting each short reply failed a `POST` whose answer's body
 was left unread. The notice of a socket closed with `SO_LINGER` 0 has no counts, so such a program is taken to give up what it had not sent.
 
+A tester found that the first form of this fix waited for ever for a receipt behind a download that a leftover process did not read. After 60 s that is now dropped.
+It also took an alert for data unless the close came at once, which failed `socat` on a path with real delays.
+
 **Considered.** Turning a program's reset into an end would get a receipt, but make an aborted upload look whole. A host could learn what
 a local backend left unread from the same notices, but only by taking one for every TCP socket on its machine.
 
 **Cost.** A new frame. A door works only with a client of its own release. `run` ends a round trip later after TLS or a reset, and on a thin line
-up to 30 s later after a download that was given up. A TLS 1.3 record of two bytes, or an alert with no close behind it, waits 200 ms.
-`run` exits 1 if a service ignores a farewell in plain text, or in the first history above.
+up to 30 s later after a download that was given up. A TLS 1.3 record of two bytes, or an alert with no close behind it, waits 200 ms and a round trip.
+`run` exits 1 if a service ignores a farewell in plain text, or in the first history above. See also [run-fails-after-retry](run-fails-after-retry.md).
 
 **Test.** In `test_delivery.py`, all from `test_run_fails_if_a_greeting_cuts_the_upload_of_a_program_that_has_ended` to
 `test_run_succeeds_if_its_program_has_read_a_short_answer`. The first history is the expected failure

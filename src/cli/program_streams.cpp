@@ -16,8 +16,8 @@
 namespace lh {
 namespace {
 
-// From an alert to the close that shows it to be the last.
-constexpr Duration kClosePatience = 200ms;
+// For more bytes, which show that a record was no alert, and spare it the wait for a receipt.
+constexpr Duration kAlertPatience = 200ms;
 constexpr Duration kNoticePatience = 5s;
 constexpr int kRoomForNotices = 4 << 20;
 
@@ -65,42 +65,54 @@ class ProgramStreams::ProgramPipe final : public Pipe {
         socket_(pipe_of(std::move(socket))),
         patience_(streams.loop_),
         soon_(streams.loop_),
+        stall_(streams.loop_),
         place_(streams.pipes_.emplace(key(), this)) {}
   ~ProgramPipe() override {
     streams_.pipes_.erase(place_);
     if (is_confirmed()) return;
+    // After the service's end, a reader sees that end and never the reset.
     const bool told =
-        !streams_.program_ended_ && is_held(streams_.diagnostics_.get(), caller_, meant_);
+        !shut_ && !streams_.program_ended_ && is_held(streams_.diagnostics_.get(), caller_, meant_);
     if (!told) ++streams_.lost_;
   }
 
   Transfer read(MutableBytes into) override {
-    if (!ending_) {
+    if (!ending_ && !awaits_receipt_) {
       const Transfer got = read_past_alert(into);
       if (got.status >= Transfer::kEnded) {
         begin_ending(got.status);
         if (got.status == Transfer::kFailed) note_reset();
-      } else if (got.status == Transfer::kWouldBlock && streams_.cut_off_) {
+      } else if (got.status == Transfer::kWouldBlock && (streams_.cut_off_ || deaf_)) {
         begin_ending(Transfer::kFailed);
         written_ = 0;
       } else if (got.status == Transfer::kDone || alert_.empty() || patience_.running()) {
         return got;
+      } else {
+        asks_ = awaits_receipt_ = unconfirmed_;
       }
     }
     if (awaits_receipt_ || awaits_notice()) return {Transfer::kWouldBlock};
     if (alert_.empty()) return {ending_.value_or(Transfer::kFailed)};
-    // Unless the close came next, it may have been data.
-    if (!ending_) unconfirmed_ = true;
+    passed_alert_ = true;
     std::ranges::copy(alert_, into.begin());
     return {Transfer::kDone, std::exchange(alert_, {}).size()};
   }
-  Transfer write(ByteSpan bytes) override { return socket_->write(bytes); }
+  Transfer write(ByteSpan bytes) override {
+    return deaf_ ? Transfer{Transfer::kFailed} : socket_->write(bytes);
+  }
   void when_readable(Task task) override {
     reader_ = std::move(task);
-    if (!ending_) socket_->when_readable([this] { wake(); });
+    if (!ending_ && !awaits_receipt_) socket_->when_readable([this] { wake(); });
   }
-  void when_writable(Task task) override { socket_->when_writable(std::move(task)); }
-  void shut_down_writing() override { socket_->shut_down_writing(); }
+  void when_writable(Task task) override {
+    writer_ = std::move(task);
+    socket_->when_writable([this] { wake_writer(); });
+    limit_stall();
+  }
+  void shut_down_writing() override {
+    shut_ = true;
+    socket_->shut_down_writing();
+  }
   void when_reset(Task task) override {
     on_reset_ = std::move(task);
     socket_->when_reset([this] { on_reset_(); });
@@ -121,6 +133,14 @@ class ProgramStreams::ProgramPipe final : public Pipe {
     written_ = written;
     if (ending_) wake_soon();
   }
+  // A receipt waits behind whatever a leftover process does not read.
+  void limit_stall() {
+    if (!streams_.program_ended_ || !writer_) return;
+    stall_.start(kLongestQuiet, [this] {
+      deaf_ = true;
+      wake_writer();
+    });
+  }
   void wake_soon() {
     streams_.loop_.defer(lifetime_.guard([this] { wake(); }));
   }
@@ -136,10 +156,12 @@ class ProgramStreams::ProgramPipe final : public Pipe {
     const Transfer got = socket_->read(into.subspan(alert_.size()));
     if (got.status != Transfer::kDone) return got;
     taken_ += got.size;
+    // If more follows an alert, it was data.
+    unconfirmed_ |= std::exchange(passed_alert_, false);
     std::ranges::copy(alert_, into.begin());
     const ByteSpan bytes = into.first(alert_.size() + got.size);
     alert_ = copy_of(bytes.last(final_alert(bytes)));
-    if (!alert_.empty()) patience_.start(kClosePatience, [this] { wake(); });
+    if (!alert_.empty()) patience_.start(kAlertPatience, [this] { wake(); });
     if (alert_.size() == bytes.size()) return {Transfer::kWouldBlock};
     unconfirmed_ = true;
     return {Transfer::kDone, bytes.size() - alert_.size()};
@@ -166,13 +188,18 @@ class ProgramStreams::ProgramPipe final : public Pipe {
     if (!ending_) {
       ByteArray<128> rest{};
       const Transfer got = socket_->read(rest);
-      if (got.size != final_alert(ByteSpan(rest).first(got.size))) return false;
+      if (got.size != (passed_alert_ ? 0 : final_alert(ByteSpan(rest).first(got.size))))
+        return false;
       taken_ += got.size;
       if (got.status == Transfer::kFailed) ending_ = got.status;
     }
     return !unconfirmed_ && (ending_ != Transfer::kFailed || (written_ && *written_ <= taken_));
   }
 
+  void wake_writer() {
+    stall_.stop();
+    if (const Task writer = std::exchange(writer_, nullptr)) writer();
+  }
   void wake() {
     if (const Task reader = std::exchange(reader_, nullptr)) reader();
   }
@@ -184,15 +211,20 @@ class ProgramStreams::ProgramPipe final : public Pipe {
   std::uint64_t taken_ = 0;
   std::optional<std::uint64_t> written_;
   Bytes alert_;
+  bool passed_alert_ = false;
   // How the socket's reading ended.
   std::optional<Transfer::Status> ending_;
   bool unconfirmed_ = false;
   bool asks_ = false;
   bool awaits_receipt_ = false;
+  bool shut_ = false;
+  bool deaf_ = false;
   Task reader_;
+  Task writer_;
   Callback<> on_reset_;
   Timer patience_;
   Timer soon_;
+  Timer stall_;
   const decltype(pipes_)::iterator place_;
   Lifetime lifetime_;
 };
@@ -220,6 +252,11 @@ std::unique_ptr<Pipe> ProgramStreams::watch(std::unique_ptr<Socket> socket, cons
 bool ProgramStreams::all_confirmed() const {
   return std::ranges::none_of(pipes_,
                               [](const auto& entry) { return entry.second->wants_receipt(); });
+}
+
+void ProgramStreams::program_ended() {
+  program_ended_ = true;
+  for (const auto& [key, pipe] : pipes_) pipe->limit_stall();
 }
 
 void ProgramStreams::cut_off() {

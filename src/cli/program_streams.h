@@ -7,9 +7,12 @@
 
 namespace lh {
 
+// For a quiet connection that something which the program left behind keeps open.
+inline constexpr Duration kLongestQuiet = 60s;
+
 // Keeps account of the connections that the programs in an Enclosure make to services. One is lost
-// if it ends without a receipt for every byte that its program wrote, and the program has closed
-// it, and so cannot be told. The alert with which TLS closes needs no receipt.
+// if it ends without a receipt for every byte that its program wrote, and the program cannot
+// be told, since either side has ended it. The alert with which TLS closes needs no receipt.
 class ProgramStreams {
  public:
   // It must outlive its pipes. Throws Error.
@@ -18,7 +21,7 @@ class ProgramStreams {
   // For a connection that was meant for `meant`, and redirected to us.
   std::unique_ptr<Pipe> watch(std::unique_ptr<Socket> socket, const Endpoint& meant);
   // From now on no loss can be told, whoever holds the connection.
-  void program_ended() { program_ended_ = true; }
+  void program_ended();
   // Each connection takes no more than has been written, and is reset once that has its receipt.
   void cut_off();
   // Whether each that is still open has a receipt for all that has been taken from it.

@@ -28,8 +28,6 @@
 namespace lh {
 namespace {
 
-// For a quiet connection that something which the program left behind keeps open.
-constexpr Duration kLongestQuiet = 60s;
 constexpr Duration kFirstLook = 2ms;
 constexpr Duration kSlowestLook = 50ms;
 

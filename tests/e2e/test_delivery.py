@@ -586,7 +586,7 @@ def status_after_an_answer(lab, network, client, last, then, ending="close()"):
     listener, target = narrow_listener(lab)
     host = lab.host(network, {7: target})
     script = f"""
-import socket, struct
+import select, socket, struct
 stream = socket.create_connection(("{host.address}", 7))
 stream.send(b"?")
 stream.recv(1)
@@ -594,6 +594,9 @@ input()
 stream.sendall({last})
 abort = lambda: stream.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
 close = lambda: None
+def wait_for_the_end():
+    print()
+    select.select([stream], [], [])
 {ending}
 stream.close()
 print()
@@ -626,12 +629,14 @@ def test_run_fails_if_the_host_goes_before_its_last_message_is_read(lab, network
     assert status_after_an_answer(lab, network, client, b"a record", stop) == 1
 
 
-@pytest.mark.parametrize("ending", ["close()", "abort()"])
+@pytest.mark.parametrize("ending", ["close()", "abort()", "wait_for_the_end()"])
 @pytest.mark.parametrize("alert", ALERTS, ids=["1.3", "1.2"])
 def test_run_succeeds_if_a_service_hangs_up_before_the_alert(lab, network, client, alert, ending):
     """As PostgreSQL does."""
 
     def take_quit(stream, _):
+        stream.recv(1, socket.MSG_PEEK)
+        time.sleep(0.5)
         assert read_exactly(stream, 4) == b"QUIT"
 
     assert status_after_an_answer(lab, network, client, b"QUIT" + alert, take_quit, ending) == 0
@@ -748,6 +753,77 @@ def test_run_waits_for_an_upload_whose_socket_a_child_holds(lab, network, client
                     break
                 clock.write_text(f"+{60 * minutes}")
     assert process.wait(PATIENCE) == (0 if reads else 1)
+
+
+@pytest.mark.parametrize("half_closes", [False, True])
+def test_run_ends_though_a_child_reads_no_download(lab, network, client, tmp_path, half_closes):
+    def pour(stream):
+        read_exactly(stream, 3)
+        with suppress(ConnectionError):
+            while True:
+                stream.sendall(bytes(1 << 16))
+
+    address, clock = lab.host(network, {7: lab.backend(pour)}).address, tmp_path / "clock"
+    script = f"""
+import os, socket, time
+stream = socket.create_connection(("{address}", 7))
+stream.sendall(b"GET")
+stream.recv(1)
+time.sleep({A_WHILE})
+if {half_closes}:
+    stream.shutdown(socket.SHUT_WR)
+if os.fork() == 0:
+    time.sleep(999)
+print()
+"""
+    words = ["--", "env", "-i", "/usr/bin/python3", "-uc", script]
+    process = command(lab, client, "run", *words, env=os.environ | jumping(clock))
+    process.stdout.readline()
+    # In steps that leave the receipt time to come, once the download is dropped.
+    for seconds in range(10, 400, 10):
+        clock.write_text(f"+{seconds}")
+        with suppress(subprocess.TimeoutExpired):
+            process.wait(A_WHILE)
+            break
+    assert process.poll() == 0
+
+
+@pytest.mark.parametrize("last, status", [(b"a record", 1), (ALERTS[0], 0)], ids=["data", "alert"])
+def test_a_services_end_does_not_tell_a_program_of_a_loss(lab, network, client, last, status):
+    address = lab.host(network, {7: lab.backend(lambda stream: stream.recv(1))}).address
+    script = f"""
+import select, socket
+stream = socket.create_connection(("{address}", 7))
+stream.send(b"?")
+stream.recv(1)
+stream.send({last})
+broken = select.poll()
+broken.register(stream, 0)
+broken.poll(3000)
+assert stream.recv(1) == b""
+print("unaware")
+"""
+    process = command(lab, client, "run", "--", sys.executable, "-c", script)
+    assert (process.communicate(timeout=PATIENCE)[0], process.returncode) == (b"unaware\n", status)
+
+
+@known_issue
+def test_run_succeeds_if_its_program_repeats_a_request_that_met_a_close(lab, network, client):
+    address = lab.host(network, {7: lab.backend(lambda s: s.sendall(s.recv(1)))}).address
+    script = f"""
+import socket
+with socket.create_connection(("{address}", 7)) as stream:
+    stream.send(b"1")
+    assert stream.recv(2, socket.MSG_WAITALL) == b"1"
+    stream.send(b"2")
+with socket.create_connection(("{address}", 7)) as stream:
+    stream.send(b"2")
+    print(stream.recv(1))
+"""
+    process = command(lab, client, "run", "--", sys.executable, "-c", script)
+    assert process.communicate(timeout=PATIENCE)[0] == b"b'2'\n"
+    with promised():
+        assert process.returncode == 0
 
 
 def test_a_half_closed_connection_inside_run_outlasts_a_quiet_minute(lab, network, client):
