@@ -1,5 +1,6 @@
 #include "roster/chain.h"
 
+#include "roster/digests.h"
 #include "roster/edit.h"
 #include "roster/format1.h"
 #include "roster/format2.h"
@@ -39,12 +40,7 @@ bool certified(const std::vector<AuthorityCard>& authorities, const Digest& netw
 std::optional<wire::Snapshot> decode_snapshot(const wire::Header& head, ByteSpan bytes) {
   if (head.version == format1::kVersion) return format1::open_snapshot(bytes, head.result);
   if (head.version == format2::kVersion) return format2::open_snapshot(bytes, head.result);
-  auto snapshot = wire::decode<wire::Snapshot>(bytes);
-  if (!snapshot) return std::nullopt;
-  std::vector<Digest> digests;
-  for (const RingRecord& record : snapshot->rings) digests.push_back(digest_of(record));
-  if (digest_of(snapshot->state, digests) != head.result) return std::nullopt;
-  return snapshot;
+  return checked_snapshot<wire::Snapshot>(bytes, head.result);
 }
 
 RosterPtr open_snapshot(const wire::Header& head, ByteSpan bytes) {

@@ -1,7 +1,7 @@
 #include "roster/edit.h"
 
 #include "base/callback.h"
-#include "wire/codec.h"
+#include "roster/digests.h"
 
 namespace lh {
 namespace {
@@ -67,12 +67,6 @@ void end_draw(RosterEdit& edit, const Digest& seed) {
 }
 
 }  // namespace
-
-Digest digest_of(const RosterState& state, std::span<const Digest> rings) {
-  Bytes joined;
-  for (const Digest& ring : rings) append(joined, ring.bytes);
-  return hash("roster", {wire::encode(state), joined});
-}
 
 Digest digest_of(const std::vector<AuthorityCard>& authorities) {
   return hash("authorities", {wire::encode(authorities)});
@@ -156,7 +150,7 @@ Digest RosterEdit::digest() const {
   std::vector<Digest> digests;
   digests.reserve(rings.size());
   for (const RingPtr& ring : rings) digests.push_back(ring->digest());
-  return digest_of(state, digests);
+  return roster_digest(state, digests);
 }
 
 }  // namespace lh

@@ -5,8 +5,6 @@
 
 namespace lh {
 
-// What an entry's header names as its result.
-Digest digest_of(const RosterState& state, std::span<const Digest> rings);
 Digest digest_of(const std::vector<AuthorityCard>& authorities);
 
 // A roster on its way to a later height. Applying a change involves no judgement, and one that does
@@ -15,7 +13,7 @@ struct RosterEdit {
   explicit RosterEdit(const Roster& from) : state(from.state()), rings(from.rings()) {}
 
   void begin_entry(WallTime time);
-  // A recovery entry. Other branches may have changed the rings, so it drops them all.
+  // A recovery entry. It keeps the rings, unless it turns time back.
   void begin_epoch(Epoch epoch, WallTime time);
   void apply(const wire::Change& change);
   // The members of a draw that began now.

@@ -2,6 +2,7 @@
 
 #include "base/callback.h"
 #include "roster/classes.h"
+#include "roster/digests.h"
 #include "roster/network_file.h"
 #include "roster/ring.h"
 #include "wire/stored.h"
@@ -136,14 +137,6 @@ struct StoredMotions {
   LH_FIELDS(motions)
 };
 
-Digest digest_of(const Snapshot& snapshot) {
-  Bytes rings;
-  for (const RingRecord& ring : snapshot.rings) {
-    append(rings, hash("ring", {wire::encode(ring)}).bytes);
-  }
-  return hash("roster", {wire::encode(snapshot.state), rings});
-}
-
 // The migration.
 
 RelayAdmission admission_of(bool approved_only, const lh::Parameters& parameters) {
@@ -251,8 +244,8 @@ Digest network_id(const std::vector<AuthorityCard>& authorities, const lh::Param
 }
 
 std::optional<wire::Snapshot> open_snapshot(ByteSpan snapshot, const Digest& result) {
-  const auto old = wire::decode<Snapshot>(snapshot);
-  if (!old || digest_of(*old) != result) return std::nullopt;
+  const auto old = checked_snapshot<Snapshot>(snapshot, result);
+  if (!old) return std::nullopt;
   return migrate(*old);
 }
 

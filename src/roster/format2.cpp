@@ -1,6 +1,6 @@
 #include "roster/format2.h"
 
-#include "wire/codec.h"
+#include "roster/digests.h"
 
 namespace lh::format2 {
 namespace {
@@ -49,15 +49,13 @@ struct Snapshot {
 }  // namespace
 
 std::optional<wire::Snapshot> open_snapshot(ByteSpan snapshot, const Digest& result) {
-  const auto old = wire::decode<Snapshot>(snapshot);
+  const auto old = checked_snapshot<Snapshot>(snapshot, result);
   if (!old) return std::nullopt;
   const RosterState& state = old->state;
   wire::Snapshot migrated{{state.height, state.time, state.parameters, state.authorities,
                            state.relays, state.rulings, state.admission, state.draw,
                            state.recovered}};
-  Bytes digests;
   for (const RingRecord& ring : old->rings) {
-    append(digests, hash("ring", {wire::encode(ring)}).bytes);
     migrated.rings.push_back(
         {ring.period, ring.announced, ring.seed, ring.members, ring.removed, ring.height});
     for (const SeatRecord& seat : ring.seats) {
@@ -65,7 +63,6 @@ std::optional<wire::Snapshot> open_snapshot(ByteSpan snapshot, const Digest& res
           {seat.arc, seat.seat, seat.mark, seat.proven, seat.joined});
     }
   }
-  if (hash("roster", {wire::encode(state), digests}) != result) return std::nullopt;
   return migrated;
 }
 

@@ -2,8 +2,8 @@
 
 #include <utility>
 
+#include "roster/digests.h"
 #include "roster/roster.h"
-#include "wire/codec.h"
 
 namespace lh {
 namespace {
@@ -20,8 +20,6 @@ bool related(const Kin& a, const Kin& b) {
   return (a.subnet4 != 0 && a.subnet4 == b.subnet4) || (a.subnet6 != 0 && a.subnet6 == b.subnet6) ||
          (a.family == b.family && a.family != Family{});
 }
-
-Digest digest_of(const RingRecord& record) { return hash("ring", {wire::encode(record)}); }
 
 Ring::Ring(RingRecord record, std::size_t seats, Kind kind)
     : record_(std::move(record)), width_(seats), kind_(kind) {
@@ -286,7 +284,7 @@ void Ring::write_record() {
     record_.seats.push_back({static_cast<Arc>(i / width_), static_cast<std::uint8_t>(i % width_),
                              seat.mark, seat.proven, seat.joined, seat.member});
   }
-  digest_ = digest_of(record_);
+  digest_ = ring_digest(record_);
 }
 
 }  // namespace lh

@@ -137,6 +137,4 @@ class Ring {
 
 using RingPtr = std::shared_ptr<const Ring>;
 
-Digest digest_of(const RingRecord& record);
-
 }  // namespace lh
