@@ -61,8 +61,15 @@ bool RosterRings::predates_recovery(const wire::RingName& name) const {
 }
 
 Revision RosterRings::revision_base(Period period) const {
-  const bool fresh = has({period}) && !predates_recovery({period});
-  return fresh ? first_height(epoch_of(view()->height())) : 0;
+  const RingPtr ring = find({period});
+  return ring ? first_height(epoch_of(ring->record().height)) : 0;
+}
+
+bool RosterRings::may_be_replayed(Period period, Revision revision) const {
+  const RingPtr ring = find({period});
+  // Release 0.2.0's hosts numbered from 1 on every ring.
+  return ring && ring->record().height > view()->state().migrated && view().redrawn(period) &&
+         revision <= revision_base(period);
 }
 
 bool RosterRings::is_long_down(const NodeId& relay) const {

@@ -89,9 +89,11 @@ class RosterRings {
 
   // Whether the ring is from before a recovery entry, which may have left out changes to its seats.
   bool predates_recovery(const wire::RingName& name) const;
-  // On a ring drawn since the last recovery entry, revisions begin above this, which is more than
-  // a lost ring can have acknowledged. Otherwise it is 0.
+  // On a ring drawn after a recovery entry, revisions begin above this, which is more than a lost
+  // ring can have acknowledged. Otherwise it is 0.
   Revision revision_base(Period period) const;
+  // Anyone may put a descriptor of a lost ring on the one that was drawn in its place.
+  bool may_be_replayed(Period period, Revision revision) const;
 
   bool is_down(const NodeId& relay) const { return !view()->up(relay); }
   // For so long that its seats should go to others.

@@ -49,9 +49,7 @@ Time Search::step() {
   if (auto current = rings.locate(ring(), key_)) seating_ = std::move(*current);
   const Tally before = tally();
   if (before.votes >= rings.k()) {
-    // Anyone may have put a descriptor of the lost ring on one that was drawn again.
-    const bool replayed = best_ && rings.view().redrawn(ring().period) &&
-                          best_->revision <= rings.revision_base(ring().period);
+    const bool replayed = best_ && rings.may_be_replayed(ring().period, best_->revision);
     const bool found = !replayed && (hint() != nullptr || shown_below_floor_);
     const bool may_be_lost = floor() != nullptr || rings.view().redrawn(ring().period);
     end(found         ? LookupResult::Outcome::kFound

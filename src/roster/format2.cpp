@@ -55,6 +55,7 @@ std::optional<wire::Snapshot> open_snapshot(ByteSpan snapshot, const Digest& res
   wire::Snapshot migrated{{state.height, state.time, state.parameters, state.authorities,
                            state.relays, state.rulings, state.admission, state.draw,
                            state.recovered}};
+  migrated.state.migrated = state.height;
   for (const RingRecord& ring : old->rings) {
     migrated.rings.push_back(
         {ring.period, ring.announced, ring.seed, ring.members, ring.removed, ring.height});

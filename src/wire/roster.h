@@ -230,8 +230,10 @@ struct RosterState {
   std::optional<WallTime> recovered;
   // The last kMostCarried, oldest first, for authorities that were away.
   std::vector<Carried> carried;
+  // The last height that release 0.2.0 signed, or 0.
+  Height migrated = 0;
   LH_FIELDS(height, time, parameters, authorities, relays, rulings, admission, draw, recovered,
-            carried)
+            carried, migrated)
 };
 
 // A mark that a sure seat asks for: kBehind for another seat, or a step back for itself. kBehind

@@ -364,8 +364,7 @@ TEST_F(Outages, RevisionsOnALaterEpochsRingsExceedAnyOfTheEpochBefore) {
   EXPECT_GT(fetched(), first_height(1));
 }
 
-// A known issue: the promise is expected to fail.
-TEST_F(Outages, AFetchCanFailAfterAnUpgradeThatFollowsARecovery) {
+TEST_F(Outages, AnUpgradeThatFollowsARecoveryLosesNoDescriptor) {
   kill_service();
   const Period coming = next(period());
   run_signed(calendar().start(coming) - scheduler.wall() + 1min);
@@ -376,10 +375,11 @@ TEST_F(Outages, AFetchCanFailAfterAnUpgradeThatFollowsARecovery) {
   const Bytes put = wire::encode<wire::DirectoryRequest>(wire::PutDescriptor{
       false, seal_descriptor(identity.public_key(), delegation(coming), 1, {}, {}, random)});
   for (const Node seat : seats()) directory(seat)->handle(put, [](const auto&) {});
-  run(1s);
+  migrate();
+  run_signed(1s);
   const Seen& seen = fetch();
-  const bool found = outcome(seen) == Outcome::kFound && seen.result->found.period == coming;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(found), "found");
+  ASSERT_EQ(outcome(seen), Outcome::kFound);
+  EXPECT_EQ(seen.result->found.period, coming);
 }
 
 TEST(Recoveries, GiveNoOldRevisionWhateverTheyLeaveOut) {

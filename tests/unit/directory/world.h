@@ -66,6 +66,8 @@ class World {
   void top_up(Period period) { announce(period); }
   // A recovery entry on that roster. It leaves out those after.
   void recover(std::size_t parent);
+  // Takes the roster so far for one that release 0.2.0 signed.
+  void migrate();
   void heartbeat() { sign({}); }
   // Gives a node that roster, if it is newer than its own.
   void teach(Node node, std::size_t roster);

@@ -27,6 +27,12 @@ void World::recover(std::size_t parent) {
   rosters_.push_back(std::make_shared<Roster>(std::move(edit.state), std::move(edit.rings)));
 }
 
+void World::migrate() {
+  RosterEdit edit(roster());
+  edit.state.migrated = roster().height();
+  rosters_.push_back(std::make_shared<Roster>(std::move(edit.state), std::move(edit.rings)));
+}
+
 void World::mark_down(Node relay, std::optional<WallTime> since) {
   RelayInfo line = *roster().find(id(relay));
   line.down_since = since;
