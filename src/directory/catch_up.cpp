@@ -28,8 +28,12 @@ wire::SeatSet superseded_seats(const Shelf& shelf, const Seating& seating) {
   return seats;
 }
 
-CatchUp::CatchUp(const SeatContext& context, Seating seating, bool copied)
-    : context_(context), seating_(std::move(seating)), copied_(copied), timer_(context.scheduler) {
+CatchUp::CatchUp(const SeatContext& context, Seating seating, bool copied, bool current)
+    : context_(context),
+      seating_(std::move(seating)),
+      copied_(copied),
+      current_(current),
+      timer_(context.scheduler) {
   std::vector<SeatState> seats = seating_.seats;
   std::ranges::shuffle(seats, context_.random);
   for (const SeatState& seat : seats) {
@@ -64,9 +68,10 @@ void CatchUp::ask(Peer& peer, std::optional<wire::PageWanted> page, Replied done
 }
 
 void CatchUp::try_next_source() {
+  const bool all_count = context_.rings.predates_recovery(seating_.arc.ring);
   while (next_source_ < peers_.size()) {
     Peer& peer = peers_[next_source_++];
-    if (peer.seat.mark != SeatMark::kComplete) continue;
+    if (peer.seat.mark != SeatMark::kComplete && !all_count) continue;
     timer_.start(kSourcePatience, [this] { try_next_source(); });
     return ask_page(peer, BlindedKey{}, std::nullopt);
   }
@@ -89,8 +94,8 @@ void CatchUp::ask_page(Peer& peer, const BlindedKey& first, std::optional<Word> 
       return end_copy(peer, std::nullopt);
     }
     // A peer that becomes sure later does not vouch for the pages that it sent before.
-    const Word first_word =
-        word.value_or(Word{reply->standing.sure, reply->once_sure, reply->superseded});
+    const Word first_word = word.value_or(
+        Word{reply->standing.sure, reply->once_sure, reply->superseded, reply->current});
     take_page(peer, std::move(*reply), first_word);
   });
 }
@@ -142,7 +147,7 @@ bool CatchUp::enough() const {
   std::size_t disks = own_counts ? 1 : 0;
   bool once_sure = own_counts && context_.shelf.once_sure(seating_.arc);
   for (const Peer& peer : peers_) {
-    if (!peer.copy) continue;
+    if (!peer.copy || peer.seat.mark != SeatMark::kComplete) continue;
     if (peer.copy->sure) return true;
     ++disks;
     once_sure |= peer.copy->once_sure;
@@ -152,29 +157,39 @@ bool CatchUp::enough() const {
 }
 
 // Entries that were left out may have marked any of these seats behind, so an acknowledgement is
-// only known to have reached k, and an emptied disk cannot count. They may also have given seats to
-// others. But k seats had to hear of each newcomer, so one of any k others knows of it.
+// only known to have reached k. They may also have given seats to others, which k had to hear of.
+// Any k disks that have lost nothing include one of those k. So do all n, if under k have lost
+// data.
 bool CatchUp::enough_after_recovery() const {
   const Word own{.once_sure = context_.shelf.once_sure(seating_.arc),
-                 .superseded = superseded_seats(context_.shelf, seating_)};
+                 .superseded = superseded_seats(context_.shelf, seating_),
+                 .current = current_};
+  unsigned read = 0;
   unsigned whole = 0;
-  unsigned superseded = own.superseded;
+  unsigned current = 0;
+  unsigned superseded = 0;
   for (std::size_t index = 0; index < seating_.seats.size(); ++index) {
     const SeatState& seat = seating_.seats[index];
-    if (seat.mark != SeatMark::kComplete) continue;
     const auto peer = std::ranges::find(peers_, seat, &Peer::seat);
     const std::optional<Word> word = peer != peers_.end() ? peer->copy : own;
     if (!word) continue;
+    read |= seat_bit(index);
     if (word->once_sure) whole |= seat_bit(index);
+    if (word->current && seat.mark == SeatMark::kComplete) current |= seat_bit(index);
     superseded |= word->superseded;
   }
-  // One of those may be an old copy, so the other seats that are up get their turn.
+  const auto at_least = [&](std::size_t count, unsigned seats) {
+    return std::cmp_greater_equal(std::popcount(seats & ~superseded), count);
+  };
+  // A seat may have caught up on another branch of a fork, so the others that are up get their
+  // turn.
   const auto awaited = [this](const Peer& peer) {
     return peer.seat.mark == SeatMark::kComplete && !peer.copy && peer.tries < kTriesAwaited &&
            !context_.rings.is_down(peer.seat.id);
   };
-  return std::cmp_greater_equal(std::popcount(whole & ~superseded), context_.rings.k()) &&
-         std::ranges::none_of(peers_, awaited);
+  const std::size_t k = context_.rings.k();
+  return (at_least(k, current) && std::ranges::none_of(peers_, awaited)) ||
+         (at_least(seating_.seats.size(), read) && at_least(k, whole));
 }
 
 void CatchUp::finish_copying() {

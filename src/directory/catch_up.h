@@ -17,8 +17,9 @@ wire::SeatSet superseded_seats(const Shelf& shelf, const Seating& seating);
 // was up to date. So new marks need a new CatchUp.
 class CatchUp {
  public:
-  // `copied` says that an earlier one got that far at this generation.
-  CatchUp(const SeatContext& context, Seating seating, bool copied);
+  // `copied` says that an earlier one got that far at this generation, and `current` that its own
+  // disk is no old copy.
+  CatchUp(const SeatContext& context, Seating seating, bool copied, bool current);
 
   const Seating& seating() const { return seating_; }
   // The disk has all that was acknowledged before this generation.
@@ -34,6 +35,7 @@ class CatchUp {
     bool sure = false;
     bool once_sure = false;
     wire::SeatSet superseded = 0;
+    bool current = false;
   };
   struct Peer {
     Peer(Scheduler& scheduler, const SeatState& state) : seat(state), retry(scheduler) {}
@@ -65,6 +67,7 @@ class CatchUp {
   std::deque<Peer> peers_;
   std::size_t next_source_ = 0;
   bool copied_;
+  const bool current_;
   Timer timer_;
   Lifetime lifetime_;
 };

@@ -258,6 +258,8 @@ std::optional<Bytes> Directory::page(const NodeId& peer, const wire::CatchUpRequ
   // This answer helps a newcomer to stand in for an old seat, which no recovery may then hide.
   if (!seating->find(peer)->proven && shelf_.saving_joiners()) return std::nullopt;
   reply.superseded = superseded_seats(shelf_, *seating);
+  const ArcSeat* own = seat(request.arc);
+  reply.current = own != nullptr && own->current();
   if (!request.page) return wire::encode(reply);
   const auto& held = request.page->held;
   auto listed = held.begin();

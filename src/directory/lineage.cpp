@@ -57,6 +57,7 @@ void Lineage::note(Legacies seats) {
 
 void Lineage::leave(Legacies seats) {
   if (Memo* memo = std::exchange(memo_, nullptr)) memo->write({});
+  for (Shelf::Legacy& seat : seats) seat.current = false;
   // Otherwise a farewell that the disk has may still serve the next process.
   const auto incarnation = named() ? named() : last_named_;
   if (incarnation && shelf_.readable()) shelf_.set_farewell({*incarnation, std::move(seats)});

@@ -22,6 +22,7 @@ ArcSeat::ArcSeat(const SeatContext& context, const wire::ArcName& arc, const Lin
   if (legacy == farewell->seats.end()) return;
   sure_for_ = legacy->sure_for;
   copied_at_ = legacy->copied_at;
+  current_ = legacy->current;
 }
 
 std::optional<ArcSeat::Basis> ArcSeat::basis() const {
@@ -39,6 +40,7 @@ bool ArcSeat::sure() const {
 
 void ArcSeat::review() {
   found();
+  current_ = current_ || sure();
   const auto present = basis();
   const auto seating = context_.rings.seating(arc_);
   if (seating) note_joiners(*seating);
@@ -49,9 +51,10 @@ void ArcSeat::review() {
   if (catch_up_ && catch_up_->seating() == *seating) return;
   const bool copied = copied_at_ == seating->generation ||
                       (sure() && seating->is(context_.id, SeatMark::kComplete));
-  catch_up_ = std::make_unique<CatchUp>(context_, *seating, copied);
+  catch_up_ = std::make_unique<CatchUp>(context_, *seating, copied, current_);
   catch_up_->on_progress = [this, sure_for = *present] {
     sure_for_ = sure_for;
+    current_ = true;
     copied_at_ = catch_up_->seating().generation;
     context_.shelf.set_once_sure(arc_);
     on_change();

@@ -19,10 +19,13 @@ class ArcSeat {
   // An old disk looks like a good one, and so does one whose copy has run elsewhere. So this holds
   // only while the roster names this process, with the naming under which the disk caught up.
   bool sure() const;
+  // Its disk is known to be no old copy: it has been sure since the relay last stopped or lost
+  // power. Unlike `sure`, this outlasts a fork and a recovery entry.
+  bool current() const { return current_; }
   // The term in which it vouches for a descriptor that it takes now, if its word is needed.
   std::optional<wire::Term> term(const Seating& seating) const;
   Time since() const { return since_; }
-  Shelf::Legacy legacy() const { return {arc_, sure_for_, copied_at_}; }
+  Shelf::Legacy legacy() const { return {arc_, sure_for_, copied_at_, current_}; }
 
   // Those seats failed to take a descriptor from it.
   void missed(const Seating& seating, wire::SeatSet seats);
@@ -47,6 +50,7 @@ class ArcSeat {
   const Time since_;
   std::optional<Basis> sure_for_;
   std::optional<Generation> copied_at_;
+  bool current_ = false;
   std::unique_ptr<CatchUp> catch_up_;
   // By seat: until when it complains, at that generation.
   std::vector<std::pair<Generation, Time>> complaints_;

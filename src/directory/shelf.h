@@ -50,7 +50,9 @@ class Shelf {
     wire::ArcName arc;
     std::optional<Basis> sure_for;
     std::optional<Generation> copied_at;
-    LH_FIELDS(arc, sure_for, copied_at)
+    // See ArcSeat::current. A farewell never says so, since an old copy has one too.
+    bool current = false;
+    LH_FIELDS(arc, sure_for, copied_at, current)
   };
   // That incarnation has ended, and a disk with this has all that it stored. This stays true of any
   // copy, however old: only the roster can say whether another has been named since.

@@ -173,7 +173,9 @@ struct CatchUpReply {
   std::optional<BlindedKey> next;
   // The seats that it has seen go to others, in entries that a recovery entry left out.
   SeatSet superseded = 0;
-  LH_FIELDS(standing, once_sure, descriptors, next, superseded)
+  // Its disk is known to be no old copy.
+  bool current = false;
+  LH_FIELDS(standing, once_sure, descriptors, next, superseded, current)
 };
 // A descriptor that is forwarded is answered with a DirectoryReply, as if its service had sent it.
 using PeerRequest = std::variant<CatchUpRequest, PutDescriptor>;

@@ -297,8 +297,7 @@ TEST_F(Outages, AndIfItLeavesOutMarksAndTheLiveHolderHasLostItsDisk) {
   EXPECT_EQ(fetched(), 0U);
 }
 
-// A known issue: the promise is expected to fail.
-TEST_F(Outages, AFetchCanBeOldIfARecoveryLeavesOutMarksAndTheLiveHolderHasAnOldDisk) {
+TEST_F(Outages, AndIfItHasAnOldDisk) {
   const std::size_t unmarked = newest();
   const Disk old = disk(c);
   cut_off({d, e});
@@ -310,9 +309,65 @@ TEST_F(Outages, AFetchCanBeOldIfARecoveryLeavesOutMarksAndTheLiveHolderHasAnOldD
   restart_with(c, old);
   cut_off({});
   settle();
-  const auto revision = fetched();
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(revision, 1U), "revision");
-  EXPECT_NE(std::exchange(broken, ""), "");
+  EXPECT_EQ(fetched(), 0U);
+  restart_intact({a, b});
+  settle();
+  EXPECT_EQ(fetched(), 2U);
+}
+
+TEST_F(Outages, EvenOneWhoseFarewellTheRecoveryMakesGoodAgain) {
+  const std::size_t unmarked = newest();
+  stop(c);
+  const Disk old = disk(c);
+  restart_intact({c});
+  settle();
+  cut_off({d, e});
+  ASSERT_TRUE(publishes());
+  kill_service();
+  kill_all({a, b, c});
+  recover(unmarked);
+  for (const Node dead : {a, b}) mark_down(dead, scheduler.wall());
+  restart_with(c, old);
+  cut_off({});
+  settle();
+  EXPECT_EQ(fetched(), 0U);
+}
+
+TEST_F(Outages, ARecoveryAfterEverySeatLostPowerReadsEvenThoseThatAreBehind) {
+  cut_off({e});
+  ASSERT_TRUE(publishes());
+  kill_service();
+  kill_all({a, b, c, d, e});
+  recover(newest());
+  restart_intact({a, b, c, d, e});
+  cut_off({});
+  settle();
+  EXPECT_EQ(fetched(), 2U);
+}
+
+TEST_F(Outages, SeatsWhoseProcessesCrashedCountInARecovery) {
+  kill_service();
+  kill(d);
+  kill(e);
+  authorities_work = false;
+  for (const Node seat : {a, b, c}) relaunch(seat, newest());
+  recover(newest());
+  authorities_work = true;
+  settle();
+  EXPECT_EQ(fetched(), 1U);
+}
+
+TEST_F(Outages, ARecoveryMakesNoQuorumOfThreeEmptiedDisks) {
+  const std::size_t unmarked = newest();
+  cut_off({d, e});
+  ASSERT_TRUE(publishes());
+  kill_service();
+  kill_all({a, b, c});
+  recover(unmarked);
+  for (const Node seat : {a, b, c}) restart_with(seat, {});
+  cut_off({});
+  settle();
+  EXPECT_EQ(fetched(), 0U);
 }
 
 TEST_F(Outages, AReplacementThatARecoveryKeepsCostsNothing) {
@@ -394,6 +449,8 @@ TEST(Recoveries, GiveNoOldRevisionWhateverTheyLeaveOut) {
       return seats;
     };
     const std::size_t founded = story.newest();
+    std::map<World::Node, Disk> backups;
+    for (const World::Node seat : story.seats()) backups[seat] = story.disk(seat);
     for (int i = 0; i < 3; ++i) {
       if (random.below(3) > 0) story.remove(some(1).front());
       story.cut_off(some(random.below(2)));
@@ -403,7 +460,8 @@ TEST(Recoveries, GiveNoOldRevisionWhateverTheyLeaveOut) {
     }
     story.kill_service();
     story.recover(founded + random.below(story.newest() - founded + 1));
-    for (const World::Node seat : some(random.below(2))) story.restart_with(seat, {});
+    for (const World::Node seat : some(random.below(2)))
+      story.restart_with(seat, seed % 2 == 0 ? Disk{} : backups[seat]);
     for (const World::Node seat : some(random.below(3))) story.kill(seat);
     story.cut_off({});
     story.settle();
