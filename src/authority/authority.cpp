@@ -4,6 +4,7 @@
 #include <set>
 
 #include "authority/address_check.h"
+#include "authority/branches.h"
 #include "authority/council.h"
 #include "authority/decide.h"
 #include "authority/mesh.h"
@@ -116,7 +117,7 @@ class Authority::Parts final : Council::World {
   std::string contact_of(const NodeId& relay) const { return reception_.contact_of(relay); }
   void vote(const wire::Motion& motion, bool in_favour);
   std::optional<std::string> obstacle(const wire::Motion& motion);
-  Recovery draft_recovery(Bytes parent, bool force);
+  Recovery draft_recovery(const Bytes& parent, bool force);
   void sign_recovery(Recovery& recovery) { council_.sign_recovery(recovery); }
 
  private:
@@ -163,6 +164,7 @@ class Authority::Parts final : Council::World {
   Census census_;
   AddressCheck addresses_;
   CheckInDesk reception_;
+  Branches branches_;
   Mesh mesh_;
   Signposts signposts_;
   Council council_;
@@ -184,6 +186,7 @@ Authority::Parts::Parts(Loop& loop, const Options& options)
       census_(loop, view_, std::bind_front(&Links::probe_address, &links_)),
       addresses_(loop, std::bind_front(&Links::probe_address, &links_)),
       reception_(loop, links_, view_, census_),
+      branches_(loop, links_, view_, random_, reception_),
       mesh_(loop, links_, view_, id(), std::bind_front(&Parts::invited, this)),
       signposts_(loop, links_, view_, id()),
       council_(loop, random_, *this, view_, key_,
@@ -354,15 +357,21 @@ bool Authority::Parts::invited(const NodeId& peer) const {
   });
 }
 
-Recovery Authority::Parts::draft_recovery(Bytes parent, bool force) {
+Recovery Authority::Parts::draft_recovery(const Bytes& parent, bool force) {
   const WallTime now = view_.time_confirmed() ? view_.now() : loop_.wall();
   if (council_.voting() && std::chrono::abs(now - view_->time()) < kStalled) {
     throw Error("an entry was signed moments ago, so the roster seems to need no recovery");
   }
-  Recovery recovery = council_.draft_recovery(std::move(parent));
-  const std::size_t up = view_->count(Purpose::kAny);
-  const std::size_t heard = reception_.heard();
-  const std::size_t ahead = reception_.ahead().size();
+  Recovery recovery = council_.draft_recovery(parent);
+  Chain chosen = parent_of(recovery, view_.chain().network_file());
+  if (view_.forked()) {
+    // A node's file can be minutes behind it, so that names only the branch.
+    chosen = branches_.most_followed(parent.empty() ? std::nullopt : std::optional(chosen));
+    recovery = council_.draft_recovery(chosen.update_from(0));
+  }
+  const std::size_t up = chosen.roster()->count(Purpose::kAny);
+  const std::size_t heard = reception_.heard(*chosen.roster());
+  const std::size_t ahead = reception_.ahead().size() + (view_.forked() ? branches_.unread() : 0);
   if (!force && (2 * heard <= up || ahead > 0)) {
     throw Error(fmt::format(
         "a newer entry could be lost: {} of {} relays have been heard, and {} claim a newer one; "
@@ -451,7 +460,7 @@ Json Authority::Parts::status() const {
           {"usable", is_usable(why.has_value())},
           {"relays", roster.relays().size()},
           {"relays_up", roster.count(Purpose::kAny)},
-          {"relays_heard", reception_.heard()},
+          {"relays_heard", reception_.heard(roster)},
           {"rings", rings},
           {"authorities", others},
           {"motions", motions_.motions.size()},
@@ -475,8 +484,8 @@ void Authority::withdraw(const wire::Motion& motion) { parts_->vote(motion, fals
 std::optional<std::string> Authority::obstacle(const wire::Motion& motion) const {
   return parts_->obstacle(motion);
 }
-Recovery Authority::draft_recovery(Bytes parent, bool force) {
-  return parts_->draft_recovery(std::move(parent), force);
+Recovery Authority::draft_recovery(const Bytes& parent, bool force) {
+  return parts_->draft_recovery(parent, force);
 }
 void Authority::sign_recovery(Recovery& recovery) { parts_->sign_recovery(recovery); }
 

@@ -48,7 +48,7 @@ class Authority {
   std::optional<std::string> obstacle(const wire::Motion& motion) const;
 
   // As RecoverySigner's. Without `force`, it drafts only if it is sure to have the newest head.
-  Recovery draft_recovery(Bytes parent, bool force);
+  Recovery draft_recovery(const Bytes& parent, bool force);
   void sign_recovery(Recovery& recovery);
 
  private:

@@ -7,7 +7,7 @@ namespace lh {
 namespace {
 
 constexpr std::size_t kMostVisitors = 2 * kMostRelays;
-constexpr std::size_t kLongestMessage = 16 + 20 * kMostSeatRequests;
+constexpr std::size_t kLongestMessage = 48 + 20 * kMostSeatRequests;
 constexpr Duration kLongestIdle = 30s;
 
 }  // namespace
@@ -54,10 +54,11 @@ bool CheckInDesk::receive(const NodeId& id, ByteSpan message) {
     auto& beat = std::get<wire::Beat>(*decoded);
     census_.beat(id, std::move(beat.requests));
     visitor.height = beat.height;
+    visitor.head = beat.head;
     verdict = {census_.standing(id), view_.chain().rank()};
   }
   visitor.talk->send(wire::encode(verdict));
-  if (visitor.height > view_.chain().rank()) on_ahead();
+  if (is_ahead(visitor)) on_ahead();
   return true;
 }
 
@@ -71,20 +72,37 @@ std::string CheckInDesk::contact_of(const NodeId& id) const {
   return visitor != visitors_.end() ? visitor->second.contact : "";
 }
 
-std::size_t CheckInDesk::heard() const {
-  return std::ranges::count_if(visitors_, [this](const auto& entry) {
-    return entry.second.height > 0 && view_->up(entry.first);
+std::size_t CheckInDesk::heard(const Roster& roster) const {
+  return std::ranges::count_if(visitors_, [&](const auto& entry) {
+    return entry.second.height > 0 && roster.up(entry.first);
   });
+}
+
+bool CheckInDesk::is_ahead(const Visitor& visitor) const {
+  const Chain& chain = view_.chain();
+  if (visitor.height > chain.rank()) return true;
+  return visitor.height > 0 && !chain.forked() &&
+         chain.head_at(visitor.height).value_or(visitor.head) != visitor.head;
+}
+
+bool CheckInDesk::may_dial(const NodeId& id) const {
+  return census_.standing(id) != wire::Standing::kPrivateAddress;
 }
 
 std::vector<Peer> CheckInDesk::ahead() const {
   std::vector<Peer> peers;
   for (const auto& [id, visitor] : visitors_) {
-    if (visitor.height <= view_.chain().rank()) continue;
-    const wire::Standing standing = census_.standing(id);
-    if (standing != wire::Standing::kPrivateAddress) peers.push_back({id, visitor.addresses});
+    if (is_ahead(visitor) && may_dial(id)) peers.push_back({id, visitor.addresses});
   }
   return peers;
+}
+
+std::map<Digest, std::vector<Peer>> CheckInDesk::heads() const {
+  std::map<Digest, std::vector<Peer>> heads;
+  for (const auto& [id, visitor] : visitors_) {
+    if (visitor.height > 0 && may_dial(id)) heads[visitor.head].push_back({id, visitor.addresses});
+  }
+  return heads;
 }
 
 }  // namespace lh

@@ -11,10 +11,12 @@ class CheckInDesk {
  public:
   CheckInDesk(Scheduler& scheduler, Links& links, RosterView& view, Census& census);
 
-  // How many of the relays that the roster has up have told their height.
-  std::size_t heard() const;
-  // Relays that claim a newer roster than ours.
+  // How many of the relays that `roster` has up have told their height.
+  std::size_t heard(const Roster& roster) const;
+  // Relays that claim an entry that we lack: a newer one, or another at its height.
   std::vector<Peer> ahead() const;
+  // The relays that claim each head.
+  std::map<Digest, std::vector<Peer>> heads() const;
   // Empty unless that relay is checking in, and gave one.
   std::string contact_of(const NodeId& id) const;
   // One has just made that claim.
@@ -27,6 +29,7 @@ class CheckInDesk {
     // Nothing before the first Enrol; false if it did not verify.
     std::optional<bool> enrolled;
     Height height = 0;
+    Digest head;
     std::vector<Endpoint> addresses;
     std::string contact;
   };
@@ -34,6 +37,8 @@ class CheckInDesk {
   void accept(std::unique_ptr<Channel> channel);
   bool receive(const NodeId& id, ByteSpan message);
   void dismiss(const NodeId& id);
+  bool is_ahead(const Visitor& visitor) const;
+  bool may_dial(const NodeId& id) const;
 
   Scheduler& scheduler_;
   RosterView& view_;

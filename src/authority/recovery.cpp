@@ -12,13 +12,6 @@ void require(bool condition, const char* why) {
   if (!condition) throw Error(why);
 }
 
-Chain parent_of(const Recovery& recovery, const NetworkFile& network) {
-  Chain parent(network);
-  require(parent.adopt(recovery.parent) != Adoption::kInvalid,
-          "that roster is for another network");
-  return parent;
-}
-
 // Time goes back only where it must: nobody could vote after an entry from the future.
 std::optional<WallTime> earliest_after(const Chain& parent, WallTime wall) {
   const WallTime after = parent.roster()->time() + 1ms;
@@ -26,6 +19,13 @@ std::optional<WallTime> earliest_after(const Chain& parent, WallTime wall) {
 }
 
 }  // namespace
+
+Chain parent_of(const Recovery& recovery, const NetworkFile& network) {
+  Chain parent(network);
+  require(parent.adopt(recovery.parent) != Adoption::kInvalid,
+          "that roster is for another network");
+  return parent;
+}
 
 RecoveryProgress progress_of(const Recovery& recovery, const NetworkFile& network) {
   const Chain parent = parent_of(recovery, network);

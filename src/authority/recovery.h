@@ -30,7 +30,8 @@ struct RecoveryProgress {
   std::size_t needed = 0;
 };
 
-// Throws Error if it is for another network.
+// Each throws Error if it is for another network.
+Chain parent_of(const Recovery& recovery, const NetworkFile& network);
 RecoveryProgress progress_of(const Recovery& recovery, const NetworkFile& network);
 
 // One authority's part in a recovery. Each method throws Error, with what to do instead.

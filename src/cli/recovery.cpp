@@ -112,11 +112,11 @@ Command recovery_draft_command() {
   return {.name = "recovery draft",
           .summary =
               "Have a running authority draft an entry that restarts a stopped roster.\n"
-              "It goes on from the newest head that the relays have brought.",
+              "It goes on from the newest head; after a fork, of the branch with most relays.",
           .example = "lanternhouse recovery draft --state ./authority recovery.bin",
           .options = {{"file", "FILE", "Where to write it", Option::kOperand, "", true},
                       {"from", "ROSTER",
-                       "Go on from this file instead: 'roster' in any node's state folder"},
+                       "Keep this file's branch instead: 'roster' in any node's state folder"},
                       {"force", "", "Even if most relays are silent, or one claims a newer head",
                        Option::kSwitch},
                       state_option("authority"),

@@ -141,7 +141,7 @@ void CheckIn::beat(Contact& contact) {
     links_.probe(peer_of(contact.card), [](bool) {});
     return retry(contact);
   }
-  wire::Beat beat{view_.chain().rank()};
+  wire::Beat beat{.height = view_.chain().rank(), .head = view_.chain().head()};
   if (options_.seat_requests) beat.requests = options_.seat_requests();
   beat.requests.resize(std::min(beat.requests.size(), kMostSeatRequests));
   contact.talk->send(wire::encode<wire::CheckInMessage>(beat));

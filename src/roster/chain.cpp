@@ -321,6 +321,12 @@ std::optional<Digest> Chain::head_at(Height height) const {
   return history_[history_.size() - (newest - height)].header.parent;
 }
 
+bool Chain::contains(const Digest& head) const {
+  return head == head_digest_ || std::ranges::any_of(history_, [&](const wire::Entry& entry) {
+           return entry.header.parent == head;
+         });
+}
+
 bool Chain::has_news_for(Height rank, const Digest& head) const {
   return rank < this->rank() ||
          (rank > 0 && rank == this->rank() && !fork_ && head != head_digest_);

@@ -34,6 +34,8 @@ class Chain {
   const wire::SignedHead& signed_head() const { return head_; }
   // What `head` was at that height, unless that has been forgotten.
   std::optional<Digest> head_at(Height height) const;
+  // Whether that is the head, or one of the ancestors that it remembers.
+  bool contains(const Digest& head) const;
   bool forked() const { return fork_.has_value(); }
   // The height to tell a peer. The proof of a fork is the last news of its epoch, so it ranks as
   // the epoch's last height, and spreads as entries do.

@@ -70,7 +70,8 @@ struct Enrol {
 struct Beat {
   Height height = 0;
   std::vector<SeatRequest> requests;
-  LH_FIELDS(height, requests)
+  Digest head;
+  LH_FIELDS(height, requests, head)
 };
 
 using CheckInMessage = std::variant<Enrol, Beat>;
