@@ -196,6 +196,7 @@ Authority::Parts::Parts(Loop& loop, const Options& options)
                  .self = id(),
                  .fallbacks = options.network.fallbacks}),
       subscription_(view_.subscribe([this] { roster_changed(); })) {
+  view_.keep_archive(state_ / "history");
   census_.on_change = [this] { council_.reconsider(); };
   reception_.on_ahead = [this] { follower_.refresh(); };
   mesh_.on_message = [this](const NodeId& from, ByteSpan message) {

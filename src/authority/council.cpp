@@ -240,7 +240,8 @@ void Council::help(const NodeId& peer, const wire::Status& status) {
   const bool moment = status.rank + 2 == height_ && reached_at_ > now - kTick / 2;
   if (moment || now < colleague.helped + kTick) return;
   colleague.helped = now;
-  const wire::CatchUp catch_up{view_.update_from(status.rank)};
+  wire::CatchUp catch_up{view_.evidence_against(status.rank, status.head)};
+  if (catch_up.update.empty()) catch_up.update = view_.update_from(status.rank);
   world_.send(peer, wire::encode<wire::AgreementMessage>(catch_up));
 }
 

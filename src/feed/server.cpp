@@ -81,9 +81,11 @@ void FeedServer::answer(Place reader) {
     reader->rest.start(random_.between(rest, rest * 5 / 4), [this, reader] { answer(reader); });
     reader->idle.start(kLongestIdle, [this, reader] { readers_.erase(reader); });
   }
+  Bytes evidence = view_.evidence_against(ask.height, ask.head);
   // One that is ahead gets our head, since only it can tell whether that is in its chain.
-  reader->update =
-      news || ask.height > chain.rank() ? update_for(ask.height) : std::make_shared<Bytes>();
+  reader->update = evidence.empty() && (news || ask.height > chain.rank())
+                       ? update_for(ask.height)
+                       : std::make_shared<Bytes>(std::move(evidence));
   reader->sent = 0;
   send_part(reader);
 }

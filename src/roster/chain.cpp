@@ -97,6 +97,13 @@ std::optional<Digest> root_of(std::span<const wire::Header> ancestors, const wir
   return child->parent;
 }
 
+// Whether it shows that its branch has left out `head`. Within an epoch, time never goes back.
+bool strays(const wire::Header& header, const wire::Header& head) {
+  return header.height > head.height &&
+         (header.time < head.time ||
+          (header.height == head.height + 1 && header.parent != digest_of(head)));
+}
+
 // Whether the higher branch has another entry than the lower's head at that head's height.
 bool diverges(const wire::Fork& fork) {
   const wire::Header& lower = fork.lower.header;
@@ -104,9 +111,8 @@ bool diverges(const wire::Fork& fork) {
   if (epoch_of(lower.height) != epoch_of(higher.height)) return false;
   if (lower.height == higher.height)
     return fork.between.empty() && digest_of(lower) != digest_of(higher);
-  if (higher.height != lower.height + fork.between.size() + 1) return false;
-  const auto root = root_of(fork.between, higher);
-  return root && root != digest_of(lower);
+  return root_of(fork.between, higher) &&
+         strays(fork.between.empty() ? higher : fork.between.front(), lower);
 }
 
 }  // namespace
@@ -162,7 +168,9 @@ Adoption Chain::adopt(ByteSpan bytes) {
   if (!higher) {
     if (fork_ || epoch_of(head.height) != epoch) return Adoption::kNothingNew;
     const auto ours = head_at(head.height);
-    if (!offered && (!ours || ours == digest_of(head))) return Adoption::kNothingNew;
+    const bool differs =
+        ours ? ours != digest_of(head) : !history_.empty() && strays(history_.front().header, head);
+    if (!offered && !differs) return Adoption::kNothingNew;
   }
   auto update = wire::decode<wire::Update>(bytes);
   if (!update) return Adoption::kInvalid;
@@ -192,10 +200,11 @@ Adoption Chain::extend(wire::Update& update) {
     return Adoption::kInvalid;
   }
   // A snapshot is of another branch if its ancestors show so, or it has a handover that we missed.
-  const auto strays = [&](const wire::Header& header) {
-    return header.height == before + 1 && header.parent != head_digest_;
+  const auto ours_left_out = [&](const wire::Header& header) {
+    return before > 0 ? strays(header, head_.header)
+                      : header.height == 1 && header.parent != network_;
   };
-  if (!recovers && (strays(head) || std::ranges::any_of(ancestors, strays) ||
+  if (!recovers && (ours_left_out(head) || std::ranges::any_of(ancestors, ours_left_out) ||
                     (!handovers.empty() && handovers.front().header.height <= before))) {
     return Adoption::kInvalid;
   }
@@ -361,6 +370,10 @@ Bytes Chain::update_from(Height rank) const {
     update.ancestors = ancestors_above(newest - std::min<Height>(newest, kHeadersKept));
   }
   return wire::encode(update);
+}
+
+wire::Update Chain::headers_above(Height height) const {
+  return {.head = head_, .ancestors = ancestors_above(height)};
 }
 
 wire::Entry Chain::draft(WallTime time, const std::vector<wire::Change>& changes) const {

@@ -50,6 +50,8 @@ class Chain {
   // For a peer of that rank. One that is not behind gets only the head, to hold against its own
   // chain. Empty at height 0.
   Bytes update_from(Height rank) const;
+  // The head and its ancestors above that height, which take nobody anywhere but can show a fork.
+  wire::Update headers_above(Height height) const;
   // Whether that update would be entries, and not a snapshot.
   bool remembers(Height height) const;
 

@@ -205,6 +205,7 @@ std::optional<std::string> RosterView::trouble() const {
 Adoption RosterView::adopt(ByteSpan update) {
   if (chain_->adopt(update) == Adoption::kInvalid) return Adoption::kInvalid;
   const bool newer = chain_->roster()->height() > roster_->height();
+  if (archive_) archive_->note();
   if (newer) assume(chain_->roster());
   if (std::exchange(fork_noted_, forked()) || !forked()) {
     return newer ? Adoption::kAdopted : Adoption::kNothingNew;

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/disk.h"
-#include "roster/chain.h"
+#include "roster/archive.h"
 #include "roster/network_clock.h"
 
 namespace lh {
@@ -84,6 +84,12 @@ class RosterView {
   // What takes a peer of that rank to ours: entries, or a snapshot with its proof, of at most
   // kLongestUpdate bytes.
   Bytes update_from(Height rank) const { return chain_->update_from(rank); }
+  // Keeps an Archive there from now on. Not for a loop that carries streams.
+  void keep_archive(const Path& folder) { archive_.emplace(scheduler_, folder, *chain_); }
+  // What to send that peer instead, unless it is empty: see Archive.
+  Bytes evidence_against(Height rank, const Digest& head) const {
+    return archive_ ? archive_->evidence_against(rank, head) : Bytes();
+  }
 
   // Returns once the roster is on disk, or false if the disk refuses. It is also stored with
   // each new ring, every few minutes, and on destruction.
@@ -122,6 +128,7 @@ class RosterView {
   Scheduler& scheduler_;
   std::optional<SavedFile> file_;
   std::shared_ptr<Chain> chain_;
+  std::optional<Archive> archive_;
   RosterPtr roster_;
   NetworkClock clock_;
   mutable std::deque<std::pair<Digest, RingPtr>> derived_;
