@@ -85,6 +85,14 @@ bool Council::hears(const NodeId& id) const {
   return found != colleagues_.end() && world_.connected(id) && in_touch(found->second);
 }
 
+std::uint16_t Council::all_heard() const {
+  std::uint16_t heard = 0;
+  for (std::size_t index = 0; index < view_->authorities().size(); ++index) {
+    if (hears(view_->authorities()[index].id)) heard |= 1U << index;
+  }
+  return heard;
+}
+
 // It has no vote to store or entry to judge yet, so it goes by the entries that it follows.
 bool Council::fit_to_join() const {
   return !view_.store_failed() && std::chrono::abs(view_->time() - view_.wall()) <= kLongestLead;
@@ -231,6 +239,10 @@ void Council::handle(const NodeId& from, std::size_t index, const wire::Status& 
     colleague.prompted_height = height_;
     repeat_to(from);
   }
+  // The others need this to say whether a restart is safe.
+  if (const std::uint16_t heard = all_heard(); std::exchange(heard_, heard) != heard) {
+    for (const auto& [peer, other] : colleagues_) send_status(peer);
+  }
 }
 
 // One that is a moment behind will get there by itself.
@@ -241,7 +253,8 @@ void Council::help(const NodeId& peer, const wire::Status& status) {
   if (moment || now < colleague.helped + kTick) return;
   colleague.helped = now;
   wire::CatchUp catch_up{view_.evidence_against(status.rank, status.head)};
-  if (catch_up.update.empty()) catch_up.update = view_.update_from(status.rank);
+  const Height from = view_.chain().contradicts(status.rank, status.head) ? 0 : status.rank;
+  if (catch_up.update.empty()) catch_up.update = view_.update_from(from);
   world_.send(peer, wire::encode<wire::AgreementMessage>(catch_up));
 }
 
@@ -269,17 +282,13 @@ void Council::send_status(const NodeId& peer) {
   // A colleague that is rejoining may rely on our round only if a restart could not undo it.
   const bool binding = !has_record() || progress.round.value_or(0) == 0 ||
                        (record_->height == height_ && record_->round == progress.round);
-  std::uint16_t heard = 0;
-  for (std::size_t index = 0; index < view_->authorities().size(); ++index) {
-    if (hears(view_->authorities()[index].id)) heard |= 1U << index;
-  }
   const wire::Status status{.software = software_version(),
                             .progress = progress,
                             .rank = view_.chain().rank(),
                             .head = view_.chain().head(),
                             .rejoining = !has_record(),
                             .fit = self_ ? fit() : fit_to_join(),
-                            .hears = heard,
+                            .hears = all_heard(),
                             .nonce = nonce_,
                             .echo = binding ? colleagues_[peer].nonce : wire::Nonce{}};
   world_.send(peer, wire::encode<wire::AgreementMessage>(status));

@@ -81,8 +81,7 @@ std::size_t CheckInDesk::heard(const Roster& roster) const {
 bool CheckInDesk::is_ahead(const Visitor& visitor) const {
   const Chain& chain = view_.chain();
   if (visitor.height > chain.rank()) return true;
-  return visitor.height > 0 && !chain.forked() &&
-         chain.head_at(visitor.height).value_or(visitor.head) != visitor.head;
+  return visitor.height > 0 && !chain.forked() && chain.contradicts(visitor.height, visitor.head);
 }
 
 bool CheckInDesk::may_dial(const NodeId& id) const {

@@ -84,7 +84,7 @@ void FeedServer::answer(Place reader) {
   Bytes evidence = view_.evidence_against(ask.height, ask.head);
   // One that is ahead gets our head, since only it can tell whether that is in its chain.
   reader->update = evidence.empty() && (news || ask.height > chain.rank())
-                       ? update_for(ask.height)
+                       ? update_for(chain.contradicts(ask.height, ask.head) ? 0 : ask.height)
                        : std::make_shared<Bytes>(std::move(evidence));
   reader->sent = 0;
   send_part(reader);

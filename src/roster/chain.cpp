@@ -361,8 +361,10 @@ Bytes Chain::update_from(Height rank) const {
   if (remembers(rank)) {
     const auto count = static_cast<std::ptrdiff_t>(newest - std::min(rank, newest));
     update.body = std::vector(history_.end() - count, history_.end());
-    std::erase_if(update.head.handovers,
-                  [&](const wire::Handover& handover) { return handover.header.height <= rank; });
+    // One that is not behind may be on a branch that lacks them.
+    std::erase_if(update.head.handovers, [&](const wire::Handover& handover) {
+      return rank < newest && handover.header.height <= rank;
+    });
   } else {
     update.body = head_.header.version == kRosterVersion
                       ? snapshot_of(roster_->state(), roster_->rings())

@@ -34,6 +34,11 @@ class Chain {
   const wire::SignedHead& signed_head() const { return head_; }
   // What `head` was at that height, unless that has been forgotten.
   std::optional<Digest> head_at(Height height) const;
+  // Whether it remembers another head at that height. Such a peer may have missed a handover below
+  // it, and so needs the update from 0.
+  bool contradicts(Height height, const Digest& head) const {
+    return head_at(height).value_or(head) != head;
+  }
   // Whether that is the head, or one of the ancestors that it remembers.
   bool contains(const Digest& head) const;
   bool forked() const { return fork_.has_value(); }

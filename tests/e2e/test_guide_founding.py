@@ -78,6 +78,10 @@ class Founder(Operator):
     def voters(self):
         return {each["id"] for each in self.network()["authorities"] if each["voting"]}
 
+    def assert_restart_is_safe(self):
+        """The others' word that they hear a voter comes after its own, which may be redialling."""
+        eventually(lambda: self.network()["restart"]["safe"], "the others' word", 8)
+
 
 class World:
     """Four founders, sixteen relays and a site."""
@@ -128,7 +132,7 @@ def test_founding_and_replacing_an_authority(lab):
     world.visit(v6=False)
     world.visit(v4=False)
     eventually(lambda: len(first.voters()) == 4, "all to vote")
-    eventually(lambda: first.network()["restart"]["safe"], "all to say that they hear each other")
+    first.assert_restart_is_safe()
     text = first.follow("Watching it")
     assert "now is safe" in text and "16 of 16 up" in text and "needs 3 of 4" in text
     assert world.relays[0].id in run("network", "status", "--state", first.state, "--relays").stdout
@@ -144,7 +148,7 @@ def test_founding_and_replacing_an_authority(lab):
     world.carry(lambda founder: founder.follow("Replacing an authority", 1, **words))
     now = {first.id, second.id, third.id, joining.id}
     eventually(lambda: first.voters() == now, "the new authority to vote")
-    eventually(lambda: first.network()["restart"]["safe"], "the others to say that they hear it")
+    first.assert_restart_is_safe()
 
     # From here on no entry can be signed without the new one.
     second.daemon.stop()

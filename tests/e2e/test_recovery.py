@@ -156,6 +156,44 @@ def test_a_fork_stops_fetches_but_not_visits_until_a_recovery_entry(lab):
     assert_a_new_revision_is_fetched(host, client)
 
 
+@pytest.mark.parametrize("handover", [False, True])
+def test_a_recovery_from_a_fork_keeps_the_branch_that_the_relays_are_on(lab, handover):
+    network = lab.network(relays=12)
+    *restored, other = authorities = network.authorities()
+    backups = lab.folder("backups")
+    network.stop(*restored, network.relays()[0])
+    for each in (*restored, network.relays()[0]):
+        shutil.copytree(each.state, backups / each.name, ignore=shutil.ignore_patterns("*.sock"))
+    network.start(*restored, network.relays()[0])
+    if handover:
+        # Relays then ignore a branch without it, and so never have the proof.
+        vote(restored, "remove", other.id)
+        eventually(lambda: len(seen_by(restored[0])["authorities"]) == 3, "the handover")
+    bar_a_stranger(restored)
+    signed = restored[0].status()["height"]
+    eventually(lambda: all(each.status()["roster_height"] >= signed for each in network.relays()))
+
+    network.kill(*authorities)
+    network.pause(*network.relays())
+    for each in restored:
+        shutil.rmtree(each.state)
+        shutil.copytree(backups / each.name, each.state)
+    network.start(*restored)
+    # The branch that nobody follows is the longer.
+    while restored[0].status()["height"] <= signed + 5:
+        relay = os.urandom(32).hex()
+        vote(restored, "approve", relay)
+        eventually(lambda: relay in seen_by(restored[0])["approved"], "an entry")
+    network.resume(*network.relays())
+    eventually(lambda: all("forked" in trouble(each) for each in restored), "the proof", 60)
+
+    # A relay's file can be from before the branches parted.
+    old_file = backups / network.relays()[0].name / "roster"
+    recover_by_the_guide(lab, restored, history=old_file if handover else None)
+    wait_until_well(*restored, *network.relays())
+    assert all(seen_by(each)["barred"] == [STRANGER] for each in restored)
+
+
 @pytest.mark.parametrize("count", [1, 4])
 def test_the_chain_survives_the_loss_of_every_authoritys_disk(lab, count):
     network = lab.network(relays=12, authorities=count)

@@ -260,11 +260,11 @@ TEST_F(Outages, AFetchFailsIfARecoveryLeavesOutAReplacementAndTheHoldersAreDown)
   kill_all({b, c});
   recover(founded);
   for (const Node dead : {b, c}) mark_down(dead, scheduler.wall());
-  restart_intact({a, d, e});
+  for (const Node seat : {a, d, e}) relaunch(seat, known(seat));
   cut_off({});
   settle();
   EXPECT_EQ(fetched(), 0U);
-  restart_intact({b});
+  relaunch(b, known(b));
   settle();
   EXPECT_EQ(fetched(), 2U);
 }

@@ -19,6 +19,8 @@ class Schedule {
   bool owed_with_seats_dead() const { return owed_with_seats_dead_; }
   // Whether so many relays had moved that the arc could safely acknowledge nothing more.
   bool held_up() const { return held_up_; }
+  // Or whether it had lost every complete disk. In both cases the next ring must acknowledge.
+  bool emptied() const { return emptied_; }
 
  private:
   using Node = World::Node;
@@ -59,6 +61,8 @@ class Schedule {
   void run_calmly(Duration span);
   bool can_recover(Period period) const;
   bool demand_fetch(const std::vector<Period>& recoverable, const std::string& when);
+  void demand_catching_up();
+  bool has_rival_quorum();
   void demand_publishing();
   std::vector<Period> recoverable_periods() const;
 
@@ -83,6 +87,7 @@ class Schedule {
   bool two_hosts_ = false;
   bool owed_ = false;
   bool held_up_ = false;
+  bool emptied_ = false;
   bool owed_with_seats_dead_ = false;
 };
 

@@ -6,6 +6,8 @@ namespace lh {
 namespace {
 
 constexpr Duration kOwedAfter = 30s;
+// As the census does for a relay that falls silent.
+constexpr Duration kMarkedDownAfter = 6500ms;
 
 }  // namespace
 
@@ -97,13 +99,13 @@ void Schedule::calm() {
   recoverable = recoverable_periods();
   run_calmly(kOwedAfter);
   owed_ = demand_fetch(recoverable, "with every seat up");
-  if (std::ranges::count(recoverable, world_.period()) > 0) demand_publishing();
+  if (std::ranges::count(recoverable, world_.period()) > 0) demand_catching_up();
+  demand_publishing();
 }
 
-void Schedule::demand_publishing() {
+void Schedule::demand_catching_up() {
   const Period period = world_.period();
-  const auto seats = world_.seats();
-  for (const Node relay : seats) {
+  for (const Node relay : world_.seats()) {
     const Node holder = world_.holder(relay);
     world_.check(world_.sure(holder, period), "a seat never caught up");
     for (const Delegation& other : neighbours_) {
@@ -116,18 +118,42 @@ void Schedule::demand_publishing() {
     }
   }
   world_.run(0s);
-  // A rollover would bring in another arc, and one that rejoins often is made to wait.
-  if (world_.calendar().end(period) < world_.scheduler.wall() + 15s) return;
-  const auto states = world_.roster().ring(period)->states(world_.arc(period).index);
-  const auto proven = std::ranges::count(states, true, &SeatState::proven);
-  held_up_ = proven < world_.options.k;
-  // Only a copy that took over with no farewell, whose original may still run, excuses that.
+}
+
+// Whether k processes that the roster has lost sight of may still make a quorum for a client with
+// an old roster: those that a copy displaced with no farewell, and those that newcomers replaced.
+bool Schedule::has_rival_quorum() {
+  const auto states = world_.roster().ring(world_.period())->states(world_.arc(world_.period()).index);
+  if (std::ranges::count(states, true, &SeatState::proven) >= world_.options.k) return false;
   const auto displaced = [this](Node relay) { return world_.displaced.contains(relay); };
-  if (held_up_)
-    return world_.check(std::ranges::any_of(seats, displaced), "too few seats are proven");
-  const bool whole = world_.seats(SeatMark::kComplete).size() == seats.size();
-  for (std::size_t i = 1; whole && i < world_.options.k; ++i)
-    world_.crash(world_.holder(pick_seat()));
+  world_.check(std::ranges::any_of(world_.seats(), displaced), "too few seats are proven");
+  return true;
+}
+
+// An arc that has lost every complete disk, or may have a rival quorum, waits for the next ring.
+void Schedule::demand_publishing() {
+  const auto time_left = [this] {
+    return world_.calendar().end(world_.period()) - world_.scheduler.wall();
+  };
+  for (int rings = 0;; ++rings) {
+    const bool emptied = !can_recover(world_.period());
+    const bool rivalled = !emptied && has_rival_quorum();
+    emptied_ |= emptied;
+    held_up_ |= rivalled;
+    if (!emptied && !rivalled && time_left() > 15s) break;
+    if (rings == 2) return world_.check(false, "a ring that was drawn in the calm is stuck");
+    run_calmly(time_left() + 1s);
+  }
+  const Period period = world_.period();
+  auto seats = world_.seats();
+  std::ranges::shuffle(seats, world_.random);
+  for (std::size_t i = world_.options.k; i < seats.size(); ++i) {
+    world_.crash(world_.holder(seats[i]));
+    world_.after(kMarkedDownAfter, [this, relay = seats[i]] {
+      world_.mark_down(relay, world_.scheduler.wall());
+      world_.spread();
+    });
+  }
   const Revision before = world_.acknowledged(period);
   world_.publish();
   world_.publisher()->publish_now([](const auto&) {});

@@ -19,6 +19,7 @@ struct Totals {
   std::size_t owed = 0;
   std::size_t owed_with_seats_dead = 0;
   std::size_t held_up = 0;
+  std::size_t emptied = 0;
   // By seed.
   std::map<std::uint64_t, std::string> broken;
 
@@ -30,6 +31,7 @@ struct Totals {
     counts.takeovers += world.counts.takeovers;
     counts.successions += world.counts.successions;
     held_up += schedule.held_up() ? 1 : 0;
+    emptied += schedule.emptied() ? 1 : 0;
     owed += schedule.owed() ? 1 : 0;
     owed_with_seats_dead += schedule.owed_with_seats_dead() ? 1 : 0;
     if (!world.broken.empty()) broken[seed] = world.broken;
@@ -56,9 +58,10 @@ Totals run_schedules(bool stopping) {
   fmt::print(
       "{} of {} schedules broke a promise; {} acknowledgements, {} fetches, {} marks, {} "
       "takeovers; "
-      "{} ended with a fetch owed, {} with seats dead; {} ended with fewer than k seats proven\n",
+      "{} ended with a fetch owed, {} with seats dead; "
+"{} waited for the next ring with fewer than k seats proven, {} with every complete disk emptied\n",
       totals.broken.size(), totals.schedules, counts.acknowledgements, counts.fetches, counts.marks,
-      counts.takeovers, totals.owed, totals.owed_with_seats_dead, totals.held_up);
+      counts.takeovers, totals.owed, totals.owed_with_seats_dead, totals.held_up, totals.emptied);
   return totals;
 }
 

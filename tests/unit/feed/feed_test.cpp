@@ -7,6 +7,7 @@
 #include "feed/server.h"
 #include "runtime/system_loop.h"
 #include "support/loopback.h"
+#include "support/temp_folder.h"
 #include "support/test_network.h"
 #include "wire/codec.h"
 
@@ -70,6 +71,38 @@ TEST_F(Feed, BootstrapsFromAnAuthorityAndThenLeavesItForAGuard) {
   grow(guard);
   EXPECT_TRUE(catches_up());
   EXPECT_TRUE(run_until(loop_, [&] { return authority.server.followers() == 0; }));
+}
+
+TEST_F(Feed, AnAuthorityShowsAForkToANodeThatIsFarBehind) {
+  const TempFolder folder;
+  Source authority(loop_, authority_, network_.file);
+  authority.view.keep_archive(folder.path());
+  TestNetwork stray = network_;
+  stray.extend(loop_.wall() - 1s);
+  for (int i = 0; i < 400; ++i) grow(authority);
+  bool written = false;
+  run_on_disk(loop_, [] {}, [&](const auto& /*failure*/) { written = true; });
+  ASSERT_TRUE(run_until(loop_, [&] { return written; }));
+  follow();
+  view_->adopt(stray.chain.update_from(0));
+  ASSERT_TRUE(run_until(loop_, [&] { return follower_->answered(); }));
+  EXPECT_TRUE(view_->forked());
+}
+
+TEST_F(Feed, ShowsAForkToANodeWhoseBranchHasPassedTheHeightOfAHandover) {
+  Source guard(loop_, guard_, network_.file);
+  grow(guard);
+  TestNetwork stray = network_;
+  const auto keys = TestNetwork::draw_keys(random_, 1);
+  guard.view.adopt(
+      network_.extend(loop_.wall(), {wire::SetAuthorities{TestNetwork::cards_of(keys)}}));
+  network_.keys = keys;
+  for (int i = 0; i < 3; ++i) stray.extend(loop_.wall());
+  for (int i = 0; i < 6; ++i) grow(guard);
+  guards_ = {guard_.peer};
+  follow();
+  view_->adopt(stray.chain.update_from(0));
+  EXPECT_TRUE(run_until(loop_, [&] { return view_->forked(); }));
 }
 
 TEST_F(Feed, MovesOnFromAGuardThatHoldsBack) {

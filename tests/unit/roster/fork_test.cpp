@@ -1,6 +1,9 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include "roster/view.h"
+#include "support/manual_scheduler.h"
+#include "support/temp_folder.h"
 #include "support/test_network.h"
 #include "wire/codec.h"
 
@@ -53,6 +56,13 @@ TEST_F(Fork, ItIsSeenWhicheverBranchIsLonger) {
   }
 }
 
+TEST_F(Fork, ALongerBranchSeesOneThatHasHandedOver) {
+  grow(left_, 9);
+  hand_over(right_);
+  grow(right_, 2);
+  EXPECT_EQ(take(left_.chain, right_.chain), Adoption::kForked);
+}
+
 TEST_F(Fork, ItIsSeenWhenBothSidesHaveRestartedSince) {
   grow(left_, 40);
   grow(right_, 200);
@@ -67,14 +77,61 @@ TEST_F(Fork, ItIsSeenWhenBothSidesHaveRestartedSince) {
   EXPECT_EQ(take(lower, restarted(right_.chain)), Adoption::kForked);
 }
 
+// A branch that is far behind, and the other as a node has it after a restart.
+class FarFork : public Fork {
+ protected:
+  FarFork() {
+    grow(left_, 2);
+    authority_.keep_archive(folder_.path() / "history");
+    for (int i = 0; i < 700; ++i) {
+      earlier_.push_back(right_.chain);
+      right_.extend(time_ += 1s, {});
+      // Some entries come in a heap, and some as a snapshot.
+      if (i % 50 == 49) authority_.adopt(right_.chain.update_from(i % 100 == 49 ? 0 : seen()));
+    }
+    clock_.advance(1s);
+    take(restarted_, right_.chain);
+    take(node_, left_.chain);
+  }
+  Height seen() const { return authority_->height(); }
+
+  TempFolder folder_;
+  ManualScheduler clock_;
+  RosterView authority_{clock_, left_.file};
+  Chain restarted_{left_.file};
+  std::vector<Chain> earlier_;
+};
+
+TEST_F(FarFork, EitherSideSeesItIfTheLowerBranchHasTheLaterTime) {
+  grow(left_, 1);
+  Chain lower = left_.chain;
+  EXPECT_EQ(take(lower, restarted_), Adoption::kForked);
+  EXPECT_EQ(take(restarted_, left_.chain), Adoption::kForked);
+  EXPECT_EQ(take(node_, lower), Adoption::kForked);
+}
+
+TEST_F(FarFork, AnAuthoritysArchiveShowsItOtherwise) {
+  EXPECT_EQ(node_.adopt(authority_.evidence_against(node_.rank(), node_.head())),
+            Adoption::kForked);
+  EXPECT_EQ(authority_.adopt(node_.update_from(seen())), Adoption::kForked);
+}
+
+TEST_F(FarFork, AtEveryHeightAndNeverForANodeThatIsOnlyBehind) {
+  for (Chain& behind : earlier_) {
+    EXPECT_TRUE(authority_.evidence_against(behind.rank(), behind.head()).empty());
+    EXPECT_EQ(take(restarted_, behind), Adoption::kNothingNew);
+    const wire::Entry stray = behind.draft(behind.roster()->time() + 1ms, {});
+    behind.adopt(behind.seal(stray, right_.certify(stray.header)));
+    const Bytes evidence = authority_.evidence_against(behind.rank(), behind.head());
+    ASSERT_EQ(behind.adopt(evidence.empty() ? authority_.update_from(behind.rank()) : evidence),
+              Adoption::kForked)
+        << behind.roster()->height();
+  }
+}
+
 // A known issue: the promise is expected to fail.
-TEST_F(Fork, ItCanPassUnseenIfOneBranchIsFarLonger) {
-  grow(left_, 2);
-  for (int i = 0; i < 300; ++i) right_.extend(time_ += 1s, {});
-  take(node_, left_.chain);
-  Chain restarted(left_.file);
-  take(restarted, right_.chain);
-  const Adoption adoption = take(node_, restarted);
+TEST_F(FarFork, ItCanPassUnseenIfTheLowerBranchStoodStillAndAsksOnlyRelays) {
+  const Adoption adoption = take(node_, restarted_);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(adoption, Adoption::kForked), "adoption");
 }
 
