@@ -91,7 +91,10 @@ bool LmdbDatabase::still_whole() {
   if (mdb_env_get_fd(env_, &descriptor) != 0 || fstat(descriptor, &file) != 0) return false;
   if (file.st_nlink == 0 || std::cmp_less(file.st_size, known)) return false;
   if (std::cmp_greater(file.st_size, known)) file_size_ = file.st_size;
-  return true;
+  // An old copy that was written over the file has the same size, and passes every checksum.
+  const std::size_t committed = last_commit_;
+  MDB_envinfo info{};
+  return guarded([&] { return mdb_env_info(env_, &info); }) == 0 && info.me_last_txnid >= committed;
 }
 
 int LmdbDatabase::renew() {
@@ -99,8 +102,8 @@ int LmdbDatabase::renew() {
   if (!still_whole()) return MDB_CORRUPTED;
   const int code = guarded([&] { return mdb_txn_begin(env_, nullptr, MDB_RDONLY, &snapshot_); });
   if (code != 0) return code;
-  const std::size_t id = mdb_txn_id(snapshot_);
-  return id < last_commit_.exchange(id) ? MDB_CORRUPTED : 0;
+  last_commit_ = std::max(last_commit_.load(), mdb_txn_id(snapshot_));
+  return still_whole() ? 0 : MDB_CORRUPTED;
 }
 
 int LmdbDatabase::scan(ByteSpan first, const Store::Visitor& visit) {
@@ -130,9 +133,7 @@ int LmdbDatabase::write(const std::vector<Store::Change>& changes) {
   MDB_txn* transaction = nullptr;
   int code = guarded([&] { return mdb_txn_begin(env_, nullptr, 0, &transaction); });
   if (code != 0) return code;
-  // An old copy that was written over the file has the same size, and passes every checksum.
   const std::size_t id = mdb_txn_id(transaction);
-  if (id <= last_commit_) code = MDB_CORRUPTED;
   // Erasing takes free pages too, so a map that was allowed to fill could never be emptied.
   const std::size_t most = std::max(in_use(transaction), map_size_ / 4 * 3);
   for (auto change = changes.begin(); code == 0 && change != changes.end(); ++change) {
@@ -145,6 +146,10 @@ int LmdbDatabase::write(const std::vector<Store::Change>& changes) {
     return code;
   }
   code = guarded([&] { return mdb_txn_commit(transaction); });
+  // LMDB writes nothing for a commit that changes nothing, such as the erasing of an absent key.
+  if (code == 0 &&
+      std::ranges::any_of(changes, [](const auto& it) { return it.value.has_value(); }))
+    last_commit_ = id;
   return still_whole() ? code : MDB_CORRUPTED;
 }
 

@@ -288,7 +288,7 @@ TEST(DirectoryServer, CatchesUpOverRealLinksAfterLosingItsDisk) {
   EXPECT_EQ(servers[0]->status()["descriptors"], 300);
 }
 
-TEST(LmdbRollBack, AnOldCopyWrittenOverTheFileTakesNoCommit) {
+TEST(LmdbRollBack, AnOldCopyWrittenOverTheFileIsNotReadAndTakesNoCommit) {
   const TempFolder folder;
   const Path file = folder.path() / "store";
   LmdbDatabase database;
@@ -301,7 +301,23 @@ TEST(LmdbRollBack, AnOldCopyWrittenOverTheFileTakesNoCommit) {
   const Bytes old = read_file(file).value();
   ASSERT_EQ(commit(20), 0);
   std::fstream(file, std::ios::in | std::ios::out | std::ios::binary) << text_of(old);
+  EXPECT_EQ(database.scan({}, [](ByteSpan, ByteSpan) { return true; }), MDB_CORRUPTED);
   EXPECT_EQ(commit(21), MDB_CORRUPTED);
+}
+
+TEST(LmdbRollBack, NorDoesItHideTheLossOfACommitThatHasJustEnded) {
+  const TempFolder folder;
+  const Path file = folder.path() / "store";
+  LmdbDatabase database;
+  ASSERT_EQ(database.open(file, 1 << 20, 0), 0);
+  for (std::uint8_t value = 0; value < 20; ++value) {
+    ASSERT_EQ(database.write({{Bytes{1}, Bytes{value}}}), 0);
+    ASSERT_EQ(database.renew(), 0);
+  }
+  const Bytes old = read_file(file).value();
+  ASSERT_EQ(database.write({{Bytes{1}, Bytes{20}}}), 0);
+  std::fstream(file, std::ios::in | std::ios::out | std::ios::binary) << text_of(old);
+  EXPECT_EQ(database.renew(), MDB_CORRUPTED);
 }
 
 }  // namespace
