@@ -118,9 +118,10 @@ bool awaits_role(const RosterState& state, const RelayInfo& relay) {
 
 std::optional<Ruling> class_to_remember(const RosterState& state, const RelayInfo& relay) {
   const Ruling* found = find_by_id(state.rulings, relay.id);
-  // Where anyone can get a class, anyone could fill the rulings with them.
-  if (relay.relay_class == RelayClass::kNone || state.admission == RelayAdmission::kAll ||
-      (found == nullptr && state.rulings.size() >= kMostRelays)) {
+  // Where anyone can get a class, anyone could fill the rulings with them, and so keep out a bar.
+  const std::size_t room = state.admission == RelayAdmission::kAll ? kMostRelays / 4 : kMostRelays;
+  if (relay.relay_class == RelayClass::kNone ||
+      (found == nullptr && state.rulings.size() >= room)) {
     return std::nullopt;
   }
   Ruling ruling = found != nullptr ? *found : Ruling{relay.id};

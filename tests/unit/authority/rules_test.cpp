@@ -376,14 +376,18 @@ TEST_F(PublicRules, ANewcomerNeedsProbationAndApprovalForARole) {
 
 TEST_F(PublicRules, AFounderThatWasDroppedGetsItsClassBack) {
   found_apart();
-  const RelayInfo before = *roster().pick(random_, Purpose::kGuard);
-  silent_ = {before.id};
-  run(21min);
-  ASSERT_EQ(roster().find(before.id), nullptr);
-  silent_.clear();
-  run(5s);
-  const RelayInfo* after = roster().find(before.id);
-  EXPECT_TRUE(after != nullptr && after->guard && after->colour == before.colour);
+  for (const Colour colour : {Colour::kAmber, Colour::kBlue}) {
+    const auto has_colour = [&](const RelayInfo& relay) { return relay.colour == colour; };
+    const RelayInfo before = *roster().pick(random_, Purpose::kGuard, has_colour);
+    silent_ = {before.id};
+    run(21min);
+    ASSERT_EQ(roster().find(before.id), nullptr);
+    silent_.clear();
+    run(5s);
+    const RelayInfo* after = roster().find(before.id);
+    EXPECT_TRUE(after != nullptr && after->guard && after->colour == before.colour);
+    motions_ = {wire::SetAdmission{RelayAdmission::kAll}};
+  }
 }
 
 TEST_F(PublicRules, StrangersThatFallSilentTogetherStopNoMark) {
