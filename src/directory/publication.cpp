@@ -128,7 +128,12 @@ void Publication::follow_roster() {
     if (acknowledgement_) holder.holding->standing.generation = current->generation;
     holder.again_at = {};
   }
-  if (current->generation != seating_.generation) forward_at_.reset();
+  // A seat that has become complete has yet to be asked to forward.
+  const auto complete = [](const Seating& seating) {
+    return std::ranges::count(seating.seats, SeatMark::kComplete, &SeatState::mark);
+  };
+  if (current->generation != seating_.generation || complete(*current) > complete(seating_))
+    forward_at_.reset();
   seating_ = std::move(*current);
 }
 
@@ -258,11 +263,13 @@ Time Publication::acknowledge() {
 
   const Time now = context_.scheduler.now();
   if (!forward_at_) {
-    // On a slow network the rest get as long again, unless none of them has been asked.
-    const bool asked = settled_ || std::ranges::any_of(holders_, [](const Holder& one) {
-                         return one.waiting || one.tries > 0;
-                       });
-    forward_at_ = asked ? now + std::clamp(now - started_, kGrace, kUsualMarking) : now;
+    // On a slow network the rest get as long again, unless the roster has them all down.
+    bool awaited = false;
+    for (std::size_t index = 0; index < seating_.seats.size(); ++index) {
+      awaited |=
+          (lacking & seat_bit(index)) != 0 && !context_.rings.is_down(seating_.seats[index].id);
+    }
+    forward_at_ = awaited ? now + std::clamp(now - started_, kGrace, kUsualMarking) : now;
   }
   // With the authorities down no mark can come, and a seat is not at fault while its toll is
   // unpaid.

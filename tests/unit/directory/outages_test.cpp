@@ -147,6 +147,23 @@ TEST_F(Outages, ASeatThatKeepsRejoiningOnlyToRefuseHoldsUpFewPublications) {
   EXPECT_LE(slow, 8);
 }
 
+TEST_F(Outages, ASeatThatWaitsToRejoinStandsInWithinTenSeconds) {
+  block(Kind::kPut, {e});
+  block(Kind::kForward, {e});
+  for (int i = 0; i < 100; ++i) {
+    ASSERT_TRUE(publishes());
+    run_signed(1s);
+  }
+  block(Kind::kPut, {});
+  block(Kind::kForward, {});
+  ASSERT_THAT(seats(SeatMark::kBehind), ElementsAre(e));
+  kill_all({a, b});
+  after(6500ms, [this] {
+    for (const Node silent : {a, b}) kill(silent);
+  });
+  EXPECT_TRUE(publishes());
+}
+
 TEST_F(Outages, ACrashLoopDoesNotStarveItsArc) {
   const Height before = roster().height();
   std::function<void()> loop = [&] {
