@@ -16,6 +16,7 @@
 #include "feed/enrolment.h"
 #include "feed/follower.h"
 #include "feed/server.h"
+#include "roster/edit.h"
 #include "roster/format1.h"
 #include "wire/stored.h"
 
@@ -370,8 +371,12 @@ Recovery Authority::Parts::draft_recovery(const Bytes& parent, bool force) {
     chosen = branches_.most_followed(parent.empty() ? std::nullopt : std::optional(chosen));
     recovery = council_.draft_recovery(chosen.update_from(0));
   }
-  const std::size_t up = chosen.roster()->count(Purpose::kAny);
-  const std::size_t heard = reception_.heard(*chosen.roster());
+  // With no roster, only the relays can show that the network has never had one.
+  const bool founds = chosen.roster()->height() == 0;
+  const std::size_t up =
+      founds ? view_->parameters().first_ring_relays : chosen.roster()->count(Purpose::kAny);
+  const std::size_t heard =
+      founds ? reception_.without_roster() : reception_.heard(*chosen.roster());
   const std::size_t ahead = reception_.ahead().size() + (view_.forked() ? branches_.unread() : 0);
   if (!force && (2 * heard <= up || ahead > 0)) {
     throw Error(fmt::format(
@@ -405,11 +410,13 @@ std::optional<std::string> Authority::Parts::trouble() const {
   return std::nullopt;
 }
 
-// While the roster is `stalled`, visits go by a derived ring.
+// While the roster is `stalled`, or too few directories are up for a ring, visits go by a derived
+// one.
 bool Authority::Parts::is_usable(bool stalled) const {
   const Roster& roster = *view_.current();
   const Period period = roster.calendar().period_at(view_.now());
-  const RingPtr ring = stalled ? view_.ring(period) : roster.ring(period);
+  RingPtr ring = roster.ring(period);
+  if (!ring && (stalled || !RosterEdit(roster).can_fill_ring())) ring = view_.ring(period);
   const auto alive = [&](const RelayInfo& relay) {
     return relay.up() && !census_.in_doubt(relay.id);
   };

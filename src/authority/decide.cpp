@@ -231,7 +231,7 @@ class Drafter {
     if (!opened_) {
       for (RelayInfo& relay : founders(state())) make(std::move(relay));
     }
-    if (!Ring({.members = edit_.directories()}, state().parameters.seats()).full()) return;
+    if (!edit_.can_fill_ring()) return;
     wire::BeginDraw draw{periods_};
     for (const auto& [index, report, signature] : reports_) {
       draw.commitments.push_back({roster_.authorities()[index].id, report.commitment});

@@ -139,6 +139,10 @@ std::vector<RingMember> RosterEdit::directories() const {
   return members;
 }
 
+bool RosterEdit::can_fill_ring() const {
+  return Ring({.members = directories()}, state.parameters.seats()).full();
+}
+
 Ring RosterEdit::relieved(const Ring& ring, const NodeId& id) const {
   return ring.relieved(id, state.height, [this](const NodeId& other) {
     const RelayInfo* relay = find_by_id(state.relays, other);

@@ -18,6 +18,8 @@ struct RosterEdit {
   void apply(const wire::Change& change);
   // The members of a draw that began now.
   std::vector<RingMember> directories() const;
+  // Whether they would fill every seat.
+  bool can_fill_ring() const;
   // What wire::ReplaceSeats would make of the ring.
   Ring relieved(const Ring& ring, const NodeId& id) const;
   Digest digest() const;

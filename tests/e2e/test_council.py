@@ -130,6 +130,20 @@ def test_usable_needs_live_directories(lab):
         assert seen_by(authority)["usable"] == (len(visible) - count >= 3)
 
 
+def test_a_network_is_usable_with_too_few_directories_for_a_new_ring(lab):
+    network = lab.network("--period", "15s", relays=16, authorities=1)
+    (authority,) = network.authorities()
+    visible = [row["id"] for row in seen_by(authority)["relays"] if row["class"] == "visible"]
+    network.kill(*map(network.node, visible[4:]))
+
+    def usable_by_a_derived_ring():
+        seen = seen_by(authority)
+        last = max(ring["period"] for ring in seen["rings"])
+        return time.time() > (last + 1) * 15 + 2 and seen["usable"] and not seen["trouble"]
+
+    eventually(usable_by_a_derived_ring)
+
+
 def test_a_network_is_usable_after_its_announced_rings_have_run_out(lab):
     network = lab.network("--period", "15s", relays=12)
     host, client = lab.host(network, {80: lab.site({"/": b"hello"})}), lab.client(network)

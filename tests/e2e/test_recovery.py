@@ -212,6 +212,19 @@ def test_the_chain_survives_the_loss_of_every_authoritys_disk(lab, count):
     assert "as a binary file" in recovery("sign", authorities[0], file, status=2).stderr
 
 
+def test_founders_who_have_only_their_keys_can_start_a_network_that_has_no_roster(lab):
+    network = lab.network(relays=12, authorities=1)
+    (authority,) = network.authorities()
+    network.kill(*network.nodes())
+    for node in network.nodes():
+        node.empty_state()
+    network.start(authority)
+    assert "0 of 12" in recovery("draft", authority, lab.folder("early") / "file", status=1).stderr
+    network.start(*network.relays())
+    recover_by_the_guide(lab, [authority])
+    wait_until_well(*network.nodes())
+
+
 def test_a_recovery_entry_brings_back_time_that_a_quorum_ran_ahead(lab):
     network = lab.network(relays=12)
     host, client = lab.host(network, {80: lab.site(PAGE)}), lab.client(network)
