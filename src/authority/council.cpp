@@ -85,14 +85,6 @@ bool Council::hears(const NodeId& id) const {
   return found != colleagues_.end() && world_.connected(id) && in_touch(found->second);
 }
 
-std::uint16_t Council::all_heard() const {
-  std::uint16_t heard = 0;
-  for (std::size_t index = 0; index < view_->authorities().size(); ++index) {
-    if (hears(view_->authorities()[index].id)) heard |= 1U << index;
-  }
-  return heard;
-}
-
 // It has no vote to store or entry to judge yet, so it goes by the entries that it follows.
 bool Council::fit_to_join() const {
   return !view_.store_failed() && std::chrono::abs(view_->time() - view_.wall()) <= kLongestLead;
@@ -224,6 +216,7 @@ void Council::handle(const NodeId& from, std::size_t index, const wire::Status& 
       colleague.nonce != status.nonce ||
       (progress.height == height_ &&
        (colleague.height != height_ || progress.round > colleague.round.value_or(0) + 1));
+  const bool was_in_touch = in_touch(colleague);
   colleague.heard = scheduler_.now();
   colleague.height = progress.height;
   colleague.round = progress.round;
@@ -240,7 +233,7 @@ void Council::handle(const NodeId& from, std::size_t index, const wire::Status& 
     repeat_to(from);
   }
   // The others need this to say whether a restart is safe.
-  if (const std::uint16_t heard = all_heard(); std::exchange(heard_, heard) != heard) {
+  if (!was_in_touch) {
     for (const auto& [peer, other] : colleagues_) send_status(peer);
   }
 }
@@ -282,13 +275,17 @@ void Council::send_status(const NodeId& peer) {
   // A colleague that is rejoining may rely on our round only if a restart could not undo it.
   const bool binding = !has_record() || progress.round.value_or(0) == 0 ||
                        (record_->height == height_ && record_->round == progress.round);
+  std::uint16_t heard = 0;
+  for (std::size_t index = 0; index < view_->authorities().size(); ++index) {
+    if (hears(view_->authorities()[index].id)) heard |= 1U << index;
+  }
   const wire::Status status{.software = software_version(),
                             .progress = progress,
                             .rank = view_.chain().rank(),
                             .head = view_.chain().head(),
                             .rejoining = !has_record(),
                             .fit = self_ ? fit() : fit_to_join(),
-                            .hears = all_heard(),
+                            .hears = heard,
                             .nonce = nonce_,
                             .echo = binding ? colleagues_[peer].nonce : wire::Nonce{}};
   world_.send(peer, wire::encode<wire::AgreementMessage>(status));

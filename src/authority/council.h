@@ -91,7 +91,6 @@ class Council final : Agreement::Host {
   bool fit() const { return voting() && !abstention(); }
   bool fit_to_join() const;
   bool hears(const NodeId& id) const;
-  std::uint16_t all_heard() const;
   bool keep(const VoteRecord& record);
   void follow_chain();
   void hear_candidate(const NodeId& from, const wire::Status& status);
@@ -120,8 +119,6 @@ class Council final : Agreement::Host {
   std::uint64_t stores_ = 0;
   std::optional<Time> storing_since_;
   bool store_failed_ = false;
-  // What `all_heard` was at the last status that came.
-  std::uint16_t heard_ = 0;
   // Authorities that are not yet members, as they last showed that they follow this roster.
   struct Candidate {
     Time heard;
