@@ -1,4 +1,4 @@
-# Open: two ways in which the roster can fork
+# A fork by two empty disks (open), and one that went unnoticed (narrowed)
 
 **Found by** a model's reading of the design (a19).
 
@@ -7,14 +7,25 @@ height. And a node takes the snapshot of another branch without a word, if that 
 
 **Cause.** An authority with an empty disk votes again on the word of f+1 that have records, and the liar is one. A snapshot carries only its last 256 headers.
 
-**Fix.** None. In the first case two histories look alike. A and B lose their disks, and C and D truly say that nothing was signed past entry 5:
-A and B are promised their votes. Or A, B and C signed entry 6 without D, and C denies it. Asking for 2f+1 records is one line in
-`Rejoin::verdict` and closes the fork, but breaks that promise: every loss of two disks of four would need a recovery entry.
+**Fix.** For the second. Time never goes back within an epoch, so a higher header with an earlier time than a node's head proves a fork at any
+distance. That covers every branch that has signed lately. For one that stood still, authorities keep two million headers on disk, and send a node the ones that
+contradict its head. Relays ask authorities first, and pass the proof on.
 
-In the second, the node needs the other branch's header at its own height. A node that is only behind looks the same until then, and may be behind by any
-length, so refusing would strand it. A proof for every height would need servers to keep every header of the epoch, some 1.6 MB a day. That was not built.
-Any node that meets both branches sooner still passes the proof to all.
+**What is left of it.** A branch that stood still, all of whose nodes ask only relays or authorities that lack those headers. A node that is only behind looks the same, so
+refusing the snapshot would strand it. Checkpoints at doubling distances in the roster were weighed, but none need fall within a short branch. Relays
+could keep the history too, but one that joined later would still lack it.
 
-**Cost.** None.
+**Why the first stays open.** No rule keeps all three promises: no fork with one liar and any lost disks, entries while over two thirds are in touch, and a vote for one
+that has heard every other, f+1 of them with records. Take two histories.
 
-**Test.** Expected to fail: `Rejoining.TwoEmptyDisksBesideALiarCanVoteTwice` and `Fork.ItCanPassUnseenIfOneBranchIsFarLonger`.
+1. All four stand at entry 5. A and B lose their disks. C and D have records, so A and B must get their votes, and the four must go on to sign an entry 6.
+2. D is cut off, so A, B and C must be able to sign an entry 6 alone. They give it to a relay, which is cut off in turn. A and B lose their disks, D returns, and C says that it stands at 5.
+
+A, B and D get the same messages in both, so they and C sign another entry 6 in the second. Giving the votes less weight, or asking for all four signatures, changes nothing, since
+C signs. Skipping a height or an epoch still leaves out the first entry 6. Only a witness outside the four could tell, and the promises let every
+relay be out of reach. Asking for 2f+1 records closes the fork, and makes every loss of two disks of four need a recovery entry. As it is, the fork needs
+every holder of that entry to be out of reach when A and B start, and it is noticed when one returns.
+
+**Cost.** An authority's `history/` grows by 1.6 MB a day on a quiet network, up to 350 MB.
+
+**Test.** `FarFork.*`, `Feed.AnAuthorityShowsAFork*`. Expected to fail: `Rejoining.TwoEmptyDisksBesideALiarCanVoteTwice` and `FarFork.ItCanPassUnseen*`.

@@ -8,7 +8,7 @@ but five of a dead host's six descriptors could not be fetched.
 **Cause.** The entry dropped every ring, because entries that it leaves out may have marked seats differently.
 
 **Fix.** It keeps the rings, raises every generation, and leaves no seat sure. With no sure seat to copy, the first
-to catch up reads k complete disks that were sure before. Any k of the same five seats include one that took the last
+to catch up reads k complete disks that are no old copies. Any k of the same five seats include one that took the last
 acknowledgement, whatever marks were lost. Those k have also left the old epoch, so no host or client that is still
 in it finds a quorum.
 
@@ -24,16 +24,21 @@ replaced one seat and marked two. The second read every complete seat that was u
 holders were down, and [waited for ever](recovery-waits-for-damaged-seat.md) for a seat that could not be read. Reading
 all five would not do either, since all five may have been replaced.
 
-**What is left.** An old copy of a disk, or one that could store nothing, has forgotten what it saw. Take two histories.
-In the first, a and b crash, c restarts, and a recovery leaves out nothing: revision 1 is owed. In the second d and e are
+**An old disk.** Take two histories. In the first, a and b crash, c restarts, and a recovery leaves out nothing. In the second d and e are
 marked unawares, and a, b and c acknowledge revision 2. Then a and b crash, c starts from an old copy, and the recovery leaves out the
-marks. Every live node is in the same state, so no rule can give the first its fetch and deny the second.
+marks. Every live node is in the same state, and for a while that was taken to show that the old fetch of the second cannot be avoided.
+But three seats have crashed in the first, so the brief owes it no fetch, while it forbids the old one. Now a disk counts among the k only if its
+seat has been sure since the relay last stopped or lost power. A farewell does not show that, since the recovery can bring back the naming that
+an old copy's farewell matches. Failing k such disks, all five are read, which is safe while under k have lost data.
+
+**What is left.** The first history gets an error until a and b return. A seat whose disk could store nothing, and whose process then
+crashed, has forgotten the replacements that it saw. A seat that caught up on another branch of a fork is taken at its word.
 A recovery that turns time back still drops the rings, since the directories have erased them by the signed time.
 
-**Cost.** Fetches and acknowledgements pause while the seats catch up. An arc with fewer than k such disks up
+**Cost.** Fetches and acknowledgements pause while the seats catch up. An arc with neither k such disks up nor all five
 stays stopped until they return or its ring ends, where a new ring used to mend it. Each replacement costs its seats one write.
 
 **Test.** `test_recovery.py::test_three_empty_disks_wait_for_a_recovery_entry`, `Outages.ARecoveryEntryLosesNoDescriptor`,
 `Outages.NorDoesOneThatLeavesOut*`, `Outages.AFetchFailsIfARecovery*`, `Outages.AndIf*`, `Recoveries.*`. One line of
 `Fork.NothingIsAdoptedUntil*` demanded that the rings be gone, and now that they stay.
-`Outages.AFetchCanBeOldIfARecovery*` shows what is left, and is expected to fail.
+`Outages.EvenOneWhoseFarewell*` has the old farewell. `Outages.AFetchCanFailAfterARecovery*` shows what is left, and is expected to fail.

@@ -13,3 +13,6 @@ up` should wait for that.
 **Cost.** None.
 
 **Test.** `test_council.py::test_a_network_is_usable_after_its_announced_rings_have_run_out`.
+
+A later tester found the same with too few directories up for a new ring, and a healthy authority. Derived rings count then too:
+`test_a_network_is_usable_with_too_few_directories_for_a_new_ring`.

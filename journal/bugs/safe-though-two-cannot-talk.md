@@ -11,3 +11,6 @@
 **Cost.** Two bytes in a status.
 
 **Test.** `test_council.py::test_a_restart_is_not_safe_while_two_others_cannot_talk`.
+
+That word came with the next status, up to 3 s after a newcomer had begun to vote. It is now sent at once. It still comes after the newcomer's own, so the founding
+test allows it 8 s, and cannot ask for it in the same instant.

@@ -332,6 +332,17 @@ TEST_F(Outages, AndIfItHasAnOldDisk) {
   EXPECT_EQ(fetched(), 2U);
 }
 
+// A known issue: the promise is expected to fail.
+TEST_F(Outages, AFetchCanFailAfterARecoveryIfOneSeatIsDeadAndTwoLostPower) {
+  kill_service();
+  kill_all({a, b, c});
+  recover(newest());
+  restart_intact({b, c});
+  settle();
+  const auto revision = fetched();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(revision, 1U), "revision");
+}
+
 TEST_F(Outages, EvenOneWhoseFarewellTheRecoveryMakesGoodAgain) {
   const std::size_t unmarked = newest();
   stop(c);

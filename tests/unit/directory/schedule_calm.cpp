@@ -123,7 +123,8 @@ void Schedule::demand_catching_up() {
 // Whether k processes that the roster has lost sight of may still make a quorum for a client with
 // an old roster: those that a copy displaced with no farewell, and those that newcomers replaced.
 bool Schedule::has_rival_quorum() {
-  const auto states = world_.roster().ring(world_.period())->states(world_.arc(world_.period()).index);
+  const auto states =
+      world_.roster().ring(world_.period())->states(world_.arc(world_.period()).index);
   if (std::ranges::count(states, true, &SeatState::proven) >= world_.options.k) return false;
   const auto displaced = [this](Node relay) { return world_.displaced.contains(relay); };
   world_.check(std::ranges::any_of(world_.seats(), displaced), "too few seats are proven");

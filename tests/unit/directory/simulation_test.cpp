@@ -59,7 +59,8 @@ Totals run_schedules(bool stopping) {
       "{} of {} schedules broke a promise; {} acknowledgements, {} fetches, {} marks, {} "
       "takeovers; "
       "{} ended with a fetch owed, {} with seats dead; "
-"{} waited for the next ring with fewer than k seats proven, {} with every complete disk emptied\n",
+      "{} waited for the next ring with fewer than k seats proven, {} with every complete disk "
+      "emptied\n",
       totals.broken.size(), totals.schedules, counts.acknowledgements, counts.fetches, counts.marks,
       counts.takeovers, totals.owed, totals.owed_with_seats_dead, totals.held_up, totals.emptied);
   return totals;

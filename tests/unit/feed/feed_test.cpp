@@ -81,7 +81,8 @@ TEST_F(Feed, AnAuthorityShowsAForkToANodeThatIsFarBehind) {
   stray.extend(loop_.wall() - 1s);
   for (int i = 0; i < 400; ++i) grow(authority);
   bool written = false;
-  run_on_disk(loop_, [] {}, [&](const auto& /*failure*/) { written = true; });
+  run_on_disk(
+      loop_, [] {}, [&](const auto& /*failure*/) { written = true; });
   ASSERT_TRUE(run_until(loop_, [&] { return written; }));
   follow();
   view_->adopt(stray.chain.update_from(0));

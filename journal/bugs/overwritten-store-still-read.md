@@ -1,0 +1,13 @@
+# A store that was overwritten with a backup went on answering
+
+**Found by** a model tester of the core.
+
+**How it showed.** One holder's file was overwritten while its relay ran. The other two died, two seats that were behind copied it, and fetches gave an old revision.
+
+**Cause.** [The earlier fix](farewell-on-restored-store.md) compared transaction numbers only at a commit, and a seat with nothing to write made none.
+
+**Fix.** The check that follows every read, and surrounds every commit, compares them. It knows of a commit as soon as that has ended.
+
+**Cost.** One read of the file's first pages, which are in memory, for each lookup.
+
+**Test.** `LmdbRollBack.*`.
