@@ -1,6 +1,6 @@
 # The collapse after a cut
 
-**Eased, and open.** `collapse-small` now recovers, though not on every seed within 45 s. `collapse` recovers in the simulation.
+**Eased, and open.** No run collapses as a whole. `collapse-small` misses 99% at 45 s on one seed of eight. On seed 1 of `collapse`, the machine that returns stays full, and an owed fetch fails.
 
 **Found by** the run at full size ([scale](../scale.md#the-whole-target)), and in its small form by the model tester for overload.
 
@@ -24,37 +24,34 @@ that could succeed. Once the lines were full, each refusal and each late answer 
 
 A full network also refuses first hops from 20 ms of lag, in place of 40, and a visit rides in its lookup under strain too, which is cheaper.
 
-**Results of a first version,** in which hellos still rode in lookups. Real processes were run once, on six cores. These runs had longer pauses for a follower whose sources have all failed. Those kept a client that
-restarts often from ending its seclusion, so they are as before. Seeds 1, 2 and 7 of `collapse-small` then served 99.0, 99.2 and 90.4% from 90 s.
+With only those, `collapse-small` served 81 to 100% from 90 s, by seed and version, and `collapse` lost an owed fetch on seed 1. Counting each retry by its reason showed more.
 
-| `collapse-small` | Served, % | From 90 s, % |
-|---|---|---|
-| Before: simulation, seeds 1 and 2 | 0.6, 0.1 | 2, 0 |
-| Simulation, seeds 1 to 8 | 62 to 82 | 100 on five; 99.6, **97.7, 90.8** |
-| Real processes | 81 | 100 |
+| Cause | Change |
+|---|---|
+| The lost fetch: its guard was on the machine that returned, whose queue stood at 5 s for the whole fetch. That machine's sockets were still resending on links that had been given up, and its clients dialled all six of their guards | A silent link is closed with a reset. A failed standby is not dialled again once an earlier guard answers |
+| Under strain a visit took 2.7 stems, each with a new trunk | The try after a ride, and three in four under strain, fork from the last trunk |
+| Each second setback began another lookup, and each slow lookup followed the roster for 12 s | Under strain it looks again only when every point has failed. The roster is followed for slowness only if a hedge is allowed |
+| Three quick attempts; all seats asked after 3 s; reserves sent behind the middle's own queue | One quick attempt; 6 s; the reserves wait four lags more |
+| Under lag every fork had an echo, and a relay pinged six times a second | Both rules are gone |
+| Two rides in five failed for minutes, since seats' points were mended last | A popular service mends them within about a minute |
+| Audits after a short absence were up to 6% of all packets | They are spread over three times as long |
+| Visits that a point already held were given up at 8.5 s | They go on |
 
-| `collapse`, simulation | Served, % | Worst 10 s, % | Last 10 s, % | Owed fetches that failed |
-|---|---|---|---|---|
-| Before, seed 1 | 71 | 14 | 97 | 16 of 680 |
-| Seed 1 | 97.8 | 79 | **79, and falling** | **1** of 654 |
-| Seed 2 | 99.95 | 98 | 100 | 0 |
+**Results.**
 
-That version also lengthened a client's pauses between tries of a failed guard. A client that was restarted every 50 s then asked nobody else after its
-seclusion, in 34 runs of a test's 200. The test was first given more restarts, which hid that. A shorter grace for guards did not mend it, and the old
-pauses did: none of 300 failed.
+| Scenario | Served in the whole run, % | From 45 s after the return, % | Owed fetches that failed |
+|---|---|---|---|
+| `collapse-small` at first, simulated, seeds 1 and 2 | 0.6, 0.1 | 2, 0 | |
+| `collapse-small`, simulated, seeds 1 to 8 | 81 on average | 99.6, 99.8, 100, 100, 100, 100, **98.3**, 100 | |
+| `collapse-small`, real processes, one run on seven shared cores | 88 | 100 | |
+| `collapse` at first, simulated, seed 1 | 71 | 97 | 16 of 680 |
+| `collapse`, simulated, seeds 1 to 3 | 98.7, 100, 100 | **91**, 100, 100 | **1** of 648, 0, 0 |
 
-**Results with the old pauses,** at eaa1f68, in the simulation only.
+`collapse` was not run on real processes.
 
-| Scenario | Served, % | Late |
-|---|---|---|
-| `collapse-small`, seeds 1 to 8 | 63 to 80 | From 90 s: 89.5, 98.2, 97.3, 99.4, 99.8, 97.5, 91.9 and 100%. The goal is 99 |
-| `collapse`, seeds 1 to 3 | 99.7, 99.8, 99.98 | The worst 10 s served 97, 97 and 100%. No owed fetch failed, of about 650 each |
+Most visits that fail get `overloaded`. About one in 500 gets `offline`, for a live host that has had no working point for 10 s or more. Letting hosts dial five times as often did not change that.
 
-With the two fixes that followed, to stem pools and to the follower, `collapse-small` served 98.4, 97.7, 98.2, 100, 100, 98.4, 90.6 and 100% from 90 s.
-
-**What each is worth.** On a draft that served 99.5% from 90 s, over four seeds, with one change undone: three stems, 78%; short rests, 79%;
-no word of lag in echoes, 97%; pings at 300 ms, 97%; no grace for guards, 96%. On later drafts: prompt audits, 96%; visits that try for 30 s, 88%.
-Differences under 3 points are within the noise of seeds.
+A version that lengthened a client's pauses between tries of a failed guard kept one that restarts every 50 s from ending its seclusion, in 34 runs of 200. The old pauses are back.
 
 **Tried, and not kept.**
 
@@ -63,17 +60,27 @@ Differences under 3 points are within the noise of seeds.
 - Admitting a link for 5 s at its guard, with no refusals further on. Nothing then protected a machine of visible relays, and it was no better.
 - No shared window: nothing is served, even when nearly all visits are refused.
 - Fewer attempts for a visit, late ends of circuits, and a longer wait for a ride: no gain on `collapse-small`.
+- Telling a guard's users of a queue whenever its neighbours refuse. It gained about a point. But a stranger could set it off at any guard with a few cells, and watch whether a host stops hedging.
+- Pacing the host that returns. The trace showed that it was already slow: under 25 requests a second on seed 1.
+- Longer queues before refusals, no refusals at middles, and visits that try for 17 s: all worse. Mending every seat's point early, and a relay's lag that ignores its own machine: no better.
 
-**What is left.** On seed 1 of `collapse`, in the first version, the machine that returns is offered half as much again as it can send, by its host's publishing, its relays' dials and its
-clients. Its queue stays at 5 s, and visits through it are retried until other machines fill too. A draft with three quick attempts for a visit, in place of 24,
-served 99% in the last 10 s with no owed fetch lost. That was one run, and it differed in other ways too. Try that first, and then pacing a host that comes back.
+Differences of under a point between versions are within the noise of seeds, so no single change in the second table is proven alone.
+
+**What is left.** On seed 1 of `collapse` the machine that returns is offered about all that it can send. If its queue passes a second or so, every peer's TCP resends, and
+it must acknowledge each copy. Its new links learn that queue as their quickest round trip, so its relays see no lag and refuse almost nothing. Whether it tips is near chance:
+three drafts with the reset served 100, 100 and 99% of that seed's last 10 s and lost no fetch, and this version 91%, where the one before the second table served 99%.
+Try next to spread the return of clients to a guard that had failed, and to keep them on their standby while it answers late.
+
+In `collapse-small`, until the last machine has room, clients whose guard is on it are refused nearly every time. Repairs and failed rides keep the network near its limit until about 100 s.
 The sparing rules go by the number of relays, so a network of under 48 with as many clients for each is not covered.
 
 **Cost.** From about 50 relays on, a client's hedge may have to build its stem, and a frozen guard is left up to 2 s later. A quiet service may have one
 working point for 5 minutes, and visits that cannot ride meanwhile take four round trips more. A dead neighbour is found 0.2 s later.
-A peer that comes back while it is being dialled may be found up to 8 s later.
+A peer that comes back while it is being dialled may be found up to 8 s later. A relay takes 3 s to measure a new lag.
+Behind a strained guard a visit's retries are 1.5 s apart, and mostly keep their vanguard. A rival's descriptor can go unnoticed for 15 minutes after an absence of under 10 s.
 
-**Test.** `test_past_capacity.py::test_a_network_short_of_packets_recovers_from_a_cut` demands half of the late visits, and is expected to miss 99%.
+**Test.** `test_past_capacity.py::test_a_network_short_of_packets_recovers_from_a_cut` runs the worst seed. It demands 80% of the late visits, and is expected to miss 99%.
 `RefusalTest.AGuardsRefusalPausesAllOfAClientsCircuits`, `RefusalTest.InALargeNetworkAClientKeepsOneAndEvenThatWaits`,
-`VisitTest.OneThatIsStillBeingRefusedGivesUpEarly`, `WaitingRoomTest.OneThatHasRefusedForLagTellsItsUsersOfAQueue`,
+`VisitTest.OneThatIsStillBeingRefusedGivesUpEarly`, `VisitTest.OneThatAPointHoldsIsNotGivenUpForRefusals`, `VisitTest.UnderStrainItTriesEachPointInItsTimeBeforeItLooksAgain`,
+`RideTest.TheTryAfterARideKeepsItsTrunk`, `GuardWatchTest.ASilentStandbyIsNotDialledAgainOnceAnEarlierGuardAnswers`, `WaitingRoomTest.OneThatHasRefusedForLagTellsItsUsersOfAQueue`,
 `PointSetTest.InALargeNetworkOnlyTheFirstPointIsMendedAtOnce` and `LinksTest.ADialThatFollowsASilenceIsGivenLonger` show single rules.

@@ -13,4 +13,7 @@ faster than it may answer them, and nothing paces what comes in.
 **What a fix needs.** Counting what is received against the limit would silence the relay and stop nothing. It must read more slowly too, and
 then pings wait behind requests, so that neighbours close its links.
 
+Nor would it hold in a large network, where each of thousands of middles has room in its own socket for a request. Only the senders can stop those bytes.
+So a relay must count both directions against the month, and leave the roster when they are spent. That needs stored accounts, and was not built.
+
 **Test.** `test_slow_relays.py::test_a_busy_seat_keeps_to_its_quota`, which is expected to fail.

@@ -116,9 +116,20 @@ void GuardWatch::set_cut_off(const NodeId& guard, bool cut_off) {
 
 Duration GuardWatch::longest_pause() const { return std::max(spread_(), kLongestWantedPause); }
 
+// After its own outage a node would otherwise dial all its standbys too, just when its line is
+// fullest. One that is forgotten is tried again before it takes over.
+bool GuardWatch::is_spared(const RelayInfo& guard) const {
+  if (!health_.contains(guard.id) || none_answers(guard.colour)) return false;
+  const RelayInfo& in_use = *current(guard.colour);
+  const auto place = [&](const NodeId& id) {
+    return std::ranges::find(pinned(guard.colour).pins, id, &PinnedRelays::Pin::id);
+  };
+  return in_use.up() && place(in_use.id) < place(guard.id);
+}
+
 void GuardWatch::probe(const NodeId& guard) {
   const RelayInfo* relay = find(guard);
-  if (relay == nullptr || !pinned(relay->colour).contains(guard)) {
+  if (relay == nullptr || !pinned(relay->colour).contains(guard) || is_spared(*relay)) {
     health_.erase(guard);
     return;
   }

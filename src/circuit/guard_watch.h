@@ -57,6 +57,7 @@ class GuardWatch {
   template <class Silent>
   const RelayInfo* best(Colour colour, const Silent& silent) const;
   bool any_overdue(Colour colour) const;
+  bool is_spared(const RelayInfo& guard) const;
   void probe(const NodeId& guard);
   void try_standby(Colour colour);
   void outrun(Colour colour);

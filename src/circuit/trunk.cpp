@@ -51,10 +51,7 @@ std::pair<wire::ForkStep, ForkKeys> Trunk::take_step() {
   ForkChain& chain = chain_.value();
   const wire::ForkStep head{chain.position(), chain.id(), chain.next(),
                             context_.random.draw<ForkSalt>()};
-  if (measured_ &&
-      (head.step < kFirstEchoes || head.step % kForksForEcho == 0 || context_.pace.lag() > 0s)) {
-    measure();
-  }
+  if (measured_ && (head.step < kFirstEchoes || head.step % kForksForEcho == 0)) measure();
   return {head, chain.take(head.step, head.salt).value()};
 }
 

@@ -10,10 +10,20 @@ constexpr int kMostForks = 3;
 }  // namespace
 
 std::unique_ptr<Circuit> VisitCircuits::take_from_stock(const NodeId& unwanted_end) {
+  OfferedRelays& middles = offered_->middles;
+  // Under strain a setback says nothing against the vanguard, and a new trunk doubles the cost.
+  // But a thin line is strained for good, so one vanguard gets only a few tries.
+  if (trunk_ && origin_.strained(colour_) && ++tries_in_strain_ % (kMostForks + 1) != 0) {
+    auto forked = origin_.fork(colour_, trunk_, wire::Forward{},
+                               middles.again(origin_.settled(), unwanted_end));
+    if (forked && forked->last_hop() != unwanted_end) {
+      middles.add(forked->last_hop());
+      return forked;
+    }
+  }
   Stem stem = origin_.stem(colour_, unwanted_end, trunk_ ? trunk_->path()[1] : NodeId{});
   trunk_ = std::move(stem.trunk);
   if (!trunk_) return std::move(stem.circuit);
-  OfferedRelays& middles = offered_->middles;
   // The stem's own middle then carries nothing, and only its trunk is used.
   if (const RelayInfo* again = middles.again(origin_.settled(), unwanted_end)) {
     stem.circuit = origin_.fork(colour_, trunk_, wire::Forward{}, again);
@@ -25,7 +35,7 @@ std::unique_ptr<Circuit> VisitCircuits::take_from_stock(const NodeId& unwanted_e
 
 void VisitCircuits::prepare_ride(const NodeId& seat) {
   hold(stem_, take_from_stock(seat));
-  riding_ = true;
+  riding_ = rode_ = true;
 }
 
 std::unique_ptr<Circuit> VisitCircuits::lookup_stem(const NodeId& unwanted_end) {
@@ -80,6 +90,8 @@ std::unique_ptr<Circuit> VisitCircuits::hand_over(Spare& spare) {
 VisitCircuits::Rendezvous VisitCircuits::rendezvous() {
   OfferedRelays& offered = offered_->points;
   const auto listed = [this] { return origin_.settled().find(meeting_.circuit->last_hop()); };
+  // The try after a ride needs no new trunk, since the descriptor has just come by this one.
+  if (!riding_ && std::exchange(rode_, false) && !stem_.circuit) fork(stem_);
   if (!is_of_use(stem_)) hold(stem_, take_from_stock({}));
   const RelayInfo* again = offered.again(origin_.settled());
   if (again != nullptr || !is_of_use(meeting_) || listed() == nullptr) fork(meeting_, again);

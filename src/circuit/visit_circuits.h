@@ -6,9 +6,9 @@
 namespace lh {
 
 // The circuits of one visit by a client. Its lookup takes a stem from the stock, and the other two
-// fork from that stem's trunk while the lookup travels. Each further try takes another stem, with
-// another vanguard if it can, until the visit has shown enough middles: see OfferedRelays. No trunk
-// here serves any other visit.
+// fork from that stem's trunk while the lookup travels. Each further try in calm takes another
+// stem, with another vanguard if it can, until the visit has shown enough middles: see
+// OfferedRelays. No trunk here serves any other visit.
 class VisitCircuits {
  public:
   VisitCircuits(Origin& origin, Colour colour,
@@ -60,6 +60,9 @@ class VisitCircuits {
   Spare meeting_;
   // `stem_` is for the lookup.
   bool riding_ = false;
+  // From a ride until the next try.
+  bool rode_ = false;
+  int tries_in_strain_ = 0;
 };
 
 }  // namespace lh

@@ -23,7 +23,6 @@ constexpr Duration kSlowHedgeGap = 1s;
 // Failures that come quickly must not spend the attempts before a host has had time to recover.
 constexpr int kQuickAttempts = 24;
 constexpr Duration kSlowAttemptGap = 750ms;
-constexpr int kQuickAttemptsInStrain = 3;
 constexpr Duration kAttemptGapInStrain = 1500ms;
 // Queueing and puzzles take a time that says nothing about the path.
 constexpr Duration kPatienceWhenBusy = 2s;
@@ -115,8 +114,9 @@ void Visit::look_up() {
 
 void Visit::look_again() {
   if (looking_ || lookup_timer_.running()) return;
-  // A cached descriptor is doubted at the first setback, and a fresh one at the second.
-  if (lookups_ > 0 && setbacks_ < 2 && !points_.all_down()) return;
+  // A cached descriptor is doubted at the first setback, and a fresh one at the second. Under
+  // strain setbacks say little about it.
+  if (lookups_ > 0 && (setbacks_ < 2 || port_->strained()) && !points_.all_down()) return;
   lookup_timer_.start_at(next_lookup_, [this] { look_up(); });
 }
 
@@ -165,8 +165,7 @@ void Visit::looked_up(Outcome outcome) {
 
 Time Visit::next_attempt() const {
   const Time paced = started_ + kSlowAttemptGap * (progress_.attempts + 1 - kQuickAttempts);
-  if (!strained_ || progress_.attempts < kQuickAttemptsInStrain) return paced;
-  return std::max(paced, launched_ + kAttemptGapInStrain);
+  return strained_ ? std::max(paced, launched_ + kAttemptGapInStrain) : paced;
 }
 
 // A busy service gets one attempt at a time at each point.
@@ -341,8 +340,11 @@ void Visit::review() {
   if (spent || hopeless() || elapsed() >= kLongest || (busy_ && elapsed() >= kBusyAfter)) {
     return fail(verdict());
   }
-  // Visits that kept trying for their whole time would be most of the load.
-  if (elapsed() >= kOverloadedAfter && port_->overloaded()) return fail(Fault::kOverloaded);
+  // Visits that kept trying for their whole time would be most of the load. One that a point holds
+  // has cost nearly all that it will.
+  const bool held = ride_timer_.running() || std::ranges::any_of(tries_, &Try::reached_point);
+  if (elapsed() >= kOverloadedAfter && port_->overloaded() && !held)
+    return fail(Fault::kOverloaded);
   // Too little is known to call the service offline.
   if (elapsed() >= kLongestReturn && returned_in_vain()) return fail(Fault::kTimeout);
   if (review_timer_.running()) return;

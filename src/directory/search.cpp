@@ -11,7 +11,7 @@ namespace {
 constexpr unsigned kMostTries = 4;
 constexpr Duration kLongestPause = 3s;
 // Asking every seat is a hedge, which in a congested network only joins the same queues.
-constexpr Duration kWaitWithoutHedge = 3s;
+constexpr Duration kWaitWithoutHedge = 6s;
 // How often to look whether a refresh has brought the newer roster, and for how long.
 constexpr Duration kRosterPoll = 50ms;
 constexpr Duration kRosterWait = 8s;
@@ -76,7 +76,7 @@ Time Search::step() {
   const bool troubled = before.setbacks >= rings.k() || (now >= very_slow && hint() == nullptr);
   const Time next_hedge = ask_spares(weak, troubled);
   // Seats that cannot be reached may be so because they were replaced long ago.
-  if ((before.roster_behind || weak || troubled) &&
+  if ((before.roster_behind || weak || desperate_) &&
       std::exchange(refreshed_at_, seating_.generation) != seating_.generation) {
     rings.refresh();
   }

@@ -5,8 +5,8 @@
 namespace lh {
 namespace {
 
-constexpr Duration kCalmGap = 400ms;
-constexpr Duration kQuickGap = 160ms;
+// Any more often, and the pings would be a part of the queue that they measure.
+constexpr Duration kGap = 800ms;
 // A sample this late is worth following closely.
 constexpr Duration kNoticeable = 30ms;
 // A relay that is seldom asked adds little to any queue, and its pings would outweigh its work.
@@ -18,7 +18,7 @@ constexpr Duration kSampleLife = 10s;
 bool Lag::draws(Time now) {
   if (asks_to_skip_ > 0) --asks_to_skip_;
   const bool calm = samples_.front().excess <= kNoticeable;
-  if (now < drawn_ + (calm ? kCalmGap : kQuickGap)) return false;
+  if (now < drawn_ + kGap) return false;
   drawn_ = now;
   bulk_lead_ /= 2;
   if (calm && asks_to_skip_ > 0) return false;

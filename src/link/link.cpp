@@ -108,6 +108,8 @@ void Link::close(Cause cause) {
   const auto self = shared_from_this();
   silence_.stop();
   notice_wait_.stop();
+  // Or the kernel would go on sending what is left, for minutes, to a peer that is gone or full.
+  if (cause == Cause::kSilent && stream_) stream_->socket().reset_on_close(true);
   handshake_.reset();
   links_.recycle(last_words_, last_words_.size());
   links_.held_ -= std::exchange(buffered_, 0);

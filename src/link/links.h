@@ -79,6 +79,8 @@ class Links {
   // See Lag, or the wait for the window if that is longer; 0 while most cells are bulk. It is
   // measured only while somebody keeps asking.
   Duration lag();
+  // What is known of it without measuring, bulk or not.
+  Duration known_lag() const { return std::max(lag_.at(loop_.now()), flight_.wait()); }
 
   // If dials fail because peers speak another version of the protocol, a sentence that says so.
   const std::optional<std::string>& version_trouble() const { return versions_.trouble(); }
@@ -108,7 +110,6 @@ class Links {
   void close_unused(Duration quiet, std::size_t most);
   void tidy();
   const Acceptor* acceptor(std::uint8_t topic) const;
-  Duration known_lag() const { return std::max(lag_.at(loop_.now()), flight_.wait()); }
 
   // links_send.cpp: bandwidth, which all links share.
   void line_up(Link& link);

@@ -10,6 +10,8 @@ constexpr Duration kExtendLimit = 10s;
 // An errand's reply is overdue after one and a half round trips, within these bounds.
 constexpr Duration kLeastWait = 20ms;
 constexpr Duration kLongestWait = 400ms;
+// Behind a queue every errand is late, and the reserves would only join it.
+constexpr int kLagsInWait = 4;
 constexpr std::size_t kOneCellMessage = kPayloadSize - wire::kFragmentHeader;
 
 // Errands are for directories. Earlier on a path they would buy many handshakes for the price of
@@ -75,7 +77,8 @@ void Forwarder::begin(const wire::Extend& request) {
   Attempt& attempt = attempts_.try_emplace(tag, loop_, std::move(channel)).first->second;
   const Duration round_trip = links_.round_trip(request.relay).value_or(0s);
   attempt.stays = request.stays;
-  attempt.due = loop_.now() + std::clamp(round_trip * 3 / 2, kLeastWait, kLongestWait);
+  attempt.due = loop_.now() + std::clamp(round_trip * 3 / 2, kLeastWait, kLongestWait) +
+                kLagsInWait * links_.known_lag();
   attempt.next.on_message = [this, tag](ByteSpan reply) { finish(tag, copy_of(reply)); };
   attempt.next.on_closed = [this, tag] { finish(tag, std::nullopt); };
   attempt.limit.start(kExtendLimit, [this, tag] { finish(tag, std::nullopt); });

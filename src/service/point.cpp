@@ -98,6 +98,12 @@ void Point::give_turn(Turn turn, Duration spread) {
                   [this] { line_up(); });
 }
 
+void Point::hurry(Duration within) {
+  if (turn_ != Turn::kLeisurely || !timer_.running()) return;
+  const Time moment = context_.scheduler.now() + context_.random.between(0s, within);
+  timer_.start_at(std::min(moment, timer_.deadline()), [this] { give_turn(Turn::kUrgent, 0s); });
+}
+
 // Behind a strained guard, a dial to another point would only wait in the same queue.
 bool Point::hopeful() const {
   return registered() || turn_ >= Turn::kUrgent ||

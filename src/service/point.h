@@ -49,6 +49,8 @@ class Point {
   Turn turn() const { return turn_; }
   // It does nothing unless the point is waiting, and for a later turn than this.
   void give_turn(Turn turn, Duration spread = 0s);
+  // Makes a leisurely turn urgent, at a random moment.
+  void hurry(Duration within);
   // Registered, or likely to be in a moment.
   bool hopeful() const;
 

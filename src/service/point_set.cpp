@@ -82,6 +82,10 @@ std::size_t PointSet::working(const std::vector<ListedPoint>& listed) const {
   return std::ranges::count_if(points_, works) + std::ranges::count_if(retired_, works);
 }
 
+bool PointSet::popular() const {
+  return popularity_.per_second(context_.scheduler.now()) >= kPopular;
+}
+
 void PointSet::review() {
   if (!begun_) return;
   const Time now = context_.scheduler.now();
@@ -156,7 +160,7 @@ void PointSet::add(const NodeId& relay, Time ends) {
 void PointSet::give_turns() {
   using Turn = Point::Turn;
   const Turn prompt = start_ ? Turn::kStarting : Turn::kUrgent;
-  const bool all = listed_.empty() || popularity_.per_second(context_.scheduler.now()) >= kPopular;
+  const bool all = listed_.empty() || popular();
   // Points that are listed already come first in the list, and need no new descriptor.
   bool hopeful = std::ranges::any_of(points_, [](const Entry& it) { return it.point.hopeful(); });
   // A client that has been shut out must soon know of no point.

@@ -40,7 +40,9 @@ class PointSet {
   // How many points of a descriptor would take an introduction now.
   std::size_t working(const std::vector<ListedPoint>& listed) const;
 
-  // Either of those may have changed.
+  // Whether so many are introduced that a missing point would hold up many of them.
+  bool popular() const;
+  // Either of the first two may have changed.
   Callback<> on_change;
 
  private:

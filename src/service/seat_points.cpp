@@ -6,6 +6,8 @@ namespace lh {
 namespace {
 
 constexpr Duration kLongestReviewGap = 1min;
+// A popular service mends its points this many times sooner.
+constexpr int kHurried = 20;
 
 }  // namespace
 
@@ -69,6 +71,8 @@ void SeatPoints::seat(Period period, PeriodPoints& held) {
                       point.ever_registered() ? context_.pace.spread() : 0s);
     };
     point.on_change();
+    // Each visit that cannot ride costs the network more than the mending does.
+    if (point.ever_registered() && is_popular()) point.hurry(context_.pace.spread() / kHurried);
     point.set_revision(publisher_.revision(period));
   }
 }

@@ -10,7 +10,7 @@
 namespace lh {
 
 // Keeps a public service's introduction points at two seats of each period's descriptor, so that a
-// hello can ride in the lookup. A visit does without them, so they are never urgent.
+// hello can ride in the lookup. A visit does without them, so they are seldom urgent.
 //
 // Each has a circuit of its own and only its period's key, and comes and goes at a random moment.
 // Nothing in them links two periods, or shows when the host learned of a new seat.
@@ -23,6 +23,9 @@ class SeatPoints {
   // All must outlive it. It opens no point before `not_before`.
   SeatPoints(const PointContext& context, Origin& origin, const RosterRings& rings,
              const Identity& identity, const Publisher& publisher, Time not_before);
+
+  // If so, a point that was lost is mended soon after the next review.
+  std::function<bool()> is_popular = [] { return false; };
 
   // The publisher's status has changed.
   void follow_publisher();

@@ -121,6 +121,7 @@ void Service::keep_seat_points() {
   if (!serving() || !publisher_.status().findable) return;
   seat_points_.emplace(point_context(), origin_, upkeep_.publishers.rings(), identity_, publisher_,
                        seats_free_at_);
+  seat_points_->is_popular = [this] { return points_ && points_->popular(); };
 }
 
 void Service::close_seat_points() {
@@ -168,7 +169,7 @@ void Service::follow_points() {
       if (audit_in_turn() <= now + kAuditDelay) was_absent();
     } else if (!late_audit_.running()) {
       // No standby has taken over so soon, and every host that lost a guard is auditing too.
-      late_audit_.start(origin_.random().between(0s, upkeep_.pace.spread()),
+      late_audit_.start(origin_.random().between(0s, 3 * upkeep_.pace.spread()),
                         [this] { audit_in_turn(); });
     }
   }

@@ -76,5 +76,14 @@ TEST_F(GuardWatchTest, TheThirdTakesOverFromTwoThatAreSilent) {
   EXPECT_TRUE(run_with({2}, [&] { return current() == id(2); }));
 }
 
+TEST_F(GuardWatchTest, ASilentStandbyIsNotDialledAgainOnceAnEarlierGuardAnswers) {
+  watch_.check(id(0));
+  ASSERT_TRUE(run_with({2}, [&] { return current() == id(2); }));
+  ASSERT_TRUE(run_with({0, 2}, [&] { return current() == id(0) && links_.link_count() == 2; }));
+  const Time end = loop_.now() + 1s;
+  run_with({0, 2}, [&] { return loop_.now() > end || links_.link_count() > 2; });
+  EXPECT_EQ(links_.link_count(), 2);
+}
+
 }  // namespace
 }  // namespace lh

@@ -79,6 +79,25 @@ TEST_F(VisitTest, OneThatIsStillBeingRefusedGivesUpEarly) {
   EXPECT_EQ(took, Visit::kOverloadedAfter);
 }
 
+TEST_F(VisitTest, OneThatAPointHoldsIsNotGivenUpForRefusals) {
+  overloaded = true;
+  hedging = false;
+  always(Fate::kStalls);
+  run();
+  EXPECT_EQ(fault(), Fault::kOverloaded);
+  EXPECT_GT(took, kLookup + kToPoint + wire::kLongestJoin + 500ms);
+}
+
+TEST_F(VisitTest, UnderStrainItTriesEachPointInItsTimeBeforeItLooksAgain) {
+  strained = true;
+  hedging = false;
+  fate = [this](int, int) { return points_tried.size() < 3 ? Fate::kLongGone : Fate::kMeets; };
+  run();
+  EXPECT_TRUE(met());
+  EXPECT_EQ(took, kLookup + 3s + kAttempt);
+  EXPECT_EQ(lookups, 1);
+}
+
 TEST_F(VisitTest, ACachedDescriptorSavesTheLookup) {
   cached = published;
   run();

@@ -20,7 +20,7 @@ TEST(Lag, IsOnlyWhatEveryRecentLinkShows) {
   EXPECT_EQ(lag.at(kNow), 1ms);
 }
 
-TEST(Lag, PingsSeldomUnlessTheLastPongWasLate) {
+TEST(Lag, PingsSeldomEvenIfTheLastPongWasLate) {
   const auto pings_in_ten_seconds = [](Duration excess) {
     Lag lag;
     lag.record(excess, kNow);
@@ -28,8 +28,8 @@ TEST(Lag, PingsSeldomUnlessTheLastPongWasLate) {
     for (Time now = kNow; now < kNow + 10s; now += 1ms) pings += lag.draws(now) ? 1 : 0;
     return pings;
   };
-  EXPECT_EQ(pings_in_ten_seconds(1ms), 25);
-  EXPECT_EQ(pings_in_ten_seconds(200ms), 63);
+  EXPECT_EQ(pings_in_ten_seconds(1ms), 13);
+  EXPECT_EQ(pings_in_ten_seconds(200ms), 13);
 }
 
 TEST(Lag, ACalmRelayThatIsSeldomAskedPingsForEveryEighth) {

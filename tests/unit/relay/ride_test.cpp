@@ -91,6 +91,16 @@ TEST_F(RideTest, AStemThatBringsNoneGoesOnAskingDirectories) {
 }
 
 // A seat can give the hello to two processes, and only one of them has the early data.
+TEST_F(RideTest, TheTryAfterARideKeepsItsTrunk) {
+  VisitCircuits circuits(*origin_, Colour::kAmber);
+  circuits.prepare_ride(passenger_->seat);
+  const auto ride = circuits.rendezvous();
+  const auto lookup = circuits.lookup_stem({});
+  const std::size_t stock = origin_->ready_stems(Colour::kAmber);
+  EXPECT_EQ(circuits.rendezvous().circuit->path().at(1), lookup->path().at(1));
+  EXPECT_EQ(origin_->ready_stems(Colour::kAmber), stock);
+}
+
 TEST_F(RideTest, AfterEarlyDataOnlyTheProcessThatCanOpenItIsMet) {
   look_up(kSmallDescriptor);
   ASSERT_TRUE(board());
