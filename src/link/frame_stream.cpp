@@ -12,6 +12,10 @@ constexpr Duration kBatchTime = 50ms;
 constexpr std::size_t kLargeBatch = 256;
 // Finds peers that vanished while they owed nothing.
 constexpr auto kKeepAlive = 600s;
+// A quiet service's points send nothing, and it is offline until it learns that they have broken.
+// Unanswered probes end the link about as long after. By then the far side's retransmissions, which
+// may tell of a closed circuit, would wait a minute for their next try.
+constexpr auto kCloseKeepAlive = 25s;
 
 }  // namespace
 
@@ -19,6 +23,11 @@ FrameStream::FrameStream(std::unique_ptr<Socket> socket, CipherPair ciphers)
     : socket_(std::move(socket)), ciphers_(std::move(ciphers)) {
   count_sent(0, {});
   socket_->keep_alive(kKeepAlive);
+}
+
+void FrameStream::watch_closely(bool closely) {
+  if (std::exchange(watched_closely_, closely) == closely) return;
+  socket_->keep_alive(closely ? kCloseKeepAlive : kKeepAlive);
 }
 
 bool FrameStream::read(MutableBytes buffer, const std::function<bool(MutableBytes)>& handle) {

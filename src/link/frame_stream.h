@@ -21,6 +21,8 @@ class FrameStream {
   FrameStream(std::unique_ptr<Socket> socket, CipherPair ciphers);
 
   Socket& socket() { return *socket_; }
+  // Whether the kernel is to find out soon if the peer has lost the connection.
+  void watch_closely(bool closely);
 
   // Reads once into `buffer`, and gives the cells and trailer of each whole frame to `handle`,
   // which returns whether to go on. False if the connection has ended or is corrupt, or `handle`
@@ -46,6 +48,7 @@ class FrameStream {
  private:
   std::unique_ptr<Socket> socket_;
   CipherPair ciphers_;
+  bool watched_closely_ = false;
   Bytes partial_;
   Bytes unsent_;
   Rate sent_{250ms};

@@ -9,6 +9,8 @@ namespace {
 // For this long, circuits towards a peer that fell silent fail at once, while it is dialled again.
 constexpr Duration kSilenceRemembered = 60s;
 constexpr Duration kUnusedLife = 3min;
+constexpr Duration kWatchGap = 10s;
+constexpr Duration kLongestUnacknowledged = 35s;
 constexpr std::size_t kMostFromOneAddress = 1024;
 
 // Some descriptors are left for the store, the control socket and files.
@@ -25,6 +27,7 @@ Links::~Links() = default;
 
 Endpoint Links::listen(const Endpoint& endpoint) {
   if (!tidy_.running()) tidy();
+  if (!watch_.running()) watch_used_links();
   if (!sweep_.running()) close_idle_circuits();
   const auto accepted = [this](std::unique_ptr<Socket> socket) { admit(std::move(socket)); };
   return listeners_.emplace_back(loop_, endpoint, accepted).endpoint();
@@ -186,6 +189,18 @@ void Links::tidy() {
   }
   for (const auto& link : strangers) link->close();
   tidy_.start(1min, [this] { tidy(); });
+}
+
+// Origins watch their own links. Doing this by the clock saves two system calls for each circuit.
+void Links::watch_used_links() {
+  for (const auto& [key, link] : links_) {
+    if (!link->established()) continue;
+    const bool used = link->peer() && !link->unused();
+    link->stream_->watch_closely(used);
+    // The kernel sends no keep-alive while it repeats data, which it does for a quarter of an hour.
+    if (used && link->overdue(kLongestUnacknowledged)) link->probe([](bool /*alive*/) {});
+  }
+  watch_.start(kWatchGap, [this] { watch_used_links(); });
 }
 
 const Links::Acceptor* Links::acceptor(std::uint8_t topic) const {

@@ -109,6 +109,7 @@ class Links {
   void forget(Link& link, Link::Cause cause);
   void close_unused(Duration quiet, std::size_t most);
   void tidy();
+  void watch_used_links();
   const Acceptor* acceptor(std::uint8_t topic) const;
 
   // links_send.cpp: bandwidth, which all links share.
@@ -179,6 +180,7 @@ class Links {
   std::optional<Allowance<>> allowance_ = allowance_for(options_.bandwidth);
   Timer pace_{loop_};
   Timer tidy_{loop_};
+  Timer watch_{loop_};
   Timer sweep_{loop_};
   Timer free_spares_{loop_};
   std::list<Listener> listeners_;

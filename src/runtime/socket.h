@@ -85,7 +85,8 @@ class Socket {
   // These are for TCP, and do nothing to a Unix socket.
   // It takes no more while that many bytes have not yet left.
   virtual void limit_unsent(std::size_t bytes) = 0;
-  // Checks that the peer is still there, after that long a silence.
+  // Checks that the peer is still there, after that long a silence, and then as often or more.
+  static constexpr std::chrono::seconds kLongestProbeGap{75};
   virtual void keep_alive(std::chrono::seconds idle) = 0;
   virtual Progress progress() const = 0;
   // Never log or store it.

@@ -146,6 +146,8 @@ class SystemSocket final : public Socket {
   }
   void keep_alive(std::chrono::seconds idle) override {
     set_option(descriptor(), IPPROTO_TCP, TCP_KEEPIDLE, static_cast<int>(idle.count()));
+    set_option(descriptor(), IPPROTO_TCP, TCP_KEEPINTVL,
+               static_cast<int>(std::min(idle / 8, kLongestProbeGap).count()));
     set_option(descriptor(), SOL_SOCKET, SO_KEEPALIVE, 1);
   }
   Progress progress() const override {

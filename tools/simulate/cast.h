@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/json.h"
 #include "history.h"
 #include "machine/fabric.h"
 #include "machine/process.h"
@@ -14,6 +15,8 @@ class Program {
   virtual ~Program() = default;
   // For an authority: whether the network is usable.
   virtual bool network_is_open() const { return false; }
+  // For a relay.
+  virtual Json status() const { return {}; }
 };
 
 // A node of the scenario, and its process while it has one.

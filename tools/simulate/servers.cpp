@@ -44,6 +44,8 @@ class RelayProgram final : public Program {
     }
   }
 
+  Json status() const override { return relay_.status(); }
+
  private:
   // From outside the process, so that looking costs it nothing.
   void look(bool was_sure, bool was_complete) {

@@ -1,5 +1,6 @@
 #include "service/host.h"
 
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include "client/client.h"
@@ -16,20 +17,24 @@ duration_s = 600
 warm_up_s = 30
 lead_in_s = 0
 [[machines]]
-name = "network"
-count = 25
+name = "authority"
 authorities = 1
+[[machines]]
+name = "relays"
+count = 24
 relays = 24
 [[machines]]
 name = "host"
-delay_ms = 400
+delay_ms = {}
 [[machines]]
 name = "client"
 )";
 
 // A host with one service of each colour, named after it. Each node has its own machine.
 struct OneHost : testing::Test {
-  OneHost() {
+  explicit OneHost(int delay_ms = 0)
+      : cast(Scenario::parse(fmt::format(kNetwork, delay_ms), "network"),
+             setting("LH_FIRST_SEED", 1)) {
     const Acting acting(host.node);
     Host::Options options{.network = cast.network, .state = kState};
     while (services.size() < 2) {
@@ -69,38 +74,63 @@ struct OneHost : testing::Test {
     }
     return found;
   }
+  void reset_machines_of_points() {
+    const std::vector<Member*> relays = points(Colour::kAmber);
+    ASSERT_EQ(relays.size(), 3U);
+    for (Member* relay : relays) {
+      relay->node.machine.cut();
+      kill(*relay);
+      relay->node.machine.stack().lose_power();
+    }
+    run_for(1s);
+    for (Member* relay : relays) {
+      relay->node.machine.mend();
+      relay->node.on = true;
+      relay->process = std::make_unique<Process>(relay->node);
+      relay->process->defer([this, relay] { relay->program = start_relay(cast, *relay); });
+    }
+  }
+  // Those that the host takes to be working, though their relays have forgotten them.
+  std::size_t dead_points() {
+    return std::ranges::count_if(points(Colour::kAmber), [](const Member* relay) {
+      const Acting acting(relay->node);
+      return relay->program->status()["introduction_points"] == 0;
+    });
+  }
+  bool is_reached() {
+    visit(Colour::kAmber);
+    run_for(15s);
+    return served > 0;
+  }
 
-  Cast cast{Scenario::parse(kNetwork, "network"), setting("LH_FIRST_SEED", 1)};
+  Cast cast;
   Director director{cast, false};
-  Member& host = add(1, Role::kHost);
-  Member& client = add(2, Role::kClient);
+  Member& host = add(2, Role::kHost);
+  Member& client = add(3, Role::kClient);
   std::map<Colour, ServiceKey> services;
   std::vector<std::unique_ptr<Check>> visits;
   int served = 0;
 };
 
-TEST_F(OneHost, ItMendsPointsWhoseMachinesWereResetTooBrieflyToBeMarkedDown) {
-  const std::vector<Member*> relays = points(Colour::kAmber);
-  ASSERT_EQ(relays.size(), 3U);
-  for (Member* relay : relays) {
-    relay->node.machine.cut();
-    kill(*relay);
-    relay->node.machine.stack().lose_power();
-  }
-  run_for(1s);
-  for (Member* relay : relays) {
-    relay->node.machine.mend();
-    relay->node.on = true;
-    relay->process = std::make_unique<Process>(relay->node);
-    relay->process->defer([this, relay] { relay->program = start_relay(cast, *relay); });
-  }
-  run_for(45s);
-  visit(Colour::kAmber);
-  run_for(5s);
-  EXPECT_EQ(served, 1);
+TEST_F(OneHost, ItSoonMendsPointsWhoseMachinesWereResetTooBrieflyToBeMarkedDown) {
+  reset_machines_of_points();
+  run_for(10s);
+  EXPECT_EQ(dead_points(), 0U);
+  EXPECT_TRUE(is_reached());
 }
 
-struct ColourLimits : OneHost, testing::WithParamInterface<Colour> {};
+TEST_F(OneHost, ItMendsDeadPointsOfWhichTheRosterSaysNothing) {
+  kill(cast.members.front());
+  reset_machines_of_points();
+  run_for(45s);
+  EXPECT_EQ(dead_points(), 0U);
+  EXPECT_TRUE(is_reached());
+}
+
+struct ColourLimits : OneHost, testing::WithParamInterface<Colour> {
+  // So that a crowd reaches the limit.
+  ColourLimits() : OneHost(400) {}
+};
 
 TEST_P(ColourLimits, WhatOneGuardShowsMovesOnlyThatColoursLimitOnJoins) {
   const Colour crowded = GetParam();

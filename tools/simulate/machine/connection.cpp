@@ -10,9 +10,9 @@ namespace {
 using Kind = Packet::Kind;
 
 constexpr std::uint8_t kMostGreetings = 7;
-// For a peer to close its direction too, and to answer any of nine probes.
+// For a peer to close its direction too.
 constexpr Duration kLongestClosing = 60s;
-constexpr Duration kLongestProbing = 9 * 75s;
+constexpr int kProbes = 9;
 
 }  // namespace
 
@@ -137,8 +137,10 @@ void Connection::expire() {
 void Connection::tidy() {
   const Duration quiet =
       stack_.clock().now() - std::max(last_heard_, closed_ ? last_sent_ : Time{});
-  if (state_ != State::kOpen || quiet < kLongestClosing || sender_.has_unacknowledged()) return;
-  if (closed_ ? sender_.finished() : keep_alive > 0s && quiet > keep_alive + kLongestProbing) {
+  if (state_ != State::kOpen || sender_.has_unacknowledged()) return;
+  const Duration probing = kProbes * std::min<Duration>(keep_alive / 8, Socket::kLongestProbeGap);
+  if (closed_ ? quiet >= kLongestClosing && sender_.finished()
+              : keep_alive > 0s && quiet > keep_alive + probing) {
     fail(ETIMEDOUT);
     proceed();
   } else if (keep_alive > 0s && quiet > keep_alive) {

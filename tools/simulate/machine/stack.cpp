@@ -9,8 +9,8 @@ namespace {
 
 // Half of a connection's first window, so that a reader who has caught up always has room for one.
 constexpr std::uint16_t kLargestSegment = 32 << 10;
-// Linux's gap between probes of a silent peer.
-constexpr Duration kTidyEvery = 75s;
+// How late a keep-alive may be, and the gap between those that go unanswered.
+constexpr Duration kTidyEvery = 5s;
 
 }  // namespace
 
