@@ -126,6 +126,20 @@ TEST_F(Outages, WithTheAuthoritiesDownASilentSeatBlocksOnlyTheAcknowledgement) {
   EXPECT_EQ(publisher()->status().revision, 2U);
 }
 
+TEST_F(Outages, SoThatSeatIsStillASourceForEmptiedOnes) {
+  authorities_work = false;
+  cut_off({e});
+  run(1min);
+  publishes();
+  kill_service();
+  kill_all({c, d});
+  for (const Node seat : {a, b}) restart_with(seat, {});
+  authorities_work = true;
+  cut_off({});
+  settle();
+  EXPECT_GE(fetched(), acknowledged(period()));
+}
+
 TEST_F(Outages, ASeatThatAnswersOnlyItsPeersIsNeitherWaitedForNorMarked) {
   block(Kind::kPut, {e});
   EXPECT_TRUE(publishes());

@@ -300,6 +300,17 @@ TEST_F(RunsTwice, AnArcCanStopAcknowledgingIfThreeSeatsCrashAndMove) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(acknowledged), "acknowledged");
 }
 
+TEST_F(RunsTwice, AStoppedRelayThatHasMovedCountsForNothingOnItsOldMachine) {
+  stop(c);
+  cut_off({a, b, c, client});
+  copy(c);
+  settle();
+  ASSERT_TRUE(publishes());
+  route = [](Node relay) { return relay; };
+  relaunch(c, known(c));
+  EXPECT_EQ(fetched(), 0U);
+}
+
 TEST_F(RunsTwice, OnlyTheFirstCopyOfAStoppedRelayIsItsHeir) {
   stop(a);
   const Disk stopped = disk(a);
