@@ -418,7 +418,7 @@ bool Council::in_touch(std::size_t authority) {
 
 void Council::decided(ByteSpan value, const wire::Certificate& certificate) {
   if (!judge(value)) return;
-  view_.adopt(view_.chain().seal(*reports_->entry_of(value), certificate));
+  view_.adopt(reports_->seal(certificate));
 }
 
 }  // namespace lh

@@ -30,9 +30,12 @@ class Reports {
   std::optional<Bytes> value() const;
   // Null if the value is invalid. Good until the next call.
   const wire::Entry* entry_of(ByteSpan value);
+  // The update that the last such entry makes.
+  Bytes seal(const wire::Certificate& certificate) const;
 
  private:
-  bool valid(const wire::SignedReport& report) const;
+  bool valid(const wire::SignedReport& report, std::string_view label) const;
+  void draft_in_old_format(WallTime time);
   std::vector<wire::SignedReport> all() const;
 
   const Chain& chain_;
@@ -40,6 +43,8 @@ class Reports {
   // The last value that was valid.
   Bytes judged_;
   wire::Entry entry_;
+  // If that entry is in an earlier format, which travels only as a snapshot.
+  std::optional<wire::Update> old_update_;
 };
 
 }  // namespace lh

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/time.h"
 #include "crypto/hash.h"
 #include "wire/codec.h"
 
@@ -19,16 +20,29 @@ Digest roster_digest(const State& state, std::span<const Digest> rings) {
   return hash("roster", {wire::encode(state), joined});
 }
 
+template <class Snapshot>
+Digest snapshot_digest(const Snapshot& snapshot) {
+  std::vector<Digest> rings;
+  rings.reserve(snapshot.rings.size());
+  for (const auto& ring : snapshot.rings) rings.push_back(ring_digest(ring));
+  return roster_digest(snapshot.state, rings);
+}
+
 // Nothing unless it has the digest `result`.
 template <class Snapshot>
 std::optional<Snapshot> checked_snapshot(ByteSpan bytes, const Digest& result) {
   auto snapshot = wire::decode<Snapshot>(bytes);
-  if (!snapshot) return std::nullopt;
-  std::vector<Digest> rings;
-  rings.reserve(snapshot->rings.size());
-  for (const auto& ring : snapshot->rings) rings.push_back(ring_digest(ring));
-  if (roster_digest(snapshot->state, rings) != result) return std::nullopt;
+  if (!snapshot || snapshot_digest(*snapshot) != result) return std::nullopt;
   return snapshot;
+}
+
+// A checked snapshot after an entry that changes only the time, and its digest.
+template <class Snapshot>
+std::pair<Bytes, Digest> snapshot_at(ByteSpan bytes, WallTime time) {
+  Snapshot snapshot = wire::decode<Snapshot>(bytes).value_or(Snapshot{});
+  ++snapshot.state.height;
+  snapshot.state.time = time;
+  return {wire::encode(snapshot), snapshot_digest(snapshot)};
 }
 
 }  // namespace lh

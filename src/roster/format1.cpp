@@ -243,6 +243,10 @@ Digest network_id(const std::vector<AuthorityCard>& authorities, const lh::Param
   return hash("network", {wire::encode(kVersion), file});
 }
 
+std::pair<Bytes, Digest> advance(ByteSpan snapshot, WallTime time) {
+  return snapshot_at<Snapshot>(snapshot, time);
+}
+
 std::optional<wire::Snapshot> open_snapshot(ByteSpan snapshot, const Digest& result) {
   const auto old = checked_snapshot<Snapshot>(snapshot, result);
   if (!old) return std::nullopt;

@@ -15,6 +15,8 @@ Digest network_id(const std::vector<AuthorityCard>& authorities, const Parameter
 
 // The migrated roster. Nothing unless `snapshot` has the digest `result`.
 std::optional<wire::Snapshot> open_snapshot(ByteSpan snapshot, const Digest& result);
+// That release's snapshot after an entry that changes only the time, and its digest.
+std::pair<Bytes, Digest> advance(ByteSpan snapshot, WallTime time);
 
 struct RosterFile {
   NetworkClock::Memory clock;

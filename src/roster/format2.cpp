@@ -48,6 +48,10 @@ struct Snapshot {
 
 }  // namespace
 
+std::pair<Bytes, Digest> advance(ByteSpan snapshot, WallTime time) {
+  return snapshot_at<Snapshot>(snapshot, time);
+}
+
 std::optional<wire::Snapshot> open_snapshot(ByteSpan snapshot, const Digest& result) {
   const auto old = checked_snapshot<Snapshot>(snapshot, result);
   if (!old) return std::nullopt;

@@ -11,5 +11,7 @@ inline constexpr std::uint8_t kVersion = 2;
 
 // The migrated roster. Nothing unless `snapshot` has the digest `result`.
 std::optional<wire::Snapshot> open_snapshot(ByteSpan snapshot, const Digest& result);
+// That release's snapshot after an entry that changes only the time, and its digest.
+std::pair<Bytes, Digest> advance(ByteSpan snapshot, WallTime time);
 
 }  // namespace lh::format2

@@ -275,15 +275,27 @@ def test_the_roster_goes_on_with_one_authority_wiped_and_one_gone(lab):
         await_entries(watcher, 2, seconds=25)
 
 
-@known_issue
-def test_the_roster_goes_on_after_an_upgrade_from_0_1_0_in_the_middle_of_a_vote(lab):
+def upgraded_authority(lab, state):
+    """The old release's authorities were killed between their precommits and the decision."""
     release = Release(lab)
-    release.unpack(Path(__file__).parent / "states/0.1.0-mid-vote.tar.xz")
+    release.unpack(Path(__file__).parent / f"states/{state}.tar.xz")
     authorities = release.network.authorities()
     release.testnet("start", *(each.name for each in authorities))
-    assert height(authorities[0]) == release.facts["height"]
+    return authorities[0], release.facts["height"]
+
+
+@pytest.mark.parametrize("version", ["0.1.0", "0.2.0"])
+def test_the_roster_goes_on_after_an_upgrade_in_the_middle_of_a_vote(lab, version):
+    authority, stopped_at = upgraded_authority(lab, f"{version}-mid-vote")
+    eventually(lambda: height(authority) > stopped_at + 1, "the old entry, and a new one", 60)
+
+
+@known_issue
+def test_the_roster_goes_on_after_an_upgrade_in_the_middle_of_a_vote_on_a_change(lab):
+    authority, stopped_at = upgraded_authority(lab, "0.2.0-mid-vote-on-a-bar")
+    assert height(authority) == stopped_at
     with promised():
-        await_entries(authorities[0], 1, seconds=25)
+        await_entries(authority, 1, seconds=25)
 
 
 def test_a_retired_founder_with_only_its_key_lets_new_nodes_in(lab):

@@ -206,7 +206,7 @@ void agreement(Input input) {
     if (auto* said = std::get_if<wire::SignedReport>(&*message)) {
       const Digest covered =
           hash("authority report", {network.chain->head().bytes, wire::encode(said->report)});
-      said->signature = sender.sign("report", covered.bytes);
+      said->signature = sender.sign("report 3", covered.bytes);
     }
     council.receive(sender.public_key(), wire::encode(*message));
     clock.advance(code / 4 * 50ms);
