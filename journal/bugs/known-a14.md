@@ -23,7 +23,11 @@ its successor can hear from k proven seats. Members go one at a time, each from 
   It looks the same as when two seats crash and two restart, where a and b must copy e and serve. Here they would
   serve revision 2.
 
-**What was tried.** Replacing every seat that cannot write was dropped. In a small ring it would come back in the
+**What was tried.** Acknowledging without one seat while the roster is stale was built. It gives an old revision with no old copy at all: two holders crash, and two
+come back empty and copy the seat that missed it, as they are promised that they can. `Outages.SoThatSeatIsStillASourceForEmptiedOnes` is that schedule.
+Making every seat copy again after a gap in the roster would mend it, but break that promise for the same schedule with no publish.
+
+Replacing every seat that cannot write was dropped. In a small ring it would come back in the
 next top-up, and disturb its arcs once a minute.
 
 **What is left.** Seats that are at their storage limit are not replaced, or a flood could move seats.

@@ -31,7 +31,12 @@ revision 2. In the second that answer is old, and only one disk has gone back.
 
 So the error is the only safe answer, unless something outside the state folder vouches for the disk.
 
-**What was tried.** Two other ways were worked through, and neither was built.
+**What was tried.** Keeping the memo at a clean stop was built, so that a seat that is stopped and started could count with the authorities down. It gives an old revision. The
+stopped folder moves to another machine and is named there as the heir, with no new generation. The original then starts too, and makes a quorum with two seats that were cut off:
+`RunsTwice.AStoppedRelayThatHasMovedCountsForNothingOnItsOldMachine`. A stop cannot know which will follow, and calling every move a copy would bring back
+[the arcs that stopped](moved-seats-never-acknowledge.md).
+
+Two other ways were worked through, and neither was built.
 
 - A second entry before the first acknowledgement under new marks, like Ceph's `up_thru`. The askers can die just
   after that entry instead, so the race moves and is no shorter.
