@@ -38,7 +38,8 @@ TLS 1.3 labels it as two bytes of data. A program that sends just two bytes in i
 was left unread. The notice of a socket closed with `SO_LINGER` 0 has no counts, so such a program is taken to give up what it had not sent.
 
 A tester found that the first form of this fix waited for ever for a receipt behind a download that a leftover process did not read. After 60 s that is now dropped.
-It also took an alert for data unless the close came at once, which failed `socat` on a path with real delays.
+It also took an alert for data unless the close came at once, which failed `socat` on a path with real delays. One greeting put a limit of 30 s on a steady upload, which
+now holds only once 1 MiB has been dropped. And a probe that connected and reset could count as a loss.
 
 **Considered.** Turning a program's reset into an end would get a receipt, but make an aborted upload look whole. A host could learn what
 a local backend left unread from the same notices, but only by taking one for every TCP socket on its machine.

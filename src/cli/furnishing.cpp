@@ -22,7 +22,7 @@ namespace {
 // A server may have its own copy of resolv.conf, as Postfix has, so any name server's address
 // works. getaddrinfo with AI_ADDRCONFIG finds nothing on a machine that has only 127.0.0.1, so it
 // also has the dummy address of RFC 7600. By default the kernel forgets a half-closed connection's
-// redirection after a quiet minute.
+// redirection after a quiet minute, and gives up on a closed socket whose reader has paused.
 constexpr std::string_view kRoutes = R"(
 ip -batch - <<END
 address add 192.0.0.8/32 dev lo
@@ -50,6 +50,7 @@ table ip lanternhouse {{
 END
 echo 0 > /proc/sys/net/ipv4/ip_unprivileged_port_start
 echo 1 > /proc/sys/net/ipv4/tcp_fwmark_accept
+echo 255 > /proc/sys/net/ipv4/tcp_orphan_retries
 for state in established fin_wait close_wait last_ack unacknowledged max_retrans; do
   echo 432000 > /proc/sys/net/netfilter/nf_conntrack_tcp_timeout_$state
 done

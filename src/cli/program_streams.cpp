@@ -98,6 +98,7 @@ class ProgramStreams::ProgramPipe final : public Pipe {
     return {Transfer::kDone, std::exchange(alert_, {}).size()};
   }
   Transfer write(ByteSpan bytes) override {
+    addressed_ = true;
     return deaf_ ? Transfer{Transfer::kFailed} : socket_->write(bytes);
   }
   void when_readable(Task task) override {
@@ -193,6 +194,8 @@ class ProgramStreams::ProgramPipe final : public Pipe {
       taken_ += got.size;
       if (got.status == Transfer::kFailed) ending_ = got.status;
     }
+    // With no bytes either way, only SO_LINGER 0 can have reset it.
+    if (taken_ == 0 && !addressed_) return true;
     return !unconfirmed_ && (ending_ != Transfer::kFailed || (written_ && *written_ <= taken_));
   }
 
@@ -217,6 +220,7 @@ class ProgramStreams::ProgramPipe final : public Pipe {
   bool unconfirmed_ = false;
   bool asks_ = false;
   bool awaits_receipt_ = false;
+  bool addressed_ = false;
   bool shut_ = false;
   bool deaf_ = false;
   Task reader_;

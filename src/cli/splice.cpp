@@ -9,8 +9,9 @@ constexpr std::size_t kBlock = std::size_t{64} << 10;
 // For the last bytes of an application that has gone, while the service may be sending without end.
 constexpr Duration kReceiptPatience = 5s;
 // The same, from the last progress, where an exit status depends on them. On a thin line the
-// receipt can be a whole window behind.
+// receipt can be a whole window behind. A service that sends less than this may take any time.
 constexpr Duration kWantedReceiptPatience = 30s;
+constexpr std::uint64_t kMostDropped = std::uint64_t{1} << 20;
 
 }  // namespace
 
@@ -53,7 +54,8 @@ void Splice::pump(Flow& flow) {
   const bool inward = &flow == &inward_;
   if (flow.ended || (flow.held.empty() && !fill(flow))) return;
   if (inward && near_failed_) {
-    flow.held.clear();
+    dropped_ += std::exchange(flow.held, {}).size();
+    if (dropped_ > kMostDropped && !patience_.running()) return cut();
     return far_->when_readable(again);
   }
   const Transfer sent = flow.to.write(flow.held);
@@ -143,8 +145,8 @@ void Splice::near_failed() {
 }
 
 void Splice::await_receipt() {
-  patience_.start(near_->wants_receipt() ? kWantedReceiptPatience : kReceiptPatience,
-                  [this] { cut(); });
+  if (near_->wants_receipt()) return patience_.start(kWantedReceiptPatience, [] {});
+  patience_.start(kReceiptPatience, [this] { cut(); });
 }
 
 // A reset discards what the kernel has not yet sent, so these two wait for that.

@@ -60,6 +60,8 @@ class Splice {
   const bool through_door_;
   Flow inward_{*far_, *near_};
   Flow outward_{*near_, *far_};
+  // Inward bytes, since `near` failed.
+  std::uint64_t dropped_ = 0;
   bool open_ = false;
   bool near_failed_ = false;
   bool far_failed_ = false;

@@ -826,6 +826,57 @@ with socket.create_connection(("{address}", 7)) as stream:
         assert process.returncode == 0
 
 
+def test_a_greeting_puts_no_time_limit_on_an_upload(lab, network, client, tmp_path):
+    listener, target = narrow_listener(lab)
+    address, clock = lab.host(network, {7: target}).address, tmp_path / "clock"
+    words = ["--", "env", "-i", "/usr/bin/python3", "-uc", SEND_AND_END, address, 20_000]
+    process = command(lab, client, "run", *words, env=os.environ | jumping(clock))
+    with listener.accept()[0] as stream:
+        process.stdout.readline()
+        time.sleep(A_WHILE)
+        stream.sendall(b"220 hello\n")
+        time.sleep(A_WHILE)
+        clock.write_text("+600")
+        time.sleep(2 * A_WHILE)
+        assert len(read_exactly(stream, 20_000)) == 20_000
+        assert process.wait(PATIENCE) == 0
+
+
+def test_a_probe_that_writes_nothing_loses_nothing(lab, network, client):
+    address = lab.host(network, {7: lab.backend(echo)}).address
+    script = f"""
+import socket, struct
+for _ in range(50):
+    with socket.create_connection(("{address}", 7)) as stream:
+        stream.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+"""
+    assert command(lab, client, "run", "--", sys.executable, "-c", script).wait(PATIENCE) == 0
+
+
+def test_an_upload_outlasts_a_pause_after_its_program_has_closed(lab, network, client):
+    """TCP_RTO_MAX_MS makes the kernel give up after seconds, and not minutes."""
+    listener, target = narrow_listener(lab)
+    try:
+        listener.setsockopt(socket.IPPROTO_TCP, 44, 1000)
+    except OSError:
+        pytest.skip("this kernel has no TCP_RTO_MAX_MS")
+    script = f"""
+import contextlib, socket
+stream, size = socket.create_connection(("{lab.host(network, {7: target}).address}", 7), 1), 0
+stream.setsockopt(socket.IPPROTO_TCP, 44, 1000)
+with contextlib.suppress(TimeoutError):
+    while True:
+        size += stream.send(bytes(1 << 16))
+print(size)
+"""
+    process = command(lab, client, "run", "--", sys.executable, "-uc", script)
+    with listener.accept()[0] as stream:
+        size = int(process.stdout.readline())
+        time.sleep(3 * A_WHILE)
+        assert len(read_all(stream)) == size
+    assert process.wait(PATIENCE) == 0
+
+
 def test_a_half_closed_connection_inside_run_outlasts_a_quiet_minute(lab, network, client):
     """The kernel's tracking of connections has a clock of its own."""
     listener, target = narrow_listener(lab)
