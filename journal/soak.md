@@ -94,3 +94,6 @@ visits were turned away or failed; none of the later ones did. That burst left t
 heap that would hide slow growth. The first then stayed at 19.2, and the second at 6.1 for over half an hour
 before it rose to 6.6. The judge failed it for that, for the failed work, and for one client's open files (80 to
 89). It is worth repeating on a quiet machine.
+
+A try for 0.3.0, with one service on each host and the usual rate, proved nothing either. It had one core of a machine whose load
+reached 62, so 14% of visits were `overloaded`, and we stopped it after about 22 minutes. One relay had gone from 34 open files to 40, which was not traced.

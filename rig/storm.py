@@ -311,22 +311,24 @@ class Storm:
             for seat, files in zip(seats, copies):
                 seat.restore(files)
 
-    async def _recover(self, extra_seconds: float = 0) -> None:
+    async def _recover(self, extra_for_relays: float = 0) -> None:
         """Seats that never became sure again would excuse every failure, so this has a limit."""
         network = [*self._relays, *self._authorities]
-        deadline = time.time() + RECOVERY + extra_seconds
+        due = deadline = time.time() + RECOVERY
         with self._run.recorder.during("recovery", waiting=[]) as recovery:
             while time.time() < deadline:
                 await asyncio.sleep(1)
                 statuses = await asyncio.gather(*(each.ask("status", 2) for each in network))
                 waiting = [
-                    process.name
+                    process
                     for process, status in zip(network, statuses)
                     if not (is_sure(status) if process.role == "relay" else status.get("healthy"))
                 ]
                 if not waiting:
                     return
-            recovery["waiting"] = waiting
+                only_relays = all(process.role == "relay" for process in waiting)
+                deadline = due + (extra_for_relays if only_relays else 0)
+            recovery["waiting"] = [process.name for process in waiting]
 
 
 @contextmanager

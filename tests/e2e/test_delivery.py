@@ -673,6 +673,7 @@ def test_run_succeeds_if_a_service_reads_its_last_message_and_resets(lab, networ
         host.resume()
 
     status = status_after_an_answer(lab, network, client, b"QUIT", take_and_reset)
+    assert status in (0, 1)
     with promised():
         assert status == 0
 

@@ -106,6 +106,6 @@ def test_the_caller_has_its_terminal_after_an_interactive_shell(lab, owners_clie
 @known_issue
 def test_an_interactive_dash_exits_with_its_own_status(lab, owners_client):
     status, _ = after_a_shell(lab, owners_client, "dash")
-    assert status.isdigit()
+    assert status in ("0", "2")
     with promised():
         assert status == "0"

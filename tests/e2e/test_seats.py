@@ -262,8 +262,23 @@ def restart_and_fetch(arc, seat, *others, boot):
     arc.network.start(seat, *others)
     if not boot:
         return arc.expect_descriptor()
+    eventually(lambda: all(arc.seat_of(each) for each in (seat, *others)), "the seats to be back")
+    # An old revision or `not_found` would be a worse bug.
+    found = arc.is_acknowledged(arc.fetch())
     with promised():
-        assert arc.is_acknowledged(arc.fetch())
+        assert found
+
+
+def publish_without_quorum(arc):
+    def try_once():
+        answer = arc.host.ask("publish")
+        # It asks no seat while it mends its points, or looks for a rival after a clock's step.
+        return answer.get("error") != "failed" and answer
+
+    error = eventually(try_once, "the host to ask the seats").get("error")
+    assert error in (None, "no_quorum")
+    with promised():
+        assert error is None
 
 
 def last_holder_restarts(lab, boot):
@@ -304,8 +319,7 @@ def test_with_the_authorities_down_two_seats_die_and_a_third_loses_power(lab):
 def test_with_the_authorities_and_a_seat_down_a_revision_is_acknowledged(lab):
     arc = Arc(lab)
     arc.network.kill(*arc.network.authorities(), arc.seats[0])
-    with promised():
-        arc.publish()
+    publish_without_quorum(arc)
 
 
 @known_issue
@@ -315,8 +329,7 @@ def test_an_arc_that_loses_three_seats_at_once_gets_others(lab):
     arc.network.kill(*arc.seats[:3])
     arc.wait_until_down(*arc.seats[:3])
     clocks.step(REMOVAL_DELAY, arc.network)
-    with promised():
-        arc.publish()
+    publish_without_quorum(arc)
 
 
 def test_a_visitor_whose_clock_was_in_the_next_period_follows_a_restart(lab):

@@ -194,6 +194,7 @@ def test_twenty_sessions_cannot_take_every_connection(lab, network, client, fold
 @known_issue
 def test_a_visitor_with_many_sessions_cannot_take_every_connection(lab, network, client, folder):
     status = status_beside(lab, network, client, folder, [f"greedy{n}" for n in range(130)])
+    assert status in (200, 503)
     with promised():
         assert status == 200
 

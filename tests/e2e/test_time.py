@@ -160,11 +160,11 @@ def outage_of_several_periods(lab, away):
     time.sleep(30)
     node.env |= wrong_by(-DAY)
     node.start()
-    return network, client, address
+    return network, host, client, address
 
 
 def test_clients_with_clocks_set_back_find_a_service_while_the_authorities_are_down(lab):
-    network, restarted, address = outage_of_several_periods(lab, lambda host, client: client)
+    network, _, restarted, address = outage_of_several_periods(lab, lambda host, client: client)
     restarted.wait_until_ready()
     for client in (restarted, lab.client(network, env=wrong_by(-DAY))):
         assert client.get(address) == b"hello"
@@ -172,6 +172,11 @@ def test_clients_with_clocks_set_back_find_a_service_while_the_authorities_are_d
 
 @known_issue
 def test_a_host_whose_clock_was_set_back_is_found_while_the_authorities_are_down(lab):
-    _, client, address = outage_of_several_periods(lab, lambda host, client: host)
+    _, host, client, address = outage_of_several_periods(lab, lambda host, client: host)
+
+    def has_points():
+        return any(each["introduction_points"] for each in host.status().get("services", []))
+
+    eventually(has_points, "the host to be back")
     with promised():
         eventually(lambda: client.curl(f"http://{address}/").stdout == b"hello", "a visit", 10)

@@ -95,5 +95,6 @@ def test_a_visit_to_a_dead_host_costs_at_most_five_good_ones(lab, network):
     host.kill()
     assert visit(client, address) == OFFLINE
     attempts = client.status()["since_start"]["attempts"]
+    assert 0 < attempts <= 2 * 18, "it has become dearer than the README says"
     with promised():
         assert attempts <= 5

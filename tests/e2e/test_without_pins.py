@@ -65,6 +65,11 @@ def test_a_client_whose_guards_have_left_starts_as_soon_as_a_new_one(lab):
     client = lab.client(network)
     lose_guards_while_off(network, client)
     lab.client(network)
+
+    def ready_or_waiting():
+        return "ready" in client.lines() or "min more" in client.status().get("trouble", "")
+
+    eventually(ready_or_waiting, "it to try its guards")
     with promised():
         eventually(lambda: "ready" in client.lines(), "the client to be ready", 10)
 

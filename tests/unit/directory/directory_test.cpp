@@ -73,6 +73,7 @@ TEST(Directory, JunkThatPaysItsTollCanKeepAServiceOut) {
   scene.publish();
   scene.run(20s);
   const std::size_t holders = scene.publisher()->status().acknowledged_by.size();
+  EXPECT_THAT(scene.publisher()->status().trouble, testing::HasSubstr("is full"));
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(holders, 3U), "holders");
 }
 

@@ -297,7 +297,9 @@ TEST_F(RunsTwice, AnArcCanStopAcknowledgingIfThreeSeatsCrashAndMove) {
   for (const Node seat : {a, b, c}) copy(seat);
   settle();
   const bool acknowledged = publishes();
+  EXPECT_THAT(publisher()->status().trouble, testing::HasSubstr("moved to a new address"));
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(acknowledged), "acknowledged");
+  EXPECT_GT(fetched(), 0U);
 }
 
 TEST_F(RunsTwice, AStoppedRelayThatHasMovedCountsForNothingOnItsOldMachine) {

@@ -217,6 +217,19 @@ TEST_F(RefusalTest, InALargeNetworkAClientKeepsOneAndEvenThatWaits) {
   EXPECT_TRUE(pool.works());
   pool.take();
   EXPECT_TRUE(run_until(loop_, [&] { return pool.ready() == 1; }));
+  run_for(loop_, 200ms);
+  // A stem that is late may have a hedge.
+  EXPECT_LT(pool.ready(), 3);
+}
+
+TEST_F(RefusalTest, EvenThereABusyClientGetsItsStockBack) {
+  Random random(1);
+  StemPool::Source source = stems();
+  source.spread = [] { return Duration(10'000h); };
+  StemPool pool(context_, random, 3, source);
+  pool.review();
+  for (int i = 0; i < 300; ++i) pool.take();
+  EXPECT_TRUE(run_until(loop_, [&] { return pool.ready() >= 3; }));
 }
 
 TEST_F(RefusalTest, AGuardsRefusalPausesAllOfAClientsCircuits) {

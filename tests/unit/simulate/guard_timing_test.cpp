@@ -63,9 +63,11 @@ class Experiment {
   }
 
   // Among the guards of its colour, by how well their distances fit the round trips. 1 is best.
+  // Ties count against it, since with too few round trips all would fit alike.
   std::size_t rank_of_guard() const {
     return 1 + std::ranges::count_if(origin_->roster()->relays(), [this](const RelayInfo& relay) {
-             return relay.guard && relay.colour == kColour && misfit(relay.id) < misfit(guard_);
+             return relay.guard && relay.colour == kColour && relay.id != guard_ &&
+                    misfit(relay.id) <= misfit(guard_);
            });
   }
 
@@ -93,6 +95,7 @@ class Experiment {
 
   // The host's own distance is unknown, and the same for every vanguard.
   Duration misfit(const NodeId& guard) const {
+    if (to_vanguards_.empty()) return 0s;
     std::vector<Duration> rests;
     rests.reserve(to_vanguards_.size());
     for (const auto& [vanguard, taken] : to_vanguards_) {
