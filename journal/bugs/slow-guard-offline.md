@@ -26,5 +26,5 @@ change to the window, one run in about 40 told 4 visits `offline`, probably beca
 **Cost.** The wire changes. A host that is frozen or has lost its power is `timeout` after 14 or 20 s, where it was `offline` after 10, until its points let it go.
 Three tests of frozen hosts now expect that. Behind such a guard only 2 to 8 visits of 120 are served, and the rest are `busy`.
 
-**Test.** `test_slow_relays.py::test_a_host_behind_a_slow_guard_serves_or_is_busy` requires that over five in six are served or `busy`, and is expected to fail now and then on the rest. Also `IntroPointTest.ASilentHostIsUnheardUntilItsRegistrationEnds`,
+**Test.** `test_slow_relays.py::test_a_host_behind_a_slow_guard_serves_or_is_busy` requires that under a third are `offline`, and is expected to fail now and then on the whole promise. Also `IntroPointTest.ASilentHostIsUnheardUntilItsRegistrationEnds`,
 `IntroPointTest.AddsNothingToTheQueueOfAHostThatIsLate` and `VisitTest.AHostThatOnePointStillHoldsIsNeitherOfflineNorBusy`.

@@ -11,7 +11,7 @@ from harness import SocksError, echo, eventually, read_exactly, run
 from harness.known import known_issue, promised
 from harness.machines import Machine
 
-BUSY = 0x06
+OFFLINE, BUSY = 0x04, 0x06
 
 
 def visit(client, address, user):
@@ -67,6 +67,8 @@ def test_a_host_behind_a_slow_guard_serves_or_is_busy(lab):
     )
     seen = steady_visits(client, host.address, 6, 15)
     host.kill()
+    # A slow machine has more time-outs, but neither of these.
+    assert "wrong" not in seen and seen[OFFLINE] < 30, seen
     with promised():
         assert set(seen) <= {"served", BUSY}, seen
 
