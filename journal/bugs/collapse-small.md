@@ -1,6 +1,6 @@
 # The collapse after a cut
 
-**Eased, and open.** No run collapses as a whole. `collapse-small` misses 99% at 45 s on one seed of eight. On seed 1 of `collapse`, the machine that returns stays full, and an owed fetch fails.
+**Eased, and open.** No run collapses as a whole. `collapse-small` misses 99% at 45 s on one seed of eight, and in one real run of two. On seed 1 of `collapse`, the machine that returns stays full, and an owed fetch fails.
 
 **Found by** the run at full size ([scale](../scale.md#the-whole-target)), and in its small form by the model tester for overload.
 
@@ -43,7 +43,7 @@ With only those, `collapse-small` served 81 to 100% from 90 s, by seed and versi
 |---|---|---|---|
 | `collapse-small` at first, simulated, seeds 1 and 2 | 0.6, 0.1 | 2, 0 | |
 | `collapse-small`, simulated, seeds 1 to 8 | 81 on average | 99.6, 99.8, 100, 100, 100, 100, **98.3**, 100 | |
-| `collapse-small`, real processes, one run on seven shared cores | 88 | 100 | |
+| `collapse-small`, real processes, two runs on seven cores of a loaded machine | 88, 87 | 100, **98.1** | |
 | `collapse` at first, simulated, seed 1 | 71 | 97 | 16 of 680 |
 | `collapse`, simulated, seeds 1 to 3 | 98.7, 100, 100 | **91**, 100, 100 | **1** of 648, 0, 0 |
 
