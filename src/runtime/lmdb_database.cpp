@@ -94,7 +94,8 @@ bool LmdbDatabase::still_whole() {
   // An old copy that was written over the file has the same size, and passes every checksum.
   const std::size_t committed = last_commit_;
   MDB_envinfo info{};
-  return guarded([&] { return mdb_env_info(env_, &info); }) == 0 && info.me_last_txnid >= committed;
+  return guarded([&] { return mdb_env_info(env_, &info); }) == 0 &&
+         info.me_last_txnid >= committed && info.me_last_txnid <= commit_begun_;
 }
 
 int LmdbDatabase::renew() {
@@ -103,6 +104,7 @@ int LmdbDatabase::renew() {
   const int code = guarded([&] { return mdb_txn_begin(env_, nullptr, MDB_RDONLY, &snapshot_); });
   if (code != 0) return code;
   last_commit_ = std::max(last_commit_.load(), mdb_txn_id(snapshot_));
+  commit_begun_ = std::min(commit_begun_.load(), last_commit_.load());
   return still_whole() ? 0 : MDB_CORRUPTED;
 }
 
@@ -145,6 +147,7 @@ int LmdbDatabase::write(const std::vector<Store::Change>& changes) {
     mdb_txn_abort(transaction);
     return code;
   }
+  commit_begun_ = id;
   code = guarded([&] { return mdb_txn_commit(transaction); });
   // LMDB writes nothing for a commit that changes nothing, such as the erasing of an absent key.
   if (code == 0 &&

@@ -40,7 +40,9 @@ class LmdbDatabase {
   MDB_txn* snapshot_ = nullptr;
   // The largest that the file has been seen to be.
   std::atomic<std::size_t> file_size_ = 0;
+  // Nobody else writes, so the number of the file's newest commit lies between these.
   std::atomic<std::size_t> last_commit_ = 0;
+  std::atomic<std::size_t> commit_begun_ = SIZE_MAX;
 };
 
 }  // namespace lh

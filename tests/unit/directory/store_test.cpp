@@ -305,6 +305,25 @@ TEST(LmdbRollBack, AnOldCopyWrittenOverTheFileIsNotReadAndTakesNoCommit) {
   EXPECT_EQ(commit(21), MDB_CORRUPTED);
 }
 
+TEST(LmdbRollBack, NorIsACopyOfAnEarlierStoreThatHadMoreCommits) {
+  const TempFolder folder;
+  const auto fill = [&](LmdbDatabase& database, const char* name, std::uint8_t commits) {
+    ASSERT_EQ(database.open(folder / name, 1 << 20, 0), 0);
+    for (std::uint8_t value = 0; value < commits; ++value) {
+      ASSERT_EQ(database.write({{Bytes{1}, Bytes{value}}}), 0);
+      ASSERT_EQ(database.renew(), 0);
+    }
+  };
+  LmdbDatabase earlier;
+  LmdbDatabase database;
+  fill(earlier, "earlier", 21);
+  fill(database, "store", 20);
+  std::fstream(folder / "store", std::ios::in | std::ios::out | std::ios::binary)
+      << text_of(read_file(folder / "earlier").value());
+  EXPECT_EQ(database.scan({}, [](ByteSpan, ByteSpan) { return true; }), MDB_CORRUPTED);
+  EXPECT_EQ(database.renew(), MDB_CORRUPTED);
+}
+
 TEST(LmdbRollBack, NorDoesItHideTheLossOfACommitThatHasJustEnded) {
   const TempFolder folder;
   const Path file = folder.path() / "store";
