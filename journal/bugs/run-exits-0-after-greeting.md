@@ -32,7 +32,8 @@ Its host sees all bytes acknowledged and then a reset, and the backend's socket 
 
 That alone would fail every `run -- psql`: PostgreSQL reads Terminate and hangs up with TLS's closing alert unread. The alert holds no data, and
 its record's header shows it. So an alert that nothing follows within 200 ms is kept back until all before it has a receipt, and needs none itself.
-TLS 1.3 labels it as two bytes of data. A program that sends just two bytes in its last record, and closes with no alert, is taken for one that sent the alert.
+TLS 1.3 labels it as two bytes of data. A program that sends just two bytes in its last record, and closes with no alert, is taken for one that sent the alert:
+the expected failure `test_run_fails_if_a_last_tls_record_of_two_bytes_is_left_unread`.
 
 **What failed.** Forgiving a farewell only after the service's clean end failed `psql`. Doubting each short reply failed a `POST` whose answer's body
 was left unread. The notice of a socket closed with `SO_LINGER` 0 has no counts, so such a program is taken to give up what it had not sent.

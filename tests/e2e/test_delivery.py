@@ -621,6 +621,15 @@ def test_run_fails_if_a_service_leaves_its_last_message_unread(lab, network, cli
     assert status_after_an_answer(lab, network, client, last, hang_up_unread, ending) == 1
 
 
+@known_issue
+def test_run_fails_if_a_last_tls_record_of_two_bytes_is_left_unread(lab, network, client):
+    """In TLS 1.3 it has the header and the length of an alert."""
+    status = status_after_an_answer(lab, network, client, ALERTS[0], hang_up_unread)
+    assert status in (0, 1)
+    with promised():
+        assert status == 1
+
+
 def test_run_fails_if_the_host_goes_before_its_last_message_is_read(lab, network, client):
     def stop(_, host):
         host.kill()
