@@ -79,7 +79,13 @@ def test_a_slow_backend_serves_late_or_is_busy(lab, network, apart):
                 time.sleep(0.25)
 
     threading.Thread(target=four_a_second, daemon=True).start()
-    lab.callback(listener.shutdown, socket.SHUT_RDWR)
+
+    @lab.callback
+    def stop_accepting():
+        # The thread may have closed it, on a reset as the daemons stopped.
+        with suppress(OSError):
+            listener.shutdown(socket.SHUT_RDWR)
+
     host = lab.host(network, {7: "127.0.0.1:%d" % listener.getsockname()[1]})
     seen = outcomes(lab, lab.client(network), host.address, visitors(100, apart))
     assert set(seen) <= {"served", BUSY} and seen["served"] >= 10, seen
