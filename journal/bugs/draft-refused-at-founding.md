@@ -6,8 +6,13 @@
 
 **Cause.** Only relays that the roster lists were counted, and it listed none.
 
-**Fix.** With no roster it counts the reachable relays that have none either, against the number that the first ring waits for.
+**Fix.** With no roster it says that the entry would found the network anew, and that `--force` is right if the network never had
+one or every copy is lost.
 
-**Cost.** None.
+**What was tried.** The first fix drafted without `--force` once enough relays with no roster had checked in: over half of what the first
+ring waits for. A model tester who tried the fixes emptied the authorities and 7 of 24 relays, with the rest out of reach. The draft
+succeeded, and the network lost its rulings and descriptors. Relays without a roster cannot show that no other has one.
+
+**Cost.** Founders with only their keys must give `--force`.
 
 **Test.** `test_recovery.py::test_founders_who_have_only_their_keys_can_start_a_network_that_has_no_roster`.

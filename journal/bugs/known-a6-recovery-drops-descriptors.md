@@ -31,7 +31,8 @@ But three seats have crashed in the first, so the brief owes it no fetch, while 
 seat has been sure since the relay last stopped or lost power. A farewell does not show that, since the recovery can bring back the naming that
 an old copy's farewell matches. Failing k such disks, all five are read, which is safe while under k have lost data.
 
-**What is left.** The first history gets an error until a and b return. A seat whose disk could store nothing, and whose process then
+**What is left.** The first history gets an error until a and b return. So does any arc with a dead seat in which three are dead, behind or
+restarted. With [a replacement left out](recovery-stuck-with-five-seats-up.md), all five being up does not help. A seat whose disk could store nothing, and whose process then
 crashed, has forgotten the replacements that it saw. A seat that caught up on another branch of a fork is taken at its word.
 A recovery that turns time back still drops the rings, since the directories have erased them by the signed time.
 

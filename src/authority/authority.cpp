@@ -371,12 +371,23 @@ Recovery Authority::Parts::draft_recovery(const Bytes& parent, bool force) {
     chosen = branches_.most_followed(parent.empty() ? std::nullopt : std::optional(chosen));
     recovery = council_.draft_recovery(chosen.update_from(0));
   }
-  // With no roster, only the relays can show that the network has never had one.
-  const bool founds = chosen.roster()->height() == 0;
-  const std::size_t up =
-      founds ? view_->parameters().first_ring_relays : chosen.roster()->count(Purpose::kAny);
-  const std::size_t heard =
-      founds ? reception_.without_roster() : reception_.heard(*chosen.roster());
+  const Height height = chosen.roster()->height();
+  // Relays that have no roster cannot show that no other has one.
+  if (!force && height == 0) {
+    throw Error(
+        "this authority has no roster, so the entry would found the network anew, without its "
+        "relays, rulings and descriptors; wait for a relay to bring one, or give --force if the "
+        "network has never had one or every copy is lost");
+  }
+  const std::size_t far = view_.forked() && !parent.empty() ? branches_.far_past(chosen) : 0;
+  if (!force && far > 0) {
+    throw Error(fmt::format(
+        "newer entries could be lost: {} relays are too far past entry {} to tell whether they "
+        "follow it; give --from a newer file, or --force if they are on a branch to be dropped",
+        far, height));
+  }
+  const std::size_t up = chosen.roster()->count(Purpose::kAny);
+  const std::size_t heard = reception_.heard(*chosen.roster());
   const std::size_t ahead = reception_.ahead().size() + (view_.forked() ? branches_.unread() : 0);
   if (!force && (2 * heard <= up || ahead > 0)) {
     throw Error(fmt::format(

@@ -86,6 +86,18 @@ Chain Branches::most_followed(const std::optional<Chain>& from) const {
   return *best;
 }
 
+std::size_t Branches::far_past(const Chain& from) const {
+  const Height height = from.roster()->height();
+  const auto followers = [&](const Chain& chain) -> std::size_t {
+    const bool far = chain.roster()->height() > height && !chain.contains(from.head()) &&
+                     !chain.contradicts(height, from.head());
+    return far ? following(chain).first : 0;
+  };
+  std::size_t most = followers(view_.chain());
+  for (const Chain& chain : chains_) most = std::max(most, followers(chain));
+  return most;
+}
+
 std::size_t Branches::unread() const {
   std::size_t count = 0;
   for (const auto& [head, relays] : desk_.heads()) count += knows(head) ? 0 : relays.size();

@@ -19,6 +19,9 @@ class Branches {
   Chain most_followed(const std::optional<Chain>& from) const;
   // How many relays claim a head that it has not fetched.
   std::size_t unread() const;
+  // How many are on a head whose headers do not reach back to `from`, so that it may descend from
+  // it.
+  std::size_t far_past(const Chain& from) const;
 
  private:
   void tick();

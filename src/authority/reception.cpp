@@ -78,13 +78,6 @@ std::size_t CheckInDesk::heard(const Roster& roster) const {
   });
 }
 
-std::size_t CheckInDesk::without_roster() const {
-  return std::ranges::count_if(visitors_, [this](const auto& entry) {
-    return entry.second.head == view_.chain().network() &&
-           census_.standing(entry.first) == wire::Standing::kReachable;
-  });
-}
-
 bool CheckInDesk::is_ahead(const Visitor& visitor) const {
   const Chain& chain = view_.chain();
   if (visitor.height > chain.rank()) return true;

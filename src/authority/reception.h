@@ -13,8 +13,6 @@ class CheckInDesk {
 
   // How many of the relays that `roster` has up have told their height.
   std::size_t heard(const Roster& roster) const;
-  // How many that can be reached have none.
-  std::size_t without_roster() const;
   // Relays that claim an entry that we lack: a newer one, or another at its height.
   std::vector<Peer> ahead() const;
   // The relays that claim each head.

@@ -117,7 +117,7 @@ Command recovery_draft_command() {
           .options = {{"file", "FILE", "Where to write it", Option::kOperand, "", true},
                       {"from", "ROSTER",
                        "Keep this file's branch instead: 'roster' in any node's state folder"},
-                      {"force", "", "Even if most relays are silent, or one claims a newer head",
+                      {"force", "", "Even if newer entries could be lost, or it has no roster",
                        Option::kSwitch},
                       state_option("authority"),
                       json_option()},

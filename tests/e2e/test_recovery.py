@@ -8,7 +8,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import eventually, run, wrong_by
+from harness import eventually, known_issue, promised, run, wrong_by
 from harness.guides import Guide
 
 PAGE = {"/": b"hello"}
@@ -68,6 +68,28 @@ def recover_by_the_guide(lab, signers, history=None):
     return folder / "recovery.bin"
 
 
+def back_up(lab, network, nodes):
+    backups = lab.folder("backups")
+    network.stop(*nodes)
+    for each in nodes:
+        shutil.copytree(each.state, backups / each.name, ignore=shutil.ignore_patterns("*.sock"))
+    network.start(*nodes)
+    return backups
+
+
+def restore(network, nodes, backups):
+    for each in nodes:
+        shutil.rmtree(each.state)
+        shutil.copytree(backups / each.name, each.state)
+    network.start(*nodes)
+
+
+def grow(authority, height):
+    while (before := authority.status()["height"]) < height:
+        vote([authority], "approve", os.urandom(32).hex())
+        eventually(lambda: authority.status()["height"] > before, "an entry")
+
+
 def assert_a_new_revision_is_fetched(host, client):
     published = eventually(lambda: host.ask("publish").get("revision"), "an acknowledgement")
     fetched = eventually(lambda: client.ask("fetch", host.address).get("revision"), "a quorum")
@@ -117,11 +139,7 @@ def test_a_fork_stops_fetches_but_not_visits_until_a_recovery_entry(lab):
     host, client = lab.host(network, {80: lab.site(PAGE)}), lab.client(network)
     address = host.address
     *restored, other = authorities = network.authorities()
-    backups = lab.folder("backups")
-    network.stop(*restored)
-    for each in restored:
-        shutil.copytree(each.state, backups / each.name, ignore=shutil.ignore_patterns("*.sock"))
-    network.start(*restored)
+    backups = back_up(lab, network, restored)
     bar_a_stranger(restored)
     signed = restored[0].status()["height"]
     eventually(lambda: network.relays()[0].status()["roster_height"] >= signed)
@@ -129,10 +147,7 @@ def test_a_fork_stops_fetches_but_not_visits_until_a_recovery_entry(lab):
     # Three old disks are two more faults than the network survives.
     network.kill(*authorities)
     network.pause(*network.relays())
-    for each in restored:
-        shutil.rmtree(each.state)
-        shutil.copytree(backups / each.name, each.state)
-    network.start(*restored)
+    restore(network, restored, backups)
     eventually(lambda: restored[0].status()["height"] >= signed, "a second branch")
     network.resume(*network.relays())
     network.start(other)
@@ -160,11 +175,7 @@ def test_a_fork_stops_fetches_but_not_visits_until_a_recovery_entry(lab):
 def test_a_recovery_from_a_fork_keeps_the_branch_that_the_relays_are_on(lab, handover):
     network = lab.network(relays=12)
     *restored, other = authorities = network.authorities()
-    backups = lab.folder("backups")
-    network.stop(*restored, network.relays()[0])
-    for each in (*restored, network.relays()[0]):
-        shutil.copytree(each.state, backups / each.name, ignore=shutil.ignore_patterns("*.sock"))
-    network.start(*restored, network.relays()[0])
+    backups = back_up(lab, network, [*restored, network.relays()[0]])
     if handover:
         # Relays then ignore a branch without it, and so never have the proof.
         vote(restored, "remove", other.id)
@@ -175,10 +186,7 @@ def test_a_recovery_from_a_fork_keeps_the_branch_that_the_relays_are_on(lab, han
 
     network.kill(*authorities)
     network.pause(*network.relays())
-    for each in restored:
-        shutil.rmtree(each.state)
-        shutil.copytree(backups / each.name, each.state)
-    network.start(*restored)
+    restore(network, restored, backups)
     # The branch that nobody follows is the longer.
     while restored[0].status()["height"] <= signed + 5:
         relay = os.urandom(32).hex()
@@ -192,6 +200,53 @@ def test_a_recovery_from_a_fork_keeps_the_branch_that_the_relays_are_on(lab, han
     recover_by_the_guide(lab, restored, history=old_file if handover else None)
     wait_until_well(*restored, *network.relays())
     assert all(seen_by(each)["barred"] == [STRANGER] for each in restored)
+
+
+def test_a_draft_from_a_file_that_is_far_behind_the_relays_is_refused(lab):
+    network = lab.network(relays=12, authorities=1)
+    (authority,) = network.authorities()
+    old_file = lab.folder("operator") / "roster"
+    network.stop(authority)
+    shutil.copy(authority.state / "roster", old_file)
+    network.start(authority)
+    grow(authority, authority.status()["height"] + 260)
+    backups = back_up(lab, network, [authority])
+    grow(authority, authority.status()["height"] + 3)
+    newest = authority.status()["height"]
+    eventually(lambda: all(each.status()["roster_height"] >= newest for each in network.relays()))
+    network.kill(authority)
+    network.pause(*network.relays())
+    restore(network, [authority], backups)
+    grow(authority, authority.status()["height"] + 3)
+    network.resume(*network.relays())
+    eventually(lambda: "forked" in trouble(authority), "the proof", 60)
+
+    def draft(*flags):
+        return recovery("draft", authority, backups / "draft", "--json", *flags, status=None)
+
+    eventually(lambda: json.loads(draft().stdout).get("height", 0) >= newest, "the newest head")
+    assert "too far past" in draft("--from", old_file).stdout
+    assert draft("--from", old_file, "--force").returncode == 0
+
+
+@known_issue
+def test_authorities_see_a_fork_though_their_own_branch_has_a_handover(lab):
+    network = lab.network(relays=12)
+    *restored, gone = authorities = network.authorities()
+    backups = back_up(lab, network, restored)
+    bar_a_stranger(restored)
+    signed = restored[0].status()["height"]
+    eventually(lambda: all(each.status()["roster_height"] >= signed for each in network.relays()))
+    removal = ("remove", gone.id)
+    network.kill(*authorities)
+    network.pause(*network.relays())
+    restore(network, restored, backups)
+    vote(restored, *removal)
+    eventually(lambda: len(seen_by(restored[0])["authorities"]) == 3, "the handover", 60)
+    network.resume(*network.relays())
+    eventually(lambda: all("forked" in trouble(each) for each in network.relays()), "the proof", 60)
+    with promised():
+        eventually(lambda: all("forked" in trouble(each) for each in restored), "the proof", 10)
 
 
 @pytest.mark.parametrize("count", [1, 4])
@@ -219,9 +274,12 @@ def test_founders_who_have_only_their_keys_can_start_a_network_that_has_no_roste
     for node in network.nodes():
         node.empty_state()
     network.start(authority)
-    assert "0 of 12" in recovery("draft", authority, lab.folder("early") / "file", status=1).stderr
     network.start(*network.relays())
-    recover_by_the_guide(lab, [authority])
+    eventually(lambda: "too many" in trouble(authority), "the advice")
+    file = lab.folder("operator") / "file"
+    assert "found the network anew" in recovery("draft", authority, file, status=1).stderr
+    recovery("draft", authority, file, "--force")
+    assert "is recovered" in recovery("sign", authority, file).stdout
     wait_until_well(*network.nodes())
 
 

@@ -357,6 +357,20 @@ TEST_F(Outages, AFetchCanFailAfterARecoveryIfOneSeatIsDeadAndTwoLostPower) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(revision, 1U), "revision");
 }
 
+// A known issue: the promise is expected to fail.
+TEST_F(Outages, AFetchCanFailAfterARecoveryIfAReplacementIsLeftOutAndTwoLostPower) {
+  const std::size_t founded = newest();
+  replace(a);
+  settle();
+  kill_service();
+  kill_all({b, c});
+  recover(founded);
+  restart_intact({b, c});
+  settle();
+  const auto revision = fetched();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(revision, 1U), "revision");
+}
+
 TEST_F(Outages, EvenOneWhoseFarewellTheRecoveryMakesGoodAgain) {
   const std::size_t unmarked = newest();
   stop(c);
