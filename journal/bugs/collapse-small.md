@@ -30,7 +30,7 @@ With only those, `collapse-small` served 81 to 100% from 90 s, by seed and versi
 |---|---|
 | The lost fetch: its guard was on the machine that returned, whose queue stood at 5 s for the whole fetch. That machine's sockets were still resending on links that had been given up, and its clients dialled all six of their guards | A silent link is closed with a reset. A failed standby is not dialled again once an earlier guard answers |
 | Under strain a visit took 2.7 stems, each with a new trunk | The try after a ride, and three in four under strain, fork from the last trunk |
-| Each second setback began another lookup, and each slow lookup followed the roster for 12 s | Under strain it looks again only when every point has failed. The roster is followed for slowness only if a hedge is allowed |
+| Each second setback began another lookup, and each slow lookup followed the roster for 12 s | Under strain it looks again only when every point has failed. The roster is followed for slowness only if a hedge is allowed, and only while the trouble lasts: going on used up the one refresh of the next generation, and a fetch failed (`Outages.AFetchFollowsOneRestartAfterAnother`) |
 | Three quick attempts; all seats asked after 3 s; reserves sent behind the middle's own queue | One quick attempt; 6 s; the reserves wait four lags more |
 | Under lag every fork had an echo, and a relay pinged six times a second | Both rules are gone |
 | Two rides in five failed for minutes, since seats' points were mended last | A popular service mends them within about a minute |

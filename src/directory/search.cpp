@@ -76,7 +76,7 @@ Time Search::step() {
   const bool troubled = before.setbacks >= rings.k() || (now >= very_slow && hint() == nullptr);
   const Time next_hedge = ask_spares(weak, troubled);
   // Seats that cannot be reached may be so because they were replaced long ago.
-  if ((before.roster_behind || weak || desperate_) &&
+  if ((before.roster_behind || weak || (troubled && desperate_)) &&
       std::exchange(refreshed_at_, seating_.generation) != seating_.generation) {
     rings.refresh();
   }

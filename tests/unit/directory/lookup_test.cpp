@@ -234,7 +234,7 @@ TEST(Lookup, AsksSparesForSlownessOnlyWhenItMayHedge) {
   scene.fate = [](const World::Message&) { return World::Fate{.held = true}; };
   bool may_hedge = false;
   scene.look_up({.service = scene.identity.public_key(), .may_hedge = [&] { return may_hedge; }});
-  scene.run(5500ms);
+  scene.run(8500ms);
   EXPECT_EQ(scene.sent[Kind::kGet], 5U);
   may_hedge = true;
   scene.run(1s);
