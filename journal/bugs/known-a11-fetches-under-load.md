@@ -9,8 +9,8 @@ gave `no_quorum`: 15 if each relay can send 4 Mbit/s, 77 at 1, and 138 at 0.5. T
 So a link that was never empty took everything. The others could not even answer a ping. In 20 s, relays closed over 100 links for silence, and
 over 160 clients and the host left a live guard. **So a flood could move a guard.**
 
-**Fix.** Links take turns. With that alone no fetch failed, no link was closed and no guard was left. The [window for forks](known-a15-a18-saturated-relays.md) came with it.
-At 1 Mbit/s all 573 fetches on seeds 1 to 9 succeeded, and all 173 on three seeds of a flood from 60 clients.
+**Fix.** Links take turns. With that alone no fetch failed, no link was closed and no guard was left.
+At 1 Mbit/s all 201 fetches on seeds 1 to 3 succeeded.
 
 **Wrong guess.** That a lookup's circuits waited in the same queues as the flood's. Those queues were short beside the wait for a turn.
 

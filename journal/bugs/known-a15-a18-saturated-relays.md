@@ -1,4 +1,4 @@
-# Mostly fixed: introductions and honest visitors when relays are saturated
+# Partly open: introductions and honest visitors when relays are saturated
 
 **Found by** the flood runs on real processes ([admission](../admission.md)). These are a15 to a18 of the known faults. All that follows is
 from the simulation, with 24 relays, one host and 20 s of load. The table is from before the fixes. The rig's cases need 12 to 32 cores, and were not run again.
@@ -16,29 +16,27 @@ No honest visit was `offline` or `not_found`. a16 and a18 did not reproduce, but
 **Fixed: two answers.** At 5 s a point says busy for a host that has not answered. The client kept its rendezvous for a paid retry, so the host's join could still
 greet it. That busy is now marked `overdue`, and the client closes the rendezvous. It costs such a visitor a new rendezvous and an unpaid first try.
 
-**Fixed: no answer, and starved visitors.** There were two causes.
+**Open: no answer, and starved visitors.** There are two causes.
 
-- [One busy link took all of a relay's bandwidth](known-a11-fetches-under-load.md). Links now take turns.
-- The flood's circuits filled the queues between relays before any point could turn them away, and past the guard nobody can tell them from a visitor's.
-  A guard now gives each link a [window for forks](../../docs/protocol/overload.md#the-window-for-forks), which shrinks when most of that link's forks are answered late.
+- [One busy link took all of a relay's bandwidth](known-a11-fetches-under-load.md). That is fixed: links take turns.
+- The flood's circuits fill the queues between relays before any point can turn them away, and past the guard nobody can tell them from a visitor's.
+
+**Tried.** A guard gave each link a window for forks, which shrank when most were answered late. It [took distance for congestion](fork-window-far-relays.md), and was removed.
 
 | Relays at 4 Mbit/s; 200 a second from 8 clients; seeds 1 to 9 | Seeds on which every honest visit was served | Silent introductions |
 |---|---|---|
 | Before (seed 1) | None: 76 of 120 | 281 |
-| With turns | 4 of 9; the worst served 101 of 124 | 1 to 22 on seeds 3 to 9 |
-| And the window | 9 of 9 | None |
+| With turns, as now | 4 of 9; the worst served 115 of 124 | 0 to 16 |
+| With the window too | 9 of 9 | None |
 
-Over half of that flood is now refused by its own guards. The tool used to count such a try as silent, since it went on asking for 12 s. It now ends it at 8.5 s as
+The tool used to count a try that its guard refused as silent, since it went on asking for 12 s. It now ends it at 8.5 s as
 `overloaded`, as a visit does, but only if no point holds it and the guard is refusing. That does not balance the ledger. *Unheard* has its own count too, apart from *gone*.
 
 **Considered, and not done.** To pass refusals back from relay to relay, each slowing its busiest neighbour. A stranger with one relay could then slow any guard's
-link to any vanguard for a few cells, and watch a host for it. So only a link's own forks move its window.
+link to any vanguard for a few cells, and watch a host for it.
 
-**Open: a flood over many links.** A link may always have 8 forks under way. From 100 clients, through relays at 2 Mbit/s, 74 to 87% of honest visits were served on three seeds.
-The rest were `busy` or `overloaded`, and 15 to 24 of the flood's own had no outcome in 12 s, though none waited 9.5 s from a point's reply. A guard cannot tell such
-links from visitors, so only a price at the guard would help. At 2 Mbit/s, 8 clients for 30 s also get a tenth of honest visits told `busy`, which was not traced.
+**Open: a flood over many links.** From 100 clients, through relays at 2 Mbit/s, 79 to 87% of honest visits were served on three seeds, and the rest were `busy` or `overloaded`.
+The window did not help there. A guard cannot tell such links from visitors, so only a price at the guard would.
 
-**Cost.** A host or a busy client has circuits refused when over half of its forks take 300 ms longer than the way to their vanguard.
-
-**Test.** `IntroducerTest.BusyIsFinalIfTheHostMayYetJoin`, `ForkWindowTest.*` and `test_past_capacity.py::test_a_flood_that_fills_the_relays_leaves_nobody_unanswered_or_starved`.
-`test_a_flood_from_many_clients_starves_nobody` is expected to fail.
+**Test.** `IntroducerTest.BusyIsFinalIfTheHostMayYetJoin`. In `test_past_capacity.py`, `test_a_flood_that_fills_the_relays_leaves_nobody_unanswered_or_starved`
+and `test_a_flood_from_many_clients_starves_nobody` require that none is answered twice, and are expected to fail on the rest.

@@ -43,12 +43,6 @@ Tracer::Label Channel::set_cause(Cause cause) {
 
 std::size_t Channel::company() const { return link_ != nullptr ? link_->channels_.size() : 0; }
 
-std::shared_ptr<ForkWindow> Channel::fork_window() const {
-  if (link_ == nullptr) return std::make_shared<ForkWindow>();
-  if (!link_->fork_window_) link_->fork_window_ = std::make_shared<ForkWindow>();
-  return link_->fork_window_;
-}
-
 Duration Channel::link_delay() const { return link_ != nullptr ? link_->delay() : 0s; }
 
 bool Channel::backed_up() const { return link_ != nullptr && link_->backed_up(); }

@@ -5,7 +5,6 @@
 #include "base/scheduler.h"
 #include "crypto/hash.h"
 #include "crypto/signing.h"
-#include "link/fork_window.h"
 #include "link/window.h"
 #include "runtime/tracer.h"
 #include "wire/cell.h"
@@ -77,8 +76,6 @@ class Channel {
   const Link* link() const { return link_; }
   // How many channels its link has.
   std::size_t company() const;
-  // Its link's, or one of its own once it has ended.
-  std::shared_ptr<ForkWindow> fork_window() const;
   // How long the first of its link's quiet channels has waited for the bandwidth limit.
   Duration link_delay() const;
   // Its link's socket takes no more, and a crowd of quiet channels waits for it.

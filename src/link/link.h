@@ -138,8 +138,6 @@ class Link final : public Flight::Member, public std::enable_shared_from_this<Li
   std::unique_ptr<FrameStream> stream_;
   // Null unless the socket ends at a proxy.
   std::unique_ptr<ProxyWindow> proxy_window_;
-  // Null until a fork comes from an origin.
-  std::shared_ptr<ForkWindow> fork_window_;
   Digest transcript_;
   std::optional<NodeId> claimed_;
   std::size_t buffered_ = 0;

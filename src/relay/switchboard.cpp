@@ -42,7 +42,7 @@ Switchboard::Switchboard(Loop& loop, Links& links, const NodeId& self, Handshake
 // An origin is next to its guard and to nobody else. Anyone can make an identity, so an unlisted
 // one is at best a bridge, and comes only to a vanguard.
 bool Switchboard::may_arrive(const std::optional<NodeId>& from, std::size_t position) const {
-  const bool listed = is_listed(from);
+  const bool listed = from && addresses_(*from);
   if (position == 0) return !listed;
   if (roles_.first_hop_only || !from) return false;
   if (listed) return true;
@@ -57,7 +57,7 @@ void Switchboard::receive(std::unique_ptr<Channel> channel) {
     auto arrived = arriving_.remove(arrival)->take_channel();
     if (!may_arrive(from, request.position)) return;
     // Anyone can pose as a bridge, so its circuits wait as first hops do.
-    if (!is_listed(from)) request.position = 0;
+    if (!from || !addresses_(*from)) request.position = 0;
     waiting_.enter(std::move(request), std::move(arrived));
   };
   arrival.on_closed = [this, &arrival] { arriving_.remove(arrival); };
@@ -113,27 +113,16 @@ void Switchboard::answer(const wire::Create& create, std::unique_ptr<Channel> ch
 
 void Switchboard::pass_on(const OpenedFork& fork, std::unique_ptr<Channel> channel) {
   ++forks_;
-  const auto& [relay, next] = fork.request;
-  auto place = is_listed(channel->peer())
-                   ? nullptr
-                   : std::make_shared<ForkWindow::Place>(channel->fork_window(), loop_.now());
-  auto answered = [this, place = std::move(place), next = relay](bool refused) mutable {
-    waiting_.note_neighbour(refused);
-    if (const auto held = std::exchange(place, nullptr))
-      held->answered(loop_.now(), links_.quickest(next).value_or(0s), refused);
-  };
   Side near{std::move(channel), fork.keys.at_relay(), fork.position};
+  const auto& [relay, next] = fork.request;
   if (const auto* create = std::get_if<wire::Create>(&next)) {
-    Forwarder& forwarder = forward(std::make_unique<LastHop>(std::move(near)));
-    forwarder.on_answered = std::move(answered);
-    return forwarder.extend({false, 0, relay, *create});
+    return forward(std::make_unique<LastHop>(std::move(near))).extend({false, 0, relay, *create});
   }
   const auto listing = addresses_(relay);
   if (!listing) return near.write_message(wire::encode(wire::Extended{}));
   watch(fork_forwarders_, std::make_unique<ForkForwarder>(
                               std::move(near), links_.open(listing->peer, Topic::kCircuit),
-                              std::get<wire::CircuitFork>(next)))
-      .on_answered = std::move(answered);
+                              std::get<wire::CircuitFork>(next)));
 }
 
 Forwarder& Switchboard::forward(std::unique_ptr<LastHop> hop) {
@@ -144,6 +133,7 @@ template <class Forwarding>
 Forwarding& Switchboard::watch(Owned<Forwarding>& all, std::unique_ptr<Forwarding> added) {
   Forwarding& forwarder = all.add(std::move(added));
   forwarder.on_closed = [&all, &forwarder] { all.remove(forwarder); };
+  forwarder.on_answered = [this](bool refused) { waiting_.note_neighbour(refused); };
   forwarder.on_extended = [this, &all, &forwarder](std::unique_ptr<Bridge> bridge) {
     keep(std::move(bridge));
     all.remove(forwarder);

@@ -40,7 +40,6 @@ class Switchboard {
   std::uint64_t refused() const { return waiting_.refused(); }
 
  private:
-  bool is_listed(const std::optional<NodeId>& peer) const { return peer && addresses_(*peer); }
   bool may_arrive(const std::optional<NodeId>& from, std::size_t position) const;
   void answer(const wire::Create& create, std::unique_ptr<Channel> channel);
   void pass_on(const OpenedFork& fork, std::unique_ptr<Channel> channel);

@@ -46,7 +46,6 @@ class WaitingRoom::Guest final : Channel::Owner {
         channel_(std::move(channel)),
         link_(channel_->link()),
         party_(room.parties_[link_]),
-        from_origin_(request.is_fork && request.position == 0),
         came_(room.scheduler_.now()),
         ticket_(room.intake_),
         limit_(room.scheduler_) {
@@ -76,7 +75,6 @@ class WaitingRoom::Guest final : Channel::Owner {
   void take_turn() {
     Guest& first = place_ ? *party_.forks.front() : *this;
     if (&first != this) line_up(std::exchange(first.lane_, lane_));
-    if (first.from_origin_ && first.channel_->fork_window()->full()) return first.refuse();
     const auto gone = first.leave();
     first.channel_->keep(0);
     first.admit_(std::move(first.channel_));
@@ -102,8 +100,6 @@ class WaitingRoom::Guest final : Channel::Owner {
   // Among its party's forks.
   std::optional<std::list<Guest*>::iterator> place_;
   Lane lane_ = kExcess;
-  // A fork that needs a place in its link's window.
-  const bool from_origin_;
   const Time came_;
   Intake::Ticket ticket_;
   Timer limit_;
