@@ -1,6 +1,6 @@
 # The collapse after a cut
 
-**Eased, and open.** No run collapses as a whole. `collapse-small` misses 99% at 45 s on one seed of eight, and in one real run of two. On seed 1 of `collapse`, the machine that returns stays full, and an owed fetch fails.
+**Eased, and open.** No run collapses as a whole. `collapse-small` misses 99% at 45 s on three seeds of sixteen, and in one real run of two. On seed 1 of `collapse`, in some versions, the machine that returns stays full, and an owed fetch fails.
 
 **Found by** the run at full size ([scale](../scale.md#the-whole-target)), and in its small form by the model tester for overload.
 
@@ -46,8 +46,10 @@ With only those, `collapse-small` served 81 to 100% from 90 s, by seed and versi
 | `collapse-small`, real processes, two runs on seven cores of a loaded machine | 88, 87 | 100, **98.1** | |
 | `collapse` at first, simulated, seed 1 | 71 | 97 | 16 of 680 |
 | `collapse`, simulated, seeds 1 to 3 | 98.7, 100, 100 | **91**, 100, 100 | **1** of 648, 0, 0 |
+| With the other fixes (b38609d): `collapse-small`, simulated, seeds 1 to 16 | 79 on average over the first eight | **97.0, 97.8, 98.6** on seeds 7, 13, 15; 99.2 to 100 on the rest | |
+| The same, `collapse`, seeds 1 to 3 | 99.8, 100, 100 | 100, 100, 100 | 0, 0, 0 |
 
-`collapse` was not run on real processes.
+Nothing in between was aimed at seed 1 of `collapse`, so its pass may be chance. `collapse` was not run on real processes.
 
 Most visits that fail get `overloaded`. About one in 500 gets `offline`, for a live host that has had no working point for 10 s or more. Letting hosts dial five times as often did not change that.
 
