@@ -836,6 +836,85 @@ with socket.create_connection(("{address}", 7)) as stream:
         assert process.returncode == 0
 
 
+@known_issue
+def test_connect_fails_if_a_backend_half_closes_late_and_reads_nothing(lab, network, client):
+    listener, target = narrow_listener(lab)
+    process = command(lab, client, "connect", lab.host(network, {7: target}).address + ":7")
+    with listener.accept()[0] as stream:
+        with process.stdin:
+            process.stdin.write(b"a record")
+        ended = select.poll()
+        ended.register(stream, select.POLLRDHUP)
+        assert ended.poll(1000 * PATIENCE)
+        stream.shutdown(socket.SHUT_WR)
+    assert process.wait(PATIENCE) in (0, 1)
+    with promised():
+        assert process.returncode == 1
+
+
+@known_issue
+def test_run_succeeds_if_the_host_of_an_answered_and_closed_connection_goes(lab, network, client):
+    host = lab.host(network, {7: lab.backend(lambda stream: stream.sendall(stream.recv(1)))})
+    script = f"""
+import socket
+stream = socket.create_connection(("{host.address}", 7))
+stream.send(b"1")
+print(stream.recv(2, socket.MSG_WAITALL))
+input()
+"""
+    process = command(lab, client, "run", "--", sys.executable, "-uc", script)
+    assert process.stdout.readline() == b"b'1'\n"
+    time.sleep(A_WHILE)
+    host.kill()
+    select.select([process.stderr], [], [], 2 * A_WHILE)
+    process.communicate(b"\n", PATIENCE)
+    assert process.returncode in (0, 1)
+    with promised():
+        assert process.returncode == 0
+
+
+@known_issue
+def test_run_ends_if_its_program_fails_and_a_backend_never_reads(lab, network, client, tmp_path):
+    listener, target = narrow_listener(lab)
+    address, clock = lab.host(network, {7: target}).address, tmp_path / "clock"
+    words = ["--", "env", "-i", "/usr/bin/python3", "-uc", SEND_AND_END + "; sys.exit(28)"]
+    process = command(lab, client, "run", *words, address, 8, env=os.environ | jumping(clock))
+    with listener.accept()[0]:
+        process.stdout.readline()
+        for minutes in range(2, 12, 2):
+            with suppress(subprocess.TimeoutExpired):
+                process.wait(A_WHILE)
+                break
+            clock.write_text(f"+{60 * minutes}")
+        with promised():
+            assert process.poll() == 28
+
+
+@known_issue
+def test_a_tls_record_of_two_bytes_passes_a_paused_download(lab, network, client):
+    listener, target = narrow_listener(lab)
+    script = f"""
+import socket
+stream = socket.create_connection(("{lab.host(network, {7: target}).address}", 7))
+stream.sendall(b"GET")
+input()
+stream.sendall({ALERTS[0]})
+print()
+input()
+"""
+    process = command(lab, client, "run", "--", sys.executable, "-uc", script, bufsize=0)
+    with listener.accept()[0] as stream:
+        read_exactly(stream, 3)
+        stream.settimeout(A_WHILE)
+        with suppress(TimeoutError):
+            while True:
+                stream.send(bytes(1 << 16))
+        process.stdin.write(b"\n")
+        process.stdout.readline()
+        with promised():
+            assert select.select([stream], [], [], 2 * A_WHILE)[0]
+
+
 def test_a_greeting_puts_no_time_limit_on_an_upload(lab, network, client, tmp_path):
     listener, target = narrow_listener(lab)
     address, clock = lab.host(network, {7: target}).address, tmp_path / "clock"

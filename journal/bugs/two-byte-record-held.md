@@ -1,0 +1,14 @@
+# A two-byte TLS record waits behind a paused download
+
+**Found by** a model tester who tried the fixes.
+
+**How it showed.** A program under `run` had paused a download, and wrote two bytes over TLS 1.3, and then
+more. Neither reached the service in 40 s. Three bytes pass at once.
+
+**Cause.** Such a record looks like a closing alert, so it waits for a receipt for what came before. That
+receipt is queued behind the download, and `run` reads nothing more from the program meanwhile.
+
+**Open.** No fix has been tried. Reading on during that wait would release the record when more follows,
+but not when it stands alone.
+
+**Test.** `test_delivery.py::test_a_tls_record_of_two_bytes_passes_a_paused_download`, expected to fail.
