@@ -8,6 +8,10 @@ there after 100 s.
 **Cause.** A receipt [waits for a local backend's reading](publish-queue-gives-receipts.md), and `run` waited
 for it without a limit, even when its status no longer depended on it.
 
-**Open.** No fix has been tried. The wait could have a limit once the program has failed.
+**Fix.** After a program has failed, `run` waits 60 s at most for services, and logs what that loses. Visitors of a
+published port keep their own limit.
 
-**Test.** `test_delivery.py::test_run_ends_if_its_program_fails_and_a_backend_never_reads`, expected to fail.
+**Cost.** What a failed program sent is cut off if a service takes over 60 s more to read it, even a steady one.
+After a program that succeeded, `run` still waits without a limit, since its status rests on the receipt.
+
+**Test.** `test_delivery.py::test_run_ends_if_its_program_fails_and_a_backend_never_reads`.

@@ -18,7 +18,8 @@ constexpr Duration kSlowestLook = 250ms;
 class HostPipe final : public Pipe {
  public:
   HostPipe(Scheduler& scheduler, std::unique_ptr<Socket> socket, Pipe& program)
-      : descriptor_(descriptor_of(*socket)),
+      : scheduler_(scheduler),
+        descriptor_(descriptor_of(*socket)),
         is_unix_(!socket->remote()),
         socket_(*socket),
         pipe_(pipe_of(std::move(socket))),
@@ -48,7 +49,8 @@ class HostPipe final : public Pipe {
     return cut ? Transfer{Transfer::kWouldBlock} : got;
   }
   Transfer write(ByteSpan bytes) override {
-    if (next_look_.running()) look(0);
+    // An answer may bring more. But steady writes must not keep putting the look off.
+    if (next_look_.running() && next_look_.deadline() > scheduler_.now() + kFirstLook) look(0);
     if (!gone_) {
       const Transfer put = pipe_->write(bytes);
       if (put.status != Transfer::kFailed) return put;
@@ -185,6 +187,7 @@ class HostPipe final : public Pipe {
     return {size == 0 ? Transfer::kEnded : Transfer::kDone, peeked_};
   }
 
+  Scheduler& scheduler_;
   const int descriptor_;
   const bool is_unix_;
   Socket& socket_;

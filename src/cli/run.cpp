@@ -92,10 +92,13 @@ void pass_on_signals(SystemLoop& loop, const std::optional<Child>& program, bool
 }
 
 // As a kernel goes on sending for a program that has ended, however slow the reader. A signal ends
-// the wait. False if it was cut short, or a visitor was dropped.
+// the wait, and a program that failed waits for services only so long. False if it was cut short,
+// or a visitor was dropped.
 bool linger(SystemLoop& loop, Door& door, ProgramStreams& streams,
-            std::list<PublishedPort>& published) {
+            std::list<PublishedPort>& published, bool failed) {
   streams.program_ended();
+  const Time limit = failed ? loop.now() + kLongestQuiet : Time::max();
+  bool gave_up = false;
   bool cut_off = false;
   Sending sending = Sending::kAwaitsReader;
   Time last_busy = loop.now();
@@ -103,6 +106,8 @@ bool linger(SystemLoop& loop, Door& door, ProgramStreams& streams,
   Timer timer(loop);
   Task look = [&] {
     sending = door.wind_up();
+    gave_up = sending == Sending::kAwaitsReader && loop.now() > limit;
+    if (gave_up) sending = Sending::kDelivered;
     for (PublishedPort& port : published) sending = std::max(sending, port.wind_up());
     if (sending == Sending::kAwaitsReader) {
       last_busy = loop.now();
@@ -120,7 +125,7 @@ bool linger(SystemLoop& loop, Door& door, ProgramStreams& streams,
   if (cut_off || sending == Sending::kAwaitsWriter) {
     log::warning("connections that outlived the program were reset");
   }
-  return sending != Sending::kAwaitsReader &&
+  return !gave_up && sending != Sending::kAwaitsReader &&
          std::ranges::none_of(published, &PublishedPort::dropped_any);
 }
 
@@ -180,10 +185,10 @@ int run_program(const Arguments& arguments) {
   if (told_to_stop) enclosure->end_programs();
   // A server that is told to stop has not failed because of what was logged long ago.
   const std::size_t past = told_to_stop ? streams->lost() : 0;
-  const bool delivered = linger(loop, door, *streams, published) && streams->all_confirmed() &&
-                         streams->lost() == past;
-  if (!delivered) log::warning("the program has ended, and not all that it sent was delivered");
   const int status = program->exit_status().value_or(1);
+  const bool delivered = linger(loop, door, *streams, published, status != 0) &&
+                         streams->all_confirmed() && streams->lost() == past;
+  if (!delivered) log::warning("the program has ended, and not all that it sent was delivered");
   return status == 0 && !delivered ? 1 : status;
 }
 

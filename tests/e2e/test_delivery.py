@@ -873,7 +873,6 @@ input()
         assert process.returncode == 0
 
 
-@known_issue
 def test_run_ends_if_its_program_fails_and_a_backend_never_reads(lab, network, client, tmp_path):
     listener, target = narrow_listener(lab)
     address, clock = lab.host(network, {7: target}).address, tmp_path / "clock"
@@ -881,13 +880,13 @@ def test_run_ends_if_its_program_fails_and_a_backend_never_reads(lab, network, c
     process = command(lab, client, "run", *words, address, 8, env=os.environ | jumping(clock))
     with listener.accept()[0]:
         process.stdout.readline()
-        for minutes in range(2, 12, 2):
+        for minutes in range(2, 60, 2):
             with suppress(subprocess.TimeoutExpired):
                 process.wait(A_WHILE)
                 break
             clock.write_text(f"+{60 * minutes}")
-        with promised():
-            assert process.poll() == 28
+        assert process.poll() == 28
+    assert b"not all that it sent" in process.stderr.read()
 
 
 @known_issue
@@ -1050,6 +1049,32 @@ with socket.create_connection(("{address}", 7)) as stream:
         else:
             assert read_exactly(stream, 4) == b"QUIT"
         assert process.wait(PATIENCE) == 0
+
+
+def test_a_published_server_that_writes_steadily_hears_its_visitor(lab, client, tmp_path):
+    """On the slowed clock of `run`, the server never pauses for a millisecond."""
+    server = """
+import select, socket
+listener = socket.create_server(("", 7))
+print()
+stream = listener.accept()[0]
+stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+while True:
+    stream.send(stream.recv(1) if select.select([stream], [], [], 0.0002)[0] else b".")
+"""
+    port, clock = lab.port(), tmp_path / "clock"
+    settings = os.environ | jumping(clock)
+    clock.write_text("+0 x0.05")
+    words = ["--publish", f"7=127.0.0.1:{port}", "--", "env", "-i", "/usr/bin/python3", "-uc"]
+    command(lab, client, "run", *words, server, env=settings).stdout.readline()
+    with socket.socket() as host:
+        eventually(lambda: host.connect_ex(("127.0.0.1", port)) == 0, "the published port")
+        host.settimeout(PATIENCE)
+        deadline = time.monotonic() + PATIENCE / 4
+        for _ in range(30):
+            host.sendall(b"!")
+            while b"!" not in host.recv(1 << 16):
+                assert time.monotonic() < deadline
 
 
 def test_a_published_server_that_does_not_read_hears_of_a_reset(lab, client):
