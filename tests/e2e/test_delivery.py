@@ -865,7 +865,7 @@ input()
     process = command(lab, client, "run", "--", sys.executable, "-uc", script)
     assert process.stdout.readline() == b"b'1'\n"
     time.sleep(A_WHILE)
-    host.kill()
+    host.stop()
     select.select([process.stderr], [], [], 2 * A_WHILE)
     process.communicate(b"\n", PATIENCE)
     assert process.returncode in (0, 1)
