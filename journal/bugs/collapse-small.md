@@ -1,6 +1,6 @@
 # The collapse after a cut
 
-**Eased, and open.** No run collapses as a whole. `collapse-small` misses 99% at 45 s on three seeds of sixteen, and in one real run of two. On seed 1 of `collapse`, in some versions, the machine that returns stays full, and an owed fetch fails.
+**Eased, and open.** No run collapses as a whole. `collapse-small` misses 99% at 45 s on three seeds of sixteen, and in three real runs of three. On seed 1 of `collapse`, in some versions, the machine that returns stays full, and an owed fetch fails.
 
 **Found by** the run at full size ([scale](../scale.md#the-whole-target)), and in its small form by the model tester for overload.
 
@@ -43,15 +43,16 @@ With only those, `collapse-small` served 81 to 100% from 90 s, by seed and versi
 |---|---|---|---|
 | `collapse-small` at first, simulated, seeds 1 and 2 | 0.6, 0.1 | 2, 0 | |
 | `collapse-small`, simulated, seeds 1 to 8 | 81 on average | 99.6, 99.8, 100, 100, 100, 100, **98.3**, 100 | |
-| `collapse-small`, real processes, two runs on seven cores of a loaded machine | 88, 87 | 100, **98.1** | |
+| `collapse-small`, real processes, two runs of an earlier version on seven cores of a loaded machine | 88, 87 | 100, **98.1** | |
 | `collapse` at first, simulated, seed 1 | 71 | 97 | 16 of 680 |
 | `collapse`, simulated, seeds 1 to 3 | 98.7, 100, 100 | **91**, 100, 100 | **1** of 648, 0, 0 |
 | With the other fixes (b38609d): `collapse-small`, simulated, seeds 1 to 16 | 79 on average over the first eight | **97.0, 97.8, 98.6** on seeds 7, 13, 15; 99.2 to 100 on the rest | |
 | The same, `collapse`, seeds 1 to 3 | 99.8, 100, 100 | 100, 100, 100 | 0, 0, 0 |
+| At 216a2dd: `collapse-small`, real processes, three runs side by side on eight cores each | | **93.8, 98.4, 94.7** | |
 
 Nothing in between was aimed at seed 1 of `collapse`, so its pass may be chance. `collapse` was not run on real processes.
 
-Most visits that fail get `overloaded`. About one in 500 gets `offline`, for a live host that has had no working point for 10 s or more. Letting hosts dial five times as often did not change that.
+Most visits that fail get `overloaded`. About one in 500 gets `offline`, for a live host that has had no working point for 10 s or more. Letting hosts dial five times as often did not change that. One real run at 216a2dd had 20.
 
 A version that lengthened a client's pauses between tries of a failed guard kept one that restarts every 50 s from ending its seclusion, in 34 runs of 200. The old pauses are back.
 
