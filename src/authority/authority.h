@@ -37,10 +37,10 @@ class Authority {
   // Good until the loop next runs.
   const Roster& roster() const;
 
-  // Votes for a motion until a quorum has carried it, over restarts too. Throws Error.
   // Those of another authority that are not yet carried.
   std::vector<wire::Motion> motions_of(const NodeId& authority) const;
   std::string contact_of(const NodeId& relay) const;
+  // Votes for a motion until a quorum has carried it, over restarts too. Throws Error.
   void support(const wire::Motion& motion);
   void withdraw(const wire::Motion& motion);
   const std::vector<wire::Motion>& motions() const;

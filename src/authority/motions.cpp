@@ -1,0 +1,86 @@
+#include "authority/motions.h"
+
+#include "authority/decide.h"
+#include "base/error.h"
+#include "roster/format1.h"
+#include "wire/stored.h"
+
+namespace lh {
+namespace {
+
+constexpr std::size_t kMostMotions = 4096;
+
+struct StoredMotions {
+  static constexpr std::string_view kFormat = "motions 3";
+  std::vector<wire::Motion> motions;
+  Height checked = 0;
+  LH_FIELDS(motions, checked)
+};
+
+// Release 0.2.0's.
+struct StoredMotions2 {
+  static constexpr std::string_view kFormat = "motions 2";
+  std::vector<wire::Motion> motions;
+  LH_FIELDS(motions)
+};
+
+StoredMotions restore_motions(const Path& path, const Parameters& parameters) {
+  if (auto old = format1::restore_motions(path, parameters)) return {std::move(*old)};
+  if (auto old = wire::restore_if_in_format<StoredMotions2>(path)) return {std::move(old->motions)};
+  return wire::restore<StoredMotions>(path).value_or(StoredMotions{});
+}
+
+}  // namespace
+
+Motions::Motions(Path file, const RosterView& view) : file_(std::move(file)), view_(view) {
+  StoredMotions stored = restore_motions(file_, view.chain().network_file().parameters);
+  motions_ = std::move(stored.motions);
+  checked_ = stored.checked;
+  drop_carried();
+}
+
+void Motions::vote(const wire::Motion& motion, bool in_favour) {
+  drop_carried();
+  std::vector<wire::Motion> changed = motions_;
+  std::erase(changed, motion);
+  if (in_favour) {
+    if (!applicable(view_->state(), motion)) {
+      throw Error("that motion would change nothing; it may have been carried already");
+    }
+    if (changed.size() >= kMostMotions) throw Error("too many motions are waiting");
+    const auto* swap = std::get_if<wire::ReplaceAuthority>(&motion);
+    if (swap != nullptr && swap->joining)
+      NetworkFile::create({*swap->joining}, view_->parameters());
+    changed.push_back(motion);
+  }
+  const Height checked = std::max(checked_, view_->height());
+  save(changed, checked);
+  motions_ = std::move(changed);
+  checked_ = checked;
+}
+
+void Motions::review() {
+  drop_carried();
+  const auto moot = [this](const auto& motion) { return !applicable(view_->state(), motion); };
+  if (std::erase_if(motions_, moot) > 0 || unsaved_) save(motions_, checked_);
+}
+
+void Motions::save(const std::vector<wire::Motion>& motions, Height checked) {
+  unsaved_ = true;
+  wire::save(file_, StoredMotions{motions, checked});
+  unsaved_ = false;
+}
+
+// One that was carried and undone in this authority's absence would apply again.
+void Motions::drop_carried() {
+  const RosterState& state = view_->state();
+  const bool news = !state.carried.empty() && state.carried.back().height > checked_;
+  if (!news || motions_.empty()) return;
+  std::erase_if(motions_, [&](const wire::Motion& motion) {
+    return may_have_been_carried(state, motion, checked_);
+  });
+  checked_ = state.height;
+  unsaved_ = true;
+}
+
+}  // namespace lh
