@@ -9,9 +9,12 @@
 **Fix.** The check that follows every read, and surrounds every commit, compares them. It knows of a commit as soon as that has ended.
 
 **What failed.** At first it refused only a lower number. A tester who tried the fix copied in the backup of a store that had since been lost and begun afresh.
-Its number was higher, and 40 of 40 fetches were old. Now the number must be that of our last commit, or of the one under way. Another store's copy with the very
-same number would still pass this check.
+Its number was higher, and 40 of 40 fetches were old. Now the number must be that of our last commit, or of the one under way.
 
-**Cost.** One read of the file's first pages, which are in memory, for each lookup.
+A reading found two more holes, and tests confirmed both. Another store's copy with the very same number passed. And a store that was opened
+again after a failed sync forgot its number. Now each process leaves a random mark in the file with its first commit, which every read and commit
+checks. Opening again keeps both the mark and the number.
 
-**Test.** `LmdbRollBack.*`.
+**Cost.** One read of the file's first pages and of the mark, which are in memory, for each lookup.
+
+**Test.** `LmdbRollBack.*`, `LmdbStoreTest.NorWithAnOldCopy`, `LmdbStoreTest.OverwrittenWithAnotherStore*`.

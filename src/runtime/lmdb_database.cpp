@@ -5,6 +5,7 @@
 #include <cstring>
 #include <utility>
 
+#include "base/random.h"
 #include "crypto/hash.h"
 #include "runtime/fault_guard.h"
 
@@ -15,11 +16,20 @@ constexpr std::size_t kChecksumSize = 16;
 // LMDB's own numbers for its list of free pages and for the unnamed table.
 constexpr MDB_dbi kFreePages = 0;
 constexpr MDB_dbi kRecords = 1;
+// Scans pass over it.
+constexpr ByteArray<5> kMarkKey{0xff, 'm', 'a', 'r', 'k'};
+constexpr std::size_t kMarkSize = 16;
 
 MDB_val to_lmdb(ByteSpan bytes) { return {bytes.size(), const_cast<std::uint8_t*>(bytes.data())}; }
 
 Bytes checksum(ByteSpan key, ByteSpan value) {
   return copy_of(ByteSpan(hash("directory record 1", {key, value}).bytes).first(kChecksumSize));
+}
+
+Bytes with_checksum(ByteSpan key, ByteSpan value) {
+  Bytes stored = checksum(key, value);
+  append(stored, value);
+  return stored;
 }
 
 // For every call that may touch the mapping.
@@ -44,37 +54,61 @@ std::size_t in_use(MDB_txn* transaction) {
   return (stat.ms_branch_pages + stat.ms_leaf_pages + stat.ms_overflow_pages) * stat.ms_psize;
 }
 
-int apply(MDB_txn* transaction, const Store::Change& change) {
-  MDB_val key = to_lmdb(change.key);
-  if (!change.value) {
-    const int code = guarded([&] { return mdb_del(transaction, kRecords, &key, nullptr); });
-    return code == MDB_NOTFOUND ? 0 : code;
-  }
-  Bytes stored = checksum(change.key, *change.value);
-  append(stored, *change.value);
+int put(MDB_txn* transaction, ByteSpan name, ByteSpan stored) {
+  MDB_val key = to_lmdb(name);
   MDB_val value = to_lmdb(stored);
   return guarded([&] { return mdb_put(transaction, kRecords, &key, &value, 0); });
 }
 
+int apply(MDB_txn* transaction, const Store::Change& change) {
+  if (!change.value) {
+    MDB_val key = to_lmdb(change.key);
+    const int code = guarded([&] { return mdb_del(transaction, kRecords, &key, nullptr); });
+    return code == MDB_NOTFOUND ? 0 : code;
+  }
+  return put(transaction, change.key, with_checksum(change.key, *change.value));
+}
+
 }  // namespace
 
-LmdbDatabase::~LmdbDatabase() {
-  mdb_txn_abort(snapshot_);
-  mdb_env_close(env_);
+LmdbDatabase::~LmdbDatabase() { close(); }
+
+void LmdbDatabase::close() {
+  mdb_txn_abort(std::exchange(snapshot_, nullptr));
+  mdb_env_close(std::exchange(env_, nullptr));
 }
 
 int LmdbDatabase::open(const Path& file, std::size_t most_bytes, unsigned flags) {
-  flags |= MDB_NOSUBDIR | MDB_NOLOCK | MDB_NOTLS | MDB_NORDAHEAD;
+  file_ = file;
   map_size_ = most_bytes;
+  flags_ = flags | MDB_NOSUBDIR | MDB_NOLOCK | MDB_NOTLS | MDB_NORDAHEAD;
+  ByteArray<kMarkSize> mark;
+  random_bytes(mark);
+  own_mark_ = with_checksum(kMarkKey, mark);
+  if (const int code = map()) return code;
+  first_commit_ = last_commit_;
+  return read_mark(snapshot_, first_mark_);
+}
+
+int LmdbDatabase::reopen() {
+  close();
+  // LMDB would make a new one.
+  std::error_code missing;
+  if (file_size(file_, missing) == 0 || missing) return MDB_CORRUPTED;
+  const int code = map();
+  return code != 0 ? code : check_mark(snapshot_, mdb_txn_id(snapshot_));
+}
+
+int LmdbDatabase::map() {
   if (const int code = mdb_env_create(&env_)) return code;
   mdb_env_set_assert(env_, [](MDB_env*, const char*) { escape(); });
   // Erasing needs spare pages, also in a file that was filled under a higher limit.
   std::error_code missing;
-  const std::size_t held = file_size(file, missing);
-  const bool too_large = !missing && held > most_bytes;
-  const std::size_t mapped = too_large ? held + most_bytes / 4 : most_bytes;
+  const std::size_t held = file_size(file_, missing);
+  const bool too_large = !missing && held > map_size_;
+  const std::size_t mapped = too_large ? held + map_size_ / 4 : map_size_;
   if (const int code = mdb_env_set_mapsize(env_, mapped)) return code;
-  if (const int code = guarded([&] { return mdb_env_open(env_, file.c_str(), flags, 0600); })) {
+  if (const int code = guarded([&] { return mdb_env_open(env_, file_.c_str(), flags_, 0600); })) {
     return code;
   }
   if (const int code = renew()) return code;
@@ -98,6 +132,21 @@ bool LmdbDatabase::still_whole() {
          info.me_last_txnid >= committed && info.me_last_txnid <= commit_begun_;
 }
 
+int LmdbDatabase::read_mark(MDB_txn* transaction, Bytes& mark) {
+  MDB_val key = to_lmdb(kMarkKey);
+  MDB_val value{};
+  const int code = guarded([&] { return mdb_get(transaction, kRecords, &key, &value); });
+  if (code != 0) return code == MDB_NOTFOUND ? 0 : MDB_CORRUPTED;
+  return copy_out(value, kChecksumSize + kMarkSize, mark);
+}
+
+// `commit` is the one that the transaction reads.
+int LmdbDatabase::check_mark(MDB_txn* transaction, std::size_t commit) {
+  Bytes mark;
+  if (const int code = read_mark(transaction, mark)) return code;
+  return mark == (commit == first_commit_ ? first_mark_ : own_mark_) ? 0 : MDB_CORRUPTED;
+}
+
 int LmdbDatabase::renew() {
   mdb_txn_abort(std::exchange(snapshot_, nullptr));
   if (!still_whole()) return MDB_CORRUPTED;
@@ -114,15 +163,17 @@ int LmdbDatabase::scan(ByteSpan first, const Store::Visitor& visit) {
     intact = stored.size() >= kChecksumSize &&
              std::ranges::equal(stored.first(kChecksumSize),
                                 checksum(key, stored.subspan(kChecksumSize)));
-    return intact && visit(key, stored.subspan(kChecksumSize));
+    return intact &&
+           (std::ranges::equal(key, kMarkKey) || visit(key, stored.subspan(kChecksumSize)));
   });
-  return intact && still_whole() ? code : MDB_CORRUPTED;
+  intact = intact && still_whole() && check_mark(snapshot_, mdb_txn_id(snapshot_)) == 0;
+  return intact ? code : MDB_CORRUPTED;
 }
 
 int LmdbDatabase::check() {
   MDB_stat stat{};
   if (const int code = mdb_stat(snapshot_, kRecords, &stat)) return code;
-  std::size_t count = 0;
+  std::size_t count = first_mark_.empty() ? 0 : 1;
   if (const int code = scan({}, [&](ByteSpan, ByteSpan) { return ++count <= stat.ms_entries; })) {
     return code;
   }
@@ -138,11 +189,13 @@ int LmdbDatabase::write(const std::vector<Store::Change>& changes) {
   const std::size_t id = mdb_txn_id(transaction);
   // Erasing takes free pages too, so a map that was allowed to fill could never be emptied.
   const std::size_t most = std::max(in_use(transaction), map_size_ / 4 * 3);
+  code = check_mark(transaction, id - 1);
+  if (code == 0 && id - 1 == first_commit_) code = put(transaction, kMarkKey, own_mark_);
   for (auto change = changes.begin(); code == 0 && change != changes.end(); ++change) {
     code = apply(transaction, *change);
   }
   if (code == 0 && in_use(transaction) > most) code = MDB_MAP_FULL;
-  if (code == 0 && !still_whole()) code = MDB_CORRUPTED;
+  if (code == 0) code = still_whole() ? check_mark(transaction, id) : MDB_CORRUPTED;
   if (code != 0) {
     mdb_txn_abort(transaction);
     return code;

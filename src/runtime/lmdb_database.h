@@ -23,6 +23,8 @@ class LmdbDatabase {
   ~LmdbDatabase();
 
   int open(const Path& file, std::size_t most_bytes, unsigned flags);
+  // Opens the file again after LMDB has given it up. It must still hold the last commit.
+  int reopen();
   // Moves the snapshot on to the last commit.
   int renew();
   int scan(ByteSpan first, const Store::Visitor& visit);
@@ -33,8 +35,14 @@ class LmdbDatabase {
 
  private:
   int walk(MDB_dbi table, ByteSpan first, const Store::Visitor& visit);
+  int map();
+  void close();
   bool still_whole();
+  int read_mark(MDB_txn* transaction, Bytes& mark);
+  int check_mark(MDB_txn* transaction, std::size_t commit);
 
+  Path file_;
+  unsigned flags_ = 0;
   std::size_t map_size_ = 0;
   MDB_env* env_ = nullptr;
   MDB_txn* snapshot_ = nullptr;
@@ -43,6 +51,11 @@ class LmdbDatabase {
   // Nobody else writes, so the number of the file's newest commit lies between these.
   std::atomic<std::size_t> last_commit_ = 0;
   std::atomic<std::size_t> commit_begun_ = SIZE_MAX;
+  // Another store's copy can have that number too. So the first commit leaves a random mark in the
+  // file, in place of the one that it had at the start.
+  Bytes own_mark_;
+  Bytes first_mark_;
+  std::size_t first_commit_ = 0;
 };
 
 }  // namespace lh

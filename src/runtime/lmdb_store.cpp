@@ -106,14 +106,6 @@ std::optional<std::string> LmdbStore::open() {
   return std::nullopt;
 }
 
-// Seats are sure of what the file held, so an empty one must not take its place while they run.
-void LmdbStore::reopen() {
-  database_ = std::make_unique<LmdbDatabase>();
-  std::error_code missing;
-  damaged_ |=
-      file_size(file_, missing) == 0 || missing || database_->open(file_, most_bytes_, 0) != 0;
-}
-
 void LmdbStore::note_damage() {
   if (std::exchange(damaged_, true)) return;
   log::error("the descriptor store was damaged while in use; restart the relay to replace it");
@@ -142,8 +134,8 @@ void LmdbStore::commit(std::vector<Change> changes, Committed done) {
     if (code == MDB_CORRUPTED || renewed == MDB_CORRUPTED) {
       note_damage();
       code = MDB_CORRUPTED;
-    } else if (code == MDB_PANIC || renewed != 0) {
-      reopen();
+    } else if ((code == MDB_PANIC || renewed != 0) && database_->reopen() != 0) {
+      note_damage();
     }
     done(code == 0 ? std::nullopt : std::optional<std::string>(mdb_strerror(code)));
   }));

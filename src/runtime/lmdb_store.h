@@ -26,7 +26,6 @@ class LmdbStore final : public Store {
   struct Commit;
   void check();
   std::optional<std::string> open();
-  void reopen();
   void note_damage();
 
   Scheduler& scheduler_;

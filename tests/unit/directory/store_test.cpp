@@ -7,6 +7,7 @@
 
 #include <csignal>
 #include <fstream>
+#include <future>
 #include <nlohmann/json.hpp>
 
 #include "directory/descriptor.h"
@@ -148,6 +149,41 @@ TEST_F(LmdbStoreTest, AfterAFailedSyncNeverGoesOnEmpty) {
     }
     for (int i = 0; i < 4; ++i) write(10, 10);
     EXPECT_FALSE(store->readable()) << torn;
+  }
+}
+
+TEST_F(LmdbStoreTest, NorWithAnOldCopy) {
+  open();
+  ASSERT_TRUE(write(0, 10));
+  copy_file(file, folder / "copy");
+  ASSERT_TRUE(write(10, 10));
+  fail_last_sync();
+  EXPECT_FALSE(write(20, 10));
+  // LMDB's refusal is already on its way to the loop when the file is swapped.
+  std::promise<void> refused;
+  bool ended = false;
+  store->commit({{Bytes{1}, Bytes{1}}}, [&](const auto& /*failure*/) { ended = true; });
+  loop.on_disk_thread([&] { refused.set_value(); }, [] {});
+  refused.get_future().wait();
+  rename(folder / "copy", file);
+  ASSERT_TRUE(run_until(loop, [&] { return ended; }));
+  EXPECT_FALSE(store->readable());
+}
+
+TEST_F(LmdbStoreTest, OverwrittenWithAnotherStoreOfAsManyCommitsItFails) {
+  for (const bool reads : {true, false}) {
+    Bytes other;
+    for (const std::uint32_t first : {0, 1}) {
+      store.reset();
+      other = read_file(file).value_or(Bytes());
+      remove(file);
+      open();
+      for (std::uint32_t i = 0; i < 3; ++i) ASSERT_TRUE(write(first, 1));
+    }
+    ASSERT_EQ(other.size(), file_size(file));
+    std::fstream(file, std::ios::in | std::ios::out | std::ios::binary) << text_of(other);
+    reads ? static_cast<void>(count()) : static_cast<void>(write(2, 1));
+    EXPECT_FALSE(store->readable()) << reads;
   }
 }
 
