@@ -32,14 +32,18 @@ seat has been sure since the relay last stopped or lost power. A farewell does n
 an old copy's farewell matches. Failing k such disks, all five are read, which is safe while under k have lost data.
 
 **What is left.** The first history gets an error until a and b return. So does any arc with a dead seat in which three are dead, behind or
-restarted. With [a replacement left out](recovery-stuck-with-five-seats-up.md), all five being up does not help. A seat whose disk could store nothing, and whose process then
+restarted. [A replacement that was left out](recovery-stuck-with-five-seats-up.md) must be up too. A seat whose disk could store nothing, and whose process then
 crashed, has forgotten the replacements that it saw. A seat that caught up on another branch of a fork is taken at its word.
 A recovery that turns time back still drops the rings, since the directories have erased them by the signed time.
+
+**A fresh revision is no cure.** A host could outbid every old revision on the four seats that are up. But if a is dead and b and c may be old copies, then d, e and a may
+have been replaced with only a, b and c to witness it. Their three successors may be cut off with a client, which is owed its fetch, and would give it the revision before.
+The live seats cannot tell that from two power cuts: `Outages.SuccessorsThatNoLiveDiskKnows*`.
 
 **Cost.** Fetches and acknowledgements pause while the seats catch up. An arc with neither k such disks up nor all five
 stays stopped until they return or its ring ends, where a new ring used to mend it. Each replacement costs its seats one write.
 
 **Test.** `test_recovery.py::test_three_empty_disks_wait_for_a_recovery_entry`, `Outages.ARecoveryEntryLosesNoDescriptor`,
-`Outages.NorDoesOneThatLeavesOut*`, `Outages.AFetchFailsIfARecovery*`, `Outages.AndIf*`, `Recoveries.*`. One line of
+`Outages.NorDoesOneThatLeavesOut*`, `Outages.AFetchFailsIfARecovery*`, `Outages.AndIf*`, `*Recoveries.*`. One line of
 `Fork.NothingIsAdoptedUntil*` demanded that the rings be gone, and now that they stay.
 `Outages.EvenOneWhoseFarewell*` has the old farewell. `Outages.AFetchCanFailAfterARecovery*` shows what is left, and is expected to fail.

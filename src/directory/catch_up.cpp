@@ -15,17 +15,20 @@ constexpr Duration kLongestPause = 3s;
 constexpr Duration kSourcePatience = 1s;
 
 constexpr unsigned kTriesAwaited = 4;
+// A liar could name successors without end.
+constexpr std::size_t kMostSources = 32;
 
 }  // namespace
 
-wire::SeatSet superseded_seats(const Shelf& shelf, const Seating& seating) {
-  wire::SeatSet seats = 0;
+std::vector<wire::Successor> known_successors(const Shelf& shelf, const Seating& seating) {
+  std::vector<wire::Successor> successors;
   for (const Shelf::Joiner& joiner : shelf.joiners()) {
     if (joiner.arc != seating.arc || joiner.seat >= seating.seats.size()) continue;
     const SeatState& seat = seating.seats[joiner.seat];
-    if (joiner.id != seat.id || joiner.height > seat.joined) seats |= seat_bit(joiner.seat);
+    if (joiner.id != seat.id || joiner.height > seat.joined)
+      successors.push_back({joiner.seat, joiner.id});
   }
-  return seats;
+  return successors;
 }
 
 CatchUp::CatchUp(const SeatContext& context, Seating seating, bool copied, bool current)
@@ -39,6 +42,7 @@ CatchUp::CatchUp(const SeatContext& context, Seating seating, bool copied, bool 
   for (const SeatState& seat : seats) {
     if (seat.id != context_.id) peers_.emplace_back(context_.scheduler, seat);
   }
+  add_sources(known_successors(context_.shelf, seating_));
   timer_.start(0s, [this] {
     if (copied_) return notify_proven();
     // With k of 1, its own disk is all that there is.
@@ -65,6 +69,16 @@ void CatchUp::ask(Peer& peer, std::optional<wire::PageWanted> page, Replied done
         peer.heard |= reply.has_value();
         done(std::move(reply));
       }));
+}
+
+void CatchUp::add_sources(const std::vector<wire::Successor>& successors) {
+  for (const auto& [seat, id] : successors) {
+    const auto is_named = [&](const Peer& peer) { return peer.seat.id == id; };
+    if (id == context_.id || peers_.size() >= kMostSources || std::ranges::any_of(peers_, is_named))
+      continue;
+    peers_.emplace_back(context_.scheduler,
+                        SeatState{.id = id, .mark = SeatMark::kBehind, .proven = false});
+  }
 }
 
 void CatchUp::try_next_source() {
@@ -95,7 +109,7 @@ void CatchUp::ask_page(Peer& peer, const BlindedKey& first, std::optional<Word> 
     }
     // A peer that becomes sure later does not vouch for the pages that it sent before.
     const Word first_word = word.value_or(
-        Word{reply->standing.sure, reply->once_sure, reply->superseded, reply->current});
+        Word{reply->standing.sure, reply->once_sure, reply->successors, reply->current});
     take_page(peer, std::move(*reply), first_word);
   });
 }
@@ -133,7 +147,10 @@ std::optional<std::vector<Shelf::Item>> CatchUp::check(std::vector<wire::Copied>
 }
 
 void CatchUp::end_copy(Peer& peer, std::optional<Word> word) {
-  if (word) peer.copy = word;
+  if (word) {
+    add_sources(word->successors);
+    peer.copy = std::move(word);
+  }
   if (enough()) return finish_copying();
   peer.retry.start(pause_after(++peer.tries, kLongestPause, context_.random),
                    [this, &peer] { ask_page(peer, BlindedKey{}, std::nullopt); });
@@ -159,28 +176,40 @@ bool CatchUp::enough() const {
 // Entries that were left out may have marked any of these seats behind, so an acknowledgement is
 // only known to have reached k. They may also have given seats to others, which k had to hear of.
 // Any k disks that have lost nothing include one of those k. So do all n, if under k have lost
-// data.
+// data, and then the same holds of the successors that they name.
 bool CatchUp::enough_after_recovery() const {
   const Word own{.once_sure = context_.shelf.once_sure(seating_.arc),
-                 .superseded = superseded_seats(context_.shelf, seating_),
+                 .successors = known_successors(context_.shelf, seating_),
                  .current = current_};
-  unsigned read = 0;
-  unsigned whole = 0;
+  std::map<NodeId, const Word*> words{{context_.id, &own}};
+  for (const Peer& peer : peers_) {
+    if (peer.copy) words[peer.seat.id] = &*peer.copy;
+  }
+  const std::size_t n = seating_.seats.size();
+  bool all_read = true;
+  unsigned emptied = 0;
   unsigned current = 0;
   unsigned superseded = 0;
-  for (std::size_t index = 0; index < seating_.seats.size(); ++index) {
-    const SeatState& seat = seating_.seats[index];
-    const auto peer = std::ranges::find(peers_, seat, &Peer::seat);
-    const std::optional<Word> word = peer != peers_.end() ? peer->copy : own;
-    if (!word) continue;
-    read |= seat_bit(index);
-    if (word->once_sure) whole |= seat_bit(index);
-    if (word->current && seat.mark == SeatMark::kComplete) current |= seat_bit(index);
-    superseded |= word->superseded;
-  }
-  const auto at_least = [&](std::size_t count, unsigned seats) {
-    return std::cmp_greater_equal(std::popcount(seats & ~superseded), count);
+  const auto note_holder = [&](std::size_t index, const NodeId& id) -> const Word* {
+    const auto found = words.find(id);
+    all_read &= found != words.end();
+    if (found == words.end()) return nullptr;
+    if (!found->second->once_sure) emptied |= seat_bit(index);
+    return found->second;
   };
+  for (std::size_t index = 0; index < n; ++index) {
+    const SeatState& seat = seating_.seats[index];
+    const Word* word = note_holder(index, seat.id);
+    if (word != nullptr && word->current && seat.mark == SeatMark::kComplete)
+      current |= seat_bit(index);
+  }
+  for (const auto& [reader, word] : words) {
+    for (const auto& [index, id] : word->successors) {
+      if (index >= n) continue;
+      superseded |= seat_bit(index);
+      note_holder(index, id);
+    }
+  }
   // A seat may have caught up on another branch of a fork, so the others that are up get their
   // turn.
   const auto awaited = [this](const Peer& peer) {
@@ -188,8 +217,9 @@ bool CatchUp::enough_after_recovery() const {
            !context_.rings.is_down(peer.seat.id);
   };
   const std::size_t k = context_.rings.k();
-  return (at_least(k, current) && std::ranges::none_of(peers_, awaited)) ||
-         (at_least(seating_.seats.size(), read) && at_least(k, whole));
+  return (std::cmp_greater_equal(std::popcount(current & ~superseded), k) &&
+          std::ranges::none_of(peers_, awaited)) ||
+         (all_read && std::cmp_less(std::popcount(emptied), k));
 }
 
 void CatchUp::finish_copying() {

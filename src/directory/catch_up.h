@@ -6,8 +6,8 @@
 
 namespace lh {
 
-// The seats that the disk knows to have had a later holder than the roster shows, or another one.
-wire::SeatSet superseded_seats(const Shelf& shelf, const Seating& seating);
+// The holders that the disk knows of, and that are later than the roster's, or others.
+std::vector<wire::Successor> known_successors(const Shelf& shelf, const Seating& seating);
 
 // Brings one seat up to date with one arc, by one roster's marks and at its generation. It copies
 // one complete seat that is sure. Failing that, it copies k complete seats' disks, of which at most
@@ -34,7 +34,7 @@ class CatchUp {
   struct Word {
     bool sure = false;
     bool once_sure = false;
-    wire::SeatSet superseded = 0;
+    std::vector<wire::Successor> successors;
     bool current = false;
   };
   struct Peer {
@@ -50,6 +50,7 @@ class CatchUp {
   using Replied = std::function<void(std::optional<wire::CatchUpReply>)>;
 
   void ask(Peer& peer, std::optional<wire::PageWanted> page, Replied done);
+  void add_sources(const std::vector<wire::Successor>& successors);
   void try_next_source();
   void ask_page(Peer& peer, const BlindedKey& first, std::optional<Word> word);
   void take_page(Peer& peer, wire::CatchUpReply reply, Word word);
@@ -63,7 +64,7 @@ class CatchUp {
 
   const SeatContext& context_;
   const Seating seating_;
-  // In random order.
+  // The other seats in random order, and then the successors that disks have named.
   std::deque<Peer> peers_;
   std::size_t next_source_ = 0;
   bool copied_;

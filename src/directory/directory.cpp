@@ -250,14 +250,17 @@ void Directory::forward(const Seating& seating, wire::PutDescriptor offer, wire:
 // A disk counts only while the roster names this process: it may be an old one, or have a copy.
 std::optional<Bytes> Directory::page(const NodeId& peer, const wire::CatchUpRequest& request) {
   const auto seating = context_.rings.seating(request.arc);
-  if (left_ || !seating || !seating->binding || !seating->has(peer) || !seating->has(context_.id) ||
+  // It may have had a seat in entries that a recovery entry left out.
+  const bool may_hold =
+      seating && (seating->has(context_.id) || context_.rings.predates_recovery(request.arc.ring));
+  if (left_ || !may_hold || !seating->binding || !seating->has(peer) ||
       seating->generation != request.generation || !lineage_.naming()) {
     return std::nullopt;
   }
   wire::CatchUpReply reply{standing(*seating), shelf_.once_sure(request.arc)};
   // This answer helps a newcomer to stand in for an old seat, which no recovery may then hide.
   if (!seating->find(peer)->proven && shelf_.saving_joiners()) return std::nullopt;
-  reply.superseded = superseded_seats(shelf_, *seating);
+  reply.successors = known_successors(shelf_, *seating);
   const ArcSeat* own = seat(request.arc);
   reply.current = own != nullptr && own->current();
   if (!request.page) return wire::encode(reply);

@@ -163,6 +163,12 @@ struct Copied {
   std::optional<Term> term;
   LH_FIELDS(descriptor, term)
 };
+// A relay that took that seat, in entries that a recovery entry left out.
+struct Successor {
+  std::uint8_t seat = 0;
+  NodeId id;
+  LH_FIELDS(seat, id)
+};
 // A seat that cannot answer at the asker's generation closes the channel instead.
 struct CatchUpReply {
   SeatStanding standing;
@@ -171,11 +177,10 @@ struct CatchUpReply {
   std::vector<Copied> descriptors;
   // Where the next page starts, if there is one.
   std::optional<BlindedKey> next;
-  // The seats that it has seen go to others, in entries that a recovery entry left out.
-  SeatSet superseded = 0;
+  std::vector<Successor> successors;
   // Its disk is known to be no old copy.
   bool current = false;
-  LH_FIELDS(standing, once_sure, descriptors, next, superseded, current)
+  LH_FIELDS(standing, once_sure, descriptors, next, successors, current)
 };
 // A descriptor that is forwarded is answered with a DirectoryReply, as if its service had sent it.
 using PeerRequest = std::variant<CatchUpRequest, PutDescriptor>;

@@ -3,6 +3,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "story.h"
+#include "support/setting.h"
 #include "wire/codec.h"
 
 namespace lh {
@@ -300,6 +301,25 @@ TEST_F(Outages, AFetchFailsIfARecoveryLeavesOutAReplacementAndTheHoldersAreDown)
   EXPECT_EQ(fetched(), 2U);
 }
 
+TEST_F(Outages, AndThenWorksOnceAllAreUpThoughEachLostPower) {
+  const std::size_t founded = newest();
+  replace(a);
+  settle();
+  cut_off({d, e});
+  ASSERT_TRUE(publishes());
+  kill_service();
+  kill_all({b, c});
+  recover(founded);
+  for (const Node dead : {b, c}) mark_down(dead, scheduler.wall());
+  restart_intact({a, d, e});
+  cut_off({});
+  settle();
+  EXPECT_EQ(fetched(), 0U);
+  restart_intact({b, c});
+  settle();
+  EXPECT_EQ(fetched(), 2U);
+}
+
 TEST_F(Outages, AndIfEverySeatThatItKnowsHadBeenReplaced) {
   const std::size_t founded = newest();
   for (const Node seat : {a, b, c, d, e}) {
@@ -357,8 +377,27 @@ TEST_F(Outages, AFetchCanFailAfterARecoveryIfOneSeatIsDeadAndTwoLostPower) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(revision, 1U), "revision");
 }
 
-// A known issue: the promise is expected to fail.
-TEST_F(Outages, AFetchCanFailAfterARecoveryIfAReplacementIsLeftOutAndTwoLostPower) {
+// Why that arc acknowledges no fresh revision either. Its seats cannot tell it from this one.
+TEST_F(Outages, SuccessorsThatNoLiveDiskKnowsMayStillAnswerAClient) {
+  const std::size_t founded = newest();
+  const Disk old_b = disk(b), old_c = disk(c);
+  Nodes apart{client};
+  for (const Node seat : {d, e, a}) {
+    crash(seat);
+    apart.push_back(replace(seat));
+    settle();
+  }
+  cut_off(apart);
+  recover(founded);
+  restart_with(b, old_b);
+  restart_with(c, old_c);
+  for (const Node seat : {d, e}) relaunch(seat, newest());
+  settle();
+  EXPECT_FALSE(publishes());
+  EXPECT_EQ(fetched(), 1U);
+}
+
+TEST_F(Outages, ARecoveryThatLeavesOutAReplacementAfterTwoLostPowerReadsTheSuccessor) {
   const std::size_t founded = newest();
   replace(a);
   settle();
@@ -367,8 +406,43 @@ TEST_F(Outages, AFetchCanFailAfterARecoveryIfAReplacementIsLeftOutAndTwoLostPowe
   recover(founded);
   restart_intact({b, c});
   settle();
-  const auto revision = fetched();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(revision, 1U), "revision");
+  EXPECT_EQ(fetched(), 1U);
+  EXPECT_TRUE(publishes());
+}
+
+TEST_F(Outages, WhoMayBeTheOnlyHolder) {
+  const std::size_t founded = newest();
+  const Disk old_b = disk(b), old_c = disk(c);
+  const Node successor = replace(a);
+  settle();
+  cut_off({a, d, e});
+  ASSERT_TRUE(publishes());
+  kill_service();
+  kill_all({successor, b, c});
+  recover(founded);
+  restart_with(b, old_b);
+  restart_with(c, old_c);
+  cut_off({});
+  settle();
+  EXPECT_EQ(fetched(), 0U);
+  restart_intact({successor});
+  settle();
+  EXPECT_EQ(fetched(), 2U);
+}
+
+TEST_F(Outages, ItReadsTheSuccessorsOfSuccessorsToo) {
+  const std::size_t founded = newest();
+  for (const Node seat : {a, b, c, d, e}) {
+    crash(seat);
+    replace(seat);
+    settle();
+  }
+  ASSERT_TRUE(publishes());
+  kill_service();
+  recover(founded);
+  restart_intact({a, b, c, d, e});
+  settle(20s);
+  EXPECT_EQ(fetched(), 2U);
 }
 
 TEST_F(Outages, EvenOneWhoseFarewellTheRecoveryMakesGoodAgain) {
@@ -493,38 +567,71 @@ TEST_F(Outages, AnUpgradeThatFollowsARecoveryLosesNoDescriptor) {
   EXPECT_EQ(seen.result->found.period, coming);
 }
 
-TEST(Recoveries, GiveNoOldRevisionWhateverTheyLeaveOut) {
+Story::Nodes some_seats(Story& story, Random& random, std::size_t count) {
+  auto seats = story.seats();
+  std::ranges::shuffle(seats, random);
+  seats.resize(count);
+  return seats;
+}
+
+// Publishes among replacements and cuts, and then recovers from any of those rosters. Returns each
+// relay's disks along the way.
+std::vector<std::vector<Disk>> publish_and_recover(Story& story, Random& random) {
+  std::vector<std::vector<Disk>> backups(story.options.relays);
+  const std::size_t founded = story.newest();
+  for (int i = 0; i < 3; ++i) {
+    for (World::Node relay = 0; relay < backups.size(); ++relay)
+      backups[relay].push_back(story.disk(relay));
+    if (random.below(3) > 0) story.remove(some_seats(story, random, 1).front());
+    story.cut_off(some_seats(story, random, random.below(2)));
+    story.settle(3s);
+    story.cut_off(some_seats(story, random, random.below(3)));
+    story.publishes();
+  }
+  story.kill_service();
+  story.recover(founded + random.below(story.newest() - founded + 1));
+  return backups;
+}
+
+class Recoveries : public testing::TestWithParam<bool> {
+ protected:
+  static bool emptied() { return GetParam(); }
+  const std::uint64_t seeds_ = setting("LH_RECOVERIES", 40);
+};
+INSTANTIATE_TEST_SUITE_P(EmptyAndOldDisks, Recoveries, testing::Bool());
+
+TEST_P(Recoveries, GiveNoOldRevisionWhateverTheyLeaveOut) {
   std::size_t found = 0;
-  for (std::uint64_t seed = 0; seed < 40; ++seed) {
+  for (std::uint64_t seed = 0; seed < seeds_; ++seed) {
     Story story;
     Random random(seed);
-    const auto some = [&](std::size_t count) {
-      auto seats = story.seats();
-      std::ranges::shuffle(seats, random);
-      seats.resize(count);
-      return seats;
-    };
-    const std::size_t founded = story.newest();
-    std::map<World::Node, Disk> backups;
-    for (const World::Node seat : story.seats()) backups[seat] = story.disk(seat);
-    for (int i = 0; i < 3; ++i) {
-      if (random.below(3) > 0) story.remove(some(1).front());
-      story.cut_off(some(random.below(2)));
-      story.settle(3s);
-      story.cut_off(some(random.below(3)));
-      story.publishes();
-    }
-    story.kill_service();
-    story.recover(founded + random.below(story.newest() - founded + 1));
-    for (const World::Node seat : some(random.below(2)))
-      story.restart_with(seat, seed % 2 == 0 ? Disk{} : backups[seat]);
-    for (const World::Node seat : some(random.below(3))) story.kill(seat);
+    const auto backups = publish_and_recover(story, random);
+    for (const World::Node seat : some_seats(story, random, random.below(2)))
+      story.restart_with(seat, emptied() ? Disk{} : backups[seat].front());
+    for (const World::Node seat : some_seats(story, random, random.below(3))) story.kill(seat);
     story.cut_off({});
     story.settle();
     found += story.fetched() > 0 ? 1 : 0;
     EXPECT_EQ(story.broken, "") << seed;
   }
-  EXPECT_GT(found, 10U);
+  EXPECT_GT(found, seeds_ / 4);
+}
+
+TEST_P(Recoveries, NorWhenEveryRelayLosesPowerAndTwoLoseData) {
+  std::size_t found = 0;
+  for (std::uint64_t seed = 0; seed < seeds_ / 2; ++seed) {
+    Story story;
+    Random random(seed);
+    const auto backups = publish_and_recover(story, random);
+    for (World::Node relay = 0; relay < backups.size(); ++relay) story.restart_intact({relay});
+    for (const World::Node seat : some_seats(story, random, 2))
+      story.restart_with(seat, emptied() ? Disk{} : backups[seat][random.below(3)]);
+    story.cut_off({});
+    story.settle(20s);
+    found += story.fetched() > 0 ? 1 : 0;
+    EXPECT_EQ(story.broken, "") << seed;
+  }
+  EXPECT_GT(found, seeds_ * 3 / 8);
 }
 
 TEST_F(Outages, TheOnlyLiveHolderServesAfterACleanRestart) {
