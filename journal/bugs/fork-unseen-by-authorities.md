@@ -8,8 +8,21 @@ signing, and refused to draft a recovery entry, even with `--force`.
 
 **Cause.** After a handover `Chain::trusts` gives no credit to a branch without it, so no proof counts at the authorities.
 
-**Still open.** No fix has been tried. Trusting that branch would let retired keys stop the network. Believing the ranks in relays' beats
-would rest on claims that nobody can check. Letting `--force` draft on a roster that goes on is not enough either: the authorities can
-sign only for their own branch, which drops the entries that the relays followed.
+**Fix.** Retired keys were the reason for that, but here sitting authorities had signed the other branch. A head now counts in a proof if an earlier set certified
+it, and more than f of the present set are among the signers. One replacement, removal or addition in a set of two or more always leaves that many. It
+counts only as a proof: adopting on f+1 signatures would let them take the roster over. A node whose offered proof fails also tries to make its own.
 
-**Test.** `test_recovery.py::test_authorities_see_a_fork_though_their_own_branch_has_a_handover`, which is expected to fail.
+There are then two ways out. `--force` goes on from the authorities' branch. Removing their `roster` files lets them go on from the relays'. The draft
+names both, and picks neither by itself.
+
+**What is left.** If too few of the signers still sit, the fork looks just like stolen retired keys. So does a branch of one entry at or below the
+handover. The authorities then only report what the relays claim, with the second way out.
+
+**Wrong guesses.** Counting f+1 present signatures on any header would let one liar and a retired key finish a certificate from an honest
+vote in a failed round. Stopping on the relays' word would let a crowd of new relays stop the roster. Letting `--force` draft on a roster that goes on gives a
+draft that is stale in 8 s.
+
+**Cost.** None.
+
+**Test.** `test_recovery.py::test_authorities_see_a_fork_though_their_own_branch_has_a_handover`, `test_an_authority_whose_handover_retired_*`,
+`Fork.ANodeWithAHandover*`, `Fork.RetiredKeys*`, `Fork.NorDoThey*`.

@@ -84,6 +84,7 @@ class Authority::Parts final : Council::World {
   void roster_changed();
   std::optional<std::string> unreachable(const wire::Motion& motion);
   bool invited(const NodeId& peer) const;
+  std::optional<std::string> unproven_fork() const;
   std::optional<std::string> trouble() const;
 
   Loop& loop_;
@@ -243,13 +244,26 @@ bool Authority::Parts::invited(const NodeId& peer) const {
 Recovery Authority::Parts::draft_recovery(const Bytes& parent, bool force) {
   const WallTime now = view_.time_confirmed() ? view_.now() : loop_.wall();
   if (council_.voting() && std::chrono::abs(now - view_->time()) < kStalled) {
-    throw Error("an entry was signed moments ago, so the roster seems to need no recovery");
+    throw Error(unproven_fork().value_or(
+        "an entry was signed moments ago, so the roster seems to need no recovery"));
   }
   return draft_without_loss({view_, council_, branches_, reception_}, parent, force);
 }
 
+// Its own handovers may have retired the keys that would prove it. Relays can lie, so their word
+// stops nothing.
+std::optional<std::string> Authority::Parts::unproven_fork() const {
+  const std::size_t claims = view_.forked() ? 0 : reception_.forked();
+  if (3 * claims <= view_->count(Purpose::kAny)) return std::nullopt;
+  return fmt::format(
+      "{} relays say that the roster has forked, which this authority cannot confirm; if that "
+      "lasts and it follows a change of authorities, {}",
+      claims, kForgetHandover);
+}
+
 std::optional<std::string> Authority::Parts::trouble() const {
   if (auto why = view_.trouble()) return why;
+  if (auto why = unproven_fork()) return why;
   if (!council_.member()) return "the roster does not name this authority";
   if (votes_.failure()) return "not voting: " + *votes_.failure();
   const std::size_t all = view_->authorities().size();

@@ -86,16 +86,29 @@ Chain Branches::most_followed(const std::optional<Chain>& from) const {
   return *best;
 }
 
-std::size_t Branches::far_past(const Chain& from) const {
-  const Height height = from.roster()->height();
-  const auto followers = [&](const Chain& chain) -> std::size_t {
-    const bool far = chain.roster()->height() > height && !chain.contains(from.head()) &&
-                     !chain.contradicts(height, from.head());
-    return far ? following(chain).first : 0;
+std::size_t Branches::most_following(const std::function<bool(const Chain&)>& wanted) const {
+  const auto followers = [&](const Chain& chain) {
+    return wanted(chain) ? following(chain).first : 0;
   };
   std::size_t most = followers(view_.chain());
   for (const Chain& chain : chains_) most = std::max(most, followers(chain));
   return most;
+}
+
+std::size_t Branches::far_past(const Chain& from) const {
+  const Height height = from.roster()->height();
+  return most_following([&](const Chain& chain) {
+    return chain.roster()->height() > height && !chain.contains(from.head()) &&
+           !chain.contradicts(height, from.head());
+  });
+}
+
+std::size_t Branches::without_handover() const {
+  const Chain& own = view_.chain();
+  return most_following([&](const Chain& chain) {
+    return chain.roster()->height() > 0 && epoch_of(chain.rank()) == epoch_of(own.rank()) &&
+           !own.trusts(chain.signed_head());
+  });
 }
 
 std::size_t Branches::unread() const {

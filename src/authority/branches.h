@@ -22,11 +22,15 @@ class Branches {
   // How many are on a head whose headers do not reach back to `from`, so that it may descend from
   // it.
   std::size_t far_past(const Chain& from) const;
+  // How many are on a branch that lacks this authority's last handover, so that it cannot sign for
+  // it.
+  std::size_t without_handover() const;
 
  private:
   void tick();
   void keep(const Chain& chain);
   bool knows(const Digest& head) const;
+  std::size_t most_following(const std::function<bool(const Chain&)>& wanted) const;
   std::pair<std::size_t, Height> following(const Chain& chain) const;
 
   Scheduler& scheduler_;

@@ -30,6 +30,13 @@ Recovery draft_without_loss(const Drafter& drafter, const Bytes& parent, bool fo
         "follow it; give --from a newer file, or --force if they are on a branch to be dropped",
         far, height));
   }
+  const std::size_t dropped = branches.without_handover();
+  if (!force && dropped > 0) {
+    throw Error(fmt::format(
+        "{} relays follow a branch that lacks the last change of authorities; to keep theirs, {}; "
+        "or give --force to drop it",
+        dropped, kForgetHandover));
+  }
   const std::size_t up = chosen.roster()->count(Purpose::kAny);
   const std::size_t heard = reception.heard(*chosen.roster());
   const std::size_t ahead = reception.ahead().size() + (view.forked() ? branches.unread() : 0);

@@ -5,6 +5,11 @@
 
 namespace lh {
 
+// How operators get to a branch that lacks their authorities' last handover.
+inline constexpr std::string_view kForgetHandover =
+    "stop every authority, move the file 'roster' out of each one's state folder, start them, and "
+    "draft a recovery entry";
+
 struct Drafter {
   const RosterView& view;
   Council& council;

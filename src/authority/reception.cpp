@@ -78,6 +78,12 @@ std::size_t CheckInDesk::heard(const Roster& roster) const {
   });
 }
 
+std::size_t CheckInDesk::forked() const {
+  return std::ranges::count_if(visitors_, [this](const auto& entry) {
+    return entry.second.height == view_.chain().fork_rank() && view_->up(entry.first);
+  });
+}
+
 bool CheckInDesk::is_ahead(const Visitor& visitor) const {
   const Chain& chain = view_.chain();
   if (visitor.height > chain.rank()) return true;

@@ -13,6 +13,8 @@ class CheckInDesk {
 
   // How many of the relays that `roster` has up have told their height.
   std::size_t heard(const Roster& roster) const;
+  // How many of the relays that are up claim to have the proof of a fork in this epoch.
+  std::size_t forked() const;
   // Relays that claim an entry that we lack: a newer one, or another at its height.
   std::vector<Peer> ahead() const;
   // The relays that claim each head.

@@ -1,5 +1,7 @@
 #include "roster/chain.h"
 
+#include <utility>
+
 #include "roster/digests.h"
 #include "roster/edit.h"
 #include "roster/format1.h"
@@ -151,9 +153,7 @@ Chain::Chain(const NetworkFile& network)
                                                .admission = first_admission(network.parameters)})),
       head_digest_(network_) {}
 
-Height Chain::rank() const {
-  return fork_ ? first_height(epoch_of(roster_->height()) + 1) - 1 : roster_->height();
-}
+Height Chain::fork_rank() const { return first_height(epoch_of(roster_->height()) + 1) - 1; }
 
 Adoption Chain::adopt(ByteSpan bytes) {
   if (bytes.empty()) return Adoption::kNothingNew;
@@ -177,8 +177,10 @@ Adoption Chain::adopt(ByteSpan bytes) {
 
   // A node that has no roster yet takes one along with the proof, so that it can visit by hints.
   const Adoption result = higher ? extend(*update) : Adoption::kInvalid;
-  if (!offered && result == Adoption::kInvalid) offered = fork_against(*update);
-  if (!offered || !proves(*offered)) return result;
+  if (!offered || !proves(*offered)) {
+    offered = result == Adoption::kInvalid ? fork_against(*update) : std::nullopt;
+    if (!offered || !proves(*offered)) return result;
+  }
   // These were not checked, so they could be padding that makes the proof too long to pass on.
   drop_known_handovers(offered->lower);
   drop_known_handovers(offered->higher);
@@ -246,9 +248,33 @@ std::vector<wire::Header> Chain::ancestors_above(Height height) const {
 }
 
 bool Chain::proves(const wire::Fork& fork) const {
+  const auto counts = [this](const auto& head) { return trusts(head) || signed_astray(head); };
   return roster_->height() > 0 &&
          epoch_of(fork.lower.header.height) == epoch_of(roster_->height()) && diverges(fork) &&
-         trusts(fork.lower) && trusts(fork.higher);
+         counts(fork.lower) && counts(fork.higher);
+}
+
+// Whether earlier authorities certified it on a branch without our last handover, and more of the
+// present ones were among them than may lie. Retired keys thus count for nothing.
+bool Chain::signed_astray(const wire::SignedHead& head) const {
+  const wire::Header& header = head.header;
+  // An honest authority may have voted for this one, in a round that failed.
+  if (header.height <= last_handover() && !contradicts(header.height - 1, header.parent))
+    return false;
+  const std::vector<AuthorityCard>* signers = &file_.authorities;
+  for (const wire::Handover& handover : head_.handovers) {
+    if (handover.header.authorities == header.authorities) signers = &handover.authorities;
+  }
+  if (digest_of(*signers) != header.authorities ||
+      !certified(*signers, network_, header, head.certificate)) {
+    return false;
+  }
+  const auto& present = roster_->authorities();
+  const auto sits = [&](const wire::Endorsement& vote) {
+    return find_by_id(present, (*signers)[vote.authority].id) != nullptr;
+  };
+  return std::cmp_greater(std::ranges::count_if(head.certificate.votes, sits),
+                          faults_of(present.size()));
 }
 
 Height Chain::last_handover() const {
@@ -262,7 +288,7 @@ void Chain::drop_known_handovers(wire::SignedHead& head) const {
   });
 }
 
-// Keys that were retired here can prove nothing, not even a fork.
+// Keys that were retired here count for nothing.
 bool Chain::trusts(const wire::SignedHead& head) const {
   const Height known = last_handover();
   if (head.header.height <= known) {

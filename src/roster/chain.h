@@ -42,9 +42,11 @@ class Chain {
   // Whether that is the head, or one of the ancestors that it remembers.
   bool contains(const Digest& head) const;
   bool forked() const { return fork_.has_value(); }
-  // The height to tell a peer. The proof of a fork is the last news of its epoch, so it ranks as
-  // the epoch's last height, and spreads as entries do.
-  Height rank() const;
+  // The height to tell a peer.
+  Height rank() const { return fork_ ? fork_rank() : roster_->height(); }
+  // The proof of a fork is the last news of its epoch, so it ranks as the epoch's last height, and
+  // spreads as entries do.
+  Height fork_rank() const;
 
   // Takes an encoded wire::Update from anyone. A failure changes nothing.
   Adoption adopt(ByteSpan bytes);
@@ -74,6 +76,7 @@ class Chain {
   std::optional<wire::Fork> fork_against(const wire::Update& update) const;
   std::vector<wire::Header> ancestors_above(Height height) const;
   bool proves(const wire::Fork& fork) const;
+  bool signed_astray(const wire::SignedHead& head) const;
   Height last_handover() const;
   void drop_known_handovers(wire::SignedHead& head) const;
   RosterPtr follow(const wire::Header& head, std::span<const wire::Entry> entries) const;

@@ -8,7 +8,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import eventually, known_issue, promised, run, wrong_by
+from harness import eventually, run, wrong_by
 from harness.guides import Guide
 
 PAGE = {"/": b"hello"}
@@ -177,7 +177,6 @@ def test_a_recovery_from_a_fork_keeps_the_branch_that_the_relays_are_on(lab, han
     *restored, other = authorities = network.authorities()
     backups = back_up(lab, network, [*restored, network.relays()[0]])
     if handover:
-        # Relays then ignore a branch without it, and so never have the proof.
         vote(restored, "remove", other.id)
         eventually(lambda: len(seen_by(restored[0])["authorities"]) == 3, "the handover")
     bar_a_stranger(restored)
@@ -229,24 +228,78 @@ def test_a_draft_from_a_file_that_is_far_behind_the_relays_is_refused(lab):
     assert draft("--from", old_file, "--force").returncode == 0
 
 
-@known_issue
-def test_authorities_see_a_fork_though_their_own_branch_has_a_handover(lab):
-    network = lab.network(relays=12)
-    *restored, gone = authorities = network.authorities()
+def fork_by_a_handover(lab, network, restored, hand_over):
+    """The relays' branch has a ruling, and that of the restored authorities has a handover."""
     backups = back_up(lab, network, restored)
     bar_a_stranger(restored)
+    vote(restored, "approve", "cd" * 32)
+    eventually(lambda: seen_by(restored[0])["approved"], "a second entry")
     signed = restored[0].status()["height"]
     eventually(lambda: all(each.status()["roster_height"] >= signed for each in network.relays()))
-    removal = ("remove", gone.id)
-    network.kill(*authorities)
+    network.kill(*network.authorities())
     network.pause(*network.relays())
     restore(network, restored, backups)
-    vote(restored, *removal)
-    eventually(lambda: len(seen_by(restored[0])["authorities"]) == 3, "the handover", 60)
+    hand_over()
     network.resume(*network.relays())
     eventually(lambda: all("forked" in trouble(each) for each in network.relays()), "the proof", 60)
-    with promised():
-        eventually(lambda: all("forked" in trouble(each) for each in restored), "the proof", 10)
+
+
+def forget_rosters(network, authorities):
+    network.stop(*authorities)
+    for each in authorities:
+        (each.state / "roster").unlink()
+    network.start(*authorities)
+
+
+@pytest.mark.parametrize("kept", ["theirs", "the_relays"])
+def test_authorities_see_a_fork_though_their_own_branch_has_a_handover(lab, kept):
+    network = lab.network(relays=12)
+    *restored, gone = network.authorities()
+
+    def hand_over():
+        vote(restored, "remove", gone.id)
+        eventually(lambda: len(seen_by(restored[0])["authorities"]) == 3, "the handover", 60)
+
+    fork_by_a_handover(lab, network, restored, hand_over)
+    eventually(lambda: all(each.status()["forked"] for each in restored), "the proof")
+    file = lab.folder("operator") / "file"
+    eventually(lambda: "12 relays follow" in recovery("draft", restored[0], file, status=1).stderr)
+    if kept == "theirs":
+        recovery("draft", restored[0], file, "--force")
+        for each in restored:
+            recovery("sign", each, file)
+    else:
+        forget_rosters(network, restored)
+        recover_by_the_guide(lab, restored)
+    wait_until_well(*restored, *network.relays())
+    after = seen_by(restored[0])
+    expected = (3, []) if kept == "theirs" else (4, [STRANGER])
+    assert (len(after["authorities"]), after["barred"]) == expected
+    assert_a_new_revision_is_fetched(lab.host(network, {80: lab.site(PAGE)}), lab.client(network))
+
+
+def test_an_authority_whose_handover_retired_the_keys_of_a_fork_says_how_to_recover(lab):
+    network = lab.network(relays=12, authorities=1)
+    (founder,) = network.authorities()
+    folder, address = lab.folder("new"), ["--advertise", f"127.0.0.1:{lab.port()}"]
+    card = folder / "card"
+    card.write_text(run("authority", "init", "--state", folder / "state", *address).stdout)
+    heirs = []
+
+    def hand_over():
+        heirs.append(lab.daemon("authority", "--network", network.file, *address, folder=folder))
+        vote([founder], "add", card)
+        eventually(lambda: heirs[0].status().get("voting"), "the newcomer to vote", 60)
+        vote([founder, *heirs], "remove", founder.id)
+        eventually(lambda: len(seen_by(founder)["authorities"]) == 1, "the handover", 60)
+
+    fork_by_a_handover(lab, network, [founder], hand_over)
+    eventually(lambda: "move the file 'roster'" in trouble(founder), "the advice")
+    heirs[0].stop()
+    forget_rosters(network, [founder])
+    recover_by_the_guide(lab, [founder])
+    wait_until_well(*network.nodes())
+    assert seen_by(founder)["barred"] == [STRANGER]
 
 
 @pytest.mark.parametrize("count", [1, 4])

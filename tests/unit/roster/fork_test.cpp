@@ -23,11 +23,15 @@ class Fork : public testing::Test {
   void grow(TestNetwork& branch, int entries) {
     while (entries-- > 0) branch.extend(time_ += 1s, {draw_relay(random_)});
   }
-  void hand_over(TestNetwork& branch) {
-    const auto keys = TestNetwork::draw_keys(random_, 4);
+  // The first of its authorities, who are those that sign.
+  void replace(TestNetwork& branch, std::size_t count) {
+    auto keys = branch.keys;
+    std::ranges::copy(TestNetwork::draw_keys(random_, count), keys.begin());
+    std::ranges::sort(keys, {}, &NodeKey::public_key);
     branch.extend(time_ += 1s, {wire::SetAuthorities{TestNetwork::cards_of(keys)}});
     branch.keys = keys;
   }
+  void hand_over(TestNetwork& branch) { replace(branch, 4); }
   static Adoption take(Chain& to, const Chain& from) {
     return to.adopt(from.update_from(to.rank()));
   }
@@ -216,6 +220,43 @@ TEST_F(Fork, ARecoveryBringsAHandoverThatTheLongerBranchLacks) {
   hand_over(right_);
   EXPECT_EQ(node_.adopt(right_.recover(1, time_)), Adoption::kAdopted);
   EXPECT_EQ(node_.roster()->authorities(), TestNetwork::cards_of(right_.keys));
+}
+
+TEST_F(Fork, ANodeWithAHandoverSeesABranchThatItsAuthoritiesSignedWithoutIt) {
+  grow(left_, 4);
+  replace(left_, 1);
+  grow(left_, 3);
+  grow(right_, 1);
+  // As a source does for a peer whose head it contradicts.
+  const auto take = [](Chain& to, const Chain& from) {
+    return to.adopt(from.update_from(from.contradicts(to.rank(), to.head()) ? 0 : to.rank()));
+  };
+  for (int length = 2; length < 12; ++length) {
+    grow(right_, 1);
+    Chain relay = right_.chain;
+    ASSERT_EQ(take(relay, left_.chain), Adoption::kForked) << length;
+    for (const Chain* source : {&relay, &right_.chain}) {
+      Chain authority = left_.chain;
+      EXPECT_EQ(take(authority, *source), Adoption::kForked) << length;
+      for (Chain told : {Chain(left_.file), left_.chain, right_.chain})
+        EXPECT_EQ(take(told, authority), Adoption::kForked) << length;
+    }
+  }
+  EXPECT_EQ(left_.chain.adopt(right_.recover(1, time_)), Adoption::kInvalid);
+}
+
+TEST_F(Fork, RetiredKeysAndOneLiarProveNothing) {
+  replace(left_, 2);
+  grow(right_, 5);
+  EXPECT_EQ(take(left_.chain, right_.chain), Adoption::kInvalid);
+}
+
+// They could add a vote from a round that failed.
+TEST_F(Fork, NorDoTheyWithAnEntryThatHonestAuthoritiesMayHaveVotedFor) {
+  grow(left_, 2);
+  replace(left_, 1);
+  grow(right_, 1);
+  EXPECT_EQ(take(left_.chain, right_.chain), Adoption::kInvalid);
 }
 
 TEST_F(Fork, RetiredKeysCanNeitherStopNorRecoverAChain) {
