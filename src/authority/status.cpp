@@ -2,9 +2,9 @@
 
 #include <nlohmann/json.hpp>
 
+#include "crypto/key_file.h"
 #include "feed/enrolment.h"
 #include "roster/edit.h"
-#include "crypto/key_file.h"
 
 namespace lh {
 

@@ -91,7 +91,7 @@ void CatchUp::try_next_source() {
   }
 }
 
-void CatchUp::ask_page(Peer& peer, const BlindedKey& first, std::optional<Word> word) {
+void CatchUp::ask_page(Peer& peer, const BlindedKey& first, const std::optional<Word>& word) {
   wire::PageWanted page{first};
   context_.shelf.scan(seating_.arc, first, [&](const BlindedKey& key, const Shelf::Held& held) {
     page.held.push_back({key, held.precedence});
@@ -114,7 +114,7 @@ void CatchUp::ask_page(Peer& peer, const BlindedKey& first, std::optional<Word> 
   });
 }
 
-void CatchUp::take_page(Peer& peer, wire::CatchUpReply reply, Word word) {
+void CatchUp::take_page(Peer& peer, wire::CatchUpReply reply, const Word& word) {
   auto items = check(std::move(reply.descriptors));
   if (!items) return end_copy(peer, std::nullopt);
   const auto go_on = [this, &peer, word,

@@ -52,8 +52,8 @@ class CatchUp {
   void ask(Peer& peer, std::optional<wire::PageWanted> page, Replied done);
   void add_sources(const std::vector<wire::Successor>& successors);
   void try_next_source();
-  void ask_page(Peer& peer, const BlindedKey& first, std::optional<Word> word);
-  void take_page(Peer& peer, wire::CatchUpReply reply, Word word);
+  void ask_page(Peer& peer, const BlindedKey& first, const std::optional<Word>& word);
+  void take_page(Peer& peer, wire::CatchUpReply reply, const Word& word);
   std::optional<std::vector<Shelf::Item>> check(std::vector<wire::Copied> descriptors);
   void end_copy(Peer& peer, std::optional<Word> word);
   bool enough() const;
