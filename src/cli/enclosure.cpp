@@ -1,6 +1,7 @@
 #include "cli/enclosure.h"
 
 #include <fcntl.h>
+#include <linux/netlink.h>
 #include <fmt/core.h>
 #include <linux/nsfs.h>
 #include <net/if.h>
@@ -200,6 +201,10 @@ int Enclosure::open_socket(int family, int type, int protocol) const {
   const SocketKind kind{family, type, protocol};
   if (send(channel_.get(), &kind, sizeof kind, MSG_NOSIGNAL) != sizeof kind) return -1;
   return receive_descriptor(channel_.get());
+}
+
+int Enclosure::open_diagnostics() const {
+  return open_socket(AF_NETLINK, SOCK_DGRAM, NETLINK_SOCK_DIAG);
 }
 
 std::unique_ptr<Listener::Port> Enclosure::listen(SystemLoop& loop,

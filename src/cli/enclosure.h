@@ -26,6 +26,8 @@ class Enclosure {
 
   // As socket(2), inside. It does not block, and is closed on exec.
   int open_socket(int family, int type, int protocol = 0) const;
+  // One that asks the kernel about the sockets inside.
+  int open_diagnostics() const;
   // On a free port of its loopback. Throws Error.
   std::unique_ptr<Listener::Port> listen(SystemLoop& loop, Listener::Accepted accepted) const;
   // A folder as it is seen inside, from which to look paths up.

@@ -1,14 +1,5 @@
 #include "cli/program_streams.h"
 
-#include <netinet/in.h>
-// After netinet/in.h, whose definitions they would otherwise repeat.
-#include <linux/inet_diag.h>
-#include <linux/rtnetlink.h>
-#include <linux/sock_diag.h>
-#include <linux/tcp.h>
-
-#include <cstring>
-
 #include "base/error.h"
 #include "cli/furnishing.h"
 #include "runtime/system_socket.h"
@@ -19,7 +10,6 @@ namespace {
 // For more bytes, which show that a record was no alert, and spare it the wait for a receipt.
 constexpr Duration kAlertPatience = 200ms;
 constexpr Duration kNoticePatience = 5s;
-constexpr int kRoomForNotices = 4 << 20;
 
 // The size of the TLS alert record with which those bytes end, or zero. TLS 1.3 labels it as data,
 // but with the size of just two bytes.
@@ -35,23 +25,6 @@ std::size_t final_alert(ByteSpan bytes) {
     if (record[0] == kAlert || (record[0] == kData && record[4] == kDisguised)) return size;
   }
   return 0;
-}
-
-// All that the socket was given, whether or not it sent it.
-std::optional<std::uint64_t> bytes_written(ByteSpan attributes) {
-  for (rtattr head{}; attributes.size() >= sizeof head;) {
-    std::memcpy(&head, attributes.data(), sizeof head);
-    if (head.rta_len < sizeof head || head.rta_len > attributes.size()) break;
-    if (head.rta_type == INET_DIAG_INFO) {
-      tcp_info info{};
-      std::memcpy(&info, attributes.subspan(sizeof head).data(),
-                  std::min(sizeof info, head.rta_len - sizeof head));
-      return info.tcpi_bytes_sent - info.tcpi_bytes_retrans + info.tcpi_notsent_bytes;
-    }
-    attributes =
-        attributes.subspan(std::min<std::size_t>(RTA_ALIGN(head.rta_len), attributes.size()));
-  }
-  return std::nullopt;
 }
 
 }  // namespace
@@ -235,17 +208,12 @@ class ProgramStreams::ProgramPipe final : public Pipe {
 
 ProgramStreams::ProgramStreams(SystemLoop& loop, const Enclosure& enclosure)
     : loop_(loop),
-      diagnostics_(enclosure.open_socket(AF_NETLINK, SOCK_DGRAM, NETLINK_SOCK_DIAG)),
-      notices_(loop.adopt(enclosure.open_socket(AF_NETLINK, SOCK_DGRAM, NETLINK_SOCK_DIAG))) {
-  const int notices = descriptor_of(*notices_);
-  setsockopt(notices, SOL_SOCKET, SO_RCVBUF, &kRoomForNotices, sizeof kRoomForNotices);
-  const sockaddr_nl groups{.nl_family = AF_NETLINK,
-                           .nl_groups = (1U << (SKNLGRP_INET_TCP_DESTROY - 1U)) |
-                                        (1U << (SKNLGRP_INET6_TCP_DESTROY - 1U))};
-  if (bind(notices, reinterpret_cast<const sockaddr*>(&groups), sizeof groups) != 0) {
+      diagnostics_(enclosure.open_diagnostics()),
+      notices_(CloseNotices::open(loop, enclosure.open_diagnostics())) {
+  if (!notices_) {
     throw Error("cannot watch the program's sockets: " + std::generic_category().message(errno));
   }
-  read_notices();
+  notices_->on_closed = [this](const ClosedSocket& closed) { take_notice(closed); };
 }
 
 std::unique_ptr<Pipe> ProgramStreams::watch(std::unique_ptr<Socket> socket, const Endpoint& meant) {
@@ -268,27 +236,15 @@ void ProgramStreams::cut_off() {
   for (const auto& [key, pipe] : pipes_) pipe->wake_soon();
 }
 
-void ProgramStreams::read_notices() {
-  notices_->when_readable([this] { read_notices(); });
-  struct {
-    nlmsghdr header;
-    inet_diag_msg socket;
-  } head{};
-  ByteArray<1024> notice{};
-  for (Transfer got; (got = notices_->read(notice)).size > sizeof head;) {
-    std::memcpy(&head, notice.data(), sizeof head);
-    const inet_diag_sockid& id = head.socket.id;
-    const std::uint32_t address = id.idiag_dst[head.socket.idiag_family == AF_INET ? 0 : 3];
-    // SO_LINGER 0 wipes a socket's counts and the port that it dialled.
-    const bool given_up = id.idiag_dport == 0;
-    Key key{ntohs(id.idiag_sport), ntohl(address), ntohs(id.idiag_dport)};
-    const auto first = pipes_.lower_bound(key);
-    if (given_up) std::get<2>(key) = UINT16_MAX;
-    const auto last = pipes_.upper_bound(key);
-    const auto written = bytes_written(ByteSpan(notice).first(got.size).subspan(sizeof head));
-    // An older one with that key has had its own notice.
-    if (first != last && written) std::prev(last)->second->take_notice(given_up ? 0 : *written);
-  }
+void ProgramStreams::take_notice(const ClosedSocket& closed) {
+  const bool given_up = closed.peer_port == 0;
+  Key key{closed.own_port, closed.peer_address, closed.peer_port};
+  const auto first = pipes_.lower_bound(key);
+  if (given_up) std::get<2>(key) = UINT16_MAX;
+  const auto last = pipes_.upper_bound(key);
+  // An older one with that key has had its own notice.
+  if (first == last || !closed.written) return;
+  std::prev(last)->second->take_notice(given_up ? 0 : *closed.written);
 }
 
 }  // namespace lh

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "cli/enclosure.h"
+#include "runtime/close_notices.h"
 #include "session/pipe.h"
 
 namespace lh {
@@ -32,12 +33,11 @@ class ProgramStreams {
   class ProgramPipe;
   // The program's own port, and the address and port that it dialled.
   using Key = std::tuple<std::uint16_t, std::uint32_t, std::uint16_t>;
-  void read_notices();
+  void take_notice(const ClosedSocket& closed);
 
   SystemLoop& loop_;
   FileDescriptor diagnostics_;
-  // The kernel's, of each TCP socket inside that it destroys.
-  std::unique_ptr<Socket> notices_;
+  std::unique_ptr<CloseNotices> notices_;
   std::multimap<Key, ProgramPipe*> pipes_;
   std::size_t lost_ = 0;
   bool program_ended_ = false;

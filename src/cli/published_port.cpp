@@ -1,6 +1,5 @@
 #include "cli/published_port.h"
 
-#include <linux/netlink.h>
 #include <sys/socket.h>
 
 #include "base/error.h"
@@ -44,7 +43,8 @@ PublishedPort::PublishedPort(SystemLoop& loop, const Enclosure& enclosure, std::
     : loop_(loop),
       enclosure_(enclosure),
       inside_{any_loopback_port().ip, port},
-      diagnostics_(enclosure.open_socket(AF_NETLINK, SOCK_DGRAM, NETLINK_SOCK_DIAG)),
+      diagnostics_(enclosure.open_diagnostics()),
+      readers_(loop, [&enclosure] { return enclosure.open_diagnostics(); }, diagnostics_.get()),
       listener_(hold_port(loop, outside, [this](auto socket) { admit(std::move(socket)); })) {
   follow();
 }
@@ -106,7 +106,7 @@ void PublishedPort::dial_next() {
   }
   Visit& visit = waiting_.front();
   visit.dialling = dial_on(loop_, enclosure_.open_socket(AF_INET, SOCK_STREAM), inside_,
-                           visit.source, diagnostics_.get())
+                           visit.source, readers_)
                        ->finish([this](std::error_code error) { join(error); });
 }
 

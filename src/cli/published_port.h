@@ -5,6 +5,7 @@
 #include "base/random.h"
 #include "cli/enclosure.h"
 #include "cli/splice.h"
+#include "runtime/local_readers.h"
 #include "runtime/system_socket.h"
 
 namespace lh {
@@ -39,6 +40,7 @@ class PublishedPort {
   Random random_;
   // Asks about the sockets inside. It is opened once, since files may run out.
   FileDescriptor diagnostics_;
+  LocalReaders readers_;
   // Only the first may be dialling.
   std::list<Visit> waiting_;
   std::list<Visit> visits_;

@@ -73,8 +73,8 @@ class Socket {
   virtual Delivery delivery() const = 0;
   // Once that is no longer kPending, which has no time limit while the other end is up.
   virtual void when_settled(Task task) = 0;
-  // While on, `delivery` also waits until a peer on this machine has read everything. Over TCP
-  // that can be seen only until both directions have ended.
+  // While on, `delivery` also waits until a peer on this machine has read everything. Turn it
+  // on before the end.
   virtual void await_reading(bool /*on*/) {}
 
   // Ends this direction cleanly.

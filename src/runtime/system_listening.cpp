@@ -11,6 +11,7 @@
 #include <sys/un.h>
 #include <unistd.h>
 
+#include <bit>
 #include <cstring>
 
 #include "runtime/raw_address.h"
@@ -54,7 +55,7 @@ std::optional<inet_diag_msg> find_socket(int kernel, const Endpoint& local,
 
 // In our own network namespace.
 std::optional<inet_diag_msg> find_socket(const Endpoint& local, const Endpoint& remote) {
-  const int kernel = socket(AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC, NETLINK_SOCK_DIAG);
+  const int kernel = open_diagnostics();
   const auto found = find_socket(kernel, local, remote);
   close(kernel);
   return found;
@@ -144,6 +145,8 @@ std::unique_ptr<Listener::Port> listen_for_users(
   });
 }
 
+int open_diagnostics() { return socket(AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC, NETLINK_SOCK_DIAG); }
+
 bool is_listening(int diagnostics, const Endpoint& address) {
   return find_socket(diagnostics, address, {}).has_value();
 }
@@ -164,11 +167,13 @@ bool is_held(int diagnostics, const Endpoint& local, const Endpoint& remote) {
   return found && has_file(*found);
 }
 
-std::size_t unread_at(std::optional<int> diagnostics, const Endpoint& local,
-                      const Endpoint& remote) {
+std::optional<LocalReader> reader_at(std::optional<int> diagnostics, const Endpoint& local,
+                                     const Endpoint& remote) {
+  constexpr std::uint8_t kStubsTimer = 3;
   const auto found =
       diagnostics ? find_socket(*diagnostics, local, remote) : find_socket(local, remote);
-  return found && found->idiag_state != TCP_LISTEN ? found->idiag_rqueue : 0;
+  if (!found || found->idiag_state == TCP_LISTEN || found->idiag_timer == kStubsTimer) return {};
+  return LocalReader{std::bit_cast<std::uint64_t>(found->id.idiag_cookie), found->idiag_rqueue};
 }
 
 bool SystemLoop::seen_listening(const SocketAddress& address) {

@@ -18,6 +18,8 @@
 
 #include "base/error.h"
 #include "runtime/lmdb_store.h"
+#include "runtime/local_readers.h"
+#include "runtime/system_socket.h"
 
 namespace lh {
 namespace {
@@ -67,6 +69,7 @@ struct SystemLoop::State {
   std::atomic<bool> stopped = false;
   std::deque<Task> round;
   std::optional<Workers> disk;
+  std::optional<LocalReaders> readers;
 
   std::mutex mutex;
   std::deque<Task> deferred;
@@ -76,6 +79,7 @@ struct SystemLoop::State {
 SystemLoop::SystemLoop() : state_(std::make_unique<State>()) {
   state_->bell = opened(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
   on_each_record(state_->records.emplace_back(*this, state_->bell), [](const auto& /*count*/) {});
+  state_->readers.emplace(*this, open_diagnostics);
 }
 
 SystemLoop::~SystemLoop() {
@@ -119,6 +123,8 @@ std::size_t SystemLoop::open_file_limit() const {
 std::unique_ptr<Store> SystemLoop::open_store(const Path& file, std::size_t most_bytes) {
   return std::make_unique<LmdbStore>(*this, file, most_bytes);
 }
+
+LocalReaders& SystemLoop::local_readers() { return *state_->readers; }
 
 void SystemLoop::run() {
   state_->stopped = false;

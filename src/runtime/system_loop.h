@@ -7,6 +7,8 @@
 
 namespace lh {
 
+class LocalReaders;
+
 // The loop of a real process, on epoll.
 class SystemLoop final : public Loop {
  public:
@@ -31,6 +33,8 @@ class SystemLoop final : public Loop {
 
   // Takes over a connected socket.
   std::unique_ptr<Socket> adopt(int descriptor);
+  // Of our own network namespace.
+  LocalReaders& local_readers();
 
   // Returns after `stop`, and may then be called again.
   void run();

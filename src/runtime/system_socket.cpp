@@ -10,6 +10,7 @@
 #include <unistd.h>
 
 #include "base/backoff.h"
+#include "runtime/local_readers.h"
 #include "runtime/raw_address.h"
 
 // The simulation defines this too, where all its stand-ins for curves and randomness need it. So
@@ -84,8 +85,8 @@ std::optional<std::error_code> begin(int opened, const SocketAddress& address,
 
 class SystemSocket final : public Socket {
  public:
-  SystemSocket(SystemLoop& loop, int descriptor, std::optional<int> diagnostics = std::nullopt)
-      : watch_(loop, descriptor), next_look_(loop), diagnostics_(diagnostics) {}
+  SystemSocket(SystemLoop& loop, int descriptor, LocalReaders& readers)
+      : watch_(loop, descriptor), next_look_(loop), readers_(readers) {}
 
   Transfer read(MutableBytes into) override {
     const Transfer got = outcome(recv(descriptor(), into.data(), into.size(), MSG_DONTWAIT));
@@ -127,17 +128,24 @@ class SystemSocket final : public Socket {
     if (!tcp && was_reset()) return Delivery::kLost;
     if (!tcp) return awaits_reading_ && owed > 0 ? Delivery::kPending : Delivery::kDone;
     if (info.tcpi_state != TCP_CLOSE) {
-      return owed > 0 || peer_has_unread() ? Delivery::kPending : Delivery::kDone;
+      if (owed > 0 || peer_has_unread()) return Delivery::kPending;
+    } else {
+      if (awaits_reading_ && (!sent_end_ || (follower_ && was_reset()))) return Delivery::kLost;
+      // The end counts as a byte. A peer that closed long ago answers it with a reset.
+      if (owed > (sent_end_ ? 1 : 0)) return Delivery::kLost;
     }
-    if (awaits_reading_ && (!sent_end_ || (ended_early_ && was_reset()))) return Delivery::kLost;
-    // The end counts as a byte. A peer that closed long ago answers it with a reset.
-    return owed <= (sent_end_ ? 1 : 0) ? Delivery::kDone : Delivery::kLost;
+    return awaits_reading_ && follower_ ? follower_->delivery() : Delivery::kDone;
   }
   void await_reading(bool on) override { awaits_reading_ = on; }
   void when_settled(Task task) override { look(0, std::move(task)); }
 
   void shut_down_writing() override {
-    ended_early_ = awaits_reading_ && delivery() == Delivery::kPending;
+    if (awaits_reading_ && !sent_end_ && delivery() == Delivery::kPending) {
+      const Endpoint here = ask_endpoint(getsockname, descriptor()).value_or(Endpoint{});
+      if (const auto there = remote()) {
+        follower_ = std::make_unique<LocalReaders::Follower>(readers_, *there, here);
+      }
+    }
     sent_end_ |= shutdown(descriptor(), SHUT_WR) == 0;
   }
   void reset_on_close(bool on) override { set_reset_on_close(descriptor(), on); }
@@ -173,12 +181,11 @@ class SystemSocket final : public Socket {
 
  private:
   bool peer_has_unread() const {
-    if (!awaits_reading_ || (sent_end_ && !ended_early_)) return false;
+    if (!awaits_reading_ || sent_end_) return false;
     const auto there = remote();
     const auto here = ask_endpoint(getsockname, descriptor());
     // If it has gone, it has just sent a reset.
-    return !here || !there || unread_at(diagnostics_, *there, *here) > (sent_end_ ? 1U : 0U) ||
-           was_reset();
+    return !here || !there || readers_.unread(*there, *here) > 0 || was_reset();
   }
   void look(std::int64_t looks, Task task) {
     next_look_.start(doubled(kFirstLook, looks, kSlowestLook),
@@ -189,10 +196,10 @@ class SystemSocket final : public Socket {
 
   Watch watch_;
   Timer next_look_;
-  std::optional<int> diagnostics_;
+  LocalReaders& readers_;
   bool sent_end_ = false;
-  // Before the peer had read everything.
-  bool ended_early_ = false;
+  // If that was before the peer had read everything.
+  std::unique_ptr<LocalReaders::Follower> follower_;
   bool born_reset_ = false;
   // A write has used up the error, after which the kernel shows a reader a clean end.
   bool cut_ = false;
@@ -203,10 +210,10 @@ class SystemDialling final : public Dialling {
  public:
   SystemDialling(SystemLoop& loop, int descriptor, const SocketAddress& address, Close close,
                  const std::optional<Endpoint>& source,
-                 std::optional<int> diagnostics = std::nullopt)
+                 LocalReaders& readers)
       : loop_(loop),
         descriptor_(descriptor),
-        diagnostics_(diagnostics),
+        readers_(readers),
         outcome_(begin(descriptor_, address, RawAddress(address), close, source)) {}
   ~SystemDialling() override {
     if (descriptor_ >= 0) close(descriptor_);
@@ -214,7 +221,7 @@ class SystemDialling final : public Dialling {
 
   std::unique_ptr<Socket> finish(Socket::Connected done) override {
     const int opened = std::exchange(descriptor_, -1);
-    auto made = std::make_unique<SystemSocket>(loop_, opened, diagnostics_);
+    auto made = std::make_unique<SystemSocket>(loop_, opened, readers_);
     if (const auto error = outcome_) {
       loop_.defer(made->lifetime().guard([done = std::move(done), error] { done(*error); }));
       return made;
@@ -227,7 +234,7 @@ class SystemDialling final : public Dialling {
  private:
   SystemLoop& loop_;
   int descriptor_;
-  std::optional<int> diagnostics_;
+  LocalReaders& readers_;
   // Empty while the kernel is still at it.
   std::optional<std::error_code> outcome_;
 };
@@ -236,13 +243,13 @@ class SystemDialling final : public Dialling {
 
 std::unique_ptr<Dialling> SystemLoop::dial(const SocketAddress& address, Dialling::Close close,
                                            const std::optional<Endpoint>& source) {
-  return std::make_unique<SystemDialling>(*this, open_for(address), address, close, source);
+  return std::make_unique<SystemDialling>(*this, open_for(address), address, close, source, local_readers());
 }
 
 std::unique_ptr<Dialling> dial_on(SystemLoop& loop, int descriptor, const Endpoint& address,
-                                  const Endpoint& source, int diagnostics) {
+                                  const Endpoint& source, LocalReaders& readers) {
   return std::make_unique<SystemDialling>(loop, descriptor, address, Dialling::Close::kWithReset,
-                                          source, diagnostics);
+                                          source, readers);
 }
 
 int descriptor_of(const Socket& socket) {
@@ -263,7 +270,7 @@ Endpoint caller_of(const Socket& socket) {
 }
 
 std::unique_ptr<Socket> SystemLoop::adopt(int descriptor) {
-  return std::make_unique<SystemSocket>(*this, descriptor);
+  return std::make_unique<SystemSocket>(*this, descriptor, local_readers());
 }
 
 bool SystemLoop::has_route(const Endpoint& to) const {

@@ -6,10 +6,10 @@
 // over the descriptor that it is given, which may be -1 for a failure.
 namespace lh {
 
-// As Loop::dial, closing with a reset. `diagnostics` is a NETLINK_SOCK_DIAG socket of the same
-// namespace, which stays the caller's and must outlive the connection.
+// As Loop::dial, closing with a reset. `readers` is of the same namespace, and must outlive the
+// connection.
 std::unique_ptr<Dialling> dial_on(SystemLoop& loop, int descriptor, const Endpoint& address,
-                                  const Endpoint& source, int diagnostics);
+                                  const Endpoint& source, LocalReaders& readers);
 // A listener that can refuse callers for a while, and keep other users from taking its address.
 class HeldPort : public Listener::Port {
  public:
@@ -28,6 +28,8 @@ std::unique_ptr<HeldPort> listen_on(SystemLoop& loop, int opened, const SocketAd
 std::unique_ptr<Listener::Port> listen_for_users(
     SystemLoop& loop, const Endpoint& address,
     std::function<void(std::unique_ptr<Socket>, UserId)> accepted);
+// A NETLINK_SOCK_DIAG socket of our own namespace, or -1.
+int open_diagnostics();
 // Asks a NETLINK_SOCK_DIAG socket, which it leaves open, whether a connection to that address would
 // be taken.
 bool is_listening(int diagnostics, const Endpoint& address);
@@ -39,10 +41,15 @@ std::optional<UserId> user_at(const Endpoint& local, const Endpoint& remote);
 // Whether a process still has that socket open, in the namespace of `diagnostics`.
 bool is_held(int diagnostics, const Endpoint& local, const Endpoint& remote);
 
-// What that socket has received and its holder has not read. Zero if there is none. Without
+struct LocalReader {
+  // The kernel's number for its socket.
+  std::uint64_t cookie = 0;
+  std::size_t unread = 0;
+};
+// Nothing if there is no such socket, or only the stub that the kernel keeps after the end. Without
 // `diagnostics` it looks in our own namespace.
-std::size_t unread_at(std::optional<int> diagnostics, const Endpoint& local,
-                      const Endpoint& remote);
+std::optional<LocalReader> reader_at(std::optional<int> diagnostics, const Endpoint& local,
+                                     const Endpoint& remote);
 
 // Of a SystemLoop's socket, which keeps it.
 int descriptor_of(const Socket& socket);

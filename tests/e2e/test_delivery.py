@@ -836,20 +836,48 @@ with socket.create_connection(("{address}", 7)) as stream:
         assert process.returncode == 0
 
 
-@known_issue
-def test_connect_fails_if_a_backend_half_closes_late_and_reads_nothing(lab, network, client):
-    listener, target = narrow_listener(lab)
-    process = command(lab, client, "connect", lab.host(network, {7: target}).address + ":7")
-    with listener.accept()[0] as stream:
-        with process.stdin:
-            process.stdin.write(b"a record")
+HALF_CLOSE_LATE = """
+import contextlib, select, socket, sys, threading, time
+listener = socket.create_server(("127.0.0.1", int(sys.argv[1])))
+print()
+def serve(stream):
+    with stream, contextlib.suppress(OSError):
         ended = select.poll()
         ended.register(stream, select.POLLRDHUP)
-        assert ended.poll(1000 * PATIENCE)
+        ended.poll()
+        order = stream.recv(9, socket.MSG_PEEK)
+        if order == b"first":
+            stream.recv(9)
         stream.shutdown(socket.SHUT_WR)
-    assert process.wait(PATIENCE) in (0, 1)
-    with promised():
-        assert process.returncode == 1
+        if order == b"later":
+            time.sleep(0.5)
+            stream.recv(9)
+        if order == b"most":
+            stream.recv(3)
+while True:
+    threading.Thread(target=serve, args=[listener.accept()[0]]).start()
+"""
+
+
+@pytest.mark.parametrize("published", [False, True])
+def test_a_backend_that_half_closes_late_earns_a_receipt_by_reading(lab, network, client, published):
+    port = lab.port()
+    line = [sys.executable, "-uc", HALF_CLOSE_LATE, str(port)]
+    if published:
+        server = command(lab, client, "run", "--publish", f"{port}=127.0.0.1:{port}", "--", *line)
+    else:
+        server = lab.enter_context(subprocess.Popen(line, stdout=subprocess.PIPE))
+        lab.callback(server.kill)
+    server.stdout.readline()
+    with socket.socket() as first:
+        eventually(lambda: first.connect_ex(("127.0.0.1", port)) == 0, "the port")
+    target = lab.host(network, {7: f"127.0.0.1:{port}"}).address + ":7"
+    statuses = {b"never": 1, b"most": 1, b"first": 0, b"later": 0}
+    visitors = {order: command(lab, client, "connect", target) for order in statuses}
+    for order, visitor in visitors.items():
+        with visitor.stdin:
+            visitor.stdin.write(order)
+    assert {order: visitor.wait(PATIENCE) for order, visitor in visitors.items()} == statuses
 
 
 @known_issue

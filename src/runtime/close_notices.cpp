@@ -1,0 +1,76 @@
+#include "runtime/close_notices.h"
+
+#include <netinet/in.h>
+// After netinet/in.h, whose definitions they would otherwise repeat.
+#include <linux/inet_diag.h>
+#include <linux/rtnetlink.h>
+#include <linux/sock_diag.h>
+#include <linux/tcp.h>
+
+#include <bit>
+#include <cstring>
+
+#include "runtime/raw_address.h"
+
+namespace lh {
+namespace {
+
+constexpr int kRoomForNotices = 4 << 20;
+
+std::optional<std::uint64_t> bytes_written(ByteSpan attributes) {
+  for (rtattr head{}; attributes.size() >= sizeof head;) {
+    std::memcpy(&head, attributes.data(), sizeof head);
+    if (head.rta_len < sizeof head || head.rta_len > attributes.size()) break;
+    if (head.rta_type == INET_DIAG_INFO) {
+      tcp_info info{};
+      std::memcpy(&info, attributes.subspan(sizeof head).data(),
+                  std::min(sizeof info, head.rta_len - sizeof head));
+      return info.tcpi_bytes_sent - info.tcpi_bytes_retrans + info.tcpi_notsent_bytes;
+    }
+    attributes =
+        attributes.subspan(std::min<std::size_t>(RTA_ALIGN(head.rta_len), attributes.size()));
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::unique_ptr<CloseNotices> CloseNotices::open(SystemLoop& loop, int netlink) {
+  auto notices = std::make_unique<CloseNotices>();
+  notices->socket_ = loop.adopt(netlink);
+  set_option(netlink, SOL_SOCKET, SO_RCVBUF, kRoomForNotices);
+  const sockaddr_nl groups{.nl_family = AF_NETLINK,
+                           .nl_groups = (1U << (SKNLGRP_INET_TCP_DESTROY - 1U)) |
+                                        (1U << (SKNLGRP_INET6_TCP_DESTROY - 1U))};
+  if (bind(netlink, reinterpret_cast<const sockaddr*>(&groups), sizeof groups) != 0) return nullptr;
+  notices->socket_->when_readable([self = notices.get()] { self->read(); });
+  return notices;
+}
+
+void CloseNotices::read() {
+  socket_->when_readable([this] { read(); });
+  struct {
+    nlmsghdr header;
+    inet_diag_msg socket;
+  } head{};
+  ByteArray<1024> notice{};
+  // More are dropped, with no further error, until the queue has been emptied.
+  bool missed = false;
+  for (Transfer got; (got = socket_->read(notice)).status != Transfer::kWouldBlock;) {
+    if (got.size <= sizeof head) {
+      if (std::exchange(missed, true)) break;
+      continue;
+    }
+    std::memcpy(&head, notice.data(), sizeof head);
+    const inet_diag_sockid& id = head.socket.id;
+    on_closed({.cookie = std::bit_cast<std::uint64_t>(id.idiag_cookie),
+               .own_port = ntohs(id.idiag_sport),
+               .peer_address = ntohl(id.idiag_dst[head.socket.idiag_family == AF_INET ? 0 : 3]),
+               .peer_port = ntohs(id.idiag_dport),
+               .unread = head.socket.idiag_rqueue,
+               .written = bytes_written(ByteSpan(notice).first(got.size).subspan(sizeof head))});
+  }
+  if (missed) on_missed();
+}
+
+}  // namespace lh

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "runtime/system_loop.h"
+
+namespace lh {
+
+// What the kernel says of a TCP socket as it destroys it. A close with SO_LINGER 0 and nothing
+// unread wipes the counts and the peer's port.
+struct ClosedSocket {
+  std::uint64_t cookie = 0;
+  std::uint16_t own_port = 0;
+  // The last four bytes.
+  std::uint32_t peer_address = 0;
+  std::uint16_t peer_port = 0;
+  // The peer's end counts as a byte.
+  std::size_t unread = 0;
+  // All that it was given, whether or not it sent it.
+  std::optional<std::uint64_t> written;
+};
+
+// Hears of every TCP socket that is destroyed in one network namespace, for as long as it lives.
+class CloseNotices {
+ public:
+  // Takes over a NETLINK_SOCK_DIAG socket. Nothing if the kernel refuses, and errno says why.
+  static std::unique_ptr<CloseNotices> open(SystemLoop& loop, int netlink);
+
+  // Neither may destroy it.
+  Callback<const ClosedSocket&> on_closed;
+  // The kernel had no room for some.
+  Callback<> on_missed;
+
+ private:
+  void read();
+
+  std::unique_ptr<Socket> socket_;
+};
+
+}  // namespace lh
