@@ -32,8 +32,10 @@ class DoorPipe final : public Pipe {
   Transfer write(ByteSpan bytes) override {
     unasked_ = true;
     if (left_ == 0) add(lengths_, static_cast<Length>(left_ = bytes.size()));
-    if (const Transfer put = write_lengths(); put.status != Transfer::kDone) return put;
-    const Transfer put = socket_->write(bytes.first(std::min(bytes.size(), left_)));
+    Transfer put = write_lengths();
+    if (put.status == Transfer::kDone) put = socket_->write(bytes.first(std::min(bytes.size(), left_)));
+    if (put.status == Transfer::kFailed && heard_.ended && !silent_) receive_marks();
+    if (put.status != Transfer::kDone) return put;
     left_ -= put.size;
     if (!marks_.empty()) write_marks();
     return put;
@@ -54,6 +56,8 @@ class DoorPipe final : public Pipe {
 
   Delivery delivery() const override {
     if (heard_.receipts < questions_) return silent_ ? Delivery::kLost : Delivery::kPending;
+    // What was written after the question does not matter to it.
+    if (awaits_receipt_) return Delivery::kDone;
     const Delivery delivery = reset_ || lengths_.empty() ? socket_->delivery() : Delivery::kPending;
     // Only marks can have been lost behind a receipt.
     return delivery == Delivery::kLost && !unasked_ ? Delivery::kDone : delivery;
@@ -63,6 +67,7 @@ class DoorPipe final : public Pipe {
     tell_soon();
   }
   void await_reading(bool on) override {
+    awaits_receipt_ = on;
     if (on && unasked_) ask(kQuestion);
   }
 
@@ -77,8 +82,21 @@ class DoorPipe final : public Pipe {
   }
 
   std::size_t receive(MutableBytes into) {
-    const Transfer got = socket_->read(into);
-    const std::size_t size = heard_.take(into.first(got.size));
+    Transfer got;
+    std::size_t size = 0;
+    if (side_ == DoorSide::kDoor) {
+      got = socket_->read(into);
+      size = heard_.take(into.first(got.size));
+    } else {
+      // A piece at a time, to stop at a question.
+      for (got.status = Transfer::kDone;
+           got.status == Transfer::kDone && size < into.size() && !heard_.asked;) {
+        const MutableBytes room = into.subspan(size);
+        got = socket_->read(room.first(std::min(room.size(), heard_.before_next_piece())));
+        size += heard_.take(room.first(got.size));
+        if (heard_.ended) break;
+      }
+    }
     silent_ = got.status >= Transfer::kEnded;
     // No reader comes for the marks that follow the end, or for a reset there.
     if (heard_.ended && !silent_) socket_->when_readable([this] { receive_marks(); });
@@ -153,6 +171,7 @@ class DoorPipe final : public Pipe {
   std::size_t questions_ = 0;
   // Bytes have been written since the last question.
   bool unasked_ = false;
+  bool awaits_receipt_ = false;
   // Still to be written: before the piece that the last length announces, of it, and after it.
   Bytes lengths_;
   std::size_t left_ = 0;
@@ -169,6 +188,10 @@ class DoorPipe final : public Pipe {
 std::unique_ptr<Pipe> door_pipe(Scheduler& scheduler, std::unique_ptr<Pipe> socket, DoorSide side,
                                 DoorDeframer so_far) {
   return std::make_unique<DoorPipe>(scheduler, std::move(socket), side, std::move(so_far));
+}
+
+std::size_t DoorDeframer::before_next_piece() const {
+  return left_ + sizeof(Length) - header_.size();
 }
 
 std::size_t DoorDeframer::take(MutableBytes bytes) {

@@ -5,7 +5,8 @@
 // Between a door and its client, each direction of a stream comes in pieces, each after its length.
 // Three lengths are marks, with no piece: the end, a question, and the receipt that answers one
 // once the far application has every byte before it. A door's end is a question too. So both sides
-// can still speak when both directions have ended, which a bare socket cannot.
+// can still speak when both directions have ended, which a bare socket cannot. What follows a
+// question waits at the client until the service has answered it.
 namespace lh {
 
 // A door and a client of different releases would take each other's lengths for data.
@@ -15,6 +16,8 @@ class DoorDeframer {
  public:
   // Moves the stream's own bytes to the front, and returns how many they are.
   std::size_t take(MutableBytes bytes);
+  // Up to the end of the next length.
+  std::size_t before_next_piece() const;
 
   bool ended = false;
   bool asked = false;

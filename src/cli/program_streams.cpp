@@ -7,9 +7,14 @@
 namespace lh {
 namespace {
 
-// For more bytes, which show that a record was no alert, and spare it the wait for a receipt.
+// For more bytes, which show that a record was no alert, or for the close that follows one.
 constexpr Duration kAlertPatience = 200ms;
+// After the service's end, for the program's, which asks for a receipt by itself.
+constexpr Duration kClosePatience = 200ms;
 constexpr Duration kNoticePatience = 5s;
+constexpr std::size_t kLongestRequest = 16 << 10;
+constexpr std::size_t kMostUnanswered = 256;
+constexpr std::uint8_t kData = 23;
 
 // The size of the TLS alert record with which those bytes end, or zero. TLS 1.3 labels it as data,
 // but with the size of just two bytes.
@@ -18,7 +23,6 @@ std::size_t final_alert(ByteSpan bytes) {
   constexpr std::size_t kLongest = 80;
   constexpr std::size_t kDisguised = 19;
   constexpr std::uint8_t kAlert = 21;
-  constexpr std::uint8_t kData = 23;
   for (std::size_t size = kHeader + 2; size <= std::min(bytes.size(), kHeader + kLongest); ++size) {
     const ByteSpan record = bytes.last(size);
     if (record[1] != 3 || record[2] > 3 || record[3] != 0 || record[4] != size - kHeader) continue;
@@ -35,48 +39,59 @@ class ProgramStreams::ProgramPipe final : public Pipe {
       : streams_(streams),
         caller_(caller_of(*socket)),
         meant_(meant),
+        request_{.to = meant, .opened = streams.opened_++},
         socket_(pipe_of(std::move(socket))),
         patience_(streams.loop_),
         soon_(streams.loop_),
         stall_(streams.loop_),
+        close_patience_(streams.loop_),
         place_(streams.pipes_.emplace(key(), this)) {}
   ~ProgramPipe() override {
     streams_.pipes_.erase(place_);
-    if (is_confirmed()) return;
+    if (is_confirmed() || repeated_) return;
     // After the service's end, a reader sees that end and never the reset.
-    const bool told =
-        !shut_ && !streams_.program_ended_ && is_held(streams_.diagnostics_.get(), caller_, meant_);
-    if (!told) ++streams_.lost_;
+    if (!shut_ && !streams_.program_ended_ && is_open()) return;
+    ++streams_.lost_;
+    if (!may_be_repeated()) return;
+    if (streams_.unanswered_.size() == kMostUnanswered) streams_.unanswered_.pop_front();
+    streams_.unanswered_.push_back(std::move(request_));
   }
 
   Transfer read(MutableBytes into) override {
-    if (!ending_ && !awaits_receipt_) {
+    if (!ending_ && !asks_) {
       const Transfer got = read_past_alert(into);
-      if (got.status >= Transfer::kEnded) {
+      if (got.status == Transfer::kDone) return got;
+      if (got.status != Transfer::kWouldBlock) {
         begin_ending(got.status);
         if (got.status == Transfer::kFailed) note_reset();
-      } else if (got.status == Transfer::kWouldBlock && (streams_.cut_off_ || deaf_)) {
+      } else if (streams_.cut_off_ || deaf_) {
         begin_ending(Transfer::kFailed);
         written_ = 0;
-      } else if (got.status == Transfer::kDone || alert_.empty() || patience_.running()) {
-        return got;
-      } else {
-        asks_ = awaits_receipt_ = unconfirmed_;
+      } else if (std::exchange(outlasts_service_, false) || alert_is_due()) {
+        asks_ = asked_ < needed_;
       }
     }
-    if (awaits_receipt_ || awaits_notice()) return {Transfer::kWouldBlock};
-    if (alert_.empty()) return {ending_.value_or(Transfer::kFailed)};
-    passed_alert_ = true;
-    std::ranges::copy(alert_, into.begin());
-    return {Transfer::kDone, std::exchange(alert_, {}).size()};
+    if (asks_) return {Transfer::kWouldBlock};
+    if (alert_is_due() || (ending_ && !alert_.empty())) {
+      std::ranges::copy(alert_, into.begin());
+      return {Transfer::kDone, std::exchange(alert_, {}).size()};
+    }
+    if (!ending_ || awaits_receipt() || awaits_notice()) return {Transfer::kWouldBlock};
+    if (ending_ == Transfer::kEnded) asked_ = taken_;
+    return {*ending_};
   }
   Transfer write(ByteSpan bytes) override {
     addressed_ = true;
+    doubtful_ = false;
+    if (!request_.bytes.empty() && !std::exchange(answered_, true) && is_whole(request_)) {
+      streams_.forgive(request_);
+    }
+    request_.bytes = {};
     return deaf_ ? Transfer{Transfer::kFailed} : socket_->write(bytes);
   }
   void when_readable(Task task) override {
     reader_ = std::move(task);
-    if (!ending_ && !awaits_receipt_) socket_->when_readable([this] { wake(); });
+    if (!ending_ && !asks_) socket_->when_readable([this] { wake(); });
   }
   void when_writable(Task task) override {
     writer_ = std::move(task);
@@ -85,6 +100,14 @@ class ProgramStreams::ProgramPipe final : public Pipe {
   }
   void shut_down_writing() override {
     shut_ = true;
+    doubtful_ = false;
+    saw_end_ = answered_ && is_open();
+    request_.opened = streams_.opened_;
+    // A pool may keep the connection until long after its host has gone.
+    close_patience_.start(kClosePatience, [this] {
+      outlasts_service_ = true;
+      wake();
+    });
     socket_->shut_down_writing();
   }
   void when_reset(Task task) override {
@@ -95,13 +118,24 @@ class ProgramStreams::ProgramPipe final : public Pipe {
   Delivery delivery() const override { return socket_->delivery(); }
   void when_settled(Task task) override { socket_->when_settled(std::move(task)); }
 
-  bool wants_receipt() const override { return unconfirmed_; }
-  bool take_question() override { return std::exchange(asks_, false); }
+  bool wants_receipt() const override { return confirmed_ < owed(); }
+  bool take_question() override {
+    if (!std::exchange(asks_, false)) return false;
+    asked_ = passed();
+    wake_soon();
+    return true;
+  }
   void take_receipt() override {
-    unconfirmed_ = awaits_receipt_ = false;
+    confirmed_ = asked_;
     wake_soon();
   }
+  bool misses_nothing() override {
+    return is_confirmed() && (!is_open() || (shut_ && delivery() == Delivery::kDone));
+  }
 
+  void forgive(const Request& answered) {
+    repeated_ |= may_be_repeated() && answered.repeats(request_);
+  }
   // A program that closes with SO_LINGER 0 gives up what it has not sent, and so owes nothing more.
   void take_notice(std::uint64_t written) {
     written_ = written;
@@ -124,28 +158,44 @@ class ProgramStreams::ProgramPipe final : public Pipe {
     return {caller_.port, load<std::uint32_t>(ByteSpan(meant_.ip).last(4)), meant_.port};
   }
 
+  bool is_open() const { return is_held(streams_.diagnostics_.get(), caller_, meant_); }
+  std::uint64_t passed() const { return taken_ - alert_.size(); }
+  std::uint64_t owed() const { return doubtful_ ? passed() : needed_; }
+  bool alert_is_due() const { return !alert_.empty() && !patience_.running(); }
+  static bool is_whole(const Request& request) { return request.bytes.size() < kLongestRequest; }
+  bool may_be_repeated() const { return saw_end_ && is_whole(request_); }
+
   // A service may hang up as soon as it has read what precedes an alert. With the alert unread that
-  // would be a reset, which gives no receipt. So an alert at the end is kept back.
+  // would be a reset, which gives no receipt. So an alert at the end is kept back, to follow a
+  // question.
   Transfer read_past_alert(MutableBytes into) {
     const Transfer got = socket_->read(into.subspan(alert_.size()));
     if (got.status != Transfer::kDone) return got;
     taken_ += got.size;
-    // If more follows an alert, it was data.
-    unconfirmed_ |= std::exchange(passed_alert_, false);
+    repeated_ = false;
+    const std::size_t room = kLongestRequest - request_.bytes.size();
+    append(request_.bytes, into.subspan(alert_.size(), std::min(got.size, room)));
     std::ranges::copy(alert_, into.begin());
     const ByteSpan bytes = into.first(alert_.size() + got.size);
     alert_ = copy_of(bytes.last(final_alert(bytes)));
+    // If more follows an alert, it was data.
+    needed_ = passed();
+    doubtful_ = !alert_.empty() && alert_[0] == kData && !shut_;
     if (!alert_.empty()) patience_.start(kAlertPatience, [this] { wake(); });
     if (alert_.size() == bytes.size()) return {Transfer::kWouldBlock};
-    unconfirmed_ = true;
     return {Transfer::kDone, bytes.size() - alert_.size()};
   }
 
   // A clean end asks for a receipt by itself, but too late for an alert. A reset asks for none.
   void begin_ending(Transfer::Status ending) {
     ending_ = ending;
-    asks_ = awaits_receipt_ = unconfirmed_ && (ending == Transfer::kFailed || !alert_.empty());
+    doubtful_ &= alert_.empty();
+    asks_ = asked_ < owed() && (ending == Transfer::kFailed || !alert_.empty());
     patience_.stop();
+  }
+  // A reset would overtake the receipt, and an end's own may never come after an alert.
+  bool awaits_receipt() const {
+    return confirmed_ < asked_ && (ending_ == Transfer::kFailed || needed_ < taken_);
   }
   // The read has used it up.
   void note_reset() {
@@ -160,16 +210,12 @@ class ProgramStreams::ProgramPipe final : public Pipe {
 
   bool is_confirmed() {
     if (!ending_) {
-      ByteArray<128> rest{};
-      const Transfer got = socket_->read(rest);
-      if (got.size != (passed_alert_ ? 0 : final_alert(ByteSpan(rest).first(got.size))))
-        return false;
-      taken_ += got.size;
-      if (got.status == Transfer::kFailed) ending_ = got.status;
+      ByteArray<256> rest{};
+      if (read_past_alert(rest).status == Transfer::kFailed) ending_ = Transfer::kFailed;
     }
     // With no bytes either way, only SO_LINGER 0 can have reset it.
     if (taken_ == 0 && !addressed_) return true;
-    return !unconfirmed_ && (ending_ != Transfer::kFailed || (written_ && *written_ <= taken_));
+    return !wants_receipt() && (ending_ != Transfer::kFailed || (written_ && *written_ <= taken_));
   }
 
   void wake_writer() {
@@ -183,18 +229,30 @@ class ProgramStreams::ProgramPipe final : public Pipe {
   ProgramStreams& streams_;
   const Endpoint caller_;
   const Endpoint meant_;
+  Request request_;
   std::unique_ptr<Pipe> socket_;
+  // Places in what the program wrote: how far it has been read, needs a receipt, has been asked
+  // about, and has a receipt.
   std::uint64_t taken_ = 0;
+  std::uint64_t needed_ = 0;
+  std::uint64_t asked_ = 0;
+  std::uint64_t confirmed_ = 0;
   std::optional<std::uint64_t> written_;
   Bytes alert_;
-  bool passed_alert_ = false;
+  // The alert may be two bytes of data. It needs a receipt, unless the program closes at once or
+  // the service goes on to speak or to end.
+  bool doubtful_ = false;
   // How the socket's reading ended.
   std::optional<Transfer::Status> ending_;
-  bool unconfirmed_ = false;
   bool asks_ = false;
-  bool awaits_receipt_ = false;
+  // The service has sent something; has done so after the program; has ended its direction.
   bool addressed_ = false;
+  bool answered_ = false;
   bool shut_ = false;
+  // The program was there to see that end, after an earlier answer.
+  bool saw_end_ = false;
+  bool outlasts_service_ = false;
+  bool repeated_ = false;
   bool deaf_ = false;
   Task reader_;
   Task writer_;
@@ -202,6 +260,7 @@ class ProgramStreams::ProgramPipe final : public Pipe {
   Timer patience_;
   Timer soon_;
   Timer stall_;
+  Timer close_patience_;
   const decltype(pipes_)::iterator place_;
   Lifetime lifetime_;
 };
@@ -234,6 +293,11 @@ void ProgramStreams::program_ended() {
 void ProgramStreams::cut_off() {
   cut_off_ = true;
   for (const auto& [key, pipe] : pipes_) pipe->wake_soon();
+}
+
+void ProgramStreams::forgive(const Request& answered) {
+  lost_ -= std::erase_if(unanswered_, [&](const Request& lost) { return answered.repeats(lost); });
+  for (const auto& [key, pipe] : pipes_) pipe->forgive(answered);
 }
 
 void ProgramStreams::take_notice(const ClosedSocket& closed) {

@@ -176,7 +176,7 @@ void Splice::await_last_reads() {
 // A receipt may have come just ahead of the failure.
 void Splice::cut() {
   answer(outward_);
-  on_ended(false);
+  on_ended(near_->misses_nothing());
 }
 
 }  // namespace lh

@@ -25,7 +25,8 @@ class Splice {
   // How many bytes have been taken from `far` to be passed on.
   std::uint64_t taken_inward() const { return inward_.taken; }
 
-  // Once. Whether both directions ended cleanly, and each side has every byte.
+  // Once. Whether both directions ended cleanly, and each side has every byte, or else `near`
+  // misses nothing.
   Callback<bool> on_ended;
 
  private:

@@ -630,6 +630,38 @@ def test_run_fails_if_a_last_tls_record_of_two_bytes_is_left_unread(lab, network
         assert status == 1
 
 
+def test_a_two_byte_record_needs_a_receipt_unless_the_close_is_next(lab, network, client):
+    """The program closes only once the record has reached the service."""
+    listener, target = narrow_listener(lab)
+    script = f"""
+import socket
+with socket.create_connection(("{lab.host(network, {7: target}).address}", 7)) as stream:
+    stream.sendall({ALERTS[0]})
+    input()
+print()
+"""
+    process = command(lab, client, "run", "--", sys.executable, "-uc", script, bufsize=0)
+    with listener.accept()[0] as stream:
+        stream.recv(1, socket.MSG_PEEK)
+        process.stdin.write(b"\n")
+        process.stdout.readline()
+        hang_up_unread(stream, None)
+    assert process.wait(PATIENCE) == 1
+
+
+def test_run_logs_no_cut_when_only_an_alert_meets_a_close(lab, network, client):
+    address = lab.host(network, {7: lab.backend(lambda s: s.sendall(s.recv(1)))}).address
+    script = f"""
+import socket
+with socket.create_connection(("{address}", 7)) as stream:
+    stream.send(b"?")
+    stream.recv(2, socket.MSG_WAITALL)
+    stream.send({ALERTS[0]})
+"""
+    process = command(lab, client, "run", "--", sys.executable, "-c", script)
+    assert (process.communicate(timeout=PATIENCE)[1], process.returncode) == (b"", 0)
+
+
 def test_run_fails_if_the_host_goes_before_its_last_message_is_read(lab, network, client):
     def stop(_, host):
         host.kill()
@@ -817,23 +849,57 @@ print("unaware")
     assert (process.communicate(timeout=PATIENCE)[0], process.returncode) == (b"unaware\n", status)
 
 
-@known_issue
-def test_run_succeeds_if_its_program_repeats_a_request_that_met_a_close(lab, network, client):
-    address = lab.host(network, {7: lab.backend(lambda s: s.sendall(s.recv(1)))}).address
+def status_after_a_close(lab, network, client, lost, again, pause=0):
+    """A second request meets the service's close. A new connection then sends those of `again`."""
+
+    def answer(stream):
+        while request := stream.recv(99):
+            if request != b"hush":
+                stream.sendall(b"!")
+            if request == b"last":
+                return
+
+    address = lab.host(network, {7: lab.backend(answer)}).address
     script = f"""
-import socket
+import socket, time
 with socket.create_connection(("{address}", 7)) as stream:
-    stream.send(b"1")
-    assert stream.recv(2, socket.MSG_WAITALL) == b"1"
-    stream.send(b"2")
+    stream.send(b"last")
+    assert stream.recv(2, socket.MSG_WAITALL) == b"!"
+    stream.send({lost})
+time.sleep({pause})
 with socket.create_connection(("{address}", 7)) as stream:
-    stream.send(b"2")
-    print(stream.recv(1))
+    for request in {again}:
+        stream.send(request)
+        assert request == b"hush" or stream.recv(1) == b"!"
+print("done")
 """
     process = command(lab, client, "run", "--", sys.executable, "-c", script)
-    assert process.communicate(timeout=PATIENCE)[0] == b"b'2'\n"
+    assert process.communicate(timeout=PATIENCE)[0] == b"done\n"
+    return process.returncode
+
+
+@pytest.mark.parametrize("pause", [0, 1])
+def test_run_succeeds_if_its_program_repeats_a_request_that_met_a_close(lab, network, client, pause):
+    assert status_after_a_close(lab, network, client, b"GET", [b"GET"], pause) == 0
+
+
+@pytest.mark.parametrize(
+    "lost, again",
+    [(b"GET", [b"PUT"]), (b"hush", [b"hush"]), (b"QUIT", [b"MAIL", b"QUIT"])],
+    ids=["another", "unanswered", "not first"],
+)
+def test_only_an_answered_repeat_makes_up_for_a_lost_request(lab, network, client, lost, again):
+    assert status_after_a_close(lab, network, client, lost, again) == 1
+
+
+@known_issue
+def test_run_succeeds_if_its_program_repeats_a_request_over_tls(lab, network, client):
+    """No two connections encrypt it alike."""
+    lost, again = (b"\x17\3\3\0\x20" + text * 32 for text in (b"a", b"b"))
+    status = status_after_a_close(lab, network, client, lost, [again])
+    assert status in (0, 1)
     with promised():
-        assert process.returncode == 0
+        assert status == 0
 
 
 HALF_CLOSE_LATE = """
@@ -880,7 +946,6 @@ def test_a_backend_that_half_closes_late_earns_a_receipt_by_reading(lab, network
     assert {order: visitor.wait(PATIENCE) for order, visitor in visitors.items()} == statuses
 
 
-@known_issue
 def test_run_succeeds_if_the_host_of_an_answered_and_closed_connection_goes(lab, network, client):
     host = lab.host(network, {7: lab.backend(lambda stream: stream.sendall(stream.recv(1)))})
     script = f"""
@@ -896,9 +961,7 @@ input()
     host.stop()
     select.select([process.stderr], [], [], 2 * A_WHILE)
     process.communicate(b"\n", PATIENCE)
-    assert process.returncode in (0, 1)
-    with promised():
-        assert process.returncode == 0
+    assert process.returncode == 0
 
 
 def test_run_ends_if_its_program_fails_and_a_backend_never_reads(lab, network, client, tmp_path):
@@ -917,7 +980,6 @@ def test_run_ends_if_its_program_fails_and_a_backend_never_reads(lab, network, c
     assert b"not all that it sent" in process.stderr.read()
 
 
-@known_issue
 def test_a_tls_record_of_two_bytes_passes_a_paused_download(lab, network, client):
     listener, target = narrow_listener(lab)
     script = f"""
@@ -938,8 +1000,8 @@ input()
                 stream.send(bytes(1 << 16))
         process.stdin.write(b"\n")
         process.stdout.readline()
-        with promised():
-            assert select.select([stream], [], [], 2 * A_WHILE)[0]
+        stream.settimeout(PATIENCE)
+        assert read_exactly(stream, len(ALERTS[0])) == ALERTS[0]
 
 
 def test_a_greeting_puts_no_time_limit_on_an_upload(lab, network, client, tmp_path):
