@@ -88,9 +88,7 @@ void Daemon::print(std::string_view line) { output_.write(fmt::format("{}\n", li
 void Daemon::watch_disk() { disk_.emplace(loop_, state_.rewrite_version()); }
 
 void Daemon::end_with_terminal() {
-  struct sigaction inherited {};
-  sigaction(SIGHUP, nullptr, &inherited);
-  on_hang_up_ = [this, ignored = inherited.sa_handler == SIG_IGN] {
+  on_hang_up_ = [this, ignored = is_ignored(SIGHUP)] {
     if (!ignored) stop();
   };
 }

@@ -18,6 +18,7 @@
 #include "cli/furnishing.h"
 #include "cli/name_server.h"
 #include "cli/private_mounts.h"
+#include "cli/process.h"
 #include "cli/program_streams.h"
 #include "cli/published_port.h"
 #include "cli/serve_config.h"
@@ -77,8 +78,11 @@ Endpoint meant_by(const Socket& socket) {
 // A terminal sends its own signals to the program too.
 void pass_on_signals(SystemLoop& loop, const std::optional<Child>& program, bool& told_to_stop) {
   for (const int number : {SIGTERM, SIGHUP, SIGUSR1, SIGUSR2, SIGINT, SIGQUIT}) {
-    loop.on_signal(number, [&, number] {
-      if (!program || program->exit_status()) return loop.stop();
+    loop.on_signal(number, [&, number, ignored = is_ignored(number)] {
+      if (!program || program->exit_status()) {
+        if (!ignored) loop.stop();
+        return;
+      }
       told_to_stop |= number == SIGTERM;
       const bool typed = (number == SIGINT || number == SIGQUIT) && loop.signal_is_kernels() &&
                          program->shares_our_group();

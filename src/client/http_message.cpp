@@ -65,8 +65,12 @@ class Parser final : public http::basic_parser<IsRequest> {
   }
   void on_field_impl(http::field /*field*/, Text name, Text value, error_code& error) override {
     if (!in_body_) return head_.headers.push_back({std::string(name), std::string(value)});
-    // Trailers pass with the body, so one that must not pass fails the message.
-    if (lower_case(std::string(name)) == kErrorField) error = http::error::bad_field;
+    // Trailers pass with the body, so one that must not pass fails the message. A value may hold a
+    // folded line, which some programs take for a field.
+    if (lower_case(std::string(name)) == kErrorField ||
+        lower_case(std::string(value)).find(kErrorField) != std::string::npos) {
+      error = http::error::bad_field;
+    }
   }
   void on_header_impl(error_code& error) override {
     in_body_ = true;

@@ -5,6 +5,7 @@ import os
 import queue
 import resource
 import select
+import signal
 import socket
 import struct
 import subprocess
@@ -190,6 +191,21 @@ def test_run_waits_for_a_slow_backend_and_tells_of_a_loss(lab, network, client, 
             process.wait(PATIENCE)
     assert process.wait(PATIENCE) == (0 if fate == "read" else 1)
     assert (b"not all that it sent" in process.stderr.read()) == (fate != "read")
+
+
+def test_a_hang_up_does_not_end_the_wait_of_run_under_nohup(lab, network, client):
+    listener, target = narrow_listener(lab)
+    program = [sys.executable, "-uc", SEND_AND_END, lab.host(network, {7: target}).address, "8"]
+    line = ["nohup", BINARY, "run", "--state", client.state, "--", *program]
+    process = lab.enter_context(subprocess.Popen(line, stdout=subprocess.PIPE))
+    lab.callback(process.kill)
+    with listener.accept()[0] as stream:
+        process.stdout.readline()
+        time.sleep(A_WHILE)
+        process.send_signal(signal.SIGHUP)
+        time.sleep(A_WHILE)
+        assert process.poll() is None and read_exactly(stream, 8)
+    assert process.wait(PATIENCE) == 0
 
 
 def test_a_backend_that_half_closes_gets_all_that_run_sent(lab, network):

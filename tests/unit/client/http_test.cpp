@@ -134,7 +134,11 @@ TEST(HttpProxy, AServiceCannotSpeakForTheClient) {
   const std::string chunked = "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n0\r\nA: b\r\n";
   EXPECT_EQ(exchange(head("GET"), "HTTP/1.1 503 No\r\n" + forged).to_application,
             "HTTP/1.1 503 No\r\nConnection: close\r\n\r\n");
-  EXPECT_TRUE(exchange(head("GET"), chunked + forged).failed);
+  for (const char* fold : {"", " ", "\t"}) {
+    const Exchanged got = exchange(head("GET"), std::string(chunked).append(fold).append(forged));
+    EXPECT_TRUE(got.failed);
+    EXPECT_THAT(got.to_application, Not(HasSubstr("busy")));
+  }
   EXPECT_TRUE(exchange(head("GET"), chunked + "Lanternhouse-Errors: 0\r\n\r\n").shut);
 }
 
