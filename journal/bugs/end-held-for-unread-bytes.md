@@ -14,7 +14,6 @@ for the reading](publish-queue-gives-receipts.md).
 **Considered, and wrong guesses.** Passing the end at once would race with a backend that half-closes as it
 accepts.
 
-**Cost.** Such a backend sees the end 2 s late. One that ends its direction only after that, and then drops
-its input unread, is not noticed.
+**Cost.** Such a backend sees the end 2 s late. See also [receipt-after-late-half-close](receipt-after-late-half-close.md).
 
 **Test.** `test_delivery.py::test_a_backend_that_reads_only_after_the_end_is_given_it`.

@@ -8,7 +8,13 @@ exited 0, also behind `--publish`. After 0.5 s, or with a plain Unix backend, bo
 **Cause.** A visitor's end is [held back for only 2 s](end-held-for-unread-bytes.md). Once both ends have been
 sent, TCP answers a close with no reset, so the host cannot tell dropped bytes from read ones.
 
-**Open.** No fix has been tried. Refusing a receipt for bytes that were last seen unread would also refuse it
-to a backend that reads them and closes between two looks.
+**Fix.** The kernel's notice of a destroyed socket says how much was left unread. When an end goes ahead of unread bytes, `LocalReaders` follows
+the backend's socket by its cookie. The receipt comes when the socket is seen empty, or with a notice that shows nothing unread. Notices are taken only
+while there is such a socket, since each close in the namespace then costs a message.
 
-**Test.** `test_delivery.py::test_connect_fails_if_a_backend_half_closes_late_and_reads_nothing`, expected to fail.
+**Considered.** Refusing a receipt for bytes that were last seen unread would also refuse it to a busy backend that reads, answers and closes between two looks.
+
+**Cost.** If such a late backend ends its direction before it is seen to have read, the receipt waits for its close. If the kernel drops notices just then,
+the stream is reset though it may have been read.
+
+**Test.** `test_delivery.py::test_a_backend_that_half_closes_late_earns_a_receipt_by_reading`.

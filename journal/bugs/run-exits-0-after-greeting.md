@@ -32,8 +32,7 @@ Its host sees all bytes acknowledged and then a reset, and the backend's socket 
 
 That alone would fail every `run -- psql`: PostgreSQL reads Terminate and hangs up with TLS's closing alert unread. The alert holds no data, and
 its record's header shows it. So an alert that nothing follows within 200 ms is kept back until all before it has a receipt, and needs none itself.
-TLS 1.3 labels it as two bytes of data. A program that sends just two bytes in its last record, and closes with no alert, is taken for one that sent the alert:
-the expected failure `test_run_fails_if_a_last_tls_record_of_two_bytes_is_left_unread`.
+TLS 1.3 labels it as [two bytes of data](two-byte-record-lost.md).
 
 **What failed.** Forgiving a farewell only after the service's clean end failed `psql`. Doubting each short reply failed a `POST` whose answer's body
 was left unread. The notice of a socket closed with `SO_LINGER` 0 has no counts, so such a program is taken to give up what it had not sent.
@@ -42,8 +41,7 @@ A tester found that the first form of this fix waited for ever for a receipt beh
 It also took an alert for data unless the close came at once, which failed `socat` on a path with real delays. One greeting put a limit of 30 s on a steady upload, which
 now holds only once 1 MiB has been dropped. And a probe that connected and reset could count as a loss.
 
-**Considered.** Turning a program's reset into an end would get a receipt, but make an aborted upload look whole. A host could learn what
-a local backend left unread from the same notices, but only by taking one for every TCP socket on its machine.
+**Considered.** Turning a program's reset into an end would get a receipt, but make an aborted upload look whole. For the two histories above, see [run-fails-after-read-and-reset](run-fails-after-read-and-reset.md).
 
 **Cost.** A new frame. A door works only with a client of its own release. `run` ends a round trip later after TLS or a reset, and on a thin line
 up to 30 s later after a download that was given up. A TLS 1.3 record of two bytes, or an alert with no close behind it, waits 200 ms and a round trip.

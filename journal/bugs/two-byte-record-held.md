@@ -8,7 +8,8 @@ more. Neither reached the service in 40 s. Three bytes pass at once.
 **Cause.** Such a record looks like a closing alert, so it waits for a receipt for what came before. That
 receipt is queued behind the download, and `run` reads nothing more from the program meanwhile.
 
-**Open.** No fix has been tried. Reading on during that wait would release the record when more follows,
-but not when it stands alone.
+**Fix.** The client holds the record in place of `run`. It stops reading a door at a question, and goes on when the host's receipt comes, which no download delays.
 
-**Test.** `test_delivery.py::test_a_tls_record_of_two_bytes_passes_a_paused_download`, expected to fail.
+**Cost.** A client reads a door's stream a piece at a time, with one more system call for each burst. The record still waits 200 ms and a round trip.
+
+**Test.** `test_delivery.py::test_a_tls_record_of_two_bytes_passes_a_paused_download`.

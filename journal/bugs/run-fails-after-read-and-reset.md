@@ -1,0 +1,22 @@
+# Open: `run` exits 1 if a service reads everything and resets at once
+
+**Found by** the model that wrote [the rule of receipts](run-exits-0-after-greeting.md), with which it is new.
+
+**How it showed.** A backend read a program's last bytes and closed with `SO_LINGER` 0. `run` exited 1.
+
+**Cause.** The host sees the same reset as from a backend that closes with those bytes unread.
+
+**Tried.** The kernel's notices of destroyed sockets, on plain sockets under Linux 7.3:
+
+| The backend | Its notice |
+|---|---|
+| Closes with 4 bytes unread | 4 unread |
+| Reads them, and closes with `SO_LINGER` 0 | Wiped, 0 unread |
+| Closes its listener, and never accepts | Wiped, 0 unread |
+
+So the last, a loss, looks like the second unless the backend has been seen to accept. And the reset often comes before any receipt is asked for, so every host would have to take
+a notice for each TCP socket on its machine, all the time. It would still know nothing of a backend elsewhere.
+
+**Considered.** Taking an answer ahead of the reset for a receipt exits 0 for an upload that a greeting crosses.
+
+**Test.** `test_delivery.py::test_run_succeeds_if_a_service_reads_its_last_message_and_resets`, expected to fail.
