@@ -24,5 +24,5 @@ one message on each, and loses one.
 
 **Cost.** `run` copies up to 16 KiB of each request. A program that means to send the same request twice, and ignores a missing answer, is taken for one that repeats it.
 
-**Test.** In `test_delivery.py`: `test_run_succeeds_if_its_program_repeats_a_request_that_met_a_close`, `test_only_an_answered_repeat_makes_up_for_a_lost_request`,
+**Test.** In `test_delivery.py`: `test_run_succeeds_if_its_program_repeats_a_lost_request`, `test_only_an_answered_repeat_makes_up_for_a_lost_request`,
 `test_a_services_end_does_not_tell_a_program_of_a_loss`, and the expected failure `test_run_succeeds_if_its_program_repeats_a_request_over_tls`.

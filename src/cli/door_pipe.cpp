@@ -33,7 +33,8 @@ class DoorPipe final : public Pipe {
     unasked_ = true;
     if (left_ == 0) add(lengths_, static_cast<Length>(left_ = bytes.size()));
     Transfer put = write_lengths();
-    if (put.status == Transfer::kDone) put = socket_->write(bytes.first(std::min(bytes.size(), left_)));
+    if (put.status == Transfer::kDone)
+      put = socket_->write(bytes.first(std::min(bytes.size(), left_)));
     if (put.status == Transfer::kFailed && heard_.ended && !silent_) receive_marks();
     if (put.status != Transfer::kDone) return put;
     left_ -= put.size;

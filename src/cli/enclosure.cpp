@@ -1,8 +1,8 @@
 #include "cli/enclosure.h"
 
 #include <fcntl.h>
-#include <linux/netlink.h>
 #include <fmt/core.h>
+#include <linux/netlink.h>
 #include <linux/nsfs.h>
 #include <net/if.h>
 #include <sched.h>

@@ -44,7 +44,8 @@ PublishedPort::PublishedPort(SystemLoop& loop, const Enclosure& enclosure, std::
       enclosure_(enclosure),
       inside_{any_loopback_port().ip, port},
       diagnostics_(enclosure.open_diagnostics()),
-      readers_(loop, [&enclosure] { return enclosure.open_diagnostics(); }, diagnostics_.get()),
+      readers_(
+          loop, [&enclosure] { return enclosure.open_diagnostics(); }, diagnostics_.get()),
       listener_(hold_port(loop, outside, [this](auto socket) { admit(std::move(socket)); })) {
   follow();
 }
@@ -105,9 +106,9 @@ void PublishedPort::dial_next() {
     return next_dial_.start(kLookForRoomEvery, [this] { dial_next(); });
   }
   Visit& visit = waiting_.front();
-  visit.dialling = dial_on(loop_, enclosure_.open_socket(AF_INET, SOCK_STREAM), inside_,
-                           visit.source, readers_)
-                       ->finish([this](std::error_code error) { join(error); });
+  visit.dialling =
+      dial_on(loop_, enclosure_.open_socket(AF_INET, SOCK_STREAM), inside_, visit.source, readers_)
+          ->finish([this](std::error_code error) { join(error); });
 }
 
 void PublishedPort::join(std::error_code error) {

@@ -209,8 +209,7 @@ class SystemSocket final : public Socket {
 class SystemDialling final : public Dialling {
  public:
   SystemDialling(SystemLoop& loop, int descriptor, const SocketAddress& address, Close close,
-                 const std::optional<Endpoint>& source,
-                 LocalReaders& readers)
+                 const std::optional<Endpoint>& source, LocalReaders& readers)
       : loop_(loop),
         descriptor_(descriptor),
         readers_(readers),
@@ -243,7 +242,8 @@ class SystemDialling final : public Dialling {
 
 std::unique_ptr<Dialling> SystemLoop::dial(const SocketAddress& address, Dialling::Close close,
                                            const std::optional<Endpoint>& source) {
-  return std::make_unique<SystemDialling>(*this, open_for(address), address, close, source, local_readers());
+  return std::make_unique<SystemDialling>(*this, open_for(address), address, close, source,
+                                          local_readers());
 }
 
 std::unique_ptr<Dialling> dial_on(SystemLoop& loop, int descriptor, const Endpoint& address,

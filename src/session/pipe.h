@@ -41,7 +41,8 @@ class Pipe {
   // far.
   virtual bool take_question() { return false; }
   virtual void take_receipt() {}
-  // For when its stream is cut: whether it has every receipt that it wants, and awaits no more bytes.
+  // For when its stream is cut: whether it has every receipt that it wants, and awaits no more
+  // bytes.
   virtual bool misses_nothing() { return false; }
 
   // Keeps that, in place of any other, until the pipe is destroyed.

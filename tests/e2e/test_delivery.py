@@ -895,7 +895,7 @@ print("done")
 
 
 @pytest.mark.parametrize("pause", [0, 1])
-def test_run_succeeds_if_its_program_repeats_a_request_that_met_a_close(lab, network, client, pause):
+def test_run_succeeds_if_its_program_repeats_a_lost_request(lab, network, client, pause):
     assert status_after_a_close(lab, network, client, b"GET", [b"GET"], pause) == 0
 
 
@@ -942,7 +942,7 @@ while True:
 
 
 @pytest.mark.parametrize("published", [False, True])
-def test_a_backend_that_half_closes_late_earns_a_receipt_by_reading(lab, network, client, published):
+def test_a_late_half_close_earns_a_receipt_only_after_reading(lab, network, client, published):
     port = lab.port()
     line = [sys.executable, "-uc", HALF_CLOSE_LATE, str(port)]
     if published:
