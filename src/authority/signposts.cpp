@@ -10,11 +10,19 @@ namespace {
 constexpr Duration kCallEvery = 10s;
 constexpr std::size_t kLongestCard = 256;
 constexpr std::size_t kMostCallers = 4 * kMostAuthorities;
+constexpr std::size_t kRelaysCalled = 3;
 
 }  // namespace
 
-Signposts::Signposts(Scheduler& scheduler, Links& links, RosterView& view, const NodeId& self)
-    : scheduler_(scheduler), links_(links), view_(view), self_(self), timer_(scheduler) {
+Signposts::Signposts(Scheduler& scheduler, Links& links, RosterView& view, Random& random,
+                     const CheckInDesk& desk, const NodeId& self)
+    : scheduler_(scheduler),
+      links_(links),
+      view_(view),
+      random_(random),
+      desk_(desk),
+      self_(self),
+      timer_(scheduler) {
   timer_.start(kCallEvery, [this] { tick(); });
 }
 
@@ -26,12 +34,23 @@ void Signposts::tick() {
   calls_.clear();
   const AuthorityCard* own = find_by_id(view_->authorities(), self_);
   if (own == nullptr) return;
+  call_relays();
   for (const AuthorityCard& founder : view_.chain().network_file().authorities) {
     if (find_by_id(view_->authorities(), founder.id) != nullptr) continue;
     calls_.push_back(
         std::make_unique<Conversation>(links_.open(peer_of(founder), Topic::kAgreement), 0));
     calls_.back()->send(wire::encode<wire::AgreementMessage>(*own));
   }
+}
+
+// A relay asks for the roster over any link that it has to an authority, and other relays then get
+// it from that one. Those marked down count too, since they may only have lost the way here.
+void Signposts::call_relays() {
+  const Roster& roster = *view_.current();
+  if (2 * desk_.heard(roster) > roster.count(Purpose::kAny)) return;
+  std::vector<RelayInfo> called;
+  std::ranges::sample(roster.relays(), std::back_inserter(called), kRelaysCalled, random_);
+  for (const RelayInfo& relay : called) links_.probe(peer_of(relay), [](bool /*alive*/) {});
 }
 
 void Signposts::accept(std::unique_ptr<Channel> channel) {

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "authority/reception.h"
 #include "link/conversation.h"
 #include "link/links.h"
 #include "roster/view.h"
@@ -11,9 +12,13 @@ namespace lh {
 // New nodes know only the founders, so one that has been voted out still serves the roster. If it
 // loses its own, it knows nobody who has one. So each sitting authority keeps sending its card to
 // those founders. A card is only a hint of whom to ask: the roster proves itself.
+//
+// Nor can relays find an authority that has moved, if no other tells them. So one that hears few
+// relays dials some.
 class Signposts {
  public:
-  Signposts(Scheduler& scheduler, Links& links, RosterView& view, const NodeId& self);
+  Signposts(Scheduler& scheduler, Links& links, RosterView& view, Random& random,
+            const CheckInDesk& desk, const NodeId& self);
 
   void accept(std::unique_ptr<Channel> channel);
   // Those whose cards came lately, while this authority had no fresh roster.
@@ -29,11 +34,14 @@ class Signposts {
   };
 
   void tick();
+  void call_relays();
   void take(const NodeId& id, ByteSpan message);
 
   Scheduler& scheduler_;
   Links& links_;
   RosterView& view_;
+  Random& random_;
+  const CheckInDesk& desk_;
   const NodeId self_;
   std::vector<std::unique_ptr<Conversation>> calls_;
   std::map<NodeId, Caller> callers_;

@@ -219,6 +219,23 @@ def test_a_lone_authority_moves_only_to_where_it_answers(lab):
     eventually(lambda: again.status()["relays_heard"] == 12, "the relays to find it")
 
 
+def test_relays_hear_that_a_lone_authority_has_left_its_address(lab):
+    network = lab.network(relays=12, authorities=1)
+    (authority,) = network.authorities()
+    card, address = lab.folder("move") / "card", f"127.0.0.1:{lab.port()}"
+    network.stop(authority)
+    card.write_text(card_of(authority.state, address))
+    home = home_for(lab, authority)
+    moved = lab.daemon("authority", "--network", network.file, "--listen", address, folder=home)
+    eventually(lambda: moved.status().get("voting"), "it to start")
+    vote([moved], "add", card)
+    eventually(lambda: moved.status()["motions"] == 0, "the move")
+    height = moved.status()["height"]
+    relays = network.relays()
+    eventually(lambda: all(it.status()["roster_height"] >= height for it in relays), "the news", 60)
+    eventually(lambda: moved.status()["relays_heard"] == 12, "the relays to find it")
+
+
 def test_only_approved_relays_must_be_enough_in_every_class(lab):
     network = lab.network(relays=12, authorities=1)
     (authority,) = network.authorities()
