@@ -9,9 +9,11 @@ height. And a node takes the snapshot of another branch without a word, if that 
 
 **Fix.** For the second. Time never goes back within an epoch, so a higher header with an earlier time than a node's head proves a fork at any
 distance. That covers every branch that has signed lately. For one that stood still, authorities keep two million headers on disk, and send a node the ones that
-contradict its head. Relays ask authorities first, and pass the proof on.
+contradict its head. Relays ask authorities first, and pass the proof on. One that had to take the snapshot from another relay keeps the roster that it left, on disk, and
+asks an authority from there when one answers. Every acknowledgement on the lower branch was made by relays that had it.
 
-**What is left of it.** A branch that stood still, all of whose nodes ask only relays or authorities that lack those headers. A node that is only behind looks the same, so
+**What is left of it.** A branch that stood still, until one of its relays reaches an authority. It stays unseen if that one lacks those headers, or only clients and hosts still have the branch: they may
+not ask an authority, and a guard that asked for them would tell it when each was last online. A node that is only behind looks the same, so
 refusing the snapshot would strand it. Checkpoints at doubling distances in the roster were weighed, but none need fall within a short branch. Relays
 could keep the history too, but one that joined later would still lack it.
 
@@ -26,6 +28,6 @@ C signs. Skipping a height or an epoch still leaves out the first entry 6. Only 
 relay be out of reach. Asking for 2f+1 records closes the fork, and makes every loss of two disks of four need a recovery entry. As it is, the fork needs
 every holder of that entry to be out of reach when A and B start, and it is noticed when one returns.
 
-**Cost.** An authority's `history/` grows by 1.6 MB a day on a quiet network, up to 350 MB.
+**Cost.** An authority's `history/` grows by 1.6 MB a day on a quiet network, up to 350 MB. A relay that leaps by another relay fetches one more snapshot.
 
-**Test.** `FarFork.*`, `Feed.AnAuthorityShowsAFork*`. Expected to fail: `Rejoining.TwoEmptyDisksBesideALiarCanVoteTwice` and `FarFork.ItCanPassUnseen*`.
+**Test.** `FarFork.*`, `Feed.AnAuthorityShowsAFork*`, `test_recovery.py::test_relays_that_leapt_*`. Expected to fail: `Rejoining.TwoEmptyDisksBesideALiarCanVoteTwice` and `FarFork.ItCanPassUnseen*`.

@@ -13,7 +13,8 @@ time. Reports have a new label, so a value says which release made it, and every
 **What is left.** An entry with changes. Dropping the lock is unsafe, since two histories look alike. In the first a quorum precommit, and
 all are killed. In the second one of them also puts the certificate together and gives it to a relay, which is then cut off, before it is killed too. The
 disks are the same, and in the second a new entry at that height is a fork. Finishing it would need each old release's rules for
-drafting and its layouts, kept for this alone.
+drafting and its layouts, kept for this alone. A recovery entry that the authorities sign by themselves was weighed too. It would drop an entry that
+relays may have followed with no operator's word, and two drafts of one epoch are a fork, so it would need an agreement of its own.
 
 The changelog gives an order that avoids it: stop the authorities just after an entry, when the next is 8 s away. The way out is a recovery entry,
 which keeps the descriptors.

@@ -228,8 +228,21 @@ void Follower::receive(ByteSpan message) {
   timer_.start(kLongestSilence, [this] { fail(); });
 }
 
+Adoption Follower::adopt(ByteSpan update) {
+  const Height height = view_->height();
+  if (options_.sources || height == 0 || find_by_id(view_->authorities(), source_.id) != nullptr)
+    return view_.adopt(update);
+  const Chain before = view_.chain();
+  const Adoption result = view_.adopt(update);
+  if (result == Adoption::kAdopted && epoch_of(view_->height()) == epoch_of(height) &&
+      !view_.chain().head_at(before.roster()->height())) {
+    on_leap(before);
+  }
+  return result;
+}
+
 void Follower::finish() {
-  const Adoption result = view_.adopt(std::exchange(update_, {}));
+  const Adoption result = adopt(std::exchange(update_, {}));
   if (result == Adoption::kInvalid) {
     if (!std::exchange(refused_, true)) log::warning("a roster did not verify; asking elsewhere");
     return fail();

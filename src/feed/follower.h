@@ -70,6 +70,9 @@ class Follower {
   bool served() const { return answered_ && failures_ == 0; }
   // A source has answered, with or without news.
   Callback<> on_answer;
+  // For a relay: another relay has taken it from this chain to a head in the same epoch, whose
+  // headers do not reach back that far.
+  Callback<const Chain&> on_leap;
   Seclusion& seclusion() { return seclusion_; }
   // Why the roster is missing or may be out of date.
   std::optional<std::string> trouble() const;
@@ -91,6 +94,7 @@ class Follower {
   void ask_afresh();
   Duration rest() const;
   void receive(ByteSpan message);
+  Adoption adopt(ByteSpan update);
   void finish();
   void start_over();
   void fail();

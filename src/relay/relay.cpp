@@ -18,6 +18,7 @@ Relay::Relay(Loop& loop, const Options& options)
       roster_(loop, options.network, options.state, options.chain),
       follower_(loop, links_, roster_, random_,
                 {.self = id_, .fallbacks = options.network.fallbacks}),
+      leap_check_(loop, links_, roster_, random_, options.state),
       feed_(loop, links_, roster_),
       directory_(loop, links_, roster_,
                  {id_, incarnation_, options.state, options.storage, options.open_memo}),
@@ -47,6 +48,7 @@ Relay::Relay(Loop& loop, const Options& options)
                  .seat_requests = [this] { return directory_.requests(); }}),
       seen_(roster_.current()),
       subscription_(roster_.subscribe([this] { probe_down_or_restarted(); })) {
+  follower_.on_leap = [this](const Chain& left) { leap_check_.begin(left); };
   directory_.on_requests = [this] { check_in_.hurry(); };
   roster_.on_stepped_back = [this] { reincarnate(); };
   keys_.on_replaced = [this] { check_in_.set_handshake_key(keys_.current()); };

@@ -2,6 +2,7 @@
 
 #include "directory/server.h"
 #include "feed/check_in.h"
+#include "feed/leap_check.h"
 #include "feed/server.h"
 #include "relay/intro_point.h"
 #include "relay/switchboard.h"
@@ -56,6 +57,7 @@ class Relay {
   Links links_;
   RosterView roster_;
   Follower follower_;
+  LeapCheck leap_check_;
   FeedServer feed_;
   DirectoryServer directory_;
   Workers puzzles_;

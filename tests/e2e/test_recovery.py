@@ -228,6 +228,38 @@ def test_a_draft_from_a_file_that_is_far_behind_the_relays_is_refused(lab):
     assert draft("--from", old_file, "--force").returncode == 0
 
 
+def test_relays_that_leapt_from_another_branch_show_the_fork_once_an_authority_returns(lab):
+    network = lab.network(relays=12, authorities=1)
+    (authority,) = network.authorities()
+    *others, honest, witness = network.relays()
+    network.stop(*others, honest)
+    backups = back_up(lab, network, [authority])
+    # Only the witness follows the branch that the backup drops.
+    grow(authority, authority.status()["height"] + 2)
+    signed = authority.status()["height"]
+    eventually(lambda: witness.status()["roster_height"] >= signed, "the entry")
+    network.stop(witness)
+    network.kill(authority)
+    restore(network, [authority], backups)
+    network.start(*others)
+    grow(authority, signed + 300)
+    eventually(lambda: all(each.status()["roster_height"] >= signed + 300 for each in others))
+    network.stop(authority)
+
+    def leap(relay):
+        network.start(relay)
+        eventually(lambda: relay.status()["roster_height"] >= signed + 300, "the snapshot", 60)
+        network.stop(relay)
+
+    leap(honest)
+    leap(witness)
+    network.start(authority, honest)
+    eventually(lambda: (honest.state / "left-roster").stat().st_size < 100, "the check")
+    assert not authority.status()["forked"]
+    network.start(witness)
+    eventually(lambda: all("forked" in trouble(each) for each in network.nodes()), "the proof", 60)
+
+
 def fork_by_a_handover(lab, network, restored, hand_over):
     """The relays' branch has a ruling, and that of the restored authorities has a handover."""
     backups = back_up(lab, network, restored)
