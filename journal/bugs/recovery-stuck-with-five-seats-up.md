@@ -19,4 +19,4 @@ place, since after a fork the kept branch may have acknowledged with the old sea
 
 **Cost.** A catch-up reply names relays in place of a set of seats.
 
-**Test.** `Outages.ARecoveryThatLeavesOutAReplacement*` and the two after it, `Outages.AndThenWorksOnce*`, `*Recoveries.NorWhen*`.
+**Test.** `Outages.ARecoveryThatLeavesOutAReplacement*` and the three after it, `Outages.AndThenWorksOnce*`, `*Recoveries.NorWhen*`.

@@ -430,6 +430,21 @@ TEST_F(Outages, WhoMayBeTheOnlyHolder) {
   EXPECT_EQ(fetched(), 2U);
 }
 
+TEST_F(Outages, ASeatThatNeverHeardOfItsReplacementDoesNotCountForIt) {
+  const std::size_t founded = newest();
+  cut_off({a});
+  const Node successor = replace(a);
+  settle();
+  cut_off({a, d, e});
+  ASSERT_TRUE(publishes());
+  kill_service();
+  kill_all({successor, b, c});
+  recover(founded);
+  cut_off({});
+  settle(20s);
+  EXPECT_EQ(fetched(), 0U);
+}
+
 TEST_F(Outages, ItReadsTheSuccessorsOfSuccessorsToo) {
   const std::size_t founded = newest();
   for (const Node seat : {a, b, c, d, e}) {
