@@ -15,8 +15,7 @@ it has and appends the rest, which joins the versions again. The 412 must also c
 takes for a finished download.
 
 **Cost.** Once a file has changed, plain `curl -C -` cannot resume it until `share` is restarted. A part from
-an earlier address is refused too, unless somebody has since begun that file here: the server cannot know what
-such a part holds.
+an earlier address is refused too, unless [a download of that file is unfinished here](resume-joins-old-copy.md).
 
 **Test.** `test_share.py::test_a_download_is_resumed_only_in_the_version_that_it_began`. `test_sharing` used
 to resume a part that it had never downloaded, and now downloads it first.

@@ -121,12 +121,15 @@ bool named(const Path& program, std::string_view part) {
 struct Site {
   std::string host;
   std::string address;
+  // With its colon, or empty.
+  std::string port;
 };
 
 Site site_of(const std::string& url) {
   const std::string_view rest = std::string_view(url).substr(url.find("//") + 2);
-  const std::string host = lower_case(std::string(rest.substr(0, rest.find_first_of(":/?#"))));
-  return {host, format_address(require_address(host))};
+  const std::string_view place = rest.substr(0, rest.find_first_of("/?#"));
+  const std::string host = lower_case(std::string(place.substr(0, place.find(':'))));
+  return {host, format_address(require_address(host)), std::string(place.substr(host.size()))};
 }
 
 std::vector<std::string> chromium_flags(const Path& profile, const Endpoint& proxy,
@@ -138,7 +141,8 @@ std::vector<std::string> chromium_flags(const Path& profile, const Endpoint& pro
   std::vector<std::string> flags(kChromiumFlags.begin(), kChromiumFlags.end());
   flags.push_back("--proxy-server=http://" + proxy.to_string());
   flags.push_back(
-      fmt::format("--unsafely-treat-insecure-origin-as-secure=http://{0},*.{0}", site.address));
+      fmt::format("--unsafely-treat-insecure-origin-as-secure=http://{0},http://{0}{1},*.{0}",
+                  site.address, site.port));
   // It refuses to start as root otherwise.
   if (geteuid() == 0) {
     log::warning("Chromium has no sandbox when root runs it; browse as an ordinary user");

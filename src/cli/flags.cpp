@@ -27,6 +27,12 @@ CLI::Option* declare(CLI::App& app, const Option& option) {
   return app.add_option(flag)->description(help)->type_name(option.placeholder)->take_all();
 }
 
+// CLI11 takes an operand of the form [a,b] for a list. No word has a NUL, so one is added to hide
+// that.
+void hide_brackets(std::string& word) {
+  if (word.starts_with('[') && word.ends_with(']')) word.push_back('\0');
+}
+
 }  // namespace
 
 std::optional<Setting> parse_flags(const Command& command, std::vector<std::string> words) {
@@ -39,6 +45,7 @@ std::optional<Setting> parse_flags(const Command& command, std::vector<std::stri
   }
 
   try {
+    std::ranges::for_each(words, hide_brackets);
     std::reverse(words.begin(), words.end());
     app.parse(words);
   } catch (const CLI::CallForHelp&) {
@@ -50,7 +57,8 @@ std::optional<Setting> parse_flags(const Command& command, std::vector<std::stri
 
   Setting flags;
   for (const auto& [name, option] : declared) {
-    for (const std::string& value : option->results()) {
+    for (std::string value : option->results()) {
+      std::erase(value, '\0');
       flags.members.push_back({.name = name, .value = value, .origin = option->get_name()});
     }
   }

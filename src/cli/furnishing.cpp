@@ -69,6 +69,15 @@ std::string note_user() {
 // They hold the machine's name or address.
 constexpr std::array kTellingVariables{"HOSTNAME",        "HOST",       "LOCALDOMAIN",
                                        "SESSION_MANAGER", "SSH_CLIENT", "SSH_CONNECTION"};
+
+// Scripts and servers take HOST for a setting.
+bool names_no_machine(std::string_view value) {
+  constexpr std::array<std::string_view, 5> kCommon{"localhost", "127.0.0.1", "0.0.0.0", "::1",
+                                                    "::"};
+  return value.substr(0, value.rfind(':')).ends_with(".lantern") ||
+         std::ranges::count(kCommon, value) > 0;
+}
+
 // With these, root could leave the namespaces or uncover what they hide.
 constexpr std::array kWaysOut{CAP_SYS_ADMIN, CAP_NET_ADMIN,       CAP_SYS_PTRACE, CAP_SYS_MODULE,
                               CAP_SYS_RAWIO, CAP_DAC_READ_SEARCH, CAP_BPF};
@@ -121,7 +130,10 @@ UserId user_inside(const Socket& redirected) {
 }
 
 void forget_machine() {
-  for (const char* name : kTellingVariables) unsetenv(name);
+  for (const char* name : kTellingVariables) {
+    const char* value = getenv(name);
+    if (value != nullptr && !names_no_machine(value)) unsetenv(name);
+  }
 }
 
 void drop_privileges(const std::optional<std::string>& user) {

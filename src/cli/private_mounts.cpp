@@ -146,6 +146,19 @@ void empty_run_folder() {
   }
 }
 
+bool is_hidden(const Path& path) { return path.string().starts_with("/run/"); }
+
+// Returns where `path` leads, and notes each hidden link on the way with where that leads.
+Path follow_links(const Path& path, std::map<Path, Path>& links) {
+  Path at;
+  for (const Path& part : path) {
+    const Path next = at / part;
+    at = canonical(next);
+    if (is_symlink(next) && is_hidden(next)) links[next] = at;
+  }
+  return at;
+}
+
 }  // namespace
 
 PrivateMounts::PrivateMounts(SystemLoop& loop, const Enclosure& enclosure, std::vector<Path> kept)
@@ -154,8 +167,9 @@ PrivateMounts::PrivateMounts(SystemLoop& loop, const Enclosure& enclosure, std::
       machines_run_(enclosure.open_folder("/run")),
       next_look_(loop) {
   if (const Path log = "/run/systemd/journal"; exists(log)) kept.push_back(log);
-  // The rest are not hidden.
-  std::erase_if(kept, [](const Path& path) { return !path.string().starts_with("/run/"); });
+  std::map<Path, Path> links;
+  for (Path& path : kept) path = follow_links(path, links);
+  std::erase_if(kept, std::not_fn(is_hidden));
   // A folder comes before what is in it, which then needs no mount.
   std::ranges::sort(kept);
   std::map<Path, bool> is_folder;
@@ -176,6 +190,10 @@ PrivateMounts::PrivateMounts(SystemLoop& loop, const Enclosure& enclosure, std::
     std::error_code ignored;
     for (const auto& [path, folder] : is_folder) {
       folder ? static_cast<void>(create_directories(path, ignored)) : make_file(path, "");
+    }
+    for (const auto& [link, target] : links) {
+      create_directories(link.parent_path(), ignored);
+      create_symlink(target, link, ignored);
     }
     for (const auto& [name, text] : files) make_file(substitute_for(name), text);
     for (const Binding& binding : bindings_) {

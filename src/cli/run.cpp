@@ -60,7 +60,8 @@ std::vector<Path> read_kept(const Arguments& arguments) {
   std::vector<Path> kept;
   for (const Setting& given : arguments.all("keep")) {
     if (!exists(given.path())) given.fail("there is no such file or folder");
-    kept.push_back(canonical(given.path()));
+    if (canonical(given.path()) == "/run") given.fail("name a socket or folder inside /run");
+    kept.push_back(absolute(given.path()));
   }
   return kept;
 }

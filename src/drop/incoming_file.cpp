@@ -6,6 +6,7 @@
 
 #include <clocale>
 #include <cuchar>
+#include <fstream>
 
 #include "crypto/secret.h"
 #include "crypto/text.h"
@@ -74,6 +75,15 @@ std::pair<std::string_view, std::string_view> split_extension(std::string_view n
   return {name.substr(0, dot), name.substr(dot)};
 }
 
+std::uint64_t available_memory() {
+  std::ifstream file("/proc/meminfo");
+  for (std::string word; file >> word && word != "MemAvailable:";) {
+  }
+  std::uint64_t kibibytes = 0;
+  file >> kibibytes;
+  return kibibytes << 10U;
+}
+
 }  // namespace
 
 std::string safe_name(std::string_view given) {
@@ -105,7 +115,10 @@ void IncomingFile::check_room(std::size_t bytes, std::uint64_t files) const {
   if (fstatvfs(folder_.get(), &disk) != 0) fail("store");
   // Some file systems have no table of files, and count none.
   const bool has_files = disk.f_files == 0 || disk.f_favail >= files;
-  if (has_files && std::uint64_t{disk.f_bavail} * disk.f_frsize >= kSpareBytes + bytes) return;
+  // One that counts no blocks may be all of memory, as ramfs is.
+  const std::uint64_t room =
+      disk.f_blocks == 0 ? available_memory() : std::uint64_t{disk.f_bavail} * disk.f_frsize;
+  if (has_files && room >= kSpareBytes + bytes) return;
   throw DiskFull("an upload was refused, since the disk is nearly full");
 }
 

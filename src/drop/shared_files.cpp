@@ -149,7 +149,7 @@ void SharedFiles::send_file(Exchange& exchange, const Path& asked, const Opened&
   const auto held = exchange.request().header("if-range");
   const std::uint64_t first = held && held != tag ? 0 : resume_at(exchange.request());
   // curl and wget do not say which version they hold, and wget would join a whole file to its part.
-  if (first > 0 && !held && !versions_.only_sent(asked, tag)) {
+  if (first > 0 && !held && (version->unfinished == 0 || !versions_.only_sent(asked, tag))) {
     return exchange.send_page(412, "This download cannot be resumed",
                               paragraph("The file may have changed. Download all of it again."));
   }
@@ -165,9 +165,11 @@ void SharedFiles::send_file(Exchange& exchange, const Path& asked, const Opened&
   if (exchange.request().method() == "HEAD") return;
 
   versions_.note_sent(asked, tag);
+  ++version->unfinished;
   const std::string name = safe_name(asked.filename().string());
   const auto transfer = std::make_shared<Progress::Transfer>(progress_, size - first);
-  exchange.when_over([transfer, name, sent = format_size(size - first)](bool arrived) {
+  exchange.when_over([transfer, version, name, sent = format_size(size - first)](bool arrived) {
+    if (arrived) --version->unfinished;
     if (arrived) return log::info("sent {} ({})", name, sent);
     log::warning("a download of {} was cut before the visitor was known to have it all", name);
   });

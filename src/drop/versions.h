@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include <atomic>
 #include <functional>
 #include <map>
 #include <memory>
@@ -35,6 +36,9 @@ class Version {
   // The bytes from `at` to the end of their block, in `buffer`. Nothing if the file is no longer
   // this version, and none if it cannot be read.
   std::optional<ByteSpan> read(int file, std::uint64_t at, Bytes& buffer, const Pace& pace);
+
+  // Downloads that were cut, or are under way. Only those can have left a part to resume.
+  std::atomic<std::size_t> unfinished = 0;
 
  private:
   using Digests = std::map<std::uint64_t, Digest>;

@@ -83,6 +83,12 @@ def test_a_browser_has_its_settings_when_a_link_leads_to_its_folder(lab, client,
     run("browse", address, "--state", client.state, "--browser", browser, prefix=prefix)
 
 
+def test_chromium_is_told_to_trust_the_port_that_was_named(lab, client, address):
+    browser = browser_that(lab, f'echo "$@" | grep -q "as-secure=[^ ]*http://{address}:8080,"')
+    browser = browser.rename(browser.with_name("chromium"))
+    run("browse", f"{address}:8080", "--state", client.state, "--browser", browser)
+
+
 def after_a_shell(lab, owners_client, shell):
     """The status of an interactive shell under `run`, and the line that its caller reads next."""
     client, user = owners_client

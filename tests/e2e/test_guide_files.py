@@ -12,7 +12,7 @@ from urllib.parse import quote, urlsplit
 import pytest
 from harness import PATIENCE, Daemon, eventually, read_all, run
 from harness.chromium import Chromium
-from harness.drops import start, status_of
+from harness.drops import cut_download, start, status_of
 from harness.guides import Guide
 from harness.scenarios import needs_namespaces
 
@@ -43,8 +43,12 @@ def test_sharing(lab, network, client, shared):
     guide, home = visitor(lab, client, address)
     guide.take("Sharing")
     report = (folder / "report.pdf").read_bytes()
-    (home / "report.pdf").write_bytes(client.get(address, "/report.pdf")[:1000])
+    cut_download(client, address, "report.pdf")
+    (home / "report.pdf").write_bytes(b"last week's")
     guide.run("Sharing")
+    assert (home / "report.pdf").read_bytes() == report
+    (home / "report.pdf").write_bytes(report[:1000])
+    client.get(address, "/report.pdf", "-C", "-", "-o", home / "report.pdf")
     assert (home / "report.pdf").read_bytes() == report
     assert client.get(address, "/photos/old/" + quote(ODD_NAME)).decode().endswith(ODD_NAME)
     assert re.findall(r'href="(.*?)"', client.get(address, "/photos/").decode()) == ["/photos/old"]

@@ -137,6 +137,11 @@ def test_systemd_finds_the_units_sound_and_hardened(unpacked, tmp_path):
             output("systemd-analyze", "security", "--offline=yes", f"--threshold={most}", copy)
 
 
+def test_systemd_leaves_it_to_run_to_signal_its_server(unpacked):
+    unit = unpacked / "lib/systemd/system/lanternhouse-run@.service"
+    assert setting(unit, "KillMode") == ["mixed"]
+
+
 @needs_root
 def test_run_keeps_to_its_units_filter_and_capabilities(unpacked, lab, client, tmp_path):
     unit = unpacked / "lib/systemd/system/lanternhouse-run@.service"

@@ -120,6 +120,13 @@ def test_a_form_of_empty_files_leaves_the_disks_table_its_reserve(lab, network, 
 
 
 @needs_namespaces
+def test_a_file_system_that_reports_no_size_takes_uploads(lab, network, client, inbox):
+    mount = after(f"mount -t ramfs ramfs {inbox}")
+    _, address = start(lab, network, inbox, "receive", inbox, prefix=mount)
+    assert status_of(client, address, "/", "-T", __file__) == 200
+
+
+@needs_namespaces
 def test_a_stated_length_does_not_measure_the_free_disk(lab, network, client, inbox):
     mount = after(f"mount -t tmpfs -o size=257m tmpfs {inbox}")
     _, address = start(lab, network, inbox, "receive", inbox, prefix=mount)

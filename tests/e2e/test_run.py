@@ -55,6 +55,17 @@ def test_programs_reach_a_service_with_no_proxy_setting(lab, network, client):
     assert inside(client, busybox, "wget", "-qO-", f"http://{address}/").stdout == page
 
 
+def test_a_program_gets_its_arguments_as_they_were_given(client):
+    words = ['[{"id":1}]', "[1,2]", "[]", "[ -d / ]", "", "--", "++", "{}", "%%", "--help"]
+    assert inside(client, "printf", "%s\n", *words).stdout.split("\n")[:-1] == words
+
+
+def test_host_is_passed_on_only_if_it_names_no_machine(client):
+    for value in ("x.lantern", "x.lantern:22", "0.0.0.0", "tips1", "tips1.lantern.example"):
+        seen = inside(client, "sh", "-c", "printf %s. $HOST", prefix=["env", f"HOST={value}"])
+        assert seen.stdout == ("." if "tips1" in value else f"{value}.")
+
+
 def test_nothing_else_resolves_or_connects(lab, client):
     backend = lab.backend(echo)
     script = """

@@ -114,6 +114,12 @@ def test_what_is_kept_follows_its_daemon_through_a_restart(lab, start, kept):
         eventually(lambda: program.ask() == "0", "the new socket")
 
 
+def test_what_is_kept_is_found_by_the_links_that_named_it(start):
+    start.machine.shell("cd /run; mkdir a; echo kept > a/b; ln -s b a/c; ln -s a d; echo x > a/e")
+    shell = start("--keep", "/run/d/c", "--", *SHELL)
+    assert shell.ask("cat /run/d/c /run/a/e 2>/dev/null") == "kept"
+
+
 def test_ssh_accepts_the_machines_settings(start):
     """It refuses to include a file that is neither root's nor the user's."""
     start.machine.shell("cd /etc; mkdir -p ssh/ssh_config.d; echo Port 2 > ssh/ssh_config.d/a.conf")

@@ -10,7 +10,7 @@ from contextlib import suppress
 
 import pytest
 from harness import Daemon, eventually, known_issue, promised, read_all, read_exactly
-from harness.drops import start, status_of
+from harness.drops import cut_download, start, status_of
 
 # More than all the buffers between the two ends hold.
 LARGE = 80 << 20
@@ -116,13 +116,38 @@ def test_a_download_is_resumed_only_in_the_version_that_it_began(lab, network, c
     # That part came from elsewhere, such as an earlier address.
     assert not resume()
     tag = re.search(r"ETag: (\S+)", client.get(address, "/report", "-i").decode())[1]
+    cut_download(client, address, "report")
     assert resume() == resume("-H", f"If-Range: {tag}") == "old old"
     for text in ("new new", "n"):
         file.write_text(text)
         assert client.get(address, "/report").decode() == text
+        cut_download(client, address, "report")
         assert not resume()
         careful = ["-H", "Range: bytes=3-", "-H", f"If-Range: {tag}"]
         assert client.get(address, "/report", *careful).decode() == text
+
+
+def resumes_an_older_copy(client, address, folder):
+    (folder / "copy").write_text("old")
+    done = client.curl(f"http://{address}/report", "--fail", "-C", "-", "-o", folder / "copy")
+    return done.returncode == 0 and (folder / "copy").read_text() != "new new"
+
+
+def test_an_older_copy_is_not_resumed_after_a_whole_download(lab, network, client, folder):
+    (folder / "report").write_text("new new")
+    daemon, address = start(lab, network, folder, "share", "report")
+    assert client.get(address, "/report") == b"new new"
+    eventually(lambda: "sent report" in daemon.log.read_text(), "the download's end")
+    assert not resumes_an_older_copy(client, address, folder)
+
+
+@known_issue
+def test_an_older_copy_is_not_resumed_after_a_cut_download(lab, network, client, folder):
+    (folder / "report").write_text("new new")
+    _, address = start(lab, network, folder, "share", "report")
+    cut_download(client, address, "report")
+    with promised():
+        assert not resumes_an_older_copy(client, address, folder)
 
 
 def test_a_link_is_shared_under_its_own_name(lab, network, client, folder):

@@ -1,6 +1,7 @@
 """`share` and `receive`."""
 
 import re
+import socket
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
@@ -9,6 +10,7 @@ from urllib.parse import urlsplit
 from .daemons import Client, Daemon
 from .lab import Lab
 from .program import eventually
+from .socks import read_exactly
 from .testnet import Network
 
 
@@ -32,6 +34,16 @@ def start(
 def status_of(client: Client, address: str, path: str, *options: object) -> int:
     words = ["--path-as-is", "-o", "/dev/null", "-w", "%{http_code}", *options]
     return int(client.curl(f"http://{address}{path}", *words).stdout)
+
+
+def cut_download(client: Client, address: str, name: str) -> None:
+    """Asks for a file, and resets the connection once its first byte has come."""
+    with client.connect(address) as stream:
+        stream.sendall(f"GET /{name} HTTP/1.1\r\n\r\n".encode())
+        head = b""
+        while not head.endswith(b"\r\n\r\n"):
+            head += read_exactly(stream, 1)
+        stream.recv(1, socket.MSG_PEEK)
 
 
 def after(command: str) -> list[str]:
