@@ -258,6 +258,7 @@ def test_only_its_bytes_tell_a_new_link_from_a_rewrite(lab, network, client, fol
     file.write_text("old old")
     _, address = start(lab, network, folder, "share", "report")
     assert client.get(address, "/report") == b"old old"
+    cut_download(client, address, "report")
     before = file.stat()
     os.link(file, folder / "backup")
     if rewritten:
@@ -298,4 +299,5 @@ def test_a_write_through_a_mapping_resets_a_download(lab, network, client, folde
         view[0] = view[-1] = 2
         with pytest.raises(ConnectionResetError):
             read_all(stream)
+    cut_download(client, address, "report")
     assert status_of(client, address, "/report", "-H", "Range: bytes=1-") == 412
