@@ -15,5 +15,5 @@ Rests of 40 s keep the packets as they were, but come close to the minute in whi
 **Cost.** A client's roster traffic doubles, which is 3% more packets in a calm network, and after a long absence it fetches two snapshots.
 `collapse-small` is sensitive to that: seeds 1, 2 and 7 served 81, 86 and 87% from 90 s, against 93, 98 and 91% with one follower.
 
-**Test.** `OriginTest.NeitherGuardCanHoldBackAClientsRoster`, `SwitchboardTest.AGuardThatAnswersEndsAClientsPauseInFollowingItAndNoOther` and
+**Test.** `OriginTest.NeitherGuardCanHoldBackAClientsRoster`, `ClientColoursTest.AGuardThatAnswersEndsAClientsPauseInFollowingItAndNoOther` and
 `test_without_pins.py::test_a_clients_guard_does_not_see_the_other_colours_fail`.

@@ -17,4 +17,4 @@ long its amber guards were gone. It now counts as failing.
 
 **Cost.** At first a blue guard's answer prompted a request to the amber one. [That is mended](colours-share-a-follower.md).
 
-**Test.** `SwitchboardTest.AGuardThatAnswersEndsAClientsPauseInFollowingItAndNoOther`, `Feed.AFollowerWithNoGuardLeftIsNotServed`.
+**Test.** `ClientColoursTest.AGuardThatAnswersEndsAClientsPauseInFollowingItAndNoOther`, `Feed.AFollowerWithNoGuardLeftIsNotServed`.

@@ -12,5 +12,5 @@ Visits waited until both colours were ready, and hurried both.
 
 **Cost.** None.
 
-**Test.** `SwitchboardTest.AGuardThatGivesAnOldRosterMovesNoGuardOfTheOtherColour` and
+**Test.** `ClientColoursTest.AGuardThatGivesAnOldRosterMovesNoGuardOfTheOtherColour` and
 `test_without_pins.py::test_guards_of_one_colour_cannot_hold_back_a_clients_first_visits_through_the_other`.

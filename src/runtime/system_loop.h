@@ -10,7 +10,7 @@ namespace lh {
 class LocalReaders;
 
 // The loop of a real process, on epoll.
-class SystemLoop final : public Loop {
+class SystemLoop : public Loop {
  public:
   SystemLoop();
   ~SystemLoop() override;

@@ -1,12 +1,9 @@
 // A host's guard of the other colour may be a visitor's guard too, so it must see nothing of a
 // visit.
-#include <thread>
-
 #include "circuit/origin.h"
 #include "feed/server.h"
 #include "support/test_network.h"
 #include "switchboards.h"
-#include "wire/feed.h"
 
 namespace lh {
 namespace {
@@ -45,7 +42,7 @@ class Tap {
 
 class ColoursTest : public SwitchboardTest {
  protected:
-  ColoursTest() {
+  ColoursTest() : SwitchboardTest(SteppedLoop::Clock::kStepped) {
     std::vector<wire::Change> changes;
     for (const auto& node : nodes_) {
       RelayInfo relay = draw_relay(random_);
@@ -88,8 +85,6 @@ TEST_F(ColoursTest, VisitsQuickenOnlyTheirOwnGuardsHeartbeat) {
 }
 
 TEST_F(ColoursTest, AVisitorCannotMakeAHostCallOnItsOtherGuard) {
-  // Until this is over, the host has no reason of its own to ask a guard for the roster.
-  const Time quiet_until = loop_.now() + wire::kTimeOnlyWait;
   RelayInfo news = draw_relay(random_);
   news.guard = false;
   news.down_since = loop_.wall();
@@ -106,20 +101,15 @@ TEST_F(ColoursTest, AVisitorCannotMakeAHostCallOnItsOtherGuard) {
   host_->refresh_roster(Colour::kAmber);
   run_for(loop_, 3s);
   EXPECT_GT(amber_.heard, 0);
-  EXPECT_TRUE(blue_.heard == 0 || loop_.now() > quiet_until);
+  EXPECT_EQ(blue_.heard, 0);
 }
 
 TEST_F(ColoursTest, AQuietHostListensToItsVanguardAndAsksNothing) {
   const Stem point = host_->stem(Colour::kAmber);
-  // A late pulse is asked for, which a loaded machine may cause now and then.
-  bool silent = false;
   run_for(loop_, 3s);
-  for (int tries = 0; tries < 10 && !silent; ++tries) {
-    amber_.heard = amber_.said = blue_.heard = 0;
-    ASSERT_TRUE(run_until(loop_, [&] { return amber_.said >= 3; }));
-    silent = amber_.heard + blue_.heard == 0;
-  }
-  EXPECT_TRUE(silent);
+  amber_.heard = amber_.said = blue_.heard = 0;
+  ASSERT_TRUE(run_until(loop_, [&] { return amber_.said >= 3; }));
+  EXPECT_EQ(amber_.heard + blue_.heard, 0);
 }
 
 TEST_F(ColoursTest, AVisitorWhoStallsCostsTheOtherGuardNoStem) {
@@ -140,16 +130,23 @@ TEST_F(ColoursTest, AVisitorWhoStallsCostsTheOtherGuardNoStem) {
 TEST_F(ColoursTest, AGuardThatAnswersLateMakesOnlyItsOwnColourPatient) {
   const Duration amber = host_->patience(Colour::kAmber, 8);
   const Duration blue = host_->patience(Colour::kBlue, 8);
-  // They share a thread, so this holds up every answer to the stems that replace these.
-  for (int i = 0; i < 6; ++i) host_->stem(Colour::kAmber);
   EXPECT_TRUE(run_until(loop_, [&] {
-    std::this_thread::sleep_for(100ms);
+    // More than are in stock, so that some are on their way during the stall.
+    std::vector<Stem> visits;
+    while (visits.size() < 20) visits.push_back(host_->stem(Colour::kAmber));
+    loop_.stall(100ms);
+    loop_.step();
     return host_->patience(Colour::kAmber, 8) > amber + 400ms;
   }));
   EXPECT_EQ(host_->patience(Colour::kBlue, 8), blue);
 }
 
-TEST_F(SwitchboardTest, AGuardThatAnswersEndsAClientsPauseInFollowingItAndNoOther) {
+class ClientColoursTest : public SwitchboardTest {
+ protected:
+  ClientColoursTest() : SwitchboardTest(SteppedLoop::Clock::kStepped) {}
+};
+
+TEST_F(ClientColoursTest, AGuardThatAnswersEndsAClientsPauseInFollowingItAndNoOther) {
   Random random(1);
   TestNetwork network(random, 1, test_parameters(2, Parameters().period));
   list_nodes(network, random);
@@ -186,10 +183,11 @@ TEST_F(SwitchboardTest, AGuardThatAnswersEndsAClientsPauseInFollowingItAndNoOthe
     return blue.size() > blue_before;
   };
   EXPECT_TRUE(run_until(loop_, asks_again, 5s));
-  EXPECT_TRUE(amber.size() == amber_before || amber[amber_before] > amber[amber_before - 1] + 7s);
+  run_for(loop_, 1s);
+  EXPECT_EQ(amber.size(), amber_before);
 }
 
-TEST_F(SwitchboardTest, AGuardThatGivesAnOldRosterMovesNoGuardOfTheOtherColour) {
+TEST_F(ClientColoursTest, AGuardThatGivesAnOldRosterMovesNoGuardOfTheOtherColour) {
   Random random(1);
   TestNetwork network(random, 1, test_parameters(2, Parameters().period));
   list_nodes(network, random);

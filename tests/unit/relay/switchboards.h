@@ -6,8 +6,8 @@
 #include "base/random.h"
 #include "circuit/trunk.h"
 #include "relay/switchboard.h"
-#include "runtime/system_loop.h"
 #include "support/loopback.h"
+#include "support/stepped_loop.h"
 #include "support/temp_folder.h"
 #include "support/test_network.h"
 #include "wire/codec.h"
@@ -50,7 +50,7 @@ class SwitchboardTest : public testing::Test {
     Switchboard board;
   };
 
-  SwitchboardTest() {
+  explicit SwitchboardTest(SteppedLoop::Clock clock = SteppedLoop::Clock::kReal) : loop_(clock) {
     for (int i = 0; i < 8; ++i) {
       nodes_.push_back(std::make_unique<Node>(*this, folder_ / std::to_string(i)));
     }
@@ -124,7 +124,7 @@ class SwitchboardTest : public testing::Test {
   void drop_trunks() { trunks_.emplace(context_); }
 
   TempFolder folder_;
-  SystemLoop loop_;
+  SteppedLoop loop_;
   std::vector<std::unique_ptr<Node>> nodes_;
   // No relay knows of any other.
   bool stranded_ = false;

@@ -9,7 +9,8 @@ class VanguardsTest : public SwitchboardTest {
  protected:
   static constexpr std::size_t kPinnable = 6;
 
-  VanguardsTest() {
+  // On a real clock, a busy machine makes some vanguards seem slow, and those get no share.
+  VanguardsTest() : SwitchboardTest(SteppedLoop::Clock::kStepped) {
     std::vector<wire::Change> changes;
     for (const auto& node : nodes_) {
       RelayInfo relay = draw_relay(random_);
@@ -53,9 +54,10 @@ TEST_F(VanguardsTest, AStallBeyondAVanguardCostsItNoShare) {
   stem_->carry_payloads();
   run_for(loop_, 2 * host_->patience(Colour::kAmber, 2));
   stem_->suspect();
-  EXPECT_GT(uses_of_vanguard(), 0);
+  // Its share is a quarter at least, and by chance it gets under 30 of 300 once in ten billion.
+  EXPECT_GE(uses_of_vanguard(300), 30);
   run_for(loop_, 1s);
-  EXPECT_GT(uses_of_vanguard(), 0);
+  EXPECT_GE(uses_of_vanguard(300), 30);
 }
 
 TEST_F(VanguardsTest, AVanguardThatIsSilentItselfIsAvoidedUntilItAnswers) {
