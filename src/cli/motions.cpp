@@ -3,12 +3,15 @@
 #include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "base/error.h"
 #include "cli/ask.h"
 #include "cli/commands.h"
 #include "crypto/key_file.h"
 #include "feed/enrolment.h"
+#include "roster/classes.h"
+#include "roster/edit.h"
 #include "wire/codec.h"
 
 namespace lh {
@@ -102,6 +105,51 @@ void check_approved_suffice(const Roster& roster, const wire::Motion& motion) {
   }
 }
 
+// The roster once its rulings on families and those motions have taken effect. Of relatives that
+// clash, either may be the one to lose its role, so here both do.
+Roster with_families(const Roster& roster, const std::vector<wire::Motion>& motions) {
+  RosterState state = roster.state();
+  std::set<NodeId> moved;
+  const auto move = [&](const NodeId& id, const std::optional<Family>& family) {
+    RelayInfo* relay = find_by_id(state.relays, id);
+    if (relay == nullptr || !family) return;
+    if (std::exchange(relay->kin.family, *family) != *family) moved.insert(id);
+  };
+  for (const Ruling& ruling : state.rulings) move(ruling.id, ruling.family);
+  for (const wire::Motion& motion : motions) {
+    if (const auto* set = std::get_if<wire::SetFamily>(&motion)) move(set->id, set->family);
+  }
+  Classifier classifier(state);
+  for (RelayInfo& relay : state.relays) {
+    if (!moved.contains(relay.id) || !has_role(relay)) continue;
+    relay.guard = relay.directory = relay.meeting_point = false;
+    relay = classifier.place(relay);
+  }
+  return Roster(std::move(state));
+}
+
+// Likewise. Votes that are still waiting count too, since a script gives several at once.
+void check_families_suffice(const Authority& authority, const wire::Motion& motion) {
+  if (!std::holds_alternative<wire::SetFamily>(motion)) return;
+  std::vector<wire::Motion> motions = authority.motions();
+  const Roster before = with_families(authority.roster(), motions);
+  motions.push_back(motion);
+  const Roster after = with_families(authority.roster(), motions);
+  const auto require = [&](std::string_view lack, const auto& suffices) {
+    if (suffices(after) || !suffices(before)) return;
+    throw Error(fmt::format("that would leave {}; add other operators' relays first", lack));
+  };
+  for (const Colour colour : {Colour::kAmber, Colour::kBlue}) {
+    require(fmt::format("no {} guard", name_of(colour)), [&](const Roster& roster) {
+      return std::ranges::any_of(roster.relays(), [&](const RelayInfo& relay) {
+        return usable(relay, Purpose::kGuard) && relay.colour == colour;
+      });
+    });
+  }
+  require("too few unrelated directories for a ring",
+          [](const Roster& roster) { return RosterEdit(roster).can_fill_ring(); });
+}
+
 // Completes a motion from the roster.
 void complete(const Roster& roster, wire::Motion& motion) {
   if (auto* swap = std::get_if<wire::ReplaceAuthority>(&motion)) {
@@ -182,6 +230,7 @@ void answer_votes(ControlServer& control, Authority& authority) {
     complete(authority.roster(), *motion);
     if (!request.value("withdraw", false)) {
       check_approved_suffice(authority.roster(), *motion);
+      check_families_suffice(authority, *motion);
       authority.support(*motion);
     } else if (std::ranges::count(authority.motions(), *motion) > 0) {
       authority.withdraw(*motion);

@@ -249,6 +249,37 @@ def test_only_approved_relays_must_be_enough_in_every_class(lab):
     assert "0 directories" in run(*words, status=1).stderr
 
 
+def test_votes_on_families_leave_a_guard_of_each_colour_and_a_ring(lab):
+    network = lab.network(relays=12, authorities=1)
+    (authority,) = network.authorities()
+    address = lab.host(network, {80: lab.site({"/": b"hello"})}).address
+    before = {row["id"]: row for row in seen_by(authority)["relays"]}
+    guards = [each for each, row in before.items() if "guard" in row["roles"]]
+    first, *directories = before.keys() - guards
+
+    def refusals(relays):
+        """The votes come at once, so that most are still waiting when the next is judged."""
+        words = ["authority", "vote", "--state", authority.state, "family"]
+        votes = {each: run(*words, each, "one", status=None) for each in relays}
+
+        def have_taken_effect():
+            rows = seen_by(authority)["relays"]
+            moved = {row["id"] for row in rows if row["family"] != before[row["id"]]["family"]}
+            return all(each in moved for each, done in votes.items() if done.returncode == 0)
+
+        eventually(have_taken_effect, "the families to be set")
+        return "".join(done.stderr for done in votes.values())
+
+    assert refusals([first]) == ""
+    said = refusals(guards)
+    left = [row["colour"] for row in seen_by(authority)["relays"] if "guard" in row["roles"]]
+    assert sorted(left) == ["amber", "blue"]
+    assert "no amber guard" in said and "no blue guard" in said
+    assert "too few unrelated directories" in refusals(directories)
+    client = lab.client(network)
+    eventually(lambda: client.curl(f"http://{address}/").stdout == b"hello", "a visit")
+
+
 def test_no_draft_is_made_while_the_roster_goes_on_though_the_clock_is_off(lab):
     network = lab.network(relays=12)
     authority = network.authorities()[0]
