@@ -192,7 +192,21 @@ void Origin::review() {
     }
   }
   leave_banned_relays();
+  store_lost_roles();
   check_ready();
+}
+
+// After a crash an older roster would put those pins back to use, and they could keep it old.
+void Origin::store_lost_roles() {
+  std::vector<NodeId> unfit;
+  for (const PinnedRelays* list :
+       {&pins_.guards.front(), &pins_.guards.back(), &pins_.vanguards, &pins_.third_hops}) {
+    for (const PinnedRelays::Pin& pin : list->pins) {
+      const RelayInfo* relay = roster_->find(pin.id);
+      if (relay == nullptr || !relay->guard) unfit.push_back(pin.id);
+    }
+  }
+  if (std::exchange(unfit_pins_, unfit) != unfit) roster_.store_soon();
 }
 
 // Sessions too, which resume on another path. A relay that is only marked down keeps what it
@@ -200,6 +214,8 @@ void Origin::review() {
 void Origin::leave_banned_relays() {
   decltype(banned_) banned{banned_relays(*roster_.current()), banned_relays(settled())};
   if (std::exchange(banned_, banned) == banned) return;
+  // Or a crash would lift the ban until the next answer.
+  roster_.store_soon();
   for (const CircuitContext& context : contexts_) {
     for (const auto* list : {&context.followers, &context.carriers}) {
       for (Circuit* circuit : *list) {

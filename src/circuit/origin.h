@@ -135,6 +135,7 @@ class Origin {
   bool is_sound(Colour colour, const Circuit& circuit) const;
   Pins::Needs needs() const;
   void leave_banned_relays();
+  void store_lost_roles();
   std::string with_advice(const std::string& trouble) const;
   void review();
   void settle();
@@ -170,6 +171,7 @@ class Origin {
   std::list<Seclusion> seclusions_;
   // The relays that circuits were last taken off, by the newest roster and by the settled one.
   std::array<std::vector<NodeId>, 2> banned_;
+  std::vector<NodeId> unfit_pins_;
   RosterView::Subscription subscription_;
   bool ready_ = false;
   std::array<bool, 2> colours_ready_{};

@@ -138,6 +138,22 @@ TEST_F(OriginTest, WithNoNetworkItLeavesTheDiallingToItsGuardProbes) {
   EXPECT_LT(calls, 40);
 }
 
+TEST_F(OriginTest, ACrashCannotGiveAPinBackItsRoleOrLiftABar) {
+  ASSERT_TRUE(follows_both());
+  RelayInfo demoted = *network_.chain.roster()->find(amber_.peer.id);
+  demoted.guard = false;
+  for (const wire::Change& news :
+       {wire::Change(demoted), wire::Change(Ruling{.id = blue_.peer.id, .barred = true})}) {
+    announce({news});
+    const auto is_on_disk = [&] {
+      Chain stored(network_.file);
+      if (exists(state_ / "roster")) stored.adopt(read_stored_roster(state_ / "roster"));
+      return stored.head() == network_.chain.head();
+    };
+    EXPECT_TRUE(run_until(loop_, is_on_disk));
+  }
+}
+
 TEST_F(OriginTest, OutlivesAStateFolderThatCanBeNeitherWrittenNorRead) {
   ASSERT_TRUE(follows_amber());
   rename(state_, folder_ / "moved");
