@@ -132,7 +132,7 @@ class Link final : public Flight::Member, public std::enable_shared_from_this<Li
   bool in_line_ = false;
   bool to_relay_ = false;
   std::uint64_t number_ = 0;
-  std::optional<std::size_t> origin_;
+  std::optional<std::pair<std::size_t, std::size_t>> origin_;
 
   std::unique_ptr<LinkHandshake> handshake_;
   std::unique_ptr<FrameStream> stream_;

@@ -12,6 +12,9 @@ constexpr Duration kUnusedLife = 3min;
 constexpr Duration kWatchGap = 10s;
 constexpr Duration kLongestUnacknowledged = 35s;
 constexpr std::size_t kMostFromOneAddress = 1024;
+// Once three quarters of the links are taken. Nobody is closed to make room, or a stranger could
+// push a guard's users off it.
+constexpr std::size_t kMostFromOneSite = 16;
 
 // Some descriptors are left for the store, the control socket and files.
 std::size_t most_links(std::size_t files) { return files - std::min<std::size_t>(32, files / 2); }
@@ -123,16 +126,27 @@ Link* Links::link_to(const Peer& peer) {
 }
 
 void Links::admit(std::unique_ptr<Socket> socket) {
-  std::optional<std::size_t> origin;
+  decltype(Link::origin_) origin;
   if (const auto remote = socket->remote(); remote && remote->is_public()) {
-    origin = keyed_hash(ByteSpan(remote->ip).first(remote->is_v4() ? 16 : 8));
-    const auto count = by_origin_.find(*origin);
-    if (count != by_origin_.end() && count->second >= kMostFromOneAddress) return;
+    const auto prefix = [&](std::size_t bytes) {
+      return keyed_hash(ByteSpan(remote->ip).first(remote->is_v4() ? 16 : bytes));
+    };
+    const auto [address, site] = origin.emplace(prefix(8), prefix(6));
+    const auto holds = [](const auto& counts, std::size_t key, std::size_t most) {
+      const auto count = counts.find(key);
+      return count != counts.end() && count->second >= most;
+    };
+    const bool scarce = links_.size() >= most_links_ - most_links_ / 4;
+    if (holds(by_address_, address, kMostFromOneAddress)) return;
+    if (scarce && holds(by_site_, site, kMostFromOneSite)) return;
   }
   Link* link = add_link(std::nullopt);
   if (link == nullptr) return;
   link->origin_ = origin;
-  if (origin) ++by_origin_[*origin];
+  if (origin) {
+    ++by_address_[origin->first];
+    ++by_site_[origin->second];
+  }
   link->accept(std::move(socket));
 }
 
@@ -144,7 +158,11 @@ void Links::remember(Link& link) {
 }
 
 void Links::forget(Link& link, Link::Cause cause) {
-  if (link.origin_ && --by_origin_[*link.origin_] == 0) by_origin_.erase(*link.origin_);
+  if (link.origin_) {
+    const auto [address, site] = *link.origin_;
+    if (--by_address_[address] == 0) by_address_.erase(address);
+    if (--by_site_[site] == 0) by_site_.erase(site);
+  }
   links_.erase(link.number_);
   if (!link.peer()) return;
   std::vector<Link*> twins;

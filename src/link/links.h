@@ -161,8 +161,10 @@ class Links {
   HashMap<NodeId, Time> silent_;
   // On any link.
   Time last_heard_ = Time::min();
-  // Links from each public network address, by its keyed hash.
-  HashMap<std::size_t, std::size_t> by_origin_;
+  // Links from each public network address, and from each site, by keyed hashes. For IPv6 those
+  // are a /64 and a /48.
+  HashMap<std::size_t, std::size_t> by_address_;
+  HashMap<std::size_t, std::size_t> by_site_;
 
   // Lag is measured on links that this node dialled, since anyone can open the others.
   std::vector<std::weak_ptr<Link>> dialled_;

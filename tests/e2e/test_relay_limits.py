@@ -1,12 +1,16 @@
 """Relays that run short of descriptors or bandwidth, and readers that stall."""
 
+import itertools
 import os
 import resource
 import socket
 import time
 from contextlib import ExitStack, suppress
 
+import pytest
 from harness import echo, eventually, read_all, read_exactly
+from harness.known import known_issue, promised
+from harness.machines import Machine
 
 
 def ping(stream):
@@ -36,6 +40,53 @@ def test_relays_that_run_out_of_descriptors_carry_on_and_recover(lab):
     with client.connect(host.address, 7, "newcomer") as stream:
         ping(stream)
     eventually(lambda: all(relay.status()["healthy"] for relay in network.relays()))
+
+
+def newcomer_gets_past(lab, network_file, crowd, newcomer):
+    """Whether a relay answers `newcomer`, once it turns away the next address in `crowd`."""
+    machine = Machine(lab)
+    lab.enter_context(machine.entered())
+    machine.shell(
+        "ip route add local 11.0.0.0/8 dev lo",
+        "ip route add local 3fff::/20 dev lo",
+        "echo 1 > /proc/sys/net/ipv6/ip_nonlocal_bind",
+    )
+    host, port = ("::1" if ":" in newcomer else "127.0.0.1"), lab.port()
+    listen = f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
+    flags = ["--network", network_file, "--listen", listen]
+    relay = lab.daemon("relay", *flags, prefix=["prlimit", "--nofile=192"])
+    eventually(lambda: "links" in relay.status(), "the relay to listen")
+
+    def call(source):
+        return socket.create_connection((host, port), source_address=(source, 0))
+
+    def is_answered(source):
+        # A greeting of another version gets one byte.
+        with call(source) as stream, suppress(ConnectionError):
+            stream.sendall(b"\x0f\x00")
+            return stream.recv(1) != b""
+
+    for source in itertools.islice(crowd, 800):
+        if not is_answered(source):
+            return is_answered(newcomer)
+        lab.enter_context(call(source))
+    pytest.skip("the relay timed the crowd out as quickly as it came")
+
+
+@pytest.mark.parametrize(
+    "crowd, newcomer", [("11.0.0.{few}", "11.0.0.9"), ("3fff:0:0:{many}::1", "3fff:0:1::1")]
+)
+def test_a_few_sites_cannot_use_up_a_relays_open_files(lab, network, crowd, newcomer):
+    sources = (crowd.format(few=1 + n % 4, many=n) for n in itertools.count())
+    assert newcomer_gets_past(lab, network.file, sources, newcomer)
+
+
+@known_issue
+def test_very_many_addresses_cannot_use_up_a_relays_open_files(lab, network):
+    sources = (f"11.{n // 256}.{n % 256}.1" for n in itertools.count())
+    got_past = newcomer_gets_past(lab, network.file, sources, "11.200.0.1")
+    with promised():
+        assert got_past
 
 
 def test_bandwidth_holds(lab):
