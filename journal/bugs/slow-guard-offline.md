@@ -23,8 +23,11 @@ Keeping joins for 15 s was too short while the queue was over 20 s.
 **What is left.** In 14 runs of 120 visits after the fix, none was `offline`, and one stream was reset, on a loaded machine. That reset was not traced. Before the last
 change to the window, one run in about 40 told 4 visits `offline`, probably because the guard had lost its links to the vanguards, and with them the registrations.
 
-**Cost.** The wire changes. A host that is frozen or has lost its power is `timeout` after 14 or 20 s, where it was `offline` after 10, until its points let it go.
+The script then passed 5 runs of 5. With the guard's links to relays reset in the middle, 8 to 12 visits were `offline` in each of 4. Most had waited at a point for 10 s already, so the first "gone"
+ended them. Those 10 s now count from when a point last held the registration. That left 0 to 3 in 10 runs of 12, but 18 in one: such a host can take longer to mend its points.
+
+**Cost.** A host that dies while a visit waits at its point is `offline` up to 10 s later. The wire changes. A host that is frozen or has lost its power is `timeout` after 14 or 20 s, where it was `offline` after 10, until its points let it go.
 Three tests of frozen hosts now expect that. Behind such a guard only 2 to 8 visits of 120 are served, and the rest are `busy`.
 
-**Test.** `test_slow_relays.py::test_a_host_behind_a_slow_guard_serves_or_is_busy` requires that under a third are `offline`, and is expected to fail now and then on the whole promise. Also `IntroPointTest.ASilentHostIsUnheardUntilItsRegistrationEnds`,
-`IntroPointTest.AddsNothingToTheQueueOfAHostThatIsLate` and `VisitTest.AHostThatOnePointStillHoldsIsNeitherOfflineNorBusy`.
+**Test.** `test_slow_relays.py::test_a_host_behind_a_slow_guard_serves_or_is_busy` requires that under a third are `offline`, then resets the guard's links, and is expected to fail on the whole promise. Also `IntroPointTest.ASilentHostIsUnheardUntilItsRegistrationEnds`,
+`IntroPointTest.AddsNothingToTheQueueOfAHostThatIsLate`, `VisitTest.AnUnheardHostThatLosesItsPointsHasTimeToMendThem` and `VisitTest.AHostThatOnePointStillHoldsIsNeitherOfflineNorBusy`.

@@ -262,7 +262,9 @@ void Visit::lose(Try& entry, Attempt::Setback setback) {
   }
   if (setback == Attempt::Setback::kUnreachable) return replace(entry, Points::News::kUnreachable);
   busy_.reset();
-  if (setback == Attempt::Setback::kUnheard) return replace(entry, Points::News::kUnheard);
+  const bool unheard = setback == Attempt::Setback::kUnheard;
+  if (unheard || entry.reached_point) offline_from_ = scheduler_.now() + kOfflineAfter;
+  if (unheard) return replace(entry, Points::News::kUnheard);
   replace(entry,
           setback == Attempt::Setback::kGone ? Points::News::kGone : Points::News::kLongGone);
 }
@@ -322,12 +324,17 @@ void Visit::hedge() {
 
 void Visit::note_busy(Duration retry_after) { busy_ = std::min<Duration>(retry_after, 1min); }
 
+bool Visit::may_be_offline() const {
+  return scheduler_.now() >= offline_from_ || points_.all_at_least(Points::News::kLongGone);
+}
+
 bool Visit::hopeless() const {
   const bool current = last_lookup_ && last_lookup_ != Outcome::kNoQuorum &&
                        scheduler_.now() < next_lookup_ + kLongestLookupGap;
   if (current && !points_.empty() && points_.all_at_least(Points::News::kLongGone)) return true;
   if (elapsed() < (strained_ ? 2 : 1) * kOfflineAfter) return false;
   if (!progress_.found) return lookups_ - (looking_ ? 1 : 0) >= 2;
+  if (points_.all_at_least(Points::News::kGone) && !may_be_offline()) return false;
   // A point may be out of reach through this client's own paths, and a stuck lookup may be hiding a
   // newer descriptor. Either doubt earns the service as long again.
   return (current && points_.all_at_least(Points::News::kGone)) ||
@@ -363,7 +370,8 @@ Fault Visit::verdict() const {
   if (!descriptor_) return last_lookup_ ? fault_of(*last_lookup_) : Fault::kTimeout;
   if (const auto* why = std::get_if<Unreadable>(&descriptor_->reading)) return fault_of(*why);
   if (overloaded && !points_.all_at_least(Points::News::kGone)) return Fault::kOverloaded;
-  if (quorum_since_ && points_.all_down_since(*quorum_since_)) return Fault::kOffline;
+  if (quorum_since_ && points_.all_down_since(*quorum_since_) && may_be_offline())
+    return Fault::kOffline;
   // The service has left these points, and nobody could say whether it has others.
   if (last_lookup_ == Outcome::kNoQuorum && points_.all_at_least(Points::News::kGone))
     return Fault::kNoQuorum;

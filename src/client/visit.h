@@ -125,6 +125,7 @@ class Visit {
   void hedge();
 
   void note_busy(Duration retry_after);
+  bool may_be_offline() const;
   bool hopeless() const;
   void review();
   Fault verdict() const;
@@ -150,6 +151,9 @@ class Visit {
   Time evidence_since_ = started_;
   // Since when every lookup has ended with a quorum, which shows that this client's own line works.
   std::optional<Time> quorum_since_;
+
+  // A host that a point has held until now gets the whole of kOfflineAfter to come back.
+  Time offline_from_ = started_;
 
   std::unique_ptr<Attempt> ride_;
   Points points_;

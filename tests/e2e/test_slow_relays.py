@@ -66,11 +66,22 @@ def test_a_host_behind_a_slow_guard_serves_or_is_busy(lab):
         *(f"tc filter add dev lo parent 1: u32 match ip sport {p} 0xffff flowid 1:1" for p in own),
     )
     seen = steady_visits(client, host.address, 6, 15)
+    with ThreadPoolExecutor() as pool:
+        visits = pool.submit(steady_visits, client, host.address, 6, 14)
+        # Twice the guard loses its links to other relays, and so the host loses its points.
+        for _ in range(2):
+            time.sleep(8)
+            dialled = {end for end, _, _ in connections(relays[port].pid)} - {port}
+            machine.shell(
+                *(f"ss -K sport = :{end} || true" for end in dialled),
+                f"ss -K sport = :{port} not dst 127.0.0.2 || true",
+            )
+        later = visits.result()
     host.kill()
     # A slow machine has more time-outs, but neither of these.
-    assert "wrong" not in seen and seen[OFFLINE] < 30, seen
+    assert "wrong" not in seen + later and seen[OFFLINE] < 30, (seen, later)
     with promised():
-        assert set(seen) <= {"served", BUSY}, seen
+        assert set(seen + later) <= {"served", BUSY}, (seen, later)
 
 
 def test_one_colours_outage_does_not_stop_the_other_colours_repairs(lab):

@@ -321,6 +321,22 @@ TEST_F(VisitTest, AnUnheardHostIsWaitedFor) {
   EXPECT_TRUE(met());
 }
 
+TEST_F(VisitTest, AnUnheardHostThatLosesItsPointsHasTimeToMendThem) {
+  always(Fate::kUnheard);
+  after(11s, [this] { always(Fate::kGone); });
+  after(17s, [this] { always(Fate::kMeets); });
+  run();
+  EXPECT_TRUE(met());
+}
+
+TEST_F(VisitTest, AnUnheardHostIsOfflineOnlyOnceItHasHadThatTime) {
+  always(Fate::kUnheard);
+  after(6s, [this] { always(Fate::kGone); });
+  run();
+  EXPECT_EQ(fault(), Fault::kOffline);
+  EXPECT_GT(took, 13s);
+}
+
 TEST_F(VisitTest, AReturnToAnUnheardHostEndsWithin15Seconds) {
   cached = descriptor(1);
   always(Fate::kUnheard);
