@@ -19,8 +19,11 @@ cancel the wait. A node cannot tell guards that have left from guards that are b
 A reset or a stranger's answer at the old address is no proof, since whoever runs the line can forge either. The signed word that they left can come only from
 an outsider, and a vanguard must not see the address either. So any shorter wait is also how soon that attacker can have the node show itself.
 
+Its operator can bring that word: with another node's `roster` file in its folder, a host draws new guards at once and asks no outsider.
+
 **Cost.** A new file in the state folder, written only in an outage.
 
 **Test.** `SeclusionTest.RestartsKeepTheTimeSpentTryingAndAddNone`,
-`test_without_pins.py::test_a_share_whose_guards_have_left_is_back_in_minutes_and_says_what_it_waits_for`. Expected
+`test_without_pins.py::test_a_share_whose_guards_have_left_is_back_in_minutes_and_says_what_it_waits_for`,
+`::test_a_host_whose_guards_have_left_is_back_at_once_with_a_roster_from_elsewhere`. Expected
 to fail: `::test_a_client_whose_guards_have_left_starts_as_soon_as_a_new_one`.

@@ -12,7 +12,8 @@
 script. A second tester then sent 1,200 junk greetings a second to a guard with 1 MB/s. They used up the
 turns, and its host went to a standby. Taking a turn only for a valid greeting would not help, since anyone
 can make one. A stranger who can move a guard is worse than the bug, so the turns were taken out again. Turns
-for each source address are left to try.
+for each source address were weighed and not built. Without a total they bound nothing, and with one, about 1,700 addresses would keep a guard with 1 MB/s
+from answering within a dial's 4 s. Its users are anonymous, so any total is one that strangers can use up.
 
 **Cost.** None.
 

@@ -16,4 +16,4 @@ sum of two limits.
 
 A client did the same [later](colours-share-a-follower.md).
 
-**Test.** `OriginTest.NeitherGuardCanHoldBackAHostsRoster`. `ColourLimits.WhatOneGuardShowsMovesOnlyThatColoursLimitOnJoins`.
+**Test.** `OriginTest.NeitherGuardCanHoldBackAHostsRoster`. `ColourLimits.*`.

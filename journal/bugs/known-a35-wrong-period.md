@@ -17,5 +17,9 @@ client to an odd period for another address. A descriptor is signed for its peri
 then pick out its descriptor at an odd period, nor from one service's seats, which could so link its services. It would need
 a time for each service, for its points, keys and replay memory too. A new node with no fallbacks has nobody to ask, whatever its clock.
 
-**Test.** `test_time.py::test_clients_with_clocks_set_back_find_a_service_while_the_authorities_are_down`. Expected to fail:
+What it stored does not help further. It already goes on from its stored time, so it is behind only by the time that it was off, and nothing on its disk says how long that was.
+The boot clock would say, but not after a reboot, which is when clocks are lost.
+
+**Test.** `test_time.py::test_a_host_that_restarts_at_once_with_its_clock_set_back_goes_by_its_stored_time` and
+`test_time.py::test_clients_with_clocks_set_back_find_a_service_while_the_authorities_are_down`. Expected to fail:
 `test_time.py::test_a_host_whose_clock_was_set_back_is_found_while_the_authorities_are_down`.

@@ -23,5 +23,9 @@ names the descriptor that it replaces is exact, but changes the store and the wi
 and are no more than before. When its standby stops, a host audits seven times in 17 minutes. A change of points during a first try can take one more round of Puts. No visit's path changes.
 
 **What is left.** If no knock reaches a host, it notices no outage, and its rival dies before a contest gets through, only the routine audit finds the dead rival's descriptor.
+The simulator shows it about once in four, when the host's three points are cut off for the 6 s of a take-over. Nothing has then reached the host, so it has to ask or be told.
+Asking every two minutes would add a third as many circuits as there are visits at the target's size. Auditing when visits fail or stop would let a visitor send it to its directories.
+Seats could tell it, but only at points that a host does not keep by default. A rival could wait for a silent point, but a standby must take over in 30 s. None was built.
 
 **Test.** `SeveralHosts.*`, whose random test has passed 750 schedules, `Publisher.PassesNoRivalsRevisionUnseen` and `Successions.*`.
+`OneHost.ItCanMissARivalThatDiesAfterTakingOverWhileItsPointsWereCutOff` shows what is left.

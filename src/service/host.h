@@ -55,6 +55,7 @@ class Host {
   // Takes no new sessions, and calls `done` when all streams have ended, or after `longest`.
   void drain(Duration longest, const Task& done);
   Json status() const;
+  Origin& origin() { return origin_; }
   // How many introductions it takes at once for the services of that colour.
   std::size_t most_joining(Colour colour) const {
     return upkeep_.at(static_cast<std::size_t>(colour)).admission.limit();

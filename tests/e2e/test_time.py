@@ -170,6 +170,17 @@ def test_clients_with_clocks_set_back_find_a_service_while_the_authorities_are_d
         assert client.get(address) == b"hello"
 
 
+def test_a_host_that_restarts_at_once_with_its_clock_set_back_goes_by_its_stored_time(lab):
+    network = lab.network(relays=12, authorities=1)
+    host, client = lab.host(network, {80: lab.site(PAGE)}), lab.client(network)
+    address = host.address
+    network.kill(*network.authorities())
+    host.stop()
+    host.env |= wrong_by(-DAY)
+    host.start()
+    eventually(lambda: client.curl(f"http://{address}/").stdout == b"hello", "a visit")
+
+
 @known_issue
 def test_a_host_whose_clock_was_set_back_is_found_while_the_authorities_are_down(lab):
     _, host, client, address = outage_of_several_periods(lab, lambda host, client: host)

@@ -28,12 +28,13 @@ def pins_of(node, relays):
     return [next(relay for relay in relays if relay.name == name) for _, name in found]
 
 
-def lose_guards_while_off(network, node):
+def lose_guards_while_off(network, node, meanwhile=lambda: None):
     node.stop()
     guards = pins_of(node, network.relays())[:6]
     network.stop(*guards)
     authority = network.authorities()[0]
     eventually(lambda: authority.status()["relays_up"] == len(network.relays()) - 6)
+    meanwhile()
     node.start()
 
 
@@ -57,6 +58,21 @@ def test_a_share_whose_guards_have_left_is_back_in_minutes_and_says_what_it_wait
 
     eventually(has_heard, "another relay's answer", 120)
     eventually(share.lines, "its address")
+
+
+def test_a_host_whose_guards_have_left_is_back_at_once_with_a_roster_from_elsewhere(lab):
+    network = lab.network(relays=36, authorities=1)
+    host = lab.host(network, {80: lab.site(PAGE)})
+    address = host.address
+
+    def copy_roster():
+        other = lab.client(network)
+        other.stop()
+        (host.state / "roster").write_bytes((other.state / "roster").read_bytes())
+
+    lose_guards_while_off(network, host, copy_roster)
+    client = lab.client(network)
+    eventually(lambda: client.curl(f"http://{address}/").stdout == b"hello", "a visit")
 
 
 @known_issue

@@ -36,7 +36,6 @@ struct OneHost : testing::Test {
       : cast(Scenario::parse(fmt::format(kNetwork, delay_ms), "network"),
              setting("LH_FIRST_SEED", 1)) {
     const Acting acting(host.node);
-    Host::Options options{.network = cast.network, .state = kState};
     while (services.size() < 2) {
       const Secret seed = Secret::generate();
       const ServiceKey key = IdentityKey(seed).public_key();
@@ -102,11 +101,22 @@ struct OneHost : testing::Test {
     run_for(15s);
     return served > 0;
   }
+  bool is_reached_by_newcomer() {
+    {
+      const Acting acting(client.node);
+      visits.clear();
+    }
+    kill(client);
+    launch<Client>(client, {.origin = {.network = cast.network, .state = kState}});
+    served = 0;
+    return is_reached();
+  }
 
   Cast cast;
   Director director{cast, false};
   Member& host = add(2, Role::kHost);
   Member& client = add(3, Role::kClient);
+  Host::Options options{.network = cast.network, .state = kState};
   std::map<Colour, ServiceKey> services;
   std::vector<std::unique_ptr<Check>> visits;
   int served = 0;
@@ -127,6 +137,37 @@ TEST_F(OneHost, ItMendsDeadPointsOfWhichTheRosterSaysNothing) {
   EXPECT_TRUE(is_reached());
 }
 
+// A known issue. Chance decides whether a knock that waits for a cut to end is lost.
+TEST_F(OneHost, ItCanMissARivalThatDiesAfterTakingOverWhileItsPointsWereCutOff) {
+  Member& rival = add(3, Role::kHost);
+  ServiceConfig taking = *std::ranges::find(options.services, "amber", &ServiceConfig::name);
+  taking.precedence = Precedence::kTakeOver;
+  const auto has_taken_over = [&] {
+    const Acting acting(rival.node);
+    return inside<Host>(rival).require("amber").status()["reachable"] == true;
+  };
+  int trials = 0;
+  do {
+    ASSERT_LT(++trials, 40) << "It seems to be fixed: see the README's known issues";
+    launch<Host>(rival, {.network = cast.network, .state = kState});
+    run_for(10s);
+    // Or the points are marked down, and the host replaces them.
+    cast.members.front().process->freeze(true);
+    const std::vector<Member*> relays = points(Colour::kAmber);
+    for (Member* relay : relays) relay->node.machine.cut();
+    rival.process->defer([&] { inside<Host>(rival).configure({taking}); });
+    run_for(10ms);
+    for (int step = 0; step < 1000 && !has_taken_over(); ++step) run_for(10ms);
+    kill(rival);
+    for (Member* relay : relays) relay->node.machine.mend();
+    run_for(60s);
+  } while (is_reached_by_newcomer());
+
+  host.process->defer([&] { inside<Host>(host).require("amber").publish([](const auto&) {}); });
+  run_for(20s);
+  EXPECT_TRUE(is_reached_by_newcomer());
+}
+
 struct ColourLimits : OneHost, testing::WithParamInterface<Colour> {
   // So that a crowd reaches the limit.
   ColourLimits() : OneHost(400) {}
@@ -142,6 +183,25 @@ TEST_P(ColourLimits, WhatOneGuardShowsMovesOnlyThatColoursLimitOnJoins) {
     run_for(3ms);
   }
   EXPECT_NE(running.most_joining(crowded), first);
+  EXPECT_EQ(running.most_joining(other), first);
+}
+
+// The delay is added to the host's timings, since on a thin line chance decides whether a crowd
+// ever reaches this limit.
+TEST_P(ColourLimits, DelayBehindOneGuardLowersOnlyThatColoursLimitOnJoins) {
+  const Colour crowded = GetParam();
+  const Colour other = crowded == Colour::kAmber ? Colour::kBlue : Colour::kAmber;
+  Host& running = inside<Host>(host);
+  auto& on_timed = running.origin().on_guard_timed;
+  on_timed = [crowded, told = on_timed](Colour colour, Duration elapsed) {
+    told(colour, elapsed + (colour == crowded ? 2s : 0s));
+  };
+  const std::size_t first = running.most_joining(crowded);
+  for (int visitor = 0; visitor < 3000 && running.most_joining(crowded) >= first; ++visitor) {
+    visit(crowded);
+    run_for(3ms);
+  }
+  EXPECT_LT(running.most_joining(crowded), first);
   EXPECT_EQ(running.most_joining(other), first);
 }
 
