@@ -24,8 +24,6 @@ class SteppedLoop final : public SystemLoop {
     run_ready();
     elapsed_ += 1ms;
   }
-  // Time passes and nothing runs, as in a process that gets no CPU.
-  void stall(std::chrono::milliseconds span) { elapsed_ += span; }
 
  private:
   const bool stepped_;

@@ -1,5 +1,7 @@
 // A host's guard of the other colour may be a visitor's guard too, so it must see nothing of a
 // visit.
+#include <thread>
+
 #include "circuit/origin.h"
 #include "feed/server.h"
 #include "support/test_network.h"
@@ -42,7 +44,8 @@ class Tap {
 
 class ColoursTest : public SwitchboardTest {
  protected:
-  ColoursTest() : SwitchboardTest(SteppedLoop::Clock::kStepped) {
+  explicit ColoursTest(SteppedLoop::Clock clock = SteppedLoop::Clock::kStepped)
+      : SwitchboardTest(clock) {
     std::vector<wire::Change> changes;
     for (const auto& node : nodes_) {
       RelayInfo relay = draw_relay(random_);
@@ -127,15 +130,18 @@ TEST_F(ColoursTest, AVisitorWhoStallsCostsTheOtherGuardNoStem) {
   EXPECT_GE(host_->ready_stems(Colour::kBlue), before);
 }
 
-TEST_F(ColoursTest, AGuardThatAnswersLateMakesOnlyItsOwnColourPatient) {
+class ColoursInRealTimeTest : public ColoursTest {
+ protected:
+  ColoursInRealTimeTest() : ColoursTest(SteppedLoop::Clock::kReal) {}
+};
+
+TEST_F(ColoursInRealTimeTest, AGuardThatAnswersLateMakesOnlyItsOwnColourPatient) {
   const Duration amber = host_->patience(Colour::kAmber, 8);
   const Duration blue = host_->patience(Colour::kBlue, 8);
+  // They share a thread, so this holds up every answer to the stems that replace these.
+  for (int i = 0; i < 6; ++i) host_->stem(Colour::kAmber);
   EXPECT_TRUE(run_until(loop_, [&] {
-    // More than are in stock, so that some are on their way during the stall.
-    std::vector<Stem> visits;
-    while (visits.size() < 20) visits.push_back(host_->stem(Colour::kAmber));
-    loop_.stall(100ms);
-    loop_.step();
+    std::this_thread::sleep_for(100ms);
     return host_->patience(Colour::kAmber, 8) > amber + 400ms;
   }));
   EXPECT_EQ(host_->patience(Colour::kBlue, 8), blue);
