@@ -8,8 +8,14 @@ namespace lh {
 
 Recovery draft_without_loss(const Drafter& drafter, const Bytes& parent, bool force) {
   const auto& [view, council, branches, reception] = drafter;
+  const Chain& own = view.chain();
+  if (own.forked() && !parent.empty() &&
+      !own.trusts(parent_of({parent}, own.network_file()).signed_head())) {
+    throw Error(fmt::format(
+        "that file lacks the last change of authorities; to keep its branch, {}", kForgetHandover));
+  }
   Recovery recovery = council.draft_recovery(parent);
-  Chain chosen = parent_of(recovery, view.chain().network_file());
+  Chain chosen = parent_of(recovery, own.network_file());
   if (view.forked()) {
     // A node's file can be minutes behind it, so that names only the branch.
     chosen = branches.most_followed(parent.empty() ? std::nullopt : std::optional(chosen));

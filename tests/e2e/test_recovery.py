@@ -301,6 +301,8 @@ def test_authorities_see_a_fork_though_their_own_branch_has_a_handover(lab, kept
         for each in restored:
             recovery("sign", each, file)
     else:
+        theirs = ("--from", network.relays()[0].state / "roster", "--force")
+        assert "move the file" in recovery("draft", restored[0], file, *theirs, status=1).stderr
         forget_rosters(network, restored)
         recover_by_the_guide(lab, restored)
     wait_until_well(*restored, *network.relays())
