@@ -26,16 +26,18 @@ greet it. That busy is now marked `overdue`, and the client closes the rendezvou
 | Relays at 4 Mbit/s; 200 a second from 8 clients; seeds 1 to 9 | Seeds on which every honest visit was served | Silent introductions |
 |---|---|---|
 | Before (seed 1) | None: 76 of 120 | 281 |
-| With turns, as now | 4 of 9; the worst served 115 of 124 | 0 to 16 |
-| With the window too | 9 of 9 | None |
+| With turns, as now | 5 of 9; the worst served 108 of 124 | 64 to 686, and 489 on seed 1 |
+| With turns, by a tool that ended tries early | 4 of 9; the worst served 115 of 124 | 0 to 16 |
+| With the window too, by that tool | 9 of 9 | None |
 
-The tool used to count a try that its guard refused as silent, since it went on asking for 12 s. It now ends it at 8.5 s as
-`overloaded`, as a visit does, but only if no point holds it and the guard is refusing. That does not balance the ledger. *Unheard* has its own count too, apart from *gone*.
+**A wrong measure.** That tool ended a try at 8.5 s as `overloaded`, as a visit does, if no point held it and the guard was refusing. This hid nearly all the silence:
+on seed 1 it counted 4 silent tries and 669 overloaded. Given their 12 s again, 489 are silent, of which 129 had reached a point. So turns helped
+honest visitors, and did not lessen the silence. *Unheard* keeps its own count, apart from *gone*.
 
 **Considered, and not done.** To pass refusals back from relay to relay, each slowing its busiest neighbour. A stranger with one relay could then slow any guard's
 link to any vanguard for a few cells, and watch a host for it.
 
-**Open: a flood over many links.** From 100 clients, through relays at 2 Mbit/s, 79 to 87% of honest visits were served on three seeds, and the rest were `busy` or `overloaded`.
+**Open: a flood over many links.** From 100 clients, through relays at 2 Mbit/s, 80 to 87% of honest visits were served on three seeds, and the rest were `busy` or `overloaded`.
 The window did not help there. A guard cannot tell such links from visitors, so only a price at the guard would.
 
 **Test.** `IntroducerTest.BusyIsFinalIfTheHostMayYetJoin`. In `test_past_capacity.py`, `test_a_flood_that_fills_the_relays_leaves_nobody_unanswered_or_starved`

@@ -13,7 +13,7 @@
 | 1.5 s | 1 | 55 | 0 | 63 | 0 |
 | 3 s | 0 | 1 | 0 | 118 | 0 |
 
-That is one run of each, on a loaded machine. So starvation gives the symptom and no false answer, but this cannot prove what happened then.
+That is one run of each, on a loaded machine, with a tool that then ended a try as overloaded at 8.5 s. So starvation gives the symptom and no false answer, but this cannot prove what happened then.
 The tool lets a try run for 12 s, where a visit ends it 9 s after the point's first reply.
 
 **Fix.** None. The test is unchanged, and needs relays that get their CPU.

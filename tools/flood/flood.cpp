@@ -5,7 +5,6 @@
 #include "base/backoff.h"
 #include "base/error.h"
 #include "base/log.h"
-#include "crypto/address.h"
 
 namespace lh::flood {
 namespace {
@@ -128,7 +127,6 @@ void Flood::fire() {
 void Flood::introduce(Shot& shot) {
   auto origin = origins_.begin();
   std::advance(origin, origin->random().below(origins_.size()));
-  shot.origin = &*origin;
   shot.introducer = std::make_unique<Introducer>(*origin, solvers_,
                                                  Introducer::Request{.service = options_.service,
                                                                      .point = shot.target->point,
@@ -176,7 +174,7 @@ void Flood::repeat_or_finish(Shot& shot, Outcome outcome) {
   shot.limit.start(doubled(kRepeatPause, shot.repeats++, kRest), [this, &shot] {
     shot.target = next_target();
     introduce(shot);
-    watch(shot);
+    shot.limit.start(kGiveUpAfter, [this, &shot] { finish(shot, Outcome::kSilent); });
   });
 }
 
@@ -185,17 +183,8 @@ void Flood::leave(Shot& shot) {
   shot.sent = loop_.now();
   shot.repeats = 0;
   shot.reached_point.reset();
-  watch(shot);
+  shot.limit.start(kGiveUpAfter, [this, &shot] { finish(shot, Outcome::kSilent); });
   ledger_.open(shot.effort);
-}
-
-void Flood::watch(Shot& shot) {
-  shot.limit.start(Visit::kOverloadedAfter, [this, &shot] {
-    if (!shot.reached_point && shot.origin->overloaded(other(colour_of(options_.service))))
-      return finish(shot, Outcome::kOverloaded);
-    shot.limit.start(kGiveUpAfter - Visit::kOverloadedAfter,
-                     [this, &shot] { finish(shot, Outcome::kSilent); });
-  });
 }
 
 void Flood::stop_preparing(Shot& shot) {

@@ -59,7 +59,6 @@ class Flood {
     Shot(Scheduler& scheduler, std::shared_ptr<Target> aim)
         : target(std::move(aim)), limit(scheduler) {}
     std::shared_ptr<Target> target;
-    Origin* origin = nullptr;
     std::unique_ptr<Introducer> introducer;
     puzzle::Effort effort = 0;
     // Set while it is owed an outcome.
@@ -81,7 +80,6 @@ class Flood {
   void fail(Shot& shot, Attempt::Setback setback);
   void repeat_or_finish(Shot& shot, Outcome outcome);
   void leave(Shot& shot);
-  void watch(Shot& shot);
   void stop_preparing(Shot& shot);
   void settle(Shot& shot, Outcome outcome);
   void finish(Shot& shot, Outcome outcome);

@@ -46,7 +46,6 @@ Json Ledger::summary() const {
           {"busy", count(Outcome::kBusy)},
           {"gone", count(Outcome::kGone)},
           {"unheard", count(Outcome::kUnheard)},
-          {"overloaded", count(Outcome::kOverloaded)},
           {"refused", count(Outcome::kRefused)},
           {"lost", count(Outcome::kPointUnreached) + count(Outcome::kPointLost) +
                        count(Outcome::kRendezvousLost)},

@@ -26,8 +26,6 @@ enum class Outcome : std::uint8_t {
   kPointLost,
   // The circuit to the rendezvous could not be built, or closed.
   kRendezvousLost,
-  // It had reached no point when a visit would have failed so, and its guard was refusing it.
-  kOverloaded,
   kSilent,
   kMaxValue = kSilent,
 };
