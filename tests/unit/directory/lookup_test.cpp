@@ -234,7 +234,12 @@ TEST(Lookup, AsksSparesForSlownessOnlyWhenItMayHedge) {
   scene.fate = [](const World::Message&) { return World::Fate{.held = true}; };
   bool may_hedge = false;
   scene.look_up({.service = scene.identity.public_key(), .may_hedge = [&] { return may_hedge; }});
-  scene.run(8500ms);
+  // The other seats are asked after its patience and 6 s more.
+  scene.run(6900ms);
+  EXPECT_EQ(scene.sent[Kind::kGet], 3U);
+  scene.run(200ms);
+  EXPECT_EQ(scene.sent[Kind::kGet], 5U);
+  scene.run(1400ms);
   EXPECT_EQ(scene.sent[Kind::kGet], 5U);
   may_hedge = true;
   scene.run(1s);
