@@ -153,7 +153,7 @@ It is harsher than they were. Seed 2 at 1,600 began to fail before its cut, as o
 
 Each check is shown to fail by a fault that it is not told of. Two first tries did not fail.
 
-- Stores that said they had written and had not gave no old revision, for a reason that was not traced. Turning the stores back after the
+- Stores that said they had written and had not gave no old revision, since a seat [reads a write back](bugs/known-d14.md) before it acknowledges. Turning the stores back after the
   acknowledgement does.
 - With every store emptied, 614 fetches of 614 succeeded. There were eight clients, and each kept the last descriptor that it had fetched as a floor.
   The test now has 200.
