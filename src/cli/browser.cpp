@@ -51,6 +51,7 @@ constexpr std::string_view kChromiumSettings = R"({
   "webrtc": {"ip_handling_policy": "disable_non_proxied_udp"},
   "default_search_provider_data": {"template_url_data": {
     "short_name": "Lanternhouse", "keyword": "lantern", "url": "http://{searchTerms}"}},
+  "download": {"prompt_for_download": true},
   "search": {"suggest_enabled": false},
   "net": {"network_prediction_options": 2},
   "safebrowsing": {"enabled": false},
@@ -62,7 +63,7 @@ constexpr std::string_view kChromiumSettings = R"({
               "default_content_setting_values": {"geolocation": 2, "notifications": 2}}
 })";
 
-constexpr std::array<std::pair<std::string_view, std::string_view>, 31> kFirefoxSettings{{
+constexpr std::array<std::pair<std::string_view, std::string_view>, 33> kFirefoxSettings{{
     {"network.proxy.type", "1"},
     {"network.proxy.http", R"("127.0.0.1")"},
     {"network.proxy.ssl", R"("127.0.0.1")"},
@@ -89,6 +90,10 @@ constexpr std::array<std::pair<std::string_view, std::string_view>, 31> kFirefox
     {"security.mixed_content.upgrade_display_content", "false"},
     {"security.warn_submit_secure_to_insecure", "false"},
     {"browser.privatebrowsing.autostart", "true"},
+    // Its own folder for downloads is erased with the window, and no other program sees it.
+    {"browser.download.useDownloadDir", "false"},
+    // Or else a PDF goes there all the same, to be shown.
+    {"browser.download.force_save_internally_handled_attachments", "true"},
     {"privacy.resistFingerprinting", "true"},
     {"webgl.disabled", "true"},
     {"geo.enabled", "false"},
@@ -137,6 +142,7 @@ std::vector<std::string> chromium_flags(const Path& profile, const Endpoint& pro
   make_private_folder(profile / "Default");
   Json settings = Json::parse(kChromiumSettings);
   settings["selectfile"]["last_directory"] = variable("HOME");
+  settings["savefile"]["default_directory"] = variable("HOME");
   replace_file(profile / "Default" / "Preferences", bytes_of(json_line(settings)));
   std::vector<std::string> flags(kChromiumFlags.begin(), kChromiumFlags.end());
   flags.push_back("--proxy-server=http://" + proxy.to_string());
@@ -162,6 +168,7 @@ std::vector<std::string> firefox_flags(const Path& profile, const Endpoint& prox
   set("network.proxy.ssl_port", proxy.port);
   set("dom.securecontext.allowlist", json_line(fmt::format("{},{}", site.host, site.address)));
   set("dom.input.fallbackUploadDir", json_line(variable("HOME")));
+  set("browser.download.lastDir", json_line(variable("HOME")));
   make_private_folder(profile);
   replace_file(profile / "user.js", bytes_of(text));
   return {"--no-remote"};

@@ -56,6 +56,8 @@ struct Command {
   std::vector<Option> options;
   // Returns the exit status, or throws UsageError (2), or Error (1).
   std::function<int(const Arguments&)> run;
+  // Its operands are another program's command line, so its own flags end at the first.
+  bool flags_come_first = false;
 };
 
 // Runs the command that `words` name, and returns the exit status.

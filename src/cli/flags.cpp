@@ -27,10 +27,11 @@ CLI::Option* declare(CLI::App& app, const Option& option) {
   return app.add_option(flag)->description(help)->type_name(option.placeholder)->take_all();
 }
 
-// CLI11 takes an operand of the form [a,b] for a list. No word has a NUL, so one is added to hide
-// that.
-void hide_brackets(std::string& word) {
-  if (word.starts_with('[') && word.ends_with(']')) word.push_back('\0');
+// CLI11 takes an operand of the form [a,b] for a list, and the word after --name= for its value. No
+// word has a NUL, so one is added to hide such an ending.
+void hide_ending(std::string& word) {
+  const bool like_list = word.starts_with('[') && word.ends_with(']');
+  if (like_list || (word.starts_with("--") && word.ends_with('='))) word.push_back('\0');
 }
 
 }  // namespace
@@ -39,13 +40,14 @@ std::optional<Setting> parse_flags(const Command& command, std::vector<std::stri
   CLI::App app(command.summary + "\n", "lanternhouse " + command.name);
   app.footer("Example:\n  " + CLI::detail::find_and_replace(command.example, "\n", "\n  "));
   app.get_formatter()->label("Positionals", "Arguments");
+  app.positionals_at_end(command.flags_come_first);
   std::map<std::string, const CLI::Option*> declared;
   for (const Option& option : command.options) {
     if (option.kind != Option::kFileTable) declared[option.name] = declare(app, option);
   }
 
   try {
-    std::ranges::for_each(words, hide_brackets);
+    std::ranges::for_each(words, hide_ending);
     std::reverse(words.begin(), words.end());
     app.parse(words);
   } catch (const CLI::CallForHelp&) {

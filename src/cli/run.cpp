@@ -215,7 +215,8 @@ Command run_program_command() {
                       {"user", "NAME", "Run it as this user (only for root)"},
                       {"keep", "PATH", "A socket or folder in /run that it may see", Option::kList},
                       state_option("client")},
-          .run = run_program};
+          .run = run_program,
+          .flags_come_first = true};
 }
 
 }  // namespace lh

@@ -1,5 +1,6 @@
 """What `browse` leaves behind, and what its browser looks up."""
 
+import json
 import shutil
 import signal
 import subprocess
@@ -48,6 +49,27 @@ def test_a_window_that_is_killed_leaves_no_history(lab, client, address, number,
     assert histories() == (not confined), "only the open window's may be seen"
     other.terminate()
     assert other.wait(PATIENCE) == 0 and histories() == 0
+
+
+def test_a_browser_is_set_to_ask_where_a_download_goes(lab, client, address):
+    """Its own folder for them is erased with the window."""
+    home = lab.folder("home")
+
+    def settings(name, file):
+        browser = lab.folder("bin") / name
+        browser.write_text(f"#!/bin/sh\ncp ~/profile/{file} {home}/{name}")
+        browser.chmod(0o755)
+        flags = ["--state", client.state, "--browser", browser, "--allow-unconfined"]
+        run("browse", address, *flags, prefix=["env", f"HOME={home}"])
+        return (home / name).read_text()
+
+    firefox = settings("firefox", "user.js")
+    assert '"browser.download.useDownloadDir", false' in firefox
+    assert '"browser.download.force_save_internally_handled_attachments", true' in firefox
+    assert f'"browser.download.lastDir", "{home}"' in firefox
+    chromium = json.loads(settings("chromium", "Default/Preferences"))
+    assert chromium["download"] == {"prompt_for_download": True}
+    assert chromium["savefile"] == {"default_directory": str(home)}
 
 
 @needs_root

@@ -80,6 +80,7 @@ def test_every_command_has_help_with_an_example():
         ("relay --listen 127.0.0.1:1 --network missing.toml", "missing.toml"),
         ("relay --config missing.toml", "missing.toml"),
         ("relay --config .", "directory"),
+        ("share --state= missing.pdf", "cannot read"),
         ("status --log-level loud", "--log-level"),
         ("network create missing.card", "missing.card"),
         ("authority init", "--advertise is required"),

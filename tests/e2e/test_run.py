@@ -60,6 +60,12 @@ def test_a_program_gets_its_arguments_as_they_were_given(client):
     assert inside(client, "printf", "%s\n", *words).stdout.split("\n")[:-1] == words
 
 
+def test_what_follows_the_programs_name_is_the_programs(client):
+    words = ["--user", "nobody", "--config", "a.toml", "--json", "-h", "--", "--state=", "a="]
+    seen = run("run", "--state", client.state, "printf", "%s\n", *words)
+    assert seen.stdout.splitlines() == words
+
+
 def test_host_is_passed_on_only_if_it_names_no_machine(client):
     for value in ("x.lantern", "x.lantern:22", "0.0.0.0", "tips1", "tips1.lantern.example"):
         seen = inside(client, "sh", "-c", "printf %s. $HOST", prefix=["env", f"HOST={value}"])
