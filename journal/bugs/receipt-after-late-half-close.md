@@ -10,11 +10,11 @@ sent, TCP answers a close with no reset, so the host cannot tell dropped bytes f
 
 **Fix.** The kernel's notice of a destroyed socket says how much was left unread. When an end goes ahead of unread bytes, `LocalReaders` follows
 the backend's socket by its cookie. The receipt comes when the socket is seen empty, or with a notice that shows nothing unread. Notices are taken only
-while there is such a socket, since each close in the namespace then costs a message.
+while there is such a socket, since each close in the namespace then costs a message. A filter passes only those of the backends' ports, or a burst of other closes would crowd them out.
 
 **Considered.** Refusing a receipt for bytes that were last seen unread would also refuse it to a busy backend that reads, answers and closes between two looks.
 
 **Cost.** If such a late backend ends its direction before it is seen to have read, the receipt waits for its close. If the kernel drops notices just then,
 the stream is reset though it may have been read.
 
-**Test.** `test_delivery.py::test_a_late_half_close_earns_a_receipt_only_after_reading`.
+**Test.** `test_delivery.py::test_a_late_half_close_earns_a_receipt_only_after_reading`, `test_other_closes_do_not_cost_a_late_reader_its_receipt`.

@@ -2,6 +2,7 @@
 
 #include <netinet/in.h>
 // After netinet/in.h, whose definitions they would otherwise repeat.
+#include <linux/filter.h>
 #include <linux/inet_diag.h>
 #include <linux/rtnetlink.h>
 #include <linux/sock_diag.h>
@@ -11,6 +12,7 @@
 #include <cstring>
 
 #include "runtime/raw_address.h"
+#include "runtime/system_socket.h"
 
 namespace lh {
 namespace {
@@ -45,6 +47,22 @@ std::unique_ptr<CloseNotices> CloseNotices::open(SystemLoop& loop, int netlink) 
   if (bind(netlink, reinterpret_cast<const sockaddr*>(&groups), sizeof groups) != 0) return nullptr;
   notices->socket_->when_readable([self = notices.get()] { self->read(); });
   return notices;
+}
+
+void CloseNotices::narrow_to(const std::set<std::uint16_t>& ports) {
+  constexpr std::uint32_t kPortOffset = sizeof(nlmsghdr) + offsetof(inet_diag_msg, id.idiag_sport);
+  std::vector<sock_filter> program{{BPF_LD | BPF_H | BPF_ABS, 0, 0, kPortOffset}};
+  for (const std::uint16_t port : ports) {
+    program.push_back({BPF_JMP | BPF_JEQ | BPF_K, 0, 1, port});
+    program.push_back({BPF_RET | BPF_K, 0, 0, UINT32_MAX});
+  }
+  program.push_back({BPF_RET | BPF_K, 0, 0, 0});
+  const sock_fprog filter{static_cast<std::uint16_t>(program.size()), program.data()};
+  const int netlink = descriptor_of(*socket_);
+  // An older filter must not stay.
+  if (setsockopt(netlink, SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof filter) != 0) {
+    set_option(netlink, SOL_SOCKET, SO_DETACH_FILTER, 0);
+  }
 }
 
 void CloseNotices::read() {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "runtime/system_loop.h"
 
 namespace lh {
@@ -23,6 +25,9 @@ class CloseNotices {
  public:
   // Takes over a NETLINK_SOCK_DIAG socket. Nothing if the kernel refuses, and errno says why.
   static std::unique_ptr<CloseNotices> open(SystemLoop& loop, int netlink);
+
+  // From now on it may hear only of sockets at those ports, so that others cannot crowd them out.
+  void narrow_to(const std::set<std::uint16_t>& ports);
 
   // Neither may destroy it.
   Callback<const ClosedSocket&> on_closed;

@@ -14,7 +14,7 @@ constexpr std::size_t kEnd = 1;
 LocalReaders::Follower::Follower(LocalReaders& readers, const Endpoint& reader,
                                  const Endpoint& writer)
     : readers_(readers), reader_(reader), writer_(writer) {
-  readers_.listen();
+  readers_.listen(reader_.port);
   may_miss_notice_ = !readers_.notices_;
   const auto found = reader_at(readers_.diagnostics_, reader_, writer_);
   if (!found) {
@@ -52,10 +52,13 @@ std::size_t LocalReaders::unread(const Endpoint& reader, const Endpoint& writer)
   return found ? found->unread : 0;
 }
 
-void LocalReaders::listen() {
+void LocalReaders::listen(std::uint16_t port) {
+  const bool is_new = ports_.insert(port).second;
+  if (notices_ && is_new) notices_->narrow_to(ports_);
   if (notices_) return;
   notices_ = CloseNotices::open(loop_, open_());
   if (!notices_) return;
+  notices_->narrow_to(ports_);
   notices_->on_closed = [this](const ClosedSocket& closed) {
     const auto place = followers_.find(closed.cookie);
     if (place == followers_.end()) return;

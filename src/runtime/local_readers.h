@@ -44,13 +44,14 @@ class LocalReaders {
   std::size_t unread(const Endpoint& reader, const Endpoint& writer) const;
 
  private:
-  void listen();
+  void listen(std::uint16_t port);
 
   SystemLoop& loop_;
   std::function<int()> open_;
   std::optional<int> diagnostics_;
   // Only while there are followers, since it makes every close in the namespace dearer.
   std::unique_ptr<CloseNotices> notices_;
+  std::set<std::uint16_t> ports_;
   // By their readers' cookies.
   std::map<std::uint64_t, Follower*> followers_;
 };

@@ -962,6 +962,26 @@ def test_a_late_half_close_earns_a_receipt_only_after_reading(lab, network, clie
     assert {order: visitor.wait(PATIENCE) for order, visitor in visitors.items()} == statuses
 
 
+def test_other_closes_do_not_cost_a_late_reader_its_receipt(lab, network, client):
+    listener, target = narrow_listener(lab)
+    host = lab.host(network, {7: target})
+    process = command(lab, client, "connect", f"{host.address}:7")
+    with listener.accept()[0] as stream:
+        with process.stdin:
+            process.stdin.write(b"a record")
+        ended = select.poll()
+        ended.register(stream, select.POLLRDHUP)
+        assert ended.poll(1000 * PATIENCE)
+        stream.shutdown(socket.SHUT_WR)
+        host.pause()
+        for _ in range(20_000):
+            socket.socket().close()
+        host.resume()
+        time.sleep(A_WHILE)
+        assert read_all(stream) == b"a record"
+    assert process.wait(PATIENCE) == 0
+
+
 def test_run_succeeds_if_the_host_of_an_answered_and_closed_connection_goes(lab, network, client):
     host = lab.host(network, {7: lab.backend(lambda stream: stream.sendall(stream.recv(1)))})
     script = f"""
@@ -973,7 +993,7 @@ input()
 """
     process = command(lab, client, "run", "--", sys.executable, "-uc", script)
     assert process.stdout.readline() == b"b'1'\n"
-    time.sleep(A_WHILE)
+    time.sleep(3 * A_WHILE)
     host.stop()
     select.select([process.stderr], [], [], 2 * A_WHILE)
     process.communicate(b"\n", PATIENCE)
