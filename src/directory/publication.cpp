@@ -78,11 +78,12 @@ void Publication::step_soon() {
   timer_.start(0s, [this] { step(); });
 }
 
-void Publication::retry() {
+void Publication::retry(Duration spread) {
   for (Holder& holder : holders_) holder.again_at = {};
   const Time now = context_.scheduler.now();
   if (audit_at_ != Time::max() && now >= audit_hurried_at_ + audit_gap()) {
-    audit_at_ = audit_hurried_at_ = now;
+    audit_hurried_at_ = now;
+    audit_at_ = std::min(audit_at_, now + context_.random.between(0s, spread));
   }
   step_soon();
 }

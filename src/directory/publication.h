@@ -45,9 +45,9 @@ class Publication {
   // The roster has changed. Once acknowledged it acts on that after a random wait, so that no relay
   // sees when an entry reached its host.
   void review();
-  // Asks again now wherever it was going to later. It also checks on one holder, unless the last
-  // call did so lately: an overloaded network seems to come back over and over.
-  void retry();
+  // Asks again now wherever it was going to later. It also checks on one holder within `spread`,
+  // unless the last call did so lately: an overloaded network seems to come back over and over.
+  void retry(Duration spread);
   // Checks on every holder, since a rival's descriptor may have reached only some.
   void audit_all();
 

@@ -52,9 +52,9 @@ void Publisher::publish_now(std::function<void(std::optional<Acknowledgement>)> 
   revise();
 }
 
-void Publisher::retry() {
+void Publisher::retry(Duration spread) {
   for (auto& [period, volume] : volumes_) {
-    if (volume.publication) volume.publication->retry();
+    if (volume.publication) volume.publication->retry(spread);
   }
   review();
 }

@@ -45,8 +45,9 @@ class Publisher {
   void stop();
   // Publishes a new revision now. `done` gets nothing if it is not acknowledged within 20 s.
   void publish_now(std::function<void(std::optional<Acknowledgement>)> done);
-  // The network is back (Origin::on_colour_ready): try again without waiting.
-  void retry();
+  // The network is back (Origin::on_colour_ready): try again without waiting, and audit within
+  // `spread`.
+  void retry(Duration spread = 0s);
   // Another host may have published: ask every directory what it holds.
   void audit();
 

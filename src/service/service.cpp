@@ -164,14 +164,7 @@ void Service::follow_points() {
   if (!found_.empty() && points_->working(points_->listed()) == 0) {
     if (!cut_off_) cut_off_ = now;
   } else if (const auto since = std::exchange(cut_off_, std::nullopt)) {
-    if (now - *since >= kLongAbsence) {
-      // A host that is short of circuits mends its points first, and leaves the rest to the audit.
-      if (audit_in_turn() <= now + kAuditDelay) was_absent();
-    } else if (!late_audit_.running()) {
-      // No standby has taken over so soon, and every host that lost a guard is auditing too.
-      late_audit_.start(origin_.random().between(0s, 3 * upkeep_.pace.spread()),
-                        [this] { audit_in_turn(); });
-    }
+    check_for_rival(now - *since);
   }
   if (succession_.may_look() && !look_.running() && network_.online()) {
     look_.start(0s, [this] { succession_.look(); });
@@ -186,6 +179,21 @@ void Service::release_points() {
   release_.start(0s, [this] {
     if (succession_.role() == Succession::Role::kStandingBy && sessions() == 0) points_.reset();
   });
+}
+
+// An audit costs five times what a point does, and a host that returns has many services which are
+// offline until they have one. So only the first few check at once.
+void Service::check_for_rival(Duration absence) {
+  const Time now = origin_.loop().now();
+  const bool was_long = absence >= kLongAbsence;
+  if (was_long && upkeep_.prompt_returns.try_spend(now)) {
+    if (audit_in_turn() <= now + kAuditDelay) was_absent();
+    return;
+  }
+  // No standby takes over in a short absence, and every host that lost a guard is auditing too.
+  const Time due = now + origin_.random().between(0s, (was_long ? 1 : 3) * upkeep_.pace.spread());
+  if (!late_audit_.running() || due < late_audit_.deadline())
+    late_audit_.start_at(due, [this] { audit_in_turn(); });
 }
 
 void Service::was_absent() {
@@ -219,7 +227,7 @@ void Service::audit_after_quiet(Duration gap) {
 void Service::wake() {
   if (points_) points_->wake();
   if (seat_points_) seat_points_->wake();
-  publisher_.retry();
+  publisher_.retry(upkeep_.pace.spread());
 }
 
 void Service::publish(std::function<void(std::optional<Acknowledgement>)> done) {

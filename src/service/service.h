@@ -25,6 +25,8 @@ struct Upkeep {
   PublisherPool publishers;
   DialPace pace;
   Admission admission;
+  // Services that may check for a rival as soon as they are back from an absence.
+  Allowance<> prompt_returns{10s, 20};
 };
 
 // All that a host's services share. Beyond guards and unused stems, it only divides up the machine.
@@ -96,6 +98,7 @@ class Service {
   PointContext point_context();
   void keep_seat_points();
   void close_seat_points();
+  void check_for_rival(Duration absence);
   Time audit_in_turn();
   void audit_soon();
   void audit_after_quiet(Duration gap);

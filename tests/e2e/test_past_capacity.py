@@ -48,6 +48,28 @@ def test_300_services_on_a_thin_line_come_back_after_an_outage(tmp_path):
     assert seen["served"] == seen["started"] > 30, seen
 
 
+def test_a_host_that_returns_to_a_large_network_spreads_its_audits(tmp_path):
+    scenario = f"""
+        duration_s = 350
+        warm_up_s = 50
+        lead_in_s = 3
+        machines = [
+          {{ name = "authority", authorities = 1 }},
+          {{ name = "relays", count = 10, relays = 80 }},
+          {{ name = "host", hosts = 1, services = 200 }},
+          {{ name = "clients", clients = 20, wrong_clocks = 0 }},
+        ]
+        traffic = [{visits(2, at_s=60, until_s=80)}]
+        faults = [{{ kind = "cut", machines = "host", at_s = 5, until_s = 40, apart = false }}]
+    """
+    report = simulate(tmp_path, scenario)
+    seen = report["groups"]["all"]
+    assert seen["served"] == seen["started"] > 20, seen
+    causes = [each["causes"].get("host", {}) for each in report["slices"] if each["at_s"] >= 40]
+    asked = [each.get("directory", {}).get("handshakes", 0) for each in causes]
+    assert sum(asked[:4]) < 3 * 200 and sum(asked) >= 5 * 200, asked
+
+
 def test_300_services_start_on_a_thin_line(tmp_path):
     line = "services = 300, up_mbit = 1, down_mbit = 8"
     seen = simulate(tmp_path, one_host(line, 200, f"traffic = [{visits(2, at_s=180)}]"))
