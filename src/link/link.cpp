@@ -16,7 +16,10 @@ constexpr Duration kLongestSilence = 15s;
 // Before a ping for a late answer. Any sooner, and a brief queue sets off a ping on every link.
 // Half of it counts towards the wait for the pong.
 constexpr Duration kAnswerWait = 1s;
-constexpr Duration kSurprise = 200ms;
+// How much longer than expected a link's first round trip must be to suggest a stall, and a later
+// one. Shorter delays are mostly queues, which another ping would only join.
+constexpr Duration kFirstSurprise = 200ms;
+constexpr Duration kSurprise = 1s;
 constexpr Duration kLagging = 40ms;
 constexpr std::uint32_t kPingNumbers = 1 << 30;
 static_assert(kPingNumbers < ProxyWindow::kFirstPing);
@@ -160,7 +163,8 @@ void Link::time_round_trip() {
 void Link::take_round_trip(Duration sample) {
   quickest_ = std::min(quickest_, sample);
   if (std::exchange(sampling_, false)) links_.lag_.record(sample - quickest_, last_heard_);
-  if (sample > 2 * round_trip_ + kSurprise && !lagging()) time_round_trip();
+  const Duration surprising = round_trip_ == 0s ? kFirstSurprise : 2 * round_trip_ + kSurprise;
+  if (sample > surprising && !lagging()) time_round_trip();
   const bool afresh = round_trip_ == 0s || sample < round_trip_ / 2;
   round_trip_ = afresh ? sample : round_trip_ + (sample - round_trip_) / 4;
 }

@@ -431,6 +431,29 @@ TEST_F(LinksTest, ADialThatFollowsASilenceIsGivenLonger) {
   EXPECT_EQ(alive, true);
 }
 
+TEST_F(LinksTest, APongThatOnlyQueuedBringsNoFurtherPing) {
+  SystemLoop own_loop;
+  const Echo queued(own_loop);
+  const auto run_both = [&](Duration span) {
+    const Time end = loop_.now() + span;
+    return run_until(loop_, [&] {
+      run_for(own_loop, 1ms);
+      return loop_.now() >= end && client_.round_trip(queued.peer.id);
+    });
+  };
+  client_.probe(queued.peer, [](bool /*alive*/) {});
+  ASSERT_TRUE(run_both(300ms));
+  const Time asked = loop_.now();
+  Time answered = Time::max();
+  const std::uint64_t before = client_.traffic().sent;
+  client_.probe(queued.peer, [&](bool /*alive*/) { answered = loop_.now(); });
+  run_for(loop_, 400ms);
+  ASSERT_TRUE(run_both(200ms));
+  // A busy machine can turn the queue into a stall.
+  if (answered > asked + 1s) GTEST_SKIP();
+  EXPECT_EQ(client_.traffic().sent - before, FrameStream::frame_size(1));
+}
+
 TEST_F(LinksTest, TwoPongsThatComeTogetherGiveOneRoundTrip) {
   SystemLoop own_loop;
   const Echo stalled(own_loop);
@@ -446,7 +469,7 @@ TEST_F(LinksTest, TwoPongsThatComeTogetherGiveOneRoundTrip) {
   };
   ASSERT_TRUE(probe_through(0ms));
   // A late pong brings a ping by itself, and the next probe adds a second.
-  ASSERT_TRUE(probe_through(1s));
+  ASSERT_TRUE(probe_through(1500ms));
   ASSERT_TRUE(probe_through(2s));
   EXPECT_GT(client_.round_trip(stalled.peer.id), 250ms);
 }
