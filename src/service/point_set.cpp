@@ -17,6 +17,9 @@ constexpr Duration kLongestStart = 10s;
 constexpr Duration kCalmReview = 1min;
 constexpr Duration kShortReview = 1s;
 constexpr std::size_t kMostShunned = 8;
+// A new point needs a new descriptor, and so costs six times what an old one does. Relays that are
+// marked down often come back, so a spare point waits this part of the spread for its own.
+constexpr int kGracesInSpread = 3;
 
 // Introductions a second, from which on a missing point would hold up many visitors.
 constexpr double kPopular = 0.1;
@@ -95,21 +98,33 @@ void PointSet::review() {
     return now >= entry.ends || entry.point.failing() || entry.point.spent();
   });
   wanted_ = now - load_seen_ >= kCalmFor ? kUsualPoints : std::min(wanted_, most_);
+  for (Entry& entry : points_) {
+    const bool down = !frozen_ && !context_.network.is_up(entry.point.relay());
+    entry.down_since = down ? std::min(entry.down_since, now) : Time::max();
+  }
   if (context_.network.online() && !frozen_) {
     replace_failed();
     retire_worn();
     fill();
   }
   give_turns();
-  const bool whole = points_.size() >= wanted_ && working(listed_) > 0;
+  const bool whole = points_.size() >= wanted_ && working(listed_) > 0 &&
+                     std::ranges::none_of(points_, &Entry::down);
   review_.start(whole ? kCalmReview : kShortReview, [this] { review(); });
   announce(false);
 }
 
 void PointSet::replace_failed() {
   const Time now = context_.scheduler.now();
+  const auto is_usable = [](const Entry& entry) {
+    return !entry.down() && entry.point.ever_registered() && !entry.point.failing();
+  };
+  const bool may_wait = !popular() && std::ranges::any_of(points_, is_usable);
+  const Duration grace = may_wait ? context_.pace.spread() / kGracesInSpread : 0s;
   points_.remove_if([&](const Entry& entry) {
-    if (!context_.network.is_up(entry.point.relay())) return true;
+    if (entry.down()) {
+      return now >= entry.down_since + grace || !entry.point.ever_registered() || entry.disclosed;
+    }
     if (!entry.point.failing() || !replacements_.try_spend(now)) return false;
     if (shunned_.size() == kMostShunned) shunned_.erase(shunned_.begin());
     shunned_.push_back(entry.point.relay());
@@ -162,11 +177,13 @@ void PointSet::give_turns() {
   const Turn prompt = start_ ? Turn::kStarting : Turn::kUrgent;
   const bool all = listed_.empty() || popular();
   // Points that are listed already come first in the list, and need no new descriptor.
-  bool hopeful = std::ranges::any_of(points_, [](const Entry& it) { return it.point.hopeful(); });
+  bool hopeful = std::ranges::any_of(
+      points_, [](const Entry& it) { return !it.down() && it.point.hopeful(); });
   // A client that has been shut out must soon know of no point.
   const Duration spread =
       std::ranges::any_of(retired_, &Entry::disclosed) ? 0s : context_.pace.spread();
   for (Entry& entry : points_) {
+    if (entry.down()) continue;
     entry.point.give_turn(all || !hopeful ? prompt : Turn::kLeisurely, spread);
     hopeful = hopeful || entry.point.hopeful();
   }

@@ -49,10 +49,13 @@ class PointSet {
   struct Entry {
     Entry(const PointContext& context, const NodeId& relay, Time end)
         : point(context, relay), ends(end) {}
+    bool down() const { return down_since != Time::max(); }
     Point point;
     // When it is due to be retired or, once it is, to be closed.
     Time ends;
     bool disclosed = false;
+    // Since when the roster has had its relay down. A frozen set takes no notice of that.
+    Time down_since = Time::max();
   };
   using Entries = std::list<Entry>;
 

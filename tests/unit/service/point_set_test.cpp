@@ -45,6 +45,37 @@ TEST_F(PointSetTest, InALargeNetworkOnlyTheFirstPointIsMendedAtOnce) {
   EXPECT_EQ(working(), 3U);
 }
 
+TEST_F(PointSetTest, InALargeNetworkASparePointWaitsAWhileForItsRelay) {
+  world_.pace.spread = [] { return Duration(5min); };
+  world_.clock.advance(1min);
+  const std::vector<ListedPoint> before = service_.points.listed();
+  const NodeId relay = first_relay();
+  world_.marked_down.insert(relay);
+  world_.cut(relay);
+  service_.points.review_soon();
+  world_.clock.advance(1min);
+  world_.marked_down.clear();
+  world_.clock.advance(302s);
+  EXPECT_EQ(service_.points.listed(), before);
+  EXPECT_EQ(working(), 3U);
+
+  world_.marked_down.insert(relay);
+  service_.points.review_soon();
+  world_.clock.advance(403s);
+  EXPECT_NE(first_relay(), relay);
+  EXPECT_EQ(working(), 3U);
+}
+
+TEST_F(PointSetTest, AServiceWhoseRelaysAreAllMarkedDownDoesNotWaitForThem) {
+  world_.pace.spread = [] { return Duration(5min); };
+  world_.clock.advance(1min);
+  for (const ListedPoint& point : service_.points.listed()) world_.marked_down.insert(point.relay);
+  service_.points.review_soon();
+  world_.clock.advance(3s);
+  EXPECT_TRUE(world_.is_up(first_relay()));
+  EXPECT_GE(working(), 1U);
+}
+
 TEST_F(PointSetTest, ALargeHostMendsOnePointOfEachServiceFirst) {
   std::vector<FakeService*> quiet;
   quiet.reserve(500);
