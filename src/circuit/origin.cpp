@@ -43,8 +43,10 @@ Duration seclusion_of(Origin::Kind kind) {
 Origin::Origin(Loop& loop, Options options)
     : loop_(loop),
       options_(std::move(options)),
-      links_(loop,
-             {.source = options_.source, .memory = std::size_t{1} << 30, .route = options_.route}),
+      links_(loop, {.source = options_.source,
+                    .memory = std::size_t{1} << 30,
+                    .route = options_.route,
+                    .is_host = options_.kind == Kind::kHost}),
       workers_(loop, options_.threads, Workers::Use::kWhenBusy),
       roster_(loop, options_.network, options_.state, options_.chain, options_.clock_skew),
       settled_(options_.settled ? options_.settled : std::make_shared<SettledRoster>()),

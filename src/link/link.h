@@ -105,7 +105,7 @@ class Link final : public Flight::Member, public std::enable_shared_from_this<Li
   Channel::Lane& lane_for(const Channel& channel, Time now);
   void join_lane(Channel& channel);
   static void leave_lane(Channel& channel);
-  static void write_header(Channel& channel);
+  void write_header(Channel& channel) const;
   std::optional<Tracer::Label> take_cell(MutableBytes into, Order order, Sent& sent);
   std::size_t fill_frame(MutableBytes frame, std::size_t most, Order order, Sent& sent);
   Tracer::Label take_notices(MutableBytes cell);
@@ -131,6 +131,7 @@ class Link final : public Flight::Member, public std::enable_shared_from_this<Li
   // it counts against.
   bool in_line_ = false;
   bool to_relay_ = false;
+  bool peer_is_host_ = false;
   std::uint64_t number_ = 0;
   std::optional<std::pair<std::size_t, std::size_t>> origin_;
 

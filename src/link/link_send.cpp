@@ -113,13 +113,15 @@ void Link::leave_lane(Channel& channel) {
   if (channel.lane_ != nullptr) std::exchange(channel.lane_, nullptr)->erase(channel.place_);
 }
 
-void Link::write_header(Channel& channel) {
+void Link::write_header(Channel& channel) const {
   const MutableBytes cell = channel.queue_.front().bytes;
   const auto opens = std::exchange(channel.opens_, std::nullopt);
   store(cell, std::uint64_t{channel.id_} << 32);
   cell[wire::kCommandAt] =
       static_cast<std::uint8_t>(opens ? wire::CellCommand::kOpen : wire::CellCommand::kData);
-  if (opens) cell[wire::kTopicAt] = static_cast<std::uint8_t>(*opens);
+  if (!opens) return;
+  const bool of_host = opens == Topic::kCircuit && links_.options_.is_host;
+  cell[wire::kTopicAt] = static_cast<std::uint8_t>(of_host ? Topic::kHostCircuit : *opens);
 }
 
 bool Link::has_cells() const {

@@ -140,7 +140,8 @@ bool WaitingRoom::sheds(Duration queue, Duration for_all, int one_passes_in) {
 bool WaitingRoom::congested(std::size_t position, const Channel& channel) {
   const Lane lane = lane_for(position, channel);
   // A guard's users cannot go round it, and its lag alone may be another program's upload.
-  if (lane == kFirstHops && scheduler_.now() < network_full_until_) {
+  // A host that has just come here has few channels, and is offline until it gets more.
+  if (lane == kFirstHops && !channel.peer_is_host() && scheduler_.now() < network_full_until_) {
     return sheds(lag_(), kMostLagInFullNetwork, kOneInFullNetworkIn);
   }
   return lane != kLastHops && sheds(lag_(), kMostLag.at(lane), kOneAlwaysIn);

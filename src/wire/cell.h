@@ -37,7 +37,9 @@ enum class Topic : std::uint8_t {
   kCheckIn,    // Between a relay and an authority.
   kAgreement,  // Between authorities.
   kCatchUp,    // Between the seats of an arc.
-  kMaxValue = kCatchUp,
+  // Only on the wire: a circuit that a host opens at its guard.
+  kHostCircuit,
+  kMaxValue = kHostCircuit,
 };
 
 }  // namespace lh

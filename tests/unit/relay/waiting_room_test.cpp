@@ -31,7 +31,7 @@ class SlowClock final : public Scheduler {
 class WaitingRoomTest : public testing::Test {
  protected:
   struct Caller {
-    explicit Caller(SystemLoop& loop) : links(loop, {}) {}
+    explicit Caller(SystemLoop& loop, bool is_host = false) : links(loop, {.is_host = is_host}) {}
     Links links;
     std::list<Conversation> talks;
     std::size_t refusals = 0;
@@ -60,8 +60,8 @@ class WaitingRoomTest : public testing::Test {
   }
 
   // On a link of its own.
-  Caller& call(std::size_t count, std::uint8_t position, std::uint32_t name) {
-    Caller& caller = callers_.emplace_back(loop_);
+  Caller& call(std::size_t count, std::uint8_t position, std::uint32_t name, bool is_host = false) {
+    Caller& caller = callers_.emplace_back(loop_, is_host);
     const std::size_t expected = arrived_ + count;
     while (caller.talks.size() < count) {
       Conversation& talk =
@@ -126,6 +126,19 @@ TEST_F(WaitingRoomTest, AQueueIntoTheNetworkTurnsAwayFirstHopsFirstAndLastHopsNe
   EXPECT_TRUE(few > 0 && few < 40) << few;
   EXPECT_EQ(room_.refused(), 800 - some - few);
   EXPECT_LT(offer(800ms, 2), 100);
+}
+
+TEST_F(WaitingRoomTest, AFullNetworkDoesNotShutOutAHostThatHasFewCircuits) {
+  lag_ = 300ms;
+  for (int i = 0; i < 32; ++i) room_.note_neighbour(true);
+  for (const bool is_host : {false, true}) {
+    for (int i = 0; i < 5; ++i) {
+      call(20, 0, is_host ? 1 : 0, is_host);
+      clock_.run();
+    }
+  }
+  EXPECT_LT(admitted(0), 30);
+  EXPECT_EQ(admitted(1), 100);
 }
 
 TEST_F(WaitingRoomTest, ALinkThatWaitsForBandwidthHasItsNewCircuitsRefusedAndOthersDoNot) {
