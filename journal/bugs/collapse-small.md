@@ -1,6 +1,7 @@
 # The collapse after a cut
 
-**Eased, and open.** No run collapses as a whole. `collapse-small` misses 99% at 45 s on three seeds of sixteen, and in three real runs of three. On seed 1 of `collapse`, in some versions, the machine that returns stays full, and an owed fetch fails.
+**Nearly gone, and open.** From 45 s after the return, `collapse-small` serves every visit in three real runs of three, and on fifteen fresh seeds of sixteen.
+The other serves 98.8%. While the network is full, about one visit in 5,000 is still told that a live service is `offline`.
 
 **Found by** the run at full size ([scale](../scale.md#the-whole-target)), and in its small form by the model tester for overload.
 
@@ -37,6 +38,16 @@ With only those, `collapse-small` served 81 to 100% from 90 s, by seed and versi
 | Audits after a short absence were up to 6% of all packets | They are spread over three times as long |
 | Visits that a point already held were given up at 8.5 s | They go on |
 
+With those, real runs still served 94 to 98% from 90 s. One machine stayed full, though few packets were resent by then, so TCP's backoff was not the cause.
+Counting each host's circuits in the simulation showed that upkeep kept it so.
+
+| Cause | Change |
+|---|---|
+| The host that returned audited every seat of each of its 80 services at once: about 900 circuits, against 100 for the points that they lacked | Twenty services check at once, and the rest within 5 minutes. So does the audit that follows a lost connection |
+| A point at a relay that was marked down was replaced at once. Each such service needed a new descriptor, though the relay was soon back | A quiet service's spare point waits 100 s for its relay |
+| Every pong that was 200 ms late brought another ping, into the same queue | It takes 1 s, except on a new link |
+| `offline`: a guard knew a host by its 48 channels. One that had just changed guard had few, so it was refused 31 times in 32, and had services with no point for up to a minute | A host's circuits say that they are a host's. Its guard could already tell, by how it follows the roster |
+
 **Results.**
 
 | Scenario | Served in the whole run, % | From 45 s after the return, % | Owed fetches that failed |
@@ -49,10 +60,17 @@ With only those, `collapse-small` served 81 to 100% from 90 s, by seed and versi
 | With the other fixes (b38609d): `collapse-small`, simulated, seeds 1 to 16 | 79 on average over the first eight | **97.0, 97.8, 98.6** on seeds 7, 13, 15; 99.2 to 100 on the rest | |
 | The same, `collapse`, seeds 1 to 3 | 99.8, 100, 100 | 100, 100, 100 | 0, 0, 0 |
 | At 216a2dd: `collapse-small`, real processes, three runs side by side on eight cores each | | **93.8, 98.4, 94.7** | |
+| With the third table's first change: real processes, three runs | | 100, 100, 100 | |
+| With all but its second: simulated, seeds 21 to 35 and 41 to 56 | | **95.2, 95.6, 96.8, 98.4, 98.4**; 99.0 to 100 on the other 26 | |
+| With all: `collapse-small`, simulated, seeds 61 to 76, which had not been run before | | **98.8** on seed 73; 100 on the rest | |
+| The same, real processes, three runs side by side on eight cores of a loaded machine | 94, 91, 91 | 100, 100, 100 | |
+| The same, `collapse`, simulated, seeds 1 to 3 | 100, 100, 99.99 | 100, 100, 100 | 0, 0, 0 |
 
-Nothing in between was aimed at seed 1 of `collapse`, so its pass may be chance. `collapse` was not run on real processes.
+Most visits that fail get `overloaded`. At 216a2dd about one in 500 got `offline` for a live host, and one real run had 20. With only the audits spread, one had 40.
+Now seeds 61 to 76 have 7 in 32,700, and the three real runs have none.
 
-Most visits that fail get `overloaded`. About one in 500 gets `offline`, for a live host that has had no working point for 10 s or more. Letting hosts dial five times as often did not change that. One real run at 216a2dd had 20.
+On idle networks with long, lossy or slow links, every visit is served on six seeds, and the median wait is within 2% of what it was.
+With links that are both long and lossy it was 9% longer on those seeds, and 0.3% on twelve others before the change to points.
 
 A version that lengthened a client's pauses between tries of a failed guard kept one that restarts every 50 s from ending its seclusion, in 34 runs of 200. The old pauses are back.
 
@@ -66,23 +84,28 @@ A version that lengthened a client's pauses between tries of a failed guard kept
 - Telling a guard's users of a queue whenever its neighbours refuse. It gained about a point. But a stranger could set it off at any guard with a few cells, and watch whether a host stops hedging.
 - Pacing the host that returns. The trace showed that it was already slow: under 25 requests a second on seed 1.
 - Longer queues before refusals, no refusals at middles, and visits that try for 17 s: all worse. Mending every seat's point early, and a relay's lag that ignores its own machine: no better.
+- Mending at once for services with a visit every 30 s, and three times as many urgent dials: both clearly worse. Repairs in a full network cost more than they save.
+- No hedges, admitting a link for 3 s, and refusing middles from 75 ms of lag: no clear gain.
+- Holding every TCP acknowledgement for 40 ms. In the simulation that helped about as much as ending the audits. Linux forgets the option after each pause, and it would touch every link, so it was not built.
 
 Differences of under a point between versions are within the noise of seeds, so no single change in the second table is proven alone.
 
-**What is left.** On seed 1 of `collapse` the machine that returns is offered about all that it can send. If its queue passes a second or so, every peer's TCP resends, and
-it must acknowledge each copy. Its new links learn that queue as their quickest round trip, so its relays see no lag and refuse almost nothing. Whether it tips is near chance:
-three drafts with the reset served 100, 100 and 99% of that seed's last 10 s and lost no fetch, and this version 91%, where the one before the second table served 99%.
-Try next to spread the return of clients to a guard that had failed, and to keep them on their standby while it answers late.
-
-In `collapse-small`, until the last machine has room, clients whose guard is on it are refused nearly every time. Repairs and failed rides keep the network near its limit until about 100 s.
+**What is left.** Until the last machine has room, clients whose guard is on it are refused nearly every time. During the cut about 60% of visits are served.
+A host that has lost all its points needs some seconds for each few services, and until then no client can tell them from dead ones.
+On seed 1 of `collapse`, earlier versions lost an owed fetch when the machine that returned stayed full. Its new links learn that queue as their quickest round trip,
+so its relays see no lag. That has not been seen since, and nothing was aimed at it.
 The sparing rules go by the number of relays, so a network of under 48 with as many clients for each is not covered.
 
 **Cost.** From about 50 relays on, a client's hedge may have to build its stem, and a frozen guard is left up to 2 s later. A quiet service may have one
 working point for 5 minutes, and visits that cannot ride meanwhile take four round trips more. A dead neighbour is found 0.2 s later.
 A peer that comes back while it is being dialled may be found up to 8 s later. A relay takes 3 s to measure a new lag.
-Behind a strained guard a visit's retries are 1.5 s apart, and mostly keep their vanguard. A rival's descriptor can go unnoticed for 15 minutes after an absence of under 10 s.
+Behind a strained guard a visit's retries are 1.5 s apart, and mostly keep their vanguard. A rival's descriptor can go unnoticed for 15 minutes after an absence of under 10 s,
+and for 5 after a longer one, beyond a host's first twenty services. A spare point whose relay has gone for good is replaced 100 s later.
+After one pong that was under 1 s late, a silent peer is found up to 1 s later.
 
-**Test.** `test_past_capacity.py::test_a_network_short_of_packets_recovers_from_a_cut` runs the worst seed. It demands 80% of the late visits, and is expected to miss 99%.
+**Test.** `test_past_capacity.py::test_a_network_short_of_packets_recovers_from_a_cut` runs the worst seed. It demands 90% of the late visits, and is expected to miss 99%.
+`test_a_host_that_returns_to_a_large_network_spreads_its_audits`, `PointSetTest.InALargeNetworkASparePointWaitsAWhileForItsRelay`,
+`LinksTest.APongThatOnlyQueuedBringsNoFurtherPing`, `WaitingRoomTest.AFullNetworkDoesNotShutOutAHostThatHasFewCircuits`,
 `RefusalTest.AGuardsRefusalPausesAllOfAClientsCircuits`, `RefusalTest.InALargeNetworkAClientKeepsOneAndEvenThatWaits`,
 `VisitTest.OneThatIsStillBeingRefusedGivesUpEarly`, `VisitTest.OneThatAPointHoldsIsNotGivenUpForRefusals`, `VisitTest.UnderStrainItTriesEachPointInItsTimeBeforeItLooksAgain`,
 `RideTest.TheTryAfterARideKeepsItsTrunk`, `GuardWatchTest.ASilentStandbyIsNotDialledAgainOnceAnEarlierGuardAnswers`, `WaitingRoomTest.OneThatHasRefusedForLagTellsItsUsersOfAQueue`,

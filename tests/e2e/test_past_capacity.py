@@ -145,9 +145,9 @@ def test_a_flood_that_fills_the_relays_fails_no_owed_fetch(tmp_path):
 
 @known_issue
 def test_a_network_short_of_packets_recovers_from_a_cut(tmp_path):
-    report = simulate(tmp_path, (ROOT / "scenarios/collapse-small.toml").read_text(), 7)
+    report = simulate(tmp_path, (ROOT / "scenarios/collapse-small.toml").read_text(), 73)
     late = [each["groups"]["all"] for each in report["slices"] if each["at_s"] >= 90]
     started, served = (sum(each[count] for each in late) for count in ("started", "served"))
-    assert started > 300 and served > 0.8 * started
+    assert started > 300 and served > 0.9 * started
     with promised():
         assert served >= 0.99 * started
