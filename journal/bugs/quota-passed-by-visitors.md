@@ -1,6 +1,6 @@
 # A busy seat passed its monthly quota
 
-**Open.** No fix was tried.
+**Open.**
 
 **Found by** the model tester for the core.
 
@@ -10,7 +10,10 @@ which is about three times its quota.
 **Cause,** by reading. The quota becomes a limit on sending, on the premise that a relay receives as much as it sends. A seat is sent requests
 faster than it may answer them, and nothing paces what comes in.
 
-**What a fix needs.** Counting what is received against the limit would silence the relay and stop nothing. It must read more slowly too, and
+**Tried.** Charging the limit on sending with whatever is received beyond what is sent. In two runs of the test the seat carried 30 and 46 kB/s, in place of 77 and 155,
+where the quota allows 22. That is still too much, and a stranger could so silence a guard, so it was not kept.
+
+**What a fix needs.** The relay must read more slowly too, and
 then pings wait behind requests, so that neighbours close its links.
 
 Nor would it hold in a large network, where each of thousands of middles has room in its own socket for a request. Only the senders can stop those bytes.

@@ -25,6 +25,7 @@ change to the window, one run in about 40 told 4 visits `offline`, probably beca
 
 The script then passed 5 runs of 5. With the guard's links to relays reset in the middle, 8 to 12 visits were `offline` in each of 4. Most had waited at a point for 10 s already, so the first "gone"
 ended them. Those 10 s now count from when a point last held the registration. That left 0 to 3 in 10 runs of 12, but 18 in one: such a host can take longer to mend its points.
+The test showed the bug in 3 runs of 16, with two resets in its second round of visits. In two runs of over 120, in the same minute, 38 and 83 visits were `offline` with no reset. Starving the processor did not repeat that, and it was not traced.
 
 **Cost.** A host that dies while a visit waits at its point is `offline` up to 10 s later. The wire changes. A host that is frozen or has lost its power is `timeout` after 14 or 20 s, where it was `offline` after 10, until its points let it go.
 Three tests of frozen hosts now expect that. Behind such a guard only 2 to 8 visits of 120 are served, and the rest are `busy`.
