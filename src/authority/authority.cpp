@@ -243,7 +243,11 @@ bool Authority::Parts::invited(const NodeId& peer) const {
 
 Recovery Authority::Parts::draft_recovery(const Bytes& parent, bool force) {
   const WallTime now = view_.time_confirmed() ? view_.now() : loop_.wall();
-  if (council_.voting() && std::chrono::abs(now - view_->time()) < kStalled) {
+  const auto ready = [this](const AuthorityCard& card) { return council_.ready(card.id); };
+  const bool others_vote =
+      !view_.forked() && std::cmp_greater_equal(std::ranges::count_if(view_->authorities(), ready),
+                                                quorum_of(view_->authorities().size()));
+  if ((council_.voting() || others_vote) && std::chrono::abs(now - view_->time()) < kStalled) {
     throw Error(unproven_fork().value_or(
         "an entry was signed moments ago, so the roster seems to need no recovery"));
   }

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <bit>
 #include <utility>
 
 #include "feed/enrolment.h"
@@ -83,6 +84,14 @@ bool Council::ready(const NodeId& id) const {
 bool Council::hears(const NodeId& id) const {
   const auto found = colleagues_.find(id);
   return found != colleagues_.end() && world_.connected(id) && in_touch(found->second);
+}
+
+std::uint16_t Council::heard() const {
+  std::uint16_t bits = 0;
+  for (std::size_t index = 0; index < view_->authorities().size(); ++index) {
+    if (hears(view_->authorities()[index].id)) bits |= 1U << index;
+  }
+  return bits;
 }
 
 // It has no vote to store or entry to judge yet, so it goes by the entries that it follows.
@@ -275,17 +284,13 @@ void Council::send_status(const NodeId& peer) {
   // A colleague that is rejoining may rely on our round only if a restart could not undo it.
   const bool binding = !has_record() || progress.round.value_or(0) == 0 ||
                        (record_->height == height_ && record_->round == progress.round);
-  std::uint16_t heard = 0;
-  for (std::size_t index = 0; index < view_->authorities().size(); ++index) {
-    if (hears(view_->authorities()[index].id)) heard |= 1U << index;
-  }
   const wire::Status status{.software = software_version(),
                             .progress = progress,
                             .rank = view_.chain().rank(),
                             .head = view_.chain().head(),
                             .rejoining = !has_record(),
                             .fit = self_ ? fit() : fit_to_join(),
-                            .hears = heard,
+                            .hears = heard(),
                             .nonce = nonce_,
                             .echo = binding ? colleagues_[peer].nonce : wire::Nonce{}};
   world_.send(peer, wire::encode<wire::AgreementMessage>(status));
@@ -334,10 +339,16 @@ void Council::think() {
 
 bool Council::entry_due() const {
   const Time now = scheduler_.now();
-  // It can vote again after two entries.
-  const bool awaited = rejoining() || std::ranges::any_of(colleagues_, [&](const auto& entry) {
-                         return entry.second.rejoining && entry.second.heard > now - kRepeatIdle;
-                       });
+  // One that hears every other can vote again after two entries.
+  const auto hears_all = [this](std::uint16_t heard) {
+    return std::cmp_greater_equal(std::popcount(heard), colleagues_.size());
+  };
+  const auto waits = [&](const auto& entry) {
+    const Colleague& colleague = entry.second;
+    return colleague.rejoining && colleague.heard > now - kRepeatIdle && hears_all(colleague.hears);
+  };
+  const bool awaited =
+      (rejoining() && hears_all(heard())) || std::ranges::any_of(colleagues_, waits);
   return !reached_at_ || now >= *reached_at_ + (awaited ? kEntryEveryForRejoin : kEntryEvery);
 }
 

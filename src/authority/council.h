@@ -91,6 +91,8 @@ class Council final : Agreement::Host {
   bool fit() const { return voting() && !abstention(); }
   bool fit_to_join() const;
   bool hears(const NodeId& id) const;
+  // A bit for each authority that it hears.
+  std::uint16_t heard() const;
   bool keep(const VoteRecord& record);
   void follow_chain();
   void hear_candidate(const NodeId& from, const wire::Status& status);

@@ -311,6 +311,26 @@ def test_a_vote_that_was_carried_in_its_absence_does_not_count_again(lab):
     assert len(seen_by(away)["waiting"]) == 1 and "cd" * 4 in seen_by(away)["waiting"][0]
 
 
+def test_a_wiped_authority_that_cannot_rejoin_neither_drafts_nor_hurries_a_going_roster(lab):
+    network = lab.network(relays=12, authorities=7)
+    watcher, *_, wiped, gone = network.authorities()
+    network.kill(wiped, gone)
+    wiped.empty_state()
+    network.start(wiped)
+    eventually(lambda: "record of votes is lost" in trouble(wiped), "it to notice")
+    eventually(lambda: wiped.status()["relays_heard"] == 12, "the relays")
+
+    def rests():
+        before = height(watcher)
+        time.sleep(5)
+        return height(watcher) == before
+
+    eventually(rests, "a gap between two entries", 60)
+    await_entries(wiped, 1)
+    file = lab.folder("operator") / "draft"
+    assert "need no recovery" in recovery("draft", wiped, file, status=1).stderr
+
+
 @known_issue
 def test_the_roster_goes_on_with_one_authority_wiped_and_one_gone(lab):
     network = lab.network(relays=12)
