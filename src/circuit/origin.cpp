@@ -11,6 +11,7 @@
 #include "circuit/pins_file.h"
 #include "circuit/reach.h"
 #include "circuit/stem_courier.h"
+#include "crypto/address.h"
 #include "roster/format1.h"
 #include "roster/rulings.h"
 #include "wire/stored.h"
@@ -331,8 +332,9 @@ std::optional<std::string> Origin::trouble(Colour colour) const {
   if (!has_pins_ && pins_file_ && pins_file_->failure()) return pins_file_->failure();
   if (!has_pins_ && saving_pins_) return "it is storing its first guards";
   if (guards_.none_answers(colour)) {
-    return with_advice(
-        fmt::format("no {} guard answers; check this machine's connection", name_of(colour)));
+    const auto wait = guards_.none_answers(other(colour)) ? feeds_.trouble() : std::nullopt;
+    return with_advice(fmt::format("no {} guard answers; check this machine's connection{}",
+                                   name_of(colour), wait ? " (" + *wait + ")" : ""));
   }
   if (!of_colour(stems_, colour).works()) return "no circuit could be built yet";
   return std::nullopt;

@@ -76,6 +76,22 @@ def test_a_host_whose_guards_have_left_is_back_at_once_with_a_roster_from_elsewh
 
 
 @known_issue
+def test_a_running_host_outlasts_the_death_of_all_its_guards(lab):
+    network = lab.network(relays=36, authorities=1)
+    host = lab.host(network, {80: lab.site(PAGE)})
+    address = host.address
+    network.kill(*pins_of(host, network.relays())[:6])
+
+    def says_what_it_waits_for():
+        return re.search(r"after \d+ min more", host.status().get("trouble", ""))
+
+    eventually(says_what_it_waits_for, "its roster to be stale", 120)
+    client = lab.client(network)
+    with promised():
+        assert client.curl(f"http://{address}/").stdout == b"hello"
+
+
+@known_issue
 def test_a_client_whose_guards_have_left_starts_as_soon_as_a_new_one(lab):
     network = lab.network(relays=36, authorities=1)
     client = lab.client(network)
