@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "crypto/key_file.h"
+#include "roster/classes.h"
 
 namespace lh {
 
@@ -92,6 +93,11 @@ Json Relay::status() const {
   if (!trouble) trouble = check_in_.trouble();
   if (!trouble) trouble = follower_.trouble();
   if (!trouble) trouble = directory_.trouble();
+  if (const RelayInfo* own = roster_->find(id_);
+      !trouble && own != nullptr && needs_ipv4(roster_->state(), *own)) {
+    trouble =
+        "most relays have no IPv6, so this one gets no new role: advertise an IPv4 address too";
+  }
   const SeatPoint::Counts at_seats = intro_point_.at_seats();
   Json status{{"role", "relay"},
               {"healthy", !trouble},

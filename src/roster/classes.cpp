@@ -12,11 +12,27 @@ constexpr unsigned kVisible = 2;
 constexpr unsigned kAnyGroup = 0b111;
 // In kB/s. Behind a slower guard, one popular service's visitors would be turned away.
 constexpr std::uint32_t kLeastGuardWeight = 1000;
+// In each colour, so that a node has a guard and a standby.
+constexpr std::size_t kFewestGuards = 2;
 
 unsigned bit(unsigned group) { return 1U << group; }
 
 unsigned group_of(const RelayInfo& relay) {
   return relay.relay_class == RelayClass::kVisible ? kVisible : static_cast<unsigned>(relay.colour);
+}
+
+bool has_only_ipv6(const RelayInfo& relay) {
+  return relay.kin.subnet4 == 0 && relay.kin.subnet6 != 0;
+}
+
+// Once there are roles, only their holders count, up or down, so strangers and outages do not.
+bool most_lack_ipv6(const RosterState& state) {
+  const bool opened = has_opened(state);
+  std::ptrdiff_t lead = 0;
+  for (const RelayInfo& relay : state.relays) {
+    if (opened ? has_role(relay) : relay.up()) lead += relay.kin.subnet6 == 0 ? 1 : -1;
+  }
+  return lead > 0;
 }
 
 // The relays that are up, fastest first.
@@ -105,10 +121,21 @@ void find_guard(RosterState& state, Colour colour, const RosterState& before) {
 
 }  // namespace
 
-Classifier::Classifier(const RosterState& state) : Classifier(state, least_guard_weight(state)) {}
+Classifier::Classifier(const RosterState& state) : Classifier(state, least_guard_weight(state)) {
+  if (!most_lack_ipv6(state)) return;
+  open_to_ipv6_ = 0;
+  if (!has_opened(state)) return;
+  // The others may be able to dial it after all, which is better than having nobody.
+  for (const Group group : {0U, 1U, kVisible}) {
+    const std::size_t fewest = group == kVisible ? parameters_.seats() : kFewestGuards;
+    if (tallies_.at(group).unrelated < fewest) open_to_ipv6_ |= bit(group);
+  }
+}
 
 Classifier::Classifier(const RosterState& state, std::uint32_t least_guard_weight)
-    : parameters_(state.parameters), least_guard_weight_(least_guard_weight) {
+    : parameters_(state.parameters),
+      least_guard_weight_(least_guard_weight),
+      open_to_ipv6_(kAnyGroup) {
   for (const RelayInfo& relay : state.relays) {
     if (has_role(relay)) add(relay);
   }
@@ -121,6 +148,7 @@ RelayInfo Classifier::place(RelayInfo relay, Colouring colouring) {
   if (relay.relay_class != RelayClass::kNone) allowed &= bit(group_of(relay));
   if (colouring == Colouring::kKept) allowed &= bit(group_of(relay)) | bit(kVisible);
   if (relay.weight < least_guard_weight_) allowed &= bit(kVisible);
+  if (has_only_ipv6(relay)) allowed &= open_to_ipv6_;
   if (allowed == 0) return relay;
 
   give_role(relay, neediest(allowed));
@@ -178,6 +206,10 @@ std::string_view name_of(RelayClass relay_class) {
 bool has_opened(const RosterState& state) {
   return std::ranges::any_of(
       state.relays, [](const RelayInfo& relay) { return relay.relay_class != RelayClass::kNone; });
+}
+
+bool needs_ipv4(const RosterState& state, const RelayInfo& relay) {
+  return has_only_ipv6(relay) && most_lack_ipv6(state);
 }
 
 std::vector<RelayInfo> founders(const RosterState& state) {

@@ -21,7 +21,7 @@ class Classifier {
   Classifier(const RosterState& state, std::uint32_t least_guard_weight);
 
   // For a relay with no role. One that has a class keeps it and its colour. It is returned as it
-  // is if its relatives or its speed leave it no place.
+  // is if its relatives, its speed or its addresses leave it no place.
   RelayInfo place(RelayInfo relay, Colouring colouring = Colouring::kFree);
   // Whether each class has the unrelated relays that a network needs to open.
   bool complete() const;
@@ -41,6 +41,8 @@ class Classifier {
 
   Parameters parameters_;
   std::uint32_t least_guard_weight_;
+  // The groups that take a relay with no IPv4 address.
+  Mask open_to_ipv6_;
   std::array<Tally, 3> tallies_;
   std::map<KinKey, Mask> groups_of_kin_;
 };
@@ -49,6 +51,9 @@ std::string_view name_of(RelayClass relay_class);
 inline bool has_role(const RelayInfo& relay) { return relay.guard || relay.directory; }
 // Whether the first relays have been given their classes.
 bool has_opened(const RosterState& state);
+// Whether it has only IPv6 where most have only IPv4. That never costs it a role that it holds, or
+// other relays could move a guard by changing their own addresses.
+bool needs_ipv4(const RosterState& state, const RelayInfo& relay);
 // The relays that are up, with their classes, or none if they are too few to open the network.
 std::vector<RelayInfo> founders(const RosterState& state);
 // For a roster from before the classes. Relays past probation get one, and keep their colour.
