@@ -25,10 +25,20 @@ change to the window, one run in about 40 told 4 visits `offline`, probably beca
 
 The script then passed 5 runs of 5. With the guard's links to relays reset in the middle, 8 to 12 visits were `offline` in each of 4. Most had waited at a point for 10 s already, so the first "gone"
 ended them. Those 10 s now count from when a point last held the registration. That left 0 to 3 in 10 runs of 12, but 18 in one: such a host can take longer to mend its points.
-The test showed the bug in 3 runs of 16, with two resets in its second round of visits. In two runs of over 120, in the same minute, 38 and 83 visits were `offline` with no reset. Starving the processor did not repeat that, and it was not traced.
+The test showed the bug in 3 runs of 16, with two resets in its second round of visits. In two runs of over 120, 38 and 83 visits were `offline` with no reset.
+
+We traced a third such run, one of 32, with 43. The guard's line drops packets, and its vanguards gave up their links to it as silent: they allow 2.5 s and four round trips for a pong, and had measured
+a round trip under 1 ms and no lag. Each link took registrations with it. The host's next registration came 40 s after its last one ended, so the points truly said gone.
+In the simulation, that wait is the dials between the guard and its vanguards, which run out at 4 s again and again.
+
+Relays that wait 10 s for a pong and 15 s for a dial did not cure it. With the vanguards restarted twice, 334 visits were `offline` on ten of twelve seeds, against 402 on five. It would also slow every escape from a frozen relay.
+
+It is worse with 200 simulated clients, some of which share that guard, if the host cannot dial a standby. At 20 kB/s none is served, and six seeds of eight have `offline`.
+At 40 kB/s one of six has; at 50 and 60 kB/s, none of eight. With its standbys in reach the host served or was `busy` on all of 20 runs at 20 kB/s.
 
 **Cost.** A host that dies while a visit waits at its point is `offline` up to 10 s later. The wire changes. A host that is frozen or has lost its power is `timeout` after 14 or 20 s, where it was `offline` after 10, until its points let it go.
 Three tests of frozen hosts now expect that. Behind such a guard only 2 to 8 visits of 120 are served, and the rest are `busy`.
 
-**Test.** `test_slow_relays.py::test_a_host_behind_a_slow_guard_serves_or_is_busy` requires that under a third are `offline`, then resets the guard's links, and is expected to fail on the whole promise. Also `IntroPointTest.ASilentHostIsUnheardUntilItsRegistrationEnds`,
+**Test.** The simulated `SlowGuard` tests replace one on real processes, whose result turned on which packets the kernel dropped. Two allow only served and `busy`, and
+`SlowGuard.AHostCanBeOfflineIfItsGuardIsTooSlowToKeepItsLinks` is expected to fail. With the points' old rules put back, seven seeds of eight have `offline` at 60 kB/s. Also `IntroPointTest.ASilentHostIsUnheardUntilItsRegistrationEnds`,
 `IntroPointTest.AddsNothingToTheQueueOfAHostThatIsLate`, `VisitTest.AnUnheardHostThatLosesItsPointsHasTimeToMendThem` and `VisitTest.AHostThatOnePointStillHoldsIsNeitherOfflineNorBusy`.

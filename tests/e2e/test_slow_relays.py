@@ -1,7 +1,6 @@
-"""One relay has little bandwidth, or one colour's guards are gone, and the rest are well."""
+"""One relay has a limit, or one colour's guards are gone, and the rest are well."""
 
 import json
-import subprocess
 import socket
 import time
 from collections import Counter
@@ -10,8 +9,6 @@ from concurrent.futures import ThreadPoolExecutor
 from harness import SocksError, echo, eventually, read_exactly, run
 from harness.known import known_issue, promised
 from harness.machines import Machine
-
-OFFLINE, BUSY = 0x04, 0x06
 
 
 def visit(client, address, user):
@@ -33,55 +30,6 @@ def steady_visits(client, address, rate, seconds):
     began = time.monotonic()
     with ThreadPoolExecutor(100) as pool:
         return Counter(pool.map(at, range(rate * seconds)))
-
-
-def connections(pid):
-    """Its own port, its peer's, and the bytes that it has received, for each."""
-    rows = subprocess.check_output("ss -HtnpiO state established".split(), text=True).splitlines()
-    for row in rows:
-        if f"pid={pid}," in row:
-            own, peer = (int(end.rpartition(":")[2]) for end in row.split()[2:4])
-            yield own, peer, int(f"{row} bytes_received:0".split("bytes_received:")[1].split()[0])
-
-
-@known_issue
-def test_a_host_behind_a_slow_guard_serves_or_is_busy(lab):
-    machine = Machine(lab)
-    lab.enter_context(machine.entered())
-    network = lab.network(authorities=1)
-    host = lab.host(network, {80: lab.backend(echo)}, "--source", "127.0.0.2")
-    client = lab.client(network)
-    assert steady_visits(client, host.address, 20, 2) == {"served": 40}
-    relays = {relay.port: relay for relay in network.relays()}
-    _, port = max((got, peer) for _, peer, got in connections(host.pid) if peer in relays)
-    own = {port, *(end for end, _, _ in connections(relays[port].pid))}
-    machine.shell(
-        # Or a late pong would now and then move the host to a standby.
-        "nft 'add table ip t; add chain ip t c { type filter hook output priority 0; }'",
-        "nft add rule ip t c ip saddr 127.0.0.2 tcp flags == syn drop",
-        "ip link set lo mtu 1500 gso_max_segs 1",
-        "tc qdisc add dev lo root handle 1: htb",
-        "tc class add dev lo parent 1: classid 1:1 htb rate 160kbit burst 3000",
-        "tc qdisc add dev lo parent 1:1 bfifo limit 20000",
-        *(f"tc filter add dev lo parent 1: u32 match ip sport {p} 0xffff flowid 1:1" for p in own),
-    )
-    seen = steady_visits(client, host.address, 6, 15)
-    with ThreadPoolExecutor() as pool:
-        visits = pool.submit(steady_visits, client, host.address, 6, 14)
-        # Twice the guard loses its links to other relays, and so the host loses its points.
-        for _ in range(2):
-            time.sleep(8)
-            dialled = {end for end, _, _ in connections(relays[port].pid)} - {port}
-            machine.shell(
-                *(f"ss -K sport = :{end} || true" for end in dialled),
-                f"ss -K sport = :{port} not dst 127.0.0.2 || true",
-            )
-        later = visits.result()
-    host.kill()
-    # A slow machine has more time-outs, but neither of these.
-    assert "wrong" not in seen + later and seen[OFFLINE] < 30, (seen, later)
-    with promised():
-        assert set(seen + later) <= {"served", BUSY}, (seen, later)
 
 
 def test_one_colours_outage_does_not_stop_the_other_colours_repairs(lab):

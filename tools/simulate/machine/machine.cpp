@@ -48,6 +48,7 @@ void Machine::send(Packet packet) {
     arrival.packet = std::make_unique<Packet>(std::move(packet));
     return expect(std::move(arrival));
   }
+  if (blocks_dials_ && packet.kind == Packet::Kind::kSyn) return;
   processor_.interrupt(hardware_.packet_cpu);
   Usage& used = usage();
   Usage::OfCause& cause = used[packet.segment.label];

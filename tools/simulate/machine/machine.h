@@ -55,6 +55,8 @@ class Machine final : public Scheduler {
   // Faults may overlap, so each cut needs its own mending.
   void cut() { ++cuts_; }
   void mend() { --cuts_; }
+  // Like a firewall that lets only the connections which it already has go on.
+  void block_dials() { blocks_dials_ = true; }
 
   void send(Packet packet);
   // Does all that is due before `end`.
@@ -88,6 +90,7 @@ class Machine final : public Scheduler {
   Stack stack_;
   File::Shared last_large_file_;
   int cuts_ = 0;
+  bool blocks_dials_ = false;
   std::uint64_t sent_ = 0;
   Time up_free_at_;
   Time down_free_at_;

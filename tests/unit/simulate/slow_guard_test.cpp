@@ -1,0 +1,78 @@
+// One relay has little bandwidth, and it is a host's guard.
+#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
+
+#include "circuit/pins_file.h"
+#include "director.h"
+#include "report.h"
+
+namespace lh::sim {
+namespace {
+
+constexpr std::string_view kScenario = R"(
+duration_s = 30
+warm_up_s = 45
+lead_in_s = 3
+hellos = "separate"
+machines = [
+  { name = "authority", authorities = 1 },
+  { name = "relays", count = 16, relays = 16, queue_ms = 1000 },
+  { name = "host", hosts = 1, services = 1 },
+  { name = "clients", clients = 200, wrong_clocks = 0 },
+]
+traffic = [{ kind = "visits", rate = 6, sizes = [1], weights = [1] }]
+)";
+
+// A late pong moves most hosts that can dial a standby.
+enum class Standbys { kInReach, kOutOfReach };
+
+// The report's group of all visits.
+Json visits_behind(double kilobytes_a_second, Standbys standbys, std::uint64_t seed) {
+  Cast cast(Scenario::parse(kScenario, "slow guard"), seed);
+  const Director director(cast, false);
+  cast.fabric.run_until(cast.zero);
+  const Cast::Service& service = cast.services.at(0);
+  const NodeId guard = [&] {
+    const Acting acting(service.host->node);
+    const Pins pins = restore_pins(Path(kState) / "guards", {}).value();
+    return pins.guards_of(colour_of(service.address)).pins.at(0).id;
+  }();
+  for (const Member& member : cast.members) {
+    if (member.history.id == guard)
+      member.node.machine.set_line({.up_mbit = kilobytes_a_second * 8 / 1000});
+  }
+  if (standbys == Standbys::kOutOfReach) service.host->node.machine.block_dials();
+  cast.fabric.run_until(director.end());
+  return report(cast)["groups"]["all"];
+}
+
+int count(const Json& visits, const char* outcome) { return visits["outcomes"].value(outcome, 0); }
+
+void expect_served_or_busy(const Json& visits) {
+  const int served = visits["served"];
+  EXPECT_GT(served, 0) << visits;
+  EXPECT_EQ(served + count(visits, "busy"), visits["started"]) << visits;
+}
+
+TEST(SlowGuard, AHostThatHasStandbysServesOrIsBusy) {
+  expect_served_or_busy(visits_behind(20, Standbys::kInReach, 1));
+}
+
+TEST(SlowGuard, AHostThatStaysWithItServesOrIsBusy) {
+  for (const std::uint64_t seed : {1, 2}) {
+    const Json visits = visits_behind(60, Standbys::kOutOfReach, seed);
+    EXPECT_GT(count(visits, "busy"), 0) << visits;
+    expect_served_or_busy(visits);
+  }
+}
+
+// A known issue: the promise is expected to fail. Most seeds show it.
+TEST(SlowGuard, AHostCanBeOfflineIfItsGuardIsTooSlowToKeepItsLinks) {
+  int offline = 0;
+  for (std::uint64_t seed = 1; seed <= 8 && offline == 0; ++seed)
+    offline = count(visits_behind(20, Standbys::kOutOfReach, seed), "offline");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(offline, 0), "offline");
+}
+
+}  // namespace
+}  // namespace lh::sim
