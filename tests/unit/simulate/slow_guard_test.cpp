@@ -43,6 +43,8 @@ Json visits_behind(double kilobytes_a_second, Standbys standbys, std::uint64_t s
   }
   if (standbys == Standbys::kOutOfReach) service.host->node.machine.block_dials();
   cast.fabric.run_until(director.end());
+  // The director is gone by the time that the nodes stop.
+  for (const Member& member : cast.members) member.node.on_log = [](auto...) {};
   return report(cast)["groups"]["all"];
 }
 
