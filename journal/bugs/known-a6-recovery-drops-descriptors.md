@@ -29,7 +29,7 @@ marked unawares, and a, b and c acknowledge revision 2. Then a and b crash, c st
 marks. Every live node is in the same state, and for a while that was taken to show that the old fetch of the second cannot be avoided.
 But three seats have crashed in the first, so the brief owes it no fetch, while it forbids the old one. Now a disk counts among the k only if its
 seat has been sure since the relay last stopped or lost power. A farewell does not show that, since the recovery can bring back the naming that
-an old copy's farewell matches. Failing k such disks, all five are read, which is safe while under k have lost data.
+an old copy's farewell matches. Failing k such disks, all five are read, which is safe while under k have lost data and [none is a newcomer](replaced-after-recovery-old-fetch.md).
 
 **What is left.** The first history gets an error until a and b return. So does any arc with a dead seat in which three are dead, behind or
 restarted. [A replacement that was left out](recovery-stuck-with-five-seats-up.md) must be up too. A seat whose disk could store nothing, and whose process then

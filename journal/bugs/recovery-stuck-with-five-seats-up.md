@@ -10,7 +10,8 @@ all n. A seat that is known to have been replaced counts for neither, so all n c
 
 **Fix.** A disk now names the replacement, and the seat reads that relay too, and any that it names in turn. Take the first newcomer that was proven and
 is not among those. The k seats that answered it are all among them, and one has lost nothing, so it would have been named. So the
-last complete seats of every branch have all been read, and have all left the old epoch.
+last complete seats of every branch have all been read, and have all left the old epoch. This needs each of the n seats to have
+its holder from where the branches parted, or one that has caught up since. The proof [once assumed that](replaced-after-recovery-old-fetch.md), and the rule now demands it.
 
 **Wrong guesses.** Reading all but the replaced seat is not safe: the newcomer and two others may have taken the last
 acknowledgement, and those two may have come back from old copies (`Outages.WhoMayBeTheOnlyHolder`). Nor is reading the newcomer in its

@@ -25,6 +25,8 @@ std::vector<wire::Successor> known_successors(const Shelf& shelf, const Seating&
   for (const Shelf::Joiner& joiner : shelf.joiners()) {
     if (joiner.arc != seating.arc || joiner.seat >= seating.seats.size()) continue;
     const SeatState& seat = seating.seats[joiner.seat];
+    // A holder from a later epoch has caught up with that one, or else does not count.
+    if (epoch_of(joiner.height) < epoch_of(seat.joined)) continue;
     if (joiner.id != seat.id || joiner.height > seat.joined)
       successors.push_back({joiner.seat, joiner.id});
   }
@@ -176,7 +178,8 @@ bool CatchUp::enough() const {
 // Entries that were left out may have marked any of these seats behind, so an acknowledgement is
 // only known to have reached k. They may also have given seats to others, which k had to hear of.
 // Any k disks that have lost nothing include one of those k. So do all n, if under k have lost
-// data, and then the same holds of the successors that they name.
+// data, and then the same holds of the successors that they name. A newcomer that has never been
+// complete is not one of those n: the relay that it replaced may have been among the k.
 bool CatchUp::enough_after_recovery() const {
   const Word own{.once_sure = context_.shelf.once_sure(seating_.arc),
                  .successors = known_successors(context_.shelf, seating_),
@@ -200,6 +203,7 @@ bool CatchUp::enough_after_recovery() const {
   for (std::size_t index = 0; index < n; ++index) {
     const SeatState& seat = seating_.seats[index];
     const Word* word = note_holder(index, seat.id);
+    all_read &= seat.proven || seat.mark == SeatMark::kComplete;
     if (word != nullptr && word->current && seat.mark == SeatMark::kComplete)
       current |= seat_bit(index);
   }

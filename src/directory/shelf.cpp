@@ -120,8 +120,10 @@ bool Shelf::records(Incarnation incarnation) const {
 std::optional<Shelf::Farewell> Shelf::farewell() { return stored<Farewell>(store_, kFarewellKey); }
 
 void Shelf::note_joiner(const Joiner& joiner) {
-  const auto known = std::ranges::find_if(
-      joiners_, [&](const Joiner& it) { return it.arc == joiner.arc && it.seat == joiner.seat; });
+  const auto known = std::ranges::find_if(joiners_, [&](const Joiner& it) {
+    return it.arc == joiner.arc && it.seat == joiner.seat &&
+           epoch_of(it.height) == epoch_of(joiner.height);
+  });
   if (known != joiners_.end() && known->height >= joiner.height) return;
   (known != joiners_.end() ? *known : joiners_.emplace_back()) = joiner;
   ++joiners_noted_;

@@ -28,7 +28,7 @@ class Shelf {
     BlindedKey key;
     Held held;
   };
-  // The last to begin joining in one seat, of those that this disk has heard of.
+  // The last to begin joining in one seat and epoch, of those that this disk has heard of.
   struct Joiner {
     wire::ArcName arc;
     std::uint8_t seat = 0;
@@ -91,7 +91,8 @@ class Shelf {
   bool records(Incarnation incarnation) const;
 
   const std::vector<Joiner>& joiners() const { return joiners_; }
-  // It is kept unless a later one is known in that seat.
+  // It is kept unless a later one is known in that seat and epoch. A later recovery entry may leave
+  // out a whole epoch.
   void note_joiner(const Joiner& joiner);
   // Whether one is on its way to a disk that takes writes.
   bool saving_joiners() const { return joiners_saved_ != joiners_noted_ && !failure_; }

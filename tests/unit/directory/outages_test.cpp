@@ -478,6 +478,98 @@ TEST_F(Outages, EvenOneWhoseFarewellTheRecoveryMakesGoodAgain) {
   EXPECT_EQ(fetched(), 0U);
 }
 
+// Seats a and b are behind in a backup, and then take a revision with c, whose disk goes back.
+class LateReplacements : public Outages {
+ protected:
+  void SetUp() override {
+    cut_off({a, b});
+    ASSERT_TRUE(publishes());
+    backup_ = newest();
+    const Disk old = disk(c);
+    cut_off({d, e});
+    settle(30s);
+    ASSERT_TRUE(publishes());
+    kill_service();
+    kill_all({a, b, c});
+    disk(c) = old;
+  }
+  void replace_holders() {
+    for (const Node seat : {a, b}) replace(seat);
+  }
+  Revision fetched_with_the_rest_up() {
+    restart(c, newest());
+    cut_off({});
+    settle(20s);
+    return fetched();
+  }
+
+  std::size_t backup_ = 0;
+};
+
+TEST_F(LateReplacements, AfterARecoveryDoNotStandInForTheHolders) {
+  recover(backup_);
+  replace_holders();
+  EXPECT_EQ(fetched_with_the_rest_up(), 0U);
+}
+
+TEST_F(LateReplacements, NorAfterASecondRecovery) {
+  recover(backup_);
+  replace_holders();
+  recover(newest());
+  EXPECT_EQ(fetched_with_the_rest_up(), 0U);
+}
+
+TEST_F(LateReplacements, NorOnTheBranchThatIsKept) {
+  restore(backup_);
+  replace_holders();
+  recover(newest());
+  restart_intact({d, e});
+  EXPECT_EQ(fetched_with_the_rest_up(), 0U);
+}
+
+// A known issue: the promise is expected to fail.
+TEST_F(LateReplacements, CanStopAnArcThoughTheHoldersReturn) {
+  recover(backup_);
+  replace_holders();
+  restart_intact({a, b});
+  const auto revision = fetched_with_the_rest_up();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(revision, 3U), "revision");
+}
+
+TEST_F(Outages, AReplacementBetweenTwoRecoveriesHidesNoEarlierOne) {
+  const std::size_t founded = newest();
+  const Disk old_b = disk(b), old_c = disk(c);
+  const Node successor = replace(a);
+  settle();
+  cut_off({a, d, e});
+  ASSERT_TRUE(publishes());
+  kill_service();
+  kill_all({successor, b, c});
+  recover(founded);
+  replace(replace(a));
+  cut_off({});
+  settle();
+  recover(founded);
+  restart_with(b, old_b);
+  restart_with(c, old_c);
+  settle(20s);
+  EXPECT_EQ(fetched(), 0U);
+  restart_intact({successor});
+  settle(20s);
+  EXPECT_EQ(fetched(), 2U);
+}
+
+TEST_F(Outages, ANewcomerThatHasCaughtUpSinceARecoveryCountsAfterAPowerCut) {
+  kill_service();
+  recover(newest());
+  crash(a);
+  replace(a);
+  settle();
+  restart_intact(seats());
+  settle();
+  EXPECT_EQ(fetched(), 1U);
+}
+
 TEST_F(Outages, ARecoveryAfterEverySeatLostPowerReadsEvenThoseThatAreBehind) {
   cut_off({e});
   ASSERT_TRUE(publishes());
@@ -582,18 +674,19 @@ TEST_F(Outages, AnUpgradeThatFollowsARecoveryLosesNoDescriptor) {
   EXPECT_EQ(seen.result->found.period, coming);
 }
 
-Story::Nodes some_seats(Story& story, Random& random, std::size_t count) {
-  auto seats = story.seats();
-  std::ranges::shuffle(seats, random);
-  seats.resize(count);
-  return seats;
+Story::Nodes some_of(Story::Nodes nodes, Random& random, std::size_t count) {
+  std::ranges::shuffle(nodes, random);
+  nodes.resize(count);
+  return nodes;
 }
 
-// Publishes among replacements and cuts, and then recovers from any of those rosters. Returns each
-// relay's disks along the way.
-std::vector<std::vector<Disk>> publish_and_recover(Story& story, Random& random) {
+Story::Nodes some_seats(Story& story, Random& random, std::size_t count) {
+  return some_of(story.seats(), random, count);
+}
+
+// Publishes among replacements and cuts. Returns each relay's disks along the way.
+std::vector<std::vector<Disk>> publish_in_turmoil(Story& story, Random& random) {
   std::vector<std::vector<Disk>> backups(story.options.relays);
-  const std::size_t founded = story.newest();
   for (int i = 0; i < 3; ++i) {
     for (World::Node relay = 0; relay < backups.size(); ++relay)
       backups[relay].push_back(story.disk(relay));
@@ -604,6 +697,13 @@ std::vector<std::vector<Disk>> publish_and_recover(Story& story, Random& random)
     story.publishes();
   }
   story.kill_service();
+  return backups;
+}
+
+// And then recovers from any of those rosters.
+std::vector<std::vector<Disk>> publish_and_recover(Story& story, Random& random) {
+  const std::size_t founded = story.newest();
+  auto backups = publish_in_turmoil(story, random);
   story.recover(founded + random.below(story.newest() - founded + 1));
   return backups;
 }
@@ -647,6 +747,45 @@ TEST_P(Recoveries, NorWhenEveryRelayLosesPowerAndTwoLoseData) {
     EXPECT_EQ(story.broken, "") << seed;
   }
   EXPECT_GT(found, seeds_ * 3 / 8);
+}
+
+TEST_P(Recoveries, NorWhenSeatsAreReplacedBeforeAndAfterThem) {
+  std::size_t found = 0;
+  for (std::uint64_t seed = 0; seed < seeds_; ++seed) {
+    Story story;
+    Random random(seed);
+    const std::size_t founded = story.newest();
+    const auto any_roster = [&] { return founded + random.below(story.newest() - founded + 1); };
+    const auto replace_some = [&] {
+      const auto complete = story.World::seats(story.period(), SeatMark::kComplete);
+      for (const World::Node seat : story.seats()) {
+        if (std::ranges::count(complete, seat) == 0 && random.below(4) > 0) story.remove(seat);
+      }
+    };
+    const auto backups = publish_in_turmoil(story, random);
+    const auto holders = story.World::seats(story.period(), SeatMark::kComplete);
+    story.restore(any_roster());
+    if (random.below(3) == 0) replace_some();
+    story.recover(story.newest());
+    for (World::Node relay = 0; relay < backups.size(); ++relay) story.restart_intact({relay});
+    story.kill_all(holders);
+    for (const World::Node seat : some_of(holders, random, 2))
+      story.restart_with(seat, emptied() ? Disk{} : backups[seat][random.below(3)]);
+    for (const World::Node seat : some_of(holders, random, random.below(holders.size() + 1)))
+      story.restart_intact({seat});
+    story.cut_off({});
+    for (const World::Node seat : some_seats(story, random, random.below(3))) story.remove(seat);
+    replace_some();
+    story.settle(5s);
+    if (random.below(3) == 0) story.recover(any_roster());
+    story.settle();
+    story.fetched();
+    story.restart_intact(holders);
+    story.settle();
+    found += story.fetched() > 0 ? 1 : 0;
+    EXPECT_EQ(story.broken, "") << seed;
+  }
+  EXPECT_GT(found, seeds_ / 8);
 }
 
 TEST_F(Outages, TheOnlyLiveHolderServesAfterACleanRestart) {

@@ -66,6 +66,8 @@ class World {
   void top_up(Period period) { announce(period); }
   // A recovery entry on that roster. It leaves out those after.
   void recover(std::size_t parent);
+  // The next entries follow that roster. No node may hear of them before a recovery entry.
+  void restore(std::size_t backup);
   // Takes the roster so far for one that release 0.2.0 signed.
   void migrate();
   void heartbeat() { sign({}); }

@@ -27,6 +27,8 @@ void World::recover(std::size_t parent) {
   rosters_.push_back(std::make_shared<Roster>(std::move(edit.state), std::move(edit.rings)));
 }
 
+void World::restore(std::size_t backup) { rosters_.push_back(rosters_[backup]); }
+
 void World::migrate() {
   RosterEdit edit(roster());
   edit.state.migrated = roster().height();
