@@ -11,6 +11,7 @@ constexpr Duration kCallEvery = 10s;
 constexpr std::size_t kLongestCard = 256;
 constexpr std::size_t kMostCallers = 4 * kMostAuthorities;
 constexpr std::size_t kRelaysCalled = 3;
+constexpr Duration kMoveIsNews = 10min;
 
 }  // namespace
 
@@ -47,7 +48,15 @@ void Signposts::tick() {
 // it from that one. Those marked down count too, since they may only have lost the way here.
 void Signposts::call_relays() {
   const Roster& roster = *view_.current();
-  if (2 * desk_.heard(roster) > roster.count(Purpose::kAny)) return;
+  const auto& handovers = view_.chain().signed_head().handovers;
+  // At any other time this may be a copy that nobody knows of, whose entries would be a fork.
+  if (roster.authorities().size() > 1 || handovers.empty() ||
+      view_.now() > handovers.back().header.time + kMoveIsNews) {
+    return;
+  }
+  // With over half heard, the census would take the rest for dead, though they may not reach here.
+  const std::size_t heard = desk_.heard(roster);
+  if (heard > 0 && 2 * (heard + kRelaysCalled) > roster.count(Purpose::kAny)) return;
   std::vector<RelayInfo> called;
   std::ranges::sample(roster.relays(), std::back_inserter(called), kRelaysCalled, random_);
   for (const RelayInfo& relay : called) links_.probe(peer_of(relay), [](bool /*alive*/) {});

@@ -13,8 +13,8 @@ namespace lh {
 // loses its own, it knows nobody who has one. So each sitting authority keeps sending its card to
 // those founders. A card is only a hint of whom to ask: the roster proves itself.
 //
-// Nor can relays find an authority that has moved, if no other tells them. So one that hears few
-// relays dials some.
+// Nor can relays find an authority that has moved, if no other tells them. So a lone one dials some
+// just after its move.
 class Signposts {
  public:
   Signposts(Scheduler& scheduler, Links& links, RosterView& view, Random& random,
