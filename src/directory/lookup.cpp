@@ -1,5 +1,7 @@
 #include "directory/lookup.h"
 
+#include <utility>
+
 namespace lh {
 namespace {
 
@@ -30,7 +32,7 @@ const Search* Lookup::add(const wire::RingName& ring, bool extra) {
       std::ranges::find_if(parts_, [&](const Part& part) { return part.search->ring() <= ring; });
   RosterRings& rings = context_.rings;
   if (!rings.has(ring)) return nullptr;
-  if (place != parts_.end() && place->search->ring() == ring) {
+  if (place != parts_.end() && place->search->ring() == ring && !place->outdated) {
     place->extra &= extra;
     return place->search.get();
   }
@@ -53,7 +55,14 @@ void Lookup::retire() {
     // Directories answer nothing about a period once it has expired, and nothing of it is owed.
     if (part.search->result() || rings.in_season(ring.period)) continue;
     part.search->give_up();
-    part.extra = true;
+    if (std::exchange(part.extra, true)) continue;
+    // A service may have moved on to a later period since that was found empty.
+    for (Part& other : parts_) {
+      const auto& result = other.search->result();
+      if (result && result->outcome == Outcome::kNotFound &&
+          rings.in_season(other.search->ring().period))
+        other.extra = other.outdated = true;
+    }
   }
 }
 
@@ -139,7 +148,7 @@ void Lookup::step() {
 // owed whatever becomes of the next period's seats. "Not found" needs a quorum in every period.
 std::optional<LookupResult> Lookup::result() const {
   std::optional<LookupResult> failure;
-  for (const auto& [search, extra] : parts_) {
+  for (const auto& [search, extra, outdated] : parts_) {
     if (extra) continue;
     const auto& result = search->result();
     if (!result) return std::nullopt;

@@ -26,6 +26,8 @@ class Lookup {
     std::unique_ptr<Search> search;
     // It is there for a hint, and its result means nothing.
     bool extra = false;
+    // Its ring is to be searched afresh.
+    bool outdated = false;
   };
 
   // Unless it is there already. Null if this node has no such ring in season.

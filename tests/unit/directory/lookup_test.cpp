@@ -269,6 +269,23 @@ TEST(Lookup, AFetchStopsWaitingForAPeriodThatHasExpired) {
   EXPECT_LT(seen.took, 1s);
 }
 
+TEST(Lookup, AndThenLooksAgainInTheNewOne) {
+  Scene scene({.relays = 40, .period = 60s, .into_period = 1s});
+  cross_rollover(scene, false);
+  const Period last = previous(scene.period());
+  scene.run(scene.calendar().expiry(last) - scene.scheduler.wall() - 5s);
+  const auto present = scene.seats();
+  for (const World::Node seat : scene.seats(last)) {
+    if (std::ranges::count(present, seat) == 0) scene.crash(seat);
+  }
+  const auto& seen = scene.fetch();
+  scene.run(1s);
+  ASSERT_EQ(scene.published().revision, 1U);
+  ASSERT_FALSE(seen.result);
+  ASSERT_EQ(scene.outcome(seen), Outcome::kFound);
+  EXPECT_EQ(seen.result->found.period, scene.period());
+}
+
 TEST(Lookup, AFetchThatIsStillWaitingTakesUpANewPeriod) {
   Scene scene({.relays = 40, .period = 60s, .into_period = 1s});
   scene.published();
