@@ -8,6 +8,7 @@ With too many directories in one family, no further ring could be drawn.
 **Cause.** Only `admit approved` was checked for what it would leave.
 
 **Fix.** An authority refuses such a vote. It counts its votes that are still waiting, and rulings that are not yet in a relay's listing.
+It judges both with and without the relays that are marked down. At first it left them out, and a tester got the vote through while the last guard restarted.
 
 **Considered, and wrong guesses.** Letting the last guard keep its role would put one operator at both ends. `bar` is not checked, since
 a hostile relay must go even if the network stops. Nor is `unfamily`, which leaves a relay with a family that it can choose anyway.

@@ -107,8 +107,7 @@ void check_approved_suffice(const Roster& roster, const wire::Motion& motion) {
 
 // The roster once its rulings on families and those motions have taken effect. Of relatives that
 // clash, either may be the one to lose its role, so here both do.
-Roster with_families(const Roster& roster, const std::vector<wire::Motion>& motions) {
-  RosterState state = roster.state();
+Roster with_families(RosterState state, const std::vector<wire::Motion>& motions) {
   std::set<NodeId> moved;
   const auto move = [&](const NodeId& id, const std::optional<Family>& family) {
     RelayInfo* relay = find_by_id(state.relays, id);
@@ -129,12 +128,11 @@ Roster with_families(const Roster& roster, const std::vector<wire::Motion>& moti
 }
 
 // Likewise. Votes that are still waiting count too, since a script gives several at once.
-void check_families_suffice(const Authority& authority, const wire::Motion& motion) {
-  if (!std::holds_alternative<wire::SetFamily>(motion)) return;
-  std::vector<wire::Motion> motions = authority.motions();
-  const Roster before = with_families(authority.roster(), motions);
+void check_families_suffice(const RosterState& state, std::vector<wire::Motion> motions,
+                            const wire::Motion& motion) {
+  const Roster before = with_families(state, motions);
   motions.push_back(motion);
-  const Roster after = with_families(authority.roster(), motions);
+  const Roster after = with_families(state, motions);
   const auto require = [&](std::string_view lack, const auto& suffices) {
     if (suffices(after) || !suffices(before)) return;
     throw Error(fmt::format("that would leave {}; add other operators' relays first", lack));
@@ -148,6 +146,15 @@ void check_families_suffice(const Authority& authority, const wire::Motion& moti
   }
   require("too few unrelated directories for a ring",
           [](const Roster& roster) { return RosterEdit(roster).can_fill_ring(); });
+}
+
+// A relay that is marked down may be gone for good, or only restarting.
+void check_families_suffice(const Authority& authority, const wire::Motion& motion) {
+  if (!std::holds_alternative<wire::SetFamily>(motion)) return;
+  RosterState state = authority.roster().state();
+  check_families_suffice(state, authority.motions(), motion);
+  for (RelayInfo& relay : state.relays) relay.down_since.reset();
+  check_families_suffice(state, authority.motions(), motion);
 }
 
 // Completes a motion from the roster.

@@ -236,6 +236,20 @@ def test_relays_hear_that_a_lone_authority_has_left_its_address(lab):
     eventually(lambda: moved.status()["relays_heard"] == 12, "the relays to find it")
 
 
+def test_a_lone_authority_dials_no_relay_until_its_move_has_carried(lab):
+    """It may be a copy, whose entries would fork the roster."""
+    network = lab.network(relays=12, authorities=1)
+    (authority,) = network.authorities()
+    network.stop(authority)
+    elsewhere = ["--listen", f"127.0.0.1:{lab.port()}"]
+    home = home_for(lab, authority)
+    copy = lab.daemon("authority", "--network", network.file, *elsewhere, folder=home)
+    eventually(lambda: copy.status().get("voting"), "it to start")
+    # It would dial after 10 s.
+    time.sleep(15)
+    assert (copy.status()["relays_heard"], copy.status()["relays_up"]) == (0, 12)
+
+
 def test_only_approved_relays_must_be_enough_in_every_class(lab):
     network = lab.network(relays=12, authorities=1)
     (authority,) = network.authorities()
@@ -276,6 +290,15 @@ def test_votes_on_families_leave_a_guard_of_each_colour_and_a_ring(lab):
     assert sorted(left) == ["amber", "blue"]
     assert "no amber guard" in said and "no blue guard" in said
     assert "too few unrelated directories" in refusals(directories)
+
+    # Nor may the last guard lose its role while it restarts.
+    last = next(row["id"] for row in seen_by(authority)["relays"] if "guard" in row["roles"])
+    relay = next(each for each in network.relays() if each.id == last)
+    network.stop(relay)
+    eventually(lambda: authority.status()["relays_up"] == 11, "it to be marked down")
+    assert "that would leave no" in refusals([last])
+    network.start(relay)
+    eventually(lambda: authority.status()["relays_up"] == 12, "it to return")
     client = lab.client(network)
     eventually(lambda: client.curl(f"http://{address}/").stdout == b"hello", "a visit")
 
