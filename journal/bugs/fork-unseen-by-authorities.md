@@ -25,4 +25,4 @@ draft that is stale in 8 s.
 **Cost.** None.
 
 **Test.** `test_recovery.py::test_authorities_see_a_fork_though_their_own_branch_has_a_handover`, `test_an_authority_whose_handover_retired_*`,
-`Fork.ANodeWithAHandover*`, `Fork.RetiredKeys*`, `Fork.NorDoThey*`.
+`Fork.ANodeWithAHandover*`, `Fork.RetiredKeys*`, `Fork.NorDoThey*`. What is left is expected to fail in `Fork.AHandoverCanHideItFromTheAuthorities`.

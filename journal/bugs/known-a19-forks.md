@@ -12,7 +12,8 @@ distance. That covers every branch that has signed lately. For one that stood st
 contradict its head. Relays ask authorities first, and pass the proof on. One that had to take the snapshot from another relay keeps the roster that it left, on disk, and
 asks an authority from there when one answers. Every acknowledgement on the lower branch was made by relays that had it.
 
-**What is left of it.** A branch that stood still, until one of its relays reaches an authority. It stays unseen if that one lacks those headers, or only clients and hosts still have the branch: they may
+**What is left of it.** A branch that stood still, until one of its relays reaches an authority. It stays unseen if the first to answer lacks those headers. A relay stores its roster
+every 5 minutes, so a crash can lose a short branch, and bridges and authorities keep no roster that they left. It also stays unseen if only clients and hosts still have the branch: they may
 not ask an authority, and a guard that asked for them would tell it when each was last online. A node that is only behind looks the same, so
 refusing the snapshot would strand it. Checkpoints at doubling distances in the roster were weighed, but none need fall within a short branch. Relays
 could keep the history too, but one that joined later would still lack it.

@@ -293,7 +293,7 @@ def test_authorities_see_a_fork_though_their_own_branch_has_a_handover(lab, kept
         eventually(lambda: len(seen_by(restored[0])["authorities"]) == 3, "the handover", 60)
 
     fork_by_a_handover(lab, network, restored, hand_over)
-    eventually(lambda: all(each.status()["forked"] for each in restored), "the proof")
+    eventually(lambda: all(each.status()["forked"] for each in restored), "the proof", 10)
     file = lab.folder("operator") / "file"
     eventually(lambda: "12 relays follow" in recovery("draft", restored[0], file, status=1).stderr)
     if kept == "theirs":

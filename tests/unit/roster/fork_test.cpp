@@ -259,6 +259,18 @@ TEST_F(Fork, NorDoTheyWithAnEntryThatHonestAuthoritiesMayHaveVotedFor) {
   EXPECT_EQ(take(left_.chain, right_.chain), Adoption::kInvalid);
 }
 
+// A known issue: the promise is expected to fail. A real fork can look like either of those.
+TEST_F(Fork, AHandoverCanHideItFromTheAuthorities) {
+  for (const auto& [retired, length] : {std::pair{1U, 1}, std::pair{2U, 5}}) {
+    TestNetwork authorities = left_, relays = right_;
+    grow(relays, length);
+    replace(authorities, retired);
+    grow(authorities, 1);
+    const Adoption adoption = take(authorities.chain, relays.chain);
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(adoption, Adoption::kForked), "adoption");
+  }
+}
+
 TEST_F(Fork, RetiredKeysCanNeitherStopNorRecoverAChain) {
   TestNetwork third = left_;
   hand_over(left_);
