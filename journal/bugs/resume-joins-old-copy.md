@@ -14,4 +14,4 @@ sessions cannot be linked. Refusing both would leave curl and wget no way to res
 **Cost.** A download that reached the visitor's machine whole, but not its disk, cannot be resumed. Nor can `-C -` confirm a whole copy: it gets 412 in place of 416.
 
 **Test.** `test_guide_files.py::test_sharing`, `test_share.py::test_an_older_copy_is_not_resumed_after_a_whole_download`, and the expected failure
-`test_an_older_copy_is_not_resumed_after_a_cut_download`.
+`test_an_older_copy_is_not_resumed_after_a_cut_download`. The first cost has one too: `test_a_download_that_arrived_but_was_not_all_saved_is_resumed`.

@@ -1,4 +1,4 @@
-# `run` exited 1 though its program sent a lost request again
+# Open: `run` exits 1 though its program sent a lost request again
 
 **Found by** a model tester who tried the fixes.
 
@@ -13,16 +13,16 @@ connection, and exited 0. `run` exited 1. It is new with [the rule of receipts](
 **Tried.** Counting a program as told while it has the connection open passed the first if it was slow to close, and exited 0 for the second. The same tester reported that as
 lost data.
 
-**Fix.** The histories differ later: in the first, the same bytes go out again. A loss is forgiven if all of these hold, which show a program that missed an answer and dealt with that:
+**Built, and removed.** The histories differ later: in the first, the same bytes go out again. So a loss was forgiven if the service had answered on that connection before,
+and the program began a new one with exactly what it had written since the service last spoke, under 16 KiB, and was answered. That cured plain `wget -r`, but not TLS.
 
-- The service had answered on that connection before, and the program still had it open at the service's end.
-- The program then opens a new connection to the same port, and begins it with exactly what it had written since the service last spoke, under 16 KiB.
-- The service answers that. The new connection needs its own receipt.
+A new tester got exit 0 with data lost in two ways:
 
-**Still open.** Over TLS the repeat has other bytes. Nor does a repeat count on a connection that was already in use. Forgiving on any new connection would exit 0 for a loop that sends
-one message on each, and loses one.
+- One answered `INCR` pardoned three lost ones. Pardoning one for one would mend that.
+- A program wrote 100 kB that was never read, the service said "bye", and only the program's later `PING` was repeated. The rule took an answer for a receipt for all before it.
+  To mend that, `run` would have to ask for a receipt at each answer, and a question [holds up what follows it](run-fails-on-pooled-connection.md).
 
-**Cost.** `run` copies up to 16 KiB of each request. A program that means to send the same request twice, and ignores a missing answer, is taken for one that repeats it.
+False success is worse than false failure, so `run` exits 1 for both histories.
 
-**Test.** In `test_delivery.py`: `test_run_succeeds_if_its_program_repeats_a_lost_request`, `test_only_an_answered_repeat_makes_up_for_a_lost_request`,
-`test_a_services_end_does_not_tell_a_program_of_a_loss`, and the expected failure `test_run_succeeds_if_its_program_repeats_a_request_over_tls`.
+**Test.** In `test_delivery.py`: `test_a_later_request_does_not_make_up_for_lost_ones`, `test_a_services_end_does_not_tell_a_program_of_a_loss`,
+and the expected failure `test_run_succeeds_if_its_program_repeats_a_request_that_met_a_close`.

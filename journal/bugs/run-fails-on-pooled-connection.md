@@ -1,4 +1,4 @@
-# `run` exits 1 if a host stops while a pool holds a closed connection
+# Open: `run` exits 1 if a host stops while a pool holds a closed connection
 
 **Found by** a model tester who tried the fixes.
 
@@ -8,8 +8,10 @@ the next request worked. The program exited 0, and `run` 1.
 **Cause.** `run` asks for no receipt until the program closes, so bytes that were read long ago are still
 unconfirmed at the cut. Since a program that has seen the service's end sees no reset, that counts as a loss.
 
-**Fix.** If the program has not closed 200 ms after the service's end, `run` asks for a receipt. Asking at once would add a round trip to each exit after a server that closes first.
+**Built, and removed.** `run` asked for a receipt if the program had not closed 200 ms after the service's end. But what follows a question waits for its receipt, and a new tester showed two harms
+to an upload that goes on after the service has ended its direction. A backend that waits for a whole record never got the rest, so both sides hung. And with a busy backend the upload backed up in the
+program's own socket, whose close dropped half of it. Both are worse than a false status.
 
-**Cost.** An upload to a service that has half-closed can wait once, until the service has read what came so far. A host that goes within those 200 ms and a round trip still gives status 1.
+**Left to try.** Let data pass an open question, and have the host answer for a position in the stream. That changes the wire.
 
-**Test.** `test_delivery.py::test_run_succeeds_if_the_host_of_an_answered_and_closed_connection_goes`.
+**Test.** In `test_delivery.py`: `test_a_services_end_does_not_hold_up_an_upload`, and the expected failure `test_run_succeeds_if_the_host_of_an_answered_and_closed_connection_goes`.

@@ -9,11 +9,7 @@ namespace {
 
 // For more bytes, which show that a record was no alert, or for the close that follows one.
 constexpr Duration kAlertPatience = 200ms;
-// After the service's end, for the program's, which asks for a receipt by itself.
-constexpr Duration kClosePatience = 200ms;
 constexpr Duration kNoticePatience = 5s;
-constexpr std::size_t kLongestRequest = 16 << 10;
-constexpr std::size_t kMostUnanswered = 256;
 constexpr std::uint8_t kData = 23;
 
 // The size of the TLS alert record with which those bytes end, or zero. TLS 1.3 labels it as data,
@@ -39,22 +35,17 @@ class ProgramStreams::ProgramPipe final : public Pipe {
       : streams_(streams),
         caller_(caller_of(*socket)),
         meant_(meant),
-        request_{.to = meant, .opened = streams.opened_++},
         socket_(pipe_of(std::move(socket))),
         patience_(streams.loop_),
         soon_(streams.loop_),
         stall_(streams.loop_),
-        close_patience_(streams.loop_),
         place_(streams.pipes_.emplace(key(), this)) {}
   ~ProgramPipe() override {
     streams_.pipes_.erase(place_);
-    if (is_confirmed() || repeated_) return;
+    if (is_confirmed()) return;
     // After the service's end, a reader sees that end and never the reset.
     if (!shut_ && !streams_.program_ended_ && is_open()) return;
     ++streams_.lost_;
-    if (!may_be_repeated()) return;
-    if (streams_.unanswered_.size() == kMostUnanswered) streams_.unanswered_.pop_front();
-    streams_.unanswered_.push_back(std::move(request_));
   }
 
   Transfer read(MutableBytes into) override {
@@ -67,7 +58,7 @@ class ProgramStreams::ProgramPipe final : public Pipe {
       } else if (streams_.cut_off_ || deaf_) {
         begin_ending(Transfer::kFailed);
         written_ = 0;
-      } else if (std::exchange(outlasts_service_, false) || alert_is_due()) {
+      } else if (alert_is_due()) {
         asks_ = asked_ < needed_;
       }
     }
@@ -83,10 +74,6 @@ class ProgramStreams::ProgramPipe final : public Pipe {
   Transfer write(ByteSpan bytes) override {
     addressed_ = true;
     doubtful_ = false;
-    if (!request_.bytes.empty() && !std::exchange(answered_, true) && is_whole(request_)) {
-      streams_.forgive(request_);
-    }
-    request_.bytes = {};
     return deaf_ ? Transfer{Transfer::kFailed} : socket_->write(bytes);
   }
   void when_readable(Task task) override {
@@ -101,13 +88,6 @@ class ProgramStreams::ProgramPipe final : public Pipe {
   void shut_down_writing() override {
     shut_ = true;
     doubtful_ = false;
-    saw_end_ = answered_ && is_open();
-    request_.opened = streams_.opened_;
-    // A pool may keep the connection until long after its host has gone.
-    close_patience_.start(kClosePatience, [this] {
-      outlasts_service_ = true;
-      wake();
-    });
     socket_->shut_down_writing();
   }
   void when_reset(Task task) override {
@@ -133,9 +113,6 @@ class ProgramStreams::ProgramPipe final : public Pipe {
     return is_confirmed() && (!is_open() || (shut_ && delivery() == Delivery::kDone));
   }
 
-  void forgive(const Request& answered) {
-    repeated_ |= may_be_repeated() && answered.repeats(request_);
-  }
   // A program that closes with SO_LINGER 0 gives up what it has not sent, and so owes nothing more.
   void take_notice(std::uint64_t written) {
     written_ = written;
@@ -162,8 +139,6 @@ class ProgramStreams::ProgramPipe final : public Pipe {
   std::uint64_t passed() const { return taken_ - alert_.size(); }
   std::uint64_t owed() const { return doubtful_ ? passed() : needed_; }
   bool alert_is_due() const { return !alert_.empty() && !patience_.running(); }
-  static bool is_whole(const Request& request) { return request.bytes.size() < kLongestRequest; }
-  bool may_be_repeated() const { return saw_end_ && is_whole(request_); }
 
   // A service may hang up as soon as it has read what precedes an alert. With the alert unread that
   // would be a reset, which gives no receipt. So an alert at the end is kept back, to follow a
@@ -172,9 +147,6 @@ class ProgramStreams::ProgramPipe final : public Pipe {
     const Transfer got = socket_->read(into.subspan(alert_.size()));
     if (got.status != Transfer::kDone) return got;
     taken_ += got.size;
-    repeated_ = false;
-    const std::size_t room = kLongestRequest - request_.bytes.size();
-    append(request_.bytes, into.subspan(alert_.size(), std::min(got.size, room)));
     std::ranges::copy(alert_, into.begin());
     const ByteSpan bytes = into.first(alert_.size() + got.size);
     alert_ = copy_of(bytes.last(final_alert(bytes)));
@@ -229,7 +201,6 @@ class ProgramStreams::ProgramPipe final : public Pipe {
   ProgramStreams& streams_;
   const Endpoint caller_;
   const Endpoint meant_;
-  Request request_;
   std::unique_ptr<Pipe> socket_;
   // Places in what the program wrote: how far it has been read, needs a receipt, has been asked
   // about, and has a receipt.
@@ -245,14 +216,9 @@ class ProgramStreams::ProgramPipe final : public Pipe {
   // How the socket's reading ended.
   std::optional<Transfer::Status> ending_;
   bool asks_ = false;
-  // The service has sent something; has done so after the program; has ended its direction.
+  // The service has sent something; has ended its direction.
   bool addressed_ = false;
-  bool answered_ = false;
   bool shut_ = false;
-  // The program was there to see that end, after an earlier answer.
-  bool saw_end_ = false;
-  bool outlasts_service_ = false;
-  bool repeated_ = false;
   bool deaf_ = false;
   Task reader_;
   Task writer_;
@@ -260,7 +226,6 @@ class ProgramStreams::ProgramPipe final : public Pipe {
   Timer patience_;
   Timer soon_;
   Timer stall_;
-  Timer close_patience_;
   const decltype(pipes_)::iterator place_;
   Lifetime lifetime_;
 };
@@ -293,11 +258,6 @@ void ProgramStreams::program_ended() {
 void ProgramStreams::cut_off() {
   cut_off_ = true;
   for (const auto& [key, pipe] : pipes_) pipe->wake_soon();
-}
-
-void ProgramStreams::forgive(const Request& answered) {
-  lost_ -= std::erase_if(unanswered_, [&](const Request& lost) { return answered.repeats(lost); });
-  for (const auto& [key, pipe] : pipes_) pipe->forgive(answered);
 }
 
 void ProgramStreams::take_notice(const ClosedSocket& closed) {

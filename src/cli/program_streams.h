@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <map>
 
 #include "cli/enclosure.h"
@@ -14,9 +13,7 @@ inline constexpr Duration kLongestQuiet = 60s;
 
 // Keeps account of the connections that the programs in an Enclosure make to services. One is lost
 // if it ends without a receipt for every byte that its program wrote, and the program cannot
-// be told, since either side has ended it. The alert with which TLS closes needs no receipt. Nor
-// does a request that met the service's end on a reused connection, if the program then opens a new
-// one with the same bytes, and is answered.
+// be told, since either side has ended it. The alert with which TLS closes needs no receipt.
 class ProgramStreams {
  public:
   // It must outlive its pipes. Throws Error.
@@ -36,27 +33,13 @@ class ProgramStreams {
   class ProgramPipe;
   // The program's own port, and the address and port that it dialled.
   using Key = std::tuple<std::uint16_t, std::uint32_t, std::uint16_t>;
-  // What a program wrote since the service last spoke.
-  struct Request {
-    Endpoint to;
-    Bytes bytes;
-    // How many connections had been opened before it, or before it met the end.
-    std::uint64_t opened = 0;
-    bool repeats(const Request& lost) const {
-      return opened >= lost.opened && to == lost.to && bytes == lost.bytes;
-    }
-  };
   void take_notice(const ClosedSocket& closed);
-  void forgive(const Request& answered);
 
   SystemLoop& loop_;
   FileDescriptor diagnostics_;
   std::unique_ptr<CloseNotices> notices_;
   std::multimap<Key, ProgramPipe*> pipes_;
-  std::uint64_t opened_ = 0;
   std::size_t lost_ = 0;
-  // The latest of those that may yet be repeated.
-  std::deque<Request> unanswered_;
   bool program_ended_ = false;
   bool cut_off_ = false;
 };

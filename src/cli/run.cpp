@@ -192,7 +192,7 @@ int run_program(const Arguments& arguments) {
   const std::size_t past = told_to_stop ? streams->lost() : 0;
   const int status = program->exit_status().value_or(1);
   const bool delivered = linger(loop, door, *streams, published, status != 0) &&
-                         streams->all_confirmed() && streams->lost() <= past;
+                         streams->all_confirmed() && streams->lost() == past;
   if (!delivered) log::warning("the program has ended, and not all that it sent was delivered");
   return status == 0 && !delivered ? 1 : status;
 }

@@ -865,57 +865,56 @@ print("unaware")
     assert (process.communicate(timeout=PATIENCE)[0], process.returncode) == (b"unaware\n", status)
 
 
-def status_after_a_close(lab, network, client, lost, again, pause=0):
-    """A second request meets the service's close. A new connection then sends those of `again`."""
-
-    def answer(stream):
-        while request := stream.recv(99):
-            if request != b"hush":
-                stream.sendall(b"!")
-            if request == b"last":
-                return
-
-    address = lab.host(network, {7: lab.backend(answer)}).address
+def status_after_a_close(lab, network, client, lost, again):
+    """Each of `lost` meets the service's close. A new connection then sends `again`."""
+    address = lab.host(network, {7: lab.backend(lambda s: s.recv(99) and s.sendall(b"!"))}).address
     script = f"""
-import socket, time
-with socket.create_connection(("{address}", 7)) as stream:
-    stream.send(b"last")
-    assert stream.recv(2, socket.MSG_WAITALL) == b"!"
-    stream.send({lost})
-time.sleep({pause})
-with socket.create_connection(("{address}", 7)) as stream:
-    for request in {again}:
+import socket
+for request in {lost}:
+    with socket.create_connection(("{address}", 7)) as stream:
+        stream.send(b"first")
+        assert stream.recv(2, socket.MSG_WAITALL) == b"!"
         stream.send(request)
-        assert request == b"hush" or stream.recv(1) == b"!"
-print("done")
+with socket.create_connection(("{address}", 7)) as stream:
+    stream.send({again})
+    print(stream.recv(1))
 """
     process = command(lab, client, "run", "--", sys.executable, "-c", script)
-    assert process.communicate(timeout=PATIENCE)[0] == b"done\n"
+    assert process.communicate(timeout=PATIENCE)[0] == b"b'!'\n"
     return process.returncode
 
 
-@pytest.mark.parametrize("pause", [0, 1])
-def test_run_succeeds_if_its_program_repeats_a_lost_request(lab, network, client, pause):
-    assert status_after_a_close(lab, network, client, b"GET", [b"GET"], pause) == 0
-
-
-@pytest.mark.parametrize(
-    "lost, again",
-    [(b"GET", [b"PUT"]), (b"hush", [b"hush"]), (b"QUIT", [b"MAIL", b"QUIT"])],
-    ids=["another", "unanswered", "not first"],
-)
-def test_only_an_answered_repeat_makes_up_for_a_lost_request(lab, network, client, lost, again):
-    assert status_after_a_close(lab, network, client, lost, again) == 1
-
-
 @known_issue
-def test_run_succeeds_if_its_program_repeats_a_request_over_tls(lab, network, client):
-    """No two connections encrypt it alike."""
-    lost, again = (b"\x17\3\3\0\x20" + text * 32 for text in (b"a", b"b"))
-    status = status_after_a_close(lab, network, client, lost, [again])
+def test_run_succeeds_if_its_program_repeats_a_request_that_met_a_close(lab, network, client):
+    status = status_after_a_close(lab, network, client, [b"GET"], b"GET")
     assert status in (0, 1)
     with promised():
         assert status == 0
+
+
+@pytest.mark.parametrize("lost, again", [([b"GET"], b"PUT"), ([b"INCR"] * 3, b"INCR")])
+def test_a_later_request_does_not_make_up_for_lost_ones(lab, network, client, lost, again):
+    assert status_after_a_close(lab, network, client, lost, again) == 1
+
+
+def test_a_services_end_does_not_hold_up_an_upload(lab, network, client):
+    """The backend reads nothing until a whole record is there."""
+    listener, target = narrow_listener(lab)
+    script = f"""
+import socket, time
+with socket.create_connection(("{lab.host(network, {7: target}).address}", 7)) as stream:
+    stream.send(b"head")
+    stream.recv(1)
+    time.sleep({A_WHILE})
+    stream.send(b"tail")
+"""
+    process = command(lab, client, "run", "--", sys.executable, "-c", script)
+    with listener.accept()[0] as stream:
+        stream.recv(1, socket.MSG_PEEK)
+        stream.shutdown(socket.SHUT_WR)
+        eventually(lambda: stream.recv(9, socket.MSG_PEEK) == b"headtail", "the whole record")
+        assert read_all(stream) == b"headtail"
+    assert process.wait(PATIENCE) == 0
 
 
 HALF_CLOSE_LATE = """
@@ -982,6 +981,26 @@ def test_other_closes_do_not_cost_a_late_reader_its_receipt(lab, network, client
     assert process.wait(PATIENCE) == 0
 
 
+@known_issue
+def test_connect_ends_though_a_late_backend_keeps_its_socket(lab, network, client):
+    listener, target = narrow_listener(lab)
+    process = command(lab, client, "connect", lab.host(network, {7: target}).address + ":7")
+    with listener.accept()[0] as stream:
+        with process.stdin:
+            process.stdin.write(b"a record")
+        ended = select.poll()
+        ended.register(stream, select.POLLRDHUP)
+        assert ended.poll(1000 * PATIENCE)
+        assert read_all(stream) == b"a record"
+        stream.shutdown(socket.SHUT_WR)
+        time.sleep(2 * A_WHILE)
+        status = process.poll()
+    assert process.wait(PATIENCE) == 0
+    with promised():
+        assert status == 0
+
+
+@known_issue
 def test_run_succeeds_if_the_host_of_an_answered_and_closed_connection_goes(lab, network, client):
     host = lab.host(network, {7: lab.backend(lambda stream: stream.sendall(stream.recv(1)))})
     script = f"""
@@ -993,11 +1012,13 @@ input()
 """
     process = command(lab, client, "run", "--", sys.executable, "-uc", script)
     assert process.stdout.readline() == b"b'1'\n"
-    time.sleep(3 * A_WHILE)
+    time.sleep(A_WHILE)
     host.stop()
     select.select([process.stderr], [], [], 2 * A_WHILE)
     process.communicate(b"\n", PATIENCE)
-    assert process.returncode == 0
+    assert process.returncode in (0, 1)
+    with promised():
+        assert process.returncode == 0
 
 
 def test_run_ends_if_its_program_fails_and_a_backend_never_reads(lab, network, client, tmp_path):

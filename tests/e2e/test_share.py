@@ -150,6 +150,17 @@ def test_an_older_copy_is_not_resumed_after_a_cut_download(lab, network, client,
         assert not resumes_an_older_copy(client, address, folder)
 
 
+@known_issue
+def test_a_download_that_arrived_but_was_not_all_saved_is_resumed(lab, network, client, folder):
+    (folder / "report").write_text("new new")
+    daemon, address = start(lab, network, folder, "share", "report")
+    (folder / "copy").write_bytes(client.get(address, "/report")[:3])
+    eventually(lambda: "sent report" in daemon.log.read_text(), "the download's end")
+    client.curl(f"http://{address}/report", "--fail", "-C", "-", "-o", folder / "copy")
+    with promised():
+        assert (folder / "copy").read_text() == "new new"
+
+
 def test_a_link_is_shared_under_its_own_name(lab, network, client, folder):
     (folder / "from-the-source").mkdir()
     (folder / "from-the-source/from-the-source.pdf").write_text("text")
