@@ -65,7 +65,8 @@ Counting each host's circuits in the simulation showed that upkeep kept it so.
 | With all: `collapse-small`, simulated, seeds 61 to 76, which had not been run before | | **98.8** on seed 73; 100 on the rest | |
 | The same, real processes, three runs side by side on eight cores of a loaded machine | 94, 91, 91 | 100, 100, 100 | |
 | The same, `collapse`, simulated, seeds 1 to 3 | 100, 100, 99.99 | 100, 100, 100 | 0, 0, 0 |
-| The same, `collapse`, real processes, one run on eight cores | 100 | 100 | 0 |
+| The same, `collapse`, real processes, three runs, each alone on eight cores | 100, 100, 100 | 100, 100, 100 | 0, 0, 0 |
+| Two more that shared those cores and were starved, at a load average of 129 | 99.5, 99.0 | 100, 100 | 0, 0 |
 
 Most visits that fail get `overloaded`. At 216a2dd about one in 500 got `offline` for a live host, and one real run had 20. With only the audits spread, one had 40.
 Now seeds 61 to 76 have 7 in 32,700, and the three real runs have none.
