@@ -227,6 +227,7 @@ void Circuit::finish_step(Bytes reply) {
   }
   trunks_.clear();
   // The time to open a link is no part of a round trip.
+  if (link_was_open_ && layers_.empty()) context_.links.time_answer(path_[0], taken);
   if (link_was_open_ || !layers_.empty())
     note_round_trip(layers_.size(), taken, asked_at_ - started_at_);
   if (std::exchange(overdue_, false)) context_.hedges.regret(now);

@@ -74,6 +74,7 @@ void Trunk::hear_echo(ByteSpan message) {
   const auto [begun, sent] = echoes_.front();
   echoes_.pop_front();
   const Duration taken = context_.loop.now() - sent + std::min<Duration>(echo->queue, 2s);
+  if (path().size() == 1 && echo->queue == 0s) context_.links.time_answer(path()[0], taken);
   circuit_->note_round_trip(path().size() - 1, taken, sent - begun);
   if (!echoes_.empty() && path().size() == 1) circuit_->watch_guard();
 }

@@ -65,7 +65,10 @@ void Link::dial(std::vector<Endpoint> addresses) {
     links_.named_.emplace(*peer_, this);
     if (links_.identity_) links_.dialled_.push_back(weak_from_this());
     start(std::move(*result));
-    take_round_trip((links_.loop_.now() - asked_at_) / 2);  // TCP's handshake, then ours.
+    // TCP's handshake, then ours. A proxy may have needed no time for the first.
+    const Duration taken = links_.loop_.now() - asked_at_;
+    quickest_.lower_to(proxy_window_ ? taken : taken / 2);
+    smooth_round_trip(taken / 2);
     // The peer learns from our first frame that the handshake was no replay.
     if (links_.identity_ && !has_cells()) notify({0, wire::kIdlePong});
     heard();
@@ -158,11 +161,21 @@ void Link::time_round_trip() {
   notify({0, ping_});
 }
 
+void Link::take_round_trip(Duration sample) {
+  quickest_.lower_to(sample);
+  quickest_.watch(sample, last_heard_);
+  if (std::exchange(sampling_, false)) links_.lag_.record(sample - quickest(), last_heard_);
+  smooth_round_trip(sample);
+}
+
+void Link::time_answer(Duration taken) {
+  if (proxy_window_) quickest_.lower_to(taken);  // Its dial gave only a bound.
+  quickest_.watch(taken, links_.loop_.now());
+}
+
 // Every limit on silence grows with the round trip, and it is seldom measured. So a sample that may
 // span a stall is followed by another, which replaces it if it is much shorter.
-void Link::take_round_trip(Duration sample) {
-  quickest_ = std::min(quickest_, sample);
-  if (std::exchange(sampling_, false)) links_.lag_.record(sample - quickest_, last_heard_);
+void Link::smooth_round_trip(Duration sample) {
   const Duration surprising = round_trip_ == 0s ? kFirstSurprise : 2 * round_trip_ + kSurprise;
   if (sample > surprising && !lagging()) time_round_trip();
   const bool afresh = round_trip_ == 0s || sample < round_trip_ / 2;

@@ -6,6 +6,7 @@
 #include "link/frame_stream.h"
 #include "link/link_handshake.h"
 #include "link/proxy_window.h"
+#include "link/quickest.h"
 #include "wire/link.h"
 
 namespace lh {
@@ -37,7 +38,9 @@ class Link final : public Flight::Member, public std::enable_shared_from_this<Li
   void probe(std::function<void(bool)> done);
   // The smoothed round trip of the handshake and of pings.
   Duration round_trip() const { return round_trip_; }
-  Duration quickest() const override { return quickest_; }
+  Duration quickest() const override { return quickest_.get(); }
+  // The peer has answered something other than a ping.
+  void time_answer(Duration taken);
   std::optional<Duration> overdue(Duration age) const override {
     return closed_ ? std::nullopt : stream_->overdue(age);
   }
@@ -74,6 +77,7 @@ class Link final : public Flight::Member, public std::enable_shared_from_this<Li
   void await_answer();
   void time_round_trip();
   void take_round_trip(Duration sample);
+  void smooth_round_trip(Duration sample);
   void sample_lag();
   bool lagging() const;
   Duration stretched(Duration limit) const;
@@ -150,7 +154,7 @@ class Link final : public Flight::Member, public std::enable_shared_from_this<Li
   // The number of the ping that was last timed.
   std::uint32_t ping_ = wire::kFirstPing;
   Duration round_trip_{};
-  Duration quickest_ = Duration::max();
+  Quickest quickest_;
   std::vector<std::function<void(bool)>> probes_;
 
   HashMap<std::uint32_t, Channel*> channels_;

@@ -65,7 +65,7 @@ void Links::probe_address(const NodeId& id, const Endpoint& address,
   });
 }
 
-const Link* Links::established_link(const NodeId& id) const {
+Link* Links::established_link(const NodeId& id) const {
   const auto found = by_peer_.find(id);
   return found != by_peer_.end() && found->second->established() ? found->second : nullptr;
 }
@@ -78,6 +78,10 @@ std::optional<Duration> Links::round_trip(const NodeId& id) const {
 std::optional<Duration> Links::quickest(const NodeId& id) const {
   const Link* link = established_link(id);
   return link != nullptr ? std::optional(link->quickest()) : std::nullopt;
+}
+
+void Links::time_answer(const NodeId& id, Duration taken) {
+  if (Link* link = established_link(id)) link->time_answer(taken);
 }
 
 std::optional<Duration> Links::quiet_for(const NodeId& id) const {

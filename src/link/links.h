@@ -75,6 +75,8 @@ class Links {
   // The smoothed and the least round trip to a peer, if there is an open link to it.
   std::optional<Duration> round_trip(const NodeId& id) const;
   std::optional<Duration> quickest(const NodeId& id) const;
+  // That peer has answered a request, and gave no sign of a queue.
+  void time_answer(const NodeId& id, Duration taken);
   // How long ago anything came from a peer, if there is an open link to it.
   std::optional<Duration> quiet_for(const NodeId& id) const;
 
@@ -105,7 +107,7 @@ class Links {
   Link* add_link(const std::optional<NodeId>& peer);
   std::vector<Endpoint> allowed_addresses(const Peer& peer) const;
   Link* link_to(const Peer& peer);
-  const Link* established_link(const NodeId& id) const;
+  Link* established_link(const NodeId& id) const;
   void admit(std::unique_ptr<Socket> socket);
   void remember(Link& link);
   void forget(Link& link, Link::Cause cause);

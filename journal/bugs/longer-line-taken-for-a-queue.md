@@ -1,0 +1,18 @@
+# A line that had become longer was taken for a queue, for good
+
+**Found by** the model tester for the core.
+
+**How it showed.** A host whose round trip grew from 30 to 150 ms kept dead points for a minute, or ten with the authorities down. So did one
+behind a proxy that confirms before it connects. Idle relays whose routes had grown by 550 ms refused circuits.
+
+**Cause.** Lag is a round trip less the link's quickest, which never rose. It began at half of the dial's time, which is too low behind such a proxy.
+
+**Fix.** The quickest rises to a delay that has held steady for 30 s and is at most 1 s. Through a proxy it begins at the dial's whole time.
+
+**Tried, or wrongly guessed.** A least over a window was thought through and dropped: any queue that outlasts the window would become the quickest,
+as in [the collapse](collapse-small.md).
+
+**Cost.** A queue of under 1 s that stays within a sixth of its length for 30 s is taken for distance, until it next drains.
+A longer line whose jitter is over a sixth of the rise still counts as a queue. A relay pings one link at a time, so the more links it has, the later it learns.
+
+**Test.** `Quickest.RisesToARouteThatHasBecomeLonger` and `Quickest.IsNotRaisedByAStandingQueue`.
