@@ -99,12 +99,12 @@ void PointSet::review() {
   });
   wanted_ = now - load_seen_ >= kCalmFor ? kUsualPoints : std::min(wanted_, most_);
   for (Entry& entry : points_) {
-    const bool down = !frozen_ && !context_.network.is_up(entry.point.relay());
+    const bool down = !context_.network.is_up(entry.point.relay());
     entry.down_since = down ? std::min(entry.down_since, now) : Time::max();
   }
-  if (context_.network.online() && !frozen_) {
+  if (context_.network.online()) {
     replace_failed();
-    retire_worn();
+    if (!frozen_) retire_worn();
     fill();
   }
   give_turns();
@@ -121,11 +121,13 @@ void PointSet::replace_failed() {
   };
   const bool may_wait = !popular() && std::ranges::any_of(points_, is_usable);
   const Duration grace = may_wait ? context_.pace.spread() / kGracesInSpread : 0s;
+  // When all fail, the sessions may have lost their paths too, and could not be told of new points.
+  const bool kept = frozen_ && working(listed_) == 0;
   points_.remove_if([&](const Entry& entry) {
     if (entry.down()) {
       return now >= entry.down_since + grace || !entry.point.ever_registered() || entry.disclosed;
     }
-    if (!entry.point.failing() || !replacements_.try_spend(now)) return false;
+    if (kept || !entry.point.failing() || !replacements_.try_spend(now)) return false;
     if (shunned_.size() == kMostShunned) shunned_.erase(shunned_.begin());
     shunned_.push_back(entry.point.relay());
     return true;

@@ -28,7 +28,7 @@ class PointSet {
   void wake();
   void offer_early_keys();
   void set_most(std::size_t most);
-  // While no descriptor can name new points, it keeps those that it has, even if they fail.
+  // While only its sessions can be told of new points, it replaces none but dead ones.
   void set_frozen(bool frozen);
   // Someone who knows the present tokens and keys may no longer visit, so each is replaced.
   void renew();

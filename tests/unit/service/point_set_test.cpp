@@ -135,6 +135,27 @@ TEST_F(PointSetTest, ADeadPointIsReplacedWithinASecond) {
   EXPECT_EQ(service_.revisions, 2U);
 }
 
+TEST_F(PointSetTest, AFrozenSetReplacesPointsThatDieOneByOne) {
+  world_.clock.advance(1min);
+  service_.points.set_frozen(true);
+  for (const ListedPoint& point : std::vector(service_.points.listed())) {
+    world_.dead.insert(point.relay);
+    world_.cut(point.relay);
+    world_.clock.advance(10s);
+    EXPECT_EQ(working(), 3U);
+  }
+}
+
+TEST_F(PointSetTest, AFrozenSetKeepsPointsThatAllFailAtOnce) {
+  world_.clock.advance(1min);
+  service_.points.set_frozen(true);
+  const auto before = service_.points.listed();
+  world_.dead = world_.dialled;
+  cut_all();
+  world_.clock.advance(20s);
+  EXPECT_EQ(service_.points.listed(), before);
+}
+
 TEST_F(PointSetTest, InAStrainedNetworkAFailedDialCostsNoPointAndNoDescriptor) {
   world_.clock.advance(1min);
   world_.host_strained = true;
