@@ -11,6 +11,12 @@ constexpr Duration kResumePause = 1s;
 // then be sent to the new one.
 constexpr Duration kTrustedFor = 10s;
 
+std::uint64_t rank_of(const std::optional<Fetched>& descriptor) {
+  const auto* contents =
+      descriptor ? std::get_if<DescriptorContents>(&descriptor->reading) : nullptr;
+  return contents != nullptr ? contents->mark.host : 0;
+}
+
 }  // namespace
 
 Contact::Contact(Visits& visits, const Visitor& visitor)
@@ -106,7 +112,7 @@ std::optional<Fetched> Contact::way_back() const {
   const wire::frame::WayBack& way = tunnel_->way_back();
   std::optional<Fetched> home = home_;
   auto* contents = home ? std::get_if<DescriptorContents>(&home->reading) : nullptr;
-  if (contents == nullptr || way.points.empty()) return std::nullopt;
+  if (contents == nullptr || way.points.empty()) return outranked_ ? home : std::nullopt;
   contents->points = way.points;
   home->is_private = way.is_private;
   return home;
@@ -126,9 +132,17 @@ void Contact::resume() {
 
 void Contact::resume_failed(const Failure& failure) {
   const Time asked = visit_->evidence_since();
+  const bool by_successor = rank_of(visit_->descriptor()) > rank_of(home_) && !way_back();
   visit_.reset();
+  // The host may have given way while it could not say so. It gets one visit, and no call waits.
+  if (failure.fault == Fault::kRefused && by_successor) {
+    outranked_ = true;
+    tunnel_->drain();
+    settle_soon();
+    return retry_.start(0s, [this] { resume(); });
+  }
   // The host has restarted, or has shut this client out: a new visit will tell which.
-  if (failure.fault == Fault::kRefused || failure.fault == Fault::kKeyRejected) {
+  if (outranked_ || failure.fault == Fault::kRefused || failure.fault == Fault::kKeyRejected) {
     return tunnel_->abort();
   }
   retry_.start(kResumePause, [this] { resume(); });
@@ -136,7 +150,7 @@ void Contact::resume_failed(const Failure& failure) {
 }
 
 void Contact::stop_resuming() {
-  resuming_ = false;
+  resuming_ = outranked_ = false;
   retry_.stop();
   visit_.reset();
 }
@@ -149,10 +163,8 @@ void Contact::settle_soon() {
 // Calls come and go inside callbacks, so all that follows from that is done here, afterwards.
 void Contact::settle() {
   settling_ = false;
-  if (over_) {
-    while (!calls_.empty()) strand(*calls_.front());
-    return on_over();
-  }
+  while ((over_ || outranked_) && !calls_.empty()) strand(*calls_.front());
+  if (over_) return on_over();
   if (!tunnel_) {
     if (calls_.empty()) on_over();
     return;

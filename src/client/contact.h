@@ -68,6 +68,8 @@ class Contact {
   Time heard_{};
   std::size_t calls_taken_ = 0;
   bool resuming_ = false;
+  // A host of higher rank than its own has refused to resume the session.
+  bool outranked_ = false;
   bool over_ = false;
   bool settling_ = false;
   Timer retry_;

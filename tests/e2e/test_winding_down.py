@@ -213,3 +213,19 @@ def test_a_host_that_takes_a_service_back_by_reload_is_the_only_one_to_serve(lab
     run("reload", "--state", first.state)
     eventually(lambda: has_given_way(second), "the second host to give way")
     assert answerer(client, first.address, "returning") == b"1"
+
+
+def test_a_stream_outlives_a_take_over_that_its_client_was_not_told_of(lab, network):
+    valve = Valve(lab)
+    client, first = lab.client(network, *valve.flags), first_host(lab, network)
+    stream = open_stream(lab, client, first.address, "user")
+    assert_alive(stream)
+    valve.hold()
+    replace(lab, network, first, "--take-over")
+    eventually(lambda: has_given_way(first))
+    client.pause()
+    valve.break_links()
+    valve.release()
+    client.resume()
+    assert answerer(client, first.address, "user") == b"2"
+    assert_alive(stream)
