@@ -1,5 +1,7 @@
 # A line that had become longer was taken for a queue, for good
 
+**Fixed for hosts and clients, and open for relays.** With 550 ms added to 8 relays of 24, 1 visit of 1,048 was still `overloaded`, and 150 took over 10 s, on a loaded machine.
+
 **Found by** the model tester for the core.
 
 **How it showed.** A host whose round trip grew from 30 to 150 ms kept dead points for a minute, or ten with the authorities down. So did one
