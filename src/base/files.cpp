@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -20,11 +21,6 @@ namespace {
                           std::generic_category().message(code)));
 }
 
-void sync_parent(const Path& path) {
-  const FileDescriptor folder(open(absolute(path).parent_path().c_str(), O_RDONLY | O_CLOEXEC));
-  if (!folder || fsync(folder.get()) != 0) fail("sync the folder of", path);
-}
-
 // A key is only as safe from a power cut as every folder above it, so each new one is synced.
 void make_folder(const Path& path, mode_t mode) {
   std::error_code unknown;
@@ -33,6 +29,15 @@ void make_folder(const Path& path, mode_t mode) {
   if (!exists(path.parent_path(), unknown)) make_folder(path.parent_path(), 0777);
   if (mkdir(path.c_str(), mode) == 0) return sync_parent(path);
   if (const int code = errno; !is_directory(path, unknown)) fail("create", path, code);
+}
+
+bool is_read_only(const FileDescriptor& folder) {
+  struct statvfs disk {};
+  const int code = errno;
+  const bool so =
+      code == EINVAL && fstatvfs(folder.get(), &disk) == 0 && (disk.f_flag & ST_RDONLY) != 0;
+  errno = code;
+  return so;
 }
 
 bool write_all(int fd, ByteSpan content) {
@@ -60,6 +65,14 @@ bool put_in_place(const FileDescriptor& file, const std::string& draft, const Pa
 }
 
 }  // namespace
+
+void sync_parent(const Path& path) {
+  const FileDescriptor folder(open(absolute(path).parent_path().c_str(), O_RDONLY | O_CLOEXEC));
+  // A medium that cannot be written, such as a disc, has nothing to sync.
+  if (!folder || (fsync(folder.get()) != 0 && !is_read_only(folder))) {
+    fail("sync the folder of", path);
+  }
+}
 
 std::optional<Bytes> read_file(const Path& path) {
   const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));

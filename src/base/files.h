@@ -15,6 +15,9 @@ std::optional<Bytes> read_file(const Path& path);
 // Makes a folder and its parents. If it is new, only its owner may enter it.
 void make_private_folder(const Path& path);
 
+// Returns once the file's name is on disk.
+void sync_parent(const Path& path);
+
 // Does nothing if it is missing.
 void remove_file(const Path& path);
 

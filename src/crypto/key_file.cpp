@@ -65,7 +65,11 @@ bool create_key(const Path& path, std::string_view kind, const Secret& secret) {
 }
 
 Secret load_or_create_key(const Path& path, std::string_view kind) {
-  if (const auto existing = load_key(path, kind)) return *existing;
+  if (const auto existing = load_key(path, kind)) {
+    // Whoever made it may have failed, or been killed, just before this step.
+    sync_parent(path);
+    return *existing;
+  }
   Secret fresh = Secret::generate();
   if (create_key(path, kind, fresh)) return fresh;
   if (const auto raced = load_key(path, kind)) return *raced;

@@ -15,6 +15,8 @@ std::optional<Bytes> read_file(const Path& path) {
 
 void make_private_folder(const Path& /*path*/) {}
 
+void sync_parent(const Path& /*path*/) {}
+
 void remove_file(const Path& path) {
   sim::Node& node = sim::Acting::node();
   if (node.on) node.files.erase(path.string());

@@ -1,0 +1,13 @@
+# A repeated `service key` or `client key` printed a key that was not on the disk
+
+**Found by** a model tester for disks and upgrades.
+
+**How it showed.** The first run failed, or was killed, at the sync of `keys/`. The second printed the key, and a power cut then lost it.
+
+**Cause.** A key file that existed was taken to be safe.
+
+**Fix.** `load_or_create_key` syncs the folder of a key that it finds. A read-only medium that has no sync is let be.
+
+**Considered.** Removing the file when the sync fails does nothing for a kill. The cost is one sync at a relay's start. A new folder whose own sync failed is not synced again.
+
+**Test.** `test_failed_writes.py::test_a_key_is_not_printed_until_its_folder_is_synced`.
