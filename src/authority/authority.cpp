@@ -42,7 +42,13 @@ NodeKey require_key(const Path& state) {
 NodeId init_authority(const Path& state, const Secret& seed) {
   make_private_folder(state);
   if (create_key(key_path(state), kKeyKind, seed)) {
-    VoteFile::create(state, NodeKey(seed).public_key());
+    try {
+      VoteFile::create(state, NodeKey(seed).public_key());
+    } catch (const Error&) {
+      // The next try would take it for a key that has lost its record of votes.
+      remove_file(key_path(state));
+      throw;
+    }
   }
   return require_key(state).public_key();
 }

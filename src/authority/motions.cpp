@@ -54,7 +54,18 @@ void Motions::vote(const wire::Motion& motion, bool in_favour) {
     changed.push_back(motion);
   }
   const Height checked = std::max(checked_, view_->height());
-  save(changed, checked);
+  try {
+    save(changed, checked);
+  } catch (const Error& error) {
+    // The write may have failed after the new list took the old one's place.
+    try {
+      save(motions_, checked_);
+    } catch (const Error&) {
+      throw Error(std::string(error.what()) +
+                  "; nothing has changed, but check `network status` if the machine restarts");
+    }
+    throw;
+  }
   motions_ = std::move(changed);
   checked_ = checked;
 }

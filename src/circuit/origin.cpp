@@ -329,7 +329,9 @@ std::optional<std::string> Origin::trouble(Colour colour) const {
   if (roster_.periods().empty()) {
     return feeds_.trouble().value_or("the network has too few relays to have begun");
   }
-  if (!has_pins_ && pins_file_ && pins_file_->failure()) return pins_file_->failure();
+  // Guards that could not be stored are not used.
+  const bool lacks_guards = !has_pins_ || guards_.none_answers(colour);
+  if (lacks_guards && pins_file_ && pins_file_->failure()) return pins_file_->failure();
   if (!has_pins_ && saving_pins_) return "it is storing its first guards";
   if (guards_.none_answers(colour)) {
     const auto wait = guards_.none_answers(other(colour)) ? feeds_.trouble() : std::nullopt;

@@ -68,6 +68,8 @@ int draft(const Arguments& arguments) {
 
 int sign(const Arguments& arguments) {
   const Recovery recovery = load_recovery(arguments["file"].path());
+  // A signature cannot be taken back, so it is first shown that the file can be written.
+  wire::save(arguments["file"].path(), recovery);
   return exchange(arguments, {{"command", "sign recovery"}}, recovery, [](const Json& answer) {
     return describe_parent(answer) +
            fmt::format("It has {} of {} signatures: {}.", answer["signatures"].dump(),
