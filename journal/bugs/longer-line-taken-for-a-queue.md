@@ -17,4 +17,4 @@ as in [the collapse](collapse-small.md).
 **Cost.** A queue of under 1 s that stays within a sixth of its length for 30 s is taken for distance, until it next drains.
 A longer line whose jitter is over a sixth of the rise still counts as a queue. A relay pings one link at a time, so the more links it has, the later it learns.
 
-**Test.** `Quickest.RisesToARouteThatHasBecomeLonger` and `Quickest.IsNotRaisedByAStandingQueue`.
+**Test.** `Quickest.RisesToARouteThatHasBecomeLonger` and `Quickest.IsNotRaisedByAStandingQueue`, and the expected failure `Quickest.ALongerRouteWithJitterCanPassForAQueue`. Why relays still refused has not been traced.

@@ -1,5 +1,6 @@
 #include "link/quickest.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <vector>
@@ -26,6 +27,12 @@ TEST(Quickest, IsNotRaisedByAStandingQueue) {
   EXPECT_EQ(quickest_after(1h, {300ms, 320ms, 340ms, 360ms, 330ms}), 30ms);
   EXPECT_EQ(quickest_after(1h, {150ms, 150ms, 150ms, 31ms}), 30ms);
   EXPECT_EQ(quickest_after(1h, {5s}), 30ms);
+}
+
+// A known issue: the promise is expected to fail.
+TEST(Quickest, ALongerRouteWithJitterCanPassForAQueue) {
+  const Duration quickest = quickest_after(1h, {150ms, 175ms, 160ms});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(quickest, 150ms), "quickest");
 }
 
 }  // namespace
