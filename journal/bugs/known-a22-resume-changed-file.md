@@ -7,7 +7,7 @@
 **Cause.** Any range was honoured, and no validator was sent.
 
 **Fix.** Each version has an ETag, keyed so that it shows no date, and `If-Range` is honoured. curl and wget
-send none, so `Versions` remembers what was sent under each name. A range with no validator is served only if
+send none, so `Downloads` remembers what was sent under each name. A range with no validator is served only if
 this version is the only one that this `share` has sent; otherwise it gets 412.
 
 **Considered, and wrong guesses.** The note ignores the range and sends 200. wget then skips as many bytes as
@@ -15,7 +15,7 @@ it has and appends the rest, which joins the versions again. The 412 must also c
 takes for a finished download.
 
 **Cost.** Once a file has changed, plain `curl -C -` cannot resume it until `share` is restarted. A part from
-an earlier address is refused too, unless [a download of that file is unfinished here](resume-joins-old-copy.md).
+an earlier address is refused too, unless [its session has an unfinished download of that file](resume-joins-old-copy.md).
 
 **Test.** `test_share.py::test_a_download_is_resumed_only_in_the_version_that_it_began`. `test_sharing` used
 to resume a part that it had never downloaded, and now downloads it first.

@@ -56,8 +56,8 @@ bool Server::start(const Session& session, FileDescriptor& socket,
     note_fullness();
   });
   try {
-    connection->thread = std::thread([this, descriptor, ending, ended] {
-      serve(descriptor, *ending);
+    connection->thread = std::thread([this, descriptor, session, ending, ended] {
+      serve(descriptor, session, *ending);
       loop_.defer(ended);
     });
   } catch (const std::system_error&) {  // The user's limit on threads.
@@ -75,9 +75,9 @@ void Server::note_fullness() {
   full_ = held_.size() >= kMostSessions || further() + 1 >= kMostFurther;
 }
 
-void Server::serve(int socket, Ending& ending) const {
+void Server::serve(int socket, const Session& session, Ending& ending) const {
   try {
-    Exchange exchange(socket, ending, full_);
+    Exchange exchange(socket, session, ending, full_);
     if (exchange.read_head()) site_(exchange);
     ending.answered = true;
   } catch (const Exchange::Cut&) {

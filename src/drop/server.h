@@ -17,7 +17,6 @@ class Server {
   static constexpr std::size_t kMostSessions = 128;
   // The rest, which they share.
   static constexpr std::size_t kMostFurther = 128;
-  using Session = ByteArray<16>;
   // Runs on many threads at once.
   using Site = std::function<void(Exchange&)>;
 
@@ -38,7 +37,7 @@ class Server {
   bool start(const Session& session, FileDescriptor& socket, const std::shared_ptr<Ending>& ending);
   std::size_t further() const { return connections_.size() - held_.size(); }
   void note_fullness();
-  void serve(int socket, Ending& ending) const;
+  void serve(int socket, const Session& session, Ending& ending) const;
 
   SystemLoop& loop_;
   const Site site_;

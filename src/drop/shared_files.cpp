@@ -148,10 +148,15 @@ void SharedFiles::send_file(Exchange& exchange, const Path& asked, const Opened&
   const std::string& tag = version->tag();
   const auto held = exchange.request().header("if-range");
   const std::uint64_t first = held && held != tag ? 0 : resume_at(exchange.request());
-  // curl and wget do not say which version they hold, and wget would join a whole file to its part.
-  if (first > 0 && !held && (version->unfinished == 0 || !versions_.only_sent(asked, tag))) {
+  // Firefox names its version in If-Match.
+  const std::string wanted = exchange.request().header("if-match").value_or("*");
+  const bool named = wanted.find(tag) != std::string::npos;
+  const bool fits = first == 0 || held || named ||
+                    (first < size && downloads_.explains(exchange.session(), asked, tag, first));
+  // Not the whole file instead: wget would join that to its part.
+  if (!fits || (!named && wanted != "*")) {
     return exchange.send_page(412, "This download cannot be resumed",
-                              paragraph("The file may have changed. Download all of it again."));
+                              paragraph("Your part may be of another version. Start again."));
   }
   if (first > 0 && first >= size) {
     return exchange.send_head(416, 0, fmt::format("Content-Range: bytes */{}\r\n", size));
@@ -164,12 +169,12 @@ void SharedFiles::send_file(Exchange& exchange, const Path& asked, const Opened&
   exchange.send_head(first > 0 ? 206 : 200, size - first, headers);
   if (exchange.request().method() == "HEAD") return;
 
-  versions_.note_sent(asked, tag);
-  ++version->unfinished;
+  const auto reach = downloads_.begin(exchange.session(), asked, tag);
+  *reach = first;
   const std::string name = safe_name(asked.filename().string());
   const auto transfer = std::make_shared<Progress::Transfer>(progress_, size - first);
-  exchange.when_over([transfer, version, name, sent = format_size(size - first)](bool arrived) {
-    if (arrived) --version->unfinished;
+  exchange.when_over([transfer, reach, name, sent = format_size(size - first)](bool arrived) {
+    if (arrived) *reach = 0;
     if (arrived) return log::info("sent {} ({})", name, sent);
     log::warning("a download of {} was cut before the visitor was known to have it all", name);
   });
@@ -178,9 +183,10 @@ void SharedFiles::send_file(Exchange& exchange, const Path& asked, const Opened&
     const auto block = version->read(opened.file.get(), at, buffer, pace);
     if (!block) throw Error(name + " changed while it was being sent");
     if (block->empty()) throw Error("cannot read " + name);
+    at += block->size();
+    *reach = at;
     exchange.send(*block);
     transfer->advance(block->size());
-    at += block->size();
   }
 }
 

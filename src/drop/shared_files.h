@@ -3,6 +3,7 @@
 #include <map>
 
 #include "base/files.h"
+#include "drop/downloads.h"
 #include "drop/exchange.h"
 #include "drop/progress.h"
 #include "drop/versions.h"
@@ -33,6 +34,7 @@ class SharedFiles {
   std::map<std::string, Path> roots_;
   Progress& progress_;
   Versions versions_;
+  Downloads downloads_;
 };
 
 }  // namespace lh::drop

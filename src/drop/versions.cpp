@@ -126,16 +126,4 @@ std::shared_ptr<Version> Versions::of(const std::string& path, int file, const s
   return latest = std::make_shared<Version>(facts);
 }
 
-void Versions::note_sent(const std::string& path, const std::string& tag) {
-  const std::lock_guard lock(mutex_);
-  std::string& sent = sent_.try_emplace(path, tag).first->second;
-  if (sent != tag) sent.clear();
-}
-
-bool Versions::only_sent(const std::string& path, const std::string& tag) const {
-  const std::lock_guard lock(mutex_);
-  const auto sent = sent_.find(path);
-  return sent != sent_.end() && sent->second == tag;
-}
-
 }  // namespace lh::drop

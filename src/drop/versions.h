@@ -2,7 +2,6 @@
 
 #include <sys/stat.h>
 
-#include <atomic>
 #include <functional>
 #include <map>
 #include <memory>
@@ -37,9 +36,6 @@ class Version {
   // this version, and none if it cannot be read.
   std::optional<ByteSpan> read(int file, std::uint64_t at, Bytes& buffer, const Pace& pace);
 
-  // Downloads that were cut, or are under way. Only those can have left a part to resume.
-  std::atomic<std::size_t> unfinished = 0;
-
  private:
   using Digests = std::map<std::uint64_t, Digest>;
   struct Pass {
@@ -70,21 +66,16 @@ class Version {
   Digests blocks_;
 };
 
-// Which versions of each shared file visitors have been sent. Any thread may use it.
+// The latest version of each shared file. Any thread may use it.
 class Versions {
  public:
   // The version of an open file, whose `facts` are those of a moment ago.
   std::shared_ptr<Version> of(const std::string& path, int file, const struct stat& facts,
                               const Version::Pace& pace);
-  void note_sent(const std::string& path, const std::string& tag);
-  // Whether any part of that file that a visitor has from here is of this version.
-  bool only_sent(const std::string& path, const std::string& tag) const;
 
  private:
-  mutable std::mutex mutex_;
+  std::mutex mutex_;
   std::map<std::string, std::shared_ptr<Version>> latest_;
-  // Empty once there have been two.
-  std::map<std::string, std::string> sent_;
 };
 
 }  // namespace lh::drop

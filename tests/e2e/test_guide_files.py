@@ -47,8 +47,10 @@ def test_sharing(lab, network, client, shared):
     (home / "report.pdf").write_bytes(b"last week's")
     guide.run("Sharing")
     assert (home / "report.pdf").read_bytes() == report
-    (home / "report.pdf").write_bytes(report[:1000])
-    client.get(address, "/report.pdf", "-C", "-", "-o", home / "report.pdf")
+    guide.run("Sharing")
+    (home / "report.part").write_bytes(report[:1000])
+    (home / "report.pdf").unlink()
+    guide.run("Sharing")
     assert (home / "report.pdf").read_bytes() == report
     assert client.get(address, "/photos/old/" + quote(ODD_NAME)).decode().endswith(ODD_NAME)
     assert re.findall(r'href="(.*?)"', client.get(address, "/photos/").decode()) == ["/photos/old"]

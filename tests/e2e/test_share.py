@@ -141,8 +141,45 @@ def test_an_older_copy_is_not_resumed_after_a_whole_download(lab, network, clien
     assert not resumes_an_older_copy(client, address, folder)
 
 
-@known_issue
 def test_an_older_copy_is_not_resumed_after_a_cut_download(lab, network, client, folder):
+    (folder / "report").write_text("new new")
+    _, address = start(lab, network, folder, "share", "report")
+    cut_download(client, address, "report", user="somebody else")
+    assert not resumes_an_older_copy(client, address, folder)
+
+
+def test_an_older_copy_is_not_resumed_after_a_finished_resume(lab, network, client, folder):
+    (folder / "report").write_text("new new")
+    daemon, address = start(lab, network, folder, "share", "report")
+    cut_download(client, address, "report")
+    assert client.get(address, "/report", "-r", "3-") == b" new"
+    eventually(lambda: "sent report" in daemon.log.read_text(), "the download's end")
+    assert not resumes_an_older_copy(client, address, folder)
+
+
+def test_a_copy_is_not_resumed_past_what_was_sent(lab, network, client, folder):
+    (folder / "report").write_bytes(bytes(LARGE))
+    (folder / "small").write_text("new")
+    _, address = start(lab, network, folder, "share", "report", "small")
+    for name, size in ("report", LARGE - 1), ("small", 3):
+        cut_download(client, address, name)
+        assert status_of(client, address, "/" + name, "-r", f"{size}-") == 412
+
+
+@pytest.mark.parametrize("header, stale", [("If-Match", 412), ("If-Range", 200)])
+def test_any_session_resumes_the_version_that_it_names(lab, network, client, folder, header, stale):
+    (folder / "report").write_text("old old")
+    _, address = start(lab, network, folder, "share", "report")
+    tag = re.search(r"ETag: (\S+)", client.get(address, "/report", "-I").decode())[1]
+    resume = ["-r", "3-", "-H", f"{header}: {tag}"]
+    assert client.get(address, "/report", *resume) == b" old"
+    (folder / "report").write_text("a new one")
+    cut_download(client, address, "report")
+    assert status_of(client, address, "/report", *resume) == stale
+
+
+@known_issue
+def test_an_older_copy_is_not_resumed_after_ones_own_cut_download(lab, network, client, folder):
     (folder / "report").write_text("new new")
     _, address = start(lab, network, folder, "share", "report")
     cut_download(client, address, "report")

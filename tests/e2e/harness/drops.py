@@ -36,9 +36,9 @@ def status_of(client: Client, address: str, path: str, *options: object) -> int:
     return int(client.curl(f"http://{address}{path}", *words).stdout)
 
 
-def cut_download(client: Client, address: str, name: str) -> None:
+def cut_download(client: Client, address: str, name: str, user: str | None = None) -> None:
     """Asks for a file, and resets the connection once its first byte has come."""
-    with client.connect(address) as stream:
+    with client.connect(address, user=user) as stream:
         stream.sendall(f"GET /{name} HTTP/1.1\r\n\r\n".encode())
         head = b""
         while not head.endswith(b"\r\n\r\n"):
