@@ -12,6 +12,8 @@ hang-up too.
 backend [unless it is declared framed](known-a21-unix-cut-looks-whole.md). The manual names this case. A TCP
 `--publish` passes the reset.
 
+**Still so.** With `framed`, that server reads a clean end as before, and only its own protocol can tell the cut. The README's limits say so.
+
 **Considered, and wrong guesses.** Framing between host and `run` needs the host to know what its backend is.
 Taking every such end for a cut would reset whole uploads.
 

@@ -12,6 +12,6 @@ program closes within 200 ms, or the service goes on to send something, or ends 
 **Still open.** In those other cases the two records are alike in every byte that `run` can read, and in their timing. Asking a receipt for both would fail every
 `run -- psql` over TLS, since PostgreSQL hangs up with the alert unread.
 
-**Cost.** `run` exits 1 if a program sends its alert and gives up waiting for a silent service, which then resets.
+**Cost.** `run` exits 1 if a program sends its alert and [gives up waiting](run-fails-after-unanswered-alert.md) for a silent service, which then resets.
 
 **Test.** `test_delivery.py::test_a_two_byte_record_needs_a_receipt_unless_the_close_is_next`, and the expected failure `test_run_fails_if_a_last_tls_record_of_two_bytes_is_left_unread`.

@@ -646,23 +646,38 @@ def test_run_fails_if_a_last_tls_record_of_two_bytes_is_left_unread(lab, network
         assert status == 1
 
 
-def test_a_two_byte_record_needs_a_receipt_unless_the_close_is_next(lab, network, client):
-    """The program closes only once the record has reached the service."""
+def status_after_a_late_close(lab, network, client, read):
+    """The program writes `read`, which the service reads, and a record of two bytes, which it does
+    not. The program closes only once that has reached the service."""
     listener, target = narrow_listener(lab)
     script = f"""
 import socket
 with socket.create_connection(("{lab.host(network, {7: target}).address}", 7)) as stream:
-    stream.sendall({ALERTS[0]})
+    stream.sendall({read + ALERTS[0]})
     input()
 print()
 """
     process = command(lab, client, "run", "--", sys.executable, "-uc", script, bufsize=0)
     with listener.accept()[0] as stream:
+        assert read_exactly(stream, len(read)) == read
         stream.recv(1, socket.MSG_PEEK)
         process.stdin.write(b"\n")
         process.stdout.readline()
         hang_up_unread(stream, None)
-    assert process.wait(PATIENCE) == 1
+    return process.wait(PATIENCE)
+
+
+def test_a_two_byte_record_needs_a_receipt_unless_the_close_is_next(lab, network, client):
+    assert status_after_a_late_close(lab, network, client, b"") == 1
+
+
+@known_issue
+def test_run_succeeds_if_its_program_gives_up_waiting_for_an_alert(lab, network, client):
+    """As Python's `unwrap` does at its timeout."""
+    status = status_after_a_late_close(lab, network, client, b"QUIT")
+    assert status in (0, 1)
+    with promised():
+        assert status == 0
 
 
 def test_run_logs_no_cut_when_only_an_alert_meets_a_close(lab, network, client):
