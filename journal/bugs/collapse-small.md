@@ -43,7 +43,7 @@ Counting each host's circuits in the simulation showed that upkeep kept it so.
 
 | Cause | Change |
 |---|---|
-| The host that returned audited every seat of each of its 80 services at once: about 900 circuits, against 100 for the points that they lacked | Twenty services check at once, and the rest within 5 minutes. So does the audit that follows a lost connection |
+| The host that returned audited every seat of each of its 80 services at once: about 900 circuits, against 100 for the points that they lacked | Twenty services audit at once, and the rest within 5 minutes. So does the audit that follows a lost connection |
 | A point at a relay that was marked down was replaced at once. Each such service needed a new descriptor, though the relay was soon back | A quiet service's spare point waits 100 s for its relay |
 | Every pong that was 200 ms late brought another ping, into the same queue | It takes 1 s, except on a new link |
 | `offline`: a guard knew a host by its 48 channels. One that had just changed guard had few, so it was refused 31 times in 32, and had services with no point for up to a minute | A host's circuits say that they are a host's. Its guard could already tell, by how it follows the roster |
@@ -101,8 +101,8 @@ The sparing rules go by the number of relays, so a network of under 48 with as m
 **Cost.** From about 50 relays on, a client's hedge may have to build its stem, and a frozen guard is left up to 2 s later. A quiet service may have one
 working point for 5 minutes, and visits that cannot ride meanwhile take four round trips more. A dead neighbour is found 0.2 s later.
 A peer that comes back while it is being dialled may be found up to 8 s later. A relay takes 3 s to measure a new lag.
-Behind a strained guard a visit's retries are 1.5 s apart, and mostly keep their vanguard. A rival's descriptor can go unnoticed for 15 minutes after an absence of under 10 s,
-and for 5 after a longer one, beyond a host's first twenty services. A spare point whose relay has gone for good is replaced 100 s later.
+Behind a strained guard a visit's retries are 1.5 s apart, and mostly keep their vanguard. A rival's descriptor can go unnoticed for 15 minutes after an absence of under 10 s.
+After a longer one, [each service makes a cheap check at once](large-host-returns-beside-rival.md). A spare point whose relay has gone for good is replaced 100 s later.
 After one pong that was under 1 s late, a silent peer is found up to 1 s later.
 
 **Test.** `test_past_capacity.py::test_a_network_short_of_packets_recovers_from_a_cut` runs the worst seed. It demands 90% of the late visits, and is expected to miss 99%.

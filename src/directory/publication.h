@@ -48,6 +48,8 @@ class Publication {
   // Asks again now wherever it was going to later. It also checks on one holder within `spread`,
   // unless the last call did so lately: an overloaded network seems to come back over and over.
   void retry(Duration spread);
+  // Checks on one holder now, in place of the next routine check.
+  void audit();
   // Checks on every holder, since a rival's descriptor may have reached only some.
   void audit_all();
 
@@ -101,7 +103,6 @@ class Publication {
   Time acknowledge();
   std::vector<Holder*> idle_holders();
   Duration audit_gap() const;
-  void audit();
   void pay_tolls();
 
   void ask(Holder& holder, const wire::DirectoryRequest& request);

@@ -65,6 +65,12 @@ void Publisher::audit() {
   }
 }
 
+void Publisher::audit_one() {
+  for (auto& [period, volume] : volumes_) {
+    if (period == current_period() && volume.publication) volume.publication->audit();
+  }
+}
+
 void Publisher::revise() {
   for (auto& [period, volume] : volumes_) {
     if (contents_ && !volume.wait.running()) queue(period, volume);

@@ -50,6 +50,8 @@ class Publisher {
   void retry(Duration spread = 0s);
   // Another host may have published: ask every directory what it holds.
   void audit();
+  // The same for the price of one circuit: ask one directory of the current period.
+  void audit_one();
 
   Status status() const;
   // The last that was sealed for that period, or shown by a directory; 0 if there is none.

@@ -182,18 +182,20 @@ void Service::release_points() {
 }
 
 // An audit costs five times what a point does, and a host that returns has many services which are
-// offline until they have one. So only the first few check at once.
+// offline until they have one. So only the first few ask every directory at once.
 void Service::check_for_rival(Duration absence) {
   const Time now = origin_.loop().now();
   const bool was_long = absence >= kLongAbsence;
   if (was_long && upkeep_.prompt_returns.try_spend(now)) {
-    if (audit_in_turn() <= now + kAuditDelay) was_absent();
-    return;
+    if (audit_in_turn() <= now + kAuditDelay) return was_absent();
+  } else {
+    // No standby takes over in a short absence, and every host that lost a guard is auditing too.
+    const Time due = now + origin_.random().between(0s, (was_long ? 1 : 3) * upkeep_.pace.spread());
+    if (!late_audit_.running() || due < late_audit_.deadline())
+      late_audit_.start_at(due, [this] { audit_in_turn(); });
   }
-  // No standby takes over in a short absence, and every host that lost a guard is auditing too.
-  const Time due = now + origin_.random().between(0s, (was_long ? 1 : 3) * upkeep_.pace.spread());
-  if (!late_audit_.running() || due < late_audit_.deadline())
-    late_audit_.start_at(due, [this] { audit_in_turn(); });
+  // A rival has long stopped knocking, and its descriptor is at every seat by now.
+  if (was_long) publisher_.audit_one();
 }
 
 void Service::was_absent() {

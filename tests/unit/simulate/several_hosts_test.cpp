@@ -253,5 +253,63 @@ TEST(SeveralHosts, AHostIsFoundAgainIfTheOneThatDisplacedItDiesAtOnce) {
   }
 }
 
+// So many relays that a host spreads its upkeep over five minutes.
+constexpr std::string_view kLargeNetwork = R"(
+duration_s = 600
+warm_up_s = 30
+lead_in_s = 0
+[[machines]]
+name = "network"
+count = 4
+authorities = 1
+relays = 80
+[[machines]]
+name = "hosts"
+count = 2
+)";
+
+// The precedence of a host that takes over while another, with many services, is cut off.
+struct LargeHostReturns : testing::TestWithParam<Precedence> {};
+
+TEST_P(LargeHostReturns, AndEachServiceSoonHasOneHost) {
+  constexpr int kServices = 100;
+  Cast cast(Scenario::parse(kLargeNetwork, "network"), setting("LH_FIRST_SEED", 1));
+  const Director director(cast, false);
+  const auto run_for = [&](Duration span) { cast.fabric.run_until(cast.fabric.now() + span); };
+  const auto serving = [](const Member& member) {
+    Host& host = inside<Host>(member);
+    return std::ranges::count_if(
+        host.names(), [&](const std::string& name) { return host.require(name).serving(); });
+  };
+  cast.fabric.run_until(cast.zero);
+  Member& first = cast.add(*cast.machines[1][0], 1, Role::kHost);
+  Member& second = cast.add(*cast.machines[1][1], 1, Role::kHost);
+  Host::Options options{.network = cast.network, .state = kState};
+  for (int i = 0; i < kServices; ++i) {
+    const Acting acting(first.node);
+    options.services.push_back({.name = fmt::format("s{}", i), .key = Secret::generate()});
+  }
+  launch<Host>(first, options);
+  run_for(20s);
+  ASSERT_EQ(serving(first), kServices);
+
+  first.node.machine.cut();
+  run_for(40s);
+  for (ServiceConfig& service : options.services) service.precedence = GetParam();
+  launch<Host>(second, options);
+  // Until it has given up knocking.
+  run_for(60s);
+  ASSERT_EQ(serving(second), kServices);
+
+  first.node.machine.mend();
+  run_for(kSettling);
+  const bool replaced = GetParam() == Precedence::kTakeOver;
+  EXPECT_EQ(serving(first), replaced ? 0 : kServices);
+  EXPECT_EQ(serving(second), replaced ? kServices : 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Each, LargeHostReturns,
+                         testing::Values(Precedence::kTakeOver, Precedence::kStandby));
+
 }  // namespace
 }  // namespace lh::sim
