@@ -115,7 +115,8 @@ def test_a_full_directory_refuses_in_words_and_evicts_nothing(lab):
         place = ["--network", network.file, "--listen", relay.listen]
         folder = lab.folder("relay")
         shutil.move(relay.state, folder / "state")
-        lab.daemon("relay", *place, "--storage", "8KiB", folder=folder)
+        # Room for three. The tolls to fill a larger store take minutes on a slow machine.
+        lab.daemon("relay", *place, "--storage", "3KiB", folder=folder)
     site = lab.site(PAGE)
     early = lab.host(network, {80: site})
     address = early.address
