@@ -27,3 +27,17 @@ and in speed without delay. It also waited longest for its virtual CPUs, which m
 [Performance](../docs/performance.md#release-030) has the runs, which were of the whole of `cold`, with `freeze` beside it. A first visit takes 0.94 s, where it took 0.73,
 and about a sixth more CPU. The four round trips are the price of [a29](bugs/known-a29-seat-reads-hello.md), and so by its earlier measurement is most of the CPU.
 The ranges for streams and for `freeze` overlap, though the worst run of each is the fixes'.
+
+## With receipts and the later cures for the collapse (7b526ab)
+
+The same method, with `freeze` beside the others.
+
+| Measure | 0.2.0 | With the fixes |
+|---|---|---|
+| First byte of a first visit, 50 ms links, p50, s | 0.735, 0.735, 0.735 | 0.937, 0.937, 0.937 |
+| CPU of all nodes for a first visit, ms | 10.4, 11.1, 10.8 | 12.3, 11.7, 12.9 |
+| One stream, no delay, MB/s | 312, 302, 341 | 313, 318, 330 |
+| One stream, 50 ms links, MB/s | 28.7, 26.1, 26.9 | 27.7, 27.8, 25.1 |
+| `freeze`, the worse p99, s | 2.8, 2.2, 2.8 | 3.0, 4.9, 2.3 |
+
+Uploads through `run` and `connect` have changed too, and were not timed.
