@@ -2,6 +2,8 @@
 
 import json
 import os
+import resource
+import select
 import socket
 from pathlib import Path
 
@@ -10,6 +12,7 @@ from harness import eventually, run
 from harness.backends import echo
 from harness.clocks import jumping
 from harness.founded import Founded, Place
+from harness.known import known_issue, promised
 from harness.release import Release
 from test_releases import pins_in
 from test_without_pins import pins_of
@@ -78,6 +81,34 @@ def test_a_barred_guard_carries_no_points_and_no_streams(lab):
             eventually(lambda: not any(i in (node.state / "guards").read_bytes() for i in ids))
         eventually(lambda: "error" not in client.ask("check", f"{address}:80"), "new points")
         eventually(passes_no_barred_relay, "traffic to leave the barred relays")
+
+
+@known_issue
+def test_a_bar_that_met_a_full_disk_outlasts_a_restart(lab):
+    network = lab.network(relays=24, authorities=1)
+    host = lab.host(network, {80: lab.backend(echo)})
+    assert host.address
+    guard, authority = pins_of(host, network.relays())[0], network.authorities()[0]
+    # A clean stop stores the roster.
+    host.stop()
+    host.start()
+    assert host.address
+
+    resource.prlimit(host.pid, resource.RLIMIT_FSIZE, (0, 0))
+    run("authority", "vote", "bar", guard.id, "--state", authority.state)
+    status = ("network", "status", "--json", "--state", authority.state)
+    eventually(lambda: json.loads(run(*status).stdout)["barred"])
+    height = authority.status()["height"]
+    eventually(lambda: host.status()["network"]["roster_height"] >= height)
+    host.kill()
+
+    # No relay can tell it again, and the barred one's port shows who calls.
+    network.stop(authority, *network.relays())
+    with socket.create_server(("127.0.0.1", guard.port)) as listener:
+        host.start()
+        called = select.select([listener], [], [], 30)[0]
+    with promised():
+        assert not called
 
 
 def test_guards_that_are_voted_into_one_family_do_not_serve_both_colours(lab):

@@ -66,6 +66,21 @@ TEST_F(PointSetTest, InALargeNetworkASparePointWaitsAWhileForItsRelay) {
   EXPECT_EQ(working(), 3U);
 }
 
+// A known issue.
+TEST_F(PointSetTest, UnderStrainAServiceCanWaitForARelayThoughItsOtherPointsAreDead) {
+  world_.pace.spread = [] { return Duration(5min); };
+  world_.clock.advance(1min);
+  // So that failed dials are not held against their relays.
+  world_.host_strained = true;
+  for (const ListedPoint& point : service_.points.listed()) world_.dead.insert(point.relay);
+  world_.marked_down.insert(first_relay());
+  cut_all();
+  world_.clock.advance(90s);
+  EXPECT_EQ(working(), 0U) << "It seems to be fixed: see the README's known issues";
+  world_.clock.advance(20s);
+  EXPECT_GE(working(), 1U);
+}
+
 TEST_F(PointSetTest, AServiceWhoseRelaysAreAllMarkedDownDoesNotWaitForThem) {
   world_.pace.spread = [] { return Duration(5min); };
   world_.clock.advance(1min);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include "circuit/pins_file.h"
 #include "client/client.h"
 #include "director.h"
 #include "programs.h"
@@ -21,19 +22,19 @@ name = "authority"
 authorities = 1
 [[machines]]
 name = "relays"
-count = 24
-relays = 24
+count = {1}
+relays = {1}
 [[machines]]
 name = "host"
-delay_ms = {}
+delay_ms = {0}
 [[machines]]
 name = "client"
 )";
 
 // A host with one service of each colour, named after it. Each node has its own machine.
 struct OneHost : testing::Test {
-  explicit OneHost(int delay_ms = 0)
-      : cast(Scenario::parse(fmt::format(kNetwork, delay_ms), "network"),
+  explicit OneHost(int delay_ms = 0, int relays = 24)
+      : cast(Scenario::parse(fmt::format(kNetwork, delay_ms, relays), "network"),
              setting("LH_FIRST_SEED", 1)) {
     const Acting acting(host.node);
     while (services.size() < 2) {
@@ -166,6 +167,50 @@ TEST_F(OneHost, ItCanMissARivalThatDiesAfterTakingOverWhileItsPointsWereCutOff) 
   host.process->defer([&] { inside<Host>(host).require("amber").publish([](const auto&) {}); });
   run_for(20s);
   EXPECT_TRUE(is_reached_by_newcomer());
+}
+
+struct QuietHost : OneHost {
+  // So that few of its third hops are also its vanguards.
+  QuietHost() : OneHost(0, 100) {}
+};
+
+// A known issue. Chance decides which hops carry the points, and whether other circuits show their
+// neighbours that they are silent.
+TEST_F(QuietHost, WithTheAuthoritiesDownItCanMissThatItsThirdHopsAreFrozen) {
+  options.pin_third_hop = true;
+  const auto restart = [this] {
+    kill(host);
+    launch<Host>(host, options);
+    run_for(40s);
+  };
+  const auto freeze_third_hops = [this](bool frozen) {
+    const Pins pins = [this] {
+      const Acting acting(host.node);
+      const Digest network = inside<Host>(host).origin().roster().chain().network();
+      return restore_pins(Path(kState) / "guards", network).value();
+    }();
+    // It keeps a way out, by all its vanguards and one third hop.
+    for (Member& member : cast.members) {
+      const NodeId& id = member.history.id;
+      if (pins.third_hops.contains(id) && !pins.vanguards.contains(id) &&
+          id != pins.third_hops.pins[0].id)
+        member.process->freeze(frozen);
+    }
+  };
+  restart();
+  kill(cast.members.front());
+  for (int trial = 0;; ++trial) {
+    ASSERT_LT(trial, 60) << "It seems to be fixed: see the README's known issues";
+    const std::vector<Member*> before = points(Colour::kAmber);
+    freeze_third_hops(true);
+    run_for(120s);
+    const bool missed =
+        before.size() == 3 && points(Colour::kAmber) == before && !is_reached_by_newcomer();
+    if (missed) restart();
+    if (missed && is_reached_by_newcomer()) return;
+    freeze_third_hops(false);
+    restart();
+  }
 }
 
 struct ColourLimits : OneHost, testing::WithParamInterface<Colour> {
