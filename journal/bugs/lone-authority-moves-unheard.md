@@ -6,12 +6,17 @@
 
 **Cause.** Only relays dial, and only an authority had the entry with the new address.
 
-**Fix.** For 10 minutes after its move has carried, a lone authority dials three relays every 10 s, and stops short of hearing half. A link serves both its ends, so they follow over it. The others
+**Fix.** For 75 entries after its move, or about 10 minutes of running, a lone authority sends a nonce to its card's address every 10 s. If that arrives in its own process,
+it dials three relays, and stops short of hearing half. A link serves both its ends, so they follow over it. The others
 get the entry from those, as they do whenever the authorities fail.
 
 **Wrong guesses.** At first any authority dialled until it heard over half, and a model tester found two faults in that. One that nobody could reach stopped doubting
 itself, and marked the rest down. And a backup that was started at another address gave relays its own entries, which forked the roster.
+Then any process dialled for 10 minutes by the clock. So a copy that ran in those minutes still forked the roster, and an authority that was off for them never dialled.
+An answer with its key at the card's address shows nothing, since the original gives one to a copy.
 
-**Cost.** Those dials. If it reaches no relay in those minutes, it must answer at its old address again, or move once more.
+**Cost.** Those dials. If it reaches no relay in that time, it must answer at its old address again, or move once more. It must be able to reach its own address, as the move's vote already demands.
+A copy on which a move is voted is an authority that runs twice, and cannot be told from one that has moved.
 
-**Test.** `test_council.py::test_relays_hear_that_a_lone_authority_has_left_its_address`, `test_a_lone_authority_dials_no_relay_until_its_move_has_carried`.
+**Test.** In `test_council.py`: `test_relays_hear_that_a_lone_authority_has_left_its_address`, `test_a_lone_authority_dials_no_relay_until_its_move_has_carried`,
+`test_a_copy_of_a_lone_authority_that_has_just_moved_dials_no_relay` and `test_a_lone_authority_that_was_off_after_its_move_still_tells_the_relays`.

@@ -74,7 +74,8 @@ void Mesh::accept(std::unique_ptr<Channel> channel) {
   if (!channel->peer()) return;
   const NodeId id = *channel->peer();
   const auto found = outgoing_.find(id);
-  if (found == outgoing_.end() && !invited_(id)) return on_stranger(std::move(channel));
+  if (id == self_ || (found == outgoing_.end() && !invited_(id)))
+    return on_stranger(std::move(channel));
   auto& talk = incoming_[id] = std::make_unique<Conversation>(std::move(channel), kLongestMessage);
   talk->on_message = [this, id](ByteSpan message) { on_message(id, message); };
   talk->on_closed = [this, id] { incoming_.erase(id); };

@@ -11,7 +11,8 @@ constexpr Duration kCallEvery = 10s;
 constexpr std::size_t kLongestCard = 256;
 constexpr std::size_t kMostCallers = 4 * kMostAuthorities;
 constexpr std::size_t kRelaysCalled = 3;
-constexpr Duration kMoveIsNews = 10min;
+// In entries, so that time spent stopped does not count. They take about 10 minutes.
+constexpr Height kMoveIsNews = 75;
 
 }  // namespace
 
@@ -23,6 +24,7 @@ Signposts::Signposts(Scheduler& scheduler, Links& links, RosterView& view, Rando
       random_(random),
       desk_(desk),
       self_(self),
+      nonce_(random.draw<wire::Nonce>()),
       timer_(scheduler) {
   timer_.start(kCallEvery, [this] { tick(); });
 }
@@ -35,25 +37,30 @@ void Signposts::tick() {
   calls_.clear();
   const AuthorityCard* own = find_by_id(view_->authorities(), self_);
   if (own == nullptr) return;
-  call_relays();
+  if (has_just_moved()) call(*own, wire::encode(nonce_));
   for (const AuthorityCard& founder : view_.chain().network_file().authorities) {
     if (find_by_id(view_->authorities(), founder.id) != nullptr) continue;
-    calls_.push_back(
-        std::make_unique<Conversation>(links_.open(peer_of(founder), Topic::kAgreement), 0));
-    calls_.back()->send(wire::encode<wire::AgreementMessage>(*own));
+    call(founder, wire::encode<wire::AgreementMessage>(*own));
   }
+}
+
+void Signposts::call(const AuthorityCard& card, ByteSpan message) {
+  calls_.push_back(
+      std::make_unique<Conversation>(links_.open(peer_of(card), Topic::kAgreement), 0));
+  calls_.back()->send(message);
+}
+
+// Later on, this may be an old copy at an address that the authority has since left.
+bool Signposts::has_just_moved() const {
+  const auto& handovers = view_.chain().signed_head().handovers;
+  return view_->authorities().size() == 1 && !handovers.empty() &&
+         view_->height() <= handovers.back().header.height + kMoveIsNews;
 }
 
 // A relay asks for the roster over any link that it has to an authority, and other relays then get
 // it from that one. Those marked down count too, since they may only have lost the way here.
 void Signposts::call_relays() {
   const Roster& roster = *view_.current();
-  const auto& handovers = view_.chain().signed_head().handovers;
-  // At any other time this may be a copy that nobody knows of, whose entries would be a fork.
-  if (roster.authorities().size() > 1 || handovers.empty() ||
-      view_.now() > handovers.back().header.time + kMoveIsNews) {
-    return;
-  }
   // With over half heard, the census would take the rest for dead, though they may not reach here.
   const std::size_t heard = desk_.heard(roster);
   if (heard > 0 && 2 * (heard + kRelaysCalled) > roster.count(Purpose::kAny)) return;
@@ -64,13 +71,18 @@ void Signposts::call_relays() {
 
 void Signposts::accept(std::unique_ptr<Channel> channel) {
   const auto id = channel->peer();
-  if (!id || (view_->height() > 0 && !view_.stale()) || callers_.size() >= kMostCallers) return;
+  const bool wanted = (view_->height() == 0 || view_.stale()) && callers_.size() < kMostCallers;
+  if (!id || (*id != self_ && !wanted)) return;
   Caller& caller = callers_[*id] = {
       std::make_unique<Conversation>(std::move(channel), kLongestCard), scheduler_.now()};
   caller.talk->on_message = [this, id = *id](ByteSpan message) { take(id, message); };
 }
 
 void Signposts::take(const NodeId& id, ByteSpan message) {
+  if (id == self_) {
+    if (wire::decode<wire::Nonce>(message) == nonce_) call_relays();
+    return;
+  }
   const auto decoded = wire::decode<wire::AgreementMessage>(message);
   const auto* card = decoded ? std::get_if<AuthorityCard>(&*decoded) : nullptr;
   const auto allowed = [this](const Endpoint& it) { return dialable(it, view_->parameters()); };

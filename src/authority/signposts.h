@@ -6,6 +6,7 @@
 #include "link/conversation.h"
 #include "link/links.h"
 #include "roster/view.h"
+#include "wire/agreement.h"
 
 namespace lh {
 
@@ -14,7 +15,8 @@ namespace lh {
 // those founders. A card is only a hint of whom to ask: the roster proves itself.
 //
 // Nor can relays find an authority that has moved, if no other tells them. So a lone one dials some
-// just after its move.
+// just after its move. A copy that did so would fork the roster, so it first sends a nonce to its
+// own card's address, and dials only if that arrives in this process.
 class Signposts {
  public:
   Signposts(Scheduler& scheduler, Links& links, RosterView& view, Random& random,
@@ -34,6 +36,8 @@ class Signposts {
   };
 
   void tick();
+  void call(const AuthorityCard& card, ByteSpan message);
+  bool has_just_moved() const;
   void call_relays();
   void take(const NodeId& id, ByteSpan message);
 
@@ -43,6 +47,7 @@ class Signposts {
   Random& random_;
   const CheckInDesk& desk_;
   const NodeId self_;
+  const wire::Nonce nonce_;
   std::vector<std::unique_ptr<Conversation>> calls_;
   std::map<NodeId, Caller> callers_;
   Timer timer_;

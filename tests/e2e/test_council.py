@@ -3,6 +3,7 @@
 import os
 import resource
 import shutil
+import signal
 import subprocess
 import time
 from pathlib import Path
@@ -248,6 +249,47 @@ def test_a_lone_authority_dials_no_relay_until_its_move_has_carried(lab):
     # It would dial after 10 s.
     time.sleep(15)
     assert (copy.status()["relays_heard"], copy.status()["relays_up"]) == (0, 12)
+
+
+def moved_unheard(lab):
+    """A network whose lone authority carried its move, and stopped before it told any relay."""
+    network = lab.network(relays=12, authorities=1)
+    (authority,) = network.authorities()
+    card, address = lab.folder("move") / "card", f"127.0.0.1:{lab.port()}"
+    network.stop(authority)
+    card.write_text(card_of(authority.state, address))
+    words = ["authority", "--network", network.file, "--listen"]
+    for relay in network.relays():
+        os.kill(relay.pid, signal.SIGSTOP)
+    moved = lab.daemon(*words, address, folder=home_for(lab, authority))
+    eventually(lambda: moved.status().get("voting"), "it to start")
+    vote([moved], "add", card)
+    eventually(lambda: moved.status()["motions"] == 0, "the move")
+    moved.stop()
+    for relay in network.relays():
+        os.kill(relay.pid, signal.SIGCONT)
+    return authority, words, address
+
+
+def test_a_copy_of_a_lone_authority_that_has_just_moved_dials_no_relay(lab):
+    authority, words, address = moved_unheard(lab)
+    folder = lab.folder("copy")
+    shutil.copytree(authority.state, folder / "state", ignore=shutil.ignore_patterns("*.sock"))
+    copy = lab.daemon(*words, f"127.0.0.1:{lab.port()}", folder=folder)
+    eventually(lambda: copy.status().get("voting"), "it to start")
+    # The copy calls the card's address after 10 s, and so before the original does.
+    lab.daemon(*words, address, folder=home_for(lab, authority))
+    until = time.monotonic() + 22
+    while time.monotonic() < until:
+        assert copy.status()["relays_heard"] == 0
+        time.sleep(0.2)
+
+
+def test_a_lone_authority_that_was_off_after_its_move_still_tells_the_relays(lab):
+    authority, words, address = moved_unheard(lab)
+    home = home_for(lab, authority)
+    moved = lab.daemon(*words, address, folder=home, env=wrong_by(900))
+    eventually(lambda: moved.status().get("relays_heard"), "a relay to hear of it")
 
 
 def test_only_approved_relays_must_be_enough_in_every_class(lab):
