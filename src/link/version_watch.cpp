@@ -23,10 +23,9 @@ void VersionWatch::dial_failed(std::optional<std::uint8_t> version, Time now) {
   if (version != LinkHandshake::kHungUp) {
     trouble_ = describe("a relay or authority", *version);
   } else if (++hang_ups_ >= kTellingHangUps) {
-    trouble_ = fmt::format(
-        "relays or authorities hang up without giving their version of the protocol, as version 1 "
-        "(release 0.1.0) does, and this node speaks {}",
-        wire::kLinkVersion);
+    trouble_ =
+        "relays or authorities hang up without a word: something on the way may cut the "
+        "connection, or they may be full, or still run release 0.1.0";
   }
   if (trouble_) warn(*trouble_, now);
 }

@@ -18,10 +18,10 @@ def test_a_relay_answers_an_older_caller_with_its_own_version_and_logs_it(lab):
 @pytest.mark.parametrize(
     "reply, said",
     [
-        (b"", "as version 1 (release 0.1.0) does, and this node speaks 3"),
+        (b"", "may cut the connection, or they may be full, or still run release 0.1.0"),
         (b"\x04", "speaks version 4 of the protocol and this node speaks 3: upgrade this node"),
     ],
-    ids=["older", "newer"],
+    ids=["silent", "newer"],
 )
 def test_a_client_says_that_its_network_speaks_another_version(lab, reply, said):
     def answer(stream):
