@@ -8,6 +8,8 @@
 
 **Fix.** The old list is written back before the command is answered, as for [a failed `allow`](failed-allow-lets-in.md).
 
-**Limit.** If that write fails too, either list may be on the disk. The error then says to check after a restart.
+**Still open.** If that write fails too, and the authority stops before a later one works, the new list can be on the disk. The error says so.
+No order of writes cures it: some write must put the vote in force, and the disk can take that one, report a failure, and refuse all others.
+By a reading, the same holds for `allow`.
 
-**Test.** `test_failed_writes.py::test_a_vote_that_failed_is_not_cast_by_a_restart`.
+**Test.** `test_failed_writes.py::test_a_vote_that_failed_is_not_cast_by_a_restart`. Expected to fail: `::test_a_vote_that_could_not_be_written_back_is_not_cast_by_a_restart`.

@@ -6,8 +6,12 @@
 
 **Cause.** `votes` is written only for a new key, since an old one may have voted.
 
-**Fix.** If `votes` cannot be written, the new key is removed. Nobody has seen it yet.
+**Fix.** `votes` is written first. It names the key, so it means nothing until that key exists. `init` refuses a folder that has real votes and no key,
+whose record it used to overwrite.
 
-**Considered.** Writing `votes` first would close the gap for a kill too, but could overwrite the real record of a key that is only misplaced. After such a kill the authority still waits, and says why.
+**Wrong guess.** At first the new key was removed if `votes` could not be written. That did nothing for a kill.
 
-**Test.** `test_failed_writes.py::test_an_init_that_failed_half_way_can_be_repeated`.
+**Cost.** To get a new key in a folder that has voted, the operator must delete `votes`.
+
+**Test.** `test_failed_writes.py::test_an_init_that_failed_half_way_can_be_repeated`, `::test_an_init_that_is_killed_at_any_sync_can_be_repeated`,
+`::test_init_keeps_the_votes_of_a_key_that_is_misplaced`.

@@ -41,15 +41,15 @@ NodeKey require_key(const Path& state) {
 
 NodeId init_authority(const Path& state, const Secret& seed) {
   make_private_folder(state);
-  if (create_key(key_path(state), kKeyKind, seed)) {
-    try {
-      VoteFile::create(state, NodeKey(seed).public_key());
-    } catch (const Error&) {
-      // The next try would take it for a key that has lost its record of votes.
-      remove_file(key_path(state));
-      throw;
-    }
+  const Path file = key_path(state);
+  std::error_code unknown;
+  if (!load_key(file, kKeyKind) && !is_symlink(file, unknown)) {
+    // First, or after a kill the key would pass for one that has lost its record of votes.
+    VoteFile::create(state, NodeKey(seed).public_key());
+    std::ignore = create_key(file, kKeyKind, seed);
   }
+  // An earlier try may have ended just before this step.
+  sync_parent(file);
   return require_key(state).public_key();
 }
 

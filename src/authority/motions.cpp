@@ -62,7 +62,8 @@ void Motions::vote(const wire::Motion& motion, bool in_favour) {
       save(motions_, checked_);
     } catch (const Error&) {
       throw Error(std::string(error.what()) +
-                  "; nothing has changed, but check `network status` if the machine restarts");
+                  "; nothing has changed for now, but the disk may hold the change, so check "
+                  "`network status` after this authority's next start");
     }
     throw;
   }

@@ -28,7 +28,14 @@ struct UnusedKey {
 }  // namespace
 
 void VoteFile::create(const Path& state, const NodeId& id) {
-  wire::save(path_in(state), UnusedKey{id});
+  const Path file = path_in(state);
+  if (read_file(file) && !wire::restore_if_in_format<UnusedKey>(file)) {
+    throw UsageError(fmt::format(
+        "{} shows that this folder has had a key; restore `keys/` from a backup, or delete that "
+        "file to get a new key",
+        file.string()));
+  }
+  wire::save(file, UnusedKey{id});
 }
 
 VoteFile::VoteFile(Scheduler& scheduler, RosterView& view, const Path& state)

@@ -8,7 +8,7 @@ namespace lh {
 // STATE/votes: an authority's record of votes, which goes to the disk after the view's roster.
 class VoteFile {
  public:
-  // Records that a new key has never voted. Throws Error.
+  // Records that a new key has never voted. Throws Error, also if another key's votes are there.
   static void create(const Path& state, const NodeId& id);
 
   VoteFile(Scheduler& scheduler, RosterView& view, const Path& state);

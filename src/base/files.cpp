@@ -16,6 +16,9 @@
 namespace lh {
 namespace {
 
+constexpr std::string_view kDraftMark = ".unfinished-";
+constexpr std::string_view kDraftEnd = "XXXXXX";
+
 [[noreturn]] void fail(std::string_view action, const Path& path, int code = errno) {
   throw Error(fmt::format("cannot {} {}: {}", action, path.string(),
                           std::generic_category().message(code)));
@@ -49,6 +52,18 @@ bool write_all(int fd, ByteSpan content) {
   return fsync(fd) == 0;
 }
 
+// Only once the file exists, when no draft of it can succeed any more.
+void remove_drafts(const Path& path) {
+  const std::string start = path.filename().string().append(kDraftMark);
+  std::error_code error;
+  for (std::filesystem::directory_iterator it(absolute(path).parent_path(), error), end;
+       !error && it != end; it.increment(error)) {
+    const std::string name = it->path().filename();
+    if (name.starts_with(start) && name.size() == start.size() + kDraftEnd.size())
+      unlink(it->path().c_str());
+  }
+}
+
 bool put_in_place(const FileDescriptor& file, const std::string& draft, const Path& path,
                   ByteSpan content, bool replacing) {
   if (!file) fail("write", path);
@@ -57,9 +72,13 @@ bool put_in_place(const FileDescriptor& file, const std::string& draft, const Pa
                   : rename_new(AT_FDCWD, draft.c_str(), AT_FDCWD, path.c_str()))) {
     const int code = errno;
     unlink(draft.c_str());
-    if (code == EEXIST) return false;
-    fail("write", path, code);
+    // The winner of a race may have removed this draft.
+    std::error_code unknown;
+    if (replacing || (code != EEXIST && !exists(path, unknown))) fail("write", path, code);
+    remove_drafts(path);
+    return false;
   }
+  if (!replacing) remove_drafts(path);
   sync_parent(path);
   return true;
 }
@@ -93,6 +112,11 @@ void remove_file(const Path& path) {
   if (unlink(path.c_str()) != 0 && errno != ENOENT) fail("remove", path);
 }
 
+void remove_linked_draft(const Path& path) {
+  struct stat file {};
+  if (stat(path.c_str(), &file) == 0 && file.st_nlink > 1) remove_drafts(path);
+}
+
 // One name for every draft, so that what a crash left of an old key or roster goes with the next.
 void replace_file(const Path& path, ByteSpan content) {
   const std::string draft = path.string() + ".draft";
@@ -102,7 +126,7 @@ void replace_file(const Path& path, ByteSpan content) {
 }
 
 bool create_file(const Path& path, ByteSpan content) {
-  std::string draft = path.string() + ".XXXXXX";
+  std::string draft = path.string().append(kDraftMark).append(kDraftEnd);
   const FileDescriptor file(mkostemp(draft.data(), O_CLOEXEC));
   return put_in_place(file, draft, path, content, false);
 }

@@ -24,7 +24,9 @@ void remove_file(const Path& path);
 // Both write for the owner alone, all or nothing, and return once the file is on disk.
 // Only one process at a time may replace a given file.
 void replace_file(const Path& path, ByteSpan content);
-// Never overwrites: returns false if the file exists.
+// Never overwrites: returns false if the file exists. Removes the drafts of killed writers.
 [[nodiscard]] bool create_file(const Path& path, ByteSpan content);
+// On NFS and FUSE, a kill inside `create_file` can leave its draft as a second name of the file.
+void remove_linked_draft(const Path& path);
 
 }  // namespace lh

@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "base/log.h"
+#include "cli/answer.h"
 #include "cli/ask.h"
 #include "cli/commands.h"
 #include "cli/folder_owner.h"
@@ -31,6 +32,18 @@ Recovery load_recovery(const Path& path) {
                   path.string()));
 }
 
+// A signature holds even if its file cannot be written, so the answer must say that it was made.
+Json signed_but_unwritten(Json answer, const Error& error) {
+  if (answer["recovered"] == true) {
+    log::warning("{}; the roster is recovered, so the file is no longer needed", error.what());
+    answer["written"] = false;
+    return answer;
+  }
+  return failure("failed", fmt::format("{}; this authority has signed, but the file may lack its "
+                                       "signature, so sign it again once that is mended",
+                                       error.what()));
+}
+
 // Gives the daemon an entry, and puts the one that it leaves in the operator's file.
 int exchange(const Arguments& arguments, const Json& request, const Recovery& recovery,
              const std::function<std::string(const Json&)>& describe) {
@@ -41,11 +54,16 @@ int exchange(const Arguments& arguments, const Json& request, const Recovery& re
     wire::save(exchange_file(state), recovery);
   };
   if (is_directory(state)) std::async(std::launch::async, hand_over).get();
-  const Json answer = ask(state, request);
-  if (!answer.contains("error")) {
-    wire::save(arguments["file"].path(), load_recovery(exchange_file(state)));
+  Json answer = ask(state, request);
+  try {
+    if (!answer.contains("error") && answer.value("written", true))
+      wire::save(arguments["file"].path(), load_recovery(exchange_file(state)));
+  } catch (const Error& error) {
+    if (request["command"] != "sign recovery") throw;
+    answer = signed_but_unwritten(std::move(answer), error);
   }
-  std::filesystem::remove(exchange_file(state));
+  std::error_code ignored;
+  std::filesystem::remove(exchange_file(state), ignored);
   return print_answer(arguments, answer, describe);
 }
 
@@ -84,8 +102,7 @@ int sign(const Arguments& arguments) {
 void answer_recovery(ControlServer& control, Authority& authority,
                      const Authority::Options& options) {
   const Path file = exchange_file(options.state);
-  const auto hand_back = [&authority, file, network = options.network](const Recovery& recovery) {
-    wire::save(file, recovery);
+  const auto summary = [&authority, network = options.network](const Recovery& recovery) {
     const RecoveryProgress progress = progress_of(recovery, network);
     const Json status = authority.status();
     return Json{{"epoch", progress.epoch},
@@ -98,14 +115,22 @@ void answer_recovery(ControlServer& control, Authority& authority,
                 {"relays_up", status["relays_up"]}};
   };
   const auto on_draft = [=, &authority](const Json& request, const Reply& reply) {
-    reply.send(hand_back(
-        authority.draft_recovery(load_recovery(file).parent, request.value("force", false))));
+    const Recovery recovery =
+        authority.draft_recovery(load_recovery(file).parent, request.value("force", false));
+    wire::save(file, recovery);
+    reply.send(summary(recovery));
   };
   control.handle("draft recovery", {"force"}, on_draft);
   const auto on_sign = [=, &authority](const Json& /*request*/, const Reply& reply) {
     Recovery recovery = load_recovery(file);
     authority.sign_recovery(recovery);
-    reply.send(hand_back(recovery));
+    Json answer = summary(recovery);
+    try {
+      wire::save(file, recovery);
+    } catch (const Error& error) {
+      answer = signed_but_unwritten(std::move(answer), error);
+    }
+    reply.send(answer);
   };
   control.handle("sign recovery", {}, on_sign);
 }

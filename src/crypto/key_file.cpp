@@ -53,6 +53,7 @@ std::optional<Secret> load_key(const Path& path, std::string_view kind) {
   if (!content) return std::nullopt;
   const SecretText line{lower_case(text_of(*content))};
   wipe(*content);
+  remove_linked_draft(path);
   return parse(path, line.text, kind);
 }
 

@@ -1,24 +1,32 @@
 """What a command reported is what is in force, though one of its writes failed."""
 
+import itertools
 import json
+import re
 import resource
+import signal
 import subprocess
 
 import pytest
-from harness import eventually, run
+from harness import eventually, known_issue, promised, run
 from test_client_lists import faulty_syncs
 from test_recovery import STRANGER, recovery, seen_by
 
 SOURCE = "127.0.0.77"
 
 
-def failing(call, path):
-    """A prefix under which that system call fails on that path."""
+def failing(call, path, fault="error=EIO"):
+    """A prefix under which that system call fails on that path, or with None on any."""
     strace = ["strace", "-qq", "-f", "-o", "/dev/null"]
     if subprocess.run([*strace, "true"]).returncode != 0:
         pytest.skip("tracing is not allowed")
     # LeakSanitizer cannot work in a traced process.
-    return [*strace, "-E", "LSAN_OPTIONS=detect_leaks=0", "-P", path, f"--inject={call}:error=EIO"]
+    only = ["-P", path] if path else []
+    return [*strace, "-E", "LSAN_OPTIONS=detect_leaks=0", *only, f"--inject={call}:{fault}"]
+
+
+def files_in(folder):
+    return sorted(each.name for each in folder.iterdir())
 
 
 @pytest.mark.parametrize("kind", ["service", "client"])
@@ -40,32 +48,118 @@ def test_an_init_that_failed_half_way_can_be_repeated(lab):
     assert (state / "votes").exists()
 
 
+def test_an_init_that_is_killed_at_any_sync_can_be_repeated(lab):
+    for number in itertools.count(1):
+        state = lab.folder("state")
+        words = ["authority", "init", "--state", state, "--advertise", "127.0.0.1:9400"]
+        killing = failing("fsync", None, f"signal=KILL:when={number}")
+        if run(*words, prefix=killing, status=None).returncode == 0:
+            break
+        [key] = re.findall("[0-9a-f]{64}", run(*words).stdout)
+        assert bytes.fromhex(key) in (state / "votes").read_bytes()
+        assert files_in(state / "keys") == ["authority.key"]
+    assert number > 4
+
+
+def test_init_keeps_the_votes_of_a_key_that_is_misplaced(lab):
+    network = lab.network(relays=12, authorities=1)
+    [authority] = network.authorities()
+    network.stop(authority)
+    votes = (authority.state / "votes").read_bytes()
+    (authority.state / "keys/authority.key").unlink()
+    words = ["authority", "init", "--state", authority.state, "--advertise", "127.0.0.1:9400"]
+    assert "has had a key" in run(*words, status=2).stderr
+    assert (authority.state / "votes").read_bytes() == votes
+    (authority.state / "votes").unlink()
+    run(*words)
+
+
+@pytest.mark.parametrize("call", ["renameat2", "unlinkat"])
+def test_a_killed_writer_of_a_key_leaves_no_secret_once_it_is_repeated(lab, call):
+    state = lab.folder("state")
+    (state / "keys").mkdir()
+    (state / "keys/tips.key.backup").touch()
+    words = ["service", "key", "--state", state, "tips"]
+    killing = failing(call, None, "signal=KILL")
+    if call == "unlinkat":  # As on NFS, where the draft is linked and then removed.
+        killing.append("--inject=renameat2:error=EINVAL")
+    run(*words, prefix=killing, status=-signal.SIGKILL)
+    assert set(files_in(state / "keys")) - {"tips.key", "tips.key.backup"}
+    run(*words)
+    assert files_in(state / "keys") == ["tips.key", "tips.key.backup"]
+
+
+def assert_a_restart_casts_no_failed_vote(network, authority):
+    network.start(authority)
+    eventually(lambda: authority.status().get("healthy"))
+    run("authority", "vote", "--state", authority.state, "bar", "cd" * 32)
+    eventually(lambda: "cd" * 32 in json.dumps(seen_by(authority)["barred"]), "the second vote")
+    barred = json.dumps(seen_by(authority)["barred"])
+    with promised():
+        assert STRANGER not in barred
+
+
+@known_issue
+def test_a_vote_that_could_not_be_written_back_is_not_cast_by_a_restart(lab):
+    network = lab.network(relays=12, authorities=1)
+    [authority] = network.authorities()
+    # The new list is synced. Its folder is not, and nor is the old list.
+    paths = ["-P", authority.state, "-P", authority.state / "motions.draft"]
+    with faulty_syncs(authority.pid, "error=EIO:when=2+", *paths):
+        said = run("authority", "vote", "--state", authority.state, "bar", STRANGER, status=1)
+        network.kill(authority)
+    assert "the disk may hold the change" in said.stderr
+    assert_a_restart_casts_no_failed_vote(network, authority)
+
+
 def test_a_vote_that_failed_is_not_cast_by_a_restart(lab):
     network = lab.network(relays=12, authorities=1)
     [authority] = network.authorities()
     with faulty_syncs(authority.pid, "error=EIO", "-P", authority.state):
         run("authority", "vote", "--state", authority.state, "bar", STRANGER, status=1)
         network.kill(authority)
-    network.start(authority)
-    eventually(lambda: authority.status().get("healthy"))
-    run("authority", "vote", "--state", authority.state, "bar", "cd" * 32)
-    eventually(lambda: "cd" * 32 in json.dumps(seen_by(authority)["barred"]), "the second vote")
-    assert STRANGER not in json.dumps(seen_by(authority)["barred"])
+    assert_a_restart_casts_no_failed_vote(network, authority)
 
 
-def test_a_recovery_is_not_signed_if_its_file_cannot_be_written(lab):
-    network = lab.network(relays=12, authorities=1)
-    [authority] = network.authorities()
-    network.stop(authority)
+def drafted(lab, authorities):
+    """An authority whose roster has stopped, and its draft of a recovery."""
+    network = lab.network(relays=12, authorities=authorities)
+    authority = network.authorities()[0]
+    network.stop(*network.authorities())
     authority.empty_state()
     network.start(authority)
     file = lab.folder("stick") / "recovery.bin"
     eventually(lambda: recovery("draft", authority, file, status=None).returncode == 0)
+    return network.node(authority.name), file
+
+
+def test_a_recovery_is_not_signed_if_its_file_cannot_be_written(lab):
+    authority, file = drafted(lab, 1)
     epoch = seen_by(authority)["epoch"]
     words = ["recovery", "sign", "--state", authority.state, file]
     run(*words, prefix=failing("fsync", f"{file}.draft"), status=1)
     assert seen_by(authority)["epoch"] == epoch
     assert "is recovered" in run(*words).stdout
+
+
+@pytest.mark.parametrize("disk", ["stick", "state"])
+@pytest.mark.parametrize("authorities", [1, 4])
+def test_a_signature_is_reported_though_its_file_then_fails(lab, authorities, disk):
+    authority, file = drafted(lab, authorities)
+    epoch = seen_by(authority)["epoch"]
+    words = ["recovery", "sign", "--state", authority.state, file]
+    if disk == "stick":
+        second_write = failing("fsync", f"{file}.draft", "error=EIO:when=2")
+        done = run(*words, prefix=second_write, status=None)
+    else:
+        with faulty_syncs(authority.pid, "error=EIO", "-P", authority.state / "recovery.draft"):
+            done = run(*words, status=None)
+    if authorities == 1:
+        assert done.returncode == 0 and "is recovered" in done.stdout
+        assert seen_by(authority)["epoch"] == epoch + 1
+    else:
+        assert done.returncode == 1 and "this authority has signed" in done.stderr
+        assert "1 of 3 signatures" in run(*words).stdout
 
 
 def test_a_client_that_cannot_store_new_guards_names_its_disk(lab):

@@ -17,6 +17,8 @@ void make_private_folder(const Path& /*path*/) {}
 
 void sync_parent(const Path& /*path*/) {}
 
+void remove_linked_draft(const Path& /*path*/) {}
+
 void remove_file(const Path& path) {
   sim::Node& node = sim::Acting::node();
   if (node.on) node.files.erase(path.string());
