@@ -14,4 +14,4 @@ line pass it, and the host would then take itself for calm.
 
 **Cost.** A jump of 4 to 30 s can still make a point busy for up to 30 s, if a visit comes within ten minutes.
 
-**Test.** `DeskTest.AJumpOfTheHostsOwnClockMakesNobodyBusy`.
+**Test.** `DeskTest.AJumpOfTheHostsOwnClockMakesNobodyBusy`. Expected to fail: `DeskTest.ASmallJumpOfTheHostsOwnClockCanMakeAVisitorBusy`.

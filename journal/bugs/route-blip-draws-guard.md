@@ -21,4 +21,4 @@ clients with stepped clocks, and a unit test covers hosts. Whoever sets routes c
 choose the IP version.
 
 **Test.** `SeclusionTest.AMissingRouteAddsAGuardOnlyAfterTheSeclusion`,
-`SeclusionTest.WhoeverHandsOutRoutesCannotPickTheGuards`.
+`SeclusionTest.WhoeverHandsOutRoutesCannotPickTheGuards`. Expected to fail: `SeclusionTest.WhoeverHandsOutRoutesCanNarrowTheDrawOfGuards`.

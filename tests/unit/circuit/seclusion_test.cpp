@@ -1,4 +1,5 @@
 // Whom an origin dials when nothing answers, on a clock that the test moves.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "circuit/origin.h"
@@ -140,6 +141,20 @@ TEST_F(SeclusionTest, NorThoseOfOneColour) {
   start(Origin::Kind::kHost);
   loop_.advance(1min);
   EXPECT_TRUE(stored().guards.at(static_cast<std::size_t>(Colour::kBlue)).pins.empty());
+}
+
+// A known issue: the promise is expected to fail. Each relay that is left out of the draw raises
+// the chance of the attacker's own.
+TEST_F(SeclusionTest, WhoeverHandsOutRoutesCanNarrowTheDrawOfGuards) {
+  std::map<Colour, int> seen;
+  for (const RelayInfo& relay : network_.chain.roster()->relays()) {
+    if (relay.guard && ++seen[relay.colour] % 3 == 0) loop_.unrouted.insert(relay.addresses.at(0));
+  }
+  ASSERT_FALSE(loop_.unrouted.empty());
+  start(Origin::Kind::kHost);
+  loop_.advance(1min);
+  const std::size_t drawn = stored().guards.at(0).pins.size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(drawn, 0U), "drawn");
 }
 
 TEST_F(SeclusionTest, AHostWhoseGuardsAreAllBarredDialsNoAuthority) {

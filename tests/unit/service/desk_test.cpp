@@ -1,5 +1,6 @@
 #include "service/desk.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "support/manual_scheduler.h"
@@ -80,6 +81,15 @@ TEST_F(DeskTest, AJumpOfTheHostsOwnClockMakesNobodyBusy) {
     EXPECT_TRUE(forward(0s, 0s));
     EXPECT_FALSE(received_.back().crowded());
   }
+}
+
+// A known issue: the promise is expected to fail.
+TEST_F(DeskTest, ASmallJumpOfTheHostsOwnClockCanMakeAVisitorBusy) {
+  forward(0s, 0s);
+  clock_.stall(20s);
+  began_ += 20s;
+  const bool calm = forward(0s, 0s) && !received_.back().crowded();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(calm), "calm");
 }
 
 TEST_F(DeskTest, ThoseTurnedAwayBeforeALullAreNoSignOfOverload) {
