@@ -24,7 +24,6 @@ Signposts::Signposts(Scheduler& scheduler, Links& links, RosterView& view, Rando
       random_(random),
       desk_(desk),
       self_(self),
-      nonce_(random.draw<wire::Nonce>()),
       timer_(scheduler) {
   timer_.start(kCallEvery, [this] { tick(); });
 }
@@ -37,7 +36,10 @@ void Signposts::tick() {
   calls_.clear();
   const AuthorityCard* own = find_by_id(view_->authorities(), self_);
   if (own == nullptr) return;
-  if (has_just_moved()) call(*own, wire::encode(nonce_));
+  if (has_just_moved()) {
+    nonce_ = random_.draw<wire::Nonce>();
+    call(*own, wire::encode(*nonce_));
+  }
   for (const AuthorityCard& founder : view_.chain().network_file().authorities) {
     if (find_by_id(view_->authorities(), founder.id) != nullptr) continue;
     call(founder, wire::encode<wire::AgreementMessage>(*own));
@@ -80,7 +82,7 @@ void Signposts::accept(std::unique_ptr<Channel> channel) {
 
 void Signposts::take(const NodeId& id, ByteSpan message) {
   if (id == self_) {
-    if (wire::decode<wire::Nonce>(message) == nonce_) call_relays();
+    if (nonce_ && wire::decode<wire::Nonce>(message) == nonce_) call_relays();
     return;
   }
   const auto decoded = wire::decode<wire::AgreementMessage>(message);

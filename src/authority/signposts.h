@@ -47,7 +47,7 @@ class Signposts {
   Random& random_;
   const CheckInDesk& desk_;
   const NodeId self_;
-  const wire::Nonce nonce_;
+  std::optional<wire::Nonce> nonce_;
   std::vector<std::unique_ptr<Conversation>> calls_;
   std::map<NodeId, Caller> callers_;
   Timer timer_;
