@@ -69,20 +69,21 @@ def test_a_host_out_of_files_is_busy(lab, network, apart):
 @pytest.mark.parametrize("apart", [False, True], ids=["one session", "many sessions"])
 def test_a_slow_backend_serves_late_or_is_busy(lab, network, apart):
     listener = socket.create_server(("127.0.0.1", lab.port()), backlog=5)
-    taken = []
 
     def four_a_second():
         with listener, suppress(OSError):
             while True:
-                taken.append(lab.enter_context(listener.accept()[0]))
-                taken[-1].sendall(taken[-1].recv(4))
+                stream = lab.enter_context(listener.accept()[0])
+                # The host resets a dial that it has given up, which may just have got in.
+                with suppress(ConnectionError):
+                    stream.sendall(stream.recv(4))
                 time.sleep(0.25)
 
     threading.Thread(target=four_a_second, daemon=True).start()
 
     @lab.callback
     def stop_accepting():
-        # The thread may have closed it, on a reset as the daemons stopped.
+        # The thread may have closed it, when its last stream was closed under it.
         with suppress(OSError):
             listener.shutdown(socket.SHUT_RDWR)
 

@@ -172,8 +172,10 @@ def bytes_sent(source):
     command = ["ss", "-HtniO", "state", "established", "src", source]
     rows = subprocess.check_output(command, text=True).splitlines()
     return {
-        int(row.split()[3].rpartition(":")[2]): int(re.search(r"bytes_sent:(\d+)", row)[1])
+        int(row.split()[3].rpartition(":")[2]): int(sent[1])
         for row in rows
+        # A connection that has only just opened has no such field.
+        if (sent := re.search(r"bytes_sent:(\d+)", row))
     }
 
 
@@ -191,7 +193,7 @@ def silence_the_roster(lab, network, client):
 
 def test_a_directory_cannot_make_a_client_call_on_its_guard_of_the_other_colour(lab):
     network = lab.network(relays=24, authorities=1)
-    source, site = "127.203.7.6", lab.site(PAGE)
+    source, site = "127.203.7.10", lab.site(PAGE)
     host = lab.host_many(network, {f"s{n}": {80: site} for n in range(24)})
     addresses = [host.address_of(f"s{n}") for n in range(24)]
     client = lab.client(network, "--source", source)
