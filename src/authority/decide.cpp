@@ -188,14 +188,18 @@ class Drafter {
   }
 
   void review_relays() {
-    const auto forgotten_after = std::max<Calendar::Span>(2 * calendar_.length(), 10min);
     std::vector<wire::Change> due;
     std::optional<Classifier> classifier;
+    const auto place = [&](const RelayInfo& relay) {
+      if (!classifier) classifier.emplace(state());
+      if (RelayInfo placed = classifier->place(relay); placed != relay) due.emplace_back(placed);
+    };
+    // These may only fill places that the others leave.
+    std::vector<RelayInfo> only_ipv6;
     for (const RelayInfo& relay : state().relays) {
       const auto holds = [&](const RingPtr& ring) { return ring->has(relay.id); };
       if (relay.down_since) {
-        if (state().time - *relay.down_since >= forgotten_after && !state().draw &&
-            std::ranges::none_of(edit_.rings, holds)) {
+        if (gone(state(), relay) && !state().draw && std::ranges::none_of(edit_.rings, holds)) {
           if (auto ruling = class_to_remember(state(), relay)) due.emplace_back(*ruling);
           due.emplace_back(wire::DropRelay{relay.id});
         }
@@ -207,10 +211,10 @@ class Drafter {
         line.listed = state().time;
         due.emplace_back(line);
       } else if (opened_ && awaits_role(state(), relay)) {
-        if (!classifier) classifier.emplace(state());
-        if (RelayInfo placed = classifier->place(relay); placed != relay) due.emplace_back(placed);
+        has_only_ipv6(relay) ? only_ipv6.push_back(relay) : place(relay);
       }
     }
+    std::ranges::for_each(only_ipv6, place);
     for (wire::Change& change : due) make(std::move(change));
   }
 

@@ -21,10 +21,6 @@ unsigned group_of(const RelayInfo& relay) {
   return relay.relay_class == RelayClass::kVisible ? kVisible : static_cast<unsigned>(relay.colour);
 }
 
-bool has_only_ipv6(const RelayInfo& relay) {
-  return relay.kin.subnet4 == 0 && relay.kin.subnet6 != 0;
-}
-
 // Once there are roles, only their holders count, up or down, so strangers and outages do not.
 bool most_lack_ipv6(const RosterState& state) {
   const bool opened = has_opened(state);
@@ -123,21 +119,14 @@ void find_guard(RosterState& state, Colour colour, const RosterState& before) {
 
 Classifier::Classifier(const RosterState& state) : Classifier(state, least_guard_weight(state)) {
   if (!most_lack_ipv6(state)) return;
-  open_to_ipv6_ = 0;
-  if (!has_opened(state)) return;
   // The others may be able to dial it after all, which is better than having nobody.
-  for (const Group group : {0U, 1U, kVisible}) {
-    const std::size_t fewest = group == kVisible ? parameters_.seats() : kFewestGuards;
-    if (tallies_.at(group).unrelated < fewest) open_to_ipv6_ |= bit(group);
-  }
+  ipv6_only_ = has_opened(state) ? Ipv6Only::kWhereLacking : Ipv6Only::kNowhere;
 }
 
 Classifier::Classifier(const RosterState& state, std::uint32_t least_guard_weight)
-    : parameters_(state.parameters),
-      least_guard_weight_(least_guard_weight),
-      open_to_ipv6_(kAnyGroup) {
+    : parameters_(state.parameters), least_guard_weight_(least_guard_weight) {
   for (const RelayInfo& relay : state.relays) {
-    if (has_role(relay)) add(relay);
+    if (has_role(relay)) add(relay, gone(state, relay));
   }
 }
 
@@ -148,7 +137,9 @@ RelayInfo Classifier::place(RelayInfo relay, Colouring colouring) {
   if (relay.relay_class != RelayClass::kNone) allowed &= bit(group_of(relay));
   if (colouring == Colouring::kKept) allowed &= bit(group_of(relay)) | bit(kVisible);
   if (relay.weight < least_guard_weight_) allowed &= bit(kVisible);
-  if (has_only_ipv6(relay)) allowed &= open_to_ipv6_;
+  if (has_only_ipv6(relay) && ipv6_only_ != Ipv6Only::kAnywhere) {
+    allowed &= ipv6_only_ == Ipv6Only::kWhereLacking ? lacking(relay.kin) : 0;
+  }
   if (allowed == 0) return relay;
 
   give_role(relay, neediest(allowed));
@@ -187,8 +178,24 @@ Classifier::Group Classifier::neediest(Mask allowed) const {
   return std::ranges::min({0U, 1U, kVisible}, {}, rank);
 }
 
-void Classifier::add(const RelayInfo& relay) {
+Classifier::Mask Classifier::lacking(const Kin& kin) const {
+  Mask mask = 0;
+  for (const Group group : {0U, 1U, kVisible}) {
+    const std::vector<Kin>& families = tallies_.at(group).families;
+    if (families.size() < (group == kVisible ? parameters_.seats() : kFewestGuards) &&
+        std::ranges::none_of(families, std::bind_front(related, kin))) {
+      mask |= bit(group);
+    }
+  }
+  return mask;
+}
+
+void Classifier::add(const RelayInfo& relay, bool is_gone) {
   const Group group = group_of(relay);
+  // A role is for good, so an outage must not make room for one.
+  if (!is_gone && (lacking(relay.kin) & bit(group)) != 0) {
+    tallies_.at(group).families.push_back(relay.kin);
+  }
   if (relay.up()) {
     tallies_.at(group).weight += relay.weight;
     if (relatives_of(relay.kin) == 0) ++tallies_.at(group).unrelated;
@@ -201,6 +208,11 @@ void Classifier::add(const RelayInfo& relay) {
 std::string_view name_of(RelayClass relay_class) {
   constexpr std::array kNames{"none", "pinnable", "visible"};
   return kNames.at(static_cast<std::size_t>(relay_class));
+}
+
+bool gone(const RosterState& state, const RelayInfo& relay) {
+  const auto patience = std::max<Calendar::Span>(2 * Calendar(state.parameters).length(), 10min);
+  return relay.down_since && state.time - *relay.down_since >= patience;
 }
 
 bool has_opened(const RosterState& state) {

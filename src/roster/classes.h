@@ -33,22 +33,32 @@ class Classifier {
   struct Tally {
     std::size_t unrelated = 0;
     std::uint64_t weight = 0;
+    // Of unrelated members that are not gone, up to the fewest that the group can do with.
+    std::vector<Kin> families;
   };
 
   Mask relatives_of(const Kin& kin) const;
   Group neediest(Mask allowed) const;
-  void add(const RelayInfo& relay);
+  // The groups that have too few families, and to which this would be a new one.
+  Mask lacking(const Kin& kin) const;
+  void add(const RelayInfo& relay, bool is_gone = false);
 
   Parameters parameters_;
   std::uint32_t least_guard_weight_;
-  // The groups that take a relay with no IPv4 address.
-  Mask open_to_ipv6_;
+  // Where a relay with no IPv4 address may be placed.
+  enum class Ipv6Only { kAnywhere, kWhereLacking, kNowhere };
+  Ipv6Only ipv6_only_ = Ipv6Only::kAnywhere;
   std::array<Tally, 3> tallies_;
   std::map<KinKey, Mask> groups_of_kin_;
 };
 
 std::string_view name_of(RelayClass relay_class);
 inline bool has_role(const RelayInfo& relay) { return relay.guard || relay.directory; }
+inline bool has_only_ipv6(const RelayInfo& relay) {
+  return relay.kin.subnet4 == 0 && relay.kin.subnet6 != 0;
+}
+// Whether it has been down for so long that it is not expected back.
+bool gone(const RosterState& state, const RelayInfo& relay);
 // Whether the first relays have been given their classes.
 bool has_opened(const RosterState& state);
 // Whether it has only IPv6 where most have only IPv4. That never costs it a role that it holds, or

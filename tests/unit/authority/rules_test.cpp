@@ -222,6 +222,27 @@ TEST_F(Rules, MissingOverAThirdButHearingMostDelaysMarksBySeconds) {
   EXPECT_EQ(roster().count(Purpose::kAny), 7);
 }
 
+TEST_F(PublicRules, GuardsThatMoveComeBeforeThoseWithOnlyIpv6) {
+  found_apart();
+  std::vector<NodeId> blue;
+  for (const RelayInfo& relay : roster().relays()) {
+    if (relay.guard && relay.colour == Colour::kBlue) blue.push_back(relay.id);
+  }
+  ASSERT_EQ(blue.size(), 4);
+  const auto move = [&](const NodeId& id, const Endpoint& address) {
+    relays_[id].addresses = {address};
+    census_.enrol(relays_[id]);
+    run(5s);
+    ASSERT_TRUE(roster().up(id));
+    ASSERT_EQ(roster().find(id)->addresses.at(0), address);
+  };
+  move(blue[0], Endpoint::parse("[2a00:1::1]:9").value());
+  move(blue[1], Endpoint::parse("[2a00:2::1]:9").value());
+  move(blue[2], at(99));
+  EXPECT_FALSE(has_role(*roster().find(blue[0])) || has_role(*roster().find(blue[1])));
+  EXPECT_TRUE(roster().find(blue[2])->guard);
+}
+
 TEST_F(PublicRules, ProbationStartsAgainWhenTheTimeHasBeenSetBack) {
   found_apart();
   const NodeId late = join(at(99)).id;

@@ -84,6 +84,31 @@ TEST_F(Classes, RelaysThatMoveToIpv6LoseTheirRolesWhileOthersCanStandIn) {
   }
 }
 
+TEST_F(Classes, AnOutageGivesNoRoleToARelayWithOnlyIpv6) {
+  ASSERT_TRUE(open_with(16));
+  for (RelayInfo& relay : state_.relays) relay.down_since = state_.time;
+  RelayInfo& waiting = keep_only_ipv6(join());
+  state_.time += 2 * state_.parameters.period - 1s;
+  EXPECT_FALSE(has_role(place(waiting)));
+  state_.time += 1s;
+  EXPECT_TRUE(has_role(place(waiting)));
+}
+
+TEST_F(Classes, RelaysWithOnlyIpv6FillOnlyThePlacesThatAreLacking) {
+  ASSERT_TRUE(open_with(16));
+  std::erase_if(state_.relays, [](const RelayInfo& relay) {
+    return relay.guard && relay.colour == Colour::kBlue;
+  });
+  Classifier classifier(state_);
+  const auto gets_role = [&](std::uint32_t subnet) {
+    return has_role(classifier.place({.weight = kUsual, .kin = {.subnet6 = subnet}}));
+  };
+  EXPECT_TRUE(gets_role(1));
+  EXPECT_FALSE(gets_role(1));
+  EXPECT_TRUE(gets_role(2));
+  EXPECT_FALSE(gets_role(3));
+}
+
 TEST_F(Classes, ANetworkWithOnlyIpv6OpensAndGrows) {
   for (int i = 0; i < 16; ++i) keep_only_ipv6(join());
   ASSERT_TRUE(open_with(16));
