@@ -179,6 +179,7 @@ void Council::receive(const NodeId& from, ByteSpan message) {
       [&](const wire::Status& status) { handle(from, *index, status); },
       [&](const wire::SignedReport& report) {
         if (report.authority != *index || !reports_->add(report)) return;
+        colleagues_[from].reported = scheduler_.now();
         auto& motions = colleagues_[from].motions;
         motions.clear();
         for (const wire::Wish& wish : report.report.wishes) {
@@ -329,11 +330,25 @@ void Council::reconsider() {
 void Council::think() {
   follow_chain();
   if (!agreement_ || scheduler_.now() < silent_until_) return;
+  forget_old_votes();
   const bool due = entry_due();
   report(due || agreement_->begun());
   if (agreement_->begun() || (due && reports_->have_quorum()) ||
       (std::exchange(reports_changed_, false) && reports_->call_for_change())) {
     agreement_->begin();
+  }
+}
+
+// A report that holds a vote is renewed each second. Once that stops, the vote may have been
+// withdrawn unheard. This bears only on what we propose: validity must be the same for everyone.
+void Council::forget_old_votes() {
+  const auto& authorities = view_->authorities();
+  for (std::size_t index = 0; index < authorities.size(); ++index) {
+    const auto found = colleagues_.find(authorities[index].id);
+    if (found == colleagues_.end() || found->second.motions.empty()) continue;
+    const auto& [peer, colleague] = *found;
+    if (!world_.connected(peer) || colleague.reported <= scheduler_.now() - kOutOfTouch)
+      reports_->forget(index);
   }
 }
 
@@ -381,7 +396,9 @@ void Council::entered_round() {
 
 // The view may have taken an update from elsewhere a moment ago, and then this height is over.
 std::optional<Bytes> Council::make_value() {
-  return view_->height() < height_ ? reports_->value() : std::nullopt;
+  if (view_->height() >= height_) return std::nullopt;
+  forget_old_votes();
+  return reports_->value();
 }
 
 std::optional<Digest> Council::judge(ByteSpan value) {

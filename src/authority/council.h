@@ -43,8 +43,9 @@ class Council final : Agreement::Host {
     Time helped{};
     Time prompted{};
     Height prompted_height = 0;
-    // In its last report.
+    // In its last report, and when that came.
     std::vector<wire::Motion> motions;
+    Time reported{};
   };
 
   // `record` is nothing if the disk has none.
@@ -102,6 +103,7 @@ class Council final : Agreement::Host {
   void send_status(const NodeId& peer);
   void tick();
   void think();
+  void forget_old_votes();
   bool entry_due() const;
   void report(bool needed);
 

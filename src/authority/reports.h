@@ -21,6 +21,7 @@ class Reports {
   // False if it is invalid or no news.
   bool add(const wire::SignedReport& report);
   void add_own(const wire::SignedReport& report) { latest_[report.authority] = report; }
+  void forget(std::size_t authority) { latest_.erase(authority); }
   const wire::SignedReport* from(std::size_t authority) const;
 
   bool have_quorum() const;

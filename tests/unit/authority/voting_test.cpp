@@ -1,0 +1,118 @@
+// Four councils, whose links and processes a test controls.
+#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <set>
+
+#include "support/manual_scheduler.h"
+#include "support/test_network.h"
+#include "unit/authority/node.h"
+#include "wire/codec.h"
+
+namespace lh {
+namespace {
+
+class Voting : public testing::Test, public Node::Surroundings {
+ protected:
+  // The first entry is the second authority's to propose.
+  static constexpr std::size_t kProposer = 1;
+
+  Voting() {
+    for (std::size_t i = 0; i < 4; ++i) nodes_.emplace_back(*this, i, Flaw::kNone);
+  }
+
+  void send(Node& from, const NodeId& to, ByteSpan bytes) override {
+    const bool is_vote =
+        std::holds_alternative<wire::Vote>(wire::decode<wire::AgreementMessage>(bytes).value());
+    if (is_vote && losing_votes_) return;
+    Node& target = nodes_[index_of(to)];
+    const NodeId sender = network_.keys[from.index].public_key();
+    timers_.emplace_back(clock_).start(delay_, [&target, sender, message = copy_of(bytes)] {
+      if (target.council) target.council->receive(sender, message);
+    });
+  }
+  bool connected(const NodeId& peer) override { return !closed_.contains(index_of(peer)); }
+  bool store(Node& node, const VoteRecord& record) override {
+    node.disk = {record, node.view->update_from(0)};
+    return true;
+  }
+  void after_a_sync(Task task) override { clock_.defer(std::move(task)); }
+
+  std::size_t index_of(const NodeId& id) const {
+    return find_by_id(network_.file.authorities, id) - network_.file.authorities.data();
+  }
+  void start(std::size_t index, std::vector<wire::Wish> wishes = {}) {
+    Node& node = nodes_[index];
+    node.wanted = std::move(wishes);
+    node.view.emplace(clock_, network_.file);
+    node.council.emplace(clock_, random_, node, *node.view, network_.keys[index], node.disk.record);
+  }
+  // The roster stands, and the proposer does not hear that the other has withdrawn.
+  void two_vote_and_one_leaves() {
+    start(0, {motion_});
+    start(kProposer, {motion_});
+    clock_.advance(5s);
+    nodes_[0].stop();
+  }
+  void the_others_return_and_one_votes() {
+    start(2, {motion_});
+    start(3);
+    clock_.advance(30s);
+    EXPECT_GT(roster().height(), 1);
+  }
+  const Roster& roster() const { return *nodes_[kProposer].view->current(); }
+  bool carried() const { return !roster().state().rulings.empty(); }
+
+  ManualScheduler clock_;
+  Random random_{1};
+  TestNetwork network_{random_, 4, test_parameters(5)};
+  const wire::Motion motion_ = wire::BarRelay{NodeId{{1}}};
+  std::deque<Node> nodes_;
+  std::deque<Timer> timers_;
+  std::set<std::size_t> closed_;
+  Duration delay_ = 10ms;
+  bool losing_votes_ = false;
+};
+
+TEST_F(Voting, TheVoteOfAnAuthorityThatFellSilentIsNotCounted) {
+  two_vote_and_one_leaves();
+  clock_.advance(9s);
+  the_others_return_and_one_votes();
+  EXPECT_FALSE(carried());
+  start(0, {motion_});
+  clock_.advance(20s);
+  EXPECT_TRUE(carried());
+}
+
+// One that wakes from a pause reads old reports as if they were new, and then the link's end.
+TEST_F(Voting, TheVoteOfAnAuthorityWhoseLinkClosedIsNotCounted) {
+  two_vote_and_one_leaves();
+  closed_ = {0};
+  the_others_return_and_one_votes();
+  EXPECT_FALSE(carried());
+}
+
+TEST_F(Voting, AMotionIsCarriedOverSlowLinksWithOneAuthorityDown) {
+  delay_ = 10s;
+  for (std::size_t i = 1; i < 4; ++i) start(i, {motion_});
+  for (int i = 0; i < 3600 && !carried(); ++i) clock_.advance(1s);
+  EXPECT_TRUE(carried());
+}
+
+// A known issue: the promise is expected to fail.
+TEST_F(Voting, AWithdrawalCanComeTooLate) {
+  losing_votes_ = true;
+  for (std::size_t i = 0; i < 3; ++i) start(i, {motion_});
+  clock_.advance(2s);
+  nodes_[0].wanted.clear();
+  clock_.advance(10s);
+  ASSERT_EQ(roster().height(), 0);
+  losing_votes_ = false;
+  clock_.advance(30s);
+  ASSERT_GT(roster().height(), 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(carried()), "carried");
+}
+
+}  // namespace
+}  // namespace lh
