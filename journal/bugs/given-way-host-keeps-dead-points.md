@@ -9,6 +9,6 @@
 **Fix.** It replaces a point that is marked down, or that fails while another works. When all fail at once the sessions may have lost their paths too,
 and could not hear of new points, so it dials the old ones until they are marked down.
 
-**Cost.** None.
+**Cost.** It caused [another bug](frozen-host-drops-known-points.md), since fixed.
 
 **Test.** `PointSetTest.AFrozenSetReplacesPointsThatDieOneByOne` and `PointSetTest.AFrozenSetKeepsPointsThatAllFailAtOnce`.

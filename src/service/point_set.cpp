@@ -95,7 +95,7 @@ void PointSet::review() {
   if (!context_.network.online()) begun_ = now;
   if (now >= *begun_ + kLongestStart) start_.reset();
   retired_.remove_if([&](const Entry& entry) {
-    return now >= entry.ends || entry.point.failing() || entry.point.spent();
+    return now >= entry.ends || (entry.point.failing() && !frozen_) || entry.point.spent();
   });
   wanted_ = now - load_seen_ >= kCalmFor ? kUsualPoints : std::min(wanted_, most_);
   for (Entry& entry : points_) {
@@ -123,7 +123,7 @@ void PointSet::replace_failed() {
   const Duration grace = may_wait ? context_.pace.spread() / kGracesInSpread : 0s;
   // When all fail, the sessions may have lost their paths too, and could not be told of new points.
   const bool kept = frozen_ && working(listed_) == 0;
-  points_.remove_if([&](const Entry& entry) {
+  const auto give_up = [&](const Entry& entry) {
     if (entry.down()) {
       return now >= entry.down_since + grace || !entry.point.ever_registered() || entry.disclosed;
     }
@@ -131,7 +131,17 @@ void PointSet::replace_failed() {
     if (shunned_.size() == kMostShunned) shunned_.erase(shunned_.begin());
     shunned_.push_back(entry.point.relay());
     return true;
-  });
+  };
+  for (auto next = points_.begin(); next != points_.end();) {
+    const auto entry = next++;
+    if (!give_up(*entry)) continue;
+    // A session that is out of touch hears of no new point, and has no descriptor to turn to.
+    if (frozen_ && entry->point.ever_registered()) {
+      retire(entry);
+    } else {
+      points_.erase(entry);
+    }
+  }
 }
 
 void PointSet::retire_worn() {
@@ -190,7 +200,7 @@ void PointSet::give_turns() {
     hopeful = hopeful || entry.point.hopeful();
   }
   for (Entry& entry : retired_)
-    entry.point.give_turn(all ? Turn::kUrgent : Turn::kLeisurely, spread);
+    entry.point.give_turn(all || frozen_ ? Turn::kUrgent : Turn::kLeisurely, spread);
 }
 
 void PointSet::announce(bool waited) {

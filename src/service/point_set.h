@@ -28,7 +28,8 @@ class PointSet {
   void wake();
   void offer_early_keys();
   void set_most(std::size_t most);
-  // While only its sessions can be told of new points, it replaces none but dead ones.
+  // While only its sessions can be told of new points, it replaces none but dead ones, and goes on
+  // dialling those for a while.
   void set_frozen(bool frozen);
   // Someone who knows the present tokens and keys may no longer visit, so each is replaced.
   void renew();
@@ -54,7 +55,7 @@ class PointSet {
     // When it is due to be retired or, once it is, to be closed.
     Time ends;
     bool disclosed = false;
-    // Since when the roster has had its relay down. A frozen set takes no notice of that.
+    // Since when the roster has had its relay down.
     Time down_since = Time::max();
   };
   using Entries = std::list<Entry>;

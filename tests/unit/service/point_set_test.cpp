@@ -161,6 +161,28 @@ TEST_F(PointSetTest, AFrozenSetReplacesPointsThatDieOneByOne) {
   }
 }
 
+TEST_F(PointSetTest, AFrozenSetReturnsToPointsThatItHasReplaced) {
+  world_.pace.spread = [] { return Duration(5min); };
+  world_.clock.advance(1min);
+  service_.points.set_frozen(true);
+  const auto known = service_.points.listed();
+  // Visitors make each point urgent, so that each is replaced while its relay is away.
+  world_.offer(service_, tally_, {}, 1, 1min);
+  world_.clock.advance(10s);
+  for (const ListedPoint& point : known) {
+    world_.dead.insert(point.relay);
+    world_.cut(point.relay);
+    world_.clock.advance(2s);
+    world_.dead.clear();
+    ASSERT_EQ(std::ranges::count(service_.points.listed(), point), 0);
+  }
+  world_.clock.advance(5s);
+  EXPECT_EQ(service_.points.working(known), 3U);
+  world_.clock.advance(12min);
+  EXPECT_EQ(service_.points.working(known), 0U);
+  EXPECT_EQ(working(), 3U);
+}
+
 TEST_F(PointSetTest, AFrozenSetKeepsPointsThatAllFailAtOnce) {
   world_.clock.advance(1min);
   service_.points.set_frozen(true);
