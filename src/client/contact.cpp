@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "directory/rank.h"
+
 namespace lh {
 namespace {
 
@@ -11,10 +13,10 @@ constexpr Duration kResumePause = 1s;
 // then be sent to the new one.
 constexpr Duration kTrustedFor = 10s;
 
-std::uint64_t rank_of(const std::optional<Fetched>& descriptor) {
+const HostMark* mark_of(const std::optional<Fetched>& descriptor) {
   const auto* contents =
       descriptor ? std::get_if<DescriptorContents>(&descriptor->reading) : nullptr;
-  return contents != nullptr ? contents->mark.host : 0;
+  return contents != nullptr ? &contents->mark : nullptr;
 }
 
 }  // namespace
@@ -107,12 +109,12 @@ void Contact::open_promised(std::uint16_t port, ByteSpan sent) {
   confirm(*first_);
 }
 
-// A successor does not know the session, which says nothing of a host that has given way to it.
+// Nothing if the newest descriptor will do.
 std::optional<Fetched> Contact::way_back() const {
   const wire::frame::WayBack& way = tunnel_->way_back();
   std::optional<Fetched> home = home_;
   auto* contents = home ? std::get_if<DescriptorContents>(&home->reading) : nullptr;
-  if (contents == nullptr || way.points.empty()) return outranked_ ? home : std::nullopt;
+  if (contents == nullptr || way.points.empty()) return successor_ ? home : std::nullopt;
   contents->points = way.points;
   home->is_private = way.is_private;
   return home;
@@ -122,6 +124,7 @@ void Contact::resume() {
   resuming_ = true;
   retry_.stop();
   visit_ = visits_.start({visitor_}, tunnel_->ticket(), nullptr, way_back());
+  if (successor_ == Successor::kPerhapsRestart) visit_->take_gone_for_offline();
   visit_->on_met = [this](Meeting& meeting) {
     home_ = visit_->descriptor();
     stop_resuming();
@@ -130,19 +133,30 @@ void Contact::resume() {
   visit_->on_failed = [this](const Failure& failure) { resume_failed(failure); };
 }
 
+// Nothing if the visit has asked the session's own host.
+std::optional<Contact::Successor> Contact::host_asked() const {
+  const HostMark* own = mark_of(home_);
+  const HostMark* asked = mark_of(visit_->descriptor());
+  if (own == nullptr || asked == nullptr || asked->start == own->start) return std::nullopt;
+  // A host that restarts finds its old descriptor, and ranks itself just below that.
+  const bool just_below = asked->host < own->host && own->host - asked->host <= kLongestRankStep;
+  return just_below ? Successor::kPerhapsRestart : Successor::kOther;
+}
+
 void Contact::resume_failed(const Failure& failure) {
   const Time asked = visit_->evidence_since();
-  const bool by_successor = rank_of(visit_->descriptor()) > rank_of(home_) && !way_back();
+  const auto successor = host_asked();
   visit_.reset();
-  // The host may have given way while it could not say so. It gets one visit, and no call waits.
-  if (failure.fault == Fault::kRefused && by_successor) {
-    outranked_ = true;
+  // No other host can know the session. Its own may be draining or cut off, but no call waits.
+  if (failure.fault == Fault::kRefused && successor) {
+    successor_ = successor;
     tunnel_->drain();
     settle_soon();
     return retry_.start(0s, [this] { resume(); });
   }
-  // The host has restarted, or has shut this client out: a new visit will tell which.
-  if (outranked_ || failure.fault == Fault::kRefused || failure.fault == Fault::kKeyRejected) {
+  const bool restarted =
+      successor_ == Successor::kPerhapsRestart && failure.fault == Fault::kOffline;
+  if (restarted || failure.fault == Fault::kRefused || failure.fault == Fault::kKeyRejected) {
     return tunnel_->abort();
   }
   retry_.start(kResumePause, [this] { resume(); });
@@ -150,7 +164,8 @@ void Contact::resume_failed(const Failure& failure) {
 }
 
 void Contact::stop_resuming() {
-  resuming_ = outranked_ = false;
+  resuming_ = false;
+  successor_.reset();
   retry_.stop();
   visit_.reset();
 }
@@ -163,7 +178,7 @@ void Contact::settle_soon() {
 // Calls come and go inside callbacks, so all that follows from that is done here, afterwards.
 void Contact::settle() {
   settling_ = false;
-  while ((over_ || outranked_) && !calls_.empty()) strand(*calls_.front());
+  while ((over_ || successor_) && !calls_.empty()) strand(*calls_.front());
   if (over_) return on_over();
   if (!tunnel_) {
     if (calls_.empty()) on_over();

@@ -36,10 +36,13 @@ class Contact {
   void attach(Call& call, std::unique_ptr<Pipe> pipe, ByteSpan to_socket, ByteSpan already_read);
 
  private:
+  enum class Successor : std::uint8_t { kPerhapsRestart, kOther };
+
   void met(Meeting& meeting);
   void open_promised(std::uint16_t port, ByteSpan sent);
   void resume();
   std::optional<Fetched> way_back() const;
+  std::optional<Successor> host_asked() const;
   void resume_failed(const Failure& failure);
   void stop_resuming();
   void settle_soon();
@@ -68,8 +71,8 @@ class Contact {
   Time heard_{};
   std::size_t calls_taken_ = 0;
   bool resuming_ = false;
-  // A host of higher rank than its own has refused to resume the session.
-  bool outranked_ = false;
+  // A host other than its own has refused to resume the session.
+  std::optional<Successor> successor_;
   bool over_ = false;
   bool settling_ = false;
   Timer retry_;

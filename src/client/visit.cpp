@@ -343,6 +343,8 @@ bool Visit::hopeless() const {
 
 // Gives up if the time has come. It may destroy this, so it comes last wherever it is called.
 void Visit::review() {
+  if (gone_is_offline_ && descriptor_ && points_.all_at_least(Points::News::kGone))
+    return fail(Fault::kOffline);
   const bool spent = progress_.attempts >= kMostAttempts && tries_.empty();
   if (spent || hopeless() || elapsed() >= kLongest || (busy_ && elapsed() >= kBusyAfter)) {
     return fail(verdict());

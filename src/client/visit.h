@@ -75,6 +75,9 @@ class Visit {
   // kRefused means that the service does not know the session that was to be resumed.
   Callback<const Failure&> on_failed;
 
+  // For a host that is thought to have ended: it gets no time to come back to its points.
+  void take_gone_for_offline() { gone_is_offline_ = true; }
+
   // Of a failure: no question that it rests on was asked before this.
   Time evidence_since() const { return evidence_since_; }
   // It has been there before, and now no point leads to the service.
@@ -163,6 +166,7 @@ class Visit {
   int rounds_ = 0;
   // It began with a cached descriptor.
   bool returning_ = false;
+  bool gone_is_offline_ = false;
   bool rendezvous_failed_ = false;
   // An attempt failed while the network was strained, when a host too is slow to mend its points.
   bool strained_ = false;

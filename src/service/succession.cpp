@@ -1,5 +1,7 @@
 #include "service/succession.h"
 
+#include "directory/rank.h"
+
 namespace lh {
 namespace {
 
@@ -10,7 +12,6 @@ constexpr std::uint64_t kBand = kPreferred / 8;
 constexpr std::uint64_t kLowRanks = kBand;
 constexpr std::uint64_t kMiddleRanks = 3 * kBand;
 constexpr std::uint64_t kHighRanks = 6 * kBand;
-constexpr std::uint64_t kLongestStep = std::uint64_t{1} << 32;
 constexpr Duration kShortestRound = 2500ms;
 constexpr Duration kLongestRound = 3500ms;
 // Counted in rounds, so that a machine which wakes from sleep asks before it concludes. Long enough
@@ -40,7 +41,7 @@ HostMark Succession::mark() const { return {is_standby() ? rank_ : rank_ | kPref
 void Succession::rank_beside(const Rival& rival, bool above) {
   if (is_standby() || ranks_as_standby(rival)) return;
   const std::uint64_t theirs = rival.contents.mark.host - kPreferred;
-  const std::uint64_t step = 1 + random_.below(kLongestStep);
+  const std::uint64_t step = 1 + random_.below(kLongestRankStep);
   rank_ = above ? std::min(theirs + step, kPreferred - 1) : theirs - std::min(theirs, step);
 }
 

@@ -2,10 +2,11 @@
 
 import select
 import signal
+import socket
 import time
 
 import pytest
-from harness import echo, eventually, read_exactly, run
+from harness import echo, eventually, known_issue, promised, read_exactly, run
 from harness.valves import Valve
 from test_standby import answerer, host_with, service
 
@@ -150,8 +151,7 @@ def test_a_host_that_was_cut_off_and_replaced_outbids_nobody(lab, network, clien
     assert answerer(client, first.address, "earlier") == b"2"
 
 
-def test_a_stream_older_than_its_hosts_points_outlives_a_take_over_and_a_broken_path(lab, network):
-    valve = Valve(lab)
+def stream_older_than_its_hosts_points(lab, network, valve):
     client, first = lab.client(network, *valve.flags), first_host(lab, network, "--private")
     for name, state in (("alice", client.state), ("bob", lab.folder("bob"))):
         key = run("client", "key", first.address, "--state", state).stdout.strip()
@@ -163,6 +163,12 @@ def test_a_stream_older_than_its_hosts_points_outlives_a_take_over_and_a_broken_
     eventually(lambda: service(first)["revision"] > before)
     time.sleep(2)
     run("publish", "--state", first.state)
+    return first, stream
+
+
+def test_a_stream_older_than_its_hosts_points_outlives_a_take_over_and_a_broken_path(lab, network):
+    valve = Valve(lab)
+    first, stream = stream_older_than_its_hosts_points(lab, network, valve)
     replace(lab, network, first, "--private", "--take-over")
     eventually(lambda: has_given_way(first))
     assert_alive(stream)
@@ -229,3 +235,48 @@ def test_a_stream_outlives_a_take_over_that_its_client_was_not_told_of(lab, netw
     client.resume()
     assert answerer(client, first.address, "user") == b"2"
     assert_alive(stream)
+
+
+@pytest.mark.parametrize("flags", [[], ["--standby"]], ids=["newcomer", "standby"])
+def test_a_stream_outlives_a_refusal_by_a_host_of_lower_rank(lab, network, flags):
+    client, first = lab.client(network), first_host(lab, network)
+    stream = open_stream(lab, client, first.address, "user")
+    assert_alive(stream)
+    first.pause()
+    second = host_with(lab, network, first.state / "keys", b"2", *flags)
+    eventually(lambda: service(second)["reachable"])
+    stream.sendall(b"?")
+    eventually(lambda: service(second)["refused"], "the resume to reach the second host")
+    assert answerer(client, first.address, "user") == b"2"
+    first.resume()
+    assert stream.recv(1) == b"?"
+
+
+@known_issue
+def test_a_stream_outlives_its_hosts_closed_links_while_a_newcomer_starts(lab, network):
+    valve = Valve(lab)
+    client, first = lab.client(network), first_host(lab, network, *valve.flags)
+    stream = open_stream(lab, client, first.address, "user")
+    valve.hold()
+    valve.break_links()
+    replace(lab, network, first)
+    with promised():
+        assert not select.select([stream], [], [], 25)[0], "the stream was reset"
+    valve.release()
+    assert_alive(stream)
+
+
+@known_issue
+def test_a_stream_older_than_its_hosts_points_outlives_an_untold_take_over(lab, network):
+    valve = Valve(lab)
+    first, stream = stream_older_than_its_hosts_points(lab, network, valve)
+    first.pause()
+    second = replace(lab, network, first, "--private", "--take-over")
+    valve.break_links()
+    eventually(lambda: service(second)["refused"], "the resume to reach the second host")
+    first.resume()
+    stream.sendall(b"?")
+    with promised():
+        assert select.select([stream], [], [], 15)[0], "the stream has not resumed"
+        assert not stream.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR), "the stream was reset"
+    assert stream.recv(1) == b"?"
