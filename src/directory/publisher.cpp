@@ -37,6 +37,8 @@ void Publisher::stop() {
     volume.wait.stop();
     volume.turn.reset();
     volume.publication.reset();
+    // It gives way to that rival, and must meet it again before it outbids it.
+    if (std::exchange(volume.shown, false)) --volume.held;
   }
   report_soon();
 }
@@ -143,6 +145,7 @@ void Publisher::begin(Period period, Volume& volume) {
   }
   const Revision next = std::max(volume.held, context_.rings.revision_base(period)) + 1;
   volume.twin = std::exchange(volume.revision, next) == next;
+  volume.shown = false;
   volume.publication = std::make_unique<Publication>(
       context_,
       seal_descriptor(options_.service, *delegation, next, *contents_, readers_, context_.random));
@@ -157,6 +160,7 @@ void Publisher::outbid(Period period, Volume& volume, const wire::Descriptor& ri
   if (rival.revision > std::numeric_limits<Revision>::max() / 2) return;
   const bool own = volume.twin && rival.revision == volume.revision;
   volume.held = volume.revision = rival.revision;
+  volume.shown = true;
   on_rival(rival);
   if (own || ++volume.bids <= kPromptBids) return begin(period, volume);
   volume.turn.reset();

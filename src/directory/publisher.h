@@ -73,6 +73,8 @@ class Publisher {
     // The highest that a directory is known to have held. The next is one above, so a rival's
     // descriptor is never passed without being shown.
     Revision held = 0;
+    // That was shown to it, and nothing has been sealed since.
+    bool shown = false;
     // The last that was sealed has the number of one that may yet have reached a directory.
     bool twin = false;
     // Of the rivals outbid since a publication was last acknowledged.

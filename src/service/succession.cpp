@@ -171,7 +171,10 @@ void Succession::round() {
     heard_ = false;
     return;
   }
-  if (++silent_rounds_ > kMostSilentRounds) return pass_rival();
+  // Silence may be an outage of its own that it has not noticed. So it knocks again when the
+  // publisher meets that descriptor, over a line that has just worked.
+  if (++silent_rounds_ > kMostSilentRounds)
+    return all_say_gone() ? pass_rival() : turn_to(Role::kServing);
   // A round after the lookup, whose first hint may not have been its last.
   if (role_ == Role::kYielding && !listed_) {
     role_ = Role::kStandingBy;

@@ -103,6 +103,26 @@ TEST(Publisher, PassesNoRivalsRevisionUnseen) {
   EXPECT_EQ(scene.publisher(scene.other_host)->status().revision, 2U);
 }
 
+TEST(Publisher, IsShownARivalAgainAfterGivingWayToIt) {
+  Scene scene({.only_service_arcs = true});
+  scene.published();
+  int shown = 0;
+  PublisherPool pool(scene.scheduler, scene.random, scene.rings(scene.other_host));
+  Publisher second(pool, {.service = scene.identity.public_key(),
+                          .delegation = [&](Period period) { return scene.delegation(period); },
+                          .courier = [&] { return scene.courier(scene.other_host); },
+                          .may_revise = [&] { return shown == 0; }});
+  second.on_rival = [&](const wire::Descriptor& /*rival*/) { ++shown; };
+  for (int attempt = 0; attempt < 3; ++attempt) {
+    shown = 0;
+    second.set_contents({});
+    scene.run(3s);
+    EXPECT_EQ(shown, 1);
+    EXPECT_EQ(second.status().revision, 0U);
+    second.stop();
+  }
+}
+
 TEST(Publisher, DoesNotPauseForItsOwnTwins) {
   Scene scene;
   scene.published();

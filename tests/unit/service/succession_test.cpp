@@ -188,6 +188,22 @@ TEST_F(Successions, ItsOwnOutageIsNotTheRivals) {
   EXPECT_EQ(role_after(host, 1min), Role::kStandingBy);
 }
 
+TEST_F(Successions, AStandbyThatDidNotNoticeItsOwnOutageAsksAgainBeforeItOutbids) {
+  for (const Answer last : {Answer::kAlive, Answer::kNone}) {
+    answers.assign(3, Answer::kAlive);
+    Succession host(scheduler, random, *this, Precedence::kStandby);
+    scheduler.advance(1min);
+    answers.assign(3, Answer::kNone);
+    while (host.role() != Role::kServing) scheduler.advance(100ms);
+    answers.assign(3, last);
+    host.meet(*listed);
+    EXPECT_FALSE(host.may_publish());
+    EXPECT_EQ(role_after(host, 1s), last == Answer::kAlive ? Role::kYielding : Role::kServing);
+    scheduler.advance(2s);
+    EXPECT_EQ(host.may_publish(), last == Answer::kNone);
+  }
+}
+
 TEST_F(Successions, ALiveHostThatPublishesNothingIsReplaced) {
   const Succession host(scheduler, random, *this, Precedence::kStandby);
   EXPECT_EQ(role_after(host, 1min), Role::kStandingBy);
