@@ -130,6 +130,8 @@ void Identity::forget_keyless_addresses(const Path& state) {
 void Identity::note_address(const Path& state, const std::string& name) const {
   const Path file = address_file(state, name);
   const Bytes line = note_of(key());
+  // Whoever made the key may have failed, or been killed, before its name was on the disk.
+  if (std::error_code unknown; !exists(file, unknown)) sync_parent(service_file(state, name));
   try {
     if (read_file(file) == line) return;
     make_private_folder(file.parent_path());

@@ -40,6 +40,15 @@ def test_a_key_is_not_printed_until_its_folder_is_synced(lab, kind):
     assert run(*words).stdout
 
 
+def test_a_host_gives_no_address_until_its_keys_folder_is_synced(lab, network):
+    state = lab.folder("state")
+    (state / "keys").mkdir()
+    words = ["serve", "--network", network.file, "--state", state, "--port", "80=127.0.0.1:1"]
+    for _ in range(2):
+        failed = run(*words, prefix=failing("fsync", state / "keys"), status=1)
+        assert "cannot sync" in failed.stderr and not failed.stdout
+
+
 def test_an_init_that_failed_half_way_can_be_repeated(lab):
     state = lab.folder("state")
     words = ["authority", "init", "--state", state, "--advertise", "127.0.0.1:9400"]
