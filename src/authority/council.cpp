@@ -330,7 +330,6 @@ void Council::reconsider() {
 void Council::think() {
   follow_chain();
   if (!agreement_ || scheduler_.now() < silent_until_) return;
-  forget_old_votes();
   const bool due = entry_due();
   report(due || agreement_->begun());
   if (agreement_->begun() || (due && reports_->have_quorum()) ||
