@@ -18,3 +18,4 @@ cut off together, and marking nearly every relay down would make every origin ad
 
 **Test.** `Rules.MissingOverAThirdButHearingMostDelaysMarksBySeconds`. The test of the long doubt now silences
 half.
+Expected to fail: `LongRules.RelaysCanStayListedAsUpIfHalfFallSilentAtOnce`.

@@ -15,3 +15,4 @@ A draft from `service sign` holds real signing keys, and stays beside `--out` un
 **Cost.** The folder is listed once for each new key.
 
 **Test.** `test_failed_writes.py::test_a_killed_writer_of_a_key_leaves_no_secret_once_it_is_repeated`.
+Expected to fail: `test_failed_writes.py::test_a_killed_signer_leaves_no_signing_keys_under_another_name`.

@@ -19,3 +19,4 @@ busy.
 
 **Test.** `Windows.PastTheBudgetTheServiceAndSessionThatHoldMostPay` and
 `test_fair_shares.py::test_a_service_with_many_streams_leaves_files_for_the_others`.
+Expected to fail: `test_fair_shares.py::test_a_visitor_with_many_sessions_cannot_make_a_service_busy`.

@@ -26,3 +26,4 @@ fetch now says `no_quorum`. It used to give what it remembered, which hid a loss
 `VisitTest.ACachedRevisionThatLeadsNowhere*`, `Lookup.AFetchDoesNotGiveWhatItRemembers*`.
 `VisitTest.ALowerRevisionIsNeverUsed` demanded the bug, and is replaced by
 `VisitTest.WithNoQuorumALowerRevisionIsNotUsed*`.
+Expected to fail: `Lookup.AFetchCanKeepGivingARevisionThatWasNeverAcknowledged`.

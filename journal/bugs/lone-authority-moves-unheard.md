@@ -20,3 +20,4 @@ A copy on which a move is voted is an authority that runs twice, and cannot be t
 
 **Test.** In `test_council.py`: `test_relays_hear_that_a_lone_authority_has_left_its_address`, `test_a_lone_authority_dials_no_relay_until_its_move_has_carried`,
 `test_a_copy_of_a_lone_authority_that_has_just_moved_dials_no_relay` and `test_a_lone_authority_that_was_off_after_its_move_still_tells_the_relays`.
+Expected to fail: `test_council.py::test_relays_that_were_off_for_long_hear_that_a_lone_authority_has_moved`.

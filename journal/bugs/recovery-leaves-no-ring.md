@@ -14,3 +14,4 @@ ring.
 **Cost.** That fix's.
 
 **Test.** `Outages.ARecoveryEntryLosesNoDescriptor`, which has two seats dead.
+Expected to fail: `LongRules.ARecoveryThatTurnsTimeBackCanLeaveNoRing`.

@@ -17,3 +17,4 @@ an empty file and renaming over it works everywhere, but a crash between the two
 true error.
 
 **Test.** `test_receive.py::test_a_file_system_that_takes_no_flags_in_a_rename`.
+Expected to fail: `test_failed_writes.py::test_a_key_is_stored_on_a_file_system_with_no_links_and_no_flags_in_a_rename`.

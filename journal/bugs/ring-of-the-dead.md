@@ -16,3 +16,4 @@ just after it.
 **Cost.** A ring can be late by as long as the doubt lasts. With the default period there are two hours to spare.
 
 **Test.** `Rules.NoRingIsFoundedOnRelays*`.
+Expected to fail: `Rules.ARingCanBeFoundedOnRelaysThatCrashedSecondsBefore`.

@@ -29,3 +29,4 @@ and not of all.
 
 **Test.** `Rules.ARingOutlivesAllItsFounders*`, `Rules.AnArcThatHasLostKSeats*`. The random schedules now top rings
 up.
+Expected to fail: `LongRules.ADerivedRingCanHaveOnlyRelaysThatHaveLeft`.

@@ -292,6 +292,30 @@ def test_a_lone_authority_that_was_off_after_its_move_still_tells_the_relays(lab
     eventually(lambda: moved.status().get("relays_heard"), "a relay to hear of it")
 
 
+@known_issue
+def test_relays_that_were_off_for_long_hear_that_a_lone_authority_has_moved(lab):
+    network = lab.network(relays=12, authorities=1)
+    (authority,) = network.authorities()
+    card, address = lab.folder("move") / "card", f"127.0.0.1:{lab.port()}"
+    relays = network.relays()
+    network.stop(authority, *relays)
+    card.write_text(card_of(authority.state, address))
+    home = home_for(lab, authority)
+    moved = lab.daemon("authority", "--network", network.file, "--listen", address, folder=home)
+    eventually(lambda: moved.status().get("voting"), "it to start")
+    vote([moved], "add", card)
+    eventually(lambda: moved.status()["motions"] == 0, "the move")
+    # Each vote brings an entry at once, where a quiet roster would take 10 minutes.
+    last = height(moved) + 75
+    while (now := height(moved)) <= last:
+        vote([moved], "bar", f"{now:064x}")
+        eventually(lambda: height(moved) > now, "an entry")
+    network.start(*relays)
+    with promised():
+        # It would dial within 10 s.
+        eventually(lambda: moved.status()["relays_heard"], "a relay to hear of it", 15)
+
+
 def test_only_approved_relays_must_be_enough_in_every_class(lab):
     network = lab.network(relays=12, authorities=1)
     (authority,) = network.authorities()

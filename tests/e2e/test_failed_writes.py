@@ -98,6 +98,26 @@ def test_a_killed_writer_of_a_key_leaves_no_secret_once_it_is_repeated(lab, call
     assert files_in(state / "keys") == ["tips.key", "tips.key.backup"]
 
 
+@known_issue
+def test_a_killed_signer_leaves_no_signing_keys_under_another_name(lab, network):
+    vault, stick = lab.folder("vault"), lab.folder("stick")
+    run("service", "key", "--state", vault, "tips")
+    flags = ["--state", vault, "--network", network.file, "--out", stick / "tips.signing"]
+    killing = failing("renameat2", None, "signal=KILL")
+    run("service", "sign", "tips", "--for", "2d", *flags, prefix=killing, status=-signal.SIGKILL)
+    with promised():
+        assert not [each.name for each in stick.iterdir() if each.stat().st_size]
+
+
+@known_issue
+def test_a_key_is_stored_on_a_file_system_with_no_links_and_no_flags_in_a_rename(lab):
+    exfat = [*failing("renameat2", None, "error=EINVAL"), "--inject=linkat:error=EPERM"]
+    done = run("service", "key", "--state", lab.folder("stick"), "tips", prefix=exfat, status=None)
+    assert done.returncode == 0 or "Operation not permitted" in done.stderr
+    with promised():
+        assert done.returncode == 0
+
+
 def assert_a_restart_casts_no_failed_vote(network, authority):
     network.start(authority)
     eventually(lambda: authority.status().get("healthy"))

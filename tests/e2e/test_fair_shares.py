@@ -7,7 +7,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
-from harness import SocksError, echo, eventually, read_exactly
+from harness import SocksError, echo, eventually, known_issue, promised, read_exactly
 from harness.home_line import HomeLine
 
 BUSY = 6
@@ -29,6 +29,26 @@ def test_a_service_with_many_streams_leaves_files_for_the_others(lab, network, c
 
     assert {reply(crowded) for _ in range(200)} == {b"x", BUSY}
     assert [reply(quiet) for _ in range(5)] == [b"x"] * 5
+
+
+@known_issue
+def test_a_visitor_with_many_sessions_cannot_make_a_service_busy(lab, network, client):
+    host = lab.host(network, {7: lab.backend(echo)})
+    address = host.address
+    resource.prlimit(host.pid, resource.RLIMIT_NOFILE, (200, 200))
+
+    def is_busy(user):
+        try:
+            lab.enter_context(client.connect(address, 7, user=user))
+        except SocksError as error:
+            assert error.code == BUSY
+            return True
+        return False
+
+    assert sum(is_busy(f"greedy{n % 4}") for n in range(200)) > 0
+    busy = is_busy("honest")
+    with promised():
+        assert not busy
 
 
 def test_an_upload_over_a_thin_line_leaves_its_visitor_an_answer(lab):

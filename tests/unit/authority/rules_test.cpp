@@ -1,4 +1,5 @@
 // The census and the drafting of entries together, against relays that a test controls.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <set>
@@ -99,6 +100,15 @@ class PublicRules : public Rules {
   void found_apart() {
     for (int subnet = 0; subnet < 16; ++subnet) join(at(subnet));
     run(5s);
+  }
+};
+
+class LongRules : public Rules {
+ protected:
+  LongRules() : Rules(test_parameters(12, 4h)) {}
+  std::size_t live_seats(const Ring& ring, Arc arc) const {
+    return std::ranges::count_if(ring.seats(arc),
+                                 [this](const NodeId& id) { return !silent_.contains(id); });
   }
 };
 
@@ -366,6 +376,68 @@ TEST_F(Rules, NoRingIsFoundedOnRelaysThatHaveAllFallenSilentAtOnce) {
   for (const RingMember& member : roster().ring(coming)->record().members) {
     EXPECT_FALSE(silent_.contains(member.id));
   }
+}
+
+// A known issue: the promise is expected to fail.
+TEST_F(Rules, ARingCanBeFoundedOnRelaysThatCrashedSecondsBefore) {
+  found(24);
+  const Period coming = next(roster().rings().back()->period());
+  run(roster().calendar().announcement(coming) - clock_.wall() - 2s);
+  while (silent_.size() < 7) silent_.insert(roster().pick(random_, Purpose::kDirectory)->id);
+  run(2min);
+  const RingPtr drawn = roster().ring(coming);
+  ASSERT_TRUE(drawn);
+  std::ptrdiff_t most_dead = 0;
+  for (std::size_t arc = 0; arc < drawn->arcs(); ++arc) {
+    const auto dead = [this](const NodeId& id) { return silent_.contains(id); };
+    most_dead =
+        std::max(most_dead, std::ranges::count_if(drawn->seats(static_cast<Arc>(arc)), dead));
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(most_dead, 3), "most_dead");
+}
+
+// A known issue: the promise is expected to fail.
+TEST_F(LongRules, ADerivedRingCanHaveOnlyRelaysThatHaveLeft) {
+  found();
+  const RingPtr first = roster().rings().back();
+  while (roster().count(Purpose::kDirectory) < 12) {
+    join();
+    run(1s);
+  }
+  for (const RingMember& founder : first->record().members) {
+    silent_.insert(founder.id);
+    run(70s);
+  }
+  const RingPtr last = roster().rings().back();
+  ASSERT_EQ(last->period(), first->period());
+  ASSERT_EQ(live_seats(*last, 0), 5U);
+  const Ring derived = last->derive(next(last->period()));
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(live_seats(derived, 0), 0U), "live_seats");
+}
+
+// A known issue: the promise is expected to fail.
+TEST_F(LongRules, ARecoveryThatTurnsTimeBackCanLeaveNoRing) {
+  found();
+  while (silent_.size() < 2) silent_.insert(roster().pick(random_, Purpose::kDirectory)->id);
+  run(30s);
+  ASSERT_TRUE(ring());
+  ASSERT_EQ(view_.adopt(network_.extend(clock_.wall() + 10min)), Adoption::kAdopted);
+  ASSERT_EQ(view_.adopt(network_.recover(1, clock_.wall())), Adoption::kAdopted);
+  run(2min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(roster().rings().empty()), "rings");
+  silent_.clear();
+  run(30s);
+  EXPECT_FALSE(roster().rings().empty());
+}
+
+// A known issue: the promise is expected to fail.
+TEST_F(LongRules, RelaysCanStayListedAsUpIfHalfFallSilentAtOnce) {
+  found(24);
+  while (silent_.size() < 12) silent_.insert(some_relay(silent_.size()));
+  run(45s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(roster().up(some_relay())), "some_relay");
+  run(10min);
+  EXPECT_FALSE(roster().up(some_relay()));
 }
 
 TEST_F(PublicRules, NoRemovalLeavesFewerThanNFamilies) {
