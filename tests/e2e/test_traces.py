@@ -98,8 +98,8 @@ class Syscalls:
     def synced(self, path):
         """The place in the trace from which on a power cut would leave that file whole."""
         name = re.escape(str(path))
-        renamed = self.first(rf'rename.*"{name}\.\w+".*"{name}".* = 0')
-        assert self.first(rf"sync\(\d+<{name}\.\w+>\) += 0") < renamed
+        renamed = self.first(rf'rename.*"{name}\.[\w-]+".*"{name}".* = 0')
+        assert self.first(rf"sync\(\d+<{name}\.[\w-]+>\) += 0") < renamed
         places = [self.first(self._sync_of(path.parent), renamed)]
         for folder in path.parents:
             if made := re.search(rf'mkdir.*"{re.escape(str(folder))}".* = 0', self._text()):
