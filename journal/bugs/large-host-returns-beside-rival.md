@@ -14,7 +14,10 @@ The successor had by then stopped knocking, since the old points had said gone.
 **Tried, or wrongly guessed.** Looking again, as the first twenty do, takes no visit meanwhile. But it costs three circuits more, which is most of the burst
 that was cured, and alone it outbids no standby. A cut of 45 s hardly showed the bug, probably because the successor was still knocking.
 
+**The first fix missed some.** Its tester flapped the host's line beforehand, which left copies at spares, and 4 to 9 of 100 services then kept two hosts. A rival overwrites
+only seats, so a spare confirmed the old descriptor. A check of one holder, the routine one too, now draws among the seats unless too few of them work.
+
 **Cost.** One circuit for each service that returns. Those services take visits until that answer and a knock have come, as they did before that cure.
 From 45 s after the return, five seeds of `collapse-small` serve every visit as before, and seed 73 serves 98.6% in place of 98.8.
 
-**Test.** `Each/LargeHostReturns.*`.
+**Test.** `Each/LargeHostReturns.*` and `Publisher.AsksNoSpareWhetherThereIsARivalWhileTheSeatsWork`.

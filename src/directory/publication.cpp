@@ -302,7 +302,10 @@ Duration Publication::audit_gap() const {
 // Nothing tells a service when its directories lose their disks, or another host takes its place.
 void Publication::audit() {
   audit_at_ = Time::max();
-  const std::vector<Holder*> idle = idle_holders();
+  std::vector<Holder*> idle = idle_holders();
+  // A rival writes to no spare while the seats work.
+  if (!short_of_seats())
+    std::erase_if(idle, [this](const Holder* one) { return !seating_.has(one->id); });
   if (!idle.empty()) ask(*idle[context_.random.below(idle.size())], audit_request());
 }
 

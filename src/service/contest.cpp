@@ -6,9 +6,10 @@ namespace {
 // It doubles. By the last round the rival has had a routine audit.
 constexpr Duration kFirstPause = 5s;
 constexpr int kRounds = 9;
-// A live host's points say gone while it changes its guard, and only a longer outage makes it check
-// the directories as soon as it is back.
-constexpr int kFirstSureRound = 2;
+// A live host's points say gone while it changes its guard.
+constexpr int kRoundAfterGone = 2;
+// Only an outage of over 20 s surely makes it check the directories as soon as it is back.
+constexpr int kFirstSureRound = 3;
 
 Duration start_of(int round) { return kFirstPause * ((1 << round) - 1); }
 
@@ -19,7 +20,7 @@ Contest::Contest(Scheduler& scheduler, RivalPort& port, Rival rival, bool said_g
       rival_(std::move(rival)),
       said_gone_(said_gone),
       points_(rival_.contents.points),
-      round_(said_gone ? kFirstSureRound : 0),
+      round_(said_gone ? kRoundAfterGone : 0),
       timer_(scheduler) {}
 
 void Contest::begin() {

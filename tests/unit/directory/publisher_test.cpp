@@ -146,6 +146,30 @@ TEST(Publisher, AnAuditAsksEverySeat) {
   EXPECT_EQ(scene.sent[Kind::kAudit], before + 5);
 }
 
+TEST(Publisher, AsksNoSpareWhetherThereIsARivalWhileTheSeatsWork) {
+  Scene scene;
+  const auto seats = scene.seats();
+  const auto is_seat = [&](World::Node node) { return std::ranges::count(seats, node) > 0; };
+  bool cut = true;
+  std::array<int, 2> audits{};
+  scene.fate = [&](const World::Message& message) {
+    if (message.kind == Kind::kAudit) ++audits.at(is_seat(message.to) ? 1 : 0);
+    return World::Fate{.request_lost = cut && message.from == scene.service && is_seat(message.to)};
+  };
+  scene.publish();
+  scene.run_signed(30s);
+  cut = false;
+  scene.run_signed(2min);
+  ASSERT_GT(scene.stored(), seats.size());
+  audits = {};
+  for (int i = 0; i < 20; ++i) {
+    scene.publisher()->audit_one();
+    scene.run(1s);
+  }
+  EXPECT_EQ(audits[0], 0);
+  EXPECT_GE(audits[1], 20);
+}
+
 TEST(Publisher, SendsANewSeatTheDescriptor) {
   Scene scene;
   scene.published();

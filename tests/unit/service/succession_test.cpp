@@ -147,7 +147,7 @@ TEST_F(Successions, OfTwoThatStartTogetherTheOneToTakeOverRanksHigher) {
   }
 }
 
-TEST_F(Successions, ARestartedHostAsksOnceMoreWhetherItsLastRunHasGone) {
+TEST_F(Successions, ARestartedHostAsksTwiceMoreWhetherItsLastRunHasGone) {
   answers.assign(3, Answer::kGone);
   Succession& host = start();
   EXPECT_EQ(role_after(host, 1s), Role::kServing);
@@ -157,7 +157,7 @@ TEST_F(Successions, ARestartedHostAsksOnceMoreWhetherItsLastRunHasGone) {
   EXPECT_EQ(contests, 0);
   scheduler.advance(1h);
   EXPECT_EQ(plain_knocks, 3);
-  EXPECT_EQ(contests, 3);
+  EXPECT_EQ(contests, 6);
 }
 
 TEST_F(Successions, AHostThatWasOnlyChangingItsGuardGetsItsAddressBack) {
@@ -168,6 +168,22 @@ TEST_F(Successions, AHostThatWasOnlyChangingItsGuardGetsItsAddressBack) {
   scheduler.advance(9s);
   answers.assign(3, Answer::kAlive);
   EXPECT_EQ(role_after(host, 7s), Role::kYielding);
+}
+
+// It takes 10 s to notice a cut, and checks for itself only after 10 s more.
+TEST_F(Successions, AHostWhoseOutageWasTooShortToMakeItCheckIsStillContested) {
+  for (const Precedence precedence : {Precedence::kTakeOver, Precedence::kNewcomer}) {
+    answers.assign(3, Answer::kGone);
+    Succession& host = start(precedence);
+    EXPECT_EQ(role_after(host, 1s), Role::kServing);
+    host.note_published();
+    scheduler.advance(21s);
+    contests = 0;
+    answers.assign(3, Answer::kAlive);
+    scheduler.advance(15s);
+    EXPECT_EQ(contests, 3);
+    hosts.clear();
+  }
 }
 
 TEST_F(Successions, BusyCountsOnlyFromMostPoints) {
