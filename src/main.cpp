@@ -1,4 +1,5 @@
-#include "cli/access_settings.h"
+#include "access/access_settings.h"
+#include "cli/access_options.h"
 #include "cli/commands.h"
 
 int main(int argc, char** argv) {

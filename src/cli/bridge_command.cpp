@@ -2,14 +2,14 @@
 
 #include <nlohmann/json.hpp>
 
+#include "access/transport.h"
 #include "base/error.h"
 #include "base/log.h"
 #include "base/random.h"
-#include "cli/bandwidth.h"
 #include "cli/commands.h"
-#include "cli/daemon.h"
-#include "cli/transport.h"
+#include "config/bandwidth.h"
 #include "crypto/key_file.h"
+#include "daemon/daemon.h"
 #include "relay/bridge_relay.h"
 
 namespace lh {

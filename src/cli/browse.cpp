@@ -5,17 +5,17 @@
 #include <csignal>
 #include <nlohmann/json.hpp>
 
+#include "access/access.h"
 #include "base/error.h"
 #include "base/log.h"
-#include "cli/access.h"
-#include "cli/browser.h"
 #include "cli/commands.h"
-#include "cli/door.h"
-#include "cli/enclosure.h"
-#include "cli/visiting.h"
 #include "crypto/address.h"
 #include "crypto/text.h"
+#include "daemon/visiting.h"
+#include "door/door.h"
 #include "runtime/system_loop.h"
+#include "sandbox/browser.h"
+#include "sandbox/enclosure.h"
 
 namespace lh {
 namespace {

@@ -3,28 +3,12 @@
 #include <cmath>
 #include <nlohmann/json.hpp>
 
-#include "cli/ask.h"
 #include "cli/commands.h"
-#include "cli/visiting.h"
+#include "control/ask.h"
+#include "door/addresses.h"
 
 namespace lh {
 namespace {
-
-double rounded_seconds(Duration span) { return std::round(in_seconds(span) * 1e4) / 1e4; }
-
-Json report_json(const Check::Report& report) {
-  Json answer = report.failure ? failure_json(*report.failure) : Json::object();
-  if (report.failure) answer["failed_step"] = report.failed_step;
-  answer["steps"] = Json::array();
-  Duration total{};
-  for (const Check::Step& step : report.steps) {
-    answer["steps"].push_back({{"step", step.name}, {"seconds", rounded_seconds(step.took)}});
-    total += step.took;
-  }
-  if (!report.failure) answer["seconds"] = rounded_seconds(total);
-  answer["attempts"] = report.attempts;
-  return answer;
-}
 
 std::string table(const Json& answer) {
   const auto row = [](std::string_view name, const Json& seconds) {
@@ -49,17 +33,6 @@ int run_check(const Arguments& arguments) {
 }
 
 }  // namespace
-
-void answer_checks(ControlServer& control, Client& client) {
-  const auto on_check = [&client](const Json& request, const Reply& reply) {
-    const auto service = requested_service(request, reply);
-    if (!service) return;
-    auto check = client.check(*service, requested_port(request));
-    check->on_done = [reply](const Check::Report& report) { reply.send(report_json(report)); };
-    reply.hold(std::move(check));
-  };
-  control.handle("check", {"address", "port"}, on_check);
-}
 
 Command check_command() {
   return {.name = "check",

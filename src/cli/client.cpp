@@ -2,14 +2,14 @@
 
 #include <nlohmann/json.hpp>
 
+#include "access/access.h"
 #include "base/log.h"
-#include "cli/access.h"
 #include "cli/commands.h"
-#include "cli/daemon.h"
-#include "cli/forward.h"
-#include "cli/serve_config.h"
-#include "cli/visiting.h"
-#include "client/http_proxy.h"
+#include "daemon/daemon.h"
+#include "daemon/serve_config.h"
+#include "daemon/visiting.h"
+#include "door/forward.h"
+#include "proxy/http_proxy.h"
 
 namespace lh {
 namespace {

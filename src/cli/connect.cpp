@@ -8,8 +8,8 @@
 
 #include "base/error.h"
 #include "cli/commands.h"
-#include "cli/forward.h"
-#include "cli/visiting.h"
+#include "door/addresses.h"
+#include "door/forward.h"
 #include "runtime/system_loop.h"
 
 namespace lh {

@@ -11,10 +11,10 @@
 
 #include "base/error.h"
 #include "base/log.h"
-#include "cli/answer.h"
 #include "cli/command.h"
 #include "cli/flags.h"
 #include "cli/manual.h"
+#include "control/answer.h"
 
 namespace lh {
 namespace {

@@ -5,16 +5,17 @@
 
 #include "authority/authority.h"
 #include "base/log.h"
-#include "cli/bandwidth.h"
 #include "cli/commands.h"
-#include "cli/daemon.h"
-#include "cli/folder_owner.h"
-#include "cli/metrics.h"
-#include "cli/motions.h"
+#include "config/bandwidth.h"
 #include "crypto/key_file.h"
+#include "daemon/daemon.h"
+#include "daemon/metrics.h"
+#include "daemon/motions.h"
+#include "daemon/recovery.h"
 #include "feed/enrolment.h"
 #include "relay/relay.h"
 #include "roster/classes.h"
+#include "runtime/folder_owner.h"
 #include "runtime/shared_memo.h"
 
 namespace lh {

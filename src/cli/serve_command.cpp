@@ -1,14 +1,14 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "access/access.h"
 #include "base/error.h"
 #include "base/log.h"
-#include "cli/access.h"
 #include "cli/commands.h"
-#include "cli/daemon.h"
-#include "cli/metrics.h"
-#include "cli/serve_config.h"
-#include "cli/serve_control.h"
+#include "daemon/daemon.h"
+#include "daemon/metrics.h"
+#include "daemon/serve_config.h"
+#include "daemon/serve_control.h"
 
 namespace lh {
 namespace {

@@ -6,13 +6,13 @@
 
 #include "base/error.h"
 #include "base/log.h"
-#include "cli/ask.h"
 #include "cli/commands.h"
-#include "cli/folder_owner.h"
-#include "cli/serve_config.h"
+#include "control/ask.h"
 #include "crypto/address.h"
 #include "crypto/key_file.h"
+#include "daemon/serve_config.h"
 #include "roster/network_file.h"
+#include "runtime/folder_owner.h"
 #include "runtime/system_loop.h"
 #include "service/identity.h"
 

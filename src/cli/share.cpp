@@ -4,11 +4,11 @@
 
 #include <nlohmann/json.hpp>
 
+#include "access/access.h"
 #include "base/error.h"
-#include "cli/access.h"
 #include "cli/commands.h"
-#include "cli/daemon.h"
 #include "crypto/address.h"
+#include "daemon/daemon.h"
 #include "drop/inbox.h"
 #include "drop/server.h"
 #include "drop/shared_files.h"

@@ -4,8 +4,8 @@
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
-#include "cli/ask.h"
 #include "cli/commands.h"
+#include "control/ask.h"
 
 namespace lh {
 namespace {

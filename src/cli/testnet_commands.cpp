@@ -2,9 +2,9 @@
 
 #include <nlohmann/json.hpp>
 
-#include "cli/ask.h"
 #include "cli/commands.h"
-#include "cli/testnet.h"
+#include "control/ask.h"
+#include "testnet/testnet.h"
 
 namespace lh {
 namespace {

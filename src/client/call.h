@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/dialect.h"
+#include "proxy/dialect.h"
 #include "wire/session.h"
 
 namespace lh {

@@ -2,7 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "client/http_proxy.h"
+#include "proxy/http_proxy.h"
 #include "wire/codec.h"
 
 namespace lh {

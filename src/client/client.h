@@ -1,11 +1,11 @@
 #pragma once
 
-#include "client/address_numbers.h"
 #include "client/calls.h"
 #include "client/check.h"
 #include "client/fetch.h"
 #include "client/proxy.h"
-#include "client/socks.h"
+#include "proxy/address_numbers.h"
+#include "proxy/socks.h"
 
 namespace lh {
 

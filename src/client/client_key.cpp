@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "crypto/address.h"
+#include "crypto/client_key_text.h"
 #include "crypto/key_file.h"
 
 namespace lh {
@@ -21,6 +22,11 @@ KeyReading load_client_key(const Path& state, const ServiceKey& service) {
     return {.failed = true};
   }
   return {};
+}
+
+std::string public_half(const Path& state, const ServiceKey& service) {
+  const DhKey key(load_or_create_key(client_key_path(state, service), kClientKeyKind));
+  return format_client_key(key.public_key());
 }
 
 }  // namespace lh

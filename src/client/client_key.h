@@ -20,4 +20,7 @@ struct KeyReading {
 // It waits for the disk.
 KeyReading load_client_key(const Path& state, const ServiceKey& service);
 
+// Makes the key for that service if there is none, and gives what its operator is to allow.
+std::string public_half(const Path& state, const ServiceKey& service);
+
 }  // namespace lh

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "client/address_numbers.h"
+#include "proxy/address_numbers.h"
 
 namespace lh {
 namespace {

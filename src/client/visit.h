@@ -3,9 +3,9 @@
 #include <list>
 
 #include "client/attempt.h"
-#include "client/failure.h"
 #include "client/points.h"
 #include "directory/lookup.h"
+#include "proxy/failure.h"
 
 namespace lh {
 

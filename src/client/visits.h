@@ -1,12 +1,12 @@
 #pragma once
 
+#include "base/lru.h"
 #include "circuit/offered_relays.h"
 #include "circuit/origin.h"
 #include "circuit/passenger.h"
-#include "client/dialect.h"
 #include "client/key_reader.h"
-#include "client/lru.h"
 #include "client/visit.h"
+#include "proxy/dialect.h"
 #include "session/tunnel.h"
 
 namespace lh {

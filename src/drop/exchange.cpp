@@ -7,8 +7,8 @@
 
 #include <cctype>
 
-#include "client/html.h"
 #include "crypto/text.h"
+#include "http/html.h"
 
 namespace lh::drop {
 namespace {
@@ -86,26 +86,6 @@ void Exchange::send_page(unsigned status, std::string_view title, std::string_vi
   const std::string page = html_page(title, html);
   send_head(status, page.size(), "Content-Type: text/html; charset=utf-8\r\n");
   if (request_.method() != "HEAD") send(bytes_of(page));
-}
-
-std::string percent_decoded(std::string_view text) {
-  std::string decoded;
-  for (std::size_t at = 0; at < text.size(); ++at) {
-    ByteArray<1> byte{};
-    const bool coded = text[at] == '%' && from_hex(text.substr(at + 1, 2), byte);
-    decoded += coded ? static_cast<char>(byte[0]) : text[at];
-    at += coded ? 2 : 0;
-  }
-  return decoded;
-}
-
-std::string percent_encoded(std::string_view text) {
-  std::string coded;
-  for (const unsigned char letter : text) {
-    const bool plain = std::isalnum(letter) != 0 || letter == '.' || letter == '-' || letter == '_';
-    coded += plain ? std::string(1, static_cast<char>(letter)) : fmt::format("%{:02X}", letter);
-  }
-  return coded;
 }
 
 }  // namespace lh::drop

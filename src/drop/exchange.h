@@ -1,7 +1,8 @@
 #pragma once
 
-#include "client/http_message.h"
 #include "drop/ending.h"
+#include "http/http_message.h"
+#include "http/percent.h"
 
 namespace lh::drop {
 
@@ -48,9 +49,5 @@ class Exchange {
   // What followed the head.
   ByteSpan rest_;
 };
-
-// For one part of a link's path.
-std::string percent_encoded(std::string_view text);
-std::string percent_decoded(std::string_view text);
 
 }  // namespace lh::drop

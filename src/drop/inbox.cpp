@@ -3,11 +3,11 @@
 #include <fmt/core.h>
 
 #include "base/log.h"
-#include "client/html.h"
 #include "crypto/text.h"
 #include "drop/incoming_file.h"
 #include "drop/multipart.h"
 #include "drop/part_head.h"
+#include "http/html.h"
 
 namespace lh::drop {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/callback.h"
-#include "client/http_message.h"
+#include "http/http_message.h"
 
 namespace lh::drop {
 

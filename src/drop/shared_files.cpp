@@ -11,8 +11,8 @@
 #include "base/error.h"
 #include "base/file_descriptor.h"
 #include "base/log.h"
-#include "client/html.h"
 #include "drop/incoming_file.h"
+#include "http/html.h"
 
 namespace lh::drop {
 namespace {

@@ -8,13 +8,13 @@ list(REMOVE_ITEM sources ${src}/relay/bridge_relay.cpp ${src}/relay/relay.cpp ${
 foreach(name
     authority/agreement authority/council authority/decide authority/listing authority/rejoin
     authority/recovery authority/reports authority/seat_marks circuit/hop_handshake circuit/pins
-    circuit/pins_file cli/answer cli/config cli/control
-    cli/setting client/address_book client/dialect client/error_page client/failure
-    client/html client/http_exchange
-    client/http_message client/http_proxy client/socks directory/catch_up directory/descriptor
+    circuit/pins_file control/answer config/config control/control
+    config/setting proxy/address_book proxy/dialect proxy/error_page proxy/failure
+    http/html proxy/http_exchange
+    http/http_message proxy/http_proxy proxy/socks directory/catch_up directory/descriptor
     directory/directory directory/forwarding directory/lineage directory/seat directory/rings
     directory/shelf
-    directory/toll feed/enrolment cli/command)
+    directory/toll feed/enrolment config/arguments)
   list(APPEND sources ${src}/${name}.cpp)
 endforeach()
 

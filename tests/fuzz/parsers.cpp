@@ -3,7 +3,7 @@
 
 #include "authority/agreement.h"
 #include "circuit/pins_file.h"
-#include "cli/setting.h"
+#include "config/setting.h"
 #include "crypto/key_file.h"
 #include "directory/descriptor.h"
 #include "fuzz.h"

@@ -3,10 +3,10 @@
 
 #include <nlohmann/json.hpp>
 
-#include "cli/control.h"
-#include "client/http_proxy.h"
-#include "client/socks.h"
+#include "control/control.h"
 #include "fuzz.h"
+#include "proxy/http_proxy.h"
+#include "proxy/socks.h"
 #include "runtime/system_loop.h"
 #include "support/fake_pipe.h"
 #include "unit/client/support.h"

@@ -5,8 +5,8 @@
 
 #include "answerer.h"
 #include "base/owned.h"
-#include "cli/daemon.h"
-#include "cli/serve_control.h"
+#include "daemon/daemon.h"
+#include "daemon/serve_control.h"
 #include "plan.h"
 #include "tally.h"
 

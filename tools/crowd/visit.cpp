@@ -3,7 +3,7 @@
 
 #include "base/owned.h"
 #include "caller.h"
-#include "cli/daemon.h"
+#include "daemon/daemon.h"
 #include "orders.h"
 #include "plan.h"
 #include "reader.h"

@@ -1,8 +1,9 @@
 #include <nlohmann/json.hpp>
 
-#include "cli/visiting.h"
-#include "client/dialect.h"
+#include "cli/command.h"
+#include "daemon/visiting.h"
 #include "flood.h"
+#include "proxy/dialect.h"
 #include "runtime/system_loop.h"
 
 namespace lh::flood {

@@ -5,10 +5,10 @@
 #include <nlohmann/json.hpp>
 #include <variant>
 
-#include "client/failure.h"
 #include "crypto/blinding.h"
 #include "crypto/hash.h"
 #include "crypto/signing.h"
+#include "proxy/failure.h"
 
 // What the nodes were asked and what they answered. The report and the checks see nothing else.
 namespace lh::sim {

@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 #include <rapidcheck.h>
 
-#include "client/http_proxy.h"
+#include "proxy/http_proxy.h"
 #include "support.h"
 #include "support/fake_pipe.h"
 

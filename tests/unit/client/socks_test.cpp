@@ -1,9 +1,9 @@
-#include "client/socks.h"
+#include "proxy/socks.h"
 
 #include <gtest/gtest.h>
 #include <rapidcheck.h>
 
-#include "client/lru.h"
+#include "base/lru.h"
 #include "support.h"
 
 namespace lh {

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "client/dialect.h"
 #include "crypto/address.h"
+#include "proxy/dialect.h"
 
 namespace lh {
 

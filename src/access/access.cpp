@@ -1,0 +1,150 @@
+#include "access/access.h"
+
+#include <fmt/format.h>
+
+#include <set>
+
+#include "base/error.h"
+#include "crypto/text.h"
+
+namespace lh {
+namespace {
+
+constexpr std::string_view kIndirectMark = "indirect";
+constexpr std::string_view kMarkFormat = "route-1";
+
+// By their options' names. Their values stay off the disk: they hold passwords, and name bridges.
+std::vector<std::string> restrictions_of(const AccessSettings& access) {
+  std::vector<std::string> names;
+  if (access.proxy) names.emplace_back("upstream-proxy");
+  if (!access.bridges.empty()) names.emplace_back("bridge");
+  if (!access.ports.empty()) names.emplace_back("reachable-ports");
+  if (access.source) names.emplace_back("source");
+  return names;
+}
+
+// What the mark names, and these settings lack.
+std::vector<std::string> dropped(std::string_view mark, const AccessSettings& access) {
+  std::vector<std::string> names = words_of(trimmed(mark));
+  // Release 0.2.0 left an empty file, for either.
+  if (names.size() < 2 || names.front() != kMarkFormat) {
+    if (access.proxy || !access.bridges.empty()) return {};
+    return {"upstream-proxy or bridge"};
+  }
+  std::erase(names, kMarkFormat);
+  for (const std::string& name : restrictions_of(access)) std::erase(names, name);
+  return names;
+}
+
+void keep_route(const Path& state, const AccessSettings& access) {
+  const Path file = state / kIndirectMark;
+  const auto before = read_file(file);
+  const auto missing = before ? dropped(text_of(*before), access) : std::vector<std::string>();
+  if (!missing.empty() && !access.forget_route) {
+    throw UsageError(
+        fmt::format("{} was last used with {}, and would now dial without; set that again, or "
+                    "give --forget-route once",
+                    state.string(), fmt::join(missing, " and ")));
+  }
+  const std::vector<std::string> names = restrictions_of(access);
+  if (names.empty()) return before ? remove_file(file) : void();
+  const std::string mark = fmt::format("{} {}\n", kMarkFormat, fmt::join(names, " "));
+  if (!before || text_of(*before) != mark) replace_file(file, bytes_of(mark));
+}
+
+Transport::Options transport_options(const AccessSettings& access, const Path& state) {
+  std::set<std::string> methods;
+  for (const BridgeLine& bridge : access.bridges) methods.insert(bridge.method);
+  Transport::Options options{access.transport_program, state, {methods.begin(), methods.end()}};
+  options.settings["CLIENT_TRANSPORTS"] = fmt::format("{}", fmt::join(methods, ","));
+  if (access.proxy) options.settings["PROXY"] = url_of(*access.proxy);
+  return options;
+}
+
+}  // namespace
+
+Access::Access(Loop& loop, const Path& state, AccessSettings settings)
+    : loop_(loop), settings_(std::move(settings)) {
+  keep_route(state, settings_);
+  if (!settings_.bridges.empty()) transport_.emplace(loop, transport_options(settings_, state));
+}
+
+bool Access::was_indirect(const Path& state) { return exists(state / kIndirectMark); }
+
+const BridgeLine* Access::find_bridge(const NodeId& id) const {
+  const auto found = std::ranges::find(settings_.bridges, id, &BridgeLine::id);
+  return found != settings_.bridges.end() ? &*found : nullptr;
+}
+
+bool Access::allows(const NodeId& id, const Endpoint& address) const {
+  return transport_ ? find_bridge(id) != nullptr : settings_.allows_port(address.port);
+}
+
+Route::Opening Access::open(const NodeId& id, const Endpoint& address, Opened opened) {
+  if (transport_) return open_bridge(*find_bridge(id), std::move(opened));
+  if (!settings_.proxy) return open_directly(address, std::move(opened));
+  return std::make_shared<ProxyDial>(
+      loop_, *settings_.proxy, address, settings_.source,
+      [this, opened](std::unique_ptr<Socket> socket, const std::string& failure) {
+        proxy_failure_ = failure;
+        opened(std::move(socket));
+      });
+}
+
+Route::Opening Access::open_directly(const Endpoint& address, Opened opened) {
+  auto socket = std::make_shared<std::unique_ptr<Socket>>();
+  *socket = Socket::connect(
+      loop_, address,
+      [&dialled = *socket, opened = std::move(opened)](std::error_code error) {
+        opened(error ? nullptr : std::move(dialled));
+      },
+      settings_.source);
+  return socket;
+}
+
+// The bridge's arguments ride in the SOCKS login, whose password may not be empty.
+Route::Opening Access::open_bridge(const BridgeLine& bridge, Opened opened) {
+  const Transport::Method* method = transport_.value().method(bridge.method);
+  if (method == nullptr) {
+    auto refusal = std::make_shared<Timer>(loop_);
+    refusal->start(0s, [opened = std::move(opened)] { opened(nullptr); });
+    return refusal;
+  }
+  constexpr std::size_t kSplit = UpstreamProxy::kLongestCredential;
+  const std::string& arguments = bridge.arguments;
+  const UpstreamProxy local{
+      .address = method->address,
+      .user = arguments.substr(0, kSplit),
+      .password = arguments.size() > kSplit ? arguments.substr(kSplit) : std::string(1, '\0')};
+  return std::make_shared<ProxyDial>(
+      loop_, local, bridge.address, std::nullopt,
+      [opened = std::move(opened)](std::unique_ptr<Socket> socket, const std::string& /*failure*/) {
+        opened(std::move(socket));
+      });
+}
+
+std::vector<Route::Bridge> Access::bridges() const {
+  std::vector<Bridge> all;
+  all.reserve(settings_.bridges.size());
+  for (const BridgeLine& line : settings_.bridges) all.push_back({line.id, line.address});
+  return all;
+}
+
+std::string Access::advice() const {
+  if (transport_) {
+    return transport_->trouble().value_or(
+        fmt::format("its guards are bridges, so check their lines{}, or ask for others",
+                    settings_.proxy ? " and upstream-proxy" : ""));
+  }
+  if (settings_.proxy) {
+    return fmt::format(
+        "the upstream proxy {}; check upstream-proxy, or set reachable-ports or bridge",
+        proxy_failure_.empty() ? "may be silent" : proxy_failure_);
+  }
+  if (!settings_.ports.empty()) {
+    return "it dials only reachable-ports, so add ports there, or set upstream-proxy or bridge";
+  }
+  return "if this network blocks some connections, set reachable-ports, upstream-proxy or bridge";
+}
+
+}  // namespace lh

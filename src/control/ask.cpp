@@ -1,0 +1,91 @@
+#include "control/ask.h"
+
+#include <fmt/core.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/error.h"
+#include "base/output.h"
+#include "control/answer.h"
+#include "runtime/state_folder.h"
+#include "runtime/system_loop.h"
+
+namespace lh {
+
+Question::Question(SystemLoop& loop, Path state, const Json& request, Duration patience)
+    : state_(std::move(state)), unsent_(json_line(request) + "\n"), deadline_(loop) {
+  deadline_.start(patience, [this] { fail("timeout", "the daemon in {} does not answer"); });
+  socket_ = Socket::connect(loop, control_socket(state_), [this](auto error) { begin(error); });
+}
+
+void Question::begin(std::error_code error) {
+  if (!error) return write();
+  if (error.value() == ENOENT || error.value() == ECONNREFUSED) {
+    return fail("not_running", "no daemon is running in {}");
+  }
+  fail("failed", "cannot ask the daemon in {}: " + error.message());
+}
+
+void Question::write() {
+  const Transfer sent = socket_->write(bytes_of(unsent_));
+  unsent_.erase(0, sent.size);
+  // A daemon that refuses a request before its end has still answered.
+  if (unsent_.empty() || sent.status == Transfer::kFailed) return read();
+  socket_->when_writable([this] { write(); });
+}
+
+void Question::read() {
+  ByteArray<16384> block{};
+  Transfer got;
+  while ((got = socket_->read(block)).status == Transfer::kDone) {
+    received_ += text_of(ByteSpan(block).first(got.size));
+  }
+  if (received_.ends_with('\n')) {
+    deadline_.stop();
+    return on_answer(Json::parse(received_));
+  }
+  if (got.status == Transfer::kWouldBlock) return socket_->when_readable([this] { read(); });
+  fail("failed", "the daemon in {} stopped before it answered");
+}
+
+void Question::fail(std::string_view error, const std::string& format) {
+  deadline_.stop();
+  socket_.reset();
+  on_answer(failure(error, fmt::format(fmt::runtime(format), state_.string())));
+}
+
+Json Question::await(SystemLoop& loop) {
+  Json answer;
+  on_answer = [&](Json given) {
+    answer = std::move(given);
+    loop.stop();
+  };
+  loop.run();
+  return answer;
+}
+
+Json ask(const Path& state, const Json& request, Duration patience) {
+  SystemLoop loop;
+  return Question(loop, state, request, patience).await(loop);
+}
+
+int print_answer(const Arguments& arguments, const Json& answer,
+                 const std::function<std::string(const Json&)>& describe) {
+  const bool json = arguments.flag("json");
+  if (answer.contains("error")) {
+    report_failure(answer, json);
+    return answer["error"] == "usage" || answer["error"] == "bad_address" ? 2 : 1;
+  }
+  if (json) {
+    print_line(json_line(answer));
+    return 0;
+  }
+  try {
+    print_line(describe ? describe(answer) : readable(answer));
+  } catch (const Json::exception&) {
+    throw Error("the daemon answers as another release does; --json shows what it said");
+  }
+  return 0;
+}
+
+}  // namespace lh

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "base/json.h"
+#include "config/arguments.h"
+#include "runtime/system_loop.h"
+
+// The asking side of the control socket.
+namespace lh {
+
+// One request to the daemon in `state`. The connection stays open for as long as this exists.
+class Question {
+ public:
+  Question(SystemLoop& loop, Path state, const Json& request, Duration patience = 60s);
+
+  // A failure named "not_running" if there is no daemon, and "timeout" if it stays silent.
+  Callback<Json> on_answer;
+  // In place of `on_answer`: runs the loop, which nothing else may stop, until then.
+  Json await(SystemLoop& loop);
+  // After an answer that was no failure: runs `task` when the daemon goes.
+  void when_hung_up(Task task) { socket_->when_broken(std::move(task)); }
+
+ private:
+  void begin(std::error_code error);
+  void write();
+  void read();
+  void fail(std::string_view error, const std::string& format);
+
+  Path state_;
+  std::unique_ptr<Socket> socket_;
+  std::string unsent_;
+  std::string received_;
+  Timer deadline_;
+};
+
+// Asks, waits for the answer, and hangs up.
+Json ask(const Path& state, const Json& request, Duration patience = 60s);
+
+// Prints an answer as --json asks, and returns the exit status. Without --json, `describe` gives
+// the text; a failure prints only its message.
+int print_answer(const Arguments& arguments, const Json& answer,
+                 const std::function<std::string(const Json&)>& describe = {});
+
+}  // namespace lh

@@ -1,0 +1,213 @@
+#include "daemon/daemon.h"
+
+#include <malloc.h>
+#include <sys/resource.h>
+#include <sys/socket.h>
+#include <sys/un.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <nlohmann/json.hpp>
+#include <regex>
+#include <utility>
+
+#include "base/error.h"
+#include "base/log.h"
+#include "runtime/process.h"
+#include "runtime/system_loop.h"
+
+namespace lh {
+
+void raise_open_file_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+namespace {
+
+constexpr Duration kTrimGap = 20s;
+constexpr Duration kAnnounceEvery = 500ms;
+constexpr Duration kLookEvery = 5s;
+
+// No file is named, since a client's are named after services.
+void warn_of_open_keys(const Path& state) {
+  using std::filesystem::perms;
+  std::error_code ignored;
+  for (const auto& key : std::filesystem::directory_iterator(state / "keys", ignored)) {
+    if ((key.status(ignored).permissions() & (perms::group_read | perms::others_read)) ==
+        perms::none)
+      continue;
+    return log::warning("other users may be able to read a key; run: chmod -R go= {}",
+                        state.string());
+  }
+}
+
+// A trouble is still the same one while its seconds or minutes count on.
+std::string without_times(const std::string& trouble) {
+  static const std::regex kTime(R"(\d+ (s|min)\b)");
+  return std::regex_replace(trouble, kTime, "");
+}
+
+// See sd_notify(3). A name that begins with @ is an abstract socket's.
+void tell_service_manager(std::string_view news) {
+  const char* name = secure_getenv("NOTIFY_SOCKET");
+  if (name == nullptr) return;
+  sockaddr_un address{.sun_family = AF_UNIX};
+  const std::size_t size = std::string_view(name).copy(address.sun_path, sizeof address.sun_path);
+  if (address.sun_path[0] == '@') address.sun_path[0] = 0;
+  const int descriptor = socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0);
+  sendto(descriptor, news.data(), news.size(), MSG_DONTWAIT,
+         reinterpret_cast<const sockaddr*>(&address), offsetof(sockaddr_un, sun_path) + size);
+  close(descriptor);
+}
+
+}  // namespace
+
+Daemon::Daemon(const Arguments& arguments, std::string role)
+    : role_(std::move(role)),
+      output_(STDOUT_FILENO),
+      log_(STDERR_FILENO),
+      state_(arguments["state"].path()),
+      control_(loop_, control_socket(state_.path())) {
+  raise_open_file_limit();
+  loop_.on_signal(SIGTERM, [this] { stop(); });
+  loop_.on_signal(SIGINT, [this] { stop(); });
+  loop_.on_signal(SIGHUP, [this] { on_hang_up_(); });
+  trim(kTrimGap);
+  // Starts the disk's thread, which the limit on processes may not allow later.
+  loop_.on_disk_thread([] {}, [] {});
+  log::divert([this](std::string_view line) { log_.write(line); });
+}
+
+Daemon::~Daemon() { log::divert(nullptr); }
+
+void Daemon::print(std::string_view line) { output_.write(fmt::format("{}\n", line)); }
+
+void Daemon::watch_disk() { disk_.emplace(loop_, state_.rewrite_version()); }
+
+void Daemon::end_with_terminal() {
+  on_hang_up_ = [this, ignored = is_ignored(SIGHUP)] {
+    if (!ignored) stop();
+  };
+}
+
+Json Daemon::status() const {
+  Json answer{{"role", role_}, {"version", LH_VERSION}};
+  answer.update(role_status_());
+  if (const auto trouble = disk_ ? disk_->trouble() : std::nullopt) {
+    answer.update({{"healthy", false}, {"trouble", *trouble}});
+  }
+  return answer;
+}
+
+// The allocator would keep the most that was ever in use, and bursts raise that for days.
+void Daemon::trim(Duration delay) {
+  trim_.start(delay, [this] {
+    malloc_trim(0);
+    trim(kTrimGap);
+  });
+}
+
+int Daemon::run(const std::function<Json()>& status) {
+  role_status_ = status;
+  control_.handle("status", {}, [this](const Json& /*request*/, const Reply& reply) {
+    const Task answer = [this, reply] {
+      const Json now = this->status();
+      reply.send(now);
+      // A change is one from what a listener may have seen, however soon it comes.
+      if (control_.has_listeners()) announce_changes(now);
+    };
+    disk_ ? disk_->refresh(answer) : answer();
+  });
+  control_.handle("reload", {}, [this](const Json& /*request*/, const Reply& reply) {
+    try_reloading([reply](const auto& failure) {
+      failure ? reply.fail("failed", *failure) : reply.send({{"reloaded", true}});
+    });
+  });
+  watch_for_changes();
+  log_troubles();
+  warn_of_open_keys(state_.path());
+  log::info("Lanternhouse {} {} started", LH_VERSION, role_);
+  // Its ports are open. Health must not hold up a boot, since it rests on other machines.
+  tell_service_manager("READY=1");
+  try {
+    loop_.run();
+  } catch (...) {
+    control_.close();
+    throw;
+  }
+  control_.close();
+  log::info("stopped");
+  return 0;
+}
+
+void Daemon::try_reloading(const DiskDone& done) const {
+  const DiskDone ended = [done](const std::optional<std::string>& failure) {
+    if (failure) log::error("nothing was reloaded: {}", *failure);
+    done(failure);
+  };
+  try {
+    if (!reload) throw Error("only a host rereads its file; restart this daemon instead");
+    reload(ended);
+  } catch (const std::runtime_error& error) {
+    ended(error.what());
+  }
+}
+
+std::set<std::string> Daemon::trouble_in_status() const {
+  const Json trouble = status().value("trouble", Json());
+  if (!trouble.is_string() || trouble.get<std::string>().empty()) return {};
+  return {trouble.get<std::string>()};
+}
+
+void Daemon::log_troubles() {
+  next_look_.start(kLookEvery, [this] { log_troubles(); });
+  std::map<std::string, std::optional<std::string>> now;
+  for (const std::string& trouble : troubles()) {
+    const std::string kind = without_times(trouble);
+    auto& logged = now[kind];
+    const auto before = troubles_.extract(kind);
+    if (!before) continue;
+    if (!before.mapped()) log::warning("{}", trouble);
+    logged = before.mapped().value_or(trouble);
+  }
+  for (const auto& [kind, logged] : std::exchange(troubles_, now)) {
+    if (logged) log::info("no longer so: {}", *logged);
+  }
+}
+
+void Daemon::watch_for_changes() {
+  next_announcement_.start(kAnnounceEvery, [this] { watch_for_changes(); });
+  control_.has_listeners() ? announce_changes(status()) : announced_.clear();
+}
+
+void Daemon::announce_removal(const std::string& name, const std::string& address) {
+  announced_.erase(name);
+  control_.announce({{"event", "removed"}, {"name", name}, {"address", address}});
+}
+
+// Events are the changes in `status`, so the two can never disagree.
+void Daemon::announce_changes(const Json& now) {
+  std::map<std::string, Json> events;
+  events[""] = {{"event", now.value("healthy", false) ? "healthy" : "unhealthy"}};
+  for (const Json& service : now.value("services", Json::array())) {
+    events[service["name"]] = {
+        {"event", service["reachable"] == true ? "reachable" : "unreachable"},
+        {"name", service["name"]},
+        {"address", service["address"]}};
+  }
+  for (const auto& [subject, event] : events) {
+    if (announced_[subject] != event) control_.announce(event);
+  }
+  announced_ = std::move(events);
+}
+
+void Daemon::stop() {
+  tell_service_manager("STOPPING=1");
+  if (!drain || ++stop_signals_ > 2) return loop_.stop();
+  drain(stop_signals_ == 2, [this] { loop_.stop(); });
+}
+
+}  // namespace lh

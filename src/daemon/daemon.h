@@ -1,0 +1,86 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+#include <set>
+
+#include "base/disk.h"
+#include "config/arguments.h"
+#include "control/control.h"
+#include "daemon/disk_probe.h"
+#include "daemon/line_writer.h"
+#include "runtime/state_folder.h"
+#include "runtime/system_loop.h"
+
+namespace lh {
+
+void raise_open_file_limit();
+
+// What every long-running command shares: the state folder, the loop, signals and the control
+// socket. Check the settings first, so that a mistake leaves nothing behind.
+//   Daemon daemon(arguments, "relay");
+//   Relay relay(daemon.loop(), options);
+//   return daemon.run([&] { return relay.status(); });
+class Daemon {
+ public:
+  Daemon(const Arguments& arguments, std::string role);
+  ~Daemon();
+
+  SystemLoop& loop() { return loop_; }
+  const Path& state() const { return state_.path(); }
+  ControlServer& control() { return control_; }
+
+  // A line on standard output. Like the log, it never waits for a reader.
+  void print(std::string_view line);
+  // From now on `status` also tries the disk, for a daemon that seldom writes of its own accord.
+  void watch_disk();
+  // From now on SIGHUP stops it, as any command in a terminal that is closed, unless under nohup.
+  void end_with_terminal();
+  // What `status` answers, with the disk as it last was. Only while `run` lasts.
+  Json status() const;
+
+  // Answers `status` until SIGTERM or SIGINT, and returns the exit status.
+  int run(const std::function<Json()>& status);
+
+  // The event for a service that has left `status`. A look now and then could miss that.
+  void announce_removal(const std::string& name, const std::string& address);
+
+  // Gives free heap back to the system, after `delay` and then at intervals.
+  void trim(Duration delay = {});
+
+  // On SIGHUP and the request "reload". If it fails or throws, the daemon goes on as it was.
+  std::function<void(const DiskDone&)> reload;
+  // What is wrong now: by default, the trouble that `status` gives. Each is logged once it has
+  // lasted a few seconds, and again when it ends.
+  std::function<std::set<std::string>()> troubles = [this] { return trouble_in_status(); };
+  // If set, SIGTERM or SIGINT calls this in place of stopping, and it calls `stop` within a bounded
+  // time. At a second signal it is `hurried`, and only says its goodbyes. A third stops at once.
+  std::function<void(bool hurried, Task stop)> drain;
+
+ private:
+  void stop();
+  std::set<std::string> trouble_in_status() const;
+  void try_reloading(const DiskDone& done) const;
+  void watch_for_changes();
+  void announce_changes(const Json& now);
+  void log_troubles();
+
+  std::string role_;
+  int stop_signals_ = 0;
+  Task on_hang_up_ = [this] { try_reloading([](const auto& /*failure*/) {}); };
+  LineWriter output_;
+  LineWriter log_;
+  SystemLoop loop_;
+  StateFolder state_;
+  ControlServer control_;
+  std::optional<DiskProbe> disk_;
+  std::function<Json()> role_status_;
+  // What was last announced, by its subject.
+  std::map<std::string, Json> announced_;
+  Timer next_announcement_{loop_};
+  // Those of the last look, and the words in which each was logged, if it has been.
+  std::map<std::string, std::optional<std::string>> troubles_;
+  Timer next_look_{loop_};
+  Timer trim_{loop_};
+};
+
+}  // namespace lh

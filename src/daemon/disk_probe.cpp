@@ -1,0 +1,49 @@
+#include "daemon/disk_probe.h"
+
+#include "base/log.h"
+
+namespace lh {
+namespace {
+
+constexpr Duration kGap = 1min;
+constexpr Duration kFreshFor = 1s;
+constexpr Duration kPatience = 1s;
+constexpr Duration kHung = 30s;
+
+}  // namespace
+
+DiskProbe::DiskProbe(Scheduler& scheduler, Task write)
+    : scheduler_(scheduler), write_(std::move(write)) {
+  next_.start(kGap, [this] { probe(); });
+}
+
+void DiskProbe::refresh(const Task& done) {
+  waiting_.push_back(done);
+  const bool fresh = scheduler_.now() < fresh_until_;
+  if (!patience_.running()) patience_.start(fresh ? 0s : kPatience, [this] { answer(); });
+  if (!fresh) probe();
+}
+
+void DiskProbe::probe() {
+  if (began_) return;
+  began_ = scheduler_.now();
+  run_on_disk(scheduler_, write_, lifetime_.guard([this](const auto& failure) {
+    if (!std::exchange(failure_, failure) && failure) log::warning("{}", *failure);
+    began_.reset();
+    fresh_until_ = scheduler_.now() + kFreshFor;
+    next_.start(kGap, [this] { probe(); });
+    answer();
+  }));
+}
+
+void DiskProbe::answer() {
+  patience_.stop();
+  for (const Task& done : std::exchange(waiting_, {})) done();
+}
+
+std::optional<std::string> DiskProbe::trouble() const {
+  if (began_ && scheduler_.now() > *began_ + kHung) return "its disk has stopped answering";
+  return failure_ ? std::optional("it cannot use its disk: " + *failure_) : std::nullopt;
+}
+
+}  // namespace lh

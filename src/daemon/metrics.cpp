@@ -1,0 +1,185 @@
+#include "daemon/metrics.h"
+
+#include <fmt/core.h>
+
+#include <nlohmann/json.hpp>
+
+#include "http/http_message.h"
+
+namespace lh {
+namespace {
+
+constexpr std::size_t kMostScrapes = 16;
+constexpr Duration kLongestScrape = 10s;
+
+struct Metric {
+  // Of the status, as a JSON pointer less its first slash. A list gives its length, and a truth 0
+  // or 1.
+  const char* field;
+  std::string_view name;
+  std::string_view help;
+};
+
+constexpr auto kOfHost = std::to_array<Metric>({
+    {"healthy", "healthy", "1 if status reports no trouble or warning"},
+    {"services", "services", "Services of every kind"},
+    {"joining", "joins_under_way", "Visitors that are being met now"},
+    {"most_joining", "joins_allowed", "How many may be met at once"},
+});
+
+constexpr auto kOfService = std::to_array<Metric>({
+    {"reachable", "service_reachable", "1 if a visit would reach this host"},
+    {"standing_by", "service_standing_by", "1 if it leaves the service to another host"},
+    {"acknowledged_by", "service_directories", "Directories that hold the descriptor"},
+    {"introduction_points", "service_introduction_points", "Points that work"},
+    {"ports_down", "service_backends_down", "Ports whose backend is down"},
+    {"sessions", "service_sessions", "Open sessions"},
+    {"joined", "service_joined_total", "Visitors met at a rendezvous"},
+    {"resumed", "service_resumed_total", "Of those, sessions that went on over a new circuit"},
+    {"refused", "service_refused_total", "Introductions answered with a refusal"},
+    {"busy", "service_busy_total", "Tries that its points have told busy"},
+    {"signing_keys_expire", "service_signing_keys_expiry_timestamp_seconds", "When they run out"},
+});
+
+constexpr auto kOfRelay = std::to_array<Metric>({
+    {"healthy", "healthy", "1 if status reports no trouble"},
+    {"listed", "relay_listed", "1 if the roster has it up"},
+    {"roster_height", "roster_height", "The newest entry that it has"},
+    {"links", "relay_links", "Open connections"},
+    {"circuits", "relay_circuits", "Open circuits"},
+    {"handshakes", "relay_handshakes_total", "Hops agreed"},
+    {"handshakes_refused", "relay_handshakes_refused_total", "Hops refused under load"},
+    {"queued_bytes", "relay_queued_bytes", "Waiting to be sent"},
+    {"sent_bytes", "relay_sent_bytes_total", "Sent on links, without TCP's headers"},
+    {"received_bytes", "relay_received_bytes_total", "Received on links, without TCP's headers"},
+    {"introduction_points", "relay_introduction_points", "Services that are registered here"},
+    {"directory/descriptors", "relay_descriptors", "Descriptors that it holds"},
+});
+
+constexpr auto kOfAuthority = std::to_array<Metric>({
+    {"healthy", "healthy", "1 if status reports no trouble"},
+    {"usable", "network_usable",
+     "1 if the network has live directories and guards of both colours"},
+    {"height", "roster_height", "The newest entry that it has"},
+    {"relays", "network_relays", "Relays that are listed"},
+    {"relays_up", "network_relays_up", "Of those, relays that are up"},
+    {"motions", "authority_votes_waiting", "Its own votes that are not yet carried"},
+});
+
+std::string heading(const Metric& metric) {
+  return fmt::format("# HELP lanternhouse_{0} {1}.\n# TYPE lanternhouse_{0} {2}\n", metric.name,
+                     metric.help, metric.name.ends_with("_total") ? "counter" : "gauge");
+}
+
+std::string sample(const Metric& metric, const Json& status, std::string_view labels) {
+  const Json::json_pointer field(std::string("/") + metric.field);
+  if (!status.contains(field)) return {};
+  const Json* value = &status[field];
+  const std::uint64_t number = value->is_array()     ? value->size()
+                               : value->is_boolean() ? std::uint64_t{value->get<bool>()}
+                                                     : value->get<std::uint64_t>();
+  return fmt::format("lanternhouse_{}{} {}\n", metric.name, labels, number);
+}
+
+std::string response(std::string_view status, std::string_view body) {
+  return fmt::format(
+      "HTTP/1.1 {}\r\nContent-Type: text/plain; version=0.0.4\r\nContent-Length: {}\r\n"
+      "Connection: close\r\n\r\n{}",
+      status, body.size(), body);
+}
+
+std::string page_of(std::span<const Metric> metrics, const Json& status) {
+  std::string page;
+  for (const Metric& metric : metrics) page += heading(metric) + sample(metric, status, "");
+  return page;
+}
+
+}  // namespace
+
+Option metrics_option() {
+  return {"metrics", "HOST:PORT", "Offer Prometheus metrics at /metrics there"};
+}
+
+std::optional<Endpoint> read_metrics_address(const Arguments& arguments) {
+  const Setting* given = arguments.find("metrics");
+  if (given == nullptr) return std::nullopt;
+  const Endpoint address = given->endpoint();
+  const bool everywhere = all_zero(ByteSpan(address.ip).last(address.is_v4() ? 4 : 16));
+  // Whoever could read them could match a visit of their own to this machine.
+  if (address.is_public() || everywhere) {
+    given->fail("must be a loopback or private address, since metrics can give a host away");
+  }
+  return address;
+}
+
+std::string relay_metrics(const Json& status) { return page_of(kOfRelay, status); }
+std::string authority_metrics(const Json& status) { return page_of(kOfAuthority, status); }
+
+std::string host_metrics(const Json& status, const std::function<bool(const std::string&)>& named) {
+  Json whole = status;
+  if (status.contains("warning")) whole["healthy"] = false;
+  std::string page = page_of(kOfHost, whole);
+  for (const Metric& metric : kOfService) {
+    page += heading(metric);
+    for (const Json& service : status["services"]) {
+      // No name holds a character that needs escaping.
+      const auto name = service["name"].get<std::string>();
+      if (named(name)) page += sample(metric, service, fmt::format("{{service=\"{}\"}}", name));
+    }
+  }
+  return page;
+}
+
+class MetricsServer::Scrape {
+ public:
+  Scrape(Loop& loop, MetricsServer& server, std::unique_ptr<Socket> socket)
+      : server_(server), socket_(std::move(socket)), limit_(loop) {
+    limit_.start(kLongestScrape, [this] { end(); });
+    socket_->when_readable([this] { read(); });
+  }
+
+ private:
+  void read() {
+    ByteArray<4096> block{};
+    const Transfer got = socket_->read(block);
+    if (got.status != Transfer::kDone && got.status != Transfer::kWouldBlock) return end();
+    request_.take(ByteSpan(block).first(got.size));
+    if (request_.stage() == HttpMessage::Stage::kHead) {
+      return socket_->when_readable([this] { read(); });
+    }
+    const std::string& target = request_.text();
+    const bool wanted = request_.stage() != HttpMessage::Stage::kMalformed &&
+                        request_.method() == "GET" &&
+                        target.substr(0, target.find('?')) == "/metrics";
+    unsent_ = wanted ? response("200 OK", server_.page_())
+                     : response("404 Not Found", "There is only GET /metrics.\n");
+    write();
+  }
+
+  void write() {
+    const Transfer sent = socket_->write(bytes_of(unsent_));
+    unsent_.erase(0, sent.size);
+    if (unsent_.empty() || sent.status == Transfer::kFailed) return end();
+    socket_->when_writable([this] { write(); });
+  }
+
+  void end() { server_.scrapes_.remove(*this); }
+
+  MetricsServer& server_;
+  std::unique_ptr<Socket> socket_;
+  HttpMessage request_{HttpMessage::Kind::kRequest};
+  std::string unsent_;
+  Timer limit_;
+};
+
+MetricsServer::MetricsServer(Loop& loop, const SocketAddress& address,
+                             std::function<std::string()> page)
+    : page_(std::move(page)),
+      listener_(loop, address, [this, &loop](std::unique_ptr<Socket> socket) {
+        if (scrapes_.size() >= kMostScrapes) return;
+        scrapes_.add(std::make_unique<Scrape>(loop, *this, std::move(socket)));
+      }) {}
+
+MetricsServer::~MetricsServer() = default;
+
+}  // namespace lh

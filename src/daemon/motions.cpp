@@ -1,0 +1,183 @@
+#include "daemon/motions.h"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+#include <set>
+
+#include "base/error.h"
+#include "crypto/key_file.h"
+#include "feed/enrolment.h"
+#include "roster/classes.h"
+#include "roster/edit.h"
+#include "wire/codec.h"
+
+namespace lh {
+namespace {
+
+// Refuses the slip that would stop the network.
+void check_approved_suffice(const Roster& roster, const wire::Motion& motion) {
+  if (motion != wire::Motion(wire::SetAdmission{RelayAdmission::kApprovedOnly}) ||
+      roster.rings().empty())
+    return;
+  const auto approved = [&](const Roster::Filter& holds) -> std::size_t {
+    return std::ranges::count_if(roster.relays(), [&](const RelayInfo& relay) {
+      const Ruling* ruling = find_by_id(roster.state().rulings, relay.id);
+      return ruling != nullptr && ruling->approved && relay.up() && holds(relay);
+    });
+  };
+  const auto require = [&](std::size_t least, std::string_view what, const Roster::Filter& holds) {
+    if (approved(holds) >= least) return;
+    throw Error(fmt::format("that would leave {} {}; approve at least {} first", approved(holds),
+                            what, least));
+  };
+  require(roster.parameters().first_ring_relays, "relays",
+          [](const auto& /*any*/) { return true; });
+  for (const Colour colour : {Colour::kAmber, Colour::kBlue}) {
+    require(1, fmt::format("{} guards", name_of(colour)),
+            [&](const RelayInfo& relay) { return relay.guard && relay.colour == colour; });
+  }
+  for (const RingPtr& ring : roster.rings()) {
+    require(roster.parameters().seats(), "directories",
+            [&](const RelayInfo& relay) { return ring->has(relay.id); });
+  }
+}
+
+// The roster once its rulings on families and those motions have taken effect. Of relatives that
+// clash, either may be the one to lose its role, so here both do.
+Roster with_families(RosterState state, const std::vector<wire::Motion>& motions) {
+  std::set<NodeId> moved;
+  const auto move = [&](const NodeId& id, const std::optional<Family>& family) {
+    RelayInfo* relay = find_by_id(state.relays, id);
+    if (relay == nullptr || !family) return;
+    if (std::exchange(relay->kin.family, *family) != *family) moved.insert(id);
+  };
+  for (const Ruling& ruling : state.rulings) move(ruling.id, ruling.family);
+  for (const wire::Motion& motion : motions) {
+    if (const auto* set = std::get_if<wire::SetFamily>(&motion)) move(set->id, set->family);
+  }
+  Classifier classifier(state);
+  for (RelayInfo& relay : state.relays) {
+    if (!moved.contains(relay.id) || !has_role(relay)) continue;
+    relay.guard = relay.directory = relay.meeting_point = false;
+    relay = classifier.place(relay);
+  }
+  return Roster(std::move(state));
+}
+
+// Likewise. Votes that are still waiting count too, since a script gives several at once.
+void check_families_suffice(const RosterState& state, std::vector<wire::Motion> motions,
+                            const wire::Motion& motion) {
+  const Roster before = with_families(state, motions);
+  motions.push_back(motion);
+  const Roster after = with_families(state, motions);
+  const auto require = [&](std::string_view lack, const auto& suffices) {
+    if (suffices(after) || !suffices(before)) return;
+    throw Error(fmt::format("that would leave {}; add other operators' relays first", lack));
+  };
+  for (const Colour colour : {Colour::kAmber, Colour::kBlue}) {
+    require(fmt::format("no {} guard", name_of(colour)), [&](const Roster& roster) {
+      return std::ranges::any_of(roster.relays(), [&](const RelayInfo& relay) {
+        return usable(relay, Purpose::kGuard) && relay.colour == colour;
+      });
+    });
+  }
+  require("too few unrelated directories for a ring",
+          [](const Roster& roster) { return RosterEdit(roster).can_fill_ring(); });
+}
+
+// A relay that is marked down may be gone for good, or only restarting.
+void check_families_suffice(const Authority& authority, const wire::Motion& motion) {
+  if (!std::holds_alternative<wire::SetFamily>(motion)) return;
+  RosterState state = authority.roster().state();
+  check_families_suffice(state, authority.motions(), motion);
+  for (RelayInfo& relay : state.relays) relay.down_since.reset();
+  check_families_suffice(state, authority.motions(), motion);
+}
+
+// Completes a motion from the roster.
+void complete(const Roster& roster, wire::Motion& motion) {
+  if (auto* swap = std::get_if<wire::ReplaceAuthority>(&motion)) {
+    const auto sits = [&](const NodeId& id) {
+      return find_by_id(roster.authorities(), id) != nullptr;
+    };
+    if (!swap->leaving && swap->joining && sits(swap->joining->id))
+      swap->leaving = swap->joining->id;
+    if (swap->leaving && !sits(*swap->leaving)) {
+      throw Error("no authority has that id; it may have been voted out already");
+    }
+  }
+}
+
+}  // namespace
+
+std::string_view name_of(RelayAdmission admission) {
+  return kAdmissions.at(static_cast<std::size_t>(admission));
+}
+
+std::string describe_motion(const wire::Motion& motion) {
+  const auto about = [](std::string_view verb, const NodeId& id) {
+    return fmt::format("{} {}", verb, to_text(id));
+  };
+  const Overloaded words{
+      [&](const wire::ReplaceAuthority& swap) {
+        std::string text =
+            swap.leaving ? about(swap.joining ? "replace" : "remove", *swap.leaving) : "add";
+        if (!swap.joining) return text;
+        text += " " + to_text(swap.joining->id);
+        for (const Endpoint& address : swap.joining->addresses) text += " " + address.to_string();
+        return text;
+      },
+      [&](const wire::BarRelay& bar) { return about(bar.barred ? "bar" : "unbar", bar.id); },
+      [&](const wire::ApproveRelay& it) {
+        return about(it.approved ? "approve" : "unapprove", it.id);
+      },
+      [&](const wire::SetFamily& set) {
+        return set.family ? about("family", set.id) + " " + to_hex(set.family->bytes)
+                          : about("unfamily", set.id);
+      },
+      [](const wire::SetAdmission& set) {
+        return fmt::format("admit {}", name_of(set.admission));
+      }};
+  return std::visit(words, motion);
+}
+
+Json waiting_motions(const Authority& authority) {
+  Json list = Json::array();
+  for (const wire::Motion& motion : authority.motions()) list.push_back(describe_motion(motion));
+  return list;
+}
+
+Json held_motions(const Authority& authority) {
+  Json list = Json::array();
+  for (const wire::Motion& motion : authority.motions()) {
+    if (const auto why = authority.obstacle(motion)) {
+      list.push_back({{"motion", describe_motion(motion)}, {"why", *why}});
+    }
+  }
+  return list;
+}
+
+void answer_votes(ControlServer& control, Authority& authority) {
+  const auto on_vote = [&authority](const Json& request, const Reply& reply) {
+    const auto text = request.at("motion").get<std::string>();
+    Bytes bytes(text.size() / 2);
+    auto motion = from_hex(text, bytes) ? wire::decode<wire::Motion>(bytes) : std::nullopt;
+    if (!motion) throw UsageError("that is not a motion");
+    const std::size_t all = authority.roster().authorities().size();
+    complete(authority.roster(), *motion);
+    if (!request.value("withdraw", false)) {
+      check_approved_suffice(authority.roster(), *motion);
+      check_families_suffice(authority, *motion);
+      authority.support(*motion);
+    } else if (std::ranges::count(authority.motions(), *motion) > 0) {
+      authority.withdraw(*motion);
+    } else {
+      throw Error("this authority has no such vote waiting");
+    }
+    reply.send({{"votes_needed", quorum_of(all)}, {"waiting", waiting_motions(authority)}});
+  };
+  control.handle("vote", {"motion", "withdraw"}, on_vote);
+}
+
+}  // namespace lh

@@ -1,0 +1,122 @@
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+#include <utility>
+
+#include "crypto/key_file.h"
+#include "daemon/motions.h"
+#include "feed/enrolment.h"
+#include "roster/classes.h"
+
+namespace lh {
+namespace {
+
+// Entries can be 50 ms apart, and an authority says where it is every 3 s.
+constexpr Height kMostBehind = 100;
+
+Json addresses_json(const std::vector<Endpoint>& addresses) {
+  Json list = Json::array();
+  for (const Endpoint& address : addresses) list.push_back(address.to_string());
+  return list;
+}
+
+Json authorities_json(const Authority& authority, const Json& status) {
+  const Roster& roster = authority.roster();
+  Json list = Json::array();
+  for (const AuthorityCard& card : roster.authorities()) {
+    const bool self = card.id == authority.id();
+    Json row{{"id", to_text(card.id)},
+             {"addresses", addresses_json(card.addresses)},
+             {"this", self},
+             {"waiting", Json::array()},
+             {"in_touch", self},
+             {"voting", self && status["voting"]},
+             {"height", self ? roster.height() : 0},
+             {"version", self ? LH_VERSION : ""}};
+    for (const Json& other : status["authorities"]) {
+      if (other["id"] == row["id"]) row.update(other);
+    }
+    for (const wire::Motion& motion : authority.motions_of(card.id)) {
+      row["waiting"].push_back(describe_motion(motion));
+    }
+    if (row["height"].get<Height>() + kMostBehind < roster.height()) row["voting"] = false;
+    list.push_back(row);
+  }
+  return list;
+}
+
+Json relay_json(const RelayInfo& relay) {
+  Json roles = Json::array();
+  if (relay.relay_class != RelayClass::kPinnable) roles.push_back("middle");
+  if (relay.guard) roles.push_back("guard");
+  if (relay.directory) roles.push_back("directory");
+  if (relay.meeting_point) roles.push_back("meeting");
+  return {{"id", to_text(relay.id)},
+          {"addresses", addresses_json(relay.addresses)},
+          {"up", relay.up()},
+          {"version", format_version(relay.version)},
+          {"weight", relay.weight},
+          {"class", name_of(relay.relay_class)},
+          {"colour", relay.relay_class == RelayClass::kPinnable ? name_of(relay.colour) : ""},
+          {"family", relay.kin.family == Family{} ? "" : to_hex(relay.kin.family.bytes)},
+          {"roles", roles}};
+}
+
+// It is safe if the others can go on agreeing without this one.
+Json restart_json(const Json& authorities) {
+  const std::size_t needed = quorum_of(authorities.size());
+  std::vector<Json> voters;
+  std::ranges::copy_if(authorities, std::back_inserter(voters),
+                       [](const Json& row) { return row["voting"] && !row["this"]; });
+  const auto hears_enough = [&](const Json& row) {
+    const Json& hears = row["hears"];
+    const auto heard = [&](const Json& other) {
+      return other["id"] == row["id"] ||
+             std::find(hears.begin(), hears.end(), other["id"]) != hears.end();
+    };
+    return std::cmp_greater_equal(std::ranges::count_if(voters, heard), needed);
+  };
+  const std::size_t others = voters.size();
+  if (others >= needed && std::cmp_less(std::ranges::count_if(voters, hears_enough), needed))
+    return {{"safe", false}, {"why", "some of the others do not hear each other"}};
+  return {{"safe", others >= needed},
+          {"why", fmt::format("{} others are voting, and the roster needs {}", others, needed)}};
+}
+
+Json network_json(const Authority& authority) {
+  const Roster& roster = authority.roster();
+  const Json status = authority.status();
+  Json answer{{"quorum", describe_quorum(roster.authorities().size())},
+              {"authorities", authorities_json(authority, status)},
+              {"admits", name_of(roster.state().admission)},
+              {"waiting", waiting_motions(authority)},
+              {"held", held_motions(authority)},
+              {"relays", Json::array()},
+              {"versions", Json::object()},
+              {"barred", Json::array()},
+              {"approved", Json::array()}};
+  for (const char* key : {"height", "epoch", "head", "usable", "trouble", "rings"})
+    answer[key] = status[key];
+  answer["restart"] = restart_json(answer["authorities"]);
+  for (const RelayInfo& relay : roster.relays()) {
+    answer["relays"].push_back(relay_json(relay));
+    answer["relays"].back()["contact"] = authority.contact_of(relay.id);
+    const std::string version = format_version(relay.version);
+    if (relay.up()) answer["versions"][version] = answer["versions"].value(version, 0) + 1;
+  }
+  for (const Ruling& ruling : roster.state().rulings) {
+    if (ruling.barred) answer["barred"].push_back(to_text(ruling.id));
+    if (ruling.approved) answer["approved"].push_back(to_text(ruling.id));
+  }
+  return answer;
+}
+
+}  // namespace
+
+void answer_network_status(ControlServer& control, const Authority& authority) {
+  control.handle("network", {}, [&authority](const Json& /*request*/, const Reply& reply) {
+    reply.send(network_json(authority));
+  });
+}
+
+}  // namespace lh

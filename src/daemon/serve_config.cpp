@@ -1,0 +1,188 @@
+#include "daemon/serve_config.h"
+
+#include <fmt/format.h>
+
+#include <set>
+
+#include "base/error.h"
+#include "crypto/address.h"
+#include "crypto/client_key_text.h"
+#include "crypto/key_file.h"
+#include "service/alias.h"
+
+namespace lh {
+namespace {
+
+constexpr std::string_view kUnixPrefix = "unix:";
+
+// A backend, or a table with one and its options.
+Port read_port(const Setting& setting) {
+  if (!setting.value) setting.allow_only({"backend", "proxy-header", "client-header", "framed"});
+  const Setting& backend = setting.value ? setting : setting["backend"];
+  Port port;
+  if (!backend.word().starts_with(kUnixPrefix) && !backend.word().starts_with('/')) {
+    port.name = backend.host_name();
+  }
+  if (!port.name) port.backend = read_socket(backend);
+  if (auto* endpoint = std::get_if<Endpoint>(&port.backend); endpoint != nullptr && !port.name) {
+    *endpoint = as_dialled(*endpoint);
+  }
+  if (port.name && port.name->port == 0) backend.fail("a backend's port cannot be 0");
+  port.proxy_header = setting.flag("proxy-header");
+  port.client_header = setting.flag("client-header");
+  return port;
+}
+
+void add_port(Ports& ports, const Setting& number, const Setting& given, bool all_framed) {
+  const auto virtual_port = static_cast<std::uint16_t>(number.number(1, 65535));
+  const Port port = read_port(given);
+  // A Unix socket cannot be reset, so its backend reads a plain end of file when a stream is cut.
+  if (std::holds_alternative<Path>(port.backend) && !all_framed && !given.flag("framed")) {
+    given.fail(fmt::format(
+        "a backend on a Unix socket cannot tell a cut upload from a whole one; give port {} a TCP "
+        "backend, or set framed = true (--framed) if its protocol marks where each message ends",
+        virtual_port));
+  }
+  if (!ports.emplace(virtual_port, port).second) {
+    number.fail(fmt::format("port {} is given twice", virtual_port));
+  }
+}
+
+ServiceKey read_address(const Setting& setting) {
+  const auto parsed = parse_address(setting.text());
+  if (const auto* error = std::get_if<AddressError>(&parsed)) setting.fail(describe(*error));
+  return std::get<ServiceKey>(parsed);
+}
+
+Readers read_clients(const Setting& table) {
+  const std::vector<Setting> listed = table.all("clients");
+  // A setting of its own, so that removing the last client closes the service instead of opening
+  // it.
+  if (!table.flag("private")) {
+    if (!listed.empty()) listed.front().fail("a list of clients needs private = true");
+    return std::nullopt;
+  }
+  std::set<DhPublic> keys;
+  for (const Setting& client : listed) {
+    keys.insert(read_client_key(client));
+    if (keys.size() > kMostAuthorisedClients) {
+      client.fail(fmt::format("a service can have {} clients at most", kMostAuthorisedClients));
+    }
+  }
+  return std::vector(keys.begin(), keys.end());
+}
+
+Precedence read_precedence(const Setting& arguments) {
+  const bool standby = arguments.flag("standby");
+  if (!arguments.flag("take-over")) return standby ? Precedence::kStandby : Precedence::kNewcomer;
+  if (standby) arguments["take-over"].fail("a standby cannot take over; give one or the other");
+  return Precedence::kTakeOver;
+}
+
+}  // namespace
+
+std::string read_name(const Setting& setting) {
+  if (!is_service_name(setting.word()))
+    setting.fail("a name is 1 to 64 letters, digits, '-' and '_'");
+  return setting.word();
+}
+
+DhPublic read_client_key(const Setting& setting) {
+  const auto key = parse_client_key(setting.text());
+  if (!key) setting.fail(fmt::format("the key {}", kMistypedClientKey));
+  return *key;
+}
+
+ServiceConfig read_service(const Setting& table) {
+  ServiceConfig config{.name = read_name(table["name"]),
+                       .clients = read_clients(table),
+                       .early_data = table.flag("early-data")};
+  const Setting& ports = table["ports"];
+  if (ports.members.empty()) ports.fail(R"(expected a table such as { 80 = "127.0.0.1:8080" })");
+  for (const Setting& port : ports.members) {
+    add_port(config.ports, port.part(port.name), port, table.flag("framed"));
+  }
+  if (const Setting* address = table.find("address")) config.address = read_address(*address);
+  return config;
+}
+
+SocketAddress read_socket(const Setting& setting) {
+  const std::string_view text = trimmed(setting.text());
+  if (setting.word().starts_with(kUnixPrefix)) {
+    const std::string_view path = trimmed(text.substr(kUnixPrefix.size()));
+    if (path.empty()) setting.fail("'unix:' needs the path of a socket after it");
+    return setting.part(path).path();
+  }
+  if (text.starts_with('/')) setting.fail("write a Unix socket as unix:PATH");
+  const Endpoint endpoint = setting.endpoint();
+  if (endpoint.port == 0) setting.fail("a backend's port cannot be 0");
+  return endpoint;
+}
+
+Option framed_option() {
+  return {"framed", "", "Allow unix:, since the protocol in use marks where messages end",
+          Option::kSwitch};
+}
+
+Option early_data_option() {
+  return {"early-data", "",
+          "Answer sooner, but let a quantum computer read how recorded requests began",
+          Option::kSwitch};
+}
+
+Ports read_port_flags(const Setting& arguments) {
+  Ports ports;
+  for (const Setting& port : arguments.all("port")) {
+    const auto [number, backend] = port.pair("PORT=BACKEND, such as 80=127.0.0.1:8080");
+    add_port(ports, number, backend, arguments.flag("framed"));
+  }
+  return ports;
+}
+
+std::vector<ServiceConfig> read_services(const Setting& arguments) {
+  std::vector<ServiceConfig> configs;
+  if (const Ports ports = read_port_flags(arguments); !ports.empty()) {
+    configs.push_back({.name = "default",
+                       .ports = ports,
+                       .clients = read_clients(arguments),
+                       .early_data = arguments.flag("early-data")});
+  } else {
+    for (const std::string_view name : {"private", "framed", "early-data"}) {
+      if (arguments.flag(name)) arguments[name].fail("goes with --port, or inside a [[service]]");
+    }
+  }
+  std::set<std::string> names;
+  if (!configs.empty()) names.insert(configs[0].name);
+  for (const Setting& table : arguments.all("service")) {
+    table.allow_only({"name", "ports", "address", "private", "clients", "framed", "early-data"});
+    const ServiceConfig& config = configs.emplace_back(read_service(table));
+    if (!names.insert(config.name).second) table["name"].fail("another service has this name");
+  }
+  // Also on a reload, when the file may have been cut short.
+  if (configs.empty() && !arguments.flag("empty")) {
+    throw UsageError("nothing to serve: give --port 80=127.0.0.1:8080, --config FILE or --empty");
+  }
+  for (ServiceConfig& config : configs) config.precedence = read_precedence(arguments);
+  return configs;
+}
+
+std::optional<std::string> loopback_warning(std::span<const ServiceConfig> configs) {
+  std::vector<std::string> ports;
+  for (const ServiceConfig& config : configs) {
+    for (const auto& [number, port] : config.ports) {
+      const auto* endpoint = std::get_if<Endpoint>(&port.backend);
+      const bool local = port.name ? port.name->host == "localhost"
+                                   : endpoint != nullptr && endpoint->is_loopback();
+      if (!local || port.proxy_header) continue;
+      ports.push_back(fmt::format("port {} of '{}'", number, config.name));
+    }
+  }
+  if (ports.empty()) return std::nullopt;
+  return fmt::format(
+      "visitors to {} will look local to a backend that is not inside 'lanternhouse run'; it may "
+      "show them its admin pages, or connect out for them and so give this machine away; see "
+      "guides/servers.md in the documentation",
+      fmt::join(ports, ", "));
+}
+
+}  // namespace lh

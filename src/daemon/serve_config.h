@@ -1,0 +1,28 @@
+#pragma once
+
+#include "config/arguments.h"
+#include "config/setting.h"
+#include "service/config.h"
+
+namespace lh {
+
+// The services that `serve` was given: "default" for --port, and each [[service]]. Throws
+// UsageError.
+std::vector<ServiceConfig> read_services(const Setting& arguments);
+
+// One table with a service's name, ports and the rest. Other members are the caller's to check.
+ServiceConfig read_service(const Setting& table);
+// HOST:PORT or unix:PATH.
+SocketAddress read_socket(const Setting& setting);
+// Each --port PORT=BACKEND.
+Ports read_port_flags(const Setting& arguments);
+Option framed_option();
+Option early_data_option();
+// Of a service or a client.
+std::string read_name(const Setting& setting);
+DhPublic read_client_key(const Setting& setting);
+
+// One line that names every port whose backend may take visitors for local users, if there is one.
+std::optional<std::string> loopback_warning(std::span<const ServiceConfig> configs);
+
+}  // namespace lh

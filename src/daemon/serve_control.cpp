@@ -1,0 +1,178 @@
+#include "daemon/serve_control.h"
+
+#include <fmt/core.h>
+
+#include "base/error.h"
+#include "crypto/key_file.h"
+#include "daemon/serve_config.h"
+
+namespace lh {
+namespace {
+
+// Less than a command's own patience, so that it hears why.
+constexpr Duration kLongestAdd = 50s;
+
+// So that a request is checked by the code that checks a file.
+// NOLINTNEXTLINE(misc-no-recursion): the control socket limits nesting.
+void add_member(Setting& table, const std::string& name, const Json& value) {
+  if (value.is_null()) return;
+  if (value.is_array()) {
+    for (const Json& element : value) add_member(table, name, element);
+    return;
+  }
+  Setting& member =
+      table.members.emplace_back(Setting{.name = name, .origin = name, .folder = table.folder});
+  if (!value.is_object()) {
+    member.value = value.is_string() ? value.get<std::string>() : value.dump();
+    return;
+  }
+  for (const auto& inner : value.items()) add_member(member, inner.key(), inner.value());
+}
+
+Secret read_secret(const Setting& setting) {
+  Secret secret;
+  if (!from_hex(trimmed(setting.text()), secret.bytes))
+    setting.fail("must be 64 hexadecimal digits");
+  return secret;
+}
+
+DiskDone once_stored(const Reply& reply, const Task& then) {
+  return [=](const auto& failure) {
+    if (!failure) return reply.attempt(then);
+    reply.fail(*failure == kDiskHung ? "timeout" : "failed", *failure);
+  };
+}
+
+}  // namespace
+
+HostControl::HostControl(Loop& loop, Host& host, ControlServer& server, Path state)
+    : loop_(loop), host_(host), state_(std::move(state)) {
+  server.handle("publish", {"name"}, std::bind_front(&HostControl::publish, this));
+  server.handle("add",
+                {"name", "ports", "address", "private", "clients", "framed", "early-data", "key",
+                 "ephemeral"},
+                std::bind_front(&HostControl::add, this));
+  server.handle("remove", {"name"}, std::bind_front(&HostControl::remove, this));
+  server.handle("list", {}, [this](const Json& /*request*/, const Reply& reply) { list(reply); });
+  server.handle("allow", {"name", "client", "key"}, std::bind_front(&HostControl::allow, this));
+  server.handle("revoke", {"name", "client"}, std::bind_front(&HostControl::revoke, this));
+}
+
+Setting HostControl::fields(const Json& request) const {
+  Setting root{.folder = state_};
+  for (const auto& field : request.items()) {
+    if (field.key() != "command") add_member(root, field.key(), field.value());
+  }
+  return root;
+}
+
+void HostControl::publish(const Json& request, const Reply& reply) {
+  const Setting given = fields(request);
+  const std::vector<std::string> names = host_.names();
+  if (given.members.empty() && names.size() != 1) {
+    throw UsageError(fmt::format("name one of this host's {} services", names.size()));
+  }
+  Service& service = host_.require(given.members.empty() ? names.front() : given["name"].word());
+  if (service.standing_by()) throw Error("this host stands by, and leaves publishing to another");
+  service.publish([reply, &service](const std::optional<Acknowledgement>& done) {
+    if (done) return reply.send(done->json());
+    if (const auto why = service.why_not_publishing()) {
+      return reply.fail("failed", "the service was not published: " + *why);
+    }
+    reply.fail("no_quorum", "too few directories acknowledged the descriptor");
+  });
+}
+
+void HostControl::add(const Json& request, const Reply& reply) {
+  const Setting given = fields(request);
+  ServiceConfig config = read_service(given);
+  const bool ephemeral = given.flag("ephemeral");
+  if (const Setting* key = given.find("key")) config.key = read_secret(*key);
+  if (ephemeral && !config.key) config.key = Secret::generate();
+  const Time deadline = loop_.now() + kLongestAdd;
+  host_.prepare({config}, false, once_stored(reply, [=, this] {
+                  finish_adding(config, ephemeral, deadline, reply);
+                }));
+}
+
+void HostControl::finish_adding(const ServiceConfig& config, bool ephemeral, Time deadline,
+                                const Reply& reply) {
+  const std::string& name = config.name;
+  const Service& service = host_.add(config);
+  Added& added = added_.try_emplace(name, loop_, reply).first->second;
+  added.ephemeral = ephemeral;
+  added.answer = {{"name", name}, {"address", format_address(service.key())}};
+  if (const auto warning = loopback_warning({&config, 1})) added.answer["warning"] = *warning;
+  added.limit.start_at(deadline, [this, name, &service] {
+    end(name, "timeout", "the service was not added: " + service.trouble().value_or("too slow"));
+  });
+  if (!ephemeral) return;
+  reply.on_hangup(added.lifetime.guard([this, name] { end(name, "failed", "its program left"); }));
+}
+
+bool HostControl::reached(const std::string& name) {
+  const auto added = added_.find(name);
+  if (added == added_.end()) return false;
+  added->second.limit.stop();
+  added->second.reply.send(added->second.answer);
+  return true;
+}
+
+bool HostControl::is_ephemeral(const std::string& name) const {
+  const auto added = added_.find(name);
+  return added != added_.end() && added->second.ephemeral;
+}
+
+// `error` is for an `add` that is still waiting.
+void HostControl::end(const std::string& name, std::string_view error, std::string_view why) {
+  added_.extract(name).mapped().reply.fail(error, why);
+  host_.remove(name);
+}
+
+void HostControl::remove(const Json& request, const Reply& reply) {
+  const std::string name = fields(request)["name"].word();
+  host_.require(name);
+  if (!added_.contains(name)) {
+    throw UsageError("that service is in the host's configuration; remove it there, and reload");
+  }
+  end(name, "failed", "the service was removed before it was reachable");
+  reply.send({{"removed", name}});
+}
+
+void HostControl::list(const Reply& reply) {
+  Json services = Json::array();
+  for (const std::string& name : host_.names()) {
+    const Service& service = host_.require(name);
+    const char* kind = added_.contains(name) ? "added" : "configured";
+    services.push_back({{"name", name},
+                        {"address", format_address(service.key())},
+                        {"kind", is_ephemeral(name) ? "ephemeral" : kind},
+                        {"reachable", !service.trouble()}});
+  }
+  reply.send({{"services", services}});
+}
+
+void HostControl::allow(const Json& request, const Reply& reply) {
+  const Setting given = fields(request);
+  const std::string name = given["name"].word();
+  const std::string client = read_name(given["client"]);
+  const auto answer = [reply, client](const std::optional<Acknowledgement>& done) {
+    reply.send({{"allowed", client}, {"published", done.has_value()}});
+  };
+  host_.allow(name, client, read_client_key(given["key"]), once_stored(reply, [=, this] {
+                // The client stays on the list, even if the service is removed.
+                reply.otherwise({{"allowed", client}, {"published", false}});
+                Service* service = host_.find(name);
+                if (service != nullptr && !service->standing_by()) service->publish(answer);
+              }));
+}
+
+void HostControl::revoke(const Json& request, const Reply& reply) {
+  const Setting given = fields(request);
+  const std::string client = given["client"].word();
+  host_.revoke(given["name"].word(), client, once_stored(reply, [=] {
+                 reply.send({{"revoked", client}});
+               }));
+}
+
+}  // namespace lh

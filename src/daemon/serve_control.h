@@ -1,0 +1,49 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "config/setting.h"
+#include "control/control.h"
+#include "service/host.h"
+
+namespace lh {
+
+// Answers a host's requests on the control socket: see docs/guides/developer.md.
+class HostControl {
+ public:
+  // A relative path in a request starts from `state`.
+  HostControl(Loop& loop, Host& host, ControlServer& server, Path state);
+
+  // Answers the `add` that waits for this service. False if it was not added by a request.
+  bool reached(const std::string& name);
+  bool is_ephemeral(const std::string& name) const;
+
+ private:
+  struct Added {
+    Added(Loop& loop, Reply waiting) : reply(std::move(waiting)), limit(loop) {}
+    Reply reply;
+    Json answer;
+    bool ephemeral = false;
+    Timer limit;
+    // A later service of the same name is not ended by this one's connection.
+    Lifetime lifetime;
+  };
+
+  void publish(const Json& request, const Reply& reply);
+  void add(const Json& request, const Reply& reply);
+  void finish_adding(const ServiceConfig& config, bool ephemeral, Time deadline,
+                     const Reply& reply);
+  void remove(const Json& request, const Reply& reply);
+  void list(const Reply& reply);
+  void allow(const Json& request, const Reply& reply);
+  void revoke(const Json& request, const Reply& reply);
+  Setting fields(const Json& request) const;
+  void end(const std::string& name, std::string_view error, std::string_view why);
+
+  Loop& loop_;
+  Host& host_;
+  Path state_;
+  std::map<std::string, Added> added_;
+};
+
+}  // namespace lh

@@ -1,0 +1,124 @@
+#include "daemon/visiting.h"
+
+#include <fmt/core.h>
+
+#include <cmath>
+#include <nlohmann/json.hpp>
+
+#include "base/disk.h"
+#include "base/error.h"
+#include "client/client_key.h"
+#include "control/answer.h"
+#include "crypto/key_file.h"
+#include "door/borrowed_numbers.h"
+
+namespace lh {
+namespace {
+
+double rounded_seconds(Duration span) { return std::round(in_seconds(span) * 1e4) / 1e4; }
+
+Json report_json(const Check::Report& report) {
+  Json answer = report.failure ? failure_json(*report.failure) : Json::object();
+  if (report.failure) answer["failed_step"] = report.failed_step;
+  answer["steps"] = Json::array();
+  Duration total{};
+  for (const Check::Step& step : report.steps) {
+    answer["steps"].push_back({{"step", step.name}, {"seconds", rounded_seconds(step.took)}});
+    total += step.took;
+  }
+  if (!report.failure) answer["seconds"] = rounded_seconds(total);
+  answer["attempts"] = report.attempts;
+  return answer;
+}
+
+Json result_json(const LookupResult& result) {
+  Json directories = Json::array();
+  for (const NodeId& seat : result.seats) directories.push_back(to_text(seat));
+  return {{"period", static_cast<std::uint64_t>(result.found.period)},
+          {"revision", result.found.revision},
+          {"digest", to_hex(result.found.digest.bytes)},
+          {"expires", result.found.expires.time_since_epoch() / 1s},
+          {"k", result.k},
+          {"directories", directories},
+          {"later_unknown", result.later_unknown}};
+}
+
+// The request owns `timer`.
+void lend(AddressNumbers& numbers, std::uint32_t count, const Reply& reply, Timer& timer) {
+  reply.attempt([&] {
+    if (const auto first = numbers.take(count)) return reply.send({{"first", *first}});
+    timer.start(AddressNumbers::kAskEvery,
+                [&numbers, count, reply, &timer] { lend(numbers, count, reply, timer); });
+  });
+}
+
+}  // namespace
+
+Json failure_json(const Failure& failure) {
+  const FaultInfo& info = describe(failure.fault);
+  Json answer = lh::failure(info.name, failure.message());
+  answer["advice"] = info.advice;
+  if (failure.fault == Fault::kBusy) answer["retry_after"] = failure.retry_after.count();
+  return answer;
+}
+
+std::optional<ServiceKey> requested_service(const Json& request, const Reply& reply) {
+  const auto destination = destination_of({}, request.value("address", ""), 0);
+  if (const auto* good = std::get_if<Destination>(&destination)) return good->visitor.service;
+  const Failure& failure = std::get<Failure>(destination);
+  // Here nothing but an address was meant, so any other name is a mistyped one.
+  reply.send(failure_json({.fault = Fault::kBadAddress, .detail = failure.detail}));
+  return std::nullopt;
+}
+
+void answer_fetches(ControlServer& control, Client& client) {
+  const auto on_fetch = [&client](const Json& request, const Reply& reply) {
+    const auto service = requested_service(request, reply);
+    if (!service) return;
+    auto fetch = client.fetch(*service);
+    fetch->on_found = [reply](const LookupResult& result) { reply.send(result_json(result)); };
+    fetch->on_failed = [reply](const Failure& failure) { reply.send(failure_json(failure)); };
+    reply.hold(std::move(fetch));
+  };
+  control.handle("fetch", {"address", "port"}, on_fetch);
+}
+
+void answer_checks(ControlServer& control, Client& client) {
+  const auto on_check = [&client](const Json& request, const Reply& reply) {
+    const auto service = requested_service(request, reply);
+    if (!service) return;
+    auto check = client.check(*service, requested_port(request));
+    check->on_done = [reply](const Check::Report& report) { reply.send(report_json(report)); };
+    reply.hold(std::move(check));
+  };
+  control.handle("check", {"address", "port"}, on_check);
+}
+
+void answer_keys(ControlServer& control, Loop& loop, const Path& state) {
+  const auto on_key = [&loop, state](const Json& request, const Reply& reply) {
+    const auto service = requested_service(request, reply);
+    if (!service) return;
+    const auto key = std::make_shared<std::string>();
+    run_on_disk(
+        loop, [=] { *key = public_half(state, *service); },
+        [=](const auto& failure) {
+          failure ? reply.fail("failed", *failure) : reply.send({{"key", *key}});
+        });
+  };
+  control.handle("key", {"address"}, on_key);
+}
+
+void answer_address_numbers(ControlServer& control, Loop& loop, Client& client) {
+  control.handle("address-numbers", {"count"}, [&](const Json& request, const Reply& reply) {
+    const Json count = request.value("count", Json());
+    if (!count.is_number_unsigned() || count < 1 || count > BorrowedNumbers::kMostAtOnce) {
+      throw UsageError(
+          fmt::format("the count must be a number from 1 to {}", BorrowedNumbers::kMostAtOnce));
+    }
+    const auto timer = std::make_shared<Timer>(loop);
+    reply.hold(timer);
+    lend(client.address_numbers(), count.get<std::uint32_t>(), reply, *timer);
+  });
+}
+
+}  // namespace lh

@@ -1,0 +1,28 @@
+#pragma once
+
+#include "client/client.h"
+#include "config/arguments.h"
+#include "config/setting.h"
+#include "control/control.h"
+#include "door/addresses.h"
+
+// A running client's side of the `fetch` and `check` commands.
+namespace lh {
+
+void answer_fetches(ControlServer& control, Client& client);
+void answer_checks(ControlServer& control, Client& client);
+// See door/borrowed_numbers.h.
+void answer_address_numbers(ControlServer& control, Loop& loop, Client& client);
+// "key".
+void answer_keys(ControlServer& control, Loop& loop, const Path& state);
+// See door/door.h. `on_count` is told how many are open, whenever that changes.
+void answer_doors(ControlServer& control, Loop& loop, Client& client,
+                  std::function<void(std::size_t)> on_count);
+
+// {"error", "message", "advice"}, with "retry_after" in seconds when busy.
+Json failure_json(const Failure& failure);
+
+// The service that a request's "address" names. If there is none, the request has been answered.
+std::optional<ServiceKey> requested_service(const Json& request, const Reply& reply);
+
+}  // namespace lh

@@ -1,0 +1,47 @@
+#include "door/borrowed_numbers.h"
+
+#include <nlohmann/json.hpp>
+
+#include "base/error.h"
+#include "base/log.h"
+#include "door/addresses.h"
+
+namespace lh {
+namespace {
+
+constexpr Duration kAskEvery = 200ms;
+
+}  // namespace
+
+std::optional<std::uint32_t> BorrowedNumbers::next() {
+  if (left_ == 0) {
+    if (!std::exchange(asking_, true)) pause_.start(0s, [this] { ask(); });
+    return std::nullopt;
+  }
+  --left_;
+  return next_++;
+}
+
+void BorrowedNumbers::ask() {
+  const Json request{{"command", "address-numbers"}, {"count", batch_}};
+  question_.emplace(loop_, state_, request).on_answer = [this](const Json& answer) {
+    answered(answer);
+  };
+}
+
+void BorrowedNumbers::answered(const Json& answer) {
+  if (!answer.contains("first")) {
+    if (!std::exchange(warned_, true)) {
+      log::warning("new names wait for the client: {}", answer.value("message", ""));
+    }
+    return pause_.start(kAskEvery, [this] { ask(); });
+  }
+  next_ = answer["first"].get<std::uint32_t>();
+  left_ = std::exchange(batch_, std::min(2 * batch_, kMostAtOnce));
+  asking_ = warned_ = false;
+  // The connection holds one of the client's files. Asking again replaces this task.
+  pause_.start(0s, [this] { question_.reset(); });
+  on_more();
+}
+
+}  // namespace lh

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "control/ask.h"
+
+namespace lh {
+
+// Numbers for an AddressBook, from the AddressNumbers of whichever client runs in `state`. It asks
+// only when it has run out, and then until it gets some.
+class BorrowedNumbers {
+ public:
+  static constexpr std::uint32_t kMostAtOnce = 1024;
+
+  BorrowedNumbers(SystemLoop& loop, Path state)
+      : loop_(loop), state_(std::move(state)), pause_(loop) {}
+
+  // After nothing, `on_more` follows.
+  std::optional<std::uint32_t> next();
+
+  Callback<> on_more;
+
+ private:
+  void ask();
+  void answered(const Json& answer);
+
+  SystemLoop& loop_;
+  const Path state_;
+  Timer pause_;
+  std::optional<Question> question_;
+  bool asking_ = false;
+  bool warned_ = false;
+  std::uint32_t next_ = 0;
+  std::uint32_t left_ = 0;
+  // It starts small, since most programs want one address, and what is left over is never used.
+  std::uint32_t batch_ = 4;
+};
+
+}  // namespace lh

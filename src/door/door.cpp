@@ -1,0 +1,195 @@
+#include "door/door.h"
+
+#include <fmt/core.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/error.h"
+#include "base/log.h"
+#include "door/door_pipe.h"
+#include "wire/codec.h"
+
+namespace lh {
+namespace {
+
+constexpr std::string_view kCut = "the stream was cut before its end, so data may be missing";
+constexpr std::string_view kOutOfReach =
+    "the client is in another network namespace; inside 'lanternhouse run', connect to the address "
+    "directly";
+constexpr Duration kAskEvery = 200ms;
+// For a client that is being started, or started again.
+constexpr Duration kLongestWait = 30s;
+
+}  // namespace
+
+class Door::Passage {
+ public:
+  Passage(Door& door, std::unique_ptr<Pipe> application, const Destination& destination)
+      : door_(door),
+        near_(std::move(application)),
+        request_{destination.visitor.service, destination.port, destination.user},
+        patience_(door.loop_) {
+    ++door_.unopened_;
+  }
+  ~Passage() { count_as_opened(); }
+
+  void start(std::list<Passage>::iterator place) {
+    place_ = place;
+    near_->when_reset([this] { end(std::string(kCut)); });
+    patience_.start(kLongestWait, [this] {
+      end(door_.endpoint_ ? std::string(kOutOfReach) : "no client is running");
+    });
+    dial();
+  }
+
+  // If it is still waiting for the door to open.
+  void dial() {
+    if (!door_.endpoint_ || !patience_.running()) return;
+    dialling_ = Socket::connect(door_.loop_, *door_.endpoint_, [this](std::error_code error) {
+      // The client has just stopped, and the door has yet to hear of it.
+      if (error.value() == ECONNREFUSED) return;
+      if (error) return end("the client cannot be reached: " + error.message());
+      patience_.stop();
+      connected();
+    });
+  }
+
+  Sending wind_up() {
+    return opened_ ? splice_->wind_up(Splice::From::kNear) : Sending::kAwaitsReader;
+  }
+
+ private:
+  void count_as_opened() {
+    if (!std::exchange(opened_, true)) --door_.unopened_;
+  }
+  void open(Splice& splice) {
+    count_as_opened();
+    splice.open();
+  }
+
+  // The application's first bytes follow the request at once, and so can travel with the visit.
+  void connected() {
+    const bool streams = door_.kind_ == Kind::kStreams;
+    if (streams) dialling_->write(wire::encode(request_));
+    auto far = pipe_of(std::move(dialling_));
+    Pipe& socket = *far;
+    if (streams) far = door_pipe(door_.loop_, std::move(far), DoorSide::kDoor);
+    Splice& splice = splice_.emplace(door_.loop_, std::move(near_), std::move(far),
+                                     streams ? Splice::Far::kDoorPipe : Splice::Far::kPlain);
+    splice.on_ended = [this](bool clean) {
+      end(clean ? std::nullopt : std::optional<std::string>(kCut));
+    };
+    streams ? read_verdict(socket, splice) : open(splice);
+  }
+
+  // A byte at a time, to leave what follows in the socket.
+  void read_verdict(Pipe& socket, Splice& splice) {
+    ByteArray<1> byte{};
+    Transfer got;
+    while ((got = socket.read(byte)).status == Transfer::kDone && byte[0] != '\n') {
+      append(verdict_, byte);
+    }
+    if (got.status == Transfer::kWouldBlock) {
+      return socket.when_readable([this, &socket, &splice] { read_verdict(socket, splice); });
+    }
+    if (got.status != Transfer::kDone) return end("the client has stopped");
+    if (verdict_.empty()) return open(splice);
+    const Json failure = Json::parse(verdict_);
+    end(failure.value("error", "") + ": " + failure.value("message", "") + " " +
+        failure.value("advice", ""));
+  }
+
+  void end(const std::optional<std::string>& why) {
+    Door& door = door_;
+    door.passages_.erase(place_);
+    door.on_ended(why);
+  }
+
+  Door& door_;
+  std::list<Passage>::iterator place_;
+  std::unique_ptr<Pipe> near_;
+  DoorRequest request_;
+  Timer patience_;
+  std::unique_ptr<Socket> dialling_;
+  OpenFiles::Lease far_file_ = door_.files_.take();
+  Bytes verdict_;
+  std::optional<Splice> splice_;
+  bool opened_ = false;
+};
+
+Door::Door(SystemLoop& loop, Path state, Kind kind)
+    : loop_(loop),
+      state_(std::move(state)),
+      kind_(kind),
+      files_(loop.files()),
+      refusal_(loop),
+      retry_(loop) {
+  ask();
+}
+
+Door::~Door() = default;
+
+void Door::ask() {
+  endpoint_.reset();
+  const Json request{
+      {"command", "door"}, {"streams", kind_ == Kind::kStreams}, {"framing", kDoorFraming}};
+  question_.emplace(loop_, state_, request).on_answer = [this](const Json& answer) {
+    answered(answer);
+  };
+}
+
+void Door::answered(const Json& answer) {
+  const std::string error = answer.value("error", "");
+  if (error == "unknown_command") throw UsageError(state_.string() + " is not a client's folder");
+  endpoint_ = Endpoint::parse(answer.value("listen", ""));
+  if (endpoint_ && answer.value("framing", 0) != kDoorFraming) {
+    throw Error("the client is of another release; start it again");
+  }
+  if (std::exchange(awaited_, false)) {
+    if (!endpoint_ && error != "not_running") throw Error(answer.value("message", ""));
+    if (endpoint_ && !loop_.seen_listening(*endpoint_)) throw Error(std::string(kOutOfReach));
+    loop_.stop();
+  }
+  if (!endpoint_) return retry_.start(kAskEvery, [this] { ask(); });
+  // Another user may now take its port, so nothing more is sent there.
+  question_->when_hung_up([this] {
+    endpoint_.reset();
+    retry_.start(0s, [this] { ask(); });
+  });
+  for (Passage& passage : passages_) passage.dial();
+}
+
+bool Door::await_client() {
+  awaited_ = true;
+  loop_.run();
+  return endpoint_.has_value();
+}
+
+void Door::require_client() {
+  if (await_client()) return;
+  throw Error(fmt::format("no client is running in {}; start one with 'lanternhouse client'",
+                          state_.string()));
+}
+
+void Door::admit(std::unique_ptr<Pipe> application, const Destination& destination) {
+  // The client may be this process, and then each passage is about to take a third file.
+  if (files_.left() < 3 + unopened_) {
+    return refusal_.start(0s, [this] { on_ended("the limit of open files is reached"); });
+  }
+  application->hold(files_.take());
+  const auto passage =
+      passages_.emplace(passages_.end(), *this, std::move(application), destination);
+  passage->start(passage);
+}
+
+void warn_unless_clean(const std::optional<std::string>& why) {
+  if (why) log::warning("{}", *why);
+}
+
+Sending Door::wind_up() {
+  Sending all = Sending::kDelivered;
+  for (Passage& passage : passages_) all = std::max(all, passage.wind_up());
+  return all;
+}
+
+}  // namespace lh

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <list>
+
+#include "control/ask.h"
+#include "door/splice.h"
+#include "proxy/dialect.h"
+
+namespace lh {
+
+// A way into the network for one command: a loopback port that a running client opens, and closes
+// when this is destroyed. Only the client's owner and root can use it, and its visits share
+// nothing with any others. It is TCP and not the control
+// socket itself, because only a reset can tell either side that a stream was cut. While no client
+// runs, it keeps asking for one.
+class Door {
+ public:
+  enum class Kind {
+    kHttpProxy,
+    // A connection sends a DoorRequest, and reads one line: a failure in JSON, or an empty one and
+    // then the stream as door/door_pipe.h has it.
+    kStreams,
+  };
+
+  // Throws UsageError or Error, from the loop, if what answers in `state` opens no door.
+  Door(SystemLoop& loop, Path state, Kind kind);
+  ~Door();
+
+  // Runs the loop until the next answer. False if no client is running.
+  bool await_client();
+  // The same, but throws Error.
+  void require_client();
+
+  // Joins an application to a stream of its own. `destination` is for kStreams.
+  void admit(std::unique_ptr<Pipe> application, const Destination& destination = {});
+  // For when the applications have ended: see Splice::wind_up.
+  Sending wind_up();
+
+  // For each application: nothing after a clean end of both directions, and otherwise why not.
+  Callback<const std::optional<std::string>&> on_ended;
+
+ private:
+  class Passage;
+  void ask();
+  void answered(const Json& answer);
+
+  SystemLoop& loop_;
+  const Path state_;
+  const Kind kind_;
+  OpenFiles& files_;
+  Timer refusal_;
+  Timer retry_;
+  std::optional<Question> question_;
+  // While the door is open.
+  std::optional<Endpoint> endpoint_;
+  bool awaited_ = false;
+  // Passages that the client has yet to answer.
+  std::size_t unopened_ = 0;
+  std::list<Passage> passages_;
+};
+
+// For Door::on_ended.
+void warn_unless_clean(const std::optional<std::string>& why);
+
+struct DoorRequest {
+  ServiceKey service;
+  std::uint16_t port = 0;
+  // Whose visit it is, if not the sender's.
+  std::optional<UserId> user;
+  LH_FIELDS(service, port, user)
+};
+
+}  // namespace lh

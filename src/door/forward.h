@@ -1,0 +1,24 @@
+#pragma once
+
+#include "door/door.h"
+
+namespace lh {
+
+// A local port that leads to one port of a service, through whichever client runs in `state` at the
+// time. Connections wait for one, and are reset if the visit fails.
+class Forward {
+ public:
+  // Throws Error if it cannot listen.
+  Forward(SystemLoop& loop, const Path& state, const Endpoint& local, const Destination& target);
+  Endpoint endpoint() const { return listener_->endpoint(); }
+
+ private:
+  Destination destination_;
+  Door door_;
+  std::unique_ptr<Listener::Port> listener_;
+};
+
+// The service and port that a person typed. Throws UsageError.
+Destination read_destination(const Setting& typed);
+
+}  // namespace lh

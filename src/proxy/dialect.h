@@ -1,0 +1,73 @@
+#pragma once
+
+#include <variant>
+
+#include "crypto/hash.h"
+#include "crypto/signing.h"
+#include "proxy/address_book.h"
+#include "proxy/failure.h"
+#include "session/pipe.h"
+
+namespace lh {
+
+// Whose visit it is, and to which service. Two of these never share a circuit, a session or a
+// cached descriptor.
+struct Visitor {
+  // A digest of the application's credentials; all zero without any.
+  Digest identity;
+  ServiceKey service;
+  // It may not use the client's keys for private services.
+  bool keyless = false;
+  bool operator==(const Visitor&) const = default;
+};
+
+struct Destination {
+  Visitor visitor;
+  std::uint16_t port = 0;
+  // Who asks, if not the client itself.
+  std::optional<UserId> user;
+};
+
+// Checks a name that an application gave. Nothing is ever resolved.
+std::variant<Destination, Failure> destination_of(const Digest& identity, std::string_view name,
+                                                  std::uint16_t port);
+
+// One application's proxy handshake, without its socket.
+class Dialect {
+ public:
+  // The most that is read from an application, and not used, before it has a stream.
+  static constexpr std::size_t kMostHeld = std::size_t{32} << 10;
+
+  struct Step {
+    // To send to the application.
+    Bytes reply;
+    // Set when the handshake is complete.
+    std::optional<Destination> destination;
+    // The connection ends after this reply, which is most often a refusal.
+    bool refused = false;
+    // It waits for an address, and not for input. `read` is to be called again soon.
+    bool again = false;
+  };
+
+  virtual ~Dialect() = default;
+  // The first call. The book is that of the application's user, and outlives this.
+  virtual void use(AddressBook& /*book*/) {}
+  // Takes what it can from the front of `input`. What is left at the end is for the service.
+  virtual Step read(Bytes& input) = 0;
+  virtual Bytes acceptance() const = 0;
+  virtual Bytes refusal(const Failure& failure) const = 0;
+  // How every acceptance and refusal begins. Sending it early tells an application that has hung
+  // up, whose system answers with a reset, from one that has only finished writing.
+  virtual std::size_t common_prefix() const = 0;
+  // What may leave for the service before it has answered.
+  virtual Bytes early_bytes(const Bytes& input) const { return input; }
+  // What the stream is to be joined to, when `sent` of those have left. It may take over `input`.
+  // This is the last call.
+  virtual std::unique_ptr<Pipe> filter(std::unique_ptr<Pipe> application, Bytes& input,
+                                       std::size_t sent) {
+    input.erase(input.begin(), input.begin() + sent);
+    return application;
+  }
+};
+
+}  // namespace lh

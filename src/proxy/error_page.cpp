@@ -1,0 +1,75 @@
+#include "proxy/error_page.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "http/html.h"
+#include "http/http_message.h"
+
+namespace lh {
+namespace {
+
+constexpr int kUnavailable = 503;
+
+std::string page(const FaultInfo& info, const std::string& head, const std::string& paragraphs) {
+  const std::string footer = fmt::format(
+      "<footer>This page comes from Lanternhouse on your own computer, not from the site. "
+      "Error: <code>{}</code></footer>\n",
+      info.name);
+  return html_page(info.title, paragraphs + footer, head);
+}
+
+std::string response_head(const FaultInfo& info, const std::string& extra, std::size_t size) {
+  return fmt::format(
+      "HTTP/1.1 {} {}\r\nContent-Type: text/html; charset=utf-8\r\nContent-Length: {}\r\n"
+      "Content-Security-Policy: default-src 'none'; style-src 'unsafe-inline'\r\n"
+      "Cache-Control: no-store\r\nLanternhouse-Error: {}\r\n{}Connection: close\r\n\r\n",
+      info.http_status, reason_phrase(info.http_status), size, info.name, extra);
+}
+
+}  // namespace
+
+std::string error_response(const Failure& failure, std::string_view method, std::string_view host) {
+  const FaultInfo& info = describe(failure.fault);
+  std::string extra;
+  std::string refresh;
+  std::string advice(info.advice);
+  if (info.http_status == kUnavailable) {
+    const auto seconds = std::max(failure.retry_after, 1s).count();
+    extra = fmt::format("Retry-After: {}\r\n", seconds);
+    // A refresh would turn a POST into a GET, and look as if the form had been sent.
+    if (method == "GET") {
+      refresh = fmt::format("<meta http-equiv=\"refresh\" content=\"{}\">\n", seconds);
+      advice = "Leave this page open: it will try again by itself.";
+    }
+  }
+  const std::string body = page(info, refresh,
+                                "<p><code>" + escaped(host) + "</code></p>\n" +
+                                    paragraph(failure.public_message()) + paragraph(advice));
+  return response_head(info, extra, body.size()) + (method == "HEAD" ? "" : body);
+}
+
+std::string bad_request_response() {
+  constexpr FaultInfo kInfo{
+      .name = "bad_request", .http_status = 400, .title = "This is not a site's address"};
+  const std::string body =
+      page(kInfo, "",
+           paragraph("Only .lantern addresses can be opened here, and there is no search.") +
+               paragraph("If you opened the proxy's own address, set it as your browser's HTTP "
+                         "proxy instead. A malformed or very long request also gets this page."));
+  return response_head(kInfo, "", body.size()) + body;
+}
+
+std::string wrong_port_response() {
+  constexpr FaultInfo kInfo{
+      .name = "bad_request", .http_status = 400, .title = "This port is a SOCKS proxy"};
+  const std::string body =
+      page(kInfo, "",
+           paragraph("Your program spoke HTTP to it. Set it as a SOCKS5 proxy, with names resolved "
+                     "by the proxy (socks5h://), or use the HTTP proxy's port, which is usually "
+                     "9451. 'lanternhouse status' shows both."));
+  return response_head(kInfo, "", body.size()) + body;
+}
+
+}  // namespace lh

@@ -1,0 +1,17 @@
+#pragma once
+
+#include "proxy/failure.h"
+
+namespace lh {
+
+// The HTTP proxy's whole response for a failed request. `host` is the name that was asked for, and
+// is shown as text. The page loads nothing, and runs no script. It has the site's origin, so
+// the site's own scripts can read it, and it says nothing of this machine.
+std::string error_response(const Failure& failure, std::string_view method, std::string_view host);
+
+// The same for something that is not a request to a proxy.
+std::string bad_request_response();
+// And for HTTP that was sent to the SOCKS port.
+std::string wrong_port_response();
+
+}  // namespace lh

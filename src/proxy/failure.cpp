@@ -1,0 +1,72 @@
+#include "proxy/failure.h"
+
+namespace lh {
+namespace {
+
+// In the order of Fault.
+constexpr std::array<FaultInfo, static_cast<std::size_t>(Fault::kMaxValue) + 1> kFaults{{
+    {"not_found", 0x04, 0xf0, 404, "Nobody is running this site",
+     "No service has announced itself at this address.",
+     "Check the address with whoever gave it to you. If it is right, the service is switched off: "
+     "try again later."},
+    {"bad_descriptor", 0x01, 0xf1, 502, "The site's directions are not valid",
+     "The directions to this service were damaged or forged, so they were not followed.",
+     "Try again later. If it goes on, tell the people who run the service."},
+    {"offline", 0x04, 0xf2, 502, "The site is offline",
+     "The service was running recently, but is not answering now.", "Try again in a few minutes."},
+    {"rendezvous_failed", 0x01, 0xf3, 502, "The connection could not be completed",
+     "The service was reached, but the meeting with it failed.", "Try again."},
+    {"key_missing", 0x02, 0xf4, 403, "This site is private",
+     "The service is private, and this client has no key for it.",
+     "Make a key with 'lanternhouse client key ADDRESS', and ask the people who run the service "
+     "to authorise it."},
+    {"key_rejected", 0x02, 0xf5, 403, "This site did not accept your key",
+     "The service is private, and does not accept this client's key.",
+     "The key may have been revoked. Ask the people who run the service to authorise it."},
+    {"bad_address", 0x02, 0xf6, 400, "This address is mistyped",
+     "This is not a valid .lantern address.",
+     "Copy the address again. It has 56 letters and digits before .lantern."},
+    {"timeout", 0x03, 0xf7, 504, "No answer came in time", "The visit got no answer in time.",
+     "Check your internet connection, and try again. If no site opens, 'lanternhouse status' says "
+     "why. A network that blocks connections needs one of the settings reachable-ports, "
+     "upstream-proxy and bridge."},
+    {"busy", 0x06, 0xf8, 503, "The site is busy",
+     "The service has more visitors than it can take at the moment.",
+     "Wait a little, and try again."},
+    {"no_quorum", 0x03, 0x03, 504, "The site could not be looked up",
+     "Too few of the relays that know the way to this address answered.",
+     "Check your internet connection, and try again in a minute."},
+    {"refused", 0x05, 0x05, 502, "The site refused the connection",
+     "The service is running, but this port is closed or the program behind it is down.",
+     "Check the port, and whether the link should begin with http or https."},
+    {"not_lantern", 0x02, 0x02, 403, "Only .lantern sites can be opened here",
+     "This is not a .lantern address, so it was neither looked up nor contacted.",
+     "Use another browser for ordinary sites and for searching."},
+    {"client_full", 0x01, 0x01, 503, "Too many connections at once",
+     "This client already has as many visits or open files as it is allowed.",
+     "Close some connections, and try again."},
+    {"overloaded", 0x01, 0x01, 503, "The network is overloaded",
+     "This machine, or the relays that it uses, had no time for another visit.",
+     "Wait a little, and try again."},
+}};
+
+}  // namespace
+
+const FaultInfo& describe(Fault fault) { return kFaults[static_cast<std::size_t>(fault)]; }
+
+std::string Failure::public_message() const {
+  const std::string meaning(describe(fault).meaning);
+  return detail.empty() ? meaning : meaning + " " + detail;
+}
+
+std::string Failure::message() const {
+  return trouble.empty() ? public_message() : public_message() + " " + trouble;
+}
+
+// Spread out, so that those who were turned away together do not return together.
+Failure busy_failure(Random& random, Duration pause) {
+  return {.fault = Fault::kBusy,
+          .retry_after = std::chrono::ceil<std::chrono::seconds>(pause + random.between(1s, 5s))};
+}
+
+}  // namespace lh

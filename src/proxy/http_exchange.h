@@ -1,0 +1,50 @@
+#pragma once
+
+#include "http/http_message.h"
+#include "session/pipe.h"
+
+namespace lh {
+
+// Lets exactly one request and one response through a connection to the HTTP proxy.
+//
+// A browser reuses its connection to a proxy for any site. Were the rest of it simply joined to the
+// stream, a service that ignored "Connection: close" would get the next request, with another
+// site's cookies, and could answer in that site's name. So both messages are framed here, and all
+// that follows either is dropped. A message that ends before it is whole resets the stream. Only a
+// WebSocket that both sides ask for goes on, since no browser reuses that connection. It
+// holds one head, or 64 KiB of a body.
+class HttpExchange final : public Pipe {
+ public:
+  // `request` has read its head, of which `head` is the form to send. `rest` arrived after it.
+  HttpExchange(std::unique_ptr<Pipe> application, HttpMessage request, std::string_view head,
+               ByteSpan rest);
+
+  Transfer read(MutableBytes into) override;
+  Transfer write(ByteSpan bytes) override;
+  void when_readable(Task task) override { application_->when_readable(std::move(task)); }
+  void when_writable(Task task) override { application_->when_writable(std::move(task)); }
+  void shut_down_writing() override;
+  void when_reset(Task task) override;
+  void finish() override;
+  Delivery delivery() const override { return application_->delivery(); }
+  void when_settled(Task task) override { application_->when_settled(std::move(task)); }
+
+ private:
+  Transfer pass_on(MutableBytes into);
+  void translate(ByteSpan rest);
+
+  std::unique_ptr<Pipe> application_;
+  HttpMessage request_;
+  HttpMessage::Kind response_kind_;
+  HttpMessage response_;
+  Bytes to_service_;
+  // What the service's next `taken_` bytes have become. They count as written only once all of this
+  // is, so that a stream cannot finish cleanly with some of it left here.
+  Bytes to_application_;
+  std::size_t taken_ = 0;
+  bool websocket_ = false;
+  bool shut_ = false;
+  Task on_reset_;
+};
+
+}  // namespace lh

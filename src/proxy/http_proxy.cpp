@@ -1,0 +1,101 @@
+#include "proxy/http_proxy.h"
+
+#include <fmt/core.h>
+
+#include <charconv>
+
+#include "crypto/text.h"
+#include "proxy/error_page.h"
+#include "proxy/http_exchange.h"
+
+namespace lh {
+namespace {
+
+constexpr std::uint16_t kHttpPort = 80;
+constexpr std::string_view kVersion = "HTTP/1.1 ";
+
+}  // namespace
+
+Dialect::Step HttpProxy::read(Bytes& input) {
+  input.erase(input.begin(), input.begin() + request_.take(input));
+  if (request_.stage() == HttpMessage::Stage::kHead) return {};
+  const bool malformed = request_.stage() == HttpMessage::Stage::kMalformed;
+  const auto port = malformed ? std::nullopt : read_target();
+  if (!port) return {.reply = copy_of(bytes_of(bad_request_response())), .refused = true};
+
+  const auto credentials = request_.header("proxy-authorization");
+  const Digest identity = credentials ? hash("http identity", {bytes_of(*credentials)}) : Digest{};
+  const auto destination = destination_of(identity, host_, *port);
+  if (const auto* failure = std::get_if<Failure>(&destination)) {
+    return {.reply = refusal(*failure), .refused = true};
+  }
+  return {.destination = std::get<Destination>(destination)};
+}
+
+std::optional<std::uint16_t> HttpProxy::read_target() {
+  std::string_view target = request_.text();
+  if (!tunnelling()) {
+    const std::string scheme = lower_case(std::string(target.substr(0, target.find("//") + 2)));
+    if (scheme != "http://" && scheme != "ws://") return std::nullopt;
+    target.remove_prefix(scheme.size());
+  }
+  target = target.substr(0, target.find('#'));
+  std::string_view authority = target.substr(0, target.find_first_of("/?"));
+  const std::string_view path = target.substr(authority.size());
+  authority.remove_prefix(authority.rfind('@') + 1);
+  // The colons of an IPv6 address are no port's.
+  const std::size_t colon =
+      authority.ends_with(']') ? std::string_view::npos : authority.rfind(':');
+  host_ = authority.substr(0, colon);
+  std::uint16_t port = kHttpPort;
+  if (colon != std::string_view::npos) {
+    const char* const end = authority.data() + authority.size();
+    const auto [stop, error] = std::from_chars(authority.data() + colon + 1, end, port);
+    if (error != std::errc() || stop != end) return std::nullopt;
+  }
+  if (host_.empty() || (tunnelling() && (colon == std::string_view::npos || !path.empty()))) {
+    return std::nullopt;
+  }
+  // The URL names the service, whatever the application's own Host header says.
+  opening_ = fmt::format("{} {}{} {}\r\nHost: {}\r\n", request_.method(),
+                         path.starts_with('/') ? "" : "/", path, request_.version(), authority);
+  return port;
+}
+
+std::string HttpProxy::head() const {
+  using Next = HttpMessage::Next;
+  return opening_ +
+         request_.forwarded_headers(request_.is_websocket() ? Next::kWebSocket : Next::kClose);
+}
+
+Bytes HttpProxy::acceptance() const {
+  if (!tunnelling()) return {};
+  return copy_of(bytes_of(fmt::format("{}200 Connection established\r\n\r\n", kVersion)));
+}
+
+Bytes HttpProxy::refusal(const Failure& failure) const {
+  return copy_of(bytes_of(error_response(failure, request_.method(), host_)));
+}
+
+// A plain request's response is the service's to begin, so one that stops writing has hung up.
+std::size_t HttpProxy::common_prefix() const { return tunnelling() ? kVersion.size() : 0; }
+
+// An error page invites another try, and after early data it no longer shows that nothing arrived.
+// So only a request that is safe to repeat goes early.
+Bytes HttpProxy::early_bytes(const Bytes& input) const {
+  if (tunnelling()) return input;
+  const bool safe = request_.method() == "GET" || request_.method() == "HEAD";
+  return safe && request_.stage() == HttpMessage::Stage::kComplete ? copy_of(bytes_of(head()))
+                                                                   : Bytes();
+}
+
+std::unique_ptr<Pipe> HttpProxy::filter(std::unique_ptr<Pipe> application, Bytes& input,
+                                        std::size_t sent) {
+  if (tunnelling()) return Dialect::filter(std::move(application), input, sent);
+  const std::string unsent = head().substr(sent);
+  const Bytes rest = std::move(input);
+  input.clear();
+  return std::make_unique<HttpExchange>(std::move(application), std::move(request_), unsent, rest);
+}
+
+}  // namespace lh

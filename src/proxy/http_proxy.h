@@ -1,0 +1,33 @@
+#pragma once
+
+#include "http/http_message.h"
+#include "proxy/dialect.h"
+
+namespace lh {
+
+// The server's side of an HTTP proxy: CONNECT, and plain requests for an http:// or ws:// URL. It
+// adds no header but Host and "Connection: close". Any Proxy-Authorization is accepted: it only
+// says which visits to keep apart, and is never passed on.
+class HttpProxy : public Dialect {
+ public:
+  Step read(Bytes& input) override;
+  Bytes acceptance() const override;
+  Bytes refusal(const Failure& failure) const override;
+  std::size_t common_prefix() const override;
+  Bytes early_bytes(const Bytes& input) const override;
+  std::unique_ptr<Pipe> filter(std::unique_ptr<Pipe> application, Bytes& input,
+                               std::size_t sent) override;
+
+ private:
+  bool tunnelling() const { return request_.method() == "CONNECT"; }
+  std::string head() const;
+  // Fills in what follows, and returns the port. Nothing if the target is not one for a proxy.
+  std::optional<std::uint16_t> read_target();
+
+  HttpMessage request_{HttpMessage::Kind::kRequest};
+  std::string host_;
+  // For a plain request: its first line and Host header, as the service is to get them.
+  std::string opening_;
+};
+
+}  // namespace lh

@@ -1,0 +1,103 @@
+#include "sandbox/child.h"
+
+#include <fcntl.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <thread>
+
+#include "base/error.h"
+#include "base/log.h"
+#include "sandbox/enclosure.h"
+
+namespace lh {
+namespace {
+
+constexpr Duration kTimeToStop = 5s;
+constexpr int kCannotRun = 127;
+
+[[noreturn]] void become(Child::Options& options) {
+  const bool foreground = options.kind == Child::Kind::kForeground;
+  if (!foreground) setsid();
+  sigset_t none;
+  sigemptyset(&none);
+  pthread_sigmask(SIG_SETMASK, &none, nullptr);
+  // Ignoring it, as we do, would be inherited.
+  std::ignore = std::signal(SIGPIPE, SIG_DFL);
+  if (options.prepare) options.prepare();
+  if (options.kind != Child::Kind::kDetached) prctl(PR_SET_PDEATHSIG, SIGTERM);
+  if (!foreground) {
+    const int nothing = open("/dev/null", O_RDWR | O_CLOEXEC);
+    dup2(nothing, STDIN_FILENO);
+    dup2(nothing, STDOUT_FILENO);
+  }
+  for (const auto& [name, value] : options.environment) {
+    setenv(name.c_str(), value.c_str(), 1);  // NOLINT(concurrency-mt-unsafe): there is one thread.
+  }
+  std::vector<char*> argv;
+  argv.reserve(options.command.size());
+  for (std::string& word : options.command) argv.push_back(word.data());
+  argv.push_back(nullptr);
+  execvp(argv[0], argv.data());
+  abandon_child("cannot run " + options.command.front(), kCannotRun);
+}
+
+FileDescriptor terminal_in_hand() {
+  FileDescriptor terminal(open("/dev/tty", O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  return tcgetpgrp(terminal.get()) == getpgrp() ? std::move(terminal) : FileDescriptor();
+}
+
+}  // namespace
+
+void abandon_child(std::string_view what, int status) {
+  log::error("{}: {}", what, std::generic_category().message(errno));
+  _exit(status);
+}
+
+void require_in_child(bool done, const std::string& what) {
+  if (!done) abandon_child("cannot " + what);
+}
+
+Child::Child(Options options)
+    : kind_(options.kind),
+      terminal_(kind_ == Kind::kForeground ? terminal_in_hand() : FileDescriptor()),
+      pid_(options.enclosure != nullptr ? options.enclosure->fork() : fork()) {
+  if (pid_ < 0) throw Error("cannot start a process: " + std::generic_category().message(errno));
+  if (pid_ == 0) become(options);
+}
+
+// It is collected last, so that its id cannot go to another process before the signals.
+Child::~Child() {
+  if (kind_ == Kind::kDetached) return;
+  constexpr Duration kPause = 10ms;
+  signal(SIGTERM);
+  for (Duration left = kTimeToStop; left > 0s && !exit_status(); left -= kPause) {
+    std::this_thread::sleep_for(kPause);
+  }
+  kill(kind_ == Kind::kForeground ? pid_ : -pid_, SIGKILL);
+  waitpid(pid_, nullptr, 0);
+}
+
+void Child::signal(int number) const { kill(pid_, number); }
+
+bool Child::shares_our_group() const { return getpgid(pid_) == getpgrp(); }
+
+void Child::take_back_terminal() const {
+  const int holder = tcgetpgrp(terminal_.get());
+  if (holder <= 0 || (holder != pid_ && (kill(-holder, 0) == 0 || errno != ESRCH))) return;
+  // Or asking from the background would stop us.
+  const auto before = std::signal(SIGTTOU, SIG_IGN);
+  tcsetpgrp(terminal_.get(), getpgrp());
+  std::ignore = std::signal(SIGTTOU, before);
+}
+
+std::optional<int> Child::exit_status() const {
+  siginfo_t info{};
+  waitid(P_PID, static_cast<id_t>(pid_), &info, WEXITED | WNOHANG | WNOWAIT);
+  if (info.si_pid == 0) return std::nullopt;
+  return info.si_code == CLD_EXITED ? info.si_status : 128 + info.si_status;
+}
+
+}  // namespace lh

@@ -1,0 +1,112 @@
+#include "sandbox/name_server.h"
+
+#include <arpa/nameser.h>
+#include <netinet/in.h>
+#include <resolv.h>
+#include <sys/socket.h>
+
+#include "base/error.h"
+#include "crypto/address.h"
+#include "wire/codec.h"
+
+namespace lh {
+namespace {
+
+constexpr std::uint32_t kSecondsToLive = 300;
+constexpr std::size_t kLongestQuery = 4096;
+constexpr std::size_t kMostWaiting = 1024;
+
+// A reply, which is authoritative, from a server that would recurse.
+constexpr std::uint16_t kReplyFlags = 0x8480;
+constexpr std::uint16_t kRecursionDesired = 0x0100;
+
+struct Header {
+  std::uint16_t id = 0;
+  std::uint16_t flags = kReplyFlags;
+  std::uint16_t questions = 1;
+  std::uint16_t answers = 0;
+  std::uint32_t other_records = 0;
+  LH_FIELDS(id, flags, questions, answers, other_records)
+};
+
+struct AddressRecord {
+  std::uint32_t address = 0;
+  // Points to the question's.
+  std::uint16_t name = (NS_CMPRSFLGS << 8U) | NS_HFIXEDSZ;
+  std::uint16_t type = ns_t_a;
+  std::uint16_t record_class = ns_c_in;
+  std::uint32_t seconds_to_live = kSecondsToLive;
+  std::uint16_t size = NS_INADDRSZ;
+  LH_FIELDS(name, type, record_class, seconds_to_live, size, address)
+};
+
+}  // namespace
+
+std::optional<Bytes> answer_dns(ByteSpan query, AddressBook& book) {
+  ns_msg message{};
+  ns_rr question{};
+  if (ns_initparse(query.data(), static_cast<int>(query.size()), &message) != 0 ||
+      ns_msg_getflag(message, ns_f_qr) != 0 || ns_msg_getflag(message, ns_f_opcode) != ns_o_query ||
+      ns_parserr(&message, ns_s_qd, 0, &question) != 0) {
+    return Bytes();
+  }
+  Header header{.id = static_cast<std::uint16_t>(ns_msg_id(message))};
+  if (ns_msg_getflag(message, ns_f_rd) != 0) header.flags |= kRecursionDesired;
+  // With any subdomain in front, such as the "_xmpp-server._tcp" of a question for SRV records.
+  const auto parsed = parse_address(ns_rr_name(question));
+  const auto* service = std::get_if<ServiceKey>(&parsed);
+  if (service == nullptr) header.flags |= ns_r_nxdomain;
+  // A service has no record of another type, so mail and XMPP servers fall back to its address.
+  const bool found =
+      service != nullptr && ns_rr_type(question) == ns_t_a && ns_rr_class(question) == ns_c_in;
+  header.answers = found ? 1 : 0;
+  const auto address = found ? book.address_of(*service) : std::nullopt;
+  if (found && !address) return std::nullopt;
+
+  Bytes reply = wire::encode(header);
+  const ByteSpan rest = query.subspan(NS_HFIXEDSZ);
+  append(reply, rest.first(dn_skipname(rest.data(), ns_msg_end(message)) + NS_QFIXEDSZ));
+  if (address) append(reply, wire::encode(AddressRecord{*address}));
+  return reply;
+}
+
+NameServer::NameServer(SystemLoop& loop, int descriptor, AddressBook& book)
+    : watch_(loop, descriptor), book_(book) {
+  sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  socklen_t size = sizeof address;
+  auto* const raw = reinterpret_cast<sockaddr*>(&address);
+  if (bind(descriptor, raw, size) != 0 || getsockname(descriptor, raw, &size) != 0) {
+    throw Error("cannot start the name server: " + std::generic_category().message(errno));
+  }
+  port_ = ntohs(address.sin_port);
+  serve();
+}
+
+void NameServer::serve() {
+  watch_.when(Watch::kReadable, [this] { serve(); });
+  ByteArray<kLongestQuery> query;
+  sockaddr_in asker{};
+  socklen_t size = sizeof asker;
+  auto* const raw = reinterpret_cast<sockaddr*>(&asker);
+  const ssize_t got = recvfrom(watch_.descriptor(), query.data(), query.size(), 0, raw, &size);
+  if (got <= 0) return;
+  Query asked{copy_of(ByteSpan(query).first(static_cast<std::size_t>(got))), asker};
+  if (answer(asked)) return;
+  if (waiting_.size() == kMostWaiting) waiting_.pop_front();
+  waiting_.push_back(std::move(asked));
+}
+
+bool NameServer::answer(const Query& query) {
+  const std::optional<Bytes> reply = answer_dns(query.message, book_);
+  if (reply && !reply->empty()) {
+    sendto(watch_.descriptor(), reply->data(), reply->size(), 0,
+           reinterpret_cast<const sockaddr*>(&query.asker), sizeof query.asker);
+  }
+  return reply.has_value();
+}
+
+void NameServer::answer_waiting() {
+  waiting_.remove_if([this](const Query& query) { return answer(query); });
+}
+
+}  // namespace lh

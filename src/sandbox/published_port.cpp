@@ -1,0 +1,130 @@
+#include "sandbox/published_port.h"
+
+#include <sys/socket.h>
+
+#include "base/error.h"
+#include "base/log.h"
+#include "door/addresses.h"
+#include "runtime/system_socket.h"
+#include "sandbox/furnishing.h"
+#include "sandbox/host_pipe.h"
+
+namespace lh {
+namespace {
+
+constexpr Duration kLookEvery = 100ms;
+constexpr Duration kLookForRoomEvery = 5ms;
+// Or any visitor could keep a server that has ended from being started again.
+constexpr Duration kLongestStall = 60s;
+
+// After its end, a reset is reported as EPIPE, and the host may have given a receipt.
+bool take_reset_before_end(const Socket& socket) {
+  int error = 0;
+  socklen_t size = sizeof error;
+  getsockopt(descriptor_of(socket), SOL_SOCKET, SO_ERROR, &error, &size);
+  return error == ECONNRESET;
+}
+
+}  // namespace
+
+struct PublishedPort::Visit {
+  std::array<OpenFiles::Lease, 2> files;
+  std::unique_ptr<Socket> host;
+  Endpoint source;
+  std::unique_ptr<Socket> dialling;
+  std::optional<Splice> splice;
+  // Once the program has ended: how far its answer had got, and since when.
+  std::optional<std::uint64_t> taken;
+  Time stalled_since;
+};
+
+PublishedPort::PublishedPort(SystemLoop& loop, const Enclosure& enclosure, std::uint16_t port,
+                             const SocketAddress& outside)
+    : loop_(loop),
+      enclosure_(enclosure),
+      inside_{any_loopback_port().ip, port},
+      diagnostics_(enclosure.open_diagnostics()),
+      readers_(
+          loop, [&enclosure] { return enclosure.open_diagnostics(); }, diagnostics_.get()),
+      listener_(hold_port(loop, outside, [this](auto socket) { admit(std::move(socket)); })) {
+  follow();
+}
+
+PublishedPort::~PublishedPort() = default;
+
+Sending PublishedPort::wind_up() {
+  Sending all = Sending::kDelivered;
+  std::erase_if(visits_, [&](Visit& visit) {
+    const Sending sending = visit.splice->wind_up(Splice::From::kFar);
+    const std::uint64_t taken = visit.splice->taken_inward();
+    if (std::exchange(visit.taken, taken) != taken || sending != Sending::kAwaitsReader) {
+      visit.stalled_since = loop_.now();
+    }
+    const bool stalled = loop_.now() - visit.stalled_since > kLongestStall;
+    if (!stalled) all = std::max(all, sending);
+    dropped_any_ |= stalled;
+    return stalled;
+  });
+  return all;
+}
+
+void PublishedPort::follow() {
+  next_look_.start(kLookEvery, [this] { follow(); });
+  if (!is_listening(diagnostics_.get(), inside_)) return listener_->stop_listening();
+  try {
+    listener_->listen_again();
+    warned_ = false;
+  } catch (const Error& error) {
+    if (!std::exchange(warned_, true)) log::warning("{}", error.what());
+  }
+}
+
+void PublishedPort::admit(std::unique_ptr<Socket> socket) {
+  OpenFiles& files = loop_.files();
+  if (files.left() < 2) {
+    log::warning("a visitor is turned away, since the limit of open files is reached");
+    return socket->reset_on_close(true);
+  }
+  const std::optional<Endpoint> host = socket->remote();
+  Visit& visit = waiting_.emplace_back();
+  visit.source =
+      visitor_address(host ? load<std::uint32_t>(ByteSpan(host->ip).last(4)) : random_());
+  visit.files = {files.take(), files.take()};
+  visit.host = std::move(socket);
+  visit.host->reset_on_close(true);
+  visit.host->when_broken([this, place = std::prev(waiting_.end())] {
+    if (!place->dialling && take_reset_before_end(*place->host)) waiting_.erase(place);
+  });
+  dial_next();
+}
+
+// One at a time. If handshakes overlap while the backlog fills, the kernel completes some for the
+// caller alone, and the program never hears of them.
+void PublishedPort::dial_next() {
+  if (waiting_.empty() || waiting_.front().dialling) return;
+  if (is_backlog_full(diagnostics_.get(), inside_)) {
+    return next_dial_.start(kLookForRoomEvery, [this] { dial_next(); });
+  }
+  Visit& visit = waiting_.front();
+  visit.dialling =
+      dial_on(loop_, enclosure_.open_socket(AF_INET, SOCK_STREAM), inside_, visit.source, readers_)
+          ->finish([this](std::error_code error) { join(error); });
+}
+
+void PublishedPort::join(std::error_code error) {
+  const auto place = waiting_.begin();
+  if (error) {
+    waiting_.erase(place);
+    return dial_next();
+  }
+  visits_.splice(visits_.end(), waiting_, place);
+  auto program = pipe_of(std::move(place->dialling));
+  auto outside = host_pipe(loop_, std::move(place->host), *program);
+  Splice& splice =
+      place->splice.emplace(loop_, std::move(outside), std::move(program), Splice::Far::kPlain);
+  splice.on_ended = [this, place](bool /*clean*/) { visits_.erase(place); };
+  splice.open();
+  dial_next();
+}
+
+}  // namespace lh

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <list>
+
+#include "base/random.h"
+#include "door/splice.h"
+#include "runtime/local_readers.h"
+#include "runtime/system_socket.h"
+#include "sandbox/enclosure.h"
+
+namespace lh {
+
+// Lets a host outside reach one port of an Enclosure's loopback. It listens outside only while
+// something does inside, so that the host can tell visitors the truth. It holds the address all the
+// time, so that no other user can take them. They come from
+// kVisitorsNetwork: over TCP from one address for each of the host's, and so for each session, and
+// over a Unix socket from one for each connection.
+class PublishedPort {
+ public:
+  // Throws Error if it cannot listen.
+  PublishedPort(SystemLoop& loop, const Enclosure& enclosure, std::uint16_t port,
+                const SocketAddress& outside);
+  ~PublishedPort();
+
+  // For when the program has ended: see Splice::wind_up.
+  // It drops a visitor who stops reading.
+  Sending wind_up();
+  bool dropped_any() const { return dropped_any_; }
+
+ private:
+  struct Visit;
+  void follow();
+  void admit(std::unique_ptr<Socket> socket);
+  void dial_next();
+  void join(std::error_code error);
+
+  SystemLoop& loop_;
+  const Enclosure& enclosure_;
+  Endpoint inside_;
+  Random random_;
+  // Asks about the sockets inside. It is opened once, since files may run out.
+  FileDescriptor diagnostics_;
+  LocalReaders readers_;
+  // Only the first may be dialling.
+  std::list<Visit> waiting_;
+  std::list<Visit> visits_;
+  bool dropped_any_ = false;
+  std::unique_ptr<HeldPort> listener_;
+  bool warned_ = false;
+  Timer next_look_{loop_};
+  Timer next_dial_{loop_};
+};
+
+}  // namespace lh
