@@ -14,7 +14,9 @@
 //   array, struct             the elements, or the members named by LH_FIELDS, in order
 //   vector, string            a count in the fewest base-128 digits, lowest first; the elements
 //   optional                  a bool, then the value
-//   variant                   the alternative's index in one byte, then the value
+//   variant                   the alternative's index in one byte, then the value; only for
+//                             stored files, since a message uses wire/one_of.h
+//   other classes             what their `write_to` writes and their `read_from` reads
 // Each value has exactly one encoding, so a decoded value hashes as it arrived.
 namespace lh::wire {
 
@@ -48,10 +50,11 @@ class Writer {
     put_count(values.size());
     put_all(std::span<const T>(values));
   }
-  void put(const std::string& text) {
-    put_count(text.size());
-    put_all(bytes_of(text));
+  void put(ByteSpan bytes) {
+    put_count(bytes.size());
+    put_all(bytes);
   }
+  void put(const std::string& text) { put(bytes_of(text)); }
   template <class T>
   void put(const std::optional<T>& value) {
     put(value.has_value());
@@ -65,7 +68,9 @@ class Writer {
   template <class Struct>
   requires std::is_class_v<Struct>
   void put([[maybe_unused]] const Struct& value) {
-    if constexpr (!std::is_empty_v<Struct>) {
+    if constexpr (requires { value.write_to(*this); }) {
+      value.write_to(*this);
+    } else if constexpr (!std::is_empty_v<Struct>) {
       std::apply([this](const auto&... field) { (this->put(field), ...); }, value.fields());
     }
   }
@@ -139,6 +144,13 @@ class Reader {
       return std::all_of(values.begin(), values.end(), [this](T& value) { return get(value); });
     }
   }
+  // As Bytes, but it points into the input.
+  [[nodiscard]] bool get(ByteSpan& value) {
+    const auto count = get_count();
+    const auto bytes = count ? take(*count) : std::nullopt;
+    if (bytes) value = *bytes;
+    return bytes.has_value();
+  }
   [[nodiscard]] bool get(Bytes& value) { return get_counted_bytes(value); }
   [[nodiscard]] bool get(std::string& value) { return get_counted_bytes(value); }
   template <class T>
@@ -165,7 +177,9 @@ class Reader {
   template <class Struct>
   requires std::is_class_v<Struct>
   [[nodiscard]] bool get([[maybe_unused]] Struct& value) {
-    if constexpr (std::is_empty_v<Struct>) {
+    if constexpr (requires { value.read_from(*this); }) {
+      return value.read_from(*this);
+    } else if constexpr (std::is_empty_v<Struct>) {
       return true;
     } else {
       return std::apply([this](auto&... field) { return (this->get(field) && ...); },
@@ -194,20 +208,41 @@ class Reader {
   }
   template <class Container>
   bool get_counted_bytes(Container& value) {
-    const auto count = get_count();
-    const auto bytes = count ? take(*count) : std::nullopt;
-    if (bytes) value.assign(bytes->begin(), bytes->end());
-    return bytes.has_value();
+    ByteSpan bytes;
+    if (!get(bytes)) return false;
+    value.assign(bytes.begin(), bytes.end());
+    return true;
   }
 
   ByteSpan rest_;
 };
 
+// Writes and reads a value that stands alone.
+template <class T>
+struct Codec {
+  static void write(Writer& writer, const T& value);
+  [[nodiscard]] static bool read(Reader& reader, T& value);
+};
+template <class T>
+void Codec<T>::write(Writer& writer, const T& value) {
+  writer.put(value);
+}
+template <class T>
+bool Codec<T>::read(Reader& reader, T& value) {
+  return reader.get(value);
+}
+
+// Names a type that nodes send each other whole. Its codec is then compiled once, in
+// wire/messages.cpp. Whoever defines this before including wire/messages.h gets the list.
+#ifndef LH_MESSAGE
+#define LH_MESSAGE(Type) extern template struct Codec<Type>
+#endif
+
 // To send one alternative of a variant, name the variant: encode<Request>(Put{...}).
 template <class T>
 Bytes encode(const T& value) {
   Writer writer;
-  writer.put(value);
+  Codec<T>::write(writer, value);
   return std::move(writer).finish();
 }
 
@@ -216,7 +251,7 @@ template <class T>
 [[nodiscard]] std::optional<T> decode(ByteSpan bytes) {
   Reader reader(bytes);
   T value{};
-  if (!reader.get(value) || !reader.rest().empty()) return std::nullopt;
+  if (!Codec<T>::read(reader, value) || !reader.rest().empty()) return std::nullopt;
   return value;
 }
 
@@ -232,7 +267,7 @@ template <class T>
 [[nodiscard]] std::optional<T> decode_padded(ByteSpan bytes) {
   Reader reader(bytes);
   T value{};
-  if (!reader.get(value) || !all_zero(reader.rest())) return std::nullopt;
+  if (!Codec<T>::read(reader, value) || !all_zero(reader.rest())) return std::nullopt;
   return value;
 }
 

@@ -9,7 +9,7 @@ template <class T>
 [[nodiscard]] std::vector<T> decode_sequence(ByteSpan bytes) {
   std::vector<T> values;
   for (Reader reader(bytes); !reader.rest().empty();) {
-    if (!reader.get(values.emplace_back())) return {};
+    if (!Codec<T>::read(reader, values.emplace_back())) return {};
   }
   return values;
 }
