@@ -27,7 +27,4 @@ class FileDescriptor {
   int number_;
 };
 
-// As renameat, but it fails with EEXIST rather than replace a file.
-[[nodiscard]] bool rename_new(int from_folder, const char* from, int to_folder, const char* to);
-
 }  // namespace lh

@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/stat.h>
-#include <sys/statvfs.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -11,13 +10,10 @@
 #include <system_error>
 
 #include "base/error.h"
-#include "base/file_descriptor.h"
+#include "base/naming.h"
 
 namespace lh {
 namespace {
-
-constexpr std::string_view kDraftMark = ".unfinished-";
-constexpr std::string_view kDraftEnd = "XXXXXX";
 
 [[noreturn]] void fail(std::string_view action, const Path& path, int code = errno) {
   throw Error(fmt::format("cannot {} {}: {}", action, path.string(),
@@ -34,15 +30,6 @@ void make_folder(const Path& path, mode_t mode) {
   if (const int code = errno; !is_directory(path, unknown)) fail("create", path, code);
 }
 
-bool is_read_only(const FileDescriptor& folder) {
-  struct statvfs disk {};
-  const int code = errno;
-  const bool so =
-      code == EINVAL && fstatvfs(folder.get(), &disk) == 0 && (disk.f_flag & ST_RDONLY) != 0;
-  errno = code;
-  return so;
-}
-
 bool write_all(int fd, ByteSpan content) {
   while (!content.empty()) {
     const ssize_t size = write(fd, content.data(), content.size());
@@ -52,45 +39,55 @@ bool write_all(int fd, ByteSpan content) {
   return fsync(fd) == 0;
 }
 
-// Only once the file exists, when no draft of it can succeed any more.
-void remove_drafts(const Path& path) {
-  const std::string start = path.filename().string().append(kDraftMark);
-  std::error_code error;
-  for (std::filesystem::directory_iterator it(absolute(path).parent_path(), error), end;
-       !error && it != end; it.increment(error)) {
-    const std::string name = it->path().filename();
-    if (name.starts_with(start) && name.size() == start.size() + kDraftEnd.size())
-      unlink(it->path().c_str());
-  }
+FileDescriptor open_parent(const Path& path) {
+  return FileDescriptor(open(absolute(path).parent_path().c_str(), O_DIRECTORY | O_CLOEXEC));
 }
 
-bool put_in_place(const FileDescriptor& file, const std::string& draft, const Path& path,
-                  ByteSpan content, bool replacing) {
-  if (!file) fail("write", path);
-  if (!write_all(file.get(), content) ||
-      !(replacing ? rename(draft.c_str(), path.c_str()) == 0
-                  : rename_new(AT_FDCWD, draft.c_str(), AT_FDCWD, path.c_str()))) {
-    const int code = errno;
-    unlink(draft.c_str());
-    // The winner of a race may have removed this draft.
-    std::error_code unknown;
-    if (replacing || (code != EEXIST && !exists(path, unknown))) fail("write", path, code);
-    remove_drafts(path);
-    return false;
+// False, with errno, and then it has left nothing.
+bool write_new(const Path& path, ByteSpan content) {
+  const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+  if (!file) return false;
+  if (write_all(file.get(), content)) return true;
+  const int code = errno;
+  unlink(path.c_str());
+  errno = code;
+  return false;
+}
+
+// A file with no name leaves nothing if its writer is killed. EOPNOTSUPP if there can be none here.
+bool create_unnamed(int folder, const Path& name, ByteSpan content) {
+  const FileDescriptor file(openat(folder, ".", O_TMPFILE | O_WRONLY | O_CLOEXEC, 0600));
+  if (!file || !write_all(file.get(), content)) return false;
+  const std::string opened = fmt::format("/proc/self/fd/{}", file.get());
+  if (linkat(AT_FDCWD, opened.c_str(), folder, name.c_str(), AT_SYMLINK_FOLLOW) == 0) {
+    // Its count of links is its own, and a sync of its folder need not store that.
+    return fsync(file.get()) == 0;
   }
-  if (!replacing) remove_drafts(path);
-  sync_parent(path);
-  return true;
+  // There is no /proc, or there are no links.
+  if (errno == ENOENT || errno == EPERM) errno = EOPNOTSUPP;
+  return false;
+}
+
+std::string draft_of_new(const Path& path) { return path.string() + ".unfinished"; }
+
+bool create_from_draft(int folder, const Path& name, ByteSpan content) {
+  const std::string draft = draft_of_new(name);
+  const LockedFile file(folder, draft);
+  return file && write_all(file.get(), content) &&
+         rename_new(folder, draft.c_str(), folder, name.c_str());
+}
+
+bool finish_creating(const Path& path, bool created) {
+  if (!created && errno != EEXIST) fail("write", path);
+  if (created) sync_parent(path);
+  return created;
 }
 
 }  // namespace
 
 void sync_parent(const Path& path) {
-  const FileDescriptor folder(open(absolute(path).parent_path().c_str(), O_RDONLY | O_CLOEXEC));
-  // A medium that cannot be written, such as a disc, has nothing to sync.
-  if (!folder || (fsync(folder.get()) != 0 && !is_read_only(folder))) {
-    fail("sync the folder of", path);
-  }
+  const FileDescriptor folder = open_parent(path);
+  if (!folder || !sync_folder(folder.get())) fail("sync the folder of", path);
 }
 
 std::optional<Bytes> read_file(const Path& path) {
@@ -113,22 +110,34 @@ void remove_file(const Path& path) {
 }
 
 void remove_linked_draft(const Path& path) {
-  struct stat file {};
-  if (stat(path.c_str(), &file) == 0 && file.st_nlink > 1) remove_drafts(path);
+  const Path draft = draft_of_new(path);
+  if (std::error_code absent; equivalent(draft, path, absent)) unlink(draft.c_str());
 }
 
 // One name for every draft, so that what a crash left of an old key or roster goes with the next.
 void replace_file(const Path& path, ByteSpan content) {
   const std::string draft = path.string() + ".draft";
   unlink(draft.c_str());
-  const FileDescriptor file(open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
-  put_in_place(file, draft, path, content, true);
+  if (write_new(draft, content) && rename(draft.c_str(), path.c_str()) == 0) {
+    return sync_parent(path);
+  }
+  const int code = errno;
+  unlink(draft.c_str());
+  fail("write", path, code);
 }
 
 bool create_file(const Path& path, ByteSpan content) {
-  std::string draft = path.string().append(kDraftMark).append(kDraftEnd);
-  const FileDescriptor file(mkostemp(draft.data(), O_CLOEXEC));
-  return put_in_place(file, draft, path, content, false);
+  const FileDescriptor folder = open_parent(path);
+  const Path name = path.filename();
+  return finish_creating(
+      path, folder && (create_unnamed(folder.get(), name, content) ||
+                       (errno == EOPNOTSUPP && create_from_draft(folder.get(), name, content))));
+}
+
+bool export_file(const Path& path, ByteSpan content) {
+  const FileDescriptor folder = open_parent(path);
+  return finish_creating(path, folder && (create_unnamed(folder.get(), path.filename(), content) ||
+                                          (errno == EOPNOTSUPP && write_new(path, content))));
 }
 
 }  // namespace lh

@@ -24,8 +24,12 @@ void remove_file(const Path& path);
 // Both write for the owner alone, all or nothing, and return once the file is on disk.
 // Only one process at a time may replace a given file.
 void replace_file(const Path& path, ByteSpan content);
-// Never overwrites: returns false if the file exists. Removes the drafts of killed writers.
+// Never overwrites: returns false if the file exists. Where a file must have a name, as on FAT, NFS
+// and FUSE, a killed writer leaves a draft, PATH.unfinished, until the next one comes.
 [[nodiscard]] bool create_file(const Path& path, ByteSpan content);
+// As `create_file`, for a secret that must never be under another name. In place of a draft, a
+// killed writer leaves a part of the file itself, so its format must show a cut.
+[[nodiscard]] bool export_file(const Path& path, ByteSpan content);
 // On NFS and FUSE, a kill inside `create_file` can leave its draft as a second name of the file.
 void remove_linked_draft(const Path& path);
 

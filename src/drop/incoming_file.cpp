@@ -8,6 +8,7 @@
 #include <cuchar>
 #include <fstream>
 
+#include "base/naming.h"
 #include "crypto/secret.h"
 #include "crypto/text.h"
 
@@ -144,7 +145,7 @@ Path IncomingFile::keep(const std::string& name) {
     kept = fmt::format("{} ({}){}", stem, copy, extension);
   }
   temporary_.clear();
-  if (fsync(folder.get()) == 0) return path_ / kept;
+  if (sync_folder(folder.get())) return path_ / kept;
   const int code = errno;
   unlinkat(folder.get(), kept.c_str(), 0);
   fail("store", code);

@@ -57,7 +57,7 @@ std::optional<SigningKeys> SigningKeys::load(const Path& file) {
 void SigningKeys::save(const Path& file) const {
   Bytes body = wire::encode(*this);
   Bytes whole = wire::frame_stored(kFormat, body);
-  const bool created = create_file(file, whole);
+  const bool created = export_file(file, whole);
   wipe(body);
   wipe(whole);
   if (!created) {

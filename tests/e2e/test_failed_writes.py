@@ -6,9 +6,11 @@ import re
 import resource
 import signal
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import eventually, known_issue, promised, run
+from harness.drops import through_fuse
 from test_client_lists import faulty_syncs
 from test_recovery import STRANGER, recovery, seen_by
 
@@ -83,39 +85,81 @@ def test_init_keeps_the_votes_of_a_key_that_is_misplaced(lab):
     run(*words)
 
 
-@pytest.mark.parametrize("call", ["renameat2", "unlinkat"])
+@pytest.fixture(params=["disk", "stick"])
+def medium(lab, request):
+    return lab.folder("disk") if request.param == "disk" else through_fuse(lab, lab.folder("real"))
+
+
+def killed_at_each(call):
+    """Prefixes that kill a command at its first such call, then at its second, and so on."""
+    return (failing(call, None, f"signal=KILL:when={number}") for number in itertools.count(1))
+
+
+@pytest.mark.parametrize("call", ["linkat", "unlinkat"])
 def test_a_killed_writer_of_a_key_leaves_no_secret_once_it_is_repeated(lab, call):
-    state = lab.folder("state")
+    state = through_fuse(lab, lab.folder("state"))
     (state / "keys").mkdir()
     (state / "keys/tips.key.backup").touch()
     words = ["service", "key", "--state", state, "tips"]
-    killing = failing(call, None, "signal=KILL")
-    if call == "unlinkat":  # As on NFS, where the draft is linked and then removed.
-        killing.append("--inject=renameat2:error=EINVAL")
-    run(*words, prefix=killing, status=-signal.SIGKILL)
+    run(*words, prefix=failing(call, None, "signal=KILL"), status=-signal.SIGKILL)
     assert set(files_in(state / "keys")) - {"tips.key", "tips.key.backup"}
     run(*words)
-    assert files_in(state / "keys") == ["tips.key", "tips.key.backup"]
+    # FUSE hides a file that is removed while open, until it hears of the close.
+    eventually(lambda: files_in(state / "keys") == ["tips.key", "tips.key.backup"])
 
 
-@known_issue
-def test_a_killed_signer_leaves_no_signing_keys_under_another_name(lab, network):
-    vault, stick = lab.folder("vault"), lab.folder("stick")
+def test_a_killed_writer_of_a_key_leaves_nothing_where_a_file_needs_no_name(lab):
+    state = lab.folder("state")
+    (state / "keys").mkdir()
+    words = ["service", "key", "--state", state, "tips"]
+    run(*words, prefix=failing("linkat,renameat2", None, "signal=KILL"), status=-signal.SIGKILL)
+    assert not files_in(state / "keys")
+
+
+def test_a_killed_signer_leaves_no_signing_keys_under_another_name(lab, network, medium):
+    vault, out = lab.folder("vault"), medium / "tips.signing"
     run("service", "key", "--state", vault, "tips")
-    flags = ["--state", vault, "--network", network.file, "--out", stick / "tips.signing"]
-    killing = failing("renameat2", None, "signal=KILL")
-    run("service", "sign", "tips", "--for", "2d", *flags, prefix=killing, status=-signal.SIGKILL)
-    with promised():
-        assert not [each.name for each in stick.iterdir() if each.stat().st_size]
+    flags = ["--for", "2d", "--state", vault, "--network", network.file, "--out", out]
+    for kills, killing in enumerate(killed_at_each("fsync")):
+        out.unlink(missing_ok=True)
+        status = run("service", "sign", "tips", *flags, prefix=killing, status=None).returncode
+        assert files_in(medium) in ([], [out.name])
+        if status != -signal.SIGKILL:
+            break
+    assert kills > 1 and status == 0
+    keys = out.read_bytes()
+    assert "never overwritten" in run("service", "sign", "tips", *flags, status=2).stderr
+    assert out.read_bytes() == keys
 
 
-@known_issue
-def test_a_key_is_stored_on_a_file_system_with_no_links_and_no_flags_in_a_rename(lab):
+def test_a_key_is_stored_on_a_file_system_with_no_links_and_no_flags_in_a_rename(medium):
     exfat = [*failing("renameat2", None, "error=EINVAL"), "--inject=linkat:error=EPERM"]
-    done = run("service", "key", "--state", lab.folder("stick"), "tips", prefix=exfat, status=None)
-    assert done.returncode == 0 or "Operation not permitted" in done.stderr
-    with promised():
-        assert done.returncode == 0
+    # Each then finds the name free, unless it is kept out until another has taken it.
+    exfat.append("--inject=renameat:delay_enter=300ms")
+    run("service", "key", "--state", medium, "first", prefix=exfat)
+    words = ["service", "key", "--state", medium, "tips"]
+    with ThreadPoolExecutor(4) as pool:
+        printed = set(pool.map(lambda _: run(*words, prefix=exfat).stdout, range(4)))
+    assert printed == {run(*words).stdout}
+    eventually(lambda: files_in(medium / "keys") == ["first.key", "tips.key"])
+
+
+def test_a_key_is_stored_where_a_folder_cannot_be_synced(lab):
+    state = lab.folder("state")
+    (state / "keys").mkdir()
+    words = ["service", "key", "--state", state, "tips"]
+    printed = run(*words, prefix=failing("fsync", state / "keys", "error=EINVAL")).stdout
+    assert printed == run(*words).stdout
+
+
+def test_a_key_is_made_and_read_without_listing_the_others(lab, medium):
+    address = run("service", "key", "--state", lab.folder("other"), "tips").stdout.strip()
+    (medium / "keys").mkdir()
+    words = ["client", "key", "--state", medium, address]
+    no_listing = failing("getdents64", medium / "keys", "signal=KILL")
+    printed = run(*words, prefix=no_listing).stdout
+    (medium / "backup").hardlink_to(*(medium / "keys").iterdir())
+    assert run(*words, prefix=no_listing).stdout == printed
 
 
 def assert_a_restart_casts_no_failed_vote(network, authority):

@@ -1,13 +1,12 @@
 """`receive` answers 200 only if all that was sent is stored as it was meant."""
 
 import os
-import shutil
-import subprocess
 
 import pytest
 from harness import eventually, read_all, run
-from harness.drops import after, start, status_of
+from harness.drops import after, start, status_of, through_fuse
 from harness.scenarios import needs_namespaces
+from test_failed_writes import failing
 
 
 @pytest.fixture
@@ -140,16 +139,18 @@ def test_a_stated_length_does_not_measure_the_free_disk(lab, network, client, in
     assert status_of(client, address, "/", "-T", large) == 507
 
 
-@needs_namespaces
-@pytest.mark.skipif(
-    not (shutil.which("bindfs") and os.path.exists("/dev/fuse")), reason="it needs bindfs"
-)
 def test_a_file_system_that_takes_no_flags_in_a_rename(lab, network, client, inbox):
-    stick = lab.folder("stick")
-    subprocess.run(["bindfs", inbox, stick], check=True)
-    lab.callback(subprocess.run, ["umount", "--lazy", stick], check=True)
+    stick = through_fuse(lab, inbox)
     _, address = start(lab, network, inbox, "receive", stick)
     for text in ("one", "two"):
         assert status_of(client, address, "/tip", "-X", "PUT", "-d", text) == 200
     assert take(inbox) == {"tip": "one", "tip (2)": "two"}
     assert len({run("service", "key", "tips", "--state", stick).stdout for _ in range(2)}) == 1
+
+
+def test_a_file_system_with_no_links_and_no_sync_of_a_folder(lab, network, client, inbox):
+    poor = [*failing("fsync,renameat2", inbox, "error=EINVAL"), "--inject=linkat:error=EPERM", "-D"]
+    _, address = start(lab, network, inbox, "receive", inbox, prefix=[str(word) for word in poor])
+    for text in ("one", "two"):
+        assert status_of(client, address, "/tip", "-X", "PUT", "-d", text) == 200
+    assert take(inbox) == {"tip": "one", "tip (2)": "two"}

@@ -82,7 +82,7 @@ class Syscalls:
         if os.geteuid() != 0:
             pytest.skip("naming a daemon's descriptors needs root")
         self._file = lab.folder("trace") / "trace"
-        calls = "--trace=fsync,fdatasync,/^rename,/^mkdir,connect,write"
+        calls = "--trace=fsync,fdatasync,/^rename,linkat,/^mkdir,connect,write"
         whole_lines = "--status=successful,failed"
         prefix = ["strace", "-Dfy", "-s", "200", calls, whole_lines, "-o", str(self._file)]
         # LeakSanitizer cannot run under a tracer.
@@ -98,8 +98,14 @@ class Syscalls:
     def synced(self, path):
         """The place in the trace from which on a power cut would leave that file whole."""
         name = re.escape(str(path))
-        renamed = self.first(rf'rename.*"{name}\.[\w-]+".*"{name}".* = 0')
-        assert self.first(rf"sync\(\d+<{name}\.[\w-]+>\) += 0") < renamed
+        short = re.escape(f'<{path.parent}>, "{path.name}"')
+        linked = rf'linkat.*"/proc/self/fd/(\d+)", \d+{short}.* = 0'
+        renamed = self.first(rf'rename.*"{name}\.[\w-]+".*"{name}".* = 0|{linked}')
+        if unnamed := re.compile(linked).match(self._text(), renamed):
+            uses = re.findall(rf"(\w+)\({unnamed[1]}<.* = (\S+)", self._text()[:renamed])
+            assert uses[-1] == ("fsync", "0")
+        else:
+            assert self.first(rf"sync\(\d+<{name}\.[\w-]+>\) += 0") < renamed
         places = [self.first(self._sync_of(path.parent), renamed)]
         for folder in path.parents:
             if made := re.search(rf'mkdir.*"{re.escape(str(folder))}".* = 0', self._text()):

@@ -1,11 +1,16 @@
 """`share` and `receive`."""
 
+import os
 import re
+import shutil
 import socket
+import subprocess
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
+
+import pytest
 
 from .daemons import Client, Daemon
 from .lab import Lab
@@ -49,3 +54,13 @@ def cut_download(client: Client, address: str, name: str, user: str | None = Non
 def after(command: str) -> list[str]:
     """A prefix that first runs a shell command, with mounts of its own."""
     return ["unshare", "--mount", "sh", "-c", command + ' && exec "$@"', "sh"]
+
+
+def through_fuse(lab: Lab, folder: Path) -> Path:
+    """The folder as NFS or a stick would show it: no unnamed files, and no flags in a rename."""
+    if not shutil.which("bindfs") or os.geteuid() != 0 or not os.path.exists("/dev/fuse"):
+        pytest.skip("needs root, FUSE and bindfs")
+    stick = lab.folder("stick")
+    subprocess.run(["bindfs", folder, stick], check=True)
+    lab.callback(subprocess.run, ["umount", "--lazy", stick], check=True)
+    return stick

@@ -38,4 +38,6 @@ bool create_file(const Path& path, ByteSpan content) {
   return true;
 }
 
+bool export_file(const Path& path, ByteSpan content) { return create_file(path, content); }
+
 }  // namespace lh

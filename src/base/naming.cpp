@@ -1,0 +1,80 @@
+#include "base/naming.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+
+#include <cerrno>
+#include <cstdio>
+
+namespace lh {
+namespace {
+
+// Not the folder's own lock, which a daemon holds on its state for as long as it runs.
+constexpr const char* kRenameLock = ".lanternhouse-lock";
+
+bool rename_under_lock(int from_folder, const char* from, int to_folder, const char* to) {
+  const LockedFile lock(to_folder, kRenameLock);
+  if (!lock) return false;
+  struct stat taken {};
+  if (fstatat(to_folder, to, &taken, AT_SYMLINK_NOFOLLOW) == 0) errno = EEXIST;
+  return errno == ENOENT && renameat(from_folder, from, to_folder, to) == 0;
+}
+
+}  // namespace
+
+// Only whoever has locked the file may remove or rename it. So a lock counts only if the file still
+// has the name afterwards.
+LockedFile::LockedFile(int folder, std::string name) : folder_(folder), name_(std::move(name)) {
+  constexpr int kFlags = O_WRONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC;
+  while (!file_) {
+    FileDescriptor file(openat(folder_, name_.c_str(), kFlags | O_CREAT | O_EXCL, 0600));
+    const bool is_new = static_cast<bool>(file);
+    if (!is_new && errno == EEXIST) {
+      file = FileDescriptor(openat(folder_, name_.c_str(), kFlags));
+      if (!file && errno == ENOENT) continue;
+    }
+    if (!file || TEMP_FAILURE_RETRY(flock(file.get(), LOCK_EX)) != 0) return;
+    if (!names(file)) {
+      if (errno != ENOENT) return;
+    } else if (is_new) {
+      file_ = std::move(file);
+    } else if (unlinkat(folder_, name_.c_str(), 0) != 0) {
+      return;
+    }
+  }
+}
+
+LockedFile::~LockedFile() {
+  const int code = errno;
+  if (file_ && names(file_)) unlinkat(folder_, name_.c_str(), 0);
+  errno = code;
+}
+
+// ENOENT if the name is gone, or another file's.
+bool LockedFile::names(const FileDescriptor& file) const {
+  struct stat held {};
+  struct stat named {};
+  if (fstatat(folder_, name_.c_str(), &named, AT_SYMLINK_NOFOLLOW) != 0) return false;
+  if (fstat(file.get(), &held) != 0) return false;
+  errno = ENOENT;
+  return held.st_ino == named.st_ino;
+}
+
+// NFS and most FUSE file systems refuse the flag, FAT has no links, and exFAT through FUSE has
+// neither. The lock comes last, since it keeps out only other writers of ours.
+bool rename_new(int from_folder, const char* from, int to_folder, const char* to) {
+  if (renameat2(from_folder, from, to_folder, to, RENAME_NOREPLACE) == 0) return true;
+  if (errno != EINVAL) return false;
+  if (linkat(from_folder, from, to_folder, to, 0) == 0) {
+    unlinkat(from_folder, from, 0);
+    return true;
+  }
+  return (errno == EPERM || errno == EOPNOTSUPP || errno == ENOSYS) &&
+         rename_under_lock(from_folder, from, to_folder, to);
+}
+
+// EINVAL is the answer of a file system that has no such call, such as a disc's.
+bool sync_folder(int folder) { return fsync(folder) == 0 || errno == EINVAL; }
+
+}  // namespace lh
