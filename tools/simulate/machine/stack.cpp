@@ -11,11 +11,14 @@ namespace {
 constexpr std::uint16_t kLargestSegment = 32 << 10;
 // How late a keep-alive may be, and the gap between those that go unanswered.
 constexpr Duration kTidyEvery = 5s;
+// Connections take turns, since all of a machine's keep-alives at one instant would fill its queue.
+constexpr Duration kTidyStep = 10ms;
+constexpr std::size_t kTidyTurns = kTidyEvery / kTidyStep;
 
 }  // namespace
 
 Stack::Stack(Machine& machine) : machine_(machine), tidy_(machine) {
-  tidy_.start(kTidyEvery, [this] { tidy(); });
+  tidy_.start(kTidyStep, [this] { tidy(); });
 }
 
 std::uint64_t Stack::tcp_port(std::uint32_t node, std::uint16_t port) {
@@ -96,9 +99,10 @@ void Stack::lose_power() {
 }
 
 void Stack::tidy() {
-  tidy_.start(kTidyEvery, [this] { tidy(); });
-  for (const Slot& slot : slots_) {
-    if (slot.connection) slot.connection->tidy();
+  tidy_.start(kTidyStep, [this] { tidy(); });
+  const auto turn = static_cast<std::size_t>(machine_.now().time_since_epoch() / kTidyStep);
+  for (std::size_t slot = turn % kTidyTurns; slot < slots_.size(); slot += kTidyTurns) {
+    if (slots_[slot].connection) slots_[slot].connection->tidy();
   }
 }
 
