@@ -144,7 +144,7 @@ void Introducer::hear(ByteSpan message) {
                           if (early_key_ && !request_.passenger) send_early(*early_key_);
                           on_waiting(waiting.crowded);
                         },
-                        [&](wire::IntroAccepted) {
+                        [&](const wire::IntroAccepted&) {
                           if (stage_ != Stage::kWaiting) return lose_point();
                           stage_ = Stage::kAccepted;
                           on_accepted();
@@ -153,11 +153,11 @@ void Introducer::hear(ByteSpan message) {
                           if (!undecided) return lose_point();
                           hear_busy(busy);
                         },
-                        [&](wire::IntroGone gone) {
+                        [&](const wire::IntroGone& gone) {
                           if (!undecided) return lose_point();
                           fail(gone.long_ago ? Setback::kLongGone : Setback::kGone);
                         },
-                        [&](wire::IntroUnheard) {
+                        [&](const wire::IntroUnheard&) {
                           if (!undecided) return lose_point();
                           fail(Setback::kUnheard);
                         },

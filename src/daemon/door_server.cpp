@@ -11,15 +11,24 @@
 namespace lh {
 namespace {
 
+constexpr std::string_view kTooOld =
+    R"({"error": "upgrade", "message": "The client is too old for this command.", )"
+    R"("advice": "Upgrade it, and start it again."})"
+    "\n";
+
 class Forwarding final : public Dialect {
  public:
   explicit Forwarding(Scheduler& scheduler) : scheduler_(scheduler) {}
 
   Step read(Bytes& input) override {
     wire::Reader in(input);
-    DoorRequest request;
-    if (!in.get(request)) return {};
+    wire::DoorRequest request;
+    if (!wire::Codec<wire::DoorRequest>::read(in, request)) return {};
     input = copy_of(in.rest());
+    if (!request.extensions.understood() ||
+        !common_version({request.version, request.version}, wire::door_versions())) {
+      return {.reply = copy_of(bytes_of(kTooOld)), .refused = true};
+    }
     // Only an address that has been checked may be blinded.
     const auto checked = destination_of({}, format_address(request.service), request.port);
     if (const auto* failure = std::get_if<Failure>(&checked)) {
@@ -68,9 +77,6 @@ void answer_doors(ControlServer& control, Loop& loop, Client& client,
   const auto on_door = [&, count](const Json& request, const Reply& reply) {
     Proxy::MakeDialect dialect = [] { return std::make_unique<HttpProxy>(); };
     if (request.value("streams", false)) {
-      if (request.value("framing", 0) != kDoorFraming) {
-        return reply.fail("usage", "the client is of another release; start both again");
-      }
       dialect = [&loop] { return std::make_unique<Forwarding>(loop); };
     }
     // Its control connection and its listener.
@@ -86,9 +92,10 @@ void answer_doors(ControlServer& control, Loop& loop, Client& client,
                                               connect, Proxy::Options{.is_private = true});
     count(1);
     reply.on_hangup([door, files, count] { count(-1); });
-    reply.send({{"listen", door->endpoint().to_string()}, {"framing", kDoorFraming}});
+    const auto [lowest, highest] = wire::door_versions();
+    reply.send({{"listen", door->endpoint().to_string()}, {"versions", {lowest, highest}}});
   };
-  control.handle("door", {"streams", "framing"}, on_door);
+  control.handle("door", {"streams"}, on_door);
 }
 
 }  // namespace lh

@@ -8,8 +8,6 @@ namespace lh {
 namespace {
 
 constexpr std::string_view kSignatureLabel = "descriptor";
-// The version, certificate, revision, length and signature.
-constexpr std::size_t kFrameSize = 1 + 136 + 8 + 2 + 64;
 constexpr std::size_t kPointSize = 80;
 
 struct Shape {
@@ -18,23 +16,11 @@ struct Shape {
 constexpr Shape kSmall{kSmallDescriptor, kSmallPoints, 4, 6};
 constexpr Shape kLarge{kLargeDescriptor, kMostPoints, kMostPoints, kMostAuthorisedClients};
 
-using Points = std::vector<ListedPoint>;
-// Opens a private descriptor's points. Each authorised client has it in one entry.
-using Pass = ByteArray<16>;
-using ClientEntry = ByteArray<sizeof(Pass) + kTagSize>;
-
-struct Locked {
-  DhPublic ephemeral;
-  std::vector<ClientEntry> entries;
-  Bytes points;
-  LH_FIELDS(ephemeral, entries, points)
-};
-
-struct Body {
-  HostMark mark;
-  std::variant<Points, Locked> points;
-  LH_FIELDS(mark, points)
-};
+using Points = wire::OpenPoints;
+using Pass = wire::PointsPass;
+using Locked = wire::LockedPoints;
+using Body = wire::DescriptorBody;
+using wire::ClientEntry;
 
 Secret body_key(const ServiceKey& service, const wire::Descriptor& descriptor) {
   Secret address;
@@ -107,8 +93,21 @@ std::variant<Points, Unreadable> unlock(const Locked& locked, const Secret& body
 }
 
 std::optional<Body> open_body(const wire::Descriptor& descriptor, const Secret& key) {
-  const auto plain = box::open(key, descriptor.sealed);
-  return plain ? wire::decode_padded<Body>(*plain) : std::nullopt;
+  auto plain = box::open(key, descriptor.sealed);
+  if (!plain) return std::nullopt;
+  plain->push_back(0);
+  return wire::decode_padded<Body>(*plain);
+}
+
+// Fills a descriptor of that shape, less the last zero, which `open_body` puts back.
+std::optional<Bytes> pad_body(const Body& body, const wire::Descriptor& unsealed,
+                              const Shape& shape) {
+  // The length of `sealed` will take a second byte.
+  const std::size_t room = shape.size - wire::encode(unsealed).size() - 1 - box::kOverhead;
+  Bytes plain = wire::encode_padded(body, room + 1);
+  if (plain.size() > room + 1 || plain.back() != 0) return std::nullopt;
+  plain.pop_back();
+  return plain;
 }
 
 }  // namespace
@@ -120,14 +119,17 @@ Bytes seal_descriptor(const ServiceKey& service, const Delegation& delegation, R
   const bool small =
       readers ? points.size() <= kSmall.locked_points && readers->size() <= kSmall.clients
               : points.size() <= kSmall.open_points;
-  const Shape& shape = small ? kSmall : kLarge;
 
   wire::Descriptor descriptor{.certificate = delegation.certificate, .revision = revision};
   const Secret key = body_key(service, descriptor);
-  Body body{contents.mark, points};
-  if (readers) body.points = lock(points, *readers, shape, key, host_reader(delegation), random);
-  descriptor.sealed =
-      box::seal(key, wire::encode_padded(body, shape.size - kFrameSize - box::kOverhead));
+  const auto body_in = [&](const Shape& shape) {
+    Body body{contents.mark, points};
+    if (readers) body.points = lock(points, *readers, shape, key, host_reader(delegation), random);
+    return pad_body(body, descriptor, shape);
+  };
+  auto plain = small ? body_in(kSmall) : std::nullopt;
+  if (!plain) plain = body_in(kLarge);
+  descriptor.sealed = box::seal(key, plain.value());
   descriptor.signature = delegation.signing_key().sign(kSignatureLabel, signed_part(descriptor));
   return wire::encode(descriptor);
 }
@@ -135,9 +137,7 @@ Bytes seal_descriptor(const ServiceKey& service, const Delegation& delegation, R
 std::optional<wire::Descriptor> parse_descriptor(ByteSpan bytes) {
   if (bytes.size() != kSmallDescriptor && bytes.size() != kLargeDescriptor) return std::nullopt;
   auto descriptor = wire::decode<wire::Descriptor>(bytes);
-  if (!descriptor || descriptor->version != wire::kDescriptorVersion || descriptor->revision == 0) {
-    return std::nullopt;
-  }
+  if (!descriptor || descriptor->revision == 0) return std::nullopt;
   return descriptor;
 }
 
@@ -163,6 +163,7 @@ Reading read_descriptor(const wire::Descriptor& descriptor, const ServiceKey& se
   const Secret key = body_key(service, descriptor);
   auto body = open_body(descriptor, key);
   if (!body) return Unreadable::kBadDescriptor;
+  if (!body->extensions.understood()) return Unreadable::kTooNew;
   if (const auto* locked = std::get_if<Locked>(&body->points)) {
     auto unlocked = unlock(*locked, key, client);
     if (const auto* why = std::get_if<Unreadable>(&unlocked)) return *why;

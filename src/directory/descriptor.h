@@ -21,17 +21,6 @@ inline constexpr std::size_t kMostAuthorisedClients = 192;
 
 using wire::ListedPoint;
 
-// Lets hosts with the same key tell whose descriptor they see. Visitors can read it, so it is
-// random and differs between the services of one host.
-struct HostMark {
-  // Of two live hosts, the higher serves. The top bit is clear for a standby.
-  std::uint64_t host = 0;
-  // New at each start of the host.
-  std::uint64_t start = 0;
-  LH_FIELDS(host, start)
-  bool operator==(const HostMark&) const = default;
-};
-
 struct DescriptorContents {
   HostMark mark;
   // At most kMostPoints.
@@ -48,7 +37,7 @@ using Readers = std::optional<std::vector<DhPublic>>;
 Bytes seal_descriptor(const ServiceKey& service, const Delegation& delegation, Revision revision,
                       const DescriptorContents& contents, const Readers& readers, Random& random);
 
-// Checks the size and the version, but no signature.
+// Checks the size and the form, but no signature.
 [[nodiscard]] std::optional<wire::Descriptor> parse_descriptor(ByteSpan bytes);
 // Whether the certificate's blinded key stands behind every byte. Costs two verifications.
 [[nodiscard]] bool is_signed(const wire::Descriptor& descriptor);
@@ -58,7 +47,7 @@ Bytes seal_descriptor(const ServiceKey& service, const Delegation& delegation, R
                                                                Period period);
 Digest descriptor_digest(ByteSpan bytes);
 
-enum class Unreadable : std::uint8_t { kBadDescriptor, kKeyMissing, kKeyRejected };
+enum class Unreadable : std::uint8_t { kBadDescriptor, kKeyMissing, kKeyRejected, kTooNew };
 using Reading = std::variant<DescriptorContents, Unreadable>;
 
 // For a descriptor that has passed `check_descriptor`. `client` is needed for a private service.

@@ -20,6 +20,14 @@ constexpr Duration kAskEvery = 200ms;
 // For a client that is being started, or started again.
 constexpr Duration kLongestWait = 30s;
 
+wire::Version choose_version(const Json& answer) {
+  const auto range = answer.value("versions", std::array<wire::Version, 2>{});
+  const wire::Versions offered{range[0], range[1]};
+  if (const auto version = common_version(offered, wire::door_versions())) return *version;
+  throw Error(describe_mismatch("the client", offered, "this command", wire::door_versions()) +
+              ", and start it again");
+}
+
 }  // namespace
 
 class Door::Passage {
@@ -70,6 +78,7 @@ class Door::Passage {
   // The application's first bytes follow the request at once, and so can travel with the visit.
   void connected() {
     const bool streams = door_.kind_ == Kind::kStreams;
+    request_.version = door_.version_;
     if (streams) dialling_->write(wire::encode(request_));
     auto far = pipe_of(std::move(dialling_));
     Pipe& socket = *far;
@@ -108,7 +117,7 @@ class Door::Passage {
   Door& door_;
   std::list<Passage>::iterator place_;
   std::unique_ptr<Pipe> near_;
-  DoorRequest request_;
+  wire::DoorRequest request_;
   Timer patience_;
   std::unique_ptr<Socket> dialling_;
   OpenFiles::Lease far_file_ = door_.files_.take();
@@ -131,8 +140,7 @@ Door::~Door() = default;
 
 void Door::ask() {
   endpoint_.reset();
-  const Json request{
-      {"command", "door"}, {"streams", kind_ == Kind::kStreams}, {"framing", kDoorFraming}};
+  const Json request{{"command", "door"}, {"streams", kind_ == Kind::kStreams}};
   question_.emplace(loop_, state_, request).on_answer = [this](const Json& answer) {
     answered(answer);
   };
@@ -142,9 +150,7 @@ void Door::answered(const Json& answer) {
   const std::string error = answer.value("error", "");
   if (error == "unknown_command") throw UsageError(state_.string() + " is not a client's folder");
   endpoint_ = Endpoint::parse(answer.value("listen", ""));
-  if (endpoint_ && answer.value("framing", 0) != kDoorFraming) {
-    throw Error("the client is of another release; start it again");
-  }
+  if (endpoint_ && kind_ == Kind::kStreams) version_ = choose_version(answer);
   if (std::exchange(awaited_, false)) {
     if (!endpoint_ && error != "not_running") throw Error(answer.value("message", ""));
     if (endpoint_ && !loop_.seen_listening(*endpoint_)) throw Error(std::string(kOutOfReach));

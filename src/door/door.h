@@ -5,6 +5,7 @@
 #include "control/ask.h"
 #include "door/splice.h"
 #include "proxy/dialect.h"
+#include "wire/door.h"
 
 namespace lh {
 
@@ -53,6 +54,7 @@ class Door {
   std::optional<Question> question_;
   // While the door is open.
   std::optional<Endpoint> endpoint_;
+  wire::Version version_ = 0;
   bool awaited_ = false;
   // Passages that the client has yet to answer.
   std::size_t unopened_ = 0;
@@ -61,13 +63,5 @@ class Door {
 
 // For Door::on_ended.
 void warn_unless_clean(const std::optional<std::string>& why);
-
-struct DoorRequest {
-  ServiceKey service;
-  std::uint16_t port = 0;
-  // Whose visit it is, if not the sender's.
-  std::optional<UserId> user;
-  LH_FIELDS(service, port, user)
-};
 
 }  // namespace lh

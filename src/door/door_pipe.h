@@ -9,9 +9,6 @@
 // question waits at the client until the service has answered it.
 namespace lh {
 
-// A door and a client of different releases would take each other's lengths for data.
-inline constexpr int kDoorFraming = 2;
-
 class DoorDeframer {
  public:
   // Moves the stream's own bytes to the front, and returns how many they are.

@@ -57,7 +57,7 @@ void Link::dial(std::vector<Endpoint> addresses) {
   silence_.start(dial_limit(), [failed] { failed(Cause::kSilent); });
   const auto done = [this, failed](std::optional<LinkHandshake::Result> result) {
     if (!result) {
-      links_.versions_.dial_failed(handshake_->peer_version(), links_.loop_.now());
+      links_.versions_.dial_failed(*handshake_, links_.loop_.now());
       return failed(Cause::kEnded);
     }
     links_.versions_.dial_worked();
@@ -86,7 +86,7 @@ void Link::accept(std::unique_ptr<Socket> socket) {
   silence_.start(kAcceptLimit, [this] { close(); });
   const auto done = [this](std::optional<LinkHandshake::Result> result) {
     if (!result) {
-      links_.versions_.accept_failed(handshake_->peer_version(), links_.loop_.now());
+      links_.versions_.accept_failed(*handshake_, links_.loop_.now());
       return close();
     }
     asked_at_ = links_.loop_.now();

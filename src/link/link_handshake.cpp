@@ -1,20 +1,13 @@
 #include "link/link_handshake.h"
 
-#include "wire/codec.h"
-#include "wire/link.h"
-
 namespace lh {
 namespace {
 
-constexpr std::string_view kPrologue = "lanternhouse link 2";
-// A higher first byte is taken for some other protocol, such as a scanner's.
-constexpr std::uint8_t kHighestVersion = 15;
-constexpr std::uint8_t kAnonymous = 0;
-constexpr std::uint8_t kNamed = 1;
-constexpr std::size_t kPrefixSize = 2;
+constexpr std::size_t kReplySize =
+    noise::kReplyOverhead + noise::kKemReplyOverhead + wire::kLinkAnswerSize;
 
 Bytes prologue(const NodeId& responder) {
-  Bytes bytes = copy_of(bytes_of(kPrologue));
+  Bytes bytes = copy_of(bytes_of(wire::kLinkPrologue));
   append(bytes, responder.bytes);
   return bytes;
 }
@@ -41,7 +34,7 @@ LinkHandshake::LinkHandshake(Route& route, const LinkIdentity* own, const NodeId
 
 LinkHandshake::LinkHandshake(const LinkIdentity& own, std::unique_ptr<Socket> socket, Done done)
     : own_(&own), done_(std::move(done)), socket_(std::move(socket)) {
-  socket_->when_readable([this] { receive(kPrefixSize, [this] { read_greeting(); }); });
+  socket_->when_readable([this] { receive(1, [this] { read_greeting(); }); });
 }
 
 void LinkHandshake::greet(const NodeId& peer) {
@@ -49,53 +42,57 @@ void LinkHandshake::greet(const NodeId& peer) {
   if (!key) return finish(std::nullopt);
   const bool named = own_ != nullptr;
   noise::Initiator initiator(noise::kHybrid, prologue(peer), *key, named ? &own_->dh : nullptr);
-  const auto message = initiator.write(named ? ByteSpan(own_->id.bytes) : ByteSpan());
-  Bytes greeting{wire::kLinkVersion, named ? kNamed : kAnonymous};
+  wire::LinkOffer offer{wire::link_versions()};
+  if (named) offer.dialler = own_->id;
+  const auto message = initiator.write(wire::encode_padded(offer, wire::kLinkOfferSize));
+  Bytes greeting = wire::encode(named ? wire::LinkPattern::kNamed : wire::LinkPattern::kAnonymous);
   if (message) append(greeting, *message);
   if (!message || !send(greeting)) return finish(std::nullopt);
 
-  peer_version_ = kHungUp;
-  receive(1, [this, initiator] { read_reply(initiator); });
+  greeted_ = true;
+  receive(kReplySize, [this, initiator] { read_reply(initiator); });
 }
 
 void LinkHandshake::read_reply(const noise::Initiator& initiator) {
-  peer_version_ = received_[0] <= kHighestVersion ? std::optional(received_[0]) : std::nullopt;
-  if (peer_version_ != wire::kLinkVersion) return finish(std::nullopt);
-  receive(1 + noise::kReplyOverhead + noise::kKemReplyOverhead, [this, initiator] {
-    auto finished = initiator.read(ByteSpan(received_).subspan(1));
-    if (!finished) return finish(std::nullopt);
-    finish(Result{std::move(socket_), std::move(finished->transport.ciphers),
-                  finished->transport.transcript, std::nullopt});
-  });
+  auto finished = initiator.read(received_);
+  if (!finished) return finish(std::nullopt);
+  const auto answer = wire::decode_padded<wire::LinkAnswer>(finished->payload);
+  if (!answer || !agrees_with(answer->versions)) return finish(std::nullopt);
+  finish(Result{std::move(socket_), std::move(finished->transport.ciphers),
+                finished->transport.transcript, std::nullopt});
 }
 
 void LinkHandshake::read_greeting() {
-  if (received_[0] == 0 || received_[0] > kHighestVersion || received_[1] > kNamed) {
-    return finish(std::nullopt);
+  constexpr std::size_t kCommon = 1 + noise::kKemKeyOverhead + wire::kLinkOfferSize;
+  switch (wire::LinkPattern{received_[0]}) {
+    case wire::LinkPattern::kAnonymous:
+      return receive(kCommon + noise::kNkOverhead, [this] { answer(noise::Pattern::kNk); });
+    case wire::LinkPattern::kNamed:
+      return receive(kCommon + noise::kIkOverhead, [this] { answer(noise::Pattern::kIk); });
   }
-  peer_version_ = received_[0];
-  if (peer_version_ != wire::kLinkVersion) return refuse();
-  if (received_[1] == kNamed) {
-    receive(kPrefixSize + noise::kKemKeyOverhead + noise::kIkOverhead + sizeof(NodeId),
-            [this] { answer(noise::Pattern::kIk); });
-  } else {
-    receive(kPrefixSize + noise::kKemKeyOverhead + noise::kNkOverhead,
-            [this] { answer(noise::Pattern::kNk); });
-  }
+  finish(std::nullopt);
 }
 
 void LinkHandshake::answer(noise::Pattern pattern) {
   const auto responder = noise::Responder::read(noise::kHybrid, pattern, prologue(own_->id),
-                                                own_->dh, ByteSpan(received_).subspan(kPrefixSize));
+                                                own_->dh, ByteSpan(received_).subspan(1));
   if (!responder) return refuse();
-  const auto claimed = wire::decode<NodeId>(responder->payload());
-  if (claimed && link_key(*claimed) != responder->their_static()) return refuse();
-  auto finished = responder->write({});
+  const auto offer = wire::decode_padded<wire::LinkOffer>(responder->payload());
+  if (!offer || offer->dialler.has_value() != responder->their_static().has_value() ||
+      (offer->dialler && link_key(*offer->dialler) != responder->their_static())) {
+    return refuse();
+  }
+  auto finished = responder->write(
+      wire::encode_padded(wire::LinkAnswer{wire::link_versions()}, wire::kLinkAnswerSize));
   if (!finished) return refuse();
-  finished->reply.insert(finished->reply.begin(), wire::kLinkVersion);
-  if (!send(finished->reply)) return finish(std::nullopt);
+  if (!send(finished->reply) || !agrees_with(offer->versions)) return finish(std::nullopt);
   finish(Result{std::move(socket_), std::move(finished->transport.ciphers),
-                finished->transport.transcript, claimed});
+                finished->transport.transcript, offer->dialler});
+}
+
+bool LinkHandshake::agrees_with(wire::Versions theirs) {
+  if (!common_version(theirs, wire::link_versions())) mismatch_ = theirs;
+  return !mismatch_;
 }
 
 void LinkHandshake::receive(std::size_t size, const Task& then) {
@@ -110,9 +107,9 @@ void LinkHandshake::receive(std::size_t size, const Task& then) {
   socket_->when_readable([this, size, then] { receive(size, then); });
 }
 
-// With the version alone, by which the dialler can tell whether that was the cause.
+// With one byte, so that the dialler can tell this from a connection that was cut.
 void LinkHandshake::refuse() {
-  send(ByteArray<1>{wire::kLinkVersion});
+  send(ByteArray<1>{});
   finish(std::nullopt);
 }
 

@@ -6,6 +6,7 @@
 #include "crypto/noise.h"
 #include "link/route.h"
 #include "runtime/loop.h"
+#include "wire/link.h"
 
 namespace lh {
 
@@ -38,9 +39,10 @@ class LinkHandshake {
   // Answers a connection.
   LinkHandshake(const LinkIdentity& own, std::unique_ptr<Socket> socket, Done done);
 
-  // After a failure. The version that the peer gave, or kHungUp if one that was dialled gave none.
-  static constexpr std::uint8_t kHungUp = 0;
-  std::optional<std::uint8_t> peer_version() const { return peer_version_; }
+  // After a failure: the peer's versions, if it has none in common with this node.
+  const std::optional<wire::Versions>& mismatch() const { return mismatch_; }
+  // After a failure: it was greeted, and sent no byte.
+  bool hung_up() const { return greeted_ && received_.empty(); }
 
   // That many bytes have left.
   Callback<std::size_t> on_sent;
@@ -50,6 +52,7 @@ class LinkHandshake {
   void read_reply(const noise::Initiator& initiator);
   void read_greeting();
   void answer(noise::Pattern pattern);
+  bool agrees_with(wire::Versions theirs);
   // Runs `then` once `size` bytes in all have arrived.
   void receive(std::size_t size, const Task& then);
   void refuse();
@@ -61,7 +64,8 @@ class LinkHandshake {
   Route::Opening opening_;
   std::unique_ptr<Socket> socket_;
   Bytes received_;
-  std::optional<std::uint8_t> peer_version_;
+  bool greeted_ = false;
+  std::optional<wire::Versions> mismatch_;
 };
 
 }  // namespace lh

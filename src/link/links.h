@@ -88,6 +88,8 @@ class Links {
 
   // If dials fail because peers speak another version of the protocol, a sentence that says so.
   const std::optional<std::string>& version_trouble() const { return versions_.trouble(); }
+  // Whether the last few dials that were answered all met only later versions.
+  bool outdated() const { return versions_.outdated(); }
 
   // Bytes of frames, and of the handshakes sent, on all links, since the start.
   struct Traffic {

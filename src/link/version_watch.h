@@ -4,26 +4,29 @@
 #include <string>
 
 #include "base/allowance.h"
+#include "link/link_handshake.h"
 
 namespace lh {
 
-// Tells the operator when links fail because the peer speaks another version of the protocol. No
-// version is authenticated, so it changes nothing but the log and the status.
+// Tells the operator when links fail because the peer speaks other versions of the protocol, or
+// hangs up. A peer's word is not the network's, so it must move no pin.
 class VersionWatch {
  public:
-  // See LinkHandshake::peer_version.
-  void dial_failed(std::optional<std::uint8_t> version, Time now);
-  void accept_failed(std::optional<std::uint8_t> version, Time now);
+  void dial_failed(const LinkHandshake& handshake, Time now);
+  void accept_failed(const LinkHandshake& handshake, Time now);
   void dial_worked();
 
   // Set from a dial that met another version, until one works.
   const std::optional<std::string>& trouble() const { return trouble_; }
+  // See Links::outdated.
+  bool outdated() const;
 
  private:
   void warn(const std::string& text, Time now);
 
   std::optional<std::string> trouble_;
   unsigned hang_ups_ = 0;
+  unsigned newer_in_a_row_ = 0;
   Allowance<> warnings_{10min, 1};
 };
 

@@ -255,6 +255,7 @@ void IntroQueue::forward() {
 
 void IntroQueue::hear(ByteSpan message) {
   const auto decoded = wire::decode<wire::FromHost>(message);
+  if (decoded && std::holds_alternative<wire::UnknownKind>(*decoded)) return;
   if (const auto* offer = decoded ? std::get_if<wire::EarlyOffer>(&*decoded) : nullptr) {
     early_key_ = offer->key;
     early_key_ends_ = commons_.scheduler.now() + wire::kEarlyKeyLife;

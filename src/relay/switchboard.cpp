@@ -114,7 +114,8 @@ void Switchboard::answer(const wire::Create& create, std::unique_ptr<Channel> ch
 void Switchboard::pass_on(const OpenedFork& fork, std::unique_ptr<Channel> channel) {
   ++forks_;
   Side near{std::move(channel), fork.keys.at_relay(), fork.position};
-  const auto& [relay, next] = fork.request;
+  const NodeId& relay = fork.request.relay;
+  const wire::Opening& next = fork.request.next;
   if (const auto* create = std::get_if<wire::Create>(&next)) {
     return forward(std::make_unique<LastHop>(std::move(near))).extend({false, 0, relay, *create});
   }

@@ -18,7 +18,7 @@ void TrunkTable::add(std::unique_ptr<LastHop> hop, ByteSpan reply) {
   const auto end = [this, id = trunk.chain.id()] { trunks_.erase(id); };
   trunk.hop->on_message = [this, &trunk, end](ByteSpan message) {
     if (message.empty()) return echo(trunk);
-    const bool asks = std::ranges::equal(message, wire::encode(wire::AskForPulse{}));
+    const bool asks = wire::decode<wire::AskForPulse>(message).has_value();
     asks && !trunk.pulse.running() ? pulse(trunk) : end();
   };
   trunk.hop->on_closed = end;

@@ -156,6 +156,7 @@ void Point::dial() {
 
 void Point::hear(ByteSpan message) {
   auto decoded = wire::decode<wire::ToHost>(message);
+  if (decoded && std::holds_alternative<wire::UnknownKind>(*decoded)) return;
   if (!decoded || std::holds_alternative<wire::Registered>(*decoded) == registered()) return lose();
   if (const auto* hearing = std::get_if<wire::Hearing>(&*decoded)) {
     heard_ = hearing->heard;

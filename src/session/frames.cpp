@@ -13,7 +13,7 @@ bool Session::take_record(ByteSpan frames) {
   while (!frames.empty()) {
     wire::Reader reader(frames);
     wire::Frame next;
-    if (!reader.get(next)) return false;
+    if (!wire::Codec<wire::Frame>::read(reader, next)) return false;
     frames = reader.rest();
     if (!take(next, frames)) return false;
   }
@@ -72,6 +72,7 @@ bool Session::take(const wire::Frame& next, ByteSpan& rest) {
         return client &&
                take_answer(no.stream, no.busy ? OpenOutcome::kBusy : OpenOutcome::kRefused);
       },
+      [](const wire::UnknownKind&) { return true; },
       [&](frame::Drain) { return client && !std::exchange(dismissed_, true); },
       [&](const frame::WayBack& way) {
         way_back_ = way;

@@ -13,8 +13,7 @@ constexpr std::string_view kEarlyLabel = "session early data";
 constexpr std::size_t kSaltSize = 16;
 
 Bytes prologue(const HandshakeContext& context) {
-  Bytes bytes = copy_of(bytes_of("lanternhouse session"));
-  bytes.push_back(wire::kSessionVersion);
+  Bytes bytes = copy_of(bytes_of(wire::kSessionPrologue));
   append(bytes, context.service.bytes);
   append(bytes, context.token);
   return bytes;
@@ -54,19 +53,13 @@ wire::ClaimId claim_from(const Secret& early_secret, const Secret& agreed) {
 
 std::optional<Bytes> write_hello(noise::Initiator& noise, const wire::Hello& hello,
                                  std::size_t overhead, const DhKey& ephemeral) {
-  const std::size_t size = wire::kHelloSize - 1 - noise::kKemKeyOverhead - overhead;
-  auto message = noise.write(wire::encode_padded(hello, size), ephemeral);
-  if (message) message->insert(message->begin(), wire::kSessionVersion);
-  return message;
+  const std::size_t size = wire::kHelloSize - noise::kKemKeyOverhead - overhead;
+  return noise.write(wire::encode_padded(hello, size), ephemeral);
 }
 
 wire::Hello hello_for(const ClientHandshake::Request& request) {
   return {request.rendezvous, request.cookie, request.port,          {},
           request.claim,      request.period, request.rendezvous_key};
-}
-
-bool is_hello(ByteSpan message) {
-  return message.size() == wire::kHelloSize && message[0] == wire::kSessionVersion;
 }
 
 bool follows(const std::optional<wire::Claim>& claim) { return claim && claim->follows; }
@@ -114,7 +107,7 @@ std::optional<wire::ClaimId> ClientHandshake::implied_claim() const {
 }
 
 std::optional<Established> ClientHandshake::finish(ByteSpan greeting) const {
-  if (greeting.size() != wire::kGreetingSize) return std::nullopt;
+  if (greeting.size() < wire::kGreetingSize) return std::nullopt;
   auto finished = noise_.read(greeting);
   if (!finished || finished->their_static != intro_key_) return std::nullopt;
   const auto payload = wire::decode_padded<wire::Greeting>(finished->payload);
@@ -129,8 +122,8 @@ std::optional<Secret> ClientHandshake::early_data_key(const DhPublic& early_key)
 }
 
 std::optional<wire::Refusal> ClientHandshake::read_refusal(ByteSpan sealed) const {
-  if (sealed.size() != wire::kRefusalSize) return std::nullopt;
-  ByteArray<wire::kRefusalSize - kSaltSize - kTagSize> plain{};
+  if (sealed.size() < wire::kRefusalSize) return std::nullopt;
+  Bytes plain(sealed.size() - kSaltSize - kTagSize);
   Cipher cipher = refusal_cipher(noise_.early_secret(kRefusalLabel), sealed.first(kSaltSize));
   if (!cipher.open(sealed.subspan(kSaltSize), plain)) return std::nullopt;
   return wire::decode_padded<wire::Refusal>(plain);
@@ -142,9 +135,9 @@ HostHandshake::HostHandshake(noise::Responder noise, wire::Hello hello, const Dh
 std::optional<HostHandshake> HostHandshake::read(const HandshakeContext& context,
                                                  const DhKey& intro_key, noise::Pattern pattern,
                                                  ByteSpan message) {
-  if (!is_hello(message)) return std::nullopt;
-  auto noise = noise::Responder::read(noise::kHybrid, pattern, prologue(context), intro_key,
-                                      message.subspan(1));
+  if (message.size() < wire::kHelloSize) return std::nullopt;
+  auto noise =
+      noise::Responder::read(noise::kHybrid, pattern, prologue(context), intro_key, message);
   if (!noise) return std::nullopt;
   auto hello = wire::decode_padded<wire::Hello>(noise->payload());
   if (!hello || (hello->resume && hello->claim)) return std::nullopt;
@@ -154,9 +147,9 @@ std::optional<HostHandshake> HostHandshake::read(const HandshakeContext& context
 std::optional<HostHandshake> HostHandshake::read_blind(const HandshakeContext& context,
                                                        const DhKey& intro_key, ByteSpan message,
                                                        bool claiming) {
-  if (!is_hello(message)) return std::nullopt;
+  if (message.size() < wire::kHelloSize) return std::nullopt;
   auto noise = noise::Responder::read(noise::kHybrid, prologue(context), blind_key(context),
-                                      intro_key, message.subspan(1));
+                                      intro_key, message);
   auto hello = noise ? wire::decode_padded<wire::Hello>(noise->payload()) : std::nullopt;
   if (!hello || hello->resume || hello->claim || !hello->period) return std::nullopt;
   if (claiming)

@@ -25,7 +25,7 @@ inline constexpr std::size_t kMostHopMessage = 8192;
 // The longest request or reply for a role that rides in a handshake, and the longest that still
 // takes one cell on each link.
 inline constexpr std::size_t kMostRiding = kMostHopMessage - 128;
-inline constexpr std::size_t kOneCellRequest = kPayloadSize - 96;
+inline constexpr std::size_t kOneCellRequest = kPayloadSize - 101;
 inline constexpr std::size_t kOneCellReply = kPayloadSize - 56;
 
 using CellBody = std::span<std::uint8_t, kCellBodySize>;

@@ -1,29 +1,11 @@
 #pragma once
 
-#include <variant>
-
 #include "crypto/puzzle.h"
+#include "wire/descriptor.h"
 #include "wire/roster.h"
 
 // What services, clients and other seats say to a directory. See docs/protocol/directory.md.
-namespace lh {
-
-// Counts from 1 in each period.
-using Revision = std::uint64_t;
-
-namespace wire {
-
-inline constexpr std::uint8_t kDescriptorVersion = 1;
-
-struct Descriptor {
-  std::uint8_t version = kDescriptorVersion;
-  lh::Certificate certificate;
-  Revision revision = 0;
-  Bytes sealed;
-  // By the certified key, over all that comes before.
-  Signature signature;
-  LH_FIELDS(version, certificate, revision, sealed, signature)
-};
+namespace lh::wire {
 
 struct RingName {
   Period period{};
@@ -78,7 +60,8 @@ struct SeatStanding {
 struct GetDescriptor {
   RingName ring;
   BlindedKey key;
-  LH_FIELDS(ring, key)
+  Extensions<> extensions;
+  LH_FIELDS(ring, key, extensions)
 };
 // Answered with Holding or Toll, or with Shown if it lost to another.
 struct PutDescriptor {
@@ -87,23 +70,28 @@ struct PutDescriptor {
   std::optional<puzzle::Solution> work;
   // The seats that the service could not get to hold it.
   SeatSet forward_to = 0;
-  LH_FIELDS(derived, descriptor, work, forward_to)
+  Extensions<> extensions;
+  LH_FIELDS(derived, descriptor, work, forward_to, extensions)
 };
 // Answered with Holding.
 struct AuditDescriptor {
   RingName ring;
   BlindedKey key;
-  LH_FIELDS(ring, key)
+  Extensions<> extensions;
+  LH_FIELDS(ring, key, extensions)
 };
 // The body of ToDirectory.
-using DirectoryRequest = std::variant<GetDescriptor, PutDescriptor, AuditDescriptor>;
+using DirectoryRequest =
+    OneOf<Kind<0, GetDescriptor>, Kind<1, PutDescriptor>, Kind<2, AuditDescriptor>>;
+LH_MESSAGE(DirectoryRequest);
 
 struct Shown {
   SeatStanding standing;
   // Empty if it has none.
   Bytes descriptor;
   std::optional<Term> term;
-  LH_FIELDS(standing, descriptor, term)
+  Extensions<> extensions;
+  LH_FIELDS(standing, descriptor, term, extensions)
 };
 struct Holding {
   SeatStanding standing;
@@ -112,7 +100,8 @@ struct Holding {
   std::optional<Term> term;
   // Those of `forward_to` that it has seen vouch for the descriptor, in that term or a later one.
   SeatSet forwarded = 0;
-  LH_FIELDS(standing, digest, term, forwarded)
+  Extensions<> extensions;
+  LH_FIELDS(standing, digest, term, forwarded, extensions)
 };
 enum class Declined : std::uint8_t {
   kInvalid,
@@ -126,14 +115,18 @@ enum class Declined : std::uint8_t {
 // It will take the descriptor with this much work.
 struct Toll {
   puzzle::Effort effort = 0;
-  LH_FIELDS(effort)
+  Extensions<> extensions;
+  LH_FIELDS(effort, extensions)
 };
 // For a GetDescriptor whose period has expired by its time.
 struct Expired {
   Period present{};
-  LH_FIELDS(present)
+  Extensions<> extensions;
+  LH_FIELDS(present, extensions)
 };
-using DirectoryReply = std::variant<Shown, Holding, Declined, Toll, Expired>;
+using DirectoryReply =
+    OneOf<Kind<0, Shown>, Kind<1, Holding>, Kind<2, Declined>, Kind<3, Toll>, Kind<4, Expired>>;
+LH_MESSAGE(DirectoryReply);
 
 // Between seats, one request and one reply on each channel of Topic::kCatchUp.
 inline constexpr std::size_t kMostListed = 256;
@@ -156,7 +149,8 @@ struct CatchUpRequest {
   Generation generation = 0;
   // Nothing to ask only where it stands.
   std::optional<PageWanted> page;
-  LH_FIELDS(arc, generation, page)
+  Extensions<> extensions;
+  LH_FIELDS(arc, generation, page, extensions)
 };
 struct Copied {
   Bytes descriptor;
@@ -180,10 +174,12 @@ struct CatchUpReply {
   std::vector<Successor> successors;
   // Its disk is known to be no old copy.
   bool current = false;
-  LH_FIELDS(standing, once_sure, descriptors, next, successors, current)
+  Extensions<> extensions;
+  LH_FIELDS(standing, once_sure, descriptors, next, successors, current, extensions)
 };
+LH_MESSAGE(CatchUpReply);
 // A descriptor that is forwarded is answered with a DirectoryReply, as if its service had sent it.
-using PeerRequest = std::variant<CatchUpRequest, PutDescriptor>;
+using PeerRequest = OneOf<Kind<0, CatchUpRequest>, Kind<1, PutDescriptor>>;
+LH_MESSAGE(PeerRequest);
 
-}  // namespace wire
-}  // namespace lh
+}  // namespace lh::wire

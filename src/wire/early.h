@@ -18,7 +18,7 @@ using KeeperId = Tagged<struct KeeperRole, 8>;
 // A host erases an early key this long after making it, at the latest.
 inline constexpr Duration kEarlyKeyLife = 150s;
 
-// From a host to its introduction point, and on to each visitor.
+// From a host to its introduction point, and on to each visitor. So it has no extensions.
 struct EarlyKey {
   // The key that the descriptor lists for the point, in Ed25519 form.
   NodeId signer;

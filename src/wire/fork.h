@@ -27,7 +27,8 @@ struct CircuitFork {
 };
 
 // The first message on a circuit's channel.
-using Opening = std::variant<Create, CircuitFork>;
+using Opening = OneOf<Kind<0, Create>, Kind<1, CircuitFork>>;
+LH_MESSAGE(Opening);
 
 inline std::size_t position_of(const Opening& opening) {
   const auto* fork = std::get_if<CircuitFork>(&opening);
@@ -37,17 +38,20 @@ inline std::size_t position_of(const Opening& opening) {
 struct ForkRequest {
   NodeId relay;
   Opening next;
-  LH_FIELDS(relay, next)
+  Extensions<> extensions;
+  LH_FIELDS(relay, next, extensions)
 };
+LH_MESSAGE(ForkRequest);
 
 // Hides from a hop how many forks are inside, and what the circuit is for.
 constexpr std::size_t fork_padding(std::size_t position) { return 768 - 128 * position; }
 
 // On a trunk: from now on, the hop sends an Echo unasked after each such gap.
 struct AskForPulse {
-  std::uint8_t zero = 0;
-  LH_FIELDS(zero)
+  Extensions<> extensions;
+  LH_FIELDS(extensions)
 };
+LH_MESSAGE(AskForPulse);
 inline constexpr Duration kShortestPulseGap = 1750ms;
 inline constexpr Duration kLongestPulseGap = 2250ms;
 
@@ -55,7 +59,9 @@ inline constexpr Duration kLongestPulseGap = 2250ms;
 struct Echo {
   // How long a fork would now wait for its turn at this hop.
   std::chrono::duration<std::uint16_t, std::milli> queue{};
-  LH_FIELDS(queue)
+  Extensions<> extensions;
+  LH_FIELDS(queue, extensions)
 };
+LH_MESSAGE(Echo);
 
 }  // namespace lh::wire

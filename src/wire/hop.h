@@ -1,8 +1,8 @@
 #pragma once
 
-#include <variant>
-
 #include "crypto/noise.h"
+#include "wire/extensions.h"
+#include "wire/one_of.h"
 
 // What an origin and a relay say to each other.
 namespace lh::wire {
@@ -16,7 +16,7 @@ inline const noise::Suite& hop_suite(std::size_t position) {
 }
 
 // Starts a hop with a handshake of its own. The first message back is the handshake's reply, or is
-// empty if the relay has no time for it.
+// empty if the relay has no time for it. The hop before passes it on, so it has no extensions.
 struct Create {
   // The front of the handshake key in use, since a relay has two while it replaces one.
   std::uint32_t key_hint = 0;
@@ -52,20 +52,25 @@ struct ToIntroPoint {
 };
 // A pinned hop: see fork.h.
 struct KeepTrunk {};
-using HopRole = std::variant<Forward, Await, Join, ToDirectory, ToIntroPoint, KeepTrunk>;
+using HopRole = OneOf<Kind<0, Forward>, Kind<1, Await>, Kind<2, Join>, Kind<3, ToDirectory>,
+                      Kind<4, ToIntroPoint>, Kind<5, KeepTrunk>>;
 
 // The payload of a hop's handshake.
 struct HopRequest {
   std::uint8_t position = 0;
   HopRole role;
-  LH_FIELDS(position, role)
+  Extensions<> extensions = greased();
+  LH_FIELDS(position, role, extensions)
 };
+LH_MESSAGE(HopRequest);
 
 // The handshake's reply to Await and Join.
 struct RendezvousReply {
   bool accepted = false;
-  LH_FIELDS(accepted)
+  Extensions<> extensions;
+  LH_FIELDS(accepted, extensions)
 };
+LH_MESSAGE(RendezvousReply);
 
 // To a forwarding hop that is still the end of its circuit. An `errand` lasts for one handshake,
 // and several may be under way; otherwise the new hop becomes part of the circuit.
@@ -77,16 +82,20 @@ struct Extend {
   // For an errand: if its reply is long, the others end unanswered and its hop stays in the
   // circuit.
   bool stays = false;
-  LH_FIELDS(errand, tag, relay, create, stays)
+  Extensions<> extensions;
+  LH_FIELDS(errand, tag, relay, create, stays, extensions)
 };
+LH_MESSAGE(Extend);
 
 // The one answer to an Extend. The handshake's reply is missing if the relay was not reached, and
 // empty if it had no time.
 struct Extended {
   std::uint8_t tag = 0;
   std::optional<Bytes> reply;
-  LH_FIELDS(tag, reply)
+  Extensions<> extensions;
+  LH_FIELDS(tag, reply, extensions)
 };
+LH_MESSAGE(Extended);
 
 // Any reply that holds a descriptor is longer.
 inline constexpr std::size_t kShortReply = 314;

@@ -1,12 +1,12 @@
 #pragma once
 
-#include <variant>
-
 #include "base/time.h"
 #include "crypto/blinding.h"
 #include "crypto/dh.h"
 #include "crypto/puzzle.h"
 #include "wire/early.h"
+#include "wire/extensions.h"
+#include "wire/one_of.h"
 
 // What clients and hosts say to an introduction point. See docs/protocol/introduction.md.
 namespace lh::wire {
@@ -55,25 +55,31 @@ struct Introduce {
   std::optional<Work> work;
   // The first message of the end-to-end handshake.
   Bytes sealed;
-  LH_FIELDS(token, work, sealed)
+  Extensions<> extensions = greased();
+  LH_FIELDS(token, work, sealed, extensions)
 };
 
 // What an introduction's work must solve.
 Digest intro_challenge(const IntroToken& token, const PuzzleSeed& seed, ByteSpan sealed);
 
 // From a host. Its reply is empty, and Register follows.
-struct Attend {};
+struct Attend {
+  Extensions<> extensions;
+  LH_FIELDS(extensions)
+};
 
 // To a seat: a lookup, and a blind hello for the service that it finds. Answered with RideReply.
 struct Ride {
   // A DirectoryRequest, which must be GetDescriptor.
   Bytes lookup;
   Bytes sealed;
-  LH_FIELDS(lookup, sealed)
+  Extensions<> extensions;
+  LH_FIELDS(lookup, sealed, extensions)
 };
 
 // The body of ToIntroPoint.
-using IntroRequest = std::variant<Introduce, Attend, Ride>;
+using IntroRequest = OneOf<Kind<0, Introduce>, Kind<1, Attend>, Kind<2, Ride>>;
+LH_MESSAGE(IntroRequest);
 
 // To a client. The outcomes are IntroAccepted, IntroBusy, IntroGone and IntroUnheard. The
 // handshake's reply is one of the last three, or IntroWaiting, which is followed by exactly one
@@ -82,9 +88,13 @@ struct IntroWaiting {
   std::optional<EarlyKey> early_key;
   // The service is at work on a queue. A second introduction would only lengthen it.
   bool crowded = false;
-  LH_FIELDS(early_key, crowded)
+  Extensions<> extensions = greased();
+  LH_FIELDS(early_key, crowded, extensions)
 };
-struct IntroAccepted {};
+struct IntroAccepted {
+  Extensions<> extensions;
+  LH_FIELDS(extensions)
+};
 struct IntroBusy {
   // For the next try at this same point. The seed is good for 20 s at least.
   PuzzleSeed seed;
@@ -93,22 +103,29 @@ struct IntroBusy {
   std::chrono::milliseconds retry_after{};
   // The host has the introduction and may yet join, so the client must leave that rendezvous.
   bool overdue = false;
-  LH_FIELDS(seed, effort, retry_after, overdue)
+  Extensions<> extensions;
+  LH_FIELDS(seed, effort, retry_after, overdue, extensions)
 };
 struct IntroGone {
   // The point has had no such registration for kLongAbsence.
   bool long_ago = false;
-  LH_FIELDS(long_ago)
+  Extensions<> extensions;
+  LH_FIELDS(long_ago, extensions)
 };
 struct IntroRefused {
   // Sealed by the service, for this introduction alone.
   Bytes sealed;
-  LH_FIELDS(sealed)
+  Extensions<> extensions;
+  LH_FIELDS(sealed, extensions)
 };
 // The host is registered but silent. It may be dead, or behind a long queue.
-struct IntroUnheard {};
-using IntroReply =
-    std::variant<IntroWaiting, IntroAccepted, IntroBusy, IntroGone, IntroRefused, IntroUnheard>;
+struct IntroUnheard {
+  Extensions<> extensions;
+  LH_FIELDS(extensions)
+};
+using IntroReply = OneOf<Kind<0, IntroWaiting>, Kind<1, IntroAccepted>, Kind<2, IntroBusy>,
+                         Kind<3, IntroGone>, Kind<4, IntroRefused>, Kind<5, IntroUnheard>>;
+LH_MESSAGE(IntroReply);
 
 struct RideReply {
   // A DirectoryReply.
@@ -117,6 +134,7 @@ struct RideReply {
   Bytes introduction;
   LH_FIELDS(lookup, introduction)
 };
+LH_MESSAGE(RideReply);
 
 // A host has up to 2^credit introductions unanswered from one point.
 using Credit = std::uint8_t;
@@ -126,7 +144,8 @@ inline constexpr Credit kMostCredit = 11;
 struct Register {
   Secret secret;
   Credit credit = 0;
-  LH_FIELDS(secret, credit)
+  Extensions<> extensions = greased();
+  LH_FIELDS(secret, credit, extensions)
 };
 
 inline constexpr std::string_view kSeatRegistrationLabel = "seat registration";
@@ -139,14 +158,16 @@ struct RegisterAtSeat {
   // As in Serving. It does not take the place of a registration with a higher one.
   std::uint64_t revision = 0;
   Credit credit = 0;
-  LH_FIELDS(certificate, signature, revision, credit)
+  Extensions<> extensions;
+  LH_FIELDS(certificate, signature, revision, credit, extensions)
 };
 
 // The last revision that this host has sealed. A seat that holds a higher one passes on no hello,
 // since the service may have moved or become private.
 struct Serving {
   std::uint64_t revision = 0;
-  LH_FIELDS(revision)
+  Extensions<> extensions;
+  LH_FIELDS(revision, extensions)
 };
 
 enum class Verdict : std::uint8_t { kAccepted, kBusy, kGone, kMaxValue = kGone };
@@ -174,17 +195,24 @@ struct Answers {
   Load load = Load::kCalm;
   std::vector<Answer> answers;
   std::vector<LateRefusal> refusals;
-  LH_FIELDS(credit, load, answers, refusals)
+  Extensions<> extensions;
+  LH_FIELDS(credit, load, answers, refusals, extensions)
 };
 
 // What the point is to give visitors from now on, for at most kEarlyKeyLife.
 struct EarlyOffer {
   std::optional<EarlyKey> key;
-  LH_FIELDS(key)
+  Extensions<> extensions;
+  LH_FIELDS(key, extensions)
 };
-using FromHost = std::variant<Register, Answers, EarlyOffer, RegisterAtSeat, Serving>;
+using FromHost = OneOf<Kind<0, Register>, Kind<1, Answers>, Kind<2, EarlyOffer>,
+                       Kind<3, RegisterAtSeat>, Kind<4, Serving>, LaterKinds>;
+LH_MESSAGE(FromHost);
 
-struct Registered {};
+struct Registered {
+  Extensions<> extensions = greased();
+  LH_FIELDS(extensions)
+};
 
 struct Forwarded {
   // Verified by the point.
@@ -203,14 +231,17 @@ struct Introductions {
   std::vector<Forwarded> forwarded;
   // Told busy since the last of these, for the host's operator.
   std::uint16_t turned_away = 0;
-  LH_FIELDS(waiting, clock_ms, forwarded, turned_away)
+  Extensions<> extensions;
+  LH_FIELDS(waiting, clock_ms, forwarded, turned_away, extensions)
 };
 
 // The host has been silent for so long that a standby may take over, or has now been heard again.
 struct Hearing {
   bool heard = false;
-  LH_FIELDS(heard)
+  Extensions<> extensions;
+  LH_FIELDS(heard, extensions)
 };
-using ToHost = std::variant<Registered, Introductions, Hearing>;
+using ToHost = OneOf<Kind<0, Registered>, Kind<1, Introductions>, Kind<2, Hearing>, LaterKinds>;
+LH_MESSAGE(ToHost);
 
 }  // namespace lh::wire

@@ -22,5 +22,6 @@ struct KeyNotice {
   Signature signature;
   LH_FIELDS(key, signature)
 };
+LH_MESSAGE(KeyNotice);
 
 }  // namespace lh::wire

@@ -1,13 +1,40 @@
 #pragma once
 
-#include <cstdint>
+#include "crypto/signing.h"
+#include "wire/extensions.h"
+#include "wire/versions.h"
 
-// A cell's header is a channel id (4 bytes), a command, a topic (only with kOpen), and two zeros.
+// What two neighbours say on their connection. See docs/protocol/link.md.
 namespace lh::wire {
 
-// The first byte in each direction of a connection. It stands for all that a link carries.
-inline constexpr std::uint8_t kLinkVersion = 3;
+inline constexpr std::string_view kLinkPrologue = "lanternhouse link";
 
+// A connection's first byte, which names its handshake: Noise's NK or IK, both hybrid.
+enum class LinkPattern : std::uint8_t { kAnonymous = 4, kNamed = 5 };
+
+// The payloads of the handshake. Each is padded to one size, so an onlooker cannot tell releases
+// apart. The answer's lets the reply fit in one segment.
+inline constexpr std::size_t kLinkOfferSize = 96;
+inline constexpr std::size_t kLinkAnswerSize = 48;
+
+struct LinkOffer {
+  Versions versions;
+  // With LinkPattern::kNamed.
+  std::optional<NodeId> dialler;
+  Extensions<> extensions = greased();
+  LH_FIELDS(versions, dialler, extensions)
+};
+LH_MESSAGE(LinkOffer);
+
+// Sent even if the two have no version in common, so that the dialler can trust the news.
+struct LinkAnswer {
+  Versions versions;
+  Extensions<> extensions = greased();
+  LH_FIELDS(versions, extensions)
+};
+LH_MESSAGE(LinkAnswer);
+
+// A cell's header is a channel id (4 bytes), a command, a topic (only with kOpen), and two zeros.
 enum class CellCommand : std::uint8_t { kOpen = 1, kData = 2, kNotices = 3 };
 inline constexpr std::size_t kCommandAt = 4;
 inline constexpr std::size_t kTopicAt = 5;

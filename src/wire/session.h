@@ -1,7 +1,6 @@
 #pragma once
 
 #include <chrono>
-#include <variant>
 
 #include "crypto/blinding.h"
 #include "crypto/noise.h"
@@ -13,13 +12,13 @@
 // What a client and a service say to each other, end to end. See docs/protocol/session.md.
 namespace lh::wire {
 
-// The first byte of an introduction.
-inline constexpr std::uint8_t kSessionVersion = 2;
+inline constexpr std::string_view kSessionPrologue = "lanternhouse session 3";
 
 // The three handshake messages, as the relays see them. Each has one size whatever it holds.
+// A reader takes a longer one too, since a later feature may need more room.
 inline constexpr std::size_t kHelloSize = 256 + noise::kKemKeyOverhead;
-inline constexpr std::size_t kGreetingSize = 160 + noise::kKemReplyOverhead;
-inline constexpr std::size_t kRefusalSize = 48;
+inline constexpr std::size_t kGreetingSize = 192 + noise::kKemReplyOverhead;
+inline constexpr std::size_t kRefusalSize = 64;
 
 using SessionId = Tagged<struct SessionRole, 16>;
 
@@ -51,8 +50,10 @@ struct Hello {
   // The rendezvous point's handshake key. If the host looked it up, a visitor could tell which
   // roster it has, and so which relay serves it the roster.
   DhPublic rendezvous_key;
-  LH_FIELDS(rendezvous, cookie, port, resume, claim, period, rendezvous_key)
+  Extensions<> extensions = greased();
+  LH_FIELDS(rendezvous, cookie, port, resume, claim, period, rendezvous_key, extensions)
 };
+LH_MESSAGE(Hello);
 
 inline Period minute_of(WallTime time) {
   return Period{static_cast<std::uint64_t>(time.time_since_epoch() / 1min)};
@@ -74,8 +75,10 @@ struct Greeting {
   Ticket ticket;
   // Of the point that the hello came by.
   KeeperId keeper;
-  LH_FIELDS(verdict, ticket, keeper)
+  Extensions<> extensions = greased();
+  LH_FIELDS(verdict, ticket, keeper, extensions)
 };
+LH_MESSAGE(Greeting);
 
 // The service's answer, over the introduction circuit, when it will not come to the rendezvous.
 struct Refusal {
@@ -90,8 +93,10 @@ struct Refusal {
   // With kBusy.
   std::uint32_t effort = 0;
   std::chrono::milliseconds retry_after{};
-  LH_FIELDS(reason, effort, retry_after)
+  Extensions<> extensions;
+  LH_FIELDS(reason, effort, retry_after, extensions)
 };
+LH_MESSAGE(Refusal);
 
 // The front of every payload once it is opened. Frames follow it, if it is a record.
 struct SessionHeader {
@@ -104,6 +109,7 @@ struct SessionHeader {
   std::uint32_t number = 0;
   LH_FIELDS(kind, epoch, received, number)
 };
+LH_MESSAGE(SessionHeader);
 
 inline constexpr std::size_t kSessionHeaderSize = 13;
 inline constexpr std::size_t kRecordSize = kPayloadSize - kTagSize - kSessionHeaderSize;
@@ -179,9 +185,13 @@ struct WayBack {
 
 }  // namespace frame
 
-using Frame = std::variant<frame::Padding, frame::Data, frame::Open, frame::Opened, frame::Refused,
-                           frame::Credit, frame::Fin, frame::Reset, frame::Receipt, frame::Ping,
-                           frame::Drain, frame::WayBack, frame::Question>;
+// Frames have no extensions: a later release adds a skippable kind.
+using Frame =
+    OneOf<Kind<0, frame::Padding>, Kind<1, frame::Data>, Kind<2, frame::Open>,
+          Kind<3, frame::Opened>, Kind<4, frame::Refused>, Kind<5, frame::Credit>,
+          Kind<6, frame::Fin>, Kind<7, frame::Reset>, Kind<8, frame::Receipt>, Kind<9, frame::Ping>,
+          Kind<10, frame::Drain>, Kind<11, frame::WayBack>, Kind<12, frame::Question>, LaterKinds>;
+LH_MESSAGE(Frame);
 
 inline constexpr std::size_t kDataHeaderSize = 7;
 

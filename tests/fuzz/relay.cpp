@@ -277,7 +277,7 @@ std::vector<Script> seeds() {
   all.back().bytes({kContent, 0}).piece(some).bytes({9, kClose, 1});
   all.push_back(create(start, 3, wire::ToDirectory{some}).bytes({kGreet, 0}).piece(Bytes(200, 1)));
   Bytes greeting(1400, 1);
-  greeting[0] = wire::kLinkVersion;
+  greeting[0] = static_cast<std::uint8_t>(wire::LinkPattern::kAnonymous);
   all.push_back(Script(start).bytes({kGreet, 0}).piece(greeting));
 
   Script host = create(start, 3, intro(wire::Attend{}));

@@ -155,16 +155,14 @@ void blind_hellos(Input input) {
           "a made-up handshake message is refused");
 
   Bytes chosen = copy_of(bytes);
-  chosen.resize(wire::kHelloSize - 1 - noise::kKemKeyOverhead - kTagSize);
+  chosen.resize(wire::kHelloSize - noise::kKemKeyOverhead - kTagSize);
   DhPublic ephemeral;
   std::copy_n(chosen.begin(), ephemeral.bytes.size(), ephemeral.bytes.begin());
   const HandshakeContext context;
-  Bytes prologue = copy_of(bytes_of("lanternhouse session"));
-  prologue.push_back(wire::kSessionVersion);
+  Bytes prologue = copy_of(bytes_of(wire::kSessionPrologue));
   prologue.resize(prologue.size() + sizeof(context));
   noise::Symmetric state(noise::kHybrid, prologue, derive({}, "blind hello", {context.token}));
-  Bytes message{wire::kSessionVersion};
-  append(message, ephemeral.bytes);
+  Bytes message = copy_of(ephemeral.bytes);
   state.mix_ephemeral(ephemeral);
   state.encrypt_and_hash(kem.public_key().bytes, message);
   const ByteSpan payload = ByteSpan(chosen).subspan(ephemeral.bytes.size());
@@ -190,7 +188,7 @@ std::vector<Script> kem_key_seeds() {
 }
 
 std::vector<Script> handshake_seeds() {
-  return {Script().bytes({0}).raw(Bytes(wire::kHelloSize, wire::kSessionVersion)),
+  return {Script().bytes({0}).raw(Bytes(wire::kHelloSize, 1)),
           Script().bytes({0}).raw(Bytes(wire::kGreetingSize, 1)),
           Script().bytes({0}).raw(Bytes(wire::kRefusalSize, 1))};
 }

@@ -30,6 +30,12 @@ class DescriptorTest : public testing::Test {
   Reading read(const Bytes& bytes, const DhKey* client = nullptr) {
     return read_descriptor(check(bytes).value(), identity.public_key(), client);
   }
+  Secret body_key(const wire::Descriptor& descriptor) const {
+    Secret address;
+    address.bytes = identity.public_key().bytes;
+    return derive(address, "descriptor body",
+                  {descriptor.certificate.blinded.bytes, wire::encode(descriptor.revision)});
+  }
 
   Random random{1};
   const Period period{9};
@@ -78,12 +84,7 @@ TEST_F(DescriptorTest, IsRefusedForAnotherPeriodEvenUnderTheRightKey) {
 
 TEST_F(DescriptorTest, OfAPrivateServiceDoesNotShowHowManyClientsItHas) {
   const auto descriptor = check(seal(contents(1), {{DhKey::generate().public_key()}})).value();
-  Secret address;
-  address.bytes = identity.public_key().bytes;
-  const Secret key =
-      derive(address, "descriptor body",
-             {descriptor.certificate.blinded.bytes, wire::encode(descriptor.revision)});
-  const Bytes body = box::open(key, descriptor.sealed).value();
+  const Bytes body = box::open(body_key(descriptor), descriptor.sealed).value();
   wire::Reader reader(body);
   HostMark mark;
   std::uint8_t locked = 0;
@@ -93,6 +94,25 @@ TEST_F(DescriptorTest, OfAPrivateServiceDoesNotShowHowManyClientsItHas) {
               reader.get(entries));
   EXPECT_EQ(std::set(entries.begin(), entries.end()).size(), 6U);
   for (const auto& entry : entries) EXPECT_GT(std::set(entry.begin(), entry.end()).size(), 16U);
+}
+
+TEST_F(DescriptorTest, OfALaterReleaseIsReadOrCalledTooNew) {
+  const auto what = contents(2);
+  const auto read_with = [&](wire::ExtensionTag tag) {
+    auto descriptor = check(seal(what)).value();
+    wire::DescriptorBody body{what.mark, what.points};
+    body.extensions.set(tag, Bytes(9, 1));
+    descriptor.sealed = box::seal(body_key(descriptor), wire::encode(body));
+    return read_descriptor(descriptor, identity.public_key(), nullptr);
+  };
+  EXPECT_EQ(read_with(wire::may_ignore(9)), Reading(what));
+  EXPECT_EQ(read_with(wire::must_understand(9)), Reading(Unreadable::kTooNew));
+}
+
+TEST_F(DescriptorTest, TakesNoExtensionFromADirectory) {
+  auto descriptor = check(seal(contents(2))).value();
+  descriptor.extensions = wire::greased();
+  EXPECT_FALSE(is_signed(wire::decode<wire::Descriptor>(wire::encode(descriptor)).value()));
 }
 
 TEST_F(DescriptorTest, CannotBeReadWithoutTheAddress) {

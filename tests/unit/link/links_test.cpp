@@ -186,13 +186,12 @@ TEST_F(LinksTest, ASlowSenderWhoIsNeverAnsweredNeverRunsOutOfCredit) {
 
 TEST_F(LinksTest, GarbageClosesOnlyItsOwnLink) {
   Echo echo(loop_);
-  for (const std::uint8_t mode : {0, 1, 2}) {
+  for (const std::uint8_t pattern : {4, 5, 6}) {
     bool sent = false;
     std::unique_ptr<Socket> socket;
     socket = Socket::connect(loop_, echo.peer.addresses[0], [&](std::error_code /*error*/) {
       Bytes garbage = noise_of(3000);
-      garbage[0] = wire::kLinkVersion;
-      garbage[1] = mode;
+      garbage[0] = pattern;
       socket->write(garbage);
       sent = true;
     });
@@ -204,7 +203,7 @@ TEST_F(LinksTest, GarbageClosesOnlyItsOwnLink) {
       answered += got.size;
       return got.status == Transfer::kEnded || got.status == Transfer::kFailed;
     }));
-    // A refusal is the version alone.
+    // A refusal is one byte.
     EXPECT_LE(answered, 1U);
   }
   Caller caller(client_, echo.peer);

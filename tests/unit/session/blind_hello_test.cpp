@@ -22,18 +22,15 @@ struct BlindHello : testing::Test {
 
   // What a seat that knows the address can make: any hello, under any ephemeral key.
   Bytes forge(const wire::Hello& hello, const DhKey& ephemeral) const {
-    Bytes prologue = copy_of(bytes_of("lanternhouse session"));
-    prologue.push_back(wire::kSessionVersion);
+    Bytes prologue = copy_of(bytes_of(wire::kSessionPrologue));
     append(prologue, context.service.bytes);
     append(prologue, context.token);
     Secret address;
     address.bytes = context.service.bytes;
     noise::Initiator noise(noise::kHybrid, prologue,
                            derive(address, "blind hello", {context.token}));
-    Bytes message{wire::kSessionVersion};
-    const std::size_t size = wire::kHelloSize - 1 - noise::kKemKeyOverhead - noise::kNkOverhead;
-    append(message, noise.write(wire::encode_padded(hello, size), ephemeral).value());
-    return message;
+    const std::size_t size = wire::kHelloSize - noise::kKemKeyOverhead - noise::kNkOverhead;
+    return noise.write(wire::encode_padded(hello, size), ephemeral).value();
   }
 
   ManualScheduler clock;

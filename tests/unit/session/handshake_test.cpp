@@ -45,6 +45,24 @@ TEST_F(Handshake, BothEndsAgree) {
       wire::Greeted::kPortClosed);
 }
 
+TEST_F(Handshake, AHostReadsTheLongerHelloOfALaterReleaseUnlessItMustUnderstandMore) {
+  const auto hello_with = [&](wire::ExtensionTag tag) {
+    Bytes prologue = copy_of(bytes_of(wire::kSessionPrologue));
+    append(prologue, context.service.bytes);
+    append(prologue, context.token);
+    wire::Hello hello{.port = 443};
+    hello.extensions.set(tag, Bytes(150));
+    return noise::Initiator(noise::kHybrid, prologue, key.public_key())
+        .write(wire::encode(hello))
+        .value();
+  };
+  const Bytes longer = hello_with(wire::may_ignore(9));
+  ASSERT_GT(longer.size(), wire::kHelloSize);
+  EXPECT_EQ(read(longer).value().hello().port, 443);
+  EXPECT_FALSE(read(hello_with(wire::must_understand(9))));
+  EXPECT_TRUE(read(start().message()).value().hello().extensions.find(wire::kReservedTag));
+}
+
 TEST_F(Handshake, SizesTellNothing) {
   const DhKey own = DhKey::generate();
   for (const bool resume : {false, true}) {

@@ -81,6 +81,16 @@ TEST(Hostile, LegalFramesAreAccepted) {
       ends(Side::kClient, {frame::Opened{kFirst}, frame::Data{kFirst, 9}, frame::Drain{}}));
 }
 
+TEST(Hostile, AFrameOfALaterReleaseIsSteppedOverOnlyIfItIsSkippable) {
+  const wire::UnknownKind later{wire::kFirstSkippableKind, {1, 2, 3}};
+  Victim host(Side::kHost);
+  host.send({later, frame::Open{wire::StreamId{1}, 80}});
+  EXPECT_FALSE(host.settle());
+  EXPECT_EQ(host.dials, 2U);
+  EXPECT_FALSE(ends(Side::kClient, {later}));
+  EXPECT_TRUE(ends(Side::kClient, {wire::UnknownKind{wire::kFirstSkippableKind - 1}}));
+}
+
 TEST(Hostile, IllegalFramesEndTheSession) {
   const wire::StreamId unopened{5};
   const std::vector<std::vector<Frame>> to_either{

@@ -1,0 +1,2 @@
+#define LH_MESSAGE(Type) template struct Codec<Type>
+#include "wire/messages.h"
