@@ -17,11 +17,10 @@ using Reports = std::span<const wire::SignedReport>;
 
 constexpr Height kLongestDraw = 8;
 
-WallTime median_clock(Reports reports) {
+std::vector<WallTime> clocks_in(Reports reports) {
   std::vector<WallTime> clocks;
   for (const auto& signed_report : reports) clocks.push_back(signed_report.report.clock);
-  std::ranges::sort(clocks);
-  return clocks[(clocks.size() - 1) / 2];
+  return clocks;
 }
 
 // In ascending order. No report holds a wish twice.
@@ -86,7 +85,7 @@ class Drafter {
  public:
   Drafter(const Roster& roster, Reports reports)
       : roster_(roster), reports_(reports), calendar_(roster.calendar()), edit_(roster) {
-    edit_.begin_entry(std::max(roster.time() + 1ms, median_clock(reports)));
+    edit_.begin_entry(time_of_entry(roster, clocks_in(reports)));
   }
 
   Decision run() && {
@@ -274,6 +273,11 @@ class Drafter {
 }  // namespace
 
 Decision decide(const Roster& roster, Reports reports) { return Drafter(roster, reports).run(); }
+
+WallTime time_of_entry(const Roster& roster, std::vector<WallTime> clocks) {
+  std::ranges::sort(clocks);
+  return std::max(roster.time() + 1ms, clocks[(clocks.size() - 1) / 2]);
+}
 
 bool applicable(const RosterState& state, const wire::Motion& motion) {
   return effect(state, motion).has_value();

@@ -16,6 +16,7 @@ struct Decision {
 // The time is the median of the clocks, and a wish is granted only if a quorum holds it. So one
 // authority can neither move the time nor change a line, and an even split changes nothing.
 Decision decide(const Roster& roster, std::span<const wire::SignedReport> reports);
+WallTime time_of_entry(const Roster& roster, std::vector<WallTime> clocks);
 
 // Whether a motion would change anything.
 bool applicable(const RosterState& state, const wire::Motion& motion);

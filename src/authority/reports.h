@@ -35,8 +35,8 @@ class Reports {
   Bytes seal(const wire::Certificate& certificate) const;
 
  private:
-  bool valid(const wire::SignedReport& report, std::string_view label) const;
-  void draft_in_old_format(WallTime time);
+  bool valid(const wire::SignedReport& report) const;
+  std::optional<wire::Entry> draft(ByteSpan value) const;
   std::vector<wire::SignedReport> all() const;
 
   const Chain& chain_;

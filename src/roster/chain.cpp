@@ -6,6 +6,7 @@
 #include "roster/edit.h"
 #include "roster/format1.h"
 #include "roster/format2.h"
+#include "roster/format3.h"
 #include "wire/codec.h"
 
 namespace lh {
@@ -42,6 +43,7 @@ bool certified(const std::vector<AuthorityCard>& authorities, const Digest& netw
 std::optional<wire::Snapshot> decode_snapshot(const wire::Header& head, ByteSpan bytes) {
   if (head.version == format1::kVersion) return format1::open_snapshot(bytes, head.result);
   if (head.version == format2::kVersion) return format2::open_snapshot(bytes, head.result);
+  if (head.version == format3::kVersion) return format3::open_snapshot(bytes, head.result);
   return checked_snapshot<wire::Snapshot>(bytes, head.result);
 }
 

@@ -3,6 +3,7 @@
 #include "base/callback.h"
 #include "roster/classes.h"
 #include "roster/digests.h"
+#include "roster/format3.h"
 #include "roster/network_file.h"
 #include "roster/ring.h"
 #include "wire/stored.h"
@@ -12,31 +13,13 @@ namespace {
 
 // Frozen: these are the layouts of release 0.1.0.
 
-struct Parameters {
-  std::chrono::seconds period{};
-  std::uint8_t k = 0;
-  std::uint16_t first_ring_relays = 0;
-  std::chrono::seconds settling{};
-  std::chrono::seconds probation{};
-  std::uint32_t most_weight = 0;
-  bool private_addresses = false;
-  bool shared_subnets = false;
-  LH_FIELDS(period, k, first_ring_relays, settling, probation, most_weight, private_addresses,
-            shared_subnets)
-};
-
-struct Kin {
-  Family family;
-  std::uint32_t subnet4 = 0;
-  std::uint32_t subnet6 = 0;
-  LH_FIELDS(family, subnet4, subnet6)
-};
+using format3::Draw, format3::Incarnation, format3::Kin, format3::Parameters, format3::RingMember;
 
 struct RelayInfo {
   NodeId id;
   std::vector<Endpoint> addresses;
   DhPublic handshake_key;
-  Incarnation incarnation;
+  Incarnation incarnation{};
   SoftwareVersion version{};
   std::uint32_t weight = 0;
   Kin kin;
@@ -58,13 +41,6 @@ struct Ruling {
   LH_FIELDS(id, barred, approved, family)
 };
 
-struct RingMember {
-  NodeId id;
-  Incarnation incarnation;
-  Kin kin;
-  LH_FIELDS(id, incarnation, kin)
-};
-
 struct RingRecord {
   Period period{};
   WallTime announced{};
@@ -72,20 +48,6 @@ struct RingRecord {
   std::vector<RingMember> members;
   std::vector<std::uint16_t> removed;
   LH_FIELDS(period, announced, seed, members, removed)
-};
-
-struct Commitment {
-  NodeId authority;
-  Digest digest;
-  LH_FIELDS(authority, digest)
-};
-
-struct Draw {
-  Height height = 0;
-  std::vector<Period> periods;
-  std::vector<Commitment> commitments;
-  std::vector<RingMember> members;
-  LH_FIELDS(height, periods, commitments, members)
 };
 
 struct RosterState {
@@ -143,27 +105,14 @@ RelayAdmission admission_of(bool approved_only, const lh::Parameters& parameters
   return approved_only ? RelayAdmission::kApprovedOnly : first_admission(parameters);
 }
 
-lh::Parameters migrate(const Parameters& old) {
-  return {.period = old.period,
-          .k = old.k,
-          .first_ring_relays = old.first_ring_relays,
-          .settling = old.settling,
-          .probation = old.probation,
-          .most_weight = old.most_weight,
-          .private_addresses = old.private_addresses,
-          .shared_subnets = old.shared_subnets};
-}
-
-lh::Kin migrate(const Kin& old) { return {old.family, old.subnet4, old.subnet6}; }
-
-lh::RelayInfo migrate(const RelayInfo& old) {
+format3::RelayInfo migrate(const RelayInfo& old) {
   return {.id = old.id,
           .addresses = old.addresses,
           .handshake_key = old.handshake_key,
           .incarnation = old.incarnation,
           .version = old.version,
           .weight = old.weight,
-          .kin = migrate(old.kin),
+          .kin = old.kin,
           .colour = old.colour,
           .meeting_point = old.meeting_point,
           .guard = old.guard,
@@ -172,31 +121,10 @@ lh::RelayInfo migrate(const RelayInfo& old) {
           .down_since = old.down_since};
 }
 
-lh::Ruling migrate(const Ruling& old) { return {old.id, old.barred, old.approved, old.family}; }
-
-lh::RingMember migrate(const RingMember& old) {
-  return {.id = old.id, .incarnation = old.incarnation, .kin = migrate(old.kin)};
-}
-
-lh::Commitment migrate(const Commitment& old) { return {old.authority, old.digest}; }
-
-template <class Old>
-auto migrate(const std::vector<Old>& list) {
-  std::vector<decltype(migrate(list.front()))> migrated;
-  migrated.reserve(list.size());
-  for (const Old& old : list) migrated.push_back(migrate(old));
-  return migrated;
-}
-
 // An acknowledgement was on k seats only, so any k of the founders' disks include one that has it.
 // A later seat may not have caught up, and so joins, unless the arc could not recover without it.
-lh::RingRecord migrate(const RingRecord& old, const lh::Parameters& parameters) {
-  const Ring ring({.period = old.period,
-                   .announced = old.announced,
-                   .seed = old.seed,
-                   .members = migrate(old.members),
-                   .removed = old.removed},
-                  parameters.seats());
+lh::RingRecord with_marks(const lh::RingRecord& old, const lh::Parameters& parameters) {
+  const Ring ring(old, parameters.seats());
   std::vector<SeatChange> lifts;
   for (std::size_t index = 0; index < ring.arcs(); ++index) {
     const auto arc = static_cast<Arc>(index);
@@ -209,26 +137,23 @@ lh::RingRecord migrate(const RingRecord& old, const lh::Parameters& parameters) 
   return ring.marked(lifts, 0).record();
 }
 
-lh::RosterState migrate(const RosterState& old) {
-  lh::RosterState state{.height = old.height,
-                        .time = old.time,
-                        .parameters = migrate(old.parameters),
-                        .authorities = old.authorities,
-                        .relays = migrate(old.relays),
-                        .rulings = migrate(old.rulings)};
-  state.admission = admission_of(old.approved_only, state.parameters);
-  introduce_classes(state);
-  if (const auto& draw = old.draw) {
-    state.draw = {draw->height, draw->periods, migrate(draw->commitments), migrate(draw->members)};
-  }
-  return state;
-}
-
 wire::Snapshot migrate(const Snapshot& old) {
-  wire::Snapshot snapshot{migrate(old.state)};
-  for (const RingRecord& ring : old.rings) {
-    snapshot.rings.push_back(migrate(ring, snapshot.state.parameters));
+  format3::Snapshot later{{.height = old.state.height,
+                           .time = old.state.time,
+                           .parameters = old.state.parameters,
+                           .authorities = old.state.authorities,
+                           .draw = old.state.draw}};
+  for (const RelayInfo& relay : old.state.relays) later.state.relays.push_back(migrate(relay));
+  for (const auto& [id, barred, approved, family] : old.state.rulings) {
+    later.state.rulings.push_back({id, barred, approved, family});
   }
+  for (const auto& [period, announced, seed, members, removed] : old.rings) {
+    later.rings.push_back({period, announced, seed, members, removed});
+  }
+  wire::Snapshot snapshot = format3::migrate(later);
+  snapshot.state.admission = admission_of(old.state.approved_only, snapshot.state.parameters);
+  introduce_classes(snapshot.state);
+  for (lh::RingRecord& ring : snapshot.rings) ring = with_marks(ring, snapshot.state.parameters);
   return snapshot;
 }
 

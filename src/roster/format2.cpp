@@ -1,11 +1,15 @@
 #include "roster/format2.h"
 
 #include "roster/digests.h"
+#include "roster/format3.h"
 
 namespace lh::format2 {
 namespace {
 
 // Frozen: these are the layouts of release 0.2.0.
+
+using format3::Draw, format3::Parameters, format3::RelayInfo, format3::RingMember, format3::Ruling,
+    format3::SeatMark;
 
 struct SeatRecord {
   Arc arc = 0;
@@ -56,9 +60,9 @@ std::optional<wire::Snapshot> open_snapshot(ByteSpan snapshot, const Digest& res
   const auto old = checked_snapshot<Snapshot>(snapshot, result);
   if (!old) return std::nullopt;
   const RosterState& state = old->state;
-  wire::Snapshot migrated{{state.height, state.time, state.parameters, state.authorities,
-                           state.relays, state.rulings, state.admission, state.draw,
-                           state.recovered}};
+  format3::Snapshot migrated{{state.height, state.time, state.parameters, state.authorities,
+                              state.relays, state.rulings, state.admission, state.draw,
+                              state.recovered}};
   migrated.state.migrated = state.height;
   for (const RingRecord& ring : old->rings) {
     migrated.rings.push_back(
@@ -68,7 +72,7 @@ std::optional<wire::Snapshot> open_snapshot(ByteSpan snapshot, const Digest& res
           {seat.arc, seat.seat, seat.mark, seat.proven, seat.joined});
     }
   }
-  return migrated;
+  return format3::migrate(migrated);
 }
 
 }  // namespace lh::format2

@@ -12,7 +12,7 @@
 // What the roster holds, and the signed chain that carries it. See docs/protocol/roster.md.
 namespace lh {
 
-inline constexpr std::uint8_t kRosterVersion = 3;
+inline constexpr std::uint8_t kRosterVersion = 4;
 inline constexpr std::size_t kMostRelays = 8192;
 inline constexpr std::size_t kMostAuthorities = 16;
 inline constexpr std::size_t kMostCarried = 4096;

@@ -2,13 +2,14 @@
 
 #include <gtest/gtest.h>
 
+#include "roster/format3.h"
 #include "wire/codec.h"
 
 namespace lh {
 namespace {
 
 TEST(Format2, TheMigratedRosterSaysUpToWhereThatReleaseSigned) {
-  const RosterState now{.height = first_height(1) + 7};
+  const format3::RosterState now{.height = first_height(1) + 7};
   Bytes state = wire::encode(now);
   state.resize(state.size() - wire::encode(now.carried).size() - sizeof(now.migrated));
   Bytes snapshot = state;
