@@ -19,6 +19,8 @@
 #include "crypto/key_file.h"
 #include "feed/follower.h"
 #include "feed/server.h"
+#include "roster/classes.h"
+#include "roster/parameters.h"
 
 namespace lh {
 namespace {
@@ -35,6 +37,21 @@ NodeKey require_key(const Path& state) {
                                  key_path(state).string()));
   }
   return NodeKey(*seed);
+}
+
+// Relays that lack a required capability get no weight, so paths would crowd onto the rest.
+std::optional<std::string> too_early(const RosterState& state, const wire::Motion& motion) {
+  constexpr int kLeastPercent = 90;
+  const auto* set = std::get_if<wire::SetParameter>(&motion);
+  const auto required = set != nullptr && set->value ? required_by(set->key) : std::nullopt;
+  if (!required) return std::nullopt;
+  for (const RelayClass among : {RelayClass::kPinnable, RelayClass::kVisible}) {
+    const auto percent = static_cast<int>(100 * share_with(state, *required, among));
+    if (percent >= kLeastPercent) continue;
+    return fmt::format("only {}% of the {} relays' weight has that capability, and {}% is needed",
+                       percent, name_of(among), kLeastPercent);
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -69,7 +86,8 @@ class Authority::Parts final : Council::World {
     return motions;
   }
   std::string contact_of(const NodeId& relay) const { return reception_.contact_of(relay); }
-  void vote(const wire::Motion& motion, bool in_favour);
+  void support(const wire::Motion& motion);
+  void withdraw(const wire::Motion& motion, Withdrawals::Done done);
   std::optional<std::string> obstacle(const wire::Motion& motion);
   Recovery draft_recovery(const Bytes& parent, bool force);
   void sign_recovery(Recovery& recovery) { council_.sign_recovery(recovery); }
@@ -102,6 +120,7 @@ class Authority::Parts final : Council::World {
   Random random_;
   RosterView view_;
   Motions motions_;
+  Withdrawals withdrawals_;
   VoteFile votes_;
   Height logged_height_;
   std::vector<AuthorityCard> logged_authorities_ = view_->authorities();
@@ -126,6 +145,7 @@ Authority::Parts::Parts(Loop& loop, const Options& options)
       follows_card_(options.listen.empty()),
       view_(loop, options.network, state_),
       motions_(state_ / "motions", view_),
+      withdrawals_(loop, view_),
       votes_(loop, view_, state_),
       logged_height_(view_->height()),
       advanced_at_(loop.now()),
@@ -212,9 +232,19 @@ void Authority::Parts::roster_changed() {
   }
 }
 
-void Authority::Parts::vote(const wire::Motion& motion, bool in_favour) {
-  motions_.vote(motion, in_favour);
+void Authority::Parts::support(const wire::Motion& motion) {
+  motions_.vote(motion, true);
+  withdrawals_.forget(motion);
   council_.reconsider();
+}
+
+void Authority::Parts::withdraw(const wire::Motion& motion, Withdrawals::Done done) {
+  const bool waiting = std::ranges::count(motions_.all(), motion) > 0;
+  // Even if it is not, since a vote whose outcome was unknown may be on the disk.
+  motions_.vote(motion, false);
+  if (waiting) withdrawals_.note(motion);
+  council_.reconsider();
+  withdrawals_.await(motion, std::move(done));
 }
 
 std::optional<std::string> Authority::Parts::unreachable(const wire::Motion& motion) {
@@ -230,12 +260,15 @@ std::optional<std::string> Authority::Parts::unreachable(const wire::Motion& mot
 
 std::vector<wire::Wish> Authority::Parts::wishes() {
   std::vector<wire::Motion> motions = motions_.all();
-  std::erase_if(motions, [this](const auto& motion) { return unreachable(motion).has_value(); });
+  std::erase_if(motions, [this](const auto& motion) {
+    return unreachable(motion) || too_early(view_->state(), motion);
+  });
   return census_.wishes(motions);
 }
 
 std::optional<std::string> Authority::Parts::obstacle(const wire::Motion& motion) {
   if (auto why = unreachable(motion)) return why;
+  if (auto why = too_early(view_->state(), motion)) return why;
   const auto* swap = std::get_if<wire::ReplaceAuthority>(&motion);
   return swap != nullptr ? council_.obstacle(*swap) : std::nullopt;
 }
@@ -299,6 +332,7 @@ Json Authority::Parts::status() const {
   const auto why = trouble();
   const Roster& roster = *view_.current();
   const auto clock = view_.clock_complaint();
+  const auto notice = view_.upgrade_notice();
   return {{"healthy", !why},
           {"trouble", why ? Json(*why) : Json()},
           {"id", to_text(id())},
@@ -314,6 +348,7 @@ Json Authority::Parts::status() const {
           {"rings", rings_status(roster)},
           {"authorities", colleagues_status(roster, council_)},
           {"motions", motions_.all().size()},
+          {"upgrade", notice ? Json(*notice) : Json()},
           {"clock", clock ? Json(*clock) : Json()}};
 }
 
@@ -329,8 +364,10 @@ std::vector<wire::Motion> Authority::motions_of(const NodeId& authority) const {
   return parts_->motions_of(authority);
 }
 std::string Authority::contact_of(const NodeId& relay) const { return parts_->contact_of(relay); }
-void Authority::support(const wire::Motion& motion) { parts_->vote(motion, true); }
-void Authority::withdraw(const wire::Motion& motion) { parts_->vote(motion, false); }
+void Authority::support(const wire::Motion& motion) { parts_->support(motion); }
+void Authority::withdraw(const wire::Motion& motion, Withdrawals::Done done) {
+  parts_->withdraw(motion, std::move(done));
+}
 std::optional<std::string> Authority::obstacle(const wire::Motion& motion) const {
   return parts_->obstacle(motion);
 }

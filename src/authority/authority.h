@@ -1,6 +1,7 @@
 #pragma once
 
 #include "authority/recovery.h"
+#include "authority/withdrawals.h"
 #include "base/json.h"
 #include "roster/network_file.h"
 #include "roster/roster.h"
@@ -42,7 +43,8 @@ class Authority {
   std::string contact_of(const NodeId& relay) const;
   // Votes for a motion until a quorum has carried it, over restarts too. Throws Error.
   void support(const wire::Motion& motion);
-  void withdraw(const wire::Motion& motion);
+  // `done` comes once the roster shows whether that was in time. It may be repeated.
+  void withdraw(const wire::Motion& motion, Withdrawals::Done done);
   const std::vector<wire::Motion>& motions() const;
   // Why this authority holds its vote for a motion back, if it does.
   std::optional<std::string> obstacle(const wire::Motion& motion) const;

@@ -117,7 +117,7 @@ std::optional<std::string> Council::obstacle(const wire::ReplaceAuthority& swap)
       return "the newcomer could not vote: its clock is wrong, or its disk refuses";
     // Such a one gets its vote as after a lost disk, which takes the word of all the others.
     if (follows && !found->second.has_record &&
-        (voters < after || voters <= faults_of(after + 1))) {
+        (voters < after || voters < Rejoin::records_needed(after + 1))) {
       return "the newcomer has no record of votes, so it needs its whole state folder, or other "
              "authorities that stay and are all voting";
     }
@@ -199,20 +199,20 @@ void Council::receive(const NodeId& from, ByteSpan message) {
         follow_chain();
       },
       [](const AuthorityCard& /*known already*/) {},
+      [](const wire::UnknownKind& /*skipped*/) {},
   };
   std::visit(handlers, *decoded);
 }
 
 void Council::hear_candidate(const NodeId& from, const wire::Status& status) {
   const bool follows = status.rank > 0 && view_.chain().head_at(status.rank) == status.head;
-  if (status.version == wire::kAgreementVersion && follows) {
+  if (follows) {
     candidates_[from] = {scheduler_.now(), !status.rejoining, status.fit};
   }
 }
 
 void Council::handle(const NodeId& from, std::size_t index, const wire::Status& status) {
   const wire::Progress& progress = status.progress;
-  if (status.version != wire::kAgreementVersion) return;
   if (view_.chain().has_news_for(status.rank, status.head)) help(from, status);
   if (progress.height == height_ && !agreement_->receive(index, progress)) return;
   // What it says of a later height cannot be checked yet, and will be said again.

@@ -8,6 +8,7 @@
 #include "roster/classes.h"
 #include "roster/edit.h"
 #include "roster/network_file.h"
+#include "roster/parameters.h"
 #include "wire/codec.h"
 
 namespace lh {
@@ -50,6 +51,21 @@ std::optional<wire::Change> replaced(const RosterState& state, const wire::Repla
   return wire::SetAuthorities{std::move(cards)};
 }
 
+// Bounds are not judged here, since releases that know different keys must make the same entry.
+std::optional<wire::Change> parameter_change(const RosterState& state, wire::SetParameter set) {
+  const auto before = voted_value(state, set.key);
+  if (is_scheduled(set.key)) {
+    // Every origin must have the entry first, or its moment of switching would show when that came.
+    const std::uint64_t earliest = value_from(state.time + state.parameters.settling);
+    if (before && *before <= earliest) return std::nullopt;
+    if (set.value) set.value = std::max(*set.value, earliest);
+  }
+  if (set.value == before || (!before && state.voted.size() >= kMostVotedParameters)) {
+    return std::nullopt;
+  }
+  return set;
+}
+
 std::optional<wire::Change> effect(const RosterState& state, const wire::Motion& motion) {
   using Effect = std::optional<wire::Change>;
   const auto rule = [&](const NodeId& id, auto field, const auto& value) -> Effect {
@@ -69,6 +85,7 @@ std::optional<wire::Change> effect(const RosterState& state, const wire::Motion&
       [&](const wire::SetAdmission& set) {
         return set.admission != state.admission ? Effect(set) : std::nullopt;
       },
+      [&](const wire::SetParameter& set) { return parameter_change(state, set); },
   };
   return std::visit(handlers, motion);
 }

@@ -2,6 +2,7 @@
 
 #include "roster/classes.h"
 #include "roster/network_file.h"
+#include "roster/parameters.h"
 
 namespace lh {
 namespace {
@@ -11,9 +12,12 @@ using wire::Standing;
 constexpr std::ptrdiff_t kMostAtOneAddress = 8;
 constexpr std::ptrdiff_t kMostInOneSubnet = 64;
 
-std::uint32_t weight_of(const Parameters& parameters, std::uint32_t bandwidth) {
-  const std::uint32_t cap = parameters.most_weight;
-  return bandwidth == 0 ? std::max(cap / 5, 1U) : std::min(bandwidth, cap);
+// A relay that is too old is drawn for nothing new. Marking it down would move its users' guards.
+std::uint32_t weight_of(const RosterState& state, const wire::Description& relay) {
+  const auto unmet = first_unmet(state, relay.capabilities);
+  if (unmet && unmet->from <= state.time) return 0;
+  const std::uint32_t assumed = std::max(state.parameters.most_weight / 5, 1U);
+  return std::min(relay.bandwidth == 0 ? assumed : relay.bandwidth, most_weight(state));
 }
 
 Kin kin_of(const RosterState& state, const wire::Description& relay) {
@@ -75,8 +79,9 @@ bool listed_as(const RosterState& state, const wire::Description& relay) {
   const RelayInfo* listed = find_by_id(state.relays, relay.id);
   return listed != nullptr && listed->up() && listed->addresses == relay.addresses &&
          listed->handshake_key == relay.handshake_key && listed->incarnation == relay.incarnation &&
-         listed->version == relay.version && listed->kin == kin_of(state, relay) &&
-         listed->weight == weight_of(state.parameters, relay.bandwidth);
+         listed->version == relay.version && listed->capabilities == relay.capabilities &&
+         listed->extensions == relay.extensions && listed->kin == kin_of(state, relay) &&
+         listed->weight == weight_of(state, relay);
 }
 
 bool succeeds(const RosterState& state, const wire::Description& relay) {
@@ -90,11 +95,14 @@ RelayInfo listing(const RosterState& state, const wire::Description& relay) {
                  .handshake_key = relay.handshake_key,
                  .incarnation = relay.incarnation,
                  .version = relay.version,
-                 .weight = weight_of(state.parameters, relay.bandwidth),
+                 .weight = weight_of(state, relay),
                  .kin = kin_of(state, relay),
-                 .listed = state.time};
+                 .listed = state.time,
+                 .capabilities = relay.capabilities,
+                 .extensions = relay.extensions};
   if (const RelayInfo* before = find_by_id(state.relays, relay.id)) {
     line.listed = before->listed;
+    line.attributes = before->attributes;
     line.relay_class = before->relay_class;
     line.colour = before->colour;
     // Among other relatives it may clash with some, so its roles are judged again.
@@ -110,9 +118,9 @@ RelayInfo listing(const RosterState& state, const wire::Description& relay) {
 }
 
 bool awaits_role(const RosterState& state, const RelayInfo& relay) {
-  if (has_role(relay)) return false;
+  if (has_role(relay) || relay.weight == 0) return false;
   if (relay.relay_class != RelayClass::kNone) return true;
-  return state.time - relay.listed >= state.parameters.probation &&
+  return state.time - relay.listed >= probation(state) &&
          (state.admission == RelayAdmission::kAll || approved(state, relay.id));
 }
 

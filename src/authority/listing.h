@@ -12,7 +12,7 @@ std::optional<wire::Standing> refusal(const RosterState& state, const wire::Desc
 bool listed_as(const RosterState& state, const wire::Description& relay);
 // Whether the incarnation that is listed has ended, and left it its disk.
 bool succeeds(const RosterState& state, const wire::Description& relay);
-// Its new line. A relay that is listed keeps its class, its colour and its age.
+// Its new line. A relay that is listed keeps its class, colour, age and attributes.
 RelayInfo listing(const RosterState& state, const wire::Description& relay);
 // Whether it has no role, and has earned one.
 bool awaits_role(const RosterState& state, const RelayInfo& relay);

@@ -1,8 +1,11 @@
 #include "authority/motions.h"
 
+#include <fmt/core.h>
+
 #include "authority/decide.h"
 #include "base/error.h"
 #include "roster/format1.h"
+#include "roster/parameters.h"
 #include "wire/stored.h"
 
 namespace lh {
@@ -11,6 +14,15 @@ namespace {
 constexpr std::size_t kMostMotions = 4096;
 
 struct StoredMotions {
+  static constexpr std::string_view kFormat = "motions 4";
+  std::vector<wire::Motion> motions;
+  Height checked = 0;
+  wire::Extensions<> extensions;
+  LH_FIELDS(motions, checked, extensions)
+};
+
+// Release 0.3.0's.
+struct StoredMotions3 {
   static constexpr std::string_view kFormat = "motions 3";
   std::vector<wire::Motion> motions;
   Height checked = 0;
@@ -27,7 +39,29 @@ struct StoredMotions2 {
 StoredMotions restore_motions(const Path& path, const Parameters& parameters) {
   if (auto old = format1::restore_motions(path, parameters)) return {std::move(*old)};
   if (auto old = wire::restore_if_in_format<StoredMotions2>(path)) return {std::move(old->motions)};
+  if (auto old = wire::restore_if_in_format<StoredMotions3>(path)) {
+    return {std::move(old->motions), old->checked};
+  }
   return wire::restore<StoredMotions>(path).value_or(StoredMotions{});
+}
+
+void check_bounds(const RosterView& view, const wire::SetParameter& set) {
+  const auto& [key, value] = set;
+  if (std::ranges::count(known_keys(), key) == 0) {
+    throw UsageError(
+        fmt::format("this authority's release does not know {}; upgrade it first", name_of(key)));
+  }
+  if (!value) return;
+  if (const auto [least, most] = bounds_of(key, view->parameters());
+      *value < least || *value > most) {
+    throw UsageError(fmt::format("{} must be from {} to {}", name_of(key), format_value(key, least),
+                                 format_value(key, most)));
+  }
+  // It would mean "soon", which a mistyped year must not.
+  if (is_scheduled(key) && *value != 0 && time_from(*value) < view.now()) {
+    throw UsageError(
+        fmt::format("{} has passed; give a later time, or 'soon'", format_value(key, value)));
+  }
 }
 
 }  // namespace
@@ -44,6 +78,7 @@ void Motions::vote(const wire::Motion& motion, bool in_favour) {
   std::vector<wire::Motion> changed = motions_;
   std::erase(changed, motion);
   if (in_favour) {
+    if (const auto* set = std::get_if<wire::SetParameter>(&motion)) check_bounds(view_, *set);
     if (!applicable(view_->state(), motion)) {
       throw Error("that motion would change nothing; it may have been carried already");
     }
@@ -61,9 +96,11 @@ void Motions::vote(const wire::Motion& motion, bool in_favour) {
     try {
       save(motions_, checked_);
     } catch (const Error&) {
-      throw Error(std::string(error.what()) +
-                  "; nothing has changed for now, but the disk may hold the change, so check "
-                  "`network status` after this authority's next start");
+      throw UnknownOutcome(fmt::format(
+          "the outcome is unknown: {}; the change is not in force now, but the disk may hold it, "
+          "and then a restart would put it in force; once the disk works, give the vote or the "
+          "withdrawal that you want",
+          error.what()));
     }
     throw;
   }

@@ -1,9 +1,16 @@
 #pragma once
 
+#include "base/error.h"
 #include "roster/view.h"
 #include "wire/agreement.h"
 
 namespace lh {
+
+// A write failed, and so did the one that was to undo it.
+class UnknownOutcome : public Error {
+ public:
+  using Error::Error;
+};
 
 // The motions that an authority's operator has voted for, which it keeps until they are carried.
 // Each method but `all` throws Error.

@@ -7,7 +7,7 @@ namespace lh {
 namespace {
 
 constexpr std::size_t kMostVisitors = 2 * kMostRelays;
-constexpr std::size_t kLongestMessage = 48 + 20 * kMostSeatRequests;
+constexpr std::size_t kLongestMessage = wire::kMostExtensionBytes + 20 * kMostSeatRequests;
 constexpr Duration kLongestIdle = 30s;
 
 }  // namespace
@@ -35,9 +35,11 @@ bool CheckInDesk::receive(const NodeId& id, ByteSpan message) {
   Visitor& visitor = visitors_[id];
   auto decoded = wire::decode<wire::CheckInMessage>(message);
   if (!decoded || visitor.talk->backlog() > 16 * kCellSize) return false;
+  if (std::holds_alternative<wire::UnknownKind>(*decoded)) return true;
   if (const auto* enrolment = std::get_if<wire::Enrol>(&*decoded)) {
     const wire::Description& description = enrolment->description;
     if (description.id != id || description.addresses.size() > 4) return false;
+    if (wire::encode(description.extensions).size() > wire::kMostListedExtensionBytes) return false;
     if (!is_contact(text_of(enrolment->contact))) return false;
     visitor.contact = text_of(enrolment->contact);
     visitor.enrolled = verify(*enrolment, view_.chain().network());

@@ -24,6 +24,7 @@ Chain parent_of(const Recovery& recovery, const NetworkFile& network) {
   Chain parent(network);
   require(parent.adopt(recovery.parent) != Adoption::kInvalid,
           "that roster is for another network");
+  require(!parent.outdated(), "that roster is from a later release; upgrade Lanternhouse");
   return parent;
 }
 

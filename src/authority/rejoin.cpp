@@ -7,6 +7,10 @@
 
 namespace lh {
 
+std::size_t Rejoin::records_needed(std::size_t authorities) {
+  return 2 * faults_of(authorities) + 1;
+}
+
 void Rejoin::hear(const NodeId& from, const wire::Progress& progress, bool has_record) {
   const Position position{progress.height, progress.round.value_or(0)};
   Witness& witness = witnesses_.try_emplace(from, Witness{position}).first->second;
@@ -26,7 +30,7 @@ Rejoin::Verdict Rejoin::verdict(std::span<const NodeId> others, const wire::Prog
     furthest = std::max(furthest, witness->second.first);
   }
   const auto records = std::ranges::count_if(heard, &Witness::has_record);
-  if (std::cmp_less_equal(records, faults_of(others.size() + 1))) return Verdict::kTooFewRecords;
+  if (std::cmp_less(records, records_needed(others.size() + 1))) return Verdict::kTooFewRecords;
   if (furthest.height < own.height) return Verdict::kFree;
   // It can have been at most one round ahead of every honest authority.
   const auto clear = [&](const Position& position) {

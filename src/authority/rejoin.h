@@ -10,8 +10,8 @@ namespace lh {
 // contradicting a vote that it has forgotten, even if another authority lies. Until then it votes
 // only against, which lets rounds end and can never help a fork.
 //
-// It must hear every other authority, and f+1 of them must have their own records: only then is
-// one of those in every quorum that it was ever part of.
+// It must hear every other authority, and 2f+1 of them must have their own records: only then is
+// an honest one of those in every quorum that it was ever part of.
 class Rejoin {
  public:
   enum class Verdict {
@@ -24,6 +24,8 @@ class Rejoin {
     // It must take the latest backed value as its lock.
     kFreeIfLocked,
   };
+
+  static std::size_t records_needed(std::size_t authorities);
 
   // Only what was sent after this authority started, and whose backed value has been checked.
   void hear(const NodeId& from, const wire::Progress& progress, bool has_record);

@@ -324,6 +324,8 @@ std::optional<std::string> Origin::trouble() const {
   return amber ? amber : trouble(Colour::kBlue);
 }
 
+std::optional<std::string> Origin::too_old() const { return roster_.too_old(); }
+
 std::optional<std::string> Origin::trouble(Colour colour) const {
   if (!feeds_.has_heard()) return with_advice(feeds_.trouble().value_or("no guard has answered"));
   if (roster_.periods().empty()) {
@@ -355,6 +357,7 @@ Json Origin::status() const {
               {"circuits", links_.channel_count()},
               {"stems", {{"started", stems_started_}}},
               {"hedges", amber.hedges.spent() + blue.hedges.spent()}};
+  if (const auto notice = roster_.upgrade_notice()) status["upgrade"] = *notice;
   for (const Colour colour : kColours) {
     status["ready_stems"][std::string(name_of(colour))] = ready_stems(colour);
   }

@@ -60,6 +60,8 @@ class Origin {
   void hurry(Colour colour);
   // Whether it has a roster and a stem of each colour that it needs; if not, why not.
   std::optional<std::string> trouble() const;
+  // A sentence that says to upgrade, if this release is too old for the network.
+  std::optional<std::string> too_old() const;
   // The same, for one colour alone.
   std::optional<std::string> trouble(Colour colour) const;
   // Trouble has ended: at the start, after an outage, or after waking from sleep.

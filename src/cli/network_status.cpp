@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include <cmath>
 #include <nlohmann/json.hpp>
 
 #include "cli/commands.h"
@@ -45,13 +46,19 @@ std::string relay_lines(const Json& answer, bool each) {
   for (const auto& item : answer.at("versions").items()) {
     text += fmt::format("  version {}: {}\n", item.key(), item.value().get<int>());
   }
+  for (const auto& item : answer.at("capabilities").items()) {
+    // Rounded down, so that 100% means all.
+    text += fmt::format("  capability {}: {:.1f}% of the weight\n", item.key(),
+                        std::floor(1000 * item.value().get<double>()) / 10);
+  }
   if (!each) return text;
   for (const Json& row : relays) {
     const std::string family = row.at("family");
-    text += fmt::format("  {}  {:<4} {:<7} {:<5} {}  {}{}\n", row.value("id", ""),
-                        row.at("up") ? "up" : "DOWN", row.value("version", ""),
-                        row.value("colour", ""), joined(row.at("addresses")),
-                        joined(row.at("roles")), family.empty() ? "" : "  family " + family);
+    text +=
+        fmt::format("  {}  {:<4} {:<7} {:>7} kB/s {:<5} {}  {}{}\n", row.value("id", ""),
+                    row.at("up") ? "up" : "DOWN", row.value("version", ""), row.value("weight", 0),
+                    row.value("colour", ""), joined(row.at("addresses")), joined(row.at("roles")),
+                    family.empty() ? "" : "  family " + family);
     if (const std::string contact = row.at("contact"); !contact.empty())
       text += "    " + contact + "\n";
   }
@@ -63,6 +70,10 @@ std::string network_text(const Json& answer, bool each_relay) {
       fmt::format("Roster: entry {}, {}\n", answer.value("height", Height{}),
                   answer.at("usable") ? "usable" : "NOT USABLE: it needs more relays");
   if (answer.at("trouble").is_string()) text += "Trouble: " + answer.value("trouble", "") + "\n";
+  text += "Parameters:\n";
+  for (const auto& item : answer.at("parameters").items()) {
+    text += fmt::format("  {} {}\n", item.key(), item.value().get<std::string>());
+  }
   text += authority_lines(answer) + relay_lines(answer, each_relay);
   for (const Json& ring : answer.at("rings")) {
     text += fmt::format("Ring for period {}: {} members, {} removed\n", ring.at("period").dump(),

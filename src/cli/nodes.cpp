@@ -104,6 +104,7 @@ Relay::Options relay_options(const Arguments& arguments) {
     if (options.memory < kLeastMemory) memory->fail("must be at least 8MiB");
   }
   if (const Setting* storage = arguments.find("storage")) options.storage = storage->size();
+  for (const Setting& card : arguments.all("card")) options.cards.push_back(load_card(card.path()));
   options.open_memo = open_shared_memo;
   options.state = arguments["state"].path();
   options.network = NetworkFile::load(arguments["network"].path());
@@ -247,6 +248,7 @@ Command relay_command() {
                {"contact", "TEXT", "How the authorities' operators can reach you"},
                metrics_option(),
                {"family", "NAME", "A secret name shared by all the relays of one operator"},
+               {"card", "FILE", "The new card of an authority that has moved", Option::kList},
                {"memory", "SIZE", "The most for circuits and their queues (default: 256MiB)"},
                {"storage", "SIZE", "Refuse new descriptors past this, such as 1GiB"}},
           .run = run_relay};

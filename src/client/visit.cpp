@@ -61,6 +61,7 @@ Visit::Visit(Scheduler& scheduler, Random& random, std::unique_ptr<VisitPort> po
 
 void Visit::queue() {
   if (!port_) return;
+  if (port_->too_old()) return fail(Fault::kUpgrade);
   if (!port_->ready()) return lookup_timer_.start(kReadyPoll, [this] { queue(); });
   lookup_timer_.start(kLongestWaitForTurn, [this] { fail(Fault::kOverloaded); });
   port_->await_turn([this] { begin(); });

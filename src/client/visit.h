@@ -23,6 +23,7 @@ class VisitPort {
   virtual void await_turn(Task begin) = 0;
   // What is wrong at this end, such as the clock, in whole sentences. Usually nothing.
   virtual std::string trouble() = 0;
+  virtual bool too_old() { return false; }
   virtual Duration patience(double round_trips) = 0;
   virtual bool may_hedge() = 0;
   // Whether relays are refusing this client's circuits for lack of time.

@@ -56,6 +56,7 @@ class Visits::Port final : public VisitPort {
     return visits_.ready(visitor_.service);
   }
   std::string trouble() override { return visits_.trouble(); }
+  bool too_old() override { return visits_.origin().too_old().has_value(); }
   Duration patience(double round_trips) override {
     return visits_.origin_.patience(colour(), round_trips);
   }

@@ -10,6 +10,7 @@
 #include "feed/enrolment.h"
 #include "roster/classes.h"
 #include "roster/edit.h"
+#include "roster/parameters.h"
 #include "wire/codec.h"
 
 namespace lh {
@@ -109,6 +110,37 @@ void complete(const Roster& roster, wire::Motion& motion) {
   }
 }
 
+Json vote_json(const Authority& authority, std::string_view outcome) {
+  return {{"outcome", outcome},
+          {"votes_needed", quorum_of(authority.roster().authorities().size())},
+          {"waiting", waiting_motions(authority)}};
+}
+
+void support(Authority& authority, const wire::Motion& motion, const Reply& reply) {
+  check_approved_suffice(authority.roster(), motion);
+  check_families_suffice(authority, motion);
+  authority.support(motion);
+  reply.send(vote_json(authority, "cast"));
+}
+
+void withdraw(Authority& authority, const wire::Motion& motion, const Reply& reply) {
+  authority.withdraw(motion, [&authority, reply](WithdrawalOutcome outcome) {
+    switch (outcome) {
+      case WithdrawalOutcome::kWithdrawn:
+        return reply.send(vote_json(authority, "withdrawn"));
+      case WithdrawalOutcome::kCarried:
+        return reply.fail("carried", "too late: that motion has been carried");
+      case WithdrawalOutcome::kUnknown:
+        return reply.fail(
+            "unknown",
+            "the outcome is unknown: this authority no longer holds the vote, but the "
+            "next entry can still count it; repeat this command once the roster goes on");
+      case WithdrawalOutcome::kNoSuchVote:
+        return reply.fail("failed", "this authority has no such vote waiting");
+    }
+  });
+}
+
 }  // namespace
 
 std::string_view name_of(RelayAdmission admission) {
@@ -136,8 +168,9 @@ std::string describe_motion(const wire::Motion& motion) {
         return set.family ? about("family", set.id) + " " + to_hex(set.family->bytes)
                           : about("unfamily", set.id);
       },
-      [](const wire::SetAdmission& set) {
-        return fmt::format("admit {}", name_of(set.admission));
+      [](const wire::SetAdmission& set) { return fmt::format("admit {}", name_of(set.admission)); },
+      [](const wire::SetParameter& set) {
+        return fmt::format("set {} {}", name_of(set.key), format_value(set.key, set.value));
       }};
   return std::visit(words, motion);
 }
@@ -164,18 +197,12 @@ void answer_votes(ControlServer& control, Authority& authority) {
     Bytes bytes(text.size() / 2);
     auto motion = from_hex(text, bytes) ? wire::decode<wire::Motion>(bytes) : std::nullopt;
     if (!motion) throw UsageError("that is not a motion");
-    const std::size_t all = authority.roster().authorities().size();
     complete(authority.roster(), *motion);
-    if (!request.value("withdraw", false)) {
-      check_approved_suffice(authority.roster(), *motion);
-      check_families_suffice(authority, *motion);
-      authority.support(*motion);
-    } else if (std::ranges::count(authority.motions(), *motion) > 0) {
-      authority.withdraw(*motion);
-    } else {
-      throw Error("this authority has no such vote waiting");
+    try {
+      (request.value("withdraw", false) ? withdraw : support)(authority, *motion, reply);
+    } catch (const UnknownOutcome& doubt) {
+      reply.fail("unknown", doubt.what());
     }
-    reply.send({{"votes_needed", quorum_of(all)}, {"waiting", waiting_motions(authority)}});
   };
   control.handle("vote", {"motion", "withdraw"}, on_vote);
 }

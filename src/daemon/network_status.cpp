@@ -7,6 +7,7 @@
 #include "daemon/motions.h"
 #include "feed/enrolment.h"
 #include "roster/classes.h"
+#include "roster/parameters.h"
 
 namespace lh {
 namespace {
@@ -45,17 +46,48 @@ Json authorities_json(const Authority& authority, const Json& status) {
   return list;
 }
 
+std::vector<Capability> members_of(Capabilities set) {
+  std::vector<Capability> members;
+  for (std::uint8_t number = 0; number < kMostCapabilities; ++number) {
+    if (set.has(Capability{number})) members.push_back(Capability{number});
+  }
+  return members;
+}
+
+Json shares_json(const RosterState& state) {
+  Capabilities seen = own_capability_set();
+  for (const RelayInfo& relay : state.relays) seen.bits |= relay.up() ? relay.capabilities.bits : 0;
+  Json shares = Json::object();
+  for (const Capability each : members_of(seen)) shares[name_of(each)] = share_with(state, each);
+  return shares;
+}
+
+Json parameters_json(const RosterState& state) {
+  std::vector<ParameterKey> keys = known_keys();
+  for (const VotedParameter& voted : state.voted) keys.push_back(voted.key);
+  Json values = Json::object();
+  for (const ParameterKey key : keys) {
+    if (const auto value = value_in_force(state, key))
+      values[name_of(key)] = format_value(key, value);
+  }
+  return values;
+}
+
 Json relay_json(const RelayInfo& relay) {
   Json roles = Json::array();
   if (relay.relay_class != RelayClass::kPinnable) roles.push_back("middle");
   if (relay.guard) roles.push_back("guard");
   if (relay.directory) roles.push_back("directory");
   if (relay.meeting_point) roles.push_back("meeting");
+  Json capabilities = Json::array();
+  for (const Capability each : members_of(relay.capabilities))
+    capabilities.push_back(name_of(each));
   return {{"id", to_text(relay.id)},
           {"addresses", addresses_json(relay.addresses)},
           {"up", relay.up()},
           {"version", format_version(relay.version)},
           {"weight", relay.weight},
+          {"capabilities", capabilities},
           {"class", name_of(relay.relay_class)},
           {"colour", relay.relay_class == RelayClass::kPinnable ? name_of(relay.colour) : ""},
           {"family", relay.kin.family == Family{} ? "" : to_hex(relay.kin.family.bytes)},
@@ -93,6 +125,8 @@ Json network_json(const Authority& authority) {
               {"held", held_motions(authority)},
               {"relays", Json::array()},
               {"versions", Json::object()},
+              {"capabilities", shares_json(roster.state())},
+              {"parameters", parameters_json(roster.state())},
               {"barred", Json::array()},
               {"approved", Json::array()}};
   for (const char* key : {"height", "epoch", "head", "usable", "trouble", "rings"})

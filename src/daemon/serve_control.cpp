@@ -39,6 +39,7 @@ Secret read_secret(const Setting& setting) {
 DiskDone once_stored(const Reply& reply, const Task& then) {
   return [=](const auto& failure) {
     if (!failure) return reply.attempt(then);
+    if (failure->starts_with(kUnknownOutcome)) return reply.fail("unknown", *failure);
     reply.fail(*failure == kDiskHung ? "timeout" : "failed", *failure);
   };
 }

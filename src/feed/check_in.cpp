@@ -14,7 +14,7 @@ namespace {
 using wire::Standing;
 
 constexpr Duration kLongestSilence = 7s;
-constexpr std::size_t kLongestVerdict = 64;
+constexpr std::size_t kLongestVerdict = wire::kMostExtensionBytes;
 
 std::string_view name_of(Standing standing) {
   constexpr std::array kNames{"probing",         "reachable", "unreachable",  "second_unreachable",
@@ -45,7 +45,7 @@ std::optional<std::string> complaint(Standing standing, const std::vector<Endpoi
     case Standing::kCrowded:
       return "the roster has no room for another relay at this address or in its subnet";
     case Standing::kOtherNetwork:
-      return "the authorities serve another network or version; check network.toml";
+      return "the authorities serve another network; check network.toml";
     case Standing::kProbing:
     case Standing::kReachable:
       break;
@@ -92,7 +92,8 @@ void CheckIn::set_handshake_key(const DhPublic& key) {
                       .incarnation = options_.incarnation,
                       .version = software_version(),
                       .bandwidth = static_cast<std::uint32_t>(kilobytes),
-                      .predecessor = options_.predecessor},
+                      .predecessor = options_.predecessor,
+                      .capabilities = own_capability_set()},
                      options_.family);
   enrolment_.contact = copy_of(bytes_of(options_.contact));
   for (const auto& contact : contacts_) {
@@ -125,8 +126,17 @@ void CheckIn::match_authorities() {
   }
 }
 
+Peer CheckIn::peer_for(const Contact& contact) const {
+  Peer peer = peer_of(contact.card);
+  for (const AuthorityCard& card : options_.cards) {
+    if (card.id != peer.id || card == contact.card) continue;
+    peer.addresses.insert(peer.addresses.begin(), card.addresses.begin(), card.addresses.end());
+  }
+  return peer;
+}
+
 void CheckIn::connect(Contact& contact) {
-  contact.talk = std::make_unique<Conversation>(links_.open(peer_of(contact.card), Topic::kCheckIn),
+  contact.talk = std::make_unique<Conversation>(links_.open(peer_for(contact), Topic::kCheckIn),
                                                 kLongestVerdict);
   contact.talk->on_message = [this, &contact](ByteSpan message) { receive(contact, message); };
   contact.talk->on_closed = [this, &contact] { retry(contact); };
@@ -138,7 +148,7 @@ void CheckIn::connect(Contact& contact) {
 void CheckIn::beat(Contact& contact) {
   if (scheduler_.now() - contact.heard > kLongestSilence) {
     // A probe that fails takes the link with it, so that the next try dials afresh.
-    links_.probe(peer_of(contact.card), [](bool) {});
+    links_.probe(peer_for(contact), [](bool) {});
     return retry(contact);
   }
   wire::Beat beat{.height = view_.chain().rank(), .head = view_.chain().head()};

@@ -23,6 +23,8 @@ class CheckIn {
     // A name that the operator's relays share, or empty. Only those who know it can use it.
     std::string family;
     std::string contact;
+    // From the operator, for authorities that have moved. The roster then comes over that link.
+    std::vector<AuthorityCard> cards;
     std::function<std::vector<SeatRequest>()> seat_requests;
   };
 
@@ -51,6 +53,7 @@ class CheckIn {
   struct Contact;
 
   void match_authorities();
+  Peer peer_for(const Contact& contact) const;
   void connect(Contact& contact);
   void beat(Contact& contact);
   void receive(Contact& contact, ByteSpan message);

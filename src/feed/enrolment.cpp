@@ -63,9 +63,9 @@ bool is_contact(std::string_view text) {
 }
 
 bool verify(const wire::Enrol& enrolment, const Digest& network) {
-  const auto& [version, description, signature, proof, contact] = enrolment;
+  const auto& [description, signature, proof, contact, extensions] = enrolment;
   const Digest digest = signed_part(network, description);
-  if (version != kRosterVersion || !verify(description.id, "enrolment", digest.bytes, signature)) {
+  if (!verify(description.id, "enrolment", digest.bytes, signature)) {
     return false;
   }
   if (!proof) return description.family == Family{};

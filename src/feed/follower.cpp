@@ -20,6 +20,8 @@ constexpr Duration kLongestAnswer = 3min;
 constexpr Duration kHurriedPatience = 2s;
 // Between sources that have only old entries, as all do while the authorities are down.
 constexpr Duration kStaleRest = 5s;
+// Each answer to a node that is too old may be a whole snapshot, which it cannot use.
+constexpr Duration kOutdatedRest = 1h;
 // After a loss entries come every second or two, and sending each to every client would fill the
 // lines. So rests grow steeply with the network, while a small one still hears of a loss at once.
 constexpr double kRelaysForLongestRest = 80;
@@ -168,7 +170,7 @@ void Follower::open() {
   standing_ = false;
   update_ = Bytes();
   talk_ = std::make_unique<Conversation>(links_.open(source_, Topic::kRoster),
-                                         wire::kUpdatePartSize + 16);
+                                         wire::kUpdatePartSize + wire::kMostExtensionBytes);
   talk_->on_message = [this](ByteSpan message) { receive(message); };
   talk_->on_closed = [this] { fail(); };
 }
@@ -253,6 +255,10 @@ void Follower::finish() {
   failures_ = 0;
   seclusion_.set_failing(false);
   if (std::exchange(outsiders_, 0) > 0) untried_.clear();
+  if (result == Adoption::kTooNew) {
+    move_on(random_.between(kOutdatedRest / 2, kOutdatedRest));
+    return on_answer();
+  }
   // If the wall clock says that this source is old, one other gets the chance to show it.
   const bool doubtful = view_->height() > 0 && view_.clock_error() > 1min;
   if (doubtful && !std::exchange(second_opinion_, true) && !untried_.empty()) {
@@ -274,6 +280,7 @@ void Follower::finish() {
 }
 
 void Follower::refresh() {
+  if (view_.chain().outdated()) return;
   if (state_ == State::kIdle && scheduler_.now() > asked_at_ + 1s) {
     timer_.start(0s, [this] { connect(); });
   } else if (state_ == State::kResting) {
@@ -318,6 +325,7 @@ void Follower::move_on(Duration pause) {
 }
 
 std::optional<std::string> Follower::trouble() const {
+  if (view_.chain().outdated()) return view_.too_old();
   if ((!answered_ || view_.stale()) && links_.version_trouble()) return links_.version_trouble();
   if (refused_) return "the roster on offer is not signed for this network; check network.toml";
   if (const auto left = seclusion_.left(); left && (!answered_ || view_.stale())) {

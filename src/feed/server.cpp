@@ -10,7 +10,7 @@ namespace {
 
 constexpr std::size_t kMostLarge = 8;
 constexpr std::size_t kMostCached = 16;
-constexpr std::size_t kLongestAsk = 64;
+constexpr std::size_t kLongestAsk = 256;
 // Lazy followers are answered at least every 35 s.
 constexpr Duration kLongestIdle = 3min;
 
@@ -54,7 +54,7 @@ void FeedServer::accept(std::unique_ptr<Channel> channel) {
 void FeedServer::receive(Place reader, ByteSpan message) {
   const bool in_turn = !reader->ask && !reader->update && reader->talk.backlog() == 0;
   reader->ask = wire::decode<wire::AskForUpdate>(message);
-  if (!in_turn || !reader->ask || reader->ask->version != kRosterVersion) {
+  if (!in_turn || !reader->ask) {
     readers_.erase(reader);
     return;
   }
@@ -82,6 +82,9 @@ void FeedServer::answer(Place reader) {
     reader->idle.start(kLongestIdle, [this, reader] { readers_.erase(reader); });
   }
   Bytes evidence = view_.evidence_against(ask.height, ask.head);
+  // A peer that is as far as this release can get would otherwise take the authorities for dead.
+  if (chain.outdated() && !news && ask.height == chain.rank())
+    evidence = chain.proof_of_outdating();
   // One that is ahead gets our head, since only it can tell whether that is in its chain.
   reader->update = evidence.empty() && (news || ask.height > chain.rank())
                        ? update_for(chain.contradicts(ask.height, ask.head) ? 0 : ask.height)

@@ -24,7 +24,8 @@ enum class Fault : std::uint8_t {
   kNotLantern,
   kClientFull,
   kOverloaded,
-  kMaxValue = kOverloaded,
+  kUpgrade,
+  kMaxValue = kUpgrade,
 };
 
 // How one fault is told through SOCKS, HTTP and JSON. docs/errors.md lists the same table.

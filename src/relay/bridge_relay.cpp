@@ -70,6 +70,7 @@ Json BridgeRelay::status() const {
               {"handshakes", switchboard_.handshakes()},
               {"forks", switchboard_.forks()}};
   if (trouble) status["trouble"] = *trouble;
+  if (const auto notice = roster_.upgrade_notice()) status["upgrade"] = *notice;
   return status;
 }
 

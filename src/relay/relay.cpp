@@ -46,6 +46,7 @@ Relay::Relay(Loop& loop, const Options& options)
                  .bandwidth = options.bandwidth,
                  .family = options.family,
                  .contact = options.contact,
+                 .cards = options.cards,
                  .seat_requests = [this] { return directory_.requests(); }}),
       seen_(roster_.current()),
       subscription_(roster_.subscribe([this] { probe_down_or_restarted(); })) {
@@ -121,6 +122,7 @@ Json Relay::status() const {
                 {"hellos_declined", at_seats.declined}}},
               {"directory", directory_.status()}};
   if (trouble) status["trouble"] = *trouble;
+  if (const auto notice = roster_.upgrade_notice()) status["upgrade"] = *notice;
   if (const auto complaint = roster_.clock_complaint()) status["clock"] = *complaint;
   return status;
 }

@@ -27,6 +27,8 @@ class Relay {
     std::uint64_t bandwidth = 0;
     std::string family;
     std::string contact;
+    // Of authorities that have moved.
+    std::vector<AuthorityCard> cards;
     // Bytes for circuits and their queued cells.
     std::size_t memory = std::size_t{256} << 20;
     // Bytes of descriptors.

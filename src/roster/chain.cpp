@@ -36,7 +36,7 @@ bool certified(const std::vector<AuthorityCard>& authorities, const Digest& netw
                const wire::Header& header, const wire::Certificate& certificate) {
   const wire::Ballot ballot{header.height, certificate.round, wire::Phase::kPrecommit,
                             digest_of(header)};
-  return header.version >= format1::kVersion && header.version <= kRosterVersion &&
+  return header.version >= format1::kVersion &&
          verify_votes(authorities, network, ballot, certificate.votes);
 }
 
@@ -69,7 +69,8 @@ wire::Header header_of(const RosterEdit& edit, const Digest& parent, ByteSpan ch
           .parent = parent,
           .changes = digest_of_changes(changes),
           .result = edit.digest(),
-          .authorities = digest_of(edit.state.authorities)};
+          .authorities = digest_of(edit.state.authorities),
+          .extensions = wire::greased<wire::UncheckedExtensions>()};
 }
 
 // Those above that height.
@@ -167,6 +168,12 @@ Adoption Chain::adopt(ByteSpan bytes) {
   }
   const Epoch epoch = epoch_of(roster_->height());
   const bool higher = head.height > rank();
+  if (higher && !head.understood()) {
+    wire::SignedHead later{head};
+    return reader.get(later.certificate) && reader.get(later.handovers)
+               ? note_too_new(std::move(later))
+               : Adoption::kInvalid;
+  }
   if (!higher) {
     if (fork_ || epoch_of(head.height) != epoch) return Adoption::kNothingNew;
     const auto ours = head_at(head.height);
@@ -188,6 +195,18 @@ Adoption Chain::adopt(ByteSpan bytes) {
   drop_known_handovers(offered->higher);
   fork_ = std::move(offered);
   return Adoption::kForked;
+}
+
+Adoption Chain::note_too_new(wire::SignedHead head) {
+  if (!trusts(head)) return Adoption::kInvalid;
+  drop_known_handovers(head);
+  head.handovers.insert(head.handovers.begin(), head_.handovers.begin(), head_.handovers.end());
+  too_new_ = std::move(head);
+  return Adoption::kTooNew;
+}
+
+Bytes Chain::proof_of_outdating() const {
+  return too_new_ ? wire::encode(wire::Update{*too_new_}) : Bytes();
 }
 
 Adoption Chain::extend(wire::Update& update) {
@@ -229,6 +248,7 @@ Adoption Chain::extend(wire::Update& update) {
   head_.header = head;
   head_.certificate = std::move(update.head.certificate);
   head_digest_ = digest_of(head);
+  if (too_new_ && (too_new_->header.height <= head.height || !trusts(*too_new_))) too_new_.reset();
   return Adoption::kAdopted;
 }
 

@@ -17,7 +17,8 @@ Signature sign_ballot(const NodeKey& key, const Digest& network, const wire::Bal
                                 const Digest& network, const wire::Ballot& ballot,
                                 const std::vector<wire::Endorsement>& votes);
 
-enum class Adoption { kAdopted, kNothingNew, kForked, kInvalid };
+// kTooNew: the authorities have signed a head that this release cannot read.
+enum class Adoption { kAdopted, kNothingNew, kForked, kTooNew, kInvalid };
 
 // The newest roster that has been verified, its proof, and recent entries for peers that are
 // behind (at most about 500 KiB of them). Its height never goes back. Once it has seen two
@@ -42,6 +43,10 @@ class Chain {
   // Whether that is the head, or one of the ancestors that it remembers.
   bool contains(const Digest& head) const;
   bool forked() const { return fork_.has_value(); }
+  // Whether it has seen a head that was too new, and has not got past that height since.
+  bool outdated() const { return too_new_.has_value(); }
+  // An update with only that head, which tells a peer of this release the same. Otherwise empty.
+  Bytes proof_of_outdating() const;
   // The height to tell a peer.
   Height rank() const { return fork_ ? fork_rank() : roster_->height(); }
   // The proof of a fork is the last news of its epoch, so it ranks as the epoch's last height, and
@@ -72,6 +77,7 @@ class Chain {
   bool trusts(const wire::SignedHead& head) const;
 
  private:
+  Adoption note_too_new(wire::SignedHead head);
   Adoption extend(wire::Update& update);
   std::optional<wire::Fork> fork_against(const wire::Update& update) const;
   std::vector<wire::Header> ancestors_above(Height height) const;
@@ -88,9 +94,10 @@ class Chain {
   // With every handover.
   wire::SignedHead head_;
   Digest head_digest_;
-  // While the head is in format 1: the snapshot that it names, which cannot be made again.
+  // While the head is in an earlier format: the snapshot that it names, which cannot be made again.
   Bytes old_snapshot_;
   std::optional<wire::Fork> fork_;
+  std::optional<wire::SignedHead> too_new_;
   // Up to the head. Only the last `whole_entries_` still have their changes.
   std::deque<wire::Entry> history_;
   std::size_t whole_entries_ = 0;

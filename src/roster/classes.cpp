@@ -10,8 +10,6 @@ namespace {
 
 constexpr unsigned kVisible = 2;
 constexpr unsigned kAnyGroup = 0b111;
-// In kB/s. Behind a slower guard, one popular service's visitors would be turned away.
-constexpr std::uint32_t kLeastGuardWeight = 1000;
 // In each colour, so that a node has a guard and a standby.
 constexpr std::size_t kFewestGuards = 2;
 

@@ -10,6 +10,8 @@ namespace lh {
 
 // A network on real machines opens with this many unrelated relays in each class.
 inline constexpr std::size_t kLeastInClass = 8;
+// In kB/s. Behind a slower guard, one popular service's visitors would be turned away.
+inline constexpr std::uint32_t kLeastGuardWeight = 1000;
 
 // Gives relays their class, colour and roles, one after another. It aims at equal weight for amber
 // guards, blue guards and visible relays, and keeps relatives together.

@@ -1,6 +1,7 @@
 #include "roster/edit.h"
 
 #include "base/callback.h"
+#include "base/error.h"
 #include "roster/digests.h"
 
 namespace lh {
@@ -39,6 +40,30 @@ void note_carried(RosterState& state, const MotionId& motion) {
   std::erase_if(state.carried, [&](const Carried& it) { return it.motion == motion; });
   if (state.carried.size() >= kMostCarried) state.carried.erase(state.carried.begin());
   state.carried.push_back({motion, state.height});
+}
+
+void set_parameter(std::vector<VotedParameter>& voted, const wire::SetParameter& set) {
+  std::erase_if(voted, [&](const VotedParameter& it) { return it.key == set.key; });
+  if (!set.value) return;
+  voted.insert(std::ranges::lower_bound(voted, set.key, {}, &VotedParameter::key),
+               {set.key, *set.value});
+}
+
+// Whatever is set, the roster must still decode in every release.
+void set_attribute(RosterState& state, const wire::SetAttribute& set) {
+  RelayInfo* relay = set.relay ? find_by_id(state.relays, *set.relay) : nullptr;
+  if (set.relay && relay == nullptr) return;
+  wire::Extensions<>& attributes = relay != nullptr ? relay->attributes : state.attributes;
+  wire::Extensions<> changed;
+  for (const wire::ExtensionTag tag : attributes.tags()) {
+    if (tag != set.tag) changed.set(tag, attributes.find(tag).value_or(ByteSpan()));
+  }
+  try {
+    if (set.value) changed.set(set.tag, *set.value);
+  } catch (const Error& /*out of bounds*/) {
+    return;
+  }
+  if (changed.understood()) attributes = std::move(changed);
 }
 
 void change_ring(RosterEdit& edit, Period period, const std::function<Ring(const Ring&)>& change) {
@@ -125,6 +150,9 @@ void RosterEdit::apply(const wire::Change& change) {
         put(state.rulings, ruling);
       },
       [&](const wire::SetAdmission& set) { state.admission = set.admission; },
+      [&](const wire::SetParameter& set) { set_parameter(state.voted, set); },
+      [&](const wire::SetAttribute& set) { set_attribute(state, set); },
+      [](const wire::UnknownKind& /*skipped*/) {},
   };
   std::visit(handlers, change);
 }
@@ -132,7 +160,7 @@ void RosterEdit::apply(const wire::Change& change) {
 std::vector<RingMember> RosterEdit::directories() const {
   std::vector<RingMember> members;
   for (const RelayInfo& relay : state.relays) {
-    if (usable(relay, Purpose::kDirectory)) {
+    if (usable(relay, Purpose::kDirectory) && relay.weight > 0) {
       members.push_back({relay.id, relay.incarnation, relay.kin});
     }
   }

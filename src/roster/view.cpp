@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "base/log.h"
 #include "roster/format1.h"
+#include "roster/parameters.h"
 #include "wire/stored.h"
 
 namespace lh {
@@ -24,6 +25,15 @@ std::optional<Period> newest_ring(const Roster& roster) {
 }
 
 struct StoredRoster {
+  static constexpr std::string_view kFormat = "roster 4";
+  NetworkClock::Memory clock;
+  Bytes update;
+  wire::Extensions<> extensions;
+  LH_FIELDS(clock, update, extensions)
+};
+
+// That of releases 0.2.0 and 0.3.0. The update's header gives the format of its snapshot.
+struct StoredRoster2 {
   static constexpr std::string_view kFormat = "roster 2";
   NetworkClock::Memory clock;
   Bytes update;
@@ -32,6 +42,9 @@ struct StoredRoster {
 
 std::optional<StoredRoster> restore_roster(const Path& file) {
   if (auto old = format1::restore_roster(file)) return {{old->clock, std::move(old->update)}};
+  if (auto old = wire::restore_if_in_format<StoredRoster2>(file)) {
+    return {{old->clock, std::move(old->update)}};
+  }
   return wire::restore<StoredRoster>(file);
 }
 
@@ -195,7 +208,40 @@ std::optional<std::string> RosterView::clock_complaint() const {
       doubtful ? "either it is wrong or no new roster has come for that long" : "set it right");
 }
 
+bool RosterView::has_started(Capability capability) const {
+  return lh::has_started(roster_->state(), capability, now());
+}
+
+std::optional<std::string> RosterView::too_old() const {
+  if (chain_->outdated()) return fmt::format("{}, whose roster it cannot read", kTooOld);
+  const auto unmet = first_unmet(roster_->state(), capabilities_);
+  if (!unmet || unmet->from > now()) return std::nullopt;
+  return fmt::format("{}, which requires capability {}", kTooOld, name_of(unmet->capability));
+}
+
+std::optional<std::string> RosterView::upgrade_notice() const {
+  const auto unmet = first_unmet(roster_->state(), capabilities_);
+  if (!unmet || unmet->from <= now()) return std::nullopt;
+  return fmt::format("upgrade Lanternhouse before {}, when the network will require capability {}",
+                     format_time(unmet->from), name_of(unmet->capability));
+}
+
+void RosterView::log_need_to_upgrade() {
+  const auto need = too_old() ? too_old() : upgrade_notice();
+  if (std::exchange(logged_need_, need) != need && need && file_) log::warning("{}", *need);
+}
+
+std::optional<WallTime> RosterView::next_voted_time() const {
+  std::optional<WallTime> next;
+  for (const auto& [key, value] : roster_->state().voted) {
+    const WallTime time = time_from(value);
+    if (is_scheduled(key) && time > now() && (!next || time < *next)) next = time;
+  }
+  return next;
+}
+
 std::optional<std::string> RosterView::trouble() const {
+  if (auto why = too_old()) return why;
   if (forked()) return kForked;
   if (!clock_.in_doubt()) return std::nullopt;
   return "this machine's clock is in doubt: it seems to have jumped ahead of the network's time; "
@@ -203,7 +249,10 @@ std::optional<std::string> RosterView::trouble() const {
 }
 
 Adoption RosterView::adopt(ByteSpan update) {
-  if (chain_->adopt(update) == Adoption::kInvalid) return Adoption::kInvalid;
+  const bool was_outdated = chain_->outdated();
+  const Adoption result = chain_->adopt(update);
+  if (chain_->outdated() && !was_outdated) announce();
+  if (result == Adoption::kInvalid || result == Adoption::kTooNew) return result;
   const bool newer = chain_->roster()->height() > roster_->height();
   if (archive_) archive_->note();
   if (newer) assume(chain_->roster());
@@ -262,7 +311,11 @@ RosterView::Milestones RosterView::milestones() const {
 void RosterView::tick() {
   // Every time in the calendar that moves a period in or out is a multiple of this.
   const auto step = std::min(roster_->calendar().length() / 8, roster_->calendar().allowance());
-  const auto wait = std::min<Duration>(step - now().time_since_epoch() % step, 30s);
+  auto wait = std::min<Duration>(step - now().time_since_epoch() % step, 30s);
+  const auto awaited = next_voted_time();
+  if (awaited) wait = std::min<Duration>(wait, *awaited - now());
+  changed_ |= std::exchange(awaited_time_, awaited) != awaited;
+  log_need_to_upgrade();
   tick_timer_.start(wait, [this] { tick(); });
 
   if (written_ != milestones() || scheduler_.now() >= next_store_) {

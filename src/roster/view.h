@@ -2,9 +2,14 @@
 
 #include "base/disk.h"
 #include "roster/archive.h"
+#include "roster/capabilities.h"
 #include "roster/network_clock.h"
 
 namespace lh {
+
+// How every sentence on the matter begins.
+inline constexpr std::string_view kTooOld =
+    "upgrade Lanternhouse: this release is too old for the network";
 
 // The encoded wire::Update in any node's `roster` file, unverified. Throws Error.
 Bytes read_stored_roster(const Path& file);
@@ -30,7 +35,8 @@ class RosterView {
   const Chain& chain() const { return *chain_; }
   // Whether STATE/roster was another network's at the start.
   bool found_other_network() const { return found_other_network_; }
-  // `changed` runs soon after the roster, `forked`, `periods` or `publishing_periods` changes.
+  // `changed` runs soon after the roster, `forked`, `periods`, `publishing_periods`, `has_started`
+  // or `too_old` changes.
   [[nodiscard]] Subscription subscribe(Task changed);
 
   // Network time.
@@ -76,7 +82,16 @@ class RosterView {
   // regardless while entries come; add this to errors and to status.
   std::optional<std::string> clock_complaint() const;
 
-  // Why the node is unwell whatever its sources do: a fork, or a clock that is in doubt.
+  // Whether the voted time for that feature has come. An origin switches then, and not when it is
+  // upgraded, or its release would mark it.
+  bool has_started(Capability capability) const;
+  // A sentence that says to upgrade, if the authorities' signed word is that this release is too
+  // old.
+  std::optional<std::string> too_old() const;
+  // One that says by when, if it is going to be.
+  std::optional<std::string> upgrade_notice() const;
+
+  // Why the node is unwell whatever its sources do: its release, a fork, or a clock in doubt.
   std::optional<std::string> trouble() const;
 
   // Verifies an update from anyone. Afterwards `current` is the new roster.
@@ -120,6 +135,8 @@ class RosterView {
   Milestones milestones() const;
   void announce();
   void tick();
+  std::optional<WallTime> next_voted_time() const;
+  void log_need_to_upgrade();
   std::vector<WallTime> times() const;
   Period oldest_at(WallTime time) const;
   bool has_ring(Period period) const;
@@ -131,9 +148,12 @@ class RosterView {
   std::optional<Archive> archive_;
   RosterPtr roster_;
   NetworkClock clock_;
+  const Capabilities capabilities_ = own_capability_set();
   mutable std::deque<std::pair<Digest, RingPtr>> derived_;
   std::vector<std::weak_ptr<Task>> subscribers_;
   std::pair<std::vector<Period>, std::vector<Period>> periods_in_use_;
+  std::optional<WallTime> awaited_time_;
+  std::optional<std::string> logged_need_;
   bool changed_ = false;
   bool fork_noted_ = false;
   bool found_other_network_ = false;

@@ -72,7 +72,9 @@ void Guests::allow(const std::string& client, const DhPublic& key, const DiskDon
 void Guests::give_up(const std::string& client, const std::string& why, const DiskDone& done) {
   leaving_[client] = joining_.extract(client).mapped();
   save([why, done](const auto& failure) {
-    done(failure ? fmt::format("not allowed: {}; {}", why, kUnsaved) : "not allowed: " + why);
+    done(failure ? fmt::format("{}: {}; the client is not allowed now; {}", kUnknownOutcome, why,
+                               kUnsaved)
+                 : "not allowed: " + why);
   });
 }
 

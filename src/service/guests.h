@@ -5,6 +5,9 @@
 
 namespace lh {
 
+// How the failure of `allow` begins if the disk may hold the client all the same.
+inline constexpr std::string_view kUnknownOutcome = "the outcome is unknown";
+
 // One service's GuestList, and the file that keeps it. A client is let in only once it is on the
 // disk, and is shut out before it is off it. After a failed write the file is written again until
 // it matches, and meanwhile cannot bring back a client.

@@ -7,7 +7,6 @@
 // passed on to a third party is signed.
 namespace lh::wire {
 
-inline constexpr std::uint8_t kAgreementVersion = 3;
 inline constexpr std::size_t kMostWishes = 512;
 
 // Motions are what an authority's operator votes for. This one adds, removes or replaces an
@@ -37,7 +36,8 @@ struct SetFamily {
   LH_FIELDS(id, family)
   auto operator<=>(const SetFamily&) const = default;
 };
-using Motion = std::variant<ReplaceAuthority, BarRelay, ApproveRelay, SetFamily, SetAdmission>;
+using Motion = OneOf<Kind<0, ReplaceAuthority>, Kind<1, BarRelay>, Kind<2, ApproveRelay>,
+                     Kind<3, SetFamily>, Kind<4, SetAdmission>, Kind<5, SetParameter>>;
 
 struct RemoveMember {
   Period period{};
@@ -58,7 +58,8 @@ struct AnnounceRing {
 };
 
 // A change that one authority wants. A Description asks that the relay be listed so, and up.
-using Wish = std::variant<Motion, Description, MarkDown, RemoveMember, AnnounceRing, MarkSeat>;
+using Wish = OneOf<Kind<0, Motion>, Kind<1, Description>, Kind<2, MarkDown>, Kind<3, RemoveMember>,
+                   Kind<4, AnnounceRing>, Kind<5, MarkSeat>>;
 
 // One authority's view, for one height. An entry is a function of a quorum of these.
 struct Report {
@@ -70,7 +71,10 @@ struct Report {
   std::optional<Digest> share;
   // In ascending order.
   std::vector<Wish> wishes;
-  LH_FIELDS(height, clock, commitment, share, wishes)
+  // A later release's wishes. It may make another entry of a value than this release would only if
+  // a quorum of the reports call for that here, since only then can a quorum sign it.
+  Extensions<> extensions = greased();
+  LH_FIELDS(height, clock, commitment, share, wishes, extensions)
 };
 
 struct SignedReport {
@@ -94,7 +98,8 @@ struct Proposal {
   Bytes value;
   // From an earlier round, when the value is proposed again.
   std::optional<Certificate> prevotes;
-  LH_FIELDS(height, round, value, prevotes)
+  Extensions<> extensions;
+  LH_FIELDS(height, round, value, prevotes, extensions)
 };
 
 struct Vote {
@@ -117,7 +122,6 @@ struct Progress {
 };
 
 struct Status {
-  std::uint8_t version = kAgreementVersion;
   SoftwareVersion software{};
   Progress progress;
   // Its chain's.
@@ -133,7 +137,8 @@ struct Status {
   // Drawn at each start, and the last one heard from the receiver, which shows that this is fresh.
   Nonce nonce;
   Nonce echo;
-  LH_FIELDS(version, software, progress, rank, head, rejoining, fit, hears, nonce, echo)
+  Extensions<> extensions = greased();
+  LH_FIELDS(software, progress, rank, head, rejoining, fit, hears, nonce, echo, extensions)
 };
 
 // An encoded Update, for an authority that is behind.
@@ -143,6 +148,7 @@ struct CatchUp {
 };
 
 // A card goes only to a founder that has been voted out: see authority/signposts.h.
-using AgreementMessage = std::variant<Status, SignedReport, Proposal, Vote, CatchUp, AuthorityCard>;
+using AgreementMessage = OneOf<Kind<0, Status>, Kind<1, SignedReport>, Kind<2, Proposal>,
+                               Kind<3, Vote>, Kind<4, CatchUp>, Kind<5, AuthorityCard>, LaterKinds>;
 
 }  // namespace lh::wire

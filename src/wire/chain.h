@@ -1,5 +1,6 @@
 #pragma once
 
+#include "wire/one_of.h"
 #include "wire/roster.h"
 
 // Entries of the roster's chain, and the proofs that go with them.
@@ -59,16 +60,36 @@ struct SetAdmission {
   LH_FIELDS(admission)
   auto operator<=>(const SetAdmission&) const = default;
 };
+// Any release applies these two, whatever they mean. Nothing takes the value away.
+struct SetParameter {
+  ParameterKey key{};
+  std::optional<std::uint64_t> value;
+  LH_FIELDS(key, value)
+  auto operator<=>(const SetParameter&) const = default;
+};
+struct SetAttribute {
+  // Nothing for the roster as a whole.
+  std::optional<NodeId> relay;
+  ExtensionTag tag{};
+  std::optional<Bytes> value;
+  LH_FIELDS(relay, tag, value)
+};
 
 // A RelayInfo or a Ruling adds or replaces the one with its id. A MotionId says that it was
-// carried.
-using Change = std::variant<RelayInfo, MarkDown, DropRelay, BeginDraw, EndDraw, RemoveMembers,
-                            DropRing, SetAuthorities, Ruling, SetAdmission, MarkSeats, ReplaceSeats,
-                            Succession, MotionId>;
+// carried. A later kind that can be skipped leaves the roster as it is.
+using Change =
+    OneOf<Kind<0, RelayInfo>, Kind<1, MarkDown>, Kind<2, DropRelay>, Kind<3, BeginDraw>,
+          Kind<4, EndDraw>, Kind<5, RemoveMembers>, Kind<6, DropRing>, Kind<7, SetAuthorities>,
+          Kind<8, Ruling>, Kind<9, SetAdmission>, Kind<10, MarkSeats>, Kind<11, ReplaceSeats>,
+          Kind<12, Succession>, Kind<13, MotionId>, Kind<14, SetParameter>, Kind<15, SetAttribute>,
+          LaterKinds>;
 
-// Headers, ballots, certificates and handovers keep one layout in every format, since a handover
-// of any age must still verify.
+// No later version may change the layout of headers, ballots, certificates or handovers, or the
+// start of an Update. So a handover of any age verifies, and a node of any age can tell that the
+// authorities have signed a head that it cannot read.
 struct Header {
+  static constexpr std::uint8_t kFirstWithExtensions = 4;
+
   std::uint8_t version = kRosterVersion;
   Height height = 0;
   WallTime time{};
@@ -77,7 +98,13 @@ struct Header {
   Digest changes;
   Digest result;
   Digest authorities;
+  UncheckedExtensions extensions;
   LH_FIELDS(version, height, time, parent, changes, result, authorities)
+
+  void write_to(Writer& writer) const;
+  [[nodiscard]] bool read_from(Reader& reader);
+  // Whether this release can work from the roster that it names.
+  bool understood() const { return version <= kRosterVersion && extensions.understood(); }
 };
 
 struct Entry {

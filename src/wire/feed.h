@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/time.h"
+#include "wire/one_of.h"
 #include "wire/roster.h"
 
 // Following the roster (Topic::kRoster), and a relay's check-in (Topic::kCheckIn).
@@ -10,14 +11,14 @@ inline constexpr std::size_t kUpdatePartSize = 16'000;
 
 // One at a time: the next may follow the last part of the answer.
 struct AskForUpdate {
-  std::uint8_t version = kRosterVersion;
   Height height = 0;
   Digest head;
   // Answer only once there is something newer.
   bool wait = false;
   // Makes it a standing order: each answer is followed by more, with about this rest between.
   std::optional<std::chrono::duration<std::uint16_t, std::milli>> rest;
-  LH_FIELDS(version, height, head, wait, rest)
+  Extensions<> extensions = greased();
+  LH_FIELDS(height, head, wait, rest, extensions)
 };
 
 // Under a standing order, entries that only tell the time wait until this long after the last
@@ -28,8 +29,11 @@ inline constexpr Duration kTimeOnlyWait = 20s;
 struct UpdatePart {
   Bytes bytes;
   bool last = true;
-  LH_FIELDS(bytes, last)
+  Extensions<> extensions;
+  LH_FIELDS(bytes, last, extensions)
 };
+
+inline constexpr std::size_t kMostListedExtensionBytes = 64;
 
 // What a relay says of itself.
 struct Description {
@@ -43,7 +47,11 @@ struct Description {
   Family family;
   // An incarnation that has ended, and whose last disk this one has.
   std::optional<Incarnation> predecessor;
-  LH_FIELDS(id, addresses, handshake_key, incarnation, version, bandwidth, family, predecessor)
+  Capabilities capabilities;
+  // They go into the roster, and so are at most kMostListedExtensionBytes when encoded.
+  Extensions<> extensions;
+  LH_FIELDS(id, addresses, handshake_key, incarnation, version, bandwidth, family, predecessor,
+            capabilities, extensions)
   auto operator<=>(const Description&) const = default;
 };
 
@@ -58,23 +66,24 @@ struct FamilyProof {
 
 // First, and again when the description changes.
 struct Enrol {
-  std::uint8_t version = kRosterVersion;
   Description description;
   Signature signature;
   std::optional<FamilyProof> family;
   // For the authorities' operators alone. It is not in the roster.
   Bytes contact;
-  LH_FIELDS(version, description, signature, family, contact)
+  Extensions<> extensions = greased();
+  LH_FIELDS(description, signature, family, contact, extensions)
 };
 
 struct Beat {
   Height height = 0;
   std::vector<SeatRequest> requests;
   Digest head;
-  LH_FIELDS(height, requests, head)
+  Extensions<> extensions;
+  LH_FIELDS(height, requests, head, extensions)
 };
 
-using CheckInMessage = std::variant<Enrol, Beat>;
+using CheckInMessage = OneOf<Kind<0, Enrol>, Kind<1, Beat>, LaterKinds>;
 
 // What one authority makes of a relay.
 enum class Standing : std::uint8_t {
@@ -94,7 +103,8 @@ enum class Standing : std::uint8_t {
 struct CheckInVerdict {
   Standing standing = Standing::kProbing;
   Height height = 0;
-  LH_FIELDS(standing, height)
+  Extensions<> extensions;
+  LH_FIELDS(standing, height, extensions)
 };
 
 }  // namespace lh::wire

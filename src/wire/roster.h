@@ -8,6 +8,8 @@
 #include "crypto/blinding.h"
 #include "crypto/dh.h"
 #include "crypto/hash.h"
+#include "wire/extensions.h"
+#include "wire/parameters.h"
 
 // What the roster holds, and the signed chain that carries it. See docs/protocol/roster.md.
 namespace lh {
@@ -48,7 +50,7 @@ struct Parameters {
   std::uint16_t first_ring_relays = 12;
   // From an entry until origins act on its changes to the relays: see SettledRoster.
   std::chrono::seconds settling = 5min;
-  // From a relay's listing until it may have a class.
+  // From a relay's listing until it may have a class. A vote can override this and the next.
   std::chrono::seconds probation = 24h;
   // The cap on declared bandwidth, in kB/s.
   std::uint32_t most_weight = 12'500;
@@ -88,6 +90,7 @@ struct RelayInfo {
   DhPublic handshake_key;
   Incarnation incarnation;
   SoftwareVersion version{};
+  // 0 if it lacks a required capability.
   std::uint32_t weight = 1;
   Kin kin;
   // Of a pinnable relay. Neither changes once it has a class: see roster/classes.h.
@@ -102,8 +105,14 @@ struct RelayInfo {
   // The height at which the roster took this incarnation, or the first of those that it has
   // succeeded. Applying an entry sets it.
   Height named = 0;
+  Capabilities capabilities;
+  // The relay's own word, copied from its description.
+  wire::Extensions<> extensions;
+  // The authorities' word. It is kept apart, since an older authority copies any extension.
+  wire::Extensions<> attributes;
   LH_FIELDS(id, addresses, handshake_key, incarnation, version, weight, kin, colour, relay_class,
-            meeting_point, guard, directory, listed, down_since, named)
+            meeting_point, guard, directory, listed, down_since, named, capabilities, extensions,
+            attributes)
   bool operator==(const RelayInfo&) const = default;
 
   bool up() const { return !down_since; }
@@ -232,8 +241,11 @@ struct RosterState {
   std::vector<Carried> carried;
   // The last height that release 0.2.0 signed, or 0.
   Height migrated = 0;
+  // In order of key. Read them through roster/parameters.h.
+  std::vector<VotedParameter> voted;
+  wire::Extensions<> attributes;
   LH_FIELDS(height, time, parameters, authorities, relays, rulings, admission, draw, recovered,
-            carried, migrated)
+            carried, migrated, voted, attributes)
 };
 
 // A mark that a sure seat asks for: kBehind for another seat, or a step back for itself. kBehind

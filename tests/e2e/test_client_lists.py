@@ -89,7 +89,7 @@ def test_a_revocation_that_is_not_stored_outlasts_its_service(lab, network, clie
 def test_an_allow_that_fails_after_its_rename_lets_nobody_in(lab, network, client):
     private = Private(lab, network, client)
     with faulty_syncs(private.host.pid, "error=EIO", "-P", private.file.parent):
-        private.allow(status=1)
+        assert "outcome is unknown" in private.allow(status=1).stderr
         assert "alice" not in private.file.read_text()
         assert "not stored" in private.host.status()["trouble"]
     private.revoke()

@@ -168,21 +168,24 @@ def assert_a_restart_casts_no_failed_vote(network, authority):
     run("authority", "vote", "--state", authority.state, "bar", "cd" * 32)
     eventually(lambda: "cd" * 32 in json.dumps(seen_by(authority)["barred"]), "the second vote")
     barred = json.dumps(seen_by(authority)["barred"])
-    with promised():
-        assert STRANGER not in barred
+    assert STRANGER not in barred
 
 
-@known_issue
-def test_a_vote_that_could_not_be_written_back_is_not_cast_by_a_restart(lab):
-    network = lab.network(relays=12, authorities=1)
-    [authority] = network.authorities()
+def test_a_vote_that_could_not_be_written_back_is_unknown_until_it_is_withdrawn(lab):
+    network = lab.network(relays=12)
+    authority = network.authorities()[0]
+    words = ["authority", "vote", "--json", "--state", authority.state, "bar", STRANGER]
     # The new list is synced. Its folder is not, and nor is the old list.
     paths = ["-P", authority.state, "-P", authority.state / "motions.draft"]
     with faulty_syncs(authority.pid, "error=EIO:when=2+", *paths):
-        said = run("authority", "vote", "--state", authority.state, "bar", STRANGER, status=1)
+        assert json.loads(run(*words, status=1).stdout)["error"] == "unknown"
         network.kill(authority)
-    assert "the disk may hold the change" in said.stderr
-    assert_a_restart_casts_no_failed_vote(network, authority)
+    network.start(authority)
+    assert seen_by(authority)["waiting"] == [f"bar {STRANGER}"]
+    eventually(lambda: run(*words, "--withdraw", status=None).returncode == 0, "the withdrawal")
+    network.kill(network.node(authority.name))
+    network.start(authority)
+    assert seen_by(authority)["waiting"] == []
 
 
 def test_a_vote_that_failed_is_not_cast_by_a_restart(lab):

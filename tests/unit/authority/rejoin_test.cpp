@@ -1,6 +1,5 @@
 #include "authority/rejoin.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace lh {
@@ -22,23 +21,21 @@ TEST_F(Rejoining, TwoRecordsAreNotEnoughWhileTheThirdIsSilent) {
   rejoin_.hear(others_[0], {5}, true);
   rejoin_.hear(others_[1], {5}, true);
   EXPECT_EQ(at(6), Verdict::kWait);
-  rejoin_.hear(others_[2], {5}, false);
+  rejoin_.hear(others_[2], {5}, true);
   EXPECT_EQ(at(6), Verdict::kFree);
 }
 
-// A known issue: the promise is expected to fail.
-TEST_F(Rejoining, TwoEmptyDisksBesideALiarCanVoteTwice) {
+TEST_F(Rejoining, TwoEmptyDisksBesideALiarDoNotVoteTwice) {
   // This one, the second and the third signed entry 6. The second denies it.
   rejoin_.hear(others_[0], {5}, true);
   rejoin_.hear(others_[1], {5}, true);
   rejoin_.hear(others_[2], {5}, false);
-  const Verdict verdict = at(6);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(verdict, Verdict::kFree), "verdict");
+  EXPECT_EQ(at(6), Verdict::kTooFewRecords);
 }
 
 TEST_F(Rejoining, AWitnessCountsFromWhereItFirstHadItsRecord) {
   rejoin_.hear(others_[0], {5}, true);
-  rejoin_.hear(others_[1], {1}, false);
+  rejoin_.hear(others_[1], {1}, true);
   // It had lost only its roster, and had voted at height 50.
   rejoin_.hear(others_[2], {1}, false);
   EXPECT_EQ(at(50), Verdict::kTooFewRecords);
@@ -48,8 +45,8 @@ TEST_F(Rejoining, AWitnessCountsFromWhereItFirstHadItsRecord) {
 }
 
 TEST_F(Rejoining, AWitnessThatLosesItsDiskBeforeTellingItsLockStopsCounting) {
-  for (const NodeId& other : others_) rejoin_.hear(other, {5, 0}, other != others_[0]);
-  for (const NodeId& other : others_) rejoin_.hear(other, {5, 2}, other == others_[1]);
+  for (const NodeId& other : others_) rejoin_.hear(other, {5, 0}, true);
+  for (const NodeId& other : others_) rejoin_.hear(other, {5, 2}, other != others_[1]);
   EXPECT_EQ(rejoin_.verdict(others_, {5, 2}), Verdict::kTooFewRecords);
 }
 

@@ -22,8 +22,9 @@ constexpr Duration kLongestRecovery = 5min;
 // How long operators watch a stopped roster before they act.
 constexpr Duration kOperatorsWait = 30s;
 constexpr std::chrono::seconds kYears = std::chrono::days(730);
-// Each kind of message, with the two phases of a vote apart.
-constexpr std::size_t kKinds = std::variant_size_v<AgreementMessage> + 1;
+// Each kind of message, with the two phases of a vote apart. Precommits take the place of later
+// kinds.
+constexpr std::size_t kKinds = std::variant_size_v<AgreementMessage::Variant>;
 
 class Simulation final : Node::Surroundings {
  public:
@@ -388,7 +389,7 @@ class Simulation final : Node::Surroundings {
     const auto has_record = [](const Node& node) { return node.disk.record.has_value(); };
     return ordeal_ == Ordeal::kTooManyWrongClocks || !drafts_.empty() ||
            (ordeal_ == Ordeal::kLostDisks &&
-            std::cmp_less_equal(std::ranges::count_if(nodes_, has_record), faults_of(size())));
+            std::cmp_less_equal(std::ranges::count_if(nodes_, has_record), 2 * faults_of(size())));
   }
 
   // As the founders' guide has it: relays bring the newest head, one drafts, and a quorum sign.

@@ -1,10 +1,10 @@
 // Four councils, whose links and processes a test controls.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <deque>
 #include <set>
 
+#include "authority/withdrawals.h"
 #include "support/manual_scheduler.h"
 #include "support/test_network.h"
 #include "unit/authority/node.h"
@@ -61,6 +61,16 @@ class Voting : public testing::Test, public Node::Surroundings {
     clock_.advance(30s);
     EXPECT_GT(roster().height(), 1);
   }
+  void withdraw() {
+    nodes_[0].wanted.clear();
+    withdrawals_.emplace(clock_, *nodes_[0].view).note(motion_);
+  }
+  std::optional<WithdrawalOutcome> answer() {
+    std::optional<WithdrawalOutcome> said;
+    withdrawals_->await(motion_, [&](WithdrawalOutcome outcome) { said = outcome; });
+    clock_.advance(Withdrawals::kPatience + 1s);
+    return said;
+  }
   const Roster& roster() const { return *nodes_[kProposer].view->current(); }
   bool carried() const { return !roster().state().rulings.empty(); }
 
@@ -70,6 +80,7 @@ class Voting : public testing::Test, public Node::Surroundings {
   const wire::Motion motion_ = wire::BarRelay{NodeId{{1}}};
   std::deque<Node> nodes_;
   std::deque<Timer> timers_;
+  std::optional<Withdrawals> withdrawals_;
   std::set<std::size_t> closed_;
   Duration delay_ = 10ms;
   bool losing_votes_ = false;
@@ -100,18 +111,37 @@ TEST_F(Voting, AMotionIsCarriedOverSlowLinksWithOneAuthorityDown) {
   EXPECT_TRUE(carried());
 }
 
-// A known issue: the promise is expected to fail.
-TEST_F(Voting, AWithdrawalCanComeTooLate) {
+TEST_F(Voting, AWithdrawalThatComesTooLateIsUnknownAndThenCarried) {
   losing_votes_ = true;
   for (std::size_t i = 0; i < 3; ++i) start(i, {motion_});
   clock_.advance(2s);
-  nodes_[0].wanted.clear();
-  clock_.advance(10s);
+  withdraw();
+  EXPECT_EQ(answer(), WithdrawalOutcome::kUnknown);
   ASSERT_EQ(roster().height(), 0);
   losing_votes_ = false;
+  EXPECT_EQ(answer(), WithdrawalOutcome::kCarried);
+  EXPECT_TRUE(carried());
+}
+
+TEST_F(Voting, AVoteThatIsSaidToBeWithdrawnNeverCounts) {
+  start(0, {motion_});
+  start(kProposer, {motion_});
+  start(3);
+  clock_.advance(5s);
+  withdraw();
+  EXPECT_EQ(answer(), WithdrawalOutcome::kWithdrawn);
+  start(2, {motion_});
   clock_.advance(30s);
-  ASSERT_GT(roster().height(), 1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(carried()), "carried");
+  EXPECT_FALSE(carried());
+}
+
+TEST_F(Voting, AnEntryFromBeforeARestartDoesNotShowThatAVoteIsWithdrawn) {
+  const Bytes entry = network_.extend(clock_.wall());
+  clock_.advance(1s);
+  start(0);
+  withdraw();
+  nodes_[0].view->adopt(entry);
+  EXPECT_EQ(answer(), WithdrawalOutcome::kUnknown);
 }
 
 }  // namespace

@@ -73,6 +73,19 @@ TEST_F(Feed, BootstrapsFromAnAuthorityAndThenLeavesItForAGuard) {
   EXPECT_TRUE(run_until(loop_, [&] { return authority.server.followers() == 0; }));
 }
 
+TEST_F(Feed, AGuardThatIsTooOldShowsItsUsersThatTheyAreToo) {
+  Source guard(loop_, guard_, network_.file);
+  grow(guard);
+  wire::Entry later = network_.chain.draft(loop_.wall(), {});
+  ++later.header.version;
+  guard.view.adopt(network_.chain.seal(later, network_.certify(later.header)));
+  guards_ = {guard_.peer};
+  follow();
+  view_->adopt(network_.chain.update_from(0));
+  ASSERT_TRUE(run_until(loop_, [&] { return follower_->answered(); }));
+  EXPECT_TRUE(follower_->trouble().value_or("").starts_with("upgrade"));
+}
+
 TEST_F(Feed, AnAuthorityShowsAForkToANodeThatIsFarBehind) {
   const TempFolder folder;
   Source authority(loop_, authority_, network_.file);

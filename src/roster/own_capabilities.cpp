@@ -1,0 +1,8 @@
+// In a file of its own, so that a test can link a later release's list in its place.
+#include "roster/capabilities.h"
+
+namespace lh {
+
+std::vector<NamedCapability> own_capabilities() { return {{Capability::kBase, "base"}}; }
+
+}  // namespace lh

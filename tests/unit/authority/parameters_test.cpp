@@ -1,0 +1,105 @@
+// What entries make of votes on parameters, and of what only a later release understands.
+#include "roster/parameters.h"
+
+#include <gtest/gtest.h>
+
+#include "authority/decide.h"
+#include "authority/listing.h"
+#include "authority/reports.h"
+#include "roster/edit.h"
+#include "support/test_network.h"
+
+namespace lh {
+namespace {
+
+constexpr Capability kLater{7};
+constexpr ParameterKey kStart = key_for(ParameterKey::kStart, kLater);
+
+class VotedParameters : public testing::Test {
+ protected:
+  void grant(const wire::Wish& wish) {
+    std::vector<wire::SignedReport> reports(3);
+    for (std::size_t i = 0; i < reports.size(); ++i) {
+      reports[i] = write_report(network_.chain, network_.keys[i], i, now_, {wish});
+    }
+    const Decision decision = decide(roster(), reports);
+    network_.extend(decision.time, decision.changes);
+    now_ += 1s;
+  }
+  void set(ParameterKey key, std::optional<std::uint64_t> value) {
+    grant(wire::Motion(wire::SetParameter{key, value}));
+  }
+  // One that is listed with every role.
+  wire::Description seasoned(std::uint32_t bandwidth) {
+    const RelayInfo line = draw_relay(random_);
+    network_.extend(now_, {line});
+    return {.id = line.id, .addresses = line.addresses, .bandwidth = bandwidth};
+  }
+  RelayInfo listed(const wire::Description& relay) {
+    grant(relay);
+    return *roster().find(relay.id);
+  }
+  const Roster& roster() const { return *network_.chain.roster(); }
+
+  Random random_{1};
+  WallTime now_{1'800'000'000s};
+  TestNetwork network_{random_, 4, {.private_addresses = true, .shared_subnets = true}};
+};
+
+TEST_F(VotedParameters, TheCapChangesDeclaredWeightsAndRaisesNoOther) {
+  const wire::Description fast = seasoned(90'000);
+  const wire::Description silent = seasoned(0);
+  set(ParameterKey::kMostWeight, 50'000);
+  EXPECT_EQ(listed(fast).weight, 50'000);
+  EXPECT_EQ(listed(silent).weight, 2500);
+  set(ParameterKey::kMostWeight, 1000);
+  EXPECT_EQ(listed(silent).weight, 1000);
+  EXPECT_TRUE(listed(silent).guard);
+  set(ParameterKey::kMostWeight, std::nullopt);
+  EXPECT_EQ(listed(fast).weight, 12'500);
+}
+
+TEST_F(VotedParameters, ALongerProbationHoldsNewcomersBack) {
+  set(ParameterKey::kProbation, 48h / 1s);
+  EXPECT_FALSE(awaits_role(roster().state(), {.listed = now_ - 47h}));
+  EXPECT_TRUE(awaits_role(roster().state(), {.listed = now_ - 49h}));
+}
+
+TEST_F(VotedParameters, ATimeLeavesOriginsTimeToHearOfItAndIsThenFixed) {
+  set(kStart, value_from(now_ + 1h));
+  set(kStart, std::nullopt);
+  EXPECT_FALSE(has_started(roster().state(), kLater, now_ + 2h));
+  const WallTime earliest = now_ + 5min;
+  set(kStart, value_from(now_ - 1h));
+  set(kStart, value_from(now_ + 1h));
+  set(kStart, std::nullopt);
+  EXPECT_FALSE(has_started(roster().state(), kLater, earliest - 1ms));
+  EXPECT_TRUE(has_started(roster().state(), kLater, earliest));
+}
+
+TEST_F(VotedParameters, ARelayThatIsTooOldStaysAGuardAndIsDrawnForNothing) {
+  wire::Description relay = seasoned(5000);
+  set(key_for(ParameterKey::kRequire, kLater), 0);
+  EXPECT_EQ(listed(relay).weight, 5000);
+  now_ += 5min;
+  EXPECT_TRUE(usable(listed(relay), Purpose::kGuard));
+  EXPECT_EQ(roster().pick(random_, Purpose::kAny), nullptr);
+  EXPECT_TRUE(RosterEdit(roster()).directories().empty());
+  EXPECT_FALSE(awaits_role(roster().state(), {.weight = 0}));
+  relay.capabilities.add(kLater);
+  EXPECT_EQ(listed(relay).weight, 5000);
+}
+
+TEST_F(VotedParameters, ARelaysExtensionsAreListedAndLeaveTheAuthoritiesAttributesAlone) {
+  constexpr wire::ExtensionTag kTag = wire::may_ignore(1);
+  wire::Description relay = seasoned(5000);
+  network_.extend(now_, {wire::SetAttribute{relay.id, kTag, Bytes{1}}});
+  grant(relay);
+  relay.extensions.set(kTag, Bytes{2});
+  const RelayInfo line = listed(relay);
+  EXPECT_EQ(line.extensions, relay.extensions);
+  EXPECT_EQ(line.attributes.find(kTag).value()[0], 1);
+}
+
+}  // namespace
+}  // namespace lh
