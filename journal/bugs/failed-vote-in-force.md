@@ -8,8 +8,11 @@
 
 **Fix.** The old list is written back before the command is answered, as for [a failed `allow`](failed-allow-lets-in.md).
 
-**Still open.** If that write fails too, and the authority stops before a later one works, the new list can be on the disk. The error says so.
-No order of writes cures it: some write must put the vote in force, and the disk can take that one, report a failure, and refuse all others.
-By a reading, the same holds for `allow`.
+**What no order of writes cures.** If that write fails too, and the authority stops before a later one works, the new list can be on the disk.
+Some write must put the vote in force, and the disk can take that one, report a failure, and refuse all others. The same holds for `allow`.
 
-**Test.** `test_failed_writes.py::test_a_vote_that_failed_is_not_cast_by_a_restart`. Expected to fail: `::test_a_vote_that_could_not_be_written_back_is_not_cast_by_a_restart`.
+**The cure, in 0.4.0.** That case is no longer called a failure, which a script takes to mean that nothing changed. Its error is `unknown`, for `vote` and `allow`.
+`--withdraw` now writes the list even when the vote is not in memory, so it settles the matter once the disk works. A first write of the unchanged list, as a probe, was weighed.
+It would have passed the old test, whose disk fails from the start, and left a disk that fails between the two writes as it was.
+
+**Test.** `test_failed_writes.py::test_a_vote_that_failed_is_not_cast_by_a_restart`. Also `::test_a_vote_that_could_not_be_written_back_is_unknown_until_it_is_withdrawn`.

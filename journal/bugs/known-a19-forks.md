@@ -1,4 +1,4 @@
-# A fork by two empty disks (open), and one that went unnoticed (narrowed)
+# A fork by two empty disks (fixed), and one that went unnoticed (narrowed)
 
 **Found by** a model's reading of the design (a19).
 
@@ -18,7 +18,7 @@ not ask an authority, and a guard that asked for them would tell it when each wa
 refusing the snapshot would strand it. Checkpoints at doubling distances in the roster were weighed, but none need fall within a short branch. Relays
 could keep the history too, but one that joined later would still lack it.
 
-**Why the first stays open.** No rule keeps all three promises: no fork with one liar and any lost disks, entries while over two thirds are in touch, and a vote for one
+**Why the first stayed open in 0.3.0.** No rule keeps all three promises: no fork with one liar and any lost disks, entries while over two thirds are in touch, and a vote for one
 that has heard every other, f+1 of them with records. Take two histories.
 
 1. All four stand at entry 5. A and B lose their disks. C and D have records, so A and B must get their votes, and the four must go on to sign an entry 6.
@@ -29,6 +29,10 @@ C signs. Skipping a height or an epoch still leaves out the first entry 6. Only 
 relay be out of reach. Asking for 2f+1 records closes the fork, and makes every loss of two disks of four need a recovery entry. As it is, the fork needs
 every holder of that entry to be out of reach when A and B start, and it is noticed when one returns.
 
+**How it was cured in 0.4.0.** By asking for 2f+1 records. A quorum of at least 2f+1 then shares f+1 with those that have records, and one of
+those is honest. The price is the third promise: two empty disks of four, or three of seven, now wait for a recovery entry, where it took three or five.
+A stop costs no visit and operators can end it, while a fork stops every fetch and needs the same entry. The rule for a newcomer with no record uses the same number.
+
 **Cost.** An authority's `history/` grows by 1.6 MB a day on a quiet network, up to 350 MB. A relay that leaps by another relay fetches one more snapshot.
 
-**Test.** `FarFork.*`, `Feed.AnAuthorityShowsAFork*`, `test_recovery.py::test_relays_that_leapt_*`. Expected to fail: `Rejoining.TwoEmptyDisksBesideALiarCanVoteTwice` and `FarFork.ItCanPassUnseen*`.
+**Test.** `FarFork.*`, `Feed.AnAuthorityShowsAFork*`, `test_recovery.py::test_relays_that_leapt_*`. `Rejoining.TwoEmptyDisksBesideALiarDoNotVoteTwice`. Expected to fail: `FarFork.ItCanPassUnseen*`.

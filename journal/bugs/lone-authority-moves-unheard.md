@@ -15,9 +15,13 @@ itself, and marked the rest down. And a backup that was started at another addre
 Then any process dialled for 10 minutes by the clock. So a copy that ran in those minutes still forked the roster, and an authority that was off for them never dialled.
 An answer with its key at the card's address shows nothing, since the original gives one to a copy.
 
-**Cost.** Those dials. If it reaches no relay in that time, it must answer at its old address again, or move once more. It must be able to reach its own address, as the move's vote already demands.
+**After those 10 minutes.** Dialling for ever would let an old copy fork the roster, so from 0.4.0 a person decides: `relay --card` takes the new card.
+It only adds addresses at which the check-in dials a key that the roster already names, so a false card gains nothing. The roster comes over that link,
+and one such relay is enough for the rest.
+
+**Cost.** Those dials. It must be able to reach its own address, as the move's vote already demands.
 A copy on which a move is voted is an authority that runs twice, and cannot be told from one that has moved.
 
 **Test.** In `test_council.py`: `test_relays_hear_that_a_lone_authority_has_left_its_address`, `test_a_lone_authority_dials_no_relay_until_its_move_has_carried`,
 `test_a_copy_of_a_lone_authority_that_has_just_moved_dials_no_relay` and `test_a_lone_authority_that_was_off_after_its_move_still_tells_the_relays`.
-Expected to fail: `test_council.py::test_relays_that_were_off_for_long_hear_that_a_lone_authority_has_moved`.
+The card: `test_relays_that_were_off_for_long_find_a_lone_authority_once_one_has_its_card`.
