@@ -32,7 +32,7 @@ wire::Motion set_admission(const Words& words) {
 WallTime time_in(const Setting& word) {
   std::string text = word.word();
   for (const std::string_view zone : {"z", "utc"}) {
-    if (text.ends_with(zone)) text.resize(text.size() - zone.size());
+    if (text.ends_with(zone)) text.erase(text.size() - zone.size());
   }
   std::ranges::replace(text, 't', ' ');
   for (const char* format : {"%F ", "%F %R ", "%F %T ", "%F %R %z", "%F %T %z"}) {

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "authority/motions.h"
 #include "base/error.h"
 #include "crypto/key_file.h"
 #include "feed/enrolment.h"
