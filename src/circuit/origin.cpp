@@ -324,7 +324,15 @@ std::optional<std::string> Origin::trouble() const {
   return amber ? amber : trouble(Colour::kBlue);
 }
 
-std::optional<std::string> Origin::too_old() const { return roster_.too_old(); }
+std::optional<std::string> Origin::too_old() const {
+  if (auto why = roster_.too_old()) return why;
+  // Nobody signs a link's versions, so they count only while no guard can be used anyway.
+  const auto none_answers = [this](Colour colour) { return guards_.none_answers(colour); };
+  if (links_.outdated() && (!feeds_.has_heard() || std::ranges::all_of(kColours, none_answers))) {
+    return links_.version_trouble();
+  }
+  return std::nullopt;
+}
 
 std::optional<std::string> Origin::trouble(Colour colour) const {
   if (!feeds_.has_heard()) return with_advice(feeds_.trouble().value_or("no guard has answered"));
@@ -336,6 +344,7 @@ std::optional<std::string> Origin::trouble(Colour colour) const {
   if (lacks_guards && pins_file_ && pins_file_->failure()) return pins_file_->failure();
   if (!has_pins_ && saving_pins_) return "it is storing its first guards";
   if (guards_.none_answers(colour)) {
+    if (links_.outdated()) return links_.version_trouble();
     const auto wait = guards_.none_answers(other(colour)) ? feeds_.trouble() : std::nullopt;
     return with_advice(fmt::format("no {} guard answers; check this machine's connection{}",
                                    name_of(colour), wait ? " (" + *wait + ")" : ""));

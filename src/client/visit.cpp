@@ -37,6 +37,7 @@ constexpr Duration kReadyPoll = 50ms;
 
 Fault fault_of(Unreadable why) {
   if (why == Unreadable::kKeyMissing) return Fault::kKeyMissing;
+  if (why == Unreadable::kTooNew) return Fault::kUpgrade;
   return why == Unreadable::kKeyRejected ? Fault::kKeyRejected : Fault::kBadDescriptor;
 }
 

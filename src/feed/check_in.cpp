@@ -202,6 +202,7 @@ std::optional<std::string> CheckIn::trouble() const {
   if (listed()) return std::nullopt;
   if (answers >= quorum_of(contacts_.size()))
     return "waiting for the authorities to list this relay";
+  if (links_.outdated()) return links_.version_trouble();
   return fmt::format("only {} of {} authorities answer; check the connection and network.toml",
                      answers, contacts_.size());
 }

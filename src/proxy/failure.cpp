@@ -49,7 +49,7 @@ constexpr std::array<FaultInfo, static_cast<std::size_t>(Fault::kMaxValue) + 1> 
      "This machine, or the relays that it uses, had no time for another visit.",
      "Wait a little, and try again."},
     {"upgrade", 0x01, 0x01, 502, "Lanternhouse needs an upgrade",
-     "This release of Lanternhouse is too old for the network, and needs an upgrade.",
+     "This release of Lanternhouse is too old for the network or the site, and needs an upgrade.",
      "Install the newest release from where you got this one, and start it again. Your keys and "
      "settings are kept."},
 }};

@@ -151,4 +151,6 @@ struct CatchUp {
 using AgreementMessage = OneOf<Kind<0, Status>, Kind<1, SignedReport>, Kind<2, Proposal>,
                                Kind<3, Vote>, Kind<4, CatchUp>, Kind<5, AuthorityCard>, LaterKinds>;
 
+LH_MESSAGE(AgreementMessage);
+
 }  // namespace lh::wire

@@ -184,4 +184,8 @@ struct Update {
   LH_FIELDS(fork, head, body, ancestors)
 };
 
+LH_MESSAGE(std::vector<Change>);
+LH_MESSAGE(Snapshot);
+LH_MESSAGE(Update);
+
 }  // namespace lh::wire

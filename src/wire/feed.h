@@ -107,4 +107,9 @@ struct CheckInVerdict {
   LH_FIELDS(standing, height, extensions)
 };
 
+LH_MESSAGE(AskForUpdate);
+LH_MESSAGE(UpdatePart);
+LH_MESSAGE(CheckInMessage);
+LH_MESSAGE(CheckInVerdict);
+
 }  // namespace lh::wire

@@ -386,10 +386,9 @@ class Simulation final : Node::Surroundings {
   }
 
   bool needs_operators() const {
-    const auto has_record = [](const Node& node) { return node.disk.record.has_value(); };
+    const auto lacks_record = [](const Node& node) { return !node.twin && !node.disk.record; };
     return ordeal_ == Ordeal::kTooManyWrongClocks || !drafts_.empty() ||
-           (ordeal_ == Ordeal::kLostDisks &&
-            std::cmp_less_equal(std::ranges::count_if(nodes_, has_record), 2 * faults_of(size())));
+           std::cmp_greater(std::ranges::count_if(nodes_, lacks_record), faults_of(size()));
   }
 
   // As the founders' guide has it: relays bring the newest head, one drafts, and a quorum sign.

@@ -37,7 +37,9 @@ TEST_P(Simulation, TheRosterKeepsItsRulesAndGoesOn) {
   if (schedules < 40) return;
   EXPECT_GT(total.late_votes, 0);
   EXPECT_EQ(forks > 0, ordeal == Ordeal::kTooManyCopies);
-  EXPECT_EQ(recoveries > 0, ordeal == Ordeal::kLostDisks || ordeal == Ordeal::kTooManyCopies ||
+  // Some of the liars' schedules have two empty disks in place of a liar.
+  EXPECT_EQ(recoveries > 0, ordeal == Ordeal::kLiars || ordeal == Ordeal::kLostDisks ||
+                                ordeal == Ordeal::kTooManyCopies ||
                                 ordeal == Ordeal::kTooManyWrongClocks ||
                                 ordeal == Ordeal::kRashOperators);
 }
