@@ -76,6 +76,20 @@ job_count() {
   echo $((cores < gibibytes ? cores : gibibytes))
 }
 
+# Scripts that load the machine hold a shared lock on this file, until they end or wait for quiet.
+announce_load() {
+  exec 8<scripts/common.sh
+  flock --shared 8
+  # A process that is left behind has the descriptor too.
+  trap 'flock --unlock 8' EXIT
+}
+
+# Returns when no other script of this checkout loads the machine.
+await_quiet() {
+  flock --unlock 8
+  flock scripts/common.sh true
+}
+
 # configure FOLDER [CMAKE OPTION...]
 configure() {
   local folder=$1 first_time=()

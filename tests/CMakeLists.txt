@@ -17,7 +17,15 @@ foreach(name ${folders})
   target_include_directories(${name}_test PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
   target_link_libraries(${name}_test PRIVATE ${name} GTest::gmock_main ${RAPIDCHECK_ARCHIVE})
   target_precompile_headers(${name}_test REUSE_FROM test_headers)
-  add_test(NAME ${name} COMMAND ${name}_test)
+  # As many shards as it has files, so that no program keeps one core busy long after the rest.
+  list(LENGTH sources shards)
+  math(EXPR last "${shards} - 1")
+  foreach(shard RANGE ${last})
+    add_test(NAME ${name}.${shard} COMMAND ${name}_test
+             --gtest_output=xml:${PROJECT_BINARY_DIR}/reports/${name}.${shard}.xml)
+    set_tests_properties(${name}.${shard} PROPERTIES
+        ENVIRONMENT "GTEST_TOTAL_SHARDS=${shards};GTEST_SHARD_INDEX=${shard}")
+  endforeach()
 endforeach()
 
 target_compile_definitions(crypto_test PRIVATE LH_VECTORS="${PROJECT_SOURCE_DIR}/../shared/vectors")

@@ -8,16 +8,24 @@
 `lab.network()` or `lab.client(network)`.
 """
 
+import json
 import os
 import signal
 import tempfile
 import threading
+from pathlib import Path
 
 import pytest
 
 pytest.register_assert_rewrite("harness")
 
 from harness import Lab  # noqa: E402
+
+
+def pytest_collection_modifyitems(items):
+    """Start the longest first, so that none is left running alone at the end."""
+    seconds = json.loads(Path(__file__).with_name("longest.json").read_text())
+    items.sort(key=lambda item: -seconds.get(item.name, 0))
 
 
 @pytest.fixture(scope="session", autouse=True)

@@ -11,7 +11,7 @@ from harness.program import BINARY, ROOT
 def simulate(tmp_path, scenario, seed=1):
     file = tmp_path / "scenario.toml"
     file.write_text(scenario)
-    words = [BINARY.parent / "tools/simulate", file, f"--seed={seed}"]
+    words = ["nice", "-n19", BINARY.parent / "tools/simulate", file, f"--seed={seed}"]
     result = subprocess.run(words, capture_output=True, text=True, timeout=1500)
     assert result.stdout, result.stderr
     return json.loads(result.stdout)

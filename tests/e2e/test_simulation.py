@@ -37,7 +37,7 @@ until_s = 12
 
 
 def simulate(file, *options):
-    words = [BINARY.parent / "tools/simulate", file, *options]
+    words = ["nice", "-n19", BINARY.parent / "tools/simulate", file, *options]
     return subprocess.run(words, capture_output=True, text=True, timeout=1500)
 
 
