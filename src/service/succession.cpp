@@ -38,19 +38,32 @@ Succession::Succession(Scheduler& scheduler, Random& random, RivalPort& port, Pr
 
 HostMark Succession::mark() const { return {is_standby() ? rank_ : rank_ | kPreferred, start_}; }
 
-void Succession::rank_beside(const Rival& rival, bool above) {
-  if (is_standby() || ranks_as_standby(rival)) return;
-  const std::uint64_t theirs = rival.contents.mark.host - kPreferred;
+void Succession::rank_beside(std::uint64_t rival, bool above) {
+  if (is_standby() || rival < kPreferred) return;
+  const std::uint64_t theirs = rival - kPreferred;
   const std::uint64_t step = 1 + random_.below(kLongestRankStep);
   rank_ = above ? std::min(theirs + step, kPreferred - 1) : theirs - std::min(theirs, step);
 }
 
 void Succession::set_precedence(Precedence precedence) {
   const Precedence before = std::exchange(precedence_, precedence);
-  const bool takes_over = precedence == Precedence::kTakeOver;
-  if (before == precedence || role_ == Role::kServing || role_ == Role::kLooking) return;
-  if (rival_) rank_beside(*rival_, takes_over);
-  if (takes_over || (before == Precedence::kStandby && !hears_rival())) begin(Role::kServing);
+  if (before == precedence) return;
+  const bool watching = role_ == Role::kYielding || role_ == Role::kStandingBy;
+  if (precedence == Precedence::kTakeOver) {
+    rank_ = kHighRanks + random_.below(kBand);
+    rank_beside(highest_rival_, true);
+    if (watching || (role_ == Role::kLooking && rival_)) begin(Role::kServing);
+  } else if (watching) {
+    if (rival_) rank_beside(rival_->contents.mark.host, false);
+    if (before == Precedence::kStandby && !hears_rival()) begin(Role::kServing);
+  }
+}
+
+// Clients take a rank just below their host's for its restart, and then give up its streams.
+void Succession::rank_apart_from(const Rival& rival) {
+  const std::uint64_t theirs = rival.contents.mark.host;
+  if (mark().host < theirs && theirs - mark().host <= kLongestRankStep)
+    rank_ -= std::min(rank_, kLongestRankStep);
 }
 
 void Succession::look_again() {
@@ -123,6 +136,7 @@ void Succession::turn_to(Role role) {
 
 void Succession::begin(Role role) {
   if (role == Role::kServing && rival_) displace(*rival_, all_say_gone());
+  if (role == Role::kServing && rival_ && role_ != Role::kLooking) rank_apart_from(*rival_);
   const auto met = std::exchange(met_, std::nullopt);
   role_ = role;
   silent_rounds_ = 0;
@@ -151,6 +165,7 @@ void Succession::aim_at(std::optional<Rival> rival) {
 void Succession::meet(const Rival& rival) {
   const HostMark& theirs = rival.contents.mark;
   if (theirs.start == start_) return;
+  highest_rival_ = std::max(highest_rival_, theirs.host);
   if (role_ == Role::kLooking) met_ = rival;
   if (role_ != Role::kServing) return;
   const bool passed = theirs == passed_ && scheduler_.now() < passed_until_;
@@ -192,6 +207,8 @@ void Succession::round() {
 }
 
 void Succession::found(std::optional<Rival> rival) {
+  if (rival && rival->contents.mark.start != start_)
+    highest_rival_ = std::max(highest_rival_, rival->contents.mark.host);
   if (role_ == Role::kServing) {
     if (rival && rival->contents.mark.start != start_) displace(*rival, false);
     return;
@@ -213,7 +230,7 @@ void Succession::found(std::optional<Rival> rival) {
   aim_at(std::move(rival));
   if (!is_news) return;
   const bool takes_over = looking && !returning && precedence_ == Precedence::kTakeOver;
-  if (role_ != Role::kYielding && !returning) rank_beside(*rival_, takes_over);
+  if (role_ != Role::kYielding && !returning) rank_beside(rival_->contents.mark.host, takes_over);
   if (takes_over) {
     // It knocks when the publisher meets that descriptor.
     displace(*rival_, false);

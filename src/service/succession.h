@@ -45,8 +45,8 @@ class Succession {
   void look();
   // Takes a serving host back to kLooking, with the rank that it has.
   void look_again();
-  // A standby that is promoted serves at once, unless it hears a rival and is not to take over.
-  // Does not call `on_role`.
+  // A host that is now to take over serves, and outranks all that it has seen. Any other standby
+  // that is promoted serves unless it hears a rival. Does not call `on_role`.
   void set_precedence(Precedence precedence);
   // A directory held that host's descriptor, which the publisher will outbid once it may.
   void meet(const Rival& rival);
@@ -62,7 +62,8 @@ class Succession {
   bool in_doubt() const { return silent_rounds_ > 1; }
   void begin(Role role);
   void turn_to(Role role);
-  void rank_beside(const Rival& rival, bool above);
+  void rank_beside(std::uint64_t rival, bool above);
+  void rank_apart_from(const Rival& rival);
   void wait_for_rival();
   void end_look_if_sure();
   bool all_say_gone() const;
@@ -81,6 +82,8 @@ class Succession {
   Precedence precedence_;
   // Without the bit that standbys lack.
   std::uint64_t rank_;
+  // Of all the other hosts whose descriptors it has seen.
+  std::uint64_t highest_rival_ = 0;
   Role role_ = Role::kLooking;
   bool looked_up_ = false;
   // It has served, so its rank is known to others.

@@ -4,6 +4,7 @@
 
 #include <list>
 
+#include "directory/rank.h"
 #include "support/manual_scheduler.h"
 
 namespace lh {
@@ -258,6 +259,36 @@ TEST_F(Successions, AStandbyRanksBelowAnyOtherHostUntilItIsPromoted) {
     standby.set_precedence(Precedence::kNewcomer);
     EXPECT_EQ(standby.role(), Role::kServing);
   }
+}
+
+TEST_F(Successions, AHostThatIsToldToTakeOverOutranksTheOldOneWhateverItWasDoing) {
+  listed = rival({std::uint64_t{3} << 62, 1});
+  for (const Precedence before : {Precedence::kStandby, Precedence::kNewcomer}) {
+    for (const Duration moment : {0ms, 400ms, 5'000ms, 60'000ms}) {
+      answers.assign(3, Answer::kNone);
+      Succession host(scheduler, random, *this, before);
+      if (host.may_look()) host.look();
+      scheduler.advance(moment);
+      host.set_precedence(Precedence::kTakeOver);
+      scheduler.advance(1min);
+      answers.assign(3, Answer::kAlive);
+      host.meet(*listed);
+      host.note_published();
+      EXPECT_EQ(role_after(host, 1min), Role::kServing) << in_seconds(moment);
+    }
+  }
+}
+
+TEST_F(Successions, ACopyThatHasStoodByDoesNotRankAsARestartWould) {
+  Succession& copy = start();
+  EXPECT_EQ(role_after(copy, 1min), Role::kStandingBy);
+  answers.assign(3, Answer::kGone);
+  EXPECT_EQ(role_after(copy, 20s), Role::kServing);
+  EXPECT_GT(kHighest.host - copy.mark().host, kLongestRankStep);
+
+  Succession& restart = start();
+  EXPECT_EQ(role_after(restart, 1s), Role::kServing);
+  EXPECT_LE(kHighest.host - restart.mark().host, kLongestRankStep);
 }
 
 TEST_F(Successions, ACopyOfALiveHostNeverServesAndRanksBelowIt) {
