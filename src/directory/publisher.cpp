@@ -37,6 +37,7 @@ void Publisher::stop() {
     volume.wait.stop();
     volume.turn.reset();
     volume.publication.reset();
+    volume.bids = 0;
     // It gives way to that rival, and must meet it again before it outbids it.
     if (std::exchange(volume.shown, false)) --volume.held;
   }

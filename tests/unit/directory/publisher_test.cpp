@@ -113,12 +113,13 @@ TEST(Publisher, IsShownARivalAgainAfterGivingWayToIt) {
                           .courier = [&] { return scene.courier(scene.other_host); },
                           .may_revise = [&] { return shown == 0; }});
   second.on_rival = [&](const wire::Descriptor& /*rival*/) { ++shown; };
-  for (int attempt = 0; attempt < 3; ++attempt) {
+  for (int attempt = 0; attempt < 13; ++attempt) {
     shown = 0;
     second.set_contents({});
     scene.run(3s);
     EXPECT_EQ(shown, 1);
     EXPECT_EQ(second.status().revision, 0U);
+    EXPECT_TRUE(second.status().under_way) << "it pauses for bids that it never made";
     second.stop();
   }
 }
