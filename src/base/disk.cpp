@@ -48,7 +48,7 @@ DiskDone within(Scheduler& scheduler, Duration limit, DiskDone done) {
 // Holds only the newest content, so a slow disk skips the ones between.
 class SavedFile::Slot {
  public:
-  explicit Slot(Path path) : path_(std::move(path)) {}
+  Slot(Path path, Reread reread) : path_(std::move(path)), reread_(reread) {}
   Slot(const Slot&) = delete;
   Slot& operator=(const Slot&) = delete;
   ~Slot() { erase(content_); }
@@ -65,13 +65,21 @@ class SavedFile::Slot {
   std::optional<std::string> write(bool keep_if_failed) {
     const std::lock_guard lock(writing_);
     std::optional<Bytes> content = take();
-    if (content) failure_ = failure_of([&] { replace_file(path_, *content); });
+    if (content) failure_ = store(*content);
     if (failure_ && keep_if_failed) put_back(content);
     erase(content);
     return failure_;
   }
 
  private:
+  std::optional<std::string> store(const Bytes& content) const {
+    bool agrees = false;
+    if (reread_ != nullptr) failure_of([&] { agrees = reread_(path_) == content; });
+    const auto failure = failure_of([&] { replace_file(path_, content); });
+    // An earlier write may have failed only to sync.
+    return failure && agrees ? failure_of([&] { sync_parent(path_); }) : failure;
+  }
+
   std::optional<Bytes> take() {
     const std::lock_guard lock(filling_);
     return std::exchange(content_, std::nullopt);
@@ -83,14 +91,15 @@ class SavedFile::Slot {
   }
 
   const Path path_;
+  const Reread reread_;
   std::mutex filling_;
   std::optional<Bytes> content_;
   std::mutex writing_;
   std::optional<std::string> failure_;
 };
 
-SavedFile::SavedFile(Scheduler& scheduler, Path path)
-    : scheduler_(scheduler), slot_(std::make_shared<Slot>(std::move(path))) {}
+SavedFile::SavedFile(Scheduler& scheduler, Path path, Reread reread)
+    : scheduler_(scheduler), slot_(std::make_shared<Slot>(std::move(path), reread)) {}
 
 SavedFile::~SavedFile() { note(slot_->write(false)); }
 

@@ -21,7 +21,11 @@ DiskDone within(Scheduler& scheduler, Duration limit, DiskDone done);
 // the new, so it is repeated until it works. It logs the first of a run of failures.
 class SavedFile {
  public:
-  SavedFile(Scheduler& scheduler, Path path);
+  // For a file that people may edit: gives the content that would be saved for what it now says.
+  // A file that cannot be written, but says the same already, is then no failure.
+  using Reread = Bytes (*)(const Path&);
+
+  SavedFile(Scheduler& scheduler, Path path, Reread reread = nullptr);
   // Waits for the disk, if the last content is not on it yet.
   ~SavedFile();
 

@@ -14,10 +14,12 @@ constexpr std::string_view kUnsaved =
     "the host goes on trying to store the list, and is unhealthy until it has; a restart before "
     "then may let the client in";
 
+Bytes reread(const Path& file) { return stored_form(load_guests(file).value_or(GuestList())); }
+
 }  // namespace
 
 Guests::Guests(Scheduler& scheduler, const std::optional<Path>& file) : scheduler_(scheduler) {
-  if (file) file_.emplace(scheduler, *file);
+  if (file) file_.emplace(scheduler, *file, reread);
 }
 
 GuestList Guests::wanted() const {

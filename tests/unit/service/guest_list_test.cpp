@@ -5,6 +5,9 @@
 #include <fstream>
 
 #include "base/error.h"
+#include "crypto/client_key_text.h"
+#include "service/guests.h"
+#include "support/manual_scheduler.h"
 #include "support/temp_folder.h"
 
 namespace lh {
@@ -52,6 +55,29 @@ TEST_F(GuestListFile, WhatTheFirstReleaseWroteStillOpens) {
   const GuestList mistyped{{"bob", DhPublic{}}};
   EXPECT_EQ(load(head + "bob = \"" + to_hex(DhPublic{}.bytes) + "\"\n"), mistyped);
   EXPECT_EQ(load(text_of(stored_form(mistyped))), mistyped);
+}
+
+TEST_F(GuestListFile, OneThatCannotBeWrittenIsNoTroubleOnceItAgrees) {
+  ManualScheduler scheduler;
+  Guests kept(scheduler, file);
+  replace_file(file, stored_form(guests));
+  kept.adopt(guests);
+  // No draft can take this name.
+  make_private_folder(Path(file.string() + ".draft") / "in the way");
+  std::optional<std::string> outcome;
+  const DiskDone note = [&](const auto& failure) { outcome = failure; };
+
+  kept.allow("carol", DhKey::generate().public_key(), note);
+  scheduler.advance(5s);
+  EXPECT_TRUE(outcome);
+  EXPECT_FALSE(kept.trouble());
+
+  kept.revoke("checksum", note);
+  scheduler.advance(5s);
+  EXPECT_TRUE(kept.trouble());
+  kept.adopt(load("alice = \"" + format_client_key(guests.at("alice")) + "\"\n").value());
+  scheduler.advance(5s);
+  EXPECT_FALSE(kept.trouble());
 }
 
 }  // namespace
