@@ -95,17 +95,12 @@ int serve(const Arguments& arguments) {
     if (NetworkFile::load(now["network"].path()).id() != options.network.id()) {
       now["network"].fail("this is now another network's file; restart to change networks");
     }
-    const Reloadable next(now);
-    host.prepare(next.services, true, [&host, &longest_drain, next, done](const auto& failure) {
+    const auto next = std::make_shared<const Reloadable>(now);
+    host.reload(next->services, [&host, &longest_drain, next, done](const auto& failure) {
       if (failure) return done(failure);
-      try {
-        host.configure(next.services);
-      } catch (const std::runtime_error& error) {
-        return done(error.what());
-      }
-      longest_drain = next.drain;
-      warn_of_loopback(next.services);
-      log::info("reloaded: {} services", next.services.size());
+      longest_drain = next->drain;
+      warn_of_loopback(next->services);
+      log::info("reloaded: {} services", next->services.size());
       done(std::nullopt);
     });
   };

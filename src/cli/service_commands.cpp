@@ -112,6 +112,7 @@ int make_key(const Arguments& arguments) {
   }
   write_as_owner_of(state);
   make_private_folder(state);
+  refuse_other_spellings(state, {name});
   print_line(format_address(Identity::create(state, {.name = name}).key()));
   return 0;
 }

@@ -91,7 +91,7 @@ void HostControl::add(const Json& request, const Reply& reply) {
   if (const Setting* key = given.find("key")) config.key = read_secret(*key);
   if (ephemeral && !config.key) config.key = Secret::generate();
   const Time deadline = loop_.now() + kLongestAdd;
-  host_.prepare({config}, false, once_stored(reply, [=, this] {
+  host_.prepare(config, once_stored(reply, [=, this] {
                   finish_adding(config, ephemeral, deadline, reply);
                 }));
 }

@@ -16,6 +16,7 @@ constexpr Duration kDrainPoll = 20ms;
 constexpr Duration kLastWords = 250ms;
 constexpr Duration kReminderGap = 12h;
 constexpr Duration kLongestWrite = 30s;
+constexpr Duration kLongestWriteForEach = 50ms;
 constexpr Duration kPulseGap = 1s;
 // A pulse that is this late shows that the process was frozen, or the machine asleep.
 constexpr Duration kLongStall = 4s;
@@ -32,14 +33,6 @@ Digest digest_of_usable(const Roster& roster) {
 }
 
 bool has_own_key(const ServiceConfig& config) { return config.key.has_value(); }
-
-// Writes nothing that is there already.
-Identity put_on_disk(const Path& state, const ServiceConfig& config,
-                     const std::optional<Identity>& found) {
-  Identity identity = found ? *found : Identity::create(state, config);
-  if (!has_own_key(config)) identity.note_address(state, config.name);
-  return identity;
-}
 
 std::optional<std::string> complaint_in(const Json& service) {
   if (service.contains("trouble")) return service["trouble"].get<std::string>();
@@ -106,46 +99,51 @@ void Host::take_pulse() {
   });
 }
 
-std::vector<Host::Found> Host::check(const std::vector<ServiceConfig>& configs,
-                                     bool replacing) const {
+StoredServices Host::to_read(const std::vector<ServiceConfig>& configs, bool replacing) const {
   if (draining_) throw Error("the host is stopping");
-  std::set<std::string> names;
-  std::vector<Found> found;
+  StoredServices all;
   for (const ServiceConfig& config : configs) {
     if (!is_service_name(config.name)) throw UsageError("that is not a name for a service");
-    const auto held = services_.find(config.name);
-    const bool taken = held != services_.end() && !(replacing && held->second.configured);
-    if (!names.insert(config.name).second || taken) {
-      throw UsageError(fmt::format("there is already a service named '{}'", config.name));
-    }
-    found.push_back(read(config, replacing));
+    all.push_back({config, replacing});
   }
-  std::map<ServiceKey, std::string> owners;
+  if (!replacing) return all;
   for (const auto& [name, entry] : services_) {
-    if (!replacing || (!entry.configured && has_own_key(entry.config))) {
-      owners.emplace(entry.service->key(), name);
-    } else if (!entry.configured) {
-      found.push_back(read(entry.config, false));
-    }
+    if (!entry.configured && !has_own_key(entry.config)) all.push_back({entry.config});
   }
-  for (const Found& one : found) {
-    if (!one.identity || owners.emplace(one.identity->key(), one.config.name).second) continue;
-    throw UsageError(fmt::format("services '{}' and '{}' have the same key", one.config.name,
-                                 owners[one.identity->key()]));
-  }
-  return found;
+  return all;
 }
 
-Host::Found Host::read(const ServiceConfig& config, bool configured) const {
-  Found found{config, configured, Identity::find(state_, config, period_length_),
-              read_guests(config)};
-  const auto held = services_.find(config.name);
-  if (held == services_.end()) return found;
-  const Service& running = *held->second.service;
+void Host::check(const StoredServices& found, bool replacing) const {
+  if (draining_) throw Error("the host is stopping");
+  std::set<std::string_view> names;
+  std::map<ServiceKey, std::string_view> owners;
+  for (const StoredService& one : found) {
+    const std::string& name = one.config.name;
+    const auto held = services_.find(name);
+    const bool taken =
+        held != services_.end() && !(replacing && held->second.configured == one.configured);
+    if (!names.insert(name).second || taken) {
+      throw UsageError(fmt::format("there is already a service named '{}'", name));
+    }
+    check_clients(one);
+    if (held != services_.end()) check_key(one, *held->second.service);
+    if (!one.identity) continue;
+    std::string_view owner = owners.emplace(one.identity->key(), name).first->second;
+    const auto running = names_by_key_.find(one.identity->key());
+    if (running != names_by_key_.end() && !(replacing && services_.at(running->second).configured))
+      owner = running->second;
+    if (owner != name) {
+      throw UsageError(fmt::format("services '{}' and '{}' have the same key", name, owner));
+    }
+  }
+}
+
+void Host::check_key(const StoredService& found, const Service& running) const {
+  const std::string& name = found.config.name;
   const bool same = found.identity && found.identity->key() == running.key();
-  if (!found.identity || (!same && !configured)) {
-    throw UsageError(fmt::format("the key of service '{}' has gone from {}", config.name,
-                                 (state_ / "keys").string()));
+  if (!found.identity || (!same && !found.configured)) {
+    throw UsageError(
+        fmt::format("the key of service '{}' has gone from {}", name, (state_ / "keys").string()));
   }
   const WallTime now = running.network_time();
   if (same && running.identity().can_sign_at(now) && !found.identity->can_sign_at(now)) {
@@ -153,77 +151,117 @@ Host::Found Host::read(const ServiceConfig& config, bool configured) const {
     throw UsageError(fmt::format(
         "{} holds keys for {} to {}, and none for now; put the old file back, and check the clock "
         "where these were made",
-        service_file(state_, config.name, ".signing").string(), format_utc(keys.start()),
+        service_file(state_, name, ".signing").string(), format_utc(keys.start()),
         format_utc(keys.end())));
   }
-  return found;
 }
 
-void Host::note_new_keys(const std::vector<Found>& found) {
-  for (const Found& one : found) {
-    if (!one.identity) made_.insert(one.config.name);
-  }
-}
-
-// Keys are made only after the check, so that a mistake leaves none behind.
-std::vector<Host::Found> Host::load(const std::vector<ServiceConfig>& configs, bool replacing) {
-  std::vector<Found> found = check(configs, replacing);
-  note_new_keys(found);
-  for (Found& one : found) one.identity = put_on_disk(state_, one.config, one.identity);
-  return found;
-}
-
-void Host::prepare(const std::vector<ServiceConfig>& configs, bool replacing,
-                   const DiskDone& done) {
-  const std::vector<Found> found = check(configs, replacing);
-  if (std::ranges::all_of(found, has_own_key, &Found::config)) {
-    return origin_.loop().defer(lifetime_.guard([done] { done(std::nullopt); }));
-  }
-  note_new_keys(found);
-  const Task write = [state = state_, found] {
-    for (const Found& one : found) put_on_disk(state, one.config, one.identity);
-  };
-  run_on_disk(origin_.loop(), write, within(origin_.loop(), kLongestWrite, lifetime_.guard(done)));
-}
-
-GuestList Host::read_guests(const ServiceConfig& config) const {
-  if (has_own_key(config)) return {};
-  const Path file = service_file(state_, config.name, ".clients");
-  const auto guests = load_guests(file);
+void Host::check_clients(const StoredService& found) const {
+  const ServiceConfig& config = found.config;
   const auto held = guest_files_.find(config.name);
   const bool unsettled = held != guest_files_.end() && !held->second->settled();
-  if (!guests && !unsettled) return {};
+  if (has_own_key(config) || (!found.guests && !unsettled)) return;
   // One lost line must not open a service to everyone.
   if (!config.clients) {
     throw UsageError(
         fmt::format("service '{}' has a list of clients; set private = true, or "
                     "delete {} to open it to all",
-                    config.name, file.string()));
+                    config.name, service_file(state_, config.name, ".clients").string()));
   }
-  GuestList list = guests.value_or(GuestList());
-  GuestList most = list;
+  GuestList most = found.guests.value_or(GuestList());
   if (unsettled) most.merge(held->second->wanted());
   all_clients(config, most);
-  return list;
+}
+
+// Keys are made only after this, so that a mistake leaves none behind.
+void Host::approve(const StoredServices& found, bool replacing) {
+  check(found, replacing);
+  for (const StoredService& one : found) {
+    if (!one.identity) made_.insert(one.config.name);
+  }
+}
+
+StoredServices Host::read(const std::vector<ServiceConfig>& configs, bool replacing) {
+  StoredServices found = to_read(configs, replacing);
+  read_keys_and_clients(state_, period_length_, found);
+  approve(found, replacing);
+  return found;
+}
+
+void Host::off_loop(const Task& work, std::size_t services, const Task& then,
+                    const DiskDone& failed) {
+  const DiskDone ended = [then, failed](const std::optional<std::string>& failure) {
+    if (failure) return failed(failure);
+    try {
+      then();
+    } catch (const std::runtime_error& error) {
+      failed(error.what());
+    }
+  };
+  const Duration limit = kLongestWrite + kLongestWriteForEach * static_cast<int>(services);
+  run_on_disk(origin_.loop(), work, within(origin_.loop(), limit, lifetime_.guard(ended)));
+}
+
+void Host::prepare(const ServiceConfig& config, const DiskDone& done) {
+  const auto found = std::make_shared<StoredServices>(read({config}, false));
+  const Task succeed = [done] { done(std::nullopt); };
+  if (has_own_key(config)) return origin_.loop().defer(lifetime_.guard(succeed));
+  off_loop([state = state_, found] { store_keys(state, *found); }, 1, succeed, done);
+}
+
+void Host::reload(const std::vector<ServiceConfig>& configs, const DiskDone& done) {
+  const auto found = std::make_shared<StoredServices>(to_read(configs, true));
+  // A service that was added by a request may be removed, or added anew, while the disk is at work.
+  const Task follow_requests = [this, found] {
+    std::erase_if(*found, [this](const StoredService& one) {
+      const auto held = services_.find(one.config.name);
+      return !one.configured && (held == services_.end() || has_own_key(held->second.config));
+    });
+    for (StoredService& one : *found) {
+      if (!one.configured) one.config = entry(one.config.name).config;
+    }
+  };
+  const Task finish = [=, this] {
+    follow_requests();
+    check(*found, true);
+    replace(std::move(*found));
+    done(std::nullopt);
+  };
+  const Task store = [=, this] {
+    follow_requests();
+    approve(*found, true);
+    off_loop([state = state_, found] { store_keys(state, *found); }, found->size(), finish, done);
+  };
+  const Task read_all = [state = state_, period = period_length_, found] {
+    read_keys_and_clients(state, period, *found);
+  };
+  off_loop(read_all, found->size(), store, done);
 }
 
 void Host::configure(const std::vector<ServiceConfig>& configs) {
-  std::vector<Found> found = load(configs, true);
+  StoredServices found = read(configs, true);
+  store_keys(state_, found);
+  replace(std::move(found));
+}
+
+void Host::replace(StoredServices found) {
   std::set<std::pair<std::string, ServiceKey>> kept;
-  for (const Found& one : found) kept.emplace(one.config.name, one.identity->key());
+  for (const StoredService& one : found) kept.emplace(one.config.name, one.identity->key());
   for (const std::string& name : names()) {
     const Entry& held = entry(name);
     if (held.configured && !kept.contains({name, held.service->key()})) remove(name);
   }
-  for (Found& one : found) install(std::move(one));
+  for (StoredService& one : found) install(std::move(one));
   remind();
 }
 
 Service& Host::add(const ServiceConfig& config) {
-  return install(std::move(load({config}, false).front()));
+  StoredServices found = read({config}, false);
+  store_keys(state_, found);
+  return install(std::move(found.front()));
 }
 
-Service& Host::install(Found found) {
+Service& Host::install(StoredService found) {
   const std::string name = found.config.name;
   const bool stored = !has_own_key(found.config);
   Entry& entry = services_[name];
@@ -235,9 +273,10 @@ Service& Host::install(Found found) {
   }
   entry.guests =
       stored ? guest_files_.at(name) : std::make_shared<Guests>(origin_.loop(), std::nullopt);
-  entry.guests->adopt(std::move(found.guests));
+  entry.guests->adopt(std::move(found.guests).value_or(GuestList()));
   entry.guests->on_change = [this, &entry] { apply(entry, entry.service->identity()); };
   apply(entry, *found.identity);
+  names_by_key_[entry.service->key()] = name;
   if (stored && origin_.began_without_guards() && !made_.contains(name) &&
       !std::exchange(lost_guards_, true)) {
     log::warning("{}", kLostGuards);
@@ -295,6 +334,7 @@ Host::Entry& Host::entry(const std::string& name) {
 bool Host::remove(const std::string& name) {
   const auto gone = services_.extract(name);
   if (!gone) return false;
+  names_by_key_.erase(gone.mapped().service->key());
   gone.mapped().guests->on_change = nullptr;
   if (!has_own_key(gone.mapped().config) && gone.mapped().guests->settled()) {
     guest_files_.erase(gone.key());

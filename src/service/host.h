@@ -4,6 +4,7 @@
 
 #include "service/guests.h"
 #include "service/service.h"
+#include "service/stored_services.h"
 
 namespace lh {
 
@@ -28,15 +29,16 @@ class Host {
   // Throws as `configure` does.
   Host(Loop& loop, const Options& options);
 
-  // Does off the loop the writing that `configure` (if `replacing`) or `add` would wait for. Throws
-  // as they do. A disk that hangs gives kDiskHung.
-  void prepare(const std::vector<ServiceConfig>& configs, bool replacing, const DiskDone& done);
   // Makes these the configured services, and reads the files of those that were added one by one
   // again. A service that keeps its name and key keeps its streams. Missing keys are made. Throws
   // UsageError or Error, and then no service has changed.
   void configure(const std::vector<ServiceConfig>& configs);
-  // Throws in the same way, and if the name or the key is in use.
+  // The same, with all reading and writing done off the loop. A disk that hangs gives kDiskHung.
+  void reload(const std::vector<ServiceConfig>& configs, const DiskDone& done);
+  // Throws as `configure` does, and if the name or the key is in use.
   Service& add(const ServiceConfig& config);
+  // Does off the loop the writing that `add` would wait for, and throws as that does.
+  void prepare(const ServiceConfig& config, const DiskDone& done);
   // Resets its streams. False if there is none of that name.
   bool remove(const std::string& name);
 
@@ -77,21 +79,17 @@ class Host {
     bool configured = false;
     std::unique_ptr<Service> service;
   };
-  // A service, and what the disk has of it.
-  struct Found {
-    ServiceConfig config;
-    bool configured = false;
-    // Nothing if its key has yet to be made.
-    std::optional<Identity> identity;
-    GuestList guests;
-  };
 
-  std::vector<Found> check(const std::vector<ServiceConfig>& configs, bool replacing) const;
-  Found read(const ServiceConfig& config, bool configured) const;
-  std::vector<Found> load(const std::vector<ServiceConfig>& configs, bool replacing);
-  void note_new_keys(const std::vector<Found>& found);
-  GuestList read_guests(const ServiceConfig& config) const;
-  Service& install(Found found);
+  StoredServices to_read(const std::vector<ServiceConfig>& configs, bool replacing) const;
+  void check(const StoredServices& found, bool replacing) const;
+  void check_key(const StoredService& found, const Service& running) const;
+  void check_clients(const StoredService& found) const;
+  void approve(const StoredServices& found, bool replacing);
+  StoredServices read(const std::vector<ServiceConfig>& configs, bool replacing);
+  // `failed` gets what `work` or `then` throws.
+  void off_loop(const Task& work, std::size_t services, const Task& then, const DiskDone& failed);
+  void replace(StoredServices found);
+  Service& install(StoredService found);
   void apply(Entry& entry, const Identity& identity);
   Entry& entry(const std::string& name);
   void take_pulse();
@@ -105,6 +103,7 @@ class Host {
   std::array<Upkeep, 2> upkeep_;
   HostCommons commons_;
   std::map<std::string, Entry> services_;
+  std::map<ServiceKey, std::string> names_by_key_;
   // Those that have a file, by service. One outlasts its service until it has settled.
   std::map<std::string, std::shared_ptr<Guests>> guest_files_;
   // The services whose keys were made since the start.

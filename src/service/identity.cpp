@@ -38,21 +38,22 @@ void require_noted(const Path& state, const std::string& name, const Path& file,
       found ? "another's" : "missing", address_file(state, name).string()));
 }
 
-// Names are read in small letters, so a key saved under the name as it was typed would be passed
-// over.
-void refuse_other_spelling(const Path& state, const std::string& name) {
+}  // namespace
+
+void refuse_other_spellings(const Path& state, const std::set<std::string>& names) {
+  if (names.empty()) return;
   std::error_code ignored;
   for (const Path& file : std::filesystem::directory_iterator(state / "keys", ignored)) {
     const std::string written = file.filename();
-    const std::string meant = lower_case(written);
-    if (meant != written && (meant == name + ".key" || meant == name + ".signing")) {
+    if (lower_case(written) == written) continue;
+    const Path meant = lower_case(written);
+    if ((meant.extension() == ".key" || meant.extension() == ".signing") &&
+        names.contains(meant.stem()) && !exists(service_file(state, meant.stem()), ignored)) {
       throw UsageError(fmt::format("a key's file is named in small letters; rename {} to {}",
-                                   file.string(), meant));
+                                   file.string(), meant.string()));
     }
   }
 }
-
-}  // namespace
 
 Path service_file(const Path& state, const std::string& name, std::string_view ending) {
   return state / "keys" / (name + std::string(ending));
@@ -105,7 +106,6 @@ std::optional<Identity> Identity::find(const Path& state, const ServiceConfig& c
 Identity Identity::create(const Path& state, const ServiceConfig& config) {
   const Path file = service_file(state, config.name);
   const auto seed = load_key(file, kServiceKeyKind);
-  if (!seed) refuse_other_spelling(state, config.name);
   require_noted(state, config.name, file, seed ? std::optional(Identity(*seed)) : std::nullopt);
   return Identity(load_or_create_key(file, kServiceKeyKind));
 }

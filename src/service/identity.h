@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 
 #include "service/config.h"
 #include "service/signing_keys.h"
@@ -11,6 +12,10 @@ inline constexpr std::string_view kServiceKeyKind = "service";
 
 // STATE/keys/NAME.key, or with another ending: ".signing" or ".clients".
 Path service_file(const Path& state, const std::string& name, std::string_view ending = ".key");
+
+// Before keys are made for these. Names are read in small letters, so a key saved under the name as
+// it was typed would be passed over. Throws UsageError.
+void refuse_other_spellings(const Path& state, const std::set<std::string>& names);
 
 // What lets a host speak for one address: its identity key, or signing keys for a limited time.
 class Identity {

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "service/guest_list.h"
+#include "service/identity.h"
+
+// The files of a host's services. This touches nothing else, so it may run on the disk's thread.
+namespace lh {
+
+// A service, and what the disk has of it.
+struct StoredService {
+  ServiceConfig config;
+  // It comes from the configuration, and was not added by a request.
+  bool configured = false;
+  // Nothing if its key has yet to be made.
+  std::optional<Identity> identity;
+  // Nothing if it has no list.
+  std::optional<GuestList> guests;
+};
+using StoredServices = std::vector<StoredService>;
+
+// Both throw UsageError or Error.
+void read_keys_and_clients(const Path& state, std::chrono::seconds period_length,
+                           StoredServices& services);
+// Makes the missing keys, notes the addresses, and then reads the lists of clients again.
+void store_keys(const Path& state, StoredServices& services);
+
+}  // namespace lh
