@@ -11,3 +11,6 @@
 **Cost.** The metric stays 0 until that host is restarted.
 
 **Test.** `test_node_health.py::test_the_healthy_metric_counts_a_warning`.
+
+**Later.** A standby that is set up by the guide has an old key and new guards on purpose, and so its metric was 0. It still logs that, but its `status` has it as `note`,
+which the metric leaves out: `test_node_health.py::test_a_standby_with_guards_of_its_own_is_healthy_in_its_metrics_too`.

@@ -89,7 +89,8 @@ int serve(const Arguments& arguments) {
                           [&](const std::string& name) { return !control.is_ephemeral(name); });
     });
   }
-  daemon.troubles = [&] { return troubles_of(daemon.status(), control); };
+  daemon.role_health = [&] { return host.health(); };
+  daemon.troubles = [&] { return troubles_of(host.health(), control); };
   daemon.reload = [&](const DiskDone& done) {
     const Arguments now = arguments.reread(Reloadable::options());
     if (NetworkFile::load(now["network"].path()).id() != options.network.id()) {

@@ -93,9 +93,13 @@ void Daemon::end_with_terminal() {
   };
 }
 
-Json Daemon::status() const {
+Json Daemon::status() const { return completed(role_status_()); }
+
+Json Daemon::health() const { return completed(role_health ? role_health() : role_status_()); }
+
+Json Daemon::completed(const Json& of_role) const {
   Json answer{{"role", role_}, {"version", LH_VERSION}};
-  answer.update(role_status_());
+  answer.update(of_role);
   if (const auto trouble = disk_ ? disk_->trouble() : std::nullopt) {
     answer.update({{"healthy", false}, {"trouble", *trouble}});
   }
@@ -180,7 +184,7 @@ void Daemon::log_troubles() {
 
 void Daemon::watch_for_changes() {
   next_announcement_.start(kAnnounceEvery, [this] { watch_for_changes(); });
-  control_.has_listeners() ? announce_changes(status()) : announced_.clear();
+  control_.has_listeners() ? announce_changes(health()) : announced_.clear();
 }
 
 void Daemon::announce_removal(const std::string& name, const std::string& address) {

@@ -37,6 +37,9 @@ class Daemon {
   void end_with_terminal();
   // What `status` answers, with the disk as it last was. Only while `run` lasts.
   Json status() const;
+  // The same, but from `role_health` if that is set: a quicker part of a status that can be long.
+  Json health() const;
+  std::function<Json()> role_health;
 
   // Answers `status` until SIGTERM or SIGINT, and returns the exit status.
   int run(const std::function<Json()>& status);
@@ -62,6 +65,7 @@ class Daemon {
   void try_reloading(const DiskDone& done) const;
   void watch_for_changes();
   void announce_changes(const Json& now);
+  Json completed(const Json& of_role) const;
   void log_troubles();
 
   std::string role_;

@@ -14,6 +14,7 @@ namespace lh {
 namespace {
 
 constexpr std::string_view kUnixPrefix = "unix:";
+constexpr std::size_t kMostNamedPorts = 20;
 
 // A backend, or a table with one and its options.
 Port read_port(const Setting& setting) {
@@ -162,7 +163,8 @@ std::vector<ServiceConfig> read_services(const Setting& arguments) {
   if (configs.empty() && !arguments.flag("empty")) {
     throw UsageError("nothing to serve: give --port 80=127.0.0.1:8080, --config FILE or --empty");
   }
-  for (ServiceConfig& config : configs) config.precedence = read_precedence(arguments);
+  const Precedence precedence = read_precedence(arguments);
+  for (ServiceConfig& config : configs) config.precedence = precedence;
   return configs;
 }
 
@@ -178,6 +180,10 @@ std::optional<std::string> loopback_warning(std::span<const ServiceConfig> confi
     }
   }
   if (ports.empty()) return std::nullopt;
+  if (const std::size_t all = ports.size(); all > kMostNamedPorts) {
+    ports.resize(kMostNamedPorts);
+    ports.push_back(fmt::format("and {} more", all - kMostNamedPorts));
+  }
   return fmt::format(
       "visitors to {} will look local to a backend that is not inside 'lanternhouse run'; it may "
       "show them its admin pages, or connect out for them and so give this machine away; see "

@@ -277,9 +277,9 @@ Service& Host::install(StoredService found) {
   entry.guests->on_change = [this, &entry] { apply(entry, entry.service->identity()); };
   apply(entry, *found.identity);
   names_by_key_[entry.service->key()] = name;
-  if (stored && origin_.began_without_guards() && !made_.contains(name) &&
-      !std::exchange(lost_guards_, true)) {
-    log::warning("{}", kLostGuards);
+  if (stored && origin_.began_without_guards() && !made_.contains(name)) {
+    if (!std::exchange(new_guards_, true)) log::warning("{}", kLostGuards);
+    lost_guards_ |= entry.config.precedence != Precedence::kStandby;
   }
   return *entry.service;
 }
@@ -381,7 +381,11 @@ void Host::await_drained(Time deadline, const Task& done) {
   });
 }
 
-Json Host::status() const {
+Json Host::status() const { return report(&Service::status); }
+
+Json Host::health() const { return report(&Service::health); }
+
+Json Host::report(Json (Service::*of_each)()) const {
   std::optional<std::string> trouble = origin_.roster().trouble();
   if (!trouble) trouble = origin_.trouble();
   for (const auto& [name, guests] : guest_files_) {
@@ -390,7 +394,7 @@ Json Host::status() const {
   Json services = Json::array();
   for (const auto& [name, entry] : services_) {
     Json status{{"name", name}};
-    status.update(entry.service->status());
+    status.update(std::invoke(of_each, entry.service));
     status["private"] = entry.config.clients.has_value();
     for (const auto& [client, key] : entry.guests->allowed()) status["clients"].push_back(client);
     if (const auto complaint = trouble ? std::nullopt : complaint_in(status)) {
@@ -400,7 +404,7 @@ Json Host::status() const {
   }
   Json status{{"healthy", !trouble}};
   if (trouble) status["trouble"] = *trouble;
-  if (lost_guards_) status["warning"] = kLostGuards;
+  if (new_guards_) status[lost_guards_ ? "warning" : "note"] = kLostGuards;
   status["services"] = std::move(services);
   const auto& [amber, blue] = upkeep_;
   status["joining"] = amber.admission.running() + blue.admission.running();

@@ -57,6 +57,8 @@ class Host {
   // Takes no new sessions, and calls `done` when all streams have ended, or after `longest`.
   void drain(Duration longest, const Task& done);
   Json status() const;
+  // The same with only Service::health for each, which is several times quicker.
+  Json health() const;
   Origin& origin() { return origin_; }
   // How many introductions it takes at once for the services of that colour.
   std::size_t most_joining(Colour colour) const {
@@ -92,6 +94,7 @@ class Host {
   Service& install(StoredService found);
   void apply(Entry& entry, const Identity& identity);
   Entry& entry(const std::string& name);
+  Json report(Json (Service::*of_each)()) const;
   void take_pulse();
   void remind();
   void await_drained(Time deadline, const Task& done);
@@ -112,6 +115,8 @@ class Host {
   Digest relays_up_;
   WallTime signed_time_{};
   RosterView::Subscription subscription_;
+  // It has drawn guards for an old key. That is amiss, unless it is a standby, which needs its own.
+  bool new_guards_ = false;
   bool lost_guards_ = false;
   bool draining_ = false;
   Timer drain_;

@@ -292,11 +292,27 @@ std::optional<std::string> Service::warning() const {
   return keys != nullptr ? keys->warning(network_time()) : std::nullopt;
 }
 
+Json Service::health() {
+  const auto why = trouble();
+  Json health;
+  health["address"] = address_;
+  health["reachable"] = !why;
+  health["ports_down"] = sessions_.ports_down();
+  if (const auto notice = warning()) health["warning"] = *notice;
+  const Publisher::Status published = publisher_.status();
+  const bool waiting_its_turn = succession_.is_standby() && !serving() && succession_.hears_rival();
+  if (!waiting_its_turn && (why || !(published.trouble.empty() || published.under_way))) {
+    health["trouble"] = why.value_or(published.trouble);
+  } else if (reception_.overloaded()) {
+    health["trouble"] = "it is overloaded, and visitors are being told that it is busy";
+  }
+  return health;
+}
+
 Json Service::status() {
   const Publisher::Status published = publisher_.status();
-  const auto why = trouble();
-  Json status{{"address", format_address(key())},
-              {"reachable", !why},
+  Json status{{"address", address_},
+              {"reachable", false},
               {"standing_by", standing_by()},
               {"period", published.period ? Json(*published.period) : Json()},
               {"revision", published.revision},
@@ -308,8 +324,7 @@ Json Service::status() {
               {"joined", reception_.counts().joined},
               {"resumed", reception_.counts().resumed},
               {"refused", reception_.counts().refused},
-              {"busy", reception_.counts().busy},
-              {"ports_down", sessions_.ports_down()}};
+              {"busy", reception_.counts().busy}};
   for (const NodeId& id : published.acknowledged_by) {
     status["acknowledged_by"].push_back(to_hex(id.bytes));
   }
@@ -328,13 +343,7 @@ Json Service::status() {
   if (const SigningKeys* keys = identity_.signing_keys()) {
     status["signing_keys_expire"] = keys->end().time_since_epoch() / 1s;
   }
-  if (const auto notice = warning()) status["warning"] = *notice;
-  const bool waiting_its_turn = succession_.is_standby() && !serving() && succession_.hears_rival();
-  if (!waiting_its_turn && (why || !(published.trouble.empty() || published.under_way))) {
-    status["trouble"] = why.value_or(published.trouble);
-  } else if (reception_.overloaded()) {
-    status["trouble"] = "it is overloaded, and visitors are being told that it is busy";
-  }
+  status.update(health());
   return status;
 }
 

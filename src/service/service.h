@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/json.h"
+#include "crypto/address.h"
 #include "directory/publisher.h"
 #include "service/identity.h"
 #include "service/origin_network.h"
@@ -80,7 +81,8 @@ class Service {
   std::optional<std::string> trouble() const;
   // Whether its signing keys are running out.
   std::optional<std::string> warning() const;
-  // Not const: it looks at the backends.
+  // The part of `status` that says whether it is well. Neither is const: they look at the backends.
+  Json health();
   Json status();
 
   // Once, when a visit would first work.
@@ -108,6 +110,7 @@ class Service {
   HostCommons& commons_;
   Origin& origin_;
   Identity identity_;
+  const std::string address_ = format_address(key());
   Upkeep& upkeep_ = commons_.upkeep.at(static_cast<std::size_t>(colour_of(key())));
   Readers readers_;
   OriginRivals rivals_;

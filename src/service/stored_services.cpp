@@ -1,7 +1,13 @@
 #include "service/stored_services.h"
 
+#include <future>
+
 namespace lh {
 namespace {
+
+// A new service takes five syncs. A file system commits those that wait together as one.
+constexpr std::size_t kMostWriters = 64;
+constexpr std::size_t kServicesForEachWriter = 32;
 
 void read_clients(const Path& state, StoredServices& services) {
   for (StoredService& one : services) {
@@ -23,10 +29,20 @@ void store_keys(const Path& state, StoredServices& services) {
     if (!one.identity) keyless.insert(one.config.name);
   }
   refuse_other_spellings(state, keyless);
-  for (StoredService& one : services) {
-    if (!one.identity) one.identity = Identity::create(state, one.config);
-    if (!one.config.key) one.identity->note_address(state, one.config.name);
-  }
+  const std::size_t stored =
+      std::ranges::count_if(services, [](const StoredService& one) { return !one.config.key; });
+  const auto writers = std::clamp<std::size_t>(stored / kServicesForEachWriter, 1, kMostWriters);
+  const auto write_part = [&](std::size_t first) {
+    for (std::size_t i = first; i < services.size(); i += writers) {
+      StoredService& one = services[i];
+      if (!one.identity) one.identity = Identity::create(state, one.config);
+      if (!one.config.key) one.identity->note_address(state, one.config.name);
+    }
+  };
+  std::vector<std::future<void>> others;
+  for (std::size_t part = 1; part < writers; ++part) others.push_back(std::async(write_part, part));
+  write_part(0);
+  for (std::future<void>& other : others) other.get();
   // A client may have been revoked since the first reading.
   read_clients(state, services);
 }

@@ -1,6 +1,8 @@
 """What relays and hosts say of themselves is true, however they are started."""
 
-from harness import eventually, run
+import shutil
+
+from harness import Host, eventually, run
 from harness.scenarios import needs_namespaces
 from test_machine_faults import delay_syncs
 from test_operators import metrics
@@ -39,6 +41,19 @@ def test_the_healthy_metric_counts_a_warning(lab, network):
     assert host.address and host.status()["warning"]
     eventually(lambda: host.status()["healthy"])
     assert metrics(port)["lanternhouse_healthy"] == 0
+
+
+def test_a_standby_with_guards_of_its_own_is_healthy_in_its_metrics_too(lab, network):
+    port, site = lab.port(), lab.site({})
+    first = lab.host(network, {80: site})
+    assert first.address
+    folder = lab.folder("standby")
+    shutil.copytree(first.state / "keys", folder / "state/keys")
+    words = ["serve", "--network", network.file, f"--port=80={site.target}", "--framed"]
+    standby = lab.own(Host(folder, [*words, "--standby", "--metrics", f"127.0.0.1:{port}"]))
+    eventually(lambda: standby.status().get("healthy"))
+    eventually(lambda: metrics(port)["lanternhouse_healthy"] == 1)
+    assert "draws new ones" in standby.status()["note"]
 
 
 @needs_namespaces
