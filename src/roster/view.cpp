@@ -103,7 +103,11 @@ void RosterView::restore() {
 
 RosterView::Subscription RosterView::subscribe(Task changed) {
   auto task = std::make_shared<Task>(std::move(changed));
-  std::erase_if(subscribers_, [](const auto& subscriber) { return subscriber.expired(); });
+  // Only when the list is full, since a host subscribes for each of thousands of services.
+  if (subscribers_.size() == subscribers_.capacity()) {
+    std::erase_if(subscribers_, [](const auto& subscriber) { return subscriber.expired(); });
+    subscribers_.reserve(2 * subscribers_.size());
+  }
   subscribers_.push_back(task);
   return task;
 }
