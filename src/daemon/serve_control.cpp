@@ -91,9 +91,8 @@ void HostControl::add(const Json& request, const Reply& reply) {
   if (const Setting* key = given.find("key")) config.key = read_secret(*key);
   if (ephemeral && !config.key) config.key = Secret::generate();
   const Time deadline = loop_.now() + kLongestAdd;
-  host_.prepare(config, once_stored(reply, [=, this] {
-                  finish_adding(config, ephemeral, deadline, reply);
-                }));
+  host_.prepare(
+      config, once_stored(reply, [=, this] { finish_adding(config, ephemeral, deadline, reply); }));
 }
 
 void HostControl::finish_adding(const ServiceConfig& config, bool ephemeral, Time deadline,

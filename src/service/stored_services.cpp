@@ -19,7 +19,8 @@ void read_clients(const Path& state, StoredServices& services) {
 
 void read_keys_and_clients(const Path& state, std::chrono::seconds period_length,
                            StoredServices& services) {
-  for (StoredService& one : services) one.identity = Identity::find(state, one.config, period_length);
+  for (StoredService& one : services)
+    one.identity = Identity::find(state, one.config, period_length);
   read_clients(state, services);
 }
 
