@@ -23,6 +23,7 @@ struct Capabilities {
 
 // What the authorities can set by vote. A node keeps keys that it does not know.
 enum class ParameterKey : std::uint16_t {
+  kUnused = 0,
   kMostWeight = 1,
   kProbation = 2,
   // Plus a capability's number. Each is a network time, in milliseconds.

@@ -9,7 +9,7 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import eventually, known_issue, promised, run
+from harness import eventually, run
 from harness.drops import through_fuse
 from test_client_lists import faulty_syncs
 from test_recovery import STRANGER, recovery, seen_by
