@@ -14,8 +14,7 @@ this version is the only one that this `share` has sent; otherwise it gets 412.
 it has and appends the rest, which joins the versions again. The 412 must also come before the 416, which curl
 takes for a finished download.
 
-**Cost.** Once a file has changed, plain `curl -C -` cannot resume it until `share` is restarted. A part from
-an earlier address is refused too, unless [its session has an unfinished download of that file](resume-joins-old-copy.md).
+**Since then.** `Downloads` is gone, and [the version is in the link](resume-joins-old-copy.md).
 
 **Test.** `test_share.py::test_a_download_is_resumed_only_in_the_version_that_it_began`. `test_sharing` used
 to resume a part that it had never downloaded, and now downloads it first.

@@ -19,9 +19,8 @@ constexpr std::size_t kBlock = std::size_t{256} << 10;
 
 }  // namespace
 
-Exchange::Exchange(int socket, const Session& session, Ending& ending,
-                   const std::atomic<bool>& full)
-    : socket_(socket), session_(session), ending_(ending), full_(full), buffer_(kBlock) {}
+Exchange::Exchange(int socket, Ending& ending, const std::atomic<bool>& full)
+    : socket_(socket), ending_(ending), full_(full), buffer_(kBlock) {}
 
 bool Exchange::read_head() {
   while (request_.stage() == Stage::kHead) {

@@ -6,9 +6,6 @@
 
 namespace lh::drop {
 
-// Names a visitor's session. Nothing links two of them.
-using Session = ByteArray<16>;
-
 // One request and its response, on a blocking socket that it does not own. Whatever meets a broken
 // connection or a malformed body throws Cut. So does the socket's time limit, while the server is
 // `full`.
@@ -16,9 +13,8 @@ class Exchange {
  public:
   struct Cut : std::exception {};
 
-  Exchange(int socket, const Session& session, Ending& ending, const std::atomic<bool>& full);
+  Exchange(int socket, Ending& ending, const std::atomic<bool>& full);
 
-  const Session& session() const { return session_; }
   // False if it was malformed, and has been answered.
   bool read_head();
   const HttpMessage& request() const { return request_; }
@@ -41,7 +37,6 @@ class Exchange {
   std::size_t patiently(const std::function<ssize_t()>& transfer) const;
 
   int socket_;
-  Session session_;
   Ending& ending_;
   const std::atomic<bool>& full_;
   HttpMessage request_{HttpMessage::Kind::kRequest};

@@ -12,6 +12,8 @@ namespace {
 
 // While the server is full. Longer than a session takes to find a new path.
 constexpr timeval kLongestSilence{.tv_sec = 120};
+// Several round trips, in which a session with short requests has ended one.
+constexpr Duration kLongestTurn = 5s;
 constexpr std::string_view kFull =
     "HTTP/1.1 503 Service Unavailable\r\nRetry-After: 10\r\nContent-Type: text/plain\r\n"
     "Content-Length: 37\r\nConnection: close\r\n\r\nToo many visitors at once; try again\n";
@@ -28,36 +30,47 @@ std::unique_ptr<Pipe> Server::connect(const Session& session) {
   if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0, ends.data()) != 0) {
     return nullptr;
   }
-  FileDescriptor socket(ends[0]);
-  const auto ending = std::make_shared<Ending>();
-  if (!start(session, socket, ending)) {
-    ending->answered = write(socket.get(), kFull.data(), kFull.size()) == std::ssize(kFull);
+  Caller caller{FileDescriptor(ends[0]), std::make_shared<Ending>()};
+  auto pipe = pipe_to_site(loop_.adopt(ends[1]), caller.ending);
+  const auto own = shares_.find(session);
+  if (has_room(session)) {
+    if (!start(session, caller)) refuse(caller);
+  } else if (own != shares_.end() && own->second.moving.running() && waiting_ < kMostWaiting) {
+    own->second.waiting.push_back(std::move(caller));
+    ++waiting_;
+  } else {
+    refuse(caller);
   }
-  return pipe_to_site(loop_.adopt(ends[1]), ending);
+  return pipe;
 }
 
-bool Server::start(const Session& session, FileDescriptor& socket,
-                   const std::shared_ptr<Ending>& ending) {
-  const auto own = held_.find(session);
-  if (own == held_.end() ? held_.size() >= kMostSessions
-                         : own->second >= kMostFurther - further()) {
-    return false;
-  }
-  const int descriptor = socket.get();
+bool Server::has_room(const Session& session) const {
+  const auto own = shares_.find(session);
+  return own == shares_.end() ? shares_.size() < kMostSessions
+                              : own->second.held < kMostFurther - further();
+}
+
+void Server::refuse(const Caller& caller) {
+  caller.ending->answered =
+      send(caller.socket.get(), kFull.data(), kFull.size(), MSG_NOSIGNAL) == std::ssize(kFull);
+}
+
+void Server::refuse_waiting(Share& share) {
+  waiting_ -= share.waiting.size();
+  for (const Caller& caller : std::exchange(share.waiting, {})) refuse(caller);
+}
+
+bool Server::start(const Session& session, Caller& caller) {
+  const int descriptor = caller.socket.get();
   fcntl(descriptor, F_SETFL, 0);
   for (const int option : {SO_RCVTIMEO, SO_SNDTIMEO}) {
     setsockopt(descriptor, SOL_SOCKET, option, &kLongestSilence, sizeof kLongestSilence);
   }
   const auto connection = connections_.emplace(connections_.end());
-  const Task ended = lifetime_.guard([this, connection] {
-    connection->thread.join();
-    if (--held_[connection->session] == 0) held_.erase(connection->session);
-    connections_.erase(connection);
-    note_fullness();
-  });
+  const Task ended = lifetime_.guard([this, connection] { end(connection); });
   try {
-    connection->thread = std::thread([this, descriptor, session, ending, ended] {
-      serve(descriptor, session, *ending);
+    connection->thread = std::thread([this, descriptor, ending = caller.ending, ended] {
+      serve(descriptor, *ending);
       loop_.defer(ended);
     });
   } catch (const std::system_error&) {  // The user's limit on threads.
@@ -65,19 +78,40 @@ bool Server::start(const Session& session, FileDescriptor& socket,
     return false;
   }
   connection->session = session;
-  connection->socket = std::move(socket);
-  ++held_[session];
+  connection->socket = std::move(caller.socket);
+  Share& share = shares_.try_emplace(session, loop_).first->second;
+  ++share.held;
+  share.moving.start(kLongestTurn, [this, &share] { refuse_waiting(share); });
   note_fullness();
   return true;
 }
 
-void Server::note_fullness() {
-  full_ = held_.size() >= kMostSessions || further() + 1 >= kMostFurther;
+// The place goes to the same session's next connection, if that is within its share.
+void Server::end(std::list<Connection>::iterator connection) {
+  const Session session = connection->session;
+  connection->thread.join();
+  connections_.erase(connection);
+  Share& share = shares_.at(session);
+  --share.held;
+  while (!share.waiting.empty() && (share.held == 0 || has_room(session)) &&
+         start(session, share.waiting.front())) {
+    share.waiting.pop_front();
+    --waiting_;
+  }
+  if (share.held == 0) {
+    refuse_waiting(share);
+    shares_.erase(session);
+  }
+  note_fullness();
 }
 
-void Server::serve(int socket, const Session& session, Ending& ending) const {
+void Server::note_fullness() {
+  full_ = shares_.size() >= kMostSessions || further() + 1 >= kMostFurther;
+}
+
+void Server::serve(int socket, Ending& ending) const {
   try {
-    Exchange exchange(socket, session, ending, full_);
+    Exchange exchange(socket, ending, full_);
     if (exchange.read_head()) site_(exchange);
     ending.answered = true;
   } catch (const Exchange::Cut&) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <list>
 #include <map>
 #include <thread>
@@ -9,6 +10,9 @@
 
 namespace lh::drop {
 
+// Names a visitor's session. Nothing links two of them.
+using Session = ByteArray<16>;
+
 // A web server for the streams of this process's host, with a thread for each, so that a slow disk
 // holds up no circuit. Destroying it cuts every connection, and waits for the threads.
 class Server {
@@ -17,6 +21,8 @@ class Server {
   static constexpr std::size_t kMostSessions = 128;
   // The rest, which they share.
   static constexpr std::size_t kMostFurther = 128;
+  // Connections that wait for one of those.
+  static constexpr std::size_t kMostWaiting = 2048;
   // Runs on many threads at once.
   using Site = std::function<void(Exchange&)>;
 
@@ -24,7 +30,8 @@ class Server {
   ~Server();
 
   // Null if the process has no file to spare. A session gets a further connection only while it
-  // holds fewer than are free, so that it cannot take them all.
+  // holds fewer than are free, so that it cannot take them all. Its others wait their turn for as
+  // long as those that it holds keep ending: rclone leaves out a refused file, and reports success.
   std::unique_ptr<Pipe> connect(const Session& session);
 
  private:
@@ -33,17 +40,35 @@ class Server {
     FileDescriptor socket;
     std::thread thread;
   };
-  // Takes the socket, unless it returns false for lack of room.
-  bool start(const Session& session, FileDescriptor& socket, const std::shared_ptr<Ending>& ending);
-  std::size_t further() const { return connections_.size() - held_.size(); }
+  struct Caller {
+    FileDescriptor socket;
+    std::shared_ptr<Ending> ending;
+  };
+  // Of a session that holds a connection.
+  struct Share {
+    explicit Share(Scheduler& scheduler) : moving(scheduler) {}
+
+    std::size_t held = 0;
+    std::deque<Caller> waiting;
+    // Runs from the last time that one of its connections was started.
+    Timer moving;
+  };
+
+  bool has_room(const Session& session) const;
+  // Takes the socket, unless it returns false for lack of a thread.
+  bool start(const Session& session, Caller& caller);
+  void end(std::list<Connection>::iterator connection);
+  static void refuse(const Caller& caller);
+  void refuse_waiting(Share& share);
+  std::size_t further() const { return connections_.size() - shares_.size(); }
   void note_fullness();
-  void serve(int socket, const Session& session, Ending& ending) const;
+  void serve(int socket, Ending& ending) const;
 
   SystemLoop& loop_;
   const Site site_;
   std::list<Connection> connections_;
-  // How many of those each session has.
-  std::map<Session, std::size_t> held_;
+  std::map<Session, Share> shares_;
+  std::size_t waiting_ = 0;
   std::atomic<bool> full_ = false;
   Lifetime lifetime_;
 };

@@ -6,12 +6,12 @@
 #include <sys/syscall.h>
 
 #include <algorithm>
-#include <charconv>
 
 #include "base/error.h"
 #include "base/file_descriptor.h"
-#include "base/log.h"
-#include "drop/incoming_file.h"
+#include "drop/download.h"
+#include "drop/downloaders.h"
+#include "drop/tagged_name.h"
 #include "http/html.h"
 
 namespace lh::drop {
@@ -44,19 +44,22 @@ std::vector<std::string> names_in(const FileDescriptor& folder) {
   return names;
 }
 
-// Where a download that was cut goes on. Any other range gets the whole file, as HTTP allows.
-std::uint64_t resume_at(const HttpMessage& request) {
-  constexpr std::string_view kUnit = "bytes=";
-  const std::string range = request.header("range").value_or("");
-  if (!range.starts_with(kUnit) || !range.ends_with('-')) return 0;
-  std::uint64_t first = 0;
-  const char* const end = &range.back();
-  return std::from_chars(&range[kUnit.size()], end, first).ptr == end ? first : 0;
+// The last slash is how programs tell a folder from a file.
+std::string link_to_folder(const Path& folder) {
+  std::string link = "/";
+  for (const Path& part : folder) link += percent_encoded(part.string()) + "/";
+  return link;
+}
+
+std::string way_back(const Path& folder) {
+  return fmt::format("<p><a href=\"{}\">Shared files</a></p>\n", link_to_folder(folder));
 }
 
 }  // namespace
 
 struct SharedFiles::Opened {
+  bool is_file() const { return S_ISREG(facts.st_mode); }
+
   FileDescriptor file;
   struct stat facts;
 };
@@ -114,80 +117,58 @@ void SharedFiles::operator()(Exchange& exchange) {
     for (const auto& [name, path] : roots_) names.push_back(name);
     return send_list(exchange, "Shared files", asked, names);
   }
-  const auto opened = reads ? find(asked) : std::nullopt;
-  if (!opened) {
-    return exchange.send_page(404, "There is no such file",
-                              "<p><a href=\"/\">Shared files</a></p>\n");
+  const bool as_folder = text.ends_with('/');
+  if (const auto opened = reads ? find(asked) : std::nullopt) {
+    if (!opened->is_file()) {
+      if (!as_folder)
+        return exchange.send_head(301, 0, "Location: " + link_to_folder(asked) + "\r\n");
+      return send_list(exchange, asked.filename().string(), asked, names_in(opened->file));
+    }
+    if (!as_folder) return send_file(exchange, asked, *opened, std::nullopt);
+  } else if (const auto tagged = TaggedName::parse(asked.filename());
+             tagged && reads && !as_folder) {
+    const Path plain = asked.parent_path() / tagged->name;
+    if (const auto file = find(plain); file && file->is_file()) {
+      return send_file(exchange, plain, *file, tagged->tag);
+    }
   }
-  if (!S_ISDIR(opened->facts.st_mode)) return send_file(exchange, asked, *opened);
-  send_list(exchange, asked.filename().string(), asked, names_in(opened->file));
+  exchange.send_page(404, "There is no such file", way_back({}));
 }
 
 void SharedFiles::send_list(Exchange& exchange, std::string_view title, const Path& folder,
                             const std::vector<std::string>& names) const {
-  std::string base;
-  for (const Path& part : folder) base += "/" + percent_encoded(part.string());
+  const bool for_mirror = Downloader::of(exchange.request()).mirrors;
+  const std::string base = link_to_folder(folder);
   std::string rows;
   for (const std::string& name : names) {
     const auto opened = find(folder / name);
     if (!opened) continue;
-    const bool plain = S_ISREG(opened->facts.st_mode);
-    rows += fmt::format("<tr><td><a href=\"{}/{}\">{}{}</a><td>{}\n", base, percent_encoded(name),
-                        escaped(name), plain ? "" : "/",
-                        plain ? format_size(opened->facts.st_size) : "");
+    const std::string link = base + percent_encoded(name);
+    const std::string size = format_size(opened->facts.st_size);
+    if (!opened->is_file()) {
+      rows += fmt::format("<tr><td><a href=\"{}/\">{}/</a><td><td>\n", link, escaped(name));
+    } else if (for_mirror) {
+      rows += fmt::format("<tr><td><a href=\"{}\">{}</a><td>{}<td>\n", link, escaped(name), size);
+    } else {
+      const TaggedName tagged{name, versions_.likely_tag(folder / name, opened->facts)};
+      rows += fmt::format(
+          "<tr><td><a href=\"{0}\" download=\"{1}\">{1}</a><td>{2}<td><a href=\"{3}\">latest</a>\n",
+          base + percent_encoded(tagged.text()), escaped(name), size, link);
+    }
   }
   exchange.send_page(200, title,
                      rows.empty() ? paragraph("It is empty.") : "<table>\n" + rows + "</table>\n");
 }
 
-// Always as a download, so that no shared page runs under this address.
-void SharedFiles::send_file(Exchange& exchange, const Path& asked, const Opened& opened) {
+void SharedFiles::send_file(Exchange& exchange, const Path& asked, const Opened& opened,
+                            const std::optional<std::string>& tag) {
   const Version::Pace pace = [&exchange] { exchange.require_visitor(); };
   const auto version = versions_.of(asked, opened.file.get(), opened.facts, pace);
-  const std::uint64_t size = version->size();
-  const std::string& tag = version->tag();
-  const auto held = exchange.request().header("if-range");
-  const std::uint64_t first = held && held != tag ? 0 : resume_at(exchange.request());
-  // Firefox names its version in If-Match.
-  const std::string wanted = exchange.request().header("if-match").value_or("*");
-  const bool named = wanted.find(tag) != std::string::npos;
-  const bool fits = first == 0 || held || named ||
-                    (first < size && downloads_.explains(exchange.session(), asked, tag, first));
-  // Not the whole file instead: wget would join that to its part.
-  if (!fits || (!named && wanted != "*")) {
-    return exchange.send_page(412, "This download cannot be resumed",
-                              paragraph("Your part may be of another version. Start again."));
+  if (tag && tag != version->tag()) {
+    return exchange.send_page(410, "This file has changed", way_back(asked.parent_path()));
   }
-  if (first > 0 && first >= size) {
-    return exchange.send_head(416, 0, fmt::format("Content-Range: bytes */{}\r\n", size));
-  }
-  std::string headers = fmt::format(
-      "Content-Type: application/octet-stream\r\nAccept-Ranges: bytes\r\nETag: {}\r\n"
-      "Content-Disposition: attachment; filename*=UTF-8''{}\r\n",
-      tag, percent_encoded(asked.filename().string()));
-  if (first > 0) headers += fmt::format("Content-Range: bytes {}-{}/{}\r\n", first, size - 1, size);
-  exchange.send_head(first > 0 ? 206 : 200, size - first, headers);
-  if (exchange.request().method() == "HEAD") return;
-
-  const auto reach = downloads_.begin(exchange.session(), asked, tag);
-  *reach = first;
-  const std::string name = safe_name(asked.filename().string());
-  const auto transfer = std::make_shared<Progress::Transfer>(progress_, size - first);
-  exchange.when_over([transfer, reach, name, sent = format_size(size - first)](bool arrived) {
-    if (arrived) *reach = 0;
-    if (arrived) return log::info("sent {} ({})", name, sent);
-    log::warning("a download of {} was cut before the visitor was known to have it all", name);
-  });
-  Bytes buffer;
-  for (std::uint64_t at = first; at < size;) {
-    const auto block = version->read(opened.file.get(), at, buffer, pace);
-    if (!block) throw Error(name + " changed while it was being sent");
-    if (block->empty()) throw Error("cannot read " + name);
-    at += block->size();
-    *reach = at;
-    exchange.send(*block);
-    transfer->advance(block->size());
-  }
+  Download{asked.filename(), opened.file.get(), *version, tag.has_value()}.answer(exchange,
+                                                                                  progress_);
 }
 
 }  // namespace lh::drop

@@ -3,7 +3,6 @@
 #include <map>
 
 #include "base/files.h"
-#include "drop/downloads.h"
 #include "drop/exchange.h"
 #include "drop/progress.h"
 #include "drop/versions.h"
@@ -28,13 +27,13 @@ class SharedFiles {
   std::optional<Opened> find(const Path& asked) const;
   void send_list(Exchange& exchange, std::string_view title, const Path& folder,
                  const std::vector<std::string>& names) const;
-  void send_file(Exchange& exchange, const Path& asked, const Opened& opened);
+  void send_file(Exchange& exchange, const Path& asked, const Opened& opened,
+                 const std::optional<std::string>& tag);
 
   // By the name that the user gave, which for a link is not its target's.
   std::map<std::string, Path> roots_;
   Progress& progress_;
   Versions versions_;
-  Downloads downloads_;
 };
 
 }  // namespace lh::drop

@@ -1,13 +1,13 @@
 #include "drop/versions.h"
 
-#include <fmt/core.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <chrono>
 #include <thread>
 
-#include "base/random.h"
+#include "base/time.h"
+#include "drop/tagged_name.h"
 
 namespace lh::drop {
 namespace {
@@ -48,10 +48,13 @@ Digest digest_of(ByteSpan block) { return hash("share block", {block}); }
 
 }  // namespace
 
-Version::Version(const struct stat& facts)
-    : tag_(fmt::format("\"{}\"", to_hex(Random().draw<Digest>().bytes))),
-      size_(facts.st_size),
-      facts_(facts) {}
+Version::Version(const struct stat& facts, std::string tag, bool is_first)
+    : tag_(std::move(tag)), is_first_(is_first), size_(facts.st_size), facts_(facts) {}
+
+bool Version::may_be(const struct stat& facts) {
+  const std::lock_guard lock(mutex_);
+  return !outdated_ && looks_alike(facts, facts_);
+}
 
 bool Version::is_in(int file, const Pace& pace) {
   return check(std::unique_lock(mutex_), file, false, pace);
@@ -65,8 +68,9 @@ std::optional<ByteSpan> Version::read(int file, std::uint64_t at, Bytes& buffer,
   if (!block.empty()) {
     const Digest digest = digest_of(block);
     outdated_ |= blocks_.try_emplace(start, digest).first->second != digest;
+    if (!completing_ && blocks_.size() * kBlock >= size_) completing_ = start;
   }
-  if (!check(std::move(lock), file, start + block.size() == size_, pace)) return std::nullopt;
+  if (!check(std::move(lock), file, start == completing_, pace)) return std::nullopt;
   return block.empty() ? block : block.subspan(at - start);
 }
 
@@ -123,7 +127,21 @@ std::shared_ptr<Version> Versions::of(const std::string& path, int file, const s
     if (tried->is_in(file, pace)) return tried;
     lock.lock();
   }
-  return latest = std::make_shared<Version>(facts);
+  return latest = std::make_shared<Version>(facts, tag_after(path, latest.get()), !latest);
+}
+
+std::string Versions::likely_tag(const std::string& path, const struct stat& facts) const {
+  std::unique_lock lock(mutex_);
+  const auto found = latest_.find(path);
+  const std::shared_ptr<Version> latest = found != latest_.end() ? found->second : nullptr;
+  lock.unlock();
+  return latest && latest->may_be(facts) ? latest->tag() : tag_after(path, latest.get());
+}
+
+std::string Versions::tag_after(const std::string& path, const Version* last) const {
+  const ByteSpan before = last != nullptr ? bytes_of(last->tag()) : ByteSpan();
+  const Secret drawn = derive(key_, "share version", {bytes_of(path), before});
+  return to_hex(ByteSpan(drawn.bytes).first(TaggedName::kTagSize / 2));
 }
 
 }  // namespace lh::drop

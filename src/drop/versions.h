@@ -17,19 +17,23 @@ namespace lh::drop {
 //
 // A rename, a link or a chmod stamps a file just as a rewrite that puts back its date does, and a
 // write through a mapping may not stamp it at all. So this keeps a digest of each block that has
-// been read, and reads them all again after such a stamp, and before it gives out the last block,
-// unless it has done so since the newest digest.
+// been read, and reads them all again after such a stamp, and once before it gives out the block
+// that completes the set. Every whole copy needs that block, in whatever order it is fetched.
 class Version {
  public:
   static constexpr std::size_t kBlock = std::size_t{256} << 10;
   // Called between the blocks of a long check, which it ends by throwing.
   using Pace = std::function<void()>;
 
-  explicit Version(const struct stat& facts);
+  Version(const struct stat& facts, std::string tag, bool is_first);
 
-  // An ETag. It is random, since a file's dates are no visitor's business.
+  // It looks random, since a file's dates are no visitor's business.
   const std::string& tag() const { return tag_; }
+  // No visitor has asked for another version under this name.
+  bool is_first() const { return is_first_; }
   std::uint64_t size() const { return size_; }
+  // False if a file with those stamps cannot be this version. It reads nothing.
+  bool may_be(const struct stat& facts);
   // Whether an open file is this version, as far as its stamps call for a look.
   bool is_in(int file, const Pace& pace);
   // The bytes from `at` to the end of their block, in `buffer`. Nothing if the file is no longer
@@ -49,6 +53,7 @@ class Version {
   void compare_blocks(std::unique_lock<std::mutex>& lock, int file, const Pace& pace);
 
   const std::string tag_;
+  const bool is_first_;
   const std::uint64_t size_;
   // One pass runs at a time, beside the downloads, and serves all who asked before it began. If
   // its download ends, the next goes on with it.
@@ -64,6 +69,8 @@ class Version {
   bool outdated_ = false;
   // By where each begins.
   Digests blocks_;
+  // The last of them to be read, once all have been.
+  std::optional<std::uint64_t> completing_;
 };
 
 // The latest version of each shared file. Any thread may use it.
@@ -72,9 +79,15 @@ class Versions {
   // The version of an open file, whose `facts` are those of a moment ago.
   std::shared_ptr<Version> of(const std::string& path, int file, const struct stat& facts,
                               const Version::Pace& pace);
+  // The tag that `of` would give, unless the file has changed in a way that only reading shows. It
+  // stores nothing, so a list of many files costs no memory.
+  std::string likely_tag(const std::string& path, const struct stat& facts) const;
 
  private:
-  std::mutex mutex_;
+  std::string tag_after(const std::string& path, const Version* last) const;
+
+  const Secret key_ = Secret::generate();
+  mutable std::mutex mutex_;
   std::map<std::string, std::shared_ptr<Version>> latest_;
 };
 

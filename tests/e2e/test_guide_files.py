@@ -12,16 +12,16 @@ from urllib.parse import quote, urlsplit
 import pytest
 from harness import PATIENCE, Daemon, eventually, read_all, run
 from harness.chromium import Chromium
-from harness.drops import cut_download, start, status_of
+from harness.drops import cut_download, link_to, start, status_of
 from harness.guides import Guide
 from harness.scenarios import needs_namespaces
 
 ODD_NAME = "<b>é & \"x\" #1?.txt"
 
 
-def visitor(lab, client, address):
+def visitor(lab, client, address, **more):
     folder = lab.folder("visitor")
-    words = {"ADDRESS": address, "run --": f"run --state {client.state} --"}
+    words = {"ADDRESS": address, "run --": f"run --state {client.state} --", **more}
     return Guide("files.md", folder, words), folder
 
 
@@ -40,22 +40,23 @@ def shared(lab, network):
 
 def test_sharing(lab, network, client, shared):
     folder, daemon, address = shared
-    guide, home = visitor(lab, client, address)
+    tagged = link_to(client, address, "report.pdf")[1:]
+    guide, home = visitor(lab, client, address, **{"report.3fa9c2d1e07b.pdf": tagged})
     guide.take("Sharing")
     report = (folder / "report.pdf").read_bytes()
     cut_download(client, address, "report.pdf")
     (home / "report.pdf").write_bytes(b"last week's")
     guide.run("Sharing")
     assert (home / "report.pdf").read_bytes() == report
+    (home / tagged).write_bytes(report[:1000])
     guide.run("Sharing")
-    (home / "report.part").write_bytes(report[:1000])
-    (home / "report.pdf").unlink()
     guide.run("Sharing")
-    assert (home / "report.pdf").read_bytes() == report
+    assert (home / tagged).read_bytes() == (home / "copy/report.pdf").read_bytes() == report
     assert client.get(address, "/photos/old/" + quote(ODD_NAME)).decode().endswith(ODD_NAME)
-    assert re.findall(r'href="(.*?)"', client.get(address, "/photos/").decode()) == ["/photos/old"]
-    assert b"<b>" not in client.get(address, "/photos/old")
+    assert re.findall(r'href="(.*?)"', client.get(address, "/photos/").decode()) == ["/photos/old/"]
+    assert b"<b>" not in client.get(address, "/photos/old/")
     hidden = "secret photos/../secret photos/%2e%2e/secret photos/.hidden photos/link"
+    hidden += " photos/.hidden.0123456789ab photos/link.0123456789ab photos/..0123456789ab."
     for path in (*hidden.split(), "photos/up/secret", "/etc/passwd", "report.pdf%00"):
         assert status_of(client, address, "/" + path) == 404
 

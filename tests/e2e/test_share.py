@@ -10,7 +10,7 @@ from contextlib import suppress
 
 import pytest
 from harness import Daemon, eventually, known_issue, promised, read_all, read_exactly
-from harness.drops import cut_download, start, status_of
+from harness.drops import cut_download, link_to, start, status_of
 
 # More than all the buffers between the two ends hold.
 LARGE = 80 << 20
@@ -107,22 +107,23 @@ def test_a_download_is_resumed_only_in_the_version_that_it_began(lab, network, c
     file, copy = folder / "report", folder / "copy"
     file.write_text("old old")
     _, address = start(lab, network, folder, "share", "report")
+    link = link_to(client, address, "report")
 
-    def resume(*options):
+    def resume(*options, path="/report"):
         copy.write_text("old")
-        done = client.curl(f"http://{address}/report", "--fail", "-C", "-", "-o", copy, *options)
+        done = client.curl(f"http://{address}{path}", "--fail", "-C", "-", "-o", copy, *options)
         return done.returncode == 0 and copy.read_text()
 
     # That part came from elsewhere, such as an earlier address.
     assert not resume()
     tag = re.search(r"ETag: (\S+)", client.get(address, "/report", "-i").decode())[1]
     cut_download(client, address, "report")
-    assert resume() == resume("-H", f"If-Range: {tag}") == "old old"
+    assert resume("-H", f"If-Range: {tag}") == resume(path=link) == "old old"
     for text in ("new new", "n"):
         file.write_text(text)
         assert client.get(address, "/report").decode() == text
         cut_download(client, address, "report")
-        assert not resume()
+        assert not resume() and not resume(path=link)
         careful = ["-H", "Range: bytes=3-", "-H", f"If-Range: {tag}"]
         assert client.get(address, "/report", *careful).decode() == text
 
@@ -131,39 +132,6 @@ def resumes_an_older_copy(client, address, folder):
     (folder / "copy").write_text("old")
     done = client.curl(f"http://{address}/report", "--fail", "-C", "-", "-o", folder / "copy")
     return done.returncode == 0 and (folder / "copy").read_text() != "new new"
-
-
-def test_an_older_copy_is_not_resumed_after_a_whole_download(lab, network, client, folder):
-    (folder / "report").write_text("new new")
-    daemon, address = start(lab, network, folder, "share", "report")
-    assert client.get(address, "/report") == b"new new"
-    eventually(lambda: "sent report" in daemon.log.read_text(), "the download's end")
-    assert not resumes_an_older_copy(client, address, folder)
-
-
-def test_an_older_copy_is_not_resumed_after_a_cut_download(lab, network, client, folder):
-    (folder / "report").write_text("new new")
-    _, address = start(lab, network, folder, "share", "report")
-    cut_download(client, address, "report", user="somebody else")
-    assert not resumes_an_older_copy(client, address, folder)
-
-
-def test_an_older_copy_is_not_resumed_after_a_finished_resume(lab, network, client, folder):
-    (folder / "report").write_text("new new")
-    daemon, address = start(lab, network, folder, "share", "report")
-    cut_download(client, address, "report")
-    assert client.get(address, "/report", "-r", "3-") == b" new"
-    eventually(lambda: "sent report" in daemon.log.read_text(), "the download's end")
-    assert not resumes_an_older_copy(client, address, folder)
-
-
-def test_a_copy_is_not_resumed_past_what_was_sent(lab, network, client, folder):
-    (folder / "report").write_bytes(bytes(LARGE))
-    (folder / "small").write_text("new")
-    _, address = start(lab, network, folder, "share", "report", "small")
-    for name, size in ("report", LARGE - 1), ("small", 3):
-        cut_download(client, address, name)
-        assert status_of(client, address, "/" + name, "-r", f"{size}-") == 412
 
 
 @pytest.mark.parametrize("header, stale", [("If-Match", 412), ("If-Range", 200)])
@@ -178,24 +146,46 @@ def test_any_session_resumes_the_version_that_it_names(lab, network, client, fol
     assert status_of(client, address, "/report", *resume) == stale
 
 
-@known_issue
-def test_an_older_copy_is_not_resumed_after_ones_own_cut_download(lab, network, client, folder):
+def test_an_older_copy_is_not_resumed_whatever_came_before(lab, network, client, folder):
     (folder / "report").write_text("new new")
     _, address = start(lab, network, folder, "share", "report")
-    cut_download(client, address, "report")
-    with promised():
+    for step in (
+        lambda: None,
+        lambda: cut_download(client, address, "report", user="somebody else"),
+        lambda: cut_download(client, address, "report"),
+        lambda: client.get(address, link_to(client, address, "report"), "-r", "3-"),
+        lambda: client.get(address, "/report"),
+    ):
+        step()
         assert not resumes_an_older_copy(client, address, folder)
+        # curl takes 416 for a finished download.
+        assert status_of(client, address, "/report", "-r", "7-") == 412
 
 
-@known_issue
 def test_a_download_that_arrived_but_was_not_all_saved_is_resumed(lab, network, client, folder):
     (folder / "report").write_text("new new")
     daemon, address = start(lab, network, folder, "share", "report")
-    (folder / "copy").write_bytes(client.get(address, "/report")[:3])
+    link = link_to(client, address, "report")
+    (folder / "copy").write_bytes(client.get(address, link)[:3])
     eventually(lambda: "sent report" in daemon.log.read_text(), "the download's end")
-    client.curl(f"http://{address}/report", "--fail", "-C", "-", "-o", folder / "copy")
-    with promised():
-        assert (folder / "copy").read_text() == "new new"
+    client.get(address, link, "-C", "-", "-o", folder / "copy", "-U", "another:session")
+    assert (folder / "copy").read_text() == "new new"
+    eventually(lambda: "a part of report (4 bytes)" in daemon.log.read_text(), "the part's end")
+    assert daemon.log.read_text().count("sent report") == 1
+
+
+def test_parts_are_never_of_two_versions(lab, network, client, folder):
+    (folder / "report").write_text("old old")
+    _, address = start(lab, network, folder, "share", "report")
+    old = link_to(client, address, "report")
+    assert client.get(address, "/report", "-r", "3-6") == b" old"
+    (folder / "report").write_text("new new")
+    for agent in ("curl/8", "rclone/v1", "Lavf/59"):
+        for part in ("0-2", "3-6", "-4", "3-", "0-0,2-2"):
+            assert status_of(client, address, "/report", "-r", part, "-A", agent) == 412
+        assert client.get(address, "/report", "-r", "0-", "-A", agent) == b"new new"
+    assert status_of(client, address, old, "-r", "0-2") == status_of(client, address, old) == 410
+    assert client.get(address, link_to(client, address, "report"), "-r", "0-2") == b"new"
 
 
 def test_a_link_is_shared_under_its_own_name(lab, network, client, folder):
@@ -206,7 +196,7 @@ def test_a_link_is_shared_under_its_own_name(lab, network, client, folder):
     _, address = start(lab, network, folder, "share", "report.pdf", "papers/")
     assert b"source" not in client.get(address) + client.get(address, "/report.pdf", "-i")
     assert client.get(address, "/report.pdf") == b"text"
-    assert b"<title>papers" in client.get(address, "/papers")
+    assert b"<title>papers" in client.get(address, "/papers/")
 
 
 def test_a_file_is_called_sent_only_once_the_visitor_has_it(lab, network, client, folder):
@@ -306,14 +296,14 @@ def test_only_its_bytes_tell_a_new_link_from_a_rewrite(lab, network, client, fol
     file.write_text("old old")
     _, address = start(lab, network, folder, "share", "report")
     assert client.get(address, "/report") == b"old old"
-    cut_download(client, address, "report")
+    link = link_to(client, address, "report")
     before = file.stat()
     os.link(file, folder / "backup")
     if rewritten:
         file.write_text("new new")
         os.utime(file, ns=(before.st_atime_ns, before.st_mtime_ns))
     copy.write_text("old")
-    done = client.curl(f"http://{address}/report", "--fail", "-C", "-", "-o", copy)
+    done = client.curl(f"http://{address}{link}", "--fail", "-C", "-", "-o", copy)
     assert (done.returncode != 0) == rewritten
     assert copy.read_text() == ("old" if rewritten else "old old")
 
@@ -342,6 +332,7 @@ def test_a_write_through_a_mapping_resets_a_download(lab, network, client, folde
     view = lab.enter_context(mmap.mmap(file.fileno(), LARGE))
     view[0] = view[-1] = 1
     _, address = start(lab, network, folder, "share", "report")
+    link = link_to(client, address, "report")
     with begin(client, address, "report") as stream:
         assert read_exactly(stream, 1) == b"\1"
         view[0] = view[-1] = 2
@@ -349,3 +340,17 @@ def test_a_write_through_a_mapping_resets_a_download(lab, network, client, folde
             read_all(stream)
     cut_download(client, address, "report")
     assert status_of(client, address, "/report", "-H", "Range: bytes=1-") == 412
+    assert status_of(client, address, link, "-r", "1-") == 410
+
+
+def test_a_write_through_a_mapping_is_seen_though_the_end_came_first(lab, network, client, folder):
+    half = 1 << 20
+    file = lab.enter_context((folder / "report").open("w+b"))
+    file.truncate(2 * half)
+    view = lab.enter_context(mmap.mmap(file.fileno(), 2 * half))
+    view[0] = view[-1] = 1
+    _, address = start(lab, network, folder, "share", "report")
+    link = link_to(client, address, "report")
+    assert client.get(address, link, "-r", f"{half}-")[-1] == 1
+    view[0] = view[-1] = 2
+    assert client.curl(f"http://{address}{link}", "--fail", "-r", f"0-{half - 1}").returncode != 0

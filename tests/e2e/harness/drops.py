@@ -41,6 +41,13 @@ def status_of(client: Client, address: str, path: str, *options: object) -> int:
     return int(client.curl(f"http://{address}{path}", *words).stdout)
 
 
+def link_to(client: Client, address: str, name: str) -> str:
+    """The path by which the first page offers that file."""
+    page = client.get(address).decode()
+    [link] = re.findall(f'href="([^"]+)" download="{re.escape(name)}"', page)
+    return str(link)
+
+
 def cut_download(client: Client, address: str, name: str, user: str | None = None) -> None:
     """Asks for a file, and resets the connection once its first byte has come."""
     with client.connect(address, user=user) as stream:

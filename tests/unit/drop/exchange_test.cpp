@@ -23,7 +23,7 @@ struct Impatient {
   void send(bool full) {
     Ending ending;
     const std::atomic<bool> is_full = full;
-    Exchange(site.get(), {}, ending, is_full).send(large);
+    Exchange(site.get(), ending, is_full).send(large);
   }
 
   FileDescriptor site;

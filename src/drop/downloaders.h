@@ -1,0 +1,20 @@
+#pragma once
+
+#include "http/http_message.h"
+
+namespace lh::drop {
+
+// What the program behind a request does with the answer. HTTP has no way to say it, so this goes
+// by the program's name. A false name can spoil only that visitor's own copy.
+struct Downloader {
+  // Which of its ranges may be for a file that it found on its disk.
+  enum class Resumes : std::uint8_t { kNever, kWithOpenRange, kWithAnyRange };
+
+  static Downloader of(const HttpMessage& request);
+
+  Resumes resumes = Resumes::kWithOpenRange;
+  // It saves every link of a page, under the link's name.
+  bool mirrors = false;
+};
+
+}  // namespace lh::drop

@@ -1,0 +1,157 @@
+"""`share` with the programs that people download with."""
+
+import email
+import os
+import shutil
+import subprocess
+import wave
+
+import pytest
+from harness import eventually, run
+from harness.chromium import Chromium
+from harness.drops import link_to, start, status_of
+from harness.scenarios import needs_namespaces
+
+pytestmark = needs_namespaces
+REPORT = os.urandom(12_000_001)
+ODD_NAMES = ["<b>é & \"x\" #1.txt", "100% a+b;c=d", "a:b", "old.0123456789ab.pdf", "why?.txt"]
+
+
+@pytest.fixture
+def folder(lab):
+    return lab.folder("files")
+
+
+@pytest.fixture
+def home(lab):
+    return lab.folder("visitor")
+
+
+@pytest.fixture
+def address(lab, network, folder):
+    (folder / "report.pdf").write_bytes(REPORT)
+    return start(lab, network, folder, "share", "report.pdf")[1]
+
+
+@pytest.fixture
+def fetch(lab, client, home):
+    """Runs a command in `home`, with a URL in place of {}, and gives its status."""
+
+    def in_home(command, url):
+        if not shutil.which(command.split()[0]):
+            pytest.skip(f"{command.split()[0]} is not installed")
+        shell = ["env", f"HOME={lab.folder('settings')}", "sh", "-c", command.format(url)]
+        return run("run", "--state", client.state, "--", *shell, cwd=home, status=None).returncode
+
+    return in_home
+
+
+def contents(folder):
+    files = (each for each in folder.rglob("*") if each.is_file())
+    return {str(each.relative_to(folder)): hash(each.read_bytes()) for each in files}
+
+
+@pytest.mark.parametrize(
+    "command",
+    [
+        "rclone copy --http-url {} :http: .",
+        "rclone copy --http-url {} :http:photos photos",
+        "lftp -c 'open {}; mirror . .'",
+        "lftp -c 'open {}; mirror --parallel=4 --use-pget-n=4 photos'",
+        "wget -r -nH {} && find -name index.html -delete",
+    ],
+)
+def test_a_folder_is_mirrored(lab, network, folder, home, fetch, command):
+    (folder / "photos/may 1st").mkdir(parents=True)
+    (folder / "photos/report.pdf").write_bytes(REPORT)
+    (folder / "photos/empty").touch()
+    for name in ODD_NAMES:
+        (folder / "photos/may 1st" / name).write_text(name)
+    _, address = start(lab, network, folder, "share", "photos")
+    assert fetch(command, f"http://{address}/") == 0
+    assert contents(home) == contents(folder)
+
+
+def test_a_mirror_with_many_requests_at_once_misses_no_file(lab, network, folder, home, fetch):
+    """rclone passes over a file whose HEAD is refused, and exits 0."""
+    for number in range(1024):
+        (folder / f"tree/{number % 32}").mkdir(parents=True, exist_ok=True)
+        (folder / f"tree/{number % 32}/{number}").write_text(str(number))
+    _, address = start(lab, network, folder, "share", "tree")
+    assert fetch("rclone copy --checkers 32 --http-url {} :http: .", f"http://{address}/") == 0
+    assert contents(home) == contents(folder)
+
+
+@pytest.mark.parametrize(
+    "command",
+    [
+        "aria2c -x4 -k1M {}",
+        "lftp -c 'pget -n 4 {}'",
+        "rclone copy --multi-thread-cutoff 1M --http-url {} :http: .",
+        "curl -f -r 0-999 {0} -: -f -r 1000-11999000 {0} -: -f -r -1000 {0} > $(basename {0})",
+    ],
+)
+def test_a_file_is_downloaded_in_parts(client, address, home, fetch, command):
+    paths = ["/report.pdf", link_to(client, address, "report.pdf")]
+    for path in paths:
+        whole = command.replace("{} :http:", f"http://{address}/ :http:{path[1:]}")
+        assert fetch(whole, f"http://{address}{path}") == 0
+    assert contents(home) == {path[1:]: hash(REPORT) for path in paths}
+
+
+@pytest.mark.parametrize(
+    "command",
+    [
+        "curl -f -O -C - {}",
+        "wget -c {}",
+        "aria2c -c {}",
+        "aria2c -c -x4 -k1M {}",
+        "lftp -c 'get -c {}'",
+        "lftp -c 'pget -c -n 4 {}'",
+    ],
+)
+def test_a_part_is_resumed_and_an_older_copy_is_not(client, address, home, fetch, command):
+    link = link_to(client, address, "report.pdf")
+    (home / "report.pdf").write_bytes(os.urandom(3_000_000))
+    (home / link[1:]).write_bytes(REPORT[:3_000_000])
+    assert fetch(command, f"http://{address}{link}") == 0
+    assert contents(home)[link[1:]] == hash(REPORT)
+    assert fetch(command, f"http://{address}/report.pdf") != 0
+
+
+def test_several_ranges_come_in_one_answer(client, address):
+    answer = client.get(address, "/report.pdf", "-i", "-r", "262100-262199,0-0,-5")
+    status, _, rest = answer.partition(b"\r\n")
+    parts = email.message_from_bytes(rest).get_payload()
+    assert b"206" in status
+    places = [(262100, 262199), (0, 0), (len(REPORT) - 5, len(REPORT) - 1)]
+    for part, (first, last) in zip(parts, places, strict=True):
+        head = f"bytes {first}-{last}/{len(REPORT)}"
+        assert part["Content-Range"] == head
+        assert f"{head}\r\n\r\n".encode() + REPORT[first:last + 1] + b"\r\n--" in rest
+    assert status_of(client, address, "/report.pdf", "-r", "99999998-99999999") == 416
+
+
+def test_a_player_seeks(lab, network, client, folder, home, fetch):
+    with wave.open(str(folder / "talk.wav"), "wb") as sound:
+        sound.setparams((1, 2, 48000, 0, "NONE", ""))
+        sound.writeframes(REPORT[:-1])
+    fetch("ffmpeg -version", "")
+    # Its index is at its end, so it cannot be played without seeking.
+    convert = ["ffmpeg", "-nostdin", "-v", "error", "-i", "talk.wav", "-c", "copy", "talk.mov"]
+    subprocess.run(convert, cwd=folder, check=True)
+    _, address = start(lab, network, folder, "share", "talk.mov")
+    for path in ("/talk.mov", link_to(client, address, "talk.mov")):
+        play = "ffmpeg -nostdin -y -ss 100 -t 1 -i {} -f s16le heard"
+        assert fetch(play, f"http://{address}{path}") == 0
+        assert contents(home) == {"heard": hash(REPORT[9_600_000:9_696_000])}
+
+
+@pytest.mark.skipif(not shutil.which("chromium"), reason="Chromium is not installed")
+def test_a_browser_saves_a_file_under_its_own_name(lab, client, address, home):
+    browser = Chromium(lab, f"--proxy-server=127.0.0.1:{client.http_port}")
+    browser.open(f"http://{address}/")
+    browser.call("Page.setDownloadBehavior", behavior="allow", downloadPath=str(home))
+    browser.click("a")
+    eventually(lambda: os.listdir(home) == ["report.pdf"], "the download")
+    assert contents(home) == {"report.pdf": hash(REPORT)}
