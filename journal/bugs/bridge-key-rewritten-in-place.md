@@ -9,6 +9,6 @@
 **Fix.** Each start gets a fresh copy, in `keys/in-use/`. What differs once the program is ready is saved to `keys/transport/`
 by sync and rename, before the line is printed.
 
-**Cost.** What a transport stores only after it is ready is not kept.
+**Cost.** What a transport stored only after it was ready was [at first not kept](transport-against-specification.md).
 
 **Test.** `test_bridge_keys.py::test_a_transport_that_dies_as_it_rewrites_its_key_loses_nothing`.

@@ -54,7 +54,7 @@ void keep_route(const Path& state, const AccessSettings& access) {
 
 Transport::Options transport_options(const AccessSettings& access, const Path& state) {
   std::set<std::string> methods;
-  for (const BridgeLine& bridge : access.bridges) methods.insert(bridge.method);
+  for (const BridgeLine& bridge : access.bridges) methods.merge(spellings_of(bridge.method));
   Transport::Options options{access.transport_program, state, {methods.begin(), methods.end()}};
   options.settings["CLIENT_TRANSPORTS"] = fmt::format("{}", fmt::join(methods, ","));
   if (access.proxy) options.settings["PROXY"] = url_of(*access.proxy);
@@ -112,10 +112,11 @@ Route::Opening Access::open_bridge(const BridgeLine& bridge, Opened opened) {
   }
   constexpr std::size_t kSplit = UpstreamProxy::kLongestCredential;
   const std::string& arguments = bridge.arguments;
-  const UpstreamProxy local{
+  UpstreamProxy local{
       .address = method->address,
       .user = arguments.substr(0, kSplit),
       .password = arguments.size() > kSplit ? arguments.substr(kSplit) : std::string(1, '\0')};
+  if (method->speaks_socks4) local = {UpstreamProxy::Kind::kSocks4, method->address, arguments};
   return std::make_shared<ProxyDial>(
       loop_, local, bridge.address, std::nullopt,
       [opened = std::move(opened)](std::unique_ptr<Socket> socket, const std::string& /*failure*/) {

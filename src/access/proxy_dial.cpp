@@ -29,6 +29,7 @@ ProxyDial::ProxyDial(Loop& loop, UpstreamProxy proxy, const Endpoint& target,
     : proxy_(std::move(proxy)), target_(target), done_(std::move(done)) {
   const auto connected = [this](std::error_code error) {
     if (error) return fail("cannot be reached: " + error.message());
+    if (proxy_.kind == UpstreamProxy::Kind::kSocks4) return ask_socks4();
     proxy_.kind == UpstreamProxy::Kind::kHttp ? ask_http() : greet_socks();
   };
   socket_ = Socket::connect(loop, proxy_.address, connected, source);
@@ -71,6 +72,25 @@ void ProxyDial::read_socks_reply() {
     return fail("does not speak SOCKS5");
   const std::size_t rest = type == socks5::kName ? reply_[4] : (type == socks5::kIpv4 ? 3 : 15);
   receive(reply_.size() + rest + 2, [this] { succeed(); });
+}
+
+// An IPv6 address goes as a name, by SOCKS4a.
+void ProxyDial::ask_socks4() {
+  constexpr std::uint8_t kGranted = 90;
+  constexpr ByteArray<4> kNameFollows{0, 0, 0, 1};
+  Bytes request{4, socks5::kConnect, 0, 0};
+  store(MutableBytes(request).last(2), target_.port);
+  append(request, target_.is_v4() ? ByteSpan(target_.ip).last(4) : ByteSpan(kNameFollows));
+  std::string texts = proxy_.user + '\0';
+  if (const std::string text = target_.to_string(); !target_.is_v4()) {
+    texts += text.substr(1, text.find(']') - 1) + '\0';
+  }
+  append(request, bytes_of(texts));
+  exchange(request, 8, [this] {
+    if (reply_[0] != 0) return fail("does not speak SOCKS4");
+    if (reply_[1] == kGranted) return succeed();
+    fail(fmt::format("refused a connection, with code {}", reply_[1]));
+  });
 }
 
 void ProxyDial::ask_http() {

@@ -6,7 +6,8 @@
 namespace lh {
 
 struct UpstreamProxy {
-  enum class Kind : std::uint8_t { kSocks5, kHttp };
+  // SOCKS4 is for transports alone, and has no password.
+  enum class Kind : std::uint8_t { kSocks5, kHttp, kSocks4 };
   // For each of the user and the password, as SOCKS5 has it.
   static constexpr std::size_t kLongestCredential = 255;
 
@@ -33,6 +34,7 @@ class ProxyDial {
   void log_in();
   void ask_socks();
   void read_socks_reply();
+  void ask_socks4();
   void ask_http();
   void read_http_reply();
   // Sends `request`, and runs `then` with exactly `size` new bytes in `reply_`.

@@ -1,4 +1,4 @@
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
 
@@ -63,8 +63,10 @@ int run_bridge(const Arguments& arguments) {
   Transport::Options front{read_transport_program(arguments), options.state / "keys" / "in-use",
                            std::vector{method}};
   front.originals = transport_folder;
-  front.settings = {{"SERVER_TRANSPORTS", method},
-                    {"SERVER_BINDADDR", method + "-" + read_listen(arguments, advertised)},
+  const std::set<std::string> names = spellings_of(method);
+  const std::string place = "-" + read_listen(arguments, advertised);
+  front.settings = {{"SERVER_TRANSPORTS", fmt::format("{}", fmt::join(names, ","))},
+                    {"SERVER_BINDADDR", fmt::format("{}{}", fmt::join(names, place + ","), place)},
                     // Without one, the transport never tells the bridge a user's address.
                     {"EXTENDED_SERVER_PORT", ""}};
 
@@ -81,8 +83,8 @@ int run_bridge(const Arguments& arguments) {
   const Transport::Method* offered = transport.method(method);
   if (offered == nullptr) throw Error("the transport program has ended");
   const std::string line(
-      trimmed(fmt::format("{} {} {} {} {}", method, advertised.to_string(), name_of(options.colour),
-                          to_text(bridge.id()), offered->arguments)));
+      trimmed(fmt::format("{} {} {} {} {}", offered->name, advertised.to_string(),
+                          name_of(options.colour), to_text(bridge.id()), offered->arguments)));
   daemon.print(line);
   return daemon.run([&] {
     Json status = bridge.status();

@@ -1,0 +1,73 @@
+#include "access/working_copy.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/error.h"
+
+namespace lh {
+namespace {
+
+void copy_if_different(const Path& from, const Path& to) {
+  const auto content = read_file(from);
+  const auto present = read_file(to);
+  if (!content || present == content || (present && content->empty())) return;
+  make_private_folder(to.parent_path());
+  replace_file(to, *content);
+}
+
+}  // namespace
+
+WorkingCopy::Stamps WorkingCopy::stamps_in(const Path& folder) try {
+  Stamps stamps;
+  if (!exists(folder)) return stamps;
+  for (const auto& entry : std::filesystem::recursive_directory_iterator(folder)) {
+    // It may go at any moment.
+    std::error_code gone;
+    if (!entry.is_regular_file(gone)) continue;
+    stamps[entry.path().lexically_relative(folder)] = {entry.file_size(gone),
+                                                       entry.last_write_time(gone)};
+  }
+  return stamps;
+} catch (const std::filesystem::filesystem_error& error) {
+  throw Error(std::string("cannot have its files copied: ") + error.what());
+}
+
+void WorkingCopy::renew() {
+  const std::lock_guard lock(mutex_);
+  saved_.clear();
+  seen_.reset();
+  std::error_code ignored;
+  remove_all(copy_, ignored);
+  make_private_folder(copy_.parent_path());
+  make_private_folder(copy_);
+  for (const auto& [name, stamp] : stamps_in(originals_)) {
+    copy_if_different(originals_ / name, copy_ / name);
+  }
+}
+
+void WorkingCopy::save() {
+  const std::lock_guard lock(mutex_);
+  make_private_folder(originals_);
+  save_changed(seen_.emplace(stamps_in(copy_)));
+}
+
+void WorkingCopy::save_settled() {
+  const std::lock_guard lock(mutex_);
+  if (!seen_) return;
+  const Stamps before = std::exchange(*seen_, stamps_in(copy_));
+  Stamps settled;
+  std::ranges::set_intersection(before, *seen_, std::inserter(settled, settled.end()));
+  save_changed(settled);
+}
+
+// So an original that the operator has restored meanwhile stays, unless the program changes its
+// own.
+void WorkingCopy::save_changed(const Stamps& files) {
+  for (const auto& [name, stamp] : files) {
+    if (saved_[name] != stamp) copy_if_different(copy_ / name, originals_ / name);
+    saved_[name] = stamp;
+  }
+}
+
+}  // namespace lh
