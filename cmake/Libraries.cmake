@@ -10,6 +10,7 @@ endfunction()
 
 static_library(sodium libsodium.a)
 static_library(lmdb liblmdb.a)
+static_library(seccomp libseccomp.a)
 # For AES-OCB on x86-64.
 static_library(gcrypt libgcrypt.a)
 static_library(gpg_error libgpg-error.a)

@@ -48,6 +48,7 @@ install(FILES systemd/tmpfiles.conf DESTINATION lib/tmpfiles.d RENAME lanternhou
 string(REGEX MATCH "^[0-9]+" gcc_major ${CMAKE_CXX_COMPILER_VERSION})
 set(linked libboost-dev=BSL-1.0 libcli11-dev=BSD-3-Clause libfmt-dev=MIT
            libgcrypt20-dev=LGPL-2.1-or-later libgpg-error-dev=LGPL-2.1-or-later liblmdb-dev=OLDAP-2.8
+           libseccomp-dev=LGPL-2.1-only
            libsodium-dev=ISC libspdlog-dev=MIT libtomlplusplus-dev=MIT nlohmann-json3-dev=MIT
            libstdc++-${gcc_major}-dev=GPL-3.0-or-later-WITH-GCC-exception-3.1)
 install(FILES ${openssl}/copyright OPTIONAL DESTINATION ${CMAKE_INSTALL_DOCDIR}/licences

@@ -2,7 +2,7 @@
 
 build_packages=(
   g++ cmake ninja-build libboost-dev libcli11-dev libfmt-dev libgcrypt20-dev liblmdb-dev
-  libsodium-dev libspdlog-dev libtomlplusplus-dev nlohmann-json3-dev
+  libseccomp-dev libsodium-dev libspdlog-dev libtomlplusplus-dev nlohmann-json3-dev
 )
 # For scripts/openssl.
 build_packages+=(debian-archive-keyring dpkg-dev make perl)

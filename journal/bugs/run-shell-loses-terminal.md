@@ -11,14 +11,20 @@ A shell takes the terminal, and at its exit cannot name the group to give it bac
 **Fix.** If `run` began in the foreground, and the terminal is left with the ended program's group or an empty
 one, `run` takes it back.
 
-**Still open.** `dash` still reports its failed attempt, and exits with 2.
+That left `dash` reporting its failed attempt, and exiting with 2. It knows the caller's group as 0, and the kernel refuses that number. So a seccomp filter
+hands each `tcsetpgrp` to `run`, which answers a request for group 0 with success and lets all others go on (`TerminalReturn`). It does not give the terminal back
+at that moment, since a shell asks the same before `exec vim`, and vim would then be in the background.
 
 **Considered.** A process group inside would satisfy `dash`, but would take the terminal from the rest of a
 pipeline, as in `run ... | less`, and Ctrl-C from a calling script. The caller's own group can have no number inside, since a
 group is numbered only in its founder's namespaces. And without process ids of its own, an ordinary user gets no `/proc`
 but the machine's, which shows its addresses.
 
-**Cost.** None.
+A pseudo-terminal is the usual cure, and was not built. `run` cannot know whether a program wants the keyboard, so it would have to read it for every one: that takes
+the keys from `less` in a pipeline, and swallows what is typed ahead. Ctrl-Z and the window's size would need relaying too.
 
-**Test.** `test_enclosure_surroundings.py::test_the_caller_has_its_terminal_after_an_interactive_shell`, and the
-expected failure `test_an_interactive_dash_exits_with_its_own_status`.
+**Cost.** Only for an ordinary user at a terminal: a turn of `run`'s loop for each change of job, and no program inside can intercept system calls itself, since the kernel allows one such
+listener. For the same reason `dash` still exits with 2 in a container whose manager has one.
+
+**Test.** `test_enclosure_surroundings.py::test_the_caller_has_its_terminal_after_an_interactive_shell`, and
+`test_an_interactive_shell_exits_with_its_own_status`.

@@ -25,6 +25,7 @@
 #include "sandbox/private_mounts.h"
 #include "sandbox/program_streams.h"
 #include "sandbox/published_port.h"
+#include "sandbox/terminal_return.h"
 
 namespace lh {
 namespace {
@@ -174,10 +175,12 @@ int run_program(const Arguments& arguments) {
     published.emplace_back(loop, *enclosure, port, outside);
   }
 
+  TerminalReturn terminal(loop);
   options.enclosure = enclosure.get();
   options.prepare = [&] {
     setrlimit(RLIMIT_NOFILE, &inherited);
     forget_machine();
+    terminal.intercept();
     drop_privileges(user);
   };
   std::optional<Child> program;

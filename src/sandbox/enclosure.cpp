@@ -15,7 +15,6 @@
 #include <unistd.h>
 
 #include <csignal>
-#include <cstring>
 #include <fstream>
 #include <thread>
 
@@ -23,6 +22,8 @@
 #include "door/addresses.h"
 #include "runtime/system_socket.h"
 #include "sandbox/child.h"
+#include "sandbox/descriptor_passing.h"
+#include "sandbox/socket_families.h"
 
 namespace lh {
 namespace {
@@ -42,40 +43,6 @@ struct SocketKind {
   int type;
   int protocol;
 };
-
-// One byte, with room for one descriptor.
-struct Parcel {
-  Parcel() = default;
-  Parcel(const Parcel&) = delete;
-  Parcel& operator=(const Parcel&) = delete;
-
-  std::uint8_t byte = 0;
-  iovec content{&byte, 1};
-  alignas(cmsghdr) ByteArray<CMSG_SPACE(sizeof(int))> control{};
-  msghdr message{.msg_iov = &content,
-                 .msg_iovlen = 1,
-                 .msg_control = control.data(),
-                 .msg_controllen = control.size()};
-};
-
-void send_descriptor(int channel, int descriptor) {
-  Parcel parcel;
-  cmsghdr* header = CMSG_FIRSTHDR(&parcel.message);
-  *header = {.cmsg_len = CMSG_LEN(sizeof(int)), .cmsg_level = SOL_SOCKET, .cmsg_type = SCM_RIGHTS};
-  std::memcpy(CMSG_DATA(header), &descriptor, sizeof descriptor);
-  if (descriptor < 0) parcel.message.msg_controllen = 0;
-  sendmsg(channel, &parcel.message, MSG_NOSIGNAL);
-}
-
-int receive_descriptor(int channel) {
-  Parcel parcel;
-  if (recvmsg(channel, &parcel.message, MSG_CMSG_CLOEXEC) != 1) return -1;
-  int descriptor = -1;
-  if (cmsghdr* header = CMSG_FIRSTHDR(&parcel.message)) {
-    std::memcpy(&descriptor, CMSG_DATA(header), sizeof descriptor);
-  }
-  return descriptor;
-}
 
 // As fork(2), with more flags.
 int clone_process(int flags) {
@@ -258,6 +225,7 @@ int Enclosure::fork() const {
   if (child == 0 && chdir(here.c_str()) != 0 && (namespaces_ & CLONE_NEWUTS) != 0) {
     abandon_child("cannot enter " + here.string());
   }
+  if (child == 0) restrict_socket_families();
   return child;
 }
 

@@ -32,8 +32,8 @@ class Enclosure {
   std::unique_ptr<Listener::Port> listen(SystemLoop& loop, Listener::Accepted accepted) const;
   // A folder as it is seen inside, from which to look paths up.
   FileDescriptor open_folder(const Path& folder) const;
-  // As fork(2), but the child is inside. If it cannot enter our working folder there, it ends in
-  // a kMachine, and otherwise starts in the root. Throws Error.
+  // As fork(2), but the child is inside, and can make no socket that is not. If it cannot enter our
+  // working folder there, it ends in a kMachine, and otherwise starts in the root. Throws Error.
   int fork() const;
   // Runs `task` in a process inside that has every capability there. Throws Error if that
   // process fails.

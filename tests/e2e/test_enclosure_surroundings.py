@@ -5,7 +5,6 @@ import os
 import pytest
 from harness import run
 from harness.enclosed import Talk, as_user, client_of, inside, needs_root, open_folder
-from harness.known import known_issue, promised
 
 pytestmark = needs_root
 OWNER = 4001
@@ -89,7 +88,7 @@ def test_chromium_is_told_to_trust_the_port_that_was_named(lab, client, address)
     run("browse", f"{address}:8080", "--state", client.state, "--browser", browser)
 
 
-def after_a_shell(lab, owners_client, shell):
+def after_a_shell(lab, owners_client, shell, commands="exit 0"):
     """The status of an interactive shell under `run`, and the line that its caller reads next."""
     client, user = owners_client
     keyboard, terminal = os.openpty()
@@ -98,7 +97,7 @@ def after_a_shell(lab, owners_client, shell):
     script = '"$@" 2>&0; echo $?; read line; echo $line'
     prefix = ["sh", "-c", f'exec setsid --ctty "$@" <> {os.ttyname(terminal)}', "sh"]
     prefix += ["sh", "-c", script, "sh", "env", "-u", "ENV", *user]
-    caller = Talk(lab, client, "--", *shell.split(), "-ic", "exit 0", prefix=prefix)
+    caller = Talk(lab, client, "--", *shell.split(), "-ic", commands, prefix=prefix)
     status = caller.hear()
     os.write(keyboard, b"hello\n")
     return status, caller.hear()
@@ -109,9 +108,9 @@ def test_the_caller_has_its_terminal_after_an_interactive_shell(lab, owners_clie
     assert after_a_shell(lab, owners_client, shell)[1] == "hello"
 
 
-@known_issue
-def test_an_interactive_dash_exits_with_its_own_status(lab, owners_client):
-    status, _ = after_a_shell(lab, owners_client, "dash")
-    assert status in ("0", "2")
-    with promised():
-        assert status == "0"
+@pytest.mark.parametrize("shell", ["dash", "bash --norc"])
+def test_an_interactive_shell_exits_with_its_own_status(lab, owners_client, shell):
+    assert after_a_shell(lab, owners_client, shell)[0] == "0"
+    # Its jobs still get the terminal: these are their group, and the terminal's.
+    job = "awk '{ exit $5 == $8 && $5 == $1 ? 7 : 1 }' /proc/self/stat; exit $?"
+    assert after_a_shell(lab, owners_client, shell, job) == ("7", "hello")
