@@ -1,10 +1,12 @@
 #include "runtime/lmdb_database.h"
 
+#include <fcntl.h>
 #include <sys/stat.h>
 
 #include <cstring>
 #include <utility>
 
+#include "base/file_descriptor.h"
 #include "base/random.h"
 #include "crypto/hash.h"
 #include "runtime/fault_guard.h"
@@ -13,9 +15,6 @@ namespace lh {
 namespace {
 
 constexpr std::size_t kChecksumSize = 16;
-// LMDB's own numbers for its list of free pages and for the unnamed table.
-constexpr MDB_dbi kFreePages = 0;
-constexpr MDB_dbi kRecords = 1;
 // Scans pass over it.
 constexpr ByteArray<5> kMarkKey{0xff, 'm', 'a', 'r', 'k'};
 constexpr std::size_t kMarkSize = 16;
@@ -32,14 +31,34 @@ Bytes with_checksum(ByteSpan key, ByteSpan value) {
   return stored;
 }
 
-// For every call that may touch the mapping.
-template <class Call>
-int guarded(const Call& call) {
-  int code = 0;
-  return survives([&] { code = call(); }) ? code : MDB_CORRUPTED;
+// Keeps a handle that will never be closed where a leak checker sees it.
+void keep_for_good(const void* handle) {
+  struct Kept {
+    const void* handle;
+    const Kept* next;
+  };
+  static std::atomic<const Kept*> newest;
+  auto* const kept = new Kept{handle, nullptr};
+  kept->next = newest.exchange(kept);
 }
 
-int copy_out(const MDB_val& mapped, std::size_t most, Bytes& into) {
+}  // namespace
+
+// LMDB does not say what state a call leaves if it is cut short, so none follows.
+template <class Call>
+int LmdbDatabase::guarded(const Call& call) {
+  int code = 0;
+  if (!abandoned_ && survives([&] { code = call(); })) return code;
+  abandoned_ = true;
+  return MDB_CORRUPTED;
+}
+
+template <class Handle>
+void LmdbDatabase::release(void (*call)(Handle*), Handle* handle) {
+  if (guarded([&] { return call(handle), 0; }) != 0) keep_for_good(handle);
+}
+
+int LmdbDatabase::copy_out(const MDB_val& mapped, std::size_t most, Bytes& into) {
   if (mapped.mv_size > most) return MDB_CORRUPTED;
   into.resize(mapped.mv_size);
   return guarded([&] {
@@ -48,34 +67,32 @@ int copy_out(const MDB_val& mapped, std::size_t most, Bytes& into) {
   });
 }
 
-std::size_t in_use(MDB_txn* transaction) {
+std::size_t LmdbDatabase::in_use(MDB_txn* transaction) const {
   MDB_stat stat{};
-  mdb_stat(transaction, kRecords, &stat);
+  mdb_stat(transaction, records_, &stat);
   return (stat.ms_branch_pages + stat.ms_leaf_pages + stat.ms_overflow_pages) * stat.ms_psize;
 }
 
-int put(MDB_txn* transaction, ByteSpan name, ByteSpan stored) {
+int LmdbDatabase::put(MDB_txn* transaction, ByteSpan name, ByteSpan stored) {
   MDB_val key = to_lmdb(name);
   MDB_val value = to_lmdb(stored);
-  return guarded([&] { return mdb_put(transaction, kRecords, &key, &value, 0); });
+  return guarded([&] { return mdb_put(transaction, records_, &key, &value, 0); });
 }
 
-int apply(MDB_txn* transaction, const Store::Change& change) {
+int LmdbDatabase::apply(MDB_txn* transaction, const Store::Change& change) {
   if (!change.value) {
     MDB_val key = to_lmdb(change.key);
-    const int code = guarded([&] { return mdb_del(transaction, kRecords, &key, nullptr); });
+    const int code = guarded([&] { return mdb_del(transaction, records_, &key, nullptr); });
     return code == MDB_NOTFOUND ? 0 : code;
   }
   return put(transaction, change.key, with_checksum(change.key, *change.value));
 }
 
-}  // namespace
-
 LmdbDatabase::~LmdbDatabase() { close(); }
 
 void LmdbDatabase::close() {
-  mdb_txn_abort(std::exchange(snapshot_, nullptr));
-  mdb_env_close(std::exchange(env_, nullptr));
+  release(mdb_txn_abort, std::exchange(snapshot_, nullptr));
+  release(mdb_env_close, std::exchange(env_, nullptr));
 }
 
 int LmdbDatabase::open(const Path& file, std::size_t most_bytes, unsigned flags) {
@@ -112,8 +129,7 @@ int LmdbDatabase::map() {
     return code;
   }
   if (const int code = renew()) return code;
-  MDB_dbi records = kRecords;
-  return mdb_dbi_open(snapshot_, nullptr, 0, &records);
+  return mdb_dbi_open(snapshot_, nullptr, 0, &records_);
 }
 
 // Zeros follow a cut, in its last page and in any hole that a later write leaves. They do not
@@ -122,7 +138,8 @@ bool LmdbDatabase::still_whole() {
   const std::size_t known = file_size_;
   int descriptor = -1;
   struct stat file {};
-  if (mdb_env_get_fd(env_, &descriptor) != 0 || fstat(descriptor, &file) != 0) return false;
+  if (abandoned_ || mdb_env_get_fd(env_, &descriptor) != 0 || fstat(descriptor, &file) != 0)
+    return false;
   if (file.st_nlink == 0 || std::cmp_less(file.st_size, known)) return false;
   if (std::cmp_greater(file.st_size, known)) file_size_ = file.st_size;
   // An old copy that was written over the file has the same size, and passes every checksum.
@@ -135,7 +152,7 @@ bool LmdbDatabase::still_whole() {
 int LmdbDatabase::read_mark(MDB_txn* transaction, Bytes& mark) {
   MDB_val key = to_lmdb(kMarkKey);
   MDB_val value{};
-  const int code = guarded([&] { return mdb_get(transaction, kRecords, &key, &value); });
+  const int code = guarded([&] { return mdb_get(transaction, records_, &key, &value); });
   if (code != 0) return code == MDB_NOTFOUND ? 0 : MDB_CORRUPTED;
   return copy_out(value, kChecksumSize + kMarkSize, mark);
 }
@@ -148,7 +165,7 @@ int LmdbDatabase::check_mark(MDB_txn* transaction, std::size_t commit) {
 }
 
 int LmdbDatabase::renew() {
-  mdb_txn_abort(std::exchange(snapshot_, nullptr));
+  release(mdb_txn_abort, std::exchange(snapshot_, nullptr));
   if (!still_whole()) return MDB_CORRUPTED;
   const int code = guarded([&] { return mdb_txn_begin(env_, nullptr, MDB_RDONLY, &snapshot_); });
   if (code != 0) return code;
@@ -159,7 +176,7 @@ int LmdbDatabase::renew() {
 
 int LmdbDatabase::scan(ByteSpan first, const Store::Visitor& visit) {
   bool intact = true;
-  const int code = walk(kRecords, first, [&](ByteSpan key, ByteSpan stored) {
+  const int code = walk(first, [&](ByteSpan key, ByteSpan stored) {
     intact = stored.size() >= kChecksumSize &&
              std::ranges::equal(stored.first(kChecksumSize),
                                 checksum(key, stored.subspan(kChecksumSize)));
@@ -172,13 +189,17 @@ int LmdbDatabase::scan(ByteSpan first, const Store::Visitor& visit) {
 
 int LmdbDatabase::check() {
   MDB_stat stat{};
-  if (const int code = mdb_stat(snapshot_, kRecords, &stat)) return code;
+  if (const int code = mdb_stat(snapshot_, records_, &stat)) return code;
   std::size_t count = first_mark_.empty() ? 0 : 1;
   if (const int code = scan({}, [&](ByteSpan, ByteSpan) { return ++count <= stat.ms_entries; })) {
     return code;
   }
   if (count != stat.ms_entries) return MDB_CORRUPTED;
-  return walk(kFreePages, {}, [](ByteSpan, ByteSpan) { return true; });
+  // No other documented call reads the list of free pages. A page that is not accounted for fails
+  // the copy, but harms no record.
+  const FileDescriptor nowhere(::open("/dev/null", O_WRONLY | O_CLOEXEC));
+  const int code = guarded([&] { return mdb_env_copyfd2(env_, nowhere.get(), MDB_CP_COMPACT); });
+  return code == MDB_INCOMPATIBLE ? 0 : code;
 }
 
 int LmdbDatabase::write(const std::vector<Store::Change>& changes) {
@@ -197,7 +218,7 @@ int LmdbDatabase::write(const std::vector<Store::Change>& changes) {
   if (code == 0 && in_use(transaction) > most) code = MDB_MAP_FULL;
   if (code == 0) code = still_whole() ? check_mark(transaction, id) : MDB_CORRUPTED;
   if (code != 0) {
-    mdb_txn_abort(transaction);
+    release(mdb_txn_abort, transaction);
     return code;
   }
   commit_begun_ = id;
@@ -209,9 +230,9 @@ int LmdbDatabase::write(const std::vector<Store::Change>& changes) {
   return still_whole() ? code : MDB_CORRUPTED;
 }
 
-int LmdbDatabase::walk(MDB_dbi table, ByteSpan first, const Store::Visitor& visit) {
+int LmdbDatabase::walk(ByteSpan first, const Store::Visitor& visit) {
   MDB_cursor* cursor = nullptr;
-  int code = guarded([&] { return mdb_cursor_open(snapshot_, table, &cursor); });
+  int code = guarded([&] { return mdb_cursor_open(snapshot_, records_, &cursor); });
   MDB_val key = to_lmdb(first);
   MDB_val value{};
   Bytes key_copy;
@@ -222,7 +243,7 @@ int LmdbDatabase::walk(MDB_dbi table, ByteSpan first, const Store::Visitor& visi
     if (code == 0) code = copy_out(value, file_size_, value_copy);
     if (code == 0 && !visit(key_copy, value_copy)) break;
   }
-  mdb_cursor_close(cursor);
+  release(mdb_cursor_close, cursor);
   return code == MDB_NOTFOUND ? 0 : code;
 }
 

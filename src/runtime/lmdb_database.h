@@ -34,7 +34,16 @@ class LmdbDatabase {
   int write(const std::vector<Store::Change>& changes);
 
  private:
-  int walk(MDB_dbi table, ByteSpan first, const Store::Visitor& visit);
+  // For every call that may touch the mapping.
+  template <class Call>
+  int guarded(const Call& call);
+  template <class Handle>
+  void release(void (*call)(Handle*), Handle* handle);
+  int copy_out(const MDB_val& mapped, std::size_t most, Bytes& into);
+  std::size_t in_use(MDB_txn* transaction) const;
+  int put(MDB_txn* transaction, ByteSpan name, ByteSpan stored);
+  int apply(MDB_txn* transaction, const Store::Change& change);
+  int walk(ByteSpan first, const Store::Visitor& visit);
   int map();
   void close();
   bool still_whole();
@@ -46,6 +55,9 @@ class LmdbDatabase {
   std::size_t map_size_ = 0;
   MDB_env* env_ = nullptr;
   MDB_txn* snapshot_ = nullptr;
+  MDB_dbi records_ = 0;
+  // A call has been cut short by a fault.
+  std::atomic<bool> abandoned_ = false;
   // The largest that the file has been seen to be.
   std::atomic<std::size_t> file_size_ = 0;
   // Nobody else writes, so the number of the file's newest commit lies between these.

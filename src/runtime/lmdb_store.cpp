@@ -1,53 +1,16 @@
 #include "runtime/lmdb_store.h"
 
-#include <sys/resource.h>
-#include <sys/wait.h>
-#include <unistd.h>
-
-#include <cerrno>
-#include <csignal>
 #include <mutex>
 
 #include "base/error.h"
 #include "base/log.h"
+#include "runtime/lmdb_check.h"
 #include "runtime/lmdb_database.h"
 
 namespace lh {
 namespace {
 
 constexpr int kMostChecks = 3;
-constexpr rlim_t kCheckSeconds = 60;
-
-// The last two are worth another try.
-enum class Finding : std::uint8_t { kWhole, kDamaged, kCrashed, kNone };
-
-[[noreturn]] void check_and_exit(const Path& file, std::size_t most_bytes) {
-  const rlimit no_core{};
-  setrlimit(RLIMIT_CORE, &no_core);
-  const rlimit time{kCheckSeconds, 2 * kCheckSeconds};
-  setrlimit(RLIMIT_CPU, &time);
-  close_range(STDERR_FILENO, ~0U, 0);
-  LmdbDatabase database;
-  const int code = database.open(file, most_bytes, MDB_RDONLY);
-  // Positive codes are the system's, and say nothing about the file's contents.
-  _exit(code < 0 || code == EINVAL || (code == 0 && database.check() < 0) ? 1 : 0);
-}
-
-// LMDB trusts its file, and damage can make it spin or spoil its memory. So a child process reads
-// it first. A signal that damage cannot cause says nothing about the file.
-Finding check_in_child(const Path& file, std::size_t most_bytes) {
-  const pid_t child = fork();
-  if (child == 0) check_and_exit(file, most_bytes);
-  int status = 0;
-  pid_t ended = -1;
-  while (child > 0 && (ended = waitpid(child, &status, 0)) < 0 && errno == EINTR) {
-  }
-  if (ended < 0) return Finding::kNone;
-  if (!WIFSIGNALED(status)) return status == 0 ? Finding::kWhole : Finding::kDamaged;
-  if (WTERMSIG(status) == SIGXCPU) return Finding::kDamaged;
-  constexpr std::array kCrashes{SIGABRT, SIGBUS, SIGFPE, SIGSEGV};
-  return std::ranges::count(kCrashes, WTERMSIG(status)) > 0 ? Finding::kCrashed : Finding::kNone;
-}
 
 }  // namespace
 
@@ -73,12 +36,12 @@ LmdbStore::~LmdbStore() {
 void LmdbStore::check() {
   std::error_code missing;
   const bool empty = std::filesystem::file_size(file_, missing) == 0 || missing;
-  Finding finding = empty ? Finding::kWhole : Finding::kNone;
-  for (int tries = 0; finding >= Finding::kCrashed && tries < kMostChecks; ++tries) {
+  LmdbFinding finding = empty ? LmdbFinding::kWhole : LmdbFinding::kNone;
+  for (int tries = 0; finding >= LmdbFinding::kCrashed && tries < kMostChecks; ++tries) {
     finding = check_in_child(file_, most_bytes_);
   }
-  checked_ = finding != Finding::kNone;
-  if (!checked_ || finding == Finding::kWhole) return;
+  checked_ = finding != LmdbFinding::kNone;
+  if (!checked_ || finding == LmdbFinding::kWhole) return;
   log::warning("the descriptor store is damaged; starting an empty one and catching up");
   damaged_ = !std::filesystem::remove(file_, missing);
 }

@@ -1,5 +1,6 @@
 """What relays and hosts say of themselves is true, however they are started."""
 
+import re
 import shutil
 
 from harness import Host, eventually, run
@@ -8,7 +9,7 @@ from test_machine_faults import delay_syncs
 from test_operators import metrics
 
 
-def test_a_relay_started_with_sigchld_ignored_opens_its_store(lab):
+def assert_a_restarted_relay_opens_its_store(lab, prefix):
     network = lab.network(relays=12, authorities=1)
     host = lab.host(network, {80: lab.site({})})
     assert host.address
@@ -17,8 +18,21 @@ def test_a_relay_started_with_sigchld_ignored_opens_its_store(lab):
     folder = lab.folder("relay")
     (folder / "state").symlink_to(seat.state)
     flags = ["--network", network.file, "--listen", seat.listen]
-    lab.daemon("relay", *flags, folder=folder, prefix=["env", "--ignore-signal=CHLD"])
+    lab.daemon("relay", *flags, folder=folder, prefix=prefix)
     eventually(lambda: seat.id in host.ask("publish").get("acknowledged_by", []), "its word")
+
+
+def test_a_relay_started_with_sigchld_ignored_opens_its_store(lab):
+    assert_a_restarted_relay_opens_its_store(lab, ["env", "--ignore-signal=CHLD"])
+
+
+@needs_namespaces
+def test_the_store_is_checked_by_a_fresh_program(lab):
+    trace = lab.folder("trace") / "trace"
+    strace = ["strace", "-Df", "-o", str(trace), "--trace=execve,exit_group"]
+    assert_a_restarted_relay_opens_its_store(lab, [*strace, "-E", "LSAN_OPTIONS=detect_leaks=0"])
+    checked = r'(?ms)^(\d+) +execve\("/proc/self/exe".*^\1 +exit_group\(0'
+    assert re.search(checked, trace.read_text())
 
 
 def test_a_relay_with_a_hung_disk_is_unwell(lab):

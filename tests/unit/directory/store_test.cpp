@@ -249,6 +249,20 @@ TEST_F(LmdbStoreTest, TruncatedBetweenTwoRecordsItFails) {
   EXPECT_FALSE(store->readable());
 }
 
+TEST_F(LmdbStoreTest, AfterAFaultLmdbIsNotEvenAskedToClose) {
+  const auto is_mapped = [&] {
+    return text_of(read_file("/proc/self/maps").value()).find(file.string()) != std::string::npos;
+  };
+  open();
+  ASSERT_TRUE(write(0, 40));
+  store.reset();
+  EXPECT_FALSE(is_mapped());
+  open();
+  store->scan({}, [&](ByteSpan, ByteSpan) { return resize_file(file, 0), true; });
+  store.reset();
+  EXPECT_TRUE(is_mapped());
+}
+
 TEST_F(LmdbStoreTest, RemovedInUseItConfirmsNothing) {
   open();
   remove(file);
