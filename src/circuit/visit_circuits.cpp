@@ -13,7 +13,8 @@ std::unique_ptr<Circuit> VisitCircuits::take_from_stock(const NodeId& unwanted_e
   OfferedRelays& middles = offered_->middles;
   // Under strain a setback says nothing against the vanguard, and a new trunk doubles the cost.
   // But a thin line is strained for good, so one vanguard gets only a few tries.
-  if (trunk_ && origin_.strained(colour_) && ++tries_in_strain_ % (kMostForks + 1) != 0) {
+  if (trunk_ &&
+      (trunk_works_ || (origin_.strained(colour_) && ++tries_in_strain_ % (kMostForks + 1) != 0))) {
     auto forked = origin_.fork(colour_, trunk_, wire::Forward{},
                                middles.again(origin_.settled(), unwanted_end));
     if (forked && forked->last_hop() != unwanted_end) {

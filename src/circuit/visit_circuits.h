@@ -29,9 +29,16 @@ class VisitCircuits {
     wire::Cookie cookie;
   };
   Rendezvous rendezvous();
+  // One that no hello has brought to the service will do for the next try.
+  void keep(Rendezvous unused) {
+    meeting_.cookie = unused.cookie;
+    hold(meeting_, std::move(unused.circuit));
+  }
   // A circuit from `rendezvous` or from `connect` has closed.
   void lost_rendezvous(const Circuit& circuit) { offered_->points.strike_if_unreached(circuit); }
   void lost_connection(const Circuit& circuit) { offered_->middles.strike_if_unreached(circuit); }
+  // A try that reached its point says nothing against the trunk, so later circuits fork from it.
+  void set_trunk_works(bool works) { trunk_works_ = works; }
   // As Origin::connect.
   std::unique_ptr<Circuit> connect(const NodeId& point, wire::HopRole request);
 
@@ -62,6 +69,7 @@ class VisitCircuits {
   bool riding_ = false;
   // From a ride until the next try.
   bool rode_ = false;
+  bool trunk_works_ = false;
   int tries_in_strain_ = 0;
 };
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "circuit/circuit.h"
-#include "directory/search.h"
+#include "client/verdict.h"
 #include "session/handshake.h"
 #include "wire/intro.h"
 
@@ -17,17 +17,12 @@ struct Meeting {
 // both circuits, and stops any puzzle.
 class Attempt {
  public:
-  enum class Setback : std::uint8_t {
-    // The circuit to the point failed, or the point broke the protocol.
-    kUnreachable,
-    // The service is registered at the point, which hears nothing from it.
-    kUnheard,
-    // The point has no service behind it.
-    kGone,
-    // And has had none for so long that it is not about to come back.
-    kLongGone,
-    // The rendezvous circuit failed, or brought a greeting that was not the service's.
-    kRendezvous,
+  enum class Notice : std::uint8_t {
+    // The host's lease has ended.
+    kLapsed,
+    // Nothing follows these two: the host is back, or the circuit to the point has closed.
+    kBack,
+    kLost,
   };
 
   virtual ~Attempt() = default;
@@ -41,10 +36,12 @@ class Attempt {
   // After `retry`: the puzzle is solved, the pause is over, and the introduction has left again.
   Callback<> on_resent;
 
-  // Nothing follows any of these three. A meeting must go to its Tunnel inside the callback.
+  // Exactly one of these three ends it. A meeting must go to its Tunnel inside the callback.
   Callback<Meeting&> on_met;
   Callback<const wire::Refusal&> on_refused;
   Callback<Setback> on_failed;
+  // After a setback of kSilent or later, for as long as the point keeps the circuit.
+  Callback<Notice> on_notice;
 
   // For one that rides in a lookup: gives it a descriptor that the lookup found, which names the
   // key that the service must prove. True if its seat has said that the hello has gone on.

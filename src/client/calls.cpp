@@ -6,10 +6,10 @@ namespace lh {
 namespace {
 
 // Both are a little longer than a visit's, whose own verdict says more.
-constexpr Duration kLongestReturn = Visit::kLongestReturn + 250ms;
-constexpr Duration kLongestCall = Visit::kLongest + 20ms;
+constexpr Duration kLongestInVain = kLongestReturn + 250ms;
+constexpr Duration kLongestCall = kLongestVisit + 20ms;
 // For one that waits on a session, which has no verdict of its own.
-constexpr Duration kLongestOpen = Visit::kLongest - 1s;
+constexpr Duration kLongestOpen = kLongestVisit - 1s;
 constexpr Duration kReviewGap = 500ms;
 // A service that keeps ending its sessions must not be able to force visits without end.
 constexpr int kMostContactsForCall = 3;
@@ -18,7 +18,7 @@ constexpr int kMostContactsForCall = 3;
 
 std::unique_ptr<Call> Calls::connect(const Destination& destination) {
   std::unique_ptr<Call> call(new Call(visits_.origin().loop(), destination));
-  call->deadline_.start(kLongestReturn, [this, &call = *call] { review(call); });
+  call->deadline_.start(kLongestInVain, [this, &call = *call] { review(call); });
   place(*call);
   return call;
 }
@@ -26,7 +26,7 @@ std::unique_ptr<Call> Calls::connect(const Destination& destination) {
 // A call may outlast the visit that it joined, so it keeps its own time.
 void Calls::review(Call& call) {
   if (call.contact_ != nullptr && call.contact_->returned_in_vain())
-    return call.fail({Fault::kTimeout, visits_.trouble()});
+    return call.fail({Fault::kTimeout, visits_.trouble(), {}, std::string(Visit::kDesertedDetail)});
   const Time now = visits_.origin().loop().now();
   const Time limit = call.made_ + (call.unserved() ? kLongestCall : kLongestOpen);
   if (now >= limit) return give_up(call);

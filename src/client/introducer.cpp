@@ -14,6 +14,12 @@ constexpr Duration kTimeToChangeGuard = 2s;
 // Added to the time in a blind hello, which would otherwise show this client's at a minute's edge.
 constexpr Duration kMostBlur = 30s;
 
+Setback setback_of(const wire::IntroGone& gone) {
+  using Why = wire::IntroGone::Why;
+  if (gone.why == Why::kLapsed) return Setback::kLapsed;
+  return gone.why == Why::kWithdrawn ? Setback::kWithdrawn : Setback::kDeclined;
+}
+
 }  // namespace
 
 Introducer::Introducer(Origin& origin, Workers& solvers, Request request)
@@ -88,7 +94,7 @@ bool Introducer::seal() {
       {rendezvous_.relay, rendezvous_.cookie, request_.port, request_.resume,
        request_.early ? request_.early->claim() : std::nullopt, request_.period, rendezvous_.key},
       request_.client_key ? &*request_.client_key : nullptr);
-  if (!handshake_) pause_.start(0s, [this] { fail(Setback::kGone); });
+  if (!handshake_) pause_.start(0s, [this] { fail(Setback::kDeclined); });
   return handshake_.has_value();
 }
 
@@ -155,12 +161,13 @@ void Introducer::hear(ByteSpan message) {
                         },
                         [&](const wire::IntroGone& gone) {
                           if (!undecided) return lose_point();
-                          fail(gone.long_ago ? Setback::kLongGone : Setback::kGone);
+                          miss_host(setback_of(gone));
                         },
-                        [&](const wire::IntroUnheard&) {
+                        [&](const wire::IntroUnheard& unheard) {
                           if (!undecided) return lose_point();
-                          fail(Setback::kUnheard);
+                          miss_host(unheard.broken ? Setback::kBroken : Setback::kSilent);
                         },
+                        [&](const wire::IntroBack&) { lose_point(); },
                         [&](const wire::IntroRefused& refused) { hear_refusal(refused.sealed); }},
              *reply);
 }
@@ -189,6 +196,28 @@ void Introducer::hear_refusal(ByteSpan sealed) {
   if (!refusal) return fail(Setback::kUnreachable);
   close();
   on_refused(*refusal);
+}
+
+void Introducer::miss_host(Setback setback) {
+  if (stage_ == Stage::kSent && !request_.passenger) circuits_->keep(std::move(rendezvous_));
+  auto kept = std::move(to_point_);
+  close();
+  to_point_ = std::move(kept);
+  to_point_->on_message = [this](ByteSpan message) { hear_notice(message); };
+  to_point_->on_closed = [this] { on_notice(Notice::kLost); };
+  lapsed_ = setback == Setback::kLapsed;
+  circuits_->set_trunk_works(true);
+  on_failed(setback);
+}
+
+void Introducer::hear_notice(ByteSpan message) {
+  const auto reply = wire::decode<wire::IntroReply>(message);
+  const auto* gone = reply ? std::get_if<wire::IntroGone>(&*reply) : nullptr;
+  if (gone != nullptr && setback_of(*gone) == Setback::kLapsed && !std::exchange(lapsed_, true))
+    return on_notice(Notice::kLapsed);
+  to_point_.reset();
+  const bool back = reply && std::holds_alternative<wire::IntroBack>(*reply);
+  on_notice(back ? Notice::kBack : Notice::kLost);
 }
 
 // Once the service has the introduction, the meeting no longer depends on the point. But if the
@@ -230,6 +259,7 @@ Duration Introducer::handicap() const {
 }
 
 void Introducer::suspect() {
+  circuits_->set_trunk_works(false);
   Circuit* awaited = stage_ == Stage::kSent ? to_point_.get() : rendezvous_.circuit.get();
   if (awaited != nullptr && stage_ != Stage::kQuiet) awaited->suspect();
 }
@@ -242,6 +272,7 @@ void Introducer::close() {
 }
 
 void Introducer::fail(Setback setback) {
+  circuits_->set_trunk_works(false);
   close();
   on_failed(setback);
 }

@@ -51,6 +51,8 @@ class Introducer final : public Attempt {
   void send_early(const wire::EarlyKey& key);
   void hear_busy(const wire::IntroBusy& busy);
   void hear_refusal(ByteSpan sealed);
+  void miss_host(Setback setback);
+  void hear_notice(ByteSpan message);
   void lose_point();
   void lose_circuit();
   bool fits_early_data(const wire::Greeting& greeting) const;
@@ -68,6 +70,7 @@ class Introducer final : public Attempt {
   std::unique_ptr<Circuit> to_point_;
   Stage stage_ = Stage::kQuiet;
   bool crowded_ = false;
+  bool lapsed_ = false;
   // A seat's offer waits here until a descriptor says whose signature it needs.
   std::optional<wire::EarlyKey> early_key_;
   // Of the key under which this attempt sent early data.

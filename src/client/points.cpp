@@ -6,17 +6,19 @@ namespace lh {
 namespace {
 
 // A broken circuit is more often the fault of the path than of the point, so the first costs no
-// rest. "Gone" is the point's own word, and the host needs about a second to come back to it.
+// rest. A host that a point has missed needs about a second to come back to it.
 constexpr Duration kRestAfterBreak = 125ms;
-constexpr Duration kRestAfterGone = 1s;
-// Short enough that a verdict of "offline" rests on fresh news.
+constexpr Duration kRestAfterMiss = 1s;
 constexpr Duration kLongestRest = 2s;
 
-Duration rest_after(Points::News news, int failures) {
+Duration rest_after(Setback setback, int failures) {
   const int doubled = 1 << std::min(failures - 1, 8);
-  if (news >= Points::News::kGone || news == Points::News::kUnheard)
-    return std::min(kRestAfterGone * doubled, kLongestRest);
+  if (setback >= Setback::kSilent) return std::min(kRestAfterMiss * doubled, kLongestRest);
   return std::min(kRestAfterBreak * (doubled - 1), kLongestRest);
+}
+
+void record(PointEvidence& evidence, Setback setback, Time now) {
+  if (std::exchange(evidence.setback, setback) != setback) evidence.since = now;
 }
 
 }  // namespace
@@ -25,9 +27,9 @@ bool Points::replace(const std::vector<ListedPoint>& listed, Random& random) {
   std::vector<Point> next;
   bool any_new = false;
   for (const ListedPoint& point : listed) {
-    const Point* known = find(point);
+    Point* known = find(point);
     any_new = any_new || known == nullptr;
-    next.push_back(known != nullptr ? *known : Point{point});
+    next.push_back(known != nullptr ? std::move(*known) : Point{point});
   }
   // Ties go to the first, so the order spreads visitors over the points.
   std::ranges::shuffle(next, random);
@@ -39,6 +41,12 @@ bool Points::lists(const ListedPoint& point) const {
   return std::ranges::count(points_, point, &Point::listed) > 0;
 }
 
+std::vector<PointEvidence> Points::evidence() const {
+  std::vector<PointEvidence> all(points_.size());
+  std::ranges::transform(points_, all.begin(), &Point::evidence);
+  return all;
+}
+
 Points::Point* Points::find(const ListedPoint& point) {
   const auto found = std::ranges::find(points_, point, &Point::listed);
   return found == points_.end() ? nullptr : &*found;
@@ -47,7 +55,7 @@ Points::Point* Points::find(const ListedPoint& point) {
 const ListedPoint* Points::best(Time now, bool only_free) const {
   const Point* best = nullptr;
   for (const Point& point : points_) {
-    if (point.rests_until > now || (only_free && point.under_way > 0)) continue;
+    if (point.rests_until > now || point.watched() || (only_free && point.under_way > 0)) continue;
     if (best == nullptr ||
         std::tie(point.under_way, point.tries) < std::tie(best->under_way, best->tries)) {
       best = &point;
@@ -63,23 +71,47 @@ void Points::take(const ListedPoint& point) {
   }
 }
 
-void Points::give_back(const ListedPoint& point, News news, Time asked, Time now) {
+void Points::give_back(const ListedPoint& point, Setback setback, Time now) {
   Point* known = find(point);
   if (known == nullptr) return;
   --known->under_way;
-  if (news != News::kNone) std::tie(known->news, known->asked) = std::pair(news, asked);
+  // A point that is being watched can be reached, whatever became of another try.
+  if (setback >= (known->watched() ? Setback::kSilent : Setback::kUnreachable)) {
+    record(known->evidence, setback, now);
+    known->evidence.until = now;
+    known->watch.reset();
+  }
   // Tries that fail together count as one.
   if (known->rests_until <= now || known->failures == 0) ++known->failures;
-  known->rests_until = std::max(known->rests_until, now + rest_after(news, known->failures));
+  known->rests_until = std::max(known->rests_until, now + rest_after(setback, known->failures));
 }
 
-void Points::mark_alive(const ListedPoint& point) {
-  if (Point* known = find(point)) known->news = News::kAlive;
+void Points::watch(const ListedPoint& point, std::unique_ptr<Attempt> attempt) {
+  if (Point* known = find(point)) {
+    known->evidence.until = Time::max();
+    known->watch = std::move(attempt);
+  }
+}
+
+void Points::notice(const ListedPoint& point, Attempt::Notice notice, Time now) {
+  Point* known = find(point);
+  if (known == nullptr) return;
+  if (notice == Attempt::Notice::kBack) return mark_registered(point);
+  if (notice == Attempt::Notice::kLapsed) return record(known->evidence, Setback::kLapsed, now);
+  known->evidence.until = now;
+  known->watch.reset();
 }
 
 void Points::mark_registered(const ListedPoint& point) {
-  Point* known = find(point);
-  if (known != nullptr && known->news >= News::kUnheard) known->news = News::kNone;
+  if (Point* known = find(point)) {
+    known->evidence = {.busy = known->evidence.busy};
+    known->watch.reset();
+  }
+}
+
+void Points::mark_busy(const ListedPoint& point, Time now) {
+  mark_registered(point);
+  if (Point* known = find(point)) known->evidence.busy = now;
 }
 
 void Points::rest_all(Time until) {
@@ -87,37 +119,11 @@ void Points::rest_all(Time until) {
 }
 
 std::optional<Time> Points::next_wake() const {
-  if (points_.empty()) return std::nullopt;
-  return std::ranges::min_element(points_, {}, &Point::rests_until)->rests_until;
-}
-
-bool Points::all_down() const { return all_at_least(News::kUnheard); }
-
-bool Points::any_unheard() const {
-  return std::ranges::count(points_, News::kUnheard, &Point::news) > 0;
-}
-
-bool Points::all_at_least(News news) const {
-  return std::ranges::all_of(points_, [&](const Point& point) { return point.news >= news; });
-}
-
-bool Points::all_down_since(Time time) const {
-  return std::ranges::all_of(points_, [&](const Point& point) {
-    return point.news >= News::kGone || (point.news == News::kUnreachable && point.asked >= time);
-  });
-}
-
-Time Points::oldest_bad_news() const {
-  Time oldest = Time::max();
+  std::optional<Time> first;
   for (const Point& point : points_) {
-    if (point.news >= News::kUnreachable) oldest = std::min(oldest, point.asked);
+    if (!point.watched()) first = std::min(first.value_or(Time::max()), point.rests_until);
   }
-  return oldest;
-}
-
-bool Points::deserted() const {
-  const auto gone = [](const Point& point) { return point.news >= News::kGone; };
-  return all_down() && (points_.empty() || any_unheard() || std::ranges::any_of(points_, gone));
+  return first;
 }
 
 }  // namespace lh

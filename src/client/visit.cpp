@@ -33,26 +33,20 @@ constexpr Duration kLongestWayBack = 2s;
 constexpr Duration kLeastBusyPause = 250ms;
 constexpr Duration kLookupGap = 125ms;
 constexpr Duration kLongestLookupGap = 2s;
+// Only a lookup finds a host that has restarted, and these are most of what a dead one costs.
+constexpr Duration kGapAfterQuorum = 1s;
+constexpr Duration kLongestGapAfterQuorum = 4s;
 constexpr Duration kReadyPoll = 50ms;
-
-Fault fault_of(Unreadable why) {
-  if (why == Unreadable::kKeyMissing) return Fault::kKeyMissing;
-  if (why == Unreadable::kTooNew) return Fault::kUpgrade;
-  return why == Unreadable::kKeyRejected ? Fault::kKeyRejected : Fault::kBadDescriptor;
-}
+// Nothing tells a visit that relays have begun to refuse circuits.
+constexpr Duration kReviewGap = 1s;
 
 }  // namespace
-
-Fault fault_of(Outcome outcome) {
-  if (outcome == Outcome::kNoQuorum) return Fault::kNoQuorum;
-  return outcome == Outcome::kNotFound ? Fault::kNotFound : Fault::kBadDescriptor;
-}
 
 Visit::Visit(Scheduler& scheduler, Random& random, std::unique_ptr<VisitPort> port)
     : scheduler_(scheduler),
       random_(random),
       port_(std::move(port)),
-      started_(scheduler.now()),
+      evidence_{.started = scheduler.now()},
       lookup_timer_(scheduler),
       attempt_timer_(scheduler),
       review_timer_(scheduler) {
@@ -62,19 +56,22 @@ Visit::Visit(Scheduler& scheduler, Random& random, std::unique_ptr<VisitPort> po
 
 void Visit::queue() {
   if (!port_) return;
-  if (port_->too_old()) return fail(Fault::kUpgrade);
+  if (port_->too_old()) {
+    evidence_.conclusive = Fault::kUpgrade;
+    return review();
+  }
   if (!port_->ready()) return lookup_timer_.start(kReadyPoll, [this] { queue(); });
-  lookup_timer_.start(kLongestWaitForTurn, [this] { fail(Fault::kOverloaded); });
+  evidence_.queued = scheduler_.now();
   port_->await_turn([this] { begin(); });
 }
 
 void Visit::begin() {
-  lookup_timer_.stop();
+  evidence_.queued.reset();
   const auto cached = port_->cached();
   const auto* contents = cached ? std::get_if<DescriptorContents>(&cached->reading) : nullptr;
   if (!cached) ride();
   if (contents == nullptr || contents->points.empty()) return look_up();
-  returning_ = true;
+  evidence_.returning = true;
   adopt(*cached);
 }
 
@@ -108,18 +105,25 @@ void Visit::meet(Meeting& meeting) {
 
 void Visit::look_up() {
   looking_ = true;
-  ++lookups_;
-  lookup_began_ = scheduler_.now();
   port_->look_up([this](const Fetched& hint) { take_hint(hint); },
-                 [this](Outcome outcome) { looked_up(outcome); });
+                 [this, began = scheduler_.now()](Outcome outcome) {
+                   evidence_.last_lookup = {outcome, began};
+                   looked_up(outcome);
+                 });
+}
+
+bool Visit::may_have_way() {
+  return evidence().points && !evidence_.all_at_least(Setback::kUnreachable);
 }
 
 void Visit::look_again() {
-  if (looking_ || lookup_timer_.running()) return;
+  if (looking_) return;
   // A cached descriptor is doubted at the first setback, and a fresh one at the second. Under
   // strain setbacks say little about it.
-  if (lookups_ > 0 && (setbacks_ < 2 || port_->strained()) && !points_.all_down()) return;
-  lookup_timer_.start_at(next_lookup_, [this] { look_up(); });
+  if (evidence_.lookups > 0 && (setbacks_ < 2 || port_->strained()) && may_have_way()) return;
+  const auto wanted = verdict(evidence(), scheduler_.now()).quorum_wanted;
+  lookup_timer_.start_at(std::min(next_lookup_, wanted.value_or(Time::max())),
+                         [this] { look_up(); });
 }
 
 void Visit::take_hint(const Fetched& hint) {
@@ -150,24 +154,22 @@ void Visit::adopt(const Fetched& descriptor) {
 
 void Visit::looked_up(Outcome outcome) {
   looking_ = false;
-  last_lookup_ = outcome;
-  evidence_since_ = lookup_began_;
-  quorum_since_ = quorum_since_.value_or(scheduler_.now());
-  if (outcome == Outcome::kNoQuorum) quorum_since_.reset();
-  next_lookup_ = scheduler_.now() + doubled(kLookupGap, lookups_, kLongestLookupGap);
+  ++evidence_.lookups;
+  next_lookup_ =
+      scheduler_.now() + (outcome == Outcome::kNoQuorum
+                              ? doubled(kLookupGap, evidence_.lookups, kLongestLookupGap)
+                              : doubled(kGapAfterQuorum, ++quorums_, kLongestGapAfterQuorum));
   // A higher revision may never have been acknowledged, and its host may have counted again since.
   const auto lower = std::exchange(passed_over_, std::nullopt);
-  if (lower && (outcome == Outcome::kFound || points_.all_down())) adopt(*lower);
-  const bool readable =
-      descriptor_ && std::holds_alternative<DescriptorContents>(descriptor_->reading);
-  if (!readable && outcome != Outcome::kNoQuorum) return fail(verdict());
+  if (lower && (outcome == Outcome::kFound || !may_have_way())) adopt(*lower);
   look_again();
   review();
 }
 
 Time Visit::next_attempt() const {
-  const Time paced = started_ + kSlowAttemptGap * (progress_.attempts + 1 - kQuickAttempts);
-  return strained_ ? std::max(paced, launched_ + kAttemptGapInStrain) : paced;
+  const Time paced =
+      evidence_.started + kSlowAttemptGap * (progress_.attempts + 1 - kQuickAttempts);
+  return strained_ ? std::max(paced, evidence_.last_attempt + kAttemptGapInStrain) : paced;
 }
 
 // A busy service gets one attempt at a time at each point.
@@ -179,7 +181,7 @@ bool Visit::can_launch() const {
 void Visit::launch() {
   if (!can_launch()) return;
   ++progress_.attempts;
-  launched_ = scheduler_.now();
+  evidence_.last_attempt = scheduler_.now();
   Try& entry = tries_.emplace_back(scheduler_, *points_.best(scheduler_.now(), busy_.has_value()));
   points_.take(entry.point);
   entry.attempt = port_->introduce(entry.point, *descriptor_);
@@ -192,12 +194,12 @@ void Visit::watch(Try& entry) {
   attempt.on_waiting = [this, &entry](bool crowded) { await_greeting(entry, crowded); };
   attempt.on_accepted = [this, &entry] {
     entry.accepted = true;
-    points_.mark_alive(entry.point);
+    points_.mark_registered(entry.point);
   };
   attempt.on_busy = [this, &entry](const wire::IntroBusy& busy) { pay(entry, busy); };
   attempt.on_resent = [this, &entry] { await_point(entry); };
   attempt.on_refused = [this, &entry](const wire::Refusal& refusal) { refused(entry, refusal); };
-  attempt.on_failed = [this, &entry](Attempt::Setback setback) { lose(entry, setback); };
+  attempt.on_failed = [this, &entry](Setback setback) { lose(entry, setback); };
   attempt.on_met = [this](Meeting& meeting) { meet(meeting); };
 }
 
@@ -213,7 +215,7 @@ void Visit::await_point(Try& entry) {
 
 // In an overload the attempt is in a queue, and another would only join the back of it.
 void Visit::give_up_on_point(Try& entry) {
-  if (!port_->overloaded()) return lose(entry, Attempt::Setback::kUnreachable);
+  if (!port_->overloaded()) return lose(entry, Setback::kUnreachable);
   entry.expiry.start(kLeastWaitForPoint, [this, &entry] { give_up_on_point(entry); });
 }
 
@@ -228,59 +230,65 @@ void Visit::await_greeting(Try& entry, bool crowded) {
   entry.suspected = false;
   // The service's refusal, if it comes to that, needs time for the way back.
   entry.expiry.start(wire::kLongestJoin + std::min(patience, kLongestWayBack), [this, &entry] {
-    lose(entry, entry.accepted ? Attempt::Setback::kRendezvous : Attempt::Setback::kUnreachable);
+    lose(entry, entry.accepted ? Setback::kRendezvous : Setback::kUnreachable);
   });
   plan();
 }
 
 void Visit::pay(Try& entry, const wire::IntroBusy& busy) {
-  points_.mark_alive(entry.point);
   // One point may be lying, so the others get their turn however often it asks for more work.
   if (entry.payments++ == 0) entry.due = scheduler_.now() + kPatienceWhenBusy;
   entry.expiry.stop();
   if (entry.payments <= kMostPayments) entry.attempt->retry(busy);
-  note_busy(busy.retry_after);
+  note_busy(entry.point, busy.retry_after);
   plan();
   review();
 }
 
 void Visit::refused(Try& entry, const wire::Refusal& refusal) {
   using Reason = wire::Refusal::Reason;
-  if (refusal.reason == Reason::kKeyRejected) return fail(Fault::kKeyRejected);
-  if (refusal.reason == Reason::kUnknownSession) return fail(Fault::kRefused);
+  if (refusal.reason == Reason::kKeyRejected) evidence_.conclusive = Fault::kKeyRejected;
+  if (refusal.reason == Reason::kUnknownSession) evidence_.conclusive = Fault::kRefused;
+  if (evidence_.conclusive) return review();
   if (refusal.reason == Reason::kRendezvousFailed) {
-    rendezvous_failed_ = true;
+    evidence_.rendezvous_failed = true;
   } else {
-    note_busy(refusal.retry_after);
+    note_busy(entry.point, refusal.retry_after);
     points_.rest_all(scheduler_.now() + std::max<Duration>(refusal.retry_after, kLeastBusyPause));
   }
-  replace(entry, Points::News::kAlive);
+  points_.give_back(entry.point, Setback::kRendezvous, scheduler_.now());
+  // A service that has just answered has no need of a newer descriptor.
+  replace(entry);
+  review();
 }
 
-void Visit::lose(Try& entry, Attempt::Setback setback) {
-  if (setback == Attempt::Setback::kRendezvous) {
-    rendezvous_failed_ = rendezvous_failed_ || entry.reached_point;
-    return replace(entry, Points::News::kNone);
+void Visit::lose(Try& entry, Setback setback) {
+  const ListedPoint point = entry.point;
+  if (setback == Setback::kRendezvous && entry.reached_point) evidence_.rendezvous_failed = true;
+  if (setback != Setback::kRendezvous && port_->strained()) strained_ = true;
+  const bool left = setback == Setback::kUnreachable && port_->has_left(point.relay);
+  points_.give_back(point, left ? Setback::kLapsed : setback, scheduler_.now());
+  if (left) points_.watch(point, nullptr);
+  if (setback >= Setback::kSilent) {
+    busy_.reset();
+    entry.attempt->on_notice = [this, point](Attempt::Notice notice) {
+      points_.notice(point, notice, scheduler_.now());
+      if (notice == Attempt::Notice::kLapsed) look_again();
+      plan();
+      review();
+    };
+    points_.watch(point, std::move(entry.attempt));
   }
-  if (setback == Attempt::Setback::kUnreachable) return replace(entry, Points::News::kUnreachable);
-  busy_.reset();
-  const bool unheard = setback == Attempt::Setback::kUnheard;
-  if (unheard || entry.reached_point) offline_from_ = scheduler_.now() + kOfflineAfter;
-  if (unheard) return replace(entry, Points::News::kUnheard);
-  replace(entry,
-          setback == Attempt::Setback::kGone ? Points::News::kGone : Points::News::kLongGone);
+  replace(entry);
+  look_again();
+  review();
 }
 
-void Visit::replace(Try& entry, Points::News news) {
-  points_.give_back(entry.point, news, entry.sent, scheduler_.now());
+void Visit::replace(Try& entry) {
   std::erase_if(tries_, [&](const Try& other) { return &other == &entry; });
   ++setbacks_;
-  strained_ = strained_ || (news >= Points::News::kUnheard && port_->strained());
   launch();
-  // A service that has just answered has no need of a newer descriptor.
-  if (news != Points::News::kAlive) look_again();
   plan();
-  review();
 }
 
 // Sets the timer for the next attempt: when a point wakes, or when all under way are overdue.
@@ -324,62 +332,28 @@ void Visit::hedge() {
   plan();
 }
 
-void Visit::note_busy(Duration retry_after) { busy_ = std::min<Duration>(retry_after, 1min); }
-
-bool Visit::may_be_offline() const {
-  return scheduler_.now() >= offline_from_ || points_.all_at_least(Points::News::kLongGone);
+void Visit::note_busy(const ListedPoint& point, Duration retry_after) {
+  points_.mark_busy(point, scheduler_.now());
+  busy_ = std::min<Duration>(retry_after, 1min);
 }
 
-bool Visit::hopeless() const {
-  const bool current = last_lookup_ && last_lookup_ != Outcome::kNoQuorum &&
-                       scheduler_.now() < next_lookup_ + kLongestLookupGap;
-  if (current && !points_.empty() && points_.all_at_least(Points::News::kLongGone)) return true;
-  if (elapsed() < (strained_ ? 2 : 1) * kOfflineAfter) return false;
-  if (!progress_.found) return lookups_ - (looking_ ? 1 : 0) >= 2;
-  if (points_.all_at_least(Points::News::kGone) && !may_be_offline()) return false;
-  // A point may be out of reach through this client's own paths, and a stuck lookup may be hiding a
-  // newer descriptor. Either doubt earns the service as long again.
-  return (current && points_.all_at_least(Points::News::kGone)) ||
-         (points_.deserted() && elapsed() >= 2 * kOfflineAfter && !strained_);
+const Evidence& Visit::evidence() {
+  const auto* why = descriptor_ ? std::get_if<Unreadable>(&descriptor_->reading) : nullptr;
+  evidence_.unreadable = why != nullptr ? std::optional(*why) : std::nullopt;
+  evidence_.points =
+      descriptor_ && why == nullptr ? std::optional(points_.evidence()) : std::nullopt;
+  evidence_.overloaded = port_->overloaded();
+  evidence_.held = ride_timer_.running() || std::ranges::any_of(tries_, &Try::reached_point);
+  evidence_.spent = progress_.attempts >= kMostAttempts && tries_.empty();
+  return evidence_;
 }
 
 // Gives up if the time has come. It may destroy this, so it comes last wherever it is called.
 void Visit::review() {
-  if (gone_is_offline_ && descriptor_ && points_.all_at_least(Points::News::kGone))
-    return fail(Fault::kOffline);
-  const bool spent = progress_.attempts >= kMostAttempts && tries_.empty();
-  if (spent || hopeless() || elapsed() >= kLongest || (busy_ && elapsed() >= kBusyAfter)) {
-    return fail(verdict());
-  }
-  // Visits that kept trying for their whole time would be most of the load. One that a point holds
-  // has cost nearly all that it will.
-  const bool held = ride_timer_.running() || std::ranges::any_of(tries_, &Try::reached_point);
-  if (elapsed() >= kOverloadedAfter && port_->overloaded() && !held)
-    return fail(Fault::kOverloaded);
-  // Too little is known to call the service offline.
-  if (elapsed() >= kLongestReturn && returned_in_vain()) return fail(Fault::kTimeout);
-  if (review_timer_.running()) return;
-  Duration wait = kOfflineAfter - elapsed() % kOfflineAfter;
-  for (const Duration limit : {kOverloadedAfter, kLongestReturn}) {
-    if (elapsed() < limit) wait = std::min(wait, limit - elapsed());
-  }
-  review_timer_.start(wait, [this] { review(); });
-}
-
-Fault Visit::verdict() const {
-  if (busy_) return Fault::kBusy;
-  const bool overloaded = port_->overloaded();
-  // Without a point's word or a quorum's, the fault could as well be in this client's own links.
-  if (!descriptor_ && !quorum_since_ && overloaded) return Fault::kOverloaded;
-  if (!descriptor_) return last_lookup_ ? fault_of(*last_lookup_) : Fault::kTimeout;
-  if (const auto* why = std::get_if<Unreadable>(&descriptor_->reading)) return fault_of(*why);
-  if (overloaded && !points_.all_at_least(Points::News::kGone)) return Fault::kOverloaded;
-  if (quorum_since_ && points_.all_down_since(*quorum_since_) && may_be_offline())
-    return Fault::kOffline;
-  // The service has left these points, and nobody could say whether it has others.
-  if (last_lookup_ == Outcome::kNoQuorum && points_.all_at_least(Points::News::kGone))
-    return Fault::kNoQuorum;
-  return rendezvous_failed_ ? Fault::kRendezvousFailed : Fault::kTimeout;
+  const Time now = scheduler_.now();
+  const Verdict reached = verdict(evidence(), now);
+  if (now >= reached.due) return fail(reached);
+  review_timer_.start_at(std::min(reached.due, now + kReviewGap), [this] { review(); });
 }
 
 void Visit::stop() {
@@ -389,21 +363,16 @@ void Visit::stop() {
   ride_timer_.stop();
   ride_.reset();
   tries_.clear();
+  points_ = {};
   port_.reset();
 }
 
-void Visit::fail(Fault fault) {
-  Failure failure = fault == Fault::kBusy ? busy_failure(random_, *busy_) : Failure{fault};
+void Visit::fail(const Verdict& reached) {
+  Failure failure{reached.fault};
+  if (reached.fault == Fault::kBusy) failure = busy_failure(random_, busy_.value_or(0s));
   failure.trouble = port_->trouble();
-  if (fault == Fault::kTimeout && points_.any_unheard())
-    failure.detail =
-        "The service is not answering its introduction points: it may be down or slow.";
-  if (fault == Fault::kOffline)
-    evidence_since_ = std::max(started_, std::min(evidence_since_, points_.oldest_bad_news()));
-  // A service that answers is not looked up again, so the last attempt is the newest evidence.
-  if (fault == Fault::kRendezvousFailed) evidence_since_ = std::max(evidence_since_, launched_);
-  // These tell of a state that lasts, and asking again would only add to it.
-  if (fault == Fault::kBusy || fault == Fault::kOverloaded) evidence_since_ = scheduler_.now();
+  if (reached.fault == Fault::kTimeout && evidence_.deserted()) failure.detail = kDesertedDetail;
+  evidence_since_ = reached.evidence_since;
   stop();
   on_failed(failure);
 }

@@ -9,9 +9,6 @@
 
 namespace lh {
 
-// For a lookup that found nothing.
-Fault fault_of(LookupResult::Outcome outcome);
-
 // What a visit to one service, by one identity, needs from the network. Tests supply a mock.
 class VisitPort {
  public:
@@ -30,6 +27,8 @@ class VisitPort {
   virtual bool overloaded() = 0;
   // Whether they are refusing them, or keep them waiting.
   virtual bool strained() = 0;
+  // Whether the roster has been without that relay for longer than any lease lasts.
+  virtual bool has_left(const NodeId& relay) = 0;
 
   // The newest descriptor that this identity has seen, unless it has expired.
   virtual std::optional<Fetched> cached() = 0;
@@ -43,23 +42,15 @@ class VisitPort {
 };
 
 // From an address to a meeting with its service: see docs/protocol/visit.md. It starts by itself,
-// ends in exactly one callback within kLongest, and is cancelled by destroying it.
+// ends in exactly one callback within kLongestVisit, and is cancelled by destroying it. It gathers
+// Evidence, and leaves to `verdict` whether and how it has failed.
 //
-// It reports busy only if a point or the service said so, and no point has since said "gone" or
-// "unheard". It never reports offline while a point holds the service's registration.
 // Whatever the service and its points do, it makes at most kMostAttempts rendezvous.
 class Visit {
  public:
-  static constexpr Duration kLongest = 30s;
-  static constexpr Duration kLongestWaitForTurn = 8s;
-  // Later than that, so that a visit which is told at 8 s is known to have sent nothing.
-  static constexpr Duration kOverloadedAfter = 8500ms;
-  static constexpr Duration kBusyAfter = 7500ms;
-  // A host that has lost its guard looks dead until it has moved to another, so wait for that.
-  static constexpr Duration kOfflineAfter = 10s;
-  // Doubt earns a service longer than that, but one who has been there before waits only this.
-  static constexpr Duration kLongestReturn = 14s;
   static constexpr int kMostAttempts = 48;
+  static constexpr std::string_view kDesertedDetail =
+      "The service is not answering its introduction points: it may be down or slow.";
 
   // When each step first finished, counted from the start.
   struct Progress {
@@ -77,12 +68,12 @@ class Visit {
   Callback<const Failure&> on_failed;
 
   // For a host that is thought to have ended: it gets no time to come back to its points.
-  void take_gone_for_offline() { gone_is_offline_ = true; }
+  void take_gone_for_offline() { evidence_.succeeded = true; }
 
   // Of a failure: no question that it rests on was asked before this.
   Time evidence_since() const { return evidence_since_; }
   // It has been there before, and now no point leads to the service.
-  bool returned_in_vain() const { return returning_ && points_.deserted(); }
+  bool returned_in_vain() const { return evidence_.returning && evidence_.deserted(); }
   const Progress& progress() const { return progress_; }
   // The one whose points it last tried.
   const std::optional<Fetched>& descriptor() const { return descriptor_; }
@@ -108,6 +99,7 @@ class Visit {
   void go_on_without_ride();
   void meet(Meeting& meeting);
   void look_up();
+  bool may_have_way();
   void look_again();
   void take_hint(const Fetched& hint);
   void adopt(const Fetched& descriptor);
@@ -122,42 +114,33 @@ class Visit {
   void await_greeting(Try& entry, bool crowded);
   void pay(Try& entry, const wire::IntroBusy& busy);
   void refused(Try& entry, const wire::Refusal& refusal);
-  void lose(Try& entry, Attempt::Setback setback);
-  void replace(Try& entry, Points::News news);
+  void lose(Try& entry, Setback setback);
+  void replace(Try& entry);
   void plan();
   bool may_hedge();
   void hedge();
 
-  void note_busy(Duration retry_after);
-  bool may_be_offline() const;
-  bool hopeless() const;
+  void note_busy(const ListedPoint& point, Duration retry_after);
+  const Evidence& evidence();
   void review();
-  Fault verdict() const;
   void stop();
-  void fail(Fault fault);
-  Duration elapsed() const { return scheduler_.now() - started_; }
+  void fail(const Verdict& reached);
+  Duration elapsed() const { return scheduler_.now() - evidence_.started; }
 
   Scheduler& scheduler_;
   Random& random_;
   std::unique_ptr<VisitPort> port_;
-  Time started_;
+  // Part of it is brought up to date only by `evidence()`.
+  Evidence evidence_;
+  Time evidence_since_{};
   Progress progress_;
 
   std::optional<Fetched> descriptor_;
   // The best that the lookup under way has found, unless that is the descriptor in use.
   std::optional<Fetched> passed_over_;
-  int lookups_ = 0;
   bool looking_ = false;
+  int quorums_ = 0;
   Time next_lookup_{};
-  std::optional<LookupResult::Outcome> last_lookup_;
-  // When the lookup under way began, and when the last one that has ended did.
-  Time lookup_began_{};
-  Time evidence_since_ = started_;
-  // Since when every lookup has ended with a quorum, which shows that this client's own line works.
-  std::optional<Time> quorum_since_;
-
-  // A host that a point has held until now gets the whole of kOfflineAfter to come back.
-  Time offline_from_ = started_;
 
   std::unique_ptr<Attempt> ride_;
   Points points_;
@@ -165,14 +148,9 @@ class Visit {
   // Failed attempts and rounds of hedges.
   int setbacks_ = 0;
   int rounds_ = 0;
-  // It began with a cached descriptor.
-  bool returning_ = false;
-  bool gone_is_offline_ = false;
-  bool rendezvous_failed_ = false;
-  // An attempt failed while the network was strained, when a host too is slow to mend its points.
+  // An attempt failed while the network was strained.
   bool strained_ = false;
-  Time launched_;
-  // How long the service's side last asked for.
+  // How long the service's side last asked for, unless a point has missed the host since.
   std::optional<Duration> busy_;
 
   // While it runs, the ride's greeting is expected and nothing else is tried.

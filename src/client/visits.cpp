@@ -63,6 +63,12 @@ class Visits::Port final : public VisitPort {
   bool may_hedge() override { return visits_.origin_.may_hedge(colour()); }
   bool strained() override { return visits_.origin_.strained(colour()); }
   bool overloaded() override { return visits_.origin_.overloaded(colour()); }
+  bool has_left(const NodeId& relay) override {
+    const RelayInfo* listed = visits_.origin_.settled().find(relay);
+    const WallTime long_ago = visits_.origin_.roster().now() -
+                              std::chrono::ceil<std::chrono::seconds>(wire::kLongestLease);
+    return listed == nullptr || (listed->down_since && *listed->down_since < long_ago);
+  }
 
   // The newest goes first, so that in an overload those that are served have not waited.
   void await_turn(Task begin) override {
@@ -120,7 +126,7 @@ class Visits::Port final : public VisitPort {
       if (result.outcome == LookupResult::Outcome::kFound && !result.later_unknown) {
         visits_.descriptors_.put(visitor_, result.found);
       }
-      on_done(result.outcome);
+      on_done(result.later_unknown ? LookupResult::Outcome::kNoQuorum : result.outcome);
     };
   }
 

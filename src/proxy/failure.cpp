@@ -13,7 +13,8 @@ constexpr std::array<FaultInfo, static_cast<std::size_t>(Fault::kMaxValue) + 1> 
      "The directions to this service were damaged or forged, so they were not followed.",
      "Try again later. If it goes on, tell the people who run the service."},
     {"offline", 0x04, 0xf2, 502, "The site is offline",
-     "The service was running recently, but is not answering now.", "Try again in a few minutes."},
+     "The service was running recently, but has stopped or lost its connection.",
+     "Try again in a few minutes."},
     {"rendezvous_failed", 0x01, 0xf3, 502, "The connection could not be completed",
      "The service was reached, but the meeting with it failed.", "Try again."},
     {"key_missing", 0x02, 0xf4, 403, "This site is private",
@@ -27,7 +28,7 @@ constexpr std::array<FaultInfo, static_cast<std::size_t>(Fault::kMaxValue) + 1> 
      "This is not a valid .lantern address.",
      "Copy the address again. It has 56 letters and digits before .lantern."},
     {"timeout", 0x03, 0xf7, 504, "No answer came in time", "The visit got no answer in time.",
-     "Check your internet connection, and try again. If no site opens, 'lanternhouse status' says "
+     "Try again. If no site opens, 'lanternhouse status' says "
      "why. A network that blocks connections needs one of the settings reachable-ports, "
      "upstream-proxy and bridge."},
     {"busy", 0x06, 0xf8, 503, "The site is busy",
@@ -35,7 +36,7 @@ constexpr std::array<FaultInfo, static_cast<std::size_t>(Fault::kMaxValue) + 1> 
      "Wait a little, and try again."},
     {"no_quorum", 0x03, 0x03, 504, "The site could not be looked up",
      "Too few of the relays that know the way to this address answered.",
-     "Check your internet connection, and try again in a minute."},
+     "Try again in a minute. If no site opens, 'lanternhouse status' says why."},
     {"refused", 0x05, 0x05, 502, "The site refused the connection",
      "The service is running, but this port is closed or the program behind it is down.",
      "Check the port, and whether the link should begin with http or https."},

@@ -18,8 +18,7 @@ IntroPoint::IntroPoint(Scheduler& scheduler, Random& random, const NodeId& self,
                  offload(std::move(work), lifetime_.guard(std::move(done)));
                }},
       seats_(commons_, self, std::move(directory), kMostRegistrations),
-      ended_(scheduler, kMostRegistrations),
-      knows_from_(scheduler.now() + wire::kLongAbsence) {}
+      leases_(scheduler, kMostRegistrations) {}
 
 void IntroPoint::handle(ByteSpan request, std::unique_ptr<Hop> hop) {
   auto decoded = wire::decode<wire::IntroRequest>(request);
@@ -31,11 +30,7 @@ void IntroPoint::handle(ByteSpan request, std::unique_ptr<Hop> hop) {
   if (introduction->sealed.size() > wire::kMostSealedIntroduction) return;
 
   const auto queue = queues_.find(introduction->token);
-  if (queue == queues_.end()) {
-    const bool long_ago =
-        commons_.scheduler.now() >= knows_from_ && ended_.find(introduction->token) == nullptr;
-    return hop->send(wire::encode<wire::IntroReply>(wire::IntroGone{long_ago}));
-  }
+  if (queue == queues_.end()) return leases_.answer(introduction->token, std::move(hop));
   queue->second->introduce(std::move(*introduction), std::move(hop));
 }
 
@@ -69,15 +64,19 @@ void IntroPoint::enrol(ByteSpan message, std::unique_ptr<Hop> host, Duration rou
   auto queue = std::make_unique<IntroQueue>(commons_, std::move(host), registration->credit);
   queue->note_round_trip(round_trip);
   queue->on_over = [this, token] { drop(token); };
+  queue->on_missed = [this, token](std::unique_ptr<Hop>& client) {
+    leases_.watch(token, std::move(client));
+  };
+  queue->on_heard = [this, token] { leases_.note_return(token); };
   queues_.emplace(token, std::move(queue));
+  leases_.note_return(token);
 }
 
 void IntroPoint::drop(wire::IntroToken token) {
   const auto queue = queues_.extract(token);
   if (!queue) return;
-  if (ended_.full()) knows_from_ = commons_.scheduler.now() + wire::kLongAbsence;
-  ended_.put(token, true, wire::kLongAbsence);
-  queue.mapped()->abandon();
+  leases_.grant(token, queue.mapped()->parting());
+  for (auto& client : queue.mapped()->take_clients()) leases_.answer(token, std::move(client));
 }
 
 }  // namespace lh

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "base/expiring.h"
 #include "relay/seat_point.h"
 
 namespace lh {
@@ -20,6 +19,8 @@ class IntroPoint {
   // Takes a circuit whose handshake carried wire::ToIntroPoint{request}, and replies to it.
   void handle(ByteSpan request, std::unique_ptr<Hop> hop);
 
+  IntroLeases& leases() { return leases_; }
+  // Those that have a circuit.
   std::size_t registrations() const { return queues_.size(); }
   SeatPoint::Counts at_seats() const { return seats_.counts(); }
 
@@ -42,9 +43,7 @@ class IntroPoint {
   std::map<std::uint64_t, Arrival> arrivals_;
   std::uint64_t next_arrival_ = 0;
   HashMap<wire::IntroToken, std::unique_ptr<IntroQueue>> queues_;
-  // Registrations that have ended lately. Before `knows_from_` there may be others.
-  Expiring<wire::IntroToken, bool> ended_;
-  Time knows_from_;
+  IntroLeases leases_;
   Lifetime lifetime_;
 };
 

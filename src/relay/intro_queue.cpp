@@ -12,12 +12,10 @@ constexpr Duration kBatchGap = 4ms;
 constexpr std::size_t kMostInMessage = kMostHopMessage / (wire::kMostSealedIntroduction + 12);
 // Longer than a host tries to reach a rendezvous point.
 constexpr Duration kRefusalWait = 10s;
-// A circuit that has owed one answer for this long is no use, whatever else comes on it. Ending it
-// sooner would make a host behind a long queue add to that queue by dialling again.
-constexpr Duration kLongestDebt = wire::kLongAbsence;
 // Less than a standby waits. A host looks for one only if none of its points has heard it.
 constexpr Duration kLongestSilence = 6s;
 constexpr Duration kSlowFor = 10s;
+constexpr Duration kFalteringFor = 1min;
 constexpr std::size_t kMostAccepted = 8192;
 
 // Past this many in the whole relay, only short queues may grow.
@@ -60,7 +58,7 @@ IntroQueue::IntroQueue(IntroCommons& commons, std::unique_ptr<Hop> host, wire::C
       host_(std::move(host)),
       credit_(credit),
       revision_(revision),
-      registered_(commons.scheduler.now()),
+      epoch_(commons.scheduler.now()),
       price_(commons.scheduler, commons.random),
       batch_(commons.scheduler),
       tick_(commons.scheduler) {
@@ -71,13 +69,37 @@ IntroQueue::IntroQueue(IntroCommons& commons, std::unique_ptr<Hop> host, wire::C
 
 IntroQueue::~IntroQueue() { commons_.waiting -= waiting_.size(); }
 
-void IntroQueue::answer_all(const wire::IntroReply& outcome) {
-  while (!waiting_.empty()) tell(take(waiting_.begin()->first).hop, outcome);
-  for (auto& [number, caller] : forwarded_) tell(std::exchange(caller.hop, {}), outcome);
+IntroLeases::Parting IntroQueue::parting() const {
+  using Parting = IntroLeases::Parting;
+  if (withdrawn_) return Parting::kWithdrawn;
+  const bool was_slow = slow_until_ > std::max(commons_.scheduler.now() - kFalteringFor, Time{});
+  return was_slow || silence() >= kLively ? Parting::kFaltering : Parting::kSudden;
+}
+
+std::vector<std::unique_ptr<Hop>> IntroQueue::take_clients() {
+  std::vector<std::unique_ptr<Hop>> clients;
+  while (!waiting_.empty()) clients.push_back(take(waiting_.begin()->first).hop);
+  for (auto& [number, caller] : forwarded_) {
+    if (caller.hop) clients.push_back(std::move(caller.hop));
+  }
+  return clients;
+}
+
+void IntroQueue::tell_unheard(std::unique_ptr<Hop> client) {
+  if (!client) return;
+  tell(client, wire::IntroUnheard{});
+  missed_ = true;
+  on_missed(client);
+}
+
+void IntroQueue::tell_gone(std::unique_ptr<Hop> client) {
+  using Why = wire::IntroGone::Why;
+  tell(client, wire::IntroGone{withdrawn_ ? Why::kWithdrawn : Why::kDeclined});
+  if (client && withdrawn_) on_missed(client);
 }
 
 void IntroQueue::introduce(wire::Introduce introduction, std::unique_ptr<Hop> client) {
-  if (absent_) return tell(client, wire::IntroUnheard{});
+  if (absent_) return tell_unheard(std::move(client));
   const std::uint64_t serial = next_serial_++;
   when_left(*client, [this, serial] { take(serial); });
   const Time now = commons_.scheduler.now();
@@ -168,15 +190,24 @@ bool IntroQueue::is_free() const {
   return !absent_ && !crowded() && ranks_.size() < unused() && silence() < kLively;
 }
 
-void IntroQueue::turn_away(const Caller& caller, bool overdue) {
+void IntroQueue::turn_away(Caller caller, bool overdue) {
   if (lively() || (slow() && commons_.scheduler.now() - heard_ < kLongestSilence)) {
     if (turned_away_ < UINT16_MAX) ++turned_away_;
     wire::IntroBusy busy = price_.turn_away(caller.effort);
     busy.overdue = overdue;
     tell(caller.hop, busy);
   } else {
-    tell(caller.hop, wire::IntroUnheard{});
+    tell_unheard(std::move(caller.hop));
   }
+}
+
+bool IntroQueue::lacks_room() const {
+  return load_ == wire::Load::kFull || forwarded_.size() + waiting_.size() >=
+                                           std::min(std::size_t{1} << credit_, wire::kLeastCrowd);
+}
+
+void IntroQueue::give_up_on(Caller caller, bool crowd, bool overdue) {
+  crowd ? turn_away(std::move(caller), overdue) : tell_unheard(std::move(caller.hop));
 }
 
 std::size_t IntroQueue::room(puzzle::Effort effort) const {
@@ -204,8 +235,9 @@ void IntroQueue::shed() {
     turn_away(take(serial));
   }
   const Time stale = too_early(kLongestWait);
+  const bool crowd = lacks_room();
   while (!waiting_.empty() && waiting_.begin()->second.since <= stale) {
-    turn_away(take(waiting_.begin()->first));
+    give_up_on(take(waiting_.begin()->first), crowd);
   }
   if (!flooded()) return;
   for (auto unpaid = ranks_.lower_bound(rank(0, 0)); unpaid != ranks_.end();) {
@@ -220,8 +252,8 @@ void IntroQueue::shed_forwarded() {
   const Time stale = too_early(wire::kHostOverdue);
   for (auto& [number, caller] : forwarded_) {
     if (caller.arrived > stale || !caller.hop) continue;
-    turn_away(caller, true);
-    caller.hop.reset();
+    give_up_on({.hop = std::move(caller.hop), .effort = caller.effort}, lively() || lacks_room(),
+               true);
   }
 }
 
@@ -235,7 +267,7 @@ void IntroQueue::forward() {
   forwarded_at_ = commons_.scheduler.now();
   std::size_t count = std::min(ranks_.size(), unused());
   wire::Introductions batch{static_cast<std::uint16_t>(ranks_.size() - count),
-                            static_cast<std::uint32_t>((forwarded_at_ - registered_) / 1ms)};
+                            static_cast<std::uint32_t>((forwarded_at_ - epoch_) / 1ms)};
   batch.turned_away = std::exchange(turned_away_, 0);
   while (count-- > 0) {
     Caller caller = take(ranks_.begin()->second);
@@ -266,6 +298,8 @@ void IntroQueue::hear(ByteSpan message) {
     revision_ = serving->revision;
     return;
   }
+  if (decoded && std::holds_alternative<wire::Probe>(*decoded))
+    return host_->send(wire::encode<wire::ToHost>(wire::Hearing{!warned_}));
   const auto* said = decoded ? std::get_if<wire::Answers>(&*decoded) : nullptr;
   if (said == nullptr || said->credit > wire::kMostCredit) return on_over();
   const bool late = silence() >= kLively;
@@ -275,6 +309,8 @@ void IntroQueue::hear(ByteSpan message) {
   if (std::exchange(warned_, false)) host_->send(wire::encode<wire::ToHost>(wire::Hearing{true}));
   credit_ = said->credit;
   load_ = said->load;
+  withdrawn_ = said->withdrawn;
+  if (std::exchange(missed_, false)) on_heard();
   for (const wire::Answer& answer : said->answers) {
     if (!settle(answer)) return on_over();
   }
@@ -297,10 +333,21 @@ bool IntroQueue::settle(const wire::Answer& answer) {
   last_answer_ = heard_ - caller.since;
   note_round_trip(last_answer_);
   if (last_answer_ >= wire::kHostSilence) slow_until_ = heard_ + kSlowFor;
-  if (answer.verdict == wire::Verdict::kBusy) turn_away(caller);
-  if (answer.verdict == wire::Verdict::kGone) tell(caller.hop, wire::IntroGone{});
-  if (answer.verdict != wire::Verdict::kAccepted) return true;
-
+  switch (answer.verdict) {
+    case wire::Verdict::kAccepted:
+      break;
+    case wire::Verdict::kBusy:
+      turn_away(std::move(caller));
+      return true;
+    case wire::Verdict::kGone:
+      tell_gone(std::move(caller.hop));
+      return true;
+    case wire::Verdict::kLate:
+      // If it was not, the host's clock has jumped. A step in this one makes it compare them anew.
+      if (last_answer_ < wire::kHostSilence) epoch_ -= wire::kHostOverdue;
+      tell(caller.hop, wire::IntroUnheard{});
+      return true;
+  }
   accepted_rate_.count(heard_);
   if (!caller.hop) return true;
   tell(caller.hop, wire::IntroAccepted{});
@@ -329,7 +376,7 @@ void IntroQueue::tick(Time due) {
     return on_over();
   if (!absent_ && silence() >= (slow() ? kLongestSilence : wire::kHostSilence)) {
     absent_ = true;
-    answer_all(wire::IntroUnheard{});
+    for (auto& client : take_clients()) tell_unheard(std::move(client));
   }
   if (silence() >= kLongestSilence && !std::exchange(warned_, true))
     host_->send(wire::encode<wire::ToHost>(wire::Hearing{false}));

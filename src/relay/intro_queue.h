@@ -4,7 +4,7 @@
 #include <set>
 
 #include "base/rate.h"
-#include "relay/hop.h"
+#include "relay/intro_leases.h"
 #include "relay/intro_price.h"
 
 namespace lh {
@@ -24,15 +24,17 @@ struct IntroCommons {
 // One registration at an introduction point: the host's circuit, and the clients that wait for it.
 //
 // Every client that stays gets exactly one outcome, within wire::kLongestIntroduction. Busy is said
-// only while the host has just been heard from or is known to be slow, unheard only once it
-// has been silent, and gone only on its own word or when the registration ends. An idle one takes
-// about 800 bytes, and each waiting client about 600.
+// only on the host's word, or for the spent credit of a host that was lately heard, and gone only
+// on its word. An idle one takes about 800 bytes, and each waiting client about 600.
 class IntroQueue {
  public:
   static constexpr std::size_t kMostWaiting = 4096;
   static constexpr Duration kLongestWait = 2500ms;
   // How long the word of a host counts as proof that it is alive.
   static constexpr Duration kLively = 1s;
+  // A circuit that has owed one answer for this long is no use, whatever else comes on it. Ending
+  // it sooner would make a host behind a long queue add to that queue by dialling again.
+  static constexpr Duration kLongestDebt = 30s;
 
   // Tells the host that it is registered. At a seat, `revision` is that of wire::Serving.
   IntroQueue(IntroCommons& commons, std::unique_ptr<Hop> host, wire::Credit credit,
@@ -45,11 +47,16 @@ class IntroQueue {
   // Whether an introduction would go on at once, to a host that is calm and answering.
   bool is_free() const;
   const std::optional<std::uint64_t>& revision() const { return revision_; }
-  // Tells every client that the host is gone.
-  void abandon() { answer_all(wire::IntroGone{}); }
+  IntroLeases::Parting parting() const;
+  // Every client that is still owed an outcome, which the caller must then give.
+  std::vector<std::unique_ptr<Hop>> take_clients();
 
   // The host's circuit has closed, or the host has broken the protocol or left an answer owing.
   Callback<> on_over;
+  // This client has been told that the host is unheard or has withdrawn, and may be taken.
+  Callback<std::unique_ptr<Hop>&> on_missed;
+  // The host has spoken since one was told unheard.
+  Callback<> on_heard;
 
  private:
   struct Caller {
@@ -69,8 +76,10 @@ class IntroQueue {
                             const wire::Work& work);
   void enqueue(std::uint64_t serial, puzzle::Effort effort);
   Caller take(std::uint64_t serial);
-  void turn_away(const Caller& caller, bool overdue = false);
-  void answer_all(const wire::IntroReply& outcome);
+  void turn_away(Caller caller, bool overdue = false);
+  void give_up_on(Caller caller, bool crowd, bool overdue = false);
+  void tell_unheard(std::unique_ptr<Hop> client);
+  void tell_gone(std::unique_ptr<Hop> client);
   Time too_early(Duration longest_wait) const;
   void shed();
   void shed_forwarded();
@@ -81,6 +90,7 @@ class IntroQueue {
   // An answer has lately come late, so silence is more likely a thin line than a dead host.
   bool slow() const { return commons_.scheduler.now() < slow_until_; }
   bool full() const { return load_ == wire::Load::kFull && lively(); }
+  bool lacks_room() const;
   bool flooded() const;
   bool crowded() const;
   Duration silence() const;
@@ -97,13 +107,17 @@ class IntroQueue {
   wire::Credit credit_;
   std::optional<std::uint64_t> revision_;
   wire::Load load_ = wire::Load::kCalm;
-  const Time registered_;
+  bool withdrawn_ = false;
+  // When the clock that the host is shown read 0.
+  Time epoch_;
   Time heard_{};
   Time slow_until_{};
   // Until the host speaks, newcomers are told at once that it is unheard.
   bool absent_ = false;
   // And the host has been sent word of that.
   bool warned_ = false;
+  // A client has been told so since the host last spoke.
+  bool missed_ = false;
   // When this relay last ran again after a stall.
   Time woke_{};
   std::optional<wire::EarlyKey> early_key_;

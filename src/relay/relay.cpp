@@ -51,6 +51,8 @@ Relay::Relay(Loop& loop, const Options& options)
       seen_(roster_.current()),
       subscription_(roster_.subscribe([this] { probe_down_or_restarted(); })) {
   follower_.on_leap = [this](const Chain& left) { leap_check_.begin(left); };
+  intro_point_.leases().spread = [this] { return idle_spread(*roster_.current()); };
+  intro_point_.leases().refusals = [this] { return switchboard_.refused(); };
   directory_.on_requests = [this] { check_in_.hurry(); };
   roster_.on_stepped_back = [this] { reincarnate(); };
   keys_.on_replaced = [this] { check_in_.set_handshake_key(keys_.current()); };

@@ -79,7 +79,10 @@ void SeatPoint::enrol(const wire::RegisterAtSeat& registration, std::unique_ptr<
 }
 
 void SeatPoint::drop(BlindedKey key) {
-  if (const auto queue = queues_.extract(key)) queue.mapped()->abandon();
+  const auto queue = queues_.extract(key);
+  if (!queue) return;
+  for (const auto& client : queue.mapped()->take_clients())
+    client->send(wire::encode<wire::IntroReply>(wire::IntroGone{}));
 }
 
 void SeatPoint::take(wire::Ride ride, std::unique_ptr<Hop> client) {

@@ -94,15 +94,20 @@ bool Desk::take(wire::Introductions batch) {
   waiting_at_point_ = batch.waiting;
   earned_ = std::min(earned_ + batch.forwarded.size() + batch.waiting, kMostEarned);
   const Time sent = scheduler_.now() - time_on_the_way(batch.clock_ms);
+  const bool crowd = unanswered_ + batch.waiting + batch.turned_away >= wire::kLeastCrowd;
   for (wire::Forwarded& forwarded : batch.forwarded) {
     if (forwarded.sealed.size() > wire::kMostSealedIntroduction) return false;
     const Time began = sent - std::chrono::milliseconds(forwarded.waited_ms);
-    if (scheduler_.now() - began > kLongDelay) queued_ = scheduler_.now();
+    if (scheduler_.now() - began > kLongDelay) delayed_ = scheduler_.now();
+    if (sent - began > kLongDelay) queued_ = scheduler_.now();
     lane_.push(std::min(forwarded.effort, puzzle::kMaxEffort),
-               [this, number = next_number_++, began, sealed = std::move(forwarded.sealed)](
+               [this, number = next_number_++, began, crowd, sealed = std::move(forwarded.sealed)](
                    std::unique_ptr<Admission::Slot> slot) mutable {
-                 if (!slot || scheduler_.now() - began > kOldest)
-                   return answer(number, wire::Verdict::kBusy);
+                 if (!slot) return answer(number, wire::Verdict::kBusy);
+                 if (scheduler_.now() - began > kOldest) {
+                   const bool lacks_room = crowd || pressed();
+                   return answer(number, lacks_room ? wire::Verdict::kBusy : wire::Verdict::kLate);
+                 }
                  receiver_.receive({key_, std::move(sealed), std::move(slot), weak_from_this(),
                                     number, began + wire::kLongestJoin});
                });
@@ -113,6 +118,11 @@ bool Desk::take(wire::Introductions batch) {
 bool Desk::pressed() const {
   const Time recently = scheduler_.now() - kPressedFor;
   return shed_ > recently || (queued_ > recently && lane_.saturated());
+}
+
+void Desk::withdraw(bool at_once) {
+  withdrawn_ = true;
+  if (at_once) send();
 }
 
 void Desk::answer(std::uint32_t number, wire::Verdict verdict) {
@@ -159,8 +169,10 @@ void Desk::speak() {
     });
   }
   outbox_.credit = credit_;
+  outbox_.withdrawn = withdrawn_;
   // A seat then sends visitors to the other points, before this key has to turn them away.
-  const bool behind = now - queued_ < kBehindFor || (key_->leeway && key_->replays.nearly_full());
+  const bool behind = now - std::max(queued_, delayed_) < kBehindFor ||
+                      (key_->leeway && key_->replays.nearly_full());
   outbox_.load = pressed() ? wire::Load::kFull : (behind ? wire::Load::kBehind : wire::Load::kCalm);
   circuit_.send(wire::encode<wire::FromHost>(std::exchange(outbox_, {})));
 }

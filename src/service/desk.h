@@ -67,8 +67,7 @@ class Receiver {
 class Desk : public std::enable_shared_from_this<Desk> {
  public:
   static constexpr wire::Credit kCalmCredit = 5;
-  // One that reached its point longer ago is busy: the point might say so before it heard
-  // otherwise.
+  // One that reached its point longer ago is not started: the point might answer for it first.
   static constexpr Duration kOldest = wire::kHostOverdue - 1500ms;
 
   // The circuit must outlive it.
@@ -79,6 +78,8 @@ class Desk : public std::enable_shared_from_this<Desk> {
   [[nodiscard]] bool take(wire::Introductions batch);
   // Whether the point has lately had more than the host could take.
   bool pressed() const;
+  // Every later message says that the service is stopping. `at_once` sends one for that alone.
+  void withdraw(bool at_once);
 
  private:
   friend struct Introduction;
@@ -98,6 +99,7 @@ class Desk : public std::enable_shared_from_this<Desk> {
 
   wire::Credit credit_ = kCalmCredit;
   wire::Credit highest_credit_ = kCalmCredit;
+  bool withdrawn_ = false;
   std::size_t unanswered_ = 0;
   std::size_t waiting_at_point_ = 0;
   std::uint32_t next_number_ = 0;
@@ -105,6 +107,8 @@ class Desk : public std::enable_shared_from_this<Desk> {
   // When some were last waiting, here or at the point, and when one was last turned away here.
   Time queued_{};
   Time shed_{};
+  // When one was last old as it came, which may be the network's doing.
+  Time delayed_{};
 
   // When the point's clock read 0, going by its quickest messages, and when that was worked out.
   Time epoch_;

@@ -26,13 +26,20 @@ class DialPace {
   Turnstile& dials() { return dials_; }
 
   // A time, `now` or later, for that many circuits which nobody waits for.
-  Time leisurely(Time now, std::size_t circuits = 1) {
-    const Time turn = now + leisurely_.wait(now);
-    leisurely_.spend(now, circuits);
-    return turn;
-  }
+  Time leisurely(Time now, std::size_t circuits = 1) { return turn(leisurely_, now, circuits); }
+  // The same for a probe of a quiet service's point.
+  Time probe(Time now) { return turn(probes_, now, 1); }
+  // Whether a point may be sent a cell to say that its service is stopping. Those of thousands
+  // would hold up the streams that are finishing.
+  [[nodiscard]] bool may_withdraw(Time now) { return withdrawals_.try_spend(now); }
 
  private:
+  static Time turn(Allowance<>& allowance, Time now, std::size_t count) {
+    const Time free = now + allowance.wait(now);
+    allowance.spend(now, count);
+    return free;
+  }
+
   // About a second of the thinnest line.
   static constexpr std::size_t kFirst = 8;
   static constexpr std::size_t kMost = 1024;
@@ -41,6 +48,8 @@ class DialPace {
   Turnstile dials_;
   // A host with twenty services never waits for this.
   Allowance<> leisurely_{40ms, 64};
+  Allowance<> withdrawals_{40ms, 64};
+  Allowance<> probes_{100ms, 20};
 };
 
 }  // namespace lh

@@ -336,6 +336,7 @@ bool Host::remove(const std::string& name) {
   if (!gone) return false;
   names_by_key_.erase(gone.mapped().service->key());
   gone.mapped().guests->on_change = nullptr;
+  gone.mapped().service->withdraw();
   if (!has_own_key(gone.mapped().config) && gone.mapped().guests->settled()) {
     guest_files_.erase(gone.key());
   }

@@ -53,7 +53,9 @@ class DialledKnock final : public Knock {
     if (refused != nullptr && handshake_->read_refusal(refused->sealed)) {
       return on_answer(Answer::kAlive);
     }
-    if (std::holds_alternative<wire::IntroGone>(reply)) return on_answer(Answer::kGone);
+    const auto* unheard = std::get_if<wire::IntroUnheard>(&reply);
+    if (std::holds_alternative<wire::IntroGone>(reply) || (unheard != nullptr && unheard->broken))
+      return on_answer(Answer::kGone);
     on_answer(std::holds_alternative<wire::IntroBusy>(reply) ? Answer::kBusy : Answer::kNone);
   }
 

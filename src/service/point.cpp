@@ -7,6 +7,13 @@ namespace lh {
 namespace {
 
 constexpr Duration kRegisterWithin = 5s;
+// Each quiet service is probed this often, at eight cells a time. The gap is drawn anew for each
+// word, or a guard and a point could match a circuit by its rhythm.
+constexpr Duration kShortestTrust = 60s;
+constexpr Duration kLongestTrust = 90s;
+// For the answer to a probe, and for that behind a strained guard.
+constexpr Duration kEchoWithin = 5s;
+constexpr Duration kEchoInStrain = 30s;
 // A registration that lasts this long clears the relay's record.
 constexpr Duration kSteady = 30s;
 constexpr Duration kLongestPause = 30s;
@@ -154,10 +161,33 @@ void Point::dial() {
   circuit_->on_closed = [this] { lose(); };
 }
 
+void Point::probe() {
+  timer_.start_at(context_.pace.probe(context_.scheduler.now()), [this] {
+    circuit_->send(wire::encode<wire::FromHost>(wire::Probe{}));
+    await_echo(context_.scheduler.now());
+  });
+}
+
+void Point::await_echo(Time sent) {
+  timer_.start(kEchoWithin, [this, sent] {
+    const bool queued =
+        context_.network.strained() && context_.scheduler.now() < sent + kEchoInStrain;
+    queued ? await_echo(sent) : lose();
+  });
+}
+
+void Point::withdraw() {
+  withdrawn_ = true;
+  if (desk_) desk_->withdraw(context_.pace.may_withdraw(context_.scheduler.now()));
+}
+
 void Point::hear(ByteSpan message) {
   auto decoded = wire::decode<wire::ToHost>(message);
   if (decoded && std::holds_alternative<wire::UnknownKind>(*decoded)) return;
   if (!decoded || std::holds_alternative<wire::Registered>(*decoded) == registered()) return lose();
+  trusted_until_ =
+      context_.scheduler.now() + context_.random.between(kShortestTrust, kLongestTrust);
+  timer_.stop();
   if (const auto* hearing = std::get_if<wire::Hearing>(&*decoded)) {
     heard_ = hearing->heard;
     return on_change();
@@ -166,12 +196,12 @@ void Point::hear(ByteSpan message) {
     const std::size_t count = batch->forwarded.size();
     return desk_->take(std::move(*batch)) ? on_introductions(count) : lose();
   }
-  timer_.stop();
   place_review_.stop();
   place_.reset();
   failed_dials_ = 0;
   desk_ = std::make_shared<Desk>(context_.scheduler, context_.admission, context_.receiver,
                                  *circuit_, key_);
+  if (withdrawn_) desk_->withdraw(false);
   offer_early_key();
   ever_registered_ = heard_ = true;
   registered_at_ = context_.scheduler.now();

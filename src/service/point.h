@@ -36,6 +36,8 @@ class Point {
   bool registered() const { return desk_ != nullptr; }
   // Registered, and the relay has not said that it cannot hear the host.
   bool working() const { return registered() && heard_; }
+  // Until then the relay's last word is taken to show that the circuit works.
+  Time trusted_until() const { return trusted_until_; }
   bool ever_registered() const { return ever_registered_; }
   // The relay cannot be reached, or keeps dropping the registration.
   bool failing() const { return !registered() && strikes_ >= kFailing; }
@@ -54,6 +56,12 @@ class Point {
   // Registered, or likely to be in a moment.
   bool hopeful() const;
 
+  // Asks the relay whether a registration's circuit still works, and gives that up if no answer
+  // comes. Nothing else shows a frozen relay on an idle circuit.
+  void probe();
+  bool probing() const { return registered() && timer_.running(); }
+  // Tells the relay that the service is stopping.
+  void withdraw();
   // The host's network is back: try again without waiting.
   void wake();
   // Gives the point the present early key, or takes it back if the receiver wants no early data.
@@ -77,6 +85,7 @@ class Point {
   void line_up();
   void dial();
   void review_place();
+  void await_echo(Time sent);
   void hear(ByteSpan message);
   void lose();
 
@@ -93,6 +102,8 @@ class Point {
   bool offered_ = false;
   bool ever_registered_ = false;
   bool heard_ = true;
+  bool withdrawn_ = false;
+  Time trusted_until_{};
   Turn turn_ = Turn::kNone;
   Time dialled_at_{};
   Time registered_at_{};

@@ -20,6 +20,8 @@ constexpr std::size_t kMostShunned = 8;
 // A new point needs a new descriptor, and so costs six times what an old one does. Relays that are
 // marked down often come back, so a spare point waits this part of the spread for its own.
 constexpr int kGracesInSpread = 3;
+// But not once the service has been without any point for this long.
+constexpr Duration kLongestBare = 10s;
 
 // Introductions a second, from which on a missing point would hold up many visitors.
 constexpr double kPopular = 0.1;
@@ -63,6 +65,13 @@ void PointSet::set_frozen(bool frozen) {
   if (std::exchange(frozen_, frozen) && !frozen) review_soon();
 }
 
+void PointSet::withdraw() {
+  withdrawn_ = true;
+  for (Entries* entries : {&points_, &retired_}) {
+    for (Entry& entry : *entries) entry.point.withdraw();
+  }
+}
+
 void PointSet::renew() {
   for (Entries* entries : {&points_, &retired_}) {
     for (Entry& entry : *entries) entry.disclosed = true;
@@ -102,6 +111,9 @@ void PointSet::review() {
     const bool down = !context_.network.is_up(entry.point.relay());
     entry.down_since = down ? std::min(entry.down_since, now) : Time::max();
   }
+  const auto is_registered = [](const Entry& entry) { return entry.point.registered(); };
+  bare_since_ =
+      std::ranges::any_of(points_, is_registered) ? Time::max() : std::min(bare_since_, now);
   if (context_.network.online()) {
     replace_failed();
     if (!frozen_) retire_worn();
@@ -110,8 +122,26 @@ void PointSet::review() {
   give_turns();
   const bool whole = points_.size() >= wanted_ && working(listed_) > 0 &&
                      std::ranges::none_of(points_, &Entry::down);
-  review_.start(whole ? kCalmReview : kShortReview, [this] { review(); });
+  review_.start_at(std::min(now + (whole ? kCalmReview : kShortReview), probe_if_quiet()),
+                   [this] { review(); });
   announce(false);
+}
+
+// One point at a time, so that each has its turn. Returns when to look again.
+Time PointSet::probe_if_quiet() {
+  Point* stalest = nullptr;
+  Time trusted{};
+  for (Entry& entry : points_) {
+    Point& point = entry.point;
+    if (point.probing()) return Time::max();
+    if (!point.registered()) continue;
+    trusted = std::max(trusted, point.trusted_until());
+    if (stalest == nullptr || point.trusted_until() < stalest->trusted_until()) stalest = &point;
+  }
+  if (stalest == nullptr) return Time::max();
+  if (context_.scheduler.now() < trusted) return trusted;
+  stalest->probe();
+  return Time::max();
 }
 
 void PointSet::replace_failed() {
@@ -119,7 +149,8 @@ void PointSet::replace_failed() {
   const auto is_usable = [](const Entry& entry) {
     return !entry.down() && entry.point.ever_registered() && !entry.point.failing();
   };
-  const bool may_wait = !popular() && std::ranges::any_of(points_, is_usable);
+  const bool may_wait =
+      !popular() && bare_since_ > now - kLongestBare && std::ranges::any_of(points_, is_usable);
   const Duration grace = may_wait ? context_.pace.spread() / kGracesInSpread : 0s;
   // When all fail, the sessions may have lost their paths too, and could not be told of new points.
   const bool kept = frozen_ && working(listed_) == 0;
@@ -179,6 +210,7 @@ void PointSet::fill() {
 
 void PointSet::add(const NodeId& relay, Time ends) {
   Point& point = points_.emplace_back(context_, relay, ends).point;
+  if (withdrawn_) point.withdraw();
   point.on_change = [this] { review_soon(); };
   point.on_introductions = [this, &point](std::size_t count) { weigh_load(count, point); };
 }

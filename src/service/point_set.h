@@ -31,6 +31,8 @@ class PointSet {
   // While only its sessions can be told of new points, it replaces none but dead ones, and goes on
   // dialling those for a while.
   void set_frozen(bool frozen);
+  // The service is stopping, for good.
+  void withdraw();
   // Someone who knows the present tokens and keys may no longer visit, so each is replaced.
   void renew();
   // Visitors can find what is `listed` now, so those that were renewed can close.
@@ -61,6 +63,7 @@ class PointSet {
   using Entries = std::list<Entry>;
 
   void review();
+  Time probe_if_quiet();
   void replace_failed();
   void retire_worn();
   void retire(Entries::iterator entry);
@@ -74,6 +77,9 @@ class PointSet {
   std::size_t most_;
   std::size_t wanted_ = kUsualPoints;
   bool frozen_ = false;
+  bool withdrawn_ = false;
+  // Since when none has been registered.
+  Time bare_since_ = Time::max();
   Entries points_;
   Entries retired_;
   std::vector<ListedPoint> listed_;

@@ -238,6 +238,7 @@ void Service::publish(std::function<void(std::optional<Acknowledgement>)> done) 
 
 void Service::drain() {
   stopping_ = true;
+  withdraw();
   follow_role();
 }
 

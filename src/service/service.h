@@ -52,6 +52,10 @@ class Service {
   void renew_points() {
     if (points_) points_->renew();
   }
+  // Tells its points that it is ending.
+  void withdraw() {
+    if (points_) points_->withdraw();
+  }
   void roster_changed() {
     if (points_) points_->review_soon();
   }

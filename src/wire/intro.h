@@ -40,8 +40,12 @@ inline constexpr Duration kHostOverdue = 5s;
 // A host has joined an introduction's rendezvous, or refused it, this long after the point had it.
 inline constexpr Duration kLongestJoin = 7s;
 
-// A host that has only lost a relay, or is being restarted, is back sooner than this.
-inline constexpr Duration kLongAbsence = 30s;
+// Fewer late introductions than this at one point have met a slow path, and do not show that their
+// host lacks room.
+inline constexpr std::size_t kLeastCrowd = 5;
+
+// No point keeps a registration for longer than this after its circuit has ended.
+inline constexpr Duration kLongestLease = 3min;
 
 struct Work {
   PuzzleSeed seed;
@@ -83,7 +87,8 @@ LH_MESSAGE(IntroRequest);
 
 // To a client. The outcomes are IntroAccepted, IntroBusy, IntroGone and IntroUnheard. The
 // handshake's reply is one of the last three, or IntroWaiting, which is followed by exactly one
-// outcome. IntroRefused may follow IntroAccepted.
+// outcome. IntroRefused may follow IntroAccepted. After IntroGone or IntroUnheard a point may
+// keep the circuit, to say IntroGone once if the lease ends, and IntroBack.
 struct IntroWaiting {
   std::optional<EarlyKey> early_key;
   // The service is at work on a queue. A second introduction would only lengthen it.
@@ -107,10 +112,17 @@ struct IntroBusy {
   LH_FIELDS(seed, effort, retry_after, overdue, extensions)
 };
 struct IntroGone {
-  // The point has had no such registration for kLongAbsence.
-  bool long_ago = false;
+  enum class Why : std::uint8_t {
+    // The host is there, and does not take this hello.
+    kDeclined,
+    kWithdrawn,
+    // The token has neither a circuit nor a lease.
+    kLapsed,
+    kMaxValue = kLapsed,
+  };
+  Why why = Why::kDeclined;
   Extensions<> extensions;
-  LH_FIELDS(long_ago, extensions)
+  LH_FIELDS(why, extensions)
 };
 struct IntroRefused {
   // Sealed by the service, for this introduction alone.
@@ -120,11 +132,19 @@ struct IntroRefused {
 };
 // The host is registered but silent. It may be dead, or behind a long queue.
 struct IntroUnheard {
+  // Its circuit has ended, and its lease has not.
+  bool broken = false;
+  Extensions<> extensions;
+  LH_FIELDS(broken, extensions)
+};
+// The host has registered or spoken again, so another introduction may reach it.
+struct IntroBack {
   Extensions<> extensions;
   LH_FIELDS(extensions)
 };
-using IntroReply = OneOf<Kind<0, IntroWaiting>, Kind<1, IntroAccepted>, Kind<2, IntroBusy>,
-                         Kind<3, IntroGone>, Kind<4, IntroRefused>, Kind<5, IntroUnheard>>;
+using IntroReply =
+    OneOf<Kind<0, IntroWaiting>, Kind<1, IntroAccepted>, Kind<2, IntroBusy>, Kind<3, IntroGone>,
+          Kind<4, IntroRefused>, Kind<5, IntroUnheard>, Kind<6, IntroBack>>;
 LH_MESSAGE(IntroReply);
 
 struct RideReply {
@@ -170,7 +190,8 @@ struct Serving {
   LH_FIELDS(revision, extensions)
 };
 
-enum class Verdict : std::uint8_t { kAccepted, kBusy, kGone, kMaxValue = kGone };
+// Late: it was too long on its way, to a host that has room.
+enum class Verdict : std::uint8_t { kAccepted, kBusy, kGone, kLate, kMaxValue = kLate };
 
 struct Answer {
   // A point numbers what it forwards on a circuit from 0.
@@ -195,8 +216,10 @@ struct Answers {
   Load load = Load::kCalm;
   std::vector<Answer> answers;
   std::vector<LateRefusal> refusals;
+  // The service is stopping, and takes only hellos that resume its sessions.
+  bool withdrawn = false;
   Extensions<> extensions;
-  LH_FIELDS(credit, load, answers, refusals, extensions)
+  LH_FIELDS(credit, load, answers, refusals, withdrawn, extensions)
 };
 
 // What the point is to give visitors from now on, for at most kEarlyKeyLife.
@@ -205,8 +228,13 @@ struct EarlyOffer {
   Extensions<> extensions;
   LH_FIELDS(key, extensions)
 };
+// Asks whether the circuit still works. The point answers with Hearing.
+struct Probe {
+  Extensions<> extensions;
+  LH_FIELDS(extensions)
+};
 using FromHost = OneOf<Kind<0, Register>, Kind<1, Answers>, Kind<2, EarlyOffer>,
-                       Kind<3, RegisterAtSeat>, Kind<4, Serving>, LaterKinds>;
+                       Kind<3, RegisterAtSeat>, Kind<4, Serving>, Kind<5, Probe>, LaterKinds>;
 LH_MESSAGE(FromHost);
 
 struct Registered {

@@ -78,8 +78,8 @@ def test_a_full_service_is_busy_until_it_freezes(lab, network):
     assert "overloaded" not in status.get("trouble", "") and status["services"][0]["busy"] > 0
 
     host.pause()
-    # For a second, a point takes the host's last word as proof that it is alive.
-    time.sleep(2)
+    # A host's last word shows that it is alive for 1 s, or for 6 s if load had made it slow.
+    time.sleep(6.5)
     during = flood("--duration=6s")
     assert_fails(client, address, 80, "timeout")
     ledger = during.ledger()

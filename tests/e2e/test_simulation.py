@@ -62,7 +62,7 @@ def test_another_seed_is_another_run(tmp_path):
     assert json.loads(runs[0].stdout)["network"] != json.loads(runs[1].stdout)["network"]
 
 
-@pytest.mark.parametrize("promise", ["fetchable", "fresh", "streams", "logs", "replies"])
+@pytest.mark.parametrize("promise", ["fetchable", "fresh", "streams", "logs", "replies", "errors"])
 def test_each_check_finds_its_promise_broken(tmp_path, promise):
     # A host that starts again calls its guards anew.
     restart = '[[faults]]\nkind = "kill"\nrole = "host"\nat_s = 8\nuntil_s = 9\n'

@@ -2,15 +2,16 @@
 
 import select
 import shutil
+import signal
 import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
-from harness import echo, eventually, known_issue, promised
+from harness import echo, eventually
 from harness.clocks import jumping
 from harness.home_line import HomeLine
-from test_outages import OFFLINE, visit
+from test_outages import OFFLINE, echoes, visit
 
 
 def test_a_connection_made_after_the_host_is_back_is_served(lab, network):
@@ -77,7 +78,7 @@ def test_a_connection_that_outlasts_the_visit_it_joined_keeps_its_own_time(lab, 
         return stream
 
     call()
-    eventually(lambda: client.status()["since_start"]["lookups"] > 5, "the points to give up")
+    eventually(lambda: client.status()["since_start"]["lookups"] > 3, "the points to give up")
     late = call()
     client.status()
     client.status()
@@ -88,13 +89,20 @@ def test_a_connection_that_outlasts_the_visit_it_joined_keeps_its_own_time(lab, 
     assert answered and not late.recv(100).startswith(b"HTTP/1.1 200")
 
 
-@known_issue
-def test_a_visit_to_a_dead_host_costs_at_most_five_good_ones(lab, network):
+def test_a_visit_to_a_dead_host_asks_each_point_once(lab, network):
     host, client = lab.host(network, {80: lab.backend(echo)}), lab.client(network)
     address = host.address
     host.kill()
     assert visit(client, address) == OFFLINE
-    attempts = client.status()["since_start"]["attempts"]
-    assert 0 < attempts <= 2 * 18, "it has become dearer than the README says"
-    with promised():
-        assert attempts <= 5
+    # A loaded machine may add hedges.
+    assert 3 <= client.status()["since_start"]["attempts"] <= 8
+
+
+def test_a_draining_host_is_offline(lab, network):
+    host = lab.host(network, {80: lab.backend(echo)}, "--drain", "60s")
+    client = lab.client(network)
+    assert echoes(lab.enter_context(client.connect(host.address)))
+    host.signal(signal.SIGTERM)
+    eventually(lambda: not host.status()["services"][0]["reachable"], "the drain")
+    assert client.ask("check", host.address)["error"] == "offline"
+    host.kill()

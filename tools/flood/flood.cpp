@@ -143,7 +143,7 @@ void Flood::introduce(Shot& shot) {
     if (refusal.reason == wire::Refusal::Reason::kBusy) return finish(shot, Outcome::kBusy);
     repeat_or_finish(shot, Outcome::kRefused);
   };
-  introducer.on_failed = [this, &shot](Attempt::Setback setback) { fail(shot, setback); };
+  introducer.on_failed = [this, &shot](Setback setback) { fail(shot, setback); };
   introducer.on_busy = [this, &shot](const wire::IntroBusy& busy) {
     settle(shot, Outcome::kBusy);
     shot.target->failures = 0;
@@ -152,12 +152,11 @@ void Flood::introduce(Shot& shot) {
   };
 }
 
-void Flood::fail(Shot& shot, Attempt::Setback setback) {
-  using Setback = Attempt::Setback;
+void Flood::fail(Shot& shot, Setback setback) {
   if (setback == Setback::kRendezvous) return repeat_or_finish(shot, Outcome::kRendezvousLost);
   if (++shot.target->failures >= kFailuresBeforeRest)
     shot.target->resting_until = loop_.now() + kRest;
-  if (setback == Setback::kUnheard) return repeat_or_finish(shot, Outcome::kUnheard);
+  if (setback == Setback::kSilent) return repeat_or_finish(shot, Outcome::kUnheard);
   if (setback != Setback::kUnreachable) return repeat_or_finish(shot, Outcome::kGone);
   repeat_or_finish(shot, shot.reached_point ? Outcome::kPointLost : Outcome::kPointUnreached);
 }

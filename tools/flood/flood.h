@@ -77,7 +77,7 @@ class Flood {
   void fire();
   std::shared_ptr<Target> next_target();
   void introduce(Shot& shot);
-  void fail(Shot& shot, Attempt::Setback setback);
+  void fail(Shot& shot, Setback setback);
   void repeat_or_finish(Shot& shot, Outcome outcome);
   void leave(Shot& shot);
   void stop_preparing(Shot& shot);

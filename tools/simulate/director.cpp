@@ -175,7 +175,7 @@ void Director::await_churn(const FaultPlan& fault, Time last) {
 // The checks are told nothing of it.
 void Director::sabotage(FaultPlan::Promise promise) {
   using Promise = FaultPlan::Promise;
-  const bool of_hosts = promise == Promise::kStreams || promise == Promise::kReplies;
+  const bool of_hosts = promise == Promise::kStreams || promise >= Promise::kReplies;
   for (Member* member : running({}, of_hosts ? Role::kHost : Role::kRelay)) {
     Node& node = member->node;
     for (auto& [file, records] : node.stores) {
@@ -186,6 +186,7 @@ void Director::sabotage(FaultPlan::Promise promise) {
     if (promise == Promise::kStreams) node.sabotage.flips_bits = true;
     if (promise == Promise::kLogs) node.sabotage.logs_callers = true;
     if (promise == Promise::kReplies) freeze(*member, true);
+    if (promise == Promise::kErrors) kill(*member, false);
   }
 }
 

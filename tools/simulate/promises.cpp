@@ -18,6 +18,9 @@ constexpr Duration kOwedAfter = 30s;
 // After a fault, circuits may still break because of it.
 constexpr Duration kSettling = 45s;
 constexpr double kLongestFromPoint = 9.5;
+// Requests a second, over this long before a visit and during it, below which a host is idle.
+constexpr double kIdleHost = 5;
+constexpr Duration kLoadMemory = 10s;
 
 class Finding {
  public:
@@ -261,6 +264,49 @@ Finding check_replies(const Cast& cast) {
   return finding;
 }
 
+// When each host was asked for anything, in order.
+std::map<const Member*, std::vector<Time>> demand_on_hosts(const Cast& cast) {
+  std::map<const Member*, std::vector<Time>> demand;
+  for (const Member& member : cast.members) {
+    for (const RequestRecord& request : member.history.requests) {
+      if (request.service) demand[cast.services[*request.service].host].push_back(request.due);
+    }
+  }
+  for (auto& [host, times] : demand) std::ranges::sort(times);
+  return demand;
+}
+
+// No live service is called offline or not found, and no idle one busy.
+Finding check_errors(const Cast& cast) {
+  const auto demand = demand_on_hosts(cast);
+  const auto is_false = [&](const RequestRecord& request, const Member& host) {
+    if (request.outcome == "offline" || request.outcome == "not_found")
+      return !overlaps(host.history.out, request.due - kSettling, request.ended);
+    if (request.outcome != "busy") return false;
+    const Time from = request.due - kLoadMemory;
+    const bool flooded = std::ranges::any_of(cast.scenario.traffic, [&](const Traffic& traffic) {
+      return traffic.kind == Traffic::Kind::kFlood && cast.zero + traffic.at <= request.ended &&
+             from <= cast.zero + traffic.until;
+    });
+    const std::vector<Time>& times = demand.at(&host);
+    const auto asked =
+        std::ranges::upper_bound(times, request.ended) - std::ranges::lower_bound(times, from);
+    return !flooded && static_cast<double>(asked) < kIdleHost * in_seconds(request.ended - from);
+  };
+  Finding finding;
+  for (const Member& member : cast.members) {
+    for (const RequestRecord& request : member.history.requests) {
+      const bool is_fetch = cast.scenario.traffic[request.traffic].kind == Traffic::Kind::kFetches;
+      if (!request.service || is_fetch) continue;
+      finding.judge(is_false(request, *cast.services[*request.service].host)
+                        ? fmt::format("{}, service {} was called {}", moment(cast, request.due),
+                                      *request.service, request.outcome)
+                        : "");
+    }
+  }
+  return finding;
+}
+
 }  // namespace
 
 void check_log_line(const Cast& cast, History& history, std::string_view line) {
@@ -272,7 +318,7 @@ Json check_promises(const Cast& cast) {
   const DirectoryCheck directory(cast);
   const std::array<Finding, kPromiseNames.size()> findings{directory.fetchable, directory.fresh,
                                                            check_streams(cast), check_logs(cast),
-                                                           check_replies(cast)};
+                                                           check_replies(cast), check_errors(cast)};
   Json all;
   for (std::size_t i = 0; i < findings.size(); ++i)
     all[kPromiseNames.at(i)] = findings.at(i).json();

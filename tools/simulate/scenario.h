@@ -42,7 +42,7 @@ struct Traffic {
 
 struct FaultPlan {
   enum class Kind : std::uint8_t { kCut, kLine, kFreeze, kKill, kChurn, kSabotage };
-  enum class Promise : std::uint8_t { kFetchable, kFresh, kStreams, kLogs, kReplies };
+  enum class Promise : std::uint8_t { kFetchable, kFresh, kStreams, kLogs, kReplies, kErrors };
   Kind kind = Kind::kCut;
   Duration at{};
   std::optional<Duration> until;
@@ -92,7 +92,7 @@ struct Scenario {
 
 inline constexpr std::array<std::string_view, kRoles> kRoleNames{"authority", "relay", "host",
                                                                  "client"};
-inline constexpr std::array<std::string_view, 5> kPromiseNames{"fetchable", "fresh", "streams",
-                                                               "logs", "replies"};
+inline constexpr std::array<std::string_view, 6> kPromiseNames{"fetchable", "fresh",   "streams",
+                                                               "logs",      "replies", "errors"};
 
 }  // namespace lh::sim

@@ -19,11 +19,14 @@ class MockNetwork {
     // The point answers, and nothing more is heard.
     kStalls,
     kBreaks,
-    kGone,
-    kLongGone,
+    // The host's circuit has broken, and its lease runs.
+    kAway,
+    kLapsed,
     kBusy,
     kRefused,
     kUnheard,
+    // The point takes it, and then passes on that the host is stopping.
+    kWithdrawn,
   };
 
   // With points numbered `first`, `first` + 1 and `first` + 2.
@@ -80,6 +83,8 @@ class MockNetwork {
   bool has_capacity = true;
   bool hedging = true;
   bool crowded = false;
+  bool points_keep_visitors = true;
+  bool relays_have_left = false;
   // Patience, as a multiple of the usual time.
   double slack = 1.75;
   std::string trouble;
@@ -121,9 +126,9 @@ class MockNetwork {
                    [this, fate = point_ == kSeat ? *network_.ride : network_.fate(point_, paid_)] {
                      if (fate == Fate::kSilent) return;
                      if (fate == Fate::kBreaks) return on_failed(Setback::kUnreachable);
-                     if (fate == Fate::kLongGone) return on_failed(Setback::kLongGone);
-                     if (fate == Fate::kUnheard) return on_failed(Setback::kUnheard);
-                     if (fate == Fate::kGone) return on_failed(Setback::kGone);
+                     if (fate == Fate::kLapsed) return miss(fate, Setback::kLapsed);
+                     if (fate == Fate::kUnheard) return miss(fate, Setback::kSilent);
+                     if (fate == Fate::kAway) return miss(fate, Setback::kBroken);
                      if (fate == Fate::kBusy) return on_busy({.retry_after = 250ms});
                      if (fate != Fate::kStalls)
                        timer_.start(7 * kLink / 2, [this, fate] { finish(fate); });
@@ -131,7 +136,22 @@ class MockNetwork {
                      on_waiting(network_.crowded);
                    });
     }
+    void miss(Fate fate, Setback setback) {
+      if (point_ != kSeat) watch(fate);
+      on_failed(setback);
+    }
+    void watch(Fate told) {
+      timer_.start(2 * kLink, [this, told] {
+        if (!network_.points_keep_visitors) return on_notice(Notice::kLost);
+        const Fate fate = network_.fate(point_, paid_);
+        if (fate != told && fate != Fate::kLapsed && fate != Fate::kAway)
+          return on_notice(Notice::kBack);
+        watch(fate);
+        if (fate != told && fate == Fate::kLapsed) on_notice(Notice::kLapsed);
+      });
+    }
     void finish(Fate fate) {
+      if (fate == Fate::kWithdrawn) return miss(fate, Setback::kWithdrawn);
       if (fate == Fate::kRefused) return on_refused(network_.refusal);
       Meeting meeting{nullptr, {.transport = {{Cipher(Secret()), Cipher(Secret())}}}};
       on_met(meeting);
@@ -159,6 +179,7 @@ class MockNetwork {
     }
     bool overloaded() override { return network_.overloaded; }
     bool strained() override { return network_.strained; }
+    bool has_left(const NodeId& /*relay*/) override { return network_.relays_have_left; }
     bool may_hedge() override { return network_.hedging; }
     std::optional<Fetched> cached() override { return network_.cached; }
 

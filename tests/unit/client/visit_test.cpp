@@ -41,8 +41,7 @@ TEST_F(VisitTest, AHelloThatRidesSavesTheIntroduction) {
 }
 
 TEST(Ride, OneThatItsSeatDoesNotTakeCostsNoTime) {
-  for (const Fate fate :
-       {Fate::kSilent, Fate::kBreaks, Fate::kGone, Fate::kLongGone, Fate::kBusy}) {
+  for (const Fate fate : {Fate::kSilent, Fate::kBreaks, Fate::kAway, Fate::kLapsed, Fate::kBusy}) {
     MockNetwork network;
     network.ride = fate;
     network.run();
@@ -65,7 +64,7 @@ TEST(Ride, NothingThatASeatCanForgeDecidesAnError) {
     MockNetwork network;
     network.ride = Fate::kRefused;
     network.refusal.reason = reason;
-    network.fate = [](int, int) { return Fate::kLongGone; };
+    network.fate = [](int, int) { return Fate::kLapsed; };
     network.run();
     EXPECT_EQ(network.fault(), Fault::kOffline);
   }
@@ -76,7 +75,7 @@ TEST_F(VisitTest, OneThatIsStillBeingRefusedGivesUpEarly) {
   always(Fate::kSilent);
   run();
   EXPECT_EQ(fault(), Fault::kOverloaded);
-  EXPECT_EQ(took, Visit::kOverloadedAfter);
+  EXPECT_EQ(took, kOverloadedAfter);
 }
 
 TEST_F(VisitTest, OneThatAPointHoldsIsNotGivenUpForRefusals) {
@@ -91,7 +90,7 @@ TEST_F(VisitTest, OneThatAPointHoldsIsNotGivenUpForRefusals) {
 TEST_F(VisitTest, UnderStrainItTriesEachPointInItsTimeBeforeItLooksAgain) {
   strained = true;
   hedging = false;
-  fate = [this](int, int) { return points_tried.size() < 3 ? Fate::kLongGone : Fate::kMeets; };
+  fate = [this](int, int) { return points_tried.size() < 3 ? Fate::kLapsed : Fate::kMeets; };
   run();
   EXPECT_TRUE(met());
   EXPECT_EQ(took, kLookup + 3s + kAttempt);
@@ -125,7 +124,7 @@ TEST_F(VisitTest, WithNoCapacityItFailsSoonAndSendsNothing) {
   has_capacity = false;
   run();
   EXPECT_EQ(failure.value().fault, Fault::kOverloaded);
-  EXPECT_EQ(took, Visit::kLongestWaitForTurn);
+  EXPECT_EQ(took, kLongestWaitForTurn);
   EXPECT_EQ(std::tuple(lookups, points_tried.size()), std::tuple(0, 0));
 }
 
@@ -163,7 +162,7 @@ TEST_F(VisitTest, ItMovesOnEvenWhenNoHedgeIsAllowed) {
 }
 
 TEST_F(VisitTest, AStaleCachedDescriptorIsGotPast) {
-  for (const Fate stale : {Fate::kGone, Fate::kSilent, Fate::kBreaks}) {
+  for (const Fate stale : {Fate::kAway, Fate::kSilent, Fate::kBreaks}) {
     MockNetwork network;
     network.cached = descriptor(1);
     network.published = descriptor(2, 10);
@@ -181,7 +180,7 @@ TEST_F(VisitTest, ACachedRevisionThatLeadsNowhereGivesWayToALowerOneOrATwin) {
       network.cached = descriptor(5);
       network.published = descriptor(revision, 10);
       network.presence = outcome;
-      network.fate = [](int point, int) { return point < 10 ? Fate::kGone : Fate::kMeets; };
+      network.fate = [](int point, int) { return point < 10 ? Fate::kAway : Fate::kMeets; };
       network.run();
       EXPECT_TRUE(network.met());
     }
@@ -200,7 +199,7 @@ TEST_F(VisitTest, WithNoQuorumALowerRevisionIsNotUsedWhileAPointMayWork) {
 }
 
 TEST_F(VisitTest, ItWaitsForAServiceThatIsMovingToNewPoints) {
-  fate = [](int point, int) { return point < 10 ? Fate::kGone : Fate::kMeets; };
+  fate = [](int point, int) { return point < 10 ? Fate::kAway : Fate::kMeets; };
   after(6s, [this] { published = descriptor(2, 10); });
   run();
   EXPECT_TRUE(met());
@@ -216,16 +215,55 @@ TEST_F(VisitTest, QuickHedgesLeaveAttemptsForAServiceThatComesBack) {
   EXPECT_LT(took, 7s);
 }
 
-TEST_F(VisitTest, ADeadServiceIsOffline) {
-  always(Fate::kGone);
+TEST_F(VisitTest, ADeadServiceIsOfflineWhenItsLeasesEndAndNoPointIsAskedTwice) {
+  always(Fate::kAway);
+  after(10s, [this] { always(Fate::kLapsed); });
   run();
   EXPECT_EQ(fault(), Fault::kOffline);
-  EXPECT_EQ(took, Visit::kOfflineAfter);
+  EXPECT_NEAR(in_seconds(took), 10.3, 0.2);
+  EXPECT_EQ(points_tried.size(), 3U);
+  EXPECT_LE(lookups, 5);
+}
+
+TEST_F(VisitTest, ADrainingServiceIsOfflineWithinTenSeconds) {
+  always(Fate::kWithdrawn);
+  run();
+  EXPECT_EQ(fault(), Fault::kOffline);
+  EXPECT_EQ(took, kWaitForSuccessor + kLookup);
+  EXPECT_EQ(points_tried.size(), 3U);
+}
+
+TEST_F(VisitTest, AHostThatComesBackToALapsedPointIsMet) {
+  fate = [](int point, int) { return point == 1 ? Fate::kAway : Fate::kLapsed; };
+  after(5s, [this] {
+    fate = [](int point, int) { return point == 2 ? Fate::kMeets : Fate::kLapsed; };
+  });
+  run();
+  EXPECT_TRUE(met());
+  EXPECT_LT(took, 5500ms);
+}
+
+TEST_F(VisitTest, PointsThatKeepNoVisitorAreAskedAgain) {
+  points_keep_visitors = false;
+  always(Fate::kAway);
+  after(10s, [this] { always(Fate::kLapsed); });
+  run();
+  EXPECT_EQ(fault(), Fault::kOffline);
+}
+
+TEST(Visit, APointOutOfReachCountsOnlyIfItsRelayHasLongLeft) {
+  for (const bool left : {false, true}) {
+    MockNetwork network;
+    network.relays_have_left = left;
+    network.fate = [](int point, int) { return point == 1 ? Fate::kBreaks : Fate::kLapsed; };
+    network.run();
+    EXPECT_EQ(network.fault(), left ? Fault::kOffline : Fault::kTimeout);
+  }
 }
 
 TEST_F(VisitTest, InAStrainedNetworkItWaitsLongerForAHostAndAsksLessOften) {
   strained = true;
-  always(Fate::kGone);
+  always(Fate::kAway);
   after(15s, [this] { always(Fate::kMeets); });
   run();
   EXPECT_TRUE(met());
@@ -235,21 +273,21 @@ TEST_F(VisitTest, InAStrainedNetworkItWaitsLongerForAHostAndAsksLessOften) {
 TEST_F(VisitTest, AReturnToADeadServiceEndsWithin15SecondsEvenInDoubt) {
   cached = descriptor(1);
   strained = true;
-  fate = [](int point, int) { return point == 1 ? Fate::kBreaks : Fate::kGone; };
+  fate = [](int point, int) { return point == 1 ? Fate::kBreaks : Fate::kAway; };
   run();
   EXPECT_EQ(fault(), Fault::kTimeout);
   EXPECT_LT(took, 14100ms);
 }
 
 TEST_F(VisitTest, ALongDeadServiceIsOfflineOnceEveryPointHasSaidSo) {
-  always(Fate::kLongGone);
+  always(Fate::kLapsed);
   run();
   EXPECT_EQ(fault(), Fault::kOffline);
   EXPECT_LT(took, 1500ms);
 }
 
 TEST_F(VisitTest, OnePointThatLostItLatelyIsReasonToWait) {
-  fate = [](int point, int) { return point == 1 ? Fate::kGone : Fate::kLongGone; };
+  fate = [](int point, int) { return point == 1 ? Fate::kAway : Fate::kLapsed; };
   after(6s, [this] { always(Fate::kMeets); });
   run();
   EXPECT_TRUE(met());
@@ -258,13 +296,13 @@ TEST_F(VisitTest, OnePointThatLostItLatelyIsReasonToWait) {
 TEST_F(VisitTest, LongDeadPointsOfAnOldDescriptorAreNoVerdict) {
   cached = descriptor(1);
   published = descriptor(2, 10);
-  fate = [](int point, int) { return point < 10 ? Fate::kLongGone : Fate::kMeets; };
+  fate = [](int point, int) { return point < 10 ? Fate::kLapsed : Fate::kMeets; };
   run();
   EXPECT_TRUE(met());
 }
 
 TEST_F(VisitTest, PointsThatCannotBeReachedAreWeakEvidence) {
-  fate = [](int point, int) { return point == 1 ? Fate::kGone : Fate::kBreaks; };
+  fate = [](int point, int) { return point == 1 ? Fate::kAway : Fate::kBreaks; };
   after(12s, [this] { always(Fate::kMeets); });
   run();
   EXPECT_TRUE(met());
@@ -289,15 +327,15 @@ TEST_F(VisitTest, PointsThatFailedInTheClientsOwnOutageDoNotMakeAServiceOffline)
 TEST_F(VisitTest, WithNoQuorumAServiceThatHasLeftItsOldPointsIsNotCalledOffline) {
   cached = std::exchange(published, std::nullopt);
   absence = Outcome::kNoQuorum;
-  always(Fate::kGone);
+  always(Fate::kLapsed);
   run();
-  EXPECT_NE(fault(), Fault::kOffline);
+  EXPECT_EQ(fault(), Fault::kNoQuorum);
   EXPECT_LT(took, 15s);
 }
 
 TEST_F(VisitTest, ItIsNotOfflineWhileAnIntroductionWaitsAtAPoint) {
   crowded = true;
-  always(Fate::kGone);
+  always(Fate::kAway);
   after(7s, [this] { always(Fate::kStalls); });
   after(11s, [this] { always(Fate::kMeets); });
   run();
@@ -307,11 +345,11 @@ TEST_F(VisitTest, ItIsNotOfflineWhileAnIntroductionWaitsAtAPoint) {
 TEST_F(VisitTest, AHostThatOnePointStillHoldsIsNeitherOfflineNorBusy) {
   always(Fate::kBusy);
   after(2s, [this] {
-    fate = [](int point, int) { return point == 1 ? Fate::kUnheard : Fate::kGone; };
+    fate = [](int point, int) { return point == 1 ? Fate::kUnheard : Fate::kAway; };
   });
   run();
   EXPECT_EQ(fault(), Fault::kTimeout);
-  EXPECT_EQ(took, 2 * Visit::kOfflineAfter);
+  EXPECT_EQ(took, kLongestDeserted);
 }
 
 TEST_F(VisitTest, AnUnheardHostIsWaitedFor) {
@@ -323,18 +361,18 @@ TEST_F(VisitTest, AnUnheardHostIsWaitedFor) {
 
 TEST_F(VisitTest, AnUnheardHostThatLosesItsPointsHasTimeToMendThem) {
   always(Fate::kUnheard);
-  after(11s, [this] { always(Fate::kGone); });
+  after(11s, [this] { always(Fate::kAway); });
   after(17s, [this] { always(Fate::kMeets); });
   run();
   EXPECT_TRUE(met());
 }
 
-TEST_F(VisitTest, AnUnheardHostIsOfflineOnlyOnceItHasHadThatTime) {
+TEST_F(VisitTest, AHostWhoseLeasesStillRunIsNotOffline) {
   always(Fate::kUnheard);
-  after(6s, [this] { always(Fate::kGone); });
+  after(6s, [this] { always(Fate::kAway); });
   run();
-  EXPECT_EQ(fault(), Fault::kOffline);
-  EXPECT_GT(took, 13s);
+  EXPECT_EQ(fault(), Fault::kTimeout);
+  EXPECT_EQ(failure->detail, Visit::kDesertedDetail);
 }
 
 TEST_F(VisitTest, AReturnToAnUnheardHostEndsWithin15Seconds) {
@@ -383,7 +421,7 @@ TEST(Visit, ReportsWhyThereIsNoUsableDescriptor) {
 TEST_F(VisitTest, ARevokedKeyIsToldSoonEvenWithADescriptorCached) {
   cached = descriptor(1);
   published = Fetched{.revision = 2, .reading = Unreadable::kKeyRejected};
-  always(Fate::kGone);
+  always(Fate::kAway);
   run();
   EXPECT_EQ(fault(), Fault::kKeyRejected);
   EXPECT_LT(took, 1s);
@@ -427,7 +465,8 @@ TEST_F(VisitTest, OnePointThatAlwaysSaysBusyCannotBlockAVisit) {
 
 TEST_F(VisitTest, AServiceThatDiesWhileBusyIsOffline) {
   always(Fate::kBusy);
-  after(2s, [this] { always(Fate::kGone); });
+  after(2s, [this] { always(Fate::kAway); });
+  after(12s, [this] { always(Fate::kLapsed); });
   run();
   EXPECT_EQ(fault(), Fault::kOffline);
 }
@@ -464,7 +503,7 @@ TEST_F(VisitTest, ButNotForEver) {
   ready = false;
   run();
   EXPECT_EQ(fault(), Fault::kTimeout);
-  EXPECT_EQ(took, Visit::kLongest);
+  EXPECT_EQ(took, kLongestVisit);
 }
 
 TEST_F(VisitTest, HangingUpEndsEveryAttempt) {
@@ -507,7 +546,7 @@ TEST(Visit, EndsExactlyOnceAndWithinItsLimitsWhateverHappens) {
     }
     network.run();
     ASSERT_TRUE(network.fault()) << seed;
-    ASSERT_LE(network.took, Visit::kLongest) << seed;
+    ASSERT_LE(network.took, kLongestVisit) << seed;
     ASSERT_LE(network.points_tried.size(), Visit::kMostAttempts) << seed;
     ASSERT_EQ(network.alive, 0) << seed;
     if (std::ranges::count(fates, Fate::kBusy) == 0) {

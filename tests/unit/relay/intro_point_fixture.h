@@ -15,16 +15,20 @@ struct End {
   Hop* hop = nullptr;
   std::vector<Bytes> heard;
 
-  // One letter for each reply to a client: Waiting, Accepted, Busy, Gone, Refused, Unheard.
+  // One letter for each reply to a client: Waiting, Accepted, Busy, Gone, Refused, Unheard,
+  // and K for back.
   std::string replies() const {
     std::string letters;
     for (const Bytes& reply : heard) {
-      letters += "WABGRU"[wire::decode<wire::IntroReply>(reply).value().index()];
+      letters += "WABGRUK"[wire::decode<wire::IntroReply>(reply).value().index()];
     }
     return letters;
   }
   wire::IntroBusy busy() const {
     return std::get<wire::IntroBusy>(wire::decode<wire::IntroReply>(heard.back()).value());
+  }
+  wire::IntroGone::Why why_gone() const {
+    return std::get<wire::IntroGone>(wire::decode<wire::IntroReply>(heard.back()).value()).why;
   }
   void say(const wire::FromHost& message) const { hop->on_message(wire::encode(message)); }
 };

@@ -3,25 +3,101 @@
 namespace lh::points {
 namespace {
 
-TEST_F(IntroPointTest, AnUnknownTokenIsGoneAtOnce) {
+using Why = wire::IntroGone::Why;
+
+TEST_F(IntroPointTest, AnUnknownTokenIsGoneOnlyIfThePointHasBeenThereToSee) {
+  EXPECT_EQ(introduce(1).replies(), "U");
+  clock_.advance(IntroLeases::kShortest);
   const End& client = introduce(1);
+  EXPECT_EQ(client.why_gone(), Why::kLapsed);
+  clock_.advance(IntroLeases::kLongestWatch);
   EXPECT_EQ(client.replies(), "G");
   EXPECT_EQ(client.hop, nullptr);
 }
 
-TEST_F(IntroPointTest, SaysLongAgoOnlyIfItHasBeenThereToSee) {
-  const auto long_ago = [&] {
-    const auto reply = wire::decode<wire::IntroReply>(introduce(1).heard.at(0)).value();
-    return std::get<wire::IntroGone>(reply).long_ago;
-  };
-  EXPECT_FALSE(long_ago());
-  clock_.advance(wire::kLongAbsence);
-  EXPECT_TRUE(long_ago());
+TEST_F(IntroPointTest, AVisitorIsToldWhenALeaseEndsAndWhenTheHostIsBack) {
   enrol().hop->on_closed();
-  clock_.advance(wire::kLongAbsence - 1s);
-  EXPECT_FALSE(long_ago());
+  const End& client = introduce(1);
+  clock_.advance(IntroLeases::kShortest - 1s);
+  EXPECT_EQ(client.replies(), "U");
   clock_.advance(1s);
-  EXPECT_TRUE(long_ago());
+  EXPECT_EQ(client.why_gone(), Why::kLapsed);
+  EXPECT_TRUE(forwarded(enrol()).empty());
+  EXPECT_EQ(client.replies(), "UGK");
+  EXPECT_EQ(client.hop, nullptr);
+}
+
+TEST_F(IntroPointTest, ALeaseIsLongerWhereALiveHostMayNeedLonger) {
+  const auto lease_of = [&](const End& host) {
+    const Time broke = clock_.now();
+    host.hop->on_closed();
+    while (introduce(1).replies() == "U") clock_.advance(995ms);
+    return std::chrono::floor<std::chrono::seconds>(clock_.now() - broke);
+  };
+  EXPECT_EQ(lease_of(enrol()), IntroLeases::kShortest);
+
+  // Silent at first, and then back for a moment.
+  enrol();
+  introduce(1);
+  clock_.advance(2s);
+  EXPECT_EQ(lease_of(enrol()), wire::kLongestLease);
+
+  point_.leases().spread = [] { return Duration(1min); };
+  EXPECT_EQ(lease_of(enrol()), 1min);
+
+  point_.leases().refusals = [count = 0U]() mutable { return ++count; };
+  EXPECT_EQ(lease_of(enrol()), wire::kLongestLease);
+}
+
+TEST_F(IntroPointTest, OnlyAHostThatSaysSoHasWithdrawn) {
+  const End& host = enrol();
+  const End& first = introduce(1);
+  answer(host, wire::Verdict::kGone);
+  EXPECT_EQ(first.why_gone(), Why::kDeclined);
+  const End& second = introduce(2);
+  host.say(wire::Answers{.answers = {{1, wire::Verdict::kGone}}, .withdrawn = true});
+  EXPECT_EQ(second.why_gone(), Why::kWithdrawn);
+  host.hop->on_closed();
+  EXPECT_EQ(introduce(3).why_gone(), Why::kWithdrawn);
+}
+
+TEST_F(IntroPointTest, ItKeepsOnlySoManyVisitorsAndAnswersAll) {
+  enrol().hop->on_closed();
+  const Bytes request = wire::encode<wire::IntroRequest>(wire::Introduce{token_});
+  const auto arrive = [&]() -> const End& {
+    point_.handle(request, std::make_unique<RecordingHop>(ends_.emplace_back()));
+    return ends_.back();
+  };
+  const End& first = arrive();
+  for (std::size_t i = 1; i < IntroLeases::kMostWatchers; ++i) ASSERT_NE(arrive().hop, nullptr);
+  const End& surplus = arrive();
+  EXPECT_EQ(surplus.replies(), "U");
+  EXPECT_EQ(surplus.hop, nullptr);
+  first.hop->on_closed();
+  EXPECT_NE(arrive().hop, nullptr);
+}
+
+TEST_F(IntroPointTest, AHostForWhoseLeaseThereIsNoRoomIsNotCalledGone) {
+  clock_.advance(wire::kLongestLease);
+  point_.leases().spread = [] { return wire::kLongestLease; };
+  for (std::size_t i = 0; i < IntroPoint::kMostRegistrations; ++i) {
+    const End& other = connect(wire::Attend{});
+    other.say(wire::Register{Secret::generate(), 0});
+    other.hop->on_closed();
+  }
+  ASSERT_EQ(introduce(1).replies(), "G");
+  enrol().hop->on_closed();
+  EXPECT_EQ(introduce(2).replies(), "U");
+}
+
+TEST_F(IntroPointTest, ALoneIntroductionThatIsLateIsNotToldBusy) {
+  const End& host = enrol(3);
+  introduce(1);
+  clock_.advance(4s);
+  host.say(wire::Answers{.credit = 3, .answers = {{0, wire::Verdict::kLate}}});
+  const End& overdue = introduce(2);
+  clock_.advance(5950ms);
+  EXPECT_EQ(overdue.replies(), "WU");
 }
 
 TEST_F(IntroPointTest, AHostThatHasAnsweredLateIsBusyForSixSecondsOfSilence) {
@@ -29,7 +105,7 @@ TEST_F(IntroPointTest, AHostThatHasAnsweredLateIsBusyForSixSecondsOfSilence) {
   const End& first = introduce(1);
   clock_.advance(4s);
   answer(host, wire::Verdict::kAccepted);
-  EXPECT_EQ(first.replies(), "WU");
+  EXPECT_EQ(first.replies(), "WUK");
 
   const End& second = introduce(2);
   clock_.advance(4s);
@@ -53,6 +129,7 @@ TEST_F(IntroPointTest, ASlowHostThatHasSinceFallenSilentIsNotCalledBusy) {
 
 TEST_F(IntroPointTest, OnlyTheSecretRegistersAToken) {
   connect(wire::Attend{}).say(wire::Register{Secret::generate(), 0});
+  clock_.advance(IntroLeases::kShortest);
   EXPECT_EQ(introduce(1).replies(), "G");
   EXPECT_NE(wire::intro_token(random_.draw<NodeId>(), secret_), token_);
 }
@@ -117,12 +194,14 @@ TEST_F(IntroPointTest, ASilentHostIsUnheardUntilItsRegistrationEnds) {
   clock_.advance(400ms);
   EXPECT_EQ(first.replies(), "WU");
   EXPECT_EQ(second.replies(), "WU");
-  clock_.advance(wire::kLongAbsence - 4s);
+  clock_.advance(IntroQueue::kLongestDebt - 4s);
   EXPECT_EQ(introduce(3).replies(), "U");
   clock_.advance(1s);
   EXPECT_EQ(host.hop, nullptr);
   EXPECT_EQ(point_.registrations(), 0U);
-  EXPECT_EQ(introduce(4).replies(), "G");
+  EXPECT_EQ(introduce(4).replies(), "U");
+  clock_.advance(wire::kLongestLease);
+  EXPECT_EQ(introduce(5).replies(), "G");
 }
 
 TEST_F(IntroPointTest, AHostIsToldOfASilenceInWhichAStandbyMayTakeOver) {
@@ -147,7 +226,7 @@ TEST_F(IntroPointTest, AHostThatSpeaksAgainNeedNotRegisterAgain) {
   answer(host, wire::Verdict::kAccepted);
   const End& second = introduce(2);
   answer(host, wire::Verdict::kAccepted);
-  EXPECT_EQ(first.replies(), "WU");
+  EXPECT_EQ(first.replies(), "WUK");
   EXPECT_EQ(second.replies(), "WA");
 }
 
@@ -173,7 +252,7 @@ TEST_F(IntroPointTest, AHostThatSpeaksButIsLateIsBusyAndKeepsItsRegistration) {
 TEST_F(IntroPointTest, AHostThatSpeaksAndNeverAnswersLosesItsRegistration) {
   const End& host = enrol();
   introduce(1);
-  keep_talking(host, wire::kLongAbsence + 1s);
+  keep_talking(host, IntroQueue::kLongestDebt + 1s);
   EXPECT_EQ(host.hop, nullptr);
 }
 
@@ -236,7 +315,7 @@ TEST_F(IntroPointTest, ANewCircuitTakesOverARegistration) {
   const End& stranded = introduce(1);
   const End& host = enrol();
   EXPECT_EQ(old_host.hop, nullptr);
-  EXPECT_EQ(stranded.replies(), "WG");
+  EXPECT_EQ(stranded.replies(), "WUK");
   introduce(2);
   EXPECT_EQ(forwarded(host).size(), 1U);
 }
@@ -251,7 +330,7 @@ TEST_F(IntroPointTest, AnIllegalMessageClosesOnlyThatCircuit) {
     const End& client = introduce(1);
     host.say(message);
     EXPECT_EQ(host.hop, nullptr);
-    EXPECT_EQ(client.replies(), "WG");
+    EXPECT_EQ(client.replies(), "WU");
   }
   const End& host = enrol();
   const End& talker = introduce(1);

@@ -35,16 +35,29 @@ struct IntroducerTest : SwitchboardTest {
 TEST_F(IntroducerTest, AnAcceptedIntroductionEndsIfItsPointClosesAndNoGreetingComes) {
   ASSERT_NO_FATAL_FAILURE(introduce({wire::IntroWaiting{}, wire::IntroAccepted{}}));
   bool accepted = false;
-  std::optional<Attempt::Setback> setback;
+  std::optional<Setback> setback;
   introducer_->on_accepted = [&] { accepted = true; };
-  introducer_->on_failed = [&](Attempt::Setback why) { setback = why; };
+  introducer_->on_failed = [&](Setback why) { setback = why; };
   ASSERT_TRUE(run_until(loop_, [&] { return accepted; }));
 
   const Time closed_at = loop_.now();
   point_.reset();
   ASSERT_TRUE(run_until(loop_, [&] { return setback.has_value(); }));
-  EXPECT_EQ(setback, Attempt::Setback::kRendezvous);
+  EXPECT_EQ(setback, Setback::kRendezvous);
   EXPECT_GT(loop_.now() - closed_at, 2s);
+}
+
+TEST_F(IntroducerTest, APointThatMissesTheHostGoesOnToTellOfItsLeaseAndItsReturn) {
+  ASSERT_NO_FATAL_FAILURE(
+      introduce({wire::IntroUnheard{.broken = true}, wire::IntroGone{wire::IntroGone::Why::kLapsed},
+                 wire::IntroBack{}}));
+  std::vector<Setback> setbacks;
+  std::vector<Attempt::Notice> notices;
+  introducer_->on_failed = [&](Setback why) { setbacks.push_back(why); };
+  introducer_->on_notice = [&](Attempt::Notice notice) { notices.push_back(notice); };
+  ASSERT_TRUE(run_until(loop_, [&] { return notices.size() == 2; }));
+  EXPECT_EQ(setbacks, std::vector{Setback::kBroken});
+  EXPECT_EQ(notices, (std::vector{Attempt::Notice::kLapsed, Attempt::Notice::kBack}));
 }
 
 TEST_F(IntroducerTest, BusyIsFinalIfTheHostMayYetJoin) {

@@ -20,7 +20,7 @@ class RideTest : public SwitchboardTest {
         *origin_, workers_,
         Introducer::Request{.period = Period{}, .early = early_, .passenger = passenger_});
     introducer_->on_met = [this](Meeting& /*meeting*/) { met_ = true; };
-    introducer_->on_failed = [this](Attempt::Setback /*why*/) { met_ = false; };
+    introducer_->on_failed = [this](Setback /*why*/) { met_ = false; };
     introducer_->on_accepted = [this] { accepted_ = true; };
     // One more hop than the rendezvous needs, so that this is built by the seat's answer.
     ASSERT_TRUE(

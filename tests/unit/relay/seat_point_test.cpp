@@ -74,6 +74,7 @@ TEST_F(SeatPointTest, OnlyTheCertifiedKeyRegistersAndOnlyWhereItSigned) {
 }
 
 TEST_F(SeatPointTest, ASeatsTokenIsNoWayIn) {
+  clock_.advance(IntroLeases::kShortest);
   const End& host = attend();
   EXPECT_EQ(connect(wire::Introduce{wire::seat_token(id_, key_), {}, {1}}).replies(), "G");
   EXPECT_TRUE(forwarded(host).empty());

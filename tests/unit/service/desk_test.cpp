@@ -1,8 +1,8 @@
 #include "service/desk.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include "relay/intro_queue.h"
 #include "support/manual_scheduler.h"
 #include "wire/codec.h"
 
@@ -20,7 +20,10 @@ class DeskTest : public testing::Test, Receiver, PointCircuit {
   void note_busy(std::size_t visitors, bool lately) override {
     (lately ? busy_lately_ : busy_earlier_) += visitors;
   }
-  void send(ByteSpan /*message*/) override { ++messages_; }
+  void send(ByteSpan message) override {
+    ++messages_;
+    on_sent_(message);
+  }
 
   // Whether the host starts on it.
   bool forward(Duration waited, Duration on_the_way, std::size_t count = 1) {
@@ -42,6 +45,7 @@ class DeskTest : public testing::Test, Receiver, PointCircuit {
       std::make_shared<PointKey>(PointKey{{}, DhKey::generate(), HelloMemory(3)}));
   std::vector<Introduction> received_;
   std::size_t messages_ = 0;
+  Callback<ByteSpan> on_sent_;
   std::size_t busy_lately_ = 0;
   std::size_t busy_earlier_ = 0;
 };
@@ -83,13 +87,41 @@ TEST_F(DeskTest, AJumpOfTheHostsOwnClockMakesNobodyBusy) {
   }
 }
 
-// A known issue: the promise is expected to fail.
-TEST_F(DeskTest, ASmallJumpOfTheHostsOwnClockCanMakeAVisitorBusy) {
-  forward(0s, 0s);
-  clock_.stall(20s);
-  began_ += 20s;
-  const bool calm = forward(0s, 0s) && !received_.back().crowded();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(calm), "calm");
+struct TappedHop final : Hop {
+  void send(ByteSpan message) override { on_sent(message); }
+  Callback<ByteSpan> on_sent;
+};
+
+// With a real point, which has a clock of its own.
+TEST_F(DeskTest, ASmallJumpOfTheHostsOwnClockCostsOneTryAndMakesNobodyBusy) {
+  ManualScheduler point_clock;
+  Random random(1);
+  IntroCommons commons{point_clock, random};
+  auto circuit = std::make_unique<TappedHop>();
+  TappedHop& to_host = *circuit;
+  IntroQueue point(commons, std::move(circuit), Desk::kCalmCredit);
+  on_sent_ = [&](ByteSpan message) { to_host.on_message(message); };
+  to_host.on_sent = [&](ByteSpan message) {
+    EXPECT_TRUE(
+        desk_->take(std::get<wire::Introductions>(wire::decode<wire::ToHost>(message).value())));
+  };
+  wire::IntroReply last;
+  const auto visit = [&] {
+    auto visitor = std::make_unique<TappedHop>();
+    visitor->on_sent = [&](ByteSpan reply) {
+      last = wire::decode<wire::IntroReply>(reply).value();
+    };
+    point.introduce({}, std::move(visitor));
+    point_clock.advance(100ms);
+    clock_.advance(100ms);
+    return last;
+  };
+  for (const Duration jump : {4s, 20s, 29s}) {
+    clock_.stall(jump);
+    EXPECT_TRUE(std::holds_alternative<wire::IntroUnheard>(visit()));
+    EXPECT_TRUE(std::holds_alternative<wire::IntroAccepted>(visit()));
+    EXPECT_FALSE(received_.back().crowded());
+  }
 }
 
 TEST_F(DeskTest, ThoseTurnedAwayBeforeALullAreNoSignOfOverload) {

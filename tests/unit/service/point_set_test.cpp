@@ -35,6 +35,16 @@ TEST_F(PointSetTest, ABrokenCircuitNeedsNoNewDescriptor) {
   EXPECT_EQ(service_.revisions, 1U);
 }
 
+TEST_F(PointSetTest, PointsThatAreNotHeardStopCountingAsWorking) {
+  world_.clock.advance(1s);
+  world_.host_frozen = true;
+  world_.clock.advance(105s);
+  EXPECT_EQ(working(), 0U);
+  world_.host_frozen = false;
+  world_.clock.advance(40s);
+  EXPECT_GE(working(), 1U);
+}
+
 TEST_F(PointSetTest, InALargeNetworkOnlyTheFirstPointIsMendedAtOnce) {
   world_.pace.spread = [] { return Duration(5min); };
   world_.clock.advance(1min);
@@ -66,8 +76,7 @@ TEST_F(PointSetTest, InALargeNetworkASparePointWaitsAWhileForItsRelay) {
   EXPECT_EQ(working(), 3U);
 }
 
-// A known issue.
-TEST_F(PointSetTest, UnderStrainAServiceCanWaitForARelayThoughItsOtherPointsAreDead) {
+TEST_F(PointSetTest, UnderStrainAServiceWithNoPointDoesNotWaitLongForARelay) {
   world_.pace.spread = [] { return Duration(5min); };
   world_.clock.advance(1min);
   // So that failed dials are not held against their relays.
@@ -75,8 +84,6 @@ TEST_F(PointSetTest, UnderStrainAServiceCanWaitForARelayThoughItsOtherPointsAreD
   for (const ListedPoint& point : service_.points.listed()) world_.dead.insert(point.relay);
   world_.marked_down.insert(first_relay());
   cut_all();
-  world_.clock.advance(90s);
-  EXPECT_EQ(working(), 0U) << "It seems to be fixed: see the README's known issues";
   world_.clock.advance(20s);
   EXPECT_GE(working(), 1U);
 }

@@ -103,6 +103,8 @@ struct World::Visitor {
   ListedPoint point;
   Time sent;
   bool answered = false;
+  // The answer was that the host is missing, so news of it may follow.
+  bool missed = false;
   std::unique_ptr<PointCircuit> circuit;
 };
 
@@ -218,9 +220,14 @@ void World::introduce(const std::shared_ptr<Visitor>& visitor,
 
 void World::hear(const std::shared_ptr<Visitor>& visitor, const wire::IntroReply& reply) {
   Tally& tally = visitor->tally;
-  if (visitor->answered) ++tally.surplus;
+  const auto* gone = std::get_if<wire::IntroGone>(&reply);
+  const bool notice =
+      visitor->missed && (std::holds_alternative<wire::IntroBack>(reply) ||
+                          (gone != nullptr && gone->why == wire::IntroGone::Why::kLapsed));
+  if (visitor->answered && !notice) ++tally.surplus;
   if (visitor->answered || std::holds_alternative<wire::IntroWaiting>(reply)) return;
   visitor->answered = true;
+  visitor->missed = gone != nullptr || std::holds_alternative<wire::IntroUnheard>(reply);
   tally.longest_reply = std::max(tally.longest_reply, clock.now() - visitor->sent);
 
   if (std::holds_alternative<wire::IntroAccepted>(reply)) {

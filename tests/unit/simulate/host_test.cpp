@@ -174,9 +174,9 @@ struct QuietHost : OneHost {
   QuietHost() : OneHost(0, 100) {}
 };
 
-// A known issue. Chance decides which hops carry the points, and whether other circuits show their
+// Chance decides which hops carry the points, and whether other circuits show their
 // neighbours that they are silent.
-TEST_F(QuietHost, WithTheAuthoritiesDownItCanMissThatItsThirdHopsAreFrozen) {
+TEST_F(QuietHost, WithTheAuthoritiesDownItFindsThatItsThirdHopsAreFrozen) {
   options.pin_third_hop = true;
   const auto restart = [this] {
     kill(host);
@@ -199,15 +199,10 @@ TEST_F(QuietHost, WithTheAuthoritiesDownItCanMissThatItsThirdHopsAreFrozen) {
   };
   restart();
   kill(cast.members.front());
-  for (int trial = 0;; ++trial) {
-    ASSERT_LT(trial, 60) << "It seems to be fixed: see the README's known issues";
-    const std::vector<Member*> before = points(Colour::kAmber);
+  for (int trial = 0; trial < 6; ++trial) {
     freeze_third_hops(true);
     run_for(120s);
-    const bool missed =
-        before.size() == 3 && points(Colour::kAmber) == before && !is_reached_by_newcomer();
-    if (missed) restart();
-    if (missed && is_reached_by_newcomer()) return;
+    ASSERT_TRUE(points(Colour::kAmber).empty() || is_reached_by_newcomer()) << trial;
     freeze_third_hops(false);
     restart();
   }

@@ -68,12 +68,17 @@ TEST(SlowGuard, AHostThatStaysWithItServesOrIsBusy) {
   }
 }
 
-// A known issue: the promise is expected to fail. Most seeds show it.
-TEST(SlowGuard, AHostCanBeOfflineIfItsGuardIsTooSlowToKeepItsLinks) {
-  int offline = 0;
-  for (std::uint64_t seed = 1; seed <= 8 && offline == 0; ++seed)
-    offline = count(visits_behind(20, Standbys::kOutOfReach, seed), "offline");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(offline, 0), "offline");
+TEST(SlowGuard, AHostIsNotOfflineThoughItsGuardIsTooSlowToKeepItsLinks) {
+  for (std::uint64_t seed = 1; seed <= 8; ++seed)
+    EXPECT_EQ(count(visits_behind(20, Standbys::kOutOfReach, seed), "offline"), 0) << seed;
+}
+
+// A known issue: the promise is expected to fail.
+TEST(SlowGuard, VisitsCanTimeOutIfAGuardIsTooSlowToKeepItsLinks) {
+  int timeouts = 0;
+  for (std::uint64_t seed = 1; seed <= 8 && timeouts == 0; ++seed)
+    timeouts = count(visits_behind(20, Standbys::kOutOfReach, seed), "timeout");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(timeouts, 0), "timeouts");
 }
 
 }  // namespace

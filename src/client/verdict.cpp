@@ -1,0 +1,107 @@
+#include "client/verdict.h"
+
+#include <algorithm>
+
+namespace lh {
+namespace {
+
+using Outcome = LookupResult::Outcome;
+
+// A host may come back to any of its points, so a point's word does not keep.
+constexpr Duration kWordKeeps = 4s;
+
+Fault fault_of(Unreadable why) {
+  if (why == Unreadable::kKeyMissing) return Fault::kKeyMissing;
+  if (why == Unreadable::kTooNew) return Fault::kUpgrade;
+  return why == Unreadable::kKeyRejected ? Fault::kKeyRejected : Fault::kBadDescriptor;
+}
+
+// From when the host counts as having left every point. Nothing if one may still have it.
+std::optional<Time> left_all_points(const Evidence& evidence, Time now) {
+  if (!evidence.points) return std::nullopt;
+  Time left = evidence.started;
+  for (const PointEvidence& point : *evidence.points) {
+    if (point.setback < Setback::kWithdrawn || point.until < now - kWordKeeps) return std::nullopt;
+    left = std::max(left, point.since);
+    if (point.setback == Setback::kWithdrawn)
+      left = std::max(left, evidence.started + kWaitForSuccessor);
+  }
+  return left;
+}
+
+}  // namespace
+
+Fault fault_of(Outcome outcome) {
+  if (outcome == Outcome::kNoQuorum) return Fault::kNoQuorum;
+  return outcome == Outcome::kNotFound ? Fault::kNotFound : Fault::kBadDescriptor;
+}
+
+bool Evidence::busy() const {
+  if (!points) return false;
+  std::optional<Time> said;
+  std::optional<Time> missed;
+  for (const PointEvidence& point : *points) {
+    said = std::max(said, point.busy);
+    if (point.setback >= Setback::kSilent) missed = std::max(missed, std::optional(point.since));
+  }
+  return said > missed;
+}
+
+bool Evidence::all_at_least(Setback setback) const {
+  return points && std::ranges::all_of(*points, [&](const PointEvidence& point) {
+           return point.setback >= setback;
+         });
+}
+
+bool Evidence::deserted() const {
+  const auto spoke = [](const PointEvidence& point) { return point.setback >= Setback::kSilent; };
+  return points && all_at_least(Setback::kUnreachable) && std::ranges::any_of(*points, spoke);
+}
+
+Verdict verdict(const Evidence& evidence, Time now) {
+  const auto& lookup = evidence.last_lookup;
+  const Time asked = lookup ? lookup->began : evidence.started;
+  const auto left = left_all_points(evidence, now);
+  const bool asked_since = left && lookup && asked >= *left;
+  const auto after = [&](Duration wait, Fault fault, Time evidence_since) {
+    return Verdict{fault, evidence.started + (evidence.spent ? 0s : std::min(wait, kLongestVisit)),
+                   evidence_since, asked_since ? std::nullopt : left};
+  };
+
+  if (evidence.conclusive) return after(0s, *evidence.conclusive, asked);
+  if (!evidence.points && lookup && lookup->outcome != Outcome::kNoQuorum) {
+    const auto& why = evidence.unreadable;
+    return after(0s, why ? fault_of(*why) : fault_of(lookup->outcome), asked);
+  }
+  if (evidence.succeeded && evidence.all_at_least(Setback::kDeclined))
+    return after(0s, Fault::kOffline, evidence.started);
+
+  // These tell of a state that lasts, and a later visit would only add to it.
+  if (evidence.queued)
+    return after(*evidence.queued - evidence.started + kLongestWaitForTurn, Fault::kOverloaded,
+                 now);
+  if (evidence.busy()) return after(kBusyAfter, Fault::kBusy, now);
+  // A live host may be refused its circuits too, so then no lease's end counts. A visit that a
+  // point holds has cost nearly all that it will, and goes on.
+  if (evidence.overloaded)
+    return after(evidence.held ? kLongestVisit : kOverloadedAfter, Fault::kOverloaded, now);
+
+  if (!evidence.points) {
+    const Duration wait = evidence.lookups >= 2 ? kNoQuorumAfter : kLongestVisit;
+    if (evidence.unreadable) return after(wait, fault_of(*evidence.unreadable), asked);
+    return after(wait, lookup ? Fault::kNoQuorum : Fault::kTimeout, asked);
+  }
+  if (lookup && asked_since) {
+    const bool quorum = lookup->outcome == Outcome::kFound || lookup->outcome == Outcome::kNotFound;
+    return quorum ? after(0s, Fault::kOffline, asked)
+                  : after(kNoQuorumAfter, Fault::kNoQuorum, asked);
+  }
+  if (evidence.deserted())
+    return after(evidence.returning ? kLongestReturn : kLongestDeserted, Fault::kTimeout, asked);
+  // A service that answers is not looked up again, so the last attempt is the newest evidence.
+  if (evidence.rendezvous_failed)
+    return after(kLongestVisit, Fault::kRendezvousFailed, std::max(asked, evidence.last_attempt));
+  return after(kLongestVisit, Fault::kTimeout, asked);
+}
+
+}  // namespace lh

@@ -1,0 +1,107 @@
+#pragma once
+
+#include "directory/search.h"
+#include "proxy/failure.h"
+
+namespace lh {
+
+// How an attempt failed. The later ones say more surely that the host is not behind the point.
+enum class Setback : std::uint8_t {
+  // The rendezvous circuit failed, or brought a greeting that was not the service's.
+  kRendezvous,
+  // The circuit to the point failed, or the point broke the protocol.
+  kUnreachable,
+  // The host has a circuit to the point, and did not answer on it in time.
+  kSilent,
+  // The host answered, and would not take this hello.
+  kDeclined,
+  // The host's circuit has broken, and its lease runs.
+  kBroken,
+  // The host has said that it is stopping.
+  kWithdrawn,
+  // Its lease has ended.
+  kLapsed,
+};
+
+// What a visit has learned of one introduction point.
+struct PointEvidence {
+  // The last, unless the point has since shown that it has the host. Never kRendezvous.
+  std::optional<Setback> setback;
+  // When that was first heard, and when it was last known to hold: Time::max() while any change
+  // would be told.
+  Time since{};
+  Time until{};
+  // When the host's word that it lacks room last came this way.
+  std::optional<Time> busy;
+};
+
+// All that a visit's error may rest on.
+struct Evidence {
+  Time started{};
+  // It began with a cached descriptor.
+  bool returning = false;
+  // Since when it has waited for a turn, if it does. It has then sent nothing.
+  std::optional<Time> queued;
+  // An error that needs no weighing, such as the service's sealed refusal of a key.
+  std::optional<Fault> conclusive;
+  // Relays are refusing this client's circuits.
+  bool overloaded = false;
+
+  struct Lookup {
+    LookupResult::Outcome outcome = LookupResult::Outcome::kNoQuorum;
+    Time began{};
+  };
+  // Of those that have ended.
+  int lookups = 0;
+  std::optional<Lookup> last_lookup;
+  // Of the newest descriptor: why it cannot be read, or else one for each point that it lists.
+  std::optional<Unreadable> unreadable;
+  std::optional<std::vector<PointEvidence>> points;
+
+  // A point has an introduction, and its outcome is yet to come.
+  bool held = false;
+  bool rendezvous_failed = false;
+  Time last_attempt{};
+  // No attempt is under way, and no more may be made.
+  bool spent = false;
+  // A host that looks like this one's restart has answered for the service.
+  bool succeeded = false;
+
+  // Whether the host has said that it lacks room, and no point has missed it since.
+  bool busy() const;
+  // Whether there is a descriptor, and each of its points has had that setback or a later one.
+  bool all_at_least(Setback setback) const;
+  // Whether no point leads to the host, by the word of one at least.
+  bool deserted() const;
+};
+
+struct Verdict {
+  // The error that the evidence bears out, and when to give it if nothing more is learned.
+  Fault fault = Fault::kTimeout;
+  Time due{};
+  // No question that it rests on was asked before this.
+  Time evidence_since{};
+  // Every point has lost the host, and a quorum that is asked from then on would decide.
+  std::optional<Time> quorum_wanted;
+};
+
+// From the start of a visit.
+inline constexpr Duration kLongestVisit = 30s;
+inline constexpr Duration kLongestDeserted = 20s;
+// The same, for one who has been there before.
+inline constexpr Duration kLongestReturn = 14s;
+inline constexpr Duration kNoQuorumAfter = 10s;
+// A host that stops is often started again, or has a standby.
+inline constexpr Duration kWaitForSuccessor = 9s;
+inline constexpr Duration kBusyAfter = 7500ms;
+inline constexpr Duration kLongestWaitForTurn = 7500ms;
+// Later than that, so that a visit which is told by 8 s is known to have sent nothing.
+inline constexpr Duration kOverloadedAfter = 8500ms;
+
+// The one place that decides why a visit has failed, and when. See docs/protocol/visit.md.
+Verdict verdict(const Evidence& evidence, Time now);
+
+// For a lookup that found nothing.
+Fault fault_of(LookupResult::Outcome outcome);
+
+}  // namespace lh

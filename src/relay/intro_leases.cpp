@@ -1,0 +1,75 @@
+#include "relay/intro_leases.h"
+
+#include <algorithm>
+
+#include "wire/codec.h"
+
+namespace lh {
+namespace {
+
+using Why = wire::IntroGone::Why;
+
+void tell(Hop& visitor, const wire::IntroReply& reply) { visitor.send(wire::encode(reply)); }
+
+}  // namespace
+
+Duration IntroLeases::term() const { return std::clamp(spread(), kShortest, wire::kLongestLease); }
+
+void IntroLeases::grant(const wire::IntroToken& token, Parting parting) {
+  const Time now = scheduler_.now();
+  if (leases_.size() >= most_ && !leases_.contains(token)) {
+    blind_at_ = now;
+    return;
+  }
+  Lease& lease = leases_.try_emplace(token, scheduler_).first->second;
+  lease.parting = parting;
+  lease.granted = now;
+  if (parting == Parting::kWithdrawn) return run(token, now + kShortest);
+  const Time until = now + (parting == Parting::kFaltering ? wire::kLongestLease : term());
+  run(token, lease.end.running() ? std::max(until, lease.end.deadline()) : until);
+}
+
+void IntroLeases::run(const wire::IntroToken& token, Time until) {
+  Lease& lease = leases_.at(token);
+  lease.end.start_at(until, [this, &lease, token, refused = refusals()] {
+    const Time renewed = scheduler_.now() + kShortest;
+    if (refusals() != refused && renewed <= lease.granted + wire::kLongestLease)
+      return run(token, renewed);
+    for (auto [it, end] = watchers_.equal_range(token); lease.parting && it != end; ++it)
+      tell(*it->second.hop, wire::IntroGone{Why::kLapsed});
+    leases_.erase(token);
+  });
+}
+
+void IntroLeases::note_return(const wire::IntroToken& token) {
+  if (const auto lease = leases_.find(token); lease != leases_.end()) lease->second.parting.reset();
+  while (const auto watcher = watchers_.extract(token))
+    tell(*watcher.mapped().hop, wire::IntroBack{});
+}
+
+void IntroLeases::answer(const wire::IntroToken& token, std::unique_ptr<Hop> visitor) {
+  const auto lease = leases_.find(token);
+  const wire::IntroUnheard broken{.broken = true};
+  if (lease == leases_.end()) {
+    // There is no lease whose end could be told, so this visitor has to ask again.
+    if (scheduler_.now() < blind_at_ + term()) return tell(*visitor, broken);
+    tell(*visitor, wire::IntroGone{Why::kLapsed});
+  } else if (lease->second.parting == Parting::kWithdrawn) {
+    tell(*visitor, wire::IntroGone{Why::kWithdrawn});
+  } else {
+    tell(*visitor, broken);
+  }
+  watch(token, std::move(visitor));
+}
+
+void IntroLeases::watch(const wire::IntroToken& token, std::unique_ptr<Hop> visitor) {
+  if (watchers_.size() >= kMostWatchers) return;
+  const auto watcher = watchers_.emplace(token, scheduler_);
+  const Task forget = [this, watcher] { watchers_.erase(watcher); };
+  visitor->on_closed = forget;
+  visitor->on_message = [forget](ByteSpan /*illegal*/) { forget(); };
+  watcher->second.hop = std::move(visitor);
+  watcher->second.limit.start(kLongestWatch, forget);
+}
+
+}  // namespace lh

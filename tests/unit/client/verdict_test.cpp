@@ -1,0 +1,119 @@
+#include "client/verdict.h"
+
+#include <gtest/gtest.h>
+
+namespace lh {
+namespace {
+
+using Outcome = LookupResult::Outcome;
+using Points = std::vector<PointEvidence>;
+
+constexpr Time kStart{1h};
+constexpr Time kNow = kStart + 12s;
+
+// The point said so then, and would have told of any change.
+PointEvidence said(Setback setback, Duration when = 1s) {
+  return {setback, kStart + when, Time::max()};
+}
+PointEvidence said_once(Setback setback, Duration when) {
+  return {setback, kStart + when, kStart + when};
+}
+PointEvidence busy(Duration when) { return {.busy = kStart + when}; }
+Evidence::Lookup asked(Duration when, Outcome outcome = Outcome::kFound) {
+  return {outcome, kStart + when};
+}
+
+struct Row {
+  std::string_view name;
+  Evidence evidence;
+  Fault fault;
+  Duration due;
+};
+
+TEST(Verdict, Table) {
+  const PointEvidence lapsed = said(Setback::kLapsed);
+  const PointEvidence withdrawn = said(Setback::kWithdrawn);
+  const PointEvidence broken = said(Setback::kBroken);
+  const PointEvidence silent = said(Setback::kSilent);
+  const PointEvidence declined = said_once(Setback::kDeclined, 9s);
+  const PointEvidence unreachable = said_once(Setback::kUnreachable, 9s);
+  const Evidence::Lookup quorum = asked(11s);
+  const Evidence::Lookup no_quorum = asked(11s, Outcome::kNoQuorum);
+  const auto seen = [](Evidence::Lookup lookup, Points points) {
+    return Evidence{.lookups = 2, .last_lookup = lookup, .points = std::move(points)};
+  };
+  const auto with = [](bool Evidence::*flag, Evidence evidence) {
+    evidence.*flag = true;
+    return evidence;
+  };
+  using enum Fault;
+  const std::vector<Row> rows{
+      {"nothing known", {}, kTimeout, 30s},
+      {"no turn", {.queued = kStart + 2s}, kOverloaded, 9500ms},
+      {"no turn, after a long start", {.queued = kStart + 29s}, kOverloaded, 30s},
+      {"a sealed refusal", {.conclusive = kKeyRejected, .overloaded = true}, kKeyRejected, 0s},
+
+      {"an empty quorum", {.last_lookup = asked(0s, Outcome::kNotFound)}, kNotFound, 0s},
+      {"only forgeries", {.last_lookup = asked(0s, Outcome::kBadDescriptor)}, kBadDescriptor, 0s},
+      {"no key", {.last_lookup = quorum, .unreadable = Unreadable::kKeyMissing}, kKeyMissing, 0s},
+      {"no key, by a hint",
+       {.lookups = 2, .last_lookup = no_quorum, .unreadable = Unreadable::kKeyMissing},
+       kKeyMissing,
+       10s},
+      {"one missed quorum", {.lookups = 1, .last_lookup = no_quorum}, kNoQuorum, 30s},
+      {"two missed quorums", {.lookups = 2, .last_lookup = no_quorum}, kNoQuorum, 10s},
+
+      {"every lease over", seen(quorum, {lapsed, lapsed}), kOffline, 0s},
+      {"and the descriptor too", seen(asked(2s, Outcome::kNotFound), {lapsed}), kOffline, 0s},
+      {"no point listed", seen(quorum, {}), kOffline, 0s},
+      {"withdrawn", seen(asked(9s), {withdrawn, lapsed}), kOffline, 0s},
+      {"a successor may yet come", seen(asked(8s), {withdrawn, lapsed}), kTimeout, 20s},
+      {"a quorum older than a lapse", seen(asked(0s), {lapsed}), kTimeout, 20s},
+      {"no quorum since", seen(no_quorum, {lapsed}), kNoQuorum, 10s},
+      {"a stale word", seen(quorum, {lapsed, said_once(Setback::kLapsed, 7s)}), kTimeout, 20s},
+      {"a fresh word", seen(quorum, {lapsed, said_once(Setback::kLapsed, 9s)}), kOffline, 0s},
+      {"one lease runs", seen(quorum, {lapsed, broken}), kTimeout, 20s},
+      {"on a return", with(&Evidence::returning, seen(quorum, {broken})), kTimeout, 14s},
+      {"one hears nothing", seen(quorum, {lapsed, silent}), kTimeout, 20s},
+      {"a live host declines", seen(quorum, {lapsed, declined}), kTimeout, 20s},
+      {"one is out of reach", seen(quorum, {lapsed, unreachable}), kTimeout, 20s},
+      {"all are out of reach", seen(quorum, {unreachable, unreachable}), kTimeout, 30s},
+      {"one was not asked", seen(quorum, {lapsed, {}}), kTimeout, 30s},
+      {"restarted", with(&Evidence::succeeded, seen(no_quorum, {broken, lapsed})), kOffline, 0s},
+      {"or only silent", with(&Evidence::succeeded, seen(quorum, {broken, silent})), kTimeout, 20s},
+
+      {"busy", seen(quorum, {busy(2s), lapsed, unreachable}), kBusy, 7500ms},
+      {"missed since", seen(quorum, {busy(2s), said(Setback::kSilent, 3s)}), kTimeout, 30s},
+
+      {"refused circuits", {.overloaded = true}, kOverloaded, 8500ms},
+      {"but held by a point", {.overloaded = true, .held = true}, kOverloaded, 30s},
+      {"a lapse in an overload", with(&Evidence::overloaded, seen(quorum, {lapsed})), kOverloaded,
+       8500ms},
+
+      {"no meeting", with(&Evidence::rendezvous_failed, seen(quorum, Points(1))), kRendezvousFailed,
+       30s},
+      {"attempts spent", with(&Evidence::spent, seen(quorum, {unreachable})), kTimeout, 0s},
+  };
+  for (Row row : rows) {
+    row.evidence.started = kStart;
+    const Verdict got = verdict(row.evidence, kNow);
+    EXPECT_EQ(describe(got.fault).name, describe(row.fault).name) << row.name;
+    EXPECT_EQ(in_seconds(got.due - kStart), in_seconds(row.due)) << row.name;
+  }
+}
+
+TEST(Verdict, AsksForAQuorumOnlyWhenThatWouldDecide) {
+  Evidence evidence{.started = kStart, .last_lookup = asked(2s)};
+  const auto wanted = [&](Points points) {
+    evidence.points = std::move(points);
+    return verdict(evidence, kNow).quorum_wanted;
+  };
+  EXPECT_EQ(wanted({said(Setback::kLapsed, 5s), said(Setback::kBroken)}), std::nullopt);
+  EXPECT_EQ(wanted({said(Setback::kLapsed, 5s), said(Setback::kLapsed)}), kStart + 5s);
+  EXPECT_EQ(wanted({said(Setback::kWithdrawn)}), kStart + kWaitForSuccessor);
+  EXPECT_EQ(wanted({said(Setback::kLapsed)}), std::nullopt);
+  EXPECT_EQ(verdict(evidence, kNow).evidence_since, kStart + 2s);
+}
+
+}  // namespace
+}  // namespace lh
