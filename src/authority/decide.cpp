@@ -55,10 +55,9 @@ std::optional<wire::Change> replaced(const RosterState& state, const wire::Repla
 std::optional<wire::Change> parameter_change(const RosterState& state, wire::SetParameter set) {
   const auto before = voted_value(state, set.key);
   if (is_scheduled(set.key)) {
-    // Every origin must have the entry first, or its moment of switching would show when that came.
-    const std::uint64_t earliest = value_from(state.time + state.parameters.settling);
-    if (before && *before <= earliest) return std::nullopt;
-    if (set.value) set.value = std::max(*set.value, earliest);
+    const std::uint64_t earliest = value_from(earliest_switch(state));
+    if (set.value == kSoon) set.value = earliest;
+    if ((before && *before <= earliest) || (set.value && *set.value < earliest)) return std::nullopt;
   }
   if (set.value == before || (!before && state.voted.size() >= kMostVotedParameters)) {
     return std::nullopt;
@@ -306,6 +305,8 @@ bool may_have_been_carried(const RosterState& state, const wire::Motion& motion,
   return news.size() >= kMostCarried ||
          (!news.empty() && std::ranges::count(news, id_of(motion), &Carried::motion) > 0);
 }
+
+WallTime earliest_switch(const RosterState& state) { return state.time + state.parameters.settling; }
 
 bool may_draw(const RosterState& state) {
   return !state.draw || state.height >= state.draw->height + kLongestDraw;

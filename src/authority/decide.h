@@ -22,6 +22,9 @@ WallTime time_of_entry(const Roster& roster, std::vector<WallTime> clocks);
 bool applicable(const RosterState& state, const wire::Motion& motion);
 // Whether it was carried above that height, or so many others were that nobody can tell.
 bool may_have_been_carried(const RosterState& state, const wire::Motion& motion, Height since);
+// The earliest time that a motion can set or change. Every origin must have the entry first, or its
+// moment of switching would show when that came.
+WallTime earliest_switch(const RosterState& state);
 // Whether a draw may begin: none is open, or the open one has failed to find its seed.
 bool may_draw(const RosterState& state);
 Digest commitment_to(const NodeId& authority, const Digest& share);

@@ -64,7 +64,7 @@ std::string format_value(ParameterKey key, std::optional<std::uint64_t> value) {
   if (key == kMostWeight) return fmt::format("{}kB/s", *value);
   if (key == kProbation) return format_duration(std::chrono::seconds(*value));
   if (!is_scheduled(key)) return std::to_string(*value);
-  return *value == 0 ? "soon" : format_time(time_from(*value));
+  return *value == kSoon ? "soon" : format_time(time_from(*value));
 }
 
 Bounds bounds_of(ParameterKey key, const Parameters& founded) {

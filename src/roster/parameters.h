@@ -5,6 +5,9 @@
 // The meaning of what the authorities have set by vote.
 namespace lh {
 
+// In a motion, in place of a time: as early as is allowed.
+inline constexpr std::uint64_t kSoon = 0;
+
 // `kind` is kStart or kRequire.
 constexpr ParameterKey key_for(ParameterKey kind, Capability capability) {
   return static_cast<ParameterKey>(static_cast<unsigned>(kind) + static_cast<unsigned>(capability));

@@ -313,7 +313,9 @@ def test_relays_that_were_off_for_long_find_a_lone_authority_once_one_has_its_ca
     network.start(*others)
     words = ["relay", "--network", network.file, "--listen", told.listen, "--card", card]
     lab.daemon(*words, folder=home_for(lab, told))
-    eventually(lambda: moved.status()["relays_heard"] == 12, "the relays to find it")
+    eventually(lambda: moved.status()["relays_heard"], "that relay to find it")
+    # Each of the others asks a relay at random about every 15 s.
+    eventually(lambda: moved.status()["relays_heard"] > 1, "the news to spread", 240)
 
 
 def test_only_approved_relays_must_be_enough_in_every_class(lab):
@@ -441,7 +443,7 @@ def upgraded_authority(lab, state):
     return authorities[0], release.facts["height"]
 
 
-@pytest.mark.parametrize("version", ["0.1.0", "0.2.0"])
+@pytest.mark.parametrize("version", ["0.1.0", "0.2.0", "0.3.0"])
 def test_the_roster_goes_on_after_an_upgrade_in_the_middle_of_a_vote(lab, version):
     authority, stopped_at = upgraded_authority(lab, f"{version}-mid-vote")
     eventually(lambda: height(authority) > stopped_at + 1, "the old entry, and a new one", 60)

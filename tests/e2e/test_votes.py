@@ -47,7 +47,7 @@ def test_a_vote_past_the_bounds_is_refused(lab, network):
         ("most_weight", "fast", "not a rate"),
         ("probation", "1s", "from 2s to 365d"),
         ("settling", "0s", "takes one of most_weight, probation, start.base, require.base"),
-        ("start.base", "2020-01-01", "has passed"),
+        ("start.base", "2020-01-01", "give a time after"),
         ("start.base", "2099-02-30", "give a time"),
         ("start.base", "9999-01-01", "must be from"),
     ]:
@@ -67,6 +67,7 @@ def test_operators_in_different_zones_vote_for_one_time(lab):
     text = run("network", "status", "--state", watcher.state).stdout
     assert "start.base 2099-03-01T00:00:00Z" in text
     assert "capability base: 100.0% of the weight" in text
+    assert "too late" in said(watcher, "set", "require.base", "never", status=1).stderr
     wait_until_well(*network.relays())
 
 

@@ -68,9 +68,10 @@ TEST_F(VotedParameters, ALongerProbationHoldsNewcomersBack) {
 TEST_F(VotedParameters, ATimeLeavesOriginsTimeToHearOfItAndIsThenFixed) {
   set(kStart, value_from(now_ + 1h));
   set(kStart, std::nullopt);
+  set(kStart, value_from(now_ + 4min));
   EXPECT_FALSE(has_started(roster().state(), kLater, now_ + 2h));
   const WallTime earliest = now_ + 5min;
-  set(kStart, value_from(now_ - 1h));
+  set(kStart, kSoon);
   set(kStart, value_from(now_ + 1h));
   set(kStart, std::nullopt);
   EXPECT_FALSE(has_started(roster().state(), kLater, earliest - 1ms));
@@ -79,7 +80,7 @@ TEST_F(VotedParameters, ATimeLeavesOriginsTimeToHearOfItAndIsThenFixed) {
 
 TEST_F(VotedParameters, ARelayThatIsTooOldStaysAGuardAndIsDrawnForNothing) {
   wire::Description relay = seasoned(5000);
-  set(key_for(ParameterKey::kRequire, kLater), 0);
+  set(key_for(ParameterKey::kRequire, kLater), kSoon);
   EXPECT_EQ(listed(relay).weight, 5000);
   now_ += 5min;
   EXPECT_TRUE(usable(listed(relay), Purpose::kGuard));
