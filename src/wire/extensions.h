@@ -62,6 +62,7 @@ class UncheckedExtensions {
 template <class... Known>
 class Extensions : public UncheckedExtensions {
  public:
+  // NOLINTNEXTLINE(bugprone-derived-method-shadowing-base-method): the codec goes by the type.
   [[nodiscard]] bool read_from(Reader& reader) {
     return UncheckedExtensions::read_from(reader) && understood({Known::kTag...}) &&
            ((!find(Known::kTag) || get<Known>()) && ...);
@@ -70,7 +71,7 @@ class Extensions : public UncheckedExtensions {
 
 // Extensions that hold the reserved tag.
 template <class List = Extensions<>>
-List greased() {
+List greased() noexcept {
   List list;
   list.set(kReservedTag, {});
   return list;
