@@ -54,6 +54,8 @@ struct Part {
   std::vector<Script> (*seeds)();
 };
 
+Part message_part();
+Part extension_part();
 std::vector<Part> parser_parts();
 std::vector<Part> proxy_parts();
 std::vector<Part> session_parts();

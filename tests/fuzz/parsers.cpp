@@ -1,4 +1,4 @@
-// Every message and stored value, fragments, addresses, and the files that operators write.
+// Padded and stored values, fragments, addresses, and the files that operators write.
 #include <fstream>
 
 #include "authority/agreement.h"
@@ -37,15 +37,8 @@ struct Codecs {
   }
 };
 
-using Messages =
-    Codecs<wire::Opening, wire::ForkRequest, wire::Echo, wire::HopRequest, wire::RendezvousReply,
-           wire::Extend, wire::Extended, wire::IntroRequest, wire::IntroReply, wire::RideReply,
-           wire::FromHost, wire::ToHost, wire::Descriptor, wire::DirectoryRequest,
-           wire::DirectoryReply, wire::CatchUpRequest, wire::CatchUpReply, wire::Hello,
-           wire::Greeting, wire::Refusal, wire::SessionHeader, wire::Frame, wire::AskForUpdate,
-           wire::UpdatePart, wire::CheckInMessage, wire::CheckInVerdict, wire::Update,
-           wire::Snapshot, std::vector<wire::Change>, wire::AgreementMessage, DescriptorContents,
-           Delegation, Pins, VoteRecord, NetworkClock::Memory>;
+using Values = Codecs<wire::ForkRequest, wire::Hello, wire::Greeting, wire::Refusal,
+                      DescriptorContents, Delegation, Pins, VoteRecord, NetworkClock::Memory>;
 
 void fragments(Input input) {
   const std::size_t size = wire::kFragmentHeader + 1 + input.byte() % 16;
@@ -133,7 +126,9 @@ std::vector<Script> address_seeds() {
 }  // namespace
 
 std::vector<Part> parser_parts() {
-  return {{Messages::run, Messages::seeds},
+  return {message_part(),
+          extension_part(),
+          {Values::run, Values::seeds},
           {fragments,
            [] {
              return std::vector{Script().bytes({0, 0x80, 1, 7, 0, 1, 8})};
