@@ -37,7 +37,22 @@ target_link_libraries(service_test PRIVATE relay)
 # And an introduction through real relays.
 target_link_libraries(relay_test PRIVATE client)
 
+# Makes build/tests/<name>: the whole program and the folder's sources, to which the linker diverts
+# each call in the list of NAME=SYMBOL. They have the symbol as LH_<NAME>.
+function(altered_program name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  add_executable(${name} ${PROJECT_SOURCE_DIR}/src/main.cpp ${sources})
+  target_link_libraries(${name} PRIVATE cli)
+  set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+  foreach(pair ${ARGN})
+    string(REGEX MATCH "(.*)=(.*)" _ ${pair})
+    target_compile_definitions(${name} PRIVATE LH_${CMAKE_MATCH_1}="${CMAKE_MATCH_2}")
+    target_link_options(${name} PRIVATE -Wl,--wrap=${CMAKE_MATCH_2})
+  endforeach()
+endfunction()
+
 add_subdirectory(relays)
+add_subdirectory(next next.dir)
 
 # Never built: it tells clang-tidy how the fuzzers compile.
 file(GLOB sources CONFIGURE_DEPENDS fuzz/*.cpp)

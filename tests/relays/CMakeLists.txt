@@ -8,12 +8,5 @@ set(diverted
   DIRECTORY=_ZN2lh15DirectoryServer6handleESt4spanIKhLm18446744073709551615EESt8functionIFvSt6vectorIhSaIhEEEE
   COLOUR_OF=_ZN2lh9colour_ofERKNS_6TaggedINS_11ServiceRoleELm32EEE)
 
-add_executable(rogue ${PROJECT_SOURCE_DIR}/src/main.cpp cells.cpp lies.cpp orders.cpp spy.cpp)
-target_link_libraries(rogue PRIVATE cli)
+altered_program(rogue ${diverted})
 target_compile_options(rogue PRIVATE -fno-access-control)
-set_target_properties(rogue PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
-foreach(pair ${diverted})
-  string(REGEX MATCH "(.*)=(.*)" _ ${pair})
-  target_compile_definitions(rogue PRIVATE LH_${CMAKE_MATCH_1}="${CMAKE_MATCH_2}")
-  target_link_options(rogue PRIVATE -Wl,--wrap=${CMAKE_MATCH_2})
-endforeach()

@@ -25,10 +25,11 @@ class Daemon:
         arguments: Sequence[object],
         prefix: Sequence[str] = (),
         env: Mapping[str, str] | None = None,
+        program: Path = BINARY,
     ) -> None:
         self.state = folder / "state"
         self.log = folder / "log"
-        self.command = [str(word) for word in (*prefix, BINARY, *arguments, "--state", self.state)]
+        self.command = [str(word) for word in (*prefix, program, *arguments, "--state", self.state)]
         self._stdout = folder / "stdout"
         self.env = {**os.environ, **(env or {})}
         self.start()

@@ -97,8 +97,8 @@ class Network:
     def stop(self, *nodes: Node) -> None:
         self._end(signal.SIGTERM, nodes)
 
-    def start(self, *nodes: Node) -> None:
-        run("testnet", "start", self.folder, *(node.name for node in nodes))
+    def start(self, *nodes: Node, **options: Any) -> None:
+        run("testnet", "start", self.folder, *(node.name for node in nodes), **options)
         self._ended -= {node.name for node in nodes}
 
     def add(self, relays: int) -> list[Node]:
