@@ -43,7 +43,7 @@ def first_visit(client, address):
 
 
 def vote(network, later, *words):
-    for authority in network.authorities():
+    for authority in network.authorities()[:3]:
         run("authority", "vote", "--state", authority.state, "set", *words, **later.for_run())
 
 

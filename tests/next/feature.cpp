@@ -14,6 +14,7 @@ constexpr Capability kNext{kMostCapabilities - 1};
 // In a report: its authority can make the new kind of change.
 constexpr wire::ExtensionTag kCounts = wire::may_ignore(1002);
 
+thread_local bool writing_report = false;
 std::atomic<bool> started = false;
 std::atomic<bool> required = false;
 
@@ -57,14 +58,24 @@ RosterView::Subscription subscribe(RosterView* view, Task changed) {
   });
 }
 
+Digest real_commitment(const NodeId&, const Digest&) asm("__real_" LH_COMMITMENT);
+Digest commitment(const NodeId& authority, const Digest& share) asm("__wrap_" LH_COMMITMENT);
+
+// A report is signed where it is made. It gets a commitment and then the reserved tag, so those
+// two calls are where it can gain another.
+Digest commitment(const NodeId& authority, const Digest& share) {
+  writing_report = true;
+  return real_commitment(authority, share);
+}
+
 void real_set(wire::UncheckedExtensions*, wire::ExtensionTag, ByteSpan) asm("__real_" LH_SET);
 void set(wire::UncheckedExtensions* list, wire::ExtensionTag tag,
          ByteSpan value) asm("__wrap_" LH_SET);
 
-// A report is signed where it is made, so it gains its tag together with the reserved one.
 void set(wire::UncheckedExtensions* list, wire::ExtensionTag tag, ByteSpan value) {
   real_set(list, tag, value);
-  if (tag == wire::kReservedTag && role() == "authority") real_set(list, kCounts, {});
+  if (tag == wire::kReservedTag && std::exchange(writing_report, false))
+    real_set(list, kCounts, {});
 }
 
 using Reports = std::span<const wire::SignedReport>;

@@ -20,7 +20,8 @@ bool read(wire::Reader& reader, T& message, std::string_view name);
 }  // namespace lh::next_release
 
 #undef LH_MESSAGE
-// NOLINTBEGIN(misc-definitions-in-headers): only this file expands it so.
+// Its argument is a type, and only this file expands it so.
+// NOLINTBEGIN(bugprone-macro-parentheses,misc-definitions-in-headers)
 #define LH_MESSAGE(Type)                                       \
   template <>                                                  \
   void Codec<Type>::write(Writer& writer, const Type& value) { \
@@ -31,7 +32,7 @@ bool read(wire::Reader& reader, T& message, std::string_view name);
     return next_release::read(reader, value, #Type);           \
   }                                                            \
   static_assert(true)
-// NOLINTEND(misc-definitions-in-headers)
+// NOLINTEND(bugprone-macro-parentheses,misc-definitions-in-headers)
 #include "wire/messages.h"
 
 namespace lh::next_release {
