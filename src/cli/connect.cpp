@@ -7,6 +7,7 @@
 #include <csignal>
 
 #include "base/error.h"
+#include "base/log.h"
 #include "cli/commands.h"
 #include "door/addresses.h"
 #include "door/forward.h"
@@ -19,8 +20,10 @@ namespace {
 // used only when it is ready. They cannot carry a reset, which the exit status stands in for.
 class StandardPipe final : public Pipe {
  public:
-  explicit StandardPipe(SystemLoop& loop)
-      : in_(loop.adopt(fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, 0))),
+  // `input` is kept up to date with what has become of all that was read.
+  StandardPipe(SystemLoop& loop, ReadState& input)
+      : input_(input),
+        in_(loop.adopt(fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, 0))),
         out_(loop.adopt(fcntl(STDOUT_FILENO, F_DUPFD_CLOEXEC, 0))),
         in_soon_(loop),
         out_soon_(loop) {}
@@ -29,8 +32,10 @@ class StandardPipe final : public Pipe {
     if (failed_) return {Transfer::kFailed};
     if (!ready(STDIN_FILENO, POLLIN)) return {Transfer::kWouldBlock};
     const ssize_t size = ::read(STDIN_FILENO, into.data(), into.size());
-    if (size > 0) return {Transfer::kDone, static_cast<std::size_t>(size)};
-    return {size == 0 ? Transfer::kEnded : Transfer::kFailed};
+    if (size <= 0) return {size == 0 ? Transfer::kEnded : Transfer::kFailed};
+    taken_ += static_cast<std::size_t>(size);
+    input_ = ReadState::kPending;
+    return {Transfer::kDone, static_cast<std::size_t>(size)};
   }
 
   Transfer write(ByteSpan bytes) override {
@@ -62,7 +67,7 @@ class StandardPipe final : public Pipe {
     close(STDOUT_FILENO);
   }
   Delivery delivery() const override { return one_socket_ ? in_->delivery() : Delivery::kDone; }
-  void when_settled(Task task) override { in_->when_settled(std::move(task)); }
+  void take_receipt(const Confirmed& confirmed) override { input_ = confirmed.up_to(taken_); }
   void when_reset(Task /*task*/) override {}
   void finish() override {}
 
@@ -79,6 +84,8 @@ class StandardPipe final : public Pipe {
            S_ISSOCK(in.st_mode) && in.st_dev == out.st_dev && in.st_ino == out.st_ino;
   }
 
+  ReadState& input_;
+  std::uint64_t taken_ = 0;
   const bool one_socket_ = is_one_socket();
   bool failed_ = false;
   std::unique_ptr<Socket> in_;
@@ -88,15 +95,19 @@ class StandardPipe final : public Pipe {
 };
 
 // A signal kills it, which resets the stream.
-void carry_standard_streams(SystemLoop& loop, const Path& state, const Destination& destination) {
+int carry_standard_streams(SystemLoop& loop, const Path& state, const Destination& destination) {
+  ReadState input = ReadState::kRead;
   Door door(loop, state, Door::Kind::kStreams);
   door.require_client();
   door.on_ended = [&](const std::optional<std::string>& why) {
     if (why) throw Error(*why);
     loop.stop();
   };
-  door.admit(std::make_unique<StandardPipe>(loop), destination);
+  door.admit(std::make_unique<StandardPipe>(loop, input), destination);
   loop.run();
+  if (input == ReadState::kRead) return 0;
+  log::warning("all input reached the service, but its host cannot see whether it was read");
+  return kExitInDoubt;
 }
 
 int run_connect(const Arguments& arguments) {
@@ -109,14 +120,11 @@ int run_connect(const Arguments& arguments) {
     if (fcntl(STDOUT_FILENO, F_GETFD) < 0) throw Error("standard output is closed");
   }
   SystemLoop loop;
-  if (listen != nullptr) {
-    const Forward forward(loop, state, application_endpoint(*listen), destination);
-    for (const int number : {SIGTERM, SIGINT}) loop.on_signal(number, [&] { loop.stop(); });
-    print_line("listening on " + forward.endpoint().to_string());
-    loop.run();
-  } else {
-    carry_standard_streams(loop, state, destination);
-  }
+  if (listen == nullptr) return carry_standard_streams(loop, state, destination);
+  const Forward forward(loop, state, application_endpoint(*listen), destination);
+  for (const int number : {SIGTERM, SIGINT}) loop.on_signal(number, [&] { loop.stop(); });
+  print_line("listening on " + forward.endpoint().to_string());
+  loop.run();
   return 0;
 }
 
@@ -126,7 +134,8 @@ Command connect_command() {
   return {.name = "connect",
           .summary =
               "Join standard input and output, or a local port, to a service.\n"
-              "It goes through a running client, and exits 0 only if the stream ended cleanly.",
+              "It goes through a running client, and exits 0 only if the stream ended cleanly\n"
+              "and all input was read. It exits 3 if the reading cannot be seen.",
           .example =
               "ssh -o 'ProxyCommand lanternhouse connect %h:%p' editor@ADDRESS\n"
               "lanternhouse connect ADDRESS:5432 --listen 127.0.0.1:15432",

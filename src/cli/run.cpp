@@ -106,18 +106,18 @@ bool linger(SystemLoop& loop, Door& door, ProgramStreams& streams,
   const Time limit = failed ? loop.now() + kLongestQuiet : Time::max();
   bool gave_up = false;
   bool cut_off = false;
-  Sending sending = Sending::kAwaitsReader;
+  Outflow sending = Outflow::kAwaitsReader;
   Time last_busy = loop.now();
   std::int64_t looks = 0;
   Timer timer(loop);
   Task look = [&] {
     sending = door.wind_up();
-    gave_up = sending == Sending::kAwaitsReader && loop.now() > limit;
-    if (gave_up) sending = Sending::kDelivered;
+    gave_up = sending == Outflow::kAwaitsReader && loop.now() > limit;
+    if (gave_up) sending = Outflow::kDelivered;
     for (PublishedPort& port : published) sending = std::max(sending, port.wind_up());
-    if (sending == Sending::kAwaitsReader) {
+    if (sending == Outflow::kAwaitsReader) {
       last_busy = loop.now();
-    } else if (sending == Sending::kDelivered || cut_off) {
+    } else if (sending == Outflow::kDelivered || cut_off) {
       return loop.stop();
     } else if (loop.now() > last_busy + kLongestQuiet) {
       cut_off = true;
@@ -128,10 +128,10 @@ bool linger(SystemLoop& loop, Door& door, ProgramStreams& streams,
   // The first wait lets the last connections be accepted.
   timer.start(kFirstLook, look);
   loop.run();
-  if (cut_off || sending == Sending::kAwaitsWriter) {
+  if (cut_off || sending == Outflow::kAwaitsWriter) {
     log::warning("connections that outlived the program were reset");
   }
-  return !gave_up && sending != Sending::kAwaitsReader &&
+  return !gave_up && sending != Outflow::kAwaitsReader &&
          std::ranges::none_of(published, &PublishedPort::dropped_any);
 }
 
@@ -192,12 +192,17 @@ int run_program(const Arguments& arguments) {
   // The program may have been only a wrapper. Otherwise what it left behind may finish sending.
   if (told_to_stop) enclosure->end_programs();
   // A server that is told to stop has not failed because of what was logged long ago.
-  const std::size_t past = told_to_stop ? streams->lost() : 0;
+  if (told_to_stop) streams->forget_past();
   const int status = program->exit_status().value_or(1);
-  const bool delivered = linger(loop, door, *streams, published, status != 0) &&
-                         streams->all_confirmed() && streams->lost() == past;
-  if (!delivered) log::warning("the program has ended, and not all that it sent was delivered");
-  return status == 0 && !delivered ? 1 : status;
+  const bool waited = linger(loop, door, *streams, published, status != 0);
+  const ReadState sent = waited ? streams->verdict() : ReadState::kLost;
+  if (sent == ReadState::kRead) return status;
+  if (sent == ReadState::kUnseen) {
+    log::warning("the program has ended, and it cannot be told whether all that it sent was read");
+    return status == 0 ? kExitInDoubt : status;
+  }
+  log::warning("the program has ended, and not all that it sent was delivered");
+  return status == 0 ? 1 : status;
 }
 
 }  // namespace

@@ -19,6 +19,11 @@ constexpr std::string_view kOutOfReach =
 constexpr Duration kAskEvery = 200ms;
 // For a client that is being started, or started again.
 constexpr Duration kLongestWait = 30s;
+// For the last bytes of an application that has gone, while the service may be sending without end.
+constexpr Pump::Patience kReceiptPatience{0, 5s};
+// The same where an exit status depends on them. On a thin line the receipt can be a whole window
+// behind.
+constexpr Pump::Patience kWantedReceiptPatience{std::uint64_t{1} << 20, 30s};
 
 wire::Version choose_version(const Json& answer) {
   const auto range = answer.value("versions", std::array<wire::Version, 2>{});
@@ -34,6 +39,7 @@ class Door::Passage {
  public:
   Passage(Door& door, std::unique_ptr<Pipe> application, const Destination& destination)
       : door_(door),
+        application_(*application),
         near_(std::move(application)),
         request_{destination.visitor.service, destination.port, destination.user},
         patience_(door.loop_) {
@@ -62,17 +68,25 @@ class Door::Passage {
     });
   }
 
-  Sending wind_up() {
-    return opened_ ? splice_->wind_up(Splice::From::kNear) : Sending::kAwaitsReader;
+  Outflow wind_up() {
+    if (!opened_) return Outflow::kAwaitsReader;
+    const Outflow outflow = pump_->wind_up(Splice::kNear);
+    // Only an alert, which the service may never read, stands before the end.
+    if (outflow != Outflow::kAwaitsReader || application_.wants_receipt()) {
+      alert_patience_.stop();
+    } else if (!alert_patience_.running()) {
+      alert_patience_.start(kReceiptPatience.stall, [this] { end(std::nullopt); });
+    }
+    return outflow;
   }
 
  private:
   void count_as_opened() {
     if (!std::exchange(opened_, true)) --door_.unopened_;
   }
-  void open(Splice& splice) {
+  void open(Pump& pump) {
     count_as_opened();
-    splice.open();
+    pump.open();
   }
 
   // The application's first bytes follow the request at once, and so can travel with the visit.
@@ -83,26 +97,29 @@ class Door::Passage {
     auto far = pipe_of(std::move(dialling_));
     Pipe& socket = *far;
     if (streams) far = door_pipe(door_.loop_, std::move(far), DoorSide::kDoor);
-    Splice& splice = splice_.emplace(door_.loop_, std::move(near_), std::move(far),
-                                     streams ? Splice::Far::kDoorPipe : Splice::Far::kPlain);
-    splice.on_ended = [this](bool clean) {
+    Pump& pump = pump_.emplace(door_.loop_, std::move(near_), std::move(far));
+    pump.patience_for_near = [this, streams] {
+      if (!streams) return Pump::Patience{0, 0s};
+      return application_.wants_receipt() ? kWantedReceiptPatience : kReceiptPatience;
+    };
+    pump.on_ended = [this](bool clean) {
       end(clean ? std::nullopt : std::optional<std::string>(kCut));
     };
-    streams ? read_verdict(socket, splice) : open(splice);
+    streams ? read_verdict(socket, pump) : open(pump);
   }
 
   // A byte at a time, to leave what follows in the socket.
-  void read_verdict(Pipe& socket, Splice& splice) {
+  void read_verdict(Pipe& socket, Pump& pump) {
     ByteArray<1> byte{};
     Transfer got;
     while ((got = socket.read(byte)).status == Transfer::kDone && byte[0] != '\n') {
       append(verdict_, byte);
     }
     if (got.status == Transfer::kWouldBlock) {
-      return socket.when_readable([this, &socket, &splice] { read_verdict(socket, splice); });
+      return socket.when_readable([this, &socket, &pump] { read_verdict(socket, pump); });
     }
     if (got.status != Transfer::kDone) return end("the client has stopped");
-    if (verdict_.empty()) return open(splice);
+    if (verdict_.empty()) return open(pump);
     const Json failure = Json::parse(verdict_);
     end(failure.value("error", "") + ": " + failure.value("message", "") + " " +
         failure.value("advice", ""));
@@ -116,13 +133,16 @@ class Door::Passage {
 
   Door& door_;
   std::list<Passage>::iterator place_;
+  const Pipe& application_;
+  // Until the pump has it.
   std::unique_ptr<Pipe> near_;
   wire::DoorRequest request_;
   Timer patience_;
+  Timer alert_patience_{door_.loop_};
   std::unique_ptr<Socket> dialling_;
   OpenFiles::Lease far_file_ = door_.files_.take();
   Bytes verdict_;
-  std::optional<Splice> splice_;
+  std::optional<Pump> pump_;
   bool opened_ = false;
 };
 
@@ -192,8 +212,8 @@ void warn_unless_clean(const std::optional<std::string>& why) {
   if (why) log::warning("{}", *why);
 }
 
-Sending Door::wind_up() {
-  Sending all = Sending::kDelivered;
+Outflow Door::wind_up() {
+  Outflow all = Outflow::kDelivered;
   for (Passage& passage : passages_) all = std::max(all, passage.wind_up());
   return all;
 }

@@ -3,7 +3,7 @@
 #include <list>
 
 #include "control/ask.h"
-#include "door/splice.h"
+#include "door/pump.h"
 #include "proxy/dialect.h"
 #include "wire/door.h"
 
@@ -34,8 +34,8 @@ class Door {
 
   // Joins an application to a stream of its own. `destination` is for kStreams.
   void admit(std::unique_ptr<Pipe> application, const Destination& destination = {});
-  // For when the applications have ended: see Splice::wind_up.
-  Sending wind_up();
+  // For when the applications have ended: see Pump::wind_up.
+  Outflow wind_up();
 
   // For each application: nothing after a clean end of both directions, and otherwise why not.
   Callback<const std::optional<std::string>&> on_ended;
@@ -60,6 +60,9 @@ class Door {
   std::size_t unopened_ = 0;
   std::list<Passage> passages_;
 };
+
+// The exit status of a command that knows of no loss, and cannot tell whether all was read.
+inline constexpr int kExitInDoubt = 3;
 
 // For Door::on_ended.
 void warn_unless_clean(const std::optional<std::string>& why);

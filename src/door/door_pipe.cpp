@@ -7,181 +7,168 @@
 namespace lh {
 namespace {
 
-using Length = std::uint32_t;
+// A receipt's kind is kReceipt plus its ReadState.
+enum Kind : std::uint8_t { kPiece, kEnd, kQuestion, kReceipt };
 
-constexpr Length kEnd = 0;
-constexpr Length kReceipt = ~Length{};
-constexpr Length kQuestion = kReceipt - 1;
+constexpr std::size_t kHeaderSize = 1 + sizeof(std::uint64_t);
 
 class DoorPipe final : public Pipe {
  public:
   DoorPipe(Scheduler& scheduler, std::unique_ptr<Pipe> socket, DoorSide side, DoorDeframer so_far)
       : socket_(std::move(socket)),
         side_(side),
-        heard_(std::move(so_far)),
+        deframer_(std::move(so_far)),
         readable_(scheduler),
-        news_(scheduler) {}
+        flush_(scheduler) {
+    if (heard().ended) await_marks();
+  }
+  // A receipt may have come just ahead of the session's end.
+  ~DoorPipe() override { flush(); }
 
   Transfer read(MutableBytes into) override {
-    if (heard_.ended) return {Transfer::kEnded};
-    const std::size_t size = receive(into);
-    if (size > 0) return {Transfer::kDone, size};
-    if (heard_.ended) return {Transfer::kEnded};
-    return {silent_ ? Transfer::kFailed : Transfer::kWouldBlock};
+    while (!heard().ended) {
+      const Transfer got = socket_->read(into);
+      if (got.status == Transfer::kWouldBlock) return got;
+      if (got.status != Transfer::kDone) return {Transfer::kFailed};
+      const std::size_t size = deframer_.take(into.first(got.size));
+      if (heard().ended) await_marks();
+      if (size > 0) return {Transfer::kDone, size};
+    }
+    return {Transfer::kEnded};
   }
   Transfer write(ByteSpan bytes) override {
-    unasked_ = true;
-    if (left_ == 0) add(lengths_, static_cast<Length>(left_ = bytes.size()));
-    Transfer put = write_lengths();
+    if (left_ == 0) {
+      add_marks();
+      add(kPiece, left_ = bytes.size());
+    }
+    Transfer put = write_headers();
     if (put.status == Transfer::kDone)
       put = socket_->write(bytes.first(std::min(bytes.size(), left_)));
-    if (put.status == Transfer::kFailed && heard_.ended && !silent_) receive_marks();
+    if (put.status == Transfer::kFailed && heard().ended) read_marks();
     if (put.status != Transfer::kDone) return put;
     left_ -= put.size;
-    if (!marks_.empty()) write_marks();
+    written_ += put.size;
+    if (left_ == 0 && said_ != to_say_) flush_soon();
     return put;
   }
   void when_readable(Task task) override {
-    heard_.ended ? readable_.start(0s, std::move(task)) : socket_->when_readable(std::move(task));
+    heard().ended ? readable_.start(0s, std::move(task)) : socket_->when_readable(std::move(task));
   }
   void when_writable(Task task) override {
     writer_ = std::move(task);
     await_room();
   }
-  void shut_down_writing() override { side_ == DoorSide::kDoor ? ask(kEnd) : send(kEnd); }
+  void shut_down_writing() override {
+    if (side_ == DoorSide::kDoor) to_say_.question = written_ + 1;
+    to_say_.ended = true;
+    flush();
+  }
   void when_reset(Task task) override {
-    on_reset_ = std::move(task);
-    socket_->when_reset([this] { note_reset(); });
+    socket_->when_reset([this, task = std::move(task)] {
+      // A receipt may have come just ahead of it.
+      if (heard().ended) read_marks();
+      task();
+    });
   }
   void finish() override { socket_->finish(); }
 
   Delivery delivery() const override {
-    if (heard_.receipts < questions_) return silent_ ? Delivery::kLost : Delivery::kPending;
-    // What was written after the question does not matter to it.
-    if (awaits_receipt_) return Delivery::kDone;
-    const Delivery delivery = reset_ || lengths_.empty() ? socket_->delivery() : Delivery::kPending;
+    const bool asked_at_end = to_say_.question > written_;
+    const Delivery beyond =
+        asked_at_end ? delivery_of(confirmed().up_to(to_say_.question)) : Delivery::kDone;
+    if (beyond != Delivery::kDone) return silent_ ? Delivery::kLost : beyond;
+    const Delivery delivery = socket_->delivery();
     // Only marks can have been lost behind a receipt.
-    return delivery == Delivery::kLost && !unasked_ ? Delivery::kDone : delivery;
-  }
-  void when_settled(Task task) override {
-    on_settled_ = std::move(task);
-    tell_soon();
-  }
-  void await_reading(bool on) override {
-    awaits_receipt_ = on;
-    if (on && unasked_) ask(kQuestion);
+    if (delivery == Delivery::kLost) return asked_at_end ? Delivery::kDone : delivery;
+    return said_ == to_say_ && headers_.empty() ? delivery : Delivery::kPending;
   }
 
-  bool wants_receipt() const override { return true; }
-  bool take_question() override { return std::exchange(heard_.asked, false); }
-  void take_receipt() override { send(kReceipt); }
+  bool passes_on() const override { return true; }
+  void ask(std::uint64_t offset) override {
+    to_say_.question = offset;
+    flush_soon();
+  }
+  Confirmed confirmed() const override { return heard().confirmed; }
+  std::uint64_t question() const override { return heard().question; }
+  void take_receipt(const Confirmed& confirmed) override {
+    const bool is_awaited = to_say_.confirmed.is_pending(question());
+    to_say_.confirmed = confirmed;
+    is_awaited ? flush() : flush_soon();
+  }
 
  private:
-  static void add(Bytes& to, Length length) {
-    to.resize(to.size() + sizeof length);
-    store(MutableBytes(to).last(sizeof length), length);
-  }
+  const DoorMarks& heard() const { return deframer_.marks; }
 
-  std::size_t receive(MutableBytes into) {
+  // No reader comes for the marks that follow the end.
+  void await_marks() {
+    socket_->when_readable([this] {
+      read_marks();
+      if (!silent_) await_marks();
+      on_news();
+    });
+  }
+  void read_marks() {
+    ByteArray<256> marks{};
     Transfer got;
-    std::size_t size = 0;
-    if (side_ == DoorSide::kDoor) {
-      got = socket_->read(into);
-      size = heard_.take(into.first(got.size));
-    } else {
-      // A piece at a time, to stop at a question.
-      for (got.status = Transfer::kDone;
-           got.status == Transfer::kDone && size < into.size() && !heard_.asked;) {
-        const MutableBytes room = into.subspan(size);
-        got = socket_->read(room.first(std::min(room.size(), heard_.before_next_piece())));
-        size += heard_.take(room.first(got.size));
-        if (heard_.ended) break;
-      }
+    while ((got = socket_->read(marks)).status == Transfer::kDone) {
+      deframer_.take(MutableBytes(marks).first(got.size));
     }
-    silent_ = got.status >= Transfer::kEnded;
-    // No reader comes for the marks that follow the end, or for a reset there.
-    if (heard_.ended && !silent_) socket_->when_readable([this] { receive_marks(); });
-    if (heard_.ended && got.status == Transfer::kFailed) reset_ = true;
-    if (on_settled_ || reset_) tell_soon();
-    return size;
-  }
-  void receive_marks() {
-    ByteArray<64> marks{};
-    receive(marks);
+    silent_ = got.status != Transfer::kWouldBlock;
   }
 
-  void ask(Length mark) {
-    unasked_ = false;
-    ++questions_;
-    send(mark);
+  void add(int kind, std::uint64_t number) {
+    ByteArray<kHeaderSize> header{static_cast<std::uint8_t>(kind)};
+    store(MutableBytes(header).subspan(1), number);
+    append(headers_, header);
   }
-  void send(Length mark) {
-    add(marks_, mark);
-    write_marks();
+  // Only the newest of each, so that they cannot pile up behind a reader that has stopped.
+  void add_marks() {
+    if (left_ > 0 || !headers_.empty()) return;
+    const DoorMarks said = std::exchange(said_, to_say_);
+    said_.confirmed.news_since(said.confirmed, [this](ReadState reading, std::uint64_t offset) {
+      add(kReceipt + static_cast<int>(reading), offset);
+    });
+    if (said_.question != said.question) add(kQuestion, said_.question);
+    if (said_.ended != said.ended) add(kEnd, 0);
   }
-  Transfer write_lengths() {
-    while (!lengths_.empty()) {
-      const Transfer put = socket_->write(lengths_);
+  Transfer write_headers() {
+    while (!headers_.empty()) {
+      const Transfer put = socket_->write(headers_);
       if (put.status != Transfer::kDone) return put;
-      lengths_.erase(lengths_.begin(), lengths_.begin() + static_cast<std::ptrdiff_t>(put.size));
+      headers_.erase(headers_.begin(), headers_.begin() + static_cast<std::ptrdiff_t>(put.size));
+      add_marks();
     }
     return {Transfer::kDone};
   }
-  // They go between pieces.
-  void write_marks() {
-    if (left_ > 0) return;
-    append(lengths_, std::exchange(marks_, {}));
-    const Transfer::Status status = write_lengths().status;
-    if (status == Transfer::kWouldBlock) return await_room();
-    if (status == Transfer::kFailed) return note_reset();
-    if (on_settled_) tell_soon();
+  void flush() {
+    add_marks();
+    if (write_headers().status == Transfer::kWouldBlock) await_room();
+  }
+  // A piece that follows at once takes the marks along.
+  void flush_soon() {
+    if (!flush_.running()) flush_.start(0s, [this] { flush(); });
   }
   void await_room() {
     socket_->when_writable([this] {
-      write_marks();
+      flush();
       if (const Task writer = std::exchange(writer_, nullptr)) writer();
     });
   }
 
-  // A receipt may have come just ahead of it.
-  void note_reset() {
-    reset_ = true;
-    if (heard_.ended && !silent_) receive_marks();
-    tell_soon();
-  }
-  void tell_soon() {
-    news_.start(0s, [this] { tell(); });
-  }
-  void tell() {
-    if (reset_ && on_reset_) {
-      tell_soon();
-      return std::exchange(on_reset_, nullptr)();
-    }
-    if (!on_settled_) return;
-    if (delivery() != Delivery::kPending) return std::exchange(on_settled_, nullptr)();
-    if (heard_.receipts < questions_ || !lengths_.empty()) return;
-    socket_->when_settled([this] { tell(); });
-  }
-
   std::unique_ptr<Pipe> socket_;
   const DoorSide side_;
-  DoorDeframer heard_;
+  DoorDeframer deframer_;
   // Nothing more can be read.
   bool silent_ = false;
-  bool reset_ = false;
-  std::size_t questions_ = 0;
-  // Bytes have been written since the last question.
-  bool unasked_ = false;
-  bool awaits_receipt_ = false;
-  // Still to be written: before the piece that the last length announces, of it, and after it.
-  Bytes lengths_;
+  DoorMarks to_say_;
+  DoorMarks said_;
+  std::uint64_t written_ = 0;
+  // Still to be written: headers, and then that much of the piece that the last one announces.
+  Bytes headers_;
   std::size_t left_ = 0;
-  Bytes marks_;
   Task writer_;
-  Task on_reset_;
-  Task on_settled_;
   Timer readable_;
-  Timer news_;
+  Timer flush_;
 };
 
 }  // namespace
@@ -191,14 +178,10 @@ std::unique_ptr<Pipe> door_pipe(Scheduler& scheduler, std::unique_ptr<Pipe> sock
   return std::make_unique<DoorPipe>(scheduler, std::move(socket), side, std::move(so_far));
 }
 
-std::size_t DoorDeframer::before_next_piece() const {
-  return left_ + sizeof(Length) - header_.size();
-}
-
 std::size_t DoorDeframer::take(MutableBytes bytes) {
   std::size_t size = 0;
   for (ByteSpan rest = bytes; !rest.empty();) {
-    const std::size_t wanted = left_ > 0 ? left_ : sizeof(Length) - header_.size();
+    const std::size_t wanted = left_ > 0 ? left_ : kHeaderSize - header_.size();
     const ByteSpan part = rest.first(std::min(rest.size(), wanted));
     rest = rest.subspan(part.size());
     if (left_ > 0) {
@@ -208,12 +191,14 @@ std::size_t DoorDeframer::take(MutableBytes bytes) {
       continue;
     }
     append(header_, part);
-    if (header_.size() < sizeof(Length)) break;
-    const auto length = load<Length>(std::exchange(header_, {}));
-    ended |= length == kEnd;
-    asked |= length == kQuestion;
-    receipts += length == kReceipt ? 1 : 0;
-    left_ = length < kQuestion ? length : 0;
+    if (header_.size() < kHeaderSize) break;
+    const std::uint8_t kind = header_[0];
+    const auto number = load<std::uint64_t>(ByteSpan(header_).subspan(1));
+    header_.clear();
+    if (kind == kPiece) left_ = number;
+    if (kind == kEnd) marks.ended = true;
+    if (kind == kQuestion) marks.question = number;
+    if (kind >= kReceipt) marks.confirmed.note(static_cast<ReadState>(kind - kReceipt), number);
   }
   return size;
 }

@@ -2,23 +2,26 @@
 
 #include "session/pipe.h"
 
-// Between a door and its client, each direction of a stream comes in pieces, each after its length.
-// Three lengths are marks, with no piece: the end, a question, and the receipt that answers one
-// once the far application has every byte before it. A door's end is a question too. So both sides
-// can still speak when both directions have ended, which a bare socket cannot. What follows a
-// question waits at the client until the service has answered it.
+// Between a door and its client, each direction of a stream comes in pieces, each after a header
+// with its length. Other headers are marks: the end, a question, and a receipt. So both sides can
+// still speak when both directions have ended, which a bare socket cannot. A door asks about its
+// end.
 namespace lh {
+
+// All that one side has said, apart from its bytes.
+struct DoorMarks {
+  bool ended = false;
+  std::uint64_t question = 0;
+  Confirmed confirmed;
+  bool operator==(const DoorMarks&) const = default;
+};
 
 class DoorDeframer {
  public:
   // Moves the stream's own bytes to the front, and returns how many they are.
   std::size_t take(MutableBytes bytes);
-  // Up to the end of the next length.
-  std::size_t before_next_piece() const;
 
-  bool ended = false;
-  bool asked = false;
-  std::size_t receipts = 0;
+  DoorMarks marks;
 
  private:
   Bytes header_;
@@ -27,8 +30,8 @@ class DoorDeframer {
 
 enum class DoorSide { kDoor, kClient };
 
-// `await_reading` asks a question, and `delivery` is pending until its receipt. `so_far` has taken
-// what was already read from the socket.
+// If its end is asked about, `delivery` is pending until the receipt. `so_far` has taken what was
+// already read from the socket.
 std::unique_ptr<Pipe> door_pipe(Scheduler& scheduler, std::unique_ptr<Pipe> socket, DoorSide side,
                                 DoorDeframer so_far = {});
 

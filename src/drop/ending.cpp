@@ -15,8 +15,13 @@ class SitePipe final : public Pipe {
   }
   // The rest of a request that has been answered is of no use.
   Transfer write(ByteSpan bytes) override {
-    if (ending_->answered) return {Transfer::kDone, bytes.size()};
-    return socket_->write(bytes);
+    discarded_ = ending_->answered;
+    return discarded_ ? Transfer{Transfer::kDone, bytes.size()} : socket_->write(bytes);
+  }
+  // To call that rest lost would reset the stream, and so cut the answer that refuses it.
+  ReadState reading() override {
+    const ReadState reading = discarded_ ? ReadState::kLost : socket_->reading();
+    return reading == ReadState::kLost && ending_->answered ? ReadState::kUnseen : reading;
   }
   void when_readable(Task task) override { socket_->when_readable(std::move(task)); }
   void when_writable(Task task) override { socket_->when_writable(std::move(task)); }
@@ -32,6 +37,7 @@ class SitePipe final : public Pipe {
  private:
   std::shared_ptr<Ending> ending_;
   std::unique_ptr<Socket> socket_;
+  bool discarded_ = false;
 };
 
 }  // namespace

@@ -27,7 +27,6 @@ class HttpExchange final : public Pipe {
   void when_reset(Task task) override;
   void finish() override;
   Delivery delivery() const override { return application_->delivery(); }
-  void when_settled(Task task) override { application_->when_settled(std::move(task)); }
 
  private:
   Transfer pass_on(MutableBytes into);

@@ -18,6 +18,16 @@ namespace lh {
 namespace {
 
 constexpr int kRoomForNotices = 4 << 20;
+constexpr std::uint32_t kMostParts = 31;
+constexpr std::uint32_t kPortOffset = sizeof(nlmsghdr) + offsetof(inet_diag_msg, id.idiag_sport);
+
+void set_filter(int netlink, std::vector<sock_filter> program) {
+  const sock_fprog filter{static_cast<std::uint16_t>(program.size()), program.data()};
+  // An older filter must not stay.
+  if (setsockopt(netlink, SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof filter) != 0) {
+    set_option(netlink, SOL_SOCKET, SO_DETACH_FILTER, 0);
+  }
+}
 
 std::optional<std::uint64_t> bytes_written(ByteSpan attributes) {
   for (rtattr head{}; attributes.size() >= sizeof head;) {
@@ -50,19 +60,30 @@ std::unique_ptr<CloseNotices> CloseNotices::open(SystemLoop& loop, int netlink) 
 }
 
 void CloseNotices::narrow_to(const std::set<std::uint16_t>& ports) {
-  constexpr std::uint32_t kPortOffset = sizeof(nlmsghdr) + offsetof(inet_diag_msg, id.idiag_sport);
   std::vector<sock_filter> program{{BPF_LD | BPF_H | BPF_ABS, 0, 0, kPortOffset}};
   for (const std::uint16_t port : ports) {
     program.push_back({BPF_JMP | BPF_JEQ | BPF_K, 0, 1, port});
     program.push_back({BPF_RET | BPF_K, 0, 0, UINT32_MAX});
   }
   program.push_back({BPF_RET | BPF_K, 0, 0, 0});
-  const sock_fprog filter{static_cast<std::uint16_t>(program.size()), program.data()};
-  const int netlink = descriptor_of(*socket_);
-  // An older filter must not stay.
-  if (setsockopt(netlink, SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof filter) != 0) {
-    set_option(netlink, SOL_SOCKET, SO_DETACH_FILTER, 0);
-  }
+  set_filter(descriptor_of(*socket_), std::move(program));
+}
+
+// The number is odd, since the kernel gives callers even ports.
+std::uint32_t CloseNotices::parts_needed() const {
+  int room = kRoomForNotices;
+  socklen_t size = sizeof room;
+  getsockopt(descriptor_of(*socket_), SOL_SOCKET, SO_RCVBUF, &room, &size);
+  // The kernel doubles what it is asked for.
+  return std::min<std::uint32_t>(2 * kRoomForNotices / room, kMostParts) | 1U;
+}
+
+void CloseNotices::narrow_to_part(std::uint32_t part, std::uint32_t parts) {
+  set_filter(descriptor_of(*socket_), {{BPF_LD | BPF_H | BPF_ABS, 0, 0, kPortOffset},
+                                       {BPF_ALU | BPF_MOD | BPF_K, 0, 0, parts},
+                                       {BPF_JMP | BPF_JEQ | BPF_K, 0, 1, part},
+                                       {BPF_RET | BPF_K, 0, 0, UINT32_MAX},
+                                       {BPF_RET | BPF_K, 0, 0, 0}});
 }
 
 void CloseNotices::read() {
@@ -88,7 +109,6 @@ void CloseNotices::read() {
                .unread = head.socket.idiag_rqueue,
                .written = bytes_written(ByteSpan(notice).first(got.size).subspan(sizeof head))});
   }
-  if (missed) on_missed();
 }
 
 }  // namespace lh

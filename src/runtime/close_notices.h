@@ -18,6 +18,8 @@ struct ClosedSocket {
   std::size_t unread = 0;
   // All that it was given, whether or not it sent it.
   std::optional<std::uint64_t> written;
+
+  bool is_wiped() const { return peer_port == 0; }
 };
 
 // Hears of every TCP socket that is destroyed in one network namespace, for as long as it lives.
@@ -29,14 +31,18 @@ class CloseNotices {
   // From now on it may hear only of sockets at those ports, so that others cannot crowd them out.
   void narrow_to(const std::set<std::uint16_t>& ports);
 
-  // Neither may destroy it.
-  Callback<const ClosedSocket&> on_closed;
-  // The kernel had no room for some.
-  Callback<> on_missed;
+  // How many of these it takes to hold a burst of closes, with the room that the kernel gives each.
+  std::uint32_t parts_needed() const;
+  // From now on it may hear only of its own part of the sockets.
+  void narrow_to_part(std::uint32_t part, std::uint32_t parts);
 
- private:
+  // Reports what has come, without waiting for the loop.
   void read();
 
+  // It may not destroy this. The kernel drops the notices that it has no room for.
+  Callback<const ClosedSocket&> on_closed;
+
+ private:
   std::unique_ptr<Socket> socket_;
 };
 

@@ -5,8 +5,8 @@
 namespace lh {
 namespace {
 
-// The end counts as an unread byte.
-constexpr std::size_t kEnd = 1;
+// Or a host with one visit at a time would set up its notices for each.
+constexpr Duration kLongestIdle = 1s;
 
 }  // namespace
 
@@ -15,44 +15,45 @@ LocalReaders::Follower::Follower(LocalReaders& readers, const Endpoint& reader,
                                  const Endpoint& writer)
     : readers_(readers), reader_(reader), writer_(writer) {
   readers_.listen(reader_.port);
-  may_miss_notice_ = !readers_.notices_;
-  const auto found = reader_at(readers_.diagnostics_, reader_, writer_);
-  if (!found) {
-    delivery_ = Delivery::kDone;
-    leave();
-    return;
+  look();
+  readers_.rest_if_idle();
+}
+
+LocalReaders::Follower::~Follower() {
+  if (readers_.followers_.erase(cookie_) > 0) readers_.rest_if_idle();
+}
+
+LocalReaders::Follower::Sight LocalReaders::Follower::look() {
+  if (sight_.state >= Sight::kClosed) return sight_;
+  const auto found = reader_at(readers_.diagnostics_.get(), reader_, writer_);
+  if (found && sight_.state == Sight::kUnknown) {
+    cookie_ = found->cookie;
+    readers_.followers_.emplace(cookie_, this);
+    readers_.idle_.stop();
   }
-  cookie_ = found->cookie;
-  readers_.followers_.emplace(cookie_, this);
-}
-
-LocalReaders::Follower::~Follower() { leave(); }
-
-Delivery LocalReaders::Follower::delivery() {
-  if (delivery_ == Delivery::kPending) {
-    const auto found = reader_at(readers_.diagnostics_, reader_, writer_);
-    if (found && found->cookie == cookie_) {
-      may_miss_notice_ = !readers_.notices_;
-      if (found->unread <= kEnd) delivery_ = Delivery::kDone;
-    } else if (may_miss_notice_) {
-      delivery_ = Delivery::kLost;
-    }
+  if (found && found->cookie == cookie_) {
+    seen_accepted_ |= found->is_held;
+    sight_ = {Sight::kListed, found->unread};
+  } else if (sight_.state != Sight::kUnknown) {
+    sight_ = {Sight::kOutOfSight};
+    if (readers_.notices_) readers_.notices_->read();
   }
-  if (delivery_ != Delivery::kPending) leave();
-  return delivery_;
+  return sight_;
 }
 
-void LocalReaders::Follower::leave() {
-  readers_.followers_.erase(cookie_);
-  if (readers_.followers_.empty()) readers_.notices_.reset();
-}
-
-std::size_t LocalReaders::unread(const Endpoint& reader, const Endpoint& writer) const {
-  const auto found = reader_at(diagnostics_, reader, writer);
-  return found ? found->unread : 0;
+// A listener that closes wipes the connections in its backlog too.
+void LocalReaders::Follower::take_notice(const ClosedSocket& closed) {
+  if (!closed.is_wiped()) {
+    sight_ = {Sight::kClosed, closed.unread};
+  } else if (seen_accepted_ || is_listening(readers_.diagnostics_.get(), reader_)) {
+    sight_ = {Sight::kWiped};
+  } else {
+    sight_ = {Sight::kNeverAccepted};
+  }
 }
 
 void LocalReaders::listen(std::uint16_t port) {
+  if (diagnostics_.get() < 0) diagnostics_ = FileDescriptor(open_());
   const bool is_new = ports_.insert(port).second;
   if (notices_ && is_new) notices_->narrow_to(ports_);
   if (notices_) return;
@@ -61,12 +62,17 @@ void LocalReaders::listen(std::uint16_t port) {
   notices_->narrow_to(ports_);
   notices_->on_closed = [this](const ClosedSocket& closed) {
     const auto place = followers_.find(closed.cookie);
-    if (place == followers_.end()) return;
-    place->second->delivery_ = closed.unread <= kEnd ? Delivery::kDone : Delivery::kLost;
+    if (place != followers_.end()) place->second->take_notice(closed);
   };
-  notices_->on_missed = [this] {
-    for (const auto& [cookie, follower] : followers_) follower->may_miss_notice_ = true;
-  };
+}
+
+void LocalReaders::rest_if_idle() {
+  if (!followers_.empty()) return;
+  idle_.start(kLongestIdle, [this] {
+    notices_.reset();
+    diagnostics_ = FileDescriptor();
+    ports_.clear();
+  });
 }
 
 }  // namespace lh

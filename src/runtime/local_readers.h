@@ -2,55 +2,70 @@
 
 #include <map>
 
+#include "base/file_descriptor.h"
 #include "runtime/close_notices.h"
 
 namespace lh {
 
+// How long a reader that has ended both ways gets to close, before its reading is called unseen.
+inline constexpr Duration kLongestOutOfSight = 2s;
+
 // Tells whether the programs in one network namespace have read what they were sent over TCP.
 class LocalReaders {
  public:
-  // Follows a reader that is sent the end before it has read everything. If it then ends its own
-  // direction, its socket is out of sight, and no reset tells of bytes that it drops. Only the
-  // notice of its close does.
+  // Follows one reader. Once it has reset, or ended both ways, the kernel no longer lists its
+  // socket, and only the notice of its close tells what it left unread.
   class Follower {
    public:
+    struct Sight {
+      enum State {
+        // It has never been seen: it is elsewhere, or the kernel could not be asked.
+        kUnknown,
+        kListed,
+        kOutOfSight,
+        kClosed,
+        // Its close wiped the counts, as SO_LINGER 0 does.
+        kWiped,
+        kNeverAccepted,
+      };
+      State state = kUnknown;
+      // With kListed or kClosed. Our end counts as a byte.
+      std::size_t unread = 0;
+    };
+
     Follower(LocalReaders& readers, const Endpoint& reader, const Endpoint& writer);
     Follower(const Follower&) = delete;
     Follower& operator=(const Follower&) = delete;
     ~Follower();
 
-    // For when every byte has been acknowledged. It is kLost too if that cannot be learnt.
-    Delivery delivery();
+    Sight look();
 
    private:
     friend class LocalReaders;
-    void leave();
+    void take_notice(const ClosedSocket& closed);
 
     LocalReaders& readers_;
     const Endpoint reader_;
     const Endpoint writer_;
     std::uint64_t cookie_ = 0;
-    Delivery delivery_ = Delivery::kPending;
-    // Since the reader was last seen.
-    bool may_miss_notice_ = false;
+    bool seen_accepted_ = false;
+    Sight sight_;
   };
 
-  // `open` makes a NETLINK_SOCK_DIAG socket there. `diagnostics` is one that outlives this, and is
-  // not needed for our own namespace.
-  LocalReaders(SystemLoop& loop, std::function<int()> open, std::optional<int> diagnostics = {})
-      : loop_(loop), open_(std::move(open)), diagnostics_(diagnostics) {}
-
-  // Zero if the reader is elsewhere.
-  std::size_t unread(const Endpoint& reader, const Endpoint& writer) const;
+  // `open` makes a NETLINK_SOCK_DIAG socket there.
+  LocalReaders(SystemLoop& loop, std::function<int()> open)
+      : loop_(loop), open_(std::move(open)), idle_(loop) {}
 
  private:
   void listen(std::uint16_t port);
+  void rest_if_idle();
 
   SystemLoop& loop_;
   std::function<int()> open_;
-  std::optional<int> diagnostics_;
-  // Only while there are followers, since it makes every close in the namespace dearer.
+  // Only while there have lately been followers, since notices make every close dearer.
+  FileDescriptor diagnostics_;
   std::unique_ptr<CloseNotices> notices_;
+  Timer idle_;
   std::set<std::uint16_t> ports_;
   // By their readers' cookies.
   std::map<std::uint64_t, Follower*> followers_;

@@ -49,6 +49,10 @@ std::optional<Endpoint> ask_endpoint(int (*call)(int, sockaddr*, socklen_t*), in
   sockaddr_in6 raw{};
   socklen_t size = sizeof raw;
   if (call(descriptor, reinterpret_cast<sockaddr*>(&raw), &size) != 0) return std::nullopt;
+  return endpoint_of(raw);
+}
+
+std::optional<Endpoint> endpoint_of(const sockaddr_in6& raw) {
   Endpoint endpoint{.port = ntohs(raw.sin6_port)};
   if (raw.sin6_family == AF_INET6) {
     std::memcpy(endpoint.ip.data(), &raw.sin6_addr, endpoint.ip.size());

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <netinet/in.h>
 #include <sys/socket.h>
 
 #include "base/file_descriptor.h"
@@ -36,6 +37,8 @@ class RawAddress {
   FileDescriptor folder_;
 };
 
+// Nothing for a Unix socket's. That type has room for either IP version.
+std::optional<Endpoint> endpoint_of(const sockaddr_in6& raw);
 // `call` is such as getsockname. Nothing for a Unix socket.
 std::optional<Endpoint> ask_endpoint(int (*call)(int, sockaddr*, socklen_t*), int descriptor);
 // A stream socket of that address's family, or -1.

@@ -5,6 +5,7 @@
 #include <variant>
 
 #include "base/callback.h"
+#include "base/confirmed.h"
 #include "base/endpoint.h"
 #include "base/files.h"
 #include "base/time.h"
@@ -38,6 +39,12 @@ struct Transfer {
 // Whether the system at the other end has all that was written, and the end if that was given.
 enum class Delivery { kPending, kDone, kLost };
 
+// All that can be said of a reader that cannot be seen.
+inline ReadState unseen_reading(Delivery delivery) {
+  if (delivery == Delivery::kPending) return ReadState::kPending;
+  return delivery == Delivery::kDone ? ReadState::kUnseen : ReadState::kLost;
+}
+
 // A connected stream that never blocks. It holds no buffer, so an idle one costs next to nothing.
 class Socket {
  public:
@@ -65,17 +72,16 @@ class Socket {
   virtual void when_writable(Task task) = 0;
   // After a reset, or when both directions are shut, even with data unread.
   virtual void when_broken(Task task) = 0;
-  // Tells those two apart, until the next read or write.
+  // Tells those two apart.
   virtual bool was_reset() const = 0;
 
   // A write gives bytes only to this machine's kernel. Report no success before kDone, and do not
   // close before it: the kernel soon gives up on a closed socket whose reader has paused.
   virtual Delivery delivery() const = 0;
-  // Once that is no longer kPending, which has no time limit while the other end is up.
-  virtual void when_settled(Task task) = 0;
-  // While on, `delivery` also waits until a peer on this machine has read everything. Turn it
-  // on before the end.
-  virtual void await_reading(bool /*on*/) {}
+  // Whether the program at the other end has read all that was written. That can be seen only on
+  // this machine, and only after `follow_reader`, which must come before the end.
+  virtual ReadState reading() { return unseen_reading(delivery()); }
+  virtual void follow_reader() {}
 
   // Ends this direction cleanly.
   virtual void shut_down_writing() = 0;
@@ -88,6 +94,9 @@ class Socket {
   // Checks that the peer is still there, after that long a silence, and then as often or more.
   static constexpr std::chrono::seconds kLongestProbeGap{75};
   virtual void keep_alive(std::chrono::seconds idle) = 0;
+  // Resets it within two minutes if the peer's machine stops answering, whether or not bytes are
+  // owed. A reader that has only paused is left alone.
+  virtual void reset_if_peer_vanishes() {}
   virtual Progress progress() const = 0;
   // Never log or store it.
   virtual std::optional<Endpoint> remote() const = 0;

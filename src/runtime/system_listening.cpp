@@ -14,6 +14,7 @@
 #include <bit>
 #include <cstring>
 
+#include "base/log.h"
 #include "runtime/raw_address.h"
 #include "runtime/system_socket.h"
 
@@ -131,7 +132,14 @@ std::unique_ptr<Listener::Port> listen_for_users(
     std::function<void(std::unique_ptr<Socket>, UserId)> accepted) {
   static const bool kCanHold = names_closed_sockets(loop);
   const int opened = open_for(address);
-  if (kCanHold) hold_back_ends(opened);
+  if (kCanHold) {
+    hold_back_ends(opened);
+  } else {
+    log::warning(
+        "this system cannot tell who a caller was once it has closed, so one that writes to a "
+        "private service and closes at once may be refused; have it wait for the end, or use "
+        "'lanternhouse run'");
+  }
   return listen_on(loop, opened, address, [accepted = std::move(accepted)](auto socket) {
     UserId user = socket->user().value_or(kGoneUser);
     if (user == kGoneUser && kCanHold) {
@@ -167,13 +175,13 @@ bool is_held(int diagnostics, const Endpoint& local, const Endpoint& remote) {
   return found && has_file(*found);
 }
 
-std::optional<LocalReader> reader_at(std::optional<int> diagnostics, const Endpoint& local,
+std::optional<LocalReader> reader_at(int diagnostics, const Endpoint& local,
                                      const Endpoint& remote) {
   constexpr std::uint8_t kStubsTimer = 3;
-  const auto found =
-      diagnostics ? find_socket(*diagnostics, local, remote) : find_socket(local, remote);
+  const auto found = find_socket(diagnostics, local, remote);
   if (!found || found->idiag_state == TCP_LISTEN || found->idiag_timer == kStubsTimer) return {};
-  return LocalReader{std::bit_cast<std::uint64_t>(found->id.idiag_cookie), found->idiag_rqueue};
+  return LocalReader{std::bit_cast<std::uint64_t>(found->id.idiag_cookie), found->idiag_rqueue,
+                     has_file(*found)};
 }
 
 bool SystemLoop::seen_listening(const SocketAddress& address) {

@@ -87,6 +87,7 @@ SystemLoop::~SystemLoop() {
   // What a task holds may use the loop as it is destroyed.
   state_->round.clear();
   while (!state_->deferred.empty()) std::exchange(state_->deferred, {});
+  state_->readers.reset();
   state_->records.clear();
   close(state_->epoll);
 }

@@ -138,12 +138,14 @@ class SystemPort final : public HeldPort {
     if (!listening_) return;
     const auto alive = watch_->lifetime().watch();
     for (int count = 0; count < kAcceptsPerTurn; ++count) {
-      const int opened =
-          accept4(watch_->descriptor(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC);
+      sockaddr_in6 caller{};
+      socklen_t size = sizeof caller;
+      const int opened = accept4(watch_->descriptor(), reinterpret_cast<sockaddr*>(&caller), &size,
+                                 SOCK_NONBLOCK | SOCK_CLOEXEC);
       if (opened < 0 && errno == EAGAIN) break;
       if (opened < 0 && errno == ECONNABORTED) continue;
       if (opened < 0) return pause_.start(100ms, [this] { accept_some(); });
-      accepted_(loop_.adopt(opened));
+      accepted_(adopt_accepted(loop_, opened, endpoint_of(caller).value_or(Endpoint{})));
       if (alive.expired()) return;
     }
     wait();

@@ -9,7 +9,6 @@
 #include <sys/socket.h>
 #include <unistd.h>
 
-#include "base/backoff.h"
 #include "runtime/local_readers.h"
 #include "runtime/raw_address.h"
 
@@ -23,9 +22,15 @@ namespace {
 constexpr int kEthernetMtu = 1500;
 // IPv6's least packet of 1,280 bytes, less its header and TCP's.
 constexpr int kSafeSegment = 1220;
-// The kernel has no event for an acknowledgement, so it is asked, ever more seldom.
-constexpr Duration kFirstLook = 1ms;
-constexpr Duration kSlowestLook = 250ms;
+// With nine probes, an idle peer that has vanished is given up after 85 s.
+constexpr std::chrono::seconds kIdleBeforeProbes = 40s;
+constexpr int kProbes = 9;
+// The same while bytes are owed. TCP_USER_TIMEOUT would also cut a reader that has only paused.
+constexpr Duration kLongestSilence = 80s;
+constexpr Duration kSilenceCheckGap = 10s;
+// TCP_RTO_MAX_MS, since Linux 6.15. Before that, probes of a full window get two minutes apart.
+constexpr int kLongestRetryOption = 44;
+constexpr int kLongestRetryMilliseconds = 30'000;
 
 // Of a Unix socket.
 UserId peer_user(int descriptor) {
@@ -85,68 +90,65 @@ std::optional<std::error_code> begin(int opened, const SocketAddress& address,
 
 class SystemSocket final : public Socket {
  public:
-  SystemSocket(SystemLoop& loop, int descriptor, LocalReaders& readers)
-      : watch_(loop, descriptor), next_look_(loop), readers_(readers) {}
+  SystemSocket(SystemLoop& loop, int descriptor, LocalReaders& readers, const Endpoint& caller = {})
+      : loop_(loop), watch_(loop, descriptor), readers_(readers), caller_(caller) {}
 
   Transfer read(MutableBytes into) override {
     const Transfer got = outcome(recv(descriptor(), into.data(), into.size(), MSG_DONTWAIT));
-    return got.status == Transfer::kEnded && (born_reset_ || cut_) ? Transfer{Transfer::kFailed}
-                                                                   : got;
+    if (got.status == Transfer::kFailed) note_error(errno);
+    return got.status == Transfer::kEnded && is_cut(error_) ? Transfer{Transfer::kFailed} : got;
   }
   Transfer write(ByteSpan bytes) override {
     const Transfer put =
         outcome(send(descriptor(), bytes.data(), bytes.size(), MSG_DONTWAIT | MSG_NOSIGNAL));
-    // After the peer's end the error is EPIPE.
-    cut_ |= put.status == Transfer::kFailed && errno != EPIPE;
+    if (put.status == Transfer::kFailed) note_error(errno);
+    if (put.status == Transfer::kDone) {
+      all_read_ = false;
+      check_silence_later();
+    }
     return put;
   }
   void when_readable(Task task) override { watch_.when(Watch::kReadable, std::move(task)); }
   void when_writable(Task task) override { watch_.when(Watch::kWritable, std::move(task)); }
   void when_broken(Task task) override { watch_.when(Watch::kBroken, std::move(task)); }
   bool was_reset() const override {
-    // Not SO_ERROR, which clears the error, so that the next read would report a clean end.
-    pollfd state{descriptor(), 0, 0};
-    return born_reset_ || (poll(&state, 1, 0) == 1 && (state.revents & POLLERR) != 0);
+    // A peer that ended, closed and has been forgotten answers a probe so. That loses nothing.
+    if (error() == EPIPE && silence_check_ && owed() == 0) return info().tcpi_probes == 0;
+    return error_ != 0;
   }
-  // A peer may accept, send and reset before this is asked. That dial has worked, and since asking
-  // clears the error, the reset is remembered here.
-  std::error_code take_dial_error() {
-    int code = 0;
-    socklen_t size = sizeof code;
-    if (getsockopt(descriptor(), SOL_SOCKET, SO_ERROR, &code, &size) != 0) code = errno;
-    born_reset_ = code == ECONNRESET || code == EPIPE;
-    return {born_reset_ ? 0 : code, std::generic_category()};
+  bool was_cut() const { return is_cut(error()); }
+  // A peer may accept, send and reset before this is asked. That dial has worked.
+  std::error_code dial_error() {
+    if (error() == EPIPE) error_ = ECONNRESET;
+    return {error_ == ECONNRESET ? 0 : error_, std::generic_category()};
   }
 
   Delivery delivery() const override {
-    tcp_info info{};
-    socklen_t size = sizeof info;
-    const bool tcp = getsockopt(descriptor(), IPPROTO_TCP, TCP_INFO, &info, &size) == 0;
-    int owed = 0;
-    ioctl(descriptor(), SIOCOUTQ, &owed);
-    // A write to a Unix socket goes straight into the reader's queue, and is owed until it is read.
-    if (!tcp && was_reset()) return Delivery::kLost;
-    if (!tcp) return awaits_reading_ && owed > 0 ? Delivery::kPending : Delivery::kDone;
-    if (info.tcpi_state != TCP_CLOSE) {
-      if (owed > 0 || peer_has_unread()) return Delivery::kPending;
-    } else {
-      if (awaits_reading_ && (!sent_end_ || (follower_ && was_reset()))) return Delivery::kLost;
-      // The end counts as a byte. A peer that closed long ago answers it with a reset.
-      if (owed > (sent_end_ ? 1 : 0)) return Delivery::kLost;
-    }
-    return awaits_reading_ && follower_ ? follower_->delivery() : Delivery::kDone;
+    const std::uint8_t state = info().tcpi_state;
+    // A write to a Unix socket goes straight into the reader's queue.
+    if (state == kNotTcp) return was_cut() ? Delivery::kLost : Delivery::kDone;
+    if (state != TCP_CLOSE) return owed() > 0 ? Delivery::kPending : Delivery::kDone;
+    // The end counts as a byte. A peer that closed long ago answers it with a reset.
+    return owed() > (sent_end_ ? 1 : 0) ? Delivery::kLost : Delivery::kDone;
   }
-  void await_reading(bool on) override { awaits_reading_ = on; }
-  void when_settled(Task task) override { look(0, std::move(task)); }
+  ReadState reading() override {
+    if (!all_read_) {
+      const ReadState reading = info().tcpi_state == kNotTcp ? unix_reading() : tcp_reading();
+      all_read_ = reading == ReadState::kRead;
+      return reading;
+    }
+    return delivery() == Delivery::kPending ? ReadState::kPending : ReadState::kRead;
+  }
+  void follow_reader() override {
+    if (follower_) return;
+    if (const auto there = remote()) {
+      follower_ = std::make_unique<LocalReaders::Follower>(readers_, *there, own_end_of(*this));
+    }
+  }
 
   void shut_down_writing() override {
-    if (awaits_reading_ && !sent_end_ && delivery() == Delivery::kPending) {
-      const Endpoint here = ask_endpoint(getsockname, descriptor()).value_or(Endpoint{});
-      if (const auto there = remote()) {
-        follower_ = std::make_unique<LocalReaders::Follower>(readers_, *there, here);
-      }
-    }
     sent_end_ |= shutdown(descriptor(), SHUT_WR) == 0;
+    check_silence_later();
   }
   void reset_on_close(bool on) override { set_reset_on_close(descriptor(), on); }
   void limit_unsent(std::size_t bytes) override {
@@ -158,11 +160,17 @@ class SystemSocket final : public Socket {
                static_cast<int>(std::min(idle / 8, kLongestProbeGap).count()));
     set_option(descriptor(), SOL_SOCKET, SO_KEEPALIVE, 1);
   }
+  void reset_if_peer_vanishes() override {
+    const auto here = ask_endpoint(getsockname, descriptor());
+    if (!here || here->is_loopback()) return;
+    keep_alive(kIdleBeforeProbes);
+    set_option(descriptor(), IPPROTO_TCP, TCP_KEEPCNT, kProbes);
+    set_option(descriptor(), IPPROTO_TCP, kLongestRetryOption, kLongestRetryMilliseconds);
+    silence_check_ = std::make_unique<Timer>(loop_);
+  }
   Progress progress() const override {
-    tcp_info info{};  // If the call fails, zeros say that nothing is owed.
-    socklen_t size = sizeof info;
-    getsockopt(descriptor(), IPPROTO_TCP, TCP_INFO, &info, &size);
-    return {info.tcpi_rtt * 1us, info.tcpi_unacked > 0, info.tcpi_last_ack_recv * 1ms};
+    const tcp_info now = info();
+    return {now.tcpi_rtt * 1us, now.tcpi_unacked > 0, now.tcpi_last_ack_recv * 1ms};
   }
   std::optional<Endpoint> remote() const override {
     return ask_endpoint(getpeername, descriptor());
@@ -179,31 +187,104 @@ class SystemSocket final : public Socket {
   const Lifetime& lifetime() const { return watch_.lifetime(); }
   int descriptor() const { return watch_.descriptor(); }
 
+  const Endpoint& caller() const { return caller_; }
+
  private:
-  bool peer_has_unread() const {
-    if (!awaits_reading_ || sent_end_) return false;
-    const auto there = remote();
-    const auto here = ask_endpoint(getsockname, descriptor());
-    // If it has gone, it has just sent a reset.
-    return !here || !there || readers_.unread(*there, *here) > 0 || was_reset();
+  static constexpr std::uint8_t kNotTcp = 0;
+
+  // After the peer's end the error is EPIPE.
+  static bool is_cut(int error) { return error != 0 && error != EPIPE; }
+  void note_error(int code) const {
+    if (code != 0 && !is_cut(error_)) error_ = code;
   }
-  void look(std::int64_t looks, Task task) {
-    next_look_.start(doubled(kFirstLook, looks, kSlowestLook),
-                     [this, looks, task = std::move(task)] {
-                       delivery() == Delivery::kPending ? look(looks + 1, task) : task();
-                     });
+  int error() const {
+    int code = 0;
+    socklen_t size = sizeof code;
+    note_error(getsockopt(descriptor(), SOL_SOCKET, SO_ERROR, &code, &size) == 0 ? code : errno);
+    return error_;
+  }
+  // All zeros for any other socket.
+  tcp_info info() const {
+    tcp_info info{};
+    socklen_t size = sizeof info;
+    getsockopt(descriptor(), IPPROTO_TCP, TCP_INFO, &info, &size);
+    return info;
+  }
+  // What TCP has not had acknowledged, or the peer of a Unix socket has not read.
+  int owed() const {
+    int size = 0;
+    ioctl(descriptor(), SIOCOUTQ, &size);
+    return size;
   }
 
+  ReadState unix_reading() {
+    // In this order, since a close sets the error before it empties the queue.
+    const bool empty = owed() == 0;
+    if (was_cut()) return ReadState::kLost;
+    if (empty) return ReadState::kRead;
+    pollfd both_ended{descriptor(), 0, 0};
+    return poll(&both_ended, 1, 0) == 1 ? after_waiting(ReadState::kUnseen) : ReadState::kPending;
+  }
+
+  ReadState tcp_reading() {
+    using Sight = LocalReaders::Follower::Sight;
+    // In this order, since an empty queue says nothing of bytes that have yet to reach it.
+    const Delivery arrival = delivery();
+    if (arrival == Delivery::kPending) return ReadState::kPending;
+    const bool has_end = sent_end_ && owed() == 0;
+    const Sight sight = follower_ ? follower_->look() : Sight();
+    const bool empty = arrival == Delivery::kDone && sight.unread <= (has_end ? 1 : 0);
+    // A reset that only answers our end says nothing of the bytes before it.
+    const auto unseen = [&] {
+      const bool reset = was_reset() && (has_end || !sent_end_);
+      return reset ? ReadState::kLost : unseen_reading(arrival);
+    };
+    switch (sight.state) {
+      case Sight::kUnknown:
+        return unseen();
+      case Sight::kListed:
+        return empty ? ReadState::kRead : ReadState::kPending;
+      case Sight::kOutOfSight:
+        return after_waiting(unseen());
+      case Sight::kClosed:
+        return empty ? ReadState::kRead : ReadState::kLost;
+      case Sight::kWiped:
+        return ReadState::kUnseen;
+      case Sight::kNeverAccepted:
+        break;
+    }
+    return ReadState::kLost;
+  }
+
+  ReadState after_waiting(ReadState reading) {
+    if (!out_of_sight_since_) out_of_sight_since_ = loop_.now();
+    return loop_.now() - *out_of_sight_since_ < kLongestOutOfSight ? ReadState::kPending : reading;
+  }
+
+  void check_silence_later() {
+    if (!silence_check_ || silence_check_->running()) return;
+    silence_check_->start(kSilenceCheckGap, [this] {
+      const tcp_info now = info();
+      if (now.tcpi_state == TCP_CLOSE || owed() == 0) return;
+      const Duration silence = now.tcpi_last_ack_recv * 1ms;
+      const Duration since_sent = now.tcpi_last_data_sent * 1ms;
+      const bool unanswered = now.tcpi_probes > 1 || (since_sent > 2s && since_sent < silence);
+      unanswered&& silence >= kLongestSilence ? abort_unseen(*this) : check_silence_later();
+    });
+  }
+
+  SystemLoop& loop_;
   Watch watch_;
-  Timer next_look_;
   LocalReaders& readers_;
-  bool sent_end_ = false;
-  // If that was before the peer had read everything.
+  const Endpoint caller_;
   std::unique_ptr<LocalReaders::Follower> follower_;
-  bool born_reset_ = false;
-  // A write has used up the error, after which the kernel shows a reader a clean end.
-  bool cut_ = false;
-  bool awaits_reading_ = false;
+  std::optional<Time> out_of_sight_since_;
+  // Only if its peer can vanish.
+  std::unique_ptr<Timer> silence_check_;
+  // The kernel reports an error once, and then shows a reader a clean end.
+  mutable int error_ = 0;
+  bool sent_end_ = false;
+  bool all_read_ = true;
 };
 
 class SystemDialling final : public Dialling {
@@ -225,8 +306,7 @@ class SystemDialling final : public Dialling {
       loop_.defer(made->lifetime().guard([done = std::move(done), error] { done(*error); }));
       return made;
     }
-    made->when_writable(
-        [&socket = *made, done = std::move(done)] { done(socket.take_dial_error()); });
+    made->when_writable([&socket = *made, done = std::move(done)] { done(socket.dial_error()); });
     return made;
   }
 
@@ -260,13 +340,19 @@ Endpoint own_end_of(const Socket& socket) {
   return ask_endpoint(getsockname, descriptor_of(socket)).value_or(Endpoint{});
 }
 
-// Not getpeername, which fails after a reset.
 Endpoint caller_of(const Socket& socket) {
-  const auto ask = [](int descriptor, sockaddr* raw, socklen_t* size) {
-    *size = sizeof(sockaddr_in);
-    return getsockopt(descriptor, SOL_SOCKET, SO_PEERNAME, raw, size);
-  };
-  return ask_endpoint(ask, descriptor_of(socket)).value_or(Endpoint{});
+  return dynamic_cast<const SystemSocket&>(socket).caller();
+}
+
+bool was_cut(const Socket& socket) { return dynamic_cast<const SystemSocket&>(socket).was_cut(); }
+
+void abort_unseen(const Socket& socket) {
+  const sockaddr nowhere{.sa_family = AF_UNSPEC};
+  std::ignore = ::connect(descriptor_of(socket), &nowhere, sizeof nowhere);
+}
+
+std::unique_ptr<Socket> adopt_accepted(SystemLoop& loop, int descriptor, const Endpoint& caller) {
+  return std::make_unique<SystemSocket>(loop, descriptor, loop.local_readers(), caller);
 }
 
 std::unique_ptr<Socket> SystemLoop::adopt(int descriptor) {

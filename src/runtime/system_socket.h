@@ -45,16 +45,23 @@ struct LocalReader {
   // The kernel's number for its socket.
   std::uint64_t cookie = 0;
   std::size_t unread = 0;
+  bool is_held = false;
 };
-// Nothing if there is no such socket, or only the stub that the kernel keeps after the end. Without
-// `diagnostics` it looks in our own namespace.
-std::optional<LocalReader> reader_at(std::optional<int> diagnostics, const Endpoint& local,
+// Nothing if there is no such socket, or only the stub that the kernel keeps after the end.
+std::optional<LocalReader> reader_at(int diagnostics, const Endpoint& local,
                                      const Endpoint& remote);
+
+// As SystemLoop::adopt, for a connection that a listener has accepted.
+std::unique_ptr<Socket> adopt_accepted(SystemLoop& loop, int descriptor, const Endpoint& caller);
 
 // Of a SystemLoop's socket, which keeps it.
 int descriptor_of(const Socket& socket);
 Endpoint own_end_of(const Socket& socket);
-// For IPv4.
+// Of one that was accepted. Unlike `remote`, it is known after a reset too.
 Endpoint caller_of(const Socket& socket);
+// Whether it was reset before its peer had ended its direction.
+bool was_cut(const Socket& socket);
+// Resets a TCP connection now, and leaves no trace of how much had been read.
+void abort_unseen(const Socket& socket);
 
 }  // namespace lh

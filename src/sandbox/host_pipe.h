@@ -4,12 +4,11 @@
 
 namespace lh {
 
-// A host's connection to a published port, for a Splice that joins it to `program`.
+// A host's connection to a published port.
 //
-// A host gives a receipt once its backend has read every byte. So this leaves a byte unread until
-// the program has read all that was passed on. A host cannot see that once both directions have
-// ended, so the program's end waits too. A host's reset is passed on only behind its bytes.
-std::unique_ptr<Pipe> host_pipe(Scheduler& scheduler, std::unique_ptr<Socket> socket,
-                                Pipe& program);
+// A host gives a receipt whenever its backend's socket is empty. So this passes the program's
+// receipts on by leaving a byte unread until it has one. A host cannot see that once both
+// directions have ended, so the program's end waits too.
+std::unique_ptr<Pipe> host_pipe(Scheduler& scheduler, std::unique_ptr<Socket> socket);
 
 }  // namespace lh

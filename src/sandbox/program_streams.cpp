@@ -3,13 +3,16 @@
 #include "base/error.h"
 #include "runtime/system_socket.h"
 #include "sandbox/furnishing.h"
+#include "session/stream_states.h"
 
 namespace lh {
 namespace {
 
-// For more bytes, which show that a record was no alert, or for the close that follows one.
-constexpr Duration kAlertPatience = 200ms;
+// An alert waits for the receipt of what precedes it, but only so long if the program has ended.
+constexpr Duration kLongestAlertHold = 30s;
+constexpr std::size_t kMostCrossed = 256;
 constexpr Duration kNoticePatience = 5s;
+constexpr std::uint8_t kHandshake = 22;
 constexpr std::uint8_t kData = 23;
 
 // The size of the TLS alert record with which those bytes end, or zero. TLS 1.3 labels it as data,
@@ -27,6 +30,14 @@ std::size_t final_alert(ByteSpan bytes) {
   return 0;
 }
 
+// Equal for a request and its repeat. TLS hides that, so there any two count as equal.
+std::size_t fingerprint_of(const Endpoint& meant, ByteSpan first) {
+  const bool tls =
+      first.size() > 2 && (first[0] == kData || first[0] == kHandshake) && first[1] == 3;
+  const std::hash<std::string_view> hash;
+  return hash(meant.to_string()) ^ (tls ? 0 : hash(text_of(first)));
+}
+
 }  // namespace
 
 class ProgramStreams::ProgramPipe final : public Pipe {
@@ -36,49 +47,45 @@ class ProgramStreams::ProgramPipe final : public Pipe {
         caller_(caller_of(*socket)),
         meant_(meant),
         socket_(pipe_of(std::move(socket))),
-        patience_(streams.loop_),
-        soon_(streams.loop_),
+        alert_hold_(streams.loop_),
+        notice_wait_(streams.loop_),
         stall_(streams.loop_),
         place_(streams.pipes_.emplace(key(), this)) {}
   ~ProgramPipe() override {
     streams_.pipes_.erase(place_);
-    if (is_confirmed()) return;
+    const ReadState reading = last_verdict();
+    if (reading == ReadState::kRead) return;
     // After the service's end, a reader sees that end and never the reset.
-    if (!shut_ && !streams_.program_ended_ && is_open()) return;
-    ++streams_.lost_;
+    if (!sending_.has_ended() && !streams_.program_ended_ && is_open()) return;
+    ++(reading == ReadState::kUnseen ? streams_.in_doubt_ : streams_.lost_);
+    if (request_ && reading == ReadState::kLost) request_->state = Request::State::kLost;
   }
 
   Transfer read(MutableBytes into) override {
-    if (!ending_ && !asks_) {
-      const Transfer got = read_past_alert(into);
-      if (got.status == Transfer::kDone) return got;
-      if (got.status != Transfer::kWouldBlock) {
-        begin_ending(got.status);
-        if (got.status == Transfer::kFailed) note_reset();
-      } else if (streams_.cut_off_ || deaf_) {
-        begin_ending(Transfer::kFailed);
-        written_ = 0;
-      } else if (alert_is_due()) {
-        asks_ = asked_ < needed_;
-      }
+    if (receiving_.is<receiving::Open>()) {
+      if (const std::size_t size = read_past_alert(into)) return {Transfer::kDone, size};
     }
-    if (asks_) return {Transfer::kWouldBlock};
-    if (alert_is_due() || (ending_ && !alert_.empty())) {
+    if (!alert_.empty()) {
+      asked_ = needed_;
+      if (holds_alert()) return {Transfer::kWouldBlock};
       std::ranges::copy(alert_, into.begin());
       return {Transfer::kDone, std::exchange(alert_, {}).size()};
     }
-    if (!ending_ || awaits_receipt() || awaits_notice()) return {Transfer::kWouldBlock};
-    if (ending_ == Transfer::kEnded) asked_ = taken_;
-    return {*ending_};
+    if (receiving_.is<receiving::Open>()) return {Transfer::kWouldBlock};
+    if (!was_reset()) return {Transfer::kEnded};
+    // An end asks for a receipt by itself. A reset does not.
+    asked_ = doubtful_;
+    return {awaits_notice() ? Transfer::kWouldBlock : Transfer::kFailed};
   }
   Transfer write(ByteSpan bytes) override {
     addressed_ = true;
-    doubtful_ = false;
-    return deaf_ ? Transfer{Transfer::kFailed} : socket_->write(bytes);
+    return is_deaf() ? Transfer{Transfer::kFailed} : socket_->write(bytes);
   }
   void when_readable(Task task) override {
     reader_ = std::move(task);
-    if (!ending_ && !asks_) socket_->when_readable([this] { wake(); });
+    const bool open = receiving_.is<receiving::Open>();
+    if (open) socket_->when_readable([this] { wake(); });
+    if (alert_.empty() ? !open && !awaits_notice() : !holds_alert()) wake_soon();
   }
   void when_writable(Task task) override {
     writer_ = std::move(task);
@@ -86,43 +93,59 @@ class ProgramStreams::ProgramPipe final : public Pipe {
     limit_stall();
   }
   void shut_down_writing() override {
-    shut_ = true;
-    doubtful_ = false;
+    sending_.end();
     socket_->shut_down_writing();
+    if (request_) note_crossed();
   }
-  void when_reset(Task task) override {
-    on_reset_ = std::move(task);
-    socket_->when_reset([this] { on_reset_(); });
-  }
+  void when_reset(Task task) override { socket_->when_reset(std::move(task)); }
   void finish() override { socket_->finish(); }
-  Delivery delivery() const override { return socket_->delivery(); }
-  void when_settled(Task task) override { socket_->when_settled(std::move(task)); }
+  Delivery delivery() const override { return is_deaf() ? Delivery::kLost : socket_->delivery(); }
 
-  bool wants_receipt() const override { return confirmed_ < owed(); }
-  bool take_question() override {
-    if (!std::exchange(asks_, false)) return false;
-    asked_ = passed();
-    wake_soon();
-    return true;
+  std::uint64_t question() const override { return asked_; }
+  // Not for an alert, which the service need not read.
+  bool wants_receipt() const override {
+    return confirmed_.is_pending(needed_) || (needed_ == taken_ && taken_ > 0);
   }
-  void take_receipt() override {
-    confirmed_ = asked_;
-    wake_soon();
+  void take_receipt(const Confirmed& confirmed) override {
+    confirmed_ = confirmed;
+    if (confirmed_.up_to(needed_) == ReadState::kRead && request_) {
+      std::erase(streams_.crossed_, std::exchange(request_, nullptr));
+    }
+    if (!alert_.empty()) wake_soon();
   }
   bool misses_nothing() override {
-    return is_confirmed() && (!is_open() || (shut_ && delivery() == Delivery::kDone));
+    return last_verdict() != ReadState::kLost &&
+           (!is_open() || (sending_.has_ended() && delivery() == Delivery::kDone));
+  }
+
+  // If it ended now.
+  ReadState verdict() const {
+    // With no bytes either way, only SO_LINGER 0 can have reset it.
+    if (taken_ == 0 && !addressed_) return ReadState::kRead;
+    // A socket that is closed with bytes unread, or gets more, drops what it has not yet sent.
+    if (confirmed_.up_to(needed_) > ReadState::kUnseen || (was_reset() && written_ > taken_)) {
+      const bool repeated = request_ && request_->state == Request::State::kRepeated;
+      return repeated ? ReadState::kUnseen : ReadState::kLost;
+    }
+    // A service that never gets the end may throw away all that it has read.
+    const bool end_is_missing = receiving_.is<receiving::Ending>() && wants_receipt() &&
+                                !sending_.has_ended() && confirmed_.is_pending(taken_ + 1);
+    const bool sure = confirmed_.up_to(doubtful_) == ReadState::kRead && !end_is_missing &&
+                      (!was_reset() || written_);
+    return sure ? ReadState::kRead : ReadState::kUnseen;
   }
 
   // A program that closes with SO_LINGER 0 gives up what it has not sent, and so owes nothing more.
   void take_notice(std::uint64_t written) {
     written_ = written;
-    if (ending_) wake_soon();
+    if (was_reset()) wake_soon();
   }
   // A receipt waits behind whatever a leftover process does not read.
   void limit_stall() {
     if (!streams_.program_ended_ || !writer_) return;
     stall_.start(kLongestQuiet, [this] {
-      deaf_ = true;
+      sending_.take_reset();
+      wake_soon();
       wake_writer();
     });
   }
@@ -136,58 +159,57 @@ class ProgramStreams::ProgramPipe final : public Pipe {
   }
 
   bool is_open() const { return is_held(streams_.diagnostics_.get(), caller_, meant_); }
-  std::uint64_t passed() const { return taken_ - alert_.size(); }
-  std::uint64_t owed() const { return doubtful_ ? passed() : needed_; }
-  bool alert_is_due() const { return !alert_.empty() && !patience_.running(); }
+  bool is_deaf() const { return sending_.is<sending::Broken>(); }
+  bool was_reset() const { return receiving_.is<receiving::Draining>(); }
+  bool awaits_notice() const { return !written_ && notice_wait_.running(); }
+  bool holds_alert() const { return alert_hold_.running() && confirmed_.is_pending(needed_); }
 
-  // A service may hang up as soon as it has read what precedes an alert. With the alert unread that
-  // would be a reset, which gives no receipt. So an alert at the end is kept back, to follow a
-  // question.
-  Transfer read_past_alert(MutableBytes into) {
+  // A host sees only whether its backend has read everything, and a backend may hang up with an
+  // alert unread. So an alert at the end is kept back until what precedes it has its receipt.
+  std::size_t read_past_alert(MutableBytes into) {
     const Transfer got = socket_->read(into.subspan(alert_.size()));
-    if (got.status != Transfer::kDone) return got;
-    taken_ += got.size;
+    if (got.status != Transfer::kDone) {
+      note_ending(got.status);
+      return 0;
+    }
     std::ranges::copy(alert_, into.begin());
     const ByteSpan bytes = into.first(alert_.size() + got.size);
     alert_ = copy_of(bytes.last(final_alert(bytes)));
+    if (bytes.size() > alert_.size()) note_request(bytes);
+    taken_ += got.size;
     // If more follows an alert, it was data.
-    needed_ = passed();
-    doubtful_ = !alert_.empty() && alert_[0] == kData && !shut_;
-    if (!alert_.empty()) patience_.start(kAlertPatience, [this] { wake(); });
-    if (alert_.size() == bytes.size()) return {Transfer::kWouldBlock};
-    return {Transfer::kDone, bytes.size() - alert_.size()};
+    needed_ = taken_ - alert_.size();
+    doubtful_ = !alert_.empty() && alert_[0] == kData ? taken_ : needed_;
+    if (!alert_.empty()) alert_hold_.start(kLastBytesPatience, [this] { wake(); });
+    return bytes.size() - alert_.size();
   }
 
-  // A clean end asks for a receipt by itself, but too late for an alert. A reset asks for none.
-  void begin_ending(Transfer::Status ending) {
-    ending_ = ending;
-    doubtful_ &= alert_.empty();
-    asks_ = asked_ < owed() && (ending == Transfer::kFailed || !alert_.empty());
-    patience_.stop();
-  }
-  // A reset would overtake the receipt, and an end's own may never come after an alert.
-  bool awaits_receipt() const {
-    return confirmed_ < asked_ && (ending_ == Transfer::kFailed || needed_ < taken_);
-  }
-  // The read has used it up.
-  void note_reset() {
-    patience_.start(kNoticePatience, [this] { wake(); });
-    soon_.start(0s, [this] { on_reset_(); });
-  }
-
-  // A socket that is closed with bytes unread, or gets more, drops what it has not yet sent.
-  bool awaits_notice() const {
-    return ending_ == Transfer::kFailed && !written_ && patience_.running();
-  }
-
-  bool is_confirmed() {
-    if (!ending_) {
-      ByteArray<256> rest{};
-      if (read_past_alert(rest).status == Transfer::kFailed) ending_ = Transfer::kFailed;
+  void note_ending(Transfer::Status status) {
+    if (status == Transfer::kWouldBlock) {
+      if (!streams_.cut_off_ && !is_deaf()) return;
+      written_ = 0;
     }
-    // With no bytes either way, only SO_LINGER 0 can have reset it.
-    if (taken_ == 0 && !addressed_) return true;
-    return !wants_receipt() && (ending_ != Transfer::kFailed || (written_ && *written_ <= taken_));
+    status == Transfer::kEnded ? receiving_.take_end() : receiving_.take_reset();
+    if (was_reset()) notice_wait_.start(kNoticePatience, [this] { wake(); });
+    if (!alert_.empty()) alert_hold_.start(kLongestAlertHold, [this] { wake(); });
+  }
+
+  void note_request(ByteSpan bytes) {
+    if (taken_ == 0) return streams_.note_repeat(fingerprint_of(meant_, bytes));
+    if (!addressed_ || confirmed_.up_to(taken_) > ReadState::kUnseen) return;
+    request_ = std::make_shared<Request>(Request{fingerprint_of(meant_, bytes)});
+    if (sending_.has_ended()) note_crossed();
+  }
+  void note_crossed() {
+    streams_.crossed_.push_back(request_);
+    if (streams_.crossed_.size() > kMostCrossed) streams_.crossed_.pop_front();
+  }
+
+  // Counts what is still in the socket too.
+  ReadState last_verdict() {
+    ByteArray<256> rest{};
+    if (receiving_.is<receiving::Open>()) read_past_alert(rest);
+    return verdict();
   }
 
   void wake_writer() {
@@ -202,42 +224,43 @@ class ProgramStreams::ProgramPipe final : public Pipe {
   const Endpoint caller_;
   const Endpoint meant_;
   std::unique_ptr<Pipe> socket_;
-  // Places in what the program wrote: how far it has been read, needs a receipt, has been asked
-  // about, and has a receipt.
+  // Of the socket. The splice hears of an ending later, behind the alert.
+  Receiving receiving_;
+  Sending sending_;
+  // The service has sent something.
+  bool addressed_ = false;
+  // Offsets in what the program wrote: how far it has been read, is surely data, may be data, and
+  // has been asked about.
   std::uint64_t taken_ = 0;
   std::uint64_t needed_ = 0;
+  std::uint64_t doubtful_ = 0;
   std::uint64_t asked_ = 0;
-  std::uint64_t confirmed_ = 0;
+  Confirmed confirmed_;
   std::optional<std::uint64_t> written_;
   Bytes alert_;
-  // The alert may be two bytes of data. It needs a receipt, unless the program closes at once or
-  // the service goes on to speak or to end.
-  bool doubtful_ = false;
-  // How the socket's reading ended.
-  std::optional<Transfer::Status> ending_;
-  bool asks_ = false;
-  // The service has sent something; has ended its direction.
-  bool addressed_ = false;
-  bool shut_ = false;
-  bool deaf_ = false;
+  // All that has no receipt, if it began after an answer.
+  std::shared_ptr<Request> request_;
   Task reader_;
   Task writer_;
-  Callback<> on_reset_;
-  Timer patience_;
-  Timer soon_;
+  Timer alert_hold_;
+  Timer notice_wait_;
   Timer stall_;
   const decltype(pipes_)::iterator place_;
   Lifetime lifetime_;
 };
 
 ProgramStreams::ProgramStreams(SystemLoop& loop, const Enclosure& enclosure)
-    : loop_(loop),
-      diagnostics_(enclosure.open_diagnostics()),
-      notices_(CloseNotices::open(loop, enclosure.open_diagnostics())) {
-  if (!notices_) {
-    throw Error("cannot watch the program's sockets: " + std::generic_category().message(errno));
+    : loop_(loop), diagnostics_(enclosure.open_diagnostics()) {
+  for (std::uint32_t part = 0, parts = 1; part < parts; ++part) {
+    auto notices = CloseNotices::open(loop, enclosure.open_diagnostics());
+    if (!notices) {
+      throw Error("cannot watch the program's sockets: " + std::generic_category().message(errno));
+    }
+    parts = notices->parts_needed();
+    notices->narrow_to_part(part, parts);
+    notices->on_closed = [this](const ClosedSocket& closed) { take_notice(closed); };
+    notices_.push_back(std::move(notices));
   }
-  notices_->on_closed = [this](const ClosedSocket& closed) { take_notice(closed); };
 }
 
 std::unique_ptr<Pipe> ProgramStreams::watch(std::unique_ptr<Socket> socket, const Endpoint& meant) {
@@ -245,9 +268,27 @@ std::unique_ptr<Pipe> ProgramStreams::watch(std::unique_ptr<Socket> socket, cons
   return std::make_unique<ProgramPipe>(*this, std::move(socket), meant);
 }
 
-bool ProgramStreams::all_confirmed() const {
-  return std::ranges::none_of(pipes_,
-                              [](const auto& entry) { return entry.second->wants_receipt(); });
+ReadState ProgramStreams::verdict() const {
+  if (lost_ > 0) return ReadState::kLost;
+  ReadState worst = in_doubt_ > 0 ? ReadState::kUnseen : ReadState::kRead;
+  for (const auto& [key, pipe] : pipes_) worst = std::max(worst, pipe->verdict());
+  return worst;
+}
+
+void ProgramStreams::forget_past() {
+  lost_ = in_doubt_ = 0;
+  crossed_.clear();
+}
+
+// It may also be a second request that only looks the same, so the loss becomes a doubt.
+void ProgramStreams::note_repeat(std::size_t fingerprint) {
+  const auto found = std::ranges::find(crossed_, fingerprint, &Request::fingerprint);
+  if (found == crossed_.end()) return;
+  if (std::exchange((*found)->state, Request::State::kRepeated) == Request::State::kLost) {
+    --lost_;
+    ++in_doubt_;
+  }
+  crossed_.erase(found);
 }
 
 void ProgramStreams::program_ended() {
@@ -261,7 +302,7 @@ void ProgramStreams::cut_off() {
 }
 
 void ProgramStreams::take_notice(const ClosedSocket& closed) {
-  const bool given_up = closed.peer_port == 0;
+  const bool given_up = closed.is_wiped();
   Key key{closed.own_port, closed.peer_address, closed.peer_port};
   const auto first = pipes_.lower_bound(key);
   if (given_up) std::get<2>(key) = UINT16_MAX;

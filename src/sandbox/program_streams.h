@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "runtime/close_notices.h"
@@ -13,7 +14,7 @@ inline constexpr Duration kLongestQuiet = 60s;
 
 // Keeps account of the connections that the programs in an Enclosure make to services. One is lost
 // if it ends without a receipt for every byte that its program wrote, and the program cannot
-// be told, since either side has ended it. The alert with which TLS closes needs no receipt.
+// be told, since either side has ended it. docs/commands.md lists what is only in doubt.
 class ProgramStreams {
  public:
   // It must outlive its pipes. Throws Error.
@@ -25,9 +26,10 @@ class ProgramStreams {
   void program_ended();
   // Each connection takes no more than has been written, and is reset once that has its receipt.
   void cut_off();
-  // Whether each that is still open has a receipt for all that has been taken from it.
-  bool all_confirmed() const;
-  std::size_t lost() const { return lost_; }
+  // The worst of all connections, with those that are still open. Never kPending.
+  ReadState verdict() const;
+  // Leaves out those that have ended so far.
+  void forget_past();
 
  private:
   class ProgramPipe;
@@ -35,11 +37,23 @@ class ProgramStreams {
   using Key = std::tuple<std::uint16_t, std::uint32_t, std::uint16_t>;
   void take_notice(const ClosedSocket& closed);
 
+  // What a program wrote to a connection that had been answered. If the service has closed that,
+  // the program may send it again on another.
+  struct Request {
+    enum class State { kOpen, kLost, kRepeated };
+    std::size_t fingerprint = 0;
+    State state = State::kOpen;
+  };
+  void note_repeat(std::size_t fingerprint);
+
   SystemLoop& loop_;
   FileDescriptor diagnostics_;
-  std::unique_ptr<CloseNotices> notices_;
+  std::vector<std::unique_ptr<CloseNotices>> notices_;
   std::multimap<Key, ProgramPipe*> pipes_;
+  // The last few that met a service's end.
+  std::deque<std::shared_ptr<Request>> crossed_;
   std::size_t lost_ = 0;
+  std::size_t in_doubt_ = 0;
   bool program_ended_ = false;
   bool cut_off_ = false;
 };

@@ -16,14 +16,8 @@ constexpr Duration kLookEvery = 100ms;
 constexpr Duration kLookForRoomEvery = 5ms;
 // Or any visitor could keep a server that has ended from being started again.
 constexpr Duration kLongestStall = 60s;
-
-// After its end, a reset is reported as EPIPE, and the host may have given a receipt.
-bool take_reset_before_end(const Socket& socket) {
-  int error = 0;
-  socklen_t size = sizeof error;
-  getsockopt(descriptor_of(socket), SOL_SOCKET, SO_ERROR, &error, &size);
-  return error == ECONNRESET;
-}
+// A program that writes more than this after its host has gone may never read.
+constexpr Pump::Patience kHostsLastBytes{std::uint64_t{256} << 10, 0s};
 
 }  // namespace
 
@@ -32,7 +26,7 @@ struct PublishedPort::Visit {
   std::unique_ptr<Socket> host;
   Endpoint source;
   std::unique_ptr<Socket> dialling;
-  std::optional<Splice> splice;
+  std::optional<Pump> pump;
   // Once the program has ended: how far its answer had got, and since when.
   std::optional<std::uint64_t> taken;
   Time stalled_since;
@@ -44,20 +38,19 @@ PublishedPort::PublishedPort(SystemLoop& loop, const Enclosure& enclosure, std::
       enclosure_(enclosure),
       inside_{any_loopback_port().ip, port},
       diagnostics_(enclosure.open_diagnostics()),
-      readers_(
-          loop, [&enclosure] { return enclosure.open_diagnostics(); }, diagnostics_.get()),
+      readers_(loop, [&enclosure] { return enclosure.open_diagnostics(); }),
       listener_(hold_port(loop, outside, [this](auto socket) { admit(std::move(socket)); })) {
   follow();
 }
 
 PublishedPort::~PublishedPort() = default;
 
-Sending PublishedPort::wind_up() {
-  Sending all = Sending::kDelivered;
+Outflow PublishedPort::wind_up() {
+  Outflow all = Outflow::kDelivered;
   std::erase_if(visits_, [&](Visit& visit) {
-    const Sending sending = visit.splice->wind_up(Splice::From::kFar);
-    const std::uint64_t taken = visit.splice->taken_inward();
-    if (std::exchange(visit.taken, taken) != taken || sending != Sending::kAwaitsReader) {
+    const Outflow sending = visit.pump->wind_up(Splice::kFar);
+    const std::uint64_t taken = visit.pump->passed(Splice::kFar);
+    if (std::exchange(visit.taken, taken) != taken || sending != Outflow::kAwaitsReader) {
       visit.stalled_since = loop_.now();
     }
     const bool stalled = loop_.now() - visit.stalled_since > kLongestStall;
@@ -93,7 +86,7 @@ void PublishedPort::admit(std::unique_ptr<Socket> socket) {
   visit.host = std::move(socket);
   visit.host->reset_on_close(true);
   visit.host->when_broken([this, place = std::prev(waiting_.end())] {
-    if (!place->dialling && take_reset_before_end(*place->host)) waiting_.erase(place);
+    if (!place->dialling && was_cut(*place->host)) waiting_.erase(place);
   });
   dial_next();
 }
@@ -119,11 +112,12 @@ void PublishedPort::join(std::error_code error) {
   }
   visits_.splice(visits_.end(), waiting_, place);
   auto program = pipe_of(std::move(place->dialling));
-  auto outside = host_pipe(loop_, std::move(place->host), *program);
-  Splice& splice =
-      place->splice.emplace(loop_, std::move(outside), std::move(program), Splice::Far::kPlain);
-  splice.on_ended = [this, place](bool /*clean*/) { visits_.erase(place); };
-  splice.open();
+  program->ask(0);
+  auto outside = host_pipe(loop_, std::move(place->host));
+  Pump& pump = place->pump.emplace(loop_, std::move(outside), std::move(program));
+  pump.patience_for_near = [] { return kHostsLastBytes; };
+  pump.on_ended = [this, place](bool /*clean*/) { visits_.erase(place); };
+  pump.open();
   dial_next();
 }
 

@@ -3,7 +3,7 @@
 #include <list>
 
 #include "base/random.h"
-#include "door/splice.h"
+#include "door/pump.h"
 #include "runtime/local_readers.h"
 #include "runtime/system_socket.h"
 #include "sandbox/enclosure.h"
@@ -22,9 +22,9 @@ class PublishedPort {
                 const SocketAddress& outside);
   ~PublishedPort();
 
-  // For when the program has ended: see Splice::wind_up.
+  // For when the program has ended: see Pump::wind_up.
   // It drops a visitor who stops reading.
-  Sending wind_up();
+  Outflow wind_up();
   bool dropped_any() const { return dropped_any_; }
 
  private:

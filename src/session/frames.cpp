@@ -58,11 +58,14 @@ bool Session::take(const wire::Frame& next, ByteSpan& rest) {
                            [&](Stream& stream) { return stream.take_fin(fin.wants_receipt); });
       },
       [&](frame::Receipt receipt) {
-        return with_stream(receipt.stream, [](Stream& stream) { return stream.take_receipt(); });
+        return with_stream(receipt.stream, [&](Stream& stream) {
+          return stream.take_reading(receipt.reading, receipt.offset);
+        });
       },
       [&](frame::Question question) {
-        return !client &&
-               with_stream(question.stream, [](Stream& stream) { return stream.take_question(); });
+        return !client && with_stream(question.stream, [&](Stream& stream) {
+          return stream.take_question(question.offset);
+        });
       },
       [&](frame::Reset reset) { return take_reset(reset.stream); },
       [&](frame::Open open) { return !client && take_open(open); },

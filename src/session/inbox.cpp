@@ -38,7 +38,7 @@ void Inbox::add_in_front(ByteSpan data) {
   share_.hold(data.size());
 }
 
-void Inbox::consume(std::size_t size) {
+std::size_t Inbox::consume(std::size_t size) {
   taken_ += size;
   if (taken_ == chunks_.front().size()) {
     chunks_.pop_front();
@@ -48,6 +48,7 @@ void Inbox::consume(std::size_t size) {
   const std::size_t local = std::min(size, local_);
   local_ -= local;
   read_since_grant_ += size - local;
+  return size - local;
 }
 
 void Inbox::clear() {

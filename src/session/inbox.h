@@ -21,7 +21,8 @@ class Inbox {
 
   bool empty() const { return chunks_.empty(); }
   ByteSpan front() const { return ByteSpan(chunks_.front()).subspan(taken_); }
-  void consume(std::size_t size);
+  // Returns how many of them came from the far side.
+  std::size_t consume(std::size_t size);
   void clear();
 
   // True once, when the far side is to be asked to leave kHeldBack of its credit unused.

@@ -11,6 +11,7 @@ class SocketPipe final : public Pipe {
   explicit SocketPipe(std::unique_ptr<Socket> socket) : socket_(std::move(socket)) {
     socket_->reset_on_close(true);
     socket_->limit_unsent(kMostUnsent);
+    socket_->reset_if_peer_vanishes();
   }
 
   Transfer read(MutableBytes into) override { return socket_->read(into); }
@@ -20,8 +21,8 @@ class SocketPipe final : public Pipe {
   void shut_down_writing() override { socket_->shut_down_writing(); }
   void finish() override { socket_->reset_on_close(false); }
   Delivery delivery() const override { return socket_->delivery(); }
-  void await_reading(bool on) override { socket_->await_reading(on); }
-  void when_settled(Task task) override { socket_->when_settled(std::move(task)); }
+  ReadState reading() override { return socket_->reading(); }
+  void ask(std::uint64_t /*offset*/) override { socket_->follow_reader(); }
 
   void when_reset(Task task) override {
     socket_->when_broken([this, task = std::move(task)] {

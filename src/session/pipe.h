@@ -7,40 +7,61 @@ namespace lh {
 // How long an end or a reset waits for the bytes before it, where their reader may never read.
 inline constexpr Duration kLastBytesPatience = 2s;
 
+// The kernel has no event for an acknowledgement or a read, so it is asked, ever more seldom.
+inline constexpr Duration kFirstPoll = 1ms;
+inline constexpr Duration kSlowestPoll = 250ms;
+
+// What a Splice needs of each of its sides. Offsets are as in Confirmed.
+class StreamSide {
+ public:
+  StreamSide() = default;
+  StreamSide(const StreamSide&) = delete;
+  StreamSide& operator=(const StreamSide&) = delete;
+  virtual ~StreamSide() = default;
+
+  virtual void shut_down_writing() = 0;
+  // Both directions have ended cleanly. Keep it until its `delivery` has settled.
+  virtual void finish() = 0;
+  // As on a Socket. A side that has no buffer of its own is never pending.
+  virtual Delivery delivery() const { return Delivery::kDone; }
+
+  // Of what it is given. A side that leads to another splice of ours passes on what that has
+  // `confirmed`. Any other faces the reader, and tells of its `reading`, as a Socket does.
+  virtual bool passes_on() const { return false; }
+  virtual Confirmed confirmed() const { return {}; }
+  virtual ReadState reading() { return unseen_reading(delivery()); }
+  // A receipt is wanted, up to that offset.
+  virtual void ask(std::uint64_t /*offset*/) {}
+
+  // Of what it gives: the offset up to which it wants a receipt, and whether it wants one for its
+  // end, which `finish` then waits for. A plain socket has no way to hear of either.
+  virtual std::uint64_t question() const { return 0; }
+  virtual bool wants_receipt() const { return false; }
+  virtual void take_receipt(const Confirmed& /*confirmed*/) {}
+
+  // One of its answers has changed outside any call.
+  Callback<> on_news;
+};
+
+// What a receipt shows of delivery.
+inline Delivery delivery_of(ReadState reading) {
+  if (reading == ReadState::kPending) return Delivery::kPending;
+  return reading == ReadState::kLost ? Delivery::kLost : Delivery::kDone;
+}
+
 // An application's end of a stream: a socket, a filter in front of one, or a test's model.
 // Destroying it resets it, unless `finish` came first.
-class Pipe {
+class Pipe : public StreamSide {
  public:
-  Pipe() = default;
-  Pipe(const Pipe&) = delete;
-  Pipe& operator=(const Pipe&) = delete;
-  virtual ~Pipe() = default;
-
   // As on a Socket.
   virtual Transfer read(MutableBytes into) = 0;
   virtual Transfer write(ByteSpan bytes) = 0;
   virtual void when_readable(Task task) = 0;
   virtual void when_writable(Task task) = 0;
-  virtual void shut_down_writing() = 0;
 
   // Once the application has reset it, even with data unread. Never after a clean close. A
   // filter also calls it inside `shut_down_writing`, if the end has cut a message short.
   virtual void when_reset(Task task) = 0;
-  // Both directions have ended cleanly. Keep it until its `delivery` has settled.
-  virtual void finish() = 0;
-
-  // As on a Socket. A pipe that has no buffer of its own is never pending.
-  virtual Delivery delivery() const { return Delivery::kDone; }
-  virtual void when_settled(Task task) { when_writable(std::move(task)); }
-  virtual void await_reading(bool /*on*/) {}
-
-  // If so, `finish` waits for `take_receipt`, which says that the far application has been given
-  // every byte. A plain socket has no way to hear of that.
-  virtual bool wants_receipt() const { return false; }
-  // Ask when a read has given nothing. True once, if it wants a receipt for what it has given so
-  // far.
-  virtual bool take_question() { return false; }
-  virtual void take_receipt() {}
   // For when its stream is cut: whether it has every receipt that it wants, and awaits no more
   // bytes.
   virtual bool misses_nothing() { return false; }

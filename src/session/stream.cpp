@@ -20,22 +20,29 @@ Stream::Stream(wire::StreamId id, Owner& owner, Scheduler& scheduler, Line& line
                evicted_ = true;
                want_delivery();
              }),
-      patience_(scheduler),
-      end_timer_(scheduler) {}
+      splice_(scheduler, [this] { want_delivery(); }) {
+  splice_.attach(kFar, *this);
+}
 
 void Stream::want_delivery() {
   if (!std::exchange(delivery_wanted_, true)) owner_.wants_to_deliver(id_);
 }
 
 void Stream::want_collection(bool was_quiet) {
-  if (!pipe_ || sent_fin_) return;
+  if (!pipe_ || !splice_.receiving(kNear).has_more()) return;
   if (!std::exchange(collection_wanted_, true)) owner_.wants_to_collect(id_, was_quiet);
 }
 
 void Stream::attach(std::unique_ptr<Pipe> pipe, ByteSpan to_pipe) {
   pipe_ = std::move(pipe);
-  // After a clean end only a loss counts: a socket that was closed long ago answers our end so.
-  pipe_->when_reset([this] { finished_ ? want_delivery() : pipe_failed(); });
+  splice_.attach(kNear, *pipe_);
+  // A backend may read and reset before any question has come.
+  if (of_host_) pipe_->ask(0);
+  splice_.look(kNear);
+  pipe_->when_reset([this] {
+    splice_.notice_reset(kNear);
+    want_delivery();
+  });
   inbox_.add_in_front(to_pipe);
   mind_budget();
   want_delivery();
@@ -45,44 +52,53 @@ void Stream::attach(std::unique_ptr<Pipe> pipe, ByteSpan to_pipe) {
 void Stream::send_early(ByteSpan data) {
   if (data.size() > credit_) return reset();
   credit_ -= data.size();
-  if (cut_) return;
+  if (is_cut()) return;
+  splice_.moved(kNear, data.size());
   unsent_.empty() && line_.has_room() ? line_.send_data(id_, data) : append(unsent_, data);
 }
 
 void Stream::mind_budget() {
-  if (!got_fin_ && !cut_ && inbox_.starts_holding_back()) line_.send(wire::frame::Credit{id_, 0});
+  if (expects_data() && inbox_.starts_holding_back()) line_.send(wire::frame::Credit{id_, 0});
 }
 
 bool Stream::take_data(ByteSpan data) {
-  if (got_fin_) return false;
-  if (failed_ || evicted_) return true;
+  if (!expects_data()) return false;
+  received_ += data.size();
+  if (splice_.is_broken(kNear) || evicted_) return true;
   if (!pipe_full_) want_delivery();
   if (pipe_) mind_budget();
   return inbox_.add(data);
 }
 
 bool Stream::take_fin(bool wants_receipt) {
-  want_delivery();
-  return !std::exchange(owes_receipt_, wants_receipt) && !std::exchange(got_fin_, true);
-}
-
-bool Stream::take_question() {
-  want_delivery();
-  return !got_fin_ && !std::exchange(owes_receipt_, true);
-}
-
-bool Stream::take_receipt() {
-  if (!std::exchange(awaits_receipt_, false)) return false;
-  pipe_->take_receipt();
-  want_collection();
+  if (!expects_data()) return false;
+  if (wants_receipt) their_question_ = received_ + 1;
+  splice_.take_end(kFar);
   want_delivery();
   return true;
+}
+
+bool Stream::take_question(std::uint64_t offset) {
+  if (!expects_data() || offset <= their_question_ || offset > received_) return false;
+  their_question_ = offset;
+  want_delivery();
+  return true;
+}
+
+bool Stream::take_reading(ReadState reading, std::uint64_t offset) {
+  const Confirmed before = heard_;
+  if (offset <= splice_.passed(kNear)) heard_.note(reading, offset);
+  // Now, so that it stays ahead of the bytes that follow it.
+  if (pipe_) splice_.look(kNear);
+  want_delivery();
+  return heard_ != before;
 }
 
 bool Stream::take_credit(std::uint32_t bytes) {
   if (usable_credit() == 0) want_collection();
   if (bytes == 0) held_back_ = kHeldBack;
   credit_ += bytes;
+  if (usable_credit() > 0) splice_.moved(kNear, 0);
   return credit_ <= kMostWindow;
 }
 
@@ -93,30 +109,23 @@ void Stream::take_reset() {
 }
 
 void Stream::reset_after_delivery() {
-  cut_ = true;
+  splice_.take_reset(kFar);
   want_delivery();
 }
 
 void Stream::reset() {
-  if (!std::exchange(over_, true) && !cut_) line_.send(wire::frame::Reset{id_});
+  if (!std::exchange(over_, true) && !is_cut()) {
+    if (of_host_) send_receipt(splice_.confirmed(kFar));
+    line_.send(wire::frame::Reset{id_});
+  }
   want_delivery();
 }
 
-void Stream::pipe_failed() {
-  failed_ = true;
-  inbox_.clear();
-  if (sent_fin_ || cut_) return reset();
-  want_collection();
-}
-
-// Whether the pipe took anything.
-bool Stream::write_out() {
-  bool moved = false;
-  while (!inbox_.empty() && !pipe_full_) {
+void Stream::write_out() {
+  while (!inbox_.empty() && !pipe_full_ && !splice_.is_broken(kNear)) {
     const Transfer written = pipe_->write(inbox_.front());
     if (written.status == Transfer::kDone) {
-      inbox_.consume(written.size);
-      moved = true;
+      splice_.moved(kFar, inbox_.consume(written.size));
     } else if (written.status == Transfer::kWouldBlock) {
       pipe_full_ = true;
       pipe_->when_writable([this] {
@@ -124,114 +133,108 @@ bool Stream::write_out() {
         want_delivery();
       });
     } else {
-      pipe_failed();
+      splice_.take_reset(kNear);
     }
   }
-  return moved;
-}
-
-Delivery Stream::watch_delivery() {
-  const Delivery delivery = pipe_->delivery();
-  if (delivery == Delivery::kPending) pipe_->when_settled([this] { want_delivery(); });
-  return delivery;
-}
-
-// A reset discards what the kernel has not yet sent, so it waits for that too.
-void Stream::deliver_last_bytes() {
-  if (write_out() || !patience_.running()) patience_.start(kAnswerPatience, [this] { reset(); });
-  if (failed_ || (inbox_.empty() && watch_delivery() != Delivery::kPending)) over_ = true;
 }
 
 void Stream::deliver(Time now) {
   delivery_wanted_ = false;
   if (evicted_ && !over_) reset();
   if (over_ || !pipe_) return;
-  if (cut_) return deliver_last_bytes();
   write_out();
-  if (failed_) return;
-  if (!got_fin_) {
-    const std::uint32_t credit = inbox_.grant(now, line_.round_trip().least());
-    if (credit > 0) line_.send(wire::frame::Credit{id_, credit}, kBusyAckDelay);
-    if (owes_receipt_ && inbox_.empty()) answer_question();
-  } else if (inbox_.empty() && !shut_down_) {
-    pass_end();
+  if (expects_data() && !splice_.is_broken(kNear)) {
+    if (const std::uint32_t credit = inbox_.grant(now, line_.round_trip().least())) {
+      volunteer_receipt();
+      line_.send(wire::frame::Credit{id_, credit}, kBusyAckDelay);
+    }
   }
   settle();
 }
 
 void Stream::collect(MutableBytes scratch) {
   collection_wanted_ = false;
-  if (over_ || sent_fin_ || cut_) return;
+  if (over_ || is_cut() || !splice_.receiving(kNear).has_more()) return;
   if (!unsent_.empty()) {
     line_.send_data(id_, std::exchange(unsent_, {}));
+    if (our_question_ > 0) ask(our_question_);
     return want_collection();
   }
-  if (usable_credit() == 0 || awaits_receipt_) {
-    if (failed_ && !of_host_) return reset();
-    if (failed_ && !patience_.running()) patience_.start(kAnswerPatience, [this] { reset(); });
-    return;
-  }
-  patience_.stop();
-  const Transfer read = pipe_->read(scratch.first(std::min(scratch.size(), usable_credit())));
+  if (usable_credit() > 0) read_once(scratch.first(std::min(scratch.size(), usable_credit())));
+  settle();
+}
+
+void Stream::read_once(MutableBytes scratch) {
+  const Transfer read = pipe_->read(scratch);
   if (read.status == Transfer::kDone) {
+    volunteer_receipt();
     credit_ -= read.size;
     line_.send_data(id_, scratch.first(read.size));
+    splice_.moved(kNear, read.size);
     // Even after a short read, so that an end that is already there shares the last cell.
     want_collection();
-  } else if (failed_ || read.status == Transfer::kFailed) {
-    reset();
+  } else if (splice_.is_broken(kNear) || read.status == Transfer::kFailed) {
+    splice_.take_cut(kNear);
   } else if (read.status == Transfer::kWouldBlock) {
     pipe_->when_readable([this] { want_collection(true); });
-    awaits_receipt_ = pipe_->take_question();
-    if (awaits_receipt_) line_.send(wire::frame::Question{id_});
   } else {
-    sent_fin_ = true;
-    awaits_receipt_ = pipe_->wants_receipt();
-    line_.send(wire::frame::Fin{id_, awaits_receipt_});
-    settle();
+    splice_.take_end(kNear);
+    splice_.drain(kNear);
   }
 }
 
-void Stream::answer_question() {
-  pipe_->await_reading(true);
-  const Delivery delivery = watch_delivery();
-  if (delivery == Delivery::kLost) return pipe_failed();
-  if (delivery == Delivery::kPending) return;
-  pipe_->await_reading(false);
-  owes_receipt_ = false;
-  line_.send(wire::frame::Receipt{id_});
-}
-
-// With a receipt owed, the end waits for the bytes before it. Once both directions had ended, an
-// application that dropped them could no longer say so. But one that has not ended its own
-// direction may be waiting for this end before it reads.
-void Stream::pass_end() {
-  if (owes_receipt_) {
-    pipe_->await_reading(true);
-    const Delivery delivery = watch_delivery();
-    if (delivery == Delivery::kLost) return pipe_failed();
-    if (delivery == Delivery::kPending && (sent_fin_ || !end_overdue_)) {
-      if (end_timer_.running() || end_overdue_) return;
-      return end_timer_.start(kLastBytesPatience, [this] {
-        end_overdue_ = true;
-        want_delivery();
-      });
-    }
-  }
-  shut_down_ = true;
-  pipe_->shut_down_writing();
-}
-
-// The receipt and the close both wait until the application's system has every byte.
 void Stream::settle() {
-  if (!shut_down_ || failed_) return;
-  if (complete() && !std::exchange(finished_, true)) pipe_->finish();
-  if (!owes_receipt_ && !finished_) return;
-  const Delivery delivery = watch_delivery();
-  if (delivery == Delivery::kLost) return pipe_failed();
-  if (delivery == Delivery::kPending) return;
-  if (std::exchange(owes_receipt_, false)) line_.send(wire::frame::Receipt{id_});
-  over_ = finished_;
+  if (splice_.is_broken(kNear)) inbox_.clear();
+  if (inbox_.empty() && !evicted_) splice_.drain(kFar);
+  splice_.hurry(kFar, kAnswerPatience);
+  // What a backend wrote before it reset waits for credit. What a visitor wrote does not.
+  const bool has_more = splice_.receiving(kNear).has_more();
+  if (!has_more || usable_credit() == 0) {
+    splice_.hurry(kNear, of_host_ ? kAnswerPatience : Duration::zero());
+  }
+  const Splice::Outcome outcome = splice_.settle();
+  if (outcome == Splice::Outcome::kReset) return reset();
+  over_ = outcome == Splice::Outcome::kClean;
+  if (splice_.is_broken(kNear) && usable_credit() > 0) want_collection();
+
+  const Confirmed& confirmed = splice_.confirmed(kFar);
+  if (is_cut() || !told_.is_pending(their_question_)) return;
+  if (confirmed.up_to(their_question_) > ReadState::kUnseen) return;
+  // Every client says the same, or a service could tell how its visitor's machine is set up.
+  send_receipt(of_host_ ? confirmed : Confirmed{.unseen = their_question_});
+}
+
+// It shares the cell of the frame that follows, so that a later break costs the visitor nothing.
+void Stream::volunteer_receipt() {
+  if (!of_host_) return;
+  splice_.look(kFar);
+  send_receipt(splice_.confirmed(kFar), kAckDelay);
+}
+
+void Stream::send_receipt(const Confirmed& confirmed, Duration delay) {
+  confirmed.news_since(std::exchange(told_, confirmed),
+                       [&](ReadState reading, std::uint64_t offset) {
+                         line_.send(wire::frame::Receipt{id_, reading, offset}, delay);
+                       });
+}
+
+void Stream::ask(std::uint64_t offset) {
+  our_question_ = offset;
+  // A Fin asks about itself.
+  if (offset > splice_.passed(kNear) || !unsent_.empty() || is_cut()) return;
+  line_.send(wire::frame::Question{id_, offset});
+}
+
+void Stream::shut_down_writing() {
+  volunteer_receipt();
+  line_.send(wire::frame::Fin{id_, our_question_ > splice_.passed(kNear)});
+}
+
+Delivery Stream::delivery() const { return delivery_of(heard_.up_to(our_question_)); }
+
+bool Stream::complete() const {
+  return splice_.receiving(kNear).is<receiving::Done>() && !expects_data() &&
+         delivery() == Delivery::kDone;
 }
 
 }  // namespace lh::session

@@ -2,13 +2,14 @@
 
 #include "session/inbox.h"
 #include "session/line.h"
-#include "session/pipe.h"
+#include "session/splice.h"
 
 namespace lh::session {
 
-// Moves one stream's bytes between a pipe and the line. It has no send buffer: it reads only what
-// the far side has room for, and only when the line can send it.
-class Stream {
+// Moves one stream's bytes between a pipe and the line, which are the near and far sides of its
+// Splice. It has no send buffer: it reads only what the far side has room for, and only when the
+// line can send it.
+class Stream final : private StreamSide {
  public:
   class Owner {
    public:
@@ -20,7 +21,6 @@ class Stream {
     ~Owner() = default;
   };
 
-  // What a host's backend wrote before it reset is passed on even if that must wait for credit.
   Stream(wire::StreamId id, Owner& owner, Scheduler& scheduler, Line& line, SessionBudget& budget,
          bool of_host);
 
@@ -35,8 +35,8 @@ class Stream {
   // From the far side. False if that breaks the protocol.
   [[nodiscard]] bool take_data(ByteSpan data);
   [[nodiscard]] bool take_fin(bool wants_receipt);
-  [[nodiscard]] bool take_question();
-  [[nodiscard]] bool take_receipt();
+  [[nodiscard]] bool take_question(std::uint64_t offset);
+  [[nodiscard]] bool take_reading(ReadState reading, std::uint64_t offset);
   [[nodiscard]] bool take_credit(std::uint32_t bytes);
   // Hands over what the pipe will take at once, and ends without a word to the far side.
   void take_reset();
@@ -50,23 +50,36 @@ class Stream {
   void reset();
 
   // False once the far side has nothing more to say or to hear.
-  bool needs_line() const { return !cut_ && (!complete() || owes_receipt_); }
+  bool needs_line() const {
+    return !is_cut() && (!complete() || told_.is_pending(their_question_));
+  }
   // Whether what it holds is still to be written out if the session ends.
-  bool outlives_line() const { return cut_ || complete(); }
+  bool outlives_line() const { return is_cut() || complete(); }
   // Destroy it. That resets the pipe, unless it ended cleanly.
   bool over() const { return over_; }
 
  private:
+  using enum Splice::End;
+
+  // The far side, as the splice sees it.
+  void shut_down_writing() override;
+  void finish() override {}
+  Delivery delivery() const override;
+  bool passes_on() const override { return true; }
+  void ask(std::uint64_t offset) override;
+  Confirmed confirmed() const override { return heard_; }
+  std::uint64_t question() const override { return their_question_; }
+
   void want_delivery();
   void want_collection(bool was_quiet = false);
-  bool complete() const { return sent_fin_ && got_fin_ && !awaits_receipt_; }
+  bool is_cut() const { return splice_.is_broken(kFar); }
+  bool expects_data() const { return splice_.receiving(kFar).is<receiving::Open>(); }
+  bool complete() const;
   std::size_t usable_credit() const { return credit_ - std::min(credit_, held_back_); }
-  bool write_out();
-  void pipe_failed();
-  Delivery watch_delivery();
-  void deliver_last_bytes();
-  void answer_question();
-  void pass_end();
+  void write_out();
+  void read_once(MutableBytes scratch);
+  void volunteer_receipt();
+  void send_receipt(const Confirmed& confirmed, Duration delay = {});
   void settle();
 
   wire::StreamId id_;
@@ -75,24 +88,17 @@ class Stream {
   const bool of_host_;
   std::unique_ptr<Pipe> pipe_;
   Inbox inbox_;
+  Splice splice_;
   // Early bytes that found no room. They have had their credit.
   Bytes unsent_;
-  Timer patience_;
-  Timer end_timer_;
-  bool end_overdue_ = false;
   std::size_t credit_ = kBaseWindow;
   std::size_t held_back_ = 0;
-  bool sent_fin_ = false;
-  bool got_fin_ = false;
-  bool shut_down_ = false;
-  bool awaits_receipt_ = false;
-  bool owes_receipt_ = false;
-  // The application has reset it. What it wrote before is still passed on, but never as a clean
-  // end: once a write has taken the error, a read reports a plain end of file.
-  bool failed_ = false;
-  // The far side has reset it.
-  bool cut_ = false;
-  bool finished_ = false;
+  std::uint64_t received_ = 0;
+  // The offset that each side has asked about, and the receipts that it has been sent.
+  std::uint64_t our_question_ = 0;
+  Confirmed heard_;
+  std::uint64_t their_question_ = 0;
+  Confirmed told_;
   bool evicted_ = false;
   bool over_ = false;
   bool pipe_full_ = false;

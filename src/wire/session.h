@@ -2,6 +2,7 @@
 
 #include <chrono>
 
+#include "base/confirmed.h"
 #include "crypto/blinding.h"
 #include "crypto/noise.h"
 #include "wire/cell.h"
@@ -160,15 +161,18 @@ struct Reset {
   StreamId stream{};
   LH_FIELDS(stream)
 };
-// Asks for a Receipt without ending the client's direction.
+// Asks for a Receipt up to that offset, without ending the client's direction.
 struct Question {
   StreamId stream{};
-  LH_FIELDS(stream)
+  std::uint64_t offset = 0;
+  LH_FIELDS(stream, offset)
 };
-// The application has every byte before the other side's Fin or Question.
+// What became of the other side's bytes before that offset, or with kLost of those after it.
 struct Receipt {
   StreamId stream{};
-  LH_FIELDS(stream)
+  ReadState reading = ReadState::kRead;
+  std::uint64_t offset = 0;
+  LH_FIELDS(stream, reading, offset)
 };
 // Means nothing, but its record must be acknowledged.
 struct Ping {};

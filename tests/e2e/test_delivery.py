@@ -25,6 +25,7 @@ from harness.known import known_issue, promised
 TAIL = b"t" * 60_000
 # For something wrong to happen. A slow machine only makes that less likely.
 A_WHILE = 1.5
+IN_DOUBT = 3
 
 
 def command(lab, client, name, *words, **options):
@@ -558,9 +559,11 @@ with socket.create_connection(("{address}", 25)) as stream:
 
 # As TLS 1.3 and TLS 1.2 close.
 ALERTS = [b"\x17\3\3\0\x13" + b"a" * 19, b"\x15\3\3\0\x1a" + b"a" * 26]
+# The first may also be two bytes of data.
+STATUS_IF_UNREAD = {ALERTS[0]: IN_DOUBT, ALERTS[1]: 0}
 
 
-@pytest.mark.parametrize("farewell", [b"", ALERTS[0]], ids=["nothing", "alert"])
+@pytest.mark.parametrize("farewell", [b"", *ALERTS], ids=["nothing", "1.3", "1.2"])
 def test_run_succeeds_if_its_program_gives_up_a_download(lab, network, client, farewell):
     def pour(stream):
         read_exactly(stream, 100_000)
@@ -577,7 +580,7 @@ with socket.create_connection(("{address}", 80)) as stream:
     stream.sendall({farewell})
 """
     process = command(lab, client, "run", "--", sys.executable, "-c", fetch)
-    assert process.wait(PATIENCE) == 0
+    assert process.wait(PATIENCE) == STATUS_IF_UNREAD.get(farewell, 0)
 
 
 def test_run_succeeds_if_its_program_gives_up_a_download_at_its_first_byte(lab, network, client):
@@ -637,13 +640,10 @@ def test_run_fails_if_a_service_leaves_its_last_message_unread(lab, network, cli
     assert status_after_an_answer(lab, network, client, last, hang_up_unread, ending) == 1
 
 
-@known_issue
-def test_run_fails_if_a_last_tls_record_of_two_bytes_is_left_unread(lab, network, client):
+def test_run_is_in_doubt_if_a_last_tls_record_of_two_bytes_is_left_unread(lab, network, client):
     """In TLS 1.3 it has the header and the length of an alert."""
     status = status_after_an_answer(lab, network, client, ALERTS[0], hang_up_unread)
-    assert status in (0, 1)
-    with promised():
-        assert status == 1
+    assert status == IN_DOUBT
 
 
 def status_after_a_late_close(lab, network, client, read):
@@ -667,17 +667,14 @@ print()
     return process.wait(PATIENCE)
 
 
-def test_a_two_byte_record_needs_a_receipt_unless_the_close_is_next(lab, network, client):
-    assert status_after_a_late_close(lab, network, client, b"") == 1
+def test_a_two_byte_record_that_is_not_read_is_in_doubt(lab, network, client):
+    assert status_after_a_late_close(lab, network, client, b"") == IN_DOUBT
 
 
-@known_issue
-def test_run_succeeds_if_its_program_gives_up_waiting_for_an_alert(lab, network, client):
+def test_run_is_in_doubt_if_its_program_gives_up_waiting_for_an_alert(lab, network, client):
     """As Python's `unwrap` does at its timeout."""
     status = status_after_a_late_close(lab, network, client, b"QUIT")
-    assert status in (0, 1)
-    with promised():
-        assert status == 0
+    assert status == IN_DOUBT
 
 
 def test_run_logs_no_cut_when_only_an_alert_meets_a_close(lab, network, client):
@@ -687,7 +684,7 @@ import socket
 with socket.create_connection(("{address}", 7)) as stream:
     stream.send(b"?")
     stream.recv(2, socket.MSG_WAITALL)
-    stream.send({ALERTS[0]})
+    stream.send({ALERTS[1]})
 """
     process = command(lab, client, "run", "--", sys.executable, "-c", script)
     assert (process.communicate(timeout=PATIENCE)[1], process.returncode) == (b"", 0)
@@ -711,15 +708,27 @@ def test_run_succeeds_if_a_service_hangs_up_before_the_alert(lab, network, clien
         time.sleep(0.5)
         assert read_exactly(stream, 4) == b"QUIT"
 
-    assert status_after_an_answer(lab, network, client, b"QUIT" + alert, take_quit, ending) == 0
+    status = status_after_an_answer(lab, network, client, b"QUIT" + alert, take_quit, ending)
+    assert status == STATUS_IF_UNREAD[alert]
 
 
-def test_run_does_not_wait_for_a_service_to_read_the_alert(lab, network, client):
+@pytest.mark.parametrize("ending", ["close()", "abort()", "wait_for_the_end()"])
+def test_run_succeeds_if_a_service_reads_the_alert(lab, network, client, ending):
+    last = b"QUIT" + ALERTS[0]
+
+    def take_all(stream, _):
+        assert read_exactly(stream, len(last)) == last
+
+    assert status_after_an_answer(lab, network, client, last, take_all, ending) == 0
+
+
+@pytest.mark.parametrize("alert", ALERTS, ids=["1.3", "1.2"])
+def test_run_does_not_wait_for_a_service_to_read_the_alert(lab, network, client, alert):
     def take_quit_and_stay(stream, _):
         assert read_exactly(lab.enter_context(stream.dup()), 4) == b"QUIT"
 
-    last = b"QUIT" + ALERTS[0]
-    assert status_after_an_answer(lab, network, client, last, take_quit_and_stay) == 0
+    status = status_after_an_answer(lab, network, client, b"QUIT" + alert, take_quit_and_stay)
+    assert status == STATUS_IF_UNREAD[alert]
 
 
 @pytest.mark.parametrize("last", [b"QUIT", b"QUIT" + ALERTS[0]], ids=["plain", "tls"])
@@ -733,8 +742,7 @@ def test_a_service_gets_all_that_precedes_a_programs_reset(lab, network, client,
     assert status_after_an_answer(lab, network, client, last, take_all_late, "abort()") == 0
 
 
-@known_issue
-def test_run_succeeds_if_a_service_reads_its_last_message_and_resets(lab, network, client):
+def test_run_is_in_doubt_if_a_service_reads_its_last_message_and_resets(lab, network, client):
     def take_and_reset(stream, host):
         stream.recv(1, socket.MSG_PEEK)
         time.sleep(0.5)
@@ -745,9 +753,7 @@ def test_run_succeeds_if_a_service_reads_its_last_message_and_resets(lab, networ
         host.resume()
 
     status = status_after_an_answer(lab, network, client, b"QUIT", take_and_reset)
-    assert status in (0, 1)
-    with promised():
-        assert status == 0
+    assert status == IN_DOUBT
 
 
 def test_what_only_looks_like_an_alert_is_passed_on(lab, network, client):
@@ -861,7 +867,7 @@ print()
     assert process.poll() == 0
 
 
-@pytest.mark.parametrize("last, status", [(b"a record", 1), (ALERTS[0], 0)], ids=["data", "alert"])
+@pytest.mark.parametrize("last, status", [(b"a record", 1), *STATUS_IF_UNREAD.items()], ids=["data", "1.3", "1.2"])
 def test_a_services_end_does_not_tell_a_program_of_a_loss(lab, network, client, last, status):
     address = lab.host(network, {7: lab.backend(lambda stream: stream.recv(1))}).address
     script = f"""
@@ -899,12 +905,9 @@ with socket.create_connection(("{address}", 7)) as stream:
     return process.returncode
 
 
-@known_issue
-def test_run_succeeds_if_its_program_repeats_a_request_that_met_a_close(lab, network, client):
+def test_run_is_in_doubt_if_its_program_repeats_a_request_that_met_a_close(lab, network, client):
     status = status_after_a_close(lab, network, client, [b"GET"], b"GET")
-    assert status in (0, 1)
-    with promised():
-        assert status == 0
+    assert status == IN_DOUBT
 
 
 @pytest.mark.parametrize("lost, again", [([b"GET"], b"PUT"), ([b"INCR"] * 3, b"INCR")])
@@ -996,26 +999,23 @@ def test_other_closes_do_not_cost_a_late_reader_its_receipt(lab, network, client
     assert process.wait(PATIENCE) == 0
 
 
-@known_issue
 def test_connect_ends_though_a_late_backend_keeps_its_socket(lab, network, client):
     listener, target = narrow_listener(lab)
-    process = command(lab, client, "connect", lab.host(network, {7: target}).address + ":7")
+    host = lab.host(network, {7: target})
+    process = command(lab, client, "connect", f"{host.address}:7")
     with listener.accept()[0] as stream:
         with process.stdin:
             process.stdin.write(b"a record")
         ended = select.poll()
         ended.register(stream, select.POLLRDHUP)
         assert ended.poll(1000 * PATIENCE)
+        host.pause()
         assert read_all(stream) == b"a record"
         stream.shutdown(socket.SHUT_WR)
-        time.sleep(2 * A_WHILE)
-        status = process.poll()
-    assert process.wait(PATIENCE) == 0
-    with promised():
-        assert status == 0
+        host.resume()
+        assert process.wait(PATIENCE) == IN_DOUBT
 
 
-@known_issue
 def test_run_succeeds_if_the_host_of_an_answered_and_closed_connection_goes(lab, network, client):
     host = lab.host(network, {7: lab.backend(lambda stream: stream.sendall(stream.recv(1)))})
     script = f"""
@@ -1031,9 +1031,7 @@ input()
     host.stop()
     select.select([process.stderr], [], [], 2 * A_WHILE)
     process.communicate(b"\n", PATIENCE)
-    assert process.returncode in (0, 1)
-    with promised():
-        assert process.returncode == 0
+    assert process.returncode == 0
 
 
 def test_run_ends_if_its_program_fails_and_a_backend_never_reads(lab, network, client, tmp_path):
@@ -1259,3 +1257,74 @@ broken.poll()
         host.sendall(b"!")
         host.recv(1, socket.MSG_PEEK)
     assert process.wait(PATIENCE) == 0
+
+
+# net.core.rmem_max belongs to the whole machine, so this stands in for its usual value.
+SMALL_BUFFERS = """
+#include <sys/socket.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int setsockopt(int fd, int level, int name, const void* value, socklen_t size) {
+  static const int most = %d;
+  if (level == SOL_SOCKET && name == SO_RCVBUF && *(const int*)value > most) value = &most;
+  return syscall(SYS_setsockopt, fd, level, name, value, size);
+}
+"""
+
+
+@pytest.mark.parametrize("room, status", [(212_992, 0), (1, IN_DOUBT)])
+def test_a_burst_of_closes_during_a_stall_is_no_loss(lab, network, client, tmp_path, room, status):
+    """Each closes with its answer unread, so only the kernel's notice shows that it sent all."""
+    library = tmp_path / "small.so"
+    build = ["cc", "-shared", "-fPIC", "-xc", "-", "-o", library]
+    subprocess.run(build, input=SMALL_BUFFERS % room, text=True, check=True)
+    script = f"""
+import socket
+streams = []
+for _ in range(900):
+    streams.append(socket.create_connection(("{lab.host(network, {7: lab.backend(echo)}).address}", 7)))
+    streams[-1].send(b"?")
+    streams[-1].recv(1, socket.MSG_PEEK)
+print()
+input()
+for stream in streams:
+    stream.close()
+print()
+"""
+    words = ["--", "env", "-i", "/usr/bin/python3", "-uc", script]
+    process = command(lab, client, "run", *words, env=os.environ | {"LD_PRELOAD": str(library)})
+    process.stdout.readline()
+    process.send_signal(signal.SIGSTOP)
+    process.stdin.write(b"\n")
+    process.stdin.flush()
+    process.stdout.readline()
+    time.sleep(A_WHILE)
+    process.send_signal(signal.SIGCONT)
+    assert process.wait(PATIENCE) == status
+
+
+@pytest.mark.parametrize("unix", [False, True])
+def test_a_published_port_passes_a_doubt_on(lab, network, client, unix):
+    """The server ends both ways with its input unread, and keeps its socket."""
+    server = """
+import contextlib, select, socket
+listener, kept = socket.create_server(("", 7)), []
+print()
+while True:
+    kept.append(listener.accept()[0])
+    ended = select.poll()
+    ended.register(kept[-1], select.POLLRDHUP)
+    ended.poll()
+    with contextlib.suppress(OSError):
+        kept[-1].shutdown(socket.SHUT_WR)
+"""
+    folder = lab.enter_context(tempfile.TemporaryDirectory())
+    place = f"{folder}/socket" if unix else ("127.0.0.1", lab.port())
+    outside = f"unix:{place}" if unix else f"127.0.0.1:{place[1]}"
+    words = ["--publish", f"7={outside}", "--", sys.executable, "-uc", server]
+    command(lab, client, "run", *words).stdout.readline()
+    with socket.socket(socket.AF_UNIX if unix else socket.AF_INET) as first:
+        eventually(lambda: first.connect_ex(place) == 0, "the published port")
+    process = command(lab, client, "connect", lab.host(network, {7: outside}).address + ":7")
+    process.communicate(b"a record", PATIENCE)
+    assert process.returncode == IN_DOUBT

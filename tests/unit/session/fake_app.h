@@ -28,7 +28,9 @@ class App {
   bool saw_reset = false;
   bool finished = false;
   bool wants_receipt = false;
-  int receipts = 0;
+  Confirmed confirmed;
+  // It is on another machine than its session.
+  bool remote = false;
 
   void write(std::size_t size) {
     if (closed_ || crashed_) return;
@@ -43,7 +45,7 @@ class App {
     return bytes;
   }
   void ask() {
-    asks_ = true;
+    asked_ = written;
     notify(readable_);
   }
   void close_writing() {
@@ -80,8 +82,9 @@ class App {
     void when_reset(Task task) override { app.reset_ = std::move(task); }
     void shut_down_writing() override { app.take_end(); }
     bool wants_receipt() const override { return app.wants_receipt; }
-    bool take_question() override { return std::exchange(app.asks_, false); }
-    void take_receipt() override { ++app.receipts; }
+    std::uint64_t question() const override { return app.asked_; }
+    void take_receipt(const Confirmed& confirmed) override { app.take_receipt(confirmed); }
+    ReadState reading() override { return app.remote ? ReadState::kUnseen : ReadState::kRead; }
     void finish() override {
       app.take_end();
       if (!app.closed_ || app.taken != app.written) app.faults_.emplace_back("finished early");
@@ -120,6 +123,11 @@ class App {
     return {Transfer::kDone, expected.size()};
   }
 
+  void take_receipt(const Confirmed& news) {
+    if (news.read > peer->received + (peer->saw_end ? 1 : 0)) faults_.emplace_back("false receipt");
+    confirmed = news;
+  }
+
   void take_end() {
     if (!peer->closed_ || received != peer->written) faults_.emplace_back("a clean end too early");
     saw_end = true;
@@ -136,7 +144,7 @@ class App {
   std::size_t salt_;
   std::vector<std::string>& faults_;
   std::size_t appetite_ = kEndless;
-  bool asks_ = false;
+  std::size_t asked_ = 0;
   bool closed_ = false;
   bool crashed_ = false;
   bool error_pending_ = false;

@@ -75,8 +75,9 @@ bool ends(Side side, const std::vector<Frame>& frames) {
 }
 
 TEST(Hostile, LegalFramesAreAccepted) {
-  EXPECT_FALSE(ends(Side::kHost, {frame::Data{kFirst, 9}, frame::Credit{kFirst, 1}, frame::Ping{},
-                                  frame::Fin{kFirst}, frame::Reset{kFirst}}));
+  EXPECT_FALSE(
+      ends(Side::kHost, {frame::Data{kFirst, 9}, frame::Credit{kFirst, 1}, frame::Ping{},
+                         frame::Question{kFirst, 9}, frame::Fin{kFirst}, frame::Reset{kFirst}}));
   EXPECT_FALSE(
       ends(Side::kClient, {frame::Opened{kFirst}, frame::Data{kFirst, 9}, frame::Drain{}}));
 }
@@ -108,9 +109,11 @@ TEST(Hostile, IllegalFramesEndTheSession) {
       {frame::Fin{kFirst}, frame::Fin{kFirst}},
       {frame::Fin{kFirst}, frame::Data{kFirst, 1}},
       {frame::Receipt{kFirst}},
-      {frame::Question{kFirst}, frame::Question{kFirst}},
-      {frame::Question{kFirst}, frame::Fin{kFirst}},
-      {frame::Fin{kFirst}, frame::Question{kFirst}},
+      {frame::Receipt{kFirst, ReadState::kRead, 1}},
+      {frame::Receipt{kFirst, ReadState::kLost}, frame::Receipt{kFirst, ReadState::kLost}},
+      {frame::Question{kFirst, 1}},
+      {frame::Data{kFirst, 1}, frame::Question{kFirst, 1}, frame::Question{kFirst, 1}},
+      {frame::Data{kFirst, 1}, frame::Fin{kFirst}, frame::Question{kFirst, 1}},
       {frame::Padding{}, frame::Ping{}},
       {frame::Drain{}, frame::Drain{}},
   };
@@ -121,7 +124,8 @@ TEST(Hostile, IllegalFramesEndTheSession) {
     EXPECT_TRUE(ends(Side::kClient, frames)) << i;
   }
   EXPECT_TRUE(ends(Side::kHost, {frame::WayBack{}}));
-  EXPECT_TRUE(ends(Side::kClient, {frame::Opened{kFirst}, frame::Question{kFirst}}));
+  EXPECT_TRUE(ends(Side::kClient,
+                   {frame::Opened{kFirst}, frame::Data{kFirst, 1}, frame::Question{kFirst, 1}}));
   EXPECT_TRUE(ends(Side::kClient, {frame::Data{kFirst, 1}}));
   EXPECT_TRUE(ends(Side::kClient, {frame::Open{wire::StreamId{1}, 80}}));
 }

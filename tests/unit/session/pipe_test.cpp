@@ -6,7 +6,8 @@
 #include <poll.h>
 #include <sys/socket.h>
 
-#include "runtime/system_loop.h"
+#include "runtime/local_readers.h"
+#include "runtime/system_socket.h"
 
 namespace lh {
 namespace {
@@ -48,6 +49,13 @@ struct SocketPipe : testing::Test {
     loop.run();
     return reported;
   }
+  ReadState settled_reading() {
+    while (pipe->reading() == ReadState::kPending) {
+      poll(nullptr, 0, 1);
+      loop.run_ready();
+    }
+    return pipe->reading();
+  }
 
   SystemLoop loop;
   std::unique_ptr<Pipe> pipe;
@@ -88,10 +96,56 @@ TEST_F(SocketPipe, BytesAreDeliveredOnlyWhenTheOtherSystemHasThem) {
     while (reads && app->read(block).status != Transfer::kEnded) {
     }
     app.reset();
-    pipe->when_settled([this] { loop.stop(); });
-    loop.run();
+    while (pipe->delivery() == Delivery::kPending) loop.run_ready();
     EXPECT_EQ(pipe->delivery(), reads ? Delivery::kDone : Delivery::kLost);
   }
+}
+
+TEST_F(SocketPipe, ReadingIsClaimedOnlyWhereItWasSeen) {
+  using enum ReadState;
+  struct Row {
+    // The application: r reads all, p reads a part, e ends, c closes, a aborts. We: E ends.
+    std::string_view steps;
+    ReadState tcp;
+    ReadState unix_socket;
+  };
+  const std::vector<Row> rows{
+      {"r", kRead, kRead},     {"rc", kRead, kRead},   {"c", kLost, kLost},
+      {"pc", kLost, kLost},    {"a", kLost, kLost},    {"ra", kUnseen, kRead},
+      {"Er", kRead, kRead},    {"Epc", kLost, kLost},  {"pcE", kLost, kLost},
+      {"Eerc", kRead, kRead},  {"Eepc", kLost, kLost}, {"Ere", kUnseen, kRead},
+      {"Ee", kUnseen, kUnseen}};
+  for (const Row& row : rows) {
+    for (const bool tcp : {true, false}) {
+      tcp ? connect_tcp() : connect_unix();
+      pipe->ask(0);
+      pipe->write(bytes_of("ab"));
+      app->when_readable([this] { loop.stop(); });
+      loop.run();
+      for (const char step : row.steps) {
+        if (step == 'r' || step == 'p') app->read(MutableBytes(buffer).first(step == 'r' ? 2 : 1));
+        if (step == 'e') app->shut_down_writing();
+        if (step == 'E') pipe->shut_down_writing();
+        if (step == 'a') app->reset_on_close(true);
+        if (step == 'a' || step == 'c') app.reset();
+      }
+      EXPECT_EQ(settled_reading(), tcp ? row.tcp : row.unix_socket) << row.steps << " " << tcp;
+    }
+  }
+}
+
+TEST_F(SocketPipe, AReaderThatCannotBeAskedAboutIsUnseen) {
+  LocalReaders blind(loop, [] { return -1; });
+  const Endpoint any = Endpoint::parse("127.0.0.1:0").value();
+  const Listener listener(loop, any, [this](auto socket) { app = std::move(socket); });
+  auto dialled = dial_on(loop, socket(AF_INET, SOCK_STREAM, 0), listener.endpoint(), any, blind)
+                     ->finish([this](std::error_code) { loop.stop(); });
+  loop.run();
+  pipe = pipe_of(std::move(dialled));
+  pipe->ask(0);
+  pipe->write(bytes_of("ab"));
+  EXPECT_EQ(settled_reading(), ReadState::kUnseen);
+  pipe.reset();
 }
 
 TEST_F(SocketPipe, UnixCloseWithDataUnreadIsNoReset) {

@@ -116,17 +116,62 @@ TEST(Streams, AQuestionIsAnsweredOnceTheBackendHasEveryByteAndTheStreamGoesOn) {
   talk.visitor.ask();
   world.clock.advance(5s);
   talk.visitor.write(24);
-  talk.visitor.close_writing();
   world.clock.advance(5s);
-  EXPECT_EQ(talk.visitor.receipts, 0);
+  EXPECT_TRUE(talk.visitor.confirmed.is_pending(60'000));
   talk.backend.read_only(1);
   world.clock.advance(5s);
-  EXPECT_EQ(talk.visitor.receipts, 1);
+  EXPECT_EQ(talk.visitor.confirmed.read, 60'000U);
+  talk.visitor.close_writing();
   talk.backend.read_only(24);
   world.clock.advance(5s);
-  EXPECT_EQ(talk.visitor.receipts, 2);
+  EXPECT_EQ(talk.visitor.confirmed.read, 60'025U);
   EXPECT_TRUE(talk.backend.saw_end);
   EXPECT_THAT(world.faults, IsEmpty());
+}
+
+TEST(Streams, WhateverAHostSendsBringsAReceiptThatOutlastsABreak) {
+  const std::vector<std::function<void(App&)>> replies{[](App& backend) { backend.write(1); },
+                                                       &App::close_writing, &App::crash};
+  for (const auto& reply : replies) {
+    for (const bool remote : {false, true}) {
+      World world;
+      Talk& talk = world.open();
+      talk.backend.remote = remote;
+      talk.visitor.write(100);
+      world.clock.advance(1s);
+      reply(talk.backend);
+      world.clock.advance(500ms);
+      world.host->abort();
+      world.clock.advance(1s);
+      EXPECT_TRUE(talk.visitor.saw_reset);
+      EXPECT_EQ(talk.visitor.confirmed.up_to(100), remote ? ReadState::kUnseen : ReadState::kRead);
+    }
+  }
+}
+
+TEST(Streams, CreditBringsAReceipt) {
+  World world;
+  Talk& talk = world.open();
+  talk.visitor.write(kMiB);
+  world.clock.advance(1s);
+  EXPECT_GT(talk.visitor.confirmed.read, kMiB - (128 << 10));
+}
+
+TEST(Streams, AClientTellsAServiceNothingOfItsReader) {
+  for (const bool remote : {false, true}) {
+    World world;
+    Talk& talk = world.open();
+    talk.visitor.remote = remote;
+    talk.backend.wants_receipt = true;
+    talk.backend.write(kMiB);
+    world.clock.advance(1s);
+    talk.visitor.write(1);
+    world.clock.advance(1s);
+    EXPECT_EQ(talk.backend.confirmed, Confirmed());
+    talk.backend.close_writing();
+    world.clock.advance(1s);
+    EXPECT_EQ(talk.backend.confirmed, Confirmed{.unseen = kMiB + 1});
+  }
 }
 
 TEST(Streams, AnAnswerIsDeliveredAheadOfItsResetUnlessTheReaderStalls) {

@@ -37,7 +37,6 @@ class SimulatedSocket final : public Socket, private Process::Source, private Co
   bool was_reset() const override { return connection_.error() != 0; }
   // The model's stack goes on sending for a closed socket, however long that takes.
   Delivery delivery() const override { return was_reset() ? Delivery::kLost : Delivery::kDone; }
-  void when_settled(Task task) override { when_writable(std::move(task)); }
 
   void shut_down_writing() override { connection_.shut_down_writing(); }
   void reset_on_close(bool on) override { connection_.reset_on_close = on; }

@@ -1,0 +1,101 @@
+#pragma once
+
+#include <variant>
+
+#include "base/time.h"
+
+// How a stream ends at one side of a splice. An event that a state does not list changes nothing.
+namespace lh {
+
+template <class... States>
+class StateMachine {
+ public:
+  template <class... Some>
+  bool is() const {
+    return (std::holds_alternative<Some>(state_) || ...);
+  }
+
+ protected:
+  std::variant<States...> state_;
+};
+
+namespace receiving {
+struct Open {};
+// The end has come, behind bytes that are still to be passed on.
+struct Ending {};
+// Only the end is left to pass on.
+struct Ended {};
+struct Done {};
+// A reset has come, behind bytes that are still to be passed on.
+struct Draining {};
+struct Cut {};
+}  // namespace receiving
+
+// What comes from one side.
+class Receiving : public StateMachine<receiving::Open, receiving::Ending, receiving::Ended,
+                                      receiving::Done, receiving::Draining, receiving::Cut> {
+ public:
+  void take_end() {
+    if (is<receiving::Open>()) state_ = receiving::Ending{};
+  }
+  void take_reset() {
+    if (is<receiving::Open, receiving::Ending>()) state_ = receiving::Draining{};
+    if (is<receiving::Ended>()) state_ = receiving::Cut{};
+  }
+  // Every byte that has come has been passed on.
+  void drain() {
+    if (is<receiving::Ending>()) state_ = receiving::Ended{};
+    if (is<receiving::Draining>()) state_ = receiving::Cut{};
+  }
+  void pass_end() {
+    if (is<receiving::Ended>()) state_ = receiving::Done{};
+  }
+
+  bool has_more() const { return is<receiving::Open, receiving::Ending, receiving::Draining>(); }
+};
+
+namespace sending {
+struct Open {};
+// The end waits until the bytes before it have been read.
+struct Holding {
+  Time until;
+};
+struct Ended {};
+// Both directions have ended, so closing the side no longer resets it.
+struct Finished {};
+// The side has been reset. At the deadline so is the other, whatever it has yet to be given.
+struct Broken {
+  Time deadline = Time::max();
+};
+}  // namespace sending
+
+// What goes to one side.
+class Sending : public StateMachine<sending::Open, sending::Holding, sending::Ended,
+                                    sending::Finished, sending::Broken> {
+ public:
+  void hold_end(Time until) {
+    if (is<sending::Open>()) state_ = sending::Holding{until};
+  }
+  void end() {
+    if (is<sending::Open, sending::Holding>()) state_ = sending::Ended{};
+  }
+  void finish() {
+    if (is<sending::Ended>()) state_ = sending::Finished{};
+  }
+  void take_reset() {
+    if (!is<sending::Broken>()) state_ = sending::Broken{};
+  }
+  void give_up_at(Time deadline) {
+    if (is<sending::Broken>()) state_ = sending::Broken{deadline};
+  }
+
+  bool has_ended() const { return is<sending::Ended, sending::Finished>(); }
+  // When this state has lasted too long.
+  Time deadline() const {
+    if (const auto* holding = std::get_if<sending::Holding>(&state_)) return holding->until;
+    if (const auto* broken = std::get_if<sending::Broken>(&state_)) return broken->deadline;
+    return Time::max();
+  }
+};
+
+}  // namespace lh
