@@ -30,4 +30,16 @@ So the owner's message and a stranger's look alike, and taking an unknown caller
 keys to every local user. Nor can the sender be told: the kernel completes its `connect`, `write` and `close` before the forward runs.
 `connect` and `run` do not have the bug, and neither does a sender that waits for the end.
 
-**Test.** `test_local_users.py::test_a_forward_knows_who_closed_where_the_kernel_does_not_say`, an expected failure.
+**Accepting only what it can attribute.** To reset a caller whose user is unknown cures nothing: it has gone, and its message is lost all the same, now for public services too.
+The caller must be held inside `connect` until it has been named. That can be done without privilege, as a trial on plain sockets showed, three times of three as an ordinary user on 7.3:
+
+1. The listener has `IP_MINTTL` 255, so it drops each SYN and keeps its port.
+2. The caller stays in `SYN_SENT`, where the kernel lists it with its user.
+3. A second socket, bound to the same port with `SO_REUSEPORT`, dials the caller. TCP's simultaneous open joins them in under 0.1 ms.
+
+It was not built in. Nothing tells of a dropped SYN, so each forward would poll for ever, and one scan of `/proc/net/tcp` took 9 to 13 ms on a loaded machine. And a caller that a firewall redirects
+to the port is listed under another address, so it would hang. That harms more users than the bug does.
+
+**Done.** A forward says as it starts if this system cannot name a closed caller.
+
+**Test.** `test_local_users.py::test_a_forward_says_at_its_start_if_it_cannot_name_a_closed_caller`, and `test_local_users.py::test_a_forward_knows_who_closed_where_the_kernel_does_not_say`, an expected failure.

@@ -10,4 +10,16 @@ grows the visitor's socket, the session's window and the host's socket to megaby
 **Fix.** None was built. A slow reader and one who has stopped look alike to the host until the client gives credit, and to the client until
 the visitor's kernel reopens its window. So no count that `run` could read tells them apart, and a longer limit only moves the rate at which it fails.
 
+**Why confirmed offsets do not cure it.** The reset is real, and not a wrong verdict. What is missing is a sign of progress, and no offset reaches `run`:
+
+- After a fast start on plain loopback sockets, a reader took 198 to 660 kB between two wake-ups of its sender (12 steps, 3 connections). That is 33 to 110 s at 6 kB/s, for one socket of the two.
+- A client could see single bytes being read, by the socket diagnostics. But sending that to a service would show it how each visitor's program reads, and whether that is on the client's machine.
+- A host speaks plain TCP to a published port, and can show progress only by reading. It reads only when it has credit, or its memory would have no bound.
+
+| Considered, and not built | Why not |
+|---|---|
+| Give the rest to the kernel, close, and exit 3 | It drops a closed socket whose reader pauses [for minutes](tail-lost-behind-splice.md), and takes no more than `wmem_max` |
+| Leave a process behind to finish, and exit 3 | systemd ends it with the unit. Elsewhere one stalled visitor keeps a process for each restart |
+| Wait without limit | `Restart=` waits for `run` to exit, so any visitor could keep a server down |
+
 **Test.** `test_delivery.py::test_an_ended_published_server_waits_for_a_steady_reader`, which is expected to fail.

@@ -1,4 +1,4 @@
-# Open: `connect` and `run` wait for a late backend to close its socket
+# `connect` and `run` wait for a late backend to close its socket
 
 **Found by** a model tester who tried the fixes.
 
@@ -7,6 +7,10 @@ It is new with [the fix to late half-closes](receipt-after-late-half-close.md), 
 
 **Cause.** Once both ends have been sent, the kernel no longer lists the backend's socket. Until its close, nothing shows whether it was read.
 
-**Considered.** A time limit has to end in failure, since success could be false. That would fail a backend that is only slow to read. No fix has been built.
+**Considered.** A time limit cannot end in success, which could be false. One that ends in failure would fail a backend that is only slow to read.
 
-**Test.** `test_delivery.py::test_connect_ends_though_a_late_backend_keeps_its_socket`, expected to fail.
+**Fix.** After 5 s out of sight the reading is [a doubt](../confirmed-offsets.md), and both exit 3.
+
+**Cost.** A backend that closes later than that got 0 or 1, and now gets 3.
+
+**Test.** In `test_delivery.py`: `test_connect_ends_though_a_late_backend_keeps_its_socket` and `test_a_published_port_passes_a_doubt_on`.

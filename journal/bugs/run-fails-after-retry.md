@@ -1,4 +1,4 @@
-# Open: `run` exits 1 though its program sent a lost request again
+# `run` exits 1 though its program sent a lost request again
 
 **Found by** a model tester who tried the fixes.
 
@@ -22,7 +22,11 @@ A new tester got exit 0 with data lost in two ways:
 - A program wrote 100 kB that was never read, the service said "bye", and only the program's later `PING` was repeated. The rule took an answer for a receipt for all before it.
   To mend that, `run` would have to ask for a receipt at each answer, and a question [holds up what follows it](run-fails-on-pooled-connection.md).
 
-False success is worse than false failure, so `run` exits 1 for both histories.
+**Fix.** With [confirmed offsets](../confirmed-offsets.md) `run` knows where the lost bytes begin, and both faults of that attempt go. If all before a request was confirmed,
+the service has ended, and a new connection to the same port begins with the same first write, that one loss becomes a doubt, and `run` exits 3. It is never a success:
+a second `INCR` looks like a repeat of the first. Under TLS any new connection counts.
 
-**Test.** In `test_delivery.py`: `test_a_later_request_does_not_make_up_for_lost_ones`, `test_a_services_end_does_not_tell_a_program_of_a_loss`,
-and the expected failure `test_run_succeeds_if_its_program_repeats_a_request_that_met_a_close`.
+**Left.** A retry that is written in other pieces than the first try, or goes over a connection that was already open, still exits 1. Its first try really was lost.
+
+**Test.** In `test_delivery.py`: `test_run_is_in_doubt_if_its_program_repeats_a_request_that_met_a_close`, `test_a_later_request_does_not_make_up_for_lost_ones`
+and `test_a_services_end_does_not_tell_a_program_of_a_loss`.

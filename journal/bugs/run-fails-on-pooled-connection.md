@@ -1,4 +1,4 @@
-# Open: `run` exits 1 if a host stops while a pool holds a closed connection
+# `run` exits 1 if a host stops while a pool holds a closed connection
 
 **Found by** a model tester who tried the fixes.
 
@@ -12,6 +12,6 @@ unconfirmed at the cut. Since a program that has seen the service's end sees no 
 to an upload that goes on after the service has ended its direction. A backend that waits for a whole record never got the rest, so both sides hung. And with a busy backend the upload backed up in the
 program's own socket, whose close dropped half of it. Both are worse than a false status.
 
-**Left to try.** Let data pass an open question, and have the host answer for a position in the stream. That changes the wire.
+**Fix.** A host sends [the offset that was read](../confirmed-offsets.md) ahead of its answer and its end, unasked.
 
-**Test.** In `test_delivery.py`: `test_a_services_end_does_not_hold_up_an_upload`, and the expected failure `test_run_succeeds_if_the_host_of_an_answered_and_closed_connection_goes`.
+**Test.** In `test_delivery.py`: `test_run_succeeds_if_the_host_of_an_answered_and_closed_connection_goes` and `test_a_services_end_does_not_hold_up_an_upload`.

@@ -12,4 +12,6 @@ receipt is queued behind the download, and `run` reads nothing more from the pro
 
 **Cost.** A client reads a door's stream a piece at a time, with one more system call for each burst. The record still waits 200 ms and a round trip.
 
+**Since.** With [confirmed offsets](../confirmed-offsets.md) nothing waits at the client. `run` holds the record again, only if what precedes it has no receipt yet, and for 2 s at most.
+
 **Test.** `test_delivery.py::test_a_tls_record_of_two_bytes_passes_a_paused_download`.

@@ -1,4 +1,4 @@
-# Open: `run` exits 0 though a last TLS 1.3 record of two bytes was never read
+# `run` exits 0 though a last TLS 1.3 record of two bytes was never read
 
 **Found by** a model tester who tried the fixes.
 
@@ -6,12 +6,15 @@
 
 **Cause.** The closing alert needs no receipt, and TLS 1.3 gives it the header and the length of two bytes of data.
 
-**Fix, in part.** A program that sends the alert either closes at once, or waits for the service to speak or end. So such a record needs a receipt, unless the
+**First fix, in part.** A program that sends the alert either closes at once, or waits for the service to speak or end. So such a record needs a receipt, unless the
 program closes within 200 ms, or the service goes on to send something, or ends cleanly. That covers the tester's case.
 
-**Still open.** In those other cases the two records are alike in every byte that `run` can read, and in their timing. Asking a receipt for both would fail every
+In the other cases the two records are alike in every byte that `run` can read, and in their timing. Asking a receipt for both would fail every
 `run -- psql` over TLS, since PostgreSQL hangs up with the alert unread.
 
-**Cost.** `run` exits 1 if a program sends its alert and [gives up waiting](run-fails-after-unanswered-alert.md) for a silent service, which then resets.
+**Fix.** The rules of timing are gone. Such a record that is not read is [a doubt](../confirmed-offsets.md), and `run` exits 3.
 
-**Test.** `test_delivery.py::test_a_two_byte_record_needs_a_receipt_unless_the_close_is_next`, and the expected failure `test_run_fails_if_a_last_tls_record_of_two_bytes_is_left_unread`.
+**Cost.** `run -- psql` over TLS 1.3 exits 3, where it exited 0. So does any program whose alert meets a service that has already closed.
+
+**Test.** In `test_delivery.py`: `test_run_is_in_doubt_if_a_last_tls_record_of_two_bytes_is_left_unread`, `test_a_two_byte_record_that_is_not_read_is_in_doubt`
+and `test_run_succeeds_if_a_service_reads_the_alert`.

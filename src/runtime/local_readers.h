@@ -8,7 +8,7 @@
 namespace lh {
 
 // How long a reader that has ended both ways gets to close, before its reading is called unseen.
-inline constexpr Duration kLongestOutOfSight = 2s;
+inline constexpr Duration kLongestOutOfSight = 5s;
 
 // Tells whether the programs in one network namespace have read what they were sent over TCP.
 class LocalReaders {

@@ -106,7 +106,8 @@ void Splice::pass_end(End from) {
   Half& in = halves_.at(from);
   Half& out = halves_.at(other(from));
   if (!in.receiving.is<receiving::Ended>() || is_broken(other(from))) return;
-  if (!out.side->passes_on() && awaits_receipt(from) && in.confirmed.is_pending(in.passed)) {
+  const bool owed = awaits_receipt(from) && !is_broken(from);
+  if (owed && !out.side->passes_on() && in.confirmed.is_pending(in.passed)) {
     const Time now = scheduler_.now();
     out.sending.hold_end(now + kLastBytesPatience);
     if (!out.receiving.has_more() || now < out.sending.deadline()) return;

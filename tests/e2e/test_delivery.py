@@ -1278,11 +1278,12 @@ def test_a_burst_of_closes_during_a_stall_is_no_loss(lab, network, client, tmp_p
     library = tmp_path / "small.so"
     build = ["cc", "-shared", "-fPIC", "-xc", "-", "-o", library]
     subprocess.run(build, input=SMALL_BUFFERS % room, text=True, check=True)
+    address = lab.host(network, {7: lab.backend(echo)}).address
     script = f"""
 import socket
 streams = []
 for _ in range(900):
-    streams.append(socket.create_connection(("{lab.host(network, {7: lab.backend(echo)}).address}", 7)))
+    streams.append(socket.create_connection(("{address}", 7)))
     streams[-1].send(b"?")
     streams[-1].recv(1, socket.MSG_PEEK)
 print()

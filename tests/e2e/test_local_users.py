@@ -211,6 +211,19 @@ def test_keys_that_root_makes_in_a_users_folder_are_that_users(lab, network):
 
 
 @needs_root
+def test_a_forward_says_at_its_start_if_it_cannot_name_a_closed_caller(lab, network, client):
+    target = lab.host(network, {80: lab.backend(tell_source)}).address + ":80"
+
+    def warns(*prefix):
+        daemon, _ = forward(lab, client, target, prefix)
+        daemon.stop()
+        return "cannot tell who a caller was" in daemon.log.read_text()
+
+    assert warns("setpriv", "--bounding-set=-chown")
+    assert warns() != kernel_names_the_user_of_a_closed_socket()
+
+
+@needs_root
 @known_issue
 @pytest.mark.parametrize("runner", ["root", "owner"])
 def test_a_forward_knows_who_closed_where_the_kernel_does_not_say(lab, network, runner):

@@ -6,6 +6,8 @@
 #include <poll.h>
 #include <sys/socket.h>
 
+#include <list>
+
 #include "runtime/local_readers.h"
 #include "runtime/system_socket.h"
 
@@ -115,6 +117,14 @@ TEST_F(SocketPipe, ReadingIsClaimedOnlyWhereItWasSeen) {
       {"Er", kRead, kRead},    {"Epc", kLost, kLost},  {"pcE", kLost, kLost},
       {"Eerc", kRead, kRead},  {"Eepc", kLost, kLost}, {"Ere", kUnseen, kRead},
       {"Ee", kUnseen, kUnseen}};
+  struct Trial {
+    std::unique_ptr<Pipe> pipe;
+    std::unique_ptr<Socket> app;
+    const Row& row;
+    bool tcp;
+  };
+  // Those that must wait do so together.
+  std::list<Trial> trials;
   for (const Row& row : rows) {
     for (const bool tcp : {true, false}) {
       tcp ? connect_tcp() : connect_unix();
@@ -129,8 +139,13 @@ TEST_F(SocketPipe, ReadingIsClaimedOnlyWhereItWasSeen) {
         if (step == 'a') app->reset_on_close(true);
         if (step == 'a' || step == 'c') app.reset();
       }
-      EXPECT_EQ(settled_reading(), tcp ? row.tcp : row.unix_socket) << row.steps << " " << tcp;
+      pipe->reading();
+      trials.push_back({std::move(pipe), std::move(app), row, tcp});
     }
+  }
+  for (auto& [tried, reader, row, tcp] : trials) {
+    pipe = std::move(tried);
+    EXPECT_EQ(settled_reading(), tcp ? row.tcp : row.unix_socket) << row.steps << " " << tcp;
   }
 }
 
