@@ -867,7 +867,9 @@ print()
     assert process.poll() == 0
 
 
-@pytest.mark.parametrize("last, status", [(b"a record", 1), *STATUS_IF_UNREAD.items()], ids=["data", "1.3", "1.2"])
+@pytest.mark.parametrize(
+    "last, status", [(b"a record", 1), *STATUS_IF_UNREAD.items()], ids=["data", "1.3", "1.2"]
+)
 def test_a_services_end_does_not_tell_a_program_of_a_loss(lab, network, client, last, status):
     address = lab.host(network, {7: lab.backend(lambda stream: stream.recv(1))}).address
     script = f"""

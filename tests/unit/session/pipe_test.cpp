@@ -140,7 +140,7 @@ TEST_F(SocketPipe, ReadingIsClaimedOnlyWhereItWasSeen) {
         if (step == 'a' || step == 'c') app.reset();
       }
       pipe->reading();
-      trials.push_back({std::move(pipe), std::move(app), row, tcp});
+      trials.push_back({std::exchange(pipe, {}), std::exchange(app, {}), row, tcp});
     }
   }
   for (auto& [tried, reader, row, tcp] : trials) {
