@@ -15,7 +15,7 @@ from harness.socks import read_exactly
 
 users = (f"user{number}".encode() for number in itertools.count())
 # As the host's middle relay passes it back, and as the rendezvous point passes it on.
-JOIN_REPLY = {"deed": "drop", "link": 2, "outward": False, "cell": 0, "length": 52}
+JOIN_REPLY = {"deed": "drop", "link": 2, "outward": False, "cell": 0, "length": 54}
 # The greeting takes two cells, and the first is full.
 GREETING = {"deed": "drop", "link": 2, "outward": False, "cell": 0, "length": 0x8000 + 942}
 
