@@ -57,7 +57,8 @@ std::optional<wire::Change> parameter_change(const RosterState& state, wire::Set
   if (is_scheduled(set.key)) {
     const std::uint64_t earliest = value_from(earliest_switch(state));
     if (set.value == kSoon) set.value = earliest;
-    if ((before && *before <= earliest) || (set.value && *set.value < earliest)) return std::nullopt;
+    if ((before && *before <= earliest) || (set.value && *set.value < earliest))
+      return std::nullopt;
   }
   if (set.value == before || (!before && state.voted.size() >= kMostVotedParameters)) {
     return std::nullopt;
@@ -306,7 +307,9 @@ bool may_have_been_carried(const RosterState& state, const wire::Motion& motion,
          (!news.empty() && std::ranges::count(news, id_of(motion), &Carried::motion) > 0);
 }
 
-WallTime earliest_switch(const RosterState& state) { return state.time + state.parameters.settling; }
+WallTime earliest_switch(const RosterState& state) {
+  return state.time + state.parameters.settling;
+}
 
 bool may_draw(const RosterState& state) {
   return !state.draw || state.height >= state.draw->height + kLongestDraw;

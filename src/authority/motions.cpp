@@ -62,7 +62,8 @@ void check_bounds(const RosterView& view, const wire::SetParameter& set) {
 void check_time(const RosterState& state, const wire::SetParameter& set) {
   const WallTime earliest = earliest_switch(state);
   if (const auto before = voted_value(state, set.key); before && time_from(*before) <= earliest) {
-    throw Error(fmt::format("{} has been set to {}, and it is too late to change that", name_of(set.key), format_value(set.key, before)));
+    throw Error(fmt::format("{} has been set to {}, and it is too late to change that",
+                            name_of(set.key), format_value(set.key, before)));
   }
   if (set.value && *set.value != kSoon && time_from(*set.value) < earliest) {
     throw UsageError(fmt::format("give a time after {}, or 'soon'", format_time(earliest)));
@@ -84,9 +85,9 @@ void Motions::vote(const wire::Motion& motion, bool in_favour) {
   std::erase(changed, motion);
   if (in_favour) {
     if (const auto* set = std::get_if<wire::SetParameter>(&motion)) {
-check_bounds(view_, *set);
-if (is_scheduled(set->key)) check_time(view_->state(), *set);
-}
+      check_bounds(view_, *set);
+      if (is_scheduled(set->key)) check_time(view_->state(), *set);
+    }
     if (!applicable(view_->state(), motion)) {
       throw Error("that motion would change nothing; it may have been carried already");
     }
