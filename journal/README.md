@@ -24,6 +24,7 @@ and what went wrong. Today's figures are under `docs/`.
 |---|---|
 | [cell-layers](cell-layers.md) | Layers of encryption that carry no mark |
 | [cell-size](cell-size.md) | Cells of 512 bytes to 4 KiB |
+| [extensible-wire](extensible-wire.md) | Extensions, ranges of versions, and a stand-in for the next release |
 | [event-loop](event-loop.md) | epoll against Asio and io_uring, and one thread against several |
 | [cpu](cpu.md) | Profiles of a visit and of bulk data, and what limits them |
 | [flow-control](flow-control.md) | Credit on each hop, against one window from end to end |
