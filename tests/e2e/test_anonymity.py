@@ -184,7 +184,7 @@ def test_no_log_or_disk_holds_an_origin_or_an_address(lab):
         visit(client, address, str(number))
     # Errors are where addresses get logged: bad greetings, and origins that vanish.
     for node in network.nodes():
-        for junk in (b"", b"GET / HTTP/1.1\r\n\r\n", b"\x01\x00" + bytes(500)):
+        for junk in (b"", b"GET / HTTP/1.1\r\n\r\n", b"\x04" + bytes(1344)):
             with socket.create_connection(("127.0.0.1", node.port), 60, (client_ip(0), 0)) as s:
                 s.sendall(junk)
     host.kill()

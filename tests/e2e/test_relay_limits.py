@@ -61,9 +61,9 @@ def newcomer_gets_past(lab, network_file, crowd, newcomer):
         return socket.create_connection((host, port), source_address=(source, 0))
 
     def is_answered(source):
-        # A greeting of another version gets one byte.
+        # A false greeting gets one byte.
         with call(source) as stream, suppress(ConnectionError):
-            stream.sendall(b"\x0f\x00")
+            stream.sendall(b"\x04" + bytes(1344))
             return stream.recv(1) != b""
 
     for source in itertools.islice(crowd, 800):
