@@ -44,11 +44,37 @@ We first took that for the whole cure. But people type the plain name, and mirro
 
 A tag is a keyed hash of the path and the tag before it, and is bound to content at the first request. So a list stores nothing for its files.
 
-## Two more faults that this showed
+## Why the table of names stays
+
+Without `User-Agent`, FFmpeg's seek to byte N and `curl -C -` over N bytes of another file are the same request. So are rclone's last part and aria2's resume.
+One of each pair must be served, and the other refused. These designs use no name. They were reasoned through, and none was built:
+
+| Design | Where it fails |
+|---|---|
+| Serve a range only once the session has been sent all that precedes it | Players skip, and a cut download then lets an older copy be resumed, as it did in 0.3.0 |
+| Serve a range only if the session has asked for a closed one that ends just before it | It suits rclone. But a lone `curl -r` and every seek are refused, and parts that arrive out of order must wait on a timer |
+| Redirect every request to the tagged name, and refuse ranges on the plain one | `curl --fail -O` follows no redirect: it saves an empty file, and exits 0 |
+| Refuse `N-LAST` from unknown programs, as `N-` is | It fails the last part of every unknown program's fresh download, to save the few that resume that way |
+
+A true `curl -C -` under the plain name is refused for the same reason. After one cut download, resuming that part and resuming an older copy of the same length are the same
+request with the same history.
+
+## A second mirror
+
+Run again after a file was rewritten at the same size, `rclone copy` and lftp's `mirror` keep the old one and exit 0. `wget -m` fetches it. They go by dates, and `share` sends none.
+A made-up date that rises with each version would cure those two. But it starts afresh with each `share`, and `wget -m` would then be the one to keep an old file. The time at which a version
+was first asked for would show the host's clock, and when others came. So the guide names the flags that copy everything.
+
+Two oddities of names are left to the programs. lftp's `mirror` passes over one that begins with `~`, also from Python's server and however the link is written. `wget -r` saves `a%20b` as `a b`.
+
+## More faults that this showed
 
 **rclone leaves out a file whose `HEAD` gets 503, and exits 0.** With `--checkers 32` it lost 273 of 1,024 files, since a session may hold about 64 connections.
-A higher limit only moves that. Now a session's further connections wait, and are refused only when none of its own has begun for 5 s. A session whose whole share is taken
-by long downloads still gets 503.
+A higher limit only moves that. Now a session's further connections wait, and are refused only when none of its own has begun for 5 s. A `HEAD` was still refused while long downloads
+held the whole share, though two runs of rclone with 65 and 80 slow transfers lost no file by it. So each session has one place more, for `HEAD` requests that have arrived whole and so cannot hold it. A refused `GET` is an error that rclone reports.
+Letting all wait without end would leave it to rclone's own time limit.
+
+**wget cuts a long name after 236 bytes,** which took the tag off a name of 80 Chinese characters. `wget -c` then mixed two versions from the page's own links. The tag now stands within the first 200.
 
 **The second reading came too early for parts.** It ran before the file's last block, which a download in parts can fetch first. A later write through a mapping then
 went unseen. It now runs before the block that is the last to be read for the first time.

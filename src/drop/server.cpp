@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <system_error>
 
 #include "base/log.h"
@@ -14,9 +15,18 @@ namespace {
 constexpr timeval kLongestSilence{.tv_sec = 120};
 // Several round trips, in which a session with short requests has ended one.
 constexpr Duration kLongestTurn = 5s;
+constexpr Duration kSweepEvery = 200ms;
 constexpr std::string_view kFull =
     "HTTP/1.1 503 Service Unavailable\r\nRetry-After: 10\r\nContent-Type: text/plain\r\n"
     "Content-Length: 37\r\nConnection: close\r\n\r\nToo many visitors at once; try again\n";
+
+// Such a request ends at once, whatever the visitor does next.
+bool holds_whole_head_request(const FileDescriptor& socket) {
+  std::array<char, 4096> bytes{};
+  const ssize_t size = recv(socket.get(), bytes.data(), bytes.size(), MSG_PEEK | MSG_DONTWAIT);
+  const std::string_view text(bytes.data(), std::max<ssize_t>(size, 0));
+  return text.starts_with("HEAD ") && text.ends_with("\r\n\r\n");
+}
 
 }  // namespace
 
@@ -30,14 +40,15 @@ std::unique_ptr<Pipe> Server::connect(const Session& session) {
   if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0, ends.data()) != 0) {
     return nullptr;
   }
-  Caller caller{FileDescriptor(ends[0]), std::make_shared<Ending>()};
+  Caller caller{FileDescriptor(ends[0]), std::make_shared<Ending>(), loop_.now()};
   auto pipe = pipe_to_site(loop_.adopt(ends[1]), caller.ending);
   const auto own = shares_.find(session);
   if (has_room(session)) {
     if (!start(session, caller)) refuse(caller);
-  } else if (own != shares_.end() && own->second.moving.running() && waiting_ < kMostWaiting) {
+  } else if (own != shares_.end() && waiting_ < kMostWaiting) {
     own->second.waiting.push_back(std::move(caller));
     ++waiting_;
+    if (!own->second.sweep.running()) sweep(session);
   } else {
     refuse(caller);
   }
@@ -47,7 +58,7 @@ std::unique_ptr<Pipe> Server::connect(const Session& session) {
 bool Server::has_room(const Session& session) const {
   const auto own = shares_.find(session);
   return own == shares_.end() ? shares_.size() < kMostSessions
-                              : own->second.held < kMostFurther - further();
+                              : own->second.held + further() < kMostFurther;
 }
 
 void Server::refuse(const Caller& caller) {
@@ -60,7 +71,23 @@ void Server::refuse_waiting(Share& share) {
   for (const Caller& caller : std::exchange(share.waiting, {})) refuse(caller);
 }
 
-bool Server::start(const Session& session, Caller& caller) {
+void Server::sweep(const Session& session) {
+  Share& share = shares_.at(session);
+  waiting_ -= share.waiting.size();
+  for (Caller& caller : std::exchange(share.waiting, {})) {
+    const bool overdue = loop_.now() >= std::max(caller.arrived, share.last_turn) + kLongestTurn;
+    const bool is_head = (overdue || !share.holds_spare) && holds_whole_head_request(caller.socket);
+    if (overdue && !is_head) {
+      refuse(caller);
+    } else if (!is_head || share.holds_spare || !start(session, caller, true)) {
+      share.waiting.push_back(std::move(caller));
+    }
+  }
+  waiting_ += share.waiting.size();
+  if (!share.waiting.empty()) share.sweep.start(kSweepEvery, [this, session] { sweep(session); });
+}
+
+bool Server::start(const Session& session, Caller& caller, bool spare) {
   const int descriptor = caller.socket.get();
   fcntl(descriptor, F_SETFL, 0);
   for (const int option : {SO_RCVTIMEO, SO_SNDTIMEO}) {
@@ -78,10 +105,12 @@ bool Server::start(const Session& session, Caller& caller) {
     return false;
   }
   connection->session = session;
+  connection->spare = spare;
   connection->socket = std::move(caller.socket);
   Share& share = shares_.try_emplace(session, loop_).first->second;
   ++share.held;
-  share.moving.start(kLongestTurn, [this, &share] { refuse_waiting(share); });
+  share.holds_spare |= spare;
+  if (!spare) share.last_turn = loop_.now();
   note_fullness();
   return true;
 }
@@ -90,8 +119,9 @@ bool Server::start(const Session& session, Caller& caller) {
 void Server::end(std::list<Connection>::iterator connection) {
   const Session session = connection->session;
   connection->thread.join();
-  connections_.erase(connection);
   Share& share = shares_.at(session);
+  if (connection->spare) share.holds_spare = false;
+  connections_.erase(connection);
   --share.held;
   while (!share.waiting.empty() && (share.held == 0 || has_room(session)) &&
          start(session, share.waiting.front())) {
@@ -101,6 +131,8 @@ void Server::end(std::list<Connection>::iterator connection) {
   if (share.held == 0) {
     refuse_waiting(share);
     shares_.erase(session);
+  } else {
+    sweep(session);
   }
   note_fullness();
 }

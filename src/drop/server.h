@@ -31,7 +31,8 @@ class Server {
 
   // Null if the process has no file to spare. A session gets a further connection only while it
   // holds fewer than are free, so that it cannot take them all. Its others wait their turn for as
-  // long as those that it holds keep ending: rclone leaves out a refused file, and reports success.
+  // long as those that it holds keep ending. Its HEAD requests have one place more, since rclone
+  // leaves out a file whose HEAD fails, and reports success.
   std::unique_ptr<Pipe> connect(const Session& session);
 
  private:
@@ -39,27 +40,33 @@ class Server {
     Session session{};
     FileDescriptor socket;
     std::thread thread;
+    bool spare = false;
   };
   struct Caller {
     FileDescriptor socket;
     std::shared_ptr<Ending> ending;
+    Time arrived;
   };
   // Of a session that holds a connection.
   struct Share {
-    explicit Share(Scheduler& scheduler) : moving(scheduler) {}
+    explicit Share(Scheduler& scheduler) : sweep(scheduler) {}
 
     std::size_t held = 0;
     std::deque<Caller> waiting;
-    // Runs from the last time that one of its connections was started.
-    Timer moving;
+    Time last_turn;
+    // One of those that it holds is in the place for HEAD requests.
+    bool holds_spare = false;
+    // Runs while any are waiting.
+    Timer sweep;
   };
 
   bool has_room(const Session& session) const;
   // Takes the socket, unless it returns false for lack of a thread.
-  bool start(const Session& session, Caller& caller);
+  bool start(const Session& session, Caller& caller, bool spare = false);
   void end(std::list<Connection>::iterator connection);
   static void refuse(const Caller& caller);
   void refuse_waiting(Share& share);
+  void sweep(const Session& session);
   std::size_t further() const { return connections_.size() - shares_.size(); }
   void note_fullness();
   void serve(int socket, Ending& ending) const;

@@ -3,6 +3,12 @@
 #include <climits>
 
 namespace lh::drop {
+namespace {
+
+// wget cuts a name after 236 bytes, and must not lose the tag.
+constexpr std::size_t kLatestPlace = 200;
+
+}  // namespace
 
 std::optional<TaggedName> TaggedName::parse(const std::string& text) {
   if (text.size() > NAME_MAX + 1 + kTagSize) return std::nullopt;
@@ -20,6 +26,10 @@ std::string TaggedName::text() const {
   std::size_t at = name.rfind('.');
   if (at == std::string::npos || at == 0) at = name.size();
   if (at < name.size() && at > 4 && name.substr(0, at).ends_with(".tar")) at -= 4;
+  if (at > kLatestPlace) {
+    at = kLatestPlace;
+    while (at > 1 && (name[at] & 0xc0) == 0x80) --at;  // Not inside a character.
+  }
   return std::string(name).insert(at, "." + tag);
 }
 

@@ -7,7 +7,7 @@ import subprocess
 import wave
 
 import pytest
-from harness import eventually, run
+from harness import eventually, known_issue, promised, read_exactly, run
 from harness.chromium import Chromium
 from harness.drops import link_to, start, status_of
 from harness.scenarios import needs_namespaces
@@ -82,6 +82,43 @@ def test_a_mirror_with_many_requests_at_once_misses_no_file(lab, network, folder
     assert contents(home) == contents(folder)
 
 
+def test_head_is_answered_while_long_requests_fill_the_sessions_share(lab, client, address):
+    for _ in range(70):
+        lab.enter_context(client.connect(address)).sendall(b"GET")
+    assert status_of(client, address, "/report.pdf") == 503
+    asking = []
+    for _ in range(20):
+        asking.append(lab.enter_context(client.connect(address)))
+        asking[-1].sendall(b"HEAD /report.pdf HTTP/1.1\r\n\r\n")
+    assert {read_exactly(stream, 12) for stream in asking} == {b"HTTP/1.1 200"}
+
+
+@pytest.mark.parametrize(
+    "command",
+    [
+        "rclone copy --ignore-times --http-url {} :http: .",
+        "lftp -c 'open {}; mirror --transfer-all . .'",
+        "wget -m -nH {} && rm index.html",
+    ],
+)
+def test_a_second_mirror_gets_a_changed_file(address, folder, home, fetch, command):
+    for _ in range(2):
+        (folder / "report.pdf").write_bytes(os.urandom(1000))
+        assert fetch(command, f"http://{address}/") == 0
+        assert contents(home) == contents(folder)
+
+
+def test_a_long_name_keeps_its_version_where_wget_cuts_it(lab, network, client, folder, home, fetch):
+    name = "報" * 80 + ".pdf"
+    (folder / name).touch()
+    _, address = start(lab, network, folder, "share", name)
+    versions = [b"old", b"new new"]
+    for version in versions:
+        (folder / name).write_bytes(version)
+        assert fetch("wget -qc {}", f"http://{address}{link_to(client, address, name)}") == 0
+    assert set(contents(home).values()) == set(map(hash, versions))
+
+
 @pytest.mark.parametrize(
     "command",
     [
@@ -117,6 +154,14 @@ def test_a_part_is_resumed_and_an_older_copy_is_not(client, address, home, fetch
     assert fetch(command, f"http://{address}{link}") == 0
     assert contents(home)[link[1:]] == hash(REPORT)
     assert fetch(command, f"http://{address}/report.pdf") != 0
+
+
+@known_issue
+def test_an_unknown_program_does_not_resume_an_older_copy(address, home, fetch):
+    (home / "report.pdf").write_bytes(os.urandom(3_000_000))
+    status = fetch("aria2c -c --user-agent=unknown {}", f"http://{address}/report.pdf")
+    with promised():
+        assert status != 0 or contents(home) == {"report.pdf": hash(REPORT)}
 
 
 def test_several_ranges_come_in_one_answer(client, address):
