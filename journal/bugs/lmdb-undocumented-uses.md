@@ -16,6 +16,8 @@ These would remove it, and none was built:
 - Keeping the store in a process of its own is exact. But the loop would wait for that process to be scheduled at every lookup, just when the machine is short of CPU.
 - A store that reads with `pread`, such as SQLite, needs no guard and no checker. It is the real cure, at the price of a new stored format.
 
+**What failed.** The checker first had an empty environment. A relay that finds its libraries by `LD_LIBRARY_PATH` could not load it, and so never opened its store after a restart.
+
 **Cost.** The check reads the records twice, and needs `/proc`. Without it the file is kept, and stays shut.
 
-**Test.** `LmdbStoreTest.AfterAFaultLmdbIsNotEvenAskedToClose`, `test_node_health.py::test_the_store_is_checked_by_a_fresh_program`. `LmdbStoreTest.AfterDamageHoldsAllOrNothing` is unchanged.
+**Test.** `LmdbStoreTest.AfterAFaultLmdbIsNotEvenAskedToClose`, `test_node_health.py::test_the_store_is_checked_by_a_fresh_program` and `test_a_relay_that_needs_a_library_path_opens_its_store`. `LmdbStoreTest.AfterDamageHoldsAllOrNothing` is unchanged.

@@ -40,7 +40,12 @@ bool check_if_ordered() noexcept {
 pid_t start_checker(const Path& file, std::size_t most_bytes) {
   const std::string order = fmt::format("{}={} {}", kOrder, most_bytes, file.string());
   // A sanitizer would otherwise turn a crash into an ordinary exit.
-  const std::array<const char*, 3> environment{order.c_str(), "ASAN_OPTIONS=abort_on_error=1"};
+  std::vector<const char*> environment{order.c_str(), "ASAN_OPTIONS=abort_on_error=1"};
+  // The loader may need ours to find the libraries.
+  for (char** entry = environ; *entry != nullptr; ++entry) {
+    if (std::string_view(*entry).starts_with("LD_LIBRARY_PATH=")) environment.push_back(*entry);
+  }
+  environment.push_back(nullptr);
   const pid_t child = fork();
   if (child != 0) return child;
   const rlimit no_core{};

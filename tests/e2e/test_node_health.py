@@ -2,8 +2,10 @@
 
 import re
 import shutil
+import subprocess
 
-from harness import Host, eventually, run
+from harness import BINARY, Host, eventually, run
+from harness.drops import after
 from harness.scenarios import needs_namespaces
 from test_machine_faults import delay_syncs
 from test_operators import metrics
@@ -33,6 +35,16 @@ def test_the_store_is_checked_by_a_fresh_program(lab):
     assert_a_restarted_relay_opens_its_store(lab, [*strace, "-E", "LSAN_OPTIONS=detect_leaks=0"])
     checked = r'(?ms)^(\d+) +execve\("/proc/self/exe".*^\1 +exit_group\(0'
     assert re.search(checked, trace.read_text())
+
+
+@needs_namespaces
+def test_a_relay_that_needs_a_library_path_opens_its_store(lab):
+    linked = subprocess.check_output(["ldd", BINARY], text=True)
+    library = re.search(r"libresolv\S* => (\S+)", linked)[1]
+    folder = lab.folder("libraries")
+    shutil.copy(library, folder)
+    hidden = after(f"mount --bind /dev/null {library}")
+    assert_a_restarted_relay_opens_its_store(lab, [*hidden, "env", f"LD_LIBRARY_PATH={folder}"])
 
 
 def test_a_relay_with_a_hung_disk_is_unwell(lab):
