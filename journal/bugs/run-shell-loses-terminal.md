@@ -15,6 +15,14 @@ That left `dash` reporting its failed attempt, and exiting with 2. It knows the 
 hands each `tcsetpgrp` to `run`, which answers a request for group 0 with success and lets all others go on (`TerminalReturn`). It does not give the terminal back
 at that moment, since a shell asks the same before `exec vim`, and vim would then be in the background.
 
+Three more faults showed at a real terminal:
+
+- `run -- bash -i &` took the terminal from the user's own shell, which then logged out. A shell waits until the foreground's group is its own, and inside both are 0.
+  So `run` holds the first `tcsetpgrp` until its job is in the foreground. Later ones cannot be judged that way, since a group inside then has the terminal.
+- After Ctrl-C, `run -- cat` said that not all was delivered. If the program died first, that signal ended the wait for the program, and SIGCHLD the wait for delivery.
+  Now only SIGCHLD ends the first, and takes the signals that are pending. Deferring it by a turn of the loop was not enough: an older SIGCHLD can find the program dead.
+- Ctrl-Z hung the terminal if the program had a group of its own, as after a shell's `exec vim`: it stopped, and `run` did not. Now `run` stops with it, as `sudo` does.
+
 **Considered.** A process group inside would satisfy `dash`, but would take the terminal from the rest of a
 pipeline, as in `run ... | less`, and Ctrl-C from a calling script. The caller's own group can have no number inside, since a
 group is numbered only in its founder's namespaces. And without process ids of its own, an ordinary user gets no `/proc`
@@ -27,4 +35,4 @@ the keys from `less` in a pipeline, and swallows what is typed ahead. Ctrl-Z and
 listener. For the same reason `dash` still exits with 2 in a container whose manager has one.
 
 **Test.** `test_enclosure_surroundings.py::test_the_caller_has_its_terminal_after_an_interactive_shell`, and
-`test_an_interactive_shell_exits_with_its_own_status`.
+the four tests after it.

@@ -79,9 +79,13 @@ Endpoint meant_by(const Socket& socket) {
 
 // A terminal sends its own signals to the program too.
 void pass_on_signals(SystemLoop& loop, const std::optional<Child>& program, bool& told_to_stop) {
+  const auto ended = std::make_shared<bool>();
+  sigset_t passed;
+  sigemptyset(&passed);
   for (const int number : {SIGTERM, SIGHUP, SIGUSR1, SIGUSR2, SIGINT, SIGQUIT}) {
-    loop.on_signal(number, [&, number, ignored = is_ignored(number)] {
-      if (!program || program->exit_status()) {
+    sigaddset(&passed, number);
+    loop.on_signal(number, [&, ended, number, ignored = is_ignored(number)] {
+      if (!program || *ended) {
         if (!ignored) loop.stop();
         return;
       }
@@ -92,8 +96,16 @@ void pass_on_signals(SystemLoop& loop, const std::optional<Child>& program, bool
     });
   }
   // Only once, since other children may end while its last bytes are delivered.
-  loop.on_signal(SIGCHLD, [&, ended = std::make_shared<bool>()] {
-    if (program && program->exit_status() && !std::exchange(*ended, true)) loop.stop();
+  loop.on_signal(SIGCHLD, [&, ended, passed] {
+    if (!program || *ended) return;
+    if (!program->exit_status()) return program->stop_with_it();
+    *ended = true;
+    // Or the Ctrl-C that ended the program would end that delivery too.
+    const timespec no_wait{};
+    for (int number = 0; (number = sigtimedwait(&passed, nullptr, &no_wait)) > 0;) {
+      told_to_stop |= number == SIGTERM;
+    }
+    loop.stop();
   });
 }
 

@@ -45,11 +45,15 @@ constexpr int kCannotRun = 127;
 }
 
 FileDescriptor terminal_in_hand() {
-  FileDescriptor terminal(open("/dev/tty", O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  FileDescriptor terminal = open_terminal();
   return tcgetpgrp(terminal.get()) == getpgrp() ? std::move(terminal) : FileDescriptor();
 }
 
 }  // namespace
+
+FileDescriptor open_terminal() {
+  return FileDescriptor(open("/dev/tty", O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+}
 
 void abandon_child(std::string_view what, int status) {
   log::error("{}: {}", what, std::generic_category().message(errno));
@@ -83,6 +87,22 @@ Child::~Child() {
 void Child::signal(int number) const { kill(pid_, number); }
 
 bool Child::shares_our_group() const { return getpgid(pid_) == getpgrp(); }
+
+void Child::stop_with_it() const {
+  siginfo_t info{};
+  waitid(P_PID, static_cast<id_t>(pid_), &info, WSTOPPED | WNOHANG);
+  if (info.si_pid == 0 || getpgid(pid_) != pid_) return;
+  const FileDescriptor terminal = open_terminal();
+  if (tcgetpgrp(terminal.get()) == pid_) {
+    kill(0, SIGTSTP);
+    if (terminal_in_hand()) tcsetpgrp(terminal.get(), pid_);
+  } else {
+    const bool wants_terminal = info.si_status == SIGTTIN || info.si_status == SIGTTOU;
+    // In the background, this call stops us until we are in the foreground.
+    if (!wants_terminal || tcsetpgrp(terminal.get(), pid_) != 0) return;
+  }
+  kill(-pid_, SIGCONT);
+}
 
 void Child::take_back_terminal() const {
   const int holder = tcgetpgrp(terminal_.get());

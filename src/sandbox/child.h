@@ -14,6 +14,8 @@ class Enclosure;
 [[noreturn]] void abandon_child(std::string_view what, int status = 1);
 // Does so unless `done`, saying that it cannot do `what`.
 void require_in_child(bool done, const std::string& what);
+// This process's controlling terminal, if it has one.
+FileDescriptor open_terminal();
 
 // A program, which ends with this object or with this process.
 class Child {
@@ -49,6 +51,9 @@ class Child {
   void signal(int number) const;
   // Then a terminal sends it the signals that it sends us.
   bool shares_our_group() const;
+  // If it has stopped in a group of its own, as by Ctrl-Z, our job stops too, since the user's shell
+  // sees only that. Both go on together.
+  void stop_with_it() const;
   // Once it has ended. A shell with process ids of its own cannot name our group, and so cannot
   // give back the terminal that it took.
   void take_back_terminal() const;

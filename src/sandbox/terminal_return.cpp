@@ -1,13 +1,14 @@
 #include "sandbox/terminal_return.h"
 
-#include <fcntl.h>
 #include <poll.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 #include <sys/uio.h>
+#include <termios.h>
 
 #include "base/error.h"
 #include "sandbox/call_filter.h"
+#include "sandbox/child.h"
 #include "sandbox/descriptor_passing.h"
 
 namespace lh {
@@ -21,6 +22,9 @@ bool names_group_zero(const seccomp_notif& request) {
   process_vm_readv(static_cast<pid_t>(request.pid), &here, 1, &there, 1, 0);
   return group == 0;
 }
+
+// The kernel stops a background job that makes this call, until it is given the terminal.
+void await_foreground() { tcdrain(open_terminal().get()); }
 
 }  // namespace
 
@@ -38,7 +42,7 @@ TerminalReturn::TerminalReturn(SystemLoop& loop) {
 }
 
 void TerminalReturn::intercept() const {
-  if (getpgrp() != 0 || !FileDescriptor(open("/dev/tty", O_RDONLY | O_NONBLOCK))) return;
+  if (getpgrp() != 0 || !open_terminal()) return;
   scmp_filter_ctx filter = new_call_filter();
   seccomp_attr_set(filter, SCMP_FLTATR_ACT_BADARCH, SCMP_ACT_ALLOW);
   const scmp_arg_cmp sets_group{.arg = 1, .op = SCMP_CMP_EQ, .datum_a = TIOCSPGRP};
@@ -58,6 +62,7 @@ void TerminalReturn::answer() {
   // Receiving would wait if there were no request.
   if ((state.revents & POLLIN) == 0 || seccomp_notify_alloc(&request, &response) != 0) return;
   if (seccomp_notify_receive(state.fd, request) == 0) {
+    if (!std::exchange(asked_before_, true)) await_foreground();
     *response = {.id = request->id};
     if (!names_group_zero(*request)) response->flags = SECCOMP_USER_NOTIF_FLAG_CONTINUE;
     seccomp_notify_respond(state.fd, response);

@@ -9,6 +9,9 @@ namespace lh {
 // process ids of its own, it knows our group as number 0, which the kernel refuses, and dash then
 // exits with 2. So this answers that one request with success, in the kernel's place.
 // Child::take_back_terminal does what was asked, once the program has ended.
+//
+// The foreground's group is number 0 to it too, so it cannot tell that it began in the background.
+// Its first request therefore waits until our job has the terminal.
 class TerminalReturn {
  public:
   explicit TerminalReturn(SystemLoop& loop);
@@ -22,6 +25,7 @@ class TerminalReturn {
   FileDescriptor childs_end_;
   std::optional<Watch> channel_;
   std::optional<Watch> requests_;
+  bool asked_before_ = false;
 };
 
 }  // namespace lh

@@ -8,6 +8,7 @@ from harness.enclosed import Talk, as_user, client_of, inside, needs_root, open_
 
 pytestmark = needs_root
 OWNER = 4001
+UNTIL_STOPPED = "until grep -q ') T' /proc/$job/stat; do sleep 0.05; kill -0 $job || exit; done"
 
 
 @pytest.fixture(scope="module")
@@ -88,16 +89,21 @@ def test_chromium_is_told_to_trust_the_port_that_was_named(lab, client, address)
     run("browse", f"{address}:8080", "--state", client.state, "--browser", browser)
 
 
-def after_a_shell(lab, owners_client, shell, commands="exit 0"):
-    """The status of an interactive shell under `run`, and the line that its caller reads next."""
+def at_a_terminal(lab, owners_client, caller, *program):
+    """A talk with a shell command that has `run` as its arguments, and their keyboard."""
     client, user = owners_client
     keyboard, terminal = os.openpty()
     lab.callback(os.close, keyboard)
     lab.callback(os.close, terminal)
-    script = '"$@" 2>&0; echo $?; read line; echo $line'
     prefix = ["sh", "-c", f'exec setsid --ctty "$@" <> {os.ttyname(terminal)}', "sh"]
-    prefix += ["sh", "-c", script, "sh", "env", "-u", "ENV", *user]
-    caller = Talk(lab, client, "--", *shell.split(), "-ic", commands, prefix=prefix)
+    prefix += ["env", "--default-signal", "-u", "ENV", "sh", "-c", caller, "sh", *user]
+    return Talk(lab, client, "--", *program, prefix=prefix), keyboard
+
+
+def after_a_shell(lab, owners_client, shell, commands="exit 0"):
+    """The status of an interactive shell under `run`, and the line that its caller reads next."""
+    script = '"$@" 2>&0; echo $?; read line; echo $line'
+    caller, keyboard = at_a_terminal(lab, owners_client, script, *shell.split(), "-ic", commands)
     status = caller.hear()
     os.write(keyboard, b"hello\n")
     return status, caller.hear()
@@ -114,3 +120,34 @@ def test_an_interactive_shell_exits_with_its_own_status(lab, owners_client, shel
     # Its jobs still get the terminal: these are their group, and the terminal's.
     job = "awk '{ exit $5 == $8 && $5 == $1 ? 7 : 1 }' /proc/self/stat; exit $?"
     assert after_a_shell(lab, owners_client, shell, job) == ("7", "hello")
+
+
+@pytest.mark.parametrize("shell", ["dash", "bash --norc"])
+def test_a_shell_in_the_background_waits_for_the_terminal(lab, owners_client, shell):
+    script = f'set -m; "$@" 2>&0 & job=$!; {UNTIL_STOPPED}; echo stopped; fg >&0; echo $?'
+    program = [*shell.split(), "-ic", "echo running; exit 7"]
+    caller, _ = at_a_terminal(lab, owners_client, script, *program)
+    for line in ("stopped", "running", "7"):
+        assert caller.hear() == line
+
+
+@pytest.mark.parametrize("meanwhile", [":", f"bg >&0; {UNTIL_STOPPED}"])
+def test_ctrl_z_stops_a_program_that_has_taken_the_terminal(lab, owners_client, meanwhile):
+    job = lab.folder("job") / "pid"
+    script = f'set -m; "$@" 2>&0; jobs -p > {job}; read job < {job}; echo stopped'
+    script += f'; {meanwhile}; fg >&0; echo $?'
+    caller, keyboard = at_a_terminal(lab, owners_client, script, "dash", "-ic", "exec cat")
+    for keys, line in (b"one\n", "one"), (b"\x1a", "stopped"), (b"two\n", "two"), (b"\x04", "0"):
+        os.write(keyboard, keys)
+        assert caller.hear() == line
+
+
+def test_ctrl_c_reports_no_loss_where_there_is_none(lab, owners_client):
+    """It reaches both `run` and the program. Here the program has died before `run` looks."""
+    slowly = "strace -DDD -o /dev/null --trace=waitid --inject=waitid:delay_enter=200ms"
+    script = f'trap : INT; {slowly} -E LSAN_OPTIONS=detect_leaks=0 "$@" 2>&1; echo $?'
+    program = "trap 'sleep 0.05; exit 0' INT; echo ready; while :; do sleep 0.05; done"
+    caller, keyboard = at_a_terminal(lab, owners_client, script, "sh", "-c", program)
+    assert caller.hear() == "ready"
+    os.write(keyboard, b"\x03")
+    assert caller.hear() == "0"
