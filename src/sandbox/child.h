@@ -51,8 +51,8 @@ class Child {
   void signal(int number) const;
   // Then a terminal sends it the signals that it sends us.
   bool shares_our_group() const;
-  // If it has stopped in a group of its own, as by Ctrl-Z, our job stops too, since the user's shell
-  // sees only that. Both go on together.
+  // If it has stopped in a group of its own, as by Ctrl-Z, our job stops too, since the user's
+  // shell sees only that. Both go on together.
   void stop_with_it() const;
   // Once it has ended. A shell with process ids of its own cannot name our group, and so cannot
   // give back the terminal that it took.

@@ -1,6 +1,8 @@
 """`run` and `browse` among unusual mounts and folders, and at a terminal."""
 
 import os
+import signal
+from contextlib import suppress
 
 import pytest
 from harness import run
@@ -89,6 +91,14 @@ def test_chromium_is_told_to_trust_the_port_that_was_named(lab, client, address)
     run("browse", f"{address}:8080", "--state", client.state, "--browser", browser)
 
 
+def end_session(leader):
+    """A stopped job would outlive its shell, and hold its output open."""
+    for pid in map(int, filter(str.isdigit, os.listdir("/proc"))):
+        with suppress(ProcessLookupError):
+            if os.getsid(pid) == leader:
+                os.kill(pid, signal.SIGKILL)
+
+
 def at_a_terminal(lab, owners_client, caller, *program):
     """A talk with a shell command that has `run` as its arguments, and their keyboard."""
     client, user = owners_client
@@ -97,7 +107,9 @@ def at_a_terminal(lab, owners_client, caller, *program):
     lab.callback(os.close, terminal)
     prefix = ["sh", "-c", f'exec setsid --ctty "$@" <> {os.ttyname(terminal)}', "sh"]
     prefix += ["env", "--default-signal", "-u", "ENV", "sh", "-c", caller, "sh", *user]
-    return Talk(lab, client, "--", *program, prefix=prefix), keyboard
+    talk = Talk(lab, client, "--", *program, prefix=prefix)
+    lab.callback(end_session, talk.process.pid)
+    return talk, keyboard
 
 
 def after_a_shell(lab, owners_client, shell, commands="exit 0"):

@@ -108,7 +108,7 @@ def test_a_second_mirror_gets_a_changed_file(address, folder, home, fetch, comma
         assert contents(home) == contents(folder)
 
 
-def test_a_long_name_keeps_its_version_where_wget_cuts_it(lab, network, client, folder, home, fetch):
+def test_a_long_name_keeps_its_version_if_wget_cuts_it(lab, network, client, folder, home, fetch):
     name = "報" * 80 + ".pdf"
     (folder / name).touch()
     _, address = start(lab, network, folder, "share", name)
