@@ -176,12 +176,14 @@ def test_streams_go_on_while_every_sync_takes_seconds(lab):
     adding = lab.enter_context(subprocess.Popen([BINARY, *words]))
     lab.callback(adding.kill)
     wanted = [f"{each.state}/roster.draft" for each in (*relays, host)]
-    wanted += [f"{host.state}/keys/wiki.key"]
+    # A new key has no name until it has been synced, and shows as # and a number.
+    wanted += [f"{host.state}/keys/#"]
+    key = host.state / "keys/wiki.key"
     waits = []
 
     def all_have_synced():
         waits.append(ping(stream))
-        return all(name in trace.read_text() for name in wanted)
+        return key.exists() and all(name in trace.read_text() for name in wanted)
 
     eventually(all_have_synced)
     end = time.monotonic() + seconds
