@@ -61,6 +61,7 @@ and what went wrong. Today's figures are under `docs/`.
 | [session-records](session-records.md) | Resuming a session on a new circuit |
 | [session-windows](session-windows.md) | Stream windows, and the memory behind them |
 | [truthful-replies](truthful-replies.md) | When to tell an application that it is connected |
+| [verdicts](verdicts.md) | Leases at introduction points, and the evidence that each error needs |
 | [thin-lines](thin-lines.md) | Why a live host was called offline: its own slow line, a slow guard, and a flood |
 | [confirmed-offsets](confirmed-offsets.md) | One pair of state machines for every splice, and doubt as an outcome |
 | [session-endings](session-endings.md) | Telling silence, a clean end and a reset apart |

@@ -12,6 +12,9 @@ jump for the longest delay that it knows, 5 s, which fades slowly.
 **Considered, and wrong guesses.** A bound just over 5 s would also catch small jumps. But real delays on a thin
 line pass it, and the host would then take itself for calm.
 
-**Cost.** A jump of 4 to 30 s can still make a point busy for up to 30 s, if a visit comes within ten minutes.
+**Smaller jumps.** The host cannot tell one of 4 to 30 s from a delay, but the point can. So a lone hello that seems old is *late*, not busy, and a point that
+had the answer promptly steps its clock, which makes the host compare them anew. After a jump of 20 s, 0.3.0 told two visits of eight `busy`. Now the first takes 1 s, and all are served.
 
-**Test.** `DeskTest.AJumpOfTheHostsOwnClockMakesNobodyBusy`. Expected to fail: `DeskTest.ASmallJumpOfTheHostsOwnClockCanMakeAVisitorBusy`.
+**Cost.** One lost attempt at each point.
+
+**Test.** `DeskTest.AJumpOfTheHostsOwnClockMakesNobodyBusy` and `DeskTest.ASmallJumpOfTheHostsOwnClockCostsOneTryAndMakesNobodyBusy`.

@@ -1,4 +1,4 @@
-# Open: a visit to a dead host costs 18 good ones
+# A visit to a dead host cost 18 good ones
 
 **Found by** the model tester for busy networks.
 
@@ -10,10 +10,8 @@ handshake, and a quorum is asked as often.
 **Tried.** Asking the points and the directories only at the start and after 9 s took 114 kB in place of 402, with 6 attempts and 3 lookups, where a good visit
 took 29. We did not keep it: a host that restarts or moves to another guard would be found up to 9 s late, in place of 2, and the test allows only 5 attempts.
 
-**Left to try.** A point could keep the circuit after "gone", and be asked again with one cell. By our estimate that halves the cost, since the lookups remain.
-A restarted host has new tokens, so only a lookup can find it.
+**Fix.** A point keeps the visitor's circuit and [tells it of any change](../verdicts.md), so each is asked once, on one trunk and with one rendezvous. That takes 66 to 89 kB.
 
-**Cost.** None.
+**Cost.** A restarted host has new tokens, so only a lookup can find it, up to 4 s late.
 
-**Test.** `test_verdicts.py::test_a_visit_to_a_dead_host_costs_at_most_five_good_ones`, which is expected to
-fail.
+**Test.** `OneHost.AVisitAfterItsDeathCostsAtMostThreeGoodOnes` and `test_verdicts.py::test_a_visit_to_a_dead_host_asks_each_point_once`.

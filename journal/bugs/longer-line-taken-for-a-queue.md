@@ -14,6 +14,10 @@ behind a proxy that confirms before it connects. Idle relays whose routes had gr
 **Tried, or wrongly guessed.** A least over a window was thought through and dropped: any queue that outlasts the window would become the quickest,
 as in [the collapse](collapse-small.md).
 
+We later [built it](longer-line-taken-for-a-queue.patch), with a window of 30 s. It passes the test with jitter, and four seeds of `collapse-small` served about as many (6,458 against 6,481).
+But it fails `Quickest.IsNotRaisedByAStandingQueue`, so a relay in a steady overload would stop seeing its queue. No rule on these samples alone can pass both tests for a good reason: they vary by 21% of the
+rise in one, and 22% in the other. A cure needs other evidence, such as the neighbour's word on its own queue.
+
 **Cost.** A queue of under 1 s that stays within a sixth of its length for 30 s is taken for distance, until it next drains.
 A longer line whose jitter is over a sixth of the rise still counts as a queue. A relay pings one link at a time, so the more links it has, the later it learns.
 

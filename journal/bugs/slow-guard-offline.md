@@ -36,9 +36,11 @@ Relays that wait 10 s for a pong and 15 s for a dial did not cure it. With the v
 It is worse with 200 simulated clients, some of which share that guard, if the host cannot dial a standby. At 20 kB/s none is served, and six seeds of eight have `offline`.
 At 40 kB/s one of six has; at 50 and 60 kB/s, none of eight. With its standbys in reach the host served or was `busy` on all of 20 runs at 20 kB/s.
 
+**With leases,** a host that was late before its circuit broke [keeps its registration](../verdicts.md) for 3 minutes. None of those eight seeds then has `offline`. The visits time out instead, since the guard still cannot keep its links.
+
 **Cost.** A host that dies while a visit waits at its point is `offline` up to 10 s later. The wire changes. A host that is frozen or has lost its power is `timeout` after 14 or 20 s, where it was `offline` after 10, until its points let it go.
 Three tests of frozen hosts now expect that. Behind such a guard only 2 to 8 visits of 120 are served, and the rest are `busy`.
 
 **Test.** The simulated `SlowGuard` tests replace one on real processes, whose result turned on which packets the kernel dropped. Two allow only served and `busy`, and
-`SlowGuard.AHostCanBeOfflineIfItsGuardIsTooSlowToKeepItsLinks` is expected to fail. With the points' old rules put back, seven seeds of eight have `offline` at 60 kB/s. Also `IntroPointTest.ASilentHostIsUnheardUntilItsRegistrationEnds`,
+one allows no `offline`. `SlowGuard.VisitsCanTimeOutIfAGuardIsTooSlowToKeepItsLinks` is expected to fail. With the points' old rules put back, seven seeds of eight have `offline` at 60 kB/s. Also `IntroPointTest.ASilentHostIsUnheardUntilItsRegistrationEnds`,
 `IntroPointTest.AddsNothingToTheQueueOfAHostThatIsLate`, `VisitTest.AnUnheardHostThatLosesItsPointsHasTimeToMendThem` and `VisitTest.AHostThatOnePointStillHoldsIsNeitherOfflineNorBusy`.

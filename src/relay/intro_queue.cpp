@@ -252,8 +252,7 @@ void IntroQueue::shed_forwarded() {
   const Time stale = too_early(wire::kHostOverdue);
   for (auto& [number, caller] : forwarded_) {
     if (caller.arrived > stale || !caller.hop) continue;
-    give_up_on({.hop = std::move(caller.hop), .effort = caller.effort}, lively() || lacks_room(),
-               true);
+    give_up_on({.hop = std::move(caller.hop), .effort = caller.effort}, lacks_room(), true);
   }
 }
 

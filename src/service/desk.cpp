@@ -45,7 +45,7 @@ constexpr Duration kClockJump = 30s;
 bool Introduction::crowded() const {
   const auto open = desk.lock();
   if (!open) return false;
-  return std::max(open->queued_, open->shed_) > deadline - wire::kLongestJoin ||
+  return std::max(open->crowded_, open->shed_) > deadline - wire::kLongestJoin ||
          open->lane_.saturated();
 }
 
@@ -98,8 +98,8 @@ bool Desk::take(wire::Introductions batch) {
   for (wire::Forwarded& forwarded : batch.forwarded) {
     if (forwarded.sealed.size() > wire::kMostSealedIntroduction) return false;
     const Time began = sent - std::chrono::milliseconds(forwarded.waited_ms);
-    if (scheduler_.now() - began > kLongDelay) delayed_ = scheduler_.now();
-    if (sent - began > kLongDelay) queued_ = scheduler_.now();
+    if (scheduler_.now() - began > kLongDelay) queued_ = scheduler_.now();
+    if (crowd || sent - began > Admission::kLongestWait) crowded_ = scheduler_.now();
     lane_.push(std::min(forwarded.effort, puzzle::kMaxEffort),
                [this, number = next_number_++, began, crowd, sealed = std::move(forwarded.sealed)](
                    std::unique_ptr<Admission::Slot> slot) mutable {
@@ -171,8 +171,7 @@ void Desk::speak() {
   outbox_.credit = credit_;
   outbox_.withdrawn = withdrawn_;
   // A seat then sends visitors to the other points, before this key has to turn them away.
-  const bool behind = now - std::max(queued_, delayed_) < kBehindFor ||
-                      (key_->leeway && key_->replays.nearly_full());
+  const bool behind = now - queued_ < kBehindFor || (key_->leeway && key_->replays.nearly_full());
   outbox_.load = pressed() ? wire::Load::kFull : (behind ? wire::Load::kBehind : wire::Load::kCalm);
   circuit_.send(wire::encode<wire::FromHost>(std::exchange(outbox_, {})));
 }
@@ -181,6 +180,7 @@ void Desk::review_credit() {
   const Time now = scheduler_.now();
   const Duration delay = lane_.delay();
   if (delay > kShortDelay || waiting_at_point_ > 0) queued_ = now;
+  if (delay > kLongDelay) crowded_ = now;
   if (now - credit_changed_ < kChangeGap) return;
 
   const std::size_t window = std::size_t{1} << credit_;

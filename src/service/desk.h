@@ -42,7 +42,7 @@ struct Introduction {
   // By when it must have been joined or refused.
   Time deadline;
 
-  // Whether introductions have had to wait since it came, or the host is at its capacity.
+  // Whether there has been a crowd since it came, or the host is at its capacity.
   bool crowded() const;
   // Both do nothing once the circuit has closed: the point has then told the client so.
   void answer(wire::Verdict verdict) const;
@@ -107,8 +107,8 @@ class Desk : public std::enable_shared_from_this<Desk> {
   // When some were last waiting, here or at the point, and when one was last turned away here.
   Time queued_{};
   Time shed_{};
-  // When one was last old as it came, which may be the network's doing.
-  Time delayed_{};
+  // When there was last more of a queue than a congested network alone would cause.
+  Time crowded_{};
 
   // When the point's clock read 0, going by its quickest messages, and when that was worked out.
   Time epoch_;

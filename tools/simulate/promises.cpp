@@ -277,7 +277,7 @@ std::map<const Member*, std::vector<Time>> demand_on_hosts(const Cast& cast) {
 }
 
 // No live service is called offline or not found, and no idle one busy.
-Finding check_errors(const Cast& cast) {
+Finding check_errors(const Cast& cast, std::map<std::string, int>& by_error) {
   const auto demand = demand_on_hosts(cast);
   const auto is_false = [&](const RequestRecord& request, const Member& host) {
     if (request.outcome == "offline" || request.outcome == "not_found")
@@ -298,10 +298,11 @@ Finding check_errors(const Cast& cast) {
     for (const RequestRecord& request : member.history.requests) {
       const bool is_fetch = cast.scenario.traffic[request.traffic].kind == Traffic::Kind::kFetches;
       if (!request.service || is_fetch) continue;
-      finding.judge(is_false(request, *cast.services[*request.service].host)
-                        ? fmt::format("{}, service {} was called {}", moment(cast, request.due),
-                                      *request.service, request.outcome)
-                        : "");
+      const bool wrong = is_false(request, *cast.services[*request.service].host);
+      if (wrong) ++by_error[std::string(request.outcome)];
+      finding.judge(wrong ? fmt::format("{}, service {} was called {}", moment(cast, request.due),
+                                        *request.service, request.outcome)
+                          : "");
     }
   }
   return finding;
@@ -316,12 +317,14 @@ void check_log_line(const Cast& cast, History& history, std::string_view line) {
 
 Json check_promises(const Cast& cast) {
   const DirectoryCheck directory(cast);
-  const std::array<Finding, kPromiseNames.size()> findings{directory.fetchable, directory.fresh,
-                                                           check_streams(cast), check_logs(cast),
-                                                           check_replies(cast), check_errors(cast)};
+  std::map<std::string, int> false_errors;
+  const std::array<Finding, kPromiseNames.size()> findings{
+      directory.fetchable, directory.fresh,     check_streams(cast),
+      check_logs(cast),    check_replies(cast), check_errors(cast, false_errors)};
   Json all;
   for (std::size_t i = 0; i < findings.size(); ++i)
     all[kPromiseNames.at(i)] = findings.at(i).json();
+  all["errors"]["by_error"] = false_errors;
   return all;
 }
 

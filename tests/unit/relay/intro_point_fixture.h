@@ -87,9 +87,9 @@ class IntroPointTest : public testing::Test {
     host.say(wire::Answers{.answers = {{answered_++, verdict}}});
     clock_.advance(5ms);
   }
-  void keep_talking(const End& host, Duration span) {
+  void keep_talking(const End& host, Duration span, wire::Load load = wire::Load::kCalm) {
     for (; span > 0s && host.hop != nullptr; span -= 500ms) {
-      host.say(wire::Answers{.credit = 3});
+      host.say(wire::Answers{.credit = 3, .load = load});
       clock_.advance(500ms);
     }
   }

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "intro_point_fixture.h"
 
 namespace lh::points {
@@ -98,6 +100,20 @@ TEST_F(IntroPointTest, ALoneIntroductionThatIsLateIsNotToldBusy) {
   const End& overdue = introduce(2);
   clock_.advance(5950ms);
   EXPECT_EQ(overdue.replies(), "WU");
+}
+
+// A known issue: the promise is expected to fail.
+TEST_F(IntroPointTest, AFewThatAreLateTogetherCanBeToldBusyByACalmHostsPoint) {
+  const End& host = enrol(5);
+  introduce(1);
+  clock_.advance(4s);
+  host.say(wire::Answers{.credit = 5, .answers = {{0, wire::Verdict::kLate}}});
+  const End& first = introduce(2);
+  clock_.advance(3s);
+  for (std::size_t i = 1; i < wire::kLeastCrowd; ++i) introduce(3);
+  clock_.advance(1500ms);
+  keep_talking(host, 1s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(first.replies(), "WU"), "WB");
 }
 
 TEST_F(IntroPointTest, AHostThatHasAnsweredLateIsBusyForSixSecondsOfSilence) {
@@ -239,7 +255,7 @@ TEST_F(IntroPointTest, AHostThatSpeaksButIsLateIsBusyAndKeepsItsRegistration) {
   EXPECT_EQ(late.replies(), "WA");
   EXPECT_EQ(overdue.replies(), "W");
   const End& newcomer = introduce(3);
-  keep_talking(host, 1s);
+  keep_talking(host, 1s, wire::Load::kFull);
   EXPECT_EQ(overdue.replies(), "WB");
   EXPECT_TRUE(overdue.busy().overdue);
   ASSERT_NE(host.hop, nullptr);

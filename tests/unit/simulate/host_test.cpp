@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include <ranges>
+
 #include "circuit/pins_file.h"
 #include "client/client.h"
 #include "director.h"
@@ -128,6 +130,36 @@ TEST_F(OneHost, ItSoonMendsPointsWhoseMachinesWereResetTooBrieflyToBeMarkedDown)
   run_for(10s);
   EXPECT_EQ(dead_points(), 0U);
   EXPECT_TRUE(is_reached());
+}
+
+TEST_F(OneHost, AVisitAfterItsDeathCostsAtMostThreeGoodOnes) {
+  // Each counts once for every link that it crosses.
+  const auto cells = [this] {
+    std::uint64_t sum = 0;
+    for (const Machine* machine : cast.machines | std::views::join) {
+      for (const Usage& slice : machine->meter().slices()) {
+        for (const Cause cause : {Cause::kStem, Cause::kDirectory, Cause::kIntroduction,
+                                  Cause::kRendezvous, Cause::kStream, Cause::kClose}) {
+          for (const Role role : {Role::kClient, Role::kRelay, Role::kHost})
+            sum += slice.causes.at(static_cast<std::size_t>(label_of(role, cause))).messages;
+        }
+      }
+    }
+    return sum;
+  };
+  const auto cost_of_visit = [&](Duration lasting) {
+    const std::uint64_t before = cells();
+    visit(Colour::kAmber);
+    run_for(lasting);
+    return cells() - before;
+  };
+  const std::uint64_t good = cost_of_visit(2s);
+  kill(host);
+  run_for(1s);
+  const std::uint64_t dead = cost_of_visit(kLongestVisit);
+  RecordProperty("cells", fmt::format("{} against {}", dead, good));
+  EXPECT_EQ(served, 1);
+  EXPECT_LE(dead, 3 * good);
 }
 
 TEST_F(OneHost, ItMendsDeadPointsOfWhichTheRosterSaysNothing) {

@@ -1,0 +1,71 @@
+# Errors that rest on evidence
+
+## The problem
+
+A visit's error was decided in five functions (`review`, `hopeless`, `may_be_offline`, `verdict` and `fail`), each of which had grown with every bug. They were wrong both ways:
+
+- A live service was `offline` after a cut: 3 visits on real machines, and 237 in a simulation of 3,000 relays. A point said "gone" the moment that a circuit broke, and a
+  point that could not be reached counted as one that had no host.
+- A draining host was `timeout` after 48 attempts, with advice to check the connection. Its "gone" was the same message as a broken circuit's, so each one put the verdict off.
+- A visit to a dead host polled three points and a quorum every 2 s, and cost [14 to 16 good ones](bugs/dead-host-cost.md) in bytes.
+
+The client was guessing at what only the point knows: how long the host has been away, and how it left.
+
+## What we built
+
+The point keeps a [lease](../docs/protocol/introduction.md#leases), and says which of five things it knows: silent, declined, broken, withdrawn or lapsed. The client
+keeps the last word of each point, and one pure function gives the error and when it is due. A cap on the wait is then one constant.
+
+| Question | Options | Choice |
+|---|---|---|
+| How long is a lease? | 10 s, so that a killed host is `offline` within one visit, as before. But a host behind a slow guard has been seen to take 40 s, and a broken circuit can go unnoticed for 52. Or minutes, and then a killed host on a test network is only ever `timeout`. Or the host's choice, which would tell visitors when its guard is strained | By what the point itself has seen: the network's size, whether the host was late before the break, and whether this relay is refusing circuits |
+| How does a visitor wait? | The point holds the hello for the host's return. That breaks the promise of an outcome in 6 s, and the host would refuse so old a hello. Or it answers at once and keeps only the circuit | The second. A return costs one more attempt |
+| Which points are watched? | Those with a lease, or all | All. A quiet host mends only one point at once, and that may be one whose lease had ended. Its "lapsed" would be stale just when the last lease ran out |
+| Is a withdrawal sealed? | It could be a refusal, which no point can forge. But a standby takes any sealed refusal as life, and a host that has exited can seal nothing | No. Every point must say so instead |
+| Is a withdrawn host `offline` at once? | It would be true | At 9 s, since a visit during a restart was served before, and still is |
+
+These were weighed on paper. Only the choices were built.
+
+## Results
+
+Simulated, seed 1. The counts are of visits with neither end cut off.
+
+| Scenario | Build | Served | `offline` | `busy` |
+|---|---|---|---|---|
+| `cut-1000-relays` | 0.3.0 | 45.5% | 10 | 204 |
+| | Leases, and a first form of the rule for `busy` | 77.0% | 0 | 10 |
+| `cut-packets` | 0.3.0 | 97.4% | 0 | 83 |
+| | The same | 97.6% | 0 | 74 |
+| `collapse-small`, seeds 1 to 8 | Just before | 84.8% | 5 | 31 |
+| | Final | 80.4% | 0 | 7 |
+
+No run had a false `not_found`. The simulation's keep-alives were mended between 0.3.0 and the later runs, so the gain in served visits may not be this design's.
+The loss in `collapse-small` is not explained. Probes and the shorter wait for a relay each cost under 1% when switched off alone. Switching off the reuse of circuits and the more frequent review gained on one seed and lost on another.
+
+The cost of a visit to a host that was killed a second before, on the client's line, with real processes:
+
+| | kB | Attempts | Lookups |
+|---|---|---|---|
+| A good visit | 28 to 30 | 1 | 1 |
+| 0.3.0 | 402 | 18 | 8 |
+| Watching, longer pauses after a quorum, and forks from a trunk that has worked | 88 | 3 | 5 |
+| And keeping a rendezvous that no hello has named to the host | 66, 67, 80, 89 | 3 | 5 |
+
+In simulated cells over all links it is 2.2 to 2.5 good visits. A draining host is `offline` after 9 s and 3 attempts.
+
+## False `busy`
+
+Leases did nothing for it, so we logged the source of each busy reply in `collapse-small`. We had expected hellos that grew old on their way, and had given those a verdict of their own, *late*. They were 2 of 53.
+37 were refusals of joins that ran out of time, which a host called busy if any hello had lately been delayed by 0.4 s. The rest came from points that had cut a slow host to two unanswered introductions, and took that for spent credit.
+
+Each now needs a crowd: five at one point, spent credit, a queue at the host, or the host's own "full". Below that, the answer is unheard or a failed rendezvous, and the visit goes on.
+
+What is left is a service with a few visitors whose hedges pile up at one point. From there, and from the host, that looks like a host behind a slow guard with six visits a second,
+which is promised `busy`. Left to try: all 13 visitors in one sample had a strained guard themselves, so a busy that only lateness supports could be marked, and such a visitor say `overloaded`.
+
+## Costs
+
+- In a network of 80 relays or more, a killed host is `timeout` for 2 minutes, where it was `offline` after 10 s. One that loses its power is so for 3 minutes more.
+- A restarted host is found up to 4 s late, where it was 2.
+- [Probes](bugs/frozen-third-hops.md) add about 1% to the target's packets, by our estimate.
+- A visitor is told when a host returns, and can infer when its circuit broke. Polling showed both before. A long lease shows that the host had been late, as `crowded` does.
