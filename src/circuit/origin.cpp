@@ -33,10 +33,16 @@ constexpr Duration kSleep = 30s;
 // Before a relay that is not its guard is asked for the roster. A host that did so as its outage
 // ended would show its address just as its service came back.
 constexpr Duration kHostSeclusion = 2h;
+// Before a guard that has no route gets another beside it.
 constexpr Duration kClientSeclusion = 3min;
 
 Duration seclusion_of(Origin::Kind kind) {
   return kind == Origin::Kind::kHost ? kHostSeclusion : kClientSeclusion;
+}
+
+Path seclusion_file(const Origin::Options& options) {
+  const bool lasting = options.kind == Origin::Kind::kHost && !options.new_addresses;
+  return lasting && !options.state.empty() ? options.state / "seclusion" : Path();
 }
 
 }  // namespace
@@ -58,16 +64,17 @@ Origin::Origin(Loop& loop, Options options)
       contexts_{{{loop, links_, workers_}, {loop, links_, workers_}}},
       feeds_(loop, links_, random_, roster_, guards_, pins_,
              {.lazy = options_.kind == Kind::kClient,
-              .first_seclusion =
-                  options_.new_addresses ? kClientSeclusion : seclusion_of(options_.kind),
-              .seclusion = seclusion_of(options_.kind),
-              .seclusion_file = options_.state.empty() ? Path() : options_.state / "seclusion",
+              .seclusion = options_.kind == Kind::kHost ? kHostSeclusion : 0s,
+              .new_addresses = options_.new_addresses,
+              .seclusion_file = seclusion_file(options_),
               .fallbacks = options_.network.fallbacks,
               .chain = options_.chain}) {
   const Digest& network = roster_.chain().network();
   if (!options_.state.empty()) pins_file_.emplace(loop, claim_pins_file(options_.state, roster_));
   const auto saved = pins_file_ ? restore_pins(pins_file_->path(), network) : std::nullopt;
   pins_ = saved.value_or(Pins{.network = network});
+  // Release 0.1.0 stored none, and outsiders may be needed before the first update.
+  if (saved && !pins_.split) pins_.split = random_.draw<Secret>();
   has_pins_ = saved.has_value();
   began_without_guards_ = !saved;
   settled_->follow(roster_.chain(), roster_.now());

@@ -58,6 +58,8 @@ class Origin {
 
   // A visit is waiting for that colour to be ready, so it ends any long pause between tries.
   void hurry(Colour colour);
+  // See GuardFeeds.
+  void rejoin(GuardFeeds::Rejoined done) { feeds_.rejoin(std::move(done)); }
   // Whether it has a roster and a stem of each colour that it needs; if not, why not.
   std::optional<std::string> trouble() const;
   // A sentence that says to upgrade, if this release is too old for the network.

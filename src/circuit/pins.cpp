@@ -1,8 +1,10 @@
 #include "circuit/pins.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "roster/rulings.h"
+#include "roster/weights.h"
 
 namespace lh {
 namespace {
@@ -153,6 +155,29 @@ bool PinnedRelays::update(const Roster& roster, Random& random, const Rules& rul
     changed = true;
   }
   return changed;
+}
+
+double Pins::outsider_key(const NodeId& id, std::uint64_t weight) const {
+  const auto bits = load<std::uint32_t>(derive(split.value(), "outsider", {id.bytes}).bytes);
+  return -std::log((bits + 0.5) / 0x1p32) / static_cast<double>(std::max<std::uint64_t>(weight, 1));
+}
+
+std::vector<const RelayInfo*> Pins::outsiders(const Roster& roster) const {
+  const std::vector<std::uint64_t> weights = drawing_weights(roster.state());
+  std::vector<std::tuple<bool, double, const RelayInfo*>> keyed;
+  for (std::size_t i = 0; i < weights.size(); ++i) {
+    const RelayInfo& relay = roster.relays()[i];
+    const bool pinned =
+        is_guard(*this, relay) || vanguards.contains(relay.id) || third_hops.contains(relay.id);
+    if (usable(relay, Purpose::kGuard) && !pinned && !is_banned(roster, relay.id)) {
+      keyed.emplace_back(in_shown_half(*this, relay), outsider_key(relay.id, weights[i]), &relay);
+    }
+  }
+  std::ranges::sort(keyed);
+  std::vector<const RelayInfo*> order;
+  order.reserve(keyed.size());
+  for (const auto& [shown, key, relay] : keyed) order.push_back(relay);
+  return order;
 }
 
 bool Pins::update(const Roster& roster, Random& random, const Needs& needs) {

@@ -9,6 +9,7 @@
 #include "cli/commands.h"
 #include "crypto/address.h"
 #include "daemon/daemon.h"
+#include "daemon/serve_control.h"
 #include "drop/inbox.h"
 #include "drop/server.h"
 #include "drop/shared_files.h"
@@ -64,6 +65,7 @@ int serve_site(const Arguments& arguments, const std::string& role, const drop::
   service.ports[kHttpPort].built_in = std::bind_front(&drop::Server::connect, &server);
   service.key = Secret::generate();
   host.add(service);
+  answer_rejoin(daemon.control(), host);
   host.on_reachable = [&](const std::string& /*name*/, const ServiceKey& key) {
     daemon.print(fmt::format("http://{}/", format_address(key)));
   };

@@ -64,6 +64,25 @@ Command reload_command() {
           }};
 }
 
+Command rejoin_command() {
+  return {.name = "rejoin",
+          .summary =
+              "Have a host whose guards are all silent ask other relays for the roster now.\n"
+              "This skips a wait of hours that protects the host. A relay that answers sees this\n"
+              "machine's address just before its services come back, and may link the two.",
+          .example = "lanternhouse rejoin --state ./host",
+          .options = {state_option("host"), json_option()},
+          .run = [](const Arguments& arguments) {
+            const Json answer = ask(arguments["state"].path(), {{"command", "rejoin"}});
+            return print_answer(arguments, answer, [](const Json& found) -> std::string {
+              if (found["answered_by"] == "guard") return "One of the host's guards answers.";
+              return "The host has a new roster, and replaces the guards that have left. The relay "
+                     "that gave it has seen this machine's address, and may link that to the "
+                     "return of its services.";
+            });
+          }};
+}
+
 Command publish_command() {
   return {.name = "publish",
           .summary = "Have a running host publish a new revision of a service's descriptor.",

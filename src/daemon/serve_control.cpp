@@ -46,8 +46,22 @@ DiskDone once_stored(const Reply& reply, const Task& then) {
 
 }  // namespace
 
+void answer_rejoin(ControlServer& server, Host& host) {
+  server.handle("rejoin", {}, [&host](const Json& /*request*/, const Reply& reply) {
+    host.origin().rejoin([reply](std::optional<RosterSearch::Source> source) {
+      if (!source) {
+        return reply.fail("timeout",
+                          "neither a guard nor another relay gave a recent roster; check this "
+                          "machine's connection. The host keeps to its guards again");
+      }
+      reply.send({{"answered_by", source == RosterSearch::Source::kGuard ? "guard" : "outsider"}});
+    });
+  });
+}
+
 HostControl::HostControl(Loop& loop, Host& host, ControlServer& server, Path state)
     : loop_(loop), host_(host), state_(std::move(state)) {
+  answer_rejoin(server, host);
   server.handle("publish", {"name"}, std::bind_front(&HostControl::publish, this));
   server.handle("add",
                 {"name", "ports", "address", "private", "clients", "framed", "early-data", "key",

@@ -8,6 +8,9 @@
 
 namespace lh {
 
+// Answers `rejoin`, for any daemon that hosts.
+void answer_rejoin(ControlServer& server, Host& host);
+
 // Answers a host's requests on the control socket: see docs/guides/developer.md.
 class HostControl {
  public:

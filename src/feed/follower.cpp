@@ -35,16 +35,6 @@ constexpr std::size_t kFallbacksInPass = 8;
 // set them all late by a figure of its choosing, and so tell whose users they are.
 constexpr Duration kLongestStay = 10s;
 
-std::vector<Peer> shuffled(const std::vector<AuthorityCard>& cards, const Links& links,
-                           Random& random) {
-  std::vector<Peer> peers;
-  for (const AuthorityCard& card : cards) {
-    if (links.may_dial(peer_of(card))) peers.push_back(peer_of(card));
-  }
-  std::ranges::shuffle(peers, random);
-  return peers;
-}
-
 Duration longest_rest(const Roster& roster) {
   const double size =
       std::min(static_cast<double>(roster.relays().size()) / kRelaysForLongestRest, 1.0);
@@ -52,6 +42,16 @@ Duration longest_rest(const Roster& roster) {
 }
 
 }  // namespace
+
+std::vector<Peer> dialable_at_random(const std::vector<AuthorityCard>& cards, const Links& links,
+                                     Random& random) {
+  std::vector<Peer> peers;
+  for (const AuthorityCard& card : cards) {
+    if (links.may_dial(peer_of(card))) peers.push_back(peer_of(card));
+  }
+  std::ranges::shuffle(peers, random);
+  return peers;
+}
 
 Duration retry_delay(unsigned failures, Random& random, Duration longest) {
   const Duration most = doubled(100ms, failures, longest);
@@ -72,7 +72,6 @@ Follower::Follower(Scheduler& scheduler, Links& links, RosterView& view, Random&
       view_(view),
       random_(random),
       options_(std::move(options)),
-      seclusion_(scheduler, random, options_.seclusion, options_.seclusion_file),
       timer_(scheduler) {
   timer_.start(0s, [this] { connect(); });
 }
@@ -92,7 +91,7 @@ bool Follower::should_switch() const {
 
 void Follower::plan() {
   const bool failing = !std::exchange(pass_answered_, false);
-  options_.sources ? plan_for_origin(failing) : plan_for_relay(failing);
+  options_.sources ? plan_for_origin() : plan_for_relay(failing);
   std::erase_if(untried_, [this](const Peer& peer) { return peer.id == options_.self; });
   std::ranges::reverse(untried_);
 }
@@ -108,55 +107,34 @@ void Follower::plan_for_relay(bool failing) {
   }
 }
 
-void Follower::plan_for_origin(bool failing) {
+void Follower::plan_for_origin() {
   untried_ = preferred();
   if (untried_.empty()) untried_ = options_.reserves();
   planned_without_guards_ = untried_.empty() && !options_.has_guards() && !keeps_to_guards();
-  if (keeps_to_guards()) return seclusion_.set_failing(false);
-  if (planned_without_guards_) {
-    untried_ = some_fallbacks();
-    std::ranges::move(authorities(), std::back_inserter(untried_));
-    return;
-  }
-  if (!failing && !untried_.empty()) return;
-  seclusion_.set_failing(true);
-  if (!seclusion_.over() || scheduler_.now() < next_outsider_) return;
-  next_outsider_ = scheduler_.now() + seclusion_.draw_gap();
-  // Straight after every guard has failed once more, which shows that the outage is not over.
-  if (std::vector<Peer> all = options_.all_guards(); !all.empty()) untried_ = std::move(all);
-  untried_.push_back(draw_outsider());
-}
-
-Peer Follower::draw_outsider() {
-  const bool relays_turn = outsiders_++ % (kFallbackRelays + 1) < kFallbackRelays;
-  const auto may_dial = [this](const RelayInfo& relay) { return links_.may_dial(peer_of(relay)); };
-  const std::vector<Peer> last_resort = authorities();
-  if (relays_turn || last_resort.empty()) {
-    if (const RelayInfo* relay = view_->pick(random_, Purpose::kGuard, may_dial))
-      return peer_of(*relay);
-    if (const std::vector<Peer> listed = some_fallbacks(); !listed.empty()) return listed.front();
-  }
-  return last_resort.empty() ? Peer() : last_resort.front();
+  if (!planned_without_guards_) return;
+  untried_ = some_fallbacks();
+  std::ranges::move(authorities(), std::back_inserter(untried_));
 }
 
 std::vector<Peer> Follower::some_fallbacks() {
-  std::vector<Peer> peers = shuffled(options_.fallbacks, links_, random_);
+  std::vector<Peer> peers = dialable_at_random(options_.fallbacks, links_, random_);
   if (peers.size() > kFallbacksInPass) peers.resize(kFallbacksInPass);
   return peers;
 }
 
 std::vector<Peer> Follower::authorities() {
-  return shuffled(view_->authorities(), links_, random_);
+  return dialable_at_random(view_->authorities(), links_, random_);
 }
 
 void Follower::connect() {
   if (planned_without_guards_ && !preferred().empty()) untried_.clear();
-  if (keeps_to_guards() && (std::exchange(outsiders_, 0) > 0 || planned_without_guards_))
+  if (keeps_to_guards() && planned_without_guards_)
     untried_.clear();
   if (untried_.empty()) plan();
   if (untried_.empty()) {
     failures_ = std::max(failures_, 1U);
-    return move_on(kStaleRest);
+    move_on(kStaleRest);
+    return on_failed();
   }
   source_ = std::move(untried_.back());
   untried_.pop_back();
@@ -253,8 +231,6 @@ void Follower::finish() {
   answered_ = pass_answered_ = true;
   refused_ = false;
   failures_ = 0;
-  seclusion_.set_failing(false);
-  if (std::exchange(outsiders_, 0) > 0) untried_.clear();
   if (result == Adoption::kTooNew) {
     move_on(random_.between(kOutdatedRest / 2, kOutdatedRest));
     return on_answer();
@@ -314,6 +290,7 @@ void Follower::fail() {
   const Duration least = spread / kFirstPauseInSpread;
   move_on(std::max(retry_delay(failures_++, random_, std::max(spread, kLongestRetryDelay)),
                    random_.between(least / 2, least)));
+  on_failed();
 }
 
 void Follower::move_on(Duration pause) {
@@ -324,18 +301,11 @@ void Follower::move_on(Duration pause) {
   timer_.start(pause, [this] { connect(); });
 }
 
-std::optional<std::string> Follower::trouble() const {
+std::optional<std::string> Follower::trouble(const std::optional<std::string>& silence) const {
   if (view_.chain().outdated()) return view_.too_old();
   if ((!answered_ || view_.stale()) && links_.version_trouble()) return links_.version_trouble();
   if (refused_) return "the roster on offer is not signed for this network; check network.toml";
-  if (const auto left = seclusion_.left(); left && (!answered_ || view_.stale())) {
-    const auto minutes = std::chrono::ceil<std::chrono::minutes>(*left).count();
-    return "no guard answers: either the connection is down, or they have all left the network; " +
-           (minutes == 0 ? "it now asks another relay from time to time"
-                         : fmt::format("to keep this machine's address from other relays, it asks "
-                                       "one only after {} min more",
-                                       minutes));
-  }
+  if (silence && (!answered_ || view_.stale())) return silence;
   if (view_->height() == 0) {
     return answered_ ? "the authorities have not signed a roster yet"
                      : "no authority or relay has answered; check the connection and network.toml";

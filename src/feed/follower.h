@@ -1,6 +1,5 @@
 #pragma once
 
-#include "feed/seclusion.h"
 #include "link/conversation.h"
 #include "link/links.h"
 #include "roster/view.h"
@@ -13,6 +12,10 @@ Peer peer_of(const Listed& listed) {
   return {listed.id, listed.addresses};
 }
 
+// Those that may be dialled, shuffled.
+std::vector<Peer> dialable_at_random(const std::vector<AuthorityCard>& cards, const Links& links,
+                                     Random& random);
+
 constexpr Duration kLongestRetryDelay = 2s;
 // The pause before trying a peer again, from 0.1 s up.
 Duration retry_delay(unsigned failures, Random& random, Duration longest = kLongestRetryDelay);
@@ -20,8 +23,7 @@ Duration retry_delay(unsigned failures, Random& random, Duration longest = kLong
 // Over how long idle clients spread what they would all do at one moment, such as dialling after an
 // outage. It grows with the network, which has hundreds of them for each relay.
 Duration idle_spread(const Roster& roster);
-// Between a client's tries of guards that have failed. It grows more slowly than the spread, since
-// a client that is often restarted must still get to the end of its seclusion.
+// Between a client's tries of guards that have failed. It grows more slowly than the spread.
 Duration longest_pause(const Roster& roster);
 // Even the first pause after a failure is this part of it, or the doubling would take minutes.
 constexpr int kFirstPauseInSpread = 8;
@@ -36,17 +38,11 @@ class Follower {
     // A client's or a host's guards in use, best first. Unset, for a relay: the authorities in
     // turn, and other relays when those fail.
     std::function<std::vector<Peer>()> sources;
-    // Its stored guards. While there are any, nobody else is asked until they have failed for
-    // one to two times `seclusion`: then a pinnable relay now and then, and an authority last.
+    // Its stored guards. While there are any, nobody else is asked: see RosterSearch.
     std::function<std::vector<Peer>()> reserves = [] { return std::vector<Peer>(); };
-    // Those and any other follower's, which are all tried once more before each outsider.
-    std::function<std::vector<Peer>()> all_guards = reserves;
     // Whether it has stored any, even if none may be dialled.
     std::function<bool()> has_guards = [] { return false; };
-    Duration seclusion{};
-    // Where that wait is kept over a restart, if anywhere.
-    Path seclusion_file;
-    // Asks nobody but `sources` and `reserves`, however long they fail.
+    // Asks nobody but `sources` and `reserves`, even with no guards.
     bool only_guards = false;
     // Whether another follower of the view is being served. Then only guards are asked.
     std::function<bool()> covered = [] { return false; };
@@ -68,14 +64,16 @@ class Follower {
   bool answered() const { return answered_; }
   // Whether one has answered since all last failed.
   bool served() const { return answered_ && failures_ == 0; }
+  bool failing() const { return failures_ > 0; }
+  // All its sources have failed, and it pauses before it tries again.
+  Callback<> on_failed;
   // A source has answered, with or without news.
   Callback<> on_answer;
   // For a relay: another relay has taken it from this chain to a head in the same epoch, whose
   // headers do not reach back that far.
   Callback<const Chain&> on_leap;
-  Seclusion& seclusion() { return seclusion_; }
-  // Why the roster is missing or may be out of date.
-  std::optional<std::string> trouble() const;
+  // Why the roster is missing or may be out of date. `silence` is said if no source answers.
+  std::optional<std::string> trouble(const std::optional<std::string>& silence = {}) const;
 
  private:
   std::vector<Peer> preferred() const;
@@ -83,8 +81,7 @@ class Follower {
   bool should_switch() const;
   void plan();
   void plan_for_relay(bool failing);
-  void plan_for_origin(bool failing);
-  Peer draw_outsider();
+  void plan_for_origin();
   std::vector<Peer> some_fallbacks();
   std::vector<Peer> authorities();
   void connect();
@@ -105,7 +102,6 @@ class Follower {
   RosterView& view_;
   Random& random_;
   Options options_;
-  Seclusion seclusion_;
   // The sources still to try in this pass, last first.
   std::vector<Peer> untried_;
   bool planned_without_guards_ = false;
@@ -122,9 +118,6 @@ class Follower {
   bool standing_ = false;
   bool second_opinion_ = false;
   unsigned failures_ = 0;
-  // Since the last answer: how many outsiders have been tried, and when the next may be.
-  unsigned outsiders_ = 0;
-  Time next_outsider_ = Time::min();
   Time connected_at_{};
   Time asked_at_{};
   Duration ordered_rest_{};

@@ -49,6 +49,14 @@ std::unique_ptr<Channel> Links::open(const Peer& peer, Topic topic) {
   return channel;
 }
 
+// Later, since the caller may be inside one of that link's callbacks.
+void Links::close_if_unused(const NodeId& id) {
+  loop_.defer(lifetime_.guard([this, id] {
+    const auto found = by_peer_.find(id);
+    if (found != by_peer_.end() && found->second->unused()) found->second->close();
+  }));
+}
+
 void Links::probe(const Peer& peer, std::function<void(bool)> done) {
   if (Link* link = link_to(peer)) return link->probe(std::move(done));
   loop_.defer(lifetime_.guard([done = std::move(done)] { done(false); }));

@@ -66,6 +66,9 @@ class Links {
   // Usable at once. It closes if the peer cannot be reached, or is not who it should be.
   std::unique_ptr<Channel> open(const Peer& peer, Topic topic);
 
+  // Ends the link to that peer, or the dial, unless something waits on it.
+  void close_if_unused(const NodeId& id);
+
   // Pings a peer, dialling if need be. A peer that stays silent loses its link: after about 3 s if
   // this node has an identity, and else 10.
   void probe(const Peer& peer, std::function<void(bool alive)> done);

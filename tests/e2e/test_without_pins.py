@@ -38,26 +38,14 @@ def lose_guards_while_off(network, node, meanwhile=lambda: None):
     node.start()
 
 
-def test_a_share_whose_guards_have_left_is_back_in_minutes_and_says_what_it_waits_for(lab):
+def test_a_share_whose_guards_have_left_is_back_in_seconds(lab):
     network = lab.network(relays=36, authorities=1)
     folder = lab.folder("files")
     (folder / "report").write_text("text")
-    clock = lab.folder("clock") / "offset"
-    env = jumping(clock) | {"FAKETIME_NO_CACHE": "1"}
-    share = lab.daemon("share", folder / "report", "--network", network.file, env=env)
+    share = lab.daemon("share", folder / "report", "--network", network.file)
     eventually(share.lines, "its first address")
     lose_guards_while_off(network, share)
-    eventually(lambda: re.search(r"after [3-6] min more", share.status().get("trouble", "")))
-    # At most 40 minutes in all, where a host would wait for two hours.
-    offsets = itertools.chain(range(10, 2400, 10), itertools.repeat(2400))
-
-    def has_heard():
-        clock.with_suffix(".new").write_text(f"+{next(offsets)}")
-        clock.with_suffix(".new").replace(clock)
-        return "no guard answers" not in share.status().get("trouble", "")
-
-    eventually(has_heard, "another relay's answer", 120)
-    eventually(share.lines, "its address")
+    eventually(share.lines, "its address", 30)
 
 
 def test_a_host_whose_guards_have_left_is_back_at_once_with_a_roster_from_elsewhere(lab):
@@ -75,35 +63,37 @@ def test_a_host_whose_guards_have_left_is_back_at_once_with_a_roster_from_elsewh
     eventually(lambda: client.curl(f"http://{address}/").stdout == b"hello", "a visit")
 
 
-@known_issue
-def test_a_running_host_outlasts_the_death_of_all_its_guards(lab):
+def test_a_running_host_whose_guards_all_die_waits_until_its_operator_has_it_rejoin(lab):
     network = lab.network(relays=36, authorities=1)
     host = lab.host(network, {80: lab.site(PAGE)})
     address = host.address
+    assert host.ask("rejoin") == {"answered_by": "guard"}
     network.kill(*pins_of(host, network.relays())[:6])
 
     def says_what_it_waits_for():
-        return re.search(r"after \d+ min more", host.status().get("trouble", ""))
+        return re.search(r"after \d+ min more.*rejoin", host.status().get("trouble", ""))
 
     eventually(says_what_it_waits_for, "its roster to be stale", 120)
+    assert "has seen this machine's address" in run("rejoin", "--state", host.state).stdout
     client = lab.client(network)
-    with promised():
-        assert client.curl(f"http://{address}/").stdout == b"hello"
+    eventually(lambda: client.curl(f"http://{address}/").stdout == b"hello", "a visit")
 
 
-@known_issue
+def test_a_running_client_outlasts_the_death_of_all_its_guards(lab):
+    network = lab.network(relays=36, authorities=1)
+    client = lab.client(network)
+    network.kill(*pins_of(client, network.relays())[:6])
+    eventually(lambda: network.authorities()[0].status()["relays_up"] == 30)
+    address = lab.host(network, {80: lab.site(PAGE)}).address
+    eventually(lambda: client.curl(f"http://{address}/").stdout == b"hello", "a visit", 60)
+
+
 def test_a_client_whose_guards_have_left_starts_as_soon_as_a_new_one(lab):
     network = lab.network(relays=36, authorities=1)
     client = lab.client(network)
     lose_guards_while_off(network, client)
     lab.client(network)
-
-    def ready_or_waiting():
-        return "ready" in client.lines() or "min more" in client.status().get("trouble", "")
-
-    eventually(ready_or_waiting, "it to try its guards")
-    with promised():
-        eventually(lambda: "ready" in client.lines(), "the client to be ready", 10)
+    eventually(lambda: "ready" in client.lines(), "the client to be ready", 10)
 
 
 @known_issue

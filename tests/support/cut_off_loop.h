@@ -13,6 +13,7 @@ class CutOffLoop final : public ManualTime<Loop> {
   std::unique_ptr<Dialling> dial(const SocketAddress& address, Dialling::Close /*close*/,
                                  const std::optional<Endpoint>& /*source*/) override {
     dialled.insert(std::get<Endpoint>(address));
+    dials.emplace_back(now(), std::get<Endpoint>(address));
     return std::make_unique<Unanswered>();
   }
   std::unique_ptr<Listener::Port> listen(const SocketAddress& /*address*/,
@@ -31,6 +32,7 @@ class CutOffLoop final : public ManualTime<Loop> {
   }
 
   std::set<Endpoint> dialled;
+  std::vector<std::pair<Time, Endpoint>> dials;
   std::set<Endpoint> unrouted;
 
  private:

@@ -48,19 +48,39 @@ class GuardFeedsTest : public testing::Test {
   RosterView served_{loop_, network_.file};
   RosterView view_{loop_, network_.file};
   Links links_{loop_, {}};
-  Pins pins_;
+  Pins pins_{.split = Secret::generate()};
   GuardWatch guards_{loop_, random_, links_, view_, pins_, [] { return 0s; }};
 };
 
 TEST_F(GuardFeedsTest, NoOutsiderIsAskedWhileAStoredGuardOfEitherColourWouldAnswer) {
   const FeedServer server(loop_, blue_standby_.links, served_);
   GuardFeeds feeds(loop_, links_, random_, view_, guards_, pins_,
-                   {.first_seclusion = 1ms, .seclusion = 1ms});
+                   {.seclusion = 1ms});
   int answers = 0;
   feeds.on_answer = [&] { ++answers; };
-  // An outsider is drawn among all four, so one round could be luck.
   ASSERT_TRUE(run_until(loop_, [&] { return answers == 8 || outsider_.asked > 0; }));
   EXPECT_EQ(outsider_.asked, 0);
+}
+
+// As when all relays restart. In a network of this size, idle clients spread out over two minutes.
+TEST_F(GuardFeedsTest, AnIdleClientThatLosesItsGuardsWithEveryoneElseAsksNoOutsiderAtOnce) {
+  std::vector<wire::Change> crowd;
+  while (crowd.size() < 80) {
+    RelayInfo relay = draw_relay(random_);
+    relay.guard = false;
+    crowd.emplace_back(relay);
+  }
+  served_.adopt(network_.extend(loop_.wall(), crowd));
+  std::optional<FeedServer> server(std::in_place, loop_, amber_.links, served_);
+  std::optional<GuardFeeds> feeds;
+  feeds.emplace(loop_, links_, random_, view_, guards_, pins_, GuardFeeds::Options());
+  ASSERT_TRUE(run_until(loop_, [&] { return feeds->has_heard(); }));
+  server.reset();
+  run_for(loop_, 6s);
+  EXPECT_EQ(outsider_.asked, 0);
+
+  feeds.emplace(loop_, links_, random_, view_, guards_, pins_, GuardFeeds::Options());
+  EXPECT_TRUE(run_until(loop_, [&] { return outsider_.asked > 0; }));
 }
 
 }  // namespace

@@ -50,6 +50,30 @@ class SeclusionTest : public testing::Test {
     return loop_.dialled.size();
   }
 
+  bool is_guard(const Endpoint& address) const {
+    return std::ranges::any_of(stored().guards, [&](const PinnedRelays& guards) {
+      return std::ranges::count(guards.pins, std::vector{address}, &PinnedRelays::Pin::addresses) > 0;
+    });
+  }
+  // Each dial of such an address, and how long after the start of the span it came.
+  std::vector<std::pair<Duration, Endpoint>> outsiders_in(Duration span) {
+    const Time began = loop_.now();
+    loop_.dials.clear();
+    loop_.advance(span);
+    std::vector<std::pair<Duration, Endpoint>> found;
+    for (const auto& [time, address] : loop_.dials) {
+      if (!is_guard(address)) found.emplace_back(time - began, address);
+    }
+    return found;
+  }
+  void restart_client_after(Duration absence) {
+    start(Origin::Kind::kClient);
+    loop_.advance(1s);
+    origin_.reset();
+    loop_.advance(absence);
+    start(Origin::Kind::kClient);
+  }
+
   CutOffLoop loop_;
   Random random_{1};
   const TempFolder folder_;
@@ -65,19 +89,80 @@ TEST_F(SeclusionTest, AHostKeepsToItsGuardsForTwoHours) {
   EXPECT_GT(others_dialled_in(4h), 0);
 }
 
-TEST_F(SeclusionTest, AClientKeepsToItsGuardsForThreeMinutes) {
-  start(Origin::Kind::kClient);
-  loop_.advance(1s);
-  EXPECT_EQ(others_dialled_in(179s), 0);
-  EXPECT_GT(others_dialled_in(10min), 0);
+TEST_F(SeclusionTest, AClientAsksAnOutsiderWithinSecondsAndThenEverMoreRarely) {
+  restart_client_after(1min);
+  const auto asked = outsiders_in(5min);
+  ASSERT_GE(asked.size(), 6U);
+  EXPECT_LE(asked.size(), 9U);
+  EXPECT_LT(asked[0].first, 12s);
+  for (std::size_t i = 2; i < 6; ++i)
+    EXPECT_GT(asked[i].first - asked[i - 1].first, asked[i - 1].first - asked[i - 2].first);
 }
 
-TEST_F(SeclusionTest, AHostThatNobodyKnowsOfYetWaitsAsAClientDoesAndSaysSo) {
+TEST_F(SeclusionTest, EveryGuardIsBeingDialledWheneverAnOutsiderIs) {
+  restart_client_after(48h);
+  ASSERT_GT(outsiders_in(10min).size(), 32U);
+  std::map<Endpoint, Time> last;
+  for (const auto& [time, address] : loop_.dials) {
+    if (is_guard(address)) {
+      last[address] = time;
+      continue;
+    }
+    ASSERT_EQ(last.size(), 6U);
+    // A dial lasts 4 s, and may have failed during the head start.
+    for (const auto& [guard, dialled] : last) ASSERT_LE(time - dialled, 4500ms);
+  }
+}
+
+// If 5% leave each hour, one in twelve is left.
+TEST_F(SeclusionTest, AfterTwoDaysAClientSoonAsksEnoughToFindOneAliveAndAnAuthorityOnlyThen) {
+  restart_client_after(48h);
+  const auto asked = outsiders_in(30s);
+  ASSERT_GE(asked.size(), 36U);
+  EXPECT_LT(asked[11].first, 14s);
+  const Endpoint authority = network_.file.authorities.at(0).addresses.at(0);
+  for (std::size_t i = 0; i < 36; ++i) EXPECT_EQ(asked[i].second == authority, i == 35) << i;
+}
+
+TEST_F(SeclusionTest, NoOutageOrRestartRedrawsTheOutsidersAndNoneIsAVanguard) {
+  std::set<Endpoint> all;
+  std::set<Endpoint> firsts;
+  for (int run = 0; run < 5; ++run) {
+    restart_client_after(20h);
+    const auto asked = outsiders_in(20min);
+    firsts.insert(asked.at(0).second);
+    for (const auto& [time, address] : asked) all.insert(address);
+  }
+  EXPECT_EQ(firsts.size(), 1U);
+  EXPECT_EQ(all.size(), 32U + 1);
+  for (const auto& pin : stored().vanguards.pins) EXPECT_FALSE(all.contains(pin.addresses.at(0)));
+
+  for (int other = 0; other < 5; ++other) {
+    origin_.reset();
+    remove_file(state_ / "guards");
+    restart_client_after(1h);
+    firsts.insert(outsiders_in(1min).at(0).second);
+  }
+  EXPECT_GT(firsts.size(), 1U);
+}
+
+TEST_F(SeclusionTest, AHostThatNobodyKnowsOfYetAsksAsAClientDoesAndSaysSo) {
   start(Origin::Kind::kHost, true);
   loop_.advance(1s);
-  EXPECT_EQ(others_dialled_in(179s), 0);
-  EXPECT_NE(origin_->trouble().value_or("").find("min more"), std::string::npos);
-  EXPECT_GT(others_dialled_in(10min), 0);
+  EXPECT_GT(others_dialled_in(20s), 0);
+  EXPECT_NE(origin_->trouble().value_or("").find("asks other relays"), std::string::npos);
+}
+
+TEST_F(SeclusionTest, AnOperatorSkipsAHostsWaitForOneTryAlone) {
+  start(Origin::Kind::kHost);
+  loop_.advance(1min);
+  EXPECT_NE(origin_->trouble().value_or("").find("lanternhouse rejoin"), std::string::npos);
+  int failures = 0;
+  origin_->rejoin([&](const auto& source) { failures += source ? 0 : 1; });
+  EXPECT_GT(others_dialled_in(5s), 0);
+  loop_.advance(46s);
+  EXPECT_EQ(failures, 1);
+  EXPECT_EQ(others_dialled_in(110min), 0);
 }
 
 TEST_F(SeclusionTest, ASleepOfMonthsChangesNoPinAndEndsNoSeclusion) {
@@ -95,14 +180,14 @@ TEST_F(SeclusionTest, ASleepOfMonthsChangesNoPinAndEndsNoSeclusion) {
 }
 
 TEST_F(SeclusionTest, RestartsKeepTheTimeSpentTryingAndAddNone) {
-  start(Origin::Kind::kClient);
+  start(Origin::Kind::kHost);
   std::size_t others = 0;
   for (int run = 0; run < 12; ++run) {
-    others += others_dialled_in(50s);
+    others += others_dialled_in(35min);
     EXPECT_TRUE(run >= 3 || others == 0);
     origin_.reset();
     loop_.advance(24h);
-    start(Origin::Kind::kClient);
+    start(Origin::Kind::kHost);
   }
   EXPECT_GT(others, 0);
 }

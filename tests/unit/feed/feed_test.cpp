@@ -4,6 +4,7 @@
 
 #include "feed/enrolment.h"
 #include "feed/follower.h"
+#include "feed/roster_search.h"
 #include "feed/server.h"
 #include "runtime/system_loop.h"
 #include "support/loopback.h"
@@ -39,7 +40,15 @@ class Feed : public testing::Test {
     view_.emplace(loop_, network_.file);
     follower_.emplace(
         loop_, links_, *view_, random_,
-        Follower::Options{.sources = [this] { return guards_; }, .seclusion = seclusion_});
+        Follower::Options{.sources = [this] { return guards_; }});
+  }
+  void search_after(Duration seclusion, const std::vector<Peer>& outsiders = {}) {
+    view_.emplace(loop_, network_.file);
+    search_.emplace(loop_, links_, *view_, random_,
+                    RosterSearch::Options{.guards = [this] { return guards_; },
+                                          .outsiders = [=](std::size_t /*most*/) { return outsiders; },
+                                          .seclusion = seclusion});
+    search_->begin_after_seclusion();
   }
   bool catches_up() {
     return run_until(loop_, [&] { return view_->chain().head() == network_.chain.head(); });
@@ -53,9 +62,9 @@ class Feed : public testing::Test {
   TestNetwork network_{random_, 1, test_parameters(5)};
   Links links_{loop_, {}};
   std::vector<Peer> guards_;
-  Duration seclusion_ = 1h;
   std::optional<RosterView> view_;
   std::optional<Follower> follower_;
+  std::optional<RosterSearch> search_;
 };
 
 TEST_F(Feed, BootstrapsFromAnAuthorityAndThenLeavesItForAGuard) {
@@ -139,11 +148,10 @@ TEST_F(Feed, FallsBackOnAnAuthorityWhenGuardsForgeOrRefuse) {
   Source forger(loop_, guard_, forged.file);
   for (int i = 0; i < 3; ++i) forger.view.adopt(forged.extend(loop_.wall()));
   guards_ = {guard_.peer, other_.peer};
-  seclusion_ = 1s;
   const Time began = loop_.now();
-  follow();
+  search_after(1s);
   EXPECT_TRUE(catches_up());
-  EXPECT_GT(loop_.now() - began, seclusion_);
+  EXPECT_GT(loop_.now() - began, 1s);
 }
 
 TEST_F(Feed, AfterItsSeclusionAnOriginAsksPinnableRelaysBeforeAnAuthority) {
@@ -154,17 +162,28 @@ TEST_F(Feed, AfterItsSeclusionAnOriginAsksPinnableRelaysBeforeAnAuthority) {
   refuse(guard_, 'g');
   refuse(other_, 'r');
   refuse(authority_, 'a');
-  RelayInfo pinnable = draw_relay(random_);
-  pinnable.id = other_.peer.id;
-  pinnable.addresses = other_.peer.addresses;
-  pinnable.guard = true;
   guards_ = {guard_.peer};
-  seclusion_ = 100ms;
-  follow();
-  view_->adopt(network_.extend(loop_.wall(), {pinnable}));
+  search_after(3s, {other_.peer});
   ASSERT_TRUE(run_until(
       loop_, [&] { return calls.ends_with('a'); }, 60s));
-  EXPECT_TRUE(calls.ends_with("ggrgrgrga")) << calls;
+  EXPECT_EQ(calls, "grgrgrga");
+}
+
+TEST_F(Feed, ASearchPassesAnOldRosterAndStopsAtTheFirstThatConfirmsTheTime) {
+  Source behind(loop_, guard_, network_.file);
+  behind.view.adopt(network_.extend(loop_.wall() - 48h));
+  Source fresh(loop_, other_, network_.file);
+  ListeningNode third(loop_);
+  search_after(0s, {guard_.peer, other_.peer, third.peer});
+  search_->skip_seclusion(1min);
+  search_->on_answer = [&] { grow(fresh); };
+  int found = 0;
+  search_->on_found = [&](RosterSearch::Source /*source*/) { ++found; };
+  ASSERT_TRUE(run_until(loop_, [&] { return found > 0; }));
+  EXPECT_GT((*view_)->height(), behind.view->height());
+  EXPECT_TRUE(run_until(loop_, [&] { return links_.link_count() == 0; }));
+  run_for(loop_, 1s);
+  EXPECT_EQ(third.links.traffic().sent, 0U);
 }
 
 TEST_F(Feed, AFollowerWithNoGuardLeftIsNotServed) {
