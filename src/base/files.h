@@ -33,4 +33,9 @@ void replace_file(const Path& path, ByteSpan content);
 // On NFS and FUSE, a kill inside `create_file` can leave its draft as a second name of the file.
 void remove_linked_draft(const Path& path);
 
+// A short text that is kept in the name of an empty file, PATH-TEXT. Once there is one, another of
+// the same length takes no room, so a full disk allows it, even one that copies on write.
+std::optional<std::string> read_label(const Path& path);
+void write_label(const Path& path, const std::string& text);
+
 }  // namespace lh

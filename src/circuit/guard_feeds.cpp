@@ -122,7 +122,7 @@ std::vector<Peer> GuardFeeds::in_use(Colour colour) const {
 std::vector<Peer> GuardFeeds::stored(Colour colour) const {
   std::vector<Peer> peers;
   for (const PinnedRelays::Pin& pin : guards_.pinned(colour).pins) {
-    if (is_banned(*roster_.current(), pin.id)) continue;
+    if (is_banned(*roster_.current(), pin.id) || pins_.shuns(pin.id)) continue;
     if (!pin.addresses.empty()) {
       peers.push_back(peer_of(pin));
     } else if (const RelayInfo* relay = roster_->find(pin.id)) {

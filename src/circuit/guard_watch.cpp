@@ -69,7 +69,7 @@ const RelayInfo* GuardWatch::best(Colour colour, const Silent& silent) const {
   for (const auto& pin : pinned(colour).pins) {
     const RelayInfo* relay = find(pin.id);
     if (relay == nullptr || relay->colour != colour || !relay->guard) continue;
-    if (is_banned(*roster_.current(), pin.id)) continue;
+    if (is_banned(*roster_.current(), pin.id) || pins_.shuns(pin.id)) continue;
     if (flaws(*relay) == 0) return relay;
     if (best == nullptr || flaws(*relay) < flaws(*best)) best = relay;
   }

@@ -77,6 +77,8 @@ Origin::Origin(Loop& loop, Options options)
   if (saved && !pins_.split) pins_.split = random_.draw<Secret>();
   has_pins_ = saved.has_value();
   began_without_guards_ = !saved;
+  if (pins_file_) unfit_.emplace(loop, options_.state);
+  record_unfit_pins();
   settled_->follow(roster_.chain(), roster_.now());
   const auto review_soon = [this] { loop_.defer(lifetime_.guard([this] { review(); })); };
   const bool host = options_.kind == Kind::kHost;
@@ -186,6 +188,7 @@ Pins::Needs Origin::needs() const {
 }
 
 void Origin::review() {
+  record_unfit_pins();
   settle();
   update_pins();
   feeds_.review();
@@ -202,21 +205,13 @@ void Origin::review() {
     }
   }
   leave_banned_relays();
-  store_lost_roles();
   check_ready();
 }
 
-// After a crash an older roster would put those pins back to use, and they could keep it old.
-void Origin::store_lost_roles() {
-  std::vector<NodeId> unfit;
-  for (const PinnedRelays* list :
-       {&pins_.guards.front(), &pins_.guards.back(), &pins_.vanguards, &pins_.third_hops}) {
-    for (const PinnedRelays::Pin& pin : list->pins) {
-      const RelayInfo* relay = roster_->find(pin.id);
-      if (relay == nullptr || !relay->guard) unfit.push_back(pin.id);
-    }
-  }
-  if (std::exchange(unfit_pins_, unfit) != unfit) roster_.store_soon();
+void Origin::record_unfit_pins() {
+  if (!unfit_) return;
+  if (unfit_->note(*roster_.current(), pins_)) roster_.store_soon();
+  pins_.shunned = unfit_->newer_than(*roster_.current(), pins_);
 }
 
 // Sessions too, which resume on another path. A relay that is only marked down keeps what it

@@ -5,6 +5,7 @@
 #include "circuit/courier.h"
 #include "circuit/guard_feeds.h"
 #include "circuit/stem_pool.h"
+#include "circuit/unfit_record.h"
 #include "circuit/vanguard_watch.h"
 #include "roster/settled_roster.h"
 
@@ -139,7 +140,7 @@ class Origin {
   bool is_sound(Colour colour, const Circuit& circuit) const;
   Pins::Needs needs() const;
   void leave_banned_relays();
-  void store_lost_roles();
+  void record_unfit_pins();
   std::string with_advice(const std::string& trouble) const;
   void review();
   void settle();
@@ -175,7 +176,7 @@ class Origin {
   std::list<Seclusion> seclusions_;
   // The relays that circuits were last taken off, by the newest roster and by the settled one.
   std::array<std::vector<NodeId>, 2> banned_;
-  std::vector<NodeId> unfit_pins_;
+  std::optional<UnfitRecord> unfit_;
   RosterView::Subscription subscription_;
   bool ready_ = false;
   std::array<bool, 2> colours_ready_{};

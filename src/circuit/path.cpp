@@ -11,12 +11,12 @@ constexpr Duration kNegligibleDelay = 10ms;
 
 // Only the family of the hop before counts. A relay can change its own, and would learn that of any
 // earlier hop by falling out of use.
-RelayPath may_follow(const RelayPath& path, const PinnedRelays& from, const Roster& roster) {
+RelayPath may_follow(const RelayPath& path, const PinnedRelays& from, const Roster& roster, const Pins& pins) {
   RelayPath choices;
   for (const auto& pin : from.pins) {
     const RelayInfo* relay = roster.find(pin.id);
     if (relay != nullptr && usable(*relay, Purpose::kGuard) && relay->id != path.front()->id &&
-        !same_family(*path.back(), *relay)) {
+        !same_family(*path.back(), *relay) && !pins.shuns(pin.id)) {
       choices.push_back(relay);
     }
   }
@@ -30,7 +30,7 @@ RelayPath if_whole(const RelayPath& path) {
 }  // namespace
 
 RelayPath vanguards_behind(const RelayInfo& guard, const Roster& roster, const Pins& pins) {
-  return may_follow({&guard}, pins.vanguards, roster);
+  return may_follow({&guard}, pins.vanguards, roster, pins);
 }
 
 bool PathPicker::is_quicker(const RelayInfo& one, const RelayInfo& other) const {
@@ -55,7 +55,7 @@ const RelayInfo* PathPicker::pick_vanguard(const RelayInfo& guard) const {
 RelayPath PathPicker::stem(const RelayInfo& guard, bool pin_third_hop) const {
   RelayPath path{&guard, pick_vanguard(guard)};
   if (pin_third_hop && path.back() != nullptr) {
-    const RelayPath choices = may_follow(path, pins.third_hops, settled);
+    const RelayPath choices = may_follow(path, pins.third_hops, settled, pins);
     path.push_back(choices.empty() ? nullptr : choices[random.below(choices.size())]);
   }
   path.push_back(settled.pick(random, Purpose::kMiddle));

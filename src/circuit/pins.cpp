@@ -181,7 +181,7 @@ std::vector<const RelayInfo*> Pins::outsiders(const Roster& roster) const {
 }
 
 bool Pins::update(const Roster& roster, Random& random, const Needs& needs) {
-  if (roster.height() < height) return false;
+  if (roster.height() < height || !shunned.empty()) return false;
   bool changed = false;
   if (!split) split = random.draw<Secret>();
   const auto spare = [this](const RelayInfo& relay) { return in_shown_half(*this, relay); };

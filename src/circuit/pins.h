@@ -69,6 +69,7 @@ struct Pins {
   const PinnedRelays& guards_of(Colour colour) const {
     return guards.at(static_cast<std::size_t>(colour));
   }
+  bool shuns(const NodeId& id) const { return std::ranges::count(shunned, id) > 0; }
   // The pinnable relays to ask for the roster when no guard answers, in the order of `outsider_key`.
   // None is pinned. The hidden half comes first, since it will never supply a vanguard.
   std::vector<const RelayInfo*> outsiders(const Roster& roster) const;
@@ -83,6 +84,8 @@ struct Pins {
   std::optional<Secret> split;
   // Of the roster by which they last changed.
   Height height = 0;
+  // Not stored here. Pins that a newer roster than the present one ruled out: see UnfitRecord.
+  std::vector<NodeId> shunned;
   LH_FIELDS(guards, vanguards, third_hops, network, split, height)
 };
 

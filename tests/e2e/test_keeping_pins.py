@@ -12,7 +12,6 @@ from harness import eventually, run
 from harness.backends import echo
 from harness.clocks import jumping
 from harness.founded import Founded, Place
-from harness.known import known_issue, promised
 from harness.release import Release
 from test_releases import pins_in
 from test_without_pins import pins_of
@@ -83,7 +82,6 @@ def test_a_barred_guard_carries_no_points_and_no_streams(lab):
         eventually(passes_no_barred_relay, "traffic to leave the barred relays")
 
 
-@known_issue
 def test_a_bar_that_met_a_full_disk_outlasts_a_restart(lab):
     network = lab.network(relays=24, authorities=1)
     host = lab.host(network, {80: lab.backend(echo)})
@@ -107,8 +105,7 @@ def test_a_bar_that_met_a_full_disk_outlasts_a_restart(lab):
     with socket.create_server(("127.0.0.1", guard.port)) as listener:
         host.start()
         called = select.select([listener], [], [], 30)[0]
-    with promised():
-        assert not called
+    assert not called
 
 
 def test_guards_that_are_voted_into_one_family_do_not_serve_both_colours(lab):

@@ -261,6 +261,28 @@ TEST_F(SeclusionTest, AHostWhoseGuardsAreAllBarredDialsNoAuthority) {
   EXPECT_EQ(others_dialled_in(10min), 0U);
 }
 
+TEST_F(SeclusionTest, ABarOutlastsTheRosterThatBroughtIt) {
+  start(Origin::Kind::kHost);
+  loop_.advance(1s);
+  const Bytes before = stored_bytes();
+  const PinnedRelays::Pin barred = stored().guards[0].pins[0];
+  // No draft can take these names, so neither file changes.
+  for (const Path draft : {"guards.draft", "roster.draft"}) make_private_folder(state_ / draft / "x");
+  TestNetwork later = network_;
+  origin_->roster().adopt(later.extend(loop_.wall(), {Ruling{.id = barred.id, .barred = true}}));
+  loop_.advance(1s);
+  start(Origin::Kind::kHost);
+  ASSERT_EQ(stored_bytes(), before);
+  loop_.dialled.clear();
+  loop_.advance(10min);
+  EXPECT_FALSE(loop_.dialled.contains(barred.addresses.at(0)));
+
+  later.extend(loop_.wall(), {Ruling{.id = barred.id}});
+  origin_->roster().adopt(later.chain.update_from(0));
+  loop_.advance(1min);
+  EXPECT_TRUE(loop_.dialled.contains(barred.addresses.at(0)));
+}
+
 using VisitCircuitsTest = SeclusionTest;
 
 TEST_F(VisitCircuitsTest, AServiceThatKeepsAVisitAndItsResumesTryingIsShownFiveMiddles) {

@@ -32,6 +32,13 @@ void replace_file(const Path& path, ByteSpan content) {
   node.machine.processor().block(2 * sim::cost::kDiskSync);
 }
 
+std::optional<std::string> read_label(const Path& path) {
+  const auto content = read_file(path);
+  return content ? std::optional(std::string(text_of(*content))) : std::nullopt;
+}
+
+void write_label(const Path& path, const std::string& text) { replace_file(path, bytes_of(text)); }
+
 bool create_file(const Path& path, ByteSpan content) {
   if (sim::Acting::node().files.contains(path.string())) return false;
   replace_file(path, content);
