@@ -22,9 +22,7 @@ namespace lh {
 namespace {
 
 constexpr std::uint64_t kLeastMemory = std::uint64_t{8} << 20;
-// A relay receives as much as it sends, and TCP adds up to a tenth.
-constexpr std::uint64_t kQuotaForRate =
-    std::chrono::seconds(std::chrono::days(31)).count() * 22 / 10;
+constexpr std::uint64_t kLeastQuota = 60'000'000'000;
 constexpr Duration kResolveEvery = 10s;
 
 bool is_wildcard(const Endpoint& endpoint) {
@@ -86,11 +84,11 @@ Relay::Options relay_options(const Arguments& arguments) {
   options.advertise = advertised(addresses);
   options.listen = listening(arguments);
   options.bandwidth = read_bandwidth(arguments);
-  // A steady rate, and not a stop when it is spent: a guard that vanished would drive its users
-  // off.
+  // A steady rate, so that it is seldom spent: a guard that vanishes drives its users off.
   if (const Setting* quota = arguments.find("quota")) {
-    const std::uint64_t rate = quota->size() / kQuotaForRate;
-    if (rate < kLeastBandwidth) quota->fail("must be at least 60GB");
+    options.quota = quota->size();
+    if (options.quota < kLeastQuota) quota->fail("must be at least 60GB");
+    const auto rate = std::max<std::uint64_t>(rate_within(options.quota), kLeastBandwidth);
     if (options.bandwidth == 0 || rate < options.bandwidth) options.bandwidth = rate;
   }
   if (const Setting* contact = arguments.find("contact")) {

@@ -36,6 +36,13 @@ Endpoint Links::listen(const Endpoint& endpoint) {
   return listeners_.emplace_back(loop_, endpoint, accepted).endpoint();
 }
 
+void Links::set_dormant(bool dormant) {
+  dormant_ = dormant;
+  if (!dormant) return;
+  listeners_.clear();
+  while (!links_.empty()) links_.begin()->second->close();
+}
+
 void Links::serve(Topic topic, Acceptor accept) { acceptors_[topic] = std::move(accept); }
 
 std::unique_ptr<Channel> Links::open(const Peer& peer, Topic topic) {
@@ -106,6 +113,8 @@ Duration Links::lag() {
 }
 
 Link* Links::add_link(const std::optional<NodeId>& peer) {
+  if (dormant_) return nullptr;
+  if (peer) ++traffic_.connections;
   // Strangers cannot take the last tenth, which this node needs to dial.
   const std::size_t most = peer ? most_links_ : most_links_ - most_links_ / 10;
   if (links_.size() >= most) close_unused(1s, most / 50 + 1);
@@ -138,6 +147,7 @@ Link* Links::link_to(const Peer& peer) {
 }
 
 void Links::admit(std::unique_ptr<Socket> socket) {
+  ++traffic_.connections;
   decltype(Link::origin_) origin;
   if (const auto remote = socket->remote(); remote && remote->is_public()) {
     const auto prefix = [&](std::size_t bytes) {

@@ -54,6 +54,8 @@ class Links {
 
   // Needs an identity. Returns the address bound. Throws Error.
   Endpoint listen(const Endpoint& endpoint);
+  // While it is true there is no link, and no dial. It also stops listening, until `listen`.
+  void set_dormant(bool dormant);
   // Puts the links to relays under one window: see Flight.
   void share_window(std::function<bool(const NodeId&)> is_relay) {
     is_relay_ = std::move(is_relay);
@@ -98,6 +100,8 @@ class Links {
   struct Traffic {
     std::uint64_t sent = 0;
     std::uint64_t received = 0;
+    // Dialled or accepted, even if they came to nothing.
+    std::uint64_t connections = 0;
   };
   const Traffic& traffic() const { return traffic_; }
   std::size_t link_count() const { return links_.size(); }
@@ -149,6 +153,7 @@ class Links {
   std::optional<LinkIdentity> identity_;
   std::map<Topic, Acceptor> acceptors_;
   std::size_t most_links_;
+  bool dormant_ = false;
 
   CellQueue spare_cells_;
   Traffic traffic_;

@@ -56,7 +56,19 @@ Relay::Relay(Loop& loop, const Options& options)
   directory_.on_requests = [this] { check_in_.hurry(); };
   roster_.on_stepped_back = [this] { reincarnate(); };
   keys_.on_replaced = [this] { check_in_.set_handshake_key(keys_.current()); };
-  for (const Endpoint& endpoint : options.listen) links_.listen(endpoint);
+  if (options.quota > 0) {
+    quota_.emplace(loop, links_.traffic(), options.quota, options.state / "traffic");
+    quota_->on_change = [this, ports = options.listen] { open_within_quota(ports); };
+  }
+  open_within_quota(options.listen);
+}
+
+// Only its senders can stop what a relay receives, so it leaves the network.
+void Relay::open_within_quota(const std::vector<Endpoint>& ports) {
+  const bool spent = quota_ && quota_->spent();
+  links_.set_dormant(spent);
+  if (spent) return;
+  for (const Endpoint& port : ports) links_.listen(port);
 }
 
 std::optional<Listing> Relay::listing_of(const NodeId& id) const {
@@ -92,6 +104,8 @@ void Relay::probe_down_or_restarted() {
 
 Json Relay::status() const {
   auto trouble = roster_.trouble();
+  if (quota_ && quota_->spent())
+    trouble = "it has used its --quota in the last 31 days, and is off the network until it has room";
   if (!trouble && roster_->height() == 0) trouble = links_.version_trouble();
   if (!trouble) trouble = check_in_.trouble();
   if (!trouble) trouble = follower_.trouble();
@@ -123,6 +137,7 @@ Json Relay::status() const {
                 {"hellos_passed_on", at_seats.passed_on},
                 {"hellos_declined", at_seats.declined}}},
               {"directory", directory_.status()}};
+  if (quota_) status["quota_used_bytes"] = quota_->used();
   if (trouble) status["trouble"] = *trouble;
   if (const auto notice = roster_.upgrade_notice()) status["upgrade"] = *notice;
   if (const auto complaint = roster_.clock_complaint()) status["clock"] = *complaint;

@@ -5,6 +5,7 @@
 #include "feed/leap_check.h"
 #include "feed/server.h"
 #include "relay/intro_point.h"
+#include "relay/quota.h"
 #include "relay/switchboard.h"
 #include "runtime/loop.h"
 
@@ -25,6 +26,8 @@ class Relay {
     std::vector<Endpoint> advertise;
     // Bytes a second; 0 for no limit.
     std::uint64_t bandwidth = 0;
+    // Bytes sent and received in a month; 0 for no limit. See rate_within for `bandwidth`.
+    std::uint64_t quota = 0;
     std::string family;
     std::string contact;
     // Of authorities that have moved.
@@ -51,6 +54,7 @@ class Relay {
   std::optional<Listing> listing_of(const NodeId& id) const;
   void reincarnate();
   void probe_down_or_restarted();
+  void open_within_quota(const std::vector<Endpoint>& ports);
 
   const NodeKey key_;
   const NodeId id_;
@@ -69,6 +73,7 @@ class Relay {
   CheckIn check_in_;
   RosterPtr seen_;
   RosterView::Subscription subscription_;
+  std::optional<Quota> quota_;
 };
 
 }  // namespace lh

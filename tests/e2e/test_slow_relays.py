@@ -61,7 +61,6 @@ def test_one_colours_outage_does_not_stop_the_other_colours_repairs(lab):
     eventually(lambda: set(served().get(name, [])) - set(points), "new points")
 
 
-@known_issue
 def test_a_busy_seat_keeps_to_its_quota(lab):
     network = lab.network(authorities=1, relays=16)
     host, client = lab.host(network, {80: lab.backend(echo)}), lab.client(network)
@@ -70,18 +69,35 @@ def test_a_busy_seat_keeps_to_its_quota(lab):
     network.stop(node)
     flags = ["--network", network.file, "--listen", node.listen, "--quota", "60GB"]
     same_state = ["sh", "-c", 'ln -s "$0" "$(eval echo \\${$#})" && exec "$@"', node.state]
+    # It stops a hundredth short of the quota, and is all but there.
+    room, today = 1_000_000, int(time.time()) // 86400
+    count = node.state / "traffic"
+    count.write_text(f"traffic 1\n{today - 20} {59_400_000_000 - room}\n")
     seat = lab.daemon("relay", *flags, prefix=same_state)
     eventually(lambda: seat.status().get("listed"), "the seat to be back")
 
     def carried():
         status = seat.status()
-        return status["sent_bytes"] + status["received_bytes"], time.monotonic()
+        return status["sent_bytes"] + status["received_bytes"]
 
-    before, began = carried()
-    assert steady_visits(client, address, 60, 10)["served"]
-    after, ended = carried()
-    with promised():
-        assert (after - before) / (ended - began) * 31 * 86400 < 66e9
+    def is_spent():
+        return "--quota" in seat.status().get("trouble", "")
+
+    eventually(lambda: steady_visits(client, address, 60, 1) and is_spent(), "its quota", 120)
+    in_all = carried()
+    assert room / 2 < in_all < 2 * room
+    eventually(lambda: network.authorities()[0].status()["relays_up"] == 15, "it to be marked down")
+    assert steady_visits(client, address, 60, 2)["served"]
+    assert carried() == in_all
+
+    seat.kill()
+    seat.start()
+    eventually(is_spent)
+    assert carried() == 0
+    seat.stop()
+    count.write_text(count.read_text().replace(f"{today - 20} ", f"{today - 32} "))
+    seat.start()
+    eventually(lambda: network.authorities()[0].status()["relays_up"] == 16, "it to be back")
 
 
 @known_issue

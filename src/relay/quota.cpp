@@ -1,0 +1,80 @@
+#include "relay/quota.h"
+
+#include <fmt/core.h>
+
+#include <sstream>
+
+#include "base/error.h"
+
+namespace lh {
+namespace {
+
+constexpr std::chrono::days kMonth{31};
+constexpr std::string_view kHeading = "traffic 1\n";
+// A greeting, and the packets that open and close its connection.
+constexpr std::uint64_t kBytesForConnection = 2000;
+// The file is written each time that this part of the quota has gone, so a crash forgets no more.
+constexpr std::uint64_t kSavesInQuota = 10'000;
+// For what comes between two counts, and for dials that are refused afterwards.
+constexpr std::uint64_t kMarginsInQuota = 100;
+
+// A packet of one cell and its acknowledgement have a fifth as much in headers.
+std::uint64_t on_the_wire(const Links::Traffic& traffic) {
+  return (traffic.sent + traffic.received) * 6 / 5 + traffic.connections * kBytesForConnection;
+}
+
+}  // namespace
+
+std::uint64_t rate_within(std::uint64_t quota) { return quota / (kMonth / 1s) / 3; }
+
+Quota::Quota(Scheduler& scheduler, const Links::Traffic& traffic, std::uint64_t most,
+             const Path& file)
+    : scheduler_(scheduler), traffic_(traffic), most_(most), file_(scheduler, file) {
+  if (const auto content = read_file(file)) {
+    std::istringstream lines{std::string(text_of(*content))};
+    lines.ignore(kHeading.size());
+    for (std::int64_t day = 0; lines >> day;) lines >> days_[day];
+    if (!text_of(*content).starts_with(kHeading) || !lines.eof()) {
+      throw Error(fmt::format("{} is damaged; delete it to count the quota afresh", file.string()));
+    }
+  }
+  review();
+}
+
+Quota::~Quota() {
+  count();
+  if (counted_ != saved_) save();
+}
+
+std::uint64_t Quota::used() const {
+  std::uint64_t sum = 0;
+  for (const auto& [day, bytes] : days_) sum += bytes;
+  return sum;
+}
+
+void Quota::count() {
+  const std::int64_t today = scheduler_.wall().time_since_epoch() / std::chrono::days(1);
+  const std::uint64_t all = on_the_wire(traffic_);
+  days_[today] += all - std::exchange(counted_, all);
+  // Later days stay, since a machine may start with its clock years behind.
+  days_.erase(days_.begin(), days_.lower_bound(today - kMonth.count()));
+}
+
+void Quota::review() {
+  timer_.start(1s, [this] { review(); });
+  count();
+  const std::uint64_t margin = most_ / kMarginsInQuota + (spent_ ? most_ / kMonth.count() : 0);
+  const bool spent = used() >= most_ - margin;
+  const bool changed = std::exchange(spent_, spent) != spent;
+  if (changed || counted_ - saved_ >= most_ / kSavesInQuota) save();
+  if (changed) on_change();
+}
+
+void Quota::save() {
+  saved_ = counted_;
+  std::string text(kHeading);
+  for (const auto& [day, bytes] : days_) text += fmt::format("{} {}\n", day, bytes);
+  file_.save(copy_of(bytes_of(text)));
+}
+
+}  // namespace lh

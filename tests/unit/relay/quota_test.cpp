@@ -1,0 +1,73 @@
+#include "relay/quota.h"
+
+#include <gtest/gtest.h>
+
+#include <numeric>
+
+#include "base/error.h"
+#include "support/manual_scheduler.h"
+#include "support/temp_folder.h"
+
+namespace lh {
+namespace {
+
+class QuotaTest : public testing::Test {
+ protected:
+  static constexpr std::uint64_t kMost = 600'000'000'000;
+  static constexpr Duration kStep = 2h;
+  static constexpr std::size_t kStepsInMonth = 31 * 24h / kStep;
+
+  void restart() {
+    quota_.reset();
+    traffic_ = {};
+    quota_.emplace(scheduler_, traffic_, kMost, folder_ / "traffic");
+  }
+  // The bytes carried in each step of 70 days, by a relay that is restarted every week.
+  std::vector<std::uint64_t> carried(std::uint64_t received_for_each_sent) {
+    std::vector<std::uint64_t> steps;
+    while (steps.size() < 70 * 24h / kStep) {
+      if (steps.size() % (7 * 24h / kStep) == 0) restart();
+      const std::uint64_t sent = quota_->spent() ? 0 : rate_within(kMost) * (kStep / 1s);
+      traffic_.sent += sent;
+      traffic_.received += sent * received_for_each_sent;
+      steps.push_back(sent * (1 + received_for_each_sent));
+      scheduler_.stall(kStep);
+      scheduler_.advance(0s);
+    }
+    return steps;
+  }
+
+  ManualScheduler scheduler_;
+  const TempFolder folder_;
+  Links::Traffic traffic_;
+  std::optional<Quota> quota_;
+};
+
+TEST_F(QuotaTest, ARelayThatReceivesAsMuchAsItSendsNeverStops) {
+  EXPECT_EQ(std::ranges::count(carried(1), 0), 0);
+}
+
+TEST_F(QuotaTest, OneThatIsSentFarMoreKeepsToItInAnyMonthAndComesBack) {
+  const std::vector<std::uint64_t> steps = carried(7);
+  for (std::size_t first = 0; first + kStepsInMonth <= steps.size(); ++first) {
+    const auto month = std::span(steps).subspan(first, kStepsInMonth);
+    const std::uint64_t sum = std::reduce(month.begin(), month.end());
+    ASSERT_LT(sum * 6 / 5, kMost);
+    ASSERT_GT(sum, kMost / 2);
+  }
+}
+
+TEST_F(QuotaTest, ConnectionsCountThoughTheyCarryNothing) {
+  restart();
+  traffic_.connections = kMost / 1500;
+  scheduler_.advance(1s);
+  EXPECT_TRUE(quota_->spent());
+}
+
+TEST_F(QuotaTest, ADamagedCountIsRefused) {
+  replace_file(folder_ / "traffic", bytes_of("traffic 1\n20000 lots\n"));
+  EXPECT_THROW(restart(), Error);
+}
+
+}  // namespace
+}  // namespace lh
