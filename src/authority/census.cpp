@@ -54,6 +54,14 @@ double share_of(const Roster& roster, const Roster::Filter& holds) {
          static_cast<double>(std::max<std::size_t>(all, 1));
 }
 
+// The first address is the one that is always listed.
+std::optional<Standing> refusal_of(const RosterView& view, const wire::Description& relay) {
+  if (const auto why = refusal(view->state(), relay)) return why;
+  if (has_common_version(relay.addresses.front(), view.chain().network_file().authorities))
+    return std::nullopt;
+  return Standing::kPrivateAddress;
+}
+
 }  // namespace
 
 Census::Census(Scheduler& scheduler, RosterView& view, Probe probe)
@@ -101,7 +109,7 @@ void Census::hang_up(const NodeId& id) {
 Standing Census::standing(const NodeId& id) const {
   const Watched* relay = find(id);
   if (relay == nullptr) return Standing::kProbing;
-  if (const auto why = refusal(view_->state(), relay->description)) return *why;
+  if (const auto why = refusal_of(view_, relay->description)) return *why;
   const auto first = relay->addresses.front().reachable;
   if (first != true) return first ? Standing::kUnreachable : Standing::kProbing;
   return relay->addresses.back().reachable == false ? Standing::kSecondUnreachable
@@ -113,7 +121,7 @@ void Census::start_probes(Watched& relay) {
     std::optional<Time>& at = relay.addresses[index].probe_at;
     if (!at || *at > scheduler_.now() || probes_ >= kMostProbes || relay.hung_up) continue;
     // An authority dials no address that it would not list.
-    if (refusal(view_->state(), relay.description)) {
+    if (refusal_of(view_, relay.description)) {
       at = scheduler_.now() + kBeatEvery;
       continue;
     }
@@ -163,7 +171,7 @@ bool Census::dead(const NodeId& id) const {
   }
   // It has come back in a form that cannot be listed, so its line is of no use.
   const Watched* relay = find(id);
-  return relay != nullptr && refusal(view_->state(), relay->description);
+  return relay != nullptr && refusal_of(view_, relay->description);
 }
 
 void Census::count_missing() {
@@ -235,7 +243,7 @@ void Census::wish_listing(const Watched& relay, std::vector<wire::Wish>& wishes)
   if (relay.addresses.empty() || relay.addresses.front().reachable != true) return;
   const std::optional<bool> second = relay.addresses.back().reachable;
   if (second != false && listed_as(state, whole)) return;
-  if (silent(whole.id, kMissedAfterBeat, 0s) || refusal(state, whole)) return;
+  if (silent(whole.id, kMissedAfterBeat, 0s) || refusal_of(view_, whole)) return;
   if (second == true) wishes.emplace_back(whole);
   wire::Description shorter = whole;
   shorter.addresses.resize(1);

@@ -210,8 +210,6 @@ class Drafter {
       if (!classifier) classifier.emplace(state());
       if (RelayInfo placed = classifier->place(relay); placed != relay) due.emplace_back(placed);
     };
-    // These may only fill places that the others leave.
-    std::vector<RelayInfo> only_ipv6;
     for (const RelayInfo& relay : state().relays) {
       const auto holds = [&](const RingPtr& ring) { return ring->has(relay.id); };
       if (relay.down_since) {
@@ -227,10 +225,9 @@ class Drafter {
         line.listed = state().time;
         due.emplace_back(line);
       } else if (opened_ && awaits_role(state(), relay)) {
-        has_only_ipv6(relay) ? only_ipv6.push_back(relay) : place(relay);
+        place(relay);
       }
     }
-    std::ranges::for_each(only_ipv6, place);
     for (wire::Change& change : due) make(std::move(change));
   }
 

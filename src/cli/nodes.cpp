@@ -112,6 +112,13 @@ Relay::Options relay_options(const Arguments& arguments) {
                      "this network takes only public addresses; give one in --advertise");
     }
   }
+  const Endpoint& first = options.advertise.front();
+  if (addresses.size() == 1 && !has_common_version(first, options.network.authorities)) {
+    refuse_address(addresses.front(),
+                   fmt::format("every relay of this network needs an {} address, so that all can "
+                               "reach each other; give one in --advertise too",
+                               first.is_v4() ? "IPv6" : "IPv4"));
+  }
   return options;
 }
 

@@ -6,6 +6,17 @@
 #include "roster/classes.h"
 
 namespace lh {
+namespace {
+
+std::vector<Endpoint> common_version_first(const Relay::Options& options) {
+  std::vector<Endpoint> addresses = options.advertise;
+  std::ranges::partition(addresses, [&](const Endpoint& address) {
+    return has_common_version(address, options.network.authorities);
+  });
+  return addresses;
+}
+
+}  // namespace
 
 NodeKey relay_key(const Path& state) {
   return NodeKey(load_or_create_key(state / "keys" / "node.key", "relay"));
@@ -39,7 +50,7 @@ Relay::Relay(Loop& loop, const Options& options)
                     .identity = key_}),
       check_in_(loop, links_, roster_, follower_,
                 {.key = key_,
-                 .addresses = options.advertise,
+                 .addresses = common_version_first(options),
                  .handshake_key = keys_.current(),
                  .incarnation = incarnation_,
                  .predecessor = directory_.predecessor(),
@@ -110,11 +121,6 @@ Json Relay::status() const {
   if (!trouble) trouble = check_in_.trouble();
   if (!trouble) trouble = follower_.trouble();
   if (!trouble) trouble = directory_.trouble();
-  if (const RelayInfo* own = roster_->find(id_);
-      !trouble && own != nullptr && needs_ipv4(roster_->state(), *own)) {
-    trouble =
-        "most relays have no IPv6, so this one gets no new role: advertise an IPv4 address too";
-  }
   const SeatPoint::Counts at_seats = intro_point_.at_seats();
   Json status{{"role", "relay"},
               {"healthy", !trouble},

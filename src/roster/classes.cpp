@@ -10,23 +10,11 @@ namespace {
 
 constexpr unsigned kVisible = 2;
 constexpr unsigned kAnyGroup = 0b111;
-// In each colour, so that a node has a guard and a standby.
-constexpr std::size_t kFewestGuards = 2;
 
 unsigned bit(unsigned group) { return 1U << group; }
 
 unsigned group_of(const RelayInfo& relay) {
   return relay.relay_class == RelayClass::kVisible ? kVisible : static_cast<unsigned>(relay.colour);
-}
-
-// Once there are roles, only their holders count, up or down, so strangers and outages do not.
-bool most_lack_ipv6(const RosterState& state) {
-  const bool opened = has_opened(state);
-  std::ptrdiff_t lead = 0;
-  for (const RelayInfo& relay : state.relays) {
-    if (opened ? has_role(relay) : relay.up()) lead += relay.kin.subnet6 == 0 ? 1 : -1;
-  }
-  return lead > 0;
 }
 
 // The relays that are up, fastest first.
@@ -115,16 +103,12 @@ void find_guard(RosterState& state, Colour colour, const RosterState& before) {
 
 }  // namespace
 
-Classifier::Classifier(const RosterState& state) : Classifier(state, least_guard_weight(state)) {
-  if (!most_lack_ipv6(state)) return;
-  // The others may be able to dial it after all, which is better than having nobody.
-  ipv6_only_ = has_opened(state) ? Ipv6Only::kWhereLacking : Ipv6Only::kNowhere;
-}
+Classifier::Classifier(const RosterState& state) : Classifier(state, least_guard_weight(state)) {}
 
 Classifier::Classifier(const RosterState& state, std::uint32_t least_guard_weight)
     : parameters_(state.parameters), least_guard_weight_(least_guard_weight) {
   for (const RelayInfo& relay : state.relays) {
-    if (has_role(relay)) add(relay, gone(state, relay));
+    if (has_role(relay)) add(relay);
   }
 }
 
@@ -135,9 +119,6 @@ RelayInfo Classifier::place(RelayInfo relay, Colouring colouring) {
   if (relay.relay_class != RelayClass::kNone) allowed &= bit(group_of(relay));
   if (colouring == Colouring::kKept) allowed &= bit(group_of(relay)) | bit(kVisible);
   if (relay.weight < least_guard_weight_) allowed &= bit(kVisible);
-  if (has_only_ipv6(relay) && ipv6_only_ != Ipv6Only::kAnywhere) {
-    allowed &= ipv6_only_ == Ipv6Only::kWhereLacking ? lacking(relay.kin) : 0;
-  }
   if (allowed == 0) return relay;
 
   give_role(relay, neediest(allowed));
@@ -176,24 +157,8 @@ Classifier::Group Classifier::neediest(Mask allowed) const {
   return std::ranges::min({0U, 1U, kVisible}, {}, rank);
 }
 
-Classifier::Mask Classifier::lacking(const Kin& kin) const {
-  Mask mask = 0;
-  for (const Group group : {0U, 1U, kVisible}) {
-    const std::vector<Kin>& families = tallies_.at(group).families;
-    if (families.size() < (group == kVisible ? parameters_.seats() : kFewestGuards) &&
-        std::ranges::none_of(families, std::bind_front(related, kin))) {
-      mask |= bit(group);
-    }
-  }
-  return mask;
-}
-
-void Classifier::add(const RelayInfo& relay, bool is_gone) {
+void Classifier::add(const RelayInfo& relay) {
   const Group group = group_of(relay);
-  // A role is for good, so an outage must not make room for one.
-  if (!is_gone && (lacking(relay.kin) & bit(group)) != 0) {
-    tallies_.at(group).families.push_back(relay.kin);
-  }
   if (relay.up()) {
     tallies_.at(group).weight += relay.weight;
     if (relatives_of(relay.kin) == 0) ++tallies_.at(group).unrelated;
@@ -218,8 +183,10 @@ bool has_opened(const RosterState& state) {
       state.relays, [](const RelayInfo& relay) { return relay.relay_class != RelayClass::kNone; });
 }
 
-bool needs_ipv4(const RosterState& state, const RelayInfo& relay) {
-  return has_only_ipv6(relay) && most_lack_ipv6(state);
+bool has_common_version(const Endpoint& address, std::span<const AuthorityCard> founders) {
+  return address.is_v4() == std::ranges::any_of(founders, [](const AuthorityCard& founder) {
+           return std::ranges::any_of(founder.addresses, &Endpoint::is_v4);
+         });
 }
 
 std::vector<RelayInfo> founders(const RosterState& state) {

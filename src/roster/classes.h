@@ -23,7 +23,7 @@ class Classifier {
   Classifier(const RosterState& state, std::uint32_t least_guard_weight);
 
   // For a relay with no role. One that has a class keeps it and its colour. It is returned as it
-  // is if its relatives, its speed or its addresses leave it no place.
+  // is if its relatives or its speed leave it no place.
   RelayInfo place(RelayInfo relay, Colouring colouring = Colouring::kFree);
   // Whether each class has the unrelated relays that a network needs to open.
   bool complete() const;
@@ -35,37 +35,27 @@ class Classifier {
   struct Tally {
     std::size_t unrelated = 0;
     std::uint64_t weight = 0;
-    // Of unrelated members that are not gone, up to the fewest that the group can do with.
-    std::vector<Kin> families;
   };
 
   Mask relatives_of(const Kin& kin) const;
   Group neediest(Mask allowed) const;
-  // The groups that have too few families, and to which this would be a new one.
-  Mask lacking(const Kin& kin) const;
-  void add(const RelayInfo& relay, bool is_gone = false);
+  void add(const RelayInfo& relay);
 
   Parameters parameters_;
   std::uint32_t least_guard_weight_;
-  // Where a relay with no IPv4 address may be placed.
-  enum class Ipv6Only { kAnywhere, kWhereLacking, kNowhere };
-  Ipv6Only ipv6_only_ = Ipv6Only::kAnywhere;
   std::array<Tally, 3> tallies_;
   std::map<KinKey, Mask> groups_of_kin_;
 };
 
 std::string_view name_of(RelayClass relay_class);
 inline bool has_role(const RelayInfo& relay) { return relay.guard || relay.directory; }
-inline bool has_only_ipv6(const RelayInfo& relay) {
-  return relay.kin.subnet4 == 0 && relay.kin.subnet6 != 0;
-}
 // Whether it has been down for so long that it is not expected back.
 bool gone(const RosterState& state, const RelayInfo& relay);
 // Whether the first relays have been given their classes.
 bool has_opened(const RosterState& state);
-// Whether it has only IPv6 where most have only IPv4. That never costs it a role that it holds, or
-// other relays could move a guard by changing their own addresses.
-bool needs_ipv4(const RosterState& state, const RelayInfo& relay);
+// Any relay may follow any other, so each has an address of one IP version: IPv4, unless no founder
+// had that. Nothing can change it, or other relays could move a guard by changing their addresses.
+bool has_common_version(const Endpoint& address, std::span<const AuthorityCard> founders);
 // The relays that are up, with their classes, or none if they are too few to open the network.
 std::vector<RelayInfo> founders(const RosterState& state);
 // For a roster from before the classes. Relays past probation get one, and keep their colour.

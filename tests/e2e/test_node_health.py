@@ -90,3 +90,13 @@ def test_a_name_that_gives_no_usable_address_may_be_tried_again(lab, network):
     words = ["relay", "--network", network.file, "--state", lab.folder("relay"), "--advertise"]
     assert "cannot dial" in run(*words, "relay.example:9", prefix=names, status=1).stderr
     run(*words, "0.0.0.0:9", status=2)
+
+
+def test_a_relay_needs_the_ip_version_that_all_have(lab):
+    network, port = lab.network(relays=12, authorities=1), lab.port()
+    flags = ["--network", network.file, "--advertise", f"[::1]:{port}"]
+    flags += ["--listen", f"127.0.0.1:{port}"]
+    refusal = run("relay", *flags, "--state", lab.folder("relay"), status=2)
+    assert "needs an IPv4 address" in refusal.stderr
+    relay = lab.daemon("relay", *flags, "--advertise", f"127.0.0.1:{port}")
+    eventually(lambda: relay.status().get("listed"))

@@ -517,15 +517,45 @@ TEST_F(PublicRules, StrangersCannotFillASubnetOfEitherVersion) {
   const auto six = [](int net) {
     return Endpoint::parse("[2a00:1:" + std::to_string(net) + "::1]:9").value_or(Endpoint());
   };
+  const auto join_six = [&](int net) {
+    wire::Description& relay = join(at(1 + net));
+    relay.addresses.push_back(six(net));
+    census_.enrol(relay);
+    return relay.id;
+  };
+  const auto count = [&](const Roster::Filter& fits) {
+    return std::ranges::count_if(roster().relays(), fits);
+  };
+  const auto has_six = [](const RelayInfo& relay) { return relay.kin.subnet6 != 0; };
   for (int i = 1; i <= 70; ++i) {
     join(at(1, i));
-    join(six(i));
+    join_six(i);
   }
   run(5s);
-  EXPECT_EQ(roster().relays().size(), 128);
-  motions_ = {wire::ApproveRelay{join(six(99)).id}};
+  const Kin first = subnets_of({at(1)}, roster().parameters());
+  EXPECT_EQ(count([&](const RelayInfo& relay) { return related(relay.kin, first); }), 64);
+  EXPECT_EQ(count(has_six), 64);
+  motions_ = {wire::ApproveRelay{join_six(99)}};
   run(5s);
-  EXPECT_EQ(roster().relays().size(), 129);
+  EXPECT_EQ(count(has_six), 65);
+}
+
+TEST_F(PublicRules, ARelayNeedsTheNetworksCommonIpVersion) {
+  found_apart();
+  const Endpoint six = Endpoint::parse("[2a00:1::1]:9").value();
+  const NodeId stranger = join(six).id;
+  wire::Description& mover = join(at(100));
+  run(5s);
+  EXPECT_EQ(roster().find(stranger), nullptr);
+  ASSERT_TRUE(roster().up(mover.id));
+  mover.addresses = {six};
+  census_.enrol(mover);
+  run(5s);
+  EXPECT_FALSE(roster().up(mover.id));
+
+  const std::vector<AuthorityCard> founders{{.addresses = {six}}};
+  EXPECT_TRUE(has_common_version(six, founders));
+  EXPECT_FALSE(has_common_version(at(1), founders));
 }
 
 TEST_F(PublicRules, PrivateUnreachableAndCrowdedAddressesAreNotListed) {

@@ -164,24 +164,6 @@ TEST_F(PathTest, SilenceNeverLeadsOutsideTheVanguards) {
   EXPECT_TRUE(pins_.vanguards.contains(path[1]->id));
 }
 
-// A known issue.
-TEST_F(PathTest, EveryStemCanGoThroughAVanguardThatSharesNoIpVersionWithItsMiddle) {
-  const NodeId guard = amber()[0].id;
-  const NodeId island = vanguards_behind(relay(guard), Roster(state_), pins_).at(0)->id;
-  for (RelayInfo& each : state_.relays) {
-    const bool v6 = each.id == guard || each.id == island;
-    each.addresses = {*Endpoint::parse(v6 ? "[3fff::1]:9" : "11.0.0.1:9")};
-  }
-  update(kStart);
-  const Roster roster(state_);
-  PathPicker wary = picker(roster);
-  wary.is_silent = [&](const NodeId& vanguard) { return vanguard != island; };
-  for (int i = 0; i < 20; ++i) {
-    const RelayPath path = wary.stem(*roster.find(guard), false);
-    EXPECT_NE(path.at(1)->addresses[0].is_v4(), path.at(2)->addresses[0].is_v4());
-  }
-}
-
 TEST_F(PathTest, TheTwoQuickestVanguardsAreUsedUnlessAllAreAlike) {
   const Roster roster(state_);
   const auto& vanguards = pins_.vanguards.pins;

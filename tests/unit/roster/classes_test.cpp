@@ -20,10 +20,6 @@ class Classes : public testing::Test {
     return *state_.relays.insert(
         std::ranges::lower_bound(state_.relays, relay.id, {}, &RelayInfo::id), relay);
   }
-  RelayInfo& keep_only_ipv6(RelayInfo& relay) {
-    relay.kin = {.subnet6 = ++subnets_};
-    return relay;
-  }
   bool open_with(std::size_t relays) {
     while (state_.relays.size() < relays) join();
     const auto placed = founders(state_);
@@ -53,70 +49,6 @@ TEST_F(Classes, ARealNetworkOpensWithEightUnrelatedRelaysInEachClass) {
   EXPECT_FALSE(open_with(22));
   ASSERT_TRUE(open_with(23));
   EXPECT_EQ(Roster(state_).count(Purpose::kGuard) + Roster(state_).count(Purpose::kMiddle), 23);
-}
-
-TEST_F(Classes, ARelayWithOnlyIpv6GetsNoRoleWhereMostHaveNone) {
-  for (int i = 0; i < 3; ++i) keep_only_ipv6(join());
-  EXPECT_FALSE(open_with(18));
-  ASSERT_TRUE(open_with(19));
-  for (RelayInfo& relay : state_.relays) {
-    EXPECT_EQ(needs_ipv4(state_, relay), relay.kin.subnet4 == 0);
-    EXPECT_EQ(has_role(relay), relay.kin.subnet4 != 0);
-  }
-  // Relays without a role do not change that, however many.
-  for (int i = 0; i < 40; ++i) keep_only_ipv6(join());
-  RelayInfo& late = keep_only_ipv6(join());
-  EXPECT_FALSE(has_role(place(late)));
-  late.kin.subnet4 = ++subnets_;
-  EXPECT_TRUE(has_role(place(late)));
-}
-
-TEST_F(Classes, RelaysThatMoveToIpv6LoseTheirRolesWhileOthersCanStandIn) {
-  for (const auto& [purpose, left] : {std::pair(Purpose::kGuard, 4), {Purpose::kDirectory, 5}}) {
-    state_.relays.clear();
-    ASSERT_TRUE(open_with(16));
-    for (RelayInfo& relay : state_.relays) {
-      if (!usable(relay, purpose)) continue;
-      relay.guard = relay.directory = relay.meeting_point = false;
-      place(keep_only_ipv6(relay));
-    }
-    EXPECT_EQ(Roster(state_).count(purpose), left);
-  }
-}
-
-TEST_F(Classes, AnOutageGivesNoRoleToARelayWithOnlyIpv6) {
-  ASSERT_TRUE(open_with(16));
-  for (RelayInfo& relay : state_.relays) relay.down_since = state_.time;
-  RelayInfo& waiting = keep_only_ipv6(join());
-  state_.time += 2 * state_.parameters.period - 1s;
-  EXPECT_FALSE(has_role(place(waiting)));
-  state_.time += 1s;
-  EXPECT_TRUE(has_role(place(waiting)));
-}
-
-TEST_F(Classes, RelaysWithOnlyIpv6FillOnlyThePlacesThatAreLacking) {
-  ASSERT_TRUE(open_with(16));
-  std::erase_if(state_.relays, [](const RelayInfo& relay) {
-    return relay.guard && relay.colour == Colour::kBlue;
-  });
-  Classifier classifier(state_);
-  const auto gets_role = [&](std::uint32_t subnet) {
-    return has_role(classifier.place({.weight = kUsual, .kin = {.subnet6 = subnet}}));
-  };
-  EXPECT_TRUE(gets_role(1));
-  EXPECT_FALSE(gets_role(1));
-  EXPECT_TRUE(gets_role(2));
-  EXPECT_FALSE(gets_role(3));
-}
-
-TEST_F(Classes, ANetworkWithOnlyIpv6OpensAndGrows) {
-  for (int i = 0; i < 16; ++i) keep_only_ipv6(join());
-  ASSERT_TRUE(open_with(16));
-  for (int i = 0; i < 40; ++i) join();
-  RelayInfo& late = keep_only_ipv6(join());
-  EXPECT_FALSE(needs_ipv4(state_, late));
-  EXPECT_TRUE(has_role(place(late)));
-  EXPECT_TRUE(has_role(place(join())));
 }
 
 TEST_F(Classes, ATestNetworkOfTwelveHasSixOfEach) {
