@@ -128,9 +128,18 @@ void OriginRivals::look_up(std::function<void(std::optional<Rival>)> found, Task
                       ended = std::move(ended)](const LookupResult& result) {
     const bool absent = result.outcome == LookupResult::Outcome::kNotFound;
     lookup_.reset();
+    turn_.reset();
     if (absent) found(std::nullopt);
     ended();
   };
+}
+
+void OriginRivals::look_up_in_turn(std::function<void(std::optional<Rival>)> found) {
+  if (turn_ || lookup_) return;
+  turn_.emplace(lookups_, false, [this, found = std::move(found)] {
+    look_up(found, [] {});
+    if (!lookup_) turn_.reset();
+  });
 }
 
 std::unique_ptr<Knock> OriginRivals::knock(const ListedPoint& point, bool is_private,

@@ -4,6 +4,7 @@
 
 #include "circuit/origin.h"
 #include "directory/lookup.h"
+#include "directory/turnstile.h"
 #include "service/identity.h"
 #include "service/rival.h"
 #include "wire/session.h"
@@ -16,12 +17,14 @@ namespace lh {
 // is alive, and costs it no circuit.
 class OriginRivals final : public RivalPort {
  public:
-  OriginRivals(Origin& origin, RosterRings& rings, const Identity& identity)
-      : origin_(origin), rings_(rings), identity_(identity) {}
+  OriginRivals(Origin& origin, RosterRings& rings, Turnstile& lookups, const Identity& identity)
+      : origin_(origin), rings_(rings), lookups_(lookups), identity_(identity) {}
 
   bool online() const override { return !origin_.trouble(colour_of(identity_.key())); }
   Duration patience() const override;
   void look_up(std::function<void(std::optional<Rival>)> found, Task ended) override;
+  void look_up_in_turn(std::function<void(std::optional<Rival>)> found) override;
+  bool awaits_turn() const override { return turn_ && !lookup_; }
   std::unique_ptr<Knock> knock(const ListedPoint& point, bool is_private, bool contest) override;
 
   // For a descriptor whose signature has been checked.
@@ -44,7 +47,9 @@ class OriginRivals final : public RivalPort {
 
   Origin& origin_;
   RosterRings& rings_;
+  Turnstile& lookups_;
   const Identity& identity_;
+  std::optional<Turnstile::Turn> turn_;
   std::unique_ptr<Lookup> lookup_;
   // For the few periods around the present, so that no hello costs a blinding.
   std::map<Period, KnockIds> knock_ids_;

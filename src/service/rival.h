@@ -37,6 +37,9 @@ class RivalPort {
   // Does nothing while the last is under way. `found` gets each newer descriptor, or nothing if a
   // quorum has none, and is not called if the directories cannot say. `ended` follows.
   virtual void look_up(std::function<void(std::optional<Rival>)> found, Task ended) = 0;
+  // The same for a host that stands by. Its services take turns, and `awaits_turn` until then.
+  virtual void look_up_in_turn(std::function<void(std::optional<Rival>)> found) = 0;
+  virtual bool awaits_turn() const = 0;
   // Any knock tells the rival that it is not alone. One that contests also has it check at once
   // whose descriptor the directories hold.
   virtual std::unique_ptr<Knock> knock(const ListedPoint& point, bool is_private, bool contest) = 0;

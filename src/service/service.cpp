@@ -46,7 +46,7 @@ Service::Service(HostCommons& commons, const Identity& identity, const ServiceCo
     : commons_(commons),
       origin_(commons.origin),
       identity_(identity),
-      rivals_(origin_, upkeep_.publishers.rings(), identity_),
+      rivals_(origin_, upkeep_.publishers.rings(), upkeep_.standby_lookups, identity_),
       succession_(origin_.loop(), origin_.random(), rivals_, config.precedence),
       sessions_(origin_.loop(), origin_.workers(), origin_.random(), commons.sessions),
       reception_(origin_, identity.key(), sessions_),

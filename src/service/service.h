@@ -19,13 +19,15 @@ struct Upkeep {
   Upkeep(Origin& origin, RosterRings& rings, Colour colour)
       : publishers(origin.loop(), origin.random(), rings),
         pace(origin.loop()),
-        admission(origin.loop()) {
+        admission(origin.loop()),
+        standby_lookups(origin.loop(), {64, 256}, [this] { return publishers.is_calm(); }) {
     pace.is_calm = publishers.is_calm = [&origin, colour] { return !origin.strained(colour); };
     pace.spread = [&origin] { return idle_spread(origin.settled()) * 5 / 2; };
   }
   PublisherPool publishers;
   DialPace pace;
   Admission admission;
+  Turnstile standby_lookups;
   // Services that may check for a rival as soon as they are back from an absence.
   Allowance<> prompt_returns{10s, 20};
 };

@@ -186,6 +186,8 @@ void Succession::round() {
     heard_ = false;
     return;
   }
+  // The rival is not silent for as long as this host is too busy to ask.
+  if (port_.awaits_turn()) return;
   // Silence may be an outage of its own that it has not noticed. So it knocks again when the
   // publisher meets that descriptor, over a line that has just worked.
   if (++silent_rounds_ > kMostSilentRounds)
@@ -198,7 +200,7 @@ void Succession::round() {
   const bool calm = hears_rival() && !listed_;
   if (!calm || scheduler_.now() >= next_lookup_) {
     next_lookup_ = scheduler_.now() + kCalmLookupGap;
-    port_.look_up([this](std::optional<Rival> rival) { found(std::move(rival)); }, [] {});
+    port_.look_up_in_turn([this](std::optional<Rival> rival) { found(std::move(rival)); });
   }
   if (!rival_ || rival_->contents.points.empty()) return;
   const std::vector<ListedPoint>& points = rival_->contents.points;

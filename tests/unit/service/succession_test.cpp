@@ -1,5 +1,6 @@
 #include "service/succession.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <list>
@@ -31,6 +32,10 @@ struct Successions : testing::Test, RivalPort {
       ended();
     });
   }
+  void look_up_in_turn(std::function<void(std::optional<Rival>)> found) override {
+    turn.start(wait_for_turn, [this, found] { look_up(found, [] {}); });
+  }
+  bool awaits_turn() const override { return turn.running(); }
   std::unique_ptr<Knock> knock(const ListedPoint& point, bool /*is_private*/,
                                bool contest) override {
     ++(contest ? contests : plain_knocks);
@@ -64,6 +69,8 @@ struct Successions : testing::Test, RivalPort {
   ManualScheduler scheduler;
   Random random{1};
   Timer lookup{scheduler};
+  Timer turn{scheduler};
+  Duration wait_for_turn{};
   bool connected = true;
   std::optional<Rival> listed = rival(kHighest);
   std::vector<Answer> answers{3, Answer::kAlive};
@@ -193,6 +200,29 @@ TEST_F(Successions, BusyCountsOnlyFromMostPoints) {
   EXPECT_EQ(role_after(host, 1h), Role::kStandingBy);
   answers[0] = Answer::kNone;
   EXPECT_EQ(role_after(host, 18s), Role::kServing);
+}
+
+TEST_F(Successions, ItsOwnQueueIsNotTheRivalsSilence) {
+  wait_for_turn = 40s;
+  const Succession host(scheduler, random, *this, Precedence::kStandby);
+  EXPECT_EQ(role_after(host, 5min), Role::kStandingBy);
+}
+
+// A known issue. Nothing in a descriptor shows that two services have one host.
+TEST_F(Successions, AStandbyAsksAfterEachOfItsServicesApart) {
+  const auto knocks_in_a_minute = [this](std::size_t services) {
+    while (hosts.size() < services) {
+      hosts.emplace_back(scheduler, random, *this, Precedence::kStandby);
+      scheduler.advance(4s);
+    }
+    plain_knocks = 0;
+    scheduler.advance(1min);
+    return plain_knocks;
+  };
+  const int for_one = knocks_in_a_minute(1);
+  ASSERT_GT(for_one, 0);
+  const int for_ten = knocks_in_a_minute(10);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(for_ten, 3 * for_one), "for_ten");
 }
 
 TEST_F(Successions, ItsOwnOutageIsNotTheRivals) {
