@@ -16,6 +16,7 @@ namespace {
 
 constexpr std::string_view kOff = "off";
 constexpr std::size_t kLargeRoster = 200;
+constexpr std::uint64_t kLeastMemory = std::uint64_t{16} << 20;
 constexpr Duration kLongestUnused = 60s;
 
 bool is_unix(const Setting& setting) { return setting.word().starts_with("unix:"); }
@@ -34,6 +35,8 @@ int run_client(const Arguments& arguments) {
       .http = listening_at(arguments["http"])};
   if (arguments.flag("extended-errors")) options.socks_replies = Socks::Replies::kExtended;
   options.hello_in_lookup = !arguments.flag("separate-hello");
+  if (arguments["memory"].size() < kLeastMemory) arguments["memory"].fail("must be at least 16MiB");
+  options.budget = SessionBudget::for_client(arguments["memory"].size());
   options.quick_connect = arguments.flag("quick-connect");
   for (const Setting& user : arguments.all("keys-for")) {
     options.key_users.push_back(user.word() == "anyone" ? kUnknownUser : user.user());
@@ -127,6 +130,7 @@ Command client_command() {
            {"forward", "HOST:PORT=ADDRESS:PORT", "Lead a local port to a service", Option::kList},
            {"keys-for", "USER",
             "Another user who may use its keys for private services, or 'anyone'", Option::kList},
+           {"memory", "SIZE", "The most for data that waits in streams", Option::kValue, "512MiB"},
            {"until-unused", "", "Stop when the last browse, connect or run has ended",
             Option::kSwitch},
            source_option()},

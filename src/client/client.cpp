@@ -20,7 +20,7 @@ std::shared_ptr<Workers> make_solver(Loop& loop) {
 Client::Client(Loop& loop, const Options& options)
     : key_users_(options.key_users),
       solvers_(options.solvers ? options.solvers : make_solver(loop)),
-      budget_(options.budget ? options.budget : std::make_shared<SessionBudget>()),
+      budget_(options.budget ? options.budget : SessionBudget::for_client()),
       files_(loop.files()),
       origin_(loop, options.origin),
       visits_(origin_, *solvers_, *budget_, options.origin.state),
@@ -82,6 +82,7 @@ Json Client::status() const {
   if (socks_) status["socks"] = socks_->endpoint().to_string();
   if (http_) status["http"] = http_->endpoint().to_string();
   status.update(switchboard_.status());
+  status["buffered_bytes"] = budget_->held();
   status.update(visits_.status());
   status.update(origin_.status());
   return status;

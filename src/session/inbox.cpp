@@ -24,7 +24,8 @@ bool Inbox::add(ByteSpan data) {
   credit_ -= data.size();
   if (chunks_.empty() || chunks_.back().capacity() - chunks_.back().size() < data.size()) {
     // Chunks grow with what is held, so that unused room is never much more than that.
-    chunks_.emplace_back().reserve(std::clamp(4 * share_.held(), kSmallChunk, kChunk));
+    const std::size_t wanted = share_.budget().is_short() ? share_.held() / 8 : 4 * share_.held();
+    chunks_.emplace_back().reserve(std::clamp(wanted, kSmallChunk, kChunk));
   }
   append(chunks_.back(), data);
   share_.hold(data.size());
