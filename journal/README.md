@@ -30,6 +30,7 @@ and what went wrong. Today's figures are under `docs/`.
 | [flow-control](flow-control.md) | Credit on each hop, against one window from end to end |
 | [paths-and-guards](paths-and-guards.md) | Guards, vanguards and colours |
 | [hidden-pins](hidden-pins.md) | Keeping strangers from finding or steering them, and the cures that failed |
+| [roster-search](roster-search.md) | Whom a node asks when every guard is silent, and what a hostile network gains |
 | [getting-in](getting-in.md) | Fallback relays, ports, proxies and bridges |
 | [quick-paths](quick-paths.md) | Choosing quick paths on uneven links, and the price |
 | [congestion](congestion.md) | Why a network with full links collapsed, and what keeps it up |

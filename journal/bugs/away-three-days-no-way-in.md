@@ -8,7 +8,7 @@ the wait again, and `status` blamed the connection.
 **Cause.** A node keeps to its stored guards for a random time before it asks anyone else. `share` and `receive` had
 a host's time.
 
-**Open.** The file `seclusion` keeps what is left of the wait over a restart, and `status` says what it waits for
+**The first fix,** in 0.3.0. The file `seclusion` keeps what is left of the wait over a restart, and `status` says what it waits for
 and how long. `share` and `receive` wait as a client does until they first hear from the network. That narrows the
 rule for hosts, whose reason is that an outsider could see a known address come back just as this machine calls.
 Their address is new at each start, and is printed only later. **They and a client still wait 3 to 6 minutes, and
@@ -23,7 +23,8 @@ Its operator can bring that word: with another node's `roster` file in its folde
 
 **Cost.** A new file in the state folder, written only in an outage.
 
-**Test.** `SeclusionTest.RestartsKeepTheTimeSpentTryingAndAddNone`,
-`test_without_pins.py::test_a_share_whose_guards_have_left_is_back_in_minutes_and_says_what_it_waits_for`,
-`::test_a_host_whose_guards_have_left_is_back_at_once_with_a_roster_from_elsewhere`. Expected
-to fail: `::test_a_client_whose_guards_have_left_starts_as_soon_as_a_new_one`.
+**Fix.** A client now [asks within seconds](../roster-search.md). The reasoning above was right that an attacker gains the same speed, but never asked what it gains by the request.
+`serve` keeps its wait, and `rejoin` skips it.
+
+**Test.** `SeclusionTest.*`, and in `test_without_pins.py`: `test_a_client_whose_guards_have_left_starts_as_soon_as_a_new_one`, `test_a_share_whose_guards_have_left_is_back_in_seconds` and
+`test_a_host_whose_guards_have_left_is_back_at_once_with_a_roster_from_elsewhere`.

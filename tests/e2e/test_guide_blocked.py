@@ -227,6 +227,13 @@ def test_bridges_get_past_a_firewall_that_drops_every_listed_address(lab, world)
     pair = ["--bridge", dead.line, "--bridge", blue.line]
     alone = lab.client(world, *pair, wait=False, prefix=machine.prefix)
     await_trouble(alone, "no amber guard answers")
+    alone.stop()
+    blue.stop()
+    alone.start()
+    await_trouble(alone, "no bridge answers")
+    assert "other relays" not in alone.status()["trouble"]
+    blue.start()
+    eventually(blue.lines)
     assert dialled() == {dead.ip, amber.ip, blue.ip}
 
     proxy = start_proxy(lab, world, "socks5")
