@@ -52,21 +52,26 @@ GuardFeeds::GuardFeeds(Scheduler& scheduler, Links& links, Random& random, Roste
     follower->on_answer = [this] {
       last_answer_ = scheduler_.now();
       search_.end();
-      end_rejoin(RosterSearch::Source::kGuard);
+      note_found(RosterSearch::Source::kGuard);
       on_answer();
     };
   }
-  search_.on_found = [this](RosterSearch::Source source) { end_rejoin(source); };
+  search_.on_found = [this](RosterSearch::Source source) { note_found(source); };
   search_.on_answer = [this] {
     last_answer_ = scheduler_.now();
     on_answer();
   };
 }
 
+void GuardFeeds::note_found(RosterSearch::Source source) {
+  guard_answered_ |= source == RosterSearch::Source::kGuard;
+  end_rejoin(source);
+}
+
 void GuardFeeds::search_if_all_fail() {
   if (!amber_.failing() || !blue_.failing() || !has_guards() || guards_.uses_bridges()) return;
   if (roster_.chain().outdated()) return;
-  if (options_.seclusion > 0s && (has_heard() || !options_.new_addresses))
+  if (options_.seclusion > 0s && (guard_answered_ || !options_.new_addresses))
     return search_.begin_after_seclusion();
   // When all relays restart, all clients lose their guards together. Idle ones dial them again
   // within the spread.

@@ -13,7 +13,7 @@ class GuardFeeds {
   struct Options {
     // For a client: see Follower.
     bool lazy = false;
-    // For a host: see Seclusion. With `new_addresses`, it holds once a source has answered.
+    // For a host: see Seclusion. With `new_addresses`, it holds once a guard has answered.
     Duration seclusion{};
     bool new_addresses = false;
     Path seclusion_file;
@@ -56,6 +56,7 @@ class GuardFeeds {
   std::vector<Peer> all_stored() const;
   std::vector<Peer> outsiders(std::size_t most) const;
   bool has_guards() const;
+  void note_found(RosterSearch::Source source);
   void search_if_all_fail();
   void end_rejoin(std::optional<RosterSearch::Source> source);
 
@@ -73,6 +74,7 @@ class GuardFeeds {
   LookupRoster blue_lookups_;
   RosterSearch search_;
   std::optional<Time> last_answer_;
+  bool guard_answered_ = false;
   std::vector<Rejoined> rejoining_;
   Timer rejoin_limit_{scheduler_};
 };

@@ -23,6 +23,8 @@ constexpr std::size_t kMostOutsiders = 32;
 constexpr Duration kBeforeLastResort = 3min;
 constexpr std::size_t kTurnsForEachLastResort = 4;
 constexpr int kMostUnconfirmedAnswers = 3;
+// A guard that has a link open, but gives no roster, is more likely slow than gone.
+constexpr Duration kPatienceWithLinkedGuard = 3min;
 // Time for new guards to answer, or for dead ones to be marked down. It doubles.
 constexpr Duration kFirstRest = 5s;
 constexpr Duration kLongestRest = 5min;
@@ -39,7 +41,9 @@ RosterSearch::RosterSearch(Scheduler& scheduler, Links& links, RosterView& view,
       seclusion_(scheduler, random, options_.seclusion, options_.seclusion_file) {}
 
 void RosterSearch::begin_after(Duration span) {
-  if (stage_ == Stage::kIdle) wait(span);
+  if (stage_ != Stage::kIdle) return;
+  began_ = scheduler_.now();
+  wait(span);
 }
 
 void RosterSearch::begin_after_seclusion() {
@@ -58,10 +62,14 @@ void RosterSearch::end() {
 
 void RosterSearch::hurry() {
   if (stage_ != Stage::kWaiting || seclusion_.left() || finds_ > 0) return;
-  const auto is_linked = [this](const Peer& guard) { return links_.round_trip(guard.id).has_value(); };
-  const bool far = next_turn_.deadline() > scheduler_.now() + kFirstRest;
-  if (far && std::ranges::none_of(options_.guards(), is_linked))
+  if (stage_end_.deadline() > scheduler_.now() + kFirstRest && !is_linked_to_guard())
     wait(random_.between(kFirstGap, kFirstRest));
+}
+
+bool RosterSearch::is_linked_to_guard() const {
+  return std::ranges::any_of(options_.guards(), [this](const Peer& guard) {
+    return links_.round_trip(guard.id).has_value();
+  });
 }
 
 void RosterSearch::skip_seclusion(Duration span) {
@@ -74,14 +82,15 @@ void RosterSearch::skip_seclusion(Duration span) {
 void RosterSearch::wait(Duration span) {
   drop_all();
   stage_ = Stage::kWaiting;
-  next_turn_.start(span, [this] { try_guards(); });
+  stage_end_.start(span, [this] { try_guards(); });
 }
 
 // Each gets its whole time to answer before the first outsider is asked.
 void RosterSearch::try_guards() {
   if (is_secluded() && !seclusion_.over()) return wait(seclusion_.left().value());
+  const bool patient = !seclusion_.left() && scheduler_.now() < began_ + kPatienceWithLinkedGuard;
+  if (patient && is_linked_to_guard()) return wait(kFirstGap);
   stage_ = Stage::kTryingGuards;
-  began_ = scheduler_.now();
   turn_ = 0;
   for (const Peer& guard : options_.guards()) ask(guard, Source::kGuard);
   if (requests_.empty()) ask_outsider();
@@ -89,22 +98,21 @@ void RosterSearch::try_guards() {
 
 void RosterSearch::take_turn() {
   // An answer may be a large one, and on its way.
-  if (is_asking(Source::kOutsider, true)) return next_turn_.start(kFirstGap, [this] { take_turn(); });
+  if (is_asking(Source::kOutsider, true)) return stage_end_.start(kFirstGap, [this] { take_turn(); });
+  stage_ = Stage::kHeadStart;
   for (const Peer& guard : options_.guards()) ask(guard, Source::kGuard);
-  head_start_.start(std::min(kLongestHeadStart, draw_gap() / 2), [this] {
-    if (!is_asking(Source::kGuard, true)) return ask_outsider();
-    stage_ = Stage::kTryingGuards;
+  stage_end_.start(std::min(kLongestHeadStart, draw_gap() / 2), [this] {
+    if (!is_asking(Source::kGuard, true)) ask_outsider();
   });
 }
 
 void RosterSearch::ask_outsider() {
   if (is_secluded() && !seclusion_.over()) return wait(seclusion_.left().value());
-  stage_ = Stage::kAskingOutsiders;
-  head_start_.stop();
+  stage_ = Stage::kBetweenTurns;
   ask_next_in_order();
   const Duration gap = draw_gap();
   ++turn_;
-  next_turn_.start(gap - std::min(kLongestHeadStart, gap / 2), [this] { take_turn(); });
+  stage_end_.start(gap - std::min(kLongestHeadStart, gap / 2), [this] { take_turn(); });
 }
 
 void RosterSearch::ask_next_in_order() {
@@ -139,8 +147,9 @@ void RosterSearch::ask(const Peer& peer, Source source) {
   follower->on_answer = [this, id = peer.id, place = place_] { hear(id, place); };
   follower->on_failed = [this, source, id = peer.id] {
     drop(id);
-    const bool due = stage_ == Stage::kTryingGuards || head_start_.running();
-    if (source == Source::kGuard && due && !is_asking(Source::kGuard)) ask_outsider();
+    if (source != Source::kGuard || is_asking(Source::kGuard)) return;
+    if (stage_ == Stage::kHeadStart) return ask_outsider();
+    if (stage_ == Stage::kTryingGuards) take_turn();
   };
   requests_.emplace(peer.id, Request{source, std::move(follower)});
 }
@@ -175,8 +184,7 @@ void RosterSearch::drop(const NodeId& id) {
 }
 
 void RosterSearch::drop_all() {
-  next_turn_.stop();
-  head_start_.stop();
+  stage_end_.stop();
   while (!requests_.empty()) drop(requests_.begin()->first);
 }
 

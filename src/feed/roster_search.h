@@ -44,9 +44,10 @@ class RosterSearch {
   Callback<Source> on_found;
 
  private:
-  enum class Stage : std::uint8_t { kIdle, kWaiting, kTryingGuards, kAskingOutsiders };
+  enum class Stage : std::uint8_t { kIdle, kWaiting, kTryingGuards, kHeadStart, kBetweenTurns };
 
   bool is_secluded() const { return seclusion_.left() && scheduler_.now() >= skip_until_; }
+  bool is_linked_to_guard() const;
   void wait(Duration span);
   void try_guards();
   void take_turn();
@@ -73,16 +74,16 @@ class RosterSearch {
     int answers = 0;
   };
   std::map<NodeId, Request> requests_;
-  // Of this walk through the order: when it began, and how many have been asked.
+  // When the guards failed.
   Time began_{};
+  // How many outsiders have been asked since the last wait.
   std::size_t turn_ = 0;
   // Who is next. After an answer it is that relay again, so that no other need be shown.
   std::size_t place_ = 0;
   // How many rosters have come in this outage, and brought no guard that answers.
   int finds_ = 0;
   bool answered_ = false;
-  Timer next_turn_{scheduler_};
-  Timer head_start_{scheduler_};
+  Timer stage_end_{scheduler_};
 };
 
 }  // namespace lh

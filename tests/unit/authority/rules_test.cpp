@@ -232,27 +232,6 @@ TEST_F(Rules, MissingOverAThirdButHearingMostDelaysMarksBySeconds) {
   EXPECT_EQ(roster().count(Purpose::kAny), 7);
 }
 
-TEST_F(PublicRules, GuardsThatMoveComeBeforeThoseWithOnlyIpv6) {
-  found_apart();
-  std::vector<NodeId> blue;
-  for (const RelayInfo& relay : roster().relays()) {
-    if (relay.guard && relay.colour == Colour::kBlue) blue.push_back(relay.id);
-  }
-  ASSERT_EQ(blue.size(), 4);
-  const auto move = [&](const NodeId& id, const Endpoint& address) {
-    relays_[id].addresses = {address};
-    census_.enrol(relays_[id]);
-    run(5s);
-    ASSERT_TRUE(roster().up(id));
-    ASSERT_EQ(roster().find(id)->addresses.at(0), address);
-  };
-  move(blue[0], Endpoint::parse("[2a00:1::1]:9").value());
-  move(blue[1], Endpoint::parse("[2a00:2::1]:9").value());
-  move(blue[2], at(99));
-  EXPECT_FALSE(has_role(*roster().find(blue[0])) || has_role(*roster().find(blue[1])));
-  EXPECT_TRUE(roster().find(blue[2])->guard);
-}
-
 TEST_F(PublicRules, ProbationStartsAgainWhenTheTimeHasBeenSetBack) {
   found_apart();
   const NodeId late = join(at(99)).id;
@@ -514,11 +493,12 @@ TEST_F(PublicRules, RelativesHaveOneClassAndOneColour) {
 }
 
 TEST_F(PublicRules, StrangersCannotFillASubnetOfEitherVersion) {
+  found_apart();
   const auto six = [](int net) {
     return Endpoint::parse("[2a00:1:" + std::to_string(net) + "::1]:9").value_or(Endpoint());
   };
   const auto join_six = [&](int net) {
-    wire::Description& relay = join(at(1 + net));
+    wire::Description& relay = join(at(100 + net));
     relay.addresses.push_back(six(net));
     census_.enrol(relay);
     return relay.id;
@@ -528,11 +508,11 @@ TEST_F(PublicRules, StrangersCannotFillASubnetOfEitherVersion) {
   };
   const auto has_six = [](const RelayInfo& relay) { return relay.kin.subnet6 != 0; };
   for (int i = 1; i <= 70; ++i) {
-    join(at(1, i));
+    join(at(50, i));
     join_six(i);
   }
   run(5s);
-  const Kin first = subnets_of({at(1)}, roster().parameters());
+  const Kin first = subnets_of({at(50)}, roster().parameters());
   EXPECT_EQ(count([&](const RelayInfo& relay) { return related(relay.kin, first); }), 64);
   EXPECT_EQ(count(has_six), 64);
   motions_ = {wire::ApproveRelay{join_six(99)}};

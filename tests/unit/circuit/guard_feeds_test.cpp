@@ -71,12 +71,12 @@ TEST_F(GuardFeedsTest, AnIdleClientThatLosesItsGuardsWithEveryoneElseAsksNoOutsi
     crowd.emplace_back(relay);
   }
   served_.adopt(network_.extend(loop_.wall(), crowd));
-  std::optional<FeedServer> server(std::in_place, loop_, amber_.links, served_);
+  const FeedServer server(loop_, amber_.links, served_);
   std::optional<GuardFeeds> feeds;
   feeds.emplace(loop_, links_, random_, view_, guards_, pins_, GuardFeeds::Options());
   ASSERT_TRUE(run_until(loop_, [&] { return feeds->has_heard(); }));
-  server.reset();
-  run_for(loop_, 6s);
+  for (Relay* guard : {&amber_, &blue_, &blue_standby_}) guard->links.set_dormant(true);
+  run_for(loop_, 4s);
   EXPECT_EQ(outsider_.asked, 0);
 
   feeds.emplace(loop_, links_, random_, view_, guards_, pins_, GuardFeeds::Options());

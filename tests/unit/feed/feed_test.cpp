@@ -166,7 +166,7 @@ TEST_F(Feed, AfterItsSeclusionAnOriginAsksPinnableRelaysBeforeAnAuthority) {
   search_after(3s, {other_.peer});
   ASSERT_TRUE(run_until(
       loop_, [&] { return calls.ends_with('a'); }, 60s));
-  EXPECT_EQ(calls, "grgrgrga");
+  EXPECT_EQ(calls, "ggrgrgrga");
 }
 
 TEST_F(Feed, ASearchPassesAnOldRosterAndStopsAtTheFirstThatConfirmsTheTime) {
