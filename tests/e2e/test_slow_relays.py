@@ -7,6 +7,7 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
 from harness import SocksError, echo, eventually, read_exactly, run
+from harness.clocks import jumping
 from harness.known import known_issue, promised
 from harness.machines import Machine
 
@@ -68,12 +69,14 @@ def test_a_busy_seat_keeps_to_its_quota(lab):
     node = network.node(host.status()["services"][0]["acknowledged_by"][0])
     network.stop(node)
     flags = ["--network", network.file, "--listen", node.listen, "--quota", "60GB"]
-    same_state = ["sh", "-c", 'ln -s "$0" "$(eval echo \\${$#})" && exec "$@"', node.state]
+    same_state = ["sh", "-c", 'ln -sfn "$0" "$(eval echo \\${$#})" && exec "$@"', node.state]
     # It stops a hundredth short of the quota, and is all but there.
     room, today = 1_000_000, int(time.time()) // 86400
     count = node.state / "traffic"
     count.write_text(f"traffic 1\n{today - 20} {59_400_000_000 - room}\n")
-    seat = lab.daemon("relay", *flags, prefix=same_state)
+    clock = lab.folder("clock") / "offset"
+    env = jumping(clock) | {"FAKETIME_NO_CACHE": "1"}
+    seat = lab.daemon("relay", *flags, prefix=same_state, env=env)
     eventually(lambda: seat.status().get("listed"), "the seat to be back")
 
     def carried():
@@ -94,9 +97,9 @@ def test_a_busy_seat_keeps_to_its_quota(lab):
     seat.start()
     eventually(is_spent)
     assert carried() == 0
-    seat.stop()
-    count.write_text(count.read_text().replace(f"{today - 20} ", f"{today - 32} "))
-    seat.start()
+    clock.with_suffix(".new").write_text("+12d")
+    clock.with_suffix(".new").replace(clock)
+    eventually(lambda: not is_spent(), "the old day to pass out of the month")
     eventually(lambda: network.authorities()[0].status()["relays_up"] == 16, "it to be back")
 
 

@@ -11,7 +11,6 @@ from textwrap import indent
 from types import SimpleNamespace
 
 from harness import eventually, run
-from harness.clocks import jumping
 from harness.known import known_issue, promised
 
 PAGE = {"/": b"hello"}
