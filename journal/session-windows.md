@@ -75,3 +75,21 @@ The first measurements, on 32 cores with a load average of 70 to 110, so the rat
   first, which is less than a round trip.
 - With 100 stalled readers the client stayed at 114 MB resident and the host at 22 MB. The client fell to 15 MB
   when they closed.
+
+## A client's paused videos
+
+A player reads as fast as it can, which earns a large window, and then pauses with all of it full. Windows grew until half of the budget was held, so 50 paused videos filled that half.
+
+| Option | Why not |
+|---|---|
+| A smaller budget | It resets stalled streams that live today. That is now the user's choice, with `--memory` |
+| Holding back sooner | A dozen paused videos would cut a running download to a window of 128 KiB |
+| **A client's windows grow only in the first eighth** | Chosen. Past 64 MiB, a download has the base window of 1,088 KiB until some is read |
+
+| Resident MB, on loopback at a load of 70 to 100; two runs each | Before | After |
+|---|---|---|
+| 50 videos, paused in turn | 280, 287 | 127, 128 |
+| The same, paused together | 86, 97 | 79 (one run) |
+
+The report of 743 MB for 4,000 sessions suggested that sessions were dear. They are not: 4,000 idle ones take 34 MB. So it was probably a full budget, and the unused ends of chunks that grew fourfold.
+Once memory is short, a chunk now adds an eighth. That case was not measured again.

@@ -94,6 +94,20 @@ not know, so the host waits its 3 s. Each service's start costs a lookup and thr
 A rank relative to the last one lets `--take-over` move a service there and back any number of times, which a
 flag bit could not. A host that learned nothing ranks low, so the old contest still settles it the right way.
 
+## A standby for thousands of services
+
+All its services looked the first host up at once, starved each other of circuits, and took that for its silence. Their lookups now take turns, 64 to 256 at a time for each colour, and
+a round in which one waits is not counted. With 3,000 services and 24 relays, one run each, at a load of 80 to 100 on 26 cores:
+
+| | Before | After |
+|---|---|---|
+| False alarms in 80 s | 2,852 | 0 |
+| Cores of the idle standby | 0.7 to 0.8 | 0.6 to 0.95 |
+| From killing the first host until all are reachable | 72 s | 51 s |
+
+The cost stays, since nothing in a descriptor shows that two services have one host. Two ways round that were weighed on paper. Knocking for a few services on behalf of all would miss the death of a host that has
+only one of them. Knocking less often can gain only half, since a first host that hears none for 8 s audits all its seats. A take-over cannot be quick either: each service needs about 30 circuits.
+
 ## Not done
 
 - A first host whose backend is down is still alive, and is not replaced.

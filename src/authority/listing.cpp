@@ -56,10 +56,12 @@ bool crowded(const RosterState& state, const wire::Description& relay) {
   if (approved(state, relay.id) || (listed != nullptr && has_role(*listed))) return false;
   // Strangers must not be able to fill the roster, and so keep approved relays out.
   if (listed == nullptr && state.relays.size() >= kMostRelays * 3 / 4) return true;
-  Kin subnets = kin_of(state, relay);
-  subnets.family = {};
-  return full(kMostInOneSubnet,
-              [&](const RelayInfo& other) { return related(other.kin, subnets); });
+  // Each apart, or a place in one would let it into the other.
+  const auto is_full = [&](const Kin& subnet) {
+    return full(kMostInOneSubnet, [&](const RelayInfo& other) { return related(other.kin, subnet); });
+  };
+  const Kin kin = kin_of(state, relay);
+  return is_full({.subnet4 = kin.subnet4}) || is_full({.subnet6 = kin.subnet6});
 }
 
 }  // namespace

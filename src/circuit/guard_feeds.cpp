@@ -145,7 +145,8 @@ std::vector<Peer> GuardFeeds::all_stored() const {
 
 std::vector<Peer> GuardFeeds::outsiders(std::size_t most) const {
   std::vector<Peer> peers;
-  for (const RelayInfo* relay : pins_.outsiders(*roster_.current())) peers.push_back(peer_of(*relay));
+  for (const RelayInfo* relay : pins_.outsiders(*roster_.current()))
+    peers.push_back(peer_of(*relay));
   if (roster_->height() == 0) {
     for (const AuthorityCard& card : options_.fallbacks) {
       if (!pins_.vanguards.contains(card.id)) peers.push_back(peer_of(card));

@@ -11,7 +11,8 @@ constexpr Duration kNegligibleDelay = 10ms;
 
 // Only the family of the hop before counts. A relay can change its own, and would learn that of any
 // earlier hop by falling out of use.
-RelayPath may_follow(const RelayPath& path, const PinnedRelays& from, const Roster& roster, const Pins& pins) {
+RelayPath may_follow(const RelayPath& path, const PinnedRelays& from, const Roster& roster,
+                     const Pins& pins) {
   RelayPath choices;
   for (const auto& pin : from.pins) {
     const RelayInfo* relay = roster.find(pin.id);

@@ -70,8 +70,9 @@ struct Pins {
     return guards.at(static_cast<std::size_t>(colour));
   }
   bool shuns(const NodeId& id) const { return std::ranges::count(shunned, id) > 0; }
-  // The pinnable relays to ask for the roster when no guard answers, in the order of `outsider_key`.
-  // None is pinned. The hidden half comes first, since it will never supply a vanguard.
+  // The pinnable relays to ask for the roster when no guard answers, in the order of
+  // `outsider_key`. None is pinned. The hidden half comes first, since it will never supply a
+  // vanguard.
   std::vector<const RelayInfo*> outsiders(const Roster& roster) const;
   // Lowest first, that is a draw by weight which `split` fixes for good.
   double outsider_key(const NodeId& id, std::uint64_t weight = 1) const;

@@ -128,8 +128,7 @@ std::vector<Peer> Follower::authorities() {
 
 void Follower::connect() {
   if (planned_without_guards_ && !preferred().empty()) untried_.clear();
-  if (keeps_to_guards() && planned_without_guards_)
-    untried_.clear();
+  if (keeps_to_guards() && planned_without_guards_) untried_.clear();
   if (untried_.empty()) plan();
   if (untried_.empty()) {
     failures_ = std::max(failures_, 1U);

@@ -98,7 +98,8 @@ void RosterSearch::try_guards() {
 
 void RosterSearch::take_turn() {
   // An answer may be a large one, and on its way.
-  if (is_asking(Source::kOutsider, true)) return stage_end_.start(kFirstGap, [this] { take_turn(); });
+  if (is_asking(Source::kOutsider, true))
+    return stage_end_.start(kFirstGap, [this] { take_turn(); });
   stage_ = Stage::kHeadStart;
   for (const Peer& guard : options_.guards()) ask(guard, Source::kGuard);
   stage_end_.start(std::min(kLongestHeadStart, draw_gap() / 2), [this] {
@@ -190,7 +191,9 @@ void RosterSearch::drop_all() {
 
 bool RosterSearch::is_asking(Source source, bool on_open_link) const {
   return std::ranges::any_of(requests_, [&](const auto& request) {
-    return request.second.source == source && (!on_open_link || (!request.second.follower->answered() && links_.round_trip(request.first)));
+    return request.second.source == source &&
+           (!on_open_link ||
+            (!request.second.follower->answered() && links_.round_trip(request.first)));
   });
 }
 
@@ -198,7 +201,8 @@ std::optional<std::string> RosterSearch::trouble() const {
   if (stage_ == Stage::kIdle) return std::nullopt;
   const std::string silence =
       "no guard answers: either the connection is down, or they have all left the network; ";
-  if (!is_secluded() || seclusion_.over()) return silence + "it asks other relays from time to time";
+  if (!is_secluded() || seclusion_.over())
+    return silence + "it asks other relays from time to time";
   return silence + fmt::format(
                        "to keep this machine's address from other relays, it asks one only after "
                        "{} min more, or after 'lanternhouse rejoin'",

@@ -116,7 +116,8 @@ void Relay::probe_down_or_restarted() {
 Json Relay::status() const {
   auto trouble = roster_.trouble();
   if (quota_ && quota_->spent())
-    trouble = "it has used its --quota in the last 31 days, and is off the network until it has room";
+    trouble =
+        "it has used its --quota in the last 31 days, and is off the network until it has room";
   if (!trouble && roster_->height() == 0) trouble = links_.version_trouble();
   if (!trouble) trouble = check_in_.trouble();
   if (!trouble) trouble = follower_.trouble();

@@ -53,7 +53,7 @@ def newcomer_gets_past(lab, network_file, crowd, newcomer):
     )
     host, port = ("::1" if ":" in newcomer else "127.0.0.1"), lab.port()
     listen = f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
-    flags = ["--network", network_file, "--listen", listen]
+    flags = ["--network", network_file, "--listen", listen, "--advertise", f"127.0.0.1:{port}"]
     relay = lab.daemon("relay", *flags, prefix=["prlimit", "--nofile=192"])
     eventually(lambda: "links" in relay.status(), "the relay to listen")
 

@@ -54,8 +54,7 @@ class GuardFeedsTest : public testing::Test {
 
 TEST_F(GuardFeedsTest, NoOutsiderIsAskedWhileAStoredGuardOfEitherColourWouldAnswer) {
   const FeedServer server(loop_, blue_standby_.links, served_);
-  GuardFeeds feeds(loop_, links_, random_, view_, guards_, pins_,
-                   {.seclusion = 1ms});
+  GuardFeeds feeds(loop_, links_, random_, view_, guards_, pins_, {.seclusion = 1ms});
   int answers = 0;
   feeds.on_answer = [&] { ++answers; };
   ASSERT_TRUE(run_until(loop_, [&] { return answers == 8 || outsider_.asked > 0; }));

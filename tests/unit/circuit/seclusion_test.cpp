@@ -52,7 +52,8 @@ class SeclusionTest : public testing::Test {
 
   bool is_guard(const Endpoint& address) const {
     return std::ranges::any_of(stored().guards, [&](const PinnedRelays& guards) {
-      return std::ranges::count(guards.pins, std::vector{address}, &PinnedRelays::Pin::addresses) > 0;
+      return std::ranges::count(guards.pins, std::vector{address}, &PinnedRelays::Pin::addresses) >
+             0;
     });
   }
   // Each dial of such an address, and how long after the start of the span it came.
@@ -267,7 +268,8 @@ TEST_F(SeclusionTest, ABarOutlastsTheRosterThatBroughtIt) {
   const Bytes before = stored_bytes();
   const PinnedRelays::Pin barred = stored().guards[0].pins[0];
   // No draft can take these names, so neither file changes.
-  for (const Path draft : {"guards.draft", "roster.draft"}) make_private_folder(state_ / draft / "x");
+  for (const Path draft : {"guards.draft", "roster.draft"})
+    make_private_folder(state_ / draft / "x");
   TestNetwork later = network_;
   origin_->roster().adopt(later.extend(loop_.wall(), {Ruling{.id = barred.id, .barred = true}}));
   loop_.advance(1s);

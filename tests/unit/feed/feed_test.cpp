@@ -38,16 +38,16 @@ class Feed : public testing::Test {
   }
   void follow() {
     view_.emplace(loop_, network_.file);
-    follower_.emplace(
-        loop_, links_, *view_, random_,
-        Follower::Options{.sources = [this] { return guards_; }});
+    follower_.emplace(loop_, links_, *view_, random_,
+                      Follower::Options{.sources = [this] { return guards_; }});
   }
   void search_after(Duration seclusion, const std::vector<Peer>& outsiders = {}) {
     view_.emplace(loop_, network_.file);
-    search_.emplace(loop_, links_, *view_, random_,
-                    RosterSearch::Options{.guards = [this] { return guards_; },
-                                          .outsiders = [=](std::size_t /*most*/) { return outsiders; },
-                                          .seclusion = seclusion});
+    search_.emplace(
+        loop_, links_, *view_, random_,
+        RosterSearch::Options{.guards = [this] { return guards_; },
+                              .outsiders = [=](std::size_t /*most*/) { return outsiders; },
+                              .seclusion = seclusion});
     search_->begin_after_seclusion();
   }
   bool catches_up() {
