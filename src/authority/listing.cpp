@@ -58,7 +58,8 @@ bool crowded(const RosterState& state, const wire::Description& relay) {
   if (listed == nullptr && state.relays.size() >= kMostRelays * 3 / 4) return true;
   // Each apart, or a place in one would let it into the other.
   const auto is_full = [&](const Kin& subnet) {
-    return full(kMostInOneSubnet, [&](const RelayInfo& other) { return related(other.kin, subnet); });
+    return full(kMostInOneSubnet,
+                [&](const RelayInfo& other) { return related(other.kin, subnet); });
   };
   const Kin kin = kin_of(state, relay);
   return is_full({.subnet4 = kin.subnet4}) || is_full({.subnet6 = kin.subnet6});
