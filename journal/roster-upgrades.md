@@ -53,6 +53,29 @@ Such a guard keeps its users until their pins expire or it is barred. So a relea
 A client that is too old refuses new visits, since it would stand out, and may be missing bars. A host goes on: an outage at a known time would tell its release
 just as well, and cost its visitors.
 
+### When the vote counts
+
+A relay with weight 0 leaves its share to those that have upgraded, and an attacker upgrades first. The vote was at first held back until 90% of each class's
+drawing weight had the capability. A review found three ways past that, each now a test in `Requiring.*`.
+
+| Case, with 20 relays in each pool | The first rule saw | What was left behind |
+|---|---|---|
+| Two heavy blue guards are old | 91% of the pinnable weight | 17% of the weight from which blue pins are drawn |
+| Eight light visible relays are old | 99% | 40% of the seats, which do not go by weight |
+| Ten old amber guards are down for one entry | 100% | Half of that colour, and `soon` cannot be taken back |
+
+So each colour counts apart, and by number as well as by weight, with the relays that are down. The cost is that an old relay which has left holds the vote until it is dropped.
+
+### Found in the same review
+
+- An authority could hold two values for one key. Operators who changed a held `soon` to a date, or to `never`, still had `soon` carried. Replacing the first vote
+  silently would hide whether that was in time, so the second is refused until the first is withdrawn.
+- An authority that went back a release went on casting a vote that its command could not name. Now any key can be withdrawn by its number.
+- A restart turned a withdrawal's "unknown" into "no such vote", while the next entry could still count it. It now stays unknown until an entry is made.
+- A client that had been off said "upgrade" by a stored date, which may since have been put off. A date now counts once the node has an entry after which it
+  could not change. A feature's start does not wait so, or each origin would switch when its entry came after an outage.
+- Relays with weight 0 counted as enough for the vanguards' half, though none can be drawn, so a newcomer to a small network had too few.
+
 ## A head that cannot be read
 
 The header keeps its old layout up to version 3, and has extensions from 4. So old handovers, `history/` and recovery files decode unchanged.

@@ -11,6 +11,7 @@
 #include "authority/mesh.h"
 #include "authority/motions.h"
 #include "authority/reception.h"
+#include "authority/requirement.h"
 #include "authority/signposts.h"
 #include "authority/status.h"
 #include "authority/vote_file.h"
@@ -19,8 +20,6 @@
 #include "crypto/key_file.h"
 #include "feed/follower.h"
 #include "feed/server.h"
-#include "roster/classes.h"
-#include "roster/parameters.h"
 
 namespace lh {
 namespace {
@@ -37,21 +36,6 @@ NodeKey require_key(const Path& state) {
                                  key_path(state).string()));
   }
   return NodeKey(*seed);
-}
-
-// Relays that lack a required capability get no weight, so paths would crowd onto the rest.
-std::optional<std::string> too_early(const RosterState& state, const wire::Motion& motion) {
-  constexpr int kLeastPercent = 90;
-  const auto* set = std::get_if<wire::SetParameter>(&motion);
-  const auto required = set != nullptr && set->value ? required_by(set->key) : std::nullopt;
-  if (!required) return std::nullopt;
-  for (const RelayClass among : {RelayClass::kPinnable, RelayClass::kVisible}) {
-    const auto percent = static_cast<int>(100 * share_with(state, *required, among));
-    if (percent >= kLeastPercent) continue;
-    return fmt::format("only {}% of the {} relays' weight has that capability, and {}% is needed",
-                       percent, name_of(among), kLeastPercent);
-  }
-  return std::nullopt;
 }
 
 }  // namespace

@@ -70,6 +70,16 @@ void check_time(const RosterState& state, const wire::SetParameter& set) {
   }
 }
 
+// Either value could be carried, and a time that is near cannot be changed again.
+void check_no_rival(std::span<const wire::Motion> waiting, ParameterKey key) {
+  for (const wire::Motion& motion : waiting) {
+    const auto* rival = std::get_if<wire::SetParameter>(&motion);
+    if (rival == nullptr || rival->key != key) continue;
+    throw Error(fmt::format("this authority still votes for 'set {} {}'; --withdraw that first",
+                            name_of(key), format_value(key, rival->value)));
+  }
+}
+
 }  // namespace
 
 Motions::Motions(Path file, const RosterView& view) : file_(std::move(file)), view_(view) {
@@ -86,6 +96,7 @@ void Motions::vote(const wire::Motion& motion, bool in_favour) {
   if (in_favour) {
     if (const auto* set = std::get_if<wire::SetParameter>(&motion)) {
       check_bounds(view_, *set);
+      check_no_rival(changed, set->key);
       if (is_scheduled(set->key)) check_time(view_->state(), *set);
     }
     if (!applicable(view_->state(), motion)) {

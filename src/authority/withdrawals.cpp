@@ -26,8 +26,13 @@ WithdrawalOutcome Withdrawals::outcome_of(const wire::Motion& motion) const {
   // The others may have carried it without this authority, or before it was withdrawn.
   if (!applicable(state, motion) && may_have_been_carried(state, motion, 0)) return kCarried;
   const auto record = records_.find(motion);
-  return record != records_.end() ? record->second.outcome : kNoSuchVote;
+  if (record != records_.end()) return record->second.outcome;
+  return caught_up() ? kNoSuchVote : kUnknown;
 }
+
+// Before a restart it may have reported at heights that its stored roster had not reached, and with
+// votes that it has since forgotten.
+bool Withdrawals::caught_up() const { return view_->time() > started_; }
 
 void Withdrawals::answer_after(Duration wait, std::list<Waiter>::iterator waiter) {
   waiter->timer.start(wait, [this, waiter] {
@@ -39,13 +44,11 @@ void Withdrawals::answer_after(Duration wait, std::list<Waiter>::iterator waiter
 }
 
 void Withdrawals::review() {
-  // Before a restart it may have reported at heights that its stored roster had not reached.
-  const bool caught_up = view_->time() > started_;
   for (auto& [motion, record] : records_) {
     if (record.outcome != kUnknown || view_->height() == record.height) continue;
     if (may_have_been_carried(view_->state(), motion, record.height)) {
       record.outcome = kCarried;
-    } else if (caught_up) {
+    } else if (caught_up()) {
       record.outcome = kWithdrawn;
     }
   }

@@ -39,6 +39,7 @@ class Withdrawals {
   };
 
   WithdrawalOutcome outcome_of(const wire::Motion& motion) const;
+  bool caught_up() const;
   void answer_after(Duration wait, std::list<Waiter>::iterator waiter);
   void review();
 

@@ -62,7 +62,7 @@ std::vector<NodeId> stand_ins(const Pins& pins, const Roster& roster) {
   };
   std::vector<const RelayInfo*> others;
   for (const RelayInfo& relay : roster.relays()) {
-    if (!usable(relay, Purpose::kGuard)) continue;
+    if (!usable(relay, Purpose::kGuard) || relay.weight == 0) continue;
     if (!is_shown(pins, relay)) {
       others.push_back(&relay);
     } else if (enough_with(relay)) {

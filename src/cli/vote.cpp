@@ -61,11 +61,13 @@ std::optional<std::uint64_t> value_in(const Setting& word, ParameterKey key) {
 wire::Motion set_parameter(const Words& words) {
   std::string name = words[1].word();
   std::ranges::replace(name, '-', '_');
-  std::vector<std::string> names;
-  for (const ParameterKey key : known_keys()) {
-    if (names.emplace_back(name_of(key)) == name)
-      return wire::SetParameter{key, value_in(words[2], key)};
+  // Every key, since a vote that a later release cast must be withdrawn by this one's name for it.
+  for (unsigned number = 0; number <= UINT16_MAX; ++number) {
+    const auto key = static_cast<ParameterKey>(number);
+    if (name_of(key) == name) return wire::SetParameter{key, value_in(words[2], key)};
   }
+  std::vector<std::string> names;
+  for (const ParameterKey key : known_keys()) names.push_back(name_of(key));
   words[1].fail(fmt::format("'set' takes one of {}", fmt::join(names, ", ")));
 }
 

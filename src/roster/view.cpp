@@ -219,7 +219,9 @@ bool RosterView::has_started(Capability capability) const {
 std::optional<std::string> RosterView::too_old() const {
   if (chain_->outdated()) return fmt::format("{}, whose roster it cannot read", kTooOld);
   const auto unmet = first_unmet(roster_->state(), capabilities_);
-  if (!unmet || unmet->from > now()) return std::nullopt;
+  // A time after this one may have been put off by an entry that this node has not seen.
+  const WallTime fixed_until = roster_->time() + roster_->parameters().settling;
+  if (!unmet || unmet->from > std::min(now(), fixed_until)) return std::nullopt;
   return fmt::format("{}, which requires capability {}", kTooOld, name_of(unmet->capability));
 }
 

@@ -61,3 +61,21 @@ def test_old_and_new_clients_say_upgrade_when_no_relay_speaks_their_version(lab)
     upgrade(network, NextRelease(lab, only=True), *network.nodes())
     for client in (running, lab.client(network, wait=False)):
         assert_it_says_upgrade(client, address)
+
+
+def test_a_header_that_cannot_be_read_says_upgrade_through_relays_that_cannot_read_it(lab):
+    network, later = lab.network(relays=12), NextRelease(lab, probe="unreadable")
+    *voters, old = network.authorities()
+    host, client = lab.host(network, {80: lab.site(PAGE)}), lab.client(network)
+    address = host.address
+    upgrade(network, later, *voters)
+    for voter in voters:
+        words = ["authority", "vote", "--state", voter.state, "set", "start.next", "soon"]
+        run(*words, executable=NEXT)
+    for node in (old, *network.relays(), client, host):
+        eventually(lambda: "cannot read" in trouble(node), str(node.state), 120)
+    assert_it_says_upgrade(client, address)
+    client.stop()
+    client.start()
+    for each in (client, lab.client(network, wait=False)):
+        assert_it_says_upgrade(each, address)

@@ -1,8 +1,10 @@
 """Parameters that change on a running network, and what a vote's reply means."""
 
 import json
+from concurrent.futures import ThreadPoolExecutor
 
 from harness import eventually, run
+from harness.next_release import NEXT, NextRelease
 from test_recovery import PAGE, STRANGER, seen_by, vote, wait_until_well
 
 
@@ -88,3 +90,36 @@ def test_a_withdrawal_says_withdrawn_carried_or_unknown(lab):
     vote([first, *others[:2]], "bar", STRANGER)
     eventually(lambda: seen_by(first)["barred"], "the ruling")
     assert withdraw() == "carried"
+
+
+def test_a_withdrawal_in_doubt_is_still_unknown_after_a_restart(lab):
+    network = lab.network(relays=12)
+    first, *others = network.authorities()
+    vote([first], "bar", STRANGER)
+    network.stop(*others)
+    words = ["bar", STRANGER, "--withdraw", "--json"]
+    with ThreadPoolExecutor(1) as thread:
+        thread.submit(said, first, *words, status=None)
+        eventually(lambda: not seen_by(first)["waiting"], "the vote to be dropped")
+        network.kill(first)
+    network.start(first)
+    assert json.loads(said(first, *words, status=1).stdout)["error"] == "unknown"
+
+
+def test_an_authority_votes_for_one_value_and_can_withdraw_it_after_going_back(lab):
+    network = lab.network(relays=12)
+    authority = network.authorities()[0]
+    network.stop(authority)
+    network.start(authority, **NextRelease(lab).for_run())
+    words = ["authority", "vote", "--state", authority.state, "set", "require.next"]
+    for _ in range(2):
+        run(*words, "soon", executable=NEXT)
+    for value in ("2099-01-01", "never"):
+        assert "'set require.next soon'" in run(*words, value, executable=NEXT, status=1).stderr
+
+    network.stop(authority)
+    network.start(authority)
+    assert "upgrade it first" in said(authority, "set", "start.31", "soon", status=2).stderr
+    (waiting,) = seen_by(authority)["waiting"]
+    eventually(lambda: said(authority, *waiting.split(), "--withdraw", status=None).returncode == 0)
+    assert seen_by(authority)["waiting"] == []

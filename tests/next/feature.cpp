@@ -15,6 +15,7 @@ constexpr Capability kNext{kMostCapabilities - 1};
 constexpr wire::ExtensionTag kCounts = wire::may_ignore(1002);
 
 thread_local bool writing_report = false;
+thread_local bool marking_header = false;
 std::atomic<bool> started = false;
 std::atomic<bool> required = false;
 
@@ -76,6 +77,8 @@ void set(wire::UncheckedExtensions* list, wire::ExtensionTag tag, ByteSpan value
   real_set(list, tag, value);
   if (tag == wire::kReservedTag && std::exchange(writing_report, false))
     real_set(list, kCounts, {});
+  if (tag == wire::kReservedTag && std::exchange(marking_header, false))
+    real_set(list, kUnreadable, {});
 }
 
 using Reports = std::span<const wire::SignedReport>;
@@ -94,6 +97,7 @@ Decision decide(const Roster& roster, Reports reports) {
       has_started(roster.state(), kNext, decision.time)) {
     changes.emplace_back(wire::UnknownKind{kCountChange, wire::encode(changes.size())});
   }
+  marking_header = probes_with("unreadable") && has_started(roster.state(), kNext, decision.time);
   return decision;
 }
 

@@ -64,13 +64,6 @@ concept BetweenNeighbours = AnyOf<T, wire::LinkOffer, wire::LinkAnswer, wire::As
 // Otherwise a stranger could learn its release from what it refuses.
 bool has_switched() { return role() == "relay" || role() == "authority" || feature_started(); }
 
-// $LH_NEXT_PROBE makes a node such a stranger. It does not wait to send "false" checksums, or
-// fields that have "moved".
-bool probes_with(std::string_view what) {
-  const char* given = secure_getenv("LH_NEXT_PROBE");
-  return given != nullptr && given == what;
-}
-
 template <class T>
 wire::UncheckedExtensions* extensions_of([[maybe_unused]] T& message) {
   if constexpr (requires { message.index(); }) {
@@ -196,7 +189,8 @@ bool real_understood(const wire::UncheckedExtensions*, Tags) asm("__real_" LH_UN
 bool understood(const wire::UncheckedExtensions* self, Tags known) asm("__wrap_" LH_UNDERSTOOD);
 
 bool understood(const wire::UncheckedExtensions* self, Tags known) {
-  return real_understood(self, known) || (has_switched() && real_understood(self, {Moved::kTag}));
+  return real_understood(self, known) ||
+         (has_switched() && real_understood(self, {Moved::kTag, kUnreadable}));
 }
 
 }  // namespace lh::next_release

@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "wire/extensions.h"
 #include "wire/versions.h"
 
 // A release that does not exist, for testing upgrades. See docs/protocol/changes.md.
@@ -9,6 +10,8 @@ namespace lh::next_release {
 
 // The kind of change that ends an entry with the number of changes before it.
 inline constexpr std::uint8_t kCountChange = 200;
+// In a header: the shipped release could not apply this entry.
+inline constexpr wire::ExtensionTag kUnreadable = wire::must_understand(1003);
 
 // Whether the times that the authorities voted for "start.next" and "require.next" have come.
 // For any thread.
@@ -17,6 +20,10 @@ bool feature_required();
 
 // The first argument of this process, such as "relay".
 const std::string& role();
+
+// With $LH_NEXT_PROBE a node does not wait to send "false" checksums, fields that have "moved", or,
+// from the start, "unreadable" headers.
+bool probes_with(std::string_view what);
 
 // The versions of the peer whose link handshake is now finishing.
 void meet_peer(wire::Versions versions);

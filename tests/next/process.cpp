@@ -18,6 +18,11 @@ const std::string& role() {
   return command;
 }
 
+bool probes_with(std::string_view what) {
+  const char* given = secure_getenv("LH_NEXT_PROBE");
+  return given != nullptr && given == what;
+}
+
 void record(const std::string& line) {
   const char* path = secure_getenv("LH_NEXT_RECORD");
   if (path == nullptr) return;

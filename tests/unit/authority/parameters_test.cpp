@@ -6,6 +6,7 @@
 #include "authority/decide.h"
 #include "authority/listing.h"
 #include "authority/reports.h"
+#include "authority/requirement.h"
 #include "roster/edit.h"
 #include "support/test_network.h"
 
@@ -100,6 +101,58 @@ TEST_F(VotedParameters, ARelaysExtensionsAreListedAndLeaveTheAuthoritiesAttribut
   const RelayInfo line = listed(relay);
   EXPECT_EQ(line.extensions, relay.extensions);
   EXPECT_EQ(line.attributes.find(kTag).value()[0], 1);
+}
+
+// Twenty unrelated relays in each pool, all upgraded.
+class Requiring : public testing::Test {
+ protected:
+  static constexpr std::size_t kAmber = 0;
+  static constexpr std::size_t kBlue = 20;
+  static constexpr std::size_t kVisible = 40;
+
+  Requiring() {
+    Random random(1);
+    for (std::size_t i = 0; i < 60; ++i) {
+      RelayInfo& relay = state_.relays.emplace_back(draw_relay(random));
+      relay.weight = 1000;
+      relay.guard = i < kVisible;
+      relay.meeting_point = relay.directory = !relay.guard;
+      relay.relay_class = relay.guard ? RelayClass::kPinnable : RelayClass::kVisible;
+      relay.colour = i < kBlue ? Colour::kAmber : Colour::kBlue;
+      relay.capabilities.add(kLater);
+    }
+  }
+  std::span<RelayInfo> old(std::size_t pool, std::size_t count) {
+    const auto relays = std::span(state_.relays).subspan(pool, count);
+    for (RelayInfo& relay : relays) relay.capabilities = {};
+    return relays;
+  }
+  bool waits() const {
+    const wire::SetParameter motion{key_for(ParameterKey::kRequire, kLater), kSoon};
+    return too_early(state_, motion).has_value();
+  }
+
+  RosterState state_;
+};
+
+TEST_F(Requiring, LeavesATenthOfEachPoolBehind) {
+  for (const std::size_t pool : {kAmber, kBlue, kVisible}) old(pool, 2);
+  EXPECT_FALSE(waits());
+}
+
+TEST_F(Requiring, WaitsForTheWeightOfEachColour) {
+  for (RelayInfo& relay : old(kBlue, 2)) relay.weight = 1900;
+  EXPECT_TRUE(waits());
+}
+
+TEST_F(Requiring, WaitsForLightRelaysSinceTheyHaveAsManySeats) {
+  for (RelayInfo& relay : old(kVisible, 8)) relay.weight = 10;
+  EXPECT_TRUE(waits());
+}
+
+TEST_F(Requiring, IsNotCarriedByAnOutageOfTheOldRelays) {
+  for (RelayInfo& relay : old(kAmber, 10)) relay.down_since = state_.time;
+  EXPECT_TRUE(waits());
 }
 
 }  // namespace

@@ -387,8 +387,9 @@ class Simulation final : Node::Surroundings {
 
   bool needs_operators() const {
     const auto lacks_record = [](const Node& node) { return !node.twin && !node.disk.record; };
+    const std::size_t records = size() - std::ranges::count_if(nodes_, lacks_record);
     return ordeal_ == Ordeal::kTooManyWrongClocks || !drafts_.empty() ||
-           std::cmp_greater(std::ranges::count_if(nodes_, lacks_record), faults_of(size()));
+           records <= 2 * faults_of(size());
   }
 
   // As the founders' guide has it: relays bring the newest head, one drafts, and a quorum sign.

@@ -305,6 +305,18 @@ TEST_F(PathTest, APinWithoutItsRoleKeepsItsPlaceAndIsNotUsed) {
   EXPECT_EQ(amber().size(), 4U);
 }
 
+TEST_F(PathTest, RelaysThatAreTooOldKeepTheirUsersAndLeaveOthersTheirVanguards) {
+  const auto before = amber_ids();
+  for (RelayInfo& each : std::span(state_.relays).subspan(18)) each.weight = 0;
+  update(kStart + 2h);
+  EXPECT_EQ(amber_ids(), before);
+  for (int newcomer = 0; newcomer < 50; ++newcomer) {
+    pins_ = {};
+    update(kStart + 2h);
+    ASSERT_EQ(pins_.vanguards.pins.size(), 4U);
+  }
+}
+
 TEST_F(PathTest, StandbysThatLeaveDoNotTakeTheLastReplacement) {
   const auto drop = [&](NodeId id) {
     std::erase_if(state_.relays, [&](const RelayInfo& relay) { return relay.id == id; });

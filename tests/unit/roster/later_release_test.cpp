@@ -123,11 +123,21 @@ TEST_F(LaterRelease, ARequirementIsANoticeUntilItsTimeAndOutlastsARestart) {
   schedule(ParameterKey::kRequire, Capability::kBase, 0s);
   schedule(ParameterKey::kRequire, kLater, 100s);
   clock_.advance(99s);
+  extend({});
   EXPECT_FALSE(view_->too_old());
   EXPECT_THAT(view_->upgrade_notice(), Optional(HasSubstr(format_time(clock_.wall() + 1s))));
   clock_.advance(2s);
   restart();
   EXPECT_THAT(view_->trouble(), Optional(HasSubstr("requires capability 7")));
+}
+
+TEST_F(LaterRelease, ANodeThatWasOffDoesNotGoByADateThatMayHaveBeenPutOff) {
+  schedule(ParameterKey::kRequire, kLater, 1h);
+  clock_.advance(2h);
+  restart();
+  EXPECT_FALSE(view_->too_old());
+  extend({});
+  EXPECT_TRUE(view_->too_old());
 }
 
 TEST_F(LaterRelease, NoQuorumTakesAParameterPastItsBounds) {
