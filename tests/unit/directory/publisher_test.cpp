@@ -121,6 +121,8 @@ TEST(Publisher, IsShownARivalAgainAfterGivingWayToIt) {
     EXPECT_EQ(second.status().revision, 0U);
     EXPECT_TRUE(second.status().under_way) << "it pauses for bids that it never made";
     second.stop();
+    // From now on it is shown newer revisions, which it cannot take for its own.
+    if (attempt >= 2) scene.published();
   }
 }
 
