@@ -34,8 +34,10 @@ Simulated, seed 1. The counts are of visits with neither end cut off.
 |---|---|---|---|---|
 | `cut-1000-relays` | 0.3.0 | 45.5% | 10 | 204 |
 | | Leases, and a first form of the rule for `busy` | 77.0% | 0 | 10 |
+| | Final | 77.3% | 0 | 5, and the check calls 3 false |
 | `cut-packets` | 0.3.0 | 97.4% | 0 | 83 |
-| | The same | 97.6% | 0 | 74 |
+| | That first form | 97.6% | 0 | 74 |
+| | Final | 97.6% | 0 | 13, and the check calls 2 false |
 | `collapse-small`, seeds 1 to 8 | Just before | 84.8% | 5 | 31 |
 | | Final | 80.4% | 0 | 7 |
 
