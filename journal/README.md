@@ -65,6 +65,7 @@ and what went wrong. Today's figures are under `docs/`.
 | [verdicts](verdicts.md) | Leases at introduction points, and the evidence that each error needs |
 | [thin-lines](thin-lines.md) | Why a live host was called offline: its own slow line, a slow guard, and a flood |
 | [confirmed-offsets](confirmed-offsets.md) | One pair of state machines for every splice, and doubt as an outcome |
+| [doubt-in-practice](doubt-in-practice.md) | How often real programs end in doubt, and why its status is 121 |
 | [session-endings](session-endings.md) | Telling silence, a clean end and a reset apart |
 
 ## Hosts

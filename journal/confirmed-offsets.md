@@ -42,7 +42,7 @@ Those that were turned down were reasoned about, and not built.
 | An unread TLS 1.3 alert | Doubt | The old rules of timing, which were [wrong](bugs/two-byte-record-lost.md) in [both](bugs/run-fails-after-unanswered-alert.md) directions |
 | A break with bytes unconfirmed | Loss, as before | Doubt. It is one, strictly, but "in doubt" is of more use if it means that the bytes reached the backend's machine |
 
-The fifth and sixth are dear. `run -- curl` to a service whose backend is in a container exits 3 every time, and so does `run -- psql` over TLS 1.3.
+The fifth and sixth are dear. `run -- curl` to a service whose backend is in a container exits 121 every time, and so does `run -- psql` over TLS 1.3.
 
 Confirming early opened one hole, which reading the design found. If every byte is confirmed and the host then dies before the end, a backend that commits at end of file
 discards the upload. That used to exit 1, and would have become 0. So the end takes an offset, and a missing one is a doubt.
@@ -50,7 +50,7 @@ discards the upload. That used to exit 1, and would have become 0. So the end ta
 ## A burst of closes
 
 A program that closes with its answer unread resets, and only the kernel's notice tells `run` that it had sent all it wrote. With `rmem_max` at the usual 212,992, 900 notices
-overflowed their socket, and each missing one was a loss. Now it is a doubt. But that alone would exit 3 where 0 is true, so `run` opens as many sockets as give it the room it
+overflowed their socket, and each missing one was a loss. Now it is a doubt. But that alone would exit 121 where 0 is true, so `run` opens as many sockets as give it the room it
 asked for, 21 at that setting, and a filter gives each a part of the ports. `SO_RCVBUFFORCE` needs root, and a reading thread does not help a process that is stopped.
 
 ## Peers that vanish

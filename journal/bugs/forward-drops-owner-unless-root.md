@@ -20,6 +20,7 @@ asks in that time. As an ordinary user on 7.3, none of these gave a user after t
 | The smallest `SO_RCVBUF` and `TCP_WINDOW_CLAMP`, so that the FIN cannot leave | The least window still takes a short message and its FIN |
 | `TCP_DEFER_ACCEPT`, or `TCP_QUICKACK` off | The FIN is acknowledged as soon |
 | The diagnostics' notices of destroyed sockets, which queue during a stall | They name no user |
+| The closed socket's cgroup, or `SO_PEERCRED` on the accepted one | The cgroup is gone with the user, and TCP has no credentials |
 | `TCP_TX_DELAY`, or the least `SO_MAX_PACING_RATE` | Neither delays an acknowledgement on loopback |
 | The least `TCP_MAXSEG` with the least window | A short message and its FIN still pass |
 

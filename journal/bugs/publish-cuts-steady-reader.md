@@ -16,10 +16,13 @@ the visitor's kernel reopens its window. So no count that `run` could read tells
 - A client could see single bytes being read, by the socket diagnostics. But sending that to a service would show it how each visitor's program reads, and whether that is on the client's machine.
 - A host speaks plain TCP to a published port, and can show progress only by reading. It reads only when it has credit, or its memory would have no bound.
 
+Smaller segments do not make the steps fine enough either. On plain sockets, 12 steps each, a sender woke after 241 kB; with `TCP_MAXSEG` 1,220 after 130 to 196 kB;
+and with `TCP_NOTSENT_LOWAT` 4,096 as well, after 196 to 462 kB.
+
 | Considered, and not built | Why not |
 |---|---|
-| Give the rest to the kernel, close, and exit 3 | It drops a closed socket whose reader pauses [for minutes](tail-lost-behind-splice.md), and takes no more than `wmem_max` |
-| Leave a process behind to finish, and exit 3 | systemd ends it with the unit. Elsewhere one stalled visitor keeps a process for each restart |
+| Give the rest to the kernel, close, and exit 121 | It drops a closed socket whose reader pauses [for minutes](tail-lost-behind-splice.md), and takes no more than `wmem_max` |
+| Leave a process behind to finish, and exit 121 | systemd ends it with the unit. Elsewhere one stalled visitor keeps a process for each restart |
 | Wait without limit | `Restart=` waits for `run` to exit, so any visitor could keep a server down |
 
 **Test.** `test_delivery.py::test_an_ended_published_server_waits_for_a_steady_reader`, which is expected to fail.

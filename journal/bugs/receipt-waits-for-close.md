@@ -9,7 +9,7 @@ It is new with [the fix to late half-closes](receipt-after-late-half-close.md), 
 
 **Considered.** A time limit cannot end in success, which could be false. One that ends in failure would fail a backend that is only slow to read.
 
-**Fix.** After 5 s out of sight the reading is [a doubt](../confirmed-offsets.md), and both exit 3.
+**Fix.** After 5 s out of sight the reading is [a doubt](../confirmed-offsets.md), and both exit 121.
 
 **Cost.** A backend that closes later than that got 0 or 1, and now gets 3.
 

@@ -20,9 +20,11 @@ a notice for each TCP socket on its machine, all the time. It would still know n
 **Considered.** Taking an answer ahead of the reset for a receipt exits 0 for an upload that a greeting crosses.
 
 **Fix.** A host [follows every backend from the dial](../confirmed-offsets.md), so it has the notice. The first row is a loss. So is the last, known by a listener that has gone
-and a socket that was never seen accepted. The second is a doubt, and `run` exits 3. It is not "read", since `connect` to `AF_UNSPEC` wipes unread bytes in the same way.
+and a socket that was never seen accepted. The second is a doubt, and `run` exits 121. It is not "read", since `connect` to `AF_UNSPEC` wipes unread bytes in the same way.
 A backend that answers before its reset has usually been seen to read, and then `run` exits 0.
 
 **Left.** It is still called a loss if the backend is on another machine, or behind `run --publish` on a Unix socket, whose close can say only "all read" or "not".
+From another machine, a close with bytes unread sends the same reset, so calling it a doubt would stop reporting that loss. A Unix socket passes a doubt on only by ending cleanly, which would hide the reset.
+Each is an expected failure: `test_a_read_and_a_reset_are_no_loss_on_another_machine` and `test_a_read_and_a_reset_are_no_loss_behind_a_published_unix_socket`.
 
 **Test.** `test_delivery.py::test_run_is_in_doubt_if_a_service_reads_its_last_message_and_resets`, `SocketPipe.ReadingIsClaimedOnlyWhereItWasSeen`.

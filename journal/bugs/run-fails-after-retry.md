@@ -23,10 +23,14 @@ A new tester got exit 0 with data lost in two ways:
   To mend that, `run` would have to ask for a receipt at each answer, and a question [holds up what follows it](run-fails-on-pooled-connection.md).
 
 **Fix.** With [confirmed offsets](../confirmed-offsets.md) `run` knows where the lost bytes begin, and both faults of that attempt go. If all before a request was confirmed,
-the service has ended, and a new connection to the same port begins with the same first write, that one loss becomes a doubt, and `run` exits 3. It is never a success:
+the service has ended, and a new connection to the same port begins with the same first write, that one loss becomes a doubt, and `run` exits 121. It is never a success:
 a second `INCR` looks like a repeat of the first. Under TLS any new connection counts.
 
-**Left.** A retry that is written in other pieces than the first try, or goes over a connection that was already open, still exits 1. Its first try really was lost.
+**Mended again.** Comparing first writes was wrong both ways. A retry in other pieces, or on a pooled connection, exited 1. And a lost upload became a doubt when the next one
+had the same head and another body. Now a request is all that was written since the service last spoke. Its first 16 KiB and its size are compared, on any connection to that port,
+and the repeat must begin after the close and be confirmed itself.
 
-**Test.** In `test_delivery.py`: `test_run_is_in_doubt_if_its_program_repeats_a_request_that_met_a_close`, `test_a_later_request_does_not_make_up_for_lost_ones`
+**Left.** Under TLS, a retry on a connection that was already open exits 1. Its first try really was lost, and to count any record as a repeat would hide most losses.
+
+**Test.** In `test_delivery.py`: `test_a_retry_is_known_by_its_bytes`, `test_run_is_in_doubt_if_its_program_repeats_a_request_that_met_a_close`, `test_a_later_request_does_not_make_up_for_lost_ones`
 and `test_a_services_end_does_not_tell_a_program_of_a_loss`.

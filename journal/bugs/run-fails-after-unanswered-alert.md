@@ -13,6 +13,6 @@ If the reset finds the program still reading, `run` warns that data may be missi
 **Considered.** A program that writes two bytes, waits and closes has the same bytes and the same timing. Excusing the record, or waiting longer for the close,
 would exit 0 when those are lost. False success is worse than false failure, so `run` exits 1 for both.
 
-**Fix.** Both histories are now [a doubt](../confirmed-offsets.md), and exit 3.
+**Fix.** Both histories are now [a doubt](../confirmed-offsets.md), and exit 121.
 
 **Test.** `test_delivery.py::test_run_is_in_doubt_if_its_program_gives_up_waiting_for_an_alert`.

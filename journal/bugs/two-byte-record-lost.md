@@ -12,9 +12,9 @@ program closes within 200 ms, or the service goes on to send something, or ends 
 In the other cases the two records are alike in every byte that `run` can read, and in their timing. Asking a receipt for both would fail every
 `run -- psql` over TLS, since PostgreSQL hangs up with the alert unread.
 
-**Fix.** The rules of timing are gone. Such a record that is not read is [a doubt](../confirmed-offsets.md), and `run` exits 3.
+**Fix.** The rules of timing are gone. Such a record that is not read is [a doubt](../confirmed-offsets.md), and `run` exits 121.
 
-**Cost.** `run -- psql` over TLS 1.3 exits 3, where it exited 0. So does any program whose alert meets a service that has already closed.
+**Cost.** `run -- psql` over TLS 1.3 exits 121, where it exited 0. So does any program whose alert meets a service that has already closed.
 
 **Test.** In `test_delivery.py`: `test_run_is_in_doubt_if_a_last_tls_record_of_two_bytes_is_left_unread`, `test_a_two_byte_record_that_is_not_read_is_in_doubt`
 and `test_run_succeeds_if_a_service_reads_the_alert`.

@@ -106,7 +106,7 @@ int carry_standard_streams(SystemLoop& loop, const Path& state, const Destinatio
   door.admit(std::make_unique<StandardPipe>(loop, input), destination);
   loop.run();
   if (input == ReadState::kRead) return 0;
-  log::warning("all input reached the service, but its host cannot see whether it was read");
+  log::warning("{}", kUnseenReading);
   return kExitInDoubt;
 }
 
@@ -135,7 +135,7 @@ Command connect_command() {
           .summary =
               "Join standard input and output, or a local port, to a service.\n"
               "It goes through a running client, and exits 0 only if the stream ended cleanly\n"
-              "and all input was read. It exits 3 if the reading cannot be seen.",
+              "and all input was read. It exits 121 if the reading cannot be seen.",
           .example =
               "ssh -o 'ProxyCommand lanternhouse connect %h:%p' editor@ADDRESS\n"
               "lanternhouse connect ADDRESS:5432 --listen 127.0.0.1:15432",

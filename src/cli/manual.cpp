@@ -27,7 +27,7 @@ Every command takes these.
 
 constexpr std::string_view kManualTail = R"(.SH EXIT STATUS
 0 on success, 2 for a bad flag, file or address, and 1 for any other failure.
-connect and run exit 3 if they cannot tell whether all that they sent was read.
+connect and run exit 121 if they cannot tell whether all that they sent was read.
 .SH SEE ALSO
 The guides and the reference, in share/doc/lanternhouse under the installation's prefix.)";
 

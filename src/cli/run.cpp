@@ -207,14 +207,15 @@ int run_program(const Arguments& arguments) {
   if (told_to_stop) streams->forget_past();
   const int status = program->exit_status().value_or(1);
   const bool waited = linger(loop, door, *streams, published, status != 0);
-  const ReadState sent = waited ? streams->verdict() : ReadState::kLost;
-  if (sent == ReadState::kRead) return status;
-  if (sent == ReadState::kUnseen) {
-    log::warning("the program has ended, and it cannot be told whether all that it sent was read");
-    return status == 0 ? kExitInDoubt : status;
+  const ProgramStreams::Verdict sent = streams->verdict();
+  if (!waited || sent.losses > 0) {
+    log::warning("the program has ended, and not all that it sent was delivered");
+    return status == 0 ? 1 : status;
   }
-  log::warning("the program has ended, and not all that it sent was delivered");
-  return status == 0 ? 1 : status;
+  for (const std::string_view why : sent.doubts) log::warning("{}", why);
+  if (status != 0 || sent.doubts.empty()) return status;
+  log::warning("the program succeeded; exit status {} stands only for that doubt", kExitInDoubt);
+  return kExitInDoubt;
 }
 
 }  // namespace
@@ -224,7 +225,8 @@ Command run_program_command() {
           .summary =
               "Run a program in a network that has .lantern addresses and nothing else.\n"
               "It goes through a running client, needs no proxy setting, and exits as the program "
-              "does.",
+              "does.\nIn place of 0 it exits 1 if something that was sent is lost, and 121 if it "
+              "cannot tell.",
           .example =
               "lanternhouse run -- ssh editor@ADDRESS\n"
               "lanternhouse run --publish 25=127.0.0.1:2525 -- postfix start-fg",

@@ -62,7 +62,11 @@ class Door {
 };
 
 // The exit status of a command that knows of no loss, and cannot tell whether all was read.
-inline constexpr int kExitInDoubt = 3;
+// `run` also passes on its program's status, so this is one that common programs never use.
+inline constexpr int kExitInDoubt = 121;
+inline constexpr std::string_view kUnseenReading =
+    "all that was sent reached the service's machine, but its host cannot see whether it was read. "
+    "That is usual if the server is in a container or on another machine";
 
 // For Door::on_ended.
 void warn_unless_clean(const std::optional<std::string>& why);

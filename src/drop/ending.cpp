@@ -11,6 +11,7 @@ class SitePipe final : public Pipe {
   Transfer read(MutableBytes into) override {
     const Transfer got = socket_->read(into);
     if (got.status == Transfer::kDone || got.status == Transfer::kWouldBlock) return got;
+    drained_ = true;
     return {ending_->answered ? Transfer::kEnded : Transfer::kFailed};
   }
   // The rest of a request that has been answered is of no use.
@@ -18,10 +19,12 @@ class SitePipe final : public Pipe {
     discarded_ = ending_->answered;
     return discarded_ ? Transfer{Transfer::kDone, bytes.size()} : socket_->write(bytes);
   }
-  // To call that rest lost would reset the stream, and so cut the answer that refuses it.
   ReadState reading() override {
     const ReadState reading = discarded_ ? ReadState::kLost : socket_->reading();
-    return reading == ReadState::kLost && ending_->answered ? ReadState::kUnseen : reading;
+    if (reading != ReadState::kLost || !ending_->answered) return reading;
+    // A loss resets the stream. Stray bytes must not cut a download, and a refusal goes out first.
+    if (ending_->on_over) return ReadState::kUnseen;
+    return drained_ ? ReadState::kLost : ReadState::kPending;
   }
   void when_readable(Task task) override { socket_->when_readable(std::move(task)); }
   void when_writable(Task task) override { socket_->when_writable(std::move(task)); }
@@ -38,6 +41,7 @@ class SitePipe final : public Pipe {
   std::shared_ptr<Ending> ending_;
   std::unique_ptr<Socket> socket_;
   bool discarded_ = false;
+  bool drained_ = false;
 };
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "sandbox/program_streams.h"
 
 #include "base/error.h"
+#include "door/door.h"
 #include "runtime/system_socket.h"
 #include "sandbox/furnishing.h"
 #include "session/stream_states.h"
@@ -11,9 +12,22 @@ namespace {
 // An alert waits for the receipt of what precedes it, but only so long if the program has ended.
 constexpr Duration kLongestAlertHold = 30s;
 constexpr std::size_t kMostCrossed = 256;
+constexpr std::size_t kMostCompared = 16 << 10;
 constexpr Duration kNoticePatience = 5s;
 constexpr std::uint8_t kHandshake = 22;
 constexpr std::uint8_t kData = 23;
+
+constexpr std::string_view kUnreadAlert =
+    "a service read everything but a last, tiny TLS record. That is almost always the notice with "
+    "which TLS closes, and harmless, but it could be two bytes of data";
+constexpr std::string_view kRepeatedRequest =
+    "a request was lost as its service closed the connection, and the program seems to have sent "
+    "it again. That is harmless if it was a retry";
+constexpr std::string_view kUnconfirmedEnd =
+    "a service read every byte, but the connection broke and it may have missed the end";
+constexpr std::string_view kMissedNotice =
+    "the program closed a connection with an answer unread, and the kernel did not say whether it "
+    "had sent everything";
 
 // The size of the TLS alert record with which those bytes end, or zero. TLS 1.3 labels it as data,
 // but with the size of just two bytes.
@@ -30,15 +44,38 @@ std::size_t final_alert(ByteSpan bytes) {
   return 0;
 }
 
-// Equal for a request and its repeat. TLS hides that, so there any two count as equal.
-std::size_t fingerprint_of(const Endpoint& meant, ByteSpan first) {
-  const bool tls =
-      first.size() > 2 && (first[0] == kData || first[0] == kHandshake) && first[1] == 3;
-  const std::hash<std::string_view> hash;
-  return hash(meant.to_string()) ^ (tls ? 0 : hash(text_of(first)));
-}
-
 }  // namespace
+
+// What a program has written since the service last spoke with all before that confirmed. If it
+// meets the service's close, the program may send it again on another connection.
+struct ProgramStreams::Request {
+  enum class State { kOpen, kLost, kRepeated };
+
+  void add(ByteSpan more) {
+    append(start, more.first(std::min(more.size(), kMostCompared - start.size())));
+    size += more.size();
+    // A repeat stands only for what had been written by then.
+    state = State::kOpen;
+  }
+  bool is_tls(std::uint8_t type) const { return size > 2 && start[0] == type && start[1] == 3; }
+  bool repeats(const Request& lost) const {
+    if (meant != lost.meant || !lost.closed || began < *lost.closed) return false;
+    // TLS hides what is sent, so any new connection counts.
+    if (lost.is_tls(kData)) return is_first && is_tls(kHandshake);
+    return size >= lost.size && text_of(start).starts_with(text_of(lost.start));
+  }
+
+  Endpoint meant;
+  Time began;
+  bool is_first = false;
+  // When the program was given the service's end.
+  std::optional<Time> closed;
+  Bytes start;
+  std::uint64_t size = 0;
+  State state = State::kOpen;
+  // It makes up for one at most.
+  bool is_repeat = false;
+};
 
 class ProgramStreams::ProgramPipe final : public Pipe {
  public:
@@ -53,12 +90,13 @@ class ProgramStreams::ProgramPipe final : public Pipe {
         place_(streams.pipes_.emplace(key(), this)) {}
   ~ProgramPipe() override {
     streams_.pipes_.erase(place_);
-    const ReadState reading = last_verdict();
-    if (reading == ReadState::kRead) return;
+    const Verdict last = last_verdict();
+    if (request_ && last.losses == 0) std::erase(streams_.crossed_, request_);
+    if (last.losses == 0 && last.doubts.empty()) return;
     // After the service's end, a reader sees that end and never the reset.
     if (!sending_.has_ended() && !streams_.program_ended_ && is_open()) return;
-    ++(reading == ReadState::kUnseen ? streams_.in_doubt_ : streams_.lost_);
-    if (request_ && reading == ReadState::kLost) request_->state = Request::State::kLost;
+    streams_.past_.add(last);
+    if (request_) request_->state = Request::State::kLost;
   }
 
   Transfer read(MutableBytes into) override {
@@ -68,6 +106,7 @@ class ProgramStreams::ProgramPipe final : public Pipe {
     if (!alert_.empty()) {
       asked_ = needed_;
       if (holds_alert()) return {Transfer::kWouldBlock};
+      before_alert_ = confirmed_;
       std::ranges::copy(alert_, into.begin());
       return {Transfer::kDone, std::exchange(alert_, {}).size()};
     }
@@ -78,7 +117,7 @@ class ProgramStreams::ProgramPipe final : public Pipe {
     return {awaits_notice() ? Transfer::kWouldBlock : Transfer::kFailed};
   }
   Transfer write(ByteSpan bytes) override {
-    addressed_ = true;
+    answered_ = taken_;
     return is_deaf() ? Transfer{Transfer::kFailed} : socket_->write(bytes);
   }
   void when_readable(Task task) override {
@@ -94,8 +133,9 @@ class ProgramStreams::ProgramPipe final : public Pipe {
   }
   void shut_down_writing() override {
     sending_.end();
+    closed_ = streams_.loop_.now();
     socket_->shut_down_writing();
-    if (request_) note_crossed();
+    review_request();
   }
   void when_reset(Task task) override { socket_->when_reset(std::move(task)); }
   void finish() override { socket_->finish(); }
@@ -108,31 +148,31 @@ class ProgramStreams::ProgramPipe final : public Pipe {
   }
   void take_receipt(const Confirmed& confirmed) override {
     confirmed_ = confirmed;
-    if (confirmed_.up_to(needed_) == ReadState::kRead && request_) {
-      std::erase(streams_.crossed_, std::exchange(request_, nullptr));
-    }
+    review_request();
     if (!alert_.empty()) wake_soon();
   }
   bool misses_nothing() override {
-    return last_verdict() != ReadState::kLost &&
+    return last_verdict().losses == 0 &&
            (!is_open() || (sending_.has_ended() && delivery() == Delivery::kDone));
   }
 
   // If it ended now.
-  ReadState verdict() const {
+  Verdict verdict() const {
     // With no bytes either way, only SO_LINGER 0 can have reset it.
-    if (taken_ == 0 && !addressed_) return ReadState::kRead;
+    if (taken_ == 0 && !answered_) return {};
+    const ReadState data = std::min(confirmed_.up_to(needed_), before_alert_.up_to(needed_));
     // A socket that is closed with bytes unread, or gets more, drops what it has not yet sent.
-    if (confirmed_.up_to(needed_) > ReadState::kUnseen || (was_reset() && written_ > taken_)) {
+    if (data > ReadState::kUnseen || (was_reset() && written_ > taken_)) {
       const bool repeated = request_ && request_->state == Request::State::kRepeated;
-      return repeated ? ReadState::kUnseen : ReadState::kLost;
+      return repeated ? doubt(kRepeatedRequest) : Verdict{.losses = 1};
     }
+    if (data == ReadState::kUnseen) return doubt(kUnseenReading);
+    if (was_reset() && !written_) return doubt(kMissedNotice);
+    if (confirmed_.up_to(doubtful_) != ReadState::kRead) return doubt(kUnreadAlert);
     // A service that never gets the end may throw away all that it has read.
     const bool end_is_missing = receiving_.is<receiving::Ending>() && wants_receipt() &&
                                 !sending_.has_ended() && confirmed_.is_pending(taken_ + 1);
-    const bool sure = confirmed_.up_to(doubtful_) == ReadState::kRead && !end_is_missing &&
-                      (!was_reset() || written_);
-    return sure ? ReadState::kRead : ReadState::kUnseen;
+    return end_is_missing ? doubt(kUnconfirmedEnd) : Verdict{};
   }
 
   // A program that closes with SO_LINGER 0 gives up what it has not sent, and so owes nothing more.
@@ -154,6 +194,8 @@ class ProgramStreams::ProgramPipe final : public Pipe {
   }
 
  private:
+  static Verdict doubt(std::string_view why) { return {.doubts = {why}}; }
+
   Key key() const {
     return {caller_.port, load<std::uint32_t>(ByteSpan(meant_.ip).last(4)), meant_.port};
   }
@@ -179,6 +221,7 @@ class ProgramStreams::ProgramPipe final : public Pipe {
     taken_ += got.size;
     // If more follows an alert, it was data.
     needed_ = taken_ - alert_.size();
+    review_request();
     doubtful_ = !alert_.empty() && alert_[0] == kData ? taken_ : needed_;
     if (!alert_.empty()) alert_hold_.start(kLastBytesPatience, [this] { wake(); });
     return bytes.size() - alert_.size();
@@ -195,18 +238,28 @@ class ProgramStreams::ProgramPipe final : public Pipe {
   }
 
   void note_request(ByteSpan bytes) {
-    if (taken_ == 0) return streams_.note_repeat(fingerprint_of(meant_, bytes));
-    if (!addressed_ || confirmed_.up_to(taken_) > ReadState::kUnseen) return;
-    request_ = std::make_shared<Request>(Request{fingerprint_of(meant_, bytes)});
-    if (sending_.has_ended()) note_crossed();
+    if (!request_ || (answered_ == taken_ && confirmed_.up_to(taken_) <= ReadState::kUnseen)) {
+      request_ = std::make_shared<Request>(Request{meant_, streams_.loop_.now(), taken_ == 0});
+    }
+    request_->add(bytes);
   }
-  void note_crossed() {
-    streams_.crossed_.push_back(request_);
-    if (streams_.crossed_.size() > kMostCrossed) streams_.crossed_.pop_front();
+  void review_request() {
+    if (!request_) return;
+    auto& crossed = streams_.crossed_;
+    const ReadState reading = confirmed_.up_to(needed_);
+    if (reading <= ReadState::kUnseen && !request_->is_repeat) {
+      request_->is_repeat = streams_.note_repeat(*request_);
+    }
+    if (reading == ReadState::kRead || (reading == ReadState::kUnseen && answered_ == taken_)) {
+      if (std::exchange(request_->closed, {})) std::erase(crossed, request_);
+    } else if (closed_ && !request_->is_first && !std::exchange(request_->closed, closed_)) {
+      crossed.push_back(request_);
+      if (crossed.size() > kMostCrossed) crossed.pop_front();
+    }
   }
 
   // Counts what is still in the socket too.
-  ReadState last_verdict() {
+  Verdict last_verdict() {
     ByteArray<256> rest{};
     if (receiving_.is<receiving::Open>()) read_past_alert(rest);
     return verdict();
@@ -227,8 +280,9 @@ class ProgramStreams::ProgramPipe final : public Pipe {
   // Of the socket. The splice hears of an ending later, behind the alert.
   Receiving receiving_;
   Sending sending_;
-  // The service has sent something.
-  bool addressed_ = false;
+  // How much had been taken when the service last sent something, and when it ended.
+  std::optional<std::uint64_t> answered_;
+  std::optional<Time> closed_;
   // Offsets in what the program wrote: how far it has been read, is surely data, may be data, and
   // has been asked about.
   std::uint64_t taken_ = 0;
@@ -236,9 +290,10 @@ class ProgramStreams::ProgramPipe final : public Pipe {
   std::uint64_t doubtful_ = 0;
   std::uint64_t asked_ = 0;
   Confirmed confirmed_;
+  // A backend that has closed answers an alert with a reset, which says nothing of earlier bytes.
+  Confirmed before_alert_;
   std::optional<std::uint64_t> written_;
   Bytes alert_;
-  // All that has no receipt, if it began after an answer.
   std::shared_ptr<Request> request_;
   Task reader_;
   Task writer_;
@@ -268,27 +323,33 @@ std::unique_ptr<Pipe> ProgramStreams::watch(std::unique_ptr<Socket> socket, cons
   return std::make_unique<ProgramPipe>(*this, std::move(socket), meant);
 }
 
-ReadState ProgramStreams::verdict() const {
-  if (lost_ > 0) return ReadState::kLost;
-  ReadState worst = in_doubt_ > 0 ? ReadState::kUnseen : ReadState::kRead;
-  for (const auto& [key, pipe] : pipes_) worst = std::max(worst, pipe->verdict());
-  return worst;
+void ProgramStreams::Verdict::add(const Verdict& other) {
+  losses += other.losses;
+  doubts.insert(other.doubts.begin(), other.doubts.end());
+}
+
+ProgramStreams::Verdict ProgramStreams::verdict() const {
+  Verdict all = past_;
+  for (const auto& [key, pipe] : pipes_) all.add(pipe->verdict());
+  return all;
 }
 
 void ProgramStreams::forget_past() {
-  lost_ = in_doubt_ = 0;
+  past_ = {};
   crossed_.clear();
 }
 
 // It may also be a second request that only looks the same, so the loss becomes a doubt.
-void ProgramStreams::note_repeat(std::size_t fingerprint) {
-  const auto found = std::ranges::find(crossed_, fingerprint, &Request::fingerprint);
-  if (found == crossed_.end()) return;
+bool ProgramStreams::note_repeat(const Request& repeat) {
+  const auto found = std::ranges::find_if(
+      crossed_, [&](const auto& lost) { return lost.get() != &repeat && repeat.repeats(*lost); });
+  if (found == crossed_.end()) return false;
   if (std::exchange((*found)->state, Request::State::kRepeated) == Request::State::kLost) {
-    --lost_;
-    ++in_doubt_;
+    --past_.losses;
+    past_.doubts.insert(kRepeatedRequest);
   }
   crossed_.erase(found);
+  return true;
 }
 
 void ProgramStreams::program_ended() {

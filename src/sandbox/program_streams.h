@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 
 #include "runtime/close_notices.h"
 #include "sandbox/enclosure.h"
@@ -26,8 +27,15 @@ class ProgramStreams {
   void program_ended();
   // Each connection takes no more than has been written, and is reset once that has its receipt.
   void cut_off();
-  // The worst of all connections, with those that are still open. Never kPending.
-  ReadState verdict() const;
+  struct Verdict {
+    std::size_t losses = 0;
+    // Each reason for doubt, in words for the user.
+    std::set<std::string_view> doubts;
+
+    void add(const Verdict& other);
+  };
+  // Of all connections, with those that are still open.
+  Verdict verdict() const;
   // Leaves out those that have ended so far.
   void forget_past();
 
@@ -37,14 +45,8 @@ class ProgramStreams {
   using Key = std::tuple<std::uint16_t, std::uint32_t, std::uint16_t>;
   void take_notice(const ClosedSocket& closed);
 
-  // What a program wrote to a connection that had been answered. If the service has closed that,
-  // the program may send it again on another.
-  struct Request {
-    enum class State { kOpen, kLost, kRepeated };
-    std::size_t fingerprint = 0;
-    State state = State::kOpen;
-  };
-  void note_repeat(std::size_t fingerprint);
+  struct Request;
+  bool note_repeat(const Request& repeat);
 
   SystemLoop& loop_;
   FileDescriptor diagnostics_;
@@ -52,8 +54,7 @@ class ProgramStreams {
   std::multimap<Key, ProgramPipe*> pipes_;
   // The last few that met a service's end.
   std::deque<std::shared_ptr<Request>> crossed_;
-  std::size_t lost_ = 0;
-  std::size_t in_doubt_ = 0;
+  Verdict past_;
   bool program_ended_ = false;
   bool cut_off_ = false;
 };

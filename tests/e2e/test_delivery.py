@@ -17,7 +17,7 @@ from contextlib import suppress
 from pathlib import Path
 
 import pytest
-from harness import BINARY, PATIENCE, SocksError, echo, eventually, read_all, read_exactly
+from harness import BINARY, PATIENCE, SocksError, drops, echo, eventually, read_all, read_exactly
 from harness.clocks import jumping
 from harness.known import known_issue, promised
 
@@ -25,7 +25,7 @@ from harness.known import known_issue, promised
 TAIL = b"t" * 60_000
 # For something wrong to happen. A slow machine only makes that less likely.
 A_WHILE = 1.5
-IN_DOUBT = 3
+IN_DOUBT = 121
 
 
 def command(lab, client, name, *words, **options):
@@ -677,17 +677,21 @@ def test_run_is_in_doubt_if_its_program_gives_up_waiting_for_an_alert(lab, netwo
     assert status == IN_DOUBT
 
 
-def test_run_logs_no_cut_when_only_an_alert_meets_a_close(lab, network, client):
+@pytest.mark.parametrize("alert", ALERTS, ids=["1.3", "1.2"])
+def test_run_logs_no_cut_when_only_an_alert_meets_a_close(lab, network, client, alert):
     address = lab.host(network, {7: lab.backend(lambda s: s.sendall(s.recv(1)))}).address
     script = f"""
 import socket
 with socket.create_connection(("{address}", 7)) as stream:
     stream.send(b"?")
     stream.recv(2, socket.MSG_WAITALL)
-    stream.send({ALERTS[1]})
+    stream.send({alert})
 """
     process = command(lab, client, "run", "--", sys.executable, "-c", script)
-    assert (process.communicate(timeout=PATIENCE)[1], process.returncode) == (b"", 0)
+    lines = process.communicate(timeout=PATIENCE)[1].splitlines()
+    assert process.returncode == STATUS_IF_UNREAD[alert]
+    said = [b"TLS record", b"the program succeeded"] if process.returncode else []
+    assert len(lines) == len(said) and all(words in line for words, line in zip(said, lines))
 
 
 def test_run_fails_if_the_host_goes_before_its_last_message_is_read(lab, network, client):
@@ -915,6 +919,47 @@ def test_run_is_in_doubt_if_its_program_repeats_a_request_that_met_a_close(lab, 
 @pytest.mark.parametrize("lost, again", [([b"GET"], b"PUT"), ([b"INCR"] * 3, b"INCR")])
 def test_a_later_request_does_not_make_up_for_lost_ones(lab, network, client, lost, again):
     assert status_after_a_close(lab, network, client, lost, again) == 1
+
+
+@pytest.mark.parametrize(
+    "lost, again, pooled, status",
+    [
+        ([b"PUT a\n"], [b"PUT ", b"a\n"], False, IN_DOUBT),
+        ([b"PUT ", b"a\n"], [b"PUT a\n"], False, IN_DOUBT),
+        ([b"PUT a\n"], [b"PUT a\n"], True, IN_DOUBT),
+        ([b"PUT ", b"a\n"], [b"PUT ", b"b\n"], False, 1),
+    ],
+    ids=["split", "joined", "pooled", "other-body"],
+)
+def test_a_retry_is_known_by_its_bytes(lab, network, client, lost, again, pooled, status):
+    def answer(stream):
+        with stream.makefile("rb") as lines:
+            for line in lines:
+                stream.sendall(b"!")
+                if line == b"last\n":
+                    stream.shutdown(socket.SHUT_WR)
+                    eventually(lambda: stream.recv(99, socket.MSG_PEEK).endswith(b"\n"))
+                    return
+
+    address = lab.host(network, {7: lab.backend(answer)}).address
+    script = f"""
+import socket, time
+dial = lambda: socket.create_connection(("{address}", 7))
+def ask(stream, *pieces):
+    for piece in pieces:
+        time.sleep(0.3)
+        stream.send(piece)
+    return stream.recv(1)
+pool = {pooled} and dial()
+assert not pool or ask(pool, b"hello\\n")
+with dial() as stream:
+    assert ask(stream, b"last\\n") and not ask(stream) and not ask(stream, *{lost})
+print(ask(pool or dial(), *{again}))
+"""
+    process = command(lab, client, "run", "--", sys.executable, "-c", script)
+    output, errors = process.communicate(timeout=PATIENCE)
+    assert (output, process.returncode) == (b"b'!'\n", status)
+    assert (b"if it was a retry" in errors) == (status == IN_DOUBT)
 
 
 def test_a_services_end_does_not_hold_up_an_upload(lab, network, client):
@@ -1261,25 +1306,34 @@ broken.poll()
     assert process.wait(PATIENCE) == 0
 
 
-# net.core.rmem_max belongs to the whole machine, so this stands in for its usual value.
-SMALL_BUFFERS = """
+def before_setsockopt(folder, statements):
+    """A library to preload, which runs that C ahead of each call."""
+    source = f"""
 #include <sys/socket.h>
 #include <sys/syscall.h>
 #include <unistd.h>
-int setsockopt(int fd, int level, int name, const void* value, socklen_t size) {
+int setsockopt(int fd, int level, int name, const void* value, socklen_t size) {{
+  {statements}
+  return syscall(SYS_setsockopt, fd, level, name, value, size);
+}}
+"""
+    library = folder / "setsockopt.so"
+    build = ["cc", "-shared", "-fPIC", "-xc", "-", "-o", library]
+    subprocess.run(build, input=source, text=True, check=True)
+    return library
+
+
+# net.core.rmem_max belongs to the whole machine, so this stands in for its usual value.
+SMALL_BUFFERS = """
   static const int most = %d;
   if (level == SOL_SOCKET && name == SO_RCVBUF && *(const int*)value > most) value = &most;
-  return syscall(SYS_setsockopt, fd, level, name, value, size);
-}
 """
 
 
 @pytest.mark.parametrize("room, status", [(212_992, 0), (1, IN_DOUBT)])
 def test_a_burst_of_closes_during_a_stall_is_no_loss(lab, network, client, tmp_path, room, status):
     """Each closes with its answer unread, so only the kernel's notice shows that it sent all."""
-    library = tmp_path / "small.so"
-    build = ["cc", "-shared", "-fPIC", "-xc", "-", "-o", library]
-    subprocess.run(build, input=SMALL_BUFFERS % room, text=True, check=True)
+    library = before_setsockopt(tmp_path, SMALL_BUFFERS % room)
     address = lab.host(network, {7: lab.backend(echo)}).address
     script = f"""
 import socket
@@ -1306,6 +1360,17 @@ print()
     assert process.wait(PATIENCE) == status
 
 
+def host_of_published(lab, network, client, server, unix):
+    folder = lab.enter_context(tempfile.TemporaryDirectory())
+    place = f"{folder}/socket" if unix else ("127.0.0.1", lab.port())
+    outside = f"unix:{place}" if unix else f"127.0.0.1:{place[1]}"
+    words = ["--publish", f"7={outside}", "--", sys.executable, "-uc", server]
+    command(lab, client, "run", *words).stdout.readline()
+    with socket.socket(socket.AF_UNIX if unix else socket.AF_INET) as first:
+        eventually(lambda: first.connect_ex(place) == 0, "the published port")
+    return lab.host(network, {7: outside})
+
+
 @pytest.mark.parametrize("unix", [False, True])
 def test_a_published_port_passes_a_doubt_on(lab, network, client, unix):
     """The server ends both ways with its input unread, and keeps its socket."""
@@ -1321,13 +1386,48 @@ while True:
     with contextlib.suppress(OSError):
         kept[-1].shutdown(socket.SHUT_WR)
 """
-    folder = lab.enter_context(tempfile.TemporaryDirectory())
-    place = f"{folder}/socket" if unix else ("127.0.0.1", lab.port())
-    outside = f"unix:{place}" if unix else f"127.0.0.1:{place[1]}"
-    words = ["--publish", f"7={outside}", "--", sys.executable, "-uc", server]
-    command(lab, client, "run", *words).stdout.readline()
-    with socket.socket(socket.AF_UNIX if unix else socket.AF_INET) as first:
-        eventually(lambda: first.connect_ex(place) == 0, "the published port")
-    process = command(lab, client, "connect", lab.host(network, {7: outside}).address + ":7")
+    host = host_of_published(lab, network, client, server, unix)
+    process = command(lab, client, "connect", f"{host.address}:7")
     process.communicate(b"a record", PATIENCE)
     assert process.returncode == IN_DOUBT
+
+
+@known_issue
+def test_a_read_and_a_reset_are_no_loss_behind_a_published_unix_socket(lab, network, client):
+    server = """
+import contextlib, socket, struct, time
+listener = socket.create_server(("", 7))
+listener.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+print()
+while True:
+    with listener.accept()[0] as stream, contextlib.suppress(OSError):
+        if stream.recv(1, socket.MSG_PEEK):
+            time.sleep(0.4)
+            stream.recv(8)
+"""
+    host = host_of_published(lab, network, client, server, unix=True)
+    program = [sys.executable, "-c", SEND_AND_END, host.address, 8]
+    status = command(lab, client, "run", "--", *program).wait(PATIENCE)
+    with promised():
+        assert status in (0, IN_DOUBT)
+
+
+def test_an_upload_that_receive_refuses_is_lost_and_its_refusal_arrives(lab, network, client):
+    size = 3_000_000
+    _, address = drops.start(lab, network, lab.folder("in"), "receive", "in", "--max-size", "1kB")
+    process = command(lab, client, "connect", f"{address}:80")
+    request = b"PUT /a HTTP/1.1\r\nContent-Length: %d\r\n\r\n" % size + bytes(size)
+    head, _, page = process.communicate(request, PATIENCE)[0].partition(b"\r\n\r\n")
+    assert head.startswith(b"HTTP/1.1 413 ") and b"Content-Length: %d" % len(page) in head
+    assert process.returncode == 1
+
+
+def test_stray_bytes_after_a_request_do_not_cut_a_shared_file(lab, network, client, tmp_path):
+    (tmp_path / "a").write_bytes(TAIL)
+    share, address = drops.start(lab, network, tmp_path, "share", "a")
+    process = command(lab, client, "connect", f"{address}:80", bufsize=0)
+    process.stdin.write(b"GET /a HTTP/1.1\r\n\r\n")
+    assert process.stdout.read().endswith(TAIL)
+    process.communicate(b"\r\n", PATIENCE)
+    assert process.returncode == IN_DOUBT
+    eventually(lambda: "sent" in share.log.read_text(), "the log of the download")

@@ -2,14 +2,16 @@
 
 import select
 import socket
+import struct
 import sys
 import time
 from contextlib import suppress
 
 import pytest
 from harness import PATIENCE, eventually, read_all, read_exactly
+from harness.known import known_issue, promised
 from harness.machines import Internet
-from test_delivery import A_WHILE, IN_DOUBT, SEND_AND_END, command
+from test_delivery import A_WHILE, ALERTS, IN_DOUBT, SEND_AND_END, before_setsockopt, command
 
 
 @pytest.fixture
@@ -23,13 +25,13 @@ def internet(lab):
 class Distant:
     """A machine with a listener, and a host for that on the router."""
 
-    def __init__(self, lab, internet, network):
+    def __init__(self, lab, internet, network, **options):
         self._lab = lab
         self.machine, self.ip, _ = internet.machine()
         with self.machine.entered():
             self._listener = lab.enter_context(socket.create_server((self.ip, 7)))
         self._listener.settimeout(PATIENCE)
-        self.address = lab.host(network, {7: f"{self.ip}:7"}).address
+        self.address = lab.host(network, {7: f"{self.ip}:7"}, **options).address
         self.accept().close()  # The host's probe.
 
     def accept(self):
@@ -60,6 +62,42 @@ def test_a_backend_that_cannot_be_seen_is_never_said_to_have_read(lab, internet)
     assert connect(b"", closes=False) == 0
     program = [sys.executable, "-c", SEND_AND_END, backend.address, 8]
     assert command(lab, client, "run", "--", *program).wait(PATIENCE) == IN_DOUBT
+
+
+def test_the_reset_that_an_alert_draws_from_a_closed_backend_is_no_loss(lab, internet):
+    """As when curl fetches from a web server that closes after its answer."""
+    network = lab.network(relays=12, authorities=1)
+    backend, client = Distant(lab, internet, network), lab.client(network)
+
+    def status(last):
+        script = f"""
+import socket
+with socket.create_connection(("{backend.address}", 7)) as stream:
+    stream.send(b"?")
+    stream.recv(2, socket.MSG_WAITALL)
+    stream.send({last})
+"""
+        process = command(lab, client, "run", "--", sys.executable, "-c", script)
+        with backend.accept() as stream:
+            stream.sendall(stream.recv(1))
+        return process.wait(PATIENCE)
+
+    assert [status(alert) for alert in ALERTS] == [IN_DOUBT] * 2
+    assert [status(b"a record" + alert) for alert in (b"", *ALERTS)] == [1] * 3
+
+
+@known_issue
+def test_a_read_and_a_reset_are_no_loss_on_another_machine(lab, internet):
+    network = lab.network(relays=12, authorities=1)
+    backend, client = Distant(lab, internet, network), lab.client(network)
+    program = [sys.executable, "-uc", SEND_AND_END, backend.address, 8]
+    process = command(lab, client, "run", "--", *program)
+    with backend.accept() as stream:
+        stream.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        read_exactly(stream, 8)
+    status = process.wait(PATIENCE)
+    with promised():
+        assert status == IN_DOUBT
 
 
 def fill(stream):
@@ -118,3 +156,19 @@ def test_a_peer_that_vanishes_is_noticed_and_one_that_pauses_is_kept(lab, intern
     assert idle[1].recv(1) == b"!"
     assert len(read_exactly(uploading[1], size)) == size
     assert len(read_all(paused[0])) == 1_000_000
+
+
+@known_issue
+def test_an_older_kernel_notices_a_peer_that_pauses_and_vanishes(lab, internet, tmp_path):
+    library = before_setsockopt(tmp_path, "if (level == 6 && name == 44) return -1;")
+    network = lab.network(relays=12, authorities=1)
+    backend = Distant(lab, internet, network, prefix=["env", f"LD_PRELOAD={library}"])
+    # Probes start as far apart as they get after a pause of two minutes.
+    route = f"{backend.ip} $(ip -o route get {backend.ip} | grep -o 'dev [^ ]*')"
+    internet.router.shell(f"ip route add {route} rto_min 100s")
+    with lab.client(network).connect(backend.address, 7) as stream:
+        backend.accept()
+        fill(stream)
+        backend.unplug()
+        with promised():
+            eventually(lambda: is_reset(stream), seconds=120)
