@@ -2,6 +2,7 @@
 
 import resource
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
 import pytest
@@ -138,6 +139,31 @@ def test_a_revoked_client_no_longer_reaches_the_host(lab, network, client):
     eventually(is_unheard, seconds=30)
     assert all(is_unheard() for _ in range(5))
     assert [answerer(other, private.address, user) for user in users] == [b"1", b"1"]
+
+
+@pytest.mark.parametrize("added", [False, True])
+def test_no_reload_undoes_a_request_that_raced_it(lab, network, client, added):
+    private = Private(lab, network, client, added)
+    control, reloader = Control(private.host), Control(private.host)
+
+    def change():
+        for _ in range(8):
+            private.allow()
+            assert service(private.host)["clients"] == ["alice"]
+            private.revoke()
+            assert not service(private.host).get("clients")
+            assert "alice" not in private.file.read_text()
+            assert control.ask(command="add", name="wiki", **PORTS)["address"]
+            assert len(control.ask(command="list")["services"]) == 2
+            control.ask(command="remove", name="wiki")
+            assert len(control.ask(command="list")["services"]) == 1
+
+    with ThreadPoolExecutor(1) as pool:
+        changes = pool.submit(change)
+        while not changes.done():
+            assert reloader.ask(command="reload") == {"reloaded": True}
+        changes.result()
+    assert not private.admits()
 
 
 def test_an_add_that_timed_out_on_the_disk_serves_nothing(lab, network):
