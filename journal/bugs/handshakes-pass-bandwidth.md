@@ -15,7 +15,7 @@ can make one. A stranger who can move a guard is worse than the bug, so the turn
 for each source address were weighed and not built. Without a total they bound nothing, and with one, about 1,700 addresses would keep a guard with 1 MB/s
 from answering within a dial's 4 s. Its users are anonymous, so any total is one that strangers can use up.
 
-[Counting both ways, on disk,](quota-passed-by-visitors.md) was to cure this too. It cures the bill: each connection now counts against `--quota`. It cannot cure the rate.
+[Counting both ways, on disk,](quota-passed-by-visitors.md) was to cure this too. It cures a visible relay's bill: each connection now counts against `--quota`. It cannot cure the rate.
 A count acts by refusing or delaying answers, and over seconds that is the total which was tried above. Charging answers to the cells' allowance refuses nobody, but then the same 1,200 greetings a second leave
 the guard's users no cells at all. What is missing is a way to tell a user's greeting from a stranger's, such as a price in work, and the greeting has no place for one yet.
 

@@ -5,6 +5,7 @@
 #include <sstream>
 
 #include "base/error.h"
+#include "base/log.h"
 
 namespace lh {
 namespace {
@@ -25,7 +26,7 @@ std::uint64_t on_the_wire(const Links::Traffic& traffic) {
 
 }  // namespace
 
-std::uint64_t rate_within(std::uint64_t quota) { return quota / (kMonth / 1s) / 3; }
+std::uint64_t rate_within(std::uint64_t quota) { return quota / (kMonth / 1s) * 2 / 5; }
 
 Quota::Quota(Scheduler& scheduler, const Links::Traffic& traffic, std::uint64_t most,
              const Path& file)
@@ -33,11 +34,14 @@ Quota::Quota(Scheduler& scheduler, const Links::Traffic& traffic, std::uint64_t 
   if (const auto content = read_file(file)) {
     std::istringstream lines{std::string(text_of(*content))};
     lines.ignore(kHeading.size());
-    for (std::int64_t day = 0; lines >> day;) lines >> days_[day];
+    for (std::uint16_t day = 0; lines >> day;) lines >> days_[day];
     if (!text_of(*content).starts_with(kHeading) || !lines.eof()) {
       throw Error(fmt::format("{} is damaged; delete it to count the quota afresh", file.string()));
     }
   }
+  // The clock may be years behind, or have been ahead at the last start.
+  if (!days_.empty())
+    start_date_ = std::max<Duration>(start_date_, std::chrono::days(days_.rbegin()->first));
   review();
 }
 
@@ -53,10 +57,9 @@ std::uint64_t Quota::used() const {
 }
 
 void Quota::count() {
-  const std::int64_t today = scheduler_.wall().time_since_epoch() / std::chrono::days(1);
+  const std::int64_t today = (start_date_ + (scheduler_.now() - started_)) / std::chrono::days(1);
   const std::uint64_t all = on_the_wire(traffic_);
   days_[today] += all - std::exchange(counted_, all);
-  // Later days stay, since a machine may start with its clock years behind.
   days_.erase(days_.begin(), days_.lower_bound(today - kMonth.count()));
 }
 
@@ -67,7 +70,8 @@ void Quota::review() {
   const bool spent = used() >= most_ - margin;
   const bool changed = std::exchange(spent_, spent) != spent;
   if (changed || counted_ - saved_ >= most_ / kSavesInQuota) save();
-  if (changed) on_change();
+  if (changed && spent) log::warning("it has used its --quota in the last 31 days");
+  on_count();
 }
 
 void Quota::save() {

@@ -6,7 +6,7 @@
 namespace lh {
 
 // The steady rate of sending that a monthly quota allows. With as much received, and the packets'
-// headers, it leaves a fifth for what others send unasked.
+// headers, it leaves 4% for greetings.
 std::uint64_t rate_within(std::uint64_t quota);
 
 // Counts what a relay sends and receives against its quota, for each day and on disk. It looks at
@@ -18,9 +18,10 @@ class Quota {
   ~Quota();
 
   std::uint64_t used() const;
-  // The relay must carry nothing. That lasts until it has room for a day at its steady rate.
+  // Once true, it stays so until there is room for a day at the steady rate.
   bool spent() const { return spent_; }
-  Callback<> on_change;
+  // Every second.
+  Callback<> on_count;
 
  private:
   void count();
@@ -33,6 +34,10 @@ class Quota {
   SavedFile file_;
   // Bytes, by days since 1970.
   std::map<std::int64_t, std::uint64_t> days_;
+  // The time since 1970 at `started_`. The wall clock is read only once, so that its jumps neither
+  // wipe the count nor keep it from ageing.
+  Duration start_date_ = scheduler_.wall().time_since_epoch();
+  const Time started_ = scheduler_.now();
   std::uint64_t counted_ = 0;
   std::uint64_t saved_ = 0;
   bool spent_ = false;

@@ -69,16 +69,19 @@ Relay::Relay(Loop& loop, const Options& options)
   keys_.on_replaced = [this] { check_in_.set_handshake_key(keys_.current()); };
   if (options.quota > 0) {
     quota_.emplace(loop, links_.traffic(), options.quota, options.state / "traffic");
-    quota_->on_change = [this, ports = options.listen] { open_within_quota(ports); };
+    quota_->on_count = [this, ports = options.listen] { open_within_quota(ports); };
   }
   open_within_quota(options.listen);
 }
 
-// Only its senders can stop what a relay receives, so it leaves the network.
+// Only its senders can stop what a relay receives, so it leaves the network. One that may be pinned
+// stays: or a stranger could spend a guard's quota, move its users, and watch which service blinks.
 void Relay::open_within_quota(const std::vector<Endpoint>& ports) {
-  const bool spent = quota_ && quota_->spent();
-  links_.set_dormant(spent);
-  if (spent) return;
+  const RelayInfo* own = roster_->find(id_);
+  const bool leaves =
+      quota_ && quota_->spent() && own != nullptr && own->relay_class == RelayClass::kVisible;
+  links_.set_dormant(leaves);
+  if (std::exchange(listening_, !leaves) || leaves) return;
   for (const Endpoint& port : ports) links_.listen(port);
 }
 
@@ -115,7 +118,7 @@ void Relay::probe_down_or_restarted() {
 
 Json Relay::status() const {
   auto trouble = roster_.trouble();
-  if (quota_ && quota_->spent())
+  if (!listening_)
     trouble =
         "it has used its --quota in the last 31 days, and is off the network until it has room";
   if (!trouble && roster_->height() == 0) trouble = links_.version_trouble();
@@ -145,6 +148,9 @@ Json Relay::status() const {
                 {"hellos_declined", at_seats.declined}}},
               {"directory", directory_.status()}};
   if (quota_) status["quota_used_bytes"] = quota_->used();
+  // No trouble, since a supervisor may stop a relay that is unhealthy.
+  if (quota_ && quota_->spent() && listening_)
+    status["quota"] = "it has used its --quota, but stays on the network, since it may be a guard";
   if (trouble) status["trouble"] = *trouble;
   if (const auto notice = roster_.upgrade_notice()) status["upgrade"] = *notice;
   if (const auto complaint = roster_.clock_complaint()) status["clock"] = *complaint;

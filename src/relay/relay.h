@@ -74,6 +74,7 @@ class Relay {
   RosterPtr seen_;
   RosterView::Subscription subscription_;
   std::optional<Quota> quota_;
+  bool listening_ = false;
 };
 
 }  // namespace lh

@@ -39,8 +39,8 @@ def test_a_relay_at_home(lab):
 
     first = eventually(listing, "its listing")
     assert (first["addresses"], first["contact"]) == ([f"127.0.0.2:{port}"], "me at example")
-    # In kB/s, each way, for 31 days, with headers. A fifth is kept for what it is sent unasked.
-    assert 0.75 * 590e6 < first["weight"] * 2 * 31 * 86400 * 1.2 < 0.81 * 590e6
+    # In kB/s, each way, for 31 days, with a fifth for headers.
+    assert 0.93 * 590e6 < first["weight"] * 2 * 31 * 86400 * 1.2 < 0.99 * 590e6
     hosts.write_text("127.0.0.3 home.test\n")
     eventually(lambda: listing()["addresses"] == [f"127.0.0.3:{port}"], "its new address")
     eventually(lambda: metrics(scrape)["lanternhouse_relay_listed"], "it to be listed")

@@ -5,11 +5,12 @@ import socket
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 from harness import SocksError, echo, eventually, read_exactly, run
-from harness.clocks import jumping
 from harness.known import known_issue, promised
 from harness.machines import Machine
+from test_without_pins import pins_of
 
 
 def visit(client, address, user):
@@ -62,44 +63,91 @@ def test_one_colours_outage_does_not_stop_the_other_colours_repairs(lab):
     eventually(lambda: set(served().get(name, [])) - set(points), "new points")
 
 
+ROOM = 1_000_000
+
+
+def near_its_quota(lab, network, node, quota, used=None):
+    """The relay started again, by default with ROOM left before the hundredth that it keeps back."""
+    network.stop(node)
+    flags = ["--network", network.file, "--listen", node.listen, "--quota", f"{quota}GB"]
+    same_state = ["sh", "-c", 'ln -sfn "$0" "$(eval echo \\${$#})" && exec "$@"', node.state]
+    day = int(time.time()) // 86400 - 20
+    (node.state / "traffic").write_text(f"traffic 1\n{day} {used or quota * 990_000_000 - ROOM}\n")
+    relay = lab.daemon("relay", *flags, prefix=same_state)
+    eventually(lambda: relay.status().get("listed"), "the relay to be back")
+    return relay, day
+
+
+def carried(relay):
+    status = relay.status()
+    return status["sent_bytes"] + status["received_bytes"]
+
+
+def test_a_visitor_who_spends_a_guards_quota_does_not_move_the_host(lab):
+    network = lab.network(authorities=1, relays=16)
+    host, client = lab.host(network, {80: lab.backend(echo)}), lab.client(network)
+    address, guards = host.address, pins_of(host, network.relays())[:6]
+
+    def exchange(stream):
+        for _ in range(20):
+            stream.sendall(bytes(ROOM // 20))
+            read_exactly(stream, ROOM // 20)
+
+    with client.connect(address, 80) as stream:
+        exchange(stream)
+    node = max(guards, key=carried)
+    host.stop()
+    guard, _ = near_its_quota(lab, network, node, 10_000)
+    eventually(lambda: network.authorities()[0].status()["relays_up"] == 16)
+    host.start()
+    eventually(lambda: visit(client, host.address, "again") == "served")
+    with client.connect(address, 80) as stream:
+        eventually(lambda: exchange(stream) or carried(guard) > 8 * ROOM, "the stream to spend it")
+        eventually(lambda: "--quota" in guard.status().get("quota", ""), "the guard to say so")
+        before = carried(guard)
+        exchange(stream)
+    assert carried(guard) > before + 4 * ROOM
+    assert guard.status()["healthy"]
+
+
+@known_issue
+def test_a_guard_takes_nothing_from_strangers_past_its_quota(lab):
+    network = lab.network(authorities=1, relays=16)
+    node = pins_of(lab.client(network), network.relays())[0]
+    guard, _ = near_its_quota(lab, network, node, 100, used=100 * 10**9 - ROOM)
+    with suppress(ConnectionRefusedError):
+        for _ in range(600):
+            socket.create_connection(("127.0.0.1", node.port)).close()
+    time.sleep(3)
+    with promised():
+        assert guard.status()["quota_used_bytes"] <= 100 * 10**9
+
+
 def test_a_busy_seat_keeps_to_its_quota(lab):
     network = lab.network(authorities=1, relays=16)
     host, client = lab.host(network, {80: lab.backend(echo)}), lab.client(network)
     address = host.address
     node = network.node(host.status()["services"][0]["acknowledged_by"][0])
-    network.stop(node)
-    flags = ["--network", network.file, "--listen", node.listen, "--quota", "60GB"]
-    same_state = ["sh", "-c", 'ln -sfn "$0" "$(eval echo \\${$#})" && exec "$@"', node.state]
-    # It stops a hundredth short of the quota, and is all but there.
-    room, today = 1_000_000, int(time.time()) // 86400
-    count = node.state / "traffic"
-    count.write_text(f"traffic 1\n{today - 20} {59_400_000_000 - room}\n")
-    clock = lab.folder("clock") / "offset"
-    env = jumping(clock) | {"FAKETIME_NO_CACHE": "1"}
-    seat = lab.daemon("relay", *flags, prefix=same_state, env=env)
-    eventually(lambda: seat.status().get("listed"), "the seat to be back")
-
-    def carried():
-        status = seat.status()
-        return status["sent_bytes"] + status["received_bytes"]
+    seat, day = near_its_quota(lab, network, node, 60)
 
     def is_spent():
         return "--quota" in seat.status().get("trouble", "")
 
     eventually(lambda: steady_visits(client, address, 60, 1) and is_spent(), "its quota", 120)
-    in_all = carried()
-    assert room / 2 < in_all < 2 * room
+    in_all = carried(seat)
+    assert ROOM / 2 < in_all < 2 * ROOM
     eventually(lambda: network.authorities()[0].status()["relays_up"] == 15, "it to be marked down")
     assert steady_visits(client, address, 60, 2)["served"]
-    assert carried() == in_all
+    assert carried(seat) == in_all
 
     seat.kill()
     seat.start()
     eventually(is_spent)
-    assert carried() == 0
-    clock.with_suffix(".new").write_text("+12d")
-    clock.with_suffix(".new").replace(clock)
-    eventually(lambda: not is_spent(), "the old day to pass out of the month")
+    assert carried(seat) == 0
+    seat.stop()
+    count = node.state / "traffic"
+    count.write_text(count.read_text().replace(f"{day} ", f"{day - 12} "))
+    seat.start()
     eventually(lambda: network.authorities()[0].status()["relays_up"] == 16, "it to be back")
 
 

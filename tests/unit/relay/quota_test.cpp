@@ -64,6 +64,29 @@ TEST_F(QuotaTest, ConnectionsCountThoughTheyCarryNothing) {
   EXPECT_TRUE(quota_->spent());
 }
 
+TEST_F(QuotaTest, AClockThatJumpsAheadWipesNothing) {
+  restart();
+  traffic_.received = kMost;
+  scheduler_.advance(1s);
+  scheduler_.wall_at_start += 365 * 24h;
+  scheduler_.advance(1s);
+  EXPECT_TRUE(quota_->spent());
+}
+
+TEST_F(QuotaTest, WhatWasCountedUnderALaterDateLastsAMonthAndNoLonger) {
+  restart();
+  traffic_.received = kMost;
+  scheduler_.advance(1s);
+  scheduler_.wall_at_start -= 365 * 24h;
+  restart();
+  scheduler_.stall(31 * 24h);
+  scheduler_.advance(0s);
+  EXPECT_TRUE(quota_->spent());
+  scheduler_.stall(25h);
+  scheduler_.advance(0s);
+  EXPECT_FALSE(quota_->spent());
+}
+
 TEST_F(QuotaTest, ADamagedCountIsRefused) {
   replace_file(folder_ / "traffic", bytes_of("traffic 1\n20000 lots\n"));
   EXPECT_THROW(restart(), Error);
