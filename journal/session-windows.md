@@ -78,15 +78,15 @@ The first measurements, on 32 cores with a load average of 70 to 110, so the rat
 
 ## A client's paused videos
 
-A player reads as fast as it can, which earns a large window, and then pauses with all of it full. Windows grew until half of the budget was held, so 50 paused videos filled that half.
+A player reads as fast as it can, which earns a large window, and then pauses with all of it full. Windows grow until half of the budget is held, so 50 paused videos fill that half.
 
 | Option | Why not |
 |---|---|
-| A smaller budget | It resets stalled streams that live today. That is now the user's choice, with `--memory` |
+| A smaller budget | It resets stalled streams that live today. **Chosen as a setting,** `--memory` |
 | Holding back sooner | A dozen paused videos would cut a running download to a window of 128 KiB |
-| **A client's windows grow only in the first eighth** | Chosen. Past 64 MiB, a download has the base window of 1,088 KiB until some is read |
+| A client's windows grow only in the first eighth | Built, measured below, and taken out. Five fast streams that pause hold 24, 20, 10, 5 and 2.5 MiB, and leave all others about the base window: 3 MB/s over 350 ms, by arithmetic. The promise is that nobody slows before half. Loopback all but hides it: 61 MB/s beside 30 paused videos, against 75 |
 
-| Resident MB, on loopback at a load of 70 to 100; two runs each | Before | After |
+| Resident MB, on loopback at a load of 70 to 100; two runs each | Growth in the first half | In the first eighth |
 |---|---|---|
 | 50 videos, paused in turn | 280, 287 | 127, 128 |
 | The same, paused together | 86, 97 | 79 (one run) |

@@ -36,7 +36,7 @@ int run_client(const Arguments& arguments) {
   if (arguments.flag("extended-errors")) options.socks_replies = Socks::Replies::kExtended;
   options.hello_in_lookup = !arguments.flag("separate-hello");
   if (arguments["memory"].size() < kLeastMemory) arguments["memory"].fail("must be at least 16MiB");
-  options.budget = SessionBudget::for_client(arguments["memory"].size());
+  options.budget = std::make_shared<SessionBudget>(arguments["memory"].size());
   options.quick_connect = arguments.flag("quick-connect");
   for (const Setting& user : arguments.all("keys-for")) {
     options.key_users.push_back(user.word() == "anyone" ? kUnknownUser : user.user());

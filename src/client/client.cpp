@@ -20,7 +20,7 @@ std::shared_ptr<Workers> make_solver(Loop& loop) {
 Client::Client(Loop& loop, const Options& options)
     : key_users_(options.key_users),
       solvers_(options.solvers ? options.solvers : make_solver(loop)),
-      budget_(options.budget ? options.budget : SessionBudget::for_client()),
+      budget_(options.budget ? options.budget : std::make_shared<SessionBudget>()),
       files_(loop.files()),
       origin_(loop, options.origin),
       visits_(origin_, *solvers_, *budget_, options.origin.state),

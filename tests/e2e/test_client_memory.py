@@ -1,8 +1,8 @@
 """What a client holds for applications that have stopped reading."""
 
+import time
 from contextlib import ExitStack, suppress
 
-import pytest
 from harness import eventually, read_exactly, run
 
 MIB = 1 << 20
@@ -14,17 +14,36 @@ def endless(stream):
             stream.sendall(bytes(MIB))
 
 
-@pytest.mark.parametrize("flags, most", [((), 64 + 33), (("--memory", "32MiB"), 26)])
-def test_paused_videos_hold_little_and_all_go_on(lab, network, flags, most):
+def test_a_window_grows_beside_streams_that_stall_in_a_sixth_of_the_memory(lab, network):
     address = lab.host(network, {80: lab.backend(endless)}).address
-    client = lab.client(network, *flags)
+    client = lab.client(network)
+
+    def held():
+        return client.status()["buffered_bytes"]
+
+    with ExitStack() as stack:
+        streams = [stack.enter_context(client.connect(address, 80)) for _ in range(80)]
+        eventually(lambda: held() > 75 * MIB)
+        before = eventually(lambda: (now := held()) == (time.sleep(2) or held()) and now)
+
+        def has_grown():
+            read_exactly(streams[0], MIB)
+            time.sleep(1)
+            return held() > before + MIB
+
+        eventually(has_grown)
+
+
+def test_paused_videos_keep_to_a_small_memory_and_all_go_on(lab, network):
+    address = lab.host(network, {80: lab.backend(endless)}).address
+    client = lab.client(network, "--memory", "32MiB")
     with ExitStack() as stack:
         videos = []
         for number in range(30):
             videos.append(stack.enter_context(client.connect(address, 80, str(number))))
             read_exactly(videos[-1], 8 * MIB)
         eventually(lambda: client.status()["buffered_bytes"] > 12 * MIB)
-        assert client.status()["buffered_bytes"] < most * MIB
+        assert client.status()["buffered_bytes"] < 26 * MIB
         for video in videos:
             assert read_exactly(video, 8 * MIB) == bytes(8 * MIB)
             video.close()
