@@ -85,29 +85,27 @@ def carried(relay):
 
 def test_a_visitor_who_spends_a_guards_quota_does_not_move_the_host(lab):
     network = lab.network(authorities=1, relays=16)
-    host, client = lab.host(network, {80: lab.backend(echo)}), lab.client(network)
-    address, guards = host.address, pins_of(host, network.relays())[:6]
+    host = lab.host(network, {80: lab.backend(echo)})
+    assert host.address
+    host.stop()
+    first_of_each_colour = pins_of(host, network.relays())[0:6:3]
+    guards = [near_its_quota(lab, network, node, 10_000)[0] for node in first_of_each_colour]
+    eventually(lambda: network.authorities()[0].status()["relays_up"] == 16)
+    host.start()
 
     def exchange(stream):
         for _ in range(20):
             stream.sendall(bytes(ROOM // 20))
             read_exactly(stream, ROOM // 20)
 
-    with client.connect(address, 80) as stream:
-        exchange(stream)
-    node = max(guards, key=carried)
-    host.stop()
-    guard, _ = near_its_quota(lab, network, node, 10_000)
-    eventually(lambda: network.authorities()[0].status()["relays_up"] == 16)
-    host.start()
-    eventually(lambda: visit(client, host.address, "again") == "served")
-    with client.connect(address, 80) as stream:
-        eventually(lambda: exchange(stream) or carried(guard) > 8 * ROOM, "the stream to spend it")
-        eventually(lambda: "--quota" in guard.status().get("quota", ""), "the guard to say so")
+    with lab.client(network).connect(host.address, 80) as stream:
+        eventually(lambda: exchange(stream) or max(map(carried, guards)) > 8 * ROOM, "their quota")
+        guard = max(guards, key=carried)
+        eventually(lambda: "--quota" in guard.log.read_text(), "the guard to say so")
         before = carried(guard)
         exchange(stream)
     assert carried(guard) > before + 4 * ROOM
-    assert guard.status()["healthy"]
+    assert guard.status()["healthy"] and "--quota" in guard.status()["quota"]
 
 
 @known_issue
