@@ -67,7 +67,7 @@ ROOM = 1_000_000
 
 
 def near_its_quota(lab, network, node, quota, used=None):
-    """The relay started again, by default with ROOM left before the hundredth that it keeps back."""
+    """The relay restarted, by default with ROOM left before the hundredth that it keeps back."""
     network.stop(node)
     flags = ["--network", network.file, "--listen", node.listen, "--quota", f"{quota}GB"]
     same_state = ["sh", "-c", 'ln -sfn "$0" "$(eval echo \\${$#})" && exec "$@"', node.state]
