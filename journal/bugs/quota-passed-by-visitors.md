@@ -33,13 +33,13 @@ A larger reserve only raises the price, and that fifth cost every relay 27% of i
 So a relay leaves only if its roster says that it is visible. One with no class yet stays, since the next entry may make it a guard.
 The bug was a seat's, and no pinnable relay is a seat. It only forwards, and gives credit only for what it has sent on, so the steady rate bounds honest load both ways.
 
-**The rate** is two fifths of the quota: 96% with as much received and a fifth for headers. 0.3.0 allowed a tenth for them, and sent 14% more. The fifth is the worst case, one cell in each packet, and is not measured.
+**The rate** is 41% of the quota in 32 days: 98.4% with as much received and a fifth for headers. Two fifths in 31 days stopped an honest relay, since the window has today too. 0.3.0 allowed a tenth for them, and sent 14% more. The fifth is the worst case, one cell in each packet, and is not measured.
 
 **Clocks.** The first count took each day from the wall clock. A jump ahead wiped the month, and what was counted under the false date then stayed until that date came. The clock is now read at the start alone,
 and never taken for earlier than the file's last day. A start under a clock that is a month ahead still wipes the count: it looks like a month off.
 
 **Still open.** Junk and greetings can take a guard past its quota. It warns, and stays healthy, lest a supervisor stop it. A provider that cuts the line is beyond us.
-A stranger can take a visible relay off the network, which moves seats and points but no pin. Under 67 GB the least rate, 10 kB/s, is more than two fifths. Packets to a closed port are not counted.
+A stranger can take a visible relay off the network, which moves seats and points but no pin. Under 67 GB the least rate, 10 kB/s, is more than that. Packets to a closed port are not counted.
 
 **Test.** `QuotaTest.*` checks every window of 70 days. In `test_slow_relays.py`, `test_a_busy_seat_keeps_to_its_quota` used to scale ten seconds up to a month, which no cure but pacing could pass. It now starts
 a seat near the end of its quota, under the same load, and requires that not a byte more is carried, even after a crash. `test_a_visitor_who_spends_a_guards_quota_does_not_move_the_host` is its opposite,

@@ -26,7 +26,7 @@ std::uint64_t on_the_wire(const Links::Traffic& traffic) {
 
 }  // namespace
 
-std::uint64_t rate_within(std::uint64_t quota) { return quota / (kMonth / 1s) * 2 / 5; }
+std::uint64_t rate_within(std::uint64_t quota) { return quota / ((kMonth + 24h) / 1s) * 41 / 100; }
 
 Quota::Quota(Scheduler& scheduler, const Links::Traffic& traffic, std::uint64_t most,
              const Path& file)

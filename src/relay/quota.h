@@ -6,7 +6,7 @@
 namespace lh {
 
 // The steady rate of sending that a monthly quota allows. With as much received, and the packets'
-// headers, it leaves 4% for greetings.
+// headers, it stays just short of `spent`.
 std::uint64_t rate_within(std::uint64_t quota);
 
 // Counts what a relay sends and receives against its quota, for each day and on disk. It looks at
