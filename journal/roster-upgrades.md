@@ -74,6 +74,8 @@ So each colour counts apart, and by number as well as by weight, with the relays
 - A restart turned a withdrawal's "unknown" into "no such vote", while the next entry could still count it. It now stays unknown until an entry is made.
 - A client that had been off said "upgrade" by a stored date, which may since have been put off. A date now counts once the node has an entry after which it
   could not change. A feature's start does not wait so, or each origin would switch when its entry came after an outage.
+- One guard that named a later version in three dials turned the next outage into "upgrade", however much later. Its word now ends when it is out of reach too.
+  Asking three different peers was rejected, since a user with one bridge would never be told.
 - Relays with weight 0 counted as enough for the vanguards' half, though none can be drawn, so a newcomer to a small network had too few.
 
 ## A head that cannot be read

@@ -51,15 +51,15 @@ void Link::dial(std::vector<Endpoint> addresses) {
   const Endpoint address = addresses.front();
   addresses.erase(addresses.begin());
   const auto failed = [this, addresses](Cause cause) {
-    addresses.empty() ? close(cause) : dial(addresses);
+    // A peer speaks the same versions at each of its addresses.
+    if (!addresses.empty() && !handshake_->mismatch()) return dial(addresses);
+    links_.versions_.dial_failed(*peer_, *handshake_, links_.loop_.now());
+    close(cause);
   };
   asked_at_ = links_.loop_.now();
   silence_.start(dial_limit(), [failed] { failed(Cause::kSilent); });
   const auto done = [this, failed](std::optional<LinkHandshake::Result> result) {
-    if (!result) {
-      links_.versions_.dial_failed(*handshake_, links_.loop_.now());
-      return failed(Cause::kEnded);
-    }
+    if (!result) return failed(Cause::kEnded);
     links_.versions_.dial_worked();
     links_.silent_.erase(*peer_);
     links_.named_.emplace(*peer_, this);

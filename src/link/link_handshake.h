@@ -41,8 +41,8 @@ class LinkHandshake {
 
   // After a failure: the peer's versions, if it has none in common with this node.
   const std::optional<wire::Versions>& mismatch() const { return mismatch_; }
-  // After a failure: it was greeted, and sent no byte.
-  bool hung_up() const { return greeted_ && received_.empty(); }
+  // After a failure: it was greeted, and ended without a byte.
+  bool hung_up() const { return !done_ && greeted_ && received_.empty(); }
 
   // That many bytes have left.
   Callback<std::size_t> on_sent;

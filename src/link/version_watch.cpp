@@ -15,8 +15,11 @@ std::string describe(std::string_view who, wire::Versions theirs) {
 
 }  // namespace
 
-void VersionWatch::dial_failed(const LinkHandshake& handshake, Time now) {
+void VersionWatch::dial_failed(const NodeId& peer, const LinkHandshake& handshake, Time now) {
+  // Or one relay's word would turn the next outage, days later, into advice to upgrade.
+  if (witness_ == peer && !handshake.mismatch()) forget();
   if (const auto& theirs = handshake.mismatch()) {
+    witness_ = peer;
     trouble_ = describe("a relay or authority", *theirs);
     newer_in_a_row_ = theirs->lowest > wire::link_versions().highest ? newer_in_a_row_ + 1 : 0;
   } else if (handshake.hung_up() && ++hang_ups_ >= kTellingHangUps) {
@@ -33,7 +36,8 @@ void VersionWatch::accept_failed(const LinkHandshake& handshake, Time now) {
   if (const auto& theirs = handshake.mismatch()) warn(describe("a caller", *theirs), now);
 }
 
-void VersionWatch::dial_worked() {
+void VersionWatch::forget() {
+  witness_.reset();
   trouble_.reset();
   hang_ups_ = newer_in_a_row_ = 0;
 }

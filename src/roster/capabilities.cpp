@@ -17,16 +17,13 @@ std::string name_of(Capability capability) {
   return std::to_string(static_cast<unsigned>(capability));
 }
 
-double share_with(const RosterState& state, Capability capability,
-                  std::optional<RelayClass> among) {
+double share_with(const RosterState& state, Capability capability) {
   const std::vector<std::uint64_t> weights = drawing_weights(state);
   std::uint64_t all = 0;
   std::uint64_t able = 0;
   for (std::size_t index = 0; index < weights.size(); ++index) {
-    const RelayInfo& relay = state.relays[index];
-    if (among && relay.relay_class != among) continue;
     all += weights[index];
-    if (relay.capabilities.has(capability)) able += weights[index];
+    if (state.relays[index].capabilities.has(capability)) able += weights[index];
   }
   return all == 0 ? 0 : static_cast<double>(able) / static_cast<double>(all);
 }

@@ -16,8 +16,7 @@ Capabilities own_capability_set();
 std::string name_of(Capability capability);
 
 // The share, from 0 to 1, that relays with the capability have of the weight by which relays are
-// drawn: of all, or of one class.
-double share_with(const RosterState& state, Capability capability,
-                  std::optional<RelayClass> among = std::nullopt);
+// drawn.
+double share_with(const RosterState& state, Capability capability);
 
 }  // namespace lh

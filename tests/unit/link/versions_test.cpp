@@ -124,7 +124,7 @@ TEST_F(LinkVersionsTest, ANodeIsOutdatedOnlyWhileDialAfterDialMeetsLaterVersions
   VersionWatch watch;
   const auto meet = [&](wire::Versions versions) {
     EXPECT_FALSE(dial_is_answered_with({versions}));
-    watch.dial_failed(handshake_.value(), loop_.now());
+    watch.dial_failed(relay_.id, handshake_.value(), loop_.now());
     return watch.outdated();
   };
   EXPECT_FALSE(meet(newer_) || meet(newer_) || meet(older_));
@@ -133,6 +133,18 @@ TEST_F(LinkVersionsTest, ANodeIsOutdatedOnlyWhileDialAfterDialMeetsLaterVersions
   EXPECT_TRUE(meet(newer_));
   EXPECT_TRUE(watch.trouble().value().ends_with("upgrade this node"));
   watch.dial_worked();
+  EXPECT_FALSE(watch.outdated() || watch.trouble());
+}
+
+TEST_F(LinkVersionsTest, APeersWordOnVersionsEndsWhenItIsOutOfReachToo) {
+  VersionWatch watch;
+  EXPECT_FALSE(dial_is_answered_with({newer_}));
+  for (int i = 0; i < 3; ++i) watch.dial_failed(relay_.id, handshake_.value(), loop_.now());
+  const LinkHandshake unanswered(loop_, nullptr, relay_.id, listener_.endpoint(), std::nullopt,
+                                 note_outcome());
+  watch.dial_failed(NodeId{}, unanswered, loop_.now());
+  EXPECT_TRUE(watch.outdated());
+  watch.dial_failed(relay_.id, unanswered, loop_.now());
   EXPECT_FALSE(watch.outdated() || watch.trouble());
 }
 
