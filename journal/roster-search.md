@@ -57,6 +57,8 @@ which is 2 to 3 minutes from 80 relays on. Only one with a visit waiting goes ah
 
 - The first outsider had no head start: the guards' tries joined dials that were about to fail. A test of every dial found a guard untried for 5.5 s.
 - Guards that carry circuits but give no roster counted as silent. In an overloaded network every client would have added seven dials. An open link now earns 3 minutes.
+- The outsider that confirmed the time was always asked again. But one that replays the entries from when the client went off confirms it too, and so could keep the client offline for good.
+  The search now moves on if no guard answers and the wall clock is a minute ahead. A client with a fast clock and blocked guards therefore meets more of its 32.
 - `share` took up a host's wait at the outsider's answer, and was stuck for hours if that roster still listed its guards. Its address is unknown until a guard answers.
 
 ## Figures

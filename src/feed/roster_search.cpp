@@ -23,6 +23,8 @@ constexpr std::size_t kMostOutsiders = 32;
 constexpr Duration kBeforeLastResort = 3min;
 constexpr std::size_t kTurnsForEachLastResort = 4;
 constexpr int kMostUnconfirmedAnswers = 3;
+// An outsider whose time is further behind is not the one to ask again.
+constexpr Duration kMostBehindWallClock = 1min;
 // A guard that has a link open, but gives no roster, is more likely slow than gone.
 constexpr Duration kPatienceWithLinkedGuard = 3min;
 // Time for new guards to answer, or for dead ones to be marked down. It doubles.
@@ -161,7 +163,8 @@ void RosterSearch::hear(const NodeId& id, std::size_t place) {
   if (source == Source::kGuard || view_.chain().outdated()) {
     end();
   } else if (view_.time_confirmed() || view_.forked()) {
-    place_ = place;
+    // Old entries that are replayed at their own pace confirm the time too.
+    if (view_.clock_error() < kMostBehindWallClock) place_ = place;
     // The next outsider costs a host a whole seclusion again.
     if (seclusion_.over()) {
       seclusion_.set_failing(false);

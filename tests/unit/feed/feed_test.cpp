@@ -169,6 +169,29 @@ TEST_F(Feed, AfterItsSeclusionAnOriginAsksPinnableRelaysBeforeAnAuthority) {
   EXPECT_EQ(calls, "ggrgrgrga");
 }
 
+// Old entries that come at their own pace confirm the time too.
+TEST_F(Feed, AnOutsiderThatReplaysThePastCannotKeepASearchToItself) {
+  Source replaying(loop_, guard_, network_.file);
+  const auto replay = [&] {
+    network_.extend(loop_.wall() - 48h);
+    replaying.view.adopt(network_.chain.update_from(replaying.view->height()));
+  };
+  replay();
+  Source fresh(loop_, other_, network_.file);
+  search_after(0s, {guard_.peer, other_.peer});
+  search_->skip_seclusion(1min);
+  bool misled = false;
+  search_->on_found = [&](RosterSearch::Source /*source*/) {
+    if (!std::exchange(misled, true)) grow(fresh);
+  };
+  search_->on_answer = [&] {
+    if (!misled) replay();
+  };
+  ASSERT_TRUE(run_until(loop_, [&] { return misled; }));
+  EXPECT_TRUE(run_until(
+      loop_, [&] { return (*view_)->height() == fresh.view->height(); }, 30s));
+}
+
 TEST_F(Feed, ASearchPassesAnOldRosterAndStopsAtTheFirstThatConfirmsTheTime) {
   Source behind(loop_, guard_, network_.file);
   behind.view.adopt(network_.extend(loop_.wall() - 48h));
