@@ -55,6 +55,20 @@ The cost of a visit to a host that was killed a second before, on the client's l
 
 In simulated cells over all links it is 2.2 to 2.5 good visits. A draining host is `offline` after 9 s and 3 attempts.
 
+## A lease that has only just ended
+
+At first a lease's end gave `offline` at once. On a small network that is 10 s after the break, and a standby needs about 13. So a visit that began at 8 s failed after 2, where 0.3.0 waited 10 s and was served.
+We visited one of twenty services every 1.5 s, with real processes, and counted `offline`. One run each:
+
+| The host | 0.3.0 | At first | Now |
+|---|---|---|---|
+| Is killed, and has a standby | 2 | 9 | 4 |
+| Is stopped, and has a standby | 3 | 9 | 4 |
+| Is killed, and started 12 s later | 2 | 8 | 2 |
+| Has its connections refused for 14 s | 5 | 13 | 5 |
+
+A longer lease would make every killed host `timeout`. Waiting 9 s after any lapse would slow each visit to one that is long dead. So a lapse counts as a withdrawal for the visits that saw it happen, and for all until 30 s after the break.
+
 ## False `busy`
 
 Leases did nothing for it, so we logged the source of each busy reply in `collapse-small`. We had expected hellos that grew old on their way, and had given those a verdict of their own, *late*. They were 2 of 53.

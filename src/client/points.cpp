@@ -97,7 +97,8 @@ void Points::notice(const ListedPoint& point, Attempt::Notice notice, Time now) 
   Point* known = find(point);
   if (known == nullptr) return;
   if (notice == Attempt::Notice::kBack) return mark_registered(point);
-  if (notice == Attempt::Notice::kLapsed) return record(known->evidence, Setback::kLapsed, now);
+  // A host whose lease has only just ended is as likely to have a successor as one that withdrew.
+  if (notice == Attempt::Notice::kLapsed) return record(known->evidence, Setback::kWithdrawn, now);
   known->evidence.until = now;
   known->watch.reset();
 }

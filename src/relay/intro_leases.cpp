@@ -9,6 +9,10 @@ namespace {
 
 using Why = wire::IntroGone::Why;
 
+// A standby takes over, or a host is started again, within this long. Until then a host whose lease
+// has ended counts as withdrawn, so that its visitors wait for a successor.
+constexpr Duration kReplacedWithin = 30s;
+
 void tell(Hop& visitor, const wire::IntroReply& reply) { visitor.send(wire::encode(reply)); }
 
 }  // namespace
@@ -24,7 +28,7 @@ void IntroLeases::grant(const wire::IntroToken& token, Parting parting) {
   Lease& lease = leases_.try_emplace(token, scheduler_).first->second;
   lease.parting = parting;
   lease.granted = now;
-  if (parting == Parting::kWithdrawn) return run(token, now + kShortest);
+  if (parting == Parting::kWithdrawn) return run(token, now + kReplacedWithin);
   const Time until = now + (parting == Parting::kFaltering ? wire::kLongestLease : term());
   run(token, lease.end.running() ? std::max(until, lease.end.deadline()) : until);
 }
@@ -32,11 +36,19 @@ void IntroLeases::grant(const wire::IntroToken& token, Parting parting) {
 void IntroLeases::run(const wire::IntroToken& token, Time until) {
   Lease& lease = leases_.at(token);
   lease.end.start_at(until, [this, &lease, token, refused = refusals()] {
+    if (lease.parting == Parting::kWithdrawn) {
+      leases_.erase(token);
+      return;
+    }
     const Time renewed = scheduler_.now() + kShortest;
     if (refusals() != refused && renewed <= lease.granted + wire::kLongestLease)
       return run(token, renewed);
     for (auto [it, end] = watchers_.equal_range(token); lease.parting && it != end; ++it)
       tell(*it->second.hop, wire::IntroGone{Why::kLapsed});
+    if (lease.parting && scheduler_.now() < lease.granted + kReplacedWithin) {
+      lease.parting = Parting::kWithdrawn;
+      return run(token, lease.granted + kReplacedWithin);
+    }
     leases_.erase(token);
   });
 }

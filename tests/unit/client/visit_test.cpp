@@ -233,6 +233,16 @@ TEST_F(VisitTest, ADrainingServiceIsOfflineWithinTenSeconds) {
   EXPECT_EQ(points_tried.size(), 3U);
 }
 
+TEST_F(VisitTest, AStandbyThatTakesOverJustAfterTheLeasesEndIsMet) {
+  always(Fate::kAway);
+  after(2s, [this] {
+    fate = [](int point, int) { return point < 10 ? Fate::kLapsed : Fate::kMeets; };
+  });
+  after(6s, [this] { published = descriptor(2, 10); });
+  run();
+  EXPECT_TRUE(met());
+}
+
 TEST_F(VisitTest, AHostThatComesBackToALapsedPointIsMet) {
   fate = [](int point, int) { return point == 1 ? Fate::kAway : Fate::kLapsed; };
   after(5s, [this] {

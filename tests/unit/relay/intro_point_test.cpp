@@ -51,7 +51,19 @@ TEST_F(IntroPointTest, ALeaseIsLongerWhereALiveHostMayNeedLonger) {
   EXPECT_EQ(lease_of(enrol()), wire::kLongestLease);
 }
 
-TEST_F(IntroPointTest, OnlyAHostThatSaysSoHasWithdrawn) {
+TEST_F(IntroPointTest, VisitorsWaitForASuccessorUntilAHostHasBeenGoneForHalfAMinute) {
+  for (const bool withdrawn : {false, true}) {
+    const End& host = enrol();
+    host.say(wire::Answers{.withdrawn = withdrawn});
+    host.hop->on_closed();
+    clock_.advance(29s);
+    EXPECT_EQ(introduce(1).why_gone(), Why::kWithdrawn);
+    clock_.advance(1s);
+    EXPECT_EQ(introduce(2).why_gone(), Why::kLapsed);
+  }
+}
+
+TEST_F(IntroPointTest, AHostThatOnlyDeclinesHasNotWithdrawn) {
   const End& host = enrol();
   const End& first = introduce(1);
   answer(host, wire::Verdict::kGone);
