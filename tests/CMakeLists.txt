@@ -29,6 +29,7 @@ foreach(name ${folders})
 endforeach()
 
 target_compile_definitions(crypto_test PRIVATE LH_VECTORS="${PROJECT_SOURCE_DIR}/../shared/vectors")
+target_compile_definitions(wire_test PRIVATE LH_GOLDEN="${CMAKE_CURRENT_SOURCE_DIR}/unit/wire/golden.txt")
 # Seats are marked by the real rules.
 target_link_libraries(directory_test PRIVATE authority)
 target_link_options(directory_test PRIVATE -Wl,--wrap=crypto_sign_verify_detached)
