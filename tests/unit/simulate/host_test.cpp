@@ -1,6 +1,7 @@
 #include "service/host.h"
 
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <ranges>
@@ -132,34 +133,48 @@ TEST_F(OneHost, ItSoonMendsPointsWhoseMachinesWereResetTooBrieflyToBeMarkedDown)
   EXPECT_TRUE(is_reached());
 }
 
-TEST_F(OneHost, AVisitAfterItsDeathCostsAtMostThreeGoodOnes) {
-  // Each counts once for every link that it crosses.
-  const auto cells = [this] {
-    std::uint64_t sum = 0;
-    for (const Machine* machine : cast.machines | std::views::join) {
-      for (const Usage& slice : machine->meter().slices()) {
-        for (const Cause cause : {Cause::kStem, Cause::kDirectory, Cause::kIntroduction,
-                                  Cause::kRendezvous, Cause::kStream, Cause::kClose}) {
-          for (const Role role : {Role::kClient, Role::kRelay, Role::kHost})
-            sum += slice.causes.at(static_cast<std::size_t>(label_of(role, cause))).messages;
+struct LostHost : OneHost {
+  // Of a visit a second after that, in good ones.
+  double cost_after(const Task& loss) {
+    // Each counts once for every link that it crosses.
+    const auto cells = [this] {
+      std::uint64_t sum = 0;
+      for (const Machine* machine : cast.machines | std::views::join) {
+        for (const Usage& slice : machine->meter().slices()) {
+          for (const Cause cause : {Cause::kStem, Cause::kDirectory, Cause::kIntroduction,
+                                    Cause::kRendezvous, Cause::kStream, Cause::kClose}) {
+            for (const Role role : {Role::kClient, Role::kRelay, Role::kHost})
+              sum += slice.causes.at(static_cast<std::size_t>(label_of(role, cause))).messages;
+          }
         }
       }
-    }
-    return sum;
-  };
-  const auto cost_of_visit = [&](Duration lasting) {
-    const std::uint64_t before = cells();
-    visit(Colour::kAmber);
-    run_for(lasting);
-    return cells() - before;
-  };
-  const std::uint64_t good = cost_of_visit(2s);
-  kill(host);
-  run_for(1s);
-  const std::uint64_t dead = cost_of_visit(kLongestVisit);
-  RecordProperty("cells", fmt::format("{} against {}", dead, good));
-  EXPECT_EQ(served, 1);
-  EXPECT_LE(dead, 3 * good);
+      return sum;
+    };
+    const auto cost_of_visit = [&](Duration lasting) {
+      const std::uint64_t before = cells();
+      visit(Colour::kAmber);
+      run_for(lasting);
+      return cells() - before;
+    };
+    const std::uint64_t good = cost_of_visit(2s);
+    loss();
+    run_for(1s);
+    const std::uint64_t dead = cost_of_visit(kLongestVisit);
+    RecordProperty("cells", fmt::format("{} against {}", dead, good));
+    EXPECT_EQ(served, 1);
+    return static_cast<double>(dead) / static_cast<double>(good);
+  }
+};
+
+TEST_F(LostHost, AVisitAfterItsDeathCostsAtMostThreeGoodOnes) {
+  EXPECT_LE(cost_after([this] { kill(host); }), 3);
+}
+
+// A known issue: the promise is expected to fail.
+TEST_F(LostHost, AVisitCanCostManyGoodOnesIfItHasFallenSilent) {
+  const double cost = cost_after([this] { host.process->freeze(true); });
+  host.process->freeze(false);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(cost, 3), "cost");
 }
 
 TEST_F(OneHost, ItMendsDeadPointsOfWhichTheRosterSaysNothing) {
