@@ -22,7 +22,7 @@ they excused exactly the failure. Each row is now a test in `test_seats.py`, and
 
 The cure is Kafka's: record with a consensus service which replicas a write may have missed, and let a write
 reach all the others. We have such a service in the authorities. Twelve rules for that had passed on a model
-of one key and one publisher. [The protocol page](../docs/protocol/directory.md#marks) has them as built. This
+of one key and one publisher. Release 0.4.0 [replaced them](wider-quorums.md). This
 entry is about where the code had to go further, or differs.
 
 ## The second rounds are gone

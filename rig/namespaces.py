@@ -19,7 +19,7 @@ def isolate() -> None:
         # unshare ignores SIGTERM, so it is tied to the life of this process, which does not.
         words = ["setpriv", "--pdeathsig=KILL", "unshare", "--net", "--pid", "--mount-proc"]
         path = os.environ.get("PATH", os.defpath) + ":/usr/sbin:/sbin"
-        environment = os.environ | {_INSIDE: "1", "PATH": path, "RUNTIME_DIRECTORY": "/dev/shm"}
+        environment = os.environ | {_INSIDE: "1", "PATH": path}
         sys.exit(subprocess.call([*words, "--kill-child", *sys.orig_argv], env=environment))
     # faketime leaves files in the second, named by process ids, which repeat from run to run.
     for folder in "/run", "/dev/shm":

@@ -184,8 +184,6 @@ def kill_together(processes: Sequence[Process]) -> None:
         process.send(signal.SIGSTOP)
     for process in processes:
         process.kill()
-        # As after a reboot. With its memo, a relay would have no need to catch up.
-        Path("/dev/shm", f"lanternhouse-{process.id}").unlink(missing_ok=True)
 
 
 def wrong_by(seconds: int) -> dict[str, str]:

@@ -25,7 +25,8 @@ from .watch import is_sure
 if TYPE_CHECKING:
     from .local import Local
 
-N = 2 * K - 1
+N = 3 * K - 2
+QUORUM = N - K + 1
 CALM = 4
 MISSED = 8
 """Seconds in which services get a revision acknowledged without the seats that are down."""
@@ -123,9 +124,9 @@ class Storm:
         await self._roll_back(self._seats(K - 1), [*self._relays, *self._authorities])
 
     async def lose_holders(self) -> None:
-        """k-1 seats miss a revision, and return just as all but one of its holders die."""
+        """k-1 seats miss a revision, and return just as k-1 of its holders die."""
         seats = self._seats(N)
-        with _down(seats[K:]):
+        with _down(seats[QUORUM:]):
             await asyncio.sleep(MISSED)
             kill_together(seats[: K - 1])
         await asyncio.sleep(LONG)
@@ -149,18 +150,20 @@ class Storm:
             seat.start()
 
     async def old_disks_and_a_frozen_holder(self) -> None:
-        """The other k-1 seats have missed a revision."""
+        """All its other holders are frozen too, and the other k-1 seats have missed a revision."""
         seats = self._seats(N)
-        old, holder, missing = seats[: K - 1], seats[K - 1], seats[K:]
+        old, holders, missing = seats[: K - 1], seats[:QUORUM][-K:], seats[QUORUM:]
         copies = [seat.snapshot() for seat in old]
         with _down(missing):
             await asyncio.sleep(MISSED)
-            holder.freeze()
+            for holder in holders:
+                holder.freeze()
             with _down(old):
                 for seat, files in zip(old, copies):
                     seat.restore(files)
         await self._hold()
-        holder.send(signal.SIGCONT)
+        for holder in holders:
+            holder.send(signal.SIGCONT)
 
     async def kill_authority(self) -> None:
         await self._outage([self._any("authority"), *self._seats(1)])
@@ -277,7 +280,7 @@ class Storm:
         known = recent or list(run.seats)
         service = max(known) if dead else random.choice(known)
         seats = [relay for relay in self._relays if relay.id in run.seats[service]]
-        return self._random.sample(seats, count)
+        return self._random.sample(seats, min(count, len(seats)))
 
     async def _hold(self, share: float = 1) -> None:
         """From too short to be noticed to long enough for a seat to be removed."""

@@ -43,11 +43,14 @@ def is_sure(status: Answer) -> bool:
 
 
 def _seats_of(status: Answer) -> dict[str, list[str]] | None:
-    """For each "PERIOD/ARC" of a relay's, its mark, and "sure" if it is."""
+    """For each "PERIOD/ARC" of a relay's, the arc's size, and what holds of its seat."""
     if "directory" not in status:
         return None
     return {
-        f"{seat['period']}/{seat['arc']}": [seat["mark"], *["sure"] * seat["sure"]]
+        f"{seat['period']}/{seat['arc']}": [
+            f"{seat['seats']} seats",
+            *(quality for quality in ("founder", "once_sure", "sure") if seat[quality]),
+        ]
         for seat in status["directory"]["seats"]
     }
 

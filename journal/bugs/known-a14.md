@@ -39,3 +39,8 @@ authorities return, or the ring ends.
 `SeatMarks.ASeatThatCannotStore*`. Expected to fail:
 `test_seats.py::test_with_the_authorities_and_a_seat_down_a_revision_is_acknowledged` and
 `test_an_arc_that_loses_three_seats_at_once_gets_others`.
+
+**In 0.4.0.** With [quorums that share k seats](../wider-quorums.md), an acknowledgement needs no authority, which cures the first case. Three seats gone is k out, and
+stays open: that entry has a repair that was built, and the old fetches that it gave. Three that cannot write at once now count the
+same, which is a step back, since a newcomer needs a quorum to store its generation. So each such seat is now replaced after a minute, before others
+can join it. In a ring with no spare, two of them can take turns at a seat once a minute.

@@ -1,4 +1,4 @@
-# Open: a lying seat can make a fetch old
+# A lying seat could make a fetch old
 
 **Found by** a model's reading of the design (a28).
 
@@ -13,3 +13,7 @@ a descriptor, or vouches falsely for another. No seat can forge one, and a visit
 **Cost.** None.
 
 **Test.** `Outages.AFetchCanBeOldIfASeatLies`, which is expected to fail.
+
+**In 0.4.0.** Cured by [quorums that share k seats](../wider-quorums.md): seven seats outlast two liars, not one. `Liars.*` and
+`test_seats.py::test_a_lying_seat_makes_no_fetch_old` replace that test. Three liars are past the bound, and
+`Liars.ThreeOnOneArcCanMakeAFetchOld` is expected to fail.

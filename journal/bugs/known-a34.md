@@ -27,3 +27,6 @@ fetch now says `no_quorum`. It used to give what it remembered, which hid a loss
 `VisitTest.ALowerRevisionIsNeverUsed` demanded the bug, and is replaced by
 `VisitTest.WithNoQuorumALowerRevisionIsNotUsed*`.
 Expected to fail: `Lookup.AFetchCanKeepGivingARevisionThatWasNeverAcknowledged`.
+
+**In 0.4.0.** It is the same with [quorums that share k seats](../wider-quorums.md), and breaks no promise. A cure would have each fetch write what it returns back to a quorum, so that
+fetches would fail at full seats and pay tolls.

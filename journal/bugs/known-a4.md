@@ -1,4 +1,4 @@
-# A restarted last holder could not serve its descriptor (open after a power cut)
+# A restarted last holder could not serve its descriptor
 
 **Found by** the directory's simulation, and shown on real processes by the model tester for the directory.
 
@@ -49,3 +49,7 @@ next boot. Restoring `/dev/shm` along with an old state folder would defeat it, 
 **Test.** `test_seats.py::test_the_only_live_holder_of_a_revision_restarts`, `..._is_stopped_and_started`,
 `test_with_the_authorities_down_two_seats_die_and_a_third_restarts`, `Outages.TheOnlyLiveHolder*` and those after it,
 `Simulation.KeepsThePromisesAsRelaysStopAndMove`. The two tests that end in `loses_power` are expected to fail.
+
+**In 0.4.0.** Cured by [quorums that share k seats](../wider-quorums.md). Five seats hold each revision, so with two dead, three holders are left and two of
+those may be old. Farewells and memos are gone. See `test_seats.py::test_two_seats_die_and_a_third_loses_power` and
+`test_two_seats_that_were_down_get_the_descriptor_from_the_holders_left`.

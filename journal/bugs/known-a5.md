@@ -43,3 +43,6 @@ ten](../../docs/faults.md#simulated-schedules) ends so. They demand no publish t
 
 **Test.** `test_seats.py::test_a_copy_of_a_relay_helps_to_acknowledge_nothing_while_its_original_has_a_quorum`,
 `RunsTwice.*`, `Simulation.KeepsThePromises`.
+
+**In 0.4.0.** Cured by [quorums that share k seats](../wider-quorums.md). A relay that runs twice is one bad seat, at any address, and *proven* is gone.
+`RunsTwice.TheOriginalMakesNoQuorum*` is the schedule that was left.

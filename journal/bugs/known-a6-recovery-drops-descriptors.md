@@ -47,3 +47,6 @@ stays stopped until they return or its ring ends, where a new ring used to mend 
 `Outages.NorDoesOneThatLeavesOut*`, `Outages.AFetchFailsIfARecovery*`, `Outages.AndIf*`, `*Recoveries.*`. One line of
 `Fork.NothingIsAdoptedUntil*` demanded that the rings be gone, and now that they stay.
 `Outages.EvenOneWhoseFarewell*` has the old farewell. `Outages.AFetchCanFailAfterARecovery*` shows what is left, and is expected to fail.
+
+**In 0.4.0.** The outage that was left is cured by [quorums that share k seats](../wider-quorums.md): any five disks will do, whoever lost power or is a newcomer
+(`RecoveryEntry.*`). An arc still waits while three of the seats that it had in lost entries are dead.

@@ -20,3 +20,6 @@ no later revision can be acknowledged. The simulation now excuses a publish only
 
 **Test.** `test_seats.py::test_an_arc_whose_seats_move_to_new_ports_goes_on_acknowledging`, `RunsTwice.RelaysThatStopCleanly*`,
 `RunsTwice.OnlyTheFirstCopy*`, `Simulation.KeepsThePromisesAsRelaysStopAndMove`. `RunsTwice.AnArcCanStopAcknowledging*` shows what is left, and is expected to fail.
+
+**In 0.4.0.** What was left is cured by [quorums that share k seats](../wider-quorums.md), where a move is only a restart:
+`RunsTwice.EverySeatMayCrashAndMoveAtOnce`.

@@ -25,3 +25,6 @@ even if that relay returns. Visits go on.
 
 **Test.** `LateReplacements.*`, of which `CanStopAnArc*` is expected to fail, `Outages.AReplacementBetweenTwoRecoveries*`, `Outages.ANewcomerThatHasCaughtUp*`.
 `*Recoveries.NorWhenSeatsAreReplaced*` found the fault in 21 of 300 seeds with old disks.
+
+**In 0.4.0.** The outage that was left is cured by [quorums that share k seats](../wider-quorums.md): any five disks will do, whoever lost power or is a newcomer
+(`RecoveryEntry.*`). An arc still waits while three of the seats that it had in lost entries are dead.

@@ -17,3 +17,5 @@ just after it.
 
 **Test.** `Rules.NoRingIsFoundedOnRelays*`.
 Expected to fail: `Rules.ARingCanBeFoundedOnRelaysThatCrashedSecondsBefore`.
+
+**In 0.4.0.** That is still k seats out, and so past the bounds of [quorums that share k seats](../wider-quorums.md). With three dead, the other four now give visits their results.

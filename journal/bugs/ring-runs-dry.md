@@ -30,3 +30,5 @@ and not of all.
 **Test.** `Rules.ARingOutlivesAllItsFounders*`, `Rules.AnArcThatHasLostKSeats*`. The random schedules now top rings
 up.
 Expected to fail: `LongRules.ADerivedRingCanHaveOnlyRelaysThatHaveLeft`.
+
+**In 0.4.0.** What is left is the same with [quorums that share k seats](../wider-quorums.md): it takes the loss of every seat and spare.

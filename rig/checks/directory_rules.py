@@ -21,14 +21,11 @@ def _check(timeline: Timeline) -> Check:
 
 
 def _observations(timeline: Timeline) -> Iterator[Event]:
-    ids = {name: id for id, name in timeline.names.items()}
     for each in timeline["health"]:
         if "id" in each:
-            role = "relay" if "seats" in each else "authority" if "head" in each else None
-            yield each | {"kind": "up", "node": each["id"], "role": role}
+            yield each | {"kind": "up", "node": each["id"]}
             if (each.get("trouble") or "").startswith("cannot write"):
                 yield each | {"kind": "full", "nodes": [each["id"]]}
-    yield from (each | {"node": ids.get(each["node"])} for each in timeline["loss"])
 
 
 def _cuts(timeline: Timeline) -> Iterator[Event]:

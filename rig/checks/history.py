@@ -53,7 +53,7 @@ class Check:
         self._period: int = network["period"]
         self._k: int = network["k"]
         self._skew = skew
-        self._seats = Seats(events, self._k, self._period)
+        self._seats = Seats(events, self._k)
         self.counts: Counter[str] = Counter()
 
         acks = succeeded(of_kind(events, "publish", "status"))
@@ -71,7 +71,7 @@ class Check:
 
     def _judge_publish(self, publish: Event) -> Iterator[Violation]:
         self.counts["publishes_acknowledged"] += 1
-        if len(set(publish["answer"]["acknowledged_by"])) < self._k:
+        if len(set(publish["answer"]["acknowledged_by"])) < self._seats.quorum(version(publish)[0]):
             yield Violation("too_few_acknowledgements", publish)
         earlier = self._acknowledged(publish, version(publish)[0])
         if earlier and version(earlier) >= version(publish):
@@ -113,8 +113,8 @@ class Check:
         # Seats give up a period when it expires.
         end = min(end, self._expiry(period) - TIME_DOUBT - 1)
         sure = self._seats.sure(period, arc, start, end)
-        if sure >= self._k:
-            return "owed" if sure >= 2 * self._k - 1 else "owed_with_seats_missing"
+        if sure >= self._seats.quorum(period):
+            return "owed" if sure >= self._seats.size(period) else "owed_with_seats_missing"
         if self._seats.must_have_recovered(period, arc, start, end):
             return f"owed_though_unsure_after_{OWED_AFTER:g}_s"
         return None

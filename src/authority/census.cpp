@@ -69,7 +69,8 @@ Census::Census(Scheduler& scheduler, RosterView& view, Probe probe)
       view_(view),
       probe_(std::move(probe)),
       started_(scheduler.now()),
-      seats_(scheduler) {}
+      seats_(scheduler),
+      restarts_(scheduler) {}
 
 void Census::enrol(const wire::Description& description) {
   Watched& relay = relays_[description.id];
@@ -85,12 +86,12 @@ void Census::enrol(const wire::Description& description) {
   on_change();
 }
 
-void Census::beat(const NodeId& id, std::vector<SeatRequest> requests) {
+void Census::beat(const NodeId& id, const wire::Beat& beat) {
   const auto found = relays_.find(id);
   if (found == relays_.end()) return;
   hear(found->second);
-  const Incarnation incarnation = found->second.description.incarnation;
-  if (seats_.hear(*view_.current(), id, incarnation, std::move(requests))) on_change();
+  const auto has_it = [&](const RingPtr& ring) { return ring->has(id); };
+  if (std::ranges::any_of(view_->rings(), has_it)) seats_.hear(id, beat);
 }
 
 void Census::hear(Watched& relay) {
@@ -211,18 +212,16 @@ std::vector<wire::Wish> Census::wishes(std::span<const wire::Motion> motions) {
   });
   count_missing();
   count_late();
-  std::vector<wire::Wish> wishes = seats_.wishes(*view_.current());
+  restarts_.review(*view_.current());
+  std::vector<wire::Wish> wishes;
   for (auto& [id, relay] : relays_) {
     start_probes(relay);
-    if (seats_.may_name(*view_.current(), relay.description)) wish_listing(relay, wishes);
+    if (restarts_.may_list(*view_.current(), relay.description)) wish_listing(relay, wishes);
   }
   for (const RelayInfo& relay : view_->relays()) {
     if (doubts_itself()) break;
-    if (!relay.up()) {
-      wish_removals(relay, wishes);
-    } else if (dead(relay.id)) {
-      wishes.emplace_back(wire::MarkDown{relay.id});
-    }
+    if (relay.up() && dead(relay.id)) wishes.emplace_back(wire::MarkDown{relay.id});
+    wish_removals(relay, wishes);
   }
   std::vector<wire::Wish> first(motions.begin(), motions.end());
   keep_some(first, wire::kMostWishes / 2, view_.chain().head());
@@ -252,19 +251,19 @@ void Census::wish_listing(const Watched& relay, std::vector<wire::Wish>& wishes)
 
 void Census::wish_removals(const RelayInfo& relay, std::vector<wire::Wish>& wishes) const {
   const Calendar calendar = view_->calendar();
-  if (!relay.down_since || view_.now() < *relay.down_since + calendar.removal_delay()) return;
+  const bool long_down =
+      relay.down_since && view_.now() >= *relay.down_since + calendar.removal_delay();
+  if (long_down ? !dead(relay.id) : !seats_.cannot_store(*view_.current(), relay.id)) return;
   for (const RingPtr& ring : view_->rings()) {
     if (!ring->has(relay.id) || view_.now() >= calendar.expiry(ring->period())) continue;
-    if (dead(relay.id) && (!ring->relies_on(relay.id) || ring->can_relieve(relay.id))) {
-      wishes.emplace_back(wire::RemoveMember{ring->period(), relay.id});
-    }
+    seats_.wish_replacing(*view_.current(), *ring, relay.id, wishes);
   }
 }
 
 void Census::wish_rings(std::vector<wire::Wish>& wishes) const {
   const Roster& roster = *view_.current();
   const bool enough = has_opened(roster.state())
-                          ? roster.count(Purpose::kDirectory) >= roster.parameters().seats()
+                          ? roster.count(Purpose::kDirectory) >= roster.parameters().fewest_seats()
                           : roster.count(Purpose::kAny) >= roster.parameters().first_ring_relays;
   if (!may_draw(roster.state()) || !enough) return;
   // After an outage, let the roster catch up with the relays before it names their incarnations.

@@ -2,7 +2,8 @@
 
 #include <map>
 
-#include "authority/seat_marks.h"
+#include "authority/restart_pacer.h"
+#include "authority/seat_repair.h"
 #include "base/scheduler.h"
 #include "roster/view.h"
 #include "wire/agreement.h"
@@ -20,7 +21,7 @@ class Census {
 
   // The description has been verified.
   void enrol(const wire::Description& description);
-  void beat(const NodeId& id, std::vector<SeatRequest> requests);
+  void beat(const NodeId& id, const wire::Beat& beat);
   // Its conversation has ended.
   void hang_up(const NodeId& id);
   wire::Standing standing(const NodeId& id) const;
@@ -70,7 +71,8 @@ class Census {
   Random random_;
   const Time started_;
   std::map<NodeId, Watched> relays_;
-  SeatMarker seats_;
+  SeatRepair seats_;
+  RestartPacer restarts_;
   std::size_t probes_ = 0;
   // The share of the relays with a role that it misses, and since when that is over a third.
   double missing_ = 0;

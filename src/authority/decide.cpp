@@ -3,7 +3,6 @@
 #include <map>
 
 #include "authority/listing.h"
-#include "authority/seat_marks.h"
 #include "base/callback.h"
 #include "roster/classes.h"
 #include "roster/edit.h"
@@ -108,7 +107,6 @@ class Drafter {
   Decision run() && {
     end_draw();
     const auto wishes = granted(reports_, quorum_of(roster_.authorities().size()));
-    for (wire::MarkSeats& marks : lawful_marks(roster_, wishes)) make(std::move(marks));
     for (const wire::Wish& wish : wishes) {
       std::visit([this](const auto& held) { grant(held); }, wish);
     }
@@ -144,30 +142,33 @@ class Drafter {
   }
   void grant(const wire::Description& relay) {
     if (refusal(state(), relay) || listed_as(state(), relay)) return;
-    if (succeeds(state(), relay)) make(wire::Succession{relay.id, relay.incarnation});
-    make(listing(state(), relay));
+    make(relisting(state(), relay));
   }
   void grant(const wire::MarkDown& mark) {
     if (roster_.up(mark.id)) make(mark);
   }
-  void grant(const wire::MarkSeat& /*made first*/) {}
   void grant(const wire::RemoveMember& member) {
-    const RelayInfo* relay = find_by_id(state().relays, member.id);
-    const RingPtr from = ring(member.period);
-    const bool long_down = relay != nullptr && relay->down_since &&
-                           state().time - *relay->down_since >= calendar_.removal_delay();
-    // One that is up has said that it cannot store.
-    if (!from || !from->has(member.id) || !(long_down || roster_.up(member.id))) return;
-    if (!from->relies_on(member.id)) {
-      removals_[member.period].push_back(member.id);
-    } else if (from->can_relieve(member.id)) {
-      reliefs_.push_back({member.period, member.id});
-    }
+    if (may_replace(member.period, member.id)) removals_[member.period].push_back(member.id);
+  }
+  void grant(const wire::ReplaceSeat& seat) {
+    if (!may_replace(seat.period, seat.id)) return;
+    if (reliefs_.empty() || reliefs_.back().period != seat.period || reliefs_.back().id != seat.id)
+      reliefs_.push_back({seat.period, seat.id});
+    reliefs_.back().arcs.push_back(seat.arc);
   }
   void grant(const wire::AnnounceRing& wish) {
     const bool due = state().time >= calendar_.announcement(wish.period) &&
                      state().time < calendar_.end(wish.period);
     if (due && !ring(wish.period)) periods_.push_back(wish.period);
+  }
+
+  bool may_replace(Period period, const NodeId& id) const {
+    const RelayInfo* relay = find_by_id(state().relays, id);
+    const RingPtr from = ring(period);
+    const bool long_down = relay != nullptr && relay->down_since &&
+                           state().time - *relay->down_since >= calendar_.removal_delay();
+    // One that is up has said that it cannot store.
+    return from && from->has(id) && (long_down || roster_.up(id));
   }
 
   // Only as many as leave a family for every seat. A ring that can spare none is topped up first.
@@ -193,7 +194,7 @@ class Drafter {
     for (const wire::ReplaceSeats& relief : reliefs_) {
       const RingPtr from = ring(relief.period);
       if (!from) continue;
-      edit_.relieved(*from, relief.id).digest() != from->digest() ? make(relief) : top_up(*from);
+      edit_.relieved(*from, relief).digest() != from->digest() ? make(relief) : top_up(*from);
     }
   }
 

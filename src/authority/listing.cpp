@@ -87,11 +87,6 @@ bool listed_as(const RosterState& state, const wire::Description& relay) {
          listed->weight == weight_of(state, relay);
 }
 
-bool succeeds(const RosterState& state, const wire::Description& relay) {
-  const RelayInfo* listed = find_by_id(state.relays, relay.id);
-  return listed != nullptr && listed->incarnation == relay.predecessor;
-}
-
 RelayInfo listing(const RosterState& state, const wire::Description& relay) {
   RelayInfo line{.id = relay.id,
                  .addresses = relay.addresses,
@@ -116,6 +111,17 @@ RelayInfo listing(const RosterState& state, const wire::Description& relay) {
   } else if (const Ruling* ruling = find_by_id(state.rulings, relay.id)) {
     line.relay_class = ruling->relay_class;
     line.colour = ruling->colour;
+  }
+  return line;
+}
+
+wire::Change relisting(const RosterState& state, const wire::Description& relay) {
+  RelayInfo line = listing(state, relay);
+  if (const RelayInfo* before = find_by_id(state.relays, relay.id)) {
+    RelayInfo restarted = *before;
+    restarted.incarnation = relay.incarnation;
+    restarted.down_since.reset();
+    if (restarted == line) return wire::MarkUp{relay.id, relay.incarnation};
   }
   return line;
 }

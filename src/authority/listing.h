@@ -1,6 +1,7 @@
 #pragma once
 
 #include "roster/rulings.h"
+#include "wire/chain.h"
 
 // The rules for a relay's line in the roster.
 namespace lh {
@@ -10,10 +11,10 @@ std::optional<wire::Standing> refusal(const RosterState& state, const wire::Desc
 
 // Whether it is up in the roster just as it describes itself.
 bool listed_as(const RosterState& state, const wire::Description& relay);
-// Whether the incarnation that is listed has ended, and left it its disk.
-bool succeeds(const RosterState& state, const wire::Description& relay);
 // Its new line. A relay that is listed keeps its class, colour, age and attributes.
 RelayInfo listing(const RosterState& state, const wire::Description& relay);
+// The shortest change that gives it that line.
+wire::Change relisting(const RosterState& state, const wire::Description& relay);
 // Whether it has no role, and has earned one.
 bool awaits_role(const RosterState& state, const RelayInfo& relay);
 // For a relay that is about to be dropped: the ruling under which it would get its class back.

@@ -7,7 +7,7 @@ namespace lh {
 namespace {
 
 constexpr std::size_t kMostVisitors = 2 * kMostRelays;
-constexpr std::size_t kLongestMessage = wire::kMostExtensionBytes + 20 * kMostSeatRequests;
+constexpr std::size_t kLongestMessage = wire::kMostExtensionBytes + 256 + 10 * kMostSureArcs;
 constexpr Duration kLongestIdle = 30s;
 
 }  // namespace
@@ -53,8 +53,8 @@ bool CheckInDesk::receive(const NodeId& id, ByteSpan message) {
   visitor.idle->start(kLongestIdle, [this, id] { dismiss(id); });
   wire::CheckInVerdict verdict{wire::Standing::kOtherNetwork};
   if (*visitor.enrolled) {
-    auto& beat = std::get<wire::Beat>(*decoded);
-    census_.beat(id, std::move(beat.requests));
+    const auto& beat = std::get<wire::Beat>(*decoded);
+    census_.beat(id, beat);
     visitor.height = beat.height;
     visitor.head = beat.head;
     verdict = {census_.standing(id), view_.chain().rank()};

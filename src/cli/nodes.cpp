@@ -16,7 +16,6 @@
 #include "relay/relay.h"
 #include "roster/classes.h"
 #include "runtime/folder_owner.h"
-#include "runtime/shared_memo.h"
 
 namespace lh {
 namespace {
@@ -103,7 +102,6 @@ Relay::Options relay_options(const Arguments& arguments) {
   }
   if (const Setting* storage = arguments.find("storage")) options.storage = storage->size();
   for (const Setting& card : arguments.all("card")) options.cards.push_back(load_card(card.path()));
-  options.open_memo = open_shared_memo;
   options.state = arguments["state"].path();
   options.network = NetworkFile::load(arguments["network"].path());
   for (std::size_t i = 0; i < addresses.size(); ++i) {
@@ -170,7 +168,6 @@ int run_relay(const Arguments& arguments) {
   Daemon daemon(arguments, "relay");
   daemon.watch_disk();
   Relay relay(daemon.loop(), options);
-  daemon.drain = [&](bool hurried, const Task& stop) { hurried ? stop() : relay.leave(stop); };
   std::list<NameFollower> followers;
   for (std::size_t i = 0; const Setting& address : addresses_of_relay(arguments)) {
     if (const auto name = address.host_name()) {

@@ -32,7 +32,7 @@ std::optional<Time> left_all_points(const Evidence& evidence, Time now) {
 }  // namespace
 
 Fault fault_of(Outcome outcome) {
-  if (outcome == Outcome::kNoQuorum) return Fault::kNoQuorum;
+  if (outcome == Outcome::kNoQuorum || outcome == Outcome::kSeatsDown) return Fault::kNoQuorum;
   return outcome == Outcome::kNotFound ? Fault::kNotFound : Fault::kBadDescriptor;
 }
 

@@ -40,7 +40,7 @@ void check_approved_suffice(const Roster& roster, const wire::Motion& motion) {
             [&](const RelayInfo& relay) { return relay.guard && relay.colour == colour; });
   }
   for (const RingPtr& ring : roster.rings()) {
-    require(roster.parameters().seats(), "directories",
+    require(roster.parameters().fewest_seats(), "directories",
             [&](const RelayInfo& relay) { return ring->has(relay.id); });
   }
 }

@@ -1,8 +1,8 @@
 #include "directory/catch_up.h"
 
-#include <bit>
 #include <utility>
 
+#include "directory/arc_record.h"
 #include "directory/backoff.h"
 #include "directory/descriptor.h"
 #include "wire/codec.h"
@@ -11,245 +11,215 @@ namespace lh {
 namespace {
 
 constexpr Duration kLongestPause = 3s;
-// One source is enough, so the next is asked only when the last has failed or taken this long.
-constexpr Duration kSourcePatience = 1s;
+// The first copy brings nearly everything, so it has this start on the others.
+constexpr Duration kHeadStart = 1s;
+// For the seats beyond a quorum.
+constexpr Duration kPatience = 1s;
+// A liar could name members without end.
+constexpr std::size_t kMostPeers = 64;
 
-constexpr unsigned kTriesAwaited = 4;
-// A liar could name successors without end.
-constexpr std::size_t kMostSources = 32;
+// Whether each of those seats is still so held, or has since gone to another.
+bool leads_to(const std::vector<SeatState>& earlier, const std::vector<SeatState>& present) {
+  return std::ranges::equal(earlier, present, [](const SeatState& then, const SeatState& now) {
+    return then == now || then.joined < now.joined;
+  });
+}
 
 }  // namespace
 
-std::vector<wire::Successor> known_successors(const Shelf& shelf, const Seating& seating) {
-  std::vector<wire::Successor> successors;
-  for (const Shelf::Joiner& joiner : shelf.joiners()) {
-    if (joiner.arc != seating.arc || joiner.seat >= seating.seats.size()) continue;
-    const SeatState& seat = seating.seats[joiner.seat];
-    // A holder from a later epoch has caught up with that one, or else does not count.
-    if (epoch_of(joiner.height) < epoch_of(seat.joined)) continue;
-    if (joiner.id != seat.id || joiner.height > seat.joined)
-      successors.push_back({joiner.seat, joiner.id});
-  }
-  return successors;
-}
-
-CatchUp::CatchUp(const SeatContext& context, Seating seating, bool copied, bool current)
+CatchUp::CatchUp(const SeatContext& context, Seating seating)
     : context_(context),
       seating_(std::move(seating)),
-      copied_(copied),
-      current_(current),
-      timer_(context.scheduler) {
-  std::vector<SeatState> seats = seating_.seats;
+      doubts_twins_(seating_.unanimous &&
+                    sure_at(context, seating_) < seating_.find(context.id)->joined),
+      next_(context.scheduler),
+      review_(context.scheduler) {
+  Seats seats = seating_.seats;
   std::ranges::shuffle(seats, context_.random);
+  std::ranges::stable_partition(
+      seats, [this](const SeatState& seat) { return !context_.rings.is_down(seat.id); });
+  add_peers(seats);
+  next_.start_at(std::max(context.scheduler.now(), context.started + kStartPause),
+                 [this] { begin(); });
+}
+
+void CatchUp::add_peers(const Seats& seats) {
   for (const SeatState& seat : seats) {
-    if (seat.id != context_.id) peers_.emplace_back(context_.scheduler, seat);
-  }
-  add_sources(known_successors(context_.shelf, seating_));
-  timer_.start(0s, [this] {
-    if (copied_) return notify_proven();
-    // With k of 1, its own disk is all that there is.
-    enough() ? finish_copying() : try_next_source();
-  });
-}
-
-// A client with an old roster knows nothing of a new seat. Before that seat can stand in for the
-// old ones, k of those must have left the generations that such a client counts.
-bool CatchUp::done() const {
-  const auto told = std::ranges::count_if(
-      peers_, [](const Peer& peer) { return peer.seat.proven && peer.heard; });
-  return copied_ &&
-         (seating_.find(context_.id)->proven || std::cmp_greater_equal(told, context_.rings.k()));
-}
-
-void CatchUp::ask(Peer& peer, std::optional<wire::PageWanted> page, Replied done) {
-  const wire::CatchUpRequest request{seating_.arc, seating_.generation, std::move(page)};
-  context_.peers.ask(
-      peer.seat.id, wire::encode<wire::PeerRequest>(request),
-      lifetime_.guard([this, &peer, done = std::move(done)](const std::optional<Bytes>& bytes) {
-        auto reply = bytes ? wire::decode<wire::CatchUpReply>(*bytes) : std::nullopt;
-        if (reply && reply->standing.generation != seating_.generation) reply.reset();
-        peer.heard |= reply.has_value();
-        done(std::move(reply));
-      }));
-}
-
-void CatchUp::add_sources(const std::vector<wire::Successor>& successors) {
-  for (const auto& [seat, id] : successors) {
-    const auto is_named = [&](const Peer& peer) { return peer.seat.id == id; };
-    if (id == context_.id || peers_.size() >= kMostSources || std::ranges::any_of(peers_, is_named))
-      continue;
-    peers_.emplace_back(context_.scheduler,
-                        SeatState{.id = id, .mark = SeatMark::kBehind, .proven = false});
+    if (seat.id != context_.id && peers_.size() < kMostPeers &&
+        std::ranges::count(peers_, seat.id, &Peer::id) == 0) {
+      peers_.emplace_back(context_.scheduler, seat.id);
+    }
   }
 }
 
-void CatchUp::try_next_source() {
-  const bool all_count = context_.rings.predates_recovery(seating_.arc.ring);
-  while (next_source_ < peers_.size()) {
-    Peer& peer = peers_[next_source_++];
-    if (peer.seat.mark != SeatMark::kComplete && !all_count) continue;
-    timer_.start(kSourcePatience, [this] { try_next_source(); });
-    return ask_page(peer, BlindedKey{}, std::nullopt);
-  }
+void CatchUp::begin() {
+  // With k of 1, its own disk is all that there is.
+  if (peers_.empty()) return review();
+  next_.start(kHeadStart, [this] { ask_the_rest(); });
+  ask_page(peers_[asked_++], BlindedKey{}, std::nullopt);
 }
 
-void CatchUp::ask_page(Peer& peer, const BlindedKey& first, const std::optional<Word>& word) {
-  wire::PageWanted page{first};
+void CatchUp::ask_the_rest() {
+  while (asked_ < peers_.size()) ask_page(peers_[asked_++], BlindedKey{}, std::nullopt);
+}
+
+wire::Precedence CatchUp::to_beat(const Shelf::Held& held) const {
+  wire::Precedence precedence = held.precedence;
+  if (doubts_twins_ && precedence.revision > 0) --precedence.revision;
+  return precedence;
+}
+
+void CatchUp::ask_page(Peer& peer, const BlindedKey& first, const std::optional<Copy>& begun) {
+  wire::CatchUpRequest request{seating_.arc, seating_.generation, first};
   context_.shelf.scan(seating_.arc, first, [&](const BlindedKey& key, const Shelf::Held& held) {
-    page.held.push_back({key, held.precedence});
-    return page.held.size() < wire::kMostListed;
+    request.held.push_back({key, to_beat(held)});
+    return request.held.size() < wire::kMostListed;
   });
-  const bool listed_all = page.held.size() < wire::kMostListed;
-  const BlindedKey last_listed = listed_all ? first : page.held.back().key;
-  ask(peer, std::move(page), [=, this, &peer](std::optional<wire::CatchUpReply> reply) {
+  const bool listed_all = request.held.size() < wire::kMostListed;
+  const BlindedKey last_listed = listed_all ? first : request.held.back().key;
+  const Time asked = context_.scheduler.now();
+  const auto answered = [=, this, &peer](const std::optional<Bytes>& bytes) {
+    auto reply = bytes ? wire::decode<wire::CatchUpReply>(*bytes) : std::nullopt;
+    if (!reply || (begun && begun->process != reply->process)) return end_copy(peer, std::nullopt);
     // A page that is not the last either brings something or passes the list, so a peer cannot
     // keep this going for nothing.
-    if (!reply ||
-        (reply->next && (reply->descriptors.empty() ? listed_all || *reply->next <= last_listed
-                                                    : *reply->next <= first))) {
+    if (reply->next && (reply->descriptors.empty() ? listed_all || *reply->next <= last_listed
+                                                   : *reply->next <= first)) {
       return end_copy(peer, std::nullopt);
     }
-    // A peer that becomes sure later does not vouch for the pages that it sent before.
-    const Word first_word = word.value_or(
-        Word{reply->standing.sure, reply->once_sure, reply->successors, reply->current});
-    take_page(peer, std::move(*reply), first_word);
-  });
+    const Copy copy = begun.value_or(Copy{asked, reply->process, reply->sure, reply->disk});
+    take_page(peer, std::move(*reply), copy);
+  };
+  context_.peers.ask(peer.id, wire::encode(request), lifetime_.guard(answered));
 }
 
-void CatchUp::take_page(Peer& peer, wire::CatchUpReply reply, const Word& word) {
+void CatchUp::take_page(Peer& peer, wire::CatchUpReply reply, const Copy& copy) {
   auto items = check(std::move(reply.descriptors));
   if (!items) return end_copy(peer, std::nullopt);
-  const auto go_on = [this, &peer, word,
+  const auto go_on = [this, &peer, copy,
                       next = reply.next](std::optional<wire::Declined> declined) {
     if (declined) return end_copy(peer, std::nullopt);
-    next ? ask_page(peer, *next, word) : end_copy(peer, word);
+    next ? ask_page(peer, *next, copy) : end_copy(peer, copy);
   };
   // So a seat whose disk is full can still become sure of what it has.
   if (items->empty()) return go_on(std::nullopt);
   context_.shelf.write(std::move(*items), Shelf::Source::kSeat, lifetime_.guard(go_on));
 }
 
-std::optional<std::vector<Shelf::Item>> CatchUp::check(std::vector<wire::Copied> descriptors) {
+std::optional<std::vector<Shelf::Item>> CatchUp::check(std::vector<Bytes> descriptors) {
   std::vector<Shelf::Item> items;
-  for (auto& [bytes, term] : descriptors) {
+  for (Bytes& bytes : descriptors) {
     const auto descriptor = parse_descriptor(bytes);
     if (!descriptor) return std::nullopt;
     const Certificate& certificate = descriptor->certificate;
-    const wire::Precedence precedence{descriptor->revision, term};
+    const wire::Precedence precedence = precedence_of(*descriptor);
     const Shelf::Held held = context_.shelf.find(seating_.arc, certificate.blinded);
     // Another peer's page has often brought it already, which saves the verification.
-    if (precedence <= held.precedence) continue;
+    if (precedence <= to_beat(held) || bytes == held.descriptor) continue;
     const auto home = context_.rings.locate({certificate.period}, certificate.blinded);
     // Such as one that is left from a ring that was drawn again.
     if (!home || home->arc != seating_.arc) continue;
-    if (bytes != held.descriptor && !is_signed(*descriptor)) return std::nullopt;
+    if (!is_signed(*descriptor)) return std::nullopt;
     items.push_back({seating_.arc, certificate.blinded, {precedence, std::move(bytes)}});
   }
   return items;
 }
 
-void CatchUp::end_copy(Peer& peer, std::optional<Word> word) {
-  if (word) {
-    add_sources(word->successors);
-    peer.copy = std::move(word);
-  }
-  if (enough()) return finish_copying();
-  peer.retry.start(pause_after(++peer.tries, kLongestPause, context_.random),
-                   [this, &peer] { ask_page(peer, BlindedKey{}, std::nullopt); });
-  try_next_source();
-}
-
-// Every acknowledgement reached all the complete seats. An empty disk has never been sure, and of
-// any k disks one has lost nothing.
-bool CatchUp::enough() const {
-  const bool own_counts = seating_.is(context_.id, SeatMark::kComplete);
-  std::size_t disks = own_counts ? 1 : 0;
-  bool once_sure = own_counts && context_.shelf.once_sure(seating_.arc);
-  for (const Peer& peer : peers_) {
-    if (!peer.copy || peer.seat.mark != SeatMark::kComplete) continue;
-    if (peer.copy->sure) return true;
-    ++disks;
-    once_sure |= peer.copy->once_sure;
-  }
-  if (context_.rings.predates_recovery(seating_.arc.ring)) return enough_after_recovery();
-  return disks >= context_.rings.k() && once_sure;
-}
-
-// Entries that were left out may have marked any of these seats behind, so an acknowledgement is
-// only known to have reached k. They may also have given seats to others, which k had to hear of.
-// Any k disks that have lost nothing include one of those k. So do all n, if under k have lost
-// data, and then the same holds of the successors that they name. A newcomer that has never been
-// complete is not one of those n: the relay that it replaced may have been among the k.
-bool CatchUp::enough_after_recovery() const {
-  const Word own{.once_sure = context_.shelf.once_sure(seating_.arc),
-                 .successors = known_successors(context_.shelf, seating_),
-                 .current = current_};
-  std::map<NodeId, const Word*> words{{context_.id, &own}};
-  for (const Peer& peer : peers_) {
-    if (peer.copy) words[peer.seat.id] = &*peer.copy;
-  }
-  const std::size_t n = seating_.seats.size();
-  bool all_read = true;
-  unsigned emptied = 0;
-  unsigned current = 0;
-  unsigned superseded = 0;
-  const auto note_holder = [&](std::size_t index, const NodeId& id) -> const Word* {
-    const auto found = words.find(id);
-    all_read &= found != words.end();
-    if (found == words.end()) return nullptr;
-    if (!found->second->once_sure) emptied |= seat_bit(index);
-    return found->second;
+void CatchUp::end_copy(Peer& peer, std::optional<Copy> copy) {
+  const auto again = [this](Peer& whom, Duration pause) {
+    whom.retry.start(pause, [this, &whom] { ask_page(whom, BlindedKey{}, std::nullopt); });
   };
-  for (std::size_t index = 0; index < n; ++index) {
-    const SeatState& seat = seating_.seats[index];
-    const Word* word = note_holder(index, seat.id);
-    all_read &= seat.proven || seat.mark == SeatMark::kComplete;
-    if (word != nullptr && word->current && seat.mark == SeatMark::kComplete)
-      current |= seat_bit(index);
-  }
-  for (const auto& [reader, word] : words) {
-    for (const auto& [index, id] : word->successors) {
-      if (index >= n) continue;
-      superseded |= seat_bit(index);
-      note_holder(index, id);
+  const Time now = context_.scheduler.now();
+  if (copy) {
+    // Earlier copies count beside a first one only if they are made again.
+    for (Peer& other : peers_) {
+      if (!peer.copy && other.copy && !other.lease.covers(now) && other.retry.running())
+        again(other, 0s);
     }
+    peer.lease.renew(copy->process, copy->asked, now);
+    peer.copy = std::move(copy);
   }
-  // A seat may have caught up on another branch of a fork, so the others that are up get their
-  // turn.
+  again(peer, pause_after(++peer.tries, kLongestPause, context_.random));
+  ask_the_rest();
+  review();
+}
+
+void CatchUp::review() {
+  const Time now = context_.scheduler.now();
+  const auto own = disk_state(context_, seating_);
+  if (!own || !enough(*own)) return review_.start(kLongestPause, [this] { review(); });
+  patient_until_ = patient_until_.value_or(now + kPatience);
   const auto awaited = [this](const Peer& peer) {
-    return peer.seat.mark == SeatMark::kComplete && !peer.copy && peer.tries < kTriesAwaited &&
-           !context_.rings.is_down(peer.seat.id);
+    return peer.tries == 0 && !context_.rings.is_down(peer.id);
   };
-  const std::size_t k = context_.rings.k();
-  return (std::cmp_greater_equal(std::popcount(current & ~superseded), k) &&
-          std::ranges::none_of(peers_, awaited)) ||
-         (all_read && std::cmp_less(std::popcount(emptied), k));
-}
-
-void CatchUp::finish_copying() {
-  copied_ = true;
-  // The other copies end here: a seat that has vouched for a descriptor must not swap it for a
-  // twin.
+  if (now < *patient_until_ && std::ranges::any_of(peers_, awaited))
+    return review_.start_at(*patient_until_, [this] { review(); });
   lifetime_.renew();
-  timer_.stop();
+  next_.stop();
+  review_.stop();
   for (Peer& peer : peers_) peer.retry.stop();
-  notify_proven();
+  on_done();
 }
 
-void CatchUp::notify_proven() {
-  for (Peer& peer : peers_) {
-    if (peer.seat.proven && !peer.heard) notify(peer);
+bool CatchUp::enough(const wire::DiskState& own) {
+  if (!has_quorum(seating_.seats, own)) return false;
+  if (!context_.rings.predates_recovery(seating_.arc.ring)) return true;
+
+  // Entries that a recovery entry left out may have given the seats to others, who then took
+  // descriptors. Any quorum has a disk that names them, or one that has copied them since.
+  Seats since_recovery = seating_.seats;
+  for (SeatState& seat : since_recovery)
+    seat.joined = std::max(seat.joined, first_height(epoch_of(seating_.generation)));
+  if (has_quorum(since_recovery, own)) return true;
+  const std::vector<Seats> lost = lost_memberships(own);
+  for (const Seats& seats : lost) add_peers(seats);
+  ask_the_rest();
+  return std::ranges::all_of(lost, [&](const Seats& seats) { return has_quorum(seats, own); });
+}
+
+std::vector<CatchUp::Seats> CatchUp::lost_memberships(const wire::DiskState& own) const {
+  std::vector<Seats> lost;
+  const auto add_from = [&](const wire::DiskState& disk) {
+    for (const wire::Membership& members : disk.earlier) {
+      if (!leads_to(members.seats, seating_.seats)) lost.push_back(members.seats);
+    }
+  };
+  add_from(own);
+  for (const Peer& peer : peers_) {
+    if (peer.copy) add_from(peer.copy->disk);
   }
-  on_progress();
+  return lost;
 }
 
-void CatchUp::notify(Peer& peer) {
-  if (done()) return;
-  ask(peer, std::nullopt, [this, &peer](const std::optional<wire::CatchUpReply>& reply) {
-    if (reply) return on_progress();
-    peer.retry.start(pause_after(++peer.tries, kLongestPause, context_.random),
-                     [this, &peer] { notify(peer); });
-  });
+bool CatchUp::has_quorum(const Seats& seats, const wire::DiskState& own) const {
+  return has_quorum_at(Time::min(), seats, own) ||
+         std::ranges::any_of(peers_, [&](const Peer& peer) {
+           return peer.copy && has_quorum_at(peer.lease.from(), seats, own);
+         });
+}
+
+bool CatchUp::has_quorum_at(Time moment, const Seats& seats, const wire::DiskState& own) const {
+  std::size_t disks = 0;
+  std::size_t once_sure = 0;
+  std::size_t sure = 0;
+  for (const SeatState& seat : seats) {
+    const auto peer = std::ranges::find(peers_, seat.id, &Peer::id);
+    const Copy* copy =
+        peer != peers_.end() && peer->copy && peer->lease.covers(moment) ? &*peer->copy : nullptr;
+    if (copy == nullptr && seat.id != context_.id) continue;
+    const bool was_sure = (copy != nullptr ? copy->disk : own).sure_at >= seat.joined;
+    // A founder's emptied disk is one of the k-1 that may have lost data. A newcomer's says nothing
+    // of the relay that it replaced.
+    if (was_sure || seat.joined == 0) ++disks;
+    if (was_sure) ++once_sure;
+    if (was_sure && copy != nullptr && copy->sure) ++sure;
+  }
+  // Any k seats include one that took part in each acknowledgement, however many were emptied.
+  const std::size_t k = seating_.k;
+  if (disks < seating_.quorum() || once_sure < k) return false;
+  // On a ring with fewer seats than usual, k-1 old disks could be all that two quorums share.
+  return disks >= 2 * k - 1 || sure >= k ||
+         (seating_.unanimous && !context_.rings.predates_recovery(seating_.arc.ring));
 }
 
 }  // namespace lh

@@ -2,74 +2,70 @@
 
 #include <deque>
 
+#include "directory/lease.h"
 #include "directory/seat_context.h"
 
 namespace lh {
 
-// The holders that the disk knows of, and that are later than the roster's, or others.
-std::vector<wire::Successor> known_successors(const Shelf& shelf, const Seating& seating);
-
-// Brings one seat up to date with one arc, by one roster's marks and at its generation. It copies
-// one complete seat that is sure. Failing that, it copies k complete seats' disks, of which at most
-// k-1 may have lost data. It goes on until it succeeds.
-//
-// The marks must be from before the copy: a seat that was lifted since may have answered before it
-// was up to date. So new marks need a new CatchUp.
+// Brings one seat up to date with one arc, at one generation. It merges the disk of every seat that
+// answers into its own, and goes on until those make a quorum. Any two quorums share k seats, so
+// k-1 may lie or have lost data.
 class CatchUp {
  public:
-  // `copied` says that an earlier one got that far at this generation, and `current` that its own
-  // disk is no old copy.
-  CatchUp(const SeatContext& context, Seating seating, bool copied, bool current);
+  CatchUp(const SeatContext& context, Seating seating);
 
   const Seating& seating() const { return seating_; }
-  // The disk has all that was acknowledged before this generation.
-  bool copied() const { return copied_; }
-  // And the seat may ask to be complete.
-  bool done() const;
-  // One of those has come true.
-  Callback<> on_progress;
+  // The disk has all that was acknowledged before this began.
+  Callback<> on_done;
 
  private:
-  // What a peer said of itself with the first page of a copy.
-  struct Word {
+  // What a peer said of itself with the first page of a copy. It may catch up before the last, but
+  // that does not mend the pages before.
+  struct Copy {
+    Time asked;
+    Incarnation process;
     bool sure = false;
-    bool once_sure = false;
-    std::vector<wire::Successor> successors;
-    bool current = false;
+    wire::DiskState disk;
   };
   struct Peer {
-    Peer(Scheduler& scheduler, const SeatState& state) : seat(state), retry(scheduler) {}
-    SeatState seat;
-    // It has answered at this generation.
-    bool heard = false;
-    // Of the last copy that is whole and on the disk.
-    std::optional<Word> copy;
+    Peer(Scheduler& scheduler, const NodeId& relay) : id(relay), retry(scheduler) {}
+    NodeId id;
+    // The last that is whole and on the disk.
+    std::optional<Copy> copy;
+    Lease lease;
+    // Of the copies that have ended, one way or another.
     unsigned tries = 0;
     Timer retry;
   };
-  using Replied = std::function<void(std::optional<wire::CatchUpReply>)>;
+  using Seats = std::vector<SeatState>;
 
-  void ask(Peer& peer, std::optional<wire::PageWanted> page, Replied done);
-  void add_sources(const std::vector<wire::Successor>& successors);
-  void try_next_source();
-  void ask_page(Peer& peer, const BlindedKey& first, const std::optional<Word>& word);
-  void take_page(Peer& peer, wire::CatchUpReply reply, const Word& word);
-  std::optional<std::vector<Shelf::Item>> check(std::vector<wire::Copied> descriptors);
-  void end_copy(Peer& peer, std::optional<Word> word);
-  bool enough() const;
-  bool enough_after_recovery() const;
-  void finish_copying();
-  void notify_proven();
-  void notify(Peer& peer);
+  void begin();
+  void ask_the_rest();
+  void ask_page(Peer& peer, const BlindedKey& first, const std::optional<Copy>& begun);
+  void take_page(Peer& peer, wire::CatchUpReply reply, const Copy& copy);
+  wire::Precedence to_beat(const Shelf::Held& held) const;
+  std::optional<std::vector<Shelf::Item>> check(std::vector<Bytes> descriptors);
+  void end_copy(Peer& peer, std::optional<Copy> copy);
+
+  void review();
+  void add_peers(const Seats& seats);
+  std::vector<Seats> lost_memberships(const wire::DiskState& own) const;
+  bool enough(const wire::DiskState& own);
+  bool has_quorum(const Seats& seats, const wire::DiskState& own) const;
+  bool has_quorum_at(Time moment, const Seats& seats, const wire::DiskState& own) const;
 
   const SeatContext& context_;
   const Seating seating_;
-  // The other seats in random order, and then the successors that disks have named.
+  // Release 0.3.0 ordered twins by marks that are gone, and a seat that was not complete then may
+  // hold the wrong one.
+  const bool doubts_twins_;
+  // The other seats, and then the members of lost memberships. The first `asked_` are under way.
   std::deque<Peer> peers_;
-  std::size_t next_source_ = 0;
-  bool copied_;
-  const bool current_;
-  Timer timer_;
+  std::size_t asked_ = 0;
+  // Once it has a quorum: until when it waits for the first answers of the others.
+  std::optional<Time> patient_until_;
+  Timer next_;
+  Timer review_;
   Lifetime lifetime_;
 };
 

@@ -1,9 +1,7 @@
 #pragma once
 
-#include <list>
 #include <map>
 
-#include "directory/forwarding.h"
 #include "directory/seat.h"
 
 namespace lh {
@@ -16,11 +14,9 @@ class Directory {
     NodeId id;
     Incarnation incarnation;
     std::uint64_t storage_limit = 0;
-    // Lets the next process go on after a crash. It may be null.
-    Memo* memo = nullptr;
   };
 
-  // `peers` carries PeerRequests straight to other seats.
+  // `peers` carries CatchUpRequests straight to other seats.
   Directory(Scheduler& scheduler, Random& random, RosterRings& rings, Store& store, Courier& peers,
             const Options& options);
 
@@ -29,18 +25,10 @@ class Directory {
   // From a relay that has proved who it is. `reply` gets nothing if there is no answer to give.
   void handle_peer(const NodeId& peer, ByteSpan request, Courier::Answered reply);
 
-  // The marks that it wants the authorities to make, in ascending order.
-  std::vector<SeatRequest> requests() const;
-  // There is a new one among them.
-  Callback<> on_requests;
-
-  // For a clean stop. It counts for nothing from now on, and then stores its farewell, with which
-  // the next process on this disk goes on as after a pause.
-  void leave(const Task& done);
-  // An incarnation that has ended, and whose last disk this is.
-  std::optional<Incarnation> predecessor() const;
-
   std::vector<wire::ArcName> sure_arcs() const;
+  SeatHealth health() const;
+  // Whether its disk has been a sure one since it got that seat.
+  bool once_sure(const Seating& seating) const;
   std::size_t arc_count() const { return seats_.size(); }
   // Whether it is still catching up after its start, or has long been unsure of a new seat.
   bool lagging() const;
@@ -53,36 +41,24 @@ class Directory {
   using Reply = std::function<void(const wire::DirectoryReply&)>;
 
   void review();
-  void review_requests();
-  Lineage::Legacies legacies() const;
-  ArcSeat* seat(const wire::ArcName& arc);
 
-  wire::SeatStanding standing(const Seating& seating);
+  wire::SeatStanding standing(const Seating& seating) const;
   // Nothing unless this relay is a seat or a spare holder for that key.
   std::optional<Seating> place(const wire::RingName& ring, const BlindedKey& key) const;
-  Reply encoding(std::function<void(Bytes)> reply);
 
   wire::DirectoryReply show(const wire::RingName& ring, const BlindedKey& key);
   wire::DirectoryReply holding(const wire::RingName& ring, const BlindedKey& key);
   // Nothing if the offer may have the space that it needs.
   std::optional<wire::DirectoryReply> refuse_space(const wire::PutDescriptor& offer,
                                                    std::size_t held, const Digest& challenge) const;
-  void put(wire::PutDescriptor offer, const Reply& reply);
-  void forward(const Seating& seating, wire::PutDescriptor offer, wire::Holding own,
-               const Reply& reply);
+  void put(const wire::PutDescriptor& offer, const Reply& reply);
   std::optional<Bytes> page(const NodeId& peer, const wire::CatchUpRequest& request);
 
   Shelf shelf_;
-  Lineage lineage_;
   const SeatContext context_;
   std::map<wire::ArcName, ArcSeat> seats_;
-  std::list<Forwarding> forwardings_;
-  std::vector<SeatRequest> requested_;
-  const Time started_;
-  bool left_ = false;
   RosterView::Subscription subscription_;
   Timer review_;
-  Timer review_requests_;
   Lifetime lifetime_;
 };
 

@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 
-#include <bitset>
 #include <nlohmann/json.hpp>
 #include <utility>
 
@@ -12,10 +11,6 @@
 namespace lh {
 namespace {
 
-// The least that it waits for the seats beyond k.
-constexpr Duration kGrace = 1s;
-// For seats to try a silent one themselves, and then for the mark to be agreed and to come.
-constexpr Duration kUsualMarking = 4s;
 constexpr Duration kLongestFirstTry = 5s;
 constexpr Duration kUsualPublish = 10s;
 // Between tries at one seat, while the descriptor is not acknowledged and after it is.
@@ -24,6 +19,8 @@ constexpr Duration kLongestLatePause = 60s;
 // About a tenth of a second of work.
 constexpr puzzle::Effort kSmallToll = 10;
 constexpr unsigned kTriesWhileUnsure = 4;
+// The roster's word that a seat is down counts as this many failures.
+constexpr unsigned kTriesInDownMark = 5;
 
 std::string_view describe(wire::Declined declined) {
   switch (declined) {
@@ -61,9 +58,10 @@ Publication::Publication(const PublicationContext& context, Bytes descriptor)
       timer_(context.scheduler),
       review_(context.scheduler) {
   const auto parsed = parse_descriptor(descriptor_).value_or(wire::Descriptor{});
-  revision_ = parsed.revision;
+  precedence_ = precedence_of(parsed);
   key_ = parsed.certificate.blinded;
   seating_.arc.ring.period = parsed.certificate.period;
+  seating_.k = context.rings.k();
   step_soon();
 }
 
@@ -93,19 +91,19 @@ void Publication::step() {
   const Time now = context_.scheduler.now();
   if (now >= audit_at_) audit();
   pay_tolls();
-  Time wake = acknowledge();
-  wake = std::min({wake, offer_to_seats(), offer_to_spares()});
+  acknowledge();
+  Time wake = std::min({offer_to_seats(), offer_to_spares()});
 
   const bool waiting = std::ranges::any_of(holders_, &Holder::waiting);
-  settled_ |= acknowledgement_ || forwards_ > 0 || (!waiting && !forward_at_) ||
-              now >= started_ + kLongestFirstTry;
+  settled_ |= acknowledgement_ || !waiting || now >= started_ + kLongestFirstTry;
   if (!settled_) wake = std::min(wake, started_ + kLongestFirstTry);
   if (under_way()) wake = std::min(wake, started_ + kUsualPublish);
   if (settled_ && audit_at_ == Time::max()) {
     audit_at_ = now + context_.random.between(audit_gap(), 2 * audit_gap());
   }
   for (Holder& holder : holders_) {
-    if (!holder.waiting) holder.courier.reset();
+    // A slow first try needs its stems again.
+    if (!holder.waiting && (settled_ || !holder.holding)) holder.courier.reset();
   }
   timer_.start_at(std::min(wake, audit_at_), [this] { step(); });
   on_progress();
@@ -129,12 +127,6 @@ void Publication::follow_roster() {
     if (acknowledgement_) holder.holding->standing.generation = current->generation;
     holder.again_at = {};
   }
-  // A seat that has become complete has yet to be asked to forward.
-  const auto complete = [](const Seating& seating) {
-    return std::ranges::count(seating.seats, SeatMark::kComplete, &SeatState::mark);
-  };
-  if (current->generation != seating_.generation || complete(*current) > complete(seating_))
-    forward_at_.reset();
   seating_ = std::move(*current);
 }
 
@@ -147,11 +139,6 @@ bool Publication::counts(const Holder& holder) const {
   return holder.holding && seating_.counts(holder.holding->standing) && seating_.has(holder.id);
 }
 
-bool Publication::vouches(const Holder& holder) const {
-  return counts(holder) && seating_.requires_word_of(holder.id) &&
-         seating_.vouches(*holder.holding);
-}
-
 std::size_t Publication::votes() const {
   return std::ranges::count_if(holders_, [this](const Holder& holder) {
     return counts(holder) && (!acknowledgement_ || !context_.rings.is_down(holder.id));
@@ -159,15 +146,14 @@ std::size_t Publication::votes() const {
 }
 
 bool Publication::is_failing(const Holder& holder) const {
-  if (context_.rings.is_down(holder.id)) return true;
-  return holder.holding ? !holder.holding->standing.sure && holder.tries > 0
-                        : holder.tries > 0 || (holder.waiting && settled_);
+  return context_.rings.is_down(holder.id) ||
+         (!holder.holding && (holder.tries > 0 || (holder.waiting && settled_)));
 }
 
-bool Publication::short_of_seats() const {
+std::size_t Publication::working_seats() const {
   const auto failing = std::ranges::count_if(
       holders_, [this](const Holder& one) { return seating_.has(one.id) && is_failing(one); });
-  return seating_.seats.size() - failing < context_.rings.k();
+  return seating_.seats.size() - failing;
 }
 
 Time Publication::offer_to_seats() {
@@ -177,18 +163,21 @@ Time Publication::offer_to_seats() {
   Time wake = Time::max();
   for (const SeatState& seat : seating_.seats) {
     Holder& one = holder(seat.id);
-    const bool required = !acknowledgement_ && seating_.binding && seat.mark != SeatMark::kBehind;
+    const bool required = !acknowledgement_ && seating_.binding;
     // It may have come back since the roster called it down, so it is tried if it is needed.
-    if (rings.is_down(seat.id) && std::cmp_greater_equal(live, rings.k()) &&
-        !(required && settled_)) {
-      continue;
+    if (rings.is_down(seat.id)) {
+      if (std::cmp_greater_equal(live, seating_.write_quorum()) && !(required && settled_))
+        continue;
+    } else if (std::exchange(one.was_down, false)) {
+      one.again_at = {};
+      one.tries = 1;
     }
-    // Once it is acknowledged, an unsure seat is asked a few more times, and then only while fewer
-    // than k are sure.
-    const bool wanted = acknowledgement_ && (votes() < rings.k() || one.tries < kTriesWhileUnsure);
-    if (!one.holding || (required && !vouches(one)) || (wanted && !counts(one))) {
-      wake = std::min(wake, offer(one));
-    }
+    // Once it is acknowledged, an unsure seat is asked a few more times, and then only while there
+    // is no quorum.
+    const bool wanted =
+        required ||
+        (acknowledgement_ && (votes() < seating_.quorum() || one.tries < kTriesWhileUnsure));
+    if (!one.holding || (wanted && !counts(one))) wake = std::min(wake, offer(one));
   }
   return wake;
 }
@@ -213,74 +202,29 @@ Time Publication::offer(Holder& holder) {
   return Time::max();
 }
 
-wire::PutDescriptor Publication::put(wire::SeatSet forward_to) const {
-  return {seating_.arc.ring.derived, descriptor_, payer_ ? payer_->solution() : std::nullopt,
-          forward_to};
+wire::PutDescriptor Publication::put() const {
+  return {seating_.arc.ring.derived, descriptor_, payer_ ? payer_->solution() : std::nullopt};
 }
 
-// The seats whose word has come, straight or through another seat.
-wire::SeatSet Publication::heard() const {
-  wire::SeatSet heard = 0;
-  for (const Holder& one : holders_) {
-    if (!vouches(one)) continue;
-    heard |= seat_bit(seating_.find(one.id) - seating_.seats.data()) | one.holding->forwarded;
-  }
-  return heard;
-}
-
-wire::SeatSet Publication::missing() const {
-  wire::SeatSet required = 0;
-  for (std::size_t index = 0; index < seating_.seats.size(); ++index) {
-    const SeatState& seat = seating_.seats[index];
-    if (seat.mark != SeatMark::kBehind) required |= seat_bit(index);
-  }
-  return required & ~heard();
-}
-
-// A process whose copy has taken over may still answer clients that have an old roster. They find
-// no quorum once k proven seats have left their generation.
-bool Publication::enough_proven() const {
-  wire::SeatSet proven = 0;
-  for (std::size_t index = 0; index < seating_.seats.size(); ++index) {
-    if (seating_.seats[index].proven) proven |= seat_bit(index);
-  }
-  return std::bitset<16>(proven & heard()).count() >= context_.rings.k();
-}
-
-Time Publication::acknowledge() {
-  if (acknowledgement_) return Time::max();
-  const wire::SeatSet lacking = missing();
-  std::vector<NodeId> vouching;
-  for (const Holder& one : holders_) {
-    if (vouches(one)) vouching.push_back(one.id);
-  }
-  if (vouching.size() < context_.rings.k()) return Time::max();
-  if (lacking == 0) {
-    if (!enough_proven()) return Time::max();
-    acknowledgement_ = {seating_.arc.ring.period, seating_.arc.index, revision_, digest_,
-                        std::move(vouching)};
-    return Time::max();
-  }
-
-  const Time now = context_.scheduler.now();
-  if (!forward_at_) {
-    // On a slow network the rest get as long again, unless the roster has them all down.
-    bool awaited = false;
-    for (std::size_t index = 0; index < seating_.seats.size(); ++index) {
-      awaited |=
-          (lacking & seat_bit(index)) != 0 && !context_.rings.is_down(seating_.seats[index].id);
+void Publication::acknowledge() {
+  if (acknowledgement_ || !seating_.binding || votes() < seating_.write_quorum()) return;
+  Time latest = Time::min();
+  for (const Holder& last : holders_) {
+    if (!counts(last)) continue;
+    latest = std::max(latest, last.lease.from());
+    std::vector<NodeId> together;
+    for (const Holder& one : holders_) {
+      if (counts(one) && one.lease.covers(last.lease.from())) together.push_back(one.id);
     }
-    forward_at_ = awaited ? now + std::clamp(now - started_, kGrace, kUsualMarking) : now;
+    if (together.size() < seating_.write_quorum()) continue;
+    acknowledgement_ = {seating_.arc.ring.period, seating_.arc.index, precedence_.revision, digest_,
+                        std::move(together)};
+    return;
   }
-  // With the authorities down no mark can come, and a seat is not at fault while its toll is
-  // unpaid.
-  if (now < *forward_at_) return *forward_at_;
-  if (context_.rings.view().stale() || (payer_ && !payer_->solution())) return Time::max();
+  // The first to answer may have lost their disks since, and caught up before the last had it.
   for (Holder& one : holders_) {
-    if (vouches(one) && !one.waiting) ask(one, put(lacking));
+    if (counts(one) && !one.waiting && !one.lease.covers(latest)) ask(one, audit_request());
   }
-  forward_at_ = now + doubled(kUsualMarking, forwards_++, kLongestPause);
-  return *forward_at_;
 }
 
 std::vector<Publication::Holder*> Publication::idle_holders() {
@@ -309,10 +253,10 @@ void Publication::audit() {
   if (!idle.empty()) ask(*idle[context_.random.below(idle.size())], audit_request());
 }
 
-// A large toll is paid only when two directories ask it, or there are not k seats without the one
+// A large toll is paid only when two directories ask it, or there is no quorum without the one
 // that does. So one alone cannot wear a host out.
 void Publication::pay_tolls() {
-  const bool needed = !acknowledgement_ && short_of_seats();
+  const bool needed = !acknowledgement_ && working_seats() < seating_.write_quorum();
   puzzle::Effort effort = 0;
   for (const Holder& one : holders_) {
     const auto asking = std::ranges::count_if(
@@ -337,22 +281,24 @@ void Publication::ask(Holder& holder, const wire::DirectoryRequest& request) {
   holder.turn.reset();
   Task send = [this, &holder, encoded = wire::encode(request)] {
     if (!holder.courier) holder.courier = context_.courier();
-    holder.courier->ask(holder.id, encoded, [this, &holder](const std::optional<Bytes>& bytes) {
-      take(holder, bytes);
-    });
+    holder.courier->ask(holder.id, encoded,
+                        [this, &holder, asked = context_.scheduler.now()](
+                            const std::optional<Bytes>& bytes) { take(holder, asked, bytes); });
   };
   // The first try has had its turn as a whole.
   if (!settled_) return send();
-  const bool urgent = !acknowledgement_ || votes() < context_.rings.k();
+  const bool urgent = !acknowledgement_ || votes() < seating_.quorum();
   holder.turn = std::make_unique<Turnstile::Turn>(context_.repairs, urgent, std::move(send));
 }
 
-void Publication::take(Holder& holder, const std::optional<Bytes>& bytes) {
+void Publication::take(Holder& holder, Time asked, const std::optional<Bytes>& bytes) {
   const auto reply = bytes ? wire::decode<wire::DirectoryReply>(*bytes) : std::nullopt;
   const auto* holding = reply ? std::get_if<wire::Holding>(&*reply) : nullptr;
   const auto* declined = reply ? std::get_if<wire::Declined>(&*reply) : nullptr;
   const auto before = std::exchange(holder.holding, std::nullopt);
   if (holding != nullptr && holding->digest == digest_) holder.holding = *holding;
+  if (!before) holder.lease = {};
+  if (holder.holding) holder.lease.renew(holder.holding->process, asked, context_.scheduler.now());
   landed_ |= holder.holding.has_value();
   holder.declined = declined != nullptr ? std::optional(*declined) : std::nullopt;
   const auto* toll = reply ? std::get_if<wire::Toll>(&*reply) : nullptr;
@@ -363,14 +309,15 @@ void Publication::take(Holder& holder, const std::optional<Bytes>& bytes) {
   // An audit that fails casts doubt on the other holders too.
   if (before && !holder.holding && acknowledgement_) audit_at_ = {};
 
-  const bool required = !acknowledgement_ && seating_.requires_word_of(holder.id);
-  const bool done = !seating_.has(holder.id) || !seating_.binding ? holder.holding.has_value()
-                    : required                                    ? vouches(holder)
-                                                                  : counts(holder);
+  const bool done =
+      seating_.has(holder.id) && seating_.binding ? counts(holder) : holder.holding.has_value();
   holder.tries = done ? 0 : holder.tries + 1;
-  holder.again_at = context_.scheduler.now() +
-                    pause_after(holder.tries, acknowledgement_ ? kLongestLatePause : kLongestPause,
-                                context_.random);
+  holder.was_down = !reply && context_.rings.is_known_down(holder.id);
+  holder.again_at =
+      context_.scheduler.now() +
+      pause_after(holder.tries + (holder.was_down ? kTriesInDownMark : 0),
+                  acknowledgement_ || holder.was_down ? kLongestLatePause : kLongestPause,
+                  context_.random);
   if (holder.declined == wire::Declined::kNotResponsible ||
       (holding != nullptr && context_.rings.is_newer(seating_, holding->standing))) {
     context_.rings.refresh();
@@ -380,7 +327,7 @@ void Publication::take(Holder& holder, const std::optional<Bytes>& bytes) {
   const auto* shown = reply ? std::get_if<wire::Shown>(&*reply) : nullptr;
   if (shown == nullptr || shown->descriptor == descriptor_) return;
   const auto rival = check_descriptor(shown->descriptor, key_, seating_.arc.ring.period);
-  if (rival && rival->revision >= revision_) on_outbid(*rival);
+  if (rival && !precedence_.outbids(precedence_of(*rival))) on_outbid(*rival);
 }
 
 std::vector<NodeId> Publication::holders() const {
@@ -394,36 +341,32 @@ std::vector<NodeId> Publication::holders() const {
 bool Publication::findable() const {
   const RosterRings& rings = context_.rings;
   const auto holds = [&](const Holder& one) { return one.holding && !rings.is_down(one.id); };
-  // k seats that answer without it, or with an older one, would end a visit's search.
+  // Enough seats that answer without it, or with an older one, would end a visit's search.
   const auto without = std::ranges::count_if(holders_, [&](const Holder& one) {
     return seating_.has(one.id) && !one.holding && !rings.is_down(one.id) &&
            (one.tries == 0 || one.declined || one.toll > 0);
   });
-  return std::cmp_less(without, rings.k()) && std::ranges::any_of(holders_, holds);
+  return std::cmp_less(without, seating_.visit_quorum()) && std::ranges::any_of(holders_, holds);
 }
 
 bool Publication::under_way() const {
-  return !settled_ ||
-         (!acknowledgement_ && forward_at_ && context_.scheduler.now() < started_ + kUsualPublish);
+  return !settled_ || (!acknowledgement_ && votes() >= seating_.write_quorum() &&
+                       context_.scheduler.now() < started_ + kUsualPublish);
 }
 
 std::string Publication::trouble() const {
-  const std::size_t k = context_.rings.k();
-  if (acknowledgement_ && votes() >= k) return {};
+  const std::size_t needed = acknowledgement_ ? seating_.quorum() : seating_.write_quorum();
+  if (acknowledgement_ && votes() >= needed) return {};
   if (under_way()) return "publishing is under way";
   if (seating_.arc.ring.derived) {
     return "the authorities have announced no ring for this period, so visits go by hints";
   }
   if (!seating_.binding) return "the roster has forked, so visits go by hints";
-  if (!acknowledgement_ && votes() >= k && !enough_proven()) {
-    return "a directory is new or has moved to a new address, and too few of the others are known "
-           "to have heard of it, so visits go by hints";
-  }
   std::string why =
-      votes() >= k ? "a directory has not taken the descriptor, and the authorities have not yet "
-                     "marked it behind"
-                   : fmt::format("{} of the {} directories needed are sure and hold the descriptor",
-                                 votes(), k);
+      votes() >= needed
+          ? "the directories are slow to confirm that they hold the descriptor"
+          : fmt::format("{} of the {} directories needed are sure and hold the descriptor", votes(),
+                        needed);
   const auto refusing = std::ranges::find_if(
       holders_, [this](const Holder& one) { return one.declined && seating_.has(one.id); });
   if (refusing != holders_.end()) why += fmt::format("; one {}", describe(*refusing->declined));

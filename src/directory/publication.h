@@ -6,6 +6,7 @@
 #include "base/scheduler.h"
 #include "circuit/courier.h"
 #include "directory/descriptor.h"
+#include "directory/lease.h"
 #include "directory/rings.h"
 #include "directory/toll.h"
 #include "directory/turnstile.h"
@@ -17,7 +18,7 @@ struct Acknowledgement {
   Arc arc = 0;
   Revision revision = 0;
   Digest digest;
-  // At least k.
+  // At least a quorum.
   std::vector<NodeId> acknowledged_by;
 
   Json json() const;
@@ -35,9 +36,7 @@ struct PublicationContext {
 
 // Takes one revision of one period's descriptor to its directories, and keeps it there.
 //
-// It is acknowledged once every complete and joining seat has vouched for it, at our generation and
-// in our term or a later one. A seat that restarts counts again only at a later generation, and by
-// then has copied seats that have left ours. So one round is enough.
+// It is acknowledged once a quorum of seats, all sure at our generation, held it at one moment.
 class Publication {
  public:
   Publication(const PublicationContext& context, Bytes descriptor);
@@ -53,7 +52,7 @@ class Publication {
   // Checks on every holder, since a rival's descriptor may have reached only some.
   void audit_all();
 
-  // A directory holds this valid descriptor, and so will not take ours. It is no lower.
+  // A directory holds this valid descriptor, and so will not take ours. Its count is no lower.
   Callback<const wire::Descriptor&> on_outbid;
   // After any answer or change.
   Callback<> on_progress;
@@ -67,11 +66,9 @@ class Publication {
   bool findable() const;
   // Whether its first try is over, one way or another.
   bool settled() const { return settled_; }
-  // Whether it is still waiting for its first k answers.
-  bool setting_out() const { return !settled_ && !forward_at_; }
-  // Whether it only lacks time: for its first try, or for a silent seat to be marked.
+  // Whether it only lacks time: for its first try, or for slow seats to confirm their answers.
   bool under_way() const;
-  // Empty while k sure seats are known to hold it, and it is acknowledged.
+  // Empty while a quorum is known to hold it, and it is acknowledged.
   std::string trouble() const;
 
  private:
@@ -87,6 +84,9 @@ class Publication {
     Time again_at;
     // Its last answer, if that was that it holds the descriptor.
     std::optional<wire::Holding> holding;
+    Lease lease;
+    // The roster had it down when it last failed.
+    bool was_down = false;
     std::optional<wire::Declined> declined;
     puzzle::Effort toll = 0;
   };
@@ -97,37 +97,31 @@ class Publication {
   Time offer_to_seats();
   Time offer_to_spares();
   Time offer(Holder& holder);
-  wire::SeatSet heard() const;
-  wire::SeatSet missing() const;
-  bool enough_proven() const;
-  Time acknowledge();
+  void acknowledge();
   std::vector<Holder*> idle_holders();
   Duration audit_gap() const;
   void pay_tolls();
 
   void ask(Holder& holder, const wire::DirectoryRequest& request);
-  void take(Holder& holder, const std::optional<Bytes>& bytes);
+  void take(Holder& holder, Time asked, const std::optional<Bytes>& bytes);
   Holder& holder(const NodeId& id);
   bool counts(const Holder& holder) const;
-  bool vouches(const Holder& holder) const;
   bool is_failing(const Holder& holder) const;
-  bool short_of_seats() const;
+  std::size_t working_seats() const;
+  bool short_of_seats() const { return working_seats() < seating_.k; }
   std::size_t votes() const;
-  wire::PutDescriptor put(wire::SeatSet forward_to = 0) const;
+  wire::PutDescriptor put() const;
   wire::AuditDescriptor audit_request() const { return {seating_.arc.ring, key_}; }
 
   const PublicationContext& context_;
   const Bytes descriptor_;
   const Digest digest_;
-  Revision revision_ = 0;
+  wire::Precedence precedence_;
   BlindedKey key_;
   Seating seating_;
   // Seats and spare holders.
   std::list<Holder> holders_;
   std::unique_ptr<TollPayer> payer_;
-  // Once k seats vouch: when to have them forward it to the rest, and how often they have.
-  std::optional<Time> forward_at_;
-  unsigned forwards_ = 0;
   std::optional<Acknowledgement> acknowledgement_;
   const Time started_;
   bool landed_ = false;

@@ -13,6 +13,7 @@ constexpr Duration kHeldRetry = 100ms;
 // Two hosts that keep outbidding each other slow down to this.
 constexpr Duration kLongestBidPause = 60s;
 constexpr unsigned kPromptBids = 3;
+constexpr Revision kTwinStep = 1000;
 
 }  // namespace
 
@@ -38,8 +39,8 @@ void Publisher::stop() {
     volume.turn.reset();
     volume.publication.reset();
     volume.bids = 0;
-    // It gives way to that rival, and must meet it again before it outbids it.
-    if (std::exchange(volume.shown, false)) --volume.held;
+    // It gives way to that rival, and must meet it again, with a lower twin, before it outbids it.
+    if (std::exchange(volume.shown, false)) volume.revision = volume.held-- * kRevisionsInCount;
   }
   report_soon();
 }
@@ -144,12 +145,17 @@ void Publisher::begin(Period period, Volume& volume) {
     volume.turn.reset();
     return volume.wait.start(kKeyRetry, [this, period, &volume] { queue(period, volume); });
   }
-  const Revision next = std::max(volume.held, context_.rings.revision_base(period)) + 1;
-  volume.twin = std::exchange(volume.revision, next) == next;
+  const std::uint64_t count =
+      std::max(volume.held, count_of(context_.rings.revision_base(period))) + 1;
+  // Of its own twins the latest must win, for which a draw leaves room.
+  volume.twin = count_of(volume.revision) == count;
+  volume.revision =
+      volume.twin ? volume.revision + 1 + context_.random.below(kTwinStep)
+                  : count * kRevisionsInCount + context_.random.below(kRevisionsInCount / 10 * 9);
   volume.shown = false;
   volume.publication = std::make_unique<Publication>(
-      context_,
-      seal_descriptor(options_.service, *delegation, next, *contents_, readers_, context_.random));
+      context_, seal_descriptor(options_.service, *delegation, volume.revision, *contents_,
+                                readers_, context_.random));
   volume.publication->on_progress = [this, &volume] { take_progress(volume); };
   volume.publication->on_outbid = [this, period, &volume](const wire::Descriptor& rival) {
     outbid(period, volume, rival);
@@ -159,8 +165,9 @@ void Publisher::begin(Period period, Volume& volume) {
 void Publisher::outbid(Period period, Volume& volume, const wire::Descriptor& rival) {
   // Only a stolen signing key could have used up the numbers, and nothing can beat it.
   if (rival.revision > std::numeric_limits<Revision>::max() / 2) return;
-  const bool own = volume.twin && rival.revision == volume.revision;
-  volume.held = volume.revision = rival.revision;
+  const bool own = volume.twin && count_of(rival.revision) == count_of(volume.revision);
+  volume.revision = rival.revision;
+  volume.held = count_of(rival.revision);
   volume.shown = true;
   on_rival(rival);
   if (own || ++volume.bids <= kPromptBids) return begin(period, volume);
@@ -173,8 +180,8 @@ void Publisher::outbid(Period period, Volume& volume, const wire::Descriptor& ri
 
 void Publisher::take_progress(Volume& volume) {
   const Publication& publication = *volume.publication;
-  if (!publication.setting_out()) volume.turn.reset();
-  if (publication.has_landed()) volume.held = volume.revision;
+  if (publication.settled()) volume.turn.reset();
+  if (publication.has_landed()) volume.held = count_of(volume.revision);
   if (publication.acknowledgement()) {
     volume.acknowledged = publication.acknowledgement();
     volume.bids = 0;

@@ -70,12 +70,12 @@ class Publisher {
     explicit Volume(Scheduler& scheduler) : wait(scheduler) {}
     // The highest that was sealed here or shown by a directory.
     Revision revision = 0;
-    // The highest that a directory is known to have held. The next is one above, so a rival's
+    // The highest count that a directory is known to have held. The next is one above, so a rival's
     // descriptor is never passed without being shown.
-    Revision held = 0;
+    std::uint64_t held = 0;
     // That was shown to it, and nothing has been sealed since.
     bool shown = false;
-    // The last that was sealed has the number of one that may yet have reached a directory.
+    // The last that was sealed has the count of one that may yet have reached a directory.
     bool twin = false;
     // Of the rivals outbid since a publication was last acknowledged.
     unsigned bids = 0;

@@ -3,6 +3,11 @@
 #include "roster/generation.h"
 
 namespace lh {
+namespace {
+
+constexpr std::uint64_t kCountsInEpoch = 1'000'000;
+
+}  // namespace
 
 RingPtr RosterRings::find(const wire::RingName& name) const {
   if (!in_season(name.period)) return nullptr;
@@ -18,8 +23,13 @@ std::optional<Seating> RosterRings::locate(const wire::RingName& ring,
 std::optional<Seating> RosterRings::seating(const wire::ArcName& arc) const {
   const RingPtr ring = find(arc.ring);
   if (!ring || arc.index >= ring->arcs()) return std::nullopt;
-  return Seating{arc, generation_of(*view().current(), *ring, arc.index), ring->states(arc.index),
-                 ring->seed(), !arc.ring.derived && !view().forked()};
+  return Seating{arc,
+                 generation_of(*view().current(), *ring, arc.index),
+                 ring->states(arc.index),
+                 ring->seed(),
+                 !arc.ring.derived && !view().forked(),
+                 k(),
+                 ring->record().unanimous};
 }
 
 Digest RosterRings::seed(const wire::RingName& name) const {
@@ -37,10 +47,9 @@ std::vector<wire::ArcName> RosterRings::arcs_of(const NodeId& relay) const {
   return arcs;
 }
 
-std::optional<Height> RosterRings::naming(const NodeId& relay, Incarnation incarnation) const {
+bool RosterRings::lists(const NodeId& relay, Incarnation incarnation) const {
   const RelayInfo* listed = view()->find(relay);
-  if (listed == nullptr || listed->incarnation != incarnation) return std::nullopt;
-  return listed->named;
+  return listed != nullptr && listed->incarnation == incarnation;
 }
 
 std::vector<NodeId> RosterRings::spares(const wire::ArcName& arc) const {
@@ -51,8 +60,7 @@ std::vector<NodeId> RosterRings::spares(const wire::ArcName& arc) const {
 bool RosterRings::may_be_spare(const wire::ArcName& arc, const NodeId& relay) const {
   const RingPtr ring = find(arc.ring);
   const auto live = [&](const NodeId& id) { return id == relay || !is_down(id); };
-  return ring && std::ranges::count(
-                     ring->following(arc.index, 3 * view()->parameters().seats(), live), relay) > 0;
+  return ring && std::ranges::count(ring->following(arc.index, 3 * ring->width(), live), relay) > 0;
 }
 
 bool RosterRings::predates_recovery(const wire::RingName& name) const {
@@ -62,7 +70,11 @@ bool RosterRings::predates_recovery(const wire::RingName& name) const {
 
 Revision RosterRings::revision_base(Period period) const {
   const RingPtr ring = find({period});
-  return ring ? first_height(epoch_of(ring->record().height)) : 0;
+  if (!ring) return 0;
+  const Epoch epoch = epoch_of(ring->record().height);
+  // Before release 0.4.0, a revision had no random digits.
+  return ring->record().unanimous ? first_height(epoch)
+                                  : epoch * kCountsInEpoch * kRevisionsInCount;
 }
 
 bool RosterRings::may_be_replayed(Period period, Revision revision) const {
@@ -70,13 +82,6 @@ bool RosterRings::may_be_replayed(Period period, Revision revision) const {
   // Release 0.2.0's hosts numbered from 1 on every ring.
   return ring && ring->record().height > view()->state().migrated && view().redrawn(period) &&
          revision <= revision_base(period);
-}
-
-bool RosterRings::is_long_down(const NodeId& relay) const {
-  const RelayInfo* listed = view()->find(relay);
-  // By signed time: with the authorities away, a relay that came back would still be marked down.
-  return listed == nullptr ||
-         (listed->down_since && view()->time() - *listed->down_since >= calendar().removal_delay());
 }
 
 bool RosterRings::is_newer(const Seating& ours, const wire::SeatStanding& theirs) const {

@@ -5,7 +5,7 @@
 
 namespace lh {
 
-// An arc's seats and their marks, by one roster.
+// An arc's seats, by one roster.
 struct Seating {
   wire::ArcName arc;
   Generation generation = 0;
@@ -14,6 +14,9 @@ struct Seating {
   Digest seed;
   // Whether any seat can count: not in a derived ring, nor while the roster has forked.
   bool binding = false;
+  std::size_t k = 0;
+  // See RingRecord.
+  bool unanimous = false;
 
   bool operator==(const Seating&) const = default;
 
@@ -23,31 +26,19 @@ struct Seating {
     return found != seats.end() ? &*found : nullptr;
   }
   bool has(const NodeId& relay) const { return find(relay) != nullptr; }
-  bool is(const NodeId& relay, SeatMark mark) const {
-    return has(relay) && find(relay)->mark == mark;
-  }
-  // Whether an acknowledgement needs it.
-  bool requires_word_of(const NodeId& relay) const {
-    return has(relay) && !is(relay, SeatMark::kBehind);
-  }
-  wire::Term term() const {
-    const auto behind = std::ranges::count(seats, SeatMark::kBehind, &SeatState::mark);
-    return {generation, static_cast<std::uint8_t>(behind)};
-  }
+
+  // For a fetch, and for catching up.
+  std::size_t quorum() const { return seat_quorum(seats.size(), k); }
+  // For an acknowledgement.
+  std::size_t write_quorum() const { return unanimous ? seats.size() : quorum(); }
+  // For a visit. Two of so many took part in any acknowledgement, so one of them may lie.
+  std::size_t visit_quorum() const { return std::min(k + 1, quorum()); }
 
   // Whether a directory that answered so counts towards a quorum of these seats.
   bool counts(const wire::SeatStanding& theirs) const {
     return theirs.sure && binding && theirs.generation == generation;
   }
-  // Whether it counts towards an acknowledgement too.
-  bool vouches(const wire::Holding& theirs) const {
-    return counts(theirs.standing) && theirs.term >= term();
-  }
 };
-
-constexpr wire::SeatSet seat_bit(std::size_t index) {
-  return static_cast<wire::SeatSet>(1U << index);
-}
 
 // The roster as the directory's state machines see it.
 class RosterRings {
@@ -79,8 +70,7 @@ class RosterRings {
   Digest seed(const wire::RingName& name) const;
   // In announced rings.
   std::vector<wire::ArcName> arcs_of(const NodeId& relay) const;
-  // The height at which the roster named the relay's incarnation, if that is this one.
-  std::optional<Height> naming(const NodeId& relay, Incarnation incarnation) const;
+  bool lists(const NodeId& relay, Incarnation incarnation) const;
 
   // The n live members after the seats, nearest first, which hold hints when there is no quorum.
   std::vector<NodeId> spares(const wire::ArcName& arc) const;
@@ -96,8 +86,10 @@ class RosterRings {
   bool may_be_replayed(Period period, Revision revision) const;
 
   bool is_down(const NodeId& relay) const { return !view()->up(relay); }
-  // For so long that its seats should go to others.
-  bool is_long_down(const NodeId& relay) const;
+  // And the authorities are at work, so that the roster would soon say if it came back.
+  bool is_known_down(const NodeId& relay) const {
+    return is_down(relay) && view().time_confirmed();
+  }
 
   // Whether a directory that answered so has a newer roster.
   bool is_newer(const Seating& ours, const wire::SeatStanding& theirs) const;

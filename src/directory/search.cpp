@@ -23,7 +23,7 @@ Search::Search(SearchContext& context, Seating seating, const BlindedKey& key)
       seating_(std::move(seating)),
       key_(key),
       started_(context.scheduler.now()),
-      first_seat_(context.random.below(2 * context.rings.k() - 1)) {}
+      first_seat_(context.random.below(std::max<std::size_t>(seating_.seats.size(), 1))) {}
 
 Search::Asked& Search::entry(const NodeId& id) {
   const auto found = std::ranges::find(asked_, id, &Asked::id);
@@ -37,7 +37,10 @@ Search::Tally Search::tally() {
     const bool counts = asked.standing && seating_.counts(*asked.standing);
     if (counts) ++tally.votes;
     if (asked.waiting) ++tally.waiting;
-    if (!counts && asked.tries > (asked.waiting ? 1 : 0)) ++tally.setbacks;
+    const bool tried = asked.tries > (asked.waiting ? 1 : 0);
+    if (!counts && tried) ++tally.setbacks;
+    if (asked.standing) ++tally.answered;
+    if (!tried && !context_.rings.is_down(seat.id)) ++tally.hopeful;
     tally.roster_behind |= asked.standing && context_.rings.is_newer(seating_, *asked.standing);
   }
   return tally;
@@ -48,7 +51,7 @@ Time Search::step() {
   RosterRings& rings = context_.rings;
   if (auto current = rings.locate(ring(), key_)) seating_ = std::move(*current);
   const Tally before = tally();
-  if (before.votes >= rings.k()) {
+  if (before.votes >= quorum()) {
     const bool replayed = best_ && rings.may_be_replayed(ring().period, best_->revision);
     const bool found = !replayed && (hint() != nullptr || shown_below_floor_);
     const bool may_be_lost = floor() != nullptr || rings.view().redrawn(ring().period);
@@ -68,13 +71,18 @@ Time Search::step() {
   const Time very_slow = slow + context_.request.patience;
   const auto live = std::ranges::count_if(
       seating_.seats, [&](const SeatState& seat) { return !rings.is_down(seat.id); });
-  const bool weak = std::cmp_less(live, rings.k());
+  const bool weak = std::cmp_less(live, quorum());
   const Time overdue = slow + kWaitWithoutHedge;
   widened_ = widened_ || context_.request.purpose == LookupRequest::Purpose::kFetch ||
              now >= overdue || (now >= slow && context_.request.may_hedge());
   Time wake = ask_seats(before, widened_ || before.setbacks > 0 || weak);
-  const bool troubled = before.setbacks >= rings.k() || (now >= very_slow && hint() == nullptr);
-  const Time next_hedge = ask_spares(weak, troubled);
+  const bool troubled =
+      before.votes + before.hopeful < quorum() || (now >= very_slow && hint() == nullptr);
+  const Time next_hedge = despair(weak, troubled);
+  // A service turns to the spare holders only if fewer than k seats take its descriptor.
+  if (desperate_ && before.answered + (now < very_slow ? before.hopeful : 0) < seating_.k)
+    ask_spares();
+  first_step_ = false;
   // Seats that cannot be reached may be so because they were replaced long ago.
   if ((before.roster_behind || weak || (troubled && desperate_)) &&
       std::exchange(refreshed_at_, seating_.generation) != seating_.generation) {
@@ -84,38 +92,50 @@ Time Search::step() {
     wake = std::min(wake, now + kRosterPoll);
 
   if (wake == Time::max() && std::ranges::none_of(asked_, &Asked::waiting)) {
-    give_up();
+    const bool final = context_.request.purpose == LookupRequest::Purpose::kHint && weak &&
+                       !best_ && live > 0 && std::cmp_greater_equal(before.answered, live);
+    final ? end(LookupResult::Outcome::kSeatsDown) : give_up();
     return Time::max();
   }
   if (!widened_) wake = std::min(wake, overdue);
   return std::min(wake, now >= very_slow ? next_hedge : now < slow ? slow : very_slow);
 }
 
+std::size_t Search::quorum() const {
+  return context_.request.purpose == LookupRequest::Purpose::kFetch ? seating_.quorum()
+                                                                    : seating_.visit_quorum();
+}
+
 // A failure may be the path's doing, and the courier changes paths as failures mount. A visit has
-// its hints and can look again, but a fetch is owed whenever k seats are well.
+// its hints and can look again, but a fetch is owed whenever a quorum is well.
 bool Search::persistent() const {
   return context_.request.purpose == LookupRequest::Purpose::kFetch && !ring().derived;
 }
 
-Time Search::ask_spares(bool weak, bool troubled) {
+Time Search::despair(bool weak, bool troubled) {
   const Time now = context_.scheduler.now();
   if (desperate_ || (!weak && !troubled)) return Time::max();
   if (!weak && now < hedge_at_) return hedge_at_;
   if (!weak && !context_.request.may_hedge()) return hedge_at_ = now + context_.request.patience;
   desperate_ = true;
-  for (const NodeId& spare : context_.rings.spares(seating_.arc)) ask(entry(spare));
   return Time::max();
 }
 
-// The complete ones first, as they are likelier to be sure and to have the newest.
+// The first k that answer, as the service chose them.
+void Search::ask_spares() {
+  std::size_t hopeful = 0;
+  for (const NodeId& spare : context_.rings.spares(seating_.arc)) {
+    Asked& asked = entry(spare);
+    if (asked.tries == 0) ask(asked);
+    if ((asked.waiting || asked.standing) && ++hopeful == seating_.k) break;
+  }
+}
+
 std::vector<NodeId> Search::seats_in_turn() const {
   std::vector<NodeId> ids;
-  for (const bool complete : {true, false}) {
-    for (std::size_t i = 0; i < seating_.seats.size(); ++i) {
-      const SeatState& seat = seating_.seats[(first_seat_ + i) % seating_.seats.size()];
-      if ((seat.mark == SeatMark::kComplete) == complete) ids.push_back(seat.id);
-    }
-  }
+  ids.reserve(seating_.seats.size());
+  for (std::size_t i = 0; i < seating_.seats.size(); ++i)
+    ids.push_back(seating_.seats[(first_seat_ + i) % seating_.seats.size()].id);
   if (const auto& first = context_.request.first; first && first->get.ring == ring()) {
     if (std::erase(ids, first->seat) > 0) ids.insert(ids.begin(), first->seat);
   }
@@ -125,32 +145,34 @@ std::vector<NodeId> Search::seats_in_turn() const {
 Time Search::ask_seats(Tally tally, bool all) {
   const Time now = context_.scheduler.now();
   Time wake = Time::max();
-  const bool one_first = context_.request.purpose == LookupRequest::Purpose::kHint && !all &&
-                         tally.votes + tally.waiting == 0;
   for (const NodeId& seat : seats_in_turn()) {
     Asked& asked = entry(seat);
     if (asked.waiting || asked.lied || (asked.tries >= kMostTries && !persistent())) continue;
-    // Asking again helps with a seat that is catching up or lags behind the roster.
-    if (asked.standing && (ring().derived || seating_.counts(*asked.standing) ||
-                           context_.rings.is_newer(seating_, *asked.standing))) {
+    // A seat that lags behind the roster soon has it. One that is catching up may take seconds, or
+    // for ever, which only a fetch waits for.
+    const auto& standing = asked.standing;
+    if (standing && (ring().derived || seating_.counts(*standing) ||
+                     context_.rings.is_newer(seating_, *standing) ||
+                     (standing->generation == seating_.generation && !persistent()))) {
       continue;
     }
-    if (!all &&
-        (tally.votes + tally.waiting >= context_.rings.k() || context_.rings.is_down(asked.id))) {
-      continue;
-    }
+    if (!all && (tally.votes + tally.waiting >= quorum() || context_.rings.is_down(seat))) continue;
+    if (!persistent() && context_.rings.is_known_down(seat)) continue;
     if (asked.tries > 0 && asked.again_at > now) {
       wake = std::min(wake, asked.again_at);
       continue;
     }
-    ask(asked, one_first && tally.waiting > 0);
+    ask(asked);
     ++tally.waiting;
   }
   return wake;
 }
 
-void Search::ask(Asked& asked, bool in_reserve) {
-  if (std::exchange(asked.waiting, true)) return;
+void Search::ask(Asked& asked) {
+  const bool in_reserve = first_step_ &&
+                          context_.request.purpose == LookupRequest::Purpose::kHint &&
+                          std::ranges::any_of(asked_, &Asked::waiting);
+  asked.waiting = true;
   ++asked.tries;
   std::invoke(in_reserve ? &Courier::ask_in_reserve : &Courier::ask, *context_.courier, asked.id,
               wire::encode<wire::DirectoryRequest>(wire::GetDescriptor{ring(), key_}),
@@ -182,10 +204,7 @@ void Search::take(const NodeId& id, const std::optional<Bytes>& bytes) {
 bool Search::consider(const wire::Shown& shown) {
   const Bytes& bytes = shown.descriptor;
   const Digest digest = descriptor_digest(bytes);
-  if (best_ && best_->digest == digest) {
-    precedence_.term = std::max(precedence_.term, shown.term);
-    return true;
-  }
+  if (best_ && best_->digest == digest) return true;
   const bool known = floor() != nullptr && floor()->digest == digest;
   const auto descriptor =
       known ? parse_descriptor(bytes) : check_descriptor(bytes, key_, ring().period);
@@ -194,7 +213,7 @@ bool Search::consider(const wire::Shown& shown) {
     shown_below_floor_ = true;
     return true;
   }
-  const wire::Precedence precedence{descriptor->revision, shown.term};
+  const wire::Precedence precedence = precedence_of(*descriptor);
   if (precedence <= precedence_) return true;
   precedence_ = precedence;
   const LookupRequest& request = context_.request;

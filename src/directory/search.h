@@ -28,7 +28,14 @@ struct Fetched {
 };
 
 struct LookupResult {
-  enum class Outcome : std::uint8_t { kFound, kNotFound, kBadDescriptor, kNoQuorum };
+  enum class Outcome : std::uint8_t {
+    kFound,
+    kNotFound,
+    kBadDescriptor,
+    kNoQuorum,
+    // Only for kHint. Too few seats are up, and none has anything, so asking again would not help.
+    kSeatsDown,
+  };
   Outcome outcome = Outcome::kNoQuorum;
   // With kFound: no lower than any revision acknowledged before the lookup began.
   Fetched found;
@@ -41,7 +48,7 @@ struct LookupResult {
 
 struct LookupRequest {
   enum class Purpose : std::uint8_t {
-    // Asks k seats, and the others only when one fails, is not sure or is slow. It looks for the
+    // Asks k+1 seats, and the others only when one fails, is not sure or is slow. It looks for the
     // last period's descriptor only when this period has none, or no quorum.
     kVisit,
     // Asks every seat, in both periods at once, and goes on for as long as a lookup may.
@@ -82,7 +89,7 @@ struct SearchContext {
 };
 
 // The part of a lookup that goes to one ring. It counts a seat only if it was sure, at this
-// client's generation: any k of those include one that holds what was last acknowledged.
+// client's generation: a quorum of those has k that helped with the last acknowledgement.
 class Search {
  public:
   Search(SearchContext& context, Seating seating, const BlindedKey& key);
@@ -119,16 +126,21 @@ class Search {
     std::size_t votes = 0;
     std::size_t waiting = 0;
     std::size_t setbacks = 0;
+    // Those that have answered, and those that are up and have yet to fail.
+    std::size_t answered = 0;
+    std::size_t hopeful = 0;
     bool roster_behind = false;
   };
 
   Asked& entry(const NodeId& id);
   Tally tally();
+  std::size_t quorum() const;
   bool persistent() const;
   std::vector<NodeId> seats_in_turn() const;
   Time ask_seats(Tally tally, bool all);
-  Time ask_spares(bool weak, bool troubled);
-  void ask(Asked& asked, bool in_reserve = false);
+  Time despair(bool weak, bool troubled);
+  void ask_spares();
+  void ask(Asked& asked);
   bool has_points() const;
   void take(const NodeId& id, const std::optional<Bytes>& bytes);
   [[nodiscard]] bool consider(const wire::Shown& shown);
@@ -149,9 +161,10 @@ class Search {
   Time hedge_at_;
   // Our generation when the roster was last refreshed.
   std::optional<Generation> refreshed_at_;
-  // Every seat is asked, and not only k.
+  // Every seat is asked, and not only a quorum.
   bool widened_ = false;
   bool desperate_ = false;
+  bool first_step_ = true;
   std::optional<LookupResult> result_;
 };
 

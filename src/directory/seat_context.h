@@ -12,10 +12,12 @@ struct SeatContext {
   Scheduler& scheduler;
   Random& random;
   RosterRings& rings;
-  // Carries PeerRequests to the other seats, as this relay.
+  // Carries CatchUpRequests to the other seats, as this relay.
   Courier& peers;
   Shelf& shelf;
   NodeId id;
+  Incarnation incarnation;
+  Time started;
 };
 
 }  // namespace lh

@@ -8,23 +8,16 @@
 namespace lh {
 namespace {
 
-constexpr Duration kLongestLeave = 3s;
-
 // LMDB's pages are about half full at worst, and catching up may take a store past its limit.
 std::size_t file_limit(std::uint64_t storage_limit) {
   constexpr std::uint64_t kMebibyte = std::uint64_t{1} << 20;
   return (std::min(storage_limit, kMebibyte << 20) / kMebibyte * 4 + 1024) * kMebibyte;
 }
 
-std::string_view name_of(SeatMark mark) {
-  constexpr std::array kNames{"complete", "joining", "behind"};
-  return kNames[static_cast<std::size_t>(mark)];
-}
-
 }  // namespace
 
 struct DirectoryServer::State {
-  State(Loop& loop, Links& links, RosterView& roster, const Options& options, Memo* memo)
+  State(Loop& loop, Links& links, RosterView& roster, const Options& options)
       : id(options.id),
         // A relay is sent every entry at once, so it never has to ask.
         rings(roster, [] {}),
@@ -32,7 +25,7 @@ struct DirectoryServer::State {
             loop.open_store(options.state / "descriptors.lmdb", file_limit(options.storage_limit))),
         peers(loop, links, roster),
         directory(loop, random, rings, *store, peers,
-                  {options.id, options.incarnation, options.storage_limit, memo}) {}
+                  {options.id, options.incarnation, options.storage_limit}) {}
 
   const NodeId id;
   Random random;
@@ -44,12 +37,7 @@ struct DirectoryServer::State {
 
 DirectoryServer::DirectoryServer(Loop& loop, Links& links, RosterView& roster,
                                  const Options& options)
-    : loop_(loop),
-      links_(links),
-      roster_(roster),
-      options_(options),
-      memo_(options.open_memo ? options.open_memo("lanternhouse-" + to_hex(options.id.bytes))
-                              : nullptr) {
+    : loop_(loop), links_(links), roster_(roster), options_(options) {
   start();
 }
 
@@ -57,13 +45,11 @@ void DirectoryServer::restart(const Incarnation& incarnation) {
   options_.incarnation = incarnation;
   // The store can be open only once.
   state_.reset();
-  if (memo_) memo_->write({});
   start();
 }
 
 void DirectoryServer::start() {
-  state_ = std::make_unique<State>(loop_, links_, roster_, options_, memo_.get());
-  state_->directory.on_requests = [this] { on_requests(); };
+  state_ = std::make_unique<State>(loop_, links_, roster_, options_);
   state_->peers.on_request = [this](const NodeId& peer, ByteSpan request, Courier::Answered reply) {
     state_->directory.handle_peer(peer, request, std::move(reply));
   };
@@ -71,22 +57,11 @@ void DirectoryServer::start() {
 
 DirectoryServer::~DirectoryServer() = default;
 
-void DirectoryServer::leave(const Task& done) {
-  leaving_.start(kLongestLeave, done);
-  state_->directory.leave([this, done] {
-    if (leaving_.running()) leaving_.start(0s, done);
-  });
-}
-
-std::optional<Incarnation> DirectoryServer::predecessor() const {
-  return state_->directory.predecessor();
-}
-
 void DirectoryServer::handle(ByteSpan request, std::function<void(Bytes)> reply) {
   state_->directory.handle(request, std::move(reply));
 }
 
-std::vector<SeatRequest> DirectoryServer::requests() const { return state_->directory.requests(); }
+SeatHealth DirectoryServer::health() const { return state_->directory.health(); }
 
 std::optional<std::string> DirectoryServer::trouble() const {
   const Shelf& shelf = state_->directory.shelf();
@@ -108,7 +83,9 @@ Json DirectoryServer::status() const {
     if (!seating) continue;
     seats.push_back({{"period", arc.ring.period},
                      {"arc", arc.index},
-                     {"mark", name_of(seating->find(state_->id)->mark)},
+                     {"seats", seating->seats.size()},
+                     {"founder", seating->find(state_->id)->joined == 0},
+                     {"once_sure", directory.once_sure(*seating)},
                      {"sure", std::ranges::count(sure, arc) > 0}});
   }
   return {{"arcs", directory.arc_count()},     {"sure_arcs", sure.size()},

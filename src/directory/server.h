@@ -4,7 +4,6 @@
 #include "base/json.h"
 #include "link/links.h"
 #include "roster/view.h"
-#include "runtime/memo.h"
 
 namespace lh {
 
@@ -22,8 +21,6 @@ class DirectoryServer {
     Path state;
     // Bytes of descriptors, past which it refuses new services.
     std::uint64_t storage_limit = kDefaultStorage;
-    // With no memo, each crash is as a power cut.
-    OpenMemo open_memo;
   };
 
   // Serves Topic::kCatchUp. A damaged store or a full disk shows in `trouble`, and does not throw.
@@ -33,18 +30,12 @@ class DirectoryServer {
   // As if its machine had started again: owed replies never come.
   void restart(const Incarnation& incarnation);
 
-  // See Directory. `done` comes within a few seconds, even if the disk hangs.
-  void leave(const Task& done);
-  std::optional<Incarnation> predecessor() const;
-
   // The body of a ToDirectory. `reply` runs once with at most kMostRiding bytes, never inside this
   // call, unless the server is destroyed first. Any request is harmless twice.
   void handle(ByteSpan request, std::function<void(Bytes)> reply);
 
-  // For the check-in: the marks that this relay's seats ask for.
-  std::vector<SeatRequest> requests() const;
-  // There is a new one.
-  Callback<> on_requests;
+  // For the check-in.
+  SeatHealth health() const;
 
   // Why it cannot store descriptors now, or is not yet sure of its arcs.
   std::optional<std::string> trouble() const;
@@ -58,9 +49,7 @@ class DirectoryServer {
   Links& links_;
   RosterView& roster_;
   Options options_;
-  const std::unique_ptr<Memo> memo_;
   std::unique_ptr<State> state_;
-  Timer leaving_{loop_};
 };
 
 }  // namespace lh

@@ -11,11 +11,9 @@ namespace {
 constexpr std::size_t kIncarnationsKept = 16;
 constexpr std::size_t kMostErasedAtOnce = 4096;
 
-// The marks come first, and then the descriptors, oldest period first.
-constexpr ByteArray<1> kMarksKey{0};
-constexpr ByteArray<2> kJoinersKey{0, 1};
-constexpr ByteArray<2> kFarewellKey{0, 2};
-constexpr ByteArray<2> kStampsKey{0, 3};
+// The descriptors come last, oldest period first. Release 0.3.0 used the keys {0, 1} to {0, 3}.
+constexpr ByteArray<1> kPastKey{0};
+constexpr ByteArray<2> kArcRecordsKey{0, 4};
 constexpr ByteArray<1> kDescriptorKeys{1};
 
 struct RecordKey {
@@ -35,21 +33,24 @@ std::optional<Value> stored(Store& store, ByteSpan key) {
   return bytes ? wire::decode<Value>(*bytes) : std::nullopt;
 }
 
-// A record is a descriptor, which was checked before it was stored, and then its term. Release
-// 0.1.0 stored no term, but at times a twin before the one that it served. What it acknowledged
-// must take precedence over a twin that nobody has vouched for, so it gets the earliest term.
+// A record is a descriptor, which was checked before it was stored. Release 0.1.0 at times stored a
+// twin before it, and the next two a few bytes after it.
 Shelf::Held unpack(ByteSpan record) {
   Shelf::Held held;
   for (wire::Descriptor descriptor; record.size() >= kSmallDescriptor; descriptor = {}) {
     wire::Reader reader(record);
     if (!reader.get(descriptor)) break;
-    held = {wire::Precedence{descriptor.revision, wire::Term{}},
-            copy_of(record.first(record.size() - reader.rest().size()))};
+    held = {precedence_of(descriptor), copy_of(record.first(record.size() - reader.rest().size()))};
     record = reader.rest();
   }
-  if (const auto term = wire::decode<std::optional<wire::Term>>(record))
-    held.precedence.term = *term;
   return held;
+}
+
+template <class Records>
+auto* find_record(Records& records, const wire::ArcName& arc, const Digest& seed) {
+  const auto found = std::ranges::find_if(
+      records, [&](const Shelf::ArcRecord& it) { return it.arc == arc && it.seed == seed; });
+  return found != records.end() ? &*found : nullptr;
 }
 
 }  // namespace
@@ -58,13 +59,11 @@ Shelf::Shelf(Scheduler& scheduler, Store& store, std::uint64_t limit, Incarnatio
     : scheduler_(scheduler),
       store_(store),
       limit_(limit),
-      marks_(stored<Marks>(store, kMarksKey).value_or(Marks{})),
-      joiners_(stored<std::vector<Joiner>>(store, kJoinersKey).value_or(std::vector<Joiner>{})),
-      began_(stored<Stamps>(store, kStampsKey).value_or(Stamps{})),
-      stamp_(began_.last),
-      next_stamp_{incarnation},
+      past_(stored<Past>(store, kPastKey).value_or(Past{})),
+      records_(stored<ArcRecords>(store, kArcRecordsKey).value_or(ArcRecords{})),
+      saved_records_(records_),
       flush_(scheduler) {
-  auto& incarnations = marks_.incarnations;
+  auto& incarnations = past_.incarnations;
   incarnations.insert(incarnations.begin(), incarnation);
   incarnations.resize(std::min(incarnations.size(), kIncarnationsKept));
   recount();
@@ -101,34 +100,31 @@ void Shelf::write(std::vector<Item> items, Source source, Written done) {
   flush_soon();
 }
 
-bool Shelf::once_sure(const wire::ArcName& arc) const {
+Shelf::ArcRecord Shelf::record(const wire::ArcName& arc, const Digest& seed) const {
+  const ArcRecord* found = find_record(records_, arc, seed);
+  return found != nullptr ? *found : ArcRecord{arc, seed};
+}
+
+void Shelf::set_record(const ArcRecord& record) {
+  ArcRecord* found = find_record(records_, record.arc, record.seed);
+  if (found != nullptr && *found == record) return;
+  (found != nullptr ? *found : records_.emplace_back()) = record;
+  records_unsaved_ = true;
+  flush_soon();
+}
+
+Generation Shelf::saved_generation(const wire::ArcName& arc, const Digest& seed) const {
+  const ArcRecord* found = find_record(saved_records_, arc, seed);
+  return found != nullptr ? found->generation : 0;
+}
+
+bool Shelf::served_in(Incarnation incarnation) const {
+  return std::ranges::count(past_.incarnations, incarnation) > 0;
+}
+
+bool Shelf::was_sure_before_upgrade(const wire::ArcName& arc) const {
   return std::ranges::any_of(
-      marks_.arcs, [&](const ArcMark& mark) { return mark.arc == arc && mark.once_sure; });
-}
-
-void Shelf::set_once_sure(const wire::ArcName& arc) {
-  if (once_sure(arc)) return;
-  marks_.arcs.push_back({.arc = arc, .once_sure = true});
-  marks_unsaved_ = true;
-  flush_soon();
-}
-
-bool Shelf::records(Incarnation incarnation) const {
-  return std::ranges::find(marks_.incarnations, incarnation) != marks_.incarnations.end();
-}
-
-std::optional<Shelf::Farewell> Shelf::farewell() { return stored<Farewell>(store_, kFarewellKey); }
-
-void Shelf::note_joiner(const Joiner& joiner) {
-  const auto known = std::ranges::find_if(joiners_, [&](const Joiner& it) {
-    return it.arc == joiner.arc && it.seat == joiner.seat &&
-           epoch_of(it.height) == epoch_of(joiner.height);
-  });
-  if (known != joiners_.end() && known->height >= joiner.height) return;
-  (known != joiners_.end() ? *known : joiners_.emplace_back()) = joiner;
-  ++joiners_noted_;
-  marks_unsaved_ = true;
-  flush_soon();
+      past_.arcs, [&](const OldArcMark& mark) { return mark.arc == arc && mark.once_sure; });
 }
 
 void Shelf::tidy(Period oldest, Period oldest_derived) {
@@ -136,10 +132,11 @@ void Shelf::tidy(Period oldest, Period oldest_derived) {
     oldest_ = oldest;
     oldest_derived_ = oldest_derived;
     may_have_expired_ = true;
-    std::erase_if(marks_.arcs, [&](const ArcMark& mark) { return mark.arc.ring.period < oldest; });
-    std::erase_if(joiners_, [&](const Joiner& it) { return it.arc.ring.period < oldest; });
+    const auto expired = [&](const auto& record) { return record.arc.ring.period < oldest; };
+    std::erase_if(past_.arcs, expired);
+    std::erase_if(records_, expired);
   }
-  if (may_have_expired_ || marks_unsaved_) flush_soon();
+  if (may_have_expired_ || records_unsaved_) flush_soon();
 }
 
 void Shelf::flush_soon() {
@@ -147,24 +144,18 @@ void Shelf::flush_soon() {
 }
 
 void Shelf::flush() {
-  Batch& batch =
-      committing_.emplace(Batch{{}, std::exchange(waiting_, {}), used_, count_, joiners_noted_});
+  Batch& batch = committing_.emplace(Batch{{}, std::exchange(waiting_, {}), used_, count_});
   if (may_have_expired_) add_expired(batch);
   for (Write& write : batch.writes) {
     for (Item& item : write.items) add_item(batch, write, item);
     write.items.clear();
   }
-  if (std::exchange(marks_unsaved_, false)) {
-    batch.changes[copy_of(kMarksKey)] = wire::encode(marks_);
-    batch.changes[copy_of(kJoinersKey)] = wire::encode(joiners_);
-  }
-  if (const auto farewell = std::exchange(farewell_, std::nullopt)) {
-    batch.changes[copy_of(kFarewellKey)] = wire::encode(*farewell);
+  if (std::exchange(records_unsaved_, false)) {
+    batch.changes[copy_of(kPastKey)] = wire::encode(past_);
+    batch.changes[copy_of(kArcRecordsKey)] = wire::encode(records_);
+    batch.records = records_;
   }
   if (batch.changes.empty() && store_.readable()) return finish(std::nullopt);
-  ++next_stamp_.number;
-  batch.stamp = next_stamp_;
-  batch.changes[copy_of(kStampsKey)] = wire::encode(Stamps{batch.stamp, stamp_});
   std::vector<Store::Change> changes;
   changes.reserve(batch.changes.size());
   for (auto& [key, value] : batch.changes) changes.push_back({key, std::move(value)});
@@ -199,9 +190,9 @@ void Shelf::add_item(Batch& batch, Write& write, Item& item) {
   const auto record = pending == batch.changes.end() ? store_.get(key) : pending->second;
   const Held held = record ? unpack(*record) : Held{};
   auto& [precedence, descriptor] = item.held;
-  const bool twin =
-      precedence.revision == held.precedence.revision && descriptor != held.descriptor;
-  if (precedence <= held.precedence || (twin && write.source == Source::kService)) return;
+  const bool wins = write.source == Source::kService ? precedence.outbids(held.precedence)
+                                                     : precedence >= held.precedence;
+  if (!held.descriptor.empty() && (!wins || descriptor == held.descriptor)) return;
   const std::uint64_t used =
       batch.used + descriptor.size() - std::min<std::uint64_t>(batch.used, held.descriptor.size());
   if (write.source == Source::kService && used > limit_ && used > batch.used) {
@@ -210,7 +201,6 @@ void Shelf::add_item(Batch& batch, Write& write, Item& item) {
   }
   batch.used = used;
   batch.count += record ? 0 : 1;
-  append(descriptor, wire::encode(precedence.term));
   batch.changes[std::move(key)] = std::move(descriptor);
 }
 
@@ -218,24 +208,18 @@ void Shelf::finish(const std::optional<std::string>& failure) {
   const Batch batch = std::move(*committing_);
   committing_.reset();
   if (failure) {
-    // With the marks to save again, nothing is acknowledged until a sync has succeeded.
-    marks_unsaved_ = may_have_expired_ = true;
+    // With the records to save again, nothing is acknowledged until a sync has succeeded.
+    records_unsaved_ = may_have_expired_ = true;
   } else if (failure_) {
     recount();
   } else {
     used_ = batch.used;
     count_ = batch.count;
   }
-  if (!failure) joiners_saved_ = batch.joiners_noted;
-  if (!failure || !failure_)
-    failing_since_ = failure ? std::optional(scheduler_.now()) : std::nullopt;
+  if (!failure && batch.records) saved_records_ = *batch.records;
   failure_ = failure;
   // After a failure only a new write or `tidy` tries again, so that a full disk is not spun on.
-  if (!waiting_.empty() || (!failure && (marks_unsaved_ || may_have_expired_))) flush_soon();
-  if (!failure && batch.stamp) {
-    stamp_ = batch.stamp;
-    on_stamp();
-  }
+  if (!waiting_.empty() || (!failure && (records_unsaved_ || may_have_expired_))) flush_soon();
   const auto alive = lifetime_.watch();
   for (const Write& write : batch.writes) {
     write.done(failure ? wire::Declined::kDiskFailed : write.declined);

@@ -92,7 +92,6 @@ void CheckIn::set_handshake_key(const DhPublic& key) {
                       .incarnation = options_.incarnation,
                       .version = software_version(),
                       .bandwidth = static_cast<std::uint32_t>(kilobytes),
-                      .predecessor = options_.predecessor,
                       .capabilities = own_capability_set()},
                      options_.family);
   enrolment_.contact = copy_of(bytes_of(options_.contact));
@@ -101,9 +100,7 @@ void CheckIn::set_handshake_key(const DhPublic& key) {
   }
 }
 
-void CheckIn::set_incarnation(const Incarnation& incarnation,
-                              const std::optional<Incarnation>& predecessor) {
-  options_.predecessor = predecessor;
+void CheckIn::set_incarnation(const Incarnation& incarnation) {
   options_.incarnation = incarnation;
   set_handshake_key(DhPublic(enrolment_.description.handshake_key));
 }
@@ -151,19 +148,14 @@ void CheckIn::beat(Contact& contact) {
     links_.probe(peer_for(contact), [](bool) {});
     return retry(contact);
   }
-  wire::Beat beat{.height = view_.chain().rank(), .head = view_.chain().head()};
-  if (options_.seat_requests) beat.requests = options_.seat_requests();
-  beat.requests.resize(std::min(beat.requests.size(), kMostSeatRequests));
+  wire::Beat beat{view_.chain().rank(),
+                  options_.seat_health ? options_.seat_health() : SeatHealth{},
+                  view_.chain().head()};
+  beat.seats.sure.resize(std::min(beat.seats.sure.size(), kMostSureArcs));
   contact.talk->send(wire::encode<wire::CheckInMessage>(beat));
   // On a shared grid, so that one wake-up serves every authority.
   const Time next = scheduler_.now() + kBeatEvery - (scheduler_.now() - started_) % kBeatEvery;
   contact.timer.start_at(next, [this, &contact] { this->beat(contact); });
-}
-
-void CheckIn::hurry() {
-  for (const auto& contact : contacts_) {
-    if (contact->talk) contact->timer.start(0s, [this, &contact = *contact] { beat(contact); });
-  }
 }
 
 void CheckIn::receive(Contact& contact, ByteSpan message) {

@@ -6,8 +6,8 @@
 
 namespace lh {
 
-// A relay's standing conversation with every authority: who it is, that it lives, and the marks
-// that its seats ask for. It costs one cell each way, for each authority, every 2 s.
+// A relay's standing conversation with every authority: who it is, that it lives, and which of
+// its seats have caught up. It costs one cell each way, for each authority, every 2 s.
 class CheckIn {
  public:
   struct Options {
@@ -16,8 +16,6 @@ class CheckIn {
     std::vector<Endpoint> addresses;
     DhPublic handshake_key;
     Incarnation incarnation;
-    // See wire::Description.
-    std::optional<Incarnation> predecessor;
     // Bytes a second; 0 to declare none.
     std::uint64_t bandwidth = 0;
     // A name that the operator's relays share, or empty. Only those who know it can use it.
@@ -25,7 +23,7 @@ class CheckIn {
     std::string contact;
     // From the operator, for authorities that have moved. The roster then comes over that link.
     std::vector<AuthorityCard> cards;
-    std::function<std::vector<SeatRequest>()> seat_requests;
+    std::function<SeatHealth()> seat_health;
   };
 
   // `links` must have the same key as its identity.
@@ -35,12 +33,8 @@ class CheckIn {
 
   // Go on accepting the old key for a few minutes: clients learn of the new one lazily.
   void set_handshake_key(const DhPublic& key);
-  void set_incarnation(const Incarnation& incarnation,
-                       const std::optional<Incarnation>& predecessor);
+  void set_incarnation(const Incarnation& incarnation);
   void move(const Endpoint& from, const Endpoint& to);
-
-  // Beats without waiting, since a service may be waiting for a mark.
-  void hurry();
 
   // Whether the roster has this relay up, with its present incarnation and handshake key.
   bool listed() const;

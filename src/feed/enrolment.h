@@ -5,7 +5,7 @@
 namespace lh {
 
 inline constexpr Duration kBeatEvery = 2s;
-inline constexpr std::size_t kMostSeatRequests = 1024;
+inline constexpr std::size_t kMostSureArcs = 1024;
 
 SoftwareVersion software_version();
 std::string format_version(const SoftwareVersion& version);

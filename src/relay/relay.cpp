@@ -32,8 +32,7 @@ Relay::Relay(Loop& loop, const Options& options)
                 {.self = id_, .fallbacks = options.network.fallbacks}),
       leap_check_(loop, links_, roster_, random_, options.state),
       feed_(loop, links_, roster_),
-      directory_(loop, links_, roster_,
-                 {id_, incarnation_, options.state, options.storage, options.open_memo}),
+      directory_(loop, links_, roster_, {id_, incarnation_, options.state, options.storage}),
       puzzles_(loop, 1),
       intro_point_(
           loop, random_, id_,
@@ -53,18 +52,16 @@ Relay::Relay(Loop& loop, const Options& options)
                  .addresses = common_version_first(options),
                  .handshake_key = keys_.current(),
                  .incarnation = incarnation_,
-                 .predecessor = directory_.predecessor(),
                  .bandwidth = options.bandwidth,
                  .family = options.family,
                  .contact = options.contact,
                  .cards = options.cards,
-                 .seat_requests = [this] { return directory_.requests(); }}),
+                 .seat_health = [this] { return directory_.health(); }}),
       seen_(roster_.current()),
       subscription_(roster_.subscribe([this] { probe_down_or_restarted(); })) {
   follower_.on_leap = [this](const Chain& left) { leap_check_.begin(left); };
   intro_point_.leases().spread = [this] { return idle_spread(*roster_.current()); };
   intro_point_.leases().refusals = [this] { return switchboard_.refused(); };
-  directory_.on_requests = [this] { check_in_.hurry(); };
   roster_.on_stepped_back = [this] { reincarnate(); };
   keys_.on_replaced = [this] { check_in_.set_handshake_key(keys_.current()); };
   if (options.quota > 0) {
@@ -100,7 +97,7 @@ std::optional<Listing> Relay::listing_of(const NodeId& id) const {
 void Relay::reincarnate() {
   incarnation_ = random_.draw<Incarnation>();
   directory_.restart(incarnation_);
-  check_in_.set_incarnation(incarnation_, directory_.predecessor());
+  check_in_.set_incarnation(incarnation_);
 }
 
 // A probe that fails closes the link, and with it the circuits that wait on a frozen relay. A

@@ -39,7 +39,6 @@ class Relay {
     // See RosterView.
     std::shared_ptr<Chain> chain;
     // See DirectoryServer.
-    OpenMemo open_memo;
   };
 
   Relay(Loop& loop, const Options& options);
@@ -47,8 +46,6 @@ class Relay {
   Json status() const;
   // Advertises another address in place of one.
   void move(const Endpoint& from, const Endpoint& to) { check_in_.move(from, to); }
-  // Before a clean stop. See DirectoryServer::leave.
-  void leave(const Task& done) { directory_.leave(done); }
 
  private:
   std::optional<Listing> listing_of(const NodeId& id) const;

@@ -52,7 +52,7 @@ RosterPtr open_snapshot(const wire::Header& head, ByteSpan bytes) {
   if (!snapshot) return nullptr;
   std::vector<RingPtr> rings;
   for (RingRecord& record : snapshot->rings) {
-    rings.push_back(std::make_shared<Ring>(std::move(record), snapshot->state.parameters.seats()));
+    rings.push_back(std::make_shared<Ring>(std::move(record)));
   }
   return std::make_shared<Roster>(std::move(snapshot->state), std::move(rings));
 }

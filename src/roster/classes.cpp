@@ -95,7 +95,7 @@ void find_guard(RosterState& state, Colour colour, const RosterState& before) {
     std::ranges::copy_if(relays, std::back_inserter(rest), [&](const RelayInfo& other) {
       return other.directory && other.id != relay.id;
     });
-    const std::size_t seats = state.parameters.seats();
+    const std::size_t seats = state.parameters.fewest_seats();
     if (unrelated(rest, seats).size() < seats) continue;
     return give_role(*find_by_id(state.relays, relay.id), static_cast<unsigned>(colour));
   }
@@ -130,7 +130,7 @@ bool Classifier::complete() const {
   const auto& [amber, blue, visible] = tallies_;
   const std::size_t least = parameters_.shared_subnets ? 0 : kLeastInClass;
   return amber.unrelated > 0 && blue.unrelated > 0 && amber.unrelated + blue.unrelated >= least &&
-         visible.unrelated >= std::max(least, parameters_.seats());
+         visible.unrelated >= std::max(least, parameters_.fewest_seats());
 }
 
 Classifier::Mask Classifier::relatives_of(const Kin& kin) const {
@@ -147,7 +147,7 @@ Classifier::Group Classifier::neediest(Mask allowed) const {
   const auto rank = [&](Group group) {
     const Tally& tally = tallies_.at(group);
     if ((allowed & bit(group)) == 0) return std::pair(SIZE_MAX, tally.weight);
-    if (group == kVisible && tally.unrelated < parameters_.seats()) {
+    if (group == kVisible && tally.unrelated < parameters_.fewest_seats()) {
       return std::pair(std::size_t{0}, tally.weight);
     }
     // Each colour is half of a class.

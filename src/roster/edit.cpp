@@ -22,20 +22,6 @@ void drop(std::vector<Record>& list, const NodeId& id) {
   std::erase_if(list, [&](const Record& record) { return record.id == id; });
 }
 
-// A new process at the same address has taken the old one's place. At another address it may be a
-// copy, while the old one runs on and answers clients that have an old roster.
-void list_relay(RosterEdit& edit, RelayInfo relay) {
-  const RelayInfo* before = find_by_id(edit.state.relays, relay.id);
-  const bool same = before != nullptr && before->incarnation == relay.incarnation;
-  const bool moved = before != nullptr && !same && !before->addresses.empty() &&
-                     std::ranges::count(relay.addresses, before->addresses.front()) == 0;
-  for (RingPtr& ring : edit.rings) {
-    if (moved && ring->has(relay.id)) ring = std::make_shared<Ring>(ring->moved(relay.id));
-  }
-  relay.named = same ? before->named : edit.state.height;
-  put(edit.state.relays, relay);
-}
-
 void note_carried(RosterState& state, const MotionId& motion) {
   std::erase_if(state.carried, [&](const Carried& it) { return it.motion == motion; });
   if (state.carried.size() >= kMostCarried) state.carried.erase(state.carried.begin());
@@ -85,7 +71,8 @@ void end_draw(RosterEdit& edit, const Digest& seed) {
                       .seed = own_seed,
                       .members = edit.state.draw->members,
                       .height = edit.state.height};
-    edit.rings.push_back(std::make_shared<Ring>(std::move(record), edit.state.parameters.seats()));
+    edit.rings.push_back(
+        std::make_shared<Ring>(Ring::widest(std::move(record), edit.state.parameters)));
   }
   std::ranges::sort(edit.rings, {}, &Ring::period);
   edit.state.draw.reset();
@@ -114,14 +101,16 @@ void RosterEdit::begin_epoch(Epoch epoch, WallTime time) {
 
 void RosterEdit::apply(const wire::Change& change) {
   const Overloaded handlers{
-      [&](const RelayInfo& relay) { list_relay(*this, relay); },
+      [&](const RelayInfo& relay) { put(state.relays, relay); },
       [&](const wire::MarkDown& mark) {
         RelayInfo* relay = find_by_id(state.relays, mark.id);
         if (relay != nullptr && relay->up()) relay->down_since = state.time;
       },
-      [&](const wire::Succession& succession) {
-        RelayInfo* relay = find_by_id(state.relays, succession.id);
-        if (relay != nullptr) relay->incarnation = succession.heir;
+      [&](const wire::MarkUp& mark) {
+        RelayInfo* relay = find_by_id(state.relays, mark.id);
+        if (relay == nullptr) return;
+        relay->incarnation = mark.incarnation;
+        relay->down_since.reset();
       },
       [&](const MotionId& motion) { note_carried(state, motion); },
       [&](const wire::DropRelay& relay) { drop(state.relays, relay.id); },
@@ -134,12 +123,7 @@ void RosterEdit::apply(const wire::Change& change) {
                     [&](const Ring& ring) { return ring.without(members.ids, state.height); });
       },
       [&](const wire::ReplaceSeats& seats) {
-        change_ring(*this, seats.period,
-                    [&](const Ring& ring) { return relieved(ring, seats.id); });
-      },
-      [&](const wire::MarkSeats& marks) {
-        change_ring(*this, marks.period,
-                    [&](const Ring& ring) { return ring.marked(marks.changes, state.height); });
+        change_ring(*this, seats.period, [&](const Ring& ring) { return relieved(ring, seats); });
       },
       [&](const wire::DropRing& old) {
         std::erase_if(rings, [&](const RingPtr& ring) { return ring->period() == old.period; });
@@ -168,11 +152,11 @@ std::vector<RingMember> RosterEdit::directories() const {
 }
 
 bool RosterEdit::can_fill_ring() const {
-  return Ring({.members = directories()}, state.parameters.seats()).full();
+  return Ring::widest({.members = directories()}, state.parameters).full();
 }
 
-Ring RosterEdit::relieved(const Ring& ring, const NodeId& id) const {
-  return ring.relieved(id, state.height, [this](const NodeId& other) {
+Ring RosterEdit::relieved(const Ring& ring, const wire::ReplaceSeats& seats) const {
+  return ring.relieved(seats.id, seats.arcs, state.height, [this](const NodeId& other) {
     const RelayInfo* relay = find_by_id(state.relays, other);
     return relay != nullptr && relay->up();
   });

@@ -20,8 +20,8 @@ struct RosterEdit {
   std::vector<RingMember> directories() const;
   // Whether they would fill every seat.
   bool can_fill_ring() const;
-  // What wire::ReplaceSeats would make of the ring.
-  Ring relieved(const Ring& ring, const NodeId& id) const;
+  // What that change would make of the ring.
+  Ring relieved(const Ring& ring, const wire::ReplaceSeats& seats) const;
   Digest digest() const;
 
   RosterState state;

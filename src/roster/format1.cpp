@@ -122,19 +122,14 @@ format3::RelayInfo migrate(const RelayInfo& old) {
 }
 
 // An acknowledgement was on k seats only, so any k of the founders' disks include one that has it.
-// A later seat may not have caught up, and so joins, unless the arc could not recover without it.
-lh::RingRecord with_marks(const lh::RingRecord& old, const lh::Parameters& parameters) {
-  const Ring ring(old, parameters.seats());
-  std::vector<SeatChange> lifts;
-  for (std::size_t index = 0; index < ring.arcs(); ++index) {
-    const auto arc = static_cast<Arc>(index);
-    const std::vector<SeatState> seats = ring.states(arc);
-    if (std::ranges::count(seats, SeatMark::kComplete, &SeatState::mark) >= parameters.k) continue;
-    for (std::size_t seat = 0; seat < seats.size(); ++seat) {
-      lifts.push_back({arc, static_cast<std::uint8_t>(seat), SeatMark::kComplete});
-    }
+// A later seat may not have caught up, and so is a newcomer, unless the arc cannot do without it.
+lh::RingRecord with_newcomers(const lh::RingRecord& old, const lh::RosterState& state) {
+  lh::RingRecord record = Ring(old).record();
+  for (lh::SeatRecord& seat : record.seats) {
+    if (std::ranges::count(record.seats, seat.arc, &lh::SeatRecord::arc) < state.parameters.k)
+      seat.joined = state.height;
   }
-  return ring.marked(lifts, 0).record();
+  return record;
 }
 
 wire::Snapshot migrate(const Snapshot& old) {
@@ -153,7 +148,7 @@ wire::Snapshot migrate(const Snapshot& old) {
   wire::Snapshot snapshot = format3::migrate(later);
   snapshot.state.admission = admission_of(old.state.approved_only, snapshot.state.parameters);
   introduce_classes(snapshot.state);
-  for (lh::RingRecord& ring : snapshot.rings) ring = with_marks(ring, snapshot.state.parameters);
+  for (lh::RingRecord& ring : snapshot.rings) ring = with_newcomers(ring, snapshot.state);
   return snapshot;
 }
 

@@ -32,8 +32,7 @@ lh::RelayInfo migrated(const RelayInfo& old) {
           .guard = old.guard,
           .directory = old.directory,
           .listed = old.listed,
-          .down_since = old.down_since,
-          .named = old.named};
+          .down_since = old.down_since};
 }
 
 lh::Ruling migrated(const Ruling& old) {
@@ -54,16 +53,19 @@ auto migrated(const std::vector<Old>& list) {
   return result;
 }
 
-lh::RingRecord migrated(const RingRecord& old) {
+lh::RingRecord migrated(const RingRecord& old, const RosterState& state) {
   lh::RingRecord ring{.period = old.period,
                       .announced = old.announced,
                       .seed = old.seed,
                       .members = migrated(old.members),
                       .removed = old.removed,
-                      .height = old.height};
+                      .height = old.height,
+                      .width = static_cast<std::uint8_t>(2 * state.parameters.k - 1),
+                      .unanimous = true};
+  // Every acknowledgement reached the complete seats. The others become newcomers.
   for (const SeatRecord& seat : old.seats) {
-    ring.seats.push_back({seat.arc, seat.seat, static_cast<lh::SeatMark>(seat.mark), seat.proven,
-                          seat.joined, seat.holder});
+    ring.seats.push_back(
+        {seat.arc, seat.seat, seat.mark == SeatMark::kComplete ? 0 : state.height, seat.holder});
   }
   for (const auto& [seed, members] : old.top_ups) ring.top_ups.push_back({seed, migrated(members)});
   return ring;
@@ -91,7 +93,7 @@ lh::RosterState migrated(const RosterState& old) {
 
 wire::Snapshot migrate(const Snapshot& old) {
   wire::Snapshot snapshot{migrated(old.state)};
-  for (const RingRecord& ring : old.rings) snapshot.rings.push_back(migrated(ring));
+  for (const RingRecord& ring : old.rings) snapshot.rings.push_back(migrated(ring, old.state));
   return snapshot;
 }
 

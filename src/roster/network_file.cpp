@@ -110,9 +110,10 @@ void check(const Parameters& parameters) {
   require(parameters.period >= 10s && parameters.period <= 24h,
           "the period must be from 10 seconds to 24 hours");
   require(parameters.k >= 1 && parameters.k <= 5, "k must be from 1 to 5");
-  require(parameters.first_ring_relays >= parameters.seats() &&
-              parameters.first_ring_relays <= kMostRelays,
-          fmt::format("a network needs from {} to {} relays", parameters.seats(), kMostRelays));
+  require(
+      parameters.first_ring_relays >= parameters.fewest_seats() &&
+          parameters.first_ring_relays <= kMostRelays,
+      fmt::format("a network needs from {} to {} relays", parameters.fewest_seats(), kMostRelays));
   require(std::max(parameters.settling, parameters.probation) <= std::chrono::days(365),
           "settling and probation must be at most a year");
   require(parameters.most_weight > 0, "most_weight must not be 0");

@@ -21,13 +21,12 @@ bool related(const Kin& a, const Kin& b) {
          (a.family == b.family && a.family != Family{});
 }
 
-Ring::Ring(RingRecord record, std::size_t seats, Kind kind)
-    : record_(std::move(record)), width_(seats), kind_(kind) {
+Ring::Ring(RingRecord record, Kind kind) : record_(std::move(record)), kind_(kind) {
   std::ranges::sort(record_.members, {}, &RingMember::id);
   add_circle(seed(), record_.members);
-  seats_.resize(arcs() * width_, {kNobody, false});
+  seats_.resize(arcs() * width(), {kNobody, false});
   for (std::size_t i = 0; i < seats_.size(); ++i) {
-    seats_[i] = {successor(static_cast<Arc>(i / width_)), true};
+    seats_[i] = {successor(static_cast<Arc>(i / width())), true};
   }
   for (const TopUp& top_up : record_.top_ups) add_circle(top_up.seed, top_up.members);
   for (const Member member : std::exchange(record_.removed, {})) remove(member, 0);
@@ -36,9 +35,16 @@ Ring::Ring(RingRecord record, std::size_t seats, Kind kind)
     if (seat == nullptr) continue;
     const Member holder = stored.holder.value_or(seat->member);
     *seat = {holder < members() ? holder : kNobody, seat->founding && holder == seat->member,
-             stored.mark, stored.proven, stored.joined};
+             stored.joined};
   }
   write_record();
+}
+
+Ring Ring::widest(RingRecord record, const Parameters& parameters) {
+  for (record.width = static_cast<std::uint8_t>(parameters.most_seats());; --record.width) {
+    Ring ring(record);
+    if (ring.full() || record.width <= parameters.fewest_seats()) return ring;
+  }
 }
 
 void Ring::add_circle(const Digest& seed, std::span<const RingMember> members) {
@@ -96,9 +102,10 @@ std::vector<NodeId> Ring::seats(Arc arc) const {
 
 std::vector<SeatState> Ring::states(Arc arc) const {
   std::vector<SeatState> states;
+  states.reserve(width());
   for (const Seat& seat : seats_of(arc)) {
     if (seat.member == kNobody) continue;
-    states.push_back({member_at(seat.member).id, seat.mark, seat.proven, seat.joined});
+    states.push_back({member_at(seat.member).id, seat.joined});
   }
   return states;
 }
@@ -109,7 +116,7 @@ std::vector<Arc> Ring::arcs_of(const NodeId& id) const {
   std::vector<Arc> found;
   const auto member = find(id);
   for (std::size_t i = 0; member && i < seats_.size(); ++i) {
-    if (seats_[i].member == *member) found.push_back(static_cast<Arc>(i / width_));
+    if (seats_[i].member == *member) found.push_back(static_cast<Arc>(i / width()));
   }
   return found;
 }
@@ -140,12 +147,6 @@ bool Ring::full() const {
   return !seats_.empty() && std::ranges::find(seats_, kNobody, &Seat::member) == seats_.end();
 }
 
-bool Ring::relies_on(const NodeId& id) const {
-  return std::ranges::any_of(seats_, [member = find(id)](const Seat& seat) {
-    return seat.member == member && seat.mark == SeatMark::kComplete;
-  });
-}
-
 Ring Ring::without(std::span<const NodeId> ids, Height height) const {
   Ring smaller = *this;
   for (const NodeId& id : ids) {
@@ -155,45 +156,17 @@ Ring Ring::without(std::span<const NodeId> ids, Height height) const {
   return smaller;
 }
 
-bool Ring::can_relieve(const NodeId& id) const {
-  return std::ranges::any_of(seats_, [member = find(id)](const Seat& seat) {
-    return seat.member == member && seat.mark != SeatMark::kComplete;
-  });
-}
-
-Ring Ring::relieved(const NodeId& id, Height height, const Accept& accept) const {
+Ring Ring::relieved(const NodeId& id, std::span<const Arc> arcs, Height height,
+                    const Accept& accept) const {
   Ring changed = *this;
   const auto member = find(id);
   for (std::size_t i = 0; i < seats_.size(); ++i) {
-    if (seats_[i].member != member || seats_[i].mark == SeatMark::kComplete) continue;
+    if (seats_[i].member != member || std::ranges::count(arcs, i / width()) == 0) continue;
     changed.seats_[i].member = kNobody;
-    const Member heir = changed.successor(static_cast<Arc>(i / width_), [&](const NodeId& other) {
+    const Member heir = changed.successor(static_cast<Arc>(i / width()), [&](const NodeId& other) {
       return other != id && accept(other);
     });
     changed.seats_[i] = heir != kNobody ? newcomer(heir, height) : seats_[i];
-  }
-  changed.write_record();
-  return changed;
-}
-
-Ring Ring::marked(std::span<const SeatChange> changes, Height height) const {
-  Ring changed = *this;
-  for (const SeatChange& change : changes) {
-    Seat* seat = changed.seat_at(change.arc, change.seat);
-    if (seat == nullptr) continue;
-    seat->mark = change.mark;
-    if (change.mark == SeatMark::kComplete) seat->proven = true;
-    if (change.mark == SeatMark::kJoining) seat->joined = height;
-  }
-  changed.write_record();
-  return changed;
-}
-
-Ring Ring::moved(const NodeId& id) const {
-  Ring changed = *this;
-  const auto member = find(id);
-  for (Seat& seat : changed.seats_) {
-    if (seat.member == member) seat.proven = false;
   }
   changed.write_record();
   return changed;
@@ -211,12 +184,12 @@ Ring Ring::topped_up(std::vector<RingMember> directories, const Digest& seed) co
 
 // It has the founders, so that nodes which stopped at different heights derive the same ring.
 Ring Ring::derive(Period period) const {
-  return {{.period = period,
-           .announced = record_.announced,
-           .seed = hash("derived ring", {seed().bytes, wire::encode(period)}),
-           .members = record_.members},
-          width_,
-          Kind::kDerived};
+  return Ring({.period = period,
+               .announced = record_.announced,
+               .seed = hash("derived ring", {seed().bytes, wire::encode(period)}),
+               .members = record_.members,
+               .width = record_.width},
+              Kind::kDerived);
 }
 
 std::optional<Ring::Member> Ring::find(const NodeId& id) const {
@@ -234,7 +207,7 @@ std::optional<Ring::Member> Ring::find(const NodeId& id) const {
 }
 
 std::span<const Ring::Seat> Ring::seats_of(Arc arc) const {
-  return arc < arcs() ? std::span(seats_).subspan(arc * width_, width_) : std::span<const Seat>();
+  return arc < arcs() ? std::span(seats_).subspan(arc * width(), width()) : std::span<const Seat>();
 }
 
 const Ring::Seat* Ring::seat_of(const NodeId& id, Arc arc) const {
@@ -245,7 +218,7 @@ const Ring::Seat* Ring::seat_of(const NodeId& id, Arc arc) const {
 }
 
 Ring::Seat* Ring::seat_at(Arc arc, std::size_t index) {
-  return arc < arcs() && index < width_ ? &seats_[arc * width_ + index] : nullptr;
+  return arc < arcs() && index < width() ? &seats_[arc * width() + index] : nullptr;
 }
 
 // The first member from the arc onwards that could join its present holders.
@@ -259,9 +232,7 @@ Ring::Member Ring::successor(Arc arc, const Accept& accept) const {
   });
 }
 
-Ring::Seat Ring::newcomer(Member member, Height height) {
-  return {member, false, SeatMark::kJoining, false, height};
-}
+Ring::Seat Ring::newcomer(Member member, Height height) { return {member, false, height}; }
 
 void Ring::remove(Member member, Height height) {
   if (member >= removed_.size() || removed_[member]) return;
@@ -269,7 +240,7 @@ void Ring::remove(Member member, Height height) {
   record_.removed.push_back(member);
   for (std::size_t i = 0; i < seats_.size(); ++i) {
     if (seats_[i].member != member) continue;
-    const auto arc = static_cast<Arc>(i / width_);
+    const auto arc = static_cast<Arc>(i / width());
     seats_[i].member = kNobody;
     seats_[i] = newcomer(successor(arc), height);
   }
@@ -279,10 +250,9 @@ void Ring::write_record() {
   record_.seats.clear();
   for (std::size_t i = 0; i < seats_.size(); ++i) {
     const Seat& seat = seats_[i];
-    if (seat.founding && seat.mark == SeatMark::kComplete && seat.proven && seat.joined == 0)
-      continue;
-    record_.seats.push_back({static_cast<Arc>(i / width_), static_cast<std::uint8_t>(i % width_),
-                             seat.mark, seat.proven, seat.joined, seat.member});
+    if (seat.founding && seat.joined == 0) continue;
+    record_.seats.push_back({static_cast<Arc>(i / width()), static_cast<std::uint8_t>(i % width()),
+                             seat.joined, seat.member});
   }
   digest_ = ring_digest(record_);
 }

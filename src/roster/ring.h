@@ -9,21 +9,10 @@ namespace lh {
 
 bool related(const Kin& a, const Kin& b);
 
-// One seat of one arc.
-struct SeatState {
-  NodeId id;
-  SeatMark mark = SeatMark::kComplete;
-  // It has been complete, and its relay has not moved since.
-  bool proven = true;
-  // The height at which it last began to join; 0 if it never had to.
-  Height joined = 0;
-  bool operator==(const SeatState&) const = default;
-
-  // Whether it is to ask to be complete, once it has caught up and k proven seats know of it.
-  bool awaits_lift() const {
-    return mark == SeatMark::kJoining || (mark == SeatMark::kComplete && !proven);
-  }
-};
+// Any k seats include one of a quorum, and k-1 may be out.
+constexpr std::size_t seat_quorum(std::size_t seats, std::size_t k) {
+  return std::max(seats + 1, 2 * k) - k;
+}
 
 // One period's directories. Immutable; about 160 bytes a member.
 //
@@ -35,8 +24,10 @@ class Ring {
   enum class Kind { kAnnounced, kDerived };
   using Accept = std::function<bool(const NodeId&)>;
 
-  // `seats` is n. To make one in a test: Ring({.period = p, .members = members}, 5).
-  Ring(RingRecord record, std::size_t seats, Kind kind = Kind::kAnnounced);
+  // To make one in a test: Ring({.period = p, .members = members, .width = 7}).
+  explicit Ring(RingRecord record, Kind kind = Kind::kAnnounced);
+  // With as many seats as its members can fill, of those that `parameters` allows.
+  static Ring widest(RingRecord record, const Parameters& parameters);
 
   Period period() const { return record_.period; }
   // Derived for a period with no announcement. Nobody is ever sure of its arcs.
@@ -49,7 +40,8 @@ class Ring {
 
   std::size_t arcs() const { return circles_.front().order.size(); }
   Arc arc_of(const BlindedKey& key) const;
-  // n of them, in an announced ring.
+  std::size_t width() const { return record_.width; }
+  // `width()` of them, in an announced ring.
   std::vector<NodeId> seats(Arc arc) const;
   // In the same order.
   std::vector<SeatState> states(Arc arc) const;
@@ -67,21 +59,14 @@ class Ring {
 
   // Whether every seat is taken.
   bool full() const;
-  // Whether it holds a complete seat, and so may not be removed.
-  bool relies_on(const NodeId& id) const;
-  // The ring after these removals, in order, at that height. Each new seat is joining. One that no
-  // family can fill stays empty.
+  // The ring after these removals, in order, at that height. A seat that no family can fill stays
+  // empty.
   Ring without(std::span<const NodeId> ids, Height height) const;
   Ring without(const NodeId& id, Height height) const { return without(std::span(&id, 1), height); }
-  // Whether it holds a seat that is not complete.
-  bool can_relieve(const NodeId& id) const;
-  // The ring after such seats have gone to successors that pass `accept`, where there are any. It
-  // is for a member that cannot be removed, since another arc relies on it.
-  Ring relieved(const NodeId& id, Height height, const Accept& accept) const;
-  // The ring after these changes at that height.
-  Ring marked(std::span<const SeatChange> changes, Height height) const;
-  // The ring once the relay has been named at a new address: none of its seats is proven.
-  Ring moved(const NodeId& id) const;
+  // The ring after a member's seats on those arcs have gone to successors that pass `accept`, where
+  // there are any. It is for a member that cannot be removed, since another arc needs it back.
+  Ring relieved(const NodeId& id, std::span<const Arc> arcs, Height height,
+                const Accept& accept) const;
   // The ring with those of the directories that it lacks. They must have been fixed before the seed
   // was known, or one could have chosen its key to succeed on an arc of its liking.
   Ring topped_up(std::vector<RingMember> directories, const Digest& seed) const;
@@ -94,8 +79,6 @@ class Ring {
   struct Seat {
     Member member;
     bool founding;
-    SeatMark mark = SeatMark::kComplete;
-    bool proven = true;
     Height joined = 0;
   };
 
@@ -124,14 +107,13 @@ class Ring {
   void write_record();
 
   RingRecord record_;
-  std::size_t width_;
   Kind kind_;
   Digest digest_;
   // The founders', and then each top-up's.
   std::vector<Circle> circles_;
   // By member.
   std::vector<bool> removed_;
-  // By arc, `width_` seats each.
+  // By arc, `width()` seats each.
   std::vector<Seat> seats_;
 };
 

@@ -82,7 +82,7 @@ RingPtr Roster::ring(Period period) const {
 }
 
 std::vector<NodeId> Roster::spares(const Ring& ring, Arc arc) const {
-  return ring.following(arc, parameters().seats(), [this](const NodeId& id) { return up(id); });
+  return ring.following(arc, ring.width(), [this](const NodeId& id) { return up(id); });
 }
 
 }  // namespace lh

@@ -181,7 +181,7 @@ void Service::release_points() {
   });
 }
 
-// An audit costs five times what a point does, and a host that returns has many services which are
+// An audit costs seven times what a point does, and a host that returns has many services that are
 // offline until they have one. So only the first few ask every directory at once.
 void Service::check_for_rival(Duration absence) {
   const Time now = origin_.loop().now();
@@ -207,7 +207,7 @@ void Service::was_absent() {
 // A standby may have taken over, whose descriptor must be outbid.
 Time Service::audit_in_turn() {
   if (!audit_turn_.running()) {
-    const std::size_t seats = origin_.roster()->parameters().seats();
+    const std::size_t seats = origin_.roster()->parameters().most_seats();
     audit_turn_.start_at(upkeep_.pace.leisurely(origin_.loop().now(), seats),
                          [this] { audit_soon(); });
   }

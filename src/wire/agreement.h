@@ -45,11 +45,12 @@ struct RemoveMember {
   LH_FIELDS(period, id)
   auto operator<=>(const RemoveMember&) const = default;
 };
-struct MarkSeat {
+struct ReplaceSeat {
   Period period{};
-  SeatChange change;
-  LH_FIELDS(period, change)
-  auto operator<=>(const MarkSeat&) const = default;
+  NodeId id;
+  Arc arc = 0;
+  LH_FIELDS(period, id, arc)
+  auto operator<=>(const ReplaceSeat&) const = default;
 };
 struct AnnounceRing {
   Period period{};
@@ -59,7 +60,7 @@ struct AnnounceRing {
 
 // A change that one authority wants. A Description asks that the relay be listed so, and up.
 using Wish = OneOf<Kind<0, Motion>, Kind<1, Description>, Kind<2, MarkDown>, Kind<3, RemoveMember>,
-                   Kind<4, AnnounceRing>, Kind<5, MarkSeat>>;
+                   Kind<4, AnnounceRing>, Kind<5, ReplaceSeat>>;
 
 // One authority's view, for one height. An entry is a function of a quorum of these.
 struct Report {

@@ -11,11 +11,11 @@ struct MarkDown {
   LH_FIELDS(id)
   auto operator<=>(const MarkDown&) const = default;
 };
-// The relay's listed incarnation has ended, and this one takes over its naming with its disk.
-struct Succession {
+// The relay is up, as this process, and nothing else about it has changed.
+struct MarkUp {
   NodeId id;
-  Incarnation heir;
-  LH_FIELDS(id, heir)
+  Incarnation incarnation;
+  LH_FIELDS(id, incarnation)
 };
 struct DropRelay {
   NodeId id;
@@ -36,16 +36,12 @@ struct RemoveMembers {
   std::vector<NodeId> ids;
   LH_FIELDS(period, ids)
 };
-// Gives those of a member's seats that are not complete to members that are up.
+// Gives a member's seats on those arcs to members that are up.
 struct ReplaceSeats {
   Period period{};
   NodeId id;
-  LH_FIELDS(period, id)
-};
-struct MarkSeats {
-  Period period{};
-  std::vector<SeatChange> changes;
-  LH_FIELDS(period, changes)
+  std::vector<Arc> arcs;
+  LH_FIELDS(period, id, arcs)
 };
 struct DropRing {
   Period period{};
@@ -80,9 +76,8 @@ struct SetAttribute {
 using Change =
     OneOf<Kind<0, RelayInfo>, Kind<1, MarkDown>, Kind<2, DropRelay>, Kind<3, BeginDraw>,
           Kind<4, EndDraw>, Kind<5, RemoveMembers>, Kind<6, DropRing>, Kind<7, SetAuthorities>,
-          Kind<8, Ruling>, Kind<9, SetAdmission>, Kind<10, MarkSeats>, Kind<11, ReplaceSeats>,
-          Kind<12, Succession>, Kind<13, MotionId>, Kind<14, SetParameter>, Kind<15, SetAttribute>,
-          LaterKinds>;
+          Kind<8, Ruling>, Kind<9, SetAdmission>, Kind<11, ReplaceSeats>, Kind<12, MarkUp>,
+          Kind<13, MotionId>, Kind<14, SetParameter>, Kind<15, SetAttribute>, LaterKinds>;
 
 // No later version may change the layout of headers, ballots, certificates or handovers, or the
 // start of an Update. So a handover of any age verifies, and a node of any age can tell that the

@@ -5,8 +5,11 @@
 // The layout of a descriptor, which directory/descriptor.h seals and reads.
 namespace lh {
 
-// Counts from 1 in each period.
+// A count, from 1 in each period, and then nine random digits. Those order twins: descriptors of
+// one count, as a host signs that restarts or shares its key.
 using Revision = std::uint64_t;
+inline constexpr Revision kRevisionsInCount = 1'000'000'000;
+constexpr std::uint64_t count_of(Revision revision) { return revision / kRevisionsInCount; }
 
 // Lets hosts with the same key tell whose descriptor they see. Visitors can read it, so it is
 // random and differs between the services of one host.

@@ -22,28 +22,18 @@ struct ArcName {
   auto operator<=>(const ArcName&) const = default;
 };
 
-// A stretch of an arc's history in which the same seats must acknowledge. Within a generation,
-// marks only take seats out of that set.
-struct Term {
-  Generation generation = 0;
-  // How many seats are behind.
-  std::uint8_t behind = 0;
-  LH_FIELDS(generation, behind)
-  auto operator<=>(const Term&) const = default;
-};
-
-// Orders the descriptors of one key. A host that restarts, or shares its key, can sign twins: two
-// descriptors of one revision. If one was acknowledged, it has the later term.
+// Orders the descriptors of one key.
 struct Precedence {
   Revision revision = 0;
-  // The last in which a seat that is needed for acknowledgements vouched for it, if one has.
-  std::optional<Term> term;
-  LH_FIELDS(revision, term)
+  LH_FIELDS(revision)
   auto operator<=>(const Precedence&) const = default;
-};
 
-// A bit for each of an arc's seats, in their order.
-using SeatSet = std::uint16_t;
+  // Whether a Put may replace `held`. A twin may not, so that its host is shown the other.
+  bool outbids(const Precedence& held) const {
+    return count_of(revision) > count_of(held.revision);
+  }
+};
+inline Precedence precedence_of(const Descriptor& descriptor) { return {descriptor.revision}; }
 
 // Where a directory stands with the arc in question, as it answers.
 struct SeatStanding {
@@ -68,10 +58,8 @@ struct PutDescriptor {
   bool derived = false;
   Bytes descriptor;
   std::optional<puzzle::Solution> work;
-  // The seats that the service could not get to hold it.
-  SeatSet forward_to = 0;
   Extensions<> extensions;
-  LH_FIELDS(derived, descriptor, work, forward_to, extensions)
+  LH_FIELDS(derived, descriptor, work, extensions)
 };
 // Answered with Holding.
 struct AuditDescriptor {
@@ -89,19 +77,16 @@ struct Shown {
   SeatStanding standing;
   // Empty if it has none.
   Bytes descriptor;
-  std::optional<Term> term;
   Extensions<> extensions;
-  LH_FIELDS(standing, descriptor, term, extensions)
+  LH_FIELDS(standing, descriptor, extensions)
 };
 struct Holding {
   SeatStanding standing;
   // Of the descriptor that is on its disk; zeros if there is none.
   Digest digest;
-  std::optional<Term> term;
-  // Those of `forward_to` that it has seen vouch for the descriptor, in that term or a later one.
-  SeatSet forwarded = 0;
+  Incarnation process;
   Extensions<> extensions;
-  LH_FIELDS(standing, digest, term, forwarded, extensions)
+  LH_FIELDS(standing, digest, process, extensions)
 };
 enum class Declined : std::uint8_t {
   kInvalid,
@@ -138,48 +123,44 @@ struct Listed {
   Precedence precedence;
   LH_FIELDS(key, precedence)
 };
-struct PageWanted {
-  BlindedKey first;
-  // What the asker holds from `first` on, in order. With kMostListed, the page ends where they do.
-  std::vector<Listed> held;
-  LH_FIELDS(first, held)
-};
 struct CatchUpRequest {
   ArcName arc;
   Generation generation = 0;
-  // Nothing to ask only where it stands.
-  std::optional<PageWanted> page;
+  BlindedKey first;
+  // What the asker holds from `first` on, in order. With kMostListed, the page ends where they do.
+  std::vector<Listed> held;
   Extensions<> extensions;
-  LH_FIELDS(arc, generation, page, extensions)
+  LH_FIELDS(arc, generation, first, held, extensions)
 };
-struct Copied {
-  Bytes descriptor;
-  std::optional<Term> term;
-  LH_FIELDS(descriptor, term)
+LH_MESSAGE(CatchUpRequest);
+
+// An arc's seats at one generation.
+struct Membership {
+  Generation generation = 0;
+  std::vector<SeatState> seats;
+  LH_FIELDS(generation, seats)
+  bool operator==(const Membership&) const = default;
 };
-// A relay that took that seat, in entries that a recovery entry left out.
-struct Successor {
-  std::uint8_t seat = 0;
-  NodeId id;
-  LH_FIELDS(seat, id)
+// What one disk knows of an arc, besides its descriptors.
+struct DiskState {
+  // The last generation at which a seat was sure with it.
+  std::optional<Generation> sure_at;
+  // From before recovery entries with which it has yet to catch up.
+  std::vector<Membership> earlier;
+  LH_FIELDS(sure_at, earlier)
 };
 // A seat that cannot answer at the asker's generation closes the channel instead.
 struct CatchUpReply {
-  SeatStanding standing;
-  bool once_sure = false;
+  Incarnation process;
+  bool sure = false;
+  DiskState disk;
   // Those that take precedence over what the asker listed.
-  std::vector<Copied> descriptors;
+  std::vector<Bytes> descriptors;
   // Where the next page starts, if there is one.
   std::optional<BlindedKey> next;
-  std::vector<Successor> successors;
-  // Its disk is known to be no old copy.
-  bool current = false;
   Extensions<> extensions;
-  LH_FIELDS(standing, once_sure, descriptors, next, successors, current, extensions)
+  LH_FIELDS(process, sure, disk, descriptors, next, extensions)
 };
 LH_MESSAGE(CatchUpReply);
-// A descriptor that is forwarded is answered with a DirectoryReply, as if its service had sent it.
-using PeerRequest = OneOf<Kind<0, CatchUpRequest>, Kind<1, PutDescriptor>>;
-LH_MESSAGE(PeerRequest);
 
 }  // namespace lh::wire

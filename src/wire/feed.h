@@ -45,13 +45,11 @@ struct Description {
   // In kB/s; 0 if it declares none.
   std::uint32_t bandwidth = 0;
   Family family;
-  // An incarnation that has ended, and whose last disk this one has.
-  std::optional<Incarnation> predecessor;
   Capabilities capabilities;
   // They go into the roster, and so are at most kMostListedExtensionBytes when encoded.
   Extensions<> extensions;
-  LH_FIELDS(id, addresses, handshake_key, incarnation, version, bandwidth, family, predecessor,
-            capabilities, extensions)
+  LH_FIELDS(id, addresses, handshake_key, incarnation, version, bandwidth, family, capabilities,
+            extensions)
   auto operator<=>(const Description&) const = default;
 };
 
@@ -77,10 +75,10 @@ struct Enrol {
 
 struct Beat {
   Height height = 0;
-  std::vector<SeatRequest> requests;
+  SeatHealth seats;
   Digest head;
   Extensions<> extensions;
-  LH_FIELDS(height, requests, head, extensions)
+  LH_FIELDS(height, seats, head, extensions)
 };
 
 using CheckInMessage = OneOf<Kind<0, Enrol>, Kind<1, Beat>, LaterKinds>;

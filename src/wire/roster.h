@@ -31,7 +31,7 @@ constexpr Epoch epoch_of(Height height) { return static_cast<Epoch>(height / kHe
 // That of the recovery entry which begins it.
 constexpr Height first_height(Epoch epoch) { return epoch * kHeightsInEpoch; }
 
-// Drawn at each start of a relay.
+// Names one process of a relay. It is drawn at each start.
 using Incarnation = Tagged<struct IncarnationRole, 8>;
 // An operator. All zeros for a relay that names none.
 using Family = Tagged<struct FamilyRole, 12>;
@@ -45,7 +45,7 @@ using Generation = Height;
 // Fixed when a network is founded. roster/calendar.h derives the times from `period`.
 struct Parameters {
   std::chrono::seconds period = 4h;
-  // An arc has 2k-1 seats.
+  // An arc outlasts the loss of k-1 seats.
   std::uint8_t k = 3;
   std::uint16_t first_ring_relays = 12;
   // From an entry until origins act on its changes to the relays: see SettledRoster.
@@ -61,7 +61,9 @@ struct Parameters {
             shared_subnets)
   bool operator==(const Parameters&) const = default;
 
-  std::size_t seats() const { return 2 * std::size_t{k} - 1; }
+  // An arc has the most, so that any two quorums share k, unless its ring has too few families.
+  std::size_t most_seats() const { return 3 * std::size_t{k} - 2; }
+  std::size_t fewest_seats() const { return 2 * std::size_t{k} - 1; }
 };
 
 struct AuthorityCard {
@@ -102,16 +104,13 @@ struct RelayInfo {
   bool directory = false;
   WallTime listed{};
   std::optional<WallTime> down_since;
-  // The height at which the roster took this incarnation, or the first of those that it has
-  // succeeded. Applying an entry sets it.
-  Height named = 0;
   Capabilities capabilities;
   // The relay's own word, copied from its description.
   wire::Extensions<> extensions;
   // The authorities' word. It is kept apart, since an older authority copies any extension.
   wire::Extensions<> attributes;
   LH_FIELDS(id, addresses, handshake_key, incarnation, version, weight, kin, colour, relay_class,
-            meeting_point, guard, directory, listed, down_since, named, capabilities, extensions,
+            meeting_point, guard, directory, listed, down_since, capabilities, extensions,
             attributes)
   bool operator==(const RelayInfo&) const = default;
 
@@ -140,35 +139,22 @@ struct RingMember {
   LH_FIELDS(id, incarnation, kin)
 };
 
-enum class SeatMark : std::uint8_t {
-  // Every acknowledgement has reached it.
-  kComplete,
-  // Acknowledgements reach it again, but it may lack earlier ones.
-  kJoining,
-  // Acknowledgements do without it.
-  kBehind,
-  kMaxValue = kBehind,
+// One seat of one arc.
+struct SeatState {
+  NodeId id;
+  // The height at which that relay got it. 0 for a founder, which had nothing to copy.
+  Height joined = 0;
+  LH_FIELDS(id, joined)
+  bool operator==(const SeatState&) const = default;
 };
 
 struct SeatRecord {
   Arc arc = 0;
   std::uint8_t seat = 0;
-  SeatMark mark{};
-  // It has been complete, and its relay has not moved since.
-  bool proven = false;
-  // The height at which it last began to join.
   Height joined = 0;
   // The member that holds it. Absent only in a migrated record, where the removals say that.
   std::optional<std::uint16_t> holder;
-  LH_FIELDS(arc, seat, mark, proven, joined, holder)
-};
-
-struct SeatChange {
-  Arc arc = 0;
-  std::uint8_t seat = 0;
-  SeatMark mark{};
-  LH_FIELDS(arc, seat, mark)
-  auto operator<=>(const SeatChange&) const = default;
+  LH_FIELDS(arc, seat, joined, holder)
 };
 
 // Directories that a later draw added to a ring, to succeed members that leave.
@@ -189,10 +175,14 @@ struct RingRecord {
   std::vector<std::uint16_t> removed;
   // At which it was announced.
   Height height = 0;
-  // In order, all but the founders that have always been complete.
+  // In order, all but the founders' own.
   std::vector<SeatRecord> seats;
   std::vector<TopUp> top_ups;
-  LH_FIELDS(period, announced, seed, members, removed, height, seats, top_ups)
+  // How many seats each arc has.
+  std::uint8_t width = 0;
+  // A release before 0.4.0 drew it, whose acknowledgements needed every seat.
+  bool unanimous = false;
+  LH_FIELDS(period, announced, seed, members, removed, height, seats, top_ups, width, unanimous)
 };
 
 // An authority's promise of its share of a seed.
@@ -248,14 +238,19 @@ struct RosterState {
             carried, migrated, voted, attributes)
 };
 
-// A mark that a sure seat asks for: kBehind for another seat, or a step back for itself. kBehind
-// for itself says that it has long been unable to store.
-struct SeatRequest {
+// An arc of an announced ring.
+struct ArcOfPeriod {
   Period period{};
-  Generation generation = 0;
-  SeatChange change;
-  LH_FIELDS(period, generation, change)
-  auto operator<=>(const SeatRequest&) const = default;
+  Arc arc = 0;
+  LH_FIELDS(period, arc)
+  bool operator==(const ArcOfPeriod&) const = default;
+};
+
+// What a relay tells the authorities of its seats.
+struct SeatHealth {
+  std::vector<ArcOfPeriod> sure;
+  bool cannot_store = false;
+  LH_FIELDS(sure, cannot_store)
 };
 
 }  // namespace lh

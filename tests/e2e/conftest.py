@@ -11,7 +11,6 @@
 import json
 import os
 import signal
-import tempfile
 import threading
 from pathlib import Path
 
@@ -36,9 +35,6 @@ def surroundings(tmp_path_factory):
     # Now and then a parallel worker is started on another thread, which may set no handler.
     if threading.current_thread() is threading.main_thread():
         signal.signal(signal.SIGTERM, signal.default_int_handler)
-    # Each relay that is killed leaves its memo there.
-    with tempfile.TemporaryDirectory(dir="/dev/shm") as os.environ["RUNTIME_DIRECTORY"]:
-        yield
 
 
 @pytest.fixture

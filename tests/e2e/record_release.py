@@ -23,7 +23,7 @@ def record(lab: Lab, archive: Path) -> None:
     key = run("client", "key", addresses["private"], "--state", client.state).stdout.strip()
     run("service", "allow", "private", "alice", key, "--state", host.state)
     client.wait_until_ready()
-    eventually(lambda: all(len(s["acknowledged_by"]) == 5 for s in host.status()["services"]))
+    eventually(lambda: all(len(s["acknowledged_by"]) == 6 for s in host.status()["services"]))
     guards = {role: sorted(release.guards(role)) for role in SOURCES}
     host.kill()
 

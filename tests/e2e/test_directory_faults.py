@@ -8,8 +8,8 @@ from harness.scenarios import needs_namespaces, play
 from rig.checks.events import start_of
 from rig.checks.history import Check
 
-SEATS = list("abcde")
-WELL = ["complete", "sure"]
+SEATS = list("abcdexy")
+WELL = ["7 seats", "founder", "once_sure", "sure"]
 
 
 def publish(start, revision, seats=SEATS, period=0):
@@ -35,13 +35,12 @@ def cut_late(*nodes):
 
 
 def up(node, start=0, end=80, run=1, **more):
-    role = "authority" if node in "1234" else "relay"
-    return {"kind": "up", "start": start, "end": end, "node": node, "run": run, "role": role} | more
+    return {"kind": "up", "start": start, "end": end, "node": node, "run": run} | more
 
 
 def seated(node):
-    """a to e in the first period, and d to h in the next."""
-    periods = [period for period, seats in enumerate((SEATS, "defgh")) if node in seats]
+    """a to e in the first period, d to h in the next, and x and y in both."""
+    periods = [period for period, seats in enumerate((SEATS, "defghxy")) if node in seats]
     return up(node, seats={f"{period}/7": WELL for period in periods})
 
 
@@ -50,10 +49,10 @@ ACKNOWLEDGED = [
     publish(1, 1),
     publish(3, 2),
 ]
-SOUND = [*ACKNOWLEDGED, *map(seated, "abcdefgh")]
+SOUND = [*ACKNOWLEDGED, *map(seated, "abcdefghxy")]
 # The next period's descriptor is acknowledged ahead of time.
-NEXT_FOUND = {"period": 1, "directories": list("defgh")}
-NEXT = [fetch(10, 2), publish(40, 1, list("defgh"), period=1) | {"kind": "status"}]
+NEXT_FOUND = {"period": 1, "directories": list("defghxy")}
+NEXT = [fetch(10, 2), publish(40, 1, list("defghxy"), period=1) | {"kind": "status"}]
 PLANTED = {
     "an old revision": ([fetch(20, 1)], "old_revision"),
     "an old revision while the new one is under way": ([fetch(3.5, 1)], None),
@@ -62,7 +61,7 @@ PLANTED = {
     "other bytes": ([fetch(20, 2, digest="other")], "other_digest"),
     "a client that goes back": ([fetch(20, 3), fetch(22, 2)], "client_went_back"),
     "a restarted client that goes back": ([fetch(20, 3), fetch(22, 2, run="2")], None),
-    "two acknowledgements": ([publish(20, 3, SEATS[:2])], "too_few_acknowledgements"),
+    "four acknowledgements": ([publish(20, 3, SEATS[:4])], "too_few_acknowledgements"),
     "not found": ([cut(*SEATS), fetch(20, error="not_found")], "not_found"),
     "not found in the allowance": ([fetch(70, error="not_found")], "not_found"),
     "not found after expiry": ([fetch(76, error="not_found")], None),
@@ -123,34 +122,28 @@ def back(nodes, *qualities, start=10):
     return [up(node, start, seats={"0/7": qualities}) for node in nodes]
 
 
-def lost(*nodes):
-    return [{"kind": "loss", "start": 9, "end": 9, "node": node} for node in nodes]
-
-
-AUTHORITIES = [up(node) for node in "123"] + [up("4", end=5)]
+FOUR, FIVE = back("abcd", "once_sure"), back("abcde", "once_sure")
 UNSURE = {
-    "one holder is sure": (back("c", *WELL) + back("de", "behind"), True),
-    "k complete disks": (back("cde", "complete"), True),
-    "the same for under 30 s": (back("cd", "complete") + back("e", "complete", start=16), False),
+    "a quorum of disks, and no authority": (FIVE, True),
+    "the same for under 30 s": (FOUR + back("e", "once_sure", start=16), False),
     "the same, with a restart": (
-        [*back("cd", "complete"), *(each | {"end": 20} for each in back("e", "complete"))]
-        + [each | {"run": 2} for each in back("e", "complete", start=20)],
+        [*FOUR, *(each | {"end": 20} for each in back("e", "once_sure"))]
+        + [each | {"run": 2} for each in back("e", "once_sure", start=20)],
         False,
     ),
-    "the same, with one cut off lately": ([*back("cde", "complete"), cut("e")], False),
-    "the same, with no quorum of authorities": ([*back("cde", "complete"), cut("1")], False),
-    "the same, with k-1 disks lost": (back("cde", "complete") + lost("c", "d"), True),
-    "the same, with all lost": (back("cde", "complete") + lost("c", "d", "e"), False),
-    "the only holder has restarted": (back("c", "complete") + back("de", "behind"), False),
-    "the one that is sure is behind": (back("cd", "complete") + back("e", "behind", "sure"), False),
-    "k-1 seats are up": (back("cd", *WELL), False),
+    "the same, with one cut off lately": ([*FIVE, cut("e")], False),
+    "the same, with k-1 emptied": (back("abc", "once_sure") + back("de", "founder"), True),
+    "all are up, but only k-1 kept": (back("ab", "once_sure") + back("cdexy", "founder"), False),
+    "the fifth is a newcomer": (back("abcd", *WELL) + back("e"), False),
+    "k seats are out": (back("abcd", *WELL), False),
+    "k-1 of six seats are out": (back("abcd", "6 seats", "sure"), True),
 }
 
 
 @pytest.mark.parametrize("name", UNSURE)
 def test_the_checker_excuses_unsure_seats_only_if_they_cannot_have_recovered(name):
     events, owed = UNSURE[name]
-    history = [*ACKNOWLEDGED, *AUTHORITIES, *events, fetch(45, error="no_quorum")]
+    history = [*ACKNOWLEDGED, *events, fetch(45, error="no_quorum")]
     assert rules_broken(history) == ["failed_fetch"] * owed
 
 

@@ -10,6 +10,7 @@ from types import SimpleNamespace
 
 import pytest
 from harness import PATIENCE, Lab, SocksError, eventually, read_all, read_exactly
+from harness.arcs import REVISIONS_IN_COUNT
 from harness.rogues import Rogues
 from test_proxy import assert_fails
 
@@ -93,8 +94,8 @@ def test_a_forged_descriptor_is_refused_and_an_honest_one_wins(world, kind, byte
     lie(world, kind, seats[:1], byte)
     assert transfer(world, DOWNLOAD)
 
-    lie(world, kind, seats[:3], byte)
-    assert world.client.ask("fetch", address)["revision"] < 1000
+    lie(world, kind, seats[2:], byte)
+    assert world.client.ask("fetch", address)["revision"] < 1000 * REVISIONS_IN_COUNT
 
 
 @pytest.mark.parametrize("kind", ["changed-byte", *FORGED])
@@ -109,7 +110,7 @@ def test_a_forgery_with_no_flaw_is_accepted(world):
     """So the others are refused for the one flaw that each has."""
     client = world.lab.client(world.rogues.network)
     lie(world, "none")
-    assert client.ask("fetch", world.host.address)["revision"] > 1000
+    assert client.ask("fetch", world.host.address)["revision"] > 1000 * REVISIONS_IN_COUNT
     with client.connect(world.host.address, DOWNLOAD) as stream:
         assert read_all(stream) == CONTENT
     client.stop()

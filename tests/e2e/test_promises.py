@@ -18,13 +18,14 @@ from rig.checks.timeline import Timeline
 from rig.log import Log, Recorder
 from rig.traffic.pump import End, content
 
-SEATS = [f"relay-{machine}" for machine in range(5)]
+SEATS = [f"relay-{machine}" for machine in range(7)]
 AUTHORITIES = [f"authority-{machine}" for machine in range(4)]
 CLIENT, SERVICE, FLOODED, MORTAL = "client-10", "host-8", "host-9", "mortal"
 NODES = {node: int(node.split("-")[1]) for node in [*SEATS, *AUTHORITIES, SERVICE, FLOODED, CLIENT]}
 ORIGIN, PERIOD, LENGTH = 6000, 100, 120
 """The run begins with period 100. All authorities are dead from 100 s."""
-SEATED = {f"{period}/7": ["complete", "sure"] for period in (PERIOD, PERIOD + 1)}
+WELL = ["7 seats", "founder", "once_sure", "sure"]
+SEATED = {f"{period}/7": WELL for period in (PERIOD, PERIOD + 1)}
 RULES = verdict.RULES.keys() - {"levels_off"}
 """test_soak.py has the last."""
 
@@ -35,7 +36,7 @@ def event(kind, start, end=None, machine=0, **fields):
 
 
 def answer(revision, period=PERIOD):
-    seats = {"arc": 7, "acknowledged_by": SEATS[:3], "directories": SEATS, "later_unknown": False}
+    seats = {"arc": 7, "acknowledged_by": SEATS[:5], "directories": SEATS, "later_unknown": False}
     return {"period": period, "revision": revision, "digest": f"{period}.{revision}"} | seats
 
 
@@ -142,7 +143,7 @@ TWIN = answer(2) | {"digest": "x"}
 LINGERED = {"end": ORIGIN + 140}
 FLOOD = good_record()["flood"]["answer"]
 OVERDUE = {"longest_from_point_s": 9.6}
-STRANGERS = answer(1) | {"acknowledged_by": ["a", "b", "c"]}
+STRANGERS = answer(1) | {"acknowledged_by": list("abcde")}
 LATE_CUT = event("cut", 64, 66, machines=[0, 1, 2], step=-1)
 DEAF = {f"beat 10 {now}": {"deaf_to": list(range(10))} for now in (13, 14)}
 PLANTED = [
@@ -162,7 +163,7 @@ PLANTED = [
     ("never_older old_revision", {"older": {"answer": answer(2)}}),
     (
         "acknowledgements too_few_acknowledgements",
-        {"older": {"answer": answer(1) | {"acknowledged_by": SEATS[:2]}}},
+        {"older": {"answer": answer(1) | {"acknowledged_by": SEATS[:4]}}},
     ),
     ("acknowledgements by_strangers", {"older": {"answer": STRANGERS}}),
     ("acknowledgements twins", {"twin": good_record()["publish"] | {"answer": TWIN}}),

@@ -340,7 +340,7 @@ def test_fetch_follows_a_new_revision(lab, network, client):
     after = client.ask("fetch", f" http://{host.address}/page ")
     assert after["revision"] == published["revision"] > before["revision"]
     assert (after["period"], after["digest"]) == (published["period"], published["digest"])
-    assert len(set(after["directories"])) == 2 * after["k"] - 1
+    assert len(set(after["directories"])) == 3 * after["k"] - 2
     assert set(published["acknowledged_by"]) <= set(after["directories"])
 
 

@@ -10,9 +10,11 @@ from pathlib import Path
 
 import pytest
 from harness import eventually, run
+from harness.arcs import wait_until_down
 from harness.release import Release
 
 ARCHIVES = Path(__file__).parent / "releases"
+PERIOD = 4 * 3600
 
 
 @pytest.fixture(params=sorted(ARCHIVES.iterdir()), ids=lambda archive: archive.name)
@@ -71,6 +73,36 @@ def test_the_network_goes_on_with_its_descriptors_addresses_clients_and_guards(r
         assert pins_in(stored[role], pinnable) <= pins_in(files[role].read_bytes(), pinnable)
         assert pins_in(stored[role], pinnable)
         assert not pins_in(files[role].read_bytes(), {relay["id"] for relay in listed} - pinnable)
+
+
+def test_descriptors_outlast_two_seats_that_never_upgrade_and_then_get_seven(release):
+    address, digest = (release.facts[each]["open"] for each in ("addresses", "digests"))
+    counts = release.facts["descriptors"]
+    gone = sorted(counts, key=counts.get)[-2:]
+    upgraded = [node.name for node in release.network.nodes() if node.name not in gone]
+
+    def fetch_from_a_new_client():
+        client = release.client()
+        client.wait_until_ready()
+        found = eventually(lambda: "digest" in (got := client.ask("fetch", address)) and got)
+        client.stop()
+        return found
+
+    release.testnet("start", *upgraded)
+    stored = fetch_from_a_new_client()
+    assert stored["digest"] == digest and len(stored["directories"]) == 5
+    wait_until_down(release.network, *map(release.network.node, gone))
+    release.testnet("add", "--relays", 8)
+    release.network.down()
+
+    release.set_clocks((stored["period"] + 1) * PERIOD)
+    release.testnet("start", *(n.name for n in release.network.nodes() if n.name not in gone))
+    assert fetch_from_a_new_client()["digest"] == digest
+    host = release.host()
+    assert host.address_of("open") == address
+    eventually(lambda: "error" not in host.ask("publish", "open"), "an acknowledgement")
+    moved = fetch_from_a_new_client()
+    assert moved["period"] == stored["period"] + 1 and len(moved["directories"]) == 7
 
 
 def pins_in(content, ids):

@@ -1,4 +1,4 @@
-"""Outages that an arc must get over, with its service dead. The seats are called a to e."""
+"""Outages that an arc must get over, with its service dead. The seats are called a to g."""
 
 import os
 import shutil
@@ -9,27 +9,54 @@ from subprocess import TimeoutExpired
 
 import pytest
 from harness import Client, eventually, known_issue, promised, run, wrong_by
-from harness.arcs import REMOVAL_DELAY, Arc, SteppedClocks, period_ending_in
+from harness.arcs import (
+    REMOVAL_DELAY,
+    REVISIONS_IN_COUNT,
+    Arc,
+    SteppedClocks,
+    period_ending_in,
+    wait_until_down,
+)
 from harness.clocks import jumping
+from harness.rogues import Rogues
 
 
-def test_two_seats_that_were_down_get_the_descriptor_from_its_one_live_holder(lab):
+@pytest.mark.parametrize("holders_lose_power", [False, True])
+def test_two_seats_that_were_down_get_the_descriptor_from_the_holders_left(lab, holders_lose_power):
     arc = Arc(lab)
-    a, b, c, d, e = arc.seats
-    arc.network.kill(d, e)
+    *holders, f, g = arc.seats
+    arc.network.kill(f, g)
     arc.end_service()
-    assert set(arc.acknowledged["acknowledged_by"]) == {a.id, b.id, c.id}
-    arc.network.kill(a, b)
-    arc.network.start(d, e)
+    assert set(arc.acknowledged["acknowledged_by"]) == {seat.id for seat in holders}
+    restarted = holders[2:] if holders_lose_power else []
+    arc.network.kill(*holders[:2], *restarted)
+    arc.network.start(*restarted, f, g)
     arc.expect_descriptor()
 
 
-def test_two_seats_die_and_a_third_restarts(lab):
+@pytest.mark.parametrize("authorities", ["up", "down"])
+def test_two_seats_die_and_a_third_loses_power(lab, authorities):
     arc = Arc(lab)
     arc.end_service()
-    arc.network.kill(*arc.seats[2:])
-    arc.network.start(arc.seats[2])
+    arc.network.kill(*arc.seats[4:], *arc.network.authorities() * (authorities == "down"))
+    arc.network.start(arc.seats[4])
     arc.expect_descriptor()
+
+
+def test_a_lying_seat_makes_no_fetch_old(lab):
+    rogues = Rogues(lab, relays=16)
+    arc = Arc(lab, network=rogues.network)
+    liar, b, c, d, e, f, g = arc.seats
+    rogues.order("stale", liar.pid)
+    eventually(lambda: arc.fetch() and any("stale" in event for event in rogues.events()))
+    arc.refuse_writes(f, g)
+    arc.end_service()
+    arc.client = lab.client(arc.network)
+    arc.network.pause(b, c)
+    for _ in range(5):
+        arc.expect_descriptor()
+    assert any(event.get("stale") for event in rogues.events())
+    arc.network.resume(b, c)
 
 
 @pytest.mark.parametrize("dead", [1, 2])
@@ -45,21 +72,22 @@ def test_everything_restarts_but_some_seats(lab, dead):
 
 def test_old_disks_wait_for_the_frozen_seat_that_has_the_revision(lab):
     clocks = SteppedClocks(lab)
-    arc = Arc(lab, "--period", f"{period_ending_in(10000)}s")
-    a, b, c, d, e = arc.seats
+    arc = Arc(lab, "--period", f"{period_ending_in(10000)}s", relays=24)
+    a, b, c, d, e, f, g = arc.seats
     arc.network.pause(a, b)
     backups = [arc.copy_state(seat) for seat in (a, b)]
     arc.network.resume(a, b)
-    arc.network.kill(d, e)
+    arc.network.kill(f, g)
     arc.end_service()
     arc.network.pause(c)
+    arc.network.kill(d, e)
     arc.network.kill(a, b)
     for seat, backup in zip((a, b), backups):
         shutil.copytree(backup / "state", seat.state, dirs_exist_ok=True)
-    arc.network.start(a, b, d, e)
+    arc.network.start(a, b, f, g)
 
     # Past the time after which a seat that is down may be replaced.
-    arc.wait_until_down(c)
+    wait_until_down(arc.network, c)
     clocks.step(REMOVAL_DELAY + 12, arc.network, but=c)
     authority = arc.network.authorities()[0]
     last = authority.status()["height"] + 2
@@ -69,25 +97,25 @@ def test_old_disks_wait_for_the_frozen_seat_that_has_the_revision(lab):
     arc.expect_descriptor()
 
 
-def test_a_revision_that_was_signed_twice_is_fetched_as_it_was_acknowledged(lab):
+def test_a_twin_that_was_never_acknowledged_makes_no_fetch_old(lab):
     arc = Arc(lab)
-    a, b, c, d, e = arc.seats
-    arc.refuse_writes(a, b, c)
+    a, b, c, d, e, f, g = arc.seats
+    arc.refuse_writes(a, b, c, d, e)
     # A host that starts may take a few revisions to settle, so leave it room for those.
     for _ in range(4):
         with suppress(TimeoutExpired):
             run("publish", "--state", arc.host.state, timeout=1.5)
-    twin = arc.acknowledged["revision"] + 4
+    twin = arc.acknowledged["revision"] // REVISIONS_IN_COUNT + 4
     arc.host.kill()
-    arc.refuse_writes(a, b, c, refuse=False)
-    arc.network.pause(d, e)
+    arc.refuse_writes(a, b, c, d, e, refuse=False)
+    arc.network.pause(f, g)
     arc.host.start()
     assert arc.host.address == arc.address
-    while arc.publish()["revision"] < twin:
+    while arc.publish()["revision"] // REVISIONS_IN_COUNT < twin:
         pass
     arc.host.kill()
     arc.network.pause(a, b)
-    arc.network.resume(d, e)
+    arc.network.resume(f, g)
     for _ in range(10):
         arc.expect_descriptor()
     arc.network.resume(a, b)
@@ -115,44 +143,44 @@ def test_a_new_client_fetches_the_new_period_just_after_a_rollover(lab):
 
 def test_a_paused_seat_whose_copy_helped_to_acknowledge_gives_no_old_revision(lab):
     arc = Arc(lab)
-    a, b, c, d, e = arc.seats
+    a, b, c, d, e, f, g = arc.seats
     arc.network.pause(a)
     listen = f"127.0.0.1:{lab.port()}"
     copy = lab.daemon(
         "relay", "--network", arc.network.file, "--listen", listen, folder=arc.copy_state(a)
     )
     eventually(lambda: copy.status().get("healthy"), "the copy to catch up")
-    arc.refuse_writes(d, e)
-    eventually(lambda: set(arc.publish()["acknowledged_by"]) == {a.id, b.id, c.id})
+    arc.refuse_writes(f, g)
+    assert a.id in arc.publish()["acknowledged_by"]
     arc.host.kill()
     arc.network.pause(b, c)
     copy.kill()
     arc.network.resume(a)
-    eventually(lambda: a.status()["listed"], "the roster to name the original again")
+    eventually(lambda: a.status()["listed"], "the roster to list the original again")
     arc.client = lab.client(arc.network)
-    arc.is_acknowledged(arc.fetch())
-    arc.network.resume(b, c)
     arc.expect_descriptor()
+    arc.network.resume(b, c)
 
 
 def test_a_seat_that_refuses_and_one_that_stalls_block_nothing(lab):
     arc = Arc(lab)
-    a, b, c, d, e = arc.seats
-    arc.refuse_writes(d)
-    arc.network.pause(e)
-    assert set(arc.publish()["acknowledged_by"]) == {a.id, b.id, c.id}
-    arc.refuse_writes(d, refuse=False)
-    arc.network.resume(e)
-    eventually(lambda: len(arc.publish()["acknowledged_by"]) == 5, "both to rejoin")
+    *others, f, g = arc.seats
+    arc.refuse_writes(f)
+    arc.network.pause(g)
+    assert set(arc.publish()["acknowledged_by"]) == {seat.id for seat in others}
+    arc.refuse_writes(f, refuse=False)
+    arc.network.resume(g)
+    eventually(lambda: len(arc.host.status()["services"][0]["acknowledged_by"]) == 7, "both")
 
 
-def test_with_the_authorities_and_a_seat_down_a_host_still_starts_and_is_visited(lab):
+def test_with_the_authorities_and_a_seat_down_a_host_is_visited_and_acknowledged(lab):
     arc = Arc(lab)
     arc.host.kill()
     arc.network.kill(*arc.network.authorities(), arc.seats[0])
     arc.host.start()
     assert arc.client.get(arc.host.address) == b"hello"
-    eventually(lambda: "marked it behind" in arc.host.status().get("trouble", ""))
+    arc.end_service()
+    arc.expect_descriptor()
 
 
 def test_a_rolling_restart_of_every_relay_fails_no_fetch(lab):
@@ -177,26 +205,10 @@ def test_a_rolling_restart_of_every_relay_fails_no_fetch(lab):
     assert fetches >= len(relays) // 2
 
 
-def test_a_copy_of_a_relay_helps_to_acknowledge_nothing_while_its_original_has_a_quorum(lab):
-    arc = Arc(lab, relays=24)
-    a, b, c, d, e = arc.seats
-    arc.network.pause(a, d, e)
-    listen = f"127.0.0.1:{lab.port()}"
-    copy = lab.daemon(
-        "relay", "--network", arc.network.file, "--listen", listen, folder=arc.copy_state(a)
-    )
-    eventually(lambda: (arc.seat_of(copy) or {}).get("sure"), "the copy to catch up")
-    # The three that are paused would give the last revision to a client with their roster.
-    assert "error" in arc.host.ask("publish")
-    arc.network.resume(d)
-    eventually(lambda: "error" not in arc.host.ask("publish"), "an acknowledgement")
-    arc.network.kill(a, e)
-
-
 def test_seats_whose_clocks_jumped_past_the_expiry_keep_the_descriptor(lab):
     arc = Arc(lab)
     arc.end_service()
-    jumpers = arc.seats[:3]
+    jumpers = arc.seats[:5]
     arc.network.stop(*jumpers)
     offset = lab.folder("clock") / "offset"
     names = [seat.name for seat in jumpers]
@@ -204,7 +216,7 @@ def test_seats_whose_clocks_jumped_past_the_expiry_keep_the_descriptor(lab):
     eventually(lambda: all(seat.status()["healthy"] for seat in jumpers))
     offset.write_text("+86400")
     eventually(lambda: all(seat.status()["directory"]["arcs"] == 0 for seat in jumpers))
-    arc.network.kill(*arc.seats[3:])
+    arc.network.kill(*arc.seats[5:])
     arc.network.stop(*jumpers)
     arc.network.start(*jumpers)
     arc.client = lab.client(arc.network)
@@ -215,7 +227,7 @@ def test_a_visitor_gets_past_a_revision_that_was_never_acknowledged(lab):
     arc = Arc(lab)
     a, *others = arc.seats
     arc.refuse_writes(*others)
-    while arc.fetch().get("revision", 0) < arc.acknowledged["revision"] + 20:
+    while arc.fetch().get("revision", 0) < arc.acknowledged["revision"] + 20 * REVISIONS_IN_COUNT:
         with arc.host.control() as control:
             control.sendall(b'{"command": "publish"}\n')
             time.sleep(0.05)
@@ -232,41 +244,33 @@ def test_a_visitor_gets_past_a_revision_that_was_never_acknowledged(lab):
 
 def test_seats_that_were_replaced_during_a_reboot_succeed_others(lab):
     clocks = SteppedClocks(lab)
-    arc = Arc(lab, "--period", f"{period_ending_in(10000)}s", relays=12)
+    arc = Arc(lab, "--period", f"{period_ending_in(10000)}s")
     arc.end_service()
-    # Six directories can spare only one.
+    # Eight directories can spare only one.
     for seat in arc.seats[:2]:
         arc.network.kill(seat)
-        arc.wait_until_down(seat)
+        wait_until_down(arc.network, seat)
         clocks.step(REMOVAL_DELAY, arc.network)
         eventually(lambda: seat.id not in arc.fetch().get("directories", [seat.id]), "a successor")
         arc.network.start(seat)
-        arc.wait_until_complete()
+        arc.wait_until_sure()
     assert arc.seats[0].id in arc.fetch()["directories"]
     arc.expect_descriptor()
 
 
-def test_an_arc_with_three_seats_that_cannot_write_gets_another(lab):
+def test_a_seat_that_cannot_write_is_replaced_before_two_more_fail(lab):
     clocks = SteppedClocks(lab)
     arc = Arc(lab, "--period", f"{period_ending_in(10000)}s")
-    arc.refuse_writes(*arc.seats[:3])
-    with suppress(TimeoutExpired):
-        run("publish", "--state", arc.host.state, timeout=3)
-    eventually(lambda: all("cannot write" in str(seat.status()) for seat in arc.seats[:3]))
+    first = arc.seats[0]
+    arc.refuse_writes(first)
+    arc.publish()
+    eventually(lambda: "cannot write" in str(first.status()))
     clocks.step(REMOVAL_DELAY, arc.network)
+    eventually(lambda: first.id not in arc.fetch().get("directories", [first.id]), "a successor")
+    arc.wait_until_sure()
+    arc.refuse_writes(*arc.seats[1:3])
     eventually(lambda: "error" not in arc.host.ask("publish"), "an acknowledgement")
     arc.refuse_writes(*arc.seats[:3], refuse=False)
-
-
-def restart_and_fetch(arc, seat, *others, boot):
-    arc.network.start(seat, *others)
-    if not boot:
-        return arc.expect_descriptor()
-    eventually(lambda: all(arc.seat_of(each) for each in (seat, *others)), "the seats to be back")
-    # An old revision or `not_found` would be a worse bug.
-    found = arc.is_acknowledged(arc.fetch())
-    with promised():
-        assert found
 
 
 def publish_without_quorum(arc):
@@ -281,54 +285,18 @@ def publish_without_quorum(arc):
         assert error is None
 
 
-def last_holder_restarts(lab, boot):
-    arc = Arc(lab)
-    a, b, c, d, e = arc.seats
-    arc.network.kill(d, e)
-    arc.end_service()
-    (arc.network.kill if boot else arc.network.crash)(a, b, c)
-    restart_and_fetch(arc, c, d, e, boot=boot)
-
-
-def third_seat_restarts_with_the_authorities_down(lab, boot):
-    arc = Arc(lab)
-    arc.end_service()
-    (arc.network.kill if boot else arc.network.crash)(*arc.network.authorities(), *arc.seats[2:])
-    restart_and_fetch(arc, arc.seats[2], boot=boot)
-
-
-def test_the_only_live_holder_of_a_revision_restarts(lab):
-    last_holder_restarts(lab, boot=False)
-
-
 @known_issue
-def test_the_only_live_holder_of_a_revision_loses_power(lab):
-    last_holder_restarts(lab, boot=True)
-
-
-def test_with_the_authorities_down_two_seats_die_and_a_third_restarts(lab):
-    third_seat_restarts_with_the_authorities_down(lab, boot=False)
-
-
-@known_issue
-def test_with_the_authorities_down_two_seats_die_and_a_third_loses_power(lab):
-    third_seat_restarts_with_the_authorities_down(lab, boot=True)
-
-
-@known_issue
-def test_with_the_authorities_and_a_seat_down_a_revision_is_acknowledged(lab):
-    arc = Arc(lab)
-    arc.network.kill(*arc.network.authorities(), arc.seats[0])
-    publish_without_quorum(arc)
-
-
-@known_issue
-def test_an_arc_that_loses_three_seats_at_once_gets_others(lab):
+@pytest.mark.parametrize("loss", ["dead", "cannot write"])
+def test_an_arc_that_loses_three_seats_at_once_gets_others(lab, loss):
     clocks = SteppedClocks(lab)
     arc = Arc(lab, "--period", f"{period_ending_in(10000)}s")
-    arc.network.kill(*arc.seats[:3])
-    arc.wait_until_down(*arc.seats[:3])
+    if loss == "dead":
+        arc.network.kill(*arc.seats[:3])
+        wait_until_down(arc.network, *arc.seats[:3])
+    else:
+        arc.refuse_writes(*arc.seats[:3])
     clocks.step(REMOVAL_DELAY, arc.network)
+    assert arc.client.get(arc.address) == b"hello"
     publish_without_quorum(arc)
 
 
@@ -371,23 +339,12 @@ def test_seats_that_all_come_back_from_old_copies_give_no_old_revision(lab):
         assert fetched >= arc.acknowledged["revision"]
 
 
-def test_an_arc_whose_seats_move_to_new_ports_goes_on_acknowledging(lab):
+def test_an_arc_whose_seats_crash_and_move_to_new_ports_goes_on_acknowledging(lab):
     arc = Arc(lab)
-    arc.network.stop(*arc.seats[:3])
+    arc.network.kill(*arc.seats[:3])
     moved = []
     for seat in arc.seats[:3]:
         flags = ["--network", arc.network.file, "--listen", f"127.0.0.1:{lab.port()}"]
         moved.append(lab.daemon("relay", *flags, folder=arc.copy_state(seat)))
     eventually(lambda: all((arc.seat_of(each) or {}).get("sure") for each in moved), "the moves")
     arc.publish()
-
-
-def test_the_only_live_holder_of_a_revision_is_stopped_and_started(lab):
-    arc = Arc(lab)
-    a, b, c, d, e = arc.seats
-    arc.network.kill(d, e)
-    arc.end_service()
-    arc.network.kill(a, b)
-    arc.network.stop(c)
-    arc.network.start(c, d, e)
-    arc.expect_descriptor()

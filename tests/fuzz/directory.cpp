@@ -30,13 +30,8 @@ void requests(Input input) {
   const std::uint8_t self = input.byte();
   // The ring names incarnation 0, so with any other it has to catch up.
   const Directory::Options options{{{std::uint8_t(self % 8)}}, {{std::uint8_t(self / 8)}}, 3000};
-  RosterState state = view->state();
-  if (RelayInfo* listed = find_by_id(state.relays, options.id); listed != nullptr && self >= 8) {
-    listed->incarnation = options.incarnation;
-    listed->named = state.height + 1;
-  }
-  view.assume(std::make_shared<Roster>(state, view->rings()));
   Directory directory(clock, random, rings, store, peers, options);
+  clock.advance(kStartPause);
   int owed = 0;
   for (int steps = 0; steps < 40 && !input.empty(); ++steps) {
     clock.advance(5ms);
@@ -57,8 +52,7 @@ void requests(Input input) {
       done(copy_of(input.piece()));
     }
   }
-  // A seat that passes a descriptor on waits 2 s for its peers.
-  clock.advance(3s);
+  clock.advance(1s);
   require(owed == 0, "every request is answered");
 }
 
@@ -82,22 +76,21 @@ std::vector<Script> request_seeds() {
   const wire::RingName ring{Network::get().period};
   const BlindedKey key = delegation().certificate.blinded;
   const wire::ArcName arc{ring, Network::get().chain->roster()->ring(ring.period)->arc_of(key)};
-  const Generation generation = Network::get().chain->roster()->height() + 1;
+  const Generation generation = Network::get().chain->roster()->ring(ring.period)->record().height;
   std::vector<Script> seeds;
   for (std::uint8_t self = 0; self < 16; ++self) {
     Script& seed = seeds.emplace_back().bytes({self});
     for (const wire::DirectoryRequest& request : std::vector<wire::DirectoryRequest>{
              wire::PutDescriptor{false, sample(2)}, wire::GetDescriptor{ring, key},
-             wire::AuditDescriptor{ring, key}, wire::PutDescriptor{false, sample(2), {}, 31}}) {
+             wire::AuditDescriptor{ring, key}}) {
       seed.bytes({kRequest}).message(request);
     }
     seed.bytes({std::uint8_t(kPeerRequest + (self + 1) % 8 * kSteps)});
-    seed.message(wire::PeerRequest(
-        wire::CatchUpRequest{arc, generation, wire::PageWanted{{}, {{key, {1}}}}}));
+    seed.message(wire::CatchUpRequest{arc, generation, {}, {{key, {1}}}});
     seed.bytes({kPeerReply})
-        .message(wire::CatchUpReply{{true, generation, true}, true, {{sample(3)}}});
+        .message(wire::CatchUpReply{{}, true, {generation, {{1, {{}, {}}}}}, {sample(3)}});
     for (int i = 0; i < 20; ++i)
-      seed.bytes({kPeerReply}).message(wire::CatchUpReply{{true, generation, true}});
+      seed.bytes({kPeerReply}).message(wire::CatchUpReply{{}, true, {generation}});
   }
   return seeds;
 }

@@ -42,7 +42,7 @@ Bytes forge(const Json& orders, ByteSpan real) {
                                                  std::chrono::seconds(orders["period_seconds"]));
   Random random;
   Bytes forged = seal_descriptor(
-      service, delegation, held.revision + 1000,
+      service, delegation, held.revision + 1000 * kRevisionsInCount,
       std::get<DescriptorContents>(read_descriptor(held, service, nullptr)), std::nullopt, random);
   if (orders["lie"] == "changed-byte") forged.at(orders["byte"]) ^= 1;
   return forged;
@@ -55,9 +55,14 @@ void handle(DirectoryServer* self, ByteSpan request, Reply reply) asm("__wrap_" 
 
 void handle(DirectoryServer* self, ByteSpan request, Reply reply) {
   real_handle(self, request, [reply = std::move(reply)](const Bytes& bytes) {
+    static Bytes first_shown;
     const Json orders = order("lie");
     auto answer = wire::decode<wire::DirectoryReply>(bytes).value();
     auto* shown = std::get_if<wire::Shown>(&answer);
+    if (shown != nullptr && order("stale") == Json(getpid())) {
+      if (first_shown.empty()) first_shown = shown->descriptor;
+      record({{"stale", std::exchange(shown->descriptor, first_shown) != first_shown}});
+    }
     if (!orders.is_null() && shown != nullptr && !shown->descriptor.empty() &&
         std::ranges::count(orders["honest"], Json(getpid())) == 0) {
       shown->descriptor = forge(orders, shown->descriptor);

@@ -44,7 +44,6 @@ struct AcknowledgementRecord {
   Time at;
   Version version;
   Duration took{};
-  std::size_t seats = 0;
 };
 
 struct FetchRecord {
@@ -73,8 +72,9 @@ struct History {
   NodeId id;
   // Of all its arcs.
   std::vector<Span> sure;
-  std::vector<Span> complete;
-  bool emptied = false;
+  std::vector<Span> once_sure;
+  // It was a founder wherever it had never been sure.
+  std::vector<Span> established;
   std::uint64_t log_lines = 0;
   std::vector<std::string> leaks;
   // When it was dead, frozen or cut off; and from when its requests count apart.

@@ -87,29 +87,23 @@ class DirectoryCheck {
            covers(relay.sure, fetch.began, fetch.ended);
   }
 
-  // The authorities and k seats have long been up, with a sure, complete seat or k complete disks.
+  // A quorum of disks has long been up, of which k have been sure. That needs no authority.
   bool must_have_recovered(const std::vector<NodeId>& seats, const FetchRecord& fetch) const {
     const Time since = fetch.began - kOwedAfter;
-    const auto up = [&](const History* node) { return !overlaps(node->out, since, fetch.ended); };
-    std::size_t live = 0;
-    std::size_t disks = 0;
-    bool intact = false;
-    bool source = false;
-    for (const NodeId& seat : seats) {
-      const History* relay = relays_.at(seat);
-      live += up(relay) ? 1 : 0;
-      if (!up(relay) || !covers(relay->complete, since, fetch.began)) continue;
-      ++disks;
-      intact |= !relay->emptied;
-      source |= covers(relay->sure, since, fetch.began);
-    }
+    const auto count = [&](std::vector<Span> History::*quality) -> std::size_t {
+      return std::ranges::count_if(seats, [&](const NodeId& seat) {
+        const History& relay = *relays_.at(seat);
+        return !overlaps(relay.out, since, fetch.ended) &&
+               covers(relay.*quality, since, fetch.began);
+      });
+    };
     const std::size_t k = cast_.network.parameters.k;
-    return std::cmp_greater_equal(std::ranges::count_if(authorities_, up),
-                                  quorum_of(authorities_.size())) &&
-           live >= k && (source || (disks >= k && intact));
+    const std::size_t disks = count(&History::established);
+    return disks >= seats.size() - k + 1 && count(&History::once_sure) >= k &&
+           (disks >= 2 * k - 1 || count(&History::sure) >= k);
   }
 
-  // A descriptor is owed until it expires, if k of its seats are well throughout or should be.
+  // A descriptor is owed until it expires, if all but k-1 of its seats are well or should be.
   void judge_availability(const History& client, const FetchRecord& fetch) {
     const Fault* fault = std::get_if<Fault>(&fetch.answer);
     const bool waited = fault != nullptr && *fault == Fault::kNoQuorum;
@@ -124,7 +118,8 @@ class DirectoryCheck {
       exists = true;
       const auto well =
           std::ranges::count_if(seats, [&](const NodeId& seat) { return is_well(seat, fetch); });
-      if ((well >= cast_.network.parameters.k || must_have_recovered(seats, fetch)) &&
+      if ((std::ssize(seats) - well < cast_.network.parameters.k ||
+           must_have_recovered(seats, fetch)) &&
           !overlaps(client.out, fetch.began, fetch.ended)) {
         owed = period;
       }

@@ -83,23 +83,20 @@ Json describe_cpu(const Usage& usage) {
   return cpu;
 }
 
-// Grouped by how many seats acknowledged, since each that is silent must first be marked.
 Json describe_publishes(const Cast& cast) {
-  std::map<std::size_t, std::vector<Duration>> waits;
+  std::vector<Duration> took;
   std::uint64_t failed = 0;
   for (const Member& member : cast.members) {
     failed += member.history.unacknowledged;
     for (const auto& record : member.history.acknowledgements) {
-      waits[record.seats].push_back(record.took);
+      took.push_back(record.took);
     }
   }
-  Json publishes{{"failed", failed}};
-  for (auto& [seats, took] : waits) {
-    std::ranges::sort(took);
-    publishes[fmt::format("by_{}", seats)] = {{"count", took.size()},
-                                              {"p50_s", rounded(in_seconds(took[took.size() / 2]))},
-                                              {"longest_s", rounded(in_seconds(took.back()))}};
-  }
+  Json publishes{{"failed", failed}, {"count", took.size()}};
+  if (took.empty()) return publishes;
+  std::ranges::sort(took);
+  publishes["p50_s"] = rounded(in_seconds(took[took.size() / 2]));
+  publishes["longest_s"] = rounded(in_seconds(took.back()));
   return publishes;
 }
 

@@ -39,8 +39,7 @@ class RelayProgram final : public Program {
         look_(member.node.machine) {
     member.history.id = init_relay(kState);
     if (std::ranges::count(cast.scenario.traffic, Traffic::Kind::kFetches, &Traffic::kind) > 0) {
-      look_.start_at(std::max(cast.ramp_end, member.node.machine.now()),
-                     [this] { look(false, false); });
+      look_.start_at(std::max(cast.ramp_end, member.node.machine.now()), [this] { look({}); });
     }
   }
 
@@ -48,21 +47,20 @@ class RelayProgram final : public Program {
 
  private:
   // From outside the process, so that looking costs it nothing.
-  void look(bool was_sure, bool was_complete) {
+  void look(std::optional<Time> last) {
     const Acting acting(member_.node);
-    const Json directory = relay_.status().at("directory");
-    const bool sure = directory.at("arcs") == directory.at("sure_arcs");
-    const bool complete = std::ranges::all_of(
-        directory.at("seats"), [](const Json& seat) { return seat.at("mark") == "complete"; });
-    if (sure) extend(member_.history.sure, was_sure);
-    if (complete) extend(member_.history.complete, was_complete);
-    look_.start(kLookEvery, [=, this] { look(sure, complete); });
-  }
-
-  void extend(std::vector<Span>& spans, bool unbroken) const {
     const Time now = member_.node.machine.now();
-    if (!unbroken) spans.emplace_back(now, now);
-    spans.back().second = now;
+    const Json seats = relay_.status().at("directory").at("seats");
+    const auto extend = [&](std::vector<Span>& spans, const char* quality, const char* or_else) {
+      const auto has_it = [&](const Json& seat) { return seat.at(quality) || seat.at(or_else); };
+      if (!std::ranges::all_of(seats, has_it)) return;
+      if (spans.empty() || spans.back().second != last) spans.emplace_back(now, now);
+      spans.back().second = now;
+    };
+    extend(member_.history.sure, "sure", "sure");
+    extend(member_.history.once_sure, "once_sure", "sure");
+    extend(member_.history.established, "once_sure", "founder");
+    look_.start(kLookEvery, [=, this] { look(now); });
   }
 
   Member& member_;
@@ -115,11 +113,8 @@ class HostProgram final : public Program {
     timer.start_at(due, [=, this, &timer, &service, &traffic] {
       service.publish([=, this](const std::optional<Acknowledgement>& got) {
         if (!got) return void(++member_.history.unacknowledged);
-        member_.history.acknowledgements.push_back({rank,
-                                                    loop_.now(),
-                                                    {got->period, got->revision, got->digest},
-                                                    loop_.now() - due,
-                                                    got->acknowledged_by.size()});
+        member_.history.acknowledgements.push_back(
+            {rank, loop_.now(), {got->period, got->revision, got->digest}, loop_.now() - due});
       });
       await_publishing(timer, due, service, rank, traffic);
     });

@@ -18,12 +18,23 @@ from .testnet import Network, Node
 
 OWED_AFTER = 30
 REMOVAL_DELAY = 60
+REVISIONS_IN_COUNT = 10**9
 
 
 def period_ending_in(seconds: int) -> int:
     """A period's length, of about four hours, with that many seconds of the present one left."""
     now = int(time.time())
     return next(length for length in itertools.count(14000) if abs(-now % length - seconds) < 30)
+
+
+def wait_until_down(network: Network, *relays: Node) -> None:
+    def all_down() -> bool:
+        state = network.authorities()[0].state
+        listed = json.loads(run("network", "status", "--json", "--state", state).stdout)
+        up = {relay["id"] for relay in listed["relays"] if relay["up"]}
+        return not any(relay.id in up for relay in relays)
+
+    eventually(all_down, "the roster to have them down")
 
 
 class SteppedClocks:
@@ -54,9 +65,11 @@ class SteppedClocks:
 
 
 class Arc:
-    def __init__(self, lab: Lab, *flags: object, **size: Any) -> None:
+    def __init__(
+        self, lab: Lab, *flags: object, network: Network | None = None, **size: Any
+    ) -> None:
         self.lab = lab
-        self.network = lab.network(*flags, **size)
+        self.network = network or lab.network(*flags, **size)
         self.host = lab.host(self.network, {80: lab.site({"/": b"hello"})})
         self.address = self.host.address
         self.client = lab.client(self.network)
@@ -100,23 +113,14 @@ class Arc:
         ours = (self.acknowledged["period"], self.acknowledged["arc"])
         return next((seat for seat in seats if (seat["period"], seat["arc"]) == ours), None)
 
-    def wait_until_down(self, *relays: Node) -> None:
-        def all_down() -> bool:
-            state = self.network.authorities()[0].state
-            listed = json.loads(run("network", "status", "--json", "--state", state).stdout)
-            up = {relay["id"] for relay in listed["relays"] if relay["up"]}
-            return not any(relay.id in up for relay in relays)
-
-        eventually(all_down, "the roster to have them down")
-
-    def wait_until_complete(self) -> None:
+    def wait_until_sure(self) -> None:
         """Every seat of every arc."""
 
-        def complete() -> bool:
+        def sure() -> bool:
             directories = (relay.status()["directory"] for relay in self.network.relays())
-            return all(seat["mark"] == "complete" for each in directories for seat in each["seats"])
+            return all(seat["sure"] for each in directories for seat in each["seats"])
 
-        eventually(complete, "the new seats to catch up")
+        eventually(sure, "the new seats to catch up")
 
     def refuse_writes(self, *seats: Node, refuse: bool = True) -> None:
         """They stay up and sure, but can store nothing."""

@@ -34,7 +34,11 @@ class Release:
         """Also sets the clocks back to when it was made, so that nothing in it has expired."""
         shutil.unpack_archive(archive, self.folder)
         self.facts = json.loads((self.folder / "facts.json").read_text())
-        self._env |= wrong_by(round(self.facts["time"] - time.time()))
+        self.set_clocks(self.facts["time"])
+
+    def set_clocks(self, now: float) -> None:
+        """Of the processes that start from now on."""
+        self._env |= wrong_by(round(now - time.time()))
 
     def pack(self, archive: Path) -> None:
         def kept(entry: tarfile.TarInfo) -> tarfile.TarInfo | None:

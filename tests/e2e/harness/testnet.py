@@ -83,16 +83,8 @@ class Network:
     def resume(self, *nodes: Node) -> None:
         self.signal(signal.SIGCONT, *nodes)
 
-    def crash(self, *nodes: Node) -> None:
-        """Only the processes end, so relays leave their memos."""
-        self._end(signal.SIGKILL, nodes)
-
     def kill(self, *nodes: Node) -> None:
-        """With their machines' memory, so relays must catch up when they return."""
-        self.crash(*nodes)
-        folder = Path(os.environ.get("RUNTIME_DIRECTORY", "/dev/shm"))
-        for node in nodes:
-            (folder / f"lanternhouse-{node.id}").unlink(missing_ok=True)
+        self._end(signal.SIGKILL, nodes)
 
     def stop(self, *nodes: Node) -> None:
         self._end(signal.SIGTERM, nodes)

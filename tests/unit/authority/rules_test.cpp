@@ -8,7 +8,6 @@
 #include "authority/decide.h"
 #include "authority/reports.h"
 #include "roster/classes.h"
-#include "roster/generation.h"
 #include "support/manual_scheduler.h"
 #include "support/test_network.h"
 #include "wire/codec.h"
@@ -47,27 +46,19 @@ class Rules : public testing::Test {
     for (Duration passed{}; passed < span; passed += 1s) {
       clock_.advance(1s);
       for (const auto& [id, description] : relays_) {
-        if (!silent_.contains(id)) census_.beat(id, requests(id));
+        if (!silent_.contains(id)) census_.beat(id, beat_of(id));
       }
       const Decision decision = decide(roster(), reports(census_.wishes(motions_)));
+      changes_.insert(changes_.end(), decision.changes.begin(), decision.changes.end());
       ASSERT_EQ(view_.adopt(network_.extend(decision.time, decision.changes)), Adoption::kAdopted);
     }
   }
-  // A sure seat asks for the marks of all that are silent, and to be complete if it is joining.
-  std::vector<SeatRequest> requests(const NodeId& id) const {
-    std::vector<SeatRequest> requests;
+  wire::Beat beat_of(const NodeId& id) const {
+    wire::Beat beat{roster().height(), {.cannot_store = cannot_store_.contains(id)}};
     for (const RingPtr& ring : unsure_.contains(id) ? std::vector<RingPtr>() : roster().rings()) {
-      for (const Arc arc : ring->arcs_of(id)) {
-        std::uint8_t index = 0;
-        for (const NodeId& seat : ring->seats(arc)) {
-          const SeatChange change{arc, index++,
-                                  seat == id ? SeatMark::kComplete : SeatMark::kBehind};
-          if (seat == id || silent_.contains(seat))
-            requests.push_back({ring->period(), generation_of(roster(), *ring, arc), change});
-        }
-      }
+      for (const Arc arc : ring->arcs_of(id)) beat.seats.sure.push_back({ring->period(), arc});
     }
-    return requests;
+    return beat;
   }
   const Roster& roster() const { return *view_.current(); }
   RingPtr ring() const { return roster().ring(roster().calendar().period_at(view_.now())); }
@@ -87,6 +78,8 @@ class Rules : public testing::Test {
   std::set<NodeId> silent_;
   std::set<NodeId> unsure_;
   std::vector<wire::Motion> motions_;
+  std::vector<wire::Change> changes_;
+  std::set<NodeId> cannot_store_;
 };
 
 class PublicRules : public Rules {
@@ -199,8 +192,6 @@ TEST_F(Rules, ASilentRelayIsMarkedDownAndARestartedOneIsListedAnew) {
   run(1s);
   RelayInfo expected = before;
   expected.incarnation = relays_[before.id].incarnation;
-  expected.named = roster().find(before.id)->named;
-  EXPECT_GT(expected.named, before.named);
   EXPECT_EQ(*roster().find(before.id), expected);
 }
 
@@ -253,37 +244,60 @@ TEST_F(Rules, MissingHalfMarksNoneForAWhile) {
   EXPECT_EQ(roster().count(Purpose::kAny), 6);
 }
 
-TEST_F(Rules, AMemberIsRemovedAfterAMinuteOnlyIfKOthersHadItMarkedBehind) {
-  found();
+TEST_F(Rules, AMemberIsRemovedAfterAMinuteOnlyIfAQuorumIsLeftToCopy) {
+  found(24);
   const auto seats = ring()->seats(0);
-  silent_ = {seats[0]};
-  unsure_ = {seats[1], seats[2]};
-  run(90s);
-  EXPECT_EQ(ring()->states(0)[0], SeatState{seats[0]});
   const wire::RemoveMember removal{ring()->period(), seats[0]};
+  silent_ = {seats[0]};
+  run(50s);
   EXPECT_TRUE(decide(roster(), reports({removal})).changes.empty());
-  unsure_ = {};
-  run(2s);
+  unsure_ = {seats[1], seats[2]};
+  run(40s);
+  EXPECT_EQ(ring()->states(0)[0], SeatState{seats[0]});
+  unsure_ = {seats[1]};
+  run(1s);
   ASSERT_FALSE(ring()->has(seats[0]));
-  const SeatState newcomer = ring()->states(0)[0];
-  EXPECT_EQ(newcomer, (SeatState{newcomer.id, SeatMark::kJoining, false, roster().height()}));
-
-  silent_.insert(seats[1]);
-  run(60s);
-  EXPECT_EQ(ring()->states(0)[1], (SeatState{seats[1], SeatMark::kBehind}));
+  EXPECT_EQ(ring()->states(0)[0].joined, roster().height());
 }
 
-TEST_F(Rules, ARelayThatKeepsRestartingIsNamedLessAndLessOften) {
+TEST_F(Rules, SoIsOneThatCannotStore) {
+  found(24);
+  const auto seats = ring()->seats(0);
+  cannot_store_ = {seats[0], seats[1], seats[2]};
+  run(70s);
+  EXPECT_EQ(ring()->seats(0), seats);
+  cannot_store_ = {};
+  run(1s);
+  cannot_store_ = {seats[0]};
+  run(58s);
+  EXPECT_EQ(ring()->seats(0), seats);
+  run(4s);
+  EXPECT_FALSE(ring()->has(seats[0]));
+}
+
+TEST_F(Rules, ARestartIsOneSmallChange) {
+  found();
+  wire::Description& relay = relays_[ring()->seats(0)[0]];
+  relay.incarnation = random_.draw<Incarnation>();
+  census_.enrol(relay);
+  changes_.clear();
+  run(10s);
+  ASSERT_EQ(changes_.size(), 1U);
+  EXPECT_LE(wire::encode(changes_[0]).size(), 42U);
+  EXPECT_EQ(roster().find(relay.id)->incarnation, relay.incarnation);
+}
+
+TEST_F(Rules, ARelayThatKeepsRestartingIsListedLessAndLessOften) {
   found();
   wire::Description& relay = relays_[some_relay()];
-  std::set<Height> namings;
+  std::set<Incarnation> listed;
   for (int i = 0; i < 100; ++i) {
     relay.incarnation = random_.draw<Incarnation>();
     census_.enrol(relay);
     run(1s);
-    namings.insert(roster().find(relay.id)->named);
+    listed.insert(roster().find(relay.id)->incarnation);
   }
-  EXPECT_LE(namings.size(), 10U);
+  EXPECT_LE(listed.size(), 10U);
   run(17s);
   EXPECT_EQ(roster().find(relay.id)->incarnation, relay.incarnation);
 }
@@ -303,14 +317,14 @@ TEST_F(Rules, ARingOutlivesAllItsFoundersIfOtherDirectoriesCome) {
   const RingPtr last = roster().ring(first->period());
   EXPECT_TRUE(last->full());
   EXPECT_EQ(last->record().top_ups.size(), 1U);
-  const Ring rebuilt(last->record(), 5);
+  const Ring rebuilt(last->record());
   for (std::size_t arc = 0; arc < last->arcs(); ++arc) {
     EXPECT_EQ(rebuilt.states(static_cast<Arc>(arc)), last->states(static_cast<Arc>(arc)));
   }
 }
 
 TEST_F(Rules, AMemberThatWasRemovedAndIsBackSucceedsAnother) {
-  found();
+  found(16);
   const Period period = ring()->period();
   const auto members = ring()->record().members;
   for (const RingMember& member : {members[0], members[1], members[0]}) {
@@ -325,12 +339,12 @@ TEST_F(Rules, AMemberThatWasRemovedAndIsBackSucceedsAnother) {
 }
 
 TEST_F(Rules, AnArcThatHasLostKSeatsDoesNotStopTheRepairOfOthers) {
-  found(24);
+  found(36);
   const RingPtr first = ring();
   const auto stuck = first->seats(0);
   silent_ = {stuck[0], stuck[2], stuck[4]};
   run(80s);
-  const Ring last(roster().ring(first->period())->record(), 5);
+  const Ring last(roster().ring(first->period())->record());
   EXPECT_EQ(last.states(0), first->states(0));
   const auto dead_on = [this](const Ring& ring, std::size_t arc) {
     return std::ranges::count_if(ring.seats(static_cast<Arc>(arc)),
@@ -389,7 +403,7 @@ TEST_F(LongRules, ADerivedRingCanHaveOnlyRelaysThatHaveLeft) {
   }
   const RingPtr last = roster().rings().back();
   ASSERT_EQ(last->period(), first->period());
-  ASSERT_EQ(live_seats(*last, 0), 5U);
+  ASSERT_EQ(live_seats(*last, 0), last->width());
   const Ring derived = last->derive(next(last->period()));
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(live_seats(derived, 0), 0U), "live_seats");
 }
@@ -425,7 +439,7 @@ TEST_F(PublicRules, NoRemovalLeavesFewerThanNFamilies) {
     silent_.insert(ring()->record().members[i].id);
     run(70s);
   }
-  EXPECT_EQ(ring()->record().removed.size(), 3);
+  EXPECT_EQ(ring()->record().removed.size(), 1);
   EXPECT_TRUE(ring()->full());
 }
 

@@ -408,6 +408,15 @@ TEST_F(VisitTest, AMissedQuorumIsTriedAgain) {
   EXPECT_TRUE(met());
 }
 
+TEST_F(VisitTest, ButNotIfTheRosterHasTheSeatsDown) {
+  published.reset();
+  absence = Outcome::kSeatsDown;
+  run();
+  EXPECT_EQ(fault(), Fault::kNoQuorum);
+  EXPECT_EQ(lookups, 1);
+  EXPECT_LT(took, 1s);
+}
+
 TEST(Visit, ReportsWhyThereIsNoUsableDescriptor) {
   for (const auto& [outcome, fault] : {std::pair(Outcome::kNoQuorum, Fault::kNoQuorum),
                                        std::pair(Outcome::kBadDescriptor, Fault::kBadDescriptor)}) {

@@ -50,7 +50,7 @@ TEST_F(Stranger, CannotMakeAnAuthorityRememberItsArcs) {
   for (int i = 0; i < 100; ++i) {
     const auto id = random_.draw<NodeId>();
     census_.enrol({id, {loopback(9)}});
-    census_.beat(id, std::vector<SeatRequest>(kMostSeatRequests));
+    census_.beat(id, {.seats = {std::vector<ArcOfPeriod>(kMostSureArcs)}});
   }
   EXPECT_LE(mallinfo2().uordblks, before + std::size_t{100} * 4096);
 }

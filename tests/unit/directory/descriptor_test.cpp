@@ -57,7 +57,7 @@ TEST_F(DescriptorTest, FitsItsMessages) {
     return wire::encode<wire::DirectoryRequest>(wire::PutDescriptor{false, Bytes(size)}).size();
   };
   const auto shown = [](std::size_t size) {
-    return wire::encode<wire::DirectoryReply>(wire::Shown{{}, Bytes(size), wire::Term{}}).size();
+    return wire::encode<wire::DirectoryReply>(wire::Shown{{}, Bytes(size)}).size();
   };
   EXPECT_LE(put(kSmallDescriptor), kOneCellRequest);
   EXPECT_LE(shown(kSmallDescriptor), kOneCellReply);

@@ -15,10 +15,12 @@ wire::DirectoryReply ask(Scene& scene, World::Node relay, const Bytes& request) 
   return wire::decode<wire::DirectoryReply>(reply.value()).value();
 }
 
-Bytes put(Scene& scene, const Delegation& delegation, Revision revision,
+Bytes put(Scene& scene, const Delegation& delegation, std::uint64_t count,
           std::optional<puzzle::Solution> work = {}) {
   return wire::encode<wire::DirectoryRequest>(wire::PutDescriptor{
-      false, seal_descriptor({}, delegation, revision, {}, std::nullopt, scene.random), work});
+      false,
+      seal_descriptor({}, delegation, count * kRevisionsInCount, {}, std::nullopt, scene.random),
+      work});
 }
 
 puzzle::Solution work_for(Scene& scene, const Delegation& service, puzzle::Effort effort) {
@@ -52,7 +54,7 @@ TEST(Directory, DeclinesWhatIsNotItsBusiness) {
   for (World::Node relay = 0; relay < 40; ++relay) {
     holders += std::holds_alternative<wire::Holding>(ask(scene, relay, request)) ? 1 : 0;
   }
-  EXPECT_EQ(holders, 5U + 15U);
+  EXPECT_EQ(holders, 7U + 21U);
   request[300] ^= 1;
   EXPECT_THAT(ask(scene, seat, request), is(wire::Declined::kInvalid));
   EXPECT_THAT(ask(scene, seat, {}), is(wire::Declined::kInvalid));
@@ -74,7 +76,7 @@ TEST(Directory, JunkThatPaysItsTollCanKeepAServiceOut) {
   scene.run(20s);
   const std::size_t holders = scene.publisher()->status().acknowledged_by.size();
   EXPECT_THAT(scene.publisher()->status().trouble, testing::HasSubstr("is full"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(holders, 3U), "holders");
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(holders, 5U), "holders");
 }
 
 TEST(Directory, WhenFullDeclinesNewServicesButNotOldOnesOrCatchingUp) {
@@ -90,13 +92,11 @@ TEST(Directory, WhenFullDeclinesNewServicesButNotOldOnesOrCatchingUp) {
 
   scene.publish();
   scene.run(20s);
-  EXPECT_EQ(scene.publisher()->status().acknowledged_by.size(), 4U);
-  // It would only refuse again if it rejoined.
-  EXPECT_THAT(scene.seats(SeatMark::kBehind), testing::ElementsAre(seats[0]));
+  EXPECT_EQ(scene.publisher()->status().acknowledged_by.size(), 6U);
   scene.kill_service();
   scene.restart(seats[0], 0);
   EXPECT_TRUE(scene.directory(seats[0])->lagging());
-  scene.run(1s);
+  scene.run(kStartPause + 1s);
   EXPECT_FALSE(scene.directory(seats[0])->lagging());
   EXPECT_EQ(scene.directory(seats[0])->shelf().count(), 3U);
 }
@@ -119,16 +119,16 @@ TEST(Directory, ChargesWorkForSpaceAsItFills) {
   EXPECT_THAT(ask(scene, scene.seats()[0], put(scene, first, 2)), is_held());
   scene.publish();
   scene.run(30s);
-  EXPECT_EQ(scene.publisher()->status().acknowledged_by.size(), 5U);
+  EXPECT_EQ(scene.publisher()->status().acknowledged_by.size(), 7U);
 }
 
 TEST(Directory, CatchesUpInPagesAndCopiesOnlyWhatIsNew) {
-  Scene scene({.k = 2, .relays = 4, .only_service_arcs = true});
+  Scene scene({.k = 2, .relays = 5, .only_service_arcs = true});
   const auto seats = scene.seats();
   std::vector<Delegation> services;
   const auto publish = [&](const Delegation& service, Revision revision, std::size_t from) {
     const Bytes request = put(scene, service, revision);
-    for (std::size_t i = from; i < 3; ++i)
+    for (std::size_t i = from; i < seats.size(); ++i)
       scene.directory(seats[i])->handle(request, [](const auto&) {});
     scene.run(10ms);
   };
@@ -146,7 +146,8 @@ TEST(Directory, CatchesUpInPagesAndCopiesOnlyWhatIsNew) {
   };
   scene.restart(seats[0], 0);
   scene.run(5s);
-  EXPECT_EQ(requests, 3U);
+  // Three pages from each of three peers.
+  EXPECT_EQ(requests, 9U);
   const auto descriptors = [&](World::Node seat) {
     auto records = scene.disk(seat).records;
     std::erase_if(records, [](const auto& record) { return record.first.front() == 0; });
@@ -158,11 +159,12 @@ TEST(Directory, CatchesUpInPagesAndCopiesOnlyWhatIsNew) {
 TEST(Directory, AnswersCatchingUpOnlyForTheArcsOtherSeatsAtItsGeneration) {
   Scene scene;
   const auto seats = scene.seats();
+  scene.run(kStartPause);
   const auto answered = [&](const NodeId& asker, const wire::ArcName& arc, Generation generation) {
     bool got = false;
-    scene.directory(seats[0])->handle_peer(
-        asker, wire::encode<wire::PeerRequest>(wire::CatchUpRequest{arc, generation}),
-        [&](const auto& reply) { got = reply.has_value(); });
+    scene.directory(seats[0])->handle_peer(asker,
+                                           wire::encode(wire::CatchUpRequest{arc, generation}),
+                                           [&](const auto& reply) { got = reply.has_value(); });
     scene.run(100ms);
     return got;
   };
@@ -173,7 +175,7 @@ TEST(Directory, AnswersCatchingUpOnlyForTheArcsOtherSeatsAtItsGeneration) {
   EXPECT_FALSE(answered(scene.id(seats[1]), {arc.ring, 9999}, generation));
   // A generation that the roster does not bear out must not put the seat out of action.
   EXPECT_FALSE(answered(scene.id(seats[1]), arc, generation + 9));
-  EXPECT_EQ(scene.published().acknowledged_by.size(), 5U);
+  EXPECT_EQ(scene.published().acknowledged_by.size(), 7U);
 }
 
 TEST(Directory, CatchingUpStoresNothingThatIsNotSigned) {
@@ -203,12 +205,12 @@ TEST(Directory, WithAFullDiskBecomesSureOfWhatItHas) {
   const auto seat = scene.seats()[0];
   scene.disk(seat).failing = true;
   scene.restart(seat, 0);
-  scene.run(2s);
+  scene.run(kStartPause + 1s);
   EXPECT_TRUE(scene.sure(seat, scene.period()));
 }
 
-TEST(Directory, ServesWhatTheFirstReleaseStoredAheadOfATwin) {
-  Scene scene;
+TEST(Directory, ServesWhatEarlierReleasesStoredAheadOfATwin) {
+  Scene scene({.seats = 5, .unanimous = true});
   scene.published();
   scene.kill_service();
   const Period period = scene.period();
@@ -216,17 +218,20 @@ TEST(Directory, ServesWhatTheFirstReleaseStoredAheadOfATwin) {
     return seal_descriptor(scene.identity.public_key(), scene.delegation(period), 2, {}, {},
                            scene.random);
   };
-  // It stored no term, and kept a twin in front of the one that it served.
+  // The first kept a twin in front of the one that it served, and the next two a term behind it.
   const Bytes served = seal();
   Bytes with_twin = seal();
   append(with_twin, served);
+  Bytes with_term = served;
+  append(with_term, Bytes(10, 1));
   for (const auto seat : scene.seats()) {
     scene.crash(seat);
-    scene.disk(seat).records.rbegin()->second = seat % 2 == 0 ? served : with_twin;
+    scene.disk(seat).records.rbegin()->second = seat % 2 == 0 ? with_term : with_twin;
   }
   scene.disk(scene.seats()[0]) = {};
   for (const auto seat : scene.seats()) scene.restart(seat, 0);
-  ask(scene, scene.seats()[0], put(scene, scene.delegation(period), 2));
+  ask(scene, scene.seats()[0],
+      wire::encode<wire::DirectoryRequest>(wire::PutDescriptor{false, seal()}));
   scene.run(5s);
   for (const auto seat : scene.seats()) {
     const wire::GetDescriptor get{{period}, scene.blinded(period)};
@@ -236,28 +241,14 @@ TEST(Directory, ServesWhatTheFirstReleaseStoredAheadOfATwin) {
   }
 }
 
-TEST(Directory, AFullSeatRejoinsWhenItIsNeededToHaveTheDeadMarked) {
-  Scene scene({.storage_limit = kSmallDescriptor, .only_service_arcs = true});
-  ASSERT_EQ(scene.published().revision, 1U);
-  const auto seats = scene.seats();
-  scene.mark(seats[0], SeatMark::kBehind);
-  scene.run_signed(20s);
-  ASSERT_EQ(scene.seats(SeatMark::kBehind).size(), 1U);
-  scene.kill(seats[1]);
-  scene.kill(seats[2]);
-  scene.publish();
-  scene.run_signed(10s);
-  EXPECT_EQ(scene.publisher()->status().revision, 2U);
-}
-
 TEST(Directory, OnlySignedTimeErasesWhatWasAcknowledgedButHintsExpireWithoutIt) {
   Scene scene({.period = 60s, .into_period = 1s});
-  ASSERT_EQ(scene.published().revision, 1U);
+  ASSERT_EQ(count_of(scene.published().revision), 1U);
   scene.run(2min);
   scene.kill_service();
-  ASSERT_GT(scene.stored(), 5U);
+  ASSERT_GT(scene.stored(), 7U);
   scene.run(3min);
-  EXPECT_EQ(scene.stored(), 5U);
+  EXPECT_EQ(scene.stored(), 7U);
   scene.run_signed(5s);
   scene.run(1s);
   EXPECT_EQ(scene.stored(), 0U);

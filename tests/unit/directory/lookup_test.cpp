@@ -18,7 +18,7 @@ void cross_rollover(Scene& scene, bool publishes_again) {
   scene.kill_service();
 }
 
-TEST(Lookup, AVisitAsksThreeSeatsOnce) {
+TEST(Lookup, AVisitAsksFourSeatsOnce) {
   Scene scene;
   EXPECT_EQ(scene.outcome(scene.visit()), Outcome::kNotFound);
   scene.published();
@@ -26,21 +26,21 @@ TEST(Lookup, AVisitAsksThreeSeatsOnce) {
   EXPECT_EQ(scene.outcome(seen), Outcome::kFound);
   EXPECT_EQ(seen.took, 20ms);
   EXPECT_EQ(seen.hints.size(), 1U);
-  EXPECT_EQ(scene.sent[Kind::kGet], 6U);
-  EXPECT_EQ(seen.result->seats.size(), 5U);
+  EXPECT_EQ(scene.sent[Kind::kGet], 8U);
+  EXPECT_EQ(seen.result->seats.size(), 7U);
   EXPECT_EQ(seen.result->found.expires, scene.calendar().end(scene.period()) + 30min);
 }
 
 TEST(Lookup, AHintNeedsOneSeatButAbsenceAQuorum) {
   Scene scene;
   const LookupRequest request{scene.identity.public_key(), Lookup::Purpose::kHint};
-  std::size_t answering = 2;
+  std::size_t answering = 3;
   scene.fate = [&](const World::Message& message) {
     const auto seats = scene.seats();
     return World::Fate{.held = std::count(seats.begin() + answering, seats.end(), message.to) > 0};
   };
   EXPECT_EQ(scene.outcome(scene.look_up(request)), Outcome::kNoQuorum);
-  answering = 5;
+  answering = 7;
   EXPECT_EQ(scene.outcome(scene.look_up(request)), Outcome::kNotFound);
   scene.published();
   answering = 1;
@@ -56,7 +56,7 @@ TEST(Lookup, SkipsSeatsThatAreMarkedDown) {
   scene.kill(scene.seats()[0]);
   scene.kill(scene.seats()[3]);
   for (int i = 0; i < 10; ++i) EXPECT_EQ(scene.outcome(scene.visit()), Outcome::kFound);
-  EXPECT_EQ(scene.sent[Kind::kGet], 30U);
+  EXPECT_EQ(scene.sent[Kind::kGet], 40U);
 }
 
 TEST(Lookup, GoesRoundSilentSeats) {
@@ -77,7 +77,7 @@ TEST(Lookup, WithoutAQuorumGivesAHintAndAnError) {
   Scene scene;
   scene.published();
   scene.kill_service();
-  for (std::size_t i = 0; i < 4; ++i) scene.crash(scene.seats()[i]);
+  for (std::size_t i = 0; i < 6; ++i) scene.crash(scene.seats()[i]);
   const auto& seen = scene.visit();
   scene.run(40ms);
   EXPECT_EQ(seen.hints.size(), 1U);
@@ -104,7 +104,7 @@ TEST(Lookup, RefusesForgeriesAndTakesTheHonestAnswer) {
   for (const Bytes& forged : {changed, seal(delegate(IdentityKey(Secret::generate()), period, 4h)),
                               seal(scene.delegation(previous(period))), seal(unblinded),
                               seal(self_certified), seal(renamed), Bytes(3)}) {
-    for (const std::size_t honest : {0, 1, 3}) {
+    for (const std::size_t honest : {0, 1, 4}) {
       scene.tamper = [&](World::Node relay, wire::DirectoryReply& reply) {
         const auto seats = scene.seats();
         if (std::count(seats.begin(), seats.begin() + honest, relay) > 0) return;
@@ -115,7 +115,7 @@ TEST(Lookup, RefusesForgeriesAndTakesTheHonestAnswer) {
                                      : honest == 1 ? Outcome::kNoQuorum
                                                    : Outcome::kFound);
       ASSERT_EQ(seen.hints.size(), honest == 0 ? 0U : 1U);
-      for (const Fetched& hint : seen.hints) EXPECT_EQ(hint.revision, 1U);
+      for (const Fetched& hint : seen.hints) EXPECT_EQ(count_of(hint.revision), 1U);
     }
   }
 }
@@ -130,17 +130,17 @@ TEST(Lookup, NeverGoesBelowWhatItHasSeen) {
   };
   scene.published();
   scene.kill_service();
-  reachable = {seats[0], seats[1], seats[2]};
+  reachable = {seats.begin(), seats.begin() + 5};
   const auto& seen = scene.fetch();
   ASSERT_EQ(scene.outcome(seen), Outcome::kFound);
-  ASSERT_EQ(seen.result->found.revision, 2U);
+  ASSERT_EQ(count_of(seen.result->found.revision), 2U);
 
-  reachable = {seats[2], seats[3], seats[4]};
+  reachable = {seats.begin() + 2, seats.end()};
   const auto& again = scene.look_up(
       {scene.identity.public_key(), Lookup::Purpose::kFetch, std::nullopt, seen.result->found});
   ASSERT_EQ(scene.outcome(again), Outcome::kFound);
   EXPECT_EQ(again.result->found.digest, seen.result->found.digest);
-  for (const Fetched& hint : again.hints) EXPECT_EQ(hint.revision, 2U);
+  for (const Fetched& hint : again.hints) EXPECT_EQ(count_of(hint.revision), 2U);
 }
 
 TEST(Lookup, UpdatesARosterWhoseSeatsAreAllGone) {
@@ -227,8 +227,8 @@ TEST(Lookup, AFetchBacksOffAndEndsInTime) {
   const auto& seen = scene.fetch();
   EXPECT_EQ(scene.outcome(seen), Outcome::kNoQuorum);
   EXPECT_EQ(seen.took, 25s);
-  // Thirteen times each seat, and five spares.
-  EXPECT_LE(scene.sent[Kind::kGet], 70U);
+  // Thirteen times each seat, and seven spares.
+  EXPECT_LE(scene.sent[Kind::kGet], 98U);
 }
 
 TEST(Lookup, AsksSparesForSlownessOnlyWhenItMayHedge) {
@@ -238,11 +238,11 @@ TEST(Lookup, AsksSparesForSlownessOnlyWhenItMayHedge) {
   scene.look_up({.service = scene.identity.public_key(), .may_hedge = [&] { return may_hedge; }});
   // The other seats are asked after its patience and 6 s more.
   scene.run(6900ms);
-  EXPECT_EQ(scene.sent[Kind::kGet], 3U);
+  EXPECT_EQ(scene.sent[Kind::kGet], 4U);
   scene.run(200ms);
-  EXPECT_EQ(scene.sent[Kind::kGet], 5U);
+  EXPECT_EQ(scene.sent[Kind::kGet], 7U);
   scene.run(1400ms);
-  EXPECT_EQ(scene.sent[Kind::kGet], 5U);
+  EXPECT_EQ(scene.sent[Kind::kGet], 7U);
   may_hedge = true;
   scene.run(1s);
   EXPECT_EQ(scene.sent[Kind::kGet], 10U);
@@ -259,7 +259,7 @@ TEST(Lookup, AVisitFindsAServiceThatIsLateForThePeriod) {
   scene.run_signed(15s);
   scene.sent.clear();
   EXPECT_EQ(scene.outcome(scene.visit()), Outcome::kNotFound);
-  EXPECT_EQ(scene.sent[Kind::kGet], 3U);
+  EXPECT_EQ(scene.sent[Kind::kGet], 4U);
 }
 
 TEST(Lookup, AFetchStopsWaitingForAPeriodThatHasExpired) {
@@ -282,7 +282,7 @@ TEST(Lookup, AndThenLooksAgainInTheNewOne) {
   }
   const auto& seen = scene.fetch();
   scene.run(1s);
-  ASSERT_EQ(scene.published().revision, 1U);
+  ASSERT_EQ(count_of(scene.published().revision), 1U);
   ASSERT_FALSE(seen.result);
   ASSERT_EQ(scene.outcome(seen), Outcome::kFound);
   EXPECT_EQ(seen.result->found.period, scene.period());
@@ -355,7 +355,7 @@ TEST(Lookup, AVisitLeavesTheLastPeriodAloneWhenThisOneHasTheDescriptor) {
   Scene scene({.relays = 40, .period = 60s, .into_period = 1s});
   cross_rollover(scene, true);
   EXPECT_EQ(scene.outcome(scene.visit()), Outcome::kFound);
-  EXPECT_EQ(scene.sent[Kind::kGet], 3U);
+  EXPECT_EQ(scene.sent[Kind::kGet], 4U);
 }
 
 // The authorities were away, and have announced a period's ring just after it began.
@@ -464,14 +464,14 @@ TEST(Lookup, AFetchCanKeepGivingARevisionThatWasNeverAcknowledged) {
   const auto& first = scene.fetch();
   ASSERT_EQ(scene.outcome(first), Outcome::kFound);
   const Fetched lost = first.result->found;
-  ASSERT_EQ(scene.acknowledged(scene.period()), 1U);
+  ASSERT_EQ(count_of(scene.acknowledged(scene.period())), 1U);
 
   scene.kill_service();
   scene.kill(seats[0]);
   scene.fate = [](const World::Message&) { return World::Fate{}; };
   scene.published();
   scene.run_signed(20s);
-  ASSERT_GT(scene.acknowledged(scene.period()), 1U);
+  ASSERT_GT(count_of(scene.acknowledged(scene.period())), 1U);
   ASSERT_LT(scene.acknowledged(scene.period()), lost.revision);
   const auto& again = scene.look_up(
       {.service = scene.identity.public_key(), .purpose = Lookup::Purpose::kFetch, .floor = lost});
@@ -486,7 +486,7 @@ TEST(Lookup, ALateRingsDescriptorOutranksAHigherRevisionOnTheDerivedOne) {
   scene.kill_service();
   scene.announce(scene.period());
   scene.teach_all();
-  ASSERT_EQ(scene.published().revision, 1U);
+  ASSERT_EQ(count_of(scene.published().revision), 1U);
   const auto& seen = scene.visit();
   ASSERT_EQ(scene.outcome(seen), Outcome::kFound);
   EXPECT_EQ(seen.hints.back().digest, seen.result->found.digest);

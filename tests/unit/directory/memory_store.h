@@ -3,7 +3,6 @@
 #include <map>
 
 #include "base/scheduler.h"
-#include "runtime/memo.h"
 #include "runtime/store.h"
 
 namespace lh {
@@ -12,12 +11,6 @@ struct Disk {
   std::map<Bytes, Bytes> records;
   bool failing = false;
   bool unreadable = false;
-};
-
-struct PlainMemo final : Memo {
-  Bytes read() const override { return bytes; }
-  void write(ByteSpan next) override { bytes = copy_of(next); }
-  Bytes bytes;
 };
 
 // A commit reaches the disk after `delay`, and is reported after as long again. Destroying the

@@ -42,15 +42,15 @@ std::optional<Acknowledgement> publish_now(Scene& scene) {
 TEST(Publisher, TakesOneRequestToEachSeat) {
   Scene scene;
   const auto status = scene.published();
-  EXPECT_EQ(status.revision, 1U);
-  EXPECT_EQ(status.acknowledged_by.size(), 5U);
+  EXPECT_EQ(count_of(status.revision), 1U);
+  EXPECT_EQ(status.acknowledged_by.size(), 7U);
   EXPECT_TRUE(status.findable);
   EXPECT_EQ(status.trouble, "");
-  EXPECT_EQ(scene.sent[Kind::kPut], 5U);
+  EXPECT_EQ(scene.sent[Kind::kPut], 7U);
   EXPECT_EQ(scene.sent.size(), 1U);
 
   const auto acknowledgement = publish_now(scene).value();
-  EXPECT_EQ(acknowledgement.revision, 2U);
+  EXPECT_EQ(count_of(acknowledgement.revision), 2U);
   const auto& seen = scene.fetch();
   scene.outcome(seen);
   EXPECT_EQ(seen.result->found.digest, acknowledgement.digest);
@@ -61,19 +61,19 @@ TEST(Publisher, GoesOnUntilEverySeatHasIt) {
   scene.disk(scene.seats()[0]).failing = true;
   scene.publish();
   scene.run(5s);
-  EXPECT_EQ(scene.publisher()->status().acknowledged_by.size(), 4U);
+  EXPECT_EQ(scene.publisher()->status().acknowledged_by.size(), 6U);
   scene.disk(scene.seats()[0]).failing = false;
   scene.run(10s);
-  EXPECT_EQ(scene.publisher()->status().acknowledged_by.size(), 5U);
+  EXPECT_EQ(scene.publisher()->status().acknowledged_by.size(), 7U);
 }
 
 TEST(Publisher, SaysWhyItIsNotAcknowledged) {
   Scene scene;
   scene.published();
-  for (std::size_t i = 0; i < 3; ++i) scene.disk(scene.seats()[i]).failing = true;
+  for (std::size_t i = 0; i < 4; ++i) scene.disk(scene.seats()[i]).failing = true;
   EXPECT_FALSE(publish_now(scene));
   const auto status = scene.publisher()->status();
-  EXPECT_EQ(status.revision, 1U);
+  EXPECT_EQ(count_of(status.revision), 1U);
   EXPECT_FALSE(status.findable);
   EXPECT_THAT(status.trouble, HasSubstr("cannot write to its disk"));
 }
@@ -82,13 +82,14 @@ TEST(Publisher, OutbidsItsFormerSelfAndSaysSo) {
   Scene scene;
   for (int i = 0; i < 3; ++i) scene.published();
   scene.kill_service();
-  EXPECT_EQ(scene.published().revision, 4U);
-  EXPECT_EQ(scene.rivals, std::vector<Revision>{3});
+  const Revision former = scene.acknowledged(scene.period());
+  EXPECT_EQ(count_of(scene.published().revision), 4U);
+  EXPECT_EQ(scene.rivals, std::vector{former});
 }
 
 TEST(Publisher, PassesNoRivalsRevisionUnseen) {
   Scene scene;
-  scene.published();
+  const Revision rival = scene.published().revision;
   scene.fate = [&](const World::Message& message) {
     return World::Fate{.request_lost = message.from == scene.other_host};
   };
@@ -99,8 +100,8 @@ TEST(Publisher, PassesNoRivalsRevisionUnseen) {
   scene.fate = [](const World::Message&) { return World::Fate{}; };
   scene.publish(scene.other_host);
   scene.run(3s);
-  EXPECT_EQ(scene.rivals, std::vector<Revision>{1});
-  EXPECT_EQ(scene.publisher(scene.other_host)->status().revision, 2U);
+  EXPECT_EQ(scene.rivals, std::vector{rival});
+  EXPECT_EQ(count_of(scene.publisher(scene.other_host)->status().revision), 2U);
 }
 
 TEST(Publisher, IsShownARivalAgainAfterGivingWayToIt) {
@@ -129,14 +130,13 @@ TEST(Publisher, IsShownARivalAgainAfterGivingWayToIt) {
 TEST(Publisher, DoesNotPauseForItsOwnTwins) {
   Scene scene;
   scene.published();
-  scene.authorities_work = false;
-  scene.crash(scene.seats().front());
+  for (std::size_t i = 0; i < 3; ++i) scene.crash(scene.seats()[i]);
   for (int round = 0; round < 10; ++round) {
     scene.publish();
     scene.run(5ms);
     scene.publish();
     scene.run(200ms);
-    EXPECT_EQ(scene.publisher()->revision(scene.period()), 3U + 2 * round);
+    EXPECT_EQ(count_of(scene.publisher()->revision(scene.period())), 3U + 2 * round);
   }
 }
 
@@ -146,7 +146,7 @@ TEST(Publisher, AnAuditAsksEverySeat) {
   const auto before = scene.sent[Kind::kAudit];
   scene.publisher()->audit();
   scene.run(1s);
-  EXPECT_EQ(scene.sent[Kind::kAudit], before + 5);
+  EXPECT_EQ(scene.sent[Kind::kAudit], before + 7);
 }
 
 TEST(Publisher, AsksNoSpareWhetherThereIsARivalWhileTheSeatsWork) {
@@ -179,10 +179,10 @@ TEST(Publisher, SendsANewSeatTheDescriptor) {
   scene.remove(scene.seats()[0]);
   scene.teach_all();
   scene.run(3s);
-  // Twice, since it is still catching up the first time.
-  EXPECT_EQ(scene.sent[Kind::kPut], 5U + 2);
-  EXPECT_EQ(scene.publisher()->status().acknowledged_by.size(), 5U);
-  EXPECT_EQ(scene.stored(), 6U);
+  // Three times, since it is still catching up at first.
+  EXPECT_EQ(scene.sent[Kind::kPut], 7U + 3);
+  EXPECT_EQ(scene.publisher()->status().acknowledged_by.size(), 7U);
+  EXPECT_EQ(scene.stored(), 8U);
   EXPECT_EQ(scene.publisher()->status().trouble, "");
 }
 
@@ -194,7 +194,7 @@ TEST(Publisher, DoesNotShowWhenAnEntryReachedItsHost) {
     scene.remove(scene.seats()[0]);
     scene.teach_all();
     const Time start = scene.scheduler.now();
-    while (scene.sent[Kind::kPut] == 5) scene.run(100ms);
+    while (scene.sent[Kind::kPut] == 7) scene.run(100ms);
     ++by_third.at((scene.scheduler.now() - start) / 20100ms);
   }
   EXPECT_THAT(by_third, testing::Each(testing::Gt(10)));
@@ -210,7 +210,7 @@ TEST(Publisher, LeavesHintsWithSparesWhenEverySeatDies) {
     EXPECT_EQ(scene.outcome(seen), LookupResult::Outcome::kNoQuorum);
     EXPECT_EQ(seen.hints.size(), 1U);
     EXPECT_TRUE(scene.publisher()->status().findable);
-    EXPECT_THAT(scene.publisher()->status().trouble, HasSubstr("0 of the 3"));
+    EXPECT_THAT(scene.publisher()->status().trouble, HasSubstr("0 of the 5"));
   }
 }
 
@@ -237,7 +237,7 @@ TEST(Publisher, PicksItsOwnMomentBeforeRollover) {
     scene.announce(coming);
     scene.teach_all();
     const Time start = scene.scheduler.now();
-    while (scene.sent[Kind::kPut] == 5) scene.run(10ms);
+    while (scene.sent[Kind::kPut] == 7) scene.run(10ms);
     ASSERT_LT(scene.scheduler.wall(), scene.calendar().publishing_deadline(coming) + 20ms);
     ++by_third.at((scene.scheduler.now() - start) / 5s);
     scene.run_signed(scene.calendar().start(coming) - scene.scheduler.wall());
@@ -245,7 +245,7 @@ TEST(Publisher, PicksItsOwnMomentBeforeRollover) {
     EXPECT_EQ(scene.publisher()->status().trouble, "");
     // While they overlap, a change goes to both.
     scene.published();
-    EXPECT_EQ(scene.sent[Kind::kPut], 20U);
+    EXPECT_EQ(scene.sent[Kind::kPut], 28U);
   }
   EXPECT_THAT(by_third, testing::Each(testing::Gt(10)));
 }
@@ -282,11 +282,12 @@ TEST(PublisherPool, LetsOnlySoManyOutAtOnce) {
   Scene scene;
   Host host(scene, 7);
   scene.run(1ms);
-  EXPECT_EQ(scene.sent[Kind::kPut], 10U);
+  EXPECT_EQ(scene.sent[Kind::kPut], 14U);
   host.publishers.pop_front();
   host.publishers.pop_back();
   scene.run(2s);
-  for (const Publisher& publisher : host.publishers) EXPECT_EQ(publisher.status().revision, 1U);
+  for (const Publisher& publisher : host.publishers)
+    EXPECT_EQ(count_of(publisher.status().revision), 1U);
 }
 
 TEST(PublisherPool, RetriesDoNotPileUpOnANetworkThatIsTooSlowToAnswer) {
@@ -302,7 +303,7 @@ TEST(PublisherPool, RetriesDoNotPileUpOnANetworkThatIsTooSlowToAnswer) {
   scene.fate = [](const World::Message&) { return World::Fate{}; };
   scene.run_signed(20s);
   for (const Publisher& publisher : host.publishers) {
-    EXPECT_EQ(publisher.status().acknowledged_by.size(), 5U);
+    EXPECT_EQ(publisher.status().acknowledged_by.size(), 7U);
   }
 }
 
@@ -314,7 +315,7 @@ TEST(Publisher, IsInTimeForRolloversAfterBeingOffWithTheAuthoritiesDown) {
     scene.publish();
     for (int rollover = 0; rollover < 3; ++rollover) {
       scene.run(scene.calendar().end(scene.period()) - scene.scheduler.wall() - 1s);
-      EXPECT_EQ(scene.publisher()->revision(next(scene.period())), 1U) << seed;
+      EXPECT_EQ(count_of(scene.publisher()->revision(next(scene.period()))), 1U) << seed;
       scene.run(2s);
     }
   }
@@ -335,7 +336,7 @@ TEST(Publisher, PaysOneSeatsLargeTollOnlyIfItCannotDoWithoutThatSeat) {
                                [&](Period period) { return scene.delegation(period); }, courier});
     publisher.set_contents({});
     scene.run_signed(20s);
-    EXPECT_EQ(publisher.status().revision, 1U);
+    EXPECT_EQ(count_of(publisher.status().revision), 1U);
     EXPECT_EQ(paid, needed);
   }
 }

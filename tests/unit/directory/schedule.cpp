@@ -11,14 +11,15 @@ constexpr auto kPeriod = 480s;
 constexpr int kActions = 120;
 constexpr int kNeighbours = 9;
 
-// Half have k = 2, where races are likelier. A third begin near a rollover or an announcement.
-World::Options options_for(std::uint64_t seed) {
-  const auto k = static_cast<std::uint8_t>(2 + seed % 2);
+// A third begin near a rollover or an announcement.
+World::Options options_for(std::uint64_t seed, const Schedule::Shape& shape) {
   const Duration before = 1s * static_cast<int>(1 + seed % 67);
   const Duration near = (seed % 9 == 0 ? kPeriod / 2 : kPeriod) - before;
   return {.seed = seed,
-          .k = k,
-          .relays = 2 * std::size_t{k} + 3,
+          .k = shape.k,
+          .seats = shape.seats,
+          .unanimous = shape.unanimous,
+          .relays = std::size_t{shape.seats} + 4,
           .period = kPeriod,
           .into_period = seed % 3 == 0 ? near : 1s,
           .only_service_arcs = true};
@@ -26,14 +27,29 @@ World::Options options_for(std::uint64_t seed) {
 
 }  // namespace
 
-Schedule::Schedule(std::uint64_t seed, bool stopping)
-    : world_(options_for(seed)), stopping_(stopping) {
+Schedule::Schedule(std::uint64_t seed, const Shape& shape)
+    : world_(options_for(seed, shape)), shape_(shape) {
+  world_.acceptable = [this](const Roster& roster) {
+    return afford([&](Damages& damages) {
+      for (const RingPtr& ring : roster.rings()) {
+        const Damage fresh{.false_seats = damages.empty() ? std::set<Node>()
+                                                          : damages.begin()->second.false_seats};
+        damages.try_emplace(ring->period(), fresh)
+            .first->second.seatings.push_back(world_.seating(roster, ring->period()));
+      }
+    });
+  };
+  world_.acceptable(world_.roster());
   keep_calendar();
   if (odds(16)) add_neighbours();
   loss_odds_ = 8 << world_.random.below(5);
   fault_odds_ = 3 << world_.random.below(3);
   copying_ = odds(3);
   two_hosts_ = odds(4);
+  recovering_ = odds(4);
+  for (bool lies = odds(3); lies; lies = odds(4)) {
+    if (const Node seat = pick_seat(); afford_falsehood(seat)) world_.liars.insert(seat);
+  }
   uninformed_ = odds(2) ? world_.random() & world_.random() : 0;
   lag_odds_ = 2 << world_.random.below(4);
   world_.fate = [this](const World::Message& message) { return fate(message); };
@@ -41,9 +57,6 @@ Schedule::Schedule(std::uint64_t seed, bool stopping)
   world_.route = [this](Node relay) {
     const Node other = world_.twin_of(world_.holder(relay));
     return world_.directory(other) != nullptr && odds(2) ? other : world_.holder(relay);
-  };
-  world_.may_take_over = [this](Node process) {
-    return world_.directory(process) != nullptr && afford_loss(world_.relay_of(process), true);
   };
 }
 
@@ -76,12 +89,12 @@ void Schedule::run() {
 void Schedule::keep_calendar() {
   const Period coming = next(world_.period());
   const bool due = world_.scheduler.wall() >= world_.calendar().announcement(coming);
-  const bool enough =
-      world_.roster().count(Purpose::kDirectory) > 2 * std::size_t{world_.options.k};
-  due&& enough && !world_.roster().ring(coming) ? world_.announce(coming) : world_.heartbeat();
-  for (const RingPtr& ring : world_.roster().rings()) {
-    damages_.try_emplace(ring->period(), Damage{{world_.seats(ring->period())}});
+  const bool enough = world_.roster().count(Purpose::kDirectory) >= 3 * std::size_t{shape_.k} - 1;
+  if (due && enough && !world_.roster().ring(coming)) {
+    world_.announce(coming);
+    announced_ = world_.newest();
   }
+  world_.heartbeat();
 }
 
 World::Fate Schedule::fate(const World::Message& message) {
@@ -90,7 +103,7 @@ World::Fate Schedule::fate(const World::Message& message) {
   if ((slow_[static_cast<std::size_t>(message.kind)] >> message.to & 1) != 0) {
     (odds(3) ? fate.back : fate.there) = random.between(0s, 12s);
   }
-  const bool offers = message.kind == Kind::kPut || message.kind == Kind::kForward;
+  const bool offers = message.kind == Kind::kPut;
   fate.request_lost = ((side_ >> message.from ^ side_ >> message.to) & 1) != 0 ||
                       (offers && deaf_.contains(message.to)) || odds(loss_odds_) ||
                       (message.kind == Kind::kBeat && forgotten_.contains(message.from));
@@ -102,8 +115,9 @@ World::Fate Schedule::fate(const World::Message& message) {
 // Often one that has been removed, since that may well be alive.
 Schedule::Node Schedule::pick_seat() {
   const auto& seatings = (odds(2) ? *damages_.begin() : *damages_.rbegin()).second.seatings;
-  const auto& seats = odds(4) ? seatings[world_.random.below(seatings.size())] : seatings.back();
-  return seats[world_.random.below(seats.size())];
+  const auto& seats =
+      (odds(4) ? seatings[world_.random.below(seatings.size())] : seatings.back()).seats;
+  return world_.node_of(seats[world_.random.below(seats.size())].id);
 }
 
 Schedule::Node Schedule::pick_process() {
@@ -133,16 +147,22 @@ void Schedule::note_recoveries() {
 }
 
 // An old disk cannot be told from a good one. So while there is one, fewer than k of an arc's disks
-// may have lost data. Without one, any number may be emptied.
+// may have lost data. Without one, and with no false seat, any number may be emptied.
 bool Schedule::afford(const std::function<void(Damages&)>& change) {
   Damages after = damages_;
   change(after);
   for (const auto& [period, damage] : after) {
-    for (const auto& seats : damage.seatings) {
-      const auto among = [&](const std::set<Node>& relays) {
-        return std::ranges::count_if(seats, [&](Node relay) { return relays.contains(relay); });
-      };
-      if (among(damage.old) > 0 && among(damage.lost) >= world_.options.k) return false;
+    for (const Seating& seating : damage.seatings) {
+      int bad = 0;
+      bool any_old = false;
+      bool any_false = false;
+      for (const SeatState& seat : seating.seats) {
+        const Node relay = world_.node_of(seat.id);
+        bad += damage.lost.contains(relay) || damage.false_seats.contains(relay) ? 1 : 0;
+        any_old |= damage.old.contains(relay);
+        any_false |= damage.false_seats.contains(relay);
+      }
+      if ((any_old && bad >= shape_.k) || (any_false && bad > shape_.most_bad)) return false;
     }
   }
   damages_ = std::move(after);
@@ -159,12 +179,16 @@ bool Schedule::afford_loss(Node relay, bool old) {
   });
 }
 
+bool Schedule::afford_falsehood(Node relay) {
+  // Or the next ring might have too many, and never be drawn.
+  std::set<Node> all = damages_.begin()->second.false_seats;
+  all.insert(relay);
+  return std::ssize(all) <= shape_.most_bad && afford([&](Damages& damages) {
+           for (auto& [period, damage] : damages) damage.false_seats = all;
+         });
+}
+
 void Schedule::act() {
-  if (stopping_ && odds(8)) {
-    if (!odds(4)) return stop_and_start(pick_seat());
-    for (const Node seat : world_.seats()) stop_and_start(seat);
-    return;
-  }
   if (odds(fault_odds_)) return break_relay();
   switch (world_.random.below(9)) {
     case 0:
@@ -194,7 +218,7 @@ void Schedule::use_host() {
   if (odds(8)) return lose_first_answer(host);
   if (odds(8)) {
     // It dies with a revision that has reached only some seats, and these then miss its twin.
-    deafen(world_.options.k);
+    deafen(shape_.seats - shape_.k + 1);
     world_.publish(host);
     world_.run(200ms);
     world_.kill_host(host);
@@ -221,8 +245,9 @@ void Schedule::lose_first_answer(Node host) {
   world_.publish(host);
   world_.run(200ms);
   restart(world_.holder(first));
-  world_.run(1500ms);
-  deaf_ = {first};
+  world_.run(kStartPause + 1500ms);
+  deafen(shape_.k - 1);
+  deaf_.insert(first);
   world_.run(4s);
   world_.refreshes = refreshed;
   forgotten_.erase(host);
@@ -242,11 +267,12 @@ void Schedule::shake_network() {
   if (odds(3)) deafen(odds(3) ? 0 : world_.options.k - 1);
 }
 
-// A revision that only k seats hold is the one most easily lost.
+// A revision that only a quorum holds is the one most easily lost.
 void Schedule::deafen(std::size_t count) {
   auto seats = world_.seats(odds(2) ? damages_.begin()->first : damages_.rbegin()->first);
   std::shuffle(seats.begin(), seats.end(), world_.random);
-  deaf_ = {seats.begin(), seats.begin() + static_cast<std::ptrdiff_t>(count)};
+  deaf_ = {seats.begin(),
+           seats.begin() + static_cast<std::ptrdiff_t>(std::min(count, seats.size()))};
 }
 
 void Schedule::break_relay() {
@@ -267,10 +293,7 @@ void Schedule::break_relay() {
       world_.mark_down(relay, world_.scheduler.wall() - (odds(2) ? 0s : kPeriod));
       return spread_roster();
     case 5:
-    case 6:
-      // More freely than the authorities would, since safety must not rest on who asks.
-      world_.mark(relay, odds(2) ? SeatMark::kBehind : SeatMark::kJoining);
-      return spread_roster();
+      return recovering_ ? recover() : restart(process);
     case 7:
     case 8:
       return snapshots_[relay].push_back({world_.disk(process).records});
@@ -280,6 +303,8 @@ void Schedule::break_relay() {
       return;
     case 15:
     case 16:
+      if (!afford_falsehood(relay)) return;
+      world_.copied.insert(relay);
       // The original may be paused or cut off, and so hear nothing of it.
       if (odds(2)) forgotten_.insert(world_.holder(relay));
       forgotten_.erase(world_.twin_of(world_.holder(relay)));
@@ -291,42 +316,17 @@ void Schedule::break_relay() {
 
 void Schedule::restart(Node process) {
   const Node relay = world_.relay_of(process);
-  // Its heir has started elsewhere.
-  if (stopping_ && !copying_ && world_.directory(world_.twin_of(process)) != nullptr) return;
   const auto& snapshots = snapshots_[relay];
   const bool old = odds(2);
   world_.crash(process);
-  if (!odds(3) && (process != world_.holder(relay) || afford_loss(relay, old))) {
+  if (!odds(3) && afford_loss(relay, old)) {
     world_.disk(process) = old ? snapshots[world_.random.below(snapshots.size())] : Disk{};
   }
   forgotten_.erase(process);
   // A relay stores its roster only now and then.
   const std::size_t known = world_.known(process);
   const std::size_t stored = odds(2) ? known : world_.random.below(known + 1);
-  stopping_ && !odds(3) ? world_.relaunch(process, stored) : world_.restart(process, stored);
-  spread_to(process);
-}
-
-// On the same machine or another. The folder that it leaves may be restored later, or start too.
-void Schedule::stop_and_start(Node relay) {
-  const Node process = world_.holder(relay);
-  if (world_.directory(process) == nullptr) return;
-  // One that has not heard of its naming leaves no farewell.
-  if (!world_.sure(process, damages_.begin()->first) && !odds(16)) return;
-  if (odds(3)) {
-    forgotten_.insert(process);
-    return world_.relaunch(process, world_.random.below(world_.known(process) + 1));
-  }
-  world_.stop(process);
-  snapshots_[relay].push_back({world_.disk(process).records});
-  const bool moves = odds(2);
-  if (moves) {
-    forgotten_.erase(world_.twin_of(process));
-    spread_to(world_.copy(process));
-  }
-  if (moves && !(copying_ && odds(2))) return;
-  forgotten_.erase(process);
-  world_.restart(process, world_.random.below(world_.known(process) + 1));
+  world_.restart(process, stored);
   spread_to(process);
 }
 
@@ -334,29 +334,22 @@ void Schedule::stop_and_start(Node relay) {
 void Schedule::remove(Node relay) {
   // Those that were removed before may then come back.
   if (odds(3)) world_.top_up(damages_.begin()->first);
-  std::map<Period, std::vector<Node>> seats;
-  for (const RingPtr& ring : world_.roster().rings()) {
-    const Ring smaller = ring->without(world_.id(relay), 0);
-    for (Node other = 0; other < world_.options.relays; ++other) {
-      if (smaller.sits_on(world_.id(other), world_.arc(ring->period()).index)) {
-        seats[ring->period()].push_back(other);
-      }
-    }
-  }
-  const Damages before = damages_;
-  if (!afford([&](Damages& damages) {
-        for (auto& [period, damage] : damages) damage.seatings.push_back(seats[period]);
-      })) {
-    return;
-  }
-  if (!world_.remove(relay)) {
-    damages_ = before;
-  } else if (odds(2)) {
+  // Mostly it leaves a quorum to copy, or few arcs would last.
+  const auto sure = std::ranges::count_if(world_.seats(), [&](Node seat) {
+    return seat != relay && world_.sure(world_.holder(seat), world_.period());
+  });
+  if (sure <= shape_.seats - shape_.k && !odds(6)) return;
+  if (world_.remove(relay) && odds(2)) {
     // Seats that never hear of a removal stay sure, and fall behind.
     deafen(world_.options.k - 1);
     forgotten_.insert(relay);
     if (odds(2)) forgotten_.insert(deaf_.begin(), deaf_.end());
   }
+  spread_roster();
+}
+
+void Schedule::recover() {
+  world_.recover(announced_ + world_.random.below(world_.newest() - announced_ + 1));
   spread_roster();
 }
 

@@ -9,28 +9,36 @@ namespace lh {
 // One random schedule: a storm of faults, and then a calm in which what is owed must be delivered.
 class Schedule {
  public:
-  // With `stopping`, relays also stop cleanly, move to other machines, and restart with no boot.
-  explicit Schedule(std::uint64_t seed, bool stopping = false);
+  // Of the arcs.
+  struct Shape {
+    std::uint8_t k = 3;
+    std::uint8_t seats = 7;
+    bool unanimous = false;
+    // How many seats may be bad if one lies or runs twice: one fewer than two quorums share.
+    int most_bad = unanimous ? 0 : seats - 2 * k + 1;
+  };
+
+  Schedule(std::uint64_t seed, const Shape& shape);
 
   void run();
   World& world() { return world_; }
   // Whether a fetch was owed after the storm, and was so with seats still dead.
   bool owed() const { return owed_; }
   bool owed_with_seats_dead() const { return owed_with_seats_dead_; }
-  // Whether so many relays had moved that the arc could safely acknowledge nothing more.
-  bool held_up() const { return held_up_; }
-  // Or whether it had lost every complete disk. In both cases the next ring must acknowledge.
-  bool emptied() const { return emptied_; }
+  // Whether the arc had lost its quorum for good. The next ring must then acknowledge.
+  bool stuck() const { return stuck_; }
 
  private:
   using Node = World::Node;
   // For one of the service's arcs. A disk has lost data until its seat is next sure.
   struct Damage {
     // Of every generation so far.
-    std::vector<std::vector<Node>> seatings;
+    std::vector<Seating> seatings;
     std::set<Node> lost;
     // Those of them that are old copies, and not empty.
     std::set<Node> old;
+    // Those that lie or have run twice.
+    std::set<Node> false_seats;
   };
   using Damages = std::map<Period, Damage>;
 
@@ -45,6 +53,7 @@ class Schedule {
   // Makes the change, unless it would put the arcs past what the design promises to survive.
   bool afford(const std::function<void(Damages&)>& change);
   bool afford_loss(Node relay, bool old);
+  bool afford_falsehood(Node relay);
   void add_neighbours();
 
   void act();
@@ -54,20 +63,22 @@ class Schedule {
   void deafen(std::size_t count);
   void break_relay();
   void restart(Node process);
-  void stop_and_start(Node relay);
   void remove(Node relay);
+  void recover();
 
   void calm();
   void run_calmly(Duration span);
+  bool has_quorum_of_disks(const Seating& seating) const;
   bool can_recover(Period period) const;
   bool demand_fetch(const std::vector<Period>& recoverable, const std::string& when);
   void demand_catching_up();
-  bool has_rival_quorum();
   void demand_publishing();
   std::vector<Period> recoverable_periods() const;
 
   World world_;
-  const bool stopping_;
+  const Shape shape_;
+  // The roster that announced the last ring.
+  std::size_t announced_ = 0;
   Damages damages_;
   std::map<Node, std::vector<Disk>> snapshots_;
   // Other services' descriptors, which make the first arc several pages long.
@@ -75,7 +86,7 @@ class Schedule {
   // Bits by node.
   std::uint64_t side_ = 0;
   std::uint64_t uninformed_ = 0;
-  std::array<std::uint64_t, 6> slow_{};
+  std::array<std::uint64_t, 5> slow_{};
   // Those that no descriptor reaches but by catching up.
   std::set<Node> deaf_;
   // Those that no roster reaches.
@@ -86,8 +97,8 @@ class Schedule {
   bool copying_ = false;
   bool two_hosts_ = false;
   bool owed_ = false;
-  bool held_up_ = false;
-  bool emptied_ = false;
+  bool recovering_ = false;
+  bool stuck_ = false;
   bool owed_with_seats_dead_ = false;
 };
 

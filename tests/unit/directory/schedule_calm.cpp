@@ -1,4 +1,6 @@
 // What a schedule is owed once its faults have ended.
+#include <utility>
+
 #include "schedule.h"
 #include "wire/codec.h"
 
@@ -20,23 +22,36 @@ void Schedule::run_calmly(Duration span) {
   }
 }
 
-// It needs k seats that are up, and either one that is sure and complete, or k complete disks of
-// which one has been sure.
+// Those of newcomers that never caught up are left out, and k must have been sure.
+bool Schedule::has_quorum_of_disks(const Seating& seating) const {
+  std::size_t disks = 0;
+  std::size_t once_sure = 0;
+  std::size_t sure = 0;
+  const bool recovered = world_.counts.recoveries > 0;
+  for (const SeatState& seat : seating.seats) {
+    const Node process = world_.holder(world_.node_of(seat.id));
+    if (world_.directory(process) == nullptr) continue;
+    const bool was_sure = world_.directory(process)->once_sure(seating);
+    disks += was_sure || seat.joined == 0 ? 1 : 0;
+    once_sure += was_sure ? 1 : 0;
+    sure += was_sure && world_.sure(process, seating.arc.ring.period) ? 1 : 0;
+  }
+  return disks >= seating.quorum() && once_sure >= seating.k &&
+         (disks >= 2 * seating.k - 1 || sure >= seating.k || (seating.unanimous && !recovered));
+}
+
+// After a recovery entry it may need a quorum of each membership that the arc has had.
 bool Schedule::can_recover(Period period) const {
-  const auto count = [&](const std::vector<Node>& seats, const auto& test) {
-    return std::ranges::count_if(seats, [&](Node relay) {
-      return world_.directory(world_.holder(relay)) != nullptr && test(world_.holder(relay));
-    });
+  const std::vector<Seating>& seatings = damages_.at(period).seatings;
+  const auto sure = std::ranges::count_if(
+      world_.seats(period), [&](Node relay) { return world_.sure(world_.holder(relay), period); });
+  const auto will_do = [&](const Seating& seating) {
+    return epoch_of(seating.generation) == epoch_of(world_.roster().height()) ||
+           has_quorum_of_disks(seating);
   };
-  const auto any = [](Node) { return true; };
-  const auto sure = [&](Node process) { return world_.sure(process, period); };
-  const auto once_sure = [&](Node process) {
-    return world_.directory(process)->shelf().once_sure(world_.arc(period));
-  };
-  const auto complete = world_.seats(period, SeatMark::kComplete);
-  return count(world_.seats(period), any) >= world_.options.k &&
-         (count(complete, sure) > 0 ||
-          (count(complete, any) >= world_.options.k && count(complete, once_sure) > 0));
+  return has_quorum_of_disks(seatings.back()) &&
+         (std::cmp_greater_equal(sure, seatings.back().quorum()) ||
+          std::ranges::all_of(seatings, will_do));
 }
 
 std::vector<Period> Schedule::recoverable_periods() const {
@@ -91,11 +106,13 @@ void Schedule::calm() {
     world_.disk(world_.holder(relay)).failing = false;
     dead.contains(relay) ? world_.crash(world_.holder(relay)) : revive(relay);
   }
+  world_.spread();
   auto recoverable = recoverable_periods();
   run_calmly(kOwedAfter);
   owed_with_seats_dead_ = demand_fetch(recoverable, "after the storm") && !dead.empty();
 
   for (const Node relay : dead) revive(relay);
+  world_.spread();
   recoverable = recoverable_periods();
   run_calmly(kOwedAfter);
   owed_ = demand_fetch(recoverable, "with every seat up");
@@ -120,35 +137,23 @@ void Schedule::demand_catching_up() {
   world_.run(0s);
 }
 
-// Whether k processes that the roster has lost sight of may still make a quorum for a client with
-// an old roster: those that a copy displaced with no farewell, and those that newcomers replaced.
-bool Schedule::has_rival_quorum() {
-  const auto states =
-      world_.roster().ring(world_.period())->states(world_.arc(world_.period()).index);
-  if (std::ranges::count(states, true, &SeatState::proven) >= world_.options.k) return false;
-  const auto displaced = [this](Node relay) { return world_.displaced.contains(relay); };
-  world_.check(std::ranges::any_of(world_.seats(), displaced), "too few seats are proven");
-  return true;
-}
-
-// An arc that has lost every complete disk, or may have a rival quorum, waits for the next ring.
+// An arc that has lost its quorum for good waits for the next ring.
 void Schedule::demand_publishing() {
   const auto time_left = [this] {
     return world_.calendar().end(world_.period()) - world_.scheduler.wall();
   };
   for (int rings = 0;; ++rings) {
-    const bool emptied = !can_recover(world_.period());
-    const bool rivalled = !emptied && has_rival_quorum();
-    emptied_ |= emptied;
-    held_up_ |= rivalled;
-    if (!emptied && !rivalled && time_left() > 15s) break;
+    const bool stuck = !can_recover(world_.period());
+    stuck_ |= stuck;
+    if (!stuck && time_left() > 30s) break;
     if (rings == 2) return world_.check(false, "a ring that was drawn in the calm is stuck");
     run_calmly(time_left() + 1s);
   }
   const Period period = world_.period();
   auto seats = world_.seats();
   std::ranges::shuffle(seats, world_.random);
-  for (std::size_t i = world_.options.k; i < seats.size(); ++i) {
+  const Seating seating = world_.seating(world_.roster(), period);
+  for (std::size_t i = seating.write_quorum(); i < seats.size(); ++i) {
     world_.crash(world_.holder(seats[i]));
     world_.after(kMarkedDownAfter, [this, relay = seats[i]] {
       world_.mark_down(relay, world_.scheduler.wall());
@@ -164,6 +169,10 @@ void Schedule::demand_publishing() {
                "not acknowledged in 10 s: " + world_.publisher()->status().trouble);
   world_.kill_service();
   demand_fetch({period}, "with the service dead");
+  if (seating.quorum() == seating.k && !seating.unanimous) return;
+  world_.restart(world_.holder(seats.front()), world_.newest());
+  run_calmly(10s);
+  demand_fetch({period}, "after a restart beside dead seats");
 }
 
 }  // namespace lh

@@ -16,10 +16,11 @@ namespace {
 struct Totals {
   std::size_t schedules = 0;
   World::Counts counts;
+  std::size_t with_liars = 0;
+  std::size_t with_copies = 0;
   std::size_t owed = 0;
   std::size_t owed_with_seats_dead = 0;
-  std::size_t held_up = 0;
-  std::size_t emptied = 0;
+  std::size_t stuck = 0;
   // By seed.
   std::map<std::uint64_t, std::string> broken;
 
@@ -27,25 +28,25 @@ struct Totals {
     const World& world = schedule.world();
     counts.acknowledgements += world.counts.acknowledgements;
     counts.fetches += world.counts.fetches;
-    counts.marks += world.counts.marks;
-    counts.takeovers += world.counts.takeovers;
-    counts.successions += world.counts.successions;
-    held_up += schedule.held_up() ? 1 : 0;
-    emptied += schedule.emptied() ? 1 : 0;
+    counts.replacements += world.counts.replacements;
+    counts.recoveries += world.counts.recoveries;
+    with_liars += world.liars.empty() ? 0 : 1;
+    with_copies += world.copied.empty() ? 0 : 1;
+    stuck += schedule.stuck() ? 1 : 0;
     owed += schedule.owed() ? 1 : 0;
     owed_with_seats_dead += schedule.owed_with_seats_dead() ? 1 : 0;
     if (!world.broken.empty()) broken[seed] = world.broken;
   }
 };
 
-Totals run_schedules(bool stopping) {
-  Totals totals{setting("LH_SCHEDULES", 100)};
+Totals run_schedules(const Schedule::Shape& shape, std::size_t usual_count) {
+  Totals totals{setting("LH_SCHEDULES", usual_count)};
   std::atomic<std::uint64_t> next = setting("LH_FIRST_SEED", 0);
   const std::uint64_t end = next + totals.schedules;
   std::mutex mutex;
   const auto work = [&] {
     for (std::uint64_t seed = next++; seed < end; seed = next++) {
-      Schedule schedule(seed, stopping);
+      Schedule schedule(seed, shape);
       schedule.run();
       const std::scoped_lock lock(mutex);
       totals.add(seed, schedule);
@@ -56,40 +57,49 @@ Totals run_schedules(bool stopping) {
   threads.clear();
   const World::Counts& counts = totals.counts;
   fmt::print(
-      "{} of {} schedules broke a promise; {} acknowledgements, {} fetches, {} marks, {} "
-      "takeovers; "
-      "{} ended with a fetch owed, {} with seats dead; "
-      "{} waited for the next ring with fewer than k seats proven, {} with every complete disk "
-      "emptied\n",
-      totals.broken.size(), totals.schedules, counts.acknowledgements, counts.fetches, counts.marks,
-      counts.takeovers, totals.owed, totals.owed_with_seats_dead, totals.held_up, totals.emptied);
+      "{} seats, k of {}: {} of {} schedules broke a promise; {} had liars, {} copies; "
+      "{} acknowledgements, {} fetches, {} replacements, {} recovery entries; "
+      "{} ended with a fetch owed, {} with seats dead; {} waited for the next ring\n",
+      shape.seats, shape.k, totals.broken.size(), totals.schedules, totals.with_liars,
+      totals.with_copies, counts.acknowledgements, counts.fetches, counts.replacements,
+      counts.recoveries, totals.owed, totals.owed_with_seats_dead, totals.stuck);
   return totals;
 }
 
-TEST(Simulation, KeepsThePromises) {
-  const Totals totals = run_schedules(false);
+void expect_promises_kept(const Totals& totals) {
   for (const auto& [seed, what] : totals.broken) ADD_FAILURE() << "seed " << seed << ": " << what;
   // Promises are easily kept by a directory that does nothing.
   EXPECT_GT(totals.counts.acknowledgements, totals.schedules);
   EXPECT_GT(totals.counts.fetches, totals.schedules);
-  EXPECT_GT(totals.counts.marks, totals.schedules);
-  EXPECT_GT(totals.owed_with_seats_dead, totals.schedules / 8);
+  EXPECT_GT(totals.counts.replacements, totals.schedules / 2);
+  EXPECT_GT(totals.owed_with_seats_dead, totals.schedules / 16);
 }
 
-TEST(Simulation, KeepsThePromisesAsRelaysStopAndMove) {
-  const Totals totals = run_schedules(true);
-  for (const auto& [seed, what] : totals.broken) ADD_FAILURE() << "seed " << seed << ": " << what;
-  EXPECT_GT(totals.counts.acknowledgements, totals.schedules);
-  EXPECT_GT(totals.counts.successions, totals.schedules);
+TEST(Simulation, KeepsThePromises) {
+  const Totals totals = run_schedules({}, 100);
+  expect_promises_kept(totals);
+  EXPECT_GT(totals.owed_with_seats_dead, totals.schedules / 4);
+  EXPECT_GT(totals.with_liars, totals.schedules / 8);
+  EXPECT_GT(totals.with_copies, totals.schedules / 16);
+  EXPECT_GT(totals.counts.recoveries, totals.schedules / 16);
+}
+
+// Races are likelier there.
+TEST(Simulation, KeepsThemWithAKOfTwo) { expect_promises_kept(run_schedules({2, 4}, 100)); }
+
+TEST(Simulation, KeepsThemOnRingsThatLackFamilies) {
+  for (const Schedule::Shape shape : {Schedule::Shape{3, 5}, {3, 6}, {4, 9}})
+    expect_promises_kept(run_schedules(shape, 30));
+}
+
+TEST(Simulation, KeepsThemOnARingOfAnEarlierRelease) {
+  expect_promises_kept(run_schedules({3, 5, true}, 30));
 }
 
 // scripts/plant shows the same for each rule, by building the directory without it.
-TEST(Simulation, NoticesSeatsThatCallThemselvesSureTooSoon) {
+TEST(Simulation, NoticesOneBadSeatTooMany) {
   for (std::uint64_t seed = 0; seed < 300; ++seed) {
-    Schedule schedule(seed);
-    schedule.world().tamper = [](World::Node, wire::DirectoryReply& reply) {
-      if (auto* shown = std::get_if<wire::Shown>(&reply)) shown->standing.sure = true;
-    };
+    Schedule schedule(seed, {.seats = 5, .most_bad = 1});
     schedule.run();
     if (schedule.world().broken.starts_with("a fetch")) return;
   }

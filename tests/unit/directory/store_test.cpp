@@ -304,9 +304,9 @@ TEST(DirectoryServer, CatchesUpOverRealLinksAfterLosingItsDisk) {
     record.members.push_back({peer.id});
   }
   std::ranges::sort(record.members, {}, &RingMember::id);
+  record.width = 3;
   RosterView view(loop, network);
-  view.assume(
-      std::make_shared<Roster>(state, std::vector{std::make_shared<const Ring>(record, 3)}));
+  view.assume(std::make_shared<Roster>(state, std::vector{std::make_shared<const Ring>(record)}));
 
   const std::array<TempFolder, 4> folders;
   std::array<std::optional<DirectoryServer>, 3> servers;
@@ -330,9 +330,6 @@ TEST(DirectoryServer, CatchesUpOverRealLinksAfterLosingItsDisk) {
   servers[0].emplace(loop, nodes[0].links, view,
                      DirectoryServer::Options{nodes[0].peer.id, incarnation, folders[3].path()});
   EXPECT_EQ(servers[0]->status()["sure_arcs"], 0);
-  state.relays[0].incarnation = incarnation;
-  state.relays[0].named = ++state.height;
-  view.assume(std::make_shared<Roster>(state, view->rings()));
   ASSERT_TRUE(run_until(loop, [&] { return !servers[0]->trouble(); }));
   EXPECT_EQ(servers[0]->status()["sure_arcs"], 3);
   EXPECT_EQ(servers[0]->status()["descriptors"], 300);

@@ -6,12 +6,14 @@
 
 namespace lh {
 
-// Five seats, a to e, that all hold revision 1, on a network that a test can cut to measure.
+// Seven seats, a to g, that all hold the first revision, on a network that a test can cut to
+// measure.
 class Story : public Scene {
  public:
   using Nodes = std::vector<Node>;
 
-  Story() : Scene({.only_service_arcs = true}) {
+  explicit Story(std::uint8_t width = 7, bool unanimous = false)
+      : Scene({.seats = width, .unanimous = unanimous, .only_service_arcs = true}) {
     fate = [this](const Message& message) {
       const auto among = [](const Nodes& nodes, Node node) {
         return std::ranges::count(nodes, node) > 0;
@@ -27,7 +29,7 @@ class Story : public Scene {
           teach(node, newest());
       }
     };
-    EXPECT_EQ(published().revision, 1U);
+    EXPECT_EQ(count_of(published().revision), 1U);
   }
 
   // Holds back the requests of that kind to those nodes, and lets go any that were to others.
@@ -67,10 +69,10 @@ class Story : public Scene {
       check_every_quorum(period());
     }
   }
-  // The revision, or 0 for an error. "Not found" breaks a promise.
-  Revision fetched() {
+  // The revision's count, or 0 for an error. "Not found" breaks a promise.
+  std::uint64_t fetched() {
     const Seen& seen = fetch();
-    return outcome(seen) == Outcome::kFound ? seen.result->found.revision : 0;
+    return outcome(seen) == Outcome::kFound ? count_of(seen.result->found.revision) : 0;
   }
   // Returns the new seat.
   Node replace(Node seat) {
@@ -80,7 +82,11 @@ class Story : public Scene {
     return seats()[index];
   }
 
+  std::uint64_t acknowledged_count() const { return count_of(acknowledged(period())); }
+
   const Node a = seats()[0], b = seats()[1], c = seats()[2], d = seats()[3], e = seats()[4];
+  // The last two.
+  const Node f = seats().rbegin()[1], g = seats().back();
   // Those that get no roster.
   std::set<Node> uninformed;
 

@@ -1,107 +1,104 @@
-// Twins are two descriptors of one revision. Only one may be acknowledged, and then only that one
-// may be fetched.
+// Twins are two descriptors of one count, which only their random digits order.
 #include "story.h"
 #include "wire/codec.h"
 
 namespace lh {
 namespace {
 
-// Revision 2 reaches d and e, and its host dies. Restored, it has another acknowledged by a, b and
-// c.
 class Twins : public testing::Test, public Story {
  protected:
-  Twins() {
-    cut_off({d, e, service});
-    publish();
+  static constexpr Revision kLowest = 2 * kRevisionsInCount;
+  static constexpr Revision kHighest = 3 * kRevisionsInCount - 1;
+
+  // As from a host that then died.
+  void leave(Revision revision, const Nodes& holders) {
+    const Bytes put = wire::encode<wire::DirectoryRequest>(wire::PutDescriptor{
+        false,
+        seal_descriptor(identity.public_key(), delegation(period()), revision, {}, {}, random)});
+    for (const Node seat : holders) directory(seat)->handle(put, [](const auto&) {});
     run(100ms);
-    kill_service();
-    stale_d = disk(d);
-    stale_e = disk(e);
-    cut_off({d, e});
-    EXPECT_TRUE(publishes());
-    EXPECT_EQ(rivals, std::vector<Revision>{1});
-    EXPECT_EQ(acknowledged(period()), 2U);
-    kill_service();
+  }
+  void publish_beside(Revision twin) {
+    leave(twin, {f, g});
+    cut_off({f, g});
+    ASSERT_TRUE(publishes());
+    ASSERT_EQ(acknowledged_count(), 2U);
   }
   // Whichever answer comes last. The world checks the bytes.
-  void expect_fetches() {
+  void expect_fetches(Revision revision) {
     const auto usual = fate;
-    for (const Node slow : {c, d, e}) {
+    for (const Node slow : seats()) {
       fate = [=](const Message& message) {
         Fate its = usual(message);
         its.back += message.to == slow ? 50ms : 0ms;
         return its;
       };
-      EXPECT_EQ(fetched(), 2U);
+      const Seen& seen = fetch();
+      ASSERT_EQ(outcome(seen), Outcome::kFound);
+      EXPECT_EQ(seen.result->found.revision, revision);
     }
+    fate = usual;
   }
-
-  Disk stale_d, stale_e;
 };
 
-TEST_F(Twins, TheAcknowledgedOneWinsAgainstSureSeatsThatAreBehind) {
-  authorities_work = false;
+TEST_F(Twins, TheAcknowledgedOneWinsAgainstALowerOneThatMoreSeatsShow) {
+  publish_beside(kLowest);
+  kill_service();
   cut_off({a, b});
-  expect_fetches();
-}
-
-TEST_F(Twins, SeatsThatRejoinTakeTheAcknowledgedOne) {
-  cut_off({});
-  settle();
-  for (const Node seat : {a, b, c}) {
-    restart_with(seat, {});
-    settle(3s);
-  }
-  kill_all({a, b});
-  expect_fetches();
-  EXPECT_EQ(directory(d)->shelf().used(), kSmallDescriptor);
-}
-
-TEST_F(Twins, ItWinsAgainstTwoOldDisksAfterAWideOutage) {
-  cut_off({});
-  settle();
-  kill_all({a, b, c, d, e});
-  restart_with(d, stale_d);
-  restart_with(e, stale_e);
+  crash(c);
+  disk(c) = disk(f);
   restart_intact({c});
   settle();
-  expect_fetches();
+  expect_fetches(acknowledged(period()));
+}
+
+TEST_F(Twins, AHigherOneIsALaterRevisionUntilTheHostIsShownIt) {
+  publish_beside(kHighest);
+  cut_off({a, b, service});
+  expect_fetches(kHighest);
+  cut_off({});
+  settle();
+  EXPECT_EQ(acknowledged_count(), 3U);
+}
+
+TEST_F(Twins, AHostIsShownEvenTheLowest) {
+  leave(kLowest, seats());
+  EXPECT_TRUE(publishes());
+  EXPECT_EQ(rivals, std::vector<Revision>{kLowest});
+  EXPECT_EQ(acknowledged_count(), 3U);
 }
 
 TEST_F(Twins, AnEmptySeatThatIsSentTheOtherFirstTakesTheAcknowledgedOne) {
-  block(Kind::kCatchUp, {b, c});
+  publish_beside(kLowest);
+  kill_service();
+  cut_off({});
   restart_with(a, {});
-  settle(2s);
-  const Bytes twin =
-      seal_descriptor(identity.public_key(), delegation(period()), 2, {}, {}, random);
-  directory(a)->handle(wire::encode<wire::DirectoryRequest>(wire::PutDescriptor{false, twin}),
-                       [](const auto&) {});
-  run(100ms);
-  block(Kind::kCatchUp, {});
-  settle(3s);
+  leave(kLowest, {a});
+  settle();
   EXPECT_TRUE(sure(a, period()));
 }
 
-TEST_F(Twins, AHostOutbidsATwinThatOnlyItsSeatsPeersCanSee) {
-  cut_off({});
-  settle();
-  const Bytes third =
-      seal_descriptor(identity.public_key(), delegation(period()), 3, {}, {}, random);
-  directory(e)->handle(wire::encode<wire::DirectoryRequest>(wire::PutDescriptor{false, third}),
-                       [](const auto&) {});
-  block(Kind::kPut, {e});
-  EXPECT_TRUE(publishes());
-  EXPECT_EQ(acknowledged(period()), 4U);
-  EXPECT_EQ(seats(SeatMark::kComplete).size(), 5U);
+TEST_F(Twins, OfAHostsOwnTheLatestIsTheHighest) {
+  cut_off({service});
+  Revision last = 0;
+  for (int i = 0; i < 20; ++i) {
+    publish();
+    run(10ms);
+    EXPECT_LT(std::exchange(last, publisher()->revision(period())),
+              publisher()->revision(period()));
+    EXPECT_EQ(count_of(last), 2U);
+  }
 }
 
 // They begin together, so asking the seats before signing would not have helped.
-TEST(TwoHosts, AreNotBothAcknowledgedWithOneRevision) {
-  Story story;
-  story.publish(story.other_host);
-  story.publish();
-  story.settle();
-  EXPECT_GT(story.acknowledged(story.period()), 2U);
+TEST_F(Twins, OfTwoHostsHaveDifferentRevisions) {
+  kill_service();
+  publish(other_host);
+  publish();
+  run(1ms);
+  EXPECT_NE(publisher(other_host)->revision(period()), publisher()->revision(period()));
+  settle();
+  EXPECT_GT(acknowledged_count(), 2U);
 }
 
 }  // namespace

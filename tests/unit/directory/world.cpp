@@ -1,6 +1,7 @@
 // The machines, and the service that they serve.
 #include "world.h"
 
+#include "roster/generation.h"
 #include "wire/codec.h"
 
 namespace lh {
@@ -28,7 +29,6 @@ World::World(const Options& options)
     machine.holder = relay;
     // The first two are one family, so that seats are sometimes not next to each other.
     listings.emplace_back(RelayInfo{.id = machine.id,
-                                    .addresses = {address(relay)},
                                     .incarnation = machine.incarnation,
                                     .kin = {.subnet4 = relay < 2 ? 1U : 0U},
                                     .relay_class = RelayClass::kVisible,
@@ -73,14 +73,13 @@ void World::start_relay(Node process, std::size_t roster) {
   machine.peers = courier(process);
   machine.directory = std::make_unique<Directory>(
       scheduler, random, *machine.rings, *machine.store, *machine.peers,
-      Directory::Options{machine.id, machine.incarnation, options.storage_limit, &machine.memo});
-  machine.directory->on_requests = [this, process] { beat(process); };
+      Directory::Options{machine.id, machine.incarnation, options.storage_limit});
   beat(process);
 }
 
 void World::crash(Node process) {
   Machine& machine = nodes_[process];
-  if (machine.directory) marker_.forget(machine.id);
+  if (machine.directory) repair_.forget(machine.id);
   machine.directory.reset();
   machine.peers.reset();
   machine.store.reset();
@@ -88,20 +87,7 @@ void World::crash(Node process) {
   machine.view.reset();
 }
 
-void World::stop(Node process) {
-  if (directory(process) == nullptr) return;
-  bool left = false;
-  directory(process)->leave([&] { left = true; });
-  while (!left) run(10ms);
-  crash(process);
-}
-
 void World::restart(Node process, std::size_t roster) {
-  nodes_[process].memo.bytes.clear();
-  relaunch(process, roster);
-}
-
-void World::relaunch(Node process, std::size_t roster) {
   crash(process);
   nodes_[process].incarnation = random.draw<Incarnation>();
   start_relay(process, roster);
@@ -110,6 +96,7 @@ void World::relaunch(Node process, std::size_t roster) {
 World::Node World::copy(Node process) {
   const Node twin = twin_of(process);
   crash(twin);
+  if (directory(process) != nullptr) copied.insert(relay_of(process));
   disk(twin) = {disk(process).records};
   restart(twin, known(process));
   return twin;
@@ -152,17 +139,20 @@ std::vector<World::Node> World::seats(Period period) const {
   return seats;
 }
 
-std::vector<World::Node> World::seats(Period period, SeatMark mark) const {
-  std::vector<Node> seats;
-  for (const SeatState& seat : roster().ring(period)->states(arc(period).index)) {
-    if (seat.mark == mark) seats.push_back(node_of(seat.id));
-  }
-  return seats;
+Seating World::seating(const Roster& roster, Period period) const {
+  const Ring& ring = *roster.ring(period);
+  const Arc index = ring.arc_of(blinded(period));
+  return {{{period}, index},
+          generation_of(roster, ring, index),
+          ring.states(index),
+          ring.seed(),
+          true,
+          options.k,
+          ring.record().unanimous};
 }
 
 bool World::sure(Node process, Period period) const {
   return directory(process) != nullptr &&
-         rosters_[known(process)]->find(id(process))->named == roster().find(id(process))->named &&
          std::ranges::count(directory(process)->sure_arcs(), arc(period)) > 0;
 }
 
@@ -199,7 +189,9 @@ void World::kill_host(Node host) {
 const World::Seen& World::look_up(LookupRequest request) {
   note_acknowledgements();
   Seen& seen = seen_.emplace_back();
-  const bool ours = request.service == identity.public_key();
+  // A visit asks one seat fewer than a fetch, and so outlasts only one false seat.
+  const bool judged = request.service == identity.public_key() &&
+                      (request.purpose == Lookup::Purpose::kFetch || false_seats() <= 1);
   const Period asked = calendar().period_at(rings(client).view().now());
   seen.lookup = std::make_unique<Lookup>(scheduler, random, rings(client), courier(client),
                                          std::move(request));
@@ -208,7 +200,7 @@ const World::Seen& World::look_up(LookupRequest request) {
                           start = scheduler.now()](const LookupResult& result) {
     seen.result = result;
     seen.took = scheduler.now() - start;
-    if (ours) check_result(result, asked, owed);
+    if (judged) check_result(result, asked, owed);
     seen.lookup.reset();
   };
   return seen;

@@ -4,23 +4,24 @@
 #include <map>
 #include <set>
 
-#include "authority/seat_marks.h"
+#include "authority/seat_repair.h"
 #include "directory/directory.h"
 #include "directory/lookup.h"
 #include "directory/publisher.h"
 #include "memory_store.h"
+#include "roster/edit.h"
 #include "support/manual_scheduler.h"
 
 namespace lh {
 
 // Relays, two hosts of one service and a client, all running the production state machines on one
-// scheduler. One authority signs whatever the production rules for marks and namings grant. The
+// scheduler. One authority signs whatever the production rules for repairs grant. The
 // world watches the promises.
 class World {
  public:
   // Relays are numbered from 0. Then come the two hosts, the client, and a copy of each relay.
   using Node = std::size_t;
-  enum class Kind : std::uint8_t { kGet, kPut, kAudit, kCatchUp, kForward, kBeat };
+  enum class Kind : std::uint8_t { kGet, kPut, kAudit, kCatchUp, kBeat };
   struct Message {
     Node from = 0;
     // For a beat, the same as `from`.
@@ -39,7 +40,11 @@ class World {
   struct Options {
     std::uint64_t seed = 1;
     std::uint8_t k = 3;
-    std::size_t relays = 12;
+    // Of each arc, if not as many as k allows.
+    std::optional<std::uint8_t> seats;
+    // The first ring is one that an earlier release drew.
+    bool unanimous = false;
+    std::size_t relays = 16;
     std::chrono::seconds period = 4h;
     Duration into_period = 1h;
     std::chrono::seconds settling = 0s;
@@ -58,14 +63,12 @@ class World {
   std::size_t newest() const { return rosters_.size() - 1; }
   void announce(Period period);
   void mark_down(Node relay, std::optional<WallTime> since);
-  // On the service's arcs, unasked, but only if that is lawful.
-  void mark(Node relay, SeatMark mark);
-  // Marks it behind and replaces it. False if an arc of the service's cannot do without it.
+  // Replaces it, unasked. False if a ring has no successor, or the result is not `acceptable`.
   bool remove(Node relay);
   // Lets a later draw add the directories that the ring lacks.
   void top_up(Period period) { announce(period); }
   // A recovery entry on that roster. It leaves out those after.
-  void recover(std::size_t parent);
+  bool recover(std::size_t parent);
   // The next entries follow that roster. No node may hear of them before a recovery entry.
   void restore(std::size_t backup);
   // Takes the roster so far for one that release 0.2.0 signed.
@@ -75,37 +78,27 @@ class World {
   void teach(Node node, std::size_t roster);
   void teach_all();
   std::size_t known(Node node) const { return nodes_[node].known; }
-  // While this is set they also name relays and grant marks, and then call `spread`.
+  // While this is set they also list restarts and replace the dead, and then call `spread`.
   bool authorities_work = true;
   Task spread = [this] { after(20ms, [this] { teach_all(); }); };
-  // Whether the roster may name a process in place of its relay's other one.
-  std::function<bool(Node)> may_take_over = [](Node) { return true; };
-
-  // A copy runs on another machine than its original.
-  std::function<Endpoint(Node)> address = [](Node process) {
-    return Endpoint{.port = static_cast<std::uint16_t>(process)};
-  };
+  // Whether they may sign a roster that has other seats.
+  std::function<bool(const Roster&)> acceptable = [](const Roster&) { return true; };
 
   // The relays. `restart` keeps the disk as it is, and begins with the given roster.
   void crash(Node process);
   void restart(Node process, std::size_t roster);
-  // The same with no boot, so that the machine keeps its memo.
-  void relaunch(Node process, std::size_t roster);
-  // As by SIGTERM.
-  void stop(Node process);
   // Starts the relay's other process, from a copy of this one's folder.
   Node copy(Node process);
   Node relay_of(Node process) const { return process > client ? process - client - 1 : process; }
   Node twin_of(Node process) const {
     return process > client ? relay_of(process) : process + client + 1;
   }
-  // The process that the roster named last.
+  // The process that the roster listed last.
   Node holder(Node relay) const { return nodes_[relay].holder; }
   Disk& disk(Node process) { return nodes_[process].disk; }
   // Null while it is crashed.
   Directory* directory(Node process) const { return nodes_[process].directory.get(); }
   const NodeId& id(Node process) const { return nodes_[process].id; }
-  // With the naming that the newest roster has for it.
   bool sure(Node process, Period period) const;
   std::size_t nodes() const { return nodes_.size(); }
 
@@ -116,8 +109,8 @@ class World {
   wire::ArcName arc(Period period) const;
   std::vector<Node> seats(Period period) const;
   std::vector<Node> seats() const { return seats(period()); }
-  std::vector<Node> seats(Period period, SeatMark mark) const;
-  std::vector<Node> seats(SeatMark mark) const { return seats(period(), mark); }
+  Seating seating(const Roster& roster, Period period) const;
+  Node node_of(const NodeId& id) const;
   const Delegation& delegation(Period period) const;
   // Another service on that arc.
   Delegation neighbour(Period period);
@@ -157,6 +150,9 @@ class World {
   std::function<Node(Node relay)> route = [this](Node relay) { return holder(relay); };
   // May change a reply to a host or the client.
   std::function<void(Node relay, wire::DirectoryReply&)> tamper;
+  // Each says yes to everything, at whatever generation its asker has. It keeps the first
+  // descriptor that it is sent, and lets nobody copy that.
+  std::set<Node> liars;
   // Sends on the held messages for which `fate` now says otherwise.
   void release();
   // Whether a node that asks for a newer roster gets it.
@@ -171,13 +167,11 @@ class World {
   struct Counts {
     std::size_t acknowledgements = 0;
     std::size_t fetches = 0;
-    std::size_t marks = 0;
-    // Those with no farewell from the process that they displaced.
-    std::size_t takeovers = 0;
-    std::size_t successions = 0;
+    std::size_t replacements = 0;
+    std::size_t recoveries = 0;
   } counts;
-  // The relays that such takeovers befell.
-  std::set<Node> displaced;
+  // The relays that have run twice.
+  std::set<Node> copied;
 
   ManualScheduler scheduler;
   Random random;
@@ -194,7 +188,9 @@ class World {
     NodeId id;
     Incarnation incarnation;
     Disk disk;
-    PlainMemo memo;
+    // For a liar.
+    std::map<Period, Bytes> first_sent;
+    Digest last_sent;
     std::size_t known = 0;
     std::unique_ptr<RosterView> view;
     std::unique_ptr<RosterRings> rings;
@@ -203,7 +199,7 @@ class World {
     std::unique_ptr<Directory> directory;
     // The authorities' view of a relay.
     Node holder = 0;
-    std::optional<std::pair<Node, wire::Description>> enrolled;
+    std::optional<std::pair<Node, Incarnation>> enrolled;
   };
   struct Host {
     std::unique_ptr<PublisherPool> pool;
@@ -221,23 +217,25 @@ class World {
 
   void start_view(Node node, std::size_t roster);
   void start_relay(Node process, std::size_t roster);
-  Node node_of(const NodeId& id) const;
 
-  void sign(const std::vector<wire::Change>& changes);
+  bool sign(const std::vector<wire::Change>& changes);
+  bool adopt(RosterEdit edit);
   void beat(Node process);
   void tick(unsigned count);
   void agree();
 
+  std::size_t false_seats() const;
   void note_acknowledgements();
   void check_result(const LookupResult& result, Period asked, Acknowledged owed);
 
   void send(Parcel parcel);
+  std::optional<Bytes> lie(const Parcel& parcel);
   void deliver(const Parcel& parcel, const Courier::Answered& reply);
 
   NetworkFile network_;
   std::shared_ptr<Chain> chain_;
   std::vector<RosterPtr> rosters_;
-  SeatMarker marker_{scheduler};
+  SeatRepair repair_{scheduler};
   mutable std::map<Period, Delegation> delegations_;
   std::list<Timer> timers_;
   std::vector<Parcel> held_;

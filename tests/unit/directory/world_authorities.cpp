@@ -1,30 +1,41 @@
 // The simulated authorities.
-#include "authority/listing.h"
-#include "roster/edit.h"
 #include "world.h"
 
 namespace lh {
 
-void World::sign(const std::vector<wire::Change>& changes) {
+bool World::adopt(RosterEdit edit) {
+  for (RingPtr& ring : edit.rings) {
+    if (!options.seats || ring->width() <= *options.seats) continue;
+    RingRecord record = ring->record();
+    record.width = *options.seats;
+    record.unanimous = options.unanimous && edit.rings.size() == 1;
+    if (record.unanimous == options.unanimous) ring = std::make_shared<Ring>(record);
+  }
+  auto next = std::make_shared<Roster>(std::move(edit.state), std::move(edit.rings));
+  const bool same =
+      next->rings() == roster().rings() && epoch_of(next->height()) == epoch_of(roster().height());
+  if (!same && !acceptable(*next)) return false;
+  rosters_.push_back(std::move(next));
+  return true;
+}
+
+bool World::sign(const std::vector<wire::Change>& changes) {
   RosterEdit edit(roster());
   edit.begin_entry(scheduler.wall());
   for (const wire::Change& change : changes) edit.apply(change);
-  rosters_.push_back(std::make_shared<Roster>(std::move(edit.state), std::move(edit.rings)));
-  // Or the arc might never recover, and `Schedule` would excuse that.
-  for (const RingPtr& ring : roster().rings()) {
-    check(seats(ring->period(), SeatMark::kComplete).size() >= options.k,
-          "an arc has fewer than k complete seats");
-  }
+  return adopt(std::move(edit));
 }
 
 void World::announce(Period period) {
   sign({wire::BeginDraw{{period}}, wire::EndDraw{random.draw<Digest>()}});
 }
 
-void World::recover(std::size_t parent) {
+bool World::recover(std::size_t parent) {
   RosterEdit edit(*rosters_[parent]);
   edit.begin_epoch(epoch_of(roster().height()) + 1, scheduler.wall());
-  rosters_.push_back(std::make_shared<Roster>(std::move(edit.state), std::move(edit.rings)));
+  const bool adopted = adopt(std::move(edit));
+  counts.recoveries += adopted ? 1 : 0;
+  return adopted;
 }
 
 void World::restore(std::size_t backup) { rosters_.push_back(rosters_[backup]); }
@@ -41,30 +52,15 @@ void World::mark_down(Node relay, std::optional<WallTime> since) {
   sign({line});
 }
 
-void World::mark(Node relay, SeatMark mark) {
-  std::vector<wire::Wish> wishes;
-  for (const RingPtr& ring : roster().rings()) {
-    const std::vector<Node> holders = seats(ring->period());
-    const auto seat =
-        static_cast<std::uint8_t>(std::ranges::find(holders, relay) - holders.begin());
-    wishes.emplace_back(wire::MarkSeat{ring->period(), {arc(ring->period()).index, seat, mark}});
-  }
-  const auto marks = lawful_marks(roster(), wishes);
-  sign({marks.begin(), marks.end()});
-}
-
 bool World::remove(Node relay) {
-  mark(relay, SeatMark::kBehind);
   std::vector<wire::Change> removals;
   for (const RingPtr& ring : roster().rings()) {
-    if (std::ranges::count(seats(ring->period(), SeatMark::kComplete), relay) > 0 ||
-        !ring->without(id(relay), 0).full()) {
-      return false;
-    }
+    if (!ring->without(id(relay), 0).full()) return false;
     removals.emplace_back(wire::RemoveMembers{ring->period(), {id(relay)}});
   }
-  sign(removals);
-  return true;
+  const bool adopted = sign(removals);
+  counts.replacements += adopted ? 1 : 0;
+  return adopted;
 }
 
 void World::teach(Node node, std::size_t roster) {
@@ -81,57 +77,58 @@ void World::teach_all() {
 void World::beat(Node process) {
   const Fate its = fate({process, process, Kind::kBeat});
   if (its.held || its.request_lost) return;
-  after(its.there, [=, this, incarnation = nodes_[process].incarnation,
-                    predecessor = directory(process)->predecessor(),
-                    requests = directory(process)->requests()] {
-    // A connection ends with its process.
-    if (incarnation != nodes_[process].incarnation) return;
-    nodes_[relay_of(process)].enrolled = {
-        process, {.id = id(process), .incarnation = incarnation, .predecessor = predecessor}};
-    marker_.hear(roster(), id(process), incarnation, requests);
-  });
+  after(its.there,
+        [=, this, incarnation = nodes_[process].incarnation,
+         beat = wire::Beat{rosters_[known(process)]->height(), directory(process)->health()}] {
+          // A connection ends with its process.
+          if (incarnation != nodes_[process].incarnation) return;
+          nodes_[relay_of(process)].enrolled = {process, incarnation};
+          repair_.hear(id(process), beat);
+        });
 }
 
 void World::tick(unsigned count) {
   after(250ms, [=, this] { tick(count + 1); });
+  // To save time, only while a beat may change something.
+  const bool any_down = roster().count(Purpose::kAny) < options.relays;
   for (Node node = 0; count % 8 == 0 && node < nodes_.size(); ++node) {
-    if (directory(node) != nullptr) beat(node);
+    if (directory(node) == nullptr) continue;
+    if (any_down || roster().find(id(node))->incarnation != nodes_[node].incarnation) beat(node);
   }
   if (authorities_work) agree();
 }
 
 void World::agree() {
-  const auto wishes = marker_.wishes(roster());
   std::vector<wire::Change> changes;
-  for (const wire::MarkSeats& marks : lawful_marks(roster(), wishes)) {
-    counts.marks += marks.changes.size();
-    changes.emplace_back(marks);
-  }
+  std::size_t replacements = 0;
   for (Node relay = 0; relay < options.relays; ++relay) {
     Machine& machine = nodes_[relay];
-    if (!machine.enrolled) continue;
-    const auto& [process, description] = *machine.enrolled;
-    const Incarnation incarnation = description.incarnation;
-    RelayInfo line = *roster().find(machine.id);
-    if (line.incarnation == incarnation || !marker_.may_name(roster(), description) ||
-        (process != machine.holder && !may_take_over(process))) {
+    const RelayInfo& line = *roster().find(machine.id);
+    if (machine.enrolled && machine.enrolled->second != line.incarnation) {
+      machine.holder = machine.enrolled->first;
+      changes.emplace_back(wire::MarkUp{line.id, machine.enrolled->second});
       continue;
     }
-    if (succeeds(roster().state(), description)) {
-      changes.emplace_back(wire::Succession{line.id, incarnation});
-      ++counts.successions;
-    } else if (process != machine.holder) {
-      ++counts.takeovers;
-      displaced.insert(relay);
+    if (line.up() || scheduler.wall() < *line.down_since + calendar().removal_delay()) continue;
+    for (const RingPtr& ring : roster().rings()) {
+      const Arc ours = arc(ring->period()).index;
+      if (!ring->sits_on(line.id, ours)) continue;
+      std::vector<wire::Wish> wishes;
+      repair_.wish_replacing(roster(), *ring, line.id, wishes);
+      const auto wished = [&](const wire::Wish& wish) {
+        return std::ranges::count(wishes, wish) > 0;
+      };
+      const wire::ReplaceSeats change{ring->period(), line.id, {ours}};
+      if ((wished(wire::RemoveMember{ring->period(), line.id}) ||
+           wished(wire::ReplaceSeat{ring->period(), line.id, ours})) &&
+          RosterEdit(roster()).relieved(*ring, change).digest() != ring->digest()) {
+        changes.emplace_back(change);
+        ++replacements;
+      }
     }
-    machine.holder = process;
-    line.addresses = {address(process)};
-    line.incarnation = incarnation;
-    line.down_since.reset();
-    changes.emplace_back(line);
   }
-  if (changes.empty()) return;
-  sign(changes);
+  if (changes.empty() || !sign(changes)) return;
+  counts.replacements += replacements;
   spread();
 }
 

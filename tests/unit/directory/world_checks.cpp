@@ -1,19 +1,10 @@
 // The promises that the world watches.
 #include <fmt/core.h>
 
-#include <set>
-
 #include "wire/codec.h"
 #include "world.h"
 
 namespace lh {
-namespace {
-
-wire::Precedence precedence_of(const wire::Shown& shown) {
-  return {parse_descriptor(shown.descriptor).value_or(wire::Descriptor{}).revision, shown.term};
-}
-
-}  // namespace
 
 void World::check(bool kept, const std::string& otherwise) {
   if (!kept && broken.empty()) broken = otherwise;
@@ -21,6 +12,11 @@ void World::check(bool kept, const std::string& otherwise) {
 
 Revision World::acknowledged(Period period) const {
   return acknowledged_.contains(period) ? acknowledged_.at(period).rbegin()->first : 0;
+}
+
+std::size_t World::false_seats() const {
+  return liars.size() +
+         std::ranges::count_if(copied, [this](Node relay) { return !liars.contains(relay); });
 }
 
 void World::note_acknowledgements() {
@@ -31,7 +27,8 @@ void World::note_acknowledgements() {
       check(known->second == each.digest, "a revision was acknowledged twice");
       if (!added) continue;
       ++counts.acknowledgements;
-      check(each.acknowledged_by.size() >= options.k, "fewer than k seats acknowledged");
+      check(each.acknowledged_by.size() + options.k > roster().ring(each.period)->width(),
+            "k seats did not acknowledge");
       check(each.revision > host.to_exceed[each.period], "an old revision was acknowledged");
     }
   }
@@ -64,8 +61,11 @@ void World::check_every_quorum(Period period) {
   const Bytes get =
       wire::encode<wire::DirectoryRequest>(wire::GetDescriptor{{period}, blinded(period)});
   std::map<Node, wire::Shown> answers;
+  std::map<Node, RosterPtr> rosters;
   for (Node node = 0; node < nodes_.size(); ++node) {
-    if (directory(node) == nullptr) continue;
+    const Node relay = relay_of(node);
+    if (directory(node) == nullptr || liars.contains(relay) || copied.contains(relay)) continue;
+    rosters[node] = rosters_[known(node)];
     directory(node)->handle(get, [&, node](const Bytes& bytes) {
       const auto reply = wire::decode<wire::DirectoryReply>(bytes).value();
       const auto* shown = std::get_if<wire::Shown>(&reply);
@@ -73,29 +73,22 @@ void World::check_every_quorum(Period period) {
     });
   }
   const auto owed = acknowledged_[period];
-  std::set<Node> relied_on;
-  for (const Node relay : seats(period, SeatMark::kComplete)) {
-    if (sure(holder(relay), period)) relied_on.insert(holder(relay));
-  }
   run(0s);
 
   const auto& [revision, digest] = *owed.rbegin();
-  for (const auto& [node, worst] : answers) {
-    if (precedence_of(worst).revision > revision || descriptor_digest(worst.descriptor) == digest) {
+  // A client may have any roster that was ever signed. Every seat that lies or has run twice may
+  // side with those that lack it, and must still leave them short of a quorum.
+  std::map<Generation, int> lacking;
+  for (const auto& [node, shown] : answers) {
+    const Revision its = parse_descriptor(shown.descriptor).value_or(wire::Descriptor{}).revision;
+    if (its > revision || (its == revision && descriptor_digest(shown.descriptor) == digest))
       continue;
-    }
-    // k-1 emptied seats could copy it, and make a quorum with it.
-    check(!relied_on.contains(node), "a sure and complete seat lacks what was acknowledged");
-    // A client may have any roster that was ever signed.
-    std::set<Node> quorum;
-    for (const auto& [other, shown] : answers) {
-      const Generation generation = shown.standing.generation;
-      if (generation != worst.standing.generation || precedence_of(shown) > precedence_of(worst)) {
-        continue;
-      }
-      quorum.insert(relay_of(other));
-    }
-    check(quorum.size() < options.k, "k sure seats lack what was acknowledged");
+    // A newcomer that lies may have told one seat fewer of its generation.
+    const auto later_liars = std::ranges::count_if(liars, [&, node = node](Node liar) {
+      return !rosters.at(node)->ring(period)->sits_on(id(liar), arc(period).index);
+    });
+    check(++lacking[shown.standing.generation] < options.k + later_liars,
+          "k sure seats lack what was acknowledged");
   }
 }
 

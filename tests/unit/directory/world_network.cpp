@@ -13,7 +13,7 @@ class World::SimulatedCourier final : public Courier {
   void ask(const NodeId& directory, Bytes request, Answered done) override {
     // A request begins with its kind.
     const bool between_seats = from_ < world_.service || from_ > world_.client;
-    const auto kind = static_cast<Kind>(request.front() + (between_seats ? 3 : 0));
+    const auto kind = between_seats ? Kind::kCatchUp : static_cast<Kind>(request.front());
     ++world_.sent[kind];
     world_.send({{from_, world_.route(world_.node_of(directory)), kind},
                  std::move(request),
@@ -36,8 +36,7 @@ void World::release() {
 
 void World::send(Parcel parcel) {
   if (options.only_service_arcs && parcel.message.kind == Kind::kCatchUp) {
-    const auto request = wire::decode<wire::PeerRequest>(parcel.request).value();
-    const wire::ArcName asked = std::get<wire::CatchUpRequest>(request).arc;
+    const wire::ArcName asked = wire::decode<wire::CatchUpRequest>(parcel.request).value().arc;
     if (asked != arc(asked.ring.period)) return;
   }
   const Fate its = fate(parcel.message);
@@ -59,11 +58,41 @@ void World::send(Parcel parcel) {
   });
 }
 
+std::optional<Bytes> World::lie(const Parcel& parcel) {
+  Machine& liar = nodes_[parcel.message.to];
+  if (parcel.message.kind == Kind::kCatchUp) {
+    const auto request = wire::decode<wire::CatchUpRequest>(parcel.request).value();
+    return wire::encode(wire::CatchUpReply{.sure = true, .disk = {request.generation}});
+  }
+  const auto standing = [&](Period period) {
+    const Roster& askers = *rosters_[known(parcel.message.from)];
+    return wire::SeatStanding{true, askers.ring(period) ? seating(askers, period).generation : 0,
+                              true};
+  };
+  using Reply = wire::DirectoryReply;
+  const Overloaded answer{
+      [&](const wire::GetDescriptor& get) -> Reply {
+        return wire::Shown{standing(get.ring.period), liar.first_sent[get.ring.period]};
+      },
+      [&](const wire::PutDescriptor& put) -> Reply {
+        const Period period = parse_descriptor(put.descriptor).value().certificate.period;
+        if (liar.first_sent[period].empty()) liar.first_sent[period] = put.descriptor;
+        liar.last_sent = descriptor_digest(put.descriptor);
+        return wire::Holding{standing(period), liar.last_sent};
+      },
+      [&](const wire::AuditDescriptor& audit) -> Reply {
+        return wire::Holding{standing(audit.ring.period), liar.last_sent};
+      }};
+  return wire::encode(
+      std::visit(answer, wire::decode<wire::DirectoryRequest>(parcel.request).value()));
+}
+
 void World::deliver(const Parcel& parcel, const Courier::Answered& reply) {
   const Message message = parcel.message;
   Directory* const to = directory(message.to);
   if (to == nullptr) return reply(std::nullopt);
-  if (message.kind >= Kind::kCatchUp)
+  if (liars.contains(relay_of(message.to))) return reply(lie(parcel));
+  if (message.kind == Kind::kCatchUp)
     return to->handle_peer(id(message.from), parcel.request, reply);
   to->handle(parcel.request, [=, this](const Bytes& bytes) {
     auto answer = wire::decode<wire::DirectoryReply>(bytes).value();

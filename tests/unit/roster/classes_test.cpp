@@ -146,7 +146,7 @@ class OlderRosters : public Classes {
     }
     const bool works = guards[0] != nullptr && guards[1] != nullptr &&
                        !same_family(*guards[0], *guards[1]) &&
-                       Ring(ring, state_.parameters.seats()).full();
+                       Ring::widest(ring, state_.parameters).full();
     state_.relays.clear();
     return works;
   }

@@ -16,7 +16,7 @@ Bytes joined(const Fields&... fields) {
 
 // A ring of 20 as release 0.1.0 stored it, with so many of the first arc's founders replaced.
 Ring migrated(std::size_t replaced) {
-  RingRecord record;
+  RingRecord record{.width = 5};
   // An id, an incarnation and a Kin.
   std::vector<ByteArray<60>> members;
   for (std::uint8_t i = 0; i < 20; ++i) {
@@ -24,7 +24,7 @@ Ring migrated(std::size_t replaced) {
     members.push_back({i});
   }
   std::vector<std::uint16_t> removed;
-  for (const NodeId& id : Ring(record, 5).seats(0)) removed.push_back(id.bytes[0]);
+  for (const NodeId& id : Ring(record).seats(0)) removed.push_back(id.bytes[0]);
   removed.resize(replaced);
 
   const Bytes ring = joined(record.period, record.announced, record.seed, members, removed);
@@ -35,14 +35,14 @@ Ring migrated(std::size_t replaced) {
   snapshot.push_back(1);
   append(snapshot, ring);
   const Digest result = hash("roster", {state, hash("ring", {ring}).bytes});
-  return {format1::open_snapshot(snapshot, result).value().rings.at(0), 5};
+  return Ring(format1::open_snapshot(snapshot, result).value().rings.at(0));
 }
 
-TEST(Format1, FoundersBecomeCompleteAndLaterSeatsJoinUnlessTheyAreNeeded) {
-  for (const auto& [replaced, complete] : {std::pair(0, 5), {2, 3}, {3, 5}}) {
+TEST(Format1, LaterSeatsBecomeNewcomersUnlessTheyAreNeeded) {
+  for (const auto& [replaced, founders] : {std::pair(0, 5), {2, 3}, {3, 5}}) {
     const auto seats = migrated(replaced).states(0);
-    EXPECT_EQ(std::ranges::count(seats, SeatMark::kComplete, &SeatState::mark), complete);
-    EXPECT_EQ(std::ranges::count(seats, SeatMark::kJoining, &SeatState::mark), 5 - complete);
+    EXPECT_EQ(std::ranges::count(seats, 0U, &SeatState::joined), founders);
+    EXPECT_EQ(std::ranges::count(seats, 9U, &SeatState::joined), 5 - founders);
   }
 }
 

@@ -18,5 +18,15 @@ TEST(Format2, TheMigratedRosterSaysUpToWhereThatReleaseSigned) {
   EXPECT_EQ(opened.value().state.migrated, now.height);
 }
 
+TEST(Format3, SeatsThatWereNotCompleteBecomeNewcomers) {
+  using enum format3::SeatMark;
+  const format3::Snapshot old{
+      {.height = 9, .parameters = {.k = 3}},
+      {{.seats = {{0, 0, kComplete, true, 4}, {0, 1, kJoining, true, 5}, {0, 2, kBehind, true}}}}};
+  const RingRecord ring = format3::migrate(old).rings.at(0);
+  EXPECT_TRUE(ring.unanimous && ring.width == 5);
+  for (const SeatRecord& seat : ring.seats) EXPECT_EQ(seat.joined, seat.seat == 0 ? 0U : 9U);
+}
+
 }  // namespace
 }  // namespace lh

@@ -9,11 +9,11 @@
 namespace lh {
 namespace {
 
-constexpr std::size_t kSeats = 5;
+constexpr std::size_t kSeats = 7;
 
 // With `families` of each kind to draw from; 0 for none.
 Ring draw_ring(Random& random, std::size_t size, std::uint64_t families = 0) {
-  RingRecord record{.period = Period{9}, .seed = random.draw<Digest>()};
+  RingRecord record{.period = Period{9}, .seed = random.draw<Digest>(), .width = kSeats};
   while (record.members.size() < size) {
     Kin kin;
     if (families > 0) {
@@ -22,7 +22,7 @@ Ring draw_ring(Random& random, std::size_t size, std::uint64_t families = 0) {
     }
     record.members.push_back({random.draw<NodeId>(), random.draw<Incarnation>(), kin});
   }
-  return {record, kSeats};
+  return Ring(record);
 }
 
 std::set<NodeId> seat_set(const Ring& ring, Arc arc) {
@@ -77,7 +77,7 @@ TEST(Ring, ARemovalChangesOneSeatOfItsOwnArcsAndNothingElse) {
       ring = after;
     }
     // A newcomer gets only the record.
-    const Ring rebuilt(ring.record(), kSeats);
+    const Ring rebuilt(ring.record());
     EXPECT_EQ(rebuilt.digest(), ring.digest());
     for (Arc arc = 0; arc < 30; ++arc) {
       EXPECT_EQ(rebuilt.seats(arc), ring.seats(arc));
@@ -86,7 +86,7 @@ TEST(Ring, ARemovalChangesOneSeatOfItsOwnArcsAndNothingElse) {
   }
 }
 
-TEST(Ring, TheGenerationRisesWithNamingsAndJoiningButNotWithMarks) {
+TEST(Ring, TheGenerationRisesWithAReplacementButNotWithARestart) {
   Random random(5);
   const Ring ring = draw_ring(random, 20);
   RosterState state;
@@ -96,19 +96,22 @@ TEST(Ring, TheGenerationRisesWithNamingsAndJoiningButNotWithMarks) {
     edit.begin_entry({});
     edit.apply(change);
     // A newcomer gets only the record.
-    return generation_of(Roster(edit.state), Ring(edit.rings[0]->record(), kSeats), 0);
+    return generation_of(Roster(edit.state), Ring(edit.rings[0]->record()), 0);
   };
-  const auto mark = [&](SeatMark to) { return wire::MarkSeats{ring.period(), {{0, 1, to}}}; };
-  RelayInfo seat{.id = ring.seats(0)[1]};
-  EXPECT_EQ(after(mark(SeatMark::kBehind)), 0U);
-  EXPECT_EQ(after(seat), 0U);
-  seat.incarnation = random.draw<Incarnation>();
-  EXPECT_EQ(after(seat), 3U);
-  EXPECT_EQ(edit.rings[0]->states(0)[1].mark, SeatMark::kBehind);
-  EXPECT_EQ(edit.rings[0]->states(1)[0].mark, SeatMark::kComplete);
-  EXPECT_EQ(after(mark(SeatMark::kJoining)), 4U);
-  EXPECT_EQ(after(mark(SeatMark::kComplete)), 4U);
-  EXPECT_EQ(after(RelayInfo{.id = ring.seats(10)[0], .incarnation = seat.incarnation}), 4U);
+  const NodeId seat = ring.seats(0)[1];
+  EXPECT_EQ(after(wire::MarkDown{seat}), 0U);
+  EXPECT_EQ(after(wire::MarkUp{seat, random.draw<Incarnation>()}), 0U);
+  EXPECT_EQ(after(wire::ReplaceSeats{ring.period(), seat, {1}}), 0U);
+  EXPECT_EQ(after(wire::ReplaceSeats{ring.period(), seat, {0}}), 4U);
+}
+
+TEST(Ring, IsAsWideAsItsFamiliesAllow) {
+  Random random(6);
+  for (const auto& [size, width] : {std::pair(20U, 7U), {7, 7}, {6, 6}, {5, 5}, {4, 5}}) {
+    const Ring ring = Ring::widest({.members = draw_ring(random, size).record().members}, {});
+    EXPECT_EQ(ring.width(), width);
+    EXPECT_EQ(ring.full(), size >= 5);
+  }
 }
 
 TEST(Ring, ADerivedRingIgnoresRemovalsAndMovesKeys) {
@@ -134,9 +137,10 @@ TEST(Roster, SparesAreTheNextLiveMembers) {
   RosterState state;
   for (const RingMember& member : ring.record().members) {
     state.relays.push_back({.id = member.id});
-    if (member.id == at(6)) state.relays.back().down_since = WallTime();
+    if (member.id == at(8)) state.relays.back().down_since = WallTime();
   }
-  EXPECT_EQ(Roster(state).spares(ring, 0), (std::vector{at(5), at(7), at(8), at(9), at(10)}));
+  EXPECT_EQ(Roster(state).spares(ring, 0),
+            (std::vector{at(7), at(9), at(10), at(11), at(12), at(13), at(14)}));
 }
 
 TEST(Roster, PicksByWeightAmongThoseAllowed) {
