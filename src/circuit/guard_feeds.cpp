@@ -27,6 +27,7 @@ GuardFeeds::GuardFeeds(Scheduler& scheduler, Links& links, Random& random, Roste
       amber_(scheduler, links, roster, random,
              {.lazy = options_.lazy,
               .sources = [this] { return in_use(Colour::kAmber); },
+              .not_before = [this] { return guards_.resting_until(Colour::kAmber); },
               .reserves = [this] { return stored(Colour::kAmber); },
               .has_guards = [this] { return has_guards(); },
               .covered = [this] { return blue_.served(); },
@@ -34,6 +35,7 @@ GuardFeeds::GuardFeeds(Scheduler& scheduler, Links& links, Random& random, Roste
       blue_(scheduler, links, roster, random,
             {.lazy = options_.lazy,
              .sources = [this] { return in_use(Colour::kBlue); },
+             .not_before = [this] { return guards_.resting_until(Colour::kBlue); },
              .reserves = [this] { return stored(Colour::kBlue); },
              .only_guards = true}),
       amber_lookups_(

@@ -14,6 +14,8 @@ constexpr Duration kLongestWantedPause = 10s;
 // move thousands of circuits, so a guard gets this part of the spread longer, up to a limit.
 constexpr int kGracesInSpread = 20;
 constexpr Duration kLongestGrace = 2s;
+// From its start, or from when it last needed a guard of that colour.
+constexpr Duration kIdleAfter = 10s;
 
 }  // namespace
 
@@ -26,6 +28,7 @@ GuardWatch::GuardWatch(Scheduler& scheduler, Random& random, Links& links, const
       roster_(roster),
       pins_(pins),
       spread_(std::move(spread)) {
+  rests_.fill({.idle_from = scheduler.now() + kIdleAfter});
   for (const auto& [id, address] : bridges) {
     const Colour colour = colour_of_bridge(id);
     bridges_[id] = {.id = id,
@@ -96,15 +99,33 @@ bool GuardWatch::stood_in_for(const NodeId& guard) const {
 
 void GuardWatch::check(const NodeId& guard) {
   const auto quiet = links_.quiet_for(guard);
-  if (!health_.contains(guard) && !(quiet && quiet < links_.round_trip(guard))) probe(guard);
+  if (health_.contains(guard)) return;
+  if (quiet ? quiet >= links_.round_trip(guard) : !rest_before_dial(guard)) probe(guard);
+}
+
+// The guards of a colour take turns, each after a rest of its own.
+bool GuardWatch::rest_before_dial(const NodeId& guard) {
+  const RelayInfo* relay = find(guard);
+  if (relay == nullptr || spread_() == 0s) return false;
+  const Time now = scheduler_.now();
+  Rest& rest = rests_.at(static_cast<std::size_t>(relay->colour));
+  if (now < rest.idle_from) return false;
+  rest.until = std::max(rest.until, now) + random_.between(0s, idle_spread(*roster_.current()));
+  Health& health = health_.try_emplace(guard, scheduler_).first->second;
+  health.resting = true;
+  health.timer.start_at(rest.until, [this, guard] { probe(guard); });
+  return true;
 }
 
 void GuardWatch::hurry(Colour colour) {
+  rests_.at(static_cast<std::size_t>(colour)) = {.idle_from = scheduler_.now() + kIdleAfter};
   for (const auto& pin : pinned(colour).pins) {
     const auto found = health_.find(pin.id);
-    if (found == health_.end() || found->second.pause <= kLongestWantedPause) continue;
-    found->second.pause = kLongestWantedPause / 4;
-    if (!found->second.probing) probe(pin.id);
+    if (found == health_.end()) continue;
+    Health& health = found->second;
+    const bool too_long = health.pause > kLongestWantedPause && none_answers(colour);
+    if (too_long) health.pause = kLongestWantedPause / 4;
+    if (health.resting || (too_long && !health.probing)) probe(pin.id);
   }
 }
 
@@ -135,6 +156,7 @@ void GuardWatch::probe(const NodeId& guard) {
   }
   Health& health = health_.try_emplace(guard, scheduler_).first->second;
   health.probing = true;
+  health.resting = false;
   const Colour colour = relay->colour;
   const auto round_trip = links_.round_trip(guard);
   const Duration usual = round_trip ? 500ms + 4 * *round_trip : 2s;

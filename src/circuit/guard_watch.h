@@ -14,6 +14,7 @@ namespace lh {
 class GuardWatch {
  public:
   // Tries of a guard that has failed grow up to 10 s apart, or up to `spread` if that is more.
+  // With a `spread` of 0, as for a host, it never rests.
   GuardWatch(Scheduler& scheduler, Random& random, Links& links, const RosterView& roster,
              const Pins& pins, std::function<Duration()> spread,
              const std::vector<Route::Bridge>& bridges = {});
@@ -31,9 +32,15 @@ class GuardWatch {
   bool none_answers(Colour colour) const;
   // It has failed, and another of its colour has not; or it is no longer a pinned guard.
   bool stood_in_for(const NodeId& guard) const;
-  // Pings it, unless it has just been heard.
+  // Pings it, unless it has just been heard. If its link is gone, an idle client first rests for up
+  // to the spread, since a restart of relays closes every client's links at the same moment.
   void check(const NodeId& guard);
-  // Something is waiting for a guard of this colour, so any longer pauses than 10 s end now.
+  // No guard of this colour should be dialled until then.
+  Time resting_until(Colour colour) const {
+    return rests_.at(static_cast<std::size_t>(colour)).until;
+  }
+  // Something is waiting for a guard of this colour. That ends any rest and, if none answers, any
+  // longer pauses than 10 s.
   void hurry(Colour colour);
   // It answers, but reaches no vanguard. It counts as failed until this is taken back.
   void set_cut_off(const NodeId& guard, bool cut_off);
@@ -49,8 +56,13 @@ class GuardWatch {
     bool failed = false;
     bool probing = false;
     bool overdue = false;
+    bool resting = false;
     Duration pause{};
     Timer timer;
+  };
+  struct Rest {
+    Time until;
+    Time idle_from;
   };
 
   bool failed(const NodeId& guard) const;
@@ -58,6 +70,7 @@ class GuardWatch {
   const RelayInfo* best(Colour colour, const Silent& silent) const;
   bool any_overdue(Colour colour) const;
   bool is_spared(const RelayInfo& guard) const;
+  [[nodiscard]] bool rest_before_dial(const NodeId& guard);
   void probe(const NodeId& guard);
   void try_standby(Colour colour);
   void outrun(Colour colour);
@@ -74,6 +87,7 @@ class GuardWatch {
   // Only guards that are being probed or have failed.
   std::map<NodeId, Health> health_;
   std::set<NodeId> cut_off_;
+  std::array<Rest, 2> rests_;
   Lifetime lifetime_;
 };
 

@@ -277,6 +277,7 @@ void Origin::tick() {
     for (const Colour colour : kColours) check_quiet_guards(colour, 0s);
   }
   if (!slept) return;
+  for (const Colour colour : kColours) guards_.hurry(colour);
   for (StemPool& pool : stems_) pool.review(true);
   feeds_.refresh();
   for (const Colour colour : kColours) check_quiet_guards(colour, 0s);
@@ -307,8 +308,8 @@ void Origin::check_quiet_guards(Colour colour, Duration quiet) {
 }
 
 void Origin::hurry(Colour colour) {
+  guards_.hurry(colour);
   feeds_.hurry(colour);
-  if (guards_.none_answers(colour)) guards_.hurry(colour);
   if (StemPool& pool = of_colour(stems_, colour); !pool.works()) pool.hurry();
 }
 
@@ -379,7 +380,7 @@ Json Origin::status() const {
 Stem Origin::stem(Colour colour, const NodeId& unwanted_end, const NodeId& unwanted_vanguard) {
   of_colour(heartbeats_, colour).stems_taken.count(loop_.now());
   if (options_.kind == Kind::kHost) beat(colour);
-  if (guards_.none_answers(colour)) guards_.hurry(colour);
+  guards_.hurry(colour);
   StemPool& pool = of_colour(stems_, colour);
   pool.avoid_once(unwanted_vanguard);
   Stem taken = pool.take(unwanted_end);

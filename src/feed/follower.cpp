@@ -127,6 +127,8 @@ std::vector<Peer> Follower::authorities() {
 }
 
 void Follower::connect() {
+  if (const Time from = options_.not_before(); scheduler_.now() < from)
+    return move_on(from - scheduler_.now());
   if (planned_without_guards_ && !preferred().empty()) untried_.clear();
   if (keeps_to_guards() && planned_without_guards_) untried_.clear();
   if (untried_.empty()) plan();

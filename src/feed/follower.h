@@ -38,6 +38,8 @@ class Follower {
     // A client's or a host's guards in use, best first. Unset, for a relay: the authorities in
     // turn, and other relays when those fail.
     std::function<std::vector<Peer>()> sources;
+    // It turns to no source until then.
+    std::function<Time()> not_before = [] { return Time::min(); };
     // Its stored guards. While there are any, nobody else is asked: see RosterSearch.
     std::function<std::vector<Peer>()> reserves = [] { return std::vector<Peer>(); };
     // Whether it has stored any, even if none may be dialled.

@@ -103,6 +103,9 @@ void Link::start(LinkHandshake::Result result) {
   const Links::Options& options = links_.options_;
   if (dialled_ ? options.route != nullptr && !options.route->is_direct() : options.behind_proxy)
     proxy_window_ = std::make_unique<ProxyWindow>();
+  // A guard that dies ends all its users' links at once. A reset is one packet for each, while an
+  // orderly close is four, and both kernels repeat those for minutes if they fill the line.
+  if (!dialled_ && !claimed_) stream_->socket().reset_on_close(true);
   transcript_ = result.transcript;
   handshake_.reset();
   await_cells();

@@ -151,3 +151,8 @@ def test_a_network_short_of_packets_recovers_from_a_cut(tmp_path):
     assert started > 300 and served > 0.9 * started
     with promised():
         assert served >= 0.99 * started
+
+
+def test_a_network_short_of_packets_recovers_from_a_restart_of_its_relays(tmp_path):
+    report = simulate(tmp_path, (ROOT / "scenarios/restart-small.toml").read_text())
+    assert report["goals"] and all(goal["met"] for goal in report["goals"]), report["goals"]

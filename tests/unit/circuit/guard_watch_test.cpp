@@ -5,6 +5,7 @@
 
 #include "runtime/system_loop.h"
 #include "support/loopback.h"
+#include "support/manual_scheduler.h"
 #include "support/test_network.h"
 
 namespace lh {
@@ -83,6 +84,38 @@ TEST_F(GuardWatchTest, ASilentStandbyIsNotDialledAgainOnceAnEarlierGuardAnswers)
   const Time end = loop_.now() + 1s;
   run_with({0, 2}, [&] { return loop_.now() > end || links_.link_count() > 2; });
   EXPECT_EQ(links_.link_count(), 2);
+}
+
+// With 80 relays the spread is two minutes.
+TEST(GuardWatch, AnIdleClientRestsBeforeItDialsAgainUntilAVisitNeedsThatColour) {
+  SystemLoop loop;
+  Random random(1);
+  TestNetwork network(random, 1, test_parameters(5, Parameters().period));
+  const ListeningNode guard(loop);
+  RelayInfo relay = draw_relay(random);
+  relay.id = guard.peer.id;
+  relay.addresses = guard.peer.addresses;
+  relay.colour = Colour::kAmber;
+  std::vector<wire::Change> changes{relay};
+  while (changes.size() < 80) changes.emplace_back(draw_relay(random));
+  RosterView view(loop, network.file);
+  view.adopt(network.extend(loop.wall(), changes));
+  Pins pins;
+  pins.guards.front().pins.push_back({relay.id});
+  Links links(loop, {});
+  ManualScheduler clock;
+  GuardWatch watch(clock, random, links, view, pins, [] { return Duration(10s); });
+
+  clock.advance(1min);
+  watch.check(relay.id);
+  EXPECT_GT(watch.resting_until(Colour::kAmber), clock.now());
+  EXPECT_LE(watch.resting_until(Colour::kAmber), clock.now() + 2min);
+  EXPECT_FALSE(watch.none_answers(Colour::kAmber));
+  watch.hurry(Colour::kBlue);
+  EXPECT_EQ(links.link_count(), 0);
+  watch.hurry(Colour::kAmber);
+  EXPECT_EQ(links.link_count(), 1);
+  EXPECT_LT(watch.resting_until(Colour::kAmber), clock.now());
 }
 
 }  // namespace
