@@ -58,6 +58,7 @@ def jam(lab, client, address):
     lab.callback(lambda: (done.set(), thread.join(), [stream.close() for stream in streams]))
 
 
+@pytest.mark.quiet
 def test_a_full_service_is_busy_until_it_freezes(lab, network):
     never_accepts = lab.enter_context(socket.create_server(("127.0.0.1", lab.port()), backlog=0))
     host = lab.host(network, {80: "127.0.0.1:%d" % never_accepts.getsockname()[1]})

@@ -17,6 +17,9 @@ from harness.delays import Delays
 from harness.founded import Founded, Place
 from harness.rogues import Orders
 
+# One worker makes the record that all of these read.
+pytestmark = [pytest.mark.quiet, pytest.mark.xdist_group("independence")]
+
 VISITS = int(os.environ.get("LH_VISITS", 400))
 RELAYS = 24
 ROUND_TRIPS = [0.002, 0.030, 0.058, 0.086, 0.114]

@@ -57,29 +57,32 @@ struct Bug {
   Planted planted;
   Ordeal ordeal;
   const char* symptom;
+  // Where the search begins. One that catches a rare bug saves minutes under sanitizers.
+  std::uint64_t first_seed = 0;
 };
 
 class PlantedBug : public testing::TestWithParam<Bug> {};
 
 TEST_P(PlantedBug, IsCaught) {
-  const auto& [planted, ordeal, symptom] = GetParam();
-  std::uint64_t seed = 0;
-  while (seed < 1000 &&
-         simulate(seed, ordeal, planted).failure.find(symptom) == std::string::npos) {
-    ++seed;
+  constexpr std::uint64_t kSeeds = 1000;
+  const auto& [planted, ordeal, symptom, first_seed] = GetParam();
+  for (std::uint64_t tried = 0; tried < kSeeds; ++tried) {
+    const std::uint64_t seed = (first_seed + tried) % kSeeds;
+    if (simulate(seed, ordeal, planted).failure.find(symptom) == std::string::npos) continue;
+    std::cout << "caught by seed " << seed << "\n";
+    return;
   }
-  std::cout << "caught by seed " << seed << "\n";
-  EXPECT_LT(seed, 1000);
+  FAIL() << "no seed catches it";
 }
 
 INSTANTIATE_TEST_SUITE_P(
     Simulation, PlantedBug,
     testing::Values(Bug{Planted::kLockNotStored, Ordeal::kLiars, "two entries"},
                     Bug{Planted::kFailedStoreIgnored, Ordeal::kLiars, "not on its disk"},
-                    Bug{Planted::kEmptyDiskTrusted, Ordeal::kLiars, "two entries"},
+                    Bug{Planted::kEmptyDiskTrusted, Ordeal::kLiars, "two entries", 191},
                     Bug{Planted::kAnyWitnessCounts, Ordeal::kLostDisks, "two entries"},
                     Bug{Planted::kTooManyLiars, Ordeal::kLiars, "two entries"},
-                    Bug{Planted::kSnapshotsOnly, Ordeal::kTooManyCopies, "changed branch"},
+                    Bug{Planted::kSnapshotsOnly, Ordeal::kTooManyCopies, "changed branch", 236},
                     Bug{Planted::kEveryClockAhead, Ordeal::kWrongClocks, "in the future"},
                     Bug{Planted::kNewcomerTakenOnTrust, Ordeal::kNewcomer, "stuck"}),
     [](const auto& bug) { return std::to_string(bug.index); });
