@@ -8,8 +8,7 @@ SessionBudget::SessionBudget(SessionBudget* parent)
     : parent_(parent),
       whole_(parent->whole_),
       place_(parent->parts_.insert(parent->parts_.end(), this)),
-      limit_(parent->limit_),
-      for_speed_(parent->for_speed_) {}
+      limit_(parent->limit_) {}
 
 SessionBudget::~SessionBudget() {
   if (parent_ != nullptr) parent_->parts_.erase(place_);
@@ -21,9 +20,8 @@ SessionBudget::Share& SessionBudget::victim() {
 }
 
 std::size_t SessionBudget::window(std::size_t wanted) const {
-  const std::size_t free = for_speed_ - std::min(for_speed_, whole_.held_);
-  // Many that stall together must not pass the limit.
-  const std::size_t fair = std::min(free / 2, (free + limit_ / 2 - for_speed_) / 4);
+  const std::size_t half = limit_ / 2;
+  const std::size_t fair = (half - std::min(half, whole_.held_)) / 4;
   return std::clamp(std::min(wanted, fair), kBaseWindow, kMostWindow);
 }
 

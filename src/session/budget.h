@@ -2,7 +2,6 @@
 
 #include <cstddef>
 #include <list>
-#include <memory>
 
 #include "base/callback.h"
 
@@ -15,20 +14,12 @@ inline constexpr std::size_t kHeldBack = kBaseWindow - (128 << 10);
 inline constexpr std::size_t kMostWindow = 24 << 20;
 
 // The memory for buffered stream data, shared by the sessions of one thread, which it must outlive.
-// Windows are not set aside, since nearly all stay empty. They grow only while the budget is mostly
-// free, and shrink once half is held. If too many fill even so, the part that holds most loses its
+// Windows are not set aside, since nearly all stay empty. They grow only while half the budget is
+// free, and shrink when it is not. If too many fill even so, the part that holds most loses its
 // oldest data, so that one service or session cannot push out another's.
 class SessionBudget {
  public:
-  static constexpr std::size_t kUsualLimit = std::size_t{512} << 20;
-
-  explicit SessionBudget(std::size_t limit = kUsualLimit) : SessionBudget(limit, limit / 2) {}
-  // Windows grow only while less than `for_speed` is held.
-  SessionBudget(std::size_t limit, std::size_t for_speed) : limit_(limit), for_speed_(for_speed) {}
-  // A player reads as fast as it can and then pauses, which leaves its whole window full for long.
-  static std::shared_ptr<SessionBudget> for_client(std::size_t limit = kUsualLimit) {
-    return std::make_shared<SessionBudget>(limit, limit / 8);
-  }
+  explicit SessionBudget(std::size_t limit = std::size_t{512} << 20) : limit_(limit) {}
   // One service's or one session's part of that.
   explicit SessionBudget(SessionBudget* parent);
   SessionBudget(const SessionBudget&) = delete;
@@ -73,7 +64,6 @@ class SessionBudget {
   std::list<SessionBudget*> parts_;
   std::list<SessionBudget*>::iterator place_;
   std::size_t limit_;
-  std::size_t for_speed_;
   // With its parts.
   std::size_t held_ = 0;
   // Those that hold anything. The front has gone longest without turning over, which a trickle
