@@ -6,15 +6,13 @@ file(GLOB sources CONFIGURE_DEPENDS *.cpp
   ${src}/relay/*.cpp ${src}/runtime/*.cpp ${src}/session/*.cpp)
 list(REMOVE_ITEM sources ${src}/relay/bridge_relay.cpp ${src}/relay/relay.cpp ${src}/session/tunnel.cpp)
 foreach(name
-    authority/agreement authority/council authority/decide authority/listing authority/rejoin
-    authority/recovery authority/reports authority/seat_marks circuit/hop_handshake circuit/pins
-    circuit/pins_file control/answer config/config control/control
-    config/setting proxy/address_book proxy/dialect proxy/error_page proxy/failure
-    http/html proxy/http_exchange
-    http/http_message proxy/http_proxy proxy/socks directory/catch_up directory/descriptor
-    directory/directory directory/forwarding directory/lineage directory/seat directory/rings
-    directory/shelf
-    directory/toll feed/enrolment config/arguments)
+    authority/agreement authority/council authority/decide authority/listing authority/old_vote
+    authority/recovery authority/rejoin authority/reports circuit/hop_handshake circuit/pins
+    circuit/pins_file config/arguments config/config config/setting control/answer control/control
+    directory/arc_record directory/catch_up directory/descriptor directory/directory
+    directory/rings directory/seat directory/shelf directory/toll feed/enrolment http/html
+    http/http_message proxy/address_book proxy/dialect proxy/error_page proxy/failure
+    proxy/http_exchange proxy/http_proxy proxy/socks)
   list(APPEND sources ${src}/${name}.cpp)
 endforeach()
 
