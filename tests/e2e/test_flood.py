@@ -7,6 +7,7 @@ import threading
 import time
 from contextlib import suppress
 
+import pytest
 from harness.backends import echo
 from harness.program import BINARY, PATIENCE, assert_no_crash, eventually
 from harness.socks import SocksError
