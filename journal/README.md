@@ -45,6 +45,7 @@ and what went wrong. Today's figures are under `docs/`.
 | [relay-classes](relay-classes.md) | Who is pinnable and who is visible, and what a stranger may be |
 | [roster-upgrades](roster-upgrades.md) | Authorities of mixed releases, voted parameters, and nodes that are too old |
 | [roster-rings](roster-rings.md) | Families, the seed and removals on a ring |
+| [roster-forks](roster-forks.md) | A roster that stops rather than forks |
 | [network-time](network-time.md) | Signed time, and the cost of following the roster |
 | [directory-quorums](directory-quorums.md) | Never giving an old revision |
 | [complete-seats](complete-seats.md) | Recovering an arc from one seat, in one round, and telling twins apart |
