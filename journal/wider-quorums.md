@@ -16,7 +16,8 @@ empty disks, old rosters, replacements and recovery entries.
 |---|---|---|---|---|
 | Liars or copies survived | 0 | 2 | 2 | 1 |
 | Seats that may be out | 2 | 2 | 3 | 2, and 3 are repaired |
-| Schedules that broke a promise | | 0 of 400 | 0 of 400 | |
+| Of 3,000 schedules: failed a check | | 0 | 0 | 17, and 20 without its second rule |
+| Left an arc with no quorum | | 316 | 295 | 282 |
 | Arcs left with no fetch by a 10% loss; by 30% (binomial) | 0.86%; 16% | 2.6%; 35% | 0.83%; 27% | 0.27%; 13% |
 | Arcs left with no result for a visit, likewise | 0.86%; 16% | 0.27%; 13% | 0.09%; 10% | 0.27%; 13% |
 | Messages for a first hint, without its stem | 8.0 | 8.0 | 8.0 | As 7; 5; 5 |
@@ -26,6 +27,9 @@ empty disks, old rosters, replacements and recovery entries.
 
 Messages are from one run each of `cost-dead`'s network, with visits or publishes in place of its traffic. The medians were the same in every column: 0.93 s for a visit,
 0.25 s for a dead lookup, and 0.21 s for a publish.
+
+Two minutes after 30% of relays froze, the average dead lookup cost 221 messages in 0.3.0. It cost 112 once lookups left out seats that are down, and 59 once a visit
+stopped repeating a lookup that the roster shows to be hopeless. A calm one costs 47.
 
 **Nine seats** meet every goal for cost, and the one for a 10% loss. I had guessed on paper that their dead lookup would cost 1.5 times as much, forgetting that
 questions in reserve share a cell. They lost for other reasons. A network of 16 relays has eight directories. "Once k acknowledge" would need a k of 4, which
@@ -74,7 +78,8 @@ that crashed before it heard of its ring from one that was emptied, which nothin
 
 ## The schedules
 
-[The long run](../docs/faults.md#simulated-schedules) broke no promise.
+[The long run](../docs/faults.md#simulated-schedules) gave no old revision, but stopped at a quarter of the million that was planned. In its seed 2,173,188 a seat was not sure 30 s after the faults.
+That is not explained.
 
 The first 64,000 had 48 failures, and both causes were in the checker. It held visits to the bound for fetches, with two liars. And it demanded that at most k−1 honest seats
 lack a revision at *any* generation. But a newcomer that lies can acknowledge without having told anyone of its generation, which leaves one more seat at the old one.

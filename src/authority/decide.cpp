@@ -171,22 +171,29 @@ class Drafter {
     return from && from->has(id) && (long_down || roster_.up(id));
   }
 
-  // Only as many as leave a family for every seat. A ring that can spare none is topped up first.
+  // Only those whose successors are all up. The others lose their seats one by one.
   void remove_members() {
-    for (auto& [period, ids] : removals_) {
-      const RingPtr from = ring(period);
-      if (!from) continue;
-      if (!from->without(ids, 0).full()) {
-        const auto spare = [&](const NodeId& id) { return from->without(id, 0).full(); };
-        const auto first = std::ranges::find_if(ids, spare);
-        if (first == ids.end()) {
-          top_up(*from);
-          continue;
-        }
-        ids = {*first};
+    for (const auto& [period, ids] : removals_) {
+      if (!ring(period) || try_to_make({period, ids})) continue;
+      for (const NodeId& id : ids) {
+        if (!try_to_make({period, {id}}))
+          reliefs_.push_back({period, id, ring(period)->arcs_of(id)});
       }
-      make(wire::RemoveMembers{period, ids});
     }
+  }
+
+  bool try_to_make(const wire::RemoveMembers& removal) {
+    const Ring after = ring(removal.period)->without(removal.ids, state().height);
+    const auto is_down_newcomer = [this](const SeatState& seat) {
+      if (seat.joined != state().height) return false;
+      const RelayInfo* relay = find_by_id(state().relays, seat.id);
+      return relay == nullptr || !relay->up();
+    };
+    for (std::size_t arc = 0; arc < after.arcs(); ++arc) {
+      if (std::ranges::any_of(after.states(static_cast<Arc>(arc)), is_down_newcomer)) return false;
+    }
+    if (after.full()) make(removal);
+    return after.full();
   }
 
   // An arc that has lost k seats keeps them, which must not stop the repair of its neighbours.

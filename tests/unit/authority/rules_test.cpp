@@ -275,6 +275,22 @@ TEST_F(Rules, SoIsOneThatCannotStore) {
   EXPECT_FALSE(ring()->has(seats[0]));
 }
 
+TEST_F(Rules, NoSeatGoesToARelayThatIsDown) {
+  for (const std::size_t relays : {16, 36}) {
+    silent_ = {};
+    found(relays);
+    run(roster().calendar().end(next(ring()->period())) - clock_.wall() + 1s);
+    const NodeId seat = ring()->seats(0)[0];
+    const NodeId successor = roster().spares(*ring(), 0).at(0);
+    silent_ = {seat};
+    run(30s);
+    silent_.insert(successor);
+    run(45s);
+    EXPECT_FALSE(ring()->sits_on(successor, 0));
+    EXPECT_EQ(ring()->sits_on(seat, 0), relays == 16);
+  }
+}
+
 TEST_F(Rules, ARestartIsOneSmallChange) {
   found();
   wire::Description& relay = relays_[ring()->seats(0)[0]];
