@@ -72,6 +72,7 @@ that crashed before it heard of its ring from one that was emptied, which nothin
 - An arc with three seats that cannot write is [no longer repaired](bugs/known-a14.md).
 - On a ring of five or six, restarts beside dead seats can stop an arc until one returns. They look just like old disks, which only marks could tell apart, and an error is better than an old revision.
 - In an upgrade, an arc with two seats behind needs all three others.
+- If a third seat fails just as two are replaced, the return of those two does not help. The likely cure, not built, is to let a newcomer copy a quorum of the membership before.
 - A former newcomer that is emptied needs five others, so it waits if two are dead.
 - A relay that restarts is out for 3 s, where a farewell or memo brought it back at once.
 - A publish whose answers take over 2.7 s asks up to seven seats again.
@@ -84,5 +85,7 @@ That is not explained.
 The first 64,000 had 48 failures, and both causes were in the checker. It held visits to the bound for fetches, with two liars. And it demanded that at most k−1 honest seats
 lack a revision at *any* generation. But a newcomer that lies can acknowledge without having told anyone of its generation, which leaves one more seat at the old one.
 That is still no quorum. It does mean that a liar counts against its arc's bound even after it has been replaced.
+
+The rig ran only on a starved machine, at loads of 130 to 210. `storm` broke `seats_recover` once, and `churn` broke no rule but served only 71% of visits. Both need a calm run.
 
 Each rule is left out in turn in `tests/planted/directory.toml`. One such fault survived at first, because its written-out schedule restarted the source, and so met another rule.

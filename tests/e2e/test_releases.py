@@ -93,10 +93,21 @@ def test_descriptors_outlast_two_seats_that_never_upgrade_and_then_get_seven(rel
     assert stored["digest"] == digest and len(stored["directories"]) == 5
     wait_until_down(release.network, *map(release.network.node, gone))
     release.testnet("add", "--relays", 8)
+    authorities = release.network.authorities()
+
+    def directories():
+        state = authorities[0].state
+        status = json.loads(run("network", "status", "--json", "--state", state).stdout)
+        return sum(relay["up"] and relay["class"] == "visible" for relay in status["relays"])
+
+    eventually(lambda: directories() >= 8)
+    # A ring is only as wide as the directories that are up, so the authorities must see none go.
+    release.network.stop(*authorities)
     release.network.down()
 
     release.set_clocks((stored["period"] + 1) * PERIOD)
-    release.testnet("start", *(n.name for n in release.network.nodes() if n.name not in gone))
+    release.testnet("start", *(n.name for n in release.network.relays() if n.name not in gone))
+    release.testnet("start", *(authority.name for authority in authorities))
     assert fetch_from_a_new_client()["digest"] == digest
     host = release.host()
     assert host.address_of("open") == address

@@ -56,7 +56,12 @@ def test_the_last_periods_quorum_does_not_vouch_for_a_remembered_revision(lab):
     seats = sorted(seen["directories"], key=earlier["directories"].count)
     network.kill(*map(network.node, seats[:3]))
     fetched = client.ask("fetch", address)
-    assert "error" in fetched or fetched["revision"] >= newest["revision"]
+    # Revisions of different periods do not compare.
+    if fetched.get("period", seen["period"]) < seen["period"]:
+        assert fetched["later_unknown"]
+    elif "error" not in fetched:
+        got, owed = ((each["period"], each["revision"]) for each in (fetched, newest))
+        assert got >= owed or (got[0] < owed[0] and fetched["later_unknown"])
 
 
 @pytest.mark.parametrize("error", [3 * DAY, -3 * DAY, 400 * DAY, -400 * DAY])

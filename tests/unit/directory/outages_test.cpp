@@ -209,7 +209,21 @@ TEST_F(Outages, ThreeDeadSeatsAreKeptUntilOneReturns) {
   EXPECT_EQ(fetched(), 1U);
 }
 
-TEST_F(Outages, SoAreTwoBesideOneThatCannotStoreTheNewGeneration) {
+// A known issue: the promise is expected to fail.
+TEST_F(Outages, AnArcCanStopIfAThirdSeatDiesJustAsTwoAreReplaced) {
+  kill_service();
+  kill_all({a, b, c});
+  for (const Node dead : {a, b}) replace(dead);
+  restart_intact({a, b});
+  settle(30s);
+  const auto revision = fetched();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(revision, 1U), "revision");
+  restart_intact({c});
+  settle();
+  EXPECT_EQ(fetched(), 1U);
+}
+
+TEST_F(Outages, TwoAreKeptBesideOneThatCannotStoreTheNewGeneration) {
   disk(c).failing = true;
   ASSERT_TRUE(publishes());
   die_for_good({a, b});
