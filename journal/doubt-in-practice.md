@@ -46,3 +46,15 @@ None was found. These were reasoned about, and not built.
 - Nine visitors paused for 100 s while a distant backend sent 0.3 to 3 MB and then closed. Each got every byte. An unplugged user of SOCKS, `CONNECT` or the plain HTTP proxy was noticed in that time.
 - Beside two programs that did nothing but close sockets, 80 verdicts of 80 were right. In 8 s the host used 0.24 s of CPU (0.3.0: 0.25). If those sockets had the backend's port number,
   which passes the filter, it used 2.9 s (1.2), since it now listens for as long as it has a stream. These are single runs, and the kernel's worker was not measured.
+
+## A doubt that we made ourselves
+
+`run -- aria2c -x4` against `share` ended in doubt now and then: every byte was read, but the end had no receipt. aria2 closes some connections in
+mid-answer, so its socket is reset while that receipt is on its way. Two things then threw the receipt away.
+
+| Change | Runs in doubt |
+|---|---|
+| None | 6 of 49 |
+| Excusing an end if the service had ended too. This treated a symptom, and was taken out again | 3 workers of 4 met one within 15 s |
+| With that, once both sides are reset, only the visitor's side decides. The other used to end the wait at once | 1 worker of 4 |
+| That rule, and no word of the program's unread bytes until its own receipt has come. The client answered that word with a reset | 0 of 1,466 |

@@ -65,7 +65,12 @@ void Splice::look(End from) {
 
 void Splice::tell(End from, const Confirmed& confirmed) {
   Half& in = halves_.at(from);
-  if (std::exchange(in.confirmed, confirmed) != confirmed) in.side->take_receipt(confirmed);
+  if (std::exchange(in.confirmed, confirmed) == confirmed) return;
+  // Word of a loss brings a reset, which would discard the receipt that the visitor waits for. Our
+  // own reset follows that receipt, and says as much.
+  const End to = other(from);
+  const bool waits = to == keeps_end_ && !halves_.at(to).side->passes_on() && awaits_receipt(to);
+  in.side->take_receipt({confirmed.read, confirmed.unseen, confirmed.lost && !waits});
 }
 
 Splice::Outcome Splice::settle() {
@@ -148,7 +153,8 @@ bool Splice::reset_is_due(End broken) {
   if (scheduler_.now() >= gone.sending.deadline()) return true;
   // An exit status may depend on it.
   const bool awaited = !gone.side->passes_on() && awaits_receipt(broken);
-  if (is_broken(rest)) return !awaited || !left.receiving.has_more();
+  // With both reset, the visitor's side decides: its receipt may be among the other's last bytes.
+  if (is_broken(rest)) return rest != keeps_end_ && (!awaited || !left.receiving.has_more());
   if (gone.receiving.has_more()) return false;
   if (!gone.side->passes_on()) {
     // The other side is told what this one had read.

@@ -156,6 +156,14 @@ def test_a_part_is_resumed_and_an_older_copy_is_not(client, address, home, fetch
     assert fetch(command, f"http://{address}/report.pdf") != 0
 
 
+def test_requests_that_a_program_abandons_leave_no_doubt(client, address, home, fetch):
+    """aria2 closes connections in mid-answer, which races with the receipts for their ends."""
+    link = link_to(client, address, "report.pdf")
+    for _ in range(20):
+        (home / link[1:]).write_bytes(REPORT[:3_000_000])
+        assert fetch("aria2c -c -x4 -k1M {}", f"http://{address}{link}") == 0
+
+
 @known_issue
 def test_an_unknown_program_does_not_resume_an_older_copy(address, home, fetch):
     (home / "report.pdf").write_bytes(os.urandom(3_000_000))
