@@ -133,7 +133,9 @@ void RosterSearch::ask_next_in_order() {
 // The wall clock sets only the pace. If it is wrong, the same relays are asked sooner or later.
 Duration RosterSearch::draw_gap() {
   if (is_secluded()) return seclusion_.draw_gap();
-  const Duration age = std::max(view_.now(), view_.wall()) - view_->time();
+  // In whole hours, so that with a fresh roster every turn doubles the gap, even the first.
+  const Duration age =
+      std::chrono::floor<std::chrono::hours>(std::max(view_.now(), view_.wall()) - view_->time());
   const double lives = std::clamp(in_seconds(age) / in_seconds(kMeanRelayLife), 0.0,
                                   std::log(kMostTriesForOneAlive));
   const double alive = std::exp(-lives);
