@@ -150,7 +150,8 @@ def test_the_checker_excuses_unsure_seats_only_if_they_cannot_have_recovered(nam
 def test_a_client_that_has_seen_the_next_period_still_gets_the_last(lab):
     clocks = SteppedClocks(lab)
     period = period_ending_in(900)
-    network = lab.network("--period", f"{period}s", relays=24)
+    # With fewer directories, both periods often have the same seven seats.
+    network = lab.network("--period", f"{period}s", relays=48)
     host = lab.host(network, {80: lab.site({})})
     client = lab.client(network)
     address = host.address
