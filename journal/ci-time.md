@@ -74,3 +74,28 @@ so only the release has them.
 The package lists were complete. One test failed there: where `/etc/hosts` lacks the machine's own name,
 Firefox outside its namespace sends four UDP packets, and with the name it sends none. That is presumably
 a look-up of that name. Debian's installer writes the line; `debootstrap` does not.
+
+## On 32 cores
+
+Release 0.3.0 took 29 minutes there, and 18 of them were end-to-end tests, run twice in series on 10 workers. Those tests mostly wait.
+The whole suite on 12 workers, at a load of 75, had one failure from starvation in 988. So nearly all can share the machine.
+
+- Both builds start at once, and each goes on to its tests. The linters and the fuzzers' build fill what is left, at idle priority.
+- Each build has 18 workers. xdist's default hands out runs of neighbouring tests, so one worker got several long ones. `loadgroup` hands them
+  out singly and in order, which lets the longest start first with no scheduler of our own.
+- Unit tests are sharded, and run beside the others. Run before them, one shard held the sanitized chain for 500 s on a loaded machine: the search
+  for one planted bug needed 237 seeds. It now begins at that seed, and still goes round all thousand.
+- Six tests that have failed when starved run last, and take about 90 s. A shared `flock` tells them when every other script has finished.
+
+| Step | CPU minutes, on a Xeon that is slower than the machine above |
+|---|---|
+| The ordinary build; its tests | 56; 21 |
+| The sanitized build; its tests | 79; about 110 |
+| The linters | 72 |
+| The fuzzers | 16 |
+
+That sum over 32 cores is a floor of 11 minutes, before the quiet lane and detached daemons. A run that shared the machine with other builds took 20.
+
+Compiling is what is left to cut, and it is the front end. `daemon/visiting.cpp` takes 11.3 s, of which `-fsyntax-only` is 7.8. `-O1` gave 11.1 and Clang 11.4.
+Precompiling JSON and our own common headers took 10 to 13% off three large files, and added 80% to a small one. `extern template` did nothing, again. JSON's header
+reaches 84 of 490 files. Unity builds are still untried.
