@@ -90,11 +90,11 @@ The whole suite on 12 workers, at a load of 75, had one failure from starvation 
 | Step | CPU minutes, on a Xeon that is slower than the machine above |
 |---|---|
 | The ordinary build; its tests | 56; 21 |
-| The sanitized build; its tests | 79; about 110 |
+| The sanitized build; its tests | 79; about 78 |
 | The linters | 72 |
 | The fuzzers | 16 |
 
-That sum over 32 cores is a floor of 11 minutes, before the quiet lane and detached daemons. A run that shared the machine with other builds took 20.
+That sum over 32 cores is a floor of 10 minutes, before the quiet lane and detached daemons. A run that shared the machine with other builds took 20.
 
 Compiling is what is left to cut, and it is the front end. `daemon/visiting.cpp` takes 11.3 s, of which `-fsyntax-only` is 7.8. `-O1` gave 11.1 and Clang 11.4.
 Precompiling JSON and our own common headers took 10 to 13% off three large files, and added 80% to a small one. `extern template` did nothing, again. JSON's header
