@@ -79,9 +79,48 @@ Each now needs a crowd: five at one point, spent credit, a queue at the host, or
 What is left is a service with a few visitors whose hedges pile up at one point. From there, and from the host, that looks like a host behind a slow guard with six visits a second,
 which is promised `busy`. Left to try: all 13 visitors in one sample had a strained guard themselves, so a busy that only lateness supports could be marked, and such a visitor say `overloaded`.
 
+## The cost of a silent host
+
+A frozen host still cost 19 good visits. The visit hedged 1, 3, 4, 4 and 4 times while the points held its hellos, and each hedge went down the same frozen
+circuit as the hello before it. `IntroAccepted` had been telling it where the stall was all along: with no such word the trouble lies between the point and the host, and no new path of the client's can help.
+
+Simulated cells over all links, for a visit a second after the loss, with 80 relays. A good visit takes 95 to 110. The figures include about 200 cells that an idle host and client send in the 30 s measured:
+
+| Each row adds to the one before | Killed | Frozen |
+|---|---|---|
+| A point that holds an unanswered hello gets no other, the trunk that reached it is kept, and one seat is polled in place of a quorum | 407 | 615 |
+| The error comes at 8 s, before the points' 15 s of watching end and all are asked again | 355 | 556 |
+| While any point holds a hello, each gets one. A round of three hedges had gone to the one point that was left | 404 | 516 |
+| No quorum while a point has the host's circuit | 404 | 507 |
+| And a poll every 6 s in that state, in place of 2 | 404 | 444 |
+
+The first two rows were measured 30 s earlier in the host's life, when its upkeep was less. Without the upkeep, six seeds with 24 and 80 relays give 1.5 to 2.4 good visits for a killed host, and 1.7 to 2.6 for a frozen one.
+One rendezvous for all three hellos would save about 35 cells more, by our count, and was not built.
+
+## An error within 8 s
+
+The plain way is to end every visit at 8 s. We tried that, to see what evidence the visits had that it cost. Each run has 80 relays and 550 to 1,840 visits with neither end cut off:
+
+| Fault | Failed, with a limit of 30 s | With 8 s for all | Of those, every point had missed the host | Some had, and the rest were out of reach |
+|---|---|---|---|---|
+| A tenth of the relays freeze (two seeds) | 0, 0 | 1, 2 | 0, 0 | 0, 1 |
+| Three tenths freeze | 14 | 33 | 0 | 1 |
+| A tenth of the machines are cut off | 0 | 2 | 0 | 0 |
+| All relays restart | 0 | 12 | 1 | 1 |
+
+So a flat limit fails 0.1% of the visits in a cut, which is all that the goal of 99.9% allows. It would also fail the first visit after a laptop changes networks, since a client gives a silent link 10 s.
+But visits with evidence against the host are seldom served later, and for a host that is cut off they are nearly all of the errors. So the limit applies where there is evidence: the points' word,
+refused circuits, or two lookups with no quorum. It grows with the client's measured patience, for slow lines.
+At first it forgot the host's line: 2 of 188 visits to a host behind a slow guard timed out, where they had been `busy`. So it now counts from the host's last sign of life.
+
+That leaves late errors for a client whose own line is dead, and for a visit that a point holds in an overload.
+
+On a small network a lease ends at 10 s, and `timeout` at 8 s would have taken the place of `offline`. A lease of 7 s would call more live hosts `offline`. So a point says when its lease is short, and the visit waits for that one.
+
 ## Costs
 
 - In a network of 80 relays or more, a killed host is `timeout` for 2 minutes, where it was `offline` after 10 s. One that loses its power is so for 3 minutes more.
-- A restarted host is found up to 4 s late, where it was 2.
+- A host that takes the place of a frozen one, and was not listed before, is found up to 6 s late.
+- A host that is away from all its points for 8 to 20 s now fails visits that it served late.
 - [Probes](bugs/frozen-third-hops.md) add about 1% to the target's packets, by our estimate.
 - A visitor is told when a host returns, and can infer when its circuit broke. Polling showed both before. A long lease shows that the host had been late, as `crowded` does.

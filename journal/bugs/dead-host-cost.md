@@ -14,7 +14,7 @@ took 29. We did not keep it: a host that restarts or moves to another guard woul
 
 **Cost.** A restarted host has new tokens, so only a lookup can find it, up to 4 s late.
 
-**Still open.** That holds for a killed host on a small network. With 80 relays, a good visit took 25 kB on the client's line. One to a killed host took 105 and 110 kB, since it waits 20 s within the lease: 6 attempts and 7 lookups.
-One to a frozen host took 487 kB and 31 attempts. Its points need 3 s to call it silent, and a visit hedges meanwhile. No cure has been tried. `LostHost.AVisitCanCostManyGoodOnesIfItHasFallenSilent` is expected to fail.
+**What that left.** With 80 relays, a good visit took 25 kB on the client's line. One to a killed host took 105 and 110 kB, since it waited 20 s within the lease: 6 attempts and 7 lookups.
+One to a frozen host took 487 kB and 31 attempts. Its points need 3 s to call it silent, and a visit hedged meanwhile. [A second round](../verdicts.md#the-cost-of-a-silent-host) mended both.
 
-**Test.** `LostHost.AVisitAfterItsDeathCostsAtMostThreeGoodOnes` and `test_verdicts.py::test_a_visit_to_a_dead_host_asks_each_point_once`.
+**Test.** `LostHost.*` and `test_verdicts.py::test_a_visit_to_a_dead_host_asks_each_point_once`.

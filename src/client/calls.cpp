@@ -5,9 +5,9 @@
 namespace lh {
 namespace {
 
-// Both are a little longer than a visit's, whose own verdict says more.
-constexpr Duration kLongestInVain = kLongestReturn + 250ms;
-constexpr Duration kLongestCall = kLongestVisit + 20ms;
+// A little longer than a visit's, whose own verdict says more.
+constexpr Duration kAfterVisit = 20ms;
+constexpr Duration kLongestCall = kLongestVisit + kAfterVisit;
 // For one that waits on a session, which has no verdict of its own.
 constexpr Duration kLongestOpen = kLongestVisit - 1s;
 constexpr Duration kReviewGap = 500ms;
@@ -18,15 +18,15 @@ constexpr int kMostContactsForCall = 3;
 
 std::unique_ptr<Call> Calls::connect(const Destination& destination) {
   std::unique_ptr<Call> call(new Call(visits_.origin().loop(), destination));
-  call->deadline_.start(kLongestInVain, [this, &call = *call] { review(call); });
+  call->deadline_.start(kErrorAfter + kAfterVisit, [this, &call = *call] { review(call); });
   place(*call);
   return call;
 }
 
 // A call may outlast the visit that it joined, so it keeps its own time.
 void Calls::review(Call& call) {
-  if (call.contact_ != nullptr && call.contact_->returned_in_vain())
-    return call.fail({Fault::kTimeout, visits_.trouble(), {}, std::string(Visit::kDesertedDetail)});
+  if (const auto failure = call.contact_ ? call.contact_->failure_of(call) : std::nullopt)
+    return call.fail(*failure);
   const Time now = visits_.origin().loop().now();
   const Time limit = call.made_ + (call.unserved() ? kLongestCall : kLongestOpen);
   if (now >= limit) return give_up(call);

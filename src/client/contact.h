@@ -27,7 +27,9 @@ class Contact {
   // Whether more than one call has come.
   bool reused() const { return calls_taken_ > 1; }
   bool visiting() const { return visit_ != nullptr; }
-  bool returned_in_vain() const { return visit_ && visit_->returned_in_vain(); }
+  std::optional<Failure> failure_of(const Call& call) {
+    return visit_ ? visit_->failure_of_call(call.made_) : std::nullopt;
+  }
   std::size_t streams() const { return tunnel_ ? tunnel_->streams() : 0; }
 
   void add(Call& call);

@@ -20,6 +20,11 @@ Setback setback_of(const wire::IntroGone& gone) {
   return gone.why == Why::kWithdrawn ? Setback::kWithdrawn : Setback::kDeclined;
 }
 
+Setback setback_of(const wire::IntroUnheard& unheard) {
+  if (!unheard.broken) return Setback::kSilent;
+  return unheard.short_lease ? Setback::kLapsing : Setback::kBroken;
+}
+
 }  // namespace
 
 Introducer::Introducer(Origin& origin, Workers& solvers, Request request)
@@ -165,7 +170,7 @@ void Introducer::hear(ByteSpan message) {
                         },
                         [&](const wire::IntroUnheard& unheard) {
                           if (!undecided) return lose_point();
-                          miss_host(unheard.broken ? Setback::kBroken : Setback::kSilent);
+                          miss_host(setback_of(unheard));
                         },
                         [&](const wire::IntroBack&) { lose_point(); },
                         [&](const wire::IntroRefused& refused) { hear_refusal(refused.sealed); }},
@@ -259,7 +264,7 @@ Duration Introducer::handicap() const {
 }
 
 void Introducer::suspect() {
-  circuits_->set_trunk_works(false);
+  circuits_->set_trunk_works(stage_ == Stage::kWaiting && rendezvous_.circuit->built());
   Circuit* awaited = stage_ == Stage::kSent ? to_point_.get() : rendezvous_.circuit.get();
   if (awaited != nullptr && stage_ != Stage::kQuiet) awaited->suspect();
 }

@@ -53,6 +53,8 @@ Points::Point* Points::find(const ListedPoint& point) {
 }
 
 const ListedPoint* Points::best(Time now, bool only_free) const {
+  // The trouble is then likelier on the host's side, where no other path of ours can help.
+  only_free = only_free || std::ranges::any_of(points_, &Point::holding);
   const Point* best = nullptr;
   for (const Point& point : points_) {
     if (point.rests_until > now || point.watched() || (only_free && point.under_way > 0)) continue;
@@ -75,6 +77,7 @@ void Points::give_back(const ListedPoint& point, Setback setback, Time now) {
   Point* known = find(point);
   if (known == nullptr) return;
   --known->under_way;
+  known->holding = false;
   // A point that is being watched can be reached, whatever became of another try.
   if (setback >= (known->watched() ? Setback::kSilent : Setback::kUnreachable)) {
     record(known->evidence, setback, now);
@@ -101,6 +104,10 @@ void Points::notice(const ListedPoint& point, Attempt::Notice notice, Time now) 
   if (notice == Attempt::Notice::kLapsed) return record(known->evidence, Setback::kWithdrawn, now);
   known->evidence.until = now;
   known->watch.reset();
+}
+
+void Points::set_holding(const ListedPoint& point, bool holding) {
+  if (Point* known = find(point)) known->holding = holding;
 }
 
 void Points::mark_registered(const ListedPoint& point) {

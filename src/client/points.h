@@ -15,7 +15,7 @@ class Points {
   std::vector<PointEvidence> evidence() const;
 
   // The point with the fewest tries under way, and then the fewest ever. Null if all are resting,
-  // watched or, with `only_free`, in use.
+  // watched or in use: that counts with `only_free`, or while any is holding.
   const ListedPoint* best(Time now, bool only_free) const;
   void take(const ListedPoint& point);
   // Ends a try that failed. A point that keeps failing rests for longer each time.
@@ -23,6 +23,8 @@ class Points {
   // Its last setback holds until `notice`. The attempt, if there is one, is kept for that long.
   void watch(const ListedPoint& point, std::unique_ptr<Attempt> attempt);
   void notice(const ListedPoint& point, Attempt::Notice notice, Time now);
+  // It has a hello that the host has yet to answer.
+  void set_holding(const ListedPoint& point, bool holding);
   // It has the host's registration, whatever it said before.
   void mark_registered(const ListedPoint& point);
   void mark_busy(const ListedPoint& point, Time now);
@@ -36,6 +38,7 @@ class Points {
     ListedPoint listed;
     PointEvidence evidence;
     std::unique_ptr<Attempt> watch;
+    bool holding = false;
     int under_way = 0;
     int tries = 0;
     int failures = 0;

@@ -9,6 +9,8 @@ using Outcome = LookupResult::Outcome;
 
 // A host may come back to any of its points, so a point's word does not keep.
 constexpr Duration kWordKeeps = 4s;
+// With 50 ms links this many take less than kErrorAfter.
+constexpr int kPatiencesBeforeError = 16;
 
 Fault fault_of(Unreadable why) {
   if (why == Unreadable::kKeyMissing) return Fault::kKeyMissing;
@@ -58,6 +60,16 @@ bool Evidence::deserted() const {
   return points && all_at_least(Setback::kUnreachable) && std::ranges::any_of(*points, spoke);
 }
 
+bool Evidence::registered() const {
+  return held ||
+         (points && std::ranges::count(*points, Setback::kSilent, &PointEvidence::setback) > 0);
+}
+
+bool Evidence::has_left_all(Time now) const {
+  const auto left = left_all_points(*this, now);
+  return left && *left <= now;
+}
+
 Verdict verdict(const Evidence& evidence, Time now) {
   const auto& lookup = evidence.last_lookup;
   const Time asked = lookup ? lookup->began : evidence.started;
@@ -67,6 +79,8 @@ Verdict verdict(const Evidence& evidence, Time now) {
     return Verdict{fault, evidence.started + (evidence.spent ? 0s : std::min(wait, kLongestVisit)),
                    evidence_since, asked_since ? std::nullopt : left};
   };
+
+  const Duration limit = std::max(kErrorAfter, kPatiencesBeforeError * evidence.patience);
 
   if (evidence.conclusive) return after(0s, *evidence.conclusive, asked);
   if (!evidence.points && lookup && lookup->outcome != Outcome::kNoQuorum) {
@@ -84,20 +98,24 @@ Verdict verdict(const Evidence& evidence, Time now) {
   // A live host may be refused its circuits too, so then no lease's end counts. A visit that a
   // point holds has cost nearly all that it will, and goes on.
   if (evidence.overloaded)
-    return after(evidence.held ? kLongestVisit : kOverloadedAfter, Fault::kOverloaded, now);
+    return after(evidence.held ? kLongestVisit : kErrorAfter, Fault::kOverloaded, now);
 
   if (!evidence.points) {
-    const Duration wait = evidence.lookups >= 2 ? kNoQuorumAfter : kLongestVisit;
+    const Duration wait = evidence.lookups >= 2 ? limit : kLongestVisit;
     if (evidence.unreadable) return after(wait, fault_of(*evidence.unreadable), asked);
     return after(wait, lookup ? Fault::kNoQuorum : Fault::kTimeout, asked);
   }
   if (lookup && asked_since) {
     const bool quorum = lookup->outcome == Outcome::kFound || lookup->outcome == Outcome::kNotFound;
-    return quorum ? after(0s, Fault::kOffline, asked)
-                  : after(kNoQuorumAfter, Fault::kNoQuorum, asked);
+    return quorum ? after(0s, Fault::kOffline, asked) : after(limit, Fault::kNoQuorum, asked);
   }
-  if (evidence.deserted())
-    return after(evidence.returning ? kLongestReturn : kLongestDeserted, Fault::kTimeout, asked);
+  if (evidence.deserted()) {
+    // A host that has just spoken is likelier to be behind a slow line than dead.
+    Duration wait = std::max(evidence.host_heard, evidence.started) - evidence.started + limit;
+    // The answer will soon be `offline`, which says more.
+    if (evidence.all_at_least(Setback::kLapsing)) wait = std::max(wait, kWaitForShortLease);
+    return after(wait, Fault::kTimeout, std::max(asked, evidence.last_poll));
+  }
   // A service that answers is not looked up again, so the last attempt is the newest evidence.
   if (evidence.rendezvous_failed)
     return after(kLongestVisit, Fault::kRendezvousFailed, std::max(asked, evidence.last_attempt));

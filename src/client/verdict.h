@@ -17,6 +17,8 @@ enum class Setback : std::uint8_t {
   kDeclined,
   // The host's circuit has broken, and its lease runs.
   kBroken,
+  // The same, with a lease so short that a visit can wait for its end.
+  kLapsing,
   // The host has said that it is stopping.
   kWithdrawn,
   // Its lease has ended.
@@ -38,8 +40,8 @@ struct PointEvidence {
 // All that a visit's error may rest on.
 struct Evidence {
   Time started{};
-  // It began with a cached descriptor.
-  bool returning = false;
+  // The most that this client has allowed, during the visit, for a point to reply.
+  Duration patience{};
   // Since when it has waited for a turn, if it does. It has then sent nothing.
   std::optional<Time> queued;
   // An error that needs no weighing, such as the service's sealed refusal of a key.
@@ -54,10 +56,14 @@ struct Evidence {
   // Of those that have ended.
   int lookups = 0;
   std::optional<Lookup> last_lookup;
+  // When one seat was last asked for anything newer.
+  Time last_poll{};
   // Of the newest descriptor: why it cannot be read, or else one for each point that it lists.
   std::optional<Unreadable> unreadable;
   std::optional<std::vector<PointEvidence>> points;
 
+  // When the host last gave a sign of life through a point.
+  Time host_heard{};
   // A point has an introduction, and its outcome is yet to come.
   bool held = false;
   bool rendezvous_failed = false;
@@ -73,6 +79,10 @@ struct Evidence {
   bool all_at_least(Setback setback) const;
   // Whether no point leads to the host, by the word of one at least.
   bool deserted() const;
+  // Whether a point has shown that it has a circuit from the host, even a silent one.
+  bool registered() const;
+  // Whether the host counts as having left every point.
+  bool has_left_all(Time now) const;
 };
 
 struct Verdict {
@@ -87,16 +97,14 @@ struct Verdict {
 
 // From the start of a visit.
 inline constexpr Duration kLongestVisit = 30s;
-inline constexpr Duration kLongestDeserted = 20s;
-// The same, for one who has been there before.
-inline constexpr Duration kLongestReturn = 14s;
-inline constexpr Duration kNoQuorumAfter = 10s;
-// A host that stops is often started again, or has a standby.
-inline constexpr Duration kWaitForSuccessor = 9s;
+// For an error that has evidence, so that it is told within 8 s. A slow line gets longer.
+inline constexpr Duration kErrorAfter = 7900ms;
 inline constexpr Duration kBusyAfter = 7500ms;
+// Earlier than any other `overloaded`, so that a visit which is told by then has sent nothing.
 inline constexpr Duration kLongestWaitForTurn = 7500ms;
-// Later than that, so that a visit which is told by 8 s is known to have sent nothing.
-inline constexpr Duration kOverloadedAfter = 8500ms;
+// A host that stops is often started again, or has a standby. A quorum is asked after this.
+inline constexpr Duration kWaitForSuccessor = 7s;
+inline constexpr Duration kWaitForShortLease = wire::kLongestShortLease + 2s;
 
 // The one place that decides why a visit has failed, and when. See docs/protocol/visit.md.
 Verdict verdict(const Evidence& evidence, Time now);

@@ -32,10 +32,10 @@ constexpr Duration kLeastWaitForPoint = 2s;
 constexpr Duration kLongestWayBack = 2s;
 constexpr Duration kLeastBusyPause = 250ms;
 constexpr Duration kLookupGap = 125ms;
-constexpr Duration kLongestLookupGap = 2s;
-// Only a lookup finds a host that has restarted, and these are most of what a dead one costs.
-constexpr Duration kGapAfterQuorum = 1s;
-constexpr Duration kLongestGapAfterQuorum = 4s;
+// Only a lookup finds a host that has restarted.
+constexpr Duration kPollGap = 2s;
+// A host that still has a circuit to a listed point has seldom published others.
+constexpr Duration kPollGapIfRegistered = 6s;
 constexpr Duration kReadyPoll = 50ms;
 // Nothing tells a visit that relays have begun to refuse circuits.
 constexpr Duration kReviewGap = 1s;
@@ -70,8 +70,7 @@ void Visit::begin() {
   const auto cached = port_->cached();
   const auto* contents = cached ? std::get_if<DescriptorContents>(&cached->reading) : nullptr;
   if (!cached) ride();
-  if (contents == nullptr || contents->points.empty()) return look_up();
-  evidence_.returning = true;
+  if (contents == nullptr || contents->points.empty()) return look_up(cached.has_value());
   adopt(*cached);
 }
 
@@ -103,11 +102,22 @@ void Visit::meet(Meeting& meeting) {
   on_met(meeting);
 }
 
-void Visit::look_up() {
+void Visit::look_up(bool quorum) {
   looking_ = true;
-  port_->look_up([this](const Fetched& hint) { take_hint(hint); },
+  port_->look_up(quorum, std::bind_front(&Visit::take_hint, this),
                  [this, began = scheduler_.now()](Outcome outcome) {
                    evidence_.last_lookup = {outcome, began};
+                   looked_up(outcome);
+                 });
+}
+
+// Asks one seat for anything newer. That decides no error, and leads to no lower revision.
+void Visit::poll() {
+  looking_ = true;
+  port_->look_up(false, std::bind_front(&Visit::take_hint, this),
+                 [this, began = scheduler_.now()](Outcome outcome) {
+                   evidence_.last_poll = began;
+                   passed_over_.reset();
                    looked_up(outcome);
                  });
 }
@@ -122,8 +132,20 @@ void Visit::look_again() {
   // strain setbacks say little about it.
   if (evidence_.lookups > 0 && (setbacks_ < 2 || port_->strained()) && may_have_way()) return;
   const auto wanted = verdict(evidence(), scheduler_.now()).quorum_wanted;
-  lookup_timer_.start_at(std::min(next_lookup_, wanted.value_or(Time::max())),
-                         [this] { look_up(); });
+  const Time due = last_looked_ ? *last_looked_ + lookup_gap() : Time{};
+  lookup_timer_.start_at(std::min(due, wanted.value_or(Time::max())),
+                         [this] { needs_quorum() ? look_up(true) : poll(); });
+}
+
+Duration Visit::lookup_gap() const {
+  if (evidence_.registered()) return kPollGapIfRegistered;
+  return confirmed_ ? kPollGap : doubled(kLookupGap, evidence_.lookups, kPollGap);
+}
+
+// A quorum costs as much as a good visit. One is enough against seats that lag or lie.
+bool Visit::needs_quorum() {
+  return !evidence().points || evidence_.has_left_all(scheduler_.now()) ||
+         (!confirmed_ && !evidence_.registered());
 }
 
 void Visit::take_hint(const Fetched& hint) {
@@ -155,10 +177,8 @@ void Visit::adopt(const Fetched& descriptor) {
 void Visit::looked_up(Outcome outcome) {
   looking_ = false;
   ++evidence_.lookups;
-  next_lookup_ =
-      scheduler_.now() + (outcome == Outcome::kNoQuorum
-                              ? doubled(kLookupGap, evidence_.lookups, kLongestLookupGap)
-                              : doubled(kGapAfterQuorum, ++quorums_, kLongestGapAfterQuorum));
+  confirmed_ = confirmed_ || outcome != Outcome::kNoQuorum;
+  last_looked_ = scheduler_.now();
   // A higher revision may never have been acknowledged, and its host may have counted again since.
   const auto lower = std::exchange(passed_over_, std::nullopt);
   if (lower && (outcome == Outcome::kFound || !may_have_way())) adopt(*lower);
@@ -194,6 +214,8 @@ void Visit::watch(Try& entry) {
   attempt.on_waiting = [this, &entry](bool crowded) { await_greeting(entry, crowded); };
   attempt.on_accepted = [this, &entry] {
     entry.accepted = true;
+    evidence_.host_heard = scheduler_.now();
+    points_.set_holding(entry.point, false);
     points_.mark_registered(entry.point);
   };
   attempt.on_busy = [this, &entry](const wire::IntroBusy& busy) { pay(entry, busy); };
@@ -227,6 +249,7 @@ void Visit::await_greeting(Try& entry, bool crowded) {
     entry.due = entry.sent + (busy_ || crowded ? patience + kPatienceWhenBusy : patience);
   entry.reached_point = true;
   points_.mark_registered(entry.point);
+  points_.set_holding(entry.point, true);
   entry.suspected = false;
   // The service's refusal, if it comes to that, needs time for the way back.
   entry.expiry.start(wire::kLongestJoin + std::min(patience, kLongestWayBack), [this, &entry] {
@@ -239,6 +262,7 @@ void Visit::pay(Try& entry, const wire::IntroBusy& busy) {
   // One point may be lying, so the others get their turn however often it asks for more work.
   if (entry.payments++ == 0) entry.due = scheduler_.now() + kPatienceWhenBusy;
   entry.expiry.stop();
+  points_.set_holding(entry.point, false);
   if (entry.payments <= kMostPayments) entry.attempt->retry(busy);
   note_busy(entry.point, busy.retry_after);
   plan();
@@ -273,6 +297,7 @@ void Visit::lose(Try& entry, Setback setback) {
     busy_.reset();
     entry.attempt->on_notice = [this, point](Attempt::Notice notice) {
       points_.notice(point, notice, scheduler_.now());
+      if (notice == Attempt::Notice::kBack) evidence_.host_heard = scheduler_.now();
       if (notice == Attempt::Notice::kLapsed) look_again();
       plan();
       review();
@@ -334,6 +359,7 @@ void Visit::hedge() {
 
 void Visit::note_busy(const ListedPoint& point, Duration retry_after) {
   points_.mark_busy(point, scheduler_.now());
+  evidence_.host_heard = scheduler_.now();
   busy_ = std::min<Duration>(retry_after, 1min);
 }
 
@@ -343,6 +369,7 @@ const Evidence& Visit::evidence() {
   evidence_.points =
       descriptor_ && why == nullptr ? std::optional(points_.evidence()) : std::nullopt;
   evidence_.overloaded = port_->overloaded();
+  evidence_.patience = std::max(evidence_.patience, port_->patience(kToPoint));
   evidence_.held = ride_timer_.running() || std::ranges::any_of(tries_, &Try::reached_point);
   evidence_.spent = progress_.attempts >= kMostAttempts && tries_.empty();
   return evidence_;
@@ -367,11 +394,25 @@ void Visit::stop() {
   port_.reset();
 }
 
-void Visit::fail(const Verdict& reached) {
-  Failure failure{reached.fault};
-  if (reached.fault == Fault::kBusy) failure = busy_failure(random_, busy_.value_or(0s));
+std::optional<Failure> Visit::failure_of_call(Time made) {
+  if (!port_ || !evidence().deserted()) return std::nullopt;
+  Evidence own = evidence_;
+  own.started = made;
+  const Verdict reached = verdict(own, scheduler_.now());
+  if (reached.fault != Fault::kTimeout || reached.due > scheduler_.now()) return std::nullopt;
+  return failure_of(reached.fault);
+}
+
+Failure Visit::failure_of(Fault fault) {
+  Failure failure{fault};
+  if (fault == Fault::kBusy) failure = busy_failure(random_, busy_.value_or(0s));
   failure.trouble = port_->trouble();
-  if (reached.fault == Fault::kTimeout && evidence_.deserted()) failure.detail = kDesertedDetail;
+  if (fault == Fault::kTimeout && evidence_.deserted()) failure.detail = kDesertedDetail;
+  return failure;
+}
+
+void Visit::fail(const Verdict& reached) {
+  const Failure failure = failure_of(reached.fault);
   evidence_since_ = reached.evidence_since;
   stop();
   on_failed(failure);

@@ -34,8 +34,9 @@ class VisitPort {
   virtual std::optional<Fetched> cached() = 0;
   // Just before the first lookup: an attempt whose hello will ride in it, or null.
   virtual std::unique_ptr<Attempt> ride() { return nullptr; }
-  // Takes the place of any lookup that is under way. The callbacks are those of Lookup.
-  virtual void look_up(std::function<void(const Fetched&)> on_hint,
+  // Takes the place of any lookup that is under way. The callbacks are those of Lookup. With no
+  // `quorum` it is content with one seat's points, and then ends with kNoQuorum.
+  virtual void look_up(bool quorum, std::function<void(const Fetched&)> on_hint,
                        std::function<void(LookupResult::Outcome)> on_done) = 0;
   virtual std::unique_ptr<Attempt> introduce(const ListedPoint& point,
                                              const Fetched& listed_in) = 0;
@@ -72,8 +73,9 @@ class Visit {
 
   // Of a failure: no question that it rests on was asked before this.
   Time evidence_since() const { return evidence_since_; }
-  // It has been there before, and now no point leads to the service.
-  bool returned_in_vain() const { return evidence_.returning && evidence_.deserted(); }
+  // For a call that is older than the visit: its error, if it has waited long enough for a host
+  // that no point leads to.
+  std::optional<Failure> failure_of_call(Time made);
   const Progress& progress() const { return progress_; }
   // The one whose points it last tried.
   const std::optional<Fetched>& descriptor() const { return descriptor_; }
@@ -98,7 +100,10 @@ class Visit {
   void ride();
   void go_on_without_ride();
   void meet(Meeting& meeting);
-  void look_up();
+  void look_up(bool quorum);
+  void poll();
+  Duration lookup_gap() const;
+  bool needs_quorum();
   bool may_have_way();
   void look_again();
   void take_hint(const Fetched& hint);
@@ -124,6 +129,7 @@ class Visit {
   const Evidence& evidence();
   void review();
   void stop();
+  Failure failure_of(Fault fault);
   void fail(const Verdict& reached);
   Duration elapsed() const { return scheduler_.now() - evidence_.started; }
 
@@ -139,8 +145,9 @@ class Visit {
   // The best that the lookup under way has found, unless that is the descriptor in use.
   std::optional<Fetched> passed_over_;
   bool looking_ = false;
-  int quorums_ = 0;
-  Time next_lookup_{};
+  // A quorum has answered.
+  bool confirmed_ = false;
+  std::optional<Time> last_looked_;
 
   std::unique_ptr<Attempt> ride_;
   Points points_;

@@ -107,10 +107,10 @@ class Visits::Port final : public VisitPort {
     return std::make_unique<Introducer>(visits_.origin_, visits_.solvers_, std::move(request));
   }
 
-  void look_up(std::function<void(const Fetched&)> on_hint,
+  void look_up(bool quorum, std::function<void(const Fetched&)> on_hint,
                std::function<void(LookupResult::Outcome)> on_done) override {
     // Any later lookup is for a setback, and needs a quorum.
-    const auto purpose = lookup_ || cached() ? Lookup::Purpose::kVisit : Lookup::Purpose::kHint;
+    const auto purpose = quorum ? Lookup::Purpose::kVisit : Lookup::Purpose::kHint;
     lookup_ = visits_.look_up({.service = visitor_.service,
                                .purpose = purpose,
                                .client_key = request_.client_key,

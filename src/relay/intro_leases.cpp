@@ -15,6 +15,10 @@ constexpr Duration kReplacedWithin = 30s;
 
 void tell(Hop& visitor, const wire::IntroReply& reply) { visitor.send(wire::encode(reply)); }
 
+wire::IntroUnheard unheard(Duration lease) {
+  return {.broken = true, .short_lease = lease <= wire::kLongestShortLease};
+}
+
 }  // namespace
 
 Duration IntroLeases::term() const { return std::clamp(spread(), kShortest, wire::kLongestLease); }
@@ -61,15 +65,14 @@ void IntroLeases::note_return(const wire::IntroToken& token) {
 
 void IntroLeases::answer(const wire::IntroToken& token, std::unique_ptr<Hop> visitor) {
   const auto lease = leases_.find(token);
-  const wire::IntroUnheard broken{.broken = true};
   if (lease == leases_.end()) {
     // There is no lease whose end could be told, so this visitor has to ask again.
-    if (scheduler_.now() < blind_at_ + term()) return tell(*visitor, broken);
+    if (scheduler_.now() < blind_at_ + term()) return tell(*visitor, unheard(term()));
     tell(*visitor, wire::IntroGone{Why::kLapsed});
   } else if (lease->second.parting == Parting::kWithdrawn) {
     tell(*visitor, wire::IntroGone{Why::kWithdrawn});
   } else {
-    tell(*visitor, broken);
+    tell(*visitor, unheard(lease->second.end.deadline() - lease->second.granted));
   }
   watch(token, std::move(visitor));
 }

@@ -46,6 +46,8 @@ inline constexpr std::size_t kLeastCrowd = 5;
 
 // No point keeps a registration for longer than this after its circuit has ended.
 inline constexpr Duration kLongestLease = 3min;
+// A visitor waits for the end of a lease that is no longer than this.
+inline constexpr Duration kLongestShortLease = 12s;
 
 struct Work {
   PuzzleSeed seed;
@@ -134,8 +136,10 @@ struct IntroRefused {
 struct IntroUnheard {
   // Its circuit has ended, and its lease has not.
   bool broken = false;
+  // And that lease is no longer than kLongestShortLease.
+  bool short_lease = false;
   Extensions<> extensions;
-  LH_FIELDS(broken, extensions)
+  LH_FIELDS(broken, short_lease, extensions)
 };
 // The host has registered or spoken again, so another introduction may reach it.
 struct IntroBack {

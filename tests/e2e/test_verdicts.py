@@ -78,13 +78,13 @@ def test_a_connection_that_outlasts_the_visit_it_joined_keeps_its_own_time(lab, 
         return stream
 
     call()
-    eventually(lambda: client.status()["since_start"]["lookups"] > 3, "the points to give up")
+    eventually(lambda: client.status()["since_start"]["lookups"] > 1, "the points to give up")
     late = call()
     client.status()
     client.status()
-    # The visit is over, and the next one would take 14 s more.
+    # The visit is over, and the next one would take 7.9 s more.
     clock.write_text("+20")
-    answered = select.select([late], [], [], 8)[0]
+    answered = select.select([late], [], [], 7)[0]
     host.kill()
     assert answered and not late.recv(100).startswith(b"HTTP/1.1 200")
 

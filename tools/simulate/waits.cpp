@@ -4,6 +4,8 @@ namespace lh::sim {
 namespace {
 
 constexpr std::size_t kPopular = 100;
+// By then a visitor should have a first byte or an error.
+constexpr Duration kLate = 8s;
 
 // Those that are missing from `served` failed, and count as infinite.
 Json percentile(std::vector<Duration>& served, std::size_t started, std::size_t percent) {
@@ -64,11 +66,14 @@ Json Waits::group(const std::string& name, std::size_t first, std::size_t end) c
   std::vector<Duration> waits;
   std::vector<Duration> wholes;
   std::map<std::string, std::size_t> outcomes;
+  std::map<std::string, std::size_t> late;
   bool downloads = true;
   for (std::size_t slice = first; slice < std::min(end, found->second.size()); ++slice) {
     for (const RequestRecord* request : found->second[slice]) {
       downloads &= cast_.scenario.traffic[request->traffic].kind == Traffic::Kind::kDownloads;
       ++started;
+      if (std::min(request->first_byte, request->ended) - request->due > kLate)
+        ++late[std::string(request->outcome.empty() ? "served" : request->outcome)];
       if (!request->outcome.empty()) {
         ++outcomes[std::string(request->outcome)];
         continue;
@@ -90,6 +95,7 @@ Json Waits::group(const std::string& name, std::size_t first, std::size_t end) c
   add_percentiles("p", waits);
   if (downloads) add_percentiles("whole_p", wholes);
   summary["outcomes"] = outcomes;
+  summary["late"] = late;
   return summary;
 }
 

@@ -16,7 +16,7 @@ class MockNetwork {
   enum class Fate : std::uint8_t {
     kMeets,
     kSilent,
-    // The point answers, and nothing more is heard.
+    // The host accepts, and nothing more is heard.
     kStalls,
     kBreaks,
     // The host's circuit has broken, and its lease runs.
@@ -27,6 +27,8 @@ class MockNetwork {
     kUnheard,
     // The point takes it, and then passes on that the host is stopping.
     kWithdrawn,
+    // The point takes it, and after a while says that the host is silent.
+    kHeld,
   };
 
   // With points numbered `first`, `first` + 1 and `first` + 2.
@@ -84,12 +86,14 @@ class MockNetwork {
   bool hedging = true;
   bool crowded = false;
   bool points_keep_visitors = true;
+  bool short_leases = true;
   bool relays_have_left = false;
   // Patience, as a multiple of the usual time.
   double slack = 1.75;
   std::string trouble;
 
   int lookups = 0;
+  int quorums = 0;
   int suspicions = 0;
   int alive = 0;
   std::vector<int> points_tried;
@@ -122,19 +126,20 @@ class MockNetwork {
 
    private:
     void send() {
-      timer_.start(4 * kLink,
-                   [this, fate = point_ == kSeat ? *network_.ride : network_.fate(point_, paid_)] {
-                     if (fate == Fate::kSilent) return;
-                     if (fate == Fate::kBreaks) return on_failed(Setback::kUnreachable);
-                     if (fate == Fate::kLapsed) return miss(fate, Setback::kLapsed);
-                     if (fate == Fate::kUnheard) return miss(fate, Setback::kSilent);
-                     if (fate == Fate::kAway) return miss(fate, Setback::kBroken);
-                     if (fate == Fate::kBusy) return on_busy({.retry_after = 250ms});
-                     if (fate != Fate::kStalls)
-                       timer_.start(7 * kLink / 2, [this, fate] { finish(fate); });
-                     waiting_ = true;
-                     on_waiting(network_.crowded);
-                   });
+      timer_.start(4 * kLink, [this, fate = point_ == kSeat ? *network_.ride
+                                                            : network_.fate(point_, paid_)] {
+        if (fate == Fate::kSilent) return;
+        if (fate == Fate::kBreaks) return on_failed(Setback::kUnreachable);
+        if (fate == Fate::kLapsed) return miss(fate, Setback::kLapsed);
+        if (fate == Fate::kUnheard) return miss(fate, Setback::kSilent);
+        if (fate == Fate::kAway)
+          return miss(fate, network_.short_leases ? Setback::kLapsing : Setback::kBroken);
+        if (fate == Fate::kBusy) return on_busy({.retry_after = 250ms});
+        timer_.start(fate == Fate::kHeld ? wire::kHostSilence : 7 * kLink / 2,
+                     [this, fate] { finish(fate); });
+        waiting_ = true;
+        on_waiting(network_.crowded);
+      });
     }
     void miss(Fate fate, Setback setback) {
       if (point_ != kSeat) watch(fate);
@@ -151,6 +156,8 @@ class MockNetwork {
       });
     }
     void finish(Fate fate) {
+      if (fate == Fate::kStalls) return on_accepted();
+      if (fate == Fate::kHeld) return miss(fate, Setback::kSilent);
       if (fate == Fate::kWithdrawn) return miss(fate, Setback::kWithdrawn);
       if (fate == Fate::kRefused) return on_refused(network_.refusal);
       Meeting meeting{nullptr, {.transport = {{Cipher(Secret()), Cipher(Secret())}}}};
@@ -186,12 +193,16 @@ class MockNetwork {
     std::unique_ptr<Attempt> ride() override {
       return network_.ride ? std::make_unique<MockAttempt>(network_, kSeat) : nullptr;
     }
-    void look_up(std::function<void(const Fetched&)> on_hint,
+    void look_up(bool quorum, std::function<void(const Fetched&)> on_hint,
                  std::function<void(LookupResult::Outcome)> on_done) override {
       ++network_.lookups;
       const auto found = network_.published;
       if (found) hint_.start(4 * kLink, [on_hint, found] { on_hint(*found); });
-      const auto outcome = found ? network_.presence : network_.absence;
+      network_.quorums += quorum ? 1 : 0;
+      const auto* contents = found ? std::get_if<DescriptorContents>(&found->reading) : nullptr;
+      auto outcome = found ? network_.presence : network_.absence;
+      if (!quorum && contents != nullptr && !contents->points.empty())
+        outcome = LookupResult::Outcome::kNoQuorum;
       done_.start(4 * kLink, [on_done, outcome] { on_done(outcome); });
     }
     std::unique_ptr<Attempt> introduce(const ListedPoint& point,

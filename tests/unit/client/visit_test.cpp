@@ -13,6 +13,8 @@ using Reason = wire::Refusal::Reason;
 
 constexpr Duration kLookup = 4 * MockNetwork::kLink;
 constexpr Duration kToPoint = 4 * MockNetwork::kLink;
+// As with a round trip of 0.6 s to the guard.
+constexpr double kOnASlowLine = 6.5;
 constexpr Duration kAttempt = 15 * MockNetwork::kLink / 2;
 
 class VisitTest : public testing::Test, protected MockNetwork {
@@ -75,7 +77,7 @@ TEST_F(VisitTest, OneThatIsStillBeingRefusedGivesUpEarly) {
   always(Fate::kSilent);
   run();
   EXPECT_EQ(fault(), Fault::kOverloaded);
-  EXPECT_EQ(took, kOverloadedAfter);
+  EXPECT_EQ(took, kErrorAfter);
 }
 
 TEST_F(VisitTest, OneThatAPointHoldsIsNotGivenUpForRefusals) {
@@ -222,7 +224,25 @@ TEST_F(VisitTest, ADeadServiceIsOfflineWhenItsLeasesEndAndNoPointIsAskedTwice) {
   EXPECT_EQ(fault(), Fault::kOffline);
   EXPECT_NEAR(in_seconds(took), 10.3, 0.2);
   EXPECT_EQ(points_tried.size(), 3U);
-  EXPECT_LE(lookups, 5);
+  EXPECT_LE(lookups, 7);
+  EXPECT_EQ(quorums, 2);
+}
+
+TEST_F(VisitTest, AFrozenHostIsAskedOnceAtEachPointAndItsVisitorIsToldWithinEightSeconds) {
+  always(Fate::kHeld);
+  run();
+  EXPECT_EQ(fault(), Fault::kTimeout);
+  EXPECT_LE(took, 8s);
+  EXPECT_EQ(std::tuple(points_tried.size(), quorums), std::tuple(3, 0));
+}
+
+TEST_F(VisitTest, TheEndOfALongLeaseIsNotWaitedFor) {
+  short_leases = false;
+  always(Fate::kAway);
+  run();
+  EXPECT_EQ(fault(), Fault::kTimeout);
+  EXPECT_LE(took, 8s);
+  EXPECT_EQ(std::tuple(points_tried.size(), quorums), std::tuple(3, 1));
 }
 
 TEST_F(VisitTest, ADrainingServiceIsOfflineWithinTenSeconds) {
@@ -273,6 +293,7 @@ TEST(Visit, APointOutOfReachCountsOnlyIfItsRelayHasLongLeft) {
 
 TEST_F(VisitTest, InAStrainedNetworkItWaitsLongerForAHostAndAsksLessOften) {
   strained = true;
+  slack = kOnASlowLine;
   always(Fate::kAway);
   after(15s, [this] { always(Fate::kMeets); });
   run();
@@ -312,6 +333,7 @@ TEST_F(VisitTest, LongDeadPointsOfAnOldDescriptorAreNoVerdict) {
 }
 
 TEST_F(VisitTest, PointsThatCannotBeReachedAreWeakEvidence) {
+  slack = kOnASlowLine;
   fate = [](int point, int) { return point == 1 ? Fate::kAway : Fate::kBreaks; };
   after(12s, [this] { always(Fate::kMeets); });
   run();
@@ -359,17 +381,22 @@ TEST_F(VisitTest, AHostThatOnePointStillHoldsIsNeitherOfflineNorBusy) {
   });
   run();
   EXPECT_EQ(fault(), Fault::kTimeout);
-  EXPECT_EQ(took, kLongestDeserted);
+  EXPECT_NEAR(in_seconds(took - kErrorAfter), 2, 0.3);
 }
 
-TEST_F(VisitTest, AnUnheardHostIsWaitedFor) {
-  always(Fate::kUnheard);
-  after(15s, [this] { always(Fate::kMeets); });
-  run();
-  EXPECT_TRUE(met());
+TEST(Visit, AnUnheardHostIsWaitedForAndOnASlowLineForLonger) {
+  for (const auto& [slack, back] : {std::pair(1.75, 7s), std::pair(kOnASlowLine, 19s)}) {
+    MockNetwork network;
+    network.slack = slack;
+    network.fate = [](int, int) { return Fate::kUnheard; };
+    network.after(back, [&] { network.fate = [](int, int) { return Fate::kMeets; }; });
+    network.run();
+    EXPECT_TRUE(network.met());
+  }
 }
 
 TEST_F(VisitTest, AnUnheardHostThatLosesItsPointsHasTimeToMendThem) {
+  slack = kOnASlowLine;
   always(Fate::kUnheard);
   after(11s, [this] { always(Fate::kAway); });
   after(17s, [this] { always(Fate::kMeets); });
@@ -385,12 +412,12 @@ TEST_F(VisitTest, AHostWhoseLeasesStillRunIsNotOffline) {
   EXPECT_EQ(failure->detail, Visit::kDesertedDetail);
 }
 
-TEST_F(VisitTest, AReturnToAnUnheardHostEndsWithin15Seconds) {
+TEST_F(VisitTest, AReturnToAnUnheardHostEndsWithin8Seconds) {
   cached = descriptor(1);
   always(Fate::kUnheard);
   run();
   EXPECT_EQ(fault(), Fault::kTimeout);
-  EXPECT_LT(took, 14100ms);
+  EXPECT_LT(took, 8s);
 }
 
 TEST_F(VisitTest, NoDescriptorIsToldAfterOneLookup) {
@@ -494,7 +521,7 @@ TEST_F(VisitTest, SilenceIsNeverBusyAndForcesFewCircuits) {
   always(Fate::kStalls);
   trouble = "The clock is wrong.";
   run();
-  ASSERT_TRUE(fault() == Fault::kTimeout || fault() == Fault::kOffline);
+  ASSERT_EQ(fault(), Fault::kRendezvousFailed);
   EXPECT_EQ(failure->trouble, trouble);
   EXPECT_LE(points_tried.size(), Visit::kMostAttempts);
 }
@@ -553,7 +580,7 @@ TEST(Visit, EndsExactlyOnceAndWithinItsLimitsWhateverHappens) {
   for (std::uint64_t seed = 0; seed < 5000; ++seed) {
     MockNetwork network(seed);
     Random& random = network.random;
-    const auto some_fate = [&] { return static_cast<Fate>(1 + random.below(6)); };
+    const auto some_fate = [&] { return static_cast<Fate>(1 + random.below(10)); };
     const std::array fates{some_fate(), some_fate(), some_fate()};
     network.fate = [&](int, int) { return fates[random.below(3)]; };
     network.refusal.reason = Reason::kRendezvousFailed;

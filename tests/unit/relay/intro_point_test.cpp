@@ -51,6 +51,17 @@ TEST_F(IntroPointTest, ALeaseIsLongerWhereALiveHostMayNeedLonger) {
   EXPECT_EQ(lease_of(enrol()), wire::kLongestLease);
 }
 
+TEST_F(IntroPointTest, AVisitorIsToldWhetherALeaseIsShortEnoughToWaitFor) {
+  const auto is_short = [this] {
+    enrol().hop->on_closed();
+    const auto reply = wire::decode<wire::IntroReply>(introduce(1).heard.back());
+    return std::get<wire::IntroUnheard>(reply.value()).short_lease;
+  };
+  EXPECT_TRUE(is_short());
+  point_.leases().spread = [] { return Duration(1min); };
+  EXPECT_FALSE(is_short());
+}
+
 TEST_F(IntroPointTest, VisitorsWaitForASuccessorUntilAHostHasBeenGoneForHalfAMinute) {
   for (const bool withdrawn : {false, true}) {
     const End& host = enrol();

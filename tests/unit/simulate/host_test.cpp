@@ -133,7 +133,10 @@ TEST_F(OneHost, ItSoonMendsPointsWhoseMachinesWereResetTooBrieflyToBeMarkedDown)
   EXPECT_TRUE(is_reached());
 }
 
-struct LostHost : OneHost {
+// With 80 relays a lease lasts minutes.
+struct LostHost : OneHost, testing::WithParamInterface<int> {
+  LostHost() : OneHost(0, GetParam()) {}
+
   // Of a visit a second after that, in good ones.
   double cost_after(const Task& loss) {
     // Each counts once for every link that it crosses.
@@ -156,25 +159,29 @@ struct LostHost : OneHost {
       run_for(lasting);
       return cells() - before;
     };
+    // What an idle host and client send in that time is none of the visit's doing.
+    const std::uint64_t at_rest = cells();
+    run_for(kLongestVisit);
+    const std::uint64_t upkeep = cells() - at_rest;
     const std::uint64_t good = cost_of_visit(2s);
     loss();
     run_for(1s);
-    const std::uint64_t dead = cost_of_visit(kLongestVisit);
+    const std::uint64_t dead = cost_of_visit(kLongestVisit) - upkeep;
     RecordProperty("cells", fmt::format("{} against {}", dead, good));
     EXPECT_EQ(served, 1);
     return static_cast<double>(dead) / static_cast<double>(good);
   }
 };
 
-TEST_F(LostHost, AVisitAfterItsDeathCostsAtMostThreeGoodOnes) {
+INSTANTIATE_TEST_SUITE_P(, LostHost, testing::Values(24, 80));
+
+TEST_P(LostHost, AVisitAfterItsDeathCostsAtMostThreeGoodOnes) {
   EXPECT_LE(cost_after([this] { kill(host); }), 3);
 }
 
-// A known issue: the promise is expected to fail.
-TEST_F(LostHost, AVisitCanCostManyGoodOnesIfItHasFallenSilent) {
-  const double cost = cost_after([this] { host.process->freeze(true); });
+TEST_P(LostHost, AVisitAfterItFreezesCostsAtMostThreeGoodOnes) {
+  EXPECT_LE(cost_after([this] { host.process->freeze(true); }), 3);
   host.process->freeze(false);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(cost, 3), "cost");
 }
 
 TEST_F(OneHost, ItMendsDeadPointsOfWhichTheRosterSaysNothing) {
