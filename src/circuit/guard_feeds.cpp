@@ -49,6 +49,7 @@ GuardFeeds::GuardFeeds(Scheduler& scheduler, Links& links, Random& random, Roste
                .outsiders = [this](std::size_t most) { return outsiders(most); },
                .seclusion = options_.seclusion,
                .seclusion_file = options_.seclusion_file}) {
+  if (guards.restarted()) last_answer_ = scheduler.now();
   for (Follower* follower : {&amber_, &blue_}) {
     follower->on_failed = [this] { search_if_all_fail(); };
     follower->on_answer = [this] {
@@ -119,6 +120,20 @@ void GuardFeeds::hurry(Colour colour) {
 void GuardFeeds::end_pause(Colour colour) {
   Follower& follower = follower_of(colour);
   if (!follower.served()) follower.refresh();
+}
+
+void GuardFeeds::ask_witness(Colour colour) {
+  std::unique_ptr<Follower>& follower = witnesses_.at(static_cast<std::size_t>(colour));
+  const RelayInfo* witness = guards_.witness(colour);
+  if (witness == nullptr) return;
+  follower = std::make_unique<Follower>(
+      scheduler_, links_, roster_, random_,
+      Follower::Options{.sources = [peer = peer_of(*witness)] { return std::vector{peer}; },
+                        .only_guards = true});
+  follower->on_answer = [this, colour, &follower] {
+    if (guards_.witness(colour) == nullptr) follower.reset();
+  };
+  follower->on_failed = [&follower] { follower.reset(); };
 }
 
 std::vector<Peer> GuardFeeds::in_use(Colour colour) const {

@@ -1,6 +1,7 @@
 #include "circuit/guard_watch.h"
 
 #include "base/log.h"
+#include "circuit/pace.h"
 #include "feed/follower.h"
 #include "roster/bridge_colour.h"
 #include "roster/kin.h"
@@ -14,8 +15,16 @@ constexpr Duration kLongestWantedPause = 10s;
 // move thousands of circuits, so a guard gets this part of the spread longer, up to a limit.
 constexpr int kGracesInSpread = 20;
 constexpr Duration kLongestGrace = 2s;
+// Before a standby is asked for the roster's word: beyond two round trips of a ping, which lets TCP
+// mend one lost packet; and for a dial.
+constexpr Duration kLateAfter = 100ms;
+constexpr Duration kLateDial = 1500ms;
 // From its start, or from when it last needed a guard of that colour.
 constexpr Duration kIdleAfter = 10s;
+// The roster is stored every few minutes, so one this young shows that the node has just been on.
+constexpr Duration kYoungRoster = 10min;
+// Two round trips of a very long line. By then a crowd has spent half of what its dials would cost.
+constexpr Duration kFirstDialInCrowd = 1s;
 
 }  // namespace
 
@@ -27,8 +36,17 @@ GuardWatch::GuardWatch(Scheduler& scheduler, Random& random, Links& links, const
       links_(links),
       roster_(roster),
       pins_(pins),
-      spread_(std::move(spread)) {
-  rests_.fill({.idle_from = scheduler.now() + kIdleAfter});
+      spread_(std::move(spread)),
+      // A proxy or a transport may always need longer than a crowd's first dial gets.
+      restarted_(spread_() > 0s && links.dials_directly() &&
+                 idle_spread(*roster.current()) >= kCrowdedSpread &&
+                 roster.wall() < roster->time() + kYoungRoster) {
+  rests_.fill({.idle_from = scheduler.now() + (restarted_ ? 0s : kIdleAfter)});
+  // From when the loop runs, as the dial does.
+  if (restarted_) {
+    first_dial_.start(
+        0s, [this] { first_dial_.start(kFirstDialInCrowd, [this] { rest_if_unlinked(); }); });
+  }
   for (const auto& [id, address] : bridges) {
     const Colour colour = colour_of_bridge(id);
     bridges_[id] = {.id = id,
@@ -94,7 +112,19 @@ bool GuardWatch::none_answers(Colour colour) const {
 bool GuardWatch::stood_in_for(const NodeId& guard) const {
   const RelayInfo* relay = find(guard);
   if (relay == nullptr || !relay->guard || !pinned(relay->colour).contains(guard)) return true;
-  return failed(guard) && !none_answers(relay->colour);
+  if (failed(guard)) return !none_answers(relay->colour);
+  return is_late(guard) && !relay->up() && current(relay->colour) != relay;
+}
+
+bool GuardWatch::is_late(const NodeId& guard) const {
+  const auto found = health_.find(guard);
+  return found != health_.end() && found->second.late;
+}
+
+const RelayInfo* GuardWatch::witness(Colour colour) const {
+  const RelayInfo* guard = current(colour);
+  if (guard == nullptr || !is_late(guard->id)) return nullptr;
+  return standby(colour, [guard](const NodeId& id) { return id != guard->id; });
 }
 
 void GuardWatch::check(const NodeId& guard) {
@@ -103,14 +133,32 @@ void GuardWatch::check(const NodeId& guard) {
   if (quiet ? quiet >= links_.round_trip(guard) : !rest_before_dial(guard)) probe(guard);
 }
 
+void GuardWatch::rest_if_unlinked() {
+  for (const Colour colour : {Colour::kAmber, Colour::kBlue}) {
+    const RelayInfo* guard = current(colour);
+    if (guard == nullptr || links_.round_trip(guard->id) || health_.contains(guard->id)) continue;
+    if (rest_before_dial(guard->id)) links_.give_up_dial(guard->id);
+  }
+  on_changed();
+}
+
+bool GuardWatch::is_idle(Colour colour) const {
+  return spread_() > 0s &&
+         scheduler_.now() >= rests_.at(static_cast<std::size_t>(colour)).idle_from;
+}
+
+std::optional<Duration> GuardWatch::draw_rest(Colour colour) {
+  if (!is_idle(colour)) return std::nullopt;
+  return random_.between(0s, idle_spread(*roster_.current()));
+}
+
 // The guards of a colour take turns, each after a rest of its own.
 bool GuardWatch::rest_before_dial(const NodeId& guard) {
   const RelayInfo* relay = find(guard);
-  if (relay == nullptr || spread_() == 0s) return false;
-  const Time now = scheduler_.now();
+  const auto length = relay != nullptr ? draw_rest(relay->colour) : std::nullopt;
+  if (!length) return false;
   Rest& rest = rests_.at(static_cast<std::size_t>(relay->colour));
-  if (now < rest.idle_from) return false;
-  rest.until = std::max(rest.until, now) + random_.between(0s, idle_spread(*roster_.current()));
+  rest.until = std::max(rest.until, scheduler_.now()) + *length;
   Health& health = health_.try_emplace(guard, scheduler_).first->second;
   health.resting = true;
   health.timer.start_at(rest.until, [this, guard] { probe(guard); });
@@ -123,9 +171,11 @@ void GuardWatch::hurry(Colour colour) {
     const auto found = health_.find(pin.id);
     if (found == health_.end()) continue;
     Health& health = found->second;
-    const bool too_long = health.pause > kLongestWantedPause && none_answers(colour);
-    if (too_long) health.pause = kLongestWantedPause / 4;
-    if (health.resting || (too_long && !health.probing)) probe(pin.id);
+    const bool stranded = none_answers(colour);
+    if (stranded && health.pause > kLongestWantedPause) health.pause = kLongestWantedPause / 4;
+    const bool too_long = stranded && !health.probing &&
+                          health.timer.deadline() > scheduler_.now() + kLongestWantedPause;
+    if (health.resting || too_long) probe(pin.id);
   }
 }
 
@@ -160,25 +210,30 @@ void GuardWatch::probe(const NodeId& guard) {
   const Colour colour = relay->colour;
   const auto round_trip = links_.round_trip(guard);
   const Duration usual = round_trip ? 500ms + 4 * *round_trip : 2s;
-  health.timer.start(
-      usual + std::min(idle_spread(*roster_.current()) / kGracesInSpread, kLongestGrace),
-      [this, &health, colour] {
-        health.overdue = !health.failed;
-        if (health.overdue) try_standby(colour);
-      });
+  const Time due = scheduler_.now() + usual +
+                   std::min(idle_spread(*roster_.current()) / kGracesInSpread, kLongestGrace);
+  health.timer.start(round_trip ? kLateAfter + 2 * *round_trip : kLateDial, [=, this, &health] {
+    health.timer.start_at(due, [this, &health, colour] {
+      health.overdue = !health.failed;
+      if (health.overdue) try_standby(colour);
+    });
+    health.late = !health.failed && !is_idle(colour);
+    if (health.late) on_late(colour);
+  });
   links_.probe(peer_of(*relay), lifetime_.guard([this, guard, colour, &health](bool alive) {
     set_failed(health, !alive);
     if (alive) {
       health_.erase(guard);
       return outrun(colour);
     }
-    health.probing = health.overdue = false;
+    health.probing = health.late = health.overdue = false;
     if (any_overdue(colour)) try_standby(colour);
     health.pause = health.pause == 0s ? std::max<Duration>(spread_() / kFirstPauseInSpread, 250ms)
                                       : std::min(2 * health.pause, longest_pause());
     // Spread out, or all who lost a guard together would come back to it together.
-    health.timer.start(random_.between(health.pause / 2, health.pause),
-                       [this, guard] { probe(guard); });
+    health.timer.start(
+        random_.between(health.pause / 2, health.pause) + draw_rest(colour).value_or(0s),
+        [this, guard] { probe(guard); });
   }));
 }
 
@@ -193,7 +248,8 @@ bool GuardWatch::any_overdue(Colour colour) const {
 // congested network it does not, and moving every circuit to it would only add to the queues.
 void GuardWatch::try_standby(Colour colour) {
   const auto is_untried = [this](const NodeId& id) { return !health_.contains(id); };
-  if (const RelayInfo* next = standby(colour, is_untried)) probe(next->id);
+  const RelayInfo* next = standby(colour, is_untried);
+  if (next != nullptr && !rest_before_dial(next->id)) probe(next->id);
 }
 
 void GuardWatch::outrun(Colour colour) {

@@ -30,8 +30,13 @@ class GuardWatch {
   // The best that has not failed and passes `accept`, or null.
   const RelayInfo* standby(Colour colour, const std::function<bool(const NodeId&)>& accept) const;
   bool none_answers(Colour colour) const;
-  // It has failed, and another of its colour has not; or it is no longer a pinned guard.
+  // It has failed, or is late and marked down, and another of its colour is better; or it is no
+  // longer a pinned guard.
   bool stood_in_for(const NodeId& guard) const;
+  // While the guard in use is late with a pong: the standby, whose newer roster may mark that guard
+  // down. Lateness alone moves nothing, since a stranger's load can cause it.
+  const RelayInfo* witness(Colour colour) const;
+  Callback<Colour> on_late;
   // Pings it, unless it has just been heard. If its link is gone, an idle client first rests for up
   // to the spread, since a restart of relays closes every client's links at the same moment.
   void check(const NodeId& guard);
@@ -39,6 +44,14 @@ class GuardWatch {
   Time resting_until(Colour colour) const {
     return rests_.at(static_cast<std::size_t>(colour)).until;
   }
+  // It is a client of a large network that was on a few minutes ago, so all others may be starting
+  // with it. It is then idle from its start, and rests unless its first dial is answered promptly.
+  bool restarted() const { return restarted_; }
+  // It is such a client, and the time for that dial is over.
+  bool is_past_restart() const { return restarted_ && !first_dial_.running(); }
+  // How long to put off a repair behind that colour: a random part of the spread if it is an idle
+  // client, and otherwise nothing.
+  std::optional<Duration> draw_rest(Colour colour);
   // Something is waiting for a guard of this colour. That ends any rest and, if none answers, any
   // longer pauses than 10 s.
   void hurry(Colour colour);
@@ -55,6 +68,7 @@ class GuardWatch {
     explicit Health(Scheduler& scheduler) : timer(scheduler) {}
     bool failed = false;
     bool probing = false;
+    bool late = false;
     bool overdue = false;
     bool resting = false;
     Duration pause{};
@@ -68,8 +82,11 @@ class GuardWatch {
   bool failed(const NodeId& guard) const;
   template <class Silent>
   const RelayInfo* best(Colour colour, const Silent& silent) const;
+  bool is_idle(Colour colour) const;
+  bool is_late(const NodeId& guard) const;
   bool any_overdue(Colour colour) const;
   bool is_spared(const RelayInfo& guard) const;
+  void rest_if_unlinked();
   [[nodiscard]] bool rest_before_dial(const NodeId& guard);
   void probe(const NodeId& guard);
   void try_standby(Colour colour);
@@ -82,12 +99,14 @@ class GuardWatch {
   const RosterView& roster_;
   const Pins& pins_;
   const std::function<Duration()> spread_;
+  const bool restarted_;
   std::map<NodeId, RelayInfo> bridges_;
   std::array<PinnedRelays, 2> bridge_pins_;
   // Only guards that are being probed or have failed.
   std::map<NodeId, Health> health_;
   std::set<NodeId> cut_off_;
   std::array<Rest, 2> rests_;
+  Timer first_dial_{scheduler_};
   Lifetime lifetime_;
 };
 

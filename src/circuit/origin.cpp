@@ -109,6 +109,8 @@ Origin::Origin(Loop& loop, Options options)
     };
   }
   guards_.on_changed = review_soon;
+  // A host is sent each entry as it comes, by its guard of the other colour.
+  if (!host) guards_.on_late = [this](Colour colour) { feeds_.ask_witness(colour); };
   feeds_.on_answer = [this] { check_ready(); };
   subscription_ = roster_.subscribe([this] { review(); });
   review_soon();
@@ -118,10 +120,20 @@ Origin::Origin(Loop& loop, Options options)
 void Origin::add_pool(Colour colour, std::size_t least) {
   StemPool::Source source{.build = [this, colour] { return build(colour); },
                           .is_sound = std::bind_front(&Origin::is_sound, this, colour),
-                          .is_offline = [this, colour] { return guards_.none_answers(colour); },
+                          .is_offline = [this, colour] { return is_offline(colour); },
                           .spread = [this] { return spread(); }};
   stems_.emplace_back(of_colour(contexts_, colour), random_, least, std::move(source))
       .on_works_changed = [this] { loop_.defer(lifetime_.guard([this] { check_ready(); })); };
+}
+
+bool Origin::is_offline(Colour colour) const {
+  return guards_.none_answers(colour) || defers_stems(colour);
+}
+
+// In a crowd's start, stems that nobody has asked for would take the room that hosts need.
+bool Origin::defers_stems(Colour colour) const {
+  return guards_.is_past_restart() && !of_colour(used_, colour) &&
+         !of_colour(stems_, colour).works();
 }
 
 // A host must be ready for visitors who cannot tell it that they are waiting.
@@ -310,6 +322,8 @@ void Origin::check_quiet_guards(Colour colour, Duration quiet) {
 void Origin::hurry(Colour colour) {
   guards_.hurry(colour);
   feeds_.hurry(colour);
+  // No circuit is there to show that a guard is silent.
+  if (defers_stems(colour)) check_quiet_guards(colour, kTick);
   if (StemPool& pool = of_colour(stems_, colour); !pool.works()) pool.hurry();
 }
 
@@ -352,7 +366,8 @@ std::optional<std::string> Origin::trouble(Colour colour) const {
     return with_advice(fmt::format("no {} guard answers; check this machine's connection{}",
                                    name_of(colour), wait ? " (" + *wait + ")" : ""));
   }
-  if (!of_colour(stems_, colour).works()) return "no circuit could be built yet";
+  if (!of_colour(stems_, colour).works() && !defers_stems(colour))
+    return "no circuit could be built yet";
   return std::nullopt;
 }
 
@@ -381,6 +396,7 @@ Stem Origin::stem(Colour colour, const NodeId& unwanted_end, const NodeId& unwan
   of_colour(heartbeats_, colour).stems_taken.count(loop_.now());
   if (options_.kind == Kind::kHost) beat(colour);
   guards_.hurry(colour);
+  of_colour(used_, colour) = true;
   StemPool& pool = of_colour(stems_, colour);
   pool.avoid_once(unwanted_vanguard);
   Stem taken = pool.take(unwanted_end);

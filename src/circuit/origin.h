@@ -134,6 +134,8 @@ class Origin {
     return colour == Colour::kAmber ? pair.front() : pair.back();
   }
   void add_pool(Colour colour, std::size_t least);
+  bool is_offline(Colour colour) const;
+  bool defers_stems(Colour colour) const;
   Duration spread() const;
   Stem build(Colour colour);
   bool are_pins_sound(Colour colour, const std::vector<NodeId>& path) const;
@@ -180,6 +182,8 @@ class Origin {
   RosterView::Subscription subscription_;
   bool ready_ = false;
   std::array<bool, 2> colours_ready_{};
+  // Whether a stem has been taken since the start.
+  std::array<bool, 2> used_{};
   std::uint64_t stems_started_ = 0;
   // A host's, for each colour: the other colour's guard must not learn when there are visitors.
   struct Heartbeat {

@@ -20,9 +20,6 @@ constexpr double kSteadyRate = 2;
 // A second: more than a few visits take when all their tries fail.
 constexpr double kBusyRate = 10;
 constexpr Duration kLongestLeisure = 5min;
-// With this spread, clients are so many that replacing their stock after a loss of relays would
-// take more packets than all visits do in a minute.
-constexpr Duration kCrowdedSpread = 15s;
 // Circuits that are built together share packets, so a busy pool lays in a stock. It is small,
 // because an older circuit is likelier to cross a relay that has since failed.
 constexpr double kStockSeconds = 4;

@@ -109,6 +109,15 @@ void VanguardWatch::ask(const PinPair& pair) {
   if (!is_pinned(pair)) return forget(pair);
   Probe& probe = probes_.try_emplace(pair, context_.loop).first->second;
   if (probe.asked) return;
+  const auto rest = guards_.draw_rest(colour_);
+  if (!rest) return send(pair);
+  if (!std::exchange(probe.put_off, true)) probe.timer.start(*rest, [this, pair] { send(pair); });
+}
+
+void VanguardWatch::send(const PinPair& pair) {
+  if (!is_pinned(pair)) return forget(pair);
+  Probe& probe = probes_.at(pair);
+  probe.put_off = false;
   probe.asked = context_.loop.now();
   const bool echo = probe.circuit && !probe.silent;
   echo ? probe.circuit->send({}) : build(pair, probe);
@@ -197,6 +206,7 @@ void VanguardWatch::fell_silent(PinPair pair) {
 void VanguardWatch::rest(const PinPair& pair) {
   Probe& probe = probes_.at(pair);
   probe.asked.reset();
+  probe.put_off = false;
   probe.trunk.reset();
   probe.ping.renew();
   if (!probe.silent) {

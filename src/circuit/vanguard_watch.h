@@ -40,6 +40,8 @@ class VanguardWatch {
     std::shared_ptr<Trunk> trunk;
     std::optional<Time> asked;
     bool silent = false;
+    // An idle client sends it later, unless a visit calls for it.
+    bool put_off = false;
     // It is the heartbeat's; and the vanguard has been asked to send echoes by itself on `circuit`.
     bool kept = false;
     bool pulsing = false;
@@ -53,6 +55,7 @@ class VanguardWatch {
   bool all_silent(const NodeId& guard) const;
   void beat();
   void ask(const PinPair& pair);
+  void send(const PinPair& pair);
   void build(const PinPair& pair, Probe& probe);
   void overdue(PinPair pair);
   void closed(PinPair pair);

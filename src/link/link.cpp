@@ -100,8 +100,7 @@ void Link::accept(std::unique_ptr<Socket> socket) {
 
 void Link::start(LinkHandshake::Result result) {
   stream_ = std::make_unique<FrameStream>(std::move(result.socket), std::move(result.ciphers));
-  const Links::Options& options = links_.options_;
-  if (dialled_ ? options.route != nullptr && !options.route->is_direct() : options.behind_proxy)
+  if (dialled_ ? !links_.dials_directly() : links_.options_.behind_proxy)
     proxy_window_ = std::make_unique<ProxyWindow>();
   // A guard that dies ends all its users' links at once. A reset is one packet for each, while an
   // orderly close is four, and both kernels repeat those for minutes if they fill the line.

@@ -40,6 +40,8 @@ LinkHandshake::LinkHandshake(const LinkIdentity& own, std::unique_ptr<Socket> so
 void LinkHandshake::greet(const NodeId& peer) {
   const auto key = link_key(peer);
   if (!key) return finish(std::nullopt);
+  // A dial that is given up must not leave the kernel repeating its greeting into a full queue.
+  socket_->reset_on_close(true);
   const bool named = own_ != nullptr;
   noise::Initiator initiator(noise::kHybrid, prologue(peer), *key, named ? &own_->dh : nullptr);
   wire::LinkOffer offer{wire::link_versions()};
@@ -58,6 +60,7 @@ void LinkHandshake::read_reply(const noise::Initiator& initiator) {
   if (!finished) return finish(std::nullopt);
   const auto answer = wire::decode_padded<wire::LinkAnswer>(finished->payload);
   if (!answer || !agrees_with(answer->versions)) return finish(std::nullopt);
+  socket_->reset_on_close(false);
   finish(Result{std::move(socket_), std::move(finished->transport.ciphers),
                 finished->transport.transcript, std::nullopt});
 }

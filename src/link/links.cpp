@@ -48,12 +48,19 @@ void Links::serve(Topic topic, Acceptor accept) { acceptors_[topic] = std::move(
 std::unique_ptr<Channel> Links::open(const Peer& peer, Topic topic) {
   Link* link = link_to(peer);
   const auto silent = silent_.find(peer.id);
-  const bool hopeless = topic == Topic::kCircuit && silent != silent_.end() &&
-                        loop_.now() < silent->second + kSilenceRemembered;
-  if (link != nullptr && link->can_open() && !hopeless) return link->open(topic);
+  const bool fell_silent =
+      silent != silent_.end() && loop_.now() < silent->second + kSilenceRemembered;
+  if (link != nullptr && link->can_open() &&
+      (topic != Topic::kCircuit || !(fell_silent || is_presumed_dead(*link)))) {
+    return link->open(topic);
+  }
   auto channel = std::make_unique<Channel>(nullptr, 0, topic);
   channel->fail_soon(loop_);
   return channel;
+}
+
+bool Links::is_presumed_dead(const Link& link) const {
+  return (!link.established() || link.pinged_) && is_down_ && is_down_(*link.peer());
 }
 
 // Later, since the caller may be inside one of that link's callbacks.
@@ -62,6 +69,11 @@ void Links::close_if_unused(const NodeId& id) {
     const auto found = by_peer_.find(id);
     if (found != by_peer_.end() && found->second->unused()) found->second->close();
   }));
+}
+
+void Links::give_up_dial(const NodeId& id) {
+  const auto found = by_peer_.find(id);
+  if (found != by_peer_.end() && !found->second->established()) found->second->close();
 }
 
 void Links::probe(const Peer& peer, std::function<void(bool)> done) {

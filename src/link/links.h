@@ -60,6 +60,9 @@ class Links {
   void share_window(std::function<bool(const NodeId&)> is_relay) {
     is_relay_ = std::move(is_relay);
   }
+  // A circuit towards a peer that the roster marks down fails at once, unless its link answers. It
+  // is still dialled, since the mark may be wrong.
+  void heed_marks(std::function<bool(const NodeId&)> is_down) { is_down_ = std::move(is_down); }
   // Takes the channels that peers open for `topic`. Others are closed.
   void serve(Topic topic, std::function<void(std::unique_ptr<Channel>)> accept);
 
@@ -70,6 +73,10 @@ class Links {
 
   // Ends the link to that peer, or the dial, unless something waits on it.
   void close_if_unused(const NodeId& id);
+  // Ends a dial that is still under way, and with it whatever waits on it.
+  void give_up_dial(const NodeId& id);
+  // Not through a proxy or a transport.
+  bool dials_directly() const { return options_.route == nullptr || options_.route->is_direct(); }
 
   // Pings a peer, dialling if need be. A peer that stays silent loses its link: after about 3 s if
   // this node has an identity, and else 10.
@@ -117,6 +124,7 @@ class Links {
   std::vector<Endpoint> allowed_addresses(const Peer& peer) const;
   Link* link_to(const Peer& peer);
   Link* established_link(const NodeId& id) const;
+  bool is_presumed_dead(const Link& link) const;
   void admit(std::unique_ptr<Socket> socket);
   void remember(Link& link);
   void forget(Link& link, Link::Cause cause);
@@ -186,6 +194,7 @@ class Links {
   VersionWatch versions_;
   Random random_;
   std::function<bool(const NodeId&)> is_relay_;
+  std::function<bool(const NodeId&)> is_down_;
   Flight flight_{loop_};
 
   std::deque<std::shared_ptr<Link>> line_;

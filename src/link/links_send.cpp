@@ -35,8 +35,10 @@ bool Links::may_send(Link& link) {
   if (const auto& peer = link.peer(); peer && !link.to_relay_) {
     link.to_relay_ = established_link(*peer) == &link && is_relay_(*peer);
   }
+  // After a cut, the pings to the dead would each keep a place for a second.
+  const bool takes_place = link.to_relay_ && !is_presumed_dead(link);
   return flight_.admit(link.shared_from_this(),
-                       link.to_relay_ ? Flight::Kind::kRelay : Flight::Kind::kGuest);
+                       takes_place ? Flight::Kind::kRelay : Flight::Kind::kGuest);
 }
 
 void Links::join_line(Link& link) {

@@ -62,6 +62,10 @@ Relay::Relay(Loop& loop, const Options& options)
   follower_.on_leap = [this](const Chain& left) { leap_check_.begin(left); };
   intro_point_.leases().spread = [this] { return idle_spread(*roster_.current()); };
   intro_point_.leases().refusals = [this] { return switchboard_.refused(); };
+  links_.heed_marks([this](const NodeId& id) {
+    const RelayInfo* relay = roster_->find(id);
+    return relay != nullptr && !relay->up();
+  });
   roster_.on_stepped_back = [this] { reincarnate(); };
   keys_.on_replaced = [this] { check_in_.set_handshake_key(keys_.current()); };
   if (options.quota > 0) {

@@ -86,36 +86,111 @@ TEST_F(GuardWatchTest, ASilentStandbyIsNotDialledAgainOnceAnEarlierGuardAnswers)
   EXPECT_EQ(links_.link_count(), 2);
 }
 
-// With 80 relays the spread is two minutes.
-TEST(GuardWatch, AnIdleClientRestsBeforeItDialsAgainUntilAVisitNeedsThatColour) {
-  SystemLoop loop;
-  Random random(1);
-  TestNetwork network(random, 1, test_parameters(5, Parameters().period));
-  const ListeningNode guard(loop);
-  RelayInfo relay = draw_relay(random);
-  relay.id = guard.peer.id;
-  relay.addresses = guard.peer.addresses;
-  relay.colour = Colour::kAmber;
-  std::vector<wire::Change> changes{relay};
-  while (changes.size() < 80) changes.emplace_back(draw_relay(random));
-  RosterView view(loop, network.file);
-  view.adopt(network.extend(loop.wall(), changes));
-  Pins pins;
-  pins.guards.front().pins.push_back({relay.id});
-  Links links(loop, {});
-  ManualScheduler clock;
-  GuardWatch watch(clock, random, links, view, pins, [] { return Duration(10s); });
+// A client among 80 relays, where the spread is two minutes. Its guards answer when their loop
+// runs, and its own timers go by `clock_`.
+class GuardWatchInCrowd : public testing::Test {
+ protected:
+  void start(Duration roster_age) {
+    std::vector<wire::Change> changes;
+    for (const ListeningNode* node : {&guard_, &standby_}) {
+      RelayInfo relay = draw_relay(random_);
+      relay.id = node->peer.id;
+      relay.addresses = node->peer.addresses;
+      relay.colour = Colour::kAmber;
+      changes.emplace_back(relay);
+      pins_.guards.front().pins.push_back({relay.id});
+    }
+    while (changes.size() < 80) changes.emplace_back(draw_relay(random_));
+    signed_at_ = loop_.wall() - std::chrono::floor<std::chrono::seconds>(roster_age);
+    view_.adopt(network_.extend(signed_at_, changes));
+    watch_.emplace(clock_, random_, links_, view_, pins_, [] { return Duration(10s); });
+  }
+  void link_to_guard() {
+    links_.probe(guard_.peer, [](bool /*alive*/) {});
+    ASSERT_TRUE(run_until(loop_, [&] {
+      run_for(guards_loop_, 1ms);
+      return links_.round_trip(guard_.peer.id).has_value();
+    }));
+  }
+  bool rests() const { return watch_->resting_until(Colour::kAmber) > clock_.now(); }
 
-  clock.advance(1min);
-  watch.check(relay.id);
-  EXPECT_GT(watch.resting_until(Colour::kAmber), clock.now());
-  EXPECT_LE(watch.resting_until(Colour::kAmber), clock.now() + 2min);
-  EXPECT_FALSE(watch.none_answers(Colour::kAmber));
-  watch.hurry(Colour::kBlue);
-  EXPECT_EQ(links.link_count(), 0);
-  watch.hurry(Colour::kAmber);
-  EXPECT_EQ(links.link_count(), 1);
-  EXPECT_LT(watch.resting_until(Colour::kAmber), clock.now());
+  SystemLoop loop_;
+  SystemLoop guards_loop_;
+  Random random_{1};
+  TestNetwork network_{random_, 1, test_parameters(5, Parameters().period)};
+  const ListeningNode guard_{guards_loop_};
+  const ListeningNode standby_{guards_loop_};
+  RosterView view_{loop_, network_.file};
+  WallTime signed_at_;
+  Pins pins_;
+  Links links_{loop_, {}};
+  ManualScheduler clock_;
+  std::optional<GuardWatch> watch_;
+};
+
+TEST_F(GuardWatchInCrowd, AnIdleClientRestsBeforeItDialsAgainUntilAVisitNeedsThatColour) {
+  start(1h);
+  clock_.advance(1min);
+  watch_->check(guard_.peer.id);
+  EXPECT_TRUE(rests());
+  EXPECT_LE(watch_->resting_until(Colour::kAmber), clock_.now() + 2min);
+  EXPECT_FALSE(watch_->none_answers(Colour::kAmber));
+  watch_->hurry(Colour::kBlue);
+  EXPECT_EQ(links_.link_count(), 0);
+  watch_->hurry(Colour::kAmber);
+  EXPECT_EQ(links_.link_count(), 1);
+  EXPECT_FALSE(rests());
+}
+
+TEST_F(GuardWatchInCrowd, ARestartedClientGivesUpASlowFirstDialAndRests) {
+  start(1min);
+  links_.probe(guard_.peer, [](bool /*alive*/) {});
+  clock_.advance(1s);
+  EXPECT_EQ(links_.link_count(), 0);
+  EXPECT_TRUE(rests());
+  EXPECT_FALSE(watch_->none_answers(Colour::kAmber));
+}
+
+TEST_F(GuardWatchInCrowd, ARestartedClientWhoseFirstDialIsAnsweredDoesNotRest) {
+  start(1min);
+  link_to_guard();
+  clock_.advance(1s);
+  EXPECT_EQ(links_.link_count(), 1);
+  EXPECT_FALSE(rests());
+}
+
+TEST_F(GuardWatchInCrowd, ASlowFirstDialGoesOnForAVisitOrAfterALongAbsence) {
+  start(1h);
+  links_.probe(guard_.peer, [](bool /*alive*/) {});
+  clock_.advance(1s);
+  EXPECT_EQ(links_.link_count(), 1);
+
+  view_.adopt(network_.extend(loop_.wall(), {}));
+  watch_.emplace(clock_, random_, links_, view_, pins_, [] { return Duration(10s); });
+  ASSERT_TRUE(watch_->restarted());
+  watch_->hurry(Colour::kAmber);
+  clock_.advance(1s);
+  EXPECT_EQ(links_.link_count(), 1);
+}
+
+TEST_F(GuardWatchInCrowd, ALateGuardIsLeftEarlyOnlyOnTheRostersWord) {
+  start(1h);
+  link_to_guard();
+  const Duration round_trip = links_.round_trip(guard_.peer.id).value();
+  run_for(loop_, 2 * round_trip);
+  watch_->check(guard_.peer.id);
+  EXPECT_EQ(watch_->witness(Colour::kAmber), nullptr);
+  int late = 0;
+  watch_->on_late = [&](Colour /*colour*/) { ++late; };
+  clock_.advance(100ms + 2 * round_trip);
+  EXPECT_EQ(late, 1);
+  EXPECT_EQ(watch_->witness(Colour::kAmber), view_->find(standby_.peer.id));
+  EXPECT_EQ(watch_->current(Colour::kAmber)->id, guard_.peer.id);
+  EXPECT_FALSE(watch_->stood_in_for(guard_.peer.id));
+
+  view_.adopt(network_.extend(signed_at_ + 1s, {wire::MarkDown{guard_.peer.id}}));
+  EXPECT_EQ(watch_->current(Colour::kAmber)->id, standby_.peer.id);
+  EXPECT_TRUE(watch_->stood_in_for(guard_.peer.id));
 }
 
 }  // namespace

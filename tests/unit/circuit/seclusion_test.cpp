@@ -91,13 +91,29 @@ TEST_F(SeclusionTest, AHostKeepsToItsGuardsForTwoHours) {
 }
 
 TEST_F(SeclusionTest, AClientAsksAnOutsiderWithinSecondsAndThenEverMoreRarely) {
-  restart_client_after(1min);
+  restart_client_after(10min);
   const auto asked = outsiders_in(5min);
   ASSERT_GE(asked.size(), 6U);
   EXPECT_LE(asked.size(), 9U);
   EXPECT_LT(asked[0].first, 12s);
   for (std::size_t i = 2; i < 6; ++i)
     EXPECT_GT(asked[i].first - asked[i - 1].first, asked[i - 1].first - asked[i - 2].first);
+}
+
+// Its guards cannot all have left, and every other client may be starting too.
+TEST_F(SeclusionTest, AClientThatHasJustBeenOnAsksAnOutsiderWithinSecondsOnlyForAVisit) {
+  restart_client_after(1min);
+  EXPECT_TRUE(outsiders_in(2min).empty());
+  EXPECT_FALSE(outsiders_in(70s).empty());
+
+  restart_client_after(1min);
+  loop_.advance(5s);
+  bool asked = false;
+  for (int second = 0; second < 25 && !asked; ++second) {
+    origin_->hurry(Colour::kAmber);
+    asked = !outsiders_in(1s).empty();
+  }
+  EXPECT_TRUE(asked);
 }
 
 TEST_F(SeclusionTest, EveryGuardIsBeingDialledWheneverAnOutsiderIs) {

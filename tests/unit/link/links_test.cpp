@@ -547,6 +547,22 @@ TEST_F(StuckAndWorkingLink, CircuitsDoNotWaitForAStuckDial) {
   EXPECT_TRUE(circuit_arrives());
 }
 
+TEST_F(StuckAndWorkingLink, APeerThatIsMarkedDownGetsCircuitsOnlyWhileItsLinkAnswers) {
+  live_.links.heed_marks([](const NodeId& /*id*/) { return true; });
+  const auto fails_at_once = [&](Topic topic) {
+    const Caller caller(live_.links, stuck_.peer, topic);
+    loop_.defer([&] { loop_.stop(); });
+    loop_.run();
+    return caller.closed;
+  };
+  EXPECT_TRUE(fails_at_once(Topic::kCircuit));
+  EXPECT_FALSE(fails_at_once(Topic::kCatchUp));
+  ASSERT_TRUE(peer_dials());
+  EXPECT_TRUE(circuit_arrives());
+  live_.links.probe(stuck_.peer, [](bool /*alive*/) {});
+  EXPECT_TRUE(fails_at_once(Topic::kCircuit));
+}
+
 TEST_F(LinksTest, ProbingAnAddressLeavesNoLinkBehind) {
   Echo echo(loop_);
   std::optional<bool> alive;
