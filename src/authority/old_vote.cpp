@@ -70,6 +70,7 @@ std::optional<wire::Update> entry_of_old_vote(const Chain& chain, ByteSpan value
   wire::Header& header = update.head.header;
   header = chain.draft(time_of_entry(*chain.roster(), clocks), {}).header;
   header.version = parent.version;
+  header.changes = hash("roster changes", {wire::encode(std::vector<wire::Change>())});
   constexpr std::array kAdvance{format1::advance, format2::advance, format3::advance};
   Bytes& snapshot = std::get<Bytes>(update.body);
   std::tie(snapshot, header.result) = kAdvance.at(parent.version - 1)(snapshot, header.time);

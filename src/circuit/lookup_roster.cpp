@@ -4,7 +4,8 @@ namespace lh {
 namespace {
 
 // As long as a lookup for a visit.
-constexpr Duration kFollowFor = 12s;
+constexpr Duration kPatience = 12s;
+constexpr Duration kBetweenAsks = 1s;
 
 }  // namespace
 
@@ -24,13 +25,16 @@ RosterView& LookupRoster::view() {
 }
 
 void LookupRoster::refresh() {
-  stop_.start(kFollowFor, [this] { stop(); });
   if (follower_) return follower_->review();
+  if (scheduler_.now() < next_ask_) return;
+  stop_.start(kPatience, [this] { stop(); });
   if (&view() == &common_) copy_ = std::make_unique<RosterView>(common_, chain_);
   follower_ = std::make_unique<Follower>(scheduler_, links_, *copy_, random_,
                                          Follower::Options{.sources = guard_, .only_guards = true});
-  // The proof of a fork must be kept, and must stop fetches behind either guard.
   follower_->on_answer = [this] {
+    next_ask_ = scheduler_.now() + kBetweenAsks;
+    stop_.start(0s, [this] { stop(); });
+    // The proof of a fork must be kept, and must stop fetches behind either guard.
     if (copy_->forked()) common_.adopt(copy_->update_from(common_.chain().rank()));
   };
 }
@@ -38,7 +42,7 @@ void LookupRoster::refresh() {
 void LookupRoster::stop() {
   follower_.reset();
   if (&view() == &common_) return copy_.reset();
-  stop_.start(kFollowFor, [this] { stop(); });
+  stop_.start(kPatience, [this] { stop(); });
 }
 
 }  // namespace lh

@@ -15,7 +15,7 @@ class LookupRoster {
 
   // The newer of the copy and the node's common roster. Do not keep it.
   RosterView& view();
-  // Follows the guard's roster for a while. Cheap to call often.
+  // Asks the guard for news, once a second at most. Cheap to call often.
   void refresh();
 
  private:
@@ -29,6 +29,7 @@ class LookupRoster {
   const std::shared_ptr<Chain> chain_;
   std::unique_ptr<RosterView> copy_;
   std::unique_ptr<Follower> follower_;
+  Time next_ask_ = Time::min();
   Timer stop_;
 };
 

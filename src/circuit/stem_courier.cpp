@@ -151,8 +151,6 @@ void StemCourier::take_answer(Routes::iterator route, wire::Extended answer) {
   hedge_.stop();
   if (!answer.reply) {
     ++route->misses;
-    // It may have been replaced. In a congestion it is likelier to be late.
-    if (!origin_.strained(colour_)) origin_.refresh_roster(colour_);
     return finish(errand.question, std::nullopt);
   }
   if (follow_notice(*route, errand, *answer.reply)) return;

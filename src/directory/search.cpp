@@ -30,18 +30,27 @@ Search::Asked& Search::entry(const NodeId& id) {
   return found != asked_.end() ? *found : asked_.emplace_back(Asked{id});
 }
 
+// A seat that is sure of a later generation has all that ours had. Such seats need not make a
+// quorum of any one generation, so a fetch waits for the roster instead.
+bool Search::counts(wire::SeatStanding standing) const {
+  if (context_.request.purpose != LookupRequest::Purpose::kFetch)
+    standing.generation = std::min(standing.generation, seating_.generation);
+  return seating_.counts(standing);
+}
+
 Search::Tally Search::tally() {
   Tally tally;
   for (const SeatState& seat : seating_.seats) {
     const Asked& asked = entry(seat.id);
-    const bool counts = asked.standing && seating_.counts(*asked.standing);
+    const bool counts = asked.standing && this->counts(*asked.standing);
     if (counts) ++tally.votes;
     if (asked.waiting) ++tally.waiting;
     const bool tried = asked.tries > (asked.waiting ? 1 : 0);
     if (!counts && tried) ++tally.setbacks;
     if (asked.standing) ++tally.answered;
     if (!tried && !context_.rings.is_down(seat.id)) ++tally.hopeful;
-    tally.roster_behind |= asked.standing && context_.rings.is_newer(seating_, *asked.standing);
+    tally.roster_behind |=
+        !counts && asked.standing && context_.rings.is_newer(seating_, *asked.standing);
   }
   return tally;
 }
@@ -83,9 +92,12 @@ Time Search::step() {
   if (desperate_ && before.answered + (now < very_slow ? before.hopeful : 0) < seating_.k)
     ask_spares();
   first_step_ = false;
-  // Seats that cannot be reached may be so because they were replaced long ago.
-  if ((before.roster_behind || weak || (troubled && desperate_)) &&
-      std::exchange(refreshed_at_, seating_.generation) != seating_.generation) {
+  // Seats that cannot be reached may have been replaced, though not all in the time of one rest.
+  const bool may_be_gone =
+      troubled && desperate_ && (persistent() || !rings.view().time_confirmed());
+  const bool needs_news = before.roster_behind && (troubled || persistent() || ring().derived);
+  if (needs_news || ((weak || may_be_gone) &&
+                     std::exchange(refreshed_at_, seating_.generation) != seating_.generation)) {
     rings.refresh();
   }
   if (before.roster_behind && (persistent() || now < started_ + kRosterWait))
@@ -151,9 +163,9 @@ Time Search::ask_seats(Tally tally, bool all) {
     // A seat that lags behind the roster soon has it. One that is catching up may take seconds, or
     // for ever, which only a fetch waits for.
     const auto& standing = asked.standing;
-    if (standing && (ring().derived || seating_.counts(*standing) ||
-                     context_.rings.is_newer(seating_, *standing) ||
-                     (standing->generation == seating_.generation && !persistent()))) {
+    if (standing &&
+        (ring().derived || counts(*standing) || context_.rings.is_newer(seating_, *standing) ||
+         (standing->generation == seating_.generation && !persistent()))) {
       continue;
     }
     if (!all && (tally.votes + tally.waiting >= quorum() || context_.rings.is_down(seat))) continue;

@@ -133,6 +133,7 @@ class Search {
   };
 
   Asked& entry(const NodeId& id);
+  bool counts(wire::SeatStanding standing) const;
   Tally tally();
   std::size_t quorum() const;
   bool persistent() const;

@@ -4,6 +4,7 @@
 
 #include "base/backoff.h"
 #include "base/log.h"
+#include "roster/settled_roster.h"
 #include "wire/codec.h"
 #include "wire/feed.h"
 
@@ -22,11 +23,12 @@ constexpr Duration kHurriedPatience = 2s;
 constexpr Duration kStaleRest = 5s;
 // Each answer to a node that is too old may be a whole snapshot, which it cannot use.
 constexpr Duration kOutdatedRest = 1h;
-// After a loss entries come every second or two, and sending each to every client would fill the
-// lines. So rests grow steeply with the network, while a small one still hears of a loss at once.
-constexpr double kRelaysForLongestRest = 80;
-constexpr Duration kLongestRest = 20s;
-constexpr int kRestsInSpread = 6;
+// Each answer costs a cell, so rests grow steeply with the network, which has hundreds of clients
+// for each relay. The longest leaves an honest guard time to bring an entry before it is settled.
+constexpr double kRelaysForLongestRest = 96;
+constexpr Duration kLongestRest = SettledRoster::kLongestDelay - 15s;
+constexpr double kRelaysForLongestSpread = 80;
+constexpr Duration kLongestSpread = 2min;
 constexpr Duration kPauseForEachPairOfRelays = 1500us;
 constexpr int kFallbackRelays = 3;
 // Of the network file's, before the authorities. In an old file all of them may be gone.
@@ -35,10 +37,10 @@ constexpr std::size_t kFallbacksInPass = 8;
 // set them all late by a figure of its choosing, and so tell whose users they are.
 constexpr Duration kLongestStay = 10s;
 
-Duration longest_rest(const Roster& roster) {
-  const double size =
-      std::min(static_cast<double>(roster.relays().size()) / kRelaysForLongestRest, 1.0);
-  return scaled(kLongestRest, size * size * size * size);
+// It falls with the fourth power of the number of relays, below `enough`.
+Duration scaled_to_size(Duration longest, const Roster& roster, double enough) {
+  const double size = std::min(static_cast<double>(roster.relays().size()) / enough, 1.0);
+  return scaled(longest, size * size * size * size);
 }
 
 }  // namespace
@@ -58,7 +60,9 @@ Duration retry_delay(unsigned failures, Random& random, Duration longest) {
   return random.between(most / 2, most);
 }
 
-Duration idle_spread(const Roster& roster) { return kRestsInSpread * longest_rest(roster); }
+Duration idle_spread(const Roster& roster) {
+  return scaled_to_size(kLongestSpread, roster, kRelaysForLongestSpread);
+}
 
 Duration longest_pause(const Roster& roster) {
   const auto relays = std::ssize(roster.relays());
@@ -137,6 +141,7 @@ void Follower::connect() {
     move_on(kStaleRest);
     return on_failed();
   }
+  if (untried_.back().id != source_.id) update_ = Bytes();
   source_ = std::move(untried_.back());
   untried_.pop_back();
   source_answered_ = false;
@@ -147,7 +152,6 @@ void Follower::connect() {
 
 void Follower::open() {
   standing_ = false;
-  update_ = Bytes();
   talk_ = std::make_unique<Conversation>(links_.open(source_, Topic::kRoster),
                                          wire::kUpdatePartSize + wire::kMostExtensionBytes);
   talk_->on_message = [this](ByteSpan message) { receive(message); };
@@ -162,7 +166,7 @@ void Follower::ask_afresh() {
 
 Duration Follower::rest() const {
   const bool lazy = options_.lazy && !view_->rings().empty() && view_.time_confirmed();
-  return lazy ? longest_rest(*view_.current()) : 2ms;
+  return lazy ? scaled_to_size(kLongestRest, *view_.current(), kRelaysForLongestRest) : 2ms;
 }
 
 void Follower::ask() {
@@ -175,17 +179,28 @@ void Follower::ask() {
   wire::AskForUpdate request{.height = own ? view_->height() : chain.rank(),
                              .head = own.value_or(chain.head()),
                              .wait = source_answered_};
+  request.resume = resumption(request.height);
   // Origins are so many that their asking would be half of what an idle network carries.
-  standing_ =
-      options_.sources && source_answered_ && !view_->rings().empty() && view_.time_confirmed();
+  standing_ = options_.sources && answered_ && !request.resume && !view_->rings().empty() &&
+              view_.time_confirmed();
   ordered_rest_ = rest();
   if (standing_) request.rest.emplace(ordered_rest_ / 1ms);
+  if (standing_) view_.expect_rests_of(ordered_rest_);
   talk_->send(wire::encode(request));
   held_back_ = false;
   state_ = State::kAsking;
   asked_at_ = scheduler_.now();
   hurried_ = !source_answered_;
   timer_.start(source_answered_ ? kLongestSilence : kPatience, [this] { fail(); });
+}
+
+// It names only a signed height, so a source cannot plant much by which to know this node again.
+std::optional<wire::Resumption> Follower::resumption(Height from) {
+  const auto to =
+      std::exchange(asked_from_, from) == from ? view_.chain().leads_to(update_) : std::nullopt;
+  if (to) return {{*to, static_cast<std::uint16_t>(update_.size() / wire::kUpdatePartSize)}};
+  update_ = Bytes();
+  return std::nullopt;
 }
 
 void Follower::await_news() {
@@ -198,13 +213,16 @@ void Follower::await_news() {
 
 void Follower::receive(ByteSpan message) {
   const auto part = wire::decode<wire::UpdatePart>(message);
-  if (!part || state_ != State::kAsking || update_.size() + part->bytes.size() > kLongestUpdate ||
-      scheduler_.now() - asked_at_ > kLongestAnswer) {
+  if (part && part->index == 0) update_.clear();
+  if (!part || state_ != State::kAsking || part->index * wire::kUpdatePartSize != update_.size() ||
+      (!part->last && part->bytes.size() != wire::kUpdatePartSize) ||
+      update_.size() + part->bytes.size() > kLongestUpdate) {
+    update_ = Bytes();
     return fail();
   }
   append(update_, part->bytes);
   if (part->last) return finish();
-  if (part->bytes.size() != wire::kUpdatePartSize) return fail();
+  if (scheduler_.now() - asked_at_ > kLongestAnswer) return fail();
   hurried_ = true;
   timer_.start(kLongestSilence, [this] { fail(); });
 }
@@ -297,7 +315,6 @@ void Follower::fail() {
 void Follower::move_on(Duration pause) {
   talk_.reset();
   standing_ = false;
-  update_ = Bytes();
   state_ = State::kIdle;
   timer_.start(pause, [this] { connect(); });
 }

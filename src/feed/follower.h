@@ -3,6 +3,7 @@
 #include "link/conversation.h"
 #include "link/links.h"
 #include "roster/view.h"
+#include "wire/feed.h"
 
 namespace lh {
 
@@ -33,7 +34,7 @@ constexpr int kFirstPauseInSpread = 8;
 class Follower {
  public:
   struct Options {
-    // Rests between updates, for longer in a larger network: up to 20 s.
+    // Rests between updates, for longer in a larger network: up to 45 s.
     bool lazy = false;
     // A client's or a host's guards in use, best first. Unset, for a relay: the authorities in
     // turn, and other relays when those fail.
@@ -89,6 +90,7 @@ class Follower {
   void connect();
   void open();
   void ask();
+  std::optional<wire::Resumption> resumption(Height from);
   void await_news();
   void ask_afresh();
   Duration rest() const;
@@ -109,7 +111,9 @@ class Follower {
   bool planned_without_guards_ = false;
   Peer source_;
   std::unique_ptr<Conversation> talk_;
+  // The parts so far. They outlast a failure, until another source is asked.
   Bytes update_;
+  Height asked_from_ = 0;
   enum class State { kIdle, kResting, kAsking } state_ = State::kIdle;
   bool source_answered_ = false;
   bool pass_answered_ = true;

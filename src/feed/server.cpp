@@ -8,10 +8,8 @@
 namespace lh {
 namespace {
 
-constexpr std::size_t kMostLarge = 8;
-constexpr std::size_t kMostCached = 16;
 constexpr std::size_t kLongestAsk = 256;
-// Lazy followers are answered at least every 35 s.
+// Lazy followers are answered about once a minute.
 constexpr Duration kLongestIdle = 3min;
 
 }  // namespace
@@ -28,13 +26,14 @@ struct FeedServer::Reader {
   // Until it is answered. A standing order is then moved on to what was sent.
   std::optional<wire::AskForUpdate> ask;
   // Until its last part is sent.
-  Shared update;
-  std::size_t sent = 0;
+  Transfers::Shared update;
+  std::uint16_t next_part = 0;
 };
 
 FeedServer::FeedServer(Scheduler& scheduler, Links& links, RosterView& view)
     : scheduler_(scheduler),
       view_(view),
+      transfers_(scheduler, view.chain()),
       subscription_(view.subscribe([this] { roster_changed(); })) {
   links.serve(Topic::kRoster, lifetime_.guard([this](std::unique_ptr<Channel> channel) {
     accept(std::move(channel));
@@ -67,8 +66,7 @@ void FeedServer::answer(Place reader) {
     return;
   const wire::AskForUpdate ask = *reader->ask;
   const Chain& chain = view_.chain();
-  const bool news = chain.has_news_for(ask.height, ask.head);
-  if (ask.wait && !news) return;
+  if (ask.wait && !chain.has_news_for(ask.height, ask.head)) return;
   const Time now = scheduler_.now();
   if (now < reader->time_due && chain.only_time_since(ask.height, ask.head)) {
     return;
@@ -78,59 +76,42 @@ void FeedServer::answer(Place reader) {
     reader->ask = {.height = chain.rank(), .head = chain.head(), .wait = true, .rest = ask.rest};
     reader->time_due = now + wire::kTimeOnlyWait;
     const Duration rest = *ask.rest;
-    reader->rest.start(random_.between(rest, rest * 5 / 4), [this, reader] { answer(reader); });
-    reader->idle.start(kLongestIdle, [this, reader] { readers_.erase(reader); });
+    reader->rest.start(random_.between(rest, rest * 17 / 16), [this, reader] { answer(reader); });
   }
+  choose_update(*reader, ask);
+  send_part(reader);
+}
+
+void FeedServer::choose_update(Reader& reader, const wire::AskForUpdate& ask) {
+  const Chain& chain = view_.chain();
+  const bool news = chain.has_news_for(ask.height, ask.head);
+  reader.next_part = 0;
   Bytes evidence = view_.evidence_against(ask.height, ask.head);
   // A peer that is as far as this release can get would otherwise take the authorities for dead.
   if (chain.outdated() && !news && ask.height == chain.rank())
     evidence = chain.proof_of_outdating();
   // One that is ahead gets our head, since only it can tell whether that is in its chain.
-  reader->update = evidence.empty() && (news || ask.height > chain.rank())
-                       ? update_for(chain.contradicts(ask.height, ask.head) ? 0 : ask.height)
-                       : std::make_shared<Bytes>(std::move(evidence));
-  reader->sent = 0;
-  send_part(reader);
+  if (!evidence.empty() || (!news && ask.height <= chain.rank())) {
+    reader.update =
+        std::make_shared<Transfers::Transfer>(Transfers::Transfer{.whole = std::move(evidence)});
+    return;
+  }
+  const Height from = chain.contradicts(ask.height, ask.head) ? 0 : ask.height;
+  // A standing order goes on from the newest head, which what it resumed might not reach.
+  if (ask.resume && !ask.rest) reader.update = transfers_.find(from, ask.resume->height);
+  if (reader.update && ask.resume) {
+    reader.next_part = ask.resume->parts;
+  } else {
+    reader.update = transfers_.begin(from);
+  }
 }
 
 void FeedServer::send_part(Place reader) {
-  const ByteSpan rest = ByteSpan(*reader->update).subspan(reader->sent);
-  const std::size_t size = std::min(rest.size(), wire::kUpdatePartSize);
-  reader->talk.send(wire::encode(wire::UpdatePart{copy_of(rest.first(size)), size == rest.size()}));
-  reader->sent += size;
-  if (size == rest.size()) reader->update.reset();
-}
-
-FeedServer::Shared FeedServer::update_for(Height height) {
-  const Chain& chain = view_.chain();
-  if (std::exchange(cached_rank_, chain.rank()) != chain.rank()) cache_.clear();
-  const Height from = chain.remembers(height) ? std::min(height, chain.roster()->height()) : 0;
-  if (const auto found = cache_.find(from); found != cache_.end()) return found->second;
-
-  Shared update = std::make_shared<Bytes>(chain.update_from(from));
-  if (update->size() > wire::kUpdatePartSize && from != 0) {
-    // Readers could name a different height each, and hold a copy each.
-    std::erase_if(large_, [](const auto& held) { return held.expired(); });
-    if (large_.size() >= kMostLarge / 2) return update_for(0);
-  }
-  if (update->size() > wire::kUpdatePartSize) limit_large_updates(update);
-  if (from == 0 || cache_.size() < kMostCached) cache_[from] = update;
-  return update;
-}
-
-// Those who are still reading the oldest one lose their turn.
-void FeedServer::limit_large_updates(const Shared& newest) {
-  std::erase_if(large_, [](const auto& held) { return held.expired(); });
-  large_.push_back(newest);
-  if (large_.size() <= kMostLarge) return;
-  const Shared oldest = large_.front().lock();
-  large_.pop_front();
-  for (auto reader = readers_.begin(); reader != readers_.end(); ++reader) {
-    if (reader->update != oldest) continue;
-    reader->update.reset();
-    reader->ask.reset();
-    reader->idle.start(0s, [this, reader] { readers_.erase(reader); });
-  }
+  const auto part = transfers_.part(*reader->update, reader->next_part++);
+  if (!part || part->last) reader->update.reset();
+  if (!part) reader->ask.reset();
+  reader->idle.start(part ? kLongestIdle : 0s, [this, reader] { readers_.erase(reader); });
+  if (part) reader->talk.send(wire::encode(*part));
 }
 
 void FeedServer::roster_changed() {

@@ -7,6 +7,7 @@
 #include "roster/format1.h"
 #include "roster/format2.h"
 #include "roster/format3.h"
+#include "roster/short_changes.h"
 #include "wire/codec.h"
 
 namespace lh {
@@ -24,7 +25,11 @@ std::size_t most_history(const Roster& roster) {
 
 std::size_t weight_of(const wire::Entry& entry) { return sizeof(entry) + entry.changes.size(); }
 
-Digest digest_of_changes(ByteSpan changes) { return hash("roster changes", {changes}); }
+// A header's `changes`. It covers its parent's, so a signed head vouches for the steps before it,
+// and none is applied until all are known to be signed.
+Digest digest_of_changes(const Digest& parents, WallTime time, ByteSpan changes) {
+  return hash("roster changes", {parents.bytes, wire::encode(time), changes});
+}
 
 Bytes signed_part(const Digest& network, const wire::Ballot& ballot) {
   Bytes bytes = copy_of(network.bytes);
@@ -63,14 +68,37 @@ Bytes snapshot_of(const RosterState& state, const std::vector<RingPtr>& rings) {
   return wire::encode(snapshot);
 }
 
-wire::Header header_of(const RosterEdit& edit, const Digest& parent, ByteSpan changes) {
+wire::Header header_of(const RosterEdit& edit, const Digest& parent, const Digest& changes) {
   return {.height = edit.state.height,
           .time = edit.state.time,
           .parent = parent,
-          .changes = digest_of_changes(changes),
+          .changes = changes,
           .result = edit.digest(),
           .authorities = digest_of(edit.state.authorities),
           .extensions = wire::greased<wire::UncheckedExtensions>()};
+}
+
+bool apply_entry(RosterEdit& edit, WallTime time, ByteSpan encoded) {
+  const auto changes = wire::decode<std::vector<wire::Change>>(encoded);
+  if (!changes) return false;
+  edit.begin_entry(time);
+  for (const wire::Change& change : *changes) edit.apply(change);
+  return true;
+}
+
+RosterPtr roster_of(RosterEdit edit) {
+  return std::make_shared<Roster>(std::move(edit.state), std::move(edit.rings));
+}
+
+// Nothing unless a reader would work out the same header.
+std::optional<wire::Step> step_to(const wire::Entry& entry, WallTime parents_time) {
+  using Gap = decltype(wire::Step::after_parent);
+  const auto gap = entry.header.time - parents_time;
+  if (gap < 0s || gap > Gap::max() ||
+      entry.header.extensions != wire::greased<wire::UncheckedExtensions>()) {
+    return std::nullopt;
+  }
+  return wire::Step{Gap(gap), entry.changes};
 }
 
 // Those above that height.
@@ -217,7 +245,6 @@ Adoption Chain::extend(wire::Update& update) {
   drop_known_handovers(update.head);
   std::vector<wire::Handover>& handovers = update.head.handovers;
   const Bytes* snapshot = std::get_if<Bytes>(&update.body);
-  const auto news = entries_in(update, before);
   const std::vector<wire::Header>& ancestors = update.ancestors;
   if (ancestors.size() > (snapshot != nullptr ? kHeadersKept : 0) || !root_of(ancestors, head)) {
     return Adoption::kInvalid;
@@ -231,7 +258,10 @@ Adoption Chain::extend(wire::Update& update) {
                     (!handovers.empty() && handovers.front().header.height <= before))) {
     return Adoption::kInvalid;
   }
-  RosterPtr result = snapshot != nullptr ? open_snapshot(head, *snapshot) : follow(head, news);
+  RosterPtr result = snapshot != nullptr ? open_snapshot(head, *snapshot)
+                     : std::holds_alternative<std::vector<wire::Step>>(update.body)
+                         ? follow_steps(update)
+                         : follow(head, entries_in(update, before));
   if (!result || result->height() != head.height) return Adoption::kInvalid;
 
   roster_ = std::move(result);
@@ -243,7 +273,7 @@ Adoption Chain::extend(wire::Update& update) {
     for (const wire::Header& header : ancestors) history_.push_back({header});
     history_.push_back({head});
   }
-  remember(news);
+  remember(entries_in(update, before));
   std::ranges::move(handovers, std::back_inserter(head_.handovers));
   head_.header = head;
   head_.certificate = std::move(update.head.certificate);
@@ -338,22 +368,45 @@ bool Chain::trusts(const wire::SignedHead& head) const {
 
 RosterPtr Chain::follow(const wire::Header& head, std::span<const wire::Entry> entries) const {
   Digest parent = head_digest_;
+  Digest so_far = head_.header.changes;
   for (const auto& [header, changes] : entries) {
-    if (header.version != kRosterVersion || header.parent != parent ||
-        header.changes != digest_of_changes(changes))
+    so_far = digest_of_changes(so_far, header.time, changes);
+    if (header.version != kRosterVersion || header.parent != parent || header.changes != so_far)
       return nullptr;
     parent = digest_of(header);
   }
   if (parent != digest_of(head)) return nullptr;
   RosterEdit edit(*roster_);
-  for (const wire::Entry& entry : entries) {
-    const auto changes = wire::decode<std::vector<wire::Change>>(entry.changes);
-    if (!changes) return nullptr;
-    edit.begin_entry(entry.header.time);
-    for (const wire::Change& change : *changes) edit.apply(change);
+  for (const auto& [header, changes] : entries) {
+    if (!apply_entry(edit, header.time, changes)) return nullptr;
   }
-  if (edit.digest() != head.result) return nullptr;
-  return std::make_shared<Roster>(std::move(edit.state), std::move(edit.rings));
+  return edit.digest() == head.result ? roster_of(std::move(edit)) : nullptr;
+}
+
+RosterPtr Chain::follow_steps(wire::Update& update) const {
+  const wire::Header& head = update.head.header;
+  auto& steps = std::get<std::vector<wire::Step>>(update.body);
+  const Height count = head.height - roster_->height();
+  if (count > steps.size() || steps.size() > wire::kMostSteps) return nullptr;
+  std::vector<wire::Entry> entries;
+  wire::Header signed_so_far = head_.header;
+  for (auto& [after_parent, changes] : std::span(steps).last(count)) {
+    signed_so_far.time += after_parent;
+    signed_so_far.changes = digest_of_changes(signed_so_far.changes, signed_so_far.time, changes);
+    entries.push_back({signed_so_far, std::move(changes)});
+  }
+  if (signed_so_far.changes != head.changes) return nullptr;
+
+  RosterEdit edit(*roster_);
+  Digest parent = head_digest_;
+  for (auto& [header, changes] : entries) {
+    if (!apply_entry(edit, header.time, changes)) return nullptr;
+    header = header_of(edit, parent, header.changes);
+    parent = digest_of(header);
+  }
+  if (parent != digest_of(head)) return nullptr;
+  update.body = std::move(entries);
+  return roster_of(std::move(edit));
 }
 
 void Chain::remember(std::span<const wire::Entry> entries) {
@@ -402,24 +455,65 @@ bool Chain::only_time_since(Height rank, const Digest& head) const {
                      [&](const wire::Entry& entry) { return entry.changes == none; });
 }
 
-Bytes Chain::update_from(Height rank) const {
+std::vector<wire::Entry> Chain::entries_between(Height from, Height to) const {
+  const auto after = [this](Height height) {
+    return history_.end() - static_cast<std::ptrdiff_t>(roster_->height() - height);
+  };
+  return {after(std::min(from, to)), after(to)};
+}
+
+std::optional<std::vector<wire::Step>> Chain::steps_between(Height from, Height to) const {
+  const Height newest = roster_->height();
+  if (from >= to || to - from > wire::kMostSteps || newest - from >= history_.size())
+    return std::nullopt;
+  std::vector<wire::Step> steps;
+  for (std::size_t i = history_.size() - (newest - from); steps.size() < to - from; ++i) {
+    auto step = step_to(history_[i], history_[i - 1].header.time);
+    if (!step) return std::nullopt;
+    steps.push_back(std::move(*step));
+  }
+  return steps;
+}
+
+wire::Update Chain::frame_for(Height rank) const {
+  wire::Update frame{.head = head_, .fork = fork_};
+  // One that is not behind may be on a branch that lacks them.
+  if (!remembers(rank) || rank >= roster_->height()) return frame;
+  std::erase_if(frame.head.handovers,
+                [&](const wire::Handover& handover) { return handover.header.height <= rank; });
+  return frame;
+}
+
+Bytes Chain::fill(wire::Update frame, Height rank, Form form) const {
+  const Height to = frame.head.header.height;
+  if (!remembers(rank) || head_at(to) != digest_of(frame.head.header)) return {};
+  if (auto steps = form == Form::kShortest ? steps_between(rank, to) : std::nullopt) {
+    frame.body = std::move(*steps);
+  } else {
+    frame.body = entries_between(rank, to);
+  }
+  return wire::encode(frame);
+}
+
+Bytes Chain::update_from(Height rank, Form form) const {
   const Height newest = roster_->height();
   if (newest == 0) return {};
-  wire::Update update{.head = head_, .fork = fork_};
-  if (remembers(rank)) {
-    const auto count = static_cast<std::ptrdiff_t>(newest - std::min(rank, newest));
-    update.body = std::vector(history_.end() - count, history_.end());
-    // One that is not behind may be on a branch that lacks them.
-    std::erase_if(update.head.handovers, [&](const wire::Handover& handover) {
-      return rank < newest && handover.header.height <= rank;
-    });
-  } else {
-    update.body = head_.header.version == kRosterVersion
-                      ? snapshot_of(roster_->state(), roster_->rings())
-                      : old_snapshot_;
-    update.ancestors = ancestors_above(newest - std::min<Height>(newest, kHeadersKept));
-  }
+  wire::Update update = frame_for(rank);
+  if (remembers(rank)) return fill(std::move(update), rank, form);
+  update.body = head_.header.version == kRosterVersion
+                    ? snapshot_of(roster_->state(), roster_->rings())
+                    : old_snapshot_;
+  update.ancestors = ancestors_above(newest - std::min<Height>(newest, kHeadersKept));
   return wire::encode(update);
+}
+
+std::optional<Height> Chain::leads_to(ByteSpan start) const {
+  std::optional<wire::Fork> fork;
+  wire::SignedHead head;
+  wire::Reader reader(start);
+  if (!reader.get(fork) || !reader.get(head) || head.header.height <= rank() || !trusts(head))
+    return std::nullopt;
+  return head.header.height;
 }
 
 wire::Update Chain::headers_above(Height height) const {
@@ -429,16 +523,21 @@ wire::Update Chain::headers_above(Height height) const {
 wire::Entry Chain::draft(WallTime time, const std::vector<wire::Change>& changes) const {
   RosterEdit edit(*roster_);
   edit.begin_entry(time);
-  for (const wire::Change& change : changes) edit.apply(change);
-  Bytes encoded = wire::encode(changes);
-  const wire::Header header = header_of(edit, head_digest_, encoded);
+  std::vector<wire::Change> short_forms;
+  for (const wire::Change& change : changes) {
+    append_shortened(short_forms, edit, change);
+    edit.apply(change);
+  }
+  Bytes encoded = wire::encode(short_forms);
+  const wire::Header header =
+      header_of(edit, head_digest_, digest_of_changes(head_.header.changes, time, encoded));
   return {header, std::move(encoded)};
 }
 
 wire::Header Chain::draft_recovery(Epoch epoch, WallTime time) const {
   RosterEdit edit(*roster_);
   edit.begin_epoch(epoch, time);
-  return header_of(edit, head_digest_, {});
+  return header_of(edit, head_digest_, digest_of_changes(head_.header.changes, time, {}));
 }
 
 // As a snapshot, since nodes on other branches do not have its parent.

@@ -25,6 +25,8 @@ enum class Adoption { kAdopted, kNothingNew, kForked, kTooNew, kInvalid };
 // certified branches in its epoch, it passes the proof on and adopts only a later epoch.
 class Chain {
  public:
+  enum class Form : std::uint8_t { kWithHeaders, kShortest };
+
   explicit Chain(const NetworkFile& network);
 
   const Digest& network() const { return network_; }
@@ -60,12 +62,22 @@ class Chain {
   // Whether all that such a peer lacks is the time.
   bool only_time_since(Height rank, const Digest& head) const;
   // For a peer of that rank. One that is not behind gets only the head, to hold against its own
-  // chain. Empty at height 0.
-  Bytes update_from(Height rank) const;
+  // chain. Empty at height 0. Without headers it cannot show a fork, so the shortest form is for a
+  // peer whose head is known to be in this chain.
+  Bytes update_from(Height rank, Form form = Form::kWithHeaders) const;
+  // That update without its body.
+  wire::Update frame_for(Height rank) const;
+  // Makes it whole again, as entries or steps, though the chain has grown since. Empty if those
+  // have been forgotten.
+  Bytes fill(wire::Update frame, Height rank, Form form = Form::kShortest) const;
+  // The height of the update that starts so, if its head is signed and is news.
+  std::optional<Height> leads_to(ByteSpan start) const;
   // The head and its ancestors above that height, which take nobody anywhere but can show a fork.
   wire::Update headers_above(Height height) const;
   // Whether that update would be entries, and not a snapshot.
   bool remembers(Height height) const;
+  // Above a height that it remembers, and up to one that it has reached.
+  std::vector<wire::Entry> entries_between(Height from, Height to) const;
 
   // For authorities: the entry that would come next, and the update that it makes once signed.
   wire::Entry draft(WallTime time, const std::vector<wire::Change>& changes) const;
@@ -86,6 +98,9 @@ class Chain {
   Height last_handover() const;
   void drop_known_handovers(wire::SignedHead& head) const;
   RosterPtr follow(const wire::Header& head, std::span<const wire::Entry> entries) const;
+  // If they lead to its head, it leaves their entries in the update.
+  RosterPtr follow_steps(wire::Update& update) const;
+  std::optional<std::vector<wire::Step>> steps_between(Height from, Height to) const;
   void remember(std::span<const wire::Entry> entries);
 
   NetworkFile file_;

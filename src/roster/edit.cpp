@@ -3,6 +3,7 @@
 #include "base/callback.h"
 #include "base/error.h"
 #include "roster/digests.h"
+#include "roster/short_changes.h"
 
 namespace lh {
 namespace {
@@ -136,9 +137,10 @@ void RosterEdit::apply(const wire::Change& change) {
       [&](const wire::SetAdmission& set) { state.admission = set.admission; },
       [&](const wire::SetParameter& set) { set_parameter(state.voted, set); },
       [&](const wire::SetAttribute& set) { set_attribute(state, set); },
-      [](const wire::UnknownKind& /*skipped*/) {},
+      [](const auto& /*a later kind, or a short one*/) {},
   };
   std::visit(handlers, change);
+  for (const wire::Change& each : lengthened(*this, change)) std::visit(handlers, each);
 }
 
 std::vector<RingMember> RosterEdit::directories() const {

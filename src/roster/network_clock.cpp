@@ -7,8 +7,9 @@ namespace {
 
 using Milliseconds = std::chrono::milliseconds;
 
-// Longer than the gap between entries and a lazy follower's rest together.
 constexpr Duration kRecent = 45s;
+// Longer than the gap between entries, and an entry's way to a guard, together.
+constexpr Duration kBeyondRest = 25s;
 // The gap between entries. One that the wall clock calls older may have been overtaken.
 constexpr Duration kNewest = 10s;
 // Our clock may run fast by this part, so an entry may hold it back by as much.
@@ -59,15 +60,17 @@ WallTime NetworkClock::now() const {
   return std::max(floor_, anchor_ + elapsed);
 }
 
+Duration NetworkClock::longest_silence() const { return std::max(kRecent, rest_ + kBeyondRest); }
+
 bool NetworkClock::confirmed() const {
-  return confirmed_at_ && scheduler_.now() - *confirmed_at_ < kRecent;
+  return confirmed_at_ && scheduler_.now() - *confirmed_at_ < longest_silence();
 }
 
 // Either entries keep coming and are all far behind, or the boot clock has outrun the wall clock.
 // One old entry shows nothing, since it may be the last before an outage.
 bool NetworkClock::in_doubt() const {
   if (!anchored_at_ || confirmed()) return false;
-  return (lagging_ > 1 && scheduler_.now() - *anchored_at_ < kRecent) ||
+  return (lagging_ > 1 && scheduler_.now() - *anchored_at_ < longest_silence()) ||
          (offset_known_ && now() - std::max(wall(), wall() + offset_) > kRecent);
 }
 

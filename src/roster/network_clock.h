@@ -27,6 +27,11 @@ class NetworkClock {
   // A newer entry has been verified. True if `now` fell.
   bool observe(WallTime signed_time);
 
+  // Its sources rest for that long between entries.
+  void expect_rests_of(Duration rest) { rest_ = rest; }
+  // How old the newest entry can be while all is well.
+  Duration longest_silence() const;
+
   // The epoch, until something has been observed or restored.
   WallTime now() const;
   // Whether entries have been seen to keep coming, so that `now` is known to be right.
@@ -46,6 +51,7 @@ class NetworkClock {
   WallTime anchor_{};
   WallTime floor_{};
   std::chrono::milliseconds offset_{};
+  Duration rest_{};
   bool observed_ = false;
   bool offset_known_ = false;
   std::optional<Time> confirmed_at_;

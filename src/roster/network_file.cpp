@@ -127,7 +127,7 @@ std::string describe_quorum(std::size_t authorities) {
 }
 
 Parameters test_parameters(std::size_t relays, std::chrono::seconds period) {
-  // Longer than any follower rests in a network of this size.
+  // Short, so that tests need not wait. In a large network a client rests for longer than this.
   const auto settling = std::min<std::chrono::seconds>(2s + relays * 1s / 100, 30s);
   return {.period = period,
           .first_ring_relays = static_cast<std::uint16_t>(std::min<std::size_t>(relays, 0xffff)),

@@ -44,11 +44,8 @@ void SettledRoster::follow(const Chain& chain, WallTime now) {
 
 // Entry by entry, since the way in which they were batched shows a delay too.
 bool SettledRoster::note_entries(const Chain& chain) {
-  if (chain.head_at(height_) != head_) return false;
-  const auto update = wire::decode<wire::Update>(chain.update_from(height_));
-  const auto* entries = update ? std::get_if<std::vector<wire::Entry>>(&update->body) : nullptr;
-  if (entries == nullptr) return false;
-  for (const wire::Entry& entry : *entries) {
+  if (chain.head_at(height_) != head_ || !chain.remembers(height_)) return false;
+  for (const wire::Entry& entry : chain.entries_between(height_, chain.roster()->height())) {
     auto changes = wire::decode<std::vector<wire::Change>>(entry.changes);
     if (!changes) return false;
     if (!changes->empty()) pending_.push_back({entry.header.time, std::move(*changes)});

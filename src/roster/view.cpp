@@ -12,7 +12,6 @@ namespace lh {
 namespace {
 
 constexpr Duration kStoreEvery = 5min;
-constexpr Duration kStaleAfter = 45s;
 constexpr auto kDerivedFor = std::chrono::weeks(1);
 constexpr std::size_t kMostDerived = 8;
 constexpr const char* kForked =
@@ -198,7 +197,7 @@ bool RosterView::redrawn(Period period) const {
   return recovered && roster_->calendar().announcement(period) <= *recovered;
 }
 
-bool RosterView::stale() const { return now() - roster_->time() > kStaleAfter; }
+bool RosterView::stale() const { return now() - roster_->time() > clock_.longest_silence(); }
 
 std::optional<std::string> RosterView::clock_complaint() const {
   const auto error = clock_.error();

@@ -78,6 +78,8 @@ class RosterView {
 
   // Whether the newest entry is too old for the authorities to be at work, as far as can be told.
   bool stale() const;
+  // For that, and for `time_confirmed`: its sources rest so long between updates.
+  void expect_rests_of(Duration rest) { clock_.expect_rests_of(rest); }
   // A sentence that names the clock, if it is more than an hour from network time. The node works
   // regardless while entries come; add this to errors and to status.
   std::optional<std::string> clock_complaint() const;

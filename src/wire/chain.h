@@ -71,13 +71,59 @@ struct SetAttribute {
   LH_FIELDS(relay, tag, value)
 };
 
+// A relay's index in the roster, as the changes before have left it.
+using Place = std::uint16_t;
+
+// The short forms of changes to listed relays: see roster/short_changes.h.
+struct AmendAt {
+  Place place = 0;
+  // How many bytes at each end of its encoded RelayInfo stay.
+  std::uint8_t front = 0;
+  std::uint8_t back = 0;
+  Bytes between;
+  LH_FIELDS(place, front, back, between)
+};
+struct MarkDownAt {
+  std::vector<Place> places;
+  LH_FIELDS(places)
+};
+// Each as the process that it was before.
+struct MarkUpAt {
+  std::vector<Place> places;
+  LH_FIELDS(places)
+};
+struct MarkRestartedAt {
+  Place place = 0;
+  Incarnation incarnation;
+  LH_FIELDS(place, incarnation)
+};
+struct DropRelayAt {
+  Place place = 0;
+  LH_FIELDS(place)
+};
+struct RemoveMembersAt {
+  // An index into the roster's rings.
+  std::uint8_t ring = 0;
+  std::vector<Place> places;
+  LH_FIELDS(ring, places)
+};
+struct ReplaceSeatsAt {
+  std::uint8_t ring = 0;
+  Place place = 0;
+  // A bit for each arc on which it sits, in order, from the lowest.
+  std::uint16_t arcs = 0;
+  LH_FIELDS(ring, place, arcs)
+};
+
 // A RelayInfo or a Ruling adds or replaces the one with its id. A MotionId says that it was
 // carried. A later kind that can be skipped leaves the roster as it is.
 using Change =
     OneOf<Kind<0, RelayInfo>, Kind<1, MarkDown>, Kind<2, DropRelay>, Kind<3, BeginDraw>,
           Kind<4, EndDraw>, Kind<5, RemoveMembers>, Kind<6, DropRing>, Kind<7, SetAuthorities>,
           Kind<8, Ruling>, Kind<9, SetAdmission>, Kind<11, ReplaceSeats>, Kind<12, MarkUp>,
-          Kind<13, MotionId>, Kind<14, SetParameter>, Kind<15, SetAttribute>, LaterKinds>;
+          Kind<13, MotionId>, Kind<14, SetParameter>, Kind<15, SetAttribute>, Kind<16, AmendAt>,
+          Kind<17, MarkDownAt>, Kind<18, MarkUpAt>, Kind<19, MarkRestartedAt>,
+          Kind<20, DropRelayAt>, Kind<21, RemoveMembersAt>, Kind<22, ReplaceSeatsAt>, LaterKinds>;
 
 // No later version may change the layout of headers, ballots, certificates or handovers, or the
 // start of an Update. So a handover of any age verifies, and a node of any age can tell that the
@@ -88,7 +134,8 @@ struct Header {
   std::uint8_t version = kRosterVersion;
   Height height = 0;
   WallTime time{};
-  // Digests: of the header before, the changes, the whole result, and the result's authorities.
+  // Digests: of the header before, of the times and changes of this entry and all before it, of the
+  // whole result, and of the result's authorities.
   Digest parent;
   Digest changes;
   Digest result;
@@ -108,6 +155,15 @@ struct Entry {
   Bytes changes;
   LH_FIELDS(header, changes)
 };
+
+// An entry without its header, which the reader works out.
+struct Step {
+  std::chrono::duration<std::uint16_t, std::milli> after_parent{};
+  Bytes changes;
+  LH_FIELDS(after_parent, changes)
+};
+// A reader hashes its whole roster for each.
+inline constexpr std::size_t kMostSteps = 256;
 
 using Round = std::uint32_t;
 enum class Phase : std::uint8_t { kPrevote, kPrecommit, kMaxValue = kPrecommit };
@@ -170,8 +226,8 @@ struct Fork {
 // Takes a node to the height of `head`.
 struct Update {
   SignedHead head;
-  // Either the entries up to and including the head, or an encoded Snapshot in the head's format.
-  std::variant<std::vector<Entry>, Bytes> body;
+  // The entries or steps up to and including the head, or an encoded Snapshot in the head's format.
+  std::variant<std::vector<Entry>, Bytes, std::vector<Step>> body;
   std::optional<Fork> fork;
   // With a snapshot, which would otherwise hide a fork: the last headers below the head.
   std::vector<Header> ancestors;

@@ -9,6 +9,15 @@ namespace lh::wire {
 
 inline constexpr std::size_t kUpdatePartSize = 16'000;
 
+// An update that was cut short.
+struct Resumption {
+  // Of its head.
+  Height height = 0;
+  // How many of its parts came.
+  std::uint16_t parts = 0;
+  LH_FIELDS(height, parts)
+};
+
 // One at a time: the next may follow the last part of the answer.
 struct AskForUpdate {
   Height height = 0;
@@ -17,8 +26,9 @@ struct AskForUpdate {
   bool wait = false;
   // Makes it a standing order: each answer is followed by more, with about this rest between.
   std::optional<std::chrono::duration<std::uint16_t, std::milli>> rest;
+  std::optional<Resumption> resume;
   Extensions<> extensions = greased();
-  LH_FIELDS(height, head, wait, rest, extensions)
+  LH_FIELDS(height, head, wait, rest, resume, extensions)
 };
 
 // Under a standing order, entries that only tell the time wait until this long after the last
@@ -27,10 +37,12 @@ inline constexpr Duration kTimeOnlyWait = 20s;
 
 // The parts join to an encoded Update, or to nothing if there is nothing newer.
 struct UpdatePart {
+  // An answer begins with 0, unless it resumes.
+  std::uint16_t index = 0;
   Bytes bytes;
   bool last = true;
   Extensions<> extensions;
-  LH_FIELDS(bytes, last, extensions)
+  LH_FIELDS(index, bytes, last, extensions)
 };
 
 inline constexpr std::size_t kMostListedExtensionBytes = 64;

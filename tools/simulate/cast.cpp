@@ -105,7 +105,10 @@ void Cast::found_network() {
   }
   const Acting acting(members.front().node);
   const auto founders = static_cast<std::size_t>(std::ceil(kFounders * relays));
-  network = NetworkFile::create(cards, test_parameters(founders, scenario.period));
+  Parameters parameters = test_parameters(founders, scenario.period);
+  if (scenario.settling)
+    parameters.settling = std::chrono::ceil<std::chrono::seconds>(*scenario.settling);
+  network = NetworkFile::create(cards, parameters);
 }
 
 void Cast::share_rosters() {

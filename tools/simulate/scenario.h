@@ -77,6 +77,7 @@ struct Scenario {
   Duration lead_in{};
   std::chrono::seconds period{};
   Duration rollover{};
+  std::optional<Duration> settling;
   std::size_t mtu = 1500;
   bool hello_in_lookup = true;
   // Between any two sites.

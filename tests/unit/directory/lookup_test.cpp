@@ -159,6 +159,21 @@ TEST(Lookup, UpdatesARosterWhoseSeatsAreAllGone) {
   EXPECT_EQ(scene.outcome(scene.fetch()), Outcome::kFound);
 }
 
+TEST(Lookup, AVisitGoesBySeatsOfALaterGenerationButAFetchDoesNot) {
+  Scene scene({.relays = 14});
+  scene.refreshes = false;
+  scene.spread = [&] {
+    for (World::Node relay = 0; relay < 14; ++relay) scene.teach(relay, scene.newest());
+  };
+  const auto seat = scene.seats()[0];
+  scene.crash(seat);
+  ASSERT_TRUE(scene.remove(seat));
+  scene.spread();
+  scene.run(5s);
+  EXPECT_EQ(scene.outcome(scene.visit()), Outcome::kNotFound);
+  EXPECT_EQ(scene.outcome(scene.fetch()), Outcome::kNoQuorum);
+}
+
 TEST(Lookup, FetchesADeadServiceUntilItsDescriptorExpires) {
   Scene scene({.period = 60s, .into_period = 1s});
   scene.published();

@@ -282,6 +282,81 @@ TEST_F(Feed, TheFirstTickAfterAStandingOrderDoesNotWait) {
   EXPECT_TRUE(run_until(loop_, [&] { return answers == 2; }));
 }
 
+// Steps have no headers from which to make the proof.
+TEST_F(Feed, AStandingOrderOnAnotherBranchEndsInTheProofOfAFork) {
+  Source guard(loop_, guard_, network_.file);
+  grow(guard, 30);
+  const Period period = guard.view->calendar().period_at(loop_.wall());
+  guard.view.adopt(network_.extend(loop_.wall(), {wire::BeginDraw{{period}}, wire::EndDraw{}}));
+  guards_ = {guard_.peer};
+  follow();
+  ASSERT_TRUE(catches_up());
+  grow(guard);
+  ASSERT_TRUE(catches_up());
+  TestNetwork stray = network_;
+  ASSERT_EQ(view_->adopt(stray.extend(loop_.wall() - 1ms)), Adoption::kAdopted);
+  for (int i = 0; i < 3; ++i) grow(guard);
+  EXPECT_TRUE(run_until(loop_, [&] { return view_->forked(); }));
+}
+
+// Each gets its own entries, however many of them wait, and while the chain grows.
+TEST_F(Feed, ABacklogIsNeverAnsweredWithASnapshot) {
+  Source guard(loop_, guard_, network_.file);
+  grow(guard, 3000);
+  std::vector<Chain> behind;
+  for (int i = 0; i < 20; ++i) {
+    grow(guard);
+    behind.push_back(network_.chain);
+  }
+  grow(guard, 300);
+  Transfers transfers(loop_, guard.view.chain());
+  std::vector<Transfers::Shared> begun;
+  begun.reserve(behind.size());
+  for (const Chain& chain : behind) begun.push_back(transfers.begin(chain.rank()));
+  const Digest head = network_.chain.head();
+  for (std::size_t i = 0; i < behind.size(); ++i) {
+    Bytes update;
+    for (std::uint16_t index = 0; const auto part = transfers.part(*begun[i], index); ++index) {
+      append(update, part->bytes);
+      if (index == 0) grow(guard);
+    }
+    EXPECT_LT(update.size(), 50'000);
+    EXPECT_EQ(behind[i].adopt(update), Adoption::kAdopted);
+    EXPECT_EQ(behind[i].head(), head);
+  }
+}
+
+TEST_F(Feed, ASnapshotResumesWhereItsChannelBroke) {
+  Source source(loop_, other_, network_.file);
+  grow(source, 3000);
+  // This guard passes the source's parts on, and hangs up after every fifth.
+  std::optional<Conversation> near;
+  std::optional<Conversation> far;
+  std::size_t parts = 0;
+  int breaks = 0;
+  guard_.links.serve(Topic::kRoster, [&](std::unique_ptr<Channel> channel) {
+    near.emplace(std::move(channel), 1024);
+    far.emplace(guard_.links.open(other_.peer, Topic::kRoster), 1 << 20);
+    near->on_message = [&](ByteSpan ask) { far->send(ask); };
+    far->on_message = [&](ByteSpan part) {
+      near->send(part);
+      if (++parts % 5 != 0 || (*view_)->height() > 0) return;
+      far.reset();
+      near->on_drained = [&] {
+        near.reset();
+        ++breaks;
+        grow(source);
+      };
+    };
+  });
+  guards_ = {guard_.peer};
+  follow();
+  ASSERT_TRUE(run_until(
+      loop_, [&] { return (*view_)->height() > 0; }, 60s));
+  EXPECT_GE(breaks, 4);
+  EXPECT_LE(parts, network_.chain.update_from(0).size() / wire::kUpdatePartSize + 2);
+}
+
 TEST_F(Feed, OneConnectionCannotTakeEveryPlace) {
   Source guard(loop_, guard_, network_.file);
   grow(guard);

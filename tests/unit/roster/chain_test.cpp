@@ -1,7 +1,10 @@
 #include <gtest/gtest.h>
 
 #include "support/test_network.h"
+#include "wire/cell.h"
 #include "wire/codec.h"
+#include "wire/feed.h"
+#include "wire/fragments.h"
 
 namespace lh {
 namespace {
@@ -56,6 +59,113 @@ TEST_F(ChainTest, AnyChangedByteIsRefused) {
     }
   }
   EXPECT_EQ(catch_up(follower_), Adoption::kAdopted);
+}
+
+TEST_F(ChainTest, StepsGiveEveryHeaderAndAnyChangedByteIsRefused) {
+  follower_.adopt(grow());
+  grow();
+  network_.extend(time_ += 8s);
+  replace_authorities();
+  grow();
+  const Bytes update = network_.chain.update_from(1, Chain::Form::kShortest);
+  EXPECT_LT(update.size() + 4 * 100, network_.chain.update_from(1).size());
+  for (std::size_t at = 0; at < update.size(); ++at) {
+    Bytes changed = update;
+    changed[at] ^= 0x04;
+    ASSERT_NE(follower_.adopt(changed), Adoption::kAdopted) << at;
+    ASSERT_FALSE(follower_.forked()) << at;
+  }
+  ASSERT_EQ(follower_.adopt(update), Adoption::kAdopted);
+  EXPECT_EQ(follower_.update_from(1), network_.chain.update_from(1));
+  // As when the other guard has brought most of them.
+  grow();
+  EXPECT_EQ(follower_.adopt(network_.chain.update_from(1, Chain::Form::kShortest)),
+            Adoption::kAdopted);
+}
+
+TEST_F(ChainTest, EntriesThatStepsCannotGiveKeepTheirHeaders) {
+  follower_.adopt(grow());
+  wire::Entry entry = network_.chain.draft(time_, {});
+  entry.header.extensions.set(wire::may_ignore(4), Bytes(32));
+  network_.chain.adopt(network_.chain.seal(entry, network_.certify(entry.header)));
+  const auto follow = [&] {
+    return follower_.adopt(network_.chain.update_from(follower_.rank(), Chain::Form::kShortest));
+  };
+  EXPECT_EQ(follow(), Adoption::kAdopted);
+  network_.extend(time_ += 2min);
+  EXPECT_EQ(follow(), Adoption::kAdopted);
+  std::vector<wire::Change> crowd;
+  while (crowd.size() < 500) crowd.emplace_back(draw_relay(random_));
+  follower_.adopt(network_.extend(time_, crowd));
+  for (std::size_t i = 0; i <= wire::kMostSteps; ++i) network_.extend(time_ += 1s);
+  ASSERT_TRUE(network_.chain.remembers(follower_.rank()));
+  EXPECT_EQ(follow(), Adoption::kAdopted);
+}
+
+// What a client is sent in one rest, at the worst moments of a cut.
+TEST_F(ChainTest, NinetyRelaysThatLeaveOrReturnFitInOneCell) {
+  std::vector<wire::Change> changes;
+  while (changes.size() < 600) changes.emplace_back(draw_relay(random_));
+  changes.insert(changes.end(), {wire::BeginDraw{{Period{5}}}, wire::EndDraw{}});
+  follower_.adopt(network_.extend(time_, changes));
+  const std::vector lost(follower_.roster()->relays().begin() + 100,
+                         follower_.roster()->relays().begin() + 190);
+  const auto in_thirty_entries = [&](const auto& change_to) {
+    for (std::size_t i = 0; i < lost.size(); i += 3)
+      network_.extend(time_ += 1s, change_to(lost[i], lost[i + 1], lost[i + 2]));
+    const Bytes update = network_.chain.update_from(follower_.rank(), Chain::Form::kShortest);
+    EXPECT_EQ(follower_.adopt(update), Adoption::kAdopted);
+    EXPECT_LE(wire::encode(wire::UpdatePart{0, update}).size() + wire::kFragmentHeader,
+              kCellBodySize);
+  };
+  using Changes = std::vector<wire::Change>;
+  in_thirty_entries([](const auto&... relay) { return Changes{wire::MarkDown{relay.id}...}; });
+  EXPECT_EQ(follower_.roster()->count(Purpose::kAny), 510);
+  const std::vector<Arc> arcs = follower_.roster()->ring(Period{5})->arcs_of(lost[0].id);
+  follower_.adopt(network_.extend(time_, {wire::ReplaceSeats{Period{5}, lost[0].id, {arcs[1]}}}));
+  EXPECT_TRUE(follower_.roster()->ring(Period{5})->sits_on(lost[0].id, arcs[0]));
+  EXPECT_FALSE(follower_.roster()->ring(Period{5})->sits_on(lost[0].id, arcs[1]));
+  in_thirty_entries([](const auto&... relay) {
+    return Changes{wire::RemoveMembers{Period{5}, {relay.id...}}};
+  });
+  EXPECT_FALSE(follower_.roster()->ring(Period{5})->has(lost.back().id));
+  in_thirty_entries([](const auto&... relay) {
+    return Changes{wire::MarkUp{relay.id, relay.incarnation}...};
+  });
+  EXPECT_EQ(follower_.roster()->count(Purpose::kAny), 600);
+}
+
+TEST_F(ChainTest, AListedRelaysNewLineCostsOnlyWhatChanged) {
+  RelayInfo relay = draw_relay(random_);
+  network_.extend(time_, {relay, draw_relay(random_)});
+  const auto cost = [&](const wire::Change& change) {
+    const std::size_t size = network_.chain.draft(time_, {change}).changes.size();
+    network_.extend(time_, {change});
+    EXPECT_EQ(*network_.chain.roster()->find(relay.id), relay);
+    return size;
+  };
+  relay.handshake_key = random_.draw<DhPublic>();
+  EXPECT_LT(cost(relay), 40);
+  relay.guard = false;
+  EXPECT_LT(cost(relay), 10);
+  relay.incarnation = random_.draw<Incarnation>();
+  EXPECT_LT(cost(wire::MarkUp{relay.id, relay.incarnation}), 14);
+  relay.addresses.push_back(loopback(9));
+  EXPECT_LT(cost(relay), 50);
+  relay.addresses.pop_back();
+  EXPECT_LT(cost(relay), 30);
+  EXPECT_LT(cost(relay), 10);
+}
+
+TEST_F(ChainTest, AShortChangeThatDoesNotFitDoesNothing) {
+  grow();
+  const auto before = network_.chain.roster()->relays();
+  network_.extend(time_, {wire::MarkDownAt{{1}}, wire::DropRelayAt{9},
+                          wire::RemoveMembersAt{3, {0}}, wire::ReplaceSeatsAt{3, 0, 1},
+                          wire::AmendAt{0, 200, 200}, wire::AmendAt{0, 40, 0, {1}},
+                          wire::AmendAt{0, 0, 0, wire::encode(draw_relay(random_))}});
+  EXPECT_EQ(network_.chain.roster()->height(), 2);
+  EXPECT_EQ(network_.chain.roster()->relays(), before);
 }
 
 TEST_F(ChainTest, ACertificateNeedsAQuorumOfThisNetwork) {

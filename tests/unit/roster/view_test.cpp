@@ -253,5 +253,18 @@ TEST_F(View, AForkAndItsRecoveryEachOutliveACrash) {
   EXPECT_FALSE(view_->redrawn(after(1)));
 }
 
+TEST_F(View, ALongRestIsNoSignOfTrouble) {
+  start();
+  fetch();
+  view_->expect_rests_of(45s);
+  entry_after(8s);
+  clock_.advance(60s);
+  EXPECT_TRUE(view_->time_confirmed());
+  EXPECT_FALSE(view_->stale());
+  clock_.advance(11s);
+  EXPECT_FALSE(view_->time_confirmed());
+  EXPECT_TRUE(view_->stale());
+}
+
 }  // namespace
 }  // namespace lh
