@@ -16,7 +16,6 @@ constexpr std::size_t kQueuedAhead = 16;
 
 constexpr int kMostRefusals = 5;
 constexpr Duration kPauseAfterRefusal = 100ms;
-constexpr Duration kLongestPauseForAll = 3s;
 constexpr Duration kGuardWatch = 250ms;
 // A late first hop strains for this many times as long as it was late.
 constexpr int kStrainForLateness = 8;
@@ -87,6 +86,14 @@ bool Circuit::await_trunks() {
   return true;
 }
 
+bool Circuit::await_passes() {
+  const auto unpaid = std::ranges::find_if(
+      trunks_, [](const auto& trunk) { return !trunk->purse().covers_fork(); });
+  if (unpaid == trunks_.end()) return false;
+  (*unpaid)->purse().await(lifetime_, [this] { ask(); });
+  return true;
+}
+
 void Circuit::start_step() {
   if (await_trunks()) return;
   const Step& step = steps_.front();
@@ -102,12 +109,7 @@ void Circuit::start_step() {
 }
 
 void Circuit::ask() {
-  if (await_trunks()) return;
-  // A later hop finishes work that has been paid for.
-  const bool starts = !trunks_.empty() || layers_.empty();
-  if (const Time until = context_.strain.paused_until(); starts && context_.loop.now() < until) {
-    return timer_.start_at(until, [this] { ask(); });
-  }
+  if (await_trunks() || await_passes()) return;
   awaiting_reply_ = true;
   const wire::Create& create = steps_.front().handshake->create;
   if (trunks_.empty() && !layers_.empty()) {
@@ -130,7 +132,8 @@ wire::Opening Circuit::wrap_in_forks(wire::Opening inner) {
   layers_.clear();
   for (std::size_t hop = trunks_.size(); hop-- > 0;) {
     const auto [head, keys] = trunks_[hop]->take_step();
-    const wire::ForkRequest request{path_[hop + 1], std::move(inner)};
+    const wire::ForkRequest request{path_[hop + 1], std::move(inner),
+                                    trunks_[hop]->purse().spend()};
     inner = wire::CircuitFork{
         head, keys.seal_request(wire::encode_padded(request, wire::fork_padding(hop)))};
     layers_.insert(layers_.begin(), keys.at_origin());
@@ -156,10 +159,10 @@ void Circuit::refused() {
   awaiting_reply_ = false;
   if (!steps_.front().own_choice()) return close();
   const std::size_t position = layers_.size();
+  if (position < trunks_.size()) trunks_[position]->note_refusal();
   if (refusal_is_shared()) {
     context_.strain.refused(path_[0], path_[std::min<std::size_t>(position, 1)],
                             context_.loop.now());
-    if (context_.yields) pause_all();
   }
   // The next try is a new fork, on a channel of its own.
   if (position <= 1) channel_ = std::make_unique<Channel>(nullptr, 0, std::nullopt);
@@ -176,15 +179,6 @@ void Circuit::refused() {
     });
   }
   on_refused();
-}
-
-// Each circuit's own pause bounds nothing, since whatever gives one up takes another.
-void Circuit::pause_all() {
-  const Time now = context_.loop.now();
-  if (now < context_.strain.paused_until()) return;
-  const Time until = now + context_.random.between(kLongestPauseForAll / 2, kLongestPauseForAll);
-  context_.strain.pause_until(until);
-  context_.strain.hold(path_[0], until, 1s);
 }
 
 void Circuit::note_guard_delay(Duration taken) {

@@ -24,6 +24,8 @@ struct CircuitContext {
   Loop& loop;
   Links& links;
   Workers& workers;
+  // For the work that pays for passes.
+  std::function<Workers&()> solvers = [this]() -> Workers& { return workers; };
   Pace pace{loop};
   // Never erased, since circuits point into it. Pins change seldom, so it stays small.
   std::map<PinPair, VanguardRecord> vanguards;
@@ -43,6 +45,8 @@ struct CircuitContext {
   std::function<bool()> has_listed_keys = [] { return true; };
   // This guard is there, and has turned a trunk down: see Trunk::rejected.
   Callback<const NodeId&> on_guard_rejected;
+  // A guard has stated its terms.
+  Callback<> on_terms;
   // A middle has answered, whether its stem was still in stock or had been taken.
   Callback<> on_stem_built;
   // Something that was sent through this vanguard is overdue, or could not reach it.
@@ -171,13 +175,13 @@ class Circuit final : Channel::Owner {
   void receive(CellBody body);
   bool peel(CellBody body);
   bool await_trunks();
+  bool await_passes();
   void start_step();
   void ask();
   wire::Opening wrap_in_forks(wire::Opening inner);
   void note_guard_delay(Duration taken);
   void watch_guard(Duration patience);
   void refused();
-  void pause_all();
   void finish_step(Bytes reply);
   bool is_legal_reply(ByteSpan payload);
   void add_layer(std::optional<noise::Initiator::Finished> finished);

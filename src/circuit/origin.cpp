@@ -47,6 +47,10 @@ Path seclusion_file(const Origin::Options& options) {
 
 }  // namespace
 
+std::shared_ptr<Workers> make_solver(Loop& loop) {
+  return std::make_shared<Workers>(loop, 1, Workers::Use::kBackground);
+}
+
 Origin::Origin(Loop& loop, Options options)
     : loop_(loop),
       options_(std::move(options)),
@@ -87,6 +91,8 @@ Origin::Origin(Loop& loop, Options options)
     seclusions_.emplace_back(loop, random_, seclusion_of(options_.kind));
     CircuitContext& context = of_colour(contexts_, colour);
     context.yields = !host;
+    context.solvers = std::bind_front(&Origin::solvers, this);
+    context.on_terms = [this, colour] { of_colour(stems_, colour).resume(); };
     context.on_guard_suspected = [this, &context](const NodeId& guard) {
       const Duration quiet = links_.quiet_for(guard).value_or(Duration::max());
       if (context.pace.lag() == 0s || quiet >= kQuietBehindQueue) guards_.check(guard);
@@ -117,10 +123,16 @@ Origin::Origin(Loop& loop, Options options)
   tick_.start(kTick, [this] { tick(); });
 }
 
+Workers& Origin::solvers() {
+  if (!solvers_) solvers_ = make_solver(loop_);
+  return *solvers_;
+}
+
 void Origin::add_pool(Colour colour, std::size_t least) {
   StemPool::Source source{.build = [this, colour] { return build(colour); },
                           .is_sound = std::bind_front(&Origin::is_sound, this, colour),
                           .is_offline = [this, colour] { return is_offline(colour); },
+                          .is_held = [this, colour] { return holds_stock(colour); },
                           .spread = [this] { return spread(); }};
   stems_.emplace_back(of_colour(contexts_, colour), random_, least, std::move(source))
       .on_works_changed = [this] { loop_.defer(lifetime_.guard([this] { check_ready(); })); };
@@ -139,6 +151,20 @@ bool Origin::defers_stems(Colour colour) const {
 // A host must be ready for visitors who cannot tell it that they are waiting.
 Duration Origin::spread() const {
   return options_.kind == Kind::kHost ? 0s : idle_spread(*roster_.current());
+}
+
+// A host's stock is for visits that have been admitted.
+bool Origin::holds_stock(Colour colour) const {
+  const RelayInfo* guard = guards_.current(colour);
+  if (options_.kind == Kind::kHost || guard == nullptr) return false;
+  const auto trunk = of_colour(trunks_, colour).find(guard->id);
+  return trunk && (trunk->holds_forks() || trunk->rations());
+}
+
+std::shared_ptr<Trunk> Origin::guard_trunk(Colour colour) {
+  guards_.hurry(colour);
+  if (guards_.none_answers(colour)) return nullptr;
+  return of_colour(trunks_, colour).through({guards_.current(colour)}).front();
 }
 
 Stem Origin::build(Colour colour) {
@@ -443,6 +469,13 @@ std::unique_ptr<Circuit> Origin::connect(Colour colour, const NodeId& last, wire
 bool Origin::strained(Colour colour) const {
   const RelayInfo* guard = guards_.current(colour);
   return guard != nullptr && of_colour(contexts_, colour).strain.behind(guard->id, loop_.now());
+}
+
+bool Origin::overloaded(Colour colour) const {
+  const RelayInfo* guard = guards_.current(colour);
+  const auto trunk = guard != nullptr ? of_colour(trunks_, colour).find(guard->id) : nullptr;
+  return of_colour(stems_, colour).is_short() ||
+         (options_.kind == Kind::kClient && trunk && trunk->rations());
 }
 
 bool Origin::may_hedge(Colour colour) {

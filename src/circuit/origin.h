@@ -11,6 +11,9 @@
 
 namespace lh {
 
+// At the lowest priority, so that a puzzle never holds up open streams or the rest of the machine.
+std::shared_ptr<Workers> make_solver(Loop& loop);
+
 // What clients and hosts share: the roster, guards, links, and pools of ready circuits.
 class Origin {
  public:
@@ -32,6 +35,9 @@ class Origin {
     std::shared_ptr<SettledRoster> settled;
     // Without one it dials anyone, directly.
     Route* route = nullptr;
+    // Threads for puzzles, which a process with many origins shares. Otherwise it starts one of its
+    // own, when it first needs to.
+    std::shared_ptr<Workers> solvers;
     // For a host whose addresses are all made for this run. Until it has heard from the network
     // nobody knows them, so nobody can watch them appear, and it waits no longer than a client.
     bool new_addresses = false;
@@ -42,6 +48,7 @@ class Origin {
   Loop& loop() { return loop_; }
   Random& random() { return random_; }
   Workers& workers() { return workers_; }
+  Workers& solvers();
   RosterView& roster() { return roster_; }
   const RosterView& roster() const { return roster_; }
   // The roster by which to choose and reach any relay that a stranger could be watching from.
@@ -105,24 +112,23 @@ class Origin {
   Duration patience(Colour colour, double round_trips) const {
     return of_colour(contexts_, colour).pace.patience(round_trips);
   }
+  // With the guard that is in use. It is started if need be, and null while no guard answers.
+  std::shared_ptr<Trunk> guard_trunk(Colour colour);
   // See Strain.
   bool strained(Colour colour) const;
   // Whether a hedge may start now. Hedges are capped, and back off under overload.
   [[nodiscard]] bool may_hedge(Colour colour);
   // Whether a new visit may begin now. After a refusal it must wait.
   [[nodiscard]] bool can_begin_visit(Colour colour) {
-    return loop_.now() >= of_colour(contexts_, colour).strain.paused_until() &&
-           of_colour(stems_, colour).can_supply(1);
+    return of_colour(stems_, colour).can_supply(1);
   }
   // Whether a host may take a stem for a point or a directory now. A client always may.
   [[nodiscard]] bool can_spare_stem(Colour colour) {
     return options_.kind == Kind::kClient || of_colour(stems_, colour).can_spare();
   }
-  // Whether relays have just refused its stems, and it has not yet made up for them.
-  bool overloaded(Colour colour) const {
-    return of_colour(stems_, colour).is_short() ||
-           of_colour(contexts_, colour).strain.overloaded(loop_.now());
-  }
+  // Whether relays have just refused its stems, and it has not yet made up for them, or its guard
+  // is turning visits away.
+  bool overloaded(Colour colour) const;
 
   std::uint64_t stems_started() const { return stems_started_; }
   // Stems that are ready now.
@@ -137,6 +143,7 @@ class Origin {
   bool is_offline(Colour colour) const;
   bool defers_stems(Colour colour) const;
   Duration spread() const;
+  bool holds_stock(Colour colour) const;
   Stem build(Colour colour);
   bool are_pins_sound(Colour colour, const std::vector<NodeId>& path) const;
   bool is_sound(Colour colour, const Circuit& circuit) const;
@@ -157,6 +164,7 @@ class Origin {
   Random random_;
   Links links_;
   Workers workers_;
+  std::shared_ptr<Workers> solvers_ = options_.solvers;
   RosterView roster_;
   const std::shared_ptr<SettledRoster> settled_;
   // What `on_settled_changed` last told of.

@@ -88,7 +88,7 @@ bool StemPool::is_sound(const Entry& entry) const {
 }
 
 bool StemPool::can_supply(std::size_t count) {
-  if (!is_short() || sparing() || ready_.size() >= count) return true;
+  if (!is_short() || sparing() || source_.is_held() || ready_.size() >= count) return true;
   hurry();
   return false;
 }
@@ -176,8 +176,7 @@ bool StemPool::sparing() const {
 // Enough for the peak rate while replacements are built, and half as many again.
 std::size_t StemPool::needed() const {
   if (sparing()) {
-    const bool congested =
-        frugal() || is_short() || context_.strain.overloaded(context_.loop.now());
+    const bool congested = frugal() || is_short();
     return empty_.running() || (works_ && congested) ? 0 : 1;
   }
   if (empty_.running() && idle()) return 0;
@@ -200,6 +199,8 @@ void StemPool::refill() {
   context_.loop.defer(lifetime_.guard([this] {
     refill_due_ = false;
     if (source_.is_offline()) return set_works(false);
+    held_ = works_ && source_.is_held();
+    if (held_) return;
     const std::size_t wanted = needed() + std::exchange(stock_, 0);
     // While builds fail, one turn's worth: the short pause between turns would stand in for the
     // long one after failures, and an offline node would build without rest.

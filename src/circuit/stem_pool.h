@@ -23,6 +23,9 @@ class StemPool {
     // Whether no guard answers. The pool then builds nothing ahead of need, until its next
     // `review`.
     std::function<bool()> is_offline = [] { return false; };
+    // Whether the network may have no room for a stock. Once it has worked, the pool then builds
+    // nothing ahead of need, until `resume`.
+    std::function<bool()> is_held = [] { return false; };
     // An idle pool that has lost every circuit builds the first within this time. It is 0 for a
     // host.
     std::function<Duration()> spread = [] { return 0s; };
@@ -41,6 +44,9 @@ class StemPool {
   [[nodiscard]] bool can_spare();
   // Something is waiting for a circuit, so only a short rest may stand in the way.
   void hurry();
+  void resume() {
+    if (std::exchange(held_, false)) refill();
+  }
   // For a few seconds after a refusal, or until the pool is full again.
   bool is_short() const { return context_.loop.now() < short_until_; }
   // Makes the next `take` give one with another vanguard, if one is ready.
@@ -104,6 +110,7 @@ class StemPool {
   // Rounds of refusals since a circuit was last built.
   int refusals_ = 0;
   bool was_full_ = false;
+  bool held_ = false;
   Time last_needed_ = Time::min();
   Time refused_at_ = Time::min();
   Time short_until_;

@@ -40,14 +40,7 @@ class Strain {
     if (const auto found = notes_.find(guard); found != notes_.end()) found->second.refuser.reset();
   }
 
-  // No circuit starts until then. One that is under way waits, and sends nothing.
-  void pause_until(Time until) { paused_until_ = until; }
-  Time paused_until() const { return paused_until_; }
-  // In a pause, or so soon after one that no answer has come since.
-  bool overloaded(Time now) const { return now < paused_until_ + kAnswerTime; }
-
  private:
-  static constexpr Duration kAnswerTime = 1s;
   struct Note {
     Time until;
     Time lag_until;
@@ -55,7 +48,6 @@ class Strain {
     std::optional<NodeId> refuser;
   };
   std::map<NodeId, Note> notes_;
-  Time paused_until_ = Time::min();
 };
 
 }  // namespace lh

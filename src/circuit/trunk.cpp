@@ -18,6 +18,9 @@ constexpr std::uint64_t kForksForEcho = 8;
 constexpr Duration kEchoGap = 10ms;
 constexpr Duration kEchoGapInLag = 2s;
 constexpr std::size_t kMostEchoes = 16;
+// The guard's link is one of many on a path, and seldom shows that they are congested.
+constexpr Duration kQueueOfRationing = 150ms;
+constexpr Duration kRationingRemembered = 2min;
 
 }  // namespace
 
@@ -28,6 +31,7 @@ Trunk::Trunk(CircuitContext& context, const TrunkPath& before, const RelayInfo& 
       timer_(context.loop) {
   circuit_->on_fork_seed = [this](const Secret& seed) {
     chain_.emplace(seed, static_cast<std::uint8_t>(path().size() - 1));
+    purse_.emplace(context_.solvers, chain_->id());
   };
   circuit_->on_reply = [this](ByteSpan /*reply*/) {
     timer_.start(context_.random.between(kShortestLife, kLongestLife), [this] { retire(); });
@@ -60,12 +64,39 @@ void Trunk::measure() {
   if (!ready() || now < next_echo_) return;
   next_echo_ = now + (context_.yields && context_.pace.lag() > 0s ? kEchoGapInLag : kEchoGap);
   // By way of the workers, as a handshake goes, so that their queue counts too.
-  context_.workers.run([] {}, lifetime_.guard([this, now] {
-    if (!ready() || echoes_.size() == kMostEchoes) return;
-    if (echoes_.empty() && path().size() == 1) circuit_->watch_guard();
-    echoes_.push_back({now, context_.loop.now()});
-    circuit_->send({});
-  }));
+  context_.workers.run([] {}, lifetime_.guard([this, now] { send_echo(now, {}); }));
+}
+
+void Trunk::send_echo(Time begun, ByteSpan message) {
+  if (!ready() || echoes_.size() == kMostEchoes) return;
+  if (echoes_.empty() && path().size() == 1) circuit_->watch_guard();
+  echoes_.push_back({begun, context_.loop.now()});
+  circuit_->send(message);
+}
+
+void Trunk::note_refusal() {
+  if (!ready()) return;
+  purse_->empty();
+  if (echoes_.empty()) send_echo(context_.loop.now(), {});
+}
+
+bool Trunk::rations() const {
+  return terms_.least_luck > 0 && context_.loop.now() < told_at_ + kRationingRemembered;
+}
+
+void Trunk::ask_for_terms(std::optional<wire::Luck> begun, Task then) {
+  if (ended_) return;
+  if (!ready()) {
+    return await(lifetime_.guard([=, this](bool /*refused*/) { ask_for_terms(begun, then); }));
+  }
+  askers_.push_back(std::move(then));
+  const Time now = context_.loop.now();
+  next_echo_ = std::max(next_echo_, now + kEchoGap);
+  if (holds_forks_ || (!begun && !echoes_.empty())) return;
+  if (!begun) return send_echo(now, {});
+  holds_forks_ = true;
+  purse_->hold(true);
+  send_echo(now, wire::encode<wire::TrunkRequest>(wire::BeginVisit{*begun}));
 }
 
 void Trunk::hear_echo(ByteSpan message) {
@@ -73,10 +104,21 @@ void Trunk::hear_echo(ByteSpan message) {
   if (!echo || echoes_.empty()) return circuit_->abandon();
   const auto [begun, sent] = echoes_.front();
   echoes_.pop_front();
-  const Duration taken = context_.loop.now() - sent + std::min<Duration>(echo->queue, 2s);
-  if (path().size() == 1 && echo->queue == 0s) context_.links.time_answer(path()[0], taken);
+  const Duration queue =
+      std::clamp<Duration>(echo->queue, echo->terms.least_luck > 0 ? kQueueOfRationing : 0s, 2s);
+  const Duration taken = context_.loop.now() - sent + queue;
+  if (path().size() == 1 && queue == 0s) context_.links.time_answer(path()[0], taken);
   circuit_->note_round_trip(path().size() - 1, taken, sent - begun);
   if (!echoes_.empty() && path().size() == 1) circuit_->watch_guard();
+  terms_ = echo->terms;
+  told_at_ = context_.loop.now();
+  holds_forks_ = false;
+  // Visits that are turned away must give up their forks before those are let go.
+  const auto self = shared_from_this();
+  for (const Task& then : std::exchange(askers_, {})) then();
+  purse_->set_price(terms_.effort);
+  purse_->hold(holds_forks_);
+  if (path().size() == 1) context_.on_terms();
 }
 
 void Trunk::tell(bool refused) {
@@ -97,7 +139,16 @@ void Trunk::end() {
   chain_.reset();
   retire();
   tell(false);
+  if (purse_) {
+    purse_->set_price(0);
+    purse_->hold(false);
+  }
   if (rejected_) context_.on_guard_rejected(path()[0]);
+}
+
+std::shared_ptr<Trunk> SharedTrunks::find(const NodeId& guard) const {
+  const auto found = trunks_.find({guard});
+  return found != trunks_.end() ? found->second : nullptr;
 }
 
 TrunkPath SharedTrunks::through(const std::vector<const RelayInfo*>& pins) {

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "circuit/circuit.h"
+#include "circuit/purse.h"
 #include "roster/roster.h"
 
 namespace lh {
@@ -35,7 +36,24 @@ class Trunk : public std::enable_shared_from_this<Trunk> {
   void measure();
   void measure_with_forks() { measured_ = true; }
 
+  // Once it is ready.
+  Purse& purse() { return purse_.value(); }
+  // Its hop has refused a fork, perhaps for want of a pass.
+  void note_refusal();
+
+  // As of the newest echo.
+  const wire::Terms& terms() const { return terms_; }
+  Time told_at() const { return told_at_; }
+  // Whether its hop has lately said that it turns visits away.
+  bool rations() const;
+  // Whether a visit has begun whose terms have yet to come.
+  bool holds_forks() const { return holds_forks_; }
+  // Calls back with the next echo, and never if the trunk ends first. With `begun`, the first step
+  // of a visit that has that luck follows, and forks wait for the answer.
+  void ask_for_terms(std::optional<wire::Luck> begun, Task then);
+
  private:
+  void send_echo(Time begun, ByteSpan message);
   void hear_echo(ByteSpan message);
   void tell(bool refused);
   void retire();
@@ -44,7 +62,12 @@ class Trunk : public std::enable_shared_from_this<Trunk> {
   CircuitContext& context_;
   const std::unique_ptr<Circuit> circuit_;
   std::optional<ForkChain> chain_;
+  std::optional<Purse> purse_;
   std::vector<std::function<void(bool)>> waiting_;
+  wire::Terms terms_;
+  Time told_at_ = Time::min();
+  std::vector<Task> askers_;
+  bool holds_forks_ = false;
   struct SentEcho {
     Time begun;
     Time sent;
@@ -69,6 +92,8 @@ class SharedTrunks {
 
   // One for each of these hops, from the guard on. Those that are missing are started.
   TrunkPath through(const std::vector<const RelayInfo*>& pins);
+  // Null if there is none.
+  std::shared_ptr<Trunk> find(const NodeId& guard) const;
 
  private:
   CircuitContext& context_;

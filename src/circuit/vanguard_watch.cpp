@@ -215,7 +215,7 @@ void VanguardWatch::rest(const PinPair& pair) {
       return probe.timer.start(kIdleLife, [this, pair] { forget(pair); });
     }
     const bool begins = !std::exchange(probe.pulsing, true);
-    if (begins) probe.circuit->send(wire::encode(wire::AskForPulse{}));
+    if (begins) probe.circuit->send(wire::encode<wire::TrunkRequest>(wire::AskForPulse{}));
     return probe.timer.start(kHeartbeat + (begins ? context_.pace.usual(2) : 0s),
                              [this, pair] { ask(pair); });
   }

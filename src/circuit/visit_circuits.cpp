@@ -34,6 +34,13 @@ std::unique_ptr<Circuit> VisitCircuits::take_from_stock(const NodeId& unwanted_e
   return std::move(stem.circuit);
 }
 
+void VisitCircuits::drop() {
+  stem_ = {};
+  meeting_ = {};
+  trunk_.reset();
+  riding_ = rode_ = trunk_works_ = false;
+}
+
 void VisitCircuits::prepare_ride(const NodeId& seat) {
   hold(stem_, take_from_stock(seat));
   riding_ = rode_ = true;

@@ -39,6 +39,8 @@ class VisitCircuits {
   void lost_connection(const Circuit& circuit) { offered_->middles.strike_if_unreached(circuit); }
   // A try that reached its point says nothing against the trunk, so later circuits fork from it.
   void set_trunk_works(bool works) { trunk_works_ = works; }
+  // The visit starts again from nothing.
+  void drop();
   // As Origin::connect.
   std::unique_ptr<Circuit> connect(const NodeId& point, wire::HopRole request);
 

@@ -13,17 +13,12 @@ constexpr std::size_t kMostFloors = 1 << 16;
 
 }  // namespace
 
-std::shared_ptr<Workers> make_solver(Loop& loop) {
-  return std::make_shared<Workers>(loop, 1, Workers::Use::kBackground);
-}
-
 Client::Client(Loop& loop, const Options& options)
     : key_users_(options.key_users),
-      solvers_(options.solvers ? options.solvers : make_solver(loop)),
       budget_(options.budget ? options.budget : std::make_shared<SessionBudget>()),
       files_(loop.files()),
       origin_(loop, options.origin),
-      visits_(origin_, *solvers_, *budget_, options.origin.state),
+      visits_(origin_, origin_.solvers(), *budget_, options.origin.state),
       floors_(kMostFloors),
       switchboard_(visits_),
       address_numbers_(loop, options.origin.state) {

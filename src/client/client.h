@@ -9,9 +9,6 @@
 
 namespace lh {
 
-// At the lowest priority, so that a puzzle never holds up open streams or the rest of the machine.
-std::shared_ptr<Workers> make_solver(Loop& loop);
-
 // A visitor's node. It works without listeners too, and shares nothing with other clients in its
 // process but what the options give. It must outlive the calls, fetches and checks that it starts;
 // those that come before it is ready wait for that, within their own time limits.
@@ -34,9 +31,8 @@ class Client {
     // It must outlive the client. Without one, each visit reads its key on the loop, which saves a
     // thread for each of a process's many clients.
     KeyReader* key_reader = nullptr;
-    // Threads for puzzles, and memory for streams. A process with many clients gives them the same
-    // ones; otherwise the client makes its own.
-    std::shared_ptr<Workers> solvers;
+    // Memory for streams. A process with many clients gives them the same; otherwise the client
+    // makes its own.
     std::shared_ptr<SessionBudget> budget;
   };
 
@@ -61,7 +57,6 @@ class Client {
               Proxy::MakeDialect make_dialect);
 
   std::vector<UserId> key_users_;
-  std::shared_ptr<Workers> solvers_;
   std::shared_ptr<SessionBudget> budget_;
   OpenFiles& files_;
   Origin origin_;

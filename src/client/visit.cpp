@@ -61,8 +61,24 @@ void Visit::queue() {
     return review();
   }
   if (!port_->ready()) return lookup_timer_.start(kReadyPoll, [this] { queue(); });
+  port_->on_turned_back = [this, queued = scheduler_.now()] {
+    turn_back();
+    evidence_.queued = queued;
+    port_->await_turn([this] { begin(); });
+  };
   evidence_.queued = scheduler_.now();
   port_->await_turn([this] { begin(); });
+}
+
+void Visit::turn_back() {
+  lookup_timer_.stop();
+  attempt_timer_.stop();
+  ride_timer_.stop();
+  ride_.reset();
+  tries_.clear();
+  points_ = {};
+  descriptor_.reset();
+  looking_ = false;
 }
 
 void Visit::begin() {

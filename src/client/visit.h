@@ -18,6 +18,8 @@ class VisitPort {
   virtual bool ready() = 0;
   // Calls back once there is capacity for this visit, here and in the network.
   virtual void await_turn(Task begin) = 0;
+  // The turn was given too soon. Its lookup has been ended, and its attempts must be.
+  Callback<> on_turned_back;
   // What is wrong at this end, such as the clock, in whole sentences. Usually nothing.
   virtual std::string trouble() = 0;
   virtual bool too_old() { return false; }
@@ -97,6 +99,7 @@ class Visit {
 
   void queue();
   void begin();
+  void turn_back();
   void ride();
   void go_on_without_ride();
   void meet(Meeting& meeting);

@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "circuit/admission.h"
 #include "circuit/stem_courier.h"
 #include "client/introducer.h"
 #include "crypto/address.h"
@@ -49,7 +50,14 @@ class Visits::Port final : public VisitPort {
                  .circuits = std::make_shared<VisitCircuits>(
                      visits.origin_, colour(), visits.offered_to(visitor_, resume.has_value()))},
         ticket_(visits.origin_.loop().intake()),
-        poll_(visits.origin_.loop()) {}
+        poll_(visits.origin_.loop()),
+        admission_(visits.origin_, colour()) {
+    admission_.on_revoked = [this] {
+      lookup_.reset();
+      request_.circuits->drop();
+      on_turned_back();
+    };
+  }
 
   bool ready() override {
     if (!visits_.ready(visitor_.service)) visits_.origin_.hurry(colour());
@@ -84,7 +92,7 @@ class Visits::Port final : public VisitPort {
       return ticket_.enter(Loop::kResumes, Intake::Ticket::Place::kLast, std::move(begin));
     }
     ticket_.enter(Loop::kVisits, Intake::Ticket::Place::kFirst, [this, begin = std::move(begin)] {
-      if (visits_.origin_.can_begin_visit(colour())) return begin();
+      if (visits_.origin_.can_begin_visit(colour())) return admission_.await(begin);
       poll_.start(kStemPoll, [this, begin] { await_turn(begin); });
     });
   }
@@ -167,6 +175,7 @@ class Visits::Port final : public VisitPort {
   Introducer::Request request_;
   Intake::Ticket ticket_;
   Timer poll_;
+  Admission admission_;
   // From `ride` to the lookup that follows.
   std::optional<Lookup::Request::First> first_;
   std::shared_ptr<Passenger> passenger_;

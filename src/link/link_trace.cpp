@@ -17,6 +17,8 @@ Cause cause_of(Topic topic) {
       return Cause::kAgreement;
     case Topic::kCatchUp:
       return Cause::kCatchUp;
+    case Topic::kPressure:
+      return Cause::kPing;
     default:
       return Cause::kUnknown;
   }

@@ -38,7 +38,7 @@ void Arrival::finish(ByteSpan message) {
   const auto& fork = std::get<wire::CircuitFork>(*opening);
   auto request = keys_ ? trunks_.open(fork, *keys_, *channel_) : std::nullopt;
   if (!request) return on_closed();
-  OpenedFork opened{fork.head.position, *keys_, std::move(*request)};
+  OpenedFork opened{fork.head.position, fork.head.trunk, *keys_, std::move(*request)};
   on_fork(opened, message.size());
 }
 

@@ -7,6 +7,7 @@ namespace lh {
 // A fork whose step has been taken, and whose tag was right.
 struct OpenedFork {
   std::size_t position = 0;
+  TrunkId trunk;
   ForkKeys keys;
   wire::ForkRequest request;
 };

@@ -15,6 +15,9 @@ std::size_t Bridge::index_of(const Channel& channel) const {
 
 void Bridge::on_cell(Channel& channel, CellBody body) {
   const std::size_t from = index_of(channel);
+  if (from == 0 && stops_first_cell && std::exchange(stops_first_cell, nullptr)()) {
+    return on_closed();
+  }
   if (!sides_[from].read(body, size_)) return on_closed();
   sides_[1 - from].write(body.first(size_));
 }

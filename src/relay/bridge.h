@@ -15,6 +15,8 @@ class Bridge final : Channel::Owner {
 
   // Either side has closed, or has sent a bad cell. The owner must destroy this.
   Callback<> on_closed;
+  // If set, it is asked when the first side sends its first cell. True closes the bridge instead.
+  std::function<bool()> stops_first_cell;
 
  private:
   void on_cell(Channel& channel, CellBody body) override;

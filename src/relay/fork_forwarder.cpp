@@ -27,7 +27,9 @@ void ForkForwarder::on_cell(Channel& channel, CellBody body) {
   if (refused) return fail(Bytes());
   channel.release(1);
   near_.write(body.first(size));
-  on_extended(std::make_unique<Bridge>(std::move(near_), std::move(far_), size));
+  auto bridge = std::make_unique<Bridge>(std::move(near_), std::move(far_), size);
+  bridge->stops_first_cell = std::move(stops_first_cell);
+  on_extended(std::move(bridge));
 }
 
 void ForkForwarder::on_ended(Channel& channel) {

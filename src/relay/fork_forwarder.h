@@ -18,6 +18,8 @@ class ForkForwarder final : Channel::Owner {
   Callback<std::unique_ptr<Bridge>> on_extended;
   Callback<> on_closed;
   Callback<bool> on_answered;
+  // For the Bridge.
+  std::function<bool()> stops_first_cell;
 
  private:
   void on_cell(Channel& channel, CellBody body) override;

@@ -46,7 +46,9 @@ Relay::Relay(Loop& loop, const Options& options)
       switchboard_(loop, links_, id_, keys_, [this](const NodeId& id) { return listing_of(id); },
                    {.directory = std::bind_front(&DirectoryServer::handle, &directory_),
                     .intro_point = std::bind_front(&IntroPoint::handle, &intro_point_),
-                    .identity = key_}),
+                    .identity = key_,
+                    .draw_middle = [this] { return draw(Purpose::kMiddle); },
+                    .draw_guard = [this] { return draw(Purpose::kGuard); }}),
       check_in_(loop, links_, roster_, follower_,
                 {.key = key_,
                  .addresses = common_version_first(options),
@@ -95,6 +97,11 @@ std::optional<Listing> Relay::listing_of(const NodeId& id) const {
   const bool pinnable = relay->relay_class == RelayClass::kPinnable;
   return Listing{peer_of(*relay), pinnable,
                  pinnable && std::ranges::any_of(roster_->rings(), is_member)};
+}
+
+std::optional<Peer> Relay::draw(Purpose purpose) {
+  const RelayInfo* drawn = roster_->pick(random_, purpose);
+  return drawn != nullptr ? std::optional(peer_of(*drawn)) : std::nullopt;
 }
 
 // While its time ran ahead, it may have erased descriptors that have not expired after all.

@@ -49,6 +49,7 @@ class Relay {
 
  private:
   std::optional<Listing> listing_of(const NodeId& id) const;
+  std::optional<Peer> draw(Purpose purpose);
   void reincarnate();
   void probe_down_or_restarted();
   void open_within_quota(const std::vector<Endpoint>& ports);

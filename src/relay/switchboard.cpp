@@ -34,15 +34,44 @@ Switchboard::Switchboard(Loop& loop, Links& links, const NodeId& self, Handshake
       keys_(keys),
       addresses_(std::move(addresses)),
       roles_(std::move(roles)),
-      waiting_(loop, [&links] { return links.lag(); }) {
+      waiting_(loop, [&links] { return links.lag(); }),
+      // A pin's load would tell of its users.
+      poll_(loop, links,
+            [this] { return is_visible() ? std::optional(waiting_.pressure()) : std::nullopt; }),
+      admission_(loop, [this] {
+        if (const auto relay = roles_.draw_middle()) poll_.ask(*relay);
+      }) {
+  poll_.on_sample = std::bind_front(&AdmissionControl::hear, &admission_);
+  poll_.on_alarm = [this] {
+    if (!is_visible()) admission_.alarm();
+  };
+  links.serve(Topic::kPressure, [this](std::unique_ptr<Channel> channel) {
+    if (is_listed(channel->peer())) poll_.receive(std::move(channel));
+  });
   links.share_window([this](const NodeId& id) { return addresses_(id).has_value(); });
   links.serve(Topic::kCircuit, std::bind_front(&Switchboard::receive, this));
+}
+
+bool Switchboard::is_visible() const {
+  const auto own = addresses_(self_);
+  return own && !own->pinnable;
+}
+
+// So guards need not poll a network that has room.
+void Switchboard::raise_alarm_if_full() {
+  if (!is_visible() || waiting_.pressure() < wire::kFull || !alarms_.try_spend(loop_.now())) return;
+  if (const auto guard = roles_.draw_guard()) poll_.raise_alarm(*guard);
+}
+
+// Work is admitted once, by the first listed relay on its way.
+wire::Terms Switchboard::terms_for(const Channel& channel) const {
+  return is_listed(channel.peer()) ? wire::Terms{} : admission_.terms();
 }
 
 // An origin is next to its guard and to nobody else. Anyone can make an identity, so an unlisted
 // one is at best a bridge, and comes only to a vanguard.
 bool Switchboard::may_arrive(const std::optional<NodeId>& from, std::size_t position) const {
-  const bool listed = from && addresses_(*from);
+  const bool listed = is_listed(from);
   if (position == 0) return !listed;
   if (roles_.first_hop_only || !from) return false;
   if (listed) return true;
@@ -57,15 +86,19 @@ void Switchboard::receive(std::unique_ptr<Channel> channel) {
     auto arrived = arriving_.remove(arrival)->take_channel();
     if (!may_arrive(from, request.position)) return;
     // Anyone can pose as a bridge, so its circuits wait as first hops do.
-    if (!from || !addresses_(*from)) request.position = 0;
+    if (!is_listed(from)) request.position = 0;
     waiting_.enter(std::move(request), std::move(arrived));
+    raise_alarm_if_full();
   };
   arrival.on_closed = [this, &arrival] { arriving_.remove(arrival); };
   arrival.on_create = [this, queue](wire::Create& create, std::size_t size) {
     const std::size_t position = create.position;
     queue({position, size, false, std::bind_front(&Switchboard::answer, this, std::move(create))});
   };
-  arrival.on_fork = [this, queue](OpenedFork& fork, std::size_t size) {
+  arrival.on_fork = [this, &arrival, queue](OpenedFork& fork, std::size_t size) {
+    if (!trunks_.charge(fork.trunk, fork.request.pass)) {
+      return waiting_.refuse(*arriving_.remove(arrival)->take_channel());
+    }
     const std::size_t position = fork.position;
     queue({position, size, true, std::bind_front(&Switchboard::pass_on, this, std::move(fork))});
   };
@@ -121,9 +154,12 @@ void Switchboard::pass_on(const OpenedFork& fork, std::unique_ptr<Channel> chann
   }
   const auto listing = addresses_(relay);
   if (!listing) return near.write_message(wire::encode(wire::Extended{}));
-  watch(fork_forwarders_, std::make_unique<ForkForwarder>(
-                              std::move(near), links_.open(listing->peer, Topic::kCircuit),
-                              std::get<wire::CircuitFork>(next)));
+  ForkForwarder& forwarder = watch(
+      fork_forwarders_,
+      std::make_unique<ForkForwarder>(std::move(near), links_.open(listing->peer, Topic::kCircuit),
+                                      std::get<wire::CircuitFork>(next)));
+  if (fork.position > 0) return;
+  forwarder.stops_first_cell = [this, trunk = fork.trunk] { return trunks_.turns_away(trunk); };
 }
 
 Forwarder& Switchboard::forward(std::unique_ptr<LastHop> hop) {

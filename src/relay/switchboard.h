@@ -1,10 +1,12 @@
 #pragma once
 
 #include "base/owned.h"
+#include "relay/admission_control.h"
 #include "relay/arrival.h"
 #include "relay/fork_forwarder.h"
 #include "relay/forwarder.h"
 #include "relay/handshake_keys.h"
+#include "relay/pressure_poll.h"
 #include "relay/rendezvous_point.h"
 #include "relay/waiting_room.h"
 
@@ -20,9 +22,12 @@ class Switchboard {
     bool first_hop_only = false;
     // Signs each wire::KeyNotice. Without it none is sent.
     std::optional<NodeKey> identity;
+    // By weight: a relay to ask for its pressure, and one to alarm.
+    std::function<std::optional<Peer>()> draw_middle = [] { return std::nullopt; };
+    std::function<std::optional<Peer>()> draw_guard = draw_middle;
   };
 
-  // Serves Topic::kCircuit.
+  // Serves Topic::kCircuit and Topic::kPressure.
   Switchboard(Loop& loop, Links& links, const NodeId& self, HandshakeKeys& keys,
               AddressBook addresses, Roles roles);
 
@@ -40,6 +45,10 @@ class Switchboard {
   std::uint64_t refused() const { return waiting_.refused(); }
 
  private:
+  bool is_listed(const std::optional<NodeId>& id) const { return id && addresses_(*id); }
+  bool is_visible() const;
+  void raise_alarm_if_full();
+  wire::Terms terms_for(const Channel& channel) const;
   bool may_arrive(const std::optional<NodeId>& from, std::size_t position) const;
   void answer(const wire::Create& create, std::unique_ptr<Channel> channel);
   void pass_on(const OpenedFork& fork, std::unique_ptr<Channel> channel);
@@ -56,7 +65,11 @@ class Switchboard {
   const AddressBook addresses_;
   const Roles roles_;
   WaitingRoom waiting_;
-  TrunkTable trunks_{loop_, std::bind_front(&WaitingRoom::queue, &waiting_)};
+  PressurePoll poll_;
+  Allowance<> alarms_{2s, 6};
+  AdmissionControl admission_;
+  TrunkTable trunks_{loop_, std::bind_front(&WaitingRoom::queue, &waiting_),
+                     std::bind_front(&Switchboard::terms_for, this)};
   Owned<Arrival> arriving_;
   Owned<ForkForwarder> fork_forwarders_;
   Owned<Forwarder> forwarders_;

@@ -3,6 +3,11 @@
 #include "wire/codec.h"
 
 namespace lh {
+namespace {
+
+constexpr Duration kFirstStepWithin = 1s;
+
+}  // namespace
 
 TrunkTable::Entry::Entry(Scheduler& scheduler, std::unique_ptr<LastHop> end, const Secret& seed)
     : hop(std::move(end)),
@@ -17,20 +22,59 @@ void TrunkTable::add(std::unique_ptr<LastHop> hop, ByteSpan reply) {
   Entry& trunk = *made;
   const auto end = [this, id = trunk.chain.id()] { trunks_.erase(id); };
   trunk.hop->on_message = [this, &trunk, end](ByteSpan message) {
-    if (message.empty()) return echo(trunk);
-    const bool asks = wire::decode<wire::AskForPulse>(message).has_value();
-    asks && !trunk.pulse.running() ? pulse(trunk) : end();
+    if (!hear(trunk, message)) end();
   };
   trunk.hop->on_closed = end;
   trunk.limit.start(wire::kLongestTrunk, end);
   trunks_.try_emplace(trunk.chain.id(), std::move(made));
 }
 
+bool TrunkTable::hear(Entry& trunk, ByteSpan message) {
+  if (!message.empty()) {
+    const auto request = wire::decode<wire::TrunkRequest>(message);
+    if (!request) return false;
+    const auto* visit = std::get_if<wire::BeginVisit>(&*request);
+    if (visit == nullptr) {
+      if (trunk.pulse.running()) return false;
+      pulse(trunk);
+      return true;
+    }
+    if (visit->luck < terms_(trunk.hop->channel()).least_luck) {
+      trunk.turns_away_until = scheduler_.now() + kFirstStepWithin;
+    }
+  }
+  echo(trunk);
+  return true;
+}
+
+bool TrunkTable::turns_away(const TrunkId& id) {
+  const auto found = trunks_.find(id);
+  return found != trunks_.end() &&
+         scheduler_.now() < std::exchange(found->second->turns_away_until, Time::min());
+}
+
+bool TrunkTable::charge(const TrunkId& id, const std::optional<wire::Pass>& pass) {
+  Entry& trunk = *trunks_.at(id);
+  const puzzle::Effort price = terms_(trunk.hop->channel()).effort;
+  if (price == 0) return true;
+  // The price may have risen while the work was done.
+  if (pass && pass->solution.effort + 1 >= price) {
+    if (pass->number <= std::exchange(trunk.last_pass, pass->number) ||
+        !puzzle::verify(wire::pass_challenge(id, pass->number), pass->solution)) {
+      trunks_.erase(id);
+      return false;
+    }
+    trunk.forks = wire::kForksInPass;
+  }
+  if (trunk.forks == 0) return false;
+  --trunk.forks;
+  return true;
+}
+
 void TrunkTable::echo(Entry& trunk) {
   LastHop& hop = *trunk.hop;
-  const Duration queue = std::min<Duration>(queue_(hop.position(), hop.channel()), 1min);
-  hop.send(
-      wire::encode(wire::Echo{std::chrono::duration_cast<decltype(wire::Echo::queue)>(queue)}));
+  hop.send(wire::encode(
+      wire::Echo{wire::in_millis(queue_(hop.position(), hop.channel())), terms_(hop.channel())}));
 }
 
 void TrunkTable::pulse(Entry& trunk) {

@@ -13,7 +13,10 @@ class TrunkTable {
  public:
   // How long a new circuit at that position, on that channel's link, would wait for its turn.
   using Queue = std::function<Duration(std::size_t position, const Channel&)>;
-  TrunkTable(Scheduler& scheduler, Queue queue) : scheduler_(scheduler), queue_(std::move(queue)) {}
+  // For a trunk that came by that channel.
+  using Terms = std::function<wire::Terms(const Channel&)>;
+  TrunkTable(Scheduler& scheduler, Queue queue, Terms terms)
+      : scheduler_(scheduler), queue_(std::move(queue)), terms_(std::move(terms)) {}
 
   // Answers the hop's handshake with `reply`.
   void add(std::unique_ptr<LastHop> hop, ByteSpan reply);
@@ -25,6 +28,12 @@ class TrunkTable {
   [[nodiscard]] std::optional<wire::ForkRequest> open(const wire::CircuitFork& fork,
                                                       const ForkKeys& keys, const Channel& from);
 
+  // Takes a fork's price from its trunk. False if that has not been paid. A false pass ends the
+  // trunk.
+  [[nodiscard]] bool charge(const TrunkId& id, const std::optional<wire::Pass>& pass);
+  // A stem that forked from that trunk is being used. True if its visit has been turned away.
+  [[nodiscard]] bool turns_away(const TrunkId& id);
+
   std::size_t size() const { return trunks_.size(); }
 
  private:
@@ -34,14 +43,20 @@ class TrunkTable {
     ForkChain chain;
     Timer limit;
     Timer pulse;
+    // What is left of its passes.
+    int forks = 0;
+    std::uint32_t last_pass = 0;
+    Time turns_away_until = Time::min();
   };
 
   Entry* find(const TrunkId& id, const Channel& from);
+  [[nodiscard]] bool hear(Entry& trunk, ByteSpan message);
   void echo(Entry& trunk);
   void pulse(Entry& trunk);
 
   Scheduler& scheduler_;
   const Queue queue_;
+  const Terms terms_;
   Random random_;
   HashMap<TrunkId, std::unique_ptr<Entry>> trunks_;
 };

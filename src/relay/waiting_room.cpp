@@ -22,6 +22,7 @@ constexpr int kOneInFullNetworkIn = 32;
 constexpr double kFullShare = 0.06;
 constexpr double kAnswersRemembered = 32;
 constexpr Duration kFullFor = 15s;
+constexpr Duration kPressureLasts = 500ms;
 constexpr Duration kWaitRemembered = 100ms;
 // An origin's own link is one of many on its paths, and seldom shows that they are congested. So a
 // relay that has refused for its lag tells its users of a queue, and they stop hedging.
@@ -80,13 +81,13 @@ class WaitingRoom::Guest final : Channel::Owner {
     first.admit_(std::move(first.channel_));
   }
   void refuse() {
-    ++room_.refused_;
-    channel_->append_message({});
+    room_.refuse(*channel_);
     leave();
   }
   std::unique_ptr<Guest> leave() {
     const Time now = room_.scheduler_.now();
     room_.waits_.at(lane_) = {now, now - came_};
+    if (lane_ != kExcess) room_.note_wait(now - came_);
     return room_.guests_.remove(*this);
   }
   void on_cell(Channel& channel, CellBody /*illegal*/) override { on_ended(channel); }
@@ -154,13 +155,26 @@ bool WaitingRoom::backed_up(std::size_t position, const Channel& channel) {
   return sheds(channel.link_delay(), limit, kOneAlwaysIn);
 }
 
+void WaitingRoom::note_wait(Duration wait) {
+  const Time now = scheduler_.now();
+  const bool recent = now < usual_.ended + kPressureLasts;
+  usual_ = {now, recent ? usual_.length + (wait - usual_.length) / 4 : wait};
+}
+
+Duration WaitingRoom::pressure() const {
+  return std::max(scheduler_.now() < usual_.ended + kPressureLasts ? usual_.length : 0s, lag_());
+}
+
+void WaitingRoom::refuse(Channel& channel) {
+  ++refused_;
+  channel.append_message({});
+}
+
 void WaitingRoom::enter(Request request, std::unique_ptr<Channel> channel) {
   const bool lagging = congested(request.position, *channel);
   if (lagging) congested_until_ = scheduler_.now() + kFullFor;
-  if (lagging || backed_up(request.position, *channel)) {
-    ++refused_;
-    return channel->append_message({});
-  }
+  if (const Duration wait = channel->link_delay(); wait > 0s) note_wait(wait);
+  if (lagging || backed_up(request.position, *channel)) return refuse(*channel);
   guests_.add(std::make_unique<Guest>(*this, std::move(request), std::move(channel)));
 }
 

@@ -37,6 +37,9 @@ class WaitingRoom {
     std::function<void(std::unique_ptr<Channel>)> admit;
   };
   void enter(Request request, std::unique_ptr<Channel> channel);
+  void refuse(Channel& channel);
+  // How long work now waits here, for the processor or for the line.
+  Duration pressure() const;
   // How long the last such request waited, if that was just now. Never short in a congestion.
   Duration queue(std::size_t position, const Channel& channel) const;
   // Another relay has answered a request that this one passed on.
@@ -45,6 +48,7 @@ class WaitingRoom {
 
  private:
   class Guest;
+  void note_wait(Duration wait);
   bool sheds(Duration queue, Duration for_all, int one_passes_in);
   bool congested(std::size_t position, const Channel& channel);
   bool backed_up(std::size_t position, const Channel& channel);
@@ -71,6 +75,8 @@ class WaitingRoom {
   double neighbours_refusing_ = 0;
   Time network_full_until_;
   Time congested_until_;
+  // The mean of the last few.
+  Wait usual_;
 };
 
 }  // namespace lh

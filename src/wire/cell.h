@@ -39,7 +39,8 @@ enum class Topic : std::uint8_t {
   kCatchUp,    // Between the seats of an arc.
   // Only on the wire: a circuit that a host opens at its guard.
   kHostCircuit,
-  kMaxValue = kHostCircuit,
+  kPressure,  // A guard asks a relay whether it is full.
+  kMaxValue = kPressure,
 };
 
 }  // namespace lh

@@ -3,6 +3,8 @@
 #include "base/time.h"
 #include "crypto/fork_chain.h"
 #include "wire/hop.h"
+#include "wire/pass.h"
+#include "wire/pressure.h"
 
 // How a circuit starts from a trunk. See docs/protocol/trunks.md.
 namespace lh::wire {
@@ -38,8 +40,9 @@ inline std::size_t position_of(const Opening& opening) {
 struct ForkRequest {
   NodeId relay;
   Opening next;
+  std::optional<Pass> pass;
   Extensions<> extensions;
-  LH_FIELDS(relay, next, extensions)
+  LH_FIELDS(relay, next, pass, extensions)
 };
 LH_MESSAGE(ForkRequest);
 
@@ -51,16 +54,28 @@ struct AskForPulse {
   Extensions<> extensions;
   LH_FIELDS(extensions)
 };
-LH_MESSAGE(AskForPulse);
 inline constexpr Duration kShortestPulseGap = 1750ms;
 inline constexpr Duration kLongestPulseGap = 2250ms;
+
+// On a guard's trunk: a visit is beginning, and its first step follows. It is answered by an Echo.
+// If the terms shut that visit out, the guard closes the next stem that this origin uses.
+struct BeginVisit {
+  Luck luck = 0;
+  Extensions<> extensions;
+  LH_FIELDS(luck, extensions)
+};
+
+// On a trunk, besides the empty message.
+using TrunkRequest = OneOf<Kind<0, AskForPulse>, Kind<1, BeginVisit>>;
+LH_MESSAGE(TrunkRequest);
 
 // The answer to an empty message on a trunk.
 struct Echo {
   // How long a fork would now wait for its turn at this hop.
-  std::chrono::duration<std::uint16_t, std::milli> queue{};
+  Millis queue{};
+  Terms terms;
   Extensions<> extensions;
-  LH_FIELDS(queue, extensions)
+  LH_FIELDS(queue, terms, extensions)
 };
 LH_MESSAGE(Echo);
 

@@ -12,4 +12,5 @@
 #include "wire/intro.h"
 #include "wire/key_notice.h"
 #include "wire/link.h"
+#include "wire/pressure.h"
 #include "wire/session.h"

@@ -163,9 +163,6 @@ def test_a_network_short_of_packets_recovers_from_a_restart_of_every_node(tmp_pa
     assert report["goals"] and all(goal["met"] for goal in report["goals"]), report["goals"]
 
 
-@known_issue
 def test_a_network_serves_its_capacity_in_a_surge_and_then_recovers(tmp_path):
     report = simulate(tmp_path, (ROOT / "scenarios/surge-small.toml").read_text())
-    assert report["goals"] and report["groups"]["all"]["served"] > 100
-    with promised():
-        assert all(goal["met"] for goal in report["goals"]), report["goals"]
+    assert report["goals"] and all(goal["met"] for goal in report["goals"]), report["goals"]

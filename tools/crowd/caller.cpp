@@ -20,7 +20,7 @@ class Revisitor final : public Caller {
  public:
   Revisitor(Loop& loop, const Client::Options& options)
       : origin_(loop, options.origin),
-        visits_(origin_, *options.solvers, *options.budget, Path()),
+        visits_(origin_, origin_.solvers(), *options.budget, Path()),
         sweep_(loop) {
     origin_.on_ready = [this] {
       origin_.on_ready = nullptr;

@@ -78,8 +78,8 @@ Crowd::Crowd(SystemLoop& loop, const Arguments& arguments, const NetworkFile& ne
       gap_(Duration(arguments["ramp"].duration()) / std::max<std::size_t>(1, orders_.clients)),
       options_{.origin = Origin::Options{.network = network,
                                          .chain = std::make_shared<Chain>(network),
-                                         .settled = std::make_shared<SettledRoster>()},
-               .solvers = make_solver(loop),
+                                         .settled = std::make_shared<SettledRoster>(),
+                                         .solvers = make_solver(loop)},
                .budget = std::make_shared<SessionBudget>()},
       slices_(loop, arguments, [this] {
         return Json{{"clients", clients_.size()}, {"ready", ready_}, {"counts", tally_.take()}};

@@ -70,9 +70,9 @@ ClientsProgram::ClientsProgram(const Cast& cast, Member& member)
       options_{.origin = Origin::Options{.network = cast.network,
                                          .state = member.clients == 1 ? kState : "",
                                          .chain = std::make_shared<Chain>(cast.network),
-                                         .settled = std::make_shared<SettledRoster>()},
+                                         .settled = std::make_shared<SettledRoster>(),
+                                         .solvers = make_solver(loop_)},
                .hello_in_lookup = cast.scenario.hello_in_lookup,
-               .solvers = make_solver(loop_),
                .budget = std::make_shared<SessionBudget>()},
       clients_(member.clients) {
   // The first fetches the roster, which the others then share.

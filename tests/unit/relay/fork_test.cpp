@@ -142,7 +142,9 @@ TEST_F(VanguardForkTest, AForkCannotSkipOrRepeatAPosition) {
 
 TEST(TrunkTable, ErasesATrunkAfterAnHourWhateverItsOriginDoes) {
   ManualScheduler clock;
-  TrunkTable trunks(clock, [](std::size_t /*position*/, const Channel& /*channel*/) { return 0s; });
+  TrunkTable trunks(
+      clock, [](std::size_t /*position*/, const Channel& /*channel*/) { return 0s; },
+      [](const Channel& /*channel*/) { return wire::Terms{}; });
   const DhKey key = DhKey::generate();
   const Bytes first = noise::Initiator(noise::kClassical, {}, key.public_key()).write({}).value();
   auto handshake = noise::Responder::read(noise::kClassical, noise::Pattern::kNk, {}, key, first);

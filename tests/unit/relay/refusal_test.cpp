@@ -232,38 +232,7 @@ TEST_F(RefusalTest, EvenThereABusyClientGetsItsStockBack) {
   EXPECT_TRUE(run_until(loop_, [&] { return pool.ready() >= 3; }));
 }
 
-TEST_F(RefusalTest, AGuardsRefusalPausesAllOfAClientsCircuits) {
-  context_.yields = true;
-  ASSERT_TRUE(answers(Watched(build({0, 1, 2}, wire::Forward{}))));
-  refuse(0, 1);
-  const Time began = loop_.now();
-  const Watched first(build({0, 1, 2}, wire::Forward{}));
-  ASSERT_TRUE(run_until(loop_, [&] { return context_.strain.paused_until() > began; }));
-  EXPECT_TRUE(answers(Watched(build({0, 1, 2}, wire::Forward{}))));
-  EXPECT_GE(loop_.now() - began, 1500ms);
-  EXPECT_TRUE(answers(first));
-}
-
-TEST_F(RefusalTest, NoLaterHopsRefusalHoldsUpAClientsOtherCircuits) {
-  context_.yields = true;
-  refuse(2, 1000);
-  refuse(3, 1000);
-  const NodeId& guard = nodes_[0]->peer.id;
-  for (const auto& [vanguard, role] : std::vector<std::pair<int, wire::HopRole>>{
-           {1, wire::Forward{}}, {1, wire::Await{}}, {3, wire::Forward{}}}) {
-    ASSERT_TRUE(answers(Watched(build({0, 1, 4}, wire::Forward{}))));
-    Watched watched(build({0, vanguard, 2}, role));
-    bool refused = false;
-    watched.circuit->on_refused = [&] { refused = true; };
-    ASSERT_TRUE(run_until(loop_, [&] {
-      context_.strain.hold(guard, loop_.now(), 1h);
-      return refused;
-    }));
-    EXPECT_EQ(context_.strain.paused_until(), Time::min());
-  }
-}
-
-TEST_F(RefusalTest, NorDoTwoOfThemStopItsHedges) {
+TEST_F(RefusalTest, LaterHopsRefusalsDoNotStopAClientsHedges) {
   context_.yields = true;
   refuse(2, 1000);
   for (const int vanguard : {1, 3}) {

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <list>
+
+#include "base/scheduler.h"
+#include "runtime/workers.h"
+#include "wire/pass.h"
+
+namespace lh {
+
+// Pays for one trunk's forks, while its hop asks a price. It works only for forks that wait.
+class Purse {
+ public:
+  using Solvers = std::function<Workers&()>;
+  Purse(Solvers solvers, const TrunkId& trunk) : solvers_(std::move(solvers)), trunk_(trunk) {}
+
+  void set_price(puzzle::Effort effort);
+  // The hop has refused a fork, so it may count less than this does.
+  void empty() { forks_ = 0; }
+  // While it is held, every fork waits.
+  void hold(bool held);
+
+  bool covers_fork() const { return !held_ && (price_ == 0 || forks_ > 0 || bought_); }
+  // Runs `then` once a fork is covered, in the order of asking, unless `owner` has ended.
+  void await(const Lifetime& owner, Task then);
+  // For a fork that is covered. Gives the pass that it must carry, if any.
+  std::optional<wire::Pass> spend();
+
+ private:
+  struct Waiter {
+    std::weak_ptr<const void> owner;
+    Task then;
+  };
+  void serve();
+  void solve(const puzzle::Solver& solver);
+
+  const Solvers solvers_;
+  const TrunkId trunk_;
+  puzzle::Effort price_ = 0;
+  bool held_ = false;
+  bool solving_ = false;
+  // What is left of the last pass that was sent.
+  int forks_ = 0;
+  std::uint32_t number_ = 0;
+  std::optional<wire::Pass> bought_;
+  std::list<Waiter> waiters_;
+  Lifetime lifetime_;
+};
+
+}  // namespace lh

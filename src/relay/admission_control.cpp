@@ -1,0 +1,138 @@
+#include "relay/admission_control.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace lh {
+namespace {
+
+// Quick polls would be a seventh of a small network's packets. So they are only for the start of
+// an overload, and for what may be its end.
+constexpr Duration kPollGap = 300ms;
+constexpr Duration kSlowPollGap = 1s;
+constexpr Duration kQuickFor = 4s;
+constexpr int kShortCalm = 4;
+constexpr double kSlowSampleWeight = 2;
+// After an alarm, or a relay's word of a queue.
+constexpr Duration kAlertFor = 5s;
+// So that the evidence is complete in three round trips.
+constexpr int kFollowUps = 2;
+// If a fifth of the relays lie, they get this far once in about 9,000 answers.
+constexpr int kEnoughEvidence = 6;
+constexpr std::size_t kSamplesKept = 5;
+
+// The median queue that is aimed at, and how much more halves the share.
+constexpr Duration kTarget = 40ms;
+constexpr Duration kHalving = 100ms;
+// For each sample, the lasting share takes on this power of the relief. The queues take about 3 s
+// to follow a change, so much more makes it swing.
+constexpr double kGain = 0.04;
+constexpr double kFirstShare = 0.4;
+constexpr double kLeastShare = 0.05;
+// For each sample within the target, times the share's root, which draws all guards to one share.
+constexpr double kGrowth = 0.012;
+// After so many of those in a row, growth quickens by a third with each.
+constexpr int kLongCalm = 9;
+
+// About 25 ms of one core for each pass.
+constexpr int kEffort = 8;
+// Those who will not pay would fill the network again at once, so the price falls slowly.
+constexpr Duration kPriceHalves = 5s;
+
+}  // namespace
+
+AdmissionControl::AdmissionControl(Scheduler& scheduler, Task poll)
+    : scheduler_(scheduler), poll_(std::move(poll)) {}
+
+void AdmissionControl::alarm() {
+  alert_until_ = scheduler_.now() + kAlertFor;
+  if (tick_.running()) return;
+  samples_.clear();
+  evidence_ = 0;
+  quick_until_ = scheduler_.now() + kQuickFor / 2;
+  for (int i = 0; i < kFollowUps; ++i) poll_();
+  await_poll();
+}
+
+Duration AdmissionControl::poll_gap() const {
+  const bool quick =
+      scheduler_.now() < quick_until_ || (rationing_ && calm_in_a_row_ >= kShortCalm);
+  return quick ? kPollGap : kSlowPollGap;
+}
+
+void AdmissionControl::await_poll() {
+  const Duration gap = poll_gap();
+  tick_.start(random_.between(gap / 2, gap * 3 / 2), [this] {
+    if (!rationing_ && scheduler_.now() >= alert_until_) return;
+    await_poll();
+    poll_();
+  });
+}
+
+void AdmissionControl::hear(const PressurePoll::Sample& sample) {
+  if (!tick_.running()) return;
+  if (sample.queue > kTarget) alert_until_ = scheduler_.now() + kAlertFor;
+  const auto known = std::ranges::find(samples_, sample.number, &PressurePoll::Sample::number);
+  if (known != samples_.end()) {
+    *known = sample;
+  } else if (sample.number > forgotten_) {
+    samples_.push_back(sample);
+    if (samples_.size() > kSamplesKept) {
+      forgotten_ = std::max(forgotten_, samples_.front().number);
+      samples_.pop_front();
+    }
+    count(std::max(sample.queue, sample.late) >= wire::kFull);
+  }
+}
+
+// By how much to cut the share for now, so that the queues drain.
+double AdmissionControl::relief() const {
+  // Lateness alone may be this relay's own line, which anyone can fill.
+  const bool confirmed = scheduler_.now() < alert_until_;
+  std::vector<Duration> delays;
+  for (const auto& sample : samples_) {
+    delays.push_back(std::max(sample.queue, confirmed ? sample.late : 0s));
+  }
+  std::ranges::sort(delays);
+  const Duration excess = std::clamp<Duration>(delays[delays.size() / 2] - kTarget, 0s, 1s);
+  return 1 / (1 + in_seconds(excess) / in_seconds(kHalving));
+}
+
+void AdmissionControl::count(bool full) {
+  const int before =
+      std::exchange(evidence_, std::clamp(evidence_ + (full ? 1 : -1), 0, kEnoughEvidence));
+  if (rationing_) return adjust();
+  if (evidence_ == kEnoughEvidence) {
+    rationing_ = true;
+    quick_until_ = scheduler_.now() + kQuickFor;
+    share_ = kFirstShare;
+    calm_in_a_row_ = 0;
+  } else if (evidence_ > before) {
+    for (int i = 0; i < kFollowUps; ++i) poll_();
+  }
+}
+
+void AdmissionControl::adjust() {
+  const double steps = poll_gap() == kPollGap ? 1 : kSlowSampleWeight;
+  if (const double cut = relief(); cut < 1) {
+    calm_in_a_row_ = 0;
+    share_ = std::max(share_ * std::pow(cut, kGain * steps), kLeastShare);
+    return;
+  }
+  const double haste = 1 + std::max(++calm_in_a_row_ - kLongCalm, 0) / 3.0;
+  share_ = std::min(share_ + kGrowth * steps * haste * std::sqrt(share_), 1.0);
+  if (share_ < 1 || evidence_ > 0) return;
+  rationing_ = false;
+  free_from_ = scheduler_.now() + kEffort * kPriceHalves;
+}
+
+wire::Terms AdmissionControl::terms() const {
+  if (!rationing_) {
+    const Duration left = std::max(free_from_, scheduler_.now()) - scheduler_.now();
+    return {static_cast<puzzle::Effort>(left / kPriceHalves)};
+  }
+  const double share = share_ * relief();
+  return {kEffort, static_cast<wire::Luck>(std::lround((1 - share) * (wire::kLucks - 1)))};
+}
+
+}  // namespace lh
