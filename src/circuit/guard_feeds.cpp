@@ -122,20 +122,6 @@ void GuardFeeds::end_pause(Colour colour) {
   if (!follower.served()) follower.refresh();
 }
 
-void GuardFeeds::ask_witness(Colour colour) {
-  std::unique_ptr<Follower>& follower = witnesses_.at(static_cast<std::size_t>(colour));
-  const RelayInfo* witness = guards_.witness(colour);
-  if (witness == nullptr) return;
-  follower = std::make_unique<Follower>(
-      scheduler_, links_, roster_, random_,
-      Follower::Options{.sources = [peer = peer_of(*witness)] { return std::vector{peer}; },
-                        .only_guards = true});
-  follower->on_answer = [this, colour, &follower] {
-    if (guards_.witness(colour) == nullptr) follower.reset();
-  };
-  follower->on_failed = [&follower] { follower.reset(); };
-}
-
 std::vector<Peer> GuardFeeds::in_use(Colour colour) const {
   const RelayInfo* guard = guards_.current(colour);
   return guard != nullptr ? std::vector{peer_of(*guard)} : std::vector<Peer>();

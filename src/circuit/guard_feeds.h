@@ -44,8 +44,6 @@ class GuardFeeds {
   void hurry(Colour colour);
   // That colour's guard has answered a circuit, so if it was failing it is worth asking again now.
   void end_pause(Colour colour);
-  // Follows the roster from GuardWatch::witness too, for as long as there is one.
-  void ask_witness(Colour colour);
   // Tries the guards, and if all are silent asks outsiders without a host's wait. `done` gets who
   // answered, or nothing if nobody did in time. Throws Error for a user of bridges.
   using Rejoined = std::function<void(std::optional<RosterSearch::Source>)>;
@@ -63,10 +61,10 @@ class GuardFeeds {
   void end_rejoin(std::optional<RosterSearch::Source> source);
 
   Scheduler& scheduler_;
-  Links& links_;
+  const Links& links_;
   Random& random_;
   const Options options_;
-  RosterView& roster_;
+  const RosterView& roster_;
   const GuardWatch& guards_;
   const Pins& pins_;
   // Only this one fetches the first roster of all.
@@ -75,7 +73,6 @@ class GuardFeeds {
   LookupRoster amber_lookups_;
   LookupRoster blue_lookups_;
   RosterSearch search_;
-  std::array<std::unique_ptr<Follower>, 2> witnesses_;
   std::optional<Time> last_answer_;
   bool guard_answered_ = false;
   std::vector<Rejoined> rejoining_;

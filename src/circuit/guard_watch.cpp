@@ -2,7 +2,6 @@
 
 #include "base/log.h"
 #include "circuit/pace.h"
-#include "feed/follower.h"
 #include "roster/bridge_colour.h"
 #include "roster/kin.h"
 #include "roster/rulings.h"
@@ -15,8 +14,7 @@ constexpr Duration kLongestWantedPause = 10s;
 // move thousands of circuits, so a guard gets this part of the spread longer, up to a limit.
 constexpr int kGracesInSpread = 20;
 constexpr Duration kLongestGrace = 2s;
-// Before a standby is asked for the roster's word: beyond two round trips of a ping, which lets TCP
-// mend one lost packet; and for a dial.
+// Before a standby is asked for the roster's word: beyond a ping's round trip, and for a dial.
 constexpr Duration kLateAfter = 100ms;
 constexpr Duration kLateDial = 1500ms;
 // From its start, or from when it last needed a guard of that colour.
@@ -112,19 +110,24 @@ bool GuardWatch::none_answers(Colour colour) const {
 bool GuardWatch::stood_in_for(const NodeId& guard) const {
   const RelayInfo* relay = find(guard);
   if (relay == nullptr || !relay->guard || !pinned(relay->colour).contains(guard)) return true;
-  if (failed(guard)) return !none_answers(relay->colour);
-  return is_late(guard) && !relay->up() && current(relay->colour) != relay;
+  return failed(guard) && !none_answers(relay->colour);
 }
 
-bool GuardWatch::is_late(const NodeId& guard) const {
-  const auto found = health_.find(guard);
-  return found != health_.end() && found->second.late;
-}
-
-const RelayInfo* GuardWatch::witness(Colour colour) const {
-  const RelayInfo* guard = current(colour);
-  if (guard == nullptr || !is_late(guard->id)) return nullptr;
-  return standby(colour, [guard](const NodeId& id) { return id != guard->id; });
+// The standby's roster stays here, or the other colour's guard could see its effects. Lateness
+// alone moves nothing, since a stranger's load can cause it.
+void GuardWatch::consult_standby(const NodeId& guard, Colour colour, Health& health) {
+  const RelayInfo* next = standby(colour, [&](const NodeId& id) { return id != guard; });
+  if (!consults_ || next == nullptr || health.failed || is_idle(colour)) return;
+  health.marks = std::make_unique<RosterView>(roster_, chain_);
+  health.follower = std::make_unique<Follower>(
+      scheduler_, links_, *health.marks, random_,
+      Follower::Options{.sources = [peer = peer_of(*next)] { return std::vector{peer}; },
+                        .only_guards = true});
+  health.follower->on_failed = [&health] { health.follower.reset(); };
+  health.follower->on_answer = [this, guard, &health] {
+    const RelayInfo* listed = (*health.marks)->find(guard);
+    if (listed != nullptr && !listed->up()) set_failed(health, true);
+  };
 }
 
 void GuardWatch::check(const NodeId& guard) {
@@ -212,13 +215,12 @@ void GuardWatch::probe(const NodeId& guard) {
   const Duration usual = round_trip ? 500ms + 4 * *round_trip : 2s;
   const Time due = scheduler_.now() + usual +
                    std::min(idle_spread(*roster_.current()) / kGracesInSpread, kLongestGrace);
-  health.timer.start(round_trip ? kLateAfter + 2 * *round_trip : kLateDial, [=, this, &health] {
+  health.timer.start(round_trip ? kLateAfter + *round_trip : kLateDial, [=, this, &health] {
     health.timer.start_at(due, [this, &health, colour] {
       health.overdue = !health.failed;
       if (health.overdue) try_standby(colour);
     });
-    health.late = !health.failed && !is_idle(colour);
-    if (health.late) on_late(colour);
+    consult_standby(guard, colour, health);
   });
   links_.probe(peer_of(*relay), lifetime_.guard([this, guard, colour, &health](bool alive) {
     set_failed(health, !alive);
@@ -226,7 +228,7 @@ void GuardWatch::probe(const NodeId& guard) {
       health_.erase(guard);
       return outrun(colour);
     }
-    health.probing = health.late = health.overdue = false;
+    health.probing = health.overdue = false;
     if (any_overdue(colour)) try_standby(colour);
     health.pause = health.pause == 0s ? std::max<Duration>(spread_() / kFirstPauseInSpread, 250ms)
                                       : std::min(2 * health.pause, longest_pause());
@@ -260,6 +262,7 @@ void GuardWatch::outrun(Colour colour) {
 }
 
 void GuardWatch::set_failed(Health& health, bool failed) {
+  health.follower.reset();
   if (std::exchange(health.failed, failed) == failed) return;
   log::info("a guard {}", failed ? "does not answer" : "answers again");
   on_changed();

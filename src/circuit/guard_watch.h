@@ -4,6 +4,7 @@
 #include <set>
 
 #include "circuit/pins.h"
+#include "feed/follower.h"
 #include "link/links.h"
 #include "roster/view.h"
 
@@ -30,13 +31,14 @@ class GuardWatch {
   // The best that has not failed and passes `accept`, or null.
   const RelayInfo* standby(Colour colour, const std::function<bool(const NodeId&)>& accept) const;
   bool none_answers(Colour colour) const;
-  // It has failed, or is late and marked down, and another of its colour is better; or it is no
-  // longer a pinned guard.
+  // It has failed, and another of its colour has not; or it is no longer a pinned guard.
   bool stood_in_for(const NodeId& guard) const;
-  // While the guard in use is late with a pong: the standby, whose newer roster may mark that guard
-  // down. Lateness alone moves nothing, since a stranger's load can cause it.
-  const RelayInfo* witness(Colour colour) const;
-  Callback<Colour> on_late;
+  // From now on, while a visit waits for a guard that is late, it follows the roster from the
+  // standby. If that marks the guard down, the guard has failed. For `chain`, see RosterView.
+  void consult_standbys(std::shared_ptr<Chain> chain) {
+    consults_ = true;
+    chain_ = std::move(chain);
+  }
   // Pings it, unless it has just been heard. If its link is gone, an idle client first rests for up
   // to the spread, since a restart of relays closes every client's links at the same moment.
   void check(const NodeId& guard);
@@ -68,11 +70,13 @@ class GuardWatch {
     explicit Health(Scheduler& scheduler) : timer(scheduler) {}
     bool failed = false;
     bool probing = false;
-    bool late = false;
     bool overdue = false;
     bool resting = false;
     Duration pause{};
     Timer timer;
+    // While it is late: the standby's roster.
+    std::unique_ptr<RosterView> marks;
+    std::unique_ptr<Follower> follower;
   };
   struct Rest {
     Time until;
@@ -83,7 +87,7 @@ class GuardWatch {
   template <class Silent>
   const RelayInfo* best(Colour colour, const Silent& silent) const;
   bool is_idle(Colour colour) const;
-  bool is_late(const NodeId& guard) const;
+  void consult_standby(const NodeId& guard, Colour colour, Health& health);
   bool any_overdue(Colour colour) const;
   bool is_spared(const RelayInfo& guard) const;
   void rest_if_unlinked();
@@ -100,6 +104,8 @@ class GuardWatch {
   const Pins& pins_;
   const std::function<Duration()> spread_;
   const bool restarted_;
+  bool consults_ = false;
+  std::shared_ptr<Chain> chain_;
   std::map<NodeId, RelayInfo> bridges_;
   std::array<PinnedRelays, 2> bridge_pins_;
   // Only guards that are being probed or have failed.

@@ -115,8 +115,8 @@ Origin::Origin(Loop& loop, Options options)
     };
   }
   guards_.on_changed = review_soon;
-  // A host is sent each entry as it comes, by its guard of the other colour.
-  if (!host) guards_.on_late = [this](Colour colour) { feeds_.ask_witness(colour); };
+  // A host must not show itself to a standby for a delay that a visitor may have caused.
+  if (!host) guards_.consult_standbys(options_.chain);
   feeds_.on_answer = [this] { check_ready(); };
   subscription_ = roster_.subscribe([this] { review(); });
   review_soon();

@@ -6,7 +6,6 @@
 #include "feed/server.h"
 #include "runtime/system_loop.h"
 #include "support/loopback.h"
-#include "support/manual_scheduler.h"
 #include "support/test_network.h"
 
 namespace lh {
@@ -60,20 +59,6 @@ TEST_F(GuardFeedsTest, NoOutsiderIsAskedWhileAStoredGuardOfEitherColourWouldAnsw
   feeds.on_answer = [&] { ++answers; };
   ASSERT_TRUE(run_until(loop_, [&] { return answers == 8 || outsider_.asked > 0; }));
   EXPECT_EQ(outsider_.asked, 0);
-}
-
-TEST_F(GuardFeedsTest, TheStandbyIsAskedWhetherALateGuardIsMarkedDown) {
-  served_.adopt(network_.extend(loop_.wall(), {wire::MarkDown{blue_.peer.id}}));
-  const FeedServer server(loop_, blue_standby_.links, served_);
-  // The guards' and the feeds' own timers stand still, so nothing else turns to the standby.
-  ManualScheduler clock;
-  GuardWatch guards(clock, random_, links_, view_, pins_, [] { return 0s; });
-  GuardFeeds feeds(clock, links_, random_, view_, guards, pins_, {});
-  guards.on_late = [&](Colour colour) { feeds.ask_witness(colour); };
-  guards.check(blue_.peer.id);
-  clock.advance(1500ms);
-  ASSERT_TRUE(run_until(loop_, [&] { return !view_->up(blue_.peer.id); }));
-  EXPECT_EQ(guards.current(Colour::kBlue)->id, blue_standby_.peer.id);
 }
 
 // As when all relays restart. In a network of this size, idle clients spread out over two minutes.

@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include "feed/server.h"
 #include "runtime/system_loop.h"
 #include "support/loopback.h"
 #include "support/manual_scheduler.h"
@@ -86,7 +87,7 @@ TEST_F(GuardWatchTest, ASilentStandbyIsNotDialledAgainOnceAnEarlierGuardAnswers)
   EXPECT_EQ(links_.link_count(), 2);
 }
 
-// A client among 80 relays, where the spread is two minutes. Its guards answer when their loop
+// A client among 80 relays, where the spread is two minutes. Its guard answers when that loop
 // runs, and its own timers go by `clock_`.
 class GuardWatchInCrowd : public testing::Test {
  protected:
@@ -108,18 +109,18 @@ class GuardWatchInCrowd : public testing::Test {
   void link_to_guard() {
     links_.probe(guard_.peer, [](bool /*alive*/) {});
     ASSERT_TRUE(run_until(loop_, [&] {
-      run_for(guards_loop_, 1ms);
+      run_for(guard_loop_, 1ms);
       return links_.round_trip(guard_.peer.id).has_value();
     }));
   }
   bool rests() const { return watch_->resting_until(Colour::kAmber) > clock_.now(); }
 
   SystemLoop loop_;
-  SystemLoop guards_loop_;
+  SystemLoop guard_loop_;
   Random random_{1};
   TestNetwork network_{random_, 1, test_parameters(5, Parameters().period)};
-  const ListeningNode guard_{guards_loop_};
-  const ListeningNode standby_{guards_loop_};
+  ListeningNode guard_{guard_loop_};
+  ListeningNode standby_{loop_};
   RosterView view_{loop_, network_.file};
   WallTime signed_at_;
   Pins pins_;
@@ -175,22 +176,26 @@ TEST_F(GuardWatchInCrowd, ASlowFirstDialGoesOnForAVisitOrAfterALongAbsence) {
 
 TEST_F(GuardWatchInCrowd, ALateGuardIsLeftEarlyOnlyOnTheRostersWord) {
   start(1h);
+  RosterView served(loop_, network_.file);
+  served.adopt(network_.chain.update_from(0));
+  const FeedServer server(loop_, standby_.links, served);
+  watch_->consult_standbys(nullptr);
   link_to_guard();
   const Duration round_trip = links_.round_trip(guard_.peer.id).value();
   run_for(loop_, 2 * round_trip);
   watch_->check(guard_.peer.id);
-  EXPECT_EQ(watch_->witness(Colour::kAmber), nullptr);
-  int late = 0;
-  watch_->on_late = [&](Colour /*colour*/) { ++late; };
-  clock_.advance(100ms + 2 * round_trip);
-  EXPECT_EQ(late, 1);
-  EXPECT_EQ(watch_->witness(Colour::kAmber), view_->find(standby_.peer.id));
+  clock_.advance(100ms + round_trip);
+  ASSERT_TRUE(run_until(loop_, [&] { return server.followers() == 1; }));
+  run_for(loop_, 50ms);
   EXPECT_EQ(watch_->current(Colour::kAmber)->id, guard_.peer.id);
-  EXPECT_FALSE(watch_->stood_in_for(guard_.peer.id));
 
-  view_.adopt(network_.extend(signed_at_ + 1s, {wire::MarkDown{guard_.peer.id}}));
-  EXPECT_EQ(watch_->current(Colour::kAmber)->id, standby_.peer.id);
-  EXPECT_TRUE(watch_->stood_in_for(guard_.peer.id));
+  served.adopt(network_.extend(signed_at_ + 1s, {wire::MarkDown{guard_.peer.id}}));
+  ASSERT_TRUE(run_until(loop_, [&] {
+    clock_.advance(100us);
+    return watch_->stood_in_for(guard_.peer.id);
+  }));
+  EXPECT_TRUE(links_.round_trip(guard_.peer.id)) << "the link was given up first";
+  EXPECT_TRUE(view_->up(guard_.peer.id)) << "the other colour would act on it too";
 }
 
 }  // namespace
