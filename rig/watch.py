@@ -49,7 +49,8 @@ def _seats_of(status: Answer) -> dict[str, list[str]] | None:
     return {
         f"{seat['period']}/{seat['arc']}": [
             f"{seat['seats']} seats",
-            *(quality for quality in ("founder", "once_sure", "sure") if seat[quality]),
+            *(quality for quality in ("founder", "sure") if seat[quality]),
+            *([f"succeeds {seat['succeeds']}"] if seat.get("succeeds") else []),
         ]
         for seat in status["directory"]["seats"]
     }

@@ -17,6 +17,8 @@ def _check(timeline: Timeline) -> Check:
     kinds = "network", "publish", "status", "fetch", "death", "recovery"
     events = [event for kind in kinds for event in timeline[kind]]
     events += _observations(timeline)
+    ids = {name: id for id, name in timeline.names.items()}
+    events += [each | {"nodes": [ids.get(each["node"])]} for each in timeline["loss"]]
     return Check(sorted([*events, *_cuts(timeline)], key=start_of), timeline.skew)
 
 

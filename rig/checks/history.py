@@ -71,7 +71,8 @@ class Check:
 
     def _judge_publish(self, publish: Event) -> Iterator[Violation]:
         self.counts["publishes_acknowledged"] += 1
-        if len(set(publish["answer"]["acknowledged_by"])) < self._seats.quorum(version(publish)[0]):
+        needed = self._seats.write_quorum(version(publish)[0])
+        if len(set(publish["answer"]["acknowledged_by"])) < needed:
             yield Violation("too_few_acknowledgements", publish)
         earlier = self._acknowledged(publish, version(publish)[0])
         if earlier and version(earlier) >= version(publish):

@@ -32,7 +32,9 @@ class SeatRepair {
     Time stored_at;
   };
 
-  bool is_ready(const NodeId& id, const ArcOfPeriod& arc, Generation generation) const;
+  const SeatHealth* sure_seat(const NodeId& id, const ArcOfPeriod& arc,
+                              Generation generation) const;
+  bool can_spare(const Roster& roster, const Ring& ring, Arc arc, const NodeId& failed) const;
 
   const Scheduler& scheduler_;
   std::map<NodeId, Heard> heard_;

@@ -19,9 +19,10 @@ constexpr Duration kPatience = 1s;
 constexpr std::size_t kMostPeers = 64;
 
 // Whether each of those seats is still so held, or has since gone to another.
-bool leads_to(const std::vector<SeatState>& earlier, const std::vector<SeatState>& present) {
-  return std::ranges::equal(earlier, present, [](const SeatState& then, const SeatState& now) {
-    return then == now || then.joined < now.joined;
+bool leads_to(const std::vector<SeatHistory>& earlier, const std::vector<SeatState>& present) {
+  return std::ranges::equal(earlier, present, [](const SeatHistory& then, const SeatState& now) {
+    return !then.empty() &&
+           (SeatState{then[0].id, then[0].joined} == now || then[0].joined < now.joined);
   });
 }
 
@@ -30,25 +31,25 @@ bool leads_to(const std::vector<SeatState>& earlier, const std::vector<SeatState
 CatchUp::CatchUp(const SeatContext& context, Seating seating)
     : context_(context),
       seating_(std::move(seating)),
+      seats_(ring_of(context, seating_).histories(seating_.arc.index)),
+      seal_quorum_(ring_of(context, seating_).seal_quorum(seating_.k)),
       doubts_twins_(seating_.unanimous &&
                     sure_at(context, seating_) < seating_.find(context.id)->joined),
       next_(context.scheduler),
       review_(context.scheduler) {
-  Seats seats = seating_.seats;
+  std::vector<SeatState> seats = seating_.seats;
   std::ranges::shuffle(seats, context_.random);
   std::ranges::stable_partition(
       seats, [this](const SeatState& seat) { return !context_.rings.is_down(seat.id); });
-  add_peers(seats);
+  for (const SeatState& seat : seats) add_peer(seat.id);
   next_.start_at(std::max(context.scheduler.now(), context.started + kStartPause),
                  [this] { begin(); });
 }
 
-void CatchUp::add_peers(const Seats& seats) {
-  for (const SeatState& seat : seats) {
-    if (seat.id != context_.id && peers_.size() < kMostPeers &&
-        std::ranges::count(peers_, seat.id, &Peer::id) == 0) {
-      peers_.emplace_back(context_.scheduler, seat.id);
-    }
+void CatchUp::add_peer(const NodeId& id) {
+  if (id != context_.id && peers_.size() < kMostPeers &&
+      std::ranges::count(peers_, id, &Peer::id) == 0) {
+    peers_.emplace_back(context_.scheduler, id);
   }
 }
 
@@ -87,7 +88,7 @@ void CatchUp::ask_page(Peer& peer, const BlindedKey& first, const std::optional<
                                                    : *reply->next <= first)) {
       return end_copy(peer, std::nullopt);
     }
-    const Copy copy = begun.value_or(Copy{asked, reply->process, reply->sure, reply->disk});
+    const Copy copy = begun.value_or(Copy{asked, reply->process, reply->disk});
     take_page(peer, std::move(*reply), copy);
   };
   context_.peers.ask(peer.id, wire::encode(request), lifetime_.guard(answered));
@@ -147,10 +148,13 @@ void CatchUp::end_copy(Peer& peer, std::optional<Copy> copy) {
 void CatchUp::review() {
   const Time now = context_.scheduler.now();
   const auto own = disk_state(context_, seating_);
-  if (!own || !enough(*own)) return review_.start(kLongestPause, [this] { review(); });
+  if (!own || !enough(*own)) {
+    ask_the_rest();
+    return review_.start(kLongestPause, [this] { review(); });
+  }
   patient_until_ = patient_until_.value_or(now + kPatience);
   const auto awaited = [this](const Peer& peer) {
-    return peer.tries == 0 && !context_.rings.is_down(peer.id);
+    return peer.tries == 0 && seating_.has(peer.id) && !context_.rings.is_down(peer.id);
   };
   if (now < *patient_until_ && std::ranges::any_of(peers_, awaited))
     return review_.start_at(*patient_until_, [this] { review(); });
@@ -162,19 +166,33 @@ void CatchUp::review() {
 }
 
 bool CatchUp::enough(const wire::DiskState& own) {
-  if (!has_quorum(seating_.seats, own)) return false;
+  const std::size_t all = seating_.seats.size();
+  const bool newcomer = own.sure_at.value_or(0) < seating_.find(context_.id)->joined;
+  // Emptied disks may be any number, so one of the intact must be in each write quorum. Some
+  // earlier releases acknowledged with k seats.
+  ReadingGoal goal{.read = seating_.quorum(),
+                   .intact = seating_.unanimous ? seating_.k : all - seating_.write_quorum() + 1,
+                   .sealed = newcomer ? seal_quorum_ : 0};
+  if (!has_read(seats_, goal, own)) return false;
   if (!context_.rings.predates_recovery(seating_.arc.ring)) return true;
 
   // Entries that a recovery entry left out may have given the seats to others, who then took
-  // descriptors. Any quorum has a disk that names them, or one that has copied them since.
-  Seats since_recovery = seating_.seats;
-  for (SeatState& seat : since_recovery)
-    seat.joined = std::max(seat.joined, first_height(epoch_of(seating_.generation)));
-  if (has_quorum(since_recovery, own)) return true;
-  const std::vector<Seats> lost = lost_memberships(own);
-  for (const Seats& seats : lost) add_peers(seats);
-  ask_the_rest();
-  return std::ranges::all_of(lost, [&](const Seats& seats) { return has_quorum(seats, own); });
+  // descriptors. Of k seats that have been sure since, one has truly copied them. Otherwise a
+  // quorum has a disk that names them.
+  Seats since_recovery = seats_;
+  for (SeatHistory& seat : since_recovery) {
+    for (SeatHolder& holder : seat)
+      holder.joined = std::max(holder.joined, first_height(epoch_of(seating_.generation)));
+  }
+  if (has_read(since_recovery, {.read = seating_.k}, own)) return true;
+  goal.sealed = std::max(goal.sealed, goal.read);
+  // An earlier release's entries also said which seats had missed a descriptor.
+  if (seating_.unanimous) goal.read = all;
+  if (!has_read(seats_, goal, own)) return false;
+  goal.sealed = seal_quorum_;
+  return std::ranges::count_if(lost_memberships(own), [&](const Seats& seats) {
+           return !has_read(seats, goal, own);
+         }) == 0;
 }
 
 std::vector<CatchUp::Seats> CatchUp::lost_memberships(const wire::DiskState& own) const {
@@ -191,35 +209,24 @@ std::vector<CatchUp::Seats> CatchUp::lost_memberships(const wire::DiskState& own
   return lost;
 }
 
-bool CatchUp::has_quorum(const Seats& seats, const wire::DiskState& own) const {
-  return has_quorum_at(Time::min(), seats, own) ||
-         std::ranges::any_of(peers_, [&](const Peer& peer) {
-           return peer.copy && has_quorum_at(peer.lease.from(), seats, own);
-         });
-}
-
-bool CatchUp::has_quorum_at(Time moment, const Seats& seats, const wire::DiskState& own) const {
-  std::size_t disks = 0;
-  std::size_t once_sure = 0;
-  std::size_t sure = 0;
-  for (const SeatState& seat : seats) {
-    const auto peer = std::ranges::find(peers_, seat.id, &Peer::id);
-    const Copy* copy =
-        peer != peers_.end() && peer->copy && peer->lease.covers(moment) ? &*peer->copy : nullptr;
-    if (copy == nullptr && seat.id != context_.id) continue;
-    const bool was_sure = (copy != nullptr ? copy->disk : own).sure_at >= seat.joined;
-    // A founder's emptied disk is one of the k-1 that may have lost data. A newcomer's says nothing
-    // of the relay that it replaced.
-    if (was_sure || seat.joined == 0) ++disks;
-    if (was_sure) ++once_sure;
-    if (was_sure && copy != nullptr && copy->sure) ++sure;
+bool CatchUp::has_read(const Seats& seats, const ReadingGoal& goal, const wire::DiskState& own) {
+  const auto met_at = [&](Time moment) {
+    const SeatReading reading(seats, [&](const NodeId& id) -> const wire::DiskState* {
+      if (id == context_.id) return &own;
+      const auto peer = std::ranges::find(peers_, id, &Peer::id);
+      if (peer != peers_.end())
+        return peer->copy && peer->lease.covers(moment) ? &peer->copy->disk : nullptr;
+      add_peer(id);
+      return nullptr;
+    });
+    return reading.meets(goal);
+  };
+  if (met_at(Time::min())) return true;
+  // By index, since peers may be added.
+  for (std::size_t i = 0; i < asked_; ++i) {
+    if (peers_[i].copy && met_at(peers_[i].lease.from())) return true;
   }
-  // Any k seats include one that took part in each acknowledgement, however many were emptied.
-  const std::size_t k = seating_.k;
-  if (disks < seating_.quorum() || once_sure < k) return false;
-  // On a ring with fewer seats than usual, k-1 old disks could be all that two quorums share.
-  return disks >= 2 * k - 1 || sure >= k ||
-         (seating_.unanimous && !context_.rings.predates_recovery(seating_.arc.ring));
+  return false;
 }
 
 }  // namespace lh

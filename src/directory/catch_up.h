@@ -4,12 +4,12 @@
 
 #include "directory/lease.h"
 #include "directory/seat_context.h"
+#include "directory/seat_reading.h"
 
 namespace lh {
 
-// Brings one seat up to date with one arc, at one generation. It merges the disk of every seat that
-// answers into its own, and goes on until those make a quorum. Any two quorums share k seats, so
-// k-1 may lie or have lost data.
+// Brings one seat up to date with one arc, at one generation. It merges the disk of every relay
+// that answers into its own, and goes on until it has read a quorum of seats (see SeatReading).
 class CatchUp {
  public:
   CatchUp(const SeatContext& context, Seating seating);
@@ -24,7 +24,6 @@ class CatchUp {
   struct Copy {
     Time asked;
     Incarnation process;
-    bool sure = false;
     wire::DiskState disk;
   };
   struct Peer {
@@ -37,7 +36,7 @@ class CatchUp {
     unsigned tries = 0;
     Timer retry;
   };
-  using Seats = std::vector<SeatState>;
+  using Seats = std::vector<SeatHistory>;
 
   void begin();
   void ask_the_rest();
@@ -48,18 +47,20 @@ class CatchUp {
   void end_copy(Peer& peer, std::optional<Copy> copy);
 
   void review();
-  void add_peers(const Seats& seats);
+  void add_peer(const NodeId& id);
   std::vector<Seats> lost_memberships(const wire::DiskState& own) const;
   bool enough(const wire::DiskState& own);
-  bool has_quorum(const Seats& seats, const wire::DiskState& own) const;
-  bool has_quorum_at(Time moment, const Seats& seats, const wire::DiskState& own) const;
+  // It also begins to copy any relay that those seats turn out to need.
+  bool has_read(const Seats& seats, const ReadingGoal& goal, const wire::DiskState& own);
 
   const SeatContext& context_;
   const Seating seating_;
+  const Seats seats_;
+  const std::size_t seal_quorum_;
   // Release 0.3.0 ordered twins by marks that are gone, and a seat that was not complete then may
   // hold the wrong one.
   const bool doubts_twins_;
-  // The other seats, and then the members of lost memberships. The first `asked_` are under way.
+  // The other seats, and then earlier holders as they are needed. The first `asked_` are under way.
   std::deque<Peer> peers_;
   std::size_t asked_ = 0;
   // Once it has a quorum: until when it waits for the first answers of the others.

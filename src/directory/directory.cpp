@@ -64,11 +64,6 @@ SeatHealth Directory::health() const {
   return health;
 }
 
-bool Directory::once_sure(const Seating& seating) const {
-  const SeatState* seat = seating.find(context_.id);
-  return seat != nullptr && shelf_.readable() && sure_at(context_, seating) >= seat->joined;
-}
-
 wire::SeatStanding Directory::standing(const Seating& seating) const {
   const RosterRings& rings = context_.rings;
   const Period period = seating.arc.ring.period;
@@ -171,16 +166,14 @@ void Directory::put(const wire::PutDescriptor& offer, const Reply& reply) {
 
 std::optional<Bytes> Directory::page(const NodeId& peer, const wire::CatchUpRequest& request) {
   const auto seating = context_.rings.seating(request.arc);
-  // It may have had a seat in entries that a recovery entry left out.
-  const bool may_hold =
-      seating && (seating->has(context_.id) || context_.rings.predates_recovery(request.arc.ring));
-  if (!may_hold || !seating->binding || !seating->has(peer) ||
+  // This relay need not be a seat: it may have been one, even in entries that are now left out.
+  if (!seating || !seating->binding || !seating->has(peer) ||
       seating->generation != request.generation) {
     return std::nullopt;
   }
   auto disk = disk_state(context_, *seating);
   if (!disk) return std::nullopt;
-  wire::CatchUpReply reply{context_.incarnation, standing(*seating).sure, std::move(*disk)};
+  wire::CatchUpReply reply{context_.incarnation, std::move(*disk)};
   const auto& held = request.held;
   auto listed = held.begin();
   std::size_t size = 0;

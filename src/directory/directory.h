@@ -27,8 +27,6 @@ class Directory {
 
   std::vector<wire::ArcName> sure_arcs() const;
   SeatHealth health() const;
-  // Whether its disk has been a sure one since it got that seat.
-  bool once_sure(const Seating& seating) const;
   std::size_t arc_count() const { return seats_.size(); }
   // Whether it is still catching up after its start, or has long been unsure of a new seat.
   bool lagging() const;

@@ -28,11 +28,13 @@ struct Seating {
   bool has(const NodeId& relay) const { return find(relay) != nullptr; }
 
   // For a fetch, and for catching up.
-  std::size_t quorum() const { return seat_quorum(seats.size(), k); }
+  std::size_t quorum() const { return read_quorum(seats.size(), k); }
   // For an acknowledgement.
-  std::size_t write_quorum() const { return unanimous ? seats.size() : quorum(); }
+  std::size_t write_quorum() const { return lh::write_quorum(seats.size(), k); }
+  // So many may be out, and a fetch still works.
+  std::size_t may_be_out() const { return std::max(seats.size(), quorum()) - quorum(); }
   // For a visit. Two of so many took part in any acknowledgement, so one of them may lie.
-  std::size_t visit_quorum() const { return std::min(k + 1, quorum()); }
+  std::size_t visit_quorum() const { return std::min(std::max(may_be_out() + 1, k) + 1, quorum()); }
 
   // Whether a directory that answered so counts towards a quorum of these seats.
   bool counts(const wire::SeatStanding& theirs) const {

@@ -276,7 +276,7 @@ void Search::give_up() {
 }
 
 void Search::end(LookupResult::Outcome outcome) {
-  result_ = LookupResult{outcome, Fetched{}, context_.rings.k()};
+  result_ = LookupResult{outcome, Fetched{}, std::max(seating_.may_be_out() + 1, seating_.k)};
   for (const SeatState& seat : seating_.seats) result_->seats.push_back(seat.id);
   if (outcome != LookupResult::Outcome::kFound) return;
   if (!best_) best_ = *floor();

@@ -11,8 +11,13 @@ std::optional<ArcSeat::Tenure> ArcSeat::tenure(const std::optional<Seating>& sea
 }
 
 bool ArcSeat::sure() const {
-  return sure_for_ && sure_for_ == tenure(context_.rings.seating(arc_)) &&
-         context_.shelf.readable();
+  if (!sure_for_ || !context_.shelf.readable()) return false;
+  const auto seating = context_.rings.seating(arc_);
+  if (!seating || sure_for_ != tenure(seating)) return false;
+  if (sure_for_->joined == 0) return true;
+  // Until its disk says that it has caught up, a restart would make it need its predecessor again.
+  const Shelf::ArcRecord* saved = context_.shelf.saved_record(arc_, seating->seed);
+  return saved != nullptr && saved->sure_at >= sure_for_->joined;
 }
 
 // Nothing of a ring can have been stored before it was announced.

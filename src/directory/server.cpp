@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "crypto/key_file.h"
 #include "directory/directory.h"
 #include "directory/seat_links.h"
 
@@ -81,11 +82,13 @@ Json DirectoryServer::status() const {
   for (const wire::ArcName& arc : state_->rings.arcs_of(state_->id)) {
     const auto seating = state_->rings.seating(arc);
     if (!seating) continue;
+    const auto histories = state_->rings.view()->ring(arc.ring.period)->histories(arc.index);
+    const SeatHistory& own = histories.at(seating->find(state_->id) - seating->seats.data());
     seats.push_back({{"period", arc.ring.period},
                      {"arc", arc.index},
                      {"seats", seating->seats.size()},
-                     {"founder", seating->find(state_->id)->joined == 0},
-                     {"once_sure", directory.once_sure(*seating)},
+                     {"founder", own.front().joined == 0},
+                     {"succeeds", own.size() > 1 ? Json(to_text(own[1].id)) : Json()},
                      {"sure", std::ranges::count(sure, arc) > 0}});
   }
   return {{"arcs", directory.arc_count()},     {"sure_arcs", sure.size()},

@@ -113,13 +113,8 @@ void Shelf::set_record(const ArcRecord& record) {
   flush_soon();
 }
 
-Generation Shelf::saved_generation(const wire::ArcName& arc, const Digest& seed) const {
-  const ArcRecord* found = find_record(saved_records_, arc, seed);
-  return found != nullptr ? found->generation : 0;
-}
-
-bool Shelf::served_in(Incarnation incarnation) const {
-  return std::ranges::count(past_.incarnations, incarnation) > 0;
+const Shelf::ArcRecord* Shelf::saved_record(const wire::ArcName& arc, const Digest& seed) const {
+  return find_record(saved_records_, arc, seed);
 }
 
 bool Shelf::was_sure_before_upgrade(const wire::ArcName& arc) const {

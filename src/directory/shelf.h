@@ -36,7 +36,7 @@ class Shelf {
     Generation generation = 0;
     // See wire::DiskState.
     std::optional<Generation> sure_at;
-    // The last of each epoch in which it had a seat, from that of `sure_at` on.
+    // The last that it heard of in each epoch, from that of `sure_at` on.
     std::vector<wire::Membership> memberships;
     LH_FIELDS(arc, seed, generation, sure_at, memberships)
     bool operator==(const ArcRecord&) const = default;
@@ -60,10 +60,10 @@ class Shelf {
   ArcRecord record(const wire::ArcName& arc, const Digest& seed) const;
   // It reaches the disk no later than the next write.
   void set_record(const ArcRecord& record);
-  // That of the record which is on the disk.
-  Generation saved_generation(const wire::ArcName& arc, const Digest& seed) const;
-  // Whether this disk served in that incarnation, one of the last few.
-  bool served_in(Incarnation incarnation) const;
+  // The one on the disk, if any. Good until the next commit ends.
+  const ArcRecord* saved_record(const wire::ArcName& arc, const Digest& seed) const;
+  // The last few in which this disk served.
+  const std::vector<Incarnation>& incarnations() const { return past_.incarnations; }
   // Whether a seat was sure of the arc with this disk, under a release before 0.4.0.
   bool was_sure_before_upgrade(const wire::ArcName& arc) const;
 

@@ -62,10 +62,12 @@ lh::RingRecord migrated(const RingRecord& old, const RosterState& state) {
                       .height = old.height,
                       .width = static_cast<std::uint8_t>(2 * state.parameters.k - 1),
                       .unanimous = true};
-  // Every acknowledgement reached the complete seats. The others become newcomers.
+  // Every acknowledgement reached the complete seats. The others become newcomers, and nobody
+  // before them need have it.
   for (const SeatRecord& seat : old.seats) {
-    ring.seats.push_back(
-        {seat.arc, seat.seat, seat.mark == SeatMark::kComplete ? 0 : state.height, seat.holder});
+    const bool complete = seat.mark == SeatMark::kComplete;
+    if (!complete) ring.seats.push_back({seat.arc, seat.seat, 0, lh::SeatRecord::kNobody});
+    ring.seats.push_back({seat.arc, seat.seat, complete ? 0 : state.height, seat.holder});
   }
   for (const auto& [seed, members] : old.top_ups) ring.top_ups.push_back({seed, migrated(members)});
   return ring;

@@ -8,7 +8,8 @@
 namespace lh {
 namespace {
 
-constexpr std::uint16_t kNobody = 0xffff;
+constexpr std::uint16_t kNobody = SeatRecord::kNobody;
+constexpr std::size_t kMostFormerHolders = 4;
 
 std::uint64_t position(std::string_view label, const Digest& seed, ByteSpan key) {
   return load<std::uint64_t>(hash(label, {seed.bytes, key}).bytes);
@@ -29,19 +30,33 @@ Ring::Ring(RingRecord record, Kind kind) : record_(std::move(record)), kind_(kin
     seats_[i] = {successor(static_cast<Arc>(i / width())), true};
   }
   for (const TopUp& top_up : record_.top_ups) add_circle(top_up.seed, top_up.members);
+  std::vector<Seat> founders = seats_;
   for (const Member member : std::exchange(record_.removed, {})) remove(member, 0);
-  for (const SeatRecord& stored : record_.seats) {
-    Seat* seat = seat_at(stored.arc, stored.seat);
-    if (seat == nullptr) continue;
-    const Member holder = stored.holder.value_or(seat->member);
-    *seat = {holder < members() ? holder : kNobody, seat->founding && holder == seat->member,
-             stored.joined};
-  }
+  read_seats(std::move(founders));
   write_record();
 }
 
+void Ring::read_seats(std::vector<Seat> founders) {
+  const std::vector<Seat> by_removals = std::exchange(seats_, std::move(founders));
+  std::vector<bool> recorded(seats_.size());
+  for (const SeatRecord& stored : record_.seats) {
+    if (stored.arc >= arcs() || stored.seat >= width()) continue;
+    const std::size_t i = stored.arc * width() + stored.seat;
+    const Member holder = stored.holder.value_or(by_removals[i].member);
+    const bool founding = seats_[i].founding && holder == seats_[i].member;
+    hand_over(i, {holder < members() ? holder : kNobody, founding, stored.joined});
+    recorded[i] = true;
+  }
+  for (std::size_t i = 0; i < seats_.size(); ++i) {
+    if (!recorded[i]) seats_[i] = by_removals[i];
+  }
+}
+
 Ring Ring::widest(RingRecord record, const Parameters& parameters) {
-  for (record.width = static_cast<std::uint8_t>(parameters.most_seats());; --record.width) {
+  // Only where a tenth of the members is more than k do arcs often lose k seats at once.
+  const bool large = record.members.size() > std::size_t{10} * parameters.k;
+  const std::size_t most = large ? parameters.most_seats() : parameters.usual_seats();
+  for (record.width = static_cast<std::uint8_t>(most);; --record.width) {
     Ring ring(record);
     if (ring.full() || record.width <= parameters.fewest_seats()) return ring;
   }
@@ -110,6 +125,28 @@ std::vector<SeatState> Ring::states(Arc arc) const {
   return states;
 }
 
+std::vector<SeatHistory> Ring::histories(Arc arc) const {
+  std::vector<SeatHistory> histories;
+  for (std::size_t i = arc * width(); const Seat& present : seats_of(arc)) {
+    const auto former = former_.find(i++);
+    if (present.member == kNobody) continue;
+    std::vector<Seat> holders = former != former_.end() ? former->second : std::vector<Seat>();
+    holders.push_back(present);
+    SeatHistory& history = histories.emplace_back();
+    for (auto seat = holders.rbegin(); seat != holders.rend() && seat->member != kNobody; ++seat) {
+      const RingMember& member = member_at(seat->member);
+      history.push_back({member.id, seat->joined, member.incarnation});
+    }
+  }
+  return histories;
+}
+
+// On an earlier release's ring a write quorum is every seat, so no dead one could be replaced. Its
+// seats make up for that by catching up only with a roster that lists their present incarnation.
+std::size_t Ring::seal_quorum(std::size_t k) const {
+  return record_.unanimous ? read_quorum(width(), k) : write_quorum(width(), k);
+}
+
 bool Ring::sits_on(const NodeId& id, Arc arc) const { return seat_of(id, arc) != nullptr; }
 
 std::vector<Arc> Ring::arcs_of(const NodeId& id) const {
@@ -162,11 +199,9 @@ Ring Ring::relieved(const NodeId& id, std::span<const Arc> arcs, Height height,
   const auto member = find(id);
   for (std::size_t i = 0; i < seats_.size(); ++i) {
     if (seats_[i].member != member || std::ranges::count(arcs, i / width()) == 0) continue;
-    changed.seats_[i].member = kNobody;
-    const Member heir = changed.successor(static_cast<Arc>(i / width()), [&](const NodeId& other) {
-      return other != id && accept(other);
-    });
-    changed.seats_[i] = heir != kNobody ? newcomer(heir, height) : seats_[i];
+    const Member heir =
+        changed.heir(i, [&](const NodeId& other) { return other != id && accept(other); });
+    if (heir != kNobody) changed.hand_over(i, {heir, false, height});
   }
   changed.write_record();
   return changed;
@@ -182,14 +217,18 @@ Ring Ring::topped_up(std::vector<RingMember> directories, const Digest& seed) co
   return larger;
 }
 
-// It has the founders, so that nodes which stopped at different heights derive the same ring.
+// The founders hold its seats, so that nodes which stopped at different heights agree on those.
+// Later members are spare holders, in case the founders have left.
 Ring Ring::derive(Period period) const {
-  return Ring({.period = period,
-               .announced = record_.announced,
-               .seed = hash("derived ring", {seed().bytes, wire::encode(period)}),
-               .members = record_.members,
-               .width = record_.width},
-              Kind::kDerived);
+  Ring derived({.period = period,
+                .announced = record_.announced,
+                .seed = hash("derived ring", {seed().bytes, wire::encode(period)}),
+                .members = record_.members,
+                .width = record_.width},
+               Kind::kDerived);
+  for (const TopUp& top_up : record_.top_ups)
+    derived = derived.topped_up(top_up.members, top_up.seed);
+  return derived;
 }
 
 std::optional<Ring::Member> Ring::find(const NodeId& id) const {
@@ -217,10 +256,6 @@ const Ring::Seat* Ring::seat_of(const NodeId& id, Arc arc) const {
   return nullptr;
 }
 
-Ring::Seat* Ring::seat_at(Arc arc, std::size_t index) {
-  return arc < arcs() && index < width() ? &seats_[arc * width() + index] : nullptr;
-}
-
 // The first member from the arc onwards that could join its present holders.
 Ring::Member Ring::successor(Arc arc, const Accept& accept) const {
   return first_from(arc, [&](Member member) {
@@ -232,27 +267,46 @@ Ring::Member Ring::successor(Arc arc, const Accept& accept) const {
   });
 }
 
-Ring::Seat Ring::newcomer(Member member, Height height) { return {member, false, height}; }
+Ring::Member Ring::heir(std::size_t index, const Accept& accept) {
+  const Member holder = std::exchange(seats_[index].member, kNobody);
+  const Member next = successor(static_cast<Arc>(index / width()), accept);
+  seats_[index].member = holder;
+  return next;
+}
+
+void Ring::hand_over(std::size_t index, const Seat& next) {
+  const Seat last = std::exchange(seats_[index], next);
+  // One that came and went within an entry never held it.
+  if (last.joined == next.joined) return;
+  std::vector<Seat>& former = former_[index];
+  former.push_back(last);
+  if (former.size() <= kMostFormerHolders) return;
+  former.erase(former.begin());
+  former.front() = {kNobody, false};
+}
 
 void Ring::remove(Member member, Height height) {
   if (member >= removed_.size() || removed_[member]) return;
   removed_[member] = true;
   record_.removed.push_back(member);
   for (std::size_t i = 0; i < seats_.size(); ++i) {
-    if (seats_[i].member != member) continue;
-    const auto arc = static_cast<Arc>(i / width());
-    seats_[i].member = kNobody;
-    seats_[i] = newcomer(successor(arc), height);
+    if (seats_[i].member == member) hand_over(i, {heir(i), false, height});
   }
 }
 
 void Ring::write_record() {
   record_.seats.clear();
-  for (std::size_t i = 0; i < seats_.size(); ++i) {
-    const Seat& seat = seats_[i];
-    if (seat.founding && seat.joined == 0) continue;
+  const auto write = [this](std::size_t i, const Seat& seat) {
+    if (seat.founding && seat.joined == 0) return;
     record_.seats.push_back({static_cast<Arc>(i / width()), static_cast<std::uint8_t>(i % width()),
                              seat.joined, seat.member});
+  };
+  auto former = former_.begin();
+  for (std::size_t i = 0; i < seats_.size(); ++i) {
+    if (former != former_.end() && former->first == i) {
+      for (const Seat& seat : former++->second) write(i, seat);
+    }
+    write(i, seats_[i]);
   }
   digest_ = ring_digest(record_);
 }

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <algorithm>
 #include <functional>
+#include <map>
 #include <memory>
 
 #include "wire/roster.h"
@@ -9,9 +11,14 @@ namespace lh {
 
 bool related(const Kin& a, const Kin& b);
 
-// Any k seats include one of a quorum, and k-1 may be out.
-constexpr std::size_t seat_quorum(std::size_t seats, std::size_t k) {
-  return std::max(seats + 1, 2 * k) - k;
+// How many of an arc's seats must answer a fetch. The rest may be out: k-1, or k of 3k.
+constexpr std::size_t read_quorum(std::size_t seats, std::size_t k) {
+  return std::clamp(seats + 1, 2 * k, 3 * k) - k;
+}
+// How many must store a descriptor or a new generation. They share k with every read quorum, so k-1
+// may lie or have lost data.
+constexpr std::size_t write_quorum(std::size_t seats, std::size_t k) {
+  return std::max(seats, 2 * k - 1) - read_quorum(seats, k) + k;
 }
 
 // One period's directories. Immutable; about 160 bytes a member.
@@ -45,6 +52,9 @@ class Ring {
   std::vector<NodeId> seats(Arc arc) const;
   // In the same order.
   std::vector<SeatState> states(Arc arc) const;
+  std::vector<SeatHistory> histories(Arc arc) const;
+  // How many seats must store the generation at which a newcomer joins, before it may count.
+  std::size_t seal_quorum(std::size_t k) const;
   bool sits_on(const NodeId& id, Arc arc) const;
   std::vector<Arc> arcs_of(const NodeId& id) const;
   // The incarnation that the ring names, if `id` has sat on the arc from the start.
@@ -101,8 +111,10 @@ class Ring {
   std::span<const Seat> seats_of(Arc arc) const;
   const Seat* seat_of(const NodeId& id, Arc arc) const;
   Member successor(Arc arc, const Accept& accept = {}) const;
-  Seat* seat_at(Arc arc, std::size_t index);
-  static Seat newcomer(Member member, Height height);
+  // `index` is into `seats_`.
+  Member heir(std::size_t index, const Accept& accept = {});
+  void hand_over(std::size_t index, const Seat& next);
+  void read_seats(std::vector<Seat> founders);
   void remove(Member member, Height height);
   void write_record();
 
@@ -115,6 +127,8 @@ class Ring {
   std::vector<bool> removed_;
   // By arc, `width()` seats each.
   std::vector<Seat> seats_;
+  // By index into `seats_`: the last few earlier holders, oldest first.
+  std::map<std::size_t, std::vector<Seat>> former_;
 };
 
 using RingPtr = std::shared_ptr<const Ring>;

@@ -185,11 +185,11 @@ const Ring* RosterView::base_for(Period period) const {
 RingPtr RosterView::derived_ring(Period period) const {
   const Ring* base = base_for(period);
   if (base == nullptr) return nullptr;
-  for (const auto& [seed, ring] : derived_) {
-    if (seed == base->seed() && ring->period() == period) return ring;
+  for (const auto& [digest, ring] : derived_) {
+    if (digest == base->digest() && ring->period() == period) return ring;
   }
   if (derived_.size() == kMostDerived) derived_.pop_front();
-  return derived_.emplace_back(base->seed(), std::make_shared<Ring>(base->derive(period))).second;
+  return derived_.emplace_back(base->digest(), std::make_shared<Ring>(base->derive(period))).second;
 }
 
 bool RosterView::redrawn(Period period) const {

@@ -207,7 +207,7 @@ void Service::was_absent() {
 // A standby may have taken over, whose descriptor must be outbid.
 Time Service::audit_in_turn() {
   if (!audit_turn_.running()) {
-    const std::size_t seats = origin_.roster()->parameters().most_seats();
+    const std::size_t seats = origin_.roster()->parameters().usual_seats();
     audit_turn_.start_at(upkeep_.pace.leisurely(origin_.loop().now(), seats),
                          [this] { audit_soon(); });
   }

@@ -137,7 +137,7 @@ LH_MESSAGE(CatchUpRequest);
 // An arc's seats at one generation.
 struct Membership {
   Generation generation = 0;
-  std::vector<SeatState> seats;
+  std::vector<SeatHistory> seats;
   LH_FIELDS(generation, seats)
   bool operator==(const Membership&) const = default;
 };
@@ -145,21 +145,24 @@ struct Membership {
 struct DiskState {
   // The last generation at which a seat was sure with it.
   std::optional<Generation> sure_at;
+  // It has stored the asker's generation, so it will never again count at an earlier one.
+  bool sealed = false;
+  // The last few in which it served.
+  std::vector<Incarnation> incarnations;
   // From before recovery entries with which it has yet to catch up.
   std::vector<Membership> earlier;
-  LH_FIELDS(sure_at, earlier)
+  LH_FIELDS(sure_at, sealed, incarnations, earlier)
 };
-// A seat that cannot answer at the asker's generation closes the channel instead.
+// A relay that cannot answer at the asker's generation closes the channel instead.
 struct CatchUpReply {
   Incarnation process;
-  bool sure = false;
   DiskState disk;
   // Those that take precedence over what the asker listed.
   std::vector<Bytes> descriptors;
   // Where the next page starts, if there is one.
   std::optional<BlindedKey> next;
   Extensions<> extensions;
-  LH_FIELDS(process, sure, disk, descriptors, next, extensions)
+  LH_FIELDS(process, disk, descriptors, next, extensions)
 };
 LH_MESSAGE(CatchUpReply);
 

@@ -61,8 +61,9 @@ struct Parameters {
             shared_subnets)
   bool operator==(const Parameters&) const = default;
 
-  // An arc has the most, so that any two quorums share k, unless its ring has too few families.
-  std::size_t most_seats() const { return 3 * std::size_t{k} - 2; }
+  // An arc has the usual number, unless its ring has too few families, or is large: see Ring.
+  std::size_t usual_seats() const { return 3 * std::size_t{k} - 2; }
+  std::size_t most_seats() const { return 3 * std::size_t{k}; }
   std::size_t fewest_seats() const { return 2 * std::size_t{k} - 1; }
 };
 
@@ -148,7 +149,23 @@ struct SeatState {
   bool operator==(const SeatState&) const = default;
 };
 
+// One relay's time in a seat.
+struct SeatHolder {
+  NodeId id;
+  // As in SeatState.
+  Height joined = 0;
+  // The one that its ring names, from before it got the seat.
+  Incarnation incarnation;
+  LH_FIELDS(id, joined, incarnation)
+  bool operator==(const SeatHolder&) const = default;
+};
+// The present holder first. It ends with the founder, unless the earliest have been forgotten.
+using SeatHistory = std::vector<SeatHolder>;
+
 struct SeatRecord {
+  // For `holder`: the seat is empty, or its holders until the next record have been forgotten.
+  static constexpr std::uint16_t kNobody = 0xffff;
+
   Arc arc = 0;
   std::uint8_t seat = 0;
   Height joined = 0;
@@ -175,7 +192,7 @@ struct RingRecord {
   std::vector<std::uint16_t> removed;
   // At which it was announced.
   Height height = 0;
-  // In order, all but the founders' own.
+  // In order, the last few holders of each seat, oldest first. Founders are left out.
   std::vector<SeatRecord> seats;
   std::vector<TopUp> top_ups;
   // How many seats each arc has.
@@ -243,7 +260,7 @@ struct ArcOfPeriod {
   Period period{};
   Arc arc = 0;
   LH_FIELDS(period, arc)
-  bool operator==(const ArcOfPeriod&) const = default;
+  auto operator<=>(const ArcOfPeriod&) const = default;
 };
 
 // What a relay tells the authorities of its seats.

@@ -9,7 +9,7 @@ from rig.checks.events import start_of
 from rig.checks.history import Check
 
 SEATS = list("abcdexy")
-WELL = ["7 seats", "founder", "once_sure", "sure"]
+WELL = ["7 seats", "founder", "sure"]
 
 
 def publish(start, revision, seats=SEATS, period=0):
@@ -122,26 +122,40 @@ def back(nodes, *qualities, start=10):
     return [up(node, start, seats={"0/7": qualities}) for node in nodes]
 
 
-FOUR, FIVE = back("abcd", "once_sure"), back("abcde", "once_sure")
+def loss(nodes):
+    return {"kind": "loss", "start": 9, "end": 9, "nodes": list(nodes)}
+
+
+def was_sure(node):
+    return up(node, 0, 8, run=0, seats={"0/7": ["sure"]})
+
+
+FOUR, FIVE = back("abcd", "founder"), back("abcde", "founder")
+NEWCOMER = [*FOUR, was_sure("e"), *back("z", "succeeds e")]
 UNSURE = {
-    "a quorum of disks, and no authority": (FIVE, True),
-    "the same for under 30 s": (FOUR + back("e", "once_sure", start=16), False),
+    "a quorum is back, and no authority": (FIVE, True),
+    "the same for under 30 s": (FOUR + back("e", "founder", start=16), False),
     "the same, with a restart": (
-        [*FOUR, *(each | {"end": 20} for each in back("e", "once_sure"))]
-        + [each | {"run": 2} for each in back("e", "once_sure", start=20)],
+        [*FOUR, *(each | {"end": 20} for each in back("e", "founder"))]
+        + [each | {"run": 2} for each in back("e", "founder", start=20)],
         False,
     ),
     "the same, with one cut off lately": ([*FIVE, cut("e")], False),
-    "the same, with k-1 emptied": (back("abc", "once_sure") + back("de", "founder"), True),
-    "all are up, but only k-1 kept": (back("ab", "once_sure") + back("cdexy", "founder"), False),
-    "the fifth is a newcomer": (back("abcd", *WELL) + back("e"), False),
+    "the same, with k-1 emptied": ([*FIVE, loss("de")], True),
+    "all are up, but only k-1 kept": ([*back(SEATS, "founder"), loss("cdexy")], False),
+    "the fifth is a newcomer, for a dead relay": (NEWCOMER, False),
+    "the same, and that relay is back": ([*NEWCOMER, up("e", 10)], True),
+    "the same, but emptied": ([*NEWCOMER, up("e", 10), loss("e")], False),
+    "the fifth is a newcomer that has been sure": ([*NEWCOMER, was_sure("z")], True),
     "k seats are out": (back("abcd", *WELL), False),
-    "k-1 of six seats are out": (back("abcd", "6 seats", "sure"), True),
+    "k-1 of six seats are out, and the rest restarted": (back("abcd", "6 seats", "founder"), True),
+    "k of nine seats are out": (back("abcdex", "9 seats", "founder"), True),
+    "k+1 of nine seats are out": (back("abcde", "9 seats", "founder"), False),
 }
 
 
 @pytest.mark.parametrize("name", UNSURE)
-def test_the_checker_excuses_unsure_seats_only_if_they_cannot_have_recovered(name):
+def test_the_checker_excuses_unsure_seats_only_if_too_many_have_failed(name):
     events, owed = UNSURE[name]
     history = [*ACKNOWLEDGED, *events, fetch(45, error="no_quorum")]
     assert rules_broken(history) == ["failed_fetch"] * owed

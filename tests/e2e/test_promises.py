@@ -24,7 +24,7 @@ CLIENT, SERVICE, FLOODED, MORTAL = "client-10", "host-8", "host-9", "mortal"
 NODES = {node: int(node.split("-")[1]) for node in [*SEATS, *AUTHORITIES, SERVICE, FLOODED, CLIENT]}
 ORIGIN, PERIOD, LENGTH = 6000, 100, 120
 """The run begins with period 100. All authorities are dead from 100 s."""
-WELL = ["7 seats", "founder", "once_sure", "sure"]
+WELL = ["7 seats", "founder", "sure"]
 SEATED = {f"{period}/7": WELL for period in (PERIOD, PERIOD + 1)}
 RULES = verdict.RULES.keys() - {"levels_off"}
 """test_soak.py has the last."""

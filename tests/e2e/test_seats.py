@@ -285,16 +285,45 @@ def publish_without_quorum(arc):
         assert error is None
 
 
-@known_issue
-@pytest.mark.parametrize("loss", ["dead", "cannot write"])
-def test_an_arc_that_loses_three_seats_at_once_gets_others(lab, loss):
+def test_three_seats_that_cannot_write_are_replaced(lab):
     clocks = SteppedClocks(lab)
     arc = Arc(lab, "--period", f"{period_ending_in(10000)}s")
-    if loss == "dead":
-        arc.network.kill(*arc.seats[:3])
-        wait_until_down(arc.network, *arc.seats[:3])
-    else:
-        arc.refuse_writes(*arc.seats[:3])
+    unwritable = arc.seats[:3]
+    arc.refuse_writes(*unwritable)
+    with arc.host.control() as control:
+        control.sendall(b'{"command": "publish"}\n')
+        eventually(lambda: all("cannot write" in str(seat.status()) for seat in unwritable))
+    clocks.step(REMOVAL_DELAY, arc.network)
+    eventually(lambda: "error" not in arc.host.ask("publish"), "an acknowledgement")
+    arc.refuse_writes(*unwritable, refuse=False)
+
+
+def test_a_replaced_seat_that_returns_stands_in_for_one_that_lets_nobody_copy_it(lab):
+    clocks = SteppedClocks(lab)
+    rogues = Rogues(lab, "--period", f"{period_ending_in(10000)}s", relays=16)
+    arc = Arc(lab, network=rogues.network)
+    arc.end_service()
+    a, b, liar, *_ = arc.seats
+    rogues.order("withhold", liar.pid)
+    arc.network.kill(a, b)
+    wait_until_down(arc.network, a, b)
+    clocks.step(REMOVAL_DELAY, arc.network)
+    founders = {seat.id for seat in arc.seats}
+    # Eight directories can spare only one.
+    (newcomer,) = eventually(lambda: set(arc.fetch().get("directories", [])) - founders, "an heir")
+    seat = eventually(lambda: arc.seat_of(arc.network.node(newcomer)), "it to hear of its seat")
+    assert not seat["sure"]
+    arc.network.kill(liar)
+    arc.network.start(a if seat["succeeds"] == a.id else b)
+    arc.expect_descriptor()
+
+
+@known_issue
+def test_an_arc_that_loses_three_seats_at_once_gets_others(lab):
+    clocks = SteppedClocks(lab)
+    arc = Arc(lab, "--period", f"{period_ending_in(10000)}s")
+    arc.network.kill(*arc.seats[:3])
+    wait_until_down(arc.network, *arc.seats[:3])
     clocks.step(REMOVAL_DELAY, arc.network)
     assert arc.client.get(arc.address) == b"hello"
     publish_without_quorum(arc)

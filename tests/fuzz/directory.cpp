@@ -88,9 +88,10 @@ std::vector<Script> request_seeds() {
     seed.bytes({std::uint8_t(kPeerRequest + (self + 1) % 8 * kSteps)});
     seed.message(wire::CatchUpRequest{arc, generation, {}, {{key, {1}}}});
     seed.bytes({kPeerReply})
-        .message(wire::CatchUpReply{{}, true, {generation, {{1, {{}, {}}}}}, {sample(3)}});
+        .message(
+            wire::CatchUpReply{{}, {generation, true, {{}}, {{1, {{{}, {}}, {}}}}}, {sample(3)}});
     for (int i = 0; i < 20; ++i)
-      seed.bytes({kPeerReply}).message(wire::CatchUpReply{{}, true, {generation}});
+      seed.bytes({kPeerReply}).message(wire::CatchUpReply{{}, {generation, true}});
   }
   return seeds;
 }

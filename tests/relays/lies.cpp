@@ -1,10 +1,13 @@
 // With the order "lie", a directory shows a forgery in place of the descriptor that it holds. The
 // forger is given the service's secret key, so that each forgery is right in all ways but one: it
 // has a higher revision, opens with the address, and lists introduction points that work.
+//
+// With "withhold", it lets no other seat copy it.
 #include <unistd.h>
 
 #include "crypto/key_file.h"
 #include "directory/descriptor.h"
+#include "directory/directory.h"
 #include "directory/server.h"
 #include "orders.h"
 #include "wire/codec.h"
@@ -70,6 +73,16 @@ void handle(DirectoryServer* self, ByteSpan request, Reply reply) {
     }
     reply(wire::encode(answer));
   });
+}
+
+void real_handle_peer(Directory*, const NodeId&, ByteSpan,
+                      Courier::Answered) asm("__real_" LH_CATCH_UP);
+void handle_peer(Directory* self, const NodeId& peer, ByteSpan request,
+                 Courier::Answered reply) asm("__wrap_" LH_CATCH_UP);
+
+void handle_peer(Directory* self, const NodeId& peer, ByteSpan request, Courier::Answered reply) {
+  const bool withholds = order("withhold") == Json(getpid());
+  real_handle_peer(self, peer, withholds ? ByteSpan() : request, std::move(reply));
 }
 
 }  // namespace lh::rogue

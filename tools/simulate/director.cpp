@@ -72,6 +72,7 @@ void Director::kill(Member& member, bool empties_disk) {
   member.program.reset();
   member.process.reset();
   if (!empties_disk) return;
+  member.history.emptied.push_back(member.node.machine.now());
   member.node.stores.clear();
   const std::string keys = (Path(kState) / "keys/").string();
   std::erase_if(member.node.files, [&](const auto& file) { return !file.first.starts_with(keys); });

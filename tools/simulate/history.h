@@ -9,6 +9,7 @@
 #include "crypto/hash.h"
 #include "crypto/signing.h"
 #include "proxy/failure.h"
+#include "wire/roster.h"
 
 // What the nodes were asked and what they answered. The report and the checks see nothing else.
 namespace lh::sim {
@@ -51,7 +52,7 @@ struct FetchRecord {
   Time began;
   Time ended;
   // Of each period that may be in force, as its client's roster had them when it began.
-  std::map<Period, std::vector<NodeId>> seats;
+  std::map<ArcOfPeriod, std::vector<SeatHistory>> seats;
   std::variant<Version, Fault> answer;
 };
 
@@ -70,11 +71,8 @@ struct History {
   std::deque<FloodRecord> floods;
   // For a relay.
   NodeId id;
-  // Of all its arcs.
-  std::vector<Span> sure;
-  std::vector<Span> once_sure;
-  // It was a founder wherever it had never been sure.
-  std::vector<Span> established;
+  std::map<ArcOfPeriod, std::vector<Span>> sure;
+  std::vector<Time> emptied;
   std::uint64_t log_lines = 0;
   std::vector<std::string> leaks;
   // When it was dead, frozen or cut off; and from when its requests count apart.

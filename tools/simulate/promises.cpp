@@ -81,45 +81,53 @@ class DirectoryCheck {
     return highest;
   }
 
-  bool is_well(const NodeId& seat, const FetchRecord& fetch) const {
-    const History& relay = *relays_.at(seat);
-    return !overlaps(relay.out, fetch.began, fetch.ended) &&
-           covers(relay.sure, fetch.began, fetch.ended);
+  static const std::vector<Span>& sure_spans(const History& relay, const ArcOfPeriod& arc) {
+    static const std::vector<Span> kNone;
+    const auto found = relay.sure.find(arc);
+    return found != relay.sure.end() ? found->second : kNone;
   }
 
-  // A quorum of disks has long been up, of which k have been sure. That needs no authority.
-  bool must_have_recovered(const std::vector<NodeId>& seats, const FetchRecord& fetch) const {
-    const Time since = fetch.began - kOwedAfter;
-    const auto count = [&](std::vector<Span> History::*quality) -> std::size_t {
-      return std::ranges::count_if(seats, [&](const NodeId& seat) {
-        const History& relay = *relays_.at(seat);
-        return !overlaps(relay.out, since, fetch.ended) &&
-               covers(relay.*quality, since, fetch.began);
-      });
-    };
-    const std::size_t k = cast_.network.parameters.k;
-    const std::size_t disks = count(&History::established);
-    return disks >= seats.size() - k + 1 && count(&History::once_sure) >= k &&
-           (disks >= 2 * k - 1 || count(&History::sure) >= k);
+  // A seat has failed if its relay has been out in the last 30 s, or was emptied and has not been
+  // sure since. One that has gone to a newcomer which was never sure also rests on the relay
+  // before.
+  bool has_failed(const SeatHistory& seat, const ArcOfPeriod& arc, const FetchRecord& fetch) const {
+    for (const SeatHolder& holder : seat) {
+      const History& relay = *relays_.at(holder.id);
+      const std::vector<Span>& sure = sure_spans(relay, arc);
+      if (&holder == &seat.front() && covers(sure, fetch.began, fetch.ended))
+        return overlaps(relay.out, fetch.began, fetch.ended);
+      Time last_sure = Time::min();
+      for (const auto& [from, until] : sure) {
+        if (from < fetch.began) last_sure = std::min(until, fetch.began);
+      }
+      const auto is_loss = [&](Time at) { return last_sure <= at && at < fetch.ended; };
+      if (overlaps(relay.out, fetch.began - kOwedAfter, fetch.ended) ||
+          std::ranges::any_of(relay.emptied, is_loss)) {
+        return true;
+      }
+      if (holder.joined == 0 || last_sure > Time::min()) return false;
+    }
+    return true;
   }
 
-  // A descriptor is owed until it expires, if all but k-1 of its seats are well or should be.
+  // A descriptor is owed until it expires, unless k of its seats have failed, or k+1 of 3k.
   void judge_availability(const History& client, const FetchRecord& fetch) {
     const Fault* fault = std::get_if<Fault>(&fetch.answer);
     const bool waited = fault != nullptr && *fault == Fault::kNoQuorum;
     const Time end = waited ? std::min(fetch.ended, fetch.began + kFairChance) : fetch.ended;
     bool exists = false;
     std::optional<Period> owed;
-    for (const auto& [period, seats] : fetch.seats) {
+    for (const auto& [arc, seats] : fetch.seats) {
+      const Period period = arc.period;
       if (acknowledged(fetch, period) == nullptr ||
           cast_.fabric.wall_at(end + kTimeLead) >= calendar_.expiry(period)) {
         continue;
       }
       exists = true;
-      const auto well =
-          std::ranges::count_if(seats, [&](const NodeId& seat) { return is_well(seat, fetch); });
-      if ((std::ssize(seats) - well < cast_.network.parameters.k ||
-           must_have_recovered(seats, fetch)) &&
+      const auto failed = std::ranges::count_if(
+          seats, [&, arc = arc](const SeatHistory& seat) { return has_failed(seat, arc, fetch); });
+      const int k = cast_.network.parameters.k;
+      if (failed <= (std::ssize(seats) >= 3 * k ? k : k - 1) &&
           !overlaps(client.out, fetch.began, fetch.ended)) {
         owed = period;
       }

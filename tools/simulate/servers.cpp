@@ -51,15 +51,13 @@ class RelayProgram final : public Program {
     const Acting acting(member_.node);
     const Time now = member_.node.machine.now();
     const Json seats = relay_.status().at("directory").at("seats");
-    const auto extend = [&](std::vector<Span>& spans, const char* quality, const char* or_else) {
-      const auto has_it = [&](const Json& seat) { return seat.at(quality) || seat.at(or_else); };
-      if (!std::ranges::all_of(seats, has_it)) return;
+    for (const Json& seat : seats) {
+      if (!seat.at("sure")) continue;
+      auto& spans =
+          member_.history.sure[{seat.at("period").get<Period>(), seat.at("arc").get<Arc>()}];
       if (spans.empty() || spans.back().second != last) spans.emplace_back(now, now);
       spans.back().second = now;
-    };
-    extend(member_.history.sure, "sure", "sure");
-    extend(member_.history.once_sure, "once_sure", "sure");
-    extend(member_.history.established, "once_sure", "founder");
+    }
     look_.start(kLookEvery, [=, this] { look(now); });
   }
 

@@ -224,7 +224,9 @@ void ClientsProgram::fetch(std::size_t traffic, Time due) {
   for (const Period period : {previous(now), now}) {
     const RingPtr ring = client(place).roster()->ring(period);
     const auto blinded = blind(address, period, cast_.scenario.period);
-    if (ring && blinded) begun.seats[period] = ring->seats(ring->arc_of(*blinded));
+    if (!ring || !blinded) continue;
+    const Arc arc = ring->arc_of(*blinded);
+    begun.seats[{period, arc}] = ring->histories(arc);
   }
   RequestRecord& record = member_.history.requests.emplace_back(
       RequestRecord{.traffic = traffic, .wrong_clock = has_wrong_clock(place), .due = due});

@@ -260,14 +260,23 @@ TEST_F(Rules, AMemberIsRemovedAfterAMinuteOnlyIfAQuorumIsLeftToCopy) {
   EXPECT_EQ(ring()->states(0)[0].joined, roster().height());
 }
 
+TEST_F(Rules, SoAreThreeThatCannotStoreOnceEverySeatIsSure) {
+  found(36);
+  const auto seats = ring()->seats(0);
+  cannot_store_ = {seats[0], seats[1], seats[2]};
+  unsure_ = {seats[3]};
+  run(70s);
+  EXPECT_EQ(ring()->seats(0), seats);
+  unsure_ = {};
+  run(1s);
+  EXPECT_EQ(std::ranges::count(ring()->states(0), 0U, &SeatState::joined), 6);
+  run(10s);
+  for (const NodeId& id : cannot_store_) EXPECT_FALSE(ring()->sits_on(id, 0));
+}
+
 TEST_F(Rules, SoIsOneThatCannotStore) {
   found(24);
   const auto seats = ring()->seats(0);
-  cannot_store_ = {seats[0], seats[1], seats[2]};
-  run(70s);
-  EXPECT_EQ(ring()->seats(0), seats);
-  cannot_store_ = {};
-  run(1s);
   cannot_store_ = {seats[0]};
   run(58s);
   EXPECT_EQ(ring()->seats(0), seats);
@@ -405,8 +414,7 @@ TEST_F(Rules, ARingCanBeFoundedOnRelaysThatCrashedSecondsBefore) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(most_dead, 3), "most_dead");
 }
 
-// A known issue: the promise is expected to fail.
-TEST_F(LongRules, ADerivedRingCanHaveOnlyRelaysThatHaveLeft) {
+TEST_F(LongRules, ADerivedRingHasSpareHoldersThoughEveryFounderHasLeft) {
   found();
   const RingPtr first = roster().rings().back();
   while (roster().count(Purpose::kDirectory) < 12) {
@@ -421,7 +429,8 @@ TEST_F(LongRules, ADerivedRingCanHaveOnlyRelaysThatHaveLeft) {
   ASSERT_EQ(last->period(), first->period());
   ASSERT_EQ(live_seats(*last, 0), last->width());
   const Ring derived = last->derive(next(last->period()));
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(live_seats(derived, 0), 0U), "live_seats");
+  EXPECT_EQ(derived.seats(0), first->derive(derived.period()).seats(0));
+  EXPECT_GE(roster().spares(derived, 0).size(), last->width());
 }
 
 // A known issue: the promise is expected to fail.

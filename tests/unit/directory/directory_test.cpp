@@ -54,7 +54,7 @@ TEST(Directory, DeclinesWhatIsNotItsBusiness) {
   for (World::Node relay = 0; relay < 40; ++relay) {
     holders += std::holds_alternative<wire::Holding>(ask(scene, relay, request)) ? 1 : 0;
   }
-  EXPECT_EQ(holders, 7U + 21U);
+  EXPECT_EQ(holders, 9U + 27U);
   request[300] ^= 1;
   EXPECT_THAT(ask(scene, seat, request), is(wire::Declined::kInvalid));
   EXPECT_THAT(ask(scene, seat, {}), is(wire::Declined::kInvalid));

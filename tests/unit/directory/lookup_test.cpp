@@ -274,7 +274,7 @@ TEST(Lookup, AVisitFindsAServiceThatIsLateForThePeriod) {
   scene.run_signed(15s);
   scene.sent.clear();
   EXPECT_EQ(scene.outcome(scene.visit()), Outcome::kNotFound);
-  EXPECT_EQ(scene.sent[Kind::kGet], 4U);
+  EXPECT_EQ(scene.sent[Kind::kGet], 5U);
 }
 
 TEST(Lookup, AFetchStopsWaitingForAPeriodThatHasExpired) {
@@ -370,7 +370,7 @@ TEST(Lookup, AVisitLeavesTheLastPeriodAloneWhenThisOneHasTheDescriptor) {
   Scene scene({.relays = 40, .period = 60s, .into_period = 1s});
   cross_rollover(scene, true);
   EXPECT_EQ(scene.outcome(scene.visit()), Outcome::kFound);
-  EXPECT_EQ(scene.sent[Kind::kGet], 4U);
+  EXPECT_EQ(scene.sent[Kind::kGet], 5U);
 }
 
 // The authorities were away, and have announced a period's ring just after it began.

@@ -209,16 +209,80 @@ TEST_F(Outages, ThreeDeadSeatsAreKeptUntilOneReturns) {
   EXPECT_EQ(fetched(), 1U);
 }
 
-// A known issue: the promise is expected to fail.
-TEST_F(Outages, AnArcCanStopIfAThirdSeatDiesJustAsTwoAreReplaced) {
+TEST_F(Outages, IfAThirdSeatDiesJustAsTwoAreReplacedOneOfThoseIsEnough) {
   kill_service();
   kill_all({a, b, c});
   for (const Node dead : {a, b}) replace(dead);
-  restart_intact({a, b});
-  settle(30s);
-  const auto revision = fetched();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(revision, 1U), "revision");
-  restart_intact({c});
+  settle();
+  EXPECT_EQ(fetched(), 0U);
+  restart_intact({a});
+  settle();
+  EXPECT_EQ(fetched(), 1U);
+  EXPECT_TRUE(publishes());
+}
+
+TEST_F(Outages, SoItIsIfTheThirdSaysThatItIsSureAndLetsNobodyCopyIt) {
+  kill_service();
+  liars = withholders = {c};
+  die_for_good({a, b});
+  ASSERT_EQ(counts.replacements, 2U);
+  restart_intact({b});
+  run_signed(10s);
+  crash(c);
+  EXPECT_EQ(fetched(), 1U);
+}
+
+TEST_F(Outages, OrIfTheSeatHasGoneToAnotherNewcomerSince) {
+  kill_service();
+  kill_all({a, b, c});
+  replace(replace(a));
+  settle();
+  restart_intact({a});
+  settle();
+  EXPECT_EQ(fetched(), 1U);
+}
+
+TEST_F(Outages, OrIfMostSeatsHaveGoneToNewcomers) {
+  kill_service();
+  kill_all({f, g});
+  for (const Node seat : {a, b, c, d, e}) replace(seat);
+  settle();
+  EXPECT_EQ(fetched(), 1U);
+}
+
+TEST_F(Outages, ANewcomerIsSureOnlyOnceItsDiskSaysSo) {
+  kill_service();
+  crash(a);
+  const Node newcomer = replace(a);
+  for (int i = 0; i < 10'000 && !sure(newcomer, period()); ++i) {
+    spread();
+    run(1ms);
+  }
+  kill_all({f, g});
+  restart_intact({newcomer});
+  settle();
+  EXPECT_EQ(fetched(), 1U);
+}
+
+TEST(UnwritableSeats, ThreeAreReplacedWhileEverySeatAnswers) {
+  Scene scene;
+  scene.published();
+  const auto seats = scene.seats();
+  for (const auto seat : std::span(seats).first(3)) scene.disk(seat).failing = true;
+  scene.published();
+  EXPECT_EQ(count_of(scene.acknowledged(scene.period())), 1U);
+  scene.run_signed(80s);
+  EXPECT_EQ(count_of(scene.acknowledged(scene.period())), 2U);
+  for (const auto seat : scene.seats()) EXPECT_FALSE(scene.disk(seat).failing);
+}
+
+TEST_F(Outages, ARestartNeedsNoSeatToWrite) {
+  kill_service();
+  disk(c).failing = true;
+  replace(a);
+  settle();
+  kill_all({a, f, g});
+  restart_intact({d});
   settle();
   EXPECT_EQ(fetched(), 1U);
 }
@@ -281,32 +345,87 @@ TEST_F(Outages, WhatKSeatsHaveStoredIsFetchedWithAnyKMinusOneOut) {
   EXPECT_EQ(fetched(), 2U);
 }
 
+// Otherwise those two and two old disks would make a quorum.
+TEST(NarrowRing, AcknowledgesNothingThatTwoSeatsHaveMissed) {
+  Story story(6);
+  story.cut_off({story.f, story.g});
+  EXPECT_FALSE(story.publishes());
+  EXPECT_EQ(story.fetched(), 2U);
+}
+
 TEST(NarrowRing, OldDisksDoNotMakeAQuorumWithThoseThatMissedARevision) {
   Story story(6);
-  const auto seats = story.seats();
-  const Disk old_a = story.disk(seats[0]), old_b = story.disk(seats[1]);
-  story.cut_off({seats[4], seats[5]});
+  const Disk old_a = story.disk(story.a), old_b = story.disk(story.b);
+  story.cut_off({story.g});
   ASSERT_TRUE(story.publishes());
   story.kill_service();
-  story.cut_off({seats[2], seats[3]});
-  story.restart_with(seats[0], old_a);
-  story.restart_with(seats[1], old_b);
+  story.cut_off({story.c, story.d, story.e});
+  story.restart_with(story.a, old_a);
+  story.restart_with(story.b, old_b);
   story.settle();
   EXPECT_EQ(story.fetched(), 0U);
-  story.cut_off({seats[2]});
+  story.cut_off({story.c, story.d});
   story.settle();
   EXPECT_EQ(story.fetched(), 2U);
 }
 
-// A known issue: the promise is expected to fail. The seats cannot tell this from the last.
-TEST(NarrowRing, TwoRestartsBesideTwoDeadSeatsCanStopIt) {
+TEST(NarrowRing, GetsOverRestartsBesideTwoDeadSeatsWithNoAuthority) {
+  for (const std::uint8_t width : {5, 6}) {
+    Story story(width);
+    story.authorities_work = false;
+    story.kill_service();
+    story.kill_all({story.a, story.b});
+    story.restart_intact({story.c, story.d, story.g});
+    story.settle();
+    EXPECT_EQ(story.fetched(), 1U);
+  }
+}
+
+// Or the two that were replaced and two old disks would make a quorum for the roster from before.
+TEST(NarrowRing, ANewcomerWaitsUntilFiveSeatsHaveStoredItsGeneration) {
   Story story(6);
-  story.kill_service();
-  story.kill_all({story.a, story.b});
-  story.restart_intact({story.c, story.d});
+  story.cut_off({story.a, story.b});
+  const auto newcomer = story.replace(story.a);
   story.settle();
-  const auto revision = story.fetched();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(revision, 1U), "revision");
+  EXPECT_FALSE(story.sure(newcomer, story.period()));
+  story.cut_off({story.a});
+  story.settle();
+  EXPECT_TRUE(story.sure(newcomer, story.period()));
+}
+
+class LargeRing : public testing::Test, public Story {
+ protected:
+  LargeRing() : Story(9) {}
+};
+
+TEST_F(LargeRing, GetsOverThreeDeadSeatsAndReplacesThem) {
+  for (const Node dead : {a, b, c}) kill(dead);
+  EXPECT_TRUE(publishes());
+  kill_service();
+  restart_intact({d, e});
+  run_signed(10s);
+  const Seen& seen = fetch();
+  ASSERT_EQ(outcome(seen), Outcome::kFound);
+  EXPECT_EQ(seen.result->k, 4U);
+  run_signed(65s);
+  ASSERT_EQ(counts.replacements, 3U);
+  kill_all({d, e, f});
+  EXPECT_EQ(fetched(), 2U);
+}
+
+TEST_F(LargeRing, TwoLiarsMakeNoFetchOldAndOneNoVisit) {
+  const Nodes all = seats();
+  liars = {a};
+  cut_off({all.begin() + 6, all.end()});
+  ASSERT_TRUE(publishes());
+  kill_service();
+  cut_off({all.begin() + 1, all.begin() + 6});
+  EXPECT_EQ(outcome(visit()), Outcome::kNoQuorum);
+  liars = {a, b};
+  cut_off({all.begin() + 2, all.begin() + 6});
+  EXPECT_EQ(fetched(), 0U);
+  cut_off({c, d, e});
+  EXPECT_EQ(fetched(), 2U);
 }
 
 // Five seats, a to e.
@@ -323,12 +442,21 @@ TEST_F(EarlierReleasesRing, IsFetchedOnceAnyThreeSeatsAreBack) {
   EXPECT_EQ(fetched(), 1U);
 }
 
-// A known issue: the promise is expected to fail. Seats that were behind become newcomers.
+TEST_F(EarlierReleasesRing, OrThoseThatTwoNewcomersReplaced) {
+  kill_service();
+  kill_all({a, b, c});
+  for (const Node dead : {a, b}) replace(dead);
+  restart_intact({a, d, e});
+  run_signed(10s);
+  EXPECT_EQ(fetched(), 1U);
+}
+
+// A known issue: the promise is expected to fail.
 TEST_F(EarlierReleasesRing, CanWaitForOneSeatIfTwoWereBehind) {
   kill_service();
-  for (const Node behind : {a, b}) replace(behind);
-  crash(c);
-  restart_intact({d, e});
+  kill_all(seats());
+  migrate({a, b});
+  restart_intact({a, b, d, e});
   run_signed(10s);
   const auto revision = fetched();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(revision, 1U), "revision");

@@ -179,8 +179,8 @@ TEST(Publisher, SendsANewSeatTheDescriptor) {
   scene.remove(scene.seats()[0]);
   scene.teach_all();
   scene.run(3s);
-  // Three times, since it is still catching up at first.
-  EXPECT_EQ(scene.sent[Kind::kPut], 7U + 3);
+  // Twice, since it is still catching up at first.
+  EXPECT_EQ(scene.sent[Kind::kPut], 7U + 2);
   EXPECT_EQ(scene.publisher()->status().acknowledged_by.size(), 7U);
   EXPECT_EQ(scene.stored(), 8U);
   EXPECT_EQ(scene.publisher()->status().trouble, "");

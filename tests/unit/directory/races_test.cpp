@@ -15,6 +15,13 @@ class Races : public testing::Test, public Story {
     EXPECT_TRUE(sure(seat, period()));
   }
 
+  // As `replace`, but it may be given a seat again.
+  Node succeed(Node seat) {
+    const Nodes before = seats();
+    relieve(seat);
+    return seats()[std::ranges::find(before, seat) - before.begin()];
+  }
+
   Races() {
     fate = [this, usual = fate](const Message& message) {
       Fate its = usual(message);
@@ -66,6 +73,7 @@ TEST_F(Races, ANewcomerCopiesOnlyThoseThatHaveHeardOfIt) {
 
 TEST_F(Races, AndHaveStoredThat) {
   for (const Node seat : {b, c}) disk(seat).failing = true;
+  cut_off({a});
   const Node x = replace(a);
   settle();
   EXPECT_FALSE(sure(x, period()));
@@ -93,6 +101,45 @@ TEST_F(Races, NewcomersDoNotMakeUpEachOthersQuorum) {
   const Nodes newcomers{replace(a), replace(b), replace(c)};
   settle();
   for (const Node newcomer : newcomers) EXPECT_FALSE(sure(newcomer, period()));
+}
+
+// The newcomer has acknowledged what its predecessor never saw.
+TEST_F(Races, APredecessorDoesNotStandInForItsSuccessor) {
+  const Disk old_b = disk(b), old_c = disk(c);
+  const Node x = replace(a);
+  settle();
+  cut_off({a, f, g});
+  ASSERT_TRUE(publishes());
+  kill_service();
+  cut_off({x, d, e});
+  restart_with(b, old_b);
+  restart_with(c, old_c);
+  settle();
+  EXPECT_FALSE(sure(b, period()));
+}
+
+TEST_F(Races, NorMakesItsEmptiedDiskPassForAnIntactOne) {
+  const Nodes newcomers{replace(a), replace(b), replace(c)};
+  settle();
+  cut_off({a, b, c, f, g});
+  ASSERT_TRUE(publishes());
+  kill_service();
+  cut_off({d, e});
+  for (const Node newcomer : newcomers) restart_with(newcomer, {});
+  settle();
+  EXPECT_EQ(fetched(), 0U);
+}
+
+TEST_F(Races, ARelayThatHasHeldTwoSeatsCountsOnce) {
+  liars = {a, c};
+  cut_off({f, g});
+  ASSERT_TRUE(publishes());
+  kill_service();
+  cut_off({b, d, e});
+  const Node x = succeed(a);
+  ASSERT_EQ(succeed(b), a);
+  settle();
+  EXPECT_FALSE(sure(x, period()));
 }
 
 TEST_F(Races, ARelayThatGetsItsSeatBackIsANewcomer) {

@@ -89,6 +89,23 @@ TEST_F(RecoveryEntry, AndSoAreTheSuccessorsOfSuccessors) {
   EXPECT_EQ(fetched(), 2U);
 }
 
+TEST_F(RecoveryEntry, ASeatThatWasReplacedAliveNamesItsSuccessor) {
+  // So the newcomer's quorum is a to e, and only those hear of it.
+  cut_off({f, g});
+  const Node x = replace(a);
+  settle();
+  ASSERT_TRUE(sure(x, period()));
+  cut_off({a, f, g});
+  ASSERT_TRUE(publishes());
+  kill_service();
+  kill_all({d, e});
+  liars = {b, c};
+  recover(founded);
+  cut_off({});
+  settle();
+  EXPECT_NE(fetched(), 1U);
+}
+
 TEST_F(RecoveryEntry, TheirClientsThenFindNoQuorum) {
   const Nodes holders = publish_after_replacing({a, b, c, d, e});
   uninformed = {holders.begin(), holders.begin() + 5};

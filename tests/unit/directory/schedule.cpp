@@ -32,10 +32,17 @@ Schedule::Schedule(std::uint64_t seed, const Shape& shape)
   world_.acceptable = [this](const Roster& roster) {
     return afford([&](Damages& damages) {
       for (const RingPtr& ring : roster.rings()) {
-        const Damage fresh{.false_seats = damages.empty() ? std::set<Node>()
-                                                          : damages.begin()->second.false_seats};
-        damages.try_emplace(ring->period(), fresh)
-            .first->second.seatings.push_back(world_.seating(roster, ring->period()));
+        Damage fresh;
+        if (!damages.empty()) {
+          const Damage& last = damages.rbegin()->second;
+          fresh.false_seats = last.false_seats;
+          // The ring names the incarnation from before the loss.
+          fresh.lost = unlisted_losses_;
+        }
+        Damage& damage = damages.try_emplace(ring->period(), fresh).first->second;
+        if (epoch_of(roster.height()) > epoch_of(world_.roster().height()))
+          damage.before_recovery = damage.memberships.size();
+        damage.memberships.push_back(ring->histories(ring->arc_of(world_.blinded(ring->period()))));
       }
     });
   };
@@ -48,11 +55,15 @@ Schedule::Schedule(std::uint64_t seed, const Shape& shape)
   two_hosts_ = odds(4);
   recovering_ = odds(4);
   for (bool lies = odds(3); lies; lies = odds(4)) {
-    if (const Node seat = pick_seat(); afford_falsehood(seat)) world_.liars.insert(seat);
+    const Node seat = pick_seat();
+    if (!afford_falsehood(seat)) continue;
+    world_.liars.insert(seat);
+    if (odds(4)) world_.withholders.insert(seat);
   }
   uninformed_ = odds(2) ? world_.random() & world_.random() : 0;
   lag_odds_ = 2 << world_.random.below(4);
   world_.fate = [this](const World::Message& message) { return fate(message); };
+  world_.circumstances = [this] { return describe(); };
   world_.spread = [this] { spread_roster(); };
   world_.route = [this](Node relay) {
     const Node other = world_.twin_of(world_.holder(relay));
@@ -114,10 +125,9 @@ World::Fate Schedule::fate(const World::Message& message) {
 
 // Often one that has been removed, since that may well be alive.
 Schedule::Node Schedule::pick_seat() {
-  const auto& seatings = (odds(2) ? *damages_.begin() : *damages_.rbegin()).second.seatings;
-  const auto& seats =
-      (odds(4) ? seatings[world_.random.below(seatings.size())] : seatings.back()).seats;
-  return world_.node_of(seats[world_.random.below(seats.size())].id);
+  const auto& all = (odds(2) ? *damages_.begin() : *damages_.rbegin()).second.memberships;
+  const Seats& seats = odds(4) ? all[world_.random.below(all.size())] : all.back();
+  return world_.node_of(seats[world_.random.below(seats.size())].front().id);
 }
 
 Schedule::Node Schedule::pick_process() {
@@ -137,13 +147,35 @@ void Schedule::spread_to(Node node) {
 }
 
 void Schedule::note_recoveries() {
+  std::erase_if(unlisted_losses_, [this](Node relay) {
+    const Node process = world_.holder(relay);
+    return world_.directory(process) != nullptr && world_.listed(process);
+  });
   for (auto& [period, damage] : damages_) {
-    const auto sure = [this, period = period](Node relay) {
-      return world_.sure(world_.holder(relay), period);
-    };
-    std::erase_if(damage.lost, sure);
-    std::erase_if(damage.old, sure);
+    const Seating present = world_.seating(world_.roster(), period);
+    std::size_t sure = 0;
+    for (const SeatState& seat : present.seats) {
+      const Node relay = world_.node_of(seat.id);
+      const Node process = world_.holder(relay);
+      if (!world_.sure(process, period)) continue;
+      damage.lost.erase(relay);
+      damage.old.erase(relay);
+      const auto known = world_.rings(process).seating(present.arc);
+      damage.caught_up.emplace(relay, known->find(seat.id)->joined);
+      sure += known == present ? 1 : 0;
+    }
+    if (sure == present.seats.size()) damage.before_recovery = 0;
   }
+}
+
+std::vector<Schedule::Node> Schedule::bearers(const Damage& damage, const SeatHistory& seat) const {
+  std::vector<Node> relays;
+  for (const SeatHolder& holder : seat) {
+    relays.push_back(world_.node_of(holder.id));
+    if (holder.joined == 0 || damage.caught_up.contains({relays.back(), holder.joined}))
+      return relays;
+  }
+  return {};
 }
 
 // An old disk cannot be told from a good one. So while there is one, fewer than k of an arc's disks
@@ -152,15 +184,19 @@ bool Schedule::afford(const std::function<void(Damages&)>& change) {
   Damages after = damages_;
   change(after);
   for (const auto& [period, damage] : after) {
-    for (const Seating& seating : damage.seatings) {
+    for (const Seats& seats : damage.memberships) {
       int bad = 0;
       bool any_old = false;
       bool any_false = false;
-      for (const SeatState& seat : seating.seats) {
-        const Node relay = world_.node_of(seat.id);
-        bad += damage.lost.contains(relay) || damage.false_seats.contains(relay) ? 1 : 0;
-        any_old |= damage.old.contains(relay);
-        any_false |= damage.false_seats.contains(relay);
+      for (const SeatHistory& seat : seats) {
+        auto relays = bearers(damage, seat);
+        relays.push_back(world_.node_of(seat.front().id));
+        const auto any_in = [&](const std::set<Node>& set) {
+          return std::ranges::any_of(relays, [&](Node relay) { return set.contains(relay); });
+        };
+        bad += any_in(damage.lost) || any_in(damage.false_seats) ? 1 : 0;
+        any_old |= any_in(damage.old);
+        any_false |= any_in(damage.false_seats);
       }
       if ((any_old && bad >= shape_.k) || (any_false && bad > shape_.most_bad)) return false;
     }
@@ -218,7 +254,7 @@ void Schedule::use_host() {
   if (odds(8)) return lose_first_answer(host);
   if (odds(8)) {
     // It dies with a revision that has reached only some seats, and these then miss its twin.
-    deafen(shape_.seats - shape_.k + 1);
+    deafen(shape_.seats - shape_.most_failed());
     world_.publish(host);
     world_.run(200ms);
     world_.kill_host(host);
@@ -246,7 +282,7 @@ void Schedule::lose_first_answer(Node host) {
   world_.run(200ms);
   restart(world_.holder(first));
   world_.run(kStartPause + 1500ms);
-  deafen(shape_.k - 1);
+  deafen(shape_.most_failed_for_change());
   deaf_.insert(first);
   world_.run(4s);
   world_.refreshes = refreshed;
@@ -264,7 +300,7 @@ void Schedule::shake_network() {
   for (std::uint64_t& slow : slow_) slow = odds(2) ? some_nodes(2) : 0;
   world_.refreshes = odds(2);
   world_.authorities_work = !odds(8);
-  if (odds(3)) deafen(odds(3) ? 0 : world_.options.k - 1);
+  if (odds(3)) deafen(odds(3) ? 0 : shape_.most_failed_for_change());
 }
 
 // A revision that only a quorum holds is the one most easily lost.
@@ -320,6 +356,7 @@ void Schedule::restart(Node process) {
   const bool old = odds(2);
   world_.crash(process);
   if (!odds(3) && afford_loss(relay, old)) {
+    unlisted_losses_.insert(relay);
     world_.disk(process) = old ? snapshots[world_.random.below(snapshots.size())] : Disk{};
   }
   forgotten_.erase(process);
@@ -338,10 +375,10 @@ void Schedule::remove(Node relay) {
   const auto sure = std::ranges::count_if(world_.seats(), [&](Node seat) {
     return seat != relay && world_.sure(world_.holder(seat), world_.period());
   });
-  if (sure <= shape_.seats - shape_.k && !odds(6)) return;
+  if (sure < shape_.seats - shape_.most_failed() && !odds(6)) return;
   if (world_.remove(relay) && odds(2)) {
     // Seats that never hear of a removal stay sure, and fall behind.
-    deafen(world_.options.k - 1);
+    deafen(shape_.most_failed_for_change());
     forgotten_.insert(relay);
     if (odds(2)) forgotten_.insert(deaf_.begin(), deaf_.end());
   }

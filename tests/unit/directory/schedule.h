@@ -14,8 +14,13 @@ class Schedule {
     std::uint8_t k = 3;
     std::uint8_t seats = 7;
     bool unanimous = false;
-    // How many seats may be bad if one lies or runs twice: one fewer than two quorums share.
-    int most_bad = unanimous ? 0 : seats - 2 * k + 1;
+    // How many seats may be bad if one lies or runs twice.
+    int most_bad = unanimous ? 0 : k - 1;
+
+    // How many may have failed, with a fetch still owed.
+    int most_failed() const { return seats >= 3 * k ? k : k - 1; }
+    // Likewise for an acknowledgement, or for a newcomer's catching up.
+    int most_failed_for_change() const { return std::min(most_failed(), seats - (2 * k - 1)); }
   };
 
   Schedule(std::uint64_t seed, const Shape& shape);
@@ -30,10 +35,15 @@ class Schedule {
 
  private:
   using Node = World::Node;
+  using Seats = std::vector<SeatHistory>;
   // For one of the service's arcs. A disk has lost data until its seat is next sure.
   struct Damage {
     // Of every generation so far.
-    std::vector<Seating> seatings;
+    std::vector<Seats> memberships;
+    // How many of those are from before a recovery entry, until every seat has caught up with it.
+    std::size_t before_recovery = 0;
+    // Each relay that has been seen to be sure, with the height at which it had joined.
+    std::set<std::pair<Node, Height>> caught_up;
     std::set<Node> lost;
     // Those of them that are old copies, and not empty.
     std::set<Node> old;
@@ -50,6 +60,9 @@ class Schedule {
   void spread_to(Node node);
   void keep_calendar();
   void note_recoveries();
+  // Those that the seat rests on: its holder, and before a newcomer has caught up, the one before.
+  // Empty if the roster no longer names them all.
+  std::vector<Node> bearers(const Damage& damage, const SeatHistory& seat) const;
   // Makes the change, unless it would put the arcs past what the design promises to survive.
   bool afford(const std::function<void(Damages&)>& change);
   bool afford_loss(Node relay, bool old);
@@ -66,10 +79,18 @@ class Schedule {
   void remove(Node relay);
   void recover();
 
+  // Each arc's seats, for a failure's message.
+  std::string describe() const;
+
+  // A later ring may differ from the first.
+  Shape shape_of(Period period) const;
   void calm();
   void run_calmly(Duration span);
-  bool has_quorum_of_disks(const Seating& seating) const;
+  bool within_bounds(Period period, const Seats& seats, int most_failed,
+                     bool newcomers_count) const;
+  bool can_change(Period period) const;
   bool can_recover(Period period) const;
+  bool demand_recovery(const std::string& when);
   bool demand_fetch(const std::vector<Period>& recoverable, const std::string& when);
   void demand_catching_up();
   void demand_publishing();
@@ -80,6 +101,8 @@ class Schedule {
   // The roster that announced the last ring.
   std::size_t announced_ = 0;
   Damages damages_;
+  // Relays that have lost data since the roster last listed a new process of theirs.
+  std::set<Node> unlisted_losses_;
   std::map<Node, std::vector<Disk>> snapshots_;
   // Other services' descriptors, which make the first arc several pages long.
   std::vector<Delegation> neighbours_;

@@ -1,4 +1,6 @@
 // What a schedule is owed once its faults have ended.
+#include <fmt/core.h>
+
 #include <utility>
 
 #include "schedule.h"
@@ -13,6 +15,38 @@ constexpr Duration kMarkedDownAfter = 6500ms;
 
 }  // namespace
 
+std::string Schedule::describe() const {
+  std::string text;
+  for (const auto& [period, damage] : damages_) {
+    text += period == world_.period() ? "\npresent period" : "\nanother period";
+    if (damage.before_recovery > 0) text += ", catching up with a recovery entry";
+    for (const SeatHistory& seat : damage.memberships.back()) {
+      text += "\n ";
+      for (const SeatHolder& holder : seat) {
+        const Node relay = world_.node_of(holder.id);
+        const Node process = world_.holder(relay);
+        text += fmt::format(" {} since {}", relay, holder.joined);
+        for (const auto& [holds, word] :
+             {std::pair{world_.directory(process) == nullptr, " dead"},
+              {world_.sure(process, period), " sure"},
+              {!damage.caught_up.contains({relay, holder.joined}), " new"},
+              {damage.lost.contains(relay), " lost"},
+              {world_.liars.contains(relay), " liar"},
+              {world_.copied.contains(relay), " copied"}}) {
+          if (holds) text += word;
+        }
+        text += ';';
+      }
+    }
+  }
+  return text;
+}
+
+Schedule::Shape Schedule::shape_of(Period period) const {
+  const RingRecord& ring = world_.roster().ring(period)->record();
+  return {shape_.k, ring.width, ring.unanimous};
+}
+
 void Schedule::run_calmly(Duration span) {
   for (; span > 0s; span -= 5s) {
     keep_calendar();
@@ -22,36 +56,67 @@ void Schedule::run_calmly(Duration span) {
   }
 }
 
-// Those of newcomers that never caught up are left out, and k must have been sure.
-bool Schedule::has_quorum_of_disks(const Seating& seating) const {
-  std::size_t disks = 0;
-  std::size_t once_sure = 0;
-  std::size_t sure = 0;
-  const bool recovered = world_.counts.recoveries > 0;
-  for (const SeatState& seat : seating.seats) {
-    const Node process = world_.holder(world_.node_of(seat.id));
-    if (world_.directory(process) == nullptr) continue;
-    const bool was_sure = world_.directory(process)->once_sure(seating);
-    disks += was_sure || seat.joined == 0 ? 1 : 0;
-    once_sure += was_sure ? 1 : 0;
-    sure += was_sure && world_.sure(process, seating.arc.ring.period) ? 1 : 0;
+// This goes by what the schedule has done to the relays, and never by what their disks say.
+//
+// A seat has failed if a relay that it rests on is dead, lets nobody copy it, or has lost data and
+// not caught up since. A restart is no failure, and nor is a replacement. Founders that have lost
+// data are no failure either, beside enough seats that have not.
+bool Schedule::within_bounds(Period period, const Seats& seats, int most_failed,
+                             bool newcomers_count) const {
+  const Damage& damage = damages_.at(period);
+  const Shape shape = shape_of(period);
+  const auto gone = [&](Node relay) {
+    return world_.directory(world_.holder(relay)) == nullptr || world_.withholders.contains(relay);
+  };
+  const auto unwell = [&](Node relay) {
+    return gone(relay) || damage.lost.contains(relay) ||
+           (world_.copied.contains(relay) && !world_.sure(world_.holder(relay), period));
+  };
+  // One relay cannot stand for two seats.
+  std::set<Node> well;
+  std::set<Node> answering;
+  for (const SeatHistory& seat : seats) {
+    const auto relays = bearers(damage, seat);
+    if (relays.empty() || (relays.size() > 1 && !newcomers_count)) continue;
+    if (std::ranges::none_of(relays, unwell)) {
+      well.insert(relays.back());
+      answering.insert(relays.back());
+    } else if (seat.front().joined == 0 && !gone(relays.back())) {
+      answering.insert(relays.back());
+    }
   }
-  return disks >= seating.quorum() && once_sure >= seating.k &&
-         (disks >= 2 * seating.k - 1 || sure >= seating.k || (seating.unanimous && !recovered));
+  return std::ssize(answering) >= shape.seats - most_failed &&
+         std::ssize(well) > shape.most_failed();
 }
 
-// After a recovery entry it may need a quorum of each membership that the arc has had.
+// After a recovery entry, the seats that it left out may be the only ones with a descriptor, so the
+// bound holds for each membership that it left out too. An earlier release's ring then needs all.
+bool Schedule::can_change(Period period) const {
+  const Damage& damage = damages_.at(period);
+  const Shape shape = shape_of(period);
+  const Seats& present = damage.memberships.back();
+  const int most_failed = shape.unanimous && damage.before_recovery == 0
+                              ? shape.most_failed()
+                              : shape.most_failed_for_change();
+  const auto kept = [](const SeatHistory& then, const SeatHistory& now) {
+    return std::ranges::count(now, then.front()) > 0;
+  };
+  return within_bounds(period, present, most_failed, true) &&
+         std::ranges::all_of(std::span(damage.memberships).first(damage.before_recovery),
+                             [&](const Seats& seats) {
+                               return std::ranges::equal(seats, present, kept) ||
+                                      within_bounds(period, seats, most_failed, true);
+                             });
+}
+
 bool Schedule::can_recover(Period period) const {
-  const std::vector<Seating>& seatings = damages_.at(period).seatings;
+  const Damage& damage = damages_.at(period);
+  const Shape shape = shape_of(period);
   const auto sure = std::ranges::count_if(
       world_.seats(period), [&](Node relay) { return world_.sure(world_.holder(relay), period); });
-  const auto will_do = [&](const Seating& seating) {
-    return epoch_of(seating.generation) == epoch_of(world_.roster().height()) ||
-           has_quorum_of_disks(seating);
-  };
-  return has_quorum_of_disks(seatings.back()) &&
-         (std::cmp_greater_equal(sure, seatings.back().quorum()) ||
-          std::ranges::all_of(seatings, will_do));
+  return sure >= shape.seats - shape.most_failed() || can_change(period) ||
+         (damage.before_recovery == 0 &&
+          within_bounds(period, damage.memberships.back(), shape.most_failed(), false));
 }
 
 std::vector<Period> Schedule::recoverable_periods() const {
@@ -83,9 +148,21 @@ bool Schedule::demand_fetch(const std::vector<Period>& recoverable, const std::s
   return true;
 }
 
+// The authorities may meanwhile give a seat to a relay that is dead.
+bool Schedule::demand_recovery(const std::string& when) {
+  world_.spread();
+  note_recoveries();
+  auto recoverable = recoverable_periods();
+  run_calmly(kOwedAfter);
+  note_recoveries();
+  std::erase_if(recoverable, [this](Period period) { return !can_recover(period); });
+  return demand_fetch(recoverable, when);
+}
+
 void Schedule::calm() {
   world_.fate = [](const World::Message&) { return World::Fate{}; };
-  world_.refreshes = world_.authorities_work = true;
+  world_.refreshes = true;
+  world_.authorities_work = shape_.unanimous || !odds(3);
   world_.spread = [this] {
     for (Node node = 0; node < world_.nodes(); ++node) {
       if (node != world_.client) world_.teach(node, world_.newest());
@@ -106,17 +183,15 @@ void Schedule::calm() {
     world_.disk(world_.holder(relay)).failing = false;
     dead.contains(relay) ? world_.crash(world_.holder(relay)) : revive(relay);
   }
-  world_.spread();
-  auto recoverable = recoverable_periods();
-  run_calmly(kOwedAfter);
-  owed_with_seats_dead_ = demand_fetch(recoverable, "after the storm") && !dead.empty();
+  owed_with_seats_dead_ = demand_recovery("after the storm") && !dead.empty();
 
+  world_.authorities_work = true;
+  world_.withholders.clear();
   for (const Node relay : dead) revive(relay);
-  world_.spread();
-  recoverable = recoverable_periods();
-  run_calmly(kOwedAfter);
-  owed_ = demand_fetch(recoverable, "with every seat up");
-  if (std::ranges::count(recoverable, world_.period()) > 0) demand_catching_up();
+  const Period period = world_.period();
+  const bool all_owed = can_change(period);
+  owed_ = demand_recovery("with every seat up");
+  if (all_owed && world_.period() == period && can_change(period)) demand_catching_up();
   demand_publishing();
 }
 
@@ -143,7 +218,8 @@ void Schedule::demand_publishing() {
     return world_.calendar().end(world_.period()) - world_.scheduler.wall();
   };
   for (int rings = 0;; ++rings) {
-    const bool stuck = !can_recover(world_.period());
+    note_recoveries();
+    const bool stuck = !can_change(world_.period());
     stuck_ |= stuck;
     if (!stuck && time_left() > 30s) break;
     if (rings == 2) return world_.check(false, "a ring that was drawn in the calm is stuck");
@@ -152,14 +228,15 @@ void Schedule::demand_publishing() {
   const Period period = world_.period();
   auto seats = world_.seats();
   std::ranges::shuffle(seats, world_.random);
-  const Seating seating = world_.seating(world_.roster(), period);
-  for (std::size_t i = seating.write_quorum(); i < seats.size(); ++i) {
+  const Shape shape = shape_of(period);
+  const auto kill = [&](int i) {
     world_.crash(world_.holder(seats[i]));
     world_.after(kMarkedDownAfter, [this, relay = seats[i]] {
       world_.mark_down(relay, world_.scheduler.wall());
       world_.spread();
     });
-  }
+  };
+  for (int i = 1; i <= shape.most_failed_for_change(); ++i) kill(i);
   const Revision before = world_.acknowledged(period);
   world_.publish();
   world_.publisher()->publish_now([](const auto&) {});
@@ -168,11 +245,15 @@ void Schedule::demand_publishing() {
   world_.check(world_.acknowledged(period) > before,
                "not acknowledged in 10 s: " + world_.publisher()->status().trouble);
   world_.kill_service();
+  for (int i = shape.most_failed_for_change() + 1; i <= shape.most_failed(); ++i) kill(i);
   demand_fetch({period}, "with the service dead");
-  if (seating.quorum() == seating.k && !seating.unanimous) return;
-  world_.restart(world_.holder(seats.front()), world_.newest());
+  for (const Node seat : seats) {
+    const Node process = world_.holder(seat);
+    if (world_.directory(process) != nullptr && (seat == seats.front() || odds(2)))
+      world_.restart(process, world_.newest());
+  }
   run_calmly(10s);
-  demand_fetch({period}, "after a restart beside dead seats");
+  demand_fetch({period}, "after restarts beside dead seats");
 }
 
 }  // namespace lh

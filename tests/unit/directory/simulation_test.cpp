@@ -84,6 +84,8 @@ TEST(Simulation, KeepsThePromises) {
   EXPECT_GT(totals.counts.recoveries, totals.schedules / 16);
 }
 
+TEST(Simulation, KeepsThemOnALargeRing) { expect_promises_kept(run_schedules({3, 9}, 50)); }
+
 // Races are likelier there.
 TEST(Simulation, KeepsThemWithAKOfTwo) { expect_promises_kept(run_schedules({2, 4}, 100)); }
 
@@ -99,7 +101,7 @@ TEST(Simulation, KeepsThemOnARingOfAnEarlierRelease) {
 // scripts/plant shows the same for each rule, by building the directory without it.
 TEST(Simulation, NoticesOneBadSeatTooMany) {
   for (std::uint64_t seed = 0; seed < 300; ++seed) {
-    Schedule schedule(seed, {.seats = 5, .most_bad = 1});
+    Schedule schedule(seed, {.k = 2, .seats = 4, .most_bad = 2});
     schedule.run();
     if (schedule.world().broken.starts_with("a fetch")) return;
   }

@@ -65,14 +65,18 @@ class World {
   void mark_down(Node relay, std::optional<WallTime> since);
   // Replaces it, unasked. False if a ring has no successor, or the result is not `acceptable`.
   bool remove(Node relay);
+  // Gives its seat on the service's arc to another, and leaves it in the ring.
+  void relieve(Node relay) {
+    sign({wire::ReplaceSeats{period(), id(relay), {arc(period()).index}}});
+  }
   // Lets a later draw add the directories that the ring lacks.
   void top_up(Period period) { announce(period); }
   // A recovery entry on that roster. It leaves out those after.
   bool recover(std::size_t parent);
   // The next entries follow that roster. No node may hear of them before a recovery entry.
   void restore(std::size_t backup);
-  // Takes the roster so far for one that release 0.2.0 signed.
-  void migrate();
+  // Takes the roster so far for one that an earlier release signed, with those seats behind.
+  void migrate(const std::set<Node>& behind = {});
   void heartbeat() { sign({}); }
   // Gives a node that roster, if it is newer than its own.
   void teach(Node node, std::size_t roster);
@@ -95,6 +99,10 @@ class World {
   }
   // The process that the roster listed last.
   Node holder(Node relay) const { return nodes_[relay].holder; }
+  // Whether the newest roster has that process's incarnation.
+  bool listed(Node process) const {
+    return roster().find(id(process))->incarnation == nodes_[process].incarnation;
+  }
   Disk& disk(Node process) { return nodes_[process].disk; }
   // Null while it is crashed.
   Directory* directory(Node process) const { return nodes_[process].directory.get(); }
@@ -153,6 +161,8 @@ class World {
   // Each says yes to everything, at whatever generation its asker has. It keeps the first
   // descriptor that it is sent, and lets nobody copy that.
   std::set<Node> liars;
+  // Liars that let no seat copy them at all.
+  std::set<Node> withholders;
   // Sends on the held messages for which `fate` now says otherwise.
   void release();
   // Whether a node that asks for a newer roster gets it.
@@ -161,6 +171,8 @@ class World {
 
   // The first promise that was broken.
   std::string broken;
+  // What to add to that.
+  std::function<std::string()> circumstances = [] { return std::string(); };
   // Asks every relay at this instant, and checks every fetch that their answers could make up.
   void check_every_quorum(Period period);
   void check(bool kept, const std::string& otherwise);

@@ -5,11 +5,15 @@ namespace lh {
 
 bool World::adopt(RosterEdit edit) {
   for (RingPtr& ring : edit.rings) {
-    if (!options.seats || ring->width() <= *options.seats) continue;
+    if (!options.seats || ring->width() == *options.seats ||
+        ring->width() < std::min<std::size_t>(*options.seats, network_.parameters.usual_seats()))
+      continue;
     RingRecord record = ring->record();
     record.width = *options.seats;
     record.unanimous = options.unanimous && edit.rings.size() == 1;
-    if (record.unanimous == options.unanimous) ring = std::make_shared<Ring>(record);
+    const auto changed = std::make_shared<Ring>(record);
+    if (record.unanimous == options.unanimous && changed->full() && record.seats.empty())
+      ring = changed;
   }
   auto next = std::make_shared<Roster>(std::move(edit.state), std::move(edit.rings));
   const bool same =
@@ -40,9 +44,23 @@ bool World::recover(std::size_t parent) {
 
 void World::restore(std::size_t backup) { rosters_.push_back(rosters_[backup]); }
 
-void World::migrate() {
+void World::migrate(const std::set<Node>& behind) {
   RosterEdit edit(roster());
   edit.state.migrated = roster().height();
+  if (!behind.empty()) {
+    edit.begin_entry(scheduler.wall());
+    RingRecord record = edit.rings.front()->record();
+    const Arc ours = arc(period()).index;
+    for (std::uint8_t seat = 0; const Node relay : seats()) {
+      const auto member = std::ranges::find(record.members, id(relay), &RingMember::id);
+      if (behind.contains(relay)) {
+        record.seats.push_back({ours, seat, 0, SeatRecord::kNobody});
+        record.seats.push_back({ours, seat, edit.state.height, member - record.members.begin()});
+      }
+      ++seat;
+    }
+    edit.rings.front() = std::make_shared<Ring>(record);
+  }
   rosters_.push_back(std::make_shared<Roster>(std::move(edit.state), std::move(edit.rings)));
 }
 
@@ -90,7 +108,9 @@ void World::beat(Node process) {
 void World::tick(unsigned count) {
   after(250ms, [=, this] { tick(count + 1); });
   // To save time, only while a beat may change something.
-  const bool any_down = roster().count(Purpose::kAny) < options.relays;
+  const bool any_down =
+      roster().count(Purpose::kAny) < options.relays ||
+      std::ranges::any_of(nodes_, [](const Machine& it) { return it.disk.failing; });
   for (Node node = 0; count % 8 == 0 && node < nodes_.size(); ++node) {
     if (directory(node) == nullptr) continue;
     if (any_down || roster().find(id(node))->incarnation != nodes_[node].incarnation) beat(node);
@@ -100,16 +120,20 @@ void World::tick(unsigned count) {
 
 void World::agree() {
   std::vector<wire::Change> changes;
-  std::size_t replacements = 0;
+  std::vector<wire::Change> restarts;
   for (Node relay = 0; relay < options.relays; ++relay) {
     Machine& machine = nodes_[relay];
     const RelayInfo& line = *roster().find(machine.id);
     if (machine.enrolled && machine.enrolled->second != line.incarnation) {
+      // By itself, since an entry with a replacement may not be `acceptable`.
       machine.holder = machine.enrolled->first;
-      changes.emplace_back(wire::MarkUp{line.id, machine.enrolled->second});
+      restarts.emplace_back(wire::MarkUp{line.id, machine.enrolled->second});
       continue;
     }
-    if (line.up() || scheduler.wall() < *line.down_since + calendar().removal_delay()) continue;
+    if (line.up() ? !repair_.cannot_store(roster(), line.id)
+                  : scheduler.wall() < *line.down_since + calendar().removal_delay()) {
+      continue;
+    }
     for (const RingPtr& ring : roster().rings()) {
       const Arc ours = arc(ring->period()).index;
       if (!ring->sits_on(line.id, ours)) continue;
@@ -118,18 +142,22 @@ void World::agree() {
       const auto wished = [&](const wire::Wish& wish) {
         return std::ranges::count(wishes, wish) > 0;
       };
+      const bool removed = wished(wire::RemoveMember{ring->period(), line.id});
       const wire::ReplaceSeats change{ring->period(), line.id, {ours}};
-      if ((wished(wire::RemoveMember{ring->period(), line.id}) ||
-           wished(wire::ReplaceSeat{ring->period(), line.id, ours})) &&
-          RosterEdit(roster()).relieved(*ring, change).digest() != ring->digest()) {
-        changes.emplace_back(change);
-        ++replacements;
+      if ((!removed && !wished(wire::ReplaceSeat{ring->period(), line.id, ours})) ||
+          RosterEdit(roster()).relieved(*ring, change).digest() == ring->digest()) {
+        continue;
       }
+      // Otherwise those that cannot store would succeed each other.
+      changes.push_back(removed && line.up()
+                            ? wire::Change(wire::RemoveMembers{ring->period(), {line.id}})
+                            : change);
     }
   }
-  if (changes.empty() || !sign(changes)) return;
-  counts.replacements += replacements;
-  spread();
+  if (!restarts.empty()) sign(restarts);
+  const bool replaced = !changes.empty() && sign(changes);
+  if (replaced) counts.replacements += changes.size();
+  if (replaced || !restarts.empty()) spread();
 }
 
 }  // namespace lh

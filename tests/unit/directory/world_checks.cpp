@@ -7,7 +7,7 @@
 namespace lh {
 
 void World::check(bool kept, const std::string& otherwise) {
-  if (!kept && broken.empty()) broken = otherwise;
+  if (!kept && broken.empty()) broken = otherwise + circumstances();
 }
 
 Revision World::acknowledged(Period period) const {
@@ -27,8 +27,9 @@ void World::note_acknowledgements() {
       check(known->second == each.digest, "a revision was acknowledged twice");
       if (!added) continue;
       ++counts.acknowledgements;
-      check(each.acknowledged_by.size() + options.k > roster().ring(each.period)->width(),
-            "k seats did not acknowledge");
+      check(each.acknowledged_by.size() >= 2U * options.k - 1 &&
+                each.acknowledged_by.size() + options.k >= roster().ring(each.period)->width(),
+            "too few seats acknowledged");
       check(each.revision > host.to_exceed[each.period], "an old revision was acknowledged");
     }
   }
@@ -76,19 +77,19 @@ void World::check_every_quorum(Period period) {
   run(0s);
 
   const auto& [revision, digest] = *owed.rbegin();
-  // A client may have any roster that was ever signed. Every seat that lies or has run twice may
-  // side with those that lack it, and must still leave them short of a quorum.
-  std::map<Generation, int> lacking;
+  // A client may have any roster that was ever signed. Those that lack the revision must be short
+  // of a quorum even if k-1 seats side with them, less any liars that its roster does not seat.
+  std::map<Generation, std::size_t> lacking;
   for (const auto& [node, shown] : answers) {
     const Revision its = parse_descriptor(shown.descriptor).value_or(wire::Descriptor{}).revision;
     if (its > revision || (its == revision && descriptor_digest(shown.descriptor) == digest))
       continue;
-    // A newcomer that lies may have told one seat fewer of its generation.
-    const auto later_liars = std::ranges::count_if(liars, [&, node = node](Node liar) {
-      return !rosters.at(node)->ring(period)->sits_on(id(liar), arc(period).index);
-    });
-    check(++lacking[shown.standing.generation] < options.k + later_liars,
-          "k sure seats lack what was acknowledged");
+    const Seating theirs = seating(*rosters.at(node), period);
+    const auto elsewhere =
+        std::ranges::count_if(liars, [&](Node liar) { return !theirs.has(id(liar)); });
+    const std::size_t siding = theirs.unanimous ? 0 : options.k - 1 - elsewhere;
+    check(++lacking[shown.standing.generation] + siding < theirs.quorum(),
+          "too many sure seats lack what was acknowledged");
   }
 }
 

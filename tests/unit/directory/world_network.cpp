@@ -62,7 +62,8 @@ std::optional<Bytes> World::lie(const Parcel& parcel) {
   Machine& liar = nodes_[parcel.message.to];
   if (parcel.message.kind == Kind::kCatchUp) {
     const auto request = wire::decode<wire::CatchUpRequest>(parcel.request).value();
-    return wire::encode(wire::CatchUpReply{.sure = true, .disk = {request.generation}});
+    if (withholders.contains(relay_of(parcel.message.to))) return std::nullopt;
+    return wire::encode(wire::CatchUpReply{.disk = {request.generation, true}});
   }
   const auto standing = [&](Period period) {
     const Roster& askers = *rosters_[known(parcel.message.from)];

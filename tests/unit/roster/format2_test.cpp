@@ -25,7 +25,12 @@ TEST(Format3, SeatsThatWereNotCompleteBecomeNewcomers) {
       {{.seats = {{0, 0, kComplete, true, 4}, {0, 1, kJoining, true, 5}, {0, 2, kBehind, true}}}}};
   const RingRecord ring = format3::migrate(old).rings.at(0);
   EXPECT_TRUE(ring.unanimous && ring.width == 5);
-  for (const SeatRecord& seat : ring.seats) EXPECT_EQ(seat.joined, seat.seat == 0 ? 0U : 9U);
+  ASSERT_EQ(ring.seats.size(), 5U);
+  EXPECT_EQ(ring.seats[0].joined, 0U);
+  for (const std::size_t nobody : {1, 3}) {
+    EXPECT_EQ(ring.seats[nobody].holder, SeatRecord::kNobody);
+    EXPECT_EQ(ring.seats[nobody + 1].joined, 9U);
+  }
 }
 
 }  // namespace

@@ -53,6 +53,34 @@ TEST(Ring, SeatsAreTheNextMembers) {
   EXPECT_FALSE(ring.sits_on(ring.seats(0)[0], 0xffff));
 }
 
+TEST(Ring, IsWiderWithOverTenKMembers) {
+  Random random(1);
+  for (const auto& [members, width] : {std::pair{6U, 6U}, {7U, 7U}, {30U, 7U}, {31U, 9U}}) {
+    const RingRecord record{.members = draw_ring(random, members).record().members};
+    EXPECT_EQ(Ring::widest(record, {}).width(), width);
+  }
+}
+
+TEST(Ring, RemembersTheLastFewHoldersOfASeatAndStoresThem) {
+  Random random(1);
+  Ring ring = draw_ring(random, 30);
+  SeatHistory all = ring.histories(0)[2];
+  for (Height height = 1; height < 9; ++height) {
+    // A successor that is removed by the same entry never holds it.
+    const NodeId holder = ring.seats(0)[2];
+    const std::vector<NodeId> removed{holder, ring.without(holder, height).seats(0)[2]};
+    ring = ring.without(removed, height);
+    const SeatHistory history = ring.histories(0)[2];
+    EXPECT_EQ(history[0].joined, height);
+    all.insert(all.begin(), history[0]);
+    if (height > 4) all.resize(4);
+    EXPECT_EQ(history, all);
+    const Ring stored(ring.record());
+    EXPECT_EQ(stored.digest(), ring.digest());
+    for (Arc arc = 0; arc < 30; ++arc) EXPECT_EQ(stored.histories(arc), ring.histories(arc));
+  }
+}
+
 TEST(Ring, ARemovalChangesOneSeatOfItsOwnArcsAndNothingElse) {
   for (std::uint64_t seed = 0; seed < 40; ++seed) {
     Random random(seed);

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "wire/directory.h"
+
+namespace lh {
+
+// How many of an arc's seats must be in each of SeatReading's states.
+struct ReadingGoal {
+  std::size_t read = 0;
+  std::size_t intact = 0;
+  std::size_t sealed = 0;
+};
+
+// What a set of copied disks shows of an arc.
+//
+// A seat is *read* if the set has the disk of its holder, and of each holder before, back to one
+// that founded the ring or has been sure there. All that the seat ever acknowledged is then in the
+// set, unless one of those lies or has lost data. So a seat that has gone to a newcomer still
+// counts, if the relay that it was taken from answers.
+//
+// It is also *intact* if none of those disks can have been emptied, and *sealed* if all have stored
+// the present generation.
+class SeatReading {
+ public:
+  // Null for a relay whose disk is not in the set.
+  using Disks = std::function<const wire::DiskState*(const NodeId&)>;
+
+  SeatReading(const std::vector<SeatHistory>& seats, const Disks& disks);
+
+  bool meets(const ReadingGoal& goal) const;
+
+ private:
+  void add(const SeatHistory& seat, const Disks& disks);
+
+  struct Read {
+    bool intact = false;
+    bool sealed = false;
+  };
+
+  const std::size_t seats_;
+  // By the earliest holder that the seat needed. A relay may have moved from one seat to another,
+  // and one liar must not count twice.
+  std::map<NodeId, Read> read_;
+};
+
+}  // namespace lh
