@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "directory/rank.h"
+#include "directory/instances.h"
 
 namespace lh {
 namespace {
@@ -13,10 +13,18 @@ constexpr Duration kResumePause = 1s;
 // then be sent to the new one.
 constexpr Duration kTrustedFor = 10s;
 
-const HostMark* mark_of(const std::optional<Fetched>& descriptor) {
-  const auto* contents =
-      descriptor ? std::get_if<DescriptorContents>(&descriptor->reading) : nullptr;
-  return contents != nullptr ? &contents->mark : nullptr;
+const DescriptorContents* contents_of(const std::optional<Fetched>& descriptor) {
+  return descriptor ? std::get_if<DescriptorContents>(&descriptor->reading) : nullptr;
+}
+
+// Its descriptor, with only the instance that it met.
+std::optional<Fetched> home_of(const Visit& visit) {
+  std::optional<Fetched> home = visit.descriptor();
+  const auto id = visit.answerer();
+  if (!id) return std::nullopt;
+  home->reading =
+      DescriptorContents{{{.id = *id, .points = find_instance(*contents_of(home), *id)->points}}};
+  return home;
 }
 
 }  // namespace
@@ -77,7 +85,7 @@ void Contact::met(Meeting& meeting) {
   const wire::Greeted verdict = meeting.established.greeting.verdict;
   const std::uint16_t port = meeting.established.port;
   heard_ = now();
-  home_ = visit_->descriptor();
+  home_ = home_of(*visit_);
   tunnel_ = visits_.open_session(visitor_.service, meeting);
   tunnel_->on_idle = [this] { settle_soon(); };
   tunnel_->on_needs_circuit = [this] { resume(); };
@@ -115,7 +123,7 @@ std::optional<Fetched> Contact::way_back() const {
   std::optional<Fetched> home = home_;
   auto* contents = home ? std::get_if<DescriptorContents>(&home->reading) : nullptr;
   if (contents == nullptr || way.points.empty()) return successor_ ? home : std::nullopt;
-  contents->points = way.points;
+  contents->instances.front().points = way.points;
   home->is_private = way.is_private;
   return home;
 }
@@ -124,28 +132,25 @@ void Contact::resume() {
   resuming_ = true;
   retry_.stop();
   visit_ = visits_.start({visitor_}, tunnel_->ticket(), nullptr, way_back());
-  if (successor_ == Successor::kPerhapsRestart) visit_->take_gone_for_offline();
   visit_->on_met = [this](Meeting& meeting) {
-    home_ = visit_->descriptor();
+    home_ = home_of(*visit_);
     stop_resuming();
     tunnel_->resume(std::move(meeting.circuit), std::move(meeting.established));
   };
   visit_->on_failed = [this](const Failure& failure) { resume_failed(failure); };
 }
 
-// Nothing if the visit has asked the session's own host.
-std::optional<Contact::Successor> Contact::host_asked() const {
-  const HostMark* own = mark_of(home_);
-  const HostMark* asked = mark_of(visit_->descriptor());
-  if (own == nullptr || asked == nullptr || asked->start == own->start) return std::nullopt;
-  // A host that restarts finds its old descriptor, and ranks itself just below that.
-  const bool just_below = asked->host < own->host && own->host - asked->host <= kLongestRankStep;
-  return just_below ? Successor::kPerhapsRestart : Successor::kOther;
+// Whether an instance has answered that is neither the session's own nor its next run.
+bool Contact::asked_sibling() const {
+  const DescriptorContents* own = contents_of(home_);
+  const auto asked = visit_->answerer();
+  return own != nullptr && asked && *asked != own->instances.front().id &&
+         !has_restarted(*contents_of(visit_->descriptor()), own->instances.front().id);
 }
 
 void Contact::resume_failed(const Failure& failure) {
   const Time asked = visit_->evidence_since();
-  const auto successor = host_asked();
+  const bool successor = asked_sibling();
   visit_.reset();
   // No other host can know the session. Its own may be draining or cut off, but no call waits.
   if (failure.fault == Fault::kRefused && successor) {
@@ -154,9 +159,7 @@ void Contact::resume_failed(const Failure& failure) {
     settle_soon();
     return retry_.start(0s, [this] { resume(); });
   }
-  const bool restarted =
-      successor_ == Successor::kPerhapsRestart && failure.fault == Fault::kOffline;
-  if (restarted || failure.fault == Fault::kRefused || failure.fault == Fault::kKeyRejected) {
+  if (failure.fault == Fault::kRefused || failure.fault == Fault::kKeyRejected) {
     return tunnel_->abort();
   }
   retry_.start(kResumePause, [this] { resume(); });
@@ -165,7 +168,7 @@ void Contact::resume_failed(const Failure& failure) {
 
 void Contact::stop_resuming() {
   resuming_ = false;
-  successor_.reset();
+  successor_ = false;
   retry_.stop();
   visit_.reset();
 }

@@ -38,13 +38,11 @@ class Contact {
   void attach(Call& call, std::unique_ptr<Pipe> pipe, ByteSpan to_socket, ByteSpan already_read);
 
  private:
-  enum class Successor : std::uint8_t { kPerhapsRestart, kOther };
-
   void met(Meeting& meeting);
   void open_promised(std::uint16_t port, ByteSpan sent);
   void resume();
   std::optional<Fetched> way_back() const;
-  std::optional<Successor> host_asked() const;
+  bool asked_sibling() const;
   void resume_failed(const Failure& failure);
   void stop_resuming();
   void settle_soon();
@@ -74,7 +72,7 @@ class Contact {
   std::size_t calls_taken_ = 0;
   bool resuming_ = false;
   // A host other than its own has refused to resume the session.
-  std::optional<Successor> successor_;
+  bool successor_ = false;
   bool over_ = false;
   bool settling_ = false;
   Timer retry_;

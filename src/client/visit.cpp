@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/backoff.h"
+#include "directory/instances.h"
 
 namespace lh {
 namespace {
@@ -86,7 +87,7 @@ void Visit::begin() {
   const auto cached = port_->cached();
   const auto* contents = cached ? std::get_if<DescriptorContents>(&cached->reading) : nullptr;
   if (!cached) ride();
-  if (contents == nullptr || contents->points.empty()) return look_up(cached.has_value());
+  if (contents == nullptr || tiers(*contents).empty()) return look_up(cached.has_value());
   adopt(*cached);
 }
 
@@ -116,6 +117,16 @@ void Visit::meet(Meeting& meeting) {
   if (!progress_.introduced) progress_.introduced = progress_.met;
   stop();
   on_met(meeting);
+}
+
+std::optional<InstanceId> Visit::answerer() const {
+  const auto* contents =
+      descriptor_ ? std::get_if<DescriptorContents>(&descriptor_->reading) : nullptr;
+  if (contents == nullptr) return std::nullopt;
+  for (const Instance& instance : contents->instances) {
+    if (!answered_at_ || std::ranges::count(instance.points, *answered_at_) > 0) return instance.id;
+  }
+  return std::nullopt;
 }
 
 void Visit::look_up(bool quorum) {
@@ -175,7 +186,7 @@ void Visit::adopt(const Fetched& descriptor) {
   const auto* contents = std::get_if<DescriptorContents>(&descriptor.reading);
   if (contents != nullptr && !progress_.found) progress_.found = elapsed();
   const bool any_new =
-      points_.replace(contents != nullptr ? contents->points : std::vector<ListedPoint>{}, random_);
+      points_.replace(contents != nullptr ? points_for_visits(*contents) : std::vector<ListedPoint>{}, random_);
   std::erase_if(tries_, [&](const Try& entry) { return !points_.lists(entry.point); });
   ride_timer_.stop();
   if (ride_ && ride_->board(descriptor) && first) {
@@ -238,7 +249,10 @@ void Visit::watch(Try& entry) {
   attempt.on_resent = [this, &entry] { await_point(entry); };
   attempt.on_refused = [this, &entry](const wire::Refusal& refusal) { refused(entry, refusal); };
   attempt.on_failed = [this, &entry](Setback setback) { lose(entry, setback); };
-  attempt.on_met = [this](Meeting& meeting) { meet(meeting); };
+  attempt.on_met = [this, &entry](Meeting& meeting) {
+    answered_at_ = entry.point;
+    meet(meeting);
+  };
 }
 
 // The expiry keeps a visit moving when no hedge is allowed.
@@ -289,7 +303,11 @@ void Visit::refused(Try& entry, const wire::Refusal& refusal) {
   using Reason = wire::Refusal::Reason;
   if (refusal.reason == Reason::kKeyRejected) evidence_.conclusive = Fault::kKeyRejected;
   if (refusal.reason == Reason::kUnknownSession) evidence_.conclusive = Fault::kRefused;
-  if (evidence_.conclusive) return review();
+  if (evidence_.conclusive) {
+    answered_at_ = entry.point;
+    return review();
+  }
+  if (refusal.reason == Reason::kStandingBy) return lose(entry, Setback::kDeclined);
   if (refusal.reason == Reason::kRendezvousFailed) {
     evidence_.rendezvous_failed = true;
   } else {

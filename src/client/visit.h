@@ -81,6 +81,8 @@ class Visit {
   const Progress& progress() const { return progress_; }
   // The one whose points it last tried.
   const std::optional<Fetched>& descriptor() const { return descriptor_; }
+  // The instance that greeted it, or gave a final refusal.
+  std::optional<InstanceId> answerer() const;
 
  private:
   struct Try {
@@ -145,6 +147,7 @@ class Visit {
   Progress progress_;
 
   std::optional<Fetched> descriptor_;
+  std::optional<ListedPoint> answered_at_;
   // The best that the lookup under way has found, unless that is the descriptor in use.
   std::optional<Fetched> passed_over_;
   bool looking_ = false;

@@ -11,6 +11,7 @@
 #include "directory/point_seats.h"
 #include "roster/view.h"
 #include "wire/codec.h"
+#include "directory/instances.h"
 
 namespace lh {
 namespace {
@@ -19,12 +20,6 @@ namespace {
 constexpr double kToDirectory = 4;
 constexpr double kToService = 7;
 constexpr Duration kStemPoll = 100ms;
-
-// Tells one run of one host from any other.
-std::optional<std::uint64_t> start_of(const Fetched& descriptor) {
-  const auto* contents = std::get_if<DescriptorContents>(&descriptor.reading);
-  return contents != nullptr ? std::optional(contents->mark.start) : std::nullopt;
-}
 
 RosterRings rings_behind(Origin& origin, Colour colour) {
   return {[&origin, colour]() -> RosterView& { return origin.lookup_roster(colour); },
@@ -127,7 +122,7 @@ class Visits::Port final : public VisitPort {
                               std::move(passenger_));
     lookup_->on_hint = [this, on_hint = std::move(on_hint)](const Fetched& hint) {
       remember(hint);
-      if (leads_home(hint)) on_hint(hint);
+      if (const auto way = way_home(hint)) on_hint(*way);
     };
     lookup_->on_done = [this, on_done = std::move(on_done)](const LookupResult& result) {
       // What was cached may never have been acknowledged, or be of a period that has not begun.
@@ -159,8 +154,18 @@ class Visits::Port final : public VisitPort {
   std::optional<Fetched> remembered() {
     return visits_.unexpired(visits_.descriptors_.find(visitor_));
   }
-  bool leads_home(const Fetched& descriptor) const {
-    return !home_ || start_of(descriptor) == start_of(*home_);
+  // A resume goes only to its own instance, or to the run that has taken that one's place.
+  std::optional<Fetched> way_home(Fetched descriptor) const {
+    const auto* home = home_ ? std::get_if<DescriptorContents>(&home_->reading) : nullptr;
+    auto* contents = std::get_if<DescriptorContents>(&descriptor.reading);
+    if (home == nullptr) return descriptor;
+    const InstanceId own = home->instances.front().id;
+    if (contents == nullptr) return std::nullopt;
+    if (has_restarted(*contents, own)) return descriptor;
+    const Instance* listed = find_instance(*contents, own);
+    if (listed == nullptr) return std::nullopt;
+    *contents = {{{.id = own, .points = listed->points}}};
+    return descriptor;
   }
 
   // The same revision replaces itself, since a key that reads it may have been added.

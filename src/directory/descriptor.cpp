@@ -8,19 +8,28 @@ namespace lh {
 namespace {
 
 constexpr std::string_view kSignatureLabel = "descriptor";
-constexpr std::size_t kPointSize = 80;
+constexpr std::size_t kRevocationSize = 12;
+// The most that the count before a list takes here.
+constexpr std::size_t kCountSize = 2;
 
 struct Shape {
-  std::size_t size, open_points, locked_points, clients;
+  std::size_t size;
+  // For the instances of a public service, and for all that a private one's pass opens.
+  std::size_t open_room, locked_room;
+  std::size_t clients, least_revocations;
 };
-constexpr Shape kSmall{kSmallDescriptor, kSmallPoints, 4, 6};
-constexpr Shape kLarge{kLargeDescriptor, kMostPoints, kMostPoints, kMostAuthorisedClients};
+// A small descriptor is full to the byte. A large one leaves some room for extensions.
+constexpr Shape kSmall{kSmallDescriptor, 580, 409, 6, 0};
+constexpr Shape kLarge{kLargeDescriptor, 7700, 3808, kMostAuthorisedClients,
+                       wire::kRevocationsInKnock};
 
-using Points = wire::OpenPoints;
-using Pass = wire::PointsPass;
-using Locked = wire::LockedPoints;
+using Instances = wire::OpenInstances;
+using Pass = wire::InstancesPass;
+using Locked = wire::LockedInstances;
 using Body = wire::DescriptorBody;
+using Revoked = std::vector<wire::Revocation>;
 using wire::ClientEntry;
+constexpr std::size_t kEntryName = sizeof(ClientEntry) - sizeof(Pass);
 
 Secret body_key(const ServiceKey& service, const wire::Descriptor& descriptor) {
   Secret address;
@@ -29,12 +38,16 @@ Secret body_key(const ServiceKey& service, const wire::Descriptor& descriptor) {
                 {descriptor.certificate.blinded.bytes, wire::encode(descriptor.revision)});
 }
 
-Cipher entry_cipher(const Secret& body, const Secret& agreed, const DhPublic& ephemeral) {
-  return Cipher(derive(agreed, "descriptor client", {body.bytes, ephemeral.bytes}));
+Secret entry_pad(const Secret& body, const Secret& agreed, const DhPublic& ephemeral) {
+  return derive(agreed, "descriptor client", {body.bytes, ephemeral.bytes});
 }
 
-Cipher points_cipher(const Secret& body, const Pass& pass) {
-  return Cipher(derive(body, "descriptor points", {pass}));
+Cipher instances_cipher(const Secret& body, const Pass& pass) {
+  return Cipher(derive(body, "descriptor instances", {pass}));
+}
+
+Cipher hosts_cipher(const DhKey& host, const DhPublic& ephemeral) {
+  return Cipher(derive(host.secret(), "descriptor hosts", {ephemeral.bytes}));
 }
 
 Pass pass_of(const DhKey& host, const DhPublic& ephemeral) {
@@ -44,52 +57,111 @@ Pass pass_of(const DhKey& host, const DhPublic& ephemeral) {
   return pass;
 }
 
+template <class T>
+Bytes seal_padded(Cipher cipher, const T& value, std::size_t size) {
+  Bytes bytes = wire::encode_padded(value, size);
+  bytes.resize(bytes.size() + kTagSize);
+  cipher.seal(ByteSpan(bytes).first(bytes.size() - kTagSize), bytes);
+  return bytes;
+}
+
+std::optional<Bytes> open_with(Cipher cipher, ByteSpan sealed) {
+  if (sealed.size() < kTagSize) return std::nullopt;
+  Bytes plain(sealed.size() - kTagSize);
+  return cipher.open(sealed, plain) ? std::optional(std::move(plain)) : std::nullopt;
+}
+
 Bytes signed_part(const wire::Descriptor& descriptor) {
   Bytes bytes = wire::encode(descriptor);
   bytes.resize(bytes.size() - sizeof(Signature));
   return bytes;
 }
 
-Locked lock(const Points& points, const std::vector<DhPublic>& clients, const Shape& shape,
-            const Secret& body, const DhKey& host, Random& random) {
+std::size_t room_for_instances(const Shape& shape, bool locked) {
+  if (!locked) return shape.open_room;
+  return shape.locked_room - 2 * kCountSize - kTagSize - shape.least_revocations * kRevocationSize;
+}
+
+bool fits_small(const Instances& instances, const Readers& readers) {
+  if (readers && (instances.size() > 1 || readers->size() > kSmall.clients)) return false;
+  return wire::encode(instances).size() <= room_for_instances(kSmall, readers.has_value());
+}
+
+Instances trimmed(Instances instances, std::size_t room) {
+  const auto count = [](const Instance& instance) { return instance.points.size(); };
+  instances.resize(std::min(instances.size(), kMostInstances));
+  while (!instances.empty()) {
+    auto& most = std::ranges::max_element(instances, {}, count)->points;
+    if (most.size() <= kMostPoints && wire::encode(instances).size() <= room) break;
+    // Only extensions can leave no room for a point each.
+    most.size() > 1 ? most.pop_back() : instances.pop_back();
+  }
+  return instances;
+}
+
+Locked lock(const Instances& instances, Revoked revoked, const std::vector<DhPublic>& clients,
+            const Shape& shape, const Secret& body, const DhKey& host, Random& random) {
   const DhKey ephemeral(random.draw<Secret>());
   Pass pass = pass_of(host, ephemeral.public_key());
   Locked locked{ephemeral.public_key(), std::vector<ClientEntry>(shape.clients)};
   for (std::size_t i = 0; i < shape.clients; ++i) {
     const auto agreed = i < clients.size() ? ephemeral.agree(clients[i]) : std::nullopt;
     if (agreed) {
-      entry_cipher(body, *agreed, locked.ephemeral).seal(pass, locked.entries[i]);
+      ClientEntry& entry = locked.entries[i];
+      const Secret pad = entry_pad(body, *agreed, locked.ephemeral);
+      std::copy_n(pad.bytes.begin(), entry.size(), entry.begin());
+      for (std::size_t at = 0; at < pass.size(); ++at) entry[kEntryName + at] ^= pass[at];
     } else {
       random.fill(locked.entries[i]);
     }
   }
   // So that a client's place does not tell it how many others there are.
   std::sort(locked.entries.begin(), locked.entries.end());
-  const Bytes plain = wire::encode_padded(points, 1 + shape.locked_points * kPointSize);
-  locked.points.resize(plain.size() + kTagSize);
-  points_cipher(body, pass).seal(plain, locked.points);
+  const std::size_t room =
+      shape.locked_room - wire::encode(instances).size() - kCountSize - kTagSize;
+  revoked.resize(std::min(revoked.size(), (room - kCountSize) / kRevocationSize));
+  const wire::UnlockedInstances unlocked{
+      instances, seal_padded(hosts_cipher(host, locked.ephemeral), revoked, room)};
+  locked.sealed = seal_padded(instances_cipher(body, pass), unlocked, shape.locked_room);
   wipe(pass);
   return locked;
 }
 
-std::variant<Points, Unreadable> unlock(const Locked& locked, const Secret& body,
-                                        const DhKey* client) {
+std::optional<Pass> pass_in(const std::vector<ClientEntry>& entries, const Secret& pad) {
+  const auto own = std::ranges::find_if(entries, [&](const ClientEntry& entry) {
+    return std::equal(entry.begin(), entry.begin() + kEntryName, pad.bytes.begin());
+  });
+  if (own == entries.end()) return std::nullopt;
+  Pass pass;
+  for (std::size_t at = 0; at < pass.size(); ++at)
+    pass[at] = (*own)[kEntryName + at] ^ pad.bytes[kEntryName + at];
+  return pass;
+}
+
+Reading unlock(const Locked& locked, const Secret& body, const DhKey* client) {
   if (client == nullptr) return Unreadable::kKeyMissing;
   const auto agreed = client->agree(locked.ephemeral);
-  if (!agreed || locked.points.size() < kTagSize) return Unreadable::kBadDescriptor;
-  Cipher cipher = entry_cipher(body, *agreed, locked.ephemeral);
-  Pass pass{};
-  const bool listed =
-      std::any_of(locked.entries.begin(), locked.entries.end(),
-                  [&](const ClientEntry& entry) { return cipher.open(entry, pass); });
+  if (!agreed) return Unreadable::kBadDescriptor;
+  auto pass = pass_in(locked.entries, entry_pad(body, *agreed, locked.ephemeral));
+  const bool listed = pass.has_value();
   if (!listed) pass = pass_of(*client, locked.ephemeral);
-  Bytes plain(locked.points.size() - kTagSize);
-  const bool opened = points_cipher(body, pass).open(locked.points, plain);
-  wipe(pass);
-  if (!opened && !listed) return Unreadable::kKeyRejected;
-  auto points = opened ? wire::decode_padded<Points>(plain) : std::nullopt;
-  if (!points) return Unreadable::kBadDescriptor;
-  return std::move(*points);
+  const auto plain = open_with(instances_cipher(body, *pass), locked.sealed);
+  wipe(*pass);
+  if (!plain && !listed) return Unreadable::kKeyRejected;
+  auto unlocked = plain ? wire::decode_padded<wire::UnlockedInstances>(*plain) : std::nullopt;
+  if (!unlocked) return Unreadable::kBadDescriptor;
+  if (listed) return DescriptorContents{std::move(unlocked->instances)};
+  const auto for_hosts = open_with(hosts_cipher(*client, locked.ephemeral), unlocked->for_hosts);
+  auto revoked = for_hosts ? wire::decode_padded<Revoked>(*for_hosts) : std::nullopt;
+  if (!revoked) return Unreadable::kBadDescriptor;
+  return DescriptorContents{std::move(unlocked->instances), std::move(*revoked)};
+}
+
+bool is_within_limits(const Instances& instances) {
+  return instances.size() <= kMostInstances &&
+         std::ranges::all_of(instances, [](const Instance& instance) {
+           return instance.points.size() <= kMostPoints;
+         });
 }
 
 std::optional<Body> open_body(const wire::Descriptor& descriptor, const Secret& key) {
@@ -114,20 +186,19 @@ std::optional<Bytes> pad_body(const Body& body, const wire::Descriptor& unsealed
 
 Bytes seal_descriptor(const ServiceKey& service, const Delegation& delegation, Revision revision,
                       const DescriptorContents& contents, const Readers& readers, Random& random) {
-  Points points = contents.points;
-  points.resize(std::min(points.size(), kMostPoints));
-  const bool small =
-      readers ? points.size() <= kSmall.locked_points && readers->size() <= kSmall.clients
-              : points.size() <= kSmall.open_points;
-
+  const Instances instances =
+      trimmed(contents.instances, room_for_instances(kLarge, readers.has_value()));
   wire::Descriptor descriptor{.certificate = delegation.certificate, .revision = revision};
   const Secret key = body_key(service, descriptor);
   const auto body_in = [&](const Shape& shape) {
-    Body body{contents.mark, points};
-    if (readers) body.points = lock(points, *readers, shape, key, host_reader(delegation), random);
+    Body body{instances};
+    if (readers) {
+      body.instances = lock(instances, contents.revocations, *readers, shape, key,
+                            host_reader(delegation), random);
+    }
     return pad_body(body, descriptor, shape);
   };
-  auto plain = small ? body_in(kSmall) : std::nullopt;
+  auto plain = fits_small(instances, readers) ? body_in(kSmall) : std::nullopt;
   if (!plain) plain = body_in(kLarge);
   descriptor.sealed = box::seal(key, plain.value());
   descriptor.signature = delegation.signing_key().sign(kSignatureLabel, signed_part(descriptor));
@@ -164,14 +235,13 @@ Reading read_descriptor(const wire::Descriptor& descriptor, const ServiceKey& se
   auto body = open_body(descriptor, key);
   if (!body) return Unreadable::kBadDescriptor;
   if (!body->extensions.understood()) return Unreadable::kTooNew;
-  if (const auto* locked = std::get_if<Locked>(&body->points)) {
-    auto unlocked = unlock(*locked, key, client);
-    if (const auto* why = std::get_if<Unreadable>(&unlocked)) return *why;
-    body->points = std::get<Points>(std::move(unlocked));
-  }
-  auto& points = std::get<Points>(body->points);
-  if (points.size() > kMostPoints) return Unreadable::kBadDescriptor;
-  return DescriptorContents{body->mark, std::move(points)};
+  auto* open = std::get_if<Instances>(&body->instances);
+  Reading reading = open != nullptr ? DescriptorContents{std::move(*open)}
+                                    : unlock(std::get<Locked>(body->instances), key, client);
+  const auto* contents = std::get_if<DescriptorContents>(&reading);
+  if (contents != nullptr && !is_within_limits(contents->instances))
+    return Unreadable::kBadDescriptor;
+  return reading;
 }
 
 DhKey host_reader(const Delegation& delegation) {

@@ -11,21 +11,29 @@
 // signature and read the period and revision, and nothing else. See docs/protocol/directory.md.
 namespace lh {
 
-// A descriptor is small, and travels in one cell, if it is public with up to kSmallPoints points,
-// or private with up to 4 points and 6 clients. Any other is large, and takes nine cells.
+// A descriptor is small, and travels in one cell, if it is public and its instances fit: one with
+// kSmallPoints points, or two with three each. So is a private one with one instance, up to
+// kSmallPrivatePoints points and 6 clients. Any other is large, and takes nine cells.
 inline constexpr std::size_t kSmallDescriptor = 832;
 inline constexpr std::size_t kLargeDescriptor = 8000;
 inline constexpr std::size_t kSmallPoints = 7;
+inline constexpr std::size_t kSmallPrivatePoints = 4;
+// Of one instance.
 inline constexpr std::size_t kMostPoints = 16;
+inline constexpr std::size_t kMostInstances = 16;
 inline constexpr std::size_t kMostAuthorisedClients = 192;
 
+using wire::Instance;
+using wire::InstanceId;
 using wire::ListedPoint;
 
 struct DescriptorContents {
-  HostMark mark;
-  // At most kMostPoints.
-  std::vector<ListedPoint> points;
-  LH_FIELDS(mark, points)
+  // At most kMostInstances. If their points do not fit, those with the most lose some.
+  std::vector<Instance> instances;
+  // Of a private service, and only its hosts can read them. The last are left out if they do not
+  // fit. A large descriptor has room for at least wire::kRevocationsInKnock.
+  std::vector<wire::Revocation> revocations;
+  LH_FIELDS(instances, revocations)
   bool operator==(const DescriptorContents&) const = default;
 };
 
@@ -53,7 +61,7 @@ using Reading = std::variant<DescriptorContents, Unreadable>;
 // For a descriptor that has passed `check_descriptor`. `client` is needed for a private service.
 Reading read_descriptor(const wire::Descriptor& descriptor, const ServiceKey& service,
                         const DhKey* client);
-// Serves as a client's key for that period's descriptors, so that a standby host can read them.
+// Serves as a client's key for that period's descriptors, so that every host can read them.
 DhKey host_reader(const Delegation& delegation);
 
 }  // namespace lh

@@ -235,10 +235,6 @@ std::vector<Publication::Holder*> Publication::idle_holders() {
   return idle;
 }
 
-void Publication::audit_all() {
-  for (Holder* one : idle_holders()) ask(*one, audit_request());
-}
-
 Duration Publication::audit_gap() const {
   return std::max<Duration>(context_.rings.calendar().length(), 4min) / 16;
 }

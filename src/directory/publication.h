@@ -49,8 +49,6 @@ class Publication {
   void retry(Duration spread);
   // Checks on one holder now, in place of the next routine check.
   void audit();
-  // Checks on every holder, since a rival's descriptor may have reached only some.
-  void audit_all();
 
   // A directory holds this valid descriptor, and so will not take ours. Its count is no lower.
   Callback<const wire::Descriptor&> on_outbid;

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "directory/backoff.h"
+#include "wire/codec.h"
 
 namespace lh {
 namespace {
@@ -14,6 +15,8 @@ constexpr Duration kHeldRetry = 100ms;
 constexpr Duration kLongestBidPause = 60s;
 constexpr unsigned kPromptBids = 3;
 constexpr Revision kTwinStep = 1000;
+// Time for the host of a higher twin to outbid the lower.
+constexpr Duration kTwinPause = 1s;
 
 }  // namespace
 
@@ -26,21 +29,26 @@ Publisher::Publisher(PublisherPool& pool, Options options)
       report_(pool.scheduler()) {}
 
 void Publisher::set_contents(DescriptorContents contents, Readers readers) {
-  if (contents_ == contents && readers_ == readers) return;
-  contents_ = std::move(contents);
-  readers_ = std::move(readers);
+  amend(std::move(contents), std::move(readers));
   revise();
+}
+
+void Publisher::amend(DescriptorContents contents, Readers readers) {
+  contents_ = std::move(contents);
+  if (readers == readers_) return;
+  readers_ = std::move(readers);
+  for (auto& [period, volume] : volumes_) volume.must_seal = true;
+  reseal_.start(0s, [this] { revise(); });
 }
 
 void Publisher::stop() {
   contents_.reset();
+  readers_.reset();
   for (auto& [period, volume] : volumes_) {
     volume.wait.stop();
     volume.turn.reset();
     volume.publication.reset();
     volume.bids = 0;
-    // It gives way to that rival, and must meet it again, with a lower twin, before it outbids it.
-    if (std::exchange(volume.shown, false)) volume.revision = volume.held-- * kRevisionsInCount;
   }
   report_soon();
 }
@@ -52,6 +60,7 @@ void Publisher::publish_now(std::function<void(std::optional<Acknowledgement>)> 
     // The rival that made it pause may be long gone.
     volume.wait.stop();
     volume.bids = 0;
+    volume.must_seal = true;
   }
   revise();
 }
@@ -63,12 +72,6 @@ void Publisher::retry(Duration spread) {
   review();
 }
 
-void Publisher::audit() {
-  for (auto& [period, volume] : volumes_) {
-    if (volume.publication) volume.publication->audit_all();
-  }
-}
-
 void Publisher::audit_one() {
   for (auto& [period, volume] : volumes_) {
     if (period == current_period() && volume.publication) volume.publication->audit();
@@ -76,6 +79,7 @@ void Publisher::audit_one() {
 }
 
 void Publisher::revise() {
+  reseal_.stop();
   for (auto& [period, volume] : volumes_) {
     if (contents_ && !volume.wait.running()) queue(period, volume);
   }
@@ -102,6 +106,7 @@ void Publisher::review() {
   const auto in_use = view.periods();
   for (const Period period : due) {
     const auto [at, added] = volumes_.try_emplace(period, context_.scheduler);
+    if (added) at->second.must_seal = readers_.has_value();
     if (added || at->second.moment)
       plan(period, at->second, std::ranges::count(in_use, period) > 0);
   }
@@ -152,24 +157,40 @@ void Publisher::begin(Period period, Volume& volume) {
   volume.revision =
       volume.twin ? volume.revision + 1 + context_.random.below(kTwinStep)
                   : count * kRevisionsInCount + context_.random.below(kRevisionsInCount / 10 * 9);
-  volume.shown = false;
-  volume.publication = std::make_unique<Publication>(
-      context_, seal_descriptor(options_.service, *delegation, volume.revision, *contents_,
-                                readers_, context_.random));
+  volume.adopted = false;
+  send(period, volume,
+       seal_descriptor(options_.service, *delegation, volume.revision, *contents_, readers_,
+                       context_.random));
+}
+
+void Publisher::send(Period period, Volume& volume, Bytes descriptor) {
+  volume.publication = std::make_unique<Publication>(context_, std::move(descriptor));
   volume.publication->on_progress = [this, &volume] { take_progress(volume); };
   volume.publication->on_outbid = [this, period, &volume](const wire::Descriptor& rival) {
-    outbid(period, volume, rival);
+    meet(period, volume, rival);
   };
 }
 
-void Publisher::outbid(Period period, Volume& volume, const wire::Descriptor& rival) {
+void Publisher::meet(Period period, Volume& volume, const wire::Descriptor& rival) {
   // Only a stolen signing key could have used up the numbers, and nothing can beat it.
   if (rival.revision > std::numeric_limits<Revision>::max() / 2) return;
+  const bool suffices = options_.merge(rival) && !volume.must_seal;
+  const bool is_lower = rival.revision < volume.revision;
+  volume.held = count_of(rival.revision);
+  // Of two twins, only the higher one's host bids at once, or the two would never settle.
+  if (is_lower && volume.adopted) {
+    if (volume.wait.running()) return;
+    return volume.wait.start(context_.random.between(kTwinPause, 2 * kTwinPause),
+                             [this, period, &volume] { queue(period, volume); });
+  }
+  volume.wait.stop();
   const bool own = volume.twin && count_of(rival.revision) == count_of(volume.revision);
   volume.revision = rival.revision;
-  volume.held = count_of(rival.revision);
-  volume.shown = true;
-  on_rival(rival);
+  if (suffices && !is_lower) {
+    volume.adopted = true;
+    volume.twin = false;
+    return send(period, volume, wire::encode(rival));
+  }
   if (own || ++volume.bids <= kPromptBids) return begin(period, volume);
   volume.turn.reset();
   volume.publication.reset();
@@ -185,6 +206,7 @@ void Publisher::take_progress(Volume& volume) {
   if (publication.acknowledgement()) {
     volume.acknowledged = publication.acknowledgement();
     volume.bids = 0;
+    volume.must_seal &= volume.adopted || reseal_.running();
   }
   report_soon();
 }

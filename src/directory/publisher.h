@@ -20,6 +20,10 @@ class Publisher {
     std::function<std::unique_ptr<Courier>()> courier;
     // While it says no, no new revision is made; it is asked again shortly.
     std::function<bool()> may_revise = [] { return true; };
+    // A directory holds this valid descriptor, and will not take ours. True if it says all that
+    // ours would, and then it is kept published in place of ours. Otherwise it is outbid. The
+    // handler may call `amend`, and nothing else.
+    std::function<bool(const wire::Descriptor&)> merge = [](const auto&) { return false; };
   };
 
   // Of the current period.
@@ -39,8 +43,11 @@ class Publisher {
 
   Publisher(PublisherPool& pool, Options options);
 
-  // Starts publishing, or publishes a new revision. The same contents again change nothing.
+  // Starts publishing, or publishes a new revision.
   void set_contents(DescriptorContents contents, Readers readers = std::nullopt);
+  // For the next revision, whenever that comes. Other readers get one soon.
+  void amend(DescriptorContents contents, Readers readers);
+  bool stopped() const { return !contents_; }
   // Publishes nothing more until the next `set_contents`.
   void stop();
   // Publishes a new revision now. `done` gets nothing if it is not acknowledged within 20 s.
@@ -48,9 +55,7 @@ class Publisher {
   // The network is back (Origin::on_colour_ready): try again without waiting, and audit within
   // `spread`.
   void retry(Duration spread = 0s);
-  // Another host may have published: ask every directory what it holds.
-  void audit();
-  // The same for the price of one circuit: ask one directory of the current period.
+  // Another host may have published: ask one directory of the current period what it holds.
   void audit_one();
 
   Status status() const;
@@ -60,9 +65,6 @@ class Publisher {
   std::vector<Acknowledgement> acknowledgements() const;
   // The status has changed.
   Callback<> on_status;
-  // A directory holds this valid descriptor, which is about to be outbid. The handler must not
-  // destroy or call the publisher.
-  Callback<const wire::Descriptor&> on_rival;
 
  private:
   // One period's descriptor.
@@ -73,8 +75,11 @@ class Publisher {
     // The highest count that a directory is known to have held. The next is one above, so a rival's
     // descriptor is never passed without being shown.
     std::uint64_t held = 0;
-    // That was shown to it, and nothing has been sealed since.
-    bool shown = false;
+    // Its publication is of a descriptor that another host sealed.
+    bool adopted = false;
+    // No other host's will do until one of its own is acknowledged, since nothing in a descriptor
+    // shows who can read it.
+    bool must_seal = false;
     // The last that was sealed has the count of one that may yet have reached a directory.
     bool twin = false;
     // Of the rivals outbid since a publication was last acknowledged.
@@ -99,7 +104,8 @@ class Publisher {
   void revise();
   void queue(Period period, Volume& volume);
   void begin(Period period, Volume& volume);
-  void outbid(Period period, Volume& volume, const wire::Descriptor& rival);
+  void send(Period period, Volume& volume, Bytes descriptor);
+  void meet(Period period, Volume& volume, const wire::Descriptor& rival);
   void take_progress(Volume& volume);
   void report_soon();
   void report();
@@ -116,6 +122,7 @@ class Publisher {
   std::optional<Status> reported_;
   RosterView::Subscription subscription_;
   Timer report_;
+  Timer reseal_{context_.scheduler};
   Lifetime lifetime_;
 };
 

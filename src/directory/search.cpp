@@ -249,7 +249,7 @@ const Fetched* Search::floor() const {
 
 bool Search::has_points() const {
   const auto* contents = best_ ? std::get_if<DescriptorContents>(&best_->reading) : nullptr;
-  return contents != nullptr && !contents->points.empty();
+  return contents != nullptr && !contents->instances.empty();
 }
 
 const Fetched* Search::hint() const { return best_ ? &*best_ : nullptr; }

@@ -48,6 +48,10 @@ struct ServiceConfig {
   // asked for, since X25519 alone protects those bytes; it suits a site whose requests are no
   // secret. See journal/hybrid-keys.md.
   bool early_data = false;
+  // It serves beside every other host that says so too.
+  bool shared = false;
+  // Another run on this state folder is live, and this one takes its place.
+  bool replaces = false;
 };
 
 // 1 to 64 small letters, digits, '-' and '_': a name is also part of a file's name.

@@ -19,6 +19,7 @@ constexpr Duration kLongestWrite = 30s;
 constexpr Duration kLongestWriteForEach = 50ms;
 constexpr Duration kPulseGap = 1s;
 // A pulse that is this late shows that the process was frozen, or the machine asleep.
+constexpr Duration kShortStall = 1s;
 constexpr Duration kLongStall = 4s;
 constexpr std::string_view kLostGuards =
     "this host has an old key but had no guards, so it draws new ones, each a fresh chance of a "
@@ -58,7 +59,8 @@ Host::Host(Loop& loop, const Options& options)
                      .new_addresses = options.new_addresses}),
       rings_(origin_.roster(), [] {}),
       upkeep_{{{origin_, rings_, Colour::kAmber}, {origin_, rings_, Colour::kBlue}}},
-      commons_{origin_, upkeep_, SessionCommons(loop), options.points_at_seats},
+      commons_{origin_, upkeep_, SessionCommons(loop), options.points_at_seats,
+               host_id(state_, origin_.random())},
       drain_(loop),
       reminder_(loop),
       pulse_(loop) {
@@ -92,10 +94,11 @@ Host::Host(Loop& loop, const Options& options)
 }
 
 void Host::take_pulse() {
-  pulse_.start(kPulseGap, [this, late = origin_.loop().now() + kPulseGap + kLongStall] {
+  pulse_.start(kPulseGap, [this, due = origin_.loop().now() + kPulseGap] {
     take_pulse();
-    if (origin_.loop().now() < late) return;
-    for (auto& [name, entry] : services_) entry.service->was_absent();
+    const Duration stall = origin_.loop().now() - due;
+    if (stall < kShortStall) return;
+    for (auto& [name, entry] : services_) entry.service->was_absent(stall >= kLongStall);
   });
 }
 
@@ -275,7 +278,8 @@ Service& Host::install(StoredService found) {
       stored ? guest_files_.at(name) : std::make_shared<Guests>(origin_.loop(), std::nullopt);
   entry.guests->adopt(std::move(found.guests).value_or(GuestList()));
   entry.guests->on_change = [this, &entry] { apply(entry, entry.service->identity()); };
-  apply(entry, *found.identity);
+  apply(entry, *found.identity, found.revoked);
+  unlist_revoked(entry);
   names_by_key_[entry.service->key()] = name;
   if (stored && origin_.began_without_guards() && !made_.contains(name)) {
     if (!std::exchange(new_guards_, true)) log::warning("{}", kLostGuards);
@@ -284,14 +288,34 @@ Service& Host::install(StoredService found) {
   return *entry.service;
 }
 
-void Host::apply(Entry& entry, const Identity& identity) {
+void Host::apply(Entry& entry, const Identity& identity, const Revocations::List& revoked) {
   ServiceConfig whole = entry.config;
   whole.clients = all_clients(entry.config, entry.guests->allowed());
   if (entry.service) return entry.service->configure(identity, whole);
-  entry.service = std::make_unique<Service>(commons_, identity, whole);
+  entry.service = std::make_unique<Service>(commons_, identity, whole, revoked);
+  entry.service->on_revocations = [this, &entry] {
+    store_revocations(entry);
+    unlist_revoked(entry);
+  };
   entry.service->on_reachable = [this, name = whole.name, key = identity.key()] {
     on_reachable(name, key);
   };
+}
+
+void Host::store_revocations(Entry& entry) {
+  if (has_own_key(entry.config)) return;
+  if (!entry.revoked_file)
+    entry.revoked_file.emplace(origin_.loop(), service_file(state_, entry.config.name, ".revoked"));
+  entry.revoked_file->save(stored_form(entry.service->membership().revocations().all()));
+}
+
+void Host::unlist_revoked(Entry& entry) {
+  for (const auto& [client, key] : GuestList(entry.guests->allowed())) {
+    if (!entry.service->membership().revocations().has(key)) continue;
+    log::warning("service '{}': client '{}' has been revoked, and is taken off this host's list",
+                 entry.config.name, client);
+    entry.guests->revoke(client, [](const auto& /*failure*/) {});
+  }
 }
 
 void Host::allow(const std::string& name, const std::string& client, const DhPublic& key,
@@ -303,6 +327,8 @@ void Host::allow(const std::string& name, const std::string& client, const DhPub
   GuestList guests = host.guests->wanted();
   guests[client] = key;
   all_clients(host.config, guests);
+  // If the configuration lists that key too, the list does not change.
+  if (std::ranges::count(*host.config.clients, key) > 0) host.service->readmit(key);
   host.guests->allow(client, key, done);
 }
 
@@ -364,6 +390,11 @@ std::vector<std::string> Host::names() const {
   return names;
 }
 
+bool Host::settled() const {
+  return std::ranges::all_of(services_,
+                             [](const auto& named) { return named.second.service->settled(); });
+}
+
 void Host::drain(Duration longest, const Task& done) {
   draining_ = true;
   for (auto& [name, entry] : services_) entry.service->drain();
@@ -372,10 +403,10 @@ void Host::drain(Duration longest, const Task& done) {
 
 void Host::await_drained(Time deadline, const Task& done) {
   drain_.start(kDrainPoll, [this, deadline, done] {
-    const auto has_visitors = [](const auto& named) {
-      return named.second.service->has_visitors();
+    const auto is_needed = [](const auto& named) {
+      return named.second.service->has_visitors() || !named.second.service->handed_over();
     };
-    if (std::ranges::none_of(services_, has_visitors)) return done();
+    if (std::ranges::none_of(services_, is_needed)) return done();
     if (origin_.loop().now() < deadline) return await_drained(deadline, done);
     for (auto& [name, entry] : services_) entry.service->abort();
     drain_.start(kLastWords, done);

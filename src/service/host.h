@@ -54,7 +54,10 @@ class Host {
   Service& require(const std::string& name) { return *entry(name).service; }
   std::vector<std::string> names() const;
 
-  // Takes no new sessions, and calls `done` when all streams have ended, or after `longest`.
+  // See Service::settled.
+  bool settled() const;
+  // Takes no new sessions, and calls `done` when all streams have ended and the other hosts have
+  // taken over, or after `longest`.
   void drain(Duration longest, const Task& done);
   Json status() const;
   // The same with only Service::health for each, which is several times quicker.
@@ -80,6 +83,7 @@ class Host {
     std::shared_ptr<Guests> guests;
     bool configured = false;
     std::unique_ptr<Service> service;
+    std::optional<SavedFile> revoked_file;
   };
 
   StoredServices to_read(const std::vector<ServiceConfig>& configs, bool replacing) const;
@@ -92,7 +96,9 @@ class Host {
   void off_loop(const Task& work, std::size_t services, const Task& then, const DiskDone& failed);
   void replace(StoredServices found);
   Service& install(StoredService found);
-  void apply(Entry& entry, const Identity& identity);
+  void apply(Entry& entry, const Identity& identity, const Revocations::List& revoked = {});
+  void store_revocations(Entry& entry);
+  static void unlist_revoked(Entry& entry);
   Entry& entry(const std::string& name);
   Json report(Json (Service::*of_each)()) const;
   void take_pulse();

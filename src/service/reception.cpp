@@ -16,42 +16,107 @@ constexpr auto kLateHello = 90s;
 // A service is overloaded while visitors are told busy at least this often.
 constexpr Duration kBusyGap = 2s;
 constexpr auto kBusyPause = 1s;
+// It must leave time for a join. Visitors who come meanwhile cost memory only.
+constexpr Duration kLongestHold = 4s;
+constexpr std::size_t kMostHeld = 1024;
+constexpr auto kStandingByPause = 500ms;
 
 }  // namespace
 
 void Reception::receive(Introduction introduction) {
   const auto pattern = sessions_.is_private() ? noise::Pattern::kIk : noise::Pattern::kNk;
+  // What does not open as a hello is given back.
+  using Opened = std::variant<std::shared_ptr<const HostHandshake>, Bytes>;
   auto read = [context = HandshakeContext{service_, introduction.point->token.bytes},
                point = introduction.point, pattern, claiming = ever_early_,
-               sealed = std::move(introduction.sealed)] {
+               sealed = std::move(introduction.sealed)]() -> Opened {
     auto handshake = point->leeway
                          ? HostHandshake::read_blind(context, point->key, sealed, claiming)
                          : HostHandshake::read(context, point->key, pattern, sealed);
-    return handshake ? std::make_shared<const HostHandshake>(std::move(*handshake)) : nullptr;
+    if (!handshake) return sealed;
+    return std::make_shared<const HostHandshake>(std::move(*handshake));
   };
   Visit& visit = visits_.add(std::make_unique<Visit>(Visit{std::move(introduction)}));
-  origin_.workers().compute(
-      std::move(read), lifetime_.guard([this, &visit](std::shared_ptr<const HostHandshake> hello) {
-        visit.handshake = std::move(hello);
-        consider(visit);
-      }));
+  origin_.workers().compute(std::move(read), lifetime_.guard([this, &visit](Opened opened) {
+    if (const auto* other = std::get_if<Bytes>(&opened)) return consider_knock(visit, *other);
+    visit.handshake = std::get<0>(std::move(opened));
+    consider(visit);
+  }));
+}
+
+void Reception::consider_knock(Visit& visit, ByteSpan sealed) {
+  const Introduction& introduction = visit.introduction;
+  PointKey& point = *introduction.point;
+  std::optional<Bytes> answer;
+  if (!point.leeway) {
+    point.replays.forget_before(origin_.roster().oldest_unexpired(kLateHello));
+    answer = answer_knock(point, sealed);
+  }
+  introduction.answer(answer ? wire::Verdict::kAccepted : wire::Verdict::kGone);
+  if (answer) {
+    ++counts_.refused;
+    introduction.refuse(std::move(*answer));
+  }
+  visits_.remove(visit);
 }
 
 void Reception::consider(Visit& visit) {
   bool repeated = false;
   const wire::Verdict verdict = judge(visit, repeated);
   visit.introduction.answer(verdict);
-  // Even when the answer is gone: a host that is looking may serve again a moment later.
-  if (visit.handshake && !repeated) {
-    const auto& resume = visit.handshake->hello().resume;
-    if (resume && !sessions_.knows(resume->id)) on_unknown_session(resume->id);
-  }
   if (verdict != wire::Verdict::kAccepted || repeated || places_.contains(visit.place())) {
     visits_.remove(visit);
     return;
   }
   if (const auto reason = objection(*visit.handshake)) return refuse(visit, *reason);
+  const Duty now = visit.handshake->hello().resume ? Duty::kServe : duty();
+  if (now == Duty::kServe) return admit(visit);
+  now == Duty::kHold && held_.size() < kMostHeld ? hold(visit) : refuse(visit, Reason::kStandingBy);
+}
 
+void Reception::hold(Visit& visit) {
+  // Or the knocks that it waits for could find no turn.
+  visit.introduction.slot.reset();
+  held_.emplace_back(visit.introduction.deadline - wire::kLongestJoin, &visit);
+  if (!held_limit_.running()) refuse_held(Time::min());
+}
+
+void Reception::refuse_held(Time held_before) {
+  held_.remove_if([&](const auto& held) {
+    if (held.first > held_before) return false;
+    refuse(*held.second, Reason::kStandingBy);
+    return true;
+  });
+  if (held_.empty()) return held_limit_.stop();
+  held_limit_.start_at(std::ranges::min(held_).first + kLongestHold,
+                       [this] { refuse_held(origin_.loop().now() - kLongestHold); });
+}
+
+void Reception::review_held() {
+  const Duty now = held_.empty() ? Duty::kHold : duty();
+  if (now == Duty::kStandBy) refuse_held(Time::max());
+  if (now != Duty::kServe) return;
+  for (const auto& [came, visit] : std::exchange(held_, {})) {
+    if (places_.contains(visit->place())) {
+      visits_.remove(*visit);
+    } else if (const auto reason = objection(*visit->handshake)) {
+      refuse(*visit, *reason);
+    } else {
+      sessions_.has_room(visit->handshake->hello().port) ? admit(*visit)
+                                                         : refuse(*visit, Reason::kBusy);
+    }
+  }
+}
+
+void Reception::stop() {
+  stopping_ = true;
+  refuse_held(Time::max());
+}
+
+void Reception::admit(Visit& visit) {
+  const wire::Hello& hello = visit.handshake->hello();
+  // Not a verdict of busy, after which the points would turn away visitors to every port.
+  if (!hello.resume && sessions_.backed_up(hello.port)) return refuse(visit, Reason::kBusy);
   auto greeting = promise(visit);
   if (!greeting) return refuse(visit, Reason::kUnknownSession);
   greeting->keeper = visit.introduction.point->keeper;
@@ -64,14 +129,14 @@ void Reception::consider(Visit& visit) {
 }
 
 wire::Verdict Reception::judge(const Visit& visit, bool& repeated) {
-  if (!visit.handshake) return wire::Verdict::kGone;
   const wire::Hello& hello = visit.handshake->hello();
-  // Even a refusal would keep a standby from taking over.
-  if (sessions_.closed() && (!hello.resume || !sessions_.knows(hello.resume->id))) {
+  if (stopping_ && (!hello.resume || !sessions_.knows(hello.resume->id))) {
     return wire::Verdict::kGone;
   }
-  // A session that resumes has its room already.
-  if (!hello.resume && !sessions_.has_room(hello.port)) return wire::Verdict::kBusy;
+  // A session that resumes has its room already, and busy would keep a visitor from the instance
+  // that serves.
+  const bool needs_room = !hello.resume && !sessions_.closed();
+  if (needs_room && !sessions_.has_room(hello.port)) return wire::Verdict::kBusy;
   HelloMemory& replays = visit.introduction.point->replays;
   if (const auto leeway = visit.introduction.point->leeway) {
     const WallTime now = origin_.roster().now();
@@ -92,9 +157,6 @@ std::optional<Reason> Reception::objection(const HostHandshake& handshake) {
   if (const auto& resume = handshake.hello().resume) {
     HostTunnel* tunnel = sessions_.find(resume->id);
     if (tunnel == nullptr || !tunnel->admits(handshake)) return Reason::kUnknownSession;
-  } else if (sessions_.backed_up(handshake.hello().port)) {
-    // Not a verdict of busy, after which the points would turn away visitors to every port.
-    return Reason::kBusy;
   }
   return std::nullopt;
 }
@@ -197,6 +259,7 @@ void Reception::send_refusal(Visit& visit, Reason reason) {
     refusal.retry_after = kBusyPause;
     note_busy(1, true);
   }
+  if (reason == Reason::kStandingBy) refusal.retry_after = kStandingByPause;
   visit.introduction.refuse(visit.handshake->refuse(refusal));
 }
 

@@ -20,6 +20,7 @@ class Reception final : public Receiver {
         colour_(colour_of(service)),
         sessions_(sessions),
         claims_(origin.loop()),
+        held_limit_(origin.loop()),
         forget_(origin.loop()) {}
 
   void receive(Introduction introduction) override;
@@ -30,8 +31,17 @@ class Reception final : public Receiver {
     return std::exchange(early_data_, wanted) != wanted;
   }
 
-  // Someone asks to resume a session that is not here. The handler must not destroy this.
-  Callback<const wire::SessionId&> on_unknown_session;
+  // What to do with a hello for a new session. One that is held is asked about again at each
+  // `review_held`, and refused after a few seconds.
+  enum class Duty : std::uint8_t { kServe, kHold, kStandBy };
+  std::function<Duty()> duty = [] { return Duty::kServe; };
+  void review_held();
+  // From now on it answers gone to every hello but one that resumes a session.
+  void stop();
+  // For whatever is not a hello. Gives the answer if it is another instance's knock.
+  std::function<std::optional<Bytes>(PointKey&, ByteSpan)> answer_knock = [](auto&, auto) {
+    return std::nullopt;
+  };
 
   // Whether a greeting may be on its way for a session that has not begun.
   bool joining() const { return places_.size() > joined_.size(); }
@@ -65,6 +75,10 @@ class Reception final : public Receiver {
   };
 
   void consider(Visit& visit);
+  void consider_knock(Visit& visit, ByteSpan sealed);
+  void hold(Visit& visit);
+  void refuse_held(Time held_before);
+  void admit(Visit& visit);
   wire::Verdict judge(const Visit& visit, bool& repeated);
   std::optional<wire::Refusal::Reason> objection(const HostHandshake& handshake);
   std::optional<wire::Greeting> promise(Visit& visit);
@@ -83,7 +97,11 @@ class Reception final : public Receiver {
   bool early_data_ = false;
   // A key that was offered may be in use for a while after it is taken back.
   bool ever_early_ = false;
+  bool stopping_ = false;
   Owned<Visit> visits_;
+  // Each with when it reached its point.
+  std::list<std::pair<Time, Visit*>> held_;
+  Timer held_limit_;
   // Those that are being joined, and those joined lately with when each may be forgotten.
   HashSet<Place> places_;
   std::list<std::pair<Time, Place>> joined_;

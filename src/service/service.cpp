@@ -3,19 +3,19 @@
 #include <nlohmann/json.hpp>
 
 #include "base/log.h"
+#include "directory/instances.h"
+#include "wire/codec.h"
 
 namespace lh {
 namespace {
 
-// As many as still fit the smallest descriptor.
-constexpr std::size_t kMostPrivatePoints = 4;
-// Lets a rival's last bid land.
-constexpr Duration kAuditDelay = 2s;
-// Longer than it takes to replace a guard, and shorter than a standby waits.
+using Role = Membership::Role;
+
+// Longer than it takes to replace a guard.
 constexpr Duration kLongAbsence = 10s;
-// From longer than a standby's round, up to about the gap between routine audits.
-constexpr Duration kShortestQuiet = 8s;
-constexpr Duration kLongestQuiet = 15min;
+// For another instance to look, and to say that it serves.
+constexpr Duration kLongestHandOver = 5s;
+constexpr Duration kHealthPoll = 50ms;
 
 // Whether anyone who could read the descriptor no longer may.
 bool shuts_out(const Readers& before, const Readers& now) {
@@ -25,86 +25,176 @@ bool shuts_out(const Readers& before, const Readers& now) {
 }
 
 std::size_t most_points(const Readers& readers) {
-  return readers ? kMostPrivatePoints : kSmallPoints;
+  return readers ? kSmallPrivatePoints : kSmallPoints;
 }
 
-Publisher::Options publishing(Origin& origin, const Identity& identity,
-                              const Succession& succession) {
-  return {
-      .service = identity.key(),
-      .delegation =
-          [&origin, &identity](Period period) {
-            return identity.delegation(period, origin.roster()->parameters().period);
-          },
-      .courier = [&origin, colour = colour_of(identity.key())] { return origin.courier(colour); },
-      .may_revise = [&succession] { return succession.may_publish(); }};
+InstanceId new_instance(const HostCommons& commons, const ServiceKey& service) {
+  return {load<std::uint32_t>(derive(commons.host_id, "instance host", {service.bytes}).bytes),
+          static_cast<std::uint32_t>(commons.origin.random()())};
+}
+
+std::string in_hex(const InstanceId& id) { return to_hex(wire::encode(id)); }
+
+Json describe(const InstanceId& id, const wire::Priority& priority, bool serving, bool silent) {
+  constexpr std::array kStates{"leaving", "unwell", "well"};
+  return {{"instance", in_hex(id)},
+          {"self", false},
+          {"serving", serving},
+          {"shared", priority.shared},
+          {"standby", !priority.preferred},
+          {"state", silent ? "silent" : kStates.at(static_cast<std::size_t>(priority.fitness))}};
 }
 
 }  // namespace
 
-Service::Service(HostCommons& commons, const Identity& identity, const ServiceConfig& config)
+Service::Service(HostCommons& commons, const Identity& identity, const ServiceConfig& config,
+                 const Revocations::List& revoked)
     : commons_(commons),
       origin_(commons.origin),
       identity_(identity),
-      rivals_(origin_, upkeep_.publishers.rings(), upkeep_.standby_lookups, identity_),
-      succession_(origin_.loop(), origin_.random(), rivals_, config.precedence),
+      clients_(config.clients),
+      membership_(new_instance(commons, identity.key()), config),
+      siblings_(origin_, upkeep_.publishers.rings(), upkeep_.watch, identity_, membership_),
       sessions_(origin_.loop(), origin_.workers(), origin_.random(), commons.sessions),
       reception_(origin_, identity.key(), sessions_),
       network_(origin_, colour_of(identity.key())),
-      publisher_(upkeep_.publishers, publishing(origin_, identity_, succession_)),
-      look_(origin_.loop()),
-      audit_(origin_.loop()),
-      audit_turn_(origin_.loop()) {
-  succession_.on_role = [this](Succession::Role before) {
-    log_role(before);
-    if (before != Succession::Role::kLooking && !looking()) close_seat_points();
-    follow_role();
-  };
-  sessions_.on_empty = [this] { release_points(); };
-  reception_.on_unknown_session = [this](const wire::SessionId& id) {
-    const auto knocked = rivals_.recognise(id);
-    if (!knocked) return;
-    if (knocked->contests) audit_soon();
-    audit_after_quiet(kShortestQuiet);
-  };
-  publisher_.on_rival = [this](const wire::Descriptor& descriptor) {
-    const auto rival = rivals_.read(descriptor);
-    if (rival && rival->contents.mark.start == succession_.mark().start) return;
-    close_seat_points();
-    if (rival) succession_.meet(*rival);
-  };
+      points_(point_context(), most_points(config.clients)),
+      publisher_(upkeep_.publishers, publishing()) {
+  membership_.add_revocations(revoked);
+  revoked_ = revoked;
+  admitted_ = readers();
+  siblings_.on_change = [this] { follow_membership(); };
+  points_.on_change = [this] { follow_points(); };
+  reception_.duty = [this] { return duty(); };
+  reception_.answer_knock = std::bind_front(&Siblings::answer_knock, &siblings_);
   publisher_.on_status = [this] {
     keep_seat_points();
     check_reachable();
   };
   configure(identity, config);
+  follow_health();
+}
+
+Publisher::Options Service::publishing() {
+  return {.service = key(),
+          .delegation =
+              [this](Period period) {
+                return identity_.delegation(period, origin_.roster()->parameters().period);
+              },
+          .courier = [this] { return origin_.courier(colour_of(key())); },
+          .may_revise = [this] { return membership_.may_publish(); },
+          .merge = [this](const wire::Descriptor& shown) { return merge(shown); }};
 }
 
 void Service::configure(const Identity& identity, const ServiceConfig& config) {
   identity_ = identity;
-  if (shuts_out(std::exchange(readers_, config.clients), config.clients) && points_) {
-    points_->renew();
+  const Readers before = std::exchange(clients_, config.clients);
+  if (before && clients_) {
+    for (const DhPublic& client : *before) {
+      if (std::ranges::count(*clients_, client) == 0)
+        membership_.set_revoked(client, true, network_time());
+    }
+    for (const DhPublic& client : *clients_) {
+      if (std::ranges::count(*before, client) == 0)
+        membership_.set_revoked(client, false, network_time());
+    }
   }
+  membership_.configure(config);
   sessions_.set_ports(config.ports);
-  sessions_.set_clients(config.clients);
-  if (reception_.set_early_data(config.early_data)) {
-    if (points_) points_->offer_early_keys();
+  sessions_.set_clients(readers());
+  // Each instance has its own replay memory, so a copy of early data could reach two backends.
+  if (reception_.set_early_data(config.early_data && !config.shared)) {
+    points_.offer_early_keys();
     if (seat_points_) seat_points_->offer_early_keys();
   }
-  succession_.set_precedence(config.precedence);
+  points_.set_most(most_points(clients_));
   follow_role();
+  siblings_.review_soon();
 }
 
-void Service::log_role(Succession::Role before) const {
-  if (before == Succession::Role::kLooking) {
-    if (serving()) return;
-    log::warning(
-        "another host with the same key is serving a service, so this one stands by; --take-over "
-        "makes it serve instead");
-  } else if (serving()) {
-    log::warning("taking over a service: no other host with its key answers");
-  } else if (before == Succession::Role::kServing && standing_by()) {
-    log::warning("giving up a service to another host that has the same key");
+void Service::readmit(const DhPublic& client) {
+  membership_.set_revoked(client, false, network_time());
+  follow_role();
+  siblings_.review_soon();
+}
+
+void Service::follow_health() {
+  membership_.note_fitness_known();
+  siblings_.review_soon();
+}
+
+bool Service::merge(const wire::Descriptor& shown) {
+  const auto contents = siblings_.read(shown);
+  const bool own = contents && !contents->instances.empty() &&
+                   contents->instances.front().id == instance();
+  if (!own) close_seat_points();
+  if (!contents) return false;
+  const bool suffices = membership_.merge(*contents);
+  publisher_.amend(membership_.contents(), readers());
+  siblings_.review_soon();
+  return suffices;
+}
+
+Reception::Duty Service::duty() {
+  if (serving()) return Reception::Duty::kServe;
+  return siblings_.is_leader_fresh() ? Reception::Duty::kStandBy : Reception::Duty::kHold;
+}
+
+void Service::follow_membership() {
+  follow_role();
+  reception_.review_held();
+  const Membership::Sibling* leader = membership_.leader();
+  if (leader != nullptr && leader->confirmed == membership_.edition()) points_.note_published();
+  if (revoked_ != membership_.revocations().all()) {
+    revoked_ = membership_.revocations().all();
+    on_revocations();
+  }
+  check_reachable();
+}
+
+void Service::follow_role() {
+  const Role role = membership_.role();
+  if (role != Role::kLooking && role != role_ && !stopping_) {
+    const Role before = std::exchange(role_, role);
+    if (before != Role::kLooking) {
+      close_seat_points();
+      log::warning("{}", serving() ? "taking over a service: no better host with its key answers"
+                             : "giving up a service to another host that has the same key");
+    } else if (!serving() && membership_.self().priority.preferred) {
+      log::warning(
+          "another host with the same key is serving a service, so this one stands by; --take-over "
+          "makes it serve instead");
+    }
+  }
+  follow_readers();
+  keep_seat_points();
+  const bool was_closed = sessions_.closed();
+  sessions_.set_way_back(serving() ? std::vector<ListedPoint>() : points_.listed());
+  sessions_.set_closed(!serving());
+  if (sessions_.closed() != was_closed) {
+    points_.offer_early_keys();
+    if (seat_points_) seat_points_->offer_early_keys();
+  }
+  update_descriptor();
+}
+
+void Service::follow_readers() {
+  const Readers now = readers();
+  if (now == admitted_) return;
+  if (shuts_out(std::exchange(admitted_, now), now)) points_.renew();
+  sessions_.set_clients(now);
+}
+
+void Service::update_descriptor() {
+  if (membership_.role() == Role::kStandingBy) {
+    if (!publisher_.stopped()) publisher_.stop();
+    return found_.clear();
+  }
+  if (!has_descriptor()) return;
+  if (membership_.take_change() || publisher_.stopped()) {
+    publisher_.set_contents(membership_.contents(), admitted_);
+  } else {
+    publisher_.amend(membership_.contents(), admitted_);
   }
 }
 
@@ -112,8 +202,10 @@ PointContext Service::point_context() {
   return {origin_.loop(), origin_.random(), upkeep_.admission, upkeep_.pace, network_, reception_};
 }
 
+// A seat has one registration for a service, so the hosts that share one have none.
 void Service::keep_seat_points() {
-  if (!commons_.points_at_seats || winding_down() || readers_) {
+  if (!commons_.points_at_seats || membership_.role() == Role::kStandingBy || clients_ ||
+      membership_.self().priority.shared) {
     if (seat_points_) close_seat_points();
     return;
   }
@@ -121,7 +213,7 @@ void Service::keep_seat_points() {
   if (!serving() || !publisher_.status().findable) return;
   seat_points_.emplace(point_context(), origin_, upkeep_.publishers.rings(), identity_, publisher_,
                        seats_free_at_);
-  seat_points_->is_popular = [this] { return points_ && points_->popular(); };
+  seat_points_->is_popular = [this] { return points_.popular(); };
 }
 
 void Service::close_seat_points() {
@@ -130,106 +222,51 @@ void Service::close_seat_points() {
   seats_free_at_ = origin_.loop().now() + SeatPoints::kHelloLife + spread;
 }
 
-void Service::follow_role() {
-  keep_seat_points();
-  const bool was_closed = sessions_.closed();
-  show_way_back();
-  sessions_.set_closed(stopping_ || !serving());
-  if (points_) points_->set_frozen(winding_down());
-  if (sessions_.closed() != was_closed) {
-    if (points_) points_->offer_early_keys();
-    if (seat_points_) seat_points_->offer_early_keys();
-  }
-  if (winding_down()) {
-    publisher_.stop();
-    found_.clear();
-    return release_points();
-  }
-  if (!points_) {
-    points_.emplace(point_context(), most_points(readers_));
-    points_->on_change = [this] { follow_points(); };
-  }
-  points_->set_most(most_points(readers_));
-  update_descriptor();
-}
-
-void Service::show_way_back() {
-  const bool leaving = points_ && (stopping_ || !serving());
-  sessions_.set_way_back(leaving ? points_->listed() : std::vector<ListedPoint>());
-}
-
 void Service::follow_points() {
-  show_way_back();
   const Time now = origin_.loop().now();
-  if (!found_.empty() && points_->working(points_->listed()) == 0) {
+  membership_.set_points(points_.listed());
+  if (!points_.listed().empty() && points_.working(points_.listed()) == 0) {
     if (!cut_off_) cut_off_ = now;
   } else if (const auto since = std::exchange(cut_off_, std::nullopt)) {
-    check_for_rival(now - *since);
+    note_return(now - *since);
   }
-  if (succession_.may_look() && !look_.running() && network_.online()) {
-    look_.start(0s, [this] { succession_.look(); });
-  }
-  update_descriptor();
-  check_reachable();
+  if (network_.online()) siblings_.start();
+  siblings_.set_cut_off(cut_off_.has_value());
 }
 
-// Visitors who hold its old descriptor are then sent away by the points themselves.
-void Service::release_points() {
-  if (!points_ || succession_.role() != Succession::Role::kStandingBy) return;
-  release_.start(0s, [this] {
-    if (succession_.role() == Succession::Role::kStandingBy && sessions() == 0) points_.reset();
-  });
-}
-
-// An audit costs seven times what a point does, and a host that returns has many services that are
-// offline until they have one. So only the first few ask every directory at once.
-void Service::check_for_rival(Duration absence) {
-  const Time now = origin_.loop().now();
+// A host that returns has many services that are offline until they have a point, so of those that
+// know of no other instance only the first few look. The rest ask one seat.
+void Service::note_return(Duration absence) {
   const bool was_long = absence >= kLongAbsence;
-  if (was_long && upkeep_.prompt_returns.try_spend(now)) {
-    if (audit_in_turn() <= now + kAuditDelay) return was_absent();
-  } else {
-    // No standby takes over in a short absence, and every host that lost a guard is auditing too.
-    const Time due = now + origin_.random().between(0s, (was_long ? 1 : 3) * upkeep_.pace.spread());
-    if (!late_audit_.running() || due < late_audit_.deadline())
-      late_audit_.start_at(due, [this] { audit_in_turn(); });
+  if (!membership_.siblings().empty() ||
+      (was_long && upkeep_.prompt_returns.try_spend(origin_.loop().now()))) {
+    return was_absent(was_long);
   }
-  // A rival has long stopped knocking, and its descriptor is at every seat by now.
   if (was_long) publisher_.audit_one();
 }
 
-void Service::was_absent() {
-  if (!serving() || stopping_) return;
-  audit_in_turn();
-  succession_.look_again();
+void Service::was_absent(bool for_long) {
+  if (!for_long && membership_.siblings().empty()) return;
+  membership_.note_absence(for_long);
+  // The lookup may not end in time.
+  if (for_long) publisher_.audit_one();
+  follow_role();
+  siblings_.review_soon();
 }
 
-// A standby may have taken over, whose descriptor must be outbid.
-Time Service::audit_in_turn() {
-  if (!audit_turn_.running()) {
-    const std::size_t seats = origin_.roster()->parameters().usual_seats();
-    audit_turn_.start_at(upkeep_.pace.leisurely(origin_.loop().now(), seats),
-                         [this] { audit_soon(); });
-  }
-  return audit_turn_.deadline();
-}
-
-void Service::audit_soon() {
-  if (!audit_.running()) audit_.start(kAuditDelay, [this] { publisher_.audit(); });
-}
-
-// A host that has stopped knocking may have taken over, and then died before it could contest.
-void Service::audit_after_quiet(Duration gap) {
-  quiet_.start(gap, [this, gap] {
-    publisher_.audit();
-    if (2 * gap <= kLongestQuiet) audit_after_quiet(2 * gap);
+void Service::await_revocations(std::function<void(std::vector<std::string>)> done) {
+  siblings_.await_confirmations([done = std::move(done)](const std::vector<InstanceId>& ids) {
+    std::vector<std::string> names(ids.size());
+    std::ranges::transform(ids, names.begin(), in_hex);
+    done(std::move(names));
   });
 }
 
 void Service::wake() {
-  if (points_) points_->wake();
+  points_.wake();
   if (seat_points_) seat_points_->wake();
   publisher_.retry(upkeep_.pace.spread());
+  siblings_.review_soon();
 }
 
 void Service::publish(std::function<void(std::optional<Acknowledgement>)> done) {
@@ -238,25 +275,30 @@ void Service::publish(std::function<void(std::optional<Acknowledgement>)> done) 
 
 void Service::drain() {
   stopping_ = true;
+  leave_by_ = std::min(leave_by_, origin_.loop().now() + kLongestHandOver);
+  membership_.set_fitness(wire::Fitness::kLeaving);
+  reception_.stop();
+  points_.set_frozen(true);
   withdraw();
   follow_role();
+  siblings_.review_soon();
+}
+
+bool Service::handed_over() const {
+  return membership_.handed_over() || origin_.loop().now() >= leave_by_;
 }
 
 std::optional<std::string> Service::why_not_publishing() const {
   return has_descriptor() ? std::nullopt : trouble();
 }
 
-void Service::update_descriptor() {
-  if (!has_descriptor()) return;
-  publisher_.set_contents({succession_.mark(), points_->listed()}, readers_);
-}
-
 void Service::check_reachable() {
-  if (!serving() || stopping_) return;
+  if (!has_descriptor()) return;
   if (publisher_.status().findable) {
-    found_ = points_->listed();
-    points_->note_published();
-    succession_.note_published();
+    found_ = points_.listed();
+    points_.note_published();
+    if (!membership_.listed()) siblings_.review_soon();
+    membership_.note_listed();
   }
   if (announced_ || trouble()) return;
   announced_ = true;
@@ -265,18 +307,17 @@ void Service::check_reachable() {
 
 std::optional<std::string> Service::trouble() const {
   if (stopping_) return "it is stopping";
-  if (standing_by()) {
-    if (succession_.hears_rival())
-      return "another host with the same key is serving it, so this one stands by";
-    return origin_.trouble().value_or("it stands by, and is looking for the host that serves it");
-  }
-  if (points_->working(points_->listed()) == 0) {
+  if (standing_by()) return "another host with the same key is serving it, so this one stands by";
+  if (points_.working(points_.listed()) == 0) {
     return origin_.trouble().value_or("it has no working introduction point");
   }
   if (!serving()) return "it is checking that no other host serves it";
+  if (find_instance(membership_.contents(), instance()) == nullptr) {
+    return fmt::format("{} other hosts have its key, and a descriptor lists no more", kMostInstances);
+  }
   // While a new revision is on its way, the last one serves if it names a point that still works.
   const Publisher::Status published = publisher_.status();
-  if (published.findable || (published.revision > 0 && points_->working(found_) > 0)) {
+  if (published.findable || (published.revision > 0 && points_.working(found_) > 0)) {
     return std::nullopt;
   }
   return "its descriptor is not published" +
@@ -301,7 +342,8 @@ Json Service::health() {
   health["ports_down"] = sessions_.ports_down();
   if (const auto notice = warning()) health["warning"] = *notice;
   const Publisher::Status published = publisher_.status();
-  const bool waiting_its_turn = succession_.is_standby() && !serving() && succession_.hears_rival();
+  const bool waiting_its_turn = 
+      !membership_.self().priority.preferred && standing_by() && settled() && !cut_off_;
   if (!waiting_its_turn && (why || !(published.trouble.empty() || published.under_way))) {
     health["trouble"] = why.value_or(published.trouble);
   } else if (reception_.overloaded()) {
@@ -310,11 +352,24 @@ Json Service::health() {
   return health;
 }
 
+Json Service::instances() const {
+  Json all = Json::array({describe(instance(), membership_.self().priority, serving(), false)});
+  all.front()["self"] = true;
+  for (const auto& [id, sibling] : membership_.siblings()) {
+    all.push_back(describe(id, sibling.priority, sibling.serving,
+                           sibling.liveness == Membership::Liveness::kSilent));
+  }
+  return all;
+}
+
 Json Service::status() {
   const Publisher::Status published = publisher_.status();
   Json status{{"address", address_},
               {"reachable", false},
               {"standing_by", standing_by()},
+              {"shared", membership_.self().priority.shared},
+              {"instance", in_hex(instance())},
+              {"instances", instances()},
               {"period", published.period ? Json(*published.period) : Json()},
               {"revision", published.revision},
               {"acknowledged_by", Json::array()},
@@ -332,10 +387,8 @@ Json Service::status() {
   for (const Acknowledgement& each : publisher_.acknowledgements()) {
     status["acknowledgements"].push_back(each.json());
   }
-  // Points that are kept only for resuming introduce nobody.
-  const bool has_points = points_ && succession_.role() != Succession::Role::kStandingBy;
-  for (const ListedPoint& point : has_points ? points_->listed() : std::vector<ListedPoint>()) {
-    if (points_->working({point}) == 0) continue;
+  for (const ListedPoint& point : standing_by() ? std::vector<ListedPoint>() : points_.listed()) {
+    if (points_.working({point}) == 0) continue;
     status["introduction_points"].push_back(to_hex(point.relay.bytes));
   }
   for (const NodeId& seat : seat_points_ ? seat_points_->working() : std::vector<NodeId>()) {

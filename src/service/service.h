@@ -5,11 +5,10 @@
 #include "directory/publisher.h"
 #include "service/identity.h"
 #include "service/origin_network.h"
-#include "service/origin_rivals.h"
 #include "service/point_set.h"
 #include "service/reception.h"
 #include "service/seat_points.h"
-#include "service/succession.h"
+#include "service/siblings.h"
 
 namespace lh {
 
@@ -20,15 +19,16 @@ struct Upkeep {
       : publishers(origin.loop(), origin.random(), rings),
         pace(origin.loop()),
         admission(origin.loop()),
-        standby_lookups(origin.loop(), {64, 256}, [this] { return publishers.is_calm(); }) {
+        watch(origin.loop(), [this] { return publishers.is_calm(); }) {
     pace.is_calm = publishers.is_calm = [&origin, colour] { return !origin.strained(colour); };
     pace.spread = [&origin] { return idle_spread(origin.settled()) * 5 / 2; };
   }
   PublisherPool publishers;
   DialPace pace;
   Admission admission;
-  Turnstile standby_lookups;
-  // Services that may check for a rival as soon as they are back from an absence.
+  WatchPace watch;
+  // Services that know of no other instance, and may look for one as soon as they are back from an
+  // absence.
   Allowance<> prompt_returns{10s, 20};
 };
 
@@ -40,43 +40,50 @@ struct HostCommons {
   SessionCommons sessions;
   // See Host::Options.
   bool points_at_seats = false;
+  // Stands for this state folder in the ids of its instances.
+  Secret host_id;
 };
 
 // One address: its points, descriptor and sessions. Destroying it resets its streams.
 class Service {
  public:
-  Service(HostCommons& commons, const Identity& identity, const ServiceConfig& config);
+  Service(HostCommons& commons, const Identity& identity, const ServiceConfig& config,
+          const Revocations::List& revoked = {});
 
   const ServiceKey& key() const { return identity_.key(); }
   const Identity& identity() const { return identity_; }
   // For the same key. Only the streams of clients that are no longer allowed are touched.
   void configure(const Identity& identity, const ServiceConfig& config);
-  void renew_points() {
-    if (points_) points_->renew();
-  }
+  // Lets a client in again that another host has shut out.
+  void readmit(const DhPublic& client);
+  void renew_points() { points_.renew(); }
   // Tells its points that it is ending.
-  void withdraw() {
-    if (points_) points_->withdraw();
-  }
-  void roster_changed() {
-    if (points_) points_->review_soon();
-  }
-  bool serving() const { return succession_.role() == Succession::Role::kServing; }
+  void withdraw() { points_.withdraw(); }
+  void roster_changed() { points_.review_soon(); }
+  const Membership& membership() const { return membership_; }
+  const InstanceId& instance() const { return membership_.self().id; }
+  bool serving() const { return membership_.role() == Membership::Role::kServing; }
   // It leaves the address to another host with the same key.
   bool standing_by() const {
-    return !serving() && succession_.role() != Succession::Role::kLooking;
+    return membership_.role() == Membership::Role::kStandingBy && !stopping_;
   }
+  // It is reachable, or stands by for a host that has its entry.
+  bool settled() const { return !trouble() || (standing_by() && membership_.listed()); }
   // The host's network is back.
   void wake();
   // The host has been frozen or cut off, so another may have taken over.
-  void was_absent();
+  void was_absent(bool for_long);
+  // Gives `done` the other instances that have not confirmed its revocations, within 10 s.
+  void await_revocations(std::function<void(std::vector<std::string> unconfirmed)> done);
   // `done` gets nothing if the new revision is not acknowledged in time.
   void publish(std::function<void(std::optional<Acknowledgement>)> done);
   // Why it has no descriptor to publish, if it has none.
   std::optional<std::string> why_not_publishing() const;
-  // Winds down for good, as it does for as long as it stands by: it publishes no more and takes no
-  // new streams, and keeps its points so that those it has can resume.
+  // Leaves for good: it tells the other instances, takes no new streams, and keeps its points so
+  // that those it has can resume.
   void drain();
+  // After `drain`: another instance serves, or none will, or it has waited long enough.
+  bool handed_over() const;
   void abort() { sessions_.abort(); }
   std::size_t sessions() const { return sessions_.size(); }
   bool has_visitors() const { return sessions() > 0 || reception_.joining(); }
@@ -93,56 +100,60 @@ class Service {
 
   // Once, when a visit would first work.
   Callback<> on_reachable;
+  // The membership's revocations have changed. The handler may call `configure`.
+  Callback<> on_revocations;
 
  private:
-  void log_role(Succession::Role before) const;
-  bool looking() const { return succession_.role() == Succession::Role::kLooking; }
-  bool winding_down() const { return stopping_ || standing_by(); }
-  bool has_descriptor() const { return serving() && !stopping_ && !points_->listed().empty(); }
+  bool has_descriptor() const { return membership_.may_publish() && !points_.listed().empty(); }
+  Readers readers() const { return membership_.revocations().without(clients_); }
+  Publisher::Options publishing();
+  bool merge(const wire::Descriptor& shown);
+  Reception::Duty duty();
+  void follow_membership();
   void follow_role();
+  void follow_readers();
   void follow_points();
-  void show_way_back();
-  void release_points();
+  void follow_health();
+  void note_return(Duration absence);
   PointContext point_context();
   void keep_seat_points();
   void close_seat_points();
-  void check_for_rival(Duration absence);
-  Time audit_in_turn();
-  void audit_soon();
-  void audit_after_quiet(Duration gap);
   void update_descriptor();
   void check_reachable();
+  Json instances() const;
 
   HostCommons& commons_;
   Origin& origin_;
   Identity identity_;
   const std::string address_ = format_address(key());
   Upkeep& upkeep_ = commons_.upkeep.at(static_cast<std::size_t>(colour_of(key())));
-  Readers readers_;
-  OriginRivals rivals_;
-  Succession succession_;
+  // As configured, and of those the ones that are let in.
+  Readers clients_;
+  Readers admitted_;
+  // As `on_revocations` last gave them.
+  Revocations::List revoked_;
+  Membership membership_;
+  Siblings siblings_;
   Sessions sessions_;
   Reception reception_;
   OriginNetwork network_;
-  // Nothing once it stands by and has no visitor left.
-  std::optional<PointSet> points_;
+  PointSet points_;
   Publisher publisher_;
-  // Only while it serves, is public, and has published.
+  // Only while it serves alone, is public, and has published.
   std::optional<SeatPoints> seat_points_;
   // Until then a hello may be about that earlier points, here or at another host, have accepted.
   Time seats_free_at_{};
   // The points of the last descriptor that visitors could find.
   std::vector<ListedPoint> found_;
+  // The last that it had, looking apart.
+  Membership::Role role_ = Membership::Role::kLooking;
   bool announced_ = false;
   bool stopping_ = false;
+  Time leave_by_ = Time::max();
   // Since when none of its points has worked.
   std::optional<Time> cut_off_;
-  Timer release_{origin_.loop()};
-  Timer look_;
-  Timer audit_;
-  Timer audit_turn_;
-  Timer late_audit_{origin_.loop()};
-  Timer quiet_{origin_.loop()};
+  Timer health_{origin_.loop()};
+  Lifetime lifetime_;
 };
 
 }  // namespace lh

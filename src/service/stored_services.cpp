@@ -2,6 +2,8 @@
 
 #include <future>
 
+#include "base/error.h"
+
 namespace lh {
 namespace {
 
@@ -11,7 +13,10 @@ constexpr std::size_t kServicesForEachWriter = 32;
 
 void read_clients(const Path& state, StoredServices& services) {
   for (StoredService& one : services) {
-    if (!one.config.key) one.guests = load_guests(service_file(state, one.config.name, ".clients"));
+    if (one.config.key) continue;
+    one.guests = load_guests(service_file(state, one.config.name, ".clients"));
+    if (one.config.clients)
+      one.revoked = load_revocations(service_file(state, one.config.name, ".revoked"));
   }
 }
 
@@ -46,6 +51,19 @@ void store_keys(const Path& state, StoredServices& services) {
   for (std::future<void>& other : others) other.get();
   // A client may have been revoked since the first reading.
   read_clients(state, services);
+}
+
+Secret host_id(const Path& state, Random& random) {
+  auto id = random.draw<Secret>();
+  const Path file = state / "host-id";
+  try {
+    if (const auto stored = read_file(file)) return derive(Secret(), "host id", {*stored});
+    if (create_file(file, id.bytes)) return derive(Secret(), "host id", {id.bytes});
+  } catch (const Error&) {
+    // Its next run then looks like another host, which only keeps this one's entry for longer.
+    return id;
+  }
+  return id;
 }
 
 }  // namespace lh

@@ -2,6 +2,7 @@
 
 #include "service/guest_list.h"
 #include "service/identity.h"
+#include "service/revocations.h"
 
 // The files of a host's services. This touches nothing else, so it may run on the disk's thread.
 namespace lh {
@@ -15,6 +16,7 @@ struct StoredService {
   std::optional<Identity> identity;
   // Nothing if it has no list.
   std::optional<GuestList> guests;
+  Revocations::List revoked;
 };
 using StoredServices = std::vector<StoredService>;
 
@@ -23,5 +25,9 @@ void read_keys_and_clients(const Path& state, std::chrono::seconds period_length
                            StoredServices& services);
 // Makes the missing keys, notes the addresses, and then reads the lists of clients again.
 void store_keys(const Path& state, StoredServices& services);
+
+// What STATE/host-id holds, which is made if it is missing. If the disk refuses, it is one that
+// lasts for this run only.
+Secret host_id(const Path& state, Random& random);
 
 }  // namespace lh

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "wire/intro.h"
+#include "wire/instance.h"
 
 // The layout of a descriptor, which directory/descriptor.h seals and reads.
 namespace lh {
@@ -10,17 +10,6 @@ namespace lh {
 using Revision = std::uint64_t;
 inline constexpr Revision kRevisionsInCount = 1'000'000'000;
 constexpr std::uint64_t count_of(Revision revision) { return revision / kRevisionsInCount; }
-
-// Lets hosts with the same key tell whose descriptor they see. Visitors can read it, so it is
-// random and differs between the services of one host.
-struct HostMark {
-  // Of two live hosts, the higher serves. The top bit is clear for a standby.
-  std::uint64_t host = 0;
-  // New at each start of the host.
-  std::uint64_t start = 0;
-  LH_FIELDS(host, start)
-  bool operator==(const HostMark&) const = default;
-};
 
 namespace wire {
 
@@ -40,24 +29,32 @@ struct Descriptor {
 };
 LH_MESSAGE(Descriptor);
 
-using OpenPoints = std::vector<ListedPoint>;
-// Opens a private descriptor's points. Each authorised client has it in one entry.
-using PointsPass = ByteArray<16>;
-using ClientEntry = ByteArray<sizeof(PointsPass) + kTagSize>;
+using OpenInstances = std::vector<Instance>;
+// Opens a private descriptor's instances. Each authorised client has it in one entry.
+using InstancesPass = ByteArray<16>;
+// Four bytes by which its client knows it, and then the pass under a pad.
+using ClientEntry = ByteArray<4 + sizeof(InstancesPass)>;
 
-struct LockedPoints {
+// What the pass opens.
+struct UnlockedInstances {
+  std::vector<Instance> instances;
+  // A list of Revocation, padded to fill the rest of the room, and sealed for the hosts.
+  Bytes for_hosts;
+  LH_FIELDS(instances, for_hosts)
+};
+
+struct LockedInstances {
   DhPublic ephemeral;
   std::vector<ClientEntry> entries;
-  Bytes points;
-  LH_FIELDS(ephemeral, entries, points)
+  Bytes sealed;
+  LH_FIELDS(ephemeral, entries, sealed)
 };
 
 struct DescriptorBody {
-  HostMark mark;
-  OneOf<Kind<0, OpenPoints>, Kind<1, LockedPoints>> points;
+  OneOf<Kind<0, OpenInstances>, Kind<1, LockedInstances>> instances;
   // A full body leaves out the zero that stands for none.
   UncheckedExtensions extensions;
-  LH_FIELDS(mark, points, extensions)
+  LH_FIELDS(instances, extensions)
 };
 LH_MESSAGE(DescriptorBody);
 

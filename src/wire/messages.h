@@ -9,6 +9,7 @@
 #include "wire/feed.h"
 #include "wire/fork.h"
 #include "wire/hop.h"
+#include "wire/instance.h"
 #include "wire/intro.h"
 #include "wire/key_notice.h"
 #include "wire/link.h"

@@ -88,10 +88,12 @@ struct Refusal {
     kRendezvousFailed,
     kKeyRejected,
     kUnknownSession,
-    kMaxValue = kUnknownSession,
+    // Another instance serves, which the visitor's descriptor may not yet list.
+    kStandingBy,
+    kMaxValue = kStandingBy,
   };
   Reason reason = Reason::kBusy;
-  // With kBusy.
+  // With kBusy, and the pause with kStandingBy too.
   std::uint32_t effort = 0;
   std::chrono::milliseconds retry_after{};
   Extensions<> extensions;

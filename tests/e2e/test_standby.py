@@ -90,6 +90,9 @@ def test_two_live_hosts_settle_on_one(lab, network, client, vault, address):
     eventually(lambda: "another host" in outbid.status().get("trouble", ""))
     assert not service(outbid)["reachable"] and not service(outbid)["acknowledged_by"]
     eventually(lambda: winner.status()["healthy"])
+    # Once it has listed the other.
+    knocks = service(winner)["refused"]
+    eventually(lambda: service(winner)["refused"] >= knocks + 2)
     revision = client.ask("fetch", address)["revision"]
     # Each knock is refused, and so counted: this is longer than a takeover takes.
     knocks = service(winner)["refused"]
@@ -103,16 +106,15 @@ def test_a_copy_of_a_running_host_stands_by_unless_it_takes_over(lab, network, c
     first = host_with(lab, network, vault / "keys", b"1")
     assert first.address == address
     eventually(lambda: first.status()["healthy"] and service(first)["revision"])
-    before = client.ask("fetch", address)
 
     copy = host_with(lab, network, vault / "keys", b"2")
     users = map(str, itertools.count())
     while not service(copy)["standing_by"] and not service(first)["standing_by"]:
         assert answerer(client, address, next(users)) == b"1"
-    # It never published, so no visit can have gone to it.
-    after = client.ask("fetch", address)
-    assert service(copy)["revision"] == 0
-    assert after["period"] != before["period"] or after["digest"] == before["digest"]
+    # The first lists it, and it publishes nothing itself.
+    eventually(lambda: len(service(first)["instances"]) == 2)
+    assert {answerer(client, address, next(users)) for _ in range(20)} == {b"1"}
+    assert service(copy)["revision"] == 0 and service(copy)["joined"] == 0
     assert "stands by" in copy.status()["trouble"] and not copy.lines()
     eventually(lambda: "--take-over" in copy.log.read_text())
     copy.stop()

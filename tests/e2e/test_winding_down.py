@@ -6,7 +6,7 @@ import socket
 import time
 
 import pytest
-from harness import echo, eventually, known_issue, promised, read_exactly, run
+from harness import echo, eventually, read_exactly, run
 from harness.valves import Valve
 from test_standby import answerer, host_with, service
 
@@ -109,18 +109,17 @@ def test_a_host_that_wakes_to_find_itself_replaced_takes_no_visit(lab, network, 
     address = first.address
     earlier = [f"earlier{number}" for number in range(5)]
     assert {answerer(client, address, user) for user in earlier} == {b"1"}
+    joined = service(first)["joined"]
     first.pause()
     second = host_with(lab, network, first.state / "keys", b"2", "--take-over")
     assert second.address == address
     time.sleep(6)
-    before = client.ask("fetch", address)
     first.resume()
     # It is awake once it answers.
     assert not service(first)["reachable"]
     assert {answerer(client, address, user) for user in earlier} == {b"2"}
     eventually(lambda: has_given_way(first))
-    after = client.ask("fetch", address)
-    assert after["period"] != before["period"] or after["digest"] == before["digest"]
+    assert service(first)["joined"] == joined and "giving up" not in second.log.read_text()
 
 
 def test_a_lone_host_that_wakes_serves_again(lab, network, client):
@@ -134,7 +133,7 @@ def test_a_lone_host_that_wakes_serves_again(lab, network, client):
     assert "taking over" not in host.log.read_text()
 
 
-def test_a_host_that_was_cut_off_and_replaced_outbids_nobody(lab, network, client):
+def test_a_host_that_was_cut_off_and_replaced_displaces_nobody(lab, network, client):
     valve = Valve(lab)
     first = first_host(lab, network, *valve.flags)
     assert answerer(client, first.address, "earlier") == b"1"
@@ -142,13 +141,12 @@ def test_a_host_that_was_cut_off_and_replaced_outbids_nobody(lab, network, clien
     valve.break_links()
     second = replace(lab, network, first, "--take-over")
     eventually(lambda: second.status()["healthy"] and service(second)["revision"])
-    before = client.ask("fetch", first.address)
+    joined = service(first)["joined"]
     time.sleep(11)
     valve.release()
     eventually(lambda: has_given_way(first))
-    after = client.ask("fetch", first.address)
-    assert after["period"] != before["period"] or after["digest"] == before["digest"]
-    assert answerer(client, first.address, "earlier") == b"2"
+    assert [answerer(client, first.address, user) for user in ("earlier", "new")] == [b"2", b"2"]
+    assert service(first)["joined"] == joined and "giving up" not in second.log.read_text()
 
 
 def stream_older_than_its_hosts_points(lab, network, valve):
@@ -252,7 +250,6 @@ def test_a_stream_outlives_a_refusal_by_a_host_of_lower_rank(lab, network, flags
     assert stream.recv(1) == b"?"
 
 
-@known_issue
 def test_a_stream_outlives_its_hosts_closed_links_while_a_newcomer_starts(lab, network):
     valve = Valve(lab)
     client, first = lab.client(network), first_host(lab, network, *valve.flags)
@@ -260,13 +257,11 @@ def test_a_stream_outlives_its_hosts_closed_links_while_a_newcomer_starts(lab, n
     valve.hold()
     valve.break_links()
     replace(lab, network, first)
-    with promised():
-        assert not select.select([stream], [], [], 25)[0], "the stream was reset"
+    assert not select.select([stream], [], [], 25)[0], "the stream was reset"
     valve.release()
     assert_alive(stream)
 
 
-@known_issue
 def test_a_stream_older_than_its_hosts_points_outlives_an_untold_take_over(lab, network):
     valve = Valve(lab)
     first, stream = stream_older_than_its_hosts_points(lab, network, valve)
@@ -276,7 +271,6 @@ def test_a_stream_older_than_its_hosts_points_outlives_an_untold_take_over(lab, 
     eventually(lambda: service(second)["refused"], "the resume to reach the second host")
     first.resume()
     stream.sendall(b"?")
-    with promised():
-        assert select.select([stream], [], [], 15)[0], "the stream has not resumed"
-        assert not stream.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR), "the stream was reset"
+    assert select.select([stream], [], [], 15)[0], "the stream has not resumed"
+    assert not stream.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR), "the stream was reset"
     assert stream.recv(1) == b"?"

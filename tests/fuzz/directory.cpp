@@ -66,9 +66,11 @@ const Delegation& delegation() {
   return made;
 }
 
+DescriptorContents sample_contents() { return {{{.points = {{}, {}}}}}; }
+
 Bytes sample(Revision revision, const Readers& readers = std::nullopt) {
   Random random(1);
-  return seal_descriptor(identity().public_key(), delegation(), revision, {{}, {{}, {}}}, readers,
+  return seal_descriptor(identity().public_key(), delegation(), revision, sample_contents(), readers,
                          random);
 }
 
@@ -102,7 +104,7 @@ void forgery(Input input) {
   const auto checked = check_descriptor(bytes, certificate.blinded, certificate.period);
   if (!checked) return;
   require(checked->revision <= 3 && read_descriptor(*checked, identity().public_key(), nullptr) ==
-                                        Reading(DescriptorContents{{}, {{}, {}}}),
+                                        Reading(sample_contents()),
           "only the genuine descriptors verify");
 }
 
@@ -121,7 +123,7 @@ void body(Input input) {
                                     .sealed = box::seal(key, input.rest())};
   const Reading reading = read_descriptor(descriptor, identity().public_key(), &client);
   const auto* contents = std::get_if<DescriptorContents>(&reading);
-  require(contents == nullptr || contents->points.size() <= kMostPoints, "points are bounded");
+  require(contents == nullptr || contents->instances.size() <= kMostInstances, "instances are bounded");
 }
 
 std::vector<Script> body_seeds() {

@@ -38,7 +38,7 @@ struct Codecs {
 };
 
 using Values = Codecs<wire::ForkRequest, wire::Hello, wire::Greeting, wire::Refusal,
-                      DescriptorContents, Delegation, Pins, VoteRecord, NetworkClock::Memory>;
+                      wire::Knock, wire::KnockAnswer, DescriptorContents, Delegation, Pins, VoteRecord, NetworkClock::Memory>;
 
 void fragments(Input input) {
   const std::size_t size = wire::kFragmentHeader + 1 + input.byte() % 16;

@@ -5,6 +5,7 @@
 #include "base/backoff.h"
 #include "base/error.h"
 #include "base/log.h"
+#include "directory/instances.h"
 
 namespace lh::flood {
 namespace {
@@ -78,10 +79,10 @@ void Flood::look_up() {
 
 void Flood::aim(const Fetched& descriptor) {
   const auto* contents = std::get_if<DescriptorContents>(&descriptor.reading);
-  if (contents == nullptr || contents->points.empty()) return;
+  if (contents == nullptr || contents->instances.empty()) return;
   descriptor_ = descriptor;
   const auto known = std::exchange(targets_, {});
-  for (const ListedPoint& point : contents->points) {
+  for (const ListedPoint& point : points_for_visits(*contents)) {
     const auto same = std::ranges::find(known, point, &Target::point);
     targets_.push_back(same != known.end() ? *same : std::make_shared<Target>(Target{point}));
   }

@@ -33,8 +33,9 @@ class MockNetwork {
 
   // With points numbered `first`, `first` + 1 and `first` + 2.
   static Fetched descriptor(Revision revision, std::uint8_t first = 1) {
-    DescriptorContents contents;
-    for (std::uint8_t i = 0; i < 3; ++i) contents.points.emplace_back().token.bytes[0] = first + i;
+    DescriptorContents contents{{Instance{}}};
+    for (std::uint8_t i = 0; i < 3; ++i)
+      contents.instances.front().points.emplace_back().token.bytes[0] = first + i;
     return {.revision = revision,
             .digest = {{static_cast<std::uint8_t>(revision), first}},
             .reading = contents};

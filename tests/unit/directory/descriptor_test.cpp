@@ -13,11 +13,14 @@ namespace {
 
 class DescriptorTest : public testing::Test {
  protected:
-  DescriptorContents contents(std::size_t points) {
-    DescriptorContents made{{random(), random()}};
-    while (made.points.size() < points) {
-      made.points.push_back(
-          {random.draw<NodeId>(), random.draw<wire::IntroToken>(), random.draw<DhPublic>()});
+  DescriptorContents contents(std::size_t points, std::size_t instances = 1) {
+    DescriptorContents made;
+    for (std::uint32_t i = 0; i < instances; ++i) {
+      Instance& instance = made.instances.emplace_back(Instance{{i, i}, 3, {.rank = i}});
+      while (instance.points.size() < points) {
+        instance.points.push_back(
+            {random.draw<NodeId>(), random.draw<wire::IntroToken>(), random.draw<DhPublic>()});
+      }
     }
     return made;
   }
@@ -86,21 +89,20 @@ TEST_F(DescriptorTest, OfAPrivateServiceDoesNotShowHowManyClientsItHas) {
   const auto descriptor = check(seal(contents(1), {{DhKey::generate().public_key()}})).value();
   const Bytes body = box::open(body_key(descriptor), descriptor.sealed).value();
   wire::Reader reader(body);
-  HostMark mark;
   std::uint8_t locked = 0;
   DhPublic ephemeral;
-  std::vector<ByteArray<32>> entries;
-  ASSERT_TRUE(reader.get(mark) && reader.get(locked) && reader.get(ephemeral) &&
+  std::vector<wire::ClientEntry> entries;
+  ASSERT_TRUE(reader.get(locked) && reader.get(ephemeral) &&
               reader.get(entries));
   EXPECT_EQ(std::set(entries.begin(), entries.end()).size(), 6U);
-  for (const auto& entry : entries) EXPECT_GT(std::set(entry.begin(), entry.end()).size(), 16U);
+  for (const auto& entry : entries) EXPECT_GT(std::set(entry.begin(), entry.end()).size(), 10U);
 }
 
 TEST_F(DescriptorTest, OfALaterReleaseIsReadOrCalledTooNew) {
   const auto what = contents(2);
   const auto read_with = [&](wire::ExtensionTag tag) {
     auto descriptor = check(seal(what)).value();
-    wire::DescriptorBody body{what.mark, what.points};
+    wire::DescriptorBody body{what.instances};
     body.extensions.set(tag, Bytes(9, 1));
     descriptor.sealed = box::seal(body_key(descriptor), wire::encode(body));
     return read_descriptor(descriptor, identity.public_key(), nullptr);
@@ -142,6 +144,42 @@ TEST_F(DescriptorTest, OfAPrivateServiceOpensForItsClientsAlone) {
     const DhKey former_host = host_reader(delegate(identity, Period{8}, 4h));
     EXPECT_EQ(read(bytes, &host), Reading(what));
     EXPECT_EQ(read(bytes, &former_host), Reading(Unreadable::kKeyRejected));
+  }
+}
+
+TEST_F(DescriptorTest, OfAPublicServiceHasTwoInstancesInOneCell) {
+  auto what = contents(3, 2);
+  what.instances.back().expires = wire::Minute(30'000'000min);
+  const Bytes bytes = seal(what);
+  EXPECT_EQ(bytes.size(), kSmallDescriptor);
+  EXPECT_EQ(read(bytes), Reading(what));
+}
+
+TEST_F(DescriptorTest, KeepsSomePointsOfEveryInstanceAndItsRevocationsForHostsAlone) {
+  const DhKey client = DhKey::generate();
+  const DhKey host = host_reader(delegation);
+  const Readers most(std::in_place, kMostAuthorisedClients, client.public_key());
+  for (const auto& [readers, instances, points, size, points_kept, revocations_kept] :
+       {std::tuple(Readers(), kMostInstances, 7UL, kLargeDescriptor, 5UL, 0UL),
+        std::tuple(most, kMostInstances, 4UL, kLargeDescriptor, 2UL, wire::kRevocationsInKnock),
+        std::tuple(most, 2UL, 3UL, kLargeDescriptor, 3UL, 270UL),
+        std::tuple(Readers({client.public_key()}), 1UL, 3UL, kSmallDescriptor, 3UL, 10UL),
+        std::tuple(Readers({client.public_key()}), 1UL, 4UL, kSmallDescriptor, 4UL, 4UL)}) {
+    auto what = contents(points, instances);
+    for (std::uint32_t stamp = 0; stamp < 500; ++stamp) what.revocations.push_back({{1}, stamp});
+    if (instances > 2) {
+      for (Instance& instance : what.instances) instance.expires = wire::Minute();
+    }
+    const Bytes bytes = seal(what, readers);
+    EXPECT_EQ(bytes.size(), size);
+    const auto for_host = std::get<DescriptorContents>(read(bytes, &host));
+    ASSERT_EQ(for_host.instances.size(), instances);
+    for (const Instance& instance : for_host.instances)
+      EXPECT_GE(instance.points.size(), points_kept);
+    EXPECT_GE(for_host.revocations.size(), revocations_kept);
+    what.revocations.resize(for_host.revocations.size());
+    EXPECT_EQ(for_host.revocations, what.revocations);
+    EXPECT_EQ(read(bytes, &client), Reading(DescriptorContents{for_host.instances}));
   }
 }
 

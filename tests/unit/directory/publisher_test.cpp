@@ -104,29 +104,6 @@ TEST(Publisher, PassesNoRivalsRevisionUnseen) {
   EXPECT_EQ(count_of(scene.publisher(scene.other_host)->status().revision), 2U);
 }
 
-TEST(Publisher, IsShownARivalAgainAfterGivingWayToIt) {
-  Scene scene({.only_service_arcs = true});
-  scene.published();
-  int shown = 0;
-  PublisherPool pool(scene.scheduler, scene.random, scene.rings(scene.other_host));
-  Publisher second(pool, {.service = scene.identity.public_key(),
-                          .delegation = [&](Period period) { return scene.delegation(period); },
-                          .courier = [&] { return scene.courier(scene.other_host); },
-                          .may_revise = [&] { return shown == 0; }});
-  second.on_rival = [&](const wire::Descriptor& /*rival*/) { ++shown; };
-  for (int attempt = 0; attempt < 13; ++attempt) {
-    shown = 0;
-    second.set_contents({});
-    scene.run(3s);
-    EXPECT_EQ(shown, 1);
-    EXPECT_EQ(second.status().revision, 0U);
-    EXPECT_TRUE(second.status().under_way) << "it pauses for bids that it never made";
-    second.stop();
-    // From now on it is shown newer revisions, which it cannot take for its own.
-    if (attempt >= 2) scene.published();
-  }
-}
-
 TEST(Publisher, DoesNotPauseForItsOwnTwins) {
   Scene scene;
   scene.published();
@@ -144,7 +121,7 @@ TEST(Publisher, AnAuditAsksEverySeat) {
   Scene scene;
   scene.published();
   const auto before = scene.sent[Kind::kAudit];
-  scene.publisher()->audit();
+  scene.publisher()->audit_one();
   scene.run(1s);
   EXPECT_EQ(scene.sent[Kind::kAudit], before + 7);
 }

@@ -121,7 +121,7 @@ Delegation World::neighbour(Period period) {
 }
 
 void World::store_large(const Delegation& other) {
-  const DescriptorContents large{.points = std::vector<ListedPoint>(kMostPoints)};
+  const DescriptorContents large{{{.points = std::vector<ListedPoint>(kMostPoints)}}};
   const Bytes put = wire::encode<wire::DirectoryRequest>(
       wire::PutDescriptor{false, seal_descriptor({}, other, 1, large, {}, random)});
   for (const Node seat : seats()) directory(seat)->handle(put, [](const auto&) {});
@@ -163,15 +163,17 @@ void World::publish(Node host) {
     publisher = std::make_unique<Publisher>(
         *pool, Publisher::Options{identity.public_key(),
                                   [this](Period period) { return delegation(period); },
-                                  [this, host] { return courier(host); }});
-    publisher->on_rival = [this](const wire::Descriptor& rival) {
-      rivals.push_back(rival.revision);
-    };
+                                  [this, host] { return courier(host); },
+                                  [] { return true; },
+                                  [this](const wire::Descriptor& rival) {
+                                    rivals.push_back(rival.revision);
+                                    return false;
+                                  }});
     publisher->on_status = [this] { note_acknowledgements(); };
-    contents.mark.start = random();
+    contents.instances = {{.id = {.start = static_cast<std::uint32_t>(random())}}};
   }
   for (const auto& [period, digests] : acknowledged_) to_exceed[period] = acknowledged(period);
-  contents.points = {{id(0), random.draw<wire::IntroToken>()}};
+  contents.instances.front().points = {{id(0), random.draw<wire::IntroToken>()}};
   publisher->set_contents(contents);
 }
 

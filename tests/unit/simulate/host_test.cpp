@@ -192,8 +192,8 @@ TEST_F(OneHost, ItMendsDeadPointsOfWhichTheRosterSaysNothing) {
   EXPECT_TRUE(is_reached());
 }
 
-// A known issue. Chance decides whether a knock that waits for a cut to end is lost.
-TEST_F(OneHost, ItCanMissARivalThatDiesAfterTakingOverWhileItsPointsWereCutOff) {
+// Chance decides whether a knock that waits for a cut to end is lost.
+TEST_F(OneHost, ItIsFoundIfARivalDiesAfterTakingOverWhileItsPointsWereCutOff) {
   Member& rival = add(3, Role::kHost);
   ServiceConfig taking = *std::ranges::find(options.services, "amber", &ServiceConfig::name);
   taking.precedence = Precedence::kTakeOver;
@@ -201,9 +201,7 @@ TEST_F(OneHost, ItCanMissARivalThatDiesAfterTakingOverWhileItsPointsWereCutOff) 
     const Acting acting(rival.node);
     return inside<Host>(rival).require("amber").status()["reachable"] == true;
   };
-  int trials = 0;
-  do {
-    ASSERT_LT(++trials, 40) << "It seems to be fixed: see the README's known issues";
+  for (std::uint64_t trial = 0; trial < setting("LH_SCHEDULES", 8); ++trial) {
     launch<Host>(rival, {.network = cast.network, .state = kState});
     run_for(10s);
     // Or the points are marked down, and the host replaces them.
@@ -213,14 +211,12 @@ TEST_F(OneHost, ItCanMissARivalThatDiesAfterTakingOverWhileItsPointsWereCutOff) 
     rival.process->defer([&] { inside<Host>(rival).configure({taking}); });
     run_for(10ms);
     for (int step = 0; step < 1000 && !has_taken_over(); ++step) run_for(10ms);
+    ASSERT_TRUE(has_taken_over());
     kill(rival);
     for (Member* relay : relays) relay->node.machine.mend();
     run_for(60s);
-  } while (is_reached_by_newcomer());
-
-  host.process->defer([&] { inside<Host>(host).require("amber").publish([](const auto&) {}); });
-  run_for(20s);
-  EXPECT_TRUE(is_reached_by_newcomer());
+    ASSERT_TRUE(is_reached_by_newcomer()) << trial;
+  }
 }
 
 struct QuietHost : OneHost {

@@ -311,5 +311,54 @@ TEST_P(LargeHostReturns, AndEachServiceSoonHasOneHost) {
 INSTANTIATE_TEST_SUITE_P(Each, LargeHostReturns,
                          testing::Values(Precedence::kTakeOver, Precedence::kStandby));
 
+// The knocks of an idle standby in two minutes, and then how long it takes over, unvisited.
+std::pair<std::uint64_t, Duration> watching(int services) {
+  Cast cast(Scenario::parse(kLargeNetwork, "network"), setting("LH_FIRST_SEED", 1));
+  const Director director(cast, false);
+  const auto run_for = [&](Duration span) { cast.fabric.run_until(cast.fabric.now() + span); };
+  const auto sum = [](const Member& member, const char* field) {
+    const Acting acting(member.node);
+    const Json status = inside<Host>(member).status();
+    std::uint64_t total = 0;
+    for (const Json& service : status["services"]) total += service[field].get<int>();
+    return total;
+  };
+  cast.fabric.run_until(cast.zero);
+  Member& first = cast.add(*cast.machines[1][0], 1, Role::kHost);
+  Member& standby = cast.add(*cast.machines[1][1], 1, Role::kHost);
+  Host::Options options{.network = cast.network, .state = kState};
+  for (int i = 0; i < services; ++i) {
+    const Acting acting(first.node);
+    options.services.push_back({.name = fmt::format("s{}", i), .key = Secret::generate()});
+  }
+  launch<Host>(first, options);
+  run_for(20s);
+  for (ServiceConfig& service : options.services) service.precedence = Precedence::kStandby;
+  launch<Host>(standby, options);
+  run_for(40s);
+  EXPECT_TRUE(inside<Host>(standby).settled());
+  const std::uint64_t before = sum(first, "refused");
+  run_for(2min);
+  const std::uint64_t knocks = sum(first, "refused") - before;
+  EXPECT_EQ(inside<Host>(standby).descriptors_published(), 0U);
+
+  first.process->freeze(true);
+  Duration waited{};
+  for (; waited < 1min && std::cmp_less(sum(standby, "reachable"), services); waited += 1s)
+    run_for(1s);
+  first.process->freeze(false);
+  return {knocks, waited};
+}
+
+TEST(SeveralHosts, AStandbyKnocksNoMoreForManyServicesThanForFewAndTakesAllOver) {
+  const auto [few_knocks, few_took] = watching(20);
+  const auto [many_knocks, many_took] = watching(static_cast<int>(setting("LH_SERVICES", 150)));
+  EXPECT_GT(few_knocks, 0U);
+  EXPECT_LE(many_knocks, few_knocks + few_knocks / 10);
+  EXPECT_LE(std::max(few_took, many_took), 30s);
+  fmt::print("Knocks: {} and {}. Taking over: {} and {} s.\n", few_knocks, many_knocks,
+             few_took / 1s, many_took / 1s);
+}
+
 }  // namespace
 }  // namespace lh::sim

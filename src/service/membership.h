@@ -1,0 +1,138 @@
+#pragma once
+
+#include <map>
+
+#include "service/config.h"
+#include "service/revocations.h"
+
+namespace lh {
+
+// What one instance of a service knows of the others, and so whether it serves. It has no clock and
+// no network: Siblings tells it what happens, and does what it asks.
+//
+// It stands by exactly while an instance that outranks it is known at first hand to be alive, so no
+// old descriptor and no relay can take a lone host off the air. Before it serves it looks the
+// descriptor up, and tells each instance that it does not share with, which stops before it
+// answers. So two such serve together only while one finds the other silent.
+class Membership {
+ public:
+  // An entry that has been found silent is dropped after this long.
+  static constexpr Duration kSilentEntryLife = 10min;
+
+  enum class Role : std::uint8_t { kLooking, kServing, kStandingBy };
+  // What this instance has itself found of another.
+  enum class Liveness : std::uint8_t { kUnknown, kAlive, kSilent };
+  // Counts the changes that the others should hear of.
+  using Edition = std::uint64_t;
+
+  struct Sibling {
+    Instance entry;
+    // An answer has no room for points, so these may be newer than `entry`.
+    std::uint32_t version = 0;
+    wire::Priority priority;
+    Liveness liveness = Liveness::kUnknown;
+    bool serving = false;
+    // The last edition that it has answered, or was too busy for, and the last that it answered.
+    Edition asked = 0;
+    Edition confirmed = 0;
+  };
+
+  Membership(const InstanceId& id, const ServiceConfig& config);
+
+  // Changes of its own.
+  void configure(const ServiceConfig& config);
+  void set_fitness(wire::Fitness fitness);
+  // Until its fitness is known, it serves only if it is alone.
+  void note_fitness_known();
+  void set_points(const std::vector<ListedPoint>& points);
+  void set_revoked(const DhPublic& client, bool revoked, WallTime now);
+  // From its own disk.
+  void add_revocations(const Revocations::List& stored);
+  // It was frozen or cut off, so it has missed knocks, and the silences that it found mean nothing.
+  // After a long absence, instances that it does not know of may have started.
+  void note_absence(bool was_long);
+
+  // What the directories say. `merge` returns whether the descriptor has all that it would publish.
+  bool merge(const DescriptorContents& shown);
+  // The lookup that it wanted is over. If that learned nothing, it has yet to choose its rank.
+  void note_looked(bool learned);
+  // Visitors can find a descriptor that lists it.
+  void note_listed();
+
+  // What the other instances say.
+  wire::Knock knock_for(const InstanceId& id) const;
+  void take(const wire::Knock& knock, WallTime now);
+  wire::KnockAnswer answer(const wire::Knock& knock) const;
+  // Each of these is about a knock that was made at that edition.
+  void note_answer(const InstanceId& id, Edition edition, const wire::KnockAnswer& answer);
+  void note_busy(const InstanceId& id, Edition edition);
+  // Nothing came from the points that the entry had at that version.
+  void note_silent(const InstanceId& id, std::uint32_t version, WallTime now);
+  void drop_expired(WallTime now);
+
+  Role role() const { return role_; }
+  const Instance& self() const { return self_; }
+  const std::map<InstanceId, Sibling>& siblings() const { return siblings_; }
+  const Revocations& revocations() const { return revocations_; }
+  bool is_private() const { return is_private_; }
+  Edition edition() const { return edition_; }
+  bool wants_lookup() const { return role_ == Role::kLooking && !looked_; }
+  // Whether that instance should be knocked at now.
+  bool owes(const Sibling& sibling) const;
+  bool outranked_by(const Sibling& sibling) const;
+  // The best of those that it stands by for. Null if there is none.
+  const Sibling* leader() const;
+  // Whether a descriptor lists it, or a serving instance has its entry and will see to that.
+  bool listed() const { return listed_; }
+  // For one that is leaving: another serves, or none is left that might.
+  bool handed_over() const;
+  // Those that have not answered a knock with all its revocations.
+  std::vector<InstanceId> unconfirmed() const;
+
+  // One that stands by leaves the descriptor to those that serve, so that its list of clients, which
+  // may be an old one, shuts nobody out.
+  bool may_publish() const;
+  DescriptorContents contents() const;
+  // Whether `contents` has changed since the last call, in a way that no other instance publishes.
+  [[nodiscard]] bool take_change() { return std::exchange(changed_, false); }
+
+ private:
+  static constexpr std::size_t kMostDropped = 64;
+
+  void edit();
+  void set_priority(const wire::Priority& priority);
+  void choose_rank();
+  void join_shared_rank();
+  bool learn(const Instance& entry);
+  bool was_dropped(const Instance& entry) const;
+  void drop(InstanceId id);
+  bool note_revocations(bool changed);
+  bool is_first() const;
+  bool is_informed() const { return looked_ && (fitness_known_ || siblings_.empty()); }
+  void look();
+  void decide();
+
+  Instance self_;
+  Precedence precedence_;
+  bool replaces_;
+  bool is_private_;
+  std::map<InstanceId, Sibling> siblings_;
+  // With their last versions, oldest first, so that an old descriptor does not bring them back.
+  std::vector<std::pair<InstanceId, std::uint32_t>> dropped_;
+  Revocations revocations_;
+
+  Role role_ = Role::kLooking;
+  Edition edition_ = 1;
+  // Those of its last claim to serve, and of the last change to its revocations.
+  Edition claimed_at_ = 1;
+  Edition revoked_at_ = 0;
+  bool looked_ = false;
+  bool fitness_known_ = false;
+  bool ranked_ = false;
+  // It has yet to serve or stand by.
+  bool starting_ = true;
+  bool listed_ = false;
+  bool changed_ = false;
+};
+
+}  // namespace lh

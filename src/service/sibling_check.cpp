@@ -1,0 +1,99 @@
+#include "service/sibling_check.h"
+
+namespace lh {
+namespace {
+
+using Miss = Knocker::Miss;
+
+// Link round trips to another host and back.
+constexpr double kToSibling = 8;
+// A visitor that has turned from a frozen host is then still served within 3 s.
+constexpr Duration kLeastPatience = 1500ms;
+constexpr int kRoutinePatiences = 5;
+constexpr Duration kPause = 1s;
+// Longer than it takes to notice that its own line is out.
+constexpr Duration kLongestCheck = 20s;
+
+}  // namespace
+
+SiblingCheck::SiblingCheck(Origin& origin, Colour colour, const KnockKey& key,
+                           const Membership& membership, const InstanceId& id, Kind kind)
+    : origin_(origin),
+      colour_(colour),
+      key_(key),
+      membership_(membership),
+      id_(id),
+      kind_(kind),
+      began_(origin.loop().now()),
+      widen_(origin.loop()),
+      end_(origin.loop()) {
+  const Membership::Sibling& sibling = membership.siblings().at(id);
+  outcome_ = {membership.edition(), sibling.entry.version};
+  std::vector<ListedPoint> points = sibling.entry.points;
+  std::ranges::shuffle(points, origin.random());
+  if (kind == Kind::kOnce && !points.empty()) points.resize(1);
+  for (const ListedPoint& point : points) tries_.emplace_back(origin.loop(), point);
+  if (!tries_.empty()) knock(tries_.front());
+  // Its last run is most likely dead, which only all the points can show.
+  const bool in_doubt = sibling.liveness == Membership::Liveness::kUnknown &&
+                        id.host == membership.self().id.host;
+  widen_.start(in_doubt ? 0s : patience() / 3, [this] { widen(); });
+  end_.start(0s, [this] { review(false); });
+}
+
+Duration SiblingCheck::patience() const {
+  return std::max(kLeastPatience, 2 * origin_.patience(colour_, kToSibling));
+}
+
+void SiblingCheck::hurry() {
+  if (kind_ != Kind::kRoutine) return;
+  kind_ = Kind::kUrgent;
+  end_.start(0s, [this] { review(false); });
+}
+
+void SiblingCheck::knock(Try& at) {
+  at.knocker =
+      std::make_unique<Knocker>(origin_, colour_, key_, at.point, membership_.knock_for(id_));
+  at.knocker->on_answer = [this, edition = membership_.edition()](const wire::KnockAnswer& answer) {
+    on_done({edition, outcome_.version, answer});
+  };
+  at.knocker->on_miss = [this, &at](Miss miss) { missed(at, miss); };
+}
+
+void SiblingCheck::widen() {
+  widen_.stop();
+  for (Try& at : tries_) {
+    if (!at.knocker && !at.last) knock(at);
+  }
+}
+
+void SiblingCheck::missed(Try& at, Miss miss) {
+  at.knocker.reset();
+  at.last = miss;
+  // One point may lie.
+  outcome_.busy = kind_ != Kind::kOnce && 2 * count(Miss::kBusy) > tries_.size();
+  if (outcome_.busy || kind_ == Kind::kOnce) return on_done(outcome_);
+  at.pause.start(kPause, [this, &at] { knock(at); });
+  widen();
+  review(miss == Miss::kGone || miss == Miss::kUnheard);
+}
+
+std::size_t SiblingCheck::count(Miss miss) const {
+  return std::ranges::count(tries_, std::optional(miss), &Try::last);
+}
+
+void SiblingCheck::review(bool by_word) {
+  const Time now = origin_.loop().now();
+  const bool urgent = kind_ == Kind::kUrgent;
+  // A quiet host may for minutes keep only one of its listed points, so a majority shows nothing.
+  if (urgent && count(Miss::kGone) == tries_.size()) return on_done(outcome_);
+  // Its own knocks may be what is late. And unless a visitor has just come by its own line, only a
+  // point's word shows that it works.
+  const bool is_sure = !origin_.strained(colour_) && (urgent || by_word);
+  const Duration usual = patience() * (urgent ? 1 : kRoutinePatiences);
+  const Time end = began_ + (is_sure ? usual : std::max(usual, kLongestCheck));
+  if (now >= end) return on_done(outcome_);
+  end_.start_at(std::min(end, now + kPause), [this] { review(false); });
+}
+
+}  // namespace lh

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <map>
+
+#include "service/knock.h"
+#include "service/membership.h"
+
+namespace lh {
+
+// Finds out whether one other instance is alive. It knocks at one of its points, then at all of
+// them, and again at each that fails. Destroying it ends it.
+class SiblingCheck {
+ public:
+  enum class Kind : std::uint8_t {
+    // One knock, at an instance that was found silent before.
+    kOnce,
+    // Nobody waits, so it outlasts a live host's change of guard.
+    kRoutine,
+    // A visitor or a decision waits.
+    kUrgent,
+  };
+  struct Outcome {
+    // Of the knock that was answered, or else of the first.
+    Membership::Edition edition = 0;
+    // Of the entry whose points were tried.
+    std::uint32_t version = 0;
+    std::optional<wire::KnockAnswer> answer;
+    // Most of its points said so. With neither, it is silent.
+    bool busy = false;
+  };
+
+  // `membership` must list that instance for as long as this lives.
+  SiblingCheck(Origin& origin, Colour colour, const KnockKey& key, const Membership& membership,
+               const InstanceId& id, Kind kind);
+
+  Time began() const { return began_; }
+  std::uint32_t version() const { return outcome_.version; }
+  // Makes a routine one urgent.
+  void hurry();
+
+  // Once.
+  Callback<Outcome> on_done;
+
+ private:
+  struct Try {
+    Try(Scheduler& scheduler, const ListedPoint& listed) : point(listed), pause(scheduler) {}
+    ListedPoint point;
+    std::unique_ptr<Knocker> knocker;
+    Timer pause;
+    std::optional<Knocker::Miss> last;
+  };
+
+  Duration patience() const;
+  void knock(Try& at);
+  void widen();
+  void missed(Try& at, Knocker::Miss miss);
+  std::size_t count(Knocker::Miss miss) const;
+  // `by_word`: a point has just said that it cannot reach the instance.
+  void review(bool by_word);
+
+  Origin& origin_;
+  const Colour colour_;
+  const KnockKey key_;
+  const Membership& membership_;
+  const InstanceId id_;
+  Kind kind_;
+  const Time began_;
+  Outcome outcome_;
+  std::list<Try> tries_;
+  Timer widen_;
+  Timer end_;
+};
+
+}  // namespace lh

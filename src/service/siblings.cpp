@@ -1,0 +1,290 @@
+#include "service/siblings.h"
+
+#include "base/backoff.h"
+#include "crypto/address.h"
+#include "directory/instances.h"
+
+namespace lh {
+namespace {
+
+using Liveness = Membership::Liveness;
+using Role = Membership::Role;
+
+// Link round trips to a directory and back.
+constexpr double kToDirectory = 4;
+constexpr Duration kLeastLookup = 3s;
+constexpr Duration kRetryGap = 1s;
+// A standby that starts with its first host must not get in ahead of it.
+constexpr Duration kStandbyWaits = 10s;
+// For an instance that serves, on which visitors depend, and for one that does not.
+constexpr Duration kCloseWatch = 3s;
+constexpr Duration kLooseWatch = 60s;
+// An instance that was found silent may be serving, and not know of it.
+constexpr Duration kLongestSilentGap = 16s;
+// Visitors can make a host that stands by knock this often.
+constexpr Duration kFreshFor = 1s;
+constexpr Duration kLongestConfirmation = 10s;
+constexpr std::size_t kMostKeys = 8;
+
+}  // namespace
+
+Siblings::Siblings(Origin& origin, RosterRings& rings, WatchPace& pace, const Identity& identity,
+                   Membership& membership)
+    : origin_(origin),
+      rings_(rings),
+      pace_(pace),
+      identity_(identity),
+      membership_(membership),
+      colour_(colour_of(identity.key())),
+      lookup_timer_(origin.loop()),
+      review_(origin.loop()) {}
+
+void Siblings::set_cut_off(bool cut_off) {
+  cut_off_ = cut_off;
+  review_soon();
+}
+
+bool Siblings::online() const {
+  return started_ && !cut_off_ && !origin_.trouble(colour_) && !origin_.roster().periods().empty();
+}
+
+void Siblings::review_soon() {
+  review_.start(0s, [this] { review(); });
+}
+
+// Null without a signing key for that period.
+const KnockKey* Siblings::key_for(Period period) {
+  if (const auto known = keys_.find(period); known != keys_.end()) return &known->second;
+  const auto delegation = identity_.delegation(period, origin_.roster()->parameters().period);
+  if (!delegation) return nullptr;
+  if (keys_.size() == kMostKeys) keys_.erase(keys_.begin());
+  return &(keys_[period] = knock_key(*delegation));
+}
+
+std::optional<DescriptorContents> Siblings::read(const wire::Descriptor& descriptor) const {
+  const auto delegation =
+      identity_.delegation(descriptor.certificate.period, origin_.roster()->parameters().period);
+  if (!delegation) return std::nullopt;
+  const DhKey reader = host_reader(*delegation);
+  Reading reading = read_descriptor(descriptor, identity_.key(), &reader);
+  auto* contents = std::get_if<DescriptorContents>(&reading);
+  return contents != nullptr ? std::optional(std::move(*contents)) : std::nullopt;
+}
+
+void Siblings::review() {
+  membership_.drop_expired(origin_.roster().now());
+  const auto& siblings = membership_.siblings();
+  std::erase_if(contacts_, [&](const auto& held) { return !siblings.contains(held.first); });
+  if (!membership_.wants_lookup()) {
+    lookup_timer_.stop();
+    lookup_turn_.reset();
+    lookup_.reset();
+  } else if (!lookup_turn_ && !lookup_timer_.running() && online()) {
+    look_up();
+  }
+  for (const auto& [id, sibling] : siblings) {
+    Contact& contact = contacts_[id];
+    const bool has_moved = contact.check && contact.check->version() != sibling.entry.version;
+    if (has_moved || !online()) {
+      contact.check.reset();
+      contact.turn.reset();
+    }
+    if (membership_.owes(sibling)) check(id, Kind::kUrgent);
+  }
+  answer_waiters();
+
+  Time wake = waiters_.empty() ? Time::max() : waiters_.front().deadline;
+  if (!online()) {
+    if (started_ && (membership_.wants_lookup() || !siblings.empty())) wake = now() + kRetryGap;
+  } else if (const auto next = watcher_ ? std::nullopt : next_watch(); next) {
+    if (next->first > now()) {
+      wake = std::min(wake, next->first);
+    } else {
+      watcher_ = std::make_shared<WatchPace::Watcher>([this](bool hurried) { watch(hurried); });
+      pace_.line_up(watcher_);
+    }
+  }
+  if (wake < review_.deadline()) review_.start_at(wake, [this] { review(); });
+  on_change();
+}
+
+void Siblings::look_up() {
+  hinted_ = false;
+  // Some seats may be slow or dead, and a host that knows of no other does without them all.
+  lookup_timer_.start(std::max(kLeastLookup, origin_.patience(colour_, 2 * kToDirectory)), [this] {
+    const bool alone = membership_.siblings().empty() && membership_.self().priority.preferred;
+    if (hinted_ || alone) end_lookup(hinted_);
+  });
+  lookup_turn_.emplace(pace_.work(), true, [this] {
+    const std::vector<Period> periods = origin_.roster().periods();
+    if (periods.empty()) return end_lookup(false);
+    const auto delegation =
+        identity_.delegation(periods.front(), origin_.roster()->parameters().period);
+    lookup_ = std::make_unique<Lookup>(
+        origin_.loop(), origin_.random(), rings_, origin_.courier(colour_),
+        Lookup::Request{
+            .service = identity_.key(),
+            .client_key = delegation ? std::optional(host_reader(*delegation)) : std::nullopt,
+            .patience = origin_.patience(colour_, kToDirectory)});
+    lookup_->on_hint = [this](const Fetched& hint) {
+      const auto* contents = std::get_if<DescriptorContents>(&hint.reading);
+      if (contents == nullptr) return;
+      hinted_ = true;
+      membership_.merge(*contents);
+      lookup_timer_.running() ? review_soon() : end_lookup(true);
+    };
+    lookup_->on_done = [this](const LookupResult& result) {
+      end_lookup(hinted_ || result.outcome == LookupResult::Outcome::kNotFound ||
+                 result.outcome == LookupResult::Outcome::kFound);
+    };
+  });
+}
+
+void Siblings::end_lookup(bool learned) {
+  lookup_.reset();
+  lookup_turn_.reset();
+  lookup_timer_.stop();
+  const bool alone = membership_.siblings().empty();
+  const bool too_soon =
+      alone && !membership_.self().priority.preferred && now() < *started_ + kStandbyWaits;
+  // One of the others may have revoked a client, and then fallen silent.
+  const bool too_blind = !alone && !learned && membership_.is_private();
+  if (too_soon || too_blind) return lookup_timer_.start(kRetryGap, [this] { review(); });
+  membership_.note_looked(learned);
+  review_soon();
+}
+
+void Siblings::check(const InstanceId& id, Kind kind) {
+  if (!online()) return;
+  Contact& contact = contacts_.at(id);
+  const bool is_weaker = contact.turn && contact.wanted < kind;
+  if (is_weaker && contact.check && contact.wanted == Kind::kRoutine) {
+    contact.wanted = kind;
+    return contact.check->hurry();
+  }
+  if (contact.turn && !is_weaker) return;
+  contact.check.reset();
+  contact.wanted = kind;
+  contact.turn.emplace(pace_.work(), kind == Kind::kUrgent, [this, id, &contact] {
+    const std::vector<Period> periods = origin_.roster().periods();
+    const KnockKey* key = periods.empty() ? nullptr : key_for(periods.front());
+    if (key == nullptr || !membership_.siblings().contains(id)) {
+      contact.turn.reset();
+      contact.checked = now();
+      if (!review_.running()) review_.start(kRetryGap, [this] { review(); });
+      return;
+    }
+    contact.check =
+        std::make_unique<SiblingCheck>(origin_, colour_, *key, membership_, id, contact.wanted);
+    contact.check->on_done = [this, id](const SiblingCheck::Outcome& outcome) {
+      end_check(id, outcome);
+    };
+  });
+}
+
+void Siblings::end_check(InstanceId id, const SiblingCheck::Outcome& outcome) {
+  Contact& contact = contacts_.at(id);
+  const Time began = contact.check->began();
+  contact.check.reset();
+  contact.turn.reset();
+  contact.checked = now();
+  const Liveness before = membership_.siblings().at(id).liveness;
+  if (outcome.answer || outcome.busy) {
+    contact.heard = now();
+    contact.silences = 0;
+    outcome.answer ? membership_.note_answer(id, outcome.edition, *outcome.answer)
+                   : membership_.note_busy(id, outcome.edition);
+    if (before == Liveness::kSilent) pace_.note_change();
+  } else if (online()) {
+    ++contact.silences;
+    // One that has knocked meanwhile gets a second check.
+    if (contact.heard < began || contact.silences > 1)
+      membership_.note_silent(id, outcome.version, origin_.roster().now());
+    if (before == Liveness::kAlive) pace_.note_change();
+  }
+  if (!membership_.siblings().contains(id)) contacts_.erase(id);
+  review_soon();
+}
+
+// The instance that is due for a check first, and when.
+std::optional<std::pair<Time, InstanceId>> Siblings::next_watch() const {
+  const auto& siblings = membership_.siblings();
+  const Membership::Sibling* leader = membership_.leader();
+  const auto serving =
+      std::ranges::count_if(siblings, [](const auto& held) { return held.second.serving; });
+  std::optional<std::pair<Time, InstanceId>> next;
+  for (const auto& [id, contact] : contacts_) {
+    const auto found = siblings.find(id);
+    if (found == siblings.end() || contact.turn) continue;
+    const Membership::Sibling& sibling = found->second;
+    if (membership_.role() == Role::kStandingBy && &sibling != leader) continue;
+    Duration gap = kLooseWatch;
+    if (sibling.liveness == Liveness::kSilent) {
+      gap = doubled(kRetryGap, contact.silences / 2, kLongestSilentGap);
+    } else if (&sibling == leader || sibling.confirmed < sibling.asked ||
+               sibling.priority.fitness == wire::Fitness::kLeaving) {
+      gap = kCloseWatch;
+    } else if (sibling.serving) {
+      // They all watch each other.
+      gap = kCloseWatch * serving;
+    }
+    const std::pair due(std::max(contact.heard, contact.checked) + gap, id);
+    next = std::min(next.value_or(due), due);
+  }
+  return next;
+}
+
+void Siblings::watch(bool hurried) {
+  watcher_.reset();
+  if (const auto next = next_watch()) {
+    const bool silent = membership_.siblings().at(next->second).liveness == Liveness::kSilent;
+    check(next->second, silent ? Kind::kOnce : hurried ? Kind::kUrgent : Kind::kRoutine);
+  }
+  review_soon();
+}
+
+bool Siblings::is_leader_fresh() {
+  const Membership::Sibling* leader = membership_.leader();
+  if (leader == nullptr) return false;
+  const InstanceId& id = leader->entry.id;
+  if (contacts_.try_emplace(id).first->second.heard > now() - kFreshFor) return true;
+  check(id, Kind::kUrgent);
+  return false;
+}
+
+std::optional<Bytes> Siblings::answer_knock(PointKey& point, ByteSpan sealed) {
+  for (const Period period : origin_.roster().publishing_periods()) {
+    const KnockKey* key = key_for(period);
+    const auto knock = key != nullptr ? open_knock(*key, point.token, sealed) : std::nullopt;
+    if (!knock) continue;
+    // A point that repeats a knock must not keep its sender alive.
+    const auto finding = point.replays.remember(hash("knock", {sealed}), period);
+    if (finding == ReplayMemory::Finding::kFull) return std::nullopt;
+    if (finding != ReplayMemory::Finding::kSeen) {
+      membership_.take(*knock, origin_.roster().now());
+      if (membership_.siblings().contains(knock->from.id)) contacts_[knock->from.id].heard = now();
+      review_soon();
+    }
+    return seal_answer(*key, sealed, membership_.answer(*knock));
+  }
+  return std::nullopt;
+}
+
+void Siblings::await_confirmations(std::function<void(std::vector<InstanceId>)> done) {
+  waiters_.push_back({now() + kLongestConfirmation, std::move(done)});
+  review_soon();
+}
+
+void Siblings::answer_waiters() {
+  if (waiters_.empty()) return;
+  const std::vector<InstanceId> missing = membership_.unconfirmed();
+  const bool is_expected = std::ranges::any_of(missing, [this](const InstanceId& id) {
+    return membership_.siblings().at(id).liveness != Liveness::kSilent;
+  });
+  while (!waiters_.empty() && (!is_expected || waiters_.front().deadline <= now())) {
+    origin_.loop().defer([done = std::move(waiters_.front().done), missing] { done(missing); });
+    waiters_.erase(waiters_.begin());
+  }
+}
+
+}  // namespace lh

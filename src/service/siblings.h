@@ -1,0 +1,88 @@
+#pragma once
+
+#include "directory/lookup.h"
+#include "service/desk.h"
+#include "service/identity.h"
+#include "service/sibling_check.h"
+#include "service/watch_pace.h"
+
+namespace lh {
+
+// Keeps a Membership in touch with the other instances of its service, over real circuits: it makes
+// the lookups and knocks that are asked for, watches, and answers knocks.
+class Siblings {
+ public:
+  // All must outlive it.
+  Siblings(Origin& origin, RosterRings& rings, WatchPace& pace, const Identity& identity,
+           Membership& membership);
+
+  // Nothing is sent before this, which comes with the service's turn to start.
+  void start() { started_ = started_.value_or(now()); }
+  // While it has no working point of its own, another's silence means nothing.
+  void set_cut_off(bool cut_off);
+  // The membership has been told something.
+  void review_soon();
+  // For a descriptor whose signature has been checked.
+  std::optional<DescriptorContents> read(const wire::Descriptor& descriptor) const;
+  // Nothing unless that is a knock.
+  std::optional<Bytes> answer_knock(PointKey& point, ByteSpan sealed);
+  // A visitor has come to an instance that stands by. True if its leader has only just been heard.
+  // Otherwise that is checked now.
+  bool is_leader_fresh();
+  // Calls `done` with those that have not confirmed its revocations, once no more are expected to.
+  void await_confirmations(std::function<void(std::vector<InstanceId>)> done);
+
+  // The membership may have changed.
+  Callback<> on_change;
+
+ private:
+  using Kind = SiblingCheck::Kind;
+  struct Contact {
+    // When it was last heard, and when a check of it last ended.
+    Time heard = Time::min();
+    Time checked{};
+    int silences = 0;
+    Kind wanted = Kind::kRoutine;
+    std::optional<Turnstile::Turn> turn;
+    std::unique_ptr<SiblingCheck> check;
+  };
+  struct Waiter {
+    Time deadline;
+    std::function<void(std::vector<InstanceId>)> done;
+  };
+
+  Time now() const { return origin_.loop().now(); }
+  bool online() const;
+  const KnockKey* key_for(Period period);
+  void review();
+  void look_up();
+  void end_lookup(bool learned);
+  void check(const InstanceId& id, Kind kind);
+  void end_check(InstanceId id, const SiblingCheck::Outcome& outcome);
+  std::optional<std::pair<Time, InstanceId>> next_watch() const;
+  void watch(bool hurried);
+  void answer_waiters();
+
+  Origin& origin_;
+  RosterRings& rings_;
+  WatchPace& pace_;
+  const Identity& identity_;
+  Membership& membership_;
+  const Colour colour_;
+  std::optional<Time> started_;
+  bool cut_off_ = false;
+  // For the few periods around the present, so that no junk hello costs a blinding.
+  std::map<Period, KnockKey> keys_;
+  std::map<InstanceId, Contact> contacts_;
+  std::optional<Turnstile::Turn> lookup_turn_;
+  std::unique_ptr<Lookup> lookup_;
+  bool hinted_ = false;
+  // Set while it waits in the pace's line.
+  std::shared_ptr<WatchPace::Watcher> watcher_;
+  std::vector<Waiter> waiters_;
+  // The lookup has had its time, or the next may begin.
+  Timer lookup_timer_;
+  Timer review_;
+};
+
+}  // namespace lh

@@ -1,0 +1,352 @@
+#include "service/membership.h"
+
+#include <gtest/gtest.h>
+
+#include <list>
+#include <set>
+
+#include "directory/instances.h"
+
+namespace lh {
+namespace {
+
+using Role = Membership::Role;
+using wire::Fitness;
+
+constexpr WallTime kNow{1'800'000'000s};
+
+ServiceConfig as(Precedence precedence, bool shared = false) {
+  return {.clients = std::vector<DhPublic>(), .precedence = precedence, .shared = shared};
+}
+const ServiceConfig kPlain = as(Precedence::kNewcomer);
+const ServiceConfig kStandby = as(Precedence::kStandby);
+const ServiceConfig kTakeOver = as(Precedence::kTakeOver);
+const ServiceConfig kShared = as(Precedence::kNewcomer, true);
+
+// Nothing is lost or late, and only the dead are silent.
+class MembershipTest : public testing::Test {
+ protected:
+  Membership& add(const ServiceConfig& config, std::optional<std::uint32_t> host = std::nullopt) {
+    ++started;
+    Membership& added = all.emplace_back(InstanceId{host.value_or(started), started}, config);
+    added.note_fitness_known();
+    added.set_points({{.token = {{static_cast<std::uint8_t>(started)}}}});
+    return added;
+  }
+  Membership& start(const ServiceConfig& config, std::optional<std::uint32_t> host = std::nullopt) {
+    Membership& added = add(config, host);
+    settle();
+    return added;
+  }
+
+  void knock(Membership& from, const InstanceId id) {
+    const auto to = std::ranges::find(all, id, [](const Membership& it) { return it.self().id; });
+    if (silent.contains(&*to)) {
+      return from.note_silent(id, from.siblings().at(id).entry.version, now);
+    }
+    const wire::Knock knock = from.knock_for(id);
+    to->take(knock, now);
+    from.note_answer(id, from.edition(), to->answer(knock));
+  }
+
+  bool step(Membership& one) {
+    if (one.wants_lookup()) {
+      one.merge(descriptor);
+      one.note_looked(true);
+      return true;
+    }
+    if (one.may_publish() && one.take_change()) {
+      one.merge(descriptor);
+      descriptor = one.contents();
+      one.note_listed();
+      ++revisions;
+      return true;
+    }
+    for (const auto& [id, sibling] : one.siblings()) {
+      if (!one.owes(sibling)) continue;
+      knock(one, id);
+      return true;
+    }
+    return false;
+  }
+
+  void settle() {
+    for (int round = 0; round < 1000; ++round) {
+      bool any = false;
+      for (Membership& one : all) {
+        any |= !silent.contains(&one) && step(one);
+        expect_no_two_serve_unasked();
+      }
+      if (!any) return;
+    }
+    ADD_FAILURE() << "it never settles";
+  }
+
+  void expect_no_two_serve_unasked() {
+    const Membership* last = nullptr;
+    for (const Membership& one : all) {
+      if (one.role() != Role::kServing || silent.contains(&one)) continue;
+      if (last != nullptr) EXPECT_TRUE(last->self().priority.shared && one.self().priority.shared);
+      last = &one;
+    }
+  }
+
+  void watch(Membership& watcher, const Membership& watched) {
+    knock(watcher, watched.self().id);
+    settle();
+  }
+
+  // A letter for each, in the order of starting: serving, standing by, looking or silent.
+  std::string roles() const {
+    std::string letters;
+    for (const Membership& one : all)
+      letters += silent.contains(&one) ? 'x' : "LS-"[static_cast<int>(one.role())];
+    return letters;
+  }
+  // The same hosts by number, as visitors would try them, with a space between tiers.
+  std::string order() const {
+    std::string text;
+    for (const auto& tier : tiers(descriptor)) {
+      std::set<char> numbers;
+      for (const Instance& one : tier) numbers.insert(static_cast<char>('0' + one.id.start));
+      text.append(text.empty() ? "" : " ").append(numbers.begin(), numbers.end());
+    }
+    return text;
+  }
+
+  std::list<Membership> all;
+  std::set<const Membership*> silent;
+  DescriptorContents descriptor;
+  std::uint32_t started = 0;
+  int revisions = 0;
+  WallTime now = kNow;
+};
+
+TEST_F(MembershipTest, WhoServesFollowsFromTheOptionsAndTheOrderOfStarting) {
+  struct Case {
+    std::vector<ServiceConfig> hosts;
+    std::string roles, order;
+  };
+  for (const auto& [hosts, expected, tried] : std::vector<Case>{
+           {{kPlain}, "S", "1"},
+           {{kStandby}, "S", "1"},
+           {{kPlain, kPlain, kPlain}, "S--", "1 2 3"},
+           {{kPlain, kStandby, kPlain}, "S--", "1 3 2"},
+           {{kStandby, kStandby, kPlain}, "--S", "3 1 2"},
+           {{kPlain, kTakeOver, kTakeOver}, "--S", "3 2 1"},
+           {{kTakeOver, kPlain}, "S-", "1 2"},
+           {{kShared, kShared, kShared}, "SSS", "123"},
+           {{kShared, kPlain}, "S-", "1 2"},
+           {{kPlain, kShared, kShared}, "S--", "1 23"},
+           {{kShared, kPlain, kShared}, "S-S", "13 2"},
+           {{kShared, kShared, kTakeOver}, "--S", "3 12"},
+           {{kPlain, kShared, as(Precedence::kTakeOver, true)}, "-SS", "23 1"},
+           {{kShared, as(Precedence::kStandby, true)}, "S-", "1 2"},
+       }) {
+    all.clear();
+    descriptor = {};
+    started = 0;
+    for (const ServiceConfig& config : hosts) start(config);
+    EXPECT_EQ(roles(), expected) << tried;
+    EXPECT_EQ(order(), tried);
+  }
+}
+
+TEST_F(MembershipTest, TwoThatStartTogetherSettleOnOne) {
+  for (Membership* one : {&add(kPlain), &add(kPlain)}) one->note_looked(true);
+  // The second is shown the first's descriptor when it publishes its own.
+  step(all.front());
+  step(all.back());
+  knock(all.back(), all.front().self().id);
+  settle();
+  EXPECT_EQ(roles(), "-S");
+  EXPECT_EQ(order(), "2 1");
+}
+
+TEST_F(MembershipTest, OneThatCouldNotLookRanksItselfByTheFirstDescriptorThatItIsShown) {
+  start(kPlain);
+  Membership& blind = add(kPlain);
+  blind.note_looked(false);
+  blind.merge(descriptor);
+  knock(blind, all.front().self().id);
+  settle();
+  EXPECT_EQ(roles(), "S-");
+}
+
+TEST_F(MembershipTest, ASilentHostIsTriedLastUntilItIsBack) {
+  Membership& first = start(kPlain);
+  Membership& standby = start(kStandby);
+  silent.insert(&first);
+  watch(standby, first);
+  EXPECT_EQ(roles(), "xS");
+  EXPECT_EQ(order(), "2 1");
+  silent.clear();
+  first.note_absence(false);
+  settle();
+  EXPECT_EQ(roles(), "S-");
+  EXPECT_EQ(order(), "1 2");
+}
+
+TEST_F(MembershipTest, ASilentEntryIsDroppedInTimeAndItsOwnerCanStillComeBack) {
+  Membership& first = start(kPlain);
+  Membership& standby = start(kStandby);
+  const DescriptorContents old = descriptor;
+  silent.insert(&first);
+  watch(standby, first);
+  standby.drop_expired(now + Membership::kSilentEntryLife - 1s);
+  EXPECT_EQ(standby.siblings().size(), 1U);
+  standby.drop_expired(now + Membership::kSilentEntryLife + 1min);
+  EXPECT_FALSE(standby.merge(old));
+  settle();
+  EXPECT_EQ(order(), "2");
+  silent.clear();
+  first.note_absence(true);
+  settle();
+  EXPECT_EQ(roles(), "S-");
+  EXPECT_EQ(order(), "1 2");
+}
+
+TEST_F(MembershipTest, NoDescriptorTakesAServingHostOffTheAir) {
+  Membership& lone = start(kPlain);
+  lone.merge({{{.id = {9, 9}, .priority = {.rank = ~0U}, .points = {{}}}}});
+  EXPECT_EQ(roles(), "S");
+  EXPECT_TRUE(lone.owes(lone.siblings().begin()->second));
+}
+
+TEST_F(MembershipTest, ARestartDropsItsOwnLastRunAndNobodyElses) {
+  const Membership& killed = start(kPlain, 7);
+  silent.insert(&killed);
+  const Membership& restarted = start(kPlain, 7);
+  EXPECT_EQ(order(), "2");
+  EXPECT_EQ(restarted.self().priority, killed.self().priority);
+  EXPECT_TRUE(has_restarted(descriptor, killed.self().id));
+  silent.insert(&restarted);
+  start(kPlain, 8);
+  EXPECT_EQ(order(), "3 2");
+  EXPECT_FALSE(has_restarted(descriptor, restarted.self().id));
+}
+
+TEST_F(MembershipTest, AReplacementTakesThePlaceOfItsLastRun) {
+  ServiceConfig replacing = kPlain;
+  replacing.replaces = true;
+  start(kPlain, 7);
+  start(kPlain, 8);
+  start(replacing, 8);
+  EXPECT_EQ(order(), "1 3 2");
+  start(replacing, 7);
+  EXPECT_EQ(roles(), "---S");
+  EXPECT_EQ(order(), "4 1 3 2");
+}
+
+TEST_F(MembershipTest, OneThatTakesOverIsInTheDescriptorBeforeTheOtherStops) {
+  const Membership& first = start(kPlain);
+  Membership& second = add(kTakeOver);
+  while (first.role() == Role::kServing) ASSERT_TRUE(step(second));
+  EXPECT_EQ(order(), "2 1");
+}
+
+TEST_F(MembershipTest, AnUnwellHostYieldsOnlyToOneThatIsWell) {
+  Membership& first = start(kPlain);
+  const int before = revisions;
+  first.set_fitness(Fitness::kUnwell);
+  settle();
+  EXPECT_EQ(roles(), "S");
+  EXPECT_EQ(revisions, before);
+  Membership& standby = start(kStandby);
+  EXPECT_EQ(roles(), "-S");
+  for (const auto& [host, fitness, expected] :
+       {std::tuple(&standby, Fitness::kUnwell, "S-"), std::tuple(&standby, Fitness::kWell, "-S"),
+        std::tuple(&first, Fitness::kWell, "S-")}) {
+    host->set_fitness(fitness);
+    settle();
+    EXPECT_EQ(roles(), expected);
+    EXPECT_EQ(order(), expected[0] == 'S' ? "1 2" : "2 1");
+  }
+  silent.insert(&standby);
+  first.set_fitness(Fitness::kUnwell);
+  settle();
+  EXPECT_EQ(roles(), "Sx");
+}
+
+TEST_F(MembershipTest, OneWhoseFitnessIsUnknownDisplacesNobody) {
+  start(kPlain);
+  Membership& second = all.emplace_back(InstanceId{2, 2}, kTakeOver);
+  second.set_points({{}});
+  settle();
+  EXPECT_EQ(roles(), "SL");
+  second.note_fitness_known();
+  settle();
+  EXPECT_EQ(roles(), "-S");
+}
+
+TEST_F(MembershipTest, OneThatLeavesSeesThatAnotherServes) {
+  Membership& first = start(kPlain);
+  Membership& standby = start(kStandby);
+  first.set_fitness(Fitness::kLeaving);
+  EXPECT_FALSE(first.handed_over());
+  settle();
+  EXPECT_TRUE(first.handed_over());
+  EXPECT_EQ(order(), "2");
+  EXPECT_NE(find_instance(descriptor, first.self().id), nullptr);
+  silent.insert(&first);
+  watch(standby, first);
+  EXPECT_EQ(descriptor.instances.size(), 1U);
+  standby.set_fitness(Fitness::kLeaving);
+  EXPECT_TRUE(standby.handed_over());
+}
+
+TEST_F(MembershipTest, AFloodedHostIsLeftToServe) {
+  const Membership& first = start(kPlain);
+  Membership& second = add(kPlain);
+  step(second);
+  second.note_busy(first.self().id, second.edition());
+  EXPECT_EQ(roles(), "S-");
+  EXPECT_FALSE(second.owes(second.siblings().begin()->second));
+}
+
+TEST_F(MembershipTest, AReloadChangesWhoServes) {
+  Membership& first = start(kPlain);
+  Membership& second = start(kStandby);
+  for (const auto& [host, config, expected] :
+       {std::tuple(&second, kPlain, "S-"), std::tuple(&second, kTakeOver, "-S"),
+        std::tuple(&second, kPlain, "-S"), std::tuple(&second, kShared, "-S"),
+        std::tuple(&first, kShared, "SS"), std::tuple(&first, kStandby, "-S")}) {
+    host->configure(config);
+    settle();
+    EXPECT_EQ(roles(), expected);
+  }
+}
+
+TEST_F(MembershipTest, ARevocationReachesAllAndNamesThoseThatItHasNot) {
+  const DhPublic client{{1}};
+  Membership& first = start(kPlain);
+  Membership& second = start(kStandby);
+  Membership& away = start(kStandby);
+  silent.insert(&away);
+  second.set_revoked(client, true, now);
+  EXPECT_EQ(second.unconfirmed().size(), 2U);
+  settle();
+  EXPECT_TRUE(first.revocations().has(client));
+  EXPECT_EQ(second.unconfirmed(), std::vector{away.self().id});
+
+  // Only the descriptor is left to tell the third.
+  silent = {&first, &second};
+  watch(away, first);
+  while (away.role() != Role::kServing) watch(away, second);
+  EXPECT_TRUE(away.revocations().has(client));
+  away.set_revoked(client, false, now - 1h);
+  EXPECT_FALSE(away.merge(descriptor));
+  EXPECT_FALSE(away.revocations().has(client));
+}
+
+TEST_F(MembershipTest, TheSeventeenthIsLeftOutAfterAnyThatAreSilent) {
+  for (std::size_t i = 0; i <= kMostInstances; ++i) start(kShared);
+  EXPECT_EQ(descriptor.instances.size(), kMostInstances);
+  EXPECT_EQ(find_instance(descriptor, all.front().self().id), nullptr);
+  silent.insert(&all.back());
+  watch(*std::next(all.begin()), all.back());
+  EXPECT_NE(find_instance(descriptor, all.front().self().id), nullptr);
+}
+
+}  // namespace
+}  // namespace lh
