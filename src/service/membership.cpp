@@ -165,18 +165,11 @@ bool Membership::learn(const Instance& entry) {
   return true;
 }
 
-bool Membership::was_dropped(const Instance& entry) const {
-  return std::ranges::any_of(dropped_, [&](const auto& dropped) {
-    return dropped.first == entry.id && dropped.second >= entry.version;
-  });
-}
-
 bool Membership::merge(const DescriptorContents& shown) {
   for (const Instance& entry : shown.instances) {
     if (entry.id == self_.id) {
-      listed_ = true;
       if (entry.expires && entry.version == self_.version) edit();
-    } else if (!was_dropped(entry)) {
+    } else if (!dead_runs_.contains(entry.id)) {
       learn(entry);
     }
   }
@@ -184,6 +177,7 @@ bool Membership::merge(const DescriptorContents& shown) {
   if (!ranked_) choose_rank();
   ranked_ |= looked_;
   decide();
+  if (find_instance(shown, self_.id) != nullptr) note_listed();
 
   const auto is_shown = [&](const Instance& entry) {
     const Instance* found = find_instance(shown, entry.id);
@@ -199,17 +193,23 @@ bool Membership::merge(const DescriptorContents& shown) {
   return suffices;
 }
 
-void Membership::note_looked(bool learned) {
-  looked_ = true;
+void Membership::note_looked(Edition edition, bool learned) {
+  looked_ |= edition >= look_at_;
   ranked_ |= learned;
   decide();
 }
 
-void Membership::note_listed() { listed_ = ranked_ = true; }
+void Membership::note_listed() {
+  dead_runs_.clear();
+  ranked_ = true;
+  if (!std::exchange(listed_, true)) claimed_at_ = ++edition_;
+}
 
 wire::Knock Membership::knock_for(const InstanceId& id) const {
   const Instance& entry = siblings_.at(id).entry;
-  return {.from = self_,
+  Instance from = self_;
+  if (must_hold_back(siblings_.at(id))) from.points.clear();
+  return {.from = std::move(from),
           .serving = role_ == Role::kServing && listed_,
           .publishing = may_publish(),
           .your_version = entry.version,
@@ -217,25 +217,26 @@ wire::Knock Membership::knock_for(const InstanceId& id) const {
           .revocations = revocations_.newest()};
 }
 
-void Membership::take(const wire::Knock& knock, WallTime now) {
+void Membership::take(const wire::Knock& knock) {
   if (knock.from.id == self_.id) return;
   if (knock.you_expire && knock.your_version == self_.version) edit();
   bool is_news = note_revocations(revocations_.merge(knock.revocations));
-  // One that has no point yet claims nothing, and will knock again.
+  // With no points it only announces its sender, which will knock again.
   if (!knock.from.points.empty()) {
-    Instance entry = knock.from;
-    // Others may have dropped it too, and will take only a higher version.
-    if (was_dropped(entry)) entry.expires = expiry_from(now);
+    const Instance& entry = knock.from;
     is_news |= learn(entry);
     Sibling& sibling = siblings_.at(entry.id);
     sibling.liveness = Liveness::kAlive;
-    if (entry.version == sibling.version) sibling.serving = knock.serving;
+    sibling.unpublished |= is_news;
+    if (entry.version == sibling.version) {
+      sibling.serving = knock.serving;
+      sibling.publishing = knock.publishing;
+    }
     if (sibling.entry.expires || knock.your_version != self_.version ||
         !revocations_.are_in(knock.revocations)) {
       sibling.asked = 0;
     }
   }
-  changed_ |= is_news && !knock.publishing && is_first();
   decide();
 }
 
@@ -255,14 +256,25 @@ void Membership::note_answer(const InstanceId& id, Edition edition,
   if (answer.version >= sibling.version) {
     sibling.version = answer.version;
     sibling.priority = answer.priority;
-    sibling.serving = answer.serving;
+    sibling.serving = sibling.publishing = answer.serving;
   }
   sibling.confirmed = std::max(sibling.confirmed, edition);
   // It may not serve without them.
   if (!answer.revoked_more) sibling.asked = std::max(sibling.asked, edition);
-  if (answer.serving && edition == edition_ && !self_.points.empty() && outranked_by(sibling))
-    listed_ = true;
+  if (&sibling == leader() && !is_leaving(self_.priority)) {
+    introduced_ |= answer.serving && edition == edition_ && !self_.points.empty();
+    if (!answer.serving) seek_leader_of(sibling);
+  }
   decide();
+}
+
+// That one may stand by for a third, which would never hear of this one.
+void Membership::seek_leader_of(const Sibling& idle) {
+  looked_ = false;
+  for (auto& [id, sibling] : siblings_) {
+    if (sibling.liveness == Liveness::kSilent && sibling.priority >= idle.priority)
+      sibling.liveness = Liveness::kUnknown;
+  }
 }
 
 // A flooded host cannot answer, and moving the flood here would not help.
@@ -274,17 +286,19 @@ void Membership::note_busy(const InstanceId& id, Edition edition) {
   decide();
 }
 
-void Membership::note_silent(const InstanceId& id, std::uint32_t version, WallTime now) {
+void Membership::note_silent(InstanceId id, std::uint32_t version, WallTime now) {
   const auto found = siblings_.find(id);
   if (found == siblings_.end() || found->second.entry.version != version) return;
   Sibling& sibling = found->second;
   sibling.liveness = Liveness::kSilent;
-  sibling.serving = false;
+  sibling.serving = sibling.publishing = false;
   const bool has_successor = id.host == self_.id.host || any_of(siblings_, [&](const Sibling& it) {
                                return it.entry.id.host == id.host && it.liveness == Liveness::kAlive;
                              });
   if (has_successor || is_leaving(sibling.priority)) {
-    drop(id);
+    if (id.host == self_.id.host) dead_runs_.insert(id);
+    siblings_.erase(found);
+    changed_ = true;
     // Or each restart would rank a step lower.
     if (starting_ && !replaces_ && id.host == self_.id.host) choose_rank();
   } else if (!sibling.entry.expires) {
@@ -295,17 +309,10 @@ void Membership::note_silent(const InstanceId& id, std::uint32_t version, WallTi
 }
 
 void Membership::drop_expired(WallTime now) {
-  for (auto next = siblings_.begin(); next != siblings_.end();) {
-    const auto& [id, sibling] = *next++;
-    const auto& expires = sibling.entry.expires;
-    if (sibling.liveness == Liveness::kSilent && expires && *expires <= now) drop(id);
-  }
-}
-
-void Membership::drop(InstanceId id) {
-  if (dropped_.size() == kMostDropped) dropped_.erase(dropped_.begin());
-  dropped_.emplace_back(id, siblings_.extract(id).mapped().entry.version);
-  changed_ = true;
+  changed_ |= std::erase_if(siblings_, [&](const auto& held) {
+                const auto& expires = held.second.entry.expires;
+                return held.second.liveness == Liveness::kSilent && expires && *expires <= now;
+              }) > 0;
 }
 
 bool Membership::outranked_by(const Sibling& sibling) const {
@@ -330,23 +337,27 @@ bool Membership::is_first() const {
   });
 }
 
+// A knock stops whoever it outranks, so visitors must first be able to find this one.
+bool Membership::must_hold_back(const Sibling& sibling) const {
+  return role_ != Role::kStandingBy && !listed_ && !outranked_by(sibling);
+}
+
 bool Membership::owes(const Sibling& sibling) const {
-  if (sibling.liveness == Liveness::kSilent) return false;
-  // A knock stops whoever it outranks, so visitors must first be able to find this one.
-  if (role_ != Role::kStandingBy && !listed_ && !outranked_by(sibling)) return false;
-  return sibling.liveness == Liveness::kUnknown || sibling.asked < edition_;
+  if (sibling.liveness == Liveness::kUnknown) return true;
+  return sibling.liveness == Liveness::kAlive && sibling.asked < edition_ &&
+         !must_hold_back(sibling);
 }
 
 void Membership::look() {
   role_ = Role::kLooking;
   looked_ = false;
-  claimed_at_ = ++edition_;
+  look_at_ = claimed_at_ = ++edition_;
 }
 
 void Membership::decide() {
   join_shared_rank();
   if (is_leaving(self_.priority) || leader() != nullptr) {
-    role_ = Role::kStandingBy;
+    if (std::exchange(role_, Role::kStandingBy) != Role::kStandingBy) ++edition_;
     starting_ = false;
     ranked_ = true;
     return;
@@ -355,9 +366,12 @@ void Membership::decide() {
   const auto may_be_serving = [this](const Sibling& sibling) {
     if (sibling.liveness == Liveness::kSilent || is_leaving(sibling.priority)) return false;
     if (share(sibling.priority, self_.priority)) return false;
-    return sibling.liveness == Liveness::kUnknown || sibling.asked < claimed_at_;
+    return sibling.liveness == Liveness::kUnknown || sibling.asked < claimed_at_ || !listed_;
   };
-  if (role_ == Role::kServing || !is_informed() || any_of(siblings_, may_be_serving)) return;
+  const bool is_clear = is_informed() && !any_of(siblings_, may_be_serving);
+  // Nobody can have found it yet, so it loses nothing by waiting for one that it has just met.
+  if (role_ == Role::kServing && !is_clear && !listed_) role_ = Role::kLooking;
+  if (role_ == Role::kServing || !is_clear) return;
   role_ = Role::kServing;
   starting_ = false;
   ++edition_;
@@ -382,9 +396,18 @@ std::vector<InstanceId> Membership::unconfirmed() const {
 
 bool Membership::may_publish() const {
   if (role_ != Role::kLooking) return role_ == Role::kServing;
+  // One that it will displace hears of it first, in case this one dies once it has published.
   return is_informed() && !any_of(siblings_, [this](const Sibling& sibling) {
-    return sibling.liveness != Liveness::kSilent && outranked_by(sibling);
+    return sibling.liveness == Liveness::kUnknown && !share(sibling.priority, self_.priority);
   });
+}
+
+bool Membership::take_change() {
+  const auto left_to_this = [](const Sibling& it) { return it.unpublished && !it.publishing; };
+  if (!std::exchange(changed_, false) && !(any_of(siblings_, left_to_this) && is_first()))
+    return false;
+  for (auto& [id, sibling] : siblings_) sibling.unpublished = false;
+  return true;
 }
 
 DescriptorContents Membership::contents() const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "service/config.h"
 #include "service/revocations.h"
@@ -17,7 +18,7 @@ namespace lh {
 class Membership {
  public:
   // An entry that has been found silent is dropped after this long.
-  static constexpr Duration kSilentEntryLife = 10min;
+  static constexpr auto kSilentEntryLife = 10min;
 
   enum class Role : std::uint8_t { kLooking, kServing, kStandingBy };
   // What this instance has itself found of another.
@@ -32,6 +33,9 @@ class Membership {
     wire::Priority priority;
     Liveness liveness = Liveness::kUnknown;
     bool serving = false;
+    bool publishing = false;
+    // It has knocked with news that no descriptor is known to have.
+    bool unpublished = false;
     // The last edition that it has answered, or was too busy for, and the last that it answered.
     Edition asked = 0;
     Edition confirmed = 0;
@@ -54,20 +58,22 @@ class Membership {
 
   // What the directories say. `merge` returns whether the descriptor has all that it would publish.
   bool merge(const DescriptorContents& shown);
-  // The lookup that it wanted is over. If that learned nothing, it has yet to choose its rank.
-  void note_looked(bool learned);
+  // A lookup that began at that edition is over. If it learned nothing, the rank is still open.
+  void note_looked(Edition edition, bool learned);
   // Visitors can find a descriptor that lists it.
   void note_listed();
 
   // What the other instances say.
   wire::Knock knock_for(const InstanceId& id) const;
-  void take(const wire::Knock& knock, WallTime now);
+  void take(const wire::Knock& knock);
   wire::KnockAnswer answer(const wire::Knock& knock) const;
   // Each of these is about a knock that was made at that edition.
   void note_answer(const InstanceId& id, Edition edition, const wire::KnockAnswer& answer);
   void note_busy(const InstanceId& id, Edition edition);
+  // One that announced itself has not been heard again, and may have published before it died.
+  void note_stranger() { changed_ = true; }
   // Nothing came from the points that the entry had at that version.
-  void note_silent(const InstanceId& id, std::uint32_t version, WallTime now);
+  void note_silent(InstanceId id, std::uint32_t version, WallTime now);
   void drop_expired(WallTime now);
 
   Role role() const { return role_; }
@@ -76,14 +82,15 @@ class Membership {
   const Revocations& revocations() const { return revocations_; }
   bool is_private() const { return is_private_; }
   Edition edition() const { return edition_; }
-  bool wants_lookup() const { return role_ == Role::kLooking && !looked_; }
+  bool wants_lookup() const { return !looked_; }
   // Whether that instance should be knocked at now.
   bool owes(const Sibling& sibling) const;
   bool outranked_by(const Sibling& sibling) const;
   // The best of those that it stands by for. Null if there is none.
   const Sibling* leader() const;
-  // Whether a descriptor lists it, or a serving instance has its entry and will see to that.
+  // Whether a descriptor has listed it, and whether that is so or a serving instance will see to it.
   bool listed() const { return listed_; }
+  bool introduced() const { return listed_ || introduced_; }
   // For one that is leaving: another serves, or none is left that might.
   bool handed_over() const;
   // Those that have not answered a knock with all its revocations.
@@ -94,20 +101,18 @@ class Membership {
   bool may_publish() const;
   DescriptorContents contents() const;
   // Whether `contents` has changed since the last call, in a way that no other instance publishes.
-  [[nodiscard]] bool take_change() { return std::exchange(changed_, false); }
+  [[nodiscard]] bool take_change();
 
  private:
-  static constexpr std::size_t kMostDropped = 64;
-
   void edit();
   void set_priority(const wire::Priority& priority);
   void choose_rank();
   void join_shared_rank();
   bool learn(const Instance& entry);
-  bool was_dropped(const Instance& entry) const;
-  void drop(InstanceId id);
   bool note_revocations(bool changed);
+  void seek_leader_of(const Sibling& idle);
   bool is_first() const;
+  bool must_hold_back(const Sibling& sibling) const;
   bool is_informed() const { return looked_ && (fitness_known_ || siblings_.empty()); }
   void look();
   void decide();
@@ -117,13 +122,16 @@ class Membership {
   bool replaces_;
   bool is_private_;
   std::map<InstanceId, Sibling> siblings_;
-  // With their last versions, oldest first, so that an old descriptor does not bring them back.
-  std::vector<std::pair<InstanceId, std::uint32_t>> dropped_;
+  // Its own dead runs, which the descriptor that it is about to replace still lists. Any other that
+  // was dropped is checked again if it is shown again, or two that had dropped each other would
+  // never meet.
+  std::set<InstanceId> dead_runs_;
   Revocations revocations_;
 
   Role role_ = Role::kLooking;
   Edition edition_ = 1;
-  // Those of its last claim to serve, and of the last change to its revocations.
+  // Those at which it last began to look, claimed to serve, and had its revocations change.
+  Edition look_at_ = 1;
   Edition claimed_at_ = 1;
   Edition revoked_at_ = 0;
   bool looked_ = false;
@@ -132,6 +140,7 @@ class Membership {
   // It has yet to serve or stand by.
   bool starting_ = true;
   bool listed_ = false;
+  bool introduced_ = false;
   bool changed_ = false;
 };
 

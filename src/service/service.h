@@ -68,7 +68,7 @@ class Service {
     return membership_.role() == Membership::Role::kStandingBy && !stopping_;
   }
   // It is reachable, or stands by for a host that has its entry.
-  bool settled() const { return !trouble() || (standing_by() && membership_.listed()); }
+  bool settled() const { return !trouble() || (standing_by() && membership_.introduced()); }
   // The host's network is back.
   void wake();
   // The host has been frozen or cut off, so another may have taken over.

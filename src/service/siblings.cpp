@@ -24,6 +24,8 @@ constexpr Duration kLongestSilentGap = 16s;
 // Visitors can make a host that stands by knock this often.
 constexpr Duration kFreshFor = 1s;
 constexpr Duration kLongestConfirmation = 10s;
+// Time for an instance that has announced itself to publish, and to knock again.
+constexpr Duration kStrangerReturns = 10s;
 constexpr std::size_t kMostKeys = 8;
 
 }  // namespace
@@ -110,6 +112,7 @@ void Siblings::review() {
 
 void Siblings::look_up() {
   hinted_ = false;
+  lookup_edition_ = membership_.edition();
   // Some seats may be slow or dead, and a host that knows of no other does without them all.
   lookup_timer_.start(std::max(kLeastLookup, origin_.patience(colour_, 2 * kToDirectory)), [this] {
     const bool alone = membership_.siblings().empty() && membership_.self().priority.preferred;
@@ -150,7 +153,7 @@ void Siblings::end_lookup(bool learned) {
   // One of the others may have revoked a client, and then fallen silent.
   const bool too_blind = !alone && !learned && membership_.is_private();
   if (too_soon || too_blind) return lookup_timer_.start(kRetryGap, [this] { review(); });
-  membership_.note_looked(learned);
+  membership_.note_looked(lookup_edition_, learned);
   review_soon();
 }
 
@@ -252,6 +255,17 @@ bool Siblings::is_leader_fresh() {
   return false;
 }
 
+void Siblings::note_heard(const InstanceId& id) {
+  if (membership_.siblings().contains(id)) {
+    contacts_[id].heard = now();
+    return;
+  }
+  stranger_.start(kStrangerReturns, [this, id] {
+    if (!membership_.siblings().contains(id)) membership_.note_stranger();
+    review();
+  });
+}
+
 std::optional<Bytes> Siblings::answer_knock(PointKey& point, ByteSpan sealed) {
   for (const Period period : origin_.roster().publishing_periods()) {
     const KnockKey* key = key_for(period);
@@ -261,8 +275,8 @@ std::optional<Bytes> Siblings::answer_knock(PointKey& point, ByteSpan sealed) {
     const auto finding = point.replays.remember(hash("knock", {sealed}), period);
     if (finding == ReplayMemory::Finding::kFull) return std::nullopt;
     if (finding != ReplayMemory::Finding::kSeen) {
-      membership_.take(*knock, origin_.roster().now());
-      if (membership_.siblings().contains(knock->from.id)) contacts_[knock->from.id].heard = now();
+      membership_.take(*knock);
+      note_heard(knock->from.id);
       review_soon();
     }
     return seal_answer(*key, sealed, membership_.answer(*knock));

@@ -61,6 +61,7 @@ class Siblings {
   void end_check(InstanceId id, const SiblingCheck::Outcome& outcome);
   std::optional<std::pair<Time, InstanceId>> next_watch() const;
   void watch(bool hurried);
+  void note_heard(const InstanceId& id);
   void answer_waiters();
 
   Origin& origin_;
@@ -76,12 +77,14 @@ class Siblings {
   std::map<InstanceId, Contact> contacts_;
   std::optional<Turnstile::Turn> lookup_turn_;
   std::unique_ptr<Lookup> lookup_;
+  Membership::Edition lookup_edition_ = 0;
   bool hinted_ = false;
   // Set while it waits in the pace's line.
   std::shared_ptr<WatchPace::Watcher> watcher_;
   std::vector<Waiter> waiters_;
   // The lookup has had its time, or the next may begin.
   Timer lookup_timer_;
+  Timer stranger_{origin_.loop()};
   Timer review_;
 };
 

@@ -159,7 +159,8 @@ class Newsroom:
         folder = self.lab.folder("standby")
         shutil.copytree(self.state / "keys", folder / "state/keys")
         files = {file.name: file.stat().st_mode & 0o777 for file in folder.glob("state/keys/*")}
-        assert files == dict.fromkeys(["tips.signing", "ssh.key", "ssh.clients"], 0o600)
+        names = ["tips.signing", "ssh.key", "ssh.clients", "ssh.revoked"]
+        assert files == dict.fromkeys(names, 0o600)
         # Here the two share a machine, and so cannot share a port.
         self.config.write_text(self.config.read_text().replace("metrics =", "#"))
         standby = self.serve("A standby host", folder)

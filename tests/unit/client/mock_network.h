@@ -202,7 +202,7 @@ class MockNetwork {
       network_.quorums += quorum ? 1 : 0;
       const auto* contents = found ? std::get_if<DescriptorContents>(&found->reading) : nullptr;
       auto outcome = found ? network_.presence : network_.absence;
-      if (!quorum && contents != nullptr && !contents->points.empty())
+      if (!quorum && contents != nullptr && !contents->instances.front().points.empty())
         outcome = LookupResult::Outcome::kNoQuorum;
       done_.start(4 * kLink, [on_done, outcome] { on_done(outcome); });
     }

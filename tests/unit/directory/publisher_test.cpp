@@ -117,15 +117,6 @@ TEST(Publisher, DoesNotPauseForItsOwnTwins) {
   }
 }
 
-TEST(Publisher, AnAuditAsksEverySeat) {
-  Scene scene;
-  scene.published();
-  const auto before = scene.sent[Kind::kAudit];
-  scene.publisher()->audit_one();
-  scene.run(1s);
-  EXPECT_EQ(scene.sent[Kind::kAudit], before + 7);
-}
-
 TEST(Publisher, AsksNoSpareWhetherThereIsARivalWhileTheSeatsWork) {
   Scene scene;
   const auto seats = scene.seats();

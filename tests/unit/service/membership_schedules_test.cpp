@@ -29,13 +29,14 @@ class Schedule {
       dice_.below(12) == 0 ? strike() : work(dice_.below(kHosts));
       if (!faults_) check_serving();
     }
+    if (!wrong_.empty()) return;
     for (Host& host : hosts_) mend(host);
     if (std::ranges::none_of(hosts_, &Host::may_serve)) start(0);
     calm();
     check_settled();
   }
 
-  std::string wrong() const { return wrong_.empty() ? "" : wrong_ + "\n" + story_; }
+  std::string wrong() const { return wrong_.empty() ? "" : wrong_ + "\n" + story_ + state(); }
 
  private:
   struct Host {
@@ -63,6 +64,28 @@ class Schedule {
   }
   void tell(std::size_t host, std::string_view what) {
     story_ += fmt::format("{} {}\n", host, what);
+  }
+
+  static std::string describe(const Instance& entry, const wire::Priority& priority) {
+    return fmt::format("{}.{} v{} fitness {} preferred {} rank {} shared {}{}", entry.id.host,
+                       entry.id.start, entry.version, static_cast<int>(priority.fitness),
+                       priority.preferred, priority.rank, priority.shared,
+                       entry.expires ? " expires" : "");
+  }
+  std::string state() const {
+    std::string text;
+    for (const Instance& entry : descriptor_.instances)
+      text += fmt::format("listed: {}\n", describe(entry, entry.priority));
+    for (const Host& host : hosts_) {
+      if (!host.run) continue;
+      text += fmt::format("{}, role {}\n", describe(host.run->self(), host.run->self().priority),
+                          static_cast<int>(host.run->role()));
+      for (const auto& [id, sibling] : host.run->siblings()) {
+        text += fmt::format("  knows {}, liveness {}\n", describe(sibling.entry, sibling.priority),
+                            static_cast<int>(sibling.liveness));
+      }
+    }
+    return text;
   }
 
   void start(std::uint32_t number) {
@@ -111,7 +134,7 @@ class Schedule {
         host.cut_off = true;
         return;
       case 7:
-        now_ += Membership::kSilentEntryLife + 1min;
+        now_ += 11min;
         return;
       default:
         return mend(host);
@@ -152,7 +175,7 @@ class Schedule {
   void look_up(Host& host) {
     if (!host.run->wants_lookup() || host.cut_off) return;
     host.run->merge(descriptor_);
-    host.run->note_looked(true);
+    host.run->note_looked(host.run->edition(), true);
     host.must_know = published_;
   }
 
@@ -219,7 +242,7 @@ class Schedule {
       Membership* asker = running(message.from);
       if (asker != nullptr) asker->note_answer(message.to, message.edition, *message.answer);
     } else if (Membership* target = running(message.to)) {
-      target->take(message.knock, now_);
+      target->take(message.knock);
       message.answer = target->answer(message.knock);
       flying_.push_back(std::move(message));
     }
@@ -296,7 +319,10 @@ class Schedule {
 void run_schedules(bool faults) {
   const std::uint64_t first = setting("LH_FIRST_SEED", 0);
   for (std::uint64_t seed = first; seed < first + setting("LH_SCHEDULES", 100); ++seed)
-    ASSERT_EQ(Schedule(seed, faults).wrong(), "") << "Seed " << seed;
+  {
+    const std::string wrong = Schedule(seed, faults).wrong();
+    ASSERT_TRUE(wrong.empty()) << "Seed " << seed << ": " << wrong;
+  }
 }
 
 TEST(MembershipSchedules, HostsInReachNeverServeTogetherUnasked) { run_schedules(false); }

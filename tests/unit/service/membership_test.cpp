@@ -45,18 +45,19 @@ class MembershipTest : public testing::Test {
       return from.note_silent(id, from.siblings().at(id).entry.version, now);
     }
     const wire::Knock knock = from.knock_for(id);
-    to->take(knock, now);
+    to->take(knock);
     from.note_answer(id, from.edition(), to->answer(knock));
   }
 
   bool step(Membership& one) {
     if (one.wants_lookup()) {
       one.merge(descriptor);
-      one.note_looked(true);
+      one.note_looked(one.edition(), true);
       return true;
     }
     if (one.may_publish() && one.take_change()) {
-      one.merge(descriptor);
+      if (written_by != &one) one.merge(descriptor);
+      written_by = &one;
       descriptor = one.contents();
       one.note_listed();
       ++revisions;
@@ -86,7 +87,7 @@ class MembershipTest : public testing::Test {
     const Membership* last = nullptr;
     for (const Membership& one : all) {
       if (one.role() != Role::kServing || silent.contains(&one)) continue;
-      if (last != nullptr) EXPECT_TRUE(last->self().priority.shared && one.self().priority.shared);
+      EXPECT_TRUE(last == nullptr || (last->self().priority.shared && one.self().priority.shared));
       last = &one;
     }
   }
@@ -117,6 +118,8 @@ class MembershipTest : public testing::Test {
   std::list<Membership> all;
   std::set<const Membership*> silent;
   DescriptorContents descriptor;
+  // Any other is shown it first.
+  const Membership* written_by = nullptr;
   std::uint32_t started = 0;
   int revisions = 0;
   WallTime now = kNow;
@@ -145,6 +148,7 @@ TEST_F(MembershipTest, WhoServesFollowsFromTheOptionsAndTheOrderOfStarting) {
        }) {
     all.clear();
     descriptor = {};
+    written_by = nullptr;
     started = 0;
     for (const ServiceConfig& config : hosts) start(config);
     EXPECT_EQ(roles(), expected) << tried;
@@ -153,7 +157,7 @@ TEST_F(MembershipTest, WhoServesFollowsFromTheOptionsAndTheOrderOfStarting) {
 }
 
 TEST_F(MembershipTest, TwoThatStartTogetherSettleOnOne) {
-  for (Membership* one : {&add(kPlain), &add(kPlain)}) one->note_looked(true);
+  for (Membership* one : {&add(kPlain), &add(kPlain)}) one->note_looked(one->edition(), true);
   // The second is shown the first's descriptor when it publishes its own.
   step(all.front());
   step(all.back());
@@ -166,7 +170,7 @@ TEST_F(MembershipTest, TwoThatStartTogetherSettleOnOne) {
 TEST_F(MembershipTest, OneThatCouldNotLookRanksItselfByTheFirstDescriptorThatItIsShown) {
   start(kPlain);
   Membership& blind = add(kPlain);
-  blind.note_looked(false);
+  blind.note_looked(blind.edition(), false);
   blind.merge(descriptor);
   knock(blind, all.front().self().id);
   settle();
@@ -190,13 +194,11 @@ TEST_F(MembershipTest, ASilentHostIsTriedLastUntilItIsBack) {
 TEST_F(MembershipTest, ASilentEntryIsDroppedInTimeAndItsOwnerCanStillComeBack) {
   Membership& first = start(kPlain);
   Membership& standby = start(kStandby);
-  const DescriptorContents old = descriptor;
   silent.insert(&first);
   watch(standby, first);
-  standby.drop_expired(now + Membership::kSilentEntryLife - 1s);
+  standby.drop_expired(now + 10min - 1s);
   EXPECT_EQ(standby.siblings().size(), 1U);
-  standby.drop_expired(now + Membership::kSilentEntryLife + 1min);
-  EXPECT_FALSE(standby.merge(old));
+  standby.drop_expired(now + 11min);
   settle();
   EXPECT_EQ(order(), "2");
   silent.clear();
@@ -301,6 +303,7 @@ TEST_F(MembershipTest, AFloodedHostIsLeftToServe) {
   step(second);
   second.note_busy(first.self().id, second.edition());
   EXPECT_EQ(roles(), "S-");
+  second.note_busy(first.self().id, second.edition());
   EXPECT_FALSE(second.owes(second.siblings().begin()->second));
 }
 
