@@ -185,14 +185,10 @@ class Schedule {
     if (run.role() == Role::kStandingBy) host.publishing = false;
     if (!run.may_publish() || host.cut_off) return;
     if (!run.take_change() && host.publishing) return;
-    host.publishing = true;
-    if (host.count == count_ || !run.merge(descriptor_)) {
-      if (!run.may_publish()) {
-        host.publishing = false;
-        return;
-      }
-      write(run.contents());
-    }
+    const bool suffices = std::exchange(host.count, count_) != count_ && run.merge(descriptor_);
+    host.publishing = suffices || run.may_publish();
+    if (!host.publishing) return;
+    if (!suffices) write(run.contents());
     host.count = count_;
     run.note_listed();
   }
@@ -282,7 +278,11 @@ class Schedule {
       if (!host.run) continue;
       const Instance& self = host.run->self();
       const Instance* listed = find_instance(descriptor_, self.id);
-      if (host.may_serve() && (listed == nullptr || *listed != self))
+      // A lone host does not publish a change of fitness.
+      const bool is_current =
+          listed != nullptr &&
+          (host.run->siblings().empty() ? listed->points == self.points : *listed == self);
+      if (host.may_serve() && !is_current)
         wrong_ = fmt::format("host {} is not listed as it is", self.id.host);
       const bool tried_first =
           !order.empty() && std::ranges::count(order.front(), self.id, &Instance::id) > 0;
