@@ -185,8 +185,8 @@ void Visit::adopt(const Fetched& descriptor) {
   const bool first = !std::exchange(descriptor_, descriptor);
   const auto* contents = std::get_if<DescriptorContents>(&descriptor.reading);
   if (contents != nullptr && !progress_.found) progress_.found = elapsed();
-  const bool any_new =
-      points_.replace(contents != nullptr ? points_for_visits(*contents) : std::vector<ListedPoint>{}, random_);
+  const bool any_new = points_.replace(
+      contents != nullptr ? points_for_visits(*contents) : std::vector<ListedPoint>{}, random_);
   std::erase_if(tries_, [&](const Try& entry) { return !points_.lists(entry.point); });
   ride_timer_.stop();
   if (ride_ && ride_->board(descriptor) && first) {

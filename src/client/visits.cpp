@@ -8,10 +8,10 @@
 #include "circuit/stem_courier.h"
 #include "client/introducer.h"
 #include "crypto/address.h"
+#include "directory/instances.h"
 #include "directory/point_seats.h"
 #include "roster/view.h"
 #include "wire/codec.h"
-#include "directory/instances.h"
 
 namespace lh {
 namespace {

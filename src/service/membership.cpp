@@ -292,9 +292,10 @@ void Membership::note_silent(InstanceId id, std::uint32_t version, WallTime now)
   Sibling& sibling = found->second;
   sibling.liveness = Liveness::kSilent;
   sibling.serving = sibling.publishing = false;
-  const bool has_successor = id.host == self_.id.host || any_of(siblings_, [&](const Sibling& it) {
-                               return it.entry.id.host == id.host && it.liveness == Liveness::kAlive;
-                             });
+  const bool has_successor =
+      id.host == self_.id.host || any_of(siblings_, [&](const Sibling& it) {
+        return it.entry.id.host == id.host && it.liveness == Liveness::kAlive;
+      });
   if (has_successor || is_leaving(sibling.priority)) {
     if (id.host == self_.id.host) dead_runs_.insert(id);
     siblings_.erase(found);
@@ -398,8 +399,9 @@ bool Membership::may_publish() const {
   if (role_ != Role::kLooking) return role_ == Role::kServing;
   // One that it will displace hears of it first, in case this one dies once it has published.
   return is_informed() && !any_of(siblings_, [this](const Sibling& sibling) {
-    return sibling.liveness == Liveness::kUnknown && !share(sibling.priority, self_.priority);
-  });
+           return sibling.liveness == Liveness::kUnknown &&
+                  !share(sibling.priority, self_.priority);
+         });
 }
 
 bool Membership::take_change() {

@@ -88,7 +88,8 @@ class Membership {
   bool outranked_by(const Sibling& sibling) const;
   // The best of those that it stands by for. Null if there is none.
   const Sibling* leader() const;
-  // Whether a descriptor has listed it, and whether that is so or a serving instance will see to it.
+  // Whether a descriptor has listed it, and whether that is so or a serving instance will see to
+  // it.
   bool listed() const { return listed_; }
   bool introduced() const { return listed_ || introduced_; }
   // For one that is leaving: another serves, or none is left that might.
@@ -96,8 +97,8 @@ class Membership {
   // Those that have not answered a knock with all its revocations.
   std::vector<InstanceId> unconfirmed() const;
 
-  // One that stands by leaves the descriptor to those that serve, so that its list of clients, which
-  // may be an old one, shuts nobody out.
+  // One that stands by leaves the descriptor to those that serve, so that its list of clients,
+  // which may be an old one, shuts nobody out.
   bool may_publish() const;
   DescriptorContents contents() const;
   // Whether `contents` has changed since the last call, in a way that no other instance publishes.

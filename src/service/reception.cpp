@@ -71,7 +71,7 @@ void Reception::consider(Visit& visit) {
   if (const auto reason = objection(*visit.handshake)) return refuse(visit, *reason);
   const Duty now = visit.handshake->hello().resume ? Duty::kServe : duty();
   if (now == Duty::kServe) return admit(visit);
-  now == Duty::kHold && held_.size() < kMostHeld ? hold(visit) : refuse(visit, Reason::kStandingBy);
+  now == Duty::kHold&& held_.size() < kMostHeld ? hold(visit) : refuse(visit, Reason::kStandingBy);
 }
 
 void Reception::hold(Visit& visit) {

@@ -125,8 +125,8 @@ void Service::follow_health() {
 
 bool Service::merge(const wire::Descriptor& shown) {
   const auto contents = siblings_.read(shown);
-  const bool own = contents && !contents->instances.empty() &&
-                   contents->instances.front().id == instance();
+  const bool own =
+      contents && !contents->instances.empty() && contents->instances.front().id == instance();
   if (!own) close_seat_points();
   if (!contents) return false;
   const bool suffices = membership_.merge(*contents);
@@ -159,7 +159,7 @@ void Service::follow_role() {
     if (before != Role::kLooking) {
       close_seat_points();
       log::warning("{}", serving() ? "taking over a service: no better host with its key answers"
-                             : "giving up a service to another host that has the same key");
+                                   : "giving up a service to another host that has the same key");
     } else if (!serving() && membership_.self().priority.preferred) {
       log::warning(
           "another host with the same key is serving a service, so this one stands by; --take-over "
@@ -313,7 +313,8 @@ std::optional<std::string> Service::trouble() const {
   }
   if (!serving()) return "it is checking that no other host serves it";
   if (find_instance(membership_.contents(), instance()) == nullptr) {
-    return fmt::format("{} other hosts have its key, and a descriptor lists no more", kMostInstances);
+    return fmt::format("{} other hosts have its key, and a descriptor lists no more",
+                       kMostInstances);
   }
   // While a new revision is on its way, the last one serves if it names a point that still works.
   const Publisher::Status published = publisher_.status();
@@ -342,7 +343,7 @@ Json Service::health() {
   health["ports_down"] = sessions_.ports_down();
   if (const auto notice = warning()) health["warning"] = *notice;
   const Publisher::Status published = publisher_.status();
-  const bool waiting_its_turn = 
+  const bool waiting_its_turn =
       !membership_.self().priority.preferred && standing_by() && settled() && !cut_off_;
   if (!waiting_its_turn && (why || !(published.trouble.empty() || published.under_way))) {
     health["trouble"] = why.value_or(published.trouble);

@@ -35,8 +35,8 @@ SiblingCheck::SiblingCheck(Origin& origin, Colour colour, const KnockKey& key,
   for (const ListedPoint& point : points) tries_.emplace_back(origin.loop(), point);
   if (!tries_.empty()) knock(tries_.front());
   // Its last run is most likely dead, which only all the points can show.
-  const bool in_doubt = sibling.liveness == Membership::Liveness::kUnknown &&
-                        id.host == membership.self().id.host;
+  const bool in_doubt =
+      sibling.liveness == Membership::Liveness::kUnknown && id.host == membership.self().id.host;
   widen_.start(in_doubt ? 0s : patience() / 3, [this] { widen(); });
   end_.start(0s, [this] { review(false); });
 }

@@ -267,7 +267,8 @@ struct Introductions {
   LH_FIELDS(waiting, clock_ms, forwarded, turned_away, extensions)
 };
 
-// The host has been silent for so long that another instance may take over, or has now been heard again.
+// The host has been silent for so long that another instance may take over, or has now been heard
+// again.
 struct Hearing {
   bool heard = false;
   Extensions<> extensions;

@@ -70,8 +70,8 @@ DescriptorContents sample_contents() { return {{{.points = {{}, {}}}}}; }
 
 Bytes sample(Revision revision, const Readers& readers = std::nullopt) {
   Random random(1);
-  return seal_descriptor(identity().public_key(), delegation(), revision, sample_contents(), readers,
-                         random);
+  return seal_descriptor(identity().public_key(), delegation(), revision, sample_contents(),
+                         readers, random);
 }
 
 std::vector<Script> request_seeds() {
@@ -123,7 +123,8 @@ void body(Input input) {
                                     .sealed = box::seal(key, input.rest())};
   const Reading reading = read_descriptor(descriptor, identity().public_key(), &client);
   const auto* contents = std::get_if<DescriptorContents>(&reading);
-  require(contents == nullptr || contents->instances.size() <= kMostInstances, "instances are bounded");
+  require(contents == nullptr || contents->instances.size() <= kMostInstances,
+          "instances are bounded");
 }
 
 std::vector<Script> body_seeds() {

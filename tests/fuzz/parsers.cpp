@@ -37,8 +37,9 @@ struct Codecs {
   }
 };
 
-using Values = Codecs<wire::ForkRequest, wire::Hello, wire::Greeting, wire::Refusal,
-                      wire::Knock, wire::KnockAnswer, DescriptorContents, Delegation, Pins, VoteRecord, NetworkClock::Memory>;
+using Values = Codecs<wire::ForkRequest, wire::Hello, wire::Greeting, wire::Refusal, wire::Knock,
+                      wire::KnockAnswer, DescriptorContents, Delegation, Pins, VoteRecord,
+                      NetworkClock::Memory>;
 
 void fragments(Input input) {
   const std::size_t size = wire::kFragmentHeader + 1 + input.byte() % 16;

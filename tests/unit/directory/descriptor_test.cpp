@@ -92,8 +92,7 @@ TEST_F(DescriptorTest, OfAPrivateServiceDoesNotShowHowManyClientsItHas) {
   std::uint8_t locked = 0;
   DhPublic ephemeral;
   std::vector<wire::ClientEntry> entries;
-  ASSERT_TRUE(reader.get(locked) && reader.get(ephemeral) &&
-              reader.get(entries));
+  ASSERT_TRUE(reader.get(locked) && reader.get(ephemeral) && reader.get(entries));
   EXPECT_EQ(std::set(entries.begin(), entries.end()).size(), 6U);
   for (const auto& entry : entries) EXPECT_GT(std::set(entry.begin(), entry.end()).size(), 10U);
 }

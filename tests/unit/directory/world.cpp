@@ -163,8 +163,7 @@ void World::publish(Node host) {
     publisher = std::make_unique<Publisher>(
         *pool, Publisher::Options{identity.public_key(),
                                   [this](Period period) { return delegation(period); },
-                                  [this, host] { return courier(host); },
-                                  [] { return true; },
+                                  [this, host] { return courier(host); }, [] { return true; },
                                   [this](const wire::Descriptor& rival) {
                                     rivals.push_back(rival.revision);
                                     return false;

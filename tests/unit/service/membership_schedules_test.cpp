@@ -214,7 +214,8 @@ class Schedule {
     Membership& run = *host.run;
     std::vector<InstanceId> targets;
     for (const auto& [id, sibling] : run.siblings()) {
-      const bool watched = run.role() != Role::kStandingBy ? run.listed() : &sibling == run.leader();
+      const bool watched =
+          run.role() != Role::kStandingBy ? run.listed() : &sibling == run.leader();
       if (run.owes(sibling) || (watching && watched)) targets.push_back(id);
     }
     for (const InstanceId& id : targets) {
@@ -318,8 +319,7 @@ class Schedule {
 
 void run_schedules(bool faults) {
   const std::uint64_t first = setting("LH_FIRST_SEED", 0);
-  for (std::uint64_t seed = first; seed < first + setting("LH_SCHEDULES", 100); ++seed)
-  {
+  for (std::uint64_t seed = first; seed < first + setting("LH_SCHEDULES", 100); ++seed) {
     const std::string wrong = Schedule(seed, faults).wrong();
     ASSERT_TRUE(wrong.empty()) << "Seed " << seed << ": " << wrong;
   }
