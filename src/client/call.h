@@ -1,5 +1,6 @@
 #pragma once
 
+#include "directory/descriptor.h"
 #include "proxy/dialect.h"
 #include "wire/session.h"
 
@@ -32,13 +33,19 @@ class Call {
   friend class Calls;
   Call(Scheduler& scheduler, const Destination& destination);
   void fail(const Failure& failure);
-  bool unserved() const { return !stream_; }
+  bool unserved() const { return !stream_ && !asking_; }
 
   Destination destination_;
   Time made_;
   Contact* contact_ = nullptr;
   std::optional<wire::StreamId> stream_;
+  // It waits for the host's promise.
+  bool asking_ = false;
+  // A backend may have it, so it can go to no other session.
+  bool committed_ = false;
   std::size_t sent_early_ = 0;
+  // The instance of the last session that it left.
+  std::optional<InstanceId> left_;
   // Sessions that have been tried.
   int contacts_ = 0;
   Timer deadline_;

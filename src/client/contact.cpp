@@ -13,20 +13,6 @@ constexpr Duration kResumePause = 1s;
 // then be sent to the new one.
 constexpr Duration kTrustedFor = 10s;
 
-const DescriptorContents* contents_of(const std::optional<Fetched>& descriptor) {
-  return descriptor ? std::get_if<DescriptorContents>(&descriptor->reading) : nullptr;
-}
-
-// Its descriptor, with only the instance that it met.
-std::optional<Fetched> home_of(const Visit& visit) {
-  std::optional<Fetched> home = visit.descriptor();
-  const auto id = visit.answerer();
-  if (!id) return std::nullopt;
-  home->reading =
-      DescriptorContents{{{.id = *id, .points = find_instance(*contents_of(home), *id)->points}}};
-  return home;
-}
-
 }  // namespace
 
 Contact::Contact(Visits& visits, const Visitor& visitor)
@@ -38,7 +24,9 @@ Contact::~Contact() {
 
 bool Contact::takes_calls() const {
   if (over_ || (tunnel_ && !tunnel_->accepts_streams())) return false;
-  return streams() + std::ranges::count_if(calls_, &Call::unserved) < kMostClientStreams;
+  if (resuming_ && has_others_) return false;
+  const auto has_no_stream = [](const Call* call) { return !call->stream_; };
+  return streams() + std::ranges::count_if(calls_, has_no_stream) < kMostClientStreams;
 }
 
 void Contact::add(Call& call) {
@@ -51,7 +39,8 @@ void Contact::add(Call& call) {
   early_ = std::make_shared<EarlyData>(visits_.origin().loop(), [this] {
     return first_ != nullptr && first_->early_bytes ? first_->early_bytes() : Bytes();
   });
-  visit_ = visits_.start(call.destination_, std::nullopt, early_);
+  visit_ =
+      visits_.start(call.destination_, std::nullopt, early_, std::nullopt, {.last = call.left_});
   visit_->on_met = [this](Meeting& meeting) { met(meeting); };
   visit_->on_failed = [this](const Failure& failure) {
     over_ = true;
@@ -66,6 +55,7 @@ void Contact::remove(Call& call) {
   if (const auto stream = std::exchange(call.stream_, std::nullopt)) tunnel_->reset(*stream);
   call.contact_ = nullptr;
   if (first_ == &call) first_ = nullptr;
+  if (std::exchange(call.asking_, false)) std::ranges::replace(asking_, &call, nullptr);
   calls_.remove(&call);
   if (calls_.empty()) settle_soon();
 }
@@ -75,6 +65,7 @@ void Contact::attach(Call& call, std::unique_ptr<Pipe> pipe, ByteSpan to_socket,
   if (const auto stream = std::exchange(call.stream_, std::nullopt)) {
     tunnel_->attach(*stream, std::move(pipe), to_socket, already_read);
   } else {
+    only_asking_ = false;
     tunnel_->attach(tunnel_->open(call.destination_.port, already_read), std::move(pipe),
                     to_socket);
   }
@@ -85,10 +76,13 @@ void Contact::met(Meeting& meeting) {
   const wire::Greeted verdict = meeting.established.greeting.verdict;
   const std::uint16_t port = meeting.established.port;
   heard_ = now();
-  home_ = home_of(*visit_);
+  instance_ = visit_->instance();
+  home_ = *visit_->descriptor();
+  note_instances(home_);
   tunnel_ = visits_.open_session(visitor_.service, meeting);
   tunnel_->on_idle = [this] { settle_soon(); };
   tunnel_->on_needs_circuit = [this] { resume(); };
+  tunnel_->on_promise = [this](bool given) { answered(given); };
   tunnel_->on_recovered = [this] { stop_resuming(); };
   tunnel_->on_ended = [this] {
     over_ = true;
@@ -99,7 +93,8 @@ void Contact::met(Meeting& meeting) {
   const auto early = std::move(early_);
   if (verdict == wire::Greeted::kPortOpen) return open_promised(port, early->sent());
   // Other calls may be newer than the greeting, and ask for themselves.
-  if (verdict != wire::Greeted::kPortCrowded && first_ != nullptr) first_->fail({Fault::kRefused});
+  if (verdict != wire::Greeted::kPortCrowded && first_ != nullptr)
+    turn_away(*first_, {Fault::kRefused});
 }
 
 // The greeting promises one stream, which goes to the call that started the visit.
@@ -117,58 +112,61 @@ void Contact::open_promised(std::uint16_t port, ByteSpan sent) {
   confirm(*first_);
 }
 
-// Nothing if the newest descriptor will do.
-std::optional<Fetched> Contact::way_back() const {
+void Contact::note_instances(const Fetched& descriptor) {
+  const DescriptorContents* contents = descriptor.contents();
+  // A new visit would at least say why it cannot be read.
+  has_others_ = contents == nullptr;
+  shares_ = false;
+  if (contents == nullptr) return;
+  for (const auto& tier : tiers(*contents)) {
+    const auto own = std::ranges::count(tier, instance_, &Instance::id);
+    has_others_ = has_others_ || std::ssize(tier) > own;
+    shares_ = shares_ || (own > 0 && tier.size() > 1);
+  }
+}
+
+Fetched Contact::way_back() const {
   const wire::frame::WayBack& way = tunnel_->way_back();
-  std::optional<Fetched> home = home_;
-  auto* contents = home ? std::get_if<DescriptorContents>(&home->reading) : nullptr;
-  if (contents == nullptr || way.points.empty()) return successor_ ? home : std::nullopt;
-  contents->instances.front().points = way.points;
-  home->is_private = way.is_private;
+  Fetched home = home_;
+  if (way.points.empty()) return home;
+  home.reading = DescriptorContents{{{.id = instance_, .points = way.points}}};
+  home.is_private = way.is_private;
   return home;
 }
 
 void Contact::resume() {
+  settle_soon();
+  // Its calls will go elsewhere, and it has nothing else to resume.
+  if (has_others_ && only_asking_) {
+    over_ = true;
+    return;
+  }
   resuming_ = true;
   retry_.stop();
-  visit_ = visits_.start({visitor_}, tunnel_->ticket(), nullptr, way_back());
+  visit_ = visits_.start({visitor_}, tunnel_->ticket(), nullptr, way_back(), {.only = instance_});
+  visit_->on_newer = [this](const Fetched& descriptor) {
+    note_instances(descriptor);
+    settle_soon();
+  };
   visit_->on_met = [this](Meeting& meeting) {
-    home_ = home_of(*visit_);
+    home_ = *visit_->descriptor();
     stop_resuming();
     tunnel_->resume(std::move(meeting.circuit), std::move(meeting.established));
   };
   visit_->on_failed = [this](const Failure& failure) { resume_failed(failure); };
 }
 
-// Whether an instance has answered that is neither the session's own nor its next run.
-bool Contact::asked_sibling() const {
-  const DescriptorContents* own = contents_of(home_);
-  const auto asked = visit_->answerer();
-  return own != nullptr && asked && *asked != own->instances.front().id &&
-         !has_restarted(*contents_of(visit_->descriptor()), own->instances.front().id);
-}
-
 void Contact::resume_failed(const Failure& failure) {
   const Time asked = visit_->evidence_since();
-  const bool successor = asked_sibling();
   visit_.reset();
-  // No other host can know the session. Its own may be draining or cut off, but no call waits.
-  if (failure.fault == Fault::kRefused && successor) {
-    successor_ = successor;
-    tunnel_->drain();
-    settle_soon();
-    return retry_.start(0s, [this] { resume(); });
-  }
-  if (failure.fault == Fault::kRefused || failure.fault == Fault::kKeyRejected) {
+  if (failure.fault == Fault::kRefused || failure.fault == Fault::kKeyRejected)
     return tunnel_->abort();
-  }
   retry_.start(kResumePause, [this] { resume(); });
   fail_calls(failure, asked);
 }
 
 void Contact::stop_resuming() {
   resuming_ = false;
-  successor_ = false;
   retry_.stop();
   visit_.reset();
 }
@@ -181,11 +179,17 @@ void Contact::settle_soon() {
 // Calls come and go inside callbacks, so all that follows from that is done here, afterwards.
 void Contact::settle() {
   settling_ = false;
-  while ((over_ || successor_) && !calls_.empty()) strand(*calls_.front());
+  while (over_ && !calls_.empty()) strand(*calls_.front());
   if (over_) return on_over();
   if (!tunnel_) {
     if (calls_.empty()) on_over();
     return;
+  }
+  // A new visit takes no longer than a resume, and does not need this instance to be alive.
+  for (auto call = calls_.end();
+       resuming_ && has_others_ &&
+       (call = std::ranges::find(calls_, false, &Call::committed_)) != calls_.end();) {
+    strand(**call);
   }
   for (auto call = calls_.end();
        (call = std::ranges::find_if(calls_, &Call::unserved)) != calls_.end();) {
@@ -198,11 +202,33 @@ void Contact::serve(Call& call) {
   if (!tunnel_->accepts_streams()) return strand(call);
   const std::uint16_t port = call.destination_.port;
   if (visits_.quick_connect() && open_port_ == port && !resuming_) return confirm(call);
-  const bool trusted = !resuming_ && now() - heard_ < kTrustedFor;
+  const bool trusted = !resuming_ && !shares_ && now() - heard_ < kTrustedFor;
   const Bytes request = trusted && call.early_bytes ? call.early_bytes() : Bytes();
+  if (!has_others_ || !request.empty()) return open(call, request);
+  only_asking_ = only_asking_ || tunnel_->idle();
+  call.asking_ = true;
+  asking_.push_back(&call);
+  tunnel_->ask(port);
+}
+
+void Contact::answered(bool promised) {
+  heard_ = now();
+  Call* const call = asking_.front();
+  asking_.pop_front();
+  if (call == nullptr) return;
+  call->asking_ = false;
+  if (!tunnel_->accepts_streams()) return strand(*call);
+  if (!promised) return open(*call, call->early_bytes ? call->early_bytes() : Bytes());
+  open_port_ = call->destination_.port;
+  confirm(*call);
+}
+
+void Contact::open(Call& call, ByteSpan request) {
+  only_asking_ = false;
+  call.committed_ = has_others_ || !request.empty();
   call.sent_early_ = request.size();
-  call.stream_ =
-      tunnel_->open(port, request, [this, &call](OpenOutcome outcome) { opened(call, outcome); });
+  call.stream_ = tunnel_->open(call.destination_.port, request,
+                               [this, &call](OpenOutcome outcome) { opened(call, outcome); });
 }
 
 void Contact::opened(Call& call, OpenOutcome outcome) {
@@ -213,9 +239,10 @@ void Contact::opened(Call& call, OpenOutcome outcome) {
     return confirm(call);
   }
   call.stream_.reset();
-  if (outcome == OpenOutcome::kRefused) return call.fail({Fault::kRefused});
-  if (outcome == OpenOutcome::kBusy) return call.fail(busy_failure(visits_.origin().random()));
-  if (outcome == OpenOutcome::kDeclined) call.sent_early_ = 0;
+  if (outcome == OpenOutcome::kRefused) return turn_away(call, {Fault::kRefused});
+  if (outcome == OpenOutcome::kBusy)
+    return turn_away(call, busy_failure(visits_.origin().random()));
+  if (outcome == OpenOutcome::kDeclined) call.committed_ = false;
   tunnel_->drain();
   strand(call);
 }
@@ -227,9 +254,19 @@ void Contact::confirm(Call& call) {
   if (std::ranges::count(calls_, waiting) > 0) remove(*waiting);
 }
 
+// Its backend has had nothing. That of an instance which shares may be better off.
+void Contact::turn_away(Call& call, const Failure& failure) {
+  if (!shares_ || call.left_) return call.fail(failure);
+  call.committed_ = false;
+  tunnel_->drain();
+  strand(call);
+}
+
 void Contact::strand(Call& call) {
-  if (call.sent_early_ > 0) return call.fail({Fault::kRendezvousFailed});
+  if (call.committed_) return call.fail({Fault::kRendezvousFailed});
   remove(call);
+  call.sent_early_ = 0;
+  if (tunnel_) call.left_ = instance_;
   on_stranded(call);
 }
 

@@ -8,8 +8,9 @@ namespace lh {
 // One session with one service, from the visit that starts it to its end, with the calls that wait
 // on it. It meets the service again whenever the session needs a circuit.
 //
-// A call is confirmed only on the host's word: the greeting for one call, and Opened for each of
-// the others. One that waits can move to another session, unless its bytes may have been delivered.
+// A call is confirmed only on the host's word: the greeting for one call, and Promise or Opened for
+// each of the others. One that waits can move to another session, unless a backend may have it. So
+// where a service has other instances, a call asks for a promise before it opens a stream.
 class Contact {
  public:
   Contact(Visits& visits, const Visitor& visitor);
@@ -40,16 +41,19 @@ class Contact {
  private:
   void met(Meeting& meeting);
   void open_promised(std::uint16_t port, ByteSpan sent);
+  void note_instances(const Fetched& descriptor);
   void resume();
-  std::optional<Fetched> way_back() const;
-  bool asked_sibling() const;
+  Fetched way_back() const;
   void resume_failed(const Failure& failure);
   void stop_resuming();
   void settle_soon();
   void settle();
   void serve(Call& call);
+  void answered(bool promised);
+  void open(Call& call, ByteSpan request);
   void opened(Call& call, OpenOutcome outcome);
   void confirm(Call& call);
+  void turn_away(Call& call, const Failure& failure);
   void strand(Call& call);
   // Those that came later than `asked` are left, since the service may have changed in between.
   void fail_calls(const Failure& failure, Time asked);
@@ -59,9 +63,17 @@ class Contact {
   Visitor visitor_;
   std::unique_ptr<Visit> visit_;
   std::unique_ptr<ClientTunnel> tunnel_;
-  // The descriptor by which it last met its host.
-  std::optional<Fetched> home_;
+  // The session's instance, and the descriptor by which it was last met.
+  InstanceId instance_;
+  Fetched home_;
+  // By the newest descriptor: a new visit could lead to another instance, and one that shares.
+  bool has_others_ = false;
+  bool shares_ = false;
   std::list<Call*> calls_;
+  // One for each Ask that has had no answer, oldest first. Null if that call has left.
+  std::list<Call*> asking_;
+  // Those are all that the host has yet to acknowledge, and there is no stream.
+  bool only_asking_ = false;
   // Until the visit ends.
   Call* first_ = nullptr;
   std::shared_ptr<EarlyData> early_;
@@ -71,8 +83,6 @@ class Contact {
   Time heard_{};
   std::size_t calls_taken_ = 0;
   bool resuming_ = false;
-  // A host other than its own has refused to resume the session.
-  bool successor_ = false;
   bool over_ = false;
   bool settling_ = false;
   Timer retry_;

@@ -10,6 +10,7 @@ namespace {
 constexpr Duration kRestAfterBreak = 125ms;
 constexpr Duration kRestAfterMiss = 1s;
 constexpr Duration kLongestRest = 2s;
+constexpr int kTriesInTurn = 3;
 
 Duration rest_after(Setback setback, int failures) {
   const int doubled = 1 << std::min(failures - 1, 8);
@@ -23,16 +24,24 @@ void record(PointEvidence& evidence, Setback setback, Time now) {
 
 }  // namespace
 
-bool Points::replace(const std::vector<ListedPoint>& listed, Random& random) {
+bool Points::replace(Tiers tiers, const std::optional<InstanceId>& last, Random& random) {
   std::vector<Point> next;
   bool any_new = false;
-  for (const ListedPoint& point : listed) {
-    Point* known = find(point);
-    any_new = any_new || known == nullptr;
-    next.push_back(known != nullptr ? std::move(*known) : Point{point});
+  for (std::size_t tier = 0; tier < tiers.size(); ++tier) {
+    // Instances first, so that one with more points gets no more visitors.
+    std::ranges::shuffle(tiers[tier], random);
+    std::ranges::stable_partition(tiers[tier], [&](const auto& one) { return one.id != last; });
+    for (Instance& instance : tiers[tier]) {
+      std::ranges::shuffle(instance.points, random);
+      for (const ListedPoint& point : instance.points) {
+        Point* known = find(point);
+        any_new = any_new || known == nullptr;
+        next.push_back(known != nullptr ? std::move(*known) : Point{point});
+        next.back().evidence.instance = instance.id;
+        next.back().tier = tier;
+      }
+    }
   }
-  // Ties go to the first, so the order spreads visitors over the points.
-  std::ranges::shuffle(next, random);
   points_ = std::move(next);
   return any_new;
 }
@@ -52,18 +61,53 @@ Points::Point* Points::find(const ListedPoint& point) {
   return found == points_.end() ? nullptr : &*found;
 }
 
-const ListedPoint* Points::best(Time now, bool only_free) const {
+int Points::tries_at(const InstanceId& instance) const {
+  int tries = 0;
+  for (const Point& point : points_) tries += point.evidence.instance == instance ? point.tries : 0;
+  return tries;
+}
+
+int Points::turns_used(const InstanceId& instance) const {
+  const bool doubted = std::ranges::any_of(points_, [&](const Point& point) {
+    return point.evidence.instance == instance &&
+           (point.holding || point.evidence.setback >= Setback::kSilent);
+  });
+  return tries_at(instance) + (doubted ? kTriesInTurn : 0);
+}
+
+// A busy instance is alive, so those below it would not serve.
+std::size_t Points::worst_tier_of_use() const {
+  const auto all = evidence();
+  const auto busy = std::ranges::find_if(points_, [&](const Point& point) {
+    return point.evidence.busy && is_busy(all, point.evidence.instance);
+  });
+  return busy != points_.end() ? busy->tier : SIZE_MAX;
+}
+
+std::optional<Points::Choice> Points::best(Time now, bool only_free) const {
   // The trouble is then likelier on the host's side, where no other path of ours can help.
   only_free = only_free || std::ranges::any_of(points_, &Point::holding);
-  const Point* best = nullptr;
+  const std::size_t worst_tier = worst_tier_of_use();
+  std::optional<Choice> best;
+  std::tuple<int, std::size_t, int, int, int> best_order;
   for (const Point& point : points_) {
-    if (point.rests_until > now || point.watched() || (only_free && point.under_way > 0)) continue;
-    if (best == nullptr ||
-        std::tie(point.under_way, point.tries) < std::tie(best->under_way, best->tries)) {
-      best = &point;
-    }
+    if (point.rests_until > now || point.watched() || point.tier > worst_tier) continue;
+    if (only_free && point.under_way > 0) continue;
+    const int used = turns_used(point.evidence.instance);
+    const std::tuple order(used / kTriesInTurn, point.tier, used, point.under_way, point.tries);
+    if (best && order >= best_order) continue;
+    best = {point.listed, point.evidence.instance};
+    best_order = order;
   }
-  return best == nullptr ? nullptr : &best->listed;
+  return best;
+}
+
+bool Points::has_untried_sibling(const InstanceId& instance) const {
+  const auto own = std::ranges::find(points_, instance,
+                                     [](const Point& point) { return point.evidence.instance; });
+  return own != points_.end() && std::ranges::any_of(points_, [&](const Point& point) {
+           return point.tier == own->tier && tries_at(point.evidence.instance) == 0;
+         });
 }
 
 void Points::take(const ListedPoint& point) {
@@ -112,7 +156,7 @@ void Points::set_holding(const ListedPoint& point, bool holding) {
 
 void Points::mark_registered(const ListedPoint& point) {
   if (Point* known = find(point)) {
-    known->evidence = {.busy = known->evidence.busy};
+    known->evidence = {.busy = known->evidence.busy, .instance = known->evidence.instance};
     known->watch.reset();
   }
 }
@@ -122,14 +166,26 @@ void Points::mark_busy(const ListedPoint& point, Time now) {
   if (Point* known = find(point)) known->evidence.busy = now;
 }
 
-void Points::rest_all(Time until) {
-  for (Point& point : points_) point.rests_until = std::max(point.rests_until, until);
+void Points::rest(const InstanceId& instance, Time until) {
+  for (Point& point : points_) {
+    if (point.evidence.instance == instance) point.rests_until = std::max(point.rests_until, until);
+  }
+}
+
+void Points::mark_declined(const InstanceId& instance, Time now) {
+  for (Point& point : points_) {
+    if (point.evidence.instance != instance || point.watched()) continue;
+    record(point.evidence, Setback::kDeclined, now);
+    point.evidence.until = now;
+  }
 }
 
 std::optional<Time> Points::next_wake() const {
+  const std::size_t worst_tier = worst_tier_of_use();
   std::optional<Time> first;
   for (const Point& point : points_) {
-    if (!point.watched()) first = std::min(first.value_or(Time::max()), point.rests_until);
+    if (!point.watched() && point.tier <= worst_tier)
+      first = std::min(first.value_or(Time::max()), point.rests_until);
   }
   return first;
 }

@@ -7,16 +7,32 @@ namespace lh {
 
 // What one visit has learned of a service's introduction points, and so which to try next. A point
 // that will tell of the host's return is *watched*, and is not tried meanwhile.
+//
+// Points belong to instances, which come in tiers. An instance has three tries before one of a
+// worse tier has its turn, and loses those at once if a point misses it or holds a hello
+// unanswered. Those of one tier take turns.
 class Points {
  public:
+  // Best first.
+  using Tiers = std::vector<std::vector<Instance>>;
+
   // Takes a descriptor's list, and keeps what is known of those that stay. True if any is new.
-  bool replace(const std::vector<ListedPoint>& listed, Random& random);
+  // `last` is tried after the others of its tier.
+  bool replace(Tiers tiers, const std::optional<InstanceId>& last, Random& random);
   bool lists(const ListedPoint& point) const;
   std::vector<PointEvidence> evidence() const;
 
-  // The point with the fewest tries under way, and then the fewest ever. Null if all are resting,
-  // watched or in use: that counts with `only_free`, or while any is holding.
-  const ListedPoint* best(Time now, bool only_free) const;
+  struct Choice {
+    ListedPoint point;
+    InstanceId instance;
+  };
+  // Of the instance whose turn it is, the point with the fewest tries under way, and then the
+  // fewest ever. Nothing if all are resting, watched or in use: that counts with `only_free`, or
+  // while any is holding.
+  std::optional<Choice> best(Time now, bool only_free) const;
+  // Whether an instance that shares with that one has yet to be tried.
+  bool has_untried_sibling(const InstanceId& instance) const;
+
   void take(const ListedPoint& point);
   // Ends a try that failed. A point that keeps failing rests for longer each time.
   void give_back(const ListedPoint& point, Setback setback, Time now);
@@ -28,8 +44,12 @@ class Points {
   // It has the host's registration, whatever it said before.
   void mark_registered(const ListedPoint& point);
   void mark_busy(const ListedPoint& point, Time now);
-  void rest_all(Time until);
-  // When the first that is not watched stops resting.
+
+  // The instance has asked for a pause.
+  void rest(const InstanceId& instance, Time until);
+  // It has said under seal that it will not take this visit, which holds for all its points.
+  void mark_declined(const InstanceId& instance, Time now);
+  // When the first that may be tried stops resting.
   std::optional<Time> next_wake() const;
 
  private:
@@ -37,6 +57,7 @@ class Points {
     bool watched() const { return evidence.until == Time::max(); }
     ListedPoint listed;
     PointEvidence evidence;
+    std::size_t tier = 0;
     std::unique_ptr<Attempt> watch;
     bool holding = false;
     int under_way = 0;
@@ -45,7 +66,12 @@ class Points {
     Time rests_until{};
   };
   Point* find(const ListedPoint& point);
+  int tries_at(const InstanceId& instance) const;
+  // Its tries, and more if there is reason to doubt it.
+  int turns_used(const InstanceId& instance) const;
+  std::size_t worst_tier_of_use() const;
 
+  // Each instance's are together. Ties go to the first.
   std::vector<Point> points_;
 };
 

@@ -38,15 +38,21 @@ Fault fault_of(Outcome outcome) {
   return outcome == Outcome::kNotFound ? Fault::kNotFound : Fault::kBadDescriptor;
 }
 
-bool Evidence::busy() const {
-  if (!points) return false;
+bool is_busy(const std::vector<PointEvidence>& points, const InstanceId& instance) {
   std::optional<Time> said;
   std::optional<Time> missed;
-  for (const PointEvidence& point : *points) {
+  for (const PointEvidence& point : points) {
+    if (point.instance != instance) continue;
     said = std::max(said, point.busy);
     if (point.setback >= Setback::kSilent) missed = std::max(missed, std::optional(point.since));
   }
   return said > missed;
+}
+
+bool Evidence::busy() const {
+  return points && std::ranges::any_of(*points, [this](const PointEvidence& point) {
+           return point.busy && is_busy(*points, point.instance);
+         });
 }
 
 bool Evidence::all_at_least(Setback setback) const {
@@ -82,13 +88,12 @@ Verdict verdict(const Evidence& evidence, Time now) {
 
   const Duration limit = std::max(kErrorAfter, kPatiencesBeforeError * evidence.patience);
 
-  if (evidence.conclusive) return after(0s, *evidence.conclusive, asked);
+  if (evidence.too_old) return after(0s, Fault::kUpgrade, asked);
+  if (evidence.refusal && evidence.deserted()) return after(0s, *evidence.refusal, asked);
   if (!evidence.points && lookup && lookup->outcome != Outcome::kNoQuorum) {
     const auto& why = evidence.unreadable;
     return after(0s, why ? fault_of(*why) : fault_of(lookup->outcome), asked);
   }
-  if (evidence.succeeded && evidence.all_at_least(Setback::kDeclined))
-    return after(0s, Fault::kOffline, evidence.started);
 
   // These tell of a state that lasts, and a later visit would only add to it.
   if (evidence.queued)

@@ -35,7 +35,11 @@ struct PointEvidence {
   Time until{};
   // When the host's word that it lacks room last came this way.
   std::optional<Time> busy;
+  InstanceId instance;
 };
+
+// Whether that instance has said that it lacks room, and none of its points has missed it since.
+bool is_busy(const std::vector<PointEvidence>& points, const InstanceId& instance);
 
 // All that a visit's error may rest on.
 struct Evidence {
@@ -44,8 +48,10 @@ struct Evidence {
   Duration patience{};
   // Since when it has waited for a turn, if it does. It has then sent nothing.
   std::optional<Time> queued;
-  // An error that needs no weighing, such as the service's sealed refusal of a key.
-  std::optional<Fault> conclusive;
+  // This release cannot use the network.
+  bool too_old = false;
+  // An instance has refused the key or the session, or has restarted. Another may yet serve.
+  std::optional<Fault> refusal;
   // Relays are refusing this client's circuits.
   bool overloaded = false;
 
@@ -70,10 +76,8 @@ struct Evidence {
   Time last_attempt{};
   // No attempt is under way, and no more may be made.
   bool spent = false;
-  // A host that looks like this one's restart has answered for the service.
-  bool succeeded = false;
 
-  // Whether the host has said that it lacks room, and no point has missed it since.
+  // Whether any instance is.
   bool busy() const;
   // Whether there is a descriptor, and each of its points has had that setback or a later one.
   bool all_at_least(Setback setback) const;

@@ -27,8 +27,14 @@ constexpr Duration kSlowAttemptGap = 750ms;
 constexpr Duration kAttemptGapInStrain = 1500ms;
 // Queueing and puzzles take a time that says nothing about the path.
 constexpr Duration kPatienceWhenBusy = 2s;
+// A host that has just frozen looks crowded too.
+constexpr Duration kPatienceBesideSibling = 1s;
 // Each retry is a new circuit, which a point could otherwise force as fast as it can answer.
 constexpr int kMostPayments = 16;
+// If three instances are busy then so are the rest, and asking them would only add to their work.
+constexpr int kMostSpills = 2;
+// Hosts come and go, and a new one would otherwise get no visitor who has been there before.
+constexpr std::uint64_t kReturnsForEachPoll = 4;
 constexpr Duration kLeastWaitForPoint = 2s;
 constexpr Duration kLongestWayBack = 2s;
 constexpr Duration kLeastBusyPause = 250ms;
@@ -43,10 +49,11 @@ constexpr Duration kReviewGap = 1s;
 
 }  // namespace
 
-Visit::Visit(Scheduler& scheduler, Random& random, std::unique_ptr<VisitPort> port)
+Visit::Visit(Scheduler& scheduler, Random& random, std::unique_ptr<VisitPort> port, Aim aim)
     : scheduler_(scheduler),
       random_(random),
       port_(std::move(port)),
+      aim_(aim),
       evidence_{.started = scheduler.now()},
       lookup_timer_(scheduler),
       attempt_timer_(scheduler),
@@ -58,7 +65,7 @@ Visit::Visit(Scheduler& scheduler, Random& random, std::unique_ptr<VisitPort> po
 void Visit::queue() {
   if (!port_) return;
   if (port_->too_old()) {
-    evidence_.conclusive = Fault::kUpgrade;
+    evidence_.too_old = true;
     return review();
   }
   if (!port_->ready()) return lookup_timer_.start(kReadyPoll, [this] { queue(); });
@@ -85,10 +92,10 @@ void Visit::turn_back() {
 void Visit::begin() {
   evidence_.queued.reset();
   const auto cached = port_->cached();
-  const auto* contents = cached ? std::get_if<DescriptorContents>(&cached->reading) : nullptr;
   if (!cached) ride();
-  if (contents == nullptr || tiers(*contents).empty()) return look_up(cached.has_value());
+  if (!cached || instances_in(*cached).empty()) return look_up(cached.has_value());
   adopt(*cached);
+  if (is_shared(*cached->contents()) && random_.below(kReturnsForEachPoll) == 0) poll();
 }
 
 // A seat can forge all but a greeting, so nothing else that a ride brings counts towards an error.
@@ -102,7 +109,11 @@ void Visit::ride() {
   ride_->on_busy = drop;
   ride_->on_refused = drop;
   ride_->on_failed = drop;
-  ride_->on_met = [this](Meeting& meeting) { meet(meeting); };
+  ride_->on_met = [this, drop](Meeting& meeting) {
+    // Only the instance that serves alone has points at seats.
+    const auto best = instances_in(*descriptor_);
+    best.empty() ? drop(meeting) : meet(meeting, best.front().front().id);
+  };
 }
 
 void Visit::go_on_without_ride() {
@@ -112,21 +123,12 @@ void Visit::go_on_without_ride() {
   plan();
 }
 
-void Visit::meet(Meeting& meeting) {
+void Visit::meet(Meeting& meeting, const InstanceId& instance) {
+  met_ = instance;
   progress_.met = elapsed();
   if (!progress_.introduced) progress_.introduced = progress_.met;
   stop();
   on_met(meeting);
-}
-
-std::optional<InstanceId> Visit::answerer() const {
-  const auto* contents =
-      descriptor_ ? std::get_if<DescriptorContents>(&descriptor_->reading) : nullptr;
-  if (contents == nullptr) return std::nullopt;
-  for (const Instance& instance : contents->instances) {
-    if (!answered_at_ || std::ranges::count(instance.points, *answered_at_) > 0) return instance.id;
-  }
-  return std::nullopt;
 }
 
 void Visit::look_up(bool quorum) {
@@ -177,16 +179,30 @@ bool Visit::needs_quorum() {
 
 void Visit::take_hint(const Fetched& hint) {
   passed_over_.reset();
-  if (!descriptor_ || hint.newer_than(*descriptor_)) return adopt(hint);
+  const bool newer = !descriptor_ || hint.newer_than(*descriptor_);
+  if (newer) on_newer(hint);
+  // An instance that is no longer listed may still be at its old points.
+  if (aim_.only && instances_in(hint).empty()) {
+    if (newer && hint.contents() != nullptr && has_restarted(*hint.contents(), *aim_.only))
+      evidence_.refusal = Fault::kRefused;
+    return;
+  }
+  if (newer) return adopt(hint);
   if (hint.digest != descriptor_->digest) passed_over_ = hint;
+}
+
+Points::Tiers Visit::instances_in(const Fetched& descriptor) const {
+  const DescriptorContents* contents = descriptor.contents();
+  if (contents == nullptr) return {};
+  if (!aim_.only) return tiers(*contents);
+  const Instance* own = find_instance(*contents, *aim_.only);
+  return own != nullptr ? Points::Tiers{{*own}} : Points::Tiers{};
 }
 
 void Visit::adopt(const Fetched& descriptor) {
   const bool first = !std::exchange(descriptor_, descriptor);
-  const auto* contents = std::get_if<DescriptorContents>(&descriptor.reading);
-  if (contents != nullptr && !progress_.found) progress_.found = elapsed();
-  const bool any_new = points_.replace(
-      contents != nullptr ? points_for_visits(*contents) : std::vector<ListedPoint>{}, random_);
+  if (descriptor.contents() != nullptr && !progress_.found) progress_.found = elapsed();
+  const bool any_new = points_.replace(instances_in(descriptor), aim_.last, random_);
   std::erase_if(tries_, [&](const Try& entry) { return !points_.lists(entry.point); });
   ride_timer_.stop();
   if (ride_ && ride_->board(descriptor) && first) {
@@ -249,10 +265,7 @@ void Visit::watch(Try& entry) {
   attempt.on_resent = [this, &entry] { await_point(entry); };
   attempt.on_refused = [this, &entry](const wire::Refusal& refusal) { refused(entry, refusal); };
   attempt.on_failed = [this, &entry](Setback setback) { lose(entry, setback); };
-  attempt.on_met = [this, &entry](Meeting& meeting) {
-    answered_at_ = entry.point;
-    meet(meeting);
-  };
+  attempt.on_met = [this, instance = entry.instance](Meeting& meeting) { meet(meeting, instance); };
 }
 
 // The expiry keeps a visit moving when no hedge is allowed.
@@ -275,8 +288,10 @@ void Visit::await_greeting(Try& entry, bool crowded) {
   if (!progress_.introduced) progress_.introduced = elapsed();
   const Duration patience = port_->patience(kToGreeting);
   entry.sent = std::min(entry.sent, scheduler_.now());
+  const Duration in_queue =
+      points_.has_untried_sibling(entry.instance) ? kPatienceBesideSibling : kPatienceWhenBusy;
   if (entry.payments == 0)
-    entry.due = entry.sent + (busy_ || crowded ? patience + kPatienceWhenBusy : patience);
+    entry.due = entry.sent + (busy_ || crowded ? patience + in_queue : patience);
   entry.reached_point = true;
   points_.mark_registered(entry.point);
   points_.set_holding(entry.point, true);
@@ -289,6 +304,11 @@ void Visit::await_greeting(Try& entry, bool crowded) {
 }
 
 void Visit::pay(Try& entry, const wire::IntroBusy& busy) {
+  if (spills_ < kMostSpills && points_.has_untried_sibling(entry.instance)) {
+    ++spills_;
+    return refused(entry,
+                   {.reason = wire::Refusal::Reason::kBusy, .retry_after = busy.retry_after});
+  }
   // One point may be lying, so the others get their turn however often it asks for more work.
   if (entry.payments++ == 0) entry.due = scheduler_.now() + kPatienceWhenBusy;
   entry.expiry.stop();
@@ -301,22 +321,33 @@ void Visit::pay(Try& entry, const wire::IntroBusy& busy) {
 
 void Visit::refused(Try& entry, const wire::Refusal& refusal) {
   using Reason = wire::Refusal::Reason;
-  if (refusal.reason == Reason::kKeyRejected) evidence_.conclusive = Fault::kKeyRejected;
-  if (refusal.reason == Reason::kUnknownSession) evidence_.conclusive = Fault::kRefused;
-  if (evidence_.conclusive) {
-    answered_at_ = entry.point;
-    return review();
+  const Time now = scheduler_.now();
+  const Time paused = now + std::max<Duration>(refusal.retry_after, kLeastBusyPause);
+  points_.give_back(entry.point, Setback::kRendezvous, now);
+  switch (refusal.reason) {
+    case Reason::kKeyRejected:
+    case Reason::kUnknownSession:
+      evidence_.refusal =
+          refusal.reason == Reason::kKeyRejected ? Fault::kKeyRejected : Fault::kRefused;
+      points_.mark_declined(entry.instance, now);
+      points_.rest(entry.instance, now + kLongestVisit);
+      break;
+    case Reason::kStandingBy:
+      points_.mark_declined(entry.instance, now);
+      points_.rest(entry.instance, paused);
+      break;
+    case Reason::kBusy:
+      note_busy(entry.point, refusal.retry_after);
+      points_.rest(entry.instance, paused);
+      break;
+    case Reason::kRendezvousFailed:
+      evidence_.rendezvous_failed = true;
+      break;
   }
-  if (refusal.reason == Reason::kStandingBy) return lose(entry, Setback::kDeclined);
-  if (refusal.reason == Reason::kRendezvousFailed) {
-    evidence_.rendezvous_failed = true;
-  } else {
-    note_busy(entry.point, refusal.retry_after);
-    points_.rest_all(scheduler_.now() + std::max<Duration>(refusal.retry_after, kLeastBusyPause));
-  }
-  points_.give_back(entry.point, Setback::kRendezvous, scheduler_.now());
-  // A service that has just answered has no need of a newer descriptor.
+  // Otherwise the service has just answered, and a newer descriptor would not help.
+  const bool outdated = refusal.reason == Reason::kStandingBy;
   replace(entry);
+  if (outdated) look_again();
   review();
 }
 
@@ -328,7 +359,7 @@ void Visit::lose(Try& entry, Setback setback) {
   points_.give_back(point, left ? Setback::kLapsed : setback, scheduler_.now());
   if (left) points_.watch(point, nullptr);
   if (setback >= Setback::kSilent) {
-    busy_.reset();
+    if (!evidence().busy()) busy_.reset();
     entry.attempt->on_notice = [this, point](Attempt::Notice notice) {
       points_.notice(point, notice, scheduler_.now());
       if (notice == Attempt::Notice::kBack) evidence_.host_heard = scheduler_.now();
@@ -402,6 +433,9 @@ const Evidence& Visit::evidence() {
   evidence_.unreadable = why != nullptr ? std::optional(*why) : std::nullopt;
   evidence_.points =
       descriptor_ && why == nullptr ? std::optional(points_.evidence()) : std::nullopt;
+  // Those that are leaving are not tried, and have said as much as their points would.
+  if (evidence_.points && evidence_.points->empty() && !descriptor_->contents()->instances.empty())
+    evidence_.points->push_back({Setback::kWithdrawn, evidence_.started, Time::max()});
   evidence_.overloaded = port_->overloaded();
   evidence_.patience = std::max(evidence_.patience, port_->patience(kToPoint));
   evidence_.held = ride_timer_.running() || std::ranges::any_of(tries_, &Try::reached_point);

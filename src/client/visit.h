@@ -64,14 +64,21 @@ class Visit {
     int hedges = 0;
   };
 
-  Visit(Scheduler& scheduler, Random& random, std::unique_ptr<VisitPort> port);
+  // Which of the service's instances it is for.
+  struct Aim {
+    // That of a session which is to resume. The cached descriptor must list it.
+    std::optional<InstanceId> only;
+    // One that a call has just left.
+    std::optional<InstanceId> last;
+  };
+
+  Visit(Scheduler& scheduler, Random& random, std::unique_ptr<VisitPort> port, Aim aim);
 
   Callback<Meeting&> on_met;
   // kRefused means that the service does not know the session that was to be resumed.
   Callback<const Failure&> on_failed;
-
-  // For a host that is thought to have ended: it gets no time to come back to its points.
-  void take_gone_for_offline() { evidence_.succeeded = true; }
+  // A lookup has found this, which is newer than the one in use. It must not destroy the visit.
+  Callback<const Fetched&> on_newer;
 
   // Of a failure: no question that it rests on was asked before this.
   Time evidence_since() const { return evidence_since_; }
@@ -81,13 +88,15 @@ class Visit {
   const Progress& progress() const { return progress_; }
   // The one whose points it last tried.
   const std::optional<Fetched>& descriptor() const { return descriptor_; }
-  // The instance that greeted it, or gave a final refusal.
-  std::optional<InstanceId> answerer() const;
+  // The one that it met.
+  const InstanceId& instance() const { return met_; }
 
  private:
   struct Try {
-    Try(Scheduler& scheduler, const ListedPoint& listed) : point(listed), expiry(scheduler) {}
+    Try(Scheduler& scheduler, const Points::Choice& choice)
+        : point(choice.point), instance(choice.instance), expiry(scheduler) {}
     ListedPoint point;
+    InstanceId instance;
     std::unique_ptr<Attempt> attempt;
     Time sent{};
     // When it would have finished its present step in normal times.
@@ -104,7 +113,7 @@ class Visit {
   void turn_back();
   void ride();
   void go_on_without_ride();
-  void meet(Meeting& meeting);
+  void meet(Meeting& meeting, const InstanceId& instance);
   void look_up(bool quorum);
   void poll();
   Duration lookup_gap() const;
@@ -112,6 +121,7 @@ class Visit {
   bool may_have_way();
   void look_again();
   void take_hint(const Fetched& hint);
+  Points::Tiers instances_in(const Fetched& descriptor) const;
   void adopt(const Fetched& descriptor);
   void looked_up(LookupResult::Outcome outcome);
 
@@ -141,13 +151,14 @@ class Visit {
   Scheduler& scheduler_;
   Random& random_;
   std::unique_ptr<VisitPort> port_;
+  const Aim aim_;
   // Part of it is brought up to date only by `evidence()`.
   Evidence evidence_;
   Time evidence_since_{};
   Progress progress_;
+  InstanceId met_;
 
   std::optional<Fetched> descriptor_;
-  std::optional<ListedPoint> answered_at_;
   // The best that the lookup under way has found, unless that is the descriptor in use.
   std::optional<Fetched> passed_over_;
   bool looking_ = false;
@@ -161,6 +172,8 @@ class Visit {
   // Failed attempts and rounds of hedges.
   int setbacks_ = 0;
   int rounds_ = 0;
+  // How often it has left a busy instance for another.
+  int spills_ = 0;
   // An attempt failed while the network was strained.
   bool strained_ = false;
   // How long the service's side last asked for, unless a point has missed the host since.

@@ -31,7 +31,7 @@ RosterRings rings_behind(Origin& origin, Colour colour) {
 class Visits::Port final : public VisitPort {
  public:
   Port(Visits& visits, const Destination& destination, const std::optional<wire::Ticket>& resume,
-       std::shared_ptr<EarlyData> early, std::optional<Fetched> home)
+       std::shared_ptr<EarlyData> early, std::optional<Fetched> home, bool moved)
       : visits_(visits),
         visitor_(destination.visitor),
         home_(std::move(home)),
@@ -43,7 +43,7 @@ class Visits::Port final : public VisitPort {
                                    : load_client_key(visits.state_, visitor_.service).key,
                  .early = std::move(early),
                  .circuits = std::make_shared<VisitCircuits>(
-                     visits.origin_, colour(), visits.offered_to(visitor_, resume.has_value()))},
+                     visits.origin_, colour(), visits.offered_to(visitor_, resume || moved))},
         ticket_(visits.origin_.loop().intake()),
         poll_(visits.origin_.loop()),
         admission_(visits.origin_, colour()) {
@@ -122,7 +122,7 @@ class Visits::Port final : public VisitPort {
                               std::move(passenger_));
     lookup_->on_hint = [this, on_hint = std::move(on_hint)](const Fetched& hint) {
       remember(hint);
-      if (const auto way = way_home(hint)) on_hint(*way);
+      on_hint(hint);
     };
     lookup_->on_done = [this, on_done = std::move(on_done)](const LookupResult& result) {
       // What was cached may never have been acknowledged, or be of a period that has not begun.
@@ -154,19 +154,6 @@ class Visits::Port final : public VisitPort {
   std::optional<Fetched> remembered() {
     return visits_.unexpired(visits_.descriptors_.find(visitor_));
   }
-  // A resume goes only to its own instance, or to the run that has taken that one's place.
-  std::optional<Fetched> way_home(Fetched descriptor) const {
-    const auto* home = home_ ? std::get_if<DescriptorContents>(&home_->reading) : nullptr;
-    auto* contents = std::get_if<DescriptorContents>(&descriptor.reading);
-    if (home == nullptr) return descriptor;
-    const InstanceId own = home->instances.front().id;
-    if (contents == nullptr) return std::nullopt;
-    if (has_restarted(*contents, own)) return descriptor;
-    const Instance* listed = find_instance(*contents, own);
-    if (listed == nullptr) return std::nullopt;
-    *contents = {{{.id = own, .points = listed->points}}};
-    return descriptor;
-  }
 
   // The same revision replaces itself, since a key that reads it may have been added.
   void remember(const Fetched& hint) {
@@ -194,15 +181,18 @@ Visits::Visits(Origin& origin, Workers& solvers, SessionBudget& budget, Path sta
 
 std::unique_ptr<Visit> Visits::start(const Destination& destination,
                                      const std::optional<wire::Ticket>& resume,
-                                     std::shared_ptr<EarlyData> early,
-                                     std::optional<Fetched> home) {
+                                     std::shared_ptr<EarlyData> early, std::optional<Fetched> home,
+                                     Visit::Aim aim) {
   ++visits_;
   return std::make_unique<Visit>(
       origin_.loop(), origin_.random(),
-      std::make_unique<Port>(*this, destination, resume, std::move(early), std::move(home)));
+      std::make_unique<Port>(*this, destination, resume, std::move(early), std::move(home),
+                             aim.last.has_value()),
+      aim);
 }
 
-// A service that breaks its session again and again is offered no more than one that refuses.
+// A service that breaks its session again and again, or sends a call from one instance to the next,
+// is offered no more than one that refuses.
 std::shared_ptr<Offered> Visits::offered_to(const Visitor& visitor, bool resuming) {
   const auto* known = resuming ? offered_.find(visitor) : nullptr;
   return known != nullptr ? *known : offered_.put(visitor, std::make_shared<Offered>());

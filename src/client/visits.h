@@ -21,12 +21,11 @@ class Visits {
   // `state` holds the keys for private services.
   Visits(Origin& origin, Workers& solvers, SessionBudget& budget, Path state);
 
-  // With `resume`, the meeting is for that session. With `home`, it is only with the host that
-  // published that descriptor, whatever the directories hold now.
+  // With `resume`, the meeting is for that session, and begins by the descriptor `home`.
   std::unique_ptr<Visit> start(const Destination& destination,
                                const std::optional<wire::Ticket>& resume = std::nullopt,
                                std::shared_ptr<EarlyData> early = nullptr,
-                               std::optional<Fetched> home = std::nullopt);
+                               std::optional<Fetched> home = std::nullopt, Visit::Aim aim = {});
   std::unique_ptr<ClientTunnel> open_session(const ServiceKey& service, Meeting& meeting);
   // On a stem of its own. The patience is filled in here.
   std::unique_ptr<Lookup> look_up(Lookup::Request request, Origin::StemSource stems = {},

@@ -21,6 +21,8 @@ struct Fetched {
   // Not from a derived ring. A host moves to a late ring at once, and may count from 1 again there.
   bool announced = true;
 
+  // Null if it cannot be read.
+  const DescriptorContents* contents() const { return std::get_if<DescriptorContents>(&reading); }
   bool newer_than(const Fetched& other) const {
     return std::tie(period, announced, revision) >
            std::tie(other.period, other.announced, other.revision);

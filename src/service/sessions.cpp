@@ -12,6 +12,13 @@ constexpr std::size_t kCrowdedHost = 32768;
 constexpr std::size_t kFullHost = 65536;
 constexpr std::size_t kFewSessions = 16;
 
+// Under which room is kept for a session's streams. The greeting's is number 0.
+wire::SessionId reservation(wire::SessionId session, std::uint16_t number) {
+  session.bytes[0] ^= number & 0xff;
+  session.bytes[1] ^= number >> 8;
+  return session;
+}
+
 }  // namespace
 
 void Sessions::set_ports(const Ports& ports) {
@@ -97,6 +104,9 @@ HostTunnel* Sessions::begin(const Promise& promise) {
   session.tunnel->on_open = [this, &session](wire::StreamId stream, std::uint16_t wanted) {
     open(session, stream, wanted);
   };
+  session.tunnel->promise = [this, &session](std::uint16_t port) {
+    return promise_stream(session, port);
+  };
   session.tunnel->on_idle = [this, &session] { move(session, &idle_); };
   session.tunnel->on_ended = [this, &session] { remove(session.tunnel->ticket().id); };
   move(session, &idle_);
@@ -111,6 +121,14 @@ HostTunnel* Sessions::find(const wire::SessionId& id) {
   return session == sessions_.end() ? nullptr : session->second.tunnel.get();
 }
 
+bool Sessions::promise_stream(Entry& session, std::uint16_t port) {
+  if (!port_open(port) || !can_promise(port)) return false;
+  commons_.room.reserve(reservation(session.tunnel->ticket().id, ++session.promised));
+  // So that it is not dismissed before the stream comes.
+  if (session.list == &idle_) move(session, &idle_);
+  return true;
+}
+
 void Sessions::open(Entry& session, wire::StreamId stream, std::uint16_t port) {
   const bool awaited = session.tunnel->is_awaited(stream);
   // The client then takes it to a new session, with any bytes that it has sent.
@@ -118,7 +136,10 @@ void Sessions::open(Entry& session, wire::StreamId stream, std::uint16_t port) {
   const auto offer = offers_.find(port);
   if (offer == offers_.end()) return session.tunnel->refuse(stream);
   move(session, nullptr);
-  if (!awaited) commons_.room.release(session.tunnel->ticket().id);
+  if (!awaited) {
+    commons_.room.release(reservation(session.tunnel->ticket().id, session.promised));
+    if (session.promised > 0) --session.promised;
+  }
   OpenFiles::Lease file = room_.take();
   if (!file) return session.tunnel->refuse(stream, true);
 

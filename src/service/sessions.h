@@ -108,10 +108,13 @@ class Sessions {
     IdleList* list = nullptr;
     IdleList::iterator place;
     Owned<BackendDial> dials;
+    // Streams that it was promised after its greeting, and has not opened.
+    std::uint16_t promised = 0;
     bool closing = false;
   };
 
   HostTunnel* begin(const Promise& promise);
+  bool promise_stream(Entry& session, std::uint16_t port);
   void open(Entry& session, wire::StreamId stream, std::uint16_t port);
   void move(Entry& session, IdleList* list);
   void remove(wire::SessionId id);

@@ -69,6 +69,11 @@ bool Session::take(const wire::Frame& next, ByteSpan& rest) {
       },
       [&](frame::Reset reset) { return take_reset(reset.stream); },
       [&](frame::Open open) { return !client && take_open(open); },
+      [&](frame::Ask ask) {
+        if (!client) take_ask(ask.port);
+        return !client;
+      },
+      [&](frame::Promise answer) { return client && take_promise(answer.given); },
       [&](frame::Ping) { return !client; },
       [&](frame::Opened yes) { return client && take_answer(yes.stream, OpenOutcome::kConfirmed); },
       [&](frame::Refused no) {
@@ -98,6 +103,20 @@ bool Session::take_open(const frame::Open& open) {
     if (find(id) == nullptr) return reset(id);
     on_open(id, port);
   });
+  return true;
+}
+
+void Session::take_ask(std::uint16_t port) {
+  // A record holds hundreds, and each may cost a look at the backend.
+  constexpr std::size_t kMostInTurn = 32;
+  const bool may = ++asks_ <= kMostInTurn && !draining_ && !dismissed_ && promise;
+  line_.send(frame::Promise{may && promise(port)});
+}
+
+bool Session::take_promise(bool given) {
+  if (asks_ == 0) return false;
+  --asks_;
+  later([this, given] { on_promise(given); });
   return true;
 }
 

@@ -106,6 +106,12 @@ wire::StreamId Session::open_early(std::uint16_t port, ByteSpan sent) {
   return id;
 }
 
+void Session::ask(std::uint16_t port) {
+  ++asks_;
+  watchdog_.opened();
+  line_.send(wire::frame::Ask{port});
+}
+
 void Session::answer(wire::StreamId id, OpenOutcome outcome) {
   auto request = requests_.extract(id);
   if (!request || !request.mapped().done) return;
@@ -206,6 +212,7 @@ void Session::wants_to_collect(wire::StreamId id, bool was_quiet) {
 }
 
 void Session::turn() {
+  if (side_ == Side::kHost) asks_ = 0;
   deliver();
   collect();
   if (!line_.over()) watch();

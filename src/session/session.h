@@ -30,6 +30,8 @@ class Session final : private Line::Owner, private Stream::Owner {
   Callback<> on_needs_circuit;
   Callback<> on_recovered;
   Callback<wire::StreamId, std::uint16_t> on_open;
+  Callback<bool> on_promise;
+  std::function<bool(std::uint16_t)> promise;
 
   void attach(wire::StreamId id, std::unique_ptr<Pipe> pipe, ByteSpan to_pipe = {},
               ByteSpan already_read = {});
@@ -43,6 +45,7 @@ class Session final : private Line::Owner, private Stream::Owner {
   // For a client.
   wire::StreamId open(std::uint16_t port, ByteSpan already_read = {}, OpenDone done = {});
   wire::StreamId open_early(std::uint16_t port, ByteSpan sent);
+  void ask(std::uint16_t port);
   void count_as_moved() { line_.count_as_moved(); }
   bool accepts_streams() const;
   const wire::frame::WayBack& way_back() const { return way_back_; }
@@ -77,6 +80,8 @@ class Session final : private Line::Owner, private Stream::Owner {
   void take_early(std::uint16_t port, ByteSpan data);
   bool take(const wire::Frame& next, ByteSpan& rest);
   bool take_open(const wire::frame::Open& open);
+  void take_ask(std::uint16_t port);
+  bool take_promise(bool given);
   bool take_answer(wire::StreamId id, OpenOutcome outcome);
   bool take_reset(wire::StreamId id);
   template <class Use>
@@ -107,6 +112,8 @@ class Session final : private Line::Owner, private Stream::Owner {
   // Requests whose `done` is about to run, unless they are reset first.
   std::set<wire::StreamId> answered_;
   std::uint32_t opened_ = 0;
+  // On a client, those that have had no answer. On a host, those of this turn.
+  std::size_t asks_ = 0;
   std::vector<wire::StreamId> to_deliver_;
   // Busy streams take turns. One that was quiet goes to the front, for one read.
   std::list<wire::StreamId> to_collect_;

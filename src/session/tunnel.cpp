@@ -71,6 +71,7 @@ ClientTunnel::ClientTunnel(Scheduler& scheduler, SessionBudget& budget,
              established.greeting) {
   if (established.follows) session_->count_as_moved();
   session_->on_needs_circuit = [this] { on_needs_circuit(); };
+  session_->on_promise = [this](bool given) { on_promise(given); };
   session_->on_recovered = [this] { on_recovered(); };
 }
 
@@ -82,6 +83,8 @@ wire::StreamId ClientTunnel::open(std::uint16_t port, ByteSpan already_read, Ope
   return session_->open(port, already_read, std::move(done));
 }
 
+void ClientTunnel::ask(std::uint16_t port) { session_->ask(port); }
+
 wire::StreamId ClientTunnel::open_early(std::uint16_t port, ByteSpan sent) {
   return session_->open_early(port, sent);
 }
@@ -89,6 +92,7 @@ wire::StreamId ClientTunnel::open_early(std::uint16_t port, ByteSpan sent) {
 HostTunnel::HostTunnel(Scheduler& scheduler, SessionBudget& budget, const wire::Greeting& greeting)
     : Tunnel(std::make_unique<Session>(scheduler, budget, kHostsFirstGuess), greeting) {
   session_->on_open = [this](wire::StreamId stream, std::uint16_t port) { on_open(stream, port); };
+  session_->promise = [this](std::uint16_t port) { return promise(port); };
 }
 
 void HostTunnel::start(std::unique_ptr<Circuit> circuit, Established established,

@@ -76,6 +76,9 @@ class ClientTunnel final : public Tunnel {
   // The old circuit has spoken after all, or the session is over, so drop those attempts.
   Callback<> on_recovered;
 
+  // The answer to the oldest `ask`. If true, one stream may be opened with no `done`.
+  Callback<bool> on_promise;
+
   // False once it is draining, over or full, or has been a second without a circuit: start another
   // session. A stream that is opened within that second leaves when a circuit comes.
   bool accepts_streams() const;
@@ -84,6 +87,8 @@ class ClientTunnel final : public Tunnel {
   // Only while it `accepts_streams`. `already_read` is at most 64 KiB, and leaves with the request.
   // Call `attach` before, or inside, a `done` that reports kConfirmed. After `reset` it never runs.
   wire::StreamId open(std::uint16_t port, ByteSpan already_read = {}, OpenDone done = {});
+  // Asks the host to keep room for a stream. Unlike `open`, this reaches no backend.
+  void ask(std::uint16_t port);
   // The stream that early data asked for. Call it before anything else, and then `attach`.
   wire::StreamId open_early(std::uint16_t port, ByteSpan sent);
 };
@@ -102,6 +107,10 @@ class HostTunnel final : public Tunnel {
   // The client asks for a stream, exactly once. Answer with `attach`, `refuse` or `reset`, now or
   // later; the stream may have gone by then.
   Callback<wire::StreamId, std::uint16_t> on_open;
+
+  // Whether the next stream to that port is sure to be served, for a client that asks first. It
+  // must not destroy the tunnel.
+  std::function<bool(std::uint16_t)> promise = [](std::uint16_t /*port*/) { return false; };
 
   // The port is closed or its backend is down; or, with `busy`, there is no room.
   void refuse(wire::StreamId stream, bool busy = false);

@@ -176,6 +176,17 @@ struct Receipt {
   std::uint64_t offset = 0;
   LH_FIELDS(stream, reading, offset)
 };
+// Asks the host to promise a stream to that port, as a greeting does. No backend hears of it, so
+// the client is still free to take its application to another instance.
+struct Ask {
+  std::uint16_t port = 0;
+  LH_FIELDS(port)
+};
+// One for each Ask, in order.
+struct Promise {
+  bool given = false;
+  LH_FIELDS(given)
+};
 // Means nothing, but its record must be acknowledged.
 struct Ping {};
 // The client is to open no more streams, and to say goodbye after its last.
@@ -196,7 +207,8 @@ using Frame =
     OneOf<Kind<0, frame::Padding>, Kind<1, frame::Data>, Kind<2, frame::Open>,
           Kind<3, frame::Opened>, Kind<4, frame::Refused>, Kind<5, frame::Credit>,
           Kind<6, frame::Fin>, Kind<7, frame::Reset>, Kind<8, frame::Receipt>, Kind<9, frame::Ping>,
-          Kind<10, frame::Drain>, Kind<11, frame::WayBack>, Kind<12, frame::Question>, LaterKinds>;
+          Kind<10, frame::Drain>, Kind<11, frame::WayBack>, Kind<12, frame::Question>,
+          Kind<13, frame::Ask>, Kind<14, frame::Promise>, LaterKinds>;
 LH_MESSAGE(Frame);
 
 inline constexpr std::size_t kDataHeaderSize = 7;

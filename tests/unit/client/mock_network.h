@@ -46,7 +46,7 @@ class MockNetwork {
   // Runs a visit to its end, or for `span`.
   void run(Duration span = 1min) {
     const Time began = scheduler.now();
-    visit = std::make_unique<Visit>(scheduler, random, std::make_unique<Port>(*this));
+    visit = std::make_unique<Visit>(scheduler, random, std::make_unique<Port>(*this), aim);
     const auto end = [this, began] {
       ++endings;
       took = scheduler.now() - began;
@@ -74,6 +74,7 @@ class MockNetwork {
   // Of a hello that rides in the lookup, if one does.
   std::optional<Fate> ride;
   wire::Refusal refusal;
+  Visit::Aim aim;
   std::optional<Fetched> cached;
   std::optional<Fetched> published = descriptor(1);
   // When nothing is published.
@@ -202,7 +203,7 @@ class MockNetwork {
       network_.quorums += quorum ? 1 : 0;
       const auto* contents = found ? std::get_if<DescriptorContents>(&found->reading) : nullptr;
       auto outcome = found ? network_.presence : network_.absence;
-      if (!quorum && contents != nullptr && !contents->instances.front().points.empty())
+      if (!quorum && contents != nullptr && !contents->instances.empty())
         outcome = LookupResult::Outcome::kNoQuorum;
       done_.start(4 * kLink, [on_done, outcome] { on_done(outcome); });
     }

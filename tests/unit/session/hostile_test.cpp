@@ -116,6 +116,7 @@ TEST(Hostile, IllegalFramesEndTheSession) {
       {frame::Data{kFirst, 1}, frame::Fin{kFirst}, frame::Question{kFirst, 1}},
       {frame::Padding{}, frame::Ping{}},
       {frame::Drain{}, frame::Drain{}},
+      {frame::Promise{true}},
   };
   for (std::size_t i = 0; i < to_either.size(); ++i) {
     std::vector<Frame> frames = to_either[i];
@@ -124,6 +125,7 @@ TEST(Hostile, IllegalFramesEndTheSession) {
     EXPECT_TRUE(ends(Side::kClient, frames)) << i;
   }
   EXPECT_TRUE(ends(Side::kHost, {frame::WayBack{}}));
+  EXPECT_TRUE(ends(Side::kClient, {frame::Ask{80}}));
   EXPECT_TRUE(ends(Side::kClient,
                    {frame::Opened{kFirst}, frame::Data{kFirst, 1}, frame::Question{kFirst, 1}}));
   EXPECT_TRUE(ends(Side::kClient, {frame::Data{kFirst, 1}}));
@@ -168,6 +170,15 @@ TEST(Hostile, OpeningAndResettingStartsOnlySoManyDials) {
   }
   EXPECT_EQ(victim.dials, kMostStreams);
   EXPECT_FALSE(victim.ended);
+}
+
+TEST(Hostile, AskingDialsNothingAndCostsOnlySoManyLooksAtABackend) {
+  Victim victim(Side::kHost);
+  int looks = 0;
+  victim.session->promise = [&](std::uint16_t /*port*/) { return ++looks > 0; };
+  victim.send(std::vector<Frame>(200, frame::Ask{80}));
+  EXPECT_FALSE(victim.settle());
+  EXPECT_EQ(std::tuple(looks, victim.dials), std::tuple(32, 1U));
 }
 
 TEST(Hostile, AnswersThatAreNeverAcknowledgedDoNotPileUp) {
