@@ -33,6 +33,12 @@ def open_stream(lab, client, address, user):
     return stream
 
 
+def await_resume_by_newest_descriptor(client):
+    """One lookup may be under way, so it waits until a later one has ended."""
+    before = client.status()["since_start"]["lookups"]
+    eventually(lambda: client.status()["since_start"]["lookups"] >= before + 2, "its lookups")
+
+
 def assert_alive(stream):
     stream.sendall(b"still here")
     assert read_exactly(stream, 10) == b"still here"
@@ -161,12 +167,12 @@ def stream_older_than_its_hosts_points(lab, network, valve):
     eventually(lambda: service(first)["revision"] > before)
     time.sleep(2)
     run("publish", "--state", first.state)
-    return first, stream
+    return client, first, stream
 
 
 def test_a_stream_older_than_its_hosts_points_outlives_a_take_over_and_a_broken_path(lab, network):
     valve = Valve(lab)
-    first, stream = stream_older_than_its_hosts_points(lab, network, valve)
+    _, first, stream = stream_older_than_its_hosts_points(lab, network, valve)
     replace(lab, network, first, "--private", "--take-over")
     eventually(lambda: has_given_way(first))
     assert_alive(stream)
@@ -236,7 +242,7 @@ def test_a_stream_outlives_a_take_over_that_its_client_was_not_told_of(lab, netw
 
 
 @pytest.mark.parametrize("flags", [[], ["--standby"]], ids=["newcomer", "standby"])
-def test_a_stream_outlives_a_refusal_by_a_host_of_lower_rank(lab, network, flags):
+def test_a_stream_outlives_a_take_over_by_a_host_of_lower_rank(lab, network, flags):
     client, first = lab.client(network), first_host(lab, network)
     stream = open_stream(lab, client, first.address, "user")
     assert_alive(stream)
@@ -244,7 +250,7 @@ def test_a_stream_outlives_a_refusal_by_a_host_of_lower_rank(lab, network, flags
     second = host_with(lab, network, first.state / "keys", b"2", *flags)
     eventually(lambda: service(second)["reachable"])
     stream.sendall(b"?")
-    eventually(lambda: service(second)["refused"], "the resume to reach the second host")
+    await_resume_by_newest_descriptor(client)
     assert answerer(client, first.address, "user") == b"2"
     first.resume()
     assert stream.recv(1) == b"?"
@@ -264,11 +270,11 @@ def test_a_stream_outlives_its_hosts_closed_links_while_a_newcomer_starts(lab, n
 
 def test_a_stream_older_than_its_hosts_points_outlives_an_untold_take_over(lab, network):
     valve = Valve(lab)
-    first, stream = stream_older_than_its_hosts_points(lab, network, valve)
+    client, first, stream = stream_older_than_its_hosts_points(lab, network, valve)
     first.pause()
-    second = replace(lab, network, first, "--private", "--take-over")
+    replace(lab, network, first, "--private", "--take-over")
     valve.break_links()
-    eventually(lambda: service(second)["refused"], "the resume to reach the second host")
+    await_resume_by_newest_descriptor(client)
     first.resume()
     stream.sendall(b"?")
     assert select.select([stream], [], [], 15)[0], "the stream has not resumed"
