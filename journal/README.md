@@ -80,6 +80,8 @@ and what went wrong. Today's figures are under `docs/`.
 | [admission](admission.md) | How a host learns what load it can take |
 | [crowds](crowds.md) | What limits the visits that one host can serve |
 | [standby](standby.md) | Two hosts with one key |
+| [replace](replace.md) | Two processes on one state folder, and systemd |
+| [health-checks](health-checks.md) | A health check that visitors cannot fail |
 | [machine-faults](machine-faults.md) | Slow disks, stuck logs, truncated stores, a relay's memory and packets that vanish |
 | [running-a-host](running-a-host.md) | Metrics, allowed clients and offline keys |
 

@@ -18,6 +18,7 @@ int main(int argc, char** argv) {
       lh::run_program_command(),
       lh::status_command(),
       lh::reload_command(),
+      lh::restart_command(),
       lh::rejoin_command(),
       lh::publish_command(),
       lh::fetch_command(),

@@ -4,6 +4,7 @@
 
 #include <mutex>
 
+#include "base/disk_hold.h"
 #include "base/error.h"
 #include "base/log.h"
 
@@ -101,7 +102,9 @@ class SavedFile::Slot {
 SavedFile::SavedFile(Scheduler& scheduler, Path path, Reread reread)
     : scheduler_(scheduler), slot_(std::make_shared<Slot>(std::move(path), reread)) {}
 
-SavedFile::~SavedFile() { note(slot_->write(false)); }
+SavedFile::~SavedFile() {
+  if (!is_disk_held(scheduler_)) note(slot_->write(false));
+}
 
 const Path& SavedFile::path() const { return slot_->path(); }
 
@@ -125,6 +128,7 @@ void SavedFile::write(DiskDone done) {
 }
 
 bool SavedFile::save_now(Bytes content) {
+  if (is_disk_held(scheduler_)) return false;
   slot_->fill(std::move(content));
   retry_.stop();
   note(slot_->write(false));

@@ -23,6 +23,7 @@ Command fetch_command();
 Command check_command();
 Command status_command();
 Command reload_command();
+Command restart_command();
 Command rejoin_command();
 Command publish_command();
 

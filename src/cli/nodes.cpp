@@ -157,7 +157,9 @@ int run_node(Daemon& daemon, const std::optional<Endpoint>& metrics_address,
              std::string (*page)(const Json&), const std::function<Json()>& status) {
   std::optional<MetricsServer> metrics;
   if (metrics_address) {
-    metrics.emplace(daemon.loop(), *metrics_address, [&] { return page(daemon.status()); });
+    metrics.emplace(daemon.loop(), *metrics_address,
+                    MetricsServer::Pages{[&] { return page(daemon.status()); },
+                                         [&] { return trouble_in(daemon.status()); }});
   }
   return daemon.run(status);
 }

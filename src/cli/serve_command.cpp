@@ -6,7 +6,9 @@
 #include "base/log.h"
 #include "cli/commands.h"
 #include "daemon/daemon.h"
+#include "daemon/lender.h"
 #include "daemon/metrics.h"
+#include "daemon/replacement.h"
 #include "daemon/serve_config.h"
 #include "daemon/serve_control.h"
 
@@ -27,8 +29,8 @@ struct Reloadable {
   explicit Reloadable(const Arguments& arguments)
       : services(read_services(arguments)), drain(arguments["drain"].duration()) {}
   static std::vector<std::string_view> options() {
-    return {"port",  "framed",  "early-data", "private", "service",
-            "empty", "standby", "take-over",  "drain",   "forget-route"};
+    return {"port",    "health",    "framed", "early-data", "private", "service",     "empty",
+            "standby", "take-over", "drain",  "shared",     "replace", "forget-route"};
   }
 
   std::vector<ServiceConfig> services;
@@ -49,10 +51,86 @@ std::set<std::string> troubles_of(const Json& status, const HostControl& control
     for (const Json& port : service["ports_down"]) {
       troubles.insert(fmt::format("{}: the backend of port {} is down", subject, port.dump()));
     }
+    if (service.contains("unwell")) troubles.insert(subject + ": " + service.value("unwell", ""));
     if (service.contains("trouble")) troubles.insert(subject + ": " + service.value("trouble", ""));
   }
   return troubles;
 }
+
+MetricsServer::Pages metrics_pages(const Daemon& daemon, const HostControl& control) {
+  const auto is_named = [&control](const std::string& name) { return !control.is_ephemeral(name); };
+  const auto trouble = [&daemon, &control]() -> std::optional<std::string> {
+    const Json health = daemon.health();
+    auto why = trouble_in(health);
+    for (const Json& service : health["services"]) {
+      const std::string name = service["name"];
+      const std::string subject = "service '" + name + "'";
+      if (why && why->starts_with(subject) && control.is_ephemeral(name)) {
+        return "an ephemeral service" + why->substr(subject.size());
+      }
+    }
+    return why;
+  };
+  return {[&daemon, is_named] { return host_metrics(daemon.status(), is_named); }, trouble};
+}
+
+Loan claim_state(const Arguments& arguments) {
+  const Path state = arguments["state"].path();
+  if (arguments.flag("replace")) return borrow_folder(state);
+  try {
+    return {StateFolder::claim(state)};
+  } catch (const FolderInUse& error) {
+    throw Error(fmt::format("{}; if that is a host, --replace takes its place", error.what()));
+  }
+}
+
+// A process's time as the host of its state folder, with the metrics port that goes with that: from
+// when it has replaced any other, until it is replaced.
+class Tenure {
+ public:
+  Tenure(const Arguments& arguments, Daemon& daemon, Host& host, HostControl& control, Loan loan,
+         const std::optional<Endpoint>& metrics_address)
+      : loan_(std::move(loan)),
+        pages_(metrics_pages(daemon, control)),
+        metrics_name_(metrics_address ? metrics_address->to_string() : ""),
+        lender_(daemon,
+                {.terms = [&, this]() -> Json {
+                   return {{"services", standing_of(host)},
+                           {"added", control.bequest()},
+                           {"metrics", metrics_name_}};
+                 },
+                 .metrics = [this] { return metrics_ ? metrics_->descriptor() : -1; },
+                 .needs_restart = [&] { return arguments.needs_restart(Reloadable::options()); }}) {
+    lender_.on_replaced = [this] {
+      if (metrics_) metrics_->stop_accepting();
+    };
+    if (loan_.terms.value("metrics", "") != metrics_name_) loan_.metrics = FileDescriptor();
+    if (metrics_address && !loan_.metrics)
+      metrics_.emplace(daemon.loop(), *metrics_address, pages_);
+    if (!loan_.lender) return;
+    control.inherit(loan_.terms.at("added"));
+    replacement_.emplace(daemon.loop(), host, std::move(loan_.lender), loan_.terms.at("services"));
+    replacement_->on_done = [&, this] {
+      daemon.take_place();
+      if (loan_.metrics) metrics_.emplace(daemon.loop(), std::move(loan_.metrics), pages_);
+    };
+    replacement_->on_failed = [&](const std::string& why) {
+      daemon.give_up("the running host was not replaced, and goes on: " + why);
+    };
+  }
+
+  void stop_replacing() {
+    if (replacement_) replacement_->call_off();
+  }
+
+ private:
+  Loan loan_;
+  MetricsServer::Pages pages_;
+  std::string metrics_name_;
+  std::optional<MetricsServer> metrics_;
+  std::optional<Replacement> replacement_;
+  Lender lender_;
+};
 
 int serve(const Arguments& arguments) {
   Host::Options options;
@@ -67,7 +145,10 @@ int serve(const Arguments& arguments) {
   Duration longest_drain = given.drain;
   const auto metrics_address = read_metrics_address(arguments);
 
-  Daemon daemon(arguments, "host");
+  Loan loan = claim_state(arguments);
+  Daemon daemon(arguments, "host", std::move(loan.lock));
+  if (!loan.lender) daemon.take_place();
+  for (ServiceConfig& service : options.services) service.replaces = static_cast<bool>(loan.lender);
   daemon.watch_disk();
   options.state = daemon.state();
   Access access(daemon.loop(), daemon.state(), settings);
@@ -82,13 +163,7 @@ int serve(const Arguments& arguments) {
   host.on_removed = [&](const std::string& name, const ServiceKey& key) {
     daemon.announce_removal(name, format_address(key));
   };
-  std::optional<MetricsServer> metrics;
-  if (metrics_address) {
-    metrics.emplace(daemon.loop(), *metrics_address, [&] {
-      return host_metrics(daemon.status(),
-                          [&](const std::string& name) { return !control.is_ephemeral(name); });
-    });
-  }
+  Tenure tenure(arguments, daemon, host, control, std::move(loan), metrics_address);
   daemon.role_health = [&] { return host.health(); };
   daemon.troubles = [&] { return troubles_of(host.health(), control); };
   daemon.reload = [&](const DiskDone& done) {
@@ -106,6 +181,7 @@ int serve(const Arguments& arguments) {
     });
   };
   daemon.drain = [&](bool hurried, const Task& stop) {
+    tenure.stop_replacing();
     host.drain(hurried ? 0s : longest_drain, stop);
   };
   return daemon.run([&] { return host.status(); });
@@ -117,23 +193,31 @@ Command serve_command() {
   return {
       .name = "serve",
       .summary = "Host services, and print each one's name and address once it can be visited.",
-      .example = "lanternhouse serve --network network.toml --port 80=127.0.0.1:8080",
+      .example =
+          "lanternhouse serve --network network.toml --port 80=127.0.0.1:8080\n"
+          "lanternhouse serve --port 80=127.0.0.1:8080 --health 80=/health --shared\n"
+          "lanternhouse serve --config host.toml --replace",
       .options =
           {network_option(),
            state_option("host"),
            {"port", "PORT=BACKEND",
             "A port of the service named 'default'. A backend is HOST:PORT or unix:PATH",
             Option::kList},
+           health_option(),
            framed_option(),
            early_data_option(),
            {"private", "", "Admit only allowed clients to the service named 'default'",
             Option::kSwitch},
            {"service", "", "A service: its name, ports and address", Option::kFileTable},
            {"empty", "", "Start even with no service", Option::kSwitch},
+           shared_option(),
            {"standby", "", "Give way to any other host with the same keys, even a later one",
             Option::kSwitch},
            {"take-over", "",
             "Serve even if another host with the same keys does, and have that one stand by",
+            Option::kSwitch},
+           {"replace", "",
+            "Take the place of the host that is running on this --state, with no outage",
             Option::kSwitch},
            metrics_option(),
            {"drain", "TIME", "How long streams may go on after SIGTERM", Option::kValue, "5s"},

@@ -55,13 +55,15 @@ Json add_request(const Arguments& arguments) {
                {"private", arguments.flag("private")},
                {"framed", arguments.flag("framed")},
                {"early-data", arguments.flag("early-data")},
+               {"shared", arguments.flag("shared")},
                {"ephemeral", arguments.flag("ephemeral")}};
   for (const auto& [number, port] : read_port_flags(arguments)) {
     const Path* path = std::get_if<Path>(&port.backend);
-    request["ports"][std::to_string(number)] =
-        port.name         ? fmt::format("{}:{}", port.name->host, port.name->port)
-        : path != nullptr ? "unix:" + path->string()
-                          : std::get<Endpoint>(port.backend).to_string();
+    Json& table = request["ports"][std::to_string(number)];
+    if (port.health) table["health"] = *port.health;
+    table["backend"] = port.name         ? fmt::format("{}:{}", port.name->host, port.name->port)
+                       : path != nullptr ? "unix:" + path->string()
+                                         : std::get<Endpoint>(port.backend).to_string();
   }
   if (const Setting* key = arguments.find("key"))
     request["key"] = to_hex(require_key(key->path()).bytes);
@@ -102,6 +104,17 @@ std::string describe_services(const Json& answer) {
   return rows.empty() ? "no services" : rows;
 }
 
+std::string describe_revocation(const Json& answer) {
+  std::string lines = "revoked: " + answer.at("revoked").get<std::string>();
+  for (const Json& instance : answer.at("unconfirmed")) {
+    lines += fmt::format(
+        "\nunconfirmed: instance {} has not answered. If it is alive, it may admit that client "
+        "until it is next in touch; run 'revoke' there too",
+        instance.get<std::string>());
+  }
+  return lines;
+}
+
 int make_key(const Arguments& arguments) {
   const Path state = arguments["state"].path();
   const std::string name = read_name(arguments["name"]);
@@ -140,8 +153,10 @@ Command service_add_command() {
           .options = {name_operand(),
                       {"port", "PORT=BACKEND", "A backend is HOST:PORT or unix:PATH", Option::kList,
                        "", true},
+                      health_option(),
                       framed_option(),
                       early_data_option(),
+                      shared_option(),
                       {"key", "FILE", "Use this key, which the host does not store"},
                       {"private", "", "Admit only the clients that are allowed", Option::kSwitch},
                       {"ephemeral", "", "Store nothing, and serve only while this command runs",
@@ -167,8 +182,9 @@ Command service_allow_command() {
 }
 
 Command service_revoke_command() {
-  return request_command("revoke", "Shut a client out, and end its streams at once.", " ssh alice",
-                         {name_operand(), client_operand()});
+  return request_command("revoke",
+                         "Shut a client out on every host of a service, and end its streams.",
+                         " ssh alice", {name_operand(), client_operand()}, describe_revocation);
 }
 
 Command service_key_command() {

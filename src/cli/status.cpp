@@ -11,6 +11,8 @@ namespace lh {
 namespace {
 
 constexpr Duration kStatusPatience = 10s;
+// Thousands of services take minutes to publish.
+constexpr Duration kRestartPatience = 30min;
 
 Json status_of(const Path& state) { return ask(state, {{"command", "status"}}, kStatusPatience); }
 
@@ -41,6 +43,11 @@ int show_status(const Arguments& arguments) {
   return arguments.flag("check") && !status.value("healthy", false) ? 1 : 0;
 }
 
+int restart(const Arguments& arguments, bool if_needed) {
+  const Json request{{"command", "restart"}, {"if-needed", if_needed}};
+  return print_answer(arguments, ask(arguments["state"].path(), request, kRestartPatience));
+}
+
 }  // namespace
 
 Command status_command() {
@@ -58,10 +65,26 @@ Command reload_command() {
   return {.name = "reload",
           .summary = "Have a running host reread its file, and fail if it cannot.",
           .example = "lanternhouse reload --state ./host",
-          .options = {state_option("host"), json_option()},
+          .options = {state_option("host"),
+                      {"or-restart", "",
+                       "Restart it if its program has been upgraded, or a setting takes that",
+                       Option::kSwitch},
+                      json_option()},
           .run = [](const Arguments& arguments) {
+            if (arguments.flag("or-restart")) return restart(arguments, true);
             return print_answer(arguments, ask(arguments["state"].path(), {{"command", "reload"}}));
           }};
+}
+
+Command restart_command() {
+  return {.name = "restart",
+          .summary =
+              "Have a running host start itself again, with no outage.\n"
+              "It runs its own command with --replace, from the program as that now is on disk.\n"
+              "If the new process fails to start, the old one goes on.",
+          .example = "lanternhouse restart --state ./host",
+          .options = {state_option("host"), json_option()},
+          .run = [](const Arguments& arguments) { return restart(arguments, false); }};
 }
 
 Command rejoin_command() {

@@ -63,16 +63,27 @@ Arguments::Arguments(std::vector<Option> options, Setting flags)
   }
 }
 
-Arguments Arguments::reread(const std::vector<std::string_view>& changeable) const {
-  Arguments now(options_, flags_);
+const Option* Arguments::first_change(const Arguments& now,
+                                      const std::vector<std::string_view>& changeable) const {
   for (const Option& option : options_) {
     if (std::ranges::count(changeable, option.name) > 0) continue;
-    if (values_of(option, now) == values_of(option, *this)) continue;
-    const std::vector<Setting> given = now.all(option.name);
+    if (values_of(option, now) != values_of(option, *this)) return &option;
+  }
+  return nullptr;
+}
+
+Arguments Arguments::reread(const std::vector<std::string_view>& changeable) const {
+  Arguments now(options_, flags_);
+  if (const Option* option = first_change(now, changeable)) {
+    const std::vector<Setting> given = now.all(option->name);
     (given.empty() ? now : given.front())
-        .fail(fmt::format("'{}' has changed, which takes a restart", option.name));
+        .fail(fmt::format("'{}' has changed, which takes a restart", option->name));
   }
   return now;
+}
+
+bool Arguments::needs_restart(const std::vector<std::string_view>& changeable) const {
+  return first_change(Arguments(options_, flags_), changeable) != nullptr;
 }
 
 Path default_state(std::string_view role) {

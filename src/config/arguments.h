@@ -37,8 +37,13 @@ class Arguments : public Setting {
   // The same flags over the file as it is now. Throws UsageError, also if any but these options
   // has changed.
   Arguments reread(const std::vector<std::string_view>& changeable) const;
+  // Whether one of the others has. Throws UsageError for a mistake in the file.
+  bool needs_restart(const std::vector<std::string_view>& changeable) const;
 
  private:
+  const Option* first_change(const Arguments& now,
+                             const std::vector<std::string_view>& changeable) const;
+
   std::vector<Option> options_;
   Setting flags_;
 };

@@ -7,6 +7,9 @@
 // What a daemon answers, and how a command shows it.
 namespace lh {
 
+// The error of a request that changed nothing, and that the host's next process will take.
+inline constexpr std::string_view kBeingReplaced = "being_replaced";
+
 // {"error", "message"}: a word for programs and a sentence for people.
 Json failure(std::string_view error, std::string_view message);
 

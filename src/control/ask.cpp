@@ -1,16 +1,24 @@
 #include "control/ask.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
 
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "base/error.h"
 #include "base/output.h"
 #include "control/answer.h"
+#include "runtime/descriptor_passing.h"
 #include "runtime/state_folder.h"
-#include "runtime/system_loop.h"
+#include "runtime/system_socket.h"
 
 namespace lh {
+namespace {
+
+constexpr Duration kRetryGap = 100ms;
+
+}  // namespace
 
 Question::Question(SystemLoop& loop, Path state, const Json& request, Duration patience)
     : state_(std::move(state)), unsent_(json_line(request) + "\n"), deadline_(loop) {
@@ -30,12 +38,20 @@ void Question::write() {
   const Transfer sent = socket_->write(bytes_of(unsent_));
   unsent_.erase(0, sent.size);
   // A daemon that refuses a request before its end has still answered.
-  if (unsent_.empty() || sent.status == Transfer::kFailed) return read();
+  if (unsent_.empty() || sent.status == Transfer::kFailed) {
+    return socket_->when_readable([this] { read(); });
+  }
   socket_->when_writable([this] { write(); });
 }
 
 void Question::read() {
   ByteArray<16384> block{};
+  const int channel = descriptor_of(*socket_);
+  // It is readable, and a read would drop the descriptor.
+  if (received_.empty() && is_descriptor_next(channel)) {
+    enclosed_.emplace_back(receive_descriptor(channel));
+    return socket_->when_readable([this] { read(); });
+  }
   Transfer got;
   while ((got = socket_->read(block)).status == Transfer::kDone) {
     received_ += text_of(ByteSpan(block).first(got.size));
@@ -45,6 +61,7 @@ void Question::read() {
     return on_answer(Json::parse(received_));
   }
   if (got.status == Transfer::kWouldBlock) return socket_->when_readable([this] { read(); });
+  cut_ = true;
   fail("failed", "the daemon in {} stopped before it answered");
 }
 
@@ -52,6 +69,10 @@ void Question::fail(std::string_view error, const std::string& format) {
   deadline_.stop();
   socket_.reset();
   on_answer(failure(error, fmt::format(fmt::runtime(format), state_.string())));
+}
+
+FileDescriptor Question::take_connection() {
+  return FileDescriptor(fcntl(descriptor_of(*std::exchange(socket_, nullptr)), F_DUPFD_CLOEXEC, 0));
 }
 
 Json Question::await(SystemLoop& loop) {
@@ -66,7 +87,10 @@ Json Question::await(SystemLoop& loop) {
 
 Json ask(const Path& state, const Json& request, Duration patience) {
   SystemLoop loop;
-  return Question(loop, state, request, patience).await(loop);
+  for (const Time deadline = loop.now() + patience;; std::this_thread::sleep_for(kRetryGap)) {
+    Json answer = Question(loop, state, request, patience).await(loop);
+    if (answer.value("error", "") != kBeingReplaced || loop.now() >= deadline) return answer;
+  }
 }
 
 int print_answer(const Arguments& arguments, const Json& answer,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/file_descriptor.h"
 #include "base/json.h"
 #include "config/arguments.h"
 #include "runtime/system_loop.h"
@@ -18,6 +19,12 @@ class Question {
   Json await(SystemLoop& loop);
   // After an answer that was no failure: runs `task` when the daemon goes.
   void when_hung_up(Task task) { socket_->when_broken(std::move(task)); }
+  // Whether the daemon went before it had answered.
+  bool was_cut() const { return cut_; }
+  // See Reply::enclose.
+  std::vector<FileDescriptor> take_enclosed() { return std::move(enclosed_); }
+  // After an answer: the connection, to outlast this and its loop.
+  FileDescriptor take_connection();
 
  private:
   void begin(std::error_code error);
@@ -29,10 +36,12 @@ class Question {
   std::unique_ptr<Socket> socket_;
   std::string unsent_;
   std::string received_;
+  std::vector<FileDescriptor> enclosed_;
+  bool cut_ = false;
   Timer deadline_;
 };
 
-// Asks, waits for the answer, and hangs up.
+// Asks, waits for the answer, and hangs up. A host that is being replaced is asked again.
 Json ask(const Path& state, const Json& request, Duration patience = 60s);
 
 // Prints an answer as --json asks, and returns the exit status. Without --json, `describe` gives

@@ -6,6 +6,8 @@
 
 #include "base/error.h"
 #include "control/answer.h"
+#include "runtime/descriptor_passing.h"
+#include "runtime/system_socket.h"
 
 namespace lh {
 namespace {
@@ -27,7 +29,7 @@ Json parse_request(std::string_view line) {
   return request;
 }
 
-void allow_only(const Json& request, const std::vector<std::string>& fields) {
+void allow_fields(const Json& request, const std::vector<std::string>& fields) {
   for (const auto& field : request.items()) {
     if (field.key() == "command" || std::ranges::count(fields, field.key()) > 0) continue;
     throw UsageError(fields.empty()
@@ -112,7 +114,7 @@ class ControlConnection : public std::enable_shared_from_this<ControlConnection>
       if (request.contains("id")) id = request["id"];
       request.erase("id");
       if (request["command"] != "events") return server_.dispatch(request, reply);
-      allow_only(request, {});
+      allow_fields(request, {});
       listens_ = true;
       reply.send({{"events", true}});
     });
@@ -191,6 +193,12 @@ void Reply::fail(std::string_view error, std::string_view message) const {
   send(failure(error, message));
 }
 
+void Reply::enclose(int descriptor) const {
+  if (const auto connection = debt_->waiting()) {
+    send_descriptor(descriptor_of(*connection->socket_), descriptor);
+  }
+}
+
 void Reply::attempt(const Task& work) const {
   try {
     work();
@@ -217,12 +225,25 @@ void Reply::on_hangup(Task task) const {
   }
 }
 
-ControlServer::ControlServer(Loop& loop, const Path& socket) : loop_(loop) {
+ControlServer::ControlServer(Loop& loop) : loop_(loop) {}
+
+ControlServer::ControlServer(Loop& loop, const Path& socket) : loop_(loop) { listen(socket); }
+
+ControlServer::~ControlServer() = default;
+
+void ControlServer::listen(const Path& socket) {
   // Its folder is locked, so whatever is there is left over, perhaps from a backup or another user.
   std::error_code ignored;
   std::filesystem::remove(socket, ignored);
-  listener_.emplace(loop, socket, [this](auto accepted) { accept(std::move(accepted)); });
+  listener_.emplace(loop_, socket, [this](auto accepted) { accept(std::move(accepted)); });
 }
+
+void ControlServer::allow_only(std::vector<std::string> commands, const Json& refusal) {
+  allowed_ = std::move(commands);
+  refusal_ = std::make_unique<Json>(refusal);
+}
+
+void ControlServer::allow_all() { refusal_.reset(); }
 
 void ControlServer::handle(const std::string& command, std::vector<std::string> fields,
                            Handler handler) {
@@ -258,7 +279,8 @@ void ControlServer::dispatch(const Json& request, const Reply& reply) const {
     return reply.fail("unknown_command",
                       fmt::format("the daemon in that state folder does not take '{}'", command));
   }
-  allow_only(request, handler->second.fields);
+  allow_fields(request, handler->second.fields);
+  if (refusal_ && std::ranges::count(allowed_, command) == 0) return reply.send(*refusal_);
   handler->second.handler(request, reply);
 }
 

@@ -24,6 +24,9 @@ class Reply {
   void fail(std::string_view error, std::string_view message) const;
   // The answer to give, in place of a failure, if the last Reply is destroyed.
   void otherwise(const Json& answer) const;
+  // Sends a copy of a descriptor, or -1, ahead of the answer. Only for a connection's first
+  // request.
+  void enclose(int descriptor) const;
   // Runs `work` now, and fails the request with whatever that throws.
   void attempt(const Task& work) const;
 
@@ -42,7 +45,15 @@ class ControlServer {
   // `request` is an object. If the handler throws, the asker gets that as a failure.
   using Handler = std::function<void(const Json& request, const Reply& reply)>;
 
+  explicit ControlServer(Loop& loop);
   ControlServer(Loop& loop, const Path& socket);
+  ~ControlServer();
+
+  // Takes connections there, in place of whatever is there. Throws Error.
+  void listen(const Path& socket);
+  // Until `allow_all`, any other command gets that answer.
+  void allow_only(std::vector<std::string> commands, const Json& refusal);
+  void allow_all();
 
   // A request with any field but these, "command" and "id" is refused.
   void handle(const std::string& command, std::vector<std::string> fields, Handler handler);
@@ -66,6 +77,8 @@ class ControlServer {
   std::map<std::string, Known> handlers_;
   std::map<const ControlConnection*, std::shared_ptr<ControlConnection>> connections_;
   std::optional<Listener> listener_;
+  std::vector<std::string> allowed_;
+  std::unique_ptr<Json> refusal_;
 };
 
 }  // namespace lh

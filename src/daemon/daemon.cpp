@@ -66,11 +66,16 @@ void tell_service_manager(std::string_view news) {
 }  // namespace
 
 Daemon::Daemon(const Arguments& arguments, std::string role)
+    : Daemon(arguments, std::move(role), std::nullopt) {
+  take_place();
+}
+
+Daemon::Daemon(const Arguments& arguments, std::string role, std::optional<FolderLock> lock)
     : role_(std::move(role)),
       output_(STDOUT_FILENO),
       log_(STDERR_FILENO),
-      state_(arguments["state"].path()),
-      control_(loop_, control_socket(state_.path())) {
+      state_(arguments["state"].path(), std::move(lock)),
+      control_(loop_) {
   raise_open_file_limit();
   loop_.on_signal(SIGTERM, [this] { stop(); });
   loop_.on_signal(SIGINT, [this] { stop(); });
@@ -82,6 +87,24 @@ Daemon::Daemon(const Arguments& arguments, std::string role)
 }
 
 Daemon::~Daemon() { log::divert(nullptr); }
+
+void Daemon::take_place() {
+  control_.listen(control_socket(state_.path()));
+  in_place_ = true;
+  if (role_status_) tell_service_manager("READY=1");
+}
+
+void Daemon::give_way_to(int pid) {
+  tell_service_manager(fmt::format("MAINPID={}", pid));
+  in_place_ = false;
+  state_.unlock();
+  begin_draining();
+}
+
+void Daemon::give_up(std::string why) {
+  failure_ = std::move(why);
+  begin_draining();
+}
 
 void Daemon::print(std::string_view line) { output_.write(fmt::format("{}\n", line)); }
 
@@ -98,7 +121,7 @@ Json Daemon::status() const { return completed(role_status_()); }
 Json Daemon::health() const { return completed(role_health ? role_health() : role_status_()); }
 
 Json Daemon::completed(const Json& of_role) const {
-  Json answer{{"role", role_}, {"version", LH_VERSION}};
+  Json answer{{"role", role_}, {"version", LH_VERSION}, {"pid", getpid()}};
   answer.update(of_role);
   if (const auto trouble = disk_ ? disk_->trouble() : std::nullopt) {
     answer.update({{"healthy", false}, {"trouble", *trouble}});
@@ -125,17 +148,14 @@ int Daemon::run(const std::function<Json()>& status) {
     };
     disk_ ? disk_->refresh(answer) : answer();
   });
-  control_.handle("reload", {}, [this](const Json& /*request*/, const Reply& reply) {
-    try_reloading([reply](const auto& failure) {
-      failure ? reply.fail("failed", *failure) : reply.send({{"reloaded", true}});
-    });
-  });
+  control_.handle("reload", {},
+                  [this](const Json& /*request*/, const Reply& reply) { answer_reload(reply); });
   watch_for_changes();
   log_troubles();
   warn_of_open_keys(state_.path());
   log::info("Lanternhouse {} {} started", LH_VERSION, role_);
   // Its ports are open. Health must not hold up a boot, since it rests on other machines.
-  tell_service_manager("READY=1");
+  if (in_place_) tell_service_manager("READY=1");
   try {
     loop_.run();
   } catch (...) {
@@ -143,8 +163,15 @@ int Daemon::run(const std::function<Json()>& status) {
     throw;
   }
   control_.close();
+  if (failure_) throw Error(*failure_);
   log::info("stopped");
   return 0;
+}
+
+void Daemon::answer_reload(const Reply& reply) const {
+  try_reloading([reply](const auto& failure) {
+    failure ? reply.fail("failed", *failure) : reply.send({{"reloaded", true}});
+  });
 }
 
 void Daemon::try_reloading(const DiskDone& done) const {
@@ -154,6 +181,7 @@ void Daemon::try_reloading(const DiskDone& done) const {
   };
   try {
     if (!reload) throw Error("only a host rereads its file; restart this daemon instead");
+    if (loop_.is_disk_held()) throw Error("another process is taking this host's place");
     reload(ended);
   } catch (const std::runtime_error& error) {
     ended(error.what());
@@ -209,9 +237,13 @@ void Daemon::announce_changes(const Json& now) {
 }
 
 void Daemon::stop() {
-  tell_service_manager("STOPPING=1");
+  if (in_place_) tell_service_manager("STOPPING=1");
   if (!drain || ++stop_signals_ > 2) return loop_.stop();
-  drain(stop_signals_ == 2, [this] { loop_.stop(); });
+  stop_signals_ == 1 ? begin_draining() : drain(true, [this] { loop_.stop(); });
+}
+
+void Daemon::begin_draining() {
+  if (!std::exchange(draining_, true)) drain(false, [this] { loop_.stop(); });
 }
 
 }  // namespace lh

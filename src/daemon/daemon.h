@@ -23,11 +23,25 @@ void raise_open_file_limit();
 class Daemon {
  public:
   Daemon(const Arguments& arguments, std::string role);
+  // With a lock that it may share with the daemon that it replaces. It takes no requests, and tells
+  // the service manager nothing, until `take_place`.
+  Daemon(const Arguments& arguments, std::string role, std::optional<FolderLock> lock);
   ~Daemon();
 
   SystemLoop& loop() { return loop_; }
   const Path& state() const { return state_.path(); }
   ControlServer& control() { return control_; }
+
+  int lock() const { return state_.lock().descriptor(); }
+
+  // Opens the control socket. Throws Error.
+  void take_place();
+  // Lets go of the state folder, and drains. That process is the service manager's daemon now.
+  void give_way_to(int pid);
+  // Drains as on SIGTERM, and then `run` throws Error.
+  void give_up(std::string why);
+  bool is_stopping() const { return draining_; }
+  void answer_reload(const Reply& reply) const;
 
   // A line on standard output. Like the log, it never waits for a reader.
   void print(std::string_view line);
@@ -61,6 +75,7 @@ class Daemon {
 
  private:
   void stop();
+  void begin_draining();
   std::set<std::string> trouble_in_status() const;
   void try_reloading(const DiskDone& done) const;
   void watch_for_changes();
@@ -70,6 +85,10 @@ class Daemon {
 
   std::string role_;
   int stop_signals_ = 0;
+  bool draining_ = false;
+  // It is the daemon of its state folder, and not one that is starting or has been replaced.
+  bool in_place_ = false;
+  std::optional<std::string> failure_;
   Task on_hang_up_ = [this] { try_reloading([](const auto& /*failure*/) {}); };
   LineWriter output_;
   LineWriter log_;

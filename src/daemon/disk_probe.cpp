@@ -1,5 +1,6 @@
 #include "daemon/disk_probe.h"
 
+#include "base/disk_hold.h"
 #include "base/log.h"
 
 namespace lh {
@@ -19,13 +20,14 @@ DiskProbe::DiskProbe(Scheduler& scheduler, Task write)
 
 void DiskProbe::refresh(const Task& done) {
   waiting_.push_back(done);
-  const bool fresh = scheduler_.now() < fresh_until_;
+  const bool fresh = scheduler_.now() < fresh_until_ || is_disk_held(scheduler_);
   if (!patience_.running()) patience_.start(fresh ? 0s : kPatience, [this] { answer(); });
   if (!fresh) probe();
 }
 
 void DiskProbe::probe() {
   if (began_) return;
+  if (is_disk_held(scheduler_)) return next_.start(kGap, [this] { probe(); });
   began_ = scheduler_.now();
   run_on_disk(scheduler_, write_, lifetime_.guard([this](const auto& failure) {
     if (!std::exchange(failure_, failure) && failure) log::warning("{}", *failure);

@@ -30,6 +30,7 @@ constexpr auto kOfHost = std::to_array<Metric>({
 constexpr auto kOfService = std::to_array<Metric>({
     {"reachable", "service_reachable", "1 if a visit would reach this host"},
     {"standing_by", "service_standing_by", "1 if it leaves the service to another host"},
+    {"shared", "service_shared", "1 if it serves beside other hosts that say so too"},
     {"acknowledged_by", "service_directories", "Directories that hold the descriptor"},
     {"introduction_points", "service_introduction_points", "Points that work"},
     {"ports_down", "service_backends_down", "Ports whose backend is down"},
@@ -40,6 +41,9 @@ constexpr auto kOfService = std::to_array<Metric>({
     {"busy", "service_busy_total", "Tries that its points have told busy"},
     {"signing_keys_expire", "service_signing_keys_expiry_timestamp_seconds", "When they run out"},
 });
+
+constexpr Metric kInstances{"instances", "service_instances",
+                            "Running hosts with its key, this one among them"};
 
 constexpr auto kOfRelay = std::to_array<Metric>({
     {"healthy", "healthy", "1 if status reports no trouble"},
@@ -81,11 +85,27 @@ std::string sample(const Metric& metric, const Json& status, std::string_view la
   return fmt::format("lanternhouse_{}{} {}\n", metric.name, labels, number);
 }
 
-std::string response(std::string_view status, std::string_view body) {
+std::string response(std::string_view status, std::string_view body, bool head_only) {
   return fmt::format(
       "HTTP/1.1 {}\r\nContent-Type: text/plain; version=0.0.4\r\nContent-Length: {}\r\n"
       "Connection: close\r\n\r\n{}",
-      status, body.size(), body);
+      status, body.size(), head_only ? "" : body);
+}
+
+// By state, and not by instance: each restart would make a new series.
+std::string instance_samples(const Json& service, const std::string& name) {
+  std::map<std::string, int> counts{
+      {"serving", 0}, {"standing_by", 0}, {"unwell", 0}, {"leaving", 0}, {"silent", 0}};
+  for (const Json& instance : service["instances"]) {
+    const std::string state = instance["state"];
+    ++counts[state != "well" ? state : (instance["serving"] == true ? "serving" : "standing_by")];
+  }
+  std::string lines;
+  for (const auto& [state, count] : counts) {
+    lines += fmt::format("lanternhouse_{}{{service=\"{}\",state=\"{}\"}} {}\n", kInstances.name,
+                         name, state, count);
+  }
+  return lines;
 }
 
 std::string page_of(std::span<const Metric> metrics, const Json& status) {
@@ -97,7 +117,7 @@ std::string page_of(std::span<const Metric> metrics, const Json& status) {
 }  // namespace
 
 Option metrics_option() {
-  return {"metrics", "HOST:PORT", "Offer Prometheus metrics at /metrics there"};
+  return {"metrics", "HOST:PORT", "Offer Prometheus metrics at /metrics there, and /healthz"};
 }
 
 std::optional<Endpoint> read_metrics_address(const Arguments& arguments) {
@@ -110,6 +130,12 @@ std::optional<Endpoint> read_metrics_address(const Arguments& arguments) {
     given->fail("must be a loopback or private address, since metrics can give a host away");
   }
   return address;
+}
+
+std::optional<std::string> trouble_in(const Json& status) {
+  if (status.value("healthy", false)) return std::nullopt;
+  const Json trouble = status.value("trouble", Json());
+  return trouble.is_string() ? trouble.get<std::string>() : "it is unhealthy";
 }
 
 std::string relay_metrics(const Json& status) { return page_of(kOfRelay, status); }
@@ -126,6 +152,10 @@ std::string host_metrics(const Json& status, const std::function<bool(const std:
       const auto name = service["name"].get<std::string>();
       if (named(name)) page += sample(metric, service, fmt::format("{{service=\"{}\"}}", name));
     }
+  }
+  page += heading(kInstances);
+  for (const Json& service : status["services"]) {
+    if (named(service["name"])) page += instance_samples(service, service["name"]);
   }
   return page;
 }
@@ -147,12 +177,7 @@ class MetricsServer::Scrape {
     if (request_.stage() == HttpMessage::Stage::kHead) {
       return socket_->when_readable([this] { read(); });
     }
-    const std::string& target = request_.text();
-    const bool wanted = request_.stage() != HttpMessage::Stage::kMalformed &&
-                        request_.method() == "GET" &&
-                        target.substr(0, target.find('?')) == "/metrics";
-    unsent_ = wanted ? response("200 OK", server_.page_())
-                     : response("404 Not Found", "There is only GET /metrics.\n");
+    unsent_ = server_.answer(request_);
     write();
   }
 
@@ -172,13 +197,33 @@ class MetricsServer::Scrape {
   Timer limit_;
 };
 
-MetricsServer::MetricsServer(Loop& loop, const SocketAddress& address,
-                             std::function<std::string()> page)
-    : page_(std::move(page)),
-      listener_(loop, address, [this, &loop](std::unique_ptr<Socket> socket) {
-        if (scrapes_.size() >= kMostScrapes) return;
-        scrapes_.add(std::make_unique<Scrape>(loop, *this, std::move(socket)));
-      }) {}
+MetricsServer::MetricsServer(SystemLoop& loop, const Endpoint& address, Pages pages)
+    : pages_(std::move(pages)), listener_(hold_port(loop, address, acceptor(loop))) {}
+
+MetricsServer::MetricsServer(SystemLoop& loop, FileDescriptor listener, Pages pages)
+    : pages_(std::move(pages)), listener_(adopt_port(loop, listener.release(), acceptor(loop))) {}
+
+Listener::Accepted MetricsServer::acceptor(Loop& loop) {
+  return [this, &loop](std::unique_ptr<Socket> socket) {
+    if (scrapes_.size() >= kMostScrapes) return;
+    scrapes_.add(std::make_unique<Scrape>(loop, *this, std::move(socket)));
+  };
+}
+
+std::string MetricsServer::answer(const HttpMessage& request) const {
+  const bool parsed = request.stage() != HttpMessage::Stage::kMalformed;
+  const bool head = parsed && request.method() == "HEAD";
+  const std::string path = head || (parsed && request.method() == "GET")
+                               ? request.text().substr(0, request.text().find('?'))
+                               : "";
+  if (path == "/metrics") return response("200 OK", pages_.metrics(), head);
+  if (path != "/healthz") {
+    return response("404 Not Found", "There are only GET /metrics and GET /healthz.\n", head);
+  }
+  const auto trouble = pages_.trouble();
+  return response(trouble ? "503 Service Unavailable" : "200 OK", trouble.value_or("ok") + "\n",
+                  head);
+}
 
 MetricsServer::~MetricsServer() = default;
 

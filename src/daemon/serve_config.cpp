@@ -15,10 +15,23 @@ namespace {
 
 constexpr std::string_view kUnixPrefix = "unix:";
 constexpr std::size_t kMostNamedPorts = 20;
+constexpr std::size_t kLongestPath = 2000;
+
+// It goes into a request line as it is.
+std::string read_health_path(const Setting& setting) {
+  const std::string_view path = trimmed(setting.text());
+  const auto is_plain = [](unsigned char c) { return c > ' ' && c < 0x7f && c != '#'; };
+  if (!path.starts_with('/') || path.size() > kLongestPath ||
+      !std::ranges::all_of(path, is_plain)) {
+    setting.fail("give a path such as /health, with spaces and the like percent-encoded");
+  }
+  return std::string(path);
+}
 
 // A backend, or a table with one and its options.
 Port read_port(const Setting& setting) {
-  if (!setting.value) setting.allow_only({"backend", "proxy-header", "client-header", "framed"});
+  if (!setting.value)
+    setting.allow_only({"backend", "proxy-header", "client-header", "framed", "health"});
   const Setting& backend = setting.value ? setting : setting["backend"];
   Port port;
   if (!backend.word().starts_with(kUnixPrefix) && !backend.word().starts_with('/')) {
@@ -31,6 +44,7 @@ Port read_port(const Setting& setting) {
   if (port.name && port.name->port == 0) backend.fail("a backend's port cannot be 0");
   port.proxy_header = setting.flag("proxy-header");
   port.client_header = setting.flag("client-header");
+  if (const Setting* path = setting.find("health")) port.health = read_health_path(*path);
   return port;
 }
 
@@ -73,8 +87,23 @@ Readers read_clients(const Setting& table) {
   return std::vector(keys.begin(), keys.end());
 }
 
-Precedence read_precedence(const Setting& arguments) {
-  const bool standby = arguments.flag("standby");
+// `shared` is for a table that does not say.
+ServiceConfig read_options(const Setting& table, std::string name, bool shared) {
+  ServiceConfig config{.name = std::move(name),
+                       .clients = read_clients(table),
+                       .early_data = table.flag("early-data"),
+                       .shared = table.find("shared") != nullptr ? table.flag("shared") : shared};
+  if (config.shared && config.early_data) {
+    table["early-data"].fail(
+        "a shared service takes no early data, since a copy could reach a second backend; give one "
+        "or the other");
+  }
+  return config;
+}
+
+// A service's own `standby` overrides the host's.
+Precedence read_precedence(const Setting& arguments, const Setting& service) {
+  const bool standby = (service.find("standby") != nullptr ? service : arguments).flag("standby");
   if (!arguments.flag("take-over")) return standby ? Precedence::kStandby : Precedence::kNewcomer;
   if (standby) arguments["take-over"].fail("a standby cannot take over; give one or the other");
   return Precedence::kTakeOver;
@@ -94,10 +123,8 @@ DhPublic read_client_key(const Setting& setting) {
   return *key;
 }
 
-ServiceConfig read_service(const Setting& table) {
-  ServiceConfig config{.name = read_name(table["name"]),
-                       .clients = read_clients(table),
-                       .early_data = table.flag("early-data")};
+ServiceConfig read_service(const Setting& table, bool shared) {
+  ServiceConfig config = read_options(table, read_name(table["name"]), shared);
   const Setting& ports = table["ports"];
   if (ports.members.empty()) ports.fail(R"(expected a table such as { 80 = "127.0.0.1:8080" })");
   for (const Setting& port : ports.members) {
@@ -125,6 +152,17 @@ Option framed_option() {
           Option::kSwitch};
 }
 
+Option health_option() {
+  return {"health", "PORT=PATH",
+          "Probe that port's backend by HTTP, and yield to a host that is well if it fails",
+          Option::kList};
+}
+
+Option shared_option() {
+  return {"shared", "", "Serve beside every other host that has the same keys and says so too",
+          Option::kSwitch};
+}
+
 Option early_data_option() {
   return {"early-data", "",
           "Answer sooner, but let a quantum computer read how recorded requests began",
@@ -137,16 +175,23 @@ Ports read_port_flags(const Setting& arguments) {
     const auto [number, backend] = port.pair("PORT=BACKEND, such as 80=127.0.0.1:8080");
     add_port(ports, number, backend, arguments.flag("framed"));
   }
+  for (const Setting& check : arguments.all("health")) {
+    if (ports.empty()) check.fail(R"(goes with --port; in a port's table, write health = "/PATH")");
+    const auto [number, path] = check.pair("PORT=PATH, such as 80=/health");
+    const auto port = ports.find(static_cast<std::uint16_t>(number.number(1, 65535)));
+    if (port == ports.end()) check.fail(fmt::format("no --port gives port {}", number.word()));
+    if (port->second.health) check.fail(fmt::format("port {} is given twice", port->first));
+    port->second.health = read_health_path(path);
+  }
   return ports;
 }
 
 std::vector<ServiceConfig> read_services(const Setting& arguments) {
   std::vector<ServiceConfig> configs;
+  const Precedence precedence = read_precedence(arguments, arguments);
   if (const Ports ports = read_port_flags(arguments); !ports.empty()) {
-    configs.push_back({.name = "default",
-                       .ports = ports,
-                       .clients = read_clients(arguments),
-                       .early_data = arguments.flag("early-data")});
+    configs.emplace_back(read_options(arguments, "default", false)).ports = ports;
+    configs.back().precedence = precedence;
   } else {
     for (const std::string_view name : {"private", "framed", "early-data"}) {
       if (arguments.flag(name)) arguments[name].fail("goes with --port, or inside a [[service]]");
@@ -155,16 +200,16 @@ std::vector<ServiceConfig> read_services(const Setting& arguments) {
   std::set<std::string> names;
   if (!configs.empty()) names.insert(configs[0].name);
   for (const Setting& table : arguments.all("service")) {
-    table.allow_only({"name", "ports", "address", "private", "clients", "framed", "early-data"});
-    const ServiceConfig& config = configs.emplace_back(read_service(table));
+    table.allow_only({"name", "ports", "address", "private", "clients", "framed", "early-data",
+                      "shared", "standby"});
+    ServiceConfig& config = configs.emplace_back(read_service(table, arguments.flag("shared")));
+    config.precedence = read_precedence(arguments, table);
     if (!names.insert(config.name).second) table["name"].fail("another service has this name");
   }
   // Also on a reload, when the file may have been cut short.
   if (configs.empty() && !arguments.flag("empty")) {
     throw UsageError("nothing to serve: give --port 80=127.0.0.1:8080, --config FILE or --empty");
   }
-  const Precedence precedence = read_precedence(arguments);
-  for (ServiceConfig& config : configs) config.precedence = precedence;
   return configs;
 }
 

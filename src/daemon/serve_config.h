@@ -11,12 +11,15 @@ namespace lh {
 std::vector<ServiceConfig> read_services(const Setting& arguments);
 
 // One table with a service's name, ports and the rest. Other members are the caller's to check.
-ServiceConfig read_service(const Setting& table);
+// It is `shared` unless it says otherwise.
+ServiceConfig read_service(const Setting& table, bool shared = false);
 // HOST:PORT or unix:PATH.
 SocketAddress read_socket(const Setting& setting);
-// Each --port PORT=BACKEND.
+// Each --port PORT=BACKEND, with its --health.
 Ports read_port_flags(const Setting& arguments);
 Option framed_option();
+Option health_option();
+Option shared_option();
 Option early_data_option();
 // Of a service or a client.
 std::string read_name(const Setting& setting);

@@ -64,8 +64,8 @@ HostControl::HostControl(Loop& loop, Host& host, ControlServer& server, Path sta
   answer_rejoin(server, host);
   server.handle("publish", {"name"}, std::bind_front(&HostControl::publish, this));
   server.handle("add",
-                {"name", "ports", "address", "private", "clients", "framed", "early-data", "key",
-                 "ephemeral"},
+                {"name", "ports", "address", "private", "clients", "framed", "early-data", "shared",
+                 "key", "ephemeral"},
                 std::bind_front(&HostControl::add, this));
   server.handle("remove", {"name"}, std::bind_front(&HostControl::remove, this));
   server.handle("list", {}, [this](const Json& /*request*/, const Reply& reply) { list(reply); });
@@ -98,23 +98,55 @@ void HostControl::publish(const Json& request, const Reply& reply) {
   });
 }
 
-void HostControl::add(const Json& request, const Reply& reply) {
+ServiceConfig HostControl::read_added(const Json& request) const {
   const Setting given = fields(request);
   ServiceConfig config = read_service(given);
-  const bool ephemeral = given.flag("ephemeral");
   if (const Setting* key = given.find("key")) config.key = read_secret(*key);
-  if (ephemeral && !config.key) config.key = Secret::generate();
-  const Time deadline = loop_.now() + kLongestAdd;
-  host_.prepare(
-      config, once_stored(reply, [=, this] { finish_adding(config, ephemeral, deadline, reply); }));
+  if (given.flag("ephemeral") && !config.key) config.key = Secret::generate();
+  return config;
 }
 
-void HostControl::finish_adding(const ServiceConfig& config, bool ephemeral, Time deadline,
+void HostControl::add(const Json& request, const Reply& reply) {
+  const ServiceConfig config = read_added(request);
+  const Time deadline = loop_.now() + kLongestAdd;
+  host_.prepare(config,
+                once_stored(reply, [=, this] { finish_adding(config, request, deadline, reply); }));
+}
+
+Json HostControl::bequest() const {
+  Json all = Json::array();
+  for (const auto& [name, added] : added_) {
+    if (!added.ephemeral) all.push_back({{"request", added.request}, {"clients", added.clients}});
+  }
+  return all;
+}
+
+void HostControl::inherit(const Json& bequest) {
+  for (const Json& one : bequest) {
+    ServiceConfig config = read_added(one.at("request"));
+    config.replaces = true;
+    // It has since been put in the configuration.
+    if (host_.find(config.name) != nullptr) continue;
+    host_.add(config);
+    Added& added = added_.try_emplace(config.name, loop_, Reply({}, 0)).first->second;
+    added.request = one.at("request");
+    added.clients = one.at("clients");
+    const Setting table = fields({{"clients", added.clients}});
+    for (const Setting& client : table["clients"].members) {
+      host_.allow(config.name, client.name, read_client_key(client),
+                  [](const auto& /*failure*/) {});
+    }
+  }
+}
+
+void HostControl::finish_adding(const ServiceConfig& config, const Json& request, Time deadline,
                                 const Reply& reply) {
+  const bool ephemeral = fields(request).flag("ephemeral");
   const std::string& name = config.name;
   const Service& service = host_.add(config);
   Added& added = added_.try_emplace(name, loop_, reply).first->second;
   added.ephemeral = ephemeral;
+  added.request = request;
   added.answer = {{"name", name}, {"address", format_address(service.key())}};
   if (const auto warning = loopback_warning({&config, 1})) added.answer["warning"] = *warning;
   added.limit.start_at(deadline, [this, name, &service] {
@@ -174,6 +206,10 @@ void HostControl::allow(const Json& request, const Reply& reply) {
     reply.send({{"allowed", client}, {"published", done.has_value()}});
   };
   host_.allow(name, client, read_client_key(given["key"]), once_stored(reply, [=, this] {
+                const auto added = added_.find(name);
+                if (added != added_.end() && added->second.request.contains("key")) {
+                  added->second.clients[client] = request["key"];
+                }
                 // The client stays on the list, even if the service is removed.
                 reply.otherwise({{"allowed", client}, {"published", false}});
                 Service* service = host_.find(name);
@@ -183,10 +219,16 @@ void HostControl::allow(const Json& request, const Reply& reply) {
 
 void HostControl::revoke(const Json& request, const Reply& reply) {
   const Setting given = fields(request);
+  const std::string name = given["name"].word();
   const std::string client = given["client"].word();
-  host_.revoke(given["name"].word(), client, once_stored(reply, [=] {
-                 reply.send({{"revoked", client}});
+  const auto answer = [reply, client](const std::vector<std::string>& unconfirmed) {
+    reply.send({{"revoked", client}, {"unconfirmed", unconfirmed}});
+  };
+  host_.revoke(name, client, once_stored(reply, [=, this] {
+                 Service* service = host_.find(name);
+                 service != nullptr ? service->await_revocations(answer) : answer({});
                }));
+  if (added_.contains(name)) added_.at(name).clients.erase(client);
 }
 
 }  // namespace lh

@@ -20,12 +20,19 @@ class HostControl {
   // Answers the `add` that waits for this service. False if it was not added by a request.
   bool reached(const std::string& name);
   bool is_ephemeral(const std::string& name) const;
+  // The services that were added to last, for the process that replaces this one to `inherit`.
+  Json bequest() const;
+  // Throws as Host::add does.
+  void inherit(const Json& bequest);
 
  private:
   struct Added {
     Added(Loop& loop, Reply waiting) : reply(std::move(waiting)), limit(loop) {}
     Reply reply;
     Json answer;
+    Json request;
+    // The keys of those that were allowed since, by name, if they are on no disk.
+    Json clients = Json::object();
     bool ephemeral = false;
     Timer limit;
     // A later service of the same name is not ended by this one's connection.
@@ -34,12 +41,13 @@ class HostControl {
 
   void publish(const Json& request, const Reply& reply);
   void add(const Json& request, const Reply& reply);
-  void finish_adding(const ServiceConfig& config, bool ephemeral, Time deadline,
+  void finish_adding(const ServiceConfig& config, const Json& request, Time deadline,
                      const Reply& reply);
   void remove(const Json& request, const Reply& reply);
   void list(const Reply& reply);
   void allow(const Json& request, const Reply& reply);
   void revoke(const Json& request, const Reply& reply);
+  ServiceConfig read_added(const Json& request) const;
   Setting fields(const Json& request) const;
   void end(const std::string& name, std::string_view error, std::string_view why);
 

@@ -18,6 +18,8 @@ struct Ending {
     if (on_over) on_over(arrived);
   }
 
+  // The thread has read a request's head.
+  std::atomic<bool> asked = false;
   // The thread has written the whole response.
   std::atomic<bool> answered = false;
   // And the visitor has it.

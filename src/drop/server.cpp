@@ -4,6 +4,7 @@
 #include <sys/socket.h>
 
 #include <algorithm>
+#include <set>
 #include <system_error>
 
 #include "base/log.h"
@@ -43,9 +44,11 @@ std::unique_ptr<Pipe> Server::connect(const Session& session) {
   Caller caller{FileDescriptor(ends[0]), std::make_shared<Ending>(), loop_.now()};
   auto pipe = pipe_to_site(loop_.adopt(ends[1]), caller.ending);
   const auto own = shares_.find(session);
-  if (has_room(session)) {
+  if (own == shares_.end() && !has_room(session)) evict_silent_session();
+  const bool evicted = own != shares_.end() && own->second.evicted;
+  if (!evicted && has_room(session)) {
     if (!start(session, caller)) refuse(caller);
-  } else if (own != shares_.end() && waiting_ < kMostWaiting) {
+  } else if (!evicted && own != shares_.end() && waiting_ < kMostWaiting) {
     own->second.waiting.push_back(std::move(caller));
     ++waiting_;
     if (!own->second.sweep.running()) sweep(session);
@@ -57,8 +60,26 @@ std::unique_ptr<Pipe> Server::connect(const Session& session) {
 
 bool Server::has_room(const Session& session) const {
   const auto own = shares_.find(session);
-  return own == shares_.end() ? shares_.size() < kMostSessions
+  return own == shares_.end() ? shares_.size() - evicted_ < kMostSessions
                               : own->second.held + further() < kMostFurther;
+}
+
+void Server::evict_silent_session() {
+  std::set<Session> asking;
+  for (const Connection& connection : connections_) {
+    if (connection.ending->asked) asking.insert(connection.session);
+  }
+  const auto oldest = std::ranges::find_if(connections_, [&](const Connection& it) {
+    return !asking.contains(it.session) && !shares_.at(it.session).evicted;
+  });
+  if (oldest == connections_.end()) return;
+  Share& share = shares_.at(oldest->session);
+  share.evicted = true;
+  ++evicted_;
+  refuse_waiting(share);
+  for (const Connection& connection : connections_) {
+    if (connection.session == oldest->session) shutdown(connection.socket.get(), SHUT_RDWR);
+  }
 }
 
 void Server::refuse(const Caller& caller) {
@@ -106,6 +127,7 @@ bool Server::start(const Session& session, Caller& caller, bool spare) {
   }
   connection->session = session;
   connection->spare = spare;
+  connection->ending = caller.ending;
   connection->socket = std::move(caller.socket);
   Share& share = shares_.try_emplace(session, loop_).first->second;
   ++share.held;
@@ -130,6 +152,7 @@ void Server::end(std::list<Connection>::iterator connection) {
   }
   if (share.held == 0) {
     refuse_waiting(share);
+    if (share.evicted) --evicted_;
     shares_.erase(session);
   } else {
     sweep(session);
@@ -144,7 +167,9 @@ void Server::note_fullness() {
 void Server::serve(int socket, Ending& ending) const {
   try {
     Exchange exchange(socket, ending, full_);
-    if (exchange.read_head()) site_(exchange);
+    const bool well_formed = exchange.read_head();
+    ending.asked = true;
+    if (well_formed) site_(exchange);
     ending.answered = true;
   } catch (const Exchange::Cut&) {
     log::debug("a visitor's connection was cut");

@@ -32,13 +32,15 @@ class Server {
   // Null if the process has no file to spare. A session gets a further connection only while it
   // holds fewer than are free, so that it cannot take them all. Its others wait their turn for as
   // long as those that it holds keep ending. Its HEAD requests have one place more, since rclone
-  // leaves out a file whose HEAD fails, and reports success.
+  // leaves out a file whose HEAD fails, and reports success. A new session takes the place of the
+  // oldest that has not yet asked for anything, if there is no other.
   std::unique_ptr<Pipe> connect(const Session& session);
 
  private:
   struct Connection {
     Session session{};
     FileDescriptor socket;
+    std::shared_ptr<Ending> ending;
     std::thread thread;
     bool spare = false;
   };
@@ -56,11 +58,14 @@ class Server {
     Time last_turn;
     // One of those that it holds is in the place for HEAD requests.
     bool holds_spare = false;
+    // Its connections have been cut, and its place is another's.
+    bool evicted = false;
     // Runs while any are waiting.
     Timer sweep;
   };
 
   bool has_room(const Session& session) const;
+  void evict_silent_session();
   // Takes the socket, unless it returns false for lack of a thread.
   bool start(const Session& session, Caller& caller, bool spare = false);
   void end(std::list<Connection>::iterator connection);
@@ -76,6 +81,7 @@ class Server {
   std::list<Connection> connections_;
   std::map<Session, Share> shares_;
   std::size_t waiting_ = 0;
+  std::size_t evicted_ = 0;
   std::atomic<bool> full_ = false;
   Lifetime lifetime_;
 };

@@ -21,23 +21,27 @@ constexpr Duration kDyingTime = 1s;
 
 FolderLock::FolderLock(const Path& folder, Duration patience) {
   constexpr Duration kPause = 20ms;
-  make_private_folder(folder);
-  descriptor_ = open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
-  while (descriptor_ < 0 || flock(descriptor_, LOCK_EX | LOCK_NB) != 0) {
-    const int code = errno;
-    if (code != EWOULDBLOCK || (patience -= kPause) < 0s) {
-      close(descriptor_);
-      throw Error(fmt::format("cannot use {}: {}", folder.string(),
-                              code == EWOULDBLOCK ? "it is in use by another process"
-                                                  : std::generic_category().message(code)));
+  for (; patience >= 0s; patience -= kPause) {
+    if (auto lock = try_to_take(folder)) {
+      descriptor_ = std::move(lock->descriptor_);
+      return;
     }
-    std::this_thread::sleep_for(kPause);
+    if (patience >= kPause) std::this_thread::sleep_for(kPause);
   }
+  throw FolderInUse(fmt::format("cannot use {}: it is in use by another process", folder.string()));
 }
 
-FolderLock::~FolderLock() { close(descriptor_); }
+std::optional<FolderLock> FolderLock::try_to_take(const Path& folder) {
+  make_private_folder(folder);
+  FileDescriptor opened(open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (opened && flock(opened.get(), LOCK_EX | LOCK_NB) == 0) return FolderLock(std::move(opened));
+  if (errno == EWOULDBLOCK) return std::nullopt;
+  throw Error(
+      fmt::format("cannot use {}: {}", folder.string(), std::generic_category().message(errno)));
+}
 
-StateFolder::StateFolder(Path path) : path_(std::move(path)), lock_(path_, kDyingTime) {
+StateFolder::StateFolder(Path path, std::optional<FolderLock> lock)
+    : path_(std::move(path)), lock_(lock ? std::move(*lock) : claim(path_)) {
   const Path file = path_ / "version";
   const std::optional<Bytes> version = read_file(file);
   // A crash can leave a file empty, or full of zeros. Each other file names its own format.
@@ -50,6 +54,8 @@ StateFolder::StateFolder(Path path) : path_(std::move(path)), lock_(path_, kDyin
                     file.string()));
   }
 }
+
+FolderLock StateFolder::claim(const Path& path) { return {path, kDyingTime}; }
 
 Task StateFolder::rewrite_version() const {
   return [file = path_ / "version"] { replace_file(file, bytes_of(kVersion)); };

@@ -69,6 +69,7 @@ struct SystemLoop::State {
   std::atomic<bool> stopped = false;
   std::deque<Task> round;
   std::optional<Workers> disk;
+  std::optional<std::vector<std::pair<Task, Task>>> held_disk_work;
   std::optional<LocalReaders> readers;
 
   std::mutex mutex;
@@ -84,6 +85,7 @@ SystemLoop::SystemLoop() : state_(std::make_unique<State>()) {
 
 SystemLoop::~SystemLoop() {
   state_->disk.reset();
+  if (is_disk_held()) state_->held_disk_work->clear();
   // What a task holds may use the loop as it is destroyed.
   state_->round.clear();
   while (!state_->deferred.empty()) std::exchange(state_->deferred, {});
@@ -111,8 +113,18 @@ void SystemLoop::defer(Task task) {
 }
 
 void SystemLoop::on_disk_thread(const Task& work, Task done) {
+  if (is_disk_held()) return void(state_->held_disk_work->emplace_back(work, std::move(done)));
   if (!state_->disk) state_->disk.emplace(*this, 1);
   state_->disk->run(work, std::move(done));
+}
+
+bool SystemLoop::is_disk_held() const { return state_->held_disk_work.has_value(); }
+
+void SystemLoop::hold_disk(bool held) {
+  if (held == is_disk_held()) return;
+  if (held) return void(state_->held_disk_work.emplace());
+  const auto waiting = *std::exchange(state_->held_disk_work, std::nullopt);
+  for (const auto& [work, done] : waiting) on_disk_thread(work, done);
 }
 
 std::size_t SystemLoop::open_file_limit() const {

@@ -3,6 +3,7 @@
 #include <array>
 #include <memory>
 
+#include "base/disk_hold.h"
 #include "runtime/loop.h"
 
 namespace lh {
@@ -10,7 +11,7 @@ namespace lh {
 class LocalReaders;
 
 // The loop of a real process, on epoll.
-class SystemLoop : public Loop {
+class SystemLoop : public Loop, public DiskHold {
  public:
   SystemLoop();
   ~SystemLoop() override;
@@ -20,6 +21,9 @@ class SystemLoop : public Loop {
   // Any thread may call this.
   void defer(Task task) override;
   void on_disk_thread(const Task& work, Task done) override;
+  bool is_disk_held() const override;
+  // Work that was given before goes on.
+  void hold_disk(bool held);
 
   std::unique_ptr<Dialling> dial(const SocketAddress& address, Dialling::Close close,
                                  const std::optional<Endpoint>& source) override;

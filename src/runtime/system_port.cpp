@@ -67,6 +67,11 @@ class SystemPort final : public HeldPort {
     inode_ = inode_at(path_);
     wait();
   }
+  SystemPort(SystemLoop& loop, int listening, Listener::Accepted accepted)
+      : loop_(loop), watch_(std::in_place, loop, listening) {
+    accepted_ = std::move(accepted);
+    wait();
+  }
   // Another process may have put its own socket there since.
   ~SystemPort() override {
     if (!listening_) {
@@ -76,8 +81,9 @@ class SystemPort final : public HeldPort {
     }
   }
 
+  int descriptor() const override { return watch_ ? watch_->descriptor() : -1; }
   Endpoint endpoint() const override {
-    return ask_endpoint(getsockname, watch_ ? watch_->descriptor() : -1).value_or(Endpoint{});
+    return ask_endpoint(getsockname, descriptor()).value_or(Endpoint{});
   }
 
   // A Unix socket leaves its file. A TCP socket stays bound, and stops sharing its port.
@@ -171,6 +177,10 @@ std::unique_ptr<Listener::Port> SystemLoop::listen(const SocketAddress& address,
 std::unique_ptr<HeldPort> hold_port(SystemLoop& loop, const SocketAddress& address,
                                     Listener::Accepted accepted) {
   return listen_on(loop, open_for(address), address, std::move(accepted));
+}
+
+std::unique_ptr<HeldPort> adopt_port(SystemLoop& loop, int listening, Listener::Accepted accepted) {
+  return std::make_unique<SystemPort>(loop, listening, std::move(accepted));
 }
 
 std::unique_ptr<HeldPort> listen_on(SystemLoop& loop, int opened, const SocketAddress& address,

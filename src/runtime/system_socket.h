@@ -16,6 +16,7 @@ class HeldPort : public Listener::Port {
   virtual void stop_listening() = 0;
   // Throws Error.
   virtual void listen_again() = 0;
+  virtual int descriptor() const = 0;
 };
 
 // As Loop::listen.
@@ -23,6 +24,8 @@ std::unique_ptr<HeldPort> hold_port(SystemLoop& loop, const SocketAddress& addre
                                     Listener::Accepted accepted);
 std::unique_ptr<HeldPort> listen_on(SystemLoop& loop, int opened, const SocketAddress& address,
                                     Listener::Accepted accepted);
+// For a TCP socket that is listening already.
+std::unique_ptr<HeldPort> adopt_port(SystemLoop& loop, int listening, Listener::Accepted accepted);
 // As Loop::listen, for callers who may write and close before they are accepted. Where the kernel
 // allows, it still knows their user.
 std::unique_ptr<Listener::Port> listen_for_users(

@@ -20,9 +20,9 @@
 
 #include "base/error.h"
 #include "door/addresses.h"
+#include "runtime/descriptor_passing.h"
 #include "runtime/system_socket.h"
 #include "sandbox/child.h"
-#include "sandbox/descriptor_passing.h"
 #include "sandbox/socket_families.h"
 
 namespace lh {

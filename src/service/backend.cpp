@@ -20,7 +20,14 @@ constexpr Duration kLongQueue = 2s;
 constexpr Duration kLongestAwaited = 15s;
 constexpr Duration kLongestStall = 60s;
 
-// As opposed to the host having run out of something, or the backend being slow.
+// A backend must never take a connection that was dropped for a visitor's empty stream.
+std::unique_ptr<Dialling> dial(Loop& loop, const SocketAddress& address,
+                               const std::optional<Endpoint>& source = std::nullopt) {
+  return loop.dial(address, Dialling::Close::kWithReset, source);
+}
+
+}  // namespace
+
 bool means_down(std::error_code error) {
   switch (error.value()) {
     case ECONNREFUSED:
@@ -40,14 +47,6 @@ bool means_no_room(std::error_code error) {
   constexpr std::array kErrors{EAGAIN, EMFILE, ENFILE, ENOBUFS, ENOMEM, EADDRNOTAVAIL};
   return std::ranges::count(kErrors, error.value()) > 0;
 }
-
-// A backend must never take a connection that was dropped for a visitor's empty stream.
-std::unique_ptr<Dialling> dial(Loop& loop, const SocketAddress& address,
-                               const std::optional<Endpoint>& source = std::nullopt) {
-  return loop.dial(address, Dialling::Close::kWithReset, source);
-}
-
-}  // namespace
 
 Backend::Backend(Loop& loop, SocketAddress address, std::optional<HostName> name)
     : loop_(loop), address_(std::move(address)), name_(std::move(name)), next_probe_(loop) {
@@ -154,7 +153,12 @@ bool Backend::backed_up() const {
   return has_queue() && loop_.now() - queue_.front()->began_ >= kLongQueue;
 }
 
+void Backend::hold(bool held) {
+  if (std::exchange(held_, held) && !held) give_turns(0s);
+}
+
 void Backend::give_turns(Duration pause) {
+  if (held_) return;
   for (auto next = queue_.begin(); next != queue_.end() && trying_ < window_; ++next) {
     BackendDial& dial = **next;
     if (std::exchange(dial.trying_, true)) continue;
@@ -174,7 +178,7 @@ BackendDial::BackendDial(std::shared_ptr<Backend> backend, Workers& workers, Ope
       limit_(backend_->loop_) {
   limit_.start(awaiting ? kLongestAwaited : kLongestStall,
                [this, awaiting] { awaiting ? on_failed(true) : review(); });
-  if (!backend_->has_queue()) {
+  if (!backend_->has_queue() && !backend_->held_) {
     connect();
     return;
   }

@@ -11,6 +11,10 @@ namespace lh {
 
 class BackendDial;
 
+// Of a dial's error. As opposed to the host having run out of something, or the backend being slow.
+bool means_down(std::error_code error);
+bool means_no_room(std::error_code error);
+
 // What a host knows of the server behind one port.
 //
 // A local one is watched through the kernel, so it gets no connection but its visitors'. One that
@@ -30,10 +34,15 @@ class Backend {
 
   // It never waits.
   bool is_up();
+  // The same without a fresh look.
+  bool was_up() const { return up_; }
+  const SocketAddress& address() const { return address_; }
+  // While it is held, new dials wait in the queue.
+  void hold(bool held);
   // Also if it refused the last dial, and only another can show whether it is back.
   bool is_worth_dialling() { return is_up() || (unseen_ && refusing_); }
   // Whether a dial is sure to be taken at once, as far as is known.
-  bool is_ready() const { return up_ && !has_queue(); }
+  bool is_ready() const { return up_ && !has_queue() && !held_; }
   bool has_queue() const { return !queue_.empty(); }
   // Whether the queue is so slow that new visitors should be turned away.
   bool backed_up() const;
@@ -64,6 +73,7 @@ class Backend {
   // The kernel has not shown it since it came up, so its silence means nothing.
   bool unseen_ = true;
   bool refusing_ = false;
+  bool held_ = false;
   // Since when no dial has been answered in any way.
   std::optional<Time> silent_since_;
   // Each visit gets a look of its own, until they come faster than this.

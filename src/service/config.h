@@ -20,6 +20,8 @@ struct Port {
   // So does this, for a server in this process. It is told the session's alias, and gives null if
   // it has no room.
   std::function<std::unique_ptr<Pipe>(const ByteArray<16>&)> built_in;
+  // If set, the backend speaks HTTP, and is probed at this path.
+  std::optional<std::string> health;
 };
 using Ports = std::map<std::uint16_t, Port>;
 

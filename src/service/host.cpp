@@ -36,6 +36,7 @@ Digest digest_of_usable(const Roster& roster) {
 bool has_own_key(const ServiceConfig& config) { return config.key.has_value(); }
 
 std::optional<std::string> complaint_in(const Json& service) {
+  if (service.contains("unwell")) return service["unwell"].get<std::string>();
   if (service.contains("trouble")) return service["trouble"].get<std::string>();
   if (!service["ports_down"].empty()) {
     return fmt::format("the backend of port {} is down", service["ports_down"][0].get<int>());

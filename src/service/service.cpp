@@ -65,6 +65,7 @@ Service::Service(HostCommons& commons, const Identity& identity, const ServiceCo
   admitted_ = readers();
   siblings_.on_change = [this] { follow_membership(); };
   points_.on_change = [this] { follow_points(); };
+  sessions_.on_health = [this] { follow_health(); };
   reception_.duty = [this] { return duty(); };
   reception_.answer_knock = std::bind_front(&Siblings::answer_knock, &siblings_);
   publisher_.on_status = [this] {
@@ -100,7 +101,7 @@ void Service::configure(const Identity& identity, const ServiceConfig& config) {
     }
   }
   membership_.configure(config);
-  sessions_.set_ports(config.ports);
+  sessions_.set_ports(config.ports, address_);
   sessions_.set_clients(readers());
   // Each instance has its own replay memory, so a copy of early data could reach two backends.
   if (reception_.set_early_data(config.early_data && !config.shared)) {
@@ -119,7 +120,8 @@ void Service::readmit(const DhPublic& client) {
 }
 
 void Service::follow_health() {
-  membership_.note_fitness_known();
+  membership_.set_fitness(sessions_.ailment() ? wire::Fitness::kUnwell : wire::Fitness::kWell);
+  if (sessions_.is_health_known()) membership_.note_fitness_known();
   siblings_.review_soon();
 }
 
@@ -341,10 +343,14 @@ Json Service::health() {
   health["address"] = address_;
   health["reachable"] = !why;
   health["ports_down"] = sessions_.ports_down();
+  if (const auto ailment = sessions_.ailment()) health["unwell"] = *ailment;
+  if (!sessions_.is_health_known()) health["checking"] = true;
   if (const auto notice = warning()) health["warning"] = *notice;
   const Publisher::Status published = publisher_.status();
-  const bool waiting_its_turn =
-      !membership_.self().priority.preferred && standing_by() && settled() && !cut_off_;
+  const Membership::Sibling* leader = membership_.leader();
+  const bool is_replaced = leader != nullptr && leader->entry.id.host == instance().host;
+  const bool waiting_its_turn = (is_replaced || !membership_.self().priority.preferred) &&
+                                standing_by() && settled() && !cut_off_;
   if (!waiting_its_turn && (why || !(published.trouble.empty() || published.under_way))) {
     health["trouble"] = why.value_or(published.trouble);
   } else if (reception_.overloaded()) {

@@ -2,6 +2,7 @@
 
 #include "crypto/client_key_text.h"
 #include "service/alias.h"
+#include "service/health_probe.h"
 
 namespace lh {
 namespace {
@@ -19,12 +20,23 @@ wire::SessionId reservation(wire::SessionId session, std::uint16_t number) {
   return session;
 }
 
+// The lines with which a connection to that port's backend begins.
+std::string preamble(const Port& settings, std::uint16_t port, const ByteArray<16>& alias,
+                     const std::optional<DhPublic>& client) {
+  std::string lines = settings.proxy_header ? proxy_header(alias, port) : "";
+  if (settings.client_header) {
+    lines += fmt::format("CLIENT {}\r\n", client ? format_client_key(*client) : "-");
+  }
+  return lines;
+}
+
 }  // namespace
 
-void Sessions::set_ports(const Ports& ports) {
+void Sessions::set_ports(const Ports& ports, std::string_view address) {
   std::erase_if(offers_, [&](const auto& offer) { return !ports.contains(offer.first); });
   for (const auto& [number, port] : ports) {
     Offer& offer = offers_[number];
+    const Backend* before = offer.backend.get();
     if (port.built_in) {
       offer.backend = std::make_shared<Backend>(loop_, port.built_in);
     } else if (!offer.backend || offer.port.backend != port.backend ||
@@ -32,7 +44,34 @@ void Sessions::set_ports(const Ports& ports) {
       offer.backend = std::make_shared<Backend>(loop_, port.backend, port.name);
     }
     offer.port = port;
+    std::optional<std::string> probe;
+    if (port.health) probe = preamble(port, number, {}, {}) + health_request(*port.health, address);
+    if (std::exchange(offer.probe, probe) == probe && offer.backend.get() == before) continue;
+    offer.health.reset();
+    if (port.built_in) continue;
+    offer.health =
+        std::make_shared<PortHealth>(loop_, commons_.servers, port, offer.backend, probe);
+    offer.health->on_change = [this] { review_health(); };
   }
+  health_review_.start(0s, [this] { review_health(); });
+}
+
+bool Sessions::is_health_known() const {
+  return std::ranges::all_of(offers_, [](const auto& offer) {
+    return !offer.second.health || offer.second.health->is_known();
+  });
+}
+
+// One that is unwell stays so until its new backends have been looked at.
+void Sessions::review_health() {
+  std::optional<std::string> now;
+  for (const auto& [port, offer] : offers_) {
+    const auto ailment = offer.health ? offer.health->ailment() : std::nullopt;
+    if (ailment && !now) now = fmt::format("the backend of port {} {}", port, *ailment);
+  }
+  const bool known = is_health_known();
+  const bool changed = (now || known) && std::exchange(ailment_, now) != now;
+  if (std::exchange(health_known_, known) != known || changed) on_health();
 }
 
 void Sessions::set_clients(const Readers& clients) {
@@ -123,6 +162,7 @@ HostTunnel* Sessions::find(const wire::SessionId& id) {
 
 bool Sessions::promise_stream(Entry& session, std::uint16_t port) {
   if (!port_open(port) || !can_promise(port)) return false;
+  if (session.tunnel->streams() + session.promised > 0 && !room_.any_to_spare()) return false;
   commons_.room.reserve(reservation(session.tunnel->ticket().id, ++session.promised));
   // So that it is not dismissed before the stream comes.
   if (session.list == &idle_) move(session, &idle_);
@@ -140,22 +180,19 @@ void Sessions::open(Entry& session, wire::StreamId stream, std::uint16_t port) {
     commons_.room.release(reservation(session.tunnel->ticket().id, session.promised));
     if (session.promised > 0) --session.promised;
   }
-  OpenFiles::Lease file = room_.take();
+  OpenFiles::Lease file = room_.take(!awaited || session.tunnel->streams() <= 1);
   if (!file) return session.tunnel->refuse(stream, true);
 
   const Port& settings = offer->second.port;
-  std::string header = settings.proxy_header ? proxy_header(session.alias, port) : "";
-  if (settings.client_header) {
-    header +=
-        fmt::format("CLIENT {}\r\n", session.client ? format_client_key(*session.client) : "-");
-  }
+  std::string header = preamble(settings, port, session.alias, session.client);
   // A backend believes a PROXY line only from an address that it knows.
   const auto alias = settings.proxy_header ? std::nullopt : std::optional(session.alias);
   BackendDial& dial = session.dials.add(std::make_unique<BackendDial>(
       offer->second.backend, workers_, std::move(file), awaited, alias));
   dial.is_wanted = [&session, stream] { return session.tunnel->is_wanted(stream); };
-  dial.on_connected = [&session, &dial, stream,
-                       header = std::move(header)](std::unique_ptr<Pipe> pipe) {
+  dial.on_connected = [&session, &dial, stream, header = std::move(header),
+                       watch = std::weak_ptr(offer->second.health)](std::unique_ptr<Pipe> pipe) {
+    if (const auto health = watch.lock()) pipe = health->follow(std::move(pipe), header.size());
     session.dials.remove(dial);
     session.tunnel->attach(stream, std::move(pipe), bytes_of(header));
   };

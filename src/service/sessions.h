@@ -6,6 +6,7 @@
 #include "base/owned.h"
 #include "service/backend.h"
 #include "service/config.h"
+#include "service/port_health.h"
 #include "service/stream_room.h"
 #include "session/tunnel.h"
 
@@ -16,6 +17,7 @@ struct SessionCommons {
   explicit SessionCommons(Loop& loop) : room(loop) {}
   SessionBudget budget;
   StreamRoom room;
+  PortHealth::Servers servers;
   std::size_t count = 0;
 };
 
@@ -47,8 +49,8 @@ class Sessions {
         promises_(loop, kMostPromises) {}
   ~Sessions() { commons_.count -= sessions_.size(); }
 
-  // Open streams stay as they are.
-  void set_ports(const Ports& ports);
+  // Open streams stay as they are. Health checks ask for the site of that `address`.
+  void set_ports(const Ports& ports, std::string_view address = {});
   // Ends the sessions of clients that are no longer allowed.
   void set_clients(const Readers& clients);
   bool is_private() const { return clients_.has_value(); }
@@ -58,6 +60,10 @@ class Sessions {
   bool port_open(std::uint16_t port);
   // Those that are offered, and whose backend is down.
   std::vector<std::uint16_t> ports_down();
+  // Why it should leave visitors to a host that is well. See PortHealth.
+  std::optional<std::string> ailment() const { return ailment_; }
+  // False until each backend has been looked at.
+  bool is_health_known() const;
   // Whether the host has room for a new session for that port.
   bool has_room(std::uint16_t port) const;
   // Whether that port's backend is so far behind that new visitors should be turned away.
@@ -88,6 +94,8 @@ class Sessions {
 
   // The last session has ended. The handler must not destroy this.
   Callback<> on_empty;
+  // `ailment` or `is_health_known` has changed. The handler must not change the ports.
+  Callback<> on_health;
 
  private:
   // Longer than a client tries to resume.
@@ -97,6 +105,9 @@ class Sessions {
   struct Offer {
     std::shared_ptr<Backend> backend;
     Port port;
+    // Null for a server in this process.
+    std::shared_ptr<PortHealth> health;
+    std::optional<std::string> probe;
   };
   using IdleList = std::list<std::pair<Time, wire::SessionId>>;
   struct Entry {
@@ -113,6 +124,7 @@ class Sessions {
     bool closing = false;
   };
 
+  void review_health();
   HostTunnel* begin(const Promise& promise);
   bool promise_stream(Entry& session, std::uint16_t port);
   void open(Entry& session, wire::StreamId stream, std::uint16_t port);
@@ -128,6 +140,9 @@ class Sessions {
   SessionBudget budget_;
   StreamRoom::Part room_;
   std::map<std::uint16_t, Offer> offers_;
+  std::optional<std::string> ailment_;
+  bool health_known_ = false;
+  Timer health_review_{loop_};
   Readers clients_;
   Expiring<wire::SessionId, Promise> promises_;
   HashMap<wire::SessionId, Entry> sessions_;

@@ -9,6 +9,7 @@ namespace {
 constexpr Duration kReservedFor = 10s;
 constexpr std::size_t kMostReserved = 65536;
 constexpr std::size_t kStreamsForEachKept = 8;
+constexpr std::size_t kFilesForEachKept = 10;
 
 }  // namespace
 
@@ -22,8 +23,8 @@ std::size_t StreamRoom::Part::left() const {
   return all - std::min(all, kept);
 }
 
-bool StreamRoom::Part::any_left() const {
-  if (left() > 0) return true;
+bool StreamRoom::Part::has_more_than(std::size_t kept) const {
+  if (left() > kept) return true;
   if (room_.warnings_.try_spend(room_.loop_.now())) {
     log::warning("visitors are told busy, since the limit of {} open files is reached; raise it",
                  room_.loop_.open_file_limit());
@@ -31,8 +32,12 @@ bool StreamRoom::Part::any_left() const {
   return false;
 }
 
-OpenFiles::Lease StreamRoom::Part::take() {
-  if (!any_left()) return nullptr;
+bool StreamRoom::Part::any_to_spare() const {
+  return has_more_than(room_.loop_.open_file_limit() / kFilesForEachKept);
+}
+
+OpenFiles::Lease StreamRoom::Part::take(bool due) {
+  if (!(due ? any_left() : any_to_spare())) return nullptr;
   return std::make_shared<std::array<OpenFiles::Lease, 2>>(
       std::array{room_.files_.take(), streams_});
 }

@@ -22,14 +22,18 @@ class StreamRoom {
     ~Part() { --room_.parts_; }
 
     // Beyond what is reserved. If there is none, that is logged.
-    bool any_left() const;
-    // Null unless there is any left.
-    OpenFiles::Lease take();
+    bool any_left() const { return has_more_than(0); }
+    // Beyond the last tenth of the files. Those are only for each session's first stream, so that a
+    // few sessions cannot take them all.
+    bool any_to_spare() const;
+    // Null unless there is any to spare, or any left for one that is `due` a file.
+    OpenFiles::Lease take(bool due);
     // Visitors who never speak can so hold no more than half of the room, and only for seconds.
     bool can_reserve() const { return room_.reserved_.size() + 1 < left(); }
 
    private:
     std::size_t left() const;
+    bool has_more_than(std::size_t kept) const;
 
     StreamRoom& room_;
     // Each of its streams has a copy.

@@ -31,8 +31,8 @@ def test_a_service_with_many_streams_leaves_files_for_the_others(lab, network, c
     assert [reply(quiet) for _ in range(5)] == [b"x"] * 5
 
 
-@known_issue
-def test_a_visitor_with_many_sessions_cannot_make_a_service_busy(lab, network, client):
+def is_busy_beside(lab, network, client, greedy_users):
+    """Whether a visitor is, once each of those has tried to open a stream."""
     host = lab.host(network, {7: lab.backend(echo)})
     address = host.address
     resource.prlimit(host.pid, resource.RLIMIT_NOFILE, (200, 200))
@@ -45,8 +45,18 @@ def test_a_visitor_with_many_sessions_cannot_make_a_service_busy(lab, network, c
             return True
         return False
 
-    assert sum(is_busy(f"greedy{n % 4}") for n in range(200)) > 0
-    busy = is_busy("honest")
+    assert sum(map(is_busy, greedy_users)) > 0
+    return is_busy("honest")
+
+
+def test_a_visitor_with_many_sessions_cannot_make_a_service_busy(lab, network, client):
+    assert not is_busy_beside(lab, network, client, [f"greedy{n % 4}" for n in range(200)])
+
+
+@known_issue
+def test_a_session_for_each_of_the_last_files_cannot_make_a_service_busy(lab, network, client):
+    users = ["greedy"] * 140 + [f"greedy{n}" for n in range(30)]
+    busy = is_busy_beside(lab, network, client, users)
     with promised():
         assert not busy
 

@@ -1,6 +1,7 @@
 """docs/guides/newsroom.md from top to bottom, with nginx, sshd, ssh and curl."""
 
 import filecmp
+import itertools
 import json
 import os
 import pwd
@@ -12,7 +13,7 @@ import tempfile
 from pathlib import Path
 
 import pytest
-from harness import Host, SocksError, ask, eventually, read_exactly
+from harness import Host, SocksError, eventually, read_all, read_exactly
 from harness.guides import Guide
 from harness.servers import running, server_program, sshd_command
 from prometheus_client.parser import text_string_to_metric_families
@@ -47,19 +48,24 @@ class Newsroom:
         self.guide.env["XDG_STATE_HOME"] = str(root / "home")
         self.inbox = root / "srv/tips/inbox"
 
-    def serve(self, section, folder):
-        return self.lab.own(Host(folder, shlex.split(self.guide.take(section))[1:]))
+    def serve(self, section, folder, **more):
+        return self.lab.own(Host(folder, shlex.split(self.guide.take(section))[1:], **more))
 
     def website(self):
         site = self.guide.write("The website")
         self.guide.run("The website")
+        self.site = site
+        self.nginx = self.start_nginx(self.root, site)
+
+    def start_nginx(self, root, site):
         kinds = "client_body proxy fastcgi uwsgi scgi".split()
-        temporary = "".join(f"{kind}_temp_path {self.root}/{kind};" for kind in kinds)
-        config = self.root / "nginx.conf"
-        text = NGINX.format(user=WEB_USER, root=self.root, temporary=temporary, site=site)
-        config.write_text(text)
-        self.lab.enter_context(running(server_program("nginx"), "-e", "stderr", "-c", config))
-        eventually((self.root / "run/tips.sock").exists)
+        temporary = "".join(f"{kind}_temp_path {root}/{kind};" for kind in kinds)
+        config = root / "nginx.conf"
+        config.write_text(NGINX.format(user=WEB_USER, root=root, temporary=temporary, site=site))
+        command = [server_program("nginx"), "-e", "stderr", "-c", config]
+        nginx = self.lab.enter_context(running(*command, start_new_session=True))
+        eventually((root / "run/tips.sock").exists)
+        return nginx
 
     def the_host(self):
         self.config = self.guide.write("The host")
@@ -155,20 +161,61 @@ class Newsroom:
         relays = [node.id for node in self.network.relays()]
         assert not any(word in page for word in (self.tips[:16], self.ssh[:16], "127.", *relays))
 
-    def standby_from_a_backup(self):
-        folder = self.lab.folder("standby")
-        shutil.copytree(self.state / "keys", folder / "state/keys")
-        files = {file.name: file.stat().st_mode & 0o777 for file in folder.glob("state/keys/*")}
+    def restarting(self):
+        upload = self.alice.connect(self.tips, user="uploader")
+        head = b"PUT /upload HTTP/1.1\r\nHost: a\r\nContent-Length: 8\r\nConnection: close\r\n"
+        upload.sendall(head + b"Expect: 100-continue\r\n\r\n")
+        assert read_exactly(upload, 12) == b"HTTP/1.1 100"
+        upload.sendall(b"half")
+        old, folder = self.host, self.lab.folder("replacement")
+        self.host = self.serve("Restarting and upgrading", folder, state=self.state)
+        eventually(lambda: self.host.status().get("pid") == self.host.pid)
+        with upload:
+            upload.sendall(b"more")
+            assert b" 201 " in read_all(upload)
+        assert old.wait() == 0 and self.host.address_of("tips") == self.tips
+        assert [file.read_text() for file in self.inbox.iterdir()] == ["halfmore"]
+
+    def a_second_host(self):
+        """Its machine is a folder, with a copy of the first's files and an nginx of its own."""
+        root = self.root / "second"
+        for part in ("etc", "srv"):
+            shutil.copytree(self.root / part, root / part)
+        (root / "run").mkdir()
+        site, config = (root / file.relative_to(self.root) for file in (self.site, self.config))
+        for file in (site, config):
+            # Here the two share a machine, and so cannot share a port.
+            text = file.read_text().replace("metrics =", "#")
+            file.write_text(text.replace(str(self.root), str(root)))
+        (root / "srv/tips/site/index.html").write_text("second")
+        self.start_nginx(root, site)
+        shutil.copytree(self.state / "keys", root / "host/state/keys")
+        files = {file.name: file.stat().st_mode & 0o777 for file in root.glob("host/state/keys/*")}
         names = ["tips.signing", "ssh.key", "ssh.clients", "ssh.revoked"]
         assert files == dict.fromkeys(names, 0o600)
-        # Here the two share a machine, and so cannot share a port.
-        self.config.write_text(self.config.read_text().replace("metrics =", "#"))
-        standby = self.serve("A standby host", folder)
-        eventually(lambda: ask("status", standby.state).get("healthy"))
-        assert not standby.lines()
+        self.guide.words["/etc/"] = f"{root}/etc/"
+        self.guide.run("A second host")
+        second = self.serve("A second host", root / "host")
+        assert second.address_of("tips") == self.tips
+        eventually(lambda: second.status()["healthy"] and self.host.status()["healthy"])
+        assert {it["name"] for it in second.status()["services"] if it["standing_by"]} == {"ssh"}
+
+        users = itertools.count()
+
+        def is_second():
+            return self.alice.get(self.tips, "/", "--proxy-user", f"{next(users)}:") == b"second"
+
+        eventually(lambda: {is_second() for _ in range(4)} == {True, False})
+        os.killpg(self.nginx.pid, signal.SIGSTOP)
+        try:
+            eventually(lambda: "does not answer" in self.host.status().get("trouble", ""))
+            eventually(lambda: any(it["standing_by"] for it in self.host.status()["services"]))
+            assert all(is_second() for _ in range(10))
+        finally:
+            os.killpg(self.nginx.pid, signal.SIGCONT)
+        eventually(lambda: not is_second())
         self.host.kill()
-        assert list(map(standby.address_of, ("tips", "ssh"))) == [self.tips, self.ssh]
-        assert self.alice.get(self.tips, "/", "--proxy-user", "after:takeover")
+        assert second.address_of("ssh") == self.ssh and is_second()
         assert self.refusal() == 0xF5
 
 
@@ -180,5 +227,6 @@ def test_the_newsroom_guide(lab, network):
     newsroom.private_ssh()
     newsroom.offline_key()
     newsroom.running_it()
-    newsroom.standby_from_a_backup()
+    newsroom.restarting()
+    newsroom.a_second_host()
     assert not newsroom.guide.untaken()

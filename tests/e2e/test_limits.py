@@ -53,7 +53,8 @@ def test_a_host_out_of_files_is_busy(lab, network, apart):
     # A visit that met the host twice leaves room reserved, which is free again after 10 s.
     for number in range(4):
         time.sleep(10)
-        late = outcomes(lab, client, host.address, [None, f"late{number}"] * 4, streams)
+        users = [None, *(f"late{number}-{other}" for other in range(7))]
+        late = outcomes(lab, client, host.address, users, streams)
         if "served" not in late:
             break
         assert set(late) <= {"served", BUSY}, late

@@ -4,8 +4,10 @@ import os
 import re
 import shlex
 import shutil
+import signal
 import socket
 import subprocess
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -56,6 +58,11 @@ def installed(tmp_path):
 
 def setting(unit, name):
     return re.findall(rf"^{name}=(.*)$", unit.read_text().replace("\\\n", ""), re.M)
+
+
+def end_if_running(process):
+    with suppress(ProcessLookupError):
+        signal.pidfd_send_signal(process.fileno(), signal.SIGKILL)
 
 
 def calls_in(group):
@@ -113,9 +120,24 @@ def test_each_units_command_signals_readiness_and_keeps_to_its_filter(unpacked, 
         return service["reachable"] and service["address"]
 
     assert lab.client(network).get(eventually(address)) == b"hello"
+
+    # An upgrade puts a new file in the program's place, and runs the unit's reload.
+    program = unpacked / "bin/lanternhouse"
+    Path(shutil.copy(program, tmp_path)).replace(program)
+    (line,) = setting(unpacked / "lib/systemd/system/lanternhouse-host.service", "ExecReload")
+    words = shlex.split(line.replace("/var/lib/lanternhouse", str(states)))
+    output("env", f"PATH={env['PATH']}", *words)
+    pids = {role: daemon.pid for role, daemon in zip(ROLES, tracers)}
+    pids["host"] = int(manager.recv(100).removeprefix(b"MAINPID="))
+    successor = lab.enter_context(open(os.pidfd_open(pids["host"])))
+    lab.callback(end_if_running, successor)
+    assert manager.recv(100) == b"READY=1"
+    assert tracers[ROLES.index("host")].wait(PATIENCE) == 0
+    assert lab.client(network).get(eventually(address)) == b"hello"
+
     allowed = calls_in("@system-service") - calls_in("@privileged")
     for role, daemon in zip(ROLES, tracers):
-        daemon.terminate()
+        os.kill(pids[role], signal.SIGTERM)
         assert manager.recv(100) == b"STOPPING=1" and daemon.wait(PATIENCE) == 0
         trace = (tmp_path / role).read_text()
         calls = set(re.findall(r"^\d+ +(\w+)\(", trace, re.M))

@@ -254,9 +254,18 @@ def test_twenty_sessions_cannot_take_every_connection(lab, network, client, fold
     assert status_beside(lab, network, client, folder, users) == 200
 
 
-@known_issue
 def test_a_visitor_with_many_sessions_cannot_take_every_connection(lab, network, client, folder):
-    status = status_beside(lab, network, client, folder, [f"greedy{n}" for n in range(130)])
+    assert status_beside(lab, network, client, folder, [f"greedy{n}" for n in range(130)]) == 200
+
+
+@known_issue
+def test_uploads_that_stand_still_cannot_take_every_connection(lab, network, client, folder):
+    _, address = start(lab, network, folder, "receive", "inbox")
+    for number in range(130):
+        stream = lab.enter_context(client.connect(address, user=f"greedy{number}"))
+        stream.sendall(b"PUT /a HTTP/1.1\r\nContent-Length: 9\r\nExpect: 100-continue\r\n\r\n")
+        read_exactly(stream, 12)
+    status = status_of(client, address, "/")
     assert status in (200, 503)
     with promised():
         assert status == 200

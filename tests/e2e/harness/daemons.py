@@ -26,8 +26,9 @@ class Daemon:
         prefix: Sequence[str] = (),
         env: Mapping[str, str] | None = None,
         program: Path = BINARY,
+        state: Path | None = None,
     ) -> None:
-        self.state = folder / "state"
+        self.state = state or folder / "state"
         self.log = folder / "log"
         self.command = [str(word) for word in (*prefix, program, *arguments, "--state", self.state)]
         self._stdout = folder / "stdout"

@@ -1,4 +1,4 @@
-#include "sandbox/descriptor_passing.h"
+#include "runtime/descriptor_passing.h"
 
 #include <sys/socket.h>
 
@@ -33,6 +33,11 @@ void send_descriptor(int channel, int descriptor) {
   std::memcpy(CMSG_DATA(header), &descriptor, sizeof descriptor);
   if (descriptor < 0) parcel.message.msg_controllen = 0;
   sendmsg(channel, &parcel.message, MSG_NOSIGNAL);
+}
+
+bool is_descriptor_next(int channel) {
+  std::uint8_t byte = 0;
+  return recv(channel, &byte, 1, MSG_PEEK | MSG_DONTWAIT) == 1 && byte == 0;
 }
 
 int receive_descriptor(int channel) {

@@ -1,0 +1,45 @@
+#pragma once
+
+#include "daemon/daemon.h"
+#include "runtime/own_program.h"
+
+// The running host's side of `serve --replace`. See docs/protocol/replace.md.
+namespace lh {
+
+// Answers `replace`, `leave` and `restart`.
+class Lender {
+ public:
+  struct Role {
+    // The answer to `replace`.
+    std::function<Json()> terms;
+    // The listener for metrics, or -1.
+    std::function<int()> metrics;
+    // Whether its file has changed in a way that a reload refuses. Throws UsageError.
+    std::function<bool()> needs_restart;
+  };
+
+  Lender(Daemon& daemon, Role role);
+
+  // Another process has taken its place, and it is about to drain.
+  Callback<> on_replaced;
+
+ private:
+  void lend(const Json& request, const Reply& reply);
+  void take_back();
+  void leave(const Reply& reply);
+  void restart(const Json& request, const Reply& reply);
+  void refuse_changes(const std::string& why);
+
+  Daemon& daemon_;
+  Role role_;
+  OwnProgram program_;
+  // The process that has the folder on loan.
+  std::optional<int> borrower_;
+  // A `restart` under way, and a socket that ends when the process that it started does.
+  std::optional<Reply> restarting_;
+  std::unique_ptr<Socket> started_;
+  Timer last_requests_{daemon_.loop()};
+  Lifetime loan_;
+};
+
+}  // namespace lh

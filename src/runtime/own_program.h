@@ -1,0 +1,29 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include "base/file_descriptor.h"
+#include "base/files.h"
+
+namespace lh {
+
+// The file from which this process was started, which an upgrade may replace.
+class OwnProgram {
+ public:
+  OwnProgram();
+
+  // Whether that path now leads to another file.
+  bool has_changed() const { return identity() != started_from_; }
+  // Runs what is now at that path, with this process's arguments, `flag`, and the same output. It
+  // is nobody's child but the service manager's, which so learns how it ends. The socket that is
+  // returned breaks when it does. Throws Error.
+  FileDescriptor start_again(const std::string& flag) const;
+
+ private:
+  std::pair<dev_t, ino_t> identity() const;
+
+  Path path_;
+  std::pair<dev_t, ino_t> started_from_;
+};
+
+}  // namespace lh

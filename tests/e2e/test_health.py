@@ -1,0 +1,191 @@
+"""`--health` and /healthz on one host. test_several_hosts.py has what other hosts then do."""
+
+import os
+import signal
+import socket
+import sys
+import threading
+import time
+from contextlib import ExitStack, suppress
+
+import pytest
+from harness import SocksError, eventually, read_all, read_exactly, run
+from harness.replicas import Replicas, service_of, visit
+from harness.servers import running
+
+# One connection at a time, with a short backlog.
+ONE_WORKER = """
+import http.server, sys
+class Pages(http.server.BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
+    def do_GET(self):
+        size = 1 << 30 if self.path == "/large" else 2
+        self.send_response_only(200)
+        self.send_header("Content-Length", size)
+        self.end_headers()
+        for _ in range(0, size, 1 << 16):
+            self.wfile.write(b"." * min(size, 1 << 16))
+        print(self.path, flush=True)
+    def do_PUT(self):
+        for _ in range(int(self.headers["Content-Length"])):
+            self.rfile.read(1)
+        self.do_GET()
+http.server.HTTPServer(("127.0.0.1", int(sys.argv[1])), Pages).serve_forever()
+"""
+
+
+def healthz(port, method="GET"):
+    with socket.create_connection(("127.0.0.1", port)) as stream:
+        stream.sendall(f"{method} /healthz HTTP/1.0\r\n\r\n".encode())
+        head, _, body = read_all(stream).decode().partition("\r\n\r\n")
+    return int(head.split()[1]), body.strip()
+
+
+@pytest.mark.parametrize("unix", [False, True])
+def test_healthz_follows_a_backend_that_fails_hangs_and_dies(lab, network, client, unix):
+    site, port = Replicas(lab, network), lab.port()
+    host = site.start("a", "--health=80=/health", f"--metrics=127.0.0.1:{port}", unix=unix)
+    origin = site.origins["a"]
+
+    def becomes(reason):
+        wanted = (503, f"service 'default': the backend of port 80 {reason}")
+        eventually(lambda: healthz(port) == (wanted if reason else (200, "ok")), reason)
+
+    assert host.address == site.address
+    becomes("")
+    assert healthz(port, "HEAD") == (200, "")
+    origin.health = 500
+    becomes("fails its health check: it answers 500")
+    assert not host.status()["healthy"]
+    # With no other host, it goes on giving what its backend does.
+    assert visit(client, site.address).by == "a"
+    origin.health = 429
+    becomes("")
+    origin.hang()
+    becomes("fails its health check: it does not answer")
+    origin.wake()
+    becomes("")
+    origin.backend.stop()
+    becomes("is down")
+    assert visit(client, site.address).error == "SocksError('SOCKS reply 05')"
+    origin.backend.start()
+    becomes("")
+    assert visit(client, site.address).by == "a"
+
+
+def test_a_probe_begins_as_its_ports_connections_do_and_is_reloaded(lab, network):
+    requests = []
+
+    def record(stream):
+        requests.append(stream.recv(1000))
+        stream.sendall(b"HTTP/1.1 103 Early Hints\r\n\r\nHTTP/1.1 204 No Content\r\n\r\n")
+
+    by_name = lab.backend(record).target.replace("127.0.0.1", "localhost")
+    config = lab.folder("config") / "host.toml"
+    table = f'backend = "{by_name}", proxy-header = true, health = "/up?a=B"'
+    config.write_text(f'[[service]]\nname = "default"\nports.80 = {{ {table} }}')
+    host = lab.host(network, {}, "--config", config)
+    address = host.address
+    eventually(lambda: len(requests) > 2 and host.status()["healthy"])
+    lines = requests[0].decode().split("\r\n")
+    assert lines[0].startswith("PROXY TCP6 fd00:")
+    assert lines[1:3] == ["GET /up?a=B HTTP/1.1", f"Host: {address}"]
+    config.write_text(config.read_text().replace("/up", "/other"))
+    assert host.ask("reload")["reloaded"]
+    eventually(lambda: b"GET /other?" in requests[-1])
+
+
+def test_a_backend_that_speaks_no_http_fails(lab, network):
+    greeter = lab.backend(lambda stream: (stream.sendall(b"SSH-2.0-a\r\n\r\n"), stream.recv(999)))
+    host = lab.host(network, {}, "--empty")
+    eventually(lambda: host.status().get("healthy"))
+    words = ["--state", host.state, f"--port=22={greeter.target}", "--health=22=/"]
+    run("service", "add", "ssh", *words)
+    eventually(lambda: "does not answer in HTTP/1" in service_of(host).get("unwell", ""))
+
+
+HOLDS = {
+    "nothing": b"",
+    "half a head": b"GET / HTTP/1.1\r\nHost:",
+    "an idle connection": b"GET / HTTP/1.1\r\n\r\n",
+    "half a body": b"PUT / HTTP/1.1\r\nContent-Length: 9\r\n\r\n1",
+    "an unread answer": b"GET /large HTTP/1.1\r\n\r\n",
+}
+
+
+@pytest.fixture
+def one_worker(lab, network):
+    """A host that is well, its server, and a count of the probes that this has answered."""
+    port, log = lab.port(), lab.folder("server") / "log"
+    output = lab.enter_context(log.open("w"))
+    command = [sys.executable, "-c", ONE_WORKER, port]
+    server = lab.enter_context(running(*command, stdout=output, stderr=output))
+    lab.callback(server.send_signal, signal.SIGCONT)
+    host = lab.host(network, {80: f"127.0.0.1:{port}"}, "--health=80=/health")
+    eventually(lambda: host.status().get("healthy") and "checking" not in service_of(host))
+    return host, server, lambda: log.read_text().count("/health")
+
+
+@pytest.mark.parametrize("hold", HOLDS)
+def test_a_visitor_who_holds_the_only_worker_cannot_make_the_host_unwell(one_worker, client, hold):
+    host, _, probes = one_worker
+    with ExitStack() as held:
+        for _ in range(2):
+            for _ in range(3):
+                with suppress(SocksError, OSError):
+                    held.enter_context(client.connect(host.address)).sendall(HOLDS[hold])
+            before = probes()
+            eventually(lambda: "unwell" in service_of(host) or probes() > before + 1)
+            assert "unwell" not in service_of(host)
+
+
+def test_a_slow_upload_to_the_only_worker_is_neither_cut_nor_a_failure(one_worker, client):
+    host, _, _ = one_worker
+    with client.connect(host.address) as stream:
+        stream.sendall(b"PUT / HTTP/1.1\r\nContent-Length: 80\r\n\r\n")
+        for _ in range(80):
+            stream.sendall(b".")
+            time.sleep(0.1)
+        assert "unwell" not in service_of(host)
+        assert read_exactly(stream, 15) == b"HTTP/1.1 200 OK"
+
+
+def test_a_hang_is_found_under_load_and_cuts_no_waiting_request(one_worker, client):
+    host, server, _ = one_worker
+    over = threading.Event()
+
+    def pester():
+        with ExitStack() as held:
+            while not over.wait(0.2):
+                with suppress(SocksError, OSError):
+                    held.enter_context(client.connect(host.address, user="pest")).sendall(b"G")
+
+    os.kill(server.pid, signal.SIGSTOP)
+    with client.connect(host.address) as waiting:
+        waiting.sendall(b"GET / HTTP/1.0\r\n\r\n")
+        pest = threading.Thread(target=pester)
+        pest.start()
+        try:
+            eventually(lambda: "does not answer" in service_of(host).get("unwell", ""))
+        finally:
+            over.set()
+            os.kill(server.pid, signal.SIGCONT)
+            pest.join()
+        assert read_all(waiting).endswith(b"\r\n\r\n..")
+
+
+@pytest.mark.parametrize(
+    "flags, why",
+    [
+        (["--port=80=127.0.0.1:1", "--health=/up"], "PORT=PATH"),
+        (["--port=80=127.0.0.1:1", "--health=81=/up"], "no --port gives port 81"),
+        (["--port=80=127.0.0.1:1", "--health=80=up"], "such as /health"),
+        (["--port=80=127.0.0.1:1", "--health=80=/a\r\nB: c"], "percent-encoded"),
+        (["--port=80=127.0.0.1:1", "--health=80=/a", "--health=80=/b"], "given twice"),
+        (["--empty", "--health=80=/up"], "goes with --port"),
+    ],
+)
+def test_a_mistaken_health_check_is_refused(network, tmp_path, flags, why):
+    words = ["--network", network.file, "--state", tmp_path / "state"]
+    assert why in run("serve", *words, *flags, status=2).stderr
+    assert not (tmp_path / "state").exists()

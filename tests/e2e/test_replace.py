@@ -1,0 +1,264 @@
+"""`serve --replace` and `restart`: two processes on one state folder, and either's death."""
+
+import json
+import os
+import shutil
+import signal
+import socket
+import time
+from contextlib import suppress
+from pathlib import Path
+
+import pytest
+from harness import BINARY, PATIENCE, Host, echo, eventually, read_all, read_exactly, run
+from harness.replicas import Replicas, service_of, visit
+from harness.valves import Valve
+from test_health import healthz
+
+
+def in_place(host):
+    eventually(lambda: host.status().get("pid") == host.pid, "the new process to take its place")
+
+
+def has_borrowed(new, old):
+    eventually(lambda: f"process {new.pid} is starting" in old.log.read_text())
+    eventually(lambda: "host started" in new.log.read_text())
+
+
+def echoes(stream):
+    sent = os.urandom(100_000)
+    stream.sendall(sent)
+    return read_exactly(stream, len(sent)) == sent
+
+
+def stamps(state):
+    return {file: file.stat().st_mtime_ns for file in state.rglob("*") if file.is_file()}
+
+
+@pytest.fixture
+def site(lab, network):
+    return Replicas(lab, network)
+
+
+@pytest.fixture
+def old(lab, site):
+    host = site.start("old", f"--port=7={lab.backend(echo).target}", "--drain=10m")
+    assert host.address == site.address
+    return host
+
+
+@pytest.fixture
+def stuck(lab, site, old):
+    """A new process that has borrowed the folder, and cannot yet reach the network."""
+    valve = Valve(lab)
+    valve.hold()
+    new = site.replace(old, "new", *valve.flags)
+    has_borrowed(new, old)
+    return new, valve
+
+
+def test_the_old_process_finishes_its_streams_and_then_writes_nothing(site, old, client):
+    guards = (old.state / "guards").read_bytes()
+    with client.connect(site.address, 7) as stream:
+        assert echoes(stream)
+        new = site.replace(old, "new")
+        in_place(new)
+        assert new.address == site.address and "warning" not in new.status()
+        assert visit(client, site.address).by == "new"
+        assert echoes(stream)
+        new.stop()
+        before = stamps(old.state)
+    assert old.wait() == 0
+    assert stamps(old.state) == before
+    assert (old.state / "guards").read_bytes() == guards
+
+
+def test_with_no_host_running_it_simply_starts(site, old, client):
+    old.kill()
+    assert site.replace(old, "new").address == site.address
+    assert visit(client, site.address).by == "new"
+
+
+def test_a_host_that_is_already_draining_is_replaced(site, old, client):
+    with client.connect(site.address, 7) as stream:
+        assert echoes(stream)
+        old.signal(signal.SIGTERM)
+        assert site.replace(old, "new").address == site.address
+        assert visit(client, site.address).by == "new" and echoes(stream)
+    assert old.wait() == 0
+
+
+def test_the_metrics_port_is_never_closed_and_can_move(lab, site):
+    port = lab.port(2)
+    old = site.start("a", f"--metrics=127.0.0.1:{port}")
+    eventually(lambda: old.status().get("healthy"))
+    new = site.replace(old, "a", f"--metrics=127.0.0.1:{port}")
+    deadline = time.monotonic() + PATIENCE
+    while old.running() and new.running() and time.monotonic() < deadline:
+        assert healthz(port)[0] in (200, 503)
+    assert old.wait() == 0
+    eventually(lambda: healthz(port) == (200, "ok"))
+    moved = site.replace(new, "a", f"--metrics=127.0.0.1:{port + 1}")
+    assert new.wait() == 0
+    in_place(moved)
+    assert healthz(port + 1)
+    with pytest.raises(ConnectionRefusedError):
+        healthz(port)
+
+
+def test_one_that_cannot_start_leaves_the_old_one_as_it_was(lab, site, old, client):
+    taken = lab.backend(echo).target
+    assert site.replace(old, "new", "--drain=never").wait() == 2
+    assert site.replace(old, "new", f"--metrics={taken}").wait() == 1
+    assert "revision" in old.ask("publish") and old.ask("reload")["reloaded"]
+    assert old.status()["pid"] == old.pid and visit(client, site.address).by == "old"
+    refused = run(*old.command[1:], status=1).stderr
+    assert "in use by another process" in refused and "--replace" in refused
+
+
+def test_one_whose_backend_is_down_gives_up(lab, site, old, client):
+    new = site.replace(old, "new", f"--port=81=127.0.0.1:{lab.port()}")
+    assert new.wait() == 1
+    assert "goes on: service 'default': the backend of port 81 is down" in new.log.read_text()
+    eventually(lambda: visit(client, site.address).by == "old" and old.status()["healthy"])
+
+
+@pytest.mark.parametrize("end", [signal.SIGKILL, signal.SIGTERM])
+def test_the_old_one_takes_the_folder_back_if_the_new_one_ends(site, old, stuck, client, end):
+    new, _ = stuck
+    assert old.status()["pid"] == old.pid and visit(client, site.address).by == "old"
+    with old.control() as control:
+        control.sendall(b'{"command": "reload"}\n')
+        assert b'"being_replaced"' in control.recv(1000)
+    new.signal(end)
+    assert new.wait() == (0 if end == signal.SIGTERM else -end)
+    assert old.ask("reload")["reloaded"] and visit(client, site.address).by == "old"
+    # It still has the lock.
+    run(*old.command[1:], status=1)
+
+
+def test_the_new_one_keeps_the_folder_if_the_old_one_dies(site, old, stuck, client):
+    new, valve = stuck
+    old.kill()
+    in_place(new)
+    run(*old.command[1:], status=1)
+    valve.release()
+    assert new.address == site.address and visit(client, site.address).by == "new"
+
+
+def test_a_second_replacement_waits_its_turn(site, old, stuck, client):
+    new, valve = stuck
+    newest = site.replace(old, "newest", *valve.flags)
+    eventually(lambda: f"waiting, since process {new.pid}" in newest.log.read_text())
+    valve.release()
+    assert old.wait() == 0 and new.wait() == 0
+    in_place(newest)
+    assert visit(client, site.address).by == "newest"
+
+
+def test_only_a_host_can_be_replaced(site, client):
+    refused = site.replace(client, "new")
+    assert refused.wait() == 1 and "does not take 'replace'" in refused.log.read_text()
+    assert client.status()["role"] == "client"
+
+
+def test_a_revocation_ends_the_streams_of_every_replaced_process(lab, site, client):
+    flags = ["--private", f"--port=7={lab.backend(echo).target}", "--drain=10m"]
+    host = site.start("a", *flags)
+    assert host.address == site.address
+    key = run("client", "key", site.address, "--state", client.state).stdout.strip()
+    run("service", "allow", "default", "alice", key, "--state", host.state)
+    streams, replaced = [], []
+    for user in "12":
+        streams.append(lab.enter_context(client.connect(site.address, 7, user)))
+        assert echoes(streams[-1])
+        replaced.append(host)
+        in_place(host := site.replace(host, "a", *flags))
+    assert all(map(echoes, streams))
+    run("service", "revoke", "default", "alice", "--state", host.state)
+    for stream, process in zip(streams, replaced):
+        with pytest.raises(ConnectionResetError):
+            read_all(stream)
+        assert process.wait() == 0
+
+
+def test_added_services_are_kept_and_an_ephemeral_ones_program_is_told(lab, site, old, client):
+    state = ["--state", old.state]
+    port = f"--port=80={site.origins['old'].backend.target}"
+    vault = lab.folder("vault")
+    run("service", "key", "own", "--state", vault)
+    stored = run("service", "add", "stored", port, *state).stdout.split()[1]
+    words = ["own", port, "--private", "--key", vault / "keys/own.key", *state]
+    own = run("service", "add", *words).stdout.split()[1]
+    key = run("client", "key", own, "--state", client.state).stdout.strip()
+    run("service", "allow", "own", "alice", key, *state)
+    with old.control() as program, client.connect(site.address, 7) as stream:
+        request = '{"command": "add", "name": "e", "ephemeral": true, "ports": {"1": "[::1]:1"}}\n'
+        program.sendall(request.encode())
+        assert b"address" in program.recv(1000) and echoes(stream)
+        site.replace(old, "new")
+        assert read_all(program) == b"" and echoes(stream)
+    assert old.wait() == 0
+    listed = json.loads(run("service", "list", "--json", *state).stdout)["services"]
+    kinds = {it["name"]: it["kind"] for it in listed}
+    assert kinds == {"default": "configured", "stored": "added", "own": "added"}
+    assert visit(client, stored).by == visit(client, own).by == "old"
+
+
+class Unit:
+    """A host under a stand-in for systemd, from a copy of the program that can be upgraded."""
+
+    def __init__(self, lab, network):
+        folder = lab.folder("unit")
+        self.program, self.config = folder / "lanternhouse", folder / "host.toml"
+        self.program.symlink_to(BINARY)
+        self.config.write_text(f'port = "80={lab.site({"/": b"hello"}).target}"\n')
+        self.manager = lab.enter_context(socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM))
+        self.manager.bind("")
+        self.manager.settimeout(PATIENCE)
+        env = {"NOTIFY_SOCKET": "@" + self.manager.getsockname()[1:].decode()}
+        words = ["serve", "--network", network.file, "--config", self.config]
+        self.first = lab.own(Host(folder, words, program=self.program, env=env))
+        assert self.manager.recv(100) == b"READY=1"
+        self.pid = self.first.pid
+        lab.callback(self.stop)
+
+    def expect_restart(self, answer):
+        assert self.manager.recv(100) == b"MAINPID=%d" % answer["pid"]
+        assert self.manager.recv(100) == b"READY=1"
+        self.pid = answer["pid"]
+        assert self.first.status()["pid"] == self.pid
+
+    def stop(self):
+        if self.pid != self.first.pid:
+            with suppress(ProcessLookupError):
+                os.kill(self.pid, signal.SIGTERM)
+            assert self.manager.recv(100) == b"STOPPING=1"
+            eventually(lambda: not (self.first.state / "control.sock").exists())
+
+
+def test_the_units_reload_restarts_for_an_upgrade_or_a_setting_that_takes_it(lab, network, client):
+    unit = Unit(lab, network)
+    host, address = unit.first, unit.first.address
+    assert host.ask("reload", "--or-restart") == {"reloaded": True}
+
+    unit.program.unlink()
+    unit.program.write_text("#!/bin/sh\nexit 1\n")
+    unit.program.chmod(0o755)
+    assert "the old one goes on" in host.ask("reload", "--or-restart")["message"]
+    unit.program.unlink()
+    shutil.copy(BINARY, unit.program)
+    unit.expect_restart(host.ask("reload", "--or-restart"))
+    assert host.wait() == 0 and client.get(address) == b"hello"
+    assert Path(f"/proc/{unit.pid}/cmdline").read_text().count("--replace") == 1
+    assert host.ask("reload", "--or-restart") == {"reloaded": True}
+
+    good = unit.config.read_text()
+    unit.config.write_text(good + "thread = 1\n")
+    assert "thread: unknown key" in host.ask("reload", "--or-restart")["message"]
+    unit.config.write_text(good + "threads = 1\n")
+    assert "takes a restart" in host.ask("reload")["message"]
+    unit.expect_restart(host.ask("reload", "--or-restart"))
+    unit.expect_restart(host.ask("restart"))
+    assert client.get(address) == b"hello" and service_of(host)["reachable"]
+    unit.program.unlink()
