@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "circuit/pace.h"
+#include "feed/follower.h"
 #include "roster/bridge_colour.h"
 #include "roster/kin.h"
 #include "roster/rulings.h"
@@ -14,9 +15,6 @@ constexpr Duration kLongestWantedPause = 10s;
 // move thousands of circuits, so a guard gets this part of the spread longer, up to a limit.
 constexpr int kGracesInSpread = 20;
 constexpr Duration kLongestGrace = 2s;
-// Before a standby is asked for the roster's word: beyond a ping's round trip, and for a dial.
-constexpr Duration kLateAfter = 100ms;
-constexpr Duration kLateDial = 1500ms;
 // From its start, or from when it last needed a guard of that colour.
 constexpr Duration kIdleAfter = 10s;
 // The roster is stored every few minutes, so one this young shows that the node has just been on.
@@ -110,24 +108,10 @@ bool GuardWatch::none_answers(Colour colour) const {
 bool GuardWatch::stood_in_for(const NodeId& guard) const {
   const RelayInfo* relay = find(guard);
   if (relay == nullptr || !relay->guard || !pinned(relay->colour).contains(guard)) return true;
-  return failed(guard) && !none_answers(relay->colour);
-}
-
-// The standby's roster stays here, or the other colour's guard could see its effects. Lateness
-// alone moves nothing, since a stranger's load can cause it.
-void GuardWatch::consult_standby(const NodeId& guard, Colour colour, Health& health) {
-  const RelayInfo* next = standby(colour, [&](const NodeId& id) { return id != guard; });
-  if (!consults_ || next == nullptr || health.failed || is_idle(colour)) return;
-  health.marks = std::make_unique<RosterView>(roster_, chain_);
-  health.follower = std::make_unique<Follower>(
-      scheduler_, links_, *health.marks, random_,
-      Follower::Options{.sources = [peer = peer_of(*next)] { return std::vector{peer}; },
-                        .only_guards = true});
-  health.follower->on_failed = [&health] { health.follower.reset(); };
-  health.follower->on_answer = [this, guard, &health] {
-    const RelayInfo* listed = (*health.marks)->find(guard);
-    if (listed != nullptr && !listed->up()) set_failed(health, true);
-  };
+  if (failed(guard)) return !none_answers(relay->colour);
+  // A host pings its guard all the time, and a mark may be wrong.
+  return spread_() > 0s && health_.contains(guard) && !relay->up() &&
+         current(relay->colour) != relay;
 }
 
 void GuardWatch::check(const NodeId& guard) {
@@ -213,15 +197,12 @@ void GuardWatch::probe(const NodeId& guard) {
   const Colour colour = relay->colour;
   const auto round_trip = links_.round_trip(guard);
   const Duration usual = round_trip ? 500ms + 4 * *round_trip : 2s;
-  const Time due = scheduler_.now() + usual +
-                   std::min(idle_spread(*roster_.current()) / kGracesInSpread, kLongestGrace);
-  health.timer.start(round_trip ? kLateAfter + *round_trip : kLateDial, [=, this, &health] {
-    health.timer.start_at(due, [this, &health, colour] {
-      health.overdue = !health.failed;
-      if (health.overdue) try_standby(colour);
-    });
-    consult_standby(guard, colour, health);
-  });
+  health.timer.start(
+      usual + std::min(idle_spread(*roster_.current()) / kGracesInSpread, kLongestGrace),
+      [this, &health, colour] {
+        health.overdue = !health.failed;
+        if (health.overdue) try_standby(colour);
+      });
   links_.probe(peer_of(*relay), lifetime_.guard([this, guard, colour, &health](bool alive) {
     set_failed(health, !alive);
     if (alive) {
@@ -262,7 +243,6 @@ void GuardWatch::outrun(Colour colour) {
 }
 
 void GuardWatch::set_failed(Health& health, bool failed) {
-  health.follower.reset();
   if (std::exchange(health.failed, failed) == failed) return;
   log::info("a guard {}", failed ? "does not answer" : "answers again");
   on_changed();

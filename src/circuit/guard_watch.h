@@ -4,7 +4,6 @@
 #include <set>
 
 #include "circuit/pins.h"
-#include "feed/follower.h"
 #include "link/links.h"
 #include "roster/view.h"
 
@@ -31,14 +30,9 @@ class GuardWatch {
   // The best that has not failed and passes `accept`, or null.
   const RelayInfo* standby(Colour colour, const std::function<bool(const NodeId&)>& accept) const;
   bool none_answers(Colour colour) const;
-  // It has failed, and another of its colour has not; or it is no longer a pinned guard.
+  // It has failed, or is marked down while a client waits for it, and another of its colour is
+  // better; or it is no longer a pinned guard.
   bool stood_in_for(const NodeId& guard) const;
-  // From now on, while a visit waits for a guard that is late, it follows the roster from the
-  // standby. If that marks the guard down, the guard has failed. For `chain`, see RosterView.
-  void consult_standbys(std::shared_ptr<Chain> chain) {
-    consults_ = true;
-    chain_ = std::move(chain);
-  }
   // Pings it, unless it has just been heard. If its link is gone, an idle client first rests for up
   // to the spread, since a restart of relays closes every client's links at the same moment.
   void check(const NodeId& guard);
@@ -74,9 +68,6 @@ class GuardWatch {
     bool resting = false;
     Duration pause{};
     Timer timer;
-    // While it is late: the standby's roster.
-    std::unique_ptr<RosterView> marks;
-    std::unique_ptr<Follower> follower;
   };
   struct Rest {
     Time until;
@@ -87,7 +78,6 @@ class GuardWatch {
   template <class Silent>
   const RelayInfo* best(Colour colour, const Silent& silent) const;
   bool is_idle(Colour colour) const;
-  void consult_standby(const NodeId& guard, Colour colour, Health& health);
   bool any_overdue(Colour colour) const;
   bool is_spared(const RelayInfo& guard) const;
   void rest_if_unlinked();
@@ -104,8 +94,6 @@ class GuardWatch {
   const Pins& pins_;
   const std::function<Duration()> spread_;
   const bool restarted_;
-  bool consults_ = false;
-  std::shared_ptr<Chain> chain_;
   std::map<NodeId, RelayInfo> bridges_;
   std::array<PinnedRelays, 2> bridge_pins_;
   // Only guards that are being probed or have failed.

@@ -115,8 +115,6 @@ Origin::Origin(Loop& loop, Options options)
     };
   }
   guards_.on_changed = review_soon;
-  // A host must not show itself to a standby for a delay that a visitor may have caused.
-  if (!host) guards_.consult_standbys(options_.chain);
   feeds_.on_answer = [this] { check_ready(); };
   subscription_ = roster_.subscribe([this] { review(); });
   review_soon();

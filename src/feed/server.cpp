@@ -11,6 +11,22 @@ namespace {
 constexpr std::size_t kLongestAsk = 256;
 // Lazy followers are answered about once a minute.
 constexpr Duration kLongestIdle = 3min;
+// A client whose guard is dead waits seconds for it, until the other guard tells of the mark. That
+// shows in the p99 of visits once one relay in a hundred is lost, and is then worth a cell.
+constexpr std::size_t kRelaysForEachLost = 100;
+constexpr std::size_t kFewestLost = 3;
+constexpr auto kLostTogether = 10s;
+// Late enough for the rest of the marks, and spread out to spare the lines.
+constexpr Duration kEarliestTelling = 1s;
+constexpr Duration kLatestTelling = 6s;
+constexpr Duration kBetweenTellings = 1min;
+
+bool has_just_lost_many(const Roster& roster) {
+  const std::size_t lost = std::ranges::count_if(roster.relays(), [&](const RelayInfo& relay) {
+    return relay.down_since && *relay.down_since + kLostTogether >= roster.time();
+  });
+  return lost >= std::max(roster.relays().size() / kRelaysForEachLost, kFewestLost);
+}
 
 }  // namespace
 
@@ -21,6 +37,7 @@ struct FeedServer::Reader {
   Conversation talk;
   Timer idle;
   Timer rest;
+  bool rest_cut_short = false;
   // Under a standing order, but for its first answer: when news of the time alone is next due.
   Time time_due = Time::min();
   // Until it is answered. A standing order is then moved on to what was sent.
@@ -76,7 +93,9 @@ void FeedServer::answer(Place reader) {
     reader->ask = {.height = chain.rank(), .head = chain.head(), .wait = true, .rest = ask.rest};
     reader->time_due = now + wire::kTimeOnlyWait;
     const Duration rest = *ask.rest;
-    reader->rest.start(random_.between(rest, rest * 17 / 16), [this, reader] { answer(reader); });
+    // Those who were told of a loss together would otherwise stay in step.
+    const Duration least = std::exchange(reader->rest_cut_short, false) ? rest / 2 : rest;
+    reader->rest.start(random_.between(least, rest * 17 / 16), [this, reader] { answer(reader); });
   }
   choose_update(*reader, ask);
   send_part(reader);
@@ -115,11 +134,19 @@ void FeedServer::send_part(Place reader) {
 }
 
 void FeedServer::roster_changed() {
+  const Time now = scheduler_.now();
+  const bool tells = now >= next_telling_ && has_just_lost_many(*view_.current());
+  if (tells) next_telling_ = now + kBetweenTellings;
   for (auto reader = readers_.begin(); reader != readers_.end(); ++reader) {
     // Those whose rest is over would otherwise all be answered at one moment.
     const bool standing = reader->ask && reader->ask->rest && reader->time_due != Time::min();
     if (standing && !reader->rest.running()) {
       reader->rest.start(random_.between(0s, Duration(*reader->ask->rest)),
+                         [this, reader] { answer(reader); });
+    }
+    if (tells && reader->rest.running() && reader->rest.deadline() > now + kLatestTelling) {
+      reader->rest_cut_short = true;
+      reader->rest.start(random_.between(kEarliestTelling, kLatestTelling),
                          [this, reader] { answer(reader); });
     }
     answer(reader);

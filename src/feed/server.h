@@ -34,6 +34,7 @@ class FeedServer {
   RosterView& view_;
   Random random_;
   std::list<Reader> readers_;
+  Time next_telling_;
   Transfers transfers_;
   RosterView::Subscription subscription_;
   Lifetime lifetime_;

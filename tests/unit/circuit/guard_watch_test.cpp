@@ -3,7 +3,6 @@
 
 #include <gtest/gtest.h>
 
-#include "feed/server.h"
 #include "runtime/system_loop.h"
 #include "support/loopback.h"
 #include "support/manual_scheduler.h"
@@ -176,26 +175,14 @@ TEST_F(GuardWatchInCrowd, ASlowFirstDialGoesOnForAVisitOrAfterALongAbsence) {
 
 TEST_F(GuardWatchInCrowd, ALateGuardIsLeftEarlyOnlyOnTheRostersWord) {
   start(1h);
-  RosterView served(loop_, network_.file);
-  served.adopt(network_.chain.update_from(0));
-  const FeedServer server(loop_, standby_.links, served);
-  watch_->consult_standbys(nullptr);
   link_to_guard();
-  const Duration round_trip = links_.round_trip(guard_.peer.id).value();
-  run_for(loop_, 2 * round_trip);
+  run_for(loop_, 2 * links_.round_trip(guard_.peer.id).value());
   watch_->check(guard_.peer.id);
-  clock_.advance(100ms + round_trip);
-  ASSERT_TRUE(run_until(loop_, [&] { return server.followers() == 1; }));
-  run_for(loop_, 50ms);
-  EXPECT_EQ(watch_->current(Colour::kAmber)->id, guard_.peer.id);
-
-  served.adopt(network_.extend(signed_at_ + 1s, {wire::MarkDown{guard_.peer.id}}));
-  ASSERT_TRUE(run_until(loop_, [&] {
-    clock_.advance(100us);
-    return watch_->stood_in_for(guard_.peer.id);
-  }));
-  EXPECT_TRUE(links_.round_trip(guard_.peer.id)) << "the link was given up first";
-  EXPECT_TRUE(view_->up(guard_.peer.id)) << "the other colour would act on it too";
+  clock_.advance(2499ms);
+  EXPECT_EQ(links_.link_count(), 1) << "the standby was dialled";
+  EXPECT_FALSE(watch_->stood_in_for(guard_.peer.id));
+  view_.adopt(network_.extend(signed_at_ + 1s, {wire::MarkDown{guard_.peer.id}}));
+  EXPECT_TRUE(watch_->stood_in_for(guard_.peer.id));
 }
 
 }  // namespace

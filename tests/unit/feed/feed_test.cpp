@@ -8,6 +8,7 @@
 #include "feed/server.h"
 #include "runtime/system_loop.h"
 #include "support/loopback.h"
+#include "support/manual_scheduler.h"
 #include "support/temp_folder.h"
 #include "support/test_network.h"
 #include "wire/codec.h"
@@ -264,6 +265,38 @@ TEST_F(Feed, AStandingOrderBringsEachChangeButNotEachTick) {
     EXPECT_EQ(view->height(), height);
     grow(guard);
   }
+}
+
+TEST_F(Feed, OnlyTheLossOfManyRelaysEndsARestEarlyAndOnlyOnceAMinute) {
+  std::vector<wire::Change> joined;
+  while (joined.size() < 500) joined.emplace_back(draw_relay(random_));
+  RosterView served(loop_, network_.file);
+  served.adopt(network_.extend(loop_.wall(), joined));
+  ManualScheduler clock;
+  const FeedServer server(clock, guard_.links, served);
+  Conversation talk(links_.open(guard_.peer, Topic::kRoster), wire::kUpdatePartSize + 16);
+  int answers = 0;
+  talk.on_message = [&](ByteSpan part) {
+    answers += wire::decode<wire::UpdatePart>(part).value().last ? 1 : 0;
+  };
+  wire::AskForUpdate order{.wait = true};
+  order.rest.emplace(45'000);
+  talk.send(wire::encode(order));
+  ASSERT_TRUE(run_until(loop_, [&] { return answers == 1; }));
+  auto lose = [&, next = served->relays().size()](std::size_t count) mutable {
+    std::vector<wire::Change> marks;
+    while (marks.size() < count) marks.emplace_back(wire::MarkDown{served->relays()[--next].id});
+    served.adopt(network_.extend(loop_.wall(), marks));
+    run_for(loop_, 20ms);
+    clock.advance(6s);
+    run_for(loop_, 100ms);
+  };
+  lose(4);
+  EXPECT_EQ(answers, 1);
+  lose(1);
+  EXPECT_TRUE(run_until(loop_, [&] { return answers == 2; }));
+  lose(50);
+  EXPECT_EQ(answers, 2);
 }
 
 // Otherwise the follower would give its guard up before the tick came, and so on for ever.
