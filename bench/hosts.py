@@ -27,7 +27,7 @@ from tests.e2e.harness.replicas import Crowd, Replicas, Visit, service_of, servi
 from tests.e2e.harness.valves import Valve
 
 RELAYS, AUTHORITIES = 24, 1
-BUSY = "SocksError('SOCKS reply 06')"
+BUSY = "SocksError('SOCKS reply F8')"
 Figures = dict[str, object]
 
 
@@ -61,7 +61,7 @@ class Bench:
     def __init__(self, lab: Lab, options: argparse.Namespace, round_trip: float) -> None:
         self.lab, self.options = lab, options
         self.network = network_with_delay(lab, round_trip)
-        self.client = lab.client(self.network)
+        self.client = lab.client(self.network, "--extended-errors")
         self.site = Replicas(lab, self.network)
 
     def pair(self, *flags: str) -> tuple[Host, Host]:
@@ -213,7 +213,7 @@ def held_to(hosts: Sequence[Host], share: float) -> Iterator[None]:
 
 
 def capacity(bench: Bench) -> Figures:
-    clients = [bench.client, *(bench.lab.client(bench.network) for _ in range(7))]
+    clients = [bench.lab.client(bench.network, "--extended-errors") for _ in range(8)]
 
     def measure(hosts: Sequence[Host], rate: float) -> tuple[float, Figures]:
         """Visits served a second, of those that began after the first 5 s of 20."""

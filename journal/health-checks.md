@@ -25,6 +25,9 @@ a server with one worker. No passive rule can tell the two apart, so the host ha
 Bytes to any visitor count as life, but only if the host had drained that socket before. Otherwise one slow download would hide a hang for as long as megabytes of buffers last.
 A trickled upload counts as life if the kernel shows that the backend has read it.
 
+**A wrong guess.** At first an unread answer counted as the visitor's turn only after a whole request. A model reviewer held a worker with a request for a large file that promised a body, and with a
+head too long to follow. Unread bytes now count whatever the parser thinks, and so does trickling on a connection that it has given up.
+
 New streams wait meanwhile. Without that, a visitor who reconnects takes each freed worker before the probe does.
 
 **What stays.** A request that keeps every worker computing makes the host unwell, and that is true. A backend that serves some visitor and never the probe stays well until it answers 504.

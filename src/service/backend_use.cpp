@@ -78,7 +78,7 @@ class BackendUse::Connection final : public Pipe {
   ReadState reading() override { return pipe_ ? pipe_->reading() : ReadState::kLost; }
 
   bool was_read_since(Time then) {
-    if (!is(HttpTurns::State::kUploading) || last_written_ <= then) return false;
+    if (!may_be_sending() || last_written_ <= then) return false;
     ask(0);
     return reading() <= ReadState::kUnseen;
   }
@@ -87,9 +87,10 @@ class BackendUse::Connection final : public Pipe {
     return is(HttpTurns::State::kIdle) && !ended_ && now() - last_answered_ >= kLeastIdle;
   }
 
+  // The visitor does not take what the backend has sent, or does not send what it would take.
   bool awaits_visitor(Time then) const {
-    if (is(HttpTurns::State::kAnswering)) return !awaits_backend_;
-    return pipe_ && !is(HttpTurns::State::kIdle) && !ended_ && !blocked_ && last_written_ <= then;
+    if (pipe_ && !awaits_backend_) return true;
+    return may_be_sending() && !ended_ && !blocked_ && last_written_ <= then;
   }
 
   void reset() {
@@ -100,6 +101,9 @@ class BackendUse::Connection final : public Pipe {
  private:
   Time now() const { return use_->scheduler_.now(); }
   bool is(HttpTurns::State state) const { return pipe_ && turns_.state() == state; }
+  bool may_be_sending() const {
+    return is(HttpTurns::State::kUploading) || is(HttpTurns::State::kOpaque);
+  }
 
   // As a socket that its peer has reset: whatever waits for it is woken.
   void tell_of_reset() {

@@ -110,6 +110,8 @@ HOLDS = {
     "an idle connection": b"GET / HTTP/1.1\r\n\r\n",
     "half a body": b"PUT / HTTP/1.1\r\nContent-Length: 9\r\n\r\n1",
     "an unread answer": b"GET /large HTTP/1.1\r\n\r\n",
+    "that and half a body": b"GET /large HTTP/1.0\r\nContent-Length: 9\r\n\r\n",
+    "that and a huge head": b"GET /large HTTP/1.0\r\nA: " + b"a" * 17000 + b"\r\n\r\n",
 }
 
 
@@ -133,16 +135,20 @@ def test_a_visitor_who_holds_the_only_worker_cannot_make_the_host_unwell(one_wor
         for _ in range(2):
             for _ in range(3):
                 with suppress(SocksError, OSError):
-                    held.enter_context(client.connect(host.address)).sendall(HOLDS[hold])
+                    stream = held.enter_context(client.connect(host.address))
+                    stream.sendall(HOLDS[hold])
+                    if hold.startswith("that"):
+                        stream.shutdown(socket.SHUT_WR)
             before = probes()
             eventually(lambda: "unwell" in service_of(host) or probes() > before + 1)
             assert "unwell" not in service_of(host)
 
 
-def test_a_slow_upload_to_the_only_worker_is_neither_cut_nor_a_failure(one_worker, client):
+@pytest.mark.parametrize("filler", [1, 17000], ids=["plain", "huge head"])
+def test_a_slow_upload_to_the_only_worker_is_neither_cut_nor_a_failure(one_worker, client, filler):
     host, _, _ = one_worker
     with client.connect(host.address) as stream:
-        stream.sendall(b"PUT / HTTP/1.1\r\nContent-Length: 80\r\n\r\n")
+        stream.sendall(b"PUT / HTTP/1.1\r\nA: %b\r\nContent-Length: 80\r\n\r\n" % (b"a" * filler))
         for _ in range(80):
             stream.sendall(b".")
             time.sleep(0.1)
