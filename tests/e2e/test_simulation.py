@@ -72,6 +72,50 @@ def test_each_check_finds_its_promise_broken(tmp_path, promise):
     assert json.loads(run.stdout)["promises"][promise]["broken"] > 0
 
 
+@pytest.mark.parametrize("name", ["hosts-failover", "hosts-chaos"])
+def test_several_hosts_meet_their_goals_and_keep_their_promises(name):
+    run = simulate(SCENARIOS / f"{name}.toml")
+    assert run.returncode == 0, run.stdout[-6000:] + run.stderr
+    promises = json.loads(run.stdout)["promises"]
+    tried = ["once", "entries", "revoked", "alone"] if name == "hosts-chaos" else ["once"]
+    assert all(promises[promise]["checked"] > 100 for promise in tried)
+
+
+COPIES = """
+duration_s = 40
+warm_up_s = 50
+lead_in_s = 0
+machines = [
+  { name = "network", count = 4, authorities = 1, relays = 24 },
+  { name = "public", hosts = 1, services = 1 },
+  { name = "copy", hosts = 1, copies = "public" },
+  { name = "private", hosts = 1, services = 1, private = true },
+  { name = "standby", hosts = 1, copies = "private", precedence = "standby" },
+  { name = "members", clients = 4, clients_per_process = 1 },
+  { name = "visitors", clients = 100 },
+]
+traffic = [
+  { kind = "visits", from = "visitors", to = "public", rate = 2 },
+  { kind = "visits", from = "members", to = "private", rate = 1 },
+  { kind = "fetches", from = "visitors", to = "public", rate = 1, count = 1 },
+]
+[[faults]]
+kind = "revoke"
+machines = "private"
+count = 2
+at_s = 10
+"""
+
+
+@pytest.mark.parametrize("promise", [None, "once", "entries", "revoked", "alone"])
+def test_each_check_of_several_hosts_finds_its_promise_broken(tmp_path, promise):
+    sabotage = f'[[faults]]\nkind = "sabotage"\npromise = "{promise}"\nat_s = 1\n'
+    (tmp_path / "copies.toml").write_text(COPIES + (sabotage if promise else ""))
+    run = simulate(tmp_path / "copies.toml")
+    assert run.returncode == (1 if promise else 0), run.stdout[-3000:] + run.stderr
+    assert not promise or json.loads(run.stdout)["promises"][promise]["broken"] > 0
+
+
 def test_a_missed_goal_fails_the_run(tmp_path):
     goals = """
         [[goals]]

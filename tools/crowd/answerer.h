@@ -13,6 +13,8 @@ class Answerer {
       : socket_(std::move(socket)), host_(host) {
     await_request();
   }
+  // It must not destroy this.
+  Callback<const Request&> on_request;
   Callback<> on_over;
 
  private:
@@ -27,7 +29,9 @@ class Answerer {
     if (got.status == Transfer::kEnded || got.status == Transfer::kFailed) return on_over();
     held_ = (held_ + got.size) % request_.size();
     if (got.size == 0 || held_ > 0) return await_request();
-    page_ = Page(wire::decode<Request>(request_).value_or(Request{}), host_);
+    const Request request = wire::decode<Request>(request_).value_or(Request{});
+    on_request(request);
+    page_ = Page(request, host_);
     write();
   }
 

@@ -1,6 +1,10 @@
 #include "cast.h"
 
 #include "authority/authority.h"
+#include "client/client_key.h"
+#include "crypto/key_file.h"
+#include "service/guest_list.h"
+#include "service/identity.h"
 
 namespace lh::sim {
 namespace {
@@ -44,6 +48,9 @@ Cast::Cast(Scenario given, std::uint64_t seed)
   }
   found_network();
   share_rosters();
+  for (std::uint32_t rank = 0; rank < services.size(); ++rank) {
+    if (is_private(services[rank])) hand_out_keys(rank);
+  }
 }
 
 Cast::~Cast() {
@@ -78,7 +85,12 @@ void Cast::add_group(std::size_t place) {
     const Acting acting(host.node);
     for (std::size_t rank = first + i; rank < services.size(); rank += group.hosts) {
       const Secret seed = Secret::generate();
-      services[rank] = {seed, IdentityKey(seed).public_key(), &host};
+      services[rank] = {seed, IdentityKey(seed).public_key(), {&host}};
+      host.services.push_back(rank);
+    }
+    if (!group.copies) continue;
+    for (auto [rank, end] = ranks(group.copies); rank < end; ++rank) {
+      services[rank].hosts.push_back(&host);
       host.services.push_back(rank);
     }
   }
@@ -121,6 +133,24 @@ void Cast::share_rosters() {
     auto& chain = by_machine[member.node.machine.number()];
     if (!chain) chain = std::make_shared<Chain>(network);
     member.chain = chain;
+  }
+}
+
+// As if each client that has a state folder had been allowed, and keys/ then copied to each host.
+void Cast::hand_out_keys(std::uint32_t rank) {
+  const Service& service = services[rank];
+  GuestList guests;
+  for (Member& client : members) {
+    if (client.clients != 1 || guests.size() == kMostAuthorisedClients) continue;
+    const Acting acting(client.node);
+    const DhKey key(load_or_create_key(client_key_path(kState, service.address), kClientKeyKind));
+    guests[client_name(client)] = key.public_key();
+  }
+  for (const Member* host : service.hosts) {
+    const Acting acting(host->node);
+    std::ignore =
+        create_key(service_file(kState, service_name(rank)), kServiceKeyKind, service.seed);
+    replace_file(service_file(kState, service_name(rank), ".clients"), stored_form(guests));
   }
 }
 

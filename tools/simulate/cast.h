@@ -9,12 +9,16 @@
 
 namespace lh::sim {
 
+struct Member;
+
 // What runs in a process.
 class Program {
  public:
   virtual ~Program() = default;
   // For an authority: whether the network is usable.
   virtual bool network_is_open() const { return false; }
+  // For a host: shuts that client out of one of its private services.
+  virtual void revoke(std::uint32_t /*service*/, const Member& /*client*/) {}
   // For a relay.
   virtual Json status() const { return {}; }
 };
@@ -46,7 +50,9 @@ class Cast {
   struct Service {
     Secret seed;
     ServiceKey address;
-    const Member* host = nullptr;
+    // The first is that of its own group, and the others run copies.
+    std::vector<const Member*> hosts;
+    const Member* host() const { return hosts.front(); }
   };
 
   Cast(Scenario given, std::uint64_t seed);
@@ -57,6 +63,9 @@ class Cast {
   std::pair<std::uint32_t, std::uint32_t> ranks(Among among) const;
   // One of them, at Zipf 0.85.
   std::uint32_t draw_service(Among among, Dice& dice) const;
+  bool is_private(const Service& service) const {
+    return scenario.machines[service.host()->group].is_private;
+  }
   // The part of that traffic which a process of clients carries.
   double share(const Member& member, const Traffic& traffic) const;
   // Of `traffic.count` streams.
@@ -79,6 +88,7 @@ class Cast {
   void add_group(std::size_t place);
   void found_network();
   void share_rosters();
+  void hand_out_keys(std::uint32_t rank);
   std::size_t clients_before(const Member& member, Among among) const;
   std::size_t clients(Among among) const;
 
@@ -93,5 +103,11 @@ class Cast {
 
 // Where each node keeps its state.
 inline constexpr std::string_view kState = "/state";
+
+// What hosts call them.
+inline std::string service_name(std::uint32_t rank) { return "s" + std::to_string(rank); }
+inline std::string client_name(const Member& client) {
+  return "c" + std::to_string(client.node.number);
+}
 
 }  // namespace lh::sim

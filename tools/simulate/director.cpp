@@ -55,7 +55,13 @@ void Director::await_opening() {
     return at(cast_.fabric.now() + 1s, [this] { await_opening(); });
   }
   for (Member& member : cast_.members) {
-    if (member.node.role == Role::kHost || member.node.role == Role::kClient) start(member);
+    const auto& late = cast_.scenario.machines[member.group].start;
+    if (member.node.role == Role::kHost && late) {
+      member.history.out.emplace_back(Fabric::kStart, cast_.zero + *late);
+      at(cast_.zero + *late, [this, &member] { start(member); });
+    } else if (member.node.role == Role::kHost || member.node.role == Role::kClient) {
+      start(member);
+    }
   }
 }
 
@@ -97,6 +103,9 @@ void Director::plan(const FaultPlan& fault) {
     if (fault.kind == Kind::kCut || fault.kind == Kind::kLine) return strike_machines(fault);
     if (fault.kind == Kind::kChurn) return await_churn(fault, cast_.fabric.now());
     if (fault.kind == Kind::kSabotage) return sabotage(fault.promise);
+    if (fault.kind == Kind::kSplit) return split(fault);
+    if (fault.kind == Kind::kCopy) return copy_hellos(fault);
+    if (fault.kind == Kind::kRevoke) return revoke(fault);
     strike_nodes(fault);
   });
 }
@@ -108,6 +117,8 @@ Time Director::end_of(const FaultPlan& fault) const {
 void Director::note_harm(Member& member, const FaultPlan& fault, Time until) const {
   const Time now = cast_.fabric.now();
   member.history.out.emplace_back(now, until);
+  if (fault.kind == Kind::kCut || fault.kind == Kind::kSplit)
+    member.history.cuts.emplace_back(now, until);
   if (fault.apart) member.history.apart_from = std::min(member.history.apart_from, now);
 }
 
@@ -142,19 +153,60 @@ std::vector<Member*> Director::running(Among among, std::optional<Role> role) {
   return found;
 }
 
+std::vector<Member*> Director::draw(std::vector<Member*> from, const FaultPlan& fault) {
+  const std::size_t count = victims(fault, from.size());
+  for (std::size_t i = 0; i < count; ++i)
+    std::swap(from[i], from[i + dice_.below(from.size() - i)]);
+  from.resize(count);
+  return from;
+}
+
 void Director::strike_nodes(const FaultPlan& fault) {
-  std::vector<Member*> struck = running(fault.machines, fault.role);
-  const std::size_t count = victims(fault, struck.size());
-  for (std::size_t i = 0; i < count; ++i) {
-    std::swap(struck[i], struck[i + dice_.below(struck.size() - i)]);
-    note_harm(*struck[i], fault, end_of(fault));
-    fault.kind == Kind::kKill ? kill(*struck[i], fault.empties_disk) : freeze(*struck[i], true);
+  const std::vector<Member*> struck = draw(running(fault.machines, fault.role), fault);
+  for (Member* member : struck) {
+    note_harm(*member, fault, end_of(fault));
+    fault.kind == Kind::kKill ? kill(*member, fault.empties_disk) : freeze(*member, true);
   }
-  struck.resize(count);
   at(end_of(fault), [this, &fault, struck] {
     for (Member* member : struck)
       fault.kind == Kind::kKill ? start(*member) : freeze(*member, false);
   });
+}
+
+// Both sides are harmed, since each has lost the other.
+void Director::split(const FaultPlan& fault) {
+  const std::span all(cast_.machines[fault.machines.value_or(0)]);
+  const auto moved = all.last(victims(fault, all.size()));
+  for (Machine* machine : moved) machine->set_far_side(true);
+  for (Member& member : cast_.members) note_harm(member, fault, end_of(fault));
+  at(end_of(fault), [moved] {
+    for (Machine* machine : moved) machine->set_far_side(false);
+  });
+}
+
+void Director::copy_hellos(const FaultPlan& fault) {
+  const std::vector<Member*> copiers = draw(running(fault.machines, Role::kRelay), fault);
+  for (Member* relay : copiers) relay->node.copies_hellos = true;
+  at(end_of(fault), [copiers] {
+    for (Member* relay : copiers) relay->node.copies_hellos = false;
+  });
+}
+
+// Each client at a host of its own drawing, and all at once.
+void Director::revoke(const FaultPlan& fault) {
+  std::vector<Member*> clients = running({}, Role::kClient);
+  std::erase_if(clients, [](const Member* client) { return client->clients != 1; });
+  for (std::uint32_t rank = 0; rank < cast_.services.size(); ++rank) {
+    const Cast::Service& service = cast_.services[rank];
+    std::vector<Member*> hosts = running(fault.machines, Role::kHost);
+    std::erase_if(hosts,
+                  [&](Member* host) { return std::ranges::count(service.hosts, host) == 0; });
+    if (!cast_.is_private(service) || hosts.empty()) continue;
+    for (const Member* client : draw(clients, fault)) {
+      Member* host = hosts[dice_.below(hosts.size())];
+      host->process->defer([=] { host->program->revoke(rank, *client); });
+    }
+  }
 }
 
 void Director::await_churn(const FaultPlan& fault, Time last) {
@@ -176,7 +228,9 @@ void Director::await_churn(const FaultPlan& fault, Time last) {
 void Director::sabotage(FaultPlan::Promise promise) {
   using Promise = FaultPlan::Promise;
   const bool of_hosts = promise == Promise::kStreams || promise >= Promise::kReplies;
-  for (Member* member : running({}, of_hosts ? Role::kHost : Role::kRelay)) {
+  const Role role =
+      promise == Promise::kOnce ? Role::kClient : (of_hosts ? Role::kHost : Role::kRelay);
+  for (Member* member : running({}, role)) {
     Node& node = member->node;
     for (auto& [file, records] : node.stores) {
       if (promise == Promise::kFetchable) records.clear();
@@ -187,6 +241,13 @@ void Director::sabotage(FaultPlan::Promise promise) {
     if (promise == Promise::kLogs) node.sabotage.logs_callers = true;
     if (promise == Promise::kReplies) freeze(*member, true);
     if (promise == Promise::kErrors) kill(*member, false);
+    if (promise == Promise::kOnce) node.sabotage.repeats_requests = true;
+    if (promise == Promise::kRevoked) node.sabotage.skips_revocations = true;
+    if (promise == Promise::kAlone) node.sabotage.shares = true;
+    if (promise != Promise::kAlone && promise != Promise::kEntries) continue;
+    const bool is_copy = cast_.scenario.machines[member->group].copies.has_value();
+    if (promise == Promise::kAlone || !is_copy) kill(*member, false);
+    if (promise == Promise::kAlone) start(*member);
   }
 }
 

@@ -28,9 +28,13 @@ class Director {
   void plan(const FaultPlan& fault);
   void strike_machines(const FaultPlan& fault);
   void strike_nodes(const FaultPlan& fault);
+  void split(const FaultPlan& fault);
+  void copy_hellos(const FaultPlan& fault);
+  void revoke(const FaultPlan& fault);
   void await_churn(const FaultPlan& fault, Time last);
   void sabotage(FaultPlan::Promise promise);
   std::vector<Member*> running(Among among, std::optional<Role> role);
+  std::vector<Member*> draw(std::vector<Member*> from, const FaultPlan& fault);
   void note_harm(Member& member, const FaultPlan& fault, Time until) const;
   Time end_of(const FaultPlan& fault) const;
 

@@ -9,6 +9,7 @@
 #include "crypto/hash.h"
 #include "crypto/signing.h"
 #include "proxy/failure.h"
+#include "wire/instance.h"
 #include "wire/roster.h"
 
 // What the nodes were asked and what they answered. The report and the checks see nothing else.
@@ -27,6 +28,8 @@ struct RequestRecord {
   std::size_t traffic = 0;
   std::optional<std::uint32_t> service;
   bool wrong_clock = false;
+  // As in its crowd::Request.
+  std::uint64_t nonce = 0;
   Time due;
   Time first_byte = Time::max();
   Time ended = Time::max();
@@ -54,6 +57,29 @@ struct FetchRecord {
   // Of each period that may be in force, as its client's roster had them when it began.
   std::map<ArcOfPeriod, std::vector<SeatHistory>> seats;
   std::variant<Version, Fault> answer;
+  // If the service has several hosts, and the descriptor could be read.
+  std::optional<std::vector<wire::Instance>> instances;
+};
+
+// A host has begun to run a service.
+struct RunRecord {
+  std::uint32_t service = 0;
+  Time began;
+  wire::InstanceId id;
+};
+
+// A host's backend has read a request.
+struct DeliveryRecord {
+  std::uint64_t nonce = 0;
+  Time at;
+  bool opens_stream = false;
+};
+
+// A host has told its operator that the client with that node's number is shut out.
+struct RevocationRecord {
+  std::uint32_t service = 0;
+  std::uint32_t client = 0;
+  Time at;
 };
 
 struct FloodRecord {
@@ -69,14 +95,21 @@ struct History {
   std::uint64_t unacknowledged = 0;
   std::vector<FetchRecord> fetches;
   std::deque<FloodRecord> floods;
+  // For a host whose services have others too.
+  std::vector<RunRecord> runs;
+  std::deque<DeliveryRecord> deliveries;
+  std::vector<RevocationRecord> revocations;
   // For a relay.
   NodeId id;
   std::map<ArcOfPeriod, std::vector<Span>> sure;
   std::vector<Time> emptied;
   std::uint64_t log_lines = 0;
   std::vector<std::string> leaks;
-  // When it was dead, frozen or cut off; and from when its requests count apart.
+  // When it was dead, frozen or cut off.
   std::vector<Span> out;
+  // Those in which it ran, and was cut off from some or all of the others.
+  std::vector<Span> cuts;
+  // From when its requests count apart.
   Time apart_from = Time::max();
 };
 

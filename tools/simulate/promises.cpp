@@ -2,12 +2,13 @@
 
 #include <fmt/format.h>
 
+#include "finding.h"
+#include "instance_checks.h"
 #include "roster/calendar.h"
 
 namespace lh::sim {
 namespace {
 
-constexpr std::size_t kExamples = 5;
 // Network time may be behind by this much, or ahead.
 constexpr Duration kTimeLag = 1s;
 constexpr Duration kTimeLead = 1s;
@@ -15,33 +16,10 @@ constexpr Duration kTimeLead = 1s;
 constexpr Duration kFairChance = 5s;
 // From the last fault until an arc that can recover must have.
 constexpr Duration kOwedAfter = 30s;
-// After a fault, circuits may still break because of it.
-constexpr Duration kSettling = 45s;
 constexpr double kLongestFromPoint = 9.5;
 // Requests a second, over this long before a visit and during it, below which a host is idle.
 constexpr double kIdleHost = 5;
 constexpr Duration kLoadMemory = 10s;
-
-class Finding {
- public:
-  // `why` is empty if the case kept the promise.
-  void judge(const std::string& why, std::uint64_t cases = 1) {
-    checked_ += cases;
-    if (!why.empty() && broken_++ < kExamples) examples_.push_back(why);
-  }
-  Json json() const {
-    return {{"checked", checked_}, {"broken", broken_}, {"examples", examples_}};
-  }
-
- private:
-  std::uint64_t checked_ = 0;
-  std::uint64_t broken_ = 0;
-  std::vector<std::string> examples_;
-};
-
-std::string moment(const Cast& cast, Time time) {
-  return fmt::format("at {:.3f} s", in_seconds(time - cast.zero));
-}
 
 bool covers(const std::vector<Span>& spans, Time from, Time until) {
   return std::ranges::any_of(
@@ -71,11 +49,13 @@ class DirectoryCheck {
   // The highest of that period, from before the fetch began.
   const Version* acknowledged(const FetchRecord& fetch, Period period) const {
     const Version* highest = nullptr;
-    for (const auto& record : cast_.services[fetch.service].host->history.acknowledgements) {
-      if (record.service == fetch.service && record.version.period == period &&
-          record.at < fetch.began &&
-          (highest == nullptr || record.version.revision > highest->revision)) {
-        highest = &record.version;
+    for (const Member* host : cast_.services[fetch.service].hosts) {
+      for (const auto& record : host->history.acknowledgements) {
+        if (record.service == fetch.service && record.version.period == period &&
+            record.at < fetch.began &&
+            (highest == nullptr || record.version.revision > highest->revision)) {
+          highest = &record.version;
+        }
       }
     }
     return highest;
@@ -272,7 +252,7 @@ std::map<const Member*, std::vector<Time>> demand_on_hosts(const Cast& cast) {
   std::map<const Member*, std::vector<Time>> demand;
   for (const Member& member : cast.members) {
     for (const RequestRecord& request : member.history.requests) {
-      if (request.service) demand[cast.services[*request.service].host].push_back(request.due);
+      if (request.service) demand[cast.services[*request.service].host()].push_back(request.due);
     }
   }
   for (auto& [host, times] : demand) std::ranges::sort(times);
@@ -282,16 +262,19 @@ std::map<const Member*, std::vector<Time>> demand_on_hosts(const Cast& cast) {
 // No live service is called offline or not found, and no idle one busy.
 Finding check_errors(const Cast& cast, std::map<std::string, int>& by_error) {
   const auto demand = demand_on_hosts(cast);
-  const auto is_false = [&](const RequestRecord& request, const Member& host) {
+  const auto is_false = [&](const RequestRecord& request, const Cast::Service& service) {
+    const auto lives = [&](const Member* host) {
+      return !overlaps(host->history.out, request.due - kSettling, request.ended);
+    };
     if (request.outcome == "offline" || request.outcome == "not_found")
-      return !overlaps(host.history.out, request.due - kSettling, request.ended);
+      return std::ranges::any_of(service.hosts, lives);
     if (request.outcome != "busy") return false;
     const Time from = request.due - kLoadMemory;
     const bool flooded = std::ranges::any_of(cast.scenario.traffic, [&](const Traffic& traffic) {
       return traffic.kind == Traffic::Kind::kFlood && cast.zero + traffic.at <= request.ended &&
              from <= cast.zero + traffic.until;
     });
-    const std::vector<Time>& times = demand.at(&host);
+    const std::vector<Time>& times = demand.at(service.host());
     const auto asked =
         std::ranges::upper_bound(times, request.ended) - std::ranges::lower_bound(times, from);
     return !flooded && static_cast<double>(asked) < kIdleHost * in_seconds(request.ended - from);
@@ -301,7 +284,7 @@ Finding check_errors(const Cast& cast, std::map<std::string, int>& by_error) {
     for (const RequestRecord& request : member.history.requests) {
       const bool is_fetch = cast.scenario.traffic[request.traffic].kind == Traffic::Kind::kFetches;
       if (!request.service || is_fetch) continue;
-      const bool wrong = is_false(request, *cast.services[*request.service].host);
+      const bool wrong = is_false(request, cast.services[*request.service]);
       if (wrong) ++by_error[std::string(request.outcome)];
       finding.judge(wrong ? fmt::format("{}, service {} was called {}", moment(cast, request.due),
                                         *request.service, request.outcome)
@@ -321,13 +304,14 @@ void check_log_line(const Cast& cast, History& history, std::string_view line) {
 Json check_promises(const Cast& cast) {
   const DirectoryCheck directory(cast);
   std::map<std::string, int> false_errors;
-  const std::array<Finding, kPromiseNames.size()> findings{
-      directory.fetchable, directory.fresh,     check_streams(cast),
-      check_logs(cast),    check_replies(cast), check_errors(cast, false_errors)};
+  const std::array findings{directory.fetchable, directory.fresh,
+                            check_streams(cast), check_logs(cast),
+                            check_replies(cast), check_errors(cast, false_errors)};
   Json all;
   for (std::size_t i = 0; i < findings.size(); ++i)
     all[kPromiseNames.at(i)] = findings.at(i).json();
   all["errors"]["by_error"] = false_errors;
+  all.update(check_instances(cast));
   return all;
 }
 

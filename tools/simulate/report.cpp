@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "instance_checks.h"
 #include "promises.h"
 #include "waits.h"
 
@@ -165,6 +166,7 @@ Json report(const Cast& cast) {
              {"causes", describe_causes(usage)},
              {"cpu_s", describe_cpu(usage)},
              {"publishes", describe_publishes(cast)},
+             {"shares", describe_shares(cast)},
              {"floods", Json::object()},
              {"promises", check_promises(cast)},
              {"goals", Json::array()}};

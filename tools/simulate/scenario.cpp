@@ -136,9 +136,17 @@ class Reading {
                  "relays_share_roster",
                  "clients_per_process",
                  "host_threads",
-                 "wrong_clocks"});
+                 "wrong_clocks",
+                 "copies",
+                 "precedence",
+                 "shared",
+                 "private",
+                 "start_s"});
     const std::string name = required(table, "name", table.text("name"));
     if (std::ranges::count(groups_, name) > 0) table.fail("name", "is given twice");
+    const auto copies = choice(table, "copies", groups_);
+    if (copies && (made.machines[*copies].hosts != 1 || made.machines[*copies].copies))
+      table.fail("copies", "must name a group with one host, and services of its own");
     groups_.push_back(name);
     const std::string site = table.text("site").value_or("main");
     if (std::ranges::count(sites_, site) == 0) sites_.push_back(site);
@@ -162,8 +170,16 @@ class Reading {
         .relays_share_roster = table.flag("relays_share_roster").value_or(false),
         .clients_per_process = count(table, "clients_per_process", 1, 4000),
         .host_threads = count(table, "host_threads", 1, 1, 64),
-        .wrong_clocks = number(table, "wrong_clocks", 0, 1).value_or(0.2)});
-    if (group.services < group.hosts || (group.services > 0 && group.hosts == 0)) {
+        .wrong_clocks = number(table, "wrong_clocks", 0, 1).value_or(0.2),
+        .copies = copies,
+        .precedence = static_cast<Precedence>(
+            choice(table, "precedence", {"newcomer", "standby", "take-over"}).value_or(0)),
+        .shared = table.flag("shared").value_or(false),
+        .is_private = table.flag("private").value_or(false),
+        .start = span(table, "start_s", 1s)});
+    if (copies && (group.services > 0 || group.is_private))
+      table.fail("copies", "cannot go with 'services' or 'private'");
+    if ((!copies && group.services < group.hosts) || (group.services > 0 && group.hosts == 0)) {
       table.fail("services", "need a host, and each host needs one");
     }
   }
@@ -238,10 +254,14 @@ class Reading {
         {"count", "share", "apart", "role"},
         {"count", "share", "apart", "role", "disk"},
         {"share"},
-        {"promise"}};
-    const std::size_t place =
-        required(table, "kind",
-                 choice(table, "kind", {"cut", "line", "freeze", "kill", "churn", "sabotage"}));
+        {"promise"},
+        {"count", "share", "apart"},
+        {"count", "share"},
+        {"count"}};
+    const std::size_t place = required(
+        table, "kind",
+        choice(table, "kind",
+               {"cut", "line", "freeze", "kill", "churn", "sabotage", "split", "copy", "revoke"}));
     std::vector<std::string_view> keys = own_keys[place];
     keys.insert(keys.end(), {"kind", "at_s", "until_s", "machines"});
     table.allow(keys);
@@ -262,7 +282,7 @@ class Reading {
     const auto share = number(table, "share", 1e-9, fault.kind == Kind::kChurn ? 1000 : 1);
     if (share && fault.count) table.fail("share", "cannot go with 'count'");
     fault.share = fault.kind == Kind::kChurn ? required(table, "share", share) : share.value_or(1);
-    if (fault.kind == Kind::kCut || fault.kind == Kind::kLine) {
+    if (fault.kind == Kind::kCut || fault.kind == Kind::kLine || fault.kind == Kind::kSplit) {
       const std::size_t group = required(table, "machines", fault.machines);
       if (fault.count > made.machines[group].count) table.fail("count", "is more than there are");
     }

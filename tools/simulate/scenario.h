@@ -3,9 +3,13 @@
 #include <string>
 
 #include "machine/machine.h"
+#include "service/config.h"
 
 // docs/scenarios.md describes these. Times count from when the traffic is in full.
 namespace lh::sim {
+
+// The place of a group in the scenario. Nothing is all of them.
+using Among = std::optional<std::size_t>;
 
 struct MachineGroup {
   std::string name;
@@ -21,10 +25,14 @@ struct MachineGroup {
   std::size_t clients_per_process = 4000;
   std::size_t host_threads = 1;
   double wrong_clocks = 0.2;
+  // The place of the group whose services each of these hosts runs too.
+  std::optional<std::size_t> copies;
+  Precedence precedence = Precedence::kNewcomer;
+  bool shared = false;
+  bool is_private = false;
+  // Of its hosts, if not during the warm-up.
+  std::optional<Duration> start;
 };
-
-// The place of a group in the scenario. Nothing is all of them.
-using Among = std::optional<std::size_t>;
 
 struct Traffic {
   enum class Kind : std::uint8_t { kVisits, kDead, kChats, kDownloads, kFlood, kFetches };
@@ -41,8 +49,29 @@ struct Traffic {
 };
 
 struct FaultPlan {
-  enum class Kind : std::uint8_t { kCut, kLine, kFreeze, kKill, kChurn, kSabotage };
-  enum class Promise : std::uint8_t { kFetchable, kFresh, kStreams, kLogs, kReplies, kErrors };
+  enum class Kind : std::uint8_t {
+    kCut,
+    kLine,
+    kFreeze,
+    kKill,
+    kChurn,
+    kSabotage,
+    kSplit,
+    kCopy,
+    kRevoke
+  };
+  enum class Promise : std::uint8_t {
+    kFetchable,
+    kFresh,
+    kStreams,
+    kLogs,
+    kReplies,
+    kErrors,
+    kOnce,
+    kEntries,
+    kRevoked,
+    kAlone
+  };
   Kind kind = Kind::kCut;
   Duration at{};
   std::optional<Duration> until;
@@ -93,7 +122,8 @@ struct Scenario {
 
 inline constexpr std::array<std::string_view, kRoles> kRoleNames{"authority", "relay", "host",
                                                                  "client"};
-inline constexpr std::array<std::string_view, 6> kPromiseNames{"fetchable", "fresh",   "streams",
-                                                               "logs",      "replies", "errors"};
+inline constexpr std::array<std::string_view, 10> kPromiseNames{
+    "fetchable", "fresh", "streams", "logs",    "replies",
+    "errors",    "once",  "entries", "revoked", "alone"};
 
 }  // namespace lh::sim

@@ -1,7 +1,9 @@
 // The programs of authorities, relays and hosts: the product's own, and what watches them.
 #include "answerer.h"
 #include "authority/authority.h"
+#include "base/error.h"
 #include "base/owned.h"
+#include "hello_copier.h"
 #include "programs.h"
 #include "relay/relay.h"
 #include "service/host.h"
@@ -36,6 +38,7 @@ class RelayProgram final : public Program {
                                  .bandwidth = static_cast<std::uint64_t>(
                                      cast.scenario.machines[member.group].relay_mbit * 1e6 / 8),
                                  .chain = std::move(member.chain)}),
+        copier_(member.node, *member.process),
         look_(member.node.machine) {
     member.history.id = init_relay(kState);
     if (std::ranges::count(cast.scenario.traffic, Traffic::Kind::kFetches, &Traffic::kind) > 0) {
@@ -63,6 +66,7 @@ class RelayProgram final : public Program {
 
   Member& member_;
   Relay relay_;
+  HelloCopier copier_;
   Timer look_;
 };
 
@@ -81,18 +85,47 @@ class HostProgram final : public Program {
     start(0, loop_.now());
   }
 
+  void revoke(std::uint32_t rank, const Member& client) override {
+    const auto done = [this, rank, &client](const std::optional<std::string>& failure) {
+      if (!failure) member_.history.revocations.push_back({rank, client.node.number, loop_.now()});
+    };
+    if (member_.node.sabotage.skips_revocations) return done(std::nullopt);
+    try {
+      host_.revoke(service_name(rank), client_name(client), done);
+    } catch (const UsageError& error) {
+      // It has yet to start the service, or has heard from another host.
+      done(error.what());
+    }
+  }
+
  private:
   void accept(std::unique_ptr<Socket> socket) {
-    crowd::Answerer& answerer =
-        answerers_.add(std::make_unique<crowd::Answerer>(std::move(socket), member_.node.number));
+    const Cast::Service& service = cast_.services[member_.services.front()];
+    crowd::Answerer& answerer = answerers_.add(
+        std::make_unique<crowd::Answerer>(std::move(socket), service.host()->node.number));
+    if (service.hosts.size() > 1) {
+      answerer.on_request = [this,
+                             first = std::make_shared<bool>(true)](const crowd::Request& got) {
+        member_.history.deliveries.push_back(
+            {got.nonce, loop_.now(), std::exchange(*first, false)});
+      };
+    }
     answerer.on_over = [this, &answerer] { answerers_.remove(answerer); };
   }
 
   void start(std::size_t place, Time due) {
     const std::uint32_t rank = member_.services[place];
-    Service& service = host_.add({.name = "s" + std::to_string(rank),
-                                  .ports = {{Cast::kServicePort, {site_}}},
-                                  .key = cast_.services[rank].seed});
+    const MachineGroup& group = cast_.scenario.machines[member_.group];
+    const bool is_private = cast_.is_private(cast_.services[rank]);
+    Service& service =
+        host_.add({.name = service_name(rank),
+                   .ports = {{Cast::kServicePort, {site_}}},
+                   .clients = is_private ? Readers(std::in_place) : std::nullopt,
+                   .key = is_private ? std::nullopt : std::optional(cast_.services[rank].seed),
+                   .precedence = group.precedence,
+                   .shared = group.shared || member_.node.sabotage.shares});
+    if (cast_.services[rank].hosts.size() > 1)
+      member_.history.runs.push_back({rank, loop_.now(), service.instance()});
     for (const Traffic& traffic : cast_.scenario.traffic) {
       if (traffic.kind == Traffic::Kind::kFetches &&
           rank - cast_.ranks(traffic.to).first < traffic.count) {

@@ -143,7 +143,7 @@ ClientsProgram::Errand& ClientsProgram::open(std::size_t traffic) {
     const Cast::Service& service =
         cast_.services[pattern.service.emplace(cast_.draw_service(plan(traffic).to, dice_))];
     address = service.address;
-    host = service.host->node.number;
+    host = service.host()->node.number;
   }
   auto call = client(place).connect({{.service = address}, Cast::kServicePort});
   return errands_.add(std::make_unique<Errand>(loop_, std::move(call), host, pattern));
@@ -152,7 +152,8 @@ ClientsProgram::Errand& ClientsProgram::open(std::size_t traffic) {
 void ClientsProgram::ask(Errand& errand, Time due, std::uint32_t size) {
   errand.record = &member_.history.requests.emplace_back(errand.pattern);
   errand.record->due = due;
-  errand.reader.ask({dice_.next(), size});
+  errand.record->nonce = dice_.next();
+  errand.reader.ask({errand.record->nonce, size});
 }
 
 void ClientsProgram::close(Errand& errand, std::string_view outcome) {
@@ -180,6 +181,12 @@ void ClientsProgram::again(Errand& errand, Duration pause, Task task) {
 }
 
 void ClientsProgram::visit(std::size_t traffic, Time due) {
+  if (member_.node.sabotage.repeats_requests) {
+    const Dice same = dice_;
+    Errand& twin = open(traffic);
+    ask(twin, due, draw_size(plan(traffic)));
+    dice_ = same;
+  }
   Errand& errand = open(traffic);
   ask(errand, due, draw_size(plan(traffic)));
   errand.reader.hang_up();
@@ -231,16 +238,22 @@ void ClientsProgram::fetch(std::size_t traffic, Time due) {
   RequestRecord& record = member_.history.requests.emplace_back(
       RequestRecord{.traffic = traffic, .wrong_clock = has_wrong_clock(place), .due = due});
   Fetch& fetch = fetches_.add(client(place).fetch(address));
-  const auto finish = [this, &fetch, &record, begun](std::variant<Version, Fault> answer) {
+  const auto finish = [this, &fetch, &record, begun](
+                          std::variant<Version, Fault> answer,
+                          std::optional<std::vector<Instance>> instances = std::nullopt) {
     const Fault* fault = std::get_if<Fault>(&answer);
     record.outcome = fault != nullptr ? describe(*fault).name : "";
     FetchRecord& ended = member_.history.fetches.emplace_back(begun);
     ended.ended = record.first_byte = record.ended = loop_.now();
     ended.answer = answer;
+    ended.instances = std::move(instances);
     fetches_.remove(fetch);
   };
-  fetch.on_found = [finish](const LookupResult& result) {
-    finish(Version{result.found.period, result.found.revision, result.found.digest});
+  fetch.on_found = [this, rank, finish](const LookupResult& result) {
+    const DescriptorContents* contents = result.found.contents();
+    const bool several = contents != nullptr && cast_.services[rank].hosts.size() > 1;
+    finish(Version{result.found.period, result.found.revision, result.found.digest},
+           several ? std::optional(contents->instances) : std::nullopt);
   };
   fetch.on_failed = [finish](const Failure& failure) { finish(failure.fault); };
 }

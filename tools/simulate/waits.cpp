@@ -16,6 +16,17 @@ Json percentile(std::vector<Duration>& served, std::size_t started, std::size_t 
   return std::round(in_seconds(*at) * 1000) / 1000;
 }
 
+// With several hosts, only one that was under way when one of them was struck.
+bool is_apart(const RequestRecord& request, const Cast::Service& service) {
+  return std::ranges::any_of(service.hosts, [&](const Member* host) {
+    const auto struck_it = [&](const Span& out) {
+      return request.due <= out.first && out.first < request.ended;
+    };
+    return request.ended > host->history.apart_from &&
+           (service.hosts.size() == 1 || std::ranges::any_of(host->history.out, struck_it));
+  });
+}
+
 }  // namespace
 
 double rounded(double value) { return std::round(value * 1e6) / 1e6; }
@@ -37,11 +48,9 @@ void Waits::add(const Member& client, const RequestRecord& request) {
   const Traffic& traffic = cast_.scenario.traffic[request.traffic];
   const bool is_visit = traffic.kind == Traffic::Kind::kVisits;
   visits_ += is_visit ? 1 : 0;
-  Time apart_from = client.history.apart_from;
-  if (request.service) {
-    apart_from = std::min(apart_from, cast_.services[*request.service].host->history.apart_from);
-  }
-  if (request.ended > apart_from) return count_in("cut_off");
+  if (request.ended > client.history.apart_from ||
+      (request.service && is_apart(request, cast_.services[*request.service])))
+    return count_in("cut_off");
   count_in(traffic.name);
   if (!is_visit) return;
   count_in("all");

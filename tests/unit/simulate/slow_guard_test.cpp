@@ -33,7 +33,7 @@ Json visits_behind(double kilobytes_a_second, Standbys standbys, std::uint64_t s
   cast.fabric.run_until(cast.zero);
   const Cast::Service& service = cast.services.at(0);
   const NodeId guard = [&] {
-    const Acting acting(service.host->node);
+    const Acting acting(service.host()->node);
     const Pins pins = restore_pins(Path(kState) / "guards", {}).value();
     return pins.guards_of(colour_of(service.address)).pins.at(0).id;
   }();
@@ -41,7 +41,7 @@ Json visits_behind(double kilobytes_a_second, Standbys standbys, std::uint64_t s
     if (member.history.id == guard)
       member.node.machine.set_line({.up_mbit = kilobytes_a_second * 8 / 1000});
   }
-  if (standbys == Standbys::kOutOfReach) service.host->node.machine.block_dials();
+  if (standbys == Standbys::kOutOfReach) service.host()->node.machine.block_dials();
   cast.fabric.run_until(director.end());
   // The director is gone by the time that the nodes stop.
   for (const Member& member : cast.members) member.node.on_log = [](auto...) {};

@@ -66,6 +66,7 @@ void Machine::send(Packet packet) {
     return;
   }
   Machine& to = fabric_.machine(packet.to.machine);
+  if (to.far_side_ != far_side_) return;
   arrival.at = *left + fabric_.one_way(*this, to);
   arrival.packet = std::make_unique<Packet>(std::move(packet));
   const std::lock_guard lock(to.mutex_);

@@ -55,6 +55,8 @@ class Machine final : public Scheduler {
   // Faults may overlap, so each cut needs its own mending.
   void cut() { ++cuts_; }
   void mend() { --cuts_; }
+  // Packets pass only between machines on the same side.
+  void set_far_side(bool far) { far_side_ = far; }
   // Like a firewall that lets only the connections which it already has go on.
   void block_dials() { blocks_dials_ = true; }
 
@@ -90,6 +92,7 @@ class Machine final : public Scheduler {
   Stack stack_;
   File::Shared last_large_file_;
   int cuts_ = 0;
+  bool far_side_ = false;
   bool blocks_dials_ = false;
   std::uint64_t sent_ = 0;
   Time up_free_at_;

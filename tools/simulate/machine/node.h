@@ -17,6 +17,11 @@ struct Sabotage {
   // A bit changes in what it writes to a Unix socket.
   bool flips_bits = false;
   bool logs_callers = false;
+  // A client sends each request on two streams.
+  bool repeats_requests = false;
+  // A host takes no notice of a revocation, or shares its services unasked.
+  bool skips_revocations = false;
+  bool shares = false;
 };
 
 // What outlasts a process: its place, its address, its disk and its luck.
@@ -33,6 +38,10 @@ struct Node {
   bool on = true;
   Sabotage sabotage;
   std::function<void(log::Level, std::string_view line)> on_log;
+  // See HelloCopier.
+  using Introduce = std::function<void(ByteSpan request)>;
+  bool copies_hellos = false;
+  std::function<void(ByteSpan request, const Introduce&)> on_introduction;
 
   // In 10.0.0.0/8.
   Endpoint address(std::uint16_t port = 0) const;
