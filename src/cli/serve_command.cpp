@@ -27,7 +27,9 @@ std::size_t read_threads(const Arguments& arguments) {
 // What a running host can change.
 struct Reloadable {
   explicit Reloadable(const Arguments& arguments)
-      : services(read_services(arguments)), drain(arguments["drain"].duration()) {}
+      : services(read_services(arguments)),
+        drain(arguments["drain"].duration()),
+        takes_over(arguments.flag("take-over")) {}
   static std::vector<std::string_view> options() {
     return {"port",    "health",    "framed", "early-data", "private", "service",     "empty",
             "standby", "take-over", "drain",  "shared",     "replace", "forget-route"};
@@ -35,6 +37,7 @@ struct Reloadable {
 
   std::vector<ServiceConfig> services;
   Duration drain;
+  bool takes_over;
 };
 
 void warn_of_loopback(const std::vector<ServiceConfig>& configs) {
@@ -88,8 +91,8 @@ Loan claim_state(const Arguments& arguments) {
 // when it has replaced any other, until it is replaced.
 class Tenure {
  public:
-  Tenure(const Arguments& arguments, Daemon& daemon, Host& host, HostControl& control, Loan loan,
-         const std::optional<Endpoint>& metrics_address)
+  Tenure(const Arguments& arguments, const Reloadable& given, Daemon& daemon, Host& host,
+         HostControl& control, Loan loan, const std::optional<Endpoint>& metrics_address)
       : loan_(std::move(loan)),
         pages_(metrics_pages(daemon, control)),
         metrics_name_(metrics_address ? metrics_address->to_string() : ""),
@@ -97,7 +100,8 @@ class Tenure {
                 {.terms = [&, this]() -> Json {
                    return {{"services", standing_of(host)},
                            {"added", control.bequest()},
-                           {"metrics", metrics_name_}};
+                           {"metrics", metrics_name_},
+                           {"take-over", given.takes_over}};
                  },
                  .metrics = [this] { return metrics_ ? metrics_->descriptor() : -1; },
                  .needs_restart = [&] { return arguments.needs_restart(Reloadable::options()); }}) {
@@ -142,13 +146,14 @@ int serve(const Arguments& arguments) {
   Reloadable given(arguments);
   options.services = std::move(given.services);
   options.network = NetworkFile::load(arguments["network"].path());
-  Duration longest_drain = given.drain;
   const auto metrics_address = read_metrics_address(arguments);
 
   Loan loan = claim_state(arguments);
   Daemon daemon(arguments, "host", std::move(loan.lock));
   if (!loan.lender) daemon.take_place();
-  for (ServiceConfig& service : options.services) service.replaces = static_cast<bool>(loan.lender);
+  // A take-over that was asked for before has been done, and another host may have made one since.
+  const bool keeps_place = loan.lender && (!given.takes_over || loan.terms.at("take-over") == true);
+  for (ServiceConfig& service : options.services) service.replaces = keeps_place;
   daemon.watch_disk();
   options.state = daemon.state();
   Access access(daemon.loop(), daemon.state(), settings);
@@ -163,7 +168,7 @@ int serve(const Arguments& arguments) {
   host.on_removed = [&](const std::string& name, const ServiceKey& key) {
     daemon.announce_removal(name, format_address(key));
   };
-  Tenure tenure(arguments, daemon, host, control, std::move(loan), metrics_address);
+  Tenure tenure(arguments, given, daemon, host, control, std::move(loan), metrics_address);
   daemon.role_health = [&] { return host.health(); };
   daemon.troubles = [&] { return troubles_of(host.health(), control); };
   daemon.reload = [&](const DiskDone& done) {
@@ -172,9 +177,10 @@ int serve(const Arguments& arguments) {
       now["network"].fail("this is now another network's file; restart to change networks");
     }
     const auto next = std::make_shared<const Reloadable>(now);
-    host.reload(next->services, [&host, &longest_drain, next, done](const auto& failure) {
+    host.reload(next->services, [&given, next, done](const auto& failure) {
       if (failure) return done(failure);
-      longest_drain = next->drain;
+      given.drain = next->drain;
+      given.takes_over = next->takes_over;
       warn_of_loopback(next->services);
       log::info("reloaded: {} services", next->services.size());
       done(std::nullopt);
@@ -182,7 +188,7 @@ int serve(const Arguments& arguments) {
   };
   daemon.drain = [&](bool hurried, const Task& stop) {
     tenure.stop_replacing();
-    host.drain(hurried ? 0s : longest_drain, stop);
+    host.drain(hurried ? 0s : given.drain, stop);
   };
   return daemon.run([&] { return host.status(); });
 }

@@ -111,8 +111,8 @@ void Membership::choose_rank() {
     if (id.host == self_.id.host) last_run = std::max(last_run.value_or(0), rank);
   }
   std::int64_t rank = lowest - kRankStep;
-  if (replaces_ && last_run) rank = *last_run + (self_.priority.shared ? 0 : 1);
   if (precedence_ == Precedence::kTakeOver) rank = highest + kRankStep;
+  if (replaces_ && last_run) rank = *last_run + (self_.priority.shared ? 0 : 1);
   wire::Priority priority = self_.priority;
   priority.rank = std::clamp<std::int64_t>(rank, 0, std::numeric_limits<std::uint32_t>::max());
   set_priority(priority);

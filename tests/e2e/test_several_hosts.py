@@ -81,6 +81,19 @@ def test_a_replaced_host_and_its_replaced_standby_keep_their_places(site, client
     assert {it.by for it in crowd.visits} == {"a"}
 
 
+def test_a_replacement_takes_over_only_if_that_is_newly_asked(site):
+    first = site.start("a")
+    assert first.address == site.address
+    second = site.start("b", "--take-over")
+    assert second.address == site.address
+    again = site.replace(first, "a", "--take-over")
+    assert first.wait() == 0 and again.address == site.address
+    eventually(lambda: service_of(second)["standing_by"])
+    restarted = site.replace(second, "b", "--take-over")
+    assert second.wait() == 0
+    eventually(lambda: service_of(restarted)["standing_by"] and service_of(again)["reachable"])
+
+
 @pytest.mark.parametrize("fault", ["dies", "hangs"])
 def test_the_standby_serves_while_the_first_hosts_backend(site, client, fault):
     first, standby = pair(site, *["--health=80=/health"] * (fault == "hangs"))
