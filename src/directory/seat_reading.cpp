@@ -4,9 +4,22 @@
 
 namespace lh {
 
+namespace {
+
+bool has_caught_up(const SeatHolder& holder, const wire::DiskState* disk) {
+  return disk != nullptr && disk->sure_at.value_or(0) >= holder.joined;
+}
+
+}  // namespace
+
 SeatReading::SeatReading(const std::vector<SeatHistory>& seats, const Disks& disks)
     : seats_(seats.size()) {
-  for (const SeatHistory& seat : seats) add(seat, disks);
+  // A relay that has moved stands for its present seat, if it can.
+  for (const bool alone : {true, false}) {
+    for (const SeatHistory& seat : seats) {
+      if (!seat.empty() && has_caught_up(seat[0], disks(seat[0].id)) == alone) add(seat, disks);
+    }
+  }
 }
 
 void SeatReading::add(const SeatHistory& seat, const Disks& disks) {
@@ -15,13 +28,14 @@ void SeatReading::add(const SeatHistory& seat, const Disks& disks) {
   for (const SeatHolder& holder : seat) {
     const wire::DiskState* disk = disks(holder.id);
     if (disk == nullptr) return;
-    // Had it been emptied after it caught up, it could not have been sure for an earlier seat
-    // since.
+    // A disk that was emptied after it caught up cannot have been sure of an earlier generation.
     intact &= disk->sure_at || std::ranges::count(disk->incarnations, holder.incarnation) > 0;
     sealed &= disk->sealed;
-    if (disk->sure_at.value_or(0) < holder.joined) continue;
-    Read& read = read_[holder.id];
-    read = {read.intact || intact, read.sealed || sealed};
+    // One liar must not count for two seats.
+    if (!has_caught_up(holder, disk) || std::ranges::count(witnesses_, holder.id) > 0) continue;
+    witnesses_.push_back(holder.id);
+    intact_ += intact ? 1 : 0;
+    sealed_ += sealed ? 1 : 0;
     return;
   }
 }
@@ -29,11 +43,8 @@ void SeatReading::add(const SeatHistory& seat, const Disks& disks) {
 // Disks that cannot write cannot be sealed, and could then never be replaced. But once every seat
 // has heard of the generation, only k that fail to store it and then restart can undo that.
 bool SeatReading::meets(const ReadingGoal& goal) const {
-  const auto count = [this](bool Read::*quality) -> std::size_t {
-    return std::ranges::count_if(read_, [&](const auto& seat) { return seat.second.*quality; });
-  };
-  return read_.size() >= goal.read && count(&Read::intact) >= goal.intact &&
-         (count(&Read::sealed) >= goal.sealed || read_.size() == seats_);
+  const std::size_t read = witnesses_.size();
+  return read >= goal.read && intact_ >= goal.intact && (sealed_ >= goal.sealed || read == seats_);
 }
 
 }  // namespace lh

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <functional>
-#include <map>
 
 #include "wire/directory.h"
 
@@ -35,15 +34,11 @@ class SeatReading {
  private:
   void add(const SeatHistory& seat, const Disks& disks);
 
-  struct Read {
-    bool intact = false;
-    bool sealed = false;
-  };
-
   const std::size_t seats_;
-  // By the earliest holder that the seat needed. A relay may have moved from one seat to another,
-  // and one liar must not count twice.
-  std::map<NodeId, Read> read_;
+  // For each seat that is read, the earliest holder that it needed.
+  std::vector<NodeId> witnesses_;
+  std::size_t intact_ = 0;
+  std::size_t sealed_ = 0;
 };
 
 }  // namespace lh

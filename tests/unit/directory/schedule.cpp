@@ -356,6 +356,7 @@ void Schedule::restart(Node process) {
   const bool old = odds(2);
   world_.crash(process);
   if (!odds(3) && afford_loss(relay, old)) {
+    ever_lost_.insert(relay);
     unlisted_losses_.insert(relay);
     world_.disk(process) = old ? snapshots[world_.random.below(snapshots.size())] : Disk{};
   }
@@ -386,6 +387,8 @@ void Schedule::remove(Node relay) {
 }
 
 void Schedule::recover() {
+  // It may leave out the entries that listed them.
+  unlisted_losses_ = ever_lost_;
   world_.recover(announced_ + world_.random.below(world_.newest() - announced_ + 1));
   spread_roster();
 }

@@ -101,7 +101,8 @@ class Schedule {
   // The roster that announced the last ring.
   std::size_t announced_ = 0;
   Damages damages_;
-  // Relays that have lost data since the roster last listed a new process of theirs.
+  std::set<Node> ever_lost_;
+  // Those of them that have done so since the roster last listed a new process of theirs.
   std::set<Node> unlisted_losses_;
   std::map<Node, std::vector<Disk>> snapshots_;
   // Other services' descriptors, which make the first arc several pages long.
