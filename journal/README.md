@@ -49,7 +49,8 @@ and what went wrong. Today's figures are under `docs/`.
 | [network-time](network-time.md) | Signed time, and the cost of following the roster |
 | [directory-quorums](directory-quorums.md) | Never giving an old revision |
 | [complete-seats](complete-seats.md) | Recovering an arc from one seat, in one round, and telling twins apart |
-| [wider-quorums](wider-quorums.md) | Seven seats in place of marks, farewells and memos, and why not nine |
+| [wider-quorums](wider-quorums.md) | Seven seats in place of marks, farewells and memos |
+| [reading-seats](reading-seats.md) | One rule for catching up, checkers that do not know it, and nine seats after all |
 | [directory-costs](directory-costs.md) | Descriptor sizes, lookups, the store and tolls |
 | [lookup-stems](lookup-stems.md) | One stem for a lookup, against one for each directory |
 

@@ -1,0 +1,89 @@
+# Reading a seat through its holders
+
+## The problem
+
+[Plain quorums](wider-quorums.md) left four ways for an arc to stay at `no_quorum` with no more than k−1 seats really gone, and 2.6% of arcs without a quorum after a 10% loss.
+
+| Stall | Cause |
+|---|---|
+| A third seat dies, or lets nobody copy it, just as two are replaced. The two return | A replaced relay's disk no longer counted |
+| On a ring of six, two restart beside two dead | Its quorums shared only two seats, so catching up needed a fifth disk |
+| Three seats cannot write | A newcomer needs five to store its generation |
+| After an upgrade, two seats were behind and a third is late | See [below](#what-stays-open) |
+
+Three checkers passed all of these. Each asked the relay whether its disk was "once sure", and then applied the code's own condition.
+
+## The checkers came first
+
+They now go by what the test did. A seat has *failed* if its relay is dead, withholds, or was robbed of data and has not been sure since. A restart is no failure, and
+nor is a replacement while the newcomer and its predecessor both answer. With few enough failed seats a fetch is owed, in a third of schedules with no authority.
+`once_sure` is gone from `status`. The schedules gained liars that refuse copies, and end by restarting about half of the live seats, not one.
+
+The two earlier loosenings were examined, and both stay. A visit is held to one liar, which is what it promises. And "k−1 may side with those that lack a revision" must not count
+a liar a second time that has been spent at another generation. The check now says that directly.
+
+## The rule
+
+| Option | Result |
+|---|---|
+| Copy a quorum of the previous membership | On paper. It needs a quorum of every membership since the last sound one, and the earlier ones include relays that were rightly replaced. With b replaced for good, a replaced but back, and two more dead, it stalls where not replacing a would have worked |
+| **Count by seat: read each holder back to one that was sure** | Built. A replacement costs nothing while the newcomer answers |
+| Replace every dead seat at once, and delete the authorities' test | On paper. A newcomer that dies before catching up would break the chain that a returning relay could have mended |
+
+The roster keeps four earlier holders of each seat, which adds a record only when a seat changes hands a second time. It could not be left to the disks, since a seat
+that was away skips generations, and a chain with a gap gives old fetches.
+
+The price is in the bound. Until a newcomer has caught up, its predecessor's lost data or lies count against the same seat. That is still k bad disks of one arc.
+
+What the rule needed besides:
+
+| Detail | Found by |
+|---|---|
+| Three emptied newcomers with live predecessors must not pass for three intact seats. A disk shows that it is unbroken by the ring's incarnation | Reasoning |
+| A relay that has held two seats counts once | Reasoning |
+| It counts for its present seat first, and a chain goes on past it | About 6 stalls in 5,000 schedules on five seats |
+| A predecessor that stores a generation must also store its members, or a recovery entry can hide them | The checker, once in 2,500 on five seats. **This was my own fault, and could have given an old fetch** |
+| After a recovery entry, k seats that have caught up are enough, where it was a quorum | 1 stall in 2,500 on nine seats |
+| A newcomer is sure only once its disk says so | Reasoning |
+| Only a newcomer needs the generation stored. A restarted seat is no worse than one that never stopped | Reasoning. It replaced the exception for a ring's first generation |
+
+## One formula for quorums
+
+A write quorum is n − read + k, so 5 of 5, 6 or 7, and 6 of 9. That deleted the narrow rings' rule for catching up, the reply's `sure` flag, the separate bound on their liars, and the
+earlier releases' own write quorum.
+
+On six seats only two of these three can hold without a witness: acknowledging with two out, outlasting two old disks, and recovering from two restarts beside two dead.
+The last two histories look the same to every live seat. The brief promises fetches, so the first went. **A network with six directories now acknowledges nothing with two down, and one with five with one down.**
+Neither could draw its next ring. Fetches and visits go on, and such rings now outlast two liars, where they outlasted one or none.
+
+## Seats that cannot write
+
+If all n seats answer, a newcomer needs none to store its generation. An old quorum then needs five seats that forget it. At most two are bad, so three must have failed to store it and
+restarted with an old roster, which is k disks that lost data. No rule can do better, since a disk that cannot change looks after a restart like one that was never told.
+
+They are replaced one at a time. With eight directories and all three at once, they would take each other's seats, where they could not become sure.
+
+## Nine seats
+
+MEASURED
+
+Nine are used once a ring has over 10k members. Up to there a tenth is at most three relays, and at 30 members those share an arc of seven with a chance of 0.86%. The earlier objections
+were to small networks, which keep seven, and to a k that is part of the network's id. The network's k is now a least value, and a fetch reports its ring's.
+
+## What stays open
+
+- **An arc that has lost its quorum for good gets none back.** With three of seven silent, the four left share only two with an acknowledgement, and both may be bad. And the three may be cut off, not dead:
+  with two bad seats they are a quorum for a client with the old roster. So a repair must give up one of the two bad seats, as [four sure seats](wider-quorums.md) did. Nine seats make it rarer instead.
+- **A recovery entry that leaves out three newcomers, which then die.** They were three of the seven that acknowledged, so k seats are out.
+- **Two seats behind at an upgrade, and a third late.** The two that are left have both restarted, and look like two old disks beside two that missed the revision. Counting the seats that were
+  behind would give an old fetch there. Release 0.3.0 told them apart by farewells. Reading those once more would take its record format, the incarnation listed at the upgrade, and a
+  rule used for six hours in a network's life. Not built. The earlier test stood in for this with two replacements, which the new rule cures, so it now migrates a ring.
+- **A client keeps giving a revision that was never acknowledged.** It is above the acknowledged one, so the brief holds. Forgetting it breaks our promise that a client never goes back. Writing it back to the
+  seats would make the host pass it, but would hand every visitor a dead host's points until the next audit. Neither was built. This needs only one lost seat, so it is inside the bounds.
+
+A derived ring now has the top-ups as spare holders, so services are found though every founder has left. Its seats are still the founders', so that nodes at different heights agree on them.
+
+## Seed 2,173,188
+
+It was the test's own fault. The simulated authority put a relay's restart in one entry with a replacement, which the schedule refused as too much damage, again and again.
+It had already routed the relay's messages to that process, a copy that was then killed. The live original was never asked. Restarts now get their own entry.
