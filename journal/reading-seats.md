@@ -65,7 +65,20 @@ They are replaced one at a time. With eight directories and all three at once, t
 
 ## Nine seats
 
-MEASURED
+| Seats; read; write | 0.3.0: 5; 3; all | 7; 5; 5 | **9; 6; 6** | Goal |
+|---|---|---|---|---|
+| Arcs with no fetch after a 10% loss; after 30% (exact, of 1,500 directories) | 0.84%; 16% | 2.5%; 35% | 0.81%; 27% | 0.9% |
+| Arcs with no result for a visit, likewise | 0.84%; 16% | 0.26%; 13% | 0.08%; 10% | |
+| Messages for a first hint, without its stem | 8.0 | 8.0 | 8.0 | No more |
+| For a dead lookup, with its circuits | 45 | 47 | 51 | 57 |
+| For a publish, likewise | 64 | 91 | 113 | 128 |
+| For a dead lookup, two minutes after 30% froze | 136 | 59 | 58 | 102 |
+
+The middle column's messages are the earlier entry's. The others are one run each of a8af662 and of this change, by [this method](../docs/faults.md#costs). Two of the 51 are in the stem, which grew as much
+for a visit, and so are not the seats' doing. Eight seats would have to give three outages to fetches or to acknowledgements, and could not to both.
+Nine cost a quarter more than seven at each rollover. A 30% loss still stops more arcs' fetches than it did in 0.3.0.
+
+The first test of the 10% figure drew 200 losses and gave 0.903%. Neighbouring arcs fail together, so that was too few: 4,000 give 0.80%.
 
 Nine are used once a ring has over 10k members. Up to there a tenth is at most three relays, and at 30 members those share an arc of seven with a chance of 0.86%. The earlier objections
 were to small networks, which keep seven, and to a k that is part of the network's id. The network's k is now a least value, and a fetch reports its ring's.

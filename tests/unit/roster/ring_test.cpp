@@ -61,6 +61,30 @@ TEST(Ring, IsWiderWithOverTenKMembers) {
   }
 }
 
+TEST(Ring, LosingATenthOfALargeOneLeavesUnderNineArcsInAThousandWithNoQuorum) {
+  constexpr std::size_t kMembers = 1500;
+  constexpr std::size_t kLosses = 4000;
+  Random random(1);
+  const std::vector<RingMember> members = draw_ring(random, kMembers).record().members;
+  const Ring ring = Ring::widest({.members = members}, {});
+  std::vector<std::vector<Arc>> arcs;
+  arcs.reserve(kMembers);
+  for (const RingMember& member : members) arcs.push_back(ring.arcs_of(member.id));
+  std::size_t stuck = 0;
+  for (std::size_t loss = 0; loss < kLosses; ++loss) {
+    std::ranges::shuffle(arcs, random);
+    std::vector<std::size_t> live(kMembers, ring.width());
+    for (const auto& its : std::span(arcs).first(kMembers / 10)) {
+      for (const Arc arc : its) --live[arc];
+    }
+    stuck += std::ranges::count_if(live, [&](std::size_t seats) {
+      return seats < std::max(read_quorum(ring.width(), 3), write_quorum(ring.width(), 3));
+    });
+  }
+  RecordProperty("stuck", static_cast<int>(stuck));
+  EXPECT_LT(stuck, kMembers * kLosses * 9 / 1000);
+}
+
 TEST(Ring, RemembersTheLastFewHoldersOfASeatAndStoresThem) {
   Random random(1);
   Ring ring = draw_ring(random, 30);
