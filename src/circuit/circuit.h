@@ -26,13 +26,16 @@ struct CircuitContext {
   Workers& workers;
   // For the work that pays for passes.
   std::function<Workers&()> solvers = [this]() -> Workers& { return workers; };
+  // The position of the first listed relay, which alone may state terms. A later hop could
+  // otherwise set work, and look for the delay in another visit.
+  std::size_t entrance = 0;
   Pace pace{loop};
   // Never erased, since circuits point into it. Pins change seldom, so it stays small.
   std::map<PinPair, VanguardRecord> vanguards;
   HedgeBudget hedges;
   Strain strain;
-  // Whether it gives way in a congestion, with pauses and few echoes. A host does not, since its
-  // joins are for visits that have come most of the way.
+  // Whether it gives way in a congestion. A host does not, since its joins are for visits that have
+  // come most of the way.
   bool yields = false;
   Random random;
   // See Circuit::follow_guard.

@@ -25,8 +25,6 @@ constexpr std::array kColours{Colour::kAmber, Colour::kBlue};
 // they would cost more than the visits do.
 constexpr Duration kBusyHeartbeat = 500ms;
 constexpr double kBusyRate = 0.2;
-// Behind a queue every step is overdue, and a ping for each would be a tenth of all packets.
-constexpr Duration kQuietBehindQueue = 3s;
 constexpr Duration kTick = 5s;
 // A tick that comes this late means that the machine slept.
 constexpr Duration kSleep = 30s;
@@ -47,17 +45,15 @@ Path seclusion_file(const Origin::Options& options) {
 
 }  // namespace
 
-std::shared_ptr<Workers> make_solver(Loop& loop) {
-  return std::make_shared<Workers>(loop, 1, Workers::Use::kBackground);
+std::shared_ptr<Workers> make_solver(Loop& loop, std::size_t threads) {
+  return std::make_shared<Workers>(loop, threads, Workers::Use::kBackground);
 }
 
 Origin::Origin(Loop& loop, Options options)
     : loop_(loop),
       options_(std::move(options)),
-      links_(loop, {.source = options_.source,
-                    .memory = std::size_t{1} << 30,
-                    .route = options_.route,
-                    .is_host = options_.kind == Kind::kHost}),
+      links_(loop,
+             {.source = options_.source, .memory = std::size_t{1} << 30, .route = options_.route}),
       workers_(loop, options_.threads, Workers::Use::kWhenBusy),
       roster_(loop, options_.network, options_.state, options_.chain, options_.clock_skew),
       settled_(options_.settled ? options_.settled : std::make_shared<SettledRoster>()),
@@ -91,12 +87,12 @@ Origin::Origin(Loop& loop, Options options)
     seclusions_.emplace_back(loop, random_, seclusion_of(options_.kind));
     CircuitContext& context = of_colour(contexts_, colour);
     context.yields = !host;
-    context.solvers = std::bind_front(&Origin::solvers, this);
-    context.on_terms = [this, colour] { of_colour(stems_, colour).resume(); };
-    context.on_guard_suspected = [this, &context](const NodeId& guard) {
-      const Duration quiet = links_.quiet_for(guard).value_or(Duration::max());
-      if (context.pace.lag() == 0s || quiet >= kQuietBehindQueue) guards_.check(guard);
+    context.solvers = [this, colour]() -> Workers& {
+      return started(of_colour(pass_solvers_, colour));
     };
+    context.entrance = guards_.uses_bridges() ? 1 : 0;
+    context.on_terms = [this, colour] { of_colour(stems_, colour).resume(); };
+    context.on_guard_suspected = [this](const NodeId& guard) { guards_.check(guard); };
     VanguardWatch& watch = vanguards_.emplace_back(context, of_colour(trunks_, colour), colour,
                                                    guards_, roster_, pins_);
     context.on_vanguard_suspected = std::bind_front(&VanguardWatch::check, &watch);
@@ -121,9 +117,9 @@ Origin::Origin(Loop& loop, Options options)
   tick_.start(kTick, [this] { tick(); });
 }
 
-Workers& Origin::solvers() {
-  if (!solvers_) solvers_ = make_solver(loop_);
-  return *solvers_;
+Workers& Origin::started(std::shared_ptr<Workers>& solvers) {
+  if (!solvers) solvers = make_solver(loop_);
+  return *solvers;
 }
 
 void Origin::add_pool(Colour colour, std::size_t least) {

@@ -12,7 +12,7 @@
 namespace lh {
 
 // At the lowest priority, so that a puzzle never holds up open streams or the rest of the machine.
-std::shared_ptr<Workers> make_solver(Loop& loop);
+std::shared_ptr<Workers> make_solver(Loop& loop, std::size_t threads = 1);
 
 // What clients and hosts share: the roster, guards, links, and pools of ready circuits.
 class Origin {
@@ -35,7 +35,7 @@ class Origin {
     std::shared_ptr<SettledRoster> settled;
     // Without one it dials anyone, directly.
     Route* route = nullptr;
-    // Threads for puzzles, which a process with many origins shares. Otherwise it starts one of its
+    // Threads for puzzles, which a process with many origins shares. Otherwise it starts its
     // own, when it first needs to.
     std::shared_ptr<Workers> solvers;
     // For a host whose addresses are all made for this run. Until it has heard from the network
@@ -48,7 +48,8 @@ class Origin {
   Loop& loop() { return loop_; }
   Random& random() { return random_; }
   Workers& workers() { return workers_; }
-  Workers& solvers();
+  // For services' puzzles.
+  Workers& solvers() { return started(solvers_); }
   RosterView& roster() { return roster_; }
   const RosterView& roster() const { return roster_; }
   // The roster by which to choose and reach any relay that a stranger could be watching from.
@@ -118,10 +119,6 @@ class Origin {
   bool strained(Colour colour) const;
   // Whether a hedge may start now. Hedges are capped, and back off under overload.
   [[nodiscard]] bool may_hedge(Colour colour);
-  // Whether a new visit may begin now. After a refusal it must wait.
-  [[nodiscard]] bool can_begin_visit(Colour colour) {
-    return of_colour(stems_, colour).can_supply(1);
-  }
   // Whether a host may take a stem for a point or a directory now. A client always may.
   [[nodiscard]] bool can_spare_stem(Colour colour) {
     return options_.kind == Kind::kClient || of_colour(stems_, colour).can_spare();
@@ -143,6 +140,7 @@ class Origin {
   bool is_offline(Colour colour) const;
   bool defers_stems(Colour colour) const;
   Duration spread() const;
+  Workers& started(std::shared_ptr<Workers>& solvers);
   bool holds_stock(Colour colour) const;
   Stem build(Colour colour);
   bool are_pins_sound(Colour colour, const std::vector<NodeId>& path) const;
@@ -165,6 +163,8 @@ class Origin {
   Links links_;
   Workers workers_;
   std::shared_ptr<Workers> solvers_ = options_.solvers;
+  // Apart, or one guard could time the other colour's work.
+  std::array<std::shared_ptr<Workers>, 2> pass_solvers_{solvers_, solvers_};
   RosterView roster_;
   const std::shared_ptr<SettledRoster> settled_;
   // What `on_settled_changed` last told of.

@@ -8,8 +8,10 @@ constexpr std::size_t kTriesInSlice = 64;
 
 }  // namespace
 
-void Purse::set_price(puzzle::Effort effort) {
-  price_ = effort;
+void Purse::set_terms(const wire::Terms& terms) {
+  terms_ = terms;
+  terms_.effort = std::min(terms.effort, wire::kMostPassEffort);
+  if (bought_ && terms.effort > 0 && bought_->salt != terms.salt) bought_.reset();
   serve();
 }
 
@@ -24,7 +26,7 @@ void Purse::await(const Lifetime& owner, Task then) {
 }
 
 std::optional<wire::Pass> Purse::spend() {
-  if (price_ == 0) return std::nullopt;
+  if (terms_.effort == 0) return std::nullopt;
   std::optional<wire::Pass> pass;
   if (forks_ == 0) {
     pass = std::exchange(bought_, std::nullopt);
@@ -43,22 +45,24 @@ void Purse::serve() {
     if (alive.expired()) return;
   }
   if (!waiters_.empty() && !held_ && !solving_) {
-    solve({wire::pass_challenge(trunk_, ++number_), price_});
+    const wire::Pass pass{++number_, terms_.salt};
+    solve({wire::pass_challenge(trunk_, pass), terms_.effort}, pass);
   }
 }
 
-void Purse::solve(const puzzle::Solver& solver) {
+void Purse::solve(const puzzle::Solver& solver, const wire::Pass& pass) {
   solving_ = true;
   const auto slice = [solver = solver]() mutable {
     const auto solution = solver.run(kTriesInSlice);
     return std::pair(solver, solution);
   };
-  solvers_().compute(slice, lifetime_.guard([this](const auto& sliced) {
+  solvers_().compute(slice, lifetime_.guard([this, pass](const auto& sliced) {
     const auto& [rest, solution] = sliced;
     std::erase_if(waiters_, [](const Waiter& waiter) { return waiter.owner.expired(); });
-    if (!solution && !waiters_.empty()) return solve(rest);
+    const bool wanted = !waiters_.empty() && pass.salt == terms_.salt;
+    if (!solution && wanted) return solve(rest, pass);
     solving_ = false;
-    if (solution) bought_ = wire::Pass{number_, *solution};
+    if (solution) bought_ = wire::Pass{pass.number, pass.salt, *solution};
     serve();
   }));
 }

@@ -14,13 +14,13 @@ class Purse {
   using Solvers = std::function<Workers&()>;
   Purse(Solvers solvers, const TrunkId& trunk) : solvers_(std::move(solvers)), trunk_(trunk) {}
 
-  void set_price(puzzle::Effort effort);
+  void set_terms(const wire::Terms& terms);
   // The hop has refused a fork, so it may count less than this does.
   void empty() { forks_ = 0; }
   // While it is held, every fork waits.
   void hold(bool held);
 
-  bool covers_fork() const { return !held_ && (price_ == 0 || forks_ > 0 || bought_); }
+  bool covers_fork() const { return !held_ && (terms_.effort == 0 || forks_ > 0 || bought_); }
   // Runs `then` once a fork is covered, in the order of asking, unless `owner` has ended.
   void await(const Lifetime& owner, Task then);
   // For a fork that is covered. Gives the pass that it must carry, if any.
@@ -32,11 +32,11 @@ class Purse {
     Task then;
   };
   void serve();
-  void solve(const puzzle::Solver& solver);
+  void solve(const puzzle::Solver& solver, const wire::Pass& pass);
 
   const Solvers solvers_;
   const TrunkId trunk_;
-  puzzle::Effort price_ = 0;
+  wire::Terms terms_;
   bool held_ = false;
   bool solving_ = false;
   // What is left of the last pass that was sent.

@@ -87,12 +87,6 @@ bool StemPool::is_sound(const Entry& entry) const {
   return source_.is_sound(*circuit) && !(trunk && trunk->retired());
 }
 
-bool StemPool::can_supply(std::size_t count) {
-  if (!is_short() || sparing() || source_.is_held() || ready_.size() >= count) return true;
-  hurry();
-  return false;
-}
-
 bool StemPool::can_spare() {
   const Time now = context_.loop.now();
   const bool scarce = is_short() || (context_.pace.lag() > 0s && now < refused_at_ + kScarceFor);

@@ -36,9 +36,6 @@ class StemPool {
   // The newest that is ready, since it is the likeliest to work; else one under construction. It
   // does not end at `unwanted_end`, unless it had to be started now.
   Stem take(const NodeId& unwanted_end = {});
-  // Whether work that needs so many circuits should begin. After a refusal that takes having them
-  // ready, since what is begun and not finished is wasted. If not, it builds them soon.
-  [[nodiscard]] bool can_supply(std::size_t count);
   // Whether work that can wait should take a circuit now. While they are scarce it must leave one
   // ready, so the pool's rests pace it too.
   [[nodiscard]] bool can_spare();

@@ -16,7 +16,6 @@ constexpr Duration kLongestLife = wire::kLongestTrunk - 5min;
 constexpr std::uint64_t kFirstEchoes = 3;
 constexpr std::uint64_t kForksForEcho = 8;
 constexpr Duration kEchoGap = 10ms;
-constexpr Duration kEchoGapInLag = 2s;
 constexpr std::size_t kMostEchoes = 16;
 // The guard's link is one of many on a path, and seldom shows that they are congested.
 constexpr Duration kQueueOfRationing = 150ms;
@@ -62,7 +61,7 @@ std::pair<wire::ForkStep, ForkKeys> Trunk::take_step() {
 void Trunk::measure() {
   const Time now = context_.loop.now();
   if (!ready() || now < next_echo_) return;
-  next_echo_ = now + (context_.yields && context_.pace.lag() > 0s ? kEchoGapInLag : kEchoGap);
+  next_echo_ = now + kEchoGap;
   // By way of the workers, as a handshake goes, so that their queue counts too.
   context_.workers.run([] {}, lifetime_.guard([this, now] { send_echo(now, {}); }));
 }
@@ -75,7 +74,7 @@ void Trunk::send_echo(Time begun, ByteSpan message) {
 }
 
 void Trunk::note_refusal() {
-  if (!ready()) return;
+  if (!ready() || !is_entrance()) return;
   purse_->empty();
   if (echoes_.empty()) send_echo(context_.loop.now(), {});
 }
@@ -104,19 +103,19 @@ void Trunk::hear_echo(ByteSpan message) {
   if (!echo || echoes_.empty()) return circuit_->abandon();
   const auto [begun, sent] = echoes_.front();
   echoes_.pop_front();
-  const Duration queue =
-      std::clamp<Duration>(echo->queue, echo->terms.least_luck > 0 ? kQueueOfRationing : 0s, 2s);
+  if (is_entrance()) terms_ = echo->terms;
+  const bool held_back = context_.yields && terms_.least_luck > 0;
+  const Duration queue = std::clamp<Duration>(echo->queue, held_back ? kQueueOfRationing : 0s, 2s);
   const Duration taken = context_.loop.now() - sent + queue;
   if (path().size() == 1 && queue == 0s) context_.links.time_answer(path()[0], taken);
   circuit_->note_round_trip(path().size() - 1, taken, sent - begun);
   if (!echoes_.empty() && path().size() == 1) circuit_->watch_guard();
-  terms_ = echo->terms;
   told_at_ = context_.loop.now();
   holds_forks_ = false;
   // Visits that are turned away must give up their forks before those are let go.
   const auto self = shared_from_this();
   for (const Task& then : std::exchange(askers_, {})) then();
-  purse_->set_price(terms_.effort);
+  purse_->set_terms(terms_);
   purse_->hold(holds_forks_);
   if (path().size() == 1) context_.on_terms();
 }
@@ -140,7 +139,7 @@ void Trunk::end() {
   retire();
   tell(false);
   if (purse_) {
-    purse_->set_price(0);
+    purse_->set_terms({});
     purse_->hold(false);
   }
   if (rejected_) context_.on_guard_rejected(path()[0]);

@@ -53,6 +53,7 @@ class Trunk : public std::enable_shared_from_this<Trunk> {
   void ask_for_terms(std::optional<wire::Luck> begun, Task then);
 
  private:
+  bool is_entrance() const { return path().size() == context_.entrance + 1; }
   void send_echo(Time begun, ByteSpan message);
   void hear_echo(ByteSpan message);
   void tell(bool refused);

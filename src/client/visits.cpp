@@ -19,7 +19,6 @@ namespace {
 // In link round trips.
 constexpr double kToDirectory = 4;
 constexpr double kToService = 7;
-constexpr Duration kStemPoll = 100ms;
 
 RosterRings rings_behind(Origin& origin, Colour colour) {
   return {[&origin, colour]() -> RosterView& { return origin.lookup_roster(colour); },
@@ -45,7 +44,6 @@ class Visits::Port final : public VisitPort {
                  .circuits = std::make_shared<VisitCircuits>(
                      visits.origin_, colour(), visits.offered_to(visitor_, resume || moved))},
         ticket_(visits.origin_.loop().intake()),
-        poll_(visits.origin_.loop()),
         admission_(visits.origin_, colour()) {
     admission_.on_revoked = [this] {
       lookup_.reset();
@@ -86,10 +84,8 @@ class Visits::Port final : public VisitPort {
     if (request_.resume) {
       return ticket_.enter(Loop::kResumes, Intake::Ticket::Place::kLast, std::move(begin));
     }
-    ticket_.enter(Loop::kVisits, Intake::Ticket::Place::kFirst, [this, begin = std::move(begin)] {
-      if (visits_.origin_.can_begin_visit(colour())) return admission_.await(begin);
-      poll_.start(kStemPoll, [this, begin] { await_turn(begin); });
-    });
+    ticket_.enter(Loop::kVisits, Intake::Ticket::Place::kFirst,
+                  [this, begin = std::move(begin)] { admission_.await(begin); });
   }
 
   std::optional<Fetched> cached() override { return home_ ? home_ : remembered(); }
@@ -166,7 +162,6 @@ class Visits::Port final : public VisitPort {
   std::optional<Fetched> home_;
   Introducer::Request request_;
   Intake::Ticket ticket_;
-  Timer poll_;
   Admission admission_;
   // From `ride` to the lookup that follows.
   std::optional<Lookup::Request::First> first_;

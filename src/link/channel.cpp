@@ -41,8 +41,6 @@ Tracer::Label Channel::set_cause(Cause cause) {
   return label_ = tracer != nullptr ? tracer->label(cause, {}) : label_;
 }
 
-bool Channel::peer_is_host() const { return link_ != nullptr && link_->peer_is_host_; }
-
 std::size_t Channel::company() const { return link_ != nullptr ? link_->channels_.size() : 0; }
 
 Duration Channel::link_delay() const { return link_ != nullptr ? link_->delay() : 0s; }

@@ -76,8 +76,6 @@ class Channel {
   const Link* link() const { return link_; }
   // How many channels its link has.
   std::size_t company() const;
-  // By the peer's own word, which anyone can give.
-  bool peer_is_host() const;
   // How long the first of its link's quiet channels has waited for the bandwidth limit.
   Duration link_delay() const;
   // Its link's socket takes no more, and a crowd of quiet channels waits for it.

@@ -135,7 +135,6 @@ class Link final : public Flight::Member, public std::enable_shared_from_this<Li
   // it counts against.
   bool in_line_ = false;
   bool to_relay_ = false;
-  bool peer_is_host_ = false;
   std::uint64_t number_ = 0;
   std::optional<std::pair<std::size_t, std::size_t>> origin_;
 

@@ -66,10 +66,6 @@ bool Link::receive(MutableBytes cell) {
 
 bool Link::receive_open(std::uint32_t id, std::uint8_t topic, CellBody body) {
   if (id == 0 || id % 2 == next_id_ % 2 || find(id) != nullptr) return false;
-  if (Topic{topic} == Topic::kHostCircuit) {
-    peer_is_host_ = true;
-    topic = static_cast<std::uint8_t>(Topic::kCircuit);
-  }
   const auto* accept = links_.acceptor(topic);
   if (accept == nullptr || (Topic{topic} == Topic::kRoster && !may_follow(id)) ||
       !links_.has_room_on(*this)) {

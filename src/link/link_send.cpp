@@ -120,8 +120,7 @@ void Link::write_header(Channel& channel) const {
   cell[wire::kCommandAt] =
       static_cast<std::uint8_t>(opens ? wire::CellCommand::kOpen : wire::CellCommand::kData);
   if (!opens) return;
-  const bool of_host = opens == Topic::kCircuit && links_.options_.is_host;
-  cell[wire::kTopicAt] = static_cast<std::uint8_t>(of_host ? Topic::kHostCircuit : *opens);
+  cell[wire::kTopicAt] = static_cast<std::uint8_t>(*opens);
 }
 
 bool Link::has_cells() const {

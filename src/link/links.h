@@ -42,8 +42,6 @@ class Links {
     bool behind_proxy = false;
     // A link that has used the ids up to this one gives way to a new link.
     std::uint32_t channel_ids = 0xffff'fff0;
-    // Its circuits say so to their first hop.
-    bool is_host = false;
   };
 
   // Channels.

@@ -34,10 +34,24 @@ constexpr double kGrowth = 0.012;
 // After so many of those in a row, growth quickens by a third with each.
 constexpr int kLongCalm = 9;
 
-// About 25 ms of one core for each pass.
-constexpr int kEffort = 8;
+// The lottery binds only those who obey it. So while it goes on, the price rises from about 25 ms
+// of one core for a pass, by this much for each sample. It passes 0.2 s only if the lottery is at
+// its limit, and the network still full.
+constexpr double kFirstEffort = 8;
+constexpr double kUsualEffort = 11;
+constexpr double kMostEffort = wire::kMostPassEffort;
+constexpr double kEffortStep = 0.02;
+constexpr double kQuickEffortStep = 0.15;
 // Those who will not pay would fill the network again at once, so the price falls slowly.
 constexpr Duration kPriceHalves = 5s;
+
+// The price of a guard that is itself full. It goes soon after the load does, so that a stranger
+// who fills a guard, to watch some host for it, gains little by it.
+constexpr Duration kLeastOverload = 500ms;
+constexpr Duration kOwnPriceDoubles = 1500ms;
+constexpr Duration kLongestOverload = 7s;
+constexpr int kOwnPriceOutlasts = 2;
+constexpr Duration kFullLasts = 250ms;
 
 }  // namespace
 
@@ -71,27 +85,33 @@ void AdmissionControl::await_poll() {
 
 void AdmissionControl::hear(const PressurePoll::Sample& sample) {
   if (!tick_.running()) return;
-  if (sample.queue > kTarget) alert_until_ = scheduler_.now() + kAlertFor;
-  const auto known = std::ranges::find(samples_, sample.number, &PressurePoll::Sample::number);
-  if (known != samples_.end()) {
-    *known = sample;
-  } else if (sample.number > forgotten_) {
-    samples_.push_back(sample);
-    if (samples_.size() > kSamplesKept) {
-      forgotten_ = std::max(forgotten_, samples_.front().number);
-      samples_.pop_front();
-    }
-    count(std::max(sample.queue, sample.late) >= wire::kFull);
+  if (sample.queue > kTarget) {
+    words_ = {scheduler_.now(), words_.front()};
+    alert_until_ = scheduler_.now() + kAlertFor;
   }
+  if (sample.number > newest_) {
+    newest_ = sample.number;
+    samples_.push_back(sample);
+    if (samples_.size() > kSamplesKept) samples_.pop_front();
+    count(std::max(sample.queue, sample.late) >= wire::kFull);
+  } else {
+    std::ranges::replace_if(
+        samples_, [&](const auto& old) { return old.number == sample.number; }, sample);
+  }
+  if (!rationing_ && evidence_ == kEnoughEvidence && is_confirmed(2)) begin_rationing();
+}
+
+// A surge fills the lines in a second, and the answers then wait in them, so lateness must count.
+// But by itself it may be this relay's own line, which anyone can fill.
+bool AdmissionControl::is_confirmed(std::size_t relays) const {
+  return scheduler_.now() < words_.at(relays - 1) + kAlertFor;
 }
 
 // By how much to cut the share for now, so that the queues drain.
 double AdmissionControl::relief() const {
-  // Lateness alone may be this relay's own line, which anyone can fill.
-  const bool confirmed = scheduler_.now() < alert_until_;
   std::vector<Duration> delays;
   for (const auto& sample : samples_) {
-    delays.push_back(std::max(sample.queue, confirmed ? sample.late : 0s));
+    delays.push_back(std::max(sample.queue, is_confirmed(1) ? sample.late : 0s));
   }
   std::ranges::sort(delays);
   const Duration excess = std::clamp<Duration>(delays[delays.size() / 2] - kTarget, 0s, 1s);
@@ -102,14 +122,24 @@ void AdmissionControl::count(bool full) {
   const int before =
       std::exchange(evidence_, std::clamp(evidence_ + (full ? 1 : -1), 0, kEnoughEvidence));
   if (rationing_) return adjust();
-  if (evidence_ == kEnoughEvidence) {
-    rationing_ = true;
-    quick_until_ = scheduler_.now() + kQuickFor;
-    share_ = kFirstShare;
-    calm_in_a_row_ = 0;
-  } else if (evidence_ > before) {
-    for (int i = 0; i < kFollowUps; ++i) poll_();
-  }
+  for (int i = 0; evidence_ > before && i < kFollowUps; ++i) poll_();
+}
+
+// If the price was still falling, the last one may be all that is needed.
+void AdmissionControl::begin_rationing() {
+  const bool relapse = network_effort() >= 1;
+  note_own_load(false);
+  rationing_ = true;
+  quick_until_ = scheduler_.now() + kQuickFor;
+  share_ = relapse ? 1 : kFirstShare;
+  effort_ = relapse ? effort_ : kFirstEffort;
+  calm_in_a_row_ = 0;
+}
+
+double AdmissionControl::network_effort() const {
+  if (rationing_ || effort_ == 0) return effort_;
+  return std::max(effort_ - in_seconds(scheduler_.now() - ended_at_) / in_seconds(kPriceHalves),
+                  0.0);
 }
 
 void AdmissionControl::adjust() {
@@ -117,22 +147,46 @@ void AdmissionControl::adjust() {
   if (const double cut = relief(); cut < 1) {
     calm_in_a_row_ = 0;
     share_ = std::max(share_ * std::pow(cut, kGain * steps), kLeastShare);
+    if (share_ == kLeastShare) {
+      effort_ = std::min(effort_ + kQuickEffortStep * steps, kMostEffort);
+    } else if (effort_ < kUsualEffort) {
+      effort_ += kEffortStep * steps;
+    }
     return;
   }
   const double haste = 1 + std::max(++calm_in_a_row_ - kLongCalm, 0) / 3.0;
   share_ = std::min(share_ + kGrowth * steps * haste * std::sqrt(share_), 1.0);
   if (share_ < 1 || evidence_ > 0) return;
   rationing_ = false;
-  free_from_ = scheduler_.now() + kEffort * kPriceHalves;
+  ended_at_ = scheduler_.now();
+}
+
+Duration AdmissionControl::own_overload() const {
+  return std::max<Duration>(overload_ - (scheduler_.now() - own_at_) / kOwnPriceOutlasts, 0s);
+}
+
+void AdmissionControl::note_own_load(bool full) {
+  const Time now = scheduler_.now();
+  if (terms().effort == 0) {
+    free_until_ = now;
+    salt_ = static_cast<wire::PassSalt>(random_());
+  }
+  if (!full) return;
+  // It was full all the while only if it was so just now.
+  overload_ = now < own_at_ + kFullLasts ? overload_ + (now - own_at_) : own_overload();
+  overload_ = std::min(overload_, kLongestOverload);
+  own_at_ = now;
 }
 
 wire::Terms AdmissionControl::terms() const {
-  if (!rationing_) {
-    const Duration left = std::max(free_from_, scheduler_.now()) - scheduler_.now();
-    return {static_cast<puzzle::Effort>(left / kPriceHalves)};
-  }
-  const double share = share_ * relief();
-  return {kEffort, static_cast<wire::Luck>(std::lround((1 - share) * (wire::kLucks - 1)))};
+  const Duration overload = own_overload();
+  const double own = overload < kLeastOverload
+                         ? 0
+                         : kFirstEffort + in_seconds(overload) / in_seconds(kOwnPriceDoubles);
+  const double share = rationing_ ? share_ * relief() : 1;
+  const auto effort = static_cast<puzzle::Effort>(std::max(network_effort(), own));
+  return {effort, effort > 0 ? salt_ : wire::PassSalt{},
+          static_cast<wire::Luck>(std::lround((1 - share) * (wire::kLucks - 1)))};
 }
 
 }  // namespace lh

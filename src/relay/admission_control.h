@@ -10,7 +10,8 @@ namespace lh {
 
 // The terms on which a guard lets new work into the network. They follow from the queues of relays
 // that it draws at random, and from nothing that its users ask for. So none of them can change what
-// it tells another, or when it polls. See journal/passes.md.
+// it tells another, or when it polls, short of filling the guard itself: it then asks a price too.
+// See journal/passes.md.
 class AdmissionControl {
  public:
   // `poll` asks one more relay, whose answer is for `hear`.
@@ -19,32 +20,48 @@ class AdmissionControl {
   // A relay has said, unasked, that it is full. Anyone listed can, so this only starts the polls.
   void alarm();
   void hear(const PressurePoll::Sample& sample);
+  // Before each new circuit: whether this relay is itself full.
+  void note_own_load(bool full);
+
   wire::Terms terms() const;
+  // While there is a price: when there was last none.
+  Time free_until() const { return free_until_; }
 
  private:
   Duration poll_gap() const;
   void await_poll();
+  bool is_confirmed(std::size_t relays) const;
   double relief() const;
   void count(bool full);
+  void begin_rationing();
   void adjust();
+  double network_effort() const;
+  Duration own_overload() const;
 
   Scheduler& scheduler_;
   const Task poll_;
   Random random_;
-  // The last few, in the order of their first reports.
+  // The last few, in the order of asking.
   std::deque<PressurePoll::Sample> samples_;
-  // The highest number that has left them.
-  std::uint64_t forgotten_ = 0;
+  std::uint64_t newest_ = 0;
   Time quick_until_ = Time::min();
   Time alert_until_ = Time::min();
+  // When the last two relays said that they had a queue, the newer first.
+  std::array<Time, 2> words_{Time::min(), Time::min()};
   // Samples that were full less the others, within bounds.
   int evidence_ = 0;
   int calm_in_a_row_ = 0;
   bool rationing_ = false;
   // Of visits, while there is no queue to drain.
   double share_ = 1;
-  // When the price of the last rationing has fallen to nothing.
-  Time free_from_ = Time::min();
+  // The price, or that at which the last rationing ended, and when.
+  double effort_ = 0;
+  Time ended_at_{};
+  Time free_until_{};
+  wire::PassSalt salt_ = 0;
+  // For how long this relay has been full, less a part of the time since, as of `own_at_`.
+  Duration overload_{};
+  Time own_at_{};
   Timer tick_{scheduler_};
 };
 

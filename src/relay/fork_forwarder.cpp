@@ -22,9 +22,7 @@ ForkForwarder::~ForkForwarder() {
 void ForkForwarder::on_cell(Channel& channel, CellBody body) {
   const std::size_t size = layer_size(far_.position);
   if (&channel != far_.channel.get() || !far_.read(body, size)) return on_closed();
-  const bool refused = all_zero(body);
-  on_answered(refused);
-  if (refused) return fail(Bytes());
+  if (all_zero(body)) return fail(Bytes());
   channel.release(1);
   near_.write(body.first(size));
   auto bridge = std::make_unique<Bridge>(std::move(near_), std::move(far_), size);

@@ -17,7 +17,6 @@ class ForkForwarder final : Channel::Owner {
   // As Forwarder's.
   Callback<std::unique_ptr<Bridge>> on_extended;
   Callback<> on_closed;
-  Callback<bool> on_answered;
   // For the Bridge.
   std::function<bool()> stops_first_cell;
 

@@ -91,7 +91,6 @@ void Forwarder::begin_reserves() {
 }
 
 void Forwarder::finish(std::uint8_t tag, std::optional<Bytes> reply) {
-  if (reply && hop_->position() < 2) on_answered(reply->empty());
   const bool replied = reply && !reply->empty();
   const bool is_long = replied && reply->size() > wire::kShortReply;
   const bool joins =

@@ -17,6 +17,8 @@ struct Listing {
   bool pinnable = false;
   // Though pinnable, it is a directory until a ring from before the classes expires.
   bool in_old_ring = false;
+  // It is nobody's pin, so no circuit enters the network there.
+  bool visible = false;
 };
 using AddressBook = std::function<std::optional<Listing>(const NodeId&)>;
 
@@ -32,8 +34,6 @@ class Forwarder {
   // After either, the owner must destroy this.
   Callback<std::unique_ptr<Bridge>> on_extended;
   Callback<> on_closed;
-  // The next relay has answered for a middle hop: true if it refused.
-  Callback<bool> on_answered;
 
  private:
   struct Attempt {

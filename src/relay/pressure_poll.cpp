@@ -10,38 +10,61 @@ constexpr std::size_t kLongestMessage = 512;
 // An answer that has not come is reported after this, and after each doubling.
 constexpr Duration kFirstLateness = 125ms;
 constexpr Duration kLastLateness = 1s;
+// One that is not even late by then counts as calm.
+constexpr Duration kLongestHoldUp = 600ms;
 
 }  // namespace
 
 PressurePoll::Question::Question(Scheduler& scheduler, std::unique_ptr<Channel> channel,
                                  std::uint64_t count)
-    : talk(std::move(channel), kLongestMessage), number(count), timer(scheduler) {}
+    : talk(std::in_place, std::move(channel), kLongestMessage),
+      sample{.number = count},
+      timer(scheduler),
+      deadline(scheduler) {}
 
 void PressurePoll::ask(const Peer& relay) {
   if (asked_.size() == kMostUnanswered) asked_.pop_front();
-  const auto question =
-      asked_.emplace(asked_.end(), scheduler_, links_.open(relay, Topic::kPressure), ++questions_);
+  Question& question =
+      asked_.emplace_back(scheduler_, links_.open(relay, Topic::kPressure), ++questions_);
   if (const auto quickest = links_.quickest(relay.id)) {
-    question->due = scheduler_.now() + *quickest;
-    watch(*question, kFirstLateness);
+    question.due = scheduler_.now() + *quickest;
+    watch(question, kFirstLateness);
   }
-  question->talk.on_closed = [this, question] { asked_.erase(question); };
-  question->talk.on_message = [this, question](ByteSpan message) {
-    const auto pressure = wire::decode<wire::Pressure>(message);
-    const Time now = scheduler_.now();
-    const Sample sample{question->number, pressure ? pressure->queue : wire::Millis(),
-                        now - std::min(now, question->due.value_or(now))};
-    asked_.erase(question);
-    if (pressure) on_sample(sample);
+  question.deadline.start(kLongestHoldUp, [this, &question] { report(question); });
+  question.talk->on_closed = [this, &question] {
+    question.talk.reset();
+    report(question);
   };
-  question->talk.send(wire::encode<wire::PressureRequest>(wire::AskForPressure{}));
+  question.talk->on_message = [this, &question](ByteSpan message) {
+    const Time now = scheduler_.now();
+    question.sample.queue = wire::decode<wire::Pressure>(message).value_or(wire::Pressure{}).queue;
+    question.sample.late = now - std::min(now, question.due.value_or(now));
+    question.talk.reset();
+    report(question);
+  };
+  question.talk->send(wire::encode<wire::PressureRequest>(wire::AskForPressure{}));
 }
 
 void PressurePoll::watch(Question& question, Duration late) {
   question.timer.start_at(*question.due + late, [this, &question, late] {
     if (late < kLastLateness) watch(question, 2 * late);
-    on_sample({.number = question.number, .late = late});
+    question.sample.late = late;
+    report(question);
   });
+}
+
+// Whoever hears of a sample may ask more, so the list is left in order first.
+void PressurePoll::report(Question& question) {
+  std::vector<Sample> samples;
+  if (question.reported) samples.push_back(question.sample);
+  question.known = true;
+  if (!question.talk) question.timer.stop();
+  for (Question& next : asked_) {
+    if (!next.known) break;
+    if (!std::exchange(next.reported, true)) samples.push_back(next.sample);
+  }
+  asked_.remove_if([](const Question& old) { return old.reported && !old.talk; });
+  for (const Sample& sample : samples) on_sample(sample);
 }
 
 Conversation& PressurePoll::keep(std::unique_ptr<Channel> channel) {
@@ -57,11 +80,12 @@ void PressurePoll::raise_alarm(const Peer& guard) {
 }
 
 void PressurePoll::receive(std::unique_ptr<Channel> channel) {
+  const NodeId from = channel->peer().value();
   Conversation& talk = keep(std::move(channel));
-  talk.on_message = [this, &talk](ByteSpan message) {
+  talk.on_message = [this, &talk, from](ByteSpan message) {
     const auto request = wire::decode<wire::PressureRequest>(message);
     if (request && std::holds_alternative<wire::Alarm>(*request)) {
-      on_alarm();
+      on_alarm(from);
     } else if (const auto queue = request ? queue_() : std::nullopt) {
       talk.send(wire::encode(wire::Pressure{wire::in_millis(*queue)}));
     }

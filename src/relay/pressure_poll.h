@@ -30,21 +30,28 @@ class PressurePoll {
   void receive(std::unique_ptr<Channel> channel);
 
   void ask(const Peer& relay);
+  // First reports come in the order of asking, or liars could outvote the rest by being quick.
   Callback<const Sample&> on_sample;
   void raise_alarm(const Peer& guard);
-  Callback<> on_alarm;
+  Callback<const NodeId&> on_alarm;
 
  private:
   struct Question {
     Question(Scheduler& scheduler, std::unique_ptr<Channel> channel, std::uint64_t count);
-    Conversation talk;
-    const std::uint64_t number;
+    // Nothing once it has been answered, or never will be.
+    std::optional<Conversation> talk;
+    Sample sample;
+    // Enough is known to report it.
+    bool known = false;
+    bool reported = false;
     // Nothing if the link had to be dialled.
     std::optional<Time> due;
     Timer timer;
+    Timer deadline;
   };
 
   void watch(Question& question, Duration late);
+  void report(Question& question);
   Conversation& keep(std::unique_ptr<Channel> channel);
 
   Scheduler& scheduler_;

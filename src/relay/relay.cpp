@@ -96,7 +96,7 @@ std::optional<Listing> Relay::listing_of(const NodeId& id) const {
   };
   const bool pinnable = relay->relay_class == RelayClass::kPinnable;
   return Listing{peer_of(*relay), pinnable,
-                 pinnable && std::ranges::any_of(roster_->rings(), is_member)};
+                 pinnable && std::ranges::any_of(roster_->rings(), is_member), !pinnable};
 }
 
 std::optional<Peer> Relay::draw(Purpose purpose) {

@@ -36,14 +36,15 @@ Switchboard::Switchboard(Loop& loop, Links& links, const NodeId& self, Handshake
       roles_(std::move(roles)),
       waiting_(loop, [&links] { return links.lag(); }),
       // A pin's load would tell of its users.
-      poll_(loop, links,
-            [this] { return is_visible() ? std::optional(waiting_.pressure()) : std::nullopt; }),
+      poll_(
+          loop, links,
+          [this] { return is_visible(self_) ? std::optional(waiting_.pressure()) : std::nullopt; }),
       admission_(loop, [this] {
         if (const auto relay = roles_.draw_middle()) poll_.ask(*relay);
       }) {
   poll_.on_sample = std::bind_front(&AdmissionControl::hear, &admission_);
-  poll_.on_alarm = [this] {
-    if (!is_visible()) admission_.alarm();
+  poll_.on_alarm = [this](const NodeId& from) {
+    if (is_visible(from) && !is_visible(self_)) admission_.alarm();
   };
   links.serve(Topic::kPressure, [this](std::unique_ptr<Channel> channel) {
     if (is_listed(channel->peer())) poll_.receive(std::move(channel));
@@ -52,26 +53,29 @@ Switchboard::Switchboard(Loop& loop, Links& links, const NodeId& self, Handshake
   links.serve(Topic::kCircuit, std::bind_front(&Switchboard::receive, this));
 }
 
-bool Switchboard::is_visible() const {
-  const auto own = addresses_(self_);
-  return own && !own->pinnable;
+bool Switchboard::is_visible(const NodeId& id) const {
+  const auto listing = addresses_(id);
+  return listing && listing->visible;
 }
 
 // So guards need not poll a network that has room.
 void Switchboard::raise_alarm_if_full() {
-  if (!is_visible() || waiting_.pressure() < wire::kFull || !alarms_.try_spend(loop_.now())) return;
+  if (!is_visible(self_) || waiting_.pressure() < wire::kFull || !alarms_.try_spend(loop_.now()))
+    return;
   if (const auto guard = roles_.draw_guard()) poll_.raise_alarm(*guard);
 }
 
 // Work is admitted once, by the first listed relay on its way.
-wire::Terms Switchboard::terms_for(const Channel& channel) const {
-  return is_listed(channel.peer()) ? wire::Terms{} : admission_.terms();
+TermsInForce Switchboard::terms_for(const Channel& channel) const {
+  if (is_listed(channel.peer())) return {};
+  return {admission_.terms(), admission_.free_until()};
 }
 
 // An origin is next to its guard and to nobody else. Anyone can make an identity, so an unlisted
 // one is at best a bridge, and comes only to a vanguard.
 bool Switchboard::may_arrive(const std::optional<NodeId>& from, std::size_t position) const {
   const bool listed = is_listed(from);
+  if (position <= 1 && is_visible(self_)) return false;
   if (position == 0) return !listed;
   if (roles_.first_hop_only || !from) return false;
   if (listed) return true;
@@ -81,6 +85,7 @@ bool Switchboard::may_arrive(const std::optional<NodeId>& from, std::size_t posi
 
 void Switchboard::receive(std::unique_ptr<Channel> channel) {
   const std::optional<NodeId> from = channel->peer();
+  admission_.note_own_load(waiting_.usual_wait() >= wire::kFull);
   Arrival& arrival = arriving_.add(std::make_unique<Arrival>(trunks_, std::move(channel)));
   const auto queue = [this, &arrival, from](WaitingRoom::Request request) {
     auto arrived = arriving_.remove(arrival)->take_channel();
@@ -170,7 +175,6 @@ template <class Forwarding>
 Forwarding& Switchboard::watch(Owned<Forwarding>& all, std::unique_ptr<Forwarding> added) {
   Forwarding& forwarder = all.add(std::move(added));
   forwarder.on_closed = [&all, &forwarder] { all.remove(forwarder); };
-  forwarder.on_answered = [this](bool refused) { waiting_.note_neighbour(refused); };
   forwarder.on_extended = [this, &all, &forwarder](std::unique_ptr<Bridge> bridge) {
     keep(std::move(bridge));
     all.remove(forwarder);

@@ -46,9 +46,9 @@ class Switchboard {
 
  private:
   bool is_listed(const std::optional<NodeId>& id) const { return id && addresses_(*id); }
-  bool is_visible() const;
+  bool is_visible(const NodeId& id) const;
   void raise_alarm_if_full();
-  wire::Terms terms_for(const Channel& channel) const;
+  TermsInForce terms_for(const Channel& channel) const;
   bool may_arrive(const std::optional<NodeId>& from, std::size_t position) const;
   void answer(const wire::Create& create, std::unique_ptr<Channel> channel);
   void pass_on(const OpenedFork& fork, std::unique_ptr<Channel> channel);

@@ -39,7 +39,7 @@ bool TrunkTable::hear(Entry& trunk, ByteSpan message) {
       pulse(trunk);
       return true;
     }
-    if (visit->luck < terms_(trunk.hop->channel()).least_luck) {
+    if (visit->luck < terms_(trunk.hop->channel()).terms.least_luck) {
       trunk.turns_away_until = scheduler_.now() + kFirstStepWithin;
     }
   }
@@ -54,27 +54,21 @@ bool TrunkTable::turns_away(const TrunkId& id) {
 }
 
 bool TrunkTable::charge(const TrunkId& id, const std::optional<wire::Pass>& pass) {
-  Entry& trunk = *trunks_.at(id);
-  const puzzle::Effort price = terms_(trunk.hop->channel()).effort;
-  if (price == 0) return true;
-  // The price may have risen while the work was done.
-  if (pass && pass->solution.effort + 1 >= price) {
-    if (pass->number <= std::exchange(trunk.last_pass, pass->number) ||
-        !puzzle::verify(wire::pass_challenge(id, pass->number), pass->solution)) {
-      trunks_.erase(id);
-      return false;
-    }
-    trunk.forks = wire::kForksInPass;
-  }
-  if (trunk.forks == 0) return false;
-  --trunk.forks;
-  return true;
+  // It may have ended since the fork's first cell.
+  const auto found = trunks_.find(id);
+  if (found == trunks_.end()) return false;
+  Entry& trunk = *found->second;
+  const auto result = trunk.account.charge(terms_(trunk.hop->channel()), pass, scheduler_.now());
+  if (result == Account::Result::kForged) trunks_.erase(id);
+  return result == Account::Result::kPaid;
 }
 
 void TrunkTable::echo(Entry& trunk) {
   LastHop& hop = *trunk.hop;
-  hop.send(wire::encode(
-      wire::Echo{wire::in_millis(queue_(hop.position(), hop.channel())), terms_(hop.channel())}));
+  auto [terms, free_until] = terms_(hop.channel());
+  if (trunk.account.has_free_forks(free_until, scheduler_.now()))
+    terms = {.least_luck = terms.least_luck};
+  hop.send(wire::encode(wire::Echo{wire::in_millis(queue_(hop.position(), hop.channel())), terms}));
 }
 
 void TrunkTable::pulse(Entry& trunk) {

@@ -2,6 +2,7 @@
 
 #include "base/hash_map.h"
 #include "base/random.h"
+#include "relay/account.h"
 #include "relay/last_hop.h"
 #include "wire/fork.h"
 
@@ -14,7 +15,7 @@ class TrunkTable {
   // How long a new circuit at that position, on that channel's link, would wait for its turn.
   using Queue = std::function<Duration(std::size_t position, const Channel&)>;
   // For a trunk that came by that channel.
-  using Terms = std::function<wire::Terms(const Channel&)>;
+  using Terms = std::function<TermsInForce(const Channel&)>;
   TrunkTable(Scheduler& scheduler, Queue queue, Terms terms)
       : scheduler_(scheduler), queue_(std::move(queue)), terms_(std::move(terms)) {}
 
@@ -43,9 +44,7 @@ class TrunkTable {
     ForkChain chain;
     Timer limit;
     Timer pulse;
-    // What is left of its passes.
-    int forks = 0;
-    std::uint32_t last_pass = 0;
+    Account account{chain.id()};
     Time turns_away_until = Time::min();
   };
 

@@ -14,19 +14,8 @@ enum Lane : std::uint8_t { kLastHops, kMiddleHops, kFromBusyLinks, kFirstHops, k
 constexpr std::array<std::size_t, 5> kWeights{12, 16, 2, 2, 1};
 // By lane. A host's stems are for visits that have come most of the way.
 constexpr std::array<Duration, 4> kMostLag{Duration::max(), 800ms, 1600ms, 1600ms};
-// When others are full too, queues must stay well short of what makes origins hedge and retry. And
-// the few that pass must be so few that asking again and again does not get everyone in.
-constexpr Duration kMostLagInFullNetwork = 80ms;
-constexpr int kOneInFullNetworkIn = 32;
-// The network is full for a while after this share of about so many answers were refusals.
-constexpr double kFullShare = 0.06;
-constexpr double kAnswersRemembered = 32;
-constexpr Duration kFullFor = 15s;
-constexpr Duration kPressureLasts = 500ms;
+constexpr Duration kPressureLasts = 1s;
 constexpr Duration kWaitRemembered = 100ms;
-// An origin's own link is one of many on its paths, and seldom shows that they are congested. So a
-// relay that has refused for its lag tells its users of a queue, and they stop hedging.
-constexpr Duration kQueueOfCongestion = 150ms;
 
 Duration longest_wait(std::size_t position) {
   return WaitingRoom::kLongestWait.at(std::min(position, WaitingRoom::kLongestWait.size() - 1));
@@ -86,8 +75,8 @@ class WaitingRoom::Guest final : Channel::Owner {
   }
   std::unique_ptr<Guest> leave() {
     const Time now = room_.scheduler_.now();
+    if (lane_ == kLastHops || lane_ == kMiddleHops) room_.note_wait(*channel_, now - came_);
     room_.waits_.at(lane_) = {now, now - came_};
-    if (lane_ != kExcess) room_.note_wait(now - came_);
     return room_.guests_.remove(*this);
   }
   void on_cell(Channel& channel, CellBody /*illegal*/) override { on_ended(channel); }
@@ -118,51 +107,46 @@ Duration WaitingRoom::queue(std::size_t position, const Channel& channel) const 
   const auto party = parties_.find(channel.link());
   const bool excess = party != parties_.end() && party->second.seated >= kMostFromOneLink;
   const Wait& last = waits_.at(excess ? kExcess : lane_for(position, channel));
-  const Time now = scheduler_.now();
-  return std::max<Duration>(now < last.ended + kWaitRemembered ? last.length : 0s,
-                            position == 0 && now < congested_until_ ? kQueueOfCongestion : 0s);
-}
-
-void WaitingRoom::note_neighbour(bool refused) {
-  neighbours_refusing_ += ((refused ? 1 : 0) - neighbours_refusing_) / kAnswersRemembered;
-  if (neighbours_refusing_ > kFullShare) network_full_until_ = scheduler_.now() + kFullFor;
+  return scheduler_.now() < last.ended + kWaitRemembered ? last.length : 0s;
 }
 
 // The share grows from a quarter of `for_all` on. A few always pass, since the queue may be of
 // somebody else's making.
-bool WaitingRoom::sheds(Duration queue, Duration for_all, int one_passes_in) {
+bool WaitingRoom::sheds(Duration queue, Duration for_all) {
   const Duration from = for_all / 4;
-  return queue > from && queue > random_.between(from, for_all) &&
-         random_.below(one_passes_in) != 0;
+  return queue > from && queue > random_.between(from, for_all) && random_.below(kOneAlwaysIn) != 0;
 }
 
 // Most of a relay's packets are for circuits that other guards have let in, so it must turn away
 // middle hops too. A last hop has no other relay to go to.
 bool WaitingRoom::congested(std::size_t position, const Channel& channel) {
   const Lane lane = lane_for(position, channel);
-  // A guard's users cannot go round it, and its lag alone may be another program's upload.
-  // A host that has just come here has few channels, and is offline until it gets more.
-  if (lane == kFirstHops && !channel.peer_is_host() && scheduler_.now() < network_full_until_) {
-    return sheds(lag_(), kMostLagInFullNetwork, kOneInFullNetworkIn);
-  }
-  return lane != kLastHops && sheds(lag_(), kMostLag.at(lane), kOneAlwaysIn);
+  return lane != kLastHops && sheds(lag_(), kMostLag.at(lane));
 }
 
 // The reply would wait for the bandwidth limit, in a queue that nothing else bounds.
 bool WaitingRoom::backed_up(std::size_t position, const Channel& channel) {
   const Duration limit =
       longest_wait(position) * (lane_for(position, channel) == kFromBusyLinks ? 2 : 1);
-  return sheds(channel.link_delay(), limit, kOneAlwaysIn);
+  return sheds(channel.link_delay(), limit);
 }
 
-void WaitingRoom::note_wait(Duration wait) {
-  const Time now = scheduler_.now();
-  const bool recent = now < usual_.ended + kPressureLasts;
-  usual_ = {now, recent ? usual_.length + (wait - usual_.length) / 4 : wait};
+// Only listed relays count, each once: anyone else could make its own link slow.
+void WaitingRoom::note_wait(const Channel& channel, Duration wait) {
+  auto place = std::ranges::find(neighbours_, channel.peer(), &NeighbourWait::relay);
+  if (place == neighbours_.end()) {
+    place = std::ranges::min_element(neighbours_, {}, &NeighbourWait::ended);
+  }
+  *place = {channel.peer(), scheduler_.now(), wait + channel.link_delay()};
 }
 
-Duration WaitingRoom::pressure() const {
-  return std::max(scheduler_.now() < usual_.ended + kPressureLasts ? usual_.length : 0s, lag_());
+Duration WaitingRoom::usual_wait() const {
+  std::array<Duration, std::tuple_size_v<decltype(neighbours_)>> waits{};
+  std::ranges::transform(neighbours_, waits.begin(), [this](const NeighbourWait& wait) {
+    return scheduler_.now() < wait.ended + kPressureLasts ? wait.length : 0s;
+  });
+  std::ranges::sort(waits);
+  return waits[waits.size() / 2];
 }
 
 void WaitingRoom::refuse(Channel& channel) {
@@ -172,9 +156,10 @@ void WaitingRoom::refuse(Channel& channel) {
 
 void WaitingRoom::enter(Request request, std::unique_ptr<Channel> channel) {
   const bool lagging = congested(request.position, *channel);
-  if (lagging) congested_until_ = scheduler_.now() + kFullFor;
-  if (const Duration wait = channel->link_delay(); wait > 0s) note_wait(wait);
-  if (lagging || backed_up(request.position, *channel)) return refuse(*channel);
+  if (lagging || backed_up(request.position, *channel)) {
+    if (request.position > 0 && !lagging) note_wait(*channel, 0s);
+    return refuse(*channel);
+  }
   guests_.add(std::make_unique<Guest>(*this, std::move(request), std::move(channel)));
 }
 

@@ -38,18 +38,18 @@ class WaitingRoom {
   };
   void enter(Request request, std::unique_ptr<Channel> channel);
   void refuse(Channel& channel);
-  // How long work now waits here, for the processor or for the line.
-  Duration pressure() const;
-  // How long the last such request waited, if that was just now. Never short in a congestion.
+  // How long other relays' circuits now wait here, for the processor or the bandwidth limit.
+  Duration usual_wait() const;
+  // That, or the wait on this relay's line.
+  Duration pressure() const { return std::max(usual_wait(), lag_()); }
+  // How long the last such request waited, if that was just now.
   Duration queue(std::size_t position, const Channel& channel) const;
-  // Another relay has answered a request that this one passed on.
-  void note_neighbour(bool refused);
   std::uint64_t refused() const { return refused_; }
 
  private:
   class Guest;
-  void note_wait(Duration wait);
-  bool sheds(Duration queue, Duration for_all, int one_passes_in);
+  void note_wait(const Channel& channel, Duration wait);
+  bool sheds(Duration queue, Duration for_all);
   bool congested(std::size_t position, const Channel& channel);
   bool backed_up(std::size_t position, const Channel& channel);
 
@@ -72,11 +72,13 @@ class WaitingRoom {
   std::vector<Wait> waits_;
   Owned<Guest> guests_;
   std::uint64_t refused_ = 0;
-  double neighbours_refusing_ = 0;
-  Time network_full_until_;
-  Time congested_until_;
-  // The mean of the last few.
-  Wait usual_;
+  struct NeighbourWait {
+    std::optional<NodeId> relay;
+    Time ended{};
+    Duration length{};
+  };
+  // The newest of each of the last few.
+  std::array<NeighbourWait, 3> neighbours_;
 };
 
 }  // namespace lh

@@ -37,9 +37,7 @@ enum class Topic : std::uint8_t {
   kCheckIn,    // Between a relay and an authority.
   kAgreement,  // Between authorities.
   kCatchUp,    // Between the seats of an arc.
-  // Only on the wire: a circuit that a host opens at its guard.
-  kHostCircuit,
-  kPressure,  // A guard asks a relay whether it is full.
+  kPressure,   // A guard asks a relay whether it is full.
   kMaxValue = kPressure,
 };
 

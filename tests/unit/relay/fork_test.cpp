@@ -144,7 +144,7 @@ TEST(TrunkTable, ErasesATrunkAfterAnHourWhateverItsOriginDoes) {
   ManualScheduler clock;
   TrunkTable trunks(
       clock, [](std::size_t /*position*/, const Channel& /*channel*/) { return 0s; },
-      [](const Channel& /*channel*/) { return wire::Terms{}; });
+      [](const Channel& /*channel*/) { return TermsInForce{}; });
   const DhKey key = DhKey::generate();
   const Bytes first = noise::Initiator(noise::kClassical, {}, key.public_key()).write({}).value();
   auto handshake = noise::Responder::read(noise::kClassical, noise::Pattern::kNk, {}, key, first);
@@ -165,6 +165,26 @@ TEST_F(ForkTest, AVanguardTakesNoClassicalHandshake) {
   const OwnTrunk& guard = own_trunk({0});
   EXPECT_TRUE(reaches(1, fork(guard, 0, 1, wire::Create{wire::key_hint(key), message, 1})));
   EXPECT_EQ(nodes_[1]->board.trunks(), 0);
+}
+
+TEST_F(ForkTest, AForkWhoseTrunkEndsBetweenItsCellsGoesNoFurther) {
+  OwnTrunk& guard = own_trunk({0});
+  wire::Create inner = create(1, 1, wire::KeepTrunk{});
+  const Bytes message = wire::encode<wire::Opening>(fork(guard, 0, 1, inner));
+  ByteSpan rest = message;
+  auto channel = links_.open(nodes_[0]->peer, Topic::kCircuit);
+  wire::write_fragment(rest, channel->append());
+  ASSERT_FALSE(rest.empty());
+  Channel& open = *channel;
+  Conversation talk(std::move(channel), kMostHopMessage);
+  bool closed = false;
+  talk.on_closed = [&] { closed = true; };
+  ASSERT_TRUE(stands(guard));
+  guard.watched.circuit->send(Bytes{0x7f});
+  ASSERT_TRUE(ends(guard));
+  while (!rest.empty()) wire::write_fragment(rest, open.append());
+  EXPECT_TRUE(run_until(loop_, [&] { return closed; }));
+  EXPECT_EQ(nodes_[1]->board.handshakes(), 0);
 }
 
 TEST_F(ForkTest, ATrunkTakesEchoesAndNoOtherMessage) {

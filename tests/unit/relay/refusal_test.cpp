@@ -149,14 +149,15 @@ TEST_F(RefusalTest, ARefusedPoolRestsUntilAVisitNeedsIt) {
   refuse(0, 3);
   Random random(1);
   StemPool pool(context_, random, 3, stems());
-  EXPECT_TRUE(pool.can_supply(2));
   pool.review();
   ASSERT_TRUE(run_until(loop_, [&] { return pool.is_short(); }));
   const Time refused_at = loop_.now();
   run_for(loop_, 500ms);
   EXPECT_TRUE(builds_ == 3 || loop_.now() > refused_at + 1500ms);
-  EXPECT_FALSE(pool.can_supply(2));
-  EXPECT_TRUE(run_until(loop_, [&] { return pool.can_supply(3); }));
+  EXPECT_TRUE(run_until(loop_, [&] {
+    pool.hurry();
+    return pool.ready() >= 3;
+  }));
   EXPECT_FALSE(pool.is_short());
 }
 
@@ -186,8 +187,10 @@ TEST_F(RefusalTest, AnIdlePoolThatWasRefusedStillFillsForAVisit) {
   refuse(0, 1);
   pool.review(true);
   ASSERT_TRUE(run_until(loop_, [&] { return pool.is_short(); }));
-  EXPECT_TRUE(run_until(loop_, [&] { return pool.can_supply(2); }));
-  EXPECT_GE(pool.ready(), 2);
+  EXPECT_TRUE(run_until(loop_, [&] {
+    pool.hurry();
+    return pool.ready() >= 2;
+  }));
 }
 
 TEST_F(RefusalTest, AnIdlePoolThatLostEverythingBuildsOneUntilItIsUsed) {

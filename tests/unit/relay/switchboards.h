@@ -34,18 +34,19 @@ class SwitchboardTest : public testing::Test {
     Node(SwitchboardTest& test, const Path& key_file)
         : ListeningNode(test.loop_),
           keys(test.loop_, key_file, [](const DhPublic& /*key*/) { return true; }),
-          board(test.loop_, links, peer.id, keys, std::bind_front(&SwitchboardTest::find, &test),
-                {.directory =
-                     [&test](ByteSpan request, const std::function<void(Bytes)>& reply) {
-                       ++test.directory_requests_;
-                       test.loop_.defer([reply, echo = copy_of(request)] { reply(echo); });
-                     },
-                 .intro_point =
-                     [&test](ByteSpan /*request*/, std::unique_ptr<Hop> hop) {
-                       test.on_intro_(std::move(hop));
-                     }}) {}
+          board(
+              test.loop_, links, peer.id, keys, std::bind_front(&SwitchboardTest::find, &test),
+              {.directory =
+                   [&test](ByteSpan request, const std::function<void(Bytes)>& reply) {
+                     ++test.directory_requests_;
+                     test.loop_.defer([reply, echo = copy_of(request)] { reply(echo); });
+                   },
+               .intro_point = [&test](ByteSpan /*request*/,
+                                      std::unique_ptr<Hop> hop) { test.on_intro_(std::move(hop)); },
+               .draw_middle = [&test] { return test.nodes_.back()->peer; }}) {}
     bool pinnable = false;
     bool in_old_ring = false;
+    bool visible = false;
     HandshakeKeys keys;
     Switchboard board;
   };
@@ -77,7 +78,7 @@ class SwitchboardTest : public testing::Test {
     if (stranded_) return std::nullopt;
     for (const auto& node : nodes_) {
       if (node && node->peer.id == id)
-        return Listing{node->peer, node->pinnable, node->in_old_ring};
+        return Listing{node->peer, node->pinnable, node->in_old_ring, node->visible};
     }
     return std::nullopt;
   }

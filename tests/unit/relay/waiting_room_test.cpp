@@ -31,7 +31,7 @@ class SlowClock final : public Scheduler {
 class WaitingRoomTest : public testing::Test {
  protected:
   struct Caller {
-    explicit Caller(SystemLoop& loop, bool is_host = false) : links(loop, {.is_host = is_host}) {}
+    explicit Caller(SystemLoop& loop) : links(loop, {}) {}
     Links links;
     std::list<Conversation> talks;
     std::size_t refusals = 0;
@@ -60,8 +60,8 @@ class WaitingRoomTest : public testing::Test {
   }
 
   // On a link of its own.
-  Caller& call(std::size_t count, std::uint8_t position, std::uint32_t name, bool is_host = false) {
-    Caller& caller = callers_.emplace_back(loop_, is_host);
+  Caller& call(std::size_t count, std::uint8_t position, std::uint32_t name) {
+    Caller& caller = callers_.emplace_back(loop_);
     const std::size_t expected = arrived_ + count;
     while (caller.talks.size() < count) {
       Conversation& talk =
@@ -83,6 +83,8 @@ class WaitingRoomTest : public testing::Test {
   std::list<Conversation> arriving_;
 
   std::list<Caller> callers_;
+  std::list<Links> named_;
+  std::list<Conversation> named_talks_;
   std::size_t arrived_ = 0;
   bool forks_ = false;
 };
@@ -103,42 +105,43 @@ TEST_F(WaitingRoomTest, AnOverloadIsRefusedAtFirstHopsAndEachIsTold) {
   EXPECT_EQ(relay_.links.held_bytes(), 0);
 }
 
-TEST_F(WaitingRoomTest, AQueueIntoTheNetworkTurnsAwayFirstHopsFirstAndLastHopsNever) {
-  bool network_full = false;
+TEST_F(WaitingRoomTest, AQueueIntoTheNetworkTurnsAwayMiddleHopsFirstAndLastHopsNever) {
   const auto offer = [&](Duration lag, std::uint8_t position) {
     lag_ = lag;
     order_.clear();
     for (int i = 0; i < 20; ++i) {
-      room_.note_neighbour(network_full);
       call(20, position, 1);
       clock_.run();
     }
     return admitted(1);
   };
   EXPECT_EQ(offer(400ms, 0), 400);
-  network_full = true;
-  EXPECT_EQ(offer(20ms, 0), 400);
   EXPECT_EQ(offer(200ms, 1), 400);
   EXPECT_EQ(offer(5s, 3), 400);
-  const std::size_t some = offer(50ms, 0);
   const std::size_t few = offer(5s, 0);
-  EXPECT_TRUE(some > 140 && some < 270) << some;
-  EXPECT_TRUE(few > 0 && few < 40) << few;
-  EXPECT_EQ(room_.refused(), 800 - some - few);
+  EXPECT_TRUE(few > 0 && few < 100) << few;
+  EXPECT_EQ(room_.refused(), 400 - few);
   EXPECT_LT(offer(800ms, 2), 100);
 }
 
-TEST_F(WaitingRoomTest, AFullNetworkDoesNotShutOutAHostThatHasFewCircuits) {
-  lag_ = 300ms;
-  for (int i = 0; i < 32; ++i) room_.note_neighbour(true);
-  for (const bool is_host : {false, true}) {
-    for (int i = 0; i < 5; ++i) {
-      call(20, 0, is_host ? 1 : 0, is_host);
-      clock_.run();
+TEST_F(WaitingRoomTest, ItsPressureIsWhatSeveralRelaysWaitAndNeverAStrangersWait) {
+  const auto wait_from = [&](std::uint8_t position, int links) {
+    for (int i = 0; i < 2000; ++i) clock_.spend();
+    for (int i = 0; i < links; ++i) {
+      Links& relay =
+          named_.emplace_back(loop_, Links::Options{.identity = NodeKey(Secret::generate())});
+      const std::size_t expected = arrived_ + 1;
+      Conversation& talk = named_talks_.emplace_back(relay.open(relay_.peer, Topic::kCircuit), 100);
+      talk.send(wire::encode(wire::Create{1, Bytes(48), position}));
+      EXPECT_TRUE(run_until(loop_, [&] { return arrived_ == expected; }));
     }
-  }
-  EXPECT_LT(admitted(0), 30);
-  EXPECT_EQ(admitted(1), 100);
+    for (int i = 0; i < 200; ++i) clock_.spend();
+    clock_.run();
+    return room_.pressure();
+  };
+  EXPECT_EQ(wait_from(0, 3), 0s);
+  EXPECT_EQ(wait_from(2, 1), 0s);
+  EXPECT_GE(wait_from(2, 2), 200ms);
 }
 
 TEST_F(WaitingRoomTest, ALinkThatWaitsForBandwidthHasItsNewCircuitsRefusedAndOthersDoNot) {
@@ -208,17 +211,6 @@ TEST_F(WaitingRoomTest, ItKnowsHowLongItsQueueIsUntilThatHasGone) {
   EXPECT_EQ(room_.queue(1, any), 0s);
   for (int i = 0; i < 100; ++i) clock_.spend();
   EXPECT_EQ(room_.queue(0, any), 0s);
-}
-
-TEST_F(WaitingRoomTest, OneThatHasRefusedForLagTellsItsUsersOfAQueue) {
-  const Channel any(nullptr, 0, std::nullopt);
-  lag_ = 5s;
-  call(20, 1, 1);
-  clock_.run();
-  lag_ = 0s;
-  for (int i = 0; i < 200; ++i) clock_.spend();
-  EXPECT_EQ(room_.queue(0, any), 150ms);
-  EXPECT_EQ(room_.queue(1, any), 0s);
 }
 
 TEST_F(WaitingRoomTest, NothingIsSpentOnOneWhoLeavesOrSpeaksOutOfTurn) {

@@ -1,0 +1,105 @@
+// A guard's terms, against middles whose answers the test chooses.
+#include "relay/admission_control.h"
+
+#include <gtest/gtest.h>
+
+#include "support/manual_scheduler.h"
+
+namespace lh {
+namespace {
+
+class AdmissionControlTest : public testing::Test {
+ protected:
+  using Sample = PressurePoll::Sample;
+
+  void poll() {
+    Sample sample = answer_();
+    sample.number = ++polls_;
+    replies_.emplace_back(clock_).start(50ms, [this, sample] { control_.hear(sample); });
+  }
+  void every_middle_says(Duration queue) {
+    answer_ = [queue] { return Sample{.queue = queue}; };
+  }
+  // With an alarm each second. Gives the share of that time in which there was a price.
+  double priced_share(Duration span) {
+    int priced = 0;
+    for (Duration passed{}; passed < span; passed += 1s) {
+      control_.alarm();
+      clock_.advance(1s);
+      replies_.remove_if([](const Timer& timer) { return !timer.running(); });
+      priced += control_.terms().effort > 0 ? 1 : 0;
+    }
+    return priced / in_seconds(span);
+  }
+  void be_full_for(Duration span) {
+    for (Duration passed{}; passed < span; passed += 50ms) {
+      clock_.advance(50ms);
+      control_.note_own_load(true);
+    }
+  }
+
+  ManualScheduler clock_;
+  std::uint64_t polls_ = 0;
+  std::function<Sample()> answer_ = [] { return Sample{}; };
+  std::list<Timer> replies_;
+  AdmissionControl control_{clock_, [this] { poll(); }};
+};
+
+TEST_F(AdmissionControlTest, OnlyAnAlarmStartsThePollsAndCalmAnswersEndThem) {
+  for (int i = 0; i < 1000; ++i) control_.note_own_load(false);
+  be_full_for(10s);
+  clock_.advance(1h);
+  EXPECT_EQ(polls_, 0);
+  control_.alarm();
+  clock_.advance(1h);
+  EXPECT_TRUE(polls_ > 3 && polls_ < 25) << polls_;
+  EXPECT_EQ(control_.terms().effort, 0);
+}
+
+TEST_F(AdmissionControlTest, AFullNetworkIsRationedAtOnceAndFreedWhenItHasRoom) {
+  every_middle_says(300ms);
+  control_.alarm();
+  clock_.advance(300ms);
+  EXPECT_GT(control_.terms().least_luck, 200);
+  EXPECT_EQ(control_.terms().effort, 8);
+  clock_.advance(3s);
+  every_middle_says(0s);
+  clock_.advance(25s);
+  EXPECT_EQ(control_.terms().least_luck, 0);
+  EXPECT_GT(control_.terms().effort, 0);
+  clock_.advance(1min);
+  EXPECT_EQ(control_.terms().effort, 0);
+}
+
+TEST_F(AdmissionControlTest, ThePriceRisesWhereTheLotteryDoesNotHelp) {
+  every_middle_says(300ms);
+  priced_share(1min);
+  EXPECT_EQ(control_.terms().effort, wire::kMostPassEffort);
+  EXPECT_LT(control_.terms().least_luck, 255);
+}
+
+TEST_F(AdmissionControlTest, LatenessAloneMayBeItsOwnLineAndMovesNothing) {
+  answer_ = [] { return Sample{.late = 1s}; };
+  EXPECT_EQ(priced_share(10min), 0);
+}
+
+TEST_F(AdmissionControlTest, AFifthThatLieSeldomSetAPriceAndCannotPreventOne) {
+  Random random(1);
+  answer_ = [&] { return Sample{.queue = random.below(5) == 0 ? 10s : 0s}; };
+  EXPECT_LT(priced_share(20h), 0.05);
+  answer_ = [&] { return Sample{.queue = random.below(5) == 0 ? 0ms : 300ms}; };
+  EXPECT_GT(priced_share(10min), 0.95);
+}
+
+TEST_F(AdmissionControlTest, AGuardThatIsFullAsksAPriceThatGoesSoonAfterTheLoad) {
+  be_full_for(400ms);
+  EXPECT_EQ(control_.terms().effort, 0);
+  be_full_for(3s);
+  EXPECT_EQ(control_.terms().effort, 10);
+  EXPECT_EQ(control_.terms().least_luck, 0);
+  clock_.advance(7s);
+  EXPECT_EQ(control_.terms().effort, 0);
+}
+
+}  // namespace
+}  // namespace lh

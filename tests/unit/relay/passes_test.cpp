@@ -1,0 +1,111 @@
+// Real guards in a network that a middle says is full.
+#include "switchboards.h"
+
+namespace lh {
+namespace {
+
+class PassesTest : public SwitchboardTest {
+ protected:
+  PassesTest() {
+    middle().visible = true;
+    middle().links.serve(Topic::kPressure, [this](std::unique_ptr<Channel> channel) {
+      Conversation& talk = talks_.emplace_back(std::move(channel), 100);
+      talk.on_message = [this, &talk](ByteSpan /*question*/) {
+        ++polls_;
+        talk.send(wire::encode(wire::Pressure{wire::Millis(200)}));
+      };
+    });
+  }
+
+  // The one that every guard draws.
+  Node& middle() { return *nodes_.back(); }
+  // Returns once the guard has taken it in.
+  void alarm(int guard, Links& from) {
+    bool closed = false;
+    Conversation talk(from.open(nodes_[guard]->peer, Topic::kPressure), 100);
+    talk.on_closed = [&] { closed = true; };
+    talk.send(wire::encode<wire::PressureRequest>(wire::Alarm{}));
+    EXPECT_TRUE(run_until(loop_, [&] { return closed; }));
+  }
+  void fill_network_for(int guard) {
+    alarm(guard, middle().links);
+    EXPECT_TRUE(run_until(loop_, [&] { return polls_ >= 12; }));
+  }
+  Trunk& guard_trunk() { return *trunks(std::array{0}).front(); }
+  wire::Terms terms(std::optional<wire::Luck> begun = std::nullopt) {
+    bool told = false;
+    guard_trunk().ask_for_terms(begun, [&] { told = true; });
+    EXPECT_TRUE(run_until(loop_, [&] { return told; }));
+    return guard_trunk().terms();
+  }
+  void await_price() {
+    fill_network_for(0);
+    for (int tries = 0; tries < 1000 && terms().effort == 0; ++tries) run_for(loop_, 10ms);
+    ASSERT_GT(terms().least_luck, 0);
+  }
+
+  std::list<Conversation> talks_;
+  int polls_ = 0;
+};
+
+TEST_F(PassesTest, AForkWaitsForItsPassAndIsRefusedWithoutOne) {
+  ASSERT_TRUE(answers(Watched(build({0, 1, 2}, wire::Forward{}))));
+  await_price();
+  const auto refused = nodes_[0]->board.refused();
+  guard_trunk().purse().set_terms({});
+  Watched unpaid(build({0, 1, 2}, wire::Forward{}));
+  ASSERT_TRUE(run_until(loop_, [&] { return nodes_[0]->board.refused() > refused; }));
+  EXPECT_TRUE(answers(unpaid));
+}
+
+TEST_F(PassesTest, OnlyAVisitThatHasLostHasItsFirstStepStopped) {
+  std::list<Watched> stems;
+  for (int i = 0; i < 3; ++i) {
+    ASSERT_TRUE(answers(stems.emplace_back(build({0, 1, 2}, wire::Forward{}))));
+  }
+  await_price();
+  const auto look_up = [&](std::optional<wire::Luck> luck) {
+    Watched& stem = stems.front();
+    stem.reply.reset();
+    if (luck) guard_trunk().ask_for_terms(luck, [] {});
+    stem.circuit->extend(nodes_[3]->peer.id, nodes_[3]->keys.current(), wire::ToDirectory{});
+    const bool answered = answers(stem);
+    stems.pop_front();
+    terms();
+    return answered;
+  };
+  EXPECT_TRUE(look_up(255));
+  EXPECT_FALSE(look_up(0));
+  EXPECT_TRUE(look_up(std::nullopt));
+  EXPECT_EQ(directory_requests_, 2);
+}
+
+TEST_F(PassesTest, NoUserAndNoPinnableRelayMakesAGuardPoll) {
+  for (int i = 0; i < 50; ++i) ASSERT_TRUE(answers(Watched(build({0, 1, 2}, wire::Forward{}))));
+  terms(0);
+  alarm(0, links_);
+  alarm(0, nodes_[1]->links);
+  run_for(loop_, 100ms);
+  EXPECT_EQ(polls_, 0);
+}
+
+TEST_F(PassesTest, AVanguardChargesNoCircuitThatAGuardHasAdmitted) {
+  fill_network_for(1);
+  EXPECT_TRUE(answers(Watched(build({0, 1, 2}, wire::Forward{}))));
+  EXPECT_EQ(nodes_[1]->board.refused(), 0);
+}
+
+TEST_F(PassesTest, OnlyTheFirstListedRelayCanSetAnOriginWork) {
+  context_.entrance = 1;
+  fill_network_for(0);
+  for (int i = 0; i < 10; ++i) EXPECT_EQ(terms().effort, 0);
+}
+
+TEST_F(PassesTest, AVisibleRelayIsNoWayIn) {
+  EXPECT_FALSE(answers(Watched(build({7}, wire::KeepTrunk{}))));
+  EXPECT_FALSE(answers(Watched(build({0, 7}, wire::KeepTrunk{}))));
+  EXPECT_TRUE(answers(Watched(build({0, 1, 7}, wire::Forward{}))));
+}
+
+}  // namespace
+}  // namespace lh
