@@ -47,6 +47,9 @@ What the rule needed besides:
 | A newcomer is sure only once its disk says so | Reasoning |
 | Only a newcomer needs the generation stored. A restarted seat is no worse than one that never stopped | Reasoning. It replaced the exception for a ring's first generation |
 
+A visit may go by seats of a later generation than its roster's. It used to add those to its own generation's, and two replaced seats with two that had missed a revision then gave an old result
+with no liar. Thousands of schedules had not found that, and reading did. It now counts one generation.
+
 ## One formula for quorums
 
 A write quorum is n − read + k, so 5 of 5, 6 or 7, and 6 of 9. That deleted the narrow rings' rule for catching up, the reply's `sure` flag, the separate bound on their liars, and the

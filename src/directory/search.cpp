@@ -1,5 +1,6 @@
 #include "directory/search.h"
 
+#include <map>
 #include <utility>
 
 #include "directory/backoff.h"
@@ -30,12 +31,22 @@ Search::Asked& Search::entry(const NodeId& id) {
   return found != asked_.end() ? *found : asked_.emplace_back(Asked{id});
 }
 
-// A seat that is sure of a later generation has all that ours had. Such seats need not make a
-// quorum of any one generation, so a fetch waits for the roster instead.
-bool Search::counts(wire::SeatStanding standing) const {
-  if (context_.request.purpose != LookupRequest::Purpose::kFetch)
-    standing.generation = std::min(standing.generation, seating_.generation);
-  return seating_.counts(standing);
+// A seat that is sure of a later generation has all that ours had, so a visit need not wait for the
+// roster. But seats of two generations do not add up, since each may have some that missed a write.
+Generation Search::generation() const {
+  if (context_.request.purpose == LookupRequest::Purpose::kFetch) return seating_.generation;
+  std::map<Generation, std::size_t> sure{{seating_.generation, 0}};
+  for (const Asked& asked : asked_) {
+    const auto& standing = asked.standing;
+    if (standing && standing->sure && standing->generation >= seating_.generation &&
+        seating_.has(asked.id))
+      ++sure[standing->generation];
+  }
+  return std::ranges::max_element(sure, {}, [](const auto& each) { return each.second; })->first;
+}
+
+bool Search::counts(const wire::SeatStanding& standing) const {
+  return standing.sure && seating_.binding && standing.generation == generation();
 }
 
 Search::Tally Search::tally() {
@@ -165,7 +176,7 @@ Time Search::ask_seats(Tally tally, bool all) {
     const auto& standing = asked.standing;
     if (standing &&
         (ring().derived || counts(*standing) || context_.rings.is_newer(seating_, *standing) ||
-         (standing->generation == seating_.generation && !persistent()))) {
+         (standing->generation == generation() && !persistent()))) {
       continue;
     }
     if (!all && (tally.votes + tally.waiting >= quorum() || context_.rings.is_down(seat))) continue;

@@ -135,7 +135,8 @@ class Search {
   };
 
   Asked& entry(const NodeId& id);
-  bool counts(wire::SeatStanding standing) const;
+  Generation generation() const;
+  bool counts(const wire::SeatStanding& standing) const;
   Tally tally();
   std::size_t quorum() const;
   bool persistent() const;

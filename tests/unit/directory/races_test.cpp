@@ -219,6 +219,19 @@ TEST_F(Races, ASourceThatCatchesUpDoesNotVouchForItsEarlierPages) {
   EXPECT_FALSE(sure(a, period()));
 }
 
+// Each generation has two seats that lack the revision.
+TEST_F(Races, AVisitDoesNotAddUpSeatsOfTwoGenerations) {
+  cut_off({a, b, client});
+  replace(a);
+  replace(b);
+  settle();
+  uninformed = {a, b, client};
+  cut_off({a, b, f, g, client});
+  ASSERT_TRUE(publishes());
+  kill_service();
+  EXPECT_EQ(outcome(visit()), Outcome::kNoQuorum);
+}
+
 TEST_F(Races, NobodyCountsSeatsOfAnotherGeneration) {
   uninformed = {a, client, service};
   replace(a);
