@@ -20,9 +20,13 @@ namespace {
 constexpr double kToDirectory = 4;
 constexpr double kToService = 7;
 
-RosterRings rings_behind(Origin& origin, Colour colour) {
-  return {[&origin, colour]() -> RosterView& { return origin.lookup_roster(colour); },
-          [&origin, colour] { origin.refresh_roster(colour); }};
+// A visit's choice of seats must not show when an entry came. A fetch needs the newest.
+RosterRings rings_behind(Origin& origin, Colour colour, Lookup::Purpose purpose) {
+  RosterRings rings([&origin, colour]() -> RosterView& { return origin.lookup_roster(colour); },
+                    [&origin, colour] { origin.refresh_roster(colour); });
+  if (purpose != Lookup::Purpose::kFetch)
+    rings.settle([&origin]() -> const Roster& { return origin.settled(); });
+  return rings;
 }
 
 }  // namespace
@@ -200,7 +204,8 @@ std::unique_ptr<ClientTunnel> Visits::open_session(const ServiceKey& service, Me
 }
 
 std::optional<Lookup::Request::First> Visits::seat_for_ride(const ServiceKey& service) {
-  const RosterRings rings = rings_behind(origin_, other(colour_of(service)));
+  const RosterRings rings =
+      rings_behind(origin_, other(colour_of(service)), Lookup::Purpose::kHint);
   const RosterView& view = rings.view();
   const auto periods = view.periods();
   if (periods.empty()) return std::nullopt;
@@ -224,7 +229,8 @@ std::unique_ptr<Lookup> Visits::look_up(Lookup::Request request, Origin::StemSou
   auto courier = passenger ? std::make_unique<StemCourier>(origin_, colour, std::move(stems),
                                                            std::move(passenger))
                            : origin_.courier(colour, std::move(stems));
-  return std::make_unique<Lookup>(origin_.loop(), origin_.random(), rings_behind(origin_, colour),
+  RosterRings rings = rings_behind(origin_, colour, request.purpose);
+  return std::make_unique<Lookup>(origin_.loop(), origin_.random(), std::move(rings),
                                   std::move(courier), std::move(request));
 }
 

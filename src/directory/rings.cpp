@@ -21,8 +21,10 @@ std::optional<Seating> RosterRings::locate(const wire::RingName& ring,
 }
 
 std::optional<Seating> RosterRings::seating(const wire::ArcName& arc) const {
-  const RingPtr ring = find(arc.ring);
+  RingPtr ring = find(arc.ring);
   if (!ring || arc.index >= ring->arcs()) return std::nullopt;
+  const RingPtr older = settled_ ? settled_().ring(ring->period()) : nullptr;
+  if (older && older->seed() == ring->seed()) ring = older;
   return Seating{arc,
                  generation_of(*view().current(), *ring, arc.index),
                  ring->states(arc.index),

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <utility>
+
 #include "roster/view.h"
 #include "wire/directory.h"
 
@@ -52,6 +54,10 @@ class RosterRings {
       : RosterRings([&view]() -> RosterView& { return view; }, std::move(refresh)) {}
 
   RosterView& view() const { return view_(); }
+  // From now on seats and down marks are those of that older roster: see SettledRoster.
+  void settle(std::function<const Roster&()> settled) { settled_ = std::move(settled); }
+  // Undoes that. False if there was nothing to undo.
+  bool unsettle() { return std::exchange(settled_, nullptr) != nullptr; }
   std::size_t k() const { return view()->parameters().k; }
   Calendar calendar() const { return view()->calendar(); }
 
@@ -87,7 +93,9 @@ class RosterRings {
   // Anyone may put a descriptor of a lost ring on the one that was drawn in its place.
   bool may_be_replayed(Period period, Revision revision) const;
 
-  bool is_down(const NodeId& relay) const { return !view()->up(relay); }
+  bool is_down(const NodeId& relay) const {
+    return !(settled_ ? settled_() : *view().current()).up(relay);
+  }
   // And the authorities are at work, so that the roster would soon say if it came back.
   bool is_known_down(const NodeId& relay) const {
     return is_down(relay) && view().time_confirmed();
@@ -102,6 +110,7 @@ class RosterRings {
 
   const std::function<RosterView&()> view_;
   const Task refresh_;
+  std::function<const Roster&()> settled_;
   std::optional<Period> supposed_;
 };
 

@@ -92,12 +92,14 @@ Time Search::step() {
   const auto live = std::ranges::count_if(
       seating_.seats, [&](const SeatState& seat) { return !rings.is_down(seat.id); });
   const bool weak = std::cmp_less(live, quorum());
+  const bool troubled =
+      before.votes + before.hopeful < quorum() || (now >= very_slow && hint() == nullptr);
+  // The newest roster may know of seats that have come back, or have taken others' places.
+  if ((weak || troubled) && rings.unsettle()) return step();
   const Time overdue = slow + kWaitWithoutHedge;
   widened_ = widened_ || context_.request.purpose == LookupRequest::Purpose::kFetch ||
              now >= overdue || (now >= slow && context_.request.may_hedge());
   Time wake = ask_seats(before, widened_ || before.setbacks > 0 || weak);
-  const bool troubled =
-      before.votes + before.hopeful < quorum() || (now >= very_slow && hint() == nullptr);
   const Time next_hedge = despair(weak, troubled);
   // A service turns to the spare holders only if fewer than k seats take its descriptor.
   if (desperate_ && before.answered + (now < very_slow ? before.hopeful : 0) < seating_.k)

@@ -26,7 +26,7 @@ constexpr Duration kOutdatedRest = 1h;
 // Each answer costs a cell, so rests grow steeply with the network, which has hundreds of clients
 // for each relay. The longest leaves an honest guard time to bring an entry before it is settled.
 constexpr double kRelaysForLongestRest = 96;
-constexpr Duration kLongestRest = SettledRoster::kLongestDelay - 15s;
+constexpr double kRestInSettling = 0.75;
 constexpr double kRelaysForLongestSpread = 80;
 constexpr Duration kLongestSpread = 2min;
 constexpr Duration kPauseForEachPairOfRelays = 1500us;
@@ -41,6 +41,16 @@ constexpr Duration kLongestStay = 10s;
 Duration scaled_to_size(Duration longest, const Roster& roster, double enough) {
   const double size = std::min(static_cast<double>(roster.relays().size()) / enough, 1.0);
   return scaled(longest, size * size * size * size);
+}
+
+// A test network settles in seconds whatever its size, and keeps no secrets.
+Duration longest_rest(const Roster& roster) {
+  const Parameters& parameters = roster.parameters();
+  const Duration settling = parameters.private_addresses ? SettledRoster::kLongestDelay
+                                                         : SettledRoster::delay(parameters);
+  return std::min(scaled(settling, kRestInSettling),
+                  scaled_to_size(scaled(SettledRoster::kLongestDelay, kRestInSettling), roster,
+                                 kRelaysForLongestRest));
 }
 
 }  // namespace
@@ -166,7 +176,7 @@ void Follower::ask_afresh() {
 
 Duration Follower::rest() const {
   const bool lazy = options_.lazy && !view_->rings().empty() && view_.time_confirmed();
-  return lazy ? scaled_to_size(kLongestRest, *view_.current(), kRelaysForLongestRest) : 2ms;
+  return lazy ? longest_rest(*view_.current()) : 2ms;
 }
 
 void Follower::ask() {
@@ -224,7 +234,10 @@ void Follower::receive(ByteSpan message) {
   if (part->last) return finish();
   if (scheduler_.now() - asked_at_ > kLongestAnswer) return fail();
   hurried_ = true;
-  timer_.start(kLongestSilence, [this] { fail(); });
+  // A relay that is up to date lacks little, and one authority must not hold its users back.
+  const bool lacks_little = !options_.sources && view_.time_confirmed();
+  if (lacks_little && part->index > 0) return;
+  timer_.start(lacks_little ? kPatience : kLongestSilence, [this] { fail(); });
 }
 
 Adoption Follower::adopt(ByteSpan update) {

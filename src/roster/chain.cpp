@@ -259,7 +259,7 @@ Adoption Chain::extend(wire::Update& update) {
     return Adoption::kInvalid;
   }
   RosterPtr result = snapshot != nullptr ? open_snapshot(head, *snapshot)
-                     : std::holds_alternative<std::vector<wire::Step>>(update.body)
+                     : std::holds_alternative<wire::Steps>(update.body)
                          ? follow_steps(update)
                          : follow(head, entries_in(update, before));
   if (!result || result->height() != head.height) return Adoption::kInvalid;
@@ -385,9 +385,9 @@ RosterPtr Chain::follow(const wire::Header& head, std::span<const wire::Entry> e
 
 RosterPtr Chain::follow_steps(wire::Update& update) const {
   const wire::Header& head = update.head.header;
-  auto& steps = std::get<std::vector<wire::Step>>(update.body);
+  auto& steps = std::get<wire::Steps>(update.body).list;
   const Height count = head.height - roster_->height();
-  if (count > steps.size() || steps.size() > wire::kMostSteps) return nullptr;
+  if (count > steps.size()) return nullptr;
   std::vector<wire::Entry> entries;
   wire::Header signed_so_far = head_.header;
   for (auto& [after_parent, changes] : std::span(steps).last(count)) {
@@ -488,7 +488,7 @@ Bytes Chain::fill(wire::Update frame, Height rank, Form form) const {
   const Height to = frame.head.header.height;
   if (!remembers(rank) || head_at(to) != digest_of(frame.head.header)) return {};
   if (auto steps = form == Form::kShortest ? steps_between(rank, to) : std::nullopt) {
-    frame.body = std::move(*steps);
+    frame.body = wire::Steps{std::move(*steps)};
   } else {
     frame.body = entries_between(rank, to);
   }

@@ -15,7 +15,7 @@ RosterPtr with_a_way_through(const RosterPtr& roster) {
   for (RelayInfo& relay : state.relays) {
     if (relay.meeting_point && !is_banned(*roster, relay.id)) relay.down_since.reset();
   }
-  return std::make_shared<Roster>(std::move(state));
+  return std::make_shared<Roster>(std::move(state), roster->rings());
 }
 
 }  // namespace
@@ -38,7 +38,7 @@ void SettledRoster::follow(const Chain& chain, WallTime now) {
   height_ = newest->height();
   head_ = chain.head();
   time_ = newest->time();
-  apply_due(now);
+  apply_due(*newest, now);
   if (roster_ != before) shown_ = with_a_way_through(roster_);
 }
 
@@ -48,12 +48,13 @@ bool SettledRoster::note_entries(const Chain& chain) {
   for (const wire::Entry& entry : chain.entries_between(height_, chain.roster()->height())) {
     auto changes = wire::decode<std::vector<wire::Change>>(entry.changes);
     if (!changes) return false;
-    if (!changes->empty()) pending_.push_back({entry.header.time, std::move(*changes)});
+    if (!changes->empty())
+      pending_.push_back({entry.header.time, std::move(*changes), entry.header.height});
   }
   return true;
 }
 
-void SettledRoster::apply_due(WallTime now) {
+void SettledRoster::apply_due(const Roster& newest, WallTime now) {
   std::optional<RosterEdit> edit;
   for (; !pending_.empty() && *next_change() <= now; pending_.pop_front()) {
     const Pending& due = pending_.front();
@@ -62,16 +63,23 @@ void SettledRoster::apply_due(WallTime now) {
       roster_ = *whole;
       continue;
     }
-    if (!edit) edit.emplace(*roster_).rings.clear();
+    if (!edit) edit.emplace(*roster_);
+    edit->state.height = due.height - 1;
     edit->begin_entry(due.signed_at);
     for (const wire::Change& change : std::get<0>(due.news)) edit->apply(change);
   }
-  if (edit) roster_ = std::make_shared<Roster>(std::move(edit->state));
+  if (!edit) return;
+  // So that a ring is held twice only while it differs.
+  for (RingPtr& ring : edit->rings) {
+    const RingPtr same = newest.ring(ring->period());
+    if (same && same->digest() == ring->digest()) ring = same;
+  }
+  roster_ = std::make_shared<Roster>(std::move(edit->state), std::move(edit->rings));
 }
 
 std::optional<WallTime> SettledRoster::next_change() const {
   if (pending_.empty()) return std::nullopt;
-  return pending_.front().signed_at + delay();
+  return pending_.front().signed_at + delay(roster_->parameters());
 }
 
 }  // namespace lh

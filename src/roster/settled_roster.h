@@ -4,7 +4,8 @@
 
 namespace lh {
 
-// The relays as they were a fixed time ago, by the times that the entries are signed with.
+// The relays and seats as they were a fixed time ago, by the times that the entries are signed
+// with.
 //
 // An origin has its roster from its guard, and whoever feeds the relays can delay an entry
 // differently for each. If the origin acted on an entry as it came, the moment would name the
@@ -16,9 +17,13 @@ class SettledRoster {
   // Longer than an authority can keep an entry from a relay, or a guard from its users.
   static constexpr std::chrono::seconds kLongestDelay = 1min;
 
+  static std::chrono::seconds delay(const Parameters& parameters) {
+    return std::min(parameters.settling, kLongestDelay);
+  }
+
   // Notes what is new in the chain, and applies what is due by `now`, which is network time.
   void follow(const Chain& chain, WallTime now);
-  // Ask it about relays only: its rings, height and time mean nothing.
+  // Ask it about relays and seats only: its height and time are those of the last change.
   const RosterPtr& current() const { return shown_; }
   std::optional<WallTime> next_change() const;
 
@@ -27,13 +32,11 @@ class SettledRoster {
     WallTime signed_at;
     // One entry's changes, or a whole roster that came without its entries.
     std::variant<std::vector<wire::Change>, RosterPtr> news;
+    Height height = 0;
   };
 
-  std::chrono::seconds delay() const {
-    return std::min(roster_->parameters().settling, kLongestDelay);
-  }
   bool note_entries(const Chain& chain);
-  void apply_due(WallTime now);
+  void apply_due(const Roster& newest, WallTime now);
 
   RosterPtr roster_ = std::make_shared<Roster>(RosterState{});
   // The same, unless it leaves no way to visit.

@@ -165,6 +165,23 @@ struct Step {
 // A reader hashes its whole roster for each.
 inline constexpr std::size_t kMostSteps = 256;
 
+// Its count comes first and is bounded, since a step takes ten times its bytes in memory.
+struct Steps {
+  std::vector<Step> list;
+  LH_FIELDS(list)
+
+  void write_to(Writer& writer) const {
+    writer.put(static_cast<std::uint16_t>(list.size()));
+    for (const Step& step : list) writer.put(step);
+  }
+  [[nodiscard]] bool read_from(Reader& reader) {
+    std::uint16_t count = 0;
+    if (!reader.get(count) || count > kMostSteps) return false;
+    list.resize(count);
+    return std::ranges::all_of(list, [&](Step& step) { return reader.get(step); });
+  }
+};
+
 using Round = std::uint32_t;
 enum class Phase : std::uint8_t { kPrevote, kPrecommit, kMaxValue = kPrecommit };
 
@@ -227,7 +244,7 @@ struct Fork {
 struct Update {
   SignedHead head;
   // The entries or steps up to and including the head, or an encoded Snapshot in the head's format.
-  std::variant<std::vector<Entry>, Bytes, std::vector<Step>> body;
+  std::variant<std::vector<Entry>, Bytes, Steps> body;
   std::optional<Fork> fork;
   // With a snapshot, which would otherwise hide a fork: the last headers below the head.
   std::vector<Header> ancestors;

@@ -1,5 +1,7 @@
 #include <gtest/gtest-spi.h>
 
+#include <set>
+
 #include "scene.h"
 
 namespace lh {
@@ -172,6 +174,31 @@ TEST(Lookup, AVisitGoesBySeatsOfALaterGenerationButAFetchDoesNot) {
   scene.run(5s);
   EXPECT_EQ(scene.outcome(scene.visit()), Outcome::kNotFound);
   EXPECT_EQ(scene.outcome(scene.fetch()), Outcome::kNoQuorum);
+}
+
+// Or a seat that is new, or back, would see which clients had the entry early.
+TEST(Lookup, AVisitKeepsToTheSettledSeatsAndMarksUnlessTooFewAnswer) {
+  Scene scene({.relays = 14});
+  const auto old = scene.seats();
+  scene.mark_down(old[0], scene.scheduler.wall());
+  const Roster settled = scene.roster();
+  scene.mark_down(old[0], std::nullopt);
+  scene.crash(old[1]);
+  ASSERT_TRUE(scene.remove(old[1]));
+  scene.teach_all();
+  scene.run(10s);
+  scene.rings(scene.client).settle([&]() -> const Roster& { return settled; });
+  std::set<World::Node> asked;
+  std::vector<World::Node> silent;
+  scene.fate = [&](const World::Message& message) {
+    if (message.from == scene.client) asked.insert(message.to);
+    return World::Fate{.held = std::ranges::count(silent, message.to) > 0};
+  };
+  for (int i = 0; i < 20; ++i) EXPECT_EQ(scene.outcome(scene.visit()), Outcome::kNotFound);
+  EXPECT_EQ(asked, std::set(old.begin() + 1, old.end()));
+  silent = {old[2], old[3], old[4]};
+  EXPECT_EQ(scene.outcome(scene.visit()), Outcome::kNotFound);
+  EXPECT_TRUE(asked.contains(old[0]));
 }
 
 TEST(Lookup, FetchesADeadServiceUntilItsDescriptorExpires) {

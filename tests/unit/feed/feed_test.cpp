@@ -390,6 +390,28 @@ TEST_F(Feed, ASnapshotResumesWhereItsChannelBroke) {
   EXPECT_LE(parts, network_.chain.update_from(0).size() / wire::kUpdatePartSize + 2);
 }
 
+TEST_F(Feed, AnAuthorityCannotHoldARelayWithATrickle) {
+  view_.emplace(loop_, network_.file);
+  view_->adopt(network_.extend(loop_.wall()));
+  std::optional<Conversation> talk;
+  std::uint16_t parts = 0;
+  bool left = false;
+  Timer drip(loop_);
+  const Task send = [&] {
+    talk->send(wire::encode(wire::UpdatePart{parts++, Bytes(wire::kUpdatePartSize), false}));
+    drip.start(1s, send);
+  };
+  authority_.links.serve(Topic::kRoster, [&](std::unique_ptr<Channel> channel) {
+    left = talk.has_value();
+    if (left) return;
+    talk.emplace(std::move(channel), 1024);
+    drip.start(0s, send);
+  });
+  follower_.emplace(loop_, links_, *view_, random_, Follower::Options{});
+  EXPECT_TRUE(run_until(
+      loop_, [&] { return left; }, 40s));
+}
+
 TEST_F(Feed, OneConnectionCannotTakeEveryPlace) {
   Source guard(loop_, guard_, network_.file);
   grow(guard);

@@ -83,6 +83,14 @@ TEST_F(ChainTest, StepsGiveEveryHeaderAndAnyChangedByteIsRefused) {
             Adoption::kAdopted);
 }
 
+TEST_F(ChainTest, TooManyStepsDoNotDecode) {
+  for (const std::size_t count : {wire::kMostSteps, wire::kMostSteps + 1}) {
+    const Bytes update =
+        wire::encode(wire::Update{.body = wire::Steps{std::vector<wire::Step>(count)}});
+    EXPECT_EQ(wire::decode<wire::Update>(update).has_value(), count == wire::kMostSteps);
+  }
+}
+
 TEST_F(ChainTest, EntriesThatStepsCannotGiveKeepTheirHeaders) {
   follower_.adopt(grow());
   wire::Entry entry = network_.chain.draft(time_, {});

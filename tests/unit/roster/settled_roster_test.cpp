@@ -58,6 +58,15 @@ TEST_F(SettledRosterTest, EachChangeComesAFixedTimeAfterItsOwnEntryHoweverLateTh
   }
 }
 
+TEST_F(SettledRosterTest, ASeatChangesHandsAFixedTimeAfterItsEntry) {
+  const Period period{5};
+  network_.extend(kStart + 1s, {wire::BeginDraw{{period}}, wire::EndDraw{}});
+  network_.extend(kStart + 2s);
+  network_.extend(kStart + 3s, {wire::RemoveMembers{period, {old_.id}}});
+  EXPECT_TRUE(at(kStart + kDelay + 2s).ring(period)->has(old_.id));
+  EXPECT_EQ(at(kStart + kDelay + 3s).ring(period), network_.chain.roster()->ring(period));
+}
+
 TEST_F(SettledRosterTest, WithNoWayToVisitItOffersTheRelaysThatAreDownButNotBarred) {
   std::vector<NodeId> visible;
   for (const RelayInfo& relay : network_.chain.roster()->relays()) {
