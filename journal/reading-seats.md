@@ -19,6 +19,8 @@ They now go by what the test did. A seat has *failed* if its relay is dead, with
 nor is a replacement while the newcomer and its predecessor both answer. With few enough failed seats a fetch is owed, in a third of schedules with no authority.
 `once_sure` is gone from `status`. The schedules gained liars that refuse copies, and end by restarting about half of the live seats, not one.
 
+They are not wholly independent. They take a seat's history from the roster, which keeps few holders, and count a relay for one seat. On a ring of five or six they owe a newcomer's catching up only with five well.
+
 The two earlier loosenings were examined, and both stay. A visit is held to one liar, which is what it promises. And "k−1 may side with those that lack a revision" must not count
 a liar a second time that has been spent at another generation. The check now says that directly.
 
@@ -41,7 +43,9 @@ What the rule needed besides:
 |---|---|
 | Three emptied newcomers with live predecessors must not pass for three intact seats. A disk shows that it is unbroken by the ring's incarnation | Reasoning |
 | A relay that has held two seats counts once | Reasoning |
-| It counts for its present seat first, and a chain goes on past it | About 6 stalls in 5,000 schedules on five seats |
+| It counts for its present seat first | About 6 stalls in 5,000 schedules on five seats |
+| The chain of the seat that it left must end with it | A review. I had let it go on, to cure two of those stalls, and one liar that had moved then hid two seats. The schedules had counted it as two bad ones, and so never made that case |
+| A peer that names a membership which cannot be read is one seat out | A review. One liar could stop its arcs after any recovery entry, by inventing one |
 | A predecessor that stores a generation must also store its members, or a recovery entry can hide them | The checker, once in 2,500 on five seats. **This was my own fault, and could have given an old fetch** |
 | After a recovery entry, k seats that have caught up are enough, where it was a quorum | 1 stall in 2,500 on nine seats |
 | A newcomer is sure only once its disk says so | Reasoning |
@@ -57,14 +61,15 @@ earlier releases' own write quorum.
 
 On six seats only two of these three can hold without a witness: acknowledging with two out, outlasting two old disks, and recovering from two restarts beside two dead.
 The last two histories look the same to every live seat. The brief promises fetches, so the first went. **A network with six directories now acknowledges nothing with two down, and one with five with one down.**
-Neither could draw its next ring. Fetches and visits go on, and such rings now outlast two liars, where they outlasted one or none.
+Neither could draw its next ring, but nor can such a ring replace those seats if others join meanwhile, which 0.3.0 did. Trusting only a roster that lists one's incarnation would allow that, and would make every restart wait for the authorities. Fetches and visits go on, and such rings now outlast two liars, where they outlasted one or none.
 
 ## Seats that cannot write
 
-If all n seats answer, a newcomer needs none to store its generation. An old quorum then needs five seats that forget it. At most two are bad, so three must have failed to store it and
-restarted with an old roster, which is k disks that lost data. No rule can do better, since a disk that cannot change looks after a restart like one that was never told.
-
-They are replaced one at a time. With eight directories and all three at once, they would take each other's seats, where they could not become sure.
+A repair was built, worked on real processes, and was taken out again. If all n seats answered, a newcomer needed none to store its generation. I argued that an old quorum then
+needs k disks that failed to store it and restarted, and called those lost data. A review showed the plain case: five full disks, three replaced, a new revision, and the five restart cut off
+with a client. That fetch is old, though no byte was ever lost. Demanding that four store it narrows this to three full disks and two old ones, which is still inside the bound of k−1.
+A disk that cannot change looks after a restart like one that was never told, so only a witness could help, and the authorities may be down. An error is better than an old revision, so this
+stall stays. [The patch](reading-seats-unwritable.patch) has the repair.
 
 ## Nine seats
 

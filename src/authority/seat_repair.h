@@ -32,9 +32,7 @@ class SeatRepair {
     Time stored_at;
   };
 
-  const SeatHealth* sure_seat(const NodeId& id, const ArcOfPeriod& arc,
-                              Generation generation) const;
-  bool can_spare(const Roster& roster, const Ring& ring, Arc arc, const NodeId& failed) const;
+  bool is_ready(const NodeId& id, const ArcOfPeriod& arc, Generation generation) const;
 
   const Scheduler& scheduler_;
   std::map<NodeId, Heard> heard_;

@@ -1,5 +1,6 @@
 #include "directory/catch_up.h"
 
+#include <limits>
 #include <utility>
 
 #include "directory/arc_record.h"
@@ -15,8 +16,6 @@ constexpr Duration kLongestPause = 3s;
 constexpr Duration kHeadStart = 1s;
 // For the seats beyond a quorum.
 constexpr Duration kPatience = 1s;
-// A liar could name members without end.
-constexpr std::size_t kMostPeers = 64;
 
 // Whether each of those seats is still so held, or has since gone to another.
 bool leads_to(const std::vector<SeatHistory>& earlier, const std::vector<SeatState>& present) {
@@ -47,10 +46,7 @@ CatchUp::CatchUp(const SeatContext& context, Seating seating)
 }
 
 void CatchUp::add_peer(const NodeId& id) {
-  if (id != context_.id && peers_.size() < kMostPeers &&
-      std::ranges::count(peers_, id, &Peer::id) == 0) {
-    peers_.emplace_back(context_.scheduler, id);
-  }
+  if (id != context_.id) peers_.emplace_back(context_.scheduler, id);
 }
 
 void CatchUp::begin() {
@@ -173,7 +169,8 @@ bool CatchUp::enough(const wire::DiskState& own) {
   ReadingGoal goal{.read = seating_.quorum(),
                    .intact = seating_.unanimous ? seating_.k : all - seating_.write_quorum() + 1,
                    .sealed = newcomer ? seal_quorum_ : 0};
-  if (!has_read(seats_, goal, own)) return false;
+  std::size_t room = std::numeric_limits<std::size_t>::max();
+  if (!has_read(seats_, goal, own, room)) return false;
   if (!context_.rings.predates_recovery(seating_.arc.ring)) return true;
 
   // Entries that a recovery entry left out may have given the seats to others, who then took
@@ -184,38 +181,41 @@ bool CatchUp::enough(const wire::DiskState& own) {
     for (SeatHolder& holder : seat)
       holder.joined = std::max(holder.joined, first_height(epoch_of(seating_.generation)));
   }
-  if (has_read(since_recovery, {.read = seating_.k}, own)) return true;
+  if (has_read(since_recovery, {.read = seating_.k}, own, room)) return true;
   goal.sealed = std::max(goal.sealed, goal.read);
   // An earlier release's entries also said which seats had missed a descriptor.
   if (seating_.unanimous) goal.read = all;
-  if (!has_read(seats_, goal, own)) return false;
-  goal.sealed = seal_quorum_;
-  return std::ranges::count_if(lost_memberships(own), [&](const Seats& seats) {
-           return !has_read(seats, goal, own);
-         }) == 0;
-}
-
-std::vector<CatchUp::Seats> CatchUp::lost_memberships(const wire::DiskState& own) const {
-  std::vector<Seats> lost;
-  const auto add_from = [&](const wire::DiskState& disk) {
-    for (const wire::Membership& members : disk.earlier) {
-      if (!leads_to(members.seats, seating_.seats)) lost.push_back(members.seats);
-    }
-  };
-  add_from(own);
-  for (const Peer& peer : peers_) {
-    if (peer.copy) add_from(peer.copy->disk);
+  ReadingGoal lost_goal = goal;
+  lost_goal.sealed = seal_quorum_;
+  // It may have made them up, so a peer whose memberships cannot be read is only a seat that is
+  // out.
+  std::vector<NodeId> unmet;
+  for (std::size_t i = 0; i < asked_; ++i) {
+    Peer& peer = peers_[i];
+    if (peer.copy && !has_read_lost(peer.copy->disk, lost_goal, own, peer.room))
+      unmet.push_back(peer.id);
   }
-  return lost;
+  return has_read_lost(own, lost_goal, own, room) && has_read(seats_, goal, own, room, unmet);
 }
 
-bool CatchUp::has_read(const Seats& seats, const ReadingGoal& goal, const wire::DiskState& own) {
+bool CatchUp::has_read_lost(const wire::DiskState& namer, const ReadingGoal& goal,
+                            const wire::DiskState& own, std::size_t& room) {
+  return std::ranges::all_of(namer.earlier, [&](const wire::Membership& members) {
+    return leads_to(members.seats, seating_.seats) || has_read(members.seats, goal, own, room);
+  });
+}
+
+bool CatchUp::has_read(const Seats& seats, const ReadingGoal& goal, const wire::DiskState& own,
+                       std::size_t& room, const std::vector<NodeId>& ignored) {
   const auto met_at = [&](Time moment) {
     const SeatReading reading(seats, [&](const NodeId& id) -> const wire::DiskState* {
       if (id == context_.id) return &own;
+      if (std::ranges::count(ignored, id) > 0) return nullptr;
       const auto peer = std::ranges::find(peers_, id, &Peer::id);
       if (peer != peers_.end())
         return peer->copy && peer->lease.covers(moment) ? &peer->copy->disk : nullptr;
+      if (room == 0) return nullptr;
+      --room;
       add_peer(id);
       return nullptr;
     });

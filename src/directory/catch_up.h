@@ -35,6 +35,8 @@ class CatchUp {
     // Of the copies that have ended, one way or another.
     unsigned tries = 0;
     Timer retry;
+    // For the peers that are added on its word. A liar could name members without end.
+    std::size_t room = 64;
   };
   using Seats = std::vector<SeatHistory>;
 
@@ -48,10 +50,12 @@ class CatchUp {
 
   void review();
   void add_peer(const NodeId& id);
-  std::vector<Seats> lost_memberships(const wire::DiskState& own) const;
   bool enough(const wire::DiskState& own);
-  // It also begins to copy any relay that those seats turn out to need.
-  bool has_read(const Seats& seats, const ReadingGoal& goal, const wire::DiskState& own);
+  bool has_read_lost(const wire::DiskState& namer, const ReadingGoal& goal,
+                     const wire::DiskState& own, std::size_t& room);
+  // It also adds the relays that those seats turn out to need, while there is `room`.
+  bool has_read(const Seats& seats, const ReadingGoal& goal, const wire::DiskState& own,
+                std::size_t& room, const std::vector<NodeId>& ignored = {});
 
   const SeatContext& context_;
   const Seating seating_;

@@ -12,8 +12,7 @@ bool has_caught_up(const SeatHolder& holder, const wire::DiskState* disk) {
 
 }  // namespace
 
-SeatReading::SeatReading(const std::vector<SeatHistory>& seats, const Disks& disks)
-    : seats_(seats.size()) {
+SeatReading::SeatReading(const std::vector<SeatHistory>& seats, const Disks& disks) {
   // A relay that has moved stands for its present seat, if it can.
   for (const bool alone : {true, false}) {
     for (const SeatHistory& seat : seats) {
@@ -31,8 +30,9 @@ void SeatReading::add(const SeatHistory& seat, const Disks& disks) {
     // A disk that was emptied after it caught up cannot have been sure of an earlier generation.
     intact &= disk->sure_at || std::ranges::count(disk->incarnations, holder.incarnation) > 0;
     sealed &= disk->sealed;
+    if (!has_caught_up(holder, disk)) continue;
     // One liar must not count for two seats.
-    if (!has_caught_up(holder, disk) || std::ranges::count(witnesses_, holder.id) > 0) continue;
+    if (std::ranges::count(witnesses_, holder.id) > 0) return;
     witnesses_.push_back(holder.id);
     intact_ += intact ? 1 : 0;
     sealed_ += sealed ? 1 : 0;
@@ -40,11 +40,8 @@ void SeatReading::add(const SeatHistory& seat, const Disks& disks) {
   }
 }
 
-// Disks that cannot write cannot be sealed, and could then never be replaced. But once every seat
-// has heard of the generation, only k that fail to store it and then restart can undo that.
 bool SeatReading::meets(const ReadingGoal& goal) const {
-  const std::size_t read = witnesses_.size();
-  return read >= goal.read && intact_ >= goal.intact && (sealed_ >= goal.sealed || read == seats_);
+  return witnesses_.size() >= goal.read && intact_ >= goal.intact && sealed_ >= goal.sealed;
 }
 
 }  // namespace lh

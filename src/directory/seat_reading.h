@@ -34,7 +34,6 @@ class SeatReading {
  private:
   void add(const SeatHistory& seat, const Disks& disks);
 
-  const std::size_t seats_;
   // For each seat that is read, the earliest holder that it needed.
   std::vector<NodeId> witnesses_;
   std::size_t intact_ = 0;

@@ -285,19 +285,6 @@ def publish_without_quorum(arc):
         assert error is None
 
 
-def test_three_seats_that_cannot_write_are_replaced(lab):
-    clocks = SteppedClocks(lab)
-    arc = Arc(lab, "--period", f"{period_ending_in(10000)}s")
-    unwritable = arc.seats[:3]
-    arc.refuse_writes(*unwritable)
-    with arc.host.control() as control:
-        control.sendall(b'{"command": "publish"}\n')
-        eventually(lambda: all("cannot write" in str(seat.status()) for seat in unwritable))
-    clocks.step(REMOVAL_DELAY, arc.network)
-    eventually(lambda: "error" not in arc.host.ask("publish"), "an acknowledgement")
-    arc.refuse_writes(*unwritable, refuse=False)
-
-
 def test_a_replaced_seat_that_returns_stands_in_for_one_that_lets_nobody_copy_it(lab):
     clocks = SteppedClocks(lab)
     rogues = Rogues(lab, "--period", f"{period_ending_in(10000)}s", relays=16)
@@ -319,11 +306,15 @@ def test_a_replaced_seat_that_returns_stands_in_for_one_that_lets_nobody_copy_it
 
 
 @known_issue
-def test_an_arc_that_loses_three_seats_at_once_gets_others(lab):
+@pytest.mark.parametrize("loss", ["dead", "cannot write"])
+def test_an_arc_that_loses_three_seats_at_once_gets_others(lab, loss):
     clocks = SteppedClocks(lab)
     arc = Arc(lab, "--period", f"{period_ending_in(10000)}s")
-    arc.network.kill(*arc.seats[:3])
-    wait_until_down(arc.network, *arc.seats[:3])
+    if loss == "dead":
+        arc.network.kill(*arc.seats[:3])
+        wait_until_down(arc.network, *arc.seats[:3])
+    else:
+        arc.refuse_writes(*arc.seats[:3])
     clocks.step(REMOVAL_DELAY, arc.network)
     assert arc.client.get(arc.address) == b"hello"
     publish_without_quorum(arc)

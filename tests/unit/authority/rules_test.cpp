@@ -260,23 +260,14 @@ TEST_F(Rules, AMemberIsRemovedAfterAMinuteOnlyIfAQuorumIsLeftToCopy) {
   EXPECT_EQ(ring()->states(0)[0].joined, roster().height());
 }
 
-TEST_F(Rules, SoAreThreeThatCannotStoreOnceEverySeatIsSure) {
-  found(36);
-  const auto seats = ring()->seats(0);
-  cannot_store_ = {seats[0], seats[1], seats[2]};
-  unsure_ = {seats[3]};
-  run(70s);
-  EXPECT_EQ(ring()->seats(0), seats);
-  unsure_ = {};
-  run(1s);
-  EXPECT_EQ(std::ranges::count(ring()->states(0), 0U, &SeatState::joined), 6);
-  run(10s);
-  for (const NodeId& id : cannot_store_) EXPECT_FALSE(ring()->sits_on(id, 0));
-}
-
 TEST_F(Rules, SoIsOneThatCannotStore) {
   found(24);
   const auto seats = ring()->seats(0);
+  cannot_store_ = {seats[0], seats[1], seats[2]};
+  run(70s);
+  EXPECT_EQ(ring()->seats(0), seats);
+  cannot_store_ = {};
+  run(1s);
   cannot_store_ = {seats[0]};
   run(58s);
   EXPECT_EQ(ring()->seats(0), seats);

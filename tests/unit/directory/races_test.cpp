@@ -142,6 +142,31 @@ TEST_F(Races, ARelayThatHasHeldTwoSeatsCountsOnce) {
   EXPECT_FALSE(sure(x, period()));
 }
 
+TEST_F(Races, NorIsItPassedOverInTheSeatThatItLeft) {
+  const Node liar = succeed(a);
+  settle();
+  liars = {liar};
+  const Disk old_c = disk(c);
+  cut_off({a, f, g});
+  ASSERT_TRUE(publishes());
+  kill_service();
+  cut_off({b, d, e});
+  restart_with(c, old_c);
+  succeed(liar);
+  ASSERT_EQ(succeed(b), liar);
+  settle(20s);
+  EXPECT_NE(fetched(), 1U);
+}
+
+TEST_F(Races, SeatsThatCannotWriteCouldForgetAGenerationAndSoDoNotSealIt) {
+  uninformed = {client};
+  const Nodes unwritable{a, b, c, d, e};
+  for (const Node seat : unwritable) disk(seat).failing = true;
+  for (const Node seat : {a, b, c}) replace(seat);
+  settle();
+  EXPECT_FALSE(publishes());
+}
+
 TEST_F(Races, ARelayThatGetsItsSeatBackIsANewcomer) {
   cut_off({a, f, g});
   mark_down(a, scheduler.wall() - 1h);

@@ -106,6 +106,16 @@ TEST_F(RecoveryEntry, ASeatThatWasReplacedAliveNamesItsSuccessor) {
   EXPECT_NE(fetched(), 1U);
 }
 
+TEST_F(RecoveryEntry, ALiarThatInventsAMembershipIsOnlyOneSeatOut) {
+  kill_service();
+  liars = inventors = {a};
+  crash(g);
+  recover(newest());
+  settle();
+  crash(a);
+  EXPECT_EQ(fetched(), 1U);
+}
+
 TEST_F(RecoveryEntry, TheirClientsThenFindNoQuorum) {
   const Nodes holders = publish_after_replacing({a, b, c, d, e});
   uninformed = {holders.begin(), holders.begin() + 5};

@@ -58,7 +58,7 @@ Schedule::Schedule(std::uint64_t seed, const Shape& shape)
     const Node seat = pick_seat();
     if (!afford_falsehood(seat)) continue;
     world_.liars.insert(seat);
-    if (odds(4)) world_.withholders.insert(seat);
+    if (odds(4)) (seed % 2 == 0 ? world_.withholders : world_.inventors).insert(seat);
   }
   uninformed_ = odds(2) ? world_.random() & world_.random() : 0;
   lag_odds_ = 2 << world_.random.below(4);
@@ -172,7 +172,9 @@ std::vector<Schedule::Node> Schedule::bearers(const Damage& damage, const SeatHi
   std::vector<Node> relays;
   for (const SeatHolder& holder : seat) {
     relays.push_back(world_.node_of(holder.id));
-    if (holder.joined == 0 || damage.caught_up.contains({relays.back(), holder.joined}))
+    // Having caught up for a later seat counts too.
+    const auto since = damage.caught_up.lower_bound({relays.back(), holder.joined});
+    if (holder.joined == 0 || (since != damage.caught_up.end() && since->first == relays.back()))
       return relays;
   }
   return {};
@@ -186,6 +188,7 @@ bool Schedule::afford(const std::function<void(Damages&)>& change) {
   for (const auto& [period, damage] : after) {
     for (const Seats& seats : damage.memberships) {
       int bad = 0;
+      std::set<Node> bad_relays;
       bool any_old = false;
       bool any_false = false;
       for (const SeatHistory& seat : seats) {
@@ -195,9 +198,14 @@ bool Schedule::afford(const std::function<void(Damages&)>& change) {
           return std::ranges::any_of(relays, [&](Node relay) { return set.contains(relay); });
         };
         bad += any_in(damage.lost) || any_in(damage.false_seats) ? 1 : 0;
+        for (const Node relay : relays) {
+          if (damage.lost.contains(relay) || damage.false_seats.contains(relay))
+            bad_relays.insert(relay);
+        }
         any_old |= any_in(damage.old);
         any_false |= any_in(damage.false_seats);
       }
+      bad = std::min(bad, static_cast<int>(bad_relays.size()));
       if ((any_old && bad >= shape_.k) || (any_false && bad > shape_.most_bad)) return false;
     }
   }

@@ -58,15 +58,16 @@ void Schedule::run_calmly(Duration span) {
 
 // This goes by what the schedule has done to the relays, and never by what their disks say.
 //
-// A seat has failed if a relay that it rests on is dead, lets nobody copy it, or has lost data and
-// not caught up since. A restart is no failure, and nor is a replacement. Founders that have lost
-// data are no failure either, beside enough seats that have not.
+// A seat has failed if a relay that it rests on is dead, lets nobody use its copy, or has lost data
+// and not caught up since. A restart is no failure, and nor is a replacement. Founders that have
+// lost data are no failure either, beside enough seats that have not.
 bool Schedule::within_bounds(Period period, const Seats& seats, int most_failed,
                              bool newcomers_count) const {
   const Damage& damage = damages_.at(period);
   const Shape shape = shape_of(period);
   const auto gone = [&](Node relay) {
-    return world_.directory(world_.holder(relay)) == nullptr || world_.withholders.contains(relay);
+    return world_.directory(world_.holder(relay)) == nullptr ||
+           world_.withholders.contains(relay) || world_.inventors.contains(relay);
   };
   const auto unwell = [&](Node relay) {
     return gone(relay) || damage.lost.contains(relay) ||
@@ -187,6 +188,7 @@ void Schedule::calm() {
 
   world_.authorities_work = true;
   world_.withholders.clear();
+  world_.inventors.clear();
   for (const Node relay : dead) revive(relay);
   const Period period = world_.period();
   const bool all_owed = can_change(period);

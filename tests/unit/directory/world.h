@@ -163,6 +163,8 @@ class World {
   std::set<Node> liars;
   // Liars that let no seat copy them at all.
   std::set<Node> withholders;
+  // Liars that name a membership which never was.
+  std::set<Node> inventors;
   // Sends on the held messages for which `fate` now says otherwise.
   void release();
   // Whether a node that asks for a newer roster gets it.

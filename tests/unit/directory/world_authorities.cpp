@@ -108,9 +108,7 @@ void World::beat(Node process) {
 void World::tick(unsigned count) {
   after(250ms, [=, this] { tick(count + 1); });
   // To save time, only while a beat may change something.
-  const bool any_down =
-      roster().count(Purpose::kAny) < options.relays ||
-      std::ranges::any_of(nodes_, [](const Machine& it) { return it.disk.failing; });
+  const bool any_down = roster().count(Purpose::kAny) < options.relays;
   for (Node node = 0; count % 8 == 0 && node < nodes_.size(); ++node) {
     if (directory(node) == nullptr) continue;
     if (any_down || roster().find(id(node))->incarnation != nodes_[node].incarnation) beat(node);
@@ -130,10 +128,7 @@ void World::agree() {
       restarts.emplace_back(wire::MarkUp{line.id, machine.enrolled->second});
       continue;
     }
-    if (line.up() ? !repair_.cannot_store(roster(), line.id)
-                  : scheduler.wall() < *line.down_since + calendar().removal_delay()) {
-      continue;
-    }
+    if (line.up() || scheduler.wall() < *line.down_since + calendar().removal_delay()) continue;
     for (const RingPtr& ring : roster().rings()) {
       const Arc ours = arc(ring->period()).index;
       if (!ring->sits_on(line.id, ours)) continue;
@@ -148,10 +143,7 @@ void World::agree() {
           RosterEdit(roster()).relieved(*ring, change).digest() == ring->digest()) {
         continue;
       }
-      // Otherwise those that cannot store would succeed each other.
-      changes.push_back(removed && line.up()
-                            ? wire::Change(wire::RemoveMembers{ring->period(), {line.id}})
-                            : change);
+      changes.emplace_back(change);
     }
   }
   if (!restarts.empty()) sign(restarts);

@@ -63,7 +63,12 @@ std::optional<Bytes> World::lie(const Parcel& parcel) {
   if (parcel.message.kind == Kind::kCatchUp) {
     const auto request = wire::decode<wire::CatchUpRequest>(parcel.request).value();
     if (withholders.contains(relay_of(parcel.message.to))) return std::nullopt;
-    return wire::encode(wire::CatchUpReply{.disk = {request.generation, true}});
+    wire::DiskState disk{request.generation, true};
+    if (inventors.contains(relay_of(parcel.message.to))) {
+      for (int i = 0; i < 100; ++i)
+        disk.earlier.push_back({.seats = {{{.id = {{static_cast<std::uint8_t>(i)}}}}}});
+    }
+    return wire::encode(wire::CatchUpReply{.disk = disk});
   }
   const auto standing = [&](Period period) {
     const Roster& askers = *rosters_[known(parcel.message.from)];
