@@ -47,6 +47,7 @@ and what went wrong. Today's figures are under `docs/`.
 | [roster-rings](roster-rings.md) | Families, the seed and removals on a ring |
 | [roster-forks](roster-forks.md) | A roster that stops rather than forks |
 | [network-time](network-time.md) | Signed time, and the cost of following the roster |
+| [short-roster](short-roster.md) | What a cut costs each client, and why there are no checkpoints |
 | [directory-quorums](directory-quorums.md) | Never giving an old revision |
 | [complete-seats](complete-seats.md) | Recovering an arc from one seat, in one round, and telling twins apart |
 | [wider-quorums](wider-quorums.md) | Seven seats in place of marks, farewells and memos |

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "roster/classes.h"
 #include "wire/codec.h"
 #include "wire/feed.h"
 
@@ -21,11 +22,19 @@ constexpr Duration kEarliestTelling = 1s;
 constexpr Duration kLatestTelling = 6s;
 constexpr Duration kBetweenTellings = 1min;
 
+// Only relays with a role count, and by weight, or a stranger's idle relays could set the moment.
 bool has_just_lost_many(const Roster& roster) {
-  const std::size_t lost = std::ranges::count_if(roster.relays(), [&](const RelayInfo& relay) {
-    return relay.down_since && *relay.down_since + kLostTogether >= roster.time();
-  });
-  return lost >= std::max(roster.relays().size() / kRelaysForEachLost, kFewestLost);
+  std::size_t lost = 0;
+  std::uint64_t lost_weight = 0;
+  std::uint64_t weight = 0;
+  for (const RelayInfo& relay : roster.relays()) {
+    if (!has_role(relay)) continue;
+    weight += relay.weight;
+    if (!relay.down_since || *relay.down_since + kLostTogether < roster.time()) continue;
+    ++lost;
+    lost_weight += relay.weight;
+  }
+  return lost >= kFewestLost && lost_weight >= weight / kRelaysForEachLost;
 }
 
 }  // namespace

@@ -283,14 +283,22 @@ TEST_F(Feed, OnlyTheLossOfManyRelaysEndsARestEarlyAndOnlyOnceAMinute) {
   order.rest.emplace(45'000);
   talk.send(wire::encode(order));
   ASSERT_TRUE(run_until(loop_, [&] { return answers == 1; }));
-  auto lose = [&, next = served->relays().size()](std::size_t count) mutable {
+  auto lose = [&, next = joined.size()](std::size_t count) mutable {
     std::vector<wire::Change> marks;
-    while (marks.size() < count) marks.emplace_back(wire::MarkDown{served->relays()[--next].id});
+    while (marks.size() < count)
+      marks.emplace_back(wire::MarkDown{std::get<RelayInfo>(joined[--next]).id});
     served.adopt(network_.extend(loop_.wall(), marks));
     run_for(loop_, 20ms);
     clock.advance(6s);
     run_for(loop_, 100ms);
   };
+  std::vector<wire::Change> strangers;
+  while (strangers.size() < 40) {
+    RelayInfo stranger{.id = random_.draw<NodeId>(), .addresses = {loopback(9)}};
+    stranger.down_since = loop_.wall();
+    strangers.emplace_back(stranger);
+  }
+  served.adopt(network_.extend(loop_.wall(), strangers));
   lose(4);
   EXPECT_EQ(answers, 1);
   lose(1);
