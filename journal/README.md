@@ -62,7 +62,7 @@ and what went wrong. Today's figures are under `docs/`.
 | [hedging](hedging.md) | When a visit tries a second path, and when it gives up |
 | [overload](overload.md) | Why a starved network collapsed, and where it now says no |
 | [restarts](restarts.md) | Why a restart of the relays never ended, and where the tail of a cut goes |
-| [passes](passes.md) | Admitting visits at the guard: what it gained, and why it is not merged |
+| [passes](passes.md) | Admitting visits at the guard: a shared bucket that leaked, and the lottery and price that replaced it |
 | [early-data](early-data.md) | Sending a request before the rendezvous is complete |
 | [isolation](isolation.md) | Keeping one client's visits apart |
 | [session-records](session-records.md) | Resuming a session on a new circuit |
