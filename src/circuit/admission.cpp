@@ -31,6 +31,10 @@ void Admission::review() {
   const bool waits = trunk && trunk->rations();
   if (known && luck_ >= trunk->terms().least_luck) {
     poll_.stop();
+    // Or it would use a stem, and then stall.
+    if (begin_ && trunk->terms().effort > 0) {
+      return trunk->purse().await(lifetime_, [this] { std::exchange(begin_, nullptr)(); });
+    }
   } else if (known && !begin_) {
     poll_.stop();
     return on_revoked();

@@ -45,8 +45,8 @@ Path seclusion_file(const Origin::Options& options) {
 
 }  // namespace
 
-std::shared_ptr<Workers> make_solver(Loop& loop, std::size_t threads) {
-  return std::make_shared<Workers>(loop, threads, Workers::Use::kBackground);
+std::shared_ptr<Workers> make_solver(Loop& loop) {
+  return std::make_shared<Workers>(loop, 1, Workers::Use::kBackground);
 }
 
 Origin::Origin(Loop& loop, Options options)
@@ -87,9 +87,7 @@ Origin::Origin(Loop& loop, Options options)
     seclusions_.emplace_back(loop, random_, seclusion_of(options_.kind));
     CircuitContext& context = of_colour(contexts_, colour);
     context.yields = !host;
-    context.solvers = [this, colour]() -> Workers& {
-      return started(of_colour(pass_solvers_, colour));
-    };
+    context.solvers = std::bind_front(&Origin::pass_solvers, this, colour);
     context.entrance = guards_.uses_bridges() ? 1 : 0;
     context.on_terms = [this, colour] { of_colour(stems_, colour).resume(); };
     context.on_guard_suspected = [this](const NodeId& guard) { guards_.check(guard); };
@@ -117,8 +115,15 @@ Origin::Origin(Loop& loop, Options options)
   tick_.start(kTick, [this] { tick(); });
 }
 
-Workers& Origin::started(std::shared_ptr<Workers>& solvers) {
-  if (!solvers) solvers = make_solver(loop_);
+Workers& Origin::solvers() {
+  if (!solvers_) solvers_ = make_solver(loop_);
+  return *solvers_;
+}
+
+// At the usual priority: a pass is little work, and nothing can be done without it.
+Workers& Origin::pass_solvers(Colour colour) {
+  std::shared_ptr<Workers>& solvers = of_colour(pass_solvers_, colour);
+  if (!solvers) solvers = std::make_shared<Workers>(loop_, 1);
   return *solvers;
 }
 
@@ -469,7 +474,7 @@ bool Origin::overloaded(Colour colour) const {
   const RelayInfo* guard = guards_.current(colour);
   const auto trunk = guard != nullptr ? of_colour(trunks_, colour).find(guard->id) : nullptr;
   return of_colour(stems_, colour).is_short() ||
-         (options_.kind == Kind::kClient && trunk && trunk->rations());
+         (options_.kind == Kind::kClient && trunk && trunk->holds_back());
 }
 
 bool Origin::may_hedge(Colour colour) {

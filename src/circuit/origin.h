@@ -12,7 +12,7 @@
 namespace lh {
 
 // At the lowest priority, so that a puzzle never holds up open streams or the rest of the machine.
-std::shared_ptr<Workers> make_solver(Loop& loop, std::size_t threads = 1);
+std::shared_ptr<Workers> make_solver(Loop& loop);
 
 // What clients and hosts share: the roster, guards, links, and pools of ready circuits.
 class Origin {
@@ -35,9 +35,10 @@ class Origin {
     std::shared_ptr<SettledRoster> settled;
     // Without one it dials anyone, directly.
     Route* route = nullptr;
-    // Threads for puzzles, which a process with many origins shares. Otherwise it starts its
-    // own, when it first needs to.
+    // Threads for services' puzzles and for passes, which a process with many origins shares.
+    // Otherwise it starts its own, when it first needs to.
     std::shared_ptr<Workers> solvers;
+    std::shared_ptr<Workers> pass_solvers;
     // For a host whose addresses are all made for this run. Until it has heard from the network
     // nobody knows them, so nobody can watch them appear, and it waits no longer than a client.
     bool new_addresses = false;
@@ -49,7 +50,7 @@ class Origin {
   Random& random() { return random_; }
   Workers& workers() { return workers_; }
   // For services' puzzles.
-  Workers& solvers() { return started(solvers_); }
+  Workers& solvers();
   RosterView& roster() { return roster_; }
   const RosterView& roster() const { return roster_; }
   // The roster by which to choose and reach any relay that a stranger could be watching from.
@@ -140,7 +141,7 @@ class Origin {
   bool is_offline(Colour colour) const;
   bool defers_stems(Colour colour) const;
   Duration spread() const;
-  Workers& started(std::shared_ptr<Workers>& solvers);
+  Workers& pass_solvers(Colour colour);
   bool holds_stock(Colour colour) const;
   Stem build(Colour colour);
   bool are_pins_sound(Colour colour, const std::vector<NodeId>& path) const;
@@ -164,7 +165,8 @@ class Origin {
   Workers workers_;
   std::shared_ptr<Workers> solvers_ = options_.solvers;
   // Apart, or one guard could time the other colour's work.
-  std::array<std::shared_ptr<Workers>, 2> pass_solvers_{solvers_, solvers_};
+  std::array<std::shared_ptr<Workers>, 2> pass_solvers_{options_.pass_solvers,
+                                                        options_.pass_solvers};
   RosterView roster_;
   const std::shared_ptr<SettledRoster> settled_;
   // What `on_settled_changed` last told of.

@@ -21,6 +21,8 @@ class Purse {
   void hold(bool held);
 
   bool covers_fork() const { return !held_ && (terms_.effort == 0 || forks_ > 0 || bought_); }
+  // A fork or a visit is waiting for a pass.
+  bool is_solving() const { return solving_; }
   // Runs `then` once a fork is covered, in the order of asking, unless `owner` has ended.
   void await(const Lifetime& owner, Task then);
   // For a fork that is covered. Gives the pass that it must carry, if any.

@@ -80,7 +80,12 @@ void Trunk::note_refusal() {
 }
 
 bool Trunk::rations() const {
-  return terms_.least_luck > 0 && context_.loop.now() < told_at_ + kRationingRemembered;
+  return (terms_.effort > 0 || terms_.least_luck > 0) &&
+         context_.loop.now() < told_at_ + kRationingRemembered;
+}
+
+bool Trunk::holds_back() const {
+  return rations() && (terms_.least_luck > 0 || purse_.value().is_solving());
 }
 
 void Trunk::ask_for_terms(std::optional<wire::Luck> begun, Task then) {

@@ -44,8 +44,10 @@ class Trunk : public std::enable_shared_from_this<Trunk> {
   // As of the newest echo.
   const wire::Terms& terms() const { return terms_; }
   Time told_at() const { return told_at_; }
-  // Whether its hop has lately said that it turns visits away.
+  // Whether its hop has lately named a price, which any lottery has too.
   bool rations() const;
+  // Whether it is turning visits away, or work waits for a pass.
+  bool holds_back() const;
   // Whether a visit has begun whose terms have yet to come.
   bool holds_forks() const { return holds_forks_; }
   // Calls back with the next echo, and never if the trunk ends first. With `begun`, the first step

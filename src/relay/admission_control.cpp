@@ -35,10 +35,10 @@ constexpr double kGrowth = 0.012;
 constexpr int kLongCalm = 9;
 
 // The lottery binds only those who obey it. So while it goes on, the price rises from about 25 ms
-// of one core for a pass, by this much for each sample. It passes 0.2 s only if the lottery is at
+// of one core for a pass, by this much for each sample. It passes 0.1 s only if the lottery is at
 // its limit, and the network still full.
 constexpr double kFirstEffort = 8;
-constexpr double kUsualEffort = 11;
+constexpr double kUsualEffort = 10;
 constexpr double kMostEffort = wire::kMostPassEffort;
 constexpr double kEffortStep = 0.02;
 constexpr double kQuickEffortStep = 0.15;

@@ -14,8 +14,8 @@ inline constexpr int kLucks = 256;
 
 // Drawn whenever a price begins, so that nobody can work ahead.
 using PassSalt = std::uint16_t;
-// About 1.6 s of one core. An origin does no more.
-inline constexpr puzzle::Effort kMostPassEffort = 14;
+// About 0.4 s of one core. An origin does no more.
+inline constexpr puzzle::Effort kMostPassEffort = 12;
 
 // As a trunk's hop states them. All zeros while the network has room.
 struct Terms {

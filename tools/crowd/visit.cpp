@@ -79,7 +79,8 @@ Crowd::Crowd(SystemLoop& loop, const Arguments& arguments, const NetworkFile& ne
       options_{.origin = Origin::Options{.network = network,
                                          .chain = std::make_shared<Chain>(network),
                                          .settled = std::make_shared<SettledRoster>(),
-                                         .solvers = make_solver(loop)},
+                                         .solvers = make_solver(loop),
+                                         .pass_solvers = std::make_shared<Workers>(loop, 1)},
                .budget = std::make_shared<SessionBudget>()},
       slices_(loop, arguments, [this] {
         return Json{{"clients", clients_.size()}, {"ready", ready_}, {"counts", tally_.take()}};

@@ -72,7 +72,8 @@ ClientsProgram::ClientsProgram(const Cast& cast, Member& member)
                                    .state = member.clients == 1 ? kState : "",
                                    .chain = std::make_shared<Chain>(cast.network),
                                    .settled = std::make_shared<SettledRoster>(),
-                                   .solvers = make_solver(
+                                   .solvers = make_solver(loop_),
+                                   .pass_solvers = std::make_shared<Workers>(
                                        loop_, cast.scenario.machines[member.group].hardware.cores)},
                .hello_in_lookup = cast.scenario.hello_in_lookup,
                .budget = std::make_shared<SessionBudget>()},
