@@ -1,9 +1,110 @@
 # Admitting a visit at its guard
 
-**Built, and not merged.** It cures both surges, but a review found that it helped to find a client's guard. [passes.patch](passes.patch) names its commit, and has
-`docs/protocol/passes.md` with the rules. Figures are simulated, one run each, unless they say otherwise. [Restarts](restarts.md) says what *medium* is.
+Nothing stopped work at the entrance, so a surge spent the network on visits that then failed: `surge5-packets` served 5 visits a second of a capacity of 180, and none afterwards.
+The cure is [a lottery and a price](../docs/protocol/overload.md#admission), both set by polls of random middles. It is the second design. [The first](#the-first-design-a-bucket-of-passes) is below.
 
-## The problem, and what the rule gained
+Figures are simulated, one run each. *Medium* is as in [restarts](restarts.md): its capacity is 76 with packets as the limit, and 93 with relays' CPU. Tuning used its seed 7, and seeds 1 and 2 of the small scenarios.
+
+## Why there is no bucket
+
+A bucket of passes that a guard's clients share is a channel between them. A site that makes its visitor start visits drains that guard's bucket, and whoever asks all guards sees which.
+It also invites many links to drain it, needs a base rate that no declared weight gives, and needs hosts to be exempt, which anyone can claim.
+
+So the guard counts nothing across links. It states a *share* and a *price*, which follow from other relays' queues.
+
+| Considered, not built | Why not |
+|---|---|
+| A lottery that the guard holds | A new link is a new ticket, and costs 0.3 ms. So the client may as well hold it |
+| A price alone, which rises until demand falls | An honest crowd then bids up to all that it will pay, seconds for each visit, and hosts must pay that too |
+| A price that grows with a link's use | One host uses more than each of 100 cheats does |
+| The visitor pays for the host's fork | A coin that passes from visitor to host shows the host to a guard that is also the visitor |
+| Telling all linked clients when rationing begins | At the target's density that is 6 s of the network's packets, at the worst moment |
+
+A guard cannot tell a busy host from a cheat, except by its past. Hence the free rate, which a trunk earns only while the network has room for it.
+
+## Who waits for the answer
+
+| Medium `surge5-packets` | Served a second | A calm visit |
+|---|---|---|
+| Always ask first | 107 | 50 ms slower |
+| **The first step goes with the question, forks wait, and the guard stops a loser's step** | 99 | Its forks start a round trip later, and had one to spare |
+| The same, but forks do not wait, nor does a full network refuse first hops sooner (an earlier controller) | 87 against 86 | |
+
+Stopping a step closes a stem, and closes were 8% of all packets. That is the price of the 50 ms.
+Where a client's own link is much slower than the rest, the spare round trip does not cover its answer. That was not measured.
+
+## The controller
+
+| Form | Packets | CPU | Notes |
+|---|---|---|---|
+| "Full" or not, by the middle's word; 10% off for each | 72 | 89 | Guards took 7 s to begin. The share swung between 0.04 and 0.8 |
+| Late answers count as full | 97 | | They began in 1 s |
+| A gentler integral, and a term for the last six answers | 86 | 99 | A slight overload after the surge cut the share to 0.2 |
+| The median queue in ms, in place of one bit | 91 | 105 | |
+| Half the gain, and a lower start | 99 | 109 | |
+| Lateness counts only in the first 4 s | **22** | 90 | A wrong guess. In a congestion the full relays' answers are the ones that do not come, so the median of those that do is calm |
+| **Lateness counts while some relay has lately told of a queue; polls start on an alarm** | 99 | 108 | A calm network sends no polls |
+
+Three polls a second were a seventh of `collapse-small`'s packets. Polling once a second between an overload's start and its end took its late visits from 91% to 99.8% on seed 1.
+
+A price that rose from 8 to 11 within 25 s made hosts `busy` in `surge-small` (306 visits, and 79% served after the surge). It now rises under a third as fast.
+
+## On real processes
+
+48 relays on 8 machines of 1,500 packets a second, with 1,200 clients, offered 20 visits a second and 170 for 30 s. All of it shared six cores with other work.
+The first run served 18 a second in the surge and **did not recover**. Passes were solved at the lowest priority, so visits used their stems and then stalled, and pools went on building at a price.
+Now a visit pays before it begins, at the usual priority, and a client builds no stock while there is a price.
+
+RIG2
+
+## Cheats
+
+The flood tool ignores the lottery and pays with every core that it has. There is no word "host" left to say. More links or more questions gain nothing, since a new trunk has nothing free.
+24 relays of 2 Mbit/s, 10 honest visits a second, and 200 introductions a second from 100 clients, for a minute:
+
+| | Honest visits served; the flood has 4 cores | 1 core |
+|---|---|---|
+| Before | 50% | |
+| Polls of middles alone | 63% | 57% |
+| **A guard that is itself full asks a price too** | 80% | 85%; 90% in an earlier form |
+
+We had assumed that such a flood fills the middles. They were idle: it filled eight pinnable relays, each of which refused about 25,000 forks that were then sent again.
+With the price nearly all that still fails is `busy`, and in the first 30 s. The goal of 99% is not met. A core buys 160 forks a second at effort 8 and 10 at 12, so a small network is cheap to outbid.
+
+## What a review found
+
+| Fault | Mend |
+|---|---|
+| One alarm, and 0.4 s of delay on a guard's own line, set its terms for 43 s | It needs the word of two middles that the guard drew. Only visible relays may alarm. A lottery gives hosts no lag |
+| A visible relay took first hops, and asked no price | It takes none |
+| Passes could be solved an hour ahead | A salt |
+| Any hop could set work, on a thread that both colours shared | Only the first listed relay can, and each colour has a thread |
+| Liars that answered first outvoted the rest: a fifth priced a guard 18 to 55% of the time | Answers count in the order of asking |
+| A stranger's slow link made a middle full | Only the median of three listed relays' waits counts |
+
+A fork whose trunk ended between its two cells also crashed the relay. Two scenarios found that.
+
+## The old rules, beside admission
+
+| Off | `surge-small`, seed 2, served a second | `collapse-small`, seeds 2 and 3 | Verdict |
+|---|---|---|---|
+| None | 80 | 72, 69% | |
+| A pause of all of a client's circuits | Off in every row | | Deleted: the lottery replaces it |
+| A: refusing first hops early when neighbours refuse, and the host's exemption from that | 84 | | Deleted |
+| B: a guard's telling of a queue after it refuses for lag | 84 | | Deleted |
+| C: fewer echoes, and fewer pings, under lag | 83 | | Deleted |
+| D: pauses that grow with lag; an idle pool's long rest; a host's scarce stems; a visit's wait for a short pool | 69 | | The first three stay. The last is deleted, since a price now holds a visit back |
+| A to D | 65 | 68, 70% | |
+| Those, refusals for lag, and a pool's frugality | 72 | 66, 64% | Those two stay |
+
+`restart-all-small` served 72 to 74% in every row that it was run for. The rules of D were not tried one by one.
+A relay is left with one measure, its pressure. An origin still has lag, strain and a short pool, and still no single owner of retries, hedges and upkeep.
+
+## The first design: a bucket of passes
+
+Built, and not merged. [passes.patch](passes.patch) names its commit, and has `docs/protocol/passes.md` with its rules. It cured both surges, but helped to find a client's guard.
+
+### What it gained
 
 Nothing stops work at the entrance, so a surge spends the network on visits that then fail. These are from before the mends below. Tuning used seed 7.
 
@@ -19,7 +120,7 @@ Nothing stops work at the entrance, so a surge spends the network on visits that
 | `cut-1000-relays`, seed 3 | Not run | **18%**: it still collapses |
 | A surge at 80 relays that have 160 packets a second each | 0 a second, and 37% served 30 s after | **10 a second**, and normal 20 s after |
 
-## Who waits for a pass
+### Who waits for a pass
 
 Medium `surge5-packets`, seed 7. Capacity is about 76, and with no rule it serves 24.
 
@@ -39,7 +140,7 @@ simpler, and failed 0 or 1 owed fetches where the riding forms failed 1 to 11. *
 These failed: three quick pings after one late one (28 against 53); telling 24 clients for each refusal (46); ending an unconfirmed ration as soon as no poll is overdue (71 against 89);
 refusing passes for the guard's own lag (66 against 76); letting rationed clients hedge (68 against 76).
 
-## What the review found
+### What the review found
 
 | Fault | Mend in the patch |
 |---|---|
@@ -58,7 +159,7 @@ Still open:
 - A visit that was refused after it began is told at 8.5 s. A fetch needs a pass like any visit, so owed ones fail. Hosts that are refused circuits say `busy`.
 - The base rate is learned, and not taken from the weight, so a stranger can raise it.
 
-## The old rules, each switched off beside passes
+### The old rules, each switched off beside passes
 
 | Off | Medium surge, against 97 | `collapse-small`, seeds 1 and 3, against 76.7 and 77.4% | Verdict |
 |---|---|---|---|

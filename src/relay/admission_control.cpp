@@ -34,10 +34,10 @@ constexpr double kGrowth = 0.012;
 // After so many of those in a row, growth quickens by a third with each.
 constexpr int kLongCalm = 9;
 
-// The lottery binds only those who obey it. So while it goes on, the price rises from about 25 ms
+// The lottery binds only those who obey it. So while it goes on, the price rises from about 6 ms
 // of one core for a pass, by this much for each sample. It passes 0.1 s only if the lottery is at
 // its limit, and the network still full.
-constexpr double kFirstEffort = 8;
+constexpr double kFirstEffort = 6;
 constexpr double kUsualEffort = 10;
 constexpr double kMostEffort = wire::kMostPassEffort;
 constexpr double kEffortStep = 0.02;
@@ -47,6 +47,7 @@ constexpr Duration kPriceHalves = 5s;
 
 // The price of a guard that is itself full. It goes soon after the load does, so that a stranger
 // who fills a guard, to watch some host for it, gains little by it.
+constexpr double kFirstOwnEffort = 8;
 constexpr Duration kLeastOverload = 500ms;
 constexpr Duration kOwnPriceDoubles = 1500ms;
 constexpr Duration kLongestOverload = 7s;
@@ -182,7 +183,7 @@ wire::Terms AdmissionControl::terms() const {
   const Duration overload = own_overload();
   const double own = overload < kLeastOverload
                          ? 0
-                         : kFirstEffort + in_seconds(overload) / in_seconds(kOwnPriceDoubles);
+                         : kFirstOwnEffort + in_seconds(overload) / in_seconds(kOwnPriceDoubles);
   const double share = rationing_ ? share_ * relief() : 1;
   const auto effort = static_cast<puzzle::Effort>(std::max(network_effort(), own));
   return {effort, effort > 0 ? salt_ : wire::PassSalt{},

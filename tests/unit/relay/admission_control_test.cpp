@@ -61,7 +61,7 @@ TEST_F(AdmissionControlTest, AFullNetworkIsRationedAtOnceAndFreedWhenItHasRoom) 
   control_.alarm();
   clock_.advance(300ms);
   EXPECT_GT(control_.terms().least_luck, 200);
-  EXPECT_EQ(control_.terms().effort, 8);
+  EXPECT_EQ(control_.terms().effort, 6);
   clock_.advance(3s);
   every_middle_says(0s);
   clock_.advance(25s);
