@@ -25,6 +25,8 @@ constexpr std::array kColours{Colour::kAmber, Colour::kBlue};
 // they would cost more than the visits do.
 constexpr Duration kBusyHeartbeat = 500ms;
 constexpr double kBusyRate = 0.2;
+// Behind a queue every step is overdue, and a ping for each would soon have load move the guard.
+constexpr Duration kQuietBehindQueue = 3s;
 constexpr Duration kTick = 5s;
 // A tick that comes this late means that the machine slept.
 constexpr Duration kSleep = 30s;
@@ -90,7 +92,10 @@ Origin::Origin(Loop& loop, Options options)
     context.solvers = std::bind_front(&Origin::pass_solvers, this, colour);
     context.entrance = guards_.uses_bridges() ? 1 : 0;
     context.on_terms = [this, colour] { of_colour(stems_, colour).resume(); };
-    context.on_guard_suspected = [this](const NodeId& guard) { guards_.check(guard); };
+    context.on_guard_suspected = [this, &context](const NodeId& guard) {
+      const Duration quiet = links_.quiet_for(guard).value_or(Duration::max());
+      if (context.pace.lag() == 0s || quiet >= kQuietBehindQueue) guards_.check(guard);
+    };
     VanguardWatch& watch = vanguards_.emplace_back(context, of_colour(trunks_, colour), colour,
                                                    guards_, roster_, pins_);
     context.on_vanguard_suspected = std::bind_front(&VanguardWatch::check, &watch);

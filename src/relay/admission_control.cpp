@@ -19,6 +19,10 @@ constexpr Duration kAlertFor = 5s;
 constexpr int kFollowUps = 2;
 // If a fifth of the relays lie, they get this far once in about 9,000 answers.
 constexpr int kEnoughEvidence = 6;
+// A surge fills the lines in a second, and the answers then wait in them, so lateness must count.
+// But it may be this relay's own line, which anyone can fill. So most of the last answers
+// must also have told of a queue.
+constexpr std::size_t kEnoughWords = 7;
 constexpr std::size_t kSamplesKept = 5;
 
 // The median queue that is aimed at, and how much more halves the share.
@@ -45,15 +49,6 @@ constexpr double kQuickEffortStep = 0.15;
 // Those who will not pay would fill the network again at once, so the price falls slowly.
 constexpr Duration kPriceHalves = 5s;
 
-// The price of a guard that is itself full. It goes soon after the load does, so that a stranger
-// who fills a guard, to watch some host for it, gains little by it.
-constexpr double kFirstOwnEffort = 8;
-constexpr Duration kLeastOverload = 500ms;
-constexpr Duration kOwnPriceDoubles = 1500ms;
-constexpr Duration kLongestOverload = 7s;
-constexpr int kOwnPriceOutlasts = 2;
-constexpr Duration kFullLasts = 250ms;
-
 }  // namespace
 
 AdmissionControl::AdmissionControl(Scheduler& scheduler, Task poll)
@@ -64,14 +59,15 @@ void AdmissionControl::alarm() {
   if (tick_.running()) return;
   samples_.clear();
   evidence_ = 0;
+  words_.reset();
   quick_until_ = scheduler_.now() + kQuickFor / 2;
   for (int i = 0; i < kFollowUps; ++i) poll_();
   await_poll();
 }
 
 Duration AdmissionControl::poll_gap() const {
-  const bool quick =
-      scheduler_.now() < quick_until_ || (rationing_ && calm_in_a_row_ >= kShortCalm);
+  const bool quick = scheduler_.now() < quick_until_ ||
+                     (rationing_ ? calm_in_a_row_ >= kShortCalm : evidence_ == kEnoughEvidence);
   return quick ? kPollGap : kSlowPollGap;
 }
 
@@ -87,9 +83,9 @@ void AdmissionControl::await_poll() {
 void AdmissionControl::hear(const PressurePoll::Sample& sample) {
   if (!tick_.running()) return;
   if (sample.queue > kTarget) {
-    words_ = {scheduler_.now(), words_.front()};
-    alert_until_ = scheduler_.now() + kAlertFor;
+    alert_until_ = confirmed_until_ = scheduler_.now() + kAlertFor;
   }
+  if (sample.answered) words_ = words_ << 1 | decltype(words_)(sample.queue > kTarget ? 1 : 0);
   if (sample.number > newest_) {
     newest_ = sample.number;
     samples_.push_back(sample);
@@ -99,20 +95,16 @@ void AdmissionControl::hear(const PressurePoll::Sample& sample) {
     std::ranges::replace_if(
         samples_, [&](const auto& old) { return old.number == sample.number; }, sample);
   }
-  if (!rationing_ && evidence_ == kEnoughEvidence && is_confirmed(2)) begin_rationing();
-}
-
-// A surge fills the lines in a second, and the answers then wait in them, so lateness must count.
-// But by itself it may be this relay's own line, which anyone can fill.
-bool AdmissionControl::is_confirmed(std::size_t relays) const {
-  return scheduler_.now() < words_.at(relays - 1) + kAlertFor;
+  if (!rationing_ && evidence_ == kEnoughEvidence && words_.count() >= kEnoughWords)
+    begin_rationing();
 }
 
 // By how much to cut the share for now, so that the queues drain.
 double AdmissionControl::relief() const {
   std::vector<Duration> delays;
   for (const auto& sample : samples_) {
-    delays.push_back(std::max(sample.queue, is_confirmed(1) ? sample.late : 0s));
+    delays.push_back(
+        std::max(sample.queue, scheduler_.now() < confirmed_until_ ? sample.late : 0s));
   }
   std::ranges::sort(delays);
   const Duration excess = std::clamp<Duration>(delays[delays.size() / 2] - kTarget, 0s, 1s);
@@ -128,8 +120,11 @@ void AdmissionControl::count(bool full) {
 
 // If the price was still falling, the last one may be all that is needed.
 void AdmissionControl::begin_rationing() {
-  const bool relapse = network_effort() >= 1;
-  note_own_load(false);
+  const bool relapse = effort_now() >= 1;
+  if (!relapse) {
+    free_until_ = scheduler_.now();
+    salt_ = static_cast<wire::PassSalt>(random_());
+  }
   rationing_ = true;
   quick_until_ = scheduler_.now() + kQuickFor;
   share_ = relapse ? 1 : kFirstShare;
@@ -137,7 +132,7 @@ void AdmissionControl::begin_rationing() {
   calm_in_a_row_ = 0;
 }
 
-double AdmissionControl::network_effort() const {
+double AdmissionControl::effort_now() const {
   if (rationing_ || effort_ == 0) return effort_;
   return std::max(effort_ - in_seconds(scheduler_.now() - ended_at_) / in_seconds(kPriceHalves),
                   0.0);
@@ -162,30 +157,9 @@ void AdmissionControl::adjust() {
   ended_at_ = scheduler_.now();
 }
 
-Duration AdmissionControl::own_overload() const {
-  return std::max<Duration>(overload_ - (scheduler_.now() - own_at_) / kOwnPriceOutlasts, 0s);
-}
-
-void AdmissionControl::note_own_load(bool full) {
-  const Time now = scheduler_.now();
-  if (terms().effort == 0) {
-    free_until_ = now;
-    salt_ = static_cast<wire::PassSalt>(random_());
-  }
-  if (!full) return;
-  // It was full all the while only if it was so just now.
-  overload_ = now < own_at_ + kFullLasts ? overload_ + (now - own_at_) : own_overload();
-  overload_ = std::min(overload_, kLongestOverload);
-  own_at_ = now;
-}
-
 wire::Terms AdmissionControl::terms() const {
-  const Duration overload = own_overload();
-  const double own = overload < kLeastOverload
-                         ? 0
-                         : kFirstOwnEffort + in_seconds(overload) / in_seconds(kOwnPriceDoubles);
   const double share = rationing_ ? share_ * relief() : 1;
-  const auto effort = static_cast<puzzle::Effort>(std::max(network_effort(), own));
+  const auto effort = static_cast<puzzle::Effort>(effort_now());
   return {effort, effort > 0 ? salt_ : wire::PassSalt{},
           static_cast<wire::Luck>(std::lround((1 - share) * (wire::kLucks - 1)))};
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bitset>
 #include <deque>
 
 #include "base/random.h"
@@ -10,8 +11,7 @@ namespace lh {
 
 // The terms on which a guard lets new work into the network. They follow from the queues of relays
 // that it draws at random, and from nothing that its users ask for. So none of them can change what
-// it tells another, or when it polls, short of filling the guard itself: it then asks a price too.
-// See journal/passes.md.
+// it tells another, or when it polls. See journal/passes.md.
 class AdmissionControl {
  public:
   // `poll` asks one more relay, whose answer is for `hear`.
@@ -20,8 +20,6 @@ class AdmissionControl {
   // A relay has said, unasked, that it is full. Anyone listed can, so this only starts the polls.
   void alarm();
   void hear(const PressurePoll::Sample& sample);
-  // Before each new circuit: whether this relay is itself full.
-  void note_own_load(bool full);
 
   wire::Terms terms() const;
   // While there is a price: when there was last none.
@@ -30,13 +28,11 @@ class AdmissionControl {
  private:
   Duration poll_gap() const;
   void await_poll();
-  bool is_confirmed(std::size_t relays) const;
   double relief() const;
   void count(bool full);
   void begin_rationing();
   void adjust();
-  double network_effort() const;
-  Duration own_overload() const;
+  double effort_now() const;
 
   Scheduler& scheduler_;
   const Task poll_;
@@ -46,8 +42,9 @@ class AdmissionControl {
   std::uint64_t newest_ = 0;
   Time quick_until_ = Time::min();
   Time alert_until_ = Time::min();
-  // When the last two relays said that they had a queue, the newer first.
-  std::array<Time, 2> words_{Time::min(), Time::min()};
+  Time confirmed_until_ = Time::min();
+  // Which of the last answers told of a queue.
+  std::bitset<12> words_;
   // Samples that were full less the others, within bounds.
   int evidence_ = 0;
   int calm_in_a_row_ = 0;
@@ -59,9 +56,6 @@ class AdmissionControl {
   Time ended_at_{};
   Time free_until_{};
   wire::PassSalt salt_ = 0;
-  // For how long this relay has been full, less a part of the time since, as of `own_at_`.
-  Duration overload_{};
-  Time own_at_{};
   Timer tick_{scheduler_};
 };
 

@@ -39,6 +39,7 @@ void PressurePoll::ask(const Peer& relay) {
     const Time now = scheduler_.now();
     question.sample.queue = wire::decode<wire::Pressure>(message).value_or(wire::Pressure{}).queue;
     question.sample.late = now - std::min(now, question.due.value_or(now));
+    question.sample.answered = true;
     question.talk.reset();
     report(question);
   };

@@ -19,6 +19,7 @@ class PressurePoll {
     Duration queue{};
     // Past the link's quickest round trip.
     Duration late{};
+    bool answered = false;
   };
 
   // This relay's own answer, or nothing if it gives none.

@@ -85,7 +85,6 @@ bool Switchboard::may_arrive(const std::optional<NodeId>& from, std::size_t posi
 
 void Switchboard::receive(std::unique_ptr<Channel> channel) {
   const std::optional<NodeId> from = channel->peer();
-  admission_.note_own_load(waiting_.usual_wait() >= wire::kFull);
   Arrival& arrival = arriving_.add(std::make_unique<Arrival>(trunks_, std::move(channel)));
   const auto queue = [this, &arrival, from](WaitingRoom::Request request) {
     auto arrived = arriving_.remove(arrival)->take_channel();

@@ -38,9 +38,8 @@ class WaitingRoom {
   };
   void enter(Request request, std::unique_ptr<Channel> channel);
   void refuse(Channel& channel);
-  // How long other relays' circuits now wait here, for the processor or the bandwidth limit.
-  Duration usual_wait() const;
-  // That, or the wait on this relay's line.
+  // How long other relays' circuits now wait here: for the processor, the bandwidth limit or the
+  // line.
   Duration pressure() const { return std::max(usual_wait(), lag_()); }
   // How long the last such request waited, if that was just now.
   Duration queue(std::size_t position, const Channel& channel) const;
@@ -48,6 +47,7 @@ class WaitingRoom {
 
  private:
   class Guest;
+  Duration usual_wait() const;
   void note_wait(const Channel& channel, Duration wait);
   bool sheds(Duration queue, Duration for_all);
   bool congested(std::size_t position, const Channel& channel);

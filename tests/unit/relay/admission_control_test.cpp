@@ -15,6 +15,7 @@ class AdmissionControlTest : public testing::Test {
   void poll() {
     Sample sample = answer_();
     sample.number = ++polls_;
+    sample.answered = true;
     replies_.emplace_back(clock_).start(50ms, [this, sample] { control_.hear(sample); });
   }
   void every_middle_says(Duration queue) {
@@ -31,12 +32,6 @@ class AdmissionControlTest : public testing::Test {
     }
     return priced / in_seconds(span);
   }
-  void be_full_for(Duration span) {
-    for (Duration passed{}; passed < span; passed += 50ms) {
-      clock_.advance(50ms);
-      control_.note_own_load(true);
-    }
-  }
 
   ManualScheduler clock_;
   std::uint64_t polls_ = 0;
@@ -46,8 +41,6 @@ class AdmissionControlTest : public testing::Test {
 };
 
 TEST_F(AdmissionControlTest, OnlyAnAlarmStartsThePollsAndCalmAnswersEndThem) {
-  for (int i = 0; i < 1000; ++i) control_.note_own_load(false);
-  be_full_for(10s);
   clock_.advance(1h);
   EXPECT_EQ(polls_, 0);
   control_.alarm();
@@ -91,14 +84,17 @@ TEST_F(AdmissionControlTest, AFifthThatLieSeldomSetAPriceAndCannotPreventOne) {
   EXPECT_GT(priced_share(10min), 0.95);
 }
 
-TEST_F(AdmissionControlTest, AGuardThatIsFullAsksAPriceThatGoesSoonAfterTheLoad) {
-  be_full_for(400ms);
-  EXPECT_EQ(control_.terms().effort, 0);
-  be_full_for(3s);
-  EXPECT_EQ(control_.terms().effort, 10);
-  EXPECT_EQ(control_.terms().least_luck, 0);
-  clock_.advance(7s);
-  EXPECT_EQ(control_.terms().effort, 0);
+TEST_F(AdmissionControlTest, NorDoesItWithAFewMiddlesThatTellOfAQueue) {
+  Random random(1);
+  answer_ = [&] { return Sample{.queue = random.below(10) == 0 ? 1s : 0s, .late = 130ms}; };
+  int moved = 0;
+  for (int tries = 0; tries < 400; ++tries) {
+    moved += priced_share(1s) > 0 ? 1 : 0;
+    const auto late = std::exchange(answer_, [] { return Sample{}; });
+    clock_.advance(2min);
+    answer_ = late;
+  }
+  EXPECT_LE(moved, 1);
 }
 
 }  // namespace
