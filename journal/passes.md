@@ -55,7 +55,13 @@ A price that rose from 8 to 11 within 25 s made hosts `busy` in `surge-small` (3
 The first run served 18 a second in the surge and **did not recover**. Passes were solved at the lowest priority, so visits used their stems and then stalled, and pools went on building at a price.
 Now a visit pays before it begins, at the usual priority, and a client builds no stock while there is a price.
 
-RIG2
+| Form | Served a second in the surge's three slices | Served in the three after | Errors |
+|---|---|---|---|
+| As first run | 25, 16, 13 | 22, 18, 27% | Also `no_quorum` and `timeout` |
+| Paying first | 25, 16, 25 | 45, 74, 90% | `overloaded` and `busy` |
+| That, from effort 6 and not 8 | 24, 35, 35 | 49, 98, 100% | The same, and 2 others |
+
+The first two were limited by the clients' CPU. The third filled the lines, at 11,000 of 12,000 packets a second. It came before the second review's mends. No run had relays' CPU as the limit.
 
 ## Cheats
 
@@ -65,22 +71,33 @@ The flood tool ignores the lottery and pays with every core that it has. There i
 | | Honest visits served; the flood has 4 cores | 1 core |
 |---|---|---|
 | Before | 50% | |
-| Polls of middles alone | 63% | 57% |
-| **A guard that is itself full asks a price too** | 80% | 85%; 90% in an earlier form |
+| **Polls of middles alone,** in an early form | 63% | 57% |
+| A guard that is itself full asks a price too. **Taken out again:** see below | 80% | 85%; 90% in an earlier form |
 
 We had assumed that such a flood fills the middles. They were idle: it filled eight pinnable relays, each of which refused about 25,000 forks that were then sent again.
-With the price nearly all that still fails is `busy`, and in the first 30 s. The goal of 99% is not met. A core buys 160 forks a second at effort 8 and 10 at 12, so a small network is cheap to outbid.
+With that price nearly all that still failed was `busy`, and in the first 30 s. The goal of 99% is not met. A core buys 160 forks a second at effort 8 and 10 at 12, so a small network is cheap to outbid.
 
 ## What a review found
 
 | Fault | Mend |
 |---|---|
-| One alarm, and 0.4 s of delay on a guard's own line, set its terms for 43 s | It needs the word of two middles that the guard drew. Only visible relays may alarm. A lottery gives hosts no lag |
+| One alarm, and 0.4 s of delay on a guard's own line, set its terms for 43 s | It needs the word of two middles that the guard drew, and now more. Only visible relays may alarm. A lottery gives hosts no lag |
 | A visible relay took first hops, and asked no price | It takes none |
 | Passes could be solved an hour ahead | A salt |
 | Any hop could set work, on a thread that both colours shared | Only the first listed relay can, and each colour has a thread |
 | Liars that answered first outvoted the rest: a fifth priced a guard 18 to 55% of the time | Answers count in the order of asking |
 | A stranger's slow link made a middle full | Only the median of three listed relays' waits counts |
+
+A second review showed that two of these mends were unsafe.
+
+| Fault | Mend |
+|---|---|
+| A stranger could fill a guard through its role as a vanguard, where nobody pays, and so hold its own price at 12 with a duty of 40%. A host behind it then solves, which a visitor can time | That price is gone. [own-price.patch](own-price.patch) has it |
+| Any two of about 14 middles confirmed a guard's lateness. With a tenth of them busy, 1 s of delay on its line worked in 48% of tries | Seven of the last twelve answers must tell of a queue |
+
+Waiting for those words slows the onset: `surge-small` then served 64 a second where it had served 88, and only 95% from 20 s after the surge.
+It met both goals again once each word brought two more polls, the least share was 0.1 and not 0.05, and growth quickened after 6 calm samples and not 9. Those three were not tried apart, and **only that scenario's seed 1 has been run since.**
+Before either review, the full `surge5-packets` served 203 a second on seed 21, with no owed fetch failed, and met its goals for the time after.
 
 A fork whose trunk ended between its two cells also crashed the relay. Two scenarios found that.
 
@@ -92,7 +109,7 @@ A fork whose trunk ended between its two cells also crashed the relay. Two scena
 | A pause of all of a client's circuits | Off in every row | | Deleted: the lottery replaces it |
 | A: refusing first hops early when neighbours refuse, and the host's exemption from that | 84 | | Deleted |
 | B: a guard's telling of a queue after it refuses for lag | 84 | | Deleted |
-| C: fewer echoes, and fewer pings, under lag | 83 | | Deleted |
+| C: fewer echoes, and fewer pings, under lag | 83 | | The first is deleted. The second keeps load from moving a guard |
 | D: pauses that grow with lag; an idle pool's long rest; a host's scarce stems; a visit's wait for a short pool | 69 | | The first three stay. The last is deleted, since a price now holds a visit back |
 | A to D | 65 | 68, 70% | |
 | Those, refusals for lag, and a pool's frugality | 72 | 66, 64% | Those two stay |

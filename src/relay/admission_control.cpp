@@ -32,11 +32,11 @@ constexpr Duration kHalving = 100ms;
 // to follow a change, so much more makes it swing.
 constexpr double kGain = 0.04;
 constexpr double kFirstShare = 0.4;
-constexpr double kLeastShare = 0.05;
+constexpr double kLeastShare = 0.1;
 // For each sample within the target, times the share's root, which draws all guards to one share.
 constexpr double kGrowth = 0.012;
 // After so many of those in a row, growth quickens by a third with each.
-constexpr int kLongCalm = 9;
+constexpr int kLongCalm = 6;
 
 // The lottery binds only those who obey it. So while it goes on, the price rises from about 6 ms
 // of one core for a pass, by this much for each sample. It passes 0.1 s only if the lottery is at
@@ -86,6 +86,9 @@ void AdmissionControl::hear(const PressurePoll::Sample& sample) {
     alert_until_ = confirmed_until_ = scheduler_.now() + kAlertFor;
   }
   if (sample.answered) words_ = words_ << 1 | decltype(words_)(sample.queue > kTarget ? 1 : 0);
+  if (!rationing_ && evidence_ == kEnoughEvidence && sample.queue > kTarget) {
+    for (int i = 0; i < kFollowUps; ++i) poll_();
+  }
   if (sample.number > newest_) {
     newest_ = sample.number;
     samples_.push_back(sample);
