@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "intro_point_fixture.h"
 
 namespace lh::points {
@@ -125,8 +123,7 @@ TEST_F(IntroPointTest, ALoneIntroductionThatIsLateIsNotToldBusy) {
   EXPECT_EQ(overdue.replies(), "WU");
 }
 
-// A known issue: the promise is expected to fail.
-TEST_F(IntroPointTest, AFewThatAreLateTogetherCanBeToldBusyByACalmHostsPoint) {
+TEST_F(IntroPointTest, AFewThatAreLateTogetherAreNotToldBusyByACalmHostsPoint) {
   const End& host = enrol(5);
   introduce(1);
   clock_.advance(4s);
@@ -136,7 +133,7 @@ TEST_F(IntroPointTest, AFewThatAreLateTogetherCanBeToldBusyByACalmHostsPoint) {
   for (std::size_t i = 1; i < wire::kLeastCrowd; ++i) introduce(3);
   clock_.advance(1500ms);
   keep_talking(host, 1s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(first.replies(), "WU"), "WB");
+  EXPECT_EQ(first.replies(), "WUK");
 }
 
 TEST_F(IntroPointTest, AHostThatHasAnsweredLateIsBusyForSixSecondsOfSilence) {
