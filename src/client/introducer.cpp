@@ -21,7 +21,7 @@ Setback setback_of(const wire::IntroGone& gone) {
 }
 
 Setback setback_of(const wire::IntroUnheard& unheard) {
-  if (!unheard.broken) return Setback::kSilent;
+  if (!unheard.broken) return unheard.slow ? Setback::kSlow : Setback::kSilent;
   return unheard.short_lease ? Setback::kLapsing : Setback::kBroken;
 }
 

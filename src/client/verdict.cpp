@@ -66,9 +66,12 @@ bool Evidence::deserted() const {
   return points && all_at_least(Setback::kUnreachable) && std::ranges::any_of(*points, spoke);
 }
 
+bool Evidence::any_said(Setback setback) const {
+  return points && std::ranges::count(*points, setback, &PointEvidence::setback) > 0;
+}
+
 bool Evidence::registered() const {
-  return held ||
-         (points && std::ranges::count(*points, Setback::kSilent, &PointEvidence::setback) > 0);
+  return held || any_said(Setback::kSilent) || any_said(Setback::kSlow);
 }
 
 bool Evidence::has_left_all(Time now) const {
@@ -117,6 +120,7 @@ Verdict verdict(const Evidence& evidence, Time now) {
   if (evidence.deserted()) {
     // A host that has just spoken is likelier to be behind a slow line than dead.
     Duration wait = std::max(evidence.host_heard, evidence.started) - evidence.started + limit;
+    if (evidence.any_said(Setback::kSlow)) wait = std::max(wait, kWaitForSlowHost);
     // The answer will soon be `offline`, which says more.
     if (evidence.all_at_least(Setback::kLapsing)) wait = std::max(wait, kWaitForShortLease);
     return after(wait, Fault::kTimeout, std::max(asked, evidence.last_poll));

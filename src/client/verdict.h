@@ -13,6 +13,8 @@ enum class Setback : std::uint8_t {
   kUnreachable,
   // The host has a circuit to the point, and did not answer on it in time.
   kSilent,
+  // The same, and it has lately answered late.
+  kSlow,
   // The host answered, and would not take this hello.
   kDeclined,
   // The host's circuit has broken, and its lease runs.
@@ -81,6 +83,7 @@ struct Evidence {
   bool busy() const;
   // Whether there is a descriptor, and each of its points has had that setback or a later one.
   bool all_at_least(Setback setback) const;
+  bool any_said(Setback setback) const;
   // Whether no point leads to the host, by the word of one at least.
   bool deserted() const;
   // Whether a point has shown that it has a circuit from the host, even a silent one.
@@ -108,6 +111,7 @@ inline constexpr Duration kBusyAfter = 7500ms;
 inline constexpr Duration kLongestWaitForTurn = 7500ms;
 // A host that stops is often started again, or has a standby. A quorum is asked after this.
 inline constexpr Duration kWaitForSuccessor = 7s;
+inline constexpr Duration kWaitForSlowHost = 20s;
 inline constexpr Duration kWaitForShortLease = wire::kLongestShortLease + 2s;
 
 // The one place that decides why a visit has failed, and when. See docs/protocol/visit.md.

@@ -69,11 +69,14 @@ IntroQueue::IntroQueue(IntroCommons& commons, std::unique_ptr<Hop> host, wire::C
 
 IntroQueue::~IntroQueue() { commons_.waiting -= waiting_.size(); }
 
+bool IntroQueue::was_slow() const {
+  return slow_until_ > std::max(commons_.scheduler.now() - kFalteringFor, Time{});
+}
+
 IntroLeases::Parting IntroQueue::parting() const {
   using Parting = IntroLeases::Parting;
   if (withdrawn_) return Parting::kWithdrawn;
-  const bool was_slow = slow_until_ > std::max(commons_.scheduler.now() - kFalteringFor, Time{});
-  return was_slow || silence() >= kLively ? Parting::kFaltering : Parting::kSudden;
+  return was_slow() || silence() >= kLively ? Parting::kFaltering : Parting::kSudden;
 }
 
 std::vector<std::unique_ptr<Hop>> IntroQueue::take_clients() {
@@ -87,7 +90,7 @@ std::vector<std::unique_ptr<Hop>> IntroQueue::take_clients() {
 
 void IntroQueue::tell_unheard(std::unique_ptr<Hop> client) {
   if (!client) return;
-  tell(client, wire::IntroUnheard{});
+  tell(client, wire::IntroUnheard{.slow = was_slow()});
   missed_ = true;
   on_missed(client);
 }
@@ -343,7 +346,7 @@ bool IntroQueue::settle(const wire::Answer& answer) {
     case wire::Verdict::kLate:
       // If it was not, the host's clock has jumped. A step in this one makes it compare them anew.
       if (last_answer_ < wire::kHostSilence) epoch_ -= wire::kHostOverdue;
-      tell(caller.hop, wire::IntroUnheard{});
+      tell(caller.hop, wire::IntroUnheard{.slow = true});
       return true;
   }
   accepted_rate_.count(heard_);

@@ -89,6 +89,8 @@ class IntroQueue {
   bool lively() const;
   // An answer has lately come late, so silence is more likely a thin line than a dead host.
   bool slow() const { return commons_.scheduler.now() < slow_until_; }
+  // In the last minute.
+  bool was_slow() const;
   bool full() const { return load_ == wire::Load::kFull && lively(); }
   bool lacks_room() const;
   bool flooded() const;

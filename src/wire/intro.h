@@ -138,8 +138,10 @@ struct IntroUnheard {
   bool broken = false;
   // And that lease is no longer than kLongestShortLease.
   bool short_lease = false;
+  // It has lately answered late, so this is likelier a slow line than its end.
+  bool slow = false;
   Extensions<> extensions;
-  LH_FIELDS(broken, short_lease, extensions)
+  LH_FIELDS(broken, short_lease, slow, extensions)
 };
 // The host has registered or spoken again, so another introduction may reach it.
 struct IntroBack {

@@ -80,6 +80,7 @@ TEST(Verdict, Table) {
       {"a fresh word", seen(quorum, {lapsed, said_once(Setback::kLapsed, 9s)}), kOffline, 0s},
       {"one lease runs", seen(quorum, {lapsed, broken}), kTimeout, kErrorAfter},
       {"a short one", seen(quorum, {lapsed, said(Setback::kLapsing)}), kTimeout, 14s},
+      {"lately slow", seen(quorum, {silent, said(Setback::kSlow)}), kTimeout, 20s},
       {"lately heard", {.points = Points{silent}, .host_heard = kStart + 5s}, kTimeout, 12900ms},
       {"on a slow line", {.patience = 1s, .points = Points{silent}}, kTimeout, 16s},
       {"on a very slow one", {.patience = 5s, .points = Points{silent}}, kTimeout, 30s},

@@ -152,6 +152,19 @@ TEST_F(IntroPointTest, AHostThatHasAnsweredLateIsBusyForSixSecondsOfSilence) {
   EXPECT_EQ(introduce(4).replies(), "U");
 }
 
+TEST_F(IntroPointTest, AVisitorIsToldWhetherASilentHostHasLatelyBeenSlow) {
+  const End& host = enrol(3);
+  const auto is_slow = [this] {
+    const End& client = introduce(1);
+    clock_.advance(wire::kLongestIntroduction);
+    const auto reply = wire::decode<wire::IntroReply>(client.heard.back());
+    return std::get<wire::IntroUnheard>(reply.value()).slow;
+  };
+  EXPECT_FALSE(is_slow());
+  answer(host, wire::Verdict::kAccepted);
+  EXPECT_TRUE(is_slow());
+}
+
 TEST_F(IntroPointTest, ASlowHostThatHasSinceFallenSilentIsNotCalledBusy) {
   const End& host = enrol(3);
   introduce(1);
