@@ -43,6 +43,8 @@ Simulated, seed 1. The counts are of visits with neither end cut off.
 
 No run had a false `not_found`. The simulation's keep-alives were mended between 0.3.0 and the later runs, so the gain in served visits may not be this design's.
 The loss in `collapse-small` is not explained. Probes and the shorter wait for a relay each cost under 1% when switched off alone. Switching off the reuse of circuits and the more frequent review gained on one seed and lost on another.
+It may be chance. A later change that only made hedges fewer moved seed 1 from 77.3% to 82.2%, and seed 2 from 80.6% to 74.7%. If runs differ by 5 points like that, two means of eight differ by 2, and 4.4 is twice that.
+We did not run enough seeds to tell.
 
 The cost of a visit to a host that was killed a second before, on the client's line, with real processes:
 
@@ -76,8 +78,12 @@ Leases did nothing for it, so we logged the source of each busy reply in `collap
 
 Each now needs a crowd: five at one point, spent credit, a queue at the host, or the host's own "full". Below that, the answer is unheard or a failed rendezvous, and the visit goes on.
 
-What is left is a service with a few visitors whose hedges pile up at one point. From there, and from the host, that looks like a host behind a slow guard with six visits a second,
-which is promised `busy`. Left to try: all 13 visitors in one sample had a strained guard themselves, so a busy that only lateness supports could be marked, and such a visitor say `overloaded`.
+What was left was a service with a few visitors whose hedges piled up at one point. From there, and from the host, that looks like a host behind a slow guard with six visits a second,
+which is promised `busy`. Two things have since taken the pile away: a visit gives each point [one hello](#the-cost-of-a-silent-host), and guards [admit visits](passes.md) before the network is congested.
+A point now goes only by the host's word and its credit. The check found no false `busy` in `collapse-small` (two seeds), `restart-small`, `surge-small`, or an 80-relay cut and freeze; before, it found 5 in one of those runs.
+
+A host still takes five late hellos at one point for a crowd, so the fault is rarer and not impossible. A least rate of visits for `busy` would be wrong: a host whose downloads fill its line is busy at one visit in 2 s.
+Left to try: 17 of 18 visitors who were told `busy` in `surge-small` had a strained guard themselves, so a busy that only lateness supports could be marked, and such a visitor say `overloaded`.
 
 ## The cost of a silent host
 
@@ -113,7 +119,17 @@ But visits with evidence against the host are seldom served later, and for a hos
 refused circuits, or two lookups with no quorum. It grows with the client's measured patience, for slow lines.
 At first it forgot the host's line: 2 of 188 visits to a host behind a slow guard timed out, where they had been `busy`. So it now counts from the host's last sign of life.
 
-That leaves late errors for a client whose own line is dead, and for a visit that a point holds in an overload.
+A point also says when a silent host has lately been slow, and the visit then waits 20 s. A host's first silence has no such mark: behind a 60 kB/s guard, 4 visits of 207 timed out on one seed in 24.
+
+That leaves late errors for a client whose own line is dead (24 s, after two lookups), and in an overload. There a visit is late if a point held it, or its guard's lottery was off at 7.9 s and came back. We tried two cures, one run each:
+
+| `overloaded` comes at 7.9 s | `collapse-small`, seeds 1 and 2: served; late errors | `surge-small` |
+|---|---|---|
+| If the guard turns visits away now (kept) | 56%, 75%; 130, 69 | 31.0%; 91 |
+| If it did so at any time in the visit | 66%, 77%; 78, 52 | 32.1%; 103 |
+| And even if a point holds the hello | 63%, 76%; 65, 49 | 31.0%; 52 |
+
+Neither ends the late errors, and the gain in served visits is within this scenario's noise. The first is worth trying on more seeds: keep `Evidence::overloaded` once it is set, and review from the first second.
 
 On a small network a lease ends at 10 s, and `timeout` at 8 s would have taken the place of `offline`. A lease of 7 s would call more live hosts `offline`. So a point says when its lease is short, and the visit waits for that one.
 

@@ -1,0 +1,12 @@
+# A slow guard was marked down every 9 s
+
+**Found by** `SlowGuard.AHostThatStaysWithItServesOrIsBusy`, whose second seed began to fail after unrelated changes.
+
+**How it showed.** A host that could dial no other guard served none of 178 visits behind one that sent 60 kB/s. On 23 other seeds it served 16 to 43, and told nearly all the rest `busy`.
+
+**Cause.** On that seed a ring is announced 0.1 s after the line slows. The guard sends 232 roster cells in those 10 s, where it otherwise sends 100, and is offered 160 kB/s. The authority marks it down at 6 s and up at 7.6 s, and again at 15 and 33 s.
+It carries hardly a cell of the host's from then on, and twice or more the usual stems for clients. We infer that they leave at each mark, and fill the line again as they return.
+
+**Tried.** A longer wait for a slow host, and a price at a guard that is itself full. Each changes which errors come, and no visit is served.
+
+**Still open.** `SlowGuard.VisitsCanTimeOutIfAGuardIsTooSlowToKeepItsLinks` has that seed, and is expected to fail.
