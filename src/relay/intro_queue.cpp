@@ -205,7 +205,8 @@ void IntroQueue::turn_away(Caller caller, bool overdue) {
 }
 
 bool IntroQueue::lacks_room() const {
-  return load_ == wire::Load::kFull || forwarded_.size() + waiting_.size() >= std::size_t{1} << credit_;
+  return load_ == wire::Load::kFull || forwarded_.size() + waiting_.size() >= std::size_t{1}
+                                                                                  << credit_;
 }
 
 void IntroQueue::give_up_on(Caller caller, bool crowd, bool overdue) {

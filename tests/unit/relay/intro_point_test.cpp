@@ -161,7 +161,7 @@ TEST_F(IntroPointTest, AVisitorIsToldWhetherASilentHostHasLatelyBeenSlow) {
     return std::get<wire::IntroUnheard>(reply.value()).slow;
   };
   EXPECT_FALSE(is_slow());
-  answer(host, wire::Verdict::kAccepted);
+  host.say(wire::Answers{.credit = 3, .answers = {{0, wire::Verdict::kLate}}});
   EXPECT_TRUE(is_slow());
 }
 
