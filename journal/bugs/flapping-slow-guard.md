@@ -7,6 +7,8 @@
 **Cause.** On that seed a ring is announced 0.1 s after the line slows. The guard sends 232 roster cells in those 10 s, where it otherwise sends 100, and is offered 160 kB/s. The authority marks it down at 6 s and up at 7.6 s, and again at 15 and 33 s.
 It carries hardly a cell of the host's from then on, and twice or more the usual stems for clients. We infer that they leave at each mark, and fill the line again as they return.
 
+It is an old fault. At c082362 it also shows on one seed in 24, which is 22 there, and any change draws the seeds anew.
+
 **Tried.** A longer wait for a slow host, and a price at a guard that is itself full. Each changes which errors come, and no visit is served.
 
-**Still open.** `SlowGuard.VisitsCanTimeOutIfAGuardIsTooSlowToKeepItsLinks` has that seed, and is expected to fail.
+**Still open.** `SlowGuard.VisitsCanTimeOutIfAGuardIsTooSlowToKeepItsLinks` tries that seed, then others at 20 kB/s, and is expected to fail.
