@@ -104,6 +104,14 @@ were to small networks, which keep seven, and to a k that is part of the network
 
 A derived ring now has the top-ups as spare holders, so services are found though every founder has left. Its seats are still the founders', so that nodes at different heights agree on them.
 
+## The long runs
+
+Schedules cost about 60 ms, spread evenly over the code, so a million is 17 core-hours. 18,000 [ran on the final rule](../docs/faults.md#simulated-schedules), and 32,000 just before the review's three changes, with no failure.
+They did not find what the review did: their disks fail for 10 s at most. Seeds 646 and 816, on an earlier release's ring, each fail an owed fetch beside two dead seats, and are not explained. My guess for the first
+is a founder that caught up with a recovery entry while its disk failed, and so forgot that it had.
+
+A review also noted that any relay which a seat copies can send it self-signed descriptors past its storage limit. Seats always could, and now former holders can too. That is open.
+
 ## Seed 2,173,188
 
 It was the test's own fault. The simulated authority put a relay's restart in one entry with a replacement, which the schedule refused as too much damage, again and again.
