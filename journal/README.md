@@ -81,8 +81,9 @@ and what went wrong. Today's figures are under `docs/`.
 | [introduction-points](introduction-points.md) | Keeping and replacing introduction points |
 | [admission](admission.md) | How a host learns what load it can take |
 | [crowds](crowds.md) | What limits the visits that one host can serve |
-| [standby](standby.md) | Two hosts with one key |
 | [choosing-instances](choosing-instances.md) | Which of several hosts a visitor tries, and how a call leaves one |
+| [standby](standby.md) | Two hosts with one key, by an election that has since been replaced |
+| [instances](instances.md) | Membership in place of that election: sharing, failing over and revoking |
 | [replace](replace.md) | Two processes on one state folder, and systemd |
 | [health-checks](health-checks.md) | A health check that visitors cannot fail |
 | [machine-faults](machine-faults.md) | Slow disks, stuck logs, truncated stores, a relay's memory and packets that vanish |

@@ -82,9 +82,10 @@ std::size_t room_for_instances(const Shape& shape, bool locked) {
   return shape.locked_room - 2 * kCountSize - kTagSize - shape.least_revocations * kRevocationSize;
 }
 
-bool fits_small(const Instances& instances, const Readers& readers) {
+bool fits_small(const Instances& instances, std::size_t revocations, const Readers& readers) {
   if (readers && (instances.size() > 1 || readers->size() > kSmall.clients)) return false;
-  return wire::encode(instances).size() <= room_for_instances(kSmall, readers.has_value());
+  return wire::encode(instances).size() + (readers ? revocations * kRevocationSize : 0) <=
+         room_for_instances(kSmall, readers.has_value());
 }
 
 Instances trimmed(Instances instances, std::size_t room) {
@@ -198,7 +199,8 @@ Bytes seal_descriptor(const ServiceKey& service, const Delegation& delegation, R
     }
     return pad_body(body, descriptor, shape);
   };
-  auto plain = fits_small(instances, readers) ? body_in(kSmall) : std::nullopt;
+  const bool small = fits_small(instances, contents.revocations.size(), readers);
+  auto plain = small ? body_in(kSmall) : std::nullopt;
   if (!plain) plain = body_in(kLarge);
   descriptor.sealed = box::seal(key, plain.value());
   descriptor.signature = delegation.signing_key().sign(kSignatureLabel, signed_part(descriptor));

@@ -35,15 +35,11 @@ void Publisher::set_contents(DescriptorContents contents, Readers readers) {
 
 void Publisher::amend(DescriptorContents contents, Readers readers) {
   contents_ = std::move(contents);
-  if (readers == readers_) return;
   readers_ = std::move(readers);
-  for (auto& [period, volume] : volumes_) volume.must_seal = true;
-  reseal_.start(0s, [this] { revise(); });
 }
 
 void Publisher::stop() {
   contents_.reset();
-  readers_.reset();
   for (auto& [period, volume] : volumes_) {
     volume.wait.stop();
     volume.turn.reset();
@@ -79,7 +75,6 @@ void Publisher::audit_one() {
 }
 
 void Publisher::revise() {
-  reseal_.stop();
   for (auto& [period, volume] : volumes_) {
     if (contents_ && !volume.wait.running()) queue(period, volume);
   }
@@ -106,7 +101,6 @@ void Publisher::review() {
   const auto in_use = view.periods();
   for (const Period period : due) {
     const auto [at, added] = volumes_.try_emplace(period, context_.scheduler);
-    if (added) at->second.must_seal = readers_.has_value();
     if (added || at->second.moment)
       plan(period, at->second, std::ranges::count(in_use, period) > 0);
   }
@@ -191,10 +185,12 @@ void Publisher::meet(Period period, Volume& volume, const wire::Descriptor& riva
     volume.twin = false;
     return send(period, volume, wire::encode(rival));
   }
-  if (own || ++volume.bids <= kPromptBids) return begin(period, volume);
+  // The first bid after a pause only learns what others have published meanwhile.
+  if (own || ++volume.bids <= kPromptBids || (volume.bids - kPromptBids) % 2 == 0)
+    return begin(period, volume);
   volume.turn.reset();
   volume.publication.reset();
-  volume.wait.start(pause_after(volume.bids - kPromptBids, kLongestBidPause, context_.random),
+  volume.wait.start(pause_after((volume.bids - kPromptBids + 1) / 2, kLongestBidPause, context_.random),
                     [this, period, &volume] { queue(period, volume); });
   report_soon();
 }
@@ -206,7 +202,7 @@ void Publisher::take_progress(Volume& volume) {
   if (publication.acknowledgement()) {
     volume.acknowledged = publication.acknowledgement();
     volume.bids = 0;
-    volume.must_seal &= volume.adopted || reseal_.running();
+    volume.must_seal &= volume.adopted;
   }
   report_soon();
 }

@@ -45,7 +45,7 @@ class Publisher {
 
   // Starts publishing, or publishes a new revision.
   void set_contents(DescriptorContents contents, Readers readers = std::nullopt);
-  // For the next revision, whenever that comes. Other readers get one soon.
+  // For the next revision, whenever that comes.
   void amend(DescriptorContents contents, Readers readers);
   bool stopped() const { return !contents_; }
   // Publishes nothing more until the next `set_contents`.
@@ -77,8 +77,7 @@ class Publisher {
     std::uint64_t held = 0;
     // Its publication is of a descriptor that another host sealed.
     bool adopted = false;
-    // No other host's will do until one of its own is acknowledged, since nothing in a descriptor
-    // shows who can read it.
+    // `publish_now` has asked for a new revision, so no other host's will do.
     bool must_seal = false;
     // The last that was sealed has the count of one that may yet have reached a directory.
     bool twin = false;
@@ -122,7 +121,6 @@ class Publisher {
   std::optional<Status> reported_;
   RosterView::Subscription subscription_;
   Timer report_;
-  Timer reseal_{context_.scheduler};
   Lifetime lifetime_;
 };
 

@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "base/log.h"
+#include "wire/codec.h"
 
 namespace lh {
 namespace {
@@ -269,6 +270,7 @@ Service& Host::install(StoredService found) {
   const std::string name = found.config.name;
   const bool stored = !has_own_key(found.config);
   Entry& entry = services_[name];
+  const Readers listed = entry.service ? entry.config.clients : found.listed;
   entry.config = std::move(found.config);
   entry.configured = found.configured;
   if (stored && !guest_files_.contains(name)) {
@@ -280,6 +282,7 @@ Service& Host::install(StoredService found) {
   entry.guests->adopt(std::move(found.guests).value_or(GuestList()));
   entry.guests->on_change = [this, &entry] { apply(entry, entry.service->identity()); };
   apply(entry, *found.identity, found.revoked);
+  if (stored && entry.config.clients) follow_listed(entry, listed);
   unlist_revoked(entry);
   names_by_key_[entry.service->key()] = name;
   if (stored && origin_.began_without_guards() && !made_.contains(name)) {
@@ -310,9 +313,34 @@ void Host::store_revocations(Entry& entry) {
   entry.revoked_file->save(stored_form(entry.service->membership().revocations().all()));
 }
 
+// A change of the `clients` setting counts the same whether a reload or a start applies it.
+void Host::follow_listed(Entry& entry, const Readers& before) {
+  const std::vector<DhPublic>& now = *entry.config.clients;
+  if (before ? *before == now : now.empty()) return;
+  if (before) {
+    const std::vector<DhPublic> all = *all_clients(entry.config, entry.guests->allowed());
+    for (const DhPublic& key : *before) {
+      if (std::ranges::count(all, key) == 0) entry.service->set_revoked(key, true);
+    }
+    for (const DhPublic& key : now) {
+      if (std::ranges::count(*before, key) == 0) entry.service->set_revoked(key, false);
+    }
+  }
+  if (!entry.listed_file)
+    entry.listed_file.emplace(origin_.loop(), listed_clients_file(state_, entry.config.name));
+  entry.listed_file->save(wire::encode(now));
+}
+
 void Host::unlist_revoked(Entry& entry) {
+  const Revocations& revoked = entry.service->membership().revocations();
+  if (revoked.without(entry.config.clients) != entry.config.clients) {
+    log::warning(
+        "service '{}': a key in its 'clients' setting has been revoked, and stays shut out; remove "
+        "it there, or let it in again with 'service allow'",
+        entry.config.name);
+  }
   for (const auto& [client, key] : GuestList(entry.guests->allowed())) {
-    if (!entry.service->membership().revocations().has(key)) continue;
+    if (!revoked.has(key)) continue;
     log::warning("service '{}': client '{}' has been revoked, and is taken off this host's list",
                  entry.config.name, client);
     entry.guests->revoke(client, [](const auto& /*failure*/) {});
@@ -329,7 +357,7 @@ void Host::allow(const std::string& name, const std::string& client, const DhPub
   guests[client] = key;
   all_clients(host.config, guests);
   // If the configuration lists that key too, the list does not change.
-  if (std::ranges::count(*host.config.clients, key) > 0) host.service->readmit(key);
+  if (std::ranges::count(*host.config.clients, key) > 0) host.service->set_revoked(key, false);
   host.guests->allow(client, key, done);
 }
 

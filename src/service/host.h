@@ -84,6 +84,7 @@ class Host {
     bool configured = false;
     std::unique_ptr<Service> service;
     std::optional<SavedFile> revoked_file;
+    std::optional<SavedFile> listed_file;
   };
 
   StoredServices to_read(const std::vector<ServiceConfig>& configs, bool replacing) const;
@@ -98,6 +99,7 @@ class Host {
   Service& install(StoredService found);
   void apply(Entry& entry, const Identity& identity, const Revocations::List& revoked = {});
   void store_revocations(Entry& entry);
+  void follow_listed(Entry& entry, const Readers& before);
   static void unlist_revoked(Entry& entry);
   Entry& entry(const std::string& name);
   Json report(Json (Service::*of_each)()) const;

@@ -75,6 +75,7 @@ void Knocker::hear(ByteSpan message) {
   // A point says waiting, then accepted, once each.
   if (reply.index() == progress_ && progress_ < 2) {
     ++progress_;
+    if (const auto* waiting = std::get_if<wire::IntroWaiting>(&reply)) queued_ = waiting->crowded;
     return;
   }
   if (const auto* refused = std::get_if<wire::IntroRefused>(&reply)) {

@@ -32,6 +32,10 @@ class Knocker {
   Knocker(Origin& origin, Colour colour, const KnockKey& key, const wire::ListedPoint& point,
           const wire::Knock& knock);
 
+  bool has_reached_point() const { return circuit_ != nullptr; }
+  // The point has it, and says that the host is at work on a queue.
+  bool is_queued() const { return queued_; }
+
   // Exactly one of these comes.
   Callback<const wire::KnockAnswer&> on_answer;
   Callback<Miss> on_miss;
@@ -44,6 +48,7 @@ class Knocker {
   std::unique_ptr<Dial> dial_;
   std::unique_ptr<Circuit> circuit_;
   std::size_t progress_ = 0;
+  bool queued_ = false;
   Timer limit_;
 };
 

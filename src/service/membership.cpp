@@ -3,6 +3,7 @@
 #include <limits>
 
 #include "directory/instances.h"
+#include "wire/codec.h"
 
 namespace lh {
 namespace {
@@ -34,12 +35,22 @@ Membership::Membership(const InstanceId& id, const ServiceConfig& config)
                          .shared = config.shared}},
       precedence_(config.precedence),
       replaces_(config.replaces),
-      is_private_(config.clients.has_value()) {
+      clients_(config.clients) {
+  review_readers();
   choose_rank();
 }
 
-void Membership::configure(const ServiceConfig& config) {
-  is_private_ = config.clients.has_value();
+void Membership::configure(const ServiceConfig& config, WallTime now) {
+  const Readers listed = std::exchange(clients_, config.clients);
+  if (listed && clients_) {
+    for (const DhPublic& client : *listed) {
+      if (std::ranges::count(*clients_, client) == 0) set_revoked(client, true, now);
+    }
+    for (const DhPublic& client : *clients_) {
+      if (std::ranges::count(*listed, client) == 0) set_revoked(client, false, now);
+    }
+  }
+  review_readers();
   const Precedence before = std::exchange(precedence_, config.precedence);
   wire::Priority priority = self_.priority;
   priority.preferred = precedence_ != Precedence::kStandby;
@@ -55,14 +66,30 @@ void Membership::configure(const ServiceConfig& config) {
 }
 
 void Membership::set_fitness(Fitness fitness) {
-  if (is_leaving(self_.priority)) return;
+  if (fitness_ != Fitness::kLeaving) fitness_ = fitness;
+  decide();
+}
+
+const Sibling* Membership::better_listed() const {
+  if (!is_private()) return nullptr;
+  wire::Priority if_well = self_.priority;
+  if_well.fitness = Fitness::kWell;
+  for (const auto& [id, sibling] : siblings_) {
+    if (sibling.liveness == Liveness::kAlive && share(sibling.priority, if_well) &&
+        sibling.clients > clients_mark_) {
+      return &sibling;
+    }
+  }
+  return nullptr;
+}
+
+void Membership::review_fitness() {
   wire::Priority priority = self_.priority;
-  priority.fitness = fitness;
+  priority.fitness = better_listed() != nullptr ? std::min(fitness_, Fitness::kUnwell) : fitness_;
   const bool was_changed = changed_;
   set_priority(priority);
   // Visitors have no other instance to turn to.
   if (siblings_.empty()) changed_ = was_changed;
-  decide();
 }
 
 void Membership::note_fitness_known() {
@@ -83,8 +110,22 @@ void Membership::add_revocations(const Revocations::List& stored) {
 }
 
 bool Membership::note_revocations(bool changed) {
-  if (changed) revoked_at_ = ++edition_;
-  return changed;
+  if (!changed) return false;
+  review_readers();
+  for (auto& [id, sibling] : siblings_) sibling.clients.reset();
+  revoked_at_ = ++edition_;
+  return true;
+}
+
+void Membership::review_readers() {
+  const Readers before = std::exchange(readers_, revocations_.without(clients_));
+  if (before == readers_) return;
+  // Nothing in a descriptor shows who can read it, so none with its old entry may stay.
+  edit();
+  clients_mark_ = 0;
+  if (!readers_) return;
+  const Digest digest = hash("instance clients", {wire::encode(*readers_)});
+  clients_mark_ = readers_->size() << 24 | load<std::uint32_t>(digest.bytes) >> 8;
 }
 
 void Membership::edit() {
@@ -138,7 +179,7 @@ void Membership::note_absence(bool was_long) {
   }
   // A sibling that shares cannot have taken its place, but may have revoked a client.
   const bool matters = any_of(siblings_, [this](const Sibling& sibling) {
-    return is_private_ || !share(sibling.priority, self_.priority);
+    return is_private() || !share(sibling.priority, self_.priority);
   });
   if (role_ != Role::kStandingBy && (was_long || matters)) look();
 }
@@ -147,6 +188,7 @@ void Membership::note_absence(bool was_long) {
 bool Membership::learn(const Instance& entry) {
   const auto [at, added] = siblings_.try_emplace(entry.id, Sibling{entry});
   Sibling& sibling = at->second;
+  if (added) sibling.met = ++meetings_;
   if (added || entry.version > sibling.version) {
     sibling.version = entry.version;
     sibling.priority = entry.priority;
@@ -187,7 +229,8 @@ bool Membership::merge(const DescriptorContents& shown) {
   const std::vector<Instance> known = contents().instances;
   const bool suffices = known.size() == shown.instances.size() &&
                         std::ranges::all_of(known, is_shown) &&
-                        (!is_private_ || revocations_.are_in(shown.revocations));
+                        (!is_private() || revocations_.are_in(shown.revocations));
+  for (auto& [id, sibling] : siblings_) sibling.unpublished &= !suffices;
   // A publisher that is shown it outbids it by itself.
   changed_ |= !suffices && wants_lookup();
   return suffices;
@@ -214,7 +257,19 @@ wire::Knock Membership::knock_for(const InstanceId& id) const {
           .publishing = may_publish(),
           .your_version = entry.version,
           .you_expire = entry.expires.has_value(),
-          .revocations = revocations_.newest()};
+          .revocations = revocations_.newest(),
+          .clients = clients_mark_};
+}
+
+// A copy of a whole machine has its host's id, and must not be taken for its restart.
+void Membership::note_alive(Sibling& sibling) {
+  sibling.liveness = Liveness::kAlive;
+  const std::uint32_t host = sibling.entry.id.host;
+  sibling.has_twin |= host == self_.id.host;
+  for (auto& [id, other] : siblings_) {
+    if (id.host == host && other.liveness == Liveness::kAlive && other.met > sibling.met)
+      sibling.has_twin = other.has_twin = true;
+  }
 }
 
 void Membership::take(const wire::Knock& knock) {
@@ -226,11 +281,12 @@ void Membership::take(const wire::Knock& knock) {
     const Instance& entry = knock.from;
     is_news |= learn(entry);
     Sibling& sibling = siblings_.at(entry.id);
-    sibling.liveness = Liveness::kAlive;
+    note_alive(sibling);
     sibling.unpublished |= is_news;
     if (entry.version == sibling.version) {
       sibling.serving = knock.serving;
       sibling.publishing = knock.publishing;
+      if (revocations_.are_in(knock.revocations)) sibling.clients = knock.clients;
     }
     if (sibling.entry.expires || knock.your_version != self_.version ||
         !revocations_.are_in(knock.revocations)) {
@@ -244,7 +300,8 @@ wire::KnockAnswer Membership::answer(const wire::Knock& knock) const {
   return {.version = self_.version,
           .priority = self_.priority,
           .serving = role_ == Role::kServing && listed_,
-          .revoked_more = !knock.from.points.empty() && !revocations_.are_in(knock.revocations)};
+          .revoked_more = !knock.from.points.empty() && !revocations_.are_in(knock.revocations),
+          .clients = clients_mark_};
 }
 
 void Membership::note_answer(const InstanceId& id, Edition edition,
@@ -252,11 +309,12 @@ void Membership::note_answer(const InstanceId& id, Edition edition,
   const auto found = siblings_.find(id);
   if (found == siblings_.end()) return;
   Sibling& sibling = found->second;
-  sibling.liveness = Liveness::kAlive;
+  note_alive(sibling);
   if (answer.version >= sibling.version) {
     sibling.version = answer.version;
     sibling.priority = answer.priority;
     sibling.serving = sibling.publishing = answer.serving;
+    if (edition >= revoked_at_ && !answer.revoked_more) sibling.clients = answer.clients;
   }
   sibling.confirmed = std::max(sibling.confirmed, edition);
   // It may not serve without them.
@@ -281,7 +339,7 @@ void Membership::seek_leader_of(const Sibling& idle) {
 void Membership::note_busy(const InstanceId& id, Edition edition) {
   const auto found = siblings_.find(id);
   if (found == siblings_.end()) return;
-  found->second.liveness = Liveness::kAlive;
+  note_alive(found->second);
   found->second.asked = std::max(found->second.asked, edition);
   decide();
 }
@@ -296,7 +354,7 @@ void Membership::note_silent(InstanceId id, std::uint32_t version, WallTime now)
       id.host == self_.id.host || any_of(siblings_, [&](const Sibling& it) {
         return it.entry.id.host == id.host && it.liveness == Liveness::kAlive;
       });
-  if (has_successor || is_leaving(sibling.priority)) {
+  if ((has_successor && !sibling.has_twin) || is_leaving(sibling.priority)) {
     if (id.host == self_.id.host) dead_runs_.insert(id);
     siblings_.erase(found);
     changed_ = true;
@@ -340,7 +398,8 @@ bool Membership::is_first() const {
 
 // A knock stops whoever it outranks, so visitors must first be able to find this one.
 bool Membership::must_hold_back(const Sibling& sibling) const {
-  return role_ != Role::kStandingBy && !listed_ && !outranked_by(sibling);
+  if (role_ == Role::kStandingBy || listed_ || outranked_by(sibling)) return false;
+  return !share(sibling.priority, self_.priority) || !may_publish();
 }
 
 bool Membership::owes(const Sibling& sibling) const {
@@ -356,6 +415,7 @@ void Membership::look() {
 }
 
 void Membership::decide() {
+  review_fitness();
   join_shared_rank();
   if (is_leaving(self_.priority) || leader() != nullptr) {
     if (std::exchange(role_, Role::kStandingBy) != Role::kStandingBy) ++edition_;
@@ -366,7 +426,7 @@ void Membership::decide() {
   if (role_ == Role::kStandingBy) look();
   const auto may_be_serving = [this](const Sibling& sibling) {
     if (sibling.liveness == Liveness::kSilent || is_leaving(sibling.priority)) return false;
-    if (share(sibling.priority, self_.priority)) return false;
+    if (share(sibling.priority, self_.priority)) return must_hear(sibling);
     return sibling.liveness == Liveness::kUnknown || sibling.asked < claimed_at_ || !listed_;
   };
   const bool is_clear = is_informed() && !any_of(siblings_, may_be_serving);
@@ -395,13 +455,16 @@ std::vector<InstanceId> Membership::unconfirmed() const {
   return ids;
 }
 
+// Before it publishes. One that it will displace must know of it, in case it then dies, and one that
+// it will share with may have more clients.
+bool Membership::must_hear(const Sibling& sibling) const {
+  return sibling.liveness == Liveness::kUnknown &&
+         (is_private() || !share(sibling.priority, self_.priority));
+}
+
 bool Membership::may_publish() const {
   if (role_ != Role::kLooking) return role_ == Role::kServing;
-  // One that it will displace hears of it first, in case this one dies once it has published.
-  return is_informed() && !any_of(siblings_, [this](const Sibling& sibling) {
-           return sibling.liveness == Liveness::kUnknown &&
-                  !share(sibling.priority, self_.priority);
-         });
+  return is_informed() && !any_of(siblings_, std::bind_front(&Membership::must_hear, this));
 }
 
 bool Membership::take_change() {
@@ -413,7 +476,7 @@ bool Membership::take_change() {
 }
 
 DescriptorContents Membership::contents() const {
-  DescriptorContents contents{{self_}, is_private_ ? revocations_.all() : Revocations::List()};
+  DescriptorContents contents{{self_}, is_private() ? revocations_.all() : Revocations::List()};
   for (const auto& [id, sibling] : siblings_) contents.instances.push_back(sibling.entry);
   std::ranges::sort(contents.instances, comes_before);
   contents.instances.resize(std::min(contents.instances.size(), kMostInstances));

@@ -36,6 +36,11 @@ class Membership {
     bool publishing = false;
     // It has knocked with news that no descriptor is known to have.
     bool unpublished = false;
+    // As it last said, while it had the same revocations.
+    std::optional<wire::ClientsMark> clients;
+    // The order in which they became known, and whether it has lived beside another run of its host.
+    std::uint64_t met = 0;
+    bool has_twin = false;
     // The last edition that it has answered, or was too busy for, and the last that it answered.
     Edition asked = 0;
     Edition confirmed = 0;
@@ -44,7 +49,8 @@ class Membership {
   Membership(const InstanceId& id, const ServiceConfig& config);
 
   // Changes of its own.
-  void configure(const ServiceConfig& config);
+  // A client that is no longer listed is revoked, and one that is newly listed is let in again.
+  void configure(const ServiceConfig& config, WallTime now);
   void set_fitness(wire::Fitness fitness);
   // Until its fitness is known, it serves only if it is alone.
   void note_fitness_known();
@@ -80,7 +86,12 @@ class Membership {
   const Instance& self() const { return self_; }
   const std::map<InstanceId, Sibling>& siblings() const { return siblings_; }
   const Revocations& revocations() const { return revocations_; }
-  bool is_private() const { return is_private_; }
+  bool is_private() const { return clients_.has_value(); }
+  // Its configured clients, but for those that any host has revoked.
+  const Readers& readers() const { return readers_; }
+  // A host that would share with one that lets in more clients counts as unwell, or those would be
+  // turned away by it, and could not read the descriptors that it sealed. Null if there is none.
+  const Sibling* better_listed() const;
   Edition edition() const { return edition_; }
   bool wants_lookup() const { return !looked_; }
   // Whether that instance should be knocked at now.
@@ -111,6 +122,10 @@ class Membership {
   void join_shared_rank();
   bool learn(const Instance& entry);
   bool note_revocations(bool changed);
+  void review_readers();
+  void review_fitness();
+  void note_alive(Sibling& sibling);
+  bool must_hear(const Sibling& sibling) const;
   void seek_leader_of(const Sibling& idle);
   bool is_first() const;
   bool must_hold_back(const Sibling& sibling) const;
@@ -121,12 +136,17 @@ class Membership {
   Instance self_;
   Precedence precedence_;
   bool replaces_;
-  bool is_private_;
+  Readers clients_;
+  Readers readers_;
+  wire::ClientsMark clients_mark_ = 0;
+  // Of its backends and keys.
+  wire::Fitness fitness_ = wire::Fitness::kWell;
   std::map<InstanceId, Sibling> siblings_;
   // Its own dead runs, which the descriptor that it is about to replace still lists. Any other that
   // was dropped is checked again if it is shown again, or two that had dropped each other would
   // never meet.
   std::set<InstanceId> dead_runs_;
+  std::uint64_t meetings_ = 0;
   Revocations revocations_;
 
   Role role_ = Role::kLooking;

@@ -15,7 +15,8 @@ using Role = Membership::Role;
 constexpr Duration kLongAbsence = 10s;
 // For another instance to look, and to say that it serves.
 constexpr Duration kLongestHandOver = 5s;
-constexpr Duration kHealthPoll = 50ms;
+// It yields this long before its signing keys run out.
+constexpr auto kKeysMargin = 30s;
 
 // Whether anyone who could read the descriptor no longer may.
 bool shuts_out(const Readers& before, const Readers& now) {
@@ -52,7 +53,6 @@ Service::Service(HostCommons& commons, const Identity& identity, const ServiceCo
     : commons_(commons),
       origin_(commons.origin),
       identity_(identity),
-      clients_(config.clients),
       membership_(new_instance(commons, identity.key()), config),
       siblings_(origin_, upkeep_.publishers.rings(), upkeep_.watch, identity_, membership_),
       sessions_(origin_.loop(), origin_.workers(), origin_.random(), commons.sessions),
@@ -62,7 +62,8 @@ Service::Service(HostCommons& commons, const Identity& identity, const ServiceCo
       publisher_(upkeep_.publishers, publishing()) {
   membership_.add_revocations(revoked);
   revoked_ = revoked;
-  admitted_ = readers();
+  admitted_ = membership_.readers();
+  sessions_.set_clients(admitted_);
   siblings_.on_change = [this] { follow_membership(); };
   points_.on_change = [this] { follow_points(); };
   sessions_.on_health = [this] { follow_health(); };
@@ -73,7 +74,6 @@ Service::Service(HostCommons& commons, const Identity& identity, const ServiceCo
     check_reachable();
   };
   configure(identity, config);
-  follow_health();
 }
 
 Publisher::Options Service::publishing() {
@@ -89,38 +89,32 @@ Publisher::Options Service::publishing() {
 
 void Service::configure(const Identity& identity, const ServiceConfig& config) {
   identity_ = identity;
-  const Readers before = std::exchange(clients_, config.clients);
-  if (before && clients_) {
-    for (const DhPublic& client : *before) {
-      if (std::ranges::count(*clients_, client) == 0)
-        membership_.set_revoked(client, true, network_time());
-    }
-    for (const DhPublic& client : *clients_) {
-      if (std::ranges::count(*before, client) == 0)
-        membership_.set_revoked(client, false, network_time());
-    }
-  }
-  membership_.configure(config);
+  membership_.configure(config, network_time());
   sessions_.set_ports(config.ports, address_);
-  sessions_.set_clients(readers());
   // Each instance has its own replay memory, so a copy of early data could reach two backends.
   if (reception_.set_early_data(config.early_data && !config.shared)) {
     points_.offer_early_keys();
     if (seat_points_) seat_points_->offer_early_keys();
   }
-  points_.set_most(most_points(clients_));
+  points_.set_most(most_points(config.clients));
+  follow_health();
   follow_role();
-  siblings_.review_soon();
 }
 
-void Service::readmit(const DhPublic& client) {
-  membership_.set_revoked(client, false, network_time());
+void Service::set_revoked(const DhPublic& client, bool revoked) {
+  membership_.set_revoked(client, revoked, network_time());
   follow_role();
   siblings_.review_soon();
 }
 
 void Service::follow_health() {
-  membership_.set_fitness(sessions_.ailment() ? wire::Fitness::kUnwell : wire::Fitness::kWell);
+  bool well = !sessions_.ailment();
+  // Without keys it could neither tell the others, nor hear that one of them has taken over.
+  if (identity_.signing_keys() != nullptr) {
+    well = well && identity_.can_sign_at(network_time() + kKeysMargin);
+    health_.start(kKeysMargin / 3, [this] { follow_health(); });
+  }
+  membership_.set_fitness(well ? wire::Fitness::kWell : wire::Fitness::kUnwell);
   if (sessions_.is_health_known()) membership_.note_fitness_known();
   siblings_.review_soon();
 }
@@ -132,7 +126,7 @@ bool Service::merge(const wire::Descriptor& shown) {
   if (!own) close_seat_points();
   if (!contents) return false;
   const bool suffices = membership_.merge(*contents);
-  publisher_.amend(membership_.contents(), readers());
+  publisher_.amend(membership_.contents(), membership_.readers());
   siblings_.review_soon();
   return suffices;
 }
@@ -181,7 +175,7 @@ void Service::follow_role() {
 }
 
 void Service::follow_readers() {
-  const Readers now = readers();
+  const Readers& now = membership_.readers();
   if (now == admitted_) return;
   if (shuts_out(std::exchange(admitted_, now), now)) points_.renew();
   sessions_.set_clients(now);
@@ -206,7 +200,7 @@ PointContext Service::point_context() {
 
 // A seat has one registration for a service, so the hosts that share one have none.
 void Service::keep_seat_points() {
-  if (!commons_.points_at_seats || membership_.role() == Role::kStandingBy || clients_ ||
+  if (!commons_.points_at_seats || membership_.role() == Role::kStandingBy || admitted_ ||
       membership_.self().priority.shared) {
     if (seat_points_) close_seat_points();
     return;
@@ -313,6 +307,8 @@ std::optional<std::string> Service::trouble() const {
   if (points_.working(points_.listed()) == 0) {
     return origin_.trouble().value_or("it has no working introduction point");
   }
+  if (!serving() && !identity_.can_sign_at(network_time()))
+    return "there is no signing key for this period";
   if (!serving()) return "it is checking that no other host serves it";
   if (find_instance(membership_.contents(), instance()) == nullptr) {
     return fmt::format("{} other hosts have its key, and a descriptor lists no more",
@@ -346,6 +342,12 @@ Json Service::health() {
   if (const auto ailment = sessions_.ailment()) health["unwell"] = *ailment;
   if (!sessions_.is_health_known()) health["checking"] = true;
   if (const auto notice = warning()) health["warning"] = *notice;
+  if (const auto* other = membership_.better_listed(); other && !health.contains("unwell")) {
+    health["unwell"] = fmt::format(
+        "instance {} lets in clients that this host does not, so it shares no visits; run 'service "
+        "allow' for each of them here too",
+        in_hex(other->entry.id));
+  }
   const Publisher::Status published = publisher_.status();
   const Membership::Sibling* leader = membership_.leader();
   const bool is_replaced = leader != nullptr && leader->entry.id.host == instance().host;

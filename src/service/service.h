@@ -54,8 +54,8 @@ class Service {
   const Identity& identity() const { return identity_; }
   // For the same key. Only the streams of clients that are no longer allowed are touched.
   void configure(const Identity& identity, const ServiceConfig& config);
-  // Lets a client in again that another host has shut out.
-  void readmit(const DhPublic& client);
+  // For every host of the service, whatever its own list says.
+  void set_revoked(const DhPublic& client, bool revoked);
   void renew_points() { points_.renew(); }
   // Tells its points that it is ending.
   void withdraw() { points_.withdraw(); }
@@ -105,7 +105,6 @@ class Service {
 
  private:
   bool has_descriptor() const { return membership_.may_publish() && !points_.listed().empty(); }
-  Readers readers() const { return membership_.revocations().without(clients_); }
   Publisher::Options publishing();
   bool merge(const wire::Descriptor& shown);
   Reception::Duty duty();
@@ -127,8 +126,7 @@ class Service {
   Identity identity_;
   const std::string address_ = format_address(key());
   Upkeep& upkeep_ = commons_.upkeep.at(static_cast<std::size_t>(colour_of(key())));
-  // As configured, and of those the ones that are let in.
-  Readers clients_;
+  // As its sessions and points last had them.
   Readers admitted_;
   // As `on_revocations` last gave them.
   Revocations::List revoked_;
@@ -153,7 +151,6 @@ class Service {
   // Since when none of its points has worked.
   std::optional<Time> cut_off_;
   Timer health_{origin_.loop()};
-  Lifetime lifetime_;
 };
 
 }  // namespace lh

@@ -16,6 +16,19 @@ constexpr Duration kLongestCheck = 20s;
 
 }  // namespace
 
+CheckVerdict verdict(const CheckEvidence& evidence) {
+  // One point may lie.
+  if (2 * evidence.busy > evidence.points) return {true, 0s};
+  // A quiet host may for minutes keep only one of its listed points, so a majority shows nothing.
+  if (evidence.urgent && evidence.gone == evidence.points) return {false, 0s};
+  const Duration usual = evidence.patience * (evidence.urgent ? 1 : kRoutinePatiences);
+  if (2 * evidence.queued > evidence.points) return {true, usual};
+  // Its own knocks may be what is late. And unless a visitor has just come by its own line, only a
+  // point's word shows that the line works.
+  const bool is_sure = !evidence.strained && (evidence.urgent || evidence.by_word);
+  return {false, is_sure ? usual : std::max(usual, kLongestCheck)};
+}
+
 SiblingCheck::SiblingCheck(Origin& origin, Colour colour, const KnockKey& key,
                            const Membership& membership, const InstanceId& id, Kind kind)
     : origin_(origin),
@@ -68,32 +81,32 @@ void SiblingCheck::widen() {
 }
 
 void SiblingCheck::missed(Try& at, Miss miss) {
+  if (at.knocker->has_reached_point()) on_stalled = nullptr;
   at.knocker.reset();
   at.last = miss;
-  // One point may lie.
-  outcome_.busy = kind_ != Kind::kOnce && 2 * count(Miss::kBusy) > tries_.size();
-  if (outcome_.busy || kind_ == Kind::kOnce) return on_done(outcome_);
+  if (kind_ == Kind::kOnce) return on_done(outcome_);
   at.pause.start(kPause, [this, &at] { knock(at); });
   widen();
   review(miss == Miss::kGone || miss == Miss::kUnheard);
 }
 
-std::size_t SiblingCheck::count(Miss miss) const {
-  return std::ranges::count(tries_, std::optional(miss), &Try::last);
-}
-
 void SiblingCheck::review(bool by_word) {
+  CheckEvidence evidence{.points = tries_.size(),
+                         .by_word = by_word,
+                         .urgent = kind_ == Kind::kUrgent,
+                         .strained = origin_.strained(colour_),
+                         .patience = patience()};
+  for (const Try& at : tries_) {
+    if (at.knocker && at.knocker->has_reached_point()) on_stalled = nullptr;
+    evidence.gone += at.last == Miss::kGone ? 1 : 0;
+    evidence.busy += at.last == Miss::kBusy ? 1 : 0;
+    evidence.queued += at.last == Miss::kBusy || (at.knocker && at.knocker->is_queued()) ? 1 : 0;
+  }
+  const auto [busy, due] = verdict(evidence);
   const Time now = origin_.loop().now();
-  const bool urgent = kind_ == Kind::kUrgent;
-  // A quiet host may for minutes keep only one of its listed points, so a majority shows nothing.
-  if (urgent && count(Miss::kGone) == tries_.size()) return on_done(outcome_);
-  // Its own knocks may be what is late. And unless a visitor has just come by its own line, only a
-  // point's word shows that it works.
-  const bool is_sure = !origin_.strained(colour_) && (urgent || by_word);
-  const Duration usual = patience() * (urgent ? 1 : kRoutinePatiences);
-  const Time end = began_ + (is_sure ? usual : std::max(usual, kLongestCheck));
-  if (now >= end) return on_done(outcome_);
-  end_.start_at(std::min(end, now + kPause), [this] { review(false); });
+  if (on_stalled && now >= began_ + 2 * evidence.patience) std::exchange(on_stalled, nullptr)();
+  if (now >= began_ + due) return on_done({outcome_.edition, outcome_.version, std::nullopt, busy});
+  end_.start_at(std::min(began_ + due, now + kPause), [this] { review(false); });
 }
 
 }  // namespace lh

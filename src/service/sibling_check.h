@@ -7,6 +7,27 @@
 
 namespace lh {
 
+// What a check has learned without an answer.
+struct CheckEvidence {
+  // Of the points: how many there are, and of how many the last word is gone, is busy, and is busy
+  // or that a knock waits at a host with a queue.
+  std::size_t points = 0, gone = 0, busy = 0, queued = 0;
+  // A point has just said that it cannot reach the instance.
+  bool by_word = false;
+  bool urgent = false;
+  // Its own guard is.
+  bool strained = false;
+  Duration patience{};
+};
+struct CheckVerdict {
+  // Or else silent.
+  bool busy = false;
+  // From the check's start, unless it learns more.
+  Duration due{};
+  bool operator==(const CheckVerdict&) const = default;
+};
+CheckVerdict verdict(const CheckEvidence& evidence);
+
 // Finds out whether one other instance is alive. It knocks at one of its points, then at all of
 // them, and again at each that fails. Destroying it ends it.
 class SiblingCheck {
@@ -38,6 +59,9 @@ class SiblingCheck {
   // Makes a routine one urgent.
   void hurry();
 
+  // No knock has reached a point for a while, so its own line may be out. It comes once at most, and
+  // the handler must not destroy this.
+  Task on_stalled;
   // Once.
   Callback<Outcome> on_done;
 
@@ -54,8 +78,6 @@ class SiblingCheck {
   void knock(Try& at);
   void widen();
   void missed(Try& at, Knocker::Miss miss);
-  std::size_t count(Knocker::Miss miss) const;
-  // `by_word`: a point has just said that it cannot reach the instance.
   void review(bool by_word);
 
   Origin& origin_;

@@ -179,6 +179,13 @@ void Siblings::check(const InstanceId& id, Kind kind) {
     }
     contact.check =
         std::make_unique<SiblingCheck>(origin_, colour_, *key, membership_, id, contact.wanted);
+    // A line that only stalls breaks no circuit, and its backlog must find the sessions closed.
+    if (contact.wanted == Kind::kRoutine) {
+      contact.check->on_stalled = [this] {
+        membership_.note_absence(false);
+        review_soon();
+      };
+    }
     contact.check->on_done = [this, id](const SiblingCheck::Outcome& outcome) {
       end_check(id, outcome);
     };
@@ -292,7 +299,8 @@ void Siblings::await_confirmations(std::function<void(std::vector<InstanceId>)> 
 void Siblings::answer_waiters() {
   if (waiters_.empty()) return;
   const std::vector<InstanceId> missing = membership_.unconfirmed();
-  const bool is_expected = std::ranges::any_of(missing, [this](const InstanceId& id) {
+  // A host that has just started has yet to learn of the others.
+  const bool is_expected = membership_.wants_lookup() || std::ranges::any_of(missing, [this](const InstanceId& id) {
     return membership_.siblings().at(id).liveness != Liveness::kSilent;
   });
   while (!waiters_.empty() && (!is_expected || waiters_.front().deadline <= now())) {

@@ -1,8 +1,11 @@
 #include "service/stored_services.h"
 
+#include <sys/stat.h>
+
 #include <future>
 
 #include "base/error.h"
+#include "wire/codec.h"
 
 namespace lh {
 namespace {
@@ -15,8 +18,10 @@ void read_clients(const Path& state, StoredServices& services) {
   for (StoredService& one : services) {
     if (one.config.key) continue;
     one.guests = load_guests(service_file(state, one.config.name, ".clients"));
-    if (one.config.clients)
-      one.revoked = load_revocations(service_file(state, one.config.name, ".revoked"));
+    if (!one.config.clients) continue;
+    one.revoked = load_revocations(service_file(state, one.config.name, ".revoked"));
+    const auto listed = read_file(listed_clients_file(state, one.config.name));
+    one.listed = listed ? wire::decode<std::vector<DhPublic>>(*listed) : std::nullopt;
   }
 }
 
@@ -53,17 +58,28 @@ void store_keys(const Path& state, StoredServices& services) {
   read_clients(state, services);
 }
 
+Path listed_clients_file(const Path& state, const std::string& name) {
+  return state / (name + ".listed");
+}
+
 Secret host_id(const Path& state, Random& random) {
   auto id = random.draw<Secret>();
   const Path file = state / "host-id";
+  std::optional<Bytes> stored;
   try {
-    if (const auto stored = read_file(file)) return derive(Secret(), "host id", {*stored});
-    if (create_file(file, id.bytes)) return derive(Secret(), "host id", {id.bytes});
+    stored = read_file(file);
+    if (!stored && create_file(file, id.bytes)) stored = copy_of(id.bytes);
   } catch (const Error&) {
     // Its next run then looks like another host, which only keeps this one's entry for longer.
     return id;
   }
-  return id;
+  if (!stored) return id;
+  // A copy of the folder is another host, and has another file.
+  struct stat facts {};
+  stat(file.c_str(), &facts);
+  return derive(Secret(), "host id",
+                {*stored, wire::encode(facts.st_ino), wire::encode(facts.st_ctim.tv_sec),
+                 wire::encode(facts.st_ctim.tv_nsec)});
 }
 
 }  // namespace lh

@@ -17,6 +17,8 @@ struct StoredService {
   // Nothing if it has no list.
   std::optional<GuestList> guests;
   Revocations::List revoked;
+  // Its `clients` setting as it was last applied, if that is known.
+  Readers listed;
 };
 using StoredServices = std::vector<StoredService>;
 
@@ -26,8 +28,11 @@ void read_keys_and_clients(const Path& state, std::chrono::seconds period_length
 // Makes the missing keys, notes the addresses, and then reads the lists of clients again.
 void store_keys(const Path& state, StoredServices& services);
 
-// What STATE/host-id holds, which is made if it is missing. If the disk refuses, it is one that
-// lasts for this run only.
+// Holds StoredService::listed. It is outside `keys/`, since it is not to be copied to other hosts.
+Path listed_clients_file(const Path& state, const std::string& name);
+
+// From STATE/host-id, which is made if it is missing. If the disk refuses, it is one that lasts for
+// this run only.
 Secret host_id(const Path& state, Random& random);
 
 }  // namespace lh

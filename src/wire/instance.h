@@ -68,6 +68,10 @@ struct Revocation {
   bool operator==(const Revocation&) const = default;
 };
 
+// Stands for the clients that an instance lets in: their number in the top byte, and then the start
+// of a hash of their keys. It is 0 if the service is open to all.
+using ClientsMark = std::uint32_t;
+
 inline constexpr std::size_t kRevocationsInKnock = 64;
 
 // From one instance to another, in place of a visitor's hello.
@@ -81,8 +85,9 @@ struct Knock {
   bool you_expire = false;
   // The newest kRevocationsInKnock.
   std::vector<Revocation> revocations;
+  ClientsMark clients = 0;
   Extensions<> extensions;
-  LH_FIELDS(from, serving, publishing, your_version, you_expire, revocations, extensions)
+  LH_FIELDS(from, serving, publishing, your_version, you_expire, revocations, clients, extensions)
 };
 LH_MESSAGE(Knock);
 
@@ -93,8 +98,9 @@ struct KnockAnswer {
   bool serving = false;
   // It has revocations that the knock lacked, and will knock with them.
   bool revoked_more = false;
+  ClientsMark clients = 0;
   Extensions<> extensions;
-  LH_FIELDS(version, priority, serving, revoked_more, extensions)
+  LH_FIELDS(version, priority, serving, revoked_more, clients, extensions)
 };
 LH_MESSAGE(KnockAnswer);
 

@@ -189,6 +189,19 @@ def test_signing_keys_warn_run_out_and_are_renewed(lab, network, client, vault, 
     assert [file.name for file in host.state.glob("keys/*")] == ["default.signing"]
 
 
+def test_a_copy_of_a_whole_state_folder_is_another_host(lab, network, vault, address):
+    first = host_with(lab, network, vault / "keys", b"1")
+    assert first.address
+    folder = lab.folder("copy")
+    shutil.copytree(first.state, folder / "state", ignore=shutil.ignore_patterns("*.sock"))
+    words = ["serve", "--network", network.file, "--port=80=unix:a", "--framed"]
+    copy, before = lab.own(Host(folder, words)), service(first)["instance"]
+    assert service(copy)["instance"][:8] != before[:8]
+    first.stop()
+    first.start()
+    assert service(first)["instance"][:8] == before[:8] and service(first)["instance"] != before
+
+
 def test_a_lost_key_is_never_silently_replaced(lab, network):
     host = lab.host(network, {80: "unix:a"})
     address = host.address

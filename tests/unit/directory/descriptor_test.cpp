@@ -163,9 +163,11 @@ TEST_F(DescriptorTest, KeepsSomePointsOfEveryInstanceAndItsRevocationsForHostsAl
         std::tuple(most, kMostInstances, 4UL, kLargeDescriptor, 2UL, wire::kRevocationsInKnock),
         std::tuple(most, 2UL, 3UL, kLargeDescriptor, 3UL, 270UL),
         std::tuple(Readers({client.public_key()}), 1UL, 3UL, kSmallDescriptor, 3UL, 10UL),
-        std::tuple(Readers({client.public_key()}), 1UL, 4UL, kSmallDescriptor, 4UL, 4UL)}) {
+        std::tuple(Readers({client.public_key()}), 1UL, 4UL, kSmallDescriptor, 4UL, 4UL),
+        std::tuple(Readers({client.public_key()}), 1UL, 3UL, kLargeDescriptor, 3UL, 290UL)}) {
     auto what = contents(points, instances);
-    for (std::uint32_t stamp = 0; stamp < 500; ++stamp) what.revocations.push_back({{1}, stamp});
+    const std::size_t revoked = size == kSmallDescriptor ? revocations_kept : 500;
+    for (std::uint32_t stamp = 0; stamp < revoked; ++stamp) what.revocations.push_back({{1}, stamp});
     if (instances > 2) {
       for (Instance& instance : what.instances) instance.expires = wire::Minute();
     }

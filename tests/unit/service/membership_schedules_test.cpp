@@ -129,7 +129,7 @@ class Schedule {
         if (dice_.below(2) == 0) host.run.reset();
         return;
       case 5:
-        return host.run->configure(draw_config());
+        return host.run->configure(draw_config(), now_);
       case 6:
         host.cut_off = true;
         return;

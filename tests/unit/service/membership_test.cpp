@@ -314,7 +314,7 @@ TEST_F(MembershipTest, AReloadChangesWhoServes) {
        {std::tuple(&second, kPlain, "S-"), std::tuple(&second, kTakeOver, "-S"),
         std::tuple(&second, kPlain, "-S"), std::tuple(&second, kShared, "-S"),
         std::tuple(&first, kShared, "SS"), std::tuple(&first, kStandby, "-S")}) {
-    host->configure(config);
+    host->configure(config, now);
     settle();
     EXPECT_EQ(roles(), expected);
   }
@@ -340,6 +340,43 @@ TEST_F(MembershipTest, ARevocationReachesAllAndNamesThoseThatItHasNot) {
   away.set_revoked(client, false, now - 1h);
   EXPECT_FALSE(away.merge(descriptor));
   EXPECT_FALSE(away.revocations().has(client));
+}
+
+TEST_F(MembershipTest, OneThatLacksClientsSharesOnlyOnceItHasThemOrTheyAreRevoked) {
+  ServiceConfig with_client = kShared;
+  with_client.clients = {DhPublic{{1}}};
+  Membership& first = start(with_client);
+  Membership& second = start(kShared);
+  EXPECT_EQ(roles(), "S-");
+  EXPECT_EQ(written_by, &first);
+  second.configure(with_client, now);
+  settle();
+  EXPECT_EQ(roles(), "SS");
+
+  first.configure(kShared, now);
+  settle();
+  EXPECT_EQ(second.readers(), kShared.clients);
+  EXPECT_EQ(roles(), "SS");
+  with_client.clients->push_back({{2}});
+  second.configure(with_client, now);
+  settle();
+  EXPECT_EQ(second.readers(), Readers({DhPublic{{2}}}));
+  EXPECT_EQ(roles(), "-S");
+}
+
+TEST_F(MembershipTest, ACopyOfAWholeMachineIsNotTakenForARestart) {
+  Membership& first = start(kPlain, 7);
+  Membership& third = start(kStandby, 8);
+  Membership& copy = start(kPlain, 7);
+  watch(third, first);
+  silent.insert(&first);
+  watch(third, first);
+  watch(copy, first);
+  EXPECT_EQ(order(), "3 2 1");
+  EXPECT_EQ(third.siblings().size(), 2U);
+  silent.clear();
+  watch(copy, first);
+  EXPECT_EQ(roles(), "S--");
 }
 
 TEST_F(MembershipTest, TheSeventeenthIsLeftOutAfterAnyThatAreSilent) {

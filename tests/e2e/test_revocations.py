@@ -1,0 +1,119 @@
+"""Revocations outlast the hosts that made them, and lists that differ shut no client out."""
+
+import itertools
+import json
+import shutil
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from harness import Host, echo, eventually, read_exactly, run
+from harness.replicas import Origin, Replicas, service_of, serving, visit
+from harness.valves import Valve
+
+
+@pytest.fixture
+def site(lab, network):
+    return Replicas(lab, network)
+
+
+def key_of(site, state):
+    return run("client", "key", site.address, "--state", state).stdout.strip()
+
+
+def change(host, verb, *words):
+    run("service", verb, "default", *words, "--state", host.state)
+
+
+def test_a_host_that_lacks_a_client_shares_only_once_it_has_it(site, client):
+    key, first = key_of(site, client.state), site.start("a", "--shared", "--private")
+    assert first.address
+    change(first, "allow", "alice", key)
+    second = site.start("b", "--shared", "--private")
+    eventually(lambda: "service allow" in second.status().get("trouble", ""))
+    assert {visit(client, site.address).by for _ in range(10)} == {"a"}
+    change(second, "allow", "alice", key)
+    eventually(lambda: serving(first) == 2 and second.status()["healthy"])
+    eventually(lambda: visit(client, site.address).by == "b")
+
+
+def test_a_host_that_was_off_learns_many_revocations_from_a_lone_hosts_descriptor(
+    lab, site, client
+):
+    first = site.start("a", "--private")
+    assert first.address
+    states = [client.state, *(lab.folder("other") for _ in range(12))]
+    for number, state in enumerate(states):
+        change(first, "allow", f"client{number}", key_of(site, state))
+    second = site.start("b", "--private")
+    eventually(lambda: service_of(second)["standing_by"])
+    second.stop()
+    shutil.copy(first.state / "keys/default.clients", second.state / "keys")
+    eventually(lambda: len(service_of(first)["instances"]) == 1)
+    for number in range(len(states)):
+        change(first, "revoke", f"client{number}")
+    run("publish", "--state", first.state)
+    first.stop()
+    second.start()
+    assert second.address
+    assert not visit(client, site.address).by
+    eventually(lambda: "clients" not in service_of(second))
+
+
+def test_a_host_whose_line_stalled_takes_no_request_from_a_client_revoked_meanwhile(
+    lab, site, client
+):
+    key, valve = key_of(site, client.state), Valve(lab)
+    first = site.start("a", "--shared", "--private")
+    second = site.start("b", "--shared", "--private", *valve.flags)
+    for host in (first, second):
+        assert host.address
+    for host in (first, second):
+        change(host, "allow", "alice", key)
+    eventually(lambda: serving(first) == 2 and serving(second) == 2)
+    users = (str(number) for number in itertools.count())
+    regular = next(user for user in users if visit(client, site.address, user).by == "b")
+    valve.hold()
+    eventually(lambda: not service_of(second)["reachable"])
+    change(first, "revoke", "alice")
+    run("publish", "--state", first.state)
+    first.kill()
+    before = site.origins["b"].paths.total()
+    with ThreadPoolExecutor() as pool:
+        late = pool.submit(visit, client, site.address, regular)
+        time.sleep(0.2)
+        valve.release()
+        assert not late.result().by
+    eventually(lambda: "clients" not in service_of(second))
+    assert site.origins["b"].paths.total() == before
+
+
+def test_the_clients_setting_counts_the_same_at_a_start_as_at_a_reload(lab, network, client):
+    folder, page, echoing = lab.folder("host"), Origin(lab, "a").backend, lab.backend(echo)
+    address = run("service", "key", "default", "--state", folder / "state").stdout.strip()
+    key = run("client", "key", address, "--state", client.state).stdout.strip()
+
+    def list_clients(*keys):
+        (folder / "host.toml").write_text(
+            f'[[service]]\nname = "default"\nprivate = true\nclients = {json.dumps(keys)}\n'
+            f'ports = {{ 80 = "{page.target}", 7 = "{echoing.target}" }}\n'
+        )
+
+    list_clients(key)
+    words = ["serve", "--network", network.file, "--config", folder / "host.toml", "--drain=10m"]
+    host = lab.own(Host(folder, words))
+    assert visit(client, host.address).by
+    list_clients()
+    run("reload", "--state", host.state)
+    assert not visit(client, address).by
+    host.stop()
+    list_clients(key)
+    host.start()
+    stream = lab.enter_context(client.connect(host.address, 7, "again"))
+    stream.sendall(b"x")
+    assert read_exactly(stream, 1) == b"x"
+
+    list_clients()
+    assert lab.own(Host(lab.folder("next"), [*words, "--replace"], state=host.state)).address
+    with pytest.raises(ConnectionResetError):
+        stream.recv(1)
