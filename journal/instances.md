@@ -101,7 +101,22 @@ knocks, and served its returning visitors for good: it now yields 30 s before. A
 
 ## Figures
 
-FIGURES
+Real processes, 24 relays on loopback, on six cores that other tests were using. One run each, with `python3 -m bench.standby`:
+
+| 1,000 services | Election | Membership |
+|---|---|---|
+| Cores of the idle standby | 0.42 | 0.013 |
+| Cores of the idle first host | 0.090 | 0.020 |
+| From killing the first host until the standby has all, with no visitor | 27 s | 16 s |
+
+What is left grows with the services, as on any host: three points each, and their probes. The knocks do not. In the simulator the first host answered 249 in two minutes for 20 services, and 240 for 150.
+The two changes were not measured apart. Keeping points is what the new standby pays, and the shared pace is what it saves.
+
+Sixteen hosts that start at once, in the simulator with 50 ms to each, all served after 3.3 s, or 4.1 s if private. A revocation reached all in 0.4 s.
+
+A first host that was held to 2 to 7% of a core, under 120 to 200 visitors at once, lost its service to the standby in two runs of four before `crowded` counted, and in none of four after.
+
+[Several hosts](../docs/several-hosts.md) has what visitors see.
 
 ## Deleted
 
@@ -109,6 +124,8 @@ FIGURES
 
 ## Not done
 
+- A host that answers knocks but cannot publish keeps its standby idle, where the election replaced it. Calling it unwell would make two hosts swap for as long as their arc is down.
+- A line that stalls for under about 6 s is no absence, so a request from a client that was revoked meanwhile can still be served from its backlog. `revoke` names that host.
 - A certificate's generation. It would change the signing seed, so knocks and private entries of a lower one already fail to open. `Siblings::read` and the lookup must then refuse a lower one's public entries, and `Siblings` must drop its cached keys.
 - Cores as instances. They would share, with one `host` and several `start`s. A core that is found silent is dropped at once, as a last run is.
 - A public descriptor with three hosts is large. Two points each would fit in one cell, and was not measured.

@@ -189,6 +189,18 @@ def test_signing_keys_warn_run_out_and_are_renewed(lab, network, client, vault, 
     assert [file.name for file in host.state.glob("keys/*")] == ["default.signing"]
 
 
+def test_a_host_whose_signing_keys_run_out_gives_way_first(lab, vault, address):
+    network = lab.network("--period", "30s")
+    client, short, long = lab.client(network), lab.folder("keys"), lab.folder("keys")
+    sign(vault, network, long, "1h")
+    standby = host_with(lab, network, long, b"2", "--standby")
+    sign(vault, network, short, "50s")
+    first = host_with(lab, network, short, b"1")
+    assert answerer(client, first.address, "regular") == b"1"
+    eventually(lambda: service(first)["standing_by"] and service(standby)["reachable"])
+    assert answerer(client, address, "regular") == b"2"
+
+
 def test_a_copy_of_a_whole_state_folder_is_another_host(lab, network, vault, address):
     first = host_with(lab, network, vault / "keys", b"1")
     assert first.address
