@@ -1,5 +1,7 @@
 #include "service/sibling_check.h"
 
+#include "directory/instances.h"
+
 namespace lh {
 namespace {
 
@@ -13,6 +15,12 @@ constexpr int kRoutinePatiences = 5;
 constexpr Duration kPause = 1s;
 // Longer than it takes to notice that its own line is out.
 constexpr Duration kLongestCheck = 20s;
+
+// Nothing is taken over from one that shares, so a single point's word that it is busy will do.
+// Asking them all would add to the load just when there is too much.
+bool takes_one_word(const Membership& membership, const InstanceId& id) {
+  return share(membership.siblings().at(id).priority, membership.self().priority);
+}
 
 }  // namespace
 
@@ -75,6 +83,10 @@ void SiblingCheck::knock(Try& at) {
 
 void SiblingCheck::widen() {
   widen_.stop();
+  const auto is_held_up = [](const Try& at) {
+    return at.last == Miss::kBusy || (at.knocker && at.knocker->is_queued());
+  };
+  if (takes_one_word(membership_, id_) && std::ranges::any_of(tries_, is_held_up)) return;
   for (Try& at : tries_) {
     if (!at.knocker && !at.last) knock(at);
   }
@@ -101,6 +113,10 @@ void SiblingCheck::review(bool by_word) {
     evidence.gone += at.last == Miss::kGone ? 1 : 0;
     evidence.busy += at.last == Miss::kBusy ? 1 : 0;
     evidence.queued += at.last == Miss::kBusy || (at.knocker && at.knocker->is_queued()) ? 1 : 0;
+  }
+  if (evidence.queued > 0 && takes_one_word(membership_, id_)) {
+    evidence.points = evidence.queued;
+    evidence.gone = 0;
   }
   const auto [busy, due] = verdict(evidence);
   const Time now = origin_.loop().now();

@@ -28,6 +28,12 @@ constexpr Duration kLongestConfirmation = 10s;
 constexpr Duration kStrangerReturns = 10s;
 constexpr std::size_t kMostKeys = 8;
 
+// It was too busy to answer. One that shares a public service loses nothing by that.
+bool may_lack_news(const Membership& membership, const Membership::Sibling& sibling) {
+  return sibling.confirmed < sibling.asked &&
+         (membership.is_private() || !share(sibling.priority, membership.self().priority));
+}
+
 }  // namespace
 
 Siblings::Siblings(Origin& origin, RosterRings& rings, WatchPace& pace, const Identity& identity,
@@ -231,7 +237,7 @@ std::optional<std::pair<Time, InstanceId>> Siblings::next_watch() const {
     Duration gap = kLooseWatch;
     if (sibling.liveness == Liveness::kSilent) {
       gap = doubled(kRetryGap, contact.silences / 2, kLongestSilentGap);
-    } else if (&sibling == leader || sibling.confirmed < sibling.asked ||
+    } else if (&sibling == leader || may_lack_news(membership_, sibling) ||
                sibling.priority.fitness == wire::Fitness::kLeaving) {
       gap = kCloseWatch;
     } else if (sibling.serving) {
