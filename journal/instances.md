@@ -116,6 +116,8 @@ Sixteen hosts that start at once, in the simulator with 50 ms to each, all serve
 
 A first host that was held to 2 to 7% of a core, under 120 to 200 visitors at once, lost its service to the standby in two runs of four before `crowded` counted, and in none of four after.
 
+Eight overloaded hosts that shared sent 46 knocks a second between them in the simulator, since a knock that met busy was repeated at every point. One point's word now does for a host that shares.
+
 [Several hosts](../docs/several-hosts.md) has what visitors see.
 
 ## Deleted

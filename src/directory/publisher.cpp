@@ -190,8 +190,9 @@ void Publisher::meet(Period period, Volume& volume, const wire::Descriptor& riva
     return begin(period, volume);
   volume.turn.reset();
   volume.publication.reset();
-  volume.wait.start(pause_after((volume.bids - kPromptBids + 1) / 2, kLongestBidPause, context_.random),
-                    [this, period, &volume] { queue(period, volume); });
+  volume.wait.start(
+      pause_after((volume.bids - kPromptBids + 1) / 2, kLongestBidPause, context_.random),
+      [this, period, &volume] { queue(period, volume); });
   report_soon();
 }
 

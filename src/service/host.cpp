@@ -62,7 +62,8 @@ Host::Host(Loop& loop, const Options& options)
       rings_(origin_.roster(), [] {}),
       upkeep_{{{origin_, rings_, Colour::kAmber}, {origin_, rings_, Colour::kBlue}}},
       commons_{origin_, upkeep_, SessionCommons(loop), options.points_at_seats,
-               options.new_addresses ? origin_.random().draw<Secret>() : host_id(state_, origin_.random())},
+               options.new_addresses ? origin_.random().draw<Secret>()
+                                     : host_id(state_, origin_.random())},
       drain_(loop),
       reminder_(loop),
       pulse_(loop) {

@@ -455,8 +455,8 @@ std::vector<InstanceId> Membership::unconfirmed() const {
   return ids;
 }
 
-// Before it publishes. One that it will displace must know of it, in case it then dies, and one that
-// it will share with may have more clients.
+// Before it publishes. One that it will displace must know of it, in case it then dies, and one
+// that it will share with may have more clients.
 bool Membership::must_hear(const Sibling& sibling) const {
   return sibling.liveness == Liveness::kUnknown &&
          (is_private() || !share(sibling.priority, self_.priority));

@@ -38,7 +38,8 @@ class Membership {
     bool unpublished = false;
     // As it last said, while it had the same revocations.
     std::optional<wire::ClientsMark> clients;
-    // The order in which they became known, and whether it has lived beside another run of its host.
+    // The order in which they became known, and whether it has lived beside another run of its
+    // host.
     std::uint64_t met = 0;
     bool has_twin = false;
     // The last edition that it has answered, or was too busy for, and the last that it answered.

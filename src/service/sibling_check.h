@@ -59,8 +59,8 @@ class SiblingCheck {
   // Makes a routine one urgent.
   void hurry();
 
-  // No knock has reached a point for a while, so its own line may be out. It comes once at most, and
-  // the handler must not destroy this.
+  // No knock has reached a point for a while, so its own line may be out. It comes once at most,
+  // and the handler must not destroy this.
   Task on_stalled;
   // Once.
   Callback<Outcome> on_done;

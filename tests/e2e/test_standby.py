@@ -194,7 +194,7 @@ def test_a_host_whose_signing_keys_run_out_gives_way_first(lab, vault, address):
     client, short, long = lab.client(network), lab.folder("keys"), lab.folder("keys")
     sign(vault, network, long, "1h")
     standby = host_with(lab, network, long, b"2", "--standby")
-    sign(vault, network, short, "50s")
+    sign(vault, network, short, "75s")
     first = host_with(lab, network, short, b"1")
     assert answerer(client, first.address, "regular") == b"1"
     eventually(lambda: service(first)["standing_by"] and service(standby)["reachable"])

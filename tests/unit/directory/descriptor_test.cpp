@@ -167,7 +167,8 @@ TEST_F(DescriptorTest, KeepsSomePointsOfEveryInstanceAndItsRevocationsForHostsAl
         std::tuple(Readers({client.public_key()}), 1UL, 3UL, kLargeDescriptor, 3UL, 290UL)}) {
     auto what = contents(points, instances);
     const std::size_t revoked = size == kSmallDescriptor ? revocations_kept : 500;
-    for (std::uint32_t stamp = 0; stamp < revoked; ++stamp) what.revocations.push_back({{1}, stamp});
+    for (std::uint32_t stamp = 0; stamp < revoked; ++stamp)
+      what.revocations.push_back({{1}, stamp});
     if (instances > 2) {
       for (Instance& instance : what.instances) instance.expires = wire::Minute();
     }

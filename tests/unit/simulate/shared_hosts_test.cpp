@@ -82,7 +82,8 @@ TEST_P(SixteenHosts, AllServeSoonAndThenStopOutbiddingEachOther) {
   const Revision newest = *revisions().rbegin();
   wake_all();
   EXPECT_EQ(revisions(), std::set{newest});
-  fmt::print("All served after {:.1f} s, by revision {}.\n", in_seconds(to_serve), count_of(newest));
+  fmt::print("All served after {:.1f} s, by revision {}.\n", in_seconds(to_serve),
+             count_of(newest));
   if (!config.clients) return;
 
   const DhPublic client = config.clients->front();
