@@ -234,11 +234,23 @@ void Service::follow_points() {
 // know of no other instance only the first few look. The rest ask one seat.
 void Service::note_return(Duration absence) {
   const bool was_long = absence >= kLongAbsence;
+  if (was_long && !audit_.running()) audit_later();
   if (!membership_.siblings().empty() ||
       (was_long && upkeep_.prompt_returns.try_spend(origin_.loop().now()))) {
     return was_absent(was_long);
   }
   if (was_long) publisher_.audit_one();
+}
+
+// A host that came and died meanwhile may have left its descriptor at only a few seats.
+void Service::audit_later() {
+  audit_.start(origin_.random().between(0s, upkeep_.pace.spread()), [this] {
+    const std::size_t seats = origin_.roster()->parameters().most_seats();
+    audit_.start_at(upkeep_.pace.leisurely(origin_.loop().now(), seats), [this, seats] {
+      // Each call asks one that has not been asked.
+      for (std::size_t asked = 0; asked < seats; ++asked) publisher_.audit_one();
+    });
+  });
 }
 
 void Service::was_absent(bool for_long) {

@@ -114,6 +114,7 @@ class Service {
   void follow_points();
   void follow_health();
   void note_return(Duration absence);
+  void audit_later();
   PointContext point_context();
   void keep_seat_points();
   void close_seat_points();
@@ -151,6 +152,7 @@ class Service {
   // Since when none of its points has worked.
   std::optional<Time> cut_off_;
   Timer health_{origin_.loop()};
+  Timer audit_{origin_.loop()};
 };
 
 }  // namespace lh

@@ -67,8 +67,7 @@ def test_a_host_that_returns_to_a_large_network_spreads_its_audits(tmp_path):
     assert seen["served"] == seen["started"] > 20, seen
     causes = [each["causes"].get("host", {}) for each in report["slices"] if each["at_s"] >= 40]
     asked = [each.get("directory", {}).get("handshakes", 0) for each in causes]
-    # Each asks a seat. A host that took over would have left its entry in place.
-    assert sum(asked[:4]) < 4 * 200 and sum(asked) >= 200, asked
+    assert sum(asked[:4]) < 4 * 200 and sum(asked) >= 7 * 200, asked
 
 
 def test_300_services_start_on_a_thin_line(tmp_path):
