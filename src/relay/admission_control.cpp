@@ -105,6 +105,7 @@ void AdmissionControl::hear(const PressurePoll::Sample& sample) {
 // By how much to cut the share for now, so that the queues drain.
 double AdmissionControl::relief() const {
   std::vector<Duration> delays;
+  delays.reserve(samples_.size());
   for (const auto& sample : samples_) {
     delays.push_back(
         std::max(sample.queue, scheduler_.now() < confirmed_until_ ? sample.late : 0s));
