@@ -40,6 +40,19 @@ class PortHealth::Server {
     for (PortHealth* port : ports) port->backend_->hold(holders > 0);
   }
 
+  // Of a backend that the kernel cannot see, each port knows only what its own dials have found.
+  void look() {
+    next_look_.start(kLookGap, [this] { look(); });
+    const auto is_up = [](PortHealth* it) {
+      return it->backend_->was_up() || it->backend_->is_up();
+    };
+    const bool up = ports.front()->backend_->is_up() && std::ranges::all_of(ports, is_up);
+    const bool now = !up && missed_;
+    missed_ = !up;
+    if (std::exchange(down, now) == now) return;
+    for (PortHealth* port : ports) port->on_change();
+  }
+
   std::list<PortHealth*> ports;
   std::shared_ptr<BackendUse> use;
   std::size_t probes = 0;
@@ -48,17 +61,6 @@ class PortHealth::Server {
   std::optional<bool> down;
 
  private:
-  // Of a backend that the kernel cannot see, each port knows only what its own dials have found.
-  void look() {
-    next_look_.start(kLookGap, [this] { look(); });
-    const bool up = ports.front()->backend_->is_up() &&
-                    std::ranges::all_of(ports, [](auto* it) { return it->backend_->was_up(); });
-    const bool now = !up && missed_;
-    missed_ = !up;
-    if (std::exchange(down, now) == now) return;
-    for (PortHealth* port : ports) port->on_change();
-  }
-
   Servers& servers_;
   std::string place_;
   bool missed_ = true;
@@ -94,6 +96,10 @@ std::optional<std::string> PortHealth::ailment() const {
   if (server_->down.value_or(false)) return "is down";
   if (probe_ && probe_->failure()) return "fails its health check: it " + *probe_->failure();
   return std::nullopt;
+}
+
+void PortHealth::note_up() {
+  if (server_->down.value_or(false)) server_->look();
 }
 
 bool PortHealth::is_known() const {

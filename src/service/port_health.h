@@ -28,6 +28,8 @@ class PortHealth {
 
   // What is wrong with the backend, as in "is down".
   std::optional<std::string> ailment() const;
+  // Its backend has just been found up, which need not wait for the next look.
+  void note_up();
   // False until it has first been looked at.
   bool is_known() const;
   // Every visitor's connection must pass through here. See BackendUse.

@@ -94,7 +94,11 @@ bool Sessions::port_open(std::uint16_t port) {
 std::vector<std::uint16_t> Sessions::ports_down() {
   std::vector<std::uint16_t> down;
   for (const auto& [port, offer] : offers_) {
-    if (!offer.backend->is_up()) down.push_back(port);
+    if (!offer.backend->is_up()) {
+      down.push_back(port);
+    } else if (offer.health) {
+      offer.health->note_up();
+    }
   }
   return down;
 }

@@ -73,6 +73,18 @@ def test_healthz_follows_a_backend_that_fails_hangs_and_dies(lab, network, clien
     assert visit(client, site.address).by == "a"
 
 
+def test_status_is_healthy_as_soon_as_a_backend_is_back(lab, network):
+    backend = lab.site({})
+    host = lab.host(network, {80: backend})
+    assert host.address
+    for _ in range(3):
+        backend.stop()
+        eventually(lambda: "unwell" in service_of(host))
+        backend.start()
+        back = eventually(lambda: (now := service_of(host))["ports_down"] == [] and now)
+        assert "unwell" not in back
+
+
 def test_a_probe_begins_as_its_ports_connections_do_and_is_reloaded(lab, network):
     requests = []
 
