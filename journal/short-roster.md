@@ -48,7 +48,7 @@ These are of 07cf88ba with visits on the settled ring. That has admission, nine 
 
 - `collapse-small` met its goal on 11 of 12 seeds (1 to 8, 11 to 13, and 73), and served 98.7% on seed 7. In the cut's worst 10 s it served under 10%.
 - **`cut-1000-relays` got worse: seed 3 served 18%, and nothing from 10 s after the cut.** The early telling is a suspect, and was not isolated. Clients' roster took 98,000 and 121,000 packets in the cut's first
-  two slices, where it had taken 20,000 and 24,000, and the longest queue was 1.8 s and not 0.3. Its cells from the cut on were 1.8 times the calm rate, in the collapse.
+  two slices, where it had taken 20,000 and 24,000, and the longest queue was 1.8 s and not 0.3. Its cells from the cut on were 1.7 times the calm rate, in the collapse.
 - `cut-3000-relays` and real processes were not run. The large one takes 96 CPU-minutes and 25 GiB.
 
 ## Wrong guesses
