@@ -158,11 +158,10 @@ void GuardWatch::hurry(Colour colour) {
     const auto found = health_.find(pin.id);
     if (found == health_.end()) continue;
     Health& health = found->second;
-    const bool stranded = none_answers(colour);
-    if (stranded && health.pause > kLongestWantedPause) health.pause = kLongestWantedPause / 4;
-    const bool too_long = stranded && !health.probing &&
-                          health.timer.deadline() > scheduler_.now() + kLongestWantedPause;
-    if (health.resting || too_long) probe(pin.id);
+    const bool too_long =
+        (health.pause > kLongestWantedPause || health.put_off) && none_answers(colour);
+    if (too_long) health.pause = std::min(health.pause, kLongestWantedPause / 4);
+    if (health.resting || (too_long && !health.probing)) probe(pin.id);
   }
 }
 
@@ -193,7 +192,7 @@ void GuardWatch::probe(const NodeId& guard) {
   }
   Health& health = health_.try_emplace(guard, scheduler_).first->second;
   health.probing = true;
-  health.resting = false;
+  health.resting = health.put_off = false;
   const Colour colour = relay->colour;
   const auto round_trip = links_.round_trip(guard);
   const Duration usual = round_trip ? 500ms + 4 * *round_trip : 2s;
@@ -213,6 +212,7 @@ void GuardWatch::probe(const NodeId& guard) {
     if (any_overdue(colour)) try_standby(colour);
     health.pause = health.pause == 0s ? std::max<Duration>(spread_() / kFirstPauseInSpread, 250ms)
                                       : std::min(2 * health.pause, longest_pause());
+    health.put_off = is_idle(colour);
     // Spread out, or all who lost a guard together would come back to it together.
     health.timer.start(
         random_.between(health.pause / 2, health.pause) + draw_rest(colour).value_or(0s),

@@ -66,6 +66,8 @@ class GuardWatch {
     bool probing = false;
     bool overdue = false;
     bool resting = false;
+    // Its pause is longer by a rest.
+    bool put_off = false;
     Duration pause{};
     Timer timer;
   };
