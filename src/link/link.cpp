@@ -213,7 +213,7 @@ void Link::ping(Duration waited) {
 void Link::heard() {
   links_.last_heard_ = last_heard_ = links_.loop_.now();
   silence_.stop();
-  pinged_ = false;
+  pinged_ = doubted_ = false;
   if (claimed_) {
     peer_ = std::exchange(claimed_, std::nullopt);
     take_round_trip(last_heard_ - asked_at_);

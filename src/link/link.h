@@ -128,6 +128,8 @@ class Link final : public Flight::Member, public std::enable_shared_from_this<Li
   const bool dialled_;
   bool closed_ = false;
   bool pinged_ = false;
+  // Nothing has come since the roster marked its peer down.
+  bool doubted_ = false;
   bool timing_ = false;
   bool sampling_ = false;
   Tracer::Label notices_label_{};

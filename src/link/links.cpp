@@ -54,13 +54,21 @@ std::unique_ptr<Channel> Links::open(const Peer& peer, Topic topic) {
       (topic != Topic::kCircuit || !(fell_silent || is_presumed_dead(*link)))) {
     return link->open(topic);
   }
+  if (link != nullptr && link->doubted_ && !link->pinged_) link->probe([](bool /*alive*/) {});
   auto channel = std::make_unique<Channel>(nullptr, 0, topic);
   channel->fail_soon(loop_);
   return channel;
 }
 
 bool Links::is_presumed_dead(const Link& link) const {
-  return (!link.established() || link.pinged_) && is_down_ && is_down_(*link.peer());
+  return (!link.established() || link.doubted_) && is_down_ && is_down_(*link.peer());
+}
+
+void Links::doubt(const NodeId& id) {
+  Link* link = established_link(id);
+  if (link == nullptr) return;
+  link->doubted_ = true;
+  if (!link->unused()) link->probe([](bool /*alive*/) {});
 }
 
 // Later, since the caller may be inside one of that link's callbacks.

@@ -118,9 +118,9 @@ void Relay::probe_down_or_restarted() {
   for (const RelayInfo& relay : seen_->relays()) {
     if (!links_.round_trip(relay.id)) continue;
     const RelayInfo* was = before->find(relay.id);
-    if (was != nullptr && ((was->up() && !relay.up()) || was->incarnation != relay.incarnation)) {
-      links_.probe(peer_of(relay), [](bool /*alive*/) {});
-    }
+    if (was == nullptr) continue;
+    if (was->up() && !relay.up()) links_.doubt(relay.id);
+    if (was->incarnation != relay.incarnation) links_.probe(peer_of(relay), [](bool /*alive*/) {});
   }
 }
 

@@ -559,8 +559,33 @@ TEST_F(StuckAndWorkingLink, APeerThatIsMarkedDownGetsCircuitsOnlyWhileItsLinkAns
   EXPECT_FALSE(fails_at_once(Topic::kCatchUp));
   ASSERT_TRUE(peer_dials());
   EXPECT_TRUE(circuit_arrives());
-  live_.links.probe(stuck_.peer, [](bool /*alive*/) {});
+  live_.links.doubt(stuck_.peer.id);
   EXPECT_TRUE(fails_at_once(Topic::kCircuit));
+}
+
+TEST_F(LinksTest, AnUnusedLinkToAPeerThatIsMarkedDownIsPingedOnlyForACircuit) {
+  Echo peer(loop_);
+  int circuits = 0;
+  peer.links.serve(Topic::kCircuit, [&](std::unique_ptr<Channel> /*channel*/) { ++circuits; });
+  client_.heed_marks([](const NodeId& /*id*/) { return true; });
+  bool linked = false;
+  client_.probe(peer.peer, [&](bool alive) { linked = alive; });
+  ASSERT_TRUE(run_until(loop_, [&] { return linked; }));
+  // A slow dial is followed by a ping of its own.
+  ASSERT_TRUE(run_until(loop_, [&] { return client_.quiet_for(peer.peer.id) > 500ms; }));
+  const auto sent = client_.traffic().sent;
+  client_.doubt(peer.peer.id);
+  run_for(loop_, 20ms);
+  EXPECT_EQ(client_.traffic().sent, sent);
+
+  int tries = 0;
+  for (; circuits == 0 && tries < 1000; ++tries) {
+    Caller circuit(client_, peer.peer, Topic::kCircuit);
+    circuit.send({});
+    ASSERT_TRUE(run_until(loop_, [&] { return circuit.closed; }));
+  }
+  EXPECT_GT(tries, 1);
+  EXPECT_EQ(circuits, 1);
 }
 
 TEST_F(LinksTest, ProbingAnAddressLeavesNoLinkBehind) {
