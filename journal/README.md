@@ -61,7 +61,7 @@ and what went wrong. Today's figures are under `docs/`.
 |---|---|
 | [hedging](hedging.md) | When a visit tries a second path, and when it gives up |
 | [overload](overload.md) | Why a starved network collapsed, and where it now says no |
-| [restarts](restarts.md) | Why a restart of the relays never ended, and where the tail of a cut goes |
+| [restarts](restarts.md) | Why a restart of the relays or of every node never ended, and where the tail of a cut goes |
 | [passes](passes.md) | Admitting visits at the guard: a shared bucket that leaked, and the lottery and price that replaced it |
 | [early-data](early-data.md) | Sending a request before the rendezvous is complete |
 | [isolation](isolation.md) | Keeping one client's visits apart |

@@ -61,8 +61,9 @@ class Links {
   // A circuit towards a peer that the roster marks down fails at once, unless its link answers. It
   // is still dialled, since the mark may be wrong.
   void heed_marks(std::function<bool(const NodeId&)> is_down) { is_down_ = std::move(is_down); }
-  // The roster has just marked it down. A link that is in use is pinged now, and any other only when
-  // a circuit asks for it: pings to all the dead, and TCP's repeats of them, would fill the line.
+  // The roster has just marked it down. A link that is in use is pinged now, and any other only
+  // when a circuit asks for it: pings to all the dead, and TCP's repeats of them, would fill the
+  // line.
   void doubt(const NodeId& id);
   // Takes the channels that peers open for `topic`. Others are closed.
   void serve(Topic topic, std::function<void(std::unique_ptr<Channel>)> accept);

@@ -158,6 +158,11 @@ def test_a_network_short_of_packets_recovers_from_a_restart_of_its_relays(tmp_pa
     assert report["goals"] and all(goal["met"] for goal in report["goals"]), report["goals"]
 
 
+def test_dead_guards_do_not_keep_the_tail_of_a_cut_long(tmp_path):
+    report = simulate(tmp_path, (ROOT / "scenarios/cut-small.toml").read_text())
+    assert report["goals"] and all(goal["met"] for goal in report["goals"]), report["goals"]
+
+
 def test_a_network_short_of_packets_recovers_from_a_restart_of_every_node(tmp_path):
     report = simulate(tmp_path, (ROOT / "scenarios/restart-all-small.toml").read_text())
     assert report["goals"] and all(goal["met"] for goal in report["goals"]), report["goals"]
