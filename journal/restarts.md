@@ -106,6 +106,19 @@ Marks that come unprompted depend on nothing but the signed roster. They cost ea
 The first 10 s stay near 4 s. Beside the standby's word, dropping the grace gave 3.75 s against 4.13, which is too little to let load move a guard four times sooner. Hedging after two deviations and not four
 gave 3.5 and 4.1 s against 3.8 and 4.2 over whole runs, and made `lossy` 7% dearer and slower. Quicker marks are the way that is left.
 
+### Under a packet limit
+
+**`cut-1000-relays` still collapses on seed 3,** now during the cut and not after it: nothing is served for 50 s, and 60% in all, at b905d555. It loses 9% of the relays, on a mesh that is still cold.
+A quarter of the packets are TCP's repeats, and up to a third are relays' dials, which no window holds back.
+
+| Seed 3 | Served in the first 10 s | In the next | Relays' pings in the first |
+|---|---|---|---|
+| At b905d555 | 38% | 0 | 99,000 |
+| An unused link to a relay that is marked down is not pinged (kept) | 45% | 0 | 62,000 |
+| That, and marks are not sent early | 64% | 8% | 62,000 |
+
+So early marks make this collapse come sooner, but do not cause it. Untried: put relays' dials under the shared window, and send marks early only while the guard has no lag.
+
 ## Left as they were
 
 - A running client whose guards all drop packets notices one colour in seconds, when a visit waits, and the other only when its feed is overdue. To ping the other colour sooner would show that guard when the first fails, and that a visit is waiting.
