@@ -14,16 +14,16 @@ wire::Luck draw_luck(Random& random) { return static_cast<wire::Luck>(random.bel
 
 }  // namespace
 
-Admission::Admission(Origin& origin, Colour colour)
+VisitAdmission::VisitAdmission(Origin& origin, Colour colour)
     : origin_(origin), colour_(colour), luck_(draw_luck(origin.random())), poll_(origin.loop()) {}
 
-void Admission::await(Task begin) {
+void VisitAdmission::await(Task begin) {
   begin_ = std::move(begin);
   review();
 }
 
 // The guard may change meanwhile, and then the next one is asked.
-void Admission::review() {
+void VisitAdmission::review() {
   poll_.start(kPoll, [this] { review(); });
   const Time now = origin_.loop().now();
   const auto trunk = origin_.guard_trunk(colour_);
@@ -45,7 +45,7 @@ void Admission::review() {
   if (begin_) std::exchange(begin_, nullptr)();
 }
 
-void Admission::ask(const std::shared_ptr<Trunk>& trunk) {
+void VisitAdmission::ask(const std::shared_ptr<Trunk>& trunk) {
   asked_ = trunk;
   luck_ = draw_luck(origin_.random());
   trunk->ask_for_terms(

@@ -7,9 +7,9 @@ namespace lh {
 // One visit's place in the lottery by which a full network turns visits away at their clients.
 // Unless the guard has lately said that there is one, the visit begins at once, and the guard is
 // asked as its first step leaves. See docs/protocol/overload.md.
-class Admission {
+class VisitAdmission {
  public:
-  Admission(Origin& origin, Colour colour);
+  VisitAdmission(Origin& origin, Colour colour);
 
   // Calls `begin` when the visit may. That can be at once.
   void await(Task begin);

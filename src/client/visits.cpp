@@ -166,7 +166,7 @@ class Visits::Port final : public VisitPort {
   std::optional<Fetched> home_;
   Introducer::Request request_;
   Intake::Ticket ticket_;
-  Admission admission_;
+  VisitAdmission admission_;
   // From `ride` to the lookup that follows.
   std::optional<Lookup::Request::First> first_;
   std::shared_ptr<Passenger> passenger_;
