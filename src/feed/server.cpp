@@ -21,6 +21,7 @@ constexpr auto kLostTogether = 10s;
 constexpr Duration kEarliestTelling = 1s;
 constexpr Duration kLatestTelling = 6s;
 constexpr Duration kBetweenTellings = 1min;
+constexpr Duration kMostLagForTelling = 40ms;
 
 // Only relays with a role count, and by weight, or a stranger's idle relays could set the moment.
 bool has_just_lost_many(const Roster& roster) {
@@ -58,6 +59,7 @@ struct FeedServer::Reader {
 
 FeedServer::FeedServer(Scheduler& scheduler, Links& links, RosterView& view)
     : scheduler_(scheduler),
+      links_(links),
       view_(view),
       transfers_(scheduler, view.chain()),
       subscription_(view.subscribe([this] { roster_changed(); })) {
@@ -142,6 +144,13 @@ void FeedServer::send_part(Place reader) {
   if (part) reader->talk.send(wire::encode(*part));
 }
 
+// Behind a queue the repairs need the packets more, so the rest runs on until `due`.
+void FeedServer::tell(Place reader, Time due) {
+  reader->rest_cut_short = links_.known_lag() < kMostLagForTelling;
+  if (reader->rest_cut_short) return answer(reader);
+  reader->rest.start_at(due, [this, reader] { answer(reader); });
+}
+
 void FeedServer::roster_changed() {
   const Time now = scheduler_.now();
   const bool tells = now >= next_telling_ && has_just_lost_many(*view_.current());
@@ -154,9 +163,8 @@ void FeedServer::roster_changed() {
                          [this, reader] { answer(reader); });
     }
     if (tells && reader->rest.running() && reader->rest.deadline() > now + kLatestTelling) {
-      reader->rest_cut_short = true;
       reader->rest.start(random_.between(kEarliestTelling, kLatestTelling),
-                         [this, reader] { answer(reader); });
+                         [this, reader, due = reader->rest.deadline()] { tell(reader, due); });
     }
     answer(reader);
   }

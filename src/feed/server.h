@@ -28,9 +28,11 @@ class FeedServer {
   void answer(Place reader);
   void choose_update(Reader& reader, const wire::AskForUpdate& ask);
   void send_part(Place reader);
+  void tell(Place reader, Time due);
   void roster_changed();
 
   Scheduler& scheduler_;
+  const Links& links_;
   RosterView& view_;
   Random random_;
   std::list<Reader> readers_;
