@@ -27,6 +27,12 @@ def has_given_way(host):
     return service(host)["standing_by"] and not service(host)["introduction_points"]
 
 
+def sessions_begun(host):
+    """A session whose last stream had not quite ended may still resume at its own host."""
+    counts = service(host)
+    return counts["joined"] - counts["resumed"]
+
+
 def open_stream(lab, client, address, user):
     stream = lab.enter_context(client.connect(address, user=user))
     assert stream.recv(1) == b"1"
@@ -115,7 +121,7 @@ def test_a_host_that_wakes_to_find_itself_replaced_takes_no_visit(lab, network, 
     address = first.address
     earlier = [f"earlier{number}" for number in range(5)]
     assert {answerer(client, address, user) for user in earlier} == {b"1"}
-    joined = service(first)["joined"]
+    begun = sessions_begun(first)
     first.pause()
     second = host_with(lab, network, first.state / "keys", b"2", "--take-over")
     assert second.address == address
@@ -125,7 +131,7 @@ def test_a_host_that_wakes_to_find_itself_replaced_takes_no_visit(lab, network, 
     assert not service(first)["reachable"]
     assert {answerer(client, address, user) for user in earlier} == {b"2"}
     eventually(lambda: has_given_way(first))
-    assert service(first)["joined"] == joined and "giving up" not in second.log.read_text()
+    assert sessions_begun(first) == begun and "giving up" not in second.log.read_text()
 
 
 def test_a_lone_host_that_wakes_serves_again(lab, network, client):
@@ -147,12 +153,12 @@ def test_a_host_that_was_cut_off_and_replaced_displaces_nobody(lab, network, cli
     valve.break_links()
     second = replace(lab, network, first, "--take-over")
     eventually(lambda: second.status()["healthy"] and service(second)["revision"])
-    joined = service(first)["joined"]
+    begun = sessions_begun(first)
     time.sleep(11)
     valve.release()
     eventually(lambda: has_given_way(first))
     assert [answerer(client, first.address, user) for user in ("earlier", "new")] == [b"2", b"2"]
-    assert service(first)["joined"] == joined and "giving up" not in second.log.read_text()
+    assert sessions_begun(first) == begun and "giving up" not in second.log.read_text()
 
 
 def stream_older_than_its_hosts_points(lab, network, valve):
