@@ -1,5 +1,6 @@
 #include "service/membership.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <list>
@@ -55,7 +56,7 @@ class MembershipTest : public testing::Test {
       one.note_looked(one.edition(), true);
       return true;
     }
-    if (one.may_publish() && one.take_change()) {
+    if (one.may_publish() && &one != cannot_publish && one.take_change()) {
       if (written_by != &one) one.merge(descriptor);
       written_by = &one;
       descriptor = one.contents();
@@ -117,6 +118,7 @@ class MembershipTest : public testing::Test {
 
   std::list<Membership> all;
   std::set<const Membership*> silent;
+  const Membership* cannot_publish = nullptr;
   DescriptorContents descriptor;
   // Any other is shown it first.
   const Membership* written_by = nullptr;
@@ -377,6 +379,67 @@ TEST_F(MembershipTest, ACopyOfAWholeMachineIsNotTakenForARestart) {
   silent.clear();
   watch(copy, first);
   EXPECT_EQ(roles(), "S--");
+}
+
+// A known issue: the promise is expected to fail.
+TEST_F(MembershipTest, AHostThatCannotPublishCanKeepItsStandbyIdle) {
+  Membership& first = start(kPlain);
+  Membership& standby = start(kStandby);
+  cannot_publish = &first;
+  first.set_points({{.token = {{9}}}});
+  watch(standby, first);
+  const auto is_reachable = [&] {
+    return std::ranges::any_of(all, [&](const Membership& host) {
+      const Instance* entry = find_instance(descriptor, host.self().id);
+      return host.role() == Role::kServing && entry != nullptr &&
+             entry->points == host.self().points;
+    });
+  };
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_reachable()), "is_reachable");
+
+  // Its death would be the lesser fault.
+  silent.insert(&first);
+  watch(standby, first);
+  EXPECT_TRUE(is_reachable());
+}
+
+// A known issue: the promise is expected to fail.
+TEST_F(MembershipTest, AHostWhoseLineStallsBrieflyCanServeARevokedClient) {
+  const DhPublic client{{1}};
+  ServiceConfig with_client = kShared;
+  with_client.clients = {client};
+  Membership& stalled = start(with_client);
+  Membership& other = start(with_client);
+  silent.insert(&stalled);
+  other.set_revoked(client, true, now);
+  settle();
+  ASSERT_EQ(other.unconfirmed(), std::vector{stalled.self().id});
+
+  // The stall is too short to count as an absence, and the backlog comes before the next knock.
+  silent.clear();
+  settle();
+  const auto serves_client = [&] {
+    return stalled.role() == Role::kServing && std::ranges::count(*stalled.readers(), client) > 0;
+  };
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(serves_client()), "serves_client");
+
+  watch(other, stalled);
+  EXPECT_FALSE(serves_client());
+}
+
+// A known issue: the promise is expected to fail.
+TEST_F(MembershipTest, ACloneThatStartsWhileTheOriginalIsCutOffCanServeBesideIt) {
+  Membership& original = start(kPlain, 7);
+  silent.insert(&original);
+  Membership& clone = start(kPlain, 7);
+  silent.clear();
+  // The clone has dropped the original, which has never heard of it, so neither knocks.
+  ASSERT_FALSE(step(original) || step(clone));
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(roles(), "SS"), "roles");
+
+  original.note_absence(true);
+  settle();
+  EXPECT_EQ(roles(), "-S");
 }
 
 TEST_F(MembershipTest, TheSeventeenthIsLeftOutAfterAnyThatAreSilent) {
