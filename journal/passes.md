@@ -99,6 +99,10 @@ Waiting for those words slows the onset: `surge-small` then served 64 a second w
 It met both goals again once each word brought two more polls, the least share was 0.1 and not 0.05, and growth quickened after 6 calm samples and not 9. Those three were not tried apart, and **only that scenario's seed 1 has been run since.**
 Before either review, the full `surge5-packets` served 203 a second on seed 21, with no owed fetch failed, and met its goals for the time after.
 
+A third reading found that those words were counted in the order of arrival. One lying middle could save up seven questions over minutes, and answer them together while it delayed the guard's line.
+One word in 5 s also let lateness keep a price up for good. Words now count by their question's number, and lateness prolongs nothing without three of them. Both attacks are unit tests that failed before.
+With that, `surge-small` serves 70, 52 and 47 a second on seeds 1 to 3, against its goal of 56, and every visit from 20 s after on all three. So the seed that was tuned on flatters it.
+
 A fork whose trunk ended between its two cells also crashed the relay. Two scenarios found that.
 
 ## The old rules, beside admission

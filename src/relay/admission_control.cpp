@@ -23,6 +23,9 @@ constexpr int kEnoughEvidence = 6;
 // But it may be this relay's own line, which anyone can fill. So most of the last answers
 // must also have told of a queue.
 constexpr std::size_t kEnoughWords = 7;
+constexpr std::size_t kWordsKept = 12;
+// With fewer, lateness does not prolong the rationing either.
+constexpr std::size_t kConfirmingWords = 3;
 constexpr std::size_t kSamplesKept = 5;
 
 // The median queue that is aimed at, and how much more halves the share.
@@ -59,7 +62,8 @@ void AdmissionControl::alarm() {
   if (tick_.running()) return;
   samples_.clear();
   evidence_ = 0;
-  words_.reset();
+  words_.clear();
+  stale_ = newest_;
   quick_until_ = scheduler_.now() + kQuickFor / 2;
   for (int i = 0; i < kFollowUps; ++i) poll_();
   await_poll();
@@ -81,11 +85,12 @@ void AdmissionControl::await_poll() {
 }
 
 void AdmissionControl::hear(const PressurePoll::Sample& sample) {
-  if (!tick_.running()) return;
-  if (sample.queue > kTarget) {
-    alert_until_ = confirmed_until_ = scheduler_.now() + kAlertFor;
+  if (!tick_.running()) {
+    newest_ = std::max(newest_, sample.number);
+    return;
   }
-  if (sample.answered) words_ = words_ << 1 | decltype(words_)(sample.queue > kTarget ? 1 : 0);
+  if (sample.number <= stale_) return;
+  if (sample.answered) note_word(sample);
   if (!rationing_ && evidence_ == kEnoughEvidence && sample.queue > kTarget) {
     for (int i = 0; i < kFollowUps; ++i) poll_();
   }
@@ -98,8 +103,21 @@ void AdmissionControl::hear(const PressurePoll::Sample& sample) {
     std::ranges::replace_if(
         samples_, [&](const auto& old) { return old.number == sample.number; }, sample);
   }
-  if (!rationing_ && evidence_ == kEnoughEvidence && words_.count() >= kEnoughWords)
+  if (!rationing_ && evidence_ == kEnoughEvidence && words_of_a_queue() >= kEnoughWords)
     begin_rationing();
+}
+
+// In the order of asking, or one liar could save up its questions and answer them together.
+void AdmissionControl::note_word(const PressurePoll::Sample& sample) {
+  words_[sample.number] = sample.queue > kTarget;
+  if (words_.size() > kWordsKept) words_.erase(words_.begin());
+  if (sample.queue <= kTarget) return;
+  alert_until_ = scheduler_.now() + kAlertFor;
+  if (words_of_a_queue() >= kConfirmingWords) confirmed_until_ = alert_until_;
+}
+
+std::size_t AdmissionControl::words_of_a_queue() const {
+  return std::ranges::count_if(words_, [](const auto& word) { return word.second; });
 }
 
 // By how much to cut the share for now, so that the queues drain.
@@ -156,7 +174,7 @@ void AdmissionControl::adjust() {
   }
   const double haste = 1 + std::max(++calm_in_a_row_ - kLongCalm, 0) / 3.0;
   share_ = std::min(share_ + kGrowth * steps * haste * std::sqrt(share_), 1.0);
-  if (share_ < 1 || evidence_ > 0) return;
+  if (share_ < 1 || (evidence_ > 0 && scheduler_.now() < confirmed_until_)) return;
   rationing_ = false;
   ended_at_ = scheduler_.now();
 }

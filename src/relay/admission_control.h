@@ -1,7 +1,7 @@
 #pragma once
 
-#include <bitset>
 #include <deque>
+#include <map>
 
 #include "base/random.h"
 #include "relay/pressure_poll.h"
@@ -29,6 +29,8 @@ class AdmissionControl {
   Duration poll_gap() const;
   void await_poll();
   double relief() const;
+  void note_word(const PressurePoll::Sample& sample);
+  std::size_t words_of_a_queue() const;
   void count(bool full);
   void begin_rationing();
   void adjust();
@@ -43,8 +45,10 @@ class AdmissionControl {
   Time quick_until_ = Time::min();
   Time alert_until_ = Time::min();
   Time confirmed_until_ = Time::min();
-  // Which of the last answers told of a queue.
-  std::bitset<12> words_;
+  // Whether each of the newest questions that were answered was told of a queue, by its number.
+  std::map<std::uint64_t, bool> words_;
+  // Questions up to this one were asked before these polls began.
+  std::uint64_t stale_ = 0;
   // Samples that were full less the others, within bounds.
   int evidence_ = 0;
   int calm_in_a_row_ = 0;

@@ -97,5 +97,28 @@ TEST_F(AdmissionControlTest, NorDoesItWithAFewMiddlesThatTellOfAQueue) {
   EXPECT_LE(moved, 1);
 }
 
+TEST_F(AdmissionControlTest, NorDoesItWithAnswersThatOneLiarHasSavedUp) {
+  for (const Duration pause : {Duration(0s), Duration(1min)}) {
+    const std::uint64_t first_held = polls_ + 1;
+    every_middle_says(0s);
+    priced_share(1min);
+    clock_.advance(pause);
+    answer_ = [] { return Sample{.late = 1s}; };
+    control_.alarm();
+    clock_.advance(500ms);
+    for (std::uint64_t held = 0; held < 12; ++held)
+      control_.hear({.number = first_held + held, .queue = 1s, .answered = true});
+    EXPECT_EQ(control_.terms().effort, 0);
+  }
+}
+
+TEST_F(AdmissionControlTest, LatenessAndOneLiarDoNotKeepAPriceUp) {
+  every_middle_says(300ms);
+  ASSERT_GT(priced_share(3s), 0);
+  answer_ = [this] { return Sample{.queue = polls_ % 8 == 0 ? 1s : 0s, .late = 1s}; };
+  priced_share(3min);
+  EXPECT_EQ(priced_share(1min), 0);
+}
+
 }  // namespace
 }  // namespace lh
