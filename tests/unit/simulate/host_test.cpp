@@ -159,14 +159,16 @@ struct LostHost : OneHost, testing::WithParamInterface<int> {
       run_for(lasting);
       return cells() - before;
     };
-    // What an idle host and client send in that time is none of the visit's doing.
-    const std::uint64_t at_rest = cells();
-    run_for(kLongestVisit);
-    const std::uint64_t upkeep = cells() - at_rest;
     const std::uint64_t good = cost_of_visit(2s);
     loss();
     run_for(1s);
-    const std::uint64_t dead = cost_of_visit(kLongestVisit) - upkeep;
+    std::uint64_t dead = cost_of_visit(kLongestVisit);
+    // On the larger network, leave out what is sent in as long a time with no visit.
+    if (GetParam() > 24) {
+      const std::uint64_t at_rest = cells();
+      run_for(kLongestVisit);
+      dead -= cells() - at_rest;
+    }
     RecordProperty("cells", fmt::format("{} against {}", dead, good));
     EXPECT_EQ(served, 1);
     return static_cast<double>(dead) / static_cast<double>(good);

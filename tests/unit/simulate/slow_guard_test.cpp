@@ -73,10 +73,15 @@ TEST(SlowGuard, AHostIsNotOfflineThoughItsGuardIsTooSlowToKeepItsLinks) {
 
 // A known issue: the promise is expected to fail.
 TEST(SlowGuard, VisitsCanTimeOutIfAGuardIsTooSlowToKeepItsLinks) {
-  // With this seed a ring is announced just as the line slows.
-  int timeouts = count(visits_behind(60, Standbys::kOutOfReach, 2), "timeout");
+  int timeouts = 0;
   for (std::uint64_t seed = 1; seed <= 8 && timeouts == 0; ++seed)
     timeouts = count(visits_behind(20, Standbys::kOutOfReach, seed), "timeout");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(timeouts, 0), "timeouts");
+}
+
+// A known issue. With this seed a ring is announced just as the line slows.
+TEST(SlowGuard, VisitsCanTimeOutIfAGuardIsMarkedDownAgainAndAgain) {
+  const int timeouts = count(visits_behind(60, Standbys::kOutOfReach, 2), "timeout");
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(timeouts, 0), "timeouts");
 }
 
