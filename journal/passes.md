@@ -105,6 +105,22 @@ With that, `surge-small` serves 70, 52 and 47 a second on seeds 1 to 3, against 
 
 A fork whose trunk ended between its two cells also crashed the relay. Two scenarios found that.
 
+## What admission and nine seats are worth on slow relays
+
+`steady220-relay-cpu` missed its goal, and we took that for a regression caused by admission. It was not: the scenario is past capacity with or without it. Seed 101, one run each.
+
+| Build | Served | Owed fetches that failed | False errors |
+|---|---|---|---|
+| c082362: seven seats, and the old load rules | 48% | 55 | 4 |
+| Nine seats, admission | 74% | 0 | 30 |
+| The same, after a warm-up of 230 s and not 130 | 84% | 0 | 0 |
+| Seven seats, admission | **94%** | 0 | 0 |
+| Nine seats, no admission | 13% | 54 | 7 |
+| Seven seats, no admission | 31% | 76 | 8 |
+
+So admission is worth about 60 points, and nine seats cost 10 to 20. With nine, hosts are still publishing when the traffic starts, and some services are `not_found` until they have.
+Nine seats buy fetches after a loss of a tenth (0.8% of arcs without a quorum, against 2.6%), which visits do not need. That trade was settled on message counts alone, and should be weighed again on more seeds.
+
 ## The old rules, beside admission
 
 | Off | `surge-small`, seed 2, served a second | `collapse-small`, seeds 2 and 3 | Verdict |

@@ -118,6 +118,8 @@ A quarter of the packets are TCP's repeats, and up to a third are relays' dials,
 | That, and marks are not sent early | 64% | 8% | 62,000 |
 | No early marks, and relays heed no mark and ping all the dead | 34% | 0 | 111,000 |
 
+On the full `cut-packets`, seed 101, with admission, 97.7% are served with early marks and 99.5% without: 81% and 96% in the worst slice. That is with guards that have lag already skipping them.
+
 So early marks make this collapse come sooner, but do not cause it. They cost over five packets for each client within 5 s, a fifth of the limit, and **`cut-3000-relays` has not been run with them.** Untried: put relays' dials under the shared window. A guard that has lag now sends no early marks; what that gains here is not measured.
 
 ## Left as they were
