@@ -2,6 +2,8 @@ set(LH_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undef
 
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers)
 add_compile_options(-fstack-protector-strong -fstack-clash-protection)
+# The layers go into the shared library too, where nothing may stand in for their functions.
+add_compile_options(-fPIC -fno-semantic-interposition)
 add_compile_definitions(_GLIBCXX_ASSERTIONS LH_VERSION="${PROJECT_VERSION}")
 add_link_options(-Wl,-z,relro,-z,now)
 set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1")
