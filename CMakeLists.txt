@@ -16,7 +16,7 @@ include(cmake/Layers.cmake)
 
 # Each layer can include only what it lists here, and what those list.
 layer(base USES sodium text)
-layer(crypto USES base libcrypto gcrypt)
+layer(crypto USES base aws_lc libcrypto gcrypt)
 layer(runtime USES crypto Threads::Threads lmdb)
 layer(wire USES crypto)
 layer(roster USES wire)

@@ -53,12 +53,17 @@ set(linked libboost-dev=BSL-1.0 libcli11-dev=BSD-3-Clause libfmt-dev=MIT
            libseccomp-dev=LGPL-2.1-only
            libsodium-dev=ISC libspdlog-dev=MIT libtomlplusplus-dev=MIT nlohmann-json3-dev=MIT
            libstdc++-${gcc_major}-dev=GPL-3.0-or-later-WITH-GCC-exception-3.1)
-install(FILES ${openssl}/copyright OPTIONAL DESTINATION ${CMAKE_INSTALL_DOCDIR}/licences
-        RENAME openssl)
 set(libraries "")
-if(EXISTS ${openssl}/version)
-  file(STRINGS ${openssl}/version version)
-  string(APPEND libraries "  openssl ${version}: Apache-2.0\n")
+macro(built_from_source name folder licence)
+  if(EXISTS "${folder}/version")
+    install(FILES ${folder}/copyright DESTINATION ${CMAKE_INSTALL_DOCDIR}/licences RENAME ${name})
+    file(STRINGS ${folder}/version version)
+    string(APPEND libraries "  ${name} ${version}: ${licence}\n")
+  endif()
+endmacro()
+built_from_source(openssl "${openssl}" Apache-2.0)
+if(aws_lc)
+  built_from_source(rust-aws-lc-sys "${aws_lc}" "ISC and Apache-2.0 and MIT and BSD-3-Clause")
 endif()
 foreach(entry ${linked})
   string(REPLACE "=" ";" entry ${entry})

@@ -4,7 +4,7 @@ build_packages=(
   g++ cmake ninja-build libboost-dev libcli11-dev libfmt-dev libgcrypt20-dev liblmdb-dev
   libseccomp-dev libsodium-dev libspdlog-dev libtomlplusplus-dev nlohmann-json3-dev
 )
-# For scripts/openssl.
+# For scripts/debian-source.sh.
 build_packages+=(debian-archive-keyring dpkg-dev make perl)
 demo_packages=(curl python3)
 test_packages=(

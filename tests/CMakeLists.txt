@@ -28,6 +28,14 @@ foreach(name ${folders})
   endforeach()
 endforeach()
 
+# The key agreements of a build that has no AWS-LC. These objects take the place of the layer's.
+add_executable(crypto_fallback_test unit/crypto/dh_test.cpp unit/crypto/kem_test.cpp
+               ../src/crypto/dh.cpp ../src/crypto/kem_openssl.cpp)
+target_link_libraries(crypto_fallback_test PRIVATE crypto GTest::gtest_main)
+set_target_properties(crypto_fallback_test PROPERTIES EXPORT_COMPILE_COMMANDS OFF)
+add_test(NAME crypto_fallback COMMAND crypto_fallback_test
+         --gtest_output=xml:${PROJECT_BINARY_DIR}/reports/crypto_fallback.xml)
+
 target_compile_definitions(crypto_test PRIVATE LH_VECTORS="${PROJECT_SOURCE_DIR}/../shared/vectors")
 target_compile_definitions(wire_test PRIVATE LH_GOLDEN="${CMAKE_CURRENT_SOURCE_DIR}/unit/wire/golden.txt")
 # Seats are marked by the real rules.

@@ -2,17 +2,29 @@
 
 #include <sodium.h>
 
+#ifdef LH_AWS_LC
+#include <openssl/curve25519.h>
+#endif
+
 namespace lh {
 
 DhKey::DhKey(const Secret& secret) : secret_(secret) {
+#ifdef LH_AWS_LC
+  X25519_public_from_private(public_.bytes.data(), secret_.bytes.data());
+#else
   crypto_scalarmult_base(public_.bytes.data(), secret_.bytes.data());
+#endif
 }
 
 std::optional<Secret> DhKey::agree(const DhPublic& theirs) const {
   Secret shared;
-  if (crypto_scalarmult(shared.bytes.data(), secret_.bytes.data(), theirs.bytes.data()) != 0) {
-    return std::nullopt;
-  }
+#ifdef LH_AWS_LC
+  const bool agreed = X25519(shared.bytes.data(), secret_.bytes.data(), theirs.bytes.data()) == 1;
+#else
+  const bool agreed =
+      crypto_scalarmult(shared.bytes.data(), secret_.bytes.data(), theirs.bytes.data()) == 0;
+#endif
+  if (!agreed) return std::nullopt;
   return shared;
 }
 

@@ -17,11 +17,12 @@ foreach(name
   list(APPEND sources ${src}/${name}.cpp)
 endforeach()
 
+use_aws_lc()
 add_executable(fuzz ${sources})
 target_include_directories(fuzz PRIVATE ${src} ${PROJECT_SOURCE_DIR}/tests)
 target_compile_options(fuzz PRIVATE -fsanitize=fuzzer-no-link -fno-access-control)
 target_link_options(fuzz PRIVATE -fsanitize=fuzzer)
-target_link_libraries(fuzz PRIVATE sodium text libcrypto gcrypt lmdb Threads::Threads)
+target_link_libraries(fuzz PRIVATE sodium text aws_lc libcrypto gcrypt lmdb Threads::Threads)
 target_precompile_headers(fuzz PRIVATE
   <algorithm> <chrono> <deque> <filesystem> <functional> <list> <map> <memory> <optional> <span>
   <unordered_map> <unordered_set> <variant> <vector>)

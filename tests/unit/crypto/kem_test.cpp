@@ -1,13 +1,11 @@
 #include "crypto/kem.h"
 
 #include <gtest/gtest.h>
-#include <openssl/core_names.h>
 #include <openssl/evp.h>
-#include <openssl/rand.h>
+#include <sodium.h>
 
 #include "base/random.h"
 #include "crypto/sha256.h"
-#include "vectors.h"
 
 namespace lh {
 namespace {
@@ -38,9 +36,9 @@ TEST(Kem, MatchesThePublishedVectors) {
                   "22ddb185d097bbf15e84e745d02ec3cc2fe03e35cecca7066db063673c10a683",
                   "5f0c5d9f39d3e724b5a2bd54e69e360f72ffab5d4d6cc5e572fecba80acd4796"},
        }) {
-    const KemKey key(unhex_as<Secret>(vector.d), unhex_as<Secret>(vector.z));
+    const KemKey key(*parse_hex<Secret>(vector.d), *parse_hex<Secret>(vector.z));
     EXPECT_EQ(sha256_of(key.public_key().bytes), vector.key);
-    const auto sent = encapsulate(key.public_key(), unhex_as<Secret>(vector.coins)).value();
+    const auto sent = encapsulate(key.public_key(), parse_hex<Secret>(vector.coins)).value();
     EXPECT_EQ(sha256_of(sent.ciphertext.bytes), vector.ciphertext);
     EXPECT_EQ(to_hex(sent.secret.bytes), vector.secret);
     EXPECT_EQ(key.decapsulate(sent.ciphertext), sent.secret);
@@ -62,21 +60,41 @@ TEST(Kem, AChangedOrInventedCiphertextGivesAnotherSecret) {
 // The library's manual allows chosen coins only in tests.
 TEST(Kem, TheLibraryDrawsItsOwnCoins) {
   const KemPublic key = KemKey::generate().public_key();
-  EVP_RAND_CTX* const generator = RAND_get0_public(nullptr);
-  const auto with = [](const char* name, unsigned& value) {
-    return std::array{OSSL_PARAM_construct_uint(name, &value), OSSL_PARAM_construct_end()};
-  };
-  const auto reseedings = [&] {
-    unsigned count = 0;
-    EVP_RAND_CTX_get_params(generator, with(OSSL_DRBG_PARAM_RESEED_COUNTER, count).data());
-    return count;
-  };
-  unsigned each = 1;
-  ASSERT_EQ(EVP_RAND_CTX_set_params(generator, with(OSSL_DRBG_PARAM_RESEED_REQUESTS, each).data()),
-            1);
-  const unsigned before = reseedings();
-  ASSERT_TRUE(encapsulate(key) && encapsulate(key));
-  EXPECT_GT(reseedings(), before);
+  randombytes_implementation stuck = randombytes_sysrandom_implementation;
+  stuck.buf = sodium_memzero;
+  randombytes_set_implementation(&stuck);
+  EXPECT_EQ(Secret::generate(), Secret::generate());
+  EXPECT_NE(encapsulate(key).value().secret, encapsulate(key).value().secret);
+  randombytes_set_implementation(&randombytes_sysrandom_implementation);
+}
+
+std::shared_ptr<EVP_PKEY> in_openssl(const KemPublic& key) {
+  return {EVP_PKEY_new_raw_public_key_ex(nullptr, "ML-KEM-768", nullptr, key.bytes.data(),
+                                         key.bytes.size()),
+          EVP_PKEY_free};
+}
+
+TEST(Kem, EncapsulatesAsOpensslDoes) {
+  for (int round = 0; round < 500; ++round) {
+    const KemKey key = KemKey::generate();
+    Secret coins = Secret::generate();
+    const std::array chosen{OSSL_PARAM_construct_octet_string("ikme", coins.bytes.data(), 32),
+                            OSSL_PARAM_construct_end()};
+    const std::shared_ptr<EVP_PKEY_CTX> context(
+        EVP_PKEY_CTX_new_from_pkey(nullptr, in_openssl(key.public_key()).get(), nullptr),
+        EVP_PKEY_CTX_free);
+    Encapsulated theirs;
+    std::size_t ciphertext_size = theirs.ciphertext.bytes.size();
+    std::size_t secret_size = theirs.secret.bytes.size();
+    ASSERT_EQ(EVP_PKEY_encapsulate_init(context.get(), chosen.data()), 1);
+    ASSERT_EQ(EVP_PKEY_encapsulate(context.get(), theirs.ciphertext.bytes.data(), &ciphertext_size,
+                                   theirs.secret.bytes.data(), &secret_size),
+              1);
+    const Encapsulated ours = encapsulate(key.public_key(), coins).value();
+    ASSERT_EQ(ours.ciphertext, theirs.ciphertext);
+    ASSERT_EQ(ours.secret, theirs.secret);
+    ASSERT_EQ(key.decapsulate(theirs.ciphertext), theirs.secret);
+  }
 }
 
 KemPublic with_number(KemPublic key, std::size_t index, unsigned value) {
@@ -88,13 +106,6 @@ KemPublic with_number(KemPublic key, std::size_t index, unsigned value) {
   return key;
 }
 
-bool openssl_takes(const KemPublic& key) {
-  EVP_PKEY* taken = EVP_PKEY_new_raw_public_key_ex(nullptr, "ML-KEM-768", nullptr, key.bytes.data(),
-                                                   key.bytes.size());
-  EVP_PKEY_free(taken);
-  return taken != nullptr;
-}
-
 // A key that passed our check and failed the library's would end the process.
 TEST(Kem, RefusesExactlyTheKeysThatTheLibraryDoes) {
   const KemPublic sound = KemKey::generate().public_key();
@@ -102,7 +113,8 @@ TEST(Kem, RefusesExactlyTheKeysThatTheLibraryDoes) {
     for (const unsigned value : {0U, 3328U, 3329U, 4095U}) {
       const KemPublic key = with_number(sound, index, value);
       ASSERT_EQ(is_well_formed(key), value < 3329) << index << " " << value;
-      ASSERT_EQ(openssl_takes(key), value < 3329) << index << " " << value;
+      ASSERT_EQ(in_openssl(key) != nullptr, value < 3329) << index << " " << value;
+      ASSERT_EQ(encapsulate(key).has_value(), value < 3329) << index << " " << value;
     }
   }
   EXPECT_FALSE(encapsulate(with_number(sound, 767, 3329)));

@@ -58,34 +58,6 @@ TEST(Signing, RefusesTheSignatureThatTheNeutralKeyGivesEveryMessage) {
 }
 
 // RFC 7748, section 6.1.
-TEST(DhKey, MatchesThePublishedExample) {
-  const DhKey alice(
-      *parse_hex<Secret>("77076d0a7318a57d3c16c17251b26645df4c2f87ebc0992ab177fba51db92c2a"));
-  const auto bob =
-      parse_hex<DhPublic>("de9edb7d7b7dc1b4d35b61c2ece435373f8343c85b78674dadfc7e146f882b4f");
-  EXPECT_EQ(to_hex(alice.public_key().bytes),
-            "8520f0098930a754748b7ddcb43ef75a0dbf3a0d26381af4eba4a98eaa9b4e6a");
-  EXPECT_EQ(to_hex(alice.agree(*bob).value().bytes),
-            "4a5d9d5ba4ce2de1728e3bf480350f25e07e21c947d19e3376f09b3c1e161742");
-}
-
-TEST(DhKey, RefusesEveryFormOfEveryPointOfSmallOrder) {
-  const DhKey key = DhKey::generate();
-  for (const char* hex : {"0000000000000000000000000000000000000000000000000000000000000000",
-                          "0100000000000000000000000000000000000000000000000000000000000000",
-                          "e0eb7a7c3b41b8ae1656e3faf19fc46ada098deb9c32b1fd866205165f49b800",
-                          "5f9c95bca3508c24b1d0b1559c83ef5b04445cc4581c8e86d8224eddd09f1157",
-                          "ecffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
-                          "edffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
-                          "eeffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f"}) {
-    DhPublic weak;
-    ASSERT_TRUE(from_hex(hex, weak.bytes));
-    EXPECT_FALSE(key.agree(weak)) << hex;
-    weak.bytes.back() |= 0x80;
-    EXPECT_FALSE(key.agree(weak)) << hex;
-  }
-}
-
 TEST(LinkKey, IsTheSameFromTheSecretAndFromTheId) {
   const NodeKey node(Secret::generate());
   const DhKey caller = DhKey::generate();
