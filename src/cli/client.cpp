@@ -2,13 +2,13 @@
 
 #include <nlohmann/json.hpp>
 
-#include "access/access.h"
 #include "base/log.h"
 #include "cli/commands.h"
 #include "daemon/daemon.h"
 #include "daemon/serve_config.h"
 #include "daemon/visiting.h"
 #include "door/forward.h"
+#include "node/node.h"
 #include "proxy/http_proxy.h"
 
 namespace lh {
@@ -29,8 +29,7 @@ std::optional<Endpoint> listening_at(const Setting& setting) {
 int run_client(const Arguments& arguments) {
   const AccessSettings settings = read_access(arguments);
   Client::Options options{
-      .origin = Origin::Options{.network = NetworkFile::load(arguments["network"].path()),
-                                .source = settings.source},
+      .origin = Origin::Options{.network = NetworkFile::load(arguments["network"].path())},
       .socks = listening_at(arguments["socks"]),
       .http = listening_at(arguments["http"])};
   if (arguments.flag("extended-errors")) options.socks_replies = Socks::Replies::kExtended;
@@ -62,12 +61,8 @@ int run_client(const Arguments& arguments) {
   }
   const bool ends_unused = arguments.flag("until-unused");
   Daemon daemon(arguments, "client");
-  options.origin.state = daemon.state();
-  Access access(daemon.loop(), daemon.state(), settings);
-  options.origin.route = &access;
-  KeyReader keys(daemon.loop(), daemon.state());
-  options.key_reader = &keys;
-  Client client(daemon.loop(), options);
+  node::Node node(daemon.loop(), daemon.state(), settings);
+  Client& client = node.start_client(daemon.state(), options);
   client.on_ready = [&] { daemon.print("ready"); };
   answer_fetches(daemon.control(), client);
   answer_checks(daemon.control(), client);

@@ -1,7 +1,6 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
-#include "access/access.h"
 #include "base/error.h"
 #include "base/log.h"
 #include "cli/commands.h"
@@ -11,6 +10,7 @@
 #include "daemon/replacement.h"
 #include "daemon/serve_config.h"
 #include "daemon/serve_control.h"
+#include "node/node.h"
 
 namespace lh {
 namespace {
@@ -139,7 +139,6 @@ class Tenure {
 int serve(const Arguments& arguments) {
   Host::Options options;
   const AccessSettings settings = read_access(arguments);
-  options.source = settings.source;
   options.pin_third_hop = arguments.flag("pin-third-hop");
   options.points_at_seats = !arguments.flag("separate-hello");
   options.threads = read_threads(arguments) - 1;
@@ -155,10 +154,8 @@ int serve(const Arguments& arguments) {
   const bool keeps_place = loan.lender && (!given.takes_over || loan.terms.at("take-over") == true);
   for (ServiceConfig& service : options.services) service.replaces = keeps_place;
   daemon.watch_disk();
-  options.state = daemon.state();
-  Access access(daemon.loop(), daemon.state(), settings);
-  options.route = &access;
-  Host host(daemon.loop(), options);
+  node::Node node(daemon.loop(), daemon.state(), settings);
+  Host& host = node.start_host(daemon.state(), options);
   warn_of_loopback(std::exchange(options.services, {}));
   HostControl control(daemon.loop(), host, daemon.control(), daemon.state());
   // Standard output often ends on a disk, so an added service's address goes only to its maker.

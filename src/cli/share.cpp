@@ -4,7 +4,6 @@
 
 #include <nlohmann/json.hpp>
 
-#include "access/access.h"
 #include "base/error.h"
 #include "cli/commands.h"
 #include "crypto/address.h"
@@ -13,7 +12,7 @@
 #include "drop/inbox.h"
 #include "drop/server.h"
 #include "drop/shared_files.h"
-#include "service/host.h"
+#include "node/node.h"
 
 namespace lh {
 namespace {
@@ -52,14 +51,11 @@ int serve_site(const Arguments& arguments, const std::string& role, const drop::
   options.new_addresses = true;
   options.network = NetworkFile::load(arguments["network"].path());
   const AccessSettings settings = read_access(arguments);
-  options.source = settings.source;
   Daemon daemon(arguments, role);
   daemon.end_with_terminal();
-  options.state = daemon.state();
-  Access access(daemon.loop(), daemon.state(), settings);
-  options.route = &access;
+  node::Node node(daemon.loop(), daemon.state(), settings);
   drop::Server server(daemon.loop(), make_site(daemon));
-  Host host(daemon.loop(), options);
+  Host& host = node.start_host(daemon.state(), options);
   ServiceConfig service;
   service.name = role;
   service.ports[kHttpPort].built_in = std::bind_front(&drop::Server::connect, &server);

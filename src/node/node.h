@@ -1,0 +1,37 @@
+#pragma once
+
+#include "access/access.h"
+#include "client/client.h"
+#include "node/switched_route.h"
+#include "runtime/system_loop.h"
+#include "service/host.h"
+
+namespace lh::node {
+
+// A client, a host or one of each, with the way by which they reach the network. The daemons and
+// the library both run one. The two roles share nothing but that way: each has its own folder, and
+// so its own pins, links and roster.
+class Node {
+ public:
+  // The caller has locked `state`. Throws as Access does.
+  Node(SystemLoop& loop, const Path& state, const AccessSettings& access);
+
+  // Once each, with the role's folder. The source, the route and the reader of keys are filled in
+  // here. They throw as the role's constructor does.
+  Client& start_client(const Path& state, Client::Options options);
+  Host& start_host(const Path& state, Host::Options options);
+  // Null until it is started.
+  Client* client() { return client_ ? &*client_ : nullptr; }
+  Host* host() { return host_ ? &*host_ : nullptr; }
+
+ private:
+  SystemLoop& loop_;
+  const std::optional<Endpoint> source_;
+  Access access_;
+  SwitchedRoute route_{loop_, access_};
+  std::optional<KeyReader> keys_;
+  std::optional<Client> client_;
+  std::optional<Host> host_;
+};
+
+}  // namespace lh::node

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <list>
+
+#include "link/route.h"
+
+namespace lh {
+
+// A route whose connections can all be cut at once. It must outlive them.
+class SwitchedRoute final : public Route {
+ public:
+  SwitchedRoute(Scheduler& scheduler, Route& inner) : scheduler_(scheduler), inner_(inner) {}
+
+  // Resets every connection and makes no other. Their users see only silence, and so try nothing.
+  void switch_off();
+  // Those connections now fail, and the dials that were waiting begin.
+  void switch_on();
+  bool is_on() const { return on_; }
+
+  Opening open(const NodeId& id, const Endpoint& address, Opened opened) override;
+  bool allows(const NodeId& id, const Endpoint& address) const override {
+    return inner_.allows(id, address);
+  }
+  bool is_direct() const override { return inner_.is_direct(); }
+  std::vector<Bridge> bridges() const override { return inner_.bridges(); }
+  std::string advice() const override { return inner_.advice(); }
+
+ private:
+  class Member;
+  class Attempt;
+  class Connection;
+
+  Scheduler& scheduler_;
+  Route& inner_;
+  bool on_ = true;
+  std::list<Member*> members_;
+};
+
+}  // namespace lh
