@@ -20,6 +20,7 @@ int main(int argc, char** argv) {
       lh::reload_command(),
       lh::restart_command(),
       lh::rejoin_command(),
+      lh::sleep_command(), lh::wake_command(), lh::network_changed_command(),
       lh::publish_command(),
       lh::fetch_command(),
       lh::check_command(),

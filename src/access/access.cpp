@@ -66,7 +66,8 @@ Transport::Options transport_options(const AccessSettings& access, const Path& s
 Access::Access(Loop& loop, const Path& state, AccessSettings settings)
     : loop_(loop), settings_(std::move(settings)) {
   keep_route(state, settings_);
-  if (!settings_.bridges.empty()) transport_.emplace(loop, transport_options(settings_, state));
+  if (settings_.bridges.empty() || settings_.transport_proxy) return;
+  transport_.emplace(loop, transport_options(settings_, state));
 }
 
 bool Access::was_indirect(const Path& state) { return exists(state / kIndirectMark); }
@@ -77,11 +78,11 @@ const BridgeLine* Access::find_bridge(const NodeId& id) const {
 }
 
 bool Access::allows(const NodeId& id, const Endpoint& address) const {
-  return transport_ ? find_bridge(id) != nullptr : settings_.allows_port(address.port);
+  return uses_bridges() ? find_bridge(id) != nullptr : settings_.allows_port(address.port);
 }
 
 Route::Opening Access::open(const NodeId& id, const Endpoint& address, Opened opened) {
-  if (transport_) return open_bridge(*find_bridge(id), std::move(opened));
+  if (uses_bridges()) return open_bridge(*find_bridge(id), std::move(opened));
   if (!settings_.proxy) return open_directly(address, std::move(opened));
   return std::make_shared<ProxyDial>(
       loop_, *settings_.proxy, address, settings_.source,
@@ -104,7 +105,8 @@ Route::Opening Access::open_directly(const Endpoint& address, Opened opened) {
 
 // The bridge's arguments ride in the SOCKS login, whose password may not be empty.
 Route::Opening Access::open_bridge(const BridgeLine& bridge, Opened opened) {
-  const Transport::Method* method = transport_.value().method(bridge.method);
+  const Transport::Method given{.address = settings_.transport_proxy.value_or(Endpoint())};
+  const Transport::Method* method = transport_ ? transport_->method(bridge.method) : &given;
   if (method == nullptr) {
     auto refusal = std::make_shared<Timer>(loop_);
     refusal->start(0s, [opened = std::move(opened)] { opened(nullptr); });
@@ -132,6 +134,9 @@ std::vector<Route::Bridge> Access::bridges() const {
 }
 
 std::string Access::advice() const {
+  if (settings_.transport_proxy) {
+    return "its guards are bridges, so check their lines and the transport, or ask for others";
+  }
   if (transport_) {
     return transport_->trouble().value_or(
         fmt::format("its guards are bridges, so check their lines{}, or ask for others",

@@ -24,6 +24,7 @@ class Access final : public Route {
   std::string advice() const override;
 
  private:
+  bool uses_bridges() const { return !settings_.bridges.empty(); }
   const BridgeLine* find_bridge(const NodeId& id) const;
   Opening open_directly(const Endpoint& address, Opened opened);
   Opening open_bridge(const BridgeLine& bridge, Opened opened);

@@ -82,7 +82,7 @@ BridgeLine read_bridge(const Setting& setting) {
   return line;
 }
 
-void read_bridges(const Arguments& arguments, AccessSettings& access) {
+void read_bridges(const Setting& arguments, AccessSettings& access) {
   const std::vector<Setting> lines = arguments.all("bridge");
   if (lines.empty()) return;
   for (const Setting& setting : lines) {
@@ -99,7 +99,14 @@ void read_bridges(const Arguments& arguments, AccessSettings& access) {
                                    name_of(colour)));
   }
   if (access.source) arguments["source"].fail("a transport program cannot be made to keep to it");
-  access.transport_program = read_transport_program(arguments);
+  const Setting* running = arguments.find("transport-proxy");
+  if (running == nullptr) return void(access.transport_program = read_transport_program(arguments));
+  if (access.proxy) arguments["upstream-proxy"].fail("give it to the transport that you run");
+  access.transport_proxy = Endpoint::parse(running->word());
+  if (!access.transport_proxy || !access.transport_proxy->is_loopback() ||
+      access.transport_proxy->port == 0) {
+    running->fail("give the transport's SOCKS5 port on this machine, such as 127.0.0.1:47351");
+  }
 }
 
 }  // namespace
@@ -110,7 +117,7 @@ bool AccessSettings::allows_port(std::uint16_t port) const {
          });
 }
 
-AccessSettings read_access(const Arguments& arguments) {
+AccessSettings read_access(const Setting& arguments) {
   AccessSettings access{.source = read_source(arguments),
                         .forget_route = arguments.flag("forget-route")};
   for (const Setting& ports : arguments.all("reachable-ports")) read_ports(ports, access);

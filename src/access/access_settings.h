@@ -25,12 +25,14 @@ struct AccessSettings {
   std::optional<UpstreamProxy> proxy;
   std::vector<BridgeLine> bridges;
   std::vector<std::string> transport_program;
+  // In place of that: the SOCKS5 port of a transport that somebody else runs.
+  std::optional<Endpoint> transport_proxy;
   // The operator means to go without some of these, which the state folder has used.
   bool forget_route = false;
 };
 
 // Throws UsageError.
-AccessSettings read_access(const Arguments& arguments);
+AccessSettings read_access(const Setting& arguments);
 // With its password.
 std::string url_of(const UpstreamProxy& proxy);
 

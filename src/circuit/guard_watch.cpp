@@ -165,6 +165,16 @@ void GuardWatch::hurry(Colour colour) {
   }
 }
 
+void GuardWatch::retry_now(Colour colour) {
+  hurry(colour);
+  for (const auto& pin : pinned(colour).pins) {
+    const auto found = health_.find(pin.id);
+    if (found == health_.end()) continue;
+    found->second.pause = {};
+    if (!found->second.probing) probe(pin.id);
+  }
+}
+
 void GuardWatch::set_cut_off(const NodeId& guard, bool cut_off) {
   if (cut_off ? !cut_off_.insert(guard).second : cut_off_.erase(guard) == 0) return;
   log::info("a guard {}", cut_off ? "reaches no vanguard" : "reaches a vanguard again");

@@ -51,6 +51,8 @@ class GuardWatch {
   // Something is waiting for a guard of this colour. That ends any rest and, if none answers, any
   // longer pauses than 10 s.
   void hurry(Colour colour);
+  // The same, and it ends even the shortest pause after a failure.
+  void retry_now(Colour colour);
   // It answers, but reaches no vanguard. It counts as failed until this is taken back.
   void set_cut_off(const NodeId& guard, bool cut_off);
   bool is_cut_off(const NodeId& guard) const { return cut_off_.contains(guard); }

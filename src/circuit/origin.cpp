@@ -318,8 +318,12 @@ void Origin::tick() {
   if (guards_.uses_bridges() && !feeds_.has_heard()) {
     for (const Colour colour : kColours) check_quiet_guards(colour, 0s);
   }
-  if (!slept) return;
-  for (const Colour colour : kColours) guards_.hurry(colour);
+  if (slept) reconnect();
+}
+
+void Origin::reconnect() {
+  last_tick_ = loop_.now();
+  for (const Colour colour : kColours) guards_.retry_now(colour);
   for (StemPool& pool : stems_) pool.review(true);
   feeds_.refresh();
   for (const Colour colour : kColours) check_quiet_guards(colour, 0s);

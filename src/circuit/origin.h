@@ -68,6 +68,8 @@ class Origin {
 
   // A visit is waiting for that colour to be ready, so it ends any long pause between tries.
   void hurry(Colour colour);
+  // The machine has woken, or has another network, so what failed before may work now.
+  void reconnect();
   // See GuardFeeds.
   void rejoin(GuardFeeds::Rejoined done) { feeds_.rejoin(std::move(done)); }
   // Whether it has a roster and a stem of each colour that it needs; if not, why not.

@@ -6,9 +6,9 @@
 #include "cli/commands.h"
 #include "daemon/daemon.h"
 #include "daemon/serve_config.h"
+#include "daemon/sleep.h"
 #include "daemon/visiting.h"
 #include "door/forward.h"
-#include "node/node.h"
 #include "proxy/http_proxy.h"
 
 namespace lh {
@@ -78,7 +78,8 @@ int run_client(const Arguments& arguments) {
     proxies.emplace_back(daemon.loop(), client.files(), path, dialect,
                          std::bind_front(&Client::connect, &client), client.proxy_options());
   }
-  answer_keys(daemon.control(), daemon.loop(), daemon.state());
+  answer_keys(daemon.control(), node.keyring(daemon.state()));
+  answer_sleep(daemon, node);
   std::list<Forward> forwards;
   for (const auto& [local, destination] : routes) {
     forwards.emplace_back(daemon.loop(), daemon.state(), local, destination);

@@ -26,6 +26,9 @@ Command reload_command();
 Command restart_command();
 Command rejoin_command();
 Command publish_command();
+Command sleep_command();
+Command wake_command();
+Command network_changed_command();
 
 Command relay_command();
 Command bridge_command();

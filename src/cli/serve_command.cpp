@@ -10,7 +10,7 @@
 #include "daemon/replacement.h"
 #include "daemon/serve_config.h"
 #include "daemon/serve_control.h"
-#include "node/node.h"
+#include "daemon/sleep.h"
 
 namespace lh {
 namespace {
@@ -31,8 +31,8 @@ struct Reloadable {
         drain(arguments["drain"].duration()),
         takes_over(arguments.flag("take-over")) {}
   static std::vector<std::string_view> options() {
-    return {"port",    "health",    "framed", "early-data", "private", "service",     "empty",
-            "standby", "take-over", "drain",  "shared",     "replace", "forget-route"};
+    return {"port",  "health",  "framed",    "early-data", "private", "any-key", "service",
+            "empty", "standby", "take-over", "drain",      "shared",  "replace", "forget-route"};
   }
 
   std::vector<ServiceConfig> services;
@@ -187,6 +187,7 @@ int serve(const Arguments& arguments) {
     tenure.stop_replacing();
     host.drain(hurried ? 0s : given.drain, stop);
   };
+  answer_sleep(daemon, node);
   return daemon.run([&] { return host.status(); });
 }
 
@@ -210,6 +211,8 @@ Command serve_command() {
            framed_option(),
            early_data_option(),
            {"private", "", "Admit only allowed clients to the service named 'default'",
+            Option::kSwitch},
+           {"any-key", "", "Have that service admit every client that proves a key, and no other",
             Option::kSwitch},
            {"service", "", "A service: its name, ports and address", Option::kFileTable},
            {"empty", "", "Start even with no service", Option::kSwitch},

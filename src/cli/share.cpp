@@ -9,10 +9,10 @@
 #include "crypto/address.h"
 #include "daemon/daemon.h"
 #include "daemon/serve_control.h"
+#include "daemon/sleep.h"
 #include "drop/inbox.h"
 #include "drop/server.h"
 #include "drop/shared_files.h"
-#include "node/node.h"
 
 namespace lh {
 namespace {
@@ -58,10 +58,13 @@ int serve_site(const Arguments& arguments, const std::string& role, const drop::
   Host& host = node.start_host(daemon.state(), options);
   ServiceConfig service;
   service.name = role;
-  service.ports[kHttpPort].built_in = std::bind_front(&drop::Server::connect, &server);
+  service.ports[kHttpPort].built_in = [&server](const auto& alias, const auto& /*client*/) {
+    return server.connect(alias);
+  };
   service.key = Secret::generate();
   host.add(service);
   answer_rejoin(daemon.control(), host);
+  answer_sleep(daemon, node);
   host.on_reachable = [&](const std::string& /*name*/, const ServiceKey& key) {
     daemon.print(fmt::format("http://{}/", format_address(key)));
   };

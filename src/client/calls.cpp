@@ -44,6 +44,7 @@ void Calls::place(Call& call) {
   const auto refuse = [&call](Fault fault) {
     call.deadline_.start(0s, [&call, fault] { call.fail({fault}); });
   };
+  if (asleep_) return refuse(Fault::kAsleep);
   if (++call.contacts_ > kMostContactsForCall) return refuse(Fault::kRendezvousFailed);
   const Visitor& visitor = call.destination_.visitor;
   const auto known = current_.find(visitor);

@@ -20,6 +20,7 @@ class Calls {
   explicit Calls(Visits& visits) : visits_(visits) {}
 
   std::unique_ptr<Call> connect(const Destination& destination);
+  void set_asleep(bool asleep) { asleep_ = asleep; }
   // Whether any visit or stream is under way.
   bool busy() const { return !active_.empty(); }
   // Counts of visits, sessions and streams.
@@ -46,6 +47,7 @@ class Calls {
   void close(Entries::iterator entry);
 
   Visits& visits_;
+  bool asleep_ = false;
   // The idle ones are in order, with the longest idle first.
   Entries active_;
   Entries idle_;

@@ -15,6 +15,7 @@ constexpr std::size_t kMostFloors = 1 << 16;
 
 Client::Client(Loop& loop, const Options& options)
     : key_users_(options.key_users),
+      keyring_(options.keyring),
       budget_(options.budget ? options.budget : std::make_shared<SessionBudget>()),
       files_(loop.files()),
       origin_(loop, options.origin),
@@ -23,7 +24,7 @@ Client::Client(Loop& loop, const Options& options)
       switchboard_(visits_),
       address_numbers_(loop, options.origin.state) {
   visits_.set_quick_connect(options.quick_connect);
-  visits_.set_key_reader(options.key_reader);
+  visits_.set_keyring(options.keyring);
   visits_.set_hello_in_lookup(options.hello_in_lookup);
   listen(socks_, options.socks,
          [replies = options.socks_replies] { return std::make_unique<Socks>(replies); });
@@ -50,8 +51,11 @@ Proxy::Options Client::proxy_options() {
 // Each user has sessions and descriptors of their own, or one could ride on what another's key
 // opened.
 std::unique_ptr<Call> Client::connect(Destination destination) {
+  Visitor& visitor = destination.visitor;
+  if (const auto changes = keyring_ != nullptr ? keyring_->changes(visitor.service) : 0) {
+    visitor.identity = hash("rekeyed identity", {wire::encode(changes), visitor.identity.bytes});
+  }
   if (const auto user = destination.user; user && *user != own_user()) {
-    Visitor& visitor = destination.visitor;
     // Two who are gone may have been two users.
     const Bytes name = *user == kGoneUser ? wire::encode(Random()()) : wire::encode(*user);
     visitor.identity = hash("user identity", {name, visitor.identity.bytes});

@@ -30,7 +30,7 @@ class Client {
     std::vector<UserId> key_users;
     // It must outlive the client. Without one, each visit reads its key on the loop, which saves a
     // thread for each of a process's many clients.
-    KeyReader* key_reader = nullptr;
+    Keyring* keyring = nullptr;
     // Memory for streams. A process with many clients gives them the same; otherwise the client
     // makes its own.
     std::shared_ptr<SessionBudget> budget;
@@ -45,10 +45,13 @@ class Client {
   std::unique_ptr<Call> connect(Destination destination);
   std::unique_ptr<Fetch> fetch(const ServiceKey& service);
   std::unique_ptr<Check> check(const ServiceKey& service, std::optional<std::uint16_t> port);
+  // While it is, every new call fails at once.
+  void set_asleep(bool asleep) { switchboard_.set_asleep(asleep); }
   OpenFiles& files() { return files_; }
   AddressNumbers& address_numbers() { return address_numbers_; }
   // For a proxy that is open to every user.
   Proxy::Options proxy_options();
+  Origin& origin() { return origin_; }
   RosterView& roster() { return origin_.roster(); }
   Json status() const;
 
@@ -57,6 +60,7 @@ class Client {
               Proxy::MakeDialect make_dialect);
 
   std::vector<UserId> key_users_;
+  const Keyring* keyring_;
   std::shared_ptr<SessionBudget> budget_;
   OpenFiles& files_;
   Origin origin_;

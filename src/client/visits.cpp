@@ -41,9 +41,7 @@ class Visits::Port final : public VisitPort {
         request_{.service = visitor_.service,
                  .port = destination.port,
                  .resume = resume,
-                 .client_key = visitor_.keyless || visits.keys_ != nullptr
-                                   ? std::nullopt
-                                   : load_client_key(visits.state_, visitor_.service).key,
+                 .client_key = key_at_hand(),
                  .early = std::move(early),
                  .circuits = std::make_shared<VisitCircuits>(
                      visits.origin_, colour(), visits.offered_to(visitor_, resume || moved))},
@@ -77,7 +75,8 @@ class Visits::Port final : public VisitPort {
 
   // The newest goes first, so that in an overload those that are served have not waited.
   void await_turn(Task begin) override {
-    if (visits_.keys_ != nullptr && !visitor_.keyless && !std::exchange(asked_for_key_, true)) {
+    if (visits_.keys_ != nullptr && !visitor_.keyless && !request_.client_key &&
+        !std::exchange(asked_for_key_, true)) {
       const auto found = [this, begin = std::move(begin)](const std::optional<DhKey>& key) {
         request_.client_key = key;
         await_turn(begin);
@@ -150,6 +149,14 @@ class Visits::Port final : public VisitPort {
 
  private:
   Colour colour() const { return other(colour_of(visitor_.service)); }
+
+  std::optional<DhKey> key_at_hand() const {
+    Secret own;
+    own.bytes = visitor_.own_key;
+    if (own != Secret()) return DhKey(own);
+    if (visitor_.keyless || visits_.keys_ != nullptr) return std::nullopt;
+    return load_client_key(visits_.state_, visitor_.service).key;
+  }
 
   std::optional<Fetched> remembered() {
     return visits_.unexpired(visits_.descriptors_.find(visitor_));

@@ -4,7 +4,7 @@
 #include "circuit/offered_relays.h"
 #include "circuit/origin.h"
 #include "circuit/passenger.h"
-#include "client/key_reader.h"
+#include "client/keyring.h"
 #include "client/visit.h"
 #include "proxy/dialect.h"
 #include "session/tunnel.h"
@@ -41,7 +41,7 @@ class Visits {
   void set_quick_connect(bool on) { quick_connect_ = on; }
   // See Client::Options.
   void set_hello_in_lookup(bool on) { hello_in_lookup_ = on; }
-  void set_key_reader(KeyReader* keys) { keys_ = keys; }
+  void set_keyring(Keyring* keys) { keys_ = keys; }
 
   Origin& origin() { return origin_; }
   // Whether the client has joined the network behind the guard that visits to this service take.
@@ -64,7 +64,7 @@ class Visits {
   Workers& solvers_;
   SessionBudget& budget_;
   Path state_;
-  KeyReader* keys_ = nullptr;
+  Keyring* keys_ = nullptr;
   Lru<Visitor, Fetched> descriptors_{kMostDescriptors};
   Lru<Visitor, std::shared_ptr<Offered>> offered_{kMostDescriptors};
   std::array<bool, 2> ready_{};

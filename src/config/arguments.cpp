@@ -115,7 +115,7 @@ Option source_option() {
   return {"source", "IP", "Which of this machine's addresses to reach the network from"};
 }
 
-std::optional<Endpoint> read_source(const Arguments& arguments) {
+std::optional<Endpoint> read_source(const Setting& arguments) {
   const Setting* given = arguments.find("source");
   if (given == nullptr) return std::nullopt;
   const std::string ip = given->word();

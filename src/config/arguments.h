@@ -62,6 +62,6 @@ Option period_option();
 
 // --source, for clients and hosts, and the address that it gives.
 Option source_option();
-std::optional<Endpoint> read_source(const Arguments& arguments);
+std::optional<Endpoint> read_source(const Setting& arguments);
 
 }  // namespace lh

@@ -31,7 +31,7 @@ constexpr Duration kTrimGap = 20s;
 constexpr Duration kAnnounceEvery = 500ms;
 constexpr Duration kLookEvery = 5s;
 
-// No file is named, since a client's are named after services.
+// No file is named, since a client's may be named after services.
 void warn_of_open_keys(const Path& state) {
   using std::filesystem::perms;
   std::error_code ignored;
@@ -126,6 +126,11 @@ Json Daemon::completed(const Json& of_role) const {
   if (const auto trouble = disk_ ? disk_->trouble() : std::nullopt) {
     answer.update({{"healthy", false}, {"trouble", *trouble}});
   }
+  if (is_asleep()) {
+    answer.update({{"healthy", false}, {"trouble", "it is asleep"}, {"asleep", true}});
+    if (!answer.contains("services")) return answer;
+    for (Json& service : answer["services"]) service["reachable"] = false;
+  }
   return answer;
 }
 
@@ -212,6 +217,10 @@ void Daemon::log_troubles() {
 
 void Daemon::watch_for_changes() {
   next_announcement_.start(kAnnounceEvery, [this] { watch_for_changes(); });
+  announce_now();
+}
+
+void Daemon::announce_now() {
   control_.has_listeners() ? announce_changes(health()) : announced_.clear();
 }
 
@@ -238,7 +247,7 @@ void Daemon::announce_changes(const Json& now) {
 
 void Daemon::stop() {
   if (in_place_) tell_service_manager("STOPPING=1");
-  if (!drain || ++stop_signals_ > 2) return loop_.stop();
+  if (!drain || is_asleep() || ++stop_signals_ > 2) return loop_.stop();
   stop_signals_ == 1 ? begin_draining() : drain(true, [this] { loop_.stop(); });
 }
 

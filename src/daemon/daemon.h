@@ -58,12 +58,16 @@ class Daemon {
   // Answers `status` until SIGTERM or SIGINT, and returns the exit status.
   int run(const std::function<Json()>& status);
 
+  // Sends the events that are due, for a change after which no timer will run.
+  void announce_now();
   // The event for a service that has left `status`. A look now and then could miss that.
   void announce_removal(const std::string& name, const std::string& address);
 
   // Gives free heap back to the system, after `delay` and then at intervals.
   void trim(Duration delay = {});
 
+  // Such a daemon is unwell, and stops without a word.
+  std::function<bool()> is_asleep = [] { return false; };
   // On SIGHUP and the request "reload". If it fails or throws, the daemon goes on as it was.
   std::function<void(const DiskDone&)> reload;
   // What is wrong now: by default, the trouble that `status` gives. Each is logged once it has

@@ -8,6 +8,7 @@
 #include "crypto/address.h"
 #include "crypto/client_key_text.h"
 #include "crypto/key_file.h"
+#include "directory/any_key.h"
 #include "service/alias.h"
 
 namespace lh {
@@ -75,7 +76,10 @@ Readers read_clients(const Setting& table) {
   // it.
   if (!table.flag("private")) {
     if (!listed.empty()) listed.front().fail("a list of clients needs private = true");
-    return std::nullopt;
+    return table.flag("any-key") ? any_key() : std::nullopt;
+  }
+  if (table.flag("any-key")) {
+    table["any-key"].fail("a private service admits only its own clients; give one or the other");
   }
   std::set<DhPublic> keys;
   for (const Setting& client : listed) {
@@ -120,7 +124,15 @@ std::string read_name(const Setting& setting) {
 DhPublic read_client_key(const Setting& setting) {
   const auto key = parse_client_key(setting.text());
   if (!key) setting.fail(fmt::format("the key {}", kMistypedClientKey));
+  if (*key == universal_reader().public_key()) setting.fail("everybody has that key");
   return *key;
+}
+
+Secret read_secret(const Setting& setting) {
+  Secret secret;
+  if (!from_hex(trimmed(setting.text()), secret.bytes))
+    setting.fail("must be 64 hexadecimal digits");
+  return secret;
 }
 
 ServiceConfig read_service(const Setting& table, bool shared) {
@@ -193,15 +205,15 @@ std::vector<ServiceConfig> read_services(const Setting& arguments) {
     configs.emplace_back(read_options(arguments, "default", false)).ports = ports;
     configs.back().precedence = precedence;
   } else {
-    for (const std::string_view name : {"private", "framed", "early-data"}) {
+    for (const std::string_view name : {"private", "any-key", "framed", "early-data"}) {
       if (arguments.flag(name)) arguments[name].fail("goes with --port, or inside a [[service]]");
     }
   }
   std::set<std::string> names;
   if (!configs.empty()) names.insert(configs[0].name);
   for (const Setting& table : arguments.all("service")) {
-    table.allow_only({"name", "ports", "address", "private", "clients", "framed", "early-data",
-                      "shared", "standby"});
+    table.allow_only({"name", "ports", "address", "private", "any-key", "clients", "framed",
+                      "early-data", "shared", "standby"});
     ServiceConfig& config = configs.emplace_back(read_service(table, arguments.flag("shared")));
     config.precedence = read_precedence(arguments, table);
     if (!names.insert(config.name).second) table["name"].fail("another service has this name");

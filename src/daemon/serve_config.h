@@ -24,6 +24,7 @@ Option early_data_option();
 // Of a service or a client.
 std::string read_name(const Setting& setting);
 DhPublic read_client_key(const Setting& setting);
+Secret read_secret(const Setting& setting);
 
 // One line that names every port whose backend may take visitors for local users, if there is one.
 std::optional<std::string> loopback_warning(std::span<const ServiceConfig> configs);

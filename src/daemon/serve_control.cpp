@@ -29,13 +29,6 @@ void add_member(Setting& table, const std::string& name, const Json& value) {
   for (const auto& inner : value.items()) add_member(member, inner.key(), inner.value());
 }
 
-Secret read_secret(const Setting& setting) {
-  Secret secret;
-  if (!from_hex(trimmed(setting.text()), secret.bytes))
-    setting.fail("must be 64 hexadecimal digits");
-  return secret;
-}
-
 DiskDone once_stored(const Reply& reply, const Task& then) {
   return [=](const auto& failure) {
     if (!failure) return reply.attempt(then);
@@ -64,8 +57,8 @@ HostControl::HostControl(Loop& loop, Host& host, ControlServer& server, Path sta
   answer_rejoin(server, host);
   server.handle("publish", {"name"}, std::bind_front(&HostControl::publish, this));
   server.handle("add",
-                {"name", "ports", "address", "private", "clients", "framed", "early-data", "shared",
-                 "key", "ephemeral"},
+                {"name", "ports", "address", "private", "any-key", "clients", "framed",
+                 "early-data", "shared", "key", "ephemeral"},
                 std::bind_front(&HostControl::add, this));
   server.handle("remove", {"name"}, std::bind_front(&HostControl::remove, this));
   server.handle("list", {}, [this](const Json& /*request*/, const Reply& reply) { list(reply); });

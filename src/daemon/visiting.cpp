@@ -5,11 +5,11 @@
 #include <cmath>
 #include <nlohmann/json.hpp>
 
-#include "base/disk.h"
 #include "base/error.h"
-#include "client/client_key.h"
 #include "control/answer.h"
+#include "crypto/client_key_text.h"
 #include "crypto/key_file.h"
+#include "daemon/serve_config.h"
 #include "door/borrowed_numbers.h"
 
 namespace lh {
@@ -94,18 +94,27 @@ void answer_checks(ControlServer& control, Client& client) {
   control.handle("check", {"address", "port"}, on_check);
 }
 
-void answer_keys(ControlServer& control, Loop& loop, const Path& state) {
-  const auto on_key = [&loop, state](const Json& request, const Reply& reply) {
+void answer_keys(ControlServer& control, Keyring& keyring) {
+  const auto on_key = [&keyring](const Json& request, const Reply& reply) {
     const auto service = requested_service(request, reply);
     if (!service) return;
-    const auto key = std::make_shared<std::string>();
-    run_on_disk(
-        loop, [=] { *key = public_half(state, *service); },
-        [=](const auto& failure) {
-          failure ? reply.fail("failed", *failure) : reply.send({{"key", *key}});
-        });
+    std::optional<Secret> wanted;
+    if (request.contains("secret"))
+      wanted = read_secret({.value = request["secret"].get<std::string>(), .origin = "secret"});
+    const bool ephemeral = request.value("ephemeral", false);
+    if (request.value("forget", false)) {
+      if (wanted || ephemeral) throw UsageError("forget: goes with nothing but the address");
+      return keyring.forget(*service, [reply](const auto& failure, bool had_one) {
+        failure ? reply.fail("failed", *failure) : reply.send({{"forgotten", had_one}});
+      });
+    }
+    const Keyring::Added answer = [reply](const auto& failure, const DhPublic& key) {
+      failure ? reply.fail("failed", *failure) : reply.send({{"key", format_client_key(key)}});
+    };
+    if (ephemeral) return answer(std::nullopt, keyring.hold(*service, wanted));
+    keyring.store(*service, wanted, answer);
   };
-  control.handle("key", {"address"}, on_key);
+  control.handle("key", {"address", "secret", "ephemeral", "forget"}, on_key);
 }
 
 void answer_address_numbers(ControlServer& control, Loop& loop, Client& client) {

@@ -14,7 +14,7 @@ void answer_checks(ControlServer& control, Client& client);
 // See door/borrowed_numbers.h.
 void answer_address_numbers(ControlServer& control, Loop& loop, Client& client);
 // "key".
-void answer_keys(ControlServer& control, Loop& loop, const Path& state);
+void answer_keys(ControlServer& control, Keyring& keyring);
 // See door/door.h. `on_count` is told how many are open, whenever that changes.
 void answer_doors(ControlServer& control, Loop& loop, Client& client,
                   std::function<void(std::size_t)> on_count);

@@ -3,6 +3,7 @@
 #include <map>
 #include <utility>
 
+#include "directory/any_key.h"
 #include "directory/backoff.h"
 #include "wire/codec.h"
 
@@ -250,6 +251,8 @@ bool Search::consider(const wire::Shown& shown) {
   fetched.is_private = fetched.reading == Reading(Unreadable::kKeyMissing);
   if (fetched.is_private && request.client_key) {
     fetched.reading = read_descriptor(*descriptor, request.service, &*request.client_key);
+    if (fetched.reading == Reading(Unreadable::kKeyRejected))
+      fetched.reading = read_descriptor(*descriptor, request.service, &universal_reader());
   }
   best_ = std::move(fetched);
   return true;

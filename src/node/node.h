@@ -16,22 +16,36 @@ class Node {
   // The caller has locked `state`. Throws as Access does.
   Node(SystemLoop& loop, const Path& state, const AccessSettings& access);
 
-  // Once each, with the role's folder. The source, the route and the reader of keys are filled in
+  // Once each, with the role's folder. The source, the route and the keyring are filled in
   // here. They throw as the role's constructor does.
   Client& start_client(const Path& state, Client::Options options);
   Host& start_host(const Path& state, Host::Options options);
   // Null until it is started.
   Client* client() { return client_ ? &*client_ : nullptr; }
   Host* host() { return host_ ? &*host_ : nullptr; }
+  // Of the client that has, or will have, that folder.
+  Keyring& keyring(const Path& state);
+
+  // Cuts its connections and stops the loop's clock, so that it sends nothing and never wakes by
+  // itself. To the roles this is as if the machine were suspended: no guard is blamed, and no wait
+  // for a silent one runs down.
+  void sleep();
+  void wake();
+  bool is_asleep() const { return !route_.is_on(); }
+  // Gives up its connections, which may be dead without a sign, and dials its guards at once.
+  void network_changed();
 
  private:
+  void reconnect();
+
   SystemLoop& loop_;
   const std::optional<Endpoint> source_;
   Access access_;
   SwitchedRoute route_{loop_, access_};
-  std::optional<KeyReader> keys_;
+  std::optional<Keyring> keys_;
   std::optional<Client> client_;
   std::optional<Host> host_;
+  Lifetime lifetime_;
 };
 
 }  // namespace lh::node

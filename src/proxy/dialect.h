@@ -18,6 +18,8 @@ struct Visitor {
   ServiceKey service;
   // It may not use the client's keys for private services.
   bool keyless = false;
+  // Unless it is all zero, the secret of the key that it uses in place of those.
+  ByteArray<32> own_key{};
   bool operator==(const Visitor&) const = default;
 };
 

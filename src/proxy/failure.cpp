@@ -53,6 +53,9 @@ constexpr std::array<FaultInfo, static_cast<std::size_t>(Fault::kMaxValue) + 1> 
      "This release of Lanternhouse is too old for the network or the site, and needs an upgrade.",
      "Install the newest release from where you got this one, and start it again. Your keys and "
      "settings are kept."},
+    {"asleep", 0x03, 0x03, 503, "Lanternhouse is asleep",
+     "This client has been put to sleep, so it contacted nobody.",
+     "Run 'lanternhouse wake', and try again."},
 }};
 
 }  // namespace

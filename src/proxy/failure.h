@@ -25,7 +25,8 @@ enum class Fault : std::uint8_t {
   kClientFull,
   kOverloaded,
   kUpgrade,
-  kMaxValue = kUpgrade,
+  kAsleep,
+  kMaxValue = kAsleep,
 };
 
 // How one fault is told through SOCKS, HTTP and JSON. docs/errors.md lists the same table.

@@ -6,6 +6,7 @@
 #include "base/log.h"
 #include "runtime/lmdb_check.h"
 #include "runtime/lmdb_database.h"
+#include "runtime/system_loop.h"
 
 namespace lh {
 namespace {
@@ -102,6 +103,11 @@ void LmdbStore::commit(std::vector<Change> changes, Committed done) {
     }
     done(code == 0 ? std::nullopt : std::optional<std::string>(mdb_strerror(code)));
   }));
+}
+
+// Not beside the rest of SystemLoop, so that the shared library can leave LMDB out.
+std::unique_ptr<Store> SystemLoop::open_store(const Path& file, std::size_t most_bytes) {
+  return std::make_unique<LmdbStore>(*this, file, most_bytes);
 }
 
 }  // namespace lh

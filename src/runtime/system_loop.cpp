@@ -17,7 +17,6 @@
 #include <vector>
 
 #include "base/error.h"
-#include "runtime/lmdb_store.h"
 #include "runtime/local_readers.h"
 #include "runtime/system_socket.h"
 
@@ -67,6 +66,7 @@ struct SystemLoop::State {
   int bell = -1;
   bool signal_is_kernels = false;
   std::atomic<bool> stopped = false;
+  std::atomic<Time> clock_stopped_at = Time::max();
   std::deque<Task> round;
   std::optional<Workers> disk;
   std::optional<std::vector<std::pair<Task, Task>>> held_disk_work;
@@ -97,7 +97,12 @@ SystemLoop::~SystemLoop() {
 Time SystemLoop::now() const {
   timespec time{};
   clock_gettime(CLOCK_BOOTTIME, &time);
-  return Time(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec));
+  return std::min(Time(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec)),
+                  state_->clock_stopped_at.load(std::memory_order_relaxed));
+}
+
+void SystemLoop::stop_clock(bool stopped) {
+  state_->clock_stopped_at = stopped ? now() : Time::max();
 }
 
 WallTime SystemLoop::wall() const {
@@ -131,10 +136,6 @@ std::size_t SystemLoop::open_file_limit() const {
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);
   return limit.rlim_cur;
-}
-
-std::unique_ptr<Store> SystemLoop::open_store(const Path& file, std::size_t most_bytes) {
-  return std::make_unique<LmdbStore>(*this, file, most_bytes);
 }
 
 LocalReaders& SystemLoop::local_readers() { return *state_->readers; }
@@ -177,6 +178,7 @@ int SystemLoop::sleep_milliseconds() {
   const std::lock_guard lock(state_->mutex);
   state_->sleeping = state_->deferred.empty() && state_->round.empty();
   if (!state_->sleeping) return 0;
+  if (wait > 0ns && state_->clock_stopped_at.load() != Time::max()) return -1;
   return static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(wait).count());
 }
 

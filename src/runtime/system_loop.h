@@ -18,6 +18,9 @@ class SystemLoop : public Loop, public DiskHold {
 
   Time now() const override;
   WallTime wall() const override;
+  // While it is stopped `now` stands still, so only timers with no delay fire, and an idle loop
+  // never wakes. Then it jumps, as it does when the machine has been suspended.
+  void stop_clock(bool stopped);
   // Any thread may call this.
   void defer(Task task) override;
   void on_disk_thread(const Task& work, Task done) override;

@@ -53,7 +53,7 @@ Backend::Backend(Loop& loop, SocketAddress address, std::optional<HostName> name
   probe();
 }
 
-Backend::Backend(Loop& loop, std::function<std::unique_ptr<Pipe>(const ByteArray<16>&)> built_in)
+Backend::Backend(Loop& loop, BuiltIn built_in)
     : loop_(loop), built_in_(std::move(built_in)), next_probe_(loop) {}
 
 bool Backend::is_up() {
@@ -168,9 +168,11 @@ void Backend::give_turns(Duration pause) {
 }
 
 BackendDial::BackendDial(std::shared_ptr<Backend> backend, Workers& workers, OpenFiles::Lease file,
-                         bool awaiting, const std::optional<ByteArray<16>>& alias)
+                         bool awaiting, const std::optional<ByteArray<16>>& alias,
+                         const std::optional<DhPublic>& client)
     : backend_(std::move(backend)),
       alias_(alias),
+      client_(client),
       workers_(workers),
       file_(std::move(file)),
       began_(backend_->loop_.now()),
@@ -204,7 +206,7 @@ void BackendDial::take_turn() { is_wanted() ? connect() : on_failed(true); }
 void BackendDial::connect() {
   if (backend_->built_in_) {
     return step_.start(
-        0s, [this] { hand_over(backend_->built_in_(alias_.value_or(ByteArray<16>{}))); });
+        0s, [this] { hand_over(backend_->built_in_(alias_.value_or(ByteArray<16>{}), client_)); });
   }
   address_ = backend_->address_;
   const auto source = alias_ ? loopback_source(*alias_, address_) : std::nullopt;

@@ -5,7 +5,7 @@
 #include "base/allowance.h"
 #include "runtime/loop.h"
 #include "runtime/names.h"
-#include "session/pipe.h"
+#include "service/built_in.h"
 
 namespace lh {
 
@@ -30,7 +30,7 @@ class Backend {
   // none does.
   Backend(Loop& loop, SocketAddress address, std::optional<HostName> name = std::nullopt);
   // A server in this process, which is always up.
-  Backend(Loop& loop, std::function<std::unique_ptr<Pipe>(const ByteArray<16>&)> built_in);
+  Backend(Loop& loop, BuiltIn built_in);
 
   // It never waits.
   bool is_up();
@@ -65,7 +65,7 @@ class Backend {
   Loop& loop_;
   SocketAddress address_;
   std::optional<HostName> name_;
-  std::function<std::unique_ptr<Pipe>(const ByteArray<16>&)> built_in_;
+  BuiltIn built_in_;
   std::vector<Endpoint> named_;
   std::optional<NameLookup> lookup_;
   std::size_t probe_moves_ = 0;
@@ -95,7 +95,8 @@ class BackendDial {
   // If a visitor is `awaiting` the outcome, it is soon told busy. One that has been told of success
   // waits for as long as the backend takes anyone.
   BackendDial(std::shared_ptr<Backend> backend, Workers& workers, OpenFiles::Lease file,
-              bool awaiting, const std::optional<ByteArray<16>>& alias = std::nullopt);
+              bool awaiting, const std::optional<ByteArray<16>>& alias = std::nullopt,
+              const std::optional<DhPublic>& client = std::nullopt);
   BackendDial(const BackendDial&) = delete;
   BackendDial& operator=(const BackendDial&) = delete;
   ~BackendDial();
@@ -119,6 +120,7 @@ class BackendDial {
   std::shared_ptr<Backend> backend_;
   // See loopback_source.
   std::optional<ByteArray<16>> alias_;
+  std::optional<DhPublic> client_;
   SocketAddress address_;
   std::size_t moves_ = 0;
   Workers& workers_;

@@ -5,7 +5,7 @@
 #include "directory/descriptor.h"
 #include "runtime/loop.h"
 #include "runtime/names.h"
-#include "session/pipe.h"
+#include "service/built_in.h"
 
 namespace lh {
 
@@ -17,9 +17,8 @@ struct Port {
   bool client_header = false;
   // If set, it stands in for `backend`.
   std::optional<HostName> name;
-  // So does this, for a server in this process. It is told the session's alias, and gives null if
-  // it has no room.
-  std::function<std::unique_ptr<Pipe>(const ByteArray<16>&)> built_in;
+  // So does this.
+  BuiltIn built_in;
   // If set, the backend speaks HTTP, and is probed at this path.
   std::optional<std::string> health;
 };

@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "base/log.h"
+#include "directory/any_key.h"
 #include "wire/codec.h"
 
 namespace lh {
@@ -168,7 +169,7 @@ void Host::check_clients(const StoredService& found) const {
   const bool unsettled = held != guest_files_.end() && !held->second->settled();
   if (has_own_key(config) || (!found.guests && !unsettled)) return;
   // One lost line must not open a service to everyone.
-  if (!config.clients) {
+  if (!config.clients || admits_any_key(config.clients)) {
     throw UsageError(
         fmt::format("service '{}' has a list of clients; set private = true, or "
                     "delete {} to open it to all",
@@ -351,7 +352,8 @@ void Host::unlist_revoked(Entry& entry) {
 void Host::allow(const std::string& name, const std::string& client, const DhPublic& key,
                  const DiskDone& done) {
   const Entry& host = entry(name);
-  if (!host.config.clients) {
+  if (key == universal_reader().public_key()) throw UsageError("everybody has that key");
+  if (!host.config.clients || admits_any_key(host.config.clients)) {
     throw UsageError(fmt::format("service '{}' is open to all; set private = true first", name));
   }
   GuestList guests = host.guests->wanted();
@@ -457,7 +459,8 @@ Json Host::report(Json (Service::*of_each)()) const {
   for (const auto& [name, entry] : services_) {
     Json status{{"name", name}};
     status.update(std::invoke(of_each, entry.service));
-    status["private"] = entry.config.clients.has_value();
+    status["private"] = entry.config.clients && !admits_any_key(entry.config.clients);
+    if (admits_any_key(entry.config.clients)) status["any_key"] = true;
     for (const auto& [client, key] : entry.guests->allowed()) status["clients"].push_back(client);
     if (const auto complaint = trouble ? std::nullopt : complaint_in(status)) {
       trouble = fmt::format("service '{}': {}", name, *complaint);

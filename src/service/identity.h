@@ -43,6 +43,8 @@ class Identity {
   bool can_sign_at(WallTime time) const {
     return key_ || (signing_->start() <= time && time < signing_->end());
   }
+  // Nothing if the host has only signing keys.
+  const std::optional<IdentityKey>& secret() const { return key_; }
   // Null if the host has the identity key.
   const SigningKeys* signing_keys() const { return signing_.get(); }
 

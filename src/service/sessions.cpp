@@ -1,6 +1,7 @@
 #include "service/sessions.h"
 
 #include "crypto/client_key_text.h"
+#include "directory/any_key.h"
 #include "service/alias.h"
 #include "service/health_probe.h"
 
@@ -83,6 +84,7 @@ void Sessions::set_clients(const Readers& clients) {
 }
 
 bool Sessions::allows(const std::optional<DhPublic>& client) const {
+  if (admits_any_key(clients_)) return client.has_value();
   return !clients_ || (client && std::ranges::count(*clients_, *client) > 0);
 }
 
@@ -192,7 +194,7 @@ void Sessions::open(Entry& session, wire::StreamId stream, std::uint16_t port) {
   // A backend believes a PROXY line only from an address that it knows.
   const auto alias = settings.proxy_header ? std::nullopt : std::optional(session.alias);
   BackendDial& dial = session.dials.add(std::make_unique<BackendDial>(
-      offer->second.backend, workers_, std::move(file), awaited, alias));
+      offer->second.backend, workers_, std::move(file), awaited, alias, session.client));
   dial.is_wanted = [&session, stream] { return session.tunnel->is_wanted(stream); };
   dial.on_connected = [&session, &dial, stream, header = std::move(header),
                        watch = std::weak_ptr(offer->second.health)](std::unique_ptr<Pipe> pipe) {

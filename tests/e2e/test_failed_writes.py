@@ -158,7 +158,7 @@ def test_a_key_is_made_and_read_without_listing_the_others(lab, medium):
     words = ["client", "key", "--state", medium, address]
     no_listing = failing("getdents64", medium / "keys", "signal=KILL")
     printed = run(*words, prefix=no_listing).stdout
-    (medium / "backup").hardlink_to(*(medium / "keys").iterdir())
+    (medium / "backup").hardlink_to(*medium.glob("keys/*.client"))
     assert run(*words, prefix=no_listing).stdout == printed
 
 

@@ -58,6 +58,7 @@ def test_the_network_goes_on_with_its_descriptors_addresses_clients_and_guards(r
     for name, address in facts["addresses"].items():
         fetched = eventually(lambda: client.ask("fetch", address).get("digest"), "a quorum")
         assert fetched == facts["digests"][name]
+        assert not list(client.state.glob(f"keys/{address}*"))
 
     host = release.host()
     for name, address in facts["addresses"].items():

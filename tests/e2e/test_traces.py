@@ -44,7 +44,8 @@ def test_a_damaged_key_is_reported_without_its_address(lab, network):
     address = lab.host(network, {80: lab.site({"/": b"hello"})}).address
     client = lab.client(network)
     run("client", "key", address, "--state", client.state)
-    (client.state / f"keys/{address}.key").write_text("damaged")
+    (file,) = client.state.glob("keys/*.client")
+    file.write_text("damaged")
     assert client.get(address) == b"hello"
     eventually(lambda: "is damaged" in client.log.read_text(), "the warning")
     assert not any(form in client.log.read_bytes() for form in address_forms(address))
@@ -135,9 +136,11 @@ def test_keys_and_guards_are_on_disk_before_they_are_used(lab):
 
     calls = Syscalls(lab)
     prefix, env = calls.options.values()
-    words = ["client", "key", host.address, "--state", client.state]
+    state = lab.folder("stopped") / "state"
+    words = ["client", "key", host.address, "--state", state]
     key = run(*words, prefix=prefix, env=os.environ | env).stdout.strip()
-    assert calls.synced(client.state / f"keys/{host.address}.key") < calls.first(key)
+    (file,) = state.glob("keys/*.client")
+    assert calls.synced(state / "keys/salt") < calls.synced(file) < calls.first(key)
 
     calls = Syscalls(lab)
     flags = ["--network", network.file, "--listen", f"127.0.0.1:{lab.port()}"]

@@ -143,7 +143,7 @@ void Cast::hand_out_keys(std::uint32_t rank) {
   for (Member& client : members) {
     if (client.clients != 1 || guests.size() == kMostAuthorisedClients) continue;
     const Acting acting(client.node);
-    const DhKey key(load_or_create_key(client_key_path(kState, service.address), kClientKeyKind));
+    const DhKey key = store_client_key(kState, service.address);
     guests[client_name(client)] = key.public_key();
   }
   for (const Member* host : service.hosts) {

@@ -108,7 +108,8 @@ TEST(Faults, HaveTheDocumentedCodes) {
       {Fault::kNotLantern, "not_lantern", 2, 2, 403},
       {Fault::kClientFull, "client_full", 1, 1, 503},
       {Fault::kOverloaded, "overloaded", 1, 1, 503},
-      {Fault::kUpgrade, "upgrade", 1, 1, 502}};
+      {Fault::kUpgrade, "upgrade", 1, 1, 502},
+      {Fault::kAsleep, "asleep", 3, 3, 503}};
   for (const auto& [fault, name, socks, extended, http] : table) {
     EXPECT_EQ(describe(fault).name, name);
     EXPECT_EQ(Socks().refusal({fault})[1], socks) << name;

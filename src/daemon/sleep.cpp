@@ -1,0 +1,30 @@
+#include "daemon/sleep.h"
+
+#include "base/error.h"
+#include "control/answer.h"
+
+namespace lh {
+
+void answer_sleep(Daemon& daemon, node::Node& node) {
+  daemon.is_asleep = [&node] { return node.is_asleep(); };
+  const auto handle = [&](const std::string& command, void (node::Node::*act)()) {
+    daemon.control().handle(command, {}, [&daemon, &node, act](const Json&, const Reply& reply) {
+      // Its last streams are waited for by a timer.
+      if (daemon.is_stopping()) throw Error("the daemon is stopping");
+      std::invoke(act, node);
+      daemon.control().allow_all();
+      if (node.is_asleep()) {
+        daemon.control().allow_only(
+            {"sleep", "wake", "network-changed", "status", "list", "key", "door"},
+            failure("asleep", "the daemon is asleep; run 'lanternhouse wake' first"));
+      }
+      daemon.announce_now();
+      reply.send({{"asleep", node.is_asleep()}});
+    });
+  };
+  handle("sleep", &node::Node::sleep);
+  handle("wake", &node::Node::wake);
+  handle("network-changed", &node::Node::network_changed);
+}
+
+}  // namespace lh
