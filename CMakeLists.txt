@@ -38,6 +38,7 @@ layer(access USES config proxy)
 layer(door USES control proxy)
 layer(sandbox USES door resolv seccomp)
 layer(node USES access client service)
+layer(capi USES node)
 layer(daemon USES authority door node)
 layer(testnet USES authority control relay)
 layer(cli USES daemon drop sandbox testnet)
@@ -45,6 +46,7 @@ layer(cli USES daemon drop sandbox testnet)
 add_executable(lanternhouse src/main.cpp)
 target_link_libraries(lanternhouse PRIVATE cli)
 
+add_subdirectory(src/capi/shared)
 add_subdirectory(packaging)
 
 # Each folder of tools/ that holds C++ is one program, build/tools/<name>.

@@ -3,6 +3,7 @@ include(GNUInstallDirs)
 set(made ${CMAKE_CURRENT_BINARY_DIR})
 
 install(TARGETS lanternhouse)
+add_subdirectory(library)
 # Laid out as in the source, so that their links work.
 install(DIRECTORY ../docs ../examples ../journal TYPE DOC USE_SOURCE_PERMISSIONS)
 install(FILES ../README.md ../CHANGELOG.md TYPE DOC)
@@ -87,10 +88,13 @@ set(CPACK_STRIP_FILES ON)
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION net)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_PACKAGE_GENERATE_SHLIBS ON)
+set(CPACK_DEBIAN_PACKAGE_GENERATE_SHLIBS_POLICY ">=")
 set(CPACK_DEBIAN_PACKAGE_DEPENDS 
     "iproute2, nftables, procps, systemd | systemd-sysusers, systemd | systemd-tmpfiles")
-set(CPACK_DEBIAN_PACKAGE_SUGGESTS "firefox-esr | chromium, obfs4proxy")
+set(CPACK_DEBIAN_PACKAGE_SUGGESTS "firefox-esr | chromium, obfs4proxy, python3 (>= 3.11)")
 set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/debian/postinst
-                                       ${CMAKE_CURRENT_SOURCE_DIR}/debian/prerm)
+                                       ${CMAKE_CURRENT_SOURCE_DIR}/debian/prerm
+                                       ${CMAKE_CURRENT_SOURCE_DIR}/debian/triggers)
 include(CPack)

@@ -61,6 +61,7 @@ function(altered_program name)
   endforeach()
 endfunction()
 
+add_subdirectory(library)
 add_subdirectory(relays)
 add_subdirectory(next next.dir)
 

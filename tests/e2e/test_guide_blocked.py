@@ -14,6 +14,7 @@ from types import SimpleNamespace
 
 import pytest
 from harness import Lab, eventually, run
+from harness.apps import python_check
 from harness.founded import Founded, Place
 from harness.guides import Guide
 from harness.machines import Internet
@@ -316,3 +317,21 @@ def test_behind_bridges_a_download_on_a_thin_line_keeps_nobody_out(lab, world, t
 def test_a_bad_setting_is_named_and_no_password_is_shown(network, flag, why):
     said = run("client", "--network", network.file, flag, status=2).stderr
     assert why in said and "hush" not in said
+
+
+def test_an_application_goes_through_a_proxy_or_through_a_transport_that_it_runs(lab, world):
+    proxy = start_proxy(lab, world, "socks5")
+    machine, dialled = world.censored()
+    python_check(lab.folder("app"), world.file, "indirect", proxy.url, prefix=machine.prefix)
+    assert dialled() == {proxy.ip}
+
+    bridges = [start_bridge(lab, world, colour) for colour in ("amber", "blue")]
+    machine, dialled = world.blocking_all()
+    folder = lab.folder("app")
+    script = Guide("library.md", folder, {}).take("On a network that blocks it")
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+    with subprocess.Popen([*machine.prefix, "sh", "-c", script], cwd=folder, **pipes) as transport:
+        port = next(line for line in transport.stdout if line.startswith("CMETHOD ")).split()[3]
+        route = ["", port, *(bridge.line for bridge in bridges)]
+        python_check(folder, world.file, "indirect", *route, prefix=machine.prefix)
+    assert dialled() == {bridge.ip for bridge in bridges}

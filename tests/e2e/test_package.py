@@ -13,6 +13,7 @@ from pathlib import Path
 import pytest
 from harness import BINARY, PATIENCE, ask, eventually, run
 from harness.enclosed import inside, needs_root
+from harness.guides import Guide
 
 pytestmark = pytest.mark.skipif(
     not (BINARY.parent / "CPackConfig.cmake").exists() or b"__asan_init" in BINARY.read_bytes(),
@@ -235,3 +236,37 @@ def test_lintian_finds_no_error_and_the_docs_have_no_dead_link(deb, unpacked):
     for page in pages:
         for link in re.findall(r"\]\((?!https?:)([^)#\s]+)", page.read_text()):
             assert (page.parent / link).exists(), f"{page.name} links to {link}"
+
+
+def test_the_guides_chat_programs_are_built_against_the_package_and_talk(unpacked, lab, network):
+    folder = lab.folder("chat")
+    guide = Guide("library.md", folder, {"/usr/share": unpacked / "share"})
+    (libraries,) = {file.parent for file in unpacked.glob("lib/**/liblanternhouse.so")}
+    guide.env |= {
+        "PKG_CONFIG_PATH": str(libraries / "pkgconfig"),
+        "CMAKE_PREFIX_PATH": str(unpacked),
+        "CFLAGS": "-std=c99 -pedantic -Wall -Wextra -Werror",
+        "LD_LIBRARY_PATH": str(libraries),
+        "PYTHONPATH": str(unpacked / "lib/python3/dist-packages"),
+    }
+    guide.run("Building")
+    guide.run("Building")
+    for section, name in (("In C", "chat.c"), ("In Python", "chat.py")):
+        assert guide.take(section) == (folder / name).read_text()
+
+    def start(program, *address):
+        words = [*program.split(), lab.folder("state"), network.file, *address]
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+        chat = lab.enter_context(subprocess.Popen(words, cwd=folder, env=guide.env, **pipes))
+        lab.callback(chat.kill)
+        return chat
+
+    patient, python = f"timeout {PATIENCE}", "/usr/bin/python3 chat.py"
+    for first, second in (("./chat", python), (python, "build/chat")):
+        waiting = start(f"{patient} {first}")
+        calling = start(f"{patient} {second}", waiting.stdout.readline().strip())
+        for speaker, hearer in ((calling, waiting), (waiting, calling)):
+            speaker.stdin.write(f"this is {speaker.pid}\n")
+            speaker.stdin.close()
+            assert hearer.stdout.readline() == f"this is {speaker.pid}\n"
+        assert waiting.wait() == calling.wait() == 0

@@ -1,0 +1,5 @@
+cmake_minimum_required(VERSION 3.16)
+project(chat C)
+find_package(Lanternhouse 0.4 REQUIRED)
+add_executable(chat chat.c)
+target_link_libraries(chat Lanternhouse::lanternhouse)

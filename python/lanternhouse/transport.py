@@ -1,0 +1,164 @@
+"""A stream as an asyncio transport."""
+
+import asyncio
+import ctypes
+from collections import deque
+from contextlib import ExitStack, suppress
+
+from ._c import AGAIN, c, text_from
+from ._events import Events
+from .errors import ClosedError, MisuseError
+
+Streams = tuple[asyncio.StreamReader, asyncio.StreamWriter]
+
+_BLOCK = 256 << 10
+_HIGH_WATER = 64 << 10
+
+
+class Transport(asyncio.Transport):
+    """Its extra info "key" is the public key that a visitor proved, or None."""
+
+    def __init__(self, events: Events, handle: int, protocol: asyncio.Protocol) -> None:
+        super().__init__({"key": text_from(c.lh_stream_key, handle) or None})
+        self._events, self._handle, self._protocol = events, handle, protocol
+        self._unsent: deque[bytes] = deque()
+        self._unsent_size = 0
+        self._limits = (_HIGH_WATER // 4, _HIGH_WATER)
+        self._reading_paused = self._writing_paused = False
+        self._read_end = self._wrote_end = self._closing = self._lost = False
+        self._watch = ExitStack()
+        self._watch.enter_context(events.watching(handle, self._follow))
+        protocol.connection_made(self)
+        events.loop.call_soon(self._follow)
+
+    def get_protocol(self) -> asyncio.BaseProtocol:
+        return self._protocol
+
+    def set_protocol(self, protocol: asyncio.BaseProtocol) -> None:
+        if not isinstance(protocol, asyncio.Protocol):
+            raise MisuseError("the protocol must be an asyncio.Protocol")
+        self._protocol = protocol
+
+    def is_reading(self) -> bool:
+        return not (self._reading_paused or self._read_end or self._closing)
+
+    def pause_reading(self) -> None:
+        self._reading_paused = True
+
+    def resume_reading(self) -> None:
+        self._reading_paused = False
+        self._events.loop.call_soon(self._follow)
+
+    def write(self, data: bytes | bytearray | memoryview) -> None:
+        if self._wrote_end:
+            raise MisuseError("nothing can be written after write_eof")
+        if self._closing:
+            return
+        view = memoryview(data).cast("B")
+        self._unsent.extend(bytes(view[at : at + _BLOCK]) for at in range(0, len(view), _BLOCK))
+        self._unsent_size += len(view)
+        self._follow(receive=False)
+
+    def can_write_eof(self) -> bool:
+        return True
+
+    def write_eof(self) -> None:
+        if not (self._wrote_end or self._closing):
+            self._wrote_end = True
+            self._unsent.append(b"")
+            self._follow(receive=False)
+
+    def get_write_buffer_size(self) -> int:
+        return self._unsent_size
+
+    def get_write_buffer_limits(self) -> tuple[int, int]:
+        return self._limits
+
+    def set_write_buffer_limits(self, high: int | None = None, low: int | None = None) -> None:
+        if high is None:
+            high = _HIGH_WATER if low is None else 4 * low
+        if low is None:
+            low = high // 4
+        if not 0 <= low <= high:
+            raise MisuseError("the limits must be 0 <= low <= high")
+        self._limits = (low, high)
+        self._follow(receive=False)
+
+    def is_closing(self) -> bool:
+        return self._closing
+
+    def close(self) -> None:
+        self._closing = True
+        self._follow(receive=False)
+
+    def abort(self) -> None:
+        self._lose(None)
+
+    async def flush(self) -> None:
+        handle = self._handle
+        await self._events.until(handle, lambda: not self._unsent and c.lh_flush(handle, 0) == 0)
+
+    def _follow(self, receive: bool = True) -> None:
+        try:
+            if not self._lost:
+                self._send()
+            if receive and self.is_reading():
+                self._receive()
+        except Exception as error:
+            self._lose(error)
+
+    def _send(self) -> None:
+        while self._unsent:
+            block = self._unsent[0]
+            size = c.lh_write(self._handle, block, len(block), 0) if block else self._end()
+            if size == AGAIN:
+                break
+            self._unsent_size -= size
+            self._unsent[0] = block[size:]
+            if size == len(block):
+                self._unsent.popleft()
+        low, high = self._limits
+        if self._writing_paused != (self._unsent_size > (low if self._writing_paused else high)):
+            self._writing_paused = paused = not self._writing_paused
+            self._protocol.pause_writing() if paused else self._protocol.resume_writing()
+        if self._closing and not self._unsent and not self._lost:
+            c.lh_close(self._handle)
+            self._lose(None)
+
+    def _end(self) -> int:
+        return int(c.lh_shutdown(self._handle))
+
+    def _receive(self) -> None:
+        size = c.lh_read(self._handle, self._events.scratch, len(self._events.scratch), 0)
+        if size > 0:
+            self._protocol.data_received(ctypes.string_at(self._events.scratch, size))
+        elif size == 0:
+            self._read_end = True
+            if not self._protocol.eof_received():
+                self.close()
+
+    def _lose(self, error: Exception | None) -> None:
+        if self._lost:
+            return
+        self._lost = self._closing = True
+        self._unsent.clear()
+        self._unsent_size = 0
+        self._watch.close()
+        with suppress(ClosedError):
+            c.lh_reset(self._handle)
+        self._events.loop.call_soon(self._protocol.connection_lost, error)
+        self._events.tell(self._handle)
+
+
+def streams_of(events: Events, handle: int) -> Streams:
+    reader = asyncio.StreamReader()
+    protocol = asyncio.StreamReaderProtocol(reader)
+    transport = Transport(events, handle, protocol)
+    return reader, asyncio.StreamWriter(transport, protocol, reader, events.loop)
+
+
+async def flush(writer: asyncio.StreamWriter) -> None:
+    """Wait until all that was written has been read by the service, or has reached the visitor."""
+    if not isinstance(writer.transport, Transport):
+        raise MisuseError("that is not a Lanternhouse stream")
+    await writer.transport.flush()

@@ -1,0 +1,183 @@
+#include "capi/engine.h"
+
+#include <nlohmann/json.hpp>
+
+#include "base/backoff.h"
+#include "base/error.h"
+
+namespace lh::capi {
+namespace {
+
+constexpr Duration kLongestDelivery = 5s;
+// For receipts and resets to leave. A peer that gets none tries to resume for 45 s.
+constexpr Duration kLastWords = 250ms;
+// Readiness has many causes and no one event, so it is looked for, ever more seldom.
+constexpr Duration kFirstLook = 10ms;
+constexpr Duration kSlowestLook = 2s;
+constexpr int kLooksAtOnePace = 100;
+
+}  // namespace
+
+Engine::Engine(SystemLoop& loop, std::shared_ptr<Hub> hub, Settings settings)
+    : loop_(loop),
+      hub_(std::move(hub)),
+      settings_(std::move(settings)),
+      node_(loop, settings_.state, settings_.access) {}
+
+Engine::~Engine() {
+  fail_dials({LH_CLOSED, "the node has stopped"});
+  for (const auto& [name, served] : services_) {
+    if (served.listener) served.listener->abandon();
+  }
+}
+
+Path Engine::folder(std::string_view role) const {
+  make_private_folder(settings_.state / role);
+  return settings_.state / role;
+}
+
+Keyring& Engine::keyring() { return node_.keyring(settings_.state / "client"); }
+
+Client& Engine::client() {
+  if (node_.client() != nullptr) return *node_.client();
+  Client::Options options;
+  options.origin.network = settings_.network;
+  return node_.start_client(folder("client"), options);
+}
+
+Host& Engine::host() {
+  if (node_.host() != nullptr) return *node_.host();
+  Host::Options options;
+  options.network = settings_.network;
+  return node_.start_host(folder("host"), options);
+}
+
+Json Engine::status() {
+  return {{"asleep", node_.is_asleep()},
+          {"client", node_.client() != nullptr ? node_.client()->status() : Json()},
+          {"host", node_.host() != nullptr ? node_.host()->status() : Json()}};
+}
+
+void Engine::dial(const Destination& destination, const std::shared_ptr<Stream>& stream) try {
+  Call& call = *(dials_[stream.get()] = Dialling{stream, client().connect(destination)}).call;
+  call.early_bytes = [stream] { return stream->early_bytes(Dialect::kMostHeld); };
+  call.on_open = [this, stream, &call] {
+    const auto ended = dials_.extract(stream.get());
+    call.attach(stream->open_pipe(loop_, call.sent_early()));
+  };
+  call.on_failed = [this, stream](const Failure& failure) {
+    stream->fail(Problem(failure));
+    end_dial(*stream);
+  };
+  stream->on_change = [this, &dialling = *stream] {
+    if (dialling.was_reset()) end_dial(dialling);
+  };
+  stream->on_change();
+} catch (const std::runtime_error&) {
+  stream->fail(Problem::current());
+}
+
+void Engine::end_dial(const Stream& stream) {
+  dials_.extract(&stream).mapped().stream->on_change = nullptr;
+}
+
+void Engine::fail_dials(const Problem& problem) {
+  while (!dials_.empty()) {
+    dials_.begin()->second.stream->fail(problem);
+    end_dial(*dials_.begin()->first);
+  }
+}
+
+void Engine::prepare(const ServiceConfig& config, const DiskDone& done) {
+  remove_if_closed(config.name);
+  if (services_.contains(config.name)) throw UsageError("a listener has that name or key already");
+  host().prepare(config, done);
+}
+
+void Engine::listen(ServiceConfig config, std::uint16_t port,
+                    const std::shared_ptr<Listener>& listener) {
+  const std::string name = config.name;
+  config.ports[port].built_in = [this, name](const auto& /*alias*/, const auto& client) {
+    return take_visitor(services_.at(name), client);
+  };
+  const Identity& identity = host().add(config).identity();
+  listener->address = identity.key();
+  if (identity.secret()) listener->client_key = client_key_of(*identity.secret());
+  Served& served = services_.try_emplace(name, loop_).first->second;
+  served.listener = listener;
+  const Task unused = served.lifetime.guard([this, name, &served] {
+    served.removal.start(kLastWords, [this, name] { remove_if_closed(name); });
+  });
+  served.use = {nullptr, [hub = hub_, unused](void* /*none*/) { hub->post(unused); }};
+}
+
+std::unique_ptr<Pipe> Engine::take_visitor(const Served& served,
+                                           const std::optional<DhPublic>& client) {
+  const auto stream = std::make_shared<Stream>(hub_, client);
+  auto pipe = stream->open_pipe(loop_, 0, served.use);
+  return served.listener && served.listener->offer(stream) ? std::move(pipe) : nullptr;
+}
+
+void Engine::stop_listening(const std::string& name) {
+  host().require(name).drain();
+  Served& served = services_.at(name);
+  served.watch.stop();
+  served.listener.reset();
+  served.use.reset();
+}
+
+void Engine::remove_if_closed(const std::string& name) {
+  const auto served = services_.find(name);
+  if (served == services_.end() || served->second.listener) return;
+  host().remove(name);
+  services_.erase(served);
+}
+
+Host& Engine::host_of(const Listener& listener) {
+  const auto served = services_.find(listener.name());
+  if (served == services_.end() || served->second.listener.get() != &listener)
+    throw Problem(LH_CLOSED, "the listener has been closed");
+  return host();
+}
+
+std::optional<std::string> Engine::client_trouble(Object& waiter) {
+  return watch(
+      client_watch_, [&origin = client().origin()] { return origin.trouble(); }, waiter);
+}
+
+std::optional<std::string> Engine::trouble(Listener& listener) {
+  const Service& service = host_of(listener).require(listener.name());
+  return watch(
+      services_.at(listener.name()).watch, [&service] { return service.trouble(); }, listener);
+}
+
+std::optional<std::string> Engine::watch(Timer& timer, const Trouble& trouble, Object& waiter,
+                                         std::int64_t looks) {
+  auto why = node_.is_asleep() ? "the node is asleep" : trouble();
+  if (!why) return why;
+  timer.start(doubled(kFirstLook, looks / kLooksAtOnePace, kSlowestLook),
+              [=, this, &timer, &waiter] {
+                if (!watch(timer, trouble, waiter, looks + 1)) waiter.announce();
+              });
+  return why;
+}
+
+void Engine::sleep() {
+  node_.sleep();
+  fail_dials(Problem(Failure{Fault::kAsleep}));
+}
+
+void Engine::leave() {
+  const bool has_joined = node_.client() != nullptr || node_.host() != nullptr;
+  if (node_.is_asleep() || !has_joined) return loop_.stop();
+  await_delivery(loop_.now() + kLongestDelivery);
+}
+
+void Engine::await_delivery(Time deadline) {
+  if (hub_->undelivered > 0 && loop_.now() < deadline)
+    return leaving_.start(kFirstLook, [this, deadline] { await_delivery(deadline); });
+  if (node_.host() != nullptr) host().drain(0s, [] {});
+  leaving_.start(kLastWords, [this] { loop_.stop(); });
+}
+
+}  // namespace lh::capi

@@ -1,0 +1,82 @@
+#pragma once
+
+#include "capi/listener.h"
+#include "node/node.h"
+
+namespace lh::capi {
+
+struct Settings {
+  Path state;
+  NetworkFile network;
+  AccessSettings access;
+};
+
+// The part of an application's node that lives on its loop. It joins the network as a client, and
+// as a host, only once that role is needed, since each shows this machine to guards of its own.
+// Whatever takes no callback throws its failure.
+class Engine {
+ public:
+  Engine(SystemLoop& loop, std::shared_ptr<Hub> hub, Settings settings);
+  ~Engine();
+
+  node::Node& node() { return node_; }
+  Keyring& keyring();
+  Json status();
+
+  // A failure goes to the stream.
+  void dial(const Destination& destination, const std::shared_ptr<Stream>& stream);
+  // Does the writing that `listen` would wait for.
+  void prepare(const ServiceConfig& config, const DiskDone& done);
+  void listen(ServiceConfig config, std::uint16_t port, const std::shared_ptr<Listener>& listener);
+  void stop_listening(const std::string& name);
+
+  // Why a dial would have to wait, or a visit to that listener fail. If there is a reason, the
+  // object is announced when there no longer is.
+  std::optional<std::string> client_trouble(Object& waiter);
+  std::optional<std::string> trouble(Listener& listener);
+  // Throws if the listener has been closed.
+  Host& host_of(const Listener& listener);
+
+  void sleep();
+  // Waits for the streams that were closed, says its goodbyes, and stops the loop.
+  void leave();
+
+ private:
+  using Trouble = std::function<std::optional<std::string>()>;
+  struct Dialling {
+    std::shared_ptr<Stream> stream;
+    std::unique_ptr<Call> call;
+  };
+  // A service lasts while its listener or any of its streams does. Each of those holds `use`.
+  struct Served {
+    explicit Served(Scheduler& scheduler) : watch(scheduler), removal(scheduler) {}
+    // Null once it is closed.
+    std::shared_ptr<Listener> listener;
+    std::shared_ptr<void> use;
+    Timer watch;
+    Timer removal;
+    Lifetime lifetime;
+  };
+
+  Path folder(std::string_view role) const;
+  Client& client();
+  Host& host();
+  std::unique_ptr<Pipe> take_visitor(const Served& served, const std::optional<DhPublic>& client);
+  void remove_if_closed(const std::string& name);
+  void end_dial(const Stream& stream);
+  void fail_dials(const Problem& problem);
+  std::optional<std::string> watch(Timer& timer, const Trouble& trouble, Object& waiter,
+                                   std::int64_t looks = 0);
+  void await_delivery(Time deadline);
+
+  SystemLoop& loop_;
+  const std::shared_ptr<Hub> hub_;
+  const Settings settings_;
+  node::Node node_;
+  std::map<const Stream*, Dialling> dials_;
+  std::map<std::string, Served> services_;
+  Timer client_watch_{loop_};
+  Timer leaving_{loop_};
+};
+
+}  // namespace lh::capi

@@ -1,0 +1,64 @@
+#pragma once
+
+#include "capi/byte_queue.h"
+#include "capi/object.h"
+#include "crypto/dh.h"
+#include "session/pipe.h"
+
+namespace lh::capi {
+
+// What a socket is between a daemon and a program: a bounded buffer each way, and how each ended.
+class Stream final : public Object, public std::enable_shared_from_this<Stream> {
+ public:
+  explicit Stream(std::shared_ptr<Hub> hub, const std::optional<DhPublic>& client = std::nullopt)
+      : Object(std::move(hub)), client_(client) {}
+
+  // For the application. lanternhouse.h describes them.
+  const std::optional<DhPublic>& client() const { return client_; }
+  int await_open(const Deadline& deadline);
+  std::ptrdiff_t read(MutableBytes into, const Deadline& deadline);
+  std::ptrdiff_t write(ByteSpan bytes, const Deadline& deadline);
+  void shut_down();
+  int flush(const Deadline& deadline);
+  void close();
+  void reset();
+  void abandon() override;
+
+  // For the loop. Until it has a pipe, `early_bytes` gives what has been written.
+  Bytes early_bytes(std::size_t most) const;
+  // Once. The session already holds `sent_early` of those.
+  std::unique_ptr<Pipe> open_pipe(Scheduler& scheduler, std::size_t sent_early,
+                                  std::shared_ptr<void> kept = nullptr);
+  void fail(const Problem& problem);
+  bool was_reset() const;
+  // On the loop, after the application has done something. Only the loop touches it.
+  Callback<> on_change;
+
+ private:
+  class OwnPipe;
+
+  void wake_loop(const Lock& lock);
+  void cut(const Lock& lock);
+  void count_delivery(const Lock& lock);
+  // As in Confirmed.
+  std::uint64_t last_offset() const { return written_ + (wrote_end_ ? 1 : 0); }
+
+  const std::optional<DhPublic> client_;
+  ByteQueue in_;
+  ByteQueue out_;
+  bool open_ = false;
+  bool got_end_ = false;
+  bool wrote_end_ = false;
+  // The application has left, and its peer gets a reset once `out_` is empty.
+  bool cut_ = false;
+  std::optional<Problem> problem_;
+  std::uint64_t written_ = 0;
+  std::uint64_t question_ = 0;
+  Confirmed confirmed_;
+  // The loop is to be woken once `in_` holds no more than this.
+  std::optional<std::size_t> awaited_level_;
+  bool waking_ = false;
+  bool counts_as_undelivered_ = false;
+};
+
+}  // namespace lh::capi

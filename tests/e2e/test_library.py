@@ -1,0 +1,52 @@
+"""liblanternhouse.so and its Python package. test_package.py has the installed ones."""
+
+import os
+import re
+import subprocess
+
+import pytest
+from harness import BINARY
+from harness.apps import LIBRARY, is_sanitized, python_check, run_app
+from harness.program import ROOT
+from test_anonymity import address_forms, files_holding
+
+HEADER = (ROOT / "src/capi/lanternhouse.h").read_text()
+# Another build's, such as one with ThreadSanitizer.
+CHECKS = os.environ.get("LIBRARY_CHECKS", BINARY.parent / "tests/library_checks")
+
+
+@pytest.mark.parametrize("group", ["Streams", "Keys", "Misuse"])
+def test_the_c_interface(lab, network, group):
+    output = run_app(lab.folder("app"), network.file, [CHECKS, f"--gtest_filter={group}*"])
+    assert re.search(r"PASSED +\] [1-9]", output)
+
+
+def test_asyncio_streams(lab, network):
+    python_check(lab.folder("app"), network.file, "streams")
+
+
+def test_it_takes_no_signal_port_or_process_and_lets_its_application_exit(lab, network):
+    python_check(lab.folder("app"), network.file, "manners")
+
+
+def test_each_of_many_contacts_and_a_stranger_is_identified(lab, network):
+    folder = lab.folder("app")
+    # Either is more than a private service can list.
+    count = 200 if is_sanitized() else 1000
+    address = python_check(folder, network.file, "contacts", count).strip()
+    assert files_holding(address_forms(address), folder) == []
+    assert list(folder.glob("visitor/client/keys/*.client"))
+    assert not list(folder.glob(f"**/*{address[:16]}*"))
+
+
+def test_it_exports_what_its_header_declares_and_nothing_else():
+    symbols = subprocess.check_output(["nm", "-Dj", "--defined-only", LIBRARY], text=True)
+    assert set(symbols.split()) == set(re.findall(r"^\S.* (lh_\w+)\(", HEADER, re.M))
+
+
+def test_the_header_and_the_python_package_have_every_documented_error():
+    in_c = dict(re.findall(r"^  LH_(\w+) = (-\d+)", HEADER, re.M))
+    in_python = (ROOT / "python/lanternhouse/errors.py").read_text()
+    assert dict(re.findall(r"^    (\w+) = (-\d+)", in_python, re.M)) == in_c
+    documented = re.findall(r"^\| `(\w+)` \| `\w\w`", (ROOT / "docs/errors.md").read_text(), re.M)
+    assert {name.lower() for name, number in in_c.items() if int(number) <= -100} == set(documented)

@@ -1,0 +1,141 @@
+"""checks.py NAME [ARGUMENT...]: uses the Python package, in a folder with a `network.toml`."""
+
+import asyncio
+import os
+import sys
+
+import lanternhouse
+import pytest
+from lanternhouse import Admit, Code, Node
+
+# What a machine that is short of CPU can cause.
+PASSING = (Code.OVERLOADED, Code.BUSY, Code.TIMEOUT)
+
+
+async def dial(node, address, **options):
+    for pause in range(1, 10):
+        try:
+            return await node.dial(address, 7, **options)
+        except lanternhouse.DialError as error:
+            if error.code not in PASSING:
+                raise
+            await asyncio.sleep(pause + error.retry_after)
+    return await node.dial(address, 7, **options)
+
+
+async def listen(node, **options):
+    listener = await node.listen(7, **options)
+    await listener.ready()
+    return listener
+
+
+async def carry(writer, reader, data):
+    writer.write(data)
+    writer.write_eof()
+    heard, _ = await asyncio.gather(reader.read(), lanternhouse.flush(writer))
+    assert heard == data
+
+
+async def streams():
+    async with Node("a", "network.toml") as host, Node("b", "network.toml") as visitor:
+        listener = await listen(host)
+        reader, writer = await dial(visitor, listener.address)
+        far_reader, far_writer = await listener.accept()
+        assert far_writer.get_extra_info("key") is None
+        await carry(writer, far_reader, os.urandom(3_000_000))
+        await carry(far_writer, reader, b"answer")
+        writer.close()
+        await writer.wait_closed()
+
+        reader, writer = await dial(visitor, listener.address)
+        far_reader, far_writer = await listener.accept()
+        with pytest.raises(TimeoutError):
+            for _ in range(64):
+                writer.write(bytes(1 << 20))
+                await asyncio.wait_for(writer.drain(), 0.5)
+        far_writer.transport.abort()
+        with pytest.raises(ConnectionResetError):
+            await reader.read()
+
+        reader, writer = await dial(visitor, listener.address)
+        far_reader, far_writer = await listener.accept()
+        waiting = [asyncio.create_task(each) for each in (far_reader.read(), listener.accept())]
+        await host.close()
+        for task in waiting:
+            with pytest.raises(lanternhouse.ClosedError):
+                await task
+        with pytest.raises(lanternhouse.ResetError):
+            await reader.read()
+
+        visitor.sleep()
+        assert visitor.status()["asleep"]
+        with pytest.raises(lanternhouse.DialError) as failure:
+            await visitor.dial(listener.address, 7)
+        assert failure.value.code is Code.ASLEEP
+        for address, port in ((listener.address, (1 << 32) + 7), (listener.address + "\0", 7)):
+            with pytest.raises(ValueError):
+                await visitor.dial(address, port)
+
+
+async def contacts(count):
+    """Prints the service's address."""
+    secrets = {f"contact {number}": lanternhouse.generate_key() for number in range(int(count))}
+    names = {lanternhouse.public_key(secret): name for name, secret in secrets.items()}
+
+    async def greet():
+        async for _, writer in listener:
+            key = writer.get_extra_info("key")
+            writer.write(names.get(key, f"stranger {key}").encode())
+            writer.close()
+
+    async def greeting(**options):
+        async with turns:
+            reader, writer = await dial(visitor, listener.address, **options)
+            heard = await reader.read()
+            writer.close()
+            return heard.decode()
+
+    turns = asyncio.Semaphore(4)
+    async with Node("host", "network.toml") as host, Node("visitor", "network.toml") as visitor:
+        listener = await listen(host, admit=Admit.ANY_KEY)
+        greeter = asyncio.create_task(greet())
+        heard = await asyncio.gather(*(greeting(secret_key=each) for each in secrets.values()))
+        assert heard == list(secrets)
+        key = await visitor.store_key(listener.address)
+        assert await greeting() == f"stranger {key}"
+    await greeter
+    print(listener.address)
+
+
+async def indirect(upstream_proxy, transport_proxy=None, *bridges):
+    route = {"upstream_proxy": upstream_proxy or None, "transport_proxy": transport_proxy}
+    async with Node("state", "network.toml", bridges=bridges, **route) as node:
+        listener = await listen(node)
+        _, writer = await dial(node, listener.address)
+        reader, _ = await listener.accept()
+        await carry(writer, reader, os.urandom(100_000))
+
+
+async def manners():
+    """It returns with its node open and at work."""
+
+    def of_process():
+        lines = open("/proc/self/status").readlines()
+        return [line for line in lines if line.startswith(("SigBlk", "SigIgn", "Umask"))]
+
+    def handled_signals():
+        # The C library takes two real-time signals with a process's first thread.
+        return int(open("/proc/self/status").read().split("SigCgt:")[1].split()[0], 16) % (1 << 31)
+
+    before = of_process(), handled_signals()
+    node = Node("state", "network.toml")
+    _, writer = await dial(node, (await listen(node)).address)
+    assert (of_process(), handled_signals()) == before
+    for task in os.listdir("/proc/self/task"):
+        assert not open(f"/proc/self/task/{task}/children").read()
+    listening = os.popen("env -u LD_PRELOAD ss -Htuxlp").read()
+    assert f"pid={os.getpid()}," not in listening
+    writer.write(bytes(1 << 20))
+
+
+asyncio.run(globals()[sys.argv[1]](*sys.argv[2:]))
