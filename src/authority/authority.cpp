@@ -12,6 +12,7 @@
 #include "authority/motions.h"
 #include "authority/reception.h"
 #include "authority/requirement.h"
+#include "authority/scanner.h"
 #include "authority/signposts.h"
 #include "authority/status.h"
 #include "authority/vote_file.h"
@@ -84,6 +85,9 @@ class Authority::Parts final : Council::World {
     votes_.store(record, std::move(done));
   }
   std::vector<wire::Wish> wishes() override;
+  std::vector<wire::CapacityStep> capacities() override {
+    return scanner_ ? scanner_->steps() : std::vector<wire::CapacityStep>();
+  }
 
   void listen(const Options& options);
   void listen_as(const AuthorityCard& card);
@@ -117,6 +121,7 @@ class Authority::Parts final : Council::World {
   Branches branches_;
   Mesh mesh_;
   Signposts signposts_;
+  std::optional<Scanner> scanner_;
   Council council_;
   Follower follower_;
   RosterView::Subscription subscription_;
@@ -156,6 +161,11 @@ Authority::Parts::Parts(Loop& loop, const Options& options)
   signposts_.on_source = [this] { follower_.refresh(); };
   mesh_.on_stranger = [this](auto channel) { signposts_.accept(std::move(channel)); };
   mesh_.on_opened = [this](const NodeId& peer) { council_.repeat_to(peer); };
+  if (options.measures) {
+    scanner_.emplace(loop, view_,
+                     Scanner::Options{id(), state_ / "capacities", options.source,
+                                      [this] { return trouble().has_value(); }});
+  }
   listen(options);
 }
 

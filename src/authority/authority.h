@@ -25,6 +25,8 @@ class Authority {
     std::vector<Endpoint> listen;
     // The address to dial from.
     std::optional<Endpoint> source;
+    // Whether it measures the relays' capacities.
+    bool measures = true;
   };
 
   // Throws UsageError if the state folder has no key, and Error if it cannot listen.

@@ -376,7 +376,8 @@ void Council::report(bool needed) {
   const bool wanted = needed || !wishes.empty() || view_->state().draw;
   const bool outdated = sent == nullptr || scheduler_.now() >= reported_at_ + kReportLife;
   if (!(wanted && outdated) && (sent == nullptr || sent->report.wishes == wishes)) return;
-  const auto own = write_report(view_.chain(), key_, *self_, view_.wall(), std::move(wishes));
+  const auto own = write_report(view_.chain(), key_, *self_, view_.wall(), std::move(wishes),
+                                world_.capacities());
   reports_->add_own(own);
   reported_at_ = scheduler_.now();
   reports_changed_ = true;

@@ -27,6 +27,8 @@ class Council final : Agreement::Host {
     virtual void store(const VoteRecord& record, Agreement::Stored done) = 0;
     // In ascending order, at most wire::kMostWishes.
     virtual std::vector<wire::Wish> wishes() = 0;
+    // As in a wire::Report.
+    virtual std::vector<wire::CapacityStep> capacities() { return {}; }
   };
 
   struct Colleague {

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "authority/capacity_steps.h"
 #include "authority/listing.h"
 #include "base/callback.h"
 #include "roster/classes.h"
@@ -110,6 +111,7 @@ class Drafter {
     for (const wire::Wish& wish : wishes) {
       std::visit([this](const auto& held) { grant(held); }, wish);
     }
+    weigh_relays();
     drop_rings();
     remove_members();
     replace_seats();
@@ -160,6 +162,23 @@ class Drafter {
     const bool due = state().time >= calendar_.announcement(wish.period) &&
                      state().time < calendar_.end(wish.period);
     if (due && !ring(wish.period)) periods_.push_back(wish.period);
+  }
+
+  // Reports list the relays in the order that they had before this entry.
+  void weigh_relays() {
+    const std::size_t quorum = quorum_of(roster_.authorities().size());
+    for (std::size_t place = 0; place < roster_.relays().size(); ++place) {
+      std::vector<wire::CapacityStep> steps;
+      for (const auto& [index, report, signature] : reports_) {
+        if (place < report.capacities.size()) steps.push_back(report.capacities[place]);
+      }
+      if (steps.size() < quorum) return;
+      const RelayInfo& relay = *find_by_id(state().relays, roster_.relays()[place].id);
+      const auto capacity = agreed_capacity(relay.capacity, std::move(steps), quorum);
+      if (capacity && relay.up() && (capacity != relay.capacity || !relay.measured)) {
+        make(as_measured(state(), relay, *capacity));
+      }
+    }
   }
 
   bool may_replace(Period period, const NodeId& id) const {

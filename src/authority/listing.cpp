@@ -11,13 +11,35 @@ using wire::Standing;
 
 constexpr std::ptrdiff_t kMostAtOneAddress = 8;
 constexpr std::ptrdiff_t kMostInOneSubnet = 64;
+// In kB/s.
+constexpr std::uint32_t kUnprovenCapacity = 100;
 
 // A relay that is too old is drawn for nothing new. Marking it down would move its users' guards.
-std::uint32_t weight_of(const RosterState& state, const wire::Description& relay) {
+std::uint32_t weight_of(const RosterState& state, const RelayInfo& relay) {
   const auto unmet = first_unmet(state, relay.capabilities);
   if (unmet && unmet->from <= state.time) return 0;
-  const std::uint32_t assumed = std::max(state.parameters.most_weight / 5, 1U);
-  return std::min(relay.bandwidth == 0 ? assumed : relay.bandwidth, most_weight(state));
+  return std::min(
+      {relay.capacity, relay.declared > 0 ? relay.declared : UINT32_MAX, most_weight(state)});
+}
+
+// Whether enough measured relays are up to make a path through any other. If not, newcomers must
+// not wait to be measured, or a network that has lost most of its relays would get no new ones.
+bool can_measure(const RosterState& state) {
+  int guards = 0;
+  int visible = 0;
+  for (const RelayInfo& relay : state.relays) {
+    if (!relay.measured || !relay.up() || !has_role(relay)) continue;
+    ++(relay.guard ? guards : visible);
+    if (guards >= 3 && visible >= 2) return true;
+  }
+  return false;
+}
+
+// Founders are taken at their word, as they are spared probation: nothing can be measured before
+// they have their classes.
+std::uint32_t first_guess(const RosterState& state, std::uint32_t declared) {
+  if (!has_opened(state)) return std::max(declared, kAssumedCapacity);
+  return can_measure(state) ? kUnprovenCapacity : kAssumedCapacity;
 }
 
 Kin kin_of(const RosterState& state, const wire::Description& relay) {
@@ -84,7 +106,7 @@ bool listed_as(const RosterState& state, const wire::Description& relay) {
          listed->handshake_key == relay.handshake_key && listed->incarnation == relay.incarnation &&
          listed->version == relay.version && listed->capabilities == relay.capabilities &&
          listed->extensions == relay.extensions && listed->kin == kin_of(state, relay) &&
-         listed->weight == weight_of(state, relay);
+         listed->declared == relay.bandwidth && listed->weight == weight_of(state, *listed);
 }
 
 RelayInfo listing(const RosterState& state, const wire::Description& relay) {
@@ -93,12 +115,19 @@ RelayInfo listing(const RosterState& state, const wire::Description& relay) {
                  .handshake_key = relay.handshake_key,
                  .incarnation = relay.incarnation,
                  .version = relay.version,
-                 .weight = weight_of(state, relay),
+                 .capacity = first_guess(state, relay.bandwidth),
+                 .declared = relay.bandwidth,
                  .kin = kin_of(state, relay),
                  .listed = state.time,
                  .capabilities = relay.capabilities,
                  .extensions = relay.extensions};
-  if (const RelayInfo* before = find_by_id(state.relays, relay.id)) {
+  const RelayInfo* before = find_by_id(state.relays, relay.id);
+  if (before != nullptr) {
+    line.capacity = before->capacity;
+    line.measured = before->measured;
+  }
+  line.weight = weight_of(state, line);
+  if (before != nullptr) {
     line.listed = before->listed;
     line.attributes = before->attributes;
     line.relay_class = before->relay_class;
@@ -126,11 +155,19 @@ wire::Change relisting(const RosterState& state, const wire::Description& relay)
   return line;
 }
 
+RelayInfo as_measured(const RosterState& state, RelayInfo relay, std::uint32_t capacity) {
+  relay.capacity = capacity;
+  relay.measured = true;
+  relay.weight = weight_of(state, relay);
+  return relay;
+}
+
 bool awaits_role(const RosterState& state, const RelayInfo& relay) {
   if (has_role(relay) || relay.weight == 0) return false;
   if (relay.relay_class != RelayClass::kNone) return true;
   return state.time - relay.listed >= probation(state) &&
-         (state.admission == RelayAdmission::kAll || approved(state, relay.id));
+         (state.admission == RelayAdmission::kAll || approved(state, relay.id)) &&
+         (relay.measured || !can_measure(state));
 }
 
 std::optional<Ruling> class_to_remember(const RosterState& state, const RelayInfo& relay) {

@@ -10,7 +10,8 @@ namespace lh {
 // This authority's report for the height after `chain`'s. Its share of a seed is derived from its
 // key and the height, so losing a disk loses no share.
 wire::SignedReport write_report(const Chain& chain, const NodeKey& key, std::size_t self,
-                                WallTime clock, std::vector<wire::Wish> wishes);
+                                WallTime clock, std::vector<wire::Wish> wishes,
+                                std::vector<wire::CapacityStep> capacities = {});
 
 // The latest report of each authority for one height, and the entries that values make.
 class Reports {

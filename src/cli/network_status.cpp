@@ -36,6 +36,14 @@ std::string authority_lines(const Json& answer) {
   return text;
 }
 
+bool is_measured(const Json& relay) { return relay.value("measured", Json()).is_number(); }
+
+std::string rates_text(const Json& relay) {
+  const auto declared = relay.value("declared", 0U);
+  return (is_measured(relay) ? "" : "  unmeasured") +
+         (declared > 0 ? fmt::format("  declared {} kB/s", declared) : "");
+}
+
 std::string relay_lines(const Json& answer, bool each) {
   const Json& relays = answer.at("relays");
   const auto up = std::count_if(relays.begin(), relays.end(),
@@ -43,6 +51,10 @@ std::string relay_lines(const Json& answer, bool each) {
   std::string text = fmt::format("Relays: {} of {} up, {} barred, {} approved; admits {}\n", up,
                                  relays.size(), answer.at("barred").size(),
                                  answer.at("approved").size(), answer.value("admits", ""));
+  text += fmt::format("  measured: {}\n", std::count_if(relays.begin(), relays.end(), is_measured));
+  if (const int capped = answer.value("capped", 0); capped > 0) {
+    text += fmt::format("  held down by most_weight: {}; a vote can raise it\n", capped);
+  }
   for (const auto& item : answer.at("versions").items()) {
     text += fmt::format("  version {}: {}\n", item.key(), item.value().get<int>());
   }
@@ -55,10 +67,10 @@ std::string relay_lines(const Json& answer, bool each) {
   for (const Json& row : relays) {
     const std::string family = row.at("family");
     text +=
-        fmt::format("  {}  {:<4} {:<7} {:>7} kB/s {:<5} {}  {}{}\n", row.value("id", ""),
+        fmt::format("  {}  {:<4} {:<7} {:>7} kB/s {:<5} {}  {}{}{}\n", row.value("id", ""),
                     row.at("up") ? "up" : "DOWN", row.value("version", ""), row.value("weight", 0),
                     row.value("colour", ""), joined(row.at("addresses")), joined(row.at("roles")),
-                    family.empty() ? "" : "  family " + family);
+                    rates_text(row), family.empty() ? "" : "  family " + family);
     if (const std::string contact = row.at("contact"); !contact.empty())
       text += "    " + contact + "\n";
   }

@@ -182,6 +182,9 @@ int run_relay(const Arguments& arguments) {
 
 int run_authority(const Arguments& arguments) {
   Authority::Options options;
+  // In the environment, so that it also reaches the authorities that `testnet` starts.
+  const char* measure = secure_getenv("LANTERNHOUSE_MEASURE");
+  options.measures = measure == nullptr || std::string_view(measure) != "0";
   options.listen = listening(arguments);
   options.state = arguments["state"].path();
   options.network = NetworkFile::load(arguments["network"].path());
@@ -212,7 +215,7 @@ int create_network(const Arguments& arguments) {
     cards.push_back(load_card(file.path()));
     for (const Endpoint& address : cards.back().addresses) any_public |= address.is_public();
   }
-  Parameters parameters;
+  Parameters parameters{.most_weight = kHighestWeight};
   parameters.period = arguments["period"].duration();
   if (any_public) parameters.first_ring_relays = 2 * kLeastInClass;
   if (const Setting* relays = arguments.find("relays")) {

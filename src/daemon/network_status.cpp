@@ -73,6 +73,12 @@ Json parameters_json(const RosterState& state) {
   return values;
 }
 
+// Only the network's `most_weight` keeps its weight down.
+bool is_capped(const RelayInfo& relay) {
+  return relay.up() && relay.measured && relay.weight > 0 && relay.weight < relay.capacity &&
+         relay.weight != relay.declared;
+}
+
 Json relay_json(const RelayInfo& relay) {
   Json roles = Json::array();
   if (relay.relay_class != RelayClass::kPinnable) roles.push_back("middle");
@@ -87,6 +93,8 @@ Json relay_json(const RelayInfo& relay) {
           {"up", relay.up()},
           {"version", format_version(relay.version)},
           {"weight", relay.weight},
+          {"declared", relay.declared},
+          {"measured", relay.measured ? Json(relay.capacity) : Json()},
           {"capabilities", capabilities},
           {"class", name_of(relay.relay_class)},
           {"colour", relay.relay_class == RelayClass::kPinnable ? name_of(relay.colour) : ""},
@@ -124,6 +132,7 @@ Json network_json(const Authority& authority) {
               {"waiting", waiting_motions(authority)},
               {"held", held_motions(authority)},
               {"relays", Json::array()},
+              {"capped", std::ranges::count_if(roster.relays(), is_capped)},
               {"versions", Json::object()},
               {"capabilities", shares_json(roster.state())},
               {"parameters", parameters_json(roster.state())},

@@ -25,6 +25,7 @@ lh::RelayInfo migrated(const RelayInfo& old) {
           .incarnation = {old.incarnation},
           .version = old.version,
           .weight = old.weight,
+          .capacity = std::max(old.weight, kAssumedCapacity),
           .kin = migrated(old.kin),
           .colour = old.colour,
           .relay_class = old.relay_class,

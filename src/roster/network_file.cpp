@@ -133,6 +133,7 @@ Parameters test_parameters(std::size_t relays, std::chrono::seconds period) {
           .first_ring_relays = static_cast<std::uint16_t>(std::min<std::size_t>(relays, 0xffff)),
           .settling = settling,
           .probation = settling,
+          .most_weight = kHighestWeight,
           .private_addresses = true,
           .shared_subnets = true};
 }

@@ -12,8 +12,6 @@ namespace {
 
 using enum ParameterKey;
 
-// 10 Gbit/s.
-constexpr std::uint64_t kHighestCap = 1'250'000;
 constexpr std::chrono::seconds kLongestProbation = std::chrono::days(365);
 // The codec's limit.
 constexpr std::chrono::milliseconds kLatestTime = std::chrono::years(140);
@@ -69,7 +67,7 @@ std::string format_value(ParameterKey key, std::optional<std::uint64_t> value) {
 
 Bounds bounds_of(ParameterKey key, const Parameters& founded) {
   // Any lower, and slow relays would pass for fast enough to be guards.
-  if (key == kMostWeight) return {kLeastGuardWeight, kHighestCap};
+  if (key == kMostWeight) return {kLeastGuardWeight, kHighestWeight};
   // Users trust the network file for how long a newcomer waits before it can be their guard.
   if (key == kProbation) {
     return {static_cast<std::uint64_t>(founded.probation.count()), kLongestProbation.count()};

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 #include <numeric>
 
 #include "roster/kin.h"
@@ -21,6 +22,11 @@ constexpr double kMostOverEqual = 1.5;
 // Cutting a subnet raises a family's share, so the cuts are repeated until they settle.
 constexpr int kMostRounds = 32;
 constexpr double kSettled = 0.999;
+// A transfer is as slow as the slowest of its six relays. So relays with under a tenth of the
+// median weight are drawn only if no other will do, as long as that leaves at most a twentieth
+// unused.
+constexpr std::uint32_t kSlowerThanMedian = 10;
+constexpr double kMostSpared = 0.05;
 
 double sum_of(const Members& members, const Weights& weights) {
   return std::accumulate(members.begin(), members.end(), 0.0,
@@ -85,7 +91,40 @@ void cap_kin(const RosterState& state, const Members& pool, Weights& weights) {
   }
 }
 
+// The highest listed weight such that lighter relays hold at most that share of the pool.
+std::uint32_t quantile(const RosterState& state, const Members& pool, const Weights& weights,
+                       double share) {
+  std::map<std::uint32_t, double> by_listed;
+  for (const std::size_t index : pool) by_listed[state.relays[index].weight] += weights[index];
+  double left = share * sum_of(pool, weights);
+  for (const auto& [listed, sum] : by_listed) {
+    left -= sum;
+    if (left < 0) return listed;
+  }
+  return 0;
+}
+
+void spare_slowest(const RosterState& state, const Members& pool, Weights& weights) {
+  const std::uint32_t least = std::min(quantile(state, pool, weights, kMostSpared),
+                                       quantile(state, pool, weights, 0.5) / kSlowerThanMedian);
+  Members rest;
+  for (const std::uint16_t index : pool) {
+    state.relays[index].weight >= least ? rest.push_back(index) : void(weights[index] = 1);
+  }
+  if (rest.size() < pool.size()) cap_kin(state, rest, weights);
+}
+
 }  // namespace
+
+std::uint32_t median_weight(const RosterState& state,
+                            const std::function<bool(const RelayInfo&)>& counts) {
+  const std::vector<std::uint64_t> weights = drawing_weights(state);
+  Members pool;
+  for (std::size_t index = 0; index < weights.size(); ++index) {
+    if (counts(state.relays[index])) pool.push_back(static_cast<std::uint16_t>(index));
+  }
+  return quantile(state, pool, {weights.begin(), weights.end()}, 0.5);
+}
 
 std::vector<std::uint64_t> drawing_weights(const RosterState& state) {
   Weights weights(state.relays.size());
@@ -104,7 +143,10 @@ std::vector<std::uint64_t> drawing_weights(const RosterState& state) {
     }
     pool->push_back(static_cast<std::uint16_t>(index));
   }
-  for (const Members& pool : pools) cap_kin(state, pool, weights);
+  for (const Members& pool : pools) {
+    cap_kin(state, pool, weights);
+    spare_slowest(state, pool, weights);
+  }
   const double room = sum_of(visible, weights) * kMostUnclassed / (1 - kMostUnclassed);
   if (const double sum = sum_of(unclassed, weights); room > 0 && sum > room) {
     scale(unclassed, room / sum, weights);

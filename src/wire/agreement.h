@@ -62,6 +62,10 @@ struct AnnounceRing {
 using Wish = OneOf<Kind<0, Motion>, Kind<1, Description>, Kind<2, MarkDown>, Kind<3, RemoveMember>,
                    Kind<4, AnnounceRing>, Kind<5, ReplaceSeat>>;
 
+// See authority/capacity_steps.h.
+using CapacityStep = std::uint8_t;
+inline constexpr CapacityStep kUnmeasured = 0;
+
 // One authority's view, for one height. An entry is a function of a quorum of these.
 struct Report {
   Height height = 0;
@@ -72,10 +76,12 @@ struct Report {
   std::optional<Digest> share;
   // In ascending order.
   std::vector<Wish> wishes;
+  // What it has measured, for the roster's relays in order. Any past the end are unmeasured.
+  std::vector<CapacityStep> capacities;
   // A later release's wishes. It may make another entry of a value than this release would only if
   // a quorum of the reports call for that here, since only then can a quorum sign it.
   Extensions<> extensions = greased();
-  LH_FIELDS(height, clock, commitment, share, wishes, extensions)
+  LH_FIELDS(height, clock, commitment, share, wishes, capacities, extensions)
 };
 
 struct SignedReport {

@@ -18,6 +18,10 @@ inline constexpr std::uint8_t kRosterVersion = 4;
 inline constexpr std::size_t kMostRelays = 8192;
 inline constexpr std::size_t kMostAuthorities = 16;
 inline constexpr std::size_t kMostCarried = 4096;
+// In kB/s, as all weights are: 10 Gbit/s.
+inline constexpr std::uint32_t kHighestWeight = 1'250'000;
+// What a relay is taken to carry in a network that has yet to be measured.
+inline constexpr std::uint32_t kAssumedCapacity = 2500;
 // The longest encoded wire::Update.
 inline constexpr std::size_t kLongestUpdate = std::size_t{6} << 20;
 
@@ -52,7 +56,7 @@ struct Parameters {
   std::chrono::seconds settling = 5min;
   // From a relay's listing until it may have a class. A vote can override this and the next.
   std::chrono::seconds probation = 24h;
-  // The cap on declared bandwidth, in kB/s.
+  // The cap on a weight, in kB/s. This is for a file that omits it: a new one has kHighestWeight.
   std::uint32_t most_weight = 12'500;
   // Exemptions for test networks.
   bool private_addresses = false;
@@ -93,8 +97,13 @@ struct RelayInfo {
   DhPublic handshake_key;
   Incarnation incarnation;
   SoftwareVersion version{};
-  // 0 if it lacks a required capability.
+  // The least of the next two and the network's cap. 0 if it lacks a required capability.
   std::uint32_t weight = 1;
+  std::uint32_t capacity = kAssumedCapacity;
+  // The most that it says it will send, or 0.
+  std::uint32_t declared = 0;
+  // Whether `capacity` is the authorities' finding, and not a first guess.
+  bool measured = false;
   Kin kin;
   // Of a pinnable relay. Neither changes once it has a class: see roster/classes.h.
   Colour colour{};
@@ -110,9 +119,9 @@ struct RelayInfo {
   wire::Extensions<> extensions;
   // The authorities' word. It is kept apart, since an older authority copies any extension.
   wire::Extensions<> attributes;
-  LH_FIELDS(id, addresses, handshake_key, incarnation, version, weight, kin, colour, relay_class,
-            meeting_point, guard, directory, listed, down_since, capabilities, extensions,
-            attributes)
+  LH_FIELDS(id, addresses, handshake_key, incarnation, version, weight, capacity, declared,
+            measured, kin, colour, relay_class, meeting_point, guard, directory, listed, down_since,
+            capabilities, extensions, attributes)
   bool operator==(const RelayInfo&) const = default;
 
   bool up() const { return !down_since; }

@@ -27,17 +27,17 @@ def test_a_vote_on_the_cap_changes_a_running_relays_weight_and_moves_no_guard(la
         stored = (host.state / "guards").read_bytes()
         return [stored.count(bytes.fromhex(relay.id)) for relay in network.relays()]
 
-    eventually(lambda: weight() == 12_500, "its listing")
+    eventually(lambda: weight() == 2500, "its listing, unmeasured")
     before = pins()
-    for authority, spelling in zip(voters, ["50MB/s", "400Mbit/s", "50000"]):
+    for authority, spelling in zip(voters, ["2MB/s", "16Mbit/s", "2000"]):
         said(authority, "set", "most_weight", spelling)
-    eventually(lambda: weight() == 50_000, "the higher cap")
-    assert "most_weight 50000kB/s" in run("network", "status", "--state", watcher.state).stdout
+    eventually(lambda: weight() == 2000, "the new cap")
+    assert "most_weight 2000kB/s" in run("network", "status", "--state", watcher.state).stdout
     vote(voters, "set", "most-weight", "1MB/s")
     eventually(lambda: {row["weight"] for row in seen_by(watcher)["relays"]} == {1000})
     assert client.get(host.address) == b"hello"
     vote(voters, "set", "most_weight", "default")
-    eventually(lambda: weight() == 12_500, "the network file's cap")
+    eventually(lambda: weight() == 2500, "the network file's cap")
     assert pins() == before
 
 

@@ -6,7 +6,8 @@ file(GLOB sources CONFIGURE_DEPENDS *.cpp
   ${src}/relay/*.cpp ${src}/runtime/*.cpp ${src}/session/*.cpp)
 list(REMOVE_ITEM sources ${src}/relay/bridge_relay.cpp ${src}/relay/relay.cpp ${src}/session/tunnel.cpp)
 foreach(name
-    authority/agreement authority/council authority/decide authority/listing authority/old_vote
+    authority/agreement authority/capacity_steps
+    authority/council authority/decide authority/listing authority/old_vote
     authority/recovery authority/rejoin authority/reports circuit/hop_handshake circuit/pins
     circuit/pins_file config/arguments config/config config/setting control/answer control/control
     directory/arc_record directory/catch_up directory/seat_reading

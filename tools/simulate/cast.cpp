@@ -120,6 +120,8 @@ void Cast::found_network() {
   Parameters parameters = test_parameters(founders, scenario.period);
   if (scenario.settling)
     parameters.settling = std::chrono::ceil<std::chrono::seconds>(*scenario.settling);
+  // Where nothing checks declared rates, a scenario can give one that only stands for "no limit".
+  if (scenario.measuring == 0s) parameters.most_weight = Parameters().most_weight;
   network = NetworkFile::create(cards, parameters);
 }
 

@@ -15,8 +15,9 @@ struct Member;
 class Program {
  public:
   virtual ~Program() = default;
-  // For an authority: whether the network is usable.
+  // For an authority: whether the network is usable, and its roster.
   virtual bool network_is_open() const { return false; }
+  virtual const Roster* roster() const { return nullptr; }
   // For a host: shuts that client out of one of its private services.
   virtual void revoke(std::uint32_t /*service*/, const Member& /*client*/) {}
   // For a relay.

@@ -37,7 +37,8 @@ Director::Director(Cast& cast, bool logs)
     timers_.emplace_back(member.node.machine)
         .start(dice_.between(0s, kRelaysStartWithin), [this, &member] { start(member); });
   }
-  await_opening();
+  const Duration measuring = cast_.scenario.measuring;
+  measuring > 0s ? at(Fabric::kStart + measuring, [this] { await_opening(); }) : await_opening();
   for (const FaultPlan& fault : cast_.scenario.faults) plan(fault);
 }
 

@@ -84,6 +84,31 @@ Json describe_cpu(const Usage& usage) {
   return cpu;
 }
 
+// At the end, by the first authority that runs.
+Json describe_weights(const Cast& cast) {
+  Json groups = Json::object();
+  const auto authority = std::ranges::find_if(cast.members, [](const Member& member) {
+    return member.program && member.program->roster() != nullptr;
+  });
+  if (authority == cast.members.end()) return groups;
+  for (std::size_t group = 0; group < cast.scenario.machines.size(); ++group) {
+    std::vector<RelayInfo> relays;
+    for (const Member& member : cast.members) {
+      const RelayInfo* relay = authority->program->roster()->find(member.history.id);
+      if (member.group == group && relay != nullptr) relays.push_back(*relay);
+    }
+    if (relays.empty()) continue;
+    std::ranges::sort(relays, {}, &RelayInfo::weight);
+    groups[cast.scenario.machines[group].name] = {
+        {"least", relays.front().weight},
+        {"median", relays[relays.size() / 2].weight},
+        {"most", relays.back().weight},
+        {"measured", std::ranges::count_if(relays, &RelayInfo::measured)},
+        {"pinnable", std::ranges::count_if(relays, &RelayInfo::guard)}};
+  }
+  return groups;
+}
+
 Json describe_publishes(const Cast& cast) {
   std::vector<Duration> took;
   std::uint64_t failed = 0;
@@ -167,6 +192,7 @@ Json report(const Cast& cast) {
              {"cpu_s", describe_cpu(usage)},
              {"publishes", describe_publishes(cast)},
              {"shares", describe_shares(cast)},
+             {"weights", describe_weights(cast)},
              {"floods", Json::object()},
              {"promises", check_promises(cast)},
              {"goals", Json::array()}};

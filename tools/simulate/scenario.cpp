@@ -75,13 +75,15 @@ Line read_line(const TomlTable& table) {
 class Reading {
  public:
   explicit Reading(const TomlTable& file) {
-    file.allow({"duration_s", "warm_up_s", "lead_in_s", "period_s", "rollover_s", "round_trip_ms",
-                "settling_s", "mtu", "congestion", "hellos", "distances", "machines", "traffic",
-                "faults", "goals", "rig"});
+    file.allow({"duration_s", "warm_up_s", "measuring_s", "lead_in_s", "period_s", "rollover_s",
+                "round_trip_ms", "settling_s", "mtu", "congestion", "hellos", "distances",
+                "machines", "traffic", "faults", "goals", "rig"});
     made.duration = required(file, "duration_s", span(file, "duration_s", 1s, 1));
     made.lead_in = span(file, "lead_in_s", 1s).value_or(30s);
     made.warm_up = span(file, "warm_up_s", 1s).value_or(120s);
     if (made.warm_up < made.lead_in + 30s) file.fail("warm_up_s", "must pass the lead-in by 30 s");
+    made.measuring = span(file, "measuring_s", 1s).value_or(0s);
+    made.warm_up += made.measuring;
     made.period = 1s * count(file, "period_s", 20, 14400, 86400);
     made.rollover = span(file, "rollover_s", 1s).value_or(made.period / 2);
     made.settling = span(file, "settling_s", 1s);

@@ -102,7 +102,9 @@ struct Goal {
 struct Scenario {
   std::string name;
   Duration duration{};
+  // With `measuring`, in which authorities measure the relays, and no other node has started.
   Duration warm_up{};
+  Duration measuring{};
   Duration lead_in{};
   std::chrono::seconds period{};
   Duration rollover{};

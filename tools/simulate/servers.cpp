@@ -19,9 +19,11 @@ class AuthorityProgram final : public Program {
   AuthorityProgram(const Cast& cast, Member& member)
       : authority_(*member.process, {.network = cast.network,
                                      .state = kState,
-                                     .listen = {member.node.address(Cast::kNodePort)}}) {}
+                                     .listen = {member.node.address(Cast::kNodePort)},
+                                     .measures = cast.scenario.measuring > 0s}) {}
 
   bool network_is_open() const override { return authority_.status().at("usable"); }
+  const Roster* roster() const override { return &authority_.roster(); }
 
  private:
   Authority authority_;

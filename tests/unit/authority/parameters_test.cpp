@@ -30,9 +30,10 @@ class VotedParameters : public testing::Test {
   void set(ParameterKey key, std::optional<std::uint64_t> value) {
     grant(wire::Motion(wire::SetParameter{key, value}));
   }
-  // One that is listed with every role.
+  // One that is listed with every role, and has carried what it declares.
   wire::Description seasoned(std::uint32_t bandwidth) {
-    const RelayInfo line = draw_relay(random_);
+    RelayInfo line = draw_relay(random_);
+    line.capacity = std::max(line.capacity, bandwidth);
     network_.extend(now_, {line});
     return {.id = line.id, .addresses = line.addresses, .bandwidth = bandwidth};
   }

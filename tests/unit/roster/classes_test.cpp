@@ -208,6 +208,17 @@ TEST_F(Classes, AnOperatorWhoHidesInManySubnetsCanPassATenth) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(taken, 0.11), "taken");
 }
 
+TEST_F(Classes, TheSlowestRelaysAreALastResortUnlessTheyHoldMuchTogether) {
+  state_.admission = RelayAdmission::kAll;
+  ASSERT_TRUE(open_with(90));
+  const auto is_slow = [](const RelayInfo& relay) { return relay.weight == 200; };
+  for (int i = 0; i < 15; ++i) join(200);
+  EXPECT_EQ(share(Purpose::kMiddle, is_slow), 0);
+  EXPECT_NE(Roster(state_).pick(random_, Purpose::kMiddle, is_slow), nullptr);
+  for (int i = 0; i < 15; ++i) join(200);
+  EXPECT_NEAR(share(Purpose::kMiddle, is_slow), 0.074, 0.01);
+}
+
 TEST_F(Classes, AFamilyOfGuardsIsCappedWithinItsColour) {
   ASSERT_TRUE(open_with(90));
   const RelayInfo guard = any(Purpose::kGuard);

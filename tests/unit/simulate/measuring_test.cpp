@@ -1,0 +1,36 @@
+// Authorities measure relays on lines of known rates. The lines are thin, so that it is quick.
+#include <gtest/gtest.h>
+
+#include "director.h"
+#include "report.h"
+
+namespace lh::sim {
+namespace {
+
+constexpr std::string_view kScenario = R"(
+duration_s = 1
+warm_up_s = 45
+measuring_s = 550
+lead_in_s = 3
+machines = [
+  { name = "authorities", count = 4, authorities = 4 },
+  { name = "honest", count = 10, relays = 10, relay_mbit = 3 },
+  { name = "silent", relays = 1, up_mbit = 2.5, queue_ms = 300 },
+  { name = "liar", relays = 1, relay_mbit = 100, up_mbit = 1, queue_ms = 300 },
+]
+)";
+
+TEST(Measuring, WithinTenMinutesEachRelayWeighsWhatItCarries) {
+  Cast cast(Scenario::parse(kScenario, "measuring"), 1);
+  const Director director(cast, false);
+  cast.fabric.run_until(cast.zero);
+  for (const Member& member : cast.members) member.node.on_log = [](auto...) {};
+  const Json weights = report(cast)["weights"];
+  EXPECT_EQ(weights["honest"]["measured"], 10) << weights;
+  EXPECT_EQ(weights["honest"]["median"], 375) << weights;
+  EXPECT_NEAR(weights["silent"]["median"].get<int>(), 250, 90) << weights;
+  EXPECT_NEAR(weights["liar"]["median"].get<int>(), 100, 40) << weights;
+}
+
+}  // namespace
+}  // namespace lh::sim
