@@ -21,17 +21,30 @@ std::vector<std::uint32_t> read_services(const Arguments& arguments) {
   return services;
 }
 
+// The backend of a host's services.
+class Site {
+ public:
+  Site(Loop& loop, const SocketAddress& address, std::uint32_t host)
+      : listener_(loop, address, [this, host](std::unique_ptr<Socket> socket) {
+          Answerer& answerer = answerers_.add(std::make_unique<Answerer>(std::move(socket), host));
+          answerer.on_over = [this, &answerer] { answerers_.remove(answerer); };
+        }) {}
+
+ private:
+  Owned<Answerer> answerers_;
+  Listener listener_;
+};
+
 // Starts one host's services at a steady pace, and says in each slice how they are.
 class Landlord {
  public:
   Landlord(Daemon& daemon, const Arguments& arguments, const NetworkFile& network)
       : loop_(daemon.loop()),
         keys_(arguments),
-        number_(arguments["number"].number(0, kMostServices)),
         services_(read_services(arguments)),
         gap_(Duration(arguments["ramp"].duration()) / services_.size()),
         site_(daemon.state() / "site.sock"),
-        listener_(loop_, site_, [this](auto socket) { accept(std::move(socket)); }),
+        backend_(loop_, site_, arguments["number"].number(0, kMostServices)),
         host_(loop_, {.network = network,
                       .state = daemon.state(),
                       .threads = arguments["threads"].number(1, 64) - 1}),
@@ -46,11 +59,6 @@ class Landlord {
   Json status() const { return host_.status(); }
 
  private:
-  void accept(std::unique_ptr<Socket> socket) {
-    Answerer& answerer = answerers_.add(std::make_unique<Answerer>(std::move(socket), number_));
-    answerer.on_over = [this, &answerer] { answerers_.remove(answerer); };
-  }
-
   void start_next() {
     const std::uint32_t service = services_[started_.size()];
     started_.push_back(&host_.add({.name = "s" + std::to_string(service),
@@ -74,13 +82,11 @@ class Landlord {
 
   Loop& loop_;
   const Keys keys_;
-  const std::uint32_t number_;
   const std::vector<std::uint32_t> services_;
   const Duration gap_;
   const Path site_;
   const Time began_ = loop_.now();
-  Owned<Answerer> answerers_;
-  Listener listener_;
+  Site backend_;
   Host host_;
   HostControl control_;
   std::vector<Service*> started_;
@@ -117,6 +123,20 @@ Command host_command() {
           .example = "crowd host --network network.toml --state ./host --services 2000",
           .options = options,
           .run = run_host};
+}
+
+Command site_command() {
+  return {.name = "site",
+          .summary = "Run the backend of host 0 alone, for an ordinary host to use.",
+          .example = "crowd site ./site.sock",
+          .options = {{"socket", "PATH", "Where to listen", Option::kOperand, "", true}},
+          .run = [](const Arguments& arguments) {
+            raise_open_file_limit();
+            SystemLoop loop;
+            const Site site(loop, arguments["socket"].path(), 0);
+            run_until_stopped(loop);
+            return 0;
+          }};
 }
 
 }  // namespace lh::crowd

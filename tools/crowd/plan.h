@@ -35,6 +35,7 @@ void run_until_stopped(SystemLoop& loop);
 Command found_command();
 Command address_command();
 Command host_command();
+Command site_command();
 Command visit_command();
 
 }  // namespace lh::crowd
